@@ -1,0 +1,113 @@
+// Package codec reads the binary formats that signers store and exchange.
+//
+// Writers append with encoding/binary and [AppendBytes]. A [Reader] undoes that and keeps its
+// first error, so a decoder reads every field and checks once, with [Reader.Close].
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// ErrMalformed is wrapped by every error of a Reader.
+var ErrMalformed = errors.New("malformed data")
+
+// AppendBytes appends b behind its length.
+func AppendBytes[T ~[]byte | ~string](dst []byte, b T) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
+}
+
+// AppendInt appends a count or an index, which must not be negative.
+func AppendInt(dst []byte, n int) []byte { return binary.AppendUvarint(dst, uint64(n)) }
+
+// AppendBool appends one byte, 0 or 1.
+func AppendBool(dst []byte, v bool) []byte {
+	if v {
+		return append(dst, 1)
+	}
+	return append(dst, 0)
+}
+
+// Reader consumes a byte slice. After an error every method returns zero.
+// Slices that it returns alias the input.
+type Reader struct {
+	rest []byte
+	err  error
+}
+
+// NewReader returns a Reader over b.
+func NewReader(b []byte) *Reader { return &Reader{rest: b} }
+
+// Fail records a decoder's own objection, unless there is an earlier one.
+func (r *Reader) Fail(format string, args ...any) {
+	if r.err == nil {
+		r.rest, r.err = nil, fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, args...))
+	}
+}
+
+// Err returns the first error so far.
+func (r *Reader) Err() error { return r.err }
+
+// Len returns how many bytes are unread.
+func (r *Reader) Len() int { return len(r.rest) }
+
+// Close returns the first error, or an error if bytes are left over.
+func (r *Reader) Close() error {
+	if len(r.rest) > 0 {
+		r.Fail("%d bytes left over", len(r.rest))
+	}
+	return r.err
+}
+
+// Uvarint reads what binary.AppendUvarint wrote.
+func (r *Reader) Uvarint() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if n <= 0 {
+		r.Fail("bad number")
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+// Int reads what AppendInt wrote, and refuses a value above limit.
+func (r *Reader) Int(limit int) int {
+	v := r.Uvarint()
+	if limit < 0 || v > uint64(limit) {
+		r.Fail("%d is above the limit of %d", v, limit)
+		return 0
+	}
+	return int(v)
+}
+
+// Count reads the length of a list whose items take at least itemSize bytes each. It refuses a
+// list that can't fit in the input, so the result is safe to allocate.
+func (r *Reader) Count(limit, itemSize int) int { return r.Int(min(limit, len(r.rest)/itemSize)) }
+
+// Take reads exactly n bytes.
+func (r *Reader) Take(n int) []byte {
+	if n > len(r.rest) {
+		r.Fail("cut short")
+		return nil
+	}
+	b := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return b
+}
+
+// Fill reads len(dst) bytes into dst.
+func (r *Reader) Fill(dst []byte) { copy(dst, r.Take(len(dst))) }
+
+// Bytes reads what AppendBytes wrote, and refuses more than limit bytes.
+func (r *Reader) Bytes(limit int) []byte { return r.Take(r.Count(limit, 1)) }
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	var b [1]byte
+	r.Fill(b[:])
+	return b[0]
+}
+
+// Bool reads what AppendBool wrote.
+func (r *Reader) Bool() bool { return r.Int(1) == 1 }
