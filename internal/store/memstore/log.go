@@ -1,0 +1,82 @@
+package memstore
+
+import (
+	"bytes"
+	"slices"
+)
+
+// segmentRecords is tiny, so that short simulations see segments dropped.
+const segmentRecords = 16
+
+type record struct {
+	key  uint64
+	data []byte
+}
+
+type log struct {
+	part
+	records  []record // never changed in place, so readers and clones share them
+	unsynced int      // how many of the last records a crash may lose
+	size     int64
+}
+
+func (l *log) clone() log {
+	return log{records: slices.Clip(l.records), unsynced: l.unsynced, size: l.size}
+}
+
+func (l *log) crash(rng Rand) {
+	keep := len(l.records) - l.unsynced + survivors(rng, l.unsynced)
+	l.size -= size(l.records[keep:])
+	l.records, l.unsynced = slices.Clip(l.records[:keep]), 0
+}
+
+func (l *log) Append(key uint64, data []byte) error {
+	return l.do("append", func() {
+		l.records = append(l.records, record{key, bytes.Clone(data)})
+		l.unsynced++
+		l.size += int64(len(data))
+	})
+}
+
+func (l *log) Sync() error { return l.do("sync", func() { l.unsynced = 0 }) }
+
+func (l *log) Read(from uint64, each func(key uint64, record []byte) bool) error {
+	var records []record
+	if err := l.do("read", func() { records = l.records }); err != nil {
+		return err
+	}
+	for _, r := range records {
+		if r.key >= from && !each(r.key, bytes.Clone(r.data)) {
+			break
+		}
+	}
+	return nil
+}
+
+func (l *log) Prune(below uint64) error {
+	return l.drop("prune", func(oldest []record) bool {
+		return !slices.ContainsFunc(oldest, func(r record) bool { return r.key >= below })
+	})
+}
+
+func (l *log) Trim(maxBytes int64) error {
+	return l.drop("trim", func([]record) bool { return l.size > maxBytes })
+}
+
+// drop removes the oldest segment for as long as unwanted says so, but never the last.
+func (l *log) drop(verb string, unwanted func(oldest []record) bool) error {
+	return l.do(verb, func() {
+		for len(l.records) > segmentRecords && unwanted(l.records[:segmentRecords]) {
+			l.size -= size(l.records[:segmentRecords])
+			l.records = l.records[segmentRecords:]
+		}
+		l.unsynced = min(l.unsynced, len(l.records))
+	})
+}
+
+func size(records []record) (n int64) {
+	for _, r := range records {
+		n += int64(len(r.data))
+	}
+	return n
+}
