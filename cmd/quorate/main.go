@@ -1,0 +1,99 @@
+// Command quorate runs a signer, the simulated ledger, and the commands of operators and clients.
+//
+// Each file adds its commands to root. They only read flags and print: the logic is in internal/.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit codes. Scripts rely on them, so they are listed in docs/cli.md.
+const (
+	exitFailed  = 1 // the command failed, or a request was refused, invalid or in conflict
+	exitUsage   = 2 // the command line is wrong, and nothing was done
+	exitUnknown = 3 // the outcome is unknown: run the same command again, with the same ids
+)
+
+// version is set by the linker in releases.
+var version string
+
+var root = &cobra.Command{
+	Use:           "quorate",
+	Short:         "Pay withdrawals exactly once from a multisig treasury, with no leader",
+	SilenceErrors: true,
+	SilenceUsage:  true,
+}
+
+func main() { os.Exit(execute()) }
+
+func execute() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	// The first signal asks for a clean stop. Restoring the default lets a second one kill.
+	context.AfterFunc(ctx, stop)
+
+	root.Version = describeVersion()
+	started := false
+	markStart(root, &started)
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(os.Stderr, "quorate:", err)
+	if !started {
+		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+		return exitUsage
+	}
+	if exit, ok := errors.AsType[exitError](err); ok {
+		return exit.code
+	}
+	return exitFailed
+}
+
+// markStart makes every command set started when it begins its work. Cobra's own complaints about
+// flags and arguments have no type, and this is what tells them from a command's failure.
+func markStart(cmd *cobra.Command, started *bool) {
+	if work := cmd.RunE; work != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			*started = true
+			return work(cmd, args)
+		}
+	} else if cmd.HasParent() && cmd.Run == nil {
+		// Left alone, a command that only holds others answers a mistyped one with success.
+		cmd.Args = cobra.NoArgs
+		cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	}
+	for _, sub := range cmd.Commands() {
+		markStart(sub, started)
+	}
+}
+
+// exitError ends the program with a code other than exitFailed.
+type exitError struct {
+	error
+	code int
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+// usageError reports a wrong command line that the flag parser can't see.
+func usageError(format string, args ...any) error {
+	return exitError{fmt.Errorf(format, args...), exitUsage}
+}
+
+func describeVersion() string {
+	v := version
+	if info, ok := debug.ReadBuildInfo(); ok && v == "" {
+		v = info.Main.Version
+	}
+	return fmt.Sprintf("%s (%s, %s/%s)", v, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+}

@@ -1,0 +1,156 @@
+package charter
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/codec"
+)
+
+// Limits of a policy. Together they keep an approval under [MaxApprovalSize].
+const (
+	MaxRequesters   = 256
+	MaxListed       = 1000 // addresses in Allow and Deny together
+	MaxVolumeWindow = 366 * 24 * time.Hour
+	FeeRateCeiling  = 100_000 // satoshis a vbyte
+
+	maxAddressLength = 90 // BIP 173
+)
+
+// Fee bounds, in satoshis a vbyte, of a charter or policy file that gives none.
+const (
+	DefaultMinFeeRate = 1
+	DefaultMaxFeeRate = 500
+)
+
+// Requester is a party that may ask for withdrawals. Request ids belong to the name, so a key can
+// be replaced, or two keys can be listed under one name, without any id being paid again.
+type Requester struct {
+	Name string
+	Key  ed25519.PublicKey
+}
+
+// Policy is the rules that every signer applies to a request.
+type Policy struct {
+	Requesters []Requester
+	// MaxAmount is the largest withdrawal. Zero means no limit.
+	MaxAmount bitcoin.Amount
+	// VolumeLimit is the most that is admitted within any VolumeWindow. Zero means no limit.
+	VolumeLimit  bitcoin.Amount
+	VolumeWindow time.Duration
+	// Allow, unless empty, lists the only addresses that may be paid. Those in Deny never are.
+	Allow, Deny []string
+	// MinFeeRate and MaxFeeRate bound the fee rate, in satoshis a vbyte.
+	MinFeeRate, MaxFeeRate bitcoin.Amount
+}
+
+func (p *Policy) setDefaults() {
+	p.MinFeeRate = cmp.Or(p.MinFeeRate, DefaultMinFeeRate)
+	p.MaxFeeRate = cmp.Or(p.MaxFeeRate, max(DefaultMaxFeeRate, p.MinFeeRate))
+}
+
+// Requester returns the name of the requester that holds key.
+func (p *Policy) Requester(key ed25519.PublicKey) (name string, ok bool) {
+	for _, r := range p.Requesters {
+		if string(r.Key) == string(key) {
+			return r.Name, true
+		}
+	}
+	return "", false
+}
+
+// Check says what is wrong with the policy, naming the key of the policy file.
+func (p *Policy) Check(network bitcoin.Network) error {
+	switch {
+	case p.MaxAmount < 0 || p.MaxAmount > bitcoin.MaxAmount:
+		return badKey("max_amount", "must be from 0 (no limit) to %d satoshis", int64(bitcoin.MaxAmount))
+	case p.VolumeLimit < 0 || p.VolumeLimit > bitcoin.MaxAmount:
+		return badKey("volume_limit", "must be from 0 (no limit) to %d satoshis", int64(bitcoin.MaxAmount))
+	case p.VolumeWindow < 0 || p.VolumeWindow > MaxVolumeWindow || p.VolumeWindow%time.Second != 0:
+		return badKey("volume_window", "must be whole seconds, and at most %dh", MaxVolumeWindow/time.Hour)
+	case p.VolumeLimit > 0 && p.VolumeWindow == 0:
+		return badKey("volume_window", `a volume_limit needs one, such as "24h"`)
+	case p.MinFeeRate < 1 || p.MinFeeRate > p.MaxFeeRate:
+		return badKey("min_fee_rate", "must be from 1 to max_fee_rate, which is %d", p.MaxFeeRate)
+	case p.MaxFeeRate > FeeRateCeiling:
+		return badKey("max_fee_rate", "must be at most %d satoshis a vbyte", FeeRateCeiling)
+	case len(p.Allow)+len(p.Deny) > MaxListed:
+		return badKey("allow", "allow and deny hold at most %d addresses together", MaxListed)
+	}
+	return cmp.Or(p.checkRequesters(), checkAddresses(network, "allow", p.Allow), checkAddresses(network, "deny", p.Deny))
+}
+
+func (p *Policy) checkRequesters() error {
+	if len(p.Requesters) > MaxRequesters {
+		return badKey("requester", "at most %d", MaxRequesters)
+	}
+	for i, r := range p.Requesters {
+		key := fmt.Sprintf("requester[%d]", i)
+		if err := cmp.Or(CheckName(r.Name), checkKey(r.Key)); err != nil {
+			return badKey(key, "%w", err)
+		}
+		if slices.ContainsFunc(p.Requesters[:i], func(earlier Requester) bool { return earlier.Key.Equal(r.Key) }) {
+			return badKey(key, "the key of %q is listed twice", r.Name)
+		}
+	}
+	return nil
+}
+
+func checkAddresses(network bitcoin.Network, field string, addresses []string) error {
+	for _, address := range addresses {
+		if _, err := bitcoin.ParseAddress(network, address); err != nil {
+			return badKey(field, "%q: %w", address, err)
+		}
+	}
+	return nil
+}
+
+// Append appends the policy's binary form, which fingerprints and approvals cover.
+func (p *Policy) Append(dst []byte) []byte {
+	dst = codec.AppendInt(dst, len(p.Requesters))
+	for _, r := range p.Requesters {
+		dst = append(codec.AppendBytes(dst, r.Name), r.Key...)
+	}
+	for _, amount := range []bitcoin.Amount{p.MaxAmount, p.VolumeLimit, p.MinFeeRate, p.MaxFeeRate} {
+		dst = binary.AppendUvarint(dst, uint64(amount))
+	}
+	dst = binary.AppendUvarint(dst, uint64(p.VolumeWindow))
+	for _, list := range [][]string{p.Allow, p.Deny} {
+		dst = codec.AppendInt(dst, len(list))
+		for _, address := range list {
+			dst = codec.AppendBytes(dst, address)
+		}
+	}
+	return dst
+}
+
+// ReadPolicy reads what Append wrote. It only bounds sizes: [Policy.Check] judges the content.
+func ReadPolicy(r *codec.Reader) *Policy {
+	p := new(Policy)
+	for range r.Count(MaxRequesters, ed25519.PublicKeySize) {
+		name := string(r.Bytes(MaxName))
+		key := make(ed25519.PublicKey, ed25519.PublicKeySize)
+		r.Fill(key)
+		p.Requesters = append(p.Requesters, Requester{name, key})
+	}
+	for _, amount := range []*bitcoin.Amount{&p.MaxAmount, &p.VolumeLimit, &p.MinFeeRate, &p.MaxFeeRate} {
+		*amount = bitcoin.Amount(r.Uvarint())
+	}
+	p.VolumeWindow = time.Duration(r.Uvarint())
+	p.Allow = readAddresses(r, MaxListed)
+	p.Deny = readAddresses(r, MaxListed-len(p.Allow))
+	return p
+}
+
+func readAddresses(r *codec.Reader, limit int) []string {
+	var list []string
+	for range r.Count(limit, 1) {
+		list = append(list, string(r.Bytes(maxAddressLength)))
+	}
+	return list
+}

@@ -1,0 +1,121 @@
+// Package tomlfile reads and writes the TOML files that people edit.
+//
+// Reading is strict, because a mistyped key that is ignored is a limit that is not enforced, and
+// errors name the file and the line.
+package tomlfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+)
+
+// File is a file that was read. It places the caller's own objections on a line.
+type File struct {
+	path string
+	data []byte
+}
+
+// Read decodes the file at path into v, which must have a field for the key "version". A file of
+// another version is refused before any of its other keys is judged.
+func Read(path string, version int, v any) (*File, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{path, bytes.TrimPrefix(data, []byte("\ufeff"))}
+	var header struct {
+		Version *int `toml:"version"`
+	}
+	if err := toml.Unmarshal(f.data, &header); err != nil {
+		return nil, f.locate(err)
+	}
+	if header.Version == nil {
+		return nil, f.Errorf("version", "missing: the file must begin with version = %d", version)
+	}
+	if *header.Version != version {
+		return nil, f.Errorf("version", "%d is unknown to this release, which reads version %d", *header.Version, version)
+	}
+	if err := toml.NewDecoder(bytes.NewReader(f.data)).DisallowUnknownFields().Decode(v); err != nil {
+		return nil, f.locate(err)
+	}
+	return f, nil
+}
+
+func (f *File) locate(err error) error {
+	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := strict.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("%s:%d: unknown key %q", f.path, line, strings.Join(first.Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("%s:%d: %s", f.path, line, strings.TrimPrefix(bad.Error(), "toml: "))
+	}
+	return fmt.Errorf("%s: %w", f.path, err)
+}
+
+// Errorf returns an error about a key such as "treasury[2].name". It names the key's line, or the
+// line of its table if the key is absent.
+func (f *File) Errorf(key, format string, args ...any) error {
+	err := fmt.Errorf(format, args...)
+	lines := f.lines()
+	for k := key; k != ""; k = k[:max(0, strings.LastIndexAny(k, ".["))] {
+		if line, ok := lines[k]; ok {
+			return fmt.Errorf("%s:%d: %s: %w", f.path, line, key, err)
+		}
+	}
+	return fmt.Errorf("%s: %s: %w", f.path, key, err)
+}
+
+// lines maps each key and table to its line.
+func (f *File) lines() map[string]int {
+	lines, counts := map[string]int{}, map[string]int{}
+	var p unstable.Parser
+	table := ""
+	for p.Reset(f.data); p.NextExpression(); {
+		e, path, line := p.Expression(), "", 0
+		if e.Kind == unstable.KeyValue {
+			path = table
+		}
+		for parts := e.Key(); parts.Next(); {
+			path = strings.TrimPrefix(path+"."+string(parts.Node().Data), ".")
+			line = p.Shape(parts.Node().Raw).Start.Line
+			if e.Kind == unstable.ArrayTable && parts.IsLast() {
+				counts[path]++
+			}
+			if n := counts[path]; n > 0 {
+				path = fmt.Sprintf("%s[%d]", path, n-1)
+			}
+		}
+		lines[path] = line
+		if e.Kind != unstable.KeyValue {
+			table = path
+		}
+	}
+	return lines
+}
+
+// Resolve reads a relative path as relative to the file's folder. An empty path stays empty.
+func (f *File) Resolve(path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(f.path), path)
+}
+
+// Write writes v to a public file at path. A crash leaves the old file or the new one.
+func Write(path string, v any) error {
+	data, err := toml.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, data, 0o644)
+}
