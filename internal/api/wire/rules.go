@@ -1,0 +1,35 @@
+package wire
+
+// Rules is the policy in force, and the changes that wait for more approvals.
+type Rules struct {
+	Version uint64          `json:"version"` // a change must name this version to take effect
+	Paused  bool            `json:"paused"`
+	Policy  Policy          `json:"policy"`
+	Pending []PendingChange `json:"pending"`
+}
+
+// Policy is what every signer enforces. Amounts are satoshis, and a limit of 0 means none.
+type Policy struct {
+	Requesters     []Requester `json:"requesters"`
+	MaxAmount      int64       `json:"max_amount"`
+	VolumeLimit    int64       `json:"volume_limit"`
+	VolumeWindowMS int64       `json:"volume_window_ms"`
+	Allow          []string    `json:"allow"`
+	Deny           []string    `json:"deny"`
+	MinFeeRate     int64       `json:"min_fee_rate"`
+	MaxFeeRate     int64       `json:"max_fee_rate"`
+}
+
+// Requester is a key, in hex, that may ask for payments under a name.
+type Requester struct {
+	Name string `json:"name"`
+	Key  string `json:"key"`
+}
+
+// PendingChange is a change that some operators have approved.
+type PendingChange struct {
+	Action     string   `json:"action"`
+	Digest     string   `json:"digest"`
+	Policy     *Policy  `json:"policy,omitempty"`
+	ApprovedBy []string `json:"approved_by"` // members' names
+}

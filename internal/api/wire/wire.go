@@ -1,0 +1,141 @@
+// Package wire holds the JSON forms of the HTTP API and its read credential. The server and the
+// client share them; openapi.yaml, one folder up, describes them for other languages.
+package wire
+
+import (
+	"time"
+
+	"quorate/internal/request"
+)
+
+// Prefix comes before a treasury's address in every path.
+const Prefix = "/v1/treasuries/"
+
+// The headers that carry a batch's key and signature, in hex.
+const (
+	HeaderKey       = "Quorate-Key"
+	HeaderSignature = "Quorate-Signature"
+)
+
+// Limits of a call, beside those in package request.
+const (
+	MaxIDs  = 1000             // ids in a look-up
+	MaxPage = 1000             // requests in a page
+	MaxWait = 60 * time.Second // wait for a status
+)
+
+// Result is what a signer says of one request.
+type Result struct {
+	ID        string         `json:"id"`
+	Status    request.Status `json:"status"`
+	Address   string         `json:"address,omitempty"`
+	Amount    int64          `json:"amount,omitzero"`
+	TxID      string         `json:"txid,omitempty"` // from Committed on
+	Requester string         `json:"requester,omitempty"`
+	Number    uint64         `json:"number,omitzero"`   // its place among the treasury's requests
+	Waiting   string         `json:"waiting,omitempty"` // why it hasn't moved on, for people
+	Retry     bool           `json:"retry,omitzero"`    // the id was known before this submission
+	// Error is why the request was refused or the item invalid. With a conflict, the other fields
+	// describe the first request under this id, which stands.
+	Error *Error `json:"error,omitempty"`
+}
+
+// Results answers a submission or a look-up, in the order asked.
+type Results struct {
+	Results []Result `json:"results"`
+}
+
+// Lookup asks for the status of many ids.
+type Lookup struct {
+	IDs []string `json:"ids"`
+}
+
+// Page is part of a list of requests. It may be short or empty though More is set.
+type Page struct {
+	Results []Result `json:"results"`
+	Next    uint64   `json:"next"` // continue after this number
+	More    bool     `json:"more"`
+}
+
+// Balance is the treasury's money, in satoshis, and its work at one point in the order.
+type Balance struct {
+	Balance   int64  `json:"balance"`
+	Available int64  `json:"available"`
+	Pending   int64  `json:"pending"`
+	Owed      int64  `json:"owed"`
+	FeeRate   int64  `json:"fee_rate"`
+	Coins     uint64 `json:"coins"`
+	Waiting   uint64 `json:"waiting"`
+	InFlight  uint64 `json:"in_flight"`
+	Epoch     uint64 `json:"epoch"`
+	Position  uint64 `json:"ledger_position"` // ledger entries applied
+	Cursor    uint64 `json:"cursor"`          // follow events from here to see what happens next
+}
+
+// Event is one line of the event stream. Exactly one field is set.
+type Event struct {
+	Request *Result  `json:"request,omitempty"`
+	Deposit *Deposit `json:"deposit,omitempty"`
+	// Cursor says that every event up to it has been sent. It follows each run of events, and is
+	// the heartbeat when there are none.
+	Cursor *uint64 `json:"cursor,omitempty"`
+	Error  *Error  `json:"error,omitempty"` // why the stream ends
+}
+
+// Deposit is a coin that someone paid to the treasury.
+type Deposit struct {
+	TxID   string `json:"txid"`
+	Index  uint32 `json:"index"`
+	Amount int64  `json:"amount"`
+}
+
+// Approval carries one operator's signed approval of a change, in its binary form.
+type Approval struct {
+	Approval []byte `json:"approval"`
+}
+
+// Health is one signer's view of itself and its peers.
+type Health struct {
+	Member          int          `json:"member"`
+	Phase           string       `json:"phase"`
+	Detail          string       `json:"detail,omitempty"`
+	Ready           bool         `json:"ready"`
+	Signing         bool         `json:"signing"`
+	LedgerConnected bool         `json:"ledger_connected"`
+	Paused          bool         `json:"paused"`
+	Round           uint64       `json:"round"`
+	Epoch           uint64       `json:"epoch"`
+	Peers           []PeerHealth `json:"peers"`
+}
+
+// PeerHealth is one signer as another sees it.
+type PeerHealth struct {
+	Name      string `json:"name"`
+	Connected bool   `json:"connected"`
+	Lag       uint64 `json:"lag"` // in rounds
+	Problem   string `json:"problem,omitempty"`
+}
+
+// Error is the JSON form of [request.Error].
+type Error struct {
+	Code         request.Code `json:"code"`
+	Message      string       `json:"message"`
+	Field        string       `json:"field,omitempty"`
+	Final        bool         `json:"final"`
+	RetryAfterMS int64        `json:"retry_after_ms,omitzero"`
+}
+
+// Failure is the body of a call that failed as a whole.
+type Failure struct {
+	Error *Error `json:"error"`
+}
+
+// NewError returns the JSON form of e.
+func NewError(e *request.Error) *Error {
+	return &Error{Code: e.Code, Message: e.Message, Field: e.Field, Final: e.Final(), RetryAfterMS: e.RetryAfter.Milliseconds()}
+}
+
+// Err undoes NewError.
+func (e *Error) Err() *request.Error {
+	return &request.Error{Code: e.Code, Message: e.Message, Field: e.Field, RetryAfter: time.Duration(e.RetryAfterMS) * time.Millisecond}
+}

@@ -1,0 +1,84 @@
+// Package request defines what a requester sends and what it gets back.
+//
+// A requester signs the exact body of its HTTP call. Blocks carry that body, and every signer
+// reads it with [Parse], so no signer has to trust another's reading of it. Start at [Batch] for
+// the way in, and at [Record] and [Error] for the way out.
+package request
+
+import (
+	"crypto/ed25519"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/codec"
+)
+
+// Limits on what a requester sends.
+const (
+	MaxBody  = 256 << 10 // bytes in a batch's body
+	MaxBatch = 1000      // withdrawals in a batch
+	MaxID    = 128       // characters in an id
+)
+
+// domain keeps a batch's signature from meaning anything else, and versions the body's format.
+const domain = "quorate withdrawals v1\n"
+
+// Withdrawal is one item of a batch.
+type Withdrawal struct {
+	ID     string
+	Script []byte
+	Amount bitcoin.Amount
+	// Invalid says what is wrong with a bad item. The plan ignores such an item, so it uses up no
+	// id and disturbs no other. Its ID is kept if that part was sound.
+	Invalid *Error
+}
+
+// Batch is a signed list of withdrawals. It is shared between goroutines and never changed.
+type Batch struct {
+	Key       [32]byte
+	Signature [64]byte
+	Body      []byte
+	Items     []Withdrawal
+}
+
+// Sign signs a body for the treasury with the given address.
+func Sign(key ed25519.PrivateKey, treasury string, body []byte) [64]byte {
+	return [64]byte(ed25519.Sign(key, message(treasury, body)))
+}
+
+// Verify checks that the batch's key signed its body for this treasury. Whether that key belongs
+// to a requester is for the caller to check.
+func (b *Batch) Verify(treasury string) error {
+	if !ed25519.Verify(b.Key[:], message(treasury, b.Body), b.Signature[:]) {
+		return Errorf(CodeBadSignature, "signature", "the signature doesn't match this key, treasury and body")
+	}
+	return nil
+}
+
+func message(treasury string, body []byte) []byte {
+	m := make([]byte, 0, len(domain)+len(treasury)+1+len(body))
+	m = append(append(m, domain...), treasury...)
+	return append(append(m, '\n'), body...)
+}
+
+// Append appends the form in which blocks carry the batch.
+func (b *Batch) Append(dst []byte) []byte {
+	dst = append(append(dst, b.Key[:]...), b.Signature[:]...)
+	return codec.AppendBytes(dst, b.Body)
+}
+
+// ReadBatch reads what Append wrote, or fails r and returns nil. The body aliases r's input.
+func ReadBatch(r *codec.Reader, n bitcoin.Network) *Batch {
+	var key [32]byte
+	var sig [64]byte
+	r.Fill(key[:])
+	r.Fill(sig[:])
+	body := r.Bytes(MaxBody)
+	if r.Err() != nil {
+		return nil
+	}
+	b, err := Parse(n, key, sig, body)
+	if err != nil {
+		r.Fail("batch: %v", err)
+	}
+	return b
+}

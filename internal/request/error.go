@@ -1,0 +1,110 @@
+package request
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// Code tells programs what went wrong. Codes are part of the API and never change.
+type Code string
+
+// After these the outcome is unknown, and the client retries the same id.
+const (
+	CodeOverloaded  Code = "overloaded"
+	CodeNoQuorum    Code = "no_quorum"
+	CodeRecovering  Code = "recovering"
+	CodeHalted      Code = "halted"
+	CodeTimeout     Code = "timeout"
+	CodeUnavailable Code = "unavailable" // the signer can't be reached, or failed in some other way
+)
+
+// These refuse a call or an item as it was written. Nothing is recorded, and no id is used up.
+const (
+	CodeMalformed        Code = "malformed"
+	CodeTooLarge         Code = "too_large"
+	CodeInvalidID        Code = "invalid_id"
+	CodeInvalidAddress   Code = "invalid_address"
+	CodeInvalidAmount    Code = "invalid_amount"
+	CodeInvalidApproval  Code = "invalid_approval"
+	CodeBadSignature     Code = "bad_signature"
+	CodeBadCredential    Code = "bad_credential"
+	CodeUnknownRequester Code = "unknown_requester"
+	CodeForbidden        Code = "forbidden"
+	CodeNotFound         Code = "not_found"
+	CodeCursorExpired    Code = "cursor_expired"
+	CodeConflict         Code = "conflict"
+)
+
+// These are recorded with a Refused request. Its id will never be paid.
+const (
+	CodeInsufficientFunds Code = "insufficient_funds"
+	CodeAmountLimit       Code = "amount_limit"
+	CodeVolumeLimit       Code = "volume_limit"
+	CodeAddressDenied     Code = "address_denied"
+)
+
+// Error is an error that a requester sees.
+type Error struct {
+	Code       Code
+	Message    string        // for people; it may change
+	Field      string        // the field at fault, if there is one
+	RetryAfter time.Duration // when a retry is worth making, if the signer knows
+}
+
+// Errorf makes an Error about a field, which may be "".
+func Errorf(code Code, field, format string, args ...any) *Error {
+	return &Error{Code: code, Field: field, Message: fmt.Sprintf(format, args...)}
+}
+
+// Error returns the field, the message and the code.
+func (e *Error) Error() string {
+	if e.Field == "" {
+		return fmt.Sprintf("%s (%s)", e.Message, e.Code)
+	}
+	return fmt.Sprintf("%s: %s (%s)", e.Field, e.Message, e.Code)
+}
+
+// Final reports whether the answer is a definite no. If it isn't, the request may still be paid,
+// and only a retry under the same id is safe. A code that this version doesn't know is not final.
+func (e *Error) Final() bool {
+	switch e.Code {
+	case CodeMalformed, CodeTooLarge, CodeInvalidID, CodeInvalidAddress, CodeInvalidAmount,
+		CodeInvalidApproval, CodeBadSignature, CodeBadCredential, CodeUnknownRequester,
+		CodeForbidden, CodeNotFound, CodeCursorExpired, CodeConflict,
+		CodeInsufficientFunds, CodeAmountLimit, CodeVolumeLimit, CodeAddressDenied:
+		return true
+	}
+	return false
+}
+
+// Refusal explains a Refused request's code, or a conflict.
+func Refusal(code Code) *Error {
+	switch code {
+	case CodeInsufficientFunds:
+		return Errorf(code, "amount", "the treasury can't pay this after the requests before it")
+	case CodeAmountLimit:
+		return Errorf(code, "amount", "the amount is above the policy's largest withdrawal")
+	case CodeVolumeLimit:
+		return Errorf(code, "amount", "the amount would exceed the policy's rolling volume limit")
+	case CodeAddressDenied:
+		return Errorf(code, "address", "the policy doesn't allow payments to this address")
+	case CodeConflict:
+		return Errorf(code, "id", "the id is already used with another address or amount, and that request stands")
+	}
+	return Errorf(code, "", "the request was refused")
+}
+
+// Malformed explains a JSON decoder's error about a body.
+func Malformed(err error) *Error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return Errorf(CodeMalformed, "body", "the JSON is empty or cut short")
+	}
+	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return Errorf(CodeMalformed, "body", "bad JSON at byte %d: %.200v", syntax.ByteOffset, syntax.Err)
+	}
+	return Errorf(CodeMalformed, "body", "%.200v", err)
+}

@@ -1,0 +1,86 @@
+package request
+
+import (
+	"strconv"
+
+	"quorate/internal/bitcoin"
+)
+
+// NewWithdrawal checks one withdrawal, and sets Invalid if it is bad. Signers and the client both
+// use it, so they agree on what is valid.
+func NewWithdrawal(n bitcoin.Network, id, address string, amount bitcoin.Amount) Withdrawal {
+	if bad := CheckID(id); bad != nil {
+		return Withdrawal{Invalid: bad}
+	}
+	script, err := bitcoin.ParseAddress(n, address)
+	if err != nil {
+		return invalid(id, Errorf(CodeInvalidAddress, "address", "%.200v", err))
+	}
+	if bad := checkAmount(amount, bitcoin.Dust(script)); bad != nil {
+		return invalid(id, bad)
+	}
+	return Withdrawal{ID: id, Script: script, Amount: amount}
+}
+
+func invalid(id string, why *Error) Withdrawal {
+	if CheckID(id) != nil {
+		id = ""
+	}
+	return Withdrawal{ID: id, Invalid: why}
+}
+
+// CheckID accepts 1 to MaxID printable ASCII characters. An id is taken exactly: case and spaces
+// count.
+func CheckID(id string) *Error {
+	for i := range len(id) {
+		if id[i] < ' ' || id[i] > '~' {
+			return Errorf(CodeInvalidID, "id", "character %d of the id is not printable ASCII", i+1)
+		}
+	}
+	if id == "" || len(id) > MaxID {
+		return Errorf(CodeInvalidID, "id", "the id has %d characters, and must have 1 to %d", len(id), MaxID)
+	}
+	return nil
+}
+
+func checkAmount(amount, dust bitcoin.Amount) *Error {
+	switch {
+	case amount <= 0:
+		return Errorf(CodeInvalidAmount, "amount", "the amount must be above zero")
+	case amount > bitcoin.MaxAmount:
+		return Errorf(CodeInvalidAmount, "amount", "the amount is above the %d satoshis that can exist", int64(bitcoin.MaxAmount))
+	case amount < dust:
+		return Errorf(CodeInvalidAmount, "amount", "the amount is dust: this address takes at least %d satoshis", int64(dust))
+	}
+	return nil
+}
+
+// Body builds the text that Parse reads. The zero value is empty.
+type Body struct{ text []byte }
+
+// Add appends a withdrawal that NewWithdrawal accepts.
+func (b *Body) Add(id, address string, amount bitcoin.Amount) {
+	before := `,{"id":`
+	if b.text == nil {
+		before = `{"withdrawals":[{"id":`
+	}
+	t := AppendID(append(b.text, before...), id)
+	t = append(append(t, `,"address":"`...), address...)
+	t = strconv.AppendInt(append(t, `","amount":`...), int64(amount), 10)
+	b.text = append(t, '}')
+}
+
+// Bytes returns the body. Call it after the last Add.
+func (b *Body) Bytes() []byte { return append(b.text, "]}"...) }
+
+// AppendID appends an id that CheckID accepts, as a JSON string.
+func AppendID(dst []byte, id string) []byte {
+	dst = append(dst, '"')
+	for i := range len(id) {
+		if id[i] == '"' || id[i] == '\\' {
+			dst = append(dst, '\\')
+		}
+		dst = append(dst, id[i])
+	}
+	return append(dst, '"')
+}
