@@ -1,0 +1,73 @@
+// Package workload describes what a benchmark plays: coins, withdrawals and
+// faults, each a stream of rows in order of time.
+//
+// A Workload comes from files (Open) or from a seed (Generate), and can be
+// written to files (Write). Its streams can be read any number of times and
+// give the same rows each time, so nobody has to keep a long one in memory.
+package workload
+
+import (
+	"iter"
+	"strconv"
+	"time"
+)
+
+// Signers and Threshold are the shape of every group that a workload runs on.
+const (
+	Signers   = 7
+	Threshold = 5
+)
+
+// MaxTreasuries bounds the treasury numbers, so that a mistyped one cannot
+// start a million groups.
+const MaxTreasuries = 4096
+
+// Workload is one benchmark's input. A stream ends after its first error.
+type Workload struct {
+	Treasuries  int
+	Coins       iter.Seq2[Coins, error]
+	Withdrawals iter.Seq2[Withdrawal, error]
+	Faults      []Fault
+}
+
+// Coins is Count coins of Amount satoshis. At time zero they exist before the
+// run; later they are deposits.
+type Coins struct {
+	At       time.Duration
+	Treasury int
+	Amount   int64
+	Count    int64
+}
+
+// Withdrawal is one send of a request. Its id, address and amount go to the
+// client as they are, so a workload can hold requests that must be refused.
+type Withdrawal struct {
+	At       time.Duration
+	Treasury int
+	ID       string
+	Address  string
+	Amount   int64
+	Via      Via
+}
+
+// Via says where a withdrawal is sent: a signer's number for one try there,
+// or one of the constants below.
+type Via int
+
+const (
+	// ViaClient lets the client choose, retry and fail over.
+	ViaClient Via = -1
+	// ViaAll is one try at each signer.
+	ViaAll Via = -2
+)
+
+// String returns the form that the files use.
+func (v Via) String() string {
+	switch v {
+	case ViaClient:
+		return ""
+	case ViaAll:
+		return "all"
+	}
+	return strconv.Itoa(int(v))
+}
