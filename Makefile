@@ -1,0 +1,40 @@
+# Building needs only Go and a C compiler. Linters are installed under .tools on first use.
+
+VERSION ?= $(shell git describe --tags --match 'v[0-9]*' --always --dirty 2>/dev/null || echo unknown)
+GO_BUILD := CGO_ENABLED=1 go build -trimpath -ldflags '-X main.version=$(VERSION)'
+RELEASE = quorate-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+
+GOLANGCI_VERSION := v2.15.0
+GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
+
+# PKGS narrows test and lint: make lint PKGS=./internal/order/...
+PKGS ?= ./...
+
+.PHONY: build demo test lint release clean
+
+build:
+	$(GO_BUILD) -o bin/quorate ./cmd/quorate
+
+demo: build
+	bin/quorate demo
+
+test:
+	go test $(PKGS)
+
+lint: $(GOLANGCI)
+	go vet $(PKGS)
+	$(GOLANGCI) run $(PKGS)
+
+release:
+	rm -rf dist/$(RELEASE)
+	mkdir -p dist/$(RELEASE)
+	$(GO_BUILD) -o dist/$(RELEASE)/quorate ./cmd/quorate
+	cp -R $(wildcard README.md CHANGELOG.md LICENSE) docs packaging/quorate.service dist/$(RELEASE)
+	cd dist && tar -czf $(RELEASE).tar.gz $(RELEASE) && sha256sum $(RELEASE).tar.gz > $(RELEASE).tar.gz.sha256
+	rm -rf dist/$(RELEASE)
+
+clean:
+	rm -rf bin dist
+
+$(GOLANGCI):
+	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_VERSION)
