@@ -1,0 +1,191 @@
+package order
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// senderBudget bounds the bytes of waiting blocks and of twins held on one peer's word.
+	senderBudget = 48 << 20
+	minCharge    = 4 << 10
+	// minWindow is the least number of rounds past the top for which blocks are kept waiting.
+	minWindow = 16
+)
+
+// round holds what is known of one round.
+type round struct {
+	vertices []*vertex // accepted and waiting
+	authors  Set       // who has an accepted block
+	ordered  Set       // whose place is settled
+	slots    []slot    // by author
+	quorumAt time.Time // when authors became a quorum
+}
+
+// vertex is a block and its standing in the DAG.
+type vertex struct {
+	*Block
+	sender  int
+	charge  int       // what it takes of the sender's budget
+	since   time.Time // when it arrived
+	missing int       // parents still awaited
+	twin    bool      // its place already had a block
+	stored  bool      // the caller has it on disk already
+
+	accepted   bool
+	linked     bool      // in the history of one of this signer's own blocks
+	parents    []*vertex // those not in settled places
+	certifies  []*vertex // blocks two rounds back that a quorum of its parents support
+	certifiers Set
+	visit      uint64
+	tally      int // scratch, valid while visit is current
+}
+
+var emptyRound round
+
+// peek returns round r for reading.
+func (o *Orderer) peek(r uint64) *round {
+	if row := o.rounds[r]; row != nil {
+		return row
+	}
+	return &emptyRound
+}
+
+func (o *Orderer) round(r uint64) *round {
+	row := o.rounds[r]
+	if row == nil {
+		row = &round{slots: make([]slot, o.group.size())}
+		o.rounds[r] = row
+	}
+	return row
+}
+
+// Add takes a verified block from a peer. It is accepted once its ancestors are.
+// Add reports false if the block is too far ahead to keep: the signer may have to catch up.
+func (o *Orderer) Add(now time.Time, sender int, b *Block) bool {
+	if b.Round > max(o.top, o.next)+max(o.group.Depth, minWindow) {
+		return false
+	}
+	if o.blocks[b.Ref] != nil || b.Round < o.Floor() {
+		return true
+	}
+	v := &vertex{Block: b, sender: sender, since: now, charge: max(len(b.Bytes), minCharge)}
+	v.twin = o.noteTwin(b)
+	// A twin is only ever needed as somebody's ancestor.
+	unneeded := o.Settled(b.Ref) || v.twin && o.wanted[b.Ref] == nil
+	overBudget := o.charged[sender]+v.charge > senderBudget && (v.twin || !o.hasParents(b))
+	if !unneeded && !overBudget {
+		o.insert(now, v)
+	}
+	return true
+}
+
+// Restore takes back a block from the signer's own disk. Blocks come in the order they were stored.
+// Ordered ones are kept too, because a peer that lags may ask for them.
+func (o *Orderer) Restore(now time.Time, b *Block) {
+	if b.Author == o.self {
+		o.last = max(o.last, b.Round)
+	}
+	if o.blocks[b.Ref] == nil && b.Round >= o.Floor() {
+		o.insert(now, &vertex{Block: b, sender: o.self, since: now, stored: true})
+	}
+}
+
+// noteTwin reports whether another block holds b's place, and keeps the first such pair.
+func (o *Orderer) noteTwin(b *Block) bool {
+	for _, v := range o.peek(b.Round).vertices {
+		if v.Author == b.Author {
+			if o.twins[b.Author][0] == nil {
+				o.twins[b.Author] = [2]*Block{v.Block, b}
+			}
+			return true
+		}
+	}
+	return false
+}
+
+func (o *Orderer) present(ref Ref) bool {
+	v := o.blocks[ref]
+	return v != nil && v.accepted || o.Settled(ref)
+}
+
+func (o *Orderer) hasParents(b *Block) bool {
+	return !slices.ContainsFunc(b.Parents, func(p Ref) bool { return !o.present(p) })
+}
+
+func (o *Orderer) insert(now time.Time, v *vertex) {
+	row := o.round(v.Round)
+	row.vertices = append(row.vertices, v)
+	o.blocks[v.Ref] = v
+	o.charged[v.sender] += v.charge
+	for _, p := range v.Parents {
+		if !o.present(p) {
+			o.await(now, p, v)
+		}
+	}
+	if v.missing == 0 {
+		o.acceptAll(now, []*vertex{v})
+	}
+}
+
+// acceptAll accepts the ready vertices, and every waiting one that this completes.
+func (o *Orderer) acceptAll(now time.Time, ready []*vertex) {
+	for i := 0; i < len(ready); i++ {
+		o.accept(now, ready[i])
+		ready = o.resolve(ready[i].Ref, ready)
+	}
+}
+
+func (o *Orderer) accept(now time.Time, v *vertex) {
+	v.accepted = true
+	if !v.twin {
+		o.refund(v)
+	}
+	if !v.stored {
+		o.fresh = append(o.fresh, v.Block)
+	}
+	if !o.Settled(v.Ref) {
+		o.loose = append(o.loose, v)
+		for _, p := range v.Parents {
+			if !o.Settled(p) {
+				v.parents = append(v.parents, o.blocks[p])
+			}
+		}
+		o.weigh(v)
+	}
+	o.latest[v.Author] = max(o.latest[v.Author], v.Round)
+	if v.Author == o.self {
+		o.last = max(o.last, v.Round) // also a block that an old disk has forgotten
+	}
+	row := o.round(v.Round)
+	row.authors = row.authors.With(v.Author)
+	o.noteArrival(now, v, row)
+}
+
+func (o *Orderer) refund(v *vertex) {
+	o.charged[v.sender] -= v.charge
+	v.charge = 0
+}
+
+// forget removes v from the index. Waiting lists notice that through held.
+func (o *Orderer) forget(v *vertex) {
+	o.refund(v)
+	delete(o.blocks, v.Ref)
+	v.parents, v.certifies = nil, nil
+}
+
+func (o *Orderer) held(v *vertex) bool { return o.blocks[v.Ref] == v }
+
+// finish moves past the decided round, and drops the round that falls below the floor.
+func (o *Orderer) finish() {
+	floor := o.Floor()
+	o.next++
+	if o.Floor() > floor {
+		for _, v := range o.peek(floor).vertices {
+			o.forget(v)
+		}
+		delete(o.rounds, floor)
+	}
+	o.loose = slices.DeleteFunc(o.loose, func(v *vertex) bool { return o.Settled(v.Ref) })
+	o.moved = true
+}

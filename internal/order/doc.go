@@ -1,0 +1,16 @@
+// Package order lets a group agree on one sequence of blocks, with no leader.
+//
+// In each round every signer signs one [Block] that references a quorum of the round before. The
+// blocks form a DAG, and each signer reads the same sequence of epochs out of its own copy, with no
+// further messages. The rule is Mysticeti's, with every signer's block a slot in every round.
+//
+// An [Orderer] is a pure state machine: it has no disk, socket or clock. Start with orderer.go.
+// Then dag.go takes blocks in, decide.go orders them, pace.go makes the signer's own, and fetch.go
+// asks for what is missing.
+//
+// The caller must:
+//   - pass only blocks whose signature it has checked;
+//   - store what [Orderer.Accepted] returns, and after [Orderer.Propose] sync it all before it
+//     sends the block or calls [Orderer.Decide]. That is why an ordered block is on a quorum of
+//     disks, and why a signer that restarts never signs two blocks in a round.
+package order

@@ -1,0 +1,127 @@
+package order
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"time"
+
+	"quorate/internal/codec"
+)
+
+// Orderer is one signer's view of the DAG.
+//
+// Invariants:
+//   - Rounds below next are decided. A place (an author and a round) is settled once a block in it
+//     is ordered, or it lies below the floor. Nothing is ever ordered from a settled place, and no
+//     decision looks at one.
+//   - Every parent of an accepted block is accepted or in a settled place. So the only history
+//     that a signer needs, to join in, is a [Progress].
+type Orderer struct {
+	group *Group
+	self  int
+	key   ed25519.PrivateKey
+
+	next    uint64 // the first undecided round
+	top     uint64 // the highest round with accepted blocks of a quorum
+	rounds  map[uint64]*round
+	blocks  map[Ref]*vertex // accepted and waiting
+	loose   []*vertex       // accepted and not yet settled
+	fresh   []*Block        // accepted and not yet handed to the caller
+	latest  []uint64        // by author: the highest round accepted
+	twins   [][2]*Block     // by author: one pair of blocks for the same round
+	charged []int           // by sender: bytes held for it, see senderBudget
+	visit   uint64          // stamps vertices and slots during one walk
+
+	fetcher
+	pacer
+}
+
+// Progress is the state of the order between two epochs. It is the same at every signer.
+type Progress struct {
+	Next    uint64 // the first undecided round
+	Ordered []Set  // the authors ordered in each round just before Next, down to the floor
+}
+
+// Genesis is the progress of a new group.
+func Genesis() Progress { return Progress{Next: 1} }
+
+// Append appends the encoding of p.
+func (p Progress) Append(dst []byte) []byte {
+	dst = codec.AppendInt(binary.AppendUvarint(dst, p.Next), len(p.Ordered))
+	for _, s := range p.Ordered {
+		dst = codec.AppendInt(dst, int(s))
+	}
+	return dst
+}
+
+// ReadSet reads a set that was written with codec.AppendInt.
+func (g *Group) ReadSet(r *codec.Reader) Set { return Set(r.Int(int(Everyone(g.size())))) }
+
+// ReadProgress reads what [Progress.Append] wrote.
+func (g *Group) ReadProgress(r *codec.Reader) Progress {
+	p := Progress{Next: ReadRound(r)}
+	p.Ordered = make([]Set, r.Count(int(min(g.Depth, p.Next)), 1))
+	for i := range p.Ordered {
+		p.Ordered[i] = g.ReadSet(r)
+	}
+	return p
+}
+
+// New returns the orderer of signer self, which continues from p.
+func New(g *Group, self int, key ed25519.PrivateKey, p Progress) *Orderer {
+	o := &Orderer{
+		group: g, self: self, key: key, next: p.Next,
+		rounds: map[uint64]*round{}, blocks: map[Ref]*vertex{},
+		latest: make([]uint64, g.size()), twins: make([][2]*Block, g.size()), charged: make([]int, g.size()),
+		fetcher: fetcher{wanted: map[Ref]*want{}},
+		pacer:   pacer{timely: Everyone(g.size())},
+	}
+	for i, authors := range p.Ordered {
+		o.round(p.Next - uint64(len(p.Ordered)-i)).ordered = authors
+	}
+	return o
+}
+
+// Progress returns where the order stands.
+func (o *Orderer) Progress() Progress {
+	p := Progress{Next: o.next}
+	for r := o.Floor(); r < o.next; r++ {
+		p.Ordered = append(p.Ordered, o.peek(r).ordered)
+	}
+	return p
+}
+
+// Next returns the first undecided round, which is the number of the next epoch.
+func (o *Orderer) Next() uint64 { return o.next }
+
+// Floor returns the lowest round from which a block can still be ordered.
+func (o *Orderer) Floor() uint64 { return max(o.next, o.group.Depth+1) - o.group.Depth }
+
+// Settled reports whether the order is done with ref's place. If no epoch held ref by then, it is lost.
+func (o *Orderer) Settled(ref Ref) bool {
+	return ref.Round < o.Floor() || o.peek(ref.Round).ordered.Has(ref.Author)
+}
+
+// Accepted returns the blocks accepted since the last call, parents first, for the caller to store.
+func (o *Orderer) Accepted() []*Block {
+	fresh := o.fresh
+	o.fresh = nil
+	return fresh
+}
+
+// Latest returns the highest round in which a block by author was accepted.
+func (o *Orderer) Latest(author int) uint64 { return o.latest[author] }
+
+// Twins returns two blocks that author signed for one round, if any were seen. They are evidence
+// of a lie or of an old disk; either way the author stays a full member.
+func (o *Orderer) Twins(author int) (pair [2]*Block, ok bool) {
+	return o.twins[author], o.twins[author][0] != nil
+}
+
+// Earliest returns the earlier of two deadlines, where the zero time means none.
+func Earliest(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}

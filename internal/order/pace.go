@@ -1,0 +1,147 @@
+package order
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// maxRoundTime caps the estimate that the linger rests on, so that no peer can ratchet it up.
+	maxRoundTime = 250 * time.Millisecond
+	maxLinger    = 2 * time.Second
+	// usualLag is how far the decided rounds may trail the top before the order counts as stuck.
+	usualLag = 6
+)
+
+// pacer holds what decides when the signer makes its next block.
+type pacer struct {
+	last      uint64        // the highest round in which this signer may have signed a block
+	lastAt    time.Time     // when it made its last block
+	pace      time.Duration // the least time between its blocks
+	roundTime time.Duration // recent time from its own block to that round's quorum
+	timely    Set           // the peers worth lingering for
+}
+
+// SetPace sets the least time between the signer's own blocks. Longer rounds cost less CPU.
+func (o *Orderer) SetPace(pace time.Duration) { o.pace = pace }
+
+// RoundTime returns how long a round has taken lately.
+func (o *Orderer) RoundTime() time.Duration { return max(o.roundTime, o.pace) }
+
+// Abstain keeps the signer from making blocks up to round r, where an earlier life of it may have
+// made some. It is refused, and reports false, where the group may need the signer's block.
+func (o *Orderer) Abstain(r uint64) bool {
+	if r < max(o.top, o.next) {
+		o.last = max(o.last, r)
+	}
+	return r <= o.last
+}
+
+// lag returns by how many rounds more than usual the order trails.
+func (o *Orderer) lag() uint64 { return max(o.top, o.next+usualLag) - o.next - usualLag }
+
+// linger is how long to wait for more blocks of a round that has its quorum. It doubles while the
+// order is stuck: on an uneven network, quorums that keep missing each other decide nothing.
+func (o *Orderer) linger() time.Duration { return min(o.RoundTime()<<min(o.lag(), 12), maxLinger) }
+
+func (o *Orderer) noteArrival(now time.Time, v *vertex, row *round) {
+	if row.quorumAt.IsZero() || now.Sub(row.quorumAt) <= o.linger() {
+		o.timely = o.timely.With(v.Author)
+	}
+	if !row.quorumAt.IsZero() || row.authors.Len() < o.group.Quorum {
+		return
+	}
+	row.quorumAt = now
+	o.top = max(o.top, v.Round)
+	if v.Round == o.last && !o.lastAt.IsZero() {
+		o.roundTime += (min(now.Sub(o.lastAt), maxRoundTime) - o.roundTime) / 8
+	}
+}
+
+// Active reports whether the DAG itself needs more rounds: an urgent block is unordered, or a peer
+// has begun a round that this signer has not joined.
+func (o *Orderer) Active() bool {
+	joinable := o.top > o.last || o.top == o.last && o.peek(o.top+1).authors != 0
+	return joinable || slices.ContainsFunc(o.loose, func(v *vertex) bool { return v.Urgent })
+}
+
+// ownRound is the round of the signer's next block. It jumps over round r only if r-2 is decided:
+// if honest signers skipped rounds freely, liars could keep every slot short of certifiers.
+func (o *Orderer) ownRound() uint64 { return min(max(o.last+1, o.next+2), o.top+1) }
+
+// Due returns when the signer may make its next block, or false while it lacks a quorum to build on.
+func (o *Orderer) Due(now time.Time) (time.Time, bool) {
+	if o.top < o.last || o.top+1 < o.next {
+		return time.Time{}, false
+	}
+	due := now
+	if o.ownRound() <= o.top {
+		return due, true
+	}
+	// A signer whose pace leaves it outside the quorum of a round follows the others.
+	if at := o.lastAt.Add(o.pace); at.After(due) && o.peek(o.top+1).authors.Len() <= o.group.size()-o.group.Quorum {
+		due = at
+	}
+	if at := o.peek(o.top).quorumAt.Add(o.linger()); at.After(due) && o.awaited() != 0 {
+		due = at
+	}
+	return due, true
+}
+
+// awaited returns the peers whose block of the top round is still worth waiting for.
+func (o *Orderer) awaited() Set {
+	expected := o.timely
+	if o.lag() > 0 {
+		expected = Everyone(o.group.size())
+	}
+	return expected.Without(o.self) &^ o.peek(o.top).authors
+}
+
+// Propose makes, signs and accepts the signer's next block. Call it only when [Orderer.Due] allows.
+func (o *Orderer) Propose(now time.Time, payload []byte, content any, urgent bool) *Block {
+	b := &Block{Ref: Ref{Round: o.ownRound(), Author: o.self}, Urgent: urgent, Payload: payload, Content: content}
+	if b.Round > o.top && o.top > 0 {
+		o.timely &^= o.awaited()
+	}
+	b.Parents = o.chooseParents(b.Round)
+	o.group.Seal(b, o.key)
+	o.lastAt = now
+	o.insert(now, &vertex{Block: b, sender: o.self, since: now, linked: true})
+	return b
+}
+
+// chooseParents references one block of each author in the round before, and then the late blocks
+// that no block of this signer reaches yet.
+func (o *Orderer) chooseParents(r uint64) []Ref {
+	var parents []Ref
+	add := func(v *vertex) {
+		taken := slices.ContainsFunc(parents, func(p Ref) bool { return compareRefs(p, v.Ref) == 0 })
+		if !taken && len(parents) < parentsPerSigner*o.group.size() {
+			parents = append(parents, v.Ref)
+			link(v)
+		}
+	}
+	for _, v := range o.peek(r - 1).vertices {
+		if v.accepted {
+			add(v)
+		}
+	}
+	slices.SortStableFunc(o.loose, func(a, b *vertex) int { return cmp.Compare(b.Round, a.Round) })
+	for _, v := range o.loose {
+		if !v.linked && v.Round < r-1 {
+			add(v)
+		}
+	}
+	slices.SortFunc(parents, compareRefs)
+	return parents
+}
+
+func link(v *vertex) {
+	if !v.linked {
+		v.linked = true
+		for _, p := range v.parents {
+			link(p)
+		}
+	}
+}
