@@ -46,8 +46,8 @@ type Entry struct {
 
 // Update is one message of [Ledger.Follow]. The receiver may keep its slices.
 type Update struct {
-	// Mempool lists unconfirmed transactions that spend the address's coins, and were not listed
-	// before on this stream. None is listed after the entry that confirms it. A listed transaction
+	// Mempool lists unconfirmed transactions that spend the address's coins. One may be listed twice,
+	// or confirm without being listed, but none is listed after the entry that confirms it. It
 	// stays in the mempool until it confirms or the stream ends.
 	Mempool []bitcoin.TxID
 	Entries []Entry
