@@ -62,7 +62,7 @@ type Log interface {
 	Sync() error
 	// Read visits the records whose key is at least from, synced or not, in the order in which they
 	// were appended, until each returns false. The caller may keep a record. If Prune or Trim drops
-	// records that a Read has yet to reach, the Read may leave them out.
+	// records that a Read has yet to reach, the Read starts later or ends early, but leaves no gap.
 	Read(from uint64, each func(key uint64, record []byte) bool) error
 	// Prune drops the oldest segments, as long as all their keys are less than below.
 	// The segment being written always stays.

@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base32"
 	"errors"
 	"fmt"
 	"math/big"
@@ -22,17 +23,26 @@ var ErrWrongKey = errors.New("the server has another identity key than expected"
 
 // Server returns a configuration that proves possession of key.
 func Server(key ed25519.PrivateKey) *tls.Config {
-	return &tls.Config{
-		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{Certificate(key)},
-		SessionTicketsDisabled: true, // every connection proves its keys afresh
-	}
+	config := serverConfig()
+	config.Certificates = []tls.Certificate{Certificate(key)}
+	return config
+}
+
+func serverConfig() *tls.Config {
+	// Without tickets, every connection proves its keys afresh.
+	return &tls.Config{MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true}
+}
+
+// Name returns the server name by which a client asks for a key.
+func Name(key ed25519.PublicKey) string {
+	return strings.ToLower(base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(key)) + ".quorate"
 }
 
 // Client returns a configuration that accepts only a server which holds pin.
 func Client(pin ed25519.PublicKey) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
+		ServerName: Name(pin),
 		// This turns off the checks of chain and name. The handshake signature is still checked.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {

@@ -62,3 +62,17 @@ func TestIsLoopback(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyringAnswersForEachOfItsKeys(t *testing.T) {
+	var ring Keyring
+	for seed := range byte(2) {
+		_, private := key(seed)
+		ring.Add(private)
+	}
+	for seed, want := range []error{nil, nil, ErrWrongKey} {
+		pin, _ := key(byte(seed))
+		if err := handshake(t, ring.Server(), Client(pin)); !errors.Is(err, want) {
+			t.Errorf("key %d: got %v, want %v", seed, err, want)
+		}
+	}
+}

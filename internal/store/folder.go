@@ -1,0 +1,196 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A data folder holds a lock file and up to three disks, each a folder. A disk is built as "new",
+// used as "current" and set aside as "damaged". Each step is one rename, so a crash never leaves
+// half a disk, and a part that is missing from "current" is damage.
+const (
+	lockFile   = "LOCK"
+	newDir     = "new"
+	currentDir = "current"
+	damagedDir = "damaged"
+
+	formatFile    = "FORMAT"
+	formatText    = "quorate data folder, format %d\n"
+	formatVersion = 1
+
+	stateDir, blocksDir, historyDir = "state", "blocks", "history"
+)
+
+// Options are the optional settings of [Open].
+type Options struct {
+	Cache *Cache       // nil: a small one for this folder alone
+	Log   *slog.Logger // nil: silent
+	FS    vfs.FS       // nil: the operating system's
+}
+
+// Folder is a [Disk] in a locked folder.
+type Folder struct {
+	Disk
+	parts []io.Closer // in the order opened
+}
+
+// Open locks dir and opens the disk in it, or creates an empty one if there is none.
+func Open(dir string, o Options) (*Folder, error) {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
+	}
+	if o.Cache == nil {
+		o.Cache = NewCache(32<<20, 1)
+		defer o.Cache.Close()
+	}
+	f := new(Folder)
+	if err := f.open(dir, o); err != nil {
+		_ = f.Close()
+		return nil, fmt.Errorf("open %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+func (f *Folder) open(dir string, o Options) error {
+	held, err := lock(o.FS, dir)
+	if err != nil {
+		return err
+	}
+	f.parts = append(f.parts, held)
+
+	disk := filepath.Join(dir, currentDir)
+	if _, err = o.FS.Stat(disk); errors.Is(err, fs.ErrNotExist) {
+		err = create(dir, o)
+	}
+	if err != nil {
+		return err
+	}
+	if err := checkFormat(o.FS, filepath.Join(disk, formatFile)); err != nil {
+		return err
+	}
+	// The run that made or set aside the disk may have died before it synced the rename.
+	if err := syncDir(o.FS, dir); err != nil {
+		return err
+	}
+	state, err := openKV(filepath.Join(disk, stateDir), o)
+	if err != nil {
+		return err
+	}
+	f.State, f.parts = state, append(f.parts, state)
+	if f.Blocks, err = f.openLog(filepath.Join(disk, blocksDir), o); err != nil {
+		return err
+	}
+	f.History, err = f.openLog(filepath.Join(disk, historyDir), o)
+	return err
+}
+
+func (f *Folder) openLog(dir string, o Options) (Log, error) {
+	l, err := openLog(o.FS, dir, segmentSize)
+	if err != nil {
+		return nil, err
+	}
+	f.parts = append(f.parts, l)
+	return l, nil
+}
+
+// Close syncs everything and unlocks the folder. Operations that start later return an error.
+func (f *Folder) Close() (err error) {
+	for ; len(f.parts) > 0; f.parts = f.parts[:len(f.parts)-1] {
+		err = errors.Join(err, f.parts[len(f.parts)-1].Close())
+	}
+	return err
+}
+
+// SetAside moves the disk of a closed folder to dir/damaged, in place of any earlier one.
+// The next [Open] finds an empty disk.
+func SetAside(dir string) error { return setAside(vfs.Default, dir) }
+
+func setAside(files vfs.FS, dir string) error {
+	held, err := lock(files, dir)
+	if err != nil {
+		return err
+	}
+	defer release(held)
+	disk, damaged := filepath.Join(dir, currentDir), filepath.Join(dir, damagedDir)
+	if _, err := files.Stat(disk); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := files.RemoveAll(damaged); err != nil {
+		return err
+	}
+	if err := files.Rename(disk, damaged); err != nil {
+		return err
+	}
+	return syncDir(files, dir)
+}
+
+func lock(files vfs.FS, dir string) (io.Closer, error) {
+	if err := makeDir(files, dir); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dir, lockFile)
+	if files == vfs.Default {
+		// Within one process the lock goes by name, so every spelling must give the same one.
+		resolved, err := filepath.EvalSymlinks(dir)
+		if err != nil {
+			return nil, err
+		}
+		if path, err = filepath.Abs(filepath.Join(resolved, lockFile)); err != nil {
+			return nil, err
+		}
+	}
+	held, err := files.Lock(path)
+	if _, unopened := errors.AsType[*fs.PathError](err); err != nil && !unopened {
+		return nil, fmt.Errorf("%w (%v)", ErrLocked, err)
+	}
+	return held, err
+}
+
+func create(dir string, o Options) error {
+	disk := filepath.Join(dir, newDir)
+	if err := o.FS.RemoveAll(disk); err != nil {
+		return err
+	}
+	if err := createKV(filepath.Join(disk, stateDir), o); err != nil {
+		return err
+	}
+	for _, name := range []string{blocksDir, historyDir} {
+		if err := createLog(o.FS, filepath.Join(disk, name)); err != nil {
+			return err
+		}
+	}
+	if err := writeFile(o.FS, filepath.Join(disk, formatFile), fmt.Appendf(nil, formatText, formatVersion)); err != nil {
+		return err
+	}
+	return o.FS.Rename(disk, filepath.Join(dir, currentDir))
+}
+
+func checkFormat(files vfs.FS, path string) error {
+	file, err := files.Open(path)
+	if err != nil {
+		return missingIsDamage(err)
+	}
+	defer release(file)
+	text, err := io.ReadAll(io.LimitReader(file, 100))
+	if err != nil {
+		return err
+	}
+	var version int
+	if _, err := fmt.Sscanf(string(text), formatText, &version); err != nil {
+		return damage("%s names no format", path)
+	}
+	if version != formatVersion {
+		// Not ErrCorrupt: the data is probably sound, and must not be set aside.
+		return fmt.Errorf("the folder has format %d, and this version of the program reads only format %d", version, formatVersion)
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+// Cache is the memory that the folders of one process share.
+type Cache struct {
+	blocks   *pebble.Cache
+	memtable int64
+}
+
+// NewCache returns a cache that keeps about size bytes of recently read data for the given number
+// of groups. Their write buffers take up to half as much again, or 512 KiB a group if that is more.
+// Memory is taken only as it is used.
+func NewCache(size int64, groups int) *Cache {
+	n := int64(max(groups, 1))
+	// A restart replays about one memtable, and a stall lasts as long as it takes to flush one.
+	memtable := min(max(size/(4*n), 256<<10), 8<<20)
+	// Pebble charges each store's two memtables to the cache.
+	return &Cache{pebble.NewCache(size + 2*n*memtable), memtable}
+}
+
+// Close frees the cache once the folders that use it are closed.
+func (c *Cache) Close() { c.blocks.Unref() }
+
+func pebbleOptions(o Options, b *breaker) *pebble.Options {
+	options := &pebble.Options{
+		FS:     shield{o.FS, b},
+		Cache:  o.Cache.blocks,
+		Logger: pebbleLogger{o.Log, b},
+		// Named, so that a newer Pebble doesn't change the format unasked.
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+
+		MemTableSize:                uint64(o.Cache.memtable),
+		MemTableStopWritesThreshold: 4,
+		WALBytesPerSync:             512 << 10, // so that the fsync which ends a WAL is short
+		L0CompactionThreshold:       4,
+		// In effect never: a write that waits for compactions would hang if they failed.
+		// A backlog slows reads, and that slows intake.
+		L0StopWritesThreshold: 1000,
+		MaxManifestFileSize:   4 << 20,
+		MaxOpenFiles:          4096,
+
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = b.trip(damage("%s: %v", info.Path, info.Details)) },
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, pebble.ErrClosed) {
+					_ = b.trip(classify(err))
+				}
+			},
+		},
+	}
+	options.TargetFileSizes[0] = 4 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
+	// Most of the data is hashes and scripts, and the core is scarcer than the disk.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Experimental.ReadSamplingMultiplier = -1 // reads start no compactions
+	options.Experimental.FileCacheShards = 1
+	options.Experimental.CompactionScheduler = new(oneCompaction)
+	return options
+}
+
+// oneCompaction lets a store run one compaction at a time; Pebble asks again when one ends.
+// Pebble's own scheduler would wake ten times a second for every idle group.
+type oneCompaction struct{ running atomic.Bool }
+
+func (c *oneCompaction) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	return c.running.CompareAndSwap(false, true), c
+}
+
+func (c *oneCompaction) Done()                                           { c.running.Store(false) }
+func (*oneCompaction) Register(int, pebble.DBForCompaction)              {}
+func (*oneCompaction) Unregister()                                       {}
+func (*oneCompaction) UpdateGetAllowedWithoutPermission()                {}
+func (*oneCompaction) Started()                                          {}
+func (*oneCompaction) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*oneCompaction) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+
+type pebbleLogger struct {
+	log     *slog.Logger
+	breaker *breaker
+}
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.log.Warn("storage engine", "detail", fmt.Sprintf(format, args...))
+}
+
+// Fatalf stops the program for a broken invariant, but not for what follows from a known failure.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	if l.breaker.err() == nil {
+		panic(fmt.Sprintf(format, args...))
+	}
+}
