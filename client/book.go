@@ -1,0 +1,215 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"quorate/internal/request"
+)
+
+// call is one use of Send. Calls with the same id are independent: each is submitted, and gets the
+// answer that fits its own content.
+type call struct {
+	Withdrawal
+	lane     *lane
+	until    Status // Received or Confirmed
+	progress func(Result, error)
+
+	// Guarded by the book's lock. A call is open until it is acknowledged, then waits in
+	// book.acked until it is done.
+	status   Status // the furthest reported
+	done     bool
+	doubted  bool
+	scope    *scope
+	verdicts tally[verdict]
+	place    *list.Element // in book.acked
+	acker    int
+	ackedAt  time.Time
+	checked  time.Time // the acknowledgement, or the last look-up
+}
+
+func (c *call) open() bool { return !c.done && c.place == nil }
+
+// scope is the calls that end with one context. They share one watch on it.
+type scope struct {
+	done  <-chan struct{}
+	calls map[*call]struct{}
+	stop  func() bool
+}
+
+// notice is a progress call that is due.
+type notice struct {
+	call   *call
+	result Result
+	err    error
+	last   bool
+}
+
+// book holds every call until its last answer. One lock guards it, its calls and the lanes'
+// queues. Progress functions run outside that lock, in the order of their notices.
+type book struct {
+	maxPending int
+	noticed    chan struct{} // wakes notify
+	doubt      chan struct{} // wakes the sweep
+	anchored   chan struct{} // closed at the first anchor
+
+	mu      sync.Mutex
+	closed  bool
+	pending int // calls whose last notice is still to be delivered
+	byID    map[string][]*call
+	scopes  map[<-chan struct{}]*scope
+	notices []notice
+
+	// For confirm.go.
+	acked   list.List // of *call, by checked
+	doubts  []*call
+	anchors int           // how many times the stream has started afresh
+	usual   time.Duration // from acknowledgement to confirmation, lately
+	missed  miss
+}
+
+func newBook(maxPending int) *book {
+	return &book{
+		maxPending: maxPending,
+		noticed:    make(chan struct{}, 1),
+		doubt:      make(chan struct{}, 1),
+		anchored:   make(chan struct{}),
+		byID:       make(map[string][]*call),
+		scopes:     make(map[<-chan struct{}]*scope),
+	}
+}
+
+func wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// add enters a call and queues it in its lane. The call ends when ctx does.
+func (b *book) add(ctx context.Context, c *call, lastProblem func() error) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.closed {
+		return errClosed
+	}
+	// Cancelled calls stay in the queue until the lane reaches them, so it is bounded too.
+	if b.pending >= b.maxPending || len(c.lane.queue) >= b.maxPending {
+		return request.Errorf(CodeOverloaded, "", "the client already has %d withdrawals pending, and didn't send this one", b.maxPending)
+	}
+	b.pending++
+	b.byID[c.ID] = append(b.byID[c.ID], c)
+	if ctx.Done() != nil {
+		c.scope = b.scopeOf(ctx, lastProblem)
+		c.scope.calls[c] = struct{}{}
+	}
+	c.lane.push(c)
+	return nil
+}
+
+func (b *book) scopeOf(ctx context.Context, lastProblem func() error) *scope {
+	if s := b.scopes[ctx.Done()]; s != nil {
+		return s
+	}
+	s := &scope{done: ctx.Done(), calls: make(map[*call]struct{})}
+	s.stop = context.AfterFunc(ctx, func() {
+		err := interrupted(ctx.Err(), lastProblem())
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		for c := range s.calls {
+			b.abandon(c, err)
+		}
+	})
+	b.scopes[s.done] = s
+	return s
+}
+
+// settle acts on an answer that is believed. The caller holds the lock, as for the methods below.
+func (b *book) settle(c *call, r *Result, signer int, now time.Time) {
+	switch {
+	case r.Error != nil:
+		b.finish(c, *r, r.Error.Err())
+	case r.Status >= c.until:
+		b.finish(c, *r, nil)
+	default:
+		if c.status == Unknown {
+			c.status, c.ackedAt = r.Status, now
+			b.post(notice{call: c, result: *r})
+		}
+		c.verdicts, c.acker, c.checked = nil, signer, now
+		c.place = b.acked.PushBack(c)
+	}
+}
+
+// abandon ends a call without a signer's answer to it.
+func (b *book) abandon(c *call, err error) {
+	b.finish(c, Result{ID: c.ID, Status: c.status, Address: c.Address, Amount: c.Amount}, err)
+}
+
+func (b *book) finish(c *call, r Result, err error) {
+	if c.done {
+		return
+	}
+	c.done = true
+	b.unlist(c)
+	if rest := slices.DeleteFunc(b.byID[c.ID], func(other *call) bool { return other == c }); len(rest) > 0 {
+		b.byID[c.ID] = rest
+	} else {
+		delete(b.byID, c.ID)
+	}
+	if s := c.scope; s != nil {
+		if delete(s.calls, c); len(s.calls) == 0 {
+			s.stop()
+			delete(b.scopes, s.done)
+		}
+	}
+	b.post(notice{call: c, result: r, err: err, last: true})
+}
+
+func (b *book) unlist(c *call) {
+	if c.place != nil {
+		b.acked.Remove(c.place)
+		c.place = nil
+	}
+}
+
+func (b *book) post(n notice) {
+	if b.notices = append(b.notices, n); len(b.notices) == 1 {
+		wake(b.noticed)
+	}
+}
+
+// notify delivers notices until the book is closed and empty.
+func (b *book) notify() {
+	var due []notice
+	for closed := false; !closed; {
+		<-b.noticed
+		b.mu.Lock()
+		due, b.notices, closed = b.notices, due[:0], b.closed
+		for i := range due {
+			if due[i].last {
+				b.pending-- // before the call, so that it may send the next withdrawal
+			}
+		}
+		b.mu.Unlock()
+		for i := range due {
+			due[i].call.progress(due[i].result, due[i].err)
+		}
+		clear(due)
+	}
+}
+
+func (b *book) close() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.closed = true
+	for _, calls := range b.byID {
+		for _, c := range slices.Clone(calls) {
+			b.abandon(c, errClosed)
+		}
+	}
+	wake(b.noticed)
+}

@@ -1,0 +1,183 @@
+// Package client is the Go client of a Quorate group. It batches and signs withdrawals, retries
+// them under the same id, and steers around signers that are dead, frozen, slow or lying.
+//
+// Start with [Open] and [Client.Withdraw], or [Client.Send] for many withdrawals at once.
+//
+// An error that is a [*Error] and Final is a definite no, on which enough signers agreed to
+// include an honest one. After any other error the withdrawal may still be paid: send it again
+// under the same id, and never under a new one. A yes is taken on one signer's word.
+//
+// Inside, a withdrawal is a call in the book (book.go). A lane gathers calls into batches
+// (lane.go), and each batch (batch.go) consults signers (consult.go) that the router picks
+// (router.go). One event stream brings every confirmation (stream.go, confirm.go).
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"quorate/internal/directory"
+)
+
+// DefaultMaxPending is the default of [Config.MaxPending]. A pending withdrawal takes about 500
+// bytes.
+const DefaultMaxPending = 1_000_000
+
+// Config says which group a client talks to, and as whom.
+type Config struct {
+	Charter *Charter
+	// URLs are the signers' base URLs, in the order of the charter's members. Plain http is
+	// allowed only on loopback.
+	URLs []string
+	// Key is a requester's key. An operator's identity key also works, for reads.
+	Key ed25519.PrivateKey
+	// RootCAs, if set, lets a signer present a certificate from these authorities. Otherwise
+	// it must prove that it holds its identity key from the charter.
+	RootCAs *x509.CertPool
+	// Unbatched makes every withdrawal its own signed HTTP call, which costs every signer a
+	// signature check.
+	Unbatched bool
+	// MaxPending bounds the withdrawals that haven't had their last answer. Zero means
+	// DefaultMaxPending.
+	MaxPending int
+}
+
+// Load reads one treasury's charter and URLs from a directory file. The treasury is a name or an
+// address, or "" if the file has only one. The caller adds the Key.
+func Load(directoryFile, treasury string) (Config, error) {
+	d, err := directory.Load(directoryFile)
+	if err != nil {
+		return Config{}, err
+	}
+	t, err := d.Find(treasury)
+	if err != nil {
+		return Config{}, err
+	}
+	cfg := Config{Charter: t.Charter}
+	for _, s := range t.Signers {
+		cfg.URLs = append(cfg.URLs, s.API)
+	}
+	return cfg, nil
+}
+
+// Open is [Load] and [New] in one.
+func Open(directoryFile, treasury string, key ed25519.PrivateKey) (*Client, error) {
+	cfg, err := Load(directoryFile, treasury)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Key = key
+	return New(cfg)
+}
+
+// Client talks to one group. It is safe for concurrent use, and the more withdrawals share one,
+// the less each costs.
+type Client struct {
+	charter *Charter
+	key     ed25519.PrivateKey
+	signers []*endpoint
+	router  *router
+	book    *book
+	anyLane *lane   // for Send
+	viaLane []*lane // for SendVia, by signer
+
+	ctx        context.Context // ends at Close
+	cancel     context.CancelFunc
+	workers    sync.WaitGroup
+	confirming sync.Once
+
+	hedged, resent, streams atomic.Uint64
+}
+
+// New returns a client. It connects to no signer until it has something to ask.
+func New(cfg Config) (*Client, error) {
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	if cfg.MaxPending == 0 {
+		cfg.MaxPending = DefaultMaxPending
+	}
+	c := &Client{charter: cfg.Charter, key: cfg.Key, book: newBook(cfg.MaxPending)}
+	credential := &credential{key: cfg.Key, treasury: cfg.Charter.Address()}
+	for i, member := range cfg.Charter.Members {
+		e, err := newEndpoint(cfg.URLs[i], member, cfg.RootCAs, credential)
+		if err != nil {
+			return nil, err
+		}
+		c.signers = append(c.signers, e)
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.router = newRouter(len(c.signers), c.probe)
+	c.anyLane = c.startLane(anySigner, cfg.Unbatched)
+	for i := range c.signers {
+		c.viaLane = append(c.viaLane, c.startLane(i, cfg.Unbatched))
+	}
+	c.workers.Go(c.book.notify)
+	return c, nil
+}
+
+func (cfg Config) check() error {
+	switch {
+	case cfg.Charter == nil:
+		return errors.New("client: Config.Charter is missing")
+	case len(cfg.URLs) != cfg.Charter.Size():
+		return fmt.Errorf("client: Config.URLs has %d entries for %d signers", len(cfg.URLs), cfg.Charter.Size())
+	case len(cfg.Key) != ed25519.PrivateKeySize:
+		return errors.New("client: Config.Key is not an Ed25519 private key")
+	case cfg.MaxPending < 0:
+		return errors.New("client: Config.MaxPending is negative")
+	}
+	return nil
+}
+
+// Close ends every pending withdrawal with an error that is not final, and returns after the last
+// progress call. It must not be called from one.
+func (c *Client) Close() {
+	c.book.close()
+	c.cancel()
+	c.confirming.Do(func() {}) // from here on, no worker starts
+	c.workers.Wait()
+	for _, e := range c.signers {
+		e.transport.CloseIdleConnections()
+	}
+}
+
+// Charter returns the group's charter.
+func (c *Client) Charter() *Charter { return c.charter }
+
+// Warm connects to the signers, measures them and opens the event stream, so that the first
+// withdrawals are as quick as later ones. It is optional.
+func (c *Client) Warm(ctx context.Context) error {
+	c.router.probeAll()
+	if _, err := c.Balance(ctx); err != nil {
+		return err
+	}
+	c.startConfirming()
+	select {
+	case <-c.book.anchored:
+		return nil
+	case <-ctx.Done():
+		return interrupted(ctx.Err(), c.router.lastProblem())
+	case <-c.ctx.Done():
+		return errClosed
+	}
+}
+
+// Stats counts the client's extra work since it was made.
+type Stats struct {
+	Hedged  uint64 // calls repeated at another signer because the first was late
+	Streams uint64 // event streams opened
+	// Resent counts withdrawals that one signer acknowledged and another later didn't know. It
+	// stays 0 unless a signer lies.
+	Resent uint64
+}
+
+// Stats returns the counts so far.
+func (c *Client) Stats() Stats {
+	return Stats{Hedged: c.hedged.Load(), Streams: c.streams.Load(), Resent: c.resent.Load()}
+}

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	anySigner = -1
+
+	// With the longest id and address, this many withdrawals still fit in request.MaxBody.
+	maxBatch = 500
+
+	// window bounds a lane's withdrawals that are sent and not yet acknowledged. A batch counts
+	// as no less than a floor, which bounds the batches too: to 256, or 2,048 if unbatched.
+	window         = 32768
+	batchedFloor   = 128
+	unbatchedFloor = 16
+)
+
+// lane gathers the calls for one destination into batches.
+type lane struct {
+	signer int // or anySigner
+	filled chan struct{}
+	queue  []*call // guarded by the book's lock
+	pushed int     // likewise; since the pace was last worked out
+}
+
+func (c *Client) startLane(signer int, unbatched bool) *lane {
+	l := &lane{signer: signer, filled: make(chan struct{}, 1)}
+	c.workers.Go(func() { c.runLane(l, unbatched) })
+	return l
+}
+
+func (l *lane) push(c *call) {
+	l.pushed++
+	if l.queue = append(l.queue, c); len(l.queue) == 1 {
+		wake(l.filled)
+	}
+}
+
+// runLane sends what is queued at once, and then lets the next batch gather for a moment.
+func (c *Client) runLane(l *lane, unbatched bool) {
+	size, floor := maxBatch, batchedFloor
+	if unbatched {
+		size, floor = 1, unbatchedFloor
+	}
+	room := semaphore.NewWeighted(window)
+	var p pace
+	for {
+		// Room for a full batch comes first, so that calls gather while the window is shut.
+		reserved := int64(max(size, floor))
+		if room.Acquire(c.ctx, reserved) != nil {
+			return
+		}
+		b, arrivals := c.take(l, size)
+		if b == nil {
+			return
+		}
+		n := len(b.calls)
+		weight := int64(max(n, floor))
+		room.Release(reserved - weight)
+		go func() {
+			defer room.Release(weight)
+			b.deliver(l.signer)
+		}()
+		if linger := p.linger(arrivals, time.Now()); n < size {
+			time.Sleep(linger)
+		}
+	}
+}
+
+// take waits for calls, and returns the oldest as a batch, with the number that arrived since the
+// last one. The batch is nil once the client is closed.
+func (c *Client) take(l *lane, size int) (*batch, int) {
+	b := &batch{c: c}
+	for {
+		c.book.mu.Lock()
+		for len(l.queue) > 0 && len(b.calls) < size {
+			if next := l.queue[0]; next.open() {
+				b.calls = append(b.calls, next)
+			}
+			l.queue[0], l.queue = nil, l.queue[1:]
+		}
+		arrivals := l.pushed
+		l.pushed, b.anchors = 0, c.book.anchors
+		c.book.mu.Unlock()
+		if len(b.calls) > 0 {
+			return b, arrivals
+		}
+		select {
+		case <-l.filled:
+		case <-c.ctx.Done():
+			return nil, 0
+		}
+	}
+}
+
+// pace sets the gap between batches from the recent rate. Each batch costs every signer a
+// signature check, and one signer an HTTP call, so the busier they are, the longer it pays to
+// gather: 1 ms when quiet, 2 ms at 2,000 withdrawals a second, and 10 ms from 20,000.
+type pace struct {
+	rate float64 // withdrawals a second
+	at   time.Time
+}
+
+func (p *pace) linger(arrivals int, now time.Time) time.Duration {
+	const memory = 0.1 // seconds
+	p.rate = (p.rate*memory + float64(arrivals)) / (memory + now.Sub(p.at).Seconds())
+	p.at = now
+	return min(time.Millisecond+time.Duration(p.rate*450), 10*time.Millisecond)
+}

@@ -1,0 +1,246 @@
+package client
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	firstGuess = 50 * time.Millisecond // a signer's latency, until it is measured
+	maxCalls   = 512                   // in progress at one signer
+
+	probeEvery  = 500 * time.Millisecond // for a signer that is being passed over
+	defaultRest = 100 * time.Millisecond // after a failure that names no time
+	maxRest     = 5 * time.Second
+	shunFor     = time.Minute
+
+	// A hedge costs every signer the whole batch again, so hedges draw on a budget, counted in
+	// withdrawals. It covers what two frozen signers can swallow before they are noticed, and
+	// under lasting overload it adds at most a twentieth.
+	hedgeBudget     = 8192
+	hedgeShare      = 0.05 // earned by each withdrawal answered
+	hedgesPerSecond = 200  // earned by time, so that a stuck client is never stuck for good
+)
+
+// signerSet has a bit for each signer.
+type signerSet uint32
+
+func (s signerSet) has(i int) bool       { return s&(1<<i) != 0 }
+func (s signerSet) with(i int) signerSet { return s | 1<<i }
+
+// router decides which signer to ask, from how quickly each has answered lately.
+//
+// A signer that falls behind gets no more real calls. It gets a probe now and then instead, and
+// returns when a probe is quick, so no withdrawal waits to find out that it is still slow.
+type router struct {
+	probe func(signer int) error // makes one harmless call that the group has to order
+
+	mu      sync.Mutex
+	signers []standing
+	turn    int
+	budget  float64
+	earned  time.Time // when time was last added to the budget
+	problem error
+}
+
+// standing is what the router knows of one signer.
+type standing struct {
+	latency   time.Duration
+	calls     []time.Time // when each call in progress began, oldest first
+	limit     int         // on calls; halved by "overloaded", and raised by each success
+	down      bool        // until a probe succeeds
+	probing   bool
+	restUntil time.Time
+	shunUntil time.Time
+	nextProbe time.Time
+}
+
+func newRouter(n int, probe func(int) error) *router {
+	now := time.Now()
+	r := &router{probe: probe, turn: rand.IntN(n), budget: hedgeBudget, earned: now}
+	for range n {
+		// A client that asks one thing and closes shouldn't probe at all.
+		r.signers = append(r.signers, standing{latency: firstGuess, limit: maxCalls, nextProbe: now.Add(2 * firstGuess)})
+	}
+	return r
+}
+
+// delay is the wait to expect. The oldest call's age shows a freeze before any answer could.
+func (s *standing) delay(now time.Time) time.Duration {
+	if len(s.calls) == 0 {
+		return s.latency
+	}
+	return max(s.latency, now.Sub(s.calls[0]))
+}
+
+// usual is the delay of a good signer: the second lowest, so that one outlier can't set it.
+func (r *router) usual(now time.Time) time.Duration {
+	var buf [32]time.Duration
+	delays := buf[:0]
+	for i := range r.signers {
+		if s := &r.signers[i]; !s.down && now.After(s.shunUntil) {
+			delays = append(delays, s.delay(now))
+		}
+	}
+	if len(delays) == 0 {
+		return firstGuess
+	}
+	slices.Sort(delays)
+	return delays[min(1, len(delays)-1)]
+}
+
+// pick returns a signer outside skip, if any can be asked now. Those about as quick as usual take
+// turns. Failing those, it is the least slow.
+func (r *router) pick(skip signerSet) (int, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	quick := r.usual(now)*5/4 + 2*time.Millisecond
+	best, bestDelay := -1, time.Duration(0)
+	for step := range r.signers {
+		i := (r.turn + step) % len(r.signers)
+		s := &r.signers[i]
+		if now.After(s.nextProbe) {
+			r.startProbe(i, now)
+		}
+		if skip.has(i) || s.down || now.Before(s.restUntil) || len(s.calls) >= s.limit {
+			continue
+		}
+		delay := max(s.delay(now), quick)
+		if now.Before(s.shunUntil) {
+			delay += shunFor
+		}
+		if best < 0 || delay < bestDelay {
+			best, bestDelay = i, delay
+		}
+	}
+	if best < 0 {
+		return 0, false
+	}
+	r.turn = best + 1
+	return best, true
+}
+
+// begin notes a call, and returns the function that notes its end. The weight is what the call
+// would cost as a hedge.
+func (r *router) begin(signer, weight int) (end func(error)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s, began := &r.signers[signer], time.Now()
+	s.calls = append(s.calls, began)
+	return func(err error) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		i := slices.Index(s.calls, began)
+		s.calls = slices.Delete(s.calls, i, i+1)
+		now := time.Now()
+		if err != nil {
+			r.note(s, now, err)
+			return
+		}
+		s.latency += (now.Sub(began) - s.latency) / 4
+		s.limit = min(s.limit+1, maxCalls)
+		s.nextProbe = now.Add(probeEvery)
+		r.budget = min(r.budget+hedgeShare*float64(weight), hedgeBudget)
+	}
+}
+
+// failed notes an error outside a call that begin knows of.
+func (r *router) failed(signer int, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.note(&r.signers[signer], time.Now(), err)
+}
+
+func (r *router) note(s *standing, now time.Time, err error) {
+	r.problem = err
+	e, _ := errors.AsType[*Error](err)
+	if e == nil || e.Final() {
+		return // the signer is up, and whether it is right is for others to say
+	}
+	rest := defaultRest
+	if e.RetryAfter > 0 {
+		rest = min(e.RetryAfter, maxRest)
+	}
+	s.restUntil = now.Add(rest)
+	if e.Code == CodeOverloaded {
+		s.limit = max(1, len(s.calls)/2)
+	} else {
+		s.down, s.nextProbe = true, s.restUntil
+	}
+}
+
+func (r *router) probeAll() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := range r.signers {
+		r.startProbe(i, time.Now())
+	}
+}
+
+func (r *router) startProbe(signer int, began time.Time) {
+	s := &r.signers[signer]
+	if s.probing || began.Before(s.restUntil) || len(s.calls) > 0 && !s.down {
+		return
+	}
+	s.probing = true
+	go func() {
+		err := r.probe(signer)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		now := time.Now()
+		s.probing, s.down, s.nextProbe = false, false, now.Add(probeEvery)
+		if err != nil {
+			r.note(s, now, err)
+			return
+		}
+		s.latency = now.Sub(began) * 4 / 3 // a read takes three rounds, and an acknowledgement four
+	}()
+}
+
+// patience is how long an answer may take before it counts as late. It grows when every signer
+// slows down, because a hedge would then only add load.
+func (r *router) patience() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return 2*r.usual(time.Now()) + 10*time.Millisecond
+}
+
+// mayHedge takes weight from the budget, if it is there.
+func (r *router) mayHedge(weight int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	r.budget = min(r.budget+hedgesPerSecond*now.Sub(r.earned).Seconds(), hedgeBudget)
+	r.earned = now
+	if r.budget < float64(weight) {
+		return false
+	}
+	r.budget -= float64(weight)
+	return true
+}
+
+// slow reports whether a signer is far behind the others.
+func (r *router) slow(signer int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	return r.signers[signer].delay(now) > 2*r.usual(now)+firstGuess
+}
+
+// shun makes a signer that seems to have lied the last choice, for a while.
+func (r *router) shun(signer int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.signers[signer].shunUntil = time.Now().Add(shunFor)
+}
+
+// lastProblem returns the latest failure of any signer, or nil.
+func (r *router) lastProblem() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.problem
+}

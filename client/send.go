@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"strings"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/request"
+)
+
+// Check returns the error that a signer would give a badly written withdrawal, or nil.
+func (c *Client) Check(w Withdrawal) error {
+	_, err := c.canonical(w)
+	return err
+}
+
+// canonical returns w with its address as signers write it, so that answers compare as text.
+func (c *Client) canonical(w Withdrawal) (Withdrawal, error) {
+	item := request.NewWithdrawal(c.charter.Network, w.ID, w.Address, bitcoin.Amount(w.Amount))
+	if item.Invalid != nil {
+		return w, item.Invalid
+	}
+	// Only an upper-case bech32 address has another spelling.
+	if !strings.ContainsAny(w.Address, "abcdefghijklmnopqrstuvwxyz") {
+		w.Address = bitcoin.FormatAddress(c.charter.Network, item.Script)
+	}
+	return w, nil
+}
+
+// Send submits a withdrawal and follows it to its end, through any failures, until ctx ends. It
+// doesn't block, and uses no goroutine or connection for the withdrawal alone.
+//
+// It calls progress at the acknowledgement, and a last time with Status Confirmed or an error. If
+// the end is known first, there is only that call. With a conflict, the result describes the
+// earlier request, which stands.
+//
+// Progress calls come one at a time from a goroutine of the client, and should be quick. A
+// withdrawal that is invalid, or finds the client full (CodeOverloaded) or closed, gets its one
+// call before Send returns.
+func (c *Client) Send(ctx context.Context, w Withdrawal, progress func(Result, error)) {
+	c.send(ctx, c.anyLane, w, Confirmed, progress)
+}
+
+// SendVia is Send with one try at one signer, whose answer it believes. The confirmation may come
+// from any signer. It is meant for testing a group.
+func (c *Client) SendVia(ctx context.Context, signer int, w Withdrawal, progress func(Result, error)) {
+	if err := c.checkSigner(signer); err != nil {
+		progress(Result{ID: w.ID}, err)
+		return
+	}
+	c.send(ctx, c.viaLane[signer], w, Confirmed, progress)
+}
+
+func (c *Client) checkSigner(signer int) error {
+	if signer < 0 || signer >= len(c.signers) {
+		return request.Errorf(CodeMalformed, "signer", "signers are numbered 0 to %d", len(c.signers)-1)
+	}
+	return nil
+}
+
+// send follows a withdrawal until Received or Confirmed.
+func (c *Client) send(ctx context.Context, l *lane, w Withdrawal, until Status, progress func(Result, error)) {
+	w, err := c.canonical(w)
+	if err == nil && ctx.Err() != nil {
+		err = interrupted(ctx.Err(), nil)
+	}
+	if err == nil {
+		if until == Confirmed {
+			c.startConfirming()
+		}
+		err = c.book.add(ctx, &call{Withdrawal: w, lane: l, until: until, progress: progress}, c.router.lastProblem)
+	}
+	if err != nil {
+		progress(Result{ID: w.ID}, err)
+	}
+}
+
+// Withdraw submits a withdrawal and returns once it has reached the status until, or a later one.
+// It is safe to call again with the same withdrawal, at any time. With an error, the result still
+// says how far the withdrawal is known to have come.
+func (c *Client) Withdraw(ctx context.Context, w Withdrawal, until Status) (Result, error) {
+	switch until {
+	case Received, Confirmed:
+		return c.sendAndWait(ctx, w, until)
+	case Committed, Submitted:
+		return c.sendAndPoll(ctx, w, until)
+	}
+	return Result{ID: w.ID}, request.Errorf(CodeMalformed, "until", "wait for Received, Committed, Submitted or Confirmed")
+}
+
+func (c *Client) sendAndWait(ctx context.Context, w Withdrawal, until Status) (Result, error) {
+	last := make(chan notice, 1)
+	c.send(ctx, c.anyLane, w, until, func(r Result, err error) {
+		if err != nil || r.Status >= until {
+			last <- notice{result: r, err: err}
+		}
+	})
+	n := <-last
+	return n.result, n.err
+}
+
+// sendAndPoll waits for a status that the event stream doesn't carry.
+func (c *Client) sendAndPoll(ctx context.Context, w Withdrawal, until Status) (Result, error) {
+	r, err := c.sendAndWait(ctx, w, Received)
+	for err == nil && r.Status < until {
+		var now []Result
+		if now, err = c.lookUp(ctx, []string{w.ID}, until, 0); err != nil {
+			break
+		}
+		if (Withdrawal{r.ID, r.Address, r.Amount}).accepted(&now[0]) {
+			r = now[0]
+		} else {
+			c.resent.Add(1)
+			r, err = c.sendAndWait(ctx, w, Received)
+		}
+	}
+	return r, err
+}
+
+// accepted reports whether r says yes to exactly this withdrawal.
+func (w Withdrawal) accepted(r *Result) bool {
+	return r.Error == nil && r.Status >= Received && r.Status <= Confirmed && w == Withdrawal{r.ID, r.Address, r.Amount}
+}

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"quorate/internal/api/wire"
+	"quorate/internal/charter"
+	"quorate/internal/request"
+)
+
+// Withdrawal asks for one payment.
+type Withdrawal struct {
+	// ID is 1 to 128 printable ASCII characters, taken exactly. An id is paid at most once, ever.
+	ID      string
+	Address string
+	Amount  int64 // satoshis
+}
+
+type (
+	// Result is what is known of a request: its id, status, address, amount and txid.
+	Result = wire.Result
+	// Status is how far a request has come. It only moves forward.
+	Status = request.Status
+	// Error is an answer other than yes. Unless it is Final, the request may still be paid.
+	Error = request.Error
+	// Code tells programs which Error it is.
+	Code = request.Code
+	// Balance is the treasury's money and work at one point in the order.
+	Balance = wire.Balance
+	// Page is part of a list of requests.
+	Page = wire.Page
+	// Event is a change of status, a deposit, or a cursor to resume from.
+	Event = wire.Event
+	// Deposit is a coin that someone paid to the treasury.
+	Deposit = wire.Deposit
+	// Rules is the policy in force, and the changes that wait for approvals.
+	Rules = wire.Rules
+	// Policy is what every signer enforces.
+	Policy = wire.Policy
+	// Health is one signer's view of itself and its peers.
+	Health = wire.Health
+	// Charter says who the group is.
+	Charter = charter.Charter
+	// Approval is one operator's signed consent to a change of rules.
+	Approval = charter.Approval
+)
+
+// A request is either Refused, or passes from Received to Confirmed.
+const (
+	Unknown   = request.Unknown
+	Received  = request.Received
+	Committed = request.Committed
+	Submitted = request.Submitted
+	Confirmed = request.Confirmed
+	Refused   = request.Refused
+)
+
+// The codes of errors. docs/api.md explains each.
+const (
+	CodeOverloaded        = request.CodeOverloaded
+	CodeNoQuorum          = request.CodeNoQuorum
+	CodeRecovering        = request.CodeRecovering
+	CodeHalted            = request.CodeHalted
+	CodeTimeout           = request.CodeTimeout
+	CodeUnavailable       = request.CodeUnavailable
+	CodeMalformed         = request.CodeMalformed
+	CodeTooLarge          = request.CodeTooLarge
+	CodeInvalidID         = request.CodeInvalidID
+	CodeInvalidAddress    = request.CodeInvalidAddress
+	CodeInvalidAmount     = request.CodeInvalidAmount
+	CodeInvalidApproval   = request.CodeInvalidApproval
+	CodeBadSignature      = request.CodeBadSignature
+	CodeBadCredential     = request.CodeBadCredential
+	CodeUnknownRequester  = request.CodeUnknownRequester
+	CodeForbidden         = request.CodeForbidden
+	CodeNotFound          = request.CodeNotFound
+	CodeCursorExpired     = request.CodeCursorExpired
+	CodeConflict          = request.CodeConflict
+	CodeInsufficientFunds = request.CodeInsufficientFunds
+	CodeAmountLimit       = request.CodeAmountLimit
+	CodeVolumeLimit       = request.CodeVolumeLimit
+	CodeAddressDenied     = request.CodeAddressDenied
+)
+
+// Query selects requests to list.
+type Query struct {
+	Requester string // for an operator's key: whose requests; "" for all
+	Status    Status // Unknown for any
+	After     uint64 // the Next of the page before; 0 at first
+	Limit     int    // at most 1,000; 0 for 100
+}
+
+// Filter selects events.
+type Filter struct {
+	Requester string   // for an operator's key: whose requests; "" for all
+	Statuses  []Status // nil for all; empty for none
+	Deposits  bool
+}
