@@ -1,0 +1,145 @@
+package node
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/codec"
+	"quorate/internal/ledger"
+	"quorate/internal/store"
+)
+
+// The first byte of a key says what follows it, and what its value is. A spend costs one random
+// read for each input, and one random write for each input and for itself. The rest is sequential.
+const (
+	formatSpace  = 'f' // nothing: the format
+	accountSpace = 'a' // script: its number and totals
+	recordSpace  = 'r' // number, txid: a record
+	entrySpace   = 'e' // number, position: the entry, as the feed sends it
+	bodySpace    = 'b' // number, position: the entry's spends, as the audit stream sends them
+	outboxSpace  = 'o' // script, sequence: coins on their way to that script
+)
+
+const format = "quorate ledger, format 1"
+
+// checkFormat marks an empty store as a ledger's, and refuses one that holds anything else.
+func checkFormat(kv store.KV) error {
+	key := []byte{formatSpace}
+	found, err := kv.Get(key)
+	if err != nil || string(found) == format {
+		return err
+	}
+	if found != nil {
+		return fmt.Errorf("it holds %.40q, and this program reads only %q", found, format)
+	}
+	empty := true
+	if err := kv.Scan(nil, nil, func(_, _ []byte) bool { empty = false; return false }); err != nil {
+		return err
+	}
+	if !empty {
+		return errors.New("it is not a ledger's folder")
+	}
+	var batch store.Batch
+	batch.Set(key, []byte(format))
+	return kv.Write(&batch)
+}
+
+func accountKey(script []byte) []byte { return append([]byte{accountSpace}, script...) }
+
+func recordKey(dst []byte, account uint32, id bitcoin.TxID) []byte {
+	return append(binary.BigEndian.AppendUint32(append(dst, recordSpace), account), id[:]...)
+}
+
+func positionKey(space byte, account uint32, position uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{space}, account), position)
+}
+
+func outboxKey(script string, sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(append([]byte{outboxSpace}, script...), sequence)
+}
+
+func appendAccount(dst []byte, number uint32, t ledger.Totals) []byte {
+	for _, v := range [...]uint64{
+		uint64(number), t.Head, t.Coins, t.Spends,
+		uint64(t.Minted), uint64(t.Received), uint64(t.Unspent), uint64(t.Paid), uint64(t.Fees),
+	} {
+		dst = binary.AppendUvarint(dst, v)
+	}
+	return dst
+}
+
+func loadAccounts(kv store.Reader) (map[string]*account, error) {
+	accounts := map[string]*account{}
+	return accounts, scan(kv, []byte{accountSpace}, []byte{accountSpace + 1}, func(key, value []byte) error {
+		r := codec.NewReader(value)
+		a := newAccount(uint32(r.Int(maxAccounts)), key[1:])
+		t := &a.totals
+		t.Head, t.Coins, t.Spends = r.Uvarint(), r.Uvarint(), r.Uvarint()
+		for _, amount := range []*bitcoin.Amount{&t.Minted, &t.Received, &t.Unspent, &t.Paid, &t.Fees} {
+			*amount = bitcoin.Amount(r.Uvarint())
+		}
+		accounts[string(a.script)] = a
+		return r.Close()
+	})
+}
+
+func appendRecord(dst []byte, r *record) []byte {
+	dst = binary.AppendUvarint(dst, r.position)
+	for _, c := range r.coins {
+		if c.state != spent {
+			dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.index)), uint64(c.amount))
+		}
+	}
+	return dst
+}
+
+// loadRecord returns nil if the transaction has not confirmed at this account.
+func loadRecord(kv store.Reader, account uint32, id bitcoin.TxID) (*record, error) {
+	value, err := kv.Get(recordKey(make([]byte, 0, 1+4+len(id)), account, id))
+	if value == nil {
+		return nil, err
+	}
+	const usualCoinSize = 4
+	r := codec.NewReader(value)
+	found := &record{id: id, position: r.Uvarint(), accepted: true, coins: make([]coin, 0, r.Len()/usualCoinSize)}
+	for r.Len() > 0 {
+		found.coins = append(found.coins, coin{index: uint32(r.Int(math.MaxUint32)), amount: bitcoin.ReadAmount(r)})
+	}
+	return found, r.Close()
+}
+
+// scan visits the keys in [from, to) until each fails.
+func scan(kv store.Reader, from, to []byte, each func(key, value []byte) error) error {
+	var stopped error
+	err := kv.Scan(from, to, func(key, value []byte) bool {
+		stopped = each(key, value)
+		return stopped == nil
+	})
+	return errors.Join(err, stopped)
+}
+
+// readPositions passes each the values at positions in (after, upTo], joined into pages. It holds
+// no iterator while each runs, so a slow reader pins nothing in the store.
+func (n *Node) readPositions(space byte, a *account, after, upTo uint64, each func(page []byte) error) error {
+	const pageBytes = 64 << 10
+	var page []byte
+	for after < upTo {
+		from, to := positionKey(space, a.number, after+1), positionKey(space, a.number, upTo+1)
+		page = page[:0]
+		err := n.kv.Scan(from, to, func(key, value []byte) bool {
+			after = binary.BigEndian.Uint64(key[len(key)-8:])
+			page = append(page, value...)
+			return len(page) < pageBytes
+		})
+		if err != nil || len(page) == 0 {
+			return n.fatal(err)
+		}
+		if err := each(page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
