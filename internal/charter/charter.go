@@ -93,6 +93,28 @@ func New(c Charter) (*Charter, error) {
 	return &c, nil
 }
 
+// Assemble makes a charter from cards, and adds the requesters among them to policy. The order of
+// the cards doesn't matter, so whoever has them can check the result by repeating it.
+func Assemble(network bitcoin.Network, threshold int, policy Policy, cards []Card) (*Charter, error) {
+	c := Charter{Network: network, Threshold: threshold, Policy: policy}
+	c.Policy.Requesters = slices.Clone(policy.Requesters)
+	for _, card := range cards {
+		if card.Member != nil {
+			c.Members = append(c.Members, *card.Member)
+		} else {
+			c.Policy.Requesters = append(c.Policy.Requesters, *card.Requester)
+		}
+	}
+	if len(c.Policy.Requesters) == 0 {
+		return nil, errors.New("nobody could ask for a withdrawal: add a requester's card")
+	}
+	slices.SortFunc(c.Members, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(c.Policy.Requesters, func(a, b Requester) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), slices.Compare(a.Key, b.Key))
+	})
+	return New(c)
+}
+
 func (c *Charter) check() error {
 	if network, err := bitcoin.ParseNetwork(string(c.Network)); err != nil || network != c.Network {
 		return badKey("network", "%q is not mainnet, testnet, signet or regtest", c.Network)

@@ -142,7 +142,7 @@ func TestLoadNamesTheLine(t *testing.T) {
 		{"threshold = 5", "threshold = five", "", 0},
 		{"'regtest'", "'moon'", "network", 0},
 		{"depth = 256", "depth = 1", "depth", 0},
-		{"max_amount =", "max_ammount =", "max_ammount", 0},
+		{"max_amount =", "maximum =", "maximum", 0},
 		{"max_amount = 5000", "max_amount = -1", "max_amount", 0},
 		{"max_amount = 5000", "max_amount = 0.5", "", 0},
 		{"'24h0m0s'", "'a day'", "duration", 0},

@@ -61,9 +61,14 @@ func (s *Signer) Save(path string, lock *Lock) error {
 // Load reads what Save wrote.
 func Load(path string, lock *Lock) (*Signer, error) {
 	block, err := lock.read(path)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
+	}
+	return decodeSigner(path, block)
+}
+
+func decodeSigner(path string, block *pem.Block) (*Signer, error) {
+	switch {
 	case !strings.HasPrefix(block.Type, signerKind):
 		return nil, fmt.Errorf("%s: holds a %s, not a signer's keys", path, block.Type)
 	case block.Type != signerType:
@@ -84,11 +89,19 @@ func SaveKey(path string, key ed25519.PrivateKey, lock *Lock) error {
 	return lock.write(path, &pem.Block{Type: requesterType, Bytes: der})
 }
 
-// LoadKey reads what SaveKey or "openssl genpkey -algorithm ed25519" wrote.
+// LoadKey reads what SaveKey or "openssl genpkey -algorithm ed25519" wrote. From a signer's
+// file it returns the identity.
 func LoadKey(path string, lock *Lock) (ed25519.PrivateKey, error) {
 	block, err := lock.read(path)
 	if err != nil {
 		return nil, err
+	}
+	if strings.HasPrefix(block.Type, signerKind) {
+		s, err := decodeSigner(path, block)
+		if err != nil {
+			return nil, err
+		}
+		return s.Identity, nil
 	}
 	if block.Type != requesterType {
 		return nil, fmt.Errorf("%s: holds %s, not a %s", path, block.Type, requesterType)

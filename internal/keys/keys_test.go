@@ -97,8 +97,10 @@ func TestRefusals(t *testing.T) {
 	wantError(t, s.Save(path, Plain()), "never overwritten")
 	wantError(t, s.Save(path+"2", lockWith(t, "short")), "at least 8")
 	wantError(t, s.Save(path+"2", lockWith(t, "")), "empty")
-	_, err := LoadKey(path, Plain())
-	wantError(t, err, "not a PRIVATE KEY")
+	identity, err := LoadKey(path, Plain())
+	if err != nil || !identity.Equal(s.Identity) {
+		t.Errorf("LoadKey did not return the signer's identity: %v", err)
+	}
 
 	must(t, SaveKey(path+"2", s.Identity, Plain()))
 	_, err = Load(path+"2", Plain())

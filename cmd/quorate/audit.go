@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"quorate/internal/charter"
+	"quorate/internal/directory"
+	"quorate/internal/ledger/remote"
+	"quorate/internal/reconcile"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "audit",
+		Short: "Reconcile a running treasury's requests with the ledger, and export them",
+		Long: `Reconcile a running treasury's requests with the ledger, and export them.
+
+Every transaction must be the one payment of one request, or pay only the treasury. Every confirmed
+request must have its transaction, and the money must add up. The exit code is 1 if not.`,
+		Args: cobra.NoArgs,
+	}
+	export := cmd.Flags().String("export", "", "write every request to this CSV `file`")
+	root.AddCommand(withSession(cmd, []string{signerKeyFile, directory.RequesterFile}, func(ctx context.Context, s session, _ []string) error {
+		if err := checkSeesAll(ctx, s); err != nil {
+			return err
+		}
+		var report reconcile.Report
+		work := func(out io.Writer) (err error) {
+			report, err = reconcileLive(ctx, s, out)
+			return err
+		}
+		var err error
+		if *export == "" {
+			err = work(io.Discard)
+		} else {
+			err = writeWhole(*export, work)
+		}
+		if err != nil {
+			return classify(err)
+		}
+		return printReconciliation(s, report)
+	}))
+}
+
+// checkSeesAll refuses a requester's key if there are other requesters, whose payments it can't list.
+func checkSeesAll(ctx context.Context, s session) error {
+	key := s.config.Key.Public().(ed25519.PublicKey)
+	if _, operator := s.Charter().Member(key); operator {
+		return nil
+	}
+	_, now, err := readRules(ctx, s)
+	if err != nil {
+		return err
+	}
+	own, _ := now.Policy.Requester(key)
+	everyone := slices.Concat(now.Policy.Requesters, s.Charter().Policy.Requesters)
+	if slices.ContainsFunc(everyone, func(r charter.Requester) bool { return r.Name != own }) {
+		return errors.New("this treasury has had several requesters, so the audit needs an operator's key")
+	}
+	return nil
+}
+
+func reconcileLive(ctx context.Context, s session, export io.Writer) (reconcile.Report, error) {
+	all, err := directory.Load(s.directory)
+	if err != nil {
+		return reconcile.Report{}, err
+	}
+	t, err := all.Find(s.treasury)
+	if err != nil {
+		return reconcile.Report{}, err
+	}
+	node := remote.New(t.Ledger.Address, t.Ledger.Key)
+	defer node.Close()
+	ctx, alive, stop := s.patient(ctx)
+	defer stop()
+	show, finish := newProgress("transactions and requests read", -1)
+	defer finish()
+	sources := reconcile.Sources{Charter: s.Charter(), List: s.List, Ledger: node}
+	return reconcile.Run(ctx, sources, export, func(read int64) { alive(); show(read) })
+}
+
+func printReconciliation(s session, r reconcile.Report) error {
+	if s.json {
+		if err := printJSON(struct {
+			Passed bool `json:"passed"`
+			reconcile.Report
+		}{r.Passed(), r}); err != nil {
+			return err
+		}
+	} else {
+		fmt.Printf(`requests      %d: %d confirmed, %d open, %d refused
+transactions  %d payments and %d internal, up to ledger position %d
+paid          %d satoshis, and %d in fees
+unspent       %d satoshis
+`, r.Requests, r.Confirmed, r.Open, r.Refused, r.Payments, r.Internal, r.Position, r.Paid, r.Fees, r.Unspent)
+		for _, example := range r.Examples {
+			fmt.Println(example)
+		}
+		if r.Passed() {
+			fmt.Println("The audit passed.")
+		}
+	}
+	if !r.Passed() {
+		return fmt.Errorf("the audit failed: %v", r.Violations)
+	}
+	return nil
+}

@@ -1,0 +1,211 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/charter"
+	"quorate/internal/keys"
+	"quorate/internal/ledger/remote"
+	"quorate/internal/rules"
+	"quorate/internal/treasury"
+)
+
+const charterFile = "charter.toml"
+
+func init() {
+	cmd := &cobra.Command{Use: "charter", Short: "Assemble and check a group's charter"}
+	cmd.AddCommand(charterCreateCommand(), charterShowCommand())
+	root.AddCommand(cmd)
+}
+
+type charterFlags struct {
+	network, policy, out string
+	threshold            int
+	ledger               string
+	ledgerKey            []byte
+}
+
+func charterCreateCommand() *cobra.Command {
+	var f charterFlags
+	cmd := &cobra.Command{
+		Use:   "create --network NETWORK --threshold M CARD...",
+		Short: "Assemble members' and requesters' cards into a charter",
+		Long: `Assemble members' and requesters' cards into a charter.
+
+It needs no secret. The same cards, in any order, give the same fingerprint, so every operator can
+repeat it. With --ledger, the coins that the address already holds become the opening pool.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, cards []string) error {
+			if exists(f.out) {
+				return fmt.Errorf("%s exists, and a charter is never overwritten", f.out)
+			}
+			c, err := f.assemble(cards)
+			if err == nil && f.ledger != "" {
+				c, err = f.addOpening(cmd.Context(), c)
+			}
+			if err == nil {
+				err = c.Save(f.out)
+			}
+			if err != nil {
+				return err
+			}
+			printCharter(c)
+			fmt.Printf("\nWrote %s. Each operator checks it with 'quorate charter show --key %s',\nand all compare the fingerprint by a channel that they trust.\n", f.out, signerKeyFile)
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.network, "network", "", "mainnet, testnet, signet or regtest")
+	flags.IntVar(&f.threshold, "threshold", 0, "how many signatures a transaction needs")
+	flags.StringVar(&f.policy, "policy", "", "`file` with the first policy (default: no limits)")
+	flags.StringVar(&f.out, "out", charterFile, "`file` to write")
+	flags.StringVar(&f.ledger, "ledger", "", "import the address's coins from the ledger at this `host:port`")
+	flags.BytesHexVar(&f.ledgerKey, "ledger-key", nil, "the ledger's public key, in `hex`; needed beyond loopback")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("network"), cmd.MarkFlagRequired("threshold")))
+	return cmd
+}
+
+func (f charterFlags) assemble(paths []string) (*charter.Charter, error) {
+	network, err := bitcoin.ParseNetwork(f.network)
+	if err != nil {
+		return nil, usageError("--network: %v", err)
+	}
+	policy := new(charter.Policy)
+	if f.policy != "" {
+		if policy, err = charter.LoadPolicy(f.policy, network); err != nil {
+			return nil, err
+		}
+	}
+	cards := make([]charter.Card, len(paths))
+	for i, path := range paths {
+		if cards[i], err = charter.LoadCard(path); err != nil {
+			return nil, err
+		}
+	}
+	return charter.Assemble(network, f.threshold, *policy, cards)
+}
+
+func (f charterFlags) addOpening(ctx context.Context, c *charter.Charter) (*charter.Charter, error) {
+	if f.ledgerKey != nil && len(f.ledgerKey) != ed25519.PublicKeySize {
+		return nil, usageError("--ledger-key must be 64 hex digits")
+	}
+	node := remote.New(f.ledger, f.ledgerKey)
+	defer node.Close()
+	view := node.Treasury(c.Wallet().Script())
+	head, err := view.Head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if head == 0 {
+		return nil, fmt.Errorf("the ledger has no coins at %s; leave out --ledger to begin with an empty pool", c.Address())
+	}
+	show, finish := newProgress("reading coins", -1)
+	defer finish()
+	var read int64
+	opened := *c
+	opened.Opening.Position = head
+	opened.Opening.Digest, err = treasury.Digest(func(each func([]bitcoin.Coin) error) error {
+		return view.Coins(ctx, head, func(coins []bitcoin.Coin) error {
+			read += int64(len(coins))
+			show(read)
+			return each(coins)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return charter.New(opened)
+}
+
+func charterShowCommand() *cobra.Command {
+	var keyFile string
+	var lock keys.Lock
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "show [FILE]",
+		Short: "Show a charter's fingerprint, address, descriptor and what the group tolerates",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			c, err := charter.Load(append(args, charterFile)[0])
+			if err != nil {
+				return err
+			}
+			you := ""
+			if keyFile != "" {
+				if you, err = seatOf(c, keyFile, &lock); err != nil {
+					return err
+				}
+			}
+			if asJSON {
+				return printJSON(map[string]any{
+					"fingerprint": fingerprint(c), "address": c.Address(), "descriptor": c.Wallet().Descriptor(), "network": c.Network,
+					"threshold": c.Threshold, "size": c.Size(), "quorum": c.Quorum(), "liars": c.Liars(), "absentees": c.Absentees(),
+				})
+			}
+			printCharter(c)
+			if you != "" {
+				fmt.Printf("\nBoth of your keys are in this charter, as %s.\n", you)
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&keyFile, "key", "", "also check that the operator's keys in this `file` are in the charter")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	passphraseFlag(cmd, &lock)
+	return cmd
+}
+
+// seatOf checks the wallet key too: an assembler who swapped only those would own the treasury.
+func seatOf(c *charter.Charter, keyFile string, lock *keys.Lock) (name string, err error) {
+	secrets, err := keys.Load(keyFile, lock)
+	if err != nil {
+		return "", err
+	}
+	own := secrets.Member("")
+	i, ok := c.Member(own.Identity)
+	if !ok || c.Members[i].Wallet != own.Wallet {
+		return "", fmt.Errorf("the charter does not hold both keys of %s: don't accept it, and send no money to its address", keyFile)
+	}
+	return c.Members[i].Name, nil
+}
+
+func fingerprint(c *charter.Charter) string {
+	sum := c.Fingerprint()
+	return hex.EncodeToString(sum[:])
+}
+
+func printCharter(c *charter.Charter) {
+	names := make([]string, c.Size())
+	for i, m := range c.Members {
+		names[i] = m.Name
+	}
+	opening := "none; every coin arrives as a deposit"
+	if c.Opening.Position > 0 {
+		opening = fmt.Sprintf("the coins at ledger position %d, with digest %x", c.Opening.Position, c.Opening.Digest)
+	}
+	fmt.Printf(`fingerprint  %s
+address      %s (%s)
+descriptor   %s
+members      %s
+threshold    %d of %d sign each transaction, and %d must agree on it
+tolerates    %d down, and %d that lie or run on an old disk
+rules        %d can pause; %d can resume or change the policy
+opening      %s
+policy       %s
+`, fingerprint(c), c.Address(), c.Network, c.Wallet().Descriptor(), strings.Join(names, ", "), c.Threshold, c.Size(), c.Quorum(),
+		c.Absentees(), c.Liars(), c.Needs(charter.Pause), c.Quorum(), opening, strings.Join(rules.Describe(&c.Policy), "\n             "))
+	if c.Absentees() == 0 {
+		fmt.Println("\nWarning: payments stop whenever any one signer is down.")
+	}
+	if c.Threshold == 1 {
+		fmt.Println("\nWarning: any one operator can spend the whole treasury.")
+	}
+}

@@ -1,0 +1,134 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quorate/client"
+	"quorate/internal/charter"
+	"quorate/internal/directory"
+	"quorate/internal/keys"
+)
+
+// signerKeyFile is the name that keygen gives to an operator's keys.
+const signerKeyFile = "signer.key"
+
+// clientFlags are the flags of every command that talks to a running group.
+type clientFlags struct {
+	dir, directory, treasury, key string
+	lock                          keys.Lock
+	timeout                       time.Duration
+	json                          bool
+}
+
+// session is a connection to one treasury, under one key.
+type session struct {
+	*client.Client
+	*clientFlags
+	config client.Config
+}
+
+// withSession gives cmd the client flags, and runs work once connected. Without --key it uses the
+// first of keyFiles that is in the folder.
+func withSession(cmd *cobra.Command, keyFiles []string, work func(ctx context.Context, s session, args []string) error) *cobra.Command {
+	f := new(clientFlags)
+	flags := cmd.Flags()
+	flags.StringVar(&f.dir, "dir", ".", "`folder` with "+directory.FileName+" and the key")
+	flags.StringVar(&f.directory, "directory", "", "directory `file`, if it is not in the folder")
+	flags.StringVar(&f.treasury, "treasury", "", "`name` or address of the treasury, if the directory lists several")
+	flags.StringVar(&f.key, "key", "", "key `file`, if it is not "+keyFiles[0]+" in the folder")
+	flags.DurationVar(&f.timeout, "timeout", time.Minute, "give up after this long without progress")
+	flags.BoolVar(&f.json, "json", false, "print JSON")
+	passphraseFlag(cmd, &f.lock)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if f.timeout <= 0 {
+			return usageError("--timeout must be positive")
+		}
+		s, err := f.connect(keyFiles)
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		return work(cmd.Context(), s, args)
+	}
+	return cmd
+}
+
+// Which key a command looks for. Both kinds may read.
+var (
+	asRequester = []string{directory.RequesterFile}
+	asOperator  = []string{signerKeyFile}
+	asReader    = []string{directory.RequesterFile, signerKeyFile}
+)
+
+func passphraseFlag(cmd *cobra.Command, lock *keys.Lock) {
+	cmd.Flags().StringVar(&lock.File, "passphrase-file", "", "`file` with the key's passphrase (default: $"+keys.PassphraseVariable+", or a prompt)")
+}
+
+func (f *clientFlags) connect(keyFiles []string) (session, error) {
+	f.directory = cmp.Or(f.directory, filepath.Join(f.dir, directory.FileName))
+	if !exists(f.directory) {
+		return session{}, usageError("%s does not exist: name its folder with --dir, or the file with --directory", f.directory)
+	}
+	config, err := client.Load(f.directory, f.treasury)
+	if err != nil {
+		return session{}, err
+	}
+	if f.key == "" {
+		found := slices.IndexFunc(keyFiles, func(name string) bool { return exists(filepath.Join(f.dir, name)) })
+		if found < 0 {
+			return session{}, usageError("%s does not exist: name a key with --key", filepath.Join(f.dir, keyFiles[0]))
+		}
+		f.key = filepath.Join(f.dir, keyFiles[found])
+	}
+	if config.Key, err = keys.LoadKey(f.key, &f.lock); err != nil {
+		return session{}, err
+	}
+	c, err := client.New(config)
+	return session{c, f, config}, err
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, os.ErrNotExist)
+}
+
+// patient returns a context that ends when --timeout passes with no call of alive.
+func (s session) patient(parent context.Context) (ctx context.Context, alive, stop func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	timer := time.AfterFunc(s.timeout, func() { cancel(fmt.Errorf("no progress in %v", s.timeout)) })
+	return ctx, func() { timer.Reset(s.timeout) }, func() { timer.Stop(); cancel(nil) }
+}
+
+// ask makes one call within --timeout. An error that is not a definite no becomes exitUnknown.
+func ask[T any](ctx context.Context, s session, call func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	answer, err := call(ctx)
+	return answer, classify(err)
+}
+
+func classify(err error) error {
+	no, answered := errors.AsType[*client.Error](err)
+	if answered && !no.Final() || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+		return exitError{err, exitUnknown}
+	}
+	return err
+}
+
+// member returns the index of the member that a flag names.
+func (s session) member(name string) (int, error) {
+	i := slices.IndexFunc(s.Charter().Members, func(m charter.Member) bool { return m.Name == name })
+	if i < 0 {
+		return 0, usageError("the charter has no member named %q", name)
+	}
+	return i, nil
+}

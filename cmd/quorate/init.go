@@ -1,0 +1,55 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"quorate/internal/config"
+	"quorate/internal/host"
+)
+
+func init() {
+	var file, data, only string
+	cmd := &cobra.Command{
+		Use:   "init --config FILE",
+		Short: "Prepare a signer's data folder for a NEW group",
+		Long: `Prepare a signer's data folder for a NEW group, importing the charter's opening coins.
+Every operator runs it once, before the group's first start. It refuses a folder that has data.
+
+NEVER run it to replace a lost or damaged disk. Just start the signer on the empty folder, and it
+recovers from its peers. After init it would instead vouch to them that nothing has ever happened.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := config.Load(file, data)
+			if err != nil {
+				return err
+			}
+			if only == "" && len(c.Seats) > 1 {
+				return usageError("%s has %d groups: name the new one with --treasury", file, len(c.Seats))
+			}
+			for _, seat := range c.Seats {
+				if only != "" && seat.Name != only {
+					continue
+				}
+				err := host.Found(cmd.Context(), c, seat, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+				if errors.Is(err, host.ErrFounded) {
+					return fmt.Errorf("%s: %w; just start the signer", c.Folder(seat), err)
+				} else if err != nil {
+					return err
+				}
+				fmt.Printf("Founded %s in %s, with the charter %s.\nNext: quorate signer --config %s\n", seat.Name, c.Folder(seat), fingerprint(seat.Charter), file)
+				return nil
+			}
+			return usageError("%s has no group for the treasury %q", file, only)
+		},
+	}
+	cmd.Flags().StringVar(&file, "config", "", "the signer's configuration `file`")
+	cmd.Flags().StringVar(&data, "data", "", "use this data `folder` instead of the file's")
+	cmd.Flags().StringVar(&only, "treasury", "", "`name` of the new group, if the signer serves several")
+	cobra.CheckErr(cmd.MarkFlagRequired("config"))
+	root.AddCommand(cmd)
+}

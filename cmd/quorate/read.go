@@ -1,0 +1,173 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"quorate/client"
+	"quorate/internal/api/wire"
+	"quorate/internal/request"
+)
+
+func init() {
+	root.AddCommand(statusCommand(), balanceCommand(), listCommand(), eventsCommand())
+}
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status [--id] ID...",
+		Short: "Show how far a request has come, and why it waits",
+		Long:  "Show how far a request has come, and why it waits. The exit code is 1 if an id is unknown or was refused.",
+	}
+	flagged := cmd.Flags().StringArray("id", nil, "the request's `id`; may be repeated")
+	via := cmd.Flags().String("via", "", "ask only this `member`'s signer")
+	return withSession(cmd, asRequester, func(ctx context.Context, s session, args []string) error {
+		ids := append(*flagged, args...)
+		if len(ids) == 0 {
+			return usageError("name a request with --id")
+		}
+		results, err := ask(ctx, s, func(ctx context.Context) ([]client.Result, error) {
+			if *via == "" {
+				return s.Status(ctx, ids...)
+			}
+			signer, err := s.member(*via)
+			if err != nil {
+				return nil, err
+			}
+			return s.StatusVia(ctx, signer, ids...)
+		})
+		for _, r := range results {
+			err = errors.Join(err, printResult(s, r))
+			switch r.Status {
+			case client.Unknown:
+				err = errors.Join(err, fmt.Errorf("the treasury has no request with the id %q", r.ID))
+			case client.Refused:
+				err = errors.Join(err, fmt.Errorf("the request %q was refused", r.ID))
+			}
+		}
+		return err
+	})
+}
+
+func balanceCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "balance", Short: "Show the treasury's money and work", Args: cobra.NoArgs}
+	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
+		b, err := ask(ctx, s, s.Balance)
+		if err != nil {
+			return err
+		}
+		if s.json {
+			return printJSON(struct {
+				Address string `json:"address"`
+				client.Balance
+			}{s.Charter().Address(), b})
+		}
+		_, err = fmt.Printf(`address    %s
+balance    %d satoshis
+available  %d satoshis
+pending    %d satoshis
+owed       %d satoshis
+coins      %d
+waiting    %d requests
+in flight  %d transactions
+fee rate   %d satoshis a vbyte
+`, s.Charter().Address(), b.Balance, b.Available, b.Pending, b.Owed, b.Coins, b.Waiting, b.InFlight, b.FeeRate)
+		return err
+	})
+}
+
+func listCommand() *cobra.Command {
+	var query client.Query
+	cmd := &cobra.Command{Use: "list", Short: "List requests, oldest first", Args: cobra.NoArgs}
+	cmd.Flags().TextVar(&query.Status, "status", client.Unknown, "only requests with this `status`: received, committed, submitted, confirmed or refused")
+	cmd.Flags().Lookup("status").DefValue = ""
+	cmd.Flags().StringVar(&query.Requester, "requester", "", "with an operator's key, only this requester's")
+	cmd.Flags().Uint64Var(&query.After, "after", 0, "begin after the request with this `number`")
+	limit := cmd.Flags().Uint("limit", 100, "the most to list; 0 lists all")
+	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
+		for listed := uint(0); *limit == 0 || listed < *limit; {
+			if query.Limit = wire.MaxPage; *limit > 0 {
+				query.Limit = int(min(*limit-listed, wire.MaxPage))
+			}
+			page, err := ask(ctx, s, func(ctx context.Context) (client.Page, error) { return s.List(ctx, query) })
+			for _, r := range page.Results {
+				err = errors.Join(err, printResult(s, r))
+			}
+			if err != nil || !page.More {
+				return err
+			}
+			listed, query.After = listed+uint(len(page.Results)), page.Next
+		}
+		fmt.Fprintf(os.Stderr, "There may be more: add --after %d, or --limit 0 for all.\n", query.After)
+		return nil
+	})
+}
+
+var errCaughtUp = errors.New("caught up")
+
+func eventsCommand() *cobra.Command {
+	var filter client.Filter
+	cmd := &cobra.Command{
+		Use:   "events",
+		Short: "Follow changes of status and deposits",
+		Long:  "Follow changes of status and deposits, from now or from a cursor. A cursor is good at every signer.",
+		Args:  cobra.NoArgs,
+	}
+	after := cmd.Flags().Uint64("after", 0, "begin after this `cursor`; 0 is the start (default: now)")
+	follow := cmd.Flags().Bool("follow", true, "keep waiting for events; --follow=false stops at the present")
+	statuses := cmd.Flags().StringSlice("status", nil, "only changes to these `statuses`")
+	cmd.Flags().BoolVar(&filter.Deposits, "deposits", true, "include deposits")
+	cmd.Flags().StringVar(&filter.Requester, "requester", "", "with an operator's key, only this requester's")
+	return withSession(cmd, asReader, func(parent context.Context, s session, _ []string) error {
+		for _, name := range *statuses {
+			status, err := request.ParseStatus(name)
+			if err != nil {
+				return usageError("--status: %v", err)
+			}
+			filter.Statuses = append(filter.Statuses, status)
+		}
+		now, err := ask(parent, s, s.Balance)
+		if err != nil {
+			return err
+		}
+		if !cmd.Flags().Changed("after") {
+			*after = now.Cursor
+		}
+		ctx, alive, stop := s.patient(parent)
+		defer stop()
+		err = s.Events(ctx, *after, filter, func(e client.Event) error {
+			alive()
+			if e.Cursor == nil || *e.Cursor != *after { // not a mere heartbeat
+				if err := printEvent(s, e); err != nil || e.Cursor == nil {
+					return err
+				}
+			}
+			if *after = *e.Cursor; !*follow && *after >= now.Cursor {
+				return errCaughtUp
+			}
+			return nil
+		})
+		if errors.Is(err, errCaughtUp) || parent.Err() != nil {
+			return nil
+		}
+		return classify(err)
+	})
+}
+
+func printEvent(s session, e client.Event) (err error) {
+	switch {
+	case s.json:
+		return printJSON(e)
+	case e.Request != nil:
+		return printResult(s, *e.Request)
+	case e.Deposit != nil:
+		_, err = fmt.Printf("deposit of %d satoshis in %s:%d\n", e.Deposit.Amount, e.Deposit.TxID, e.Deposit.Index)
+	case e.Cursor != nil:
+		_, err = fmt.Printf("cursor %d\n", *e.Cursor)
+	}
+	return err
+}

@@ -1,0 +1,187 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quorate/client"
+	"quorate/internal/charter"
+	"quorate/internal/rules"
+)
+
+func init() {
+	cmd := &cobra.Command{Use: "rules", Short: "Show and change the policy"}
+	cmd.AddCommand(rulesShowCommand(),
+		approvalCommand(&cobra.Command{
+			Use:   "propose POLICY_FILE",
+			Short: "Approve a new policy, and print the digest for the others to approve",
+			Long: `Approve a new policy, and print the digest for the others to approve.
+The file replaces the whole policy, requesters included. Begin from 'quorate rules show --toml'.`,
+			Args: cobra.ExactArgs(1),
+		}, proposePolicy),
+		approvalCommand(&cobra.Command{
+			Use:   "approve DIGEST",
+			Short: "Approve a change that another operator proposed",
+			Args:  cobra.ExactArgs(1),
+		}, choosePending))
+	root.AddCommand(cmd,
+		approvalCommand(&cobra.Command{Use: "pause", Short: "Vote to pause payouts", Args: cobra.NoArgs}, chooseAction(charter.Pause)),
+		approvalCommand(&cobra.Command{Use: "resume", Short: "Vote to resume payouts", Args: cobra.NoArgs}, chooseAction(charter.Resume)))
+}
+
+func rulesShowCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "show", Short: "Show the policy in force, and changes that wait for approvals", Args: cobra.NoArgs}
+	asTOML := cmd.Flags().Bool("toml", false, "print the policy as a file to edit and propose")
+	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
+		told, state, err := readRules(ctx, s)
+		switch {
+		case err != nil:
+			return err
+		case s.json:
+			return printJSON(told)
+		case *asTOML:
+			text, err := state.Policy.TOML()
+			if err == nil {
+				_, err = os.Stdout.Write(text)
+			}
+			return err
+		}
+		fmt.Printf("%s\n  %s\n", headline(state), strings.Join(rules.Describe(state.Policy), "\n  "))
+		for _, pending := range state.Pending {
+			fmt.Println()
+			printChange(state, pending.Change)
+			printApprovals(s, pending)
+		}
+		return nil
+	})
+}
+
+func readRules(ctx context.Context, s session) (client.Rules, rules.State, error) {
+	told, err := ask(ctx, s, s.Rules)
+	if err != nil {
+		return told, rules.State{}, err
+	}
+	state, err := rules.Decode(s.Charter().Network, told)
+	return told, state, err
+}
+
+// chooser says which change of the present rules a command approves.
+type chooser func(s session, now rules.State, args []string) (charter.Change, error)
+
+func chooseAction(action charter.Action) chooser {
+	return func(_ session, now rules.State, _ []string) (charter.Change, error) {
+		return charter.Change{Action: action, Version: now.Version}, nil
+	}
+}
+
+func proposePolicy(s session, now rules.State, args []string) (charter.Change, error) {
+	policy, err := charter.LoadPolicy(args[0], s.Charter().Network)
+	if err == nil && len(policy.Requesters) == 0 {
+		err = fmt.Errorf("%s lists no requester, so nobody could withdraw; begin from 'quorate rules show --toml'", args[0])
+	}
+	return charter.Change{Action: charter.SetPolicy, Version: now.Version, Policy: policy}, err
+}
+
+func choosePending(_ session, now rules.State, args []string) (charter.Change, error) {
+	pending, ok := now.Find(args[0])
+	if !ok {
+		return charter.Change{}, fmt.Errorf("no pending change has the digest %s: it took effect, expired or was overtaken; see 'quorate rules show'", args[0])
+	}
+	return pending.Change, nil
+}
+
+func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
+	lifetime := cmd.Flags().Duration("expires", 24*time.Hour, "how long this approval waits for the others")
+	dryRun := cmd.Flags().Bool("dry-run", false, "show the change, but don't approve it")
+	return withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) error {
+		if *lifetime <= 0 {
+			return usageError("--expires must be positive")
+		}
+		_, now, err := readRules(ctx, s)
+		if err != nil {
+			return err
+		}
+		change, err := choose(s, now, args)
+		if err != nil {
+			return err
+		}
+		approval, err := s.Charter().Approve(s.config.Key, change, time.Now().Add(*lifetime))
+		if err != nil {
+			return fmt.Errorf("%s: %w", s.key, err)
+		}
+		if !now.Satisfies(change) {
+			if !s.json {
+				printChange(now, change)
+			}
+			if !*dryRun {
+				if now, err = submitApproval(ctx, s, approval); err != nil {
+					return err
+				}
+			}
+		}
+		return reportChange(s, now, change, *dryRun)
+	})
+}
+
+func submitApproval(ctx context.Context, s session, approval *charter.Approval) (rules.State, error) {
+	if _, err := ask(ctx, s, func(ctx context.Context) (any, error) { return nil, s.Approve(ctx, approval) }); err != nil {
+		return rules.State{}, err
+	}
+	_, after, err := readRules(ctx, s)
+	if err != nil || after.Satisfies(approval.Change) {
+		return after, err
+	}
+	pending, _ := after.Find(rules.Digest(approval.Change))
+	if !slices.Contains(pending.ApprovedBy, s.Charter().Members[approval.Member].Name) {
+		return after, errors.New("the approval did not count: another change took effect first, or it expired by the group's clock; see 'quorate rules show'")
+	}
+	return after, nil
+}
+
+func reportChange(s session, now rules.State, change charter.Change, dryRun bool) error {
+	digest := rules.Digest(change)
+	pending, _ := now.Find(digest)
+	switch {
+	case s.json:
+		return printJSON(map[string]any{
+			"action": change.Action.String(), "digest": digest, "in_force": now.Satisfies(change), "version": now.Version,
+			"approved_by": append([]string{}, pending.ApprovedBy...), "needs": s.Charter().Needs(change.Action),
+		})
+	case now.Satisfies(change):
+		fmt.Println("In force.", headline(now))
+	case dryRun:
+		fmt.Println("Dry run: nothing was approved.")
+	default:
+		printApprovals(s, pending)
+	}
+	return nil
+}
+
+func headline(s rules.State) string {
+	if s.Paused {
+		return fmt.Sprintf("Rules version %d: payouts are paused.", s.Version)
+	}
+	return fmt.Sprintf("Rules version %d: payouts are running.", s.Version)
+}
+
+func printChange(now rules.State, change charter.Change) {
+	fmt.Println(change.Action, rules.Digest(change))
+	if change.Action == charter.SetPolicy {
+		fmt.Println("  " + strings.Join(rules.Diff(now.Policy, change.Policy), "\n  "))
+	}
+}
+
+func printApprovals(s session, p rules.Pending) {
+	next := p.Action.String()
+	if p.Action == charter.SetPolicy {
+		next = "rules approve " + rules.Digest(p.Change)
+	}
+	fmt.Printf("%d of %d approvals: %s. Others add theirs with: quorate %s\n", len(p.ApprovedBy), s.Charter().Needs(p.Action), strings.Join(p.ApprovedBy, ", "), next)
+}

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"quorate/client"
+	"quorate/internal/api/wire"
+	"quorate/internal/payouts"
+	"quorate/internal/request"
+)
+
+type withdrawFlags struct {
+	id, to, amount, via string
+	file, results       string
+	wait, dryRun        bool
+}
+
+func init() {
+	var f withdrawFlags
+	cmd := &cobra.Command{
+		Use:   "withdraw (--id ID --to ADDRESS --amount SATOSHIS | --file CSV)",
+		Short: "Ask for one payment, or for every row of a CSV file",
+		Long: `Ask for one payment, or for every row of a CSV file.
+
+An id is paid at most once, so it is always safe to run the same command again. Exit code 1 is a
+definite no. Exit code 3 means that the outcome is unknown: run it again with the SAME ids.
+
+A file has the columns id, address and amount. All of it is checked before anything is sent.`,
+		Example: `  quorate withdraw --dir DIR --id order-17 --to bcrt1q... --amount 50000 --wait
+  quorate withdraw --dir DIR --file payouts.csv --dry-run`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.id, "id", "", "your name for this payment: 1 to 128 printable ASCII characters")
+	flags.StringVar(&f.to, "to", "", "the `address` to pay")
+	flags.StringVar(&f.amount, "amount", "", "the amount, in whole `satoshis`")
+	flags.StringVar(&f.via, "via", "", "try once at this `member`'s signer, with no failover")
+	flags.BoolVar(&f.wait, "wait", false, "wait until confirmed, not only acknowledged (the default with --file)")
+	flags.StringVar(&f.file, "file", "", "pay every row of this `CSV` file")
+	flags.StringVar(&f.results, "results", "", "write each row's outcome to this `file` (default: NAME.results.csv beside --file)")
+	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and say what would be paid, but send nothing")
+	cmd.MarkFlagsOneRequired("id", "file")
+	cmd.MarkFlagsRequiredTogether("id", "to", "amount")
+	cmd.MarkFlagsMutuallyExclusive("file", "via")
+	for _, fileOnly := range []string{"file", "results", "dry-run"} {
+		cmd.MarkFlagsMutuallyExclusive("id", fileOnly)
+	}
+	root.AddCommand(withSession(cmd, asRequester, func(ctx context.Context, s session, _ []string) error {
+		until := client.Received
+		if f.wait || flags.Changed("file") && !flags.Changed("wait") {
+			until = client.Confirmed
+		}
+		if flags.Changed("file") {
+			return withdrawFile(ctx, s, f, until)
+		}
+		return withdrawOne(ctx, s, f, until)
+	}))
+}
+
+func withdrawOne(ctx context.Context, s session, f withdrawFlags, until client.Status) error {
+	result, err := ask(ctx, s, func(ctx context.Context) (client.Result, error) {
+		amount, err := payouts.ParseAmount(f.amount)
+		if err != nil {
+			return client.Result{}, request.Errorf(client.CodeInvalidAmount, "amount", "%v", err)
+		}
+		w := client.Withdrawal{ID: f.id, Address: f.to, Amount: amount}
+		if f.via != "" {
+			return withdrawVia(ctx, s, f.via, w, until)
+		}
+		return s.Withdraw(ctx, w, until)
+	})
+	result.ID = f.id
+	if no, ok := errors.AsType[*client.Error](err); ok {
+		result.Error = wire.NewError(no)
+	}
+	if s.json {
+		return errors.Join(err, printResult(s, result))
+	}
+	switch exit, _ := errors.AsType[exitError](err); {
+	case err == nil:
+		return printResult(s, result)
+	case exit.code == exitUnknown:
+		return fmt.Errorf("%w\nIt may still be paid. Run this again with the same id, never a new one", err)
+	case result.Error != nil && result.Error.Code == client.CodeConflict:
+		return fmt.Errorf("%w\nThe first request stands: %d satoshis to %s, %v", err, result.Amount, result.Address, result.Status)
+	}
+	return err
+}
+
+func withdrawVia(ctx context.Context, s session, member string, w client.Withdrawal, until client.Status) (client.Result, error) {
+	signer, err := s.member(member)
+	if err != nil {
+		return client.Result{}, err
+	}
+	type answer struct {
+		result client.Result
+		err    error
+	}
+	answers := make(chan answer, 2) // the acknowledgement and the end
+	s.SendVia(ctx, signer, w, func(r client.Result, err error) { answers <- answer{r, err} })
+	for {
+		if a := <-answers; a.err != nil || a.result.Status >= until {
+			return a.result, a.err
+		}
+	}
+}
+
+// printResult writes one request as a line for people, or as JSON that always has a txid.
+func printResult(s session, r client.Result) error {
+	if s.json {
+		return printJSON(struct {
+			client.Result
+			TxID string `json:"txid"`
+		}{r, r.TxID})
+	}
+	line := fmt.Sprintf("%s: %v", r.ID, r.Status)
+	if r.Address != "" {
+		line += fmt.Sprintf(", %d satoshis to %s", r.Amount, r.Address)
+	}
+	if r.TxID != "" {
+		line += ", txid " + r.TxID
+	}
+	if r.Waiting != "" {
+		line += " (" + r.Waiting + ")"
+	}
+	if r.Error != nil {
+		line += ": " + r.Error.Err().Error()
+	}
+	_, err := fmt.Println(line)
+	return err
+}

@@ -1,0 +1,87 @@
+package payouts
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+const month = `(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|january|february|march|april|june|july|august|sept|september|october|november|december)`
+
+var (
+	// An amount has one reading if it is plain digits, is grouped by a mark that can't be a decimal
+	// mark where it stands, or ends in one or two zero decimals. 1,234 and 1.000 have two.
+	clearAmount = regexp.MustCompile(`^(?:` +
+		`([1-9]\d*|[1-9]\d{0,2}(?:[ \x{a0}\x{202f}'’_]\d{3})+)(?:[.,]00?)?|` +
+		`([1-9]\d{0,2}(?:,\d{3}){2,}|[1-9]\d{0,2}(?:\.\d{3}){2,})|` +
+		`([1-9]\d{0,2}(?:,\d{3})+)\.00?|([1-9]\d{0,2}(?:\.\d{3})+),00?)$`)
+	splitAmount = regexp.MustCompile(`^\d{1,3},\d{3}(\.\d+)?$`)
+
+	// damagedID matches what a spreadsheet leaves of an id that it took for something else.
+	damagedID = regexp.MustCompile(`(?i)^(` +
+		`-?\d+([.,]\d+)?e[+-]\d+|` + // 1.23457E+11
+		`\d{15}0+|` + // a long number, cut to 15 digits
+		`-?\d+[.,]\d+|\d{1,3}([., ']\d{3})+([.,]\d+)?|` + // 1001.0 and 1,001
+		`\d{1,2}[/.]\d{1,2}[/.]\d{2,4}( [\d:]+( ?[ap]m)?)?|(\d{1,2}[-. ]+)?` + month + `([- ]\d{2,4})?|` + // 1/2/2024, 2-Jan, Mar-24
+		`#+|#[a-z/0]+[!?]|#n/a|err:\d+)$`)
+
+	shortNumber = regexp.MustCompile(`^[1-9]\d{0,10}$`)
+	// fragileID matches an id that a spreadsheet may run as a formula, or take for a number, a date
+	// or a truth value: one with an odd first or last character, or no letters but these.
+	fragileID = regexp.MustCompile(`(?i)^[^a-z0-9]| $|^([^a-z]|[etz]|[ap]m|true|false|` + month + `)*$`)
+)
+
+// ParseAmount reads a whole number of satoshis, and refuses any text that has another reading.
+func ParseAmount(text string) (int64, error) {
+	text = strings.TrimSpace(text)
+	if amount, err := strconv.ParseInt(text, 10, 64); err == nil && text[0] != '0' || text == "0" {
+		return amount, nil
+	}
+	groups := clearAmount.FindStringSubmatch(text)
+	switch {
+	case text == "":
+		return 0, fmt.Errorf("missing")
+	case groups == nil && strings.ContainsAny(text, ".,"):
+		return 0, fmt.Errorf("%q is ambiguous; write whole satoshis in digits alone, such as 150000", text)
+	case groups == nil:
+		return 0, fmt.Errorf("%q is not a whole number of satoshis, such as 150000", text)
+	}
+	amount, err := strconv.ParseInt(strings.Map(keepDigit, strings.Join(groups[1:], "")), 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%q is too large", text)
+	}
+	return amount, nil
+}
+
+func keepDigit(r rune) rune {
+	if r < '0' || r > '9' {
+		return -1
+	}
+	return r
+}
+
+// TextCell returns an id as a CSV cell that a spreadsheet shows and saves unchanged, and never
+// runs. An id that needs it gets an apostrophe in front, which [Read] takes off again.
+func TextCell(id string) string {
+	if !shortNumber.MatchString(id) && (fragileID.MatchString(id) || damagedID.MatchString(id)) {
+		return "'" + id
+	}
+	return id
+}
+
+// parseID undoes TextCell. A changed id would be paid as a new one, so it refuses an unmarked cell
+// that looks like a spreadsheet's work.
+func parseID(cell string) (string, error) {
+	if id, marked := strings.CutPrefix(cell, "'"); marked {
+		return id, nil
+	}
+	cell = strings.TrimSpace(cell)
+	if formula, ok := strings.CutPrefix(cell, `="`); ok && strings.HasSuffix(formula, `"`) {
+		return strings.ReplaceAll(formula[:len(formula)-1], `""`, `"`), nil
+	}
+	if damagedID.MatchString(cell) {
+		return "", fmt.Errorf("%q looks like an id that a spreadsheet has changed, and might be paid twice; restore it, or write '%s if it is right", cell, cell)
+	}
+	return cell, nil
+}

@@ -1,0 +1,133 @@
+package payouts
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"quorate/client"
+	"quorate/internal/charter/chartertest"
+	"quorate/internal/request"
+)
+
+// fakeGroup answers at once. It refuses amounts above a million, and falls silent after a while.
+type fakeGroup struct {
+	known     map[string]client.Result
+	sends     int
+	silentAt  int
+	interrupt func()
+}
+
+func newFakeGroup() *fakeGroup { return &fakeGroup{known: map[string]client.Result{}, silentAt: -1} }
+
+var fakeCharter = chartertest.New(5, 7).Charter
+
+func (*fakeGroup) Charter() *client.Charter { return fakeCharter }
+
+func (*fakeGroup) Balance(context.Context) (client.Balance, error) {
+	return client.Balance{Balance: 1e9}, nil
+}
+
+func (g *fakeGroup) Status(_ context.Context, ids ...string) ([]client.Result, error) {
+	results := make([]client.Result, len(ids))
+	for i, id := range ids {
+		results[i] = g.known[id]
+	}
+	return results, nil
+}
+
+func (g *fakeGroup) Send(_ context.Context, w client.Withdrawal, progress func(client.Result, error)) {
+	if g.sends == g.silentAt {
+		g.interrupt()
+		return
+	}
+	g.sends++
+	r := client.Result{ID: w.ID, Address: strings.ToLower(w.Address), Amount: w.Amount, Status: client.Received}
+	if w.Amount > 1e6 {
+		r.Status = client.Refused
+		progress(r, request.Refusal(client.CodeAmountLimit))
+	} else {
+		progress(r, nil)
+		r.Status, r.TxID = client.Confirmed, "tx-"+w.ID
+		progress(r, nil)
+	}
+	g.known[w.ID] = r
+}
+
+func (g *fakeGroup) pay(t *testing.T, text string) (*Plan, error) {
+	t.Helper()
+	rows, err := read(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	g.interrupt = cancel
+	plan, err := Prepare(ctx, g, rows)
+	if err == nil {
+		plan.Pay(ctx, client.Confirmed, func(int) {})
+	}
+	return plan, err
+}
+
+func TestInterruptedRunResumes(t *testing.T) {
+	const rows = 2*window + 500
+	var file strings.Builder
+	file.WriteString("id,address,amount\n")
+	for i := range rows {
+		fmt.Fprintf(&file, "r%d,$A,1000\n", i)
+	}
+	g := newFakeGroup()
+	g.silentAt = window + 100
+	plan, err := g.pay(t, file.String())
+	if err != nil || plan.Tally().Unknown < rows-g.silentAt {
+		t.Fatalf("first run: %+v, %v", plan.Tally(), err)
+	}
+	g.silentAt = -1
+	for _, wantNew := range []int{rows - window - 100, 0} {
+		plan, err = g.pay(t, file.String())
+		if err != nil || plan.New != wantNew || plan.Tally() != (Tally{Confirmed: rows}) || g.sends != rows {
+			t.Errorf("%d new, %+v, %d sends, %v", plan.New, plan.Tally(), g.sends, err)
+		}
+	}
+}
+
+func TestResultsCanBePaidAgain(t *testing.T) {
+	g := newFakeGroup()
+	plan, err := g.pay(t, "id,address,amount\n007,"+strings.ToUpper(addressA)+",1000\nbig,$B,2000000\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var results strings.Builder
+	if err := plan.WriteResults(&results); err != nil {
+		t.Fatal(err)
+	}
+	want := "row,id,address,amount,status,txid,error\n2,'007," + strings.ToUpper(addressA) + ",1000,confirmed,tx-007,\n3,big," + addressB + ",2000000,refused,,amount_limit\n"
+	if results.String() != want {
+		t.Errorf("got\n%swant\n%s", &results, want)
+	}
+	if plan, err = g.pay(t, want); err != nil || plan.New != 0 || plan.Tally() != (Tally{Confirmed: 1, Refused: 1}) {
+		t.Errorf("second run: %+v, %v", plan, err)
+	}
+}
+
+func TestFileThatContradictsThePastSendsNothing(t *testing.T) {
+	g := newFakeGroup()
+	if _, err := g.pay(t, "id,address,amount\n000123,$A,1000\n"); err != nil {
+		t.Fatal(err)
+	}
+	for row, want := range map[string]string{
+		"000123,$A,1001":    "row 3: conflict",
+		"000123,$B,1000":    "row 3: conflict",
+		"123,$A,1000":       `row 3: the id "123" seems to have lost its leading zeros`,
+		"all,$A,1000000000": "the treasury has 1000000000",
+	} {
+		if _, err := g.pay(t, "id,address,amount\nfine,$A,1000\n"+row); err == nil || !strings.Contains(err.Error(), want) || g.sends != 1 {
+			t.Errorf("%s: %v after %d sends, want %q", row, err, g.sends, want)
+		}
+	}
+	if _, err := g.pay(t, "id,address,amount\n123,$A,2000\n"); err != nil {
+		t.Errorf("another payment under a similar id: %v", err)
+	}
+}

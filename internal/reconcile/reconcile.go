@@ -1,0 +1,139 @@
+// Package reconcile holds a running treasury's list of requests against the ledger, and exports it.
+//
+// Package audit does the comparing. What is added here is a consistent cut through two records that
+// both keep growing. The ledger is read first, so the request behind each of its transactions is
+// sure to be in the list. A request that was confirmed after that reading is treated as still open.
+package reconcile
+
+import (
+	"context"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"strconv"
+
+	"quorate/client"
+	"quorate/internal/api/wire"
+	"quorate/internal/audit"
+	"quorate/internal/bitcoin"
+	"quorate/internal/charter"
+	"quorate/internal/ledger"
+	"quorate/internal/payouts"
+)
+
+// Sources are the two records of one treasury.
+type Sources struct {
+	Charter *charter.Charter
+	// List must cover every requester, or the others' payments will look like strays.
+	List   func(context.Context, client.Query) (client.Page, error)
+	Ledger audit.Record
+}
+
+// Report is the outcome of a reconciliation, as of one ledger position.
+type Report struct {
+	audit.Report
+	Position  uint64         `json:"ledger_position"`
+	Unspent   bitcoin.Amount `json:"unspent"`
+	Confirmed uint64         `json:"confirmed"`
+	Open      uint64         `json:"open"` // acknowledged, and not known to be paid by then
+	Refused   uint64         `json:"refused"`
+}
+
+// Run reconciles the sources and writes every request to export as CSV. It calls progress with the
+// number of transactions and requests read so far. An error means that it could not finish; what it
+// found wrong is in the report.
+func Run(ctx context.Context, from Sources, export io.Writer, progress func(read int64)) (Report, error) {
+	r := &run{Sources: from, audit: audit.New(""), late: map[bitcoin.TxID]bool{}, export: csv.NewWriter(export)}
+	defer r.audit.Close()
+	var read int64
+	totals, err := r.audit.ReadLedger(ctx, from.Ledger, audit.Account{
+		Script: from.Charter.Wallet().Script(),
+		Keep:   func(ledger.Transaction) error { read++; progress(read); return nil },
+	})
+	if err != nil {
+		return Report{}, fmt.Errorf("reading the ledger: %w", err)
+	}
+	r.report.Position, r.report.Unspent, r.lateUpTo = totals.Head, totals.Unspent, totals.Head
+
+	_ = r.export.Write([]string{"number", "requester", "id", "address", "amount", "status", "txid", "error"}) // Error reports it
+	for page := (client.Page{More: true}); page.More; {
+		if page, err = from.List(ctx, client.Query{After: page.Next, Limit: wire.MaxPage}); err != nil {
+			return Report{}, fmt.Errorf("listing requests: %w", err)
+		}
+		if err := r.readLate(ctx); err != nil {
+			return Report{}, fmt.Errorf("reading the ledger: %w", err)
+		}
+		for _, request := range page.Results {
+			if err := r.claim(request); err != nil {
+				return Report{}, fmt.Errorf("the signer's record of %q: %w", request.ID, err)
+			}
+		}
+		read += int64(len(page.Results))
+		progress(read)
+	}
+	if r.export.Flush(); r.export.Error() != nil {
+		return Report{}, r.export.Error()
+	}
+	r.report.Report, err = r.audit.Finish()
+	return r.report, err
+}
+
+type run struct {
+	Sources
+	audit  *audit.Audit
+	export *csv.Writer
+	report Report
+	// late holds the transactions that confirmed during the run, up to the position lateUpTo.
+	late     map[bitcoin.TxID]bool
+	lateUpTo uint64
+}
+
+func (r *run) readLate(ctx context.Context) error {
+	script := r.Charter.Wallet().Script()
+	now, err := r.Ledger.Totals(ctx, script)
+	if err != nil || now.Head == r.lateUpTo {
+		return err
+	}
+	after := r.lateUpTo
+	r.lateUpTo = now.Head
+	return r.Ledger.Transactions(ctx, script, after, now.Head, func(t ledger.Transaction) error {
+		tx, err := bitcoin.ParseTx(t.Raw)
+		if err == nil {
+			r.late[tx.TxID] = true
+		}
+		return err
+	})
+}
+
+func (r *run) claim(request client.Result) (err error) {
+	claim := audit.Claim{Requester: request.Requester, ID: request.ID, Amount: bitcoin.Amount(request.Amount)}
+	if claim.Script, err = bitcoin.ParseAddress(r.Charter.Network, request.Address); err != nil {
+		return err
+	}
+	if request.TxID != "" {
+		if claim.TxID, err = bitcoin.ParseTxID(request.TxID); err != nil {
+			return err
+		}
+	}
+	switch {
+	case request.Status == client.Refused:
+		claim.Outcome = audit.Refused
+		r.report.Refused++
+	case request.Status == client.Confirmed && !r.late[claim.TxID]:
+		claim.Outcome = audit.Confirmed
+		r.report.Confirmed++
+	default: // it may have been paid once, and need not have been
+		r.report.Open++
+	}
+	r.audit.Claim(claim)
+
+	code := ""
+	if request.Error != nil {
+		code = string(request.Error.Code)
+	}
+	_ = r.export.Write([]string{ // Error reports it
+		strconv.FormatUint(request.Number, 10), payouts.TextCell(request.Requester), payouts.TextCell(request.ID),
+		request.Address, strconv.FormatInt(request.Amount, 10), request.Status.String(), request.TxID, code,
+	})
+	return nil
+}

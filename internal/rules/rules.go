@@ -1,0 +1,139 @@
+// Package rules helps an operator to see what an approval would do, before signing it.
+//
+// What a signer says of the rules is only its word. So a pending change is rebuilt and hashed
+// again, and [State.Find] returns only the one whose digest the operator was given by the others.
+package rules
+
+import (
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"quorate/client"
+	"quorate/internal/bitcoin"
+	"quorate/internal/charter"
+)
+
+// decodePolicy turns a signer's account of a policy back into one, and checks it.
+func decodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy, error) {
+	p := &charter.Policy{
+		MaxAmount: bitcoin.Amount(told.MaxAmount), VolumeLimit: bitcoin.Amount(told.VolumeLimit),
+		VolumeWindow: time.Duration(told.VolumeWindowMS) * time.Millisecond, Allow: told.Allow, Deny: told.Deny,
+		MinFeeRate: bitcoin.Amount(told.MinFeeRate), MaxFeeRate: bitcoin.Amount(told.MaxFeeRate),
+	}
+	for _, r := range told.Requesters {
+		key, err := hex.DecodeString(r.Key)
+		if err != nil {
+			return nil, fmt.Errorf("the signer sent a bad key for %q: %w", r.Name, err)
+		}
+		p.Requesters = append(p.Requesters, charter.Requester{Name: r.Name, Key: key})
+	}
+	if err := p.Check(network); err != nil {
+		return nil, fmt.Errorf("the signer sent a bad policy: %w", err)
+	}
+	return p, nil
+}
+
+// Pending is a change that waits for more approvals.
+type Pending struct {
+	charter.Change
+	ApprovedBy []string
+}
+
+// State is the rules in force, and the changes that wait.
+type State struct {
+	Version uint64
+	Paused  bool
+	Policy  *charter.Policy
+	Pending []Pending
+}
+
+// Decode checks a signer's account of the rules. It ignores the digests that the signer gives.
+func Decode(network bitcoin.Network, told client.Rules) (State, error) {
+	policy, err := decodePolicy(network, told.Policy)
+	if err != nil {
+		return State{}, err
+	}
+	s := State{Version: told.Version, Paused: told.Paused, Policy: policy}
+	for _, waiting := range told.Pending {
+		change := charter.Change{Version: told.Version}
+		switch {
+		case waiting.Action == charter.Pause.String():
+			change.Action = charter.Pause
+		case waiting.Action == charter.Resume.String():
+			change.Action = charter.Resume
+		case waiting.Action == charter.SetPolicy.String() && waiting.Policy != nil:
+			change.Action = charter.SetPolicy
+			if change.Policy, err = decodePolicy(network, *waiting.Policy); err != nil {
+				return State{}, err
+			}
+		default:
+			return State{}, fmt.Errorf("the signer sent a change that this release doesn't know: %q", waiting.Action)
+		}
+		s.Pending = append(s.Pending, Pending{change, waiting.ApprovedBy})
+	}
+	return s, nil
+}
+
+// Digest returns the text by which operators name a change to each other.
+func Digest(change charter.Change) string { return fmt.Sprintf("%x", change.Digest()) }
+
+// Find returns the pending change with this digest.
+func (s State) Find(digest string) (Pending, bool) {
+	for _, p := range s.Pending {
+		if strings.EqualFold(Digest(p.Change), digest) {
+			return p, true
+		}
+	}
+	return Pending{}, false
+}
+
+// Satisfies reports whether the rules already are as change would leave them.
+func (s State) Satisfies(change charter.Change) bool {
+	if change.Action == charter.SetPolicy {
+		return len(Diff(s.Policy, change.Policy)) == 0
+	}
+	return s.Paused == (change.Action == charter.Pause)
+}
+
+// Describe returns a policy as one line for each fact.
+func Describe(p *charter.Policy) []string {
+	lines := []string{"no largest withdrawal", "no volume limit", fmt.Sprintf("fee rate from %d to %d satoshis a vbyte", p.MinFeeRate, p.MaxFeeRate)}
+	if p.MaxAmount > 0 {
+		lines[0] = fmt.Sprintf("largest withdrawal %d satoshis", p.MaxAmount)
+	}
+	if p.VolumeLimit > 0 {
+		lines[1] = fmt.Sprintf("volume limit %d satoshis in %v", p.VolumeLimit, p.VolumeWindow)
+	}
+	for _, r := range p.Requesters {
+		lines = append(lines, fmt.Sprintf("requester %s %x", r.Name, []byte(r.Key)))
+	}
+	// Said outright, because removing the last allowed address allows them all.
+	if len(p.Allow) == 0 {
+		lines = append(lines, "allow every address that is not denied")
+	}
+	for _, address := range p.Allow {
+		lines = append(lines, "allow "+address)
+	}
+	for _, address := range p.Deny {
+		lines = append(lines, "deny "+address)
+	}
+	return lines
+}
+
+// Diff returns the facts that a new policy removes, marked -, and then those that it adds, marked +.
+func Diff(from, to *charter.Policy) []string {
+	before, after := Describe(from), Describe(to)
+	return append(missing("- ", before, after), missing("+ ", after, before)...)
+}
+
+func missing(mark string, lines, from []string) (out []string) {
+	for _, line := range lines {
+		if !slices.Contains(from, line) {
+			out = append(out, mark+line)
+		}
+	}
+	return out
+}
