@@ -3,14 +3,20 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 )
+
+// syncsKey is reserved, and hidden from scans. Pebble takes a write-ahead log that is missing or
+// cut short for the result of a crash, and a count that is behind the mark's shows that it wasn't.
+const syncsKey = "\x00\x00store/syncs"
 
 // pebbleKV is the [KV] on disk.
 //
@@ -22,7 +28,9 @@ type pebbleKV struct {
 	*breaker
 
 	syncing sync.Mutex
-	mark    mark // holds Pebble's sequence number at the last sync
+	dirty   atomic.Bool // written since the last sync
+	syncs   uint64      // so far; stored under syncsKey, and then in the mark
+	mark    mark
 
 	closing sync.Once
 	closed  error
@@ -57,9 +65,9 @@ func openKV(dir string, o Options) (*pebbleKV, error) {
 		return nil, s.trip(classify(err))
 	}
 	s.view = view{breaker: s.breaker, source: s.db}
-	// Pebble takes a write-ahead log that is missing or cut short for the result of a crash.
-	if found, err := s.syncWAL(); err != nil || found < synced {
-		_ = s.trip(cmp.Or(err, damage("%s has lost %d synced writes", dir, synced-found)))
+	count, _ := s.Get([]byte(syncsKey)) // an error trips the breaker
+	if s.syncs, _ = binary.Uvarint(count); s.syncs < synced {
+		_ = s.trip(damage("%s has lost its last %d syncs", dir, synced-s.syncs))
 	}
 	if err := s.err(); err != nil {
 		_ = s.Close()
@@ -92,38 +100,40 @@ func (s *pebbleKV) Write(b *Batch) error {
 			case Delete:
 				err = batch.Delete(op.Key, nil)
 			case DeleteRange:
-				err = batch.DeleteRange(op.Key, op.Value, nil)
+				err = deleteRange(batch, op.Key, op.Value)
 			}
 			if err != nil {
 				return err
 			}
 		}
 		defer s.forget()
+		defer s.dirty.Store(true)
 		return batch.Commit(pebble.NoSync)
 	})
+}
+
+// deleteRange spares syncsKey.
+func deleteRange(batch *pebble.Batch, from, to []byte) error {
+	if string(from) > syncsKey || string(to) <= syncsKey {
+		return batch.DeleteRange(from, to, nil)
+	}
+	return errors.Join(batch.DeleteRange(from, []byte(syncsKey), nil), batch.DeleteRange([]byte(syncsKey+"\x00"), to, nil))
 }
 
 func (s *pebbleKV) Sync() error {
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
 	return s.guard(func() error {
-		sequence, err := s.syncWAL()
+		if !s.dirty.Swap(false) {
+			return nil
+		}
+		s.syncs++
+		err := s.db.Set([]byte(syncsKey), binary.AppendUvarint(nil, s.syncs), pebble.Sync)
 		if err := cmp.Or(s.err(), err); err != nil {
 			return err
 		}
-		return s.trip(s.mark.set(sequence))
+		return s.trip(s.mark.set(s.syncs))
 	})
-}
-
-// syncWAL returns the sequence number that Pebble gives to the next write.
-func (s *pebbleKV) syncWAL() (uint64, error) {
-	batch := s.db.NewBatch()
-	defer release(batch)
-	if err := batch.LogData(nil, nil); err != nil {
-		return 0, err
-	}
-	err := batch.Commit(pebble.Sync)
-	return uint64(batch.SeqNum()), err
 }
 
 func (s *pebbleKV) Snapshot() Snapshot {
@@ -209,6 +219,9 @@ func (v *view) Scan(from, to []byte, each func(key, value []byte) bool) error {
 		}
 		defer release(keys)
 		for ok := keys.First(); ok; ok = keys.Next() {
+			if string(keys.Key()) == syncsKey {
+				continue
+			}
 			if value, err := keys.ValueAndErr(); err != nil || !each(keys.Key(), value) {
 				return err
 			}

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+func reportTail(b *testing.B, took []time.Duration) {
+	slices.Sort(took)
+	b.ReportMetric(took[len(took)*99/100].Seconds()*1e3, "p99-ms")
+	b.ReportMetric(took[len(took)-1].Seconds()*1e3, "max-ms")
+}
+
+// BenchmarkRound appends and syncs what one busy round brings: seven blocks of 2 KiB.
+func BenchmarkRound(b *testing.B) {
+	f, err := Open(b.TempDir(), Options{})
+	check(b, err)
+	block := make([]byte, 2<<10)
+	var took []time.Duration
+	for round := uint64(0); b.Loop(); round++ {
+		began := time.Now()
+		for range 7 {
+			check(b, f.Blocks.Append(round, block))
+		}
+		check(b, f.Blocks.Sync())
+		took = append(took, time.Since(began))
+	}
+	reportTail(b, took)
+	check(b, f.Close())
+}
+
+// BenchmarkNewKey looks up a random key and inserts it. The tail is that of a batch of 1,000.
+func BenchmarkNewKey(b *testing.B) {
+	cache := NewCache(256<<20, 1)
+	defer cache.Close()
+	f, err := Open(b.TempDir(), Options{Cache: cache})
+	check(b, err)
+	var batch Batch
+	var took []time.Duration
+	rng, key, began := rand.New(rand.NewPCG(1, 1)), make([]byte, 16), time.Now()
+	for i := 0; b.Loop(); i++ {
+		binary.BigEndian.PutUint64(key, rng.Uint64())
+		if _, err := f.State.Get(key); err != nil {
+			b.Fatal(err)
+		}
+		if batch.Set(key, key[:8]); i%1000 == 0 {
+			check(b, f.State.Write(&batch))
+			batch.Reset()
+			took, began = append(took, time.Since(began)), time.Now()
+		}
+	}
+	reportTail(b, took)
+	check(b, f.Close())
+}
