@@ -1,0 +1,224 @@
+package treasury
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/charter"
+	"quorate/internal/treasury/pool"
+)
+
+const (
+	flightsInPage = 64 // so that a set of a page's flights is one word
+	maxOutputs    = 64 // of a template, for the same reason
+)
+
+// A flight is a template that is planned and not yet confirmed. A payment's first output is its
+// request's. All other outputs pay the treasury.
+type flight struct {
+	bitcoin.Template // never changed, since other goroutines read it
+	txid             bitcoin.TxID
+	spent            uint64 // the outputs that later templates spend
+
+	request   uint64 // 0 for an internal transaction
+	requester int
+	id        string
+
+	// Room for what the usual template points to, which saves three allocations.
+	input   [1]bitcoin.Coin
+	outputs [2]bitcoin.Output
+	script  [bitcoin.MaxScript]byte
+}
+
+// A flightPage holds consecutive templates. It is dropped when it is full and all are confirmed.
+type flightPage struct {
+	first                uint64
+	flights              [flightsInPage]flight
+	seen                 [charter.MaxSize]uint64 // by author: those it reported in the mempool
+	submitted, confirmed uint64
+	oldest               uint64 // the lowest request number
+	changed              bool
+}
+
+// flights holds all unconfirmed templates in memory. flightstore.go keeps them on disk too.
+type flights struct {
+	own      []byte // the treasury's script
+	next     uint64
+	count    uint64
+	pages    map[uint64]*flightPage // by first template
+	order    []uint64               // the keys of pages, ascending
+	byID     map[bitcoin.TxID]uint64
+	changed  []*flightPage
+	nextSave uint64 // the first template that is not on disk
+}
+
+// Template returns a template that is planned and not yet confirmed. Any goroutine may read it.
+func (t *Treasury) Template(n uint64) (*bitcoin.Template, bool) {
+	if f := t.flights.get(n); f != nil {
+		return &f.Template, true
+	}
+	return nil, false
+}
+
+// TemplateID returns the txid of a template that is planned and not yet confirmed.
+func (t *Treasury) TemplateID(n uint64) (bitcoin.TxID, bool) {
+	if f := t.flights.get(n); f != nil {
+		return f.txid, true
+	}
+	return bitcoin.TxID{}, false
+}
+
+// TemplateByID undoes [Treasury.TemplateID].
+func (t *Treasury) TemplateByID(txid bitcoin.TxID) (n uint64, ok bool) {
+	n, ok = t.flights.byID[txid]
+	return n, ok
+}
+
+// InFlight yields the templates that are planned and not yet confirmed, in ascending order.
+// Don't apply an epoch meanwhile.
+func (t *Treasury) InFlight() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for p, members := range t.flights.pagesOf(Span{0, t.flights.next}) {
+			for i := range uint64(flightsInPage) {
+				if (members&^p.confirmed)>>i&1 == 1 && !yield(p.first+i) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (fs *flights) page(n uint64) *flightPage { return fs.pages[n-n%flightsInPage] }
+
+// get returns nil unless template n is in flight.
+func (fs *flights) get(n uint64) *flight {
+	p := fs.page(n)
+	if p == nil || n >= fs.next || p.confirmed>>(n%flightsInPage)&1 == 1 {
+		return nil
+	}
+	return &p.flights[n%flightsInPage]
+}
+
+// isSubmitted is for a template in flight.
+func (fs *flights) isSubmitted(n uint64) bool { return fs.page(n).submitted>>(n%flightsInPage)&1 == 1 }
+
+// build makes template n. It pays r, unless that is the zero record, and own to the treasury.
+// It keeps none of its arguments' memory.
+func (fs *flights) build(n uint64, r record, inputs []bitcoin.Coin, own []bitcoin.Amount) *flight {
+	p := fs.page(n)
+	if p == nil {
+		p = &flightPage{first: n, oldest: math.MaxUint64}
+		fs.pages[n], fs.order = p, append(fs.order, n)
+	}
+	f := &p.flights[n%flightsInPage]
+	f.Inputs, f.Outputs = append(f.input[:0], inputs...), f.outputs[:0]
+	if r.number != 0 {
+		f.request, f.requester, f.id, p.oldest = r.number, r.requester, string(r.id), min(p.oldest, r.number)
+		f.Outputs = append(f.Outputs, bitcoin.Output{Script: append(f.script[:0], r.script...), Amount: r.amount})
+	}
+	for _, amount := range own {
+		f.Outputs = append(f.Outputs, bitcoin.Output{Script: fs.own, Amount: amount})
+	}
+	f.txid = f.ID()
+	return f
+}
+
+// add builds the next template, and returns its number too.
+func (fs *flights) add(r record, inputs []bitcoin.Coin, own []bitcoin.Amount) (*flight, uint64) {
+	n := fs.next
+	f := fs.build(n, r, inputs, own)
+	fs.byID[f.txid] = n
+	fs.next++
+	fs.count++
+	fs.touch(fs.page(n))
+	return f, n
+}
+
+// remove marks a template in flight as confirmed.
+func (fs *flights) remove(n uint64) {
+	p := fs.page(n)
+	delete(fs.byID, p.flights[n%flightsInPage].txid)
+	fs.count--
+	fs.touch(p)
+	if p.confirmed |= 1 << (n % flightsInPage); p.done() {
+		delete(fs.pages, p.first)
+		i, _ := slices.BinarySearch(fs.order, p.first)
+		fs.order = slices.Delete(fs.order, i, i+1)
+	}
+}
+
+func (fs *flights) touch(p *flightPage) {
+	if !p.changed {
+		p.changed, fs.changed = true, append(fs.changed, p)
+	}
+}
+
+// pagesOf yields the pages that overlap s, each with the set of its templates that are in s.
+func (fs *flights) pagesOf(s Span) iter.Seq2[*flightPage, uint64] {
+	return func(yield func(*flightPage, uint64) bool) {
+		i, _ := slices.BinarySearch(fs.order, s.From-s.From%flightsInPage)
+		for ; i < len(fs.order) && max(fs.order[i], s.From) < s.To; i++ {
+			if p := fs.pages[fs.order[i]]; !yield(p, p.members(s)) {
+				return
+			}
+		}
+	}
+}
+
+// unspentOutputs yields the indexes of f's outputs to the treasury that no template spends.
+// A request's own output is among them if it pays the treasury's address.
+func (fs *flights) unspentOutputs(f *flight) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i, o := range f.Outputs {
+			if f.spent>>i&1 == 0 && string(o.Script) == string(fs.own) && !yield(i) {
+				return
+			}
+		}
+	}
+}
+
+func outputRef(template uint64, output int) pool.Ref {
+	return pool.Ref(template*maxOutputs + uint64(output))
+}
+
+// Unspent implements [pool.Outputs].
+func (fs *flights) Unspent(ref pool.Ref) bool {
+	f := fs.get(uint64(ref / maxOutputs))
+	return f != nil && f.spent>>(ref%maxOutputs)&1 == 0
+}
+
+// Spend implements [pool.Outputs].
+func (fs *flights) Spend(ref pool.Ref) bitcoin.Coin {
+	n := uint64(ref / maxOutputs)
+	f := fs.get(n)
+	f.spent |= 1 << (ref % maxOutputs)
+	fs.touch(fs.page(n))
+	return f.coin(int(ref % maxOutputs))
+}
+
+func (f *flight) coin(output int) bitcoin.Coin {
+	return bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: f.txid, Index: uint32(output)}, Amount: f.Outputs[output].Amount}
+}
+
+func (f *flight) isConsolidation() bool { return f.request == 0 && len(f.Inputs) > 1 }
+
+func (p *flightPage) done() bool { return p.confirmed == math.MaxUint64 }
+
+// members returns the set of the page's templates that are in s.
+func (p *flightPage) members(s Span) uint64 {
+	below := func(n uint64) uint64 { return 1<<min(n-min(n, p.first), flightsInPage) - 1 }
+	return below(s.To) &^ below(s.From)
+}
+
+// seenBy returns the set of templates that at least this many authors have reported.
+func (p *flightPage) seenBy(authors int) uint64 {
+	atLeast := [charter.MaxSize + 1]uint64{0: math.MaxUint64}
+	for _, seen := range p.seen {
+		for n := authors; n > 0 && seen != 0; n-- {
+			atLeast[n] |= atLeast[n-1] & seen
+		}
+	}
+	return atLeast[authors]
+}

@@ -1,0 +1,190 @@
+// Package ids finds a request's number from the hash of its id, among all requests ever made.
+//
+// Nearly every id that is looked up is new, and hashes are random, which is the worst case for a
+// general store. So the [Index] is a small log-structured tree of its own that hands the store only
+// large pages under rising keys:
+//
+//   - The newest hashes are in a table in memory.
+//   - A full table becomes a run: immutable blocks, addressed by the leading bits of the hash,
+//     with a Bloom filter.
+//   - Four runs of one level are merged into one of the next, a step at a time as ids are added.
+//
+// Which runs exist, and how far each merge has come, follows from the number of ids alone. There is
+// no background work and no manifest, and the pages are the same at every signer.
+//
+// A hash has only 64 bits, so a match is a candidate that the caller checks against its record.
+package ids
+
+import (
+	"encoding/binary"
+
+	"quorate/internal/treasury/paged"
+)
+
+const (
+	tableBits    = 16  // a table, and so a run of level 0, holds 2^tableBits ids
+	levels       = 8   // runs of the last level are never merged; an offset in one fits 32 bits
+	idsPerStep   = 128 // each merge takes a step whenever this many ids have been added
+	hashesInPage = 256 // the table's hashes are logged in pages of this many
+
+	// filterBudget caps the filters in memory, at 2 bytes an id. Past it, a look-up reads a page
+	// for each run whose filter did not fit.
+	filterBudget = 384 << 20
+)
+
+// Index maps hashes to the numbers 0, 1, 2... in the order in which they were added.
+type Index struct {
+	store     *paged.Store
+	space     byte
+	tableBits int
+	count     uint64
+	saved     uint64 // the ids whose hashes have been handed to the store
+	table     table
+	runs      [levels][]*run // the live runs of each level, oldest first
+	budget    int            // bytes left for filters
+}
+
+// Open resumes the index that holds count ids, in the pages of the given key space.
+// It reads the table, and leaves filters to be read when they are first needed.
+func Open(s *paged.Store, space byte, count uint64) *Index { return open(s, space, count, tableBits) }
+
+func open(s *paged.Store, space byte, count uint64, tableBits int) *Index {
+	x := &Index{store: s, space: space, tableBits: tableBits, count: count, saved: count, budget: filterBudget}
+	for level := range levels {
+		var first uint64
+		if level+1 < levels {
+			first = x.finished(level+1) * fanIn
+		}
+		for n := first; n < x.finished(level); n++ {
+			x.runs[level] = append(x.runs[level], x.newRun(level, n))
+		}
+	}
+	for n := x.tableStart(); n < count; n += hashesInPage {
+		page := s.Get(x.logKey(n))
+		if uint64(len(page)) != 8*min(hashesInPage, count-n) {
+			paged.Corrupt("the page of id %d has %d bytes", n, len(page))
+		}
+		for ; len(page) > 0; page = page[8:] {
+			x.table.add(binary.LittleEndian.Uint64(page))
+		}
+	}
+	return x
+}
+
+// Find offers match each number that was added with this hash, until it returns true.
+func (x *Index) Find(hash uint64, match func(number uint64) bool) bool {
+	if x.table.find(hash, x.tableStart(), match) {
+		return true
+	}
+	mask := maskOf(hash)
+	for _, runs := range x.runs {
+		for _, r := range runs {
+			if x.filter(r, hash).mayHold(hash, mask) && x.search(r, hash, match) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Add gives hash the next number.
+func (x *Index) Add(hash uint64) {
+	x.table.add(hash)
+	x.count++
+	if x.count%idsPerStep != 0 {
+		return
+	}
+	if x.count == x.tableStart() {
+		x.seal()
+	}
+	for level := 1; level < levels; level++ {
+		x.merge(level)
+	}
+}
+
+// Save hands the table's new hashes to the store.
+func (x *Index) Save() {
+	if x.saved == x.count {
+		return
+	}
+	start := x.tableStart()
+	for n := x.saved - x.saved%hashesInPage; n < x.count; n += hashesInPage {
+		page := make([]byte, 0, 8*hashesInPage)
+		for _, hash := range x.table.hashes[n-start : min(n+hashesInPage, x.count)-start] {
+			page = binary.LittleEndian.AppendUint64(page, hash)
+		}
+		x.store.Set(x.logKey(n), page)
+	}
+	x.saved = x.count
+}
+
+func (x *Index) tableStart() uint64 { return x.count >> x.tableBits << x.tableBits }
+
+func (x *Index) logKey(number uint64) paged.Key {
+	return paged.Key{Space: x.space, Page: number / hashesInPage}
+}
+
+// runSize returns how many ids a run of this level holds. Run n holds those from n*runSize on.
+func (x *Index) runSize(level int) uint64 { return 1 << (x.tableBits + level*fanInBits) }
+
+// lag returns how many more ids are added between a run's last id and the run being finished:
+// the time that its own merge takes, after those of the levels below.
+func (x *Index) lag(level int) (ids uint64) {
+	for l := 1; l <= level; l++ {
+		ids += x.runSize(l) / segmentIDs * idsPerStep
+	}
+	return ids
+}
+
+// finished returns how many runs of a level have ever been finished.
+func (x *Index) finished(level int) uint64 {
+	return (x.count - min(x.count, x.lag(level))) / x.runSize(level)
+}
+
+// seal turns the full table into a run.
+func (x *Index) seal() {
+	r := x.newRun(0, x.finished(0)-1)
+	blocks := newBlocks(len(r.filters) * fanIn)
+	for offset, hash := range x.table.hashes {
+		b := r.blockOf(hash)
+		blocks[b] = appendEntry(blocks[b], hash, uint32(offset))
+	}
+	for segment := range r.filters {
+		x.writeSegment(r, uint64(segment), blocks[segment*fanIn:][:fanIn])
+	}
+	x.runs[0] = append(x.runs[0], r)
+	x.store.Drop(x.logKey(r.first), x.logKey(x.count))
+	x.table.reset()
+	x.saved = x.count
+}
+
+// merge takes the step that is due, if any, towards the next run of a level. Block i of each of
+// the oldest runs below covers the same hashes as segment i of the new one.
+func (x *Index) merge(level int) {
+	n, size := x.finished(level), x.runSize(level)
+	done := x.count > x.lag(level) && (x.count-x.lag(level))%size == 0
+	if done {
+		n--
+	}
+	start := (n+1)*size + x.lag(level-1)
+	if x.count <= start {
+		return
+	}
+	segment := (x.count-start)/idsPerStep - 1
+	r, sources := x.place(level, n), x.runs[level-1][:fanIn]
+	blocks := newBlocks(fanIn)
+	for _, source := range sources {
+		for hash, offset := range entries(x.store.Get(source.blockKey(segment))) {
+			b := r.blockOf(hash) % fanIn
+			blocks[b] = appendEntry(blocks[b], hash, offset+uint32(source.first-r.first))
+		}
+	}
+	x.writeSegment(&r, segment, blocks)
+	if done {
+		for _, source := range sources {
+			x.drop(source)
+		}
+		x.runs[level-1] = append([]*run(nil), x.runs[level-1][fanIn:]...)
+		x.runs[level] = append(x.runs[level], x.newRun(level, n))
+	}
+}

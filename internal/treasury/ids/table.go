@@ -1,0 +1,51 @@
+package ids
+
+import "hash/maphash"
+
+// seed keeps requesters from choosing ids that crowd one stretch of a table. No result depends on it.
+var seed = maphash.MakeSeed()
+
+// A table holds the newest hashes. Unlike a Go map, it lets a hash occur twice.
+type table struct {
+	hashes []uint64 // in the order added
+	slots  []uint32 // open addressing, at most half full: an index into hashes plus one, or 0
+}
+
+func (t *table) add(hash uint64) {
+	if 2*len(t.hashes) == len(t.slots) {
+		t.slots = make([]uint32, max(2*len(t.slots), 64))
+		for i := range t.hashes {
+			t.place(i)
+		}
+	}
+	t.hashes = append(t.hashes, hash)
+	t.place(len(t.hashes) - 1)
+}
+
+func (t *table) place(i int) {
+	last := uint64(len(t.slots) - 1)
+	slot := maphash.Comparable(seed, t.hashes[i]) & last
+	for t.slots[slot] != 0 {
+		slot = (slot + 1) & last
+	}
+	t.slots[slot] = uint32(i + 1)
+}
+
+// find is [Index.Find] for a table whose first hash has the number first.
+func (t *table) find(hash, first uint64, match func(number uint64) bool) bool {
+	if len(t.slots) == 0 {
+		return false
+	}
+	last := uint64(len(t.slots) - 1)
+	for slot := maphash.Comparable(seed, hash) & last; t.slots[slot] != 0; slot = (slot + 1) & last {
+		if i := t.slots[slot] - 1; t.hashes[i] == hash && match(first+uint64(i)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *table) reset() {
+	t.hashes = t.hashes[:0]
+	clear(t.slots)
+}

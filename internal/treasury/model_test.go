@@ -1,0 +1,214 @@
+package treasury_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/charter"
+	"quorate/internal/request"
+	"quorate/internal/treasury"
+)
+
+// model is a naive treasury and ledger in maps. It makes no choices of its own: it judges those of
+// the real treasury.
+type model struct {
+	t       *testing.T
+	charter *charter.Charter
+
+	coins     map[bitcoin.Outpoint]bitcoin.Amount // unspent by any template, confirmed or not
+	maker     map[bitcoin.TxID]uint64             // the template with each txid
+	templates []*modelTemplate
+	requests  map[string]*modelRequest
+	order     []*modelRequest
+	cursor    uint64
+	deposits  int // seen as events
+}
+
+type modelTemplate struct {
+	bitcoin.Template
+	parents              []uint64
+	inMempool, confirmed bool
+}
+
+type modelRequest struct {
+	request.Withdrawal
+	refused bool
+	paid    *bitcoin.TxID
+	logged  request.Status // by the last event
+	shown   request.Status // by the last look-up
+}
+
+func (m *model) answered(w request.Withdrawal, a request.Answer) {
+	m.t.Helper()
+	r, known := m.requests[w.ID]
+	switch {
+	case w.Invalid != nil:
+		if a.Err != w.Invalid {
+			m.t.Fatalf("an invalid item got %+v", a)
+		}
+		return
+	case !known:
+		r = &modelRequest{Withdrawal: w, refused: a.Status == request.Refused}
+		m.requests[w.ID], m.order = r, append(m.order, r)
+		if a.Number != uint64(len(m.order)) {
+			m.t.Fatalf("request %d got the number %d", len(m.order), a.Number)
+		}
+	}
+	same := r.Amount == w.Amount && bytes.Equal(r.Script, w.Script)
+	if a.Err != nil || a.Retry != (known && same) || a.Conflict != (known && !same) {
+		m.t.Fatalf("%q, known %v and same %v, got %+v", w.ID, known, same, a)
+	}
+	m.matches(r, a.Record)
+}
+
+// matches checks a record against what the request was, and has been shown as.
+func (m *model) matches(r *modelRequest, got request.Record) {
+	m.t.Helper()
+	if got.ID != r.ID || got.Amount != r.Amount || !bytes.Equal(got.Script, r.Script) ||
+		(got.Status == request.Refused) != r.refused || got.Status < max(r.shown, request.Received) {
+		m.t.Fatalf("%+v is shown as %+v", r, got)
+	}
+	r.shown = got.Status
+	m.checkTxID(r, got)
+}
+
+func (m *model) checkTxID(r *modelRequest, got request.Record) {
+	m.t.Helper()
+	if got.Status == request.Received || got.Status == request.Refused {
+		if got.TxID != (bitcoin.TxID{}) {
+			m.t.Fatalf("%+v shows a txid too early", got)
+		}
+		return
+	}
+	if r.paid == nil || got.TxID != *r.paid {
+		m.t.Fatalf("%+v shows the wrong txid", got)
+	}
+	tx := m.templates[m.maker[got.TxID]]
+	if got.Status == request.Submitted && !tx.inMempool || got.Status == request.Confirmed && !tx.confirmed {
+		m.t.Fatalf("%+v is ahead of the ledger", got)
+	}
+}
+
+// planned judges a new template as the ledger would, and against the promises.
+func (m *model) planned(tr *treasury.Treasury, n uint64) {
+	m.t.Helper()
+	template, _ := tr.Template(n)
+	tx, txid := &modelTemplate{Template: *template}, template.ID()
+	if back, _ := tr.TemplateByID(txid); back != n || n != uint64(len(m.templates)) {
+		m.t.Fatalf("template %d is known as %d", len(m.templates), back)
+	}
+	var fee bitcoin.Amount
+	rate, wallet := tr.Summary().FeeRate, m.charter.Wallet()
+	for _, c := range tx.Inputs {
+		if amount, unspent := m.coins[c.Outpoint]; !unspent || amount != c.Amount {
+			m.t.Fatalf("template %d spends %v, which is no unspent coin", n, c)
+		}
+		if c.Amount <= rate*bitcoin.Amount(wallet.InputVSize()) {
+			m.t.Fatalf("template %d spends %d satoshis at a loss", n, c.Amount)
+		}
+		if parent, own := m.maker[c.TxID]; own {
+			if tx.parents = append(tx.parents, parent); !m.templates[parent].inMempool {
+				m.t.Fatalf("template %d spends an output of %d, which the ledger hasn't seen", n, parent)
+			}
+		}
+		delete(m.coins, c.Outpoint)
+		fee += c.Amount
+	}
+	payment, pays := tr.Payment(n)
+	for i, o := range tx.Outputs {
+		own := bytes.Equal(o.Script, wallet.Script())
+		if o.Amount < bitcoin.Dust(o.Script) || !own && (i > 0 || !pays) {
+			m.t.Fatalf("template %d has the output %v", n, o)
+		}
+		if fee -= o.Amount; own {
+			m.coins[bitcoin.Outpoint{TxID: txid, Index: uint32(i)}] = o.Amount
+		}
+	}
+	due := rate * bitcoin.Amount(wallet.VSize(len(tx.Inputs), tx.Outputs))
+	if givenUp := 400 + 2*rate*bitcoin.Amount(wallet.InputVSize()+len(tx.Inputs)); fee < due || fee > due+givenUp {
+		m.t.Fatalf("template %d pays a fee of %d where %d is due", n, fee, due)
+	}
+	if pays {
+		r := m.requests[payment.ID]
+		if r.paid != nil || r.refused || tx.Outputs[0].Amount != r.Amount || !bytes.Equal(tx.Outputs[0].Script, r.Script) {
+			m.t.Fatalf("template %d pays %v for %+v", n, tx.Outputs[0], r)
+		}
+		r.paid = &txid
+	}
+	m.maker[txid], m.templates = n, append(m.templates, tx)
+}
+
+// readEvents checks that each request's events come once each and in order.
+func (m *model) readEvents(tr *treasury.Treasury, limit int) {
+	m.t.Helper()
+	for m.cursor < tr.Cursor() {
+		events, next, err := tr.Events(m.cursor, treasury.Filter{Statuses: 0xff, Deposits: true}, limit)
+		if err != nil || next != m.cursor+uint64(len(events)) || len(events) > limit {
+			m.t.Fatalf("after %d came %d events up to %d: %v", m.cursor, len(events), next, err)
+		}
+		m.cursor = next
+		for _, e := range events {
+			if e.Deposit != nil {
+				m.deposits++
+				continue
+			}
+			r := m.requests[e.Record.ID]
+			want := r.logged + 1
+			if r.refused && r.logged == request.Unknown {
+				want = request.Refused
+			}
+			if r.logged = e.Record.Status; r.logged != want {
+				m.t.Fatalf("%q is logged as %v instead of %v", r.ID, r.logged, want)
+			}
+			m.checkTxID(r, e.Record)
+		}
+	}
+}
+
+// checkBooks compares the summary and the lists with the model.
+func (m *model) checkBooks(tr *treasury.Treasury) {
+	m.t.Helper()
+	s := tr.Summary()
+	var held, owed bitcoin.Amount
+	for _, amount := range m.coins {
+		held += amount
+	}
+	byStatus := map[request.Status][]string{}
+	for _, r := range m.order {
+		got, err := tr.Lookup(requester, r.ID)
+		if err != nil {
+			m.t.Fatal(err)
+		}
+		m.matches(r, got)
+		byStatus[got.Status] = append(byStatus[got.Status], r.ID)
+		if !r.refused && r.paid == nil {
+			owed += r.Amount
+		}
+	}
+	if total := s.Totals; s.Available+s.Pending != held || s.Owed != owed || total.Opening+total.Deposited != total.Paid+total.Fees+held {
+		m.t.Fatalf("%d are held and %d owed, but the summary is %+v", held, owed, s)
+	}
+	counts := []uint64{0, s.Totals.Received, s.Totals.Committed, s.Totals.Submitted, s.Totals.Confirmed, s.Totals.Refused}
+	for status := request.Received; status <= request.Refused; status++ {
+		if got := list(m.t, tr, status); !slices.Equal(got, byStatus[status]) || counts[status] != uint64(len(got)) {
+			m.t.Fatalf("%v: %d are listed and %d counted, of %d", status, len(got), counts[status], len(byStatus[status]))
+		}
+	}
+}
+
+func list(t *testing.T, tr *treasury.Treasury, status request.Status) (ids []string) {
+	t.Helper()
+	for after, more := uint64(0), true; more; {
+		var page []request.Record
+		var err error
+		if page, after, more, err = tr.List("", status, after, 100); err != nil {
+			t.Fatal(err)
+		}
+		for _, r := range page {
+			ids = append(ids, r.ID)
+		}
+	}
+	return ids
+}

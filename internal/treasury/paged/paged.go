@@ -1,0 +1,131 @@
+// Package paged is how the treasury's parts keep large structures on disk and little in memory.
+//
+// A [Store] holds back all writes until [Store.Flush], so the disk only ever shows the state after
+// a whole epoch. A [Queue] is a first-in, first-out list in pages on a Store.
+//
+// The treasury can't continue an epoch after a failed read. Rather than return an error through
+// every step of the plan, a read panics with a private type, and each exported entry point turns
+// that back into an error with [Catch].
+package paged
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"quorate/internal/codec"
+	"quorate/internal/store"
+)
+
+// Key names a page. Keys sort by their fields in order, so pages that are written one after
+// another lie together on disk.
+type Key struct {
+	Space byte
+	Part  uint16
+	Page  uint64
+}
+
+func (k Key) bytes() []byte {
+	b := append(make([]byte, 0, 11), k.Space)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(b, k.Part), k.Page)
+}
+
+func (k Key) compare(o Key) int {
+	return cmp.Or(cmp.Compare(k.Space, o.Space), cmp.Compare(k.Part, o.Part), cmp.Compare(k.Page, o.Page))
+}
+
+// Store is a key-value store, seen together with the writes that have not been flushed to it.
+type Store struct {
+	kv      store.KV
+	pending map[Key][]byte // nil deletes the page
+	dropped [][2]Key
+	size    int
+}
+
+// New returns a Store over kv.
+func New(kv store.KV) *Store { return &Store{kv: kv, pending: map[Key][]byte{}} }
+
+// Find returns a page, or nil if there is none. The caller must not change it.
+func (s *Store) Find(k Key) []byte {
+	if page, ok := s.pending[k]; ok {
+		return page
+	}
+	page, err := s.kv.Get(k.bytes())
+	if err != nil {
+		panic(fault{err})
+	}
+	return page
+}
+
+// Get is like Find for a page that must exist.
+func (s *Store) Get(k Key) []byte {
+	page := s.Find(k)
+	if page == nil {
+		Corrupt("page %v is missing", k)
+	}
+	return page
+}
+
+// Read decodes a page that must exist. The decoder must consume all of it.
+func (s *Store) Read(k Key, decode func(*codec.Reader)) {
+	r := codec.NewReader(s.Get(k))
+	decode(r)
+	if err := r.Close(); err != nil {
+		Corrupt("page %v: %v", k, err)
+	}
+}
+
+// Set writes a page, which must not be nil. The Store keeps the slice until the next flush.
+func (s *Store) Set(k Key, page []byte) {
+	s.pending[k] = page
+	s.size += len(page)
+}
+
+// Delete removes a page.
+func (s *Store) Delete(k Key) { s.pending[k] = nil }
+
+// Drop removes the pages in [from, to). They must never be read or written again.
+func (s *Store) Drop(from, to Key) {
+	maps.DeleteFunc(s.pending, func(k Key, _ []byte) bool { return k.compare(from) >= 0 && k.compare(to) < 0 })
+	s.dropped = append(s.dropped, [2]Key{from, to})
+}
+
+// Size returns how many bytes were set since the last flush.
+func (s *Store) Size() int { return s.size }
+
+// Flush adds the pending writes to b and writes it.
+func (s *Store) Flush(b *store.Batch) error {
+	for _, span := range s.dropped {
+		b.DeleteRange(span[0].bytes(), span[1].bytes())
+	}
+	for _, k := range slices.SortedFunc(maps.Keys(s.pending), Key.compare) {
+		if page := s.pending[k]; page != nil {
+			b.Set(k.bytes(), page)
+		} else {
+			b.Delete(k.bytes())
+		}
+	}
+	clear(s.pending)
+	s.dropped, s.size = nil, 0
+	return s.kv.Write(b)
+}
+
+type fault struct{ err error }
+
+// Corrupt reports stored data that can't be right. It does not return.
+func Corrupt(format string, args ...any) {
+	panic(fault{fmt.Errorf("%w: treasury: %s", store.ErrCorrupt, fmt.Sprintf(format, args...))})
+}
+
+// Catch, when deferred, stores the error of a failed read in err. Other panics go on.
+func Catch(err *error) {
+	switch p := recover().(type) {
+	case nil:
+	case fault:
+		*err = p.err
+	default:
+		panic(p)
+	}
+}

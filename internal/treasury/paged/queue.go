@@ -1,0 +1,112 @@
+package paged
+
+import (
+	"encoding/binary"
+
+	"quorate/internal/codec"
+)
+
+// PageItems is how many items a full page of a queue holds.
+const PageItems = 64
+
+// Format encodes and decodes the items of one page.
+type Format[T any] struct {
+	Append func(dst []byte, items []T) []byte
+	Read   func(r *codec.Reader, limit int) []T
+}
+
+// Queue is a first-in, first-out list of any length, with at most its first and last page in
+// memory, each loaded on first use.
+//
+// Items are numbered as they are pushed, and page p holds those from p*PageItems on. A page keeps
+// its popped items until all are gone. So popping rewrites nothing, and what is on disk depends
+// only on the pushes and pops, not on when they were flushed.
+type Queue[T any] struct {
+	store       *Store
+	format      *Format[T]
+	key         Key
+	head, tail  uint64 // the numbers of the first item and of the next one to be pushed
+	front, back []T    // a full page that holds head, and the page that tail falls in
+	dirty       bool   // back has changed
+}
+
+// NewQueue returns an empty queue whose pages have the given key's Space and Part.
+func NewQueue[T any](s *Store, key Key, f *Format[T]) Queue[T] {
+	return Queue[T]{store: s, format: f, key: key}
+}
+
+// Len returns the number of items.
+func (q *Queue[T]) Len() uint64 { return q.tail - q.head }
+
+// Used reports whether an item was ever pushed.
+func (q *Queue[T]) Used() bool { return q.tail > 0 }
+
+// Push adds an item at the end.
+func (q *Queue[T]) Push(item T) {
+	q.back, q.dirty = append(q.lastPage(), item), true
+	if len(q.back) == PageItems {
+		q.store.Set(q.keyOf(q.tail), q.format.Append(nil, q.back))
+		if q.head/PageItems == q.tail/PageItems {
+			q.front, q.back = q.back, nil
+		}
+		q.back, q.dirty = q.back[:0], false
+	}
+	q.tail++
+}
+
+// Peek returns the first item. The queue must not be empty.
+func (q *Queue[T]) Peek() T {
+	if q.head/PageItems == q.tail/PageItems {
+		return q.lastPage()[q.head%PageItems]
+	}
+	if q.front == nil {
+		q.front = q.load(q.head, PageItems)
+	}
+	return q.front[q.head%PageItems]
+}
+
+// Pop removes the first item and returns it. The queue must not be empty.
+func (q *Queue[T]) Pop() T {
+	item := q.Peek()
+	if q.head%PageItems == PageItems-1 {
+		q.store.Delete(q.keyOf(q.head))
+		q.front = nil
+	}
+	q.head++
+	return item
+}
+
+// Save writes the last page if it has changed, and appends what [Queue.Load] needs to dst.
+func (q *Queue[T]) Save(dst []byte) []byte {
+	if q.dirty {
+		q.store.Set(q.keyOf(q.tail), q.format.Append(nil, q.back))
+		q.dirty = false
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(dst, q.head), q.Len())
+}
+
+// Load resumes a new queue from what Save appended. It reads no page.
+func (q *Queue[T]) Load(r *codec.Reader) {
+	q.head = r.Uvarint()
+	q.tail = q.head + r.Uvarint()
+}
+
+func (q *Queue[T]) lastPage() []T {
+	if size := int(q.tail % PageItems); len(q.back) != size {
+		q.back = q.load(q.tail, size)
+	}
+	return q.back
+}
+
+func (q *Queue[T]) load(item uint64, size int) (page []T) {
+	q.store.Read(q.keyOf(item), func(r *codec.Reader) {
+		if page = q.format.Read(r, size); len(page) != size {
+			r.Fail("%d items instead of %d", len(page), size)
+		}
+	})
+	return page
+}
+
+func (q *Queue[T]) keyOf(item uint64) Key {
+	return Key{q.key.Space, q.key.Part, item / PageItems}
+}

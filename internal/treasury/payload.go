@@ -1,0 +1,126 @@
+package treasury
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/charter"
+	"quorate/internal/codec"
+	"quorate/internal/ledger"
+	"quorate/internal/request"
+)
+
+// Limits of one payload.
+const (
+	MaxBatches   = 256
+	MaxReports   = 256
+	MaxSpans     = 4096 // in Payload.Submitted
+	MaxApprovals = 4
+)
+
+// ReportWindow is how far ahead of [Treasury.Position] a report still counts.
+const ReportWindow = 4096
+
+// Vote proposes the hash chain's value after an epoch.
+type Vote struct {
+	Epoch uint64
+	Hash  [32]byte
+}
+
+// Report is one entry of the ledger's confirmed feed, with its spends as template numbers.
+type Report struct {
+	Position  uint64
+	Confirmed []Span // ascending
+	Deposits  []bitcoin.Coin
+}
+
+// Payload is what one block tells the treasury.
+type Payload struct {
+	Clock     int64          // the author's time, in Unix milliseconds
+	FeeRate   bitcoin.Amount // the ledger's advice, for each vbyte; 0 if unknown
+	Vote      Vote
+	Batches   []*request.Batch
+	Submitted []Span // templates that the author saw in the ledger's mempool
+	Reports   []Report
+	Approvals []*charter.Approval
+}
+
+// Append encodes the payload.
+func (p *Payload) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, uint64(p.Clock))
+	dst = binary.AppendUvarint(dst, uint64(p.FeeRate))
+	dst = p.Vote.append(dst)
+	dst = codec.AppendInt(dst, len(p.Batches))
+	for _, b := range p.Batches {
+		dst = b.Append(dst)
+	}
+	dst = appendSpans(dst, p.Submitted)
+	dst = codec.AppendInt(dst, len(p.Reports))
+	for i := range p.Reports {
+		dst = p.Reports[i].append(dst)
+	}
+	dst = codec.AppendInt(dst, len(p.Approvals))
+	for _, a := range p.Approvals {
+		dst = a.Append(dst)
+	}
+	return dst
+}
+
+// ReadPayload decodes what [Payload.Append] wrote. It checks no signature.
+func ReadPayload(r *codec.Reader, c *charter.Charter) *Payload {
+	p := &Payload{Clock: int64(r.Uvarint()), FeeRate: bitcoin.Amount(r.Uvarint()), Vote: readVote(r)}
+	p.Batches = readList(r, MaxBatches, 1, func(r *codec.Reader) *request.Batch { return request.ReadBatch(r, c.Network) })
+	p.Submitted = readSpans(r, MaxSpans)
+	p.Reports = readList(r, MaxReports, 1, readReport)
+	p.Approvals = readList(r, MaxApprovals, 1, charter.ReadApproval)
+	return p
+}
+
+// Verify checks the signatures of the payload's batches and approvals. [Treasury.Apply] relies
+// on it, and checks only that a batch's key belongs to a current requester.
+func (p *Payload) Verify(c *charter.Charter) error {
+	for i, b := range p.Batches {
+		if err := b.Verify(c.Address()); err != nil {
+			return fmt.Errorf("batch %d: %w", i, err)
+		}
+	}
+	for i, a := range p.Approvals {
+		if err := c.VerifyApproval(a); err != nil {
+			return fmt.Errorf("approval %d: %w", i, err)
+		}
+	}
+	return nil
+}
+
+func (v Vote) append(dst []byte) []byte {
+	return append(binary.AppendUvarint(dst, v.Epoch), v.Hash[:]...)
+}
+
+func readVote(r *codec.Reader) Vote {
+	v := Vote{Epoch: r.Uvarint()}
+	r.Fill(v.Hash[:])
+	return v
+}
+
+func (p *Report) append(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, p.Position)
+	return bitcoin.AppendCoins(appendSpans(dst, p.Confirmed), p.Deposits)
+}
+
+func readReport(r *codec.Reader) Report {
+	return Report{r.Uvarint(), readSpans(r, ledger.MaxEntryEvents), bitcoin.ReadCoins(r, ledger.MaxEntryEvents)}
+}
+
+// readList reads a count and that many items, each of at least itemSize bytes.
+func readList[T any](r *codec.Reader, limit, itemSize int, read func(*codec.Reader) T) []T {
+	n := r.Count(limit, itemSize)
+	if n == 0 {
+		return nil
+	}
+	list := make([]T, 0, n)
+	for len(list) < n && r.Err() == nil {
+		list = append(list, read(r))
+	}
+	return list
+}

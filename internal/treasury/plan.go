@@ -1,0 +1,213 @@
+package treasury
+
+import (
+	"fmt"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/codec"
+	"quorate/internal/treasury/paged"
+	"quorate/internal/treasury/pool"
+)
+
+const (
+	// planBudget is about how many requests and inputs one epoch handles.
+	planBudget = 4096
+	// MaxInFlight is how many templates may be unconfirmed. Beyond it, requests wait on disk.
+	MaxInFlight = 1 << 20
+	// patience is for how many epochs others may take the coins that a request is waiting for.
+	patience = 64
+	// fewInputs is how many confirmed coins are better than one that is unconfirmed.
+	fewInputs = 4
+	// manyInputs is how many coins a request takes at once, even if half as many are on their way.
+	manyInputs = 8
+)
+
+// A line is a queue of admitted requests that have no template yet. A request that can't be paid
+// from one line moves to the next, so it doesn't hold up those behind it that can.
+// The values are stored.
+type line byte
+
+const (
+	lineNew   line = iota // not yet tried
+	lineShort             // the coins for it are in flight
+	lineLarge             // it needs a consolidation
+	lines
+	lineNone = lines // it has its template
+)
+
+// backlog is the admitted requests that have no template yet.
+type backlog struct {
+	lines   [lines]paged.Queue[uint64] // request numbers, ascending
+	stuck   [lines]uint64              // the epoch since which a line's first has lacked coins, or 0
+	waiting uint64
+	owed    bitcoin.Amount // the sum of their amounts
+	more    bool           // the last epoch left work that the next can do
+	merging int            // consolidations that the ledger doesn't hold yet
+}
+
+var numberFormat = paged.Format[uint64]{
+	Append: func(dst []byte, numbers []uint64) []byte {
+		return appendNumbers(codec.AppendInt(dst, len(numbers)), numbers...)
+	},
+	Read: func(r *codec.Reader, limit int) []uint64 { return readList(r, limit, 1, (*codec.Reader).Uvarint) },
+}
+
+// claim returns the most that paying the backlog can take from the pool's worth.
+func (b *backlog) claim(reserve bitcoin.Amount) bitcoin.Amount {
+	return b.owed + bitcoin.Amount(b.waiting)*reserve
+}
+
+func (b *backlog) save(dst []byte) []byte {
+	for l := range lines {
+		dst = appendNumbers(b.lines[l].Save(dst), b.stuck[l])
+	}
+	return codec.AppendBool(appendNumbers(dst, uint64(b.owed)), b.more)
+}
+
+func (b *backlog) load(r *codec.Reader) {
+	for l := range lines {
+		b.lines[l].Load(r)
+		b.stuck[l] = r.Uvarint()
+		b.waiting += b.lines[l].Len()
+	}
+	b.owed, b.more = bitcoin.Amount(r.Uvarint()), r.Bool()
+}
+
+// A pass is one epoch's planning.
+type pass struct {
+	budget  int
+	awaited bitcoin.Amount // the most that a line's first request is waiting for
+}
+
+// plan serves the lines, those that have waited longest first.
+//
+// A request whose coins are in flight could wait for ever if later ones kept taking them as they
+// came back. So once it is out of patience, the lines after it stop. Everything in flight then
+// comes back within one trip to the ledger, and by [Treasury.slack] that is enough.
+func (t *Treasury) plan() {
+	b := &t.backlog
+	if b.more = false; t.rules.Paused() {
+		return
+	}
+	p := pass{budget: planBudget}
+	for _, l := range [...]line{lineLarge, lineShort, lineNew} {
+		t.serve(l, &p)
+		if b.stuck[l] != 0 && t.epoch-b.stuck[l] >= patience {
+			break
+		}
+	}
+	if t.slack() < 0 {
+		panic(fmt.Sprintf("treasury: epoch %d leaves admitted requests %d satoshis short", t.epoch, -t.slack()))
+	}
+}
+
+// serve pays the requests of a line in order, until one has to wait.
+func (t *Treasury) serve(l line, p *pass) {
+	b := &t.backlog
+	for q := &b.lines[l]; q.Len() > 0 && t.flights.count < MaxInFlight; {
+		if p.budget--; p.budget < 0 {
+			b.more = true
+			return
+		}
+		r := t.records.get(q.Peek())
+		need := r.amount + t.market.rate*(t.sizes.frame+outputSize(len(r.script)))
+		t.fanOut(need, p)
+		switch way, upTo := t.wayToPay(need); {
+		case way == payNow:
+			p.budget -= t.pay(r, need, upTo) - 1
+		case l == lineNew || l == lineShort && way == mergeFirst:
+			t.records.setProgress(r, l+1, 0, bitcoin.TxID{})
+			b.lines[l+1].Push(r.number)
+			b.more = b.more || b.lines[l+1].Len() == 1 // that line has had its turn
+		default:
+			p.awaited = max(p.awaited, need)
+			if way == mergeFirst && t.consolidate(need) {
+				b.stuck[l] = 0
+			} else if b.stuck[l] == 0 {
+				b.stuck[l] = t.epoch
+			}
+			return
+		}
+		q.Pop()
+		b.stuck[l] = 0
+	}
+}
+
+type way int
+
+const (
+	payNow way = iota
+	awaitCoins
+	mergeFirst
+)
+
+// wayToPay says how to raise need, and for payNow from which coins. Inputs set the fee and the cost
+// of signing. Unconfirmed coins let one stuck transaction hold up others.
+func (t *Treasury) wayToPay(need bitcoin.Amount) (way, pool.Stage) {
+	inputs, upTo := t.pool.Inputs(need, pool.Confirmed), pool.Confirmed
+	if inputs > fewInputs {
+		if fewer := t.pool.Inputs(need, pool.Submitted); fewer < inputs {
+			inputs, upTo = fewer, pool.Submitted
+		}
+	}
+	if inputs <= manyInputs {
+		return payNow, upTo
+	}
+	switch fewest := t.pool.Inputs(need, pool.Planned); {
+	case inputs <= maxInputs && inputs < 2*min(fewest, maxInputs):
+		return payNow, upTo
+	case fewest <= maxInputs:
+		return awaitCoins, upTo
+	}
+	return mergeFirst, upTo
+}
+
+// pay plans a request's one template, and returns its number of inputs.
+func (t *Treasury) pay(r record, need bitcoin.Amount, upTo pool.Stage) int {
+	price, changeFee := t.sizes.price(t.market.rate), t.market.rate*t.sizes.own
+	var room [fewInputs]bitcoin.Coin
+	inputs := t.pool.Take(room[:0], need, changeFee+price.MinCoin(), upTo)
+	change := []bitcoin.Amount{netValue(inputs, price) - need - changeFee}
+	if change[0] < price.MinCoin() {
+		change = nil // it would cost more to spend than it holds
+	}
+	f, n := t.addTemplate(r, inputs, change)
+	t.records.setProgress(r, lineNone, n, f.txid)
+	t.backlog.waiting--
+	t.backlog.owed -= r.amount
+	return len(inputs)
+}
+
+// netValue returns what coins raise after the fees for spending them.
+func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
+	for _, c := range coins {
+		net += c.Amount - price.Fee
+	}
+	return net
+}
+
+// addTemplate plans a template from coins that have left the pool, and enters it in the books.
+// A template is for ever, so one that the ledger could reject stops the program instead.
+func (t *Treasury) addTemplate(r record, inputs []bitcoin.Coin, own []bitcoin.Amount) (*flight, uint64) {
+	f, n := t.flights.add(r, inputs, own)
+	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
+	for i := range t.flights.unspentOutputs(f) {
+		t.pool.Plan(f.Outputs[i].Amount)
+		kept += f.Outputs[i].Amount
+	}
+	fee, dusty := spent, false
+	for _, o := range f.Outputs {
+		fee, dusty = fee-o.Amount, dusty || o.Amount < bitcoin.Dust(o.Script)
+	}
+	size := t.charter.Wallet().VSize(len(inputs), f.Outputs)
+	if dusty || size > bitcoin.MaxVSize || len(inputs) > maxInputs || fee < t.market.rate*bitcoin.Amount(size) {
+		panic(fmt.Sprintf("treasury: the ledger would reject template %d, with a fee of %d: %v", n, fee, f.Template))
+	}
+	t.totals.Templates++
+	t.totals.Inputs += uint64(len(inputs))
+	t.totals.Fees += fee
+	t.totals.Paid += spent - kept - fee
+	// Signatures cover the inputs' amounts, and the txid doesn't.
+	t.transcript = appendNumbers(append(append(t.transcript, noteTemplate), f.txid[:]...), r.number, uint64(spent))
+	return f, n
+}

@@ -1,0 +1,115 @@
+package pool
+
+import (
+	"math"
+
+	"quorate/internal/bitcoin"
+)
+
+// Unpayable is what [Pool.Inputs] returns when all the coins together are not enough.
+const Unpayable = math.MaxInt
+
+// Inputs returns at most how many coins [Pool.Take] needs to raise this much, net of their fees.
+func (p *Pool) Inputs(need bitcoin.Amount, upTo Stage) int {
+	n, _ := p.reach(need, upTo)
+	return n
+}
+
+// reach counts coins from the largest down until they raise need, and says on which shelf it
+// stopped. On that shelf it assumes the worst of each coin.
+func (p *Pool) reach(need bitcoin.Amount, upTo Stage) (inputs, last int) {
+	set := &p.stocked[upTo]
+	for i := set.below(shelves); i >= p.lowest; i = set.below(i) {
+		s := p.shelves[i].stock[upTo]
+		if net := s.net(p.price.Fee); net < need {
+			need, inputs = need-net, inputs+int(s.count)
+			continue
+		}
+		each := floor(i) - p.price.Fee
+		return inputs + int(min(s.count, uint64((need+each-1)/each))), i
+	}
+	return Unpayable, p.lowest
+}
+
+// Take removes coins that raise need, net of their fees, and appends them to dst. The coins up to
+// that stage must suffice. An excess of less than waste would be given up rather than kept as
+// change.
+//
+// It takes the largest coins until one coin can cover the rest, so it uses as few as it can.
+func (p *Pool) Take(dst []bitcoin.Coin, need, waste bitcoin.Amount, upTo Stage) []bitcoin.Coin {
+	for need > 0 {
+		c := p.pop(p.choose(need+p.price.Fee, waste, upTo))
+		dst, need = append(dst, c), need-(c.Amount-p.price.Fee)
+	}
+	return dst
+}
+
+// choose returns the shelf from which to take a coin that should have this value.
+func (p *Pool) choose(value, waste bitcoin.Amount, upTo Stage) int {
+	set := &p.stocked[upTo]
+	// A coin that leaves no change saves an output now and an input later.
+	if i := p.stocked[Confirmed].from(max(shelfOf(value), p.lowest)); i >= 0 && floor(i) < value+waste {
+		if excess := p.shelves[i].confirmed.Peek().Amount - value; excess >= 0 && excess < waste {
+			return i
+		}
+	}
+	// Twice the value leaves change that can pay for another such request. The closest fit would
+	// leave a sliver, and grind the pool into small coins.
+	if i := set.from(max(shelfFor(2*value), p.lowest)); i >= 0 {
+		return i
+	}
+	if i := set.from(max(shelfFor(value), p.lowest)); i >= 0 {
+		return i
+	}
+	return set.below(shelves)
+}
+
+// pop removes a shelf's oldest confirmed coin, or else its oldest submitted one.
+func (p *Pool) pop(i int) bitcoin.Coin {
+	s := p.shelves[i]
+	if s.confirmed.Len() > 0 {
+		c := s.confirmed.Pop()
+		p.count(c.Amount, Confirmed, stages, -1)
+		return c
+	}
+	for !p.outputs.Unspent(s.submitted[0]) {
+		s.submitted = s.submitted[1:]
+	}
+	c := p.outputs.Spend(s.submitted[0])
+	s.submitted = s.submitted[1:]
+	p.count(c.Amount, Submitted, stages, -1)
+	return c
+}
+
+// TakeToMerge removes n spendable coins whose merging brings a payment of need closer to fitting
+// in one transaction, or returns nil if there are not that many.
+//
+// They are the smallest of those that the payment would take. That leaves the larger ones to other
+// payments, and doesn't merge the result of one merge into the next.
+func (p *Pool) TakeToMerge(need bitcoin.Amount, n int) []bitcoin.Coin {
+	_, last := p.reach(need, Planned)
+	if p.Count(floor(last), Submitted, uint64(n)) < uint64(n) {
+		return nil
+	}
+	coins := make([]bitcoin.Coin, n)
+	for i := range coins {
+		coins[i] = p.pop(p.stocked[Submitted].from(last))
+	}
+	return coins
+}
+
+// Count returns how many coins up to a stage surely have at least this value. It stops at limit.
+func (p *Pool) Count(value bitcoin.Amount, upTo Stage, limit uint64) (n uint64) {
+	set := &p.stocked[upTo]
+	for i := set.from(shelfFor(value)); i >= 0 && n < limit; i = set.from(i + 1) {
+		n += p.shelves[i].stock[upTo].count
+	}
+	return min(n, limit)
+}
+
+// Largest returns a lower bound on the value of what [Pool.TakeLargest] returns, or 0 if no coin
+// is spendable.
+func (p *Pool) Largest() bitcoin.Amount { return floor(max(p.stocked[Submitted].below(shelves), 0)) }
+
+// TakeLargest removes a spendable coin from the highest shelf that has one.
+func (p *Pool) TakeLargest() bitcoin.Coin { return p.pop(p.stocked[Submitted].below(shelves)) }

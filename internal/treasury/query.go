@@ -1,0 +1,202 @@
+package treasury
+
+import (
+	"quorate/internal/bitcoin"
+	"quorate/internal/charter"
+	"quorate/internal/request"
+	"quorate/internal/treasury/paged"
+	"quorate/internal/treasury/pool"
+	"quorate/internal/treasury/rules"
+)
+
+// scanBudget is about how many records or events one call looks at.
+const scanBudget = 4096
+
+// Lookup returns a request's record, with the status Unknown if there is none. Like an answer, it
+// may be shown once [Treasury.Vote] is committed.
+func (t *Treasury) Lookup(requester, id string) (found request.Record, err error) {
+	defer paged.Catch(&err)
+	if n, known := t.rules.Number(requester); known {
+		if r, ok := t.find(hashID(n, id), n, id); ok {
+			return t.describe(r, id), nil
+		}
+	}
+	return request.Record{Requester: requester, ID: id}, nil
+}
+
+// List returns up to limit requests with numbers above after, in order. The requester "" and the
+// status Unknown stand for any. A call does bounded work, so a page may be short or empty though
+// there are more: go on from next.
+func (t *Treasury) List(requester string, status request.Status, after uint64, limit int) (page []request.Record, next uint64, more bool, err error) {
+	defer paged.Catch(&err)
+	next = after
+	if status != request.Unknown && !status.Final() {
+		next = max(next, t.oldestOpen()-1)
+	}
+	for budget := scanBudget; next < t.records.count && len(page) < limit && budget > 0; budget-- {
+		next++
+		r := t.records.get(next)
+		if (requester == "" || requester == t.rules.Name(r.requester)) && (status == request.Unknown || status == t.status(r)) {
+			page = append(page, t.describe(r, string(r.id)))
+		}
+	}
+	return page, next, next < t.records.count, nil
+}
+
+// oldestOpen returns a number below which every request is confirmed or refused.
+func (t *Treasury) oldestOpen() uint64 {
+	oldest := t.records.count + 1
+	for l := range lines {
+		if q := &t.backlog.lines[l]; q.Len() > 0 {
+			oldest = min(oldest, q.Peek())
+		}
+	}
+	for _, p := range t.flights.pages {
+		oldest = min(oldest, p.oldest)
+	}
+	return oldest
+}
+
+// Payment returns the request that a template in flight pays, without reading the disk. It has the
+// template's txid whatever its status. An internal transaction has no request.
+func (t *Treasury) Payment(n uint64) (request.Record, bool) {
+	f := t.flights.get(n)
+	if f == nil || f.request == 0 {
+		return request.Record{}, false
+	}
+	return request.Record{
+		Number: f.request, Requester: t.rules.Name(f.requester), ID: f.id,
+		Script: f.Outputs[0].Script, Amount: f.Outputs[0].Amount, Status: t.templateStatus(n), TxID: f.txid,
+	}, true
+}
+
+func (t *Treasury) status(r record) request.Status {
+	switch {
+	case r.refusal != "":
+		return request.Refused
+	case r.line() != lineNone:
+		return request.Received
+	}
+	return t.templateStatus(r.template())
+}
+
+func (t *Treasury) templateStatus(n uint64) request.Status {
+	switch {
+	case n >= t.Committed().Templates:
+		return request.Received
+	case t.flights.get(n) == nil:
+		return request.Confirmed
+	case t.flights.isSubmitted(n):
+		return request.Submitted
+	}
+	return request.Committed
+}
+
+// describe returns a record as it stands. Most callers have its id as a string already.
+func (t *Treasury) describe(r record, id string) request.Record {
+	d := t.describeAt(r, id, t.status(r))
+	if d.Status == request.Received && r.line() != lineNone {
+		d.Waiting = t.reason(r.line())
+	}
+	return d
+}
+
+// describeAt returns a record as it was at a status that it has reached.
+func (t *Treasury) describeAt(r record, id string, status request.Status) request.Record {
+	d := request.Record{
+		Number: r.number, Requester: t.rules.Name(r.requester), ID: id,
+		Script: r.script, Amount: r.amount, Status: status, Refusal: r.refusal,
+	}
+	if r.refusal != "" {
+		d.Status = request.Refused
+	} else if status != request.Received {
+		d.TxID = r.txid()
+	}
+	return d
+}
+
+// reason says why the requests in a line wait, unless it is only for their turn.
+func (t *Treasury) reason(l line) string {
+	switch {
+	case t.rules.Paused():
+		return "the operators have paused payouts"
+	case t.flights.count >= MaxInFlight:
+		return "too many transactions are unconfirmed"
+	case l == lineShort:
+		return "the coins to pay it are in transactions on their way to the ledger"
+	case l == lineLarge:
+		return "small coins are being consolidated to pay it"
+	}
+	return ""
+}
+
+// Totals counts all that a treasury has done.
+type Totals struct {
+	// The requests that now have each status.
+	Received, Committed, Submitted, Confirmed, Refused uint64
+
+	Conflicts, Templates, Inputs, Deposits uint64
+
+	// Money in and out. Paid and Fees count a template from when it is planned, and Paid leaves out
+	// payments to the treasury itself. So Opening + Deposited = Paid + Fees + Available + Pending.
+	Opening, Deposited, Paid, Fees bitcoin.Amount
+}
+
+func (s *Totals) of(status request.Status) *uint64 {
+	return [...]*uint64{request.Received: &s.Received, &s.Committed, &s.Submitted, &s.Confirmed, &s.Refused}[status]
+}
+
+// fields lists all of them, in their stored order.
+func (s *Totals) fields() ([]*uint64, []*bitcoin.Amount) {
+	return []*uint64{
+			&s.Received, &s.Committed, &s.Submitted, &s.Confirmed, &s.Refused,
+			&s.Conflicts, &s.Templates, &s.Inputs, &s.Deposits,
+		},
+		[]*bitcoin.Amount{&s.Opening, &s.Deposited, &s.Paid, &s.Fees}
+}
+
+// Summary is a treasury at a glance.
+type Summary struct {
+	Epoch, Position uint64
+
+	Available  bitcoin.Amount // in confirmed coins that no template spends
+	Pending    bitcoin.Amount // in unconfirmed outputs to the treasury that no template spends
+	Owed       bitcoin.Amount // to admitted requests that have no template yet
+	Balance    bitcoin.Amount // Available + Pending - Owed
+	Uneconomic bitcoin.Amount // the part of Balance in coins that cost more to spend than they hold
+	Spendable  bitcoin.Amount // the most that the funds allow one new request, after all fees
+	FeeRate    bitcoin.Amount
+
+	Coins    uint64 // those that make up Available
+	Waiting  uint64 // admitted requests that have no template yet
+	InFlight uint64 // templates that are not yet confirmed
+	Totals   Totals
+}
+
+// Summary returns the treasury's figures, without reading the disk.
+func (t *Treasury) Summary() Summary {
+	coins, available := t.pool.Total(pool.Confirmed)
+	_, all := t.pool.Total(pool.Planned)
+	return Summary{
+		Epoch: t.epoch, Position: t.feed.position,
+		Available: available, Pending: all - available, Owed: t.backlog.owed, Balance: all - t.backlog.owed,
+		Uneconomic: t.pool.Uneconomic(), Spendable: t.spendable(), FeeRate: t.market.rate,
+		Coins: coins, Waiting: t.backlog.waiting, InFlight: t.flights.count, Totals: t.totals,
+	}
+}
+
+// PendingChange is a change that some members have approved, but too few.
+type PendingChange = rules.Pending
+
+// Rules is what the operators have decided.
+type Rules struct {
+	Version uint64 // how many changes have taken effect; an approval must name it
+	Paused  bool
+	Policy  *charter.Policy // never changed, so any goroutine may read it
+	Pending []PendingChange
+}
+
+// Rules returns the rules in force.
+func (t *Treasury) Rules() Rules {
+	return Rules{t.rules.Version(), t.rules.Paused(), t.rules.Policy(), t.rules.Pending(t.market.now)}
+}

@@ -1,0 +1,158 @@
+package treasury
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/codec"
+	"quorate/internal/request"
+	"quorate/internal/treasury/paged"
+)
+
+const (
+	recordsInPage = 64
+	cachedPages   = 512 // of records, besides those that have changed since the last flush
+)
+
+// records holds every request for ever, in pages by number. Numbers start at 1.
+//
+// A record doesn't hold its status, which follows from its template's. So most pages are written
+// once, and a confirmation touches none.
+type records struct {
+	store   *paged.Store
+	count   uint64
+	changed map[uint64]*recordPage   // by page number
+	cache   [cachedPages]*recordPage // by page number, wrapping around
+}
+
+// A recordPage is kept as it is stored, so a flush encodes nothing and the collector scans nothing.
+type recordPage struct {
+	number  uint64
+	data    []byte
+	starts  [recordsInPage]uint16
+	changed bool
+}
+
+// A record is stored as its requester, id, script, amount and refusal. If there is no refusal, its
+// progress follows: the place where it waits, then its template's number and txid once it has one.
+// Progress has a fixed size, and is the only part that changes.
+type record struct {
+	number     uint64
+	requester  int
+	id, script []byte
+	amount     bitcoin.Amount
+	refusal    request.Code
+	content    []byte // all the above but the number, as stored
+	progress   []byte
+}
+
+const progressSize = 1 + 8 + len(bitcoin.TxID{})
+
+// refusals gives each reason its stored number. Add to the end only.
+var refusals = []request.Code{
+	"", request.CodeInsufficientFunds, request.CodeAmountLimit, request.CodeVolumeLimit, request.CodeAddressDenied,
+}
+
+func (r record) line() line         { return line(r.progress[0]) }
+func (r record) template() uint64   { return binary.LittleEndian.Uint64(r.progress[1:]) }
+func (r record) txid() bitcoin.TxID { return bitcoin.TxID(r.progress[9:]) }
+
+func (rs *records) add(requester int, w *request.Withdrawal, refusal request.Code) record {
+	number, i := rs.count/recordsInPage, rs.count%recordsInPage
+	if i == 0 {
+		room := 0 // a page is likely to be as large as the one before
+		if last := rs.cache[(number-1)%cachedPages]; last != nil {
+			room = len(last.data) * 9 / 8
+		}
+		rs.cache[number%cachedPages] = &recordPage{number: number, data: make([]byte, 0, room)}
+	}
+	p := rs.change(number)
+	p.starts[i] = uint16(len(p.data))
+	b := codec.AppendBytes(codec.AppendBytes(codec.AppendInt(p.data, requester), w.ID), w.Script)
+	b = codec.AppendInt(binary.AppendUvarint(b, uint64(w.Amount)), slices.Index(refusals, refusal))
+	if refusal == "" {
+		b = append(b, make([]byte, progressSize)...)
+	}
+	p.data = b
+	rs.count++
+	return rs.get(rs.count)
+}
+
+// get returns a record that exists. Its id and script stay valid; its progress is valid until the
+// records next change.
+func (rs *records) get(number uint64) record {
+	p := rs.page((number - 1) / recordsInPage)
+	data := p.data[p.starts[(number-1)%recordsInPage]:]
+	r := codec.NewReader(data)
+	rec := readRecord(r, data)
+	rec.number = number
+	return rec
+}
+
+// readRecord reads from r, whose unread bytes are data.
+func readRecord(r *codec.Reader, data []byte) record {
+	rec := record{
+		requester: r.Int(math.MaxInt32), id: r.Bytes(request.MaxID), script: r.Bytes(bitcoin.MaxScript),
+		amount: bitcoin.ReadAmount(r), refusal: refusals[r.Int(len(refusals)-1)],
+	}
+	rec.content = data[:len(data)-r.Len()]
+	if rec.refusal == "" {
+		rec.progress = r.Take(progressSize)
+	}
+	return rec
+}
+
+// setProgress notes where an admitted request waits, or its template.
+func (rs *records) setProgress(r record, l line, template uint64, txid bitcoin.TxID) {
+	p := rs.change((r.number - 1) / recordsInPage)
+	progress := p.data[int(p.starts[(r.number-1)%recordsInPage])+len(r.content):]
+	progress[0] = byte(l)
+	binary.LittleEndian.PutUint64(progress[1:], template)
+	copy(progress[9:], txid[:])
+}
+
+func (rs *records) change(number uint64) *recordPage {
+	p := rs.page(number)
+	if !p.changed {
+		p.changed, rs.changed[number] = true, p
+	}
+	return p
+}
+
+func (rs *records) page(number uint64) *recordPage {
+	slot := &rs.cache[number%cachedPages]
+	if *slot == nil || (*slot).number != number {
+		p := rs.changed[number]
+		if p == nil {
+			p = rs.load(number)
+		}
+		*slot = p
+	}
+	return *slot
+}
+
+func (rs *records) load(number uint64) *recordPage {
+	p := &recordPage{number: number, data: slices.Clip(rs.store.Get(recordKey(number)))}
+	r := codec.NewReader(p.data)
+	for i := range min(recordsInPage, rs.count-number*recordsInPage) {
+		start := len(p.data) - r.Len()
+		p.starts[i] = uint16(start)
+		readRecord(r, p.data[start:])
+	}
+	if err := r.Close(); err != nil {
+		paged.Corrupt("page %d of the records: %v", number, err)
+	}
+	return p
+}
+
+func (rs *records) save() {
+	for number, p := range rs.changed {
+		rs.store.Set(recordKey(number), p.data)
+		p.changed = false
+	}
+	clear(rs.changed)
+}
+
+func recordKey(page uint64) paged.Key { return paged.Key{Space: spaceRecords, Page: page} }

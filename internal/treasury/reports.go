@@ -1,0 +1,235 @@
+package treasury
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"quorate/internal/codec"
+	"quorate/internal/ledger"
+	"quorate/internal/request"
+	"quorate/internal/treasury/paged"
+	"quorate/internal/treasury/pool"
+)
+
+// A report takes effect once enough signers have made it to include an honest one, and once
+// ordered votes have committed the templates that it names. Signers sign on votes as they arrive,
+// so a report can overtake those votes. Holding it back keeps each request's statuses in order, and
+// keeps a signer that derived other templates from ever showing them as paid.
+
+// feedBudget is about how many spends and deposits one epoch applies.
+const feedBudget = 4096
+
+// feed follows the ledger's confirmed entries.
+type feed struct {
+	position uint64            // the last entry applied
+	tallies  map[uint64]*tally // by position, within ReportWindow of it
+	changed  map[uint64]bool   // the tallies that differ from their page
+	more     bool              // the last epoch ran out of budget
+}
+
+// A tally collects the reports of one position. Until enough match it holds only digests, so a
+// liar's reports take next to no room. Then the entry goes to the store, to wait for its turn.
+type tally struct {
+	claims  []claim // one for each author that has reported
+	vouched bool
+}
+
+type claim struct {
+	author int
+	digest [32]byte
+}
+
+// Position returns the position of the last ledger entry that was applied.
+func (t *Treasury) Position() uint64 { return t.feed.position }
+
+func (t *Treasury) noteReport(author int, r *Report) {
+	f := &t.feed
+	if r.Position <= f.position || r.Position-f.position > ReportWindow || !r.wellFormed() {
+		return
+	}
+	tl := f.tallies[r.Position]
+	if tl == nil {
+		tl = new(tally)
+		f.tallies[r.Position] = tl
+	} else if tl.vouched {
+		return
+	}
+	entry := r.append(nil)
+	f.changed[r.Position] = true
+	if tl.add(claim{author, sha256.Sum256(entry)}) >= t.charter.Vouchers() {
+		*tl = tally{vouched: true}
+		t.store.Set(entryKey(r.Position), entry)
+	}
+}
+
+// wellFormed reports whether r could be an entry of the ledger's feed.
+func (r *Report) wellFormed() bool {
+	room, end := ledger.MaxEntryEvents-len(r.Deposits), uint64(0)
+	for _, s := range r.Confirmed {
+		if room < 0 || s.From < end || s.To <= s.From || s.To-s.From > uint64(room) {
+			return false
+		}
+		room, end = room-int(s.To-s.From), s.To
+	}
+	return room >= 0
+}
+
+// add records an author's claim in place of any earlier one, and returns how many match it.
+func (tl *tally) add(c claim) (matching int) {
+	tl.claims = append(slices.DeleteFunc(tl.claims, func(old claim) bool { return old.author == c.author }), c)
+	for _, other := range tl.claims {
+		if other.digest == c.digest {
+			matching++
+		}
+	}
+	return matching
+}
+
+// followFeed applies the entries whose turn has come, and returns the templates that they confirm.
+func (t *Treasury) followFeed() (confirmed []Span) {
+	f := &t.feed
+	f.more = false
+	for budget := feedBudget; ; {
+		next := f.position + 1
+		if tl := f.tallies[next]; tl == nil || !tl.vouched {
+			return confirmed
+		}
+		if f.more = budget <= 0; f.more {
+			return confirmed
+		}
+		var entry Report
+		t.store.Read(entryKey(next), func(r *codec.Reader) { entry = readReport(r) })
+		if n := len(entry.Confirmed); n > 0 && entry.Confirmed[n-1].To > t.Committed().Templates {
+			return confirmed
+		}
+		for _, s := range entry.Confirmed {
+			for n := s.From; n < s.To; n++ {
+				if budget--; t.confirm(n) {
+					confirmed = AddToSpans(confirmed, n)
+				}
+			}
+		}
+		for _, c := range entry.Deposits {
+			budget--
+			t.pool.Deposit(c)
+			t.events.addDeposit(c)
+			t.totals.Deposits++
+			t.totals.Deposited += c.Amount
+		}
+		t.store.Delete(entryKey(next))
+		delete(f.tallies, next)
+		f.position, f.changed[next] = next, true
+	}
+}
+
+// confirm settles a committed template, and shelves its outputs to the treasury that no later
+// template has taken. It reports whether the template was in flight.
+func (t *Treasury) confirm(n uint64) bool {
+	f := t.flights.get(n)
+	if f == nil {
+		return false
+	}
+	was := pool.Submitted
+	if !t.flights.isSubmitted(n) {
+		was = pool.Planned
+		t.noteInLedger(f)
+	}
+	t.advance(f, request.Submitted, request.Confirmed)
+	t.flights.remove(n)
+	for i := range t.flights.unspentOutputs(f) {
+		t.pool.Confirm(f.coin(i), was)
+	}
+	return true
+}
+
+// noteSubmitted records that an author saw templates in the mempool. It works a page of templates
+// at a time, so repeats cost next to nothing, and no list of spans costs more than one pass.
+func (t *Treasury) noteSubmitted(author int, spans []Span) {
+	byStart := func(a, b Span) int { return cmp.Compare(a.From, b.From) }
+	if !slices.IsSortedFunc(spans, byStart) {
+		spans = slices.SortedFunc(slices.Values(spans), byStart)
+	}
+	var end uint64
+	for _, s := range spans {
+		s = Span{max(s.From, end), min(s.To, t.flights.next)}
+		end = max(end, s.To)
+		for p, members := range t.flights.pagesOf(s) {
+			if news := members &^ (p.seen[author] | p.submitted | p.confirmed); news != 0 {
+				p.seen[author] |= news
+				t.flights.touch(p)
+				t.submitVouched(p, news)
+			}
+		}
+	}
+}
+
+// checkSubmitted acts on the reports that were waiting for these templates to be committed.
+func (t *Treasury) checkSubmitted(s Span) {
+	for p, members := range t.flights.pagesOf(s) {
+		t.submitVouched(p, members)
+	}
+}
+
+// submitVouched marks as submitted those of a page's members that are committed and vouched for.
+func (t *Treasury) submitVouched(p *flightPage, members uint64) {
+	members &= p.members(Span{0, t.Committed().Templates}) & p.seenBy(t.charter.Vouchers())
+	for ; members != 0; members &= members - 1 {
+		i := bits.TrailingZeros64(members)
+		f := &p.flights[i]
+		p.submitted |= 1 << i
+		t.flights.touch(p)
+		t.noteInLedger(f)
+		for output := range t.flights.unspentOutputs(f) {
+			t.pool.Submit(outputRef(p.first+uint64(i), output), f.Outputs[output].Amount)
+		}
+	}
+}
+
+func (t *Treasury) noteInLedger(f *flight) {
+	t.advance(f, request.Committed, request.Submitted)
+	if f.isConsolidation() {
+		t.backlog.merging--
+	}
+}
+
+func tallyKey(position uint64) paged.Key { return paged.Key{Space: spaceFeed, Page: position} }
+func entryKey(position uint64) paged.Key { return paged.Key{Space: spaceFeed, Part: 1, Page: position} }
+
+func (f *feed) save(s *paged.Store, dst []byte) []byte {
+	for position := range f.changed {
+		tl := f.tallies[position]
+		if tl == nil {
+			s.Delete(tallyKey(position))
+			continue
+		}
+		page := codec.AppendInt(codec.AppendBool(nil, tl.vouched), len(tl.claims))
+		for _, c := range tl.claims {
+			page = append(codec.AppendInt(page, c.author), c.digest[:]...)
+		}
+		s.Set(tallyKey(position), page)
+	}
+	clear(f.changed)
+	var open []Span
+	for _, position := range slices.Sorted(maps.Keys(f.tallies)) {
+		open = AddToSpans(open, position)
+	}
+	return appendSpans(codec.AppendBool(appendNumbers(dst, f.position), f.more), open)
+}
+
+func (f *feed) load(s *paged.Store, head *codec.Reader, members int) {
+	f.position, f.more = head.Uvarint(), head.Bool()
+	for _, open := range readSpans(head, ReportWindow) {
+		for position := open.From; position < open.To; position++ {
+			s.Read(tallyKey(position), func(r *codec.Reader) {
+				f.tallies[position] = &tally{vouched: r.Bool(), claims: readList(r, members, 1, func(r *codec.Reader) claim {
+					c := claim{author: r.Int(members - 1)}
+					r.Fill(c.digest[:])
+					return c
+				})}
+			})
+		}
+	}
+}

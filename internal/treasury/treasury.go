@@ -1,0 +1,143 @@
+// Package treasury is the plan: the state machine that every signer runs on the ordered epochs,
+// and that derives the same outcomes and templates at each.
+//
+// Start with [Treasury.Apply]. An epoch goes through these steps, a file each:
+//
+//	market.go    the authors' clocks and fee rates set the time and the price of a coin
+//	votes.go     matching votes commit earlier epochs
+//	reports.go   what enough signers saw in the ledger confirms templates and adds deposits
+//	admit.go     each new request is admitted or refused
+//	plan.go      admitted requests get templates
+//	upkeep.go    coins are split and merged, so that requests needn't wait
+//
+// The state is in records.go (requests), flights.go (unconfirmed templates), events.go, and the
+// packages ids, pool and rules. state.go puts it on disk, and query.go reads it.
+//
+// Nothing that is stored or hashed depends on a clock, map order, floating point, a local setting,
+// or when the state was flushed or opened. A payload may come from a liar: it can hold anything
+// that decodes and passes [Payload.Verify].
+//
+// A Treasury is for one goroutine, and starts none.
+package treasury
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"quorate/internal/charter"
+	"quorate/internal/request"
+	"quorate/internal/treasury/ids"
+	"quorate/internal/treasury/paged"
+	"quorate/internal/treasury/pool"
+	"quorate/internal/treasury/rules"
+)
+
+// Input is one ordered block's payload. The treasury does not change it.
+type Input struct {
+	Author  int
+	Payload *Payload
+	Answer  bool // the caller wants answers to its batches
+}
+
+// Outcome is what an epoch did.
+type Outcome struct {
+	// Answers has a list for each batch of the inputs with Answer set, in order. An answer may be
+	// released once [Treasury.Vote], as it stands after this epoch, is committed.
+	Answers   [][]request.Answer
+	Planned   Span
+	Confirmed []Span // ascending
+}
+
+// Treasury is one signer's copy of a group's requests, coins and templates.
+type Treasury struct {
+	charter *charter.Charter
+	store   *paged.Store
+	sizes   sizes
+
+	epoch   uint64
+	market  market
+	rules   *rules.Book
+	chain   chain
+	feed    feed
+	records records
+	ids     *ids.Index
+	backlog backlog
+	pool    *pool.Pool
+	flights flights
+	events  eventLog
+	totals  Totals
+
+	transcript []byte // what the present epoch adds to the hash chain
+	dirty      bool   // an epoch was applied since the last flush
+	failed     error  // a disk error left an epoch half applied
+}
+
+// Apply runs an epoch. Epochs rise from 1, and every signer must apply the same ones.
+//
+// An error is the disk's. The treasury is then of no further use, and must be opened again.
+func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
+	if epoch <= t.epoch {
+		panic(fmt.Sprintf("treasury: epoch %d follows epoch %d", epoch, t.epoch))
+	}
+	if t.failed == nil {
+		out = t.apply(epoch, in)
+	}
+	return out, t.failed
+}
+
+func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
+	defer paged.Catch(&t.failed)
+	t.epoch, t.dirty = epoch, true
+	t.market.observe(t.charter, in)
+	t.countVotes(in)
+	for _, block := range in {
+		t.noteSubmitted(block.Author, block.Payload.Submitted)
+		for i := range block.Payload.Reports {
+			t.noteReport(block.Author, &block.Payload.Reports[i])
+		}
+		for _, a := range block.Payload.Approvals {
+			if t.rules.Approve(a, t.market.now) {
+				digest := a.Change.Digest()
+				t.transcript = append(append(t.transcript, noteChange), digest[:]...)
+			}
+		}
+	}
+	out.Confirmed = t.followFeed()
+	t.setRate()
+	for _, block := range in {
+		for _, batch := range block.Payload.Batches {
+			if answers := t.admitBatch(batch, block.Answer); block.Answer {
+				out.Answers = append(out.Answers, answers)
+			}
+		}
+	}
+	out.Planned.From = t.flights.next
+	t.plan()
+	out.Planned.To = t.flights.next
+	t.extendChain()
+	return out
+}
+
+// Busy reports whether the treasury needs more epochs, even if they hold nothing new but votes:
+// an outcome lacks a quorum of ordered votes, or work was left over.
+func (t *Treasury) Busy() bool {
+	return len(t.chain.marks) > 1 || t.backlog.more || t.feed.more
+}
+
+// The kinds of entry in a transcript.
+const (
+	noteRequest byte = iota
+	noteConflict
+	noteTemplate
+	noteChange
+)
+
+// extendChain hashes the epoch's transcript, unless it is empty: such an epoch needs no vote.
+func (t *Treasury) extendChain() {
+	if len(t.transcript) == 0 {
+		return
+	}
+	vote := Vote{t.epoch, sha256.Sum256(Vote{t.epoch, t.Vote().Hash}.append(t.transcript))}
+	t.chain.add(mark{Mark{vote, t.flights.next}, t.records.count})
+	t.transcript = t.transcript[:0]
+}

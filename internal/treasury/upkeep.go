@@ -1,0 +1,77 @@
+package treasury
+
+import (
+	"slices"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/treasury/pool"
+)
+
+// Upkeep plans the internal transactions, which pay only the treasury.
+
+const (
+	// maxStock is how many coins of a useful size are enough for any demand. Past it, payments
+	// spend unconfirmed change rather than pay for more coins.
+	maxStock = 8192
+	// A fan-out makes at least minPieces coins, each of which can pay piecePayments such requests.
+	minPieces     = 4
+	piecePayments = 8
+	// maxMerging is how many consolidations may be on their way to the ledger. With one planned
+	// each epoch, it keeps their signing from crowding out that of payments.
+	maxMerging = 4
+)
+
+// fanOut splits the largest spendable coin if coins that can pay this need are running short.
+//
+// Each payment keeps a coin busy until it confirms. So the demand is the number of payments that are
+// waiting or in flight, and the aim is twice as many coins, counting those in flight.
+func (t *Treasury) fanOut(need bitcoin.Amount, p *pass) {
+	price := t.sizes.price(t.market.rate)
+	value := need + price.Fee
+	// Pieces too small for a request that is waiting would only have to be merged again.
+	pieces := uint64(t.pool.Largest() / max(piecePayments*value, 2*p.awaited))
+	if pieces < minPieces {
+		return
+	}
+	demand := min(t.totals.Received+t.totals.Committed+t.totals.Submitted, maxStock)
+	enough := min(demand+demand/2, maxStock)
+	stock := t.pool.Count(value, pool.Planned, enough)
+	if stock == enough {
+		return
+	}
+	// The demand may be for smaller coins, with those of this size lying idle.
+	if idle := t.pool.Count(value, pool.Confirmed, enough); idle >= stock-idle+t.backlog.waiting {
+		return
+	}
+	pieces = min(pieces, max(2*demand-stock+1, minPieces), maxOutputs)
+	n, fixed := bitcoin.Amount(pieces), t.market.rate*t.sizes.frame
+	outputFee := t.market.rate * t.sizes.own
+	if fixed+n*(outputFee+price.Cost) > t.slack() {
+		if n = (t.slack() - fixed) / (outputFee + price.Cost); n < minPieces {
+			return
+		}
+	}
+	inputs := []bitcoin.Coin{t.pool.TakeLargest()}
+	left := netValue(inputs, price) - fixed - n*outputFee
+	amounts := slices.Repeat([]bitcoin.Amount{left / n}, int(n))
+	amounts[0] += left % n
+	t.addTemplate(record{}, inputs, amounts)
+	p.budget -= int(n)
+}
+
+// consolidate merges coins for a payment that needs more than maxInputs. It reports false if the
+// coins for that are in flight.
+func (t *Treasury) consolidate(need bitcoin.Amount) bool {
+	if t.backlog.merging == maxMerging {
+		return true
+	}
+	inputs := t.pool.TakeToMerge(need, maxInputs)
+	if inputs == nil {
+		return false
+	}
+	merged := netValue(inputs, t.sizes.price(t.market.rate)) - t.market.rate*(t.sizes.frame+t.sizes.own)
+	t.addTemplate(record{}, inputs, []bitcoin.Amount{merged})
+	t.backlog.merging++
+	t.backlog.more = true
+	return true
+}
