@@ -1,0 +1,96 @@
+package verify
+
+import "github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
+
+// adder sums many lists of points at once.
+//
+// An affine addition needs one inversion, and any number of inversions cost one plus three
+// multiplications each. So each pass halves every list with a single inversion. A lone signature
+// takes five or six passes, just as a hundred do, which keeps small batches quick.
+type adder struct {
+	points []point
+	lists  []list
+	pairs  []pair
+}
+
+// list is points[start:start+size]. A size of 0 means that its sum is unknown: it was empty, or
+// two of its points had the same x, for which the formula doesn't hold.
+type list struct{ start, size int }
+
+type pair struct {
+	into, from int
+	dx, before fp.Element // before is the product of all earlier pairs' dx
+}
+
+func (a *adder) reset() { a.points, a.lists = a.points[:0], a.lists[:0] }
+
+// add queues the sum that is k times t's point, and returns its number.
+func (a *adder) add(t *table, k *scalar) int {
+	start := len(a.points)
+	a.points = t.appendTerms(a.points, k)
+	a.lists = append(a.lists, list{start, len(a.points) - start})
+	return len(a.lists) - 1
+}
+
+// sum returns a sum after run, or nil if it is unknown.
+func (a *adder) sum(number int) *point {
+	if l := a.lists[number]; l.size == 1 {
+		return &a.points[l.start]
+	}
+	return nil
+}
+
+// run works out every sum that is queued.
+func (a *adder) run() {
+	for {
+		product := a.pairUp()
+		if len(a.pairs) == 0 {
+			return
+		}
+		var inverse, slope, x, y fp.Element
+		inverse.Inverse(&product)
+		for i := len(a.pairs) - 1; i >= 0; i-- {
+			pair := &a.pairs[i]
+			p, q := &a.points[pair.into], &a.points[pair.from]
+			slope.Mul(&inverse, &pair.before) // 1/dx
+			inverse.Mul(&inverse, &pair.dx)
+			slope.Mul(&slope, y.Sub(&q.Y, &p.Y))
+			x.Square(&slope).Sub(&x, &p.X).Sub(&x, &q.X)
+			y.Sub(&p.X, &x).Mul(&y, &slope).Sub(&y, &p.Y)
+			p.X, p.Y = x, y
+		}
+	}
+}
+
+// pairUp pairs the upper half of each list with its lower half, and returns the product of the pairs' dx.
+func (a *adder) pairUp() fp.Element {
+	product := fp.One()
+	a.pairs = a.pairs[:0]
+	for i := range a.lists {
+		l := &a.lists[i]
+		end := l.start + l.size
+		l.size = (l.size + 1) / 2
+		for into, from := l.start, l.start+l.size; from < end; into, from = into+1, from+1 {
+			next := pair{into: into, from: from, before: product}
+			if next.dx.Sub(&a.points[from].X, &a.points[into].X).IsZero() {
+				l.size = 0
+				break
+			}
+			product.Mul(&product, &next.dx)
+			a.pairs = append(a.pairs, next)
+		}
+	}
+	return product
+}
+
+// sumHasX reports whether p + q has this x. It needs no inversion: slope² = x + p.X + q.X is
+// multiplied through by dx². It reports false where that formula doesn't hold.
+func sumHasX(p, q *point, x *fp.Element) bool {
+	if p == nil || q == nil || p.X.Equal(&q.X) {
+		return false
+	}
+	var dx, dy, right fp.Element
+	dx.Sub(&q.X, &p.X).Square(&dx)
+	dy.Sub(&q.Y, &p.Y).Square(&dy)
+	return right.Add(x, &p.X).Add(&right, &q.X).Mul(&right, &dx).Equal(&dy)
+}

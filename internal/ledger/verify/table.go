@@ -1,0 +1,94 @@
+package verify
+
+import (
+	"runtime"
+	"sync"
+	"unsafe"
+
+	curve "github.com/consensys/gnark-crypto/ecc/secp256k1"
+	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
+	"github.com/ethereum/go-ethereum/crypto/secp256k1"
+
+	"quorate/internal/bitcoin"
+)
+
+type point = curve.G1Affine
+
+// table holds multiples of one point P, such that any multiple is a sum of one from each row.
+// Row i has d * 2^(i*width) * P for d from 1 to 2^(width-1). Negating a point is free, so digits
+// are signed and a row is half as long as it would otherwise be.
+type table struct {
+	width  int
+	points []point
+}
+
+// rows returns how many digits a scalar has. Scalars are folded below 2^255, and a signed digit
+// can carry one bit further.
+func rows(width int) int { return (256 + width - 1) / width }
+
+func tableBytes(width int) int { return rows(width) << (width - 1) * int(unsafe.Sizeof(point{})) }
+
+// generatorWidth gives the one table that all wallets share 19 rows, in 10 MB.
+const generatorWidth = 14
+
+var generator = sync.OnceValue(func() *table {
+	_, g := curve.Generators()
+	return newTable(g, generatorWidth)
+})
+
+func keyPoint(key bitcoin.PublicKey) (p point) {
+	x, y := secp256k1.DecompressPubkey(key[:])
+	p.X.SetBigInt(x)
+	p.Y.SetBigInt(y)
+	return p
+}
+
+func newTable(p point, width int) *table {
+	t := &table{width: width, points: make([]point, 0, rows(width)<<(width-1))}
+	piece := make([]curve.G1Jac, min(1<<(width-1), 512))
+	for range rows(width) {
+		var sum curve.G1Jac // infinity
+		for range 1 << (width - 1) / len(piece) {
+			for i := range piece {
+				piece[i] = *sum.AddMixed(&p)
+			}
+			t.points = append(t.points, curve.BatchJacobianToAffineG1(piece)...)
+			runtime.Gosched() // transactions that wait go first
+		}
+		p.Double(&t.points[len(t.points)-1])
+	}
+	return t
+}
+
+// appendTerms appends points whose sum is k * P: one for each digit of k that is not zero.
+func (t *table) appendTerms(dst []point, k *fr.Element) []point {
+	folded, negate := *k, k.LexicographicallyLargest()
+	if negate {
+		folded.Neg(k)
+	}
+	var limbs [5]uint64 // little-endian; the last row may reach into the fifth
+	*(*[4]uint64)(limbs[:]) = folded.Bits()
+
+	// The loads miss the cache. With no arithmetic between them, they wait side by side.
+	start, half := len(dst), 1<<(t.width-1)
+	var negative uint64 // a bit for each term
+	for row, carry := 0, 0; row < rows(t.width); row++ {
+		limb, shift := row*t.width/64, uint(row*t.width%64)
+		digit := carry + int((limbs[limb]>>shift|limbs[limb+1]<<(64-shift))&uint64(2*half-1))
+		carry = (digit + half - 1) >> t.width // 1 if digit > half
+		digit += carry * (2*half - 2*digit)   // then it stands for -(2*half - digit)
+		if digit != 0 {
+			negative |= uint64(carry) << (len(dst) - start)
+			dst = append(dst, t.points[row*half+digit-1])
+		}
+	}
+	if negate {
+		negative = ^negative
+	}
+	for i := start; i < len(dst); i, negative = i+1, negative>>1 {
+		if negative&1 == 1 {
+			dst[i].Y.Neg(&dst[i].Y)
+		}
+	}
+	return dst
+}

@@ -1,0 +1,256 @@
+package verify
+
+import (
+	"bytes"
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	curve "github.com/consensys/gnark-crypto/ecc/secp256k1"
+	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
+	"github.com/ethereum/go-ethereum/crypto/secp256k1"
+
+	"quorate/internal/bitcoin"
+)
+
+type fixture struct {
+	*Wallet
+	private []bitcoin.PrivateKey
+	rng     *rand.Rand
+	random  *rand.ChaCha8
+}
+
+// newFixture returns an m-of-n wallet with tables of the given width, or none for 0.
+func newFixture(t testing.TB, m, n, width int) *fixture {
+	f := &fixture{Wallet: &Wallet{threshold: m, owner: NewTables()}, random: rand.NewChaCha8([32]byte{byte(m), byte(n)})}
+	f.rng = rand.New(f.random)
+	for range n {
+		key, err := bitcoin.NewPrivateKey(f.random)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.private, f.keys = append(f.private, key), append(f.keys, key.Public())
+	}
+	if width > 0 {
+		f.tables.Store(f.buildTables(width))
+	}
+	return f
+}
+
+func (f *fixture) someKeys() []int {
+	return slices.Sorted(slices.Values(f.rng.Perm(len(f.keys))[:f.threshold]))
+}
+
+func (f *fixture) hash() (h [32]byte) {
+	_, _ = f.random.Read(h[:])
+	return h
+}
+
+func (f *fixture) signed(hash [32]byte, keys []int) Input {
+	in := Input{Hash: hash}
+	for _, k := range keys {
+		sig, err := secp256k1.Sign(hash[:], f.private[k][:])
+		if err != nil {
+			panic(err)
+		}
+		in.Signatures = append(in.Signatures, bitcoin.Signature(sig[:64]))
+	}
+	return in
+}
+
+// spoil makes a valid input invalid, in one of many ways.
+func (f *fixture) spoil(in *Input) {
+	sigs, order := in.Signatures, fr.Modulus()
+	i := f.rng.IntN(len(sigs))
+	half := sigs[i][32*f.rng.IntN(2):][:32]
+	switch way := f.rng.IntN(10); {
+	case way == 0:
+		in.Hash[f.rng.IntN(32)] ^= 1 << f.rng.IntN(8)
+	case way == 1: // the same signature with a high s
+		s := new(big.Int).SetBytes(sigs[i][32:])
+		s.Sub(order, s).FillBytes(sigs[i][32:])
+	case way == 2:
+		clear(half)
+	case way == 3:
+		order.FillBytes(half)
+	case way == 4:
+		copy(half, bytes.Repeat([]byte{0xff}, 32))
+	case way == 5:
+		in.Signatures = sigs[1:]
+	case way == 6:
+		in.Signatures = append(sigs, sigs[i])
+	case way == 7 && i > 0:
+		sigs[i] = sigs[i-1]
+	case way == 8 && i > 0:
+		sigs[i], sigs[i-1] = sigs[i-1], sigs[i]
+	default:
+		half[f.rng.IntN(32)] ^= 1 << f.rng.IntN(8)
+	}
+}
+
+func TestFastPathAgreesWithTheLibrary(t *testing.T) {
+	for _, c := range []struct{ m, n, width, batches int }{{5, 7, narrowWidth, 40}, {5, 7, wideWidth, 40}, {1, 1, 8, 20}, {2, 3, 5, 20}, {11, 20, narrowWidth, 4}} {
+		f, b := newFixture(t, c.m, c.n, c.width), new(batch)
+		for range c.batches {
+			inputs, want := make([]Input, 1+f.rng.IntN(20)), []bool{}
+			for i := range inputs {
+				inputs[i] = f.signed(f.hash(), f.someKeys())
+				if want = append(want, f.rng.IntN(2) == 0); !want[i] {
+					f.spoil(&inputs[i])
+				}
+			}
+			b.accept(f.tables.Load(), c.m, inputs)
+			for i := range inputs {
+				if library := f.checkMultisig(&inputs[i]); inputs[i].Valid != want[i] || library != want[i] {
+					t.Fatalf("%+v: want %v, the library says %v: %x", c, want[i], library, inputs[i].Signatures)
+				}
+				inputs[i].Valid = !want[i]
+			}
+			f.Verify(inputs)
+			for i := range inputs {
+				if inputs[i].Valid != want[i] {
+					t.Fatalf("%+v: Verify says %v of %x", c, !want[i], inputs[i].Signatures)
+				}
+			}
+		}
+	}
+}
+
+func TestSumsMatchScalarMultiplication(t *testing.T) {
+	f := newFixture(t, 1, 1, 0)
+	p, order := keyPoint(f.keys[0]), fr.Modulus()
+	var scalars []*big.Int
+	for bit := range 256 {
+		power := new(big.Int).Lsh(big.NewInt(1), uint(bit))
+		hash := f.hash()
+		scalars = append(scalars, power, new(big.Int).Sub(order, power), new(big.Int).Add(power, big.NewInt(1)),
+			new(big.Int).Rsh(order, uint(bit)), new(big.Int).Sub(new(big.Int).Lsh(power, 1), big.NewInt(1)), new(big.Int).SetBytes(hash[:]))
+	}
+	scalars = slices.DeleteFunc(scalars, func(k *big.Int) bool { return k.Cmp(order) == 0 })
+	for _, width := range []int{narrowWidth, 8, wideWidth, generatorWidth} {
+		var a adder
+		table := newTable(p, width)
+		for _, k := range scalars {
+			a.add(table, new(scalar).SetBigInt(k))
+		}
+		zero := a.add(table, new(scalar))
+		a.run()
+		for i, k := range scalars {
+			if got := a.sum(i); got == nil || !got.Equal(new(point).ScalarMultiplication(&p, k)) {
+				t.Fatalf("width %d: %x * P is %v", width, k, got)
+			}
+		}
+		if a.sum(zero) != nil {
+			t.Errorf("width %d: 0 * P is a point", width)
+		}
+	}
+}
+
+func TestEqualPointsSpoilOnlyTheirOwnSum(t *testing.T) {
+	_, g := curve.Generators()
+	two, minus := *new(point).Double(&g), *new(point).Neg(&g)
+	a := adder{points: []point{g, g, g, two, g, minus, two, g, two, g}, lists: []list{{0, 2}, {2, 2}, {4, 2}, {6, 4}}}
+	a.run()
+	if a.sum(0) != nil || a.sum(2) != nil || a.sum(3) != nil || !a.sum(1).Equal(new(point).Add(&g, &two)) {
+		t.Errorf("lists: %v", a.lists)
+	}
+}
+
+// These signatures meet the cases that the addition formula leaves out.
+func TestEdgeSignatures(t *testing.T) {
+	f := newFixture(t, 1, 1, narrowWidth)
+	var d, k, r, z, s scalar
+	d.SetBytes(f.private[0][:])
+	k.SetUint64(12345)
+	x := new(point).ScalarMultiplicationBase(k.BigInt(new(big.Int))).X.Bytes()
+	r.SetBytes(x[:])
+	crafted := func(z, s scalar) Input {
+		if s.LexicographicallyLargest() {
+			s.Neg(&s)
+		}
+		rBytes, sBytes := r.Bytes(), s.Bytes()
+		return Input{Hash: z.Bytes(), Signatures: []bitcoin.Signature{bitcoin.Signature(append(rBytes[:], sBytes[:]...))}}
+	}
+	z.Mul(&r, &d)
+	s.Double(&z).Div(&s, &k)
+
+	for name, c := range map[string]struct {
+		in   Input
+		want bool
+	}{
+		"the two halves are equal":   {crafted(z, s), true},
+		"the two halves cancel":      {crafted(*new(scalar).Neg(&z), s), false},
+		"a hash of zero":             {f.signed([32]byte{}, []int{0}), true},
+		"a hash equal to the order":  {f.signed([32]byte(fr.Modulus().Bytes()), []int{0}), true},
+		"a hash above the order":     {f.signed([32]byte(bytes.Repeat([]byte{0xff}, 32)), []int{0}), true},
+		"equal halves and a wrong s": {crafted(z, k), false},
+		"a hash of zero and a bad s": {crafted(scalar{}, k), false},
+	} {
+		inputs := []Input{f.signed(f.hash(), []int{0}), c.in, f.signed(f.hash(), []int{0})}
+		f.Verify(inputs)
+		if !inputs[0].Valid || inputs[1].Valid != c.want || !inputs[2].Valid || f.checkMultisig(&c.in) != c.want {
+			t.Errorf("%s: got %+v, want %v", name, inputs, c.want)
+		}
+	}
+}
+
+func TestTablesAreEarnedAndBounded(t *testing.T) {
+	f := newFixture(t, 5, 7, 0)
+	use := func(inputs int) (width int) {
+		f.owner.record(f.Wallet, inputs)
+		f.owner.building.Lock()
+		defer f.owner.building.Unlock()
+		if tables := f.tables.Load(); tables != nil {
+			return tables.width
+		}
+		return 0
+	}
+	if use(narrowInputs-1) != 0 || use(1) != narrowWidth || use(wideInputs-1) != narrowWidth {
+		t.Fatal("narrow tables did not come when they were earned")
+	}
+
+	var others []*Wallet
+	for range wideBudgetBytes / (7 * tableBytes(wideWidth)) {
+		other := &Wallet{keys: f.keys}
+		other.tables.Store(&keyTables{width: wideWidth})
+		other.lastUsed.Store(time.Now().UnixNano())
+		f.owner.holders[other], others = true, append(others, other)
+	}
+	if use(1) != narrowWidth {
+		t.Fatal("wide tables went over the budget")
+	}
+	others[0].lastUsed.Store(0)
+	if use(wideInputs) != wideWidth || others[0].tables.Load() != nil || others[1].tables.Load() == nil {
+		t.Fatal("the idle wallet, and only it, should have made room")
+	}
+	if room := budgetBytes - wideBudgetBytes; room < 200*7*tableBytes(narrowWidth) {
+		t.Errorf("%d bytes do not hold 200 narrow wallets", room)
+	}
+}
+
+// BenchmarkVerify reports the time for one 5-of-7 input, by table width, inputs in a call, and
+// how many inputs in a row have the same signers.
+func BenchmarkVerify(b *testing.B) {
+	for _, c := range []struct{ width, call, run int }{
+		{0, 64, 64}, {narrowWidth, 64, 64}, {wideWidth, 64, 64}, {wideWidth, 64, 1}, {wideWidth, 16, 16}, {wideWidth, 1, 64},
+	} {
+		b.Run(fmt.Sprintf("width=%d/call=%d/run=%d", c.width, c.call, c.run), func(b *testing.B) {
+			f := newFixture(b, 5, 7, c.width)
+			var inputs []Input
+			for len(inputs) < 4096 {
+				keys := f.someKeys()
+				for range c.run {
+					inputs = append(inputs, f.signed(f.hash(), keys))
+				}
+			}
+			generator()
+			b.ResetTimer()
+			for i := 0; i < b.N; i += c.call {
+				f.verify(inputs[i%len(inputs):][:c.call])
+			}
+		})
+	}
+}
