@@ -1,0 +1,317 @@
+package cosign
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/ledger"
+	"quorate/internal/order"
+)
+
+const (
+	jobInputs    = 64   // in one signing job: about 2 ms of work
+	inputsAtWork = 512  // for each worker; the rest wait here, where finished ones can be dropped
+	submitInputs = 1024 // in one call to the ledger
+	maxEarly     = 1 << 15
+	distrustFor  = time.Minute
+)
+
+// Config describes the signer and its group.
+type Config struct {
+	Self, Size int
+	Threshold  int // signatures in a transaction
+	Liars      int
+	Workers    int // signing jobs that can run at once
+}
+
+// Item is a template with the signatures that a job needs.
+type Item struct {
+	Number   uint64
+	Template *bitcoin.Template
+	// Signatures are by signer. A submission has exactly Threshold of them; a signing job has none.
+	Signatures []Signatures
+}
+
+// Job is work for the caller, which hands the Job back with its result.
+type Job struct {
+	Items   []Item
+	inputs  int
+	started time.Time
+}
+
+// Parcel is shares for one peer.
+type Parcel struct {
+	Peer   int
+	Shares []Share
+	inputs int
+}
+
+// Effects is what the caller must do.
+type Effects struct {
+	Sign   []*Job // sign each template, then call Signed
+	Submit []*Job // assemble and submit, then call Submitted
+	Check  []*Job // verify each signature, then call Checked
+	Send   []Parcel
+}
+
+// Stats counts a Cosigner's work.
+type Stats struct {
+	Signatures uint64 // inputs signed
+	Widened    uint64 // timeouts
+	Forged     uint64 // shares that failed their check
+}
+
+// Cosigner gathers signatures for the templates that the ledger has not shown yet.
+type Cosigner struct {
+	Config
+	Stats
+	roster *Roster
+
+	entries map[uint64]*entry
+	planned uint64      // templates below this have been offered to Plan
+	early   []Parcel    // by sender: shares of templates that are not planned here yet
+	queue   []*entry    // to sign
+	ready   []*entry    // to submit
+	jobs    []*Job      // signing jobs under way, oldest first
+	atWork  int         // their inputs
+	shunned []time.Time // by signer: until when its shares are ignored
+
+	schedule
+	out Effects
+}
+
+// entry is a template on its way to the ledger.
+type entry struct {
+	number     uint64
+	template   *bitcoin.Template
+	slice      *slice
+	own        Signatures
+	others     []Signatures // by signer; nil until a share arrives
+	have       order.Set
+	signing    bool // queued or at work
+	submitting bool // from when it is ready until the ledger's verdict, and any check, is in
+	done       bool
+}
+
+// New returns a Cosigner with nothing to do, which picks crews from roster.
+func New(cfg Config, roster *Roster) *Cosigner {
+	return &Cosigner{
+		Config: cfg, roster: roster, entries: map[uint64]*entry{},
+		early: make([]Parcel, cfg.Size), shunned: make([]time.Time, cfg.Size),
+	}
+}
+
+// Reset forgets all templates, because the ledger's mempool may be gone. Plan those in flight again.
+func (c *Cosigner) Reset() {
+	for _, s := range slices.Concat(c.waiting, c.open) {
+		for _, e := range s.entries {
+			e.done = true
+		}
+	}
+	c.entries, c.planned, c.queue, c.ready = map[uint64]*entry{}, 0, nil, nil
+	c.schedule = schedule{ledgerTime: c.ledgerTime}
+}
+
+// Unsettled returns how many planned templates the ledger has not shown yet.
+func (c *Cosigner) Unsettled() int { return len(c.entries) }
+
+// Holds reports whether the numbered template is one of those.
+func (c *Cosigner) Holds(number uint64) bool { return c.entries[number] != nil }
+
+// Backlog returns how long the oldest signing job under way has taken so far.
+func (c *Cosigner) Backlog(now time.Time) time.Duration {
+	if len(c.jobs) == 0 {
+		return 0
+	}
+	age := max(now.Sub(c.jobs[0].started), 0)
+	return min(age+age*time.Duration(len(c.queue))/time.Duration(c.atWork), MaxBacklog)
+}
+
+// Seen stops the work on a template that is in the ledger's mempool, or confirmed.
+func (c *Cosigner) Seen(number uint64) {
+	if e := c.entries[number]; e != nil {
+		delete(c.entries, number)
+		e.done = true
+		c.settle(e)
+	}
+}
+
+// Receive merges a peer's shares. They are checked only if the ledger objects.
+func (c *Cosigner) Receive(now time.Time, from int, shares []Share) {
+	if now.Before(c.shunned[from]) {
+		return
+	}
+	early := &c.early[from]
+	for _, s := range shares {
+		if e := c.entries[s.Number]; e != nil {
+			c.merge(e, from, s.Signatures)
+		} else if s.Number >= c.planned {
+			if early.inputs += 1 + len(s.Signatures); early.inputs > maxEarly {
+				*early = Parcel{}
+			}
+			early.Shares = append(early.Shares, s)
+		}
+	}
+}
+
+func (c *Cosigner) merge(e *entry, from int, signatures Signatures) {
+	if e.have.Has(from) || len(signatures) != len(e.template.Inputs) {
+		return
+	}
+	if from == c.Self {
+		e.own = signatures
+	} else {
+		if e.others == nil {
+			e.others = make([]Signatures, c.Size)
+		}
+		e.others[from] = signatures
+	}
+	if e.have = e.have.With(from); e.have.Len() == c.Threshold {
+		c.offer(e)
+	}
+}
+
+// offer queues e for the ledger if it has enough signatures.
+func (c *Cosigner) offer(e *entry) {
+	if !e.submitting && !e.done && e.have.Len() >= c.Threshold {
+		e.submitting = true
+		c.ready = append(c.ready, e)
+	}
+}
+
+// Signed takes the signer's own signatures for a job, in the order of its items.
+func (c *Cosigner) Signed(job *Job, signatures []Signatures) {
+	at := slices.Index(c.jobs, job)
+	if at < 0 {
+		return // another Cosigner's
+	}
+	c.jobs, c.atWork = slices.Delete(c.jobs, at, at+1), c.atWork-job.inputs
+	c.Signatures += uint64(job.inputs)
+	for i, item := range job.Items {
+		if e := c.entries[item.Number]; e != nil && e.signing {
+			e.signing = false
+			c.merge(e, c.Self, signatures[i])
+			c.share(e)
+		}
+	}
+}
+
+// share sends the signer's own signatures on e to the slice's collectors.
+func (c *Cosigner) share(e *entry) {
+	for peer := range e.slice.collectors.Without(c.Self).All() {
+		i := slices.IndexFunc(c.out.Send, func(p Parcel) bool {
+			return p.Peer == peer && p.inputs+len(e.own) <= maxShareSignatures
+		})
+		if i < 0 {
+			i, c.out.Send = len(c.out.Send), append(c.out.Send, Parcel{Peer: peer})
+		}
+		p := &c.out.Send[i]
+		p.Shares, p.inputs = append(p.Shares, Share{Number: e.number, Signatures: e.own}), p.inputs+len(e.own)
+	}
+}
+
+// Submitted takes the ledger's results for a job, or nil if there was no answer. Whatever they
+// say, only the ledger's feed ends the work on a template; a timeout submits it again.
+func (c *Cosigner) Submitted(now time.Time, job *Job, results []ledger.Result) {
+	if results != nil {
+		c.ledgerTime += (now.Sub(job.started) - c.ledgerTime) / 4
+	}
+	var suspect Job
+	for i, item := range job.Items {
+		e := c.entries[item.Number]
+		if e != nil && results != nil && results[i].Verdict == ledger.BadSignature {
+			suspect.Items = append(suspect.Items, item)
+		} else if e != nil {
+			e.submitting = false
+		}
+	}
+	if suspect.Items != nil {
+		c.out.Check = append(c.out.Check, &suspect)
+	}
+}
+
+// Checked takes, for each item of a job, the signers whose signatures are bad. It drops those,
+// and for a while ignores their senders.
+func (c *Cosigner) Checked(now time.Time, job *Job, bad []order.Set) {
+	for i, item := range job.Items {
+		for signer := range bad[i].Without(c.Self).All() {
+			c.shunned[signer] = now.Add(distrustFor)
+			c.Forged++
+		}
+		if e := c.entries[item.Number]; e != nil {
+			e.submitting = false
+			if e.have &^= bad[i]; bad[i].Without(c.Self) != 0 {
+				c.offer(e)
+			}
+		}
+	}
+}
+
+// Advance returns what to do now, and when to call again at the latest. Templates below committed
+// may be signed. roundTime is how long a round of the order takes.
+func (c *Cosigner) Advance(now time.Time, committed uint64, roundTime time.Duration) (Effects, time.Time) {
+	c.retime(now, roundTime)
+	c.openSlices(now, committed, roundTime)
+	c.startSigning(now)
+	c.startSubmitting(now)
+	out := c.out
+	c.out = Effects{}
+	return out, c.due
+}
+
+func (c *Cosigner) startSigning(now time.Time) {
+	for len(c.queue) > 0 && c.atWork < inputsAtWork*c.Workers {
+		job := &Job{started: now}
+		for ; len(c.queue) > 0 && job.inputs < jobInputs; c.queue = c.queue[1:] {
+			if e := c.queue[0]; !e.done {
+				job.add(Item{Number: e.number, Template: e.template})
+			}
+		}
+		if job.inputs > 0 {
+			c.jobs, c.atWork = append(c.jobs, job), c.atWork+job.inputs
+			c.out.Sign = append(c.out.Sign, job)
+		}
+	}
+}
+
+func (c *Cosigner) startSubmitting(now time.Time) {
+	var job *Job
+	for _, e := range c.ready {
+		if e.done || e.have.Len() < c.Threshold {
+			e.submitting = false
+			continue
+		}
+		if job == nil || job.inputs >= submitInputs {
+			job = &Job{started: now}
+			c.out.Submit = append(c.out.Submit, job)
+		}
+		job.add(Item{Number: e.number, Template: e.template, Signatures: c.choose(now, e)})
+	}
+	clear(c.ready)
+	c.ready = c.ready[:0]
+}
+
+// choose picks exactly Threshold of e's signatures, leaving out shunned signers' where it can.
+func (c *Cosigner) choose(now time.Time, e *entry) []Signatures {
+	chosen := e.have
+	for signer := range chosen.All() {
+		if chosen.Len() > c.Threshold && now.Before(c.shunned[signer]) {
+			chosen = chosen.Without(signer)
+		}
+	}
+	for chosen.Len() > c.Threshold {
+		chosen = chosen.Without(chosen.After(c.Self))
+	}
+	signatures := make([]Signatures, c.Size)
+	for signer := range chosen.All() {
+		if signatures[signer] = e.own; signer != c.Self {
+			signatures[signer] = e.others[signer]
+		}
+	}
+	return signatures
+}
+
+func (j *Job) add(item Item) {
+	j.Items, j.inputs = append(j.Items, item), j.inputs+len(item.Template.Inputs)
+}

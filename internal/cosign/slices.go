@@ -1,0 +1,190 @@
+package cosign
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/order"
+)
+
+const (
+	// sliceSize is how many consecutive template numbers share a crew.
+	sliceSize = 128
+	// heavyInputs is the size from which a template gets a slice to itself, and holds up no other.
+	heavyInputs = 16
+	// lightInputs is the size of an epoch up to which every signer signs: the spare signatures then
+	// cost little, and the collector needn't wait for the slowest of a chosen few.
+	lightInputs = 48
+	// window bounds the inputs being worked on, so that a timeout means trouble, not a long queue.
+	window = 16384
+
+	minPatience   = 25 * time.Millisecond
+	inputPatience = 250 * time.Microsecond // more for each input ahead in the queue
+	maxPatience   = 4 * time.Second
+	// stuckLevel is the number of timeouts after which a slice goes to every signer, and makes room
+	// in the window.
+	stuckLevel = 2
+)
+
+// schedule tracks slices from planned, through open, to seen on the ledger.
+type schedule struct {
+	waiting    []*slice // not yet committed, or not yet in the window
+	open       []*slice
+	inWindow   int           // inputs
+	due        time.Time     // no deadline of an open slice is earlier
+	absent     order.Set     // as of the last look at the deadlines
+	ledgerTime time.Duration // how long a submission has taken lately
+}
+
+// slice is a run of templates with one crew and one timer.
+type slice struct {
+	entries    []*entry
+	inputs     int // of its entries that are not done
+	crew       crew
+	signers    order.Set
+	collectors order.Set
+	counted    bool // in the window
+	level      int  // timeouts so far
+	deadline   time.Time
+}
+
+// Plan adds templates, in ascending order. Nothing is signed until they are committed.
+func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Template]) {
+	var s *slice
+	first, inputs := len(c.waiting), 0
+	for number, t := range templates {
+		heavy := len(t.Inputs) >= heavyInputs
+		if s == nil || heavy || number/sliceSize != s.entries[0].number/sliceSize {
+			s = &slice{crew: c.roster.pick(number/sliceSize, c.Threshold)}
+			s.signers, s.collectors = s.crew.first(c.Threshold), s.crew.first(1)
+			c.waiting = append(c.waiting, s)
+		}
+		e := &entry{number: number, template: t, slice: s}
+		c.entries[number], c.planned = e, number+1
+		s.entries, s.inputs = append(s.entries, e), s.inputs+len(t.Inputs)
+		if inputs += len(t.Inputs); heavy {
+			s = nil
+		}
+	}
+	if inputs <= lightInputs {
+		for _, s := range c.waiting[first:] {
+			s.signers = order.Everyone(c.Size)
+		}
+	}
+	for from, p := range c.early {
+		c.early[from] = Parcel{}
+		c.Receive(now, from, p.Shares)
+	}
+}
+
+// settle takes a finished entry off its slice's account.
+func (c *Cosigner) settle(e *entry) {
+	e.slice.inputs -= len(e.template.Inputs)
+	if e.slice.counted {
+		c.inWindow -= len(e.template.Inputs)
+	}
+	e.template, e.own, e.others = nil, nil, nil
+}
+
+func (c *Cosigner) patience(roundTime time.Duration) time.Duration {
+	return max(minPatience, 5*roundTime) + 2*c.ledgerTime + time.Duration(c.inWindow)*inputPatience
+}
+
+// openSlices starts the work on committed slices, oldest first, while the window has room.
+func (c *Cosigner) openSlices(now time.Time, committed uint64, roundTime time.Duration) {
+	for ; len(c.waiting) > 0 && c.inWindow < window; c.waiting = c.waiting[1:] {
+		s := c.waiting[0]
+		if s.inputs == 0 {
+			continue
+		}
+		if s.entries[len(s.entries)-1].number >= committed {
+			if !c.splitFirst(committed) {
+				return
+			}
+			s = c.waiting[0]
+		}
+		s.counted, c.inWindow = true, c.inWindow+s.inputs
+		c.open = append(c.open, s)
+		if c.deserted(s) {
+			c.widen(s)
+		}
+		c.work(s, now.Add(c.patience(roundTime)))
+	}
+}
+
+// splitFirst cuts the first waiting slice at the commit point, if that lies inside it. Only a slice
+// that was planned again after a [Cosigner.Reset] can span epochs.
+func (c *Cosigner) splitFirst(committed uint64) bool {
+	s := c.waiting[0]
+	n := slices.IndexFunc(s.entries, func(e *entry) bool { return e.number >= committed })
+	if n == 0 {
+		return false
+	}
+	rest := *s
+	s.entries, rest.entries, rest.inputs = s.entries[:n], s.entries[n:], 0
+	for _, e := range rest.entries {
+		if e.slice = &rest; !e.done {
+			rest.inputs += len(e.template.Inputs)
+		}
+	}
+	s.inputs -= rest.inputs
+	c.waiting = slices.Insert(c.waiting, 1, &rest)
+	return true
+}
+
+// deserted reports whether s, on its first try, depends on a signer that has since gone absent.
+func (c *Cosigner) deserted(s *slice) bool {
+	return s.level == 0 && (s.collectors&c.absent != 0 || (s.signers&^c.absent).Len() < c.Threshold)
+}
+
+// retime widens the slices that are late or deserted, and drops the finished ones.
+func (c *Cosigner) retime(now time.Time, roundTime time.Duration) {
+	absent := c.roster.Absent()
+	if absent == c.absent && (c.due.IsZero() || now.Before(c.due)) {
+		return
+	}
+	c.absent, c.due = absent, time.Time{}
+	c.open = slices.DeleteFunc(c.open, func(s *slice) bool { return s.inputs == 0 })
+	for _, s := range c.open {
+		if now.Before(s.deadline) && !c.deserted(s) {
+			c.due = order.Earliest(c.due, s.deadline)
+			continue
+		}
+		c.widen(s)
+		c.work(s, now.Add(min(c.patience(roundTime)<<min(s.level-1, 8), maxPatience)))
+	}
+}
+
+// widen has everyone sign. At first the collectors are just enough to hold an honest one; if that
+// fails too, everyone collects.
+func (c *Cosigner) widen(s *slice) {
+	c.Widened++
+	s.level++
+	s.signers, s.collectors = order.Everyone(c.Size), s.crew.first(max(c.Liars, c.Size-c.Threshold)+1)
+	if s.level >= stuckLevel {
+		s.collectors = s.signers
+		if s.counted {
+			s.counted, c.inWindow = false, c.inWindow-s.inputs
+		}
+	}
+}
+
+// work does this signer's part of s, again if need be, and sets its deadline.
+func (c *Cosigner) work(s *slice, deadline time.Time) {
+	s.deadline, c.due = deadline, order.Earliest(c.due, deadline)
+	for _, e := range s.entries {
+		switch {
+		case e.done:
+		case e.have.Has(c.Self):
+			c.share(e)
+		case s.signers.Has(c.Self) && !e.signing:
+			e.signing = true
+			c.queue = append(c.queue, e)
+		}
+		if s.level > 0 {
+			c.offer(e)
+		}
+	}
+}

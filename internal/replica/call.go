@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/charter"
+	"quorate/internal/request"
+	"quorate/internal/treasury"
+)
+
+const (
+	maxCalls = 32_768
+	// callLife is how long a call may stay open. It is then told to retry, though what it asked
+	// for may still happen.
+	callLife = 5 * time.Second
+	// noQuorumAfter is how long the order may stand still before calls are turned away.
+	noQuorumAfter = 2 * time.Second
+	retryAfter    = 200 * time.Millisecond
+)
+
+var (
+	errOverloaded = unknownOutcome(request.CodeOverloaded, "the group has more work than it can take")
+	errNoQuorum   = unknownOutcome(request.CodeNoQuorum, "this signer can't reach a quorum of its group")
+	errRecovering = unknownOutcome(request.CodeRecovering, "this signer is catching up with its group")
+	errTimeout    = unknownOutcome(request.CodeTimeout, "the group did not answer in time")
+	errStopping   = unknownOutcome(request.CodeUnavailable, "this signer is stopping")
+)
+
+func unknownOutcome(code request.Code, message string) *request.Error {
+	return &request.Error{Code: code, Message: message, RetryAfter: retryAfter}
+}
+
+// call is something that a client waits for. It rides in one of the signer's own blocks, with a
+// batch, an approval or nothing.
+type call struct {
+	batch    *request.Batch
+	approval *charter.Approval
+	answers  []request.Answer
+	view     func(*treasury.Treasury) error // runs when the state is recent enough for this call
+	done     func(error)                    // nil once it has been called
+	deadline time.Time
+	queued   bool
+}
+
+func (c *call) finished() bool { return c.done == nil }
+
+func (c *call) finish(err error) {
+	if done := c.done; done != nil {
+		c.done = nil
+		done(err)
+	}
+}
+
+// Submit orders a batch whose signature the caller has checked. done gets an answer for each item
+// once a quorum has voted for them, or a *request.Error after which the outcome is unknown.
+func (r *Replica) Submit(now time.Time, b *request.Batch, done func([]request.Answer, error)) {
+	c := &call{batch: b}
+	c.done = func(err error) {
+		if err != nil {
+			c.answers = nil
+		}
+		done(c.answers, err)
+	}
+	r.admit(now, c)
+}
+
+// Approve orders an approval whose signature the caller has checked.
+func (r *Replica) Approve(now time.Time, a *charter.Approval, done func(error)) {
+	r.admit(now, &call{approval: a, done: done})
+}
+
+// Read runs view on a state that holds everything that any signer has told any client before now.
+// done follows once a quorum has voted for that state; only then may the client see it.
+func (r *Replica) Read(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
+	r.admit(now, &call{view: view, done: done})
+}
+
+func (r *Replica) admit(now time.Time, c *call) {
+	if err := r.Unavailable(now); err != nil {
+		c.finish(err)
+	} else if len(r.calls) >= maxCalls || c.batch != nil && r.queuedRequests >= r.cfg.Limits.Queued {
+		c.finish(errOverloaded)
+	} else {
+		r.begin(now, c)
+	}
+}
+
+func (r *Replica) begin(now time.Time, c *call) {
+	c.deadline = now.Add(callLife)
+	r.calls = append(r.calls, c)
+	r.enqueue(c)
+}
+
+// Unavailable says why the signer takes no calls now, or returns nil.
+func (r *Replica) Unavailable(now time.Time) *request.Error {
+	switch {
+	case r.state == nil || !r.recovered || r.behind:
+		return errRecovering
+	case r.halted != "":
+		return unknownOutcome(request.CodeHalted, r.halted)
+	case r.stalledFor(now) >= noQuorumAfter:
+		return errNoQuorum
+	case !r.mayServe(now):
+		return errRecovering
+	}
+	return nil
+}
+
+func (r *Replica) expireCalls(now time.Time) {
+	for len(r.calls) > 0 {
+		c := r.calls[0]
+		if !c.finished() && !r.reached(now, c.deadline) {
+			break
+		}
+		switch {
+		case c.finished():
+		case r.stalledFor(now) >= noQuorumAfter:
+			c.finish(errNoQuorum)
+		case c.queued:
+			c.finish(errOverloaded)
+		default:
+			c.finish(errTimeout)
+		}
+		r.calls[0], r.calls = nil, r.calls[1:]
+	}
+	if len(r.calls) >= maxCalls { // one slow call must not make the finished ones count
+		r.calls = slices.DeleteFunc(r.calls, (*call).finished)
+	}
+}
+
+func (r *Replica) failCalls(err error) {
+	for _, c := range r.calls {
+		c.finish(err)
+	}
+	r.calls = nil
+}

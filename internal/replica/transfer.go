@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"quorate/internal/catchup"
+	"quorate/internal/codec"
+	"quorate/internal/order"
+	"quorate/internal/store"
+)
+
+// step is what a transfer is doing.
+type step uint8
+
+const (
+	resting     step = iota
+	replaying        // fetching a chunk of history
+	wishing          // asking peers to freeze their state at one epoch
+	downloading      // fetching a chunk of that state
+)
+
+// transfer fetches history or a snapshot from peers.
+type transfer struct {
+	inquirer *catchup.Inquirer
+	step     step
+	query    catchup.Query
+	wish     uint64 // the epoch of the snapshot that is wanted or under way
+	wasAhead uint64 // where the peers stood at the last probe
+	received uint64 // bytes of that snapshot so far, in this run
+}
+
+func (r *Replica) inquire(now time.Time, s step, q catchup.Query) {
+	r.step, r.query = s, q
+	r.inquirer.Start(now, q, r.peers)
+}
+
+func (r *Replica) runTransfer(now time.Time) {
+	if r.step == resting && r.state == nil {
+		r.step = wishing
+	}
+	if r.step == wishing {
+		r.startDownload(now)
+	}
+	for r.err == nil && (r.step == replaying || r.step == downloading) {
+		asks, outcome, again := r.inquirer.Advance(now)
+		for _, ask := range asks {
+			r.sendBulk(ask.Peer, ask.Query)
+		}
+		switch {
+		case outcome == catchup.Pending:
+			r.wake(again)
+			return
+		case outcome == catchup.Vouched && r.step == replaying:
+			r.replay(now, r.inquirer.Body())
+		case outcome == catchup.Vouched:
+			r.download(now, r.inquirer.Body())
+		case outcome == catchup.Unanswered && r.state == nil:
+			r.inquire(now, r.step, r.query)
+		default:
+			// What the peers said of themselves is out of date, or the history is gone.
+			clear(r.standings)
+			r.testified, r.step, r.wish, r.wasAhead = 0, resting, 0, 0
+			if outcome == catchup.Unavailable {
+				r.step = wishing
+			}
+		}
+	}
+}
+
+// replay plans a vouched chunk of history.
+func (r *Replica) replay(now time.Time, chunk []byte) {
+	r.step = resting
+	epochs, err := catchup.ReadEpochs(r.parser.Group, chunk)
+	r.ok(err)
+	for _, e := range epochs {
+		if e.Round != r.order.Next() {
+			continue // decided here meanwhile
+		}
+		for _, b := range e.Blocks {
+			r.ok(r.parser.decodeContent(b))
+		}
+		if r.err != nil {
+			return
+		}
+		r.order.Adopt(e)
+		r.adopted = true
+		r.apply(now, e)
+		r.Counts.Replayed++
+	}
+	r.execute(now)
+}
+
+// renewWish picks the epoch at which to ask for a snapshot, at each probe. A peer can freeze only
+// its present state. So that is the epoch where the peers stand, if they stand still, as they do
+// when they need this signer for a quorum; otherwise it is one that they will soon pass.
+func (r *Replica) renewWish() {
+	if r.step != wishing {
+		return
+	}
+	ahead, before := r.ahead(), r.wasAhead
+	r.wasAhead = ahead
+	switch {
+	case ahead == 0 || before == 0:
+	case r.state != nil && ahead <= r.order.Next():
+		r.step, r.wish = resting, 0
+	case ahead <= before:
+		r.wish = ahead
+	case ahead > r.wish:
+		r.wish = ahead + 2*(ahead-before)
+	}
+}
+
+func (r *Replica) startDownload(now time.Time) {
+	var pinned order.Set
+	for peer, s := range r.standings {
+		if r.wish != 0 && s.Pinned == r.wish {
+			pinned = pinned.With(peer)
+		}
+	}
+	if pinned.Len() >= r.cfg.Charter.Vouchers() {
+		r.inquire(now, downloading, catchup.Query{Snapshot: true, Epoch: r.wish, Key: []byte(catchup.FirstKey)})
+	}
+}
+
+func (r *Replica) resumeTransfer(now time.Time, stored []byte) {
+	reader := codec.NewReader(stored)
+	q := catchup.Query{Snapshot: true, Epoch: order.ReadRound(reader), Key: reader.Bytes(len(stored))}
+	if r.ok(corrupt("the snapshot's progress", reader.Close())) {
+		r.wish = q.Epoch
+		r.inquire(now, downloading, q)
+	}
+}
+
+// download stores a vouched chunk of a snapshot, together with where to resume. The old state goes
+// only with the first chunk, once it is certain that a later one can be had.
+func (r *Replica) download(now time.Time, chunk []byte) {
+	var batch store.Batch
+	first := string(r.query.Key) == catchup.FirstKey
+	if first && r.state != nil && r.wish <= r.order.Next() {
+		r.step, r.wish = resting, 0
+		return
+	}
+	if first {
+		r.dropState(&batch)
+	}
+	next, err := catchup.ReadState(chunk, &batch)
+	if len(next) > 0 {
+		batch.Set(keyTransfer, codec.AppendBytes(binary.AppendUvarint(nil, r.wish), next))
+	} else {
+		batch.Delete(keyTransfer)
+	}
+	if !r.ok(err) || !r.ok(r.disk.State.Write(&batch)) || (first || len(next) == 0) && !r.ok(r.disk.State.Sync()) {
+		return
+	}
+	if r.received += uint64(len(chunk)); len(next) > 0 {
+		r.inquire(now, downloading, catchup.Query{Snapshot: true, Epoch: r.wish, Key: next})
+		return
+	}
+	r.cfg.Log.Info("took a snapshot", "epoch", r.wish, "bytes", r.received)
+	r.Counts.Snapshots++
+	r.step, r.wish = resting, 0
+	if r.load(now); r.state == nil {
+		r.ok(fmt.Errorf("%w: the snapshot holds no order", store.ErrCorrupt))
+	}
+}
+
+// dropState begins a snapshot. The signer is no witness from here until it has recovered again.
+func (r *Replica) dropState(batch *store.Batch) {
+	r.cfg.Log.Info("taking a snapshot", "epoch", r.wish)
+	r.failCalls(errRecovering)
+	mark := r.get(keyMark)
+	if r.state != nil {
+		mark = binary.AppendUvarint(nil, r.marks[r.self])
+	}
+	r.state, r.witness, r.recovered, r.matched, r.received = nil, false, false, 0, 0
+	batch.DeleteRange([]byte{0}, keyEnd)
+	batch.Set(keyOwner, r.owner())
+	batch.Set(keyMark, mark)
+}

@@ -1,0 +1,103 @@
+package signer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"quorate/internal/charter"
+	"quorate/internal/request"
+	"quorate/internal/treasury"
+)
+
+var errStopped = &request.Error{Code: request.CodeUnavailable, Message: "this signer has stopped"}
+
+// ask runs start on the loop, and waits for it to call answer, then or later.
+func ask[T any](ctx context.Context, s *Signer, start func(l *loop, now time.Time, answer func(T, error))) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	var none T
+	select {
+	case <-s.done:
+		return none, errStopped
+	default:
+	}
+	s.inbox.post(func(l *loop, now time.Time) {
+		start(l, now, func(value T, err error) { results <- result{value, err} })
+	})
+	select {
+	case r := <-results:
+		return r.value, r.err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	case <-s.done:
+		return none, errStopped
+	}
+}
+
+// Requester returns the name that the present policy gives a key.
+func (s *Signer) Requester(key ed25519.PublicKey) (string, bool) {
+	return s.policy.Load().Requester(key)
+}
+
+// Submit orders a batch whose signature the caller has checked. It returns an answer for each item
+// once a quorum has stored and voted for them. After an error the outcome is unknown.
+func (s *Signer) Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error) {
+	return ask(ctx, s, func(l *loop, now time.Time, answer func([]request.Answer, error)) {
+		l.replica.Submit(now, b, answer)
+	})
+}
+
+// Approve orders an operator's approval whose signature the caller has checked.
+func (s *Signer) Approve(ctx context.Context, a *charter.Approval) error {
+	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
+		l.replica.Approve(now, a, func(err error) { answer(struct{}{}, err) })
+	})
+	return err
+}
+
+// View runs read on a state that holds all that any signer has told any client so far. It runs on
+// the loop, so it must be quick. What it read may be used only if View returns nil.
+func (s *Signer) View(ctx context.Context, read func(*treasury.Treasury) error) error {
+	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
+		l.replica.Read(now, read, func(err error) { answer(struct{}{}, err) })
+	})
+	return err
+}
+
+// Lookup returns the records of a requester's ids, never older than any signer has shown before.
+func (s *Signer) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
+	return ask(ctx, s, func(l *loop, now time.Time, answer func([]request.Record, error)) {
+		records := make([]request.Record, len(ids))
+		unconfirmed := func(r request.Record) bool { return r.Status != request.Confirmed }
+		read := func(t *treasury.Treasury) (err error) {
+			for i := 0; i < len(ids) && err == nil; i++ {
+				if unconfirmed(records[i]) {
+					records[i], err = t.Lookup(requester, ids[i])
+				}
+			}
+			return err
+		}
+		// Nothing follows confirmed, so that needs no barrier, and no quorum.
+		if t := l.replica.Treasury(); t != nil {
+			if err := read(t); err != nil {
+				answer(nil, l.replica.ReadFailed(err))
+				return
+			}
+			if !slices.ContainsFunc(records, unconfirmed) {
+				answer(records, nil)
+				return
+			}
+		}
+		l.replica.Read(now, read, func(err error) {
+			if err != nil {
+				records = nil
+			}
+			answer(records, err)
+		})
+	})
+}

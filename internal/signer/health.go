@@ -1,0 +1,89 @@
+package signer
+
+import (
+	"context"
+	"time"
+
+	"quorate/internal/treasury"
+)
+
+// healthWait is how long Health waits for the loop before it makes do with older figures.
+const healthWait = time.Second
+
+// Health describes a signer as it sees itself. It is for operators, and promises nothing to clients.
+type Health struct {
+	Member int
+	Phase  string // recovering, catching-up, snapshot, ready, no-quorum, halted or stopped
+	Detail string
+
+	Ready           bool // it takes clients' calls
+	Signing         bool
+	LedgerConnected bool
+	Witness         bool // its disk counts for peers that are recovering
+	Paused          bool
+
+	Round, Epoch uint64
+	Peers        []PeerHealth // all members, itself included, in the charter's order
+	Summary      treasury.Summary
+	Queued       int    // requests waiting for a block
+	Unsigned     int    // planned templates that the ledger has not shown yet
+	Signatures   uint64 // inputs signed in this run
+	Widened      uint64 // signing timeouts in this run
+	// Waits holds the recent wait of each stage: order, vote, sign and confirm.
+	Waits map[string]time.Duration
+}
+
+// PeerHealth describes one member of the group.
+type PeerHealth struct {
+	Name           string
+	Connected      bool
+	Timely         bool // its blocks are making their rounds
+	Twins          bool // it has signed two blocks for one round
+	Problem        string
+	Lag            uint64 // rounds since its latest block
+	Sent, Received uint64 // bytes
+}
+
+// Health describes the signer as it is now.
+func (s *Signer) Health() Health {
+	ctx, cancel := context.WithTimeout(context.Background(), healthWait)
+	defer cancel()
+	h, err := ask(ctx, s, func(l *loop, now time.Time, answer func(Health, error)) { answer(l.describe(now), nil) })
+	if err == nil {
+		s.health.Store(&h)
+		return h
+	}
+	stale := *s.health.Load()
+	stale.Ready, stale.Detail = false, "too busy to answer"
+	if ctx.Err() == nil {
+		stale.Phase, stale.Detail, stale.Signing = "stopped", "", false
+		if err := s.Err(); err != nil {
+			stale.Detail = err.Error()
+		}
+	}
+	return stale
+}
+
+func (l *loop) describe(now time.Time) Health {
+	r := l.replica.Report(now)
+	h := Health{
+		Member: l.self, Phase: r.Phase, Detail: r.Detail,
+		Ready: r.Ready, Signing: r.Signing, LedgerConnected: r.LedgerConnected, Witness: r.Witness,
+		Round: r.Round, Epoch: r.Epoch, Queued: r.Queued, Unsigned: r.Unsigned,
+		Signatures: r.Signatures, Widened: r.Widened,
+		Waits: map[string]time.Duration{
+			"order": r.Waits.Order, "vote": r.Waits.Vote, "sign": r.Waits.Sign, "confirm": r.Waits.Confirm,
+		},
+	}
+	if t := l.replica.Treasury(); t != nil {
+		h.Summary, h.Paused = t.Summary(), t.Rules().Paused
+	}
+	for i, link := range l.links.Peers() {
+		h.Peers = append(h.Peers, PeerHealth{
+			Name: l.cfg.Charter.Members[i].Name, Connected: link.Connected || i == l.self, Problem: link.Problem,
+			Timely: !r.Absent.Has(i), Twins: r.Twins.Has(i), Lag: max(r.Round, r.Latest[i]) - r.Latest[i],
+			Sent: link.Sent, Received: link.Received,
+		})
+	}
+	return h
+}

@@ -1,0 +1,151 @@
+package signer
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"time"
+
+	"quorate/internal/catchup"
+	"quorate/internal/cosign"
+	"quorate/internal/ledger"
+	"quorate/internal/order"
+	"quorate/internal/replica"
+)
+
+const (
+	submitTimeout = 10 * time.Second
+	ledgerRetry   = 100 * time.Millisecond
+	// serveRest is how many times as long as a catch-up task took the process rests before the next.
+	serveRest = 2
+)
+
+// These hold one token for each job that may run at once. All groups in the process share them, in
+// turn, so signing never crowds out the loops, and catching a peer up takes a bounded share of a core.
+var (
+	signingTurns = make(chan struct{}, runtime.NumCPU())
+	servingTurns = make(chan struct{}, (runtime.NumCPU()+1)/2)
+)
+
+var errDropFeed = errors.New("the signer has no use for the feed now")
+
+func (l *loop) startJobs(out replica.Effects) {
+	for _, job := range out.Submit {
+		l.work.Go(func() { l.submit(job) })
+	}
+	for _, job := range out.Sign {
+		l.inTurn(signingTurns, func() { l.sign(job) })
+	}
+	for _, job := range out.Check {
+		l.inTurn(signingTurns, func() { l.check(job) })
+	}
+	for _, task := range out.Serve {
+		l.inTurn(servingTurns, func() { l.serve(task) })
+	}
+}
+
+func (l *loop) inTurn(turns chan struct{}, job func()) {
+	l.work.Go(func() {
+		select {
+		case turns <- struct{}{}:
+			job()
+			<-turns
+		case <-l.ctx.Done():
+		}
+	})
+}
+
+func (l *loop) sign(job *cosign.Job) {
+	signatures := make([]cosign.Signatures, len(job.Items))
+	for i, item := range job.Items {
+		signatures[i] = l.cfg.Charter.Wallet().Sign(l.cfg.Keys.Wallet, item.Template)
+	}
+	l.postBack(func(time.Time) { l.replica.Signed(job, signatures) })
+}
+
+func (l *loop) check(job *cosign.Job) {
+	bad := make([]order.Set, len(job.Items))
+	var culprits order.Set
+	for i, item := range job.Items {
+		for member, signatures := range item.Signatures {
+			// One forgery condemns the rest of a signer's shares in the job, unchecked.
+			if signatures != nil && (culprits.Has(member) || !l.cfg.Charter.Wallet().Verify(member, item.Template, signatures)) {
+				bad[i], culprits = bad[i].With(member), culprits.With(member)
+			}
+		}
+	}
+	for member := range culprits.All() {
+		l.cfg.Log.Warn("bad signatures", "from", l.cfg.Charter.Members[member].Name)
+	}
+	l.postBack(func(now time.Time) { l.replica.Checked(now, job, bad) })
+}
+
+func (l *loop) submit(job *cosign.Job) {
+	transactions := make([][]byte, len(job.Items))
+	for i, item := range job.Items {
+		transactions[i] = l.cfg.Charter.Wallet().Assemble(item.Template, item.Signatures)
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, submitTimeout)
+	defer cancel()
+	results, err := l.cfg.Ledger.Submit(ctx, transactions)
+	if err != nil {
+		results = nil
+		l.cfg.Log.Debug("no answer from the ledger", "error", err)
+	}
+	l.postBack(func(now time.Time) { l.replica.Submitted(now, job, results) })
+}
+
+func (l *loop) serve(task *catchup.Task) {
+	start := time.Now()
+	reply, err := task.Run()
+	l.postBack(func(now time.Time) { l.replica.Served(now, task, reply, err) })
+	l.sleep(serveRest * time.Since(start))
+}
+
+func (l *loop) sleep(d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-l.ctx.Done():
+	}
+}
+
+// startFollowing connects to the ledger's feed if the replica wants it and nobody is reading it.
+func (l *loop) startFollowing() {
+	if l.following {
+		return
+	}
+	if after, ok := l.replica.FollowFrom(); ok {
+		l.following = true
+		l.work.Go(func() { l.follow(after) })
+	}
+}
+
+// follow reads one stream. It runs a few updates ahead of the loop at most.
+func (l *loop) follow(after uint64) {
+	ctx, drop := context.WithCancelCause(l.ctx)
+	defer drop(nil)
+	ahead, delivered := make(chan struct{}, 64), false
+	err := l.cfg.Ledger.Follow(ctx, after, func(u ledger.Update) error {
+		select {
+		case ahead <- struct{}{}:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		delivered = true
+		l.postBack(func(now time.Time) {
+			if <-ahead; ctx.Err() == nil && !l.replica.Observe(now, u) {
+				drop(errDropFeed)
+			}
+		})
+		return nil
+	})
+	lost := ctx.Err() == nil
+	l.postBack(func(now time.Time) {
+		if l.replica.LedgerLost(); lost && (delivered || now.Sub(l.complainedAt) > time.Minute) {
+			l.complainedAt = now
+			l.cfg.Log.Warn("can't follow the ledger", "error", err)
+		}
+	})
+	l.sleep(ledgerRetry)
+	l.postBack(func(time.Time) { l.following = false })
+}

@@ -1,0 +1,135 @@
+package signer
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"quorate/internal/order"
+	"quorate/internal/peer"
+	"quorate/internal/replica"
+	"quorate/internal/store"
+)
+
+// loop is one life of a signer: one open data folder, and its replica. Only run's goroutine touches it.
+type loop struct {
+	*Signer
+	folder  *store.Folder
+	replica *replica.Replica
+	ctx     context.Context // ends with this life
+	work    *sync.WaitGroup // the goroutines that must end before the folder closes
+
+	following   bool // a goroutine is reading the ledger's feed, or waiting to try again
+	subscribers []*subscriber
+	waiters
+	phase        string // as last logged
+	loggedAt     time.Time
+	complainedAt time.Time
+}
+
+func newLoop(s *Signer) (*loop, error) {
+	folder, err := store.Open(s.cfg.Dir, store.Options{Cache: s.cfg.Cache, Log: s.cfg.Log})
+	if err != nil {
+		return nil, err
+	}
+	r, err := replica.Open(time.Now(), replica.Config{
+		Charter: s.cfg.Charter, Identity: s.cfg.Keys.Identity, Life: rand.Uint64(),
+		Workers: runtime.NumCPU(), Limits: replica.DefaultLimits(), Log: s.cfg.Log,
+	}, folder.Disk)
+	if err != nil {
+		return nil, errors.Join(err, folder.Close())
+	}
+	return &loop{Signer: s, folder: folder, replica: r}, nil
+}
+
+// close returns the error that ended this life, if any.
+func (l *loop) close() error {
+	l.endWatches(errStopped)
+	return errors.Join(l.replica.Close(), l.folder.Close())
+}
+
+// run returns when ctx ends or the replica fails.
+func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
+	l.ctx, l.work = ctx, work
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var events []event
+	var alarm time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+			alarm = time.Time{}
+		case <-l.inbox.ready:
+		}
+		events = l.inbox.take(events)
+		now := time.Now()
+		for _, e := range events {
+			e(l, now)
+		}
+		out, err := l.replica.Advance(time.Now())
+		if err != nil {
+			return
+		}
+		l.send(out.Send)
+		l.startJobs(out)
+		l.startFollowing()
+		now = time.Now()
+		wake := order.Earliest(out.Wake, l.publish(now, out.Confirmed))
+		l.keepUp(now)
+		// An alarm that proves needless costs less than setting the timer on every turn.
+		if !wake.IsZero() && (alarm.IsZero() || wake.Before(alarm)) {
+			alarm = wake
+			timer.Reset(wake.Sub(now))
+		}
+	}
+}
+
+// send gives each peer its live messages in one call, so that they share a write.
+func (l *loop) send(out []replica.Outgoing) {
+	var peers order.Set
+	for _, m := range out {
+		if m.Bulk {
+			l.links.Send(m.Peer, peer.Bulk, m.Data)
+		} else {
+			peers = peers.With(m.Peer)
+		}
+	}
+	for to := range peers.All() {
+		var messages [][]byte
+		for _, m := range out {
+			if m.Peer == to && !m.Bulk {
+				messages = append(messages, m.Data)
+			}
+		}
+		l.links.Send(to, peer.Live, messages...)
+	}
+}
+
+// postBack posts the result of work that this life started. A later life ignores it.
+func (l *loop) postBack(e func(now time.Time)) {
+	l.inbox.post(func(current *loop, now time.Time) {
+		if current == l {
+			e(now)
+		}
+	})
+}
+
+// keepUp publishes the present policy, and logs changes of phase and the progress of long ones.
+func (l *loop) keepUp(now time.Time) {
+	if t := l.replica.Treasury(); t != nil {
+		l.policy.Store(t.Rules().Policy)
+	}
+	if ready := l.replica.Unavailable(now) == nil; ready && l.phase == "ready" {
+		return
+	}
+	r := l.replica.Report(now)
+	if r.Phase != l.phase || r.Phase != "halted" && now.Sub(l.loggedAt) > 5*time.Second {
+		l.phase, l.loggedAt = r.Phase, now
+		l.cfg.Log.Info(r.Phase, "detail", r.Detail)
+	}
+}
