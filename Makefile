@@ -10,7 +10,7 @@ GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
 # PKGS narrows test and lint: make lint PKGS=./internal/order/...
 PKGS ?= ./...
 
-.PHONY: build demo test lint release clean
+.PHONY: build demo test test-python test-release lint release clean
 
 build:
 	$(GO_BUILD) -o bin/quorate ./cmd/quorate
@@ -20,6 +20,12 @@ demo: build
 
 test:
 	go test $(PKGS)
+
+test-python: build
+	clients/python/check bin/quorate
+
+test-release: release
+	packaging/check dist/$(RELEASE).tar.gz
 
 lint: $(GOLANGCI)
 	go vet $(PKGS)

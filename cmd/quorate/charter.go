@@ -22,7 +22,7 @@ const charterFile = "charter.toml"
 
 func init() {
 	cmd := &cobra.Command{Use: "charter", Short: "Assemble and check a group's charter"}
-	cmd.AddCommand(charterCreateCommand(), charterShowCommand())
+	cmd.AddCommand(charterCreateCommand(), charterShowCommand(), revealKeyCommand())
 	root.AddCommand(cmd)
 }
 
@@ -140,7 +140,7 @@ func charterShowCommand() *cobra.Command {
 			}
 			you := ""
 			if keyFile != "" {
-				if you, err = seatOf(c, keyFile, &lock); err != nil {
+				if _, you, err = seatOf(c, keyFile, &lock); err != nil {
 					return err
 				}
 			}
@@ -163,18 +163,46 @@ func charterShowCommand() *cobra.Command {
 	return cmd
 }
 
+func revealKeyCommand() *cobra.Command {
+	var keyFile string
+	var lock keys.Lock
+	cmd := &cobra.Command{
+		Use:   "reveal-key [FILE] --key KEYS",
+		Short: "Print your SECRET wallet key as WIF, to recover the funds with another wallet",
+		Long: `Print your SECRET wallet key as WIF, to recover the funds with another wallet.
+It stands for your public key in the charter's descriptor. A spend made elsewhere halts the group.`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			c, err := charter.Load(append(args, charterFile)[0])
+			if err != nil {
+				return err
+			}
+			secrets, _, err := seatOf(c, keyFile, &lock)
+			if err != nil {
+				return err
+			}
+			public := secrets.Wallet.Public()
+			_, err = fmt.Printf("public  %x\nsecret  %s\n", public[:], secrets.WIF(c.Network))
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&keyFile, "key", "", "the operator's key `file`")
+	passphraseFlag(cmd, &lock)
+	cobra.CheckErr(cmd.MarkFlagRequired("key"))
+	return cmd
+}
+
 // seatOf checks the wallet key too: an assembler who swapped only those would own the treasury.
-func seatOf(c *charter.Charter, keyFile string, lock *keys.Lock) (name string, err error) {
-	secrets, err := keys.Load(keyFile, lock)
-	if err != nil {
-		return "", err
+func seatOf(c *charter.Charter, keyFile string, lock *keys.Lock) (secrets *keys.Signer, name string, err error) {
+	if secrets, err = keys.Load(keyFile, lock); err != nil {
+		return nil, "", err
 	}
 	own := secrets.Member("")
 	i, ok := c.Member(own.Identity)
 	if !ok || c.Members[i].Wallet != own.Wallet {
-		return "", fmt.Errorf("the charter does not hold both keys of %s: don't accept it, and send no money to its address", keyFile)
+		return nil, "", fmt.Errorf("the charter does not hold both keys of %s: don't accept it, and send no money to its address", keyFile)
 	}
-	return c.Members[i].Name, nil
+	return secrets, c.Members[i].Name, nil
 }
 
 func fingerprint(c *charter.Charter) string {

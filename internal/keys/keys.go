@@ -15,6 +15,8 @@ import (
 	"io"
 	"strings"
 
+	"github.com/btcsuite/btcd/address/v2/base58"
+
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
 )
@@ -112,4 +114,14 @@ func LoadKey(path string, lock *Lock) (ed25519.PrivateKey, error) {
 		return nil, errors.Join(fmt.Errorf("%s: not an Ed25519 private key", path), err)
 	}
 	return key, nil
+}
+
+// WIF returns the wallet key, unprotected, in the form that other wallets import.
+func (s *Signer) WIF(network bitcoin.Network) string {
+	const compressed, mainnet, testnets = 0x01, 0x80, 0xef
+	version := byte(testnets)
+	if network == bitcoin.Mainnet {
+		version = mainnet
+	}
+	return base58.CheckEncode(append(s.Wallet[:], compressed), version)
 }

@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"filippo.io/age"
+
+	"quorate/internal/bitcoin"
 )
 
 func must(t *testing.T, err error) {
@@ -137,5 +139,17 @@ func TestKeysAreNeverPrinted(t *testing.T) {
 	slog.New(slog.NewTextHandler(&log, nil)).Info("", "keys", s, "config", struct{ Keys *Signer }{s})
 	if strings.Count(log.String(), redacted) != 4 {
 		t.Error("a log shows the keys")
+	}
+}
+
+func TestWIF(t *testing.T) {
+	s := Signer{Wallet: bitcoin.PrivateKey{31: 1}}
+	for network, want := range map[bitcoin.Network]string{
+		bitcoin.Mainnet: "KwDiBf89QgGbjEhKnhXJuH7LrciVrZi3qYjgd9M7rFU73sVHnoWn",
+		bitcoin.Regtest: "cMahea7zqjxrtgAbB7LSGbcQUr1uX1ojuat9jZodMN87JcbXMTcA",
+	} {
+		if got := s.WIF(network); got != want {
+			t.Errorf("%s: %s, want %s", network, got, want)
+		}
 	}
 }
