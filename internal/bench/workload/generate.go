@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -15,14 +16,12 @@ import (
 
 // Spec is what a generated workload is made from.
 type Spec struct {
-	Rate       float64       // new withdrawals a second, for all treasuries together
-	Duration   time.Duration // how long they keep coming
-	Coins      int64         // opening coins of each treasury
-	Treasuries int
-	Skew       float64 // the busiest treasury's load over the quietest one's
-	Burst      int     // more withdrawals, all sent at BurstAt
-	BurstAt    time.Duration
-	Seed       uint64
+	Rates    []float64     // new withdrawals a second, for each treasury
+	Duration time.Duration // how long they keep coming
+	Coins    int64         // opening coins of each treasury
+	Burst    int           // more withdrawals, all sent at BurstAt
+	BurstAt  time.Duration
+	Seed     uint64
 }
 
 // The unevenness of generated load.
@@ -37,9 +36,6 @@ const (
 
 	// depositEvery is how often deposits arrive, as a block's worth does.
 	depositEvery = 50 * time.Millisecond
-	// maxOpeningRows bounds the distinct amounts of an opening pool. A larger
-	// pool repeats each, which the ledger mints much faster.
-	maxOpeningRows = 1 << 16
 	// typicalFee is what a payment of two inputs costs the treasury.
 	typicalFee = 1000
 )
@@ -56,62 +52,71 @@ const (
 // the same rows.
 func Generate(s Spec) (*Workload, error) {
 	switch {
-	case !(s.Rate >= 0 && s.Rate <= 10_000_000):
+	case len(s.Rates) < 1 || len(s.Rates) > MaxTreasuries:
+		return nil, fmt.Errorf("treasuries: want 1 to %d", MaxTreasuries)
+	case !(slices.Min(s.Rates) >= 0 && s.rate() <= 10_000_000):
 		return nil, errors.New("rate: want 0 to 10,000,000 withdrawals a second")
 	case s.Duration <= 0 || s.Duration > maxTime:
 		return nil, fmt.Errorf("duration: want more than 0, and at most %v", maxTime)
 	case s.Coins < 0 || s.Coins > maxCount:
 		return nil, fmt.Errorf("coins: want 0 to %d", maxCount)
-	case s.Treasuries < 1 || s.Treasuries > MaxTreasuries:
-		return nil, fmt.Errorf("treasuries: want 1 to %d", MaxTreasuries)
-	case !(s.Skew >= 1 && s.Skew <= 1e9):
-		return nil, errors.New("skew: want 1 (even load) or more")
 	case s.Burst < 0:
 		return nil, errors.New("burst: want 0 or more")
 	case s.Burst > 0 && (s.BurstAt < 0 || s.BurstAt >= s.Duration):
 		return nil, errors.New("burst-at: want a time within the duration")
 	}
 	s.BurstAt = s.BurstAt.Truncate(time.Millisecond)
-	return &Workload{Treasuries: s.Treasuries, Coins: s.coins, Withdrawals: s.withdrawals}, nil
+	return &Workload{Treasuries: len(s.Rates), Opening: s.opening, Deposits: s.deposits, Withdrawals: s.withdrawals}, nil
 }
 
-// shares returns each treasury's part of the load. They follow a power law,
-// from the busiest, number 0, down to 1/Skew of its load.
-func (s Spec) shares() []float64 {
-	exponent := math.Log(s.Skew) / math.Log(float64(max(s.Treasuries, 2)))
-	shares := make([]float64, s.Treasuries)
-	var sum float64
-	for i := range shares {
-		shares[i] = math.Pow(float64(i+1), -exponent)
-		sum += shares[i]
+// Skewed returns weights for n treasuries that follow a power law, from 1 for
+// the first down to 1/skew for the last.
+func Skewed(n int, skew float64) []float64 {
+	exponent := math.Log(skew) / math.Log(float64(max(n, 2)))
+	weights := make([]float64, n)
+	for i := range weights {
+		weights[i] = math.Pow(float64(i+1), -exponent)
 	}
-	for i := range shares {
-		shares[i] /= sum
-	}
-	return shares
+	return weights
 }
 
-// coins yields the opening pools, and then deposits worth what the steady
-// load takes out of each.
-func (s Spec) coins(yield func(Coins, error) bool) {
-	for t := range s.Treasuries {
-		rows, amount := min(s.Coins, maxOpeningRows), OpeningCoins(s.Seed, t)
-		for row := range rows {
-			c := Coins{Treasury: t, Amount: int64(amount()), Count: s.Coins / rows}
-			if row < s.Coins%rows {
-				c.Count++
-			}
-			if !yield(c, nil) {
+// Divide splits rate in proportion to weights.
+func Divide(rate float64, weights []float64) []float64 {
+	rates, total := make([]float64, len(weights)), sum(weights)
+	for i, weight := range weights {
+		rates[i] = rate * weight / total
+	}
+	return rates
+}
+
+func sum(numbers []float64) (total float64) {
+	for _, n := range numbers {
+		total += n
+	}
+	return total
+}
+
+func (s Spec) rate() float64 { return sum(s.Rates) }
+
+func (s Spec) opening(treasury int) iter.Seq2[Coins, error] {
+	return func(yield func(Coins, error) bool) {
+		amount := OpeningCoins(s.Seed, treasury)
+		for range s.Coins {
+			if !yield(Coins{Treasury: treasury, Amount: int64(amount()), Count: 1}, nil) {
 				return
 			}
 		}
 	}
+}
+
+// deposits yields coins worth what the steady load takes out of each pool.
+func (s Spec) deposits(yield func(Coins, error) bool) {
 	r := rand.New(rand.NewPCG(s.Seed, depositStream))
-	outflow := s.Rate * depositEvery.Seconds() * (withdrawalSizes.mean() + typicalFee)
-	shares, owed := s.shares(), make([]float64, s.Treasuries)
+	cost := withdrawalSizes.mean() + typicalFee
+	owed := make([]float64, len(s.Rates))
 	for at := depositEvery; at < s.Duration; at += depositEvery {
-		for t, share := range shares {
-			for owed[t] += share * outflow; owed[t] > 0; {
+		for t, rate := range s.Rates {
+			for owed[t] += rate * depositEvery.Seconds() * cost; owed[t] > 0; {
 				c := Coins{At: at, Treasury: t, Amount: depositSizes.draw(r), Count: 1}
 				if owed[t] -= float64(c.Amount); !yield(c, nil) {
 					return
@@ -123,9 +128,9 @@ func (s Spec) coins(yield func(Coins, error) bool) {
 
 // withdrawals yields Poisson arrivals, of which some are clumps.
 func (s Spec) withdrawals(yield func(Withdrawal, error) bool) {
-	g := newRequests(s, yield)
-	largestClump := max(2, int(s.Rate*clumpSpan.Seconds()))
-	singles, clumps := s.Rate*(1-clumpShare), s.Rate*clumpShare/(float64(largestClump+1)/2)
+	g, rate := newRequests(s, yield), s.rate()
+	largestClump := max(2, int(rate*clumpSpan.Seconds()))
+	singles, clumps := rate*(1-clumpShare), rate*clumpShare/(float64(largestClump+1)/2)
 	burst := s.Burst
 	for now := 0.0; ; {
 		now = min(now+g.ExpFloat64()/(singles+clumps), s.Duration.Seconds())
@@ -151,14 +156,14 @@ func (s Spec) withdrawals(yield func(Withdrawal, error) bool) {
 type requests struct {
 	*rand.Rand
 	yield  func(Withdrawal, error) bool
-	upTo   []float64 // running sum of the treasuries' shares
+	upTo   []float64 // running sum of the treasuries' rates
 	busy   []string
 	recent [recentRows]Withdrawal
 	made   int
 }
 
 func newRequests(s Spec, yield func(Withdrawal, error) bool) *requests {
-	g := &requests{Rand: rand.New(rand.NewPCG(s.Seed, withdrawalStream)), yield: yield, upTo: s.shares()}
+	g := &requests{Rand: rand.New(rand.NewPCG(s.Seed, withdrawalStream)), yield: yield, upTo: slices.Clone(s.Rates)}
 	for i := 1; i < len(g.upTo); i++ {
 		g.upTo[i] += g.upTo[i-1]
 	}
@@ -173,7 +178,7 @@ func (g *requests) send(at time.Duration, count int) bool {
 	for range count {
 		var id [16]byte
 		g.fill(id[:])
-		treasury, _ := slices.BinarySearch(g.upTo[:len(g.upTo)-1], g.Float64())
+		treasury, _ := slices.BinarySearch(g.upTo, g.Float64()*g.upTo[len(g.upTo)-1])
 		w := Withdrawal{
 			At: at, Treasury: treasury, ID: hex.EncodeToString(id[:]),
 			Address: g.address(), Amount: withdrawalSizes.draw(g.Rand), Via: ViaClient,

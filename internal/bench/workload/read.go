@@ -42,12 +42,22 @@ const (
 // the files through once, to count the treasuries and so that a bad row stops
 // a run before it starts.
 func Open(dir string) (*Workload, error) {
+	coins := readTable(filepath.Join(dir, coinsTable.file), coinsTable, parseCoins)
 	w := &Workload{
-		Coins:       readTable(filepath.Join(dir, coinsTable.file), coinsTable, parseCoins),
-		Withdrawals: readTable(filepath.Join(dir, withdrawalsTable.file), withdrawalsTable, parseWithdrawal),
 		Treasuries:  1,
+		Withdrawals: readTable(filepath.Join(dir, withdrawalsTable.file), withdrawalsTable, parseWithdrawal),
+		Opening: func(treasury int) iter.Seq2[Coins, error] {
+			return func(yield func(Coins, error) bool) {
+				coins(func(c Coins, err error) bool {
+					return c.At == 0 && (c.Treasury != treasury && err == nil || yield(c, err))
+				})
+			}
+		},
+		Deposits: func(yield func(Coins, error) bool) {
+			coins(func(c Coins, err error) bool { return c.At == 0 && err == nil || yield(c, err) })
+		},
 	}
-	for c, err := range w.Coins {
+	for c, err := range coins {
 		if err != nil {
 			return nil, err
 		}

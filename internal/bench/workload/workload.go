@@ -25,7 +25,8 @@ const MaxTreasuries = 4096
 // Workload is one benchmark's input. A stream ends after its first error.
 type Workload struct {
 	Treasuries  int
-	Coins       iter.Seq2[Coins, error]
+	Opening     func(treasury int) iter.Seq2[Coins, error] // the coins at time zero
+	Deposits    iter.Seq2[Coins, error]                    // the later ones
 	Withdrawals iter.Seq2[Withdrawal, error]
 	Faults      []Fault
 }

@@ -16,6 +16,16 @@ func (w *Workload) Write(dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
+	coins := func(yield func(Coins, error) bool) {
+		for treasury := range w.Treasuries {
+			for c, err := range w.Opening(treasury) {
+				if !yield(c, err) {
+					return
+				}
+			}
+		}
+		w.Deposits(yield)
+	}
 	faults := func(yield func(Fault, error) bool) {
 		for _, f := range w.Faults {
 			if !yield(f, nil) {
@@ -24,7 +34,7 @@ func (w *Workload) Write(dir string) error {
 		}
 	}
 	return errors.Join(
-		writeTable(dir, coinsTable, w.Coins),
+		writeTable(dir, coinsTable, coins),
 		writeTable(dir, withdrawalsTable, w.Withdrawals),
 		writeTable(dir, faultsTable, faults),
 	)

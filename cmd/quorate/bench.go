@@ -1,0 +1,176 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"quorate/internal/bench"
+	"quorate/internal/bench/faults"
+	"quorate/internal/bench/report"
+	"quorate/internal/bench/workload"
+)
+
+type benchFlags struct {
+	set     *pflag.FlagSet
+	options bench.Options
+	cluster bench.Cluster
+	running runningFlags
+
+	workloadDir, faultsFile, writeTo string
+	spec                             workload.Spec
+	rate, skew                       float64
+	treasuries                       int
+	randomFaults                     time.Duration
+}
+
+func init() {
+	var f benchFlags
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Play a workload against real signers, audit it and measure it",
+		Long: `Starts a 5-of-7 group for each treasury and a ledger, as real processes. Plays a workload
+through the public client, with its faults, and audits the clients' record against the ledger's.
+Exits non-zero if a promise was broken. With --dir it drives a cluster that is already running.`,
+		Example: `  quorate bench --rate 2000 --duration 30s --coins 1000000
+  quorate bench --workload my-workload --out results --keep-transactions
+  quorate bench --random-faults 3s --duration 2m --seed 7
+  quorate bench --dir fleet --shard 0/8 --start 1800000000 --duration 2m --out results`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },
+	}
+	f.declare(cmd.Flags())
+	for _, name := range []string{"rate", "duration", "coins", "treasuries", "skew", "seed", "burst", "burst-at", "faults", "random-faults"} {
+		cmd.MarkFlagsMutuallyExclusive("workload", name)
+	}
+	for _, name := range []string{"treasuries", "faults", "random-faults", "signer-cores", "ledger-nodes", "keep-cluster"} {
+		cmd.MarkFlagsMutuallyExclusive("dir", name)
+	}
+	cmd.MarkFlagsMutuallyExclusive("faults", "random-faults")
+	cmd.MarkFlagsMutuallyExclusive("shard", "only")
+	cmd.AddCommand(benchUsageCommand(), benchMergeCommand())
+	root.AddCommand(cmd)
+}
+
+func (f *benchFlags) declare(s *pflag.FlagSet) {
+	f.set, s.SortFlags = s, false
+	s.StringVar(&f.workloadDir, "workload", "", "`folder` with coins.csv, withdrawals.csv and faults.csv (default: generate one)")
+	s.StringVar(&f.options.Out, "out", "", "`folder` for the results (default: a new temporary one)")
+	s.DurationVar(&f.options.LedgerDelay, "ledger-delay", time.Second, "the ledger's confirmation delay, which is taken off every wait; with --dir the default is 0")
+	s.IntVar(&f.cluster.SignerCores, "signer-cores", 0, "pin each signer to this many cores of its own")
+	s.IntVar(&f.cluster.LedgerNodes, "ledger-nodes", 1, "ledger processes, which divide the treasuries among them")
+	s.BoolVar(&f.options.KeepTransactions, "keep-transactions", false, "write transactions.hex")
+	s.BoolVar(&f.options.KeepAnswers, "answers", true, "write answers.csv; with --dir the default is false")
+	s.BoolVar(&f.cluster.Keep, "keep-cluster", false, "leave the cluster's folder among the results")
+	s.BoolVar(&f.options.Unbatched, "unbatched", false, "make each request its own signed HTTP call")
+	s.DurationVar(&f.options.Patience, "patience", time.Minute, "give up after this long without progress")
+
+	s.Float64Var(&f.rate, "rate", 2000, "new withdrawals a second, for all treasuries together; with --dir the default is the fleet's expected load")
+	s.DurationVar(&f.spec.Duration, "duration", 30*time.Second, "how long they keep coming")
+	s.Int64Var(&f.spec.Coins, "coins", 300_000, "opening coins of each treasury; with --dir the default is 0")
+	s.IntVar(&f.treasuries, "treasuries", 1, "how many groups")
+	s.Float64Var(&f.skew, "skew", 4, "the busiest treasury's load over the quietest one's")
+	s.Uint64Var(&f.spec.Seed, "seed", 1, "chooses the load and random faults; with --dir the default is random, so that ids are new")
+	s.IntVar(&f.spec.Burst, "burst", 0, "send this many more withdrawals at once")
+	s.DurationVar(&f.spec.BurstAt, "burst-at", 0, "when to send the burst")
+	s.StringVar(&f.faultsFile, "faults", "", "`file` like faults.csv, for a generated load")
+	s.DurationVar(&f.randomFaults, "random-faults", 0, "draw a schedule of faults that each last about this long")
+	s.StringVar(&f.writeTo, "write-workload", "", "write the workload into this `folder`, and do not run it")
+	f.running.declare(s)
+}
+
+func (f *benchFlags) check() error {
+	for _, name := range []string{"key", "shard", "only", "start", "mark"} {
+		if f.set.Changed(name) && f.running.dir == "" {
+			return usageError("--%s is for a running cluster: give --dir too", name)
+		}
+	}
+	switch {
+	case f.treasuries < 1 || f.treasuries > workload.MaxTreasuries:
+		return usageError("--treasuries: want 1 to %d", workload.MaxTreasuries)
+	case !(f.skew >= 1):
+		return usageError("--skew: want 1 (even load) or more")
+	case f.options.LedgerDelay < 0 || f.cluster.SignerCores < 0:
+		return usageError("--ledger-delay and --signer-cores cannot be negative")
+	case f.options.Patience <= 0 || f.cluster.LedgerNodes < 1:
+		return usageError("--patience and --ledger-nodes must be more than 0")
+	case f.set.Changed("random-faults") && f.randomFaults < 100*time.Millisecond:
+		return usageError("--random-faults: want 100ms or more")
+	}
+	return nil
+}
+
+func (f *benchFlags) run(ctx context.Context) error {
+	if err := f.check(); err != nil {
+		return err
+	}
+	play := func(o bench.Options) (*report.Report, error) { return bench.Run(ctx, o, f.cluster) }
+	f.spec.Rates = workload.Divide(f.rate, workload.Skewed(f.treasuries, f.skew))
+	if f.running.dir != "" {
+		cluster, err := f.openRunning()
+		if err != nil {
+			return err
+		}
+		play = func(o bench.Options) (*report.Report, error) { return bench.Drive(ctx, o, cluster) }
+	}
+	w, err := f.workload()
+	if err != nil {
+		return exitError{err, exitUsage}
+	}
+	if f.writeTo != "" {
+		return w.Write(f.writeTo)
+	}
+	o := f.options
+	o.Workload, o.Log = w, benchLog()
+	if o.Out == "" {
+		if o.Out, err = os.MkdirTemp("", "quorate-bench-"); err != nil {
+			return err
+		}
+	}
+	r, err := play(o)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	fmt.Printf("results in %s\n\n", o.Out)
+	return printVerdict(r)
+}
+
+func (f *benchFlags) workload() (*workload.Workload, error) {
+	if f.workloadDir != "" {
+		return workload.Open(f.workloadDir)
+	}
+	w, err := workload.Generate(f.spec)
+	switch {
+	case err != nil:
+	case f.faultsFile != "":
+		w.Faults, err = workload.ReadFaults(f.faultsFile)
+	case f.randomFaults > 0:
+		w.Faults = faults.Random(f.spec.Seed, f.spec.Duration, f.randomFaults)
+	}
+	return w, err
+}
+
+// benchLog prints progress on standard error, without the noise of dates and levels.
+func benchLog() *slog.Logger {
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if slices.Contains([]string{slog.TimeKey, slog.LevelKey}, a.Key) {
+			return slog.Attr{}
+		}
+		return a
+	}}))
+}
+
+func printVerdict(r *report.Report) error {
+	if fmt.Print(r.Summary()); !r.Passed {
+		return errors.New("the run failed")
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+// Package audit checks a treasury's promises from the outside: from what its
+// clients were told and from what the ledger holds, never from the signers'
+// own counters.
+//
+// Give an [Audit] every [Claim] and the ledger's record of every treasury, in
+// any order, and call [Audit.Finish]. It checks that:
+//
+//   - the answers to one id agree with each other;
+//   - every acknowledged request is paid, by the transaction that it names;
+//   - refused and conflicting requests are not paid;
+//   - a request with an unknown outcome is paid once at most;
+//   - every other transaction pays only its own treasury;
+//   - the money adds up.
+//
+// A [Watch] checks the remaining promise while a run goes on: that status
+// never goes back.
+//
+// Records are sorted into parts on disk and joined one part at a time. Memory
+// holds 1/256 of them, and the requests whose transaction nobody heard of.
+package audit
+
+import (
+	"errors"
+	"fmt"
+
+	"quorate/internal/bitcoin"
+)
+
+// Outcome is how one send of a request ended for its client.
+type Outcome uint8
+
+// The outcomes. An item that was invalid is recorded nowhere and uses up no
+// id, so it makes no claim.
+const (
+	Unknown Outcome = iota
+	Confirmed
+	Refused
+	Conflict
+)
+
+func (o Outcome) String() string {
+	return [...]string{"unknown", "confirmed", "refused", "conflict"}[o]
+}
+
+// Claim is one send of a request, and what came of it. An id has one claim
+// for each time that it was sent.
+type Claim struct {
+	Treasury      int
+	Requester, ID string
+	Script        []byte
+	Amount        bitcoin.Amount
+	Outcome       Outcome
+	Acknowledged  bool         // the request must be paid; Confirmed implies it
+	TxID          bitcoin.TxID // zero if the client never heard of one
+	Row           uint64       // the caller's number for the claim; see Audit.Repeat
+}
+
+// Kind names a way of breaking a promise.
+type Kind string
+
+// The kinds of violation.
+const (
+	DoublePayment  Kind = "double_payment"   // one id has two transactions, or one transaction two ids
+	StrayPayment   Kind = "stray_payment"    // money left that no request accounts for
+	LostRequest    Kind = "lost_request"     // an acknowledged request is not paid
+	WrongPayment   Kind = "wrong_payment"    // a transaction does not pay what its request asked
+	Contradiction  Kind = "contradiction"    // the answers to one id cannot all be true
+	MoneyMismatch  Kind = "money_mismatch"   // the treasury holds more or less than it should
+	StatusWentBack Kind = "status_went_back" // see Watch
+	Unanswered     Kind = "unanswered"       // a group with a quorum gave no final answer
+)
+
+// maxExamples bounds the violations that a report describes.
+const maxExamples = 20
+
+// Report is an audit's result.
+type Report struct {
+	Requests    uint64         `json:"requests"` // distinct ids
+	Payments    uint64         `json:"payments"` // transactions that pay someone else
+	Internal    uint64         `json:"internal"` // transactions that pay only their treasury
+	Inputs      uint64         `json:"inputs"`   // of both
+	Paid        bitcoin.Amount `json:"paid"`
+	Fees        bitcoin.Amount `json:"fees"`
+	StatusReads uint64         `json:"status_reads"` // checked by a Watch
+
+	Violations map[Kind]uint64 `json:"violations"`
+	Examples   []string        `json:"examples,omitempty"` // the first few, in words
+}
+
+// Passed reports whether every promise was kept.
+func (r *Report) Passed() bool { return len(r.Violations) == 0 }
+
+// Fail records a violation.
+func (r *Report) Fail(kind Kind, format string, args ...any) {
+	r.count(kind, 1)
+	// One kind must not crowd out the others.
+	if len(r.Examples) < maxExamples && r.Violations[kind] <= maxExamples/4 {
+		r.Examples = append(r.Examples, string(kind)+": "+fmt.Sprintf(format, args...))
+	}
+}
+
+// Add folds in the report of other treasuries, or of a Watch.
+func (r *Report) Add(o Report) {
+	r.Requests += o.Requests
+	r.Payments += o.Payments
+	r.Internal += o.Internal
+	r.Inputs += o.Inputs
+	r.Paid += o.Paid
+	r.Fees += o.Fees
+	r.StatusReads += o.StatusReads
+	for kind, n := range o.Violations {
+		r.count(kind, n)
+	}
+	r.Examples = append(r.Examples, o.Examples[:min(len(o.Examples), maxExamples-len(r.Examples))]...)
+}
+
+func (r *Report) count(kind Kind, n uint64) {
+	if r.Violations == nil {
+		r.Violations = map[Kind]uint64{}
+	}
+	r.Violations[kind] += n
+}
+
+// Audit gathers the two records. It is not safe for concurrent use.
+type Audit struct {
+	// Repeat, if set, is called by Finish with the Row of each confirmed
+	// claim that only repeats an earlier confirmed claim.
+	Repeat func(row uint64)
+
+	report  Report
+	scripts map[int][]byte // each treasury's own
+	claims  *spill         // parted by id
+	dues    *spill         // parted by txid
+	spends  *spill         // parted by txid
+	loose   []due          // without a txid
+	record  []byte
+}
+
+// New returns an audit that keeps its temporary files in dir, or in the
+// system's temporary folder if dir is empty. They take about 300 bytes for
+// each request. The caller must Close it.
+func New(dir string) *Audit {
+	return &Audit{scripts: map[int][]byte{}, claims: newSpill(dir), dues: newSpill(dir), spends: newSpill(dir)}
+}
+
+// Close frees the temporary files.
+func (a *Audit) Close() {
+	a.claims.close()
+	a.dues.close()
+	a.spends.close()
+}
+
+// Finish joins the two records. An error means that the audit could not be
+// done; what it found wrong is in the report.
+func (a *Audit) Finish() (Report, error) {
+	if err := a.reduceClaims(); err != nil {
+		return Report{}, err
+	}
+	unclaimed, err := a.joinByTxID()
+	a.joinByContent(unclaimed)
+	return a.report, errors.Join(err, a.claims.err, a.dues.err, a.spends.err)
+}

@@ -1,0 +1,188 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/codec"
+)
+
+// The join compares requests and payments in their encoded form, so most
+// records are never taken apart.
+type (
+	// name is a treasury, a requester and an id.
+	name []byte
+	// payment is a treasury, a script and an amount.
+	payment []byte
+)
+
+func appendName(dst []byte, c *Claim) name {
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendInt(dst, c.Treasury), c.Requester), c.ID)
+}
+
+func (n name) String() string {
+	r := codec.NewReader(n)
+	treasury, requester, id := r.Uvarint(), r.Bytes(len(n)), r.Bytes(len(n))
+	if len(requester) > 0 {
+		return fmt.Sprintf("request %q of %s to treasury %d", id, requester, treasury)
+	}
+	return fmt.Sprintf("request %q to treasury %d", id, treasury)
+}
+
+func appendPayment(dst []byte, treasury int, script []byte, amount bitcoin.Amount) payment {
+	return binary.AppendUvarint(codec.AppendBytes(codec.AppendInt(dst, treasury), script), uint64(amount))
+}
+
+func (p payment) fields() (treasury int, script []byte, amount uint64) {
+	r := codec.NewReader(p)
+	return r.Int(math.MaxInt), r.Bytes(len(p)), r.Uvarint()
+}
+
+func (p payment) String() string {
+	treasury, script, amount := p.fields()
+	if len(script) == 0 {
+		return fmt.Sprintf("only treasury %d", treasury)
+	}
+	return fmt.Sprintf("%d satoshis from treasury %d to script %x", amount, treasury, script)
+}
+
+// answer is a claim as the join reads it.
+type answer struct {
+	payment      payment
+	outcome      Outcome
+	acknowledged bool
+	txid         bitcoin.TxID
+	row          uint64
+}
+
+// Claim adds to the clients' record. The claims to one id should come in the
+// order in which they were sent.
+func (a *Audit) Claim(c Claim) {
+	var buffers [2][128]byte
+	name := appendName(buffers[0][:0], &c)
+	record := codec.AppendBytes(a.record[:0], name)
+	record = codec.AppendBytes(record, appendPayment(buffers[1][:0], c.Treasury, c.Script, c.Amount))
+	record = codec.AppendBool(append(record, byte(c.Outcome)), c.Acknowledged || c.Outcome == Confirmed)
+	a.record = binary.AppendUvarint(append(record, c.TxID[:]...), c.Row)
+	a.claims.add(name, a.record)
+}
+
+func readAnswer(r *codec.Reader) answer {
+	a := answer{payment: r.Bytes(r.Len()), outcome: Outcome(r.Byte()), acknowledged: r.Bool()}
+	r.Fill(a.txid[:])
+	a.row = r.Uvarint()
+	return a
+}
+
+// due is what the ledger may hold for one request: at most one transaction,
+// which makes one of the payments.
+type due struct {
+	name     name
+	payments []payment
+	must     bool // the request was acknowledged
+}
+
+// reduceClaims turns the claims to each id into at most one due.
+func (a *Audit) reduceClaims() error {
+	type request struct {
+		name    name
+		answers []answer
+	}
+	var requests []request
+	places := map[string]int{}
+	for part := range parts {
+		err := a.claims.each(part, func(r *codec.Reader) {
+			name := r.Bytes(r.Len())
+			place, ok := places[string(name)]
+			if !ok {
+				place, places[string(name)] = len(requests), len(requests)
+				requests = append(requests, request{name: name})
+			}
+			requests[place].answers = append(requests[place].answers, readAnswer(r))
+		})
+		if err != nil {
+			return err
+		}
+		for _, r := range requests {
+			a.reduce(r.name, r.answers)
+		}
+		a.report.Requests += uint64(len(requests))
+		requests = requests[:0]
+		clear(places)
+	}
+	a.claims.close()
+	return nil
+}
+
+// reduce checks the answers to one id against each other, and notes its due.
+func (a *Audit) reduce(name name, answers []answer) {
+	// The content that stands is known from any answer but conflict or unknown.
+	var stands payment
+	var txid, none bitcoin.TxID
+	var acknowledged, refused, confirmed bool
+	for _, x := range answers {
+		if !x.acknowledged && x.outcome != Refused && x.txid == none {
+			continue
+		}
+		if stands == nil {
+			stands = x.payment
+		} else if !bytes.Equal(stands, x.payment) {
+			a.report.Fail(Contradiction, "%v was recorded both as %v and as %v", name, stands, x.payment)
+		}
+		if txid == none {
+			txid = x.txid
+		} else if x.txid != none && x.txid != txid {
+			a.report.Fail(DoublePayment, "%v was given transactions %v and %v", name, txid, x.txid)
+		}
+		if confirmed && x.outcome == Confirmed && a.Repeat != nil {
+			a.Repeat(x.row)
+		}
+		acknowledged = acknowledged || x.acknowledged
+		refused = refused || x.outcome == Refused
+		confirmed = confirmed || x.outcome == Confirmed
+	}
+	possible := possiblePayments(answers, stands)
+	if refused && acknowledged {
+		a.report.Fail(Contradiction, "%v was both acknowledged and refused", name)
+	}
+	switch {
+	case len(possible) == 0:
+		a.report.Fail(Contradiction, "%v was told of a conflict, but no other content can stand under its id", name)
+	case refused && !acknowledged: // nothing is due
+	case txid != none:
+		record := codec.AppendBytes(codec.AppendBytes(append(a.record[:0], txid[:]...), name), stands)
+		a.record = codec.AppendBool(record, acknowledged)
+		a.dues.add(txid[:], a.record)
+	default:
+		for i := range possible {
+			possible[i] = slices.Clone(possible[i])
+		}
+		a.loose = append(a.loose, due{slices.Clone(name), possible, acknowledged})
+	}
+}
+
+// possiblePayments returns the contents that may stand under an id: the one
+// that is known to, or else any that was sent, less those told of a conflict.
+func possiblePayments(answers []answer, stands payment) []payment {
+	if len(answers) == 1 && answers[0].outcome != Conflict {
+		return []payment{answers[0].payment}
+	}
+	settled := map[string]bool{}
+	for _, x := range answers {
+		if x.outcome == Conflict {
+			settled[string(x.payment)] = true
+		}
+	}
+	var possible []payment
+	for _, x := range answers {
+		if !settled[string(x.payment)] && (stands == nil || bytes.Equal(stands, x.payment)) {
+			settled[string(x.payment)] = true
+			possible = append(possible, x.payment)
+		}
+	}
+	return possible
+}

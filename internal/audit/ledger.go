@@ -1,0 +1,86 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/codec"
+	"quorate/internal/ledger"
+)
+
+// Record is the ledger's record of its addresses. A *remote.Client is one.
+type Record interface {
+	Totals(ctx context.Context, script []byte) (ledger.Totals, error)
+	Transactions(ctx context.Context, script []byte, after, upTo uint64, each func(ledger.Transaction) error) error
+}
+
+// Account is the part of one treasury's history that the claims cover.
+type Account struct {
+	Treasury int
+	Script   []byte
+	// Since is the ledger's totals before the first claim was sent. It is zero
+	// if the claims are all that the treasury has ever had.
+	Since ledger.Totals
+	// Keep, if set, is given each transaction that is read.
+	Keep func(ledger.Transaction) error
+}
+
+// ReadLedger adds the transactions that have spent an account's coins, checks
+// that its money adds up, and returns the totals up to which it read.
+//
+// On a live treasury, claims must be read on both sides of this call: a claim
+// read after it may be confirmed by a later transaction, and a transaction
+// may pay a request that was made after the claims were read.
+func (a *Audit) ReadLedger(ctx context.Context, record Record, account Account) (ledger.Totals, error) {
+	a.scripts[account.Treasury] = account.Script
+	now, err := record.Totals(ctx, account.Script)
+	if err != nil {
+		return now, err
+	}
+	since, before := account.Since, a.report
+	err = record.Transactions(ctx, account.Script, since.Head, now.Head, func(t ledger.Transaction) error {
+		tx, err := bitcoin.ParseTx(t.Raw)
+		if err != nil {
+			return fmt.Errorf("transaction at position %d: %w", t.Position, err)
+		}
+		if a.spend(account, tx, t.Fee); account.Keep != nil {
+			return account.Keep(t)
+		}
+		return nil
+	})
+	if err != nil {
+		return now, err
+	}
+	deposited := now.Minted - since.Minted + now.Received - since.Received
+	paid, fees := a.report.Paid-before.Paid, a.report.Fees-before.Fees
+	if want := since.Unspent + deposited - paid - fees; want != now.Unspent {
+		a.report.Fail(MoneyMismatch, "treasury %d holds %d satoshis, not %d: it had %d, received %d, and paid %d with %d in fees",
+			account.Treasury, now.Unspent, want, since.Unspent, deposited, paid, fees)
+	}
+	return now, nil
+}
+
+func (a *Audit) spend(account Account, tx *bitcoin.Tx, fee bitcoin.Amount) {
+	var paid bitcoin.Output // stays empty for an internal transaction
+	for _, out := range tx.Outputs {
+		if out.Pays(account.Script) {
+			continue
+		}
+		if a.report.Paid += out.Amount; paid.Script == nil {
+			paid = out
+		} else {
+			a.report.Fail(StrayPayment, "transaction %v makes a second payment, of %v", tx.TxID, appendPayment(nil, account.Treasury, out.Script, out.Amount))
+		}
+	}
+	if paid.Script == nil {
+		a.report.Internal++
+	} else {
+		a.report.Payments++
+	}
+	a.report.Inputs += uint64(len(tx.Inputs))
+	a.report.Fees += fee
+	var buffer [64]byte
+	a.record = codec.AppendBytes(append(a.record[:0], tx.TxID[:]...), appendPayment(buffer[:0], account.Treasury, paid.Script, paid.Amount))
+	a.spends.add(tx.TxID[:], a.record)
+}

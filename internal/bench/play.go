@@ -1,0 +1,172 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"quorate/client"
+	"quorate/internal/audit"
+	"quorate/internal/bench/faults"
+	"quorate/internal/bench/workload"
+	"quorate/internal/bitcoin"
+)
+
+// Rows are read or generated this far ahead of their time.
+const (
+	batchRows    = 256
+	batchesAhead = 128
+)
+
+// batch is some rows, and the error that ended the stream after them, if any.
+type batch struct {
+	rows []workload.Withdrawal
+	err  error
+}
+
+// prefetch starts to read the withdrawals, and returns once it is well ahead.
+func (r *run) prefetch(ctx context.Context) <-chan batch {
+	batches, ahead := make(chan batch, batchesAhead), make(chan struct{})
+	ready := sync.OnceFunc(func() { close(ahead) })
+	put := func(b batch) bool {
+		if len(batches) == cap(batches) {
+			ready()
+		}
+		select {
+		case batches <- b:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+	r.tasks.Go(func() {
+		defer ready()
+		defer close(batches)
+		var b batch
+		for row, err := range r.Workload.Withdrawals {
+			if b.err = err; err != nil {
+				break
+			}
+			if b.rows = append(b.rows, row); len(b.rows) == batchRows {
+				if !put(b) {
+					return
+				}
+				b.rows = make([]workload.Withdrawal, 0, batchRows)
+			}
+		}
+		put(b)
+	})
+	<-ahead
+	return batches
+}
+
+// playWithdrawals sends each row at its time, whatever became of the rows
+// before it. The requests outlive the playing: they end with live.
+func (r *run) playWithdrawals(playing, live context.Context, batches <-chan batch) error {
+	for b := range batches {
+		for i := range b.rows {
+			row := &b.rows[i]
+			if !faults.SleepUntil(playing, r.start.Add(row.At)) {
+				return playing.Err()
+			}
+			r.report.SendLag.Add(time.Since(r.start) - row.At)
+			r.send(live, row)
+		}
+		if b.err != nil {
+			return b.err
+		}
+	}
+	return playing.Err()
+}
+
+// flight is a row that has been sent.
+type flight struct {
+	run     *run
+	id      string
+	watched *watched // nil for most
+
+	mu     sync.Mutex
+	answer answer
+	slot   slot // zero once the row is finished
+	tries  int  // calls of the client that have not ended
+}
+
+func (r *run) send(ctx context.Context, row *workload.Withdrawal) {
+	g := r.groups[row.Treasury]
+	f := &flight{run: r, id: row.ID, tries: 1}
+	f.answer = answer{at: row.At, treasury: uint16(row.Treasury), oneTry: row.Via != workload.ViaClient}
+	f.slot = r.record.add(&f.answer)
+	r.sent.Add(1)
+	w := client.Withdrawal{ID: row.ID, Address: row.Address, Amount: row.Amount}
+	if r.wanted.Load() && g.client.Check(w) == nil {
+		r.wanted.Store(false)
+		f.watched = g.watch(row.ID)
+	}
+	switch row.Via {
+	case workload.ViaClient:
+		g.client.Send(ctx, w, f.hear)
+	case workload.ViaAll:
+		f.tries = len(g.Signers)
+		for signer := range g.Signers {
+			g.client.SendVia(ctx, signer, w, f.hear)
+		}
+	default:
+		g.client.SendVia(ctx, int(row.Via), w, f.hear)
+	}
+}
+
+// hear takes the client's news of one try. The first final answer is the
+// row's, and the other tries must agree with it.
+func (f *flight) hear(result client.Result, err error) {
+	r, now := f.run, time.Since(f.run.start)
+	outcome := classify(result, err)
+	var txid bitcoin.TxID
+	if outcome == audit.Confirmed {
+		txid, _ = bitcoin.ParseTxID(result.TxID) // if it is bad, the audit finds the payment by its content
+	}
+	if f.watched != nil && err == nil {
+		r.watch.End(&f.watched.trail, audit.Sighting{}, audit.Sighting{Status: result.Status, TxID: result.TxID, Source: "the client"})
+	}
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	a := &f.answer
+	if f.slot.page == nil {
+		if outcome != audit.Unknown && (outcome != a.outcome || txid != a.txid) || err == nil && a.outcome != audit.Confirmed {
+			r.fail(audit.Contradiction, "request %q was %v (%v) at one signer, and %v (%v) at another", f.id, a.outcome, a.txid, result.Status, txid)
+		}
+		return
+	}
+	if err == nil && a.saved == 0 {
+		a.saved = now
+	}
+	last := outcome != audit.Unknown
+	if last {
+		a.done, a.outcome, a.txid = now, outcome, txid
+		a.invalid = outcome == audit.Refused && result.Status != client.Refused
+	} else if err != nil {
+		f.tries--
+		last = f.tries == 0
+	}
+	if r.record.set(f.slot, a, last); last {
+		f.slot = slot{}
+		r.finished.Add(1)
+	}
+}
+
+func classify(result client.Result, err error) audit.Outcome {
+	if err == nil {
+		if result.Status == client.Confirmed {
+			return audit.Confirmed
+		}
+		return audit.Unknown
+	}
+	switch e, ok := errors.AsType[*client.Error](err); {
+	case !ok || !e.Final():
+		return audit.Unknown
+	case e.Code == client.CodeConflict:
+		return audit.Conflict
+	}
+	return audit.Refused
+}

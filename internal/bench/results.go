@@ -1,0 +1,207 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"encoding/csv"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"quorate/internal/audit"
+	"quorate/internal/bench/report"
+	"quorate/internal/bench/workload"
+	"quorate/internal/bitcoin"
+	"quorate/internal/ledger"
+)
+
+// The files of a results folder, besides the report.
+const (
+	AnswersFile      = "answers.csv"
+	TreasuriesFile   = "treasuries.csv"
+	TransactionsFile = "transactions.hex"
+)
+
+// clearResults makes the results folder, and removes an earlier run's results
+// so that nobody can take them for this one's.
+func clearResults(dir string) error {
+	for _, name := range []string{AnswersFile, TreasuriesFile, TransactionsFile, report.FileName} {
+		if err := os.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return os.MkdirAll(dir, 0o755)
+}
+
+// results audits the run, computes its figures and writes its files.
+func (r *run) results(ctx context.Context) error {
+	var repeats bitset.BitSet
+	a := audit.New(r.Out)
+	a.Repeat = func(row uint64) { repeats.Set(uint(row)) }
+	defer a.Close()
+	if err := errors.Join(r.writeTreasuries(), r.readAnswers(ctx, a)); err != nil {
+		return err
+	}
+	if err := r.readLedger(ctx, a); err != nil {
+		return err
+	}
+	found, err := a.Finish()
+	if err != nil {
+		return err
+	}
+	// The client sends such a request again, which would hide the loss from the audit.
+	for _, g := range r.groups {
+		if n := g.client.Stats().Resent; n > 0 {
+			found.Fail(audit.LostRequest, "%d requests to %s were acknowledged by one signer, and later unknown to another", n, g.Name)
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Audit.Add(found)
+	r.report.Audit.Add(r.watch.Report())
+	r.report.Hosts, r.report.LedgerDelay = 1, report.ToMillis(r.LedgerDelay)
+	return r.tally(&repeats)
+}
+
+func (r *run) writeTreasuries() error {
+	return workload.WriteCSV(filepath.Join(r.Out, TreasuriesFile), []string{"treasury", "address"}, func(out *csv.Writer) error {
+		for i, g := range r.groups {
+			if err := out.Write([]string{strconv.Itoa(i), g.Charter.Address()}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// readAnswers reads the workload again beside the record. That gives the
+// audit its claims, and answers.csv its rows.
+func (r *run) readAnswers(ctx context.Context, a *audit.Audit) error {
+	read := func(out *csv.Writer) error {
+		next, number := r.record.reader(), uint64(0)
+		var fields []string
+		for row, err := range r.Workload.Withdrawals {
+			x, readErr := next()
+			if err := errors.Join(err, readErr, ctx.Err()); err != nil {
+				return err
+			}
+			if !x.invalid {
+				script, _ := bitcoin.ParseAddress(r.groups[row.Treasury].Charter.Network, row.Address) // nil matches no payment
+				a.Claim(audit.Claim{
+					Treasury: row.Treasury, ID: row.ID, Script: script, Amount: bitcoin.Amount(row.Amount),
+					Outcome: x.outcome, Acknowledged: x.saved != 0, TxID: x.txid, Row: number,
+				})
+			}
+			if number++; out != nil {
+				fields = x.appendFields(row.AppendFields(fields[:0]))
+				if err := out.Write(fields); err != nil {
+					return err
+				}
+			}
+		}
+		if number != r.record.rows {
+			return errWorkloadChanged
+		}
+		return nil
+	}
+	if !r.KeepAnswers {
+		return read(nil)
+	}
+	header := append(workload.WithdrawalColumns(), "saved_ms", "done_ms", "outcome", "txid")
+	return workload.WriteCSV(filepath.Join(r.Out, AnswersFile), header, read)
+}
+
+// appendFields appends the columns that answers.csv adds to a row. Times are
+// rounded up, so that no wait looks shorter than it was.
+func (a *answer) appendFields(dst []string) []string {
+	millis := func(d time.Duration) string {
+		if d == 0 {
+			return ""
+		}
+		return strconv.FormatInt((d + time.Millisecond - 1).Milliseconds(), 10)
+	}
+	txid := ""
+	if a.txid != (bitcoin.TxID{}) {
+		txid = a.txid.String()
+	}
+	return append(dst, millis(a.saved), millis(a.done), a.outcome.String(), txid)
+}
+
+// readLedger gives the audit the ledger's record, and writes transactions.hex.
+func (r *run) readLedger(ctx context.Context, a *audit.Audit) (err error) {
+	var keep func(ledger.Transaction) error
+	if r.KeepTransactions {
+		file, createErr := os.Create(filepath.Join(r.Out, TransactionsFile))
+		if createErr != nil {
+			return createErr
+		}
+		out := bufio.NewWriterSize(file, 1<<18)
+		defer func() { err = errors.Join(err, out.Flush(), file.Close()) }()
+		keep = func(t ledger.Transaction) error {
+			_, err := out.Write(append(hex.AppendEncode(out.AvailableBuffer(), t.Raw), '\n'))
+			return err
+		}
+	}
+	if err := r.eachGroup(ctx, r.drain); err != nil {
+		return err
+	}
+	for i, g := range r.groups {
+		now, err := a.ReadLedger(ctx, g.ledger, audit.Account{Treasury: i, Script: g.script, Since: g.since, Keep: keep})
+		if err != nil {
+			return fmt.Errorf("read the ledger's record of %s: %w", g.Name, err)
+		}
+		if got := int64(now.Minted - g.since.Minted); got != g.minted.Load() {
+			r.fail(audit.MoneyMismatch, "%s received %d satoshis from the faucet, but %d were deposited", g.Name, got, g.minted.Load())
+		}
+	}
+	if open := r.minting.Load(); open > 0 {
+		r.report.Problems = append(r.report.Problems, fmt.Sprintf("the ledger's faucet never finished %d deposits", open))
+	}
+	return nil
+}
+
+// drain waits a little for work that no client waits for, so that the audit
+// sees it: internal transactions, and requests whose outcome nobody heard.
+// The audit is sound at any point, so only a silent ledger is an error.
+func (r *run) drain(ctx context.Context, _ int, g *group) error {
+	brief, stop := context.WithTimeout(ctx, 2*r.LedgerDelay+3*time.Second)
+	defer stop()
+	_ = r.retry(brief, g.caughtUp)
+	return r.retry(ctx, func(ctx context.Context) error {
+		_, err := g.ledger.Totals(ctx, g.script)
+		return err
+	})
+}
+
+// tally computes the waits. A row that repeats a confirmed request is no
+// withdrawal, and its instant answer would flatter them.
+func (r *run) tally(repeats *bitset.BitSet) error {
+	names := make([]string, len(r.groups))
+	for i, g := range r.groups {
+		names[i] = g.Name
+	}
+	t, next := report.NewTally(names, r.marks), r.record.reader()
+	r.report.Outcomes = map[string]uint64{}
+	for row := range r.record.rows {
+		a, err := next()
+		if err != nil {
+			return err
+		}
+		r.report.Outcomes[a.outcome.String()]++
+		switch {
+		case a.outcome == audit.Confirmed && !repeats.Test(uint(row)):
+			t.Add(int(a.treasury), a.at, a.done-a.at-r.LedgerDelay)
+		case a.outcome == audit.Unknown && (!a.oneTry || a.saved != 0):
+			t.Add(int(a.treasury), a.at, report.Never)
+		}
+	}
+	t.Fill(&r.report)
+	return nil
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package usage
+
+func readSockets() map[uint64]traffic { return nil }
