@@ -68,6 +68,7 @@ func trust(identity ed25519.PublicKey, roots *x509.CertPool, host string) *tls.C
 	if roots == nil {
 		return config
 	}
+	config.ServerName = host // which is how a signer or a proxy knows to present that certificate
 	pinned := config.VerifyConnection
 	config.VerifyConnection = func(s tls.ConnectionState) error {
 		if pinned(s) == nil {

@@ -59,10 +59,11 @@ type Page struct {
 
 // Balance is the treasury's money, in satoshis, and its work at one point in the order.
 type Balance struct {
-	Balance   int64  `json:"balance"`
-	Available int64  `json:"available"`
-	Pending   int64  `json:"pending"`
-	Owed      int64  `json:"owed"`
+	Balance   int64  `json:"balance"`   // Available + Pending - Owed
+	Available int64  `json:"available"` // in confirmed coins that no template spends
+	Pending   int64  `json:"pending"`   // in unconfirmed change that no template spends
+	Owed      int64  `json:"owed"`      // to requests that have no template yet
+	Spendable int64  `json:"spendable"` // the most that the funds allow one new request, after fees
 	FeeRate   int64  `json:"fee_rate"`
 	Coins     uint64 `json:"coins"`
 	Waiting   uint64 `json:"waiting"`

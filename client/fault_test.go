@@ -1,0 +1,215 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"quorate/internal/request"
+	"quorate/internal/treasury"
+)
+
+// TestTwoBadSigners spoils the signer that has the stream and one more, while confirmations are
+// pending, and then makes them the first choice for new withdrawals.
+func TestTwoBadSigners(t *testing.T) {
+	refuse := func(a *request.Answer) { a.Status, a.Refusal = Refused, CodeInsufficientFunds }
+	for name, bad := range map[string]*fault{
+		"dead":             nil,
+		"frozen":           {frozen: true},
+		"slow":             {delay: 200 * time.Millisecond},
+		"overloaded":       {submit: failing(&Error{Code: CodeOverloaded, RetryAfter: time.Hour})},
+		"no quorum":        {submit: failing(&Error{Code: CodeNoQuorum})},
+		"false refusal":    {submit: answering(refuse)},
+		"false conflict":   {submit: answering(func(a *request.Answer) { a.Conflict, a.Amount = true, 5000 })},
+		"false invalidity": {submit: answering(func(a *request.Answer) { a.Err = &Error{Code: CodeInvalidAddress} })},
+		"false stranger":   {submit: failing(&Error{Code: CodeUnknownRequester})},
+		"another's answer": {submit: answering(func(a *request.Answer) { a.Status, a.Amount = Confirmed, 5000 })},
+		"false receipt":    {submit: answering(func(*request.Answer) {})},
+		"lagging stream":   {events: func([]treasury.Event, uint64) ([]treasury.Event, uint64) { return nil, 0 }},
+		"gaps in stream":   {events: func(_ []treasury.Event, cursor uint64) ([]treasury.Event, uint64) { return nil, cursor }},
+		"cursor far ahead": {events: func([]treasury.Event, uint64) ([]treasury.Event, uint64) { return nil, 1 << 50 }},
+		"another's event": {events: func(events []treasury.Event, cursor uint64) ([]treasury.Event, uint64) {
+			events = slices.Clone(events)
+			for i := range events {
+				events[i].Record.Amount++
+				events[i].Record.TxID[0]++
+			}
+			return events, cursor
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := start(t)
+			first := h.streamer()
+			second := (first + 1) % 7
+			h.group.Hold(true)
+			pending := h.launch(200)
+			h.acknowledged(pending)
+			for _, f := range []*fake{h.fakes[first], h.fakes[second]} {
+				if bad == nil {
+					f.kill()
+				} else {
+					f.fault.Store(bad)
+				}
+			}
+			h.prefer(first, second)
+			h.group.Hold(false)
+			h.paid(h.launch(200))
+			h.paid(pending)
+			if n := h.group.Totals().Confirmed; n != 400 {
+				t.Errorf("%d payments for 400 withdrawals", n)
+			}
+			if resent := h.Stats().Resent; resent > 0 && name != "false receipt" {
+				t.Errorf("%d were sent again", resent)
+			}
+			if bad != nil && (bad.events != nil && name != "another's event" || bad.frozen) {
+				h.eventually("the stream moved", func() bool { return h.fakes[first].streams.Load() == 0 })
+			}
+		})
+	}
+}
+
+func TestFalseRefusalInStatus(t *testing.T) {
+	h := start(t)
+	h.paid(h.launch(1))
+	for _, f := range h.fakes[:2] {
+		f.fault.Store(&fault{lookup: func(r *request.Record) { r.Status, r.Refusal = Refused, CodeVolumeLimit }})
+	}
+	if got, err := h.StatusVia(h.ctx, 0, "w1"); err != nil || got[0].Status != Refused {
+		t.Fatalf("the liar doesn't lie: %+v, %v", got, err)
+	}
+	h.prefer(0, 1)
+	if got, err := h.Status(h.ctx, "w1"); err != nil || got[0].Status != Confirmed {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+}
+
+func TestRemovedKeyDoesNotRefuseAnEarlierTry(t *testing.T) {
+	h := start(t)
+	var tries atomic.Int64
+	for _, f := range h.fakes {
+		f.fault.Store(&fault{submit: func(*request.Batch) ([]request.Answer, error) {
+			if tries.Add(1) == 1 {
+				return nil, &Error{Code: CodeTimeout}
+			}
+			return nil, &Error{Code: CodeUnknownRequester}
+		}})
+	}
+	if _, err := h.Withdraw(h.ctx, withdrawal("a", 1000), Received); err == nil || finalError(err) != nil {
+		t.Fatalf("got %v, want an unknown outcome", err)
+	}
+}
+
+func TestQuorumLostAndRegained(t *testing.T) {
+	h := start(t)
+	for _, f := range h.fakes {
+		f.fault.Store(&fault{submit: failing(&Error{Code: CodeNoQuorum, RetryAfter: 20 * time.Millisecond})})
+	}
+	flight := h.launch(1000)
+	h.eventually("every signer was tried", func() bool {
+		return !slices.ContainsFunc(h.fakes, func(f *fake) bool { return f.batches.Load() == 0 })
+	})
+	for _, f := range h.fakes {
+		f.fault.Store(new(fault))
+	}
+	h.paid(flight)
+}
+
+// The confirmations happen while no stream runs, and their events are gone before one does.
+func TestExpiredCursor(t *testing.T) {
+	h := start(t)
+	h.streamer()
+	h.group.Hold(true)
+	pending := h.launch(700)
+	h.acknowledged(pending)
+	h.book.mu.Lock()
+	h.book.usual = time.Hour // nothing is ever overdue, so only a fresh anchor can find them
+	h.book.mu.Unlock()
+	for _, f := range h.fakes {
+		f.fault.Store(&fault{events: func([]treasury.Event, uint64) ([]treasury.Event, uint64) { return nil, 0 }})
+	}
+	h.group.Hold(false)
+	h.group.Expire()
+	h.paid(pending)
+}
+
+// The stream showed the confirmation before the call was made, and the acknowledgement is older.
+func TestRetryOfAnOldID(t *testing.T) {
+	h := start(t)
+	h.streamer()
+	h.paid(h.launch(1))
+	h.book.mu.Lock()
+	h.book.usual = time.Hour
+	h.book.mu.Unlock()
+	for _, f := range h.fakes {
+		f.fault.Store(&fault{submit: answering(func(a *request.Answer) { a.Retry = true })})
+	}
+	h.paid(h.launchThese(withdrawal("w1", 1000)))
+}
+
+func TestEventsSurviveTheirSigner(t *testing.T) {
+	h := start(t)
+	writer := h.another()
+	present, err := h.Balance(h.ctx)
+	h.must(err)
+	var got []string
+	enough := errors.New("enough")
+	_, err = writer.Withdraw(h.ctx, withdrawal("a", 1000), Received)
+	h.must(err)
+	err = h.Events(h.ctx, present.Cursor, Filter{Statuses: []Status{Confirmed}}, func(e Event) error {
+		if e.Request == nil {
+			return nil
+		}
+		if got = append(got, e.Request.ID); len(got) == 2 {
+			return enough
+		}
+		h.fakes[slices.IndexFunc(h.fakes, func(f *fake) bool { return f.streams.Load() > 0 })].kill()
+		_, err := writer.Withdraw(h.ctx, withdrawal("b", 1000), Received)
+		return err
+	})
+	if err != enough || !slices.Equal(got, []string{"a", "b"}) {
+		t.Fatalf("got %q, %v", got, err)
+	}
+	h.group.Expire()
+	if err := h.Events(h.ctx, 0, Filter{}, func(Event) error { return nil }); codeOf(err) != CodeCursorExpired {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestRouter(t *testing.T) {
+	r := newRouter(7, func(int) error { return nil })
+	never := time.Now().Add(time.Hour)
+	for i, ms := range []int{10, 11, 12, 200, 10, 10, 10} {
+		r.signers[i].latency, r.signers[i].nextProbe = time.Duration(ms)*time.Millisecond, never
+	}
+	r.signers[4].calls = []time.Time{time.Now().Add(-time.Second)} // frozen
+	r.failed(5, &Error{Code: CodeOverloaded, RetryAfter: time.Hour})
+	r.shun(6)
+	order := func(skip signerSet, n int) (picked []int) {
+		for range n {
+			i, _ := r.pick(skip)
+			picked = append(picked, i)
+		}
+		return slices.Sorted(slices.Values(picked))
+	}
+	if got := order(0, 6); !slices.Equal(got, []int{0, 0, 1, 1, 2, 2}) {
+		t.Errorf("the quick signers don't take turns: %v", got)
+	}
+	if got := order(0b111, 1); got[0] != 3 {
+		t.Errorf("the least slow of the rest is not %d", got[0])
+	}
+	if !r.slow(3) || !r.slow(4) || r.slow(2) {
+		t.Error("slow is wrong")
+	}
+
+	for i := range r.signers {
+		r.signers[i].calls = []time.Time{time.Now().Add(-time.Second)}
+	}
+	if r.patience() < 2*time.Second {
+		t.Error("hedges go on while the whole group is slow")
+	}
+	if !r.mayHedge(hedgeBudget) || r.mayHedge(hedgeBudget) {
+		t.Error("the budget doesn't bound hedges")
+	}
+}

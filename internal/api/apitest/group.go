@@ -1,0 +1,227 @@
+// Package apitest is a stand-in for a group, for testing the API and its clients. A real treasury
+// gives the answers, but there is no ordering, signing or ledger: the test says when to confirm.
+package apitest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/charter"
+	"quorate/internal/charter/chartertest"
+	"quorate/internal/request"
+	"quorate/internal/signer"
+	"quorate/internal/store/memstore"
+	"quorate/internal/treasury"
+)
+
+// MaxAmount is the policy's largest withdrawal.
+const MaxAmount = 1_000_000
+
+// Group answers as any of its signers would. It satisfies api.Group, and panics on disk errors.
+type Group struct {
+	Secrets *chartertest.Group
+
+	mu       sync.Mutex
+	treasury *treasury.Treasury
+	epoch    uint64
+	changed  chan struct{} // closed and replaced at each change
+	held     bool
+	expired  uint64
+}
+
+// New returns a 5-of-7 group with one coin for each withdrawal that it is to pay. It confirms
+// every withdrawal as soon as it has acknowledged it.
+func New(coins int, edits ...func(*charter.Charter)) *Group {
+	limit := func(c *charter.Charter) { c.Policy.MaxAmount = MaxAmount }
+	g := &Group{Secrets: chartertest.New(5, 7, append(edits, limit)...), changed: make(chan struct{})}
+	disk := memstore.New()
+	must(treasury.Found(disk.State, g.Charter(), nil))
+	var err error
+	g.treasury, err = treasury.Open(disk.State, g.Charter())
+	must(err)
+	for ; coins > 0; coins -= perEntry {
+		g.Deposit(min(coins, perEntry), 2*MaxAmount)
+	}
+	return g
+}
+
+const perEntry = 1000
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// Address returns a regtest address.
+func Address(n byte) string {
+	return bitcoin.FormatAddress(bitcoin.Regtest, append([]byte{0, 20}, slices.Repeat([]byte{n}, 20)...))
+}
+
+// apply runs an epoch in which member 0 brings own and everyone brings reports, and then as many
+// as the treasury needs to settle. The caller holds the lock.
+func (g *Group) apply(own treasury.Payload, reports ...treasury.Report) (answers [][]request.Answer) {
+	for first := true; first || g.treasury.Busy(); first = false {
+		in := make([]treasury.Input, g.Charter().Size())
+		for i := range in {
+			p := own
+			p.Clock, p.FeeRate, p.Vote, p.Reports = time.Now().UnixMilli(), 2, g.treasury.Vote(), reports
+			in[i] = treasury.Input{Author: i, Payload: &p, Answer: true}
+			own = treasury.Payload{}
+		}
+		g.epoch++
+		out, err := g.treasury.Apply(g.epoch, in)
+		must(err)
+		answers, reports = append(answers, out.Answers...), nil
+	}
+	close(g.changed)
+	g.changed = make(chan struct{})
+	return answers
+}
+
+// Deposit pays the treasury at most 1,000 coins of one amount.
+func (g *Group) Deposit(coins int, amount bitcoin.Amount) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	r := treasury.Report{Position: g.treasury.Position() + 1}
+	var txid bitcoin.TxID
+	binary.BigEndian.PutUint64(txid[:], r.Position)
+	for i := range coins {
+		r.Deposits = append(r.Deposits, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: txid, Index: uint32(i)}, Amount: amount})
+	}
+	g.apply(treasury.Payload{}, r)
+}
+
+// Hold stops confirmations, or lets those that were held and later ones through.
+func (g *Group) Hold(held bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.held = held
+	g.confirm()
+}
+
+func (g *Group) confirm() {
+	if g.held {
+		return
+	}
+	for part := range slices.Chunk(slices.Collect(g.treasury.InFlight()), perEntry) {
+		r := treasury.Report{Position: g.treasury.Position() + 1}
+		for _, n := range part {
+			r.Confirmed = treasury.AddToSpans(r.Confirmed, n)
+		}
+		g.apply(treasury.Payload{}, r)
+	}
+}
+
+// Expire forgets all events so far.
+func (g *Group) Expire() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.expired = g.treasury.Cursor()
+}
+
+// Totals counts the requests.
+func (g *Group) Totals() treasury.Totals {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.treasury.Summary().Totals
+}
+
+// Charter returns the charter.
+func (g *Group) Charter() *charter.Charter { return g.Secrets.Charter }
+
+// Requester names a key by the policy in force.
+func (g *Group) Requester(key ed25519.PublicKey) (string, bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.treasury.Rules().Policy.Requester(key)
+}
+
+// Submit orders a batch. Its confirmations race with the answer, as real ones can.
+func (g *Group) Submit(_ context.Context, b *request.Batch) ([]request.Answer, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	defer g.confirm()
+	return g.apply(treasury.Payload{Batches: []*request.Batch{b}})[0], nil
+}
+
+// Approve orders an approval.
+func (g *Group) Approve(_ context.Context, a *charter.Approval) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.apply(treasury.Payload{Approvals: []*charter.Approval{a}})
+	return nil
+}
+
+// View reads the treasury.
+func (g *Group) View(_ context.Context, read func(*treasury.Treasury) error) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return read(g.treasury)
+}
+
+// Lookup reads records.
+func (g *Group) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
+	return g.Await(ctx, requester, ids, request.Unknown)
+}
+
+// Await reads records once all have the wanted status.
+func (g *Group) Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error) {
+	for {
+		g.mu.Lock()
+		var records []request.Record
+		for _, id := range ids {
+			r, err := g.treasury.Lookup(requester, id)
+			must(err)
+			records = append(records, r)
+		}
+		changed := g.changed
+		g.mu.Unlock()
+		if !slices.ContainsFunc(records, func(r request.Record) bool { return r.Status < want }) {
+			return records, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Follow streams events, with a heartbeat.
+func (g *Group) Follow(ctx context.Context, after uint64, f treasury.Filter, each func([]treasury.Event, uint64) error) error {
+	for ctx.Err() == nil {
+		g.mu.Lock()
+		events, next, err := g.treasury.Events(after, f, perEntry)
+		if after < g.expired {
+			err = request.Errorf(request.CodeCursorExpired, "after", "those events are no longer kept")
+		}
+		changed, more := g.changed, next < g.treasury.Cursor()
+		g.mu.Unlock()
+		if err == nil {
+			err = each(events, next)
+		}
+		if err != nil {
+			return err
+		}
+		if after = next; more {
+			continue
+		}
+		select {
+		case <-changed:
+		case <-time.After(50 * time.Millisecond):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// Health says that all is well.
+func (g *Group) Health() signer.Health {
+	return signer.Health{Phase: "ready", Ready: true, Peers: []signer.PeerHealth{{Name: "signer1", Connected: true}}}
+}

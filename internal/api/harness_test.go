@@ -1,0 +1,171 @@
+package api
+
+import (
+	"bufio"
+	"crypto/ed25519"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"quorate/internal/api/apitest"
+	"quorate/internal/api/wire"
+	"quorate/internal/charter"
+	"quorate/internal/charter/chartertest"
+	"quorate/internal/request"
+)
+
+var (
+	exchange = chartertest.Key(chartertest.RequesterName)
+	shop     = chartertest.Key("shop")
+	stranger = chartertest.Key("stranger")
+	operator = chartertest.Key("signer3")
+)
+
+// harness is one signer's API in front of a stand-in group.
+type harness struct {
+	*testing.T
+	*apitest.Group
+	served Group // what the handler finds; a test may wrap the group
+	url    string
+}
+
+func start(t *testing.T) *harness {
+	h := &harness{T: t, Group: apitest.New(100, func(c *charter.Charter) {
+		c.Policy.Requesters = append(c.Policy.Requesters, charter.Requester{Name: "shop", Key: shop.Public().(ed25519.PublicKey)})
+	})}
+	h.served = h.Group
+	server := httptest.NewServer(Handler(func(address string) (Group, bool) { return h.served, address == h.Charter().Address() }))
+	t.Cleanup(server.Close)
+	h.url = server.URL + wire.Prefix + h.Charter().Address() + "/"
+	return h
+}
+
+func (h *harness) must(err error) {
+	h.Helper()
+	if err != nil {
+		h.Fatal(err)
+	}
+}
+
+// plain makes a call with no credentials: a POST if there is a body.
+func (h *harness) plain(path, body string) *http.Request {
+	method := http.MethodGet
+	if body != "" {
+		method = http.MethodPost
+	}
+	r, err := http.NewRequestWithContext(h.Context(), method, h.url+path, strings.NewReader(body))
+	h.must(err)
+	r.Header.Set("Content-Type", "application/json")
+	return r
+}
+
+func (h *harness) read(key ed25519.PrivateKey, path, body string) *http.Request {
+	r := h.plain(path, body)
+	r.Header.Set("Authorization", wire.NewCredential(key, h.Charter().Address(), time.Now().Add(time.Hour)).Header())
+	return r
+}
+
+func (h *harness) submission(key ed25519.PrivateKey, query, body string) *http.Request {
+	r := h.plain("withdrawals"+query, body)
+	signature := request.Sign(key, h.Charter().Address(), []byte(body))
+	r.Header.Set(wire.HeaderKey, hex.EncodeToString(key[32:]))
+	r.Header.Set(wire.HeaderSignature, hex.EncodeToString(signature[:]))
+	return r
+}
+
+// pay writes a body from pairs of id and amount.
+func pay(pairs ...any) string {
+	var items []string
+	for ; len(pairs) > 0; pairs = pairs[2:] {
+		items = append(items, fmt.Sprintf(`{"id":%q,"address":%q,"amount":%v}`, pairs[0], apitest.Address(1), pairs[1]))
+	}
+	return `{"withdrawals":[` + strings.Join(items, ",") + `]}`
+}
+
+// do makes a call that must get this HTTP status, and decodes the answer strictly.
+func do[T any](h *harness, r *http.Request, status int) (v T, header http.Header) {
+	h.Helper()
+	answer, err := http.DefaultClient.Do(r)
+	h.must(err)
+	body, err := io.ReadAll(answer.Body)
+	h.must(err)
+	h.must(answer.Body.Close())
+	if answer.StatusCode != status {
+		h.Fatalf("%s: got %d %s, want %d", r.URL, answer.StatusCode, body, status)
+	}
+	conform(h.T, r, answer, body)
+	h.must(json.Unmarshal(body, &v, json.RejectUnknownMembers(true)))
+	return v, answer.Header
+}
+
+func ok[T any](h *harness, r *http.Request) T {
+	h.Helper()
+	v, _ := do[T](h, r, http.StatusOK)
+	return v
+}
+
+// expect makes a call and compares its results in brief, as "id status retry code".
+func (h *harness) expect(r *http.Request, want ...string) []wire.Result {
+	h.Helper()
+	results := ok[wire.Results](h, r).Results
+	h.same(results, want...)
+	return results
+}
+
+func (h *harness) same(results []wire.Result, want ...string) {
+	h.Helper()
+	var got []string
+	for _, r := range results {
+		brief := r.ID + " " + r.Status.String()
+		if r.Retry {
+			brief += " retry"
+		}
+		if r.Error != nil {
+			brief += " " + string(r.Error.Code)
+		}
+		got = append(got, brief)
+	}
+	if strings.Join(got, "; ") != strings.Join(want, "; ") {
+		h.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+func (h *harness) refused(r *http.Request, status int, code request.Code, field string) {
+	h.Helper()
+	f, _ := do[wire.Failure](h, r, status)
+	if f.Error.Code != code || f.Error.Field != field || !f.Error.Final {
+		h.Errorf("%s: got %+v, want a final %s about %s", r.URL, f.Error, code, field)
+	}
+}
+
+// follow opens a stream, and returns a function that reads its next line.
+func (h *harness) follow(r *http.Request) func() wire.Event {
+	h.Helper()
+	answer, err := http.DefaultClient.Do(r)
+	h.must(err)
+	h.Cleanup(func() { _ = answer.Body.Close() })
+	lines := bufio.NewReader(answer.Body)
+	return func() (e wire.Event) {
+		h.Helper()
+		line, err := lines.ReadBytes('\n')
+		h.must(err)
+		conformEvent(h.T, line)
+		h.must(json.Unmarshal(line, &e, json.RejectUnknownMembers(true)))
+		return e
+	}
+}
+
+func (h *harness) approval(member int, change charter.Change, expires time.Time) *http.Request {
+	a, err := h.Charter().Approve(h.Secrets.Keys[member].Identity, change, expires)
+	h.must(err)
+	body, err := json.Marshal(wire.Approval{Approval: a.Append(nil)})
+	h.must(err)
+	return h.plain("approvals", string(body))
+}

@@ -1,0 +1,418 @@
+openapi: 3.0.3
+info:
+  title: Quorate
+  version: "1"
+  description: |
+    Ask a group of signers to pay withdrawals, each exactly once, and follow them.
+
+    Every signer of a group serves this API and gives the same answers. Amounts are whole satoshis.
+    An error says whether it is `final`. If it isn't, or no answer came, the outcome is unknown:
+    send the same withdrawal under the same id, to any signer. Before paying again under a new id,
+    hear the same refusal from more signers than the group tolerates liars (three, for 5-of-7).
+
+    Unknown query parameters and unknown fields are refused. Answers may gain fields.
+security:
+  - credential: []
+paths:
+  /v1/treasuries/{treasury}/withdrawals:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    post:
+      operationId: submit
+      summary: Submit withdrawals
+      description: |
+        Answers once a quorum has the batch on disk, with one result for each item, in order.
+        A bad item gets an `error` in its result and disturbs no other. The body is at most 256 KiB.
+      security:
+        - key: []
+          signature: []
+      parameters:
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/timeout_ms"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [withdrawals]
+              properties:
+                withdrawals:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items: { $ref: "#/components/schemas/Withdrawal" }
+      responses:
+        "200": { $ref: "#/components/responses/Results" }
+        default: { $ref: "#/components/responses/Failure" }
+    get:
+      operationId: list
+      summary: List requests, oldest first
+      parameters:
+        - $ref: "#/components/parameters/requester"
+        - name: status
+          in: query
+          description: Only requests that have this status now.
+          schema: { type: string, enum: [received, committed, submitted, confirmed, refused] }
+        - name: after
+          in: query
+          description: The `next` of the page before.
+          schema: { type: integer, format: int64, minimum: 0, default: 0 }
+        - name: limit
+          in: query
+          schema: { type: integer, minimum: 1, maximum: 1000, default: 100 }
+      responses:
+        "200":
+          description: A page. It may be short or empty while `more` is true.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results, next, more]
+                properties:
+                  results: { type: array, items: { $ref: "#/components/schemas/Result" } }
+                  next: { type: integer, format: int64 }
+                  more: { type: boolean }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/status:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+      - $ref: "#/components/parameters/requester"
+      - $ref: "#/components/parameters/wait"
+      - $ref: "#/components/parameters/timeout_ms"
+    get:
+      operationId: status
+      summary: Read the status of a few ids
+      description: No signer answers with an earlier status than any has given before the call.
+      parameters:
+        - name: id
+          in: query
+          required: true
+          schema: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/ID" } }
+      responses:
+        "200": { $ref: "#/components/responses/Results" }
+        default: { $ref: "#/components/responses/Failure" }
+    post:
+      operationId: statusOfMany
+      summary: Read the status of many ids
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [ids]
+              properties:
+                ids: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/ID" } }
+      responses:
+        "200": { $ref: "#/components/responses/Results" }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/balance:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: balance
+      summary: Read the balance and the present cursor
+      responses:
+        "200":
+          description: The treasury at one point in the order.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Balance" }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/events:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: events
+      summary: Follow changes of status and deposits
+      description: |
+        An endless stream with one event on each line. A `cursor` line follows every run of events,
+        and comes at least every 100 ms from a healthy signer. Resume from it at any signer. After
+        resuming, an event may come again.
+      parameters:
+        - $ref: "#/components/parameters/requester"
+        - name: after
+          in: query
+          description: A cursor. The default is the present one.
+          schema: { type: integer, format: int64, minimum: 0 }
+        - name: status
+          in: query
+          description: Statuses separated by commas, or `none`. The default is all.
+          schema: { type: string, example: "confirmed,refused" }
+        - name: deposits
+          in: query
+          schema: { type: boolean, default: true }
+      responses:
+        "200":
+          description: The schema is that of each line.
+          content:
+            application/x-ndjson:
+              schema: { $ref: "#/components/schemas/Event" }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/rules:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: rules
+      summary: Read the policy in force and the changes that wait for approvals
+      responses:
+        "200":
+          description: The rules.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Rules" }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/approvals:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    post:
+      operationId: approve
+      summary: Deliver an operator's approval of a change
+      description: The approval is signed by its operator, so the call needs no credential.
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [approval]
+              properties:
+                approval: { type: string, format: byte }
+      responses:
+        "200":
+          description: The group has ordered it. The rules show whether it counted.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/health:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: health
+      summary: Read this signer's view of itself and its peers
+      responses:
+        "200":
+          description: It answers even without a quorum.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Health" }
+        default: { $ref: "#/components/responses/Failure" }
+components:
+  securitySchemes:
+    key:
+      type: apiKey
+      in: header
+      name: Quorate-Key
+      description: The requester's Ed25519 public key, in hex.
+    signature:
+      type: apiKey
+      in: header
+      name: Quorate-Signature
+      description: |
+        In hex, the Ed25519 signature of `quorate withdrawals v1`, a newline, the treasury's
+        address, a newline, and the exact bytes of the body.
+    credential:
+      type: http
+      scheme: bearer
+      description: |
+        `KEY.EXPIRES.SIGNATURE`. KEY is a requester's key or an operator's identity key, in hex.
+        EXPIRES is in Unix seconds, at most 24 hours ahead. SIGNATURE is, in hex, the Ed25519
+        signature of `quorate read v1`, a newline, the treasury's address, a newline, and EXPIRES.
+  parameters:
+    treasury:
+      name: treasury
+      in: path
+      required: true
+      description: The treasury's address.
+      schema: { type: string }
+    requester:
+      name: requester
+      in: query
+      description: |
+        Whose requests. A requester reads only its own. An operator may name any, must name one to
+        read a status, and otherwise gets all.
+      schema: { type: string }
+    wait:
+      name: wait
+      in: query
+      description: |
+        Hold the answer until every live request has this status or a later one. When time is up,
+        the answer is still 200, with the statuses as they are.
+      schema: { type: string, enum: [received, committed, submitted, confirmed] }
+    timeout_ms:
+      name: timeout_ms
+      in: query
+      description: How long to hold the answer for `wait`.
+      schema: { type: integer, minimum: 1, maximum: 60000, default: 30000 }
+  responses:
+    Results:
+      description: One result for each item or id, in order.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [results]
+            properties:
+              results: { type: array, items: { $ref: "#/components/schemas/Result" } }
+    Failure:
+      description: |
+        The call failed as a whole. 400, 401, 403, 404, 410 and 413 are final. 429 and 503 leave the
+        outcome unknown, and have a Retry-After.
+      headers:
+        Retry-After:
+          description: In seconds, rounded up.
+          schema: { type: integer }
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error: { $ref: "#/components/schemas/Error" }
+  schemas:
+    ID:
+      type: string
+      pattern: "^[ -~]{1,128}$"
+      description: Taken exactly. It belongs to the requester, and is paid at most once, ever.
+    Withdrawal:
+      type: object
+      additionalProperties: false
+      required: [id, address, amount]
+      properties:
+        id: { $ref: "#/components/schemas/ID" }
+        address: { type: string }
+        amount:
+          type: integer
+          format: int64
+          minimum: 1
+          maximum: 2100000000000000
+          description: Digits only, and not below the address's dust limit.
+    Result:
+      type: object
+      required: [id, status]
+      description: With a `conflict` error, the other fields describe the first request under this id.
+      properties:
+        id: { type: string, description: Empty if the item had no valid id. }
+        status: { type: string, enum: [unknown, received, committed, submitted, confirmed, refused] }
+        address: { type: string, description: In lower case if it is bech32. }
+        amount: { type: integer, format: int64 }
+        txid: { type: string, pattern: "^[0-9a-f]{64}$", description: From `committed` on. It never changes. }
+        requester: { type: string }
+        number: { type: integer, format: int64, description: Its place among the treasury's requests. }
+        waiting: { type: string, description: "Why it hasn't moved on, for people." }
+        retry: { type: boolean, description: The id was known before this submission. }
+        error: { $ref: "#/components/schemas/Error" }
+    Error:
+      type: object
+      required: [code, message, final]
+      properties:
+        code:
+          type: string
+          description: Later versions may add codes. Go by `final` for one that you don't know.
+          enum: [
+            overloaded, no_quorum, recovering, halted, timeout, unavailable,
+            malformed, too_large, invalid_id, invalid_address, invalid_amount, invalid_approval,
+            bad_signature, bad_credential, unknown_requester, forbidden, not_found, cursor_expired, conflict,
+            insufficient_funds, amount_limit, volume_limit, address_denied,
+          ]
+        message: { type: string, description: For people. It may change. }
+        field: { type: string, description: "The field, parameter or header at fault." }
+        final: { type: boolean, description: "If false, the outcome is unknown: retry the same id." }
+        retry_after_ms: { type: integer }
+    Balance:
+      type: object
+      required: [balance, available, pending, owed, spendable, fee_rate, coins, waiting, in_flight, epoch, ledger_position, cursor]
+      properties:
+        balance: { type: integer, format: int64, description: available + pending - owed }
+        available: { type: integer, format: int64, description: In confirmed coins that no template spends. }
+        pending: { type: integer, format: int64, description: In unconfirmed change that no template spends. }
+        owed: { type: integer, format: int64, description: To requests that have no template yet. }
+        spendable: { type: integer, format: int64, description: "The most that the funds allow one new request, after fees." }
+        fee_rate: { type: integer, format: int64, description: In satoshis a vbyte. }
+        coins: { type: integer, format: int64 }
+        waiting: { type: integer, format: int64, description: Requests that have no template yet. }
+        in_flight: { type: integer, format: int64, description: Templates that are not yet confirmed. }
+        epoch: { type: integer, format: int64 }
+        ledger_position: { type: integer, format: int64, description: Ledger entries applied. }
+        cursor: { type: integer, format: int64, description: Follow events from here to see what happens next. }
+    Event:
+      type: object
+      minProperties: 1
+      maxProperties: 1
+      properties:
+        request: { $ref: "#/components/schemas/Result" }
+        deposit:
+          type: object
+          required: [txid, index, amount]
+          properties:
+            txid: { type: string, pattern: "^[0-9a-f]{64}$" }
+            index: { type: integer, format: int64 }
+            amount: { type: integer, format: int64 }
+        cursor: { type: integer, format: int64, description: Every event up to here has been sent. }
+        error: { $ref: "#/components/schemas/Error" }
+    Rules:
+      type: object
+      required: [version, paused, policy, pending]
+      properties:
+        version: { type: integer, format: int64, description: A change must name this version to take effect. }
+        paused: { type: boolean }
+        policy: { $ref: "#/components/schemas/Policy" }
+        pending:
+          type: array
+          items:
+            type: object
+            required: [action, digest, approved_by]
+            properties:
+              action: { type: string }
+              digest: { type: string }
+              policy: { $ref: "#/components/schemas/Policy" }
+              approved_by: { type: array, items: { type: string } }
+    Policy:
+      type: object
+      description: A limit of 0 means none.
+      required: [requesters, max_amount, volume_limit, volume_window_ms, allow, deny, min_fee_rate, max_fee_rate]
+      properties:
+        requesters:
+          type: array
+          items:
+            type: object
+            required: [name, key]
+            properties:
+              name: { type: string }
+              key: { type: string }
+        max_amount: { type: integer, format: int64 }
+        volume_limit: { type: integer, format: int64 }
+        volume_window_ms: { type: integer, format: int64 }
+        allow: { type: array, items: { type: string }, description: "Unless empty, the only addresses that may be paid." }
+        deny: { type: array, items: { type: string } }
+        min_fee_rate: { type: integer, format: int64 }
+        max_fee_rate: { type: integer, format: int64 }
+    Health:
+      type: object
+      required: [member, phase, ready, signing, ledger_connected, paused, round, epoch, peers]
+      properties:
+        member: { type: integer }
+        phase: { type: string, example: ready }
+        detail: { type: string }
+        ready: { type: boolean }
+        signing: { type: boolean }
+        ledger_connected: { type: boolean }
+        paused: { type: boolean }
+        round: { type: integer, format: int64 }
+        epoch: { type: integer, format: int64 }
+        peers:
+          type: array
+          items:
+            type: object
+            required: [name, connected, lag]
+            properties:
+              name: { type: string }
+              connected: { type: boolean }
+              lag: { type: integer, format: int64, description: In rounds. }
+              problem: { type: string }

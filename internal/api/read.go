@@ -1,0 +1,96 @@
+package api
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+
+	"quorate/internal/api/wire"
+	"quorate/internal/request"
+	"quorate/internal/treasury"
+)
+
+const defaultPage = 100
+
+// view reads the treasury as it is after everything that was answered before the call.
+func view[T any](c *call, read func(*treasury.Treasury) (T, error)) (T, error) {
+	ctx, cancel := c.ordering()
+	defer cancel()
+	// A read may still run after View has given up on it, so it shares no variable with the call.
+	got := make(chan T, 1)
+	err := c.group.View(ctx, func(t *treasury.Treasury) error {
+		v, err := read(t)
+		got <- v
+		return err
+	})
+	if err != nil {
+		var zero T
+		return zero, err
+	}
+	return <-got, nil
+}
+
+func balance(c *call, _ reader) error {
+	b, err := view(c, func(t *treasury.Treasury) (wire.Balance, error) {
+		s := t.Summary()
+		return wire.Balance{
+			Balance: int64(s.Balance), Available: int64(s.Available), Pending: int64(s.Pending), Owed: int64(s.Owed),
+			Spendable: int64(s.Spendable), FeeRate: int64(s.FeeRate), Coins: s.Coins, Waiting: s.Waiting, InFlight: s.InFlight,
+			Epoch: s.Epoch, Position: s.Position, Cursor: t.Cursor(),
+		}, nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.answer(b)
+}
+
+func list(c *call, who reader) error {
+	requester, err := c.scope(who)
+	if err != nil {
+		return err
+	}
+	status, err := c.status("status")
+	if err != nil {
+		return err
+	}
+	after, err := c.number("after", 0, 0, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	limit, err := c.number("limit", defaultPage, 1, wire.MaxPage)
+	if err != nil {
+		return err
+	}
+	type page struct {
+		records []request.Record
+		next    uint64
+		more    bool
+	}
+	p, err := view(c, func(t *treasury.Treasury) (p page, err error) {
+		p.records, p.next, p.more, err = t.List(requester, status, after, int(limit))
+		return p, err
+	})
+	if err != nil {
+		return err
+	}
+	answers := make([]request.Answer, len(p.records))
+	for i, r := range p.records {
+		answers[i].Record = r
+	}
+	out := appendResults(c.charter.Network, answers)
+	c.write(http.StatusOK, contentJSON, fmt.Appendf(out, `,"next":%d,"more":%t}`+"\n", p.next, p.more))
+	return nil
+}
+
+func health(c *call, _ reader) error {
+	h := c.group.Health()
+	out := wire.Health{
+		Member: h.Member, Phase: h.Phase, Detail: h.Detail, Ready: h.Ready, Signing: h.Signing,
+		LedgerConnected: h.LedgerConnected, Paused: h.Paused, Round: h.Round, Epoch: h.Epoch,
+	}
+	for _, p := range h.Peers {
+		out.Peers = append(out.Peers, wire.PeerHealth{Name: p.Name, Connected: p.Connected, Lag: p.Lag, Problem: p.Problem})
+	}
+	return c.answer(out)
+}

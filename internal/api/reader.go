@@ -1,0 +1,74 @@
+package api
+
+import (
+	"time"
+
+	"quorate/internal/api/wire"
+	"quorate/internal/request"
+)
+
+// reader is who holds a call's credential. One key may be both a requester's and an operator's.
+type reader struct {
+	requester string // "" if the key is no requester's
+	operator  bool
+}
+
+var errUnknownKey = request.Errorf(request.CodeUnknownRequester, "key", "the key belongs to no requester of this treasury")
+
+// reading wraps an operation that needs a credential.
+func reading(serve func(*call, reader) error) func(*call) error {
+	return func(c *call) error {
+		_, who, err := c.authenticate()
+		if err != nil {
+			return err
+		}
+		if err := c.enter(&c.gate.reads, readRoom); err != nil {
+			return err
+		}
+		return serve(c, who)
+	}
+}
+
+func (c *call) authenticate() (wire.Credential, reader, error) {
+	credential, ok := wire.ParseCredential(c.r.Header.Get("Authorization"))
+	if !ok {
+		return credential, reader{}, badCredential(`reads need the header "Authorization: Bearer KEY.EXPIRES.SIGNATURE"`)
+	}
+	who, err := c.identify(credential)
+	if err == nil && !c.gate.verify(credential, c.charter.Address()) {
+		err = badCredential("the signature doesn't match this key, treasury and expiry")
+	}
+	return credential, who, err
+}
+
+// identify does the checks whose result can change during a credential's life.
+func (c *call) identify(credential wire.Credential) (who reader, err error) {
+	switch now := time.Now(); {
+	case credential.Expires <= now.Unix():
+		return who, badCredential("the credential has expired, by this signer's clock")
+	case credential.Expires > now.Add(wire.MaxLifetime).Unix():
+		return who, badCredential("the credential must expire within 24 hours, by this signer's clock")
+	}
+	who.requester, _ = c.group.Requester(credential.Key[:])
+	_, who.operator = c.charter.Member(credential.Key[:])
+	if who == (reader{}) {
+		return who, errUnknownKey
+	}
+	return who, nil
+}
+
+func badCredential(message string) error {
+	return &request.Error{Code: request.CodeBadCredential, Field: "Authorization", Message: message}
+}
+
+// scope returns whose requests the call is about. Only an operator gets "", which means all.
+func (c *call) scope(who reader) (string, error) {
+	asked := c.query.Get("requester")
+	switch {
+	case asked == "" || asked == who.requester:
+		return who.requester, nil
+	case who.operator:
+		return asked, nil
+	}
+	return "", request.Errorf(request.CodeForbidden, "requester", "a requester may read only its own requests")
+}

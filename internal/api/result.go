@@ -1,0 +1,76 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"quorate/internal/api/wire"
+	"quorate/internal/bitcoin"
+	"quorate/internal/request"
+)
+
+// resultSize is about what one result takes.
+const resultSize = 256
+
+func (c *call) results(answers []request.Answer) error {
+	c.write(http.StatusOK, contentJSON, append(appendResults(c.charter.Network, answers), "}\n"...))
+	return nil
+}
+
+// appendResults returns an object with the field "results", and leaves it open.
+func appendResults(n bitcoin.Network, answers []request.Answer) []byte {
+	out := append(make([]byte, 0, (len(answers)+1)*resultSize), `{"results":[`...)
+	for i := range answers {
+		if i > 0 {
+			out = append(out, ',')
+		}
+		out = appendResult(out, n, &answers[i])
+	}
+	return append(out, ']')
+}
+
+// appendResult appends a [wire.Result]. It is written out by hand because it runs twice for
+// every withdrawal, on the core that also signs.
+func appendResult(dst []byte, n bitcoin.Network, a *request.Answer) []byte {
+	dst = request.AppendID(append(dst, `{"id":`...), a.ID)
+	dst = appendPlain(dst, `,"status":`, a.Status.String())
+	if a.Status != request.Unknown {
+		dst = appendPlain(dst, `,"address":`, bitcoin.FormatAddress(n, a.Script))
+		dst = strconv.AppendInt(append(dst, `,"amount":`...), int64(a.Amount), 10)
+		if a.Status >= request.Committed && a.Status != request.Refused {
+			dst = appendPlain(dst, `,"txid":`, a.TxID.String())
+		}
+		dst = appendPlain(dst, `,"requester":`, a.Requester)
+		dst = strconv.AppendUint(append(dst, `,"number":`...), a.Number, 10)
+	}
+	if a.Waiting != "" {
+		dst, _ = jsontext.AppendQuote(append(dst, `,"waiting":`...), a.Waiting) // it repairs bad UTF-8
+	}
+	if a.Retry {
+		dst = append(dst, `,"retry":true`...)
+	}
+	if e := objection(a); e != nil {
+		dst = appendLine(append(dst, `,"error":`...), wire.NewError(e))
+		dst = dst[:len(dst)-1]
+	}
+	return append(dst, '}')
+}
+
+// appendPlain appends a field whose text needs no escaping.
+func appendPlain(dst []byte, name, text string) []byte {
+	return append(append(append(append(dst, name...), '"'), text...), '"')
+}
+
+func objection(a *request.Answer) *request.Error {
+	switch {
+	case a.Err != nil:
+		return a.Err
+	case a.Conflict:
+		return request.Refusal(request.CodeConflict)
+	case a.Status == request.Refused:
+		return request.Refusal(a.Refusal)
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"quorate/internal/api/wire"
+	"quorate/internal/request"
+)
+
+func statusOfQuery(c *call, who reader) error { return c.lookup(who, "id", c.query["id"]) }
+
+func statusOfBody(c *call, who reader) error {
+	var body wire.Lookup
+	if err := c.decode(&body); err != nil {
+		return err
+	}
+	return c.lookup(who, "ids", body.IDs)
+}
+
+func (c *call) lookup(who reader, field string, ids []string) error {
+	requester, err := c.scope(who)
+	if err != nil {
+		return err
+	}
+	if requester == "" {
+		return request.Errorf(request.CodeMalformed, "requester", "ids belong to a requester, so an operator must name one")
+	}
+	if err := checkIDs(field, ids); err != nil {
+		return err
+	}
+	w, err := c.parseWait()
+	if err != nil {
+		return err
+	}
+	records, err := c.records(requester, ids)
+	if err != nil {
+		return err
+	}
+	answers := make([]request.Answer, len(ids))
+	for i, r := range records {
+		r.ID = ids[i]
+		answers[i].Record = r
+	}
+	c.await(requester, answers, w)
+	return c.results(answers)
+}
+
+func checkIDs(field string, ids []string) error {
+	if len(ids) == 0 {
+		return request.Errorf(request.CodeMalformed, field, "give at least one id")
+	}
+	if len(ids) > wire.MaxIDs {
+		return request.Errorf(request.CodeTooLarge, field, "a look-up holds at most %d ids", wire.MaxIDs)
+	}
+	for i, id := range ids {
+		if bad := request.CheckID(id); bad != nil {
+			return request.Errorf(bad.Code, field, "entry %d: %s", i+1, bad.Message)
+		}
+	}
+	return nil
+}
+
+func (c *call) records(requester string, ids []string) ([]request.Record, error) {
+	ctx, cancel := c.ordering()
+	defer cancel()
+	records, err := c.group.Lookup(ctx, requester, ids)
+	if err != nil {
+		return nil, err
+	}
+	for i := range records {
+		records[i].Waiting = cmp.Or(records[i].Waiting, nextStep[records[i].Status])
+	}
+	return records, nil
+}
+
+// nextStep is why a request waits when the treasury knows of no special reason.
+var nextStep = map[request.Status]string{
+	request.Received:  "for a quorum's vote on its template",
+	request.Committed: "for signatures, and for the ledger to take its transaction",
+	request.Submitted: "for the ledger to confirm its transaction",
+}
+
+// wait is the status that a call wants its requests to reach, and how long it gives them.
+type wait struct {
+	status  request.Status
+	timeout time.Duration
+}
+
+func (c *call) parseWait() (w wait, err error) {
+	if w.status, err = c.status("wait"); err != nil {
+		return w, err
+	}
+	if w.status == request.Refused {
+		return w, request.Errorf(request.CodeMalformed, "wait", "wait for received, committed, submitted or confirmed: a refusal ends any wait")
+	}
+	ms, err := c.number("timeout_ms", uint64(defaultWait.Milliseconds()), 1, uint64(wire.MaxWait.Milliseconds()))
+	w.timeout = time.Duration(ms) * time.Millisecond
+	return w, err
+}
+
+// await moves the answers on, until each live request has the wanted status or time is up. It
+// can't fail: the answers are already true, and an error would hide an acknowledgement.
+func (c *call) await(requester string, answers []request.Answer, w wait) {
+	var behind []*request.Answer
+	var ids []string
+	for i := range answers {
+		if a := &answers[i]; a.Status != request.Unknown && a.Status < w.status && !a.Conflict {
+			behind, ids = append(behind, a), append(ids, a.ID)
+		}
+	}
+	if len(ids) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.r.Context(), w.timeout)
+	defer cancel()
+	records, err := c.group.Await(ctx, requester, ids, w.status)
+	if err != nil {
+		records, err = c.records(requester, ids) // how far they came, and why they wait
+	}
+	if err != nil {
+		return
+	}
+	for i, r := range records {
+		behind[i].Record = r
+	}
+}

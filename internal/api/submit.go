@@ -1,0 +1,71 @@
+package api
+
+import (
+	"quorate/internal/api/wire"
+	"quorate/internal/request"
+)
+
+// submit answers once the group has acknowledged the batch, or later if the call asks to wait.
+func submit(c *call) error {
+	var key [32]byte
+	var signature [64]byte
+	if !wire.DecodeHex(key[:], c.r.Header.Get(wire.HeaderKey)) {
+		return request.Errorf(request.CodeBadSignature, wire.HeaderKey, "the header must hold the requester's Ed25519 public key, as 64 hex digits")
+	}
+	if !wire.DecodeHex(signature[:], c.r.Header.Get(wire.HeaderSignature)) {
+		return request.Errorf(request.CodeBadSignature, wire.HeaderSignature, "the header must hold an Ed25519 signature, as 128 hex digits")
+	}
+	requester, ok := c.group.Requester(key[:])
+	if !ok {
+		return errUnknownKey
+	}
+	w, err := c.parseWait()
+	if err != nil {
+		return err
+	}
+	if err := c.enter(&c.gate.submissions, submissionRoom); err != nil {
+		return err
+	}
+	batch, err := c.batch(key, signature)
+	if err != nil {
+		return err
+	}
+	answers, err := c.order(batch)
+	if err != nil {
+		return err
+	}
+	for i := range answers {
+		answers[i].ID = batch.Items[i].ID
+	}
+	c.await(requester, answers, w)
+	return c.results(answers)
+}
+
+// batch reads the body. The signature comes before the parser, so that a forger's cost is fixed.
+func (c *call) batch(key [32]byte, signature [64]byte) (*request.Batch, error) {
+	body, err := c.body()
+	if err != nil {
+		return nil, err
+	}
+	signed := request.Batch{Key: key, Signature: signature, Body: body}
+	if err := signed.Verify(c.charter.Address()); err != nil {
+		return nil, err
+	}
+	return request.Parse(c.charter.Network, key, signature, body)
+}
+
+func (c *call) order(b *request.Batch) ([]request.Answer, error) {
+	for _, item := range b.Items {
+		if item.Invalid == nil {
+			ctx, cancel := c.ordering()
+			defer cancel()
+			return c.group.Submit(ctx, b)
+		}
+	}
+	// No item can be recorded, so the other signers needn't hear of this batch.
+	answers := make([]request.Answer, len(b.Items))
+	for i, item := range b.Items {
+		answers[i].Err = item.Invalid
+	}
+	return answers, nil
+}
