@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -84,13 +85,28 @@ func TestAnyFailedWriteIsReportedAndLosesNothing(t *testing.T) {
 }
 
 func TestDamageToAnyFileIsReportedOrHarmless(t *testing.T) {
-	const steps = 40
-	sound := vfs.NewCrashableMem()
-	f, err := Open("/data", small(t, sound))
+	const steps = 20
+	live := vfs.NewCrashableMem()
+	// Near the end, flushes are held up, so that there are several write-ahead logs to damage.
+	var holding sync.RWMutex
+	f, err := Open("/data", small(t, errorfs.Wrap(live, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+			holding.RLock()
+			defer holding.RUnlock()
+		}
+		return nil
+	}))))
 	check(t, err)
 	for n := range steps {
+		if n == steps-7 {
+			check(t, f.State.(*pebbleKV).db.Flush())
+			holding.Lock()
+		}
 		check(t, step(f.State, n))
 	}
+	check(t, f.State.(*pebbleKV).mark.Sync())
+	sound := live.CrashClone(vfs.CrashCloneCfg{})
+	holding.Unlock()
 	check(t, f.Close())
 
 	names, err := sound.List("/data/current/state")
@@ -187,9 +203,6 @@ func TestDeletingEverythingIsNotDamage(t *testing.T) {
 	var b Batch
 	b.DeleteRange(nil, []byte{0xff})
 	check(t, f.State.Write(&b))
-	if count, err := f.State.Get([]byte(syncsKey)); count == nil {
-		t.Errorf("the count of syncs is gone: %v", err)
-	}
 	check(t, f.Close())
 	if steps, err := stepsIn(o); steps != 0 || err != nil {
 		t.Fatalf("got %d steps, %v", steps, err)

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -14,10 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// syncsKey is reserved, and hidden from scans. Pebble takes a write-ahead log that is missing or
-// cut short for the result of a crash, and a count that is behind the mark's shows that it wasn't.
-const syncsKey = "\x00\x00store/syncs"
-
 // pebbleKV is the [KV] on disk.
 //
 // Its first error of any kind trips the breaker. From then on every operation returns that error,
@@ -27,10 +22,12 @@ type pebbleKV struct {
 	db   *pebble.DB
 	*breaker
 
+	writing sync.Mutex
+	written atomic.Uint64 // batches, ever
+
 	syncing sync.Mutex
-	dirty   atomic.Bool // written since the last sync
-	syncs   uint64      // so far; stored under syncsKey, and then in the mark
-	mark    mark
+	synced  uint64 // batches
+	mark    mark   // holds synced
 
 	closing sync.Once
 	closed  error
@@ -65,11 +62,9 @@ func openKV(dir string, o Options) (*pebbleKV, error) {
 		return nil, s.trip(classify(err))
 	}
 	s.view = view{breaker: s.breaker, source: s.db}
-	count, _ := s.Get([]byte(syncsKey)) // an error trips the breaker
-	if s.syncs, _ = binary.Uvarint(count); s.syncs < synced {
-		_ = s.trip(damage("%s has lost its last %d syncs", dir, synced-s.syncs))
-	}
-	if err := s.err(); err != nil {
+	s.synced, err = countBatches(s, synced) // all durable: Pebble flushes what it replays
+	s.written.Store(s.synced)
+	if err := s.trip(err); err != nil {
 		_ = s.Close()
 		return nil, err
 	}
@@ -106,33 +101,35 @@ func (s *pebbleKV) Write(b *Batch) error {
 				return err
 			}
 		}
-		defer s.forget()
-		defer s.dirty.Store(true)
-		return batch.Commit(pebble.NoSync)
+		return s.commit(batch)
 	})
 }
 
-// deleteRange spares syncsKey.
-func deleteRange(batch *pebble.Batch, from, to []byte) error {
-	if string(from) > syncsKey || string(to) <= syncsKey {
-		return batch.DeleteRange(from, to, nil)
+func (s *pebbleKV) commit(batch *pebble.Batch) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := batch.Merge([]byte(tallyKey), tally{1, s.written.Load() + 1}.encode(), nil); err != nil {
+		return err
 	}
-	return errors.Join(batch.DeleteRange(from, []byte(syncsKey), nil), batch.DeleteRange([]byte(syncsKey+"\x00"), to, nil))
+	defer s.forget()
+	defer s.written.Add(1)
+	return batch.Commit(pebble.NoSync)
 }
 
 func (s *pebbleKV) Sync() error {
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
 	return s.guard(func() error {
-		if !s.dirty.Swap(false) {
+		written := s.written.Load()
+		if written == s.synced {
 			return nil
 		}
-		s.syncs++
-		err := s.db.Set([]byte(syncsKey), binary.AppendUvarint(nil, s.syncs), pebble.Sync)
+		err := s.db.LogData(nil, pebble.Sync)
 		if err := cmp.Or(s.err(), err); err != nil {
 			return err
 		}
-		return s.trip(s.mark.set(s.syncs))
+		s.synced = written
+		return s.trip(s.mark.set(written))
 	})
 }
 
@@ -219,7 +216,7 @@ func (v *view) Scan(from, to []byte, each func(key, value []byte) bool) error {
 		}
 		defer release(keys)
 		for ok := keys.First(); ok; ok = keys.Next() {
-			if string(keys.Key()) == syncsKey {
+			if string(keys.Key()) == tallyKey {
 				continue
 			}
 			if value, err := keys.ValueAndErr(); err != nil || !each(keys.Key(), value) {

@@ -34,6 +34,7 @@ func pebbleOptions(o Options, b *breaker) *pebble.Options {
 	options := &pebble.Options{
 		FS:     shield{o.FS, b},
 		Cache:  o.Cache.blocks,
+		Merger: tallyMerger,
 		Logger: pebbleLogger{o.Log, b},
 		// Named, so that a newer Pebble doesn't change the format unasked.
 		FormatMajorVersion: pebble.FormatTableFormatV6,
