@@ -1,0 +1,144 @@
+package admin
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"quorate/internal/bitcoin"
+)
+
+// metric describes one of ours. Each has the label "group", and then its own.
+type metric struct {
+	desc *prometheus.Desc
+	kind prometheus.ValueType
+}
+
+func gauge(name, help string, labels ...string) metric {
+	return metric{prometheus.NewDesc("quorate_"+name, help, append([]string{"group"}, labels...), nil), prometheus.GaugeValue}
+}
+
+func counter(name, help string, labels ...string) metric {
+	return metric{gauge(name+"_total", help, labels...).desc, prometheus.CounterValue}
+}
+
+var (
+	phase           = gauge("phase", "Always 1; the label is the signer's phase.", "phase")
+	ready           = gauge("ready", "Whether the signer takes clients' calls.")
+	signing         = gauge("signing", "Whether the signer signs committed templates.")
+	ledgerConnected = gauge("ledger_connected", "Whether the signer is following the ledger.")
+	quorum          = gauge("quorum", "Signers that the group needs to make progress.")
+	round           = gauge("round", "The signer's latest round.")
+	epoch           = gauge("epoch", "The latest epoch that the signer has run.")
+	queued          = gauge("queued_requests", "Requests at this signer that wait for a block.")
+	unsigned        = gauge("unsigned_templates", "Planned templates that the ledger has not shown yet.")
+	stageWait       = gauge("stage_wait_seconds", "The recent wait in each stage.", "stage")
+	signatures      = counter("signatures", "Inputs that this signer has signed.")
+	widened         = counter("signing_timeouts", "Times that signing was widened to more signers.")
+
+	peerConnected = gauge("peer_connected", "Whether the member can be reached; 1 for the signer itself.", "peer")
+	peerTimely    = gauge("peer_timely", "Whether the member's blocks are making their rounds.", "peer")
+	peerTwins     = gauge("peer_twins", "Whether the member has signed two blocks for one round.", "peer")
+	peerLag       = gauge("peer_lag_rounds", "Rounds since the member's latest block.", "peer")
+	peerBytes     = counter("peer_bytes", "Bytes of messages exchanged with the member.", "peer", "direction")
+
+	paused    = gauge("paused", "Whether the operators have paused payouts.")
+	position  = gauge("ledger_position", "Ledger entries that the treasury has applied.")
+	requests  = counter("requests", "Requests that have reached the status, or passed it.", "status")
+	conflicts = counter("conflicts", "Ids that were used again with other content.")
+	waiting   = gauge("waiting_requests", "Admitted requests that have no template yet.")
+	inFlight  = gauge("templates_in_flight", "Templates that are not yet confirmed.")
+	coins     = gauge("coins", "Confirmed coins that no template spends.")
+	funds     = gauge("funds_satoshis", "The treasury's funds.", "kind")
+	moved     = counter("moved_satoshis", "Money in and out.", "kind")
+	feeRate   = gauge("fee_rate_satoshis_per_vbyte", "The fee rate for new requests.")
+)
+
+func metricsHandler(groups func() []Group) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collector(groups),
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{
+		MaxRequestsInFlight: 4,
+		DisableCompression:  true, // it would run on the core that makes rounds
+	})
+}
+
+type collector func() []Group
+
+// Describe sends nothing, which lets the set of series change with the groups.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	for _, s := range survey(c()) {
+		emit := func(m metric, value float64, labels ...string) {
+			out <- prometheus.MustNewConstMetric(m.desc, m.kind, value, append([]string{s.Name}, labels...)...)
+		}
+		emit(phase, 1, s.Phase)
+		emit(ready, truth(s.Ready))
+		if s.Signer != nil {
+			collectSigner(s, emit)
+		}
+		if s.HasTreasury() {
+			collectTreasury(s, emit)
+		}
+	}
+}
+
+func collectSigner(s status, emit func(metric, float64, ...string)) {
+	emit(signing, truth(s.Signing))
+	emit(ledgerConnected, truth(s.LedgerConnected))
+	emit(quorum, float64(s.Signer.Charter().Quorum()))
+	emit(round, float64(s.Round))
+	emit(epoch, float64(s.Epoch))
+	emit(queued, float64(s.Queued))
+	emit(unsigned, float64(s.Unsigned))
+	emit(signatures, float64(s.Signatures))
+	emit(widened, float64(s.Widened))
+	for stage, wait := range s.Waits {
+		emit(stageWait, wait.Seconds(), stage)
+	}
+	for _, p := range s.Peers {
+		emit(peerConnected, truth(p.Connected), p.Name)
+		emit(peerTimely, truth(p.Timely), p.Name)
+		emit(peerTwins, truth(p.Twins), p.Name)
+		emit(peerLag, float64(p.Lag), p.Name)
+		emit(peerBytes, float64(p.Sent), p.Name, "sent")
+		emit(peerBytes, float64(p.Received), p.Name, "received")
+	}
+}
+
+func collectTreasury(s status, emit func(metric, float64, ...string)) {
+	t := s.Summary
+	emit(paused, truth(s.Paused))
+	emit(position, float64(t.Position))
+	for i, n := range passed(t.Totals) {
+		emit(requests, float64(n), stages[i].Ends.String())
+	}
+	emit(requests, float64(t.Totals.Refused), "refused")
+	emit(conflicts, float64(t.Totals.Conflicts))
+	emit(waiting, float64(t.Waiting))
+	emit(inFlight, float64(t.InFlight))
+	emit(coins, float64(t.Coins))
+	emit(feeRate, float64(t.FeeRate))
+	for kind, amount := range map[string]bitcoin.Amount{
+		"balance": t.Balance, "available": t.Available, "pending": t.Pending, "owed": t.Owed, "spendable": t.Spendable,
+	} {
+		emit(funds, float64(amount), kind)
+	}
+	emit(moved, float64(t.Totals.Deposited), "deposited")
+	emit(moved, float64(t.Totals.Paid), "paid")
+	emit(moved, float64(t.Totals.Fees), "fees")
+}
+
+func truth(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
