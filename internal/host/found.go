@@ -1,0 +1,107 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"quorate/internal/config"
+	"quorate/internal/ledger"
+	"quorate/internal/ledger/remote"
+	"quorate/internal/signer"
+)
+
+// ErrFounded means that a group's data folder is already in use.
+var ErrFounded = errors.New("the data folder is not empty, so there is nothing to found")
+
+// Found writes the start of a new group's history to the seat's data folder,
+// with the charter's opening coins, for which it waits on the ledger. An
+// interrupted call leaves nothing behind that a signer would use.
+//
+// It is for set-up only. A signer that lost its disk must start empty instead:
+// founded again, it would vouch to its peers that nothing has happened.
+func Found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Logger) error {
+	log = log.With("treasury", seat.Name)
+	folder := c.Folder(seat)
+	if entries, err := os.ReadDir(folder); len(entries) > 0 {
+		return fmt.Errorf("%s: %w", folder, ErrFounded)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var pool ledger.Ledger
+	if position := seat.Charter.Opening.Position; position > 0 {
+		client := remote.New(seat.Ledger.Address, seat.Ledger.Key)
+		defer client.Close()
+		pool = client.Treasury(seat.Charter.Wallet().Script())
+		if err := awaitPosition(ctx, pool, position, log); err != nil {
+			return err
+		}
+	}
+	// No treasury's name starts with a dot.
+	draft := filepath.Join(c.Data, ".founding-"+seat.Name)
+	if err := errors.Join(os.RemoveAll(draft), os.MkdirAll(draft, 0o700)); err != nil {
+		return err
+	}
+	due := every(progressInterval)
+	err := signer.Found(ctx, draft, seat.Charter, pool, func(coins uint64) {
+		if due() {
+			log.Info("importing the opening coins", "coins", coins)
+		}
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("found treasury %s: %w", seat.Name, err), os.RemoveAll(draft))
+	}
+	return publish(draft, folder)
+}
+
+// publish renames a finished folder, durably.
+func publish(draft, folder string) error {
+	if err := os.Remove(folder); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.Rename(draft, folder); err != nil {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(folder))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// awaitPosition waits for a ledger that may not have started, or caught up, yet.
+func awaitPosition(ctx context.Context, l ledger.Ledger, position uint64, log *slog.Logger) error {
+	for due := every(progressInterval); ; {
+		head, err := l.Head(ctx)
+		if err == nil && head >= position {
+			return nil
+		}
+		if due() {
+			log.Info("waiting for the ledger", "position", head, "want", position, "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(250 * time.Millisecond):
+		}
+	}
+}
+
+const progressInterval = 3 * time.Second
+
+// every returns a function that reports true at most once an interval.
+func every(interval time.Duration) func() bool {
+	last := time.Now()
+	return func() bool {
+		if time.Since(last) < interval {
+			return false
+		}
+		last = time.Now()
+		return true
+	}
+}

@@ -1,0 +1,130 @@
+// Package host is the signer process: many groups behind one peer port, one
+// API, one admin listener and one cache.
+//
+// Start at Run. Its goroutine alone starts and stops groups, so they come and
+// go one reload at a time; HTTP handlers only read the table of groups.
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+
+	"quorate/internal/config"
+	"quorate/internal/directory"
+	"quorate/internal/keys"
+	"quorate/internal/ledger/remote"
+	"quorate/internal/peer"
+	"quorate/internal/store"
+	"quorate/internal/tlsid"
+)
+
+// host is what the groups of a process share.
+type host struct {
+	config     *config.Config // as at the start; a reload changes only the groups
+	log        *slog.Logger
+	lock       *keys.Lock
+	network    *peer.Network
+	cache      *store.Cache
+	ledgers    map[string]*remote.Client
+	groups     table
+	identities tlsid.Keyring
+	ended      chan struct{} // a group has stopped
+}
+
+// Run serves the groups of a configuration file until ctx ends. A data folder
+// that is not empty replaces the file's. SIGHUP reads the file and the
+// directory again. Run fails if every group has stopped by itself.
+func Run(ctx context.Context, configFile, data string) (err error) {
+	hangup := make(chan os.Signal, 1)
+	signal.Notify(hangup, syscall.SIGHUP)
+	defer signal.Stop(hangup)
+
+	c, err := config.Load(configFile, data)
+	if err != nil {
+		return err
+	}
+	h := &host{config: c, log: newLogger(c), lock: c.Lock(), ledgers: map[string]*remote.Client{}, ended: make(chan struct{}, 1)}
+	// All that an operator can get wrong fails here, before any group has started.
+	first, err := h.unlock(c, c.Seats)
+	if err != nil {
+		return err
+	}
+	tuneRuntime(c)
+	web, err := h.listen()
+	if err != nil {
+		return err
+	}
+	if h.network, err = peer.Listen(c.PeerListen, h.log); err != nil {
+		web.close()
+		return fmt.Errorf("peer.listen: %w", err)
+	}
+	h.cache = store.NewCache(c.CacheBytes, max(1, len(first)))
+	defer func() {
+		web.close() // first, so that clients fail over at once
+		err = errors.Join(err, h.stop(h.groups.all()), h.network.Close())
+		h.cache.Close()
+		h.log.Info("stopped")
+	}()
+	h.start(first)
+	web.serve()
+	h.log.Info("serving", "groups", len(first), "peer", c.PeerListen, "api", c.API.Address, "admin", c.Admin.Address)
+
+	for {
+		if err := h.groups.allFailed(); err != nil {
+			return fmt.Errorf("no group is left: %w", err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-web.failed:
+			return err
+		case <-h.ended:
+			h.reap()
+		case <-hangup:
+			if err := h.reload(configFile, data); err != nil {
+				h.log.Error("reload refused; nothing changed", "error", err)
+			}
+		}
+	}
+}
+
+// ledger returns the client of a ledger node, which its treasuries share.
+func (h *host) ledger(e directory.Endpoint) *remote.Client {
+	id := e.Address + " " + string(e.Key)
+	if h.ledgers[id] == nil {
+		h.ledgers[id] = remote.New(e.Address, e.Key)
+	}
+	return h.ledgers[id]
+}
+
+func newLogger(c *config.Config) *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogJSON {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+// tuneRuntime sets what the Go runtime's own variables leave open.
+func tuneRuntime(c *config.Config) {
+	// With one P, a goroutine in fsync or in the C signing code holds up the
+	// network until the runtime notices. With two, the kernel shares the core.
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < 2 {
+		runtime.GOMAXPROCS(2)
+	}
+	// The live heap is small and the collector shares the signer's core, so
+	// collect rarely, and rely on the limit when a backlog makes the heap grow.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(c.MemoryBytes - c.CacheBytes*3/2) // the cache and the write buffers are outside the Go heap
+	}
+}

@@ -1,0 +1,112 @@
+package host
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"quorate/internal/admin"
+	"quorate/internal/api"
+	"quorate/internal/config"
+	"quorate/internal/tlsid"
+)
+
+// web is the process's HTTP servers. They listen first, so that a port in use
+// stops the process early, but serve only once the groups are in the table:
+// until then they would call a treasury unknown, or the process ready.
+type web struct {
+	servers   []*http.Server
+	listeners []net.Listener
+	failed    chan error
+}
+
+func (h *host) listen() (*web, error) {
+	w := &web{failed: make(chan error, 2)}
+	if err := h.addServer(w, h.config.API, api.Handler(h.findGroup)); err != nil {
+		return nil, fmt.Errorf("api.listen: %w", err)
+	}
+	if h.config.Admin.Address != "" {
+		if err := h.addServer(w, h.config.Admin, admin.Handler(h.adminGroups, h.config.AdminToken)); err != nil {
+			w.close()
+			return nil, fmt.Errorf("admin.listen: %w", err)
+		}
+	}
+	return w, nil
+}
+
+func (h *host) addServer(w *web, c config.Listener, handler http.Handler) error {
+	listener, err := net.Listen("tcp", c.Address)
+	if err != nil {
+		return err
+	}
+	if c.TLS {
+		listener = tls.NewListener(listener, h.serverTLS(c.Certificate))
+	}
+	// No read or write timeout: event streams are endless, and the handlers set their own deadlines.
+	w.listeners, w.servers = append(w.listeners, listener), append(w.servers, &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(h.log.Handler(), slog.LevelWarn),
+	})
+	return nil
+}
+
+// serverTLS proves an identity key to the clients that ask for one by name, as
+// the Go client does. The others get the operator's certificate, if there is one.
+func (h *host) serverTLS(own *tls.Certificate) *tls.Config {
+	c := h.identities.Server()
+	if own == nil {
+		return c
+	}
+	c.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		if identity, err := h.identities.Find(hello.ServerName); err == nil {
+			if key := identity.PrivateKey.(ed25519.PrivateKey); tlsid.Name(key.Public().(ed25519.PublicKey)) == hello.ServerName {
+				return identity, nil
+			}
+		}
+		return own, nil
+	}
+	return c
+}
+
+func (w *web) serve() {
+	for i, server := range w.servers {
+		go func() {
+			if err := server.Serve(w.listeners[i]); !errors.Is(err, http.ErrServerClosed) {
+				w.failed <- err
+			}
+		}()
+	}
+}
+
+// close drops the connections without draining them. A client can't tell that
+// from a crash, and does the right thing: it retries at another signer.
+func (w *web) close() {
+	for i, server := range w.servers {
+		_, _ = server.Close(), w.listeners[i].Close() // the second fails if the server had it
+	}
+}
+
+func (h *host) findGroup(address string) (api.Group, bool) {
+	s := h.groups.get(address).signer
+	return s, s != nil
+}
+
+func (h *host) adminGroups() []admin.Group {
+	var out []admin.Group
+	for _, g := range h.groups.all() {
+		if g.signer == nil {
+			out = append(out, admin.Group{Name: g.seat.Name, Problem: g.err.Error()})
+		} else {
+			out = append(out, admin.Group{Name: g.seat.Name, Signer: g.signer})
+		}
+	}
+	return out
+}
