@@ -200,11 +200,14 @@ func (r *run) playFaults(ctx context.Context, meter *usage.Meter) error {
 		return nil
 	}
 	for _, f := range r.Workload.Faults {
+		// A process takes its counters along when it dies. Reading them takes
+		// a while, which must not make the fault late.
+		if early := r.start.Add(f.At - 100*time.Millisecond); f.Action == workload.Kill && time.Now().Before(early) {
+			faults.SleepUntil(ctx, early)
+			meter.Sample()
+		}
 		if !faults.SleepUntil(ctx, r.start.Add(f.At)) {
 			return ctx.Err()
-		}
-		if f.Action == workload.Kill {
-			meter.Sample()
 		}
 		r.noteCrashes() // before a restart hides one
 		if err := r.injector.Apply(f); err != nil {

@@ -11,10 +11,12 @@ import (
 	"math/bits"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/bench/workload"
 	"quorate/internal/local"
@@ -22,55 +24,69 @@ import (
 
 // Injector applies faults to a local cluster, one at a time.
 type Injector struct {
-	cluster *local.Cluster
 	network *Network
 	backups string
-	killed  map[*local.Process]bool
-	paused  map[*local.Process]bool
+	signers []*process
+	ledgers []*process
 }
+
+// process remembers what faults have done to a process.
+type process struct {
+	*local.Process
+	killed, paused bool
+}
+
+func (p *process) down() bool { return p.killed || p.paused }
 
 // NewInjector returns an injector that keeps its backups in the given folder.
 // The cluster's signers must be routed through network if it is to apply
 // network faults.
 func NewInjector(cluster *local.Cluster, network *Network, backups string) *Injector {
-	return &Injector{cluster, network, backups, map[*local.Process]bool{}, map[*local.Process]bool{}}
+	in := &Injector{network: network, backups: backups}
+	for _, p := range cluster.Signers() {
+		in.signers = append(in.signers, &process{Process: p})
+	}
+	for _, p := range cluster.Ledgers() {
+		in.ledgers = append(in.ledgers, &process{Process: p})
+	}
+	return in
 }
 
-// Apply returns when the fault is in effect.
+// Apply returns when the fault is in effect. It hits all its targets at once.
 func (in *Injector) Apply(f workload.Fault) error {
 	if f.OnNetwork() {
 		in.network.apply(f)
 		return nil
 	}
-	var err error
+	var acts errgroup.Group
 	if f.Ledger {
-		for _, p := range in.cluster.Ledgers() {
-			err = errors.Join(err, in.act(f.Action, p, ""))
+		for _, p := range in.ledgers {
+			acts.Go(func() error { return p.act(f.Action, "") })
 		}
 	}
 	for _, s := range f.Signers {
-		err = errors.Join(err, in.act(f.Action, in.cluster.Signer(s), filepath.Join(in.backups, strconv.Itoa(s))))
+		acts.Go(func() error { return in.signers[s].act(f.Action, filepath.Join(in.backups, strconv.Itoa(s))) })
 	}
-	if err != nil {
+	if err := acts.Wait(); err != nil {
 		return fmt.Errorf("fault %q: %w", f, err)
 	}
 	return nil
 }
 
-func (in *Injector) act(action workload.Action, p *local.Process, backup string) error {
+func (p *process) act(action workload.Action, backup string) error {
 	running := p.PID() != 0
 	switch action {
 	case workload.Kill:
-		in.killed[p], in.paused[p] = in.killed[p] || running, false
+		p.killed, p.paused = p.killed || running, false
 		return p.Kill()
 	case workload.Restart:
-		in.killed[p] = false
+		p.killed = false
 		return p.Restart()
 	case workload.Pause, workload.Resume:
 		if !running {
 			return nil
 		}
-		if in.paused[p] = action == workload.Pause; in.paused[p] {
+		if p.paused = action == workload.Pause; p.paused {
 			return p.Pause()
 		}
 		return p.Resume()
@@ -78,11 +94,11 @@ func (in *Injector) act(action workload.Action, p *local.Process, backup string)
 		if !running {
 			return replaceDir(backup, p.DataDir())
 		}
-		err := freeze(p)
+		err := p.freeze()
 		if err == nil {
 			err = replaceDir(backup, p.DataDir())
 		}
-		if !in.paused[p] {
+		if !p.paused {
 			err = errors.Join(err, p.Resume())
 		}
 		return err
@@ -91,7 +107,7 @@ func (in *Injector) act(action workload.Action, p *local.Process, backup string)
 	}
 	// A process would go on using the files that it has open, so one that is
 	// running is killed for the swap and then started again.
-	in.paused[p] = false
+	p.paused = false
 	if err := errors.Join(p.Kill(), replaceDir(p.DataDir(), backup)); err != nil || !running {
 		return err
 	}
@@ -101,21 +117,16 @@ func (in *Injector) act(action workload.Action, p *local.Process, backup string)
 // Crashed returns the processes that have ended by themselves since the last
 // call. From then on they count as killed.
 func (in *Injector) Crashed() (crashed []*local.Process) {
-	for _, processes := range [][]*local.Process{in.cluster.Signers(), in.cluster.Ledgers()} {
-		for _, p := range processes {
-			if p.PID() == 0 && !in.killed[p] {
-				crashed, in.killed[p] = append(crashed, p), true
-			}
+	for _, p := range slices.Concat(in.signers, in.ledgers) {
+		if p.PID() == 0 && !p.killed {
+			crashed, p.killed = append(crashed, p.Process), true
 		}
 	}
 	return crashed
 }
 
 // LedgerDown reports whether a fault keeps the ledger from answering.
-func (in *Injector) LedgerDown() bool {
-	p := in.cluster.Ledger(0)
-	return in.killed[p] || in.paused[p]
-}
+func (in *Injector) LedgerDown() bool { return in.ledgers[0].down() }
 
 // Quorum reports whether the faults in effect leave a quorum of signers that
 // are awake and can all talk to each other.
@@ -124,9 +135,9 @@ func (in *Injector) Quorum() bool {
 	defer in.network.mu.Unlock()
 sets:
 	for set := range uint(1 << workload.Signers) {
-		for a, p := range in.cluster.Signers() {
+		for a, p := range in.signers {
 			for b := range workload.Signers {
-				if set>>a&(set>>b)&1 == 1 && (in.killed[p] || in.paused[p] || !in.network.links.open(a, b)) {
+				if set>>a&(set>>b)&1 == 1 && (p.down() || !in.network.links.open(a, b)) {
 					continue sets
 				}
 			}
@@ -140,7 +151,7 @@ sets:
 
 // freeze pauses a process and waits until every thread has stopped. SIGSTOP
 // alone returns while a write may still be under way.
-func freeze(p *local.Process) error {
+func (p *process) freeze() error {
 	if err := p.Pause(); err != nil {
 		return err
 	}
