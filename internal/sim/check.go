@@ -1,0 +1,265 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/catchup"
+	"quorate/internal/charter/chartertest"
+	"quorate/internal/order"
+	"quorate/internal/request"
+	"quorate/internal/store"
+	"quorate/internal/treasury"
+)
+
+// checker remembers what honest signers have done. What it knows of a request is in [withdrawal].
+type checker struct {
+	spender map[bitcoin.Outpoint]bitcoin.TxID // by the signatures of all honest signers
+	epochs  map[uint64][]byte
+	votes   map[uint64]treasury.Vote
+	blocks  map[place]made
+	// restored says that the whole group went back to a backup. It has then forgotten its promises,
+	// and only the ledger's record is checked.
+	restored bool
+}
+
+type place struct {
+	round  uint64
+	author int
+}
+
+type made struct {
+	hash [32]byte
+	at   time.Duration
+}
+
+func newChecker() checker {
+	return checker{
+		spender: map[bitcoin.Outpoint]bitcoin.TxID{}, epochs: map[uint64][]byte{},
+		votes: map[uint64]treasury.Vote{}, blocks: map[place]made{},
+	}
+}
+
+// payee returns the request that t pays, or nil if it pays only the treasury.
+func (w *world) payee(t *bitcoin.Template) (paid *version) {
+	for _, out := range t.Outputs {
+		if bytes.Equal(out.Script, w.group.Charter.Wallet().Script()) {
+			continue
+		}
+		v := w.clients.byScript[string(out.Script)]
+		if v == nil || v.amount != out.Amount || paid != nil {
+			w.fail("promise 1: %v pays %d to %x, which is not the one payment of a request", t.ID(), out.Amount, out.Script)
+			return nil
+		}
+		paid = v
+	}
+	return paid
+}
+
+// signed checks promises 1 and 2 against every signature that any honest signer has made, whether or
+// not it ever left that signer.
+func (w *world) signed(n *node, t *bitcoin.Template) {
+	if w.check.restored {
+		return
+	}
+	id := t.ID()
+	for _, in := range t.Inputs {
+		if other, ok := w.check.spender[in.Outpoint]; ok && other != id {
+			w.fail("promise 2: %v signed %v, but %v spends one of its coins", n, id, other)
+		}
+		w.check.spender[in.Outpoint] = id
+	}
+	if v := w.payee(t); v != nil {
+		if v.signed = true; v.status == request.Refused {
+			w.fail("promise 1: %v signed for %s, which was refused", n, v.id)
+		}
+		w.bind(n, v, id)
+	}
+}
+
+// bind checks that a request only ever has one content and one template.
+func (w *world) bind(n *node, v *version, id bitcoin.TxID) {
+	if v.chosen != nil && v.chosen != v {
+		w.fail("promise 1: %v gives %s other content than it had", n, v.id)
+	}
+	if v.chosen = v; id == (bitcoin.TxID{}) {
+		return
+	}
+	if v.txID != (bitcoin.TxID{}) && v.txID != id {
+		w.fail("promise 1: %v gives %s the template %v, after %v", n, v.id, id, v.txID)
+	}
+	v.txID = id
+}
+
+// accepted checks promise 1 against the ledger.
+func (w *world) accepted(t *bitcoin.Template) {
+	v := w.payee(t)
+	switch {
+	case v == nil && len(t.Inputs) > len(t.Outputs):
+		w.count("plan: coins consolidated")
+	case v == nil:
+		w.count("plan: coin split")
+	case v.paid:
+		w.fail("promise 1: the ledger accepted a second payment of %s", v.id)
+	default:
+		w.count("ledger: payment accepted")
+		v.paid = true
+	}
+}
+
+func (w *world) dropped(t *bitcoin.Template) {
+	if v := w.payee(t); v != nil {
+		v.paid = false
+	}
+}
+
+func (w *world) answered(n *node, items []*version, answers []request.Answer, before []request.Status) {
+	if len(answers) != len(items) {
+		w.fail("%v gave %d answers to %d items", n, len(answers), len(items))
+		return
+	}
+	for i, a := range answers {
+		if a.Err != nil || a.ID != items[i].id || a.Status == request.Unknown || a.Conflict == bytes.Equal(a.Script, items[i].script) {
+			w.fail("%v answered %s with %+v", n, items[i].id, a)
+		}
+		if a.Conflict {
+			w.count("status: conflict")
+		}
+		w.told(n, a.Record, before[i])
+	}
+}
+
+// told checks promise 4 on something that an honest signer tells a client. before is the furthest
+// status that any signer had told when the client asked.
+func (w *world) told(n *node, record request.Record, before request.Status) {
+	if w.check.restored {
+		return
+	}
+	if record.Status < before {
+		w.fail("promise 4: %v says that %s is %v, after it was %v", n, record.ID, record.Status, before)
+	}
+	if record.Status == request.Unknown {
+		return
+	}
+	v := w.clients.byScript[string(record.Script)]
+	if v == nil || v.id != record.ID || v.amount != record.Amount {
+		w.fail("%v tells of a request that nobody made: %+v", n, record)
+		return
+	}
+	w.bind(n, v, record.TxID)
+	switch refused := record.Status == request.Refused; {
+	case v.status != request.Unknown && refused != (v.status == request.Refused), refused && v.signed:
+		w.fail("promise 4: %v says that %s is %v, but it was %v or signed", n, v.id, record.Status, v.status)
+	case record.Status == request.Committed && record.TxID == bitcoin.TxID{},
+		record.Status == request.Submitted && !w.ledger.seen[record.TxID],
+		record.Status == request.Confirmed && !w.ledger.confirmed[record.TxID]:
+		w.fail("promise 4: %v says that %s is %v as %v, which is not so", n, v.id, record.Status, record.TxID)
+	case record.Status > v.status:
+		w.moved(n, v.withdrawal, record)
+	}
+}
+
+// moved follows up the first news of a status.
+func (w *world) moved(n *node, r *withdrawal, record request.Record) {
+	w.logf("%v says that %s is %v", n, r.id, record.Status)
+	if r.status == request.Unknown && w.oneIn(4) {
+		w.checkDurable(r)
+	}
+	if r.status = record.Status; r.status == request.Refused {
+		w.count("status: refused, " + string(record.Refusal))
+	}
+	if w.stormy && w.oneIn(6) { // now is when another signer is most likely to be behind
+		w.read(r)
+	}
+}
+
+// loseAll makes a crash lose every unsynced write.
+type loseAll struct{}
+
+func (loseAll) IntN(int) int { return 0 }
+
+// checkDurable checks promise 3: were the power to fail now, a quorum's disks would hold r. A liar,
+// or a signer whose disk was replaced since, may have been one of that quorum.
+func (w *world) checkDurable(r *withdrawal) {
+	w.count("disk: acknowledgement checked")
+	holders := 0
+	for _, n := range w.nodes[:w.size] {
+		if holders < w.quorum && (n.liar != nil || n.replacedAt >= r.madeAt || n.holds(r.id)) {
+			holders++
+		}
+	}
+	if holders < w.quorum {
+		w.fail("promise 3: %s is acknowledged, but synced on only %d disks", r.id, holders)
+	}
+}
+
+func (n *node) holds(id string) (found bool) {
+	disk, quoted := n.disk.Clone(), fmt.Appendf(nil, "%q", id)
+	disk.Crash(loseAll{})
+	must(disk.Blocks.Read(0, func(_ uint64, record []byte) bool {
+		found = bytes.Contains(record, quoted)
+		return !found
+	}))
+	if found {
+		return true
+	}
+	t, err := treasury.Open(disk.State, n.w.group.Charter)
+	if err != nil {
+		return false // it is empty, or holds part of a snapshot
+	}
+	record, err := t.Lookup(chartertest.RequesterName, id)
+	return err == nil && record.Status != request.Unknown
+}
+
+// madeBlock checks that a signer signs one block a round, unless a replaced disk made it forget,
+// and that it derives what the others do.
+func (w *world) madeBlock(n *node, b *order.Block) {
+	at := place{b.Round, b.Author}
+	earlier, again := w.check.blocks[at]
+	if earlier.hash == b.Hash || w.check.restored {
+		return
+	}
+	if again && earlier.at > n.replacedAt {
+		w.fail("order: %v signed two blocks in round %d", n, b.Round)
+	} else if again {
+		w.count("order: twin made by a replaced disk")
+	}
+	w.check.blocks[at] = made{b.Hash, w.now}
+	if n.diverged {
+		return
+	}
+	vote := payload(b).Vote
+	if other, ok := w.check.votes[vote.Epoch]; ok && other != vote {
+		w.fail("plan: %v derives another hash at epoch %d", n, vote.Epoch)
+	}
+	w.check.votes[vote.Epoch] = vote
+}
+
+// watchedHistory checks that all honest signers order the same blocks in each epoch.
+type watchedHistory struct {
+	store.Log
+	n *node
+}
+
+func (h watchedHistory) Append(epoch uint64, record []byte) error {
+	w := h.n.w
+	switch agreed, ok := w.check.epochs[epoch]; {
+	case h.n.liar != nil || w.check.restored:
+	case !ok:
+		w.check.epochs[epoch] = slices.Clone(record)
+		w.countEpoch(record)
+	case !bytes.Equal(agreed, record):
+		w.fail("order: %v orders other blocks in epoch %d", h.n, epoch)
+	}
+	return h.Log.Append(epoch, record)
+}
+
+func (w *world) countEpoch(record []byte) {
+	epochs, err := catchup.ReadEpochs(w.parser.Group, record)
+	must(err)
+	w.count("order: epoch")
+	w.Reached["order: slot skipped"] += w.size - epochs[0].Slots.Len()
+}

@@ -1,0 +1,269 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"quorate/internal/charter"
+	"quorate/internal/store/memstore"
+)
+
+const (
+	maxSkew      = 48 * time.Hour
+	longestFault = 12 * time.Second
+	// A storm ends at whichever of these comes first. Epochs are what a run's cost depends on.
+	stormEpochs = 200
+	stormTime   = 20 * time.Second
+)
+
+// fault strikes, and returns its repair, or nil if it needs none.
+type fault struct {
+	name   string
+	strike func(*world) (repair func())
+}
+
+var faults = []fault{
+	{"partition", (*world).partition},
+	{"signers cut off", (*world).isolate},
+	{"one-way cuts", (*world).cutOneWay},
+	{"slow signers", (*world).slowDown},
+	{"lossy network", (*world).loseMessages},
+	{"pause", (*world).pause},
+	{"crash", func(w *world) func() { return w.takeDown((*node).kill) }},
+	{"power loss", func(w *world) func() { return w.takeDown((*node).losePower) }},
+	{"clean stop", func(w *world) func() { return w.takeDown((*node).shutDown) }},
+	{"wrong clock", func(w *world) func() { return w.takeDown((*node).setClock) }},
+	{"power loss inside a disk operation", func(w *world) func() { return w.trip("", func() error { panic(powerCut{}) }) }},
+	{"failed fsync", func(w *world) func() { return w.trip(".sync", func() error { return errDisk }) }},
+	{"failed read or write", func(w *world) func() { return w.trip("", func() error { return errDisk }) }},
+	{"old disk", func(w *world) func() { return w.spoil((*node).restoreBackup) }},
+	{"empty disk", func(w *world) func() { return w.spoil(func(n *node) { n.replaceDisk(memstore.New()) }) }},
+	{"diverged state", func(w *world) func() { return w.spoil(func(n *node) { n.misreads = true }) }},
+	{"ledger down", (*world).stopLedger},
+	{"ledger slow or flaky", (*world).troubleLedger},
+	{"burst", (*world).burst},
+	{"rule change", (*world).amend},
+}
+
+// roundTime is about how long a round takes without faults.
+func (w *world) roundTime() time.Duration { return max(w.net.hop, 2*time.Millisecond) }
+
+// storm runs clients and faults together, and then repairs everything. Each run draws from only some
+// kinds of fault: with all of them at once, the group would mostly stand still.
+func (w *world) storm() {
+	w.stormy = true
+	w.startClients()
+	menu := []fault{pick(w, faults...)}
+	for range w.rng.IntN(8) {
+		menu = append(menu, pick(w, faults...))
+	}
+	var repairs []func()
+	w.every(pick[time.Duration](w, 8, 20, 50)*w.roundTime(), func() bool {
+		if !w.stormy || len(slices.DeleteFunc(slices.Clone(repairs), func(f func()) bool { return f == nil })) >= 4 {
+			return w.stormy
+		}
+		f, i := pick(w, menu...), len(repairs)
+		w.logf("fault %d: %s", i, f.name)
+		w.count("fault: " + f.name)
+		repairs = append(repairs, f.strike(w))
+		w.after(w.between(w.roundTime(), min(400*w.roundTime(), longestFault)*pick[time.Duration](w, 1, 1, 1, 8)), func() { w.repair(repairs, i) })
+		return true
+	})
+	w.every(40*w.roundTime(), func() bool {
+		if n := pick(w, w.nodes...); !n.faulty() {
+			n.backup = n.disk.Clone()
+		}
+		return w.stormy
+	})
+	first := w.Reached["order: epoch"]
+	w.playUntil(stormTime, func() bool { return w.Reached["order: epoch"] >= first+stormEpochs })
+	w.stormy = false
+	for i := range repairs {
+		w.repair(repairs, i)
+	}
+}
+
+func (w *world) repair(repairs []func(), i int) {
+	if repair := repairs[i]; repair != nil {
+		w.logf("fault %d ends", i)
+		repairs[i] = nil
+		repair()
+	}
+}
+
+// victims is usually a number that the group can do without, and sometimes any number.
+func (w *world) victims() []*node {
+	k := 1 + w.rng.IntN(max(w.size-w.quorum, 1))
+	if w.oneIn(3) {
+		k = pick(w, 1+w.rng.IntN(w.size), maxNodes)
+	}
+	chosen := w.someNodes(k)
+	return w.nodesWhere(func(n *node) bool { return chosen.Has(n.index) })
+}
+
+func (w *world) partition() func() {
+	side := w.someNodes(len(w.nodes) / 2)
+	for _, n := range w.nodes[w.size:] { // a liar is on both sides
+		if side = side.With(n.index); w.oneIn(2) {
+			side = side.Without(n.member)
+		} else {
+			side = side.With(n.member).Without(n.index)
+		}
+	}
+	w.logf("one side is %b", side)
+	return w.cut(func(from, to int) bool { return side.Has(from) != side.Has(to) })
+}
+
+func (w *world) isolate() func() {
+	lost, deaf, mute := w.someNodes(1+w.rng.IntN(max(w.size-w.quorum, 1))), !w.oneIn(4), !w.oneIn(4)
+	w.logf("%b are deaf %v, mute %v", lost, deaf, mute)
+	return w.cut(func(from, to int) bool { return mute && lost.Has(from) || deaf && lost.Has(to) })
+}
+
+func (w *world) cutOneWay() func() {
+	odds := pick(w, 3, 8)
+	return w.cut(func(int, int) bool { return w.oneIn(odds) })
+}
+
+func (w *world) slowDown() func() {
+	slow, extra := w.victims(), w.between(w.net.hop, 100*w.net.hop)
+	add := func(d time.Duration) {
+		for _, n := range slow {
+			for to := range maxNodes {
+				w.net.links[n.index][to].extra += d
+			}
+		}
+	}
+	add(extra)
+	return func() { add(-extra) }
+}
+
+func (w *world) loseMessages() func() {
+	percent := pick(w, 2, 10, 25)
+	w.net.lossy += percent
+	return func() { w.net.lossy -= percent }
+}
+
+func (w *world) pause() func() {
+	var paused []*process
+	for _, n := range w.victims() {
+		if p := n.process; p != nil {
+			w.logf("%v is paused", n)
+			p.pauses++
+			paused = append(paused, p)
+		}
+	}
+	return func() {
+		for _, p := range paused {
+			p.resume()
+		}
+	}
+}
+
+func (w *world) takeDown(stop func(*node)) func() {
+	down := w.victims()
+	for _, n := range down {
+		stop(n)
+	}
+	return func() {
+		for _, n := range down {
+			n.start()
+		}
+	}
+}
+
+func (n *node) shutDown() {
+	if p := n.process; p != nil {
+		p.run(func(time.Time) { _ = p.replica.Close() }) // a failure leaves what a crash would
+	}
+	n.kill()
+}
+
+// setClock takes a restart, because a running signer times itself by a clock that can't jump.
+func (n *node) setClock() {
+	n.kill()
+	n.skew = n.w.between(time.Millisecond, maxSkew) * pick[time.Duration](n.w, -1, 1)
+}
+
+// trip has one of the victims' coming disk operations, of those whose name ends in suffix, go wrong.
+// As on a real disk, everything after a failed write or sync fails too.
+func (w *world) trip(suffix string, wrong func() error) func() {
+	tripped := w.victims()
+	for _, n := range tripped {
+		left, broken := w.between(1, 200), false
+		n.disk.Hook = func(op string) error {
+			if strings.HasSuffix(op, suffix) {
+				left--
+			}
+			reading := strings.HasSuffix(op, ".get") || strings.HasSuffix(op, ".scan") || strings.HasSuffix(op, ".read")
+			if left != 0 && (!broken || reading) {
+				return nil
+			}
+			left, broken = -1, broken || !reading
+			w.logf("%v trips in %s", n, op)
+			return wrong()
+		}
+	}
+	return func() {
+		for _, n := range tripped {
+			if n.process != nil && n.disk.Hook != nil {
+				n.losePower()
+				n.start()
+			}
+			n.disk.Hook = nil
+		}
+	}
+}
+
+// faulty reports whether n counts against the number of liars that the group tolerates.
+func (n *node) faulty() bool { return n.liar != nil || n.unsound || n.misreads || n.diverged }
+
+// spoil harms one signer's state, if the fault model has room for that.
+func (w *world) spoil(harm func(*node)) func() {
+	n := pick(w, w.nodes[:w.size]...)
+	others := w.nodesWhere(func(o *node) bool { return o.faulty() && o != n && o.index < w.size })
+	if n.liar != nil || len(others) >= w.liars {
+		w.count("fault: withheld, to stay within the model")
+		return nil
+	}
+	w.logf("%v is harmed", n)
+	harm(n)
+	return n.start
+}
+
+func (n *node) restoreBackup() {
+	if n.backup != nil {
+		n.replaceDisk(n.backup.Clone())
+	}
+}
+
+func (w *world) stopLedger() func() {
+	w.ledger.outages++
+	w.ledger.restart(w.oneIn(2))
+	return func() { w.ledger.outages-- }
+}
+
+func (w *world) troubleLedger() func() {
+	slowness := w.between(w.net.hop, 2*time.Second)
+	w.ledger.slowness, w.ledger.flaky = slowness*time.Duration(w.rng.IntN(2)), !w.oneIn(3)
+	return func() { w.ledger.slowness, w.ledger.flaky = 0, false }
+}
+
+func (w *world) burst() func() {
+	if len(w.clients.requests) < 200 {
+		for range 6 {
+			w.makeRequests(20)
+		}
+	}
+	return nil
+}
+
+func (w *world) amend() func() {
+	if w.oneIn(2) {
+		w.changeRules(charter.SetPolicy)
+		return nil
+	}
+	w.changeRules(charter.Pause)
+	return func() { w.changeRules(charter.Resume) }
+}

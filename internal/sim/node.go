@@ -1,0 +1,327 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"quorate/internal/catchup"
+	"quorate/internal/cosign"
+	"quorate/internal/order"
+	"quorate/internal/replica"
+	"quorate/internal/request"
+	"quorate/internal/store/memstore"
+	"quorate/internal/treasury"
+)
+
+var (
+	firstDay = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	errDisk  = errors.New("simulated disk failure")
+)
+
+// powerCut is the panic that ends a process in the middle of a disk operation.
+type powerCut struct{}
+
+// node is a signer's machine.
+type node struct {
+	w             *world
+	index, member int
+	disk, backup  *memstore.Disk
+	process       *process // nil while it is down
+	liar          *liar    // nil if it is honest
+	skew          time.Duration
+	keptDown      bool
+
+	unsound    bool          // its disk is old or empty, and it has not recovered since
+	misreads   bool          // it will misread the next batch, as another version of the program might
+	diverged   bool          // it has, and still has that disk
+	replacedAt time.Duration // when its disk was last replaced; 0 if never
+}
+
+// process is one run of a signer. Events for a process that has ended are dropped.
+type process struct {
+	*node
+	replica   *replica.Replica
+	life      uint64
+	pauses    int
+	backlog   []func(time.Time) // what came during a pause
+	advancing bool              // a call of Advance is on the agenda
+	wake      time.Duration
+	following bool
+	cursor    uint64 // of its stream of events
+	phase     string
+}
+
+func (w *world) addNode(member int, disk *memstore.Disk) *node {
+	n := &node{w: w, index: len(w.nodes), member: member, disk: disk}
+	w.nodes = append(w.nodes, n)
+	n.start()
+	return n
+}
+
+func (n *node) String() string {
+	if n.liar != nil {
+		return fmt.Sprintf("liar %d (node %d)", n.member, n.index)
+	}
+	return fmt.Sprintf("signer %d", n.member)
+}
+
+func (n *node) clock() time.Time { return firstDay.Add(n.w.now + n.skew) }
+
+func (n *node) start() {
+	w := n.w
+	if n.process != nil || n.keptDown {
+		return
+	}
+	w.logf("%v starts", n)
+	p := &process{node: n, life: uint64(w.rng.Uint32())}
+	n.process = p
+	disk := n.disk.Disk
+	disk.History = watchedHistory{disk.History, n}
+	p.handle(func(now time.Time) {
+		var err error
+		p.replica, err = replica.Open(now, replica.Config{
+			Charter: w.group.Charter, Identity: w.group.Keys[n.member].Identity, Life: p.life,
+			Workers: 1, Limits: w.limits, Log: slog.New(slog.DiscardHandler),
+		}, disk)
+		if err != nil {
+			p.stopped(err)
+		}
+	})
+	for _, peer := range w.nodes {
+		w.connect(n, peer)
+	}
+}
+
+// kill ends the process. Its unsynced writes survive, until the power goes too.
+func (n *node) kill() {
+	p := n.process
+	n.process, n.disk.Hook = nil, nil
+	if p == nil || p.replica == nil || n.liar != nil {
+		return
+	}
+	n.w.logf("%v is down", n)
+	p.tally()
+}
+
+func (n *node) losePower() {
+	n.kill()
+	n.disk.Crash(n.w.rng)
+}
+
+// replaceDisk stops the node, and gives it an old or an empty disk.
+func (n *node) replaceDisk(disk *memstore.Disk) {
+	n.kill()
+	n.disk, n.unsound, n.diverged, n.misreads, n.replacedAt = disk, true, false, false, n.w.now
+}
+
+func (n *node) restartSoon() { n.w.after(n.w.between(n.w.net.hop, time.Second), n.start) }
+
+// tally adds the process's own counts to the run's.
+func (p *process) tally() {
+	r, reached := p.replica.Report(p.clock()), p.w.Reached
+	reached["order: lost block proposed again"] += int(r.Reproposed)
+	reached["order: twins seen"] += r.Twins.Len()
+	reached["catch-up: epoch replayed"] += int(r.Replayed)
+	reached["catch-up: snapshot taken"] += int(r.Snapshots)
+	reached["cosign: effort widened"] += int(r.Widened)
+	reached["cosign: bad signature found"] += int(r.Forged)
+	if r.Phase == "snapshot" && strings.HasPrefix(r.Detail, "received") {
+		reached["catch-up: snapshot interrupted"]++
+	}
+}
+
+func (p *process) alive() bool { return p.process == p }
+
+func (p *process) after(d time.Duration, event func(time.Time)) {
+	p.w.after(d, func() { p.handle(event) })
+}
+
+// handle gives the replica an event. Advance follows a little later, so events come in batches.
+func (p *process) handle(event func(time.Time)) {
+	if p.run(event) && !p.advancing {
+		p.advancing = true
+		p.w.after(p.w.upTo(p.w.net.hop/8), func() { p.run(p.advance) })
+	}
+}
+
+// run reports whether the event ran, and the process survived it.
+func (p *process) run(event func(time.Time)) (ran bool) {
+	if !p.alive() {
+		return false
+	}
+	if p.pauses > 0 {
+		p.backlog = append(p.backlog, event)
+		return false
+	}
+	defer func() {
+		if cause := recover(); cause == (powerCut{}) {
+			p.losePower()
+			p.restartSoon()
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	event(p.clock())
+	return p.alive()
+}
+
+func (p *process) resume() {
+	if p.pauses--; p.pauses == 0 {
+		backlog := p.backlog
+		p.backlog = nil
+		for _, event := range backlog {
+			p.handle(event)
+		}
+	}
+}
+
+func (p *process) advance(now time.Time) {
+	p.advancing = false
+	out, err := p.replica.Advance(now)
+	if err != nil {
+		p.stopped(err)
+		return
+	}
+	p.sendAll(out.Send)
+	p.work(out)
+	if p.liar == nil {
+		p.announce(out.Confirmed)
+	}
+	p.notePhase(now)
+	p.w.ledger.follow(p)
+
+	if at := p.w.now + out.Wake.Sub(now); !out.Wake.IsZero() && (p.wake <= p.w.now || at < p.wake) {
+		p.wake = at
+		p.w.after(at-p.w.now, func() {
+			if p.wake == at {
+				p.handle(func(time.Time) {})
+			}
+		})
+	}
+}
+
+// stopped does what the real signer and its supervisor do after a fatal error.
+func (p *process) stopped(err error) {
+	w := p.w
+	w.logf("%v stops: %v", p.node, err)
+	if p.replica != nil {
+		_ = p.replica.Close() // it repeats err
+	}
+	switch {
+	case errors.Is(err, errDisk):
+		w.count("disk: signer stopped on an error")
+		p.losePower()
+	case errors.Is(err, replica.ErrDiverged) && (p.diverged || p.liar != nil):
+		w.count("vote: diverged signer rebuilt")
+		p.replaceDisk(memstore.New())
+	default:
+		w.fail("%v stopped for no good reason: %v", p.node, err)
+	}
+	p.restartSoon()
+}
+
+func (p *process) notePhase(now time.Time) {
+	if !p.unsound && p.w.trace == nil && p.phase == "ready" && p.replica.Unavailable(now) == nil {
+		return
+	}
+	r := p.replica.Report(now)
+	if r.Phase != p.phase {
+		p.phase = r.Phase
+		p.w.logf("%v is %s at epoch %d, round %d: %s", p.node, r.Phase, r.Epoch, r.Round, r.Detail)
+	}
+	if r.Phase == "halted" && !p.w.check.restored && !p.diverged && p.liar == nil {
+		p.w.fail("progress: %v halted: %s", p.node, r.Detail)
+	}
+	p.unsound = p.unsound && !r.Ready
+}
+
+func (p *process) sendAll(messages []replica.Outgoing) {
+	for _, m := range messages {
+		if p.liar != nil {
+			p.liar.send(m.Peer, m.Data)
+			continue
+		}
+		p.w.send(p.node, m.Peer, m.Data)
+		if b, ok := p.w.net.lastMessage.(*order.Block); ok && b.Content.(*replica.Content).Life == p.life {
+			p.w.madeBlock(p.node, b)
+		}
+	}
+}
+
+// work carries out the jobs, each after a delay.
+func (p *process) work(out replica.Effects) {
+	w, r := p.w, p.replica
+	for _, job := range out.Sign {
+		signatures := make([]cosign.Signatures, len(job.Items))
+		for i, item := range job.Items {
+			if signatures[i] = sign(p.member, item.Template); p.liar == nil {
+				w.signed(p.node, item.Template)
+			}
+		}
+		p.after(w.upTo(2*time.Millisecond), func(time.Time) { r.Signed(job, signatures) })
+	}
+	for _, job := range out.Submit {
+		w.ledger.submit(p, job)
+	}
+	for _, job := range out.Check {
+		bad := make([]order.Set, len(job.Items))
+		for i, item := range job.Items {
+			_, bad[i] = verify(item)
+		}
+		p.after(w.upTo(2*time.Millisecond), func(now time.Time) { r.Checked(now, job, bad) })
+	}
+	for _, task := range out.Serve {
+		p.after(w.upTo(5*time.Millisecond), func(now time.Time) {
+			reply, err := task.Run()
+			r.Served(now, task, reply, err)
+		})
+	}
+}
+
+// announce plays a client that follows this signer's stream of events.
+func (p *process) announce(confirmed []treasury.Span) {
+	w, t := p.w, p.replica.Treasury()
+	for number := range replica.Numbers(confirmed...) {
+		if record, ok := p.replica.Confirmation(number); ok {
+			w.count("status: confirmed ahead of the order")
+			w.told(p.node, record, request.Unknown)
+		}
+	}
+	if t == nil || t.Cursor() <= p.cursor {
+		return
+	}
+	events, next, err := t.Events(p.cursor, treasury.Filter{Statuses: 0xff}, 1000)
+	if err != nil {
+		_, next = p.replica.ReadFailed(err), t.Cursor()
+	}
+	p.cursor = next
+	for _, e := range events {
+		if e.Deposit == nil {
+			w.told(p.node, e.Record, request.Unknown)
+		}
+	}
+}
+
+// perceive returns m as this node understands it.
+func (n *node) perceive(m replica.Message) replica.Message {
+	if q, ok := m.(catchup.Query); ok && n.liar != nil {
+		return n.liar.hear(q)
+	}
+	b, ok := m.(*order.Block)
+	if !ok || !n.misreads || len(payload(b).Batches) == 0 {
+		return m
+	}
+	n.misreads, n.diverged = false, true
+	block, c, p, batch := *b, *b.Content.(*replica.Content), *payload(b), *payload(b).Batches[0]
+	batch.Items = slices.Clone(batch.Items)
+	batch.Items[0].Amount++
+	p.Batches = append([]*request.Batch{&batch}, p.Batches[1:]...)
+	c.Payload, block.Content = &p, &c
+	return &block
+}
+
+func payload(b *order.Block) *treasury.Payload { return b.Content.(*replica.Content).Payload }

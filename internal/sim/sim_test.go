@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	seedRange   = flag.String("seeds", "", "run the seeds FROM:TO (TO is left out), or one seed, in place of the fixed set")
+	trace       = flag.Bool("trace", false, "print what happens; use it with one seed")
+	maxFailures = flag.Int("failures", 10, "stop after this many seeds have failed")
+)
+
+// quickSeeds is how many seeds, from 0 on, every run of the tests plays.
+const quickSeeds = 120
+
+// regressions are seeds that once found a bug.
+var regressions = []uint64{}
+
+func chosenSeeds(t *testing.T) (seeds []uint64) {
+	from, to := uint64(0), uint64(quickSeeds)
+	if *seedRange == "" {
+		seeds = slices.Clone(regressions)
+	} else if n, _ := fmt.Sscanf(*seedRange, "%d:%d", &from, &to); n == 1 {
+		to = from + 1
+	} else if n == 0 {
+		t.Fatalf("-seeds %q is neither a number nor FROM:TO", *seedRange)
+	}
+	for seed := from; seed < to; seed++ {
+		seeds = append(seeds, seed)
+	}
+	return seeds
+}
+
+func TestSeeds(t *testing.T) {
+	var out io.Writer
+	if *trace {
+		out = os.Stdout
+	}
+	seeds := chosenSeeds(t)
+	results := make([]Result, len(seeds))
+	var next, failures atomic.Int64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := int(next.Add(1) - 1); i < len(seeds) && int(failures.Load()) < *maxFailures; i = int(next.Add(1) - 1) {
+				if results[i] = Run(seeds[i], out); results[i].Err != nil {
+					failures.Add(1)
+					t.Errorf("seed %d: %v", seeds[i], results[i].Err)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	t.Log(summary(slices.DeleteFunc(results, func(r Result) bool { return r.Reached == nil })))
+}
+
+// summary is a table of how often each path was reached.
+func summary(results []Result) string {
+	times, seeds := map[string]int{}, map[string]int{}
+	var settled []time.Duration
+	for _, r := range results {
+		for path, n := range r.Reached {
+			times[path], seeds[path] = times[path]+n, seeds[path]+min(n, 1)
+		}
+		if r.Settled > 0 {
+			settled = append(settled, r.Settled)
+		}
+	}
+	var b strings.Builder
+	fmt.Fprintf(&b, "%d seeds\n| path | times | seeds |\n|---|---|---|\n", len(results))
+	for _, path := range slices.Sorted(maps.Keys(times)) {
+		fmt.Fprintf(&b, "| %s | %d | %d |\n", path, times[path], seeds[path])
+	}
+	if slices.Sort(settled); len(settled) > 0 {
+		fmt.Fprintf(&b, "all was paid after the faults within: p50 %v, p99 %v, max %v",
+			settled[len(settled)/2], settled[len(settled)*99/100], settled[len(settled)-1])
+	}
+	return b.String()
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	digests := map[uint32]bool{}
+	for seed := range uint64(10) {
+		var story strings.Builder
+		first, second := Run(seed, nil), Run(seed, &story)
+		if first.Digest != second.Digest || !maps.Equal(first.Reached, second.Reached) {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+		if digests[first.Digest] || story.Len() == 0 {
+			t.Errorf("seed %d left no trace of its own", seed)
+		}
+		digests[first.Digest] = true
+	}
+}
