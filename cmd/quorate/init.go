@@ -37,7 +37,7 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 				}
 				err := host.Found(cmd.Context(), c, seat, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 				if errors.Is(err, host.ErrFounded) {
-					return fmt.Errorf("%s: %w; just start the signer", c.Folder(seat), err)
+					return fmt.Errorf("%w; just start the signer", err)
 				} else if err != nil {
 					return err
 				}
