@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -207,4 +208,19 @@ func TestDeletingEverythingIsNotDamage(t *testing.T) {
 	if steps, err := stepsIn(o); steps != 0 || err != nil {
 		t.Fatalf("got %d steps, %v", steps, err)
 	}
+}
+
+func TestCompactionsKeepRunning(t *testing.T) {
+	f, err := Open("/data", small(t, vfs.NewMem()))
+	check(t, err)
+	for n := range 600 {
+		check(t, step(f.State, n))
+	}
+	db := f.State.(*pebbleKV).db
+	for deadline := time.Now().Add(time.Minute); db.Metrics().Levels[0].Sublevels > 4; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the backlog stays:\n%v", db.Metrics())
+		}
+	}
+	check(t, f.Close())
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -68,17 +69,40 @@ func pebbleOptions(o Options, b *breaker) *pebble.Options {
 	return options
 }
 
-// oneCompaction lets a store run one compaction at a time; Pebble asks again when one ends.
-// Pebble's own scheduler would wake ten times a second for every idle group.
-type oneCompaction struct{ running atomic.Bool }
+// oneCompaction lets a store run one compaction at a time. Pebble's own scheduler would wake ten
+// times a second for every idle group.
+//
+// Once refused, Pebble does not ask again: the slot has to be offered to it when it comes free.
+type oneCompaction struct {
+	requests atomic.Int64 // since the slot was last free; the first of them got it
 
-func (c *oneCompaction) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	return c.running.CompareAndSwap(false, true), c
+	offering sync.Mutex
+	db       pebble.DBForCompaction // nil once it is closing
 }
 
-func (c *oneCompaction) Done()                                           { c.running.Store(false) }
-func (*oneCompaction) Register(int, pebble.DBForCompaction)              {}
-func (*oneCompaction) Unregister()                                       {}
+func (c *oneCompaction) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	return c.requests.Add(1) == 1, c
+}
+
+func (c *oneCompaction) Done() {
+	c.offering.Lock()
+	defer c.offering.Unlock()
+	for c.db != nil {
+		// The offer is repeated if Pebble was refused while it was being made.
+		if seen := c.requests.Load(); c.db.Schedule(c) || c.requests.CompareAndSwap(seen, 0) {
+			return
+		}
+	}
+}
+
+func (c *oneCompaction) Register(_ int, db pebble.DBForCompaction) {
+	c.offering.Lock()
+	defer c.offering.Unlock()
+	c.db = db
+}
+
+func (c *oneCompaction) Unregister() { c.Register(0, nil) }
+
 func (*oneCompaction) UpdateGetAllowedWithoutPermission()                {}
 func (*oneCompaction) Started()                                          {}
 func (*oneCompaction) MeasureCPU(pebble.CompactionGoroutineKind)         {}
