@@ -1,8 +1,6 @@
 package treasury
 
 import (
-	"math"
-
 	"quorate/internal/bitcoin"
 	"quorate/internal/codec"
 	"quorate/internal/request"
@@ -11,7 +9,7 @@ import (
 
 const (
 	// RetainedEvents is how many of the latest events can be read. A paid request makes four.
-	RetainedEvents = 1 << 25
+	RetainedEvents = 1 << 24
 	eventsInPage   = 1024
 )
 
@@ -36,22 +34,26 @@ const (
 	outcome eventKind = eventKind(request.Received) // or Refused: the record says which
 )
 
-// An eventRun is one deposit, or the same event for consecutive requests. Requests move through
-// their statuses together, so the log costs next to nothing for each.
+// An eventRun is the same event for consecutive requests, or for consecutive deposits of its page.
+// Requests move through their statuses together, so the log costs next to nothing for each.
 type eventRun struct {
 	kind         eventKind
 	first, count uint64
-	coin         bitcoin.Coin
+}
+
+type eventPage struct {
+	runs     []eventRun
+	deposits []bitcoin.Coin
 }
 
 // eventLog numbers events from 0. A cursor is the number of events before it.
 type eventLog struct {
 	store *paged.Store
 	count uint64
-	last  []eventRun // the page that count falls in
+	last  eventPage // the page that count falls in
 	dirty bool
 
-	cached       []eventRun // the full page that was last written or read
+	cached       eventPage // the full page that was last written or read
 	cachedNumber uint64
 }
 
@@ -71,8 +73,8 @@ func (t *Treasury) Events(after uint64, f Filter, limit int) (events []Event, ne
 	}
 	next = after
 	for budget := scanBudget; next < t.events.count && budget > 0 && len(events) < limit; {
-		skip := next % eventsInPage
-		for _, run := range t.events.page(next / eventsInPage) {
+		page, skip := t.events.page(next/eventsInPage), next%eventsInPage
+		for _, run := range page.runs {
 			i := min(skip, run.count)
 			skip, budget = skip-i, budget-1
 			if !f.mayWant(run.kind) {
@@ -83,7 +85,7 @@ func (t *Treasury) Events(after uint64, f Filter, limit int) (events []Event, ne
 				if len(events) == limit {
 					return events, next, nil
 				}
-				if e := t.event(run, i); f.wants(&e) {
+				if e := t.event(page, run.kind, run.first+i); f.wants(&e) {
 					events = append(events, e)
 				}
 			}
@@ -92,12 +94,12 @@ func (t *Treasury) Events(after uint64, f Filter, limit int) (events []Event, ne
 	return events, next, nil
 }
 
-func (t *Treasury) event(run eventRun, i uint64) Event {
-	if run.kind == deposit {
-		return Event{Deposit: new(run.coin)}
+func (t *Treasury) event(page eventPage, kind eventKind, number uint64) Event {
+	if kind == deposit {
+		return Event{Deposit: new(page.deposits[number])}
 	}
-	r := t.records.get(run.first + i)
-	return Event{Record: t.describeAt(r, string(r.id), request.Status(run.kind))}
+	r := t.records.get(number)
+	return Event{Record: t.describeAt(r, string(r.id), request.Status(kind))}
 }
 
 func (f Filter) mayWant(kind eventKind) bool {
@@ -112,13 +114,14 @@ func (f Filter) wants(e *Event) bool {
 		f.Statuses>>e.Record.Status&1 == 1 && (f.Requester == "" || f.Requester == e.Record.Requester)
 }
 
-func (l *eventLog) addRequests(kind eventKind, first, count uint64) {
+func (l *eventLog) add(kind eventKind, first, count uint64) {
 	for count > 0 {
 		n := min(count, eventsInPage-l.count%eventsInPage)
-		if i := len(l.last) - 1; i >= 0 && l.last[i].kind == kind && l.last[i].first+l.last[i].count == first {
-			l.last[i].count += n
+		runs := l.last.runs
+		if i := len(runs) - 1; i >= 0 && runs[i].kind == kind && runs[i].first+runs[i].count == first {
+			runs[i].count += n
 		} else {
-			l.last = append(l.last, eventRun{kind: kind, first: first, count: n})
+			l.last.runs = append(runs, eventRun{kind, first, n})
 		}
 		l.grow(n)
 		first, count = first+n, count-n
@@ -126,8 +129,8 @@ func (l *eventLog) addRequests(kind eventKind, first, count uint64) {
 }
 
 func (l *eventLog) addDeposit(c bitcoin.Coin) {
-	l.last = append(l.last, eventRun{kind: deposit, count: 1, coin: c})
-	l.grow(1)
+	l.last.deposits = append(l.last.deposits, c)
+	l.add(deposit, uint64(len(l.last.deposits)-1), 1)
 }
 
 // grow counts n events that were put in the last page, and turns the page if it is full.
@@ -138,57 +141,49 @@ func (l *eventLog) grow(n uint64) {
 		return
 	}
 	l.write(number)
-	l.cached, l.cachedNumber, l.last = l.last, number, l.cached[:0]
+	l.cached, l.cachedNumber, l.last = l.last, number, eventPage{l.cached.runs[:0], l.cached.deposits[:0]}
 	if number >= RetainedEvents/eventsInPage {
 		l.store.Delete(eventKey(number - RetainedEvents/eventsInPage))
 	}
 }
 
-func (l *eventLog) page(number uint64) []eventRun {
+func (l *eventLog) page(number uint64) eventPage {
 	if number == l.count/eventsInPage {
 		return l.last
 	}
-	if l.cached == nil || l.cachedNumber != number {
+	if l.cached.runs == nil || l.cachedNumber != number {
 		l.cached, l.cachedNumber = l.read(number), number
 	}
 	return l.cached
 }
 
 func (l *eventLog) write(number uint64) {
-	var deposits []bitcoin.Coin
-	page := codec.AppendInt(nil, len(l.last))
-	for _, run := range l.last {
-		if page = append(page, byte(run.kind)); run.kind == deposit {
-			deposits = append(deposits, run.coin)
-		} else {
-			page = appendNumbers(page, run.first, run.count)
+	l.store.Write(eventKey(number), func(dst []byte) []byte {
+		dst = codec.AppendInt(dst, len(l.last.runs))
+		for _, run := range l.last.runs {
+			dst = appendNumbers(dst, uint64(run.kind), run.first, run.count)
 		}
-	}
-	l.store.Set(eventKey(number), bitcoin.AppendCoins(page, deposits))
+		return bitcoin.AppendCoins(dst, l.last.deposits)
+	})
 	l.dirty = false
 }
 
-func (l *eventLog) read(number uint64) (runs []eventRun) {
+func (l *eventLog) read(number uint64) (page eventPage) {
 	l.store.Read(eventKey(number), func(r *codec.Reader) {
-		runs = readList(r, eventsInPage, 1, func(r *codec.Reader) eventRun {
-			kind := eventKind(r.Int(int(request.Confirmed)))
-			if kind == deposit {
-				return eventRun{count: 1}
+		var events, deposits uint64
+		page.runs = readList(r, eventsInPage, 3, func(r *codec.Reader) eventRun {
+			run := eventRun{eventKind(r.Int(int(request.Confirmed))), r.Uvarint(), uint64(r.Int(eventsInPage))}
+			if events += run.count; run.kind == deposit {
+				deposits = max(deposits, min(run.first, eventsInPage)+run.count)
 			}
-			return eventRun{kind: kind, first: uint64(r.Int(math.MaxInt)), count: uint64(r.Int(eventsInPage))}
+			return run
 		})
-		deposits, count := bitcoin.ReadCoins(r, eventsInPage), uint64(0)
-		for i := range runs {
-			if runs[i].kind == deposit && len(deposits) > 0 {
-				runs[i].coin, deposits = deposits[0], deposits[1:]
-			}
-			count += runs[i].count
-		}
-		if count != min(l.count-number*eventsInPage, eventsInPage) {
-			r.Fail("%d events", count)
+		page.deposits = bitcoin.ReadCoins(r, eventsInPage)
+		if events != min(l.count-number*eventsInPage, eventsInPage) || deposits != uint64(len(page.deposits)) {
+			r.Fail("%d events, of which %d are deposits", events, deposits)
 		}
 	})
-	return runs
+	return page
 }
 
 func (l *eventLog) save(dst []byte) []byte {

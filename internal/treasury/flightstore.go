@@ -31,7 +31,7 @@ func (t *Treasury) saveFlights(dst []byte) []byte {
 		}
 		held := p.flights[:min(fs.next-p.first, flightsInPage)]
 		if p.first+uint64(len(held)) > fs.nextSave {
-			t.store.Set(templatesKey(p.first), appendTemplates(make([]byte, 0, 52*len(held)), held))
+			t.store.Write(templatesKey(p.first), func(dst []byte) []byte { return appendTemplates(dst, held) })
 		}
 		marks := appendNumbers(make([]byte, 0, 256), p.submitted, p.confirmed)
 		marks = appendNumbers(marks, p.seen[:t.charter.Size()]...)

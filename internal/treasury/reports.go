@@ -28,6 +28,7 @@ type feed struct {
 	tallies  map[uint64]*tally // by position, within ReportWindow of it
 	changed  map[uint64]bool   // the tallies that differ from their page
 	more     bool              // the last epoch ran out of budget
+	scratch  []byte
 }
 
 // A tally collects the reports of one position. Until enough match it holds only digests, so a
@@ -57,11 +58,11 @@ func (t *Treasury) noteReport(author int, r *Report) {
 	} else if tl.vouched {
 		return
 	}
-	entry := r.append(nil)
+	f.scratch = r.append(f.scratch[:0])
 	f.changed[r.Position] = true
-	if tl.add(claim{author, sha256.Sum256(entry)}) >= t.charter.Vouchers() {
+	if tl.add(claim{author, sha256.Sum256(f.scratch)}) >= t.charter.Vouchers() {
 		*tl = tally{vouched: true}
-		t.store.Set(entryKey(r.Position), entry)
+		t.store.Set(entryKey(r.Position), slices.Clone(f.scratch))
 	}
 }
 

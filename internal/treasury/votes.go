@@ -60,7 +60,7 @@ func (t *Treasury) countVotes(in []Input) {
 	}
 	from, to := c.marks[0], c.marks[i]
 	c.marks = slices.Delete(c.marks, 0, i)
-	t.events.addRequests(outcome, from.requests+1, to.requests-from.requests)
+	t.events.add(outcome, from.requests+1, to.requests-from.requests)
 	for n := from.Templates; n < to.Templates; n++ {
 		t.advance(t.flights.get(n), request.Received, request.Committed)
 	}
@@ -72,7 +72,7 @@ func (t *Treasury) advance(f *flight, from, to request.Status) {
 	if f.request != 0 {
 		*t.totals.of(from)--
 		*t.totals.of(to)++
-		t.events.addRequests(eventKind(to), f.request, 1)
+		t.events.add(eventKind(to), f.request, 1)
 	}
 }
 

@@ -3,14 +3,22 @@ package ids
 import "encoding/binary"
 
 const (
-	filterSize = 2 * segmentIDs // 16 bits an id
-	lineWords  = 4
-	lineSize   = 8 * lineWords
+	lineWords = 4
+	lineSize  = 8 * lineWords
 )
 
 // A filter is a split-block Bloom filter: a hash sets two bits in each word of one line. A probe
-// so costs one cache miss, and about one in 750 is a false alarm.
-type filter [filterSize]byte
+// so costs one cache miss. Its size is a power of two.
+type filter []byte
+
+// filterBytes returns the size of a level's filters for each id. A false alarm costs the same in
+// any run, and the lower levels have half of the runs but few of the ids, so they get more.
+func filterBytes(level int) int {
+	if level < 3 {
+		return 4
+	}
+	return 2
+}
 
 type mask [lineWords]uint64
 
@@ -24,18 +32,18 @@ func maskOf(hash uint64) (m mask) {
 	return m
 }
 
-func (f *filter) line(hash uint64) *[lineSize]byte {
-	return (*[lineSize]byte)(f[hash%(filterSize/lineSize)*lineSize:])
+func (f filter) line(hash uint64) *[lineSize]byte {
+	return (*[lineSize]byte)(f[hash*lineSize&uint64(len(f)-1):])
 }
 
-func (f *filter) add(hash uint64) {
+func (f filter) add(hash uint64) {
 	line := f.line(hash)
 	for i, bits := range maskOf(hash) {
 		binary.LittleEndian.PutUint64(line[8*i:], binary.LittleEndian.Uint64(line[8*i:])|bits)
 	}
 }
 
-func (f *filter) mayHold(hash uint64, m mask) bool {
+func (f filter) mayHold(hash uint64, m mask) bool {
 	line := f.line(hash)
 	var missing uint64
 	for i := range m {

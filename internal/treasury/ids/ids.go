@@ -22,12 +22,13 @@ import (
 )
 
 const (
-	tableBits    = 16  // a table, and so a run of level 0, holds 2^tableBits ids
-	levels       = 8   // runs of the last level are never merged; an offset in one fits 32 bits
-	idsPerStep   = 128 // each merge takes a step whenever this many ids have been added
-	hashesInPage = 256 // the table's hashes are logged in pages of this many
+	tableBits    = 16   // a table, and so a run of level 0, holds 2^tableBits ids
+	levels       = 8    // runs of the last level are never merged; an offset in one fits 32 bits
+	idsPerStep   = 2048 // each merge takes a step whenever this many ids have been added...
+	stepSegments = 16   // ...and writes this many segments
+	hashesInPage = 256  // the table's hashes are logged in pages of this many
 
-	// filterBudget caps the filters in memory, at 2 bytes an id. Past it, a look-up reads a page
+	// filterBudget caps the filters in memory, which take about 2 bytes an id. Past it, a look-up reads a page
 	// for each run whose filter did not fit.
 	filterBudget = 384 << 20
 )
@@ -131,7 +132,7 @@ func (x *Index) runSize(level int) uint64 { return 1 << (x.tableBits + level*fan
 // the time that its own merge takes, after those of the levels below.
 func (x *Index) lag(level int) (ids uint64) {
 	for l := 1; l <= level; l++ {
-		ids += x.runSize(l) / segmentIDs * idsPerStep
+		ids += x.runSize(l) / (stepSegments * segmentIDs) * idsPerStep
 	}
 	return ids
 }
@@ -149,9 +150,7 @@ func (x *Index) seal() {
 		b := r.blockOf(hash)
 		blocks[b] = appendEntry(blocks[b], hash, uint32(offset))
 	}
-	for segment := range r.filters {
-		x.writeSegment(r, uint64(segment), blocks[segment*fanIn:][:fanIn])
-	}
+	x.writeSegments(r, 0, blocks)
 	x.runs[0] = append(x.runs[0], r)
 	x.store.Drop(x.logKey(r.first), x.logKey(x.count))
 	x.table.reset()
@@ -170,16 +169,18 @@ func (x *Index) merge(level int) {
 	if x.count <= start {
 		return
 	}
-	segment := (x.count-start)/idsPerStep - 1
+	segment := ((x.count-start)/idsPerStep - 1) * stepSegments
 	r, sources := x.place(level, n), x.runs[level-1][:fanIn]
-	blocks := newBlocks(fanIn)
+	blocks := newBlocks(stepSegments * fanIn)
 	for _, source := range sources {
-		for hash, offset := range entries(x.store.Get(source.blockKey(segment))) {
-			b := r.blockOf(hash) % fanIn
-			blocks[b] = appendEntry(blocks[b], hash, offset+uint32(source.first-r.first))
+		for _, block := range x.store.GetRange(source.blockKey(segment), stepSegments) {
+			for hash, offset := range entries(block) {
+				b := r.blockOf(hash) % (stepSegments * fanIn)
+				blocks[b] = appendEntry(blocks[b], hash, offset+uint32(source.first-r.first))
+			}
 		}
 	}
-	x.writeSegment(&r, segment, blocks)
+	x.writeSegments(&r, segment, blocks)
 	if done {
 		for _, source := range sources {
 			x.drop(source)

@@ -27,8 +27,13 @@ type Key struct {
 	Page  uint64
 }
 
+const keySize = 1 + 2 + 8
+
+// Plus returns the key of the page that comes n later.
+func (k Key) Plus(n uint64) Key { return Key{k.Space, k.Part, k.Page + n} }
+
 func (k Key) bytes() []byte {
-	b := append(make([]byte, 0, 11), k.Space)
+	b := append(make([]byte, 0, keySize), k.Space)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(b, k.Part), k.Page)
 }
 
@@ -42,6 +47,7 @@ type Store struct {
 	pending map[Key][]byte // nil deletes the page
 	dropped [][2]Key
 	size    int
+	scratch []byte
 }
 
 // New returns a Store over kv.
@@ -68,9 +74,43 @@ func (s *Store) Get(k Key) []byte {
 	return page
 }
 
+// GetRange returns n consecutive pages that must exist, from the given one on. Finding a page
+// costs the store far more than reading the next, so this is much cheaper than n calls of Get.
+func (s *Store) GetRange(from Key, n uint64) [][]byte {
+	pages, missing := make([][]byte, n), 0
+	for i := range pages {
+		if pages[i] = s.pending[from.Plus(uint64(i))]; pages[i] == nil {
+			missing++
+		}
+	}
+	if missing > 1 {
+		err := s.kv.Scan(from.bytes(), from.Plus(n).bytes(), func(key, value []byte) bool {
+			if len(key) != keySize {
+				return true
+			}
+			if page := &pages[binary.BigEndian.Uint64(key[3:])-from.Page]; *page == nil {
+				*page, missing = append([]byte{}, value...), missing-1
+			}
+			return missing > 0
+		})
+		if err != nil {
+			panic(fault{err})
+		}
+	}
+	for i := range pages {
+		if pages[i] == nil {
+			pages[i] = s.Get(from.Plus(uint64(i)))
+		}
+	}
+	return pages
+}
+
 // Read decodes a page that must exist. The decoder must consume all of it.
-func (s *Store) Read(k Key, decode func(*codec.Reader)) {
-	r := codec.NewReader(s.Get(k))
+func (s *Store) Read(k Key, decode func(*codec.Reader)) { Decode(k, s.Get(k), decode) }
+
+// Decode is like [Store.Read] for a page that is at hand.
+func Decode(k Key, page []byte, decode func(*codec.Reader)) {
+	r := codec.NewReader(page)
 	decode(r)
 	if err := r.Close(); err != nil {
 		Corrupt("page %v: %v", k, err)
@@ -81,6 +121,12 @@ func (s *Store) Read(k Key, decode func(*codec.Reader)) {
 func (s *Store) Set(k Key, page []byte) {
 	s.pending[k] = page
 	s.size += len(page)
+}
+
+// Write sets a page to what encode appends.
+func (s *Store) Write(k Key, encode func(dst []byte) []byte) {
+	s.scratch = encode(s.scratch[:0])
+	s.Set(k, append(make([]byte, 0, len(s.scratch)), s.scratch...))
 }
 
 // Delete removes a page.

@@ -1,0 +1,110 @@
+package treasury_test
+
+import (
+	"flag"
+	"io/fs"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"quorate/internal/store"
+	"quorate/internal/treasury/treasurytest"
+)
+
+var (
+	benchCoins = flag.Int("coins", 300_000, "the benchmark's opening coins")
+	benchPast  = flag.Int("past", 0, "requests paid before the benchmark starts")
+	benchDelay = flag.Uint64("delay", 200, "epochs until the benchmark's ledger confirms")
+)
+
+// BenchmarkRequest takes requests from admission to confirmation on a real store, as at 20,000 a
+// second: 100 in an epoch, and a flush every 50 epochs. Run it on one core, and with a fixed count:
+//
+//	taskset -c 0 go test ./internal/treasury -run - -bench Request -benchtime 5000000x -coins 30000000
+//
+// The CPU figure is the whole process's, so it takes in compaction and garbage collection.
+func BenchmarkRequest(b *testing.B) {
+	const perEpoch, flushEvery = 100, 50
+	dir, cache := b.TempDir(), store.NewCache(64<<20, 1)
+	defer cache.Close()
+	open := func() *store.Folder { return must(store.Open(dir, store.Options{Cache: cache})) }
+	folder, start := open(), time.Now()
+	w, load := treasurytest.New(folder.State, treasurytest.MoneyPotCoins(*benchCoins)), treasurytest.NewLoad(1)
+	w.ConfirmAfter = *benchDelay
+	imported := time.Since(start)
+	var pauses []time.Duration
+	var batch store.Batch
+	epoch := func() {
+		load.Add(w, perEpoch)
+		start := time.Now()
+		if w.Step(); w.Epoch%flushEvery == 0 {
+			batch.Reset()
+			check(w.Flush(&batch))
+		}
+		pauses = append(pauses, time.Since(start))
+	}
+	for range *benchPast / perEpoch {
+		epoch()
+	}
+	check(w.Flush(nil))
+	check(folder.Close())
+
+	start = time.Now()
+	folder = open()
+	defer func() { check(folder.Close()) }()
+	w.KV = folder.State
+	w.Reopen()
+	epoch()
+	restart := time.Since(start)
+
+	pauses, before, cpu := nil, w.Summary().Totals, processTime()
+	for i := 0; b.Loop(); i++ {
+		if i%perEpoch == 0 {
+			epoch()
+		}
+	}
+	cpu, after := processTime()-cpu, w.Summary().Totals
+	slices.Sort(pauses)
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(cpu)/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(float64(after.Inputs-before.Inputs)/float64(max(after.Templates-before.Templates, 1)), "inputs/tx")
+	b.ReportMetric(pauses[len(pauses)*99/100].Seconds()*1000, "p99-epoch-ms")
+	b.ReportMetric(pauses[len(pauses)-1].Seconds()*1000, "max-epoch-ms")
+	b.ReportMetric(imported.Seconds(), "import-s")
+	b.ReportMetric(restart.Seconds(), "restart-s")
+	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
+	b.ReportMetric(float64(folderSize(dir)>>20), "disk-MiB")
+	b.ReportMetric(float64(w.Summary().Coins), "coins")
+}
+
+func processTime() time.Duration {
+	var usage syscall.Rusage
+	check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func folderSize(dir string) (size int64) {
+	check(filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if info, gone := entry.Info(); gone == nil {
+			size += info.Size()
+		}
+		return err
+	}))
+	return size
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
