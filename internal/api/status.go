@@ -77,9 +77,9 @@ func (c *call) records(requester string, ids []string) ([]request.Record, error)
 
 // nextStep is why a request waits when the treasury knows of no special reason.
 var nextStep = map[request.Status]string{
-	request.Received:  "for a quorum's vote on its template",
-	request.Committed: "for signatures, and for the ledger to take its transaction",
-	request.Submitted: "for the ledger to confirm its transaction",
+	request.Received:  "a quorum has yet to vote for its template",
+	request.Committed: "its transaction is being signed, or is on its way to the ledger",
+	request.Submitted: "the ledger has yet to confirm its transaction",
 }
 
 // wait is the status that a call wants its requests to reach, and how long it gives them.
