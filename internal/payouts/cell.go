@@ -1,6 +1,7 @@
 package payouts
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -21,9 +22,9 @@ var (
 	// damagedID matches what a spreadsheet leaves of an id that it took for something else.
 	damagedID = regexp.MustCompile(`(?i)^(` +
 		`-?\d+([.,]\d+)?e[+-]\d+|` + // 1.23457E+11
-		`\d{15}0+|` + // a long number, cut to 15 digits
 		`-?\d+[.,]\d+|\d{1,3}([., ']\d{3})+([.,]\d+)?|` + // 1001.0 and 1,001
-		`\d{1,2}[/.]\d{1,2}[/.]\d{2,4}( [\d:]+( ?[ap]m)?)?|(\d{1,2}[-. ]+)?` + month + `([- ]\d{2,4})?|` + // 1/2/2024, 2-Jan, Mar-24
+		`\d{1,2}[/.]\d{1,2}[/.]\d{2,4}( [\d:]+( ?[ap]m)?)?|` + // 1/2/2024
+		`\d{1,2}[-. ]+` + month + `([- ]\d{2,4})?|` + month + `[- ]\d{2}|` + // 2-Jan and Mar-24
 		`#+|#[a-z/0]+[!?]|#n/a|err:\d+)$`)
 
 	shortNumber = regexp.MustCompile(`^[1-9]\d{0,10}$`)
@@ -41,7 +42,9 @@ func ParseAmount(text string) (int64, error) {
 	groups := clearAmount.FindStringSubmatch(text)
 	switch {
 	case text == "":
-		return 0, fmt.Errorf("missing")
+		return 0, errors.New("missing")
+	case groups == nil && strings.Contains(text, "E+"):
+		return 0, fmt.Errorf("%q may have lost digits; format the column as a number without decimals", text)
 	case groups == nil && strings.ContainsAny(text, ".,"):
 		return 0, fmt.Errorf("%q is ambiguous; write whole satoshis in digits alone, such as 150000", text)
 	case groups == nil:
@@ -81,7 +84,39 @@ func parseID(cell string) (string, error) {
 		return strings.ReplaceAll(formula[:len(formula)-1], `""`, `"`), nil
 	}
 	if damagedID.MatchString(cell) {
-		return "", fmt.Errorf("%q looks like an id that a spreadsheet has changed, and might be paid twice; restore it, or write '%s if it is right", cell, cell)
+		return "", damaged(cell)
 	}
 	return cell, nil
+}
+
+// spreadsheetDigits is how many digits of a number a spreadsheet keeps. The rest become zeros.
+const spreadsheetDigits = 15
+
+// longIDs watches for ids that were rounded as numbers. One id that ends in zeros may be chance,
+// but not most of them.
+type longIDs struct {
+	count   int
+	rounded []Row
+}
+
+func (l *longIDs) see(row Row, cell string) {
+	if cell = strings.TrimSpace(cell); len(cell) > spreadsheetDigits && isDigits(cell) {
+		if l.count++; strings.Trim(cell[spreadsheetDigits:], "0") == "" {
+			l.rounded = append(l.rounded, row)
+		}
+	}
+}
+
+func (l *longIDs) report(problems *Problems) {
+	if 2*len(l.rounded) > l.count {
+		for _, row := range l.rounded {
+			problems.add(row.Line, "id: %v", damaged(row.ID))
+		}
+	}
+}
+
+func isDigits(text string) bool { return strings.Trim(text, "0123456789") == "" }
+
+func damaged(id string) error {
+	return fmt.Errorf("%q looks like an id that a spreadsheet has changed, and might be paid twice; restore it, or write '%s if it is right", id, id)
 }

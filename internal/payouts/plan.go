@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -61,7 +60,7 @@ func Prepare(ctx context.Context, c Client, rows []Row) (*Plan, error) {
 		if known := results[i]; known.Status == client.Unknown {
 			p.New++
 			p.NewAmount = min(p.NewAmount+row.Amount, int64(bitcoin.MaxAmount)+1)
-			if strings.Trim(row.ID, "0123456789") == "" {
+			if isDigits(row.ID) {
 				numbered = append(numbered, row)
 			}
 		} else if !p.same(row, known) {

@@ -143,6 +143,7 @@ func newReader(data []byte, separator rune) *csv.Reader {
 func (h header) readRows(body []byte, network bitcoin.Network) ([]Row, error) {
 	var rows []Row
 	var problems Problems
+	var long longIDs
 	lineOf := map[string]int{}
 	for r := newReader(body, h.separator); ; {
 		cells, err := r.Read()
@@ -161,10 +162,14 @@ func (h header) readRows(body []byte, network bitcoin.Network) ([]Row, error) {
 			problems.add(line, "%v", err)
 		} else if first, twice := lineOf[w.ID]; twice {
 			problems.add(line, "the id %q is also in row %d", w.ID, first)
-		} else if lineOf[w.ID], rows = line, append(rows, Row{line, w}); len(rows) > MaxRows {
+		} else if len(rows) == MaxRows {
 			return nil, fmt.Errorf("the file has more than %d payouts; split it", MaxRows)
+		} else {
+			lineOf[w.ID], rows = line, append(rows, Row{line, w})
+			long.see(Row{line, w}, cells[h.id])
 		}
 	}
+	long.report(&problems)
 	if err := problems.err(); err != nil {
 		return nil, err
 	}

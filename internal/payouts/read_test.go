@@ -99,12 +99,25 @@ func TestParseAmount(t *testing.T) {
 }
 
 func TestDamagedIDsAreRefusedUnlessMarked(t *testing.T) {
-	for _, id := range []string{"1.23457E+11", "1,2E+15", "1E+05", "1234567890123450000", "1001.0", "1,001", "2-Jan", "Mar-24", "1/2/2024", "02.01.2024", "#NAME?", "####"} {
+	for _, id := range []string{"1.23457E+11", "1,2E+15", "1E+05", "1001.0", "1,001", "2-Jan", "Mar-24", "1/2/2024", "02.01.2024", "#NAME?", "####"} {
 		if _, err := parseID(id); err == nil {
 			t.Errorf("%q passed", id)
 		}
 		if got, err := parseID("'" + id); got != id || err != nil {
 			t.Errorf("'%s: %q, %v", id, got, err)
+		}
+	}
+}
+
+func TestLongIDsAreRefusedWhenMostAreRounded(t *testing.T) {
+	for ids, ok := range map[string]bool{
+		"1234567890123450000":                                false,
+		"1234567890123450 2234567890123450 3234567890123456": false,
+		"1234567890123450 2234567890123451 3234567890123456": true,
+		"'1234567890123450000 may-001 123456789012340":       true,
+	} {
+		if _, err := read("id,address,amount\n" + strings.ReplaceAll(ids+" ", " ", ",$A,1000\n")); (err == nil) != ok {
+			t.Errorf("%s: %v", ids, err)
 		}
 	}
 }
