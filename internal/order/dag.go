@@ -11,6 +11,9 @@ const (
 	minCharge    = 4 << 10
 	// minWindow is the least number of rounds past the top for which blocks are kept waiting.
 	minWindow = 16
+	// keptRounds is how far below the floor blocks are kept. A peer that is a few epochs behind has a
+	// lower floor, and may need them to accept the very blocks that would take it further.
+	keptRounds = 64
 )
 
 // round holds what is known of one round.
@@ -86,7 +89,7 @@ func (o *Orderer) Restore(now time.Time, b *Block) {
 	if b.Author == o.self {
 		o.last = max(o.last, b.Round)
 	}
-	if o.blocks[b.Ref] == nil && b.Round >= o.Floor() {
+	if o.blocks[b.Ref] == nil && b.Round >= o.Oldest() {
 		o.insert(now, &vertex{Block: b, sender: o.self, since: now, stored: true})
 	}
 }
@@ -176,15 +179,15 @@ func (o *Orderer) forget(v *vertex) {
 
 func (o *Orderer) held(v *vertex) bool { return o.blocks[v.Ref] == v }
 
-// finish moves past the decided round, and drops the round that falls below the floor.
+// finish moves past the decided round, and drops the oldest.
 func (o *Orderer) finish() {
-	floor := o.Floor()
+	oldest := o.Oldest()
 	o.next++
-	if o.Floor() > floor {
-		for _, v := range o.peek(floor).vertices {
+	if o.Oldest() > oldest {
+		for _, v := range o.peek(oldest).vertices {
 			o.forget(v)
 		}
-		delete(o.rounds, floor)
+		delete(o.rounds, oldest)
 	}
 	o.loose = slices.DeleteFunc(o.loose, func(v *vertex) bool { return o.Settled(v.Ref) })
 	o.moved = true

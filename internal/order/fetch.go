@@ -144,7 +144,7 @@ func (o *Orderer) Block(ref Ref) *Block {
 // maxBytes, but not before two rounds, so that a peer whose top is from always gets further.
 func (o *Orderer) Since(from uint64, maxBytes int) []*Block {
 	var blocks []*Block
-	if from < o.Floor() {
+	if from < o.Oldest() {
 		return nil
 	}
 	for r := from; r <= o.top+1 && (maxBytes > 0 || r < from+2); r++ {

@@ -97,6 +97,9 @@ func (o *Orderer) Next() uint64 { return o.next }
 // Floor returns the lowest round from which a block can still be ordered.
 func (o *Orderer) Floor() uint64 { return max(o.next, o.group.Depth+1) - o.group.Depth }
 
+// Oldest returns the lowest round whose blocks the signer must keep, for its peers' sake.
+func (o *Orderer) Oldest() uint64 { return max(o.Floor(), keptRounds+1) - keptRounds }
+
 // Settled reports whether the order is done with ref's place. If no epoch held ref by then, it is lost.
 func (o *Orderer) Settled(ref Ref) bool {
 	return ref.Round < o.Floor() || o.peek(ref.Round).ordered.Has(ref.Author)

@@ -135,7 +135,7 @@ func (r *Replica) load(now time.Time) {
 	if !r.ok(r.disk.Blocks.Sync()) {
 		return
 	}
-	r.ok(r.disk.Blocks.Read(r.order.Floor(), func(_ uint64, record []byte) bool {
+	r.ok(r.disk.Blocks.Read(r.order.Oldest(), func(_ uint64, record []byte) bool {
 		b, err := r.parser.decodeBlock(record)
 		if r.ok(corrupt("a stored block", err)) {
 			r.order.Restore(now, b)
@@ -169,7 +169,7 @@ func (r *Replica) flush(now time.Time) bool {
 func (r *Replica) checkpoint(now time.Time) bool {
 	r.synced, r.syncedAt, r.adopted = r.order.Next(), now, false
 	return r.flush(now) && r.ok(r.disk.State.Sync()) &&
-		r.ok(r.disk.Blocks.Prune(r.order.Floor())) && r.ok(r.disk.History.Trim(r.cfg.Limits.HistoryBytes))
+		r.ok(r.disk.Blocks.Prune(r.order.Oldest())) && r.ok(r.disk.History.Trim(r.cfg.Limits.HistoryBytes))
 }
 
 // tidy flushes and checkpoints when that is due.
