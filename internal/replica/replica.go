@@ -72,6 +72,7 @@ type Effects struct {
 	// Confirmed lists templates that clients may be told are confirmed, before the order says so.
 	// Read them with [Replica.Confirmation] before the next call of Advance.
 	Confirmed []treasury.Span
+	EndStream bool      // end the present stream of the ledger's feed, if there is one
 	Wake      time.Time // call Advance again by then
 }
 

@@ -170,6 +170,7 @@ func (r *Replica) download(now time.Time, chunk []byte) {
 func (r *Replica) dropState(batch *store.Batch) {
 	r.cfg.Log.Info("taking a snapshot", "epoch", r.wish)
 	r.failCalls(errRecovering)
+	r.out.EndStream = true // the new state has to hear of the whole mempool
 	mark := r.get(keyMark)
 	if r.state != nil {
 		mark = binary.AppendUvarint(nil, r.marks[r.self])

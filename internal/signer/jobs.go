@@ -111,18 +111,18 @@ func (l *loop) sleep(d time.Duration) {
 
 // startFollowing connects to the ledger's feed if the replica wants it and nobody is reading it.
 func (l *loop) startFollowing() {
-	if l.following {
+	if l.dropFeed != nil {
 		return
 	}
 	if after, ok := l.replica.FollowFrom(); ok {
-		l.following = true
-		l.work.Go(func() { l.follow(after) })
+		ctx, drop := context.WithCancelCause(l.ctx)
+		l.dropFeed = drop
+		l.work.Go(func() { l.follow(ctx, drop, after) })
 	}
 }
 
 // follow reads one stream. It runs a few updates ahead of the loop at most.
-func (l *loop) follow(after uint64) {
-	ctx, drop := context.WithCancelCause(l.ctx)
+func (l *loop) follow(ctx context.Context, drop context.CancelCauseFunc, after uint64) {
 	defer drop(nil)
 	ahead, delivered := make(chan struct{}, 64), false
 	err := l.cfg.Ledger.Follow(ctx, after, func(u ledger.Update) error {
@@ -147,5 +147,5 @@ func (l *loop) follow(after uint64) {
 		}
 	})
 	l.sleep(ledgerRetry)
-	l.postBack(func(time.Time) { l.following = false })
+	l.postBack(func(time.Time) { l.dropFeed = nil })
 }

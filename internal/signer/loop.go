@@ -22,7 +22,7 @@ type loop struct {
 	ctx     context.Context // ends with this life
 	work    *sync.WaitGroup // the goroutines that must end before the folder closes
 
-	following   bool // a goroutine is reading the ledger's feed, or waiting to try again
+	dropFeed    context.CancelCauseFunc // set while a goroutine reads the ledger's feed, or waits to try again
 	subscribers []*subscriber
 	waiters
 	phase        string // as last logged
@@ -77,6 +77,9 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		}
 		l.send(out.Send)
 		l.startJobs(out)
+		if out.EndStream && l.dropFeed != nil {
+			l.dropFeed(errDropFeed)
+		}
 		l.startFollowing()
 		now = time.Now()
 		wake := order.Earliest(out.Wake, l.publish(now, out.Confirmed))

@@ -165,7 +165,7 @@ func (w *world) told(n *node, record request.Record, before request.Status) {
 // moved follows up the first news of a status.
 func (w *world) moved(n *node, r *withdrawal, record request.Record) {
 	w.logf("%v says that %s is %v", n, r.id, record.Status)
-	if r.status == request.Unknown && w.oneIn(4) {
+	if r.status == request.Unknown && w.oneIn(8) {
 		w.checkDurable(r)
 	}
 	if r.status = record.Status; r.status == request.Refused {

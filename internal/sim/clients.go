@@ -65,26 +65,32 @@ func (w *world) recent() *withdrawal {
 }
 
 // startClients makes requests, retries, conflicts, reads and deposits for as long as the storm lasts.
+// New work stops while much is open, which keeps a run short when the group stands still.
 func (w *world) startClients() {
-	w.every(pick[time.Duration](w, 4, 12, 30)*w.roundTime(), func() bool {
-		if w.stormy {
+	w.makeRequests(1)
+	w.duringStorm(pick[time.Duration](w, 4, 12, 30), func() {
+		if w.open() < 20 {
 			w.makeRequests(1 + w.rng.IntN(3))
 		}
-		return w.stormy
 	})
-	w.every(10*w.roundTime(), func() bool {
-		if w.stormy && len(w.clients.requests) > 0 {
-			w.read(w.recent(), w.recent(), pick(w, w.clients.requests...))
-		}
-		return w.stormy
-	})
-	w.every(60*w.roundTime(), func() bool {
-		if w.stormy {
+	w.duringStorm(20, func() { w.read(w.recent(), w.recent(), pick(w, w.clients.requests...)) })
+	w.duringStorm(100, func() { w.chase() })
+	w.duringStorm(60, func() {
+		if w.open() < 20 {
 			w.ledger.deposit(w.mint(1+w.rng.IntN(5), 300, 1e7))
 			w.ledger.feeRate = pick[bitcoin.Amount](w, 1, 2, 2, 5, 20)
 		}
-		return w.stormy
 	})
+}
+
+// open counts the requests that are not final.
+func (w *world) open() (n int) {
+	for _, r := range w.clients.requests {
+		if !r.status.Final() {
+			n++
+		}
+	}
+	return n
 }
 
 func (w *world) makeRequests(n int) {
@@ -180,11 +186,7 @@ func (n *node) answers(err error) bool {
 // an acknowledged request again, so one that the group loses stays unpaid.
 func (w *world) chase() bool {
 	var unknown []*version
-	var open []*withdrawal
 	for _, r := range w.clients.requests {
-		if !r.status.Final() {
-			open = append(open, r)
-		}
 		if r.status == request.Unknown {
 			unknown = append(unknown, r.versions[0])
 		}
@@ -194,7 +196,7 @@ func (w *world) chase() bool {
 		n := pick(w, up...)
 		w.submit(unknown[:min(len(unknown), request.MaxBatch)], func(yield func(int) bool) { yield(n.index) })
 	}
-	return len(open) == 0
+	return w.open() == 0
 }
 
 // rules returns the newest rules that an honest signer knows.

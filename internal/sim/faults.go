@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	maxAtOnce    = 4
 	maxSkew      = 48 * time.Hour
 	longestFault = 12 * time.Second
 	// A storm ends at whichever of these comes first. Epochs are what a run's cost depends on.
@@ -58,36 +59,44 @@ func (w *world) storm() {
 	for range w.rng.IntN(8) {
 		menu = append(menu, pick(w, faults...))
 	}
-	var repairs []func()
-	w.every(pick[time.Duration](w, 8, 20, 50)*w.roundTime(), func() bool {
-		if !w.stormy || len(slices.DeleteFunc(slices.Clone(repairs), func(f func()) bool { return f == nil })) >= 4 {
-			return w.stormy
+	var active []*outbreak
+	w.duringStorm(pick[time.Duration](w, 8, 20, 50), func() {
+		if active = slices.DeleteFunc(active, (*outbreak).over); len(active) < maxAtOnce {
+			active = append(active, w.strike(pick(w, menu...)))
 		}
-		f, i := pick(w, menu...), len(repairs)
-		w.logf("fault %d: %s", i, f.name)
-		w.count("fault: " + f.name)
-		repairs = append(repairs, f.strike(w))
-		w.after(w.between(w.roundTime(), min(400*w.roundTime(), longestFault)*pick[time.Duration](w, 1, 1, 1, 8)), func() { w.repair(repairs, i) })
-		return true
 	})
-	w.every(40*w.roundTime(), func() bool {
+	w.duringStorm(40, func() {
 		if n := pick(w, w.nodes...); !n.faulty() {
 			n.backup = n.disk.Clone()
 		}
-		return w.stormy
 	})
-	first := w.Reached["order: epoch"]
-	w.playUntil(stormTime, func() bool { return w.Reached["order: epoch"] >= first+stormEpochs })
+	w.playUntil(stormTime, func() bool { return len(w.check.epochs) >= stormEpochs })
 	w.stormy = false
-	for i := range repairs {
-		w.repair(repairs, i)
+	for _, o := range active {
+		w.end(o)
 	}
 }
 
-func (w *world) repair(repairs []func(), i int) {
-	if repair := repairs[i]; repair != nil {
-		w.logf("fault %d ends", i)
-		repairs[i] = nil
+// outbreak is a fault that has struck.
+type outbreak struct {
+	name   string
+	repair func()
+}
+
+func (o *outbreak) over() bool { return o.repair == nil }
+
+func (w *world) strike(f fault) *outbreak {
+	w.logf("fault: %s", f.name)
+	w.count("fault: " + f.name)
+	o := &outbreak{f.name, f.strike(w)}
+	w.after(w.between(w.roundTime(), min(pick[time.Duration](w, 100, 400, 4000)*w.roundTime(), longestFault)), func() { w.end(o) })
+	return o
+}
+
+func (w *world) end(o *outbreak) {
+	if repair := o.repair; repair != nil {
+		w.logf("end of: %s", o.name)
+		o.repair = nil
 		repair()
 	}
 }

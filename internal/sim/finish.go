@@ -156,7 +156,7 @@ func (w *world) restoreWholeGroup() {
 	halted := func() bool {
 		return len(w.nodesWhere(func(n *node) bool { return n.process != nil && n.process.phase == "halted" })) > w.size-w.quorum
 	}
-	for end := w.now + 10*time.Second; w.now < end && len(all) > 0 && !halted(); w.play(500 * time.Millisecond) {
+	for end := w.now + 10*time.Second; w.now < end && !halted(); w.play(500 * time.Millisecond) {
 		w.submit(all, w.someNodes(1).All())
 	}
 	if halted() {

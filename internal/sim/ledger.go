@@ -231,15 +231,15 @@ func (c *chain) restart(loseMempool bool) {
 
 // follow opens a stream for p, if it has none and wants one.
 func (c *chain) follow(p *process) {
-	if p.following {
+	if p.stream != nil {
 		return
 	}
 	after, ok := p.replica.FollowFrom()
 	if !ok {
 		return
 	}
-	p.following = true
 	s := &stream{process: p}
+	p.stream = s
 	c.w.after(c.delay(), func() {
 		if c.outages > 0 {
 			c.deliver(s, func(time.Time) { c.end(s) })
@@ -289,5 +289,5 @@ func (c *chain) deliver(s *stream, event func(time.Time)) {
 func (c *chain) end(s *stream) {
 	s.ended = true
 	s.replica.LedgerLost()
-	s.after(100*time.Millisecond, func(time.Time) { s.following = false })
+	s.after(100*time.Millisecond, func(time.Time) { s.process.stream = nil })
 }

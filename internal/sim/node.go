@@ -50,8 +50,8 @@ type process struct {
 	backlog   []func(time.Time) // what came during a pause
 	advancing bool              // a call of Advance is on the agenda
 	wake      time.Duration
-	following bool
-	cursor    uint64 // of its stream of events
+	stream    *stream // of the ledger's feed; nil once it may open another
+	cursor    uint64  // of its stream of events
 	phase     string
 }
 
@@ -192,6 +192,9 @@ func (p *process) advance(now time.Time) {
 		p.announce(out.Confirmed)
 	}
 	p.notePhase(now)
+	if out.EndStream && p.stream != nil && !p.stream.ended {
+		p.w.ledger.end(p.stream)
+	}
 	p.w.ledger.follow(p)
 
 	if at := p.w.now + out.Wake.Sub(now); !out.Wake.IsZero() && (p.wake <= p.w.now || at < p.wake) {

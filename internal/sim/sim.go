@@ -164,11 +164,12 @@ func (w *world) after(d time.Duration, do func()) {
 	heap.Push(&w.agenda, &event{at: w.now + max(d, 0), serial: w.events, do: do})
 }
 
-// every calls do after pauses of up to twice gap, for as long as it returns true.
-func (w *world) every(gap time.Duration, do func() bool) {
-	w.after(w.upTo(2*gap), func() {
-		if do() {
-			w.every(gap, do)
+// duringStorm calls do at random times, on average once in so many rounds' time, until the storm ends.
+func (w *world) duringStorm(rounds time.Duration, do func()) {
+	w.after(w.upTo(2*rounds*w.roundTime()), func() {
+		if w.stormy {
+			do()
+			w.duringStorm(rounds, do)
 		}
 	})
 }
