@@ -166,7 +166,7 @@ func (t *Treasury) wayToPay(need bitcoin.Amount) (way, pool.Stage) {
 func (t *Treasury) pay(r record, need bitcoin.Amount, upTo pool.Stage) int {
 	price, changeFee := t.sizes.price(t.market.rate), t.market.rate*t.sizes.own
 	var room [fewInputs]bitcoin.Coin
-	inputs := t.pool.Take(room[:0], need, changeFee+price.MinCoin(), upTo)
+	inputs := t.pool.Take(room[:0], need, upTo)
 	change := []bitcoin.Amount{netValue(inputs, price) - need - changeFee}
 	if change[0] < price.MinCoin() {
 		change = nil // it would cost more to spend than it holds

@@ -32,36 +32,27 @@ func (p *Pool) reach(need bitcoin.Amount, upTo Stage) (inputs, last int) {
 }
 
 // Take removes coins that raise need, net of their fees, and appends them to dst. The coins up to
-// that stage must suffice. An excess of less than waste would be given up rather than kept as
-// change.
+// that stage must suffice.
 //
-// It takes the largest coins until one coin can cover the rest, so it uses as few as it can.
-func (p *Pool) Take(dst []bitcoin.Coin, need, waste bitcoin.Amount, upTo Stage) []bitcoin.Coin {
+// It takes the largest coins until one coin can cover the rest, and then the closest fit. That
+// uses as few coins as it can, and keeps large ones whole for the requests that need them.
+func (p *Pool) Take(dst []bitcoin.Coin, need bitcoin.Amount, upTo Stage) []bitcoin.Coin {
 	for need > 0 {
-		c := p.pop(p.choose(need+p.price.Fee, waste, upTo))
+		c := p.pop(p.closest(need+p.price.Fee, upTo))
 		dst, need = append(dst, c), need-(c.Amount-p.price.Fee)
 	}
 	return dst
 }
 
-// choose returns the shelf from which to take a coin that should have this value.
-func (p *Pool) choose(value, waste bitcoin.Amount, upTo Stage) int {
-	set := &p.stocked[upTo]
-	// A coin that leaves no change saves an output now and an input later.
-	if i := p.stocked[Confirmed].from(max(shelfOf(value), p.lowest)); i >= 0 && floor(i) < value+waste {
-		if excess := p.shelves[i].confirmed.Peek().Amount - value; excess >= 0 && excess < waste {
-			return i
-		}
-	}
-	// Twice the value leaves change that can pay for another such request. The closest fit would
-	// leave a sliver, and grind the pool into small coins.
-	if i := set.from(max(shelfFor(2*value), p.lowest)); i >= 0 {
+// closest returns the lowest shelf whose next coin has this value, or else the highest shelf.
+func (p *Pool) closest(value bitcoin.Amount, upTo Stage) int {
+	if i := shelfOf(value); i >= p.lowest && p.stocked[Confirmed].has(i) && p.shelves[i].confirmed.Peek().Amount >= value {
 		return i
 	}
-	if i := set.from(max(shelfFor(value), p.lowest)); i >= 0 {
+	if i := p.stocked[upTo].from(max(shelfFor(value), p.lowest)); i >= 0 {
 		return i
 	}
-	return set.below(shelves)
+	return p.stocked[upTo].below(shelves)
 }
 
 // pop removes a shelf's oldest confirmed coin, or else its oldest submitted one.

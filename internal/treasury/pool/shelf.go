@@ -63,6 +63,8 @@ func (s *shelfSet) put(shelf int, in bool) {
 	}
 }
 
+func (s *shelfSet) has(shelf int) bool { return s[shelf/64]>>(shelf%64)&1 == 1 }
+
 // from returns the lowest member that is at least shelf, or -1.
 func (s *shelfSet) from(shelf int) int {
 	for ; shelf < shelves; shelf = shelf&^63 + 64 {

@@ -32,6 +32,8 @@ type World struct {
 	FeeRate bitcoin.Amount
 	// A template is reported in the mempool, and confirmed, this many epochs after it is committed.
 	SubmitAfter, ConfirmAfter uint64
+	// Planned, if set, is shown each new template.
+	Planned func(n uint64, t *bitcoin.Template)
 
 	items     []request.Withdrawal
 	deposits  []bitcoin.Coin
@@ -129,6 +131,10 @@ func (w *World) Run(in []treasury.Input) treasury.Outcome {
 	out, err := w.Apply(w.Epoch, in)
 	check(err)
 	w.committed = append(w.committed, w.Committed().Templates)
+	for n := out.Planned.From; n < out.Planned.To && w.Planned != nil; n++ {
+		t, _ := w.Template(n)
+		w.Planned(n, t)
+	}
 	return out
 }
 

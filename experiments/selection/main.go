@@ -1,0 +1,156 @@
+// Selection compares the treasury's coin selection with other rules, on total fees, inputs for each
+// payment and the pool that is left.
+//
+//	QUORATE_DATA=folder go run ./experiments/selection         # replays moneypot.csv
+//	go run ./experiments/selection -coins 1000000 -payments 7200000
+//
+// The row "treasury" is the real one, with its admission and upkeep. The other rules run on a plain
+// pool in memory, in which change can be spent at once and a transaction takes any number of inputs.
+// All pay 2 satoshis a vbyte from a 5-of-7 wallet, and none spends a coin at a loss.
+package main
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"iter"
+	"log"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"text/tabwriter"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/store/memstore"
+	"quorate/internal/treasury/treasurytest"
+)
+
+// A scenario is a pool and what happens to it: deposits are positive, and withdrawals negative.
+type scenario struct {
+	opening  iter.Seq[bitcoin.Amount]
+	events   iter.Seq[bitcoin.Amount]
+	perEpoch int // withdrawals; 0 lets each one confirm before the next
+}
+
+type result struct {
+	payments, inputs, coins uint64
+	fees                    bitcoin.Amount
+	value, small            bitcoin.Amount // of the pool, and of its coins below smallCoin
+}
+
+// smallCoin is a tenth-percentile withdrawal. A smaller coin pays for hardly anything by itself.
+const smallCoin = 100_000
+
+// count notes that a coin has joined the pool, or with a sign of -1 that it has left.
+func (r *result) count(coin, sign bitcoin.Amount) {
+	r.coins += uint64(sign)
+	if r.value += sign * coin; coin < smallCoin {
+		r.small += sign * coin
+	}
+}
+
+func main() {
+	coins := flag.Int("coins", 0, "generate traffic like MoneyPot's on a pool of this many coins")
+	payments := flag.Int("payments", 1_000_000, "how many payments to generate")
+	flag.Parse()
+	s := generated(*coins, *payments)
+	if *coins == 0 {
+		var err error
+		if s, err = moneyPot(os.Getenv("QUORATE_DATA")); err != nil {
+			log.Fatal(err)
+		}
+	}
+	names, results := []string{"treasury"}, make([]result, 1+len(rivals))
+	var running sync.WaitGroup
+	running.Go(func() { results[0] = runTreasury(s) })
+	for i, rival := range rivals {
+		names, results[1+i] = append(names, rival.name), runRival(s, rival.make())
+	}
+	running.Wait()
+
+	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
+	table := "rule\tpaid\tfees\tinputs a payment\tfinal coins\tvalue in small coins\t\n"
+	for i, r := range results {
+		table += fmt.Sprintf("%s\t%d\t%d\t%.3f\t%d\t%.2f%%\t\n", names[i], r.payments, r.fees,
+			float64(r.inputs)/float64(r.payments), r.coins, 100*float64(r.small)/float64(r.value))
+	}
+	if _, err := out.Write([]byte(table)); errors.Join(err, out.Flush()) != nil {
+		os.Exit(1)
+	}
+}
+
+func moneyPot(folder string) (scenario, error) {
+	if folder == "" {
+		return scenario{}, errors.New("set QUORATE_DATA to the folder that holds moneypot.csv, or give -coins")
+	}
+	text, err := os.ReadFile(filepath.Join(folder, "moneypot.csv"))
+	if err != nil {
+		return scenario{}, err
+	}
+	var events []bitcoin.Amount
+	for row := range strings.FieldsSeq(string(text)) {
+		amount, err := strconv.ParseInt(row, 10, 64)
+		if err != nil {
+			return scenario{}, fmt.Errorf("moneypot.csv, row %d: %w", len(events)+1, err)
+		}
+		events = append(events, bitcoin.Amount(amount))
+	}
+	// The replay overdraws by almost 9.9 bitcoins at its lowest point, before fees.
+	return scenario{opening: treasurytest.Coins(1, 1_100_000_000), events: slices.Values(events)}, nil
+}
+
+// generated is 2,000 withdrawals a second, with deposits that keep the pool's value level.
+func generated(coins, payments int) scenario {
+	return scenario{opening: treasurytest.MoneyPotCoins(coins), perEpoch: 10, events: func(yield func(bitcoin.Amount) bool) {
+		load, more := treasurytest.NewLoad(1), true
+		for i := 0; i < payments && more; i++ {
+			amount := load.Next(func(deposit bitcoin.Amount) { more = more && yield(deposit) })
+			more = more && yield(-amount)
+		}
+	}}
+}
+
+func runTreasury(s scenario) (r result) {
+	w := treasurytest.New(memstore.New().State, s.opening)
+	if s.perEpoch == 0 {
+		w.SubmitAfter, w.ConfirmAfter = 1, 2
+	}
+	for coin := range s.opening {
+		r.count(coin, +1)
+	}
+	w.Planned = func(_ uint64, t *bitcoin.Template) {
+		for _, c := range t.Inputs {
+			r.count(c.Amount, -1)
+		}
+		for _, o := range t.Outputs {
+			if !bytes.Equal(o.Script, treasurytest.Payee) {
+				r.count(o.Amount, +1)
+			}
+		}
+	}
+	n := 0
+	for amount := range s.events {
+		if amount > 0 {
+			w.Deposit(amount)
+			r.count(amount, +1)
+			continue
+		}
+		n++
+		w.Withdraw(strconv.Itoa(n), -amount)
+		if s.perEpoch == 0 {
+			w.Settle(10_000)
+		} else if n%s.perEpoch == 0 {
+			w.Step()
+		}
+	}
+	if !w.Settle(100_000) {
+		log.Fatalf("the treasury did not settle: %+v", w.Summary())
+	}
+	totals := w.Summary().Totals
+	r.payments, r.inputs, r.fees = totals.Confirmed, totals.Inputs, totals.Fees
+	return r
+}
