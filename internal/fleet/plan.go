@@ -107,6 +107,17 @@ func (p *Plan) Treasury(name string) *Treasury {
 	return nil
 }
 
+// Groups names the treasuries that have a signer on a host.
+func (p *Plan) Groups(host string) []string {
+	var names []string
+	for _, t := range p.Treasuries {
+		if slices.Contains(t.Signers, host) {
+			names = append(names, t.Name)
+		}
+	}
+	return names
+}
+
 // check holds the rule that every placement obeys: a group's signers are on
 // signer hosts of different operators, and so on different hosts.
 func (p *Plan) check() error {

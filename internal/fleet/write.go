@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"quorate/internal/charter"
 	"quorate/internal/config"
@@ -100,10 +99,8 @@ func (p *Plan) configuration(dir string, h Host) config.File {
 		API:       config.API{Listen: h.listen(1), TLS: p.Encrypts(h)},
 		Admin:     config.Admin{Listen: h.AdminAddress()},
 	}
-	for _, t := range p.Treasuries {
-		if slices.Contains(t.Signers, h.Name) {
-			f.Groups = append(f.Groups, config.Group{Treasury: t.Name, Keys: filepath.Base(KeyFile(dir, h.Name, t.Name))})
-		}
+	for _, name := range p.Groups(h.Name) {
+		f.Groups = append(f.Groups, config.Group{Treasury: name, Keys: filepath.Base(KeyFile(dir, h.Name, name))})
 	}
 	return f
 }

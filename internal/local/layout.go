@@ -118,6 +118,9 @@ func (c *Cluster) assign(plan *fleet.Plan) error {
 		}
 		c.signers = append(c.signers, p)
 	}
+	for _, p := range c.signers {
+		p.groups = plan.Groups(p.name)
+	}
 	return nil
 }
 

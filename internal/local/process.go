@@ -25,6 +25,7 @@ type Process struct {
 	dataDir string
 	logFile string
 	admin   string
+	groups  []string // that a signer should be serving
 
 	mu   sync.Mutex
 	last *run

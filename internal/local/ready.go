@@ -15,7 +15,7 @@ import (
 
 const (
 	pollInterval = 20 * time.Millisecond
-	probeTimeout = 2 * time.Second
+	probeTimeout = 10 * time.Second
 )
 
 // WaitReady returns once every signer, except those ended by Kill, is ready in
@@ -30,16 +30,36 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	return nil
 }
 
+// probeSigner also looks for each of the process's groups in its metrics: just
+// after a SIGHUP, it may call itself ready in the groups that it had before.
 func probeSigner(client *http.Client, p *Process) error {
-	answer, err := client.Get(p.admin + "/readyz")
+	if _, err := get(client, p.admin+"/readyz"); err != nil {
+		return err
+	}
+	metrics, err := get(client, p.admin+"/metrics")
 	if err != nil {
 		return err
 	}
-	reason, err := io.ReadAll(io.LimitReader(answer.Body, 1024))
-	if answer.StatusCode != http.StatusOK {
-		err = errors.New(strings.TrimSpace(string(reason)))
+	for _, name := range p.groups {
+		if !strings.Contains(metrics, fmt.Sprintf(`quorate_phase{group=%q,phase="ready"} 1`, name)) {
+			return fmt.Errorf("%s: starting", name)
+		}
 	}
-	return errors.Join(err, answer.Body.Close())
+	return nil
+}
+
+// get turns an answer other than 200 into an error with its first line.
+func get(client *http.Client, url string) (string, error) {
+	answer, err := client.Get(url)
+	if err != nil {
+		return "", err
+	}
+	body, err := io.ReadAll(answer.Body)
+	if answer.StatusCode != http.StatusOK {
+		reason, _, _ := strings.Cut(string(body), "\n")
+		err = errors.New(reason)
+	}
+	return string(body), errors.Join(err, answer.Body.Close())
 }
 
 func (c *Cluster) startLedgers(ctx context.Context, plan *fleet.Plan) error {
