@@ -7,6 +7,10 @@ RELEASE = quorate-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 GOLANGCI_VERSION := v2.15.0
 GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
 
+# clients/python/check installs these.
+PYTHON_TOOLS := .tools/python/bin
+PYTHON_CONFIG := clients/python/pyproject.toml
+
 # PKGS narrows test and lint: make lint PKGS=./internal/order/...
 PKGS ?= ./...
 
@@ -23,6 +27,9 @@ test:
 
 test-python: build
 	clients/python/check bin/quorate
+	$(PYTHON_TOOLS)/ruff check --no-cache --config $(PYTHON_CONFIG) scripts
+	$(PYTHON_TOOLS)/ruff format --no-cache --config $(PYTHON_CONFIG) --check scripts
+	$(PYTHON_TOOLS)/mypy --cache-dir .tools/mypy-cache --config-file $(PYTHON_CONFIG) --ignore-missing-imports scripts
 
 test-release: release
 	packaging/check dist/$(RELEASE).tar.gz
