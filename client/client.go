@@ -153,7 +153,9 @@ func (c *Client) Charter() *Charter { return c.charter }
 // Warm connects to the signers, measures them and opens the event stream, so that the first
 // withdrawals are as quick as later ones. It is optional.
 func (c *Client) Warm(ctx context.Context) error {
-	c.router.probeAll()
+	for signer := range c.signers {
+		c.router.probeNow(signer)
+	}
 	if _, err := c.Balance(ctx); err != nil {
 		return err
 	}

@@ -202,6 +202,9 @@ func TestRouter(t *testing.T) {
 	if !r.slow(3) || !r.slow(4) || r.slow(2) {
 		t.Error("slow is wrong")
 	}
+	if r.late(3) || !r.late(4) {
+		t.Error("late is wrong")
+	}
 
 	for i := range r.signers {
 		r.signers[i].calls = []time.Time{time.Now().Add(-time.Second)}

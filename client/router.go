@@ -52,7 +52,7 @@ type standing struct {
 	calls     []time.Time // when each call in progress began, oldest first
 	limit     int         // on calls; halved by "overloaded", and raised by each success
 	down      bool        // until a probe succeeds
-	probing   bool
+	probing   time.Time   // when the probe in progress began; zero if there is none
 	restUntil time.Time
 	shunUntil time.Time
 	nextProbe time.Time
@@ -68,13 +68,19 @@ func newRouter(n int, probe func(int) error) *router {
 	return r
 }
 
-// delay is the wait to expect. The oldest call's age shows a freeze before any answer could.
-func (s *standing) delay(now time.Time) time.Duration {
-	if len(s.calls) == 0 {
-		return s.latency
+// age is how long the oldest call or probe has waited. It shows a freeze before any answer could.
+func (s *standing) age(now time.Time) (age time.Duration) {
+	if len(s.calls) > 0 {
+		age = now.Sub(s.calls[0])
 	}
-	return max(s.latency, now.Sub(s.calls[0]))
+	if !s.probing.IsZero() {
+		age = max(age, now.Sub(s.probing))
+	}
+	return age
 }
+
+// delay is the wait to expect.
+func (s *standing) delay(now time.Time) time.Duration { return max(s.latency, s.age(now)) }
 
 // usual is the delay of a good signer: the second lowest, so that one outlier can't set it.
 func (r *router) usual(now time.Time) time.Duration {
@@ -173,26 +179,25 @@ func (r *router) note(s *standing, now time.Time, err error) {
 	}
 }
 
-func (r *router) probeAll() {
+// probeNow makes sure that some call to the signer is in progress, unless it is resting.
+func (r *router) probeNow(signer int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for i := range r.signers {
-		r.startProbe(i, time.Now())
-	}
+	r.startProbe(signer, time.Now())
 }
 
 func (r *router) startProbe(signer int, began time.Time) {
 	s := &r.signers[signer]
-	if s.probing || began.Before(s.restUntil) || len(s.calls) > 0 && !s.down {
+	if !s.probing.IsZero() || began.Before(s.restUntil) || len(s.calls) > 0 && !s.down {
 		return
 	}
-	s.probing = true
+	s.probing = began
 	go func() {
 		err := r.probe(signer)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		now := time.Now()
-		s.probing, s.down, s.nextProbe = false, false, now.Add(probeEvery)
+		s.probing, s.down, s.nextProbe = time.Time{}, false, now.Add(probeEvery)
 		if err != nil {
 			r.note(s, now, err)
 			return
@@ -207,6 +212,14 @@ func (r *router) patience() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return 2*r.usual(time.Now()) + 10*time.Millisecond
+}
+
+// late reports whether a call to the signer has outlasted patience.
+func (r *router) late(signer int) bool {
+	patience := r.patience()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.signers[signer].age(time.Now()) > patience
 }
 
 // mayHedge takes weight from the budget, if it is there.

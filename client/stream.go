@@ -16,9 +16,8 @@ import (
 )
 
 const (
-	quietLimit = 250 * time.Millisecond // a healthy signer sends a cursor every 100 ms
-	maxRun     = 4096                   // events held back while their cursor is still to come
-	maxLine    = 64 << 10
+	maxRun  = 4096 // events held back while their cursor is still to come
+	maxLine = 64 << 10
 )
 
 var errQuiet = errors.New("its event stream went quiet")
@@ -93,14 +92,14 @@ func (s *stream) connect(ctx context.Context, signer int) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.ctx, func() { cancel(errClosed) })()
-	quiet := time.AfterFunc(quietLimit+c.router.patience(), func() { cancel(errQuiet) })
-	defer quiet.Stop()
+	p := startPulse(c.router, signer, func() { cancel(errQuiet) })
+	defer p.stop()
 	if s.guard != nil {
 		go func() { cancel(s.guard(ctx, signer)) }()
 	}
 	body, err := c.signers[signer].open(ctx, message{path: "events", query: s.query()})
 	if err == nil {
-		err = s.read(body, c.signers[signer], quiet)
+		err = s.read(body, c.signers[signer], p)
 		_ = body.Close()
 	}
 	if _, stop := errors.AsType[stopped](err); stop {
@@ -113,7 +112,7 @@ func (s *stream) connect(ctx context.Context, signer int) error {
 	return err
 }
 
-func (s *stream) read(body io.Reader, from *endpoint, quiet *time.Timer) error {
+func (s *stream) read(body io.Reader, from *endpoint, p *pulse) error {
 	lines := bufio.NewScanner(body)
 	lines.Buffer(make([]byte, maxLine), maxLine)
 	var run []Event
@@ -128,11 +127,11 @@ func (s *stream) read(body io.Reader, from *endpoint, quiet *time.Timer) error {
 		if run = append(run, e); e.Cursor == nil && len(run) < maxRun {
 			continue
 		}
-		quiet.Stop() // a slow consumer is not the signer's fault
+		p.stop() // a slow consumer is not the signer's fault
 		if err := s.each(run); err != nil {
 			return stopped{err}
 		}
-		quiet.Reset(quietLimit)
+		p.beat(len(run) > 1)
 		if e.Cursor != nil {
 			s.cursor.Store(*e.Cursor)
 		}
