@@ -2,7 +2,7 @@
 
 ## The problem
 
-The group pays an id once, so a second run of a file is safe only while its ids stay the same. A spreadsheet changes them. We opened a CSV of 22 awkward ids in LibreOffice Calc, with detection of special numbers on, and saved it again. Ten came back different, among them:
+The group pays an id once, so a second run of a file is safe only while its ids stay the same. A spreadsheet changes them. We opened a CSV of 22 awkward ids in LibreOffice Calc, with detection of special numbers on, and saved it again. Eleven came back different, among them:
 
 | written | saved |
 |---|---|
