@@ -17,9 +17,10 @@ type Chain interface {
 type Tally struct {
 	quorum    int
 	dissenter int             // how many must differ before the signer blames itself
-	unchecked []treasury.Vote // by signer: a vote on an epoch that may not be executed here yet
+	latest    []treasury.Vote // by signer
+	unchecked order.Set       // whose latest vote is on an epoch that may not be executed here yet
 	matched   []uint64        // by signer: the highest epoch on which it agrees
-	differing order.Set
+	differs   []uint64        // by signer: the epoch of its last checked vote, if that disagrees
 	committed treasury.Mark
 }
 
@@ -29,34 +30,31 @@ func NewTally(size, quorum, liars int) *Tally {
 		quorum: quorum,
 		// With this signer they would be a quorum, so of two camps at most one gives way.
 		dissenter: max(quorum-1, liars+1),
-		unchecked: make([]treasury.Vote, size),
+		latest:    make([]treasury.Vote, size),
 		matched:   make([]uint64, size),
+		differs:   make([]uint64, size),
 	}
 }
 
 // Add records a signer's vote.
 func (t *Tally) Add(signer int, v treasury.Vote) {
-	if v.Epoch > t.matched[signer] {
-		t.unchecked[signer] = v
-	}
+	t.latest[signer], t.unchecked = v, t.unchecked.With(signer)
 }
 
 // Count compares the votes on epochs before next with the signer's own chain, and returns the
 // commit point. A vote that matches covers all earlier epochs.
 func (t *Tally) Count(own Chain, next uint64) treasury.Mark {
-	ordered := own.Committed()
-	if ordered.Epoch >= t.committed.Epoch {
+	if ordered := own.Committed(); ordered.Epoch >= t.committed.Epoch {
 		t.committed = ordered
 	}
-	for signer, v := range t.unchecked {
-		if v.Epoch <= ordered.Epoch || v.Epoch >= next {
+	for signer := range t.unchecked.All() {
+		v := t.latest[signer]
+		if v.Epoch >= next {
 			continue
 		}
-		t.unchecked[signer] = treasury.Vote{}
+		t.unchecked, t.differs[signer] = t.unchecked.Without(signer), v.Epoch
 		if mark, ok := own.Mark(v.Epoch); ok && mark.Vote == v {
-			t.matched[signer], t.differing = v.Epoch, t.differing.Without(signer)
-		} else {
-			t.differing = t.differing.With(signer)
+			t.matched[signer], t.differs[signer] = max(t.matched[signer], v.Epoch), 0
 		}
 	}
 	epochs := slices.Clone(t.matched)
@@ -70,4 +68,14 @@ func (t *Tally) Count(own Chain, next uint64) treasury.Mark {
 }
 
 // Diverged reports whether so many signers derive something else that this one must be wrong.
-func (t *Tally) Diverged() bool { return t.differing.Len() >= t.dissenter }
+// Dissent on a committed epoch doesn't count: a quorum has sided with this signer. If it did, peers
+// that went wrong one after another would add up, and talk a sound signer out of its disk.
+func (t *Tally) Diverged() bool {
+	differing := 0
+	for _, epoch := range t.differs {
+		if epoch > t.committed.Epoch {
+			differing++
+		}
+	}
+	return differing >= t.dissenter
+}
