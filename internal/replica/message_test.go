@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"bytes"
+	"testing"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/catchup"
+	"quorate/internal/charter/chartertest"
+	"quorate/internal/order"
+	"quorate/internal/request"
+	"quorate/internal/store"
+	"quorate/internal/treasury"
+)
+
+var group = chartertest.New(5, 7)
+
+// blockWith returns a validly signed block that carries one batch, which the requester signed for
+// the given treasury.
+func blockWith(t testing.TB, treasuryAddress string) *order.Block {
+	var body request.Body
+	body.Add("id", group.Charter.Address(), 50_000)
+	text := body.Bytes()
+	batch, err := request.Parse(group.Charter.Network, [32]byte(group.Requester[32:]),
+		request.Sign(group.Requester, treasuryAddress, text), text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &Content{Life: 7, Mark: 3, Payload: &treasury.Payload{Batches: []*request.Batch{batch}}}
+	b := &order.Block{Ref: order.Ref{Round: 1, Author: 2}, Payload: c.Append(nil)}
+	NewParser(group.Charter).Group.Seal(b, group.Keys[2].Identity)
+	return b
+}
+
+func TestABlockWithAForgedRequestIsRefused(t *testing.T) {
+	p := NewParser(group.Charter)
+	if _, err := p.Parse(blockWith(t, group.Charter.Address()).Bytes); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := p.Parse(blockWith(t, "another treasury").Bytes); err == nil {
+		t.Fatal("accepted a batch that was signed for another treasury")
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	p := NewParser(group.Charter)
+	for _, m := range []Message{
+		blockWith(f, group.Charter.Address()), Fetch{{Round: 3, Author: 6}}, FetchSince(9),
+		Shares{{Number: 4, Signatures: make([]bitcoin.Signature, 2)}},
+		Standing{Ask: true, Life: 1 << 60, Frontier: order.Frontier{Next: 4, Top: 6}, Yours: 5, Wish: 8, Pinned: 2},
+		catchup.Query{ID: 1, Snapshot: true, Epoch: 3, Key: []byte("key")},
+		catchup.Reply{ID: 1, Have: true, Body: catchup.AppendEpoch(nil, order.Epoch{Round: 1, Blocks: []*order.Block{blockWith(f, "")}})},
+	} {
+		data := Encode(m)
+		if got, err := p.Decode(data); err != nil || !bytes.Equal(Encode(got), data) {
+			f.Fatalf("%+v became %+v, %v", m, got, err)
+		}
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m, err := p.Decode(data)
+		if err != nil {
+			return
+		}
+		if len(Encode(m)) > len(data) {
+			t.Fatalf("%T grew from %d bytes to %d", m, len(data), len(Encode(m)))
+		}
+		if reply, ok := m.(catchup.Reply); ok { // chunks may be refused, but must not crash
+			_, _ = catchup.ReadEpochs(p.Group, reply.Body)
+			_, _ = catchup.ReadState(reply.Body, new(store.Batch))
+		}
+	})
+}
