@@ -83,7 +83,8 @@ func (o *Orderer) Due(now time.Time) (time.Time, bool) {
 	if at := o.lastAt.Add(o.pace); at.After(due) && o.peek(o.top+1).authors.Len() <= o.group.size()-o.group.Quorum {
 		due = at
 	}
-	if at := o.peek(o.top).quorumAt.Add(o.linger()); at.After(due) && o.awaited() != 0 {
+	// One that missed the last round doesn't linger: two such would wait for each other for ever.
+	if at := o.peek(o.top).quorumAt.Add(o.linger()); at.After(due) && o.last == o.top && o.awaited() != 0 {
 		due = at
 	}
 	return due, true
