@@ -50,8 +50,8 @@ func smooth(mean, sample time.Duration) time.Duration {
 func (r *Replica) measure(now time.Time, planned treasury.Span) {
 	r.movedAt = now
 	if elapsed := now.Sub(r.countedAt); elapsed >= rateWindow {
-		rate := time.Duration(r.requests) * time.Second / elapsed
-		r.order.SetPace(min(minPace+rate*pacePerRate, maxPace))
+		rate := r.requests * 1000 / int(elapsed.Milliseconds())
+		r.order.SetPace(min(minPace+time.Duration(rate)*pacePerRate, maxPace))
 		r.requests, r.countedAt = 0, now
 	}
 	if r.stage == 0 && planned.To > planned.From {

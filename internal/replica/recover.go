@@ -93,7 +93,8 @@ func (r *Replica) probe(now time.Time) {
 		pause := max(probeInterval, 4*r.order.RoundTime())
 		at = latest(r.probedAt, r.wantedSince, r.movedAt).Add(pause)
 	default:
-		at = latest(r.probedAt, r.movedAt).Add(idleInterval)
+		// On whole seconds, so that the idle groups of one process share their wake-ups and writes.
+		at = latest(r.probedAt, r.movedAt).Add(idleInterval).Truncate(time.Second)
 	}
 	if !r.reached(now, at) {
 		return
