@@ -12,7 +12,7 @@ import (
 const (
 	// maxStock is how many coins of a useful size are enough for any demand. Past it, payments
 	// spend unconfirmed change rather than pay for more coins.
-	maxStock = 8192
+	maxStock = 4096
 	// A fan-out makes at least minPieces coins, each of which can pay piecePayments such requests.
 	minPieces     = 4
 	piecePayments = 8
@@ -22,41 +22,53 @@ const (
 )
 
 // fanOut splits the largest spendable coin if coins that can pay this need are running short.
+func (t *Treasury) fanOut(need bitcoin.Amount, p *pass) {
+	price := t.sizes.price(t.market.rate)
+	n := t.piecesWanted(need+price.Fee, p.awaited)
+	if n < minPieces {
+		return
+	}
+	// Each piece costs an output now and an input later, and only the slack may pay for that.
+	frameFee, outputFee := t.market.rate*t.sizes.frame, t.market.rate*t.sizes.own
+	if n = min(n, (t.slack()-frameFee)/(outputFee+price.Cost)); n < minPieces {
+		return
+	}
+	inputs := []bitcoin.Coin{t.pool.TakeLargest()}
+	left := netValue(inputs, price) - frameFee - n*outputFee
+	amounts := slices.Repeat([]bitcoin.Amount{left / n}, int(n))
+	amounts[0] += left % n
+	t.addTemplate(record{}, inputs, amounts)
+	p.budget -= int(n)
+}
+
+// piecesWanted returns into how many pieces the largest coin should go, for the sake of requests
+// that need a coin of this value.
 //
 // Each payment keeps a coin busy until it confirms. So the demand is the number of payments that are
 // waiting or in flight, and the aim is twice as many coins, counting those in flight.
-func (t *Treasury) fanOut(need bitcoin.Amount, p *pass) {
-	price := t.sizes.price(t.market.rate)
-	value := need + price.Fee
+func (t *Treasury) piecesWanted(value, awaited bitcoin.Amount) bitcoin.Amount {
 	// Pieces too small for a request that is waiting would only have to be merged again.
-	pieces := uint64(t.pool.Largest() / max(piecePayments*value, 2*p.awaited))
+	largest, waiting := t.pool.Largest(), t.backlog.waiting
+	pieces := largest / max(piecePayments*value, 2*awaited)
 	if pieces < minPieces {
-		return
+		return 0
 	}
 	demand := min(t.totals.Received+t.totals.Committed+t.totals.Submitted, maxStock)
 	enough := min(demand+demand/2, maxStock)
 	stock := t.pool.Count(value, pool.Planned, enough)
 	if stock == enough {
-		return
+		return 0
 	}
 	// The demand may be for smaller coins, with those of this size lying idle.
-	if idle := t.pool.Count(value, pool.Confirmed, enough); idle >= stock-idle+t.backlog.waiting {
-		return
+	if idle := t.pool.Count(value, pool.Confirmed, enough); idle >= stock-idle+waiting {
+		return 0
 	}
-	pieces = min(pieces, max(2*demand-stock+1, minPieces), maxOutputs)
-	n, fixed := bitcoin.Amount(pieces), t.market.rate*t.sizes.frame
-	outputFee := t.market.rate * t.sizes.own
-	if fixed+n*(outputFee+price.Cost) > t.slack() {
-		if n = (t.slack() - fixed) / (outputFee + price.Cost); n < minPieces {
-			return
-		}
+	// While nothing has to wait, small requests mustn't use up the coins that larger ones will need.
+	if t.pool.Count(value, pool.Submitted, waiting+1) > waiting {
+		mean := t.totals.Paid / bitcoin.Amount(t.totals.Templates+1)
+		pieces = min(pieces, largest/piecePayments/(mean+1))
 	}
-	inputs := []bitcoin.Coin{t.pool.TakeLargest()}
-	left := netValue(inputs, price) - fixed - n*outputFee
-	amounts := slices.Repeat([]bitcoin.Amount{left / n}, int(n))
-	amounts[0] += left % n
-	t.addTemplate(record{}, inputs, amounts)
-	p.budget -= int(n)
+	return min(pieces, bitcoin.Amount(max(2*demand-stock+1, minPieces)), maxOutputs)
 }
 
 // consolidate merges coins for a payment that needs more than maxInputs. It reports false if the
