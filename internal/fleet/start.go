@@ -5,9 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"net"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -66,7 +64,10 @@ func (s Share) runSigner(ctx context.Context) error {
 			return err
 		}
 		for _, seat := range c.Seats {
-			if err := host.Found(ctx, c, seat, s.Log); err != nil && !errors.Is(err, host.ErrFounded) {
+			switch err := host.Found(ctx, c, seat, s.Log); {
+			case errors.Is(err, host.ErrUnderWay):
+				s.Log.Warn("starting empty", "treasury", seat.Name, "reason", err)
+			case err != nil && !errors.Is(err, host.ErrFounded):
 				return err
 			}
 		}
@@ -75,81 +76,63 @@ func (s Share) runSigner(ctx context.Context) error {
 }
 
 func (s Share) runLedger(ctx context.Context, p *Plan, h Host) (err error) {
-	hangup := make(chan os.Signal, 1)
-	signal.Notify(hangup, syscall.SIGHUP)
-	defer signal.Stop(hangup)
-
-	c := node.Config{Dir: s.Data, Delay: s.LedgerDelay, Log: s.Log}
+	c, self := node.Config{Dir: s.Data, Delay: s.LedgerDelay, Log: s.Log}, remote.New(h.Endpoint(), nil)
 	if p.Encrypts(h) {
 		if c.Key, err = keys.LoadKey(LedgerKeyFile(s.Dir, h.Name), keys.Plain()); err != nil {
 			return err
 		}
+		self = remote.New(h.Endpoint(), c.Key.Public().(ed25519.PublicKey)).WithCredential(c.Key)
 	}
-	if requester, err := Requester(s.Dir); err == nil {
-		c.FaucetKeys = []ed25519.PublicKey{requester.Public().(ed25519.PublicKey)} // for the benchmark's deposits
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	n, err := node.Open(c)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, n.Close()) }()
-	d, err := s.route(n, h)
-	if err != nil {
-		return err
-	}
-	listener, err := net.Listen("tcp", h.listen(0))
-	if err != nil {
-		return err
-	}
-	running, runCtx := errgroup.WithContext(ctx)
-	running.Go(func() error { return n.Serve(runCtx, listener) })
-	running.Go(func() error {
-		for {
-			if err := s.mint(runCtx, d, h, c.Key); err != nil && runCtx.Err() == nil {
-				s.Log.Error("minting failed; SIGHUP resumes it", "error", err)
-			}
-			select {
-			case <-runCtx.Done():
-				return nil
-			case <-hangup:
-			}
-			if next, err := s.route(n, h); err != nil {
-				s.Log.Error("reload refused; nothing changed", "error", err)
-			} else {
-				d = next
-			}
+	defer self.Close()
+	running, ctx := errgroup.WithContext(ctx)
+	if p.Test {
+		requester, err := Requester(s.Dir)
+		if err != nil {
+			return err
 		}
-	})
+		c.FaucetKeys = []ed25519.PublicKey{requester.Public().(ed25519.PublicKey)} // for the benchmark's deposits
+		running.Go(func() error {
+			s.keepMinting(ctx, self)
+			return nil
+		})
+	}
+	running.Go(func() error { return node.Run(ctx, c, h.listen(0), s.directoryFile(), h.Endpoint()) })
 	return running.Wait()
 }
 
-// route tells the node which treasuries are on other nodes.
-func (s Share) route(n *node.Node, h Host) (*directory.Directory, error) {
-	d, err := directory.Load(filepath.Join(s.Dir, directory.FileName))
-	if err != nil {
-		return nil, err
+// keepMinting funds the node's treasuries once it answers, and again at each
+// SIGHUP, which may have added some.
+func (s Share) keepMinting(ctx context.Context, self *remote.Client) {
+	hangup := make(chan os.Signal, 1)
+	signal.Notify(hangup, syscall.SIGHUP)
+	defer signal.Stop(hangup)
+	for retry := time.After(100 * time.Millisecond); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-hangup:
+		case <-retry:
+		}
+		if err := s.mint(ctx, self); err != nil && ctx.Err() == nil {
+			s.Log.Warn("can't mint yet", "error", err)
+			retry = time.After(time.Second)
+		}
 	}
-	return d, n.UseDirectory(d, h.Endpoint())
 }
 
-// mint funds the treasuries of ledger host h, one after another, so that the
-// signers of one can import while the next is minted.
-func (s Share) mint(ctx context.Context, d *directory.Directory, h Host, key ed25519.PrivateKey) error {
+// mint takes one treasury after another, so that the signers of one can import
+// while the next is minted.
+func (s Share) mint(ctx context.Context, self *remote.Client) error {
 	p, err := Open(s.Dir)
 	if err != nil {
 		return err
 	}
-	var self *remote.Client
-	if key == nil {
-		self = remote.New(h.Endpoint(), nil)
-	} else {
-		self = remote.New(h.Endpoint(), key.Public().(ed25519.PublicKey)).WithCredential(key)
+	d, err := directory.Load(s.directoryFile())
+	if err != nil {
+		return err
 	}
-	defer self.Close()
 	for _, t := range d.Treasuries {
-		if t.Ledger.Address != h.Endpoint() {
+		if placed := p.Treasury(t.Name); placed == nil || placed.Ledger != s.Host {
 			continue
 		}
 		if err := p.Mint(ctx, self, t); err != nil {
@@ -159,3 +142,5 @@ func (s Share) mint(ctx context.Context, d *directory.Directory, h Host, key ed2
 	}
 	return nil
 }
+
+func (s Share) directoryFile() string { return filepath.Join(s.Dir, directory.FileName) }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"quorate/internal/config"
@@ -16,15 +17,20 @@ import (
 	"quorate/internal/signer"
 )
 
-// ErrFounded means that a group's data folder is already in use.
-var ErrFounded = errors.New("the data folder is not empty, so there is nothing to found")
+var (
+	// ErrFounded means that a group's data folder is already in use.
+	ErrFounded = errors.New("the data folder is not empty, so there is nothing to found")
+	// ErrUnderWay means that the ledger shows the group to have a history already.
+	ErrUnderWay = errors.New("the treasury has already spent coins, so it is too late to found it; a signer with an empty folder recovers from its peers")
+)
 
 // Found writes the start of a new group's history to the seat's data folder,
 // with the charter's opening coins, for which it waits on the ledger. An
 // interrupted call leaves nothing behind that a signer would use.
 //
 // It is for set-up only. A signer that lost its disk must start empty instead:
-// founded again, it would vouch to its peers that nothing has happened.
+// founded again, it would vouch to its peers that nothing has happened. Found
+// refuses if it can see that mistake on the ledger, but it can't always.
 func Found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Logger) error {
 	log = log.With("treasury", seat.Name)
 	folder := c.Folder(seat)
@@ -33,14 +39,16 @@ func Found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Lo
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	var pool ledger.Ledger
-	if position := seat.Charter.Opening.Position; position > 0 {
-		client := remote.New(seat.Ledger.Address, seat.Ledger.Key)
-		defer client.Close()
-		pool = client.Treasury(seat.Charter.Wallet().Script())
+	client := remote.New(seat.Ledger.Address, seat.Ledger.Key)
+	defer client.Close()
+	pool, position := client.Treasury(seat.Charter.Wallet().Script()), seat.Charter.Opening.Position
+	if position > 0 {
 		if err := awaitPosition(ctx, pool, position, log); err != nil {
 			return err
 		}
+	}
+	if spentAfter(ctx, pool, position) {
+		return ErrUnderWay
 	}
 	// No treasury's name starts with a dot.
 	draft := filepath.Join(c.Data, ".founding-"+seat.Name)
@@ -54,9 +62,27 @@ func Found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Lo
 		}
 	})
 	if err != nil {
+		if spentAfter(ctx, pool, position) {
+			err = ErrUnderWay // just now, which is why the coins lacked the opening's digest
+		}
 		return errors.Join(fmt.Errorf("found treasury %s: %w", seat.Name, err), os.RemoveAll(draft))
 	}
 	return publish(draft, folder)
+}
+
+// spentAfter reports whether the ledger shows a spend after position. One that
+// can't be reached shows none: a group without an opening may be founded first.
+func spentAfter(ctx context.Context, l ledger.Ledger, position uint64) (spent bool) {
+	ctx, stop := context.WithTimeout(ctx, 5*time.Second)
+	defer stop()
+	_ = l.Follow(ctx, position, func(u ledger.Update) error {
+		spent = spent || len(u.Mempool) > 0 || slices.ContainsFunc(u.Entries, func(e ledger.Entry) bool { return len(e.Spends) > 0 })
+		if spent || u.Current {
+			stop()
+		}
+		return ctx.Err()
+	})
+	return spent
 }
 
 // publish renames a finished folder, durably.
@@ -81,8 +107,10 @@ func awaitPosition(ctx context.Context, l ledger.Ledger, position uint64, log *s
 		if err == nil && head >= position {
 			return nil
 		}
-		if due() {
-			log.Info("waiting for the ledger", "position", head, "want", position, "error", err)
+		if report := due(); report && err != nil {
+			log.Info("waiting for the ledger", "error", err)
+		} else if report {
+			log.Info("waiting for the opening coins", "position", head, "want", position)
 		}
 		select {
 		case <-ctx.Done():

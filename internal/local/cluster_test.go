@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,8 +14,10 @@ import (
 
 	"quorate/client"
 	"quorate/internal/bitcoin"
+	"quorate/internal/config"
 	"quorate/internal/directory"
 	"quorate/internal/fleet"
+	"quorate/internal/host"
 	"quorate/internal/ledger/remote"
 )
 
@@ -130,6 +133,17 @@ func TestAClusterResumesOnItsPortsWithItsHistory(t *testing.T) {
 	}
 	if now := c.Directory().Treasuries[0].Peers(); !slices.Equal(now, peers) {
 		t.Errorf("the ports went from %v to %v", peers, now)
+	}
+}
+
+func TestAWipedSignerIsNotFoundedAgain(t *testing.T) {
+	t.Parallel()
+	c := start(t, t.TempDir(), funded(t, Options{}))
+	pay(t, c, "t0", "history", stranger)
+	cfg, err := config.Load(fleet.ConfigFile(c.dir, "signer0"), t.TempDir())
+	must(t, err)
+	if err := host.Found(patience(t), cfg, cfg.Seats[0], c.options.Log); !errors.Is(err, host.ErrUnderWay) {
+		t.Errorf("founding on an empty folder: %v", err)
 	}
 }
 
