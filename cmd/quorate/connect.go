@@ -104,7 +104,7 @@ func exists(path string) bool {
 // patient returns a context that ends when --timeout passes with no call of alive.
 func (s session) patient(parent context.Context) (ctx context.Context, alive, stop func()) {
 	ctx, cancel := context.WithCancelCause(parent)
-	timer := time.AfterFunc(s.timeout, func() { cancel(fmt.Errorf("no progress in %v", s.timeout)) })
+	timer := time.AfterFunc(s.timeout, func() { cancel(fmt.Errorf("no progress in %v: %w", s.timeout, context.DeadlineExceeded)) })
 	return ctx, func() { timer.Reset(s.timeout) }, func() { timer.Stop(); cancel(nil) }
 }
 

@@ -27,7 +27,7 @@ func init() {
 		Long: `Ask for one payment, or for every row of a CSV file.
 
 An id is paid at most once, so it is always safe to run the same command again. Exit code 1 is a
-definite no. Exit code 3 means that the outcome is unknown: run it again with the SAME ids.
+no, with its reason. Exit code 3 means that the outcome is unknown: run it again with the SAME ids.
 
 A file has the columns id, address and amount. All of it is checked before anything is sent.`,
 		Example: `  quorate withdraw --dir DIR --id order-17 --to bcrt1q... --amount 50000 --wait
@@ -77,12 +77,13 @@ func withdrawOne(ctx context.Context, s session, f withdrawFlags, until client.S
 	if no, ok := errors.AsType[*client.Error](err); ok {
 		result.Error = wire.NewError(no)
 	}
-	if s.json {
-		return errors.Join(err, printResult(s, result))
+	if err == nil || s.json {
+		if unsaid := printResult(s, result); unsaid != nil {
+			return exitError{errors.Join(err, unsaid), exitUnknown} // a payment must never look like a no
+		}
+		return err
 	}
 	switch exit, _ := errors.AsType[exitError](err); {
-	case err == nil:
-		return printResult(s, result)
 	case exit.code == exitUnknown:
 		return fmt.Errorf("%w\nIt may still be paid. Run this again with the same id, never a new one", err)
 	case result.Error != nil && result.Error.Code == client.CodeConflict:

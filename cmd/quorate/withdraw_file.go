@@ -91,7 +91,7 @@ func (f fileSummary) report(asJSON bool, until client.Status) error {
 	if !asJSON {
 		fmt.Printf("%d confirmed, %d pending, %d refused, %d unknown. Each row is in %s\n", f.Confirmed, f.Pending, f.Refused, f.Unknown, f.Results)
 	} else if err := printJSON(f); err != nil {
-		return err
+		return exitError{err, exitUnknown}
 	}
 	switch {
 	case f.Unknown > 0 || f.Pending > 0 && until == client.Confirmed:
