@@ -101,7 +101,9 @@ def plot_scale(figure: Figure, reports: list[Report]) -> None:
     line = [rates[0] * n / machines[0] for n in machines]
     axes.plot(machines, line, "--", color="gray", label="in proportion to the smallest")
     for n, rate in zip(machines, rates, strict=True):
-        axes.annotate(f"{rate:,.0f}", (n, rate), xytext=(0, 7), textcoords="offset points", ha="center")
+        axes.annotate(
+            f"{rate:,.0f}", (n, rate), xytext=(0, 7), textcoords="offset points", ha="center"
+        )
     axes.set(xscale="log", yscale="log")
     axes.margins(0.1)
     axes.legend()
@@ -116,7 +118,9 @@ PLOTS: dict[str, Callable[[Figure, list[Report]], None]] = {
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     parser.add_argument("plot", choices=PLOTS)
     parser.add_argument("out", type=Path, help="the picture; its suffix chooses the format")
     parser.add_argument("results", type=Path, nargs="+")

@@ -43,7 +43,7 @@ func Drive(ctx context.Context, o Options, c Running) (*report.Report, error) {
 	}
 	defer r.close()
 	if err := r.depositOpening(ctx); err != nil {
-		return nil, fmt.Errorf("deposit the opening coins: %w", err)
+		return nil, fmt.Errorf("before the start: %w", err)
 	}
 	r.marks = c.Marks
 	return r.run(ctx, c.Start)

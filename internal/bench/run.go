@@ -146,6 +146,9 @@ func (r *run) run(ctx context.Context, start time.Time) (_ *report.Report, err e
 	return &r.report, r.report.Save(r.Out)
 }
 
+// meterLead is how early the meter reads, so that it makes no send or fault late.
+const meterLead = 100 * time.Millisecond
+
 // load plays withdrawals, deposits and faults side by side, and waits for
 // them to settle.
 func (r *run) load(ctx context.Context, start time.Time) error {
@@ -155,14 +158,14 @@ func (r *run) load(ctx context.Context, start time.Time) error {
 	defer stop()
 	rows := r.prefetch(live)
 	if start.IsZero() {
-		start = time.Now()
+		start = time.Now().Add(meterLead)
 	} else if late := time.Since(start); late > 0 {
 		return fmt.Errorf("the load was ready %v after its start: give a later --start", late.Round(time.Millisecond))
 	}
 	// From here on time comes from the monotonic clock.
 	now := time.Now()
 	r.start, r.report.Start = now.Add(start.Sub(now)), start
-	if !faults.SleepUntil(ctx, r.start) {
+	if !faults.SleepUntil(ctx, r.start.Add(-meterLead)) {
 		return ctx.Err()
 	}
 	meter := usage.Start(r.processes)
@@ -200,9 +203,8 @@ func (r *run) playFaults(ctx context.Context, meter *usage.Meter) error {
 		return nil
 	}
 	for _, f := range r.Workload.Faults {
-		// A process takes its counters along when it dies. Reading them takes
-		// a while, which must not make the fault late.
-		if early := r.start.Add(f.At - 100*time.Millisecond); f.Action == workload.Kill && time.Now().Before(early) {
+		// A process takes its counters along when it dies.
+		if early := r.start.Add(f.At - meterLead); f.Action == workload.Kill && time.Now().Before(early) {
 			faults.SleepUntil(ctx, early)
 			meter.Sample()
 		}

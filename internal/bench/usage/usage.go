@@ -26,8 +26,9 @@ const (
 )
 
 // sampleEvery bounds what goes uncounted when a connection closes, or a
-// process ends without a call of Sample.
-const sampleEvery = time.Second
+// process ends without a call of Sample. Listing the sockets can take 10 ms,
+// which must stay under 1% of the time or it would show in a p99.
+const sampleEvery = 2 * time.Second
 
 // Process is what one process used, summed over its restarts.
 type Process struct {
@@ -69,7 +70,7 @@ type counter struct {
 // traffic is the bytes that one socket has carried.
 type traffic struct{ sent, received uint64 }
 
-// Start begins to measure whatever targets returns, which it asks once a second.
+// Start begins to measure whatever targets returns, which it asks at each sample.
 func Start(targets func() []Target) *Meter {
 	m := &Meter{targets: targets, started: time.Now(), stop: make(chan struct{}), totals: map[string]*Process{}}
 	m.Sample()
@@ -180,7 +181,7 @@ func Servers(fleetRole string) func() []Target {
 				continue
 			}
 			args, _ := p.CmdLine()
-			role, line := "", strings.Join(args, " ")
+			var role string
 			switch {
 			case len(args) > 1 && (args[1] == Signer || args[1] == Ledger):
 				role = args[1]
@@ -189,6 +190,7 @@ func Servers(fleetRole string) func() []Target {
 			default:
 				continue
 			}
+			line := strings.Join(args, " ")
 			if names[line] == "" {
 				names[line] = hostname() + "/" + role + strconv.Itoa(len(names))
 			}
