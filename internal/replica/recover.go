@@ -173,7 +173,8 @@ func (r *Replica) recover(now time.Time) {
 	own := r.order.Frontier()
 	for peer := range (r.testified &^ r.matched).All() {
 		s := r.standings[peer]
-		if max(own.Top+1, own.Next) > s.Frontier.Top && r.order.Abstain(s.Yours) {
+		// After a replay or a snapshot, a witness has got further than the blocks that it holds.
+		if max(own.Top+1, own.Next) >= max(s.Frontier.Top+1, s.Frontier.Next) && r.order.Abstain(s.Yours) {
 			r.matched = r.matched.With(peer)
 		}
 	}

@@ -166,7 +166,8 @@ func (r *Replica) download(now time.Time, chunk []byte) {
 	}
 }
 
-// dropState begins a snapshot. The signer is no witness from here until it has recovered again.
+// dropState begins a snapshot. A witness stays one: it keeps its blocks, and its state only moves
+// forward. Otherwise two signers that had merely lagged could never recover once two others died.
 func (r *Replica) dropState(batch *store.Batch) {
 	r.cfg.Log.Info("taking a snapshot", "epoch", r.wish)
 	r.failCalls(errRecovering)
@@ -175,8 +176,11 @@ func (r *Replica) dropState(batch *store.Batch) {
 	if r.state != nil {
 		mark = binary.AppendUvarint(nil, r.marks[r.self])
 	}
-	r.state, r.witness, r.recovered, r.matched, r.received = nil, false, false, 0, 0
+	r.state, r.recovered, r.matched, r.received = nil, false, 0, 0
 	batch.DeleteRange([]byte{0}, keyEnd)
 	batch.Set(keyOwner, r.owner())
 	batch.Set(keyMark, mark)
+	if r.witness {
+		batch.Set(keyWitness, []byte{1})
+	}
 }
