@@ -1,23 +1,19 @@
 package main
 
 import (
-	"context"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
-	"errors"
-	"fmt"
 	"log/slog"
-	"net"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/directory"
 	"quorate/internal/keys"
 	"quorate/internal/ledger/node"
 )
+
+const defaultLedgerAddress = "127.0.0.1:7400"
 
 type ledgerFlags struct {
 	node.Config
@@ -34,11 +30,16 @@ func init() {
 durably, and has a faucet. With --directory it is one of several nodes, and SIGHUP makes it read
 that file again.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := f.complete(); err != nil {
+				return err
+			}
+			return node.Run(cmd.Context(), f.Config, f.listen, f.directory, cmp.Or(f.address, f.listen))
+		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.Dir, "data", "", "the node's data `folder`, created if need be")
-	flags.StringVar(&f.listen, "listen", "127.0.0.1:7400", "`host:port` to listen on")
+	flags.StringVar(&f.listen, "listen", defaultLedgerAddress, "`host:port` to listen on")
 	flags.DurationVar(&f.Delay, "delay", 0, "how long a transaction or deposit waits before it confirms")
 	flags.DurationVar(&f.BlockInterval, "block-interval", node.DefaultBlockInterval, "the least time between blocks")
 	flags.Int64Var((*int64)(&f.FeeRate), "fee-rate", node.DefaultFeeRate, "the fee rate to advise, in satoshis a vbyte")
@@ -49,42 +50,6 @@ that file again.`,
 	flags.StringVar(&f.address, "address", "", "this node's `host:port` as the directory writes it (default: --listen)")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
 	root.AddCommand(cmd)
-}
-
-func (f *ledgerFlags) run(ctx context.Context) (err error) {
-	if err := f.complete(); err != nil {
-		return err
-	}
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
-	defer signal.Stop(hangups)
-
-	n, err := node.Open(f.Config)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, n.Close()) }()
-	// Before the first transaction, or a payment to another node's treasury would not be known as one.
-	if err := f.readDirectory(n); err != nil {
-		return err
-	}
-	listener, err := net.Listen("tcp", f.listen)
-	if err != nil {
-		return err
-	}
-	f.Log.Info("ledger ready", "listen", listener.Addr().String(), "tls", f.Key != nil, "delay", f.Delay)
-	served := make(chan error, 1)
-	go func() { served <- n.Serve(ctx, listener) }()
-	for {
-		select {
-		case err := <-served:
-			return err
-		case <-hangups:
-			if err := f.readDirectory(n); err != nil {
-				f.Log.Error("keeping the earlier directory", "error", err)
-			}
-		}
-	}
 }
 
 // complete checks the flags, and fills in the rest of the node's configuration.
@@ -99,14 +64,11 @@ func (f *ledgerFlags) complete() (err error) {
 		return usageError("--fee-rate must be %d to %d", node.MinFeeRate, maxFeeRate)
 	}
 	for _, text := range f.faucetKeys {
-		key, err := hex.DecodeString(text)
-		if err != nil || len(key) != ed25519.PublicKeySize {
-			return usageError("--faucet-key %q is not 64 hexadecimal digits", text)
+		key, err := publicKeyFlag("--faucet-key", text)
+		if err != nil {
+			return err
 		}
 		f.FaucetKeys = append(f.FaucetKeys, key)
-	}
-	if f.address == "" {
-		f.address = f.listen
 	}
 	f.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
 	if f.keyFile != "" {
@@ -115,17 +77,11 @@ func (f *ledgerFlags) complete() (err error) {
 	return err
 }
 
-func (f *ledgerFlags) readDirectory(n *node.Node) error {
-	if f.directory == "" {
-		return nil
+// publicKeyFlag reads an Ed25519 public key in hexadecimal.
+func publicKeyFlag(flag, text string) (ed25519.PublicKey, error) {
+	key, err := hex.DecodeString(text)
+	if err != nil || len(key) != ed25519.PublicKeySize {
+		return nil, usageError("%s %q is not 64 hexadecimal digits", flag, text)
 	}
-	d, err := directory.Load(f.directory)
-	if err != nil {
-		return err
-	}
-	if err := n.UseDirectory(d, f.address); err != nil {
-		return fmt.Errorf("%s: %w", f.directory, err)
-	}
-	f.Log.Info("directory read", "treasuries", len(d.Treasuries))
-	return nil
+	return key, nil
 }

@@ -20,7 +20,7 @@ func (n *Node) schedule(a *account) {
 	n.mu.Lock()
 	n.busy[a] = true
 	n.mu.Unlock()
-	n.wake.raise()
+	n.wake.ring()
 }
 
 // makeBlocks makes a block whenever there is work, but no sooner than the interval allows. With

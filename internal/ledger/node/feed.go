@@ -21,7 +21,7 @@ const (
 type follower struct {
 	backlog []byte // frames
 	dropped bool
-	wake    signal
+	wake    bell
 }
 
 // push queues frames. It never waits, so no follower can hold up a block or another follower.
@@ -31,7 +31,7 @@ func (f *follower) push(frames []byte) {
 	} else {
 		f.backlog = append(f.backlog, frames...)
 	}
-	f.wake.raise()
+	f.wake.ring()
 }
 
 // follow sends the account's feed after a position, until ctx ends or send fails.
@@ -56,7 +56,7 @@ func (n *Node) follow(ctx context.Context, a *account, after uint64, send func(f
 	}
 
 	// From here on the backlog gets every change, and nothing that head and mempool already cover.
-	f := &follower{wake: newSignal()}
+	f := &follower{wake: newBell()}
 	a.mu.Lock()
 	a.followers[f] = true
 	head, mempool := a.totals.Head, txIDs(a.mempool)

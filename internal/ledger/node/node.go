@@ -76,7 +76,7 @@ type Node struct {
 	mu       sync.RWMutex
 	accounts map[string]*account // by script
 	busy     map[*account]bool   // those with work for the next block
-	wake     signal
+	wake     bell
 }
 
 var errClosed = errors.New("the node is shutting down")
@@ -102,7 +102,7 @@ func start(c Config, kv store.KV) (*Node, error) {
 	c.BlockInterval = cmp.Or(c.BlockInterval, DefaultBlockInterval)
 	c.FeeRate = cmp.Or(c.FeeRate, DefaultFeeRate)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
-	n := &Node{Config: c, kv: kv, closeDisk: kv.Sync, tables: verify.NewTables(), busy: map[*account]bool{}, wake: newSignal()}
+	n := &Node{Config: c, kv: kv, closeDisk: kv.Sync, tables: verify.NewTables(), busy: map[*account]bool{}, wake: newBell()}
 	n.routes.Store(&routes{})
 	if err := checkFormat(kv); err != nil {
 		return nil, err
@@ -193,12 +193,12 @@ func (n *Node) commit(batch *store.Batch) error {
 	return n.fatal(n.kv.Sync())
 }
 
-// signal wakes one goroutine. Raising it twice is the same as once.
-type signal chan struct{}
+// bell wakes one goroutine. Ringing it twice is the same as once.
+type bell chan struct{}
 
-func newSignal() signal { return make(signal, 1) }
+func newBell() bell { return make(bell, 1) }
 
-func (s signal) raise() {
+func (s bell) ring() {
 	select {
 	case s <- struct{}{}:
 	default:

@@ -76,12 +76,12 @@ func (o *outbox) release() {
 	for script := range o.staged {
 		c := o.couriers[script]
 		if c == nil {
-			c = &courier{node: o.node, script: script, wake: newSignal()}
+			c = &courier{node: o.node, script: script, wake: newBell()}
 			o.couriers[script] = c
 			o.node.workers.Go(c.run)
 		}
 		c.durable.Store(o.next)
-		c.wake.raise()
+		c.wake.ring()
 	}
 	clear(o.staged)
 }
@@ -92,7 +92,7 @@ type courier struct {
 	script  string
 	next    uint64        // transfers below this are delivered
 	durable atomic.Uint64 // transfers below this may be sent
-	wake    signal
+	wake    bell
 }
 
 func (c *courier) run() {

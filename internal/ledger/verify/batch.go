@@ -3,7 +3,6 @@ package verify
 import (
 	"math/bits"
 
-	"github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 
 	"quorate/internal/bitcoin"
@@ -33,10 +32,10 @@ type witness struct {
 
 // check is one signature.
 type check struct {
-	x          fp.Element // r
-	u1, u2     scalar     // z and r; then z/s and r/s
-	gSum, qSum int        // their numbers in the adder
-	key        int        // the one being tried; once matched, the signer
+	x          element // r
+	u1, u2     scalar  // z and r; then z/s and r/s
+	gSum, qSum int     // their numbers in the adder
+	key        int     // the one being tried; once matched, the signer
 	tried      uint32
 	matched    bool
 }
@@ -48,7 +47,7 @@ func (b *batch) accept(tables *keyTables, m int, inputs []Input) {
 		b.run()
 		for i := range b.checks {
 			if c := &b.checks[i]; !c.matched && c.qSum >= 0 {
-				c.matched, c.qSum = sumHasX(b.sum(c.gSum), b.sum(c.qSum), &c.x), -1
+				c.matched, c.qSum = sumHasX(b.sum(c.gSum), b.sum(c.qSum), c.x), -1
 			}
 		}
 	}
@@ -96,11 +95,10 @@ func (b *batch) load(m int, inputs []Input) {
 func (b *batch) addCheck(z *scalar, sig *bitcoin.Signature) bool {
 	r, rErr := fr.BigEndian.Element((*[32]byte)(sig[:32]))
 	s, sErr := fr.BigEndian.Element((*[32]byte)(sig[32:]))
-	x, xErr := fp.BigEndian.Element((*[32]byte)(sig[:32]))
-	if rErr != nil || sErr != nil || xErr != nil || r.IsZero() || s.IsZero() || s.LexicographicallyLargest() {
+	if rErr != nil || sErr != nil || r.IsZero() || s.IsZero() || s.LexicographicallyLargest() {
 		return false
 	}
-	b.checks, b.divisors = append(b.checks, check{x: x, u1: *z, u2: r, qSum: -1}), append(b.divisors, s)
+	b.checks, b.divisors = append(b.checks, check{x: elementOf(sig[:32]), u1: *z, u2: r, qSum: -1}), append(b.divisors, s)
 	return true
 }
 

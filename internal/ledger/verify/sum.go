@@ -1,6 +1,7 @@
 package verify
 
-import "github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
+// point is a point of the curve other than infinity.
+type point struct{ x, y element }
 
 // adder sums many lists of points at once.
 //
@@ -19,7 +20,7 @@ type list struct{ start, size int }
 
 type pair struct {
 	into, from int
-	dx, before fp.Element // before is the product of all earlier pairs' dx
+	dx, before element // before is the product of all earlier pairs' dx
 }
 
 func (a *adder) reset() { a.points, a.lists = a.points[:0], a.lists[:0] }
@@ -47,50 +48,46 @@ func (a *adder) run() {
 		if len(a.pairs) == 0 {
 			return
 		}
-		var inverse, slope, x, y fp.Element
-		inverse.Inverse(&product)
+		inverse := product.inverse()
 		for i := len(a.pairs) - 1; i >= 0; i-- {
 			pair := &a.pairs[i]
 			p, q := &a.points[pair.into], &a.points[pair.from]
-			slope.Mul(&inverse, &pair.before) // 1/dx
-			inverse.Mul(&inverse, &pair.dx)
-			slope.Mul(&slope, y.Sub(&q.Y, &p.Y))
-			x.Square(&slope).Sub(&x, &p.X).Sub(&x, &q.X)
-			y.Sub(&p.X, &x).Mul(&y, &slope).Sub(&y, &p.Y)
-			p.X, p.Y = x, y
+			slope := inverse.mul(pair.before).mul(q.y.sub(p.y))
+			inverse = inverse.mul(pair.dx)
+			x := slope.mul(slope).sub(p.x).sub(q.x)
+			p.x, p.y = x, p.x.sub(x).mul(slope).sub(p.y)
 		}
 	}
 }
 
 // pairUp pairs the upper half of each list with its lower half, and returns the product of the pairs' dx.
-func (a *adder) pairUp() fp.Element {
-	product := fp.One()
+func (a *adder) pairUp() element {
+	product := element{l0: 1}
 	a.pairs = a.pairs[:0]
 	for i := range a.lists {
 		l := &a.lists[i]
 		end := l.start + l.size
 		l.size = (l.size + 1) / 2
 		for into, from := l.start, l.start+l.size; from < end; into, from = into+1, from+1 {
-			next := pair{into: into, from: from, before: product}
-			if next.dx.Sub(&a.points[from].X, &a.points[into].X).IsZero() {
+			dx := a.points[from].x.sub(a.points[into].x)
+			if dx.isZero() {
 				l.size = 0
 				break
 			}
-			product.Mul(&product, &next.dx)
-			a.pairs = append(a.pairs, next)
+			a.pairs = append(a.pairs, pair{into, from, dx, product})
+			product = product.mul(dx)
 		}
 	}
 	return product
 }
 
-// sumHasX reports whether p + q has this x. It needs no inversion: slope² = x + p.X + q.X is
+// sumHasX reports whether p + q has this x. It needs no inversion: slope² = x + p.x + q.x is
 // multiplied through by dx². It reports false where that formula doesn't hold.
-func sumHasX(p, q *point, x *fp.Element) bool {
-	if p == nil || q == nil || p.X.Equal(&q.X) {
+func sumHasX(p, q *point, x element) bool {
+	if p == nil || q == nil || p.x == q.x {
 		return false
 	}
-	var dx, dy, right fp.Element
-	dx.Sub(&q.X, &p.X).Square(&dx)
-	dy.Sub(&q.Y, &p.Y).Square(&dy)
-	return right.Add(x, &p.X).Add(&right, &q.X).Mul(&right, &dx).Equal(&dy)
+	dx, dy := q.x.sub(p.x), q.y.sub(p.y)
+	sum := x.sub(element{}.sub(p.x).sub(q.x))
+	return sum.mul(dx).mul(dx) == dy.mul(dy)
 }

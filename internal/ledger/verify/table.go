@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"math/bits"
 	"runtime"
 	"sync"
 	"unsafe"
@@ -11,8 +12,6 @@ import (
 
 	"quorate/internal/bitcoin"
 )
-
-type point = curve.G1Affine
 
 // table holds multiples of one point P, such that any multiple is a sum of one from each row.
 // Row i has d * 2^(i*width) * P for d from 1 to 2^(width-1). Negating a point is free, so digits
@@ -36,14 +35,16 @@ var generator = sync.OnceValue(func() *table {
 	return newTable(g, generatorWidth)
 })
 
-func keyPoint(key bitcoin.PublicKey) (p point) {
+func keyPoint(key bitcoin.PublicKey) (p curve.G1Affine) {
 	x, y := secp256k1.DecompressPubkey(key[:])
 	p.X.SetBigInt(x)
 	p.Y.SetBigInt(y)
 	return p
 }
 
-func newTable(p point, width int) *table {
+func pointOf(p *curve.G1Affine) point { return point{fromLibrary(&p.X), fromLibrary(&p.Y)} }
+
+func newTable(p curve.G1Affine, width int) *table {
 	t := &table{width: width, points: make([]point, 0, rows(width)<<(width-1))}
 	piece := make([]curve.G1Jac, min(1<<(width-1), 512))
 	for range rows(width) {
@@ -52,10 +53,12 @@ func newTable(p point, width int) *table {
 			for i := range piece {
 				piece[i] = *sum.AddMixed(&p)
 			}
-			t.points = append(t.points, curve.BatchJacobianToAffineG1(piece)...)
+			for _, multiple := range curve.BatchJacobianToAffineG1(piece) {
+				t.points = append(t.points, pointOf(&multiple))
+			}
 			runtime.Gosched() // transactions that wait go first
 		}
-		p.Double(&t.points[len(t.points)-1])
+		p.FromJacobian(sum.DoubleAssign())
 	}
 	return t
 }
@@ -85,10 +88,9 @@ func (t *table) appendTerms(dst []point, k *fr.Element) []point {
 	if negate {
 		negative = ^negative
 	}
-	for i := start; i < len(dst); i, negative = i+1, negative>>1 {
-		if negative&1 == 1 {
-			dst[i].Y.Neg(&dst[i].Y)
-		}
+	for negative &= 1<<(len(dst)-start) - 1; negative != 0; negative &= negative - 1 {
+		p := &dst[start+bits.TrailingZeros64(negative)]
+		p.y = element{}.sub(p.y)
 	}
 	return dst
 }

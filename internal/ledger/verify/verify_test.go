@@ -139,7 +139,7 @@ func TestSumsMatchScalarMultiplication(t *testing.T) {
 		zero := a.add(table, new(scalar))
 		a.run()
 		for i, k := range scalars {
-			if got := a.sum(i); got == nil || !got.Equal(new(point).ScalarMultiplication(&p, k)) {
+			if got := a.sum(i); got == nil || *got != pointOf(new(curve.G1Affine).ScalarMultiplication(&p, k)) {
 				t.Fatalf("width %d: %x * P is %v", width, k, got)
 			}
 		}
@@ -150,11 +150,11 @@ func TestSumsMatchScalarMultiplication(t *testing.T) {
 }
 
 func TestEqualPointsSpoilOnlyTheirOwnSum(t *testing.T) {
-	_, g := curve.Generators()
-	two, minus := *new(point).Double(&g), *new(point).Neg(&g)
+	times := func(k int64) point { return pointOf(new(curve.G1Affine).ScalarMultiplicationBase(big.NewInt(k))) }
+	g, two, minus := times(1), times(2), times(-1)
 	a := adder{points: []point{g, g, g, two, g, minus, two, g, two, g}, lists: []list{{0, 2}, {2, 2}, {4, 2}, {6, 4}}}
 	a.run()
-	if a.sum(0) != nil || a.sum(2) != nil || a.sum(3) != nil || !a.sum(1).Equal(new(point).Add(&g, &two)) {
+	if a.sum(0) != nil || a.sum(2) != nil || a.sum(3) != nil || *a.sum(1) != times(3) {
 		t.Errorf("lists: %v", a.lists)
 	}
 }
@@ -165,7 +165,7 @@ func TestEdgeSignatures(t *testing.T) {
 	var d, k, r, z, s scalar
 	d.SetBytes(f.private[0][:])
 	k.SetUint64(12345)
-	x := new(point).ScalarMultiplicationBase(k.BigInt(new(big.Int))).X.Bytes()
+	x := new(curve.G1Affine).ScalarMultiplicationBase(k.BigInt(new(big.Int))).X.Bytes()
 	r.SetBytes(x[:])
 	crafted := func(z, s scalar) Input {
 		if s.LexicographicallyLargest() {
@@ -237,17 +237,15 @@ func BenchmarkVerify(b *testing.B) {
 	for _, c := range []struct{ width, call, run int }{
 		{0, 64, 64}, {narrowWidth, 64, 64}, {wideWidth, 64, 64}, {wideWidth, 64, 1}, {wideWidth, 16, 16}, {wideWidth, 1, 64},
 	} {
-		b.Run(fmt.Sprintf("width=%d/call=%d/run=%d", c.width, c.call, c.run), func(b *testing.B) {
-			f := newFixture(b, 5, 7, c.width)
-			var inputs []Input
-			for len(inputs) < 4096 {
-				keys := f.someKeys()
-				for range c.run {
-					inputs = append(inputs, f.signed(f.hash(), keys))
-				}
+		f := newFixture(b, 5, 7, c.width)
+		var inputs []Input
+		for len(inputs) < 4096 {
+			keys := f.someKeys()
+			for range c.run {
+				inputs = append(inputs, f.signed(f.hash(), keys))
 			}
-			generator()
-			b.ResetTimer()
+		}
+		b.Run(fmt.Sprintf("width=%d/call=%d/run=%d", c.width, c.call, c.run), func(b *testing.B) {
 			for i := 0; i < b.N; i += c.call {
 				f.verify(inputs[i%len(inputs):][:c.call])
 			}
