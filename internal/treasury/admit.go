@@ -31,7 +31,7 @@ func (t *Treasury) admitBatch(b *request.Batch, answer bool) (answers []request.
 			r, a.Retry, a.Conflict = t.admit(requester, w)
 		}
 		if answer {
-			if a.Record.ID = w.ID; a.Err == nil {
+			if a.ID = w.ID; a.Err == nil {
 				a.Record = t.describe(r, w.ID)
 			}
 			answers = append(answers, a)

@@ -2,6 +2,7 @@ package treasury_test
 
 import (
 	"flag"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"runtime"
@@ -10,13 +11,14 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/bitcoin"
 	"quorate/internal/store"
 	"quorate/internal/treasury/treasurytest"
 )
 
 var (
 	benchCoins = flag.Int("coins", 300_000, "the benchmark's opening coins")
-	benchPast  = flag.Int("past", 0, "requests paid before the benchmark starts")
+	benchPast  = flag.Int("past", 0, "ids used before the benchmark starts")
 	benchDelay = flag.Uint64("delay", 200, "epochs until the benchmark's ledger confirms")
 )
 
@@ -46,9 +48,15 @@ func BenchmarkRequest(b *testing.B) {
 		}
 		pauses = append(pauses, time.Since(start))
 	}
-	for range *benchPast / perEpoch {
-		epoch()
+	// The past requests are refused, so that they leave the pool as it is.
+	for i := range *benchPast {
+		if w.Withdraw(fmt.Sprintf("%032x", i), bitcoin.MaxAmount); i%(perEpoch*flushEvery) == 0 {
+			w.Step()
+			batch.Reset()
+			check(w.Flush(&batch))
+		}
 	}
+	w.Step()
 	check(w.Flush(nil))
 	check(folder.Close())
 
@@ -73,6 +81,7 @@ func BenchmarkRequest(b *testing.B) {
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(cpu)/float64(b.N), "cpu-ns/op")
 	b.ReportMetric(float64(after.Inputs-before.Inputs)/float64(max(after.Templates-before.Templates, 1)), "inputs/tx")
+	b.ReportMetric(pauses[len(pauses)/2].Seconds()*1000, "p50-epoch-ms")
 	b.ReportMetric(pauses[len(pauses)*99/100].Seconds()*1000, "p99-epoch-ms")
 	b.ReportMetric(pauses[len(pauses)-1].Seconds()*1000, "max-epoch-ms")
 	b.ReportMetric(imported.Seconds(), "import-s")

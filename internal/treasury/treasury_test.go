@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -185,6 +186,51 @@ func TestLongHistoryIsTheSameWithRestarts(t *testing.T) {
 	if !reflect.DeepEqual(stores[0], stores[1]) {
 		t.Error("the stores differ")
 	}
+}
+
+func TestBytesKeptForEachRequest(t *testing.T) {
+	const requests = 20_000
+	for _, idSize := range []int{36, request.MaxID} {
+		w := treasurytest.New(memstore.New().State, treasurytest.Coins(1000, 1e9))
+		w.ConfirmAfter = 20
+		size := func() (bytes int) {
+			check(w.Flush(nil))
+			for key, value := range dump(t, w.KV) {
+				bytes += len(key) + len(value)
+			}
+			return bytes
+		}
+		before := size()
+		for i := range requests {
+			if w.Withdraw(fmt.Sprintf("%0*d", idSize, i), 1e6); i%peak == 0 {
+				w.Step()
+			}
+		}
+		w.Settle(1000)
+		each := (size() - before) / requests
+		if t.Logf("%d bytes with ids of %d", each, idSize); each > 250 {
+			t.Fail()
+		}
+	}
+}
+
+func TestIdleTreasuryIsSmall(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.MoneyPotCoins(100_000))
+	heap := func() uint64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return stats.HeapAlloc
+	}
+	before, open := heap(), make([]*treasury.Treasury, 200)
+	for i := range open {
+		open[i] = must(treasury.Open(w.KV, w.Group.Charter))
+	}
+	each := (heap() - before) / uint64(len(open))
+	if t.Logf("%d bytes each", each); each > 256<<10 {
+		t.Fail()
+	}
+	runtime.KeepAlive(open)
 }
 
 func TestFound(t *testing.T) {
