@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/btcsuite/btcd/address/v2/base58"
-	"github.com/btcsuite/btcd/address/v2/bech32"
 )
 
 // Network is the chain that an address belongs to.
@@ -111,25 +110,23 @@ func parseBase58(n Network, s string) ([]byte, error) {
 
 // FormatAddress returns the address of script on network n, or "" if it has none.
 func FormatAddress(n Network, script []byte) string {
+	var buf [maxAddress]byte
+	return string(AppendAddress(buf[:0], n, script))
+}
+
+// AppendAddress appends what [FormatAddress] returns.
+func AppendAddress(dst []byte, n Network, script []byte) []byte {
 	hrp, keyHash, scriptHash := n.prefixes()
+	if version, program, ok := witnessProgram(script); ok {
+		return appendBech32(dst, hrp, version, program)
+	}
 	if hash, ok := hashBetween(script, keyHashHead, keyHashTail); ok {
-		return base58.CheckEncode(hash, keyHash)
+		return append(dst, base58.CheckEncode(hash, keyHash)...)
 	}
 	if hash, ok := hashBetween(script, scriptHashHead, scriptHashTail); ok {
-		return base58.CheckEncode(hash, scriptHash)
+		return append(dst, base58.CheckEncode(hash, scriptHash)...)
 	}
-	version, program, ok := witnessProgram(script)
-	if !ok {
-		return ""
-	}
-	encode := bech32.EncodeM
-	if version == 0 {
-		encode = bech32.Encode
-	}
-	// Neither call can fail: the widths are fixed, and every group has five bits.
-	groups, _ := bech32.ConvertBits(program, 8, 5, true)
-	s, _ := encode(hrp, append([]byte{version}, groups...))
-	return s
+	return dst
 }
 
 // IsStandard reports whether script is one that an address stands for.

@@ -44,11 +44,8 @@ func bech32Step(sum uint32, value byte) uint32 {
 	return (sum&0x1ffffff)<<5 ^ uint32(value) ^ bech32Steps[sum>>25&31]
 }
 
-// parseBech32 decodes a segwit address of at most maxAddress characters that starts with hrp and "1".
-func parseBech32(hrp, s string) ([]byte, error) {
-	if mixesCase(s) {
-		return nil, errors.New("the address mixes upper and lower case")
-	}
+// bech32Start returns the checksum's state after the network's prefix.
+func bech32Start(hrp string) uint32 {
 	sum := uint32(1)
 	for i := range len(hrp) {
 		sum = bech32Step(sum, hrp[i]>>5)
@@ -57,6 +54,43 @@ func parseBech32(hrp, s string) ([]byte, error) {
 	for i := range len(hrp) {
 		sum = bech32Step(sum, hrp[i]&31)
 	}
+	return sum
+}
+
+func residue(version byte) uint32 {
+	if version == 0 {
+		return bech32Residue
+	}
+	return bech32mResidue
+}
+
+func appendBech32(dst []byte, hrp string, version byte, program []byte) []byte {
+	dst = append(append(dst, hrp...), '1', bech32Alphabet[version])
+	sum := bech32Step(bech32Start(hrp), version)
+	for bit := 0; bit < 8*len(program); bit += 5 {
+		pair := uint(program[bit/8]) << 8
+		if next := bit/8 + 1; next < len(program) {
+			pair |= uint(program[next])
+		}
+		group := byte(pair >> (11 - bit%8) & 31)
+		sum, dst = bech32Step(sum, group), append(dst, bech32Alphabet[group])
+	}
+	for range checksumLength {
+		sum = bech32Step(sum, 0)
+	}
+	sum ^= residue(version)
+	for i := checksumLength - 1; i >= 0; i-- {
+		dst = append(dst, bech32Alphabet[sum>>(5*i)&31])
+	}
+	return dst
+}
+
+// parseBech32 decodes a segwit address of at most maxAddress characters that starts with hrp and "1".
+func parseBech32(hrp, s string) ([]byte, error) {
+	if mixesCase(s) {
+		return nil, errors.New("the address mixes upper and lower case")
+	}
+	sum := bech32Start(hrp)
 	var buf [maxAddress]byte
 	values := buf[:0]
 	for i := len(hrp) + 1; i < len(s); i++ {
@@ -70,7 +104,7 @@ func parseBech32(hrp, s string) ([]byte, error) {
 		return nil, errors.New("the address is cut short")
 	}
 	version := values[0]
-	if version == 0 && sum != bech32Residue || version != 0 && sum != bech32mResidue {
+	if sum != residue(version) {
 		return nil, errChecksum
 	}
 	return segwitScript(version, values[1:len(values)-checksumLength])

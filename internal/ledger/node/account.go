@@ -21,8 +21,9 @@ type account struct {
 	mu        sync.Mutex
 	totals    ledger.Totals // as of the last durable block
 	records   map[bitcoin.TxID]*record
-	mempool   []*spend // in order of arrival, until their block is durable
-	announced int      // how many of those the followers have heard of
+	judging   map[bitcoin.TxID]chan struct{} // see judgeInTurn
+	mempool   []*spend                       // in order of arrival, until their block is durable
+	announced int                            // how many of those the followers have heard of
 	deposits  []*deposit
 	followers map[*follower]bool
 }
@@ -32,6 +33,7 @@ func newAccount(number uint32, script []byte) *account {
 		number:    number,
 		script:    slices.Clone(script),
 		records:   map[bitcoin.TxID]*record{},
+		judging:   map[bitcoin.TxID]chan struct{}{},
 		followers: map[*follower]bool{},
 	}
 }

@@ -98,7 +98,8 @@ func (n *Node) relay(ctx context.Context, a *account, f *follower, send func([]b
 		if err := send(frames); err != nil {
 			return err
 		}
-		heartbeat.Reset(protocol.Heartbeat)
+		// On the clock's beat, so that a process with many idle feeds wakes once for all of them.
+		heartbeat.Reset(protocol.Heartbeat - time.Duration(time.Now().UnixNano())%protocol.Heartbeat)
 	}
 }
 

@@ -63,7 +63,8 @@ func serveOn(t testing.TB, n *Node, listener net.Listener, addr string) *running
 	}()
 	r.halt = sync.OnceFunc(func() {
 		_ = n.Close()
-		<-r.served
+		for range r.served { // until Serve has returned
+		}
 		r.client.Close()
 	})
 	t.Cleanup(r.halt)

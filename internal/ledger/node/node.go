@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +64,7 @@ type Node struct {
 	closeDisk func() error
 	tables    *verify.Tables
 	outbox    *outbox
+	cores     chan struct{} // holds a token for each call that is having its turn
 
 	ctx     context.Context // ends when the node closes or fails, with that cause
 	stop    context.CancelCauseFunc
@@ -103,6 +105,7 @@ func start(c Config, kv store.KV) (*Node, error) {
 	c.FeeRate = cmp.Or(c.FeeRate, DefaultFeeRate)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	n := &Node{Config: c, kv: kv, closeDisk: kv.Sync, tables: verify.NewTables(), busy: map[*account]bool{}, wake: newBell()}
+	n.cores = make(chan struct{}, runtime.GOMAXPROCS(0))
 	n.routes.Store(&routes{})
 	if err := checkFormat(kv); err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"quorate/internal/bitcoin"
@@ -50,7 +51,8 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) error {
 		BaseContext:       func(net.Listener) context.Context { return n.ctx },
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
+	var serving sync.WaitGroup
+	serving.Go(func() { failed <- server.Serve(listener) })
 	select {
 	case err := <-failed:
 		return errors.Join(err, server.Close())
@@ -58,7 +60,7 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) error {
 	case <-n.ctx.Done():
 	}
 	_ = server.Close()
-	<-failed
+	serving.Wait()
 	if err := context.Cause(n.ctx); !errors.Is(err, errClosed) {
 		return err
 	}
@@ -114,7 +116,7 @@ func (n *Node) serveSubmit(c *call) error {
 	if err := c.decode(func(r *codec.Reader) { txs = protocol.ReadTxs(r) }); err != nil {
 		return err
 	}
-	results, err := n.submit(c.account, txs)
+	results, err := n.submit(c.Context(), c.account, txs)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -46,21 +47,34 @@ func (c *candidate) decide(verdict ledger.Verdict, format string, args ...any) {
 
 var errMempoolFull = errors.New("the mempool is full")
 
-// submit judges transactions. The account is unlocked while their signatures are checked, so
-// calls run side by side, and admit looks again at whatever another call could have changed.
-func (n *Node) submit(a *account, txs [][]byte) ([]ledger.Result, error) {
+// submit judges transactions in order, a turn's worth at a time.
+func (n *Node) submit(ctx context.Context, a *account, txs [][]byte) ([]ledger.Result, error) {
 	if n.mempoolBytes.Load() > maxMempoolBytes {
 		return nil, errMempoolFull
 	}
 	results := make([]ledger.Result, len(txs))
-	candidates := make([]candidate, len(txs))
-	for i, raw := range txs {
-		candidates[i] = candidate{spend: new(spend), result: &results[i]}
-		n.inspect(a, &candidates[i], raw)
+	var candidates []candidate
+	for next := 0; next < len(txs); candidates = candidates[:0] {
+		for size := 0; next < len(txs) && size < turnBytes; next++ {
+			c := candidate{spend: new(spend), result: &results[next]}
+			if n.inspect(a, &c, txs[next]); !c.decided {
+				candidates = append(candidates, c)
+			}
+			size += len(txs[next])
+		}
+		if err := n.judgeInTurn(ctx, a, candidates); err != nil {
+			return nil, err
+		}
 	}
+	return results, nil
+}
+
+// judge decides candidates that have passed inspection. The account is unlocked while their
+// signatures are checked, so admit looks again at whatever another call could have changed.
+func (n *Node) judge(a *account, candidates []candidate) error {
 	for i := range candidates {
 		if err := n.resolve(a, &candidates[i]); err != nil {
-			return nil, n.fatal(err)
+			return n.fatal(err)
 		}
 	}
 	n.checkSignatures(a, candidates)
@@ -79,7 +93,7 @@ func (n *Node) submit(a *account, txs [][]byte) ([]ledger.Result, error) {
 	if admitted {
 		n.schedule(a)
 	}
-	return results, nil
+	return nil
 }
 
 // inspect checks what needs no state: form, size and outputs.
@@ -123,9 +137,6 @@ func (n *Node) inspect(a *account, c *candidate, raw []byte) {
 // resolve finds the coins that the candidate spends, and checks its fee. It then lists the
 // candidate's own outputs, not yet accepted, so that a later one in the same call can spend them.
 func (n *Node) resolve(a *account, c *candidate) error {
-	if c.decided {
-		return nil
-	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	own := a.records[c.tx.TxID]

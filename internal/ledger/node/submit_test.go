@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -198,4 +199,40 @@ func TestLookUp(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A copy waits for the call that is judging the original, and a call that is given up holds nothing.
+func TestCallsTakeTurns(t *testing.T) {
+	r, tr := run(t, Config{}), newTreasury(t, 1)
+	parent := tr.pay(payee, 5000, r.fund(t, tr, 1)[0])
+	a, original, child := r.find(tr.Script()), tr.sign(parent), tr.sign(tr.pay(payee, 5000, change(parent)))
+	for range cap(r.cores) {
+		r.cores <- struct{}{}
+	}
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := r.Node.submit(gone, a, [][]byte{original}); !errors.Is(err, context.Canceled) || len(a.judging) > 0 {
+		t.Fatalf("a call whose caller has gone: %v", err)
+	}
+
+	var wg sync.WaitGroup
+	send := func(tx []byte) {
+		wg.Go(func() {
+			if results, err := r.Node.submit(t.Context(), a, [][]byte{tx}); err != nil || results[0].Verdict != ledger.Accepted {
+				t.Errorf("%+v, %v", results, err)
+			}
+		})
+	}
+	send(original)
+	for reserved := false; !reserved; time.Sleep(time.Millisecond) {
+		a.mu.Lock()
+		reserved = len(a.judging) > 0
+		a.mu.Unlock()
+	}
+	send(child)
+	send(parent.AppendUnsigned(nil)) // accepted only if its witness is never looked at
+	for range cap(r.cores) {
+		<-r.cores
+	}
+	wg.Wait()
 }

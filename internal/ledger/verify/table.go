@@ -56,7 +56,10 @@ func newTable(p curve.G1Affine, width int) *table {
 			for _, multiple := range curve.BatchJacobianToAffineG1(piece) {
 				t.points = append(t.points, pointOf(&multiple))
 			}
-			runtime.Gosched() // transactions that wait go first
+			// Only a wide table can wait. Until the others exist, a busy node falls further behind.
+			if width == wideWidth {
+				runtime.Gosched()
+			}
 		}
 		p.FromJacobian(sum.DoubleAssign())
 	}
