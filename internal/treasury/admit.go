@@ -75,11 +75,17 @@ func (t *Treasury) admit(requester int, w *request.Withdrawal) (r record, retry,
 // find returns the record of an id. The record itself settles whether it is the same id, so
 // colliding hashes cost a read and nothing else.
 func (t *Treasury) find(hash uint64, requester int, id string) (r record, found bool) {
-	found = t.ids.Find(hash, func(index uint64) bool {
+	matches := func(index uint64) bool {
 		r = t.records.get(index + 1)
 		return r.requester == requester && string(r.id) == id
-	})
-	return r, found
+	}
+	// A batch that comes again, from a client or from a liar, names consecutive records. Trying the
+	// next one first makes that cost one read for a page of ids, and not two for each.
+	last := t.lastFound
+	if t.lastFound = 0; last != 0 && last < t.records.count && matches(last) || t.ids.Find(hash, matches) {
+		t.lastFound = r.number
+	}
+	return r, t.lastFound != 0
 }
 
 // hashID is a cryptographic hash, so that it is expensive to choose ids that share a block of the

@@ -57,6 +57,20 @@ func BenchmarkRequest(b *testing.B) {
 		}
 	}
 	w.Step()
+
+	pauses, before, cpu := nil, w.Summary().Totals, processTime()
+	for i := 0; b.Loop(); i++ {
+		if i%perEpoch == 0 {
+			epoch()
+		}
+	}
+	cpu, after := processTime()-cpu, w.Summary().Totals
+	slices.Sort(pauses)
+	p50, p99, longest := pauses[len(pauses)/2], pauses[len(pauses)*99/100], pauses[len(pauses)-1]
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+
 	check(w.Flush(nil))
 	check(folder.Close())
 
@@ -68,22 +82,11 @@ func BenchmarkRequest(b *testing.B) {
 	epoch()
 	restart := time.Since(start)
 
-	pauses, before, cpu := nil, w.Summary().Totals, processTime()
-	for i := 0; b.Loop(); i++ {
-		if i%perEpoch == 0 {
-			epoch()
-		}
-	}
-	cpu, after := processTime()-cpu, w.Summary().Totals
-	slices.Sort(pauses)
-	var memory runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(cpu)/float64(b.N), "cpu-ns/op")
 	b.ReportMetric(float64(after.Inputs-before.Inputs)/float64(max(after.Templates-before.Templates, 1)), "inputs/tx")
-	b.ReportMetric(pauses[len(pauses)/2].Seconds()*1000, "p50-epoch-ms")
-	b.ReportMetric(pauses[len(pauses)*99/100].Seconds()*1000, "p99-epoch-ms")
-	b.ReportMetric(pauses[len(pauses)-1].Seconds()*1000, "max-epoch-ms")
+	b.ReportMetric(p50.Seconds()*1000, "p50-epoch-ms")
+	b.ReportMetric(p99.Seconds()*1000, "p99-epoch-ms")
+	b.ReportMetric(longest.Seconds()*1000, "max-epoch-ms")
 	b.ReportMetric(imported.Seconds(), "import-s")
 	b.ReportMetric(restart.Seconds(), "restart-s")
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")

@@ -74,6 +74,7 @@ func (t *Treasury) Events(after uint64, f Filter, limit int) (events []Event, ne
 	next = after
 	for budget := scanBudget; next < t.events.count && budget > 0 && len(events) < limit; {
 		page, skip := t.events.page(next/eventsInPage), next%eventsInPage
+		budget -= recordsInPage // as much as for a page of records
 		for _, run := range page.runs {
 			i := min(skip, run.count)
 			skip, budget = skip-i, budget-1

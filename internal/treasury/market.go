@@ -19,8 +19,8 @@ type market struct {
 	rate   bitcoin.Amount   // what templates pay for each vbyte
 }
 
-// observe takes in an epoch's clocks and rates. Liars can't move either figure outside the range
-// of what honest signers said.
+// observe takes in an epoch's clocks and rates. Liars can't raise either figure above what an
+// honest signer said, and can hold one down only while too few honest signers have been heard.
 func (m *market) observe(c *charter.Charter, in []Input) {
 	for _, block := range in {
 		m.clocks[block.Author] = block.Payload.Clock
@@ -35,9 +35,7 @@ func (m *market) observe(c *charter.Charter, in []Input) {
 			known++
 		}
 	}
-	if known >= min(2*c.Liars()+1, c.Quorum()) {
-		m.advice = nthHighest(m.rates, known/2+1)
-	}
+	m.advice = nthHighest(m.rates, max(known/2+1, c.Vouchers()))
 }
 
 // nthHighest ranks one value for each member. It counts from 1.

@@ -14,6 +14,7 @@ import (
 const (
 	recordsInPage = 64
 	cachedPages   = 512 // of records, besides those that have changed since the last flush
+	quietPages    = 16  // the same, while nothing is in flight
 )
 
 // records holds every request for ever, in pages by number. Numbers start at 1.
@@ -153,6 +154,15 @@ func (rs *records) save() {
 		p.changed = false
 	}
 	clear(rs.changed)
+}
+
+// keepNewest empties the cache of all but the last few pages.
+func (rs *records) keepNewest() {
+	for i, p := range rs.cache {
+		if p != nil && p.number+quietPages <= rs.count/recordsInPage {
+			rs.cache[i] = nil
+		}
+	}
 }
 
 func recordKey(page uint64) paged.Key { return paged.Key{Space: spaceRecords, Page: page} }

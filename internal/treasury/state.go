@@ -129,7 +129,15 @@ func (t *Treasury) save() {
 	t.records.save()
 	t.ids.Save()
 	t.store.Set(headKey, head)
-	t.dirty = false
+	if t.dirty = false; t.flights.count == 0 && t.backlog.waiting == 0 {
+		t.shrink()
+	}
+}
+
+// shrink frees what only a busy treasury needs, since a process may hold hundreds of quiet ones.
+func (t *Treasury) shrink() {
+	t.records.keepNewest()
+	t.flights.byID, t.transcript = map[bitcoin.TxID]uint64{}, nil
 }
 
 func (t *Treasury) load(head *codec.Reader) {

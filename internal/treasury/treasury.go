@@ -68,6 +68,7 @@ type Treasury struct {
 	totals  Totals
 
 	transcript []byte // what the present epoch adds to the hash chain
+	lastFound  uint64 // the request that the last search for an id found, or 0
 	dirty      bool   // an epoch was applied since the last flush
 	failed     error  // a disk error left an epoch half applied
 }

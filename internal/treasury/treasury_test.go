@@ -233,6 +233,29 @@ func TestIdleTreasuryIsSmall(t *testing.T) {
 	runtime.KeepAlive(open)
 }
 
+func TestReplayedBatchReadsLittle(t *testing.T) {
+	disk := memstore.New()
+	w := treasurytest.New(disk.State, treasurytest.Coins(0, 0))
+	send := func(n int) []request.Answer {
+		for i := range n {
+			w.Withdraw(fmt.Sprint(i), 5000)
+		}
+		return w.Step().Answers[0]
+	}
+	send(70_000) // the first of them are no longer in memory
+	check(w.Flush(nil))
+	reads := 0
+	disk.Hook = func(string) error { reads++; return nil }
+	for i, a := range send(request.MaxBatch) {
+		if !a.Retry || a.Number != uint64(i+1) {
+			t.Fatalf("item %d: %+v", i, a)
+		}
+	}
+	if reads > request.MaxBatch/50 {
+		t.Errorf("%d reads", reads)
+	}
+}
+
 func TestFound(t *testing.T) {
 	coins := func(amount bitcoin.Amount) treasury.Coins {
 		return func(each func([]bitcoin.Coin) error) error {
