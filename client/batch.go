@@ -34,6 +34,7 @@ func (b *batch) deliver(signer int) {
 	var err error
 	if signer == anySigner {
 		err = consult(b.c.ctx, b.c, question[answers]{
+			kind:   submitting,
 			weight: len(b.calls),
 			try:    b.try,
 			need:   b.need,

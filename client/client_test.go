@@ -196,7 +196,9 @@ func TestReadsAndApprovals(t *testing.T) {
 
 func TestTrust(t *testing.T) {
 	h := start(t)
-	withCA := httptest.NewTLSServer(api.Handler(func(string) (api.Group, bool) { return h.group, true }))
+	withCA := httptest.NewUnstartedServer(api.Handler(func(string) (api.Group, bool) { return h.group, true }))
+	withCA.Config.ErrorLog = h.fakes[0].server.Config.ErrorLog
+	withCA.StartTLS()
 	defer withCA.Close()
 	roots := x509.NewCertPool()
 	roots.AddCert(withCA.Certificate())

@@ -64,10 +64,13 @@ func (c *Client) followConfirmations() {
 // guard gives up on a signer whose stream is alive but behind, by the word of another.
 func (c *Client) guard(ctx context.Context, signer int, s *stream) error {
 	var witnessed uint64
+	began := time.Now()
 	for sleep(ctx, guardEvery) {
 		waiting, missed := c.book.watch()
-		if missed.id != "" && time.Since(missed.at) > missLimit {
-			c.router.shun(signer)
+		if missed.id != "" && min(time.Since(missed.at), time.Since(began)) > missLimit {
+			if began.Before(missed.at) {
+				c.router.shun(signer)
+			}
 			return stopped{errWithheld} // the cursor may be a lie too
 		}
 		if s.cursor.Load() < witnessed || c.router.slow(signer) {

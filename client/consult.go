@@ -34,6 +34,7 @@ type try[T any] func(context.Context, *endpoint) (T, error)
 // question is something that any signer can answer, and that is safe to ask many times. Its
 // functions run on the goroutine of consult.
 type question[T any] struct {
+	kind   kind
 	avoid  signerSet     // not asked while others can be
 	weight int           // the cost of a hedge, in withdrawals
 	hold   time.Duration // how long a signer may keep the call on purpose
@@ -100,7 +101,7 @@ func (s *consultation[T]) ask(need int) time.Duration {
 		s.late++
 	}
 	for bits.OnesCount32(uint32(s.hopeful)) < need {
-		signer, ok := s.c.router.pick(s.busy | s.answered)
+		signer, ok := s.c.router.pick(s.kind, s.busy|s.answered)
 		if !ok {
 			if time.Since(s.asked) > askAgain {
 				s.answered = 0
@@ -122,7 +123,7 @@ func (s *consultation[T]) start(signer int) {
 		}
 	}
 	if s.hold == 0 { // a held call says nothing of the signer's speed
-		end = s.c.router.begin(signer, s.weight)
+		end = s.c.router.begin(signer, s.kind, s.weight)
 	}
 	try := s.try()
 	go func() {

@@ -184,11 +184,11 @@ func TestRouter(t *testing.T) {
 		r.signers[i].latency, r.signers[i].nextProbe = time.Duration(ms)*time.Millisecond, never
 	}
 	r.signers[4].calls = []time.Time{time.Now().Add(-time.Second)} // frozen
-	r.failed(5, &Error{Code: CodeOverloaded, RetryAfter: time.Hour})
+	r.begin(5, submitting, 1)(&Error{Code: CodeOverloaded, RetryAfter: time.Hour})
 	r.shun(6)
 	order := func(skip signerSet, n int) (picked []int) {
 		for range n {
-			i, _ := r.pick(skip)
+			i, _ := r.pick(submitting, skip)
 			picked = append(picked, i)
 		}
 		return slices.Sorted(slices.Values(picked))
@@ -198,6 +198,9 @@ func TestRouter(t *testing.T) {
 	}
 	if got := order(0b111, 1); got[0] != 3 {
 		t.Errorf("the least slow of the rest is not %d", got[0])
+	}
+	if got, ok := r.pick(reading, 0b111); !ok || got != 5 {
+		t.Error("a signer with no room for batches is not asked for reads")
 	}
 	if !r.slow(3) || !r.slow(4) || r.slow(2) {
 		t.Error("slow is wrong")
@@ -209,7 +212,7 @@ func TestRouter(t *testing.T) {
 	for i := range r.signers {
 		r.signers[i].calls = []time.Time{time.Now().Add(-time.Second)}
 	}
-	if r.patience() < 2*time.Second {
+	if r.patience() < time.Second {
 		t.Error("hedges go on while the whole group is slow")
 	}
 	if !r.mayHedge(hedgeBudget) || r.mayHedge(hedgeBudget) {

@@ -31,6 +31,16 @@ type signerSet uint32
 func (s signerSet) has(i int) bool       { return s&(1<<i) != 0 }
 func (s signerSet) with(i int) signerSet { return s | 1<<i }
 
+// kind is a kind of call. A signer that has no room for batches still serves reads, and the
+// event stream must not wait for it to have room again.
+type kind int
+
+const (
+	reading kind = iota
+	submitting
+	kinds
+)
+
 // router decides which signer to ask, from how quickly each has answered lately.
 //
 // A signer that falls behind gets no more real calls. It gets a probe now and then instead, and
@@ -50,12 +60,17 @@ type router struct {
 type standing struct {
 	latency   time.Duration
 	calls     []time.Time // when each call in progress began, oldest first
-	limit     int         // on calls; halved by "overloaded", and raised by each success
-	down      bool        // until a probe succeeds
-	probing   time.Time   // when the probe in progress began; zero if there is none
-	restUntil time.Time
+	room      [kinds]room
+	down      bool      // until a probe succeeds
+	probing   time.Time // when the probe in progress began; zero if there is none
 	shunUntil time.Time
 	nextProbe time.Time
+}
+
+// room is what a signer will take of one kind of call.
+type room struct {
+	limit     int // on calls in progress; halved by "overloaded", and raised by each success
+	restUntil time.Time
 }
 
 func newRouter(n int, probe func(int) error) *router {
@@ -63,7 +78,9 @@ func newRouter(n int, probe func(int) error) *router {
 	r := &router{probe: probe, turn: rand.IntN(n), budget: hedgeBudget, earned: now}
 	for range n {
 		// A client that asks one thing and closes shouldn't probe at all.
-		r.signers = append(r.signers, standing{latency: firstGuess, limit: maxCalls, nextProbe: now.Add(2 * firstGuess)})
+		s := standing{latency: firstGuess, nextProbe: now.Add(2 * firstGuess)}
+		s.room[reading].limit, s.room[submitting].limit = maxCalls, maxCalls
+		r.signers = append(r.signers, s)
 	}
 	return r
 }
@@ -100,7 +117,7 @@ func (r *router) usual(now time.Time) time.Duration {
 
 // pick returns a signer outside skip, if any can be asked now. Those about as quick as usual take
 // turns. Failing those, it is the least slow.
-func (r *router) pick(skip signerSet) (int, bool) {
+func (r *router) pick(k kind, skip signerSet) (int, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
@@ -112,7 +129,7 @@ func (r *router) pick(skip signerSet) (int, bool) {
 		if now.After(s.nextProbe) {
 			r.startProbe(i, now)
 		}
-		if skip.has(i) || s.down || now.Before(s.restUntil) || len(s.calls) >= s.limit {
+		if skip.has(i) || s.down || now.Before(s.room[k].restUntil) || len(s.calls) >= s.room[k].limit {
 			continue
 		}
 		delay := max(s.delay(now), quick)
@@ -132,7 +149,7 @@ func (r *router) pick(skip signerSet) (int, bool) {
 
 // begin notes a call, and returns the function that notes its end. The weight is what the call
 // would cost as a hedge.
-func (r *router) begin(signer, weight int) (end func(error)) {
+func (r *router) begin(signer int, k kind, weight int) (end func(error)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s, began := &r.signers[signer], time.Now()
@@ -144,24 +161,24 @@ func (r *router) begin(signer, weight int) (end func(error)) {
 		s.calls = slices.Delete(s.calls, i, i+1)
 		now := time.Now()
 		if err != nil {
-			r.note(s, now, err)
+			r.note(s, k, now, err)
 			return
 		}
 		s.latency += (now.Sub(began) - s.latency) / 4
-		s.limit = min(s.limit+1, maxCalls)
+		s.room[k].limit = min(s.room[k].limit+1, maxCalls)
 		s.nextProbe = now.Add(probeEvery)
 		r.budget = min(r.budget+hedgeShare*float64(weight), hedgeBudget)
 	}
 }
 
-// failed notes an error outside a call that begin knows of.
+// failed notes the error of a read that begin doesn't know of.
 func (r *router) failed(signer int, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.note(&r.signers[signer], time.Now(), err)
+	r.note(&r.signers[signer], reading, time.Now(), err)
 }
 
-func (r *router) note(s *standing, now time.Time, err error) {
+func (r *router) note(s *standing, k kind, now time.Time, err error) {
 	r.problem = err
 	e, _ := errors.AsType[*Error](err)
 	if e == nil || e.Final() {
@@ -171,11 +188,11 @@ func (r *router) note(s *standing, now time.Time, err error) {
 	if e.RetryAfter > 0 {
 		rest = min(e.RetryAfter, maxRest)
 	}
-	s.restUntil = now.Add(rest)
+	s.room[k].restUntil = now.Add(rest)
 	if e.Code == CodeOverloaded {
-		s.limit = max(1, len(s.calls)/2)
+		s.room[k].limit = max(1, len(s.calls)/2)
 	} else {
-		s.down, s.nextProbe = true, s.restUntil
+		s.down, s.nextProbe = true, now.Add(rest)
 	}
 }
 
@@ -188,7 +205,7 @@ func (r *router) probeNow(signer int) {
 
 func (r *router) startProbe(signer int, began time.Time) {
 	s := &r.signers[signer]
-	if !s.probing.IsZero() || began.Before(s.restUntil) || len(s.calls) > 0 && !s.down {
+	if !s.probing.IsZero() || began.Before(s.room[reading].restUntil) || len(s.calls) > 0 && !s.down {
 		return
 	}
 	s.probing = began
@@ -199,7 +216,7 @@ func (r *router) startProbe(signer int, began time.Time) {
 		now := time.Now()
 		s.probing, s.down, s.nextProbe = time.Time{}, false, now.Add(probeEvery)
 		if err != nil {
-			r.note(s, now, err)
+			r.note(s, reading, now, err)
 			return
 		}
 		s.latency = now.Sub(began) * 4 / 3 // a read takes three rounds, and an acknowledgement four
@@ -211,7 +228,7 @@ func (r *router) startProbe(signer int, began time.Time) {
 func (r *router) patience() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return 2*r.usual(time.Now()) + 10*time.Millisecond
+	return r.usual(time.Now())*3/2 + 15*time.Millisecond
 }
 
 // late reports whether a call to the signer has outlasted patience.

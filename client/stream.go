@@ -64,7 +64,7 @@ func (s *stream) follow(ctx context.Context) error {
 		case c.ctx.Err() != nil:
 			return errClosed
 		}
-		signer, ok := c.router.pick(tried)
+		signer, ok := c.router.pick(reading, tried)
 		if !ok {
 			tried = 0
 			sleep(ctx, pollEvery)

@@ -16,18 +16,15 @@ const defaultPage = 100
 func view[T any](c *call, read func(*treasury.Treasury) (T, error)) (T, error) {
 	ctx, cancel := c.ordering()
 	defer cancel()
-	// A read may still run after View has given up on it, so it shares no variable with the call.
-	got := make(chan T, 1)
-	err := c.group.View(ctx, func(t *treasury.Treasury) error {
-		v, err := read(t)
-		got <- v
+	var got, none T
+	err := c.group.View(ctx, func(t *treasury.Treasury) (err error) {
+		got, err = read(t)
 		return err
 	})
 	if err != nil {
-		var zero T
-		return zero, err
+		return none, err // got is off limits: the read may still be running
 	}
-	return <-got, nil
+	return got, nil
 }
 
 func balance(c *call, _ reader) error {
