@@ -1,0 +1,28 @@
+# One layout for dev, bench and fleets
+
+**Problem.** A demo, a benchmark and a thousand hosts all need keys, charters, a directory and configurations. The large case has one way to ship files: the same small folder to every host, then one command.
+
+**Choice.** All three are a `fleet.Plan` written to a folder. Package `local` only adds loopback ports and child processes, so every test on one machine runs the files that a real fleet would.
+
+## Opening coins without shipping them
+
+A charter holds the digest of its opening coins, and must exist before any host starts.
+
+| option | verdict |
+|---|---|
+| Put the coins in the folder | Not built: 145 million coins are over a gigabyte at 8 bytes each. |
+| No opening; mint deposits once the fleet runs | Not built: every coin would pass through the order in each signer's reports. |
+| Each signer hashes what the ledger lists | Not built: the charter would then differ from the clients' copy. |
+| **Derive the coins from a seed** | `fleet place` hashes what the ledger will list; the ledger host mints the same later. |
+
+With 11 million coins, on a busy 32-core AMD EPYC machine and two threads for each process, placing took 1.4 s and minting 5 s. The group with 10 million was ready 24 s after all hosts were started, signers first. Choosing hosts for 115 groups among 982 takes 60 ms.
+
+**What failed.** The ledger lists unspent coins, so a host that started after its group had paid 2,000 withdrawals imported for several seconds and then failed on the digest. Founding now first asks the ledger whether the treasury has spent. If so, `fleet start` starts empty: the same host was ready from a snapshot in 6 s. The check also stops the more dangerous mistake of founding a wiped signer again, though only when the ledger is reachable and the group has spent something.
+
+## Ports
+
+Asking the kernel for a free port fails twice. The port comes from the range for outgoing connections, so one of those can take it while a killed signer is down, and so can a second cluster. The launcher instead takes slots of four ports below that range, and listens on the fourth for as long as the cluster runs.
+
+## Readiness after a reload
+
+The launcher first trusted `/readyz` after SIGHUP. A test showed that a signer answers "ready" for its old groups before it has read the signal. The launcher now also looks for each expected group.
