@@ -129,6 +129,9 @@ func (g *groupDetail) ask(ctx context.Context) {
 }
 
 func (g *groupDetail) find(ctx context.Context, l *lookup) error {
+	if l.Requester == "" {
+		return errors.New("ids belong to a requester, and none was named")
+	}
 	if err := request.CheckID(l.ID); err != nil {
 		return err
 	}

@@ -132,7 +132,7 @@ func until(ctx context.Context, conn net.Conn, step func() error) error {
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	err := step()
 	if !stop() {
-		return fmt.Errorf("no answer to the handshake: %w", ctx.Err())
+		return errors.New("no answer to the handshake")
 	}
 	return err
 }

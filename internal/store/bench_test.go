@@ -55,3 +55,31 @@ func BenchmarkNewKey(b *testing.B) {
 	reportTail(b, took)
 	check(b, f.Close())
 }
+
+// BenchmarkBesideCompactions writes 8 MB of pages a second, and measures how late a goroutine wakes
+// from a sleep of 1 ms meanwhile. A stall is over 5 ms. It is meant for one core.
+func BenchmarkBesideCompactions(b *testing.B) {
+	f, err := Open(b.TempDir(), Options{})
+	check(b, err)
+	var batch Batch
+	var late []time.Duration
+	rng, page := rand.New(rand.NewPCG(1, 1)), make([]byte, 4<<10)
+	for b.Loop() {
+		batch.Reset()
+		batch.Set(binary.BigEndian.AppendUint64(nil, rng.Uint64()), page)
+		batch.Set(binary.BigEndian.AppendUint64(nil, rng.Uint64()), page)
+		check(b, f.State.Write(&batch))
+		began := time.Now()
+		time.Sleep(time.Millisecond)
+		late = append(late, time.Since(began)-time.Millisecond)
+	}
+	var stalled time.Duration
+	for _, d := range late {
+		if d > 5*time.Millisecond {
+			stalled += d
+		}
+	}
+	b.ReportMetric(100*stalled.Seconds()/b.Elapsed().Seconds(), "%-in-stalls")
+	reportTail(b, late)
+	check(b, f.Close())
+}

@@ -55,6 +55,7 @@ func stepsIn(o Options) (int, error) {
 // The disk fails once, at any change from the folder's creation to its compactions. That must come
 // back as itself, and with or without a power loss afterwards nothing that was synced is missing.
 func TestAnyFailedWriteIsReportedAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	for failAt := int64(1); failAt < 700; failAt += 1 + failAt/25 {
 		var changes atomic.Int64
 		disk := vfs.NewCrashableMem()
@@ -86,6 +87,7 @@ func TestAnyFailedWriteIsReportedAndLosesNothing(t *testing.T) {
 }
 
 func TestDamageToAnyFileIsReportedOrHarmless(t *testing.T) {
+	t.Parallel()
 	const steps = 20
 	live := vfs.NewCrashableMem()
 	// Near the end, flushes are held up, so that there are several write-ahead logs to damage.
@@ -144,6 +146,7 @@ func TestDamageToAnyFileIsReportedOrHarmless(t *testing.T) {
 }
 
 func TestAMissingPartIsDamageAndCanBeSetAside(t *testing.T) {
+	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "a", "b")
 	for _, part := range []string{stateDir, blocksDir, historyDir} {
 		f, err := Open(dir, Options{})
@@ -165,6 +168,7 @@ func TestAMissingPartIsDamageAndCanBeSetAside(t *testing.T) {
 }
 
 func TestAnOpenFolderIsLocked(t *testing.T) {
+	t.Parallel()
 	dir, alias := t.TempDir(), filepath.Join(t.TempDir(), "alias")
 	check(t, os.Symlink(dir, alias))
 	f, err := Open(dir, Options{})
@@ -187,6 +191,7 @@ func TestAnOpenFolderIsLocked(t *testing.T) {
 }
 
 func TestANewerFormatIsRefusedButNotCalledDamage(t *testing.T) {
+	t.Parallel()
 	disk := vfs.NewMem()
 	_, err := stepsIn(small(t, disk))
 	check(t, err)
@@ -197,6 +202,7 @@ func TestANewerFormatIsRefusedButNotCalledDamage(t *testing.T) {
 }
 
 func TestDeletingEverythingIsNotDamage(t *testing.T) {
+	t.Parallel()
 	o := small(t, vfs.NewMem())
 	f, err := Open("/data", o)
 	check(t, err)
@@ -211,6 +217,7 @@ func TestDeletingEverythingIsNotDamage(t *testing.T) {
 }
 
 func TestCompactionsKeepRunning(t *testing.T) {
+	t.Parallel()
 	f, err := Open("/data", small(t, vfs.NewMem()))
 	check(t, err)
 	for n := range 600 {

@@ -87,6 +87,7 @@ func contentOf(t testing.TB, files vfs.FS, path string) []byte {
 
 // Power is cut before a random disk operation, again and again on the same log.
 func TestLogKeepsWhatWasSyncedThroughPowerLoss(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		rng, disk := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
 		check(t, createLog(disk, "/log"))
@@ -129,6 +130,7 @@ func TestLogKeepsWhatWasSyncedThroughPowerLoss(t *testing.T) {
 }
 
 func TestLogReportsDamage(t *testing.T) {
+	t.Parallel()
 	sound := vfs.NewCrashableMem()
 	l := newLog(t, sound)
 	fill(t, l, upTo(43)...)
@@ -175,6 +177,7 @@ func TestLogReportsDamage(t *testing.T) {
 
 // A sound record behind a torn one must not return when the gap is later filled exactly.
 func TestLogErasesATornWrite(t *testing.T) {
+	t.Parallel()
 	disk := vfs.NewMem()
 	l := newLog(t, disk)
 	fill(t, l, 1)
@@ -190,6 +193,7 @@ func TestLogErasesATornWrite(t *testing.T) {
 }
 
 func TestLogFailureIsPermanent(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData} {
 		var armed atomic.Bool
 		l := newLog(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -209,6 +213,7 @@ func TestLogFailureIsPermanent(t *testing.T) {
 }
 
 func TestLogDropsOnlyWhatItMay(t *testing.T) {
+	t.Parallel()
 	disk := vfs.NewMem()
 	l := newLog(t, disk)
 	all := slices.Insert(upTo(100), 30, 1000) // keys need not rise
@@ -234,6 +239,7 @@ func TestLogDropsOnlyWhatItMay(t *testing.T) {
 }
 
 func TestLogIsReadBesideWrites(t *testing.T) {
+	t.Parallel()
 	l := newLog(t, vfs.NewMem())
 	var appended atomic.Uint64
 	var others sync.WaitGroup
@@ -259,6 +265,7 @@ func TestLogIsReadBesideWrites(t *testing.T) {
 }
 
 func TestLogSparesTheDisk(t *testing.T) {
+	t.Parallel()
 	var mu sync.Mutex
 	counts := map[errorfs.OpKind]int{}
 	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {

@@ -2,9 +2,7 @@ package store
 
 import (
 	"io"
-	"runtime"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -37,7 +35,10 @@ func (s shield) open(name string, open func() (vfs.File, error)) (vfs.File, erro
 	if file == nil {
 		file = vfs.NewMemFile(nil)
 	}
-	return &shieldedFile{File: file, shield: s, paced: strings.HasSuffix(name, ".sst") && runtime.GOMAXPROCS(0) == 1}, nil
+	if file = (&shieldedFile{file, s}); strings.HasSuffix(name, ".sst") {
+		file = newTableFile(file)
+	}
+	return file, nil
 }
 
 func (s shield) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
@@ -70,20 +71,9 @@ func (shield) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 type shieldedFile struct {
 	vfs.File
 	shield shield
-	paced  bool
-	woke   time.Time
 }
 
-// workSlice is how long a flush or a compaction may keep the only core.
-const workSlice = time.Millisecond
-
 func (f *shieldedFile) Write(p []byte) (int, error) {
-	// Go preempts after 10 ms, and polls the network no sooner while any goroutine can run.
-	// So it takes a sleep, not a yield, to let a round through.
-	if f.paced && time.Since(f.woke) > workSlice {
-		time.Sleep(workSlice / 20)
-		f.woke = time.Now()
-	}
 	return len(p), f.shield.change(func() error {
 		_, err := f.File.Write(p)
 		return err
