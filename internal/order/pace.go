@@ -39,7 +39,26 @@ func (o *Orderer) Abstain(r uint64) bool {
 }
 
 // lag returns by how many rounds more than usual the order trails.
-func (o *Orderer) lag() uint64 { return max(o.top, o.next+usualLag) - o.next - usualLag }
+func (o *Orderer) lag() uint64 {
+	usual := o.next + usualLag
+	if o.top > usual && o.sound(o.top-3) {
+		// Each slot left over can add one anchor to the wait. Waiting longer would not decide it, and
+		// would let a liar, who can always keep its own slot open, slow every round.
+		usual += 3 * uint64(o.group.size()-o.group.Quorum)
+	}
+	return max(o.top, usual) - usual
+}
+
+// sound reports whether a quorum of round r's slots committed directly.
+func (o *Orderer) sound(r uint64) bool {
+	committed := 0
+	for _, v := range o.peek(r).vertices {
+		if v.certifiers.Len() >= o.group.Quorum {
+			committed++
+		}
+	}
+	return committed >= o.group.Quorum
+}
 
 // linger is how long to wait for more blocks of a round that has its quorum. It doubles while the
 // order is stuck: on an uneven network, quorums that keep missing each other decide nothing.
