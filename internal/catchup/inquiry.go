@@ -110,6 +110,8 @@ func (n *Inquirer) Receive(from int, p Reply) {
 	case body != nil:
 		n.outcome, n.body, n.trusted = Vouched, body, agreed
 		n.patience = max(firstPatience, n.patience*7/8)
+	case (n.peers &^ n.lacking).Len() < n.vouchers:
+		n.giveUp()
 	case n.answered != n.asked && p.Have:
 	case agreed&^n.bodyAsked != 0: // the hash is known, but not the bytes
 		n.ask((agreed &^ n.bodyAsked).After(n.server), true)
@@ -166,13 +168,19 @@ func (n *Inquirer) Advance(now time.Time) ([]Ask, Outcome, time.Time) {
 // retry asks everyone who is silent, and the next peer in turn for the bytes.
 func (n *Inquirer) retry(now time.Time) {
 	holders := n.answered &^ n.lacking
-	if n.timeouts++; n.timeouts > maxTimeouts || n.timeouts > 1 && n.lacking != 0 && holders.Len() < n.vouchers {
+	if n.answered != 0 {
+		n.timeouts++
+	}
+	if n.timeouts > maxTimeouts || n.timeouts > 1 && n.lacking != 0 && holders.Len() < n.vouchers {
 		n.giveUp()
 		return
 	}
-	n.patience = min(n.patience*3/2, maxPatience)
-	n.deadline = now.Add(n.patience)
+	// Only slow bytes call for more patience. If an outage did too, its end would go unnoticed.
 	agreed, _ := n.agreed()
+	if agreed != 0 {
+		n.patience = min(n.patience*3/2, maxPatience)
+	}
+	n.deadline = now.Add(n.patience)
 	n.ask(either(agreed, either(holders, n.peers)).After(n.server), true)
 	for peer := range (n.peers &^ n.answered).Without(n.server).All() {
 		n.ask(peer, false)
