@@ -229,7 +229,7 @@ func (w *world) changeRules(action charter.Action) {
 }
 
 func (w *world) approve(member int, change charter.Change) *charter.Approval {
-	expires := firstDay.Add(maxSkew + time.Hour)
+	expires := firstDay.Add(w.now + maxSkew + time.Hour)
 	approval, err := w.group.Charter.Approve(w.group.Keys[member].Identity, change, expires)
 	must(err)
 	return approval

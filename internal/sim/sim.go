@@ -29,6 +29,7 @@ var shapes = []shape{{2, 3, 3, 1}, {3, 4, 3, 1}, {3, 4, 3, 1}, {3, 5, 4, 2}, {5,
 
 // Result is the outcome of one run.
 type Result struct {
+	Seed    uint64
 	Err     error          // the first broken promise, or nil
 	Digest  uint32         // of every message and its time: equal for equal seeds
 	Reached map[string]int // how often each fault struck and each rare path was taken
@@ -59,7 +60,7 @@ type world struct {
 
 // Run plays the scenario that seed stands for. If trace is not nil, it gets a line for each event of note.
 func Run(seed uint64, trace io.Writer) (result Result) {
-	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, Result: Result{Reached: map[string]int{}}}
+	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, Result: Result{Seed: seed, Reached: map[string]int{}}}
 	defer func() {
 		if p := recover(); p != nil {
 			w.fail("panic: %v\n%s", p, debug.Stack())

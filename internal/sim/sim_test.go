@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -12,7 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 )
 
 var (
@@ -68,13 +68,9 @@ func TestSeeds(t *testing.T) {
 // summary is a table of how often each path was reached.
 func summary(results []Result) string {
 	times, seeds := map[string]int{}, map[string]int{}
-	var settled []time.Duration
 	for _, r := range results {
 		for path, n := range r.Reached {
 			times[path], seeds[path] = times[path]+n, seeds[path]+min(n, 1)
-		}
-		if r.Settled > 0 {
-			settled = append(settled, r.Settled)
 		}
 	}
 	var b strings.Builder
@@ -82,9 +78,13 @@ func summary(results []Result) string {
 	for _, path := range slices.Sorted(maps.Keys(times)) {
 		fmt.Fprintf(&b, "| %s | %d | %d |\n", path, times[path], seeds[path])
 	}
-	if slices.Sort(settled); len(settled) > 0 {
-		fmt.Fprintf(&b, "all was paid after the faults within: p50 %v, p99 %v, max %v",
-			settled[len(settled)/2], settled[len(settled)*99/100], settled[len(settled)-1])
+	settled := slices.DeleteFunc(results, func(r Result) bool { return r.Settled == 0 })
+	slices.SortFunc(settled, func(a, b Result) int { return cmp.Compare(a.Settled, b.Settled) })
+	if n := len(settled); n > 0 {
+		fmt.Fprintf(&b, "all was paid after the faults within: p50 %v, p99 %v; slowest:", settled[n/2].Settled, settled[n*99/100].Settled)
+		for _, r := range settled[max(n-10, 0):] {
+			fmt.Fprintf(&b, " %v (seed %d)", r.Settled, r.Seed)
+		}
 	}
 	return b.String()
 }
