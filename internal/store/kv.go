@@ -57,10 +57,13 @@ func openKV(dir string, o Options) (*pebbleKV, error) {
 	s := &pebbleKV{breaker: newBreaker(), mark: m}
 	options := pebbleOptions(o, s.breaker)
 	options.ErrorIfNotExists = true
+	// Open waits for any compaction that starts meanwhile, which takes seconds after heavy load.
+	_, slot := options.Experimental.CompactionScheduler.TrySchedule()
 	if s.db, err = pebble.Open(dir, options); err != nil {
 		release(m)
 		return nil, s.trip(classify(err))
 	}
+	slot.Done()
 	s.view = view{breaker: s.breaker, source: s.db}
 	s.synced, err = countBatches(s, synced) // all durable: Pebble flushes what it replays
 	s.written.Store(s.synced)
