@@ -1,5 +1,7 @@
 package verify
 
+import "slices"
+
 // point is a point of the curve other than infinity.
 type point struct{ x, y element }
 
@@ -10,6 +12,7 @@ type point struct{ x, y element }
 // takes five or six passes, just as a hundred do, which keeps small batches quick.
 type adder struct {
 	points []point
+	terms  []term // queued: they will follow points
 	lists  []list
 	pairs  []pair
 }
@@ -23,13 +26,13 @@ type pair struct {
 	dx, before element // before is the product of all earlier pairs' dx
 }
 
-func (a *adder) reset() { a.points, a.lists = a.points[:0], a.lists[:0] }
+func (a *adder) reset() { a.points, a.terms, a.lists = a.points[:0], a.terms[:0], a.lists[:0] }
 
 // add queues the sum that is k times t's point, and returns its number.
 func (a *adder) add(t *table, k *scalar) int {
-	start := len(a.points)
-	a.points = t.appendTerms(a.points, k)
-	a.lists = append(a.lists, list{start, len(a.points) - start})
+	before := len(a.terms)
+	a.terms = t.appendTerms(a.terms, k)
+	a.lists = append(a.lists, list{len(a.points) + before, len(a.terms) - before})
 	return len(a.lists) - 1
 }
 
@@ -43,6 +46,7 @@ func (a *adder) sum(number int) *point {
 
 // run works out every sum that is queued.
 func (a *adder) run() {
+	a.fetch()
 	for {
 		product := a.pairUp()
 		if len(a.pairs) == 0 {
@@ -58,6 +62,23 @@ func (a *adder) run() {
 			p.x, p.y = x, p.x.sub(x).mul(slope).sub(p.y)
 		}
 	}
+}
+
+// fetch turns the queued terms into points. Nearly every load misses the cache, and only in a
+// loop this bare does the processor wait for many at once.
+func (a *adder) fetch() {
+	start := len(a.points)
+	a.points = slices.Grow(a.points, len(a.terms))[:start+len(a.terms)]
+	points := a.points[start:]
+	for i, t := range a.terms {
+		points[i] = *t.point
+	}
+	for i, t := range a.terms {
+		if t.negate {
+			points[i].y = element{}.sub(points[i].y)
+		}
+	}
+	a.terms = a.terms[:0]
 }
 
 // pairUp pairs the upper half of each list with its lower half, and returns the product of the pairs' dx.

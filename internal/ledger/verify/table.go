@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"math/bits"
 	"runtime"
 	"sync"
 	"unsafe"
@@ -66,8 +65,14 @@ func newTable(p curve.G1Affine, width int) *table {
 	return t
 }
 
-// appendTerms appends points whose sum is k * P: one for each digit of k that is not zero.
-func (t *table) appendTerms(dst []point, k *fr.Element) []point {
+// term is a point of a table, or its negation.
+type term struct {
+	point  *point
+	negate bool
+}
+
+// appendTerms appends terms whose sum is k * P: one for each digit of k that is not zero.
+func (t *table) appendTerms(dst []term, k *fr.Element) []term {
 	folded, negate := *k, k.LexicographicallyLargest()
 	if negate {
 		folded.Neg(k)
@@ -75,25 +80,15 @@ func (t *table) appendTerms(dst []point, k *fr.Element) []point {
 	var limbs [5]uint64 // little-endian; the last row may reach into the fifth
 	*(*[4]uint64)(limbs[:]) = folded.Bits()
 
-	// The loads miss the cache. With no arithmetic between them, they wait side by side.
-	start, half := len(dst), 1<<(t.width-1)
-	var negative uint64 // a bit for each term
-	for row, carry := 0, 0; row < rows(t.width); row++ {
+	half := 1 << (t.width - 1)
+	for row, carry, end := 0, 0, rows(t.width); row < end; row++ {
 		limb, shift := row*t.width/64, uint(row*t.width%64)
 		digit := carry + int((limbs[limb]>>shift|limbs[limb+1]<<(64-shift))&uint64(2*half-1))
 		carry = (digit + half - 1) >> t.width // 1 if digit > half
 		digit += carry * (2*half - 2*digit)   // then it stands for -(2*half - digit)
 		if digit != 0 {
-			negative |= uint64(carry) << (len(dst) - start)
-			dst = append(dst, t.points[row*half+digit-1])
+			dst = append(dst, term{&t.points[row*half+digit-1], negate != (carry == 1)})
 		}
-	}
-	if negate {
-		negative = ^negative
-	}
-	for negative &= 1<<(len(dst)-start) - 1; negative != 0; negative &= negative - 1 {
-		p := &dst[start+bits.TrailingZeros64(negative)]
-		p.y = element{}.sub(p.y)
 	}
 	return dst
 }
