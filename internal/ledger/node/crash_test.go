@@ -33,6 +33,7 @@ type machine struct {
 }
 
 // keptListener outlives the server that closes it, so that no other test can take its port.
+// A request sent to a dead node can therefore reach the next one, as a delayed packet would.
 type keptListener struct{ *net.TCPListener }
 
 func (l keptListener) Close() error { return l.SetDeadline(time.Unix(1, 0)) }
@@ -121,7 +122,7 @@ func TestWhatWasShownSurvivesPowerCuts(t *testing.T) {
 		if len(kept.entries) < len(shown.entries) || len(shown.entries) > 0 && !reflect.DeepEqual(kept.entries[:len(shown.entries)], shown.entries) {
 			t.Fatalf("round %d: %d entries were shown, and the %d kept differ", round, len(shown.entries), len(kept.entries))
 		}
-		if totals := m.settle(t, tr); totals.Minted < before+minted || len(kept.mempool) > 0 {
+		if totals := m.settle(t, tr); totals.Minted < before+minted {
 			t.Fatalf("round %d: %d more were minted than %d: %+v", round, minted, before, totals)
 		}
 	}
@@ -240,4 +241,25 @@ func TestForeignStoresAreRefused(t *testing.T) {
 			t.Errorf("key %q: %v", key, err)
 		}
 	}
+}
+
+func TestARestartEndsStreamsAndLosesTheMempool(t *testing.T) {
+	disk, tr := memstore.New(), newTreasury(t, 1)
+	r := runOn(t, Config{Delay: time.Hour}, disk.State)
+	coin := r.fund(t, tr, 1)[0]
+	r.expect(t, tr, ledger.Accepted, tr.sign(tr.pay(payee, 5000, coin)))
+	v, err := watch(t.Context(), r.client.Treasury(tr.Script()), 0, func(v *view) bool {
+		if v.current {
+			r.halt()
+		}
+		return false
+	})
+	if err == nil || errors.Is(err, context.DeadlineExceeded) || len(v.mempool) != 1 {
+		t.Fatalf("the stream showed %+v, and ended with %v", v, err)
+	}
+	r = runOn(t, Config{}, disk.State)
+	if v := r.now(t, tr); len(v.mempool)+len(v.confirmed) > 0 {
+		t.Errorf("after the restart: %+v", v)
+	}
+	r.expect(t, tr, ledger.Accepted, tr.sign(tr.pay(payee, 6000, coin)))
 }
