@@ -4,45 +4,54 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"quorate/internal/codec"
 	"quorate/internal/request"
 )
 
+// admitGroup is how many ids are looked up together.
+const admitGroup = 32
+
 // admitBatch records a batch's new requests, and returns its answers if they are wanted.
 func (t *Treasury) admitBatch(b *request.Batch, answer bool) (answers []request.Answer) {
-	name, known := t.rules.Policy().Requester(b.Key[:])
-	requester, _ := t.rules.Number(name)
 	if answer {
 		answers = make([]request.Answer, 0, len(b.Items))
 	}
-	var stranger *request.Error
+	name, known := t.rules.Policy().Requester(b.Key[:])
 	if !known {
-		stranger = request.Errorf(request.CodeUnknownRequester, "key", "the policy in force names no requester with this key")
+		err := request.Errorf(request.CodeUnknownRequester, "key", "the policy in force names no requester with this key")
+		for i := range cap(answers) {
+			answers = append(answers, request.Answer{Record: request.Record{ID: b.Items[i].ID}, Err: err})
+		}
+		return answers
 	}
-	for i := range b.Items {
-		w := &b.Items[i]
-		a := request.Answer{Err: stranger}
-		if known {
-			a.Err = w.Invalid
+	requester, _ := t.rules.Number(name)
+	for items := range slices.Chunk(b.Items, admitGroup) {
+		var hashes [admitGroup]uint64
+		for i := range items {
+			hashes[i] = hashID(requester, items[i].ID)
 		}
-		var r record
-		if a.Err == nil {
-			r, a.Retry, a.Conflict = t.admit(requester, w)
-		}
-		if answer {
-			if a.ID = w.ID; a.Err == nil {
-				a.Record = t.describe(r, w.ID)
+		t.ids.Prefetch(hashes[:len(items)])
+		for i := range items {
+			w := &items[i]
+			a := request.Answer{Record: request.Record{ID: w.ID}, Err: w.Invalid}
+			if a.Err == nil {
+				var r record
+				if r, a.Retry, a.Conflict = t.admit(hashes[i], requester, w); answer {
+					a.Record = t.describe(r, w.ID)
+				}
 			}
-			answers = append(answers, a)
+			if answer {
+				answers = append(answers, a)
+			}
 		}
 	}
 	return answers
 }
 
 // admit returns the record of a withdrawal's id, which it makes if the id is new.
-func (t *Treasury) admit(requester int, w *request.Withdrawal) (r record, retry, conflict bool) {
-	hash := hashID(requester, w.ID)
+func (t *Treasury) admit(hash uint64, requester int, w *request.Withdrawal) (r record, retry, conflict bool) {
 	if r, found := t.find(hash, requester, w.ID); found {
 		if r.amount == w.Amount && bytes.Equal(r.script, w.Script) {
 			return r, true, false

@@ -58,6 +58,10 @@ func BenchmarkRequest(b *testing.B) {
 	}
 	w.Step()
 
+	settling := processTime()
+	awaitCompactions()
+	settling = processTime() - settling
+
 	pauses, before, cpu := nil, w.Summary().Totals, processTime()
 	for i := 0; b.Loop(); i++ {
 		if i%perEpoch == 0 {
@@ -88,6 +92,7 @@ func BenchmarkRequest(b *testing.B) {
 	b.ReportMetric(p99.Seconds()*1000, "p99-epoch-ms")
 	b.ReportMetric(longest.Seconds()*1000, "max-epoch-ms")
 	b.ReportMetric(imported.Seconds(), "import-s")
+	b.ReportMetric(settling.Seconds(), "compacting-after-s")
 	b.ReportMetric(restart.Seconds(), "restart-s")
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
 	b.ReportMetric(float64(folderSize(dir)>>20), "disk-MiB")
@@ -98,6 +103,15 @@ func processTime() time.Duration {
 	var usage syscall.Rusage
 	check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// awaitCompactions returns when the process has used next to no CPU for a second.
+func awaitCompactions() {
+	for used := time.Second; used > 20*time.Millisecond; {
+		before := processTime()
+		time.Sleep(time.Second)
+		used = processTime() - before
+	}
 }
 
 func folderSize(dir string) (size int64) {

@@ -43,6 +43,7 @@ type Index struct {
 	table     table
 	runs      [levels][]*run // the live runs of each level, oldest first
 	budget    int            // bytes left for filters
+	fetched   byte           // keeps the compiler from dropping the reads of Prefetch
 }
 
 // Open resumes the index that holds count ids, in the pages of the given key space.
@@ -86,6 +87,22 @@ func (x *Index) Find(hash uint64, match func(number uint64) bool) bool {
 		}
 	}
 	return false
+}
+
+// Prefetch brings into the processor's cache what [Index.Find] will read for a few dozen hashes.
+// Nearly all of a look-up's time goes on cache misses, and in these tight loops they overlap.
+func (x *Index) Prefetch(hashes []uint64) {
+	sum := x.table.prefetch(hashes)
+	for _, runs := range x.runs {
+		for _, r := range runs {
+			for _, hash := range hashes {
+				if f := r.filters[r.blockOf(hash)/fanIn]; f != nil {
+					sum += f.line(hash)[0]
+				}
+			}
+		}
+	}
+	x.fetched = sum
 }
 
 // Add gives hash the next number.

@@ -24,7 +24,7 @@ func (t *table) add(hash uint64) {
 
 func (t *table) place(i int) {
 	last := uint64(len(t.slots) - 1)
-	slot := maphash.Comparable(seed, t.hashes[i]) & last
+	slot := t.home(t.hashes[i])
 	for t.slots[slot] != 0 {
 		slot = (slot + 1) & last
 	}
@@ -37,12 +37,23 @@ func (t *table) find(hash, first uint64, match func(number uint64) bool) bool {
 		return false
 	}
 	last := uint64(len(t.slots) - 1)
-	for slot := maphash.Comparable(seed, hash) & last; t.slots[slot] != 0; slot = (slot + 1) & last {
+	for slot := t.home(hash); t.slots[slot] != 0; slot = (slot + 1) & last {
 		if i := t.slots[slot] - 1; t.hashes[i] == hash && match(first+uint64(i)) {
 			return true
 		}
 	}
 	return false
+}
+
+func (t *table) prefetch(hashes []uint64) (sum byte) {
+	for i := 0; i < len(hashes) && len(t.slots) > 0; i++ {
+		sum += byte(t.slots[t.home(hashes[i])])
+	}
+	return sum
+}
+
+func (t *table) home(hash uint64) uint64 {
+	return maphash.Comparable(seed, hash) & uint64(len(t.slots)-1)
 }
 
 func (t *table) reset() {
