@@ -162,6 +162,22 @@ func (w *world) told(n *node, record request.Record, before request.Status) {
 	}
 }
 
+// confirmedEarly checks a confirmation that the order doesn't hold yet, and at once asks every signer.
+func (w *world) confirmedEarly(n *node, record request.Record) {
+	v := w.clients.byScript[string(record.Script)]
+	news := v != nil && v.status != request.Confirmed
+	if w.told(n, record, request.Unknown); !news {
+		return
+	}
+	w.count("status: confirmed ahead of the order")
+	if w.stormy && w.clients.probedAt != w.now {
+		w.clients.probedAt = w.now
+		for _, other := range w.nodes {
+			w.read(other, v.withdrawal)
+		}
+	}
+}
+
 // moved follows up the first news of a status.
 func (w *world) moved(n *node, r *withdrawal, record request.Record) {
 	w.logf("%v says that %s is %v", n, r.id, record.Status)
@@ -172,7 +188,7 @@ func (w *world) moved(n *node, r *withdrawal, record request.Record) {
 		w.count("status: refused, " + string(record.Refusal))
 	}
 	if w.stormy && w.oneIn(6) { // now is when another signer is most likely to be behind
-		w.read(r)
+		w.read(pick(w, w.nodes...), r)
 	}
 }
 

@@ -18,6 +18,7 @@ type clients struct {
 	requests []*withdrawal
 	byScript map[string]*version // each version has an address of its own, so an output names its request
 	batches  []*request.Batch
+	probedAt time.Duration // when every signer was last asked at once
 }
 
 // withdrawal is one id, and what the checks know of it.
@@ -68,12 +69,12 @@ func (w *world) recent() *withdrawal {
 // New work stops while much is open, which keeps a run short when the group stands still.
 func (w *world) startClients() {
 	w.makeRequests(1)
-	w.duringStorm(pick[time.Duration](w, 4, 12, 30), func() {
+	w.duringStorm(pick(w, 4, 12, 30), func() {
 		if w.open() < 20 {
 			w.makeRequests(1 + w.rng.IntN(3))
 		}
 	})
-	w.duringStorm(20, func() { w.read(w.recent(), w.recent(), pick(w, w.clients.requests...)) })
+	w.duringStorm(20, func() { w.read(pick(w, w.nodes...), w.recent(), pick(w, w.clients.requests...)) })
 	w.duringStorm(100, func() { w.chase() })
 	w.duringStorm(60, func() {
 		if w.open() < 20 {
@@ -140,9 +141,8 @@ func (w *world) submit(items []*version, nodes func(func(int) bool)) {
 	}
 }
 
-// read asks a random signer for the status of some requests.
-func (w *world) read(requests ...*withdrawal) {
-	n := pick(w, w.nodes...)
+// read asks a signer for the status of some requests.
+func (w *world) read(n *node, requests ...*withdrawal) {
 	before, records := make([]request.Status, len(requests)), make([]request.Record, len(requests))
 	for i, r := range requests {
 		before[i] = r.status

@@ -38,17 +38,20 @@ var faults = []fault{
 	{"power loss inside a disk operation", func(w *world) func() { return w.trip("", func() error { panic(powerCut{}) }) }},
 	{"failed fsync", func(w *world) func() { return w.trip(".sync", func() error { return errDisk }) }},
 	{"failed read or write", func(w *world) func() { return w.trip("", func() error { return errDisk }) }},
-	{"old disk", func(w *world) func() { return w.spoil((*node).restoreBackup) }},
-	{"empty disk", func(w *world) func() { return w.spoil(func(n *node) { n.replaceDisk(memstore.New()) }) }},
-	{"diverged state", func(w *world) func() { return w.spoil(func(n *node) { n.misreads = true }) }},
+	{"old disk", func(w *world) func() { return w.spoil(w.anyMember(), (*node).restoreBackup) }},
+	{"old disks, one after another, behind a partition", (*world).rollBack},
+	{"empty disk", func(w *world) func() { return w.spoil(w.anyMember(), (*node).wipe) }},
+	{"diverged state", func(w *world) func() { return w.spoil(w.anyMember(), func(n *node) { n.misreads = true }) }},
 	{"ledger down", (*world).stopLedger},
 	{"ledger slow or flaky", (*world).troubleLedger},
 	{"burst", (*world).burst},
 	{"rule change", (*world).amend},
 }
 
-// roundTime is about how long a round takes without faults.
-func (w *world) roundTime() time.Duration { return max(w.net.hop, 2*time.Millisecond) }
+// rounds is about how long n rounds take without faults.
+func (w *world) rounds(n int) time.Duration {
+	return time.Duration(n) * max(w.net.hop, 2*time.Millisecond)
+}
 
 // storm runs clients and faults together, and then repairs everything. Each run draws from only some
 // kinds of fault: with all of them at once, the group would mostly stand still.
@@ -60,7 +63,7 @@ func (w *world) storm() {
 		menu = append(menu, pick(w, faults...))
 	}
 	var active []*outbreak
-	w.duringStorm(pick[time.Duration](w, 8, 20, 50), func() {
+	w.duringStorm(pick(w, 8, 20, 50), func() {
 		if active = slices.DeleteFunc(active, (*outbreak).over); len(active) < maxAtOnce {
 			active = append(active, w.strike(pick(w, menu...)))
 		}
@@ -89,7 +92,7 @@ func (w *world) strike(f fault) *outbreak {
 	w.logf("fault: %s", f.name)
 	w.count("fault: " + f.name)
 	o := &outbreak{f.name, f.strike(w)}
-	w.after(w.between(w.roundTime(), min(pick[time.Duration](w, 100, 400, 4000)*w.roundTime(), longestFault)), func() { w.end(o) })
+	w.after(w.between(w.rounds(1), min(w.rounds(pick(w, 100, 400, 4000)), longestFault)), func() { w.end(o) })
 	return o
 }
 
@@ -192,7 +195,8 @@ func (n *node) shutDown() {
 // setClock takes a restart, because a running signer times itself by a clock that can't jump.
 func (n *node) setClock() {
 	n.kill()
-	n.skew = n.w.between(time.Millisecond, maxSkew) * pick[time.Duration](n.w, -1, 1)
+	n.skew = n.w.between(time.Millisecond, maxSkew)
+	n.skew = pick(n.w, -n.skew, n.skew)
 }
 
 // trip has one of the victims' coming disk operations, of those whose name ends in suffix, go wrong.
@@ -229,8 +233,7 @@ func (w *world) trip(suffix string, wrong func() error) func() {
 func (n *node) faulty() bool { return n.liar != nil || n.unsound || n.misreads || n.diverged }
 
 // spoil harms one signer's state, if the fault model has room for that.
-func (w *world) spoil(harm func(*node)) func() {
-	n := pick(w, w.nodes[:w.size]...)
+func (w *world) spoil(n *node, harm func(*node)) func() {
 	others := w.nodesWhere(func(o *node) bool { return o.faulty() && o != n && o.index < w.size })
 	if n.liar != nil || len(others) >= w.liars {
 		w.count("fault: withheld, to stay within the model")
@@ -244,6 +247,37 @@ func (w *world) spoil(harm func(*node)) func() {
 func (n *node) restoreBackup() {
 	if n.backup != nil {
 		n.replaceDisk(n.backup.Clone())
+	}
+}
+
+func (n *node) wipe() { n.replaceDisk(memstore.New()) }
+
+func (w *world) anyMember() *node { return pick(w, w.nodes[:w.size]...) }
+
+// rollBack tries to build a second quorum that lives in the past. It cuts a few signers off, lets the
+// rest go on, and then moves one after another across with its disk as it was at the cut.
+func (w *world) rollBack() func() {
+	past, over := w.someNodes(w.size-w.quorum), false
+	split := func(from, to int) bool { return past.Has(from) != past.Has(to) }
+	heal := w.cut(split)
+	for _, n := range w.nodesWhere(func(n *node) bool { return n.index < w.size && !past.Has(n.index) && !n.faulty() }) {
+		disk := n.disk.Clone()
+		w.after(w.rounds(20+w.rng.IntN(40)), func() {
+			if over || past.Len() >= w.quorum {
+				return
+			}
+			if start := w.spoil(n, func(n *node) { n.replaceDisk(disk) }); start != nil {
+				past = past.With(n.index)
+				healEarlier := heal
+				heal = w.cut(split)
+				healEarlier()
+				start()
+			}
+		})
+	}
+	return func() {
+		over = true
+		heal()
 	}
 }
 

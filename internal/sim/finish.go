@@ -55,7 +55,7 @@ func (w *world) payEverything() bool {
 		if w.now < next {
 			return false
 		}
-		if next = w.now + max(10*w.roundTime(), 100*time.Millisecond); w.rules().Paused {
+		if next = w.now + max(w.rounds(10), 100*time.Millisecond); w.rules().Paused {
 			w.changeRules(charter.Resume)
 		}
 		return w.chase()
@@ -134,12 +134,12 @@ func replicated(disk *memstore.Disk) (state []byte) {
 func (w *world) restoreWholeGroup() {
 	w.stormy = true
 	w.startClients()
-	w.play(w.between(w.roundTime(), 60*w.roundTime()))
+	w.play(w.between(w.rounds(1), w.rounds(60)))
 	var backups []*memstore.Disk
 	for _, n := range w.nodes {
 		backups = append(backups, n.disk.Clone())
 	}
-	w.play(w.between(10*w.roundTime(), 100*w.roundTime()))
+	w.play(w.between(w.rounds(10), w.rounds(100)))
 
 	w.logf("the whole group is restored")
 	w.count("fault: whole group restored")

@@ -289,5 +289,5 @@ func (c *chain) deliver(s *stream, event func(time.Time)) {
 func (c *chain) end(s *stream) {
 	s.ended = true
 	s.replica.LedgerLost()
-	s.after(100*time.Millisecond, func(time.Time) { s.process.stream = nil })
+	s.after(100*time.Millisecond, func(time.Time) { s.stream = nil })
 }

@@ -290,8 +290,7 @@ func (p *process) announce(confirmed []treasury.Span) {
 	w, t := p.w, p.replica.Treasury()
 	for number := range replica.Numbers(confirmed...) {
 		if record, ok := p.replica.Confirmation(number); ok {
-			w.count("status: confirmed ahead of the order")
-			w.told(p.node, record, request.Unknown)
+			w.confirmedEarly(p.node, record)
 		}
 	}
 	if t == nil || t.Cursor() <= p.cursor {

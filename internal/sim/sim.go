@@ -166,8 +166,8 @@ func (w *world) after(d time.Duration, do func()) {
 }
 
 // duringStorm calls do at random times, on average once in so many rounds' time, until the storm ends.
-func (w *world) duringStorm(rounds time.Duration, do func()) {
-	w.after(w.upTo(2*rounds*w.roundTime()), func() {
+func (w *world) duringStorm(rounds int, do func()) {
+	w.after(w.upTo(w.rounds(2*rounds)), func() {
 		if w.stormy {
 			do()
 			w.duringStorm(rounds, do)

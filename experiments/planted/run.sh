@@ -1,0 +1,27 @@
+#!/bin/sh
+# Plants each bug in a temporary copy of the source, and shows that the simulation catches it.
+# Usage: experiments/planted/run.sh [NAME...]     SEEDS=FROM:TO sets where to look (default 0:3000).
+set -eu
+cd "$(dirname "$0")"
+here=$PWD
+[ $# -gt 0 ] || set -- *.patch
+copy=$(mktemp -d)
+trap 'rm -rf "$copy"' EXIT
+cp -R ../../go.mod ../../go.sum ../../internal "$copy"
+cd "$copy"
+
+missed=0
+for name; do
+	name=${name%.patch}
+	patch -s -p1 <"$here/$name.patch"
+	go test -trimpath -c -o sim.test ./internal/sim
+	patch -s -p1 -R <"$here/$name.patch"
+	./sim.test -test.run TestSeeds -seeds "${SEEDS:-0:3000}" -failures 1 >log 2>&1 || true
+	if found=$(grep -o 'seed [0-9]*: .*' log | sort -k2n | grep -m1 .); then
+		printf '%s: caught by %.170s\n' "$name" "$found"
+	else
+		echo "$name: MISSED"
+		missed=1
+	fi
+done
+exit $missed
