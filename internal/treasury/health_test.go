@@ -128,13 +128,22 @@ func TestOnePaymentAtATimeSplitsNothing(t *testing.T) {
 func TestConsolidationDoesNotDelaySmallPayments(t *testing.T) {
 	w := watch(treasurytest.Coins(60_000, 100_000))
 	w.run(20, peak, always(20_000))
-	large := w.withdraw(2_000_000_000) // 20,000 coins
+	watching, last := w.Planned, uint64(0)
+	w.Planned = func(n uint64, tx *bitcoin.Template) {
+		if watching(n, tx); len(tx.Inputs) > 10 && len(tx.Outputs) == 1 {
+			if w.Epoch-last < w.SubmitAfter {
+				t.Errorf("two consolidations are being signed at epoch %d", w.Epoch)
+			}
+			last = w.Epoch
+		}
+	}
+	large := w.withdraw(500_000_000) // 5,000 coins
 	w.run(4*perSecond, peak, always(20_000))
 	w.settle(t)
 	waited := w.waits[large]
 	small := slices.Delete(w.waits, large, large+1)
 	t.Logf("%d consolidations in %d epochs; the longest wait of a small payment is %d", len(w.internal), waited, slices.Max(small))
-	if len(w.internal) > 160 || waited > 3*perSecond || slices.Max(small) > 0 {
+	if len(w.internal) > 80 || waited > 4*perSecond || slices.Max(small) > 0 {
 		t.Fail()
 	}
 	for _, tx := range w.internal {

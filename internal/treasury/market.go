@@ -76,14 +76,14 @@ type sizes struct {
 	input   bitcoin.Amount
 	own     bitcoin.Amount // an output to the treasury
 	frame   bitcoin.Amount // what is left of a transaction without inputs and outputs
-	merging bitcoin.Amount // an input's share of a full consolidation's overhead, and of spending its output
+	merging bitcoin.Amount // an input's share of a consolidation's overhead, and of spending its output
 	dust    bitcoin.Amount // not a size: the least amount in an output to the treasury
 }
 
 func sizesOf(w *bitcoin.Wallet) sizes {
 	s := sizes{input: bitcoin.Amount(w.InputVSize()), own: outputSize(len(w.Script())), dust: bitcoin.Dust(w.Script())}
 	s.frame = bitcoin.Amount(w.VSize(1, nil)) - s.input
-	s.merging = (s.frame+s.own+s.input)/(maxInputs-1) + 1
+	s.merging = (s.frame+s.own+s.input)/(mergeInputs-1) + 1
 	return s
 }
 

@@ -16,9 +16,12 @@ const (
 	// A fan-out makes at least minPieces coins, each of which can pay piecePayments such requests.
 	minPieces     = 4
 	piecePayments = 8
-	// maxMerging is how many consolidations may be on their way to the ledger. With one planned
-	// each epoch, it keeps their signing from crowding out that of payments.
-	maxMerging = 4
+	// mergeInputs is how many coins a consolidation merges. Payments queue behind it while it is
+	// signed and checked, so it is small.
+	mergeInputs = 64
+	// maxMerging is how many consolidations may be on their way to the ledger while no payment is
+	// being signed. Otherwise there is one at a time.
+	maxMerging = 8
 )
 
 // fanOut splits the largest spendable coin if coins that can pay this need are running short.
@@ -74,10 +77,10 @@ func (t *Treasury) piecesWanted(value, awaited bitcoin.Amount) bitcoin.Amount {
 // consolidate merges coins for a payment that needs more than maxInputs. It reports false if the
 // coins for that are in flight.
 func (t *Treasury) consolidate(need bitcoin.Amount) bool {
-	if t.backlog.merging == maxMerging {
+	if t.backlog.merging == maxMerging || t.backlog.merging > 0 && t.totals.Committed > 0 {
 		return true
 	}
-	inputs := t.pool.TakeToMerge(need, maxInputs)
+	inputs := t.pool.TakeToMerge(need, mergeInputs)
 	if inputs == nil {
 		return false
 	}
