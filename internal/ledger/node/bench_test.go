@@ -37,10 +37,12 @@ func meter(b *testing.B) func() {
 	}
 }
 
-// BenchmarkSpend is the whole path of a one-input transaction, with seven submitters and seven
-// followers in this same process. The coins are picked at random from a million.
-func BenchmarkSpend(b *testing.B) {
-	const call = 32
+// callSize is how many transactions the benchmarks submit at once.
+const callSize = 32
+
+// warmNode returns a node with a million coins whose wallet has earned its tables, and b.N
+// transactions that each spend one coin, picked at random.
+func warmNode(b *testing.B) (*running, *treasury, [][]byte) {
 	r, tr := openOnDisk(b, b.TempDir()), newTreasury(b, 1)
 	coins := r.fund(b, tr, max(b.N+wideWarmUp, 1_000_000))
 	rand.New(rand.NewPCG(1, 1)).Shuffle(len(coins), func(i, j int) { coins[i], coins[j] = coins[j], coins[i] })
@@ -49,27 +51,76 @@ func BenchmarkSpend(b *testing.B) {
 	inParallel(4, func(worker int) {
 		for i := worker; i < len(txs); i += 4 {
 			template := tr.pay(payee, 5000, coins[i])
-			txs[i] = tr.Assemble(template, tr.signatures(template, i/call))
+			txs[i] = tr.Assemble(template, tr.signatures(template, i/callSize))
 		}
 	})
 	runtime.GOMAXPROCS(procs)
 	r.expect(b, tr, ledger.Accepted, txs[b.N:]...)
-	head, l := r.settle(b, tr).Head, r.client.Treasury(tr.Script())
 	time.Sleep(time.Second) // for the tables
+	return r, tr, txs[:b.N]
+}
 
+// BenchmarkWait offers 20,000 transactions a second on a fixed schedule, and reports the time
+// from when each was due until a follower saw it confirmed.
+func BenchmarkWait(b *testing.B) {
+	const gap = callSize * time.Second / 20_000
+	r, tr, txs := warmNode(b)
+	head, l := r.settle(b, tr).Head, r.client.Treasury(tr.Script())
+	due := map[bitcoin.TxID]time.Duration{}
+	for i, raw := range txs {
+		tx, err := bitcoin.ParseTx(raw)
+		must(b, err)
+		due[tx.TxID] = time.Duration(i/callSize) * gap
+	}
+	start := time.Now()
+	go func() {
+		for i, call := range slices.Collect(slices.Chunk(txs, callSize)) {
+			time.Sleep(time.Duration(i)*gap - time.Since(start))
+			go func() { _, _ = l.Submit(b.Context(), call) }()
+		}
+	}()
+	var waits []float64
+	ctx, cancel := context.WithTimeout(b.Context(), time.Duration(b.N)*gap+testLimit)
+	defer cancel()
+	err := l.Follow(ctx, head, func(u ledger.Update) error {
+		for _, e := range u.Entries {
+			for _, id := range e.Spends {
+				waits = append(waits, (time.Since(start)-due[id]).Seconds()*1000)
+			}
+		}
+		if len(waits) == b.N {
+			return errEnough
+		}
+		return nil
+	})
+	if err != errEnough {
+		b.Fatal(err)
+	}
+	slices.Sort(waits)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(waits[b.N/2], "p50-ms")
+	b.ReportMetric(waits[b.N*99/100], "p99-ms")
+	b.ReportMetric(waits[b.N-1], "max-ms")
+}
+
+// BenchmarkSpend is the whole path of a one-input transaction, with seven submitters and seven
+// followers in this same process.
+func BenchmarkSpend(b *testing.B) {
+	r, tr, txs := warmNode(b)
+	head, l := r.settle(b, tr).Head, r.client.Treasury(tr.Script())
 	ctx, stop := context.WithCancel(b.Context())
 	defer stop()
 	for range 7 {
 		go func() { _ = l.Follow(ctx, head, func(ledger.Update) error { return nil }) }()
 	}
-	calls := slices.Collect(slices.Chunk(txs[:b.N], call))
+	calls := slices.Collect(slices.Chunk(txs, callSize))
 	defer meter(b)()
 	inParallel(7, func(worker int) {
 		for i := worker; i < len(calls); i += 7 {
 			_, _ = l.Submit(ctx, calls[i]) // the totals will tell
 		}
 	})
-	if totals := r.settle(b, tr); totals.Spends != uint64(len(txs)) {
+	if totals := r.settle(b, tr); totals.Spends != uint64(b.N+wideWarmUp) {
 		b.Fatalf("totals: %+v", totals)
 	}
 }
