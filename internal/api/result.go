@@ -37,10 +37,11 @@ func appendResult(dst []byte, n bitcoin.Network, a *request.Answer) []byte {
 	dst = request.AppendID(append(dst, `{"id":`...), a.ID)
 	dst = appendPlain(dst, `,"status":`, a.Status.String())
 	if a.Status != request.Unknown {
-		dst = appendPlain(dst, `,"address":`, bitcoin.FormatAddress(n, a.Script))
-		dst = strconv.AppendInt(append(dst, `,"amount":`...), int64(a.Amount), 10)
+		dst = bitcoin.AppendAddress(append(dst, `,"address":"`...), n, a.Script)
+		dst = strconv.AppendInt(append(dst, `","amount":`...), int64(a.Amount), 10)
 		if a.Status >= request.Committed && a.Status != request.Refused {
-			dst = appendPlain(dst, `,"txid":`, a.TxID.String())
+			dst, _ = a.TxID.AppendText(append(dst, `,"txid":"`...)) // it can't fail
+			dst = append(dst, '"')
 		}
 		dst = appendPlain(dst, `,"requester":`, a.Requester)
 		dst = strconv.AppendUint(append(dst, `,"number":`...), a.Number, 10)
