@@ -153,21 +153,25 @@ func TestConsolidationDoesNotDelaySmallPayments(t *testing.T) {
 	}
 }
 
-// A request for nearly everything needs coins that a stream of small ones keeps in flight.
+// A request for nearly everything needs coins that a stream of small ones keeps in flight: the same
+// few with a quick ledger, and so many with a slow one that they have to be consolidated too.
 func TestLargeRequestIsNotStarved(t *testing.T) {
-	w := watch(treasurytest.Coins(4, 1e9))
-	w.run(perSecond, peak, always(10_000))
-	large := w.withdraw(3.9e9)
-	w.run(1, 0, nil)
-	if r := must(w.Lookup(requester, fmt.Sprint(large))); r.Status != request.Received || r.Waiting == "" {
-		t.Errorf("it should say why it waits: %+v", r)
+	for _, c := range []struct{ each, delay int }{{1, 10}, {peak, perSecond}} {
+		w := watch(treasurytest.Coins(4, 1e9))
+		w.ConfirmAfter = uint64(c.delay)
+		w.run(perSecond, c.each, always(10_000))
+		large := w.withdraw(w.Summary().Spendable - bitcoin.Amount(c.each)*8e6) // the rest is for the stream
+		w.run(1, 0, nil)
+		if r := must(w.Lookup(requester, fmt.Sprint(large))); r.Status != request.Received || r.Waiting == "" {
+			t.Errorf("%+v: it should say why it waits: %+v", c, r)
+		}
+		w.run(3*perSecond, c.each, always(10_000))
+		if r := must(w.Lookup(requester, fmt.Sprint(large))); r.Status == request.Received {
+			t.Errorf("%+v: it still waits: %+v", c, r)
+		}
+		w.settle(t)
+		t.Logf("%+v: it waited %d epochs, and the others %d at p99", c, w.waits[large], p99(w.waits))
 	}
-	w.run(3*perSecond, peak, always(10_000))
-	if r := must(w.Lookup(requester, fmt.Sprint(large))); r.Status == request.Received {
-		t.Errorf("it still waits: %+v", r)
-	}
-	w.settle(t)
-	t.Logf("it waited %d epochs, and the others %d at p99", w.waits[large], p99(w.waits))
 }
 
 func TestFloodOfTinyDeposits(t *testing.T) {
