@@ -25,6 +25,7 @@ import (
 type Group interface {
 	Charter() *charter.Charter
 	Requester(key ed25519.PublicKey) (name string, ok bool)
+	Ready() bool
 	Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error)
 	Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error)
 	Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error)
@@ -45,7 +46,7 @@ type route struct {
 
 var routes = []route{
 	{http.MethodPost, "withdrawals", []string{"wait", "timeout_ms"}, submit},
-	{http.MethodGet, "withdrawals", []string{"requester", "status", "after", "limit"}, reading(list)},
+	{http.MethodGet, "withdrawals", []string{"requester", "status", "after", "limit"}, reading(listRequests)},
 	{http.MethodGet, "status", []string{"requester", "id", "wait", "timeout_ms"}, reading(statusOfQuery)},
 	{http.MethodPost, "status", []string{"requester", "wait", "timeout_ms"}, reading(statusOfBody)},
 	{http.MethodGet, "balance", nil, reading(balance)},
@@ -84,6 +85,7 @@ func Handler(find func(treasuryAddress string) (Group, bool)) http.Handler {
 
 type server struct {
 	find  func(string) (Group, bool)
+	lobby lobby
 	gates sync.Map // treasury address to *gate
 }
 
@@ -98,7 +100,7 @@ func (s *server) serve(c *call, rt route) error {
 	if !ok {
 		g, _ = s.gates.LoadOrStore(address, new(gate))
 	}
-	c.group, c.charter, c.gate = group, group.Charter(), g.(*gate)
+	c.group, c.charter, c.gate, c.lobby = group, group.Charter(), g.(*gate), &s.lobby
 	if err := c.parseQuery(rt.params); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -276,5 +277,51 @@ func BenchmarkResult(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		out = appendResult(out[:0], bitcoin.Regtest, &a)
+	}
+}
+
+// stall begins a call with the largest body, and returns once the signer waits for that body.
+func (h *harness) stall(r *http.Request) {
+	conn, err := net.Dial("tcp", r.URL.Host)
+	h.must(err)
+	h.Cleanup(func() { _ = conn.Close() })
+	var head strings.Builder
+	fmt.Fprintf(&head, "POST %s HTTP/1.1\r\nHost: x\r\nExpect: 100-continue\r\nContent-Length: %d\r\n", r.URL.Path, request.MaxBody)
+	h.must(r.Header.Write(&head))
+	_, err = conn.Write([]byte(head.String() + "\r\n"))
+	h.must(err)
+	_, err = conn.Read(make([]byte, 100))
+	h.must(err)
+}
+
+// A requester's public key is no secret, and an approval needs no key until its body has come.
+func TestBodiesThatNeverArriveShutOutNobody(t *testing.T) {
+	h := start(t)
+	for range submissionRoom/request.MaxBody + 10 {
+		h.stall(h.submission(exchange, "", "forged"))
+	}
+	for range approvalRoom/request.MaxBody + 1 {
+		h.stall(h.plain("approvals", "forged"))
+	}
+	padding := strings.Repeat(" ", request.MaxBody-1000)
+	h.expect(h.submission(exchange, "?wait=confirmed", pay("a", 1000)+padding), "a confirmed")
+	pause := h.approval(0, charter.Change{Action: charter.Pause}, time.Now().Add(time.Hour))
+	body, err := io.ReadAll(pause.Body)
+	h.must(err)
+	ok[struct{}](h, h.plain("approvals", string(body)+padding))
+}
+
+// recovering is a signer that may have missed a change of policy.
+type recovering struct{ *apitest.Group }
+
+func (recovering) Ready() bool { return false }
+
+func TestASignerThatLagsCallsNoKeyUnknown(t *testing.T) {
+	h := start(t)
+	h.served = recovering{h.Group}
+	for _, r := range []*http.Request{h.submission(stranger, "", pay("a", 1000)), h.read(stranger, "status?id=a", "")} {
+		if f, _ := do[wire.Failure](h, r, 503); f.Error.Final {
+			t.Errorf("%s: got %+v", r.URL, f.Error)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"io"
@@ -29,8 +30,9 @@ type call struct {
 	group   Group
 	charter *charter.Charter
 	gate    *gate
-	room    *atomic.Int64 // where weight was taken
-	weight  int64
+	room    *atomic.Int64 // where its weight was taken
+	lobby   *lobby
+	place   *list.Element // in the lobby, whose lock guards it
 }
 
 // Errors of the controller's deadlines are dropped throughout: they mean a connection that is
@@ -93,8 +95,7 @@ func parseStatus(field, text string) (request.Status, error) {
 
 var errTooLarge = request.Errorf(request.CodeTooLarge, "body", "the body is larger than %d bytes", request.MaxBody)
 
-// body reads the whole body. The caller has passed enter, which refuses a declared size that is
-// too large.
+// body reads the whole body. The caller has refused a declared size that is too large.
 func (c *call) body() (body []byte, err error) {
 	if c.r.ContentLength >= 0 {
 		body = make([]byte, c.r.ContentLength)
@@ -112,11 +113,7 @@ func (c *call) body() (body []byte, err error) {
 	return body, nil
 }
 
-func (c *call) decode(into any) error {
-	body, err := c.body()
-	if err != nil {
-		return err
-	}
+func decode(body []byte, into any) error {
 	if err := json.Unmarshal(body, into, json.RejectUnknownMembers(true)); err != nil {
 		return request.Malformed(err)
 	}

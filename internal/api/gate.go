@@ -31,27 +31,31 @@ type gate struct {
 
 // enter takes room until the call ends, or refuses the call.
 func (c *call) enter(used *atomic.Int64, room int64) error {
-	size := c.r.ContentLength
-	if size > request.MaxBody {
+	if c.r.ContentLength > request.MaxBody {
 		return errTooLarge
 	}
-	if size < 0 {
-		size = request.MaxBody
-	}
-	c.room, c.weight = used, callWeight+size
-	if used.Add(c.weight) > room {
-		return &request.Error{
-			Code:       request.CodeOverloaded,
-			Message:    "this signer has too many such calls in progress",
-			RetryAfter: 100 * time.Millisecond,
-		}
+	if c.room = used; used.Add(c.weight()) > room {
+		return errNoRoom
 	}
 	return nil
 }
 
+var errNoRoom = &request.Error{
+	Code:       request.CodeOverloaded,
+	Message:    "this signer has too many such calls in progress",
+	RetryAfter: 100 * time.Millisecond,
+}
+
+func (c *call) weight() int64 {
+	if c.r.ContentLength < 0 {
+		return callWeight + request.MaxBody
+	}
+	return callWeight + c.r.ContentLength
+}
+
 func (c *call) leave() {
 	if c.room != nil {
-		c.room.Add(-c.weight)
+		c.room.Add(-c.weight())
 	}
 }
 

@@ -42,7 +42,7 @@ func balance(c *call, _ reader) error {
 	return c.answer(b)
 }
 
-func list(c *call, who reader) error {
+func listRequests(c *call, who reader) error {
 	requester, err := c.scope(who)
 	if err != nil {
 		return err

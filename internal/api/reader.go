@@ -15,6 +15,15 @@ type reader struct {
 
 var errUnknownKey = request.Errorf(request.CodeUnknownRequester, "key", "the key belongs to no requester of this treasury")
 
+// unknownKey is a final no only from a signer that is in step. One that has lost its disk knows
+// just the charter's requesters, and one that is cut off may have missed a change of policy.
+func (c *call) unknownKey() error {
+	if !c.group.Ready() {
+		return request.Errorf(request.CodeRecovering, "key", "this signer doesn't know the key, but it is behind its group")
+	}
+	return errUnknownKey
+}
+
 // reading wraps an operation that needs a credential.
 func reading(serve func(*call, reader) error) func(*call) error {
 	return func(c *call) error {
@@ -52,7 +61,7 @@ func (c *call) identify(credential wire.Credential) (who reader, err error) {
 	who.requester, _ = c.group.Requester(credential.Key[:])
 	_, who.operator = c.charter.Member(credential.Key[:])
 	if who == (reader{}) {
-		return who, errUnknownKey
+		return who, c.unknownKey()
 	}
 	return who, nil
 }

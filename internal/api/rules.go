@@ -45,16 +45,17 @@ func policyOf(p *charter.Policy) *wire.Policy {
 // approve needs no credential, because an approval is signed by its operator. Anyone may deliver
 // it, so the operator's key can stay on a machine with no network.
 func approve(c *call) error {
-	if err := c.enter(&c.gate.approvals, approvalRoom); err != nil {
+	text, err := c.receive(&c.gate.approvals, approvalRoom)
+	if err != nil {
 		return err
 	}
 	var body wire.Approval
-	if err := c.decode(&body); err != nil {
+	if err := decode(text, &body); err != nil {
 		return err
 	}
 	r := codec.NewReader(body.Approval)
 	approval := charter.ReadApproval(r)
-	err := r.Close()
+	err = r.Close()
 	if err == nil {
 		err = c.charter.VerifyApproval(approval)
 	}

@@ -12,8 +12,12 @@ import (
 func statusOfQuery(c *call, who reader) error { return c.lookup(who, "id", c.query["id"]) }
 
 func statusOfBody(c *call, who reader) error {
+	text, err := c.body()
+	if err != nil {
+		return err
+	}
 	var body wire.Lookup
-	if err := c.decode(&body); err != nil {
+	if err := decode(text, &body); err != nil {
 		return err
 	}
 	return c.lookup(who, "ids", body.IDs)

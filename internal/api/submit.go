@@ -17,13 +17,10 @@ func submit(c *call) error {
 	}
 	requester, ok := c.group.Requester(key[:])
 	if !ok {
-		return errUnknownKey
+		return c.unknownKey()
 	}
 	w, err := c.parseWait()
 	if err != nil {
-		return err
-	}
-	if err := c.enter(&c.gate.submissions, submissionRoom); err != nil {
 		return err
 	}
 	batch, err := c.batch(key, signature)
@@ -43,7 +40,7 @@ func submit(c *call) error {
 
 // batch reads the body. The signature comes before the parser, so that a forger's cost is fixed.
 func (c *call) batch(key [32]byte, signature [64]byte) (*request.Batch, error) {
-	body, err := c.body()
+	body, err := c.receive(&c.gate.submissions, submissionRoom)
 	if err != nil {
 		return nil, err
 	}

@@ -122,12 +122,13 @@ func (l *loop) postBack(e func(now time.Time)) {
 	})
 }
 
-// keepUp publishes the present policy, and logs changes of phase and the progress of long ones.
+// keepUp publishes the policy and readiness, and logs changes of phase and the progress of long ones.
 func (l *loop) keepUp(now time.Time) {
 	if t := l.replica.Treasury(); t != nil {
 		l.policy.Store(t.Rules().Policy)
 	}
-	if ready := l.replica.Unavailable(now) == nil; ready && l.phase == "ready" {
+	ready := l.replica.Unavailable(now) == nil
+	if l.ready.Store(ready); ready && l.phase == "ready" {
 		return
 	}
 	r := l.replica.Report(now)

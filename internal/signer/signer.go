@@ -44,6 +44,7 @@ type Signer struct {
 	inbox  inbox
 
 	policy atomic.Pointer[charter.Policy]
+	ready  atomic.Bool
 	health atomic.Pointer[Health] // the last one made, for when the loop is too busy to be asked
 
 	stop context.CancelFunc
