@@ -217,8 +217,7 @@ func (c *Client) check(s suspects, overdue bool) (surprised bool) {
 		case call.place == nil:
 			continue
 		case err != nil:
-			// The key was removed. The request stands, so this must not look like a refusal.
-			b.abandon(call, request.Errorf(CodeUnavailable, "", "the withdrawal was acknowledged, but can't be followed: %v", err))
+			b.abandon(call, cannotFollow(err))
 		case !call.accepted(&results[i]):
 			c.retract(call)
 		case results[i].Status == Confirmed:

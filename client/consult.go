@@ -192,13 +192,14 @@ type verdict struct {
 	code    Code
 	address string
 	amount  int64
+	refused bool // with a conflict, whether the first request was
 }
 
 func verdictOf(r *Result) verdict {
 	if r.Error == nil {
 		return verdict{}
 	}
-	return verdict{r.Error.Code, r.Address, r.Amount}
+	return verdict{r.Error.Code, r.Address, r.Amount, r.Status == Refused}
 }
 
 // credible adds a signer's result to the tally of one request, and reports whether to believe it.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/api/wire"
 	"quorate/internal/request"
 	"quorate/internal/treasury"
 )
@@ -217,5 +218,34 @@ func TestRouter(t *testing.T) {
 	}
 	if !r.mayHedge(hedgeBudget) || r.mayHedge(hedgeBudget) {
 		t.Error("the budget doesn't bound hedges")
+	}
+}
+
+func TestRemovedKeyDoesNotRefuseWhatWasAcknowledged(t *testing.T) {
+	h := start(t)
+	h.group.Hold(true)
+	for _, f := range h.fakes {
+		f.fault.Store(&fault{lookupFails: &Error{Code: CodeUnknownRequester}})
+	}
+	for _, until := range []Status{Submitted, Confirmed} {
+		r, err := h.Withdraw(h.ctx, withdrawal(until.String(), 1000), until)
+		if err == nil || finalError(err) != nil || r.Status == Unknown {
+			t.Errorf("until %v: got %v, %v, want an unknown outcome", until, r.Status, err)
+		}
+	}
+}
+
+func TestALiarCannotCallTheFirstRequestOfAConflictRefused(t *testing.T) {
+	honest := Result{Status: Received, Address: "a", Amount: 1, Error: &wire.Error{Code: CodeConflict}}
+	lie := honest
+	lie.Status = Refused
+	var said tally[verdict]
+	for signer, r := range []Result{honest, honest, lie} {
+		if credible(&said, signer, &r, 3) {
+			t.Fatalf("signer %d is believed", signer)
+		}
+	}
+	if honest.Status = Confirmed; !credible(&said, 3, &honest, 3) {
+		t.Fatal("three honest signers are not believed")
 	}
 }

@@ -32,11 +32,12 @@ type fake struct {
 
 // fault is how a signer misbehaves. The zero value is a good signer.
 type fault struct {
-	frozen bool
-	delay  time.Duration                                  // before each acknowledgement and read
-	submit func(*request.Batch) ([]request.Answer, error) // in place of ordering the batch
-	lookup func(*request.Record)
-	events func(events []treasury.Event, cursor uint64) ([]treasury.Event, uint64)
+	frozen      bool
+	delay       time.Duration                                  // before each acknowledgement and read
+	submit      func(*request.Batch) ([]request.Answer, error) // in place of ordering the batch
+	lookup      func(*request.Record)
+	lookupFails error
+	events      func(events []treasury.Event, cursor uint64) ([]treasury.Event, uint64)
 }
 
 // stall plays the signer's freeze or delay.
@@ -66,6 +67,9 @@ func (f *fake) View(ctx context.Context, read func(*treasury.Treasury) error) er
 
 func (f *fake) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
 	now := f.stall(ctx)
+	if now.lookupFails != nil {
+		return nil, now.lookupFails
+	}
 	records, err := f.Group.Lookup(ctx, requester, ids)
 	for i := 0; i < len(records) && now.lookup != nil; i++ {
 		now.lookup(&records[i])

@@ -102,6 +102,7 @@ func (c *Client) sendAndWait(ctx context.Context, w Withdrawal, until Status) (R
 // sendAndPoll waits for a status that the event stream doesn't carry.
 func (c *Client) sendAndPoll(ctx context.Context, w Withdrawal, until Status) (Result, error) {
 	r, err := c.sendAndWait(ctx, w, Received)
+	acknowledged := err == nil
 	for err == nil && r.Status < until {
 		var now []Result
 		if now, err = c.lookUp(ctx, []string{w.ID}, until, 0); err != nil {
@@ -114,7 +115,16 @@ func (c *Client) sendAndPoll(ctx context.Context, w Withdrawal, until Status) (R
 			r, err = c.sendAndWait(ctx, w, Received)
 		}
 	}
+	if acknowledged && finalError(err) != nil && r.Error == nil {
+		err = cannotFollow(err)
+	}
 	return r, err
+}
+
+// cannotFollow is the error when signers refuse a call about an acknowledged withdrawal, as they
+// do once its key is removed. The request stands, so this must not look like a refusal.
+func cannotFollow(cause error) error {
+	return request.Errorf(CodeUnavailable, "", "the withdrawal was acknowledged, but can't be followed: %v", cause)
 }
 
 // accepted reports whether r says yes to exactly this withdrawal.

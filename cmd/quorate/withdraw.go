@@ -86,6 +86,8 @@ func withdrawOne(ctx context.Context, s session, f withdrawFlags, until client.S
 	switch exit, _ := errors.AsType[exitError](err); {
 	case exit.code == exitUnknown:
 		return fmt.Errorf("%w\nIt may still be paid. Run this again with the same id, never a new one", err)
+	case result.Error != nil && result.Error.Code == client.CodeUnknownRequester:
+		return fmt.Errorf("%w\nAn earlier run with this id may still stand. Use the same id with a key that the policy lists", err)
 	case result.Error != nil && result.Error.Code == client.CodeConflict:
 		return fmt.Errorf("%w\nThe first request stands: %d satoshis to %s, %v", err, result.Amount, result.Address, result.Status)
 	}

@@ -66,10 +66,11 @@ func (p *Plan) Pay(ctx context.Context, until client.Status, progress func(done 
 func (p *Plan) record(a answer) {
 	if a.err == nil {
 		p.Results[a.row] = a.result
-	} else if no, ok := errors.AsType[*client.Error](a.err); ok && no.Final() {
+	} else if no, ok := errors.AsType[*client.Error](a.err); ok && (a.result.Status == client.Refused || no.Code == client.CodeConflict) {
 		p.Results[a.row] = client.Result{Status: client.Refused, Error: wire.NewError(no)}
 	}
-	// Any other error leaves what was last known, and the next run finds out more.
+	// Any other error leaves what was last known, and the next run finds out more. That goes for a
+	// removed key too: the row may have been admitted before.
 }
 
 // Tally counts rows by outcome.

@@ -17,6 +17,7 @@ type fakeGroup struct {
 	sends     int
 	silentAt  int
 	interrupt func()
+	revoked   bool // the key no longer belongs to a requester
 }
 
 func newFakeGroup() *fakeGroup { return &fakeGroup{known: map[string]client.Result{}, silentAt: -1} }
@@ -40,6 +41,10 @@ func (g *fakeGroup) Status(_ context.Context, ids ...string) ([]client.Result, e
 func (g *fakeGroup) Send(_ context.Context, w client.Withdrawal, progress func(client.Result, error)) {
 	if g.sends == g.silentAt {
 		g.interrupt()
+		return
+	}
+	if g.revoked {
+		progress(client.Result{ID: w.ID}, &client.Error{Code: client.CodeUnknownRequester})
 		return
 	}
 	g.sends++
@@ -129,5 +134,14 @@ func TestFileThatContradictsThePastSendsNothing(t *testing.T) {
 	}
 	if _, err := g.pay(t, "id,address,amount\n123,$A,2000\n"); err != nil {
 		t.Errorf("another payment under a similar id: %v", err)
+	}
+}
+
+func TestARemovedKeyRefusesNoRow(t *testing.T) {
+	g := newFakeGroup()
+	g.known["pending"], g.revoked = client.Result{Status: client.Received, Address: addressA, Amount: 1000}, true
+	plan, err := g.pay(t, "id,address,amount\npending,$A,1000\nunanswered,$A,1000\n")
+	if err != nil || plan.Tally() != (Tally{Pending: 1, Unknown: 1}) {
+		t.Errorf("got %+v, %v", plan.Tally(), err)
 	}
 }

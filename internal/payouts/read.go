@@ -117,7 +117,7 @@ func findHeader(data []byte, network bitcoin.Network) (h header, body []byte, er
 func parseHeader(cells []string) (h header, ok bool, err error) {
 	columns := map[string]int{}
 	for i, cell := range cells {
-		name := strings.Join(strings.FieldsFunc(strings.ToLower(cell), func(r rune) bool { return !unicode.IsLetter(r) }), " ")
+		name := strings.Join(strings.FieldsFunc(strings.ToLower(cell), partsWords), " ")
 		switch name {
 		case "amount sat", "amount sats", "amount satoshis", "satoshis":
 			name = "amount"
@@ -132,6 +132,10 @@ func parseHeader(cells []string) (h header, ok bool, err error) {
 	}
 	return header{width: len(cells), id: columns["id"], address: columns["address"], amount: columns["amount"]}, len(columns) == 3, err
 }
+
+// partsWords keeps digits and currency signs in a column's name, so that "amount ($)" and
+// "amount ('000)" are not taken for satoshis.
+func partsWords(r rune) bool { return !unicode.In(r, unicode.Letter, unicode.Digit, unicode.Sc) }
 
 func newReader(data []byte, separator rune) *csv.Reader {
 	r := csv.NewReader(bytes.NewReader(data))

@@ -23,6 +23,17 @@ _REST = 0.2  # seconds before a signer is asked the same thing again
 _MAX_REST = 5.0
 _CREDENTIAL_LIFE = 12 * 3600
 
+# What a broken connection, or an answer of any wrong shape, can raise.
+_BROKEN = (
+    OSError,
+    http.client.HTTPException,
+    ValueError,
+    LookupError,
+    TypeError,
+    OverflowError,
+    RecursionError,
+)
+
 
 def load_key(path: str | Path, passphrase: bytes | None = None) -> Ed25519PrivateKey:
     """Reads a requester's key from a PKCS#8 PEM file."""
@@ -113,6 +124,8 @@ class Client:
         def read(v: Any) -> list[Result]:
             results = [Result.from_json(r) for r in v["results"]]
             for r, w in zip(results, withdrawals, strict=True):
+                if r.error and r.error.code == "unknown_requester":
+                    raise Rejected(r.error)  # it is about the whole batch
                 if not (r.error.final if r.error else _accepts(r, w)):
                     raise ValueError("the answer doesn't fit the question")
             return results
@@ -141,7 +154,8 @@ class Client:
         while True:
             signer, results = next(answers)
             for i, r in enumerate(results):
-                verdict = (r.error.code, r.address, r.amount) if r.error else None
+                refused = r.status == Status.REFUSED  # with a conflict, the first request
+                verdict = (r.error.code, r.address, r.amount, refused) if r.error else None
                 if verdict or i in said:
                     said.setdefault(i, {})[signer] = verdict
                     if list(said[i].values()).count(verdict) < self.vouchers:
@@ -164,6 +178,7 @@ class Client:
         patience = self.patience + (_HOLD if "wait=" in path else 0)
         noes: dict[int, str] = {}
         resting: dict[int, float] = {}
+        unsure = 0  # tries that got no final error, and so may have been ordered
         problem, signer = "none: the requests are still on their way", self._first - 1
         while (now := time.monotonic()) < deadline:
             signer = (signer + 1) % len(self.signers)
@@ -171,10 +186,13 @@ class Client:
                 time.sleep(_REST / len(self.signers))
                 continue
             resting[signer] = now + _REST
+            unsure += 1
             try:
                 v = self.signers[signer].call(path, body, headers, min(patience, deadline - now))
                 answer = Error.from_json(v["error"]) if "error" in v else read(v)
-            except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as e:
+            except Rejected as e:
+                answer = e.error
+            except _BROKEN as e:
                 problem = f"{self.signers[signer].url}: {e}"
                 continue
             if not isinstance(answer, Error):
@@ -186,9 +204,13 @@ class Client:
                 time.monotonic() + min(answer.retry_after_ms / 1000, _MAX_REST) + _REST
             )
             if answer.final:
+                unsure -= 1
                 noes[signer] = answer.code
-                if list(noes.values()).count(answer.code) >= self.vouchers:
-                    raise Rejected(answer)
+                if list(noes.values()).count(answer.code) < self.vouchers:
+                    continue
+                if unsure and path.endswith("/withdrawals"):  # a key can be removed between tries
+                    raise UnknownOutcome(f"an earlier try may stand, but now: {answer}")
+                raise Rejected(answer)
         raise UnknownOutcome(f"time ran out; the last problem was {problem}")
 
     def _credential(self) -> dict[str, str]:
@@ -202,7 +224,8 @@ class Client:
 
 def _accepts(r: Result, w: Withdrawal) -> bool:
     """Whether r says yes to exactly this withdrawal. Signers write bech32 in lower case."""
-    address = w.address.lower() if w.address.isupper() else w.address
+    bech32 = w.address.startswith(("BC1", "TB1", "BCRT1"))
+    address = w.address.lower() if bech32 else w.address
     live = Status.RECEIVED <= r.status <= Status.CONFIRMED
     return live and not r.error and (r.id, r.address, r.amount) == (w.id, address, w.amount)
 

@@ -4,8 +4,11 @@ import base64
 import http.client
 import ipaddress
 import json
+import socket
 import ssl
-from contextlib import closing
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlsplit
@@ -32,8 +35,11 @@ class Signer:
         """Returns the answer's JSON, whatever its HTTP status."""
         url = urlsplit(self.url)
         port = url.port or (443 if url.scheme == "https" else 80)
-        with closing(http.client.HTTPConnection(url.hostname or "", port, timeout)) as link:
+        with ExitStack() as stack:
+            link = http.client.HTTPConnection(url.hostname or "", port, timeout)
+            stack.callback(link.close)
             link.connect()
+            stack.enter_context(_cut_off(link.sock, timeout))
             if url.scheme == "https":
                 link.sock = secure = self._context().wrap_socket(
                     link.sock, server_hostname=self._name()
@@ -60,6 +66,24 @@ class Signer:
         key = x509.load_der_x509_certificate(sock.getpeercert(True) or b"").public_key()
         if not isinstance(key, Ed25519PublicKey) or key.public_bytes_raw() != self.identity:
             raise ConnectionError("the server has another identity key than the charter's")
+
+
+@contextmanager
+def _cut_off(sock: socket.socket, timeout: float) -> Iterator[None]:
+    """Ends a connection on time. A socket's own timeout starts again with every byte."""
+    with sock.dup() as handle:  # TLS takes the original over
+
+        def cut() -> None:
+            with suppress(OSError):
+                handle.shutdown(socket.SHUT_RDWR)
+
+        timer = threading.Timer(timeout, cut)
+        timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
+            timer.join()
 
 
 def _loopback(host: str) -> bool:

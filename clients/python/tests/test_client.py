@@ -8,7 +8,10 @@ import ssl
 import subprocess
 import tempfile
 import threading
+import time
 import unittest
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
@@ -51,13 +54,21 @@ class ClusterTest(unittest.TestCase):
 
     def liar(self, result: dict[str, Any], tls: ssl.SSLContext | None = None) -> str:
         """Starts a server that gives this one result to any call, and returns its URL."""
+        return self.serve(lambda: [json.dumps({"results": [result]}).encode()], tls)
+
+    def serve(
+        self, answer: Callable[[], Iterable[bytes]], tls: ssl.SSLContext | None = None
+    ) -> str:
+        """Starts a server that answers any call in these pieces, and returns its URL."""
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
                 self.rfile.read(int(self.headers["Content-Length"]))
                 self.send_response(200)
                 self.end_headers()
-                self.wfile.write(json.dumps({"results": [result]}).encode())
+                with suppress(OSError):
+                    for piece in answer():
+                        self.wfile.write(piece)
 
             def log_message(self, format: str, *args: Any) -> None:
                 pass
@@ -97,6 +108,10 @@ class ClusterTest(unittest.TestCase):
         with self.assertRaises(Rejected) as caught:
             self.client(Ed25519PrivateKey.generate()).withdraw([Withdrawal("c", PAYEE, 50_000)])
         self.assertEqual(caught.exception.error.code, "unknown_requester")
+        client = self.client(Ed25519PrivateKey.generate())
+        client.signers[0] = Signer(self.liar({}), b"")  # which might have taken the batch
+        with self.assertRaises(UnknownOutcome):
+            client.withdraw([Withdrawal("c", PAYEE, 50_000)])
 
     def test_frozen_signers(self) -> None:
         client, batch = self.client(), [Withdrawal("d", PAYEE, 50_000)]
@@ -120,6 +135,34 @@ class ClusterTest(unittest.TestCase):
             client.signers[:2] = [Signer(self.liar(lie), b"")] * 2
             result = client.withdraw([Withdrawal(lie["id"], PAYEE, 50_000)])[0]
             self.assertEqual(result.status, Status.CONFIRMED)
+
+    def test_no_answer_stops_or_holds_the_client(self) -> None:
+        def drip() -> Iterator[bytes]:
+            for _ in range(300):
+                time.sleep(0.05)
+                yield b" "
+
+        endless = b'{"results":[{"id":"f","status":"received","amount":1e999}]}'
+        answers: list[Callable[[], Iterable[bytes]]] = [
+            lambda: [endless],
+            lambda: [b"[" * 1_000_000],
+            drip,
+        ]
+        for answer in answers:
+            client = self.client()
+            client.signers[0], client.patience = Signer(self.serve(answer), b""), 0.5
+            result = client.withdraw([Withdrawal("f", PAYEE, 50_000)], Status.RECEIVED, 10)[0]
+            self.assertIsNone(result.error)
+
+    def test_removed_key_does_not_refuse_an_earlier_try(self) -> None:
+        removed = {"code": "unknown_requester", "message": "no", "final": True}
+        whole = self.serve(lambda: [json.dumps({"error": removed}).encode()])
+        item = self.liar({"id": "g", "status": "unknown", "error": removed})
+        for url in whole, item:
+            client = self.client()
+            client.signers = [Signer(self.serve(lambda: []), b"")] + [Signer(url, b"")] * 6
+            with self.assertRaises(UnknownOutcome):
+                client.withdraw([Withdrawal("g", PAYEE, 50_000)])
 
     def test_tls_is_pinned(self) -> None:
         key, now, name = Ed25519PrivateKey.generate(), datetime.now(UTC), x509.Name([])
