@@ -75,7 +75,8 @@ func decodeSigner(path string, block *pem.Block) (*Signer, error) {
 		return nil, fmt.Errorf("%s: holds a %s, not a signer's keys", path, block.Type)
 	case block.Type != signerType:
 		return nil, fmt.Errorf("%s: the format %q is unknown to this release", path, block.Type)
-	case len(block.Bytes) != ed25519.SeedSize+len(bitcoin.PrivateKey{}):
+	case len(block.Bytes) != ed25519.SeedSize+len(bitcoin.PrivateKey{}),
+		!bitcoin.PrivateKey(block.Bytes[ed25519.SeedSize:]).Valid():
 		return nil, fmt.Errorf("%s: the keys are damaged", path)
 	}
 	seed, wallet := block.Bytes[:ed25519.SeedSize], block.Bytes[ed25519.SeedSize:]

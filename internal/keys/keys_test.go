@@ -153,3 +153,9 @@ func TestWIF(t *testing.T) {
 		}
 	}
 }
+
+func TestAWalletKeyOutOfRangeIsRefused(t *testing.T) {
+	if _, err := decodeSigner("k", &pem.Block{Type: signerType, Bytes: make([]byte, 64)}); err == nil {
+		t.Error("a wallet key of zero was accepted")
+	}
+}
