@@ -1,0 +1,89 @@
+#!/usr/bin/env python3
+"""Runs one named case with `quorate bench`, and prints its figures.
+
+    scripts/cases/run.py two-down
+    scripts/cases/run.py --timeline overload --rate 60000
+
+Flags after the name go to `quorate bench`, and override the case's own. A case's faults are in the
+CSV file of the same name. Every case gives each signer one core, so it needs at least nine.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+
+HERE = Path(__file__).resolve().parent
+COMMON = "--signer-cores 1 --rate 2000 --coins 1000000 --answers=false"
+
+# By name: the case's flags, and what it shows.
+CASES = {
+    "steady": ("--duration 30s", "no faults"),
+    "two-down": ("--duration 45s", "two signers killed, then two frozen, twice"),
+    "two-slow": ("--duration 35s", "two signers 200 ms slow, twice"),
+    "cuts": ("--duration 25s", "six one-way cuts"),
+    "split": ("--duration 30s", "4-3 splits of 10 s and 3 s"),
+    "backlog": ("--duration 130s", "a 4-3 split of 100 s, which leaves 200,000 to pay"),
+    "long-split": ("--duration 640s", "one signer is away for 10 minutes; two die 15 s after"),
+    "big-pool": ("--duration 175s --coins 30000000", "a restart and an empty disk, then two die"),
+    "ledger-outage": ("--duration 25s", "the ledger killed for 2 s, then frozen for 2 s"),
+    "in-flight": ("--duration 240s --ledger-delay 100s --patience 3m", "200,000 in flight"),
+    "unbatched": ("--duration 30s --unbatched", "each request is its own signed call"),
+    "burst": ("--duration 30s --burst 200000 --burst-at 5s", "200,000 more at one instant"),
+    "overload": ("--duration 30s --rate 40000", "more than the group can take"),
+    "four-cores": ("--duration 30s --rate 60000 --signer-cores 4", "needs about 48 cores"),
+}
+
+
+def print_costs(report: dict[str, Any]) -> None:
+    """Prints what one confirmed request cost the signers, on average and at most."""
+    confirmed = max(report["whole"]["confirmed"], 1)
+    signers = [p for p in report["processes"] if p["role"] == "signer"]
+    for label, key, scale in [
+        ("CPU microseconds", "cpu_seconds", 1e6),
+        ("bytes sent", "sent_bytes", 1),
+        ("bytes written to disk", "disk_written_bytes", 1),
+    ]:
+        costs = [p[key] * scale / confirmed for p in signers]
+        mean = sum(costs) / len(costs)
+        print(f"{label} for each request: {mean:.0f} a signer, at most {max(costs):.0f}")
+
+
+def print_timeline(report: dict[str, Any]) -> None:
+    for key in ("confirmed", "p99_ms"):
+        values = (v if isinstance(v, str) else f"{v:.0f}" for v in report["timeline"][key])
+        print(f"{key} by second:", *values)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog="\n".join(f"{name:15}{about}" for name, (_, about) in CASES.items()),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument("--quorate", default=str(HERE.parents[1] / "bin" / "quorate"))
+    parser.add_argument("--out", type=Path, help="keep the results in this folder")
+    parser.add_argument("--timeline", action="store_true", help="print each second's figures too")
+    parser.add_argument("case", choices=CASES, metavar="case")
+    parser.add_argument("flags", nargs=argparse.REMAINDER)
+    args = parser.parse_args()
+
+    with tempfile.TemporaryDirectory(prefix="quorate-case-") as scratch:
+        out = args.out or Path(scratch) / "results"
+        command = [args.quorate, "bench", *COMMON.split(), *CASES[args.case][0].split()]
+        if (faults := HERE / f"{args.case}.csv").exists():
+            command += ["--faults", str(faults)]
+        status = subprocess.run([*command, *args.flags, "--out", str(out)], check=False).returncode
+        if (out / "report.json").exists():
+            report = json.loads((out / "report.json").read_text())
+            print_costs(report)
+            if args.timeline:
+                print_timeline(report)
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(main())
