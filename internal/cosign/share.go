@@ -10,6 +10,9 @@ import (
 // maxShareSignatures bounds the signatures in one message.
 const maxShareSignatures = 4096
 
+// sharedSignatures is how many signatures share an allocation. One that is kept keeps them all.
+const sharedSignatures = 16
+
 // Signatures are one signer's on one template: one for each input.
 type Signatures = []bitcoin.Signature
 
@@ -37,11 +40,15 @@ func AppendShares(dst []byte, shares []Share) []byte {
 func ReadShares(r *codec.Reader) []Share {
 	const size = len(bitcoin.Signature{})
 	shares := make([]Share, r.Count(maxShareSignatures, size))
-	room := make([]bitcoin.Signature, min(r.Len()/size, maxShareSignatures))
+	var room Signatures
 	var number uint64
+	left := maxShareSignatures
 	for i := range shares {
 		number += r.Uvarint()
-		n := r.Int(len(room))
+		n := r.Count(left, size)
+		if left -= n; n > len(room) {
+			room = make(Signatures, max(n, sharedSignatures))
+		}
 		shares[i], room = Share{Number: number, Signatures: room[:n:n]}, room[n:]
 		for j := range n {
 			r.Fill(shares[i].Signatures[j][:])

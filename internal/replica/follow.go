@@ -16,7 +16,7 @@ const (
 	maxFeedEntries = treasury.ReportWindow // read and not yet applied; at this many the stream is dropped
 	maxFeedEvents  = 500_000
 	maxStrangers   = 500_000
-	blockEvents    = 4000 // in the reports of one block
+	blockEvents    = treasury.MaxReportEvents - ledger.MaxEntryEvents // a block takes no further report from here on
 	// suspectAfter is how long a spend may stay unknown before the signer asks whether it lags.
 	suspectAfter = time.Second
 	// ledgerGrace is how long a signer that has just started waits for the ledger before it serves

@@ -110,7 +110,7 @@ func (r *Replica) takeBatches(p *proposal, payload *treasury.Payload) {
 	for len(r.queue) > 0 && len(p.batches) < treasury.MaxBatches {
 		b := r.queue[0].batch
 		requests, size = requests+len(b.Items), size+len(b.Body)
-		if len(p.batches) > 0 && (requests > request.MaxBatch || size > request.MaxBody) {
+		if len(p.batches) > 0 && (requests > treasury.MaxRequests || size > request.MaxBody) {
 			return
 		}
 		if c := r.dequeue(); !c.finished() {

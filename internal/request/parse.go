@@ -39,6 +39,10 @@ func Parse(n bitcoin.Network, key [32]byte, sig [64]byte, body []byte) (*Batch, 
 		}
 		return nil, Malformed(err)
 	}
+	// A bad item takes some 250 bytes of memory at every signer, however few it takes to write.
+	if len(items) > 4+len(body)/24 {
+		return nil, Errorf(CodeMalformed, "withdrawals", "most entries of the list are too short to be withdrawals")
+	}
 	return &Batch{Key: key, Signature: sig, Body: body, Items: items}, nil
 }
 

@@ -7,7 +7,9 @@ import (
 	"maps"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +50,35 @@ func TestPayloadRoundTripAndVerify(t *testing.T) {
 			t.Error("a forged signature passed")
 		}
 		signature[0]--
+	}
+}
+
+// Signers keep hundreds of each author's blocks, decoded, so a liar's must not swell as they are read.
+func TestAPayloadDecodesIntoLittleMemory(t *testing.T) {
+	c := chartertest.New(5, 7).Charter
+	batches := func(n int, item string) []*request.Batch {
+		body := `{"withdrawals":[` + strings.Repeat(item+",", request.MaxBatch-1) + item + "]}"
+		return slices.Repeat([]*request.Batch{{Body: []byte(body)}}, n)
+	}
+	reports := func(r treasury.Report) []treasury.Report {
+		return slices.Repeat([]treasury.Report{r}, treasury.MaxReports)
+	}
+	for name, p := range map[string]*treasury.Payload{
+		"tiny items":     {Batches: batches(treasury.MaxBatches, "0")},
+		"one tiny batch": {Batches: batches(1, "0")},
+		"padded items":   {Batches: batches(20, "0"+strings.Repeat(" ", 32))},
+		"deposits":       {Reports: reports(treasury.Report{Deposits: make([]bitcoin.Coin, 1000)})},
+		"spans":          {Reports: reports(treasury.Report{Confirmed: make([]treasury.Span, 1000)})},
+	} {
+		data := p.Append(nil)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		r := codec.NewReader(data)
+		treasury.ReadPayload(r, c)
+		runtime.ReadMemStats(&after)
+		if used := after.TotalAlloc - before.TotalAlloc; r.Close() == nil || used > 2<<20 {
+			t.Errorf("%s: %d bytes took %d to decode, with the error %v", name, len(data), used, r.Err())
+		}
 	}
 }
 

@@ -17,6 +17,10 @@ const (
 	MaxReports   = 256
 	MaxSpans     = 4096 // in Payload.Submitted
 	MaxApprovals = 4
+
+	// Two bytes can decode into a request or a deposit, so the sums are limited too.
+	MaxRequests     = request.MaxBatch          // in all batches
+	MaxReportEvents = 5 * ledger.MaxEntryEvents // spans and deposits, in all reports
 )
 
 // ReportWindow is how far ahead of [Treasury.Position] a report still counts.
@@ -70,9 +74,25 @@ func (p *Payload) Append(dst []byte) []byte {
 // ReadPayload decodes what [Payload.Append] wrote. It checks no signature.
 func ReadPayload(r *codec.Reader, c *charter.Charter) *Payload {
 	p := &Payload{Clock: int64(r.Uvarint()), FeeRate: bitcoin.Amount(r.Uvarint()), Vote: readVote(r)}
-	p.Batches = readList(r, MaxBatches, 1, func(r *codec.Reader) *request.Batch { return request.ReadBatch(r, c.Network) })
+	requests, events := 0, 0
+	p.Batches = readList(r, MaxBatches, 1, func(r *codec.Reader) *request.Batch {
+		b := request.ReadBatch(r, c.Network)
+		if b == nil {
+			return nil
+		}
+		if requests += len(b.Items); requests > MaxRequests {
+			r.Fail("more than %d requests", MaxRequests)
+		}
+		return b
+	})
 	p.Submitted = readSpans(r, MaxSpans)
-	p.Reports = readList(r, MaxReports, 1, readReport)
+	p.Reports = readList(r, MaxReports, 1, func(r *codec.Reader) Report {
+		report := readReport(r)
+		if events += len(report.Confirmed) + len(report.Deposits); events > MaxReportEvents {
+			r.Fail("the reports hold more than %d events", MaxReportEvents)
+		}
+		return report
+	})
 	p.Approvals = readList(r, MaxApprovals, 1, charter.ReadApproval)
 	return p
 }
