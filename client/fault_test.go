@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/api/apitest"
 	"quorate/internal/api/wire"
+	"quorate/internal/charter"
 	"quorate/internal/request"
 	"quorate/internal/treasury"
 )
@@ -247,5 +249,18 @@ func TestALiarCannotCallTheFirstRequestOfAConflictRefused(t *testing.T) {
 	}
 	if honest.Status = Confirmed; !credible(&said, 3, &honest, 3) {
 		t.Fatal("three honest signers are not believed")
+	}
+}
+
+// Operators build on the rules that they are shown, and send no vote for a pause that is in force.
+func TestTwoLiarsCannotMisstateTheRules(t *testing.T) {
+	h := start(t)
+	forged := apitest.New(0, func(c *charter.Charter) { c.Policy.Requesters[0].Name = "thief" })
+	for _, f := range h.fakes[:2] {
+		f.fault.Store(&fault{viewed: forged})
+	}
+	h.prefer(0, 1)
+	if rules, err := h.Rules(h.ctx); err != nil || rules.Policy.Requesters[0].Name == "thief" {
+		t.Fatalf("got %+v, %v", rules, err)
 	}
 }

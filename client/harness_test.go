@@ -36,6 +36,7 @@ type fault struct {
 	delay       time.Duration                                  // before each acknowledgement and read
 	submit      func(*request.Batch) ([]request.Answer, error) // in place of ordering the batch
 	lookup      func(*request.Record)
+	viewed      *apitest.Group // in place of the true group
 	lookupFails error
 	events      func(events []treasury.Event, cursor uint64) ([]treasury.Event, uint64)
 }
@@ -61,7 +62,9 @@ func (f *fake) Submit(ctx context.Context, b *request.Batch) ([]request.Answer, 
 }
 
 func (f *fake) View(ctx context.Context, read func(*treasury.Treasury) error) error {
-	f.stall(ctx)
+	if now := f.stall(ctx); now.viewed != nil {
+		return now.viewed.View(ctx, read)
+	}
 	return f.Group.View(ctx, read)
 }
 

@@ -56,9 +56,27 @@ func (c *Client) Balance(ctx context.Context) (Balance, error) {
 	return read[Balance](ctx, c, 0, message{path: "balance"})
 }
 
-// Rules returns the policy in force, and the changes that wait for approvals.
+// Rules returns the policy in force, and the changes that wait for approvals, once enough signers
+// agree on them to include an honest one. Operators act on the answer: a liar could otherwise
+// slip a key into the policy that they edit, or talk them out of a vote to pause.
 func (c *Client) Rules(ctx context.Context) (Rules, error) {
-	return read[Rules](ctx, c, 0, message{path: "rules"})
+	var rules Rules
+	var said tally[string]
+	err := consult(ctx, c, question[Rules]{
+		weight: 1,
+		try: func() try[Rules] {
+			return func(ctx context.Context, e *endpoint) (Rules, error) {
+				return fetch[Rules](ctx, e, message{path: "rules"})
+			}
+		},
+		heard: func(signer int, told Rules) {
+			if text, err := json.Marshal(told); err == nil && said.add(signer, string(text)) >= c.charter.Vouchers() {
+				rules = told
+			}
+		},
+		need: func() int { return c.charter.Vouchers() - said.most() },
+	})
+	return rules, err
 }
 
 // List returns a page of requests, oldest first. It is one signer's word: before acting on a

@@ -1,6 +1,6 @@
 // Package rules helps an operator to see what an approval would do, before signing it.
 //
-// What a signer says of the rules is only its word. So a pending change is rebuilt and hashed
+// An operator signs nothing on the signers' word alone. A pending change is rebuilt and hashed
 // again, and [State.Find] returns only the one whose digest the operator was given by the others.
 package rules
 
