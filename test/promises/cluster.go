@@ -1,0 +1,235 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+// The nodes of a local run are the signers, then the ledger.
+const (
+	signers    = 7
+	ledgerNode = signers
+	nodes      = signers + 1
+
+	ledgerDelay = "100ms"
+)
+
+const signerConfig = `version = 1
+directory = "directory-%[1]d.toml"
+data = "data-%[1]d"
+plain_keys = true
+peer.listen = %[2]q
+api.listen = %[3]q
+
+[[group]]
+treasury = "main"
+keys = "hosts/n%[1]d/main.key"
+`
+
+// A cluster is a 5-of-7 group and its ledger, as real processes on this machine.
+type cluster struct {
+	program, dir, logs string
+	basePort           int
+	net                *network
+	running            [nodes]*process
+}
+
+type process struct {
+	cmd   *exec.Cmd
+	ended chan struct{}
+}
+
+// runLocal makes a record of a new cluster under faults. The logs stay, and the data doesn't.
+func runLocal(ctx context.Context, o options) (err error) {
+	o.dir = filepath.Join(o.out, "cluster")
+	c := &cluster{program: o.program, dir: o.dir, logs: filepath.Join(o.out, "logs"), net: newNetwork()}
+	if err := errors.Join(os.Mkdir(c.logs, 0o755), os.Mkdir(c.dir, 0o700)); err != nil {
+		return err
+	}
+	defer func() {
+		for node := range nodes {
+			err = errors.Join(err, c.kill(node))
+		}
+		c.net.close()
+		err = errors.Join(err, os.RemoveAll(c.dir))
+	}()
+	if err := c.found(ctx, o.coins); err != nil {
+		return err
+	}
+	return run(ctx, o, func(ctx context.Context, s *session) error { return injectFaults(ctx, s, c) })
+}
+
+// found sets up the group with the commands of docs/fleet.md and docs/operations.md.
+func (c *cluster) found(ctx context.Context, coins int) error {
+	if err := c.place(ctx, coins); err != nil {
+		return err
+	}
+	g, err := readGroup(c.dir, "")
+	if err != nil {
+		return err
+	}
+	// Only "fleet start" mints the opening coins, and only "ledger" keeps witnesses.
+	if err := c.spawn(ledgerNode, "fleet", "start", "--dir", c.dir, "--host", fmt.Sprint("n", ledgerNode), "--data", c.data(ledgerNode)); err != nil {
+		return err
+	}
+	l := newLedger(g)
+	if !eventually(ctx, func() bool { t, err := l.totals(ctx); return err == nil && t.Coins == int64(coins) }) {
+		return fmt.Errorf("the ledger minted no opening coins; see %s", c.logs)
+	}
+	if err := errors.Join(c.kill(ledgerNode), c.start(ledgerNode)); err != nil {
+		return err
+	}
+	if !eventually(ctx, func() bool { _, err := l.totals(ctx); return err == nil }) {
+		return fmt.Errorf("the ledger did not start again; see %s", c.logs)
+	}
+	for signer := range signers {
+		if err := c.configure(signer); err != nil {
+			return err
+		}
+		if err := errors.Join(c.command(ctx, "init", "--config", c.config(signer)), c.start(signer)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *cluster) place(ctx context.Context, coins int) error {
+	if err := c.choosePorts(); err != nil {
+		return err
+	}
+	hosts := fmt.Sprintf("name,role,operator,address,port\nn%d,ledger,,127.0.0.1,%d\n", ledgerNode, c.port(ledgerNode))
+	for i := range signers {
+		hosts += fmt.Sprintf("n%d,signer,operator%[1]d,127.0.0.1,%d\n", i, c.port(i))
+	}
+	if err := errors.Join(c.write("hosts.csv", hosts), c.write("treasuries.csv", fmt.Sprintf("name,coins\nmain,%d\n", coins))); err != nil {
+		return err
+	}
+	return c.command(ctx, "fleet", "place", "--test", "--dir", c.dir,
+		"--hosts", filepath.Join(c.dir, "hosts.csv"), "--treasuries", filepath.Join(c.dir, "treasuries.csv"))
+}
+
+// choosePorts finds free ports below those that the system hands out, so that none is taken
+// while its node is down.
+func (c *cluster) choosePorts() (err error) {
+	for range 20 {
+		c.basePort, err = 10_000+rand.IntN(20_000), nil
+		for port := c.basePort; port < c.port(nodes) && err == nil; port++ {
+			var listener net.Listener
+			if listener, err = net.Listen("tcp", loopback(port)); err == nil {
+				err = listener.Close()
+			}
+		}
+		if err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// configure gives a signer a directory of its own, in which every other node is behind a proxy.
+func (c *cluster) configure(signer int) error {
+	shared, err := os.ReadFile(filepath.Join(c.dir, "directory.toml"))
+	if err != nil {
+		return err
+	}
+	directory := string(shared)
+	for node := range nodes {
+		if node == signer {
+			continue
+		}
+		target := loopback(c.port(node))
+		proxy, err := c.net.link(signer, node, target)
+		if err != nil {
+			return err
+		}
+		directory = strings.ReplaceAll(directory, target, proxy)
+	}
+	config := fmt.Sprintf(signerConfig, signer, loopback(c.port(signer)), loopback(c.port(signer)+1))
+	return errors.Join(c.write(fmt.Sprintf("directory-%d.toml", signer), directory), os.WriteFile(c.config(signer), []byte(config), 0o600))
+}
+
+func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
+
+func (c *cluster) port(node int) int { return c.basePort + 3*node }
+
+func (c *cluster) data(node int) string { return filepath.Join(c.dir, fmt.Sprint("data-", node)) }
+
+func (c *cluster) config(signer int) string {
+	return filepath.Join(c.dir, fmt.Sprintf("signer-%d.toml", signer))
+}
+
+func (c *cluster) write(name, text string) error {
+	return os.WriteFile(filepath.Join(c.dir, name), []byte(text), 0o600)
+}
+
+func (c *cluster) command(ctx context.Context, args ...string) error {
+	if output, err := exec.CommandContext(ctx, c.program, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("quorate %s: %w: %s", strings.Join(args, " "), err, output)
+	}
+	return nil
+}
+
+// start starts a node, or wakes it if it is frozen.
+func (c *cluster) start(node int) error {
+	switch {
+	case c.running[node] != nil:
+		return c.signal(node, syscall.SIGCONT)
+	case node == ledgerNode:
+		return c.spawn(node, "ledger", "--data", c.data(node), "--listen", loopback(c.port(node)), "--delay", ledgerDelay, "--keep-witnesses")
+	default:
+		return c.spawn(node, "signer", "--config", c.config(node))
+	}
+}
+
+func (c *cluster) spawn(node int, args ...string) error {
+	log, err := os.OpenFile(filepath.Join(c.logs, fmt.Sprint(node, ".log")), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = log.Close() }()
+	p := &process{exec.Command(c.program, args...), make(chan struct{})}
+	p.cmd.Stdout, p.cmd.Stderr = log, log
+	if err := p.cmd.Start(); err != nil {
+		return err
+	}
+	c.running[node] = p
+	go func() {
+		_ = p.cmd.Wait() // signal reports an end that nobody asked for
+		close(p.ended)
+	}()
+	return nil
+}
+
+func (c *cluster) signal(node int, signal syscall.Signal) error {
+	p := c.running[node]
+	if err := p.cmd.Process.Signal(signal); err != nil {
+		<-p.ended
+		c.running[node] = nil
+		return fmt.Errorf("node %d ended by itself (%v); see %s", node, p.cmd.ProcessState, c.logs)
+	}
+	return nil
+}
+
+// kill sends SIGKILL to all the nodes before it waits for any.
+func (c *cluster) kill(victims ...int) (err error) {
+	for _, node := range victims {
+		if c.running[node] != nil {
+			err = errors.Join(err, c.signal(node, syscall.SIGKILL))
+		}
+	}
+	for _, node := range victims {
+		if p := c.running[node]; p != nil {
+			<-p.ended
+			c.running[node] = nil
+		}
+	}
+	return err
+}

@@ -1,0 +1,231 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// An episode is one kind of fault. It gets the signers in a random order, and is followed by a
+// full repair. No more than two disks are ever old or empty, which is the fault model's limit.
+type episode func(f *faults, s []int)
+
+var theLedger = []int{ledgerNode}
+
+// Five sound signers and the ledger stay in touch through these, so payments must go on.
+var minorEpisodes = []episode{
+	func(f *faults, s []int) { f.kill(s[:2]); f.hold() },
+	func(f *faults, s []int) { f.freeze(s[:2]); f.hold() },
+	func(f *faults, s []int) { f.split(s[:2], s[2:]); f.hold() },
+	func(f *faults, s []int) { f.cut(s[:1], s); f.cut(s, s[1:2]); f.hold() },
+	func(f *faults, s []int) { f.split(s[:1], theLedger); f.cut(theLedger, s[1:2]); f.hold() },
+	func(f *faults, s []int) { f.wipe(s[:2]); f.start(s[:2]); f.hold() },
+	func(f *faults, s []int) { f.backUp(s[:2]); f.hold(); f.restore(s[:2]); f.start(s[:2]) },
+	func(f *faults, s []int) { // crashes during recovery
+		f.wipe(s[:1])
+		for range 6 {
+			f.start(s[:2])
+			sleep(f.ctx, time.Duration(f.random.Int64N(int64(f.faultLength/4))))
+			f.kill(s[:2])
+		}
+	},
+}
+
+// Payments may stop in these. Where only five signers return at first, they must go on then.
+var majorEpisodes = []episode{
+	func(f *faults, s []int) {
+		f.outage()
+		f.kill(s[:3])
+		f.noQuorum()
+		f.start(s[:1])
+		f.over()
+		f.hold()
+	},
+	func(f *faults, s []int) {
+		f.outage()
+		f.freeze(s[:3])
+		f.noQuorum()
+		f.start(s[:1])
+		f.over()
+		f.hold()
+	},
+	func(f *faults, s []int) { f.outage(); f.split(s[:3], s[3:]); f.noQuorum() },
+	func(f *faults, s []int) { f.outage(); f.cut(s[:3], s); f.noQuorum() },
+	func(f *faults, s []int) { f.outage(); f.cut(s, s[:3]); f.noQuorum() },
+	func(f *faults, _ []int) { f.outage(); f.kill(theLedger); f.hold() },
+	func(f *faults, _ []int) { f.outage(); f.freeze(theLedger); f.hold() },
+	func(f *faults, s []int) { // everything at once
+		f.outage()
+		f.kill(slices.Concat(s, theLedger))
+		f.start(slices.Concat(s[:4], theLedger))
+		f.noQuorum()
+		f.start(s[4:5])
+		f.over()
+		f.hold()
+	},
+	func(f *faults, s []int) { // everything at once, and two disks don't come back as they were
+		f.backUp(s[:1])
+		f.hold()
+		f.outage()
+		f.kill(slices.Concat(s, theLedger))
+		f.restore(s[:1])
+		f.wipe(s[1:2])
+	},
+	func(f *faults, s []int) { // a quorum in which only s[4] remembers the latest payments
+		f.backUp(s[:2])
+		f.split(s[2:4], s)
+		f.hold()
+		f.outage()
+		f.kill(s[5:])
+		f.restore(s[:2])
+		f.heal()
+		f.start(s[:2])
+		f.hold()
+	},
+	func(f *faults, s []int) { // links that come and go
+		f.outage()
+		for range 3 {
+			f.heal()
+			for _, signer := range s {
+				f.cut([]int{signer}, f.random.Perm(nodes)[:2])
+			}
+			sleep(f.ctx, f.faultLength/2)
+		}
+	},
+}
+
+// faults applies episodes to a cluster, and records them.
+type faults struct {
+	*session
+	ctx         context.Context
+	cluster     *cluster
+	random      *rand.Rand
+	outageSince time.Duration // 0: there is none
+	err         error
+}
+
+// injectFaults takes turns between major and minor episodes, in the seed's order, until the load ends.
+func injectFaults(ctx context.Context, s *session, c *cluster) error {
+	f := &faults{session: s, ctx: ctx, cluster: c, random: rand.New(rand.NewPCG(s.seed, 2))}
+	var deck []episode
+	for f.hold(); s.rec.now() < s.duration && f.err == nil && ctx.Err() == nil; deck = deck[1:] {
+		if len(deck) == 0 {
+			minor := f.random.Perm(len(minorEpisodes))
+			for i, major := range f.random.Perm(len(majorEpisodes)) {
+				deck = append(deck, majorEpisodes[major], minorEpisodes[minor[i%len(minor)]])
+			}
+		}
+		deck[0](f, f.random.Perm(signers))
+		f.repair()
+	}
+	return errors.Join(f.err, ctx.Err())
+}
+
+// repair undoes every fault, and waits until no disk counts as old or empty any more.
+func (f *faults) repair() {
+	f.rec.note(kindFault, "repair")
+	f.cluster.net.heal()
+	for node := range nodes {
+		f.must(f.cluster.start(node))
+	}
+	f.over()
+	for signer := range signers {
+		if f.err == nil && !eventually(f.ctx, func() bool { return f.api.ready(f.ctx, signer) }) {
+			f.must(fmt.Errorf("signer %d is not ready %v after the repair", signer, patience))
+		}
+	}
+	f.hold()
+}
+
+func (f *faults) must(err error) {
+	if err != nil && f.ctx.Err() == nil {
+		f.rec.note(kindFailure, err.Error())
+		f.err = errors.Join(f.err, err)
+	}
+}
+
+func (f *faults) hold() {
+	sleep(f.ctx, f.faultLength/2+time.Duration(f.random.Int64N(int64(f.faultLength))))
+}
+
+func (f *faults) outage() { f.outageSince = f.rec.now() }
+
+// over ends the outage, if there is one.
+func (f *faults) over() {
+	if f.outageSince > 0 {
+		f.rec.add(entry{Kind: kindOutage, Call: f.outageSince, Return: f.rec.now()})
+		f.outageSince = 0
+	}
+}
+
+// noQuorum holds a fault that is already in force, and vouches that it leaves no quorum.
+func (f *faults) noQuorum() {
+	from := f.rec.now()
+	f.hold()
+	f.rec.add(entry{Kind: kindNoQuorum, Call: from, Return: f.rec.now()})
+}
+
+func (f *faults) each(action string, victims []int, do func(node int) error) {
+	f.rec.note(kindFault, fmt.Sprint(action, " ", victims))
+	for _, node := range victims {
+		f.must(do(node))
+	}
+}
+
+func (f *faults) start(victims []int) { f.each("start or wake", victims, f.cluster.start) }
+
+func (f *faults) kill(victims []int) {
+	f.rec.note(kindFault, fmt.Sprint("kill ", victims))
+	f.must(f.cluster.kill(victims...))
+}
+
+func (f *faults) freeze(victims []int) {
+	f.each("freeze", victims, func(node int) error { return f.cluster.signal(node, syscall.SIGSTOP) })
+	sleep(f.ctx, 250*time.Millisecond) // a signal takes effect only when its process next runs
+}
+
+func (f *faults) cut(senders, receivers []int) {
+	f.rec.note(kindFault, fmt.Sprint("cut ", senders, " to ", receivers))
+	f.cluster.net.cut(senders, receivers)
+}
+
+func (f *faults) split(a, b []int) {
+	f.cut(a, b)
+	f.cut(b, a)
+}
+
+func (f *faults) heal() {
+	f.rec.note(kindFault, "heal")
+	f.cluster.net.heal()
+}
+
+func (f *faults) wipe(victims []int) {
+	f.kill(victims)
+	f.each("wipe", victims, func(node int) error { return os.RemoveAll(f.cluster.data(node)) })
+}
+
+// backUp copies the victims' data. A signer that has a copy keeps it, so that some grow very old.
+func (f *faults) backUp(victims []int) {
+	f.freeze(victims)
+	f.each("back up", victims, func(node int) error {
+		data := f.cluster.data(node)
+		if _, err := os.Stat(data + ".old"); err == nil {
+			return nil
+		}
+		return os.CopyFS(data+".old", os.DirFS(data))
+	})
+	f.start(victims)
+}
+
+func (f *faults) restore(victims []int) {
+	f.kill(victims)
+	f.each("restore", victims, func(node int) error {
+		data := f.cluster.data(node)
+		return errors.Join(os.RemoveAll(data), os.CopyFS(data, os.DirFS(data+".old")))
+	})
+}

@@ -1,0 +1,234 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+)
+
+// maxRequests bounds the judge's memory, at about 500 bytes each, against a wild id.
+const maxRequests = 20_000_000
+
+// A judge folds a record into a verdict: add checks what one entry can show, and finish the rest.
+type judge struct {
+	verdict
+	terms
+	header
+	end      *entry
+	requests []*request
+	heads    []head
+	balances []entry
+	minted   int64
+	outflow  int64 // payments and fees, by the transactions
+
+	cursors  [len(streamFilters)]uint64
+	deposits [len(streamFilters)]map[wire.OutPoint]int64
+	lastOf   map[int]uint64 // the last number in each pass through the list
+	coins    map[wire.OutPoint]int64
+	spent    map[wire.OutPoint]bool
+
+	tally struct{ calls, unanswered, reads, events, transactions, executed, conflicts, invalid, faults int }
+}
+
+// A head is one reading of the ledger's position.
+type head struct {
+	call, ret time.Duration
+	position  uint64
+}
+
+func newJudge(t terms) *judge {
+	j := &judge{
+		verdict: verdict{map[rule]int{}, map[rule][]string{}, map[string]string{}},
+		terms:   t,
+		lastOf:  map[int]uint64{},
+		coins:   map[wire.OutPoint]int64{},
+		spent:   map[wire.OutPoint]bool{},
+	}
+	for i := range j.deposits {
+		j.deposits[i] = map[wire.OutPoint]int64{}
+	}
+	return j
+}
+
+func (j *judge) request(n int) *request {
+	for len(j.requests) <= n {
+		j.requests = append(j.requests, new(request))
+	}
+	return j.requests[n]
+}
+
+func (j *judge) add(e entry) {
+	switch e.Kind {
+	case kindHeader:
+		j.header = *e.Header
+		j.noQuorum, j.outages = j.noQuorum.since(j.Start), j.outages.since(j.Start)
+	case kindSubmit, kindForged, kindStatus, kindList, kindEvents, kindBalance:
+		j.addCall(&e)
+	case kindHead:
+		j.heads = append(j.heads, head{e.Call, e.Return, e.Totals.Head})
+	case kindMint:
+		j.minted += e.Minted
+	case kindTx:
+		j.addTransaction(e.Tx)
+	case kindFault:
+		j.tally.faults++
+	case kindNoQuorum:
+		j.noQuorum = append(j.noQuorum, window{e.Call, e.Return})
+	case kindOutage:
+		j.outages = append(j.outages, window{e.Call, e.Return})
+	case kindFailure:
+		j.violate(failed, "%.2fs: %s", e.Call.Seconds(), e.Note)
+	case kindEnd:
+		j.end = &e
+	default:
+		j.violate(incomplete, "an entry of the unknown kind %q", e.Kind)
+	}
+}
+
+func (j *judge) finish() *verdict {
+	j.outages = append(j.outages, j.noQuorum...)
+	j.outages.sort()
+	j.checkHeads()
+	j.checkBalances()
+	if j.end == nil {
+		j.violate(incomplete, "the record stops before the ledger's transactions are all in it")
+	} else {
+		j.checkMoney()
+	}
+	var acknowledged, refusals, duringOutage int
+	var waits []time.Duration
+	for n, r := range j.requests {
+		j.checkHistory(n, r)
+		if j.checkNoQuorum(n, r) {
+			duringOutage++
+		}
+		if j.end != nil && r.sent.seen() {
+			j.checkPayment(n, r)
+			j.checkReaders(n, r)
+			waits = append(waits, j.checkWait(n, r))
+		}
+		if r.first(received, confirmed).seen() {
+			acknowledged++
+		} else if r.firstReturn[refused].seen() {
+			refusals++
+		}
+	}
+	if acknowledged == 0 {
+		j.violate(incomplete, "no request was acknowledged")
+	}
+	j.describe(acknowledged, refusals, duringOutage, waits)
+	return &j.verdict
+}
+
+func (j *judge) describe(acknowledged, refusals, duringOutage int, waits []time.Duration) {
+	slices.Sort(waits)
+	if len(waits) == 0 {
+		waits = []time.Duration{0}
+	}
+	t := j.tally
+	j.evidence = map[string]string{
+		"1": fmt.Sprintf("%d requests, %d transactions, %d of them run by the script engine", len(j.requests), t.transactions, t.executed),
+		"2": fmt.Sprintf("%d coins spent", len(j.spent)),
+		"3": fmt.Sprintf("%d acknowledged", acknowledged),
+		"4": fmt.Sprintf("%d statuses read, %d events, %d readings of the ledger", t.reads, t.events, len(j.heads)),
+		"5": fmt.Sprintf("%d sent in %d windows without a quorum; waits outside outages: median %.2fs, longest %.2fs, limit %v",
+			duringOutage, len(j.noQuorum), waits[len(waits)/2].Seconds(), waits[len(waits)-1].Seconds(), j.within),
+		"api": fmt.Sprintf("%d refusals, %d conflicts, %d bad items, %d balances", refusals, t.conflicts, t.invalid, len(j.balances)),
+		"run": fmt.Sprintf("%d calls, %d of them failed; %d steps of faults", t.calls, t.unanswered, t.faults),
+	}
+}
+
+// checkHistory checks that all that was said about a request could be true of one register.
+func (j *judge) checkHistory(n int, r *request) {
+	known := r.first(received, refused)
+	if known.seen() && (!r.wasSent(r.form) || r.sent.after(known)) {
+		j.violate(neverSent, "%s is known in form %d at %v, first sent at %v", j.Tag.id(n), r.form, known, r.sent)
+	}
+	if r.lastCall[unknown].after(known) {
+		j.violate(forgotten, "%s was known by %v, and unknown to a call begun at %v", j.Tag.id(n), known, r.lastCall[unknown])
+	}
+	for low := received; low < confirmed; low++ {
+		for high := low + 1; high <= confirmed; high++ {
+			if r.lastCall[low].after(r.firstReturn[high]) {
+				j.violate(wentBack, "%s was %v by %v, and %v to a call begun at %v", j.Tag.id(n), high, r.firstReturn[high], low, r.lastCall[low])
+			}
+		}
+	}
+	if no := r.firstReturn[refused]; no.seen() && (r.payments > 0 || r.first(received, confirmed).seen()) {
+		j.violate(refusedYetDue, "%s was refused at %v, acknowledged at %v and paid %d times", j.Tag.id(n), no, r.first(received, confirmed), r.payments)
+	} else if known.seen() && no.seen() != (r.form == unpayable) {
+		j.violate(wrongRefusal, "%s, for %d satoshis, was refused: %v", j.Tag.id(n), item{n, r.form}.amount(), no)
+	}
+	if r.calledNew.after(known) {
+		j.violate(wrongRetry, "%s was known by %v, and no retry to a call begun at %v", j.Tag.id(n), known, r.calledNew)
+	}
+}
+
+// checkPayment compares what the signers said with what the ledger holds at the end.
+func (j *judge) checkPayment(n int, r *request) {
+	if r.payments == 0 {
+		if acknowledged := r.first(received, confirmed); acknowledged.seen() {
+			j.violate(requestLost, "%s was acknowledged at %v", j.Tag.id(n), acknowledged)
+		}
+	} else if r.described && r.form != r.paidForm {
+		j.violate(twoContents, "%s was paid in form %d, and described in form %d", j.Tag.id(n), r.paidForm, r.form)
+	}
+	// A template that lost a coin to another can never reach the ledger.
+	if r.txid != "" && r.txid != r.paidTxID {
+		j.violate(templateLost, "%s was committed as %s, and the ledger has %q", j.Tag.id(n), r.txid, r.paidTxID)
+	}
+	if heard := r.firstReturn[confirmed]; heard.seen() {
+		i := sort.Search(len(j.heads), func(i int) bool { return j.heads[i].call > heard.at })
+		if r.payments == 0 || i < len(j.heads) && j.heads[i].position < r.paidAt {
+			j.violate(confirmedEarly, "%s was confirmed by %v, but the ledger's next reading lacks it (position %d)", j.Tag.id(n), heard, r.paidAt)
+		}
+	}
+}
+
+// checkNoQuorum reports whether a request was first sent without a quorum. Then nothing may come
+// of it until one is back. Older requests prove nothing: their votes may have been cast in time.
+func (j *judge) checkNoQuorum(n int, r *request) bool {
+	for _, w := range j.noQuorum {
+		if !r.sent.seen() || r.sent.at < w.from || r.sent.at > w.to {
+			continue
+		}
+		if known := r.first(received, refused); known.seen() && known.at < w.to {
+			j.violate(withoutQuorum, "%s was sent at %v and known by %v, with no quorum from %v to %v", j.Tag.id(n), r.sent, known, w.from, w.to)
+		}
+		i := sort.Search(len(j.heads), func(i int) bool { return j.heads[i].ret >= w.to })
+		if r.payments > 0 && i > 0 && j.heads[i-1].position >= r.paidAt {
+			j.violate(withoutQuorum, "%s was sent at %v and on the ledger by %v, with no quorum from %v to %v", j.Tag.id(n), r.sent, j.heads[i-1].ret, w.from, w.to)
+		}
+		return true
+	}
+	return false
+}
+
+// checkWait returns the time from the first send to the final answer, less the outages.
+func (j *judge) checkWait(n int, r *request) time.Duration {
+	done := r.first(confirmed, refused)
+	if !done.seen() {
+		j.violate(tooSlow, "%s was sent at %v, and never finished", j.Tag.id(n), r.sent)
+		return j.outages.outside(r.sent.at, j.end.Return)
+	}
+	wait := j.outages.outside(r.sent.at, done.at)
+	if wait > j.within {
+		j.violate(tooSlow, "%s took %.2fs outside outages: sent %v, known %v, committed %v, finished %v",
+			j.Tag.id(n), wait.Seconds(), r.sent, r.first(received, refused), r.first(committed, confirmed), done)
+	}
+	return wait
+}
+
+// checkHeads relies on the readings being made one after another.
+func (j *judge) checkHeads() {
+	slices.SortFunc(j.heads, func(a, b head) int { return cmp.Compare(a.call, b.call) })
+	for i := 1; i < len(j.heads); i++ {
+		if before, h := j.heads[i-1], j.heads[i]; h.position < before.position {
+			j.violate(ledgerWentBack, "from position %d at %v to %d at %v", before.position, before.ret, h.position, h.call)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+// Promises checks Quorate's promises from the outside. It loads a group through the HTTP API,
+// records all that is sent and answered, adds the ledger's own record, and judges the whole.
+//
+// It is written from the manual alone and shares no code with the signers or their clients, so
+// that a mistake there can't hide itself here. The one exception is in ledger.go.
+//
+// Start with run.go, which makes a record (record.go), and judge.go, which reads one. faults.go
+// has the faults of a local run. docs/promises.md lists the checks.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+)
+
+type options struct {
+	program, dir, treasury, out string
+	rate, coins                 int
+	seed                        uint64
+	duration, faultLength       time.Duration
+	terms                       terms
+}
+
+func main() {
+	var o options
+	flag.StringVar(&o.program, "quorate", "", "start a group from this `program`, and inject faults")
+	flag.StringVar(&o.dir, "dir", "", "load the running test fleet in this `folder`")
+	flag.StringVar(&o.treasury, "treasury", "", "with --dir: the treasury's `name` (default: the first)")
+	flag.StringVar(&o.out, "out", "", "`folder` for the record; without --quorate or --dir, judge the one in it")
+	flag.IntVar(&o.rate, "rate", 2000, "new withdrawals a second")
+	flag.IntVar(&o.coins, "coins", 100_000, "with --quorate: opening coins; with 0 the treasury has only small ones, and payments need several")
+	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the requests")
+	flag.DurationVar(&o.duration, "duration", time.Minute, "how long to send new withdrawals")
+	flag.DurationVar(&o.faultLength, "fault-length", 3*time.Second, "with --quorate: about how long a fault, and the calm after it, lasts")
+	flag.DurationVar(&o.terms.within, "within", 10*time.Second, "how long a request may take, not counting outages")
+	flag.Var(&o.terms.noQuorum, "no-quorum", "`FROM-TO` in which there surely was no quorum, as times into the load (40s-55s) or Unix seconds; repeatable")
+	flag.Var(&o.terms.outages, "outage", "`FROM-TO` in which the quorum or the ledger may have been away; repeatable")
+	flag.Parse()
+	if o.out == "" || flag.NArg() > 0 || o.program != "" && o.dir != "" || o.rate < 1 || o.duration <= 0 || o.faultLength <= 0 {
+		fmt.Fprintln(os.Stderr, "give --out, at most one of --quorate and --dir, and a positive rate and durations")
+		flag.Usage()
+		os.Exit(2)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	v, err := check(ctx, o)
+	stop()
+	if v != nil {
+		fmt.Print(v)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "promises: the check is incomplete:", err)
+		os.Exit(3)
+	}
+	if !v.passed() {
+		os.Exit(1)
+	}
+}
+
+// check makes a record if the options ask for one, and judges it. A run that fails midway is
+// still judged, as far as it went.
+func check(ctx context.Context, o options) (*verdict, error) {
+	if err := os.MkdirAll(o.out, 0o755); err != nil {
+		return nil, err
+	}
+	var runErr error
+	switch {
+	case o.program != "":
+		runErr = runLocal(ctx, o)
+	case o.dir != "":
+		runErr = run(ctx, o, nil)
+	}
+	if errors.Is(runErr, os.ErrExist) {
+		return nil, runErr
+	}
+	j := newJudge(o.terms)
+	if err := readRecord(filepath.Join(o.out, recordFile), j.add); err != nil {
+		return nil, errors.Join(runErr, err)
+	}
+	v := j.finish()
+	return v, errors.Join(runErr, os.WriteFile(filepath.Join(o.out, "verdict.txt"), []byte(v.String()), 0o644))
+}

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"bufio"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	recordFile    = "record.jsonl.gz"
+	recordVersion = 1
+)
+
+// The kinds of entry.
+const (
+	kindHeader   = "header"
+	kindSubmit   = "submit"
+	kindForged   = "forged" // a submission with a wrong signature
+	kindStatus   = "status"
+	kindList     = "list"
+	kindEvents   = "events"
+	kindBalance  = "balance"
+	kindHead     = "head" // the ledger's totals during the run
+	kindMint     = "mint"
+	kindFault    = "fault"
+	kindNoQuorum = "no-quorum"
+	kindOutage   = "outage"
+	kindFailure  = "failure" // a process ended by itself, or never became ready
+	kindTx       = "transaction"
+	kindEnd      = "end" // the ledger's totals and each signer's balance, once all has settled
+)
+
+// An entry is one line of the record: a call and its answer, a run of events, or a fact about
+// the ledger or the faults. Times count from the start of the load, on one monotonic clock.
+type entry struct {
+	Kind   string        `json:"kind"`
+	Signer int           `json:"signer"`
+	Call   time.Duration `json:"call"`
+	Return time.Duration `json:"return"`
+
+	Items []item `json:"items,omitempty"` // sent, or asked about
+	Wait  bool   `json:"wait,omitempty"`  // wait=confirmed, for waitTimeout
+	HTTP  int    `json:"http,omitempty"`  // 0: no answer, and Note says why
+	Note  string `json:"note,omitempty"`
+
+	Error    *apiError `json:"error,omitempty"`
+	Results  []result  `json:"results,omitempty"`
+	Balances []balance `json:"balances,omitempty"`
+	Deposits []deposit `json:"deposits,omitempty"`
+	Reader   int       `json:"reader,omitempty"` // which stream, or which pass through the list
+	Cursor   uint64    `json:"cursor,omitempty"`
+
+	Header *header      `json:"header,omitempty"`
+	Totals *totals      `json:"totals,omitempty"`
+	Minted int64        `json:"minted,omitempty"`
+	Tx     *transaction `json:"tx,omitempty"`
+}
+
+type header struct {
+	Version   int       `json:"version"`
+	Start     time.Time `json:"start"`
+	Tag       runTag    `json:"tag"`
+	Script    []byte    `json:"script"` // the treasury's
+	Threshold int       `json:"threshold"`
+	Opening   totals    `json:"opening"`
+}
+
+// A recorder writes entries to disk as they come, so a long run needs no memory for them.
+type recorder struct {
+	start   time.Time
+	opening totals
+
+	mu   sync.Mutex
+	file *os.File
+	buf  *bufio.Writer
+	zip  *gzip.Writer
+	err  error
+}
+
+func newRecorder(path string, h header) (*recorder, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	r := &recorder{start: h.Start, opening: h.Opening, file: file, buf: bufio.NewWriterSize(file, 1<<20)}
+	r.zip, _ = gzip.NewWriterLevel(r.buf, gzip.BestSpeed) // fails only for an unknown level
+	r.add(entry{Kind: kindHeader, Header: &h})
+	return r, nil
+}
+
+func (r *recorder) now() time.Duration { return time.Since(r.start) }
+
+func (r *recorder) add(e entry) {
+	line, err := json.Marshal(e)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err == nil {
+		_, err = r.zip.Write(append(line, '\n'))
+	}
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+// note records something that happened just now, and shows it.
+func (r *recorder) note(kind, text string) {
+	now := r.now()
+	r.add(entry{Kind: kind, Call: now, Return: now, Note: text})
+	fmt.Fprintf(os.Stderr, "%7.2fs %s: %s\n", now.Seconds(), kind, text)
+}
+
+func (r *recorder) close() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return errors.Join(r.err, r.zip.Close(), r.buf.Flush(), r.file.Close())
+}
+
+func readRecord(path string, each func(entry)) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	zip, err := gzip.NewReader(file)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	lines := json.NewDecoder(zip)
+	for n := 1; ; n++ {
+		var e entry
+		if err := lines.Decode(&e); err == io.EOF && n > 1 {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("%s, line %d: %w", path, n, err)
+		}
+		if n == 1 && (e.Header == nil || e.Header.Version != recordVersion) {
+			return fmt.Errorf("%s is not a record of version %d", path, recordVersion)
+		}
+		each(e)
+	}
+}

@@ -1,0 +1,170 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+// patience is how long each step before and after the load may take. It only keeps a run from
+// hanging; the judge applies the promised limit.
+const patience = time.Minute
+
+// A session is one run's clients. Whatever they hear goes into the record, unjudged.
+type session struct {
+	options
+	api    *api
+	ledger ledger
+	rec    *recorder
+	tag    runTag
+	book   book
+	slots  map[string][]chan struct{} // by kind of call, then signer
+	tasks  sync.WaitGroup
+
+	startCursor, startOfList uint64
+}
+
+// run loads the fleet in o.dir and writes the record. faults, if any, runs beside the load, and
+// leaves all repaired.
+func run(ctx context.Context, o options, faults func(context.Context, *session) error) (err error) {
+	g, err := readGroup(o.dir, o.treasury)
+	if err != nil {
+		return err
+	}
+	s := &session{options: o, api: newAPI(g), ledger: newLedger(g), tag: runTag(rand.Uint32()), slots: newSlots(len(g.signers))}
+	opening, err := s.prepare(ctx)
+	if err != nil {
+		return err
+	}
+	s.rec, err = newRecorder(filepath.Join(o.out, recordFile), header{recordVersion, time.Now(), s.tag, g.script, g.threshold, opening})
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "the load starts at Unix time %.3f\n", float64(s.rec.start.UnixMilli())/1000)
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		cancel()
+		s.tasks.Wait()
+		err = errors.Join(err, s.rec.close())
+	}()
+
+	s.watch(ctx)
+	s.tasks.Go(func() { s.retry(ctx) })
+	var load sync.WaitGroup
+	load.Go(func() { s.offer(ctx) })
+	load.Go(func() { s.deposit(ctx) })
+	if faults != nil {
+		if err = faults(ctx, s); err != nil {
+			cancel()
+		}
+	}
+	load.Wait()
+	if err != nil {
+		return err
+	}
+	return s.settle(ctx)
+}
+
+// prepare waits for an idle group, tops up its funds, and finds where this run starts in its list,
+// its events and the ledger.
+func (s *session) prepare(ctx context.Context) (opening totals, err error) {
+	var b balance
+	for round := 0; ; round++ {
+		if !eventually(ctx, func() bool { b, opening, err = s.idle(ctx, s.anySigner()); return err == nil }) {
+			return totals{}, fmt.Errorf("the group is not ready and idle: %w", err)
+		}
+		// A coin for each request is more than the average payment and its fee.
+		lacking := s.rate*int(s.duration.Seconds()+1) - int(b.Balance/depositAmount)
+		if lacking <= 0 {
+			break
+		}
+		if err := s.ledger.mint(ctx, fmt.Sprint(s.tag, " funds ", round), min(lacking, maxMint), depositAmount); err != nil {
+			return totals{}, fmt.Errorf("funding the treasury: %w", err)
+		}
+	}
+	s.startCursor = b.Cursor
+	for more := true; more; {
+		var page answer
+		if !eventually(ctx, func() bool {
+			var code int
+			code, page, err = s.api.call(ctx, s.anySigner(), listPath(s.startOfList), nil, "")
+			return err == nil && code == http.StatusOK
+		}) {
+			return totals{}, errors.Join(errors.New("no signer lists the earlier requests"), err)
+		}
+		s.startOfList, more = page.Next, page.More
+	}
+	return opening, nil
+}
+
+// idle reads a signer's balance and the ledger's totals. It fails while either has work left.
+func (s *session) idle(ctx context.Context, signer int) (balance, totals, error) {
+	code, ans, err := s.api.call(ctx, signer, "balance", nil, "")
+	if err != nil || code != http.StatusOK {
+		return balance{}, totals{}, errors.Join(fmt.Errorf("signer %d: HTTP %d, %+v", signer, code, ans.Error), err)
+	}
+	t, err := s.ledger.totals(ctx)
+	if b := ans.balance; err == nil && (b.Waiting > 0 || b.InFlight > 0 || t.Mempool > 0 || b.Position != t.Head) {
+		err = fmt.Errorf("signer %d has %+v, and the ledger %+v", signer, b, t)
+	}
+	return ans.balance, t, err
+}
+
+// settle lets the work finish, and records the last word of each signer and of the ledger.
+func (s *session) settle(ctx context.Context) error {
+	eventually(ctx, s.book.finished) // the judge names those that didn't
+	end := entry{Kind: kindEnd}
+	for signer := range s.api.signers {
+		var b balance
+		var err error
+		if !eventually(ctx, func() bool { b, _, err = s.idle(ctx, signer); return err == nil }) {
+			s.rec.note(kindFailure, fmt.Sprint("not settled at the end: ", err))
+			break
+		}
+		end.Balances = append(end.Balances, b)
+		s.listAll(ctx, signer)
+	}
+	if len(end.Balances) > 0 {
+		eventually(ctx, func() bool { return s.book.streamsReached(end.Balances[0].Cursor) })
+	}
+	var t totals
+	var err error
+	if !eventually(ctx, func() bool { t, err = s.ledger.totals(ctx); return err == nil }) {
+		return fmt.Errorf("reading the ledger: %w", err)
+	}
+	err = s.ledger.transactions(ctx, s.rec.opening.Head, t.Head, func(tx transaction) { s.rec.add(entry{Kind: kindTx, Tx: &tx}) })
+	if err != nil {
+		return fmt.Errorf("reading the ledger: %w", err)
+	}
+	end.Totals, end.Return = &t, s.rec.now()
+	s.rec.add(end)
+	return nil
+}
+
+func (s *session) anySigner() int { return rand.IntN(len(s.api.signers)) }
+
+// sleep reports whether the run goes on.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// eventually reports whether done came true before patience ran out.
+func eventually(ctx context.Context, done func() bool) bool {
+	for start := time.Now(); !done(); {
+		if time.Since(start) > patience || !sleep(ctx, 50*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
