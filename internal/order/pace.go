@@ -81,7 +81,8 @@ func (o *Orderer) noteArrival(now time.Time, v *vertex, row *round) {
 // Active reports whether the DAG itself needs more rounds: an urgent block is unordered, or a peer
 // has begun a round that this signer has not joined.
 func (o *Orderer) Active() bool {
-	joinable := o.top > o.last || o.top == o.last && o.peek(o.top+1).authors != 0
+	// Having missed a round is no reason to begin the next: somebody would miss that one in turn.
+	joinable := o.top >= o.last && o.peek(o.ownRound()).authors != 0
 	return joinable || slices.ContainsFunc(o.loose, func(v *vertex) bool { return v.Urgent })
 }
 
