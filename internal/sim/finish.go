@@ -22,6 +22,13 @@ const (
 	quietFor = 20 * time.Second
 )
 
+// crippled reports whether more disks are bad than the group can do without. Only safety is promised
+// then, and that only arises in a 3-of-5 group, since one bad disk must always be recoverable.
+func (w *world) crippled() bool {
+	bad := w.nodesWhere(func(n *node) bool { return n.liar == nil && (n.unsound || n.diverged) })
+	return len(bad) > max(w.size-w.quorum, 1)
+}
+
 // settle checks promise 5: with a quorum of sound signers, every request completes. So the other
 // signers may go on lying, or die now.
 func (w *world) settle() {

@@ -81,17 +81,30 @@ func (w *world) chooseLiars() {
 	}
 }
 
-// reform ends the lying. The signers stay outside the promises.
+// reform ends the lying. A liar with two copies keeps the disk that has got further, since the other
+// would count as an old disk. Their answers are still not checked.
 func (w *world) reform() {
 	for _, n := range w.nodes {
 		if n.liar != nil {
 			n.liar.lies, n.liar.versions = nil, nil
 		}
-		if n.index >= w.size {
-			n.kill()
-			n.keptDown = true
+		if n.index < w.size || n.keptDown {
+			continue
+		}
+		first, further := w.nodes[n.member], n.epoch() > w.nodes[n.member].epoch()
+		n.kill()
+		if n.keptDown = true; further {
+			first.replaceDisk(n.disk)
+			first.start()
 		}
 	}
+}
+
+func (n *node) epoch() uint64 {
+	if n.process == nil {
+		return 0
+	}
+	return n.process.replica.Report(n.clock()).Epoch
 }
 
 func (l *liar) tells(what lie) bool {
