@@ -20,6 +20,9 @@ import (
 	"time"
 )
 
+// promisedWait is how this check reads "within seconds".
+const promisedWait = 10 * time.Second
+
 type options struct {
 	program, dir, treasury, out string
 	rate, coins                 int
@@ -39,7 +42,7 @@ func main() {
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the requests")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "how long to send new withdrawals")
 	flag.DurationVar(&o.faultLength, "fault-length", 3*time.Second, "with --quorate: about how long a fault, and the calm after it, lasts")
-	flag.DurationVar(&o.terms.within, "within", 10*time.Second, "how long a request may take, not counting outages")
+	flag.DurationVar(&o.terms.within, "within", promisedWait, "how long a request may take, not counting outages")
 	flag.Var(&o.terms.noQuorum, "no-quorum", "`FROM-TO` in which there surely was no quorum, as times into the load (40s-55s) or Unix seconds; repeatable")
 	flag.Var(&o.terms.outages, "outage", "`FROM-TO` in which the quorum or the ledger may have been away; repeatable")
 	flag.Parse()

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// TestPromisesHoldUnderFaults is the whole check in small. A failure keeps its record and logs.
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a group for half a minute")
+	}
+	program := filepath.Join(t.TempDir(), "quorate")
+	if output, err := exec.Command("go", "build", "-o", program, "quorate/cmd/quorate").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	out, err := os.MkdirTemp("", "promises")
+	if err != nil {
+		t.Fatal(err)
+	}
+	v, err := check(t.Context(), options{
+		program: program, out: out, seed: 1, rate: 100, coins: 5000,
+		duration: 25 * time.Second, faultLength: time.Second, terms: terms{within: promisedWait},
+	})
+	if err != nil || !v.passed() {
+		t.Fatalf("see %s; error: %v\n%v", out, err, v)
+	}
+	t.Log("\n", v)
+	if err := os.RemoveAll(out); err != nil {
+		t.Error(err)
+	}
+}
