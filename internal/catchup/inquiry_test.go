@@ -37,7 +37,7 @@ func (b behaviour) reply(q Query) (Reply, bool) {
 func inquire(peers string) (outcome Outcome, body []byte, asked int) {
 	n := NewInquirer(6, 7, 3, 1)
 	n.Start(start, Query{}, order.Everyone(6))
-	for now := start; ; {
+	for now := start; now.Before(start.Add(time.Minute)); {
 		asks, outcome, again := n.Advance(now)
 		if outcome != Pending {
 			return outcome, n.Body(), asked
@@ -51,6 +51,7 @@ func inquire(peers string) (outcome Outcome, body []byte, asked int) {
 			now = again
 		}
 	}
+	return Pending, nil, asked
 }
 
 func TestHealthyPeersAreAskedOnce(t *testing.T) {
@@ -72,7 +73,9 @@ func TestEveryMixOfPeers(t *testing.T) {
 			continue
 		}
 		outcome, body, _ := inquire(string(peers))
-		if outcome == Vouched && string(body) != "truth" || outcome != Vouched && count("h") >= 3 {
+		// An inquiry ends, unless nobody at all answers: then it keeps asking through the outage.
+		if outcome == Vouched && string(body) != "truth" || outcome != Vouched && count("h") >= 3 ||
+			(outcome == Pending) != (count("s") == 6) {
 			t.Fatalf("peers %s: outcome %d, body %q", peers, outcome, body)
 		}
 	}
