@@ -114,10 +114,11 @@ func newLogger(c *config.Config) *slog.Logger {
 
 // tuneRuntime sets what the Go runtime's own variables leave open.
 func tuneRuntime(c *config.Config) {
-	// With one P, a goroutine in fsync or in the C signing code holds up the
-	// network until the runtime notices. With two, the kernel shares the core.
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < 2 {
-		runtime.GOMAXPROCS(2)
+	// Signing takes one P for each core, and a goroutine in the C signing code
+	// or in fsync holds its P until the runtime notices. A spare one keeps the
+	// loops and the network running, and the kernel shares the cores.
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
 	}
 	// The live heap is small and the collector shares the signer's core, so
 	// collect rarely, and rely on the limit when a backlog makes the heap grow.
