@@ -104,6 +104,9 @@ func (c *call) parseWait() (w wait, err error) {
 	return w, err
 }
 
+// awaitAgain is the pause before a wait is taken up again at a signer that turned it away.
+const awaitAgain = 100 * time.Millisecond
+
 // await moves the answers on, until each live request has the wanted status or time is up. It
 // can't fail: the answers are already true, and an error would hide an acknowledgement.
 func (c *call) await(requester string, answers []request.Answer, w wait) {
@@ -120,6 +123,13 @@ func (c *call) await(requester string, answers []request.Answer, w wait) {
 	ctx, cancel := context.WithTimeout(c.r.Context(), w.timeout)
 	defer cancel()
 	records, err := c.group.Await(ctx, requester, ids, w.status)
+	for err != nil && ctx.Err() == nil { // the signer lost its quorum or is catching up, which may pass
+		select {
+		case <-time.After(awaitAgain):
+			records, err = c.group.Await(ctx, requester, ids, w.status)
+		case <-ctx.Done():
+		}
+	}
 	if err != nil {
 		records, err = c.records(requester, ids) // how far they came, and why they wait
 	}
