@@ -125,7 +125,7 @@ func (c *Cosigner) Backlog(now time.Time) time.Duration {
 		return 0
 	}
 	age := max(now.Sub(c.jobs[0].started), 0)
-	return min(age+age*time.Duration(len(c.queue))/time.Duration(c.atWork), MaxBacklog)
+	return min(age+age*time.Duration(len(c.queue))/time.Duration(c.atWork), MaxClaim)
 }
 
 // Seen stops the work on a template that is in the ledger's mempool, or confirmed.

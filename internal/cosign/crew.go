@@ -11,42 +11,52 @@ import (
 )
 
 const (
-	missPenalty = 8 * time.Millisecond  // for each of the last eight epochs that a signer was late for
+	missPenalty = 8 * time.Millisecond  // for each of the last eight epochs without a recent block of the signer
 	rotation    = 40 * time.Millisecond // signers whose scores are closer than this take turns
-	// MaxBacklog is the longest signing backlog that a signer can claim.
-	MaxBacklog = 10 * time.Second
+	// nearEnough is how much further from the ledger than the nearest signer a collector may be.
+	nearEnough = 15 * time.Millisecond
+	// MaxClaim is the longest time that a [Claim] can hold.
+	MaxClaim = 10 * time.Second
 )
+
+// Claim is what a signer says of itself in its blocks. A false one wins it work, or spares it some.
+type Claim struct {
+	Backlog  time.Duration // how far behind it is with signing
+	Distance time.Duration // its round trip to the ledger
+}
 
 // Roster is what the order has lately shown of each signer. It depends on the order alone, so
 // signers pick the same crews without a word between them.
 type Roster struct {
-	missed  []uint8 // one bit for each of the last eight epochs
-	backlog []time.Duration
+	missed []uint8 // one bit for each of the last eight epochs
+	claims []Claim
+	flaky  order.Set
 }
 
 // NewRoster returns a roster on which every signer is present and idle.
 func NewRoster(size int) *Roster {
-	return &Roster{missed: make([]uint8, size), backlog: make([]time.Duration, size)}
+	return &Roster{missed: make([]uint8, size), claims: make([]Claim, size)}
 }
 
-// Epoch records whose slots committed in an epoch.
-func (r *Roster) Epoch(onTime order.Set) {
+// Epoch records who had a recent block in an epoch, and who is too often late to be a collector.
+func (r *Roster) Epoch(present, flaky order.Set) {
 	for signer := range r.missed {
 		r.missed[signer] <<= 1
-		if !onTime.Has(signer) {
+		if !present.Has(signer) {
 			r.missed[signer] |= 1
 		}
 	}
+	r.flaky = flaky
 }
 
-// Backlog records how far behind with signing a signer said it was, in an ordered block.
-func (r *Roster) Backlog(signer int, d time.Duration) { r.backlog[signer] = d }
+// Claim records what a signer said in an ordered block.
+func (r *Roster) Claim(signer int, c Claim) { r.claims[signer] = c }
 
-// Absent returns the signers that were late for all of the last four epochs.
+// Absent returns the signers that had no recent block in any of the last eight epochs.
 func (r *Roster) Absent() order.Set {
 	var absent order.Set
 	for signer, missed := range r.missed {
-		if missed&0xf == 0xf {
+		if missed == 0xff {
 			absent = absent.With(signer)
 		}
 	}
@@ -64,17 +74,39 @@ func (r *Roster) pick(seed uint64, threshold int) crew {
 	c, score := make(crew, len(r.missed)), make([]time.Duration, len(r.missed))
 	for signer := range c {
 		c[signer] = signer
-		score[signer] = r.backlog[signer] + time.Duration(bits.OnesCount8(r.missed[signer]))*missPenalty +
+		score[signer] = r.claims[signer].Backlog + time.Duration(bits.OnesCount8(r.missed[signer]))*missPenalty +
 			time.Duration(dice.Uint64()%uint64(rotation))
 		if absent.Has(signer) {
-			score[signer] += 2 * MaxBacklog
+			score[signer] += 2 * MaxClaim
 		}
 	}
 	slices.SortStableFunc(c, func(a, b int) int { return cmp.Compare(score[a], score[b]) })
-	// The collector is any of the signers, so that claiming to be idle doesn't win the post.
-	collector := int(dice.Uint64() % uint64(max(1, min(threshold, len(c)-absent.Len()))))
-	c[0], c[collector] = c[collector], c[0]
+
+	// The collector is any that suits, so that claiming to be idle doesn't win the post.
+	suitable := r.near(order.Everyone(len(c)) &^ absent &^ r.flaky)
+	if signing := suitable & c.first(threshold); signing != 0 {
+		suitable = signing
+	}
+	if choice := slices.Collect(suitable.All()); len(choice) > 0 {
+		at := slices.Index(c, choice[dice.Uint64()%uint64(len(choice))])
+		c[0], c[at] = c[at], c[0]
+	}
 	return c
+}
+
+// near returns those of the signers that are about as near to the ledger as any of them.
+// Transactions are ten times the size of a share, and a long way takes them several round trips.
+func (r *Roster) near(signers order.Set) order.Set {
+	nearest := MaxClaim
+	for signer := range signers.All() {
+		nearest = min(nearest, r.claims[signer].Distance)
+	}
+	for signer := range signers.All() {
+		if r.claims[signer].Distance > nearest+nearest/4+nearEnough {
+			signers = signers.Without(signer)
+		}
+	}
+	return signers
 }
 
 func (c crew) first(n int) order.Set {

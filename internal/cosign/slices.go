@@ -16,7 +16,8 @@ const (
 	heavyInputs = 16
 	// lightInputs is the size of an epoch up to which every signer signs: the spare signatures then
 	// cost little, and the collector needn't wait for the slowest of a chosen few.
-	lightInputs = 48
+	lightInputs     = 48
+	lightCollectors = 1
 	// window bounds the inputs being worked on, so that a timeout means trouble, not a long queue.
 	window = 16384
 
@@ -70,7 +71,7 @@ func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Temp
 	}
 	if inputs <= lightInputs {
 		for _, s := range c.waiting[first:] {
-			s.signers = order.Everyone(c.Size)
+			s.signers, s.collectors = order.Everyone(c.Size), s.crew.first(lightCollectors)
 		}
 	}
 	for from, p := range c.early {
@@ -136,7 +137,7 @@ func (c *Cosigner) splitFirst(committed uint64) bool {
 
 // deserted reports whether s, on its first try, depends on a signer that has since gone absent.
 func (c *Cosigner) deserted(s *slice) bool {
-	return s.level == 0 && (s.collectors&c.absent != 0 || (s.signers&^c.absent).Len() < c.Threshold)
+	return s.level == 0 && (s.collectors&^c.absent == 0 || (s.signers&^c.absent).Len() < c.Threshold)
 }
 
 // retime widens the slices that are late or deserted, and drops the finished ones.

@@ -10,6 +10,7 @@ const (
 	// maxRoundTime caps the estimate that the linger rests on, so that no peer can ratchet it up.
 	maxRoundTime = 250 * time.Millisecond
 	maxLinger    = 2 * time.Second
+	lingerRounds = 1
 	// usualLag is how far the decided rounds may trail the top before the order counts as stuck.
 	usualLag = 6
 )
@@ -62,7 +63,9 @@ func (o *Orderer) sound(r uint64) bool {
 
 // linger is how long to wait for more blocks of a round that has its quorum. It doubles while the
 // order is stuck: on an uneven network, quorums that keep missing each other decide nothing.
-func (o *Orderer) linger() time.Duration { return min(o.RoundTime()<<min(o.lag(), 12), maxLinger) }
+func (o *Orderer) linger() time.Duration {
+	return min(o.RoundTime()*time.Duration(lingerRounds)<<min(o.lag(), 12), maxLinger)
+}
 
 func (o *Orderer) noteArrival(now time.Time, v *vertex, row *round) {
 	if row.quorumAt.IsZero() || now.Sub(row.quorumAt) <= o.linger() {
@@ -112,7 +115,7 @@ func (o *Orderer) Due(now time.Time) (time.Time, bool) {
 
 // awaited returns the peers whose block of the top round is still worth waiting for.
 func (o *Orderer) awaited() Set {
-	expected := o.timely
+	expected := o.timely &^ o.benched
 	if o.lag() > 0 {
 		expected = Everyone(o.group.size())
 	}
@@ -143,8 +146,9 @@ func (o *Orderer) chooseParents(r uint64) []Ref {
 			link(v)
 		}
 	}
+	passedOver := o.passedOver(r - 1)
 	for _, v := range o.peek(r - 1).vertices {
-		if v.accepted {
+		if v.accepted && !passedOver.Has(v.Author) {
 			add(v)
 		}
 	}

@@ -36,7 +36,7 @@ type storage struct {
 	record    []byte // scratch
 	batch     store.Batch
 	flushed   uint64 // the state in the store is that before this epoch
-	synced    uint64 // and it is durable as of this one
+	synced    uint64 // and the last checkpoint began at this one
 	flushedAt time.Time
 	syncedAt  time.Time
 	adopted   bool // epochs came from peers since the last sync, so the log of blocks lacks them
@@ -161,22 +161,53 @@ func (r *Replica) flush(now time.Time) bool {
 	r.batch.Reset()
 	r.batch.Set(keyProgress, r.order.Progress().Append(nil))
 	r.batch.Set(keyMark, binary.AppendUvarint(nil, r.marks[r.self]))
-	// History goes first, so that a power loss leaves no gap in it.
-	return r.err == nil && r.ok(r.disk.History.Sync()) && r.ok(r.treasury.Flush(&r.batch))
+	return r.err == nil && r.ok(r.treasury.Flush(&r.batch))
 }
 
-// checkpoint makes the state durable, and only then drops the blocks that led to it.
+// Checkpoint makes a flushed state durable, and only then drops the blocks that led to it.
+type Checkpoint struct {
+	disk         store.Disk
+	oldest       uint64 // the round of the oldest block that the state needs
+	historyBytes int64
+}
+
+// Run does the disk work. It may run in any goroutine.
+func (c *Checkpoint) Run() error {
+	// History goes first, so that a power loss seldom leaves a gap in it. A gap costs only time: a
+	// peer that needs those epochs gets them elsewhere, or takes a snapshot.
+	if err := c.disk.History.Sync(); err != nil {
+		return err
+	}
+	if err := c.disk.State.Sync(); err != nil {
+		return err
+	}
+	return errors.Join(c.disk.Blocks.Prune(c.oldest), c.disk.History.Trim(c.historyBytes))
+}
+
+// Checkpointed takes the result of [Checkpoint.Run].
+func (r *Replica) Checkpointed(err error) {
+	r.checkpointing = false
+	r.ok(err)
+}
+
+func (r *Replica) newCheckpoint(now time.Time) *Checkpoint {
+	r.synced, r.syncedAt = r.order.Next(), now
+	r.flush(now)
+	return &Checkpoint{disk: r.disk, oldest: r.order.Oldest(), historyBytes: r.cfg.Limits.HistoryBytes}
+}
+
+// checkpoint makes the present state durable before it returns.
 func (r *Replica) checkpoint(now time.Time) bool {
-	r.synced, r.syncedAt, r.adopted = r.order.Next(), now, false
-	return r.flush(now) && r.ok(r.disk.State.Sync()) &&
-		r.ok(r.disk.Blocks.Prune(r.order.Oldest())) && r.ok(r.disk.History.Trim(r.cfg.Limits.HistoryBytes))
+	c := r.newCheckpoint(now)
+	r.adopted = false
+	return r.err == nil && r.ok(c.Run())
 }
 
 // tidy flushes and checkpoints when that is due.
 func (r *Replica) tidy(now time.Time) {
 	next := r.order.Next()
-	if next != r.synced && r.reached(now, r.syncedAt.Add(r.cfg.Limits.SyncEvery)) {
-		r.checkpoint(now)
+	if next != r.synced && !r.checkpointing && r.reached(now, r.syncedAt.Add(r.cfg.Limits.SyncEvery)) {
+		r.out.Checkpoint, r.checkpointing = r.newCheckpoint(now), true
 	}
 	if next != r.flushed && r.reached(now, r.flushedAt.Add(r.cfg.Limits.FlushEvery)) {
 		r.flush(now)

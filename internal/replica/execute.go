@@ -11,6 +11,9 @@ import (
 	"quorate/internal/treasury"
 )
 
+// recentRounds is how late a block may be ordered, for its author to be relied on for signatures.
+const recentRounds = 3
+
 // note takes from an accepted block what counts before it is ordered.
 func (r *Replica) note(b *order.Block) {
 	c := content(b)
@@ -36,6 +39,7 @@ func (r *Replica) execute(now time.Time) {
 // apply plans one epoch, whether it was decided here or learnt from peers.
 func (r *Replica) apply(now time.Time, e order.Epoch) {
 	var own []*proposal
+	var present order.Set
 	inputs := make([]treasury.Input, len(e.Blocks))
 	for i, b := range e.Blocks {
 		c := content(b)
@@ -43,12 +47,15 @@ func (r *Replica) apply(now time.Time, e order.Epoch) {
 		if p := r.claim(b.Ref); p != nil {
 			own, inputs[i].Answer = append(own, p), true
 		}
-		r.roster.Backlog(b.Author, c.Backlog)
+		if b.Round+recentRounds >= e.Round {
+			present = present.With(b.Author)
+			r.roster.Claim(b.Author, c.Claim)
+		}
 		for _, batch := range c.Payload.Batches {
 			r.requests += len(batch.Items)
 		}
 	}
-	r.roster.Epoch(e.Slots)
+	r.roster.Epoch(present, r.order.Benched())
 	r.record = catchup.AppendEpoch(r.record[:0], e)
 	outcome, err := r.treasury.Apply(e.Round, inputs)
 	if !r.ok(err) || !r.ok(r.disk.History.Append(e.Round, r.record)) {

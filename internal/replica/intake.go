@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/cosign"
 	"quorate/internal/order"
 	"quorate/internal/request"
 	"quorate/internal/treasury"
@@ -84,7 +85,8 @@ func (r *Replica) propose(now time.Time) bool {
 	r.takeBatches(p, payload)
 	r.takeRiders(p, payload)
 	r.takeNews(p, payload)
-	c := &Content{Life: r.cfg.Life, Mark: r.marks[r.self], Backlog: r.cosigner.Backlog(now), Payload: payload}
+	claim := cosign.Claim{Backlog: r.cosigner.Backlog(now), Distance: r.distance}
+	c := &Content{Life: r.cfg.Life, Mark: r.marks[r.self], Claim: claim, Payload: payload}
 	urgent := len(p.batches)+len(p.riders)+len(p.submitted) > 0 || p.reported
 
 	r.record = c.Append(r.record[:0])

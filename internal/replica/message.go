@@ -77,16 +77,17 @@ func Encode(m Message) []byte {
 
 // Content is a block's payload.
 type Content struct {
-	Life    uint64        // the author's; it makes the block unlike any that the author made before
-	Mark    uint64        // the highest ledger position that the author has ever reported
-	Backlog time.Duration // how far behind the author is with signing
+	Life uint64 // the author's; it makes the block unlike any that the author made before
+	Mark uint64 // the highest ledger position that the author has ever reported
+	cosign.Claim
 	Payload *treasury.Payload
 }
 
 // Append appends the encoding of c.
 func (c *Content) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, uint32(c.Life)), c.Mark)
-	return c.Payload.Append(codec.AppendInt(dst, int(c.Backlog.Milliseconds())))
+	dst = codec.AppendInt(codec.AppendInt(dst, int(c.Backlog.Milliseconds())), int(c.Distance.Milliseconds()))
+	return c.Payload.Append(dst)
 }
 
 // Parser turns bytes into messages. It keeps no state, so each link can run it in its own goroutine.
@@ -171,9 +172,12 @@ func (p *Parser) decodeContent(b *order.Block) error {
 	r := codec.NewReader(b.Payload)
 	var life [4]byte
 	r.Fill(life[:])
+	claimed := func() time.Duration {
+		return time.Duration(r.Int(int(cosign.MaxClaim.Milliseconds()))) * time.Millisecond
+	}
 	b.Content = &Content{
 		Life: uint64(binary.LittleEndian.Uint32(life[:])), Mark: r.Uvarint(),
-		Backlog: time.Duration(r.Int(int(cosign.MaxBacklog.Milliseconds()))) * time.Millisecond,
+		Claim:   cosign.Claim{Backlog: claimed(), Distance: claimed()},
 		Payload: treasury.ReadPayload(r, p.charter),
 	}
 	return r.Close()

@@ -12,10 +12,11 @@ import (
 // A round costs about the same whatever it carries, so rounds lengthen as the load rises, and
 // leave the CPU to signing.
 const (
-	minPace     = 2 * time.Millisecond
-	maxPace     = 30 * time.Millisecond
-	pacePerRate = time.Microsecond // for each request a second
-	rateWindow  = 200 * time.Millisecond
+	minPace      = 2 * time.Millisecond
+	maxPace      = 30 * time.Millisecond
+	pacePerRate  = time.Microsecond // for each request a second
+	backlogShare = 4
+	rateWindow   = 200 * time.Millisecond
 	// lagAfter is how long a signer may seem out of step before streams should move elsewhere.
 	lagAfter = 150 * time.Millisecond
 )
@@ -26,6 +27,8 @@ type meter struct {
 	wantedSince time.Time // since when rounds have been wanted; zero while they aren't
 	requests    int       // ordered since countedAt
 	countedAt   time.Time
+	loadPace    time.Duration
+	backlog     time.Duration // of signing, smoothed
 
 	Waits   Waits
 	sample  uint64    // the template being timed
@@ -51,12 +54,23 @@ func (r *Replica) measure(now time.Time, planned treasury.Span) {
 	r.movedAt = now
 	if elapsed := now.Sub(r.countedAt); elapsed >= rateWindow {
 		rate := r.requests * 1000 / int(elapsed.Milliseconds())
-		r.order.SetPace(min(minPace+time.Duration(rate)*pacePerRate, maxPace))
+		r.loadPace = time.Duration(rate) * pacePerRate
 		r.requests, r.countedAt = 0, now
 	}
+	r.backlog += (r.cosigner.Backlog(now) - r.backlog) / 16
+	r.order.SetPace(min(minPace+r.loadPace+r.backlog/time.Duration(backlogShare), maxPace))
 	if r.stage == 0 && planned.To > planned.From {
 		r.sample, r.stage, r.stageAt = planned.From, 1, now
 	}
+}
+
+// LedgerRoundTrip takes the time that a trivial call to the ledger took. Signers near the ledger
+// collect the signatures. One slow call changes little, since it may be the signer that was busy.
+func (r *Replica) LedgerRoundTrip(d time.Duration) {
+	if r.distance > 0 {
+		d = min(d, r.distance+r.distance/4+time.Millisecond)
+	}
+	r.distance = min(d, cosign.MaxClaim)
 }
 
 // watch times one template at a time through the stages after the order.

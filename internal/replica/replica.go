@@ -33,6 +33,9 @@ type Replica struct {
 	recovery
 	calls []*call // every client call that may still be open, oldest first
 
+	checkpointing bool          // the caller is running one
+	distance      time.Duration // to the ledger and back
+
 	out Effects
 	err error // the first fatal one
 }
@@ -69,6 +72,8 @@ type Effects struct {
 	Submit []*cosign.Job   // hand back to [Replica.Submitted]
 	Check  []*cosign.Job   // hand back to [Replica.Checked]
 	Serve  []*catchup.Task // hand back to [Replica.Served]
+	// Checkpoint is disk work that would hold up a round. Hand its result to [Replica.Checkpointed].
+	Checkpoint *Checkpoint
 	// Confirmed lists templates that clients may be told are confirmed, before the order says so.
 	// Read them with [Replica.Confirmation] before the next call of Advance.
 	Confirmed []treasury.Span

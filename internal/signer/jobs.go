@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync"
 	"time"
 
 	"quorate/internal/catchup"
@@ -15,16 +16,16 @@ import (
 
 const (
 	submitTimeout = 10 * time.Second
+	pingInterval  = time.Second // while there is signing to do
 	ledgerRetry   = 100 * time.Millisecond
 	// serveRest is how many times as long as a catch-up task took the process rests before the next.
 	serveRest = 2
 )
 
-// These hold one token for each job that may run at once. All groups in the process share them, in
-// turn, so signing never crowds out the loops, and catching a peer up takes a bounded share of a core.
+// All groups in the process share these, and take turns.
 var (
-	signingTurns = make(chan struct{}, runtime.NumCPU())
-	servingTurns = make(chan struct{}, (runtime.NumCPU()+1)/2)
+	signingPool = sync.OnceValue(func() *pool { return newPool(runtime.NumCPU()) })
+	servingPool = sync.OnceValue(func() *pool { return newPool((runtime.NumCPU() + 1) / 2) })
 )
 
 var errDropFeed = errors.New("the signer has no use for the feed now")
@@ -34,23 +35,32 @@ func (l *loop) startJobs(out replica.Effects) {
 		l.work.Go(func() { l.submit(job) })
 	}
 	for _, job := range out.Sign {
-		l.inTurn(signingTurns, func() { l.sign(job) })
+		l.inTurn(signingPool(), func() { l.sign(job) })
+	}
+	if len(out.Sign) > 0 && time.Since(l.pingedAt) > pingInterval {
+		l.pingedAt = time.Now()
+		l.work.Go(l.ping)
 	}
 	for _, job := range out.Check {
-		l.inTurn(signingTurns, func() { l.check(job) })
+		l.inTurn(signingPool(), func() { l.check(job) })
 	}
 	for _, task := range out.Serve {
-		l.inTurn(servingTurns, func() { l.serve(task) })
+		l.inTurn(servingPool(), func() { l.serve(task) })
+	}
+	if c := out.Checkpoint; c != nil {
+		l.work.Go(func() {
+			err := c.Run()
+			l.postBack(func(time.Time) { l.replica.Checkpointed(err) })
+		})
 	}
 }
 
-func (l *loop) inTurn(turns chan struct{}, job func()) {
-	l.work.Go(func() {
-		select {
-		case turns <- struct{}{}:
+func (l *loop) inTurn(p *pool, job func()) {
+	l.work.Add(1)
+	p.add(func() {
+		defer l.work.Done()
+		if l.ctx.Err() == nil {
 			job()
-			<-turns
-		case <-l.ctx.Done():
 		}
 	})
 }
@@ -93,6 +103,16 @@ func (l *loop) submit(job *cosign.Job) {
 		l.cfg.Log.Debug("no answer from the ledger", "error", err)
 	}
 	l.postBack(func(now time.Time) { l.replica.Submitted(now, job, results) })
+}
+
+func (l *loop) ping() {
+	ctx, cancel := context.WithTimeout(l.ctx, submitTimeout)
+	defer cancel()
+	start := time.Now()
+	if _, err := l.cfg.Ledger.Head(ctx); err == nil {
+		took := time.Since(start)
+		l.postBack(func(time.Time) { l.replica.LedgerRoundTrip(took) })
+	}
 }
 
 func (l *loop) serve(task *catchup.Task) {

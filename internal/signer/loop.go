@@ -27,6 +27,7 @@ type loop struct {
 	waiters
 	phase        string // as last logged
 	loggedAt     time.Time
+	pingedAt     time.Time
 	complainedAt time.Time
 }
 

@@ -212,7 +212,7 @@ func (l *liar) falsify(c *replica.Content) {
 	}
 	if l.tells(falseClocks) {
 		p.Clock, p.FeeRate = pick(w, 0, -1, 1<<62, p.Clock+1e9), pick(w, 0, bitcoin.MaxAmount)
-		c.Backlog = pick(w, 0, cosign.MaxBacklog)
+		c.Backlog = pick(w, 0, cosign.MaxClaim)
 	}
 	if l.tells(falseMarks) {
 		c.Mark = pick(w, 0, c.Mark+1, 1<<60)

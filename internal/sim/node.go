@@ -277,6 +277,9 @@ func (p *process) work(out replica.Effects) {
 		}
 		p.after(w.upTo(2*time.Millisecond), func(now time.Time) { r.Checked(now, job, bad) })
 	}
+	if c := out.Checkpoint; c != nil {
+		p.after(w.upTo(20*time.Millisecond), func(time.Time) { r.Checkpointed(c.Run()) })
+	}
 	for _, task := range out.Serve {
 		p.after(w.upTo(5*time.Millisecond), func(now time.Time) {
 			reply, err := task.Run()
