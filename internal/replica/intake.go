@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/cosign"
 	"quorate/internal/order"
 	"quorate/internal/request"
 	"quorate/internal/treasury"
@@ -85,7 +84,7 @@ func (r *Replica) propose(now time.Time) bool {
 	r.takeBatches(p, payload)
 	r.takeRiders(p, payload)
 	r.takeNews(p, payload)
-	claim := cosign.Claim{Backlog: r.cosigner.Backlog(now), Distance: r.distance}
+	claim := newClaim(r.cosigner.Backlog(now), r.distance)
 	c := &Content{Life: r.cfg.Life, Mark: r.marks[r.self], Claim: claim, Payload: payload}
 	urgent := len(p.batches)+len(p.riders)+len(p.submitted) > 0 || p.reported
 

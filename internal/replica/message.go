@@ -83,6 +83,12 @@ type Content struct {
 	Payload *treasury.Payload
 }
 
+// newClaim rounds as the encoding does. An author doesn't decode its own block, and if it read more
+// from it than its peers can, it would pick other crews, and their slices would wait for a timeout.
+func newClaim(backlog, distance time.Duration) cosign.Claim {
+	return cosign.Claim{Backlog: backlog.Truncate(time.Millisecond), Distance: distance.Truncate(time.Millisecond)}
+}
+
 // Append appends the encoding of c.
 func (c *Content) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, uint32(c.Life)), c.Mark)

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/catchup"
@@ -39,6 +40,17 @@ func TestABlockWithAForgedRequestIsRefused(t *testing.T) {
 	}
 	if _, err := p.Parse(blockWith(t, "another treasury").Bytes); err == nil {
 		t.Fatal("accepted a batch that was signed for another treasury")
+	}
+}
+
+func TestPeersReadTheSameClaimAsItsAuthor(t *testing.T) {
+	own := &Content{Claim: newClaim(7654321*time.Nanosecond, 1500*time.Microsecond), Payload: &treasury.Payload{}}
+	b := &order.Block{Payload: own.Append(nil)}
+	if err := NewParser(group.Charter).decodeContent(b); err != nil {
+		t.Fatal(err)
+	}
+	if read := content(b).Claim; read != own.Claim || read.Backlog != 7*time.Millisecond {
+		t.Fatalf("the author claims %+v, and its peers read %+v", own.Claim, read)
 	}
 }
 
