@@ -26,9 +26,10 @@ type transfer struct {
 	inquirer *catchup.Inquirer
 	step     step
 	query    catchup.Query
-	wish     uint64 // the epoch of the snapshot that is wanted or under way
-	wasAhead uint64 // where the peers stood at the last probe
-	received uint64 // bytes of that snapshot so far, in this run
+	wish     uint64        // the epoch of the snapshot that is wanted or under way
+	wasAhead uint64        // where the peers stood at the last probe
+	received uint64        // bytes of that snapshot so far, in this run
+	fetched  []order.Epoch // vouched history, to replay once the query for the next chunk has gone out
 }
 
 func (r *Replica) inquire(now time.Time, s step, q catchup.Query) {
@@ -37,6 +38,7 @@ func (r *Replica) inquire(now time.Time, s step, q catchup.Query) {
 }
 
 func (r *Replica) runTransfer(now time.Time) {
+	r.replay(now)
 	if r.step == resting && r.state == nil {
 		r.step = wishing
 	}
@@ -53,7 +55,7 @@ func (r *Replica) runTransfer(now time.Time) {
 			r.wake(again)
 			return
 		case outcome == catchup.Vouched && r.step == replaying:
-			r.replay(now, r.inquirer.Body())
+			r.takeHistory(now, r.inquirer.Body())
 		case outcome == catchup.Vouched:
 			r.download(now, r.inquirer.Body())
 		case outcome == catchup.Unanswered && r.state == nil:
@@ -69,11 +71,28 @@ func (r *Replica) runTransfer(now time.Time) {
 	}
 }
 
-// replay plans a vouched chunk of history.
-func (r *Replica) replay(now time.Time, chunk []byte) {
-	r.step = resting
+// takeHistory takes a vouched chunk of history. If there is more to fetch, it asks for that first,
+// so that the peers read and send the next chunk while this signer plans this one.
+func (r *Replica) takeHistory(now time.Time, chunk []byte) {
 	epochs, err := catchup.ReadEpochs(r.parser.Group, chunk)
-	r.ok(err)
+	if r.step = resting; !r.ok(err) {
+		return
+	}
+	r.fetched = epochs
+	if next := epochs[len(epochs)-1].Round + 1; next < r.query.End {
+		r.inquire(now, replaying, catchup.Query{Epoch: next, End: r.query.End})
+		r.wake(now)
+	} else {
+		r.replay(now)
+	}
+}
+
+// replay plans the history that was fetched, if any.
+func (r *Replica) replay(now time.Time) {
+	epochs := r.fetched
+	if r.fetched = nil; epochs == nil {
+		return
+	}
 	for _, e := range epochs {
 		if e.Round != r.order.Next() {
 			continue // decided here meanwhile
