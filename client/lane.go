@@ -99,7 +99,7 @@ func (c *Client) take(l *lane, size int) (*batch, int) {
 
 // pace sets the gap between batches from the recent rate. Each batch costs every signer a
 // signature check, and one signer an HTTP call, so the busier they are, the longer it pays to
-// gather: 1 ms when quiet, 2 ms at 2,000 withdrawals a second, and 10 ms from 20,000.
+// gather: 1 ms when quiet, 3 ms at 2,000 withdrawals a second, and 10 ms from 9,000.
 type pace struct {
 	rate float64 // withdrawals a second
 	at   time.Time
@@ -109,5 +109,5 @@ func (p *pace) linger(arrivals int, now time.Time) time.Duration {
 	const memory = 0.1 // seconds
 	p.rate = (p.rate*memory + float64(arrivals)) / (memory + now.Sub(p.at).Seconds())
 	p.at = now
-	return min(time.Millisecond+time.Duration(p.rate*450), 10*time.Millisecond)
+	return min(time.Millisecond+time.Duration(p.rate*1000), 10*time.Millisecond)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	missPenalty = 8 * time.Millisecond  // for each of the last eight epochs without a recent block of the signer
+	missPenalty = 8 * time.Millisecond  // for each of the last eight epochs that a signer was late for
 	rotation    = 40 * time.Millisecond // signers whose scores are closer than this take turns
 	// nearEnough is how much further from the ledger than the nearest signer a collector may be.
 	nearEnough = 15 * time.Millisecond
@@ -28,25 +28,34 @@ type Claim struct {
 // Roster is what the order has lately shown of each signer. It depends on the order alone, so
 // signers pick the same crews without a word between them.
 type Roster struct {
-	missed []uint8 // one bit for each of the last eight epochs
+	// These have one bit for each of the last eight epochs.
+	missed []uint8 // it held no recent block of the signer
+	late   []uint8 // the signer's own slot was skipped
 	claims []Claim
-	flaky  order.Set
 }
 
 // NewRoster returns a roster on which every signer is present and idle.
 func NewRoster(size int) *Roster {
-	return &Roster{missed: make([]uint8, size), claims: make([]Claim, size)}
+	return &Roster{missed: make([]uint8, size), late: make([]uint8, size), claims: make([]Claim, size)}
 }
 
-// Epoch records who had a recent block in an epoch, and who is too often late to be a collector.
-func (r *Roster) Epoch(present, flaky order.Set) {
+// Epoch records who had a recent block in an epoch, and whose own slot committed.
+func (r *Roster) Epoch(present, onTime order.Set) {
 	for signer := range r.missed {
-		r.missed[signer] <<= 1
-		if !present.Has(signer) {
-			r.missed[signer] |= 1
+		r.missed[signer] = r.missed[signer]<<1 | uint8(^present>>signer&1)
+		r.late[signer] = r.late[signer]<<1 | uint8(^onTime>>signer&1)
+	}
+}
+
+// punctual returns the signers that were late for at most one of the last eight epochs.
+func (r *Roster) punctual() order.Set {
+	var punctual order.Set
+	for signer, late := range r.late {
+		if bits.OnesCount8(late) <= 1 {
+			punctual = punctual.With(signer)
 		}
 	}
-	r.flaky = flaky
+	return punctual
 }
 
 // Claim records what a signer said in an ordered block.
@@ -74,7 +83,7 @@ func (r *Roster) pick(seed uint64, threshold int) crew {
 	c, score := make(crew, len(r.missed)), make([]time.Duration, len(r.missed))
 	for signer := range c {
 		c[signer] = signer
-		score[signer] = r.claims[signer].Backlog + time.Duration(bits.OnesCount8(r.missed[signer]))*missPenalty +
+		score[signer] = r.claims[signer].Backlog + time.Duration(bits.OnesCount8(r.late[signer]))*missPenalty +
 			time.Duration(dice.Uint64()%uint64(rotation))
 		if absent.Has(signer) {
 			score[signer] += 2 * MaxClaim
@@ -83,9 +92,9 @@ func (r *Roster) pick(seed uint64, threshold int) crew {
 	slices.SortStableFunc(c, func(a, b int) int { return cmp.Compare(score[a], score[b]) })
 
 	// The collector is any that suits, so that claiming to be idle doesn't win the post.
-	suitable := r.near(order.Everyone(len(c)) &^ absent &^ r.flaky)
-	if signing := suitable & c.first(threshold); signing != 0 {
-		suitable = signing
+	suitable := r.near(order.Everyone(len(c)) &^ absent)
+	for _, preferred := range []order.Set{r.punctual(), c.first(threshold)} {
+		suitable = cmp.Or(suitable&preferred, suitable)
 	}
 	if choice := slices.Collect(suitable.All()); len(choice) > 0 {
 		at := slices.Index(c, choice[dice.Uint64()%uint64(len(choice))])

@@ -16,8 +16,7 @@ const (
 	heavyInputs = 16
 	// lightInputs is the size of an epoch up to which every signer signs: the spare signatures then
 	// cost little, and the collector needn't wait for the slowest of a chosen few.
-	lightInputs     = 48
-	lightCollectors = 1
+	lightInputs = 48
 	// window bounds the inputs being worked on, so that a timeout means trouble, not a long queue.
 	window = 16384
 
@@ -71,7 +70,7 @@ func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Temp
 	}
 	if inputs <= lightInputs {
 		for _, s := range c.waiting[first:] {
-			s.signers, s.collectors = order.Everyone(c.Size), s.crew.first(lightCollectors)
+			s.signers = order.Everyone(c.Size)
 		}
 	}
 	for from, p := range c.early {

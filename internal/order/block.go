@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"quorate/internal/codec"
+	"quorate/internal/edsig"
 )
 
 const (
@@ -127,7 +128,7 @@ func (g *Group) checkParents(b *Block) error {
 
 // Verify checks the author's signature.
 func (g *Group) Verify(b *Block) error {
-	if !ed25519.Verify(g.Keys[b.Author], g.statement(b), b.Bytes[len(b.Bytes)-ed25519.SignatureSize:]) {
+	if !edsig.Verify(g.Keys[b.Author], g.statement(b), b.Bytes[len(b.Bytes)-ed25519.SignatureSize:]) {
 		return fmt.Errorf("block: round %d is not signed by signer %d", b.Round, b.Author)
 	}
 	return nil

@@ -180,8 +180,7 @@ func (o *Orderer) forget(v *vertex) {
 func (o *Orderer) held(v *vertex) bool { return o.blocks[v.Ref] == v }
 
 // finish moves past the decided round, and drops the oldest.
-func (o *Orderer) finish(e Epoch) {
-	o.noteSlots(e)
+func (o *Orderer) finish() {
 	oldest := o.Oldest()
 	o.next++
 	if o.Oldest() > oldest {

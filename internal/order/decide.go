@@ -70,7 +70,7 @@ func (o *Orderer) Decide(now time.Time) (Epoch, bool) {
 			e.Blocks = o.gather(v, e.Blocks)
 		}
 	}
-	o.finish(e)
+	o.finish()
 	return e, true
 }
 
@@ -84,7 +84,7 @@ func (o *Orderer) Adopt(e Epoch) {
 		row := o.round(b.Round)
 		row.ordered = row.ordered.With(b.Author)
 	}
-	o.finish(e)
+	o.finish()
 }
 
 func (o *Orderer) decideRound() bool {

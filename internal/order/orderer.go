@@ -34,7 +34,6 @@ type Orderer struct {
 
 	fetcher
 	pacer
-	bench
 }
 
 // Progress is the state of the order between two epochs. It is the same at every signer.
@@ -76,7 +75,6 @@ func New(g *Group, self int, key ed25519.PrivateKey, p Progress) *Orderer {
 		latest: make([]uint64, g.size()), twins: make([][2]*Block, g.size()), charged: make([]int, g.size()),
 		fetcher: fetcher{wanted: map[Ref]*want{}},
 		pacer:   pacer{timely: Everyone(g.size())},
-		bench:   bench{missed: make([]uint16, g.size())},
 	}
 	for i, authors := range p.Ordered {
 		o.round(p.Next - uint64(len(p.Ordered)-i)).ordered = authors

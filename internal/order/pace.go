@@ -10,9 +10,8 @@ const (
 	// maxRoundTime caps the estimate that the linger rests on, so that no peer can ratchet it up.
 	maxRoundTime = 250 * time.Millisecond
 	maxLinger    = 2 * time.Second
-	lingerRounds = 1
 	// usualLag is how far the decided rounds may trail the top before the order counts as stuck.
-	usualLag = 6
+	usualLag = 9
 )
 
 // pacer holds what decides when the signer makes its next block.
@@ -29,6 +28,9 @@ func (o *Orderer) SetPace(pace time.Duration) { o.pace = pace }
 
 // RoundTime returns how long a round has taken lately.
 func (o *Orderer) RoundTime() time.Duration { return max(o.roundTime, o.pace) }
+
+// QuorumTime returns how long it has lately taken from the signer's own block to its round's quorum.
+func (o *Orderer) QuorumTime() time.Duration { return o.roundTime }
 
 // Abstain keeps the signer from making blocks up to round r, where an earlier life of it may have
 // made some. It is refused, and reports false, where the group may need the signer's block.
@@ -63,9 +65,7 @@ func (o *Orderer) sound(r uint64) bool {
 
 // linger is how long to wait for more blocks of a round that has its quorum. It doubles while the
 // order is stuck: on an uneven network, quorums that keep missing each other decide nothing.
-func (o *Orderer) linger() time.Duration {
-	return min(o.RoundTime()*time.Duration(lingerRounds)<<min(o.lag(), 12), maxLinger)
-}
+func (o *Orderer) linger() time.Duration { return min(o.RoundTime()<<min(o.lag(), 12), maxLinger) }
 
 func (o *Orderer) noteArrival(now time.Time, v *vertex, row *round) {
 	if row.quorumAt.IsZero() || now.Sub(row.quorumAt) <= o.linger() {
@@ -115,7 +115,7 @@ func (o *Orderer) Due(now time.Time) (time.Time, bool) {
 
 // awaited returns the peers whose block of the top round is still worth waiting for.
 func (o *Orderer) awaited() Set {
-	expected := o.timely &^ o.benched
+	expected := o.timely
 	if o.lag() > 0 {
 		expected = Everyone(o.group.size())
 	}
@@ -146,9 +146,8 @@ func (o *Orderer) chooseParents(r uint64) []Ref {
 			link(v)
 		}
 	}
-	passedOver := o.passedOver(r - 1)
 	for _, v := range o.peek(r - 1).vertices {
-		if v.accepted && !passedOver.Has(v.Author) {
+		if v.accepted {
 			add(v)
 		}
 	}

@@ -55,7 +55,7 @@ func (r *Replica) apply(now time.Time, e order.Epoch) {
 			r.requests += len(batch.Items)
 		}
 	}
-	r.roster.Epoch(present, r.order.Benched())
+	r.roster.Epoch(present, e.Slots)
 	r.record = catchup.AppendEpoch(r.record[:0], e)
 	outcome, err := r.treasury.Apply(e.Round, inputs)
 	if !r.ok(err) || !r.ok(r.disk.History.Append(e.Round, r.record)) {

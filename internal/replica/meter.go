@@ -9,14 +9,14 @@ import (
 	"quorate/internal/treasury"
 )
 
-// A round costs about the same whatever it carries, so rounds lengthen as the load rises, and
-// leave the CPU to signing.
+// A round costs about the same whatever it carries. So rounds lengthen, and leave the CPU to
+// signing, as the load rises, as signing falls behind, and where messages are dear.
 const (
-	minPace      = 2 * time.Millisecond
-	maxPace      = 30 * time.Millisecond
-	pacePerRate  = time.Microsecond // for each request a second
-	backlogShare = 4
-	rateWindow   = 200 * time.Millisecond
+	minPace     = 3 * time.Millisecond
+	maxPace     = 30 * time.Millisecond
+	pacePerRate = 1250 * time.Nanosecond // for each request a second
+	dearPace    = 7 * time.Millisecond   // a round that takes longer is slow because of distance, not work
+	rateWindow  = 200 * time.Millisecond
 	// lagAfter is how long a signer may seem out of step before streams should move elsewhere.
 	lagAfter = 150 * time.Millisecond
 )
@@ -58,7 +58,8 @@ func (r *Replica) measure(now time.Time, planned treasury.Span) {
 		r.requests, r.countedAt = 0, now
 	}
 	r.backlog += (r.cosigner.Backlog(now) - r.backlog) / 16
-	r.order.SetPace(min(minPace+r.loadPace+r.backlog/time.Duration(backlogShare), maxPace))
+	pace := max(minPace, r.loadPace, min(r.order.QuorumTime()*3/2, dearPace))
+	r.order.SetPace(min(pace+r.backlog/4, maxPace))
 	if r.stage == 0 && planned.To > planned.From {
 		r.sample, r.stage, r.stageAt = planned.From, 1, now
 	}

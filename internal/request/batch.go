@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/codec"
+	"quorate/internal/edsig"
 )
 
 // Limits on what a requester sends.
@@ -48,7 +49,7 @@ func Sign(key ed25519.PrivateKey, treasury string, body []byte) [64]byte {
 // Verify checks that the batch's key signed its body for this treasury. Whether that key belongs
 // to a requester is for the caller to check.
 func (b *Batch) Verify(treasury string) error {
-	if !ed25519.Verify(b.Key[:], message(treasury, b.Body), b.Signature[:]) {
+	if !edsig.Verify(b.Key[:], message(treasury, b.Body), b.Signature[:]) {
 		return Errorf(CodeBadSignature, "signature", "the signature doesn't match this key, treasury and body")
 	}
 	return nil

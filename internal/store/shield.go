@@ -26,7 +26,7 @@ func (s shield) change(step func() error) error {
 	return nil
 }
 
-func (s shield) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
+func (s shield) open(name string, c vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
 	_ = s.change(func() (err error) {
 		file, err = open()
@@ -36,21 +36,21 @@ func (s shield) open(name string, open func() (vfs.File, error)) (vfs.File, erro
 		file = vfs.NewMemFile(nil)
 	}
 	if file = (&shieldedFile{file, s}); strings.HasSuffix(name, ".sst") {
-		file = newTableFile(file)
+		file = newTableFile(file, c)
 	}
 	return file, nil
 }
 
 func (s shield) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	return s.open(name, func() (vfs.File, error) { return s.FS.Create(name, c) })
+	return s.open(name, c, func() (vfs.File, error) { return s.FS.Create(name, c) })
 }
 
 func (s shield) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	return s.open(name, func() (vfs.File, error) { return s.FS.ReuseForWrite(old, name, c) })
+	return s.open(name, c, func() (vfs.File, error) { return s.FS.ReuseForWrite(old, name, c) })
 }
 
 func (s shield) OpenDir(name string) (vfs.File, error) {
-	return s.open(name, func() (vfs.File, error) { return s.FS.OpenDir(name) })
+	return s.open(name, vfs.WriteCategoryUnspecified, func() (vfs.File, error) { return s.FS.OpenDir(name) })
 }
 
 func (s shield) Rename(old, name string) error {

@@ -3,6 +3,9 @@ package store
 import (
 	"bufio"
 	"cmp"
+	"io"
+	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -14,8 +17,31 @@ type tableFile struct {
 	buffer *bufio.Writer
 }
 
-func newTableFile(file vfs.File) *tableFile {
-	return &tableFile{file, bufio.NewWriterSize(file, 256<<10)}
+func newTableFile(file vfs.File, category vfs.DiskWriteCategory) *tableFile {
+	var out io.Writer = file
+	if category == "pebble-compaction" && runtime.NumCPU() == 1 {
+		out = &pacedWriter{file, time.Now()}
+	}
+	return &tableFile{file, bufio.NewWriterSize(out, 256<<10)}
+}
+
+const (
+	// compactionRest is how many times as long as it has worked a compaction rests, on one core.
+	compactionRest = 2
+	maxRest        = 10 * time.Millisecond // so that compactions keep up when the core is full
+)
+
+// pacedWriter spreads a compaction out, which would otherwise fill the core for half a second.
+type pacedWriter struct {
+	io.Writer
+	woke time.Time
+}
+
+func (w *pacedWriter) Write(p []byte) (int, error) {
+	n, err := w.Writer.Write(p)
+	time.Sleep(min(compactionRest*time.Since(w.woke), maxRest))
+	w.woke = time.Now()
+	return n, err
 }
 
 func (f *tableFile) Write(p []byte) (int, error) { return f.buffer.Write(p) }

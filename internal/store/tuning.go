@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -40,7 +41,9 @@ func pebbleOptions(o Options, b *breaker) *pebble.Options {
 		// Named, so that a newer Pebble doesn't change the format unasked.
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 
-		MemTableSize:                uint64(o.Cache.memtable),
+		// All signers of a group write the same bytes. With equal sizes they would all flush and
+		// compact in the same instant, and leave no quorum that is free to run rounds.
+		MemTableSize:                uint64(o.Cache.memtable - rand.Int64N(o.Cache.memtable/3)),
 		MemTableStopWritesThreshold: 4,
 		WALBytesPerSync:             512 << 10, // so that the fsync which ends a WAL is short
 		L0CompactionThreshold:       4,
