@@ -129,7 +129,7 @@ func TestLargestBatchFits(t *testing.T) {
 }
 
 func TestLinger(t *testing.T) {
-	for rate, want := range map[int]int64{10: 1, 2000: 2, 20_000: 10, 80_000: 10} {
+	for rate, want := range map[int]int64{10: 1, 2000: 3, 20_000: 10, 80_000: 10} {
 		var p pace
 		var got time.Duration
 		for i := range 50 {

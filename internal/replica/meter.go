@@ -14,7 +14,7 @@ import (
 const (
 	minPace     = 3 * time.Millisecond
 	maxPace     = 30 * time.Millisecond
-	pacePerRate = 1250 * time.Nanosecond // for each request a second
+	pacePerRate = 1250 * time.Nanosecond // for each request a second and core
 	dearPace    = 7 * time.Millisecond   // a round that takes longer is slow because of distance, not work
 	rateWindow  = 200 * time.Millisecond
 	// lagAfter is how long a signer may seem out of step before streams should move elsewhere.
@@ -54,7 +54,7 @@ func (r *Replica) measure(now time.Time, planned treasury.Span) {
 	r.movedAt = now
 	if elapsed := now.Sub(r.countedAt); elapsed >= rateWindow {
 		rate := r.requests * 1000 / int(elapsed.Milliseconds())
-		r.loadPace = time.Duration(rate) * pacePerRate
+		r.loadPace = time.Duration(rate/min(r.cfg.Workers, 4)) * pacePerRate
 		r.requests, r.countedAt = 0, now
 	}
 	r.backlog += (r.cosigner.Backlog(now) - r.backlog) / 16
