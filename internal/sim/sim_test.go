@@ -22,15 +22,16 @@ var (
 )
 
 // quickSeeds is how many seeds, from 0 on, every run of the tests plays.
-const quickSeeds = 120
+const quickSeeds = 100
 
-// regressions are seeds that once found a bug.
-var regressions = []uint64{}
+// rare are further seeds that catch bugs of experiments/planted. Any change to the messages changes what
+// a seed plays, so that folder's script, not this list, is what shows that the checks still bite.
+var rare = []uint64{137, 153, 237, 255, 726}
 
 func chosenSeeds(t *testing.T) (seeds []uint64) {
 	from, to := uint64(0), uint64(quickSeeds)
 	if *seedRange == "" {
-		seeds = slices.Clone(regressions)
+		seeds = slices.Clone(rare)
 	} else if n, _ := fmt.Sscanf(*seedRange, "%d:%d", &from, &to); n == 1 {
 		to = from + 1
 	} else if n == 0 {
