@@ -119,6 +119,11 @@ func (r *Replica) ahead() uint64 {
 	return next[len(next)-r.cfg.Charter.Vouchers()]
 }
 
+// FarBehind reports whether the peers' new blocks are of no use yet. The caller may drop them unread.
+func (r *Replica) FarBehind() bool {
+	return r.state == nil || r.behind && r.ahead() > r.order.Next()+2*r.cfg.Charter.Depth
+}
+
 // catchUp closes the gap to the peers, by the cheapest means that works.
 func (r *Replica) catchUp(now time.Time) {
 	if r.err != nil {

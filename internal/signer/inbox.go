@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/order"
 	"quorate/internal/peer"
 )
 
@@ -61,6 +62,10 @@ type handler struct{ *Signer }
 func (h handler) Receive(from int, _ peer.Lane, data []byte) {
 	waiting, cost := &h.inbox.waiting[from], int64(max(len(data), minCost))
 	if waiting.Load() > peerBudget {
+		return
+	}
+	// Checking live blocks that it can't use would take a part of the core from catching up.
+	if h.farBehind.Load() && len(data) > 0 && data[0] == order.BlockTag {
 		return
 	}
 	m, err := h.parser.Parse(data)

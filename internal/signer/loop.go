@@ -128,6 +128,7 @@ func (l *loop) keepUp(now time.Time) {
 	if t := l.replica.Treasury(); t != nil {
 		l.policy.Store(t.Rules().Policy)
 	}
+	l.farBehind.Store(l.replica.FarBehind())
 	ready := l.replica.Unavailable(now) == nil
 	if l.ready.Store(ready); ready && l.phase == "ready" {
 		return

@@ -43,9 +43,10 @@ type Signer struct {
 	links  *peer.Group
 	inbox  inbox
 
-	policy atomic.Pointer[charter.Policy]
-	ready  atomic.Bool
-	health atomic.Pointer[Health] // the last one made, for when the loop is too busy to be asked
+	policy    atomic.Pointer[charter.Policy]
+	ready     atomic.Bool
+	farBehind atomic.Bool
+	health    atomic.Pointer[Health] // the last one made, for when the loop is too busy to be asked
 
 	stop context.CancelFunc
 	done chan struct{}

@@ -93,7 +93,11 @@ func (w *world) transmit(from, to *node, m replica.Message) {
 	}
 	l.busyUntil = max(l.busyUntil, w.now+l.delay+l.extra+w.upTo(l.delay*time.Duration(w.net.jitter)/100))
 	delay := l.busyUntil - w.now
-	deliver := func(now time.Time) { p.replica.Receive(now, from.member, to.perceive(m)) }
+	deliver := func(now time.Time) {
+		if _, block := m.(*order.Block); !block || !p.replica.FarBehind() { // as a real signer does
+			p.replica.Receive(now, from.member, to.perceive(m))
+		}
+	}
 	if unlucky() {
 		p.after(delay+w.between(w.net.hop, 3*time.Second), deliver)
 	}
