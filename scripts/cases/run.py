@@ -9,10 +9,15 @@ CSV file of the same name. Every case gives each signer one core, so it needs at
 """
 
 import argparse
+import contextlib
 import json
+import re
 import subprocess
 import sys
 import tempfile
+import time
+import tomllib
+import urllib.request
 from pathlib import Path
 from typing import Any
 
@@ -30,7 +35,7 @@ CASES = {
     "long-split": ("--duration 640s", "one signer is away for 10 minutes; two die 15 s after"),
     "big-pool": ("--duration 175s --coins 30000000", "a restart and an empty disk, then two die"),
     "ledger-outage": ("--duration 25s", "the ledger killed for 2 s, then frozen for 2 s"),
-    "in-flight": ("--duration 240s --ledger-delay 100s --patience 3m", "200,000 in flight"),
+    "in-flight": ("--duration 200s --ledger-delay 100s --patience 3m", "200,000 in flight"),
     "unbatched": ("--duration 30s --unbatched", "each request is its own signed call"),
     "burst": ("--duration 30s --burst 200000 --burst-at 5s", "200,000 more at one instant"),
     "overload": ("--duration 30s --rate 40000", "more than the group can take"),
@@ -52,6 +57,50 @@ def print_costs(report: dict[str, Any]) -> None:
         print(f"{label} for each request: {mean:.0f} a signer, at most {max(costs):.0f}")
 
 
+def print_rate_under_load(report: dict[str, Any]) -> None:
+    """Prints the rate without the first second, or the drain of a backlog after the load."""
+    timeline = report["timeline"]
+    end = max(second for second, sent in enumerate(timeline["sent"]) if sent)
+    if seconds := timeline["confirmed"][1:end]:
+        print(f"confirmed a second while the load ran: {sum(seconds) / len(seconds):.0f}")
+
+
+def read_counters(out: Path) -> tuple[float, float, float]:
+    """Returns the requests admitted, and the signers' mean CPU seconds and bytes sent to peers."""
+    pages = []
+    for config in out.glob("cluster/hosts/signer*/signer.toml"):
+        admin = tomllib.loads(config.read_text())["admin"]["listen"]
+        with urllib.request.urlopen(f"http://{admin}/metrics", timeout=5) as page:
+            pages.append(page.read().decode())
+
+    def mean(series: str) -> float:
+        values = re.findall(rf"^{series}\S* (\S+)$", "".join(pages), re.MULTILINE)
+        return sum(map(float, values)) / max(len(pages), 1)
+
+    return (
+        mean(r'quorate_requests_total\S*"received"'),
+        mean("process_cpu_seconds_total"),
+        mean('quorate_peer_bytes_total{direction="sent"'),
+    )
+
+
+def measure_window(bench: subprocess.Popen[bytes], out: Path, first: int, last: int) -> str:
+    """Returns the cost of requests first to last, which leaves out the start and the drain."""
+    samples: list[tuple[float, float, float]] = []
+    while len(samples) < 2 and bench.poll() is None:
+        time.sleep(2)
+        with contextlib.suppress(OSError):  # the signers have not started yet
+            if (sample := read_counters(out))[0] >= (first, last)[len(samples)]:
+                samples.append(sample)
+    if len(samples) < 2:
+        return "the run ended before the window did"
+    requests, cpu, sent = (after - before for before, after in zip(*samples, strict=True))
+    micros, size = cpu * 1e6 / requests, sent / requests
+    return (
+        f"in the window, for each request: {micros:.0f} CPU microseconds, {size:.0f} bytes to peers"
+    )
+
+
 def print_timeline(report: dict[str, Any]) -> None:
     for key in ("confirmed", "p99_ms"):
         values = (v if isinstance(v, str) else f"{v:.0f}" for v in report["timeline"][key])
@@ -67,6 +116,9 @@ def main() -> int:
     parser.add_argument("--quorate", default=str(HERE.parents[1] / "bin" / "quorate"))
     parser.add_argument("--out", type=Path, help="keep the results in this folder")
     parser.add_argument("--timeline", action="store_true", help="print each second's figures too")
+    parser.add_argument(
+        "--window", type=int, nargs=2, metavar="N", help="also cost the requests from N to N"
+    )
     parser.add_argument("case", choices=CASES, metavar="case")
     parser.add_argument("flags", nargs=argparse.REMAINDER)
     args = parser.parse_args()
@@ -76,13 +128,17 @@ def main() -> int:
         command = [args.quorate, "bench", *COMMON.split(), *CASES[args.case][0].split()]
         if (faults := HERE / f"{args.case}.csv").exists():
             command += ["--faults", str(faults)]
-        status = subprocess.run([*command, *args.flags, "--out", str(out)], check=False).returncode
+        with subprocess.Popen([*command, *args.flags, "--out", str(out)]) as bench:
+            window = measure_window(bench, out, *args.window) if args.window else None
+        if window:
+            print(window)
         if (out / "report.json").exists():
             report = json.loads((out / "report.json").read_text())
+            print_rate_under_load(report)
             print_costs(report)
             if args.timeline:
                 print_timeline(report)
-    return status
+    return bench.returncode
 
 
 if __name__ == "__main__":
