@@ -15,6 +15,7 @@ import (
 
 	"quorate/internal/api/apitest"
 	"quorate/internal/charter/chartertest"
+	"quorate/internal/sleep"
 )
 
 // echo plays a group at almost no cost, by rewriting each batch into its answer and its events.
@@ -37,7 +38,7 @@ func (e *echo) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		})
 	case "events":
 		cursor, _ := strconv.Atoi(r.FormValue("after"))
-		for sleep(r.Context(), 5*time.Millisecond) {
+		for sleep.For(r.Context(), 5*time.Millisecond) {
 			e.mu.Lock()
 			runs := e.runs[cursor:]
 			e.mu.Unlock()

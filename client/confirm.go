@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/request"
+	"quorate/internal/sleep"
 )
 
 // No confirmation may be missed, and three things see to that.
@@ -47,10 +48,10 @@ func (c *Client) startConfirming() {
 
 // followConfirmations keeps the stream going, and anchors it afresh when its cursor is no good.
 func (c *Client) followConfirmations() {
-	for ok := true; ok; ok = sleep(c.ctx, defaultRest) {
+	for ok := true; ok; ok = sleep.For(c.ctx, defaultRest) {
 		present, err := c.Balance(c.ctx)
 		if err != nil {
-			sleep(c.ctx, askAgain) // the key is refused, which the batches report
+			sleep.For(c.ctx, askAgain) // the key is refused, which the batches report
 			continue
 		}
 		s := &stream{c: c, filter: Filter{Statuses: []Status{Confirmed}}, each: c.book.confirm}
@@ -65,7 +66,7 @@ func (c *Client) followConfirmations() {
 func (c *Client) guard(ctx context.Context, signer int, s *stream) error {
 	var witnessed uint64
 	began := time.Now()
-	for sleep(ctx, guardEvery) {
+	for sleep.For(ctx, guardEvery) {
 		waiting, missed := c.book.watch()
 		if missed.id != "" && min(time.Since(missed.at), time.Since(began)) > missLimit {
 			if began.Before(missed.at) {

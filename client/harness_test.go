@@ -16,6 +16,7 @@ import (
 	"quorate/internal/api"
 	"quorate/internal/api/apitest"
 	"quorate/internal/request"
+	"quorate/internal/sleep"
 	"quorate/internal/tlsid"
 	"quorate/internal/treasury"
 )
@@ -43,11 +44,11 @@ type fault struct {
 
 // stall plays the signer's freeze or delay.
 func (f *fake) stall(ctx context.Context) *fault {
-	for f.fault.Load().frozen && sleep(ctx, 5*time.Millisecond) {
+	for f.fault.Load().frozen && sleep.For(ctx, 5*time.Millisecond) {
 	}
 	now := f.fault.Load()
 	if now.delay > 0 {
-		sleep(ctx, now.delay)
+		sleep.For(ctx, now.delay)
 	}
 	return now
 }
@@ -165,7 +166,7 @@ func (h *harness) must(err error) {
 func (h *harness) eventually(what string, holds func() bool) {
 	h.Helper()
 	for !holds() {
-		if !sleep(h.ctx, 2*time.Millisecond) {
+		if !sleep.For(h.ctx, 2*time.Millisecond) {
 			h.Fatalf("it never happened that %s", what)
 		}
 	}

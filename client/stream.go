@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/sleep"
+
 	"github.com/go-json-experiment/json"
 )
 
@@ -67,7 +69,7 @@ func (s *stream) follow(ctx context.Context) error {
 		signer, ok := c.router.pick(reading, tried)
 		if !ok {
 			tried = 0
-			sleep(ctx, pollEvery)
+			sleep.For(ctx, pollEvery)
 			continue
 		}
 		began := time.Now()
@@ -156,14 +158,4 @@ func (s *stream) query() url.Values {
 		q.Set("status", cmp.Or(strings.Join(names, ","), "none"))
 	}
 	return q
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/api/wire"
 	"quorate/internal/request"
+	"quorate/internal/sleep"
 )
 
 func statusOfQuery(c *call, who reader) error { return c.lookup(who, "id", c.query["id"]) }
@@ -123,12 +124,8 @@ func (c *call) await(requester string, answers []request.Answer, w wait) {
 	ctx, cancel := context.WithTimeout(c.r.Context(), w.timeout)
 	defer cancel()
 	records, err := c.group.Await(ctx, requester, ids, w.status)
-	for err != nil && ctx.Err() == nil { // the signer lost its quorum or is catching up, which may pass
-		select {
-		case <-time.After(awaitAgain):
-			records, err = c.group.Await(ctx, requester, ids, w.status)
-		case <-ctx.Done():
-		}
+	for err != nil && sleep.For(ctx, awaitAgain) { // the signer lost its quorum or is catching up, which may pass
+		records, err = c.group.Await(ctx, requester, ids, w.status)
 	}
 	if err != nil {
 		records, err = c.records(requester, ids) // how far they came, and why they wait

@@ -15,6 +15,7 @@ import (
 	"quorate/internal/ledger"
 	"quorate/internal/ledger/remote"
 	"quorate/internal/signer"
+	"quorate/internal/sleep"
 )
 
 var (
@@ -112,10 +113,8 @@ func awaitPosition(ctx context.Context, l ledger.Ledger, position uint64, log *s
 		} else if report {
 			log.Info("waiting for the opening coins", "position", head, "want", position)
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, 250*time.Millisecond) {
 			return ctx.Err()
-		case <-time.After(250 * time.Millisecond):
 		}
 	}
 }

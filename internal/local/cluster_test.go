@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,23 +18,13 @@ import (
 	"quorate/internal/fleet"
 	"quorate/internal/host"
 	"quorate/internal/ledger/remote"
+	"quorate/internal/testbin"
 )
 
 // binary is the program that the clusters run.
 var binary string
 
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "quorate")
-	if err != nil {
-		panic(err)
-	}
-	defer func() { _ = os.RemoveAll(dir) }()
-	binary = filepath.Join(dir, "quorate")
-	if out, err := exec.Command("go", "build", "-o", binary, "quorate/cmd/quorate").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v\n%s", err, out))
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { testbin.Main(m, &binary) }
 
 func must(t *testing.T, err error) {
 	t.Helper()

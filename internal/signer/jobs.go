@@ -12,6 +12,7 @@ import (
 	"quorate/internal/ledger"
 	"quorate/internal/order"
 	"quorate/internal/replica"
+	"quorate/internal/sleep"
 )
 
 const (
@@ -119,14 +120,7 @@ func (l *loop) serve(task *catchup.Task) {
 	start := time.Now()
 	reply, err := task.Run()
 	l.postBack(func(now time.Time) { l.replica.Served(now, task, reply, err) })
-	l.sleep(serveRest * time.Since(start))
-}
-
-func (l *loop) sleep(d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-l.ctx.Done():
-	}
+	sleep.For(l.ctx, serveRest*time.Since(start))
 }
 
 // startFollowing connects to the ledger's feed if the replica wants it and nobody is reading it.
@@ -166,6 +160,6 @@ func (l *loop) follow(ctx context.Context, drop context.CancelCauseFunc, after u
 			l.cfg.Log.Warn("can't follow the ledger", "error", err)
 		}
 	})
-	l.sleep(ledgerRetry)
+	sleep.For(l.ctx, ledgerRetry)
 	l.postBack(func(time.Time) { l.dropFeed = nil })
 }

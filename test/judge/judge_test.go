@@ -7,8 +7,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -26,6 +24,7 @@ import (
 	"quorate/internal/ledger"
 	"quorate/internal/ledger/remote"
 	"quorate/internal/local"
+	"quorate/internal/testbin"
 )
 
 var (
@@ -33,18 +32,7 @@ var (
 	binary  string // the quorate program
 )
 
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "quorate")
-	if err != nil {
-		panic(err)
-	}
-	defer func() { _ = os.RemoveAll(dir) }()
-	binary = filepath.Join(dir, "quorate")
-	if out, err := exec.Command("go", "build", "-o", binary, "quorate/cmd/quorate").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v\n%s", err, out))
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { testbin.Main(m, &binary) }
 
 func must(t *testing.T, err error) {
 	t.Helper()

@@ -6,6 +6,7 @@ import (
 	"quorate/internal/bitcoin"
 	"quorate/internal/ledger"
 	"quorate/internal/ledger/protocol"
+	"quorate/internal/sleep"
 	"quorate/internal/store"
 )
 
@@ -38,7 +39,7 @@ func (n *Node) makeBlocks() {
 		case <-due:
 		case <-n.ctx.Done():
 		}
-		if !sleep(n.ctx, n.BlockInterval-time.Since(last)) {
+		if !sleep.For(n.ctx, n.BlockInterval-time.Since(last)) {
 			return
 		}
 		last, due = time.Now(), nil

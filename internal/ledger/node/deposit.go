@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/ledger/protocol"
+	"quorate/internal/sleep"
 )
 
 // maxMinted keeps an account's totals far from overflow. Test pools may exceed the real supply.
@@ -29,7 +30,7 @@ func (n *Node) deposit(ctx context.Context, script []byte, source protocol.Sourc
 	if err := checkDeposit(coins, a.state().Minted); err != nil {
 		return err
 	}
-	if source == protocol.Faucet && !sleep(ctx, n.Delay) {
+	if source == protocol.Faucet && !sleep.For(ctx, n.Delay) {
 		return context.Cause(ctx)
 	}
 	d := &deposit{source: source, coins: coins, confirmed: make(chan struct{})}

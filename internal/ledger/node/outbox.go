@@ -12,6 +12,7 @@ import (
 	"quorate/internal/codec"
 	"quorate/internal/ledger"
 	"quorate/internal/ledger/protocol"
+	"quorate/internal/sleep"
 	"quorate/internal/store"
 )
 
@@ -114,7 +115,7 @@ func (c *courier) run() {
 			n.Log.Warn("payments to another treasury are waiting", "error", err)
 		}
 		if failing = err != nil; failing {
-			sleep(n.ctx, deliveryPause)
+			sleep.For(n.ctx, deliveryPause)
 		} else if n.fatal(c.forget(keys)) != nil {
 			return
 		}
