@@ -10,10 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quorate/internal/audit/live"
 	"quorate/internal/charter"
 	"quorate/internal/directory"
-	"quorate/internal/ledger/remote"
-	"quorate/internal/reconcile"
 )
 
 func init() {
@@ -31,7 +30,7 @@ request must have its transaction, and the money must add up. The exit code is 1
 		if err := checkSeesAll(ctx, s); err != nil {
 			return err
 		}
-		var report reconcile.Report
+		var report live.Report
 		work := func(out io.Writer) (err error) {
 			report, err = reconcileLive(ctx, s, out)
 			return err
@@ -67,30 +66,25 @@ func checkSeesAll(ctx context.Context, s session) error {
 	return nil
 }
 
-func reconcileLive(ctx context.Context, s session, export io.Writer) (reconcile.Report, error) {
-	all, err := directory.Load(s.directory)
+func reconcileLive(ctx context.Context, s session, export io.Writer) (live.Report, error) {
+	node, _, err := s.openLedger()
 	if err != nil {
-		return reconcile.Report{}, err
+		return live.Report{}, err
 	}
-	t, err := all.Find(s.treasury)
-	if err != nil {
-		return reconcile.Report{}, err
-	}
-	node := remote.New(t.Ledger.Address, t.Ledger.Key)
 	defer node.Close()
 	ctx, alive, stop := s.patient(ctx)
 	defer stop()
 	show, finish := newProgress("transactions and requests read", -1)
 	defer finish()
-	sources := reconcile.Sources{Charter: s.Charter(), List: s.List, Ledger: node}
-	return reconcile.Run(ctx, sources, export, func(read int64) { alive(); show(read) })
+	sources := live.Sources{Charter: s.Charter(), List: s.List, Ledger: node}
+	return live.Run(ctx, sources, export, func(read int64) { alive(); show(read) })
 }
 
-func printReconciliation(s session, r reconcile.Report) error {
+func printReconciliation(s session, r live.Report) error {
 	if s.json {
 		if err := printJSON(struct {
 			Passed bool `json:"passed"`
-			reconcile.Report
+			live.Report
 		}{r.Passed(), r}); err != nil {
 			return err
 		}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -14,7 +13,7 @@ import (
 	"quorate/internal/charter"
 	"quorate/internal/keys"
 	"quorate/internal/ledger/remote"
-	"quorate/internal/rules"
+	"quorate/internal/review"
 	"quorate/internal/treasury"
 )
 
@@ -29,8 +28,7 @@ func init() {
 type charterFlags struct {
 	network, policy, out string
 	threshold            int
-	ledger               string
-	ledgerKey            []byte
+	ledger, ledgerKey    string
 }
 
 func charterCreateCommand() *cobra.Command {
@@ -68,7 +66,7 @@ repeat it. With --ledger, the coins that the address already holds become the op
 	flags.StringVar(&f.policy, "policy", "", "`file` with the first policy (default: no limits)")
 	flags.StringVar(&f.out, "out", charterFile, "`file` to write")
 	flags.StringVar(&f.ledger, "ledger", "", "import the address's coins from the ledger at this `host:port`")
-	flags.BytesHexVar(&f.ledgerKey, "ledger-key", nil, "the ledger's public key, in `hex`; needed beyond loopback")
+	flags.StringVar(&f.ledgerKey, "ledger-key", "", "the ledger's public key, in `hex`; needed beyond loopback")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("network"), cmd.MarkFlagRequired("threshold")))
 	return cmd
 }
@@ -94,10 +92,11 @@ func (f charterFlags) assemble(paths []string) (*charter.Charter, error) {
 }
 
 func (f charterFlags) addOpening(ctx context.Context, c *charter.Charter) (*charter.Charter, error) {
-	if f.ledgerKey != nil && len(f.ledgerKey) != ed25519.PublicKeySize {
-		return nil, usageError("--ledger-key must be 64 hex digits")
+	pin, err := ledgerKeyFlag(f.ledgerKey)
+	if err != nil {
+		return nil, err
 	}
-	node := remote.New(f.ledger, f.ledgerKey)
+	node := remote.New(f.ledger, pin)
 	defer node.Close()
 	view := node.Treasury(c.Wallet().Script())
 	head, err := view.Head(ctx)
@@ -229,7 +228,7 @@ rules        %d can pause; %d can resume or change the policy
 opening      %s
 policy       %s
 `, fingerprint(c), c.Address(), c.Network, c.Wallet().Descriptor(), strings.Join(names, ", "), c.Threshold, c.Size(), c.Quorum(),
-		c.Absentees(), c.Liars(), c.Needs(charter.Pause), c.Quorum(), opening, strings.Join(rules.Describe(&c.Policy), "\n             "))
+		c.Absentees(), c.Liars(), c.Needs(charter.Pause), c.Quorum(), opening, strings.Join(review.Describe(&c.Policy), "\n             "))
 	if c.Absentees() == 0 {
 		fmt.Println("\nWarning: payments stop whenever any one signer is down.")
 	}

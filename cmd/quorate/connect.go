@@ -16,17 +16,57 @@ import (
 	"quorate/internal/charter"
 	"quorate/internal/directory"
 	"quorate/internal/keys"
+	"quorate/internal/ledger/remote"
 )
 
 // signerKeyFile is the name that keygen gives to an operator's keys.
 const signerKeyFile = "signer.key"
 
+// treasuryFlags are the flags of every command that reads one treasury of a directory.
+type treasuryFlags struct {
+	dir, directory, treasury string
+	json                     bool
+}
+
+func (f *treasuryFlags) bind(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.dir, "dir", ".", "`folder` with "+directory.FileName+", and the key if one is needed")
+	flags.StringVar(&f.directory, "directory", "", "directory `file`, if it is not in the folder")
+	flags.StringVar(&f.treasury, "treasury", "", "`name` or address of the treasury, if the directory lists several")
+	flags.BoolVar(&f.json, "json", false, "print JSON")
+}
+
+func (f *treasuryFlags) directoryFile() (string, error) {
+	path := cmp.Or(f.directory, filepath.Join(f.dir, directory.FileName))
+	if !exists(path) {
+		return "", usageError("%s does not exist: name its folder with --dir, or the file with --directory", path)
+	}
+	return path, nil
+}
+
+// openLedger returns a client of the treasury's ledger node, and the treasury's charter.
+func (f *treasuryFlags) openLedger() (*remote.Client, *charter.Charter, error) {
+	path, err := f.directoryFile()
+	if err != nil {
+		return nil, nil, err
+	}
+	all, err := directory.Load(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	t, err := all.Find(f.treasury)
+	if err != nil {
+		return nil, nil, err
+	}
+	return remote.New(t.Ledger.Address, t.Ledger.Key), t.Charter, nil
+}
+
 // clientFlags are the flags of every command that talks to a running group.
 type clientFlags struct {
-	dir, directory, treasury, key string
-	lock                          keys.Lock
-	timeout                       time.Duration
-	json                          bool
+	treasuryFlags
+	key     string
+	lock    keys.Lock
+	timeout time.Duration
 }
 
 // session is a connection to one treasury, under one key.
@@ -40,13 +80,10 @@ type session struct {
 // first of keyFiles that is in the folder.
 func withSession(cmd *cobra.Command, keyFiles []string, work func(ctx context.Context, s session, args []string) error) *cobra.Command {
 	f := new(clientFlags)
+	f.bind(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&f.dir, "dir", ".", "`folder` with "+directory.FileName+" and the key")
-	flags.StringVar(&f.directory, "directory", "", "directory `file`, if it is not in the folder")
-	flags.StringVar(&f.treasury, "treasury", "", "`name` or address of the treasury, if the directory lists several")
 	flags.StringVar(&f.key, "key", "", "key `file`, if it is not "+keyFiles[0]+" in the folder")
 	flags.DurationVar(&f.timeout, "timeout", time.Minute, "give up after this long without progress")
-	flags.BoolVar(&f.json, "json", false, "print JSON")
 	passphraseFlag(cmd, &f.lock)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if f.timeout <= 0 {
@@ -74,11 +111,11 @@ func passphraseFlag(cmd *cobra.Command, lock *keys.Lock) {
 }
 
 func (f *clientFlags) connect(keyFiles []string) (session, error) {
-	f.directory = cmp.Or(f.directory, filepath.Join(f.dir, directory.FileName))
-	if !exists(f.directory) {
-		return session{}, usageError("%s does not exist: name its folder with --dir, or the file with --directory", f.directory)
+	path, err := f.directoryFile()
+	if err != nil {
+		return session{}, err
 	}
-	config, err := client.Load(f.directory, f.treasury)
+	config, err := client.Load(path, f.treasury)
 	if err != nil {
 		return session{}, err
 	}

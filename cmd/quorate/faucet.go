@@ -75,16 +75,12 @@ func (f *faucetFlags) mint(ctx context.Context) error {
 	return nil
 }
 
-func (f *faucetFlags) connect() (node *remote.Client, err error) {
-	var (
-		pin      ed25519.PublicKey
-		identity ed25519.PrivateKey
-	)
-	if f.ledgerKey != "" {
-		if pin, err = publicKeyFlag("--ledger-key", f.ledgerKey); err != nil {
-			return nil, err
-		}
+func (f *faucetFlags) connect() (*remote.Client, error) {
+	pin, err := ledgerKeyFlag(f.ledgerKey)
+	if err != nil {
+		return nil, err
 	}
+	var identity ed25519.PrivateKey
 	if f.keyFile != "" {
 		if identity, err = keys.LoadKey(f.keyFile, &keys.Lock{}); err != nil {
 			return nil, err

@@ -25,7 +25,7 @@ func init() {
 	var f ledgerFlags
 	cmd := &cobra.Command{
 		Use:   "ledger --data DIR",
-		Short: "Run a node of the simulated ledger",
+		Short: "Run a node of the simulated ledger, or read one",
 		Long: `Run a node of the simulated ledger. It checks transactions as a chain would, confirms them
 durably, and has a faucet. With --directory it is one of several nodes, and SIGHUP makes it read
 that file again.`,
@@ -49,6 +49,7 @@ that file again.`,
 	flags.StringVar(&f.directory, "directory", "", "directory `file` that places the treasuries on nodes")
 	flags.StringVar(&f.address, "address", "", "this node's `host:port` as the directory writes it (default: --listen)")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
+	cmd.AddCommand(transactionCommand(), depositsCommand())
 	root.AddCommand(cmd)
 }
 
@@ -75,6 +76,14 @@ func (f *ledgerFlags) complete() (err error) {
 		f.Key, err = keys.LoadKey(f.keyFile, &keys.Lock{})
 	}
 	return err
+}
+
+// ledgerKeyFlag reads --ledger-key. Without one the key is nil, which means no TLS.
+func ledgerKeyFlag(text string) (ed25519.PublicKey, error) {
+	if text == "" {
+		return nil, nil
+	}
+	return publicKeyFlag("--ledger-key", text)
 }
 
 // publicKeyFlag reads an Ed25519 public key in hexadecimal.

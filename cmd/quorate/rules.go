@@ -13,7 +13,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/charter"
-	"quorate/internal/rules"
+	"quorate/internal/review"
 )
 
 func init() {
@@ -53,7 +53,7 @@ func rulesShowCommand() *cobra.Command {
 			}
 			return err
 		}
-		fmt.Printf("%s\n  %s\n", headline(state), strings.Join(rules.Describe(state.Policy), "\n  "))
+		fmt.Printf("%s\n  %s\n", headline(state), strings.Join(review.Describe(state.Policy), "\n  "))
 		for _, pending := range state.Pending {
 			fmt.Println()
 			printChange(state, pending.Change)
@@ -63,25 +63,25 @@ func rulesShowCommand() *cobra.Command {
 	})
 }
 
-func readRules(ctx context.Context, s session) (client.Rules, rules.State, error) {
+func readRules(ctx context.Context, s session) (client.Rules, review.Rules, error) {
 	told, err := ask(ctx, s, s.Rules)
 	if err != nil {
-		return told, rules.State{}, err
+		return told, review.Rules{}, err
 	}
-	state, err := rules.Decode(s.Charter().Network, told)
+	state, err := review.Decode(s.Charter().Network, told)
 	return told, state, err
 }
 
 // chooser says which change of the present rules a command approves.
-type chooser func(s session, now rules.State, args []string) (charter.Change, error)
+type chooser func(s session, now review.Rules, args []string) (charter.Change, error)
 
 func chooseAction(action charter.Action) chooser {
-	return func(_ session, now rules.State, _ []string) (charter.Change, error) {
+	return func(_ session, now review.Rules, _ []string) (charter.Change, error) {
 		return charter.Change{Action: action, Version: now.Version}, nil
 	}
 }
 
-func proposePolicy(s session, now rules.State, args []string) (charter.Change, error) {
+func proposePolicy(s session, now review.Rules, args []string) (charter.Change, error) {
 	policy, err := charter.LoadPolicy(args[0], s.Charter().Network)
 	if err == nil && len(policy.Requesters) == 0 {
 		err = fmt.Errorf("%s lists no requester, so nobody could withdraw; begin from 'quorate rules show --toml'", args[0])
@@ -89,7 +89,7 @@ func proposePolicy(s session, now rules.State, args []string) (charter.Change, e
 	return charter.Change{Action: charter.SetPolicy, Version: now.Version, Policy: policy}, err
 }
 
-func choosePending(_ session, now rules.State, args []string) (charter.Change, error) {
+func choosePending(_ session, now review.Rules, args []string) (charter.Change, error) {
 	pending, ok := now.Find(args[0])
 	if !ok {
 		return charter.Change{}, fmt.Errorf("no pending change has the digest %s: it took effect, expired or was overtaken; see 'quorate rules show'", args[0])
@@ -130,23 +130,23 @@ func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
 	})
 }
 
-func submitApproval(ctx context.Context, s session, approval *charter.Approval) (rules.State, error) {
+func submitApproval(ctx context.Context, s session, approval *charter.Approval) (review.Rules, error) {
 	if _, err := ask(ctx, s, func(ctx context.Context) (any, error) { return nil, s.Approve(ctx, approval) }); err != nil {
-		return rules.State{}, err
+		return review.Rules{}, err
 	}
 	_, after, err := readRules(ctx, s)
 	if err != nil || after.Satisfies(approval.Change) {
 		return after, err
 	}
-	pending, _ := after.Find(rules.Digest(approval.Change))
+	pending, _ := after.Find(review.Digest(approval.Change))
 	if !slices.Contains(pending.ApprovedBy, s.Charter().Members[approval.Member].Name) {
 		return after, errors.New("the approval did not count: another change took effect first, or it expired by the group's clock; see 'quorate rules show'")
 	}
 	return after, nil
 }
 
-func reportChange(s session, now rules.State, change charter.Change, dryRun bool) error {
-	digest := rules.Digest(change)
+func reportChange(s session, now review.Rules, change charter.Change, dryRun bool) error {
+	digest := review.Digest(change)
 	pending, _ := now.Find(digest)
 	switch {
 	case s.json:
@@ -164,24 +164,24 @@ func reportChange(s session, now rules.State, change charter.Change, dryRun bool
 	return nil
 }
 
-func headline(s rules.State) string {
+func headline(s review.Rules) string {
 	if s.Paused {
 		return fmt.Sprintf("Rules version %d: payouts are paused.", s.Version)
 	}
 	return fmt.Sprintf("Rules version %d: payouts are running.", s.Version)
 }
 
-func printChange(now rules.State, change charter.Change) {
-	fmt.Println(change.Action, rules.Digest(change))
+func printChange(now review.Rules, change charter.Change) {
+	fmt.Println(change.Action, review.Digest(change))
 	if change.Action == charter.SetPolicy {
-		fmt.Println("  " + strings.Join(rules.Diff(now.Policy, change.Policy), "\n  "))
+		fmt.Println("  " + strings.Join(review.Diff(now.Policy, change.Policy), "\n  "))
 	}
 }
 
-func printApprovals(s session, p rules.Pending) {
+func printApprovals(s session, p review.Pending) {
 	next := p.Action.String()
 	if p.Action == charter.SetPolicy {
-		next = "rules approve " + rules.Digest(p.Change)
+		next = "rules approve " + review.Digest(p.Change)
 	}
 	fmt.Printf("%d of %d approvals: %s. Others add theirs with: quorate %s\n", len(p.ApprovedBy), s.Charter().Needs(p.Action), strings.Join(p.ApprovedBy, ", "), next)
 }

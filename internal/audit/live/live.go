@@ -1,9 +1,10 @@
-// Package reconcile holds a running treasury's list of requests against the ledger, and exports it.
+// Package live is "quorate audit": it holds a running treasury's list of requests against the
+// ledger, and exports it.
 //
 // Package audit does the comparing. What is added here is a consistent cut through two records that
 // both keep growing. The ledger is read first, so the request behind each of its transactions is
 // sure to be in the list. A request that was confirmed after that reading is treated as still open.
-package reconcile
+package live
 
 import (
 	"context"

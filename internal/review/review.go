@@ -1,8 +1,8 @@
-// Package rules helps an operator to see what an approval would do, before signing it.
+// Package review helps an operator to see what an approval would do, before signing it.
 //
 // An operator signs nothing on the signers' word alone. A pending change is rebuilt and hashed
-// again, and [State.Find] returns only the one whose digest the operator was given by the others.
-package rules
+// again, and [Rules.Find] returns only the one whose digest the operator was given by the others.
+package review
 
 import (
 	"encoding/hex"
@@ -42,8 +42,8 @@ type Pending struct {
 	ApprovedBy []string
 }
 
-// State is the rules in force, and the changes that wait.
-type State struct {
+// Rules is the rules in force, and the changes that wait.
+type Rules struct {
 	Version uint64
 	Paused  bool
 	Policy  *charter.Policy
@@ -51,12 +51,12 @@ type State struct {
 }
 
 // Decode checks a signer's account of the rules. It ignores the digests that the signer gives.
-func Decode(network bitcoin.Network, told client.Rules) (State, error) {
+func Decode(network bitcoin.Network, told client.Rules) (Rules, error) {
 	policy, err := decodePolicy(network, told.Policy)
 	if err != nil {
-		return State{}, err
+		return Rules{}, err
 	}
-	s := State{Version: told.Version, Paused: told.Paused, Policy: policy}
+	s := Rules{Version: told.Version, Paused: told.Paused, Policy: policy}
 	for _, waiting := range told.Pending {
 		change := charter.Change{Version: told.Version}
 		switch {
@@ -67,10 +67,10 @@ func Decode(network bitcoin.Network, told client.Rules) (State, error) {
 		case waiting.Action == charter.SetPolicy.String() && waiting.Policy != nil:
 			change.Action = charter.SetPolicy
 			if change.Policy, err = decodePolicy(network, *waiting.Policy); err != nil {
-				return State{}, err
+				return Rules{}, err
 			}
 		default:
-			return State{}, fmt.Errorf("the signer sent a change that this release doesn't know: %q", waiting.Action)
+			return Rules{}, fmt.Errorf("the signer sent a change that this release doesn't know: %q", waiting.Action)
 		}
 		s.Pending = append(s.Pending, Pending{change, waiting.ApprovedBy})
 	}
@@ -81,7 +81,7 @@ func Decode(network bitcoin.Network, told client.Rules) (State, error) {
 func Digest(change charter.Change) string { return fmt.Sprintf("%x", change.Digest()) }
 
 // Find returns the pending change with this digest.
-func (s State) Find(digest string) (Pending, bool) {
+func (s Rules) Find(digest string) (Pending, bool) {
 	for _, p := range s.Pending {
 		if strings.EqualFold(Digest(p.Change), digest) {
 			return p, true
@@ -91,7 +91,7 @@ func (s State) Find(digest string) (Pending, bool) {
 }
 
 // Satisfies reports whether the rules already are as change would leave them.
-func (s State) Satisfies(change charter.Change) bool {
+func (s Rules) Satisfies(change charter.Change) bool {
 	if change.Action == charter.SetPolicy {
 		return len(Diff(s.Policy, change.Policy)) == 0
 	}

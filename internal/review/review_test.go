@@ -1,4 +1,4 @@
-package rules
+package review
 
 import (
 	"encoding/hex"

@@ -1,4 +1,4 @@
-package reconcile
+package live
 
 import (
 	"context"

@@ -1,0 +1,150 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/ledger"
+	"quorate/internal/ledger/remote"
+)
+
+// These commands ask the ledger and no signer, so they can check what a signer has said.
+
+func transactionCommand() *cobra.Command {
+	var f treasuryFlags
+	cmd := &cobra.Command{
+		Use:   "transaction TXID",
+		Short: "Show a transaction that spends the treasury's coins, as the ledger has it",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			id, err := bitcoin.ParseTxID(args[0])
+			if err != nil {
+				return usageError("%v", err)
+			}
+			tx, err := findTransaction(cmd.Context(), &f, id)
+			if err != nil {
+				return err
+			}
+			if f.json {
+				return printJSON(tx)
+			}
+			tx.print()
+			return nil
+		},
+	}
+	f.bind(cmd)
+	return cmd
+}
+
+type shownTransaction struct {
+	TxID      bitcoin.TxID   `json:"txid"`
+	Confirmed bool           `json:"confirmed"`
+	Position  uint64         `json:"position,omitempty"`
+	Fee       bitcoin.Amount `json:"fee"`
+	Inputs    []string       `json:"inputs"`
+	Outputs   []shownOutput  `json:"outputs"`
+}
+
+type shownOutput struct {
+	Address string         `json:"address"`
+	Amount  bitcoin.Amount `json:"amount"`
+}
+
+func findTransaction(ctx context.Context, f *treasuryFlags, id bitcoin.TxID) (*shownTransaction, error) {
+	node, c, err := f.openLedger()
+	if err != nil {
+		return nil, err
+	}
+	defer node.Close()
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	found, err := node.Transaction(ctx, c.Wallet().Script(), id)
+	if errors.Is(err, remote.ErrNotFound) {
+		return nil, fmt.Errorf("the ledger has no transaction %s that spends this treasury's coins", id)
+	} else if err != nil {
+		return nil, exitError{err, exitUnknown}
+	}
+	tx, err := bitcoin.ParseTx(found.Raw)
+	if err != nil {
+		return nil, err
+	}
+	shown := &shownTransaction{TxID: tx.TxID, Confirmed: found.Position > 0, Position: found.Position, Fee: found.Fee}
+	for _, in := range tx.Inputs {
+		shown.Inputs = append(shown.Inputs, fmt.Sprintf("%s:%d", in.TxID, in.Index))
+	}
+	for _, out := range tx.Outputs {
+		shown.Outputs = append(shown.Outputs, shownOutput{bitcoin.FormatAddress(c.Network, out.Script), out.Amount})
+	}
+	return shown, nil
+}
+
+func (tx *shownTransaction) print() {
+	if tx.Confirmed {
+		fmt.Printf("%s: confirmed at position %d\n", tx.TxID, tx.Position)
+	} else {
+		fmt.Printf("%s: in the mempool\n", tx.TxID)
+	}
+	for _, in := range tx.Inputs {
+		fmt.Printf("  spends  %s\n", in)
+	}
+	for _, out := range tx.Outputs {
+		fmt.Printf("  pays    %d satoshis to %s\n", out.Amount, out.Address)
+	}
+	fmt.Printf("  fee     %d satoshis\n", tx.Fee)
+}
+
+func depositsCommand() *cobra.Command {
+	var f treasuryFlags
+	var after uint64
+	cmd := &cobra.Command{
+		Use:   "deposits",
+		Short: "List the treasury's confirmed deposits, as the ledger has them",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			node, c, err := f.openLedger()
+			if err != nil {
+				return err
+			}
+			defer node.Close()
+			return printDeposits(cmd.Context(), node.Treasury(c.Wallet().Script()), after, f.json)
+		},
+	}
+	f.bind(cmd)
+	cmd.Flags().Uint64Var(&after, "after", 0, "list only those after this ledger `position`")
+	return cmd
+}
+
+// printDeposits reads the feed until it has caught up.
+func printDeposits(ctx context.Context, l ledger.Ledger, after uint64, asJSON bool) error {
+	caughtUp := errors.New("caught up")
+	err := l.Follow(ctx, after, func(u ledger.Update) error {
+		for _, e := range u.Entries {
+			for _, coin := range e.Deposits {
+				if err := printDeposit(e.Position, coin, asJSON); err != nil {
+					return err
+				}
+			}
+		}
+		if u.Current {
+			return caughtUp
+		}
+		return nil
+	})
+	if errors.Is(err, caughtUp) {
+		return nil
+	}
+	return err
+}
+
+func printDeposit(position uint64, coin bitcoin.Coin, asJSON bool) error {
+	if asJSON {
+		return printJSON(map[string]any{"position": position, "txid": coin.TxID, "index": coin.Index, "amount": coin.Amount})
+	}
+	_, err := fmt.Printf("position %d: %d satoshis in %s:%d\n", position, coin.Amount, coin.TxID, coin.Index)
+	return err
+}
