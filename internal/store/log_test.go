@@ -2,11 +2,14 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -306,4 +309,17 @@ func FuzzScanRecords(f *testing.F) {
 			t.Fatalf("accepted %x as %x, %v", data[:sound], again, err)
 		}
 	})
+}
+
+func TestALaterLogFormatIsRefusedButNotCalledDamage(t *testing.T) {
+	t.Parallel()
+	for path, header := range map[string][]byte{segmentPath("/log", 1): stamp(1, 0, 0), "/log/" + markFile: stamp(1, 1, segmentHeaderSize)} {
+		files := vfs.NewMem()
+		check(t, createLog(files, "/log"))
+		body := append([]byte{stampVersion + 1}, header[1:len(header)-4]...)
+		check(t, writeFile(files, path, binary.LittleEndian.AppendUint32(body, crc32.Checksum(body, castagnoli))))
+		if _, err := openLog(files, "/log", smallSegment); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "has version 2") {
+			t.Errorf("%s: got %v", path, err)
+		}
+	}
 }
