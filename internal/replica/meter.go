@@ -17,6 +17,9 @@ const (
 	pacePerRate = 1250 * time.Nanosecond // for each request a second and core
 	dearPace    = 7 * time.Millisecond   // a round that takes longer is slow because of distance, not work
 	rateWindow  = 200 * time.Millisecond
+	// feedBacklog is how many unapplied ledger events call for short rounds whatever the load. A
+	// round carries only blockEvents of them, and every confirmation waits behind the rest.
+	feedBacklog = 8 * blockEvents
 	// lagAfter is how long a signer may seem out of step before streams should move elsewhere.
 	lagAfter = 150 * time.Millisecond
 )
@@ -59,7 +62,10 @@ func (r *Replica) measure(now time.Time, planned treasury.Span) {
 	}
 	r.backlog += (r.cosigner.Backlog(now) - r.backlog) / 16
 	pace := max(minPace, r.loadPace, min(r.order.QuorumTime()*3/2, dearPace))
-	r.order.SetPace(min(pace+r.backlog/4, maxPace))
+	if pace += r.backlog / 4; r.events > feedBacklog {
+		pace = minPace
+	}
+	r.order.SetPace(min(pace, maxPace))
 	if r.stage == 0 && planned.To > planned.From {
 		r.sample, r.stage, r.stageAt = planned.From, 1, now
 	}
