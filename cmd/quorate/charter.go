@@ -191,14 +191,13 @@ It stands for your public key in the charter's descriptor. A spend made elsewher
 	return cmd
 }
 
-// seatOf checks the wallet key too: an assembler who swapped only those would own the treasury.
+// seatOf opens an operator's keys, and finds its name in the charter.
 func seatOf(c *charter.Charter, keyFile string, lock *keys.Lock) (secrets *keys.Signer, name string, err error) {
 	if secrets, err = keys.Load(keyFile, lock); err != nil {
 		return nil, "", err
 	}
-	own := secrets.Member("")
-	i, ok := c.Member(own.Identity)
-	if !ok || c.Members[i].Wallet != own.Wallet {
+	i, ok := secrets.Place(c)
+	if !ok {
 		return nil, "", fmt.Errorf("the charter does not hold both keys of %s: don't accept it, and send no money to its address", keyFile)
 	}
 	return secrets, c.Members[i].Name, nil

@@ -47,7 +47,7 @@ func checkConfig(path string, skipKeys bool) (string, error) {
 				problems = append(problems, err)
 				continue
 			}
-			member, _ := seat.Charter.Member(k.Member("").Identity)
+			member, _ := k.Place(seat.Charter)
 			who = "member " + seat.Charter.Members[member].Name
 		}
 		fmt.Fprintf(&report, "%s: %s, %d-of-%d, %s\n", seat.Name, who, seat.Charter.Threshold, seat.Charter.Size(), seat.Charter.Address())

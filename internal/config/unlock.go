@@ -24,9 +24,7 @@ func (c *Config) Unlock(s Seat, lock *keys.Lock) (*keys.Signer, error) {
 	if err != nil {
 		return nil, c.file.Errorf(s.setting, "%w", err)
 	}
-	card := k.Member("")
-	member, ok := s.Charter.Member(card.Identity)
-	if !ok || s.Charter.Members[member].Wallet != card.Wallet {
+	if _, ok := k.Place(s.Charter); !ok {
 		return nil, c.file.Errorf(s.setting, "%s holds the keys of no member of treasury %s", s.KeyFile, s.Name)
 	}
 	return k, nil

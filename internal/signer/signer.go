@@ -77,8 +77,8 @@ func Found(ctx context.Context, dir string, c *charter.Charter, l ledger.Ledger,
 
 // Start opens the data folder and joins the group. The signer catches up by itself.
 func Start(cfg Config) (*Signer, error) {
-	self, ok := cfg.Charter.Member(cfg.Keys.Member("").Identity)
-	if !ok || cfg.Charter.Members[self].Wallet != cfg.Keys.Wallet.Public() {
+	self, ok := cfg.Keys.Place(cfg.Charter)
+	if !ok {
 		return nil, errors.New("the keys are not those of any member of the charter")
 	}
 	if cfg.Log == nil {
