@@ -27,8 +27,10 @@ type Limits struct {
 	HistoryBytes int64         // ordered epochs kept for peers to replay
 	ChunkSize    int           // of history and snapshots; the same at every signer
 	Queued       int           // requests waiting for a block; more are turned away
-	// Intake pauses while more requests than this are admitted and not yet on the ledger. The larger
-	// limit applies while the ledger is out of reach, and to requests that wait for coins or a resume.
+	// Intake pauses while more requests than this are admitted and not yet on the ledger. The first
+	// limit is for each core, up to four. It is kept short because signers are chosen when a template
+	// is planned, by their backlog then. The second applies while the ledger is out of reach, and to
+	// requests that wait for coins or a resume.
 	Unsubmitted, Parked uint64
 }
 
@@ -37,6 +39,6 @@ func DefaultLimits() Limits {
 	return Limits{
 		FlushEvery: 250 * time.Millisecond, SyncEvery: 3 * time.Second,
 		HistoryBytes: 768 << 20, ChunkSize: 2 << 20,
-		Queued: 16_000, Unsubmitted: 32_000, Parked: 300_000,
+		Queued: 16_000, Unsubmitted: 12_000, Parked: 300_000,
 	}
 }

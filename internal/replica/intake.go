@@ -9,6 +9,9 @@ import (
 	"quorate/internal/treasury"
 )
 
+// staleTime is how far the treasury's time may trail, and how long requests wait for it if it does.
+const staleTime = time.Second
+
 // intake holds the calls on their way into the order.
 type intake struct {
 	queue          []*call // with batches
@@ -53,7 +56,7 @@ func (r *Replica) takesRequests() bool {
 	}
 	limit := r.cfg.Limits.Parked
 	if r.connected {
-		limit = r.cfg.Limits.Unsubmitted
+		limit = r.cfg.Limits.Unsubmitted * uint64(min(r.cfg.Workers, 4))
 	}
 	s := r.treasury.Summary()
 	unsubmitted := max(s.Totals.Received+s.Totals.Committed, s.Waiting) - s.Waiting
@@ -81,7 +84,9 @@ func (r *Replica) propose(now time.Time) bool {
 	}
 	p := &proposal{at: now}
 	payload := &treasury.Payload{Clock: max(now.UnixMilli(), 0), FeeRate: r.feeRate, Vote: r.treasury.Vote()}
-	r.takeBatches(p, payload)
+	if !r.awaitsTime(now) {
+		r.takeBatches(p, payload)
+	}
 	r.takeRiders(p, payload)
 	r.takeNews(p, payload)
 	claim := newClaim(r.cosigner.Backlog(now), r.distance)
@@ -100,6 +105,14 @@ func (r *Replica) propose(now time.Time) bool {
 		r.send(peer, b)
 	}
 	return true
+}
+
+// awaitsTime reports whether requests should wait for the treasury's time to catch up. That stands
+// still while the group is idle, and liars can keep it back until every honest signer has had a block
+// ordered. A request judged meanwhile would be refused, for good, against a volume long since paid.
+// The wait is bounded, because it may be this signer's clock that is wrong.
+func (r *Replica) awaitsTime(now time.Time) bool {
+	return now.Sub(r.wantedSince) < staleTime && r.treasury.NeedsTime(now.Add(-staleTime))
 }
 
 // takeBatches fills the block with up to one full batch's worth of requests.
