@@ -37,7 +37,7 @@ request must have its transaction, and the money must add up. The exit code is 1
 		}
 		var err error
 		if *export == "" {
-			err = work(io.Discard)
+			err = work(nil)
 		} else {
 			err = writeWhole(*export, work)
 		}

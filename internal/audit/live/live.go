@@ -7,6 +7,7 @@
 package live
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"fmt"
@@ -14,7 +15,6 @@ import (
 	"strconv"
 
 	"quorate/client"
-	"quorate/internal/api/wire"
 	"quorate/internal/audit"
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
@@ -26,6 +26,7 @@ import (
 type Sources struct {
 	Charter *charter.Charter
 	// List must cover every requester, or the others' payments will look like strays.
+	// It is called from several goroutines at once.
 	List   func(context.Context, client.Query) (client.Page, error)
 	Ledger audit.Record
 }
@@ -40,11 +41,11 @@ type Report struct {
 	Refused   uint64         `json:"refused"`
 }
 
-// Run reconciles the sources and writes every request to export as CSV. It calls progress with the
-// number of transactions and requests read so far. An error means that it could not finish; what it
-// found wrong is in the report.
+// Run reconciles the sources and writes every request to export as CSV, unless that is nil. It calls
+// progress with the number of transactions and requests read so far. An error means that it could
+// not finish; what it found wrong is in the report.
 func Run(ctx context.Context, from Sources, export io.Writer, progress func(read int64)) (Report, error) {
-	r := &run{Sources: from, audit: audit.New(""), late: map[bitcoin.TxID]bool{}, export: csv.NewWriter(export)}
+	r := &run{Sources: from, audit: audit.New(""), late: map[bitcoin.TxID]bool{}}
 	defer r.audit.Close()
 	var read int64
 	totals, err := r.audit.ReadLedger(ctx, from.Ledger, audit.Account{
@@ -56,9 +57,10 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 	}
 	r.report.Position, r.report.Unspent, r.lateUpTo = totals.Head, totals.Unspent, totals.Head
 
-	_ = r.export.Write([]string{"number", "requester", "id", "address", "amount", "status", "txid", "error"}) // Error reports it
-	for page := (client.Page{More: true}); page.More; {
-		if page, err = from.List(ctx, client.Query{After: page.Next, Limit: wire.MaxPage}); err != nil {
+	rows := csv.NewWriter(cmp.Or(export, io.Discard))
+	_ = rows.Write([]string{"number", "requester", "id", "address", "amount", "status", "txid", "error"}) // Error reports it
+	for page, err := range from.pages(ctx) {
+		if err != nil {
 			return Report{}, fmt.Errorf("listing requests: %w", err)
 		}
 		if err := r.readLate(ctx); err != nil {
@@ -68,12 +70,15 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 			if err := r.claim(request); err != nil {
 				return Report{}, fmt.Errorf("the signer's record of %q: %w", request.ID, err)
 			}
+			if export != nil { // a row costs several times as much as its audit
+				_ = rows.Write(row(request))
+			}
 		}
 		read += int64(len(page.Results))
 		progress(read)
 	}
-	if r.export.Flush(); r.export.Error() != nil {
-		return Report{}, r.export.Error()
+	if rows.Flush(); rows.Error() != nil {
+		return Report{}, rows.Error()
 	}
 	r.report.Report, err = r.audit.Finish()
 	return r.report, err
@@ -82,7 +87,6 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 type run struct {
 	Sources
 	audit  *audit.Audit
-	export *csv.Writer
 	report Report
 	// late holds the transactions that confirmed during the run, up to the position lateUpTo.
 	late     map[bitcoin.TxID]bool
@@ -127,14 +131,16 @@ func (r *run) claim(request client.Result) (err error) {
 		r.report.Open++
 	}
 	r.audit.Claim(claim)
+	return nil
+}
 
+func row(request client.Result) []string {
 	code := ""
 	if request.Error != nil {
 		code = string(request.Error.Code)
 	}
-	_ = r.export.Write([]string{ // Error reports it
+	return []string{
 		strconv.FormatUint(request.Number, 10), payouts.TextCell(request.Requester), payouts.TextCell(request.ID),
 		request.Address, strconv.FormatInt(request.Amount, 10), request.Status.String(), request.TxID, code,
-	})
-	return nil
+	}
 }
