@@ -3,6 +3,7 @@ package catchup
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,8 +14,9 @@ import (
 const (
 	// pinLife is how long an unused snapshot is kept, so that a peer that restarts can resume.
 	pinLife = 2 * time.Minute
-	// pinInterval is the least time between two snapshots for one peer.
-	pinInterval = 50 * time.Millisecond
+	// PinInterval is the mean time between two snapshots for one peer, after a burst of PinBurst.
+	PinInterval = 500 * time.Millisecond
+	PinBurst    = 6
 )
 
 // Server answers peers that are catching up. Each has at most one snapshot and one task at a time.
@@ -25,12 +27,12 @@ type Server struct {
 }
 
 type client struct {
-	wish     uint64 // the epoch before which it wants a snapshot; 0 for none
-	pin      *pin
-	pinnedAt time.Time
-	usedAt   time.Time
-	busy     bool
-	queued   *Query // its latest query, if that came while a task was running
+	wish   uint64 // the epoch before which it wants a snapshot; 0 for none
+	pin    *pin
+	pins   Throttle
+	usedAt time.Time
+	busy   bool
+	queued *Query // its latest query, if that came while a task was running
 }
 
 // pin is a frozen state. Its lock keeps it open while a task reads it.
@@ -61,12 +63,18 @@ func (s *Server) Pinned(peer int) uint64 {
 	return 0
 }
 
+// Pinning reports whether a snapshot is kept for any peer.
+func (s *Server) Pinning() bool {
+	return slices.ContainsFunc(s.peers, func(c client) bool { return c.pin != nil })
+}
+
 // Pin grants the wishes for the state before epoch next, which must be the present state. It calls
 // freeze for each.
 func (s *Server) Pin(now time.Time, next uint64, freeze func() (store.Snapshot, error)) error {
 	for i := range s.peers {
 		c := &s.peers[i]
-		if c.wish != next || now.Before(c.pinnedAt.Add(pinInterval)) {
+		// Replacing a snapshot that a task is reading would wait for that task.
+		if c.wish != next || c.busy && c.pin != nil || !c.pins.Open(now, PinBurst*PinInterval) {
 			continue
 		}
 		if err := c.unpin(); err != nil {
@@ -76,7 +84,8 @@ func (s *Server) Pin(now time.Time, next uint64, freeze func() (store.Snapshot, 
 		if err != nil {
 			return err
 		}
-		c.wish, c.pin, c.pinnedAt, c.usedAt = 0, &pin{epoch: next, state: state}, now, now
+		c.wish, c.pin, c.usedAt = 0, &pin{epoch: next, state: state}, now
+		c.pins.Spend(now, PinInterval)
 	}
 	return nil
 }

@@ -76,6 +76,7 @@ type Cosigner struct {
 	jobs    []*Job      // signing jobs under way, oldest first
 	atWork  int         // their inputs
 	shunned []time.Time // by signer: until when its shares are ignored
+	doubts  []doubt     // by signer
 
 	schedule
 	out Effects
@@ -98,7 +99,7 @@ type entry struct {
 func New(cfg Config, roster *Roster) *Cosigner {
 	return &Cosigner{
 		Config: cfg, roster: roster, entries: map[uint64]*entry{},
-		early: make([]Parcel, cfg.Size), shunned: make([]time.Time, cfg.Size),
+		early: make([]Parcel, cfg.Size), shunned: make([]time.Time, cfg.Size), doubts: make([]doubt, cfg.Size),
 	}
 }
 

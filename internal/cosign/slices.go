@@ -26,6 +26,10 @@ const (
 	// stuckLevel is the number of timeouts after which a slice goes to every signer, and makes room
 	// in the window.
 	stuckLevel = 2
+	// A collector whose slices time out this often in a row has others beside it for doubtFor, while
+	// load is light. Otherwise a liar would add a timeout to every link of a chain of payments.
+	maxStrikes = 3
+	doubtFor   = 20 * time.Second
 )
 
 // schedule tracks slices from planned, through open, to seen on the ledger.
@@ -36,6 +40,12 @@ type schedule struct {
 	due        time.Time     // no deadline of an open slice is earlier
 	absent     order.Set     // as of the last look at the deadlines
 	ledgerTime time.Duration // how long a submission has taken lately
+}
+
+// doubt is a signer's record as a collector.
+type doubt struct {
+	strikes int // timeouts in a row
+	until   time.Time
 }
 
 // slice is a run of templates with one crew and one timer.
@@ -82,6 +92,9 @@ func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Temp
 // settle takes a finished entry off its slice's account.
 func (c *Cosigner) settle(e *entry) {
 	e.slice.inputs -= len(e.template.Inputs)
+	if e.slice.inputs == 0 && e.slice.level == 0 {
+		c.doubts[e.slice.crew[0]].strikes = 0
+	}
 	if e.slice.counted {
 		c.inWindow -= len(e.template.Inputs)
 	}
@@ -107,6 +120,9 @@ func (c *Cosigner) openSlices(now time.Time, committed uint64, roundTime time.Du
 		}
 		s.counted, c.inWindow = true, c.inWindow+s.inputs
 		c.open = append(c.open, s)
+		if s.inputs <= lightInputs && now.Before(c.doubts[s.crew[0]].until) {
+			s.collectors = c.fewCollectors(s)
+		}
 		if c.deserted(s) {
 			c.widen(s)
 		}
@@ -152,6 +168,11 @@ func (c *Cosigner) retime(now time.Time, roundTime time.Duration) {
 			c.due = order.Earliest(c.due, s.deadline)
 			continue
 		}
+		if d := &c.doubts[s.crew[0]]; s.level == 0 {
+			if d.strikes++; d.strikes >= maxStrikes {
+				*d = doubt{until: now.Add(doubtFor)}
+			}
+		}
 		c.widen(s)
 		c.work(s, now.Add(min(c.patience(roundTime)<<min(s.level-1, 8), maxPatience)))
 	}
@@ -162,13 +183,17 @@ func (c *Cosigner) retime(now time.Time, roundTime time.Duration) {
 func (c *Cosigner) widen(s *slice) {
 	c.Widened++
 	s.level++
-	s.signers, s.collectors = order.Everyone(c.Size), s.crew.first(max(c.Liars, c.Size-c.Threshold)+1)
+	s.signers, s.collectors = order.Everyone(c.Size), c.fewCollectors(s)
 	if s.level >= stuckLevel {
 		s.collectors = s.signers
 		if s.counted {
 			s.counted, c.inWindow = false, c.inWindow-s.inputs
 		}
 	}
+}
+
+func (c *Cosigner) fewCollectors(s *slice) order.Set {
+	return s.crew.first(max(c.Liars, c.Size-c.Threshold) + 1)
 }
 
 // work does this signer's part of s, again if need be, and sets its deadline.

@@ -69,6 +69,7 @@ type Block struct {
 	Urgent  bool   // the payload is worth running rounds for
 	Payload []byte // opaque to this package
 	Content any    // the caller's decoded Payload, carried along
+	Decoded int    // about how much memory Content takes, in bytes
 	Bytes   []byte // the signed encoding, as stored and sent
 }
 

@@ -56,7 +56,7 @@ func TestWaitingBlocksAreBoundedAndExpire(t *testing.T) {
 		g.Seal(b, keys[3])
 		o.Add(start, 3, b)
 	}
-	if held := len(o.blocks); held == 0 || held*MaxPayload > senderBudget {
+	if held := len(o.blocks); held == 0 || held*MaxPayload > budget {
 		t.Fatalf("%d blocks are waiting", held)
 	}
 	if _, again := o.Missing(start.Add(2 * maxWait)); !again.IsZero() || len(o.blocks)+len(o.wanted)+o.charged[3] != 0 {

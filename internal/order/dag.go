@@ -6,9 +6,6 @@ import (
 )
 
 const (
-	// senderBudget bounds the bytes of waiting blocks and of twins held on one peer's word.
-	senderBudget = 48 << 20
-	minCharge    = 4 << 10
 	// minWindow is the least number of rounds past the top for which blocks are kept waiting.
 	minWindow = 16
 	// keptRounds is how far below the floor blocks are kept. A peer that is a few epochs behind has a
@@ -29,14 +26,18 @@ type round struct {
 type vertex struct {
 	*Block
 	sender  int
-	charge  int       // what it takes of the sender's budget
+	payer   int       // whose budget it is held on
+	charge  int       // what it takes of that budget
 	since   time.Time // when it arrived
 	missing int       // parents still awaited
-	twin    bool      // its place already had a block
+	twin    bool      // its place had an accepted block before it
+	gone    bool      // forgotten
 	stored  bool      // the caller has it on disk already
 
 	accepted   bool
 	linked     bool      // in the history of one of this signer's own blocks
+	free       bool      // and linking it took none of its author's allowance
+	settledIn  uint64    // the epoch by which its place was settled, if it was accepted before
 	parents    []*vertex // those not in settled places
 	certifies  []*vertex // blocks two rounds back that a quorum of its parents support
 	certifiers Set
@@ -72,12 +73,13 @@ func (o *Orderer) Add(now time.Time, sender int, b *Block) bool {
 	if o.blocks[b.Ref] != nil || b.Round < o.Floor() {
 		return true
 	}
-	v := &vertex{Block: b, sender: sender, since: now, charge: max(len(b.Bytes), minCharge)}
-	v.twin = o.noteTwin(b)
-	// A twin is only ever needed as somebody's ancestor.
-	unneeded := o.Settled(b.Ref) || v.twin && o.wanted[b.Ref] == nil
-	overBudget := o.charged[sender]+v.charge > senderBudget && (v.twin || !o.hasParents(b))
-	if !unneeded && !overBudget {
+	v, twin := &vertex{Block: b, sender: sender, since: now}, o.noteTwin(b)
+	switch {
+	case o.Settled(b.Ref):
+	case !o.peek(b.Round).authors.Has(b.Author) && o.hasParents(b): // even if a twin waits there
+		o.insert(now, v)
+	case twin && o.wanted[b.Ref] == nil: // any other twin is only needed as somebody's ancestor
+	case o.charge(v):
 		o.insert(now, v)
 	}
 	return true
@@ -90,15 +92,19 @@ func (o *Orderer) Restore(now time.Time, b *Block) {
 		o.last = max(o.last, b.Round)
 	}
 	if o.blocks[b.Ref] == nil && b.Round >= o.Oldest() {
-		o.insert(now, &vertex{Block: b, sender: o.self, since: now, stored: true})
+		v := &vertex{Block: b, sender: o.self, since: now, stored: true}
+		if o.noteTwin(b) {
+			o.chargeTo(b.Author, v)
+		}
+		o.insert(now, v)
 	}
 }
 
-// noteTwin reports whether another block holds b's place, and keeps the first such pair.
+// noteTwin reports whether another block holds b's place, and keeps the latest such pair.
 func (o *Orderer) noteTwin(b *Block) bool {
 	for _, v := range o.peek(b.Round).vertices {
 		if v.Author == b.Author {
-			if o.twins[b.Author][0] == nil {
+			if old := o.twins[b.Author][0]; old == nil || old.Round < b.Round {
 				o.twins[b.Author] = [2]*Block{v.Block, b}
 			}
 			return true
@@ -120,7 +126,6 @@ func (o *Orderer) insert(now time.Time, v *vertex) {
 	row := o.round(v.Round)
 	row.vertices = append(row.vertices, v)
 	o.blocks[v.Ref] = v
-	o.charged[v.sender] += v.charge
 	for _, p := range v.Parents {
 		if !o.present(p) {
 			o.await(now, p, v)
@@ -140,8 +145,11 @@ func (o *Orderer) acceptAll(now time.Time, ready []*vertex) {
 }
 
 func (o *Orderer) accept(now time.Time, v *vertex) {
-	v.accepted = true
-	if !v.twin {
+	row := o.round(v.Round)
+	v.accepted, v.twin = true, row.authors.Has(v.Author)
+	if v.twin {
+		o.spare = append(o.spare, v)
+	} else {
 		o.refund(v)
 	}
 	if !v.stored {
@@ -160,24 +168,23 @@ func (o *Orderer) accept(now time.Time, v *vertex) {
 	if v.Author == o.self {
 		o.last = max(o.last, v.Round) // also a block that an old disk has forgotten
 	}
-	row := o.round(v.Round)
 	row.authors = row.authors.With(v.Author)
 	o.noteArrival(now, v, row)
 }
 
-func (o *Orderer) refund(v *vertex) {
-	o.charged[v.sender] -= v.charge
-	v.charge = 0
-}
-
-// forget removes v from the index. Waiting lists notice that through held.
+// forget removes v from the index. Waiting lists notice that it is gone.
 func (o *Orderer) forget(v *vertex) {
 	o.refund(v)
 	delete(o.blocks, v.Ref)
-	v.parents, v.certifies = nil, nil
+	v.gone, v.parents, v.certifies = true, nil, nil
 }
 
-func (o *Orderer) held(v *vertex) bool { return o.blocks[v.Ref] == v }
+// drop forgets v before its round is over.
+func (o *Orderer) drop(v *vertex) {
+	row := o.rounds[v.Round]
+	row.vertices = slices.DeleteFunc(row.vertices, func(u *vertex) bool { return u == v })
+	o.forget(v)
+}
 
 // finish moves past the decided round, and drops the oldest.
 func (o *Orderer) finish() {
@@ -189,6 +196,12 @@ func (o *Orderer) finish() {
 		}
 		delete(o.rounds, oldest)
 	}
-	o.loose = slices.DeleteFunc(o.loose, func(v *vertex) bool { return o.Settled(v.Ref) })
+	o.loose = slices.DeleteFunc(o.loose, func(v *vertex) bool {
+		if o.Settled(v.Ref) {
+			v.settledIn = o.next
+		}
+		return v.settledIn != 0
+	})
+	o.shedTwins()
 	o.moved = true
 }

@@ -5,8 +5,9 @@
 // further messages. The rule is Mysticeti's, with every signer's block a slot in every round.
 //
 // An [Orderer] is a pure state machine: it has no disk, socket or clock. Start with orderer.go.
-// Then dag.go takes blocks in, decide.go orders them, pace.go makes the signer's own, and fetch.go
-// asks for what is missing.
+// Then dag.go takes blocks in, decide.go orders them, pace.go makes the signer's own, parents.go
+// picks their references, fetch.go asks for what is missing, and budget.go bounds what liars can
+// make a signer hold.
 //
 // The caller must:
 //   - pass only blocks whose signature it has checked;

@@ -59,7 +59,7 @@ func (o *Orderer) resolve(ref Ref, ready []*vertex) []*vertex {
 	}
 	delete(o.wanted, ref)
 	for _, v := range w.waiters {
-		if v.missing--; v.missing == 0 && o.held(v) {
+		if v.missing--; v.missing == 0 && !v.gone {
 			ready = append(ready, v)
 		}
 	}
@@ -87,7 +87,9 @@ func (o *Orderer) releaseSettled(now time.Time) bool {
 // Missing returns the fetches that are due, and when to call again. It asks the peer that sent the
 // waiting block first and then each other in turn, which also routes around a cut link.
 func (o *Orderer) Missing(now time.Time) (fetches []Fetch, again time.Time) {
-	o.wants = slices.DeleteFunc(o.wants, func(w *want) bool { return !o.stillWanted(now, w) })
+	o.wants = slices.DeleteFunc(o.wants, func(w *want) bool {
+		return len(w.waiters) == 0 || !now.Before(w.askAt) && !o.stillWanted(now, w)
+	})
 	peers := Everyone(o.group.size()).Without(o.self)
 	for _, w := range o.wants {
 		if !now.Before(w.askAt) {
@@ -109,12 +111,10 @@ func (o *Orderer) Missing(now time.Time) (fetches []Fetch, again time.Time) {
 // stillWanted drops w's waiters that have waited too long, and reports whether any are left.
 func (o *Orderer) stillWanted(now time.Time, w *want) bool {
 	w.waiters = slices.DeleteFunc(w.waiters, func(v *vertex) bool {
-		if o.held(v) && now.Sub(v.since) > maxWait {
-			row := o.rounds[v.Round]
-			row.vertices = slices.DeleteFunc(row.vertices, func(u *vertex) bool { return u == v })
-			o.forget(v)
+		if !v.gone && now.Sub(v.since) > maxWait {
+			o.drop(v)
 		}
-		return !o.held(v)
+		return v.gone
 	})
 	if len(w.waiters) == 0 && o.wanted[w.ref] == w {
 		delete(o.wanted, w.ref)

@@ -29,7 +29,8 @@ type Orderer struct {
 	fresh   []*Block        // accepted and not yet handed to the caller
 	latest  []uint64        // by author: the highest round accepted
 	twins   [][2]*Block     // by author: one pair of blocks for the same round
-	charged []int           // by sender: bytes held for it, see senderBudget
+	spare   []*vertex       // accepted twins, oldest first
+	charged []int           // by signer: bytes held on its budget
 	visit   uint64          // stamps vertices and slots during one walk
 
 	fetcher
@@ -74,7 +75,7 @@ func New(g *Group, self int, key ed25519.PrivateKey, p Progress) *Orderer {
 		rounds: map[uint64]*round{}, blocks: map[Ref]*vertex{},
 		latest: make([]uint64, g.size()), twins: make([][2]*Block, g.size()), charged: make([]int, g.size()),
 		fetcher: fetcher{wanted: map[Ref]*want{}},
-		pacer:   pacer{timely: Everyone(g.size())},
+		pacer:   pacer{timely: Everyone(g.size()), heardAt: make([]time.Time, g.size())},
 	}
 	for i, authors := range p.Ordered {
 		o.round(p.Next - uint64(len(p.Ordered)-i)).ordered = authors

@@ -1,7 +1,6 @@
 package order
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -21,6 +20,7 @@ type pacer struct {
 	pace      time.Duration // the least time between its blocks
 	roundTime time.Duration // recent time from its own block to that round's quorum
 	timely    Set           // the peers worth lingering for
+	heardAt   []time.Time   // by author: when a block of its was last accepted
 }
 
 // SetPace sets the least time between the signer's own blocks. Longer rounds cost less CPU.
@@ -63,11 +63,15 @@ func (o *Orderer) sound(r uint64) bool {
 	return committed >= o.group.Quorum
 }
 
-// linger is how long to wait for more blocks of a round that has its quorum. It doubles while the
-// order is stuck: on an uneven network, quorums that keep missing each other decide nothing.
-func (o *Orderer) linger() time.Duration { return min(o.RoundTime()<<min(o.lag(), 12), maxLinger) }
+// linger is how long to wait for more blocks of a round that has its quorum. It grows while the
+// order is stuck: on an uneven network, quorums that keep missing each other decide nothing. It doubles
+// only every other round, since a linger that is long enough takes several rounds to show it.
+func (o *Orderer) linger() time.Duration {
+	return min(o.RoundTime()<<min((o.lag()+1)/2, 12), maxLinger)
+}
 
 func (o *Orderer) noteArrival(now time.Time, v *vertex, row *round) {
+	o.heardAt[v.Author] = now
 	if row.quorumAt.IsZero() || now.Sub(row.quorumAt) <= o.linger() {
 		o.timely = o.timely.With(v.Author)
 	}
@@ -99,6 +103,12 @@ func (o *Orderer) Due(now time.Time) (time.Time, bool) {
 		return time.Time{}, false
 	}
 	due := now
+	// Rather than go beyond an allowance, wait for the round's other blocks.
+	if row := o.peek(o.ownRound() - 1); row.authors.Len() < o.group.size() && o.crowded() {
+		if at := row.quorumAt.Add(crowdedWait); at.After(due) && o.chooseParents(o.ownRound()).strained {
+			due = at
+		}
+	}
 	if o.ownRound() <= o.top {
 		return due, true
 	}
@@ -117,7 +127,11 @@ func (o *Orderer) Due(now time.Time) (time.Time, bool) {
 func (o *Orderer) awaited() Set {
 	expected := o.timely
 	if o.lag() > 0 {
-		expected = Everyone(o.group.size())
+		for peer, at := range o.heardAt { // but a dead one would cost the whole linger
+			if o.peek(o.top).quorumAt.Sub(at) < maxLinger {
+				expected = expected.With(peer)
+			}
+		}
 	}
 	return expected.Without(o.self) &^ o.peek(o.top).authors
 }
@@ -128,44 +142,9 @@ func (o *Orderer) Propose(now time.Time, payload []byte, content any, urgent boo
 	if b.Round > o.top && o.top > 0 {
 		o.timely &^= o.awaited()
 	}
-	b.Parents = o.chooseParents(b.Round)
+	b.Parents = o.chooseParents(b.Round).link()
 	o.group.Seal(b, o.key)
 	o.lastAt = now
-	o.insert(now, &vertex{Block: b, sender: o.self, since: now, linked: true})
+	o.insert(now, &vertex{Block: b, sender: o.self, since: now, linked: true, free: true})
 	return b
-}
-
-// chooseParents references one block of each author in the round before, and then the late blocks
-// that no block of this signer reaches yet.
-func (o *Orderer) chooseParents(r uint64) []Ref {
-	var parents []Ref
-	add := func(v *vertex) {
-		taken := slices.ContainsFunc(parents, func(p Ref) bool { return compareRefs(p, v.Ref) == 0 })
-		if !taken && len(parents) < parentsPerSigner*o.group.size() {
-			parents = append(parents, v.Ref)
-			link(v)
-		}
-	}
-	for _, v := range o.peek(r - 1).vertices {
-		if v.accepted {
-			add(v)
-		}
-	}
-	slices.SortStableFunc(o.loose, func(a, b *vertex) int { return cmp.Compare(b.Round, a.Round) })
-	for _, v := range o.loose {
-		if !v.linked && v.Round < r-1 {
-			add(v)
-		}
-	}
-	slices.SortFunc(parents, compareRefs)
-	return parents
-}
-
-func link(v *vertex) {
-	if !v.linked {
-		v.linked = true
-		for _, p := range v.parents {
-			link(p)
-		}
-	}
 }

@@ -35,6 +35,7 @@ type world struct {
 type node struct {
 	*Orderer
 	ordered []Ref
+	decoded int // what its blocks are said to take in memory
 }
 
 type delivery struct {
@@ -103,6 +104,7 @@ func (w *world) step(i int) {
 	}
 	if due, ok := n.Due(w.now); ok && !due.After(w.now) {
 		b := n.Propose(w.now, []byte{byte(i)}, nil, true)
+		b.Decoded = n.decoded
 		for peer := range Everyone(w.group.size()).Without(n.self).All() {
 			w.send(delivery{from: i, to: peer, block: b})
 		}

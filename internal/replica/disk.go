@@ -27,6 +27,10 @@ var (
 	keyEnd      = []byte("\xff\xff")
 )
 
+// pinnedHistory is how much more history is kept while a peer takes a snapshot. The snapshot is of no
+// use unless the peer can then replay what was ordered during the download.
+const pinnedHistory = 2 << 30
+
 // ErrFounded is returned by [Found] for a disk that a signer has already used.
 var ErrFounded = errors.New("the data folder is already in use by this group")
 
@@ -193,7 +197,11 @@ func (r *Replica) Checkpointed(err error) {
 func (r *Replica) newCheckpoint(now time.Time) *Checkpoint {
 	r.synced, r.syncedAt = r.order.Next(), now
 	r.flush(now)
-	return &Checkpoint{disk: r.disk, oldest: r.order.Oldest(), historyBytes: r.cfg.Limits.HistoryBytes}
+	c := &Checkpoint{disk: r.disk, oldest: r.order.Oldest(), historyBytes: r.cfg.Limits.HistoryBytes}
+	if r.server.Pinning() {
+		c.historyBytes += pinnedHistory
+	}
+	return c
 }
 
 // checkpoint makes the present state durable before it returns.

@@ -186,7 +186,11 @@ func (p *Parser) decodeContent(b *order.Block) error {
 		Claim:   cosign.Claim{Backlog: claimed(), Distance: claimed()},
 		Payload: treasury.ReadPayload(r, p.charter),
 	}
-	return r.Close()
+	if err := r.Close(); err != nil {
+		return err
+	}
+	b.Decoded = content(b).Payload.Footprint()
+	return nil
 }
 
 func content(b *order.Block) *Content { return b.Content.(*Content) }

@@ -100,7 +100,7 @@ func (r *Replica) probe(now time.Time) {
 		return
 	}
 	r.probedAt, r.outrun = now, false
-	r.renewWish()
+	r.renewWish(now)
 	for peer := range r.peers.All() {
 		r.Connected(peer)
 	}

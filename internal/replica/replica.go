@@ -13,9 +13,6 @@ import (
 	"quorate/internal/treasury"
 )
 
-// fetchBytes is about the most that one answer to a fetch holds.
-const fetchBytes = 3 << 20
-
 // ErrDiverged means that this signer derives something else from the order than its peers do.
 // Its state can't be trusted: the caller sets the disk aside, and starts again with an empty one.
 var ErrDiverged = errors.New("this signer's votes differ from the quorum's")
@@ -31,7 +28,8 @@ type Replica struct {
 
 	*state // nil while the disk is empty or holds part of a snapshot
 	recovery
-	calls []*call // every client call that may still be open, oldest first
+	fetches []catchup.Throttle // by peer
+	calls   []*call            // every client call that may still be open, oldest first
 
 	checkpointing bool          // the caller is running one
 	distance      time.Duration // to the ledger and back
@@ -90,7 +88,8 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 	size := cfg.Charter.Size()
 	r := &Replica{
 		cfg: cfg, self: self, peers: order.Everyone(size).Without(self), parser: NewParser(cfg.Charter), disk: disk,
-		server: catchup.NewServer(size, disk.History, cfg.Limits.ChunkSize),
+		server:  catchup.NewServer(size, disk.History, cfg.Limits.ChunkSize),
+		fetches: make([]catchup.Throttle, size),
 		recovery: recovery{
 			standings: make([]Standing, size), fetchPeer: self,
 			transfer: transfer{inquirer: catchup.NewInquirer(self, size, cfg.Charter.Vouchers(), cfg.Life)},
@@ -159,18 +158,8 @@ func (r *Replica) Receive(now time.Time, from int, m Message) {
 		}
 	case Shares:
 		r.cosigner.Receive(now, from, m)
-	case Fetch:
-		budget := fetchBytes
-		for _, ref := range m {
-			if b := r.order.Block(ref); b != nil && budget > 0 {
-				r.send(from, b)
-				budget -= len(b.Bytes)
-			}
-		}
-	case FetchSince:
-		for _, b := range r.order.Since(uint64(m), fetchBytes) {
-			r.sendBulk(from, b)
-		}
+	case Fetch, FetchSince:
+		r.answerFetch(now, from, m)
 	}
 }
 
@@ -260,14 +249,6 @@ func (r *Replica) cosign(now time.Time) {
 }
 
 func (r *Replica) signing() bool { return r.recovered && r.vetted && r.halted == "" }
-
-func (r *Replica) fetch(now time.Time) {
-	fetches, again := r.order.Missing(now)
-	r.wake(again)
-	for _, f := range fetches {
-		r.send(f.Peer, Fetch(f.Refs))
-	}
-}
 
 func corrupt(what string, err error) error {
 	if err == nil {

@@ -26,7 +26,8 @@ type transfer struct {
 	inquirer *catchup.Inquirer
 	step     step
 	query    catchup.Query
-	wish     uint64        // the epoch of the snapshot that is wanted or under way
+	wish     uint64 // the epoch of the snapshot that is wanted or under way
+	wishes   catchup.Throttle
 	wasAhead uint64        // where the peers stood at the last probe
 	received uint64        // bytes of that snapshot so far, in this run
 	fetched  []order.Epoch // vouched history, to replay once the query for the next chunk has gone out
@@ -114,20 +115,25 @@ func (r *Replica) replay(now time.Time) {
 // renewWish picks the epoch at which to ask for a snapshot, at each probe. A peer can freeze only
 // its present state. So that is the epoch where the peers stand, if they stand still, as they do
 // when they need this signer for a quorum; otherwise it is one that they will soon pass.
-func (r *Replica) renewWish() {
+func (r *Replica) renewWish(now time.Time) {
 	if r.step != wishing {
 		return
 	}
-	ahead, before := r.ahead(), r.wasAhead
+	ahead, before, old := r.ahead(), r.wasAhead, r.wish
 	r.wasAhead = ahead
 	switch {
 	case ahead == 0 || before == 0:
 	case r.state != nil && ahead <= r.order.Next():
 		r.step, r.wish = resting, 0
+	case !r.wishes.Open(now, catchup.PinBurst/2*catchup.PinInterval):
+		// Peers that ran out of credit would each grant different wishes.
 	case ahead <= before:
 		r.wish = ahead
 	case ahead > r.wish:
 		r.wish = ahead + 2*(ahead-before)
+	}
+	if r.wish != old {
+		r.wishes.Spend(now, catchup.PinInterval)
 	}
 }
 

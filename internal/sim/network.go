@@ -81,6 +81,9 @@ func (w *world) parse(from *node, data []byte) replica.Message {
 	} else if err != nil {
 		w.count("liar: message refused")
 	}
+	if b, ok := m.(*order.Block); ok && w.heavyLiars() && w.nodes[b.Author].liar != nil && w.nodes[b.Author].liar.lies != nil {
+		b.Decoded += order.MaxPayload
+	}
 	w.net.lastData, w.net.lastMessage = data, m
 	return m
 }

@@ -3,6 +3,7 @@ package treasury
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
@@ -36,6 +37,11 @@ func (m *market) observe(c *charter.Charter, in []Input) {
 		}
 	}
 	m.advice = nthHighest(m.rates, max(known/2+1, c.Vouchers()))
+}
+
+// NeedsTime reports whether the policy limits the volume, and the treasury's time is before at.
+func (t *Treasury) NeedsTime(at time.Time) bool {
+	return t.rules.Policy().VolumeLimit > 0 && t.market.now < at.UnixMilli()
 }
 
 // nthHighest ranks one value for each member. It counts from 1.

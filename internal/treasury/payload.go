@@ -97,6 +97,25 @@ func ReadPayload(r *codec.Reader, c *charter.Charter) *Payload {
 	return p
 }
 
+// Footprint returns about how many bytes the decoded payload takes, beside its encoding. That can
+// be many times the encoding's size.
+func (p *Payload) Footprint() int {
+	const perRequest, perEvent, perName = 256, 48, 128 // a request may hold an error, with its message
+	n := perEvent * len(p.Submitted)
+	for _, b := range p.Batches {
+		n += perRequest * (1 + len(b.Items))
+	}
+	for _, r := range p.Reports {
+		n += perEvent * (2 + len(r.Confirmed) + len(r.Deposits))
+	}
+	for _, a := range p.Approvals {
+		if policy := a.Change.Policy; policy != nil {
+			n += perName * (len(policy.Requesters) + len(policy.Allow) + len(policy.Deny))
+		}
+	}
+	return n
+}
+
 // Verify checks the signatures of the payload's batches and approvals. [Treasury.Apply] relies
 // on it, and checks only that a batch's key belongs to a current requester.
 func (p *Payload) Verify(c *charter.Charter) error {

@@ -1,0 +1,93 @@
+package order
+
+import (
+	"testing"
+	"time"
+)
+
+// floodedWorld has five honest nodes, 0 to 4. Signers 5 and 6 run one pair of copies for each of them,
+// so each honest signer is shown its own version of every block of theirs, 1 MiB large. heard says
+// when the liars' messages get through.
+func floodedWorld(heard func(elapsed time.Duration) bool) *world {
+	w := newWorld(7, 5, 0, nil)
+	w.group.Depth = 256
+	_, keys := testGroup(7, 5, 256)
+	for i := 7; i < 15; i++ {
+		liar := 5 + (i-5)%2
+		w.nodes = append(w.nodes, &node{Orderer: New(w.group, liar, keys[liar], Genesis())})
+	}
+	for _, n := range w.nodes[5:] {
+		n.SetPace(4 * time.Millisecond)
+		n.decoded = 1 << 20
+	}
+	w.delay = func(from, to int) time.Duration {
+		switch camp := (from - 5) / 2; {
+		case from < 5:
+			return 2 * time.Millisecond
+		case to == camp && heard(w.now.Sub(start)), to >= 5 && (to-5)/2 == camp:
+			return 0
+		}
+		return -1
+	}
+	return w
+}
+
+func TestAFloodOfLargeTwinsStopsNobody(t *testing.T) {
+	const ms, flood = time.Millisecond, 3 * time.Second
+	for name, heard := range map[string]func(time.Duration) bool{
+		"steady":                    func(time.Duration) bool { return true },
+		"hoarded, then released":    func(d time.Duration) bool { return d > 800*ms },
+		"released in bursts":        func(d time.Duration) bool { return d%(300*ms) > 200*ms },
+		"released every few rounds": func(d time.Duration) bool { return d%(40*ms) > 25*ms },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := floodedWorld(func(d time.Duration) bool { return d < flood && heard(d) })
+			for range flood / (100 * ms) {
+				w.run(100 * ms)
+				for i, n := range w.nodes[:5] {
+					checkBudgets(t, i, n.Orderer)
+				}
+			}
+			w.check(t, Everyone(5), 100)
+			// Now every honest signer is needed, with all that it has referenced.
+			during := w.nodes[0].Next()
+			w.run(time.Second)
+			w.check(t, Everyone(5), during+100)
+			t.Logf("%d epochs during the flood, and %d in the second after", during, w.nodes[0].Next()-during)
+		})
+	}
+}
+
+func checkBudgets(t *testing.T, i int, o *Orderer) {
+	t.Helper()
+	held := make([]int, o.group.size())
+	for _, v := range o.blocks {
+		if v.twin || !v.accepted {
+			held[v.payer] += max(v.weight(), minCharge)
+		}
+	}
+	for payer, bytes := range held {
+		if bytes != o.charged[payer] || bytes > budget+minCharge {
+			t.Fatalf("node %d holds %d bytes for signer %d, and counts %d", i, bytes, payer, o.charged[payer])
+		}
+	}
+}
+
+// A signer with an old disk makes twins too, and the group may need it at once.
+func TestAnAuthorOfTwinsStillMakesTheQuorum(t *testing.T) {
+	var w *world
+	w = newWorld(7, 5, 1, func(from, _ int) time.Duration {
+		if from == 5 || from == 6 || from == 7 && w.now.Sub(start) > 50*time.Millisecond {
+			return -1
+		}
+		return time.Millisecond
+	})
+	for _, n := range w.nodes {
+		n.decoded = 256 << 10
+	}
+	w.run(2 * time.Second)
+	if _, ok := w.nodes[1].Twins(0); !ok {
+		t.Fatal("signer 0 made no twins")
+	}
+	w.check(t, Everyone(5), 400)
+}

@@ -1,0 +1,147 @@
+package order
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Peers can accept a block only with its whole unsettled history, and any of that may be a twin to
+// them. So a signer lets no author put more than an allowance into the history of its blocks, until
+// the order has settled some. A punctual block by an author without recent twins is free, which
+// leaves an honest group unhindered.
+const (
+	// allowance is in bytes of memory. It holds the largest block, and what two liars can make of it
+	// during keptEpochs fits a budget.
+	allowance = budget / 24
+	// crowdedWait is how long a signer waits for a quorum of blocks that fit the allowances.
+	crowdedWait = 500 * time.Millisecond
+)
+
+// choice is the references of a block in the making.
+type choice struct {
+	*Orderer
+	round    uint64
+	parents  []*vertex
+	reached  []*vertex // their history, as far as it is not linked yet
+	stamp    uint64    // the visit that marks reached
+	used     []int     // by author: of its allowance
+	strained bool      // the quorum took more than an allowance
+}
+
+// suspect reports whether author has made twins lately.
+func (o *Orderer) suspect(author int) bool {
+	b := o.twins[author][0]
+	return b != nil && b.Round >= o.Floor()
+}
+
+// crowded reports whether the allowances could matter.
+func (o *Orderer) crowded() bool {
+	total := 0
+	for _, v := range o.loose {
+		if !v.free {
+			total += v.weight()
+		}
+	}
+	return total > allowance
+}
+
+// chooseParents picks one block of each author in the round before r, and then the late blocks that
+// no block of this signer reaches yet, as far as the allowances go.
+func (o *Orderer) chooseParents(r uint64) *choice {
+	o.visit++
+	c := &choice{Orderer: o, round: r, stamp: o.visit, used: make([]int, o.group.size())}
+	for _, v := range o.loose {
+		if v.linked && !v.free {
+			c.used[v.Author] += v.weight()
+		}
+	}
+	var left []*vertex
+	for _, v := range o.peek(r - 1).vertices {
+		if v.accepted && !c.add(v, false) {
+			left = append(left, v)
+		}
+	}
+	// Nobody is shut out when the group needs it: an honest signer's history can be heavy too.
+	for len(c.parents) < o.group.Quorum && len(left) > 0 {
+		v := slices.MinFunc(left, func(a, b *vertex) int { return cmp.Compare(c.price(a), c.price(b)) })
+		left = slices.DeleteFunc(left, func(u *vertex) bool { return u == v })
+		c.strained = c.add(v, true) || c.strained
+	}
+	slices.SortStableFunc(o.loose, func(a, b *vertex) int { return cmp.Compare(b.Round, a.Round) })
+	for _, v := range o.loose {
+		if !v.linked && v.visit != c.stamp && v.Round < r-1 {
+			c.add(v, false)
+		}
+	}
+	return c
+}
+
+// add references v if it fits the allowances, or regardless, and reports whether it did.
+func (c *choice) add(v *vertex, regardless bool) bool {
+	taken := slices.ContainsFunc(c.parents, func(p *vertex) bool { return compareRefs(p.Ref, v.Ref) == 0 })
+	if taken || len(c.parents) == parentsPerSigner*c.group.size() {
+		return false
+	}
+	before := len(c.reached)
+	if !c.reach(v, regardless) {
+		c.retreat(before)
+		return false
+	}
+	c.parents = append(c.parents, v)
+	return true
+}
+
+// reach adds v's history to reached. Unless regardless, it gives up where an allowance is exceeded.
+func (c *choice) reach(v *vertex, regardless bool) bool {
+	if v.linked || v.visit == c.stamp {
+		return true
+	}
+	v.visit, c.reached = c.stamp, append(c.reached, v)
+	cost := c.cost(v)
+	// The first block always fits, whatever its size.
+	if c.used[v.Author] += cost; cost > 0 && c.used[v.Author] > max(allowance, cost) && !regardless {
+		return false
+	}
+	return !slices.ContainsFunc(v.parents, func(p *vertex) bool { return !c.reach(p, regardless) })
+}
+
+// retreat undoes all but the first n of reached, and returns what the rest had cost.
+func (c *choice) retreat(n int) (cost int) {
+	for _, v := range c.reached[n:] {
+		v.visit, cost = 0, cost+c.cost(v)
+		c.used[v.Author] -= c.cost(v)
+	}
+	c.reached = c.reached[:n]
+	return cost
+}
+
+func (c *choice) cost(v *vertex) int {
+	if v.Round == c.round-1 && !c.suspect(v.Author) || c.Settled(v.Ref) {
+		return 0
+	}
+	return v.weight()
+}
+
+// price ranks the blocks that don't fit: the lightest history first, and suspects last.
+func (c *choice) price(v *vertex) int {
+	before := len(c.reached)
+	c.reach(v, true)
+	if c.suspect(v.Author) {
+		return c.retreat(before) + budget
+	}
+	return c.retreat(before)
+}
+
+// link makes the choice final, and returns the references.
+func (c *choice) link() []Ref {
+	for _, v := range c.reached {
+		v.linked, v.free = true, c.cost(v) == 0
+	}
+	var refs []Ref
+	for _, v := range c.parents {
+		refs = append(refs, v.Ref)
+	}
+	slices.SortFunc(refs, compareRefs)
+	return refs
+}
