@@ -158,3 +158,40 @@ func TestSnapshotCopiesThePinnedReplicatedKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestSnapshotsForOnePeerAreRateLimited(t *testing.T) {
+	disk := memstore.New()
+	s, frozen := NewServer(3, disk.History, 64), 0
+	wish := func(now time.Time, peer int, epoch uint64) {
+		s.Wish(peer, epoch)
+		if err := s.Pin(now, epoch, func() (store.Snapshot, error) { frozen++; return disk.State.Snapshot(), nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const span = 10 * time.Second
+	for ms := range span.Milliseconds() {
+		wish(start.Add(time.Duration(ms)*time.Millisecond), 1, uint64(ms+1))
+	}
+	if steady := int(span / PinInterval); frozen < steady || frozen > steady+PinBurst+1 {
+		t.Errorf("%d snapshots in %v", frozen, span)
+	}
+	if wish(start.Add(span), 2, 1<<20); s.Pinned(2) != 1<<20 {
+		t.Error("one peer used up another's credit")
+	}
+}
+
+func TestAnInquiryEndsSoonAfterAnOutage(t *testing.T) {
+	n, healed := NewInquirer(6, 7, 3, 1), start.Add(time.Minute)
+	n.Start(start, Query{}, order.Everyone(6))
+	for now := start; !now.After(healed.Add(firstPatience)); now = now.Add(10 * time.Millisecond) {
+		asks, _, _ := n.Advance(now)
+		for _, ask := range asks {
+			if p, _ := behaviour('h').reply(ask.Query); !now.Before(healed) {
+				n.Receive(ask.Peer, p)
+			}
+		}
+	}
+	if n.outcome != Vouched || string(n.Body()) != "truth" {
+		t.Fatalf("outcome %d, body %q", n.outcome, n.Body())
+	}
+}

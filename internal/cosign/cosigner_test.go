@@ -211,3 +211,22 @@ func FuzzShares(f *testing.F) {
 		}
 	})
 }
+
+func TestAFailingCollectorSoonStopsCostingTimeouts(t *testing.T) {
+	g := newGroup(0)
+	g.dead = NewRoster(7).pick(0, 5).first(1) // the order doesn't show it as absent
+	for n := range uint64(20) {
+		for _, c := range g.signers {
+			c.Plan(g.now, func(yield func(uint64, *bitcoin.Template) bool) {
+				yield(n, &bitcoin.Template{Inputs: make([]bitcoin.Coin, 1)})
+			})
+		}
+		g.committed++
+		g.run(t, 100*time.Millisecond)
+	}
+	for self, c := range g.signers {
+		if len(g.accepted) != 20 || c.Widened > maxStrikes {
+			t.Errorf("%d accepted; signer %d sat out %d timeouts", len(g.accepted), self, c.Widened)
+		}
+	}
+}

@@ -18,19 +18,13 @@ func (b *Block) weight() int { return len(b.Bytes) + b.Decoded }
 
 // charge finds a budget with room for v, and reports whether there is one.
 func (o *Orderer) charge(v *vertex) bool {
-	o.visit++
-	for queue := []*vertex{v}; len(queue) > 0; queue = queue[1:] {
-		if payer := queue[0].Author; o.charged[payer]+v.weight() <= budget {
+	payers := o.backers(v)
+	for payer := v.Author; payers != 0; payer = payers.After(payer) {
+		if o.charged[payer]+v.weight() <= budget {
 			o.chargeTo(payer, v)
 			return true
 		}
-		if w := o.wanted[queue[0].Ref]; w != nil {
-			for _, child := range w.waiters {
-				if !child.gone && child.visit != o.visit {
-					child.visit, queue = o.visit, append(queue, child)
-				}
-			}
-		}
+		payers = payers.Without(payer)
 	}
 	return false
 }

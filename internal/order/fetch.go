@@ -29,6 +29,7 @@ type fetcher struct {
 type want struct {
 	ref     Ref
 	waiters []*vertex
+	backers Set // the authors of waiting blocks that descend from it: the honest ones hold it
 	peer    int // whom to ask next
 	tries   int
 	askAt   time.Time
@@ -49,6 +50,30 @@ func (o *Orderer) await(now time.Time, ref Ref, v *vertex) {
 	}
 	w.waiters = append(w.waiters, v)
 	v.missing++
+	o.back(now, w, o.backers(v))
+}
+
+// backers returns v's author, and those of the waiting blocks that descend from v.
+func (o *Orderer) backers(v *vertex) Set {
+	if w := o.wanted[v.Ref]; w != nil {
+		return w.backers.With(v.Author)
+	}
+	return Set(0).With(v.Author)
+}
+
+// back adds backers to w, and to whatever its block waits for in turn.
+func (o *Orderer) back(now time.Time, w *want, backers Set) {
+	if w == nil || backers&^w.backers == 0 {
+		return
+	}
+	if w.backers |= backers; o.holdsUp(now, w) {
+		w.askAt = Earliest(w.askAt, now.Add(fetchDelay))
+	}
+	if v := o.blocks[w.ref]; v != nil {
+		for _, p := range v.Parents {
+			o.back(now, o.wanted[p], backers)
+		}
+	}
 }
 
 // resolve notes that ref is present, and adds to ready the blocks that lacked nothing else.
@@ -97,15 +122,40 @@ func (o *Orderer) Missing(now time.Time) (fetches []Fetch, again time.Time) {
 				w.peer = peers.After(w.peer)
 			}
 			if o.blocks[w.ref] == nil { // otherwise it is here, and waits for parents of its own
-				fetches = addFetch(fetches, w.peer, w.ref)
+				for peer := range o.whomToAsk(now, w).All() {
+					fetches = addFetch(fetches, peer, w.ref)
+				}
 			}
 			w.peer = peers.After(w.peer)
 			w.tries++
-			w.askAt = now.Add(max(3*o.RoundTime(), minFetchRetry) << min(w.tries/o.group.size(), 5))
+			w.askAt = now.Add(o.fetchRetry() << min(w.tries/o.group.size(), 5))
 		}
 		again = Earliest(again, w.askAt)
 	}
 	return fetches, again
+}
+
+func (o *Orderer) fetchRetry() time.Duration { return max(3*o.RoundTime(), minFetchRetry) }
+
+// holdsUp reports whether the rounds stand still, and w is for a block of one that is over.
+func (o *Orderer) holdsUp(now time.Time, w *want) bool {
+	return w.ref.Round <= o.top && now.Sub(o.peek(o.top).quorumAt) >= o.fetchRetry()
+}
+
+// whomToAsk returns the peer whose turn it is. If an old block is holding up the rounds, it adds enough
+// backers to include one that answers. Otherwise a liar could show one honest signer a long chain, and
+// make the others sit out a turn of all peers for each link.
+func (o *Orderer) whomToAsk(now time.Time, w *want) Set {
+	asked := Set(0).With(w.peer)
+	if !o.holdsUp(now, w) {
+		return asked
+	}
+	backers := w.backers.Without(o.self)
+	for range min(backers.Len(), o.group.size()-o.group.Quorum+1) {
+		peer := backers.After(w.peer)
+		asked, backers = asked.With(peer), backers.Without(peer)
+	}
+	return asked
 }
 
 // stillWanted drops w's waiters that have waited too long, and reports whether any are left.

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -41,6 +42,7 @@ func TestAFloodOfLargeTwinsStopsNobody(t *testing.T) {
 		"released every few rounds": func(d time.Duration) bool { return d%(40*ms) > 25*ms },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := floodedWorld(func(d time.Duration) bool { return d < flood && heard(d) })
 			for range flood / (100 * ms) {
 				w.run(100 * ms)
@@ -90,4 +92,79 @@ func TestAnAuthorOfTwinsStillMakesTheQuorum(t *testing.T) {
 		t.Fatal("signer 0 made no twins")
 	}
 	w.check(t, Everyone(5), 400)
+}
+
+// liarChain returns signer 6's blocks of rounds 1 to n, on top of those that o holds.
+func liarChain(o *Orderer, n uint64) (chain []*Block) {
+	_, keys := testGroup(7, 5, 0)
+	for round := uint64(1); round <= n; round++ {
+		b := &Block{Ref: at(round, 6)}
+		if round > 1 {
+			for _, v := range o.peek(round - 1).vertices {
+				b.Parents = append(b.Parents, v.Ref)
+			}
+			b.Parents = append(b.Parents, chain[round-2].Ref)
+			slices.SortFunc(b.Parents, compareRefs)
+		}
+		o.group.Seal(b, keys[6])
+		chain = append(chain, b)
+	}
+	return chain
+}
+
+func TestAChainThatOneHonestSignerHoldsIsFetchedFromIt(t *testing.T) {
+	w := newWorld(7, 5, 0, func(from, _ int) time.Duration {
+		if from >= 5 {
+			return -1
+		}
+		return time.Millisecond
+	})
+	w.group.Depth = 256
+	w.run(500 * time.Millisecond)
+	chain, before := liarChain(w.nodes[4].Orderer, 100), w.nodes[0].Next()
+	for _, b := range chain {
+		w.nodes[4].Add(w.now, 6, b)
+	}
+	// The liar is the first to bring the others every second link, and then doesn't answer for the next.
+	for range 500 {
+		w.run(time.Millisecond)
+		for _, n := range w.nodes[:4] {
+			for _, b := range chain {
+				if b.Round%2 == 0 && n.wanted[b.Ref] != nil {
+					n.Add(w.now, 6, b)
+				}
+			}
+		}
+	}
+	w.check(t, Everyone(5), before+10)
+}
+
+func TestAWaitingTwinDoesNotKeepOutACompleteBlock(t *testing.T) {
+	g, keys := testGroup(4, 3, 8)
+	o := New(g, 0, keys[0], Genesis())
+	var parents []Ref
+	for author := 1; author < 4; author++ {
+		b := &Block{Ref: at(1, author)}
+		g.Seal(b, keys[author])
+		o.Add(start, author, b)
+		parents = append(parents, b.Ref)
+	}
+	for _, b := range []*Block{{Ref: at(2, 3), Parents: []Ref{at(1, 1), at(1, 2), at(1, 3)}}, {Ref: at(2, 3), Parents: parents}} {
+		g.Seal(b, keys[3])
+		o.Add(start, 3, b)
+	}
+	if o.Latest(3) != 2 {
+		t.Fatal("the complete block was not accepted")
+	}
+}
+
+func TestAStuckOrderDoesNotLingerForTheDead(t *testing.T) {
+	g, keys := testGroup(7, 5, 64)
+	o := New(g, 0, keys[0], Genesis())
+	o.top, o.timely = 2*usualLag, 0
+	o.round(o.top).quorumAt = start
+	o.heardAt[5], o.heardAt[6] = start.Add(-maxLinger/2), start.Add(-2*maxLinger)
+	if awaited := o.awaited(); awaited != Set(0).With(5) {
+		t.Fatalf("it waits for %07b", awaited)
+	}
 }

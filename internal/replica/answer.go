@@ -12,7 +12,7 @@ import (
 
 // answers holds the calls whose block is ordered, until their answers are safe to give.
 //
-// Status must never go back, across signers. Two things can have been told to a client before a
+// Status must never go back, across signers. Three things can have been told to a client before a
 // call began:
 //
 //   - What an executed epoch holds. The call's block was made later, so it is ordered in a later
@@ -21,6 +21,8 @@ import (
 //     those were ordered. So a call that shows an unfinished status also waits at a gate, until
 //     the ordered position has reached the marks of a quorum, read from blocks made after the call
 //     began. The two quorums share an honest signer.
+//   - A commit by a signer that has diverged and doesn't know it yet. The gate also waits until this
+//     signer has committed as much as such a one could have.
 //
 // Then the answer is held until a quorum has voted for the state that it was read from.
 type answers struct {
@@ -31,6 +33,7 @@ type answers struct {
 type gate struct {
 	calls []*call
 	round uint64    // blocks from this round on were made after the calls began
+	epoch uint64    // must be committed
 	fresh order.Set // who has such a block
 	marks []uint64  // by signer: its mark when that block came
 }
@@ -60,7 +63,9 @@ func (r *Replica) ordered(now time.Time, p *proposal, epoch uint64, answers [][]
 	if gated != nil {
 		// A quorum of round epoch+1 supports the slot that ordered p, so those blocks were made
 		// after p. Every block of the round after that references an honest one of them.
-		r.gates = append(r.gates, &gate{calls: gated, round: epoch + 2, marks: make([]uint64, len(r.marks))})
+		r.gates = append(r.gates, &gate{
+			calls: gated, round: epoch + 2, epoch: r.treasury.NearlyCommitted(), marks: make([]uint64, len(r.marks)),
+		})
 	}
 }
 
@@ -110,7 +115,7 @@ func (r *Replica) pass(g *gate) bool {
 			covered++
 		}
 	}
-	if covered < r.cfg.Charter.Quorum() {
+	if covered < r.cfg.Charter.Quorum() || r.treasury.Committed().Epoch < g.epoch {
 		return len(g.calls) == 0
 	}
 	for _, c := range g.calls {

@@ -222,6 +222,10 @@ func (w *world) changeRules(action charter.Action) {
 		}
 		change.Policy = &policy
 	}
+	w.putToOperators(change)
+}
+
+func (w *world) putToOperators(change charter.Change) {
 	for _, member := range w.rng.Perm(w.size)[:w.quorum] {
 		n, approval := pick(w, w.nodes...), w.approve(member, change)
 		n.call(func(p *process, now time.Time) { p.replica.Approve(now, approval, func(err error) { n.answers(err) }) })

@@ -22,16 +22,22 @@ const (
 	quietFor = 20 * time.Second
 )
 
-// crippled reports whether more disks are bad than the group can do without. Only safety is promised
-// then, and that only arises in a 3-of-5 group, since one bad disk must always be recoverable.
+// crippled reports whether the group has lost its state beyond what it could safely recover. That takes
+// more bad disks than it can do without, which only arises in a 3-of-5 group, and too few sound signers
+// at the latest epoch to outnumber the liars that it must allow for.
 func (w *world) crippled() bool {
 	bad := w.nodesWhere(func(n *node) bool { return n.liar == nil && (n.unsound || n.diverged) })
-	return len(bad) > max(w.size-w.quorum, 1)
+	var latest uint64
+	for _, n := range w.nodes {
+		latest = max(latest, n.epoch())
+	}
+	vouchers := w.nodesWhere(func(n *node) bool { return !slices.Contains(bad, n) && n.epoch() == latest })
+	return len(bad) > max(w.size-w.quorum, 1) && len(vouchers) <= w.liars
 }
 
 // settle checks promise 5: with a quorum of sound signers, every request completes. So the other
-// signers may go on lying, or die now.
-func (w *world) settle() {
+// signers may go on lying, or die now. It reports whether the group can go on.
+func (w *world) settle() bool {
 	for _, n := range w.nodes {
 		n.misreads = false
 	}
@@ -50,9 +56,14 @@ func (w *world) settle() {
 	w.makeRequests(1)
 	start := w.now
 	if !w.payEverything() {
+		if w.crippled() {
+			w.count("fault: too many bad disks to expect progress")
+			return false
+		}
 		w.fail("promise 5: requests are still open %v after the faults\n%s", settleLimit, w.describe())
 	}
 	w.Settled = w.now - start
+	return true
 }
 
 // payEverything chases the requests until all are final.

@@ -74,13 +74,9 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	}
 	w.chooseLiars()
 	w.storm()
-	if w.crippled() {
-		w.count("fault: too many bad disks to expect progress")
-		w.makeRequests(1)
-		w.playUntil(stormTime, func() bool { return len(w.check.epochs) >= 2*stormEpochs })
+	if !w.settle() {
 		return
 	}
-	w.settle()
 	w.fallSilent()
 	w.audit()
 	return

@@ -45,6 +45,12 @@ func (t *Treasury) Mark(epoch uint64) (Mark, bool) {
 // Committed returns the commit point: the last mark that a quorum of ordered votes covers.
 func (t *Treasury) Committed() Mark { return t.chain.marks[0].Mark }
 
+// NearlyCommitted returns the last epoch that lacks no more votes than there can be liars. A signer
+// whose state has diverged counts later votes that the others don't, so it may have committed that far.
+func (t *Treasury) NearlyCommitted() uint64 {
+	return nthHighest(t.chain.votes, t.charter.Quorum()-t.charter.Liars())
+}
+
 // countVotes moves the commit point, and makes known what it passes.
 func (t *Treasury) countVotes(in []Input) {
 	c := &t.chain
