@@ -14,6 +14,12 @@ PYTHON_CONFIG := clients/python/pyproject.toml
 # PKGS narrows test and lint: make lint PKGS=./internal/order/...
 PKGS ?= ./...
 
+# These tests start real clusters. They run after the others, whose simulations take
+# every core, and never from the cache, which doesn't know that they depend on the whole program.
+CLUSTERS := quorate/cmd/quorate quorate/internal/local quorate/test/%
+PACKAGES = $(or $(shell go list $(PKGS)),$(error no packages match $(PKGS)))
+go_test = $(if $2,go test $1 $2)
+
 .PHONY: build demo test test-python test-release lint release clean
 
 build:
@@ -23,7 +29,8 @@ demo: build
 	bin/quorate demo
 
 test:
-	go test $(PKGS)
+	@$(call go_test,,$(filter-out $(CLUSTERS),$(PACKAGES)))
+	@$(call go_test,-count=1,$(filter $(CLUSTERS),$(PACKAGES)))
 
 test-python: build
 	clients/python/check bin/quorate
@@ -42,7 +49,7 @@ release:
 	rm -rf dist/$(RELEASE)
 	mkdir -p dist/$(RELEASE)
 	$(GO_BUILD) -o dist/$(RELEASE)/quorate ./cmd/quorate
-	cp -R $(wildcard README.md CHANGELOG.md LICENSE) docs packaging/quorate.service dist/$(RELEASE)
+	cp -R README.md CHANGELOG.md docs packaging/quorate.service dist/$(RELEASE)
 	cd dist && tar -czf $(RELEASE).tar.gz $(RELEASE) && sha256sum $(RELEASE).tar.gz > $(RELEASE).tar.gz.sha256
 	rm -rf dist/$(RELEASE)
 
