@@ -17,7 +17,7 @@ import (
 
 var (
 	seedRange   = flag.String("seeds", "", "run the seeds FROM:TO (TO is left out), or one seed, in place of the fixed set")
-	trace       = flag.Bool("trace", false, "print what happens; use it with one seed")
+	trace       = flag.Bool("show", false, "print what happens; use it with one seed")
 	maxFailures = flag.Int("failures", 10, "stop after this many seeds have failed")
 )
 
