@@ -116,8 +116,9 @@ func newLogger(c *config.Config) *slog.Logger {
 func tuneRuntime(c *config.Config) {
 	// Signing takes one P for each core, and a goroutine in the C signing code
 	// or in fsync holds its P until the runtime notices. A spare one keeps the
-	// loops and the network running, and the kernel shares the cores.
-	if os.Getenv("GOMAXPROCS") == "" {
+	// loops and the network running, and the kernel shares the cores. On a
+	// single core, the switching between threads costs more than that gains.
+	if os.Getenv("GOMAXPROCS") == "" && runtime.NumCPU() > 1 {
 		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
 	}
 	// The live heap is small and the collector shares the signer's core, so

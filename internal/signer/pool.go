@@ -5,10 +5,11 @@ import (
 	"sync"
 )
 
-// pool runs long jobs, oldest first, on threads of low priority.
+// pool runs long jobs, oldest first.
 //
-// On one core, signing would otherwise share the CPU evenly with the loop and the links. The signer
-// would be late with its blocks exactly when the load is highest, and hold up the whole group.
+// With several cores its threads have a low priority. Signing would otherwise compete with the loop
+// and the links, and make the signer late with its blocks exactly when the load is highest. With
+// one core the process runs one thread at a time, and there is nothing to give way to.
 type pool struct {
 	mu   sync.Mutex
 	more sync.Cond
@@ -32,7 +33,7 @@ func (p *pool) add(job func()) {
 }
 
 func (p *pool) work() {
-	if workerNice > 0 {
+	if runtime.NumCPU() > 1 {
 		runtime.LockOSThread()
 		lowerThreadPriority()
 	}

@@ -1,12 +1,8 @@
 package signer
 
-import (
-	"syscall"
-)
+import "syscall"
 
-const (
-	workerNice = 10
-)
+const workerNice = 10
 
 // lowerThreadPriority makes the calling thread give way to the process's others. If the system
 // refuses, the signer is merely slower under load.
