@@ -51,7 +51,8 @@ func (r *Replica) takesRequests() bool {
 	for len(r.queue) > 0 && r.queue[0].finished() {
 		r.dequeue()
 	}
-	if len(r.queue) == 0 {
+	// Full blocks make rounds long, and the ledger's feed would fall further behind with each.
+	if len(r.queue) == 0 || r.events > feedBacklog {
 		return false
 	}
 	limit := r.cfg.Limits.Parked
