@@ -1,0 +1,52 @@
+# Recovery speed, and what limited several cores
+
+The cases are in `scripts/cases/`; `run.py --help` lists them. Figures are from one 32-core AMD EPYC virtual machine, with pinned signers. "Busy" marks runs made beside other work. Most are single runs, so only large differences count.
+
+## Three cores collapsed
+
+Offered 50,000 a second, signers with three cores each confirmed about 15,000, and then nothing for 15 s. Their counters showed planning far ahead of confirmation, and then the ledger's feed disconnected: its backlog had reached the limit, which resets all signing. There were four causes.
+
+| cause | change | confirmed a second, over the whole run |
+|---|---|---|
+| | none | 15,100 |
+| A round carries 4,000 ledger events, and a payment with its deposits makes 3.2. Rounds of 30 ms cap that near 40,000 payments. | Divide the pace by the cores | 24,000, still collapsing |
+| Signing held all three of the runtime's processors, and the loop waited for one. | One processor more than cores | 35,900. Two more, with a pace a half longer, gave 36,300. |
+| 1% of requests waited seconds for a timeout. | See below | 37,600 to 41,100 |
+| Full blocks make long rounds, so the feed still fell behind. Up to 145,000 confirmations came in one late second. | Pause intake while 32,000 events are unapplied | While the load ran: 33,800 to 39,200, from 32,600 to 33,100. No late bursts. |
+
+Larger reports were not tried: 16,000 deposits and a full batch don't fit in a block.
+
+The loop is not the limit yet. At 45,000 a second it used 0.44 of a core, and the signer 2.0 of its three. The ledger checks about 10,000 transactions a core-second, and the load takes under one core.
+
+## Signers disagreed about crews
+
+At 40,000 a second p50 was 190 ms and p99 2.6 s, and the stragglers came in multiples of 128: whole slices. The first guesses were dropped shares and ledger errors, and the logs showed neither. Printing each late slice's crew showed that one signer's list differed from the other six, and always in its own place.
+
+A block states its author's backlog in milliseconds, but the author used the value from before encoding, in nanoseconds. Near a tie it ranked itself differently, and the slice lacked a signer or its collector until the timeout, up to 4 s. Safety was never involved, and the simulation's limit on progress is too loose to see it. Claims are now rounded when they are made.
+
+## Payments resumed late after a long split
+
+After a split of 100 s the signers were ready in 0.2 s, but the first new confirmation took 4.9 s (busy). The client's retries were the wrong guess: acknowledgements resumed within 0.5 s. The ledger's feed is applied in order, and 440,000 deposits stood before the first new payment, at 4,000 for each 30 ms round.
+
+Rounds now run at their shortest while the feed is backed up. The pause after the heal is 0.7 to 1.0 s.
+
+## A replay of ten minutes still takes too long
+
+A signer that is 1.2 million requests behind should sign within 15 s. It takes 17.6 s, and 22.5 s on a busy machine. The first run, on a very busy one, took 25.5 s, so the two changes are not measured apart from the noise:
+
+- It asks for the next chunk before it plans this one. A peer needs about 18 ms for a chunk, and rests twice as long.
+- It drops live blocks unread. It used to check their signatures, and then find them too far ahead to keep.
+
+What remains is the plan itself, at 11 to 15 µs a request on one core. Its profile is flat:
+
+| part | share |
+|---|---|
+| planning: coins, templates, ids, confirmations, deposits | 43% |
+| decoding requests and reports | 24% |
+| the store's flushes and compactions | about 20% |
+
+Not tried: holding compactions back until the signer is level, and decoding each report once instead of once for each signer that made it. A snapshot comes at about 30 MB/s, so it would win for a small pool, but takes 31 s with 30 million coins.
+
+## The audit
+
+Of the reads, `quorate audit` was the worst: 32 to 37 s for a million requests. 59% of its CPU went to the patterns that escape ids for spreadsheets, in an export that was being thrown away. Most of the other time was the wait for one page of the list after another. It now exports only when asked, and reads eight pages ahead: 7.6 s, or 15 s with an export.
