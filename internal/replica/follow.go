@@ -47,10 +47,11 @@ type follower struct {
 	announced uint64            // and up to here confirmed early
 	submitted []uint64          // templates seen in the mempool, to be reported
 
-	strangers  map[bitcoin.TxID]uint64 // unknown transactions in the mempool, and the barriers begun before
+	strangers  map[bitcoin.TxID]uint64 // unknown transactions seen in the mempool, and the barriers begun before
 	replanned  bool                    // templates were planned since strangers were last looked up
 	barriers   uint64                  // begun so far
 	inBarrier  bool
+	vetting    bool      // the barrier began after this very stream had listed the whole mempool
 	suspicious time.Time // since when some spend has been unknown without a break
 }
 
@@ -73,6 +74,7 @@ func (r *Replica) wantsFeed() bool {
 func (r *Replica) LedgerLost() {
 	if r.state != nil {
 		r.streaming, r.connected, r.current, r.vetted, r.strangers = false, false, false, false, nil
+		r.vetting = false
 		r.cosigner.Reset()
 	}
 }
@@ -100,9 +102,6 @@ func (r *Replica) Observe(now time.Time, u ledger.Update) bool {
 	for _, e := range u.Entries {
 		r.entries, r.position = append(r.entries, e), e.Position
 		r.events += len(e.Spends) + len(e.Deposits)
-		for _, id := range e.Spends {
-			delete(r.strangers, id)
-		}
 	}
 	return true
 }
@@ -130,9 +129,7 @@ func (r *Replica) follow(now time.Time) {
 		r.events -= reportEvents(r.reports[0])
 		r.reports[0], r.reports = treasury.Report{}, r.reports[1:]
 	}
-	for len(r.entries) > 0 && r.translate(r.entries[0], applied) {
-		r.entries[0], r.entries = ledger.Entry{}, r.entries[1:]
-	}
+	r.translateEntries()
 	if r.replanned {
 		for id := range r.strangers { // in any order: takeNews sorts
 			if r.sight(id) {
@@ -142,6 +139,17 @@ func (r *Replica) follow(now time.Time) {
 		r.replanned = false
 	}
 	r.vet(now)
+}
+
+// translateEntries works off the entries, up to the first with an unknown spend. Only then does a
+// stranger that was confirmed stop being one, or it could slip past a barrier that is under way.
+func (r *Replica) translateEntries() {
+	for len(r.entries) > 0 && r.translate(r.entries[0], r.treasury.Position()) {
+		for _, id := range r.entries[0].Spends {
+			delete(r.strangers, id)
+		}
+		r.entries[0], r.entries = ledger.Entry{}, r.entries[1:]
+	}
 }
 
 // translate turns an entry into a report, or drops it if the order has applied it already. It
@@ -189,13 +197,13 @@ func (r *Replica) vet(now time.Time) {
 	if r.inBarrier || r.halted != "" || !r.recovered || r.vetted && !r.reached(now, r.suspicious.Add(suspectAfter)) {
 		return
 	}
-	s, position, current := r.state, r.position, r.current
+	s, position := r.state, r.position
 	r.barriers++
-	r.inBarrier = true
+	r.inBarrier, r.vetting = true, r.current
 	r.begin(now, &call{
 		view: func(*treasury.Treasury) error {
 			r.suspicious = time.Time{}
-			if r.judge(position) && current && r.current {
+			if r.judge(position) && r.vetting {
 				r.vetted, r.wasVetted = true, true
 			}
 			return nil
@@ -207,10 +215,11 @@ func (r *Replica) vet(now time.Time) {
 // judge runs after a barrier that began when the feed was read up to position. It halts the signer
 // if a spend from before is still unknown, and reports whether all are accounted for.
 func (r *Replica) judge(position uint64) bool {
+	r.translateEntries()
 	var unknown []bitcoin.TxID
 	applied := r.treasury.Position()
 	for _, e := range r.entries {
-		if applied < e.Position && e.Position <= position {
+		if e.Position <= position {
 			unknown = append(unknown, e.Spends...)
 		}
 	}

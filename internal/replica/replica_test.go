@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter/chartertest"
+	"quorate/internal/ledger"
 	"quorate/internal/order"
 	"quorate/internal/store/memstore"
 	"quorate/internal/treasury"
@@ -109,5 +110,31 @@ func TestAReadWaitsForWhatADivergedSignerMayHaveCommitted(t *testing.T) {
 	}
 	if apply(3, vote, 3, 4); !r.pass(g) {
 		t.Fatal("the read still waits with five votes")
+	}
+}
+
+// A group that was restored from a backup must not sign while the ledger holds a payment that it has
+// forgotten, whatever becomes of that payment while the signer is looking into it.
+func TestAnUnknownSpendCannotSlipPastTheBarrier(t *testing.T) {
+	forgotten := []bitcoin.TxID{{1}}
+	connect := func(r *Replica) {
+		r.FollowFrom()
+		r.Observe(start, ledger.Update{Mempool: forgotten, Current: true})
+	}
+	for name, meanwhile := range map[string]func(*Replica){
+		"it is confirmed": func(r *Replica) {
+			r.Observe(start, ledger.Update{Entries: []ledger.Entry{{Position: 1, Spends: forgotten}}, Current: true})
+		},
+		"the stream is replaced": connect,
+	} {
+		r := founded(t, group)
+		r.recovered = true
+		connect(r)
+		r.follow(start)
+		meanwhile(r)
+		r.follow(start)
+		if err := r.riders[0].view(r.treasury); err != nil || r.signing() {
+			t.Errorf("%s: signing is %v (error: %v)", name, r.signing(), err)
+		}
 	}
 }
