@@ -21,6 +21,7 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"quorate": ma
 
 // TestScripts runs the program as its users do. test/cli/README.md explains the scripts.
 func TestScripts(t *testing.T) {
+	claimPorts(t)
 	testscript.Run(t, testscript.Params{
 		Dir:                 "../../test/cli",
 		RequireExplicitExec: true,
@@ -88,9 +89,22 @@ func expand(ts *testscript.TestScript, _ bool, args []string) {
 // Ports come from between those of package local and those that kernels give to outgoing
 // connections, so nothing takes the port of a signer that a script has stopped.
 var (
-	portBase   = 27000 + 100*rand.IntN(50)
+	portBase   int
 	portsTaken atomic.Int32
 )
+
+// claimPorts picks a block of ports, and listens on its first to keep other runs of these tests out.
+func claimPorts(t *testing.T) {
+	for _, block := range rand.Perm(50) {
+		portBase = 27000 + 100*block
+		if claim, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(portBase)); err == nil {
+			portsTaken.Store(0)
+			t.Cleanup(func() { _ = claim.Close() })
+			return
+		}
+	}
+	t.Fatal("no free block of ports")
+}
 
 // ports NAMES... sets each variable to a free address on loopback.
 func ports(ts *testscript.TestScript, _ bool, names []string) {

@@ -38,6 +38,7 @@ keys = "hosts/n%[1]d/main.key"
 type cluster struct {
 	program, dir, logs string
 	basePort           int
+	claim              net.Listener
 	net                *network
 	running            [nodes]*process
 }
@@ -54,12 +55,15 @@ func runLocal(ctx context.Context, o options) (err error) {
 	if err := errors.Join(os.Mkdir(c.logs, 0o755), os.Mkdir(c.dir, 0o700)); err != nil {
 		return err
 	}
+	if err := c.choosePorts(); err != nil {
+		return err
+	}
 	defer func() {
 		for node := range nodes {
 			err = errors.Join(err, c.kill(node))
 		}
 		c.net.close()
-		err = errors.Join(err, os.RemoveAll(c.dir))
+		err = errors.Join(err, c.claim.Close(), os.RemoveAll(c.dir))
 	}()
 	if err := c.found(ctx, o.coins); err != nil {
 		return err
@@ -102,9 +106,6 @@ func (c *cluster) found(ctx context.Context, coins int) error {
 }
 
 func (c *cluster) place(ctx context.Context, coins int) error {
-	if err := c.choosePorts(); err != nil {
-		return err
-	}
 	hosts := fmt.Sprintf("name,role,operator,address,port\nn%d,ledger,,127.0.0.1,%d\n", ledgerNode, c.port(ledgerNode))
 	for i := range signers {
 		hosts += fmt.Sprintf("n%d,signer,operator%[1]d,127.0.0.1,%d\n", i, c.port(i))
@@ -116,11 +117,16 @@ func (c *cluster) place(ctx context.Context, coins int) error {
 		"--hosts", filepath.Join(c.dir, "hosts.csv"), "--treasuries", filepath.Join(c.dir, "treasuries.csv"))
 }
 
-// choosePorts finds free ports below those that the system hands out, so that none is taken
-// while its node is down.
+// choosePorts takes a block of ports that nothing else will take while a node is down. The blocks
+// lie below the ports of "quorate dev" and those that the system hands out. Listening on a block's
+// last port, which no node uses, claims it against other runs of this program.
 func (c *cluster) choosePorts() (err error) {
-	for range 20 {
-		c.basePort, err = 10_000+rand.IntN(20_000), nil
+	const firstPort, blockSize, blocks = 8000, 3*nodes + 1, 80
+	for _, block := range rand.Perm(blocks) {
+		c.basePort = firstPort + block*blockSize
+		if c.claim, err = net.Listen("tcp", loopback(c.port(nodes))); err != nil {
+			continue
+		}
 		for port := c.basePort; port < c.port(nodes) && err == nil; port++ {
 			var listener net.Listener
 			if listener, err = net.Listen("tcp", loopback(port)); err == nil {
@@ -128,8 +134,9 @@ func (c *cluster) choosePorts() (err error) {
 			}
 		}
 		if err == nil {
-			break
+			return nil
 		}
+		err = errors.Join(err, c.claim.Close())
 	}
 	return err
 }
