@@ -127,14 +127,25 @@ func (r *Replica) renewWish(now time.Time) {
 		r.step, r.wish = resting, 0
 	case !r.wishes.Open(now, catchup.PinBurst/2*catchup.PinInterval):
 		// Peers that ran out of credit would each grant different wishes.
-	case ahead <= before:
-		r.wish = ahead
-	case ahead > r.wish:
-		r.wish = ahead + 2*(ahead-before)
+	default:
+		r.wish = nextWish(r.wish, before, ahead)
 	}
 	if r.wish != old {
 		r.wishes.Spend(now, catchup.PinInterval)
 	}
+}
+
+// nextWish returns the epoch to wish for, now that the peers have gone from before to ahead in one
+// probe. It keeps a wish that they will soon reach. A step that only seemed large, because a peer
+// had itself just caught up, must not leave a wish that is minutes away.
+func nextWish(wish, before, ahead uint64) uint64 {
+	if ahead <= before {
+		return ahead
+	}
+	if step := ahead - before; wish < ahead || wish > ahead+8*step {
+		return ahead + 2*step
+	}
+	return wish
 }
 
 func (r *Replica) startDownload(now time.Time) {
