@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 ## Problem
-The benchmark's audit and the other tests share their authors, client and parsers with the product, so one misreading could sit on both sides. `test/promises` was written by a model that saw only the promises, the manual, the OpenAPI file and `--help`. The ledger's bodies are binary and specified only in code, so it uses `internal/ledger/remote`, known from its Go doc and from printing what it returns. It relies on that client and the ledger node for a true list of transactions.
+The benchmark's audit and the other tests share their authors, client and parsers with the product, so one misreading could sit on both sides. `test/promises` was written by a model that saw only the promises, the manual, the OpenAPI file and `--help`. The ledger's bodies are binary and were then specified only in code, so it uses `internal/ledger/remote`, known from its Go doc and from printing what it returns. It relies on that client and the ledger node for a true list of transactions.
 
 ## Choices
 - **The payee's address holds the request's number.** Matching by the signers' txids would trust them. The price: two ids never have the same address and amount.
@@ -27,6 +27,24 @@ Local mode at 2,000 a second, two runs at a time on 18 shared cores of a 32-core
 **Found:** a signer that lost its quorum ended `wait=confirmed` early, with a 200 and an unfinished status. Fixed in f498dca.
 
 **Wrong guess:** that opening coins would give payments with several inputs. Seed 1 spent exactly one coin in each, hence `--coins 0`, which averages 1.4.
+
+## After the last fixes
+The same flags and limits, with two new seeds whose flags were chosen before any run. The load average was 18 to 51. The two commits build the same program, byte for byte. Seeds 1, 2, 4 and 6 used the checker of e8edbd7, and the rest that of 5470186, which differs only in how it picks ports.
+
+| seed | `--coins`, `--fault-length`, `--duration` | commit | requests | longest wait outside outages | verdict |
+|---|---|---|---|---|---|
+| 1 | 100000, 3s, 170s | e8edbd7 | 340,015 | 2.8 s | Promises 1 to 5 held; **`api/wrong-answer` 107 times** |
+| 2 | 0, 3s, 170s | e8edbd7 | 340,007 | 6.0 s | All held |
+| 3 | 1000, 1s, 100s | 5470186 | 200,014 | 2.0 s | All held |
+| 4 | 100000, 8s, 140s | 5470186 | 276,991 | 3.5 s | All held |
+| 5 | 0, 500ms, 120s | 5470186 | 240,011 | not judged | **`5/failed`**, and so incomplete |
+| 6 | 1000, 2s, 130s | 5470186 | 260,017 | 2.4 s | All held |
+| 7 | 0, 2s, 120s | 5470186 | 240,012 | 2.4 s | All held |
+| 8 | 100000, 1s, 120s | 5470186 | 240,012 | 2.2 s | All held |
+
+**Found, seed 5: a signer on an old disk doesn't recover.** Signer 5 was restored to epoch 6185 at 73.4 s. It logged `catching-up` at that epoch for 61 s, with six ready peers connected, while the group went from epoch 10899 to 22888. It began no snapshot. Five peers had last taken snapshots at epochs 7998 to 11038 and one at 5256, so only one could hold the history that it needed, and a replay takes three. Signer 1 was restored at the same moment to epoch 3081, before all those snapshots, and took a snapshot within 2 s. The guess, from the logs alone, is that one peer with the history keeps a signer from turning to a snapshot. The seed passed earlier and doesn't fix the processes' timing, so a later pass alone would not show a repair. It was not run again.
+
+**Seed 1: a port was taken.** All 107 were a plain-text 404 from signer 6's address, between 35.1 s and 37.1 s. That signer was killed at 31.3 s and its log starts again at 40.0 s, so some other process answered; which one is not known. 5470186 makes the checker claim its ports. A second run of seed 1, with that checker, was stopped after 45 s of load, because seed 5 calls for a change to the program. It counts for nothing.
 
 ## Can it fail on real processes?
 Once, the episodes were replaced by one outside the fault model, at 200 a second: freeze the ledger, back up all seven signers, go on, kill the ledger, and restore all seven. The checker reported 550 acknowledged requests that were never paid, 547 committed templates that were not on the ledger, and broken lists, streams and balances.

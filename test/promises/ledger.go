@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	// The ledger has no public interface, so its own client is the only way to its record.
+	// The one import from the product: the client for the ledger's binary calls (docs/ledger.md).
 	"quorate/internal/ledger/remote"
 )
 
