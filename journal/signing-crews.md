@@ -1,0 +1,21 @@
+# Who signs, and who collects
+
+## Five or seven
+Both are in `experiments/variants`. p99 in ms on one busy machine, three runs each:
+
+| | five sign | seven sign |
+|---|---|---|
+| 2,000/s | 67, 48, 63 | 53, 51, 60 |
+| 12,000/s | 512, 390, 474; busiest core 0.63 to 0.80 | 883, 768, 550; 0.87 to 0.92 |
+
+On one-core virtual machines at 10,000/s it was 461 against 883. At light load seven is slightly better or the same, and at high load clearly worse. So all sign when an epoch has at most 48 inputs, and five otherwise. A second collector at light load gained nothing that stood out from the noise.
+
+## Choosing the five
+Machines differ twofold in signing speed. Each signer states its backlog in its blocks, and the five least behind get the slice. Since that is ordered, all pick the same crew. Three things went wrong.
+
+- **They didn't pick the same crew.** An author kept its own claim in nanoseconds, while its peers read whole milliseconds. About 1% of slices then lacked a signer until a timeout, which was the whole p99 at high load. I had put those timeouts down to noise.
+- **The queue was too long.** With 32,000 requests planned ahead, crews were chosen three seconds before the work began. In an overloaded group a fast signer was idle 19% of the time. The limit is now 12,000 for each core.
+- **Late was taken for gone.** Four missed slots made a signer absent, and widened all its slices, just when CPU was scarce. It now takes eight epochs without any recent block.
+
+## Collectors near the ledger
+Across three regions with 80 ms round trips, the sign stage took 227 ms where I had expected 120. My guess is TCP's slow start on a burst of 100 KB from a far collector; I didn't confirm it. Signers now state their round trip to the ledger, and the near ones collect. The stage fell to 61 ms, and the p99 from 909 to 499 (with the fix to the crews). A liar can claim to be near and withhold; its slices then cost a timeout.
