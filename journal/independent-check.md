@@ -42,9 +42,23 @@ The same flags and limits, with two new seeds whose flags were chosen before any
 | 7 | 0, 2s, 120s | 5470186 | 240,012 | 2.4 s | All held |
 | 8 | 100000, 1s, 120s | 5470186 | 240,012 | 2.2 s | All held |
 
-**Found, seed 5: a signer on an old disk doesn't recover.** Signer 5 was restored to epoch 6185 at 73.4 s. It logged `catching-up` at that epoch for 61 s, with six ready peers connected, while the group went from epoch 10899 to 22888. It began no snapshot. Five peers had last taken snapshots at epochs 7998 to 11038 and one at 5256, so only one could hold the history that it needed, and a replay takes three. Signer 1 was restored at the same moment to epoch 3081, before all those snapshots, and took a snapshot within 2 s. The guess, from the logs alone, is that one peer with the history keeps a signer from turning to a snapshot. The seed passed earlier and doesn't fix the processes' timing, so a later pass alone would not show a repair. It was not run again.
+**Found, seed 5: a signer on an old disk doesn't recover.** Signer 5 was restored to epoch 6185 at 73.4 s. It logged `catching-up` at that epoch for 61 s, with six ready peers connected, while the group went from epoch 10899 to 22888. It began no snapshot. Five peers had last taken snapshots at epochs 7998 to 11038 and one at 5256, so only one could hold the history that it needed, and a replay takes three. Signer 1 was restored at the same moment to epoch 3081, before all those snapshots, and took a snapshot within 2 s. **Wrong guess,** from the logs alone: that one peer with the history keeps a signer from turning to a snapshot. The fix, ac9e8c9, names another cause: the signer had asked for a snapshot at an epoch over a minute ahead.
 
 **Seed 1: a port was taken.** All 107 were a plain-text 404 from signer 6's address, between 35.1 s and 37.1 s. That signer was killed at 31.3 s and its log starts again at 40.0 s, so some other process answered; which one is not known. 5470186 makes the checker claim its ports. A second run of seed 1, with that checker, was stopped after 45 s of load, because seed 5 calls for a change to the program. It counts for nothing.
+
+### With the fix
+Each seed ran once with the same flags, on the program of ac9e8c9 (built at f1d0a1e) and the checker of 5470186. The load average was 11 to 20, lower than above. Seeds 2 and 4 were left out for lack of time.
+
+| seed | requests | longest wait outside outages | verdict |
+|---|---|---|---|
+| 1 | 340,002 | 3.1 s | All held |
+| 3 | 200,001 | 1.8 s | All held |
+| 5 | 240,016 | 1.7 s | All held |
+| 6 | 260,016 | 2.3 s | All held |
+| 7 | 240,002 | 2.2 s | All held |
+| 8 | 240,009 | 1.9 s | All held |
+
+A seed doesn't fix the processes' timing, and seed 5 had also passed before it failed. So this pass alone is weak evidence of the repair; ac9e8c9 adds a test of its own.
 
 ## Can it fail on real processes?
 Once, the episodes were replaced by one outside the fault model, at 200 a second: freeze the ledger, back up all seven signers, go on, kill the ledger, and restore all seven. The checker reported 550 acknowledged requests that were never paid, 547 committed templates that were not on the ledger, and broken lists, streams and balances.
