@@ -62,3 +62,14 @@ A seed doesn't fix the processes' timing, and seed 5 had also passed before it f
 
 ## Can it fail on real processes?
 Once, the episodes were replaced by one outside the fault model, at 200 a second: freeze the ledger, back up all seven signers, go on, kill the ledger, and restore all seven. The checker reported 550 acknowledged requests that were never paid, 547 committed templates that were not on the ledger, and broken lists, streams and balances.
+
+## On separate machines
+Seven one-core signers, a ledger with a delay of 1 s, and the checker, at 2,000 a second. Power loss here drops unsynced writes. Each run had power loss of two signers, of all seven and of the ledger, a 4-3 split, and one signer restored while another was wiped. Each record was judged with the faults' real times.
+
+| commit | requests | further faults | verdict | longest wait outside outages |
+|---|---|---|---|---|
+| 1eae5ca | 409,801 | one-way cuts, two frozen | every check held | 3.7 s |
+| 6a94ef7 | 412,963 | one-way cuts, two frozen | every check held | 4.3 s |
+| ac9e8c9 | 255,509 | none: the freeze came after the load had ended | every check held | 3.7 s |
+
+In the last run the split took 35 s to apply and 12 s to heal, so all of that counts as an outage, and none as surely without a quorum.
