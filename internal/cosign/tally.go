@@ -1,8 +1,7 @@
 package cosign
 
 import (
-	"slices"
-
+	"quorate/internal/charter"
 	"quorate/internal/order"
 	"quorate/internal/treasury"
 )
@@ -57,9 +56,7 @@ func (t *Tally) Count(own Chain, next uint64) treasury.Mark {
 			t.matched[signer], t.differs[signer] = max(t.matched[signer], v.Epoch), 0
 		}
 	}
-	epochs := slices.Clone(t.matched)
-	slices.Sort(epochs)
-	if epoch := epochs[len(epochs)-t.quorum]; epoch > t.committed.Epoch {
+	if epoch := charter.NthHighest(t.matched, t.quorum); epoch > t.committed.Epoch {
 		if mark, ok := own.Mark(epoch); ok {
 			t.committed = mark
 		}

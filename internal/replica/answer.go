@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/charter"
 	"quorate/internal/order"
 	"quorate/internal/request"
 	"quorate/internal/treasury"
@@ -131,9 +132,7 @@ func (r *Replica) pass(g *gate) bool {
 // confirmEarly announces the ledger entries that this signer has read and a quorum has marked.
 // That is two rounds before the order applies them.
 func (r *Replica) confirmEarly() {
-	marks := slices.Clone(r.marks)
-	slices.Sort(marks)
-	marked := marks[len(marks)-r.cfg.Charter.Quorum()]
+	marked := charter.NthHighest(r.marks, r.cfg.Charter.Quorum())
 	for _, report := range r.reportsAfter(max(r.announced, r.treasury.Position())) {
 		if report.Position > marked {
 			break

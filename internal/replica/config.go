@@ -20,6 +20,9 @@ type Config struct {
 	Log     *slog.Logger
 }
 
+// cores returns how many cores the pace and the limit on intake allow for.
+func (c *Config) cores() int { return min(c.Workers, 4) }
+
 // Limits are a replica's sizes and intervals. The simulation shrinks them to reach rare paths.
 type Limits struct {
 	FlushEvery   time.Duration // how often the planned state goes from memory to the store

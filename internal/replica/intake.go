@@ -57,7 +57,7 @@ func (r *Replica) takesRequests() bool {
 	}
 	limit := r.cfg.Limits.Parked
 	if r.connected {
-		limit = r.cfg.Limits.Unsubmitted * uint64(min(r.cfg.Workers, 4))
+		limit = r.cfg.Limits.Unsubmitted * uint64(r.cfg.cores())
 	}
 	s := r.treasury.Summary()
 	unsubmitted := max(s.Totals.Received+s.Totals.Committed, s.Waiting) - s.Waiting

@@ -57,7 +57,7 @@ func (r *Replica) measure(now time.Time, planned treasury.Span) {
 	r.movedAt = now
 	if elapsed := now.Sub(r.countedAt); elapsed >= rateWindow {
 		rate := r.requests * 1000 / int(elapsed.Milliseconds())
-		r.loadPace = time.Duration(rate/min(r.cfg.Workers, 4)) * pacePerRate
+		r.loadPace = time.Duration(rate/r.cfg.cores()) * pacePerRate
 		r.requests, r.countedAt = 0, now
 	}
 	r.backlog += (r.cosigner.Backlog(now) - r.backlog) / 16

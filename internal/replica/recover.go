@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/catchup"
+	"quorate/internal/charter"
 	"quorate/internal/order"
 	"quorate/internal/store"
 )
@@ -115,8 +116,7 @@ func (r *Replica) ahead() uint64 {
 	for peer, s := range r.standings {
 		next[peer] = s.Frontier.Next
 	}
-	slices.Sort(next)
-	return next[len(next)-r.cfg.Charter.Vouchers()]
+	return charter.NthHighest(next, r.cfg.Charter.Vouchers())
 }
 
 // FarBehind reports whether the peers' new blocks are of no use yet. The caller may drop them unread.

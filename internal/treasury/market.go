@@ -2,7 +2,6 @@ package treasury
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"quorate/internal/bitcoin"
@@ -29,27 +28,19 @@ func (m *market) observe(c *charter.Charter, in []Input) {
 			m.rates[block.Author] = block.Payload.FeeRate
 		}
 	}
-	m.now = max(m.now, nthHighest(m.clocks, c.Quorum()))
+	m.now = max(m.now, charter.NthHighest(m.clocks, c.Quorum()))
 	known := 0
 	for _, rate := range m.rates {
 		if rate > 0 {
 			known++
 		}
 	}
-	m.advice = nthHighest(m.rates, max(known/2+1, c.Vouchers()))
+	m.advice = charter.NthHighest(m.rates, max(known/2+1, c.Vouchers()))
 }
 
 // NeedsTime reports whether the policy limits the volume, and the treasury's time is before at.
 func (t *Treasury) NeedsTime(at time.Time) bool {
 	return t.rules.Policy().VolumeLimit > 0 && t.market.now < at.UnixMilli()
-}
-
-// nthHighest ranks one value for each member. It counts from 1.
-func nthHighest[T ~int64 | ~uint64](values []T, n int) T {
-	var room [charter.MaxSize]T
-	sorted := append(room[:0], values...)
-	slices.Sort(sorted)
-	return sorted[len(sorted)-n]
 }
 
 func (m *market) append(dst []byte) []byte {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"quorate/internal/charter"
 	"quorate/internal/codec"
 	"quorate/internal/request"
 )
@@ -48,7 +49,7 @@ func (t *Treasury) Committed() Mark { return t.chain.marks[0].Mark }
 // NearlyCommitted returns the last epoch that lacks no more votes than there can be liars. A signer
 // whose state has diverged counts later votes that the others don't, so it may have committed that far.
 func (t *Treasury) NearlyCommitted() uint64 {
-	return nthHighest(t.chain.votes, t.charter.Quorum()-t.charter.Liars())
+	return charter.NthHighest(t.chain.votes, t.charter.Quorum()-t.charter.Liars())
 }
 
 // countVotes moves the commit point, and makes known what it passes.
@@ -60,7 +61,7 @@ func (t *Treasury) countVotes(in []Input) {
 			c.votes[block.Author] = max(c.votes[block.Author], vote.Epoch)
 		}
 	}
-	i, ok := c.find(nthHighest(c.votes, t.charter.Quorum()))
+	i, ok := c.find(charter.NthHighest(c.votes, t.charter.Quorum()))
 	if !ok || i == 0 {
 		return
 	}
