@@ -43,7 +43,7 @@ func (o *Orderer) refund(v *vertex) {
 // A peer that still lacks one is far enough behind to replay the epoch.
 func (o *Orderer) shedTwins() {
 	o.spare = slices.DeleteFunc(o.spare, func(v *vertex) bool {
-		needed := !o.Settled(v.Ref) || v.Round >= o.top || (v.linked || v.stored) && o.next < v.settledIn+keptEpochs
+		needed := !o.Settled(v.Ref) || v.Round >= o.top || (v.linked || v.stored) && o.horizon() < v.settledIn+keptEpochs
 		if !v.gone && !needed && o.charged[v.payer] > budget/8 {
 			o.drop(v)
 			v.Block = &Block{Ref: v.Ref} // its children still point to v

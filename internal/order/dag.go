@@ -59,7 +59,7 @@ func (o *Orderer) round(r uint64) *round {
 	row := o.rounds[r]
 	if row == nil {
 		row = &round{slots: make([]slot, o.group.size())}
-		o.rounds[r] = row
+		o.rounds[r], o.lowest = row, min(o.lowest, r)
 	}
 	return row
 }
@@ -188,13 +188,12 @@ func (o *Orderer) drop(v *vertex) {
 
 // finish moves past the decided round, and drops the oldest.
 func (o *Orderer) finish() {
-	oldest := o.Oldest()
 	o.next++
-	if o.Oldest() > oldest {
-		for _, v := range o.peek(oldest).vertices {
+	for o.pruned = o.Oldest(); o.lowest < o.pruned; o.lowest++ {
+		for _, v := range o.peek(o.lowest).vertices {
 			o.forget(v)
 		}
-		delete(o.rounds, oldest)
+		delete(o.rounds, o.lowest)
 	}
 	o.loose = slices.DeleteFunc(o.loose, func(v *vertex) bool {
 		if o.Settled(v.Ref) {

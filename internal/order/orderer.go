@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"time"
@@ -23,6 +24,9 @@ type Orderer struct {
 
 	next    uint64 // the first undecided round
 	top     uint64 // the highest round with accepted blocks of a quorum
+	keep    uint64 // see [Orderer.Keep]
+	lowest  uint64 // no lower round is in rounds
+	pruned  uint64 // the blocks of lower rounds were dropped
 	rounds  map[uint64]*round
 	blocks  map[Ref]*vertex // accepted and waiting
 	loose   []*vertex       // accepted and not yet settled
@@ -71,7 +75,7 @@ func (g *Group) ReadProgress(r *codec.Reader) Progress {
 // New returns the orderer of signer self, which continues from p.
 func New(g *Group, self int, key ed25519.PrivateKey, p Progress) *Orderer {
 	o := &Orderer{
-		group: g, self: self, key: key, next: p.Next,
+		group: g, self: self, key: key, next: p.Next, lowest: p.Next,
 		rounds: map[uint64]*round{}, blocks: map[Ref]*vertex{},
 		latest: make([]uint64, g.size()), twins: make([][2]*Block, g.size()), charged: make([]int, g.size()),
 		fetcher: fetcher{wanted: map[Ref]*want{}},
@@ -96,10 +100,22 @@ func (o *Orderer) Progress() Progress {
 func (o *Orderer) Next() uint64 { return o.next }
 
 // Floor returns the lowest round from which a block can still be ordered.
-func (o *Orderer) Floor() uint64 { return max(o.next, o.group.Depth+1) - o.group.Depth }
+func (o *Orderer) Floor() uint64 { return o.floorAt(o.next) }
+
+func (o *Orderer) floorAt(next uint64) uint64 { return max(next, o.group.Depth+1) - o.group.Depth }
 
 // Oldest returns the lowest round whose blocks the signer must keep, for its peers' sake.
-func (o *Orderer) Oldest() uint64 { return max(o.Floor(), keptRounds+1) - keptRounds }
+func (o *Orderer) Oldest() uint64 {
+	return max(o.floorAt(o.horizon()), o.pruned+keptRounds, keptRounds+1) - keptRounds
+}
+
+// Keep holds on to the blocks that a peer would need whose next undecided round is round, however
+// far this signer gets. Zero ends the wish. Blocks that are gone already don't come back, so after
+// a restart call it before [Orderer.Oldest] and [Orderer.Restore]. The caller bounds the memory.
+func (o *Orderer) Keep(round uint64) { o.keep = round }
+
+// horizon returns the next undecided round of the slowest peer that blocks are kept for.
+func (o *Orderer) horizon() uint64 { return min(o.next, cmp.Or(o.keep, o.next)) }
 
 // Settled reports whether the order is done with ref's place. If no epoch held ref by then, it is lost.
 func (o *Orderer) Settled(ref Ref) bool {
