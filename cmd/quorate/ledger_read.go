@@ -122,7 +122,7 @@ func depositsCommand() *cobra.Command {
 // printDeposits reads the feed until it has caught up.
 func printDeposits(ctx context.Context, l ledger.Ledger, after uint64, asJSON bool) error {
 	caughtUp := errors.New("caught up")
-	err := l.Follow(ctx, after, func(u ledger.Update) error {
+	err := l.Follow(ctx, ledger.Point{Position: after}, func(u ledger.Update) error {
 		for _, e := range u.Entries {
 			for _, coin := range e.Deposits {
 				if err := printDeposit(e.Position, coin, asJSON); err != nil {

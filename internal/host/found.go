@@ -76,7 +76,7 @@ func Found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Lo
 func spentAfter(ctx context.Context, l ledger.Ledger, position uint64) (spent bool) {
 	ctx, stop := context.WithTimeout(ctx, 5*time.Second)
 	defer stop()
-	_ = l.Follow(ctx, position, func(u ledger.Update) error {
+	_ = l.Follow(ctx, ledger.Point{Position: position}, func(u ledger.Update) error {
 		spent = spent || len(u.Mempool) > 0 || slices.ContainsFunc(u.Entries, func(e ledger.Entry) bool { return len(e.Spends) > 0 })
 		if spent || u.Current {
 			stop()

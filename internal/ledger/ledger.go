@@ -20,16 +20,20 @@ type Ledger interface {
 	// After an error, any of them may have been accepted.
 	Submit(ctx context.Context, txs [][]byte) ([]Result, error)
 
-	// Follow sends the entries after position after and the whole present mempool, in bounded
-	// updates; then an update that is Current; then each change as it happens. It uses one
-	// connection and returns when that breaks or falls silent, or when each fails. The caller retries.
-	Follow(ctx context.Context, after uint64, each func(Update) error) error
+	// Follow sends the entries after a point and the whole present mempool, in bounded updates;
+	// then an update that is Current; then each change as it happens. It uses one connection and
+	// returns when that breaks or falls silent, or when each fails. The caller retries.
+	//
+	// If the ledger's history does not contain after, Follow sends nothing, and its error wraps
+	// [ErrForked]. With a zero Hash, only the position must exist.
+	Follow(ctx context.Context, after Point, each func(Update) error) error
 
 	// Coins lists the unspent coins that were created at positions up to upTo, in bounded chunks.
 	// The order is the same for every caller.
 	Coins(ctx context.Context, upTo uint64, each func([]bitcoin.Coin) error) error
 
-	// Head returns the position of the last entry, or 0 if there is none.
+	// Head returns the position of the last entry, or 0 if there is none. It is a fresh read: it
+	// covers all that was confirmed before the call.
 	Head(ctx context.Context) (uint64, error)
 }
 
@@ -38,6 +42,8 @@ type Ledger interface {
 type Entry struct {
 	// Position counts 1, 2, 3... without gaps.
 	Position uint64
+	// Hash names the address's whole history up to and including this entry. It is never zero.
+	Hash [32]byte
 	// Spends are the transactions that spend the address's coins, parents first.
 	Spends []bitcoin.TxID
 	// Deposits are the outputs to the address of transactions that spend none of its coins.
@@ -68,7 +74,7 @@ const (
 	BadSignature
 	// MissingInput means that an input does not exist, or that another transaction spent it.
 	MissingInput
-	// Rejected covers every other reason.
+	// Rejected covers every other reason, including one that passes, such as a full mempool.
 	Rejected
 )
 
@@ -85,7 +91,7 @@ func (v Verdict) String() string {
 	}
 }
 
-// Result is a verdict and, unless that is Accepted, its reason in words.
+// Result is a verdict and, unless that is Accepted, its reason in words for a person.
 type Result struct {
 	Verdict Verdict
 	Reason  string

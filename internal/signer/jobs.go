@@ -139,7 +139,7 @@ func (l *loop) startFollowing() {
 func (l *loop) follow(ctx context.Context, drop context.CancelCauseFunc, after uint64) {
 	defer drop(nil)
 	ahead, delivered := make(chan struct{}, 64), false
-	err := l.cfg.Ledger.Follow(ctx, after, func(u ledger.Update) error {
+	err := l.cfg.Ledger.Follow(ctx, ledger.Point{Position: after}, func(u ledger.Update) error {
 		select {
 		case ahead <- struct{}{}:
 		case <-ctx.Done():

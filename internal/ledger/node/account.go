@@ -20,6 +20,7 @@ type account struct {
 
 	mu        sync.Mutex
 	totals    ledger.Totals // as of the last durable block
+	hash      [32]byte      // of the entry at totals.Head
 	records   map[bitcoin.TxID]*record
 	judging   map[bitcoin.TxID]chan struct{} // see judgeInTurn
 	mempool   []*spend                       // in order of arrival, until their block is durable

@@ -82,7 +82,7 @@ func BenchmarkWait(b *testing.B) {
 	var waits []float64
 	ctx, cancel := context.WithTimeout(b.Context(), time.Duration(b.N)*gap+testLimit)
 	defer cancel()
-	err := l.Follow(ctx, head, func(u ledger.Update) error {
+	err := l.Follow(ctx, ledger.Point{Position: head}, func(u ledger.Update) error {
 		for _, e := range u.Entries {
 			for _, id := range e.Spends {
 				waits = append(waits, (time.Since(start)-due[id]).Seconds()*1000)
@@ -111,7 +111,7 @@ func BenchmarkSpend(b *testing.B) {
 	ctx, stop := context.WithCancel(b.Context())
 	defer stop()
 	for range 7 {
-		go func() { _ = l.Follow(ctx, head, func(ledger.Update) error { return nil }) }()
+		go func() { _ = l.Follow(ctx, ledger.Point{Position: head}, func(ledger.Update) error { return nil }) }()
 	}
 	calls := slices.Collect(slices.Chunk(txs, callSize))
 	defer meter(b)()

@@ -97,6 +97,7 @@ type share struct {
 
 	spends, deposits int           // how many it takes from the head of each queue
 	totals           ledger.Totals // after the block
+	hash             [32]byte      // of the entry at totals.Head
 	entries          []byte        // the finished ones, encoded
 
 	entry   ledger.Entry // the open one
@@ -110,7 +111,7 @@ func (s *share) stage(now time.Time) error {
 	a := s.account
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	s.totals = a.totals
+	s.totals, s.hash = a.totals, a.hash
 	for size := 0; s.spends < min(len(a.mempool), maxShareEvents) && size < maxShareBytes; s.spends++ {
 		next := a.mempool[s.spends]
 		if next.due.After(now) {
@@ -208,7 +209,9 @@ func (s *share) closeEntry() {
 		return
 	}
 	s.entry.Position = s.position()
-	s.totals.Head++
+	s.entry.Link(s.hash)
+	s.totals.Head, s.hash = s.entry.Position, s.entry.Hash
+	s.batch.Set(positionKey(hashSpace, s.account.number, s.entry.Position), s.hash[:])
 	start := len(s.entries)
 	s.entries = protocol.AppendEntry(s.entries, &s.entry)
 	s.batch.Set(positionKey(entrySpace, s.account.number, s.entry.Position), s.entries[start:])
@@ -243,7 +246,8 @@ func (s *share) publish(now time.Time) time.Time {
 	for _, d := range a.deposits[:s.deposits] {
 		close(d.confirmed)
 	}
-	a.totals, a.mempool, a.deposits = s.totals, dropFirst(a.mempool, s.spends), dropFirst(a.deposits, s.deposits)
+	a.totals, a.hash = s.totals, s.hash
+	a.mempool, a.deposits = dropFirst(a.mempool, s.spends), dropFirst(a.deposits, s.deposits)
 
 	arrivals := a.mempool[max(a.announced-s.spends, 0):]
 	a.announced = len(a.mempool)

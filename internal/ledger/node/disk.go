@@ -19,33 +19,10 @@ const (
 	accountSpace = 'a' // script: its number and totals
 	recordSpace  = 'r' // number, txid: a record
 	entrySpace   = 'e' // number, position: the entry, as the feed sends it
+	hashSpace    = 'h' // number, position: the entry's hash
 	bodySpace    = 'b' // number, position: the entry's spends, as the audit stream sends them
 	outboxSpace  = 'o' // script, sequence: coins on their way to that script
 )
-
-const format = "quorate ledger, format 1"
-
-// checkFormat marks an empty store as a ledger's, and refuses one that holds anything else.
-func checkFormat(kv store.KV) error {
-	key := []byte{formatSpace}
-	found, err := kv.Get(key)
-	if err != nil || string(found) == format {
-		return err
-	}
-	if found != nil {
-		return fmt.Errorf("it holds %.40q, and this program reads only %q", found, format)
-	}
-	empty := true
-	if err := kv.Scan(nil, nil, func(_, _ []byte) bool { empty = false; return false }); err != nil {
-		return err
-	}
-	if !empty {
-		return errors.New("it is not a ledger's folder")
-	}
-	var batch store.Batch
-	batch.Set(key, []byte(format))
-	return kv.Write(&batch)
-}
 
 func accountKey(script []byte) []byte { return append([]byte{accountSpace}, script...) }
 
@@ -84,6 +61,19 @@ func loadAccounts(kv store.Reader) (map[string]*account, error) {
 		accounts[string(a.script)] = a
 		return r.Close()
 	})
+}
+
+// loadHash returns the hash of an entry that the account has, or zero for position 0.
+func loadHash(kv store.Reader, account uint32, position uint64) (hash [32]byte, err error) {
+	if position == 0 {
+		return hash, nil
+	}
+	value, err := kv.Get(positionKey(hashSpace, account, position))
+	if err == nil && len(value) != len(hash) {
+		err = fmt.Errorf("%w: entry %d has no hash", store.ErrCorrupt, position)
+	}
+	copy(hash[:], value)
+	return hash, err
 }
 
 func appendRecord(dst []byte, r *record) []byte {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/bitcoin"
+	"quorate/internal/ledger"
 	"quorate/internal/ledger/protocol"
 )
 
@@ -34,7 +35,14 @@ func (f *follower) push(frames []byte) {
 	f.wake.ring()
 }
 
-// follow sends the account's feed after a position, until ctx ends or send fails.
+// pointAt returns the account's point at a position, or its head if it is shorter.
+func (n *Node) pointAt(a *account, position uint64) (ledger.Point, error) {
+	position = min(position, a.state().Head)
+	hash, err := loadHash(n.kv, a.number, position)
+	return ledger.Point{Position: position, Hash: hash}, n.fatal(err)
+}
+
+// follow sends the account's feed after a position that it has, until ctx ends or send fails.
 func (n *Node) follow(ctx context.Context, a *account, after uint64, send func(frames []byte) error) error {
 	var frames []byte
 	sendStored := func(upTo uint64) error {
@@ -46,9 +54,6 @@ func (n *Node) follow(ctx context.Context, a *account, after uint64, send func(f
 		return err
 	}
 	head := a.state().Head
-	if after > head {
-		return refusal(fmt.Sprintf("after: position %d is beyond the head, %d: this ledger has another history", after, head))
-	}
 	for ; head-after > nearHead; head = a.state().Head {
 		if err := sendStored(head); err != nil {
 			return err

@@ -46,7 +46,7 @@ func TestFollowersSeeOneFeedWheneverTheyJoin(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(resumed.entries, want[4:]) {
 		t.Errorf("resuming after 4: %d entries, %v", len(resumed.entries), err)
 	}
-	if _, err := watch(t.Context(), r.client.Treasury(tr.Script()), 1000, nil); err == nil || !strings.Contains(err.Error(), "beyond the head") {
+	if _, err := watch(t.Context(), r.client.Treasury(tr.Script()), 1000, nil); err == nil || !strings.Contains(err.Error(), "beyond its head") {
 		t.Errorf("resuming in the future: %v", err)
 	}
 }
@@ -101,7 +101,7 @@ func TestAnIdleNodeOnlySendsHeartbeats(t *testing.T) {
 	r, tr := runOn(t, Config{FeeRate: 7}, disk.State), newTreasury(t, 1)
 	r.fund(t, tr, 1)
 	before, current := writes.Load(), 0
-	err := r.client.Treasury(tr.Script()).Follow(t.Context(), 0, func(u ledger.Update) error {
+	err := r.client.Treasury(tr.Script()).Follow(t.Context(), ledger.Point{}, func(u ledger.Update) error {
 		if u.Current {
 			current++
 		}

@@ -200,7 +200,7 @@ func watch(ctx context.Context, l ledger.Ledger, after uint64, done func(*view) 
 	ctx, cancel := context.WithTimeout(ctx, testLimit)
 	defer cancel()
 	v := &view{mempool: map[bitcoin.TxID]bool{}, confirmed: map[bitcoin.TxID]bool{}}
-	err := l.Follow(ctx, after, func(u ledger.Update) error {
+	err := l.Follow(ctx, ledger.Point{Position: after}, func(u ledger.Update) error {
 		for _, e := range u.Entries {
 			for _, id := range e.Spends {
 				if v.confirmed[id] {

@@ -107,15 +107,12 @@ func start(c Config, kv store.KV) (*Node, error) {
 	n := &Node{Config: c, kv: kv, closeDisk: kv.Sync, tables: verify.NewTables(), busy: map[*account]bool{}, wake: newBell()}
 	n.cores = make(chan struct{}, runtime.GOMAXPROCS(0))
 	n.routes.Store(&routes{})
-	if err := checkFormat(kv); err != nil {
+	var err error
+	if n.accounts, err = openAccounts(kv, c.Log); err != nil {
 		return nil, err
 	}
 	// What a killed run wrote last may be readable and yet not durable.
 	if err := kv.Sync(); err != nil {
-		return nil, err
-	}
-	var err error
-	if n.accounts, err = loadAccounts(kv); err != nil {
 		return nil, err
 	}
 	if n.outbox, err = loadOutbox(n); err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/codec"
+	"quorate/internal/ledger"
 	"quorate/internal/ledger/protocol"
 	"quorate/internal/tlsid"
 )
@@ -142,6 +143,14 @@ func (n *Node) serveFeed(c *call) error {
 	a, err := n.registered(c.account.script)
 	if err != nil {
 		return err
+	}
+	found, err := n.pointAt(a, after)
+	if err != nil {
+		return err
+	}
+	c.writer.Header().Set(protocol.PointHeader, protocol.FormatPoint(found))
+	if err := (ledger.Point{Position: after}).CheckAgainst(found); err != nil {
+		return refusal(err.Error())
 	}
 	// The feed has no orderly end to mark, and without chunks an update takes one write.
 	c.writer.Header().Set("Transfer-Encoding", "identity")

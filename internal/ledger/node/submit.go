@@ -45,13 +45,8 @@ func (c *candidate) decide(verdict ledger.Verdict, format string, args ...any) {
 	c.decided, *c.result = true, ledger.Result{Verdict: verdict, Reason: fmt.Sprintf(format, args...)}
 }
 
-var errMempoolFull = errors.New("the mempool is full")
-
 // submit judges transactions in order, a turn's worth at a time.
 func (n *Node) submit(ctx context.Context, a *account, txs [][]byte) ([]ledger.Result, error) {
-	if n.mempoolBytes.Load() > maxMempoolBytes {
-		return nil, errMempoolFull
-	}
 	results := make([]ledger.Result, len(txs))
 	var candidates []candidate
 	for next := 0; next < len(txs); candidates = candidates[:0] {
@@ -165,6 +160,10 @@ func (n *Node) resolve(a *account, c *candidate) error {
 	}
 	if least := MinFeeRate * bitcoin.Amount(c.tx.VSize); c.fee < least || c.fee > bitcoin.MaxAmount {
 		c.decide(ledger.Rejected, "the inputs leave a fee of %d, and it must be %d to %d", c.fee, least, bitcoin.MaxAmount)
+		return nil
+	}
+	if n.mempoolBytes.Load() > maxMempoolBytes {
+		c.decide(ledger.Rejected, "the mempool is full (%d MiB); there is room again once some of it confirms", maxMempoolBytes>>20)
 		return nil
 	}
 	if c.record = own; own == nil {

@@ -101,7 +101,7 @@ func ReadResults(r *codec.Reader, results []ledger.Result) {
 	}
 }
 
-// AppendEntry appends an entry. The node stores this form too, and so serves it without decoding.
+// AppendEntry appends an entry without its hash. The node stores this form too, and so serves it without decoding.
 func AppendEntry(dst []byte, e *ledger.Entry) []byte {
 	return bitcoin.AppendCoins(appendIDs(binary.AppendUvarint(dst, e.Position), e.Spends), e.Deposits)
 }

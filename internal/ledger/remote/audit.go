@@ -39,7 +39,7 @@ func (c *Client) Transaction(ctx context.Context, script []byte, id bitcoin.TxID
 // in (after, upTo], in feed order. It stops early at the head. The caller may keep them.
 func (c *Client) Transactions(ctx context.Context, script []byte, after, upTo uint64, each func(ledger.Transaction) error) error {
 	call := fmt.Sprintf("%s?after=%d&upto=%d", protocol.Transactions, after, upTo)
-	return c.stream(ctx, script, call, listingPatience, func(r *codec.Reader) error {
+	return c.stream(ctx, script, call, listingPatience, succeeded, func(r *codec.Reader) error {
 		for r.Len() > 0 {
 			tx := protocol.ReadTransaction(r)
 			if r.Err() != nil {

@@ -64,8 +64,8 @@ func (c *Client) WithCredential(identity ed25519.PrivateKey) *Client {
 // Close drops the connections that no call is using.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
-// open makes a call, a POST if it has a body, and returns the body of a successful answer.
-func (c *Client) open(ctx context.Context, script []byte, call string, body []byte) (io.ReadCloser, error) {
+// open makes a call, a POST if it has a body, and returns the answer whatever its status.
+func (c *Client) open(ctx context.Context, script []byte, call string, body []byte) (*http.Response, error) {
 	scheme, method := "https://", http.MethodGet
 	if c.key == nil {
 		if !tlsid.IsLoopback(c.endpoint) {
@@ -82,19 +82,19 @@ func (c *Client) open(ctx context.Context, script []byte, call string, body []by
 		return nil, err
 	}
 	req.Header["Idempotency-Key"] = nil // not sent: it lets net/http resend when a kept connection is dead
-	resp, err := c.transport.RoundTrip(req)
-	if err != nil {
-		return nil, err
+	return c.transport.RoundTrip(req)
+}
+
+// succeeded turns an answer's status into an error.
+func succeeded(answer *http.Response) error {
+	switch answer.StatusCode {
+	case http.StatusOK:
+		return nil
+	case http.StatusNotFound:
+		return ErrNotFound
 	}
-	if resp.StatusCode == http.StatusOK {
-		return resp.Body, nil
-	}
-	defer func() { _ = resp.Body.Close() }()
-	if resp.StatusCode == http.StatusNotFound {
-		return nil, ErrNotFound
-	}
-	reason, _ := io.ReadAll(io.LimitReader(resp.Body, 1024))
-	return nil, fmt.Errorf("%s: %s", resp.Status, strings.TrimSpace(string(reason)))
+	reason, _ := io.ReadAll(io.LimitReader(answer.Body, 1024))
+	return fmt.Errorf("%s: %s", answer.Status, strings.TrimSpace(string(reason)))
 }
 
 // call makes a call and returns its whole answer.
@@ -103,14 +103,20 @@ func (c *Client) call(ctx context.Context, script []byte, call string, body []by
 	if err != nil {
 		return nil, c.wrap(err)
 	}
-	defer func() { _ = answer.Close() }()
-	b, err := io.ReadAll(io.LimitReader(answer, protocol.MaxBody))
+	defer func() { _ = answer.Body.Close() }()
+	if err := succeeded(answer); err != nil {
+		return nil, c.wrap(err)
+	}
+	b, err := io.ReadAll(io.LimitReader(answer.Body, protocol.MaxBody))
 	return b, c.wrap(err)
 }
 
-// stream makes a call and passes on each frame of its answer, which is valid only until each
-// returns. It gives up when it has waited for the node for longer than patience.
-func (c *Client) stream(ctx context.Context, script []byte, call string, patience time.Duration, each func(*codec.Reader) error) error {
+// stream makes a call and, if accept likes the answer, passes on each of its frames, which is valid
+// only until each returns. It gives up when it has waited for the node for longer than patience.
+func (c *Client) stream(
+	ctx context.Context, script []byte, call string, patience time.Duration,
+	accept func(*http.Response) error, each func(*codec.Reader) error,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(patience, func() { cancel(fmt.Errorf("the node was silent for %v", patience)) })
@@ -120,9 +126,12 @@ func (c *Client) stream(ctx context.Context, script []byte, call string, patienc
 	if err != nil {
 		return c.wrap(err)
 	}
-	defer func() { _ = answer.Close() }()
+	defer func() { _ = answer.Body.Close() }()
+	if err := accept(answer); err != nil {
+		return c.wrap(err)
+	}
 	var frame []byte
-	for frames := bufio.NewReader(answer); ; silence.Reset(patience) {
+	for frames := bufio.NewReader(answer.Body); ; silence.Reset(patience) {
 		if frame, err = protocol.ReadFrame(frames, frame); err == io.EOF {
 			return nil
 		} else if err != nil {

@@ -20,11 +20,12 @@ func TestFollowGivesUpOnAFaultyNode(t *testing.T) {
 		"above the limit": {0xff, 0xff, 0xff, 0xff},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set(protocol.PointHeader, protocol.FormatPoint(ledger.Point{}))
 			_, _ = w.Write(frames)
 			_ = http.NewResponseController(w).Flush()
 			<-r.Context().Done()
 		}))
-		err := New(server.Listener.Addr().String(), nil).Treasury(nil).Follow(t.Context(), 0, func(u ledger.Update) error {
+		err := New(server.Listener.Addr().String(), nil).Treasury(nil).Follow(t.Context(), ledger.Point{}, func(u ledger.Update) error {
 			if len(u.Entries) > 0 {
 				t.Errorf("passed on %+v", u)
 			}

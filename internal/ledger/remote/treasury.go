@@ -1,9 +1,11 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"quorate/internal/bitcoin"
@@ -51,14 +53,22 @@ func fitting(txs [][]byte) (n, size int) {
 	return n, size
 }
 
-func (t *treasury) Follow(ctx context.Context, after uint64, each func(ledger.Update) error) error {
-	call := fmt.Sprintf("%s?after=%d", protocol.Feed, after)
-	err := t.client.stream(ctx, t.script, call, protocol.Silence, func(r *codec.Reader) error {
+func (t *treasury) Follow(ctx context.Context, after ledger.Point, each func(ledger.Update) error) error {
+	var at ledger.Point
+	accept := func(answer *http.Response) (err error) {
+		at, err = feedStart(answer, after)
+		return err
+	}
+	call := fmt.Sprintf("%s?after=%d", protocol.Feed, after.Position)
+	err := t.client.stream(ctx, t.script, call, protocol.Silence, accept, func(r *codec.Reader) error {
 		update := protocol.ReadUpdate(r)
-		for _, entry := range update.Entries {
-			if after++; entry.Position != after {
-				r.Fail("entry %d came in place of %d", entry.Position, after)
+		for i := range update.Entries {
+			entry := &update.Entries[i]
+			if entry.Position != at.Position+1 {
+				r.Fail("entry %d came in place of %d", entry.Position, at.Position+1)
 			}
+			entry.Link(at.Hash)
+			at = entry.Point()
 		}
 		if err := r.Close(); err != nil {
 			return t.client.wrap(err)
@@ -71,9 +81,22 @@ func (t *treasury) Follow(ctx context.Context, after uint64, each func(ledger.Up
 	return err
 }
 
+// feedStart returns the point, with its hash, from which the answer to a feed call goes on.
+func feedStart(answer *http.Response, after ledger.Point) (ledger.Point, error) {
+	header := answer.Header.Get(protocol.PointHeader)
+	if header == "" {
+		return after, cmp.Or(succeeded(answer), errors.New("the node does not name its history; upgrade it before the signers"))
+	}
+	found, err := protocol.ParsePoint(header)
+	if err != nil {
+		return after, err
+	}
+	return found, cmp.Or(after.CheckAgainst(found), succeeded(answer))
+}
+
 func (t *treasury) Coins(ctx context.Context, upTo uint64, each func([]bitcoin.Coin) error) error {
 	call := fmt.Sprintf("%s?upto=%d", protocol.Coins, upTo)
-	return t.client.stream(ctx, t.script, call, listingPatience, func(r *codec.Reader) error {
+	return t.client.stream(ctx, t.script, call, listingPatience, succeeded, func(r *codec.Reader) error {
 		coins := bitcoin.ReadCoins(r, protocol.MaxList)
 		if err := r.Close(); err != nil || len(coins) == 0 {
 			return t.client.wrap(err)
