@@ -62,7 +62,7 @@ func readFormat(kv store.Reader) (string, error) {
 	case err != nil || found == format || found == formatWithoutHashes:
 		return found, err
 	case mark != nil:
-		return "", fmt.Errorf("it holds %.40q, and this program reads nothing newer than %q", found, format)
+		return "", fmt.Errorf("it holds %.40q, and this program reads only %q and the one before", found, format)
 	}
 	return "", scan(kv, nil, nil, func(_, _ []byte) error { return errors.New("it is not a ledger's folder") })
 }
