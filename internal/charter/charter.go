@@ -21,6 +21,7 @@ import (
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/codec"
+	"quorate/internal/receipt"
 )
 
 const (
@@ -192,6 +193,20 @@ func (c *Charter) Wallet() *bitcoin.Wallet { return c.wallet }
 
 // Address returns the treasury's address.
 func (c *Charter) Address() string { return c.address }
+
+// Identities returns the members' identity keys.
+func (c *Charter) Identities() []ed25519.PublicKey {
+	keys := make([]ed25519.PublicKey, c.Size())
+	for i, m := range c.Members {
+		keys[i] = m.Identity
+	}
+	return keys
+}
+
+// NewVerifier returns a checker of the group's receipts.
+func (c *Charter) NewVerifier() *receipt.Verifier {
+	return &receipt.Verifier{Treasury: c.address, Keys: c.Identities(), Vouchers: c.Vouchers(), Quorum: c.Quorum()}
+}
 
 // Member returns the index of the member with this identity.
 func (c *Charter) Member(identity ed25519.PublicKey) (int, bool) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quorate/internal/bitcoin"
+	"quorate/internal/receipt"
 )
 
 // Status is how far a request has come. It only moves forward. The values are stored.
@@ -61,6 +62,17 @@ type Record struct {
 	TxID          bitcoin.TxID // from Committed on
 	Refusal       Code         // why it was Refused
 	Waiting       string       // why it hasn't moved on, for people
+	// Proof, if a signer has one, is of the confirmation of a request that is Confirmed, and of the
+	// outcome of one that is Received or Refused.
+	Proof receipt.Proof
+}
+
+// Fact returns what a receipt says of the request.
+func (r *Record) Fact() receipt.Fact {
+	return receipt.Fact{
+		Number: r.Number, Amount: int64(r.Amount), Requester: r.Requester, ID: r.ID, Script: r.Script,
+		Refusal: string(r.Refusal), TxID: r.TxID,
+	}
 }
 
 // Answer is the outcome of one item of a batch.

@@ -1,0 +1,147 @@
+package receipt
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"quorate/internal/codec"
+)
+
+const format = 1
+
+// Seal places a link in its chain, and certifies it.
+type Seal struct {
+	Chain    Chain
+	Height   uint64
+	Previous Hash // the chain's hash before the link
+	Context  Hash
+	Certificate
+}
+
+// Head returns the chain's head after the link, if its tree has the given root.
+func (s *Seal) Head(root Hash) Head {
+	return Head{s.Height, Link(s.Previous, s.Height, Node(root, s.Context))}
+}
+
+// Receipt proves some of one link's facts. It doesn't hold them.
+type Receipt struct {
+	Seal
+	Leaves   int   // in the link's tree
+	Indexes  []int // of the facts, ascending
+	Siblings []Hash
+}
+
+// Append appends the encoding of r.
+func (r *Receipt) Append(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint64(append(dst, format, byte(r.Chain)), r.Height)
+	dst = binary.BigEndian.AppendUint32(append(append(dst, r.Previous[:]...), r.Context[:]...), uint32(r.Leaves))
+	dst = binary.BigEndian.AppendUint32(dst, uint32(len(r.Indexes)))
+	for _, index := range r.Indexes {
+		dst = binary.BigEndian.AppendUint32(dst, uint32(index))
+	}
+	return r.Certificate.Append(appendHashes(dst, r.Siblings))
+}
+
+// Decode undoes [Receipt.Append]. It checks no proof.
+func Decode(data []byte) (*Receipt, error) {
+	in := codec.NewReader(data)
+	if version := in.Byte(); version != format {
+		in.Fail("format %d is unknown", version)
+	}
+	r := &Receipt{Seal: Seal{Chain: Chain(in.Byte()), Height: readNumber(in, 8), Previous: ReadHash(in), Context: ReadHash(in)}}
+	r.Leaves = int(readNumber(in, 4))
+	for range readCount(in, math.MaxInt32, 4) {
+		r.Indexes = append(r.Indexes, int(readNumber(in, 4)))
+	}
+	r.Siblings, r.Certificate = readHashes(in), ReadCertificate(in)
+	if r.Chain >= chains {
+		in.Fail("chain %d is unknown", r.Chain)
+	}
+	if err := in.Close(); err != nil {
+		return nil, fmt.Errorf("receipt: %w", err)
+	}
+	return r, nil
+}
+
+var errPath = errors.New("receipt: its path doesn't fit the facts")
+
+// rebuild returns what follows of the tree from the facts, which are in the order of Indexes.
+func (r *Receipt) rebuild(facts []Fact) (nodes map[place]Hash, root Hash, err error) {
+	if len(facts) == 0 || len(facts) != len(r.Indexes) {
+		return nil, root, errPath
+	}
+	shown := make([]Hash, len(facts))
+	for i, index := range r.Indexes {
+		if index >= r.Leaves || i > 0 && index <= r.Indexes[i-1] {
+			return nil, root, errPath
+		}
+		shown[i] = facts[i].Leaf(r.Chain)
+	}
+	nodes, root, ok := rebuild(r.Leaves, r.Indexes, shown, r.Siblings)
+	if !ok {
+		return nil, root, errPath
+	}
+	return nodes, root, nil
+}
+
+// Only returns the receipt of the i-th of r's facts alone.
+func (r *Receipt) Only(facts []Fact, i int) (*Receipt, error) {
+	nodes, _, err := r.rebuild(facts)
+	if err != nil {
+		return nil, err
+	}
+	one := &Receipt{Seal: r.Seal, Leaves: r.Leaves, Indexes: r.Indexes[i : i+1]}
+	one.Siblings = siblings(r.Leaves, one.Indexes, func(p place) Hash { return nodes[p] })
+	return one, nil
+}
+
+// Source is a certified link with its whole tree, from which a signer makes receipts. It never
+// changes, so any goroutine may use it.
+type Source struct {
+	Seal
+	Tree Tree
+}
+
+// Proof says where a fact stands. The zero value proves nothing.
+type Proof struct {
+	Source *Source
+	Index  int
+}
+
+// Covered is a receipt, and which items of a list it proves, in the order of its facts.
+type Covered struct {
+	Receipt *Receipt
+	Items   []int
+}
+
+// Cover returns a receipt for each source among the proofs. An item that repeats an earlier one's
+// fact is left out.
+func Cover(proofs []Proof) []Covered {
+	var sources []*Source
+	items := map[*Source][]int{}
+	for i, p := range proofs {
+		if p.Source == nil {
+			continue
+		}
+		if items[p.Source] == nil {
+			sources = append(sources, p.Source)
+		}
+		items[p.Source] = append(items[p.Source], i)
+	}
+	list := make([]Covered, len(sources))
+	for i, s := range sources {
+		slices.SortStableFunc(items[s], func(a, b int) int { return cmp.Compare(proofs[a].Index, proofs[b].Index) })
+		shown := slices.CompactFunc(items[s], func(a, b int) bool { return proofs[a].Index == proofs[b].Index })
+		r := &Receipt{Seal: s.Seal, Leaves: s.Tree.Len(), Indexes: make([]int, len(shown))}
+		for j, item := range shown {
+			r.Indexes[j] = proofs[item].Index
+		}
+		r.Siblings = siblings(r.Leaves, r.Indexes, func(p place) Hash { return s.Tree[p.level][p.index] })
+		list[i] = Covered{r, shown}
+	}
+	return list
+}
