@@ -9,9 +9,6 @@ import (
 	"quorate/internal/treasury"
 )
 
-// staleTime is how far the treasury's time may trail, and how long requests wait for it if it does.
-const staleTime = time.Second
-
 // intake holds the calls on their way into the order.
 type intake struct {
 	queue          []*call // with batches
@@ -85,9 +82,7 @@ func (r *Replica) propose(now time.Time) bool {
 	}
 	p := &proposal{at: now}
 	payload := &treasury.Payload{Clock: max(now.UnixMilli(), 0), FeeRate: r.feeRate, Vote: r.treasury.Vote()}
-	if !r.awaitsTime(now) {
-		r.takeBatches(p, payload)
-	}
+	r.takeBatches(p, payload)
 	r.takeRiders(p, payload)
 	r.takeNews(p, payload)
 	claim := newClaim(r.cosigner.Backlog(now), r.distance)
@@ -106,14 +101,6 @@ func (r *Replica) propose(now time.Time) bool {
 		r.send(peer, b)
 	}
 	return true
-}
-
-// awaitsTime reports whether requests should wait for the treasury's time to catch up. That stands
-// still while the group is idle, and liars can keep it back until every honest signer has had a block
-// ordered. A request judged meanwhile would be refused, for good, against a volume long since paid.
-// The wait is bounded, because it may be this signer's clock that is wrong.
-func (r *Replica) awaitsTime(now time.Time) bool {
-	return now.Sub(r.wantedSince) < staleTime && r.treasury.NeedsTime(now.Add(-staleTime))
 }
 
 // takeBatches fills the block with up to one full batch's worth of requests.

@@ -184,7 +184,7 @@ func (p *Parser) decodeContent(b *order.Block) error {
 	b.Content = &Content{
 		Life: uint64(binary.LittleEndian.Uint32(life[:])), Mark: r.Uvarint(),
 		Claim:   cosign.Claim{Backlog: claimed(), Distance: claimed()},
-		Payload: treasury.ReadPayload(r, p.charter),
+		Payload: treasury.ReadPayload(r, p.charter, 1),
 	}
 	if err := r.Close(); err != nil {
 		return err

@@ -22,6 +22,13 @@ const (
 	CodeUnavailable Code = "unavailable" // the signer can't be reached, or failed in some other way
 )
 
+// These leave an item open. Nothing is recorded, but its batch can still be ordered again and paid.
+const (
+	CodePaused       Code = "paused"         // the id is new, and payouts are paused
+	CodeKeyNotListed Code = "key_not_listed" // the policy in force doesn't list the batch's key
+	CodeUndecided    Code = "undecided"      // a refusal waits for news of the ledger or the time
+)
+
 // These refuse a call or an item as it was written. Nothing is recorded, and no id is used up.
 const (
 	CodeMalformed        Code = "malformed"
@@ -36,6 +43,7 @@ const (
 	CodeForbidden        Code = "forbidden"
 	CodeNotFound         Code = "not_found"
 	CodeCursorExpired    Code = "cursor_expired"
+	CodeCursorAhead      Code = "cursor_ahead"
 	CodeConflict         Code = "conflict"
 )
 
@@ -43,6 +51,7 @@ const (
 const (
 	CodeInsufficientFunds Code = "insufficient_funds"
 	CodeAmountLimit       Code = "amount_limit"
+	CodeAmountTooSmall    Code = "amount_too_small"
 	CodeVolumeLimit       Code = "volume_limit"
 	CodeAddressDenied     Code = "address_denied"
 )
@@ -74,8 +83,8 @@ func (e *Error) Final() bool {
 	switch e.Code {
 	case CodeMalformed, CodeTooLarge, CodeInvalidID, CodeInvalidAddress, CodeInvalidAmount,
 		CodeInvalidApproval, CodeBadSignature, CodeBadCredential, CodeUnknownRequester,
-		CodeForbidden, CodeNotFound, CodeCursorExpired, CodeConflict,
-		CodeInsufficientFunds, CodeAmountLimit, CodeVolumeLimit, CodeAddressDenied:
+		CodeForbidden, CodeNotFound, CodeCursorExpired, CodeCursorAhead, CodeConflict,
+		CodeInsufficientFunds, CodeAmountLimit, CodeAmountTooSmall, CodeVolumeLimit, CodeAddressDenied:
 		return true
 	}
 	return false
@@ -88,8 +97,10 @@ func Refusal(code Code) *Error {
 		return Errorf(code, "amount", "the treasury can't pay this after the requests before it")
 	case CodeAmountLimit:
 		return Errorf(code, "amount", "the amount is above the policy's largest withdrawal")
+	case CodeAmountTooSmall:
+		return Errorf(code, "amount", "the amount is below the policy's smallest withdrawal")
 	case CodeVolumeLimit:
-		return Errorf(code, "amount", "the amount would exceed the policy's rolling volume limit")
+		return Errorf(code, "amount", "the amount and its fees would exceed the policy's rolling volume limit")
 	case CodeAddressDenied:
 		return Errorf(code, "address", "the policy doesn't allow payments to this address")
 	case CodeConflict:

@@ -93,7 +93,7 @@ func (l *loop) dropPlaces(key name, drop func(place) bool) {
 func (l *loop) wakeWaiters(confirmed []request.Record) {
 	const later = 1<<request.Committed | 1<<request.Submitted | 1<<request.Confirmed
 	for t := l.replica.Treasury(); len(l.waiting) > 0 && l.cursor < t.Cursor(); {
-		events, cursor, err := t.Events(l.cursor, treasury.Filter{Statuses: later}, pageEvents)
+		events, cursor, err := t.Events(l.cursor, t.Cursor(), treasury.Filter{Statuses: later}, pageEvents)
 		if err != nil {
 			l.failWaiters(l.replica.ReadFailed(err))
 			return

@@ -110,7 +110,7 @@ func (l *loop) feed(now time.Time, sub *subscriber, confirmed []request.Record) 
 	var events []treasury.Event
 	if sub.cursor < t.Cursor() {
 		var err error
-		if events, sub.cursor, err = t.Events(sub.cursor, sub.filter, pageEvents); err != nil {
+		if events, sub.cursor, err = t.Events(sub.cursor, t.Cursor(), sub.filter, pageEvents); err != nil {
 			return time.Time{}, err
 		}
 		events = slices.DeleteFunc(events, func(e treasury.Event) bool {

@@ -299,7 +299,7 @@ func (p *process) announce(confirmed []treasury.Span) {
 	if t == nil || t.Cursor() <= p.cursor {
 		return
 	}
-	events, next, err := t.Events(p.cursor, treasury.Filter{Statuses: 0xff}, 1000)
+	events, next, err := t.Events(p.cursor, t.Cursor(), treasury.Filter{Statuses: 0xff}, 1000)
 	if err != nil {
 		_, next = p.replica.ReadFailed(err), t.Cursor()
 	}

@@ -13,36 +13,57 @@ import (
 // admitGroup is how many ids are looked up together.
 const admitGroup = 32
 
-// admitBatch records a batch's new requests, and returns its answers if they are wanted.
-func (t *Treasury) admitBatch(b *request.Batch, answer bool) (answers []request.Answer) {
-	if answer {
-		answers = make([]request.Answer, 0, len(b.Items))
+var (
+	errKeyNotListed = request.Errorf(request.CodeKeyNotListed, "key",
+		"the policy in force names no requester with this key; the request can still be paid if the key is added")
+	errPaused = request.Errorf(request.CodePaused, "", "the operators have paused payouts; send the same id again once they resume")
+)
+
+// admitAll goes through an epoch's batches, and returns the answers that are wanted.
+func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer) {
+	before := t.records.count
+	if t.gate.version >= 2 {
+		t.doubts.observe(in, t.epoch, t.feed.position)
 	}
-	name, known := t.rules.Policy().Requester(b.Key[:])
+	for _, block := range in {
+		for _, batch := range block.Payload.Batches {
+			answers := t.admitBatch(&look{Input: block, batch: batch})
+			if block.Answer {
+				wanted = append(wanted, answers)
+			}
+		}
+	}
+	if t.gate.version >= 2 {
+		t.logOutcomes(before, t.records.count)
+	}
+	return wanted
+}
+
+// admitBatch records a batch's new requests, and returns its answers if they are wanted.
+func (t *Treasury) admitBatch(l *look) (answers []request.Answer) {
+	if l.Answer {
+		answers = make([]request.Answer, 0, len(l.batch.Items))
+	}
+	name, known := t.rules.Policy().Requester(l.batch.Key[:])
 	if !known {
-		err := request.Errorf(request.CodeUnknownRequester, "key", "the policy in force names no requester with this key")
 		for i := range cap(answers) {
-			answers = append(answers, request.Answer{Record: request.Record{ID: b.Items[i].ID}, Err: err})
+			answers = append(answers, request.Answer{Record: request.Record{ID: l.batch.Items[i].ID}, Err: errKeyNotListed})
 		}
 		return answers
 	}
 	requester, _ := t.rules.Number(name)
-	for items := range slices.Chunk(b.Items, admitGroup) {
+	for items := range slices.Chunk(l.batch.Items, admitGroup) {
 		var hashes [admitGroup]uint64
 		for i := range items {
 			hashes[i] = hashID(requester, items[i].ID)
 		}
 		t.ids.Prefetch(hashes[:len(items)])
 		for i := range items {
-			w := &items[i]
-			a := request.Answer{Record: request.Record{ID: w.ID}, Err: w.Invalid}
+			a := request.Answer{Record: request.Record{ID: items[i].ID}, Err: items[i].Invalid}
 			if a.Err == nil {
-				var r record
-				if r, a.Retry, a.Conflict = t.admit(hashes[i], requester, w); answer {
-					a.Record = t.describe(r, w.ID)
-				}
+				t.answer(&a, l, hashes[i], requester, &items[i])
 			}
-			if answer {
+			if l.Answer {
 				answers = append(answers, a)
 			}
 		}
@@ -50,35 +71,60 @@ func (t *Treasury) admitBatch(b *request.Batch, answer bool) (answers []request.
 	return answers
 }
 
-// admit returns the record of a withdrawal's id, which it makes if the id is new.
-func (t *Treasury) admit(hash uint64, requester int, w *request.Withdrawal) (r record, retry, conflict bool) {
-	if r, found := t.find(hash, requester, w.ID); found {
-		if r.amount == w.Amount && bytes.Equal(r.script, w.Script) {
-			return r, true, false
-		}
+// answer fills in what becomes of a valid withdrawal.
+func (t *Treasury) answer(a *request.Answer, l *look, hash uint64, requester int, w *request.Withdrawal) {
+	r, found := t.find(hash, requester, w.ID)
+	switch {
+	case found && r.asks(w):
+		a.Retry = true
+	case found:
 		// A conflict is final for its sender, so a quorum must have seen it the same way.
 		t.transcript = appendNumbers(append(t.transcript, noteConflict), r.number, uint64(w.Amount))
 		t.transcript = codec.AppendBytes(t.transcript, w.Script)
 		t.totals.Conflicts++
-		return r, false, true
+		a.Conflict = true
+	case t.rules.Paused() && t.gate.version >= 2:
+		a.Err = errPaused
+	default:
+		refusal := t.refuses(w)
+		a.Err = t.doubt(l, refusal, w)
+		if a.Err == nil {
+			r = t.record(hash, requester, w, refusal)
+		}
 	}
+	if l.Answer && a.Err == nil {
+		a.Record = t.describe(r, w.ID)
+	}
+}
+
+// refuses returns why a new request can't be admitted, or "" if it can.
+func (t *Treasury) refuses(w *request.Withdrawal) request.Code {
 	refusal := t.rules.Refuses(w, t.market.now)
 	if refusal == "" && w.Amount > t.spendable() {
-		refusal = request.CodeInsufficientFunds
+		return request.CodeInsufficientFunds
 	}
-	r = t.records.add(requester, w, refusal)
+	return refusal
+}
+
+// record uses up an id.
+func (t *Treasury) record(hash uint64, requester int, w *request.Withdrawal, refusal request.Code) record {
+	r := t.records.add(requester, w, refusal)
 	t.ids.Add(hash)
 	t.transcript = append(append(t.transcript, noteRequest), r.content...)
 	if refusal != "" {
 		t.totals.Refused++
-		return r, false, false
+		return r
 	}
 	t.totals.Received++
 	t.rules.Admit(w.Amount, t.market.now)
 	t.backlog.lines[lineNew].Push(r.number)
 	t.backlog.waiting++
 	t.backlog.owed += w.Amount
-	return r, false, false
+	return r
+}
+
+func (r record) asks(w *request.Withdrawal) bool {
+	return r.amount == w.Amount && bytes.Equal(r.script, w.Script)
 }
 
 // find returns the record of an id. The record itself settles whether it is the same id, so

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"quorate/internal/bitcoin"
+	"quorate/internal/charter"
 	"quorate/internal/store"
 	"quorate/internal/treasury/treasurytest"
 )
@@ -33,8 +34,9 @@ func BenchmarkRequest(b *testing.B) {
 	dir, cache := b.TempDir(), store.NewCache(64<<20, 1)
 	defer cache.Close()
 	open := func() *store.Folder { return must(store.Open(dir, store.Options{Cache: cache})) }
+	limit := func(c *charter.Charter) { c.Policy.MaxAmount = bitcoin.MaxAmount - 1 }
 	folder, start := open(), time.Now()
-	w, load := treasurytest.New(folder.State, treasurytest.MoneyPotCoins(*benchCoins)), treasurytest.NewLoad(1)
+	w, load := treasurytest.New(folder.State, treasurytest.MoneyPotCoins(*benchCoins), limit), treasurytest.NewLoad(1)
 	w.ConfirmAfter = *benchDelay
 	imported := time.Since(start)
 	var pauses []time.Duration

@@ -60,30 +60,34 @@ type eventLog struct {
 // Cursor returns the cursor after the latest event. Cursors mean the same at every signer.
 func (t *Treasury) Cursor() uint64 { return t.events.count }
 
-// Events returns up to limit of the events after a cursor, and the cursor to go on from. A call does
-// bounded work, so it may return none though next is less than [Treasury.Cursor]. A cursor that is
-// ahead of this signer comes back unchanged.
+// logOutcomes logs that the requests after one number, up to another, were admitted or refused.
+func (t *Treasury) logOutcomes(after, last uint64) { t.events.add(outcome, after+1, last-after) }
+
+// Events returns up to limit of the events between two cursors, and the cursor to go on from. A call
+// does bounded work, so it may return none though next is less than until. If after is beyond until,
+// or ahead of this signer, it comes back unchanged.
 //
-// Only what ordered votes have committed is logged, so every event may be shown at once.
-func (t *Treasury) Events(after uint64, f Filter, limit int) (events []Event, next uint64, err error) {
+// An outcome is logged in the epoch that decides it. So until must be a cursor that a quorum has
+// voted for, if the events are to be shown.
+func (t *Treasury) Events(after, until uint64, f Filter, limit int) (events []Event, next uint64, err error) {
 	defer paged.Catch(&err)
 	if after < t.events.count-min(t.events.count, RetainedEvents) {
 		return nil, after, request.Errorf(request.CodeCursorExpired, "cursor",
 			"only the latest %d events are kept; list the requests instead", RetainedEvents)
 	}
-	next = after
-	for budget := scanBudget; next < t.events.count && budget > 0 && len(events) < limit; {
+	next, until = after, min(until, t.events.count)
+	for budget := scanBudget; next < until && budget > 0 && len(events) < limit; {
 		page, skip := t.events.page(next/eventsInPage), next%eventsInPage
 		budget -= recordsInPage // as much as for a page of records
 		for _, run := range page.runs {
 			i := min(skip, run.count)
 			skip, budget = skip-i, budget-1
 			if !f.mayWant(run.kind) {
-				next += run.count - i
+				next = min(next+run.count-i, until)
 				continue
 			}
 			for ; i < run.count; i, next, budget = i+1, next+1, budget-1 {
-				if len(events) == limit {
+				if len(events) == limit || next == until {
 					return events, next, nil
 				}
 				if e := t.event(page, run.kind, run.first+i); f.wants(&e) {

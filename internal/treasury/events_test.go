@@ -13,10 +13,10 @@ func TestOldEventsExpire(t *testing.T) {
 	tr := newTreasury(memstore.New().State, chartertest.New(5, 7).Charter)
 	tr.events.add(outcome, 1, RetainedEvents+3*eventsInPage+5)
 	oldest := tr.Cursor() - RetainedEvents
-	if _, next, err := tr.Events(oldest, Filter{Deposits: true}, 1); err != nil || next <= oldest || next == tr.Cursor() {
+	if _, next, err := tr.Events(oldest, tr.Cursor(), Filter{Deposits: true}, 1); err != nil || next <= oldest || next == tr.Cursor() {
 		t.Errorf("a read from the oldest cursor, %d, ends at %d: %v", oldest, next, err)
 	}
-	_, _, err := tr.Events(oldest-1, Filter{Deposits: true}, 1)
+	_, _, err := tr.Events(oldest-1, tr.Cursor(), Filter{Deposits: true}, 1)
 	if e, ok := errors.AsType[*request.Error](err); !ok || e.Code != request.CodeCursorExpired {
 		t.Errorf("an older cursor gives %v", err)
 	}

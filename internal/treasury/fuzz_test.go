@@ -29,10 +29,13 @@ func fullPayload(g *chartertest.Group) *treasury.Payload {
 	body.Add("a", bitcoin.FormatAddress(bitcoin.Regtest, treasurytest.Payee), 5000)
 	signature := request.Sign(g.Requester, g.Charter.Address(), body.Bytes())
 	return &treasury.Payload{
-		Clock: 1e12, FeeRate: 3, Vote: treasury.Vote{Epoch: 4, Hash: [32]byte{5}},
+		Speaks: 3, View: treasury.View{Epoch: 1, Head: 8}, Clock: 1e12, FeeRate: 3, Vote: treasury.Vote{Epoch: 4, Hash: [32]byte{5}},
 		Batches:   []*request.Batch{must(request.Parse(bitcoin.Regtest, [32]byte(g.Requester[32:]), signature, body.Bytes()))},
 		Submitted: []treasury.Span{{From: 6, To: 9}, {From: 0, To: 2}},
-		Reports:   []treasury.Report{{Position: 2, Confirmed: []treasury.Span{{From: 0, To: 1}}, Deposits: []bitcoin.Coin{{Amount: 7}}}},
+		Reports: []treasury.Report{{
+			Position: 2, Confirmed: []treasury.Span{{From: 0, To: 1}}, Deposits: []bitcoin.Coin{{Amount: 7}},
+			Hash: [32]byte{9}, Facts: [32]byte{10},
+		}},
 		Approvals: []*charter.Approval{must(g.Charter.Approve(g.Keys[1].Identity, charter.Change{Action: charter.Pause}, time.UnixMilli(2e12)))},
 	}
 }
@@ -41,7 +44,7 @@ func TestPayloadRoundTripAndVerify(t *testing.T) {
 	g := chartertest.New(5, 7)
 	want := fullPayload(g)
 	r := codec.NewReader(want.Append(nil))
-	got := treasury.ReadPayload(r, g.Charter)
+	got := treasury.ReadPayload(r, g.Charter, 2)
 	if err := errors.Join(r.Close(), got.Verify(g.Charter)); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("%+v: %v", got, err)
 	}
@@ -74,7 +77,7 @@ func TestAPayloadDecodesIntoLittleMemory(t *testing.T) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		r := codec.NewReader(data)
-		treasury.ReadPayload(r, c)
+		treasury.ReadPayload(r, c, 1)
 		runtime.ReadMemStats(&after)
 		if used := after.TotalAlloc - before.TotalAlloc; r.Close() == nil || used > 2<<20 {
 			t.Errorf("%s: %d bytes took %d to decode, with the error %v", name, len(data), used, r.Err())
@@ -87,15 +90,15 @@ func TestAPayloadDecodesIntoLittleMemory(t *testing.T) {
 func FuzzPayload(f *testing.F) {
 	g := chartertest.New(5, 7)
 	f.Add(fullPayload(g).Append(nil))
-	f.Add(new(treasury.Payload).Append(nil))
+	f.Add((&treasury.Payload{Speaks: 2}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := codec.NewReader(data)
-		p := treasury.ReadPayload(r, g.Charter)
+		p := treasury.ReadPayload(r, g.Charter, 2)
 		if r.Close() != nil {
 			return
 		}
 		encoded := p.Append(nil)
-		if again := treasury.ReadPayload(codec.NewReader(encoded), g.Charter).Append(nil); !bytes.Equal(again, encoded) {
+		if again := treasury.ReadPayload(codec.NewReader(encoded), g.Charter, 2).Append(nil); !bytes.Equal(again, encoded) {
 			t.Fatalf("%x became %x", encoded, again)
 		}
 		p.Approvals = nil // Verify would stop forged ones
@@ -142,7 +145,7 @@ func FuzzPages(f *testing.F) {
 		if tr, err := treasury.Open(kv, w.Group.Charter); err == nil {
 			_, _ = tr.Lookup(requester, "1")
 			_, _, _, _ = tr.List("", request.Submitted, 0, 100)
-			_, _, _ = tr.Events(0, treasury.Filter{Statuses: 0xff, Deposits: true}, 1000)
+			_, _, _ = tr.Events(0, tr.Cursor(), treasury.Filter{Statuses: 0xff, Deposits: true}, 1000)
 		}
 	})
 }

@@ -38,10 +38,8 @@ func (m *market) observe(c *charter.Charter, in []Input) {
 	m.advice = charter.NthHighest(m.rates, max(known/2+1, c.Vouchers()))
 }
 
-// NeedsTime reports whether the policy limits the volume, and the treasury's time is before at.
-func (t *Treasury) NeedsTime(at time.Time) bool {
-	return t.rules.Policy().VolumeLimit > 0 && t.market.now < at.UnixMilli()
-}
+// Time returns the group's time.
+func (t *Treasury) Time() time.Time { return time.UnixMilli(t.market.now) }
 
 func (m *market) append(dst []byte) []byte {
 	for i := range m.clocks {

@@ -49,6 +49,8 @@ func (m *model) answered(w request.Withdrawal, a request.Answer) {
 			m.t.Fatalf("an invalid item got %+v", a)
 		}
 		return
+	case !known && a.Err != nil && !a.Err.Final():
+		return
 	case !known:
 		r = &modelRequest{Withdrawal: w, refused: a.Status == request.Refused}
 		m.requests[w.ID], m.order = r, append(m.order, r)
@@ -144,7 +146,7 @@ func (m *model) planned(tr *treasury.Treasury, n uint64) {
 func (m *model) readEvents(tr *treasury.Treasury, limit int) {
 	m.t.Helper()
 	for m.cursor < tr.Cursor() {
-		events, next, err := tr.Events(m.cursor, treasury.Filter{Statuses: 0xff, Deposits: true}, limit)
+		events, next, err := tr.Events(m.cursor, tr.Cursor(), treasury.Filter{Statuses: 0xff, Deposits: true}, limit)
 		if err != nil || next != m.cursor+uint64(len(events)) || len(events) > limit {
 			m.t.Fatalf("after %d came %d events up to %d: %v", m.cursor, len(events), next, err)
 		}

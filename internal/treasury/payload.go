@@ -37,10 +37,15 @@ type Report struct {
 	Position  uint64
 	Confirmed []Span // ascending
 	Deposits  []bitcoin.Coin
+
+	// Format 1 has neither of these.
+	Hash  [32]byte // the ledger's hash of its feed up to this entry
+	Facts [32]byte // what receipts say of the entry; the treasury only chains it
 }
 
 // Payload is what one block tells the treasury.
 type Payload struct {
+	Speaks    int            // the latest rules that the author's program knows; 0 means 1
 	Clock     int64          // the author's time, in Unix milliseconds
 	FeeRate   bitcoin.Amount // the ledger's advice, for each vbyte; 0 if unknown
 	Vote      Vote
@@ -48,9 +53,10 @@ type Payload struct {
 	Submitted []Span // templates that the author saw in the ledger's mempool
 	Reports   []Report
 	Approvals []*charter.Approval
+	View      View // format 1 has none
 }
 
-// Append encodes the payload.
+// Append encodes the payload: in format 1 if it speaks rules 1, and otherwise in format 2.
 func (p *Payload) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(p.Clock))
 	dst = binary.AppendUvarint(dst, uint64(p.FeeRate))
@@ -68,12 +74,19 @@ func (p *Payload) Append(dst []byte) []byte {
 	for _, a := range p.Approvals {
 		dst = a.Append(dst)
 	}
+	if p.Speaks <= 1 {
+		return dst
+	}
+	dst = p.View.append(codec.AppendInt(dst, p.Speaks))
+	for i := range p.Reports {
+		dst = p.Reports[i].appendHashes(dst)
+	}
 	return dst
 }
 
-// ReadPayload decodes what [Payload.Append] wrote. It checks no signature.
-func ReadPayload(r *codec.Reader, c *charter.Charter) *Payload {
-	p := &Payload{Clock: int64(r.Uvarint()), FeeRate: bitcoin.Amount(r.Uvarint()), Vote: readVote(r)}
+// ReadPayload decodes what [Payload.Append] wrote in that format. It checks no signature.
+func ReadPayload(r *codec.Reader, c *charter.Charter, format int) *Payload {
+	p := &Payload{Speaks: 1, Clock: int64(r.Uvarint()), FeeRate: bitcoin.Amount(r.Uvarint()), Vote: readVote(r)}
 	requests, events := 0, 0
 	p.Batches = readList(r, MaxBatches, 1, func(r *codec.Reader) *request.Batch {
 		b := request.ReadBatch(r, c.Network)
@@ -94,6 +107,16 @@ func ReadPayload(r *codec.Reader, c *charter.Charter) *Payload {
 		return report
 	})
 	p.Approvals = readList(r, MaxApprovals, 1, charter.ReadApproval)
+	if format == 1 {
+		return p
+	}
+	p.Speaks, p.View = r.Int(maxVersion), readView(r)
+	if format != 2 || p.Speaks < 2 {
+		r.Fail("a payload in format %d speaks rules %d", format, p.Speaks)
+	}
+	for i := range p.Reports {
+		p.Reports[i].readHashes(r)
+	}
 	return p
 }
 
@@ -106,7 +129,7 @@ func (p *Payload) Footprint() int {
 		n += perRequest * (1 + len(b.Items))
 	}
 	for _, r := range p.Reports {
-		n += perEvent * (2 + len(r.Confirmed) + len(r.Deposits))
+		n += perEvent * (3 + len(r.Confirmed) + len(r.Deposits))
 	}
 	for _, a := range p.Approvals {
 		if policy := a.Change.Policy; policy != nil {
@@ -148,7 +171,18 @@ func (p *Report) append(dst []byte) []byte {
 }
 
 func readReport(r *codec.Reader) Report {
-	return Report{r.Uvarint(), readSpans(r, ledger.MaxEntryEvents), bitcoin.ReadCoins(r, ledger.MaxEntryEvents)}
+	return Report{
+		Position: r.Uvarint(), Confirmed: readSpans(r, ledger.MaxEntryEvents), Deposits: bitcoin.ReadCoins(r, ledger.MaxEntryEvents),
+	}
+}
+
+func (p *Report) appendHashes(dst []byte) []byte {
+	return append(append(dst, p.Hash[:]...), p.Facts[:]...)
+}
+
+func (p *Report) readHashes(r *codec.Reader) {
+	r.Fill(p.Hash[:])
+	r.Fill(p.Facts[:])
 }
 
 // readList reads a count and that many items, each of at least itemSize bytes.

@@ -1,6 +1,8 @@
 package treasury
 
 import (
+	"time"
+
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
 	"quorate/internal/request"
@@ -22,6 +24,19 @@ func (t *Treasury) Lookup(requester, id string) (found request.Record, err error
 		}
 	}
 	return request.Record{Requester: requester, ID: id}, nil
+}
+
+// Requests returns how many requests are recorded. They are numbered from 1.
+func (t *Treasury) Requests() uint64 { return t.records.count }
+
+// Request is like [Treasury.Lookup], by number.
+func (t *Treasury) Request(number uint64) (found request.Record, err error) {
+	defer paged.Catch(&err)
+	if number == 0 || number > t.records.count {
+		return found, nil
+	}
+	r := t.records.get(number)
+	return t.describe(r, string(r.id)), nil
 }
 
 // List returns up to limit requests with numbers above after, in order. The requester "" and the
@@ -158,6 +173,9 @@ func (s *Totals) fields() ([]*uint64, []*bitcoin.Amount) {
 // Summary is a treasury at a glance.
 type Summary struct {
 	Epoch, Position uint64
+	Cursor          uint64 // the events before it are those that the figures count
+	Time            time.Time
+	Version         int // of the plan's rules
 
 	Available  bitcoin.Amount // in confirmed coins that no template spends
 	Pending    bitcoin.Amount // in unconfirmed outputs to the treasury that no template spends
@@ -178,7 +196,7 @@ func (t *Treasury) Summary() Summary {
 	coins, available := t.pool.Total(pool.Confirmed)
 	_, all := t.pool.Total(pool.Planned)
 	return Summary{
-		Epoch: t.epoch, Position: t.feed.position,
+		Epoch: t.epoch, Position: t.feed.position, Cursor: t.events.count, Time: t.Time(), Version: t.gate.version,
 		Available: available, Pending: all - available, Owed: t.backlog.owed, Balance: all - t.backlog.owed,
 		Uneconomic: t.pool.Uneconomic(), Spendable: t.spendable(), FeeRate: t.market.rate,
 		Coins: coins, Waiting: t.backlog.waiting, InFlight: t.flights.count, Totals: t.totals,

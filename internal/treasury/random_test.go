@@ -237,7 +237,7 @@ func (h *history) runLedger(calm bool) {
 
 // tell returns an honest signer's payload.
 func (h *history) tell(author int, calm bool) *treasury.Payload {
-	p, view := &treasury.Payload{Clock: int64(h.epoch), FeeRate: h.rate}, &h.signers[author]
+	p, view := &treasury.Payload{Clock: int64(h.epoch), FeeRate: h.rate, Speaks: 2}, &h.signers[author]
 	if !h.oneIn(3) {
 		p.Vote = h.main.Vote()
 	}
@@ -300,7 +300,7 @@ func (h *history) lie(calm bool) *treasury.Payload {
 		{Position: number(len(h.feed)), Confirmed: spans()},
 	}
 	r := codec.NewReader(p.Append(nil))
-	p = treasury.ReadPayload(r, h.group.Charter)
+	p = treasury.ReadPayload(r, h.group.Charter, 1)
 	h.must(r.Close())
 	if !calm && len(h.batches) > 0 && h.oneIn(10) {
 		p.Batches = []*request.Batch{h.batches[h.rng.IntN(len(h.batches))]}

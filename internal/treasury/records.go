@@ -54,6 +54,7 @@ const progressSize = 1 + 8 + len(bitcoin.TxID{})
 // refusals gives each reason its stored number. Add to the end only.
 var refusals = []request.Code{
 	"", request.CodeInsufficientFunds, request.CodeAmountLimit, request.CodeVolumeLimit, request.CodeAddressDenied,
+	request.CodeAmountTooSmall,
 }
 
 func (r record) line() line         { return line(r.progress[0]) }

@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/codec"
 	"quorate/internal/ledger"
+	"quorate/internal/receipt"
 	"quorate/internal/request"
 	"quorate/internal/treasury/paged"
 	"quorate/internal/treasury/pool"
@@ -29,6 +30,8 @@ type feed struct {
 	changed  map[uint64]bool   // the tallies that differ from their page
 	more     bool              // the last epoch ran out of budget
 	scratch  []byte
+
+	hash, confirmations [32]byte // as of position
 }
 
 // A tally collects the reports of one position. Until enough match it holds only digests, so a
@@ -46,6 +49,13 @@ type claim struct {
 // Position returns the position of the last ledger entry that was applied.
 func (t *Treasury) Position() uint64 { return t.feed.position }
 
+// LedgerHash returns the ledger's hash at [Treasury.Position], or zero if its report had none.
+func (t *Treasury) LedgerHash() [32]byte { return t.feed.hash }
+
+// Confirmations returns the hash chain over the facts of the entries applied. It starts at the
+// first entry that has facts, and is zero until then.
+func (t *Treasury) Confirmations() [32]byte { return t.feed.confirmations }
+
 func (t *Treasury) noteReport(author int, r *Report) {
 	f := &t.feed
 	if r.Position <= f.position || r.Position-f.position > ReportWindow || !r.wellFormed() {
@@ -58,11 +68,26 @@ func (t *Treasury) noteReport(author int, r *Report) {
 	} else if tl.vouched {
 		return
 	}
-	f.scratch = r.append(f.scratch[:0])
+	f.scratch = r.appendStored(f.scratch[:0])
 	f.changed[r.Position] = true
 	if tl.add(claim{author, sha256.Sum256(f.scratch)}) >= t.charter.Vouchers() {
 		*tl = tally{vouched: true}
 		t.store.Set(entryKey(r.Position), slices.Clone(f.scratch))
+	}
+}
+
+// appendStored leaves out hashes that are zero, so a report in format 1 is stored in format 1.
+func (r *Report) appendStored(dst []byte) []byte {
+	if r.Hash == [32]byte{} && r.Facts == [32]byte{} {
+		return r.append(dst)
+	}
+	return r.appendHashes(r.append(dst))
+}
+
+func (r *Report) readStored(page *codec.Reader) {
+	*r = readReport(page)
+	if page.Len() > 0 {
+		r.readHashes(page)
 	}
 }
 
@@ -89,50 +114,64 @@ func (tl *tally) add(c claim) (matching int) {
 	return matching
 }
 
-// followFeed applies the entries whose turn has come, and returns the templates that they confirm.
-func (t *Treasury) followFeed() (confirmed []Span) {
+// followFeed applies the entries whose turn has come.
+func (t *Treasury) followFeed(out *Outcome) {
 	f := &t.feed
 	f.more = false
 	for budget := feedBudget; ; {
 		next := f.position + 1
 		if tl := f.tallies[next]; tl == nil || !tl.vouched {
-			return confirmed
+			return
 		}
 		if f.more = budget <= 0; f.more {
-			return confirmed
+			return
 		}
 		var entry Report
-		t.store.Read(entryKey(next), func(r *codec.Reader) { entry = readReport(r) })
+		t.store.Read(entryKey(next), entry.readStored)
 		if n := len(entry.Confirmed); n > 0 && entry.Confirmed[n-1].To > t.Committed().Templates {
-			return confirmed
+			return
 		}
-		for _, s := range entry.Confirmed {
-			for n := s.From; n < s.To; n++ {
-				if budget--; t.confirm(n) {
-					confirmed = AddToSpans(confirmed, n)
-				}
-			}
-		}
-		for _, c := range entry.Deposits {
-			budget--
-			t.pool.Deposit(c)
-			t.events.addDeposit(c)
-			t.totals.Deposits++
-			t.totals.Deposited += c.Amount
-		}
+		budget -= t.applyEntry(&entry, out)
 		t.store.Delete(entryKey(next))
 		delete(f.tallies, next)
-		f.position, f.changed[next] = next, true
+		f.position, f.changed[next], f.hash = next, true, entry.Hash
+		if entry.Facts != [32]byte{} || f.confirmations != [32]byte{} {
+			f.confirmations = receipt.Link(f.confirmations, next, entry.Facts)
+		}
 	}
 }
 
-// confirm settles a committed template, and shelves its outputs to the treasury that no later
-// template has taken. It reports whether the template was in flight.
-func (t *Treasury) confirm(n uint64) bool {
-	f := t.flights.get(n)
-	if f == nil {
-		return false
+// applyEntry returns how many spends and deposits the entry has.
+func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
+	applied := Applied{Position: entry.Position, Facts: entry.Facts}
+	for _, s := range entry.Confirmed {
+		events += int(s.To - s.From)
+		applied.Requests = slices.Grow(applied.Requests, int(s.To-s.From))
+		for n := s.From; n < s.To; n++ {
+			f := t.flights.get(n)
+			if f == nil {
+				continue
+			}
+			if f.request != 0 {
+				applied.Requests = append(applied.Requests, f.request)
+			}
+			t.confirm(n, f)
+			out.Confirmed = AddToSpans(out.Confirmed, n)
+		}
 	}
+	for _, c := range entry.Deposits {
+		t.pool.Deposit(c)
+		t.events.addDeposit(c)
+		t.totals.Deposits++
+		t.totals.Deposited += c.Amount
+	}
+	out.Entries = append(out.Entries, applied)
+	return events + len(entry.Deposits)
+}
+
+// confirm settles a committed template, and shelves its outputs to the treasury that no later
+// template has taken.
+func (t *Treasury) confirm(n uint64, f *flight) {
 	was := pool.Submitted
 	if !t.flights.isSubmitted(n) {
 		was = pool.Planned
@@ -143,7 +182,6 @@ func (t *Treasury) confirm(n uint64) bool {
 	for i := range t.flights.unspentOutputs(f) {
 		t.pool.Confirm(f.coin(i), was)
 	}
-	return true
 }
 
 // noteSubmitted records that an author saw templates in the mempool. It works a page of templates

@@ -14,13 +14,14 @@ import (
 	"quorate/internal/treasury/rules"
 )
 
-// formatVersion covers every page. A change to what an epoch derives needs a new version too.
-const formatVersion = 1
+// formatVersion covers every page. Format 2 is format 1 with more at the end of some pages, so
+// only the head needs rewriting. What an epoch derives has its own [Version].
+const formatVersion = 2
 
 // The first byte of each key. Pages that change often sort first, and the records, which only
 // grow, last: the store then seldom has to rewrite them.
 const (
-	spaceHead byte = 0x10 + iota // one page, with all small state
+	spaceHead byte = 0x10 + iota // the head page, with all small state; then the sightings
 	spaceRules
 	spaceFeed
 	spaceBacklog
@@ -47,6 +48,8 @@ func newTreasury(kv store.KV, c *charter.Charter) *Treasury {
 		charter: c,
 		store:   s,
 		sizes:   sizesOf(c.Wallet()),
+		gate:    newGate(c.Size()),
+		doubts:  doubts{authors: make([]author, c.Size())},
 		market:  market{clocks: make([]int64, c.Size()), rates: make([]bitcoin.Amount, c.Size())},
 		rules:   rules.New(s, spaceRules, c),
 		chain:   chain{marks: []mark{{Mark: Mark{Vote: Vote{Hash: c.Fingerprint()}}}}, votes: make([]uint64, c.Size())},
@@ -74,14 +77,16 @@ func Open(kv store.KV, c *charter.Charter) (_ *Treasury, err error) {
 		return nil, ErrNotFounded
 	}
 	r := codec.NewReader(head)
-	if version := r.Uvarint(); version != formatVersion {
-		return nil, fmt.Errorf("the treasury is stored in format %d, and this program knows only format %d", version, formatVersion)
+	format := r.Uvarint()
+	if format > formatVersion {
+		return nil, fmt.Errorf("the treasury is stored in format %d, and this program knows only format %d: %w", format, formatVersion, ErrUpgrade)
 	}
 	var fingerprint [32]byte
 	if r.Fill(fingerprint[:]); fingerprint != c.Fingerprint() {
 		return nil, fmt.Errorf("the store holds the treasury of charter %x, not %x", fingerprint, c.Fingerprint())
 	}
-	t.load(r)
+	t.load(r, format)
+	t.dirty = format < formatVersion
 	if err := r.Close(); err != nil {
 		paged.Corrupt("the head page: %v", err)
 	}
@@ -126,6 +131,9 @@ func (t *Treasury) save() {
 	head = t.events.save(head)
 	head = t.pool.Save(head)
 	head = t.saveFlights(head)
+	head = t.gate.append(head)
+	head = append(append(head, t.feed.hash[:]...), t.feed.confirmations[:]...)
+	head = t.doubts.save(t.store, head)
 	t.records.save()
 	t.ids.Save()
 	t.store.Set(headKey, head)
@@ -140,7 +148,7 @@ func (t *Treasury) shrink() {
 	t.flights.byID, t.transcript = map[bitcoin.TxID]uint64{}, nil
 }
 
-func (t *Treasury) load(head *codec.Reader) {
+func (t *Treasury) load(head *codec.Reader, format uint64) {
 	t.epoch, t.records.count = head.Uvarint(), head.Uvarint()
 	counts, amounts := t.totals.fields()
 	for _, count := range counts {
@@ -159,4 +167,11 @@ func (t *Treasury) load(head *codec.Reader) {
 	t.useRate(t.market.rate)
 	t.loadFlights(head)
 	t.ids = ids.Open(t.store, spaceIDs, t.records.count)
+	if format == 1 {
+		return
+	}
+	t.gate.read(head)
+	head.Fill(t.feed.hash[:])
+	head.Fill(t.feed.confirmations[:])
+	t.doubts.load(t.store, head)
 }

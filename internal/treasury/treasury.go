@@ -3,10 +3,12 @@
 //
 // Start with [Treasury.Apply]. An epoch goes through these steps, a file each:
 //
+//	version.go   the rules that the last epoch agreed on take effect
 //	market.go    the authors' clocks and fee rates set the time and the price of a coin
 //	votes.go     matching votes commit earlier epochs
 //	reports.go   what enough signers saw in the ledger confirms templates and adds deposits
 //	admit.go     each new request is admitted or refused
+//	doubts.go    a refusal waits until the ledger and the time are known as of the request
 //	plan.go      admitted requests get templates
 //	upkeep.go    coins are split and merged, so that requests needn't wait
 //
@@ -46,6 +48,14 @@ type Outcome struct {
 	Answers   [][]request.Answer
 	Planned   Span
 	Confirmed []Span // ascending
+	Entries   []Applied
+}
+
+// Applied is an entry of the ledger's feed that has taken effect.
+type Applied struct {
+	Position uint64
+	Facts    [32]byte
+	Requests []uint64 // those that it confirmed, in the order of their templates
 }
 
 // Treasury is one signer's copy of a group's requests, coins and templates.
@@ -55,10 +65,12 @@ type Treasury struct {
 	sizes   sizes
 
 	epoch   uint64
+	gate    gate
 	market  market
 	rules   *rules.Book
 	chain   chain
 	feed    feed
+	doubts  doubts
 	records records
 	ids     *ids.Index
 	backlog backlog
@@ -75,10 +87,15 @@ type Treasury struct {
 
 // Apply runs an epoch. Epochs rise from 1, and every signer must apply the same ones.
 //
-// An error is the disk's. The treasury is then of no further use, and must be opened again.
+// An error that wraps [ErrUpgrade] leaves the treasury as it was. Any other is the disk's: the
+// treasury is then of no further use, and must be opened again.
 func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
 	if epoch <= t.epoch {
 		panic(fmt.Sprintf("treasury: epoch %d follows epoch %d", epoch, t.epoch))
+	}
+	err = t.gate.check()
+	if err != nil {
+		return out, err
 	}
 	if t.failed == nil {
 		out = t.apply(epoch, in)
@@ -89,6 +106,8 @@ func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
 func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	defer paged.Catch(&t.failed)
 	t.epoch, t.dirty = epoch, true
+	t.adoptRules()
+	t.gate.observe(epoch, in)
 	t.market.observe(t.charter, in)
 	t.countVotes(in)
 	for _, block := range in {
@@ -103,26 +122,21 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 			}
 		}
 	}
-	out.Confirmed = t.followFeed()
+	t.followFeed(&out)
 	t.setRate()
-	for _, block := range in {
-		for _, batch := range block.Payload.Batches {
-			if answers := t.admitBatch(batch, block.Answer); block.Answer {
-				out.Answers = append(out.Answers, answers)
-			}
-		}
-	}
+	out.Answers = t.admitAll(in)
 	out.Planned.From = t.flights.next
 	t.plan()
 	out.Planned.To = t.flights.next
 	t.extendChain()
+	t.gate.agree(t.charter, epoch, t.market.now)
 	return out
 }
 
 // Busy reports whether the treasury needs more epochs, even if they hold nothing new but votes:
-// an outcome lacks a quorum of ordered votes, or work was left over.
+// an outcome lacks a quorum of ordered votes, work was left over, or the rules are due to change.
 func (t *Treasury) Busy() bool {
-	return len(t.chain.marks) > 1 || t.backlog.more || t.feed.more
+	return len(t.chain.marks) > 1 || t.backlog.more || t.feed.more || t.gate.version < max(t.gate.agreed, 2)
 }
 
 // The kinds of entry in a transcript.
@@ -131,6 +145,8 @@ const (
 	noteConflict
 	noteTemplate
 	noteChange
+	noteRules
+	noteDoubt
 )
 
 // extendChain hashes the epoch's transcript, unless it is empty: such an epoch needs no vote.

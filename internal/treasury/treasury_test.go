@@ -24,10 +24,27 @@ func newWorld(edits ...func(*charter.Charter)) *treasurytest.World {
 	return treasurytest.New(memstore.New().State, treasurytest.Coins(10, 1e8), edits...)
 }
 
-// answer runs an epoch with one withdrawal.
-func answer(w *treasurytest.World, id string, amount bitcoin.Amount) request.Answer {
+// ask runs an epoch with one withdrawal.
+func ask(w *treasurytest.World, id string, amount bitcoin.Amount) request.Answer {
 	w.Withdraw(id, amount)
 	return w.Step().Answers[0][0]
+}
+
+// answer asks, and once more if the first look decides nothing.
+func answer(w *treasurytest.World, id string, amount bitcoin.Amount) request.Answer {
+	a := ask(w, id, amount)
+	if code(a) == request.CodeUndecided {
+		return ask(w, id, amount)
+	}
+	return a
+}
+
+// code returns an answer's error or refusal, or "" for a request that will be paid.
+func code(a request.Answer) request.Code {
+	if a.Err != nil {
+		return a.Err.Code
+	}
+	return a.Refusal
 }
 
 // say runs an epoch in which each of the authors sends p, and nobody else anything.
@@ -53,7 +70,7 @@ func TestCommitTakesAQuorumOfMatchingVotes(t *testing.T) {
 	first := w.Vote()
 	say(w, treasury.Payload{Vote: first}, 0, 1, 2, 3, 3)
 	say(w, treasury.Payload{Vote: treasury.Vote{Epoch: first.Epoch}}, 4, 5, 6)
-	if wantStatus(t, w, "a", request.Received); !w.Busy() || w.Cursor() != 0 || w.Vote() != first {
+	if wantStatus(t, w, "a", request.Received); !w.Busy() || w.Cursor() != 1 || w.Vote() != first {
 		t.Fatalf("busy %v, with %d events and the vote %v", w.Busy(), w.Cursor(), w.Vote())
 	}
 
@@ -145,7 +162,7 @@ func TestEventsFilter(t *testing.T) {
 		{treasury.Filter{Statuses: 1<<request.Received | 1<<request.Confirmed}, "paid:received paid:confirmed"},
 		{treasury.Filter{Statuses: 0xff, Requester: "other", Deposits: true}, "777"},
 	} {
-		events, next, err := w.Events(0, c.filter, 100)
+		events, next, err := w.Events(0, w.Cursor(), c.filter, 100)
 		var got []string
 		for _, e := range events {
 			if e.Deposit != nil {
@@ -158,7 +175,7 @@ func TestEventsFilter(t *testing.T) {
 			t.Errorf("%+v gives %q up to %d: %v", c.filter, got, next, err)
 		}
 	}
-	if events, next, err := w.Events(99, treasury.Filter{Statuses: 0xff}, 100); events != nil || next != 99 || err != nil {
+	if events, next, err := w.Events(99, 200, treasury.Filter{Statuses: 0xff}, 100); events != nil || next != 99 || err != nil {
 		t.Errorf("a cursor that is ahead gives %v, %d, %v", events, next, err)
 	}
 }
@@ -235,7 +252,7 @@ func TestIdleTreasuryIsSmall(t *testing.T) {
 
 func TestReplayedBatchReadsLittle(t *testing.T) {
 	disk := memstore.New()
-	w := treasurytest.New(disk.State, treasurytest.Coins(0, 0))
+	w := treasurytest.New(disk.State, treasurytest.Coins(0, 0), func(c *charter.Charter) { c.Policy.MaxAmount = 1000 })
 	send := func(n int) []request.Answer {
 		for i := range n {
 			w.Withdraw(fmt.Sprint(i), 5000)
@@ -291,10 +308,10 @@ func TestFound(t *testing.T) {
 	}
 	for key, head := range dump(t, kv) {
 		if key[0] == 0x10 {
-			put(kv, key, "\x02"+head[1:])
+			put(kv, key, "\x03"+head[1:])
 		}
 	}
-	if _, err := treasury.Open(kv, c); err == nil || !strings.Contains(err.Error(), "format 2") {
+	if _, err := treasury.Open(kv, c); !errors.Is(err, treasury.ErrUpgrade) || !strings.Contains(err.Error(), "format 3") {
 		t.Errorf("opening a later format: %v", err)
 	}
 }
@@ -310,10 +327,11 @@ func TestFailedReadEndsTheTreasury(t *testing.T) {
 	w := treasurytest.New(disk.State, treasurytest.Coins(10, 1e8))
 	before := dump(t, w.KV)
 	w.Withdraw("a", 5000)
+	in := w.Next()
 	disk.Hook = func(string) error { return broken }
-	_, err := w.Apply(1, w.Next())
+	_, err := w.Apply(w.Epoch+1, in)
 	disk.Hook = nil
-	_, again := w.Apply(2, nil)
+	_, again := w.Apply(w.Epoch+2, nil)
 	if flush := w.Flush(nil); !errors.Is(err, broken) || !errors.Is(again, broken) || !errors.Is(flush, broken) {
 		t.Fatal(err, again, flush)
 	}

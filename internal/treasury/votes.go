@@ -67,7 +67,9 @@ func (t *Treasury) countVotes(in []Input) {
 	}
 	from, to := c.marks[0], c.marks[i]
 	c.marks = slices.Delete(c.marks, 0, i)
-	t.events.add(outcome, from.requests+1, to.requests-from.requests)
+	if t.gate.version < 2 {
+		t.logOutcomes(from.requests, to.requests)
+	}
 	for n := from.Templates; n < to.Templates; n++ {
 		t.advance(t.flights.get(n), request.Received, request.Committed)
 	}

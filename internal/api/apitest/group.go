@@ -44,6 +44,7 @@ func New(coins int, edits ...func(*charter.Charter)) *Group {
 	var err error
 	g.treasury, err = treasury.Open(disk.State, g.Charter())
 	must(err)
+	g.apply(treasury.Payload{})
 	for ; coins > 0; coins -= perEntry {
 		g.Deposit(min(coins, perEntry), 2*MaxAmount)
 	}
@@ -71,6 +72,7 @@ func (g *Group) apply(own treasury.Payload, reports ...treasury.Report) (answers
 		for i := range in {
 			p := own
 			p.Clock, p.FeeRate, p.Vote, p.Reports = time.Now().UnixMilli(), 2, g.treasury.Vote(), reports
+			p.Speaks, p.View = treasury.Version, treasury.View{Epoch: g.treasury.WantsView(), Head: g.treasury.Position()}
 			in[i] = treasury.Input{Author: i, Payload: &p, Answer: true}
 			own = treasury.Payload{}
 		}
@@ -150,7 +152,17 @@ func (g *Group) Submit(_ context.Context, b *request.Batch) ([]request.Answer, e
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	defer g.confirm()
-	return g.apply(treasury.Payload{Batches: []*request.Batch{b}})[0], nil
+	own := treasury.Payload{Batches: []*request.Batch{b}}
+	answers := g.apply(own)[0]
+	undecided := func(a request.Answer) bool { return a.Err != nil && a.Err.Code == request.CodeUndecided }
+	if slices.ContainsFunc(answers, undecided) {
+		for i, second := range g.apply(own)[0] {
+			if undecided(answers[i]) {
+				answers[i] = second
+			}
+		}
+	}
+	return answers, nil
 }
 
 // Approve orders an approval.
@@ -200,7 +212,7 @@ func (g *Group) Await(ctx context.Context, requester string, ids []string, want 
 func (g *Group) Follow(ctx context.Context, after uint64, f treasury.Filter, each func([]treasury.Event, uint64) error) error {
 	for ctx.Err() == nil {
 		g.mu.Lock()
-		events, next, err := g.treasury.Events(after, f, perEntry)
+		events, next, err := g.treasury.Events(after, g.treasury.Cursor(), f, perEntry)
 		if after < g.expired {
 			err = request.Errorf(request.CodeCursorExpired, "after", "those events are no longer kept")
 		}

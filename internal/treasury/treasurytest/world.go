@@ -29,9 +29,12 @@ type World struct {
 	Group   *chartertest.Group
 	KV      store.KV
 	Epoch   uint64
+	Speaks  int
 	FeeRate bitcoin.Amount
 	// A template is reported in the mempool, and confirmed, this many epochs after it is committed.
 	SubmitAfter, ConfirmAfter uint64
+	// While LedgerDown is set, the signers report no entry and give no view.
+	LedgerDown bool
 	// Planned, if set, is shown each new template.
 	Planned func(n uint64, t *bitcoin.Template)
 
@@ -43,9 +46,19 @@ type World struct {
 	minted    uint64
 }
 
-// New founds a treasury in kv with the given opening coins.
+// New founds a treasury in kv with the given opening coins, and brings it to the latest rules.
 func New(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*charter.Charter)) *World {
-	w := &World{KV: kv, FeeRate: 2, SubmitAfter: 4, ConfirmAfter: 200, committed: []uint64{0}, position: 1}
+	w := Founded(kv, opening, edits...)
+	w.Speaks = treasury.Version
+	for w.Busy() {
+		w.Step()
+	}
+	return w
+}
+
+// Founded is like [New], but applies no epoch, and its signers speak rules 1.
+func Founded(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*charter.Charter)) *World {
+	w := &World{KV: kv, Speaks: 1, FeeRate: 2, SubmitAfter: 4, ConfirmAfter: 200, committed: []uint64{0}, position: 1}
 	coins := func(each func([]bitcoin.Coin) error) error {
 		w.minted = 0
 		var chunk []bitcoin.Coin
@@ -108,7 +121,12 @@ func (w *World) Step() treasury.Outcome { return w.Run(w.Next()) }
 // Next returns the next epoch's payloads, one for each member. Pass them to [World.Run].
 func (w *World) Next() []treasury.Input {
 	w.Epoch++
-	common := treasury.Payload{Clock: int64(w.Epoch * EpochMillis), FeeRate: w.FeeRate, Vote: w.Vote(), Reports: w.reports()}
+	common := treasury.Payload{
+		Speaks: w.Speaks, Clock: int64(w.Epoch * EpochMillis), FeeRate: w.FeeRate, Vote: w.Vote(), Reports: w.reports(),
+	}
+	if w.Speaks > 1 && !w.LedgerDown {
+		common.View = treasury.View{Epoch: w.WantsView(), Head: w.position}
+	}
 	if due := w.due(w.SubmitAfter); due.From < due.To {
 		common.Submitted = []treasury.Span{due}
 	}
@@ -158,6 +176,9 @@ func (w *World) due(ago uint64) treasury.Span {
 }
 
 func (w *World) reports() (list []treasury.Report) {
+	if w.LedgerDown {
+		return nil
+	}
 	for due := w.due(w.ConfirmAfter); due.From < due.To; due.From += ledger.MaxEntryEvents {
 		w.position++
 		spends := treasury.Span{From: due.From, To: min(due.To, due.From+ledger.MaxEntryEvents)}
