@@ -1,6 +1,7 @@
 package order
 
 import (
+	"container/list"
 	"slices"
 	"time"
 )
@@ -15,31 +16,39 @@ const (
 
 // round holds what is known of one round.
 type round struct {
-	vertices []*vertex // accepted and waiting
+	vertices []*vertex // the first accepted block of each author; never its twins, so loops are short
+	holders  []*vertex // by author: that block, or else one that waits or has waited
 	authors  Set       // who has an accepted block
 	ordered  Set       // whose place is settled
 	slots    []slot    // by author
 	quorumAt time.Time // when authors became a quorum
 }
 
-// vertex is a block and its standing in the DAG.
+// vertex is a block and its standing in the DAG. It waits until it is complete: every parent is
+// complete or in a settled place. The first complete block of a place is accepted at once. A twin is
+// accepted only as the ancestor of such a block, and until then is neither stored nor counted.
 type vertex struct {
 	*Block
 	sender  int
-	payer   int       // whose budget it is held on
-	charge  int       // what it takes of that budget
-	since   time.Time // when it arrived
-	missing int       // parents still awaited
-	twin    bool      // its place had an accepted block before it
-	gone    bool      // forgotten
-	stored  bool      // the caller has it on disk already
+	payer   int           // whose budget it is held on
+	charge  int           // what it takes of that budget
+	since   time.Time     // when it arrived
+	wants   []*want       // while it waits: for the parents that it lacked
+	missing int           // how many of those are still open
+	waiting *list.Element // its place among the waiting blocks
+	twin    bool          // its place had an accepted block before it
+	gone    bool          // forgotten
+	stored  bool          // the caller has it on disk already
 
+	complete   bool
 	accepted   bool
-	linked     bool      // in the history of one of this signer's own blocks
-	free       bool      // and linking it took none of its author's allowance
-	settledIn  uint64    // the epoch by which its place was settled, if it was accepted before
-	parents    []*vertex // those not in settled places
-	certifies  []*vertex // blocks two rounds back that a quorum of its parents support
+	sponsor    int           // once accepted: whose block it is kept for
+	shelved    *list.Element // its place on that signer's shelf
+	linked     bool          // in the history of one of this signer's own blocks
+	free       bool          // and linking it took none of its author's allowance
+	settledIn  uint64        // the epoch by which its place was settled, if it was accepted before
+	parents    []*vertex     // those not in settled places
+	certifies  []*vertex     // blocks two rounds back that a quorum of its parents support
 	certifiers Set
 	visit      uint64
 	tally      int // scratch, valid while visit is current
@@ -58,7 +67,7 @@ func (o *Orderer) peek(r uint64) *round {
 func (o *Orderer) round(r uint64) *round {
 	row := o.rounds[r]
 	if row == nil {
-		row = &round{slots: make([]slot, o.group.size())}
+		row = &round{slots: make([]slot, o.group.size()), holders: make([]*vertex, o.group.size())}
 		o.rounds[r], o.lowest = row, min(o.lowest, r)
 	}
 	return row
@@ -78,15 +87,18 @@ func (o *Orderer) Add(now time.Time, sender int, b *Block) bool {
 	case o.Settled(b.Ref):
 	case !o.peek(b.Round).authors.Has(b.Author) && o.hasParents(b): // even if a twin waits there
 		o.insert(now, v)
-	case twin && o.wanted[b.Ref] == nil: // any other twin is only needed as somebody's ancestor
-	case o.charge(v):
+	case twin && o.want(b.Ref) == nil: // any other twin is only needed as somebody's ancestor
+	case o.charge(now, v):
 		o.insert(now, v)
+	default:
+		o.postpone(now, b.Ref)
 	}
 	return true
 }
 
 // Restore takes back a block from the signer's own disk. Blocks come in the order they were stored.
-// Ordered ones are kept too, because a peer that lags may ask for them.
+// Ordered ones are kept too, because a peer that lags may ask for them. Take every epoch that
+// [Orderer.Decide] gives between one block and the next: that is what frees the memory of twins.
 func (o *Orderer) Restore(now time.Time, b *Block) {
 	if b.Author == o.self {
 		o.last = max(o.last, b.Round)
@@ -102,20 +114,19 @@ func (o *Orderer) Restore(now time.Time, b *Block) {
 
 // noteTwin reports whether another block holds b's place, and keeps the latest such pair.
 func (o *Orderer) noteTwin(b *Block) bool {
-	for _, v := range o.peek(b.Round).vertices {
-		if v.Author == b.Author {
-			if old := o.twins[b.Author][0]; old == nil || old.Round < b.Round {
-				o.twins[b.Author] = [2]*Block{v.Block, b}
-			}
-			return true
-		}
+	holder := o.round(b.Round).holders[b.Author]
+	if holder == nil || holder.gone {
+		return false
 	}
-	return false
+	if old := o.twins[b.Author][0]; old == nil || old.Round < b.Round {
+		o.twins[b.Author] = [2]*Block{holder.Block, b}
+	}
+	return true
 }
 
 func (o *Orderer) present(ref Ref) bool {
 	v := o.blocks[ref]
-	return v != nil && v.accepted || o.Settled(ref)
+	return v != nil && v.complete || o.Settled(ref)
 }
 
 func (o *Orderer) hasParents(b *Block) bool {
@@ -123,67 +134,84 @@ func (o *Orderer) hasParents(b *Block) bool {
 }
 
 func (o *Orderer) insert(now time.Time, v *vertex) {
-	row := o.round(v.Round)
-	row.vertices = append(row.vertices, v)
+	if row := o.round(v.Round); row.holders[v.Author] == nil || row.holders[v.Author].gone {
+		row.holders[v.Author] = v
+	}
 	o.blocks[v.Ref] = v
-	for _, p := range v.Parents {
-		if !o.present(p) {
-			o.await(now, p, v)
-		}
-	}
-	if v.missing == 0 {
-		o.acceptAll(now, []*vertex{v})
-	}
-}
-
-// acceptAll accepts the ready vertices, and every waiting one that this completes.
-func (o *Orderer) acceptAll(now time.Time, ready []*vertex) {
-	for i := 0; i < len(ready); i++ {
-		o.accept(now, ready[i])
-		ready = o.resolve(ready[i].Ref, ready)
-	}
-}
-
-func (o *Orderer) accept(now time.Time, v *vertex) {
-	row := o.round(v.Round)
-	v.accepted, v.twin = true, row.authors.Has(v.Author)
-	if v.twin {
-		o.spare = append(o.spare, v)
+	if o.hasParents(v.Block) {
+		o.completeAll(now, []*vertex{v})
 	} else {
-		o.refund(v)
+		o.beginWait(now, v)
 	}
-	if !v.stored {
-		o.fresh = append(o.fresh, v.Block)
-	}
-	if !o.Settled(v.Ref) {
-		o.loose = append(o.loose, v)
-		for _, p := range v.Parents {
-			if !o.Settled(p) {
-				v.parents = append(v.parents, o.blocks[p])
-			}
+}
+
+// completeAll takes in the ready vertices, and every waiting one that this completes.
+func (o *Orderer) completeAll(now time.Time, ready []*vertex) {
+	for i := 0; i < len(ready); i++ {
+		v := ready[i]
+		o.endWait(v)
+		v.complete, v.twin = true, o.peek(v.Round).authors.Has(v.Author)
+		switch {
+		case v.Round < o.pruned:
+			o.drop(v)
+		case v.twin:
+			o.holdTwin(v)
+		default:
+			o.acceptFirst(now, v)
 		}
-		o.weigh(v)
+		ready = o.resolve(o.want(v.Ref), ready)
 	}
+}
+
+// acceptFirst accepts the first complete block of a place.
+func (o *Orderer) acceptFirst(now time.Time, v *vertex) {
+	row := o.round(v.Round)
+	row.vertices, row.holders[v.Author], row.authors = append(row.vertices, v), v, row.authors.With(v.Author)
+	o.refund(v)
+	o.accept(v)
+	o.sponsor(v, v.Author)
 	o.latest[v.Author] = max(o.latest[v.Author], v.Round)
 	if v.Author == o.self {
 		o.last = max(o.last, v.Round) // also a block that an old disk has forgotten
 	}
-	row.authors = row.authors.With(v.Author)
 	o.noteArrival(now, v, row)
 }
 
-// forget removes v from the index. Waiting lists notice that it is gone.
+// accept adds v to the DAG, after the twins in its history that aren't there yet.
+func (o *Orderer) accept(v *vertex) {
+	var parents []*vertex
+	o.steps += len(v.Parents)
+	for _, ref := range v.Parents {
+		if o.Settled(ref) {
+			continue
+		}
+		p := o.blocks[ref]
+		if !p.accepted {
+			o.accept(p)
+		}
+		parents = append(parents, p)
+	}
+	v.accepted, v.sponsor = true, o.nobody()
+	if !v.stored {
+		o.fresh = append(o.fresh, v.Block)
+	}
+	if !o.Settled(v.Ref) {
+		v.parents, o.loose = parents, append(o.loose, v)
+		o.weigh(v)
+	}
+}
+
+// forget removes v from the index.
 func (o *Orderer) forget(v *vertex) {
 	o.refund(v)
 	delete(o.blocks, v.Ref)
 	v.gone, v.parents, v.certifies = true, nil, nil
 }
 
-// drop forgets v before its round is over.
+// drop forgets v before its round is over. Others may still point to v, but not to its bytes.
 func (o *Orderer) drop(v *vertex) {
-	row := o.rounds[v.Round]
-	row.vertices = slices.DeleteFunc(row.vertices, func(u *vertex) bool { return u == v })
 	o.forget(v)
+	v.Block = &Block{Ref: v.Ref}
 }
 
 // finish moves past the decided round, and drops the oldest.
@@ -195,12 +223,13 @@ func (o *Orderer) finish() {
 		}
 		delete(o.rounds, o.lowest)
 	}
+	o.steps += len(o.loose)
 	o.loose = slices.DeleteFunc(o.loose, func(v *vertex) bool {
 		if o.Settled(v.Ref) {
 			v.settledIn = o.next
 		}
 		return v.settledIn != 0
 	})
-	o.shedTwins()
+	o.shedTwins(keptEpochs)
 	o.moved = true
 }

@@ -18,6 +18,9 @@ type slot struct {
 	decided bool    // final
 	block   *vertex // what it commits; nil if it is skipped
 	visit   uint64  // the walk that last found it undecided
+	// certified is the block here that a quorum certifies. Two quorums of supporters share an honest
+	// signer, so there is at most one.
+	certified *vertex
 }
 
 // weigh counts a newly accepted block's evidence about the two rounds before it.
@@ -41,13 +44,20 @@ func (o *Orderer) weigh(v *vertex) {
 			}
 			if g.tally++; g.tally == o.group.Quorum {
 				v.certifies = append(v.certifies, g)
-				g.certifiers = g.certifiers.With(v.Author)
+				o.certify(g, v.Author)
 			}
 		}
 	}
 	slots := o.round(v.Round - 1).slots
 	for author := range (Everyone(o.group.size()) &^ supported).All() {
 		slots[author].shunned = slots[author].shunned.With(v.Author)
+	}
+}
+
+func (o *Orderer) certify(v *vertex, by int) {
+	v.certifiers = v.certifiers.With(by)
+	if s := &o.round(v.Round).slots[v.Author]; s.certified == nil && v.certifiers.Len() >= o.group.Quorum {
+		s.certified = v
 	}
 }
 
@@ -105,8 +115,7 @@ func (o *Orderer) judge(r uint64, author int, walk uint64) *slot {
 	if r >= o.top {
 		return &undecided
 	}
-	row := o.round(r)
-	s := &row.slots[author]
+	s := &o.round(r).slots[author]
 	if s.decided || s.visit == walk {
 		return s
 	}
@@ -115,11 +124,9 @@ func (o *Orderer) judge(r uint64, author int, walk uint64) *slot {
 		s.decided = true
 		return s
 	}
-	for _, v := range row.vertices {
-		if v.Author == author && v.certifiers.Len() >= o.group.Quorum {
-			s.decided, s.block = true, v
-			return s
-		}
+	if s.certified != nil {
+		s.decided, s.block = true, s.certified
+		return s
 	}
 	if anchor := o.anchor(r+3, walk); anchor != nil {
 		o.visit++
@@ -147,6 +154,7 @@ func (o *Orderer) certifiedBelow(v *vertex, r uint64, author int) *vertex {
 		return nil
 	}
 	v.visit = o.visit
+	o.steps += len(v.parents)
 	if v.Round == r+2 {
 		for _, c := range v.certifies {
 			if c.Author == author {

@@ -40,6 +40,7 @@ func TestAFloodOfLargeTwinsStopsNobody(t *testing.T) {
 		"hoarded, then released":    func(d time.Duration) bool { return d > 800*ms },
 		"released in bursts":        func(d time.Duration) bool { return d%(300*ms) > 200*ms },
 		"released every few rounds": func(d time.Duration) bool { return d%(40*ms) > 25*ms },
+		"with short silences":       func(d time.Duration) bool { return d%(200*ms) > 20*ms },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -64,12 +65,12 @@ func checkBudgets(t *testing.T, i int, o *Orderer) {
 	t.Helper()
 	held := make([]int, o.group.size())
 	for _, v := range o.blocks {
-		if v.twin || !v.accepted {
+		if v.twin && v.shelved == nil || !v.complete {
 			held[v.payer] += max(v.weight(), minCharge)
 		}
 	}
 	for payer, bytes := range held {
-		if bytes != o.charged[payer] || bytes > budget+minCharge {
+		if bytes != o.charged[payer] || bytes > budget {
 			t.Fatalf("node %d holds %d bytes for signer %d, and counts %d", i, bytes, payer, o.charged[payer])
 		}
 	}
@@ -130,7 +131,7 @@ func TestAChainThatOneHonestSignerHoldsIsFetchedFromIt(t *testing.T) {
 		w.run(time.Millisecond)
 		for _, n := range w.nodes[:4] {
 			for _, b := range chain {
-				if b.Round%2 == 0 && n.wanted[b.Ref] != nil {
+				if b.Round%2 == 0 && n.want(b.Ref) != nil {
 					n.Add(w.now, 6, b)
 				}
 			}

@@ -33,10 +33,12 @@ type Orderer struct {
 	fresh   []*Block        // accepted and not yet handed to the caller
 	latest  []uint64        // by author: the highest round accepted
 	twins   [][2]*Block     // by author: one pair of blocks for the same round
-	spare   []*vertex       // accepted twins, oldest first
 	charged []int           // by signer: bytes held on its budget
 	visit   uint64          // stamps vertices and slots during one walk
+	steps   int             // see [Orderer.Steps]
 
+	waits
+	twinStore
 	fetcher
 	pacer
 }
@@ -78,8 +80,9 @@ func New(g *Group, self int, key ed25519.PrivateKey, p Progress) *Orderer {
 		group: g, self: self, key: key, next: p.Next, lowest: p.Next,
 		rounds: map[uint64]*round{}, blocks: map[Ref]*vertex{},
 		latest: make([]uint64, g.size()), twins: make([][2]*Block, g.size()), charged: make([]int, g.size()),
-		fetcher: fetcher{wanted: map[Ref]*want{}},
-		pacer:   pacer{timely: Everyone(g.size()), heardAt: make([]time.Time, g.size())},
+		twinStore: twinStore{shelves: make([]shelf, g.size()+1)},
+		waits:     waits{wanted: map[place]map[[32]byte]*want{}}, fetcher: newFetcher(g.size()),
+		pacer: pacer{timely: Everyone(g.size()), heardAt: make([]time.Time, g.size())},
 	}
 	for i, authors := range p.Ordered {
 		o.round(p.Next - uint64(len(p.Ordered)-i)).ordered = authors
@@ -137,6 +140,9 @@ func (o *Orderer) Latest(author int) uint64 { return o.latest[author] }
 func (o *Orderer) Twins(author int) (pair [2]*Block, ok bool) {
 	return o.twins[author], o.twins[author][0] != nil
 }
+
+// Steps counts the references and blocks visited so far, in the loops whose length peers can influence.
+func (o *Orderer) Steps() int { return o.steps }
 
 // Earliest returns the earlier of two deadlines, where the zero time means none.
 func Earliest(a, b time.Time) time.Time {

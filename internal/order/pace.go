@@ -55,8 +55,8 @@ func (o *Orderer) lag() uint64 {
 // sound reports whether a quorum of round r's slots committed directly.
 func (o *Orderer) sound(r uint64) bool {
 	committed := 0
-	for _, v := range o.peek(r).vertices {
-		if v.certifiers.Len() >= o.group.Quorum {
+	for _, s := range o.peek(r).slots {
+		if s.certified != nil {
 			committed++
 		}
 	}
@@ -103,8 +103,9 @@ func (o *Orderer) Due(now time.Time) (time.Time, bool) {
 		return time.Time{}, false
 	}
 	due := now
-	// Rather than go beyond an allowance, wait for the round's other blocks.
-	if row := o.peek(o.ownRound() - 1); row.authors.Len() < o.group.size() && o.crowded() {
+	// Rather than go beyond an allowance, wait for the round's other blocks. But not for suspects', which
+	// it would pick last: they could cost every round that wait by keeping silent.
+	if row := o.peek(o.ownRound() - 1); (row.authors|o.suspects()).Len() < o.group.size() && o.crowded() {
 		if at := row.quorumAt.Add(crowdedWait); at.After(due) && o.chooseParents(o.ownRound()).strained {
 			due = at
 		}

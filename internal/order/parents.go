@@ -12,7 +12,7 @@ import (
 // leaves an honest group unhindered.
 const (
 	// allowance is in bytes of memory. It holds the largest block, and what two liars can make of it
-	// during keptEpochs fits a budget.
+	// until their places are settled fits a budget.
 	allowance = budget / 24
 	// crowdedWait is how long a signer waits for a quorum of blocks that fit the allowances.
 	crowdedWait = 500 * time.Millisecond
@@ -35,52 +35,99 @@ func (o *Orderer) suspect(author int) bool {
 	return b != nil && b.Round >= o.Floor()
 }
 
+func (o *Orderer) suspects() (s Set) {
+	for author := range o.twins {
+		if o.suspect(author) {
+			s = s.With(author)
+		}
+	}
+	return s
+}
+
+// burden returns what v takes of its author's allowance, unless it is free. To a peer a suspect's
+// block may well be a twin, so it counts for as much as it would take of a budget.
+func (o *Orderer) burden(v *vertex) int {
+	if o.suspect(v.Author) {
+		return v.toll()
+	}
+	return v.weight()
+}
+
 // crowded reports whether the allowances could matter.
 func (o *Orderer) crowded() bool {
 	total := 0
+	o.steps += len(o.loose)
 	for _, v := range o.loose {
 		if !v.free {
-			total += v.weight()
+			total += o.burden(v)
 		}
 	}
 	return total > allowance
 }
 
 // chooseParents picks one block of each author in the round before r, and then the late blocks that
-// no block of this signer reaches yet, as far as the allowances go.
+// no block of this signer reaches yet, as far as the allowances go. It names only the first block of a
+// place, and walks in vain a few times for each author at most.
 func (o *Orderer) chooseParents(r uint64) *choice {
 	o.visit++
 	c := &choice{Orderer: o, round: r, stamp: o.visit, used: make([]int, o.group.size())}
+	var late []*vertex
+	o.steps += len(o.loose)
 	for _, v := range o.loose {
 		if v.linked && !v.free {
-			c.used[v.Author] += v.weight()
+			c.used[v.Author] += o.burden(v)
+		}
+		if !v.linked && !v.twin && v.Round < r-1 {
+			late = append(late, v)
 		}
 	}
+	c.addQuorum()
+	slices.SortStableFunc(late, func(a, b *vertex) int { return cmp.Compare(b.Round, a.Round) })
+	// An author's newest block usually brings all its others. If it doesn't fit, the oldest may.
+	heavy := c.addLate(late, Everyone(o.group.size()))
+	slices.Reverse(late)
+	c.addLate(late, heavy)
+	return c
+}
+
+// addQuorum references the blocks of the round before that fit, and more if those are no quorum.
+// Nobody is shut out when the group needs it: an honest signer's history can be heavy too.
+func (c *choice) addQuorum() {
 	var left []*vertex
-	for _, v := range o.peek(r - 1).vertices {
-		if v.accepted && !c.add(v, false) {
+	for _, v := range c.peek(c.round - 1).vertices {
+		if !c.add(v, false) {
 			left = append(left, v)
 		}
 	}
-	// Nobody is shut out when the group needs it: an honest signer's history can be heavy too.
-	for len(c.parents) < o.group.Quorum && len(left) > 0 {
-		v := slices.MinFunc(left, func(a, b *vertex) int { return cmp.Compare(c.price(a), c.price(b)) })
-		left = slices.DeleteFunc(left, func(u *vertex) bool { return u == v })
-		c.strained = c.add(v, true) || c.strained
+	short := min(c.group.Quorum-len(c.parents), len(left))
+	if short <= 0 {
+		return
 	}
-	slices.SortStableFunc(o.loose, func(a, b *vertex) int { return cmp.Compare(b.Round, a.Round) })
-	for _, v := range o.loose {
-		if !v.linked && v.visit != c.stamp && v.Round < r-1 {
-			c.add(v, false)
+	prices := make([]int, c.group.size())
+	for _, v := range left {
+		prices[v.Author] = c.price(v)
+	}
+	slices.SortStableFunc(left, func(a, b *vertex) int { return cmp.Compare(prices[a.Author], prices[b.Author]) })
+	for _, v := range left[:short] {
+		c.add(v, true)
+	}
+	c.strained = true
+}
+
+// addLate references the authors' blocks in turn, each author's until one doesn't fit. It returns the
+// authors for which one didn't.
+func (c *choice) addLate(late []*vertex, authors Set) (heavy Set) {
+	for _, v := range late {
+		if (authors &^ heavy).Has(v.Author) && v.visit != c.stamp && !c.add(v, false) {
+			heavy = heavy.With(v.Author)
 		}
 	}
-	return c
+	return heavy
 }
 
 // add references v if it fits the allowances, or regardless, and reports whether it did.
 func (c *choice) add(v *vertex, regardless bool) bool {
-	taken := slices.ContainsFunc(c.parents, func(p *vertex) bool { return compareRefs(p.Ref, v.Ref) == 0 })
-	if taken || len(c.parents) == parentsPerSigner*c.group.size() {
+	if len(c.parents) == parentsPerSigner*c.group.size() {
 		return false
 	}
 	before := len(c.reached)
@@ -98,6 +145,7 @@ func (c *choice) reach(v *vertex, regardless bool) bool {
 		return true
 	}
 	v.visit, c.reached = c.stamp, append(c.reached, v)
+	c.steps += len(v.parents)
 	cost := c.cost(v)
 	// The first block always fits, whatever its size.
 	if c.used[v.Author] += cost; cost > 0 && c.used[v.Author] > max(allowance, cost) && !regardless {
@@ -120,7 +168,7 @@ func (c *choice) cost(v *vertex) int {
 	if v.Round == c.round-1 && !c.suspect(v.Author) || c.Settled(v.Ref) {
 		return 0
 	}
-	return v.weight()
+	return c.burden(v)
 }
 
 // price ranks the blocks that don't fit: the lightest history first, and suspects last.

@@ -95,13 +95,17 @@ func (w *world) deliver(d delivery) {
 	}
 }
 
-func (w *world) step(i int) {
-	n := w.nodes[i]
-	for e, ok := n.Decide(w.now); ok; e, ok = n.Decide(w.now) {
+func (n *node) decide(now time.Time) {
+	for e, ok := n.Decide(now); ok; e, ok = n.Decide(now) {
 		for _, b := range e.Blocks {
 			n.ordered = append(n.ordered, b.Ref)
 		}
 	}
+}
+
+func (w *world) step(i int) {
+	n := w.nodes[i]
+	n.decide(w.now)
 	if due, ok := n.Due(w.now); ok && !due.After(w.now) {
 		b := n.Propose(w.now, []byte{byte(i)}, nil, true)
 		b.Decoded = n.decoded
