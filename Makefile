@@ -16,7 +16,7 @@ PKGS ?= ./...
 
 # These tests start real clusters. They run after the others, whose simulations take
 # every core, and never from the cache, which doesn't know that they depend on the whole program.
-CLUSTERS := quorate/cmd/quorate quorate/internal/local quorate/test/%
+CLUSTERS := quorate/cmd/quorate quorate/internal/host quorate/internal/local quorate/test/%
 PACKAGES = $(or $(shell go list $(PKGS)),$(error no packages match $(PKGS)))
 go_test = $(if $2,go test $1 $2)
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 
+	"quorate/internal/openfiles"
 	"quorate/internal/tlsid"
 )
 
@@ -34,6 +35,7 @@ func guard(next http.Handler, token string) http.Handler {
 			h.Set("WWW-Authenticate", `Basic realm="Quorate", charset="UTF-8"`)
 			http.Error(w, "Give the admin token as a bearer token, or as the password with any user name.", http.StatusUnauthorized)
 		default:
+			openfiles.Trust(r.Context())
 			next.ServeHTTP(w, r)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quorate/internal/api/wire"
+	"quorate/internal/openfiles"
 	"quorate/internal/request"
 )
 
@@ -46,6 +47,9 @@ func (c *call) authenticate() (wire.Credential, reader, error) {
 	who, err := c.identify(credential)
 	if err == nil && !c.gate.verify(credential, c.charter.Address()) {
 		err = badCredential("the signature doesn't match this key, treasury and expiry")
+	}
+	if err == nil {
+		openfiles.Trust(c.r.Context())
 	}
 	return credential, who, err
 }

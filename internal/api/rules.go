@@ -7,6 +7,7 @@ import (
 	"quorate/internal/api/wire"
 	"quorate/internal/charter"
 	"quorate/internal/codec"
+	"quorate/internal/openfiles"
 	"quorate/internal/request"
 	"quorate/internal/treasury"
 )
@@ -66,6 +67,7 @@ func approve(c *call) error {
 	if approval.Expires.Before(time.Now()) {
 		return request.Errorf(request.CodeInvalidApproval, "approval", "the approval has expired, by this signer's clock")
 	}
+	openfiles.Trust(c.r.Context())
 	ctx, cancel := c.ordering()
 	defer cancel()
 	if err := c.group.Approve(ctx, approval); err != nil {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"quorate/internal/api/wire"
+	"quorate/internal/openfiles"
 	"quorate/internal/request"
 )
 
@@ -48,6 +49,7 @@ func (c *call) batch(key [32]byte, signature [64]byte) (*request.Batch, error) {
 	if err := signed.Verify(c.charter.Address()); err != nil {
 		return nil, err
 	}
+	openfiles.Trust(c.r.Context())
 	return request.Parse(c.charter.Network, key, signature, body)
 }
 

@@ -35,8 +35,9 @@ func (h *host) unlock(c *config.Config, seats []config.Seat) ([]group, error) {
 	return groups, nil
 }
 
-// start enters each group in the table, running or failed.
-func (h *host) start(groups []group) {
+// start enters some of a configuration's groups in the table, running or failed.
+func (h *host) start(all *config.Config, groups []group) {
+	calls := h.ledgerCalls(all)
 	var starting errgroup.Group
 	starting.SetLimit(parallelGroups)
 	for _, g := range groups {
@@ -47,7 +48,7 @@ func (h *host) start(groups []group) {
 			Dir:       h.config.Folder(g.seat),
 			Network:   h.network,
 			Endpoints: g.seat.Endpoints,
-			Ledger:    h.ledger(g.seat.Ledger).Treasury(g.seat.Charter.Wallet().Script()),
+			Ledger:    h.ledger(g.seat.Ledger, calls).Treasury(g.seat.Charter.Wallet().Script()),
 			Cache:     h.cache,
 			Log:       h.log.With("treasury", g.seat.Name),
 		}
@@ -119,6 +120,10 @@ func (h *host) reload(configFile, data string) error {
 	if c.Data != h.config.Data {
 		return errors.New("the data folder changes only with a restart")
 	}
+	files, err := divideFiles(c)
+	if err != nil {
+		return err
+	}
 	var kept, dropped []group
 	added := slices.Clone(c.Seats)
 	for _, g := range h.groups.all() {
@@ -141,7 +146,9 @@ func (h *host) reload(configFile, data string) error {
 		g.signer.SetEndpoints(g.seat.Endpoints)
 		h.groups.put(g)
 	}
-	h.start(fresh)
+	h.files = files
+	h.web.api.Resize(files.API)
+	h.start(c, fresh)
 	h.log.Info("reloaded", "kept", len(kept), "started", len(fresh), "stopped", len(dropped))
 	return nil
 }

@@ -20,6 +20,7 @@ import (
 	"quorate/internal/directory"
 	"quorate/internal/keys"
 	"quorate/internal/ledger/remote"
+	"quorate/internal/openfiles"
 	"quorate/internal/peer"
 	"quorate/internal/store"
 	"quorate/internal/tlsid"
@@ -30,6 +31,8 @@ type host struct {
 	config     *config.Config // as at the start; a reload changes only the groups
 	log        *slog.Logger
 	lock       *keys.Lock
+	files      openfiles.Signer
+	web        *web
 	network    *peer.Network
 	cache      *store.Cache
 	ledgers    map[string]*remote.Client
@@ -56,24 +59,26 @@ func Run(ctx context.Context, configFile, data string) (err error) {
 	if err != nil {
 		return err
 	}
+	if h.files, err = divideFiles(c); err != nil {
+		return err
+	}
 	tuneRuntime(c)
-	web, err := h.listen()
-	if err != nil {
+	if h.web, err = h.listen(); err != nil {
 		return err
 	}
 	if h.network, err = peer.Listen(c.PeerListen, h.log); err != nil {
-		web.close()
+		h.web.close()
 		return fmt.Errorf("peer.listen: %w", err)
 	}
 	h.cache = store.NewCache(c.CacheBytes, max(1, len(first)))
 	defer func() {
-		web.close() // first, so that clients fail over at once
+		h.web.close() // first, so that clients fail over at once
 		err = errors.Join(err, h.stop(h.groups.all()), h.network.Close())
 		h.cache.Close()
 		h.log.Info("stopped")
 	}()
-	h.start(first)
-	web.serve()
+	h.start(c, first)
+	h.web.serve()
 	h.log.Info("serving", "groups", len(first), "peer", c.PeerListen, "api", c.API.Address, "admin", c.Admin.Address)
 
 	for {
@@ -83,7 +88,7 @@ func Run(ctx context.Context, configFile, data string) (err error) {
 		select {
 		case <-ctx.Done():
 			return nil
-		case err := <-web.failed:
+		case err := <-h.web.failed:
 			return err
 		case <-h.ended:
 			h.reap()
@@ -95,11 +100,30 @@ func Run(ctx context.Context, configFile, data string) (err error) {
 	}
 }
 
+// divideFiles shares the process's limit on open files out for the groups of c.
+func divideFiles(c *config.Config) (openfiles.Signer, error) {
+	peers := 0
+	for _, seat := range c.Seats {
+		peers += seat.Charter.Size() - 1
+	}
+	return openfiles.ForSigner(openfiles.Limit(), len(c.Seats), peers)
+}
+
+// ledgerCalls returns how many connections each of c's ledger nodes gets for calls. Each has its
+// own, so that one that hangs holds up no other.
+func (h *host) ledgerCalls(c *config.Config) int {
+	nodes := map[string]bool{}
+	for _, seat := range c.Seats {
+		nodes[seat.Ledger.Address] = true
+	}
+	return max(1, h.files.LedgerCalls/max(1, len(nodes)))
+}
+
 // ledger returns the client of a ledger node, which its treasuries share.
-func (h *host) ledger(e directory.Endpoint) *remote.Client {
+func (h *host) ledger(e directory.Endpoint, calls int) *remote.Client {
 	id := e.Address + " " + string(e.Key)
 	if h.ledgers[id] == nil {
-		h.ledgers[id] = remote.New(e.Address, e.Key)
+		h.ledgers[id] = remote.New(e.Address, e.Key).WithCallLimit(calls)
 	}
 	return h.ledgers[id]
 }

@@ -5,14 +5,17 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"quorate/internal/admin"
 	"quorate/internal/api"
 	"quorate/internal/config"
+	"quorate/internal/openfiles"
 	"quorate/internal/tlsid"
 )
 
@@ -22,16 +25,18 @@ import (
 type web struct {
 	servers   []*http.Server
 	listeners []net.Listener
+	api       *openfiles.Listener
 	failed    chan error
 }
 
 func (h *host) listen() (*web, error) {
 	w := &web{failed: make(chan error, 2)}
-	if err := h.addServer(w, h.config.API, api.Handler(h.findGroup)); err != nil {
+	var err error
+	if w.api, err = h.addServer(w, h.config.API, h.files.API, api.Handler(h.findGroup)); err != nil {
 		return nil, fmt.Errorf("api.listen: %w", err)
 	}
 	if h.config.Admin.Address != "" {
-		if err := h.addServer(w, h.config.Admin, admin.Handler(h.adminGroups, h.config.AdminToken)); err != nil {
+		if _, err := h.addServer(w, h.config.Admin, h.files.Admin, admin.Handler(h.adminGroups, h.config.AdminToken)); err != nil {
 			w.close()
 			return nil, fmt.Errorf("admin.listen: %w", err)
 		}
@@ -39,23 +44,41 @@ func (h *host) listen() (*web, error) {
 	return w, nil
 }
 
-func (h *host) addServer(w *web, c config.Listener, handler http.Handler) error {
-	listener, err := net.Listen("tcp", c.Address)
+func (h *host) addServer(w *web, c config.Listener, room openfiles.Room, handler http.Handler) (*openfiles.Listener, error) {
+	tcp, err := net.Listen("tcp", c.Address)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	bounded := openfiles.Listen(tcp, room, h.log)
+	var listener net.Listener = bounded
 	if c.TLS {
 		listener = tls.NewListener(listener, h.serverTLS(c.Certificate))
 	}
 	// No read or write timeout: event streams are endless, and the handlers set their own deadlines.
-	w.listeners, w.servers = append(w.listeners, listener), append(w.servers, &http.Server{
+	server := &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
-		ErrorLog:          slog.NewLogLogger(h.log.Handler(), slog.LevelWarn),
-	})
-	return nil
+		ErrorLog:          log.New(serverLog{h.log}, "", 0),
+	}
+	openfiles.Watch(server)
+	w.listeners, w.servers = append(w.listeners, listener), append(w.servers, server)
+	return bounded, nil
+}
+
+// serverLog takes an HTTP server's complaints. Anyone can fail a handshake, so that is no warning:
+// a flood would fill the disk with them.
+type serverLog struct{ *slog.Logger }
+
+func (l serverLog) Write(line []byte) (int, error) {
+	text := strings.TrimSpace(string(line))
+	if strings.HasPrefix(text, "http: TLS handshake error") {
+		l.Debug(text)
+	} else {
+		l.Warn(text)
+	}
+	return len(line), nil
 }
 
 // serverTLS proves an identity key to the clients that ask for one by name, as

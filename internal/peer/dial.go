@@ -73,7 +73,13 @@ func (d *dialer) linked() bool {
 
 func (d *dialer) attempt() {
 	n, began, timeout := d.net, d.net.now, hastyTimeout
-	if d.attempts == 0 || n.now >= d.patientAt {
+	spare := d.attempts > 0
+	if spare && n.spareDials == 0 {
+		return
+	} else if spare {
+		n.spareDials--
+	}
+	if !spare || n.now >= d.patientAt {
 		timeout, d.patientAt = patientTimeout, n.now+patientTicks
 	}
 	d.attempts, d.nextAt = d.attempts+1, n.now+overlapTicks
@@ -89,6 +95,8 @@ func (d *dialer) finish(l *link, err error, took int) {
 	d.attempts, d.err = d.attempts-1, err
 	if d.attempts == 0 {
 		d.nextAt = min(d.nextAt, d.net.now+1)
+	} else {
+		d.net.spareDials++
 	}
 	if err != nil {
 		if isRefusal(err) {

@@ -25,6 +25,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/openfiles"
 	"quorate/internal/tlsid"
 )
 
@@ -38,9 +39,6 @@ const (
 	idleTicks      = 300 // a bulk link without messages for this long is closed
 	reportTicks    = 20  // a problem is logged once it has lasted this long, since peers start unevenly
 )
-
-// maxStrangers bounds the accepted connections that have yet to finish their handshake.
-const maxStrangers = 256
 
 type key [ed25519.PublicKeySize]byte
 
@@ -56,7 +54,7 @@ type instance [16]byte
 // One mutex guards all that changes in it and in its groups, routes, links and dialers. It is never
 // held during network I/O or a call to a [Handler].
 type Network struct {
-	listener net.Listener
+	listener *openfiles.Listener
 	log      *slog.Logger
 	version  uint32
 	instance instance
@@ -66,13 +64,13 @@ type Network struct {
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 
-	mu        sync.Mutex
-	now       int    // in ticks
-	joined    uint32 // groups so far
-	routes    map[pair][]*route
-	links     map[pair][]*link // oldest first
-	dialers   map[target]*dialer
-	strangers []net.Conn // oldest first
+	mu         sync.Mutex
+	now        int    // in ticks
+	joined     uint32 // groups so far
+	routes     map[pair][]*route
+	links      map[pair][]*link // oldest first
+	dialers    map[target]*dialer
+	spareDials int // how many more attempts may overlap an earlier one to their target
 }
 
 // Listen opens the port that all groups of the process share. The log may be nil.
@@ -88,8 +86,10 @@ func listen(addr string, log *slog.Logger, version uint32) (*Network, error) {
 	if log == nil {
 		log = slog.New(slog.DiscardHandler)
 	}
+	shares := openfiles.ForPeers(openfiles.Limit())
 	n := &Network{
-		listener: listener, log: log, version: version,
+		listener: openfiles.Listen(listener, openfiles.Room{Strangers: shares.Handshakes}, log),
+		log:      log, version: version, spareDials: shares.SpareDials,
 		routes: map[pair][]*route{}, links: map[pair][]*link{}, dialers: map[target]*dialer{},
 	}
 	_, _ = rand.Read(n.instance[:]) // it never fails
@@ -129,28 +129,21 @@ func (n *Network) acceptAll() {
 			}
 			continue
 		}
-		n.mu.Lock()
-		// The oldest gives way, so that idle connections can't lock a real peer out.
-		if n.strangers = append(n.strangers, conn); len(n.strangers) > maxStrangers {
-			_ = n.strangers[0].Close()
-			n.strangers = n.strangers[1:]
-		}
-		n.mu.Unlock()
 		n.running.Go(func() { n.accept(conn) })
 	}
 }
 
 func (n *Network) accept(conn net.Conn) {
 	l, err := n.answer(conn)
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.strangers = without(n.strangers, conn)
 	if err != nil {
 		// The side that dials reports the reason. Here anyone could fill the log.
 		n.log.Debug("turned a connection away", "from", conn.RemoteAddr(), "error", err)
 		_ = conn.Close()
 		return
 	}
+	openfiles.Release(conn) // start bounds the links of a pair
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	l.start()
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"quorate/internal/charter"
 	"quorate/internal/charter/chartertest"
+	"quorate/internal/openfiles"
 	"quorate/internal/tlsid"
 )
 
@@ -242,20 +243,53 @@ func TestConnectionsAreBounded(t *testing.T) {
 	t.Parallel()
 	x := newHost(t)
 	a := x.join(t, treasury(0), 0, "")
-	for range maxStrangers + 20 {
+	const room = 256
+	x.listener.Resize(openfiles.Room{Strangers: room})
+	var strangers []net.Conn
+	for range room + 20 {
 		conn, err := net.Dial("tcp", x.Addr())
 		check(t, err)
 		t.Cleanup(func() { _ = conn.Close() })
+		strangers = append(strangers, conn)
 	}
+	for _, conn := range strangers[:20] {
+		_, _ = io.Copy(io.Discard, conn)
+	}
+	eventually(t, "they are dropped for want of room", func() bool { return x.timesLogged("too many connections") == 1 })
 	for i := range 20 {
 		l := dialAsMember(t, x)
 		_, err := l.conn.Write(hello{Version: protocolVersion, Instance: instance{byte(i)}}.encode())
 		check(t, err)
 	}
 	talk(t, a, newHost(t).join(t, treasury(0), 1, x.Addr()), "through the crowd")
-	if strangers := x.inspect(func() int { return len(x.strangers) }); strangers > maxStrangers || x.linkCount() > int(lanes)+spareLinks {
-		t.Errorf("%d strangers and %d links", strangers, x.linkCount())
+	if x.linkCount() > int(lanes)+spareLinks {
+		t.Errorf("%d links", x.linkCount())
 	}
+}
+
+func TestDialsToASilentPeerAreBounded(t *testing.T) {
+	t.Parallel()
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	const spare = 2
+	x := newHost(t)
+	x.inspect(func() int { x.spareDials = spare; return 0 })
+	x.join(t, treasury(0), 0, silent.Addr().String())
+	most := 0
+	for range 2 * spare * overlapTicks {
+		x.awaitTicks(t, 1)
+		most = max(most, x.inspect(func() (attempts int) {
+			for _, d := range x.dialers {
+				attempts += d.attempts
+			}
+			return attempts
+		}))
+	}
+	if most != 1+spare {
+		t.Errorf("%d attempts at once", most)
+	}
+	check(t, silent.Close())
+	eventually(t, "the spare dials are back", func() bool { return x.inspect(func() int { return x.spareDials }) == spare })
 }
 
 func FuzzFrames(f *testing.F) {

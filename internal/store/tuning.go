@@ -10,11 +10,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"quorate/internal/openfiles"
 )
 
-// Cache is the memory that the folders of one process share.
+// Cache is the memory and the open tables that the folders of one process share.
 type Cache struct {
 	blocks   *pebble.Cache
+	tables   *pebble.FileCache
 	memtable int64
 }
 
@@ -26,18 +29,23 @@ func NewCache(size int64, groups int) *Cache {
 	// A restart replays about one memtable, and a stall lasts as long as it takes to flush one.
 	memtable := min(max(size/(4*n), 256<<10), 8<<20)
 	// Pebble charges each store's two memtables to the cache.
-	return &Cache{pebble.NewCache(size + 2*n*memtable), memtable}
+	blocks := pebble.NewCache(size + 2*n*memtable)
+	return &Cache{blocks, pebble.NewFileCache(int(min(n, 4)), openfiles.Tables(openfiles.Limit())), memtable}
 }
 
 // Close frees the cache once the folders that use it are closed.
-func (c *Cache) Close() { c.blocks.Unref() }
+func (c *Cache) Close() {
+	c.tables.Unref()
+	c.blocks.Unref()
+}
 
 func pebbleOptions(o Options, b *breaker) *pebble.Options {
 	options := &pebble.Options{
-		FS:     shield{o.FS, b},
-		Cache:  o.Cache.blocks,
-		Merger: tallyMerger,
-		Logger: pebbleLogger{o.Log, b},
+		FS:        shield{o.FS, b},
+		Cache:     o.Cache.blocks,
+		FileCache: o.Cache.tables,
+		Merger:    tallyMerger,
+		Logger:    pebbleLogger{o.Log, b},
 		// Named, so that a newer Pebble doesn't change the format unasked.
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 
@@ -51,7 +59,6 @@ func pebbleOptions(o Options, b *breaker) *pebble.Options {
 		// A backlog slows reads, and that slows intake.
 		L0StopWritesThreshold: 1000,
 		MaxManifestFileSize:   4 << 20,
-		MaxOpenFiles:          4096,
 
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = b.trip(damage("%s: %v", info.Path, info.Details)) },
@@ -67,7 +74,6 @@ func pebbleOptions(o Options, b *breaker) *pebble.Options {
 	// Most of the data is hashes and scripts, and the core is scarcer than the disk.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Experimental.ReadSamplingMultiplier = -1 // reads start no compactions
-	options.Experimental.FileCacheShards = 1
 	options.Experimental.CompactionScheduler = new(oneCompaction)
 	return options
 }

@@ -19,6 +19,7 @@ import (
 	"quorate/internal/codec"
 	"quorate/internal/ledger"
 	"quorate/internal/ledger/protocol"
+	"quorate/internal/openfiles"
 	"quorate/internal/tlsid"
 )
 
@@ -35,6 +36,11 @@ var errForbidden = errors.New("beyond loopback, only a ledger node's key or a fa
 // Serve answers calls on listener, which it closes, until ctx ends or the node closes. It returns
 // an error if the node or the listener failed.
 func (n *Node) Serve(ctx context.Context, listener net.Listener) error {
+	room, err := openfiles.ForLedger(openfiles.Limit())
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	listener = openfiles.Listen(listener, room, n.Log)
 	loopback := tlsid.IsLoopback(listener.Addr().String())
 	if n.Key != nil {
 		config := tlsid.Server(n.Key)
@@ -47,10 +53,12 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler:           n.handler(loopback),
 		ReadHeaderTimeout: ioTimeout,
+		MaxHeaderBytes:    16 << 10,
 		IdleTimeout:       2 * ioTimeout,
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
 		BaseContext:       func(net.Listener) context.Context { return n.ctx },
 	}
+	openfiles.Watch(server)
 	failed := make(chan error, 1)
 	var serving sync.WaitGroup
 	serving.Go(func() { failed <- server.Serve(listener) })
@@ -75,6 +83,10 @@ func (n *Node) handler(loopback bool) http.Handler {
 			c := &call{Request: r, writer: w, control: http.NewResponseController(w)}
 			err := n.address(c)
 			if err == nil {
+				// A ledger is public, so a whole call is all that a client can show. decode trusts the rest.
+				if r.ContentLength == 0 {
+					openfiles.Trust(r.Context())
+				}
 				err = serve(c)
 			}
 			c.finish(err)
@@ -221,6 +233,7 @@ func (c *call) decode(read func(*codec.Reader)) error {
 		return err
 	}
 	_ = c.control.SetReadDeadline(time.Time{})
+	openfiles.Trust(c.Context())
 	r := codec.NewReader(body)
 	if read(r); r.Close() != nil {
 		return refusal("body: " + r.Err().Error())

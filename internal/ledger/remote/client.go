@@ -32,6 +32,7 @@ type Client struct {
 	endpoint  string
 	key       ed25519.PublicKey
 	transport *http.Transport
+	streams   *http.Transport // the same, unless calls are limited
 }
 
 // New returns a client of the node at endpoint, a host and port, which must prove that it holds
@@ -48,7 +49,7 @@ func New(endpoint string, key ed25519.PublicKey) *Client {
 	if key != nil {
 		transport.TLSClientConfig = tlsid.Client(key)
 	}
-	return &Client{endpoint: endpoint, key: key, transport: transport}
+	return &Client{endpoint: endpoint, key: key, transport: transport, streams: transport}
 }
 
 // WithCredential returns a new client of the same node, which proves that it holds identity.
@@ -61,11 +62,19 @@ func (c *Client) WithCredential(identity ed25519.PrivateKey) *Client {
 	return proving
 }
 
+// WithCallLimit returns a new client of the same node, which keeps at most n connections for
+// calls; more calls wait their turn. Feeds and listings don't count, since they last.
+func (c *Client) WithCallLimit(n int) *Client {
+	limited := &Client{endpoint: c.endpoint, key: c.key, transport: c.transport.Clone(), streams: c.transport.Clone()}
+	limited.transport.MaxConnsPerHost, limited.streams.DisableKeepAlives = n, true
+	return limited
+}
+
 // Close drops the connections that no call is using.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
 // open makes a call, a POST if it has a body, and returns the answer whatever its status.
-func (c *Client) open(ctx context.Context, script []byte, call string, body []byte) (*http.Response, error) {
+func (c *Client) open(ctx context.Context, via *http.Transport, script []byte, call string, body []byte) (*http.Response, error) {
 	scheme, method := "https://", http.MethodGet
 	if c.key == nil {
 		if !tlsid.IsLoopback(c.endpoint) {
@@ -82,7 +91,7 @@ func (c *Client) open(ctx context.Context, script []byte, call string, body []by
 		return nil, err
 	}
 	req.Header["Idempotency-Key"] = nil // not sent: it lets net/http resend when a kept connection is dead
-	return c.transport.RoundTrip(req)
+	return via.RoundTrip(req)
 }
 
 // succeeded turns an answer's status into an error.
@@ -99,7 +108,7 @@ func succeeded(answer *http.Response) error {
 
 // call makes a call and returns its whole answer.
 func (c *Client) call(ctx context.Context, script []byte, call string, body []byte) ([]byte, error) {
-	answer, err := c.open(ctx, script, call, body)
+	answer, err := c.open(ctx, c.transport, script, call, body)
 	if err != nil {
 		return nil, c.wrap(err)
 	}
@@ -122,7 +131,7 @@ func (c *Client) stream(
 	silence := time.AfterFunc(patience, func() { cancel(fmt.Errorf("the node was silent for %v", patience)) })
 	defer silence.Stop()
 
-	answer, err := c.open(ctx, script, call, nil)
+	answer, err := c.open(ctx, c.streams, script, call, nil)
 	if err != nil {
 		return c.wrap(err)
 	}

@@ -1,10 +1,16 @@
 package remote
 
 import (
+	"context"
+	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/ledger"
@@ -35,5 +41,35 @@ func TestFollowGivesUpOnAFaultyNode(t *testing.T) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 		server.Close()
+	}
+}
+
+func TestCallsToAHungNodeShareAFewConnections(t *testing.T) {
+	const limit, calls = 3, 20
+	var connections atomic.Int64
+	arrived, answer := make(chan struct{}, calls), make(chan struct{})
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, protocol.Totals) {
+			arrived <- struct{}{}
+			<-answer
+			_, _ = w.Write([]byte("{}"))
+		}
+	}))
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { connections.Add(1); return ctx }
+	server.Start()
+	defer server.Close()
+
+	l := New(server.Listener.Addr().String(), nil).WithCallLimit(limit).Treasury(nil)
+	var calling errgroup.Group
+	for range calls {
+		calling.Go(func() error { _, err := l.Head(t.Context()); return err })
+	}
+	for range limit {
+		<-arrived
+	}
+	streamErr := l.Coins(t.Context(), 0, nil) // a stream does not queue behind them
+	close(answer)
+	if err := errors.Join(streamErr, calling.Wait()); err != nil || connections.Load() != limit+1 {
+		t.Errorf("%d connections, %v", connections.Load(), err)
 	}
 }

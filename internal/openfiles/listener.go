@@ -1,0 +1,179 @@
+package openfiles
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// turnover is the least time, on average, between the drops of two strangers. Newcomers wait in
+// the kernel's backlog meanwhile. So a flood can't spin the processor, or push a client out before
+// it could speak, and a full backlog of 4,096 still clears in half a second.
+const turnover = 125 * time.Microsecond
+
+// Listener is a TCP listener that keeps its connections within a [Room]. It turns no newcomer
+// away, which would let idle connections lock everyone out. It drops another instead.
+//
+// A connection is a stranger until [Trust] is called for it. Strangers displace only strangers.
+// Among the known, an idle connection goes before any that has a call in progress.
+type Listener struct {
+	net.Listener
+	log *slog.Logger
+
+	mu                    sync.Mutex // guards the rest, and each connection's place
+	room                  Room
+	strangers, idle, busy crowd
+	warnedAt              time.Time
+}
+
+// conn is an accepted connection. It is in a crowd until it is closed or released.
+type conn struct {
+	*net.TCPConn
+	listener *Listener
+	source   int
+	accepted time.Time
+	crowd    *crowd
+	place    *list.Element
+}
+
+// Listen wraps a TCP listener. TLS goes on top of the result.
+func Listen(tcp net.Listener, room Room, log *slog.Logger) *Listener {
+	return &Listener{Listener: tcp, room: room, log: log}
+}
+
+// Accept returns the next connection, once it has made room for it.
+func (l *Listener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{TCPConn: accepted.(*net.TCPConn), listener: l, source: sourceOf(accepted.RemoteAddr().(*net.TCPAddr))}
+	for !l.admit(c) {
+		time.Sleep(time.Millisecond)
+	}
+	return c, nil
+}
+
+// admit reports false if the stranger that must give way has not yet had its chance.
+func (l *Listener) admit(c *conn) bool {
+	l.mu.Lock()
+	c.accepted = time.Now()
+	chance := turnover * time.Duration(l.room.Strangers)
+	if l.strangers.size >= l.room.Strangers && c.accepted.Sub(l.strangers.next().accepted) < chance {
+		l.mu.Unlock()
+		return false
+	}
+	l.strangers.add(c)
+	l.trimAndUnlock()
+	return true
+}
+
+// Resize changes the room, and drops the connections that no longer fit.
+func (l *Listener) Resize(room Room) {
+	l.mu.Lock()
+	l.room = room
+	l.trimAndUnlock()
+}
+
+// trimAndUnlock drops what is beyond the room. Closing waits for readers, so it is done unlocked.
+func (l *Listener) trimAndUnlock() {
+	var dropped []*conn
+	for cr := l.overfull(); cr != nil; cr = l.overfull() {
+		victim := cr.next()
+		victim.leave()
+		dropped = append(dropped, victim)
+	}
+	warn := len(dropped) > 0 && time.Since(l.warnedAt) > time.Minute
+	if warn {
+		l.warnedAt = time.Now()
+	}
+	strangers, known := l.strangers.size, l.idle.size+l.busy.size
+	l.mu.Unlock()
+
+	for _, c := range dropped {
+		_ = c.TCPConn.Close()
+	}
+	if warn {
+		l.log.Warn("too many connections; dropping some", "port", l.Addr(), "from", dropped[0].RemoteAddr(), "strangers", strangers, "known", known)
+	}
+}
+
+// overfull returns the crowd that must lose a connection, or nil.
+func (l *Listener) overfull() *crowd {
+	switch {
+	case l.strangers.size > l.room.Strangers:
+		return &l.strangers
+	case l.idle.size+l.busy.size <= l.room.Known:
+		return nil
+	case l.idle.size > 0:
+		return &l.idle
+	}
+	return &l.busy
+}
+
+// Release stops counting a connection that a Listener returned. The caller bounds it from now on.
+func Release(accepted net.Conn) {
+	c := accepted.(*conn)
+	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
+	c.leave()
+}
+
+func (c *conn) Close() error {
+	Release(c)
+	return c.TCPConn.Close()
+}
+
+type connKey struct{}
+
+// Watch lets the handlers of a server that uses a [Listener] call [Trust], and tells the listener
+// when their calls end.
+func Watch(server *http.Server) {
+	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, underlying(c))
+	}
+	server.ConnState = func(c net.Conn, state http.ConnState) {
+		if state == http.StateIdle || state == http.StateActive {
+			underlying(c).rest()
+		}
+	}
+}
+
+func underlying(c net.Conn) *conn {
+	if secure, ok := c.(*tls.Conn); ok {
+		c = secure.NetConn()
+	}
+	return c.(*conn)
+}
+
+// rest makes a known connection the last of the idle ones to be dropped.
+func (c *conn) rest() {
+	l := c.listener
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c.crowd == &l.idle || c.crowd == &l.busy {
+		c.leave()
+		l.idle.add(c)
+	}
+}
+
+// Trust says that the HTTP call with this context has proved who sent it. Its connection is known
+// from now on, and busy until the call ends. It does nothing under a server that is not watched.
+func Trust(ctx context.Context) {
+	c, ok := ctx.Value(connKey{}).(*conn)
+	if !ok {
+		return
+	}
+	l := c.listener
+	l.mu.Lock()
+	if c.crowd != nil {
+		c.leave()
+		l.busy.add(c)
+	}
+	l.trimAndUnlock()
+}
