@@ -101,14 +101,17 @@ func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
 	lifetime := cmd.Flags().Duration("expires", 24*time.Hour, "how long this approval waits for the others")
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the change, but don't approve it")
 	return withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) error {
-		if *lifetime <= 0 {
-			return usageError("--expires must be positive")
+		if *lifetime <= 0 || *lifetime > charter.MaxApprovalLife {
+			return usageError("--expires must be positive, and at most %dh", charter.MaxApprovalLife/time.Hour)
 		}
 		_, now, err := readRules(ctx, s)
 		if err != nil {
 			return err
 		}
 		change, err := choose(s, now, args)
+		if err == nil && change.Policy != nil {
+			err = change.Policy.CheckNames(now.Policy, &s.Charter().Policy)
+		}
 		if err != nil {
 			return err
 		}
@@ -140,7 +143,8 @@ func submitApproval(ctx context.Context, s session, approval *charter.Approval) 
 	}
 	pending, _ := after.Find(review.Digest(approval.Change))
 	if !slices.Contains(pending.ApprovedBy, s.Charter().Members[approval.Member].Name) {
-		return after, errors.New("the approval did not count: another change took effect first, or it expired by the group's clock; see 'quorate rules show'")
+		return after, errors.New("the approval did not count: another change took effect first, it is out of date by the group's clock, " +
+			"or it lists a key that once had another name; see 'quorate rules show'")
 	}
 	return after, nil
 }

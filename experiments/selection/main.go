@@ -3,10 +3,13 @@
 //
 //	QUORATE_DATA=folder go run ./experiments/selection         # replays moneypot.csv
 //	go run ./experiments/selection -coins 1000000 -payments 7200000
+//	QUORATE_DATA=folder go run ./experiments/selection -spikes 200
 //
 // The row "treasury" is the real one, with its admission and upkeep. The other rules run on a plain
 // pool in memory, in which change can be spent at once and a transaction takes any number of inputs.
 // All pay 2 satoshis a vbyte from a 5-of-7 wallet, and none spends a coin at a loss.
+//
+// With -spikes, only the treasury runs, and its fee rate moves between 2 and that peak.
 package main
 
 import (
@@ -16,6 +19,7 @@ import (
 	"fmt"
 	"iter"
 	"log"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,21 +37,33 @@ import (
 type scenario struct {
 	opening  iter.Seq[bitcoin.Amount]
 	events   iter.Seq[bitcoin.Amount]
-	perEpoch int // withdrawals; 0 lets each one confirm before the next
+	perEpoch int     // withdrawals; 0 lets each one confirm before the next
+	peak     float64 // the highest fee rate
 }
 
 type result struct {
 	payments, inputs, coins uint64
 	fees                    bitcoin.Amount
 	value, small            bitcoin.Amount // of the pool, and of its coins below smallCoin
+	left                    bitcoin.Amount // what spending the pool would lose of its value, at 2 satoshis a vbyte
 }
+
+// rate returns the fee rate for the nth withdrawal. In a fifth of each 1,000, it climbs from 2 to
+// the peak and falls back.
+func (s scenario) rate(n int) bitcoin.Amount {
+	nearness := max(1-math.Abs(float64(n%1000-500))/100, 0)
+	return bitcoin.Amount(2 * math.Pow(s.peak/2, nearness))
+}
+
+// inputFee is for spending one coin at 2 satoshis a vbyte.
+const inputFee = 388
 
 // smallCoin is a tenth-percentile withdrawal. A smaller coin pays for hardly anything by itself.
 const smallCoin = 100_000
 
 // count notes that a coin has joined the pool, or with a sign of -1 that it has left.
 func (r *result) count(coin, sign bitcoin.Amount) {
-	r.coins += uint64(sign)
+	r.coins, r.left = r.coins+uint64(sign), r.left+sign*min(coin, inputFee)
 	if r.value += sign * coin; coin < smallCoin {
 		r.small += sign * coin
 	}
@@ -56,6 +72,7 @@ func (r *result) count(coin, sign bitcoin.Amount) {
 func main() {
 	coins := flag.Int("coins", 0, "generate traffic like MoneyPot's on a pool of this many coins")
 	payments := flag.Int("payments", 1_000_000, "how many payments to generate")
+	peak := flag.Float64("spikes", 2, "the fee rate's peak")
 	flag.Parse()
 	s := generated(*coins, *payments)
 	if *coins == 0 {
@@ -63,6 +80,10 @@ func main() {
 		if s, err = moneyPot(os.Getenv("QUORATE_DATA")); err != nil {
 			log.Fatal(err)
 		}
+	}
+	s.peak = *peak
+	if s.peak != 2 {
+		rivals = nil
 	}
 	names, results := []string{"treasury"}, make([]result, 1+len(rivals))
 	var running sync.WaitGroup
@@ -73,9 +94,9 @@ func main() {
 	running.Wait()
 
 	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
-	table := "rule\tpaid\tfees\tinputs a payment\tfinal coins\tvalue in small coins\t\n"
+	table := "rule\tpaid\tfees\twith the pool spent\tinputs a payment\tfinal coins\tvalue in small coins\t\n"
 	for i, r := range results {
-		table += fmt.Sprintf("%s\t%d\t%d\t%.3f\t%d\t%.2f%%\t\n", names[i], r.payments, r.fees,
+		table += fmt.Sprintf("%s\t%d\t%d\t%d\t%.3f\t%d\t%.2f%%\t\n", names[i], r.payments, r.fees, r.fees+r.left,
 			float64(r.inputs)/float64(r.payments), r.coins, 100*float64(r.small)/float64(r.value))
 	}
 	if _, err := out.Write([]byte(table)); errors.Join(err, out.Flush()) != nil {
@@ -140,6 +161,7 @@ func runTreasury(s scenario) (r result) {
 			continue
 		}
 		n++
+		w.FeeRate = s.rate(n)
 		w.Withdraw(strconv.Itoa(n), -amount)
 		if s.perEpoch == 0 {
 			w.Settle(10_000)

@@ -376,7 +376,7 @@ components:
     Policy:
       type: object
       description: A limit of 0 means none.
-      required: [requesters, max_amount, volume_limit, volume_window_ms, allow, deny, min_fee_rate, max_fee_rate]
+      required: [requesters, max_amount, min_amount, volume_limit, volume_window_ms, allow, deny, min_fee_rate, max_fee_rate]
       properties:
         requesters:
           type: array
@@ -387,6 +387,7 @@ components:
               name: { type: string }
               key: { type: string }
         max_amount: { type: integer, format: int64 }
+        min_amount: { type: integer, format: int64 }
         volume_limit: { type: integer, format: int64 }
         volume_window_ms: { type: integer, format: int64 }
         allow: { type: array, items: { type: string }, description: "Unless empty, the only addresses that may be paid." }

@@ -34,7 +34,8 @@ func policyOf(p *charter.Policy) *wire.Policy {
 		return nil
 	}
 	out := &wire.Policy{
-		MaxAmount: int64(p.MaxAmount), VolumeLimit: int64(p.VolumeLimit), VolumeWindowMS: p.VolumeWindow.Milliseconds(),
+		MaxAmount: int64(p.MaxAmount), MinAmount: int64(p.MinAmount),
+		VolumeLimit: int64(p.VolumeLimit), VolumeWindowMS: p.VolumeWindow.Milliseconds(),
 		Allow: p.Allow, Deny: p.Deny, MinFeeRate: int64(p.MinFeeRate), MaxFeeRate: int64(p.MaxFeeRate),
 	}
 	for _, r := range p.Requesters {

@@ -21,7 +21,10 @@ func public(label string) ed25519.PublicKey {
 	return chartertest.Key(label).Public().(ed25519.PublicKey)
 }
 
-// everyField gives each optional field a value.
+// laterFields gives a value to those that the first release lacks.
+func laterFields(c *charter.Charter) { c.Policy.MinAmount = 1000 }
+
+// everyField gives each of the first release's optional fields a value.
 func everyField(c *charter.Charter) {
 	c.Policy.MaxAmount, c.Policy.VolumeLimit, c.Policy.VolumeWindow = 5000, 90000, 24*time.Hour
 	c.Policy.MinFeeRate, c.Policy.MaxFeeRate = 2, 80
@@ -71,6 +74,7 @@ func TestFingerprintCoversEveryField(t *testing.T) {
 		func(c *charter.Charter) { c.Policy.Requesters[0].Name = "other" },
 		func(c *charter.Charter) { c.Policy.Requesters[0].Key = public("other") },
 		func(c *charter.Charter) { c.Policy.MaxAmount++ },
+		laterFields,
 		func(c *charter.Charter) { c.Policy.VolumeLimit++ },
 		func(c *charter.Charter) { c.Policy.VolumeWindow += time.Second },
 		func(c *charter.Charter) { c.Policy.MinFeeRate++ },
@@ -98,7 +102,7 @@ func TestFingerprintIsStable(t *testing.T) {
 }
 
 func TestFilesRoundTrip(t *testing.T) {
-	c := chartertest.New(5, 7, everyField).Charter
+	c := chartertest.New(5, 7, everyField, laterFields).Charter
 	path := filepath.Join(t.TempDir(), "file.toml")
 	must(t, c.Save(path))
 	loaded, err := charter.Load(path)
@@ -122,6 +126,42 @@ func TestFilesRoundTrip(t *testing.T) {
 		must(t, err)
 		if !reflect.DeepEqual(got, card) {
 			t.Errorf("card %+v, want %+v", got, card)
+		}
+	}
+}
+
+func TestPolicyRoundTrips(t *testing.T) {
+	for _, c := range []*charter.Charter{chartertest.New(5, 7, everyField).Charter, chartertest.New(5, 7, everyField, laterFields).Charter} {
+		r := codec.NewReader(c.Policy.Append(nil))
+		got := charter.ReadPolicy(r)
+		if r.Close() != nil || !reflect.DeepEqual(*got, c.Policy) {
+			t.Errorf("%+v became %+v: %v", c.Policy, got, r.Err())
+		}
+		// The first release refuses a file with a key that it doesn't know.
+		text, err := c.Policy.TOML()
+		if bytes.Contains(text, []byte("min_amount")) != (c.Policy.MinAmount != 0) || err != nil {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
+
+func TestCheckNames(t *testing.T) {
+	policy := func(name, label string) *charter.Policy {
+		return &charter.Policy{Requesters: []charter.Requester{{Name: name, Key: public(label)}}}
+	}
+	for _, c := range []struct {
+		proposed, inForce *charter.Policy
+		ok                bool
+	}{
+		{policy("first", "a"), policy("first", "b"), true},
+		{policy("second", "b"), policy("first", "a"), true},
+		{policy("second", "a"), policy("second", "a"), true},
+		{policy("second", "a"), policy("first", "b"), false},
+		{policy("second", "b"), policy("first", "b"), false},
+	} {
+		err := c.proposed.CheckNames(c.inForce, policy("first", "a"))
+		if (err == nil) != c.ok {
+			t.Errorf("%+v after %+v: %v", c.proposed.Requesters, c.inForce.Requesters, err)
 		}
 	}
 }
@@ -202,7 +242,7 @@ func TestApprovalBindsAllThatItSays(t *testing.T) {
 }
 
 func TestLargestApprovalFits(t *testing.T) {
-	p := &charter.Policy{MaxAmount: -1, VolumeLimit: -1, VolumeWindow: -1, MinFeeRate: -1, MaxFeeRate: -1}
+	p := &charter.Policy{MaxAmount: -1, MinAmount: -1, VolumeLimit: -1, VolumeWindow: -1, MinFeeRate: -1, MaxFeeRate: -1}
 	for range charter.MaxRequesters {
 		p.Requesters = append(p.Requesters, charter.Requester{Name: strings.Repeat("n", charter.MaxName), Key: public("")})
 	}
@@ -216,7 +256,7 @@ func TestLargestApprovalFits(t *testing.T) {
 }
 
 func FuzzReadApproval(f *testing.F) {
-	g := chartertest.New(5, 7, everyField)
+	g := chartertest.New(5, 7, everyField, laterFields)
 	for _, change := range []charter.Change{{Action: charter.Pause}, {Action: charter.SetPolicy, Policy: &g.Charter.Policy}} {
 		a, err := g.Charter.Approve(g.Keys[0].Identity, change, time.Unix(2e9, 0))
 		must(f, err)

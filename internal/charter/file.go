@@ -43,7 +43,8 @@ type openingTable struct {
 
 type policyTable struct {
 	MaxAmount    int64            `toml:"max_amount" comment:"The largest withdrawal, in satoshis. 0: no limit."`
-	VolumeLimit  int64            `toml:"volume_limit" comment:"The most satoshis admitted within any volume_window, such as '24h'. 0: no limit."`
+	MinAmount    int64            `toml:"min_amount,omitempty" comment:"The smallest withdrawal, in satoshis."`
+	VolumeLimit  int64            `toml:"volume_limit" comment:"The most satoshis, fees included, that leave within any volume_window, such as '24h'. 0: no limit."`
 	VolumeWindow durationText     `toml:"volume_window"`
 	MinFeeRate   int64            `toml:"min_fee_rate" comment:"Bounds of the fee rate, in satoshis a vbyte."`
 	MaxFeeRate   int64            `toml:"max_fee_rate"`
@@ -177,7 +178,8 @@ func (t requesterTable) requester() Requester { return Requester{t.Name.string, 
 
 func (p *Policy) table() policyTable {
 	t := policyTable{
-		MaxAmount: int64(p.MaxAmount), VolumeLimit: int64(p.VolumeLimit), VolumeWindow: durationText{p.VolumeWindow},
+		MaxAmount: int64(p.MaxAmount), MinAmount: int64(p.MinAmount),
+		VolumeLimit: int64(p.VolumeLimit), VolumeWindow: durationText{p.VolumeWindow},
 		MinFeeRate: int64(p.MinFeeRate), MaxFeeRate: int64(p.MaxFeeRate), Allow: p.Allow, Deny: p.Deny,
 	}
 	for _, r := range p.Requesters {
@@ -188,7 +190,8 @@ func (p *Policy) table() policyTable {
 
 func (t policyTable) policy() Policy {
 	p := Policy{
-		MaxAmount: bitcoin.Amount(t.MaxAmount), VolumeLimit: bitcoin.Amount(t.VolumeLimit), VolumeWindow: t.VolumeWindow.Duration,
+		MaxAmount: bitcoin.Amount(t.MaxAmount), MinAmount: bitcoin.Amount(t.MinAmount),
+		VolumeLimit: bitcoin.Amount(t.VolumeLimit), VolumeWindow: t.VolumeWindow.Duration,
 		MinFeeRate: bitcoin.Amount(t.MinFeeRate), MaxFeeRate: bitcoin.Amount(t.MaxFeeRate),
 		Allow: append([]string(nil), t.Allow...), Deny: append([]string(nil), t.Deny...),
 	}

@@ -30,6 +30,7 @@ const (
 
 // Requester is a party that may ask for withdrawals. Request ids belong to the name, so a key can
 // be replaced, or two keys can be listed under one name, without any id being paid again.
+// A key keeps its first name for ever.
 type Requester struct {
 	Name string
 	Key  ed25519.PublicKey
@@ -40,7 +41,10 @@ type Policy struct {
 	Requesters []Requester
 	// MaxAmount is the largest withdrawal. Zero means no limit.
 	MaxAmount bitcoin.Amount
-	// VolumeLimit is the most that is admitted within any VolumeWindow. Zero means no limit.
+	// MinAmount is the smallest withdrawal. Dust is invalid whatever it says.
+	MinAmount bitcoin.Amount
+	// VolumeLimit is the most that leaves the treasury within any VolumeWindow, fees included. Zero
+	// means no limit.
 	VolumeLimit  bitcoin.Amount
 	VolumeWindow time.Duration
 	// Allow, unless empty, lists the only addresses that may be paid. Those in Deny never are.
@@ -64,11 +68,31 @@ func (p *Policy) Requester(key ed25519.PublicKey) (name string, ok bool) {
 	return "", false
 }
 
+// CheckNames says whether the policy lists a key under another name than the first of the earlier
+// policies that has the key. The treasury ignores such a policy.
+func (p *Policy) CheckNames(earlier ...*Policy) error {
+	for i, r := range p.Requesters {
+		for _, e := range earlier {
+			name, listed := e.Requester(r.Key)
+			if listed && name != r.Name {
+				return badKey(fmt.Sprintf("requester[%d]", i),
+					"this key belongs to %q for ever: as %q, its old requests would be paid again; keep the name, or use a new key", name, r.Name)
+			}
+			if listed {
+				break
+			}
+		}
+	}
+	return nil
+}
+
 // Check says what is wrong with the policy, naming the key of the policy file.
 func (p *Policy) Check(network bitcoin.Network) error {
 	switch {
 	case p.MaxAmount < 0 || p.MaxAmount > bitcoin.MaxAmount:
 		return badKey("max_amount", "must be from 0 (no limit) to %d satoshis", int64(bitcoin.MaxAmount))
+	case p.MinAmount < 0 || p.MinAmount > cmp.Or(p.MaxAmount, bitcoin.MaxAmount):
+		return badKey("min_amount", "must be from 0 to the largest withdrawal, which is %d satoshis", cmp.Or(p.MaxAmount, bitcoin.MaxAmount))
 	case p.VolumeLimit < 0 || p.VolumeLimit > bitcoin.MaxAmount:
 		return badKey("volume_limit", "must be from 0 (no limit) to %d satoshis", int64(bitcoin.MaxAmount))
 	case p.VolumeWindow < 0 || p.VolumeWindow > MaxVolumeWindow || p.VolumeWindow%time.Second != 0:
@@ -110,8 +134,18 @@ func checkAddresses(network bitcoin.Network, field string, addresses []string) e
 	return nil
 }
 
+// Fields that came after the first release go in front of the rest, and only if they are set, so
+// a policy without them keeps its bytes and its digest. Each is a tag and a value behind its length.
+// No count of requesters can be a tag, and tags ascend.
+const (
+	tagMinAmount = MaxRequesters + 1 + iota
+)
+
 // Append appends the policy's binary form, which fingerprints and approvals cover.
 func (p *Policy) Append(dst []byte) []byte {
+	if p.MinAmount != 0 {
+		dst = codec.AppendBytes(codec.AppendInt(dst, tagMinAmount), binary.AppendUvarint(nil, uint64(p.MinAmount)))
+	}
 	dst = codec.AppendInt(dst, len(p.Requesters))
 	for _, r := range p.Requesters {
 		dst = append(codec.AppendBytes(dst, r.Name), r.Key...)
@@ -132,7 +166,15 @@ func (p *Policy) Append(dst []byte) []byte {
 // ReadPolicy reads what Append wrote. It only bounds sizes: [Policy.Check] judges the content.
 func ReadPolicy(r *codec.Reader) *Policy {
 	p := new(Policy)
-	for range r.Count(MaxRequesters, ed25519.PublicKeySize) {
+	next := r.Int(tagMinAmount)
+	if next == tagMinAmount {
+		value := codec.NewReader(r.Bytes(binary.MaxVarintLen64))
+		p.MinAmount, next = bitcoin.ReadAmount(value), r.Int(MaxRequesters)
+		if value.Close() != nil || p.MinAmount == 0 {
+			r.Fail("bad smallest withdrawal")
+		}
+	}
+	for len(p.Requesters) < next && r.Err() == nil {
 		name := string(r.Bytes(MaxName))
 		key := make(ed25519.PublicKey, ed25519.PublicKeySize)
 		r.Fill(key)

@@ -19,7 +19,7 @@ import (
 // decodePolicy turns a signer's account of a policy back into one, and checks it.
 func decodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy, error) {
 	p := &charter.Policy{
-		MaxAmount: bitcoin.Amount(told.MaxAmount), VolumeLimit: bitcoin.Amount(told.VolumeLimit),
+		MaxAmount: bitcoin.Amount(told.MaxAmount), MinAmount: bitcoin.Amount(told.MinAmount), VolumeLimit: bitcoin.Amount(told.VolumeLimit),
 		VolumeWindow: time.Duration(told.VolumeWindowMS) * time.Millisecond, Allow: told.Allow, Deny: told.Deny,
 		MinFeeRate: bitcoin.Amount(told.MinFeeRate), MaxFeeRate: bitcoin.Amount(told.MaxFeeRate),
 	}
@@ -106,6 +106,9 @@ func Describe(p *charter.Policy) []string {
 	}
 	if p.VolumeLimit > 0 {
 		lines[1] = fmt.Sprintf("volume limit %d satoshis in %v", p.VolumeLimit, p.VolumeWindow)
+	}
+	if p.MinAmount > 0 {
+		lines = append(lines, fmt.Sprintf("smallest withdrawal %d satoshis", p.MinAmount))
 	}
 	for _, r := range p.Requesters {
 		lines = append(lines, fmt.Sprintf("requester %s %x", r.Name, []byte(r.Key)))

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/codec"
 	"quorate/internal/request"
+	"quorate/internal/treasury/rules"
 )
 
 // admitGroup is how many ids are looked up together.
@@ -18,6 +19,17 @@ var (
 		"the policy in force names no requester with this key; the request can still be paid if the key is added")
 	errPaused = request.Errorf(request.CodePaused, "", "the operators have paused payouts; send the same id again once they resume")
 )
+
+// A look is one ordering of a batch.
+type look struct {
+	Input
+	batch *request.Batch
+	past  rules.Past
+
+	taken          bool // see [Treasury.doubt]; the next two are set
+	ledger, clocks bool // the treasury knows these as of after the batch was first seen
+	noted          bool // it is in the transcript
+}
 
 // admitAll goes through an epoch's batches, and returns the answers that are wanted.
 func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer) {
@@ -52,6 +64,7 @@ func (t *Treasury) admitBatch(l *look) (answers []request.Answer) {
 		return answers
 	}
 	requester, _ := t.rules.Number(name)
+	l.past = t.rules.Past(requester, &l.batch.Key)
 	for items := range slices.Chunk(l.batch.Items, admitGroup) {
 		var hashes [admitGroup]uint64
 		for i := range items {
@@ -74,6 +87,9 @@ func (t *Treasury) admitBatch(l *look) (answers []request.Answer) {
 // answer fills in what becomes of a valid withdrawal.
 func (t *Treasury) answer(a *request.Answer, l *look, hash uint64, requester int, w *request.Withdrawal) {
 	r, found := t.find(hash, requester, w.ID)
+	if !found {
+		r, found = t.findRenamed(&l.past, w)
+	}
 	switch {
 	case found && r.asks(w):
 		a.Retry = true
@@ -99,11 +115,12 @@ func (t *Treasury) answer(a *request.Answer, l *look, hash uint64, requester int
 
 // refuses returns why a new request can't be admitted, or "" if it can.
 func (t *Treasury) refuses(w *request.Withdrawal) request.Code {
-	refusal := t.rules.Refuses(w, t.market.now)
-	if refusal == "" && w.Amount > t.spendable() {
-		return request.CodeInsufficientFunds
+	refusal := t.rules.Forbids(w)
+	if refusal != "" {
+		return refusal
 	}
-	return refusal
+	t.rules.Expire(t.market.now)
+	return t.lacks(w.Amount, t.market.now)
 }
 
 // record uses up an id.
@@ -116,7 +133,9 @@ func (t *Treasury) record(hash uint64, requester int, w *request.Withdrawal, ref
 		return r
 	}
 	t.totals.Received++
-	t.rules.Admit(w.Amount, t.market.now)
+	if t.gate.version < 2 {
+		t.rules.Admit(w.Amount, t.market.now)
+	}
 	t.backlog.lines[lineNew].Push(r.number)
 	t.backlog.waiting++
 	t.backlog.owed += w.Amount
@@ -141,6 +160,18 @@ func (t *Treasury) find(hash uint64, requester int, id string) (r record, found 
 		t.lastFound = r.number
 	}
 	return r, t.lastFound != 0
+}
+
+// findRenamed returns the record that a withdrawal got under another name. Under a name that the key
+// may never have had, the address and the amount must match too.
+func (t *Treasury) findRenamed(past *rules.Past, w *request.Withdrawal) (record, bool) {
+	for _, name := range past.Names {
+		r, found := t.find(hashID(name.Number, w.ID), name.Number, w.ID)
+		if found && r.number <= past.Last && (name.Certain || r.asks(w)) {
+			return r, true
+		}
+	}
+	return record{}, false
 }
 
 // hashID is a cryptographic hash, so that it is expensive to choose ids that share a block of the

@@ -109,16 +109,6 @@ func (s sighting) expired(clock int64) bool {
 	return uint64(max(clock, s.clock)-min(clock, s.clock)) >= uint64(sightingLife.Milliseconds())
 }
 
-// A look is one ordering of a batch.
-type look struct {
-	Input
-	batch *request.Batch
-
-	taken          bool // the rest is set
-	ledger, clocks bool // the treasury knows these as of after the batch was first seen
-	noted          bool // it is in the transcript
-}
-
 // doubt returns why a request can't be refused for this reason yet, or nil if it can.
 func (t *Treasury) doubt(l *look, refusal request.Code, w *request.Withdrawal) (why *request.Error) {
 	if t.gate.version < 2 || refusal != request.CodeInsufficientFunds && refusal != request.CodeVolumeLimit {
@@ -131,7 +121,7 @@ func (t *Treasury) doubt(l *look, refusal request.Code, w *request.Withdrawal) (
 	switch {
 	case refusal == request.CodeInsufficientFunds && !l.ledger:
 		why, t.doubts.wanted = errAwaitsLedger, t.epoch
-	case refusal == request.CodeVolumeLimit && !l.clocks:
+	case refusal == request.CodeVolumeLimit && (!l.clocks || t.lacks(w.Amount, t.latest()) != refusal):
 		why = errAwaitsClocks
 	default:
 		return nil

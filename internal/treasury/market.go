@@ -7,35 +7,91 @@ import (
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
 	"quorate/internal/codec"
-	"quorate/internal/treasury/pool"
 )
+
+// rateLife is how far a member's clock may trail the group's time, for its fee rate to count.
+const rateLife = time.Minute
 
 // market is what the signers say of the world outside: the time, and the fee rate.
 type market struct {
 	clocks []int64          // each author's latest
 	rates  []bitcoin.Amount // each author's latest, or 0
 	now    int64            // the treasury's time, in Unix milliseconds
-	advice bitcoin.Amount   // the median rate, or 0 while too few have given one
+	advice bitcoin.Amount   // the median rate, or 0 until enough have given one
 	rate   bitcoin.Amount   // what templates pay for each vbyte
 }
 
-// observe takes in an epoch's clocks and rates. Liars can't raise either figure above what an
-// honest signer said, and can hold one down only while too few honest signers have been heard.
-func (m *market) observe(c *charter.Charter, in []Input) {
+// observe takes in an epoch's clocks and rates.
+func (t *Treasury) observe(in []Input) {
+	m, c := &t.market, t.charter
 	for _, block := range in {
 		m.clocks[block.Author] = block.Payload.Clock
-		if block.Payload.FeeRate > 0 {
-			m.rates[block.Author] = block.Payload.FeeRate
+		if block.Payload.FeeRate > 0 || t.gate.version >= 2 {
+			m.rates[block.Author] = max(block.Payload.FeeRate, 0)
 		}
 	}
-	m.now = max(m.now, charter.NthHighest(m.clocks, c.Quorum()))
-	known := 0
-	for _, rate := range m.rates {
+	if t.gate.version < 2 {
+		m.now = max(m.now, charter.NthHighest(m.clocks, c.Quorum()))
+		m.advice = charter.NthHighest(m.rates, max(countKnown(m.rates)/2+1, c.Vouchers()))
+		return
+	}
+	clocks := make([]int64, 0, charter.MaxSize)
+	for member, clock := range m.clocks {
+		if !t.gate.silent(member, t.epoch) {
+			clocks = append(clocks, clock)
+		}
+	}
+	m.keepTime(c, clocks)
+	for member, clock := range m.clocks {
+		if t.gate.silent(member, t.epoch) || clock < m.now-rateLife.Milliseconds() {
+			m.rates[member] = 0
+		}
+	}
+	m.advise(c)
+}
+
+// keepTime moves the time forward when a quorum's clocks are past it, and back when a quorum's are
+// behind it. Silent members count as behind, or a few could hold it in a false future for ever.
+// Either way liars can't move it past an honest signer's clock.
+func (m *market) keepTime(c *charter.Charter, clocks []int64) {
+	if len(clocks) >= c.Quorum() {
+		m.now = max(m.now, charter.NthHighest(clocks, c.Quorum()))
+		m.now = min(m.now, max(charter.NthHighest(clocks, min(c.Absentees()+1, c.Quorum())), 0))
+	}
+}
+
+// advise takes the median of the rates. If liars could decide that, the advice moves only as far as
+// an honest signer's rate bears out, so it stands while the ledger is out of reach.
+func (m *market) advise(c *charter.Charter) {
+	switch known := countKnown(m.rates); {
+	case known > 2*c.Liars():
+		m.advice = charter.NthHighest(m.rates, known/2+1)
+	case known > c.Liars():
+		m.advice = max(m.advice, charter.NthHighest(m.rates, c.Vouchers()))
+		m.advice = min(m.advice, charter.NthHighest(m.rates, known-c.Liars()))
+	}
+}
+
+func countKnown(rates []bitcoin.Amount) (known int) {
+	for _, rate := range rates {
 		if rate > 0 {
 			known++
 		}
 	}
-	m.advice = charter.NthHighest(m.rates, max(known/2+1, c.Vouchers()))
+	return known
+}
+
+// latest returns a time that no committed epoch can be later than. Liars can hold the group's time
+// back, but not this: it is no earlier than the clock of an honest signer that had executed the
+// commit point.
+func (t *Treasury) latest() int64 {
+	clocks := make([]int64, 0, charter.MaxSize)
+	for member, epoch := range t.chain.votes {
+		if epoch >= t.Committed().Epoch {
+			clocks = append(clocks, t.market.clocks[member])
+		}
+	}
+	return max(t.market.now, charter.NthHighest(clocks, len(clocks)-t.charter.Liars()))
 }
 
 // Time returns the group's time.
@@ -60,76 +116,4 @@ func appendNumbers(dst []byte, numbers ...uint64) []byte {
 		dst = binary.AppendUvarint(dst, n)
 	}
 	return dst
-}
-
-// maxInputs is the most inputs in a template. About four times as many would fit in a transaction,
-// but signing and checking that one would hold up the payments behind it for too long.
-const maxInputs = 128
-
-// sizes are the parts of a transaction, in vbytes. Each is rounded up.
-type sizes struct {
-	input   bitcoin.Amount
-	own     bitcoin.Amount // an output to the treasury
-	frame   bitcoin.Amount // what is left of a transaction without inputs and outputs
-	merging bitcoin.Amount // an input's share of a consolidation's overhead, and of spending its output
-	dust    bitcoin.Amount // not a size: the least amount in an output to the treasury
-}
-
-func sizesOf(w *bitcoin.Wallet) sizes {
-	s := sizes{input: bitcoin.Amount(w.InputVSize()), own: outputSize(len(w.Script())), dust: bitcoin.Dust(w.Script())}
-	s.frame = bitcoin.Amount(w.VSize(1, nil)) - s.input
-	s.merging = (s.frame+s.own+s.input)/(mergeInputs-1) + 1
-	return s
-}
-
-// outputSize is that of an amount, a script's length and the script.
-func outputSize(script int) bitcoin.Amount { return bitcoin.Amount(8 + 1 + script) }
-
-func (s sizes) price(rate bitcoin.Amount) pool.Price {
-	return pool.Price{Fee: rate * s.input, Cost: rate * (s.input + s.merging), Dust: s.dust}
-}
-
-// reserve is set aside for each waiting request, on top of its amount. It covers the most that
-// paying it can take from the pool's worth: the fee for all but the inputs, and change that is
-// either given up or has to be spent in its turn.
-//
-// It also holds one more output's fee, which the payment frees again. So a treasury that has
-// promised all its money can still afford to split coins as it pays.
-func (s sizes) reserve(rate bitcoin.Amount) bitcoin.Amount {
-	return rate*(s.frame+outputSize(bitcoin.MaxScript)+2*s.own) + s.price(rate).MinCoin()
-}
-
-// wantedRate is the signers' advice within the policy's bounds.
-func (t *Treasury) wantedRate() bitcoin.Amount {
-	p := t.rules.Policy()
-	return min(max(t.market.advice, p.MinFeeRate), p.MaxFeeRate)
-}
-
-// setRate follows the wanted rate, unless the waiting requests could then no longer all be paid.
-// They keep the old rate in that case, and nothing new is admitted.
-func (t *Treasury) setRate() {
-	rate := t.wantedRate()
-	if rate != t.market.rate && t.pool.WorthAt(t.sizes.price(rate)) >= t.backlog.claim(t.sizes.reserve(rate)) {
-		t.useRate(rate)
-	}
-}
-
-func (t *Treasury) useRate(rate bitcoin.Amount) {
-	t.market.rate = rate
-	t.pool.SetPrice(t.sizes.price(rate))
-}
-
-// slack is the pool's worth beyond what the waiting requests can take. It is never negative, which
-// is why an admitted request will be paid: a payment takes at most its amount and its reserve,
-// a consolidation takes nothing, and all else is done only if the slack covers it.
-func (t *Treasury) slack() bitcoin.Amount {
-	return t.pool.Worth() - t.backlog.claim(t.sizes.reserve(t.market.rate))
-}
-
-// spendable is the largest amount that the funds allow a new request.
-func (t *Treasury) spendable() bitcoin.Amount {
-	if t.market.rate != t.wantedRate() {
-		return 0
-	}
-	return max(t.slack()-t.sizes.reserve(t.market.rate), 0)
 }

@@ -23,7 +23,21 @@ type model struct {
 	requests  map[string]*modelRequest
 	order     []*modelRequest
 	cursor    uint64
-	deposits  int // seen as events
+	deposits  int                         // seen as events
+	logged    [request.Refused + 1]uint64 // the requests that have each status, by the events
+	firstSeen map[string]int              // by id: the ledger's head when it was first ordered
+	outflows  []modelOutflow
+
+	// Of the epoch being judged.
+	now    int64
+	head   int
+	paused bool
+	after  treasury.Summary
+}
+
+type modelOutflow struct {
+	at     int64
+	amount bitcoin.Amount
 }
 
 type modelTemplate struct {
@@ -49,7 +63,7 @@ func (m *model) answered(w request.Withdrawal, a request.Answer) {
 			m.t.Fatalf("an invalid item got %+v", a)
 		}
 		return
-	case !known && a.Err != nil && !a.Err.Final():
+	case !known && !m.recorded(w, a):
 		return
 	case !known:
 		r = &modelRequest{Withdrawal: w, refused: a.Status == request.Refused}
@@ -65,10 +79,44 @@ func (m *model) answered(w request.Withdrawal, a request.Answer) {
 	m.matches(r, a.Record)
 }
 
+// recorded judges the answer to a new id, and reports whether the id is now used.
+func (m *model) recorded(w request.Withdrawal, a request.Answer) bool {
+	m.t.Helper()
+	if m.after.Version < 2 {
+		return true
+	}
+	head, seen := m.firstSeen[w.ID]
+	if !seen {
+		m.firstSeen[w.ID] = m.head
+	}
+	switch c := code(a); {
+	case m.paused != (c == request.CodePaused):
+		m.t.Fatalf("paused: %v, and %q got %+v", m.paused, w.ID, a)
+	case c == request.CodeInsufficientFunds && (!seen || m.after.Position < uint64(head)):
+		m.t.Fatalf("%q came at position %d, and is refused at %d", w.ID, head, m.after.Position)
+	}
+	return code(a) != request.CodePaused && !undecided(a)
+}
+
+// spend checks the volume limit, by the true time.
+func (m *model) spend(amount bitcoin.Amount) {
+	m.t.Helper()
+	policy, sum := m.charter.Policy, bitcoin.Amount(0)
+	m.outflows = append(slices.DeleteFunc(m.outflows, func(o modelOutflow) bool {
+		return m.now-o.at >= policy.VolumeWindow.Milliseconds()
+	}), modelOutflow{m.now, amount})
+	for _, o := range m.outflows {
+		sum += o.amount
+	}
+	if policy.VolumeLimit > 0 && sum > policy.VolumeLimit {
+		m.t.Fatalf("%d left within a window, against a limit of %d", sum, policy.VolumeLimit)
+	}
+}
+
 // matches checks a record against what the request was, and has been shown as.
 func (m *model) matches(r *modelRequest, got request.Record) {
 	m.t.Helper()
-	if got.ID != r.ID || got.Amount != r.Amount || !bytes.Equal(got.Script, r.Script) ||
+	if got.Requester != requester || got.ID != r.ID || got.Amount != r.Amount || !bytes.Equal(got.Script, r.Script) ||
 		(got.Status == request.Refused) != r.refused || got.Status < max(r.shown, request.Received) {
 		m.t.Fatalf("%+v is shown as %+v", r, got)
 	}
@@ -132,6 +180,10 @@ func (m *model) planned(tr *treasury.Treasury, n uint64) {
 	if givenUp := 400 + 2*rate*bitcoin.Amount(wallet.InputVSize()+len(tx.Inputs)); fee < due || fee > due+givenUp {
 		m.t.Fatalf("template %d pays a fee of %d where %d is due", n, fee, due)
 	}
+	if size := len(tx.AppendUnsigned(nil)); size < 65 && m.after.Version >= 2 {
+		m.t.Fatalf("template %d has only %d bytes", n, size)
+	}
+	m.spend(fee + payment.Amount)
 	if pays {
 		r := m.requests[payment.ID]
 		if r.paid != nil || r.refused || tx.Outputs[0].Amount != r.Amount || !bytes.Equal(tx.Outputs[0].Script, r.Script) {
@@ -161,12 +213,23 @@ func (m *model) readEvents(tr *treasury.Treasury, limit int) {
 			if r.refused && r.logged == request.Unknown {
 				want = request.Refused
 			}
+			m.logged[r.logged]--
+			m.logged[want]++
 			if r.logged = e.Record.Status; r.logged != want {
 				m.t.Fatalf("%q is logged as %v instead of %v", r.ID, r.logged, want)
 			}
 			m.checkTxID(r, e.Record)
 		}
 	}
+	s := tr.Summary()
+	if s.Version >= 2 && (s.Cursor != m.cursor || !slices.Equal(counts(s.Totals)[1:], m.logged[1:]) || s.Totals.Deposits != uint64(m.deposits)) {
+		m.t.Fatalf("the events up to %d add up to %v, and the summary is %+v", m.cursor, m.logged[1:], s)
+	}
+}
+
+// counts is by status.
+func counts(t treasury.Totals) []uint64 {
+	return []uint64{0, t.Received, t.Committed, t.Submitted, t.Confirmed, t.Refused}
 }
 
 // checkBooks compares the summary and the lists with the model.
@@ -192,7 +255,7 @@ func (m *model) checkBooks(tr *treasury.Treasury) {
 	if total := s.Totals; s.Available+s.Pending != held || s.Owed != owed || total.Opening+total.Deposited != total.Paid+total.Fees+held {
 		m.t.Fatalf("%d are held and %d owed, but the summary is %+v", held, owed, s)
 	}
-	counts := []uint64{0, s.Totals.Received, s.Totals.Committed, s.Totals.Submitted, s.Totals.Confirmed, s.Totals.Refused}
+	counts := counts(s.Totals)
 	for status := request.Received; status <= request.Refused; status++ {
 		if got := list(m.t, tr, status); !slices.Equal(got, byStatus[status]) || counts[status] != uint64(len(got)) {
 			m.t.Fatalf("%v: %d are listed and %d counted, of %d", status, len(got), counts[status], len(byStatus[status]))

@@ -16,7 +16,7 @@ const (
 	MaxInFlight = 1 << 20
 	// patience is for how many epochs others may take the coins that a request is waiting for.
 	patience = 64
-	// fewInputs is how many confirmed coins are better than one that is unconfirmed.
+	// fewInputs is how many confirmed coins are better than one that is unconfirmed, under rules 1.
 	fewInputs = 4
 	// manyInputs is how many coins a request takes at once, even if half as many are on their way.
 	manyInputs = 8
@@ -110,11 +110,11 @@ func (t *Treasury) serve(l line, p *pass) {
 			return
 		}
 		r := t.records.get(q.Peek())
-		need := r.amount + t.market.rate*(t.sizes.frame+outputSize(len(r.script)))
+		need, _ := t.needOf(r)
 		t.fanOut(need, p)
 		switch way, upTo := t.wayToPay(need); {
 		case way == payNow:
-			p.budget -= t.pay(r, need, upTo) - 1
+			p.budget -= t.pay(r, upTo) - 1
 		case l == lineNew || l == lineShort && way == mergeFirst:
 			t.records.setProgress(r, l+1, 0, bitcoin.TxID{})
 			b.lines[l+1].Push(r.number)
@@ -141,20 +141,23 @@ const (
 	mergeFirst
 )
 
-// wayToPay says how to raise need, and for payNow from which coins. Inputs set the fee and the cost
-// of signing. Unconfirmed coins let one stuck transaction hold up others.
+// wayToPay says how to raise need, and for payNow from which coins. Unconfirmed coins let one stuck
+// transaction hold up others, so they come second. Inputs set the fee and the cost of signing.
 func (t *Treasury) wayToPay(need bitcoin.Amount) (way, pool.Stage) {
 	inputs, upTo := t.pool.Inputs(need, pool.Confirmed), pool.Confirmed
-	if inputs > fewInputs {
-		if fewer := t.pool.Inputs(need, pool.Submitted); fewer < inputs {
-			inputs, upTo = fewer, pool.Submitted
-		}
-	}
-	if inputs <= manyInputs {
+	if inputs == 1 {
 		return payNow, upTo
 	}
-	switch fewest := t.pool.Inputs(need, pool.Planned); {
-	case inputs <= maxInputs && inputs < 2*min(fewest, maxInputs):
+	fewest := t.pool.Inputs(need, pool.Planned)
+	most := t.mostInputs(fewest)
+	if t.gate.version >= 2 && inputs <= most || t.gate.version < 2 && inputs <= fewInputs {
+		return payNow, upTo
+	}
+	if fewer := t.pool.Inputs(need, pool.Submitted); fewer < inputs {
+		inputs, upTo = fewer, pool.Submitted
+	}
+	switch {
+	case inputs <= most && (inputs <= manyInputs || inputs < 2*min(fewest, maxInputs)):
 		return payNow, upTo
 	case fewest <= maxInputs:
 		return awaitCoins, upTo
@@ -162,14 +165,34 @@ func (t *Treasury) wayToPay(need bitcoin.Amount) (way, pool.Stage) {
 	return mergeFirst, upTo
 }
 
+// mostInputs returns how many inputs a payment may have. The volume limit has set aside the fewest.
+func (t *Treasury) mostInputs(fewest int) int {
+	if !t.limited() {
+		return maxInputs
+	}
+	more := max(t.headroom(load{}, t.market.rate), 0) / t.sizes.price(t.market.rate).Cost
+	return min(min(fewest, maxInputs)+int(more), maxInputs)
+}
+
+// needOf returns what a request's inputs must raise. If its script is so short that the transaction
+// could be too small to relay, that includes change.
+func (t *Treasury) needOf(r record) (need, change bitcoin.Amount) {
+	need = r.amount + t.market.rate*(t.sizes.frame+outputSize(len(r.script)))
+	if t.gate.version >= 2 && baseSize(1, outputSize(len(r.script))) < minBaseSize {
+		change = t.market.rate*t.sizes.own + t.sizes.dust
+	}
+	return need + change, change
+}
+
 // pay plans a request's one template, and returns its number of inputs.
-func (t *Treasury) pay(r record, need bitcoin.Amount, upTo pool.Stage) int {
-	price, changeFee := t.sizes.price(t.market.rate), t.market.rate*t.sizes.own
+func (t *Treasury) pay(r record, upTo pool.Stage) int {
+	need, forced := t.needOf(r)
 	var room [fewInputs]bitcoin.Coin
 	inputs := t.pool.Take(room[:0], need, upTo)
-	change := []bitcoin.Amount{netValue(inputs, price) - need - changeFee}
-	if change[0] < price.MinCoin() {
-		change = nil // it would cost more to spend than it holds
+	left := netValue(inputs, t.sizes.price(t.market.rate)) - need + forced
+	change := []bitcoin.Amount{left - t.market.rate*t.sizes.own}
+	if forced == 0 && change[0] < t.leastChange() {
+		change = nil
 	}
 	f, n := t.addTemplate(r, inputs, change)
 	t.records.setProgress(r, lineNone, n, f.txid)
@@ -195,18 +218,23 @@ func (t *Treasury) addTemplate(r record, inputs []bitcoin.Coin, own []bitcoin.Am
 		t.pool.Plan(f.Outputs[i].Amount)
 		kept += f.Outputs[i].Amount
 	}
-	fee, dusty := spent, false
+	fee, dusty, outputs := spent, false, bitcoin.Amount(0)
 	for _, o := range f.Outputs {
 		fee, dusty = fee-o.Amount, dusty || o.Amount < bitcoin.Dust(o.Script)
+		outputs += outputSize(len(o.Script))
 	}
 	size := t.charter.Wallet().VSize(len(inputs), f.Outputs)
-	if dusty || size > bitcoin.MaxVSize || len(inputs) > maxInputs || fee < t.market.rate*bitcoin.Amount(size) {
+	tiny := t.gate.version >= 2 && baseSize(len(inputs), outputs) < minBaseSize
+	if dusty || tiny || size > bitcoin.MaxVSize || len(inputs) > maxInputs || fee < t.market.rate*bitcoin.Amount(size) {
 		panic(fmt.Sprintf("treasury: the ledger would reject template %d, with a fee of %d: %v", n, fee, f.Template))
 	}
 	t.totals.Templates++
 	t.totals.Inputs += uint64(len(inputs))
 	t.totals.Fees += fee
 	t.totals.Paid += spent - kept - fee
+	if t.limited() {
+		t.rules.Spend(r.amount+fee, t.epoch)
+	}
 	// Signatures cover the inputs' amounts, and the txid doesn't.
 	t.transcript = appendNumbers(append(append(t.transcript, noteTemplate), f.txid[:]...), r.number, uint64(spent))
 	return f, n

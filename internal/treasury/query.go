@@ -19,7 +19,11 @@ const scanBudget = 4096
 func (t *Treasury) Lookup(requester, id string) (found request.Record, err error) {
 	defer paged.Catch(&err)
 	if n, known := t.rules.Number(requester); known {
-		if r, ok := t.find(hashID(n, id), n, id); ok {
+		r, ok := t.find(hashID(n, id), n, id)
+		if !ok {
+			r, ok = t.findRenamed(new(t.rules.Past(n, nil)), &request.Withdrawal{ID: id})
+		}
+		if ok {
 			return t.describe(r, id), nil
 		}
 	}
@@ -184,6 +188,7 @@ type Summary struct {
 	Uneconomic bitcoin.Amount // the part of Balance in coins that cost more to spend than they hold
 	Spendable  bitcoin.Amount // the most that the funds allow one new request, after all fees
 	FeeRate    bitcoin.Amount
+	Volume     bitcoin.Amount // what counts towards the policy's volume limit, if it has one
 
 	Coins    uint64 // those that make up Available
 	Waiting  uint64 // admitted requests that have no template yet
@@ -198,7 +203,7 @@ func (t *Treasury) Summary() Summary {
 	return Summary{
 		Epoch: t.epoch, Position: t.feed.position, Cursor: t.events.count, Time: t.Time(), Version: t.gate.version,
 		Available: available, Pending: all - available, Owed: t.backlog.owed, Balance: all - t.backlog.owed,
-		Uneconomic: t.pool.Uneconomic(), Spendable: t.spendable(), FeeRate: t.market.rate,
+		Uneconomic: t.pool.Uneconomic(), Spendable: t.spendable(), FeeRate: t.market.rate, Volume: t.volume(),
 		Coins: coins, Waiting: t.backlog.waiting, InFlight: t.flights.count, Totals: t.totals,
 	}
 }
@@ -218,3 +223,7 @@ type Rules struct {
 func (t *Treasury) Rules() Rules {
 	return Rules{t.rules.Version(), t.rules.Paused(), t.rules.Policy(), t.rules.Pending(t.market.now)}
 }
+
+// Wants reports whether ordering an approval could change anything. It could not if the approval is
+// for an earlier version, has expired, is pointless, renames a key or is counted already.
+func (t *Treasury) Wants(a *charter.Approval) bool { return t.rules.Wants(a, t.market.now) }

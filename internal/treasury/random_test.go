@@ -25,8 +25,9 @@ const requester = chartertest.RequesterName
 
 var seeds = flag.Int("seeds", 60, "how many random histories to run")
 
-// TestRandomHistories runs random requests, deposits, fee rates and pauses, with late signers and
-// as many liars as the group tolerates. A model judges every step. A twin treasury gets the same
+// TestRandomHistories runs random requests, deposits, fee rates, pauses and renamings, with idle
+// spells, late signers and as many liars as the group tolerates. Some histories have a volume limit,
+// and the others change to rules 2 on the way. A model judges every step. A twin treasury gets the same
 // epochs, but is flushed and reopened at other times, and must hold the same bytes.
 func TestRandomHistories(t *testing.T) {
 	for seed := range uint64(*seeds) {
@@ -63,6 +64,8 @@ type history struct {
 	main, twin     *treasury.Treasury
 	mainKV, twinKV store.KV
 	epoch          uint64
+	clock          int64  // the true time
+	upgradeAt      uint64 // the epoch from which honest signers speak rules 2
 
 	coinBits, amountBits int // the scale of this history's deposits and withdrawals
 	rate                 bitcoin.Amount
@@ -75,24 +78,38 @@ type history struct {
 }
 
 // signerView is how much an honest signer has reported.
-type signerView struct{ entries, mempool int }
+type signerView struct {
+	entries, mempool int
+	batch            *request.Batch // its last, which it orders again now and then
+}
 
 func newHistory(t *testing.T, seed uint64) *history {
 	rng := rand.New(rand.NewPCG(seed, 1))
 	shape := [][2]int{{5, 7}, {5, 7}, {3, 4}, {7, 10}}[rng.IntN(4)]
 	h := &history{
-		T: t, rng: rng, group: chartertest.New(shape[0], shape[1]), signers: make([]signerView, shape[1]),
+		T: t, rng: rng, signers: make([]signerView, shape[1]),
 		mainKV: memstore.New().State, twinKV: memstore.New().State, rate: 2,
 		coinBits: 11 + rng.IntN(22), amountBits: 12 + rng.IntN(14),
 	}
+	h.group = chartertest.New(shape[0], shape[1], func(c *charter.Charter) {
+		if h.oneIn(2) {
+			limitTo(h.amount(h.amountBits+10), time.Duration(1+rng.IntN(3))*time.Second)(c)
+		} else {
+			h.upgradeAt = rng.Uint64N(300)
+		}
+	})
 	h.model = &model{
-		t: t, charter: h.group.Charter, requests: map[string]*modelRequest{},
+		firstSeen: map[string]int{},
+		t:         t, charter: h.group.Charter, requests: map[string]*modelRequest{},
 		coins: map[bitcoin.Outpoint]bitcoin.Amount{}, maker: map[bitcoin.TxID]uint64{},
 	}
 	for _, kv := range []store.KV{h.mainKV, h.twinKV} {
 		h.must(treasury.Found(kv, h.group.Charter, nil))
 	}
 	h.main, h.twin = h.open(h.mainKV), h.open(h.twinKV)
+	for h.upgradeAt == 0 && h.main.Busy() {
+		h.step(true)
+	}
 	return h
 }
 
@@ -124,6 +141,10 @@ func (h *history) settled() bool {
 // step runs an epoch. When calm, no new work comes, and a pause is lifted.
 func (h *history) step(calm bool) {
 	h.epoch += 1 + uint64(h.rng.IntN(2))
+	h.clock += 10
+	if h.oneIn(60) {
+		h.clock += h.rng.Int64N(5000)
+	}
 	h.runLedger(calm)
 	var in []treasury.Input
 	for _, author := range h.rng.Perm(len(h.signers)) {
@@ -154,10 +175,13 @@ func (h *history) apply(in []treasury.Input) {
 	h.must(err)
 	twinOut, err := h.twin.Apply(h.epoch, in)
 	h.must(err)
-	if !reflect.DeepEqual(out, twinOut) || h.main.Vote() != h.twin.Vote() || h.main.Summary() != h.twin.Summary() ||
+	if !reflect.DeepEqual(out, twinOut) || h.main.WantsView() != h.twin.WantsView() ||
+		h.main.Vote() != h.twin.Vote() || h.main.Summary() != h.twin.Summary() ||
 		h.main.Busy() != h.twin.Busy() {
 		h.Fatalf("the twins differ at epoch %d:\n%+v\n%+v", h.epoch, h.main.Summary(), h.twin.Summary())
 	}
+	h.model.now, h.model.head, h.model.after = h.clock, len(h.feed), h.main.Summary()
+	h.model.paused = h.main.Rules().Paused
 	for _, block := range in {
 		for _, batch := range block.Payload.Batches {
 			for i, w := range batch.Items {
@@ -237,7 +261,10 @@ func (h *history) runLedger(calm bool) {
 
 // tell returns an honest signer's payload.
 func (h *history) tell(author int, calm bool) *treasury.Payload {
-	p, view := &treasury.Payload{Clock: int64(h.epoch), FeeRate: h.rate, Speaks: 2}, &h.signers[author]
+	p, view := &treasury.Payload{Clock: h.clock, FeeRate: h.rate}, &h.signers[author]
+	if h.epoch >= h.upgradeAt {
+		p.Speaks, p.View = 2, treasury.View{Epoch: h.main.WantsView(), Head: uint64(len(h.feed))}
+	}
 	if !h.oneIn(3) {
 		p.Vote = h.main.Vote()
 	}
@@ -245,19 +272,36 @@ func (h *history) tell(author int, calm bool) *treasury.Payload {
 		p.Submitted = treasury.AddToSpans(p.Submitted, n)
 	}
 	p.Reports = h.feed[max(view.entries-h.rng.IntN(2), 0):]
-	*view = signerView{len(h.feed), len(h.mempool)}
-	if !calm && h.oneIn(4) {
-		p.Batches = []*request.Batch{h.batch()}
+	if !calm && view.batch != nil && h.oneIn(3) {
+		p.Batches = []*request.Batch{view.batch}
 	}
-	if rules := h.main.Rules(); rules.Paused && h.oneIn(10) || !calm && h.oneIn(200) {
-		change := charter.Change{Action: charter.Pause, Version: rules.Version}
-		if rules.Paused {
-			change.Action = charter.Resume
-		}
-		a := &charter.Approval{Member: author, Change: change, Expires: time.UnixMilli(int64(h.epoch + 100))}
+	view.entries, view.mempool = len(h.feed), len(h.mempool)
+	if !calm && h.oneIn(4) {
+		view.batch = h.batch()
+		p.Batches = append(p.Batches, view.batch)
+	}
+	if change, ok := h.change(calm); ok {
+		a := &charter.Approval{Member: author, Change: change, Expires: time.UnixMilli(h.clock + 4000)}
 		p.Approvals, h.approvals = []*charter.Approval{a}, append(h.approvals, a)
 	}
 	return p
+}
+
+// change returns what an honest operator approves, if anything.
+func (h *history) change(calm bool) (charter.Change, bool) {
+	rules := h.main.Rules()
+	change := charter.Change{Action: charter.Pause, Version: rules.Version}
+	switch {
+	case rules.Paused:
+		change.Action = charter.Resume
+		return change, h.oneIn(10)
+	case h.main.Version() >= 2 && h.oneIn(20):
+		policy := *rules.Policy
+		policy.Requesters = []charter.Requester{{Name: "renamed", Key: policy.Requesters[0].Key}}
+		change.Action, change.Policy = charter.SetPolicy, &policy
+		return change, true
+	}
+	return change, !calm && h.oneIn(200)
 }
 
 func (h *history) batch() *request.Batch {
@@ -272,6 +316,10 @@ func (h *history) batch() *request.Batch {
 		case 4:
 			w.Script = append([]byte{0x60, 40}, make([]byte, 40)...)
 			w.Amount += 500
+		case 6, 7, 8:
+			w.Script = []byte{0x51, 2, 0x4e, 0x73}
+		case 9, 10, 11: // near what the limit leaves
+			w.Amount = max(h.headroom()-h.amount(h.amountBits), 330)
 		case 5: // all or much of what is left
 			w.Amount = max(spendable>>h.rng.IntN(6), 330)
 		}
@@ -279,6 +327,10 @@ func (h *history) batch() *request.Batch {
 	}
 	h.batches = append(h.batches, b)
 	return b
+}
+
+func (h *history) headroom() bitcoin.Amount {
+	return h.group.Charter.Policy.VolumeLimit - h.main.Summary().Volume
 }
 
 // lie returns anything that decodes, and repeats what others have signed.
@@ -293,6 +345,7 @@ func (h *history) lie(calm bool) *treasury.Payload {
 		return list
 	}
 	p := &treasury.Payload{Clock: int64(number(0)), FeeRate: bitcoin.Amount(number(0)), Vote: h.main.Vote(), Submitted: spans()}
+	p.Speaks, p.View = 2, treasury.View{Epoch: number(int(h.epoch) - 1), Head: number(len(h.feed))}
 	p.Vote.Hash[0] ^= byte(h.rng.IntN(2))
 	// The liars agree on a deposit that never was.
 	p.Reports = []treasury.Report{
@@ -300,7 +353,7 @@ func (h *history) lie(calm bool) *treasury.Payload {
 		{Position: number(len(h.feed)), Confirmed: spans()},
 	}
 	r := codec.NewReader(p.Append(nil))
-	p = treasury.ReadPayload(r, h.group.Charter, 1)
+	p = treasury.ReadPayload(r, h.group.Charter, 2)
 	h.must(r.Close())
 	if !calm && len(h.batches) > 0 && h.oneIn(10) {
 		p.Batches = []*request.Batch{h.batches[h.rng.IntN(len(h.batches))]}

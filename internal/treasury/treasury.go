@@ -4,10 +4,10 @@
 // Start with [Treasury.Apply]. An epoch goes through these steps, a file each:
 //
 //	version.go   the rules that the last epoch agreed on take effect
-//	market.go    the authors' clocks and fee rates set the time and the price of a coin
+//	market.go    the authors' clocks and fee rates set the time and the fee rate
 //	votes.go     matching votes commit earlier epochs
 //	reports.go   what enough signers saw in the ledger confirms templates and adds deposits
-//	admit.go     each new request is admitted or refused
+//	admit.go     each new request is admitted or refused, by funds.go and the volume in limit.go
 //	doubts.go    a refusal waits until the ledger and the time are known as of the request
 //	plan.go      admitted requests get templates
 //	upkeep.go    coins are split and merged, so that requests needn't wait
@@ -108,7 +108,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	t.epoch, t.dirty = epoch, true
 	t.adoptRules()
 	t.gate.observe(epoch, in)
-	t.market.observe(t.charter, in)
+	t.observe(in)
 	t.countVotes(in)
 	for _, block := range in {
 		t.noteSubmitted(block.Author, block.Payload.Submitted)
@@ -121,6 +121,9 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 				t.transcript = append(append(t.transcript, noteChange), digest[:]...)
 			}
 		}
+	}
+	if t.gate.version >= 2 {
+		t.rules.Advance(t.market.now, t.latest(), t.Committed().Epoch)
 	}
 	t.followFeed(&out)
 	t.setRate()

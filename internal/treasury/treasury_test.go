@@ -33,11 +33,13 @@ func ask(w *treasurytest.World, id string, amount bitcoin.Amount) request.Answer
 // answer asks, and once more if the first look decides nothing.
 func answer(w *treasurytest.World, id string, amount bitcoin.Amount) request.Answer {
 	a := ask(w, id, amount)
-	if code(a) == request.CodeUndecided {
+	if undecided(a) {
 		return ask(w, id, amount)
 	}
 	return a
 }
+
+func undecided(a request.Answer) bool { return code(a) == request.CodeUndecided }
 
 // code returns an answer's error or refusal, or "" for a request that will be paid.
 func code(a request.Answer) request.Code {
@@ -173,6 +175,14 @@ func TestEventsFilter(t *testing.T) {
 		}
 		if strings.Join(got, " ") != c.want || next != w.Cursor() || err != nil {
 			t.Errorf("%+v gives %q up to %d: %v", c.filter, got, next, err)
+		}
+	}
+	for until := range w.Cursor() {
+		for _, filter := range []treasury.Filter{{Statuses: 0xff, Deposits: true}, {}} {
+			events, next, err := w.Events(0, until, filter, 100)
+			if next != until || filter.Deposits && len(events) != int(until) || err != nil {
+				t.Errorf("until %d, %+v gives %d events up to %d: %v", until, filter, len(events), next, err)
+			}
 		}
 	}
 	if events, next, err := w.Events(99, 200, treasury.Filter{Statuses: 0xff}, 100); events != nil || next != 99 || err != nil {

@@ -24,19 +24,21 @@ const (
 	maxMerging = 8
 )
 
-// fanOut splits the largest spendable coin if coins that can pay this need are running short.
+// fanOut splits a large coin if coins that can pay this need are running short.
 func (t *Treasury) fanOut(need bitcoin.Amount, p *pass) {
 	price := t.sizes.price(t.market.rate)
-	n := t.piecesWanted(need+price.Fee, p.awaited)
+	n, upTo := t.coinToSplit(need+price.Fee, p.awaited)
 	if n < minPieces {
 		return
 	}
 	// Each piece costs an output now and an input later, and only the slack may pay for that.
 	frameFee, outputFee := t.market.rate*t.sizes.frame, t.market.rate*t.sizes.own
-	if n = min(n, (t.slack()-frameFee)/(outputFee+price.Cost)); n < minPieces {
+	n = min(n, (t.slack()-frameFee)/(outputFee+price.Cost))
+	cost := load{amount: frameFee + n*(outputFee+price.Cost), coins: int(n)}
+	if n < minPieces || t.limited() && t.headroom(cost, t.market.rate) < 0 {
 		return
 	}
-	inputs := []bitcoin.Coin{t.pool.TakeLargest()}
+	inputs := []bitcoin.Coin{t.pool.TakeLargest(upTo)}
 	left := netValue(inputs, price) - frameFee - n*outputFee
 	amounts := slices.Repeat([]bitcoin.Amount{left / n}, int(n))
 	amounts[0] += left % n
@@ -44,14 +46,38 @@ func (t *Treasury) fanOut(need bitcoin.Amount, p *pass) {
 	p.budget -= int(n)
 }
 
+// coinToSplit says into how many pieces the largest coin up to which stage should go.
+//
+// It prefers a confirmed coin, whose pieces hang on no other transaction. But it leaves the confirmed
+// coins to the waiting requests, if those would otherwise have to spend unconfirmed ones.
+func (t *Treasury) coinToSplit(value, awaited bitcoin.Amount) (pieces bitcoin.Amount, upTo pool.Stage) {
+	largest := t.pool.Largest(pool.Submitted)
+	pieces = t.piecesWanted(largest, value, awaited)
+	if pieces < minPieces || t.gate.version < 2 {
+		return pieces, pool.Submitted
+	}
+	enough := t.backlog.waiting + 1
+	confirmed := t.pool.Count(value, pool.Confirmed, enough)
+	_, unconfirmed := t.pool.Total(pool.Submitted)
+	_, settled := t.pool.Total(pool.Confirmed)
+	spare := confirmed == enough || unconfirmed-settled < value
+	switch fewer := t.piecesWanted(t.pool.Largest(pool.Confirmed), value, awaited); {
+	case spare && fewer >= minPieces:
+		return fewer, pool.Confirmed
+	case largest == t.pool.Largest(pool.Confirmed):
+		return 0, pool.Confirmed
+	}
+	return pieces, pool.Submitted
+}
+
 // piecesWanted returns into how many pieces the largest coin should go, for the sake of requests
 // that need a coin of this value.
 //
 // Each payment keeps a coin busy until it confirms. So the demand is the number of payments that are
 // waiting or in flight, and the aim is twice as many coins, counting those in flight.
-func (t *Treasury) piecesWanted(value, awaited bitcoin.Amount) bitcoin.Amount {
+func (t *Treasury) piecesWanted(largest, value, awaited bitcoin.Amount) bitcoin.Amount {
 	// Pieces too small for a request that is waiting would only have to be merged again.
-	largest, waiting := t.pool.Largest(), t.backlog.waiting
+	waiting := t.backlog.waiting
 	pieces := largest / max(piecePayments*value, 2*awaited)
 	if pieces < minPieces {
 		return 0
@@ -80,7 +106,13 @@ func (t *Treasury) consolidate(need bitcoin.Amount) bool {
 	if t.backlog.merging == maxMerging || t.backlog.merging > 0 && t.totals.Committed > 0 {
 		return true
 	}
-	inputs := t.pool.TakeToMerge(need, mergeInputs)
+	var inputs []bitcoin.Coin
+	if t.gate.version >= 2 {
+		inputs = t.pool.TakeToMerge(need, mergeInputs, pool.Confirmed)
+	}
+	if inputs == nil {
+		inputs = t.pool.TakeToMerge(need, mergeInputs, pool.Submitted)
+	}
 	if inputs == nil {
 		return false
 	}

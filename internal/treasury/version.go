@@ -96,6 +96,7 @@ func (t *Treasury) adoptRules() {
 	}
 	if g.version < 2 {
 		t.logOutcomes(t.chain.marks[0].requests, t.records.count)
+		t.rules.Upgrade(t.records.count)
 	}
 	g.version = g.agreed
 	t.transcript = codec.AppendInt(append(t.transcript, noteRules), g.version)

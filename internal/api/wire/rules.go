@@ -12,6 +12,7 @@ type Rules struct {
 type Policy struct {
 	Requesters     []Requester `json:"requesters"`
 	MaxAmount      int64       `json:"max_amount"`
+	MinAmount      int64       `json:"min_amount"`
 	VolumeLimit    int64       `json:"volume_limit"`
 	VolumeWindowMS int64       `json:"volume_window_ms"`
 	Allow          []string    `json:"allow"`

@@ -11,24 +11,30 @@ const Unpayable = math.MaxInt
 
 // Inputs returns at most how many coins [Pool.Take] needs to raise this much, net of their fees.
 func (p *Pool) Inputs(need bitcoin.Amount, upTo Stage) int {
-	n, _ := p.reach(need, upTo)
+	n, _ := p.reach(need, upTo, p.price.Fee, p.lowest)
 	return n
 }
 
-// reach counts coins from the largest down until they raise need, and says on which shelf it
-// stopped. On that shelf it assumes the worst of each coin.
-func (p *Pool) reach(need bitcoin.Amount, upTo Stage) (inputs, last int) {
+// CoinsWorth returns at most how many of the largest coins make up this much of [Pool.WorthAt].
+func (p *Pool) CoinsWorth(worth bitcoin.Amount, price Price) int {
+	n, _ := p.reach(worth, Planned, price.Cost, price.lowestShelf())
+	return n
+}
+
+// reach counts coins from the largest down until they raise need, net of a cost for each, and says
+// on which shelf it stopped. On that shelf it assumes the worst of each coin.
+func (p *Pool) reach(need bitcoin.Amount, upTo Stage, cost bitcoin.Amount, lowest int) (inputs, last int) {
 	set := &p.stocked[upTo]
-	for i := set.below(shelves); i >= p.lowest; i = set.below(i) {
+	for i := set.below(shelves); i >= lowest; i = set.below(i) {
 		s := p.shelves[i].stock[upTo]
-		if net := s.net(p.price.Fee); net < need {
+		if net := s.net(cost); net < need {
 			need, inputs = need-net, inputs+int(s.count)
 			continue
 		}
-		each := floor(i) - p.price.Fee
+		each := floor(i) - cost
 		return inputs + int(min(s.count, uint64((need+each-1)/each))), i
 	}
-	return Unpayable, p.lowest
+	return Unpayable, lowest
 }
 
 // Take removes coins that raise need, net of their fees, and appends them to dst. The coins up to
@@ -72,19 +78,19 @@ func (p *Pool) pop(i int) bitcoin.Coin {
 	return c
 }
 
-// TakeToMerge removes n spendable coins whose merging brings a payment of need closer to fitting
-// in one transaction, or returns nil if there are not that many.
+// TakeToMerge removes n coins up to a stage whose merging brings a payment of need closer to
+// fitting in one transaction, or returns nil if there are not that many.
 //
 // They are the smallest of those that the payment would take. That leaves the larger ones to other
 // payments, and doesn't merge the result of one merge into the next.
-func (p *Pool) TakeToMerge(need bitcoin.Amount, n int) []bitcoin.Coin {
-	_, last := p.reach(need, Planned)
-	if p.Count(floor(last), Submitted, uint64(n)) < uint64(n) {
+func (p *Pool) TakeToMerge(need bitcoin.Amount, n int, upTo Stage) []bitcoin.Coin {
+	_, last := p.reach(need, Planned, p.price.Fee, p.lowest)
+	if p.Count(floor(last), upTo, uint64(n)) < uint64(n) {
 		return nil
 	}
 	coins := make([]bitcoin.Coin, n)
 	for i := range coins {
-		coins[i] = p.pop(p.stocked[Submitted].from(last))
+		coins[i] = p.pop(p.stocked[upTo].from(last))
 	}
 	return coins
 }
@@ -98,9 +104,11 @@ func (p *Pool) Count(value bitcoin.Amount, upTo Stage, limit uint64) (n uint64) 
 	return min(n, limit)
 }
 
-// Largest returns a lower bound on the value of what [Pool.TakeLargest] returns, or 0 if no coin
-// is spendable.
-func (p *Pool) Largest() bitcoin.Amount { return floor(max(p.stocked[Submitted].below(shelves), 0)) }
+// Largest returns a lower bound on the value of what [Pool.TakeLargest] returns, or 0 if there is
+// no coin up to that stage.
+func (p *Pool) Largest(upTo Stage) bitcoin.Amount {
+	return floor(max(p.stocked[upTo].below(shelves), 0))
+}
 
-// TakeLargest removes a spendable coin from the highest shelf that has one.
-func (p *Pool) TakeLargest() bitcoin.Coin { return p.pop(p.stocked[Submitted].below(shelves)) }
+// TakeLargest removes a coin from the highest shelf that has one up to a stage, which can't be Planned.
+func (p *Pool) TakeLargest(upTo Stage) bitcoin.Coin { return p.pop(p.stocked[upTo].below(shelves)) }

@@ -1,13 +1,12 @@
 // Package rules keeps what a treasury's operators have decided: the policy in force, whether
 // payouts are paused, and the approvals that have not yet made a change.
 //
-// Start with [Book.Approve] and [Book.Refuses]. Times are the treasury's, in Unix milliseconds.
+// Start with [Book.Approve] and [Book.Forbids]. Times are the treasury's, in Unix milliseconds.
 package rules
 
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
@@ -26,7 +25,10 @@ type Book struct {
 	paused  bool
 	policy  *charter.Policy
 	names   []string // every requester there has ever been; records hold an index
-	dirty   bool     // the four above
+	keys    keys
+	dirty   bool // the five above
+
+	upgraded bool // rules 2 are in force
 
 	numbers     map[string]int  // names, inverted
 	allow, deny map[string]bool // by script
@@ -68,24 +70,35 @@ func (b *Book) Name(requester int) string {
 	return b.names[requester]
 }
 
-// Refuses returns why the policy forbids a withdrawal at this time, or "" if it doesn't.
-func (b *Book) Refuses(w *request.Withdrawal, now int64) request.Code {
+// Forbids returns why the policy never allows a withdrawal, or "" if only its volume limit could object.
+func (b *Book) Forbids(w *request.Withdrawal) request.Code {
 	switch p := b.policy; {
 	case b.deny[string(w.Script)] || len(b.allow) > 0 && !b.allow[string(w.Script)]:
 		return request.CodeAddressDenied
 	case p.MaxAmount > 0 && w.Amount > p.MaxAmount:
 		return request.CodeAmountLimit
-	case p.VolumeLimit > 0 && b.volume.within(now, p.VolumeWindow.Milliseconds())+w.Amount > p.VolumeLimit:
-		return request.CodeVolumeLimit
+	case w.Amount < p.MinAmount:
+		return request.CodeAmountTooSmall
 	}
 	return ""
 }
 
-// Admit counts a withdrawal towards the volume limit, if there is one.
-func (b *Book) Admit(amount bitcoin.Amount, now int64) {
-	if b.policy.VolumeLimit > 0 {
-		b.volume.add(amount, now, b.policy.VolumeWindow.Milliseconds())
+// Upgrade begins rules 2, when so many requests are recorded.
+func (b *Book) Upgrade(requests uint64) {
+	b.upgraded, b.dirty = true, true
+	b.bindOldKeys(requests)
+}
+
+// Advance tells the book of an epoch's time and commit point, under rules 2. No amount that is
+// committed can be later than latest.
+func (b *Book) Advance(now, latest int64, committed uint64) {
+	for i := range b.members {
+		if m := &b.members[i]; m.grace > now+pauseGrace {
+			m.grace, m.dirty = now+pauseGrace, true
+		}
 	}
+	b.volume.date(latest, committed, b.window())
+	b.Expire(now)
 }
 
 func (b *Book) setPolicy(p *charter.Policy) {
@@ -93,6 +106,7 @@ func (b *Book) setPolicy(p *charter.Policy) {
 	for _, r := range p.Requesters {
 		b.addName(r.Name)
 	}
+	b.keys.bind(p, b.numbers)
 }
 
 func (b *Book) addName(name string) {
@@ -122,7 +136,11 @@ func (b *Book) Save(dst []byte) []byte {
 		for _, name := range b.names {
 			page = codec.AppendBytes(page, name)
 		}
-		b.store.Set(paged.Key{Space: b.space}, b.policy.Append(page))
+		page = b.policy.Append(page)
+		if b.upgraded {
+			page = b.keys.append(page, len(b.names))
+		}
+		b.store.Set(paged.Key{Space: b.space}, page)
 		b.dirty = false
 	}
 	for i := range b.members {
@@ -131,7 +149,11 @@ func (b *Book) Save(dst []byte) []byte {
 			m.dirty = false
 		}
 	}
-	return b.volume.append(dst)
+	dst = b.volume.append(dst)
+	if b.upgraded {
+		dst = b.volume.appendUndated(dst)
+	}
+	return dst
 }
 
 // Load resumes a new Book from what Save wrote.
@@ -143,32 +165,19 @@ func (b *Book) Load(r *codec.Reader) {
 			b.addName(string(r.Bytes(charter.MaxName)))
 		}
 		policy = charter.ReadPolicy(r)
+		b.upgraded = r.Len() > 0
+		if b.upgraded {
+			b.keys.read(r, len(b.names))
+		}
 	})
 	b.setPolicy(policy)
 	for i := range b.members {
 		b.store.Read(b.memberKey(i), b.members[i].read)
 	}
 	b.volume.read(r)
+	if b.upgraded {
+		b.volume.readUndated(r)
+	}
 }
 
 func (b *Book) memberKey(i int) paged.Key { return paged.Key{Space: b.space, Part: 1, Page: uint64(i)} }
-
-// Pending is a change that some members have approved, but too few.
-type Pending struct {
-	Change  charter.Change
-	Members []int
-}
-
-// Pending returns the changes with approvals that have not expired.
-func (b *Book) Pending(now int64) []Pending {
-	var list []Pending
-	var seen [][32]byte
-	for _, m := range b.members {
-		for _, a := range m.approvals {
-			if a.expires > now && !slices.Contains(seen, a.digest) {
-				seen, list = append(seen, a.digest), append(list, Pending{a.change, b.approvers(a.digest, now)})
-			}
-		}
-	}
-	return list
-}

@@ -146,14 +146,20 @@ func (w *World) Next() []treasury.Input {
 
 // Run applies the payloads of [World.Next], which the caller may have changed.
 func (w *World) Run(in []treasury.Input) treasury.Outcome {
-	out, err := w.Apply(w.Epoch, in)
+	out, err := w.Try(in)
 	check(err)
+	return out
+}
+
+// Try is like [World.Run], but returns an error.
+func (w *World) Try(in []treasury.Input) (treasury.Outcome, error) {
+	out, err := w.Apply(w.Epoch, in)
 	w.committed = append(w.committed, w.Committed().Templates)
 	for n := out.Planned.From; n < out.Planned.To && w.Planned != nil; n++ {
 		t, _ := w.Template(n)
 		w.Planned(n, t)
 	}
-	return out
+	return out, err
 }
 
 // Settle steps until nothing is waiting or in flight, or limit epochs have passed.
