@@ -39,7 +39,7 @@ request must have its transaction, and the money must add up. The exit code is 1
 		if *export == "" {
 			err = work(nil)
 		} else {
-			err = writeWhole(*export, work)
+			err = live.ExportFile.Write(*export, work)
 		}
 		if err != nil {
 			return classify(err)

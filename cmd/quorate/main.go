@@ -14,6 +14,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"quorate/internal/outfile"
 )
 
 // Exit codes. Scripts rely on them, so they are listed in docs/cli.md.
@@ -55,6 +57,9 @@ func execute() int {
 	}
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
+	}
+	if errors.Is(err, outfile.ErrInTheWay) {
+		return exitUsage
 	}
 	return exitFailed
 }

@@ -28,7 +28,7 @@ func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.
 	if err != nil {
 		return err
 	}
-	plan, err := ask(ctx, s, func(ctx context.Context) (*payouts.Plan, error) { return payouts.Prepare(ctx, s, rows) })
+	plan, err := prepare(ctx, s, rows)
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.file, err)
 	}
@@ -60,6 +60,9 @@ func readPayouts(s session, path, results string) ([]payouts.Row, error) {
 	if out, err := os.Stat(results); err == nil && os.SameFile(in, out) {
 		return nil, usageError("--results would overwrite the file to pay")
 	}
+	if err := payouts.ResultFile.Check(results); err != nil {
+		return nil, fmt.Errorf("nothing was sent: %w", err)
+	}
 	rows, err := payouts.Read(file, s.Charter().Network)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -67,9 +70,18 @@ func readPayouts(s session, path, results string) ([]payouts.Row, error) {
 	return rows, nil
 }
 
+func prepare(ctx context.Context, s session, rows []payouts.Row) (*payouts.Plan, error) {
+	ctx, alive, stop := s.patient(ctx)
+	defer stop()
+	show, finish := newProgress("rows and earlier requests checked", -1)
+	defer finish()
+	plan, err := payouts.Prepare(ctx, s, rows, func(read int64) { alive(); show(read) })
+	return plan, classify(err)
+}
+
 func payAndRecord(ctx context.Context, s session, plan *payouts.Plan, until client.Status, results string) error {
 	sent := false
-	err := writeWhole(results, func(out io.Writer) error {
+	err := payouts.ResultFile.Write(results, func(out io.Writer) error {
 		sent = true
 		ctx, alive, stop := s.patient(ctx)
 		defer stop()

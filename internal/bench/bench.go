@@ -131,7 +131,7 @@ func keepLogs(cluster *local.Cluster, out string) error {
 	err := os.MkdirAll(filepath.Join(out, "logs"), 0o755)
 	for _, p := range slices.Concat(cluster.Signers(), cluster.Ledgers()) {
 		text, readErr := os.ReadFile(p.LogFile())
-		err = errors.Join(err, readErr, os.WriteFile(filepath.Join(out, "logs", p.Name()+".log"), text, 0o644))
+		err = errors.Join(err, readErr, logFile.WriteBytes(filepath.Join(out, "logs", p.Name()+".log"), text))
 	}
 	return err
 }

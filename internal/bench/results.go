@@ -1,13 +1,12 @@
 package bench
 
 import (
-	"bufio"
 	"context"
 	"encoding/csv"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -20,6 +19,7 @@ import (
 	"quorate/internal/bench/workload"
 	"quorate/internal/bitcoin"
 	"quorate/internal/ledger"
+	"quorate/internal/outfile"
 )
 
 // The files of a results folder, besides the report.
@@ -29,11 +29,21 @@ const (
 	TransactionsFile = "transactions.hex"
 )
 
+var (
+	answerColumns    = append(workload.WithdrawalColumns(), "saved_ms", "done_ms", "outcome", "txid")
+	treasuryColumns  = []string{"treasury", "address"}
+	transactionsFile = outfile.StartingWith("a list of transactions", `02000000[0-9a-f]{100}`)
+	logFile          = outfile.StartingWith("a process's log", `time=\S+ level=|quorate: |panic: `)
+)
+
 // clearResults makes the results folder, and removes an earlier run's results
 // so that nobody can take them for this one's.
 func clearResults(dir string) error {
-	for _, name := range []string{AnswersFile, TreasuriesFile, TransactionsFile, report.FileName} {
-		if err := os.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for name, kind := range map[string]outfile.Kind{
+		AnswersFile: workload.CSVFile(answerColumns), TreasuriesFile: workload.CSVFile(treasuryColumns),
+		TransactionsFile: transactionsFile, report.FileName: report.File,
+	} {
+		if err := kind.Remove(filepath.Join(dir, name)); err != nil {
 			return err
 		}
 	}
@@ -71,7 +81,7 @@ func (r *run) results(ctx context.Context) error {
 }
 
 func (r *run) writeTreasuries() error {
-	return workload.WriteCSV(filepath.Join(r.Out, TreasuriesFile), []string{"treasury", "address"}, func(out *csv.Writer) error {
+	return workload.WriteCSV(filepath.Join(r.Out, TreasuriesFile), treasuryColumns, func(out *csv.Writer) error {
 		for i, g := range r.groups {
 			if err := out.Write([]string{strconv.Itoa(i), g.Charter.Address()}); err != nil {
 				return err
@@ -114,8 +124,7 @@ func (r *run) readAnswers(ctx context.Context, a *audit.Audit) error {
 	if !r.KeepAnswers {
 		return read(nil)
 	}
-	header := append(workload.WithdrawalColumns(), "saved_ms", "done_ms", "outcome", "txid")
-	return workload.WriteCSV(filepath.Join(r.Out, AnswersFile), header, read)
+	return workload.WriteCSV(filepath.Join(r.Out, AnswersFile), answerColumns, read)
 }
 
 // appendFields appends the columns that answers.csv adds to a row. Times are
@@ -135,20 +144,21 @@ func (a *answer) appendFields(dst []string) []string {
 }
 
 // readLedger gives the audit the ledger's record, and writes transactions.hex.
-func (r *run) readLedger(ctx context.Context, a *audit.Audit) (err error) {
-	var keep func(ledger.Transaction) error
-	if r.KeepTransactions {
-		file, createErr := os.Create(filepath.Join(r.Out, TransactionsFile))
-		if createErr != nil {
-			return createErr
-		}
-		out := bufio.NewWriterSize(file, 1<<18)
-		defer func() { err = errors.Join(err, out.Flush(), file.Close()) }()
-		keep = func(t ledger.Transaction) error {
-			_, err := out.Write(append(hex.AppendEncode(out.AvailableBuffer(), t.Raw), '\n'))
-			return err
-		}
+func (r *run) readLedger(ctx context.Context, a *audit.Audit) error {
+	if !r.KeepTransactions {
+		return r.auditLedger(ctx, a, nil)
 	}
+	return transactionsFile.Write(filepath.Join(r.Out, TransactionsFile), func(out io.Writer) error {
+		var line []byte
+		return r.auditLedger(ctx, a, func(t ledger.Transaction) error {
+			line = append(hex.AppendEncode(line[:0], t.Raw), '\n')
+			_, err := out.Write(line)
+			return err
+		})
+	})
+}
+
+func (r *run) auditLedger(ctx context.Context, a *audit.Audit, keep func(ledger.Transaction) error) error {
 	if err := r.eachGroup(ctx, r.drain); err != nil {
 		return err
 	}

@@ -121,6 +121,7 @@ func TestFilesRoundTrip(t *testing.T) {
 	}
 
 	for _, card := range []charter.Card{{Member: &c.Members[3]}, {Requester: &c.Policy.Requesters[0]}} {
+		path := filepath.Join(t.TempDir(), "card.toml")
 		must(t, card.Save(path))
 		got, err := charter.LoadCard(path)
 		must(t, err)

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+
+	"quorate/internal/outfile"
 )
 
 // Move puts the signers of host from on host to, which must have the same
@@ -21,16 +23,21 @@ func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
 	}
 	var moved []string
 	for _, t := range p.Treasuries {
-		member := slices.Index(t.Signers, from)
-		if member < 0 || (treasury != "" && t.Name != treasury) {
+		if !slices.Contains(t.Signers, from) || (treasury != "" && t.Name != treasury) {
 			continue
 		}
-		err := os.Rename(KeyFile(dir, from, t.Name), KeyFile(dir, to, t.Name))
+		if exists(KeyFile(dir, from, t.Name)) && exists(KeyFile(dir, to, t.Name)) {
+			return nil, fmt.Errorf("%s exists and may be another key, so %w", KeyFile(dir, to, t.Name), outfile.ErrInTheWay)
+		}
+		moved = append(moved, t.Name)
+	}
+	for _, name := range moved {
+		err := os.Rename(KeyFile(dir, from, name), KeyFile(dir, to, name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		t.Signers[member] = to
-		moved = append(moved, t.Name)
+		signers := p.Treasury(name).Signers
+		signers[slices.Index(signers, from)] = to
 	}
 	if len(moved) == 0 {
 		return nil, fmt.Errorf("host %s has no such signer to move", from)

@@ -7,11 +7,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"quorate/internal/charter"
 	"quorate/internal/config"
 	"quorate/internal/directory"
 	"quorate/internal/keys"
+	"quorate/internal/outfile"
 	"quorate/internal/tomlfile"
 )
 
@@ -20,11 +22,14 @@ import (
 // there stay as they are. via, unless nil, gives a host's config.Peer.Via.
 func (p *Plan) Write(dir string, via func(Host) map[string]string) error {
 	p.Version = version
+	if err := p.checkUnclaimed(dir); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(filepath.Join(dir, "charters"), 0o755); err != nil {
 		return err
 	}
 	// First, so that a second try finds its keys on the hosts where this one left them.
-	if err := tomlfile.Write(planFile(dir), p); err != nil {
+	if err := tomlfile.Write(planFile(dir), *p); err != nil {
 		return err
 	}
 	for _, h := range p.Hosts {
@@ -51,6 +56,27 @@ func (p *Plan) Write(dir string, via func(Host) map[string]string) error {
 		}
 	}
 	return nil
+}
+
+// checkUnclaimed keeps a new fleet out of a folder whose directory or configurations are someone's
+// own, such as a client's.
+func (p *Plan) checkUnclaimed(dir string) error {
+	if exists(planFile(dir)) {
+		return nil
+	}
+	paths := []string{filepath.Join(dir, directory.FileName)}
+	for _, h := range p.Hosts {
+		paths = append(paths, ConfigFile(dir, h.Name))
+	}
+	if i := slices.IndexFunc(paths, exists); i >= 0 {
+		return fmt.Errorf("%s exists and is not part of a fleet, so %w", paths[i], outfile.ErrInTheWay)
+	}
+	return nil
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }
 
 func (p *Plan) writeDirectory(dir string) error {

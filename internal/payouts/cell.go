@@ -17,15 +17,17 @@ var (
 		`([1-9]\d*|[1-9]\d{0,2}(?:[ \x{a0}\x{202f}'’_]\d{3})+)(?:[.,]00?)?|` +
 		`([1-9]\d{0,2}(?:,\d{3}){2,}|[1-9]\d{0,2}(?:\.\d{3}){2,})|` +
 		`([1-9]\d{0,2}(?:,\d{3})+)\.00?|([1-9]\d{0,2}(?:\.\d{3})+),00?)$`)
-	splitAmount = regexp.MustCompile(`^\d{1,3},\d{3}(\.\d+)?$`)
 
 	// damagedID matches what a spreadsheet leaves of an id that it took for something else.
 	damagedID = regexp.MustCompile(`(?i)^(` +
 		`-?\d+([.,]\d+)?e[+-]\d+|` + // 1.23457E+11
 		`-?\d+[.,]\d+|\d{1,3}([., ']\d{3})+([.,]\d+)?|` + // 1001.0 and 1,001
-		`\d{1,2}[/.]\d{1,2}[/.]\d{2,4}( [\d:]+( ?[ap]m)?)?|` + // 1/2/2024
+		`\d{1,2}[/.]\d{1,2}[/.]\d{2,4}( [\d:]+( ?[ap]m)?)?|\d\d/\d\d/\d|` + // 1/2/2024
 		`\d{1,2}[-. ]+` + month + `([- ]\d{2,4})?|` + month + `[- ]\d{2}|` + // 2-Jan and Mar-24
 		`#+|#[a-z/0]+[!?]|#n/a|err:\d+)$`)
+
+	// reference matches a formula that may turn into any text at all, such as another row's id.
+	reference = regexp.MustCompile(`(?i)^=.*[a-z]|^\+\$?[a-z]{1,3}\$?\d+$`)
 
 	shortNumber = regexp.MustCompile(`^[1-9]\d{0,10}$`)
 	// fragileID matches an id that a spreadsheet may run as a formula, or take for a number, a date
@@ -64,29 +66,31 @@ func keepDigit(r rune) rune {
 	return r
 }
 
-// TextCell returns an id as a CSV cell that a spreadsheet shows and saves unchanged, and never
-// runs. An id that needs it gets an apostrophe in front, which [Read] takes off again.
-func TextCell(id string) string {
-	if !shortNumber.MatchString(id) && (fragileID.MatchString(id) || damagedID.MatchString(id)) {
-		return "'" + id
-	}
-	return id
-}
-
 // parseID undoes TextCell. A changed id would be paid as a new one, so it refuses an unmarked cell
 // that looks like a spreadsheet's work.
 func parseID(cell string) (string, error) {
+	cell = strings.ReplaceAll(cell, wideSemicolon, ";")
 	if id, marked := strings.CutPrefix(cell, "'"); marked {
 		return id, nil
 	}
 	cell = strings.TrimSpace(cell)
-	if formula, ok := strings.CutPrefix(cell, `="`); ok && strings.HasSuffix(formula, `"`) {
-		return strings.ReplaceAll(formula[:len(formula)-1], `""`, `"`), nil
+	if id, ok := unquoteFormula(cell); ok {
+		return id, nil
 	}
 	if damagedID.MatchString(cell) {
 		return "", damaged(cell)
 	}
+	if reference.MatchString(cell) {
+		return "", fmt.Errorf("%q is a formula, which a spreadsheet would replace with another id; write '%s if it is right", cell, cell)
+	}
 	return cell, nil
+}
+
+// unquoteFormula returns the text of a cell such as ="007".
+func unquoteFormula(cell string) (text string, ok bool) {
+	text, opened := strings.CutPrefix(cell, `="`)
+	text, closed := strings.CutSuffix(text, `"`)
+	return strings.ReplaceAll(text, `""`, `"`), opened && closed
 }
 
 // spreadsheetDigits is how many digits of a number a spreadsheet keeps. The rest become zeros.

@@ -2,13 +2,13 @@ package payouts
 
 import (
 	"context"
-	"encoding/csv"
 	"errors"
 	"io"
 	"strconv"
 
 	"quorate/client"
 	"quorate/internal/api/wire"
+	"quorate/internal/outfile"
 )
 
 // window is how many rows may await their acknowledgement. It keeps a large file from crowding out
@@ -99,10 +99,14 @@ func (p *Plan) Tally() Tally {
 	return t
 }
 
+var resultColumns = []string{"row", "id", "address", "amount", "status", "txid", "error"}
+
+// ResultFile is the kind of file that WriteResults writes.
+var ResultFile = outfile.CSV("a file of payout results", resultColumns)
+
 // WriteResults writes every row with its outcome, as a file that Read accepts too.
 func (p *Plan) WriteResults(w io.Writer) error {
-	out := csv.NewWriter(w)
-	_ = out.Write([]string{"row", "id", "address", "amount", "status", "txid", "error"}) // Error reports it
+	out := NewSheet(w, resultColumns)
 	for i, row := range p.Rows {
 		r := p.Results[i]
 		status, code := r.Status.String(), ""
@@ -111,8 +115,7 @@ func (p *Plan) WriteResults(w io.Writer) error {
 				status = code // the id is not refused: it stands for another payment
 			}
 		}
-		_ = out.Write([]string{strconv.Itoa(row.Line), TextCell(row.ID), row.Address, strconv.FormatInt(row.Amount, 10), status, r.TxID, code})
+		out.Row(strconv.Itoa(row.Line), TextCell(row.ID), row.Address, strconv.FormatInt(row.Amount, 10), status, r.TxID, code)
 	}
-	out.Flush()
-	return out.Error()
+	return out.Flush()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"quorate/client"
@@ -14,6 +15,8 @@ import (
 // fakeGroup answers at once. It refuses amounts above a million, and falls silent after a while.
 type fakeGroup struct {
 	known     map[string]client.Result
+	recorded  []client.Result // in order
+	listed    atomic.Bool
 	sends     int
 	silentAt  int
 	interrupt func()
@@ -57,7 +60,14 @@ func (g *fakeGroup) Send(_ context.Context, w client.Withdrawal, progress func(c
 		r.Status, r.TxID = client.Confirmed, "tx-"+w.ID
 		progress(r, nil)
 	}
-	g.known[w.ID] = r
+	g.known[w.ID], g.recorded = r, append(g.recorded, r)
+}
+
+func (g *fakeGroup) List(_ context.Context, q client.Query) (client.Page, error) {
+	g.listed.Store(true)
+	total := uint64(len(g.recorded))
+	from, to := min(q.After, total), min(q.After+uint64(q.Limit), total)
+	return client.Page{Results: g.recorded[from:to], Next: to, More: to < total}, nil
 }
 
 func (g *fakeGroup) pay(t *testing.T, text string) (*Plan, error) {
@@ -69,7 +79,7 @@ func (g *fakeGroup) pay(t *testing.T, text string) (*Plan, error) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	g.interrupt = cancel
-	plan, err := Prepare(ctx, g, rows)
+	plan, err := Prepare(ctx, g, rows, func(int64) {})
 	if err == nil {
 		plan.Pay(ctx, client.Confirmed, func(int) {})
 	}
@@ -125,7 +135,7 @@ func TestFileThatContradictsThePastSendsNothing(t *testing.T) {
 	for row, want := range map[string]string{
 		"000123,$A,1001":    "row 3: conflict",
 		"000123,$B,1000":    "row 3: conflict",
-		"123,$A,1000":       `row 3: the id "123" seems to have lost its leading zeros`,
+		"123,$A,1000":       `row 3: the id "123" may be "000123", changed by a spreadsheet`,
 		"all,$A,1000000000": "the treasury has 1000000000",
 	} {
 		if _, err := g.pay(t, "id,address,amount\nfine,$A,1000\n"+row); err == nil || !strings.Contains(err.Error(), want) || g.sends != 1 {

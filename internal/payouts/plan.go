@@ -1,7 +1,6 @@
 package payouts
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -13,18 +12,13 @@ import (
 	"quorate/internal/bitcoin"
 )
 
-const (
-	lookupsAtOnce = 4
-	// Ids that lost their leading zeros are looked for at up to maxPadded digits, in a sample of
-	// rows: a spreadsheet damages a whole column, and each row costs a look-up for every width.
-	maxPadded     = 20
-	paddedSamples = 1000
-)
+const lookupsAtOnce = 4
 
 // Client is the part of [client.Client] that a payout needs.
 type Client interface {
 	Charter() *client.Charter
 	Status(ctx context.Context, ids ...string) ([]client.Result, error)
+	List(ctx context.Context, q client.Query) (client.Page, error)
 	Balance(ctx context.Context) (client.Balance, error)
 	Send(ctx context.Context, w client.Withdrawal, progress func(client.Result, error))
 }
@@ -43,31 +37,27 @@ type Plan struct {
 
 // Prepare looks every row up, and sends nothing. It refuses a file that contradicts earlier
 // requests. It also refuses one that the treasury clearly can't afford, because the refusal of a
-// request is final for its id.
-func Prepare(ctx context.Context, c Client, rows []Row) (*Plan, error) {
+// request is final for its id. It calls progress with the number of requests that it has read.
+func Prepare(ctx context.Context, c Client, rows []Row, progress func(read int64)) (*Plan, error) {
 	ids := make([]string, len(rows))
 	for i, row := range rows {
 		ids[i] = row.ID
 	}
-	results, err := lookUp(ctx, c, ids)
+	results, err := lookUp(ctx, c, ids, progress)
 	if err != nil {
 		return nil, err
 	}
 	p := &Plan{Rows: rows, Results: results, client: c}
 	var problems Problems
-	var numbered []Row
 	for i, row := range rows {
 		if known := results[i]; known.Status == client.Unknown {
 			p.New++
 			p.NewAmount = min(p.NewAmount+row.Amount, int64(bitcoin.MaxAmount)+1)
-			if isDigits(row.ID) {
-				numbered = append(numbered, row)
-			}
 		} else if !p.same(row, known) {
 			problems.add(row.Line, "conflict: the id %q already stands for %d satoshis to %s", row.ID, known.Amount, known.Address)
 		}
 	}
-	if err := p.findLostZeros(ctx, numbered, &problems); err != nil {
+	if err := p.findTwins(ctx, &problems, func(read int64) { progress(int64(len(rows)) + read) }); err != nil {
 		return nil, err
 	}
 	if err := problems.err(); err != nil {
@@ -83,36 +73,12 @@ func Prepare(ctx context.Context, c Client, rows []Row) (*Plan, error) {
 	return p, nil
 }
 
-// findLostZeros objects to a new id such as 123 when 00123 asked for the very same payment.
-func (p *Plan) findLostZeros(ctx context.Context, numbered []Row, problems *Problems) error {
-	var ids []string
-	var owners []Row
-	for i := 0; i < len(numbered); i += 1 + len(numbered)/paddedSamples {
-		for id := "0" + numbered[i].ID; len(id) <= maxPadded; id = "0" + id {
-			ids, owners = append(ids, id), append(owners, numbered[i])
-		}
-	}
-	results, err := lookUp(ctx, p.client, ids)
-	if err != nil {
-		return err
-	}
-	for i, known := range results {
-		if row := owners[i]; known.Status != client.Unknown && known.Status != client.Refused && p.same(row, known) {
-			problems.add(row.Line, "the id %q seems to have lost its leading zeros: %q is the same payment, and is already %v", row.ID, ids[i], known.Status)
-		}
-	}
-	return nil
-}
-
-// same compares scripts, because one address has more than one spelling.
 func (p *Plan) same(row Row, known client.Result) bool {
 	network := p.client.Charter().Network
-	asked, _ := bitcoin.ParseAddress(network, row.Address) // Read has checked it
-	recorded, err := bitcoin.ParseAddress(network, known.Address)
-	return err == nil && row.Amount == known.Amount && bytes.Equal(asked, recorded)
+	return paymentOf(network, row.Address, row.Amount) == paymentOf(network, known.Address, known.Amount)
 }
 
-func lookUp(ctx context.Context, c Client, ids []string) ([]client.Result, error) {
+func lookUp(ctx context.Context, c Client, ids []string, progress func(read int64)) ([]client.Result, error) {
 	results := make([]client.Result, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lookupsAtOnce)
@@ -125,6 +91,7 @@ func lookUp(ctx context.Context, c Client, ids []string) ([]client.Result, error
 			copy(into, found)
 			return err
 		})
+		progress(int64(len(ids) - len(rest)))
 	}
 	return results, group.Wait()
 }

@@ -3,7 +3,7 @@
 // [Read] checks the whole file, [Prepare] compares it with what the treasury already knows, and
 // only then does [Plan.Pay] send anything. No state is kept between runs: the group remembers ids,
 // so a second run pays nothing twice as long as the ids are the same. Keeping them the same through
-// a spreadsheet is the job of cell.go.
+// a spreadsheet is the job of sheet.go; cell.go and twins.go notice when that has failed.
 package payouts
 
 import (
@@ -12,9 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
-	"unicode"
 
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -28,16 +26,16 @@ const (
 	// MaxRows is the most payouts in one file.
 	MaxRows = 1_000_000
 
-	maxFileSize   = 256 << 20
-	maxTitleLines = 50 // lines that may stand above the header
-	maxShown      = 20 // problems in an error's text
-	separators    = ",;\t|"
+	maxFileSize = 256 << 20
+	maxShown    = 20 // problems in an error's text
+	separators  = ",;\t|"
 )
 
 // Row is one payout, and the line of the file on which it begins.
 type Row struct {
 	Line int
 	client.Withdrawal
+	altered bool // the id is not its cell, letter for letter
 }
 
 // Problems is the error of a file that must be mended before any of it is paid.
@@ -68,7 +66,8 @@ func (p *Problems) Error() string {
 }
 
 // Read returns the payouts of a file with the columns id, address and amount, or an error if any
-// row is bad. The file is UTF-8, or UTF-16 with a byte-order mark. Other columns are ignored.
+// row is bad. The file is UTF-8, or UTF-16 with a byte-order mark. Other columns are ignored,
+// unless they give a unit other than satoshis.
 func Read(r io.Reader, network bitcoin.Network) ([]Row, error) {
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, textunicode.BOMOverride(transform.Nop)), maxFileSize+1))
 	if err != nil {
@@ -85,58 +84,6 @@ func Read(r io.Reader, network bitcoin.Network) ([]Row, error) {
 	return h.readRows(body, network)
 }
 
-// header says how the rows below it are laid out.
-type header struct {
-	line, width         int
-	separator           rune
-	id, address, amount int // columns
-}
-
-func findHeader(data []byte, network bitcoin.Network) (h header, body []byte, err error) {
-	for line := 1; line <= maxTitleLines && len(data) > 0; line++ {
-		var text []byte
-		text, data, _ = bytes.Cut(data, []byte("\n"))
-		for _, separator := range separators {
-			cells, _ := newReader(text, separator).Read() // a title need not be CSV
-			if h, ok, err := parseHeader(cells); ok {
-				h.line, h.separator = line, separator
-				return h, data, err
-			}
-			// A payout above the header must not be passed over as a title.
-			if slices.ContainsFunc(cells, func(cell string) bool {
-				_, err := bitcoin.ParseAddress(network, strings.TrimSpace(cell))
-				return err == nil
-			}) {
-				return h, nil, fmt.Errorf("row %d: an address comes before any header with the columns id, address and amount (in satoshis)", line)
-			}
-		}
-	}
-	return h, nil, errors.New("found no header with the columns id, address and amount (in satoshis)")
-}
-
-func parseHeader(cells []string) (h header, ok bool, err error) {
-	columns := map[string]int{}
-	for i, cell := range cells {
-		name := strings.Join(strings.FieldsFunc(strings.ToLower(cell), partsWords), " ")
-		switch name {
-		case "amount sat", "amount sats", "amount satoshis", "satoshis":
-			name = "amount"
-		case "id", "address", "amount":
-		default:
-			continue
-		}
-		if _, twice := columns[name]; twice {
-			err = fmt.Errorf("the header has two columns for the %s", name)
-		}
-		columns[name] = i
-	}
-	return header{width: len(cells), id: columns["id"], address: columns["address"], amount: columns["amount"]}, len(columns) == 3, err
-}
-
-// partsWords keeps digits and currency signs in a column's name, so that "amount ($)" and
-// "amount ('000)" are not taken for satoshis.
-func partsWords(r rune) bool { return !unicode.In(r, unicode.Letter, unicode.Digit, unicode.Sc) }
-
 func newReader(data []byte, separator rune) *csv.Reader {
 	r := csv.NewReader(bytes.NewReader(data))
 	r.Comma, r.FieldsPerRecord, r.ReuseRecord = separator, -1, true
@@ -152,7 +99,7 @@ func (h header) readRows(body []byte, network bitcoin.Network) ([]Row, error) {
 	for r := newReader(body, h.separator); ; {
 		cells, err := r.Read()
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			problems.add(h.line+bad.StartLine, "%v", bad.Err)
+			problems.add(h.line+bad.StartLine, "%v; remove stray quotes and ditto marks", bad.Err)
 			continue
 		} else if err != nil {
 			break
@@ -169,8 +116,9 @@ func (h header) readRows(body []byte, network bitcoin.Network) ([]Row, error) {
 		} else if len(rows) == MaxRows {
 			return nil, fmt.Errorf("the file has more than %d payouts; split it", MaxRows)
 		} else {
-			lineOf[w.ID], rows = line, append(rows, Row{line, w})
-			long.see(Row{line, w}, cells[h.id])
+			row := Row{line, w, w.ID != cells[h.id]}
+			lineOf[w.ID], rows = line, append(rows, row)
+			long.see(row, cells[h.id])
 		}
 	}
 	long.report(&problems)
@@ -184,14 +132,11 @@ func (h header) readRows(body []byte, network bitcoin.Network) ([]Row, error) {
 }
 
 func (h header) parseRow(cells []string, network bitcoin.Network) (w client.Withdrawal, err error) {
-	if len(cells) <= max(h.id, h.address, h.amount) || len(cells) > h.width && !blank(cells[h.width:]) {
-		return w, fmt.Errorf("has %d cells, and the header has %d", len(cells), h.width)
+	if err := h.checkShape(cells); err != nil {
+		return w, err
 	}
-	// Unquoted, 600,000 is two cells, and the second may land in a column that is ignored.
-	if next := cells[h.amount+1:]; h.separator == ',' && len(next) > 0 && h.amount+1 != h.id {
-		if joined := cells[h.amount] + "," + next[0]; splitAmount.MatchString(joined) {
-			return w, fmt.Errorf("amount: %s could be one amount or two cells; move the next column away from it", joined)
-		}
+	if err := h.checkUnit(cells); err != nil {
+		return w, err
 	}
 	if w.ID, err = parseID(cells[h.id]); err != nil {
 		return w, fmt.Errorf("id: %w", err)
@@ -204,8 +149,4 @@ func (h header) parseRow(cells []string, network bitcoin.Network) (w client.With
 		return w, invalid
 	}
 	return w, nil
-}
-
-func blank(cells []string) bool {
-	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
 }

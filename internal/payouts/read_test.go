@@ -1,8 +1,6 @@
 package payouts
 
 import (
-	"bytes"
-	"encoding/csv"
 	"reflect"
 	"strings"
 	"testing"
@@ -61,10 +59,10 @@ func TestBadFilesNameTheRow(t *testing.T) {
 		"":                                      "no header",
 		"id,address,amount\n,,\n":               "no payouts",
 		"a,$A,1000\n" + start:                   "row 1: an address comes before",
-		"id,address,amount (BTC)\na,$A,1000":    "row 2: an address comes before",
-		"id,address,amount ($)\na,$A,1500.00":   "row 2: an address comes before",
-		"id,address,amount (₿)\na,$A,1000":      "row 2: an address comes before",
-		"id,address,amount ('000)\na,$A,1000":   "row 2: an address comes before",
+		"id,address,amount (BTC)\na,$A,1000":    `row 1: the column "amount (BTC)" may not be in satoshis`,
+		"id,address,amount ($)\na,$A,1500.00":   `row 1: the column "amount ($)" may not be in satoshis`,
+		"id,address,amount (₿)\na,$A,1000":      `row 1: the column "amount (₿)" may not be in satoshis`,
+		"id,address,amount ('000)\na,$A,1000":   `row 1: the column "amount ('000)" may not be in satoshis`,
 		"id,address,amount,Amount\n":            "two columns for the amount",
 		start + "first,$A,1000":                 `row 4: the id "first" is also in row 2`,
 		start + `b,$A,"1,234"`:                  `row 4: amount: "1,234" is ambiguous`,
@@ -102,7 +100,7 @@ func TestParseAmount(t *testing.T) {
 }
 
 func TestDamagedIDsAreRefusedUnlessMarked(t *testing.T) {
-	for _, id := range []string{"1.23457E+11", "1,2E+15", "1E+05", "1001.0", "1,001", "2-Jan", "Mar-24", "1/2/2024", "02.01.2024", "#NAME?", "####"} {
+	for _, id := range []string{"1.23457E+11", "1,2E+15", "1E+05", "1001.0", "1,001", "2-Jan", "Mar-24", "1/2/2024", "02.01.2024", "#NAME?", "####", "=A7", "+B2"} {
 		if _, err := parseID(id); err == nil {
 			t.Errorf("%q passed", id)
 		}
@@ -125,35 +123,58 @@ func TestLongIDsAreRefusedWhenMostAreRounded(t *testing.T) {
 	}
 }
 
-func TestTextCell(t *testing.T) {
-	for _, id := range []string{"order-17", "1001", "550e8400-e29b-41d4-a716-446655440000", "a=b"} {
-		if got := TextCell(id); got != id {
-			t.Errorf("%q needs no mark, and became %q", id, got)
-		}
-	}
-	for _, id := range []string{"007", "123456789012", "1e5", "1-2", "MARCH1", "true", "12:30", "5%", "=1+1", "+a", "-a", "@a", "'a", " a", "a "} {
-		if got := TextCell(id); got != "'"+id {
-			t.Errorf("%q needs a mark, and became %q", id, got)
-		}
+func TestUnitsOtherThanSatoshisAreRefused(t *testing.T) {
+	const plain, named = "id,address,amount,", "id,address,amount (sats),"
+	for text, want := range map[string]string{
+		plain + "Currency\na,$A,2500.00,USD":           `row 2: column 4 ("currency") gives the unit as "USD"`,
+		plain + "unit\na,$A,700,sat\nb,$A,700,mBTC":    `row 3: column 4 ("unit") gives the unit as "mBTC"`,
+		plain + "asset\na,$A,700,BTC":                  `as "BTC"`,
+		plain + "Währung\na,$A,700,Taler":              `as "Taler"`,
+		plain + "\na,$A,700,SEK":                       `as "SEK"`,
+		plain + "kind\na,$A,700,€":                     `as "€"`,
+		plain + "note\na,$A,700,dollars":               `as "dollars"`,
+		named + "currency\na,$A,700,EUR":               `as "EUR"`,
+		"May, in USD\n" + plain + "\na,$A,700":         "row 1: the title says that the amounts are in USD",
+		"\nCurrency:,EUR\n" + plain + "\na,$A,700":     "row 2: the title says that the amounts are in EUR",
+		"Payouts (thousands)\n" + plain + "\na,$A,700": "in thousands",
+		"id,address,USD amount\na,$A,700":              `the column "USD amount" may not be in satoshis`,
+
+		plain + "unit\na,$A,700,Satoshis\nb,$A,700,":         "",
+		plain + "name,USD value\na,$A,700,Bob,0.42":          "",
+		named + "asset\na,$A,700,BTC":                        "",
+		named + "invoiced in\na,$A,700,USD":                  "",
+		"Bitcoin payouts in Europe\n" + plain + "\na,$A,700": "",
+		"Invoices in USD\n" + named + "\na,$A,700":           "",
+	} {
+		expectRead(t, text, want)
 	}
 }
 
-func FuzzIDSurvivesExport(f *testing.F) {
-	for _, id := range []string{"a", "007", `="x"`, `"`, "'", " ", "a,b;c", "1/2/2024", "err:502"} {
-		f.Add(id)
+// expectRead wants an error with this text, or none.
+func expectRead(t *testing.T, text, want string) {
+	t.Helper()
+	if rows, err := read(text); (err == nil) != (want == "") || err != nil && (rows != nil || !strings.Contains(err.Error(), want)) {
+		t.Errorf("%q: got %v, %v; want %q", text, rows, err, want)
 	}
-	f.Fuzz(func(t *testing.T, id string) {
-		if request.CheckID(id) != nil {
-			return
-		}
-		var file bytes.Buffer
-		if err := csv.NewWriter(&file).WriteAll([][]string{{"id", "address", "amount"}, {TextCell(id), addressA, "1000"}}); err != nil {
-			t.Fatal(err)
-		}
-		if rows, err := Read(&file, bitcoin.Regtest); err != nil || rows[0].ID != id {
-			t.Errorf("%q came back as %v, %v", id, rows, err)
-		}
-	})
+}
+
+func TestStrayQuotesAndSeparatorsLoseNoRowAndMoveNoAmount(t *testing.T) {
+	const swallowed = `row 2: a quote (") opens a cell that runs on`
+	for text, want := range map[string]string{
+		"id,address,amount,note\na,$A,700,\"\nb,$A,800,\"\nc,$A,900,x":       swallowed,
+		"note,id,address,amount\n\",a,$A,700\n\",b,$A,800":                   swallowed,
+		"id,address,note,amount\na,$A,\",700\nb,$A,\",800":                   swallowed,
+		"id;address;amount;note\na;$A;700;\"rent\nb;$Aq;800;pipe, 3\"":       swallowed,
+		"id\taddress\tamount\tnote\na\t$A\t700\t\"\nb\t$A\t800\t\"":          swallowed,
+		"id,address,amount,note\na,$A,700,\"\nb,$A,800,x":                    "row 2: extraneous or missing",
+		"id,address,from,to,amount,fee\na,$A,\",\",70000,1000":               "row 2: has 5 cells, and the header has 6, so a stray",
+		"id,address,note,amount,ref\na,$A,flat,1200,70000,":                  "row 2: has 6 cells, and the header has 5, so a stray",
+		"5\" pipe,$A,700\nid,address,amount\nb,$A,800":                       "row 1: an address comes before",
+		"id,address,amount,note\na,$A,700,\"1 High St, Bath,\nEngland, UK\"": "",
+		"id,address,note,amount,ref\na,$A,flat,70000\nb,$A,flat,70000,,":     "",
+	} {
+		expectRead(t, text, want)
+	}
 }
 
 func FuzzRead(f *testing.F) {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -157,7 +158,7 @@ func lock(files vfs.FS, dir string) (io.Closer, error) {
 
 func create(dir string, o Options) error {
 	disk := filepath.Join(dir, newDir)
-	if err := o.FS.RemoveAll(disk); err != nil {
+	if err := removeUnfinished(o.FS, disk); err != nil {
 		return err
 	}
 	if err := createKV(filepath.Join(disk, stateDir), o); err != nil {
@@ -172,6 +173,21 @@ func create(dir string, o Options) error {
 		return err
 	}
 	return o.FS.Rename(disk, filepath.Join(dir, currentDir))
+}
+
+// removeUnfinished removes what a crash in create left. The name is a common one, so anything else
+// there is somebody's own.
+func removeUnfinished(files vfs.FS, disk string) error {
+	names, err := files.List(disk)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, name := range names {
+		if !slices.Contains([]string{stateDir, blocksDir, historyDir, formatFile, formatFile + ".tmp"}, name) {
+			return fmt.Errorf("%s holds %s, which is not this program's; use a folder of its own", disk, name)
+		}
+	}
+	return files.RemoveAll(disk)
 }
 
 func checkFormat(files vfs.FS, path string) error {

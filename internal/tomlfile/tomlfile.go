@@ -8,13 +8,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
+
+	"quorate/internal/outfile"
 )
 
 // File is a file that was read. It places the caller's own objections on a line.
@@ -30,7 +32,7 @@ func Read(path string, version int, v any) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{path, bytes.TrimPrefix(data, []byte("\ufeff"))}
+	f := &File{path, bytes.TrimPrefix(data, byteOrderMark)}
 	var header struct {
 		Version *int `toml:"version"`
 	}
@@ -43,10 +45,16 @@ func Read(path string, version int, v any) (*File, error) {
 	if *header.Version != version {
 		return nil, f.Errorf("version", "%d is unknown to this release, which reads version %d", *header.Version, version)
 	}
-	if err := toml.NewDecoder(bytes.NewReader(f.data)).DisallowUnknownFields().Decode(v); err != nil {
+	if err := decodeStrictly(f.data, v); err != nil {
 		return nil, f.locate(err)
 	}
 	return f, nil
+}
+
+var byteOrderMark = []byte("\ufeff")
+
+func decodeStrictly(data []byte, v any) error {
+	return toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(v)
 }
 
 func (f *File) locate(err error) error {
@@ -111,11 +119,16 @@ func (f *File) Resolve(path string) string {
 	return filepath.Join(filepath.Dir(f.path), path)
 }
 
-// Write writes v to a public file at path. A crash leaves the old file or the new one.
-func Write(path string, v any) error {
+// Write writes v to a public file at path. A crash leaves the old file or the new one. It replaces
+// only a file whose keys are all v's.
+func Write[T any](path string, v T) error {
 	data, err := toml.Marshal(v)
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, data, 0o644)
+	kind := outfile.Kind{Name: "a file of the kind being written", Is: func(file io.Reader) bool {
+		old, err := io.ReadAll(file)
+		return err == nil && decodeStrictly(bytes.TrimPrefix(old, byteOrderMark), new(T)) == nil
+	}}
+	return kind.WriteBytes(path, data)
 }

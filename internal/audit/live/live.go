@@ -9,7 +9,6 @@ package live
 import (
 	"cmp"
 	"context"
-	"encoding/csv"
 	"fmt"
 	"io"
 	"strconv"
@@ -19,6 +18,8 @@ import (
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
 	"quorate/internal/ledger"
+	"quorate/internal/listing"
+	"quorate/internal/outfile"
 	"quorate/internal/payouts"
 )
 
@@ -41,6 +42,11 @@ type Report struct {
 	Refused   uint64         `json:"refused"`
 }
 
+var exportColumns = []string{"number", "requester", "id", "address", "amount", "status", "txid", "error"}
+
+// ExportFile is the kind of file that Run exports.
+var ExportFile = outfile.CSV("an audit's export", exportColumns)
+
 // Run reconciles the sources and writes every request to export as CSV, unless that is nil. It calls
 // progress with the number of transactions and requests read so far. An error means that it could
 // not finish; what it found wrong is in the report.
@@ -57,9 +63,8 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 	}
 	r.report.Position, r.report.Unspent, r.lateUpTo = totals.Head, totals.Unspent, totals.Head
 
-	rows := csv.NewWriter(cmp.Or(export, io.Discard))
-	_ = rows.Write([]string{"number", "requester", "id", "address", "amount", "status", "txid", "error"}) // Error reports it
-	for page, err := range from.pages(ctx) {
+	rows := payouts.NewSheet(cmp.Or(export, io.Discard), exportColumns)
+	for page, err := range listing.Pages(ctx, from.List) {
 		if err != nil {
 			return Report{}, fmt.Errorf("listing requests: %w", err)
 		}
@@ -71,14 +76,14 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 				return Report{}, fmt.Errorf("the signer's record of %q: %w", request.ID, err)
 			}
 			if export != nil { // a row costs several times as much as its audit
-				_ = rows.Write(row(request))
+				rows.Row(row(request)...)
 			}
 		}
 		read += int64(len(page.Results))
 		progress(read)
 	}
-	if rows.Flush(); rows.Error() != nil {
-		return Report{}, rows.Error()
+	if err := rows.Flush(); err != nil {
+		return Report{}, err
 	}
 	r.report.Report, err = r.audit.Finish()
 	return r.report, err

@@ -16,6 +16,7 @@ import (
 
 	"quorate/internal/audit"
 	"quorate/internal/bench/usage"
+	"quorate/internal/outfile"
 )
 
 // FileName is the report's name in a results folder.
@@ -134,8 +135,11 @@ func (r *Report) Save(dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, FileName), append(text, '\n'), 0o644)
+	return File.WriteBytes(filepath.Join(dir, FileName), append(text, '\n'))
 }
+
+// File is the kind of file that Save writes.
+var File = outfile.StartingWith("a benchmark's report", `\{"version":\d+,"start":"[^"]*","hosts":`)
 
 // Load reads the report in a results folder.
 func Load(dir string) (*Report, error) {

@@ -1,14 +1,16 @@
 package workload
 
 import (
-	"bufio"
 	"encoding/csv"
 	"errors"
+	"io"
 	"iter"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+
+	"quorate/internal/outfile"
 )
 
 // Write saves the workload as files in dir, from which Open reads it back.
@@ -76,14 +78,16 @@ func writeTable[T interface{ AppendFields([]string) []string }](dir string, t ta
 
 // WriteCSV makes a CSV file of the header and whatever rows writes.
 func WriteCSV(path string, header []string, rows func(*csv.Writer) error) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	out := csv.NewWriter(bufio.NewWriterSize(file, 1<<18))
-	if err = out.Write(header); err == nil {
-		err = rows(out)
-	}
-	out.Flush()
-	return errors.Join(err, out.Error(), file.Close())
+	return CSVFile(header).Write(path, func(file io.Writer) error {
+		out := csv.NewWriter(file)
+		err := out.Write(header)
+		if err == nil {
+			err = rows(out)
+		}
+		out.Flush()
+		return errors.Join(err, out.Error())
+	})
 }
+
+// CSVFile is the kind of file that WriteCSV makes with this header.
+func CSVFile(header []string) outfile.Kind { return outfile.CSV("a benchmark's table", header) }

@@ -1,4 +1,5 @@
-package live
+// Package listing reads a treasury's whole list of requests.
+package listing
 
 import (
 	"context"
@@ -11,11 +12,12 @@ import (
 // pagesAhead is how many pages of a long list are being read at once.
 const pagesAhead = 8
 
-// pages yields every page of the list, in order, and stops at an error.
+// Pages yields every page of the list, in order, and stops at an error. It calls list from several
+// goroutines at once.
 //
 // Each read waits some rounds for the group, so it pays to ask ahead. Requests are numbered without
 // gaps, which makes the cursors after a full page predictable. A wrong guess is thrown away.
-func (s Sources) pages(ctx context.Context) iter.Seq2[client.Page, error] {
+func Pages(ctx context.Context, list func(context.Context, client.Query) (client.Page, error)) iter.Seq2[client.Page, error] {
 	type read struct {
 		after uint64
 		page  client.Page
@@ -35,7 +37,7 @@ func (s Sources) pages(ctx context.Context) iter.Seq2[client.Page, error] {
 				reads = append(reads, r)
 				go func() {
 					defer close(r.done)
-					r.page, r.err = s.List(ctx, client.Query{After: r.after, Limit: wire.MaxPage})
+					r.page, r.err = list(ctx, client.Query{After: r.after, Limit: wire.MaxPage})
 				}()
 			}
 			r := reads[0]

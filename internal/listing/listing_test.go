@@ -1,4 +1,4 @@
-package live
+package listing
 
 import (
 	"context"
@@ -24,7 +24,7 @@ func TestPagesReadAheadShowEachRequestOnceAndInOrder(t *testing.T) {
 		return page, nil
 	}
 	var last uint64
-	for page, err := range (Sources{List: list}).pages(t.Context()) {
+	for page, err := range Pages(t.Context(), list) {
 		if err != nil {
 			t.Fatal(err)
 		}

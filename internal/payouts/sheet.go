@@ -1,0 +1,60 @@
+package payouts
+
+import (
+	"bufio"
+	"io"
+	"regexp"
+	"strings"
+)
+
+// wideSemicolon stands in exports for a semicolon that is not safe. No id can hold one.
+const wideSemicolon = "\uff1b"
+
+var semicolons = regexp.MustCompile(`;[a-zA-Z0-9]?`)
+
+// TextCell returns an id as a CSV cell that a spreadsheet shows and saves unchanged, and never
+// runs. An id that needs it gets an apostrophe in front. [Read] undoes this.
+//
+// A spreadsheet that splits at semicolons alone ignores the quotes of a comma's cell, so there a
+// semicolon starts a cell. One is kept only before a letter or a digit, which start no formula.
+func TextCell(id string) string {
+	cell := semicolons.ReplaceAllStringFunc(id, func(found string) string {
+		if found == ";" {
+			return wideSemicolon
+		}
+		return found
+	})
+	if !shortNumber.MatchString(id) && (fragileID.MatchString(id) || damagedID.MatchString(id)) {
+		return "'" + cell
+	}
+	return cell
+}
+
+// Sheet writes CSV for spreadsheets. Unlike encoding/csv, it quotes a cell that holds any separator
+// at which one might split.
+type Sheet struct{ out *bufio.Writer }
+
+// NewSheet starts a file with its header.
+func NewSheet(w io.Writer, header []string) Sheet {
+	s := Sheet{bufio.NewWriter(w)}
+	s.Row(header...)
+	return s
+}
+
+// Row writes one row. Text that comes from users goes through [TextCell] first.
+func (s Sheet) Row(cells ...string) {
+	line := s.out.AvailableBuffer()
+	for i, cell := range cells {
+		if i > 0 {
+			line = append(line, ',')
+		}
+		if strings.ContainsAny(cell, separators+"\" \r\n") {
+			cell = `"` + strings.ReplaceAll(cell, `"`, `""`) + `"`
+		}
+		line = append(line, cell...)
+	}
+	_, _ = s.out.Write(append(line, '\n')) // Flush reports it
+}
+
+// Flush ends the file, and returns the first error in writing it.
+func (s Sheet) Flush() error { return s.out.Flush() }
