@@ -46,6 +46,9 @@ func (b *Batch) add(kind Kind, key, value []byte) {
 	b.data = codec.AppendBytes(codec.AppendBytes(append(b.data, byte(kind)), key), value)
 }
 
+// Append adds the changes of another batch.
+func (b *Batch) Append(other *Batch) { b.data = append(b.data, other.data...) }
+
 // Len returns the size of the batch in bytes.
 func (b *Batch) Len() int { return len(b.data) }
 

@@ -1,0 +1,160 @@
+package checkpoint
+
+import (
+	"errors"
+	"fmt"
+
+	"quorate/internal/store"
+)
+
+// Copy brings a disk to the state that a certified manifest lists. If the disk has a state, that may
+// go on changing meanwhile, and the segments are staged beside it. What was stored outlasts a restart,
+// and counts towards any later copy.
+type Copy struct {
+	disk   store.KV
+	target *Manifest
+	staged bool
+}
+
+// NewCopy begins or resumes a copy.
+func NewCopy(disk store.KV, target *Manifest) (*Copy, error) {
+	status, _, err := ReadStatus(disk)
+	if err == nil && status == Unindexed {
+		var batch store.Batch
+		batch.DeleteRange([]byte(FirstKey), []byte("\xff\xff")) // what no manifest lists
+		setStatus(&batch, Partial, nil)
+		err = disk.Write(&batch)
+	}
+	return &Copy{disk, target, status == Whole}, err
+}
+
+// Missing lists the segments that the disk lacks now.
+func (c *Copy) Missing() ([]Segment, error) {
+	own, staged, err := manifests(c.disk)
+	if err != nil {
+		return nil, err
+	}
+	var missing []Segment
+	for s := range c.target.all() {
+		if own.get(s.ID) != s && staged.get(s.ID) != s {
+			missing = append(missing, s)
+		}
+	}
+	return missing, nil
+}
+
+func manifests(disk store.Reader) (own, staged *Manifest, err error) {
+	own, ownErr := loadEntries(disk, prefixManifest)
+	staged, stagedErr := loadEntries(disk, prefixStagedEntry)
+	return own, staged, errors.Join(ownErr, stagedErr)
+}
+
+// Put stores a missing segment from its encoding, or returns [ErrMismatch].
+func (c *Copy) Put(s Segment, data []byte) error {
+	var batch store.Batch
+	if c.staged {
+		if err := s.decode(data, func(byte, []byte) {}); err != nil {
+			return err
+		}
+		batch.Set([]byte(prefixStagedData+s.ID), data)
+		storeEntry(&batch, prefixStagedEntry, s)
+	} else if err := replace(c.disk, &batch, s, data); err != nil {
+		return err
+	}
+	return c.disk.Write(&batch)
+}
+
+// replace adds to b what makes a segment of the state s.
+func replace(disk store.Reader, b *store.Batch, s Segment, data []byte) error {
+	if err := scanSegment(disk, s.ID, func(slot byte, _ []byte) { b.Delete(keyOf(s.ID, slot)) }); err != nil {
+		return err
+	}
+	storeEntry(b, prefixManifest, s)
+	if s.Size == 0 {
+		return nil
+	}
+	return s.decode(data, func(slot byte, value []byte) { b.Set(keyOf(s.ID, slot), value) })
+}
+
+// Install makes the copy the disk's state, durably. Nothing may be missing, and any [Store] on the
+// disk is of no further use.
+func (c *Copy) Install(certificate []byte) error {
+	own, staged, err := manifests(c.disk)
+	if err != nil {
+		return err
+	}
+	var batch store.Batch
+	for s := range staged.all() {
+		if c.target.get(s.ID) != s { // left from an earlier copy
+			batch.Delete([]byte(prefixStagedData + s.ID))
+		}
+	}
+	for s := range own.all() {
+		if c.target.get(s.ID).Size == 0 {
+			batch.Set([]byte(prefixStagedData+s.ID), nil)
+		}
+	}
+	setStatus(&batch, Installing, certificate)
+	if err := c.disk.Write(&batch); err != nil {
+		return err
+	}
+	return Resume(c.disk)
+}
+
+// Resume completes an installation. Each of its steps is one batch, so it may be cut short anywhere.
+func Resume(disk store.KV) error {
+	_, certificate, statusErr := ReadStatus(disk)
+	staged, err := loadEntries(disk, prefixStagedEntry)
+	if err := errors.Join(statusErr, err); err != nil {
+		return err
+	}
+	var failed error
+	err = scanPrefix(disk, prefixStagedData, func(id string, data []byte) {
+		if failed == nil {
+			failed = unstage(disk, staged.get(id), data)
+		}
+	})
+	if err := errors.Join(err, failed); err != nil {
+		return err
+	}
+	var batch store.Batch
+	discard(&batch)
+	setStatus(&batch, Whole, certificate)
+	if err := disk.Write(&batch); err != nil {
+		return err
+	}
+	return disk.Sync()
+}
+
+// unstage moves a staged segment into the state. Empty data removes the segment.
+func unstage(disk store.KV, s Segment, data []byte) error {
+	if len(data) == 0 {
+		s = Segment{ID: s.ID}
+	}
+	var batch store.Batch
+	err := replace(disk, &batch, s, data)
+	if errors.Is(err, ErrMismatch) {
+		return fmt.Errorf("%w: staged segment %x", store.ErrCorrupt, s.ID)
+	} else if err != nil {
+		return err
+	}
+	batch.Delete([]byte(prefixStagedData + s.ID))
+	return disk.Write(&batch)
+}
+
+// Discard frees what copies have staged, once the signer has caught up without them.
+func Discard(disk store.KV) error {
+	staged := false
+	err := disk.Scan([]byte(prefixStaged), endOf(prefixStaged), func(_, _ []byte) bool {
+		staged = true
+		return false
+	})
+	if err != nil || !staged {
+		return err
+	}
+	var batch store.Batch
+	discard(&batch)
+	return disk.Write(&batch)
+}
+
+func discard(b *store.Batch) { b.DeleteRange([]byte(prefixStaged), endOf(prefixStaged)) }

@@ -1,0 +1,119 @@
+package checkpoint
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"quorate/internal/codec"
+	"quorate/internal/store"
+)
+
+const (
+	// FirstKey is the lowest replicated key.
+	FirstKey = "\x01"
+	// MaxKey bounds a replicated key's length.
+	MaxKey = 64
+	// segmentKeys divides 256. Keys that differ only in that many values of their last byte share a
+	// segment, so pages with consecutive numbers do.
+	segmentKeys = 64
+)
+
+// Segment describes some neighbouring keys and their values.
+type Segment struct {
+	ID   string // the lowest key that it could hold
+	Size uint64 // of its encoding
+	Hash [32]byte
+}
+
+// segmentOf returns the id of a key's segment, and the key's place in it.
+func segmentOf(key []byte) (id string, slot byte) {
+	last := len(key) - 1
+	var room [MaxKey]byte
+	return string(append(append(room[:0], key[:last]...), key[last]-key[last]%segmentKeys)), key[last] % segmentKeys
+}
+
+func keyOf(id string, slot byte) []byte {
+	key := []byte(id)
+	key[len(key)-1] += slot
+	return key
+}
+
+// validID reports whether id is one that segmentOf returns for a replicated key.
+func validID(id string) bool {
+	return id >= FirstKey && len(id) <= MaxKey && id[len(id)-1]%segmentKeys == 0
+}
+
+// scanSegment visits a segment's values in order.
+func scanSegment(state store.Reader, id string, each func(slot byte, value []byte)) error {
+	return state.Scan([]byte(id), append(keyOf(id, segmentKeys-1), 0), func(key, value []byte) bool {
+		if len(key) == len(id) { // a longer key may sort between them
+			each(key[len(key)-1]%segmentKeys, value)
+		}
+		return true
+	})
+}
+
+// AppendSegment appends the encoding of the segment with the given id, which a peer may have made up.
+func AppendSegment(dst []byte, state store.Reader, id string) ([]byte, error) {
+	if !validID(id) {
+		return dst, nil
+	}
+	err := scanSegment(state, id, func(slot byte, value []byte) { dst = codec.AppendBytes(append(dst, slot), value) })
+	return dst, err
+}
+
+// ErrMismatch means that a peer's bytes are not those that were certified.
+var ErrMismatch = errors.New("the data doesn't have the certified hash")
+
+// decode calls each for the values in a segment's encoding, and then says whether they were s's.
+func (s Segment) decode(data []byte, each func(slot byte, value []byte)) error {
+	var found pages
+	r := codec.NewReader(data)
+	for r.Len() > 0 && len(found) < segmentKeys {
+		slot, value := r.Byte(), r.Bytes(len(data))
+		found = append(found, newPage(slot, value))
+		each(slot, value)
+	}
+	if r.Close() != nil || found.segment(s.ID) != s {
+		return ErrMismatch
+	}
+	return nil
+}
+
+// page sums up one value.
+type page struct {
+	slot byte
+	size uint32 // with its slot and length
+	hash [32]byte
+}
+
+func newPage(slot byte, value []byte) page {
+	var room [binary.MaxVarintLen64]byte
+	return page{slot, uint32(1 + len(codec.AppendInt(room[:0], len(value))) + len(value)), sha256.Sum256(value)}
+}
+
+// pages are those of one segment, by ascending slot.
+type pages []page
+
+func (ps pages) with(p page) pages {
+	i, found := slices.BinarySearchFunc(ps, p.slot, func(p page, slot byte) int { return cmp.Compare(p.slot, slot) })
+	if !found {
+		return slices.Insert(ps, i, p)
+	}
+	ps[i] = p
+	return ps
+}
+
+func (ps pages) segment(id string) Segment {
+	s := Segment{ID: id}
+	var room [segmentKeys * (1 + sha256.Size)]byte
+	text := room[:0]
+	for i := range ps {
+		text, s.Size = append(append(text, ps[i].slot), ps[i].hash[:]...), s.Size+uint64(ps[i].size)
+	}
+	s.Hash = sha256.Sum256(text)
+	return s
+}

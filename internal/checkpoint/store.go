@@ -1,0 +1,128 @@
+package checkpoint
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"quorate/internal/store"
+)
+
+// hotSegments is about how many segments' pages are remembered. A change to any other reads it first.
+const hotSegments = 2048
+
+// Store is the replicated state: the disk's, and on top of it the checkpoints that are not committed
+// yet. Each Write is one checkpoint. Sync and Snapshot are the disk's own. A Store is for one goroutine.
+type Store struct {
+	store.KV
+	layers    []*layer // oldest first
+	manifest  *Manifest
+	hot, warm map[string]pages // by id; when hot is full, it becomes warm
+}
+
+// Open returns the state on a disk whose status is [Whole].
+func Open(disk store.KV) (*Store, error) {
+	m, err := loadEntries(disk, prefixManifest)
+	return &Store{KV: disk, manifest: m, hot: map[string]pages{}}, err
+}
+
+// Summary stands for the state with all its checkpoints.
+func (s *Store) Summary() Summary { return s.manifest.Summary() }
+
+// Write adds a checkpoint, which may change only replicated keys.
+func (s *Store) Write(b *store.Batch) error {
+	changed := map[string]pages{}
+	for op := range b.Ops() {
+		if string(op.Key) < FirstKey || len(op.Key) > MaxKey {
+			panic(fmt.Sprintf("checkpoint: %q is not a replicated key", op.Key))
+		}
+		if err := s.note(op, changed); err != nil {
+			return err
+		}
+	}
+	l := newLayer(b)
+	for _, id := range slices.Sorted(maps.Keys(changed)) {
+		segment := changed[id].segment(id)
+		s.manifest.set(segment)
+		storeEntry(&l.batch, prefixManifest, segment)
+		s.remember(id, changed[id])
+	}
+	s.layers = append(s.layers, l)
+	return nil
+}
+
+// note applies op to the pages of the segments that it changes.
+func (s *Store) note(op store.Op, changed map[string]pages) error {
+	if op.Kind == store.DeleteRange {
+		return s.noteRange(keyRange{string(op.Key), string(op.Value)}, changed)
+	}
+	id, slot := segmentOf(op.Key)
+	ps, err := s.pagesOf(id, changed)
+	if op.Kind == store.Set {
+		changed[id] = ps.with(newPage(slot, op.Value))
+	} else {
+		changed[id] = slices.DeleteFunc(ps, func(p page) bool { return p.slot == slot })
+	}
+	return err
+}
+
+// noteRange reads only the segments at the ends of a range, so dropping a large one is cheap.
+func (s *Store) noteRange(r keyRange, changed map[string]pages) error {
+	ids := slices.Collect(maps.Keys(changed))
+	for segment := range s.manifest.all() {
+		if segment.ID < r.to && segment.ID[0] >= r.from[0] {
+			ids = append(ids, segment.ID)
+		}
+	}
+	for _, id := range ids {
+		last := string(keyOf(id, segmentKeys-1))
+		switch {
+		case id >= r.to || last < r.from:
+		case r.holds(id) && r.holds(last):
+			changed[id] = nil
+		default:
+			ps, err := s.pagesOf(id, changed)
+			if err != nil {
+				return err
+			}
+			changed[id] = slices.DeleteFunc(ps, func(p page) bool { return r.holds(string(keyOf(id, p.slot))) })
+		}
+	}
+	return nil
+}
+
+func (s *Store) pagesOf(id string, changed map[string]pages) (pages, error) {
+	for _, known := range []map[string]pages{changed, s.hot, s.warm} {
+		if ps, ok := known[id]; ok {
+			return ps, nil
+		}
+	}
+	listed := s.manifest.get(id)
+	if listed.Size == 0 {
+		return nil, nil
+	}
+	var ps pages
+	err := scanSegment(s, id, func(slot byte, value []byte) { ps = append(ps, newPage(slot, value)) })
+	if err == nil && ps.segment(id) != listed {
+		err = fmt.Errorf("%w: segment %x differs from the manifest", store.ErrCorrupt, id)
+	}
+	return ps, err
+}
+
+func (s *Store) remember(id string, ps pages) {
+	if len(s.hot) >= hotSegments {
+		s.hot, s.warm = map[string]pages{}, s.hot
+	}
+	s.hot[id] = ps
+}
+
+// Commit writes the oldest n checkpoints to the disk in one batch, with the certificate of the state
+// that they lead to, and with extra. It doesn't sync.
+func (s *Store) Commit(n int, certificate []byte, extra *store.Batch) error {
+	for _, l := range s.layers[:n] {
+		extra.Append(&l.batch)
+	}
+	setStatus(extra, Whole, certificate)
+	s.layers = slices.Delete(s.layers, 0, n)
+	return s.KV.Write(extra)
+}
