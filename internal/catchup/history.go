@@ -1,63 +1,161 @@
 package catchup
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"quorate/internal/codec"
 	"quorate/internal/order"
+	"quorate/internal/receipt"
 	"quorate/internal/store"
 )
 
-// AppendEpoch appends the record that history keeps of an epoch: its blocks' places and payloads,
-// without the references and signatures that were needed only to order them.
-func AppendEpoch(dst []byte, e order.Epoch) []byte {
-	dst = codec.AppendInt(codec.AppendInt(binary.AppendUvarint(dst, e.Round), int(e.Slots)), len(e.Blocks))
-	for _, b := range e.Blocks {
-		dst = codec.AppendBytes(codec.AppendInt(binary.AppendUvarint(dst, e.Round-b.Round), b.Author), b.Payload)
+// The history log is keyed by epoch. It holds each epoch's record, and a little after each checkpoint's
+// its certificate. Records in format 1 begin with neither prefix. No certificate covers them, so they
+// are passed over.
+var (
+	epochPrefix       = []byte{0, 1}
+	certificatePrefix = []byte{0, 2}
+)
+
+// Record is what history keeps of an epoch: its blocks' places and payloads, without the references
+// and signatures that were needed only to order them.
+type Record struct {
+	order.Epoch
+	Step
+}
+
+// Append appends the record as the log holds it.
+func (r *Record) Append(dst []byte) []byte {
+	dst = appendHeader(r.append(append(dst, epochPrefix...)), r.Epoch)
+	for _, b := range r.Blocks {
+		dst = codec.AppendBytes(appendPlace(dst, r.Epoch, b), b.Payload)
 	}
 	return dst
 }
 
-// ReadEpochs reads a chunk of history. The blocks have only a round, an author and a payload.
-func ReadEpochs(g *order.Group, chunk []byte) ([]order.Epoch, error) {
-	var epochs []order.Epoch
-	r := codec.NewReader(chunk)
-	for r.Len() > 0 {
-		e := order.Epoch{Round: order.ReadRound(r), Slots: g.ReadSet(r)}
-		e.Blocks = make([]*order.Block, r.Count(MaxBody, 3))
-		for i := range e.Blocks {
-			ref := order.Ref{Round: e.Round - uint64(r.Int(int(min(g.Depth, e.Round)))), Author: r.Int(len(g.Keys) - 1)}
-			e.Blocks[i] = &order.Block{Ref: ref, Payload: r.Bytes(order.MaxPayload)}
-		}
-		epochs = append(epochs, e)
-	}
-	if err := r.Close(); err != nil {
-		return nil, fmt.Errorf("chunk of history: %w", err)
-	}
-	return epochs, nil
+func appendHeader(dst []byte, e order.Epoch) []byte {
+	return codec.AppendInt(codec.AppendInt(binary.AppendUvarint(dst, e.Round), int(e.Slots)), len(e.Blocks))
 }
 
-// historyChunk returns the records of epochs from q.Epoch until q.End or size bytes, or nil if
-// the log lacks one of them. After a restart the log repeats some epochs, and after a snapshot it
-// has a gap.
-func historyChunk(log store.Log, q Query, size int) ([]byte, error) {
-	var chunk []byte
-	next, whole := q.Epoch, false
-	err := log.Read(q.Epoch, func(epoch uint64, record []byte) bool {
-		if epoch != next {
-			return epoch < next
+func appendPlace(dst []byte, e order.Epoch, b *order.Block) []byte {
+	return codec.AppendInt(codec.AppendInt(binary.AppendUvarint(dst, e.Round-b.Round), b.Author), b.Format)
+}
+
+// IsRecord reports whether an entry of the log is an epoch's record.
+func IsRecord(data []byte) bool { return bytes.HasPrefix(data, epochPrefix) }
+
+// DecodeRecord undoes [Record.Append]. The blocks have only a place, a format and a payload.
+func DecodeRecord(g *order.Group, data []byte) (*Record, error) {
+	in := codec.NewReader(data)
+	if !bytes.Equal(in.Take(len(epochPrefix)), epochPrefix) {
+		in.Fail("not an epoch")
+	}
+	r := &Record{Step: readStep(in), Epoch: order.Epoch{Round: order.ReadRound(in), Slots: g.ReadSet(in)}}
+	for range in.Count(int(g.Depth+1)*len(g.Keys), 4) {
+		ref := order.Ref{Round: r.Round - uint64(in.Int(int(min(g.Depth, r.Round)))), Author: in.Int(len(g.Keys) - 1)}
+		b := &order.Block{Ref: ref, Format: in.Int(order.BlockFormat), Payload: in.Bytes(order.MaxPayload)}
+		if !b.LeftOut() {
+			b.PayloadHash = sha256.Sum256(b.Payload)
+		} else if len(b.Payload) > 0 {
+			in.Fail("a block that was left out has a payload")
 		}
-		if len(chunk)+len(record) > MaxBody {
-			whole = true // an epoch that fits no chunk leaves this one empty, and takes a snapshot
-			return false
-		}
-		chunk, next = append(chunk, record...), next+1
-		whole = next >= q.End || len(chunk) >= size
-		return !whole
-	})
-	if !whole {
+		r.Blocks = append(r.Blocks, b)
+	}
+	if OrderHash(r.Epoch) != r.Order {
+		in.Fail("its blocks don't have its hash")
+	}
+	if err := in.Close(); err != nil {
+		return nil, fmt.Errorf("record of an epoch: %w", err)
+	}
+	return r, nil
+}
+
+// Certified is the certificate of the chain's head after an epoch.
+type Certified struct {
+	Epoch uint64
+	receipt.Certificate
+}
+
+// Store appends c to the history log.
+func (c *Certified) Store(history store.Log) error {
+	return history.Append(c.Epoch, c.Append(slices.Clone(certificatePrefix)))
+}
+
+// chunker gathers a chunk of history: about size bytes of records, an empty one, and the certificate
+// of the head after them. That is a later certificate, with the links that lead to it.
+type chunker struct {
+	group  [32]byte
+	size   int
+	latest Certified // the last that the signer holds
+
+	next  uint64 // the next epoch to read
+	chunk []byte
+	links []receipt.Hash // of the epochs read after the chunk was full
+	done  bool
+}
+
+// historyChunk returns nil if the log lacks one of the epochs that it needs.
+func historyChunk(log store.Log, c chunker) ([]byte, error) {
+	if c.next > c.latest.Epoch {
+		return nil, nil
+	}
+	if err := log.Read(c.next, c.take); err != nil || !c.done {
 		return nil, err
 	}
-	return chunk, err
+	return c.chunk, nil
+}
+
+// take reports whether it wants another entry. After a power loss the log may repeat some epochs, and
+// after a copy of the state it has a gap.
+func (c *chunker) take(epoch uint64, data []byte) bool {
+	full := len(c.links) > 0 || len(c.chunk) >= c.size
+	switch certificate, certifies := bytes.CutPrefix(data, certificatePrefix); {
+	case certifies && full && epoch < c.next && epoch+1+uint64(len(c.links)) >= c.next:
+		c.links = c.links[:uint64(len(c.links))+epoch+1-c.next]
+		c.finish(receipt.ReadCertificate(codec.NewReader(certificate)))
+		return false
+	case !IsRecord(data) || epoch < c.next:
+		return true
+	case epoch > c.next:
+		return false
+	case !full && len(c.chunk)+len(data) <= maxRecords:
+		c.chunk = codec.AppendBytes(c.chunk, data)
+	default:
+		step := readStep(codec.NewReader(data[len(epochPrefix):]))
+		c.links = append(c.links, step.digest(c.group))
+	}
+	c.next++
+	if epoch == c.latest.Epoch {
+		c.finish(c.latest.Certificate)
+	}
+	return !c.done
+}
+
+func (c *chunker) finish(later receipt.Certificate) {
+	later.Links = append(c.links, later.Links...)
+	c.chunk, c.done = later.Append(codec.AppendBytes(c.chunk, "")), true
+}
+
+// History is certified epochs.
+type History struct {
+	Records []*Record
+	receipt.Certificate
+}
+
+// checkChunk returns the history in a chunk, if it is certified to follow from head.
+func checkChunk(g *order.Group, v *receipt.Verifier, head receipt.Head, chunk []byte) (h History, ok bool) {
+	r := codec.NewReader(chunk)
+	for data := r.Bytes(MaxBody); len(data) > 0; data = r.Bytes(MaxBody) {
+		record, err := DecodeRecord(g, data)
+		if err != nil {
+			return h, false
+		}
+		h.Records, head = append(h.Records, record), head.Next(record.digest(g.ID))
+	}
+	h.Certificate = receipt.ReadCertificate(r)
+	return h, r.Close() == nil && len(h.Records) > 0 && v.CheckCertificate(receipt.Outcomes, head, &h.Certificate) == nil
 }

@@ -3,59 +3,68 @@ package catchup
 import (
 	"encoding/binary"
 
+	"quorate/internal/checkpoint"
 	"quorate/internal/codec"
 	"quorate/internal/order"
 )
 
 const (
-	maxKey = 1 << 10
-	// MaxBody bounds a chunk. It must hold the largest epoch, and fit a message of the bulk lane.
+	// MaxBody bounds a chunk, so that it fits a message of the bulk lane.
 	MaxBody = 8<<20 - 1<<10
+	// maxRecords bounds the records in a chunk of history. It holds the largest epoch.
+	maxRecords  = MaxBody - 512<<10
+	maxSegments = 1024 // in a query
 )
 
-// Query names a chunk of history or of a snapshot.
+// Subject is what a query asks for.
+type Subject uint8
+
+// The subjects.
+const (
+	Epochs   Subject = iota // certified history, from Epoch on
+	Offer                   // the peer's [StateProof]; it then keeps that state for the asker
+	Manifest                // of that state
+	Segments                // of that state, one after another
+)
+
+// Query names a chunk. A reply may stop early, at the chunk size.
 type Query struct {
 	ID       uint64 // echoed in the reply
-	WantBody bool   // otherwise only the hash is sent
-	Snapshot bool
-	// A chunk of history holds epochs from Epoch up to End. A chunk of a snapshot holds keys from
-	// Key on, of the state just before Epoch. Either may stop early, at the chunk size.
-	Epoch, End uint64
-	Key        []byte
+	Subject  Subject
+	Epoch    uint64
+	Offset   uint64 // bytes of a manifest or of the first segment that the asker has
+	Segments []string
 }
 
 // Append appends the encoding of q.
 func (q Query) Append(dst []byte) []byte {
-	dst = codec.AppendBool(codec.AppendBool(binary.AppendUvarint(dst, q.ID), q.WantBody), q.Snapshot)
-	return codec.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(dst, q.Epoch), q.End), q.Key)
+	dst = binary.AppendUvarint(codec.AppendInt(binary.AppendUvarint(dst, q.ID), int(q.Subject)), q.Epoch)
+	dst = codec.AppendInt(binary.AppendUvarint(dst, q.Offset), len(q.Segments))
+	for _, id := range q.Segments {
+		dst = codec.AppendBytes(dst, id)
+	}
+	return dst
 }
 
 // ReadQuery reads what [Query.Append] wrote.
 func ReadQuery(r *codec.Reader) Query {
-	return Query{
-		ID: r.Uvarint(), WantBody: r.Bool(), Snapshot: r.Bool(),
-		Epoch: order.ReadRound(r), End: order.ReadRound(r), Key: r.Bytes(maxKey),
+	q := Query{ID: r.Uvarint(), Subject: Subject(r.Int(int(Segments))), Epoch: order.ReadRound(r), Offset: r.Uvarint()}
+	for range r.Count(maxSegments, 1) {
+		q.Segments = append(q.Segments, string(r.Bytes(checkpoint.MaxKey)))
 	}
+	return q
 }
 
 // Reply answers a Query.
 type Reply struct {
 	ID   uint64
-	Have bool     // false: the peer doesn't hold that chunk
-	Hash [32]byte // of the chunk
-	Body []byte   // the chunk, if it was wanted
+	Body []byte // empty if the peer doesn't hold that
 }
 
 // Append appends the encoding of p.
 func (p Reply) Append(dst []byte) []byte {
-	dst = codec.AppendBool(binary.AppendUvarint(dst, p.ID), p.Have)
-	return codec.AppendBytes(append(dst, p.Hash[:]...), p.Body)
+	return codec.AppendBytes(binary.AppendUvarint(dst, p.ID), p.Body)
 }
 
 // ReadReply reads what [Reply.Append] wrote.
-func ReadReply(r *codec.Reader) Reply {
-	p := Reply{ID: r.Uvarint(), Have: r.Bool()}
-	r.Fill(p.Hash[:])
-	p.Body = r.Bytes(MaxBody)
-	return p
-}
+func ReadReply(r *codec.Reader) Reply { return Reply{r.Uvarint(), r.Bytes(MaxBody)} }

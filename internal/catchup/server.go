@@ -1,125 +1,85 @@
 package catchup
 
 import (
-	"crypto/sha256"
 	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"quorate/internal/checkpoint"
 	"quorate/internal/order"
 	"quorate/internal/store"
 )
 
 const (
-	// pinLife is how long an unused snapshot is kept, so that a peer that restarts can resume.
+	// pinLife is how long an unused state is kept for a peer. History is kept longer meanwhile, since
+	// a copy is of no use unless the peer can then replay what was ordered during it.
 	pinLife = 2 * time.Minute
-	// PinInterval is the mean time between two snapshots for one peer, after a burst of PinBurst.
-	PinInterval = 500 * time.Millisecond
-	PinBurst    = 6
+	// pinInterval is the mean time between two states for one peer, after a burst of pinBurst.
+	pinInterval = 500 * time.Millisecond
+	pinBurst    = 6
 )
 
-// Server answers peers that are catching up. Each has at most one snapshot and one task at a time.
+// Server answers peers that are catching up. Each has at most one state kept and one task at a time.
 type Server struct {
-	history   store.Log
-	chunkSize int
-	peers     []client
+	Config
+	disk   store.Disk
+	latest func() Certified
+	peers  []client
 }
 
 type client struct {
-	wish   uint64 // the epoch before which it wants a snapshot; 0 for none
 	pin    *pin
 	pins   Throttle
 	usedAt time.Time
 	busy   bool
-	queued *Query // its latest query, if that came while a task was running
+	queued []Query // those that came while a task was running: its latest about history, and about the state
 }
 
 // pin is a frozen state. Its lock keeps it open while a task reads it.
 type pin struct {
 	sync.Mutex
-	epoch uint64
 	state store.Snapshot // nil once closed
 }
 
-// NewServer returns a Server for a group of the given size. chunkSize must be the same at every
-// signer, or their chunks' hashes differ.
-func NewServer(size int, history store.Log, chunkSize int) *Server {
-	return &Server{history: history, chunkSize: chunkSize, peers: make([]client, size)}
+// NewServer returns a Server for a disk. latest returns the signer's latest certificate.
+func NewServer(cfg Config, disk store.Disk, latest func() Certified) *Server {
+	return &Server{Config: cfg, disk: disk, latest: latest, peers: make([]client, len(cfg.Group.Keys))}
 }
 
-// Wish notes that peer wants a snapshot of the state just before epoch.
-func (s *Server) Wish(peer int, epoch uint64) {
-	if s.Pinned(peer) != epoch {
-		s.peers[peer].wish = epoch
-	}
-}
-
-// Pinned returns the epoch of the snapshot kept for peer, or 0.
-func (s *Server) Pinned(peer int) uint64 {
-	if p := s.peers[peer].pin; p != nil {
-		return p.epoch
-	}
-	return 0
-}
-
-// Pinning reports whether a snapshot is kept for any peer.
+// Pinning reports whether a state is kept for any peer.
 func (s *Server) Pinning() bool {
 	return slices.ContainsFunc(s.peers, func(c client) bool { return c.pin != nil })
 }
 
-// Pin grants the wishes for the state before epoch next, which must be the present state. It calls
-// freeze for each.
-func (s *Server) Pin(now time.Time, next uint64, freeze func() (store.Snapshot, error)) error {
-	for i := range s.peers {
-		c := &s.peers[i]
-		// Replacing a snapshot that a task is reading would wait for that task.
-		if c.wish != next || c.busy && c.pin != nil || !c.pins.Open(now, PinBurst*PinInterval) {
-			continue
-		}
-		if err := c.unpin(); err != nil {
-			return err
-		}
-		state, err := freeze()
-		if err != nil {
-			return err
-		}
-		c.wish, c.pin, c.usedAt = 0, &pin{epoch: next, state: state}, now
-		c.pins.Spend(now, PinInterval)
-	}
-	return nil
-}
-
-func (c *client) unpin() error {
-	p := c.pin
+func (p *pin) close() error {
 	if p == nil {
 		return nil
 	}
 	p.Lock()
 	defer p.Unlock()
 	state := p.state
-	c.pin, p.state = nil, nil
+	p.state = nil
 	return state.Close()
 }
 
-// Expire drops unused snapshots, and returns when to call again.
+// Expire drops unused states, and returns when to call again.
 func (s *Server) Expire(now time.Time) (again time.Time, err error) {
 	for i := range s.peers {
 		c := &s.peers[i]
 		if end := c.usedAt.Add(pinLife); c.pin != nil && now.Before(end) {
 			again = order.Earliest(again, end)
 		} else {
-			err = errors.Join(err, c.unpin())
+			err, c.pin = errors.Join(err, c.pin.close()), nil
 		}
 	}
 	return again, err
 }
 
-// Close drops all snapshots.
-func (s *Server) Close() error {
-	var err error
+// Close drops all states.
+func (s *Server) Close() (err error) {
 	for i := range s.peers {
-		err = errors.Join(err, s.peers[i].unpin())
+		err, s.peers[i].pin = errors.Join(err, s.peers[i].pin.close()), nil
 	}
 	return err
 }
@@ -129,49 +89,55 @@ type Task struct {
 	Peer   int
 	query  Query
 	pin    *pin
+	latest Certified
 	server *Server
 }
 
 // Ask returns the task that answers q, or nil if q must wait for the peer's running task.
-func (s *Server) Ask(now time.Time, peer int, q Query) *Task {
+func (s *Server) Ask(now time.Time, peer int, q Query) (t *Task, err error) {
 	c := &s.peers[peer]
 	if c.busy {
-		c.queued = &q
-		return nil
+		c.queued = append(slices.DeleteFunc(c.queued, func(old Query) bool { return (old.Subject == Epochs) == (q.Subject == Epochs) }), q)
+		return nil, nil
 	}
-	t := &Task{Peer: peer, query: q, server: s}
-	if c.busy = true; q.Snapshot && s.Pinned(peer) == q.Epoch {
-		t.pin, c.usedAt = c.pin, now
+	c.busy, t = true, &Task{Peer: peer, query: q, server: s}
+	if q.Subject == Epochs {
+		t.latest = s.latest()
+		return t, nil
 	}
-	return t
+	if q.Subject == Offer && c.pins.Open(now, pinBurst*pinInterval) {
+		err, c.pin = c.pin.close(), &pin{state: s.disk.State.Snapshot()}
+		c.pins.Spend(now, pinInterval)
+	}
+	t.pin, c.usedAt = c.pin, now
+	return t, err
 }
 
 // Done ends a task, and returns the same peer's next one, if any.
-func (s *Server) Done(now time.Time, t *Task) *Task {
+func (s *Server) Done(now time.Time, t *Task) (*Task, error) {
 	c := &s.peers[t.Peer]
-	q := c.queued
-	if c.busy, c.queued = false, nil; q == nil {
-		return nil
+	c.busy = false
+	if len(c.queued) == 0 {
+		return nil, nil
 	}
-	return s.Ask(now, t.Peer, *q)
+	q := c.queued[0]
+	c.queued = c.queued[1:]
+	return s.Ask(now, t.Peer, q)
 }
 
 // Run reads the chunk. It may run in any goroutine. An error is the disk's.
 func (t *Task) Run() (Reply, error) {
 	chunk, err := t.read()
-	reply := Reply{ID: t.query.ID}
-	if err == nil && len(chunk) > 0 && len(chunk) <= MaxBody {
-		reply.Have, reply.Hash = true, sha256.Sum256(chunk)
-		if t.query.WantBody {
-			reply.Body = chunk
-		}
+	if err != nil || len(chunk) > MaxBody {
+		chunk = nil
 	}
-	return reply, err
+	return Reply{t.query.ID, chunk}, err
 }
 
 func (t *Task) read() ([]byte, error) {
-	if !t.query.Snapshot {
-		return historyChunk(t.server.history, t.query, t.server.chunkSize)
+	s := t.server
+	if t.query.Subject == Epochs {
+		return historyChunk(s.disk.History, chunker{group: s.Group.ID, size: s.ChunkSize, latest: t.latest, next: t.query.Epoch})
 	}
 	if t.pin == nil {
 		return nil, nil
@@ -181,5 +147,26 @@ func (t *Task) read() ([]byte, error) {
 	if t.pin.state == nil {
 		return nil, nil
 	}
-	return snapshotChunk(t.pin.state, t.query, t.server.chunkSize)
+	return stateChunk(t.pin.state, t.query, s.ChunkSize)
+}
+
+// stateChunk doesn't check that the state is the one that the peer was offered: the peer does.
+func stateChunk(state store.Reader, q Query, size int) (data []byte, err error) {
+	status, proof, err := checkpoint.ReadStatus(state)
+	switch {
+	case err != nil || status != checkpoint.Whole:
+		return nil, err
+	case q.Subject == Offer:
+		return proof, nil
+	case q.Subject == Manifest:
+		data, err = checkpoint.ReadManifest(state)
+	}
+	for i := 0; i < len(q.Segments) && err == nil && uint64(len(data)) < q.Offset+uint64(size); i++ {
+		data, err = checkpoint.AppendSegment(data, state, q.Segments[i])
+		if uint64(len(data)) < q.Offset { // an offset lies within the first segment
+			break
+		}
+	}
+	data = data[min(q.Offset, uint64(len(data))):]
+	return data[:min(len(data), size)], err
 }

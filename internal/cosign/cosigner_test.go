@@ -9,7 +9,6 @@ import (
 	"quorate/internal/codec"
 	"quorate/internal/ledger"
 	"quorate/internal/order"
-	"quorate/internal/treasury"
 )
 
 // group is seven cosigners with an instant network. A signature is its signer's number plus one.
@@ -161,40 +160,6 @@ func TestFourSignersSubmitNothing(t *testing.T) {
 	g.dead = order.Everyone(2)
 	if g.run(t, 2*maxPatience); len(g.accepted) != 10 {
 		t.Fatalf("%d accepted once a fifth is back", len(g.accepted))
-	}
-}
-
-// chain has a mark at every epoch, with as many templates.
-type chain struct{}
-
-func (chain) Committed() treasury.Mark { return treasury.Mark{} }
-func (chain) Mark(epoch uint64) (treasury.Mark, bool) {
-	return treasury.Mark{Vote: treasury.Vote{Epoch: epoch, Hash: [32]byte{byte(epoch)}}, Templates: epoch}, true
-}
-
-func TestTally(t *testing.T) {
-	const wrong = 1000
-	for name, c := range map[string]struct {
-		votes     []uint64 // by signer; above wrong: that epoch with another hash
-		committed uint64
-		diverged  bool
-	}{
-		"fifth highest":       {[]uint64{9, 8, 7, 6, 5, 4, 3}, 5, false},
-		"four are too few":    {[]uint64{9, 9, 9, 9}, 0, false},
-		"unexecuted epochs":   {[]uint64{50, 50, 50, 9, 9, 9, 9}, 0, false},
-		"three differ":        {[]uint64{9, 9, 9, 9, wrong + 9, wrong + 9, wrong + 9}, 0, false},
-		"a majority differs":  {[]uint64{9, 9, 9, wrong + 9, wrong + 9, wrong + 8, wrong + 9}, 0, true},
-		"two liars of little": {[]uint64{9, 9, 9, 9, 9, wrong + 9, wrong + 9}, 9, false},
-	} {
-		tally := NewTally(7, 5, 2)
-		for signer, epoch := range c.votes {
-			mark, _ := chain{}.Mark(epoch % wrong)
-			mark.Hash[1] = byte(epoch / wrong)
-			tally.Add(signer, mark.Vote)
-		}
-		if got := tally.Count(chain{}, 10); got.Templates != c.committed || tally.Diverged() != c.diverged {
-			t.Errorf("%s: committed %d, diverged %v", name, got.Templates, tally.Diverged())
-		}
 	}
 }
 

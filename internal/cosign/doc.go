@@ -1,9 +1,8 @@
-// Package cosign turns planned templates into transactions on the ledger, in two phases.
+// Package cosign turns templates that a quorum has derived into transactions on the ledger.
 //
-// Phase one is the vote (tally.go): a template may be signed once a quorum has derived the same
-// hash chain up to it. Phase two (cosigner.go) gathers signatures. Those on one template form a
-// grow-only set, which needs no disk because each signer can make its own again, and whoever holds
-// enough of them submits the transaction.
+// It gathers signatures (cosigner.go). Those on one template form a grow-only set, which needs no
+// disk because each signer can make its own again, and whoever holds enough of them submits the
+// transaction.
 //
 // Templates are handled in slices. Each slice has a crew (crew.go) that says who signs and who
 // collects. Signers that disagree about a crew lose time, never safety: until the ledger shows the

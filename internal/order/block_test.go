@@ -8,7 +8,7 @@ import (
 
 func sealed(round uint64, parents ...Ref) (*Group, *Block) {
 	g, keys := testGroup(4, 3, 8)
-	b := &Block{Ref: Ref{Round: round, Author: 2}, Parents: parents, Urgent: true, Payload: []byte("payload")}
+	b := &Block{Ref: Ref{Round: round, Author: 2}, Parents: parents, Urgent: true, Attested: []byte("heads"), Payload: []byte("payload")}
 	g.Seal(b, keys[2])
 	return g, b
 }
@@ -28,7 +28,8 @@ func TestBlockSurvivesEncodingButNoChange(t *testing.T) {
 			t.Errorf("a change of byte %d went unnoticed", i)
 		}
 	}
-	if g.ID[0]++; g.Verify(b) == nil {
+	g.ID[0]++
+	if got, err := g.Decode(b.Bytes); err == nil && g.Verify(got) == nil {
 		t.Error("another group accepts the block")
 	}
 }

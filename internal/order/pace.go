@@ -138,8 +138,8 @@ func (o *Orderer) awaited() Set {
 }
 
 // Propose makes, signs and accepts the signer's next block. Call it only when [Orderer.Due] allows.
-func (o *Orderer) Propose(now time.Time, payload []byte, content any, urgent bool) *Block {
-	b := &Block{Ref: Ref{Round: o.ownRound(), Author: o.self}, Urgent: urgent, Payload: payload, Content: content}
+func (o *Orderer) Propose(now time.Time, attested, payload []byte, content any, urgent bool) *Block {
+	b := &Block{Ref: Ref{Round: o.ownRound(), Author: o.self}, Urgent: urgent, Attested: attested, Payload: payload, Content: content}
 	if b.Round > o.top && o.top > 0 {
 		o.timely &^= o.awaited()
 	}

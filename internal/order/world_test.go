@@ -107,7 +107,7 @@ func (w *world) step(i int) {
 	n := w.nodes[i]
 	n.decide(w.now)
 	if due, ok := n.Due(w.now); ok && !due.After(w.now) {
-		b := n.Propose(w.now, []byte{byte(i)}, nil, true)
+		b := n.Propose(w.now, nil, []byte{byte(i)}, nil, true)
 		b.Decoded = n.decoded
 		for peer := range Everyone(w.group.size()).Without(n.self).All() {
 			w.send(delivery{from: i, to: peer, block: b})

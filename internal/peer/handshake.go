@@ -14,9 +14,9 @@ import (
 	"quorate/internal/tlsid"
 )
 
-// protocolVersion covers the frames, and also the messages in them and the rules by which signers
-// plan. Raise it when signers of the old and the new kind can't work together.
-const protocolVersion = 1
+// protocolVersion covers the frames and the messages in them. Raise it only when signers of the old
+// and the new kind can't work together. The plan's rules change without it: see treasury.Version.
+const protocolVersion = 2
 
 // hello is the first thing that each side sends after TLS, and the side that answers goes first.
 // The version leads it in every version of the protocol.

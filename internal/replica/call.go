@@ -37,10 +37,11 @@ type call struct {
 	batch    *request.Batch
 	approval *charter.Approval
 	answers  []request.Answer
-	view     func(*treasury.Treasury) error // runs when the state is recent enough for this call
-	done     func(error)                    // nil once it has been called
+	view     func(time.Time, *treasury.Treasury) error // runs when the state is recent enough for this call
+	done     func(error)                               // nil once it has been called
 	deadline time.Time
 	queued   bool
+	carried  bool // its approval is in the block, and not only its place
 }
 
 func (c *call) finished() bool { return c.done == nil }
@@ -52,13 +53,19 @@ func (c *call) finish(err error) {
 	}
 }
 
+// calls is every call that may still be open, oldest first.
+type calls []*call
+
 // Submit orders a batch whose signature the caller has checked. done gets an answer for each item
-// once a quorum has voted for them, or a *request.Error after which the outcome is unknown.
+// once a quorum has derived them, or a *request.Error after which the outcome is unknown.
 func (r *Replica) Submit(now time.Time, b *request.Batch, done func([]request.Answer, error)) {
 	c := &call{batch: b}
 	c.done = func(err error) {
 		if err != nil {
 			c.answers = nil
+		}
+		for i := range c.answers {
+			r.prove(&c.answers[i].Record)
 		}
 		done(c.answers, err)
 	}
@@ -71,37 +78,46 @@ func (r *Replica) Approve(now time.Time, a *charter.Approval, done func(error)) 
 }
 
 // Read runs view on a state that holds everything that any signer has told any client before now.
-// done follows once a quorum has voted for that state; only then may the client see it.
+// done follows once a quorum has derived that state; only then may the client see it.
 func (r *Replica) Read(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
-	r.admit(now, &call{view: view, done: done})
+	r.admit(now, &call{view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, done: done})
 }
 
 func (r *Replica) admit(now time.Time, c *call) {
-	if err := r.Unavailable(now); err != nil {
+	switch err := r.Unavailable(now); {
+	case err != nil:
 		c.finish(err)
-	} else if len(r.calls) >= maxCalls || c.batch != nil && r.queuedRequests >= r.cfg.Limits.Queued {
+	case !r.hasRoom(c):
 		c.finish(errOverloaded)
-	} else {
+	default:
 		r.begin(now, c)
 	}
+}
+
+// hasRoom judges approvals apart from all other calls, so that no flood keeps operators from pausing.
+func (r *Replica) hasRoom(c *call) bool {
+	if c.approval != nil {
+		return r.intake.approvals.hasRoom(r.treasury, c.approval)
+	}
+	return len(r.calls) < maxCalls && (c.batch == nil || r.intake.queued < r.cfg.Limits.Queued)
 }
 
 func (r *Replica) begin(now time.Time, c *call) {
 	c.deadline = now.Add(callLife)
 	r.calls = append(r.calls, c)
-	r.enqueue(c)
+	r.intake.enqueue(r.treasury, c)
 }
 
 // Unavailable says why the signer takes no calls now, or returns nil.
 func (r *Replica) Unavailable(now time.Time) *request.Error {
 	switch {
-	case r.state == nil || !r.recovered || r.behind:
+	case r.state != nil && r.follower.state == halted:
+		return unknownOutcome(request.CodeHalted, r.follower.reason)
+	case r.recovery.stage < settling || r.behind():
 		return errRecovering
-	case r.halted != "":
-		return unknownOutcome(request.CodeHalted, r.halted)
 	case r.stalledFor(now) >= noQuorumAfter:
 		return errNoQuorum
-	case !r.mayServe(now):
+	case r.recovery.stage < sound || !r.mayServe(now):
 		return errRecovering
 	}
 	return nil
@@ -134,4 +150,7 @@ func (r *Replica) failCalls(err error) {
 		c.finish(err)
 	}
 	r.calls = nil
+	if r.state != nil {
+		r.waiters.fail(err)
+	}
 }

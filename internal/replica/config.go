@@ -2,6 +2,7 @@ package replica
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -20,15 +21,27 @@ type Config struct {
 	Log     *slog.Logger
 }
 
+func (c *Config) member() (int, error) {
+	self, ok := c.Charter.Member(c.Identity.Public().(ed25519.PublicKey))
+	if !ok {
+		return 0, errors.New("these keys belong to no member of the charter")
+	}
+	return self, nil
+}
+
 // cores returns how many cores the pace and the limit on intake allow for.
 func (c *Config) cores() int { return min(c.Workers, 4) }
 
 // Limits are a replica's sizes and intervals. The simulation shrinks them to reach rare paths.
 type Limits struct {
-	FlushEvery   time.Duration // how often the planned state goes from memory to the store
-	SyncEvery    time.Duration // how often that is made durable, which bounds the work at a restart
+	// These three are part of the protocol, and the same at every signer. An epoch is a checkpoint
+	// once that many epochs, or that many bytes of payloads, were ordered since the last.
+	CheckpointEpochs, CheckpointBytes int
+	EpochBytes                        int // of payloads in one epoch; the rest is proposed again
+
+	SyncEvery    time.Duration // how often checkpoints are made durable, which bounds the work at a restart
 	HistoryBytes int64         // ordered epochs kept for peers to replay
-	ChunkSize    int           // of history and snapshots; the same at every signer
+	ChunkSize    int           // of history and of copies of the state
 	Queued       int           // requests waiting for a block; more are turned away
 	// Intake pauses while more requests than this are admitted and not yet on the ledger. The first
 	// limit is for each core, up to four. It is kept short because signers are chosen when a template
@@ -40,7 +53,8 @@ type Limits struct {
 // DefaultLimits returns the limits of a real signer.
 func DefaultLimits() Limits {
 	return Limits{
-		FlushEvery: 250 * time.Millisecond, SyncEvery: 3 * time.Second,
+		CheckpointEpochs: 128, CheckpointBytes: 4 << 20, EpochBytes: 6 << 20,
+		SyncEvery:    3 * time.Second,
 		HistoryBytes: 768 << 20, ChunkSize: 2 << 20,
 		Queued: 16_000, Unsubmitted: 12_000, Parked: 300_000,
 	}

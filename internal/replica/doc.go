@@ -1,15 +1,17 @@
 // Package replica is one signer's whole part in the protocol, as a deterministic state machine.
 // The real signer and the seeded simulation run this same code.
 //
-// A request passes through these files:
+// A request passes through these parts, each a type that owns its state:
 //
-//	intake.go    it joins the queue, and then the signer's next block
-//	execute.go   package order yields an epoch, and package treasury plans it
-//	answer.go    once a quorum has voted for that epoch, the client gets its answer
-//	replica.go   package cosign gathers signatures, and submits the transaction
-//	follow.go    the ledger's feed shows it, and the signer reports that in a block
+//	intake         it joins a queue, and then the signer's next block (propose.go)
+//	executor       package order yields an epoch, package treasury plans it, and the signer attests it
+//	answerer       once a quorum has derived that epoch, the client gets its answer
+//	cosign         gathers signatures, and submits the transaction
+//	follower       the ledger's feed shows it, and the signer reports that in a block
+//	confirmations  once a quorum has attested the ledger's entry, waiters and streams hear of it
 //
-// recover.go and transfer.go catch up at every start, and whenever the signer falls behind.
+// The executor's storage keeps the disk up to date. The recovery compares the signer with its peers
+// at every start, and transfer.go catches up whenever it has fallen behind.
 //
 // The caller feeds events through the methods of [Replica], then calls [Replica.Advance] and
 // carries out the [Effects]. A replica reads no clock and starts no goroutine. It does call its

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"iter"
-	"slices"
 	"time"
 
 	"quorate/internal/bitcoin"
@@ -14,70 +13,111 @@ import (
 // recentRounds is how late a block may be ordered, for its author to be relied on for signatures.
 const recentRounds = 3
 
-// note takes from an accepted block what counts before it is ordered.
-func (r *Replica) note(b *order.Block) {
-	c := content(b)
-	r.tally.Add(b.Author, c.Payload.Vote)
-	r.marks[b.Author] = max(r.marks[b.Author], c.Mark)
+// storeAccepted appends the newly accepted blocks to the log. The signer's next block syncs them.
+func (r *Replica) storeAccepted() {
+	for _, b := range r.order.Accepted() {
+		if r.ok(r.disk.Blocks.Append(b.Round, b.Bytes)) {
+			r.note(b)
+		}
+	}
 }
 
-// execute plans every epoch that can be decided, and then counts the votes.
+// note takes from an accepted block what counts before it is ordered.
+func (r *Replica) note(b *order.Block) {
+	r.answerer.noteMark(b.Author, content(b).Mark)
+	if s := statementOf(b); s != nil {
+		r.outcomes.Hear(s)
+		r.confirmations.chain.Hear(s)
+	}
+}
+
+// execute plans every epoch that can be decided, and stores the checkpoints that are certified.
 func (r *Replica) execute(now time.Time) {
 	for r.err == nil {
 		e, ok := r.order.Decide(now)
-		if r.storeAccepted(); !ok {
+		r.storeAccepted()
+		if !ok {
 			break
 		}
-		r.apply(now, e)
+		chained := r.chained()
+		if chained {
+			e = e.Bound(r.cfg.Limits.EpochBytes)
+		}
+		step := r.apply(now, e)
+		if chained && r.err == nil {
+			r.storage.addRecord(&catchup.Record{Epoch: e, Step: step})
+		}
+		r.storage.commit(r.outcomes, r.answerer.marks[r.self])
 	}
-	r.committed = r.tally.Count(r.treasury, r.order.Next())
-	if r.tally.Diverged() {
+	r.storage.commit(r.outcomes, r.answerer.marks[r.self])
+	if r.outcomes.Contradicted() {
 		r.ok(ErrDiverged)
 	}
 }
 
-// apply plans one epoch, whether it was decided here or learnt from peers.
-func (r *Replica) apply(now time.Time, e order.Epoch) {
-	var own []*proposal
+// adopt plans an epoch that was not decided in this run: a certified one, or one from the disk.
+func (r *Replica) adopt(now time.Time, record *catchup.Record) {
+	for _, b := range record.Blocks {
+		if !b.LeftOut() && !r.ok(corrupt("a block in history", r.parser.decodeContent(b))) {
+			return
+		}
+	}
+	r.order.Adopt(record.Epoch)
+	if r.apply(now, record.Epoch) != record.Step {
+		r.ok(ErrDiverged)
+	}
+}
+
+// apply plans one epoch, and tells the other parts what it did.
+func (r *Replica) apply(now time.Time, e order.Epoch) catchup.Step {
+	inputs, own := r.inputs(e)
+	outcome, step := r.plan(now, e, inputs)
+	if r.err != nil {
+		return step
+	}
+	r.confirmations.applied(now, outcome.Entries, !r.behind())
+	r.follower.planned(now, outcome)
+	for _, p := range own {
+		r.meter.Waits.Order = smooth(r.meter.Waits.Order, now.Sub(p.at))
+		r.ordered(now, p, e.Round, outcome.Answers[:len(p.batches)])
+		outcome.Answers = outcome.Answers[len(p.batches):]
+	}
+	for _, p := range r.intake.takeLost(r.executor) {
+		r.counts.Reproposed++
+		r.follower.repeatNews(p.news)
+	}
+	r.measure(now, outcome.Planned)
+	return step
+}
+
+// inputs returns an epoch's payloads, and the signer's own proposals among them. It also tells the
+// roster and the meter what the epoch holds.
+func (r *Replica) inputs(e order.Epoch) (inputs []treasury.Input, own []*proposal) {
 	var present order.Set
-	inputs := make([]treasury.Input, len(e.Blocks))
-	for i, b := range e.Blocks {
-		c := content(b)
-		inputs[i] = treasury.Input{Author: b.Author, Payload: c.Payload}
-		if p := r.claim(b.Ref); p != nil {
-			own, inputs[i].Answer = append(own, p), true
+	inputs = make([]treasury.Input, 0, len(e.Blocks))
+	for _, b := range e.Blocks {
+		if b.LeftOut() {
+			continue
+		}
+		c, p := content(b), r.intake.claim(b.Ref)
+		inputs = append(inputs, treasury.Input{Author: b.Author, Payload: c.Payload, Answer: p != nil})
+		if p != nil {
+			own = append(own, p)
 		}
 		if b.Round+recentRounds >= e.Round {
 			present = present.With(b.Author)
 			r.roster.Claim(b.Author, c.Claim)
 		}
 		for _, batch := range c.Payload.Batches {
-			r.requests += len(batch.Items)
+			r.meter.requests += len(batch.Items)
 		}
 	}
 	r.roster.Epoch(present, e.Slots)
-	r.record = catchup.AppendEpoch(r.record[:0], e)
-	outcome, err := r.treasury.Apply(e.Round, inputs)
-	if !r.ok(err) || !r.ok(r.disk.History.Append(e.Round, r.record)) {
-		return
-	}
-
-	if r.connected {
-		r.cosigner.Plan(now, r.templates(Numbers(outcome.Planned)))
-		r.settle(outcome.Confirmed)
-		r.replanned = r.replanned || outcome.Planned.To > outcome.Planned.From
-	}
-	for _, p := range own {
-		r.ordered(now, p, e.Round, outcome.Answers[:len(p.batches)])
-		outcome.Answers = outcome.Answers[len(p.batches):]
-	}
-	r.proposals = slices.DeleteFunc(r.proposals, r.reproposeIfLost)
-	r.measure(now, outcome.Planned)
-	r.pin(now)
+	return inputs, own
 }
 
-// Numbers yields the template numbers in spans.
-func Numbers(spans ...treasury.Span) iter.Seq[uint64] {
+// numbers yields the template numbers in spans.
+func numbers(spans ...treasury.Span) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		for _, s := range spans {
 			for n := s.From; n < s.To; n++ {
@@ -89,11 +129,11 @@ func Numbers(spans ...treasury.Span) iter.Seq[uint64] {
 	}
 }
 
-// templates yields those of the numbered templates that are in flight.
-func (r *Replica) templates(numbers iter.Seq[uint64]) iter.Seq2[uint64, *bitcoin.Template] {
+// inFlight yields those of the numbered templates that are in flight.
+func inFlight(t *treasury.Treasury, numbers iter.Seq[uint64]) iter.Seq2[uint64, *bitcoin.Template] {
 	return func(yield func(uint64, *bitcoin.Template) bool) {
 		for n := range numbers {
-			if t, ok := r.treasury.Template(n); ok && !yield(n, t) {
+			if template, ok := t.Template(n); ok && !yield(n, template) {
 				return
 			}
 		}

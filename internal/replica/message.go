@@ -3,14 +3,13 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"quorate/internal/catchup"
 	"quorate/internal/charter"
 	"quorate/internal/codec"
 	"quorate/internal/cosign"
 	"quorate/internal/order"
-	"quorate/internal/treasury"
+	"quorate/internal/receipt"
 )
 
 // Message is what signers send each other: an *order.Block, [Fetch], [FetchSince], [Shares],
@@ -30,15 +29,17 @@ type Shares []cosign.Share
 type Standing struct {
 	Ask      bool   // the sender wants the peer's standing in return
 	Life     uint64 // of the signer that asked
-	Witness  bool   // the sender's disk has not been emptied since it last recovered
+	Witness  Witness
 	Frontier order.Frontier
 	Yours    uint64 // the round of the peer's latest block that the sender holds
-	Wish     uint64 // the sender wants a snapshot of the state before this epoch; 0 for none
-	Pinned   uint64 // the sender keeps such a snapshot for the peer
+	Offers   uint64 // the sender can prove every epoch before this one
+	// Statement attests a recent epoch. It certifies what no block does, in a group that stands still.
+	Statement *receipt.Statement
 }
 
+// The first byte of each message. Lower ones are the formats of blocks.
 const (
-	tagFetch = order.BlockTag + 1 + iota
+	tagFetch = 16 + iota
 	tagFetchSince
 	tagShares
 	tagStanding
@@ -62,9 +63,12 @@ func Encode(m Message) []byte {
 	case Shares:
 		return cosign.AppendShares(append(make([]byte, 0, 16+72*len(m)), tagShares), m)
 	case Standing:
-		out := m.Frontier.Append(codec.AppendBool(codec.AppendBool([]byte{tagStanding}, m.Ask), m.Witness))
-		for _, n := range []uint64{m.Life, m.Yours, m.Wish, m.Pinned} {
+		out := m.Frontier.Append(codec.AppendInt(codec.AppendBool([]byte{tagStanding}, m.Ask), int(m.Witness)))
+		for _, n := range []uint64{m.Life, m.Yours, m.Offers} {
 			out = binary.AppendUvarint(out, n)
+		}
+		if m.Statement != nil {
+			out = m.Statement.Append(out)
 		}
 		return out
 	case catchup.Query:
@@ -75,40 +79,17 @@ func Encode(m Message) []byte {
 	panic(fmt.Sprintf("replica: %T is not a message", m))
 }
 
-// Content is a block's payload.
-type Content struct {
-	Life uint64 // the author's; it makes the block unlike any that the author made before
-	Mark uint64 // the highest ledger position that the author has ever reported
-	cosign.Claim
-	Payload *treasury.Payload
-}
-
-// newClaim rounds as the encoding does. An author doesn't decode its own block, and if it read more
-// from it than its peers can, it would pick other crews, and their slices would wait for a timeout.
-func newClaim(backlog, distance time.Duration) cosign.Claim {
-	return cosign.Claim{Backlog: backlog.Truncate(time.Millisecond), Distance: distance.Truncate(time.Millisecond)}
-}
-
-// Append appends the encoding of c.
-func (c *Content) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, uint32(c.Life)), c.Mark)
-	dst = codec.AppendInt(codec.AppendInt(dst, int(c.Backlog.Milliseconds())), int(c.Distance.Milliseconds()))
-	return c.Payload.Append(dst)
-}
-
-// Parser turns bytes into messages. It keeps no state, so each link can run it in its own goroutine.
+// Parser turns bytes into messages. Each link can run it in its own goroutine.
 type Parser struct {
-	charter *charter.Charter
-	Group   *order.Group
+	charter  *charter.Charter
+	verifier *receipt.Verifier
+	Group    *order.Group
 }
 
 // NewParser returns the parser for a group's messages.
 func NewParser(c *charter.Charter) *Parser {
-	g := &order.Group{ID: c.Fingerprint(), Quorum: c.Quorum(), Depth: c.Depth}
-	for _, m := range c.Members {
-		g.Keys = append(g.Keys, m.Identity)
-	}
-	return &Parser{charter: c, Group: g}
+	g := &order.Group{ID: c.Fingerprint(), Treasury: c.Address(), Keys: c.Identities(), Quorum: c.Quorum(), Depth: c.Depth}
+	return &Parser{charter: c, verifier: c.NewVerifier(), Group: g}
 }
 
 // Parse decodes a message and checks every signature in it that can be checked cheaply: a block's
@@ -116,9 +97,15 @@ func NewParser(c *charter.Charter) *Parser {
 // so whatever is ordered was checked by an honest signer, and a replay need check nothing.
 func (p *Parser) Parse(data []byte) (Message, error) {
 	m, err := p.Decode(data)
-	if b, ok := m.(*order.Block); ok {
-		if err = p.Group.Verify(b); err == nil {
-			err = content(b).Payload.Verify(p.charter)
+	switch m := m.(type) {
+	case *order.Block:
+		err = p.Group.Verify(m)
+		if err == nil {
+			err = content(m).Payload.Verify(p.charter)
+		}
+	case Standing:
+		if m.Statement != nil {
+			err = p.verifier.CheckStatement(m.Statement)
 		}
 	}
 	if err != nil {
@@ -129,15 +116,16 @@ func (p *Parser) Parse(data []byte) (Message, error) {
 
 // Decode is Parse without the signature checks. The message keeps data.
 func (p *Parser) Decode(data []byte) (Message, error) {
-	var m Message
-	r := codec.NewReader(data)
-	switch tag := r.Byte(); tag {
-	case order.BlockTag:
+	if order.IsBlock(data) {
 		b, err := p.decodeBlock(data)
 		if err != nil {
 			return nil, err
 		}
 		return b, nil
+	}
+	var m Message
+	r := codec.NewReader(data)
+	switch tag := r.Byte(); tag {
 	case tagFetch:
 		refs := make(Fetch, r.Int(order.MaxFetch))
 		for i := range refs {
@@ -149,10 +137,7 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 	case tagShares:
 		m = Shares(cosign.ReadShares(r))
 	case tagStanding:
-		m = Standing{
-			Ask: r.Bool(), Witness: r.Bool(), Frontier: p.Group.ReadFrontier(r),
-			Life: r.Uvarint(), Yours: order.ReadRound(r), Wish: r.Uvarint(), Pinned: r.Uvarint(),
-		}
+		m = p.readStanding(r)
 	case tagQuery:
 		m = catchup.ReadQuery(r)
 	case tagReply:
@@ -166,31 +151,16 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 	return m, nil
 }
 
-func (p *Parser) decodeBlock(data []byte) (*order.Block, error) {
-	b, err := p.Group.Decode(data)
-	if err != nil {
-		return nil, err
+func (p *Parser) readStanding(r *codec.Reader) Standing {
+	s := Standing{
+		Ask: r.Bool(), Witness: Witness(r.Int(int(Provisional))), Frontier: p.Group.ReadFrontier(r),
+		Life: r.Uvarint(), Yours: order.ReadRound(r), Offers: order.ReadRound(r),
 	}
-	return b, p.decodeContent(b)
+	if r.Len() > 0 {
+		s.Statement = new(receipt.ReadStatement(r))
+		if s.Statement.Member >= p.charter.Size() {
+			r.Fail("a statement by member %d", s.Statement.Member)
+		}
+	}
+	return s
 }
-
-func (p *Parser) decodeContent(b *order.Block) error {
-	r := codec.NewReader(b.Payload)
-	var life [4]byte
-	r.Fill(life[:])
-	claimed := func() time.Duration {
-		return time.Duration(r.Int(int(cosign.MaxClaim.Milliseconds()))) * time.Millisecond
-	}
-	b.Content = &Content{
-		Life: uint64(binary.LittleEndian.Uint32(life[:])), Mark: r.Uvarint(),
-		Claim:   cosign.Claim{Backlog: claimed(), Distance: claimed()},
-		Payload: treasury.ReadPayload(r, p.charter, 1),
-	}
-	if err := r.Close(); err != nil {
-		return err
-	}
-	b.Decoded = content(b).Payload.Footprint()
-	return nil
-}
-
-func content(b *order.Block) *Content { return b.Content.(*Content) }

@@ -9,8 +9,8 @@ import (
 	"quorate/internal/catchup"
 	"quorate/internal/charter/chartertest"
 	"quorate/internal/order"
+	"quorate/internal/receipt"
 	"quorate/internal/request"
-	"quorate/internal/store"
 	"quorate/internal/treasury"
 )
 
@@ -27,8 +27,8 @@ func blockWith(t testing.TB, treasuryAddress string) *order.Block {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &Content{Life: 7, Mark: 3, Payload: &treasury.Payload{Batches: []*request.Batch{batch}}}
-	b := &order.Block{Ref: order.Ref{Round: 1, Author: 2}, Payload: c.Append(nil)}
+	c := &Content{Life: 7, Mark: 3, Payload: &treasury.Payload{Speaks: treasury.Version, Batches: []*request.Batch{batch}}}
+	b := &order.Block{Ref: order.Ref{Round: 1, Author: 2}, Attested: receipt.Heads{}.Append(nil), Payload: c.Append(nil)}
 	NewParser(group.Charter).Group.Seal(b, group.Keys[2].Identity)
 	return b
 }
@@ -45,7 +45,7 @@ func TestABlockWithAForgedRequestIsRefused(t *testing.T) {
 
 func TestPeersReadTheSameClaimAsItsAuthor(t *testing.T) {
 	own := &Content{Claim: newClaim(7654321*time.Nanosecond, 1500*time.Microsecond), Payload: &treasury.Payload{}}
-	b := &order.Block{Payload: own.Append(nil)}
+	b := &order.Block{Format: 1, Payload: own.Append(nil)}
 	if err := NewParser(group.Charter).decodeContent(b); err != nil {
 		t.Fatal(err)
 	}
@@ -56,12 +56,14 @@ func TestPeersReadTheSameClaimAsItsAuthor(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	p := NewParser(group.Charter)
+	record := catchup.Record{Epoch: order.Epoch{Round: 1, Blocks: []*order.Block{blockWith(f, "")}}}
+	record.Order = catchup.OrderHash(record.Epoch)
 	for _, m := range []Message{
 		blockWith(f, group.Charter.Address()), Fetch{{Round: 3, Author: 6}}, FetchSince(9),
 		Shares{{Number: 4, Signatures: make([]bitcoin.Signature, 2)}},
-		Standing{Ask: true, Life: 1 << 60, Frontier: order.Frontier{Next: 4, Top: 6}, Yours: 5, Wish: 8, Pinned: 2},
-		catchup.Query{ID: 1, Snapshot: true, Epoch: 3, Key: []byte("key")},
-		catchup.Reply{ID: 1, Have: true, Body: catchup.AppendEpoch(nil, order.Epoch{Round: 1, Blocks: []*order.Block{blockWith(f, "")}})},
+		Standing{Ask: true, Life: 1 << 60, Frontier: order.Frontier{Next: 4, Top: 6}, Yours: 5, Offers: 8, Statement: &receipt.Statement{Member: 3}},
+		catchup.Query{ID: 1, Subject: catchup.Segments, Epoch: 3, Offset: 9, Segments: []string{"key"}},
+		catchup.Reply{ID: 1, Body: record.Append(nil)},
 	} {
 		data := Encode(m)
 		if got, err := p.Decode(data); err != nil || !bytes.Equal(Encode(got), data) {
@@ -78,8 +80,8 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("%T grew from %d bytes to %d", m, len(data), len(Encode(m)))
 		}
 		if reply, ok := m.(catchup.Reply); ok { // chunks may be refused, but must not crash
-			_, _ = catchup.ReadEpochs(p.Group, reply.Body)
-			_, _ = catchup.ReadState(reply.Body, new(store.Batch))
+			_, _ = catchup.DecodeRecord(p.Group, reply.Body)
+			_, _ = catchup.DecodeStateProof(reply.Body)
 		}
 	})
 }

@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"fmt"
 	"time"
 
 	"quorate/internal/cosign"
-	"quorate/internal/order"
 	"quorate/internal/treasury"
 )
 
@@ -54,20 +52,21 @@ func smooth(mean, sample time.Duration) time.Duration {
 
 // measure runs after each epoch.
 func (r *Replica) measure(now time.Time, planned treasury.Span) {
-	r.movedAt = now
-	if elapsed := now.Sub(r.countedAt); elapsed >= rateWindow {
-		rate := r.requests * 1000 / int(elapsed.Milliseconds())
-		r.loadPace = time.Duration(rate/r.cfg.cores()) * pacePerRate
-		r.requests, r.countedAt = 0, now
+	r.meter.movedAt = now
+	if elapsed := now.Sub(r.meter.countedAt); elapsed >= rateWindow {
+		rate := r.meter.requests * 1000 / int(elapsed.Milliseconds())
+		r.meter.loadPace = time.Duration(rate/r.cfg.cores()) * pacePerRate
+		r.meter.requests, r.meter.countedAt = 0, now
 	}
-	r.backlog += (r.cosigner.Backlog(now) - r.backlog) / 16
-	pace := max(minPace, r.loadPace, min(r.order.QuorumTime()*3/2, dearPace))
-	if pace += r.backlog / 4; r.events > feedBacklog {
+	r.meter.backlog += (r.cosigner.Backlog(now) - r.meter.backlog) / 16
+	pace := max(minPace, r.meter.loadPace, min(r.order.QuorumTime()*3/2, dearPace))
+	pace += r.meter.backlog / 4
+	if r.follower.events > feedBacklog {
 		pace = minPace
 	}
 	r.order.SetPace(min(pace, maxPace))
-	if r.stage == 0 && planned.To > planned.From {
-		r.sample, r.stage, r.stageAt = planned.From, 1, now
+	if r.meter.stage == 0 && planned.To > planned.From {
+		r.meter.sample, r.meter.stage, r.meter.stageAt = planned.From, 1, now
 	}
 }
 
@@ -82,36 +81,36 @@ func (r *Replica) LedgerRoundTrip(d time.Duration) {
 
 // watch times one template at a time through the stages after the order.
 func (r *Replica) watch(now time.Time) {
-	_, inFlight := r.treasury.Template(r.sample)
+	_, inFlight := r.treasury.Template(r.meter.sample)
 	stages := [...]struct {
 		over bool
 		wait *time.Duration
 	}{
-		{r.sample < r.committed.Templates, &r.Waits.Vote},
-		{!r.cosigner.Holds(r.sample), &r.Waits.Sign},
-		{!inFlight, &r.Waits.Confirm},
+		{r.meter.sample < r.signable(), &r.meter.Waits.Vote},
+		{!r.cosigner.Holds(r.meter.sample), &r.meter.Waits.Sign},
+		{!inFlight, &r.meter.Waits.Confirm},
 	}
-	for r.stage > 0 && stages[r.stage-1].over {
-		wait := stages[r.stage-1].wait
-		*wait, r.stageAt = smooth(*wait, now.Sub(r.stageAt)), now
-		r.stage = (r.stage + 1) % (len(stages) + 1)
+	for r.meter.stage > 0 && stages[r.meter.stage-1].over {
+		wait := stages[r.meter.stage-1].wait
+		*wait, r.meter.stageAt = smooth(*wait, now.Sub(r.meter.stageAt)), now
+		r.meter.stage = (r.meter.stage + 1) % (len(stages) + 1)
 	}
 }
 
-func (r *Replica) noteWanted(now time.Time, wanted bool) {
+func (m *meter) noteWanted(now time.Time, wanted bool) {
 	if !wanted {
-		r.wantedSince = time.Time{}
-	} else if r.wantedSince.IsZero() {
-		r.wantedSince = now
+		m.wantedSince = time.Time{}
+	} else if m.wantedSince.IsZero() {
+		m.wantedSince = now
 	}
 }
 
 // stalledFor returns how long the signer has wanted an epoch without getting one.
 func (r *Replica) stalledFor(now time.Time) time.Duration {
-	if r.state == nil || r.wantedSince.IsZero() {
+	if r.state == nil || r.meter.wantedSince.IsZero() {
 		return 0
 	}
-	return now.Sub(latest(r.wantedSince, r.movedAt))
+	return now.Sub(latest(r.meter.wantedSince, r.meter.movedAt))
 }
 
 // InStep reports whether the signer, as far as it can tell, is seeing events as they happen.
@@ -120,63 +119,5 @@ func (r *Replica) InStep(now time.Time) bool {
 		return false
 	}
 	limit := max(lagAfter, 6*r.order.RoundTime())
-	return r.stalledFor(now) < limit && (r.suspicious.IsZero() || now.Sub(latest(r.suspicious, r.movedAt)) < limit)
-}
-
-// Report describes a replica, for people and for metrics.
-type Report struct {
-	Phase, Detail            string
-	Ready                    bool // it takes clients' calls
-	Signing, LedgerConnected bool
-	Witness                  bool
-	Round, Epoch             uint64
-	Latest                   []uint64  // by signer: the round of its latest block
-	Absent, Twins            order.Set // who is not keeping up; who signed two blocks in one round
-	Queued, Unsigned         int
-	Waits                    Waits
-	Counts
-	cosign.Stats
-}
-
-// Report describes the replica as it is now.
-func (r *Replica) Report(now time.Time) Report {
-	report := Report{Latest: make([]uint64, len(r.standings)), Counts: r.Counts, Witness: r.witness}
-	report.Phase, report.Detail = r.phase(now)
-	if r.state == nil {
-		return report
-	}
-	report.Ready, report.Signing, report.LedgerConnected = r.Unavailable(now) == nil, r.signing(), r.connected
-	report.Round, report.Epoch, report.Absent = r.order.Frontier().Top, r.order.Next()-1, r.roster.Absent()
-	report.Queued, report.Unsigned = r.queuedRequests, r.cosigner.Unsettled()
-	report.Waits, report.Stats = r.Waits, r.cosigner.Stats
-	for signer := range report.Latest {
-		report.Latest[signer] = r.order.Latest(signer)
-		if _, twins := r.order.Twins(signer); twins {
-			report.Twins = report.Twins.With(signer)
-		}
-	}
-	return report
-}
-
-func (r *Replica) phase(now time.Time) (phase, detail string) {
-	switch {
-	case r.state == nil && r.step == downloading:
-		return "snapshot", fmt.Sprintf("received %d MiB of the state at epoch %d", r.received>>20, r.wish-1)
-	case r.state == nil:
-		return "snapshot", fmt.Sprintf("the disk is empty; waiting for %d peers to offer the same snapshot",
-			r.cfg.Charter.Vouchers())
-	case r.halted != "":
-		return "halted", r.halted
-	case r.behind:
-		return "catching-up", fmt.Sprintf("at epoch %d of %d", r.order.Next()-1, r.ahead()-1)
-	case !r.recovered:
-		return "recovering", fmt.Sprintf("level with %d of the %d witnesses needed", r.matched.Len(), r.cfg.Charter.Quorum()-1)
-	case r.stalledFor(now) >= noQuorumAfter:
-		return "no-quorum", fmt.Sprintf("nothing has been ordered for %s", r.stalledFor(now).Round(time.Second))
-	case !r.mayServe(now):
-		return "recovering", "reading the ledger"
-	case !r.connected:
-		return "ready", "the ledger is out of reach, so nothing is signed"
-	}
-	return "ready", ""
+	return r.stalledFor(now) < limit && (r.follower.suspicious.IsZero() || now.Sub(latest(r.follower.suspicious, r.meter.movedAt)) < limit)
 }

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"quorate/internal/bitcoin"
+	"quorate/internal/catchup"
 	"quorate/internal/charter/chartertest"
 	"quorate/internal/ledger"
 	"quorate/internal/order"
@@ -57,14 +58,14 @@ func TestFetchesOfOnePeerAreRateLimited(t *testing.T) {
 func TestHistoryOutlastsASnapshot(t *testing.T) {
 	r := founded(t, group)
 	usual := r.cfg.Limits.HistoryBytes
-	r.Receive(start, 1, Standing{Wish: order.Genesis().Next})
-	if kept := r.newCheckpoint(start).historyBytes; kept != usual+pinnedHistory {
+	r.Receive(start, 1, catchup.Query{Subject: catchup.Offer})
+	if kept := r.historyBytes(); kept != usual+pinnedHistory {
 		t.Errorf("%d bytes are kept during the snapshot", kept)
 	}
 	if _, err := r.Advance(start.Add(time.Hour)); err != nil {
 		t.Fatal(err)
 	}
-	if kept := r.newCheckpoint(start).historyBytes; kept != usual {
+	if kept := r.historyBytes(); kept != usual {
 		t.Errorf("%d bytes are kept after it", kept)
 	}
 }
@@ -72,7 +73,7 @@ func TestHistoryOutlastsASnapshot(t *testing.T) {
 func TestABlockIsChargedItsDecodedSize(t *testing.T) {
 	const deposits = 1000
 	c := &Content{Payload: &treasury.Payload{Reports: []treasury.Report{{Deposits: make([]bitcoin.Coin, deposits)}}}}
-	b := &order.Block{Payload: c.Append(nil)}
+	b := &order.Block{Format: 1, Payload: c.Append(nil)}
 	if err := NewParser(group.Charter).decodeContent(b); err != nil {
 		t.Fatal(err)
 	}
@@ -102,13 +103,13 @@ func TestAReadWaitsForWhatADivergedSignerMayHaveCommitted(t *testing.T) {
 	vote := &treasury.Payload{Vote: r.treasury.Vote()}
 	apply(2, vote, 0, 1, 2)
 
-	read := &call{view: func(*treasury.Treasury) error { return nil }, done: func(error) {}}
+	read := &call{view: func(time.Time, *treasury.Treasury) error { return nil }, done: func(error) {}}
 	r.ordered(start, &proposal{riders: []*call{read}}, 2, nil)
-	g := r.gates[0]
-	if g.fresh = order.Everyone(7); r.pass(g) {
+	g := r.answerer.gates[0]
+	if g.fresh = order.Everyone(7); r.answerer.pass(start, g) {
 		t.Fatal("the read ran with three votes")
 	}
-	if apply(3, vote, 3, 4); !r.pass(g) {
+	if apply(3, vote, 3, 4); !r.answerer.pass(start, g) {
 		t.Fatal("the read still waits with five votes")
 	}
 }
@@ -128,12 +129,12 @@ func TestAnUnknownSpendCannotSlipPastTheBarrier(t *testing.T) {
 		"the stream is replaced": connect,
 	} {
 		r := founded(t, group)
-		r.recovered = true
+		r.recovery.stage = sound
 		connect(r)
 		r.follow(start)
 		meanwhile(r)
 		r.follow(start)
-		if err := r.riders[0].view(r.treasury); err != nil || r.signing() {
+		if err := r.intake.reads[0].view(start, r.treasury); err != nil || r.signing() {
 			t.Errorf("%s: signing is %v (error: %v)", name, r.signing(), err)
 		}
 	}

@@ -2,221 +2,187 @@ package replica
 
 import (
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	"quorate/internal/catchup"
-	"quorate/internal/codec"
-	"quorate/internal/order"
 	"quorate/internal/store"
 )
 
-// step is what a transfer is doing.
-type step uint8
-
 const (
-	resting     step = iota
-	replaying        // fetching a chunk of history
-	wishing          // asking peers to freeze their state at one epoch
-	downloading      // fetching a chunk of that state
+	// fetchGap is the most epochs that a signer makes up by fetching blocks. Past it, it replays.
+	fetchGap = 64
+	// replayAfter is how long fetching may get nowhere before the signer replays a smaller gap.
+	replayAfter = 500 * time.Millisecond
+	// pinnedHistory is how much more history is kept while a peer copies the state.
+	pinnedHistory = 2 << 30
 )
 
-// transfer fetches history or a snapshot from peers.
+// transfer fetches history or a state from peers. One peer's word is enough to begin, since that costs
+// only a question, and nothing is believed without its certificate.
 type transfer struct {
-	inquirer *catchup.Inquirer
-	step     step
-	query    catchup.Query
-	wish     uint64 // the epoch of the snapshot that is wanted or under way
-	wishes   catchup.Throttle
-	wasAhead uint64        // where the peers stood at the last probe
-	received uint64        // bytes of that snapshot so far, in this run
-	fetched  []order.Epoch // vouched history, to replay once the query for the next chunk has gone out
+	replayer *catchup.Replayer
+	copier   *catchup.Copier
+	active   bool            // it is looking for either
+	gapFrom  time.Time       // since when some peer has offered epochs that the signer lacks
+	fetched  catchup.History // to plan once the query for the next chunk has gone out
 }
 
-func (r *Replica) inquire(now time.Time, s step, q catchup.Query) {
-	r.step, r.query = s, q
-	r.inquirer.Start(now, q, r.peers)
+func newTransfer(cfg catchup.Config, disk store.KV, life uint64) transfer {
+	return transfer{replayer: catchup.NewReplayer(cfg, life), copier: catchup.NewCopier(cfg, disk, life+1<<62)}
 }
 
-func (r *Replica) runTransfer(now time.Time) {
-	r.replay(now)
-	if r.step == resting && r.state == nil {
-		r.step = wishing
-	}
-	if r.step == wishing {
-		r.startDownload(now)
-	}
-	for r.err == nil && (r.step == replaying || r.step == downloading) {
-		asks, outcome, again := r.inquirer.Advance(now)
-		for _, ask := range asks {
-			r.sendBulk(ask.Peer, ask.Query)
-		}
-		switch {
-		case outcome == catchup.Pending:
-			r.wake(again)
-			return
-		case outcome == catchup.Vouched && r.step == replaying:
-			r.takeHistory(now, r.inquirer.Body())
-		case outcome == catchup.Vouched:
-			r.download(now, r.inquirer.Body())
-		case outcome == catchup.Unanswered && r.state == nil:
-			r.inquire(now, r.step, r.query)
-		default:
-			// What the peers said of themselves is out of date, or the history is gone.
-			clear(r.standings)
-			r.testified, r.step, r.wish, r.wasAhead = 0, resting, 0, 0
-			if outcome == catchup.Unavailable {
-				r.step = wishing
-			}
-		}
-	}
+func (t *transfer) offer(peer int, next uint64) {
+	t.replayer.Offer(peer, next)
+	t.copier.Offer(peer, next)
 }
 
-// takeHistory takes a vouched chunk of history. If there is more to fetch, it asks for that first,
-// so that the peers read and send the next chunk while this signer plans this one.
-func (r *Replica) takeHistory(now time.Time, chunk []byte) {
-	epochs, err := catchup.ReadEpochs(r.parser.Group, chunk)
-	if r.step = resting; !r.ok(err) {
+func (t *transfer) receive(now time.Time, peer int, reply catchup.Reply) {
+	t.replayer.Receive(now, peer, reply)
+	t.copier.Receive(now, peer, reply)
+}
+
+// behind reports whether enough peers to include an honest one are more than fetchGap ahead.
+func (r *Replica) behind() bool {
+	return r.recovery.ahead() > r.order.Next()+min(fetchGap, r.cfg.Charter.Depth/2+4)
+}
+
+// FarBehind reports whether the peers' new blocks are of no use yet. The caller may drop them unread.
+func (r *Replica) FarBehind() bool {
+	return r.state == nil || r.recovery.ahead() > r.order.Next()+2*r.cfg.Charter.Depth+fetchGap
+}
+
+// catchUp closes the gap to the peers, by the cheapest means that works.
+func (r *Replica) catchUp(now time.Time) {
+	if r.err != nil {
 		return
 	}
-	r.fetched = epochs
-	if next := epochs[len(epochs)-1].Round + 1; next < r.query.End {
-		r.inquire(now, replaying, catchup.Query{Epoch: next, End: r.query.End})
-		r.wake(now)
+	t := &r.transfer
+	if r.state == nil {
+		t.active = true
+		r.copyState(now, 0, true)
 	} else {
 		r.replay(now)
+		r.fetchHistory(now)
+		r.copyState(now, r.order.Next(), t.replayer.Starved(now))
+	}
+	if t.active || t.copier.Busy() {
+		r.wake(now.Add(probeInterval / 2))
+	}
+	if r.state != nil && !r.behind() {
+		r.fetchSince(now)
+	}
+}
+
+func (r *Replica) ask(asks []catchup.Ask) {
+	for _, ask := range asks {
+		r.sendBulk(ask.Peer, ask.Query)
+	}
+}
+
+func (r *Replica) fetchHistory(now time.Time) {
+	t, next := &r.transfer, r.order.Next()
+	ahead := t.replayer.Ahead(next)
+	if !ahead {
+		t.gapFrom = time.Time{}
+	} else if t.gapFrom.IsZero() {
+		t.gapFrom = now
+	}
+	t.active = ahead && (t.replayer.Ahead(next+min(fetchGap, r.cfg.Charter.Depth/2+4)) || t.active && r.storage.adopted ||
+		r.reached(now, latest(t.gapFrom, r.meter.movedAt).Add(replayAfter)))
+	var asks []catchup.Ask
+	t.fetched, asks = t.replayer.Advance(now, r.outcomes.Head(), t.active)
+	r.ask(asks)
+	if t.fetched.Records != nil {
+		r.wake(now)
 	}
 }
 
 // replay plans the history that was fetched, if any.
 func (r *Replica) replay(now time.Time) {
-	epochs := r.fetched
-	if r.fetched = nil; epochs == nil {
+	history := r.transfer.fetched
+	if history.Records == nil {
 		return
 	}
-	for _, e := range epochs {
-		if e.Round != r.order.Next() {
+	r.transfer.fetched = catchup.History{}
+	for _, record := range history.Records {
+		if record.Round != r.order.Next() || r.err != nil {
 			continue // decided here meanwhile
 		}
-		for _, b := range e.Blocks {
-			r.ok(r.parser.decodeContent(b))
+		r.adopt(now, record)
+		if r.err == nil {
+			r.storage.addRecord(record)
+			r.storage.adopted = true
+			r.counts.Replayed++
 		}
-		if r.err != nil {
-			return
-		}
-		r.order.Adopt(e)
-		r.adopted = true
-		r.apply(now, e)
-		r.Counts.Replayed++
 	}
+	r.hearAll(&history.Certificate)
 	r.execute(now)
 }
 
-// renewWish picks the epoch at which to ask for a snapshot, at each probe. A peer can freeze only
-// its present state. So that is the epoch where the peers stand, if they stand still, as they do
-// when they need this signer for a quorum; otherwise it is one that they will soon pass.
-func (r *Replica) renewWish(now time.Time) {
-	if r.step != wishing {
+// copyState works on a copy of a state that includes epoch next. The signer's own stays in use until
+// the copy is whole. A witness stays one: it keeps its blocks, and its state only moves forward.
+func (r *Replica) copyState(now time.Time, next uint64, wanted bool) {
+	if r.err != nil {
 		return
 	}
-	ahead, before, old := r.ahead(), r.wasAhead, r.wish
-	r.wasAhead = ahead
-	switch {
-	case ahead == 0 || before == 0:
-	case r.state != nil && ahead <= r.order.Next():
-		r.step, r.wish = resting, 0
-	case !r.wishes.Open(now, catchup.PinBurst/2*catchup.PinInterval):
-		// Peers that ran out of credit would each grant different wishes.
-	default:
-		r.wish = nextWish(r.wish, before, ahead)
-	}
-	if r.wish != old {
-		r.wishes.Spend(now, catchup.PinInterval)
-	}
-}
-
-// nextWish returns the epoch to wish for, now that the peers have gone from before to ahead in one
-// probe. It keeps a wish that they will soon reach. A step that only seemed large, because a peer
-// had itself just caught up, must not leave a wish that is minutes away.
-func nextWish(wish, before, ahead uint64) uint64 {
-	if ahead <= before {
-		return ahead
-	}
-	if step := ahead - before; wish < ahead || wish > ahead+8*step {
-		return ahead + 2*step
-	}
-	return wish
-}
-
-func (r *Replica) startDownload(now time.Time) {
-	var pinned order.Set
-	for peer, s := range r.standings {
-		if r.wish != 0 && s.Pinned == r.wish {
-			pinned = pinned.With(peer)
-		}
-	}
-	if pinned.Len() >= r.cfg.Charter.Vouchers() {
-		r.inquire(now, downloading, catchup.Query{Snapshot: true, Epoch: r.wish, Key: []byte(catchup.FirstKey)})
-	}
-}
-
-func (r *Replica) resumeTransfer(now time.Time, stored []byte) {
-	reader := codec.NewReader(stored)
-	q := catchup.Query{Snapshot: true, Epoch: order.ReadRound(reader), Key: reader.Bytes(len(stored))}
-	if r.ok(corrupt("the snapshot's progress", reader.Close())) {
-		r.wish = q.Epoch
-		r.inquire(now, downloading, q)
-	}
-}
-
-// download stores a vouched chunk of a snapshot, together with where to resume. The old state goes
-// only with the first chunk, once it is certain that a later one can be had.
-func (r *Replica) download(now time.Time, chunk []byte) {
-	var batch store.Batch
-	first := string(r.query.Key) == catchup.FirstKey
-	if first && r.state != nil && r.wish <= r.order.Next() {
-		r.step, r.wish = resting, 0
+	whole, asks, err := r.transfer.copier.Advance(now, next, wanted)
+	r.ask(asks)
+	if !r.ok(err) || !whole {
 		return
 	}
-	if first {
-		r.dropState(&batch)
-	}
-	next, err := catchup.ReadState(chunk, &batch)
-	if len(next) > 0 {
-		batch.Set(keyTransfer, codec.AppendBytes(binary.AppendUvarint(nil, r.wish), next))
-	} else {
-		batch.Delete(keyTransfer)
-	}
-	if !r.ok(err) || !r.ok(r.disk.State.Write(&batch)) || (first || len(next) == 0) && !r.ok(r.disk.State.Sync()) {
-		return
-	}
-	if r.received += uint64(len(chunk)); len(next) > 0 {
-		r.inquire(now, downloading, catchup.Query{Snapshot: true, Epoch: r.wish, Key: next})
-		return
-	}
-	r.cfg.Log.Info("took a snapshot", "epoch", r.wish, "bytes", r.received)
-	r.Counts.Snapshots++
-	r.step, r.wish = resting, 0
-	if r.load(now); r.state == nil {
-		r.ok(fmt.Errorf("%w: the snapshot holds no order", store.ErrCorrupt))
-	}
-}
-
-// dropState begins a snapshot. A witness stays one: it keeps its blocks, and its state only moves
-// forward. Otherwise two signers that had merely lagged could never recover once two others died.
-func (r *Replica) dropState(batch *store.Batch) {
-	r.cfg.Log.Info("taking a snapshot", "epoch", r.wish)
+	epoch, received, _ := r.transfer.copier.Progress()
+	assert(epoch >= next, "a copy only takes the state forward")
 	r.failCalls(errRecovering)
-	r.out.EndStream = true // the new state has to hear of the whole mempool
-	mark := r.get(keyMark)
 	if r.state != nil {
-		mark = binary.AppendUvarint(nil, r.marks[r.self])
+		r.set(keyMark, binary.AppendUvarint(nil, r.answerer.marks[r.self]))
 	}
-	r.state, r.recovered, r.matched, r.received = nil, false, 0, 0
-	batch.DeleteRange([]byte{0}, keyEnd)
-	batch.Set(keyOwner, r.owner())
-	batch.Set(keyMark, mark)
-	if r.witness {
-		batch.Set(keyWitness, []byte{1})
+	r.out.EndStream = true // the new state has to hear of the whole mempool
+	r.state, r.recovery.stage, r.transfer.fetched = nil, empty, catchup.History{}
+	if r.err == nil && r.ok(r.transfer.copier.Install(now)) {
+		r.cfg.Log.Info("copied a peer's state", "epoch", epoch, "bytes", received)
+		r.counts.Snapshots++
+		r.load(now)
+		r.wake(now)
+	}
+}
+
+// fetchSince asks the next peer in turn that holds blocks which this signer lacks.
+func (r *Replica) fetchSince(now time.Time) {
+	peer, at, ok := r.recovery.nextFetch(r.order, r.self)
+	if ok && r.reached(now, at) {
+		reach := r.order.Frontier().Reach()
+		r.recovery.fetched(now, peer, reach)
+		r.send(peer, FetchSince(reach))
+		r.wake(now.Add(probeInterval))
+	}
+}
+
+// certified returns the signer's latest certificate, for a peer that asks for history.
+func (r *Replica) certified() (c catchup.Certified) {
+	if r.state != nil {
+		c.Epoch = r.outcomes.Vouched()
+		c.Certificate, _ = r.outcomes.Certify(c.Epoch)
+	}
+	return c
+}
+
+func (r *Replica) historyBytes() int64 {
+	if r.server.Pinning() {
+		return r.cfg.Limits.HistoryBytes + pinnedHistory
+	}
+	return r.cfg.Limits.HistoryBytes
+}
+
+func (r *Replica) serve(t *catchup.Task, err error) {
+	if r.ok(err) && t != nil {
+		r.out.Serve = append(r.out.Serve, t)
+	}
+}
+
+// Served takes the result of [catchup.Task.Run].
+func (r *Replica) Served(now time.Time, t *catchup.Task, reply catchup.Reply, err error) {
+	if r.ok(err) {
+		r.sendBulk(t.Peer, reply)
+		r.serve(r.server.Done(now, t))
 	}
 }

@@ -3,7 +3,6 @@ package signer
 import (
 	"context"
 	"crypto/ed25519"
-	"slices"
 	"time"
 
 	"quorate/internal/charter"
@@ -49,7 +48,7 @@ func (s *Signer) Requester(key ed25519.PublicKey) (string, bool) {
 func (s *Signer) Ready() bool { return s.ready.Load() }
 
 // Submit orders a batch whose signature the caller has checked. It returns an answer for each item
-// once a quorum has stored and voted for them. After an error the outcome is unknown.
+// once a quorum has stored and derived them. After an error the outcome is unknown.
 func (s *Signer) Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error) {
 	return ask(ctx, s, func(l *loop, now time.Time, answer func([]request.Answer, error)) {
 		l.replica.Submit(now, b, answer)
@@ -76,32 +75,26 @@ func (s *Signer) View(ctx context.Context, read func(*treasury.Treasury) error) 
 // Lookup returns the records of a requester's ids, never older than any signer has shown before.
 func (s *Signer) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
 	return ask(ctx, s, func(l *loop, now time.Time, answer func([]request.Record, error)) {
-		records := make([]request.Record, len(ids))
-		unconfirmed := func(r request.Record) bool { return r.Status != request.Confirmed }
-		read := func(t *treasury.Treasury) (err error) {
-			for i := 0; i < len(ids) && err == nil; i++ {
-				if unconfirmed(records[i]) {
-					records[i], err = t.Lookup(requester, ids[i])
-				}
-			}
-			return err
-		}
-		// Nothing follows confirmed, so that needs no barrier, and no quorum.
-		if t := l.replica.Treasury(); t != nil {
-			if err := read(t); err != nil {
-				answer(nil, l.replica.ReadFailed(err))
-				return
-			}
-			if !slices.ContainsFunc(records, unconfirmed) {
-				answer(records, nil)
-				return
-			}
-		}
-		l.replica.Read(now, read, func(err error) {
-			if err != nil {
-				records = nil
-			}
-			answer(records, err)
-		})
+		l.replica.Lookup(now, requester, ids, answer)
+	})
+}
+
+// Await returns the records of ids once each has reached want, or is refused. The caller must have
+// learnt from Submit or Lookup, at this signer, that they exist.
+func (s *Signer) Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error) {
+	cancel := func() {} // only the loop touches it
+	records, err := ask(ctx, s, func(l *loop, now time.Time, answer func([]request.Record, error)) {
+		cancel = l.replica.Await(now, requester, ids, want, answer)
+	})
+	if ctx.Err() != nil {
+		s.inbox.post(func(*loop, time.Time) { cancel() })
+	}
+	return records, err
+}
+
+// SummaryAt returns the treasury's figures after an epoch of the last few seconds.
+func (s *Signer) SummaryAt(ctx context.Context, epoch uint64) (treasury.Summary, error) {
+	return ask(ctx, s, func(l *loop, now time.Time, answer func(treasury.Summary, error)) {
+		l.replica.SummaryAt(now, epoch, answer)
 	})
 }

@@ -65,7 +65,7 @@ func (h handler) Receive(from int, _ peer.Lane, data []byte) {
 		return
 	}
 	// Checking live blocks that it can't use would take a part of the core from catching up.
-	if h.farBehind.Load() && len(data) > 0 && data[0] == order.BlockTag {
+	if h.farBehind.Load() && order.IsBlock(data) {
 		return
 	}
 	m, err := h.parser.Parse(data)
@@ -81,5 +81,5 @@ func (h handler) Receive(from int, _ peer.Lane, data []byte) {
 }
 
 func (h handler) Connected(member int) {
-	h.inbox.post(func(l *loop, _ time.Time) { l.replica.Connected(member) })
+	h.inbox.post(func(l *loop, now time.Time) { l.replica.Connected(now, member) })
 }

@@ -48,10 +48,16 @@ func (l *loop) startJobs(out replica.Effects) {
 	for _, task := range out.Serve {
 		l.inTurn(servingPool(), func() { l.serve(task) })
 	}
-	if c := out.Checkpoint; c != nil {
+	if out.Sync != nil {
 		l.work.Go(func() {
-			err := c.Run()
-			l.postBack(func(time.Time) { l.replica.Checkpointed(err) })
+			err := out.Sync.Run()
+			l.postBack(func(time.Time) { l.replica.Synced(err) })
+		})
+	}
+	if out.AskHead != 0 {
+		l.work.Go(func() {
+			head, err := l.head()
+			l.postBack(func(time.Time) { l.replica.LedgerHead(out.AskHead, head, err) })
 		})
 	}
 }
@@ -106,11 +112,15 @@ func (l *loop) submit(job *cosign.Job) {
 	l.postBack(func(now time.Time) { l.replica.Submitted(now, job, results) })
 }
 
-func (l *loop) ping() {
+func (l *loop) head() (uint64, error) {
 	ctx, cancel := context.WithTimeout(l.ctx, submitTimeout)
 	defer cancel()
+	return l.cfg.Ledger.Head(ctx)
+}
+
+func (l *loop) ping() {
 	start := time.Now()
-	if _, err := l.cfg.Ledger.Head(ctx); err == nil {
+	if _, err := l.head(); err == nil {
 		took := time.Since(start)
 		l.postBack(func(time.Time) { l.replica.LedgerRoundTrip(took) })
 	}
@@ -136,10 +146,10 @@ func (l *loop) startFollowing() {
 }
 
 // follow reads one stream. It runs a few updates ahead of the loop at most.
-func (l *loop) follow(ctx context.Context, drop context.CancelCauseFunc, after uint64) {
+func (l *loop) follow(ctx context.Context, drop context.CancelCauseFunc, after ledger.Point) {
 	defer drop(nil)
 	ahead, delivered := make(chan struct{}, 64), false
-	err := l.cfg.Ledger.Follow(ctx, ledger.Point{Position: after}, func(u ledger.Update) error {
+	err := l.cfg.Ledger.Follow(ctx, after, func(u ledger.Update) error {
 		select {
 		case ahead <- struct{}{}:
 		case <-ctx.Done():
@@ -155,7 +165,8 @@ func (l *loop) follow(ctx context.Context, drop context.CancelCauseFunc, after u
 	})
 	lost := ctx.Err() == nil
 	l.postBack(func(now time.Time) {
-		if l.replica.LedgerLost(); lost && (delivered || now.Sub(l.complainedAt) > time.Minute) {
+		l.replica.LedgerLost(err)
+		if lost && (delivered || now.Sub(l.complainedAt) > time.Minute) {
 			l.complainedAt = now
 			l.cfg.Log.Warn("can't follow the ledger", "error", err)
 		}

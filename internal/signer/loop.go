@@ -3,6 +3,7 @@ package signer
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -22,9 +23,8 @@ type loop struct {
 	ctx     context.Context // ends with this life
 	work    *sync.WaitGroup // the goroutines that must end before the folder closes
 
-	dropFeed    context.CancelCauseFunc // set while a goroutine reads the ledger's feed, or waits to try again
-	subscribers []*subscriber
-	waiters
+	dropFeed     context.CancelCauseFunc // set while a goroutine reads the ledger's feed, or waits to try again
+	subscribers  []subscriber
 	phase        string // as last logged
 	loggedAt     time.Time
 	pingedAt     time.Time
@@ -48,7 +48,7 @@ func newLoop(s *Signer) (*loop, error) {
 
 // close returns the error that ended this life, if any.
 func (l *loop) close() error {
-	l.endWatches(errStopped)
+	l.endStreams(errStopped)
 	return errors.Join(l.replica.Close(), l.folder.Close())
 }
 
@@ -83,7 +83,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		}
 		l.startFollowing()
 		now = time.Now()
-		wake := order.Earliest(out.Wake, l.publish(now, out.Confirmed))
+		wake := order.Earliest(out.Wake, l.publish(now))
 		l.keepUp(now)
 		// An alarm that proves needless costs less than setting the timer on every turn.
 		if !wake.IsZero() && (alarm.IsZero() || wake.Before(alarm)) {
@@ -136,6 +136,10 @@ func (l *loop) keepUp(now time.Time) {
 	r := l.replica.Report(now)
 	if r.Phase != l.phase || r.Phase != "halted" && now.Sub(l.loggedAt) > 5*time.Second {
 		l.phase, l.loggedAt = r.Phase, now
-		l.cfg.Log.Info(r.Phase, "detail", r.Detail)
+		level := slog.LevelInfo
+		if r.Phase == "halted" {
+			level = slog.LevelError
+		}
+		l.cfg.Log.Log(l.ctx, level, r.Phase, "detail", r.Detail)
 	}
 }

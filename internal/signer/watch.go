@@ -13,48 +13,67 @@ import (
 
 const (
 	heartbeat   = 100 * time.Millisecond
-	pageEvents  = 2000
 	pagesQueued = 8
-	// confirmedOnly is the one filter under which an early confirmation can't precede an older status.
-	confirmedOnly = 1 << request.Confirmed
 )
 
-// subscriber is one stream of events. Only pages and gone are shared with its goroutine.
-type subscriber struct {
-	filter treasury.Filter
+// subscriber is one stream, as the loop sees it.
+type subscriber interface {
+	// feed gives it what it has room for, and returns when it should get more. It reports false once
+	// the stream has ended.
+	feed(now time.Time, r *replica.Replica) (again time.Time, open bool)
+	end(err error)
+}
+
+// stream carries pages of items from the loop to a client's goroutine. They share only the channels.
+type stream[T any] struct {
+	read   func(r *replica.Replica, after uint64) (items []T, next uint64, more bool, err error)
 	cursor uint64
-	early  map[uint64]struct{} // requests shown as confirmed ahead of the cursor
 	sentAt time.Time
-	pages  chan page
+	pages  chan page[T]
 	err    error // why pages was closed
 	gone   <-chan struct{}
 }
 
-type page struct {
-	events []treasury.Event
+type page[T any] struct {
+	items  []T
 	cursor uint64
 }
 
 // Follow calls each with the events after a cursor, as they happen, and with none ten times a
-// second for as long as the signer is in step with its group. A stream of confirmations alone shows
-// them ahead of the cursor, so one that is resumed may repeat a few.
+// second for as long as the signer is in step with its group.
 func (s *Signer) Follow(ctx context.Context, after uint64, f treasury.Filter, each func([]treasury.Event, uint64) error) error {
+	read := func(r *replica.Replica, after uint64) ([]treasury.Event, uint64, bool, error) {
+		return r.Events(after, f)
+	}
+	return (&stream[treasury.Event]{read: read, cursor: after}).run(ctx, s, each)
+}
+
+// Confirmations is like Follow for the entries of the ledger after a position. It calls each with a
+// requester's payments in one entry, and their proofs, as soon as that is safe. The requester "" is any.
+func (s *Signer) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record) error) error {
+	read := func(r *replica.Replica, after uint64) ([]request.Record, uint64, bool, error) {
+		return r.Confirmations(after, requester)
+	}
+	return (&stream[request.Record]{read: read, cursor: after}).run(ctx, s, func(records []request.Record, position uint64) error {
+		return each(position, records)
+	})
+}
+
+func (st *stream[T]) run(ctx context.Context, s *Signer, each func([]T, uint64) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sub := &subscriber{
-		filter: f, cursor: after, early: map[uint64]struct{}{}, pages: make(chan page, pagesQueued), gone: ctx.Done(),
-	}
-	s.inbox.post(func(l *loop, _ time.Time) { l.subscribers = append(l.subscribers, sub) })
+	st.pages, st.gone = make(chan page[T], pagesQueued), ctx.Done()
+	s.inbox.post(func(l *loop, _ time.Time) { l.subscribers = append(l.subscribers, st) })
 	for {
 		select {
-		case p, ok := <-sub.pages:
+		case p, ok := <-st.pages:
 			if !ok {
-				return sub.err
+				return st.err
 			}
-			if len(sub.pages) == pagesQueued-1 {
+			if len(st.pages) >= pagesQueued-1 {
 				s.inbox.poke()
 			}
-			if err := each(p.events, p.cursor); err != nil {
+			if err := each(p.items, p.cursor); err != nil {
 				return err
 			}
 		case <-ctx.Done():
@@ -65,83 +84,57 @@ func (s *Signer) Follow(ctx context.Context, after uint64, f treasury.Filter, ea
 	}
 }
 
-func (sub *subscriber) end(err error) {
-	sub.err = err
-	close(sub.pages)
+func (st *stream[T]) end(err error) {
+	st.err = err
+	close(st.pages)
 }
 
-// publish hands new events to streams and waiters, and returns when it is next needed.
-func (l *loop) publish(now time.Time, early []treasury.Span) (again time.Time) {
-	if len(l.subscribers) == 0 && len(l.waiting) == 0 {
+func (st *stream[T]) feed(now time.Time, r *replica.Replica) (again time.Time, open bool) {
+	select {
+	case <-st.gone:
+		return again, false
+	default:
+	}
+	if len(st.pages) == pagesQueued {
+		return now.Add(heartbeat), true
+	}
+	items, next, more, err := st.read(r, st.cursor)
+	if err != nil {
+		st.end(err)
+		return again, false
+	}
+	st.cursor = next
+	if len(items) > 0 || now.Sub(st.sentAt) >= heartbeat {
+		st.sentAt = now
+		if len(items) > 0 || r.InStep(now) {
+			st.pages <- page[T]{items, next}
+		}
+	}
+	if more {
+		return now, true
+	}
+	return st.sentAt.Add(heartbeat), true
+}
+
+// publish feeds the streams, and returns when it is next needed.
+func (l *loop) publish(now time.Time) (again time.Time) {
+	if len(l.subscribers) == 0 {
 		return again
 	}
 	if err := l.replica.Unavailable(now); err != nil {
-		l.endWatches(err)
-		return again
+		l.endStreams(err)
 	}
-	var confirmed []request.Record
-	for n := range replica.Numbers(early...) {
-		if record, ok := l.replica.Confirmation(n); ok {
-			confirmed = append(confirmed, record)
-		}
-	}
-	l.wakeWaiters(confirmed)
-	l.subscribers = slices.DeleteFunc(l.subscribers, func(sub *subscriber) bool {
-		select {
-		case <-sub.gone:
-			return true
-		default:
-		}
-		due, err := l.feed(now, sub, confirmed)
-		if again = order.Earliest(again, due); err != nil {
-			sub.end(l.replica.ReadFailed(err))
-		}
-		return err != nil
+	l.subscribers = slices.DeleteFunc(l.subscribers, func(sub subscriber) bool {
+		due, open := sub.feed(now, l.replica)
+		again = order.Earliest(again, due)
+		return !open
 	})
 	return again
 }
 
-// feed gives sub one page if it has room, and returns when it should get the next.
-func (l *loop) feed(now time.Time, sub *subscriber, confirmed []request.Record) (time.Time, error) {
-	if len(sub.pages) == pagesQueued {
-		return time.Time{}, nil
-	}
-	t := l.replica.Treasury()
-	var events []treasury.Event
-	if sub.cursor < t.Cursor() {
-		var err error
-		if events, sub.cursor, err = t.Events(sub.cursor, t.Cursor(), sub.filter, pageEvents); err != nil {
-			return time.Time{}, err
-		}
-		events = slices.DeleteFunc(events, func(e treasury.Event) bool {
-			_, shown := sub.early[e.Record.Number]
-			delete(sub.early, e.Record.Number)
-			return shown
-		})
-	}
-	if sub.cursor == t.Cursor() && sub.filter.Statuses == confirmedOnly {
-		events = slices.Grow(events, len(confirmed))
-		for _, record := range confirmed {
-			if sub.filter.Requester == "" || sub.filter.Requester == record.Requester {
-				events, sub.early[record.Number] = append(events, treasury.Event{Record: record}), struct{}{}
-			}
-		}
-	}
-	if beat := now.Sub(sub.sentAt) >= heartbeat; beat || len(events) > 0 {
-		if sub.sentAt = now; len(events) > 0 || l.replica.InStep(now) {
-			sub.pages <- page{events, sub.cursor}
-		}
-	}
-	if sub.cursor < t.Cursor() {
-		return now, nil
-	}
-	return sub.sentAt.Add(heartbeat), nil
-}
-
-func (l *loop) endWatches(err error) {
+func (l *loop) endStreams(err error) {
 	for _, sub := range l.subscribers {
 		sub.end(err)
 	}
 	l.subscribers = nil
-	l.failWaiters(err)
 }

@@ -16,6 +16,7 @@ import (
 	"quorate/internal/charter"
 	"quorate/internal/charter/chartertest"
 	"quorate/internal/order"
+	"quorate/internal/receipt"
 	"quorate/internal/replica"
 	"quorate/internal/request"
 	"quorate/internal/store/memstore"
@@ -45,6 +46,7 @@ func newCalm(t *testing.T, seed uint64, coins int, edits ...func(*charter.Charte
 		c.Opening = charter.Opening{Position: uint64((coins + 999) / 1000), Digest: digest}
 	})...)
 	w.parser, w.limits = replica.NewParser(w.group.Charter), replica.DefaultLimits()
+	w.verifier = w.group.Charter.NewVerifier()
 	w.check, w.clients = newChecker(), clients{byScript: map[string]*version{}}
 	w.ledger = newChain(w, opening)
 	for len(w.ledger.deposits) > 0 {
@@ -105,8 +107,9 @@ func (c *calm) refs(round uint64, authors ...int) (refs []order.Ref) {
 
 // seal makes a block that passes every check of a real link.
 func (c *calm) seal(author int, round, life uint64, parents []order.Ref, p *treasury.Payload) *order.Block {
+	p.Speaks = treasury.Version
 	content := &replica.Content{Life: life, Payload: p}
-	b := &order.Block{Ref: order.Ref{Round: round, Author: author}, Parents: parents, Payload: content.Append(nil)}
+	b := &order.Block{Ref: order.Ref{Round: round, Author: author}, Parents: parents, Attested: receipt.Heads{}.Append(nil), Payload: content.Append(nil)}
 	c.parser.Group.Seal(b, c.group.Keys[author].Identity)
 	m, err := c.parser.Parse(b.Bytes)
 	must(err)
@@ -122,7 +125,7 @@ func (c *calm) show(b *order.Block, to ...int) {
 }
 
 func newQuietLiar(n *node) *liar {
-	return &liar{node: n, odds: 1, favoured: order.Everyone(7), fakes: map[*byte]bool{}, bodies: map[uint64]bool{}}
+	return &liar{node: n, odds: 1, favoured: order.Everyone(7), fakes: map[*byte]bool{}}
 }
 
 // padding is a payload of the largest size, in batches that a stranger's key has properly signed.

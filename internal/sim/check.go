@@ -9,7 +9,9 @@ import (
 	"quorate/internal/bitcoin"
 	"quorate/internal/catchup"
 	"quorate/internal/charter/chartertest"
+	"quorate/internal/checkpoint"
 	"quorate/internal/order"
+	"quorate/internal/receipt"
 	"quorate/internal/request"
 	"quorate/internal/store"
 	"quorate/internal/treasury"
@@ -18,7 +20,7 @@ import (
 // checker remembers what honest signers have done. What it knows of a request is in [withdrawal].
 type checker struct {
 	spender map[bitcoin.Outpoint]bitcoin.TxID // by the signatures of all honest signers
-	epochs  map[uint64][]byte
+	epochs  map[uint64][32]byte
 	votes   map[uint64]treasury.Vote
 	blocks  map[place]made
 	// restored says that the whole group went back to a backup. It has then forgotten its promises,
@@ -38,7 +40,7 @@ type made struct {
 
 func newChecker() checker {
 	return checker{
-		spender: map[bitcoin.Outpoint]bitcoin.TxID{}, epochs: map[uint64][]byte{},
+		spender: map[bitcoin.Outpoint]bitcoin.TxID{}, epochs: map[uint64][32]byte{},
 		votes: map[uint64]treasury.Vote{}, blocks: map[place]made{},
 	}
 }
@@ -122,6 +124,11 @@ func (w *world) answered(n *node, items []*version, answers []request.Answer, be
 		return
 	}
 	for i, a := range answers {
+		if a.Err != nil && !a.Err.Final() && a.ID == items[i].id && a.Status == request.Unknown {
+			w.count("status: left open, " + string(a.Err.Code))
+			w.told(n, a.Record, before[i])
+			continue
+		}
 		if a.Err != nil || a.ID != items[i].id || a.Status == request.Unknown || a.Conflict == bytes.Equal(a.Script, items[i].script) {
 			w.fail("%v answered %s with %+v", n, items[i].id, a)
 		}
@@ -150,6 +157,7 @@ func (w *world) told(n *node, record request.Record, before request.Status) {
 		return
 	}
 	w.bind(n, v, record.TxID)
+	w.checkProof(n, record)
 	switch refused := record.Status == request.Refused; {
 	case v.status != request.Unknown && refused != (v.status == request.Refused), refused && v.signed:
 		w.fail("promise 4: %v says that %s is %v, but it was %v or signed", n, v.id, record.Status, v.status)
@@ -159,6 +167,19 @@ func (w *world) told(n *node, record request.Record, before request.Status) {
 		w.fail("promise 4: %v says that %s is %v as %v, which is not so", n, v.id, record.Status, record.TxID)
 	case record.Status > v.status:
 		w.moved(n, v.withdrawal, record)
+	}
+}
+
+// checkProof checks a sample of the proofs that come with records, as a client would.
+func (w *world) checkProof(n *node, record request.Record) {
+	if record.Proof.Source == nil || !w.oneIn(16) {
+		return
+	}
+	w.count("status: receipt checked")
+	r := receipt.Cover([]receipt.Proof{record.Proof})[0].Receipt
+	err := w.verifier.Check(r, []receipt.Fact{record.Fact()})
+	if err != nil || (r.Chain == receipt.Confirmations) != (record.Status == request.Confirmed) {
+		w.fail("%v gives a receipt of chain %d for %s as %v: %v", n, r.Chain, record.ID, record.Status, err)
 	}
 }
 
@@ -215,17 +236,24 @@ func (w *world) checkDurable(r *withdrawal) {
 func (n *node) holds(id string) (found bool) {
 	disk, quoted := n.disk.Clone(), fmt.Appendf(nil, "%q", id)
 	disk.Crash(loseAll{})
-	must(disk.Blocks.Read(0, func(_ uint64, record []byte) bool {
-		found = bytes.Contains(record, quoted)
-		return !found
-	}))
+	for _, log := range []store.Log{disk.Blocks, disk.History} {
+		must(log.Read(0, func(_ uint64, record []byte) bool {
+			found = found || bytes.Contains(record, quoted)
+			return !found
+		}))
+	}
 	if found {
 		return true
 	}
-	t, err := treasury.Open(disk.State, n.w.group.Charter)
-	if err != nil {
-		return false // it is empty, or holds part of a snapshot
+	status, _, err := checkpoint.ReadStatus(disk.State)
+	must(err)
+	if status == checkpoint.Installing {
+		must(checkpoint.Resume(disk.State))
+	} else if status != checkpoint.Whole {
+		return false
 	}
+	t, err := treasury.Open(disk.State, n.w.group.Charter)
+	must(err)
 	record, err := t.Lookup(chartertest.RequesterName, id)
 	return err == nil && record.Status != request.Unknown
 }
@@ -260,22 +288,27 @@ type watchedHistory struct {
 	n *node
 }
 
-func (h watchedHistory) Append(epoch uint64, record []byte) error {
-	w := h.n.w
-	switch agreed, ok := w.check.epochs[epoch]; {
-	case h.n.liar != nil || w.check.restored:
-	case !ok:
-		w.check.epochs[epoch] = slices.Clone(record)
-		w.countEpoch(record)
-	case !bytes.Equal(agreed, record):
-		w.fail("order: %v orders other blocks in epoch %d", h.n, epoch)
+func (h watchedHistory) Append(epoch uint64, data []byte) error {
+	if w := h.n.w; h.n.liar == nil && !w.check.restored && catchup.IsRecord(data) {
+		record, err := catchup.DecodeRecord(w.parser.Group, data)
+		must(err)
+		w.ordered(h.n, record)
 	}
-	return h.Log.Append(epoch, record)
+	return h.Log.Append(epoch, data)
 }
 
-func (w *world) countEpoch(record []byte) {
-	epochs, err := catchup.ReadEpochs(w.parser.Group, record)
-	must(err)
+func (w *world) ordered(n *node, r *catchup.Record) {
+	agreed, ok := w.check.epochs[r.Round]
+	if ok && agreed != r.Order {
+		w.fail("order: %v orders other blocks in epoch %d", n, r.Round)
+	}
+	if ok {
+		return
+	}
+	w.check.epochs[r.Round] = r.Order
 	w.count("order: epoch")
-	w.Reached["order: slot skipped"] += w.size - epochs[0].Slots.Len()
+	w.Reached["order: slot skipped"] += w.size - r.Slots.Len()
+	if slices.ContainsFunc(r.Blocks, (*order.Block).LeftOut) {
+		w.count("order: epoch bounded")
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/catchup"
 	"quorate/internal/charter"
 	"quorate/internal/charter/chartertest"
+	"quorate/internal/checkpoint"
 	"quorate/internal/request"
 	"quorate/internal/store/memstore"
 )
@@ -128,9 +129,8 @@ func (w *world) audit() {
 				w.fail("audit: %v ends with %s %v; it was %v, and paid: %v", n, asked.id, record.Status, asked.status, asked.paid)
 			}
 		}
-		epoch := r.Report(n.clock()).Epoch
 		n.shutDown()
-		state := replicated(n.disk)
+		epoch, state := replicated(n.disk)
 		if other, ok := states[epoch]; ok && !n.diverged && !slices.Equal(state, other) {
 			w.fail("audit: %v stores another state than its peers at epoch %d", n, epoch)
 		} else if !n.diverged {
@@ -139,12 +139,20 @@ func (w *world) audit() {
 	}
 }
 
-func replicated(disk *memstore.Disk) (state []byte) {
-	must(disk.State.Scan([]byte(catchup.FirstKey), nil, func(key, value []byte) bool {
+// replicated returns the checkpoint that a disk holds.
+func replicated(disk *memstore.Disk) (epoch uint64, state []byte) {
+	_, stored, err := checkpoint.ReadStatus(disk.State)
+	must(err)
+	if len(stored) == 0 {
+		return 0, nil // it is in no chain
+	}
+	proof, err := catchup.DecodeStateProof(stored)
+	must(err)
+	must(disk.State.Scan([]byte(checkpoint.FirstKey), nil, func(key, value []byte) bool {
 		state = append(append(state, key...), value...)
 		return true
 	}))
-	return state
+	return proof.Epoch, state
 }
 
 // restoreWholeGroup puts every signer back to one earlier moment, and sends all requests again. The

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"quorate/internal/ledger"
 	"quorate/internal/order"
 )
+
+var errLedger = errors.New("the simulated ledger is out of reach")
 
 // sign stands in for ECDSA.
 func sign(member int, t *bitcoin.Template) cosign.Signatures {
@@ -202,15 +205,36 @@ func (c *chain) mine() {
 	for _, coin := range e.Deposits {
 		c.unspent[coin.Outpoint] = coin.Amount
 	}
+	e.Link(c.pointAt(e.Position - 1).Hash)
 	c.feed, c.mempool, c.deposits = append(c.feed, e), c.mempool[spends:], c.deposits[deposits:]
 	c.publish(ledger.Update{Entries: []ledger.Entry{e}})
+}
+
+// pointAt returns the feed's point at a position, or at its end if it is shorter.
+func (c *chain) pointAt(position uint64) ledger.Point {
+	position = min(position, uint64(len(c.feed)))
+	if position == 0 {
+		return ledger.Point{}
+	}
+	return c.feed[position-1].Point()
+}
+
+// head carries a signer's question for the end of the feed, and its answer.
+func (c *chain) head(p *process, asked uint64) {
+	c.w.after(c.delay(), func() {
+		head, err := uint64(len(c.feed)), error(nil)
+		if c.outages > 0 || c.flaky && c.w.oneIn(3) {
+			head, err = 0, errLedger
+		}
+		p.after(c.delay(), func(time.Time) { p.replica.LedgerHead(asked, head, err) })
+	})
 }
 
 // restart ends every stream and call, and may lose the mempool.
 func (c *chain) restart(loseMempool bool) {
 	c.restarts++
 	for _, s := range c.streams {
-		c.deliver(s, func(time.Time) { c.end(s) })
+		c.deliver(s, func(time.Time) { c.end(s, errLedger) })
 	}
 	if c.streams = nil; !loseMempool {
 		return
@@ -242,11 +266,15 @@ func (c *chain) follow(p *process) {
 	p.stream = s
 	c.w.after(c.delay(), func() {
 		if c.outages > 0 {
-			c.deliver(s, func(time.Time) { c.end(s) })
+			c.deliver(s, func(time.Time) { c.end(s, errLedger) })
+			return
+		}
+		if err := after.CheckAgainst(c.pointAt(after.Position)); err != nil {
+			c.deliver(s, func(time.Time) { c.end(s, err) })
 			return
 		}
 		c.streams = append(c.streams, s)
-		for rest := c.feed[min(after, uint64(len(c.feed))):]; len(rest) > 0; {
+		for rest := c.feed[after.Position:]; len(rest) > 0; {
 			n := 1 + c.w.rng.IntN(len(rest))
 			c.update(s, ledger.Update{Entries: rest[:n:n]})
 			rest = rest[n:]
@@ -272,7 +300,7 @@ func (c *chain) update(s *stream, u ledger.Update) {
 	u.FeeRate = c.feeRate
 	c.deliver(s, func(now time.Time) {
 		if !s.replica.Observe(now, u) {
-			c.end(s)
+			c.end(s, nil)
 		}
 	})
 }
@@ -286,8 +314,8 @@ func (c *chain) deliver(s *stream, event func(time.Time)) {
 	})
 }
 
-func (c *chain) end(s *stream) {
+func (c *chain) end(s *stream, cause error) {
 	s.ended = true
-	s.replica.LedgerLost()
+	s.replica.LedgerLost(cause)
 	s.after(100*time.Millisecond, func(time.Time) { s.stream = nil })
 }

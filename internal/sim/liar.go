@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"slices"
 
 	"quorate/internal/bitcoin"
@@ -50,8 +49,7 @@ type liar struct {
 	odds     int       // it tells a lie at one chance in this many
 	favoured order.Set // the peers that get one version of a block, while the rest get another
 	versions map[order.Ref]*[2]*order.Block
-	fakes    map[*byte]bool  // what it made itself, by the first byte
-	bodies   map[uint64]bool // by query: whether the bytes were wanted
+	fakes    map[*byte]bool // what it made itself, by the first byte
 }
 
 func (w *world) chooseLiars() {
@@ -77,7 +75,7 @@ func (w *world) chooseLiars() {
 		for _, n := range faces {
 			n.liar = &liar{
 				node: n, lies: repertoire, odds: odds, favoured: w.someNodes(1 + w.rng.IntN(w.size)),
-				versions: map[order.Ref]*[2]*order.Block{}, fakes: map[*byte]bool{}, bodies: map[uint64]bool{},
+				versions: map[order.Ref]*[2]*order.Block{}, fakes: map[*byte]bool{},
 			}
 			w.logf("%v favours %b", n, n.liar.favoured)
 		}
@@ -176,10 +174,14 @@ func (l *liar) forge(genuine *order.Block, camp int) *order.Block {
 	c.Life, c.Payload = c.Life+uint64(camp), &p
 	l.falsify(&c)
 	b := &order.Block{Ref: genuine.Ref, Parents: l.parents(genuine, camp), Urgent: genuine.Urgent, Payload: c.Append(nil)}
+	b.Attested = slices.Clone(genuine.Attested)
+	if l.tells(falseVotes) {
+		b.Attested[w.rng.IntN(len(b.Attested))]++
+	}
 	if w.oneIn(200) && l.tells(garbage) {
 		b.Payload = make([]byte, order.MaxPayload+1)
 	}
-	if slices.Equal(b.Payload, genuine.Payload) && slices.Equal(b.Parents, genuine.Parents) {
+	if slices.Equal(b.Payload, genuine.Payload) && slices.Equal(b.Parents, genuine.Parents) && slices.Equal(b.Attested, genuine.Attested) {
 		return genuine
 	}
 	w.parser.Group.Seal(b, w.group.Keys[l.member].Identity)
@@ -259,9 +261,9 @@ func (l *liar) steal(p *treasury.Payload) {
 func (l *liar) standing(s replica.Standing) replica.Standing {
 	if w := l.w; l.tells(falseStanding) {
 		far := s.Frontier.Top + pick[uint64](w, 1, 3, 100, 1<<40)
-		s.Witness, s.Yours = !w.oneIn(4), pick(w, 0, far)
+		s.Witness, s.Yours = pick(w, replica.Intact, replica.Intact, replica.Provisional, replica.NoWitness), pick(w, 0, far)
 		s.Frontier = pick(w, order.Frontier{}, order.Frontier{Next: far, Top: far}, s.Frontier)
-		s.Wish, s.Pinned = pick(w, s.Wish, far), pick(w, s.Pinned, 0, far)
+		s.Offers = pick(w, s.Offers, 0, far)
 	}
 	return s
 }
@@ -276,23 +278,11 @@ func (l *liar) shares(shares replica.Shares) replica.Shares {
 	return shares
 }
 
-// hear has the replica read the bytes for every query, so that all liars can vouch for one false chunk.
-func (l *liar) hear(q catchup.Query) catchup.Query {
-	l.bodies[q.ID] = l.bodies[q.ID] || q.WantBody
-	q.WantBody = true
-	return q
-}
-
 func (l *liar) reply(p catchup.Reply) catchup.Reply {
-	if p.Have && l.tells(falseChunks) {
+	if w := l.w; len(p.Body) > 0 && l.tells(falseChunks) {
 		p.Body = slices.Clone(p.Body)
-		p.Body[len(p.Body)/2]++
-		if p.Have = !l.w.oneIn(5); !l.w.oneIn(5) { // otherwise the true hash comes with false bytes
-			p.Hash = sha256.Sum256(p.Body)
-		}
-	}
-	if !l.bodies[p.ID] {
-		p.Body = nil
+		p.Body[w.rng.IntN(len(p.Body))] += pick[byte](w, 1, 1, 0)
+		p.Body = p.Body[:pick(w, len(p.Body), len(p.Body), 0, w.rng.IntN(len(p.Body)))]
 	}
 	return p
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/catchup"
 	"quorate/internal/cosign"
 	"quorate/internal/order"
 	"quorate/internal/replica"
@@ -52,6 +51,7 @@ type process struct {
 	wake      time.Duration
 	stream    *stream // of the ledger's feed; nil once it may open another
 	cursor    uint64  // of its stream of events
+	position  uint64  // and of confirmations
 	phase     string
 }
 
@@ -189,11 +189,11 @@ func (p *process) advance(now time.Time) {
 	p.sendAll(out.Send)
 	p.work(out)
 	if p.liar == nil {
-		p.announce(out.Confirmed)
+		p.announce(now)
 	}
 	p.notePhase(now)
 	if out.EndStream && p.stream != nil && !p.stream.ended {
-		p.w.ledger.end(p.stream)
+		p.w.ledger.end(p.stream, nil)
 	}
 	p.w.ledger.follow(p)
 
@@ -277,8 +277,11 @@ func (p *process) work(out replica.Effects) {
 		}
 		p.after(w.upTo(2*time.Millisecond), func(now time.Time) { r.Checked(now, job, bad) })
 	}
-	if c := out.Checkpoint; c != nil {
-		p.after(w.upTo(20*time.Millisecond), func(time.Time) { r.Checkpointed(c.Run()) })
+	if out.Sync != nil {
+		p.after(w.upTo(20*time.Millisecond), func(time.Time) { r.Synced(out.Sync.Run()) })
+	}
+	if out.AskHead != 0 {
+		w.ledger.head(p, out.AskHead)
 	}
 	for _, task := range out.Serve {
 		p.after(w.upTo(5*time.Millisecond), func(now time.Time) {
@@ -288,34 +291,38 @@ func (p *process) work(out replica.Effects) {
 	}
 }
 
-// announce plays a client that follows this signer's stream of events.
-func (p *process) announce(confirmed []treasury.Span) {
-	w, t := p.w, p.replica.Treasury()
-	for number := range replica.Numbers(confirmed...) {
-		if record, ok := p.replica.Confirmation(number); ok {
+// announce plays a client that follows this signer's streams of confirmations and of events.
+func (p *process) announce(now time.Time) {
+	w, r := p.w, p.replica
+	if r.Unavailable(now) != nil {
+		return
+	}
+	for more := true; more; {
+		records, next, further, err := r.Confirmations(p.position, "")
+		if err != nil {
+			next = r.Treasury().Position()
+		}
+		p.position, more = next, further
+		for _, record := range records {
+			if record.Proof.Source == nil {
+				w.fail("%v streams the confirmation of %s without a proof", p.node, record.ID)
+			}
 			w.confirmedEarly(p.node, record)
 		}
 	}
-	if t == nil || t.Cursor() <= p.cursor {
-		return
-	}
-	events, next, err := t.Events(p.cursor, t.Cursor(), treasury.Filter{Statuses: 0xff}, 1000)
-	if err != nil {
-		_, next = p.replica.ReadFailed(err), t.Cursor()
-	}
-	p.cursor = next
-	for _, e := range events {
-		if e.Deposit == nil {
-			w.told(p.node, e.Record, request.Unknown)
+	for more := true; more; {
+		events, next, further, _ := r.Events(p.cursor, treasury.Filter{Statuses: 0xff}) // an error stops the replica
+		p.cursor, more = next, further
+		for _, e := range events {
+			if e.Deposit == nil {
+				w.told(p.node, e.Record, request.Unknown)
+			}
 		}
 	}
 }
 
 // perceive returns m as this node understands it.
 func (n *node) perceive(m replica.Message) replica.Message {
-	if q, ok := m.(catchup.Query); ok && n.liar != nil {
-		return n.liar.hear(q)
-	}
 	b, ok := m.(*order.Block)
 	if !ok || !n.misreads || len(payload(b).Batches) == 0 {
 		return m

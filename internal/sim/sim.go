@@ -12,6 +12,7 @@ import (
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
 	"quorate/internal/charter/chartertest"
+	"quorate/internal/receipt"
 	"quorate/internal/replica"
 	"quorate/internal/store/memstore"
 	"quorate/internal/treasury"
@@ -46,10 +47,11 @@ type world struct {
 	agenda agenda
 	events int
 
-	group  *chartertest.Group
-	parser *replica.Parser
-	limits replica.Limits
-	nodes  []*node // by member, and then the liars' second copies
+	group    *chartertest.Group
+	parser   *replica.Parser
+	verifier *receipt.Verifier
+	limits   replica.Limits
+	nodes    []*node // by member, and then the liars' second copies
 
 	net     network
 	ledger  *chain
@@ -99,9 +101,10 @@ func (w *world) build() {
 	if !imported {
 		coins = nil
 	}
-	w.parser = replica.NewParser(w.group.Charter)
+	w.parser, w.verifier = replica.NewParser(w.group.Charter), w.group.Charter.NewVerifier()
 	w.limits = replica.Limits{
-		FlushEvery: w.between(5*time.Millisecond, time.Second), SyncEvery: w.between(20*time.Millisecond, 3*time.Second),
+		CheckpointEpochs: pick(w, 1, 8, 32, 128), CheckpointBytes: pick(w, 8<<10, 4<<20), EpochBytes: 6 << 20,
+		SyncEvery:    w.between(20*time.Millisecond, 3*time.Second),
 		HistoryBytes: pick[int64](w, 1, 20<<10, 1<<30), ChunkSize: pick(w, 2<<10, 16<<10, 1<<20),
 		Queued: pick(w, 20, 1000), Unsubmitted: pick[uint64](w, 10, 1000), Parked: pick[uint64](w, 60, 1000),
 	}

@@ -23,7 +23,7 @@ const (
 
 	formatFile    = "FORMAT"
 	formatText    = "quorate data folder, format %d\n"
-	formatVersion = 1
+	formatVersion = 2 // format 1 has the same parts, so only its number changes
 
 	stateDir, blocksDir, historyDir = "state", "blocks", "history"
 )
@@ -169,7 +169,7 @@ func create(dir string, o Options) error {
 			return err
 		}
 	}
-	if err := writeFile(o.FS, filepath.Join(disk, formatFile), fmt.Appendf(nil, formatText, formatVersion)); err != nil {
+	if err := writeFormat(o.FS, filepath.Join(disk, formatFile)); err != nil {
 		return err
 	}
 	return o.FS.Rename(disk, filepath.Join(dir, currentDir))
@@ -190,6 +190,12 @@ func removeUnfinished(files vfs.FS, disk string) error {
 	return files.RemoveAll(disk)
 }
 
+func writeFormat(files vfs.FS, path string) error {
+	return writeFile(files, path, fmt.Appendf(nil, formatText, formatVersion))
+}
+
+// checkFormat refuses a later format, and raises an earlier one before anything new is stored: an
+// earlier program would take that for damage.
 func checkFormat(files vfs.FS, path string) error {
 	file, err := files.Open(path)
 	if err != nil {
@@ -204,9 +210,12 @@ func checkFormat(files vfs.FS, path string) error {
 	if _, err := fmt.Sscanf(string(text), formatText, &version); err != nil {
 		return damage("%s names no format", path)
 	}
-	if version != formatVersion {
+	switch {
+	case version < 1 || version > formatVersion:
 		// Not ErrCorrupt: the data is probably sound, and must not be set aside.
-		return fmt.Errorf("the folder has format %d, and this version of the program reads only format %d", version, formatVersion)
+		return fmt.Errorf("the folder has format %d, and this version of the program reads only formats 1 to %d", version, formatVersion)
+	case version < formatVersion:
+		return writeFormat(files, path)
 	}
 	return nil
 }

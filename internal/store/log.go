@@ -219,23 +219,14 @@ func (l *segmentLog) deleteDropped() error {
 	return err
 }
 
-func (l *segmentLog) Prune(below uint64) error {
-	return l.drop(func(oldest segment, _ uint64) bool { return oldest.maxKey < below })
-}
-
-func (l *segmentLog) Trim(maxBytes int64) error {
-	return l.drop(func(_ segment, total uint64) bool { return int64(total) > maxBytes })
-}
-
-// drop gives up the oldest sealed segment for as long as unwanted says so.
-func (l *segmentLog) drop(unwanted func(oldest segment, total uint64) bool) error {
+func (l *segmentLog) Prune(below uint64, keepBytes int64) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	total := l.last.size
 	for _, s := range l.sealed {
 		total += s.size
 	}
-	for len(l.sealed) > 0 && unwanted(l.sealed[0], total) {
+	for len(l.sealed) > 0 && l.sealed[0].maxKey < below && int64(total) > keepBytes {
 		total, l.sealed = total-l.sealed[0].size, l.sealed[1:]
 		l.tidySoon()
 	}

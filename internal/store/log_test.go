@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -120,7 +121,7 @@ func TestLogKeepsWhatWasSyncedThroughPowerLoss(t *testing.T) {
 				switch next++; rng.IntN(10) {
 				case 0:
 					pruned = max(pruned, synced/2)
-					check(t, l.Prune(pruned))
+					check(t, l.Prune(pruned, 0))
 				case 1, 2, 3:
 					if check(t, l.Sync()); crashed.Load() == nil {
 						synced = next
@@ -222,7 +223,7 @@ func TestLogDropsOnlyWhatItMay(t *testing.T) {
 	all := slices.Insert(upTo(100), 30, 1000) // keys need not rise
 	fill(t, l, all...)
 
-	check(t, l.Prune(90))
+	check(t, l.Prune(90, 0))
 	keys, err := keysOf(l, 0)
 	check(t, err)
 	if !slices.Contains(keys, 1000) || keys[0] == 0 || !slices.Equal(keys, all[len(all)-len(keys):]) {
@@ -231,7 +232,7 @@ func TestLogDropsOnlyWhatItMay(t *testing.T) {
 	if keys, _ := keysOf(l, 98); !slices.Equal(keys, []uint64{1000, 98, 99}) {
 		t.Fatalf("from 98: %v", keys)
 	}
-	check(t, l.Trim(2*smallSegment))
+	check(t, l.Prune(math.MaxUint64, 2*smallSegment))
 	check(t, l.Close())
 	if names, _ := disk.List("/log"); len(names) != 3 {
 		t.Fatalf("after Trim: %v", names)
@@ -257,7 +258,7 @@ func TestLogIsReadBesideWrites(t *testing.T) {
 	for key := range uint64(total) {
 		check(t, l.Append(key, recordFor(key)))
 		if appended.Add(1); key%50 == 0 {
-			check(t, l.Prune(key-min(key, 100)))
+			check(t, l.Prune(key-min(key, 100), 0))
 		}
 		if keys, err := keysOf(l, key); key%97 == 0 && (err != nil || len(keys) != 1) {
 			t.Errorf("the unsynced record %d: got %v, %v", key, keys, err)

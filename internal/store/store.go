@@ -61,13 +61,10 @@ type Log interface {
 	// Sync makes all earlier records durable. A crash loses only a suffix of the later ones.
 	Sync() error
 	// Read visits the records whose key is at least from, synced or not, in the order in which they
-	// were appended, until each returns false. The caller may keep a record. If Prune or Trim drops
+	// were appended, until each returns false. The caller may keep a record. If Prune drops
 	// records that a Read has yet to reach, the Read starts later or ends early, but leaves no gap.
 	Read(from uint64, each func(key uint64, record []byte) bool) error
-	// Prune drops the oldest segments, as long as all their keys are less than below.
-	// The segment being written always stays.
-	Prune(below uint64) error
-	// Trim drops the oldest segments until the log holds at most maxBytes.
-	// The segment being written always stays.
-	Trim(maxBytes int64) error
+	// Prune drops the oldest segments, as long as all their keys are less than below and the log
+	// holds more than keepBytes. The segment being written always stays.
+	Prune(below uint64, keepBytes int64) error
 }

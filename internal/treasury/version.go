@@ -47,6 +47,9 @@ func newGate(members int) gate {
 // Version returns the rules under which the last epoch was planned.
 func (t *Treasury) Version() int { return t.gate.version }
 
+// NextVersion returns the rules under which the next epoch will be planned.
+func (t *Treasury) NextVersion() int { return t.gate.agreed }
+
 // Speaks returns the latest rules that a member's program knows, by its last ordered block.
 func (t *Treasury) Speaks(member int) int { return int(t.gate.speaks[member]) }
 

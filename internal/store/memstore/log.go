@@ -2,6 +2,7 @@ package memstore
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 )
 
@@ -31,6 +32,9 @@ func (l *log) crash(rng Rand) {
 }
 
 func (l *log) Append(key uint64, data []byte) error {
+	if len(data) > l.disk.MaxRecord {
+		return fmt.Errorf("a record of %d bytes is above the limit of %d", len(data), l.disk.MaxRecord)
+	}
 	return l.do("append", func() {
 		l.records = append(l.records, record{key, bytes.Clone(data)})
 		l.unsynced++
@@ -53,20 +57,10 @@ func (l *log) Read(from uint64, each func(key uint64, record []byte) bool) error
 	return nil
 }
 
-func (l *log) Prune(below uint64) error {
-	return l.drop("prune", func(oldest []record) bool {
-		return !slices.ContainsFunc(oldest, func(r record) bool { return r.key >= below })
-	})
-}
-
-func (l *log) Trim(maxBytes int64) error {
-	return l.drop("trim", func([]record) bool { return l.size > maxBytes })
-}
-
-// drop removes the oldest segment for as long as unwanted says so, but never the last.
-func (l *log) drop(verb string, unwanted func(oldest []record) bool) error {
-	return l.do(verb, func() {
-		for len(l.records) > segmentRecords && unwanted(l.records[:segmentRecords]) {
+func (l *log) Prune(below uint64, keepBytes int64) error {
+	needed := func(r record) bool { return r.key >= below }
+	return l.do("prune", func() {
+		for len(l.records) > segmentRecords && l.size > keepBytes && !slices.ContainsFunc(l.records[:segmentRecords], needed) {
 			l.size -= size(l.records[:segmentRecords])
 			l.records = l.records[segmentRecords:]
 		}

@@ -16,9 +16,11 @@ type Disk struct {
 	store.Disk
 
 	// Hook, if set, runs before each operation, with a name such as "state.write" or "blocks.sync".
-	// The parts are state, blocks and history; the verbs are get, scan, write, sync, append, read,
-	// prune and trim. If it returns an error or panics, the operation has no effect.
+	// The parts are state, blocks and history; the verbs are get, scan, write, sync, append, read
+	// and prune. If it returns an error or panics, the operation has no effect.
 	Hook func(op string) error
+	// MaxRecord is the largest record that the logs take: the real disk's limit, unless it is scaled down.
+	MaxRecord int
 
 	mu              sync.Mutex // guards the three parts; never held during a callback
 	state           *kv
@@ -29,7 +31,7 @@ type Disk struct {
 func New() *Disk { return assemble(newKV(), log{}, log{}) }
 
 func assemble(state kv, blocks, history log) *Disk {
-	d := &Disk{state: &state, blocks: &blocks, history: &history}
+	d := &Disk{MaxRecord: store.MaxRecord, state: &state, blocks: &blocks, history: &history}
 	state.part, blocks.part, history.part = part{d, "state"}, part{d, "blocks"}, part{d, "history"}
 	d.Disk = store.Disk{State: d.state, Blocks: d.blocks, History: d.history}
 	return d
@@ -49,7 +51,9 @@ func (d *Disk) Crash(rng Rand) {
 func (d *Disk) Clone() *Disk {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return assemble(d.state.clone(), d.blocks.clone(), d.history.clone())
+	clone := assemble(d.state.clone(), d.blocks.clone(), d.history.clone())
+	clone.MaxRecord = d.MaxRecord
+	return clone
 }
 
 // part ties one of the three parts to its disk.

@@ -1,0 +1,189 @@
+package catchup
+
+import (
+	"errors"
+	"time"
+
+	"quorate/internal/checkpoint"
+	"quorate/internal/receipt"
+	"quorate/internal/store"
+)
+
+// slowChunk is the cost of a chunk from which a Copier looks for a better peer.
+const slowChunk = 500 * time.Millisecond
+
+// errUseless is a reply that the copy can't go on from. It is the peer's fault, and not the disk's.
+var errUseless = errors.New("the peer's reply is of no use")
+
+// Copier fetches one peer's certified state. It has one query open at a time, whose subject is its
+// stage: Offer, then Manifest, then Segments. If the peer fails, it begins again with another, and
+// keeps the segments that it has.
+type Copier struct {
+	Config
+	sources
+	disk store.KV
+
+	busy     bool
+	peer     int
+	proof    *StateProof
+	copy     *checkpoint.Copy
+	missing  []checkpoint.Segment
+	buffer   []byte // the start of the manifest, or of missing[0]
+	received uint64
+}
+
+// NewCopier returns a Copier whose query ids count up from seed.
+func NewCopier(cfg Config, disk store.KV, seed uint64) *Copier {
+	return &Copier{Config: cfg, sources: newSources(len(cfg.Group.Keys), seed), disk: disk}
+}
+
+// Progress returns the epoch of the state being copied, and the bytes received for it so far.
+func (c *Copier) Progress() (epoch, received uint64, ok bool) {
+	if c.proof == nil {
+		return 0, 0, false
+	}
+	return c.proof.Epoch, c.received, true
+}
+
+// Busy reports whether a copy is under way.
+func (c *Copier) Busy() bool { return c.busy }
+
+// Advance works towards a state that includes epoch next, and begins a copy only if wanted. While it
+// is busy or wanted, call it again every few tens of milliseconds. If it reports that the copy is
+// whole, the caller must drop its own state, and call [Copier.Install] before it writes anything else.
+// An error is the disk's.
+func (c *Copier) Advance(now time.Time, next uint64, wanted bool) (whole bool, asks []Ask, err error) {
+	if c.proof != nil && c.proof.Epoch < next {
+		c.stop()
+	}
+	if c.busy {
+		whole, err = c.step(now, next)
+	}
+	if peer, ok := c.best(now, next); ok && wanted && !c.busy {
+		c.busy, c.peer = true, peer
+		c.ask(now, peer, Query{Subject: Offer})
+	}
+	return whole, c.takeAsks(), err
+}
+
+func (c *Copier) stop() {
+	c.peers[c.peer].query = Query{}
+	c.busy, c.proof, c.copy, c.missing, c.buffer, c.received = false, nil, nil, nil, nil, 0
+}
+
+// step takes the peer's reply if it has come, and asks the next question.
+func (c *Copier) step(now time.Time, next uint64) (whole bool, err error) {
+	p := &c.peers[c.peer]
+	q, body, closed := p.collect(now)
+	if !closed {
+		return false, nil
+	}
+	err = c.take(p, q.Subject, body, next)
+	switch other, ok := c.best(now, next); {
+	case errors.Is(err, errUseless) || errors.Is(err, checkpoint.ErrMismatch):
+		p.failed(now)
+		c.stop()
+	case err != nil:
+		return false, err
+	case c.copy != nil && len(c.missing) == 0:
+		return true, nil
+	case ok && q.Subject != Offer && p.cost > slowChunk && c.peers[other].cost < p.cost/4:
+		c.stop()
+	default:
+		c.ask(now, c.peer, c.nextQuery())
+	}
+	return false, nil
+}
+
+func (c *Copier) take(p *source, subject Subject, body []byte, next uint64) error {
+	if len(body) == 0 {
+		return errUseless
+	}
+	if subject == Offer {
+		return c.takeOffer(body, next)
+	}
+	_, size := c.wanted()
+	p.served(len(body), int(min(size-uint64(len(c.buffer)), uint64(c.ChunkSize))))
+	c.buffer, c.received = append(c.buffer, body...), c.received+uint64(len(body))
+	if uint64(len(c.buffer)) > size {
+		return errUseless
+	}
+	if subject == Manifest {
+		return c.takeManifest()
+	}
+	return c.takeSegments()
+}
+
+func (c *Copier) takeOffer(body []byte, next uint64) error {
+	proof, err := DecodeStateProof(body)
+	if err != nil || proof.Epoch < next || proof.State.ManifestSize == 0 ||
+		c.Verifier.CheckCertificate(receipt.Outcomes, proof.Head(c.Group.ID), &proof.Certificate) != nil {
+		return errUseless
+	}
+	c.proof = proof
+	return nil
+}
+
+func (c *Copier) takeManifest() error {
+	if uint64(len(c.buffer)) < c.proof.State.ManifestSize {
+		return nil
+	}
+	manifest, err := checkpoint.DecodeManifest(c.buffer, c.proof.State)
+	if err != nil {
+		return err
+	}
+	c.buffer = nil
+	c.copy, err = checkpoint.NewCopy(c.disk, manifest)
+	if err != nil {
+		return err
+	}
+	return c.takeSegments()
+}
+
+// takeSegments stores those that have come whole. The signer's own state may have changed since the
+// missing ones were listed, so the copy is whole only if a fresh list is empty.
+func (c *Copier) takeSegments() (err error) {
+	for len(c.missing) > 0 && uint64(len(c.buffer)) >= c.missing[0].Size {
+		s := c.missing[0]
+		if err := c.copy.Put(s, c.buffer[:s.Size]); err != nil {
+			return err
+		}
+		c.missing, c.buffer = c.missing[1:], c.buffer[s.Size:]
+	}
+	if len(c.missing) == 0 {
+		c.missing, err = c.copy.Missing()
+	}
+	return err
+}
+
+// wanted returns the segments of the next query, or none for the manifest, and the size of it all.
+func (c *Copier) wanted() (ids []string, size uint64) {
+	if c.copy == nil {
+		return nil, c.proof.State.ManifestSize
+	}
+	for _, s := range c.missing {
+		if size >= uint64(len(c.buffer)+c.ChunkSize) || len(ids) == maxSegments {
+			break
+		}
+		ids, size = append(ids, s.ID), size+s.Size
+	}
+	return ids, size
+}
+
+func (c *Copier) nextQuery() Query {
+	q := Query{Subject: Manifest, Epoch: c.proof.Epoch, Offset: uint64(len(c.buffer))}
+	if c.copy != nil {
+		q.Subject = Segments
+		q.Segments, _ = c.wanted()
+	}
+	return q
+}
+
+// Install makes the whole copy the disk's state. If that is not recent enough, the next copy is
+// another peer's, or a liar could lead the signer through every old state that it has kept.
+func (c *Copier) Install(now time.Time) error {
+	err := c.copy.Install(c.proof.Append(nil))
+	c.peers[c.peer].failed(now)
+	c.stop()
+	return err
+}

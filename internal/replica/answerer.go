@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/order"
+	"quorate/internal/request"
+	"quorate/internal/treasury"
+)
+
+// answerer holds the calls whose block is ordered, until their answers are safe to give.
+//
+// Status must never go back, across signers. Three things can have been told to a client before a
+// call began:
+//
+//   - What an executed epoch holds. The call's block was made later, so it is ordered in a later
+//     epoch, and by then this signer has executed that one too.
+//   - An early confirmation: a ledger position that a quorum had attested, and so marked, in their
+//     blocks, before those were ordered. So a call that shows an unfinished status also waits at a
+//     gate, until the ordered position has reached the marks of a quorum, read from blocks made after
+//     the call began. The two quorums share an honest signer.
+//   - A commit by a signer that has diverged and doesn't know it yet. The gate also waits until this
+//     signer has committed as much as such a one could have.
+//
+// Then the answer is held until a quorum has derived the state that it was read from.
+type answerer struct {
+	*executor
+	quorum    int
+	marks     []uint64 // by signer: the highest Content.Mark in its accepted blocks
+	undecided []secondLook
+	gates     []*gate
+	held      []heldCall // by ascending epoch
+}
+
+// secondLook is a batch with requests that can't be refused until the treasury knows more.
+type secondLook struct {
+	*call
+	epoch uint64
+	until time.Time // when it is answered as it stands
+}
+
+type gate struct {
+	calls []*call
+	round uint64    // blocks from this round on were made after the calls began
+	epoch uint64    // must be committed
+	fresh order.Set // who has such a block
+	marks []uint64  // by signer: its mark when that block came
+}
+
+type heldCall struct {
+	*call
+	epoch uint64
+}
+
+func (a *answerer) noteMark(signer int, mark uint64) { a.marks[signer] = max(a.marks[signer], mark) }
+
+func undecided(a request.Answer) bool { return a.Err != nil && a.Err.Code == request.CodeUndecided }
+
+// merge takes a batch's answers. After a second look, only those that were undecided are news.
+func (c *call) merge(answers []request.Answer) {
+	for i, first := range c.answers {
+		if !undecided(first) {
+			answers[i] = first
+		}
+	}
+	c.answers = answers
+}
+
+// mayBeStale reports whether a is about an earlier request, which may have been confirmed early.
+func mayBeStale(a request.Answer) bool { return (a.Retry || a.Conflict) && !a.Status.Final() }
+
+func (c *call) refresh(_ time.Time, t *treasury.Treasury) (err error) {
+	for i, a := range c.answers {
+		if mayBeStale(a) && err == nil {
+			c.answers[i].Record, err = t.Request(a.Number)
+		}
+	}
+	return err
+}
+
+// take moves on calls whose block was ordered in an epoch.
+func (a *answerer) take(calls []*call, epoch uint64) {
+	var gated []*call
+	for _, c := range calls {
+		if slices.ContainsFunc(c.answers, mayBeStale) {
+			c.view = c.refresh
+		}
+		if c.view != nil {
+			gated = append(gated, c)
+		} else {
+			a.hold(c)
+		}
+	}
+	if gated != nil {
+		// A quorum of round epoch+1 supports the slot that ordered the block, so those blocks were made
+		// after it. Every block of the round after that references an honest one of them.
+		a.gates = append(a.gates, &gate{
+			calls: gated, round: epoch + 2, epoch: a.treasury.NearlyCommitted(), marks: make([]uint64, len(a.marks)),
+		})
+	}
+}
+
+func (a *answerer) hold(c *call) { a.held = append(a.held, heldCall{c, a.treasury.Vote().Epoch}) }
+
+// awaitsBlocks reports whether a gate could use further blocks.
+func (a *answerer) awaitsBlocks() bool {
+	return slices.ContainsFunc(a.gates, func(g *gate) bool { return g.fresh.Len() < len(g.marks) })
+}
+
+// release gives every answer that has become safe.
+func (a *answerer) release(now time.Time) {
+	a.gates = slices.DeleteFunc(a.gates, func(g *gate) bool { return a.pass(now, g) })
+	for len(a.held) > 0 && a.err == nil && (a.held[0].epoch <= a.agreed() || a.held[0].finished()) {
+		c := a.held[0].call
+		a.held[0], a.held = heldCall{}, a.held[1:]
+		c.finish(nil)
+	}
+}
+
+// pass runs the views of g's calls if it has opened, and reports whether g is done with.
+func (a *answerer) pass(now time.Time, g *gate) bool {
+	g.calls = slices.DeleteFunc(g.calls, (*call).finished)
+	covered := 0
+	for signer := range g.marks {
+		if !g.fresh.Has(signer) && a.order.Latest(signer) >= g.round {
+			g.fresh, g.marks[signer] = g.fresh.With(signer), a.marks[signer]
+		}
+		if g.fresh.Has(signer) && g.marks[signer] <= a.treasury.Position() {
+			covered++
+		}
+	}
+	if covered < a.quorum || a.treasury.Committed().Epoch < g.epoch {
+		return len(g.calls) == 0
+	}
+	for _, c := range g.calls {
+		if err := c.view(now, a.treasury); err != nil {
+			c.finish(a.ReadFailed(err))
+		} else {
+			a.hold(c)
+		}
+	}
+	return true
+}

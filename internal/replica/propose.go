@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"time"
+
+	"quorate/internal/receipt"
+	"quorate/internal/treasury"
+)
+
+// takesRequests reports whether a batch is waiting, and the stages after the order have room for it.
+func (r *Replica) takesRequests() bool {
+	// Full blocks make rounds long, and the ledger's feed would fall further behind with each.
+	if !r.intake.hasBatches() || r.follower.events > feedBacklog {
+		return false
+	}
+	limit := r.cfg.Limits.Parked
+	if r.follower.connected() {
+		limit = r.cfg.Limits.Unsubmitted * uint64(r.cfg.cores())
+	}
+	s := r.treasury.Summary()
+	unsubmitted := max(s.Totals.Received+s.Totals.Committed, s.Waiting) - s.Waiting
+	return max(unsubmitted, uint64(r.cosigner.Unsettled())) < limit && s.Waiting < r.cfg.Limits.Parked
+}
+
+// wantsRounds reports whether anything is pending. When nothing is, the group falls silent.
+func (r *Replica) wantsRounds() bool {
+	return r.takesRequests() || r.order.Active() || r.treasury.Busy() || r.intake.hasRiders() || r.follower.hasNews() ||
+		r.answerer.awaitsBlocks() || r.confirmations.unattested() || r.recovery.stage == settling ||
+		r.treasury.Speaks(r.self) < treasury.Version
+}
+
+// propose makes the signer's next block if one is wanted and due, and reports whether it did.
+func (r *Replica) propose(now time.Time) bool {
+	wanted := r.recovery.stage >= settling && r.wantsRounds()
+	r.meter.noteWanted(now, wanted)
+	if !wanted || r.err != nil {
+		return false
+	}
+	if due, ok := r.order.Due(now); !ok || !r.reached(now, due) {
+		return false
+	}
+	p, c := r.fill(now)
+	urgent := len(p.batches)+len(p.riders) > 0 || p.news.any()
+	b := r.order.Propose(now, r.heads().Append(nil), c.Append(nil), c, urgent)
+	r.storeAccepted()
+	// A block stands for its whole history being on this disk.
+	if !r.storage.syncLogs() {
+		return false
+	}
+	p.ref = b.Ref
+	if urgent {
+		r.intake.proposals = append(r.intake.proposals, p)
+	}
+	for peer := range r.peers.All() {
+		r.send(peer, b)
+	}
+	return true
+}
+
+// fill takes the contents of the signer's next block.
+func (r *Replica) fill(now time.Time) (*proposal, *Content) {
+	p := &proposal{at: now}
+	payload := &treasury.Payload{Speaks: treasury.Version, Clock: max(now.UnixMilli(), 0), Vote: r.treasury.Vote()}
+	if r.takesRequests() {
+		r.intake.takeBatches(p, payload)
+	}
+	r.intake.takeRiders(r.treasury, p, payload)
+	p.news = r.follower.takeNews(payload)
+	r.answerer.noteMark(r.self, r.heads()[receipt.Confirmations].Height)
+	claim := newClaim(r.cosigner.Backlog(now), r.distance)
+	return p, &Content{Life: r.cfg.Life, Mark: r.answerer.marks[r.self], Claim: claim, Payload: payload}
+}
+
+// heads returns what the signer's next block attests. That is no entry of the ledger that it has yet to
+// report, because reads wait until the order has applied what a quorum attested.
+func (r *Replica) heads() receipt.Heads {
+	position := max(r.follower.reported, r.treasury.Position())
+	return receipt.Heads{receipt.Outcomes: r.outcomes.Head(), receipt.Confirmations: r.confirmations.chain.At(position).Head}
+}

@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"quorate/internal/attest"
+	"quorate/internal/catchup"
+	"quorate/internal/checkpoint"
+	"quorate/internal/order"
+	"quorate/internal/store"
+	"quorate/internal/treasury"
+)
+
+// storage keeps the disk up to date. The two logs are what makes an epoch durable. The state follows
+// at leisure, a checkpoint at a time, and is brought up to date from the logs at a restart.
+//
+// Invariant: a checkpoint in the chain reaches the disk only with its certificate. So whatever happens
+// to this signer and the others, it can give a peer a state that the peer can check.
+type storage struct {
+	*outbox
+	disk    store.Disk
+	states  *checkpoint.Store
+	pending []stop // only in memory, oldest first
+	stored  stop   // on the disk
+
+	synced   uint64 // the epoch of the last checkpoint that a Sync began with
+	syncedAt time.Time
+	adopted  bool // epochs came from peers since history was synced, so the log of blocks lacks them
+	record   []byte
+}
+
+// stop is a checkpoint.
+type stop struct {
+	catchup.StateProof
+	oldest uint64 // the round of the oldest block that is needed to go on from it
+}
+
+func (s *stop) certified() bool { return len(s.Statements) > 0 }
+
+// alone reports whether the checkpoint is in no chain: see firstChained.
+func (s *stop) alone() bool { return s.Order == [32]byte{} }
+
+func openStorage(now time.Time, o *outbox, disk store.Disk, states *checkpoint.Store, at *order.Orderer) (storage, error) {
+	proof := &catchup.StateProof{Epoch: at.Next() - 1, Step: catchup.Step{State: states.Summary()}}
+	_, stored, err := checkpoint.ReadStatus(disk.State)
+	if err == nil && len(stored) > 0 {
+		proof, err = catchup.DecodeStateProof(stored)
+		if err == nil && (proof.Epoch != at.Next()-1 || proof.State != states.Summary()) {
+			err = errors.New("it is another state's")
+		}
+		err = corrupt("the state's certificate", err)
+	}
+	return storage{outbox: o, disk: disk, states: states, stored: stop{*proof, at.Oldest()}, syncedAt: now}, err
+}
+
+// addCheckpoint takes the state as it stands between two epochs, and completes the proof of it.
+func (s *storage) addCheckpoint(t *treasury.Treasury, at *order.Orderer, proof catchup.StateProof) catchup.StateProof {
+	var batch store.Batch
+	batch.Set(keyProgress, at.Progress().Append(nil))
+	if s.ok(t.Flush(&batch)) {
+		proof.State = s.states.Summary()
+		s.pending = append(s.pending, stop{proof, at.Oldest()})
+	}
+	return proof
+}
+
+func (s *storage) oldestPending() uint64 {
+	if len(s.pending) == 0 {
+		return math.MaxUint64
+	}
+	return s.pending[0].Epoch
+}
+
+// commit writes the checkpoints that have a certificate by now, with the signer's own mark.
+func (s *storage) commit(chain *attest.Chain[figures], mark uint64) {
+	n := 0
+	for n < len(s.pending) && (s.pending[n].alone() || s.pending[n].Epoch <= chain.Vouched()) {
+		n++
+	}
+	if s.err != nil || n == 0 && s.stored.certified() {
+		return
+	}
+	last := s.stored
+	if n > 0 {
+		last = s.pending[n-1]
+	}
+	last.Certificate, _ = chain.Certify(last.Epoch)
+	assert(last.certified() || last.alone(), "a checkpoint in the chain is stored with its certificate")
+	var proof []byte
+	if last.certified() {
+		proof = last.StateProof.Append(nil)
+		s.ok((&catchup.Certified{Epoch: last.Epoch, Certificate: last.Certificate}).Store(s.disk.History))
+	} else if n == 0 {
+		return
+	}
+	var batch store.Batch
+	batch.Set(keyMark, binary.AppendUvarint(nil, mark))
+	s.ok(s.states.Commit(n, proof, &batch))
+	s.stored, s.pending = last, slices.Delete(s.pending, 0, n)
+}
+
+func (s *storage) addRecord(r *catchup.Record) {
+	s.record = r.Append(s.record[:0])
+	s.ok(s.disk.History.Append(r.Round, s.record))
+}
+
+// syncLogs makes every epoch that the signer has planned, and every block that it holds, durable.
+func (s *storage) syncLogs() bool {
+	if s.adopted && s.err == nil {
+		s.adopted = !s.ok(s.disk.History.Sync())
+	}
+	return s.err == nil && s.ok(s.disk.Blocks.Sync())
+}
+
+// Sync makes the stored checkpoint durable, and only then drops what led to it.
+type Sync struct {
+	disk          store.Disk
+	epoch, oldest uint64
+	historyBytes  int64
+}
+
+func (s *storage) syncDue(now time.Time, every time.Duration) bool {
+	return s.stored.Epoch != s.synced && s.reached(now, s.syncedAt.Add(every))
+}
+
+func (s *storage) newSync(now time.Time, historyBytes int64) *Sync {
+	s.synced, s.syncedAt = s.stored.Epoch, now
+	return &Sync{s.disk, s.stored.Epoch, s.stored.oldest, historyBytes}
+}
+
+// Run does the disk work. It may run in any goroutine.
+func (s *Sync) Run() error {
+	// History goes first, so that a power loss seldom leaves a gap in it. A gap costs only time: a
+	// peer that needs those epochs gets them elsewhere, or copies the state.
+	if err := s.disk.History.Sync(); err != nil {
+		return err
+	}
+	if err := s.disk.State.Sync(); err != nil {
+		return err
+	}
+	return errors.Join(s.disk.Blocks.Prune(s.oldest, 0), s.disk.History.Prune(s.epoch+1, s.historyBytes))
+}
