@@ -77,6 +77,7 @@ type Cosigner struct {
 	atWork  int         // their inputs
 	shunned []time.Time // by signer: until when its shares are ignored
 	doubts  []doubt     // by signer
+	cutOff  order.Set   // who may not hear all its peers
 
 	schedule
 	out Effects
@@ -113,6 +114,10 @@ func (c *Cosigner) Reset() {
 	c.entries, c.planned, c.queue, c.ready = map[uint64]*entry{}, 0, nil, nil
 	c.schedule = schedule{ledgerTime: c.ledgerTime}
 }
+
+// SetCutOff names the signers that may not hear all their peers. The order goes around cut links, so
+// the roster can't tell, but shares don't. A slice that one of them collects starts wide.
+func (c *Cosigner) SetCutOff(signers order.Set) { c.cutOff = signers }
 
 // Unsettled returns how many planned templates the ledger has not shown yet.
 func (c *Cosigner) Unsettled() int { return len(c.entries) }

@@ -118,6 +118,11 @@ func (r *Roster) near(signers order.Set) order.Set {
 	return signers
 }
 
+// firstOutside returns the first signer that is not in s, if there is one.
+func (c crew) firstOutside(s order.Set) order.Set {
+	return slices.DeleteFunc(slices.Clone(c), s.Has).first(1)
+}
+
 func (c crew) first(n int) order.Set {
 	var s order.Set
 	for _, signer := range c[:min(n, len(c))] {

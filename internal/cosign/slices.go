@@ -123,6 +123,9 @@ func (c *Cosigner) openSlices(now time.Time, committed uint64, roundTime time.Du
 		if s.inputs <= lightInputs && now.Before(c.doubts[s.crew[0]].until) {
 			s.collectors = c.fewCollectors(s)
 		}
+		if c.cutOff.Has(s.crew[0]) {
+			s.signers, s.collectors = order.Everyone(c.Size), c.fewCollectors(s)|s.crew.firstOutside(c.cutOff|c.absent)
+		}
 		if c.deserted(s) {
 			c.widen(s)
 		}

@@ -79,6 +79,7 @@ func (o *Orderer) Add(now time.Time, sender int, b *Block) bool {
 	if b.Round > max(o.top, o.next)+max(o.group.Depth, minWindow) {
 		return false
 	}
+	o.noteRoute(now, sender, b)
 	if o.blocks[b.Ref] != nil || b.Round < o.Floor() {
 		return true
 	}

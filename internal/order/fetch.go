@@ -62,7 +62,7 @@ func (o *Orderer) postpone(now time.Time, ref Ref) {
 // Missing returns the fetches that are due, and when to call again. It asks the peer that sent the
 // waiting block first and then each other in turn.
 func (o *Orderer) Missing(now time.Time) (fetches []Fetch, again time.Time) {
-	again = o.expire(now)
+	fetches, again = o.leases(), o.expire(now)
 	for backer := range o.lanes {
 		for l := &o.lanes[backer]; l.ready(now); {
 			w := l.wants[0]

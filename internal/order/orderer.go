@@ -40,6 +40,7 @@ type Orderer struct {
 	waits
 	twinStore
 	fetcher
+	relays
 	pacer
 }
 
@@ -81,7 +82,7 @@ func New(g *Group, self int, key ed25519.PrivateKey, p Progress) *Orderer {
 		rounds: map[uint64]*round{}, blocks: map[Ref]*vertex{},
 		latest: make([]uint64, g.size()), twins: make([][2]*Block, g.size()), charged: make([]int, g.size()),
 		twinStore: twinStore{shelves: make([]shelf, g.size()+1)},
-		waits:     waits{wanted: map[place]map[[32]byte]*want{}}, fetcher: newFetcher(g.size()),
+		waits:     waits{wanted: map[place]map[[32]byte]*want{}}, fetcher: newFetcher(g.size()), relays: newRelays(g.size()),
 		pacer: pacer{timely: Everyone(g.size()), heardAt: make([]time.Time, g.size())},
 	}
 	for i, authors := range p.Ordered {

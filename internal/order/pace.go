@@ -67,7 +67,11 @@ func (o *Orderer) sound(r uint64) bool {
 // order is stuck: on an uneven network, quorums that keep missing each other decide nothing. It doubles
 // only every other round, since a linger that is long enough takes several rounds to show it.
 func (o *Orderer) linger() time.Duration {
-	return min(o.RoundTime()<<min((o.lag()+1)/2, 12), maxLinger)
+	doublings := (o.lag() + 1) / 2
+	if o.top < o.cut[o.self] { // a relayed block takes a hop more, and its author may have waited for one
+		doublings++
+	}
+	return min(o.RoundTime()<<min(doublings, 12), maxLinger)
 }
 
 func (o *Orderer) noteArrival(now time.Time, v *vertex, row *round) {

@@ -108,7 +108,7 @@ func TestTwinsReachTheDiskAtABoundedRateAndComeBackWithinBounds(t *testing.T) {
 	f := newForger()
 	first, early := f.victim.next, f.victim.Progress()
 	for range 60 {
-		f.bringTwins(2, 8<<20)
+		f.bringTwins(1, 15<<20)
 		f.run(12 * time.Millisecond)
 		checkBudgets(t, 0, f.victim.Orderer)
 	}

@@ -35,7 +35,8 @@ func (r Ref) place() place { return place{r.Round, r.Author} }
 // want is a parent that isn't complete. It may be here, and wait for parents of its own.
 type want struct {
 	ref     Ref
-	serial  uint64    // orders wants where nothing else does
+	serial  uint64 // orders wants where nothing else does
+	since   time.Time
 	waiters []*vertex // may still hold some that are gone
 	live    int       // how many are not; zero once the want is closed
 	backers Set       // the authors of waiting blocks that descend from it: the honest ones hold it
@@ -55,7 +56,7 @@ func (o *Orderer) beginWait(now time.Time, v *vertex) {
 		if o.present(ref) {
 			continue
 		}
-		w := o.openWant(ref)
+		w := o.openWant(now, ref)
 		w.waiters, w.live = append(w.waiters, v), w.live+1
 		v.wants, v.missing = append(v.wants, w), v.missing+1
 		o.back(now, w, backers, v.sender)
@@ -70,13 +71,13 @@ func (o *Orderer) endWait(v *vertex) {
 	v.waiting, v.wants = nil, nil
 }
 
-func (o *Orderer) openWant(ref Ref) *want {
+func (o *Orderer) openWant(now time.Time, ref Ref) *want {
 	w := o.want(ref)
 	if w != nil {
 		return w
 	}
 	o.serial++
-	w = &want{ref: ref, serial: o.serial, asking: asking{index: make([]int, o.group.size())}}
+	w = &want{ref: ref, serial: o.serial, since: now, asking: asking{index: make([]int, o.group.size())}}
 	if o.wanted[ref.place()] == nil {
 		o.wanted[ref.place()] = map[[32]byte]*want{}
 	}

@@ -89,6 +89,7 @@ func (w *world) deliver(d delivery) {
 		n.Add(w.now, sender, d.block)
 	}
 	for _, ref := range d.fetch {
+		n.Lease(sender, ref)
 		if b := n.Block(ref); b != nil {
 			w.send(delivery{from: d.to, to: sender, block: b})
 		}
@@ -116,6 +117,9 @@ func (w *world) step(i int) {
 	fetches, _ := n.Missing(w.now)
 	for _, f := range fetches {
 		w.send(delivery{from: i, to: f.Peer, fetch: f.Refs})
+	}
+	for _, relay := range n.Relays() {
+		w.send(delivery{from: i, to: relay.Peer, block: relay.Block})
 	}
 }
 

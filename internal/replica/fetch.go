@@ -1,24 +1,39 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"quorate/internal/order"
+)
 
 const (
 	// fetchBytes is about the most that one answer to a fetch holds.
 	fetchBytes = 3 << 20
-	// A peer's fetches are answered at about 32 MiB or 10,000 blocks a second, after half a second's
-	// worth at once. The rest are ignored, and an honest peer asks another signer.
+	// A peer's fetches and leases are answered at about 32 MiB or 10,000 blocks a second, after half a
+	// second's worth at once. The rest are ignored, and an honest peer asks another signer.
 	fetchByteCost  = 30 * time.Nanosecond
 	fetchBlockCost = 100 * time.Microsecond
 	fetchCredit    = 500 * time.Millisecond
 )
 
-// fetch asks for the blocks that are missing.
+// fetch asks for the blocks that are missing, and passes on those that peers have taken leases for.
 func (r *Replica) fetch(now time.Time) {
 	fetches, again := r.order.Missing(now)
 	r.wake(again)
 	for _, f := range fetches {
 		r.send(f.Peer, Fetch(f.Refs))
 	}
+	for _, relay := range r.order.Relays() {
+		if r.fetches[relay.Peer].Open(now, fetchCredit) {
+			r.send(relay.Peer, relay.Block)
+			r.fetches[relay.Peer].Spend(now, fetchCost(relay.Block))
+		}
+	}
+	r.cosigner.SetCutOff(r.order.CutOff())
+}
+
+func fetchCost(b *order.Block) time.Duration {
+	return fetchBlockCost + time.Duration(len(b.Bytes))*fetchByteCost
 }
 
 // answerFetch answers a Fetch or a FetchSince, if the peer has credit left.
@@ -27,20 +42,21 @@ func (r *Replica) answerFetch(now time.Time, peer int, m Message) {
 	if !throttle.Open(now, fetchCredit) {
 		return
 	}
-	blocks, bytes := 0, 0
 	switch m := m.(type) {
 	case Fetch:
+		bytes := 0
 		for _, ref := range m {
+			r.order.Lease(peer, ref)
 			if b := r.order.Block(ref); b != nil && bytes < fetchBytes {
 				r.send(peer, b)
-				blocks, bytes = blocks+1, bytes+len(b.Bytes)
+				throttle.Spend(now, fetchCost(b))
+				bytes += len(b.Bytes)
 			}
 		}
 	case FetchSince:
 		for _, b := range r.order.Since(uint64(m), fetchBytes) {
 			r.sendBulk(peer, b)
-			blocks, bytes = blocks+1, bytes+len(b.Bytes)
+			throttle.Spend(now, fetchCost(b))
 		}
 	}
-	throttle.Spend(now, time.Duration(blocks)*fetchBlockCost+time.Duration(bytes)*fetchByteCost)
 }

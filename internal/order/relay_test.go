@@ -1,0 +1,43 @@
+package order
+
+import (
+	"testing"
+	"time"
+)
+
+func TestALeaseMovesOnWhenItsRelayFails(t *testing.T) {
+	dead := -1
+	w := newWorld(7, 5, 0, func(from, to int) time.Duration {
+		if from == 0 && to == 1 || from == dead {
+			return -1
+		}
+		return 10 * time.Millisecond
+	})
+	w.run(500 * time.Millisecond)
+	n := w.nodes[1]
+	if r := n.routes[0]; r.until <= n.top || n.CutOff() != Everyone(2) || w.nodes[4].CutOff() != Set(0).With(1) {
+		t.Fatalf("at round %d the lease runs until %d; cut off: %07b, and to others %07b", n.top, r.until, n.CutOff(), w.nodes[4].CutOff())
+	}
+	dead = n.routes[0].via
+	before := n.next
+	w.run(200 * time.Millisecond)
+	if r := n.routes[0]; r.via == dead || r.until <= n.top {
+		t.Errorf("at round %d the lease is with signer %d, until %d", n.top, r.via, r.until)
+	}
+	w.check(t, Set(0).With(1), before+4)
+}
+
+func TestALeaseIsShortAndPassesOnOneBlockARound(t *testing.T) {
+	g, keys := testGroup(7, 5, 256)
+	o := New(g, 0, keys[0], Genesis())
+	o.Lease(5, Ref{Round: MaxRound, Author: 6})
+	o.Lease(4, Ref{Round: 50, Author: 6, Hash: [32]byte{1}}) // an ordinary fetch
+	for round := uint64(1); round < 200; round++ {
+		for twin := range byte(3) {
+			o.Add(start, 6, &Block{Ref: Ref{Round: round, Author: 6, Hash: [32]byte{twin}}, Parents: []Ref{at(1, 1)}})
+		}
+	}
+	if relays := o.Relays(); len(relays) != 2*leaseRounds || o.CutOff() != Set(0).With(5) {
+		t.Errorf("%d blocks are passed on; cut off: %07b", len(relays), o.CutOff())
+	}
+}
