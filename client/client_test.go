@@ -59,7 +59,7 @@ func TestFinalAnswers(t *testing.T) {
 	if _, err := stranger.Balance(h.ctx); codeOf(err) != CodeUnknownRequester {
 		t.Errorf("a stranger's read: %v", err)
 	}
-	if _, err := stranger.Withdraw(h.ctx, withdrawal("b", 1000), Confirmed); err == nil || !strings.Contains(err.Error(), "unknown_requester") {
+	if _, err := stranger.Withdraw(h.ctx, withdrawal("b", 1000), Confirmed); codeOf(err) != CodeKeyNotListed || finalError(err) != nil {
 		t.Errorf("a stranger's withdrawal: %v", err)
 	}
 }

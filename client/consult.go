@@ -141,7 +141,7 @@ func (s *consultation[T]) hear(r reply[T]) error {
 	if r.err == nil {
 		s.answered = s.answered.with(r.signer)
 		s.heard(r.signer, r.answer)
-	} else if e := finalError(r.err); e != nil {
+	} else if e := objection(r.err); e != nil {
 		s.answered = s.answered.with(r.signer)
 		if s.noes.add(r.signer, e.Code) >= s.c.charter.Vouchers() {
 			return e
@@ -153,6 +153,16 @@ func (s *consultation[T]) hear(r reply[T]) error {
 // finalError returns err if it is a definite no, and otherwise nil.
 func finalError(err error) *Error {
 	if e, ok := errors.AsType[*Error](err); ok && e.Final() {
+		return e
+	}
+	return nil
+}
+
+// objection returns err if every honest signer would give it too: it is final, or the key is not
+// listed. Otherwise it returns nil.
+func objection(err error) *Error {
+	e, ok := errors.AsType[*Error](err)
+	if ok && (e.Final() || e.Code == CodeKeyNotListed) {
 		return e
 	}
 	return nil

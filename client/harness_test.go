@@ -141,6 +141,7 @@ func start(t *testing.T, edits ...func(*Config)) *harness {
 }
 
 func (f *fake) kill() {
+	f.fault.Store(new(fault)) // a frozen call would keep the server open
 	_ = f.server.Config.Close()
 	f.server.Close()
 }

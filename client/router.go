@@ -181,7 +181,7 @@ func (r *router) failed(signer int, err error) {
 func (r *router) note(s *standing, k kind, now time.Time, err error) {
 	r.problem = err
 	e, _ := errors.AsType[*Error](err)
-	if e == nil || e.Final() {
+	if e == nil || objection(e) != nil {
 		return // the signer is up, and whether it is right is for others to say
 	}
 	rest := defaultRest

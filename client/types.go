@@ -61,6 +61,9 @@ const (
 	CodeHalted            = request.CodeHalted
 	CodeTimeout           = request.CodeTimeout
 	CodeUnavailable       = request.CodeUnavailable
+	CodePaused            = request.CodePaused
+	CodeUndecided         = request.CodeUndecided
+	CodeKeyNotListed      = request.CodeKeyNotListed
 	CodeMalformed         = request.CodeMalformed
 	CodeTooLarge          = request.CodeTooLarge
 	CodeInvalidID         = request.CodeInvalidID
@@ -73,9 +76,11 @@ const (
 	CodeForbidden         = request.CodeForbidden
 	CodeNotFound          = request.CodeNotFound
 	CodeCursorExpired     = request.CodeCursorExpired
+	CodeCursorAhead       = request.CodeCursorAhead
 	CodeConflict          = request.CodeConflict
 	CodeInsufficientFunds = request.CodeInsufficientFunds
 	CodeAmountLimit       = request.CodeAmountLimit
+	CodeAmountTooSmall    = request.CodeAmountTooSmall
 	CodeVolumeLimit       = request.CodeVolumeLimit
 	CodeAddressDenied     = request.CodeAddressDenied
 )

@@ -84,10 +84,10 @@ func withdrawOne(ctx context.Context, s session, f withdrawFlags, until client.S
 		return err
 	}
 	switch exit, _ := errors.AsType[exitError](err); {
+	case result.Error != nil && result.Error.Code == client.CodeKeyNotListed:
+		return fmt.Errorf("%w\nIt may still be paid. Use the same id, never a new one, with a key that the policy lists", err)
 	case exit.code == exitUnknown:
 		return fmt.Errorf("%w\nIt may still be paid. Run this again with the same id, never a new one", err)
-	case result.Error != nil && result.Error.Code == client.CodeUnknownRequester:
-		return fmt.Errorf("%w\nAn earlier run with this id may still stand. Use the same id with a key that the policy lists", err)
 	case result.Error != nil && result.Error.Code == client.CodeConflict:
 		return fmt.Errorf("%w\nThe first request stands: %d satoshis to %s, %v", err, result.Amount, result.Address, result.Status)
 	}

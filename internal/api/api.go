@@ -31,6 +31,8 @@ type Group interface {
 	Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error)
 	View(ctx context.Context, read func(*treasury.Treasury) error) error
 	Follow(ctx context.Context, after uint64, f treasury.Filter, each func(events []treasury.Event, cursor uint64) error) error
+	Confirmations(ctx context.Context, after uint64, requester string, each func(position uint64, records []request.Record) error) error
+	SummaryAt(ctx context.Context, epoch uint64) (treasury.Summary, error)
 	Approve(ctx context.Context, a *charter.Approval) error
 	Health() signer.Health
 }
@@ -45,12 +47,14 @@ type route struct {
 }
 
 var routes = []route{
-	{http.MethodPost, "withdrawals", []string{"wait", "timeout_ms"}, submit},
+	{http.MethodPost, "withdrawals", []string{"wait", "timeout_ms", "receipts"}, submit},
 	{http.MethodGet, "withdrawals", []string{"requester", "status", "after", "limit"}, reading(listRequests)},
-	{http.MethodGet, "status", []string{"requester", "id", "wait", "timeout_ms"}, reading(statusOfQuery)},
-	{http.MethodPost, "status", []string{"requester", "wait", "timeout_ms"}, reading(statusOfBody)},
-	{http.MethodGet, "balance", nil, reading(balance)},
-	{http.MethodGet, "events", []string{"requester", "after", "status", "deposits"}, events},
+	{http.MethodGet, "status", []string{"requester", "id", "wait", "timeout_ms", "receipts"}, reading(statusOfQuery)},
+	{http.MethodPost, "status", []string{"requester", "wait", "timeout_ms", "receipts"}, reading(statusOfBody)},
+	{http.MethodGet, "balance", []string{"epoch"}, reading(balance)},
+	{http.MethodGet, "events", []string{"requester", "after", "status", "deposits", "numbered"}, streaming(events)},
+	{http.MethodGet, "confirmations", []string{"requester", "after"}, streaming(confirmations)},
+	{http.MethodGet, "requester", nil, reading(requesterName)},
 	{http.MethodGet, "rules", nil, reading(rules)},
 	{http.MethodPost, "approvals", nil, approve},
 	{http.MethodGet, "health", nil, reading(health)},
@@ -64,7 +68,7 @@ var description []byte
 // It sets its own deadlines for bodies and answers. The server should limit the time and size of
 // headers, and set no ReadTimeout or WriteTimeout, which would cut off event streams.
 func Handler(find func(treasuryAddress string) (Group, bool)) http.Handler {
-	s := &server{find: find}
+	s := &server{find: find, lobby: lobby{parties: make(map[sender]*party)}}
 	mux := http.NewServeMux()
 	for _, rt := range routes {
 		mux.HandleFunc(rt.method+" "+wire.Prefix+"{treasury}/"+rt.path, func(w http.ResponseWriter, r *http.Request) {
@@ -98,9 +102,12 @@ func (s *server) serve(c *call, rt route) error {
 	}
 	g, ok := s.gates.Load(address)
 	if !ok {
-		g, _ = s.gates.LoadOrStore(address, new(gate))
+		g, _ = s.gates.LoadOrStore(address, newGate())
 	}
 	c.group, c.charter, c.gate, c.lobby = group, group.Charter(), g.(*gate), &s.lobby
+	if c.r.ContentLength > request.MaxBody {
+		return errTooLarge
+	}
 	if err := c.parseQuery(rt.params); err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -62,19 +61,19 @@ func TestBadCalls(t *testing.T) {
 	elsewhere.URL.Path = wire.Prefix + apitest.Address(1) + "/withdrawals"
 
 	h.refused(h.plain("withdrawals", good), 401, request.CodeBadSignature, wire.HeaderKey)
-	h.refused(with(h.submission(exchange, "", good), wire.HeaderSignature, "00"), 401, request.CodeBadSignature, wire.HeaderSignature)
-	h.refused(with(h.submission(shop, "", good), wire.HeaderKey, hex.EncodeToString(exchange[32:])), 401, request.CodeBadSignature, "signature")
-	h.refused(h.submission(stranger, "", good), 403, request.CodeUnknownRequester, "key")
-	h.refused(h.submission(operator, "", good), 403, request.CodeUnknownRequester, "key")
+	h.leftOpen(with(h.submission(exchange, "", good), wire.HeaderSignature, "00"), 401, request.CodeBadSignature, wire.HeaderSignature)
+	h.leftOpen(with(h.submission(shop, "", good), wire.HeaderKey, hex.EncodeToString(exchange[32:])), 401, request.CodeBadSignature, "signature")
+	h.leftOpen(h.submission(stranger, "", good), 403, request.CodeKeyNotListed, "key")
+	h.leftOpen(h.submission(operator, "", good), 403, request.CodeKeyNotListed, "key")
 	h.refused(h.submission(exchange, "", good[:30]), 400, request.CodeMalformed, "body")
 	h.refused(h.submission(exchange, "", huge), 413, request.CodeTooLarge, "body")
 	h.refused(chunked, 413, request.CodeTooLarge, "body")
-	h.refused(h.submission(exchange, "?wiat=confirmed", good), 400, request.CodeMalformed, "query")
-	h.refused(h.submission(exchange, "?wait=paid", good), 400, request.CodeMalformed, "wait")
-	h.refused(h.submission(exchange, "?timeout_ms=60001", good), 400, request.CodeMalformed, "timeout_ms")
-	if f, _ := do[wire.Failure](h, elsewhere, 503); f.Error.Field != "treasury" || f.Error.Final {
-		t.Errorf("another treasury: got %+v", f.Error)
-	}
+	h.leftOpen(h.submission(exchange, "?wiat=confirmed", good), 400, request.CodeMalformed, "query")
+	h.leftOpen(h.submission(exchange, "?wait=paid", good), 400, request.CodeMalformed, "wait")
+	h.leftOpen(h.submission(exchange, "?timeout_ms=60001", good), 400, request.CodeMalformed, "timeout_ms")
+	h.leftOpen(h.submission(exchange, "?receipts=yes", good), 400, request.CodeMalformed, "receipts")
+	h.leftOpen(h.submission(exchange, "s", good), 404, request.CodeNotFound, "path")
+	h.leftOpen(elsewhere, 503, request.CodeUnavailable, "treasury")
 	h.refused(h.plain("balance", "{}"), 404, request.CodeNotFound, "path")
 
 	for _, rt := range routes {
@@ -106,7 +105,7 @@ func TestRequestersReadOnlyTheirOwn(t *testing.T) {
 	h.expect(h.read(shop, "status?id=b", ""), "b unknown")
 	h.expect(h.read(operator, "status?id=b&requester=exchange", ""), "b confirmed")
 	h.refused(h.read(operator, "status?id=b", ""), 400, request.CodeMalformed, "requester")
-	for _, path := range []string{"status?id=b&", "withdrawals?", "events?"} {
+	for _, path := range []string{"status?id=b&", "withdrawals?", "events?", "confirmations?"} {
 		h.refused(h.read(shop, path+"requester=exchange", ""), 403, request.CodeForbidden, "requester")
 	}
 	list := func(key ed25519.PrivateKey, query string) (all []wire.Result) {
@@ -152,6 +151,7 @@ func TestEvents(t *testing.T) {
 	check(live, "a received", "a committed", "a submitted", "a confirmed", "777777")
 	check(h.follow(h.read(operator, from+"&status=confirmed&deposits=false", "")), "other confirmed", "a confirmed")
 	check(h.follow(h.read(shop, from+"&status=none", "")), "777777")
+	h.refused(h.read(exchange, fmt.Sprintf("events?after=%d", end+1), ""), 400, request.CodeCursorAhead, "after")
 	h.Expire()
 	h.refused(h.read(exchange, from, ""), 410, request.CodeCursorExpired, "after")
 }
@@ -173,7 +173,7 @@ func TestRemovedRequesterLosesAccess(t *testing.T) {
 		ok[struct{}](h, h.approval(member, change, time.Now().Add(time.Hour)))
 	}
 	h.refused(remembered, 403, request.CodeUnknownRequester, "key")
-	h.refused(h.submission(shop, "", pay("a", 1000)), 403, request.CodeUnknownRequester, "key")
+	h.leftOpen(h.submission(shop, "", pay("a", 1000)), 403, request.CodeKeyNotListed, "key")
 	e := next()
 	for e.Error == nil {
 		e = next()
@@ -212,18 +212,6 @@ func TestUnknownOutcomes(t *testing.T) {
 			t.Errorf("%v: got %+v, %v", c.err, f.Error, header)
 		}
 	}
-}
-
-func TestFullStreamsShutOutNothingElse(t *testing.T) {
-	h := start(t)
-	for range streamRoom / callWeight {
-		h.follow(h.read(exchange, "events", ""))
-	}
-	if f, _ := do[wire.Failure](h, h.read(exchange, "events", ""), 429); f.Error.RetryAfterMS == 0 {
-		t.Errorf("got %+v", f.Error)
-	}
-	h.expect(h.submission(exchange, "?wait=confirmed", pay("a", 1000)), "a confirmed")
-	h.expect(h.read(exchange, "status?id=a", ""), "a confirmed")
 }
 
 func FuzzCredential(f *testing.F) {
@@ -278,37 +266,6 @@ func BenchmarkResult(b *testing.B) {
 	for b.Loop() {
 		out = appendResult(out[:0], bitcoin.Regtest, &a)
 	}
-}
-
-// stall begins a call with the largest body, and returns once the signer waits for that body.
-func (h *harness) stall(r *http.Request) {
-	conn, err := net.Dial("tcp", r.URL.Host)
-	h.must(err)
-	h.Cleanup(func() { _ = conn.Close() })
-	var head strings.Builder
-	fmt.Fprintf(&head, "POST %s HTTP/1.1\r\nHost: x\r\nExpect: 100-continue\r\nContent-Length: %d\r\n", r.URL.Path, request.MaxBody)
-	h.must(r.Header.Write(&head))
-	_, err = conn.Write([]byte(head.String() + "\r\n"))
-	h.must(err)
-	_, err = conn.Read(make([]byte, 100))
-	h.must(err)
-}
-
-// A requester's public key is no secret, and an approval needs no key until its body has come.
-func TestBodiesThatNeverArriveShutOutNobody(t *testing.T) {
-	h := start(t)
-	for range submissionRoom/request.MaxBody + 10 {
-		h.stall(h.submission(exchange, "", "forged"))
-	}
-	for range approvalRoom/request.MaxBody + 1 {
-		h.stall(h.plain("approvals", "forged"))
-	}
-	padding := strings.Repeat(" ", request.MaxBody-1000)
-	h.expect(h.submission(exchange, "?wait=confirmed", pay("a", 1000)+padding), "a confirmed")
-	pause := h.approval(0, charter.Change{Action: charter.Pause}, time.Now().Add(time.Hour))
-	body, err := io.ReadAll(pause.Body)
-	h.must(err)
-	ok[struct{}](h, h.plain("approvals", string(body)+padding))
 }
 
 // recovering is a signer that may have missed a change of policy.

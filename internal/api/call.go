@@ -1,7 +1,6 @@
 package api
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"io"
@@ -9,7 +8,6 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -30,9 +28,12 @@ type call struct {
 	group   Group
 	charter *charter.Charter
 	gate    *gate
-	room    *atomic.Int64 // where its weight was taken
+	room    *room // where its weight was taken, for holder
+	holder  string
 	lobby   *lobby
-	place   *list.Element // in the lobby, whose lock guards it
+	seat    seat
+
+	misworded bool // its signed body is no batch
 }
 
 // Errors of the controller's deadlines are dropped throughout: they mean a connection that is
@@ -77,6 +78,19 @@ func (c *call) number(name string, absent, low, high uint64) (uint64, error) {
 	return n, nil
 }
 
+// flag reads a query parameter that is true or false.
+func (c *call) flag(name string, absent bool) (bool, error) {
+	switch c.query.Get(name) {
+	case "":
+		return absent, nil
+	case "true":
+		return true, nil
+	case "false":
+		return false, nil
+	}
+	return false, request.Errorf(request.CodeMalformed, name, "it must be true or false")
+}
+
 // status reads a query parameter that names a status. It is Unknown if absent.
 func (c *call) status(name string) (request.Status, error) {
 	if !c.query.Has(name) {
@@ -95,7 +109,7 @@ func parseStatus(field, text string) (request.Status, error) {
 
 var errTooLarge = request.Errorf(request.CodeTooLarge, "body", "the body is larger than %d bytes", request.MaxBody)
 
-// body reads the whole body. The caller has refused a declared size that is too large.
+// body reads the whole body. A declared size that is too large has been refused.
 func (c *call) body() (body []byte, err error) {
 	if c.r.ContentLength >= 0 {
 		body = make([]byte, c.r.ContentLength)
@@ -120,9 +134,10 @@ func decode(body []byte, into any) error {
 	return nil
 }
 
-// ordering returns the context for something that the group has to order.
+// ordering returns the context for something that the group has to order. It outlasts a client
+// that hangs up, because the group's work does too, and the call must keep its room meanwhile.
 func (c *call) ordering() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(c.r.Context(), orderTimeout)
+	return context.WithTimeout(context.WithoutCancel(c.r.Context()), orderTimeout)
 }
 
 const contentJSON = "application/json"
@@ -133,12 +148,14 @@ func (c *call) answer(v any) error {
 }
 
 // appendLine appends one of package wire's values as a line of JSON.
-func appendLine(dst []byte, v any) []byte {
+func appendLine(dst []byte, v any) []byte { return append(appendValue(dst, v), '\n') }
+
+func appendValue(dst []byte, v any) []byte {
 	text, err := json.Marshal(v, jsontext.AllowInvalidUTF8(true))
 	if err != nil {
 		panic("api: a wire type can't be encoded: " + err.Error())
 	}
-	return append(append(dst, text...), '\n')
+	return append(dst, text...)
 }
 
 func (c *call) write(status int, contentType string, body []byte) {
@@ -172,7 +189,15 @@ func (c *call) fail(err error) {
 	if status == http.StatusUnauthorized {
 		c.w.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	c.write(status, contentJSON, appendLine(nil, wire.Failure{Error: wire.NewError(e)}))
+	told := wire.NewError(e)
+	told.Final = told.Final && !c.mayYetBePaid(e)
+	c.write(status, contentJSON, appendLine(nil, wire.Failure{Error: told}))
+}
+
+// mayYetBePaid reports whether the call is a signed batch that e finds no fault with. Whoever has seen
+// it can mend its path, query or headers, and submit it.
+func (c *call) mayYetBePaid(e *request.Error) bool {
+	return c.r.Header.Get(wire.HeaderSignature) != "" && e.Code != request.CodeTooLarge && !c.misworded
 }
 
 // explain turns any error into one for the client. Whatever it doesn't recognize leaves the
@@ -191,7 +216,7 @@ func httpStatus(e *request.Error) int {
 	switch e.Code {
 	case request.CodeBadSignature, request.CodeBadCredential:
 		return http.StatusUnauthorized
-	case request.CodeUnknownRequester, request.CodeForbidden:
+	case request.CodeUnknownRequester, request.CodeKeyNotListed, request.CodeForbidden:
 		return http.StatusForbidden
 	case request.CodeNotFound:
 		return http.StatusNotFound

@@ -2,60 +2,27 @@ package api
 
 import (
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"quorate/internal/api/wire"
-	"quorate/internal/request"
 )
 
-// Limits on concurrency, for each group. A call weighs callWeight plus its body.
-const (
-	callWeight     = 16 << 10
-	submissionRoom = 4096 * callWeight
-	readRoom       = 2048 * callWeight
-	streamRoom     = 128 * callWeight
-	approvalRoom   = 64 * callWeight
-
-	maxCredentials = 4096 // remembered as verified
-)
+// maxCredentials is how many are remembered as verified.
+const maxCredentials = 4096
 
 // gate admits calls to one group. Each group and each kind of call has room of its own, so a
 // flood of one shuts out no other.
 type gate struct {
-	submissions, reads, streams, approvals atomic.Int64 // the weight of calls in progress
+	submissions, reads, streams room
+	approvals                   desk
 
 	mu       sync.Mutex
 	verified map[wire.Credential]bool
 }
 
-// enter takes room until the call ends, or refuses the call.
-func (c *call) enter(used *atomic.Int64, room int64) error {
-	if c.r.ContentLength > request.MaxBody {
-		return errTooLarge
-	}
-	if c.room = used; used.Add(c.weight()) > room {
-		return errNoRoom
-	}
-	return nil
-}
-
-var errNoRoom = &request.Error{
-	Code:       request.CodeOverloaded,
-	Message:    "this signer has too many such calls in progress",
-	RetryAfter: 100 * time.Millisecond,
-}
-
-func (c *call) weight() int64 {
-	if c.r.ContentLength < 0 {
-		return callWeight + request.MaxBody
-	}
-	return callWeight + c.r.ContentLength
-}
-
-func (c *call) leave() {
-	if c.room != nil {
-		c.room.Add(-c.weight())
+func newGate() *gate {
+	return &gate{
+		submissions: room{size: submissionRoom}, reads: room{size: readRoom}, streams: room{size: streamRoom},
+		approvals: desk{queues: make(map[queueKey][]*delivery)},
 	}
 }
 

@@ -32,18 +32,27 @@ var (
 type harness struct {
 	*testing.T
 	*apitest.Group
-	served Group // what the handler finds; a test may wrap the group
-	url    string
+	served  Group // what the handler finds; a test may wrap the group
+	handler http.Handler
+	url     string
 }
 
-func start(t *testing.T) *harness {
+// unserved returns a harness whose handler is on no socket.
+func unserved(t *testing.T) *harness {
 	h := &harness{T: t, Group: apitest.New(100, func(c *charter.Charter) {
 		c.Policy.Requesters = append(c.Policy.Requesters, charter.Requester{Name: "shop", Key: shop.Public().(ed25519.PublicKey)})
 	})}
 	h.served = h.Group
-	server := httptest.NewServer(Handler(func(address string) (Group, bool) { return h.served, address == h.Charter().Address() }))
+	h.handler = Handler(func(address string) (Group, bool) { return h.served, address == h.Charter().Address() })
+	h.url = wire.Prefix + h.Charter().Address() + "/"
+	return h
+}
+
+func start(t *testing.T) *harness {
+	h := unserved(t)
+	server := httptest.NewServer(h.handler)
 	t.Cleanup(server.Close)
-	h.url = server.URL + wire.Prefix + h.Charter().Address() + "/"
+	h.url = server.URL + h.url
 	return h
 }
 
@@ -137,28 +146,48 @@ func (h *harness) same(results []wire.Result, want ...string) {
 	}
 }
 
+// refused makes a call that must get a final error.
 func (h *harness) refused(r *http.Request, status int, code request.Code, field string) {
 	h.Helper()
+	h.failed(r, status, wire.Error{Code: code, Field: field, Final: true})
+}
+
+// leftOpen makes a call that must get an error that is not final.
+func (h *harness) leftOpen(r *http.Request, status int, code request.Code, field string) {
+	h.Helper()
+	h.failed(r, status, wire.Error{Code: code, Field: field})
+}
+
+func (h *harness) failed(r *http.Request, status int, want wire.Error) {
+	h.Helper()
 	f, _ := do[wire.Failure](h, r, status)
-	if f.Error.Code != code || f.Error.Field != field || !f.Error.Final {
-		h.Errorf("%s: got %+v, want a final %s about %s", r.URL, f.Error, code, field)
+	if f.Error.Code != want.Code || f.Error.Field != want.Field || f.Error.Final != want.Final {
+		h.Errorf("%s: got %+v, want %+v", r.URL, f.Error, want)
 	}
 }
 
-// follow opens a stream, and returns a function that reads its next line.
+// follow opens a stream of events, and returns a function that reads its next line.
 func (h *harness) follow(r *http.Request) func() wire.Event {
+	return lines[wire.Event](h, r, "Event")
+}
+
+// lines opens a stream whose lines have the given schema.
+func lines[T any](h *harness, r *http.Request, schema string) func() T {
 	h.Helper()
 	answer, err := http.DefaultClient.Do(r)
 	h.must(err)
 	h.Cleanup(func() { _ = answer.Body.Close() })
-	lines := bufio.NewReader(answer.Body)
-	return func() (e wire.Event) {
+	if answer.StatusCode != http.StatusOK {
+		h.Fatalf("%s: got %d", r.URL, answer.StatusCode)
+	}
+	text := bufio.NewReader(answer.Body)
+	return func() (v T) {
 		h.Helper()
-		line, err := lines.ReadBytes('\n')
+		line, err := text.ReadBytes('\n')
 		h.must(err)
-		conformEvent(h.T, line)
-		h.must(json.Unmarshal(line, &e, json.RejectUnknownMembers(true)))
-		return e
+		conformLine(h.T, schema, line)
+		h.must(json.Unmarshal(line, &v, json.RejectUnknownMembers(true)))
+		return v
 	}
 }
 

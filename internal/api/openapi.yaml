@@ -7,8 +7,8 @@ info:
 
     Every signer of a group serves this API and gives the same answers. Amounts are whole satoshis.
     An error says whether it is `final`. If it isn't, or no answer came, the outcome is unknown:
-    send the same withdrawal under the same id, to any signer. Before paying again under a new id,
-    hear the same refusal from more signers than the group tolerates liars (three, for 5-of-7).
+    send the same withdrawal under the same id, to any signer. Believe an answer only with a receipt,
+    or from more signers than the group tolerates liars (three, for 5-of-7).
 
     Unknown query parameters and unknown fields are refused. Answers may gain fields.
 security:
@@ -29,6 +29,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_ms"
+        - $ref: "#/components/parameters/receipts"
       requestBody:
         required: true
         content:
@@ -81,6 +82,7 @@ paths:
       - $ref: "#/components/parameters/requester"
       - $ref: "#/components/parameters/wait"
       - $ref: "#/components/parameters/timeout_ms"
+      - $ref: "#/components/parameters/receipts"
     get:
       operationId: status
       summary: Read the status of a few ids
@@ -115,6 +117,11 @@ paths:
     get:
       operationId: balance
       summary: Read the balance and the present cursor
+      parameters:
+        - name: epoch
+          in: query
+          description: The figures as of this epoch of the last few seconds, which are the same at every signer.
+          schema: { type: integer, format: int64, minimum: 0 }
       responses:
         "200":
           description: The treasury at one point in the order.
@@ -130,8 +137,8 @@ paths:
       summary: Follow changes of status and deposits
       description: |
         An endless stream with one event on each line. A `cursor` line follows every run of events,
-        and comes at least every 100 ms from a healthy signer. Resume from it at any signer. After
-        resuming, an event may come again.
+        and comes at least every 100 ms from a healthy signer. Resume from it at any signer. The
+        events after a cursor are the same at every signer.
       parameters:
         - $ref: "#/components/parameters/requester"
         - name: after
@@ -145,12 +152,55 @@ paths:
         - name: deposits
           in: query
           schema: { type: boolean, default: true }
+        - name: numbered
+          in: query
+          description: Give each request and deposit its `sequence`.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: The schema is that of each line.
           content:
             application/x-ndjson:
               schema: { $ref: "#/components/schemas/Event" }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/confirmations:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: confirmations
+      summary: Follow confirmations, with receipts, as early as they are safe to show
+      description: |
+        An endless stream in the ledger's order. A line has up to 1,000 confirmations of one entry of
+        the ledger. One with none comes at least every 100 ms from a healthy signer.
+      parameters:
+        - $ref: "#/components/parameters/requester"
+        - name: after
+          in: query
+          description: A ledger position of about the last half minute. The default is the present one.
+          schema: { type: integer, format: int64, minimum: 0 }
+      responses:
+        "200":
+          description: The schema is that of each line.
+          content:
+            application/x-ndjson:
+              schema: { $ref: "#/components/schemas/Confirmations" }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/requester:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: requester
+      summary: Read the name that the credential's key belongs to, which its receipts must have
+      responses:
+        "200":
+          description: It answers even without a quorum.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name]
+                properties:
+                  name: { type: string, description: Empty for an operator's key. }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/rules:
     parameters:
@@ -250,6 +300,13 @@ components:
       in: query
       description: How long to hold the answer for `wait`.
       schema: { type: integer, minimum: 1, maximum: 60000, default: 30000 }
+    receipts:
+      name: receipts
+      in: query
+      description: |
+        Add receipts for the results that are received, confirmed or refused, and became so in about
+        the last half minute.
+      schema: { type: boolean, default: false }
   responses:
     Results:
       description: One result for each item or id, in order.
@@ -260,10 +317,11 @@ components:
             required: [results]
             properties:
               results: { type: array, items: { $ref: "#/components/schemas/Result" } }
+              receipts: { type: array, items: { $ref: "#/components/schemas/Receipt" } }
     Failure:
       description: |
-        The call failed as a whole. 400, 401, 403, 404, 410 and 413 are final. 429 and 503 leave the
-        outcome unknown, and have a Retry-After.
+        The call failed as a whole. Go by `final`: a signed batch that is turned down for anything but
+        its body can still be paid. 429 and 503 are never final, and have a Retry-After.
       headers:
         Retry-After:
           description: In seconds, rounded up.
@@ -308,6 +366,24 @@ components:
         waiting: { type: string, description: "Why it hasn't moved on, for people." }
         retry: { type: boolean, description: The id was known before this submission. }
         error: { $ref: "#/components/schemas/Error" }
+        refusal: { type: string, description: "With a conflict, the code with which the first request was refused, if it was." }
+    Receipt:
+      type: object
+      required: [receipt, results]
+      properties:
+        receipt: { type: string, format: byte, description: docs/receipts.md gives the bytes. }
+        results:
+          type: array
+          description: The indexes of the results that it proves, in the order of its facts. A repeated request is listed once.
+          items: { type: integer }
+    Confirmations:
+      type: object
+      minProperties: 1
+      properties:
+        position: { type: integer, format: int64, description: Every confirmation up to this ledger position has been sent. }
+        results: { type: array, items: { $ref: "#/components/schemas/Result" } }
+        receipts: { type: array, items: { $ref: "#/components/schemas/Receipt" } }
+        error: { $ref: "#/components/schemas/Error" }
     Error:
       type: object
       required: [code, message, final]
@@ -316,10 +392,10 @@ components:
           type: string
           description: Later versions may add codes. Go by `final` for one that you don't know.
           enum: [
-            overloaded, no_quorum, recovering, halted, timeout, unavailable,
+            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, undecided, key_not_listed,
             malformed, too_large, invalid_id, invalid_address, invalid_amount, invalid_approval,
-            bad_signature, bad_credential, unknown_requester, forbidden, not_found, cursor_expired, conflict,
-            insufficient_funds, amount_limit, volume_limit, address_denied,
+            bad_signature, bad_credential, unknown_requester, forbidden, not_found, cursor_expired, cursor_ahead, conflict,
+            insufficient_funds, amount_limit, amount_too_small, volume_limit, address_denied,
           ]
         message: { type: string, description: For people. It may change. }
         field: { type: string, description: "The field, parameter or header at fault." }
@@ -340,11 +416,11 @@ components:
         in_flight: { type: integer, format: int64, description: Templates that are not yet confirmed. }
         epoch: { type: integer, format: int64 }
         ledger_position: { type: integer, format: int64, description: Ledger entries applied. }
-        cursor: { type: integer, format: int64, description: Follow events from here to see what happens next. }
+        cursor: { type: integer, format: int64, description: The figures count exactly the events up to here. }
     Event:
       type: object
       minProperties: 1
-      maxProperties: 1
+      description: It has one field, apart from `sequence`.
       properties:
         request: { $ref: "#/components/schemas/Result" }
         deposit:
@@ -354,6 +430,7 @@ components:
             txid: { type: string, pattern: "^[0-9a-f]{64}$" }
             index: { type: integer, format: int64 }
             amount: { type: integer, format: int64 }
+        sequence: { type: integer, format: int64, description: The cursor just after this request or deposit. }
         cursor: { type: integer, format: int64, description: Every event up to here has been sent. }
         error: { $ref: "#/components/schemas/Error" }
     Rules:
@@ -396,7 +473,7 @@ components:
         max_fee_rate: { type: integer, format: int64 }
     Health:
       type: object
-      required: [member, phase, ready, signing, ledger_connected, paused, round, epoch, peers]
+      required: [member, phase, ready, signing, ledger_connected, paused, round, epoch, time_ms, plan_version, peers]
       properties:
         member: { type: integer }
         phase: { type: string, example: ready }
@@ -407,6 +484,8 @@ components:
         paused: { type: boolean }
         round: { type: integer, format: int64 }
         epoch: { type: integer, format: int64 }
+        time_ms: { type: integer, format: int64, description: "The group's time as of that epoch, in Unix milliseconds." }
+        plan_version: { type: integer, description: Of the rules by which the group plans. }
         peers:
           type: array
           items:

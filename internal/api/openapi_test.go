@@ -106,12 +106,12 @@ func conform(t *testing.T, r *http.Request, answer *http.Response, body []byte) 
 	}
 }
 
-func conformEvent(t *testing.T, line []byte) {
+func conformLine(t *testing.T, schema string, line []byte) {
 	t.Helper()
 	var v any
 	err := json.Unmarshal(line, &v)
 	if err == nil {
-		err = spec().Components.Schemas["Event"].Value.VisitJSON(v)
+		err = spec().Components.Schemas[schema].Value.VisitJSON(v)
 	}
 	if err != nil {
 		t.Errorf("%s is not as described: %v", line, err)

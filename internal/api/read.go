@@ -10,8 +10,6 @@ import (
 	"quorate/internal/treasury"
 )
 
-const defaultPage = 100
-
 // view reads the treasury as it is after everything that was answered before the call.
 func view[T any](c *call, read func(*treasury.Treasury) (T, error)) (T, error) {
 	ctx, cancel := c.ordering()
@@ -28,19 +26,33 @@ func view[T any](c *call, read func(*treasury.Treasury) (T, error)) (T, error) {
 }
 
 func balance(c *call, _ reader) error {
-	b, err := view(c, func(t *treasury.Treasury) (wire.Balance, error) {
-		s := t.Summary()
-		return wire.Balance{
-			Balance: int64(s.Balance), Available: int64(s.Available), Pending: int64(s.Pending), Owed: int64(s.Owed),
-			Spendable: int64(s.Spendable), FeeRate: int64(s.FeeRate), Coins: s.Coins, Waiting: s.Waiting, InFlight: s.InFlight,
-			Epoch: s.Epoch, Position: s.Position, Cursor: t.Cursor(),
-		}, nil
-	})
+	s, err := c.summary()
 	if err != nil {
 		return err
 	}
-	return c.answer(b)
+	return c.answer(wire.Balance{
+		Balance: int64(s.Balance), Available: int64(s.Available), Pending: int64(s.Pending), Owed: int64(s.Owed),
+		Spendable: int64(s.Spendable), FeeRate: int64(s.FeeRate), Coins: s.Coins, Waiting: s.Waiting, InFlight: s.InFlight,
+		Epoch: s.Epoch, Position: s.Position, Cursor: s.Cursor,
+	})
 }
+
+// summary returns the figures at the epoch that the call gives, or else the present ones.
+func (c *call) summary() (treasury.Summary, error) {
+	if !c.query.Has("epoch") {
+		return view(c, func(t *treasury.Treasury) (treasury.Summary, error) { return t.Summary(), nil })
+	}
+	epoch, err := c.number("epoch", 0, 0, math.MaxInt64)
+	if err != nil {
+		return treasury.Summary{}, err
+	}
+	ctx, cancel := c.ordering()
+	defer cancel()
+	return c.group.SummaryAt(ctx, epoch)
+}
+
+// requesterName needs no quorum, because a key never changes its name.
+func requesterName(c *call, who reader) error { return c.answer(wire.Name{Name: who.requester}) }
 
 func listRequests(c *call, who reader) error {
 	requester, err := c.scope(who)
@@ -55,7 +67,7 @@ func listRequests(c *call, who reader) error {
 	if err != nil {
 		return err
 	}
-	limit, err := c.number("limit", defaultPage, 1, wire.MaxPage)
+	limit, err := c.number("limit", wire.DefaultPage, 1, wire.MaxPage)
 	if err != nil {
 		return err
 	}
@@ -71,11 +83,7 @@ func listRequests(c *call, who reader) error {
 	if err != nil {
 		return err
 	}
-	answers := make([]request.Answer, len(p.records))
-	for i, r := range p.records {
-		answers[i].Record = r
-	}
-	out := appendResults(c.charter.Network, answers)
+	out := c.openResults(appendAnswers(nil, p.records))
 	c.write(http.StatusOK, contentJSON, fmt.Appendf(out, `,"next":%d,"more":%t}`+"\n", p.next, p.more))
 	return nil
 }
@@ -85,6 +93,7 @@ func health(c *call, _ reader) error {
 	out := wire.Health{
 		Member: h.Member, Phase: h.Phase, Detail: h.Detail, Ready: h.Ready, Signing: h.Signing,
 		LedgerConnected: h.LedgerConnected, Paused: h.Paused, Round: h.Round, Epoch: h.Epoch,
+		TimeMS: max(0, h.Summary.Time.UnixMilli()), PlanVersion: h.Summary.Version,
 	}
 	for _, p := range h.Peers {
 		out.Peers = append(out.Peers, wire.PeerHealth{Name: p.Name, Connected: p.Connected, Lag: p.Lag, Problem: p.Problem})

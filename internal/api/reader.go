@@ -11,32 +11,49 @@ import (
 // reader is who holds a call's credential. One key may be both a requester's and an operator's.
 type reader struct {
 	requester string // "" if the key is no requester's
-	operator  bool
+	operator  string // the member's name; "" if the key is no operator's
 }
 
-var errUnknownKey = request.Errorf(request.CodeUnknownRequester, "key", "the key belongs to no requester of this treasury")
+// holder is whose share of a room the reader's calls take. No requester's name has a slash.
+func (r reader) holder() string {
+	if r.operator != "" {
+		return "/" + r.operator
+	}
+	return r.requester
+}
 
-// unknownKey is a final no only from a signer that is in step. One that has lost its disk knows
+var (
+	errUnknownKey = request.Errorf(request.CodeUnknownRequester, "key", "the key belongs to no requester of this treasury")
+	errNotListed  = request.Errorf(request.CodeKeyNotListed, "key", "the policy doesn't list this key; the batch can still be paid if it is added")
+)
+
+// unknownKey returns answer only from a signer that is in step. One that has lost its disk knows
 // just the charter's requesters, and one that is cut off may have missed a change of policy.
-func (c *call) unknownKey() error {
+func (c *call) unknownKey(answer error) error {
 	if !c.group.Ready() {
 		return request.Errorf(request.CodeRecovering, "key", "this signer doesn't know the key, but it is behind its group")
 	}
-	return errUnknownKey
+	return answer
 }
 
 // reading wraps an operation that needs a credential.
 func reading(serve func(*call, reader) error) func(*call) error {
 	return func(c *call) error {
-		_, who, err := c.authenticate()
+		_, who, err := c.admit(&c.gate.reads)
 		if err != nil {
-			return err
-		}
-		if err := c.enter(&c.gate.reads, readRoom); err != nil {
 			return err
 		}
 		return serve(c, who)
 	}
+}
+
+// admit checks the call's credential, and takes room for it.
+func (c *call) admit(r *room) (wire.Credential, reader, error) {
+	credential, who, err := c.authenticate()
+	if err == nil {
+		err = c.enter(r, who.holder())
+	}
+	return credential, who, err
 }
 
 func (c *call) authenticate() (wire.Credential, reader, error) {
@@ -63,9 +80,12 @@ func (c *call) identify(credential wire.Credential) (who reader, err error) {
 		return who, badCredential("the credential must expire within 24 hours, by this signer's clock")
 	}
 	who.requester, _ = c.group.Requester(credential.Key[:])
-	_, who.operator = c.charter.Member(credential.Key[:])
+	member, isMember := c.charter.Member(credential.Key[:])
+	if isMember {
+		who.operator = c.charter.Members[member].Name
+	}
 	if who == (reader{}) {
-		return who, c.unknownKey()
+		return who, c.unknownKey(errUnknownKey)
 	}
 	return who, nil
 }
@@ -80,7 +100,7 @@ func (c *call) scope(who reader) (string, error) {
 	switch {
 	case asked == "" || asked == who.requester:
 		return who.requester, nil
-	case who.operator:
+	case who.operator != "":
 		return asked, nil
 	}
 	return "", request.Errorf(request.CodeForbidden, "requester", "a requester may read only its own requests")

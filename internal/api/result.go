@@ -2,26 +2,58 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"quorate/internal/api/wire"
 	"quorate/internal/bitcoin"
+	"quorate/internal/receipt"
 	"quorate/internal/request"
 )
 
 // resultSize is about what one result takes.
 const resultSize = 256
 
-func (c *call) results(answers []request.Answer) error {
-	c.write(http.StatusOK, contentJSON, append(appendResults(c.charter.Network, answers), "}\n"...))
+func (c *call) results(answers []request.Answer, receipts bool) error {
+	out := c.openResults(answers)
+	if receipts {
+		out = appendReceipts(out, answers)
+	}
+	c.write(http.StatusOK, contentJSON, append(out, "}\n"...))
 	return nil
 }
 
-// appendResults returns an object with the field "results", and leaves it open.
-func appendResults(n bitcoin.Network, answers []request.Answer) []byte {
-	out := append(make([]byte, 0, (len(answers)+1)*resultSize), `{"results":[`...)
+// openResults returns an object with the field "results", and leaves it open.
+func (c *call) openResults(answers []request.Answer) []byte {
+	return appendResults(append(make([]byte, 0, (len(answers)+1)*resultSize), '{'), c.charter.Network, answers)
+}
+
+func appendAnswers(dst []request.Answer, records []request.Record) []request.Answer {
+	dst = slices.Grow(dst, len(records))
+	for _, r := range records {
+		dst = append(dst, request.Answer{Record: r})
+	}
+	return dst
+}
+
+// appendReceipts appends the field "receipts", for those answers that have a proof.
+func appendReceipts(out []byte, answers []request.Answer) []byte {
+	proofs := make([]receipt.Proof, len(answers))
+	for i := range answers {
+		proofs[i] = answers[i].Proof
+	}
+	var list []wire.Receipt
+	for _, covered := range receipt.Cover(proofs) {
+		list = append(list, wire.Receipt{Receipt: covered.Receipt.Append(nil), Results: covered.Items})
+	}
+	return appendValue(append(out, `,"receipts":`...), list)
+}
+
+// appendResults appends the field "results".
+func appendResults(out []byte, n bitcoin.Network, answers []request.Answer) []byte {
+	out = append(out, `"results":[`...)
 	for i := range answers {
 		if i > 0 {
 			out = append(out, ',')
@@ -52,9 +84,11 @@ func appendResult(dst []byte, n bitcoin.Network, a *request.Answer) []byte {
 	if a.Retry {
 		dst = append(dst, `,"retry":true`...)
 	}
+	if a.Conflict && a.Status == request.Refused {
+		dst = appendPlain(dst, `,"refusal":`, string(a.Refusal))
+	}
 	if e := objection(a); e != nil {
-		dst = appendLine(append(dst, `,"error":`...), wire.NewError(e))
-		dst = dst[:len(dst)-1]
+		dst = appendValue(append(dst, `,"error":`...), wire.NewError(e))
 	}
 	return append(dst, '}')
 }

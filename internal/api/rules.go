@@ -2,13 +2,9 @@ package api
 
 import (
 	"encoding/hex"
-	"time"
 
 	"quorate/internal/api/wire"
 	"quorate/internal/charter"
-	"quorate/internal/codec"
-	"quorate/internal/openfiles"
-	"quorate/internal/request"
 	"quorate/internal/treasury"
 )
 
@@ -42,37 +38,4 @@ func policyOf(p *charter.Policy) *wire.Policy {
 		out.Requesters = append(out.Requesters, wire.Requester{Name: r.Name, Key: hex.EncodeToString(r.Key)})
 	}
 	return out
-}
-
-// approve needs no credential, because an approval is signed by its operator. Anyone may deliver
-// it, so the operator's key can stay on a machine with no network.
-func approve(c *call) error {
-	text, err := c.receive(&c.gate.approvals, approvalRoom)
-	if err != nil {
-		return err
-	}
-	var body wire.Approval
-	if err := decode(text, &body); err != nil {
-		return err
-	}
-	r := codec.NewReader(body.Approval)
-	approval := charter.ReadApproval(r)
-	err = r.Close()
-	if err == nil {
-		err = c.charter.VerifyApproval(approval)
-	}
-	if err != nil {
-		return request.Errorf(request.CodeInvalidApproval, "approval", "%.200v", err)
-	}
-	// The treasury would ignore it too, but in silence and after every signer had checked it.
-	if approval.Expires.Before(time.Now()) {
-		return request.Errorf(request.CodeInvalidApproval, "approval", "the approval has expired, by this signer's clock")
-	}
-	openfiles.Trust(c.r.Context())
-	ctx, cancel := c.ordering()
-	defer cancel()
-	if err := c.group.Approve(ctx, approval); err != nil {
-		return err
-	}
-	return c.answer(struct{}{})
 }

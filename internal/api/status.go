@@ -35,7 +35,7 @@ func (c *call) lookup(who reader, field string, ids []string) error {
 	if err := checkIDs(field, ids); err != nil {
 		return err
 	}
-	w, err := c.parseWait()
+	w, err := c.parseWish()
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (c *call) lookup(who reader, field string, ids []string) error {
 		answers[i].Record = r
 	}
 	c.await(requester, answers, w)
-	return c.results(answers)
+	return c.results(answers, w.receipts)
 }
 
 func checkIDs(field string, ids []string) error {
@@ -87,13 +87,19 @@ var nextStep = map[request.Status]string{
 	request.Submitted: "the ledger has yet to confirm its transaction",
 }
 
-// wait is the status that a call wants its requests to reach, and how long it gives them.
-type wait struct {
-	status  request.Status
-	timeout time.Duration
+// wish is the status that a call wants its requests to reach, how long it gives them, and whether it
+// wants proof.
+type wish struct {
+	status   request.Status
+	timeout  time.Duration
+	receipts bool
 }
 
-func (c *call) parseWait() (w wait, err error) {
+func (c *call) parseWish() (w wish, err error) {
+	w.receipts, err = c.flag("receipts", false)
+	if err != nil {
+		return w, err
+	}
 	if w.status, err = c.status("wait"); err != nil {
 		return w, err
 	}
@@ -110,7 +116,7 @@ const awaitAgain = 100 * time.Millisecond
 
 // await moves the answers on, until each live request has the wanted status or time is up. It
 // can't fail: the answers are already true, and an error would hide an acknowledgement.
-func (c *call) await(requester string, answers []request.Answer, w wait) {
+func (c *call) await(requester string, answers []request.Answer, w wish) {
 	var behind []*request.Answer
 	var ids []string
 	for i := range answers {
@@ -127,7 +133,7 @@ func (c *call) await(requester string, answers []request.Answer, w wait) {
 	for err != nil && sleep.For(ctx, awaitAgain) { // the signer lost its quorum or is catching up, which may pass
 		records, err = c.group.Await(ctx, requester, ids, w.status)
 	}
-	if err != nil {
+	if err != nil && c.r.Context().Err() == nil {
 		records, err = c.records(requester, ids) // how far they came, and why they wait
 	}
 	if err != nil {

@@ -18,13 +18,13 @@ func submit(c *call) error {
 	}
 	requester, ok := c.group.Requester(key[:])
 	if !ok {
-		return c.unknownKey()
+		return c.unknownKey(errNotListed)
 	}
-	w, err := c.parseWait()
+	w, err := c.parseWish()
 	if err != nil {
 		return err
 	}
-	batch, err := c.batch(key, signature)
+	batch, err := c.batch(requester, key, signature)
 	if err != nil {
 		return err
 	}
@@ -36,21 +36,30 @@ func submit(c *call) error {
 		answers[i].ID = batch.Items[i].ID
 	}
 	c.await(requester, answers, w)
-	return c.results(answers)
+	return c.results(answers, w.receipts)
 }
 
-// batch reads the body. The signature comes before the parser, so that a forger's cost is fixed.
-func (c *call) batch(key [32]byte, signature [64]byte) (*request.Batch, error) {
-	body, err := c.receive(&c.gate.submissions, submissionRoom)
+// batch reads the body, and takes room for it. The signature comes before the parser, so that a
+// forger's cost is fixed.
+func (c *call) batch(requester string, key [32]byte, signature [64]byte) (*request.Batch, error) {
+	if !c.gate.submissions.admits(requester, c.weight()) {
+		return nil, errNoRoom
+	}
+	signed := request.Batch{Key: key, Signature: signature}
+	err := c.receive(requester, func(body []byte) error {
+		signed.Body = body
+		return signed.Verify(c.charter.Address())
+	})
 	if err != nil {
 		return nil, err
 	}
-	signed := request.Batch{Key: key, Signature: signature, Body: body}
-	if err := signed.Verify(c.charter.Address()); err != nil {
+	openfiles.Trust(c.r.Context())
+	if err := c.enter(&c.gate.submissions, requester); err != nil {
 		return nil, err
 	}
-	openfiles.Trust(c.r.Context())
-	return request.Parse(c.charter.Network, key, signature, body)
+	batch, err := request.Parse(c.charter.Network, key, signature, signed.Body)
+	c.misworded = err != nil
+	return batch, err
 }
 
 func (c *call) order(b *request.Batch) ([]request.Answer, error) {

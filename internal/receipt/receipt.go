@@ -88,15 +88,19 @@ func (r *Receipt) rebuild(facts []Fact) (nodes map[place]Hash, root Hash, err er
 	return nodes, root, nil
 }
 
-// Only returns the receipt of the i-th of r's facts alone.
-func (r *Receipt) Only(facts []Fact, i int) (*Receipt, error) {
+// Split returns a receipt for each of r's facts alone. The facts must have passed [Verifier.Check].
+func (r *Receipt) Split(facts []Fact) []*Receipt {
 	nodes, _, err := r.rebuild(facts)
 	if err != nil {
-		return nil, err
+		panic(err)
 	}
-	one := &Receipt{Seal: r.Seal, Leaves: r.Leaves, Indexes: r.Indexes[i : i+1]}
-	one.Siblings = siblings(r.Leaves, one.Indexes, func(p place) Hash { return nodes[p] })
-	return one, nil
+	list := make([]*Receipt, len(facts))
+	for i := range list {
+		one := &Receipt{Seal: r.Seal, Leaves: r.Leaves, Indexes: r.Indexes[i : i+1]}
+		one.Siblings = siblings(r.Leaves, one.Indexes, func(p place) Hash { return nodes[p] })
+		list[i] = one
+	}
+	return list
 }
 
 // Source is a certified link with its whole tree, from which a signer makes receipts. It never

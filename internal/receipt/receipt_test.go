@@ -84,7 +84,7 @@ func TestAnySubsetOfAnyTreeIsProved(t *testing.T) {
 				t.Fatalf("%v of %d leaves: %v, %v", indexes, n, err, v.Check(sent, facts))
 			}
 			i := rng.IntN(len(facts))
-			if one, err := r.Only(facts, i); err != nil || v.Check(one, facts[i:i+1]) != nil {
+			if err := v.Check(r.Split(facts)[i], facts[i:i+1]); err != nil {
 				t.Fatalf("fact %d of %v alone: %v", i, indexes, err)
 			}
 		}

@@ -17,6 +17,7 @@ const (
 type Event struct {
 	Record  request.Record
 	Deposit *bitcoin.Coin // if set, Record is empty
+	Cursor  uint64        // the one just after this event
 }
 
 // Filter selects events.
@@ -91,6 +92,7 @@ func (t *Treasury) Events(after, until uint64, f Filter, limit int) (events []Ev
 					return events, next, nil
 				}
 				if e := t.event(page, run.kind, run.first+i); f.wants(&e) {
+					e.Cursor = next + 1
 					events = append(events, e)
 				}
 			}

@@ -52,8 +52,8 @@ func (j *judge) checkEnvelope(e *entry) {
 	case e.Note != "": // not JSON
 	case e.Error == nil:
 		ok = e.HTTP == http.StatusOK && e.Kind != kindForged || e.Kind == kindEvents && len(e.Results) == 0
-	case e.Kind == kindForged && e.Error.Final:
-		ok = e.Error.Code == "bad_signature" && e.HTTP == http.StatusUnauthorized
+	case e.Kind == kindForged && e.Error.Code == "bad_signature":
+		ok = !e.Error.Final && e.HTTP == http.StatusUnauthorized
 	default:
 		code, passing := passingErrors[e.Error.Code]
 		ok = passing && !e.Error.Final && (e.HTTP == code || e.Kind == kindEvents && e.HTTP == http.StatusOK)

@@ -26,12 +26,14 @@ const MaxAmount = 1_000_000
 type Group struct {
 	Secrets *chartertest.Group
 
-	mu       sync.Mutex
-	treasury *treasury.Treasury
-	epoch    uint64
-	changed  chan struct{} // closed and replaced at each change
-	held     bool
-	expired  uint64
+	mu        sync.Mutex
+	treasury  *treasury.Treasury
+	epoch     uint64
+	changed   chan struct{} // closed and replaced at each change
+	held      bool
+	expired   uint64
+	proofs    proofs
+	summaries map[uint64]treasury.Summary // by epoch
 }
 
 // New returns a 5-of-7 group with one coin for each withdrawal that it is to pay. It confirms
@@ -39,6 +41,8 @@ type Group struct {
 func New(coins int, edits ...func(*charter.Charter)) *Group {
 	limit := func(c *charter.Charter) { c.Policy.MaxAmount = MaxAmount }
 	g := &Group{Secrets: chartertest.New(5, 7, append(edits, limit)...), changed: make(chan struct{})}
+	g.summaries = map[uint64]treasury.Summary{}
+	g.Forget()
 	disk := memstore.New()
 	must(treasury.Found(disk.State, g.Charter(), nil))
 	var err error
@@ -77,8 +81,11 @@ func (g *Group) apply(own treasury.Payload, reports ...treasury.Report) (answers
 			own = treasury.Payload{}
 		}
 		g.epoch++
+		recorded := g.treasury.Requests()
 		out, err := g.treasury.Apply(g.epoch, in)
 		must(err)
+		g.proveOutcomes(recorded)
+		g.summaries[g.epoch] = g.treasury.Summary()
 		answers, reports = append(answers, out.Answers...), nil
 	}
 	close(g.changed)
@@ -113,10 +120,16 @@ func (g *Group) confirm() {
 	}
 	for part := range slices.Chunk(slices.Collect(g.treasury.InFlight()), perEntry) {
 		r := treasury.Report{Position: g.treasury.Position() + 1}
+		var paid []uint64
 		for _, n := range part {
 			r.Confirmed = treasury.AddToSpans(r.Confirmed, n)
+			record, pays := g.treasury.Payment(n)
+			if pays {
+				paid = append(paid, record.Number)
+			}
 		}
 		g.apply(treasury.Payload{}, r)
+		g.proveEntry(r.Position, paid)
 	}
 }
 
@@ -125,6 +138,18 @@ func (g *Group) Expire() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.expired = g.treasury.Cursor()
+}
+
+// Change has as many members approve a change of the present rules as it takes.
+func (g *Group) Change(change charter.Change) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	change.Version = g.treasury.Rules().Version
+	for _, keys := range g.Secrets.Keys[:g.Charter().Needs(change.Action)] {
+		a, err := g.Charter().Approve(keys.Identity, change, time.Now().Add(time.Hour))
+		must(err)
+		g.apply(treasury.Payload{Approvals: []*charter.Approval{a}})
+	}
 }
 
 // Totals counts the requests.
@@ -162,6 +187,9 @@ func (g *Group) Submit(_ context.Context, b *request.Batch) ([]request.Answer, e
 			}
 		}
 	}
+	for i := range answers {
+		g.attach(&answers[i].Record)
+	}
 	return answers, nil
 }
 
@@ -180,6 +208,17 @@ func (g *Group) View(_ context.Context, read func(*treasury.Treasury) error) err
 	return read(g.treasury)
 }
 
+// SummaryAt returns the figures at any epoch so far.
+func (g *Group) SummaryAt(_ context.Context, epoch uint64) (treasury.Summary, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s, ok := g.summaries[epoch]
+	if !ok {
+		return s, request.Errorf(request.CodeUnavailable, "epoch", "this signer has no figures for that epoch")
+	}
+	return s, nil
+}
+
 // Lookup reads records.
 func (g *Group) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
 	return g.Await(ctx, requester, ids, request.Unknown)
@@ -193,6 +232,7 @@ func (g *Group) Await(ctx context.Context, requester string, ids []string, want 
 		for _, id := range ids {
 			r, err := g.treasury.Lookup(requester, id)
 			must(err)
+			g.attach(&r)
 			records = append(records, r)
 		}
 		changed := g.changed
@@ -227,13 +267,18 @@ func (g *Group) Follow(ctx context.Context, after uint64, f treasury.Filter, eac
 		if after = next; more {
 			continue
 		}
-		select {
-		case <-changed:
-		case <-time.After(50 * time.Millisecond):
-		case <-ctx.Done():
-		}
+		awaitBeat(ctx, changed)
 	}
 	return ctx.Err()
+}
+
+// awaitBeat returns at the next change, or when a stream's heartbeat is due.
+func awaitBeat(ctx context.Context, changed <-chan struct{}) {
+	select {
+	case <-changed:
+	case <-time.After(50 * time.Millisecond):
+	case <-ctx.Done():
+	}
 }
 
 // Health says that all is well.

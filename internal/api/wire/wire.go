@@ -24,6 +24,9 @@ const (
 	MaxWait = 60 * time.Second // wait for a status
 )
 
+// DefaultPage is how many requests a page holds unless the call says.
+const DefaultPage = 100
+
 // Result is what a signer says of one request.
 type Result struct {
 	ID        string         `json:"id"`
@@ -38,11 +41,35 @@ type Result struct {
 	// Error is why the request was refused or the item invalid. With a conflict, the other fields
 	// describe the first request under this id, which stands.
 	Error *Error `json:"error,omitempty"`
+	// Refusal is why the first request behind a conflict was refused, if it was.
+	Refusal request.Code `json:"refusal,omitempty"`
+	// Receipt, in base64, proves this result alone. A client that keeps receipts fills it in.
+	Receipt string `json:"receipt,omitempty"`
+}
+
+// Receipt proves some of an answer's results. docs/receipts.md gives its bytes.
+type Receipt struct {
+	Receipt []byte `json:"receipt"`
+	Results []int  `json:"results"` // their indexes, in the order of the receipt's facts
 }
 
 // Results answers a submission or a look-up, in the order asked.
 type Results struct {
-	Results []Result `json:"results"`
+	Results  []Result  `json:"results"`
+	Receipts []Receipt `json:"receipts,omitempty"`
+}
+
+// Confirmations is one line of the stream of confirmations: up to MaxPage of those in one entry of the
+// ledger, or a heartbeat with none.
+type Confirmations struct {
+	Position uint64 `json:"position"` // every confirmation up to this ledger position has been sent
+	Results
+	Error *Error `json:"error,omitempty"` // why the stream ends
+}
+
+// Name is the requester that a key belongs to, or "" for an operator's key.
+type Name struct {
+	Name string `json:"name"`
 }
 
 // Lookup asks for the status of many ids.
@@ -83,6 +110,12 @@ type Event struct {
 	Error  *Error  `json:"error,omitempty"` // why the stream ends
 }
 
+// NumberedEvent is a line of a stream that was asked for numbers.
+type NumberedEvent struct {
+	Event
+	Sequence uint64 `json:"sequence,omitzero"` // of a request or deposit: the cursor just after it
+}
+
 // Deposit is a coin that someone paid to the treasury.
 type Deposit struct {
 	TxID   string `json:"txid"`
@@ -106,6 +139,8 @@ type Health struct {
 	Paused          bool         `json:"paused"`
 	Round           uint64       `json:"round"`
 	Epoch           uint64       `json:"epoch"`
+	TimeMS          int64        `json:"time_ms"` // the group's time, in Unix milliseconds
+	PlanVersion     int          `json:"plan_version"`
 	Peers           []PeerHealth `json:"peers"`
 }
 

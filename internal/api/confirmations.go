@@ -1,0 +1,49 @@
+package api
+
+import (
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/api/wire"
+	"quorate/internal/request"
+	"quorate/internal/treasury"
+)
+
+// confirmations streams lines of [wire.Confirmations].
+func confirmations(s *stream) error {
+	requester, err := s.scope(s.who)
+	if err != nil {
+		return err
+	}
+	after, err := s.start((*treasury.Treasury).Position)
+	if err != nil {
+		return err
+	}
+	// The check takes some rounds, and runs beside the stream so that a change of signer is quick.
+	work, ctx := errgroup.WithContext(s.ctx)
+	work.Go(func() error { return s.checkStart(after, (*treasury.Treasury).Position) })
+	work.Go(func() error { return s.group.Confirmations(ctx, after, requester, s.entry) })
+	return work.Wait()
+}
+
+// entry sends one entry's confirmations, in lines of bounded length.
+func (s *stream) entry(position uint64, records []request.Record) error {
+	for len(records) > wire.MaxPage {
+		if err := s.confirmed(position-1, records[:wire.MaxPage]); err != nil { // the entry is not yet whole
+			return err
+		}
+		records = records[wire.MaxPage:]
+	}
+	return s.confirmed(position, records)
+}
+
+func (s *stream) confirmed(position uint64, records []request.Record) error {
+	s.answers = appendAnswers(s.answers[:0], records)
+	out := strconv.AppendUint(append(s.lines, `{"position":`...), position, 10)
+	if len(records) > 0 {
+		out = appendReceipts(appendResults(append(out, ','), s.charter.Network, s.answers), s.answers)
+	}
+	s.lines = append(out, "}\n"...)
+	return s.flush()
+}

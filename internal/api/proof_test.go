@@ -1,0 +1,133 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"quorate/internal/api/apitest"
+	"quorate/internal/api/wire"
+	"quorate/internal/bitcoin"
+	"quorate/internal/receipt"
+	"quorate/internal/request"
+)
+
+// proved checks an answer's receipts from its JSON alone, and compares the indexes that they cover.
+func (h *harness) proved(a wire.Results, want ...int) {
+	h.Helper()
+	var got []int
+	for _, sent := range a.Receipts {
+		r, err := receipt.Decode(sent.Receipt)
+		h.must(err)
+		var facts []receipt.Fact
+		for _, i := range sent.Results {
+			result := a.Results[i]
+			f := receipt.Fact{Number: result.Number, Amount: result.Amount, Requester: result.Requester, ID: result.ID, Refusal: string(result.Refusal)}
+			if result.Status == request.Refused && f.Refusal == "" {
+				f.Refusal = string(result.Error.Code)
+			}
+			f.Script, _ = bitcoin.ParseAddress(bitcoin.Regtest, result.Address)
+			f.TxID, _ = bitcoin.ParseTxID(result.TxID)
+			facts = append(facts, f)
+		}
+		h.must(h.Charter().NewVerifier().Check(r, facts))
+		got = append(got, sent.Results...)
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		h.Fatalf("receipts cover %v, want %v", got, want)
+	}
+}
+
+func TestReceipts(t *testing.T) {
+	h := start(t)
+	h.proved(ok[wire.Results](h, h.submission(exchange, "?receipts=true", pay("a", 1000, "dust", 1, "big", apitest.MaxAmount+1, "a", 1000))), 0, 2)
+	h.proved(ok[wire.Results](h, h.submission(exchange, "?receipts=true&wait=confirmed", pay("b", 1000, "a", 2000, "big", 1000))), 0, 1, 2)
+	h.proved(ok[wire.Results](h, h.read(exchange, "status?receipts=true&id=none&id=big&id=a", "")), 1, 2)
+	h.proved(ok[wire.Results](h, h.read(exchange, "status?id=a", "")))
+	h.Forget()
+	h.proved(ok[wire.Results](h, h.read(exchange, "status?receipts=true&id=a", "")))
+	for key, want := range map[string]string{string(shop): "shop", string(operator): ""} {
+		if got := ok[wire.Name](h, h.read([]byte(key), "requester", "")); got.Name != want {
+			t.Errorf("got %q, want %q", got.Name, want)
+		}
+	}
+}
+
+func TestConfirmations(t *testing.T) {
+	h := start(t)
+	next := lines[wire.Confirmations](h, h.read(exchange, "confirmations", ""), "Confirmations")
+	first := next().Position
+	h.expect(h.submission(shop, "?wait=confirmed", pay("other", 1000)), "other confirmed")
+	h.expect(h.submission(exchange, "?wait=confirmed", pay("a", 1000, "b", 1000)), "a confirmed", "b confirmed")
+	line := next()
+	for len(line.Results.Results) == 0 {
+		line = next()
+	}
+	h.same(line.Results.Results, "a confirmed", "b confirmed")
+	h.proved(line.Results, 0, 1)
+	from := fmt.Sprintf("confirmations?after=%d", first)
+	h.same(lines[wire.Confirmations](h, h.read(operator, from, ""), "Confirmations")().Results.Results, "other confirmed")
+	h.Forget()
+	h.refused(h.read(exchange, from, ""), 410, request.CodeCursorExpired, "after")
+}
+
+func TestConfirmationsFromTheFutureEndInAnError(t *testing.T) {
+	h := start(t)
+	w := httptest.NewRecorder()
+	h.handler.ServeHTTP(w, h.read(exchange, "confirmations?after=99", ""))
+	if !strings.Contains(w.Body.String(), string(request.CodeCursorAhead)) {
+		t.Errorf("got %s", w.Body)
+	}
+}
+
+// oneEntry is a group whose ledger has one entry, at position 7.
+type oneEntry struct {
+	Group
+	records []request.Record
+}
+
+func (g oneEntry) Confirmations(_ context.Context, _ uint64, _ string, each func(uint64, []request.Record) error) error {
+	return each(7, g.records)
+}
+
+func TestALargeEntryComesInLinesThatAreProvedAlone(t *testing.T) {
+	h := start(t)
+	script, _ := bitcoin.ParseAddress(bitcoin.Regtest, apitest.Address(1))
+	records := make([]request.Record, wire.MaxPage+1)
+	for i := range records {
+		records[i] = request.Record{ID: fmt.Sprint(i), Requester: "exchange", Script: script, Status: request.Confirmed}
+	}
+	apitest.Prove(h.Secrets, receipt.Confirmations, 7, records)
+	h.served = oneEntry{h.Group, records}
+	next := lines[wire.Confirmations](h, h.read(exchange, "confirmations?after=0", ""), "Confirmations")
+	first, last := next(), next()
+	if first.Position != 6 || len(first.Results.Results) != wire.MaxPage || last.Position != 7 {
+		t.Fatalf("got %d at %d, and then position %d", len(first.Results.Results), first.Position, last.Position)
+	}
+	h.proved(last.Results, 0)
+}
+
+func TestBalanceAtAnEpoch(t *testing.T) {
+	h := start(t)
+	before := ok[wire.Balance](h, h.read(exchange, "balance", ""))
+	h.Deposit(1, 5000)
+	if got := ok[wire.Balance](h, h.read(exchange, fmt.Sprintf("balance?epoch=%d", before.Epoch), "")); got != before {
+		t.Errorf("got %+v, want %+v", got, before)
+	}
+	h.leftOpen(h.read(exchange, "balance?epoch=999999", ""), 503, request.CodeUnavailable, "epoch")
+}
+
+func TestAnEventsSequenceResumesJustAfterIt(t *testing.T) {
+	h := start(t)
+	h.expect(h.submission(exchange, "?wait=confirmed", pay("a", 1000, "b", 1000)), "a confirmed", "b confirmed")
+	after := uint64(0)
+	for _, want := range []string{"a received", "b received", "a confirmed", "b confirmed"} {
+		path := fmt.Sprintf("events?numbered=true&deposits=false&status=received,confirmed&after=%d", after)
+		e := lines[wire.NumberedEvent](h, h.read(exchange, path, ""), "Event")()
+		h.same([]wire.Result{*e.Request}, want)
+		after = e.Sequence
+	}
+}
