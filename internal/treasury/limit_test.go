@@ -75,13 +75,29 @@ func TestFeesCountTowardsTheVolumeLimit(t *testing.T) {
 	}
 }
 
+// askForTheMost lowers an amount from the volume limit until it is admitted.
+func askForTheMost(w *treasurytest.World, by bitcoin.Amount) {
+	for amount := w.Rules().Policy.VolumeLimit; code(answer(w, fmt.Sprint(amount), amount)) != ""; {
+		amount -= by
+	}
+}
+
+// The payment needs a few of the small coins, and its consolidation takes 64.
+func TestAConsolidationThatTakesTooManyStaysWithinTheLimit(t *testing.T) {
+	const limit = 12_900_000
+	coins := slices.Concat(slices.Repeat([]bitcoin.Amount{100_000}, 128), slices.Repeat([]bitcoin.Amount{20_000}, 1000))
+	w := treasurytest.New(memstore.New().State, slices.Values(coins), limitTo(limit, time.Hour))
+	askForTheMost(w, 500)
+	if wantAllPaid(t, w); outflow(w) > limit || w.Summary().Totals.Templates != 2 {
+		t.Errorf("%d left: %+v", outflow(w), w.Summary())
+	}
+}
+
 // The largest request that is admitted needs consolidations, and the fee rate leaps while it waits.
 func TestConsolidationsAndARisingRateStayWithinTheLimit(t *testing.T) {
 	const limit = 30_000_000
 	w := treasurytest.New(memstore.New().State, treasurytest.Coins(5000, 20_000), limitTo(limit, time.Hour))
-	for amount := bitcoin.Amount(limit); code(answer(w, fmt.Sprint(amount), amount)) != ""; {
-		amount -= limit / 1000
-	}
+	askForTheMost(w, limit/1000)
 	w.FeeRate = 40
 	if a := answer(w, "late", 1000); a.Refusal != request.CodeVolumeLimit || w.Summary().FeeRate != 2 {
 		t.Errorf("at a rate of %d: %+v", w.Summary().FeeRate, a)
