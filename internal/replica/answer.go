@@ -27,7 +27,7 @@ func (r *Replica) ordered(now time.Time, p *proposal, epoch uint64, answers [][]
 		}
 	}
 	for _, c := range p.riders {
-		if c.approval != nil && !c.carried && r.treasury.Wants(c.approval) {
+		if c.approval != nil && !c.carried && !c.finished() && r.treasury.Wants(c.approval) {
 			r.intake.enqueue(r.treasury, c) // the signer was behind
 		} else {
 			ready = append(ready, c)
