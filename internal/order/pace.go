@@ -67,11 +67,13 @@ func (o *Orderer) sound(r uint64) bool {
 // order is stuck: on an uneven network, quorums that keep missing each other decide nothing. It doubles
 // only every other round, since a linger that is long enough takes several rounds to show it.
 func (o *Orderer) linger() time.Duration {
-	doublings := (o.lag() + 1) / 2
-	if o.top < o.cut[o.self] { // a relayed block takes a hop more, and its author may have waited for one
-		doublings++
+	base := o.RoundTime()
+	// A relayed block takes a hop more, and its author may have waited a hop for one. Twice would
+	// just miss it.
+	if o.top < o.cut[o.self] {
+		base = base * 5 / 2
 	}
-	return min(o.RoundTime()<<min(doublings, 12), maxLinger)
+	return min(base<<min((o.lag()+1)/2, 12), maxLinger)
 }
 
 func (o *Orderer) noteArrival(now time.Time, v *vertex, row *round) {
