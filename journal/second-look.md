@@ -33,6 +33,6 @@ The time itself is now held between the fifth-highest and the third-highest cloc
 | Date it by the group's time | It needs a new command line, and outlives the false future by as long as that was wrong. |
 | **A vote that is out of date counts for a day, once** | Each member's last four dates are kept, so a replay is known. |
 
-For approvals that were dated in a false future, I first meant to shift them back when the time returns. A replay restores the signed date, so that needs a record of each. A horizon of 31 days needs none.
+For approvals that were dated in a false future, I first meant to shift them back when the time returns. A replay restores the signed date, so that needs a record of each. A horizon of 31 days needs none. At first an approval beyond it did not count at all. That voided the pending approval in release 0.1.0's stored cluster, which expires in a century, and `test/stored` failed. Such an approval is still its operator's consent to that very version, so now it counts, and only gives way first.
 
 **Left as it is:** after an idle spell, liars can have an approval judged at the old time. They can thus complete, late, a change that they could have completed before it expired.

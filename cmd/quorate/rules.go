@@ -101,8 +101,8 @@ func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
 	lifetime := cmd.Flags().Duration("expires", 24*time.Hour, "how long this approval waits for the others")
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the change, but don't approve it")
 	return withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) error {
-		if *lifetime <= 0 || *lifetime > charter.MaxApprovalLife {
-			return usageError("--expires must be positive, and at most %dh", charter.MaxApprovalLife/time.Hour)
+		if *lifetime <= 0 {
+			return usageError("--expires must be positive")
 		}
 		_, now, err := readRules(ctx, s)
 		if err != nil {

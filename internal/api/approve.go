@@ -46,7 +46,8 @@ func readApproval(group *charter.Charter, text []byte) (*charter.Approval, error
 		return nil, request.Errorf(request.CodeInvalidApproval, "approval", "%.200v", err)
 	}
 	// The treasury would ignore it too, but in silence and after every signer had checked it.
-	if approval.Expires.Before(time.Now()) {
+	// A pause must work whatever the clocks say.
+	if approval.Change.Action != charter.Pause && approval.Expires.Before(time.Now()) {
 		return nil, request.Errorf(request.CodeInvalidApproval, "approval", "the approval has expired, by this signer's clock")
 	}
 	return approval, nil

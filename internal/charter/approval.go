@@ -14,9 +14,6 @@ import (
 // MaxApprovalSize bounds the binary form of an approval.
 const MaxApprovalSize = 128 << 10
 
-// MaxApprovalLife is how long an approval may wait for the others.
-const MaxApprovalLife = 30 * 24 * time.Hour
-
 // Action is what a change does.
 type Action uint8
 

@@ -87,7 +87,7 @@ func TestAPauseWorksWhateverTheTime(t *testing.T) {
 	}
 }
 
-func TestApprovalsFromAFalseFutureStopCounting(t *testing.T) {
+func TestApprovalsFromAFalseFutureCrowdOutNoOther(t *testing.T) {
 	w := newWorld()
 	var made []*charter.Approval
 	for i := range 6 {
@@ -101,8 +101,9 @@ func TestApprovalsFromAFalseFutureStopCounting(t *testing.T) {
 		w.Approve(replayed)
 	}
 	w.Step()
-	if pending := w.Rules().Pending; len(pending) != 1 || pending[0].Change.Policy.MaxAmount != 1009 {
-		t.Errorf("%+v", pending)
+	approve(w, proposal(w, 9), 1000, 1, 2, 3, 4)
+	if r := w.Rules(); r.Policy.MaxAmount != 1009 || len(r.Pending) != 0 {
+		t.Errorf("%+v", r)
 	}
 }
 

@@ -16,8 +16,9 @@ import (
 const MaxPending = 4
 
 const (
-	// An approval that expires later than this was dated by a wrong clock, and doesn't count yet.
-	horizon = int64((charter.MaxApprovalLife + 24*time.Hour) / time.Millisecond)
+	// An approval that expires later than this may have been dated by a wrong clock. It counts, but is
+	// the first to give way, or four such would keep a member from approving anything else.
+	horizon = int64(31 * 24 * time.Hour / time.Millisecond)
 	// A pause must work even if the group's time is wrong. So a vote whose date doesn't count, and
 	// that is not a replay, counts for this long.
 	pauseGrace = int64(24 * time.Hour / time.Millisecond)
@@ -102,7 +103,7 @@ func (b *Book) approvers(digest [32]byte, now int64) (members []int) {
 }
 
 func (b *Book) counts(m member, a approval, now int64) bool {
-	return b.inDate(a, now) || a.change.Action == charter.Pause && m.grace > now
+	return a.expires > now || a.change.Action == charter.Pause && m.grace > now
 }
 
 func (b *Book) inDate(a approval, now int64) bool {
@@ -127,7 +128,7 @@ func (b *Book) with(signed *charter.Approval, digest [32]byte, now int64) (m mem
 	}
 	slices.SortStableFunc(m.approvals, worthFirst)
 	m.approvals, m.dirty = b.trim(m.approvals), true
-	if eachDate && !b.inDate(a, now) {
+	if eachDate && a.expires <= now {
 		m.grace = now + pauseGrace
 	}
 	return m, slices.ContainsFunc(m.approvals, same)
@@ -135,10 +136,10 @@ func (b *Book) with(signed *charter.Approval, digest [32]byte, now int64) (m mem
 
 // compare ranks approvals by how much they are worth keeping.
 func (b *Book) compare(x, y approval, now int64) int {
-	switch xCounts, yCounts := b.inDate(x, now), b.inDate(y, now); {
-	case xCounts == yCounts:
+	switch xInDate, yInDate := b.inDate(x, now), b.inDate(y, now); {
+	case xInDate == yInDate:
 		return cmp.Compare(x.expires, y.expires)
-	case xCounts:
+	case xInDate:
 		return 1
 	}
 	return -1
