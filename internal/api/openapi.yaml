@@ -403,13 +403,14 @@ components:
         retry_after_ms: { type: integer }
     Balance:
       type: object
-      required: [balance, available, pending, owed, spendable, fee_rate, coins, waiting, in_flight, epoch, ledger_position, cursor]
+      required: [balance, available, pending, owed, spendable, admissible, fee_rate, coins, waiting, in_flight, epoch, ledger_position, cursor]
       properties:
         balance: { type: integer, format: int64, description: available + pending - owed }
         available: { type: integer, format: int64, description: In confirmed coins that no template spends. }
         pending: { type: integer, format: int64, description: In unconfirmed change that no template spends. }
         owed: { type: integer, format: int64, description: To requests that have no template yet. }
         spendable: { type: integer, format: int64, description: "The most that the funds allow one new request, after fees." }
+        admissible: { type: integer, format: int64, description: "The most that the funds and the volume limit allow one new request, after fees." }
         fee_rate: { type: integer, format: int64, description: In satoshis a vbyte. }
         coins: { type: integer, format: int64 }
         waiting: { type: integer, format: int64, description: Requests that have no template yet. }

@@ -187,6 +187,7 @@ type Summary struct {
 	Balance    bitcoin.Amount // Available + Pending - Owed
 	Uneconomic bitcoin.Amount // the part of Balance in coins that cost more to spend than they hold
 	Spendable  bitcoin.Amount // the most that the funds allow one new request, after all fees
+	Admissible bitcoin.Amount // the most that the volume limit allows it too
 	FeeRate    bitcoin.Amount
 	Volume     bitcoin.Amount // what counts towards the policy's volume limit, if it has one
 
@@ -203,7 +204,7 @@ func (t *Treasury) Summary() Summary {
 	return Summary{
 		Epoch: t.epoch, Position: t.feed.position, Cursor: t.events.count, Time: t.Time(), Version: t.gate.version,
 		Available: available, Pending: all - available, Owed: t.backlog.owed, Balance: all - t.backlog.owed,
-		Uneconomic: t.pool.Uneconomic(), Spendable: t.spendable(), FeeRate: t.market.rate, Volume: t.volume(),
+		Uneconomic: t.pool.Uneconomic(), Spendable: t.spendable(), Admissible: t.admissible(), FeeRate: t.market.rate, Volume: t.volume(),
 		Coins: coins, Waiting: t.backlog.waiting, InFlight: t.flights.count, Totals: t.totals,
 	}
 }

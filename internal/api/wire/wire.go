@@ -86,18 +86,19 @@ type Page struct {
 
 // Balance is the treasury's money, in satoshis, and its work at one point in the order.
 type Balance struct {
-	Balance   int64  `json:"balance"`   // Available + Pending - Owed
-	Available int64  `json:"available"` // in confirmed coins that no template spends
-	Pending   int64  `json:"pending"`   // in unconfirmed change that no template spends
-	Owed      int64  `json:"owed"`      // to requests that have no template yet
-	Spendable int64  `json:"spendable"` // the most that the funds allow one new request, after fees
-	FeeRate   int64  `json:"fee_rate"`
-	Coins     uint64 `json:"coins"`
-	Waiting   uint64 `json:"waiting"`
-	InFlight  uint64 `json:"in_flight"`
-	Epoch     uint64 `json:"epoch"`
-	Position  uint64 `json:"ledger_position"` // ledger entries applied
-	Cursor    uint64 `json:"cursor"`          // follow events from here to see what happens next
+	Balance    int64  `json:"balance"`    // Available + Pending - Owed
+	Available  int64  `json:"available"`  // in confirmed coins that no template spends
+	Pending    int64  `json:"pending"`    // in unconfirmed change that no template spends
+	Owed       int64  `json:"owed"`       // to requests that have no template yet
+	Spendable  int64  `json:"spendable"`  // the most that the funds allow one new request, after fees
+	Admissible int64  `json:"admissible"` // the most that the volume limit allows it too
+	FeeRate    int64  `json:"fee_rate"`
+	Coins      uint64 `json:"coins"`
+	Waiting    uint64 `json:"waiting"`
+	InFlight   uint64 `json:"in_flight"`
+	Epoch      uint64 `json:"epoch"`
+	Position   uint64 `json:"ledger_position"` // ledger entries applied
+	Cursor     uint64 `json:"cursor"`          // follow events from here to see what happens next
 }
 
 // Event is one line of the event stream. Exactly one field is set.
