@@ -38,7 +38,7 @@ A file has the columns id, address and amount. All of it is checked before anyth
 	flags.StringVar(&f.id, "id", "", "your name for this payment: 1 to 128 printable ASCII characters")
 	flags.StringVar(&f.to, "to", "", "the `address` to pay")
 	flags.StringVar(&f.amount, "amount", "", "the amount, in whole `satoshis`")
-	flags.StringVar(&f.via, "via", "", "try once at this `member`'s signer, with no failover")
+	flags.StringVar(&f.via, "via", "", "try once at this `member`'s signer, and have the group bear its answer out")
 	flags.BoolVar(&f.wait, "wait", false, "wait until confirmed, not only acknowledged (the default with --file)")
 	flags.StringVar(&f.file, "file", "", "pay every row of this `CSV` file")
 	flags.StringVar(&f.results, "results", "", "write each row's outcome to this `file` (default: NAME.results.csv beside --file)")
@@ -106,8 +106,16 @@ func withdrawVia(ctx context.Context, s session, member string, w client.Withdra
 	answers := make(chan answer, 2) // the acknowledgement and the end
 	s.SendVia(ctx, signer, w, func(r client.Result, err error) { answers <- answer{r, err} })
 	for {
-		if a := <-answers; a.err != nil || a.result.Status >= until {
+		a := <-answers
+		no, answered := errors.AsType[*client.Error](a.err)
+		switch {
+		case a.err != nil && (!answered || !no.Final()):
 			return a.result, a.err
+		case a.err != nil || a.result.Status >= until:
+			// So far that is one signer's word. Asking the group again pays nothing more.
+			result, err := s.Withdraw(ctx, w, until)
+			result.Retry = result.Retry && a.result.Retry
+			return result, err
 		}
 	}
 }

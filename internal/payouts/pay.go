@@ -1,9 +1,11 @@
 package payouts
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strconv"
 
 	"quorate/client"
@@ -25,23 +27,20 @@ type answer struct {
 // Pay sends every row that has not reached the status until (Received or Confirmed), and returns
 // when each has, or was turned down, or ctx ends. It calls progress with the number of such rows
 // after every answer.
+//
+// If a new row is refused, the treasury has changed since [Prepare]. Pay then sends no more, so
+// that the other ids are not used up too.
 func (p *Plan) Pay(ctx context.Context, until client.Status, progress func(done int)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan answer, 2*len(p.Rows)) // room for all, because a callback must not block
 	acknowledged := make([]bool, len(p.Rows))
-	next, open, done := 0, 0, 0
-	for done < len(p.Rows) && ctx.Err() == nil {
-		if next < len(p.Rows) && open < window {
-			row := next
-			next++
-			// A refusal is sent again, since the client believes one only from several signers.
-			if status := p.Results[row].Status; status >= until && status != client.Refused {
-				done++
-				continue
-			}
-			open++
-			p.Results[row].Error = nil
+	unsent := p.due(until)
+	open, unfinished, done := 0, 0, len(p.Rows)-len(unsent)
+	for len(unsent)+unfinished > 0 && ctx.Err() == nil {
+		if len(unsent) > 0 && open < window {
+			row := unsent[0]
+			unsent, open, unfinished = unsent[1:], open+1, unfinished+1
 			p.client.Send(ctx, p.Rows[row].Withdrawal, func(r client.Result, err error) { answers <- answer{row, r, err} })
 			continue
 		}
@@ -54,13 +53,27 @@ func (p *Plan) Pay(ctx context.Context, until client.Status, progress func(done 
 			}
 			last := a.err != nil || a.result.Status == client.Confirmed
 			if until == client.Confirmed && last || until != client.Confirmed && first {
-				done++
+				unfinished, done = unfinished-1, done+1
+			}
+			if a.result.Status == client.Refused {
+				unsent = nil
 			}
 			p.record(a)
 			progress(done)
 		}
 	}
 	progress(done)
+}
+
+// due returns the rows to send, from the largest amount down, as [treasury.Overhead] assumes.
+func (p *Plan) due(until client.Status) (rows []int) {
+	for row, r := range p.Results {
+		if r.Status < until && r.Status != client.Refused {
+			rows = append(rows, row)
+		}
+	}
+	slices.SortStableFunc(rows, func(a, b int) int { return cmp.Compare(p.Rows[b].Amount, p.Rows[a].Amount) })
+	return rows
 }
 
 func (p *Plan) record(a answer) {

@@ -8,11 +8,12 @@ import (
 	"testing"
 
 	"quorate/client"
+	"quorate/internal/api/wire"
 	"quorate/internal/charter/chartertest"
 	"quorate/internal/request"
 )
 
-// fakeGroup answers at once. It refuses amounts above a million, and falls silent after a while.
+// fakeGroup answers at once. It refuses amounts above a million, which its policy doesn't show, and falls silent after a while.
 type fakeGroup struct {
 	known     map[string]client.Result
 	recorded  []client.Result // in order
@@ -20,18 +21,24 @@ type fakeGroup struct {
 	sends     int
 	silentAt  int
 	interrupt func()
+	rules     client.Rules
+	balance   client.Balance
 	revoked   bool // the key no longer belongs to a requester
 }
 
-func newFakeGroup() *fakeGroup { return &fakeGroup{known: map[string]client.Result{}, silentAt: -1} }
+func newFakeGroup() *fakeGroup {
+	return &fakeGroup{
+		known: map[string]client.Result{}, silentAt: -1, rules: client.Rules{Policy: client.Policy{MinFeeRate: 1, MaxFeeRate: 500}},
+		balance: client.Balance{Balance: 2e9, Available: 2e9, Spendable: 1e9, Admissible: 1e9, FeeRate: 2, Coins: 100},
+	}
+}
 
 var fakeCharter = chartertest.New(5, 7).Charter
 
 func (*fakeGroup) Charter() *client.Charter { return fakeCharter }
 
-func (*fakeGroup) Balance(context.Context) (client.Balance, error) {
-	return client.Balance{Balance: 1e9}, nil
-}
+func (g *fakeGroup) Balance(context.Context) (client.Balance, error) { return g.balance, nil }
+func (g *fakeGroup) Rules(context.Context) (client.Rules, error)     { return g.rules, nil }
 
 func (g *fakeGroup) Status(_ context.Context, ids ...string) ([]client.Result, error) {
 	results := make([]client.Result, len(ids))
@@ -59,6 +66,9 @@ func (g *fakeGroup) Send(_ context.Context, w client.Withdrawal, progress func(c
 		progress(r, nil)
 		r.Status, r.TxID = client.Confirmed, "tx-"+w.ID
 		progress(r, nil)
+	}
+	if r.Status == client.Refused {
+		r.Error = wire.NewError(request.Refusal(client.CodeAmountLimit))
 	}
 	g.known[w.ID], g.recorded = r, append(g.recorded, r)
 }
@@ -136,7 +146,7 @@ func TestFileThatContradictsThePastSendsNothing(t *testing.T) {
 		"000123,$A,1001":    "row 3: conflict",
 		"000123,$B,1000":    "row 3: conflict",
 		"123,$A,1000":       `row 3: the id "123" may be "000123", changed by a spreadsheet`,
-		"all,$A,1000000000": "the treasury has 1000000000",
+		"all,$A,1000000000": "the treasury can spend 1000000000",
 	} {
 		if _, err := g.pay(t, "id,address,amount\nfine,$A,1000\n"+row); err == nil || !strings.Contains(err.Error(), want) || g.sends != 1 {
 			t.Errorf("%s: %v after %d sends, want %q", row, err, g.sends, want)
@@ -153,5 +163,46 @@ func TestARemovedKeyRefusesNoRow(t *testing.T) {
 	plan, err := g.pay(t, "id,address,amount\npending,$A,1000\nunanswered,$A,1000\n")
 	if err != nil || plan.Tally() != (Tally{Pending: 1, Unknown: 1}) {
 		t.Errorf("got %+v, %v", plan.Tally(), err)
+	}
+}
+
+func TestAFileOfWhichARowMightBeRefusedSendsNothing(t *testing.T) {
+	const file = "id,address,amount\na,$A,1000\nb,$B,9000\n"
+	for want, change := range map[string]func(*fakeGroup){
+		"row 3: amount: the amount is above": func(g *fakeGroup) { g.rules.Policy.MaxAmount = 8999 },
+		"row 2: amount: the amount is below": func(g *fakeGroup) { g.rules.Policy.MinAmount = 1001 },
+		"row 2: address: the policy":         func(g *fakeGroup) { g.rules.Policy.Deny = []string{strings.ToUpper(addressA)} },
+		"row 3: address: the policy":         func(g *fakeGroup) { g.rules.Policy.Allow = []string{addressA} },
+		"have paused payouts":                func(g *fakeGroup) { g.rules.Paused = true },
+		"the treasury can spend 10100":       func(g *fakeGroup) { g.balance.Spendable = 10_100 },
+		"the volume limit leaves 10100": func(g *fakeGroup) {
+			g.rules.Policy.VolumeLimit, g.rules.Policy.VolumeWindowMS, g.balance.Admissible = 1e6, 1000, 10_100
+		},
+	} {
+		g := newFakeGroup()
+		change(g)
+		if _, err := g.pay(t, file); err == nil || !strings.Contains(err.Error(), want) || g.sends > 0 {
+			t.Errorf("%v after %d sends, want %q", err, g.sends, want)
+		}
+
+		// What was paid before the change can still be read.
+		g = newFakeGroup()
+		_, firstErr := g.pay(t, file)
+		change(g)
+		if _, err := g.pay(t, file); firstErr != nil || err != nil {
+			t.Errorf("%s: %v, then %v", want, firstErr, err)
+		}
+	}
+}
+
+func TestRowsGoFromTheLargestDownAndStopAtARefusal(t *testing.T) {
+	var file strings.Builder
+	file.WriteString("id,address,amount\n")
+	for i := range 2 * window {
+		fmt.Fprintf(&file, "r%d,$A,1000\n", i)
+	}
+	plan, err := newFakeGroup().pay(t, file.String()+"big,$A,2000000")
+	if want := (Tally{Refused: 1, Confirmed: window - 1, Unknown: window + 1}); err != nil || plan.Tally() != want {
+		t.Errorf("got %+v, %v; want %+v", plan.Tally(), err, want)
 	}
 }

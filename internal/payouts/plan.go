@@ -2,7 +2,6 @@ package payouts
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -14,11 +13,12 @@ import (
 
 const lookupsAtOnce = 4
 
-// Client is the part of [client.Client] that a payout needs.
+// Client is the part of [client.Client] that a payout needs. None of these believes one signer.
 type Client interface {
 	Charter() *client.Charter
 	Status(ctx context.Context, ids ...string) ([]client.Result, error)
 	List(ctx context.Context, q client.Query) (client.Page, error)
+	Rules(ctx context.Context) (client.Rules, error)
 	Balance(ctx context.Context) (client.Balance, error)
 	Send(ctx context.Context, w client.Withdrawal, progress func(client.Result, error))
 }
@@ -36,7 +36,7 @@ type Plan struct {
 }
 
 // Prepare looks every row up, and sends nothing. It refuses a file that contradicts earlier
-// requests. It also refuses one that the treasury clearly can't afford, because the refusal of a
+// requests. It also refuses one of which the treasury might refuse a row, because the refusal of a
 // request is final for its id. It calls progress with the number of requests that it has read.
 func Prepare(ctx context.Context, c Client, rows []Row, progress func(read int64)) (*Plan, error) {
 	ids := make([]string, len(rows))
@@ -63,12 +63,11 @@ func Prepare(ctx context.Context, c Client, rows []Row, progress func(read int64
 	if err := problems.err(); err != nil {
 		return nil, err
 	}
-	balance, err := c.Balance(ctx)
+	if p.New > 0 {
+		err = p.checkAdmission(ctx)
+	}
 	if err != nil {
 		return nil, err
-	}
-	if p.NewAmount > balance.Balance {
-		return nil, fmt.Errorf("nothing was sent: the new rows come to %d satoshis, and the treasury has %d", p.NewAmount, balance.Balance)
 	}
 	return p, nil
 }
