@@ -49,7 +49,7 @@ func TestAdmissibleIsTheLargestAmountThatIsAdmitted(t *testing.T) {
 				continue
 			}
 			w.Withdraw("a", amount)
-			if a := w.Step().Answers[0][0]; (a.Err == nil && a.Record.Status != request.Refused) != (more == 0) {
+			if a := w.Step().Answers[0][0]; (a.Err == nil && a.Status != request.Refused) != (more == 0) {
 				t.Errorf("seed %d, %d above: %+v", seed, more, a)
 			}
 		}
