@@ -93,7 +93,7 @@ func TestBadCalls(t *testing.T) {
 	h.refused(h.read(exchange, "withdrawals?limit=0", ""), 400, request.CodeMalformed, "limit")
 	h.refused(h.read(exchange, "events?status=confirmed,paid", ""), 400, request.CodeMalformed, "status")
 	h.refused(h.plain("approvals", `{"approval":"AAAA"}`), 400, request.CodeInvalidApproval, "approval")
-	h.refused(h.approval(0, charter.Change{Action: charter.Pause}, time.Now().Add(-time.Hour)), 400, request.CodeInvalidApproval, "approval")
+	h.refused(h.approval(0, charter.Change{Action: charter.Resume}, time.Now().Add(-time.Hour)), 400, request.CodeInvalidApproval, "approval")
 
 	h.expect(h.read(exchange, "status?id=a", ""), "a unknown") // none of that used up the id
 }

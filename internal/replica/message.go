@@ -28,7 +28,8 @@ type Shares []cosign.Share
 // Standing tells a peer how far the sender has got.
 type Standing struct {
 	Ask      bool   // the sender wants the peer's standing in return
-	Life     uint64 // of the signer that asked
+	Question uint64 // chosen by the signer that asks
+	Life     uint64 // the sender's
 	Witness  Witness
 	Frontier order.Frontier
 	Yours    uint64 // the round of the peer's latest block that the sender holds
@@ -64,7 +65,7 @@ func Encode(m Message) []byte {
 		return cosign.AppendShares(append(make([]byte, 0, 16+72*len(m)), tagShares), m)
 	case Standing:
 		out := m.Frontier.Append(codec.AppendInt(codec.AppendBool([]byte{tagStanding}, m.Ask), int(m.Witness)))
-		for _, n := range []uint64{m.Life, m.Yours, m.Offers} {
+		for _, n := range []uint64{m.Question, m.Life, m.Yours, m.Offers} {
 			out = binary.AppendUvarint(out, n)
 		}
 		if m.Statement != nil {
@@ -154,7 +155,7 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 func (p *Parser) readStanding(r *codec.Reader) Standing {
 	s := Standing{
 		Ask: r.Bool(), Witness: Witness(r.Int(int(Provisional))), Frontier: p.Group.ReadFrontier(r),
-		Life: r.Uvarint(), Yours: order.ReadRound(r), Offers: order.ReadRound(r),
+		Question: r.Uvarint(), Life: r.Uvarint(), Yours: order.ReadRound(r), Offers: order.ReadRound(r),
 	}
 	if r.Len() > 0 {
 		s.Statement = new(receipt.ReadStatement(r))

@@ -79,7 +79,7 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 	catching := catchup.Config{Group: r.parser.Group, Verifier: r.parser.verifier, ChunkSize: cfg.Limits.ChunkSize}
 	r.server, r.transfer = catchup.NewServer(catching, disk, r.certified), newTransfer(catching, disk.State, cfg.Life)
 	r.claimDisk()
-	r.recovery = newRecovery(cfg.Charter, self, r.storedWitness())
+	r.recovery = newRecovery(cfg.Charter, self, r.storedWitness(), cfg.Life)
 	if r.prepareState() {
 		r.load(now)
 	}
@@ -152,7 +152,7 @@ func (r *Replica) load(now time.Time) {
 	s.answerer = &answerer{executor: x, quorum: c.Quorum(), marks: make([]uint64, c.Size())}
 	s.waiters = &waiters{executor: x, confirmations: s.confirmations}
 	s.answerer.marks[r.self], _ = binary.Uvarint(r.get(keyMark))
-	r.state, r.recovery.stage, r.recovery.matched = s, levelling, 0
+	r.state, r.recovery.stage, r.recovery.questions.open = s, levelling, nil
 	r.order.SetPace(minPace)
 
 	// After a crash, as opposed to a power loss, the disk may show records that were never synced.

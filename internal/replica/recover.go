@@ -14,11 +14,11 @@ const (
 
 // Connected notes that a link to peer has come up. Messages may have been lost meanwhile.
 func (r *Replica) Connected(now time.Time, peer int) {
-	r.send(peer, r.standing(now, peer, true, r.cfg.Life))
+	r.send(peer, r.standing(now, peer, true, r.recovery.questions.latest()))
 }
 
-func (r *Replica) standing(now time.Time, peer int, ask bool, life uint64) Standing {
-	s := Standing{Ask: ask, Life: life}
+func (r *Replica) standing(now time.Time, peer int, ask bool, question uint64) Standing {
+	s := Standing{Ask: ask, Question: question, Life: r.cfg.Life}
 	if r.state == nil {
 		return s
 	}
@@ -37,8 +37,8 @@ func (r *Replica) hear(now time.Time, from int, s Standing) {
 		r.outcomes.Hear(s.Statement)
 	}
 	if s.Ask {
-		r.send(from, r.standing(now, from, false, s.Life))
-	} else if s.Life != r.cfg.Life {
+		r.send(from, r.standing(now, from, false, s.Question))
+	} else if !r.recovery.questions.own(s.Question) {
 		return
 	}
 	r.recovery.hear(from, s)
@@ -50,7 +50,10 @@ func (r *Replica) hear(now time.Time, from int, s Standing) {
 func (r *Replica) probe(now time.Time) {
 	rc := &r.recovery
 	var at time.Time
+	renew := rc.stage == levelling && rc.questions.outdated(rc.standings)
 	switch {
+	case renew: // soon, unless a liar keeps it up
+		at = rc.probedAt.Add(min(time.Duration(rc.questions.asked)*probeInterval/16, probeInterval))
 	case rc.stage < settling || rc.outrun || r.transfer.active:
 		at = rc.probedAt.Add(probeInterval)
 	case !r.meter.wantedSince.IsZero():
@@ -64,6 +67,9 @@ func (r *Replica) probe(now time.Time) {
 		return
 	}
 	rc.probedAt, rc.outrun = now, false
+	if renew {
+		rc.questions.renew(rc.standings)
+	}
 	for peer := range r.peers.All() {
 		r.Connected(now, peer)
 	}

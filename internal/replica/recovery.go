@@ -45,8 +45,7 @@ type recovery struct {
 	witness Witness
 
 	standings []Standing // by peer: the latest
-	testified order.Set  // witnesses that answered this run's question
-	matched   order.Set  // those of them whose blocks the signer now holds
+	questions questions
 	levelAt   time.Time
 	settledBy uint64 // the epoch that a quorum must attest
 
@@ -59,26 +58,17 @@ type recovery struct {
 	fetchedTo uint64 // the signer's reach then
 }
 
-func newRecovery(c *charter.Charter, self int, w Witness) recovery {
-	return recovery{charter: c, witness: w, standings: make([]Standing, c.Size()), fetchPeer: self}
+func newRecovery(c *charter.Charter, self int, w Witness, life uint64) recovery {
+	return recovery{charter: c, witness: w, standings: make([]Standing, c.Size()), questions: questions{first: life}, fetchPeer: self}
 }
 
 // hear takes a peer's question, or its answer to one of this run's.
 func (rc *recovery) hear(from int, s Standing) {
-	counts := s.Witness == Intact || s.Witness == Provisional && rc.witness != NoWitness
-	if !counts {
-		rc.testified = rc.testified.Without(from)
-	} else if !s.Ask {
-		rc.testified = rc.testified.With(from)
-	}
-	// A question may be stale, so it never lowers what an answer has established.
-	if old := rc.standings[from]; s.Ask && rc.testified.Has(from) {
-		s.Yours = max(s.Yours, old.Yours)
-		if s.Frontier.Top < old.Frontier.Top {
-			s.Frontier = old.Frontier
-		}
-	}
 	rc.standings[from], rc.unused = s, rc.unused.With(from)
+	counts := s.Witness == Intact || s.Witness == Provisional && rc.witness != NoWitness
+	if counts && !s.Ask && rc.stage <= levelling {
+		rc.questions.answer(from, s)
+	}
 }
 
 // ahead returns an epoch that enough peers have reached to include an honest one.
@@ -93,15 +83,7 @@ func (rc *recovery) ahead() uint64 {
 // level reports whether the signer holds what enough witnesses hold.
 func (rc *recovery) level(o *order.Orderer) bool {
 	assert(rc.stage == levelling, "only a levelling signer matches witnesses")
-	own := o.Frontier()
-	for peer := range (rc.testified &^ rc.matched).All() {
-		s := rc.standings[peer]
-		// After a replay or a copy, a witness has got further than the blocks that it holds.
-		if max(own.Top+1, own.Next) >= max(s.Frontier.Top+1, s.Frontier.Next) && o.Abstain(s.Yours) {
-			rc.matched = rc.matched.With(peer)
-		}
-	}
-	return rc.matched.Len() >= rc.charter.Quorum()-1
+	return rc.questions.match(o) >= rc.charter.Quorum()-1
 }
 
 // settle begins the settling. The signer stays out of the rounds below the one that it has reached,
@@ -111,6 +93,7 @@ func (rc *recovery) settle(now time.Time, o *order.Orderer) {
 	abstains := o.Abstain(reach - 1)
 	assert(abstains, "the group needs no block below the top")
 	rc.stage, rc.levelAt, rc.settledBy = settling, now, reach+2
+	rc.questions.open = nil
 }
 
 // nextFetch returns the next peer in turn that holds blocks which this signer lacks, and when to ask it.

@@ -56,7 +56,7 @@ func (r *Replica) phase(now time.Time) (phase, detail string) {
 	case r.behind():
 		return "catching-up", fmt.Sprintf("at epoch %d of %d", r.order.Next()-1, rc.ahead()-1)
 	case rc.stage == levelling:
-		return "recovering", fmt.Sprintf("level with %d of the %d witnesses needed", rc.matched.Len(), r.cfg.Charter.Quorum()-1)
+		return "recovering", fmt.Sprintf("level with %d of the %d witnesses needed", rc.questions.matched(), r.cfg.Charter.Quorum()-1)
 	case r.stalledFor(now) >= noQuorumAfter:
 		return "no-quorum", fmt.Sprintf("nothing has been ordered for %s", r.stalledFor(now).Round(time.Second))
 	case rc.stage == settling:
