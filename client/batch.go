@@ -6,7 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"net/http"
-	"sync/atomic"
+	"net/url"
 	"time"
 
 	"quorate/internal/api/wire"
@@ -14,23 +14,31 @@ import (
 	"quorate/internal/request"
 )
 
-// batch carries calls to their acknowledgement or refusal.
+// batch carries calls to their acknowledgement or refusal, or until they are postponed.
 type batch struct {
 	c       *Client
 	calls   []*call  // those still open; replaced and never changed, since tries share it
 	signed  *message // of calls; nil until needed
 	anchors int      // book.anchors before the first try
-	// unsure counts the tries that may have been ordered: all but those that got a final error.
-	unsure atomic.Int32
+
+	settled, postponed int // how many calls went each way
 }
 
-// answers is one signer's results for the calls that it was sent.
+// answers is one signer's words on the calls that it was sent.
 type answers struct {
-	calls   []*call
-	results []Result
+	calls []*call
+	words []word
 }
+
+// add takes charge of a call. The caller holds the book's lock, as for holds.
+func (b *batch) add(c *call) {
+	b.calls, c.batch = append(b.calls, c), b
+}
+
+func (b *batch) holds(c *call) bool { return c.batch == b }
 
 func (b *batch) deliver(signer int) {
+	b.c.learnName()
 	var err error
 	if signer == anySigner {
 		err = consult(b.c.ctx, b.c, question[answers]{
@@ -46,24 +54,21 @@ func (b *batch) deliver(signer int) {
 	if err == nil {
 		return
 	}
+	if finalError(err) != nil {
+		// Every item was checked before it was signed, so the batch itself is sound, and can be paid.
+		err = request.Errorf(CodeUnavailable, "", "the batch may yet be paid, but signers turn the call down: %v", err)
+	}
 	b.c.book.mu.Lock()
 	defer b.c.book.mu.Unlock()
 	for _, c := range b.calls {
-		switch {
-		case !c.open():
-		case finalError(err) != nil && (b.unsure.Load() > 0 || c.status != Unknown):
-			// A key can be removed between two tries, so this no says nothing of the earlier one.
-			b.c.book.abandon(c, request.Errorf(CodeUnavailable, "", "an earlier try may stand, but signers now answer: %v", err))
-		default:
+		if b.holds(c) {
 			b.c.book.abandon(c, err)
 		}
 	}
 }
 
 func (b *batch) deliverVia(signer int) error {
-	ctx, cancel := context.WithTimeout(b.c.ctx, callTimeout)
-	defer cancel()
-	a, err := b.try()(ctx, b.c.signers[signer])
+	a, err := readVia(b.c.ctx, b.c, signer, b.try())
 	if err == nil {
 		b.hear(signer, a, 1)
 	}
@@ -77,12 +82,12 @@ func (b *batch) need() (need int) {
 	defer b.c.book.mu.Unlock()
 	var open []*call
 	for _, c := range b.calls {
-		if !c.open() {
+		if !b.holds(c) {
 			continue
 		}
-		open, need = append(open, c), max(need, 1)
-		if c.verdicts != nil {
-			need = max(need, b.c.charter.Vouchers()-c.verdicts.most())
+		open, need = append(open, c), max(need, 1) // one with a receipt is enough
+		if c.ballot != nil {
+			need = max(need, c.ballot.need(b.c.charter.Vouchers()))
 		}
 	}
 	if len(open) < len(b.calls) {
@@ -95,20 +100,24 @@ func (b *batch) try() try[answers] {
 	if b.signed == nil {
 		b.signed = b.sign()
 	}
-	calls, m := b.calls, *b.signed
-	b.unsure.Add(1)
+	c, calls, m := b.c, b.calls, *b.signed
 	return func(ctx context.Context, e *endpoint) (answers, error) {
 		got, err := fetch[wire.Results](ctx, e, m)
-		a := answers{calls, got.Results}
 		if err == nil {
-			err = a.check(e)
+			err = fit(got.Results, calls)
 		}
-		if finalError(err) != nil {
-			b.unsure.Add(-1)
+		if err != nil {
+			return answers{}, err
 		}
-		return a, err
+		t, err := c.examine(&got, c.name(ctx))
+		if err != nil || t.lacksProof(calls) {
+			c.router.shun(e.signer)
+		}
+		return answers{calls, t.words}, nil
 	}
 }
+
+var withReceipts = url.Values{"receipts": {"true"}}
 
 func (b *batch) sign() *message {
 	var text request.Body
@@ -117,44 +126,79 @@ func (b *batch) sign() *message {
 	}
 	body := text.Bytes()
 	signature := request.Sign(b.c.key, b.c.charter.Address(), body)
-	return &message{path: "withdrawals", body: body, header: http.Header{
+	return &message{path: "withdrawals", query: withReceipts, body: body, header: http.Header{
 		wire.HeaderKey:       {hex.EncodeToString(b.c.key.Public().(ed25519.PublicKey))},
 		wire.HeaderSignature: {hex.EncodeToString(signature[:])},
 	}}
 }
 
-var errMisfit = errors.New("the answer doesn't fit the question")
+var errMisfit = broken(errors.New("the answer doesn't fit the question"))
 
-// check makes sure that each result is a yes to its own call, or a final no.
-func (a answers) check(e *endpoint) error {
-	if len(a.results) != len(a.calls) {
-		return e.broken(errMisfit)
+// fit makes sure that each result is about its own call, and has a request or a reason.
+func fit(results []Result, calls []*call) error {
+	if len(results) != len(calls) {
+		return errMisfit
 	}
-	for i, c := range a.calls {
-		switch r := &a.results[i]; {
-		case r.ID != c.ID, r.Error == nil && !c.accepted(r):
-			return e.broken(errMisfit)
-		case r.Error != nil && (!r.Error.Err().Final() || r.Error.Code == CodeUnknownRequester):
-			return r.Error.Err() // it is about the whole batch
+	for i, c := range calls {
+		switch r := &results[i]; {
+		case r.ID != c.ID, r.Status == Unknown && r.Error == nil:
+			return errMisfit
+		case r.Status == Unknown && (r.Error.Code == CodeKeyNotListed || r.Error.Code == CodeUnknownRequester):
+			return tame(r.Error) // it is about the whole batch
 		}
 	}
 	return nil
 }
 
+// lacksProof reports whether a signer claims to have just recorded a request, and gave no receipt.
+func (t *testimony) lacksProof(calls []*call) bool {
+	for i, c := range calls {
+		w := &t.words[i]
+		if !t.covered[i] && w.status != Unknown && !w.retry && !w.conflicts(c.Withdrawal) {
+			return true
+		}
+	}
+	return false
+}
+
 func (b *batch) hear(signer int, a answers, vouchers int) {
 	book, now := b.c.book, time.Now()
+	var dissenters signerSet
 	book.mu.Lock()
-	defer book.mu.Unlock()
 	for i, c := range a.calls {
-		r := &a.results[i]
-		if !c.open() || !credible(&c.verdicts, signer, r, vouchers) {
+		w := &a.words[i]
+		if !b.holds(c) {
 			continue
 		}
-		book.settle(c, r, signer, now)
-		// The stream is sure to bring the confirmation only of a request that is younger than
-		// both the call and the stream.
-		if r.Retry || b.anchors != book.anchors {
-			book.addDoubt(c)
+		if !w.proved {
+			c.ballot.add(signer, w)
+			believed, ok := c.ballot.believed(vouchers)
+			if !ok {
+				continue
+			}
+			*w = believed
 		}
+		dissenters |= c.ballot.dissenters(w)
+		b.act(c, w, now)
+	}
+	book.mu.Unlock()
+	b.c.router.shunAll(dissenters)
+}
+
+// act acts on a word that is believed. The caller holds the book's lock.
+func (b *batch) act(c *call, w *word, now time.Time) {
+	book := b.c.book
+	c.batch, c.ballot = nil, nil
+	if w.objection != nil && !w.objection.Final() && c.lane == b.c.anyLane {
+		b.postponed++
+		book.postpone(c, w.objection)
+		return
+	}
+	b.settled++
+	book.settle(c, w.answer(c.Withdrawal), now)
+	// The stream is sure to bring the confirmation only of a request that is younger than both the
+	// call and the stream.
+	if w.retry || !w.proved || b.anchors != book.anchors {
+		book.addDoubt(c)
 	}
 }

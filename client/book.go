@@ -3,6 +3,7 @@ package client
 import (
 	"container/list"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -20,15 +21,16 @@ type call struct {
 
 	// Guarded by the book's lock. A call is open until it is acknowledged, then waits in
 	// book.acked until it is done.
-	status   Status // the furthest reported
-	done     bool
-	doubted  bool
-	scope    *scope
-	verdicts tally[verdict]
-	place    *list.Element // in book.acked
-	acker    int
-	ackedAt  time.Time
-	checked  time.Time // the acknowledgement, or the last look-up
+	status  Status // the furthest reported
+	done    bool
+	doubted bool
+	scope   *scope
+	batch   *batch        // the one that carries it now
+	ballot  ballot        // while no signer has proved an answer
+	reason  *Error        // why it was last postponed
+	place   *list.Element // in book.acked
+	ackedAt time.Time
+	checked time.Time // the acknowledgement, or the last look-up
 }
 
 func (c *call) open() bool { return !c.done && c.place == nil }
@@ -51,17 +53,19 @@ type notice struct {
 // book holds every call until its last answer. One lock guards it, its calls and the lanes'
 // queues. Progress functions run outside that lock, in the order of their notices.
 type book struct {
-	maxPending int
-	noticed    chan struct{} // wakes notify
-	doubt      chan struct{} // wakes the sweep
-	anchored   chan struct{} // closed at the first anchor
+	maxPending   int
+	noticed      chan struct{} // wakes notify
+	doubt        chan struct{} // wakes the sweep
+	postponement chan struct{} // wakes retryPostponed
+	anchored     chan struct{} // closed at the first anchor
 
-	mu      sync.Mutex
-	closed  bool
-	pending int // calls whose last notice is still to be delivered
-	byID    map[string][]*call
-	scopes  map[<-chan struct{}]*scope
-	notices []notice
+	mu        sync.Mutex
+	closed    bool
+	pending   int // calls whose last notice is still to be delivered
+	byID      map[string][]*call
+	scopes    map[<-chan struct{}]*scope
+	notices   []notice
+	postponed []*call
 
 	// For confirm.go.
 	acked   list.List // of *call, by checked
@@ -73,12 +77,13 @@ type book struct {
 
 func newBook(maxPending int) *book {
 	return &book{
-		maxPending: maxPending,
-		noticed:    make(chan struct{}, 1),
-		doubt:      make(chan struct{}, 1),
-		anchored:   make(chan struct{}),
-		byID:       make(map[string][]*call),
-		scopes:     make(map[<-chan struct{}]*scope),
+		maxPending:   maxPending,
+		noticed:      make(chan struct{}, 1),
+		doubt:        make(chan struct{}, 1),
+		postponement: make(chan struct{}, 1),
+		anchored:     make(chan struct{}),
+		byID:         make(map[string][]*call),
+		scopes:       make(map[<-chan struct{}]*scope),
 	}
 }
 
@@ -120,7 +125,11 @@ func (b *book) scopeOf(ctx context.Context, lastProblem func() error) *scope {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		for c := range s.calls {
-			b.abandon(c, err)
+			if c.reason != nil {
+				b.abandon(c, fmt.Errorf("%w: %w", c.reason, ctx.Err()))
+			} else {
+				b.abandon(c, err)
+			}
 		}
 	})
 	b.scopes[s.done] = s
@@ -128,18 +137,18 @@ func (b *book) scopeOf(ctx context.Context, lastProblem func() error) *scope {
 }
 
 // settle acts on an answer that is believed. The caller holds the lock, as for the methods below.
-func (b *book) settle(c *call, r *Result, signer int, now time.Time) {
+func (b *book) settle(c *call, r Result, now time.Time) {
 	switch {
 	case r.Error != nil:
-		b.finish(c, *r, r.Error.Err())
+		b.finish(c, r, r.Error.Err())
 	case r.Status >= c.until:
-		b.finish(c, *r, nil)
+		b.finish(c, r, nil)
 	default:
 		if c.status == Unknown {
 			c.status, c.ackedAt = r.Status, now
-			b.post(notice{call: c, result: *r})
+			b.post(notice{call: c, result: r})
 		}
-		c.verdicts, c.acker, c.checked = nil, signer, now
+		c.reason, c.checked = nil, now
 		c.place = b.acked.PushBack(c)
 	}
 }
@@ -153,7 +162,7 @@ func (b *book) finish(c *call, r Result, err error) {
 	if c.done {
 		return
 	}
-	c.done = true
+	c.done, c.batch = true, nil
 	b.unlist(c)
 	if rest := slices.DeleteFunc(b.byID[c.ID], func(other *call) bool { return other == c }); len(rest) > 0 {
 		b.byID[c.ID] = rest

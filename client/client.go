@@ -3,13 +3,16 @@
 //
 // Start with [Open] and [Client.Withdraw], or [Client.Send] for many withdrawals at once.
 //
-// An error that is a [*Error] and Final is a definite no, on which enough signers agreed to
-// include an honest one. After any other error the withdrawal may still be paid: send it again
-// under the same id, and never under a new one. A yes is taken on one signer's word.
+// It believes nothing on the word of fewer signers than include an honest one: an answer has a receipt,
+// or several signers gave it. Only Health, and the methods that end in Via, ask a single signer.
+//
+// An error that is a [*Error] and Final is a definite no. After any other error the withdrawal may
+// still be paid: send it again under the same id, and never under a new one.
 //
 // Inside, a withdrawal is a call in the book (book.go). A lane gathers calls into batches
 // (lane.go), and each batch (batch.go) consults signers (consult.go) that the router picks
-// (router.go). One event stream brings every confirmation (stream.go, confirm.go).
+// (router.go). What a signer says is a word (word.go), which a receipt proves (proof.go) or a ballot
+// bears out (ballot.go). One stream brings every confirmation (feed.go, confirm.go).
 package client
 
 import (
@@ -21,6 +24,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quorate/internal/api/wire"
 	"quorate/internal/directory"
 )
 
@@ -42,6 +46,9 @@ type Config struct {
 	// Unbatched makes every withdrawal its own signed HTTP call, which costs every signer a
 	// signature check.
 	Unbatched bool
+	// KeepReceipts fills in Result.Receipt, for [CheckReceipt]. Signers can prove that a request is
+	// received, confirmed or refused for about half a minute after it became so.
+	KeepReceipts bool
 	// MaxPending bounds the withdrawals that haven't had their last answer. Zero means
 	// DefaultMaxPending.
 	MaxPending int
@@ -78,8 +85,12 @@ func Open(directoryFile, treasury string, key ed25519.PrivateKey) (*Client, erro
 // Client talks to one group. It is safe for concurrent use, and the more withdrawals share one,
 // the less each costs.
 type Client struct {
-	charter *Charter
-	key     ed25519.PrivateKey
+	charter      *Charter
+	key          ed25519.PrivateKey
+	identity     identity
+	checker      checker
+	keepReceipts bool
+
 	signers []*endpoint
 	router  *router
 	book    *book
@@ -102,22 +113,30 @@ func New(cfg Config) (*Client, error) {
 	if cfg.MaxPending == 0 {
 		cfg.MaxPending = DefaultMaxPending
 	}
-	c := &Client{charter: cfg.Charter, key: cfg.Key, book: newBook(cfg.MaxPending)}
+	c := &Client{
+		charter: cfg.Charter, key: cfg.Key, book: newBook(cfg.MaxPending),
+		checker: checker{cfg.Charter.NewVerifier(), cfg.Charter.Network}, keepReceipts: cfg.KeepReceipts,
+	}
 	credential := &credential{key: cfg.Key, treasury: cfg.Charter.Address()}
 	for i, member := range cfg.Charter.Members {
-		e, err := newEndpoint(cfg.URLs[i], member, cfg.RootCAs, credential)
+		e, err := newEndpoint(i, cfg.URLs[i], member, cfg.RootCAs, credential)
 		if err != nil {
 			return nil, err
 		}
 		c.signers = append(c.signers, e)
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.router = newRouter(len(c.signers), c.probe)
-	c.anyLane = c.startLane(anySigner, cfg.Unbatched)
+	c.router = newRouter(c.charter, c.probe)
+	size := maxBatch
+	if cfg.Unbatched {
+		size = 1
+	}
+	c.anyLane = c.startLane(anySigner, size)
 	for i := range c.signers {
-		c.viaLane = append(c.viaLane, c.startLane(i, cfg.Unbatched))
+		c.viaLane = append(c.viaLane, c.startLane(i, size))
 	}
 	c.workers.Go(c.book.notify)
+	c.workers.Go(func() { c.retryPostponed(size) })
 	return c, nil
 }
 
@@ -150,13 +169,14 @@ func (c *Client) Close() {
 // Charter returns the group's charter.
 func (c *Client) Charter() *Charter { return c.charter }
 
-// Warm connects to the signers, measures them and opens the event stream, so that the first
+// Warm connects to the signers, measures them and opens the stream of confirmations, so that the first
 // withdrawals are as quick as later ones. It is optional.
 func (c *Client) Warm(ctx context.Context) error {
 	for signer := range c.signers {
 		c.router.probeNow(signer)
 	}
-	if _, err := c.Balance(ctx); err != nil {
+	told, err := agreed[wire.Name](ctx, c, askName)
+	if err != nil || told.Name == "" { // an operator has no withdrawals to follow
 		return err
 	}
 	c.startConfirming()
@@ -173,9 +193,9 @@ func (c *Client) Warm(ctx context.Context) error {
 // Stats counts the client's extra work since it was made.
 type Stats struct {
 	Hedged  uint64 // calls repeated at another signer because the first was late
-	Streams uint64 // event streams opened
-	// Resent counts withdrawals that one signer acknowledged and another later didn't know. It
-	// stays 0 unless a signer lies.
+	Streams uint64 // streams of events or confirmations opened
+	// Resent counts withdrawals that were acknowledged, and that the group later didn't know. It
+	// stays 0 unless the group breaks its promises, or the signer given to SendVia lies.
 	Resent uint64
 }
 

@@ -1,19 +1,16 @@
 package client
 
 import (
-	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"quorate/internal/request"
-	"quorate/internal/sleep"
 )
 
 // No confirmation may be missed, and three things see to that.
 //
-// The stream starts at an anchor, a cursor that the group reported as present, and carries every
-// later confirmation. A call is in the book before it is sent, so an event may beat its
+// The stream starts at an anchor, a ledger position that the group reported as present, and carries every
+// later confirmation. A call is in the book before it is sent, so its confirmation may beat its
 // acknowledgement.
 //
 // A call whose confirmation could have come before the anchor, or before the call itself, is in
@@ -22,15 +19,8 @@ import (
 // Against liars, calls that take unusually long are looked up too, a few at a time.
 
 const (
-	guardEvery  = 250 * time.Millisecond
 	sweepEvery  = 250 * time.Millisecond
 	overdueSize = 64 // overdue calls in a look-up
-	missLimit   = 2 * time.Second
-)
-
-var (
-	errLagging  = errors.New("its event stream lags")
-	errWithheld = errors.New("its event stream left out a confirmation")
 )
 
 // miss is a confirmation that a look-up found before the stream brought it.
@@ -44,45 +34,6 @@ func (c *Client) startConfirming() {
 		c.workers.Go(c.followConfirmations)
 		c.workers.Go(c.sweep)
 	})
-}
-
-// followConfirmations keeps the stream going, and anchors it afresh when its cursor is no good.
-func (c *Client) followConfirmations() {
-	for ok := true; ok; ok = sleep.For(c.ctx, defaultRest) {
-		present, err := c.Balance(c.ctx)
-		if err != nil {
-			sleep.For(c.ctx, askAgain) // the key is refused, which the batches report
-			continue
-		}
-		s := &stream{c: c, filter: Filter{Statuses: []Status{Confirmed}}, each: c.book.confirm}
-		s.guard = func(ctx context.Context, signer int) error { return c.guard(ctx, signer, s) }
-		s.cursor.Store(present.Cursor)
-		c.book.anchor()
-		_ = s.follow(c.ctx)
-	}
-}
-
-// guard gives up on a signer whose stream is alive but behind, by the word of another.
-func (c *Client) guard(ctx context.Context, signer int, s *stream) error {
-	var witnessed uint64
-	began := time.Now()
-	for sleep.For(ctx, guardEvery) {
-		waiting, missed := c.book.watch()
-		if missed.id != "" && min(time.Since(missed.at), time.Since(began)) > missLimit {
-			if began.Before(missed.at) {
-				c.router.shun(signer)
-			}
-			return stopped{errWithheld} // the cursor may be a lie too
-		}
-		if s.cursor.Load() < witnessed || c.router.slow(signer) {
-			return errLagging
-		}
-		if waiting {
-			present, _ := read[Balance](ctx, c, signerSet(0).with(signer), message{path: "balance"})
-			witnessed = present.Cursor
-		}
-	}
-	return nil
 }
 
 func (b *book) watch() (waiting bool, missed miss) {
@@ -112,31 +63,32 @@ func (b *book) addDoubt(c *call) {
 	}
 }
 
-func (b *book) confirm(run []Event) error {
+// confirm ends the calls that the stream has proved paid.
+func (b *book) confirm(words []word) {
 	now := time.Now()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, e := range run {
-		r := e.Request
-		if r == nil || r.Status != Confirmed {
+	for i := range words {
+		w := &words[i]
+		if !w.proved {
 			continue
 		}
-		if r.ID == b.missed.id {
+		w.retry = false
+		if w.id == b.missed.id {
 			b.missed = miss{}
 		}
 		// Backwards, because finish takes the call out of the list.
-		for _, c := range slices.Backward(b.byID[r.ID]) {
-			if !c.accepted(r) {
+		for _, c := range slices.Backward(b.byID[w.id]) {
+			if w.conflicts(c.Withdrawal) {
 				b.addDoubt(c) // it is a conflict, and if it was acknowledged, someone lied
 				continue
 			}
 			if c.place != nil {
 				b.usual += (now.Sub(c.ackedAt) - b.usual) / 64
 			}
-			b.finish(c, *r, nil)
+			b.finish(c, w.result(), nil)
 		}
 	}
-	return nil
 }
 
 // sweep looks up calls that are in doubt or overdue.
@@ -156,76 +108,64 @@ func (c *Client) sweep() {
 	}
 }
 
-// suspects is some acknowledged calls, and the signer that acknowledged the first.
-type suspects struct {
-	calls []*call
-	acker int
-}
-
-func (s *suspects) add(c *call) {
-	if s.calls = append(s.calls, c); len(s.calls) == 1 {
-		s.acker = c.acker
-	}
-}
-
-func (b *book) takeDoubts() (s suspects) {
+func (b *book) takeDoubts() (calls []*call) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for len(b.doubts) > 0 && len(s.calls) < maxBatch {
+	for len(b.doubts) > 0 && len(calls) < maxBatch {
 		c := b.doubts[0]
 		b.doubts[0], b.doubts = nil, b.doubts[1:]
 		if c.doubted = false; c.place != nil {
-			s.add(c)
+			calls = append(calls, c)
 		}
 	}
 	if len(b.doubts) > 0 {
 		wake(b.doubt)
 	}
-	return s
+	return calls
 }
 
-func (b *book) takeOverdue() (s suspects) {
+func (b *book) takeOverdue() (calls []*call) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := time.Now()
-	for e := b.acked.Front(); e != nil && len(s.calls) < overdueSize; e = b.acked.Front() {
+	for e := b.acked.Front(); e != nil && len(calls) < overdueSize; e = b.acked.Front() {
 		c := e.Value.(*call)
 		if now.Sub(c.checked) < 2*b.usual+time.Second {
 			break
 		}
 		c.checked = now
 		b.acked.MoveToBack(e)
-		s.add(c)
+		calls = append(calls, c)
 	}
-	return s
+	return calls
 }
 
 // check looks calls up, and reports whether any had stopped waiting.
-func (c *Client) check(s suspects, overdue bool) (surprised bool) {
-	if len(s.calls) == 0 {
+func (c *Client) check(calls []*call, overdue bool) (surprised bool) {
+	if len(calls) == 0 {
 		return false
 	}
-	ids := make([]string, len(s.calls))
-	for i, call := range s.calls {
+	ids := make([]string, len(calls))
+	for i, call := range calls {
 		ids[i] = call.ID
 	}
-	results, err := c.lookUp(c.ctx, ids, Unknown, signerSet(0).with(s.acker))
+	words, err := c.lookUp(c.ctx, ids, Unknown)
 	b := c.book
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for i, call := range s.calls {
+	for i, call := range calls {
 		switch {
 		case call.place == nil:
 			continue
 		case err != nil:
 			b.abandon(call, cannotFollow(err))
-		case !call.accepted(&results[i]):
+		case !words[i].accepts(call.Withdrawal):
 			c.retract(call)
-		case results[i].Status == Confirmed:
+		case words[i].status == Confirmed:
 			if overdue && b.missed.id == "" {
 				b.missed = miss{call.ID, time.Now()}
 			}
-			b.finish(call, results[i], nil)
+			b.finish(call, words[i].result(), nil)
 		default:
 			continue
 		}
@@ -234,14 +174,13 @@ func (c *Client) check(s suspects, overdue bool) (surprised bool) {
 	return surprised
 }
 
-// retract takes back an acknowledgement that another signer contradicts. The caller holds the lock.
+// retract takes back an acknowledgement that the group contradicts. The caller holds the lock.
 func (c *Client) retract(call *call) {
 	c.resent.Add(1)
-	c.router.shun(call.acker)
 	c.book.unlist(call)
 	if call.lane == c.anyLane {
 		call.lane.push(call)
 		return
 	}
-	c.book.abandon(call, request.Errorf(CodeUnavailable, "", "signer %s acknowledged the withdrawal, and another contradicts it", c.signers[call.acker].name))
+	c.book.abandon(call, request.Errorf(CodeUnavailable, "", "signer %s acknowledged the withdrawal, and others contradict it", c.signers[call.lane.signer].name))
 }

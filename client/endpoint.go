@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,31 +16,39 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"github.com/go-json-experiment/json"
 
 	"quorate/internal/api/wire"
 	"quorate/internal/charter"
-	"quorate/internal/request"
 	"quorate/internal/tlsid"
 )
 
 const (
 	dialTimeout = 5 * time.Second
 	maxAnswer   = 8 << 20 // bytes
+	maxValues   = 1 << 18 // in an answer: a list of tiny ones takes a hundred times its size once decoded
+	maxText     = 300     // bytes of a signer's explanation
 )
 
 // endpoint makes single HTTP calls to one signer. Its errors are all [*Error].
 type endpoint struct {
+	signer     int
 	name       string
 	base       string
 	credential *credential
 	// HTTP/1.1 with a connection for each call in progress: it costs a signer less than HTTP/2,
 	// and one lost packet holds up one call.
-	transport *http.Transport
+	transport transport
 }
 
-func newEndpoint(rawURL string, member charter.Member, roots *x509.CertPool, cred *credential) (*endpoint, error) {
+type transport interface {
+	http.RoundTripper
+	CloseIdleConnections()
+}
+
+func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.CertPool, cred *credential) (*endpoint, error) {
 	u, err := url.Parse(rawURL)
 	if err != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http" {
 		return nil, fmt.Errorf("client: signer %s: %q is not an http or https URL", member.Name, rawURL)
@@ -48,6 +57,7 @@ func newEndpoint(rawURL string, member charter.Member, roots *x509.CertPool, cre
 		return nil, fmt.Errorf("client: signer %s: %q is beyond loopback, so it must use https", member.Name, rawURL)
 	}
 	return &endpoint{
+		signer:     signer,
 		name:       member.Name,
 		base:       strings.TrimSuffix(rawURL, "/") + wire.Prefix + cred.treasury + "/",
 		credential: cred,
@@ -90,6 +100,8 @@ type message struct {
 	query  url.Values
 	body   []byte      // nil for a GET
 	header http.Header // nil to send the read credential
+
+	instant bool // see question.instant
 }
 
 // open returns the body of a successful answer.
@@ -103,7 +115,7 @@ func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
 	}
 	r, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(m.body))
 	if err != nil {
-		return nil, e.broken(err)
+		return nil, broken(err)
 	}
 	if m.header != nil {
 		r.Header = m.header.Clone()
@@ -114,47 +126,82 @@ func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
 	r.Header["Idempotency-Key"] = nil // not sent; lets net/http retry on a connection that had gone stale
 	answer, err := e.transport.RoundTrip(r)
 	if err != nil {
-		return nil, e.broken(err)
+		return nil, broken(err)
 	}
 	if answer.StatusCode != http.StatusOK {
-		return nil, e.failure(answer)
+		return nil, failure(answer)
 	}
 	return answer.Body, nil
 }
 
-func (e *endpoint) failure(answer *http.Response) *Error {
+func failure(answer *http.Response) *Error {
 	var f wire.Failure
-	var out *Error
-	if err := decode(answer.Body, &f); err == nil && f.Error != nil {
-		out = f.Error.Err()
-	} else {
-		out = e.broken(fmt.Errorf("HTTP status %d", answer.StatusCode)) // from a proxy, perhaps
+	out := broken(fmt.Errorf("HTTP status %d", answer.StatusCode)) // from a proxy, perhaps
+	if decode(answer.Body, &f) == nil && f.Error != nil {
+		out = tame(f.Error)
 	}
 	if seconds, err := strconv.ParseUint(answer.Header.Get("Retry-After"), 10, 16); err == nil && out.RetryAfter == 0 {
-		out.RetryAfter = time.Duration(seconds) * time.Second
+		out.RetryAfter = min(time.Duration(seconds)*time.Second, maxRest)
 	}
 	return out
 }
 
-func (e *endpoint) broken(err error) *Error {
-	return request.Errorf(CodeUnavailable, "", "signer %s: %v", e.name, err)
+// tame returns a signer's error with its texts fit to show, and its wait within bounds.
+func tame(e *wire.Error) *Error {
+	if e == nil {
+		return nil
+	}
+	return &Error{
+		Code: Code(printable(string(e.Code))), Message: printable(e.Message), Field: printable(e.Field),
+		RetryAfter: time.Duration(min(max(e.RetryAfterMS, 0), maxRest.Milliseconds())) * time.Millisecond,
+	}
+}
+
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return '?'
+	}, strings.Clone(text[:min(len(text), maxText)]))
+}
+
+// broken is the error of a signer that gave no proper answer. The cause may quote what it sent.
+func broken(cause error) *Error {
+	return &Error{Code: CodeUnavailable, Message: printable(cause.Error())}
 }
 
 // fetch makes one call and decodes its answer.
-func fetch[T any](ctx context.Context, e *endpoint, m message) (v T, err error) {
+func fetch[T any](ctx context.Context, e *endpoint, m message) (T, error) {
+	var v, none T
 	body, err := e.open(ctx, m)
 	if err != nil {
-		return v, err
+		return none, err
 	}
 	if err := decode(body, &v); err != nil {
-		return v, e.broken(err)
+		return none, broken(err)
 	}
 	return v, nil
 }
 
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 func decode(body io.ReadCloser, into any) error {
 	defer func() { _ = body.Close() }()
-	return json.UnmarshalRead(io.LimitReader(body, maxAnswer), into)
+	text := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(text)
+	text.Reset()
+	if _, err := text.ReadFrom(io.LimitReader(body, maxAnswer)); err != nil {
+		return err
+	}
+	return unmarshal(text.Bytes(), into)
+}
+
+func unmarshal(text []byte, into any) error {
+	if bytes.Count(text, []byte(",")) > maxValues {
+		return errors.New("the answer has too many values")
+	}
+	return json.Unmarshal(text, into)
 }
 
 // credential keeps a read credential good. It stays between a quarter and a half of the longest

@@ -2,14 +2,15 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"quorate/internal/api/apitest"
-	"quorate/internal/api/wire"
 	"quorate/internal/charter"
+	"quorate/internal/charter/chartertest"
 	"quorate/internal/request"
 	"quorate/internal/treasury"
 )
@@ -19,27 +20,28 @@ import (
 func TestTwoBadSigners(t *testing.T) {
 	refuse := func(a *request.Answer) { a.Status, a.Refusal = Refused, CodeInsufficientFunds }
 	for name, bad := range map[string]*fault{
-		"dead":             nil,
-		"frozen":           {frozen: true},
-		"slow":             {delay: 200 * time.Millisecond},
-		"overloaded":       {submit: failing(&Error{Code: CodeOverloaded, RetryAfter: time.Hour})},
-		"no quorum":        {submit: failing(&Error{Code: CodeNoQuorum})},
-		"false refusal":    {submit: answering(refuse)},
-		"false conflict":   {submit: answering(func(a *request.Answer) { a.Conflict, a.Amount = true, 5000 })},
-		"false invalidity": {submit: answering(func(a *request.Answer) { a.Err = &Error{Code: CodeInvalidAddress} })},
-		"false stranger":   {submit: failing(&Error{Code: CodeUnknownRequester})},
-		"another's answer": {submit: answering(func(a *request.Answer) { a.Status, a.Amount = Confirmed, 5000 })},
-		"false receipt":    {submit: answering(func(*request.Answer) {})},
-		"lagging stream":   {events: func([]treasury.Event, uint64) ([]treasury.Event, uint64) { return nil, 0 }},
-		"gaps in stream":   {events: func(_ []treasury.Event, cursor uint64) ([]treasury.Event, uint64) { return nil, cursor }},
-		"cursor far ahead": {events: func([]treasury.Event, uint64) ([]treasury.Event, uint64) { return nil, 1 << 50 }},
-		"another's event": {events: func(events []treasury.Event, cursor uint64) ([]treasury.Event, uint64) {
-			events = slices.Clone(events)
-			for i := range events {
-				events[i].Record.Amount++
-				events[i].Record.TxID[0]++
+		"dead":                  nil,
+		"frozen":                {frozen: true},
+		"slow":                  {delay: 200 * time.Millisecond},
+		"overloaded":            {submit: failing(&Error{Code: CodeOverloaded, RetryAfter: time.Hour})},
+		"no quorum":             {submit: failing(&Error{Code: CodeNoQuorum})},
+		"false refusal":         {submit: answering(refuse)},
+		"false conflict":        {submit: answering(func(a *request.Answer) { a.Conflict, a.Amount = true, 5000 })},
+		"false invalidity":      {submit: answering(func(a *request.Answer) { a.Err = &Error{Code: CodeInvalidAddress} })},
+		"false stranger":        {submit: failing(&Error{Code: CodeUnknownRequester})},
+		"another's answer":      {submit: answering(func(a *request.Answer) { a.Status, a.Amount = Confirmed, 5000 })},
+		"false acknowledgement": {submit: answering(func(*request.Answer) {})},
+		"false confirmation":    {submit: answering(func(a *request.Answer) { a.Status, a.TxID[0] = Confirmed, 1 })},
+		"false old payment":     {submit: answering(func(a *request.Answer) { a.Status, a.Retry = Confirmed, true })},
+		"false pause":           {submit: answering(func(a *request.Answer) { a.Status, a.Err = Unknown, &Error{Code: CodePaused} })},
+		"lagging stream":        {feed: func(uint64, []request.Record) (uint64, []request.Record) { return 0, nil }},
+		"gaps in stream":        {feed: func(position uint64, _ []request.Record) (uint64, []request.Record) { return position, nil }},
+		"position far ahead":    {feed: func(uint64, []request.Record) (uint64, []request.Record) { return 1 << 50, nil }},
+		"another's payment": {feed: func(position uint64, records []request.Record) (uint64, []request.Record) {
+			for i := range records {
+				records[i].TxID[0]++
 			}
-			return events, cursor
+			return position, records
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -63,10 +65,10 @@ func TestTwoBadSigners(t *testing.T) {
 			if n := h.group.Totals().Confirmed; n != 400 {
 				t.Errorf("%d payments for 400 withdrawals", n)
 			}
-			if resent := h.Stats().Resent; resent > 0 && name != "false receipt" {
+			if resent := h.Stats().Resent; resent > 0 {
 				t.Errorf("%d were sent again", resent)
 			}
-			if bad != nil && (bad.events != nil && name != "another's event" || bad.frozen) {
+			if bad != nil && (bad.feed != nil || bad.frozen) {
 				h.eventually("the stream moved", func() bool { return h.fakes[first].streams.Load() == 0 })
 			}
 		})
@@ -119,7 +121,7 @@ func TestQuorumLostAndRegained(t *testing.T) {
 	h.paid(flight)
 }
 
-// The confirmations happen while no stream runs, and their events are gone before one does.
+// The confirmations happen while no stream runs, and their proofs are gone before one does.
 func TestExpiredCursor(t *testing.T) {
 	h := start(t)
 	h.streamer()
@@ -130,10 +132,10 @@ func TestExpiredCursor(t *testing.T) {
 	h.book.usual = time.Hour // nothing is ever overdue, so only a fresh anchor can find them
 	h.book.mu.Unlock()
 	for _, f := range h.fakes {
-		f.fault.Store(&fault{events: func([]treasury.Event, uint64) ([]treasury.Event, uint64) { return nil, 0 }})
+		f.fault.Store(&fault{feed: func(uint64, []request.Record) (uint64, []request.Record) { return 0, nil }})
 	}
 	h.group.Hold(false)
-	h.group.Expire()
+	h.group.Forget()
 	h.paid(pending)
 }
 
@@ -167,7 +169,10 @@ func TestEventsSurviveTheirSigner(t *testing.T) {
 		if got = append(got, e.Request.ID); len(got) == 2 {
 			return enough
 		}
-		h.fakes[slices.IndexFunc(h.fakes, func(f *fake) bool { return f.streams.Load() > 0 })].kill()
+		for range 2 {
+			f := h.fakes[slices.IndexFunc(h.fakes, func(f *fake) bool { return f.streams.Load() > 0 })]
+			f.kill()
+		}
 		_, err := writer.Withdraw(h.ctx, withdrawal("b", 1000), Received)
 		return err
 	})
@@ -180,8 +185,45 @@ func TestEventsSurviveTheirSigner(t *testing.T) {
 	}
 }
 
+// Two liars leave events out, hold them back, or run ahead, whichever signers the client began with.
+func TestEventsOutlastTwoBadStreams(t *testing.T) {
+	for name, bad := range map[string]*fault{
+		"frozen":    {frozen: true},
+		"lagging":   {events: func([]treasury.Event, uint64) ([]treasury.Event, uint64) { return nil, 0 }},
+		"gaps":      {events: func(_ []treasury.Event, cursor uint64) ([]treasury.Event, uint64) { return nil, cursor }},
+		"far ahead": {events: func([]treasury.Event, uint64) ([]treasury.Event, uint64) { return nil, 1 << 50 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := start(t)
+			present, err := h.Balance(h.ctx)
+			h.must(err)
+			h.fakes[0].fault.Store(bad)
+			h.fakes[1].fault.Store(bad)
+			for range 20 {
+				h.group.Deposit(1000, 5000)
+			}
+			h.prefer(0, 1)
+			seen, enough := map[Deposit]bool{}, errors.New("enough")
+			err = h.Events(h.ctx, present.Cursor, Filter{Deposits: true}, func(e Event) error {
+				switch {
+				case e.Deposit != nil && !seen[*e.Deposit]:
+					seen[*e.Deposit] = true
+				case e.Cursor == nil || *e.Cursor != present.Cursor+uint64(len(seen)):
+					return fmt.Errorf("got %+v after %d deposits", e, len(seen))
+				case len(seen) == 20_000:
+					return enough
+				}
+				return nil
+			})
+			if err != enough {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
 func TestRouter(t *testing.T) {
-	r := newRouter(7, func(int) error { return nil })
+	r := newRouter(chartertest.New(5, 7).Charter, func(int) error { return nil })
 	never := time.Now().Add(time.Hour)
 	for i, ms := range []int{10, 11, 12, 200, 10, 10, 10} {
 		r.signers[i].latency, r.signers[i].nextProbe = time.Duration(ms)*time.Millisecond, never
@@ -234,21 +276,6 @@ func TestRemovedKeyDoesNotRefuseWhatWasAcknowledged(t *testing.T) {
 		if err == nil || finalError(err) != nil || r.Status == Unknown {
 			t.Errorf("until %v: got %v, %v, want an unknown outcome", until, r.Status, err)
 		}
-	}
-}
-
-func TestALiarCannotCallTheFirstRequestOfAConflictRefused(t *testing.T) {
-	honest := Result{Status: Received, Address: "a", Amount: 1, Error: &wire.Error{Code: CodeConflict}}
-	lie := honest
-	lie.Status = Refused
-	var said tally[verdict]
-	for signer, r := range []Result{honest, honest, lie} {
-		if credible(&said, signer, &r, 3) {
-			t.Fatalf("signer %d is believed", signer)
-		}
-	}
-	if honest.Status = Confirmed; !credible(&said, 3, &honest, 3) {
-		t.Fatal("three honest signers are not believed")
 	}
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -15,11 +16,15 @@ import (
 
 	"quorate/internal/api"
 	"quorate/internal/api/apitest"
+	"quorate/internal/charter"
+	"quorate/internal/charter/chartertest"
 	"quorate/internal/request"
 	"quorate/internal/sleep"
 	"quorate/internal/tlsid"
 	"quorate/internal/treasury"
 )
+
+var shop = chartertest.Key("shop") // another requester
 
 // fake is one signer: the real API in front of the shared stand-in group, with a fault.
 type fake struct {
@@ -40,6 +45,7 @@ type fault struct {
 	viewed      *apitest.Group // in place of the true group
 	lookupFails error
 	events      func(events []treasury.Event, cursor uint64) ([]treasury.Event, uint64)
+	feed        func(position uint64, records []request.Record) (uint64, []request.Record)
 }
 
 // stall plays the signer's freeze or delay.
@@ -92,12 +98,23 @@ func (f *fake) Follow(ctx context.Context, after uint64, filter treasury.Filter,
 	})
 }
 
+func (f *fake) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record) error) error {
+	f.streams.Add(1)
+	defer f.streams.Add(-1)
+	return f.Group.Confirmations(ctx, after, requester, func(position uint64, records []request.Record) error {
+		if now := f.stall(ctx); now.feed != nil {
+			position, records = now.feed(position, records)
+		}
+		return each(position, records)
+	})
+}
+
 // answering makes a submit fault that answers each item without asking the group.
 func answering(edit func(*request.Answer)) func(*request.Batch) ([]request.Answer, error) {
 	return func(b *request.Batch) ([]request.Answer, error) {
 		answers := make([]request.Answer, len(b.Items))
 		for i, w := range b.Items {
-			answers[i].Record = request.Record{ID: w.ID, Script: w.Script, Amount: w.Amount, Status: Received}
+			answers[i].Record = request.Record{Requester: "exchange", ID: w.ID, Script: w.Script, Amount: w.Amount, Status: Received}
 			edit(&answers[i])
 		}
 		return answers, nil
@@ -121,7 +138,9 @@ type harness struct {
 
 func start(t *testing.T, edits ...func(*Config)) *harness {
 	t.Parallel()
-	h := &harness{T: t, group: apitest.New(3000)}
+	h := &harness{T: t, group: apitest.New(3000, func(c *charter.Charter) {
+		c.Policy.Requesters = append(c.Policy.Requesters, charter.Requester{Name: "shop", Key: shop.Public().(ed25519.PublicKey)})
+	})}
 	h.config = Config{Charter: h.group.Charter(), Key: h.group.Secrets.Requester}
 	for _, keys := range h.group.Secrets.Keys {
 		f := &fake{Group: h.group}
@@ -183,15 +202,15 @@ func (h *harness) streamer() (signer int) {
 	return signer
 }
 
-// prefer makes the client's next call go to one of these signers, however quick the others are.
+// prefer makes the client's next calls go to these signers, however quick the others are.
 func (h *harness) prefer(signers ...int) {
 	h.router.mu.Lock()
 	defer h.router.mu.Unlock()
 	for i := range h.router.signers {
 		s := &h.router.signers[i]
-		s.latency, s.nextProbe = time.Second, time.Now().Add(probeEvery)
+		s.shunUntil = time.Now().Add(100 * time.Millisecond)
 		if slices.Contains(signers, i) {
-			s.latency = time.Millisecond
+			s.shunUntil, s.down = time.Time{}, false
 		}
 	}
 }

@@ -27,9 +27,9 @@ type lane struct {
 	pushed int     // likewise; since the pace was last worked out
 }
 
-func (c *Client) startLane(signer int, unbatched bool) *lane {
+func (c *Client) startLane(signer, size int) *lane {
 	l := &lane{signer: signer, filled: make(chan struct{}, 1)}
-	c.workers.Go(func() { c.runLane(l, unbatched) })
+	c.workers.Go(func() { c.runLane(l, size) })
 	return l
 }
 
@@ -41,10 +41,10 @@ func (l *lane) push(c *call) {
 }
 
 // runLane sends what is queued at once, and then lets the next batch gather for a moment.
-func (c *Client) runLane(l *lane, unbatched bool) {
-	size, floor := maxBatch, batchedFloor
-	if unbatched {
-		size, floor = 1, unbatchedFloor
+func (c *Client) runLane(l *lane, size int) {
+	floor := batchedFloor
+	if size == 1 {
+		floor = unbatchedFloor
 	}
 	room := semaphore.NewWeighted(window)
 	var p pace
@@ -79,7 +79,7 @@ func (c *Client) take(l *lane, size int) (*batch, int) {
 		c.book.mu.Lock()
 		for len(l.queue) > 0 && len(b.calls) < size {
 			if next := l.queue[0]; next.open() {
-				b.calls = append(b.calls, next)
+				b.add(next)
 			}
 			l.queue[0], l.queue = nil, l.queue[1:]
 		}

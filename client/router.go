@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ const (
 
 	probeEvery  = 500 * time.Millisecond // for a signer that is being passed over
 	defaultRest = 100 * time.Millisecond // after a failure that names no time
+	minRest     = 10 * time.Millisecond
 	maxRest     = 5 * time.Second
 	shunFor     = time.Minute
 
@@ -46,7 +48,8 @@ const (
 // A signer that falls behind gets no more real calls. It gets a probe now and then instead, and
 // returns when a probe is quick, so no withdrawal waits to find out that it is still slow.
 type router struct {
-	probe func(signer int) error // makes one harmless call that the group has to order
+	probe    func(signer int) error // makes one harmless call that the group has to order
+	vouchers int
 
 	mu      sync.Mutex
 	signers []standing
@@ -58,6 +61,7 @@ type router struct {
 
 // standing is what the router knows of one signer.
 type standing struct {
+	name      string
 	latency   time.Duration
 	calls     []time.Time // when each call in progress began, oldest first
 	room      [kinds]room
@@ -73,12 +77,12 @@ type room struct {
 	restUntil time.Time
 }
 
-func newRouter(n int, probe func(int) error) *router {
+func newRouter(group *Charter, probe func(int) error) *router {
 	now := time.Now()
-	r := &router{probe: probe, turn: rand.IntN(n), budget: hedgeBudget, earned: now}
-	for range n {
+	r := &router{probe: probe, vouchers: group.Vouchers(), turn: rand.IntN(group.Size()), budget: hedgeBudget, earned: now}
+	for _, member := range group.Members {
 		// A client that asks one thing and closes shouldn't probe at all.
-		s := standing{latency: firstGuess, nextProbe: now.Add(2 * firstGuess)}
+		s := standing{name: member.Name, latency: firstGuess, nextProbe: now.Add(2 * firstGuess)}
 		s.room[reading].limit, s.room[submitting].limit = maxCalls, maxCalls
 		r.signers = append(r.signers, s)
 	}
@@ -99,7 +103,7 @@ func (s *standing) age(now time.Time) (age time.Duration) {
 // delay is the wait to expect.
 func (s *standing) delay(now time.Time) time.Duration { return max(s.latency, s.age(now)) }
 
-// usual is the delay of a good signer: the second lowest, so that one outlier can't set it.
+// usual is the delay of a good signer: the lowest that liars can't set by themselves.
 func (r *router) usual(now time.Time) time.Duration {
 	var buf [32]time.Duration
 	delays := buf[:0]
@@ -112,7 +116,7 @@ func (r *router) usual(now time.Time) time.Duration {
 		return firstGuess
 	}
 	slices.Sort(delays)
-	return delays[min(1, len(delays)-1)]
+	return delays[min(r.vouchers, len(delays))-1]
 }
 
 // pick returns a signer outside skip, if any can be asked now. Those about as quick as usual take
@@ -179,14 +183,17 @@ func (r *router) failed(signer int, err error) {
 }
 
 func (r *router) note(s *standing, k kind, now time.Time, err error) {
-	r.problem = err
+	r.problem = fmt.Errorf("signer %s: %w", s.name, err)
+	if errors.Is(err, errMisfit) {
+		s.shunUntil = now.Add(shunFor)
+	}
 	e, _ := errors.AsType[*Error](err)
 	if e == nil || objection(e) != nil {
 		return // the signer is up, and whether it is right is for others to say
 	}
 	rest := defaultRest
 	if e.RetryAfter > 0 {
-		rest = min(e.RetryAfter, maxRest)
+		rest = min(max(e.RetryAfter, minRest), maxRest)
 	}
 	s.room[k].restUntil = now.Add(rest)
 	if e.Code == CodeOverloaded {
@@ -266,6 +273,14 @@ func (r *router) shun(signer int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.signers[signer].shunUntil = time.Now().Add(shunFor)
+}
+
+func (r *router) shunAll(set signerSet) {
+	for signer := 0; set>>signer != 0; signer++ {
+		if set.has(signer) {
+			r.shun(signer)
+		}
+	}
 }
 
 // lastProblem returns the latest failure of any signer, or nil.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"strings"
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/request"
@@ -20,10 +19,7 @@ func (c *Client) canonical(w Withdrawal) (Withdrawal, error) {
 	if item.Invalid != nil {
 		return w, item.Invalid
 	}
-	// Only an upper-case bech32 address has another spelling.
-	if !strings.ContainsAny(w.Address, "abcdefghijklmnopqrstuvwxyz") {
-		w.Address = bitcoin.FormatAddress(c.charter.Network, item.Script)
-	}
+	w.Address = spell(c.charter.Network, w.Address, item.Script)
 	return w, nil
 }
 
@@ -32,7 +28,8 @@ func (c *Client) canonical(w Withdrawal) (Withdrawal, error) {
 //
 // It calls progress at the acknowledgement, and a last time with Status Confirmed or an error. If
 // the end is known first, there is only that call. With a conflict, the result describes the
-// earlier request, which stands.
+// earlier request, which stands. While payouts are paused it keeps trying, and if ctx ends first, the
+// error has CodePaused; likewise CodeUndecided.
 //
 // Progress calls come one at a time from a goroutine of the client, and should be quick. A
 // withdrawal that is invalid, or finds the client full (CodeOverloaded) or closed, gets its one
@@ -99,17 +96,17 @@ func (c *Client) sendAndWait(ctx context.Context, w Withdrawal, until Status) (R
 	return n.result, n.err
 }
 
-// sendAndPoll waits for a status that the event stream doesn't carry.
+// sendAndPoll waits for a status that the stream of confirmations doesn't carry.
 func (c *Client) sendAndPoll(ctx context.Context, w Withdrawal, until Status) (Result, error) {
 	r, err := c.sendAndWait(ctx, w, Received)
 	acknowledged := err == nil
 	for err == nil && r.Status < until {
-		var now []Result
-		if now, err = c.lookUp(ctx, []string{w.ID}, until, 0); err != nil {
+		var now []word
+		if now, err = c.lookUp(ctx, []string{w.ID}, until); err != nil {
 			break
 		}
-		if (Withdrawal{r.ID, r.Address, r.Amount}).accepted(&now[0]) {
-			r = now[0]
+		if now[0].accepts(Withdrawal{r.ID, r.Address, r.Amount}) {
+			r = now[0].result()
 		} else {
 			c.resent.Add(1)
 			r, err = c.sendAndWait(ctx, w, Received)
@@ -125,9 +122,4 @@ func (c *Client) sendAndPoll(ctx context.Context, w Withdrawal, until Status) (R
 // do once its key is removed. The request stands, so this must not look like a refusal.
 func cannotFollow(cause error) error {
 	return request.Errorf(CodeUnavailable, "", "the withdrawal was acknowledged, but can't be followed: %v", cause)
-}
-
-// accepted reports whether r says yes to exactly this withdrawal.
-func (w Withdrawal) accepted(r *Result) bool {
-	return r.Error == nil && r.Status >= Received && r.Status <= Confirmed && w == Withdrawal{r.ID, r.Address, r.Amount}
 }

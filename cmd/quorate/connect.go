@@ -44,6 +44,15 @@ func (f *treasuryFlags) directoryFile() (string, error) {
 	return path, nil
 }
 
+// load returns the treasury's charter and its signers' addresses.
+func (f *treasuryFlags) load() (client.Config, error) {
+	path, err := f.directoryFile()
+	if err != nil {
+		return client.Config{}, err
+	}
+	return client.Load(path, f.treasury)
+}
+
 // openLedger returns a client of the treasury's ledger node, and the treasury's charter.
 func (f *treasuryFlags) openLedger() (*remote.Client, *charter.Charter, error) {
 	path, err := f.directoryFile()
@@ -64,9 +73,10 @@ func (f *treasuryFlags) openLedger() (*remote.Client, *charter.Charter, error) {
 // clientFlags are the flags of every command that talks to a running group.
 type clientFlags struct {
 	treasuryFlags
-	key     string
-	lock    keys.Lock
-	timeout time.Duration
+	key      string
+	lock     keys.Lock
+	timeout  time.Duration
+	receipts bool
 }
 
 // session is a connection to one treasury, under one key.
@@ -89,6 +99,8 @@ func withSession(cmd *cobra.Command, keyFiles []string, work func(ctx context.Co
 		if f.timeout <= 0 {
 			return usageError("--timeout must be positive")
 		}
+		f.receipts, _ = flags.GetBool(receiptFlag) // most commands don't offer it
+		f.json = f.json || f.receipts
 		s, err := f.connect(keyFiles)
 		if err != nil {
 			return err
@@ -111,14 +123,11 @@ func passphraseFlag(cmd *cobra.Command, lock *keys.Lock) {
 }
 
 func (f *clientFlags) connect(keyFiles []string) (session, error) {
-	path, err := f.directoryFile()
+	config, err := f.load()
 	if err != nil {
 		return session{}, err
 	}
-	config, err := client.Load(path, f.treasury)
-	if err != nil {
-		return session{}, err
-	}
+	config.KeepReceipts = f.receipts
 	if f.key == "" {
 		found := slices.IndexFunc(keyFiles, func(name string) bool { return exists(filepath.Join(f.dir, name)) })
 		if found < 0 {

@@ -24,7 +24,8 @@ func statusCommand() *cobra.Command {
 		Long:  "Show how far a request has come, and why it waits. The exit code is 1 if an id is unknown or was refused.",
 	}
 	flagged := cmd.Flags().StringArray("id", nil, "the request's `id`; may be repeated")
-	via := cmd.Flags().String("via", "", "ask only this `member`'s signer")
+	via := cmd.Flags().String("via", "", "ask only this `member`'s signer, and take its word")
+	offerReceipts(cmd)
 	return withSession(cmd, asRequester, func(ctx context.Context, s session, args []string) error {
 		ids := append(*flagged, args...)
 		if len(ids) == 0 {

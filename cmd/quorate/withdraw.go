@@ -43,6 +43,8 @@ A file has the columns id, address and amount. All of it is checked before anyth
 	flags.StringVar(&f.file, "file", "", "pay every row of this `CSV` file")
 	flags.StringVar(&f.results, "results", "", "write each row's outcome to this `file` (default: NAME.results.csv beside --file)")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and say what would be paid, but send nothing")
+	offerReceipts(cmd)
+	cmd.MarkFlagsMutuallyExclusive("file", receiptFlag)
 	cmd.MarkFlagsOneRequired("id", "file")
 	cmd.MarkFlagsRequiredTogether("id", "to", "amount")
 	cmd.MarkFlagsMutuallyExclusive("file", "via")

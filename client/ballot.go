@@ -1,0 +1,160 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"quorate/internal/request"
+)
+
+// ballot keeps each signer's latest word on one request, until there is one to believe.
+type ballot []vote
+
+type vote struct {
+	signer int
+	word
+}
+
+func (b *ballot) add(signer int, w *word) {
+	*b = append(slices.DeleteFunc(*b, func(v vote) bool { return v.signer == signer }), vote{signer, *w})
+}
+
+func (b ballot) count(holds func(*word) bool) (n int) {
+	for i := range b {
+		if holds(&b[i].word) {
+			n++
+		}
+	}
+	return n
+}
+
+func (b ballot) support(w *word) int {
+	return b.count(func(other *word) bool { return other.supports(w) })
+}
+
+// need returns how many more signers must speak, at the least, if nothing is believed yet.
+func (b ballot) need(vouchers int) int {
+	most := 0
+	for i := range b {
+		most = max(most, b.support(&b[i].word))
+	}
+	return max(1, vouchers-most)
+}
+
+// believed returns a word that an honest signer could have given.
+//
+// That takes a receipt, or else vouchers who say that the request has come at least so far. Unless the
+// status is final, as many must say that it has come no further, or liars could show an old one. Honest
+// signers may differ while a request moves, but the middle one of 2*vouchers-1 always passes.
+func (b ballot) believed(vouchers int) (best word, ok bool) {
+	for i := range b {
+		w := &b[i].word
+		if w.proved {
+			return *w, true
+		}
+		latest := w.status.Final() || b.count(func(other *word) bool { return other.status <= w.status }) >= vouchers
+		if latest && b.support(w) >= vouchers && (!ok || w.status > best.status) {
+			best, ok = *w, true
+		}
+	}
+	if ok {
+		b.vouchForWording(&best, vouchers)
+	}
+	return best, ok
+}
+
+// vouchForWording leaves in w only such text for people as enough signers gave.
+func (b ballot) vouchForWording(w *word, vouchers int) {
+	var noes objections
+	w.waiting = ""
+	for i := range b {
+		v := &b[i]
+		same := func(other *word) bool { return other.status == w.status && other.waiting == v.waiting }
+		if v.waiting != "" && b.count(same) >= vouchers {
+			w.waiting = v.waiting
+		}
+		if w.objection != nil && v.reason() == w.reason() {
+			w.objection = cmp.Or(noes.add(v.signer, v.objection, vouchers), w.objection)
+		}
+	}
+}
+
+// dissenters returns the signers that contradict the truth.
+func (b ballot) dissenters(truth *word) (set signerSet) {
+	for i := range b {
+		if b[i].contradicts(truth) {
+			set = set.with(b[i].signer)
+		}
+	}
+	return set
+}
+
+// tally keeps each signer's latest word on one matter.
+type tally[V comparable] map[int]V
+
+// add returns how many signers now say v.
+func (t *tally[V]) add(signer int, v V) int {
+	if *t == nil {
+		*t = make(tally[V])
+	}
+	(*t)[signer] = v
+	return t.count(v)
+}
+
+func (t tally[V]) count(v V) (n int) {
+	for _, said := range t {
+		if said == v {
+			n++
+		}
+	}
+	return n
+}
+
+// most returns the largest camp's word and its size.
+func (t tally[V]) most() (v V, n int) {
+	for _, said := range t {
+		if t.count(said) > n {
+			v, n = said, t.count(said)
+		}
+	}
+	return v, n
+}
+
+// objections keeps each signer's latest reason for turning one thing down.
+type objections struct {
+	codes tally[Code]
+	texts tally[Error]
+}
+
+// add returns the error once enough signers have given its code, and otherwise nil.
+func (o *objections) add(signer int, e *Error, vouchers int) *Error {
+	o.texts.add(signer, Error{Code: e.Code, Field: e.Field, Message: e.Message})
+	if o.codes.add(signer, e.Code) < vouchers {
+		return nil
+	}
+	text, n := o.texts.most()
+	if n < vouchers || text.Code != e.Code {
+		return request.Errorf(e.Code, "", "signers agree on the code, and explain it differently")
+	}
+	return &text
+}
+
+// objection returns err if every honest signer would give it too: it is final, or the key is not
+// listed. Otherwise it returns nil.
+func objection(err error) *Error {
+	e, ok := errors.AsType[*Error](err)
+	if ok && (e.Final() || e.Code == CodeKeyNotListed) {
+		return e
+	}
+	return nil
+}
+
+// finalError returns err if it is a definite no, and otherwise nil.
+func finalError(err error) *Error {
+	e, ok := errors.AsType[*Error](err)
+	if ok && e.Final() {
+		return e
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/api/wire"
+	"quorate/internal/sleep"
+)
+
+const (
+	guardEvery = 250 * time.Millisecond
+	missLimit  = 2 * time.Second
+	maxEntry   = 2 << 20 // bytes in a line
+)
+
+var (
+	errLagging  = errors.New("its stream of confirmations lags")
+	errWithheld = errors.New("its stream left out a confirmation")
+	errBelated  = errors.New("its stream brought a confirmation after the position that covers it")
+)
+
+// feed follows confirmations at one signer at a time. Each comes with a receipt, so a liar can only
+// keep some back, and confirm.go says how those are found.
+type feed struct {
+	c    *Client
+	name string
+	// resume is where the next signer takes over: the anchor, or a position under a receipt. So it is
+	// never one that the ledger has yet to reach.
+	resume  uint64
+	claimed atomic.Uint64 // how far the present signer says that it has come
+}
+
+// followConfirmations keeps a feed going, and anchors it afresh when its position is no good.
+func (c *Client) followConfirmations() {
+	for ok := true; ok; ok = sleep.For(c.ctx, defaultRest) {
+		c.learnName()
+		position, err := c.position(c.ctx)
+		if err != nil {
+			sleep.For(c.ctx, askAgain) // the key is refused, which the batches report
+			continue
+		}
+		f := &feed{c: c, name: c.name(c.ctx), resume: position}
+		if f.name != "" {
+			c.book.anchor()
+			f.follow()
+		}
+	}
+}
+
+// follow returns when the feed needs a new anchor.
+func (f *feed) follow() {
+	c := f.c
+	var tried signerSet // and given up on, since the feed last ran well
+	var noes objections
+	for c.ctx.Err() == nil {
+		signer, ok := c.router.pick(reading, tried)
+		if !ok {
+			tried = 0
+			sleep.For(c.ctx, pollEvery)
+			continue
+		}
+		began := time.Now()
+		err := f.connect(signer)
+		if time.Since(began) > time.Second {
+			tried, noes = 0, objections{}
+		}
+		tried = tried.with(signer)
+		no := objection(err)
+		if err == errWithheld || no != nil && noes.add(signer, no, c.charter.Vouchers()) != nil {
+			return
+		}
+	}
+}
+
+func (f *feed) connect(signer int) error {
+	ctx, cancel := context.WithCancelCause(f.c.ctx)
+	defer cancel(nil)
+	f.claimed.Store(f.resume)
+	go func() { cancel(f.guard(ctx, signer)) }()
+	m := message{path: "confirmations", query: url.Values{"after": {strconv.FormatUint(f.resume, 10)}}}
+	return listen(ctx, f.c, signer, m, maxEntry, func(line *wire.Confirmations, p *pulse) error {
+		if line.Error != nil {
+			return tame(line.Error)
+		}
+		p.stop()
+		if err := f.take(line); err != nil {
+			f.c.router.shun(signer)
+			return broken(err)
+		}
+		p.beat(len(line.Results.Results) > 0)
+		return nil
+	})
+}
+
+func (f *feed) take(line *wire.Confirmations) error {
+	if len(line.Results.Results) > 0 {
+		t, err := f.c.examine(&line.Results, f.name)
+		switch {
+		case err != nil:
+			return err
+		case slices.Contains(t.covered, false), slices.ContainsFunc(t.words, func(w word) bool { return w.status != Confirmed }):
+			return errUnproved
+		case t.lowest <= f.claimed.Load():
+			return errBelated // or it could hold them back for as long as it liked, and not seem to lag
+		}
+		f.c.book.confirm(t.words)
+		f.resume = max(f.resume, min(line.Position, t.lowest))
+	}
+	f.claimed.Store(max(f.claimed.Load(), line.Position))
+	return nil
+}
+
+// guard gives up on a signer whose stream is alive but behind. One other signer's word raises the
+// question, and enough to include an honest one settle it.
+func (f *feed) guard(ctx context.Context, signer int) error {
+	c := f.c
+	var witnessed uint64
+	vouched, began := false, time.Now()
+	for sleep.For(ctx, guardEvery) {
+		waiting, missed := c.book.watch()
+		behind := f.claimed.Load() < witnessed
+		switch {
+		case missed.id != "" && min(time.Since(missed.at), time.Since(began)) > missLimit:
+			if began.Before(missed.at) {
+				c.router.shun(signer)
+			}
+			return errWithheld
+		case behind && vouched, c.router.slow(signer):
+			return errLagging
+		case behind:
+			witnessed, _ = c.position(ctx)
+			vouched = true
+		case waiting:
+			witnessed, vouched = c.rumouredPosition(ctx, signer), false
+		}
+	}
+	return nil
+}
+
+// rumouredPosition returns the ledger position as any one other signer gives it.
+func (c *Client) rumouredPosition(ctx context.Context, except int) (position uint64) {
+	need := 1
+	q := asking[Balance](message{path: "balance"})
+	q.avoid, q.need = signerSet(0).with(except), func() int { return need }
+	q.heard = func(_ int, b Balance) { position, need = b.Position, 0 }
+	_ = consult(ctx, c, q)
+	return position
+}

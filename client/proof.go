@@ -1,0 +1,157 @@
+package client
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strings"
+
+	"quorate/internal/api/wire"
+	"quorate/internal/bitcoin"
+	"quorate/internal/receipt"
+)
+
+var errUnproved = errors.New("it gave no receipt where it must have one")
+
+// CheckReceipt returns nil if r.Receipt proves r's requester, id, number, address, amount and status,
+// with its txid or its reason for refusal. It needs no network. See [Config.KeepReceipts].
+func CheckReceipt(group *Charter, r Result) error {
+	if r.Receipt == "" {
+		return errors.New("the result has no receipt")
+	}
+	data, err := base64.StdEncoding.DecodeString(r.Receipt)
+	if err != nil {
+		return fmt.Errorf("the receipt is not base64: %w", err)
+	}
+	words := []word{wordOf(&r)}
+	if words[0].txid != r.TxID || r.Status != Refused && r.Error != nil && r.Error.Code != CodeConflict {
+		return fmt.Errorf("a request that is %v has no such txid or error", r.Status)
+	}
+	_, _, err = checker{group.NewVerifier(), group.Network}.check(wire.Receipt{Receipt: data, Results: []int{0}}, words)
+	return err
+}
+
+// checker checks one group's receipts against the words that they come with.
+type checker struct {
+	verifier *receipt.Verifier
+	network  bitcoin.Network
+}
+
+func (k checker) check(sent wire.Receipt, words []word) (*receipt.Receipt, []receipt.Fact, error) {
+	r, err := receipt.Decode(sent.Receipt)
+	if err != nil {
+		return nil, nil, err
+	}
+	facts := make([]receipt.Fact, len(sent.Results))
+	for i, index := range sent.Results {
+		if index < 0 || index >= len(words) {
+			return nil, nil, errMisfit
+		}
+		facts[i], err = k.fact(&words[index], r.Chain)
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	return r, facts, k.verifier.Check(r, facts)
+}
+
+// fact returns what a receipt of the chain must hold to bear out w. No two words give the same fact:
+// one that is spelt another way than an honest signer's is refused.
+func (k checker) fact(w *word, chain receipt.Chain) (f receipt.Fact, err error) {
+	f = receipt.Fact{Number: w.number, Amount: w.amount, Requester: w.requester, ID: w.id, Refusal: string(w.refusal)}
+	switch {
+	case chain == receipt.Confirmations && w.status == Confirmed:
+		f.TxID, err = bitcoin.ParseTxID(w.txid)
+	case chain == receipt.Outcomes && (w.status == Received || w.status == Refused && w.refusal != ""):
+	default:
+		err = fmt.Errorf("this kind of receipt can't show that a request is %v", w.status)
+	}
+	if err == nil {
+		f.Script, err = bitcoin.ParseAddress(k.network, w.address)
+	}
+	if err == nil && (w.txid != strings.ToLower(w.txid) || w.address != spell(k.network, w.address, f.Script)) {
+		err = errors.New("the txid or the address is in upper case")
+	}
+	return f, err
+}
+
+// spell returns an address as signers write it. Only upper-case bech32 has another spelling.
+func spell(n bitcoin.Network, address string, script []byte) string {
+	if strings.ContainsFunc(address, func(r rune) bool { return 'a' <= r && r <= 'z' }) {
+		return address
+	}
+	return bitcoin.FormatAddress(n, script)
+}
+
+// testimony is one signer's results, with their receipts checked.
+type testimony struct {
+	words   []word
+	covered []bool // by a sound receipt, under whatever name
+	lowest  uint64 // the least height of any receipt
+}
+
+// examine checks an answer's receipts. After an error the words still stand as one signer's.
+//
+// A receipt proves a word only under the client's name. Another requester may have used the same id.
+func (c *Client) examine(a *wire.Results, name string) (testimony, error) {
+	t := testimony{words: make([]word, len(a.Results)), covered: make([]bool, len(a.Results))}
+	for i := range a.Results {
+		t.words[i] = wordOf(&a.Results[i])
+	}
+	left := len(t.words)
+	for i, sent := range a.Receipts {
+		left -= len(sent.Results)
+		if left < 0 {
+			return t, errMisfit
+		}
+		r, facts, err := c.checker.check(sent, t.words)
+		if err != nil {
+			return t, err
+		}
+		if i == 0 || r.Height < t.lowest {
+			t.lowest = r.Height
+		}
+		var singles []*receipt.Receipt
+		if c.keepReceipts {
+			singles = r.Split(facts)
+		}
+		t.cover(sent.Results, singles, name)
+	}
+	if left > 0 && len(a.Receipts) > 0 {
+		t.coverRepeats()
+	}
+	return t, nil
+}
+
+func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, name string) {
+	for i, index := range indexes {
+		w := &t.words[index]
+		t.covered[index] = true
+		if w.requester != name {
+			continue
+		}
+		w.proved, w.waiting = true, ""
+		if singles != nil {
+			w.receipt = base64.StdEncoding.EncodeToString(singles[i].Append(nil))
+		}
+	}
+}
+
+// coverRepeats extends each proof to the other results under its id, which no receipt lists.
+func (t *testimony) coverRepeats() {
+	proved := make(map[string]*word)
+	for i := range t.words {
+		if t.words[i].proved {
+			proved[t.words[i].id] = &t.words[i]
+		}
+	}
+	for i := range t.words {
+		w := &t.words[i]
+		first := proved[w.id]
+		if !w.proved && first != nil {
+			retry := w.retry
+			*w = *first
+			w.retry, t.covered[i] = retry, true
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"quorate/internal/api/wire"
+)
+
+const (
+	maxEventLine = 4 << 10
+	// readAhead is how many lines a source may be ahead of the cursor. A liar that keeps the others
+	// waiting is noticed unless it lets about this many through in each quietLimit.
+	readAhead = 8192
+)
+
+// happening is an event in a form that compares.
+type happening struct {
+	request   word
+	deposit   Deposit
+	isDeposit bool
+}
+
+func (h *happening) event() Event {
+	if h.isDeposit {
+		return Event{Deposit: new(h.deposit)}
+	}
+	return Event{Request: new(h.request.result())}
+}
+
+// item is one line of a stream: an event and its number, or a cursor.
+type item struct {
+	at      uint64
+	what    *happening // nil for a cursor
+	arrived time.Time
+}
+
+// pending reports whether the item is an event after the cursor.
+func (it item) pending(cursor uint64) bool { return it.what != nil && it.at > cursor }
+
+func (it item) same(event item) bool {
+	return it.at == event.at && it.what != nil && *it.what == *event.what
+}
+
+// itemOf reads a line that follows the number after.
+func itemOf(line *wire.NumberedEvent, after uint64) (item, error) {
+	it := item{at: line.Sequence, arrived: time.Now()}
+	switch {
+	case line.Error != nil:
+		return it, tame(line.Error)
+	case line.Cursor != nil:
+		it.at = max(*line.Cursor, after)
+	case it.at <= after:
+		return it, errMisfit
+	case line.Deposit != nil:
+		it.what = &happening{deposit: *line.Deposit, isDeposit: true}
+	case line.Request != nil:
+		it.what = &happening{request: wordOf(line.Request)}
+	default:
+		return it, errMisfit
+	}
+	return it, nil
+}
+
+// source is one signer's stream of events.
+type source struct {
+	signer int
+	cancel context.CancelFunc
+	items  chan item
+	err    error // why it ended; set before items closes
+
+	last  item // the latest that was taken from items
+	claim item // an earlier one, kept until the cursor has reached it
+	spoke bool // since the caller was last told the cursor
+}
+
+func (m *matcher) open(signer int) *source {
+	ctx, cancel := context.WithCancel(m.ctx)
+	s := &source{signer: signer, cancel: cancel, items: make(chan item, readAhead)}
+	after := m.cursor
+	question := message{path: "events", query: m.filter.values(after)}
+	go func() {
+		defer wake(m.news)
+		defer close(s.items)
+		busy := false
+		s.err = listen(ctx, m.c, signer, question, maxEventLine, func(line *wire.NumberedEvent, p *pulse) error {
+			it, err := itemOf(line, after)
+			if err != nil {
+				return err
+			}
+			s.put(ctx, it, p)
+			wake(m.news)
+			if it.what == nil {
+				p.beat(busy)
+			}
+			after, busy = it.at, it.what != nil
+			return nil
+		})
+	}()
+	return s
+}
+
+func (s *source) put(ctx context.Context, it item, p *pulse) {
+	if len(s.items) == cap(s.items) {
+		p.stop() // the wait is not this signer's fault
+		defer p.beat(false)
+	}
+	select {
+	case s.items <- it:
+	case <-ctx.Done():
+	}
+}
+
+// advance takes items until it has an event after the cursor. It reports false if the stream has ended.
+func (s *source) advance(cursor uint64) bool {
+	for left := readAhead; left > 0 && !s.last.pending(cursor); left-- {
+		select {
+		case it, open := <-s.items:
+			if !open {
+				return false
+			}
+			s.last, s.spoke = it, true
+		default:
+			left = 0
+		}
+	}
+	if s.claim.at <= cursor {
+		s.claim = s.last
+	}
+	return true
+}
+
+// clear returns the number up to which the source has no event after the cursor.
+func (s *source) clear(cursor uint64) uint64 {
+	if s.last.pending(cursor) {
+		return s.last.at - 1
+	}
+	return s.last.at
+}
+
+func (f Filter) values(after uint64) url.Values {
+	v := url.Values{"after": {strconv.FormatUint(after, 10)}, "deposits": {strconv.FormatBool(f.Deposits)}, "numbered": {"true"}}
+	if f.Requester != "" {
+		v.Set("requester", f.Requester)
+	}
+	var names []string
+	for _, status := range f.Statuses {
+		names = append(names, status.String())
+	}
+	if f.Statuses != nil {
+		v.Set("status", cmp.Or(strings.Join(names, ","), "none"))
+	}
+	return v
+}

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"context"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"quorate/internal/api/wire"
+	"quorate/internal/request"
+)
+
+const pollHold = 500 * time.Millisecond // short, because a frozen signer looks the same meanwhile
+
+// Status returns a result for each id, in order. An id that the group doesn't know has the status
+// Unknown, which is not final: a copy of it may still be on its way.
+func (c *Client) Status(ctx context.Context, ids ...string) ([]Result, error) {
+	return inParts(ids, func(part []string) ([]word, error) { return c.lookUp(ctx, part, Unknown) })
+}
+
+// StatusVia is Status with one try at one signer, whose answer it believes.
+func (c *Client) StatusVia(ctx context.Context, signer int, ids ...string) ([]Result, error) {
+	return inParts(ids, func(part []string) ([]word, error) { return readVia(ctx, c, signer, c.tryLookUp(part, Unknown)) })
+}
+
+func inParts(ids []string, lookUp func([]string) ([]word, error)) ([]Result, error) {
+	for _, id := range ids {
+		if bad := request.CheckID(id); bad != nil {
+			return nil, bad
+		}
+	}
+	results := make([]Result, 0, len(ids))
+	for part := range slices.Chunk(ids, maxBatch) {
+		words, err := lookUp(part)
+		if err != nil {
+			return nil, err
+		}
+		for i := range words {
+			results = append(results, words[i].result())
+		}
+	}
+	return results, nil
+}
+
+// lookUp returns a believed word for each id. Unless wait is Unknown, signers hold the call briefly
+// for that status.
+func (c *Client) lookUp(ctx context.Context, ids []string, wait Status) ([]word, error) {
+	vouchers := c.charter.Vouchers()
+	believed, ballots, need := make([]word, len(ids)), make([]ballot, len(ids)), vouchers
+	t := c.tryLookUp(ids, wait)
+	q := question[[]word]{weight: 1 + len(ids)/8, try: func() try[[]word] { return t }, need: func() int { return need }}
+	q.heard = func(signer int, words []word) {
+		var dissenters signerSet
+		need = 0
+		for i := range words {
+			if believed[i].id != "" {
+				continue
+			}
+			ballots[i].add(signer, &words[i])
+			w, ok := ballots[i].believed(vouchers)
+			if ok {
+				believed[i], dissenters = w, dissenters|ballots[i].dissenters(&w)
+			} else {
+				need = max(need, ballots[i].need(vouchers))
+			}
+		}
+		c.router.shunAll(dissenters)
+	}
+	if wait != Unknown {
+		q.hold = pollHold
+	}
+	return believed, consult(ctx, c, q)
+}
+
+// tryLookUp asks for receipts only if they are to be kept. Each result may need one of its own, and
+// checking those costs more than asking several signers does.
+func (c *Client) tryLookUp(ids []string, wait Status) try[[]word] {
+	body := []byte(`{"ids":[`)
+	for _, id := range ids {
+		body = append(request.AppendID(body, id), ',')
+	}
+	m := message{path: "status", query: url.Values{}, body: append(body[:len(body)-1], "]}"...)}
+	if wait != Unknown {
+		m.query = url.Values{"wait": {wait.String()}, "timeout_ms": {strconv.FormatInt(pollHold.Milliseconds(), 10)}}
+	}
+	if c.keepReceipts {
+		m.query.Set("receipts", "true")
+		c.learnName()
+	}
+	return func(ctx context.Context, e *endpoint) ([]word, error) {
+		got, err := fetch[wire.Results](ctx, e, m)
+		if err != nil {
+			return nil, err
+		}
+		fits := func(r Result, id string) bool { return r.ID == id && (r.Status == Refused) == (r.Error != nil) }
+		if !slices.EqualFunc(got.Results, ids, fits) {
+			return nil, errMisfit
+		}
+		return c.statuses(ctx, e, &got), nil
+	}
+}
+
+func (c *Client) statuses(ctx context.Context, from *endpoint, got *wire.Results) []word {
+	name := ""
+	if c.keepReceipts {
+		name = c.name(ctx)
+	} else {
+		got.Receipts = nil
+	}
+	t, err := c.examine(got, name)
+	if err != nil {
+		c.router.shun(from.signer)
+	}
+	for i := range t.words {
+		// A receipt shows that a status was reached, and not that it is the latest.
+		w := &t.words[i]
+		w.proved, w.retry = w.proved && w.status.Final(), false
+	}
+	return t.words
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/spf13/cobra"
+
+	"quorate/client"
+	"quorate/internal/api/wire"
+	"quorate/internal/request"
+)
+
+const receiptFlag = "receipt"
+
+// offerReceipts gives a command that prints results the flag that keeps their receipts.
+func offerReceipts(cmd *cobra.Command) {
+	cmd.Flags().Bool(receiptFlag, false, "print JSON with the signers' receipt, for 'quorate receipt'; they have it for half a minute")
+}
+
+func init() {
+	var f clientFlags
+	cmd := &cobra.Command{
+		Use:   "receipt FILE",
+		Short: "Check saved receipts, with no key and no network",
+		Long: `Check saved receipts against the charter, with no key and no network, and show what they prove.
+The file has results as 'withdraw --receipt' or 'status --receipt' print them. The exit code is 1
+unless all are proved.`,
+		Example: `  quorate withdraw --dir DIR --id order-17 --to bcrt1q... --amount 50000 --wait --receipt >order-17.json
+  quorate receipt --dir DIR order-17.json`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			config, err := f.load()
+			if err != nil {
+				return err
+			}
+			return checkReceipts(session{clientFlags: &f, config: config}, args[0])
+		},
+	}
+	f.bind(cmd)
+	root.AddCommand(cmd)
+}
+
+func checkReceipts(s session, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	in := jsontext.NewDecoder(file)
+	for n := 1; ; n++ {
+		var r client.Result
+		err := json.UnmarshalDecode(in, &r)
+		if errors.Is(err, io.EOF) && n > 1 {
+			return nil
+		}
+		if err == nil {
+			err = client.CheckReceipt(s.config.Charter, r)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: result %d is not proved: %w", path, n, err)
+		}
+		if err := printProved(s, r); err != nil {
+			return err
+		}
+	}
+}
+
+// printProved shows none of the file's own words, which the receipt doesn't cover.
+func printProved(s session, r client.Result) error {
+	refusal := r.Refusal
+	if refusal == "" && r.Error != nil {
+		refusal = r.Error.Code
+	}
+	r.Waiting, r.Retry, r.Error, r.Refusal, r.Receipt = "", false, nil, "", ""
+	if r.Status == client.Refused {
+		r.Error = wire.NewError(request.Refusal(refusal))
+	}
+	if !s.json {
+		fmt.Printf("Proved for %s: ", r.Requester)
+	}
+	return printResult(s, r)
+}
