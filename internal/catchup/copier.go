@@ -9,7 +9,7 @@ import (
 	"quorate/internal/store"
 )
 
-// slowChunk is the cost of a chunk from which a Copier looks for a better peer.
+// slowChunk is the time for a chunk from which a Copier looks for a better peer.
 const slowChunk = 500 * time.Millisecond
 
 // errUseless is a reply that the copy can't go on from. It is the peer's fault, and not the disk's.
@@ -25,6 +25,8 @@ type Copier struct {
 
 	busy     bool
 	peer     int
+	beganAt  time.Time     // with that peer
+	stint    time.Duration // how long a slow one is kept; it doubles, since all may be slow
 	proof    *StateProof
 	copy     *checkpoint.Copy
 	missing  []checkpoint.Segment
@@ -34,7 +36,7 @@ type Copier struct {
 
 // NewCopier returns a Copier whose query ids count up from seed.
 func NewCopier(cfg Config, disk store.KV, seed uint64) *Copier {
-	return &Copier{Config: cfg, sources: newSources(len(cfg.Group.Keys), seed), disk: disk}
+	return &Copier{Config: cfg, sources: newSources(len(cfg.Group.Keys), seed), disk: disk, stint: slowChunk}
 }
 
 // Progress returns the epoch of the state being copied, and the bytes received for it so far.
@@ -60,8 +62,11 @@ func (c *Copier) Advance(now time.Time, next uint64, wanted bool) (whole bool, a
 		whole, err = c.step(now, next)
 	}
 	if peer, ok := c.best(now, next); ok && wanted && !c.busy {
-		c.busy, c.peer = true, peer
+		c.busy, c.peer, c.beganAt = true, peer, now
 		c.ask(now, peer, Query{Subject: Offer})
+	}
+	if !wanted && !c.busy {
+		c.stint = slowChunk
 	}
 	return whole, c.takeAsks(), err
 }
@@ -78,24 +83,45 @@ func (c *Copier) step(now time.Time, next uint64) (whole bool, err error) {
 	if !closed {
 		return false, nil
 	}
-	err = c.take(p, q.Subject, body, next)
-	switch other, ok := c.best(now, next); {
+	slow := q.Subject != Offer && (p.took > slowChunk || len(body) < c.due())
+	if len(body) >= c.ChunkSize { // a smaller reply says little about the link
+		p.served()
+	}
+	err = c.take(q.Subject, body, next)
+	switch {
 	case errors.Is(err, errUseless) || errors.Is(err, checkpoint.ErrMismatch):
-		p.failed(now)
+		p.failed(now, failureRest)
 		c.stop()
 	case err != nil:
 		return false, err
 	case c.copy != nil && len(c.missing) == 0:
 		return true, nil
-	case ok && q.Subject != Offer && p.cost > slowChunk && c.peers[other].cost < p.cost/4:
+	case slow && now.Sub(c.beganAt) >= c.stint && c.othersOffer(next):
+		p.failed(now, failureRest)
 		c.stop()
+		c.stint *= 2
 	default:
 		c.ask(now, c.peer, c.nextQuery())
 	}
 	return false, nil
 }
 
-func (c *Copier) take(p *source, subject Subject, body []byte, next uint64) error {
+func (c *Copier) othersOffer(next uint64) bool {
+	for peer := range c.peers {
+		if peer != c.peer && c.peers[peer].offers > next {
+			return true
+		}
+	}
+	return false
+}
+
+// due returns the length of a whole reply to the open query for a manifest or for segments.
+func (c *Copier) due() int {
+	_, size := c.wanted()
+	return int(min(size-uint64(len(c.buffer)), uint64(c.ChunkSize)))
+}
+
+func (c *Copier) take(subject Subject, body []byte, next uint64) error {
 	if len(body) == 0 {
 		return errUseless
 	}
@@ -103,7 +129,6 @@ func (c *Copier) take(p *source, subject Subject, body []byte, next uint64) erro
 		return c.takeOffer(body, next)
 	}
 	_, size := c.wanted()
-	p.served(len(body), int(min(size-uint64(len(c.buffer)), uint64(c.ChunkSize))))
 	c.buffer, c.received = append(c.buffer, body...), c.received+uint64(len(body))
 	if uint64(len(c.buffer)) > size {
 		return errUseless
@@ -183,7 +208,7 @@ func (c *Copier) nextQuery() Query {
 // another peer's, or a liar could lead the signer through every old state that it has kept.
 func (c *Copier) Install(now time.Time) error {
 	err := c.copy.Install(c.proof.Append(nil))
-	c.peers[c.peer].failed(now)
+	c.peers[c.peer].failed(now, failureRest)
 	c.stop()
 	return err
 }

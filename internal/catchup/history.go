@@ -15,11 +15,14 @@ import (
 
 // The history log is keyed by epoch. It holds each epoch's record, and a little after each checkpoint's
 // its certificate. Records in format 1 begin with neither prefix. No certificate covers them, so they
-// are passed over.
+// are never served.
 var (
 	epochPrefix       = []byte{0, 1}
 	certificatePrefix = []byte{0, 2}
 )
+
+// minRecord is less than any record takes: its step alone has four hashes.
+const minRecord = 4 * sha256.Size
 
 // Record is what history keeps of an epoch: its blocks' places and payloads, without the references
 // and signatures that were needed only to order them.
@@ -118,21 +121,26 @@ func (c *chunker) take(epoch uint64, data []byte) bool {
 		c.links = c.links[:uint64(len(c.links))+epoch+1-c.next]
 		c.finish(receipt.ReadCertificate(codec.NewReader(certificate)))
 		return false
-	case !IsRecord(data) || epoch < c.next:
+	case certifies || epoch < c.next:
 		return true
-	case epoch > c.next:
+	case epoch > c.next || !IsRecord(data):
 		return false
 	case !full && len(c.chunk)+len(data) <= maxRecords:
 		c.chunk = codec.AppendBytes(c.chunk, data)
 	default:
-		step := readStep(codec.NewReader(data[len(epochPrefix):]))
-		c.links = append(c.links, step.digest(c.group))
+		c.links = append(c.links, digestOf(c.group, data))
 	}
 	c.next++
 	if epoch == c.latest.Epoch {
 		c.finish(c.latest.Certificate)
 	}
 	return !c.done
+}
+
+// digestOf returns the digest of the link that a record claims to be, without reading its blocks.
+func digestOf(group [32]byte, record []byte) receipt.Hash {
+	step := readStep(codec.NewReader(bytes.TrimPrefix(record, epochPrefix)))
+	return step.digest(group)
 }
 
 func (c *chunker) finish(later receipt.Certificate) {
@@ -144,18 +152,32 @@ func (c *chunker) finish(later receipt.Certificate) {
 type History struct {
 	Records []*Record
 	receipt.Certificate
+
+	head receipt.Head // after the records
+	size int          // of the records; anyone can pad a certificate
 }
 
-// checkChunk returns the history in a chunk, if it is certified to follow from head.
-func checkChunk(g *order.Group, v *receipt.Verifier, head receipt.Head, chunk []byte) (h History, ok bool) {
+// checkChunk returns the history from epoch next on in a chunk, if the chunk is certified to follow from
+// head. It decodes no block until then, since that costs many times the bytes that a liar would send.
+func checkChunk(g *order.Group, v *receipt.Verifier, head receipt.Head, next uint64, chunk []byte) (h History, ok bool) {
+	var news [][]byte
 	r := codec.NewReader(chunk)
-	for data := r.Bytes(MaxBody); len(data) > 0; data = r.Bytes(MaxBody) {
+	for data := r.Bytes(MaxBody); len(data) >= minRecord; data = r.Bytes(MaxBody) {
+		head = head.Next(digestOf(g.ID, data))
+		if head.Height >= next {
+			news = append(news, data)
+		}
+	}
+	h.head, h.Certificate = head, receipt.ReadCertificate(r)
+	if r.Close() != nil || v.CheckCertificate(receipt.Outcomes, head, &h.Certificate) != nil {
+		return History{}, false
+	}
+	for _, data := range news {
 		record, err := DecodeRecord(g, data)
 		if err != nil {
-			return h, false
+			return History{}, false
 		}
-		h.Records, head = append(h.Records, record), head.Next(record.digest(g.ID))
+		h.Records, h.size = append(h.Records, record), h.size+len(data)
 	}
-	h.Certificate = receipt.ReadCertificate(r)
-	return h, r.Close() == nil && len(h.Records) > 0 && v.CheckCertificate(receipt.Outcomes, head, &h.Certificate) == nil
+	return h, true
 }

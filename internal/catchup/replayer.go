@@ -13,51 +13,59 @@ const hedgeAfter = 300 * time.Millisecond
 type Replayer struct {
 	Config
 	sources
-	askedAt  time.Time // zero once that query is closed
-	thriving time.Time // when a whole chunk last came
-	denied   bool      // since then, a peer has failed to give what it offered
+	from     []receipt.Head // by peer: what its query follows on from
+	askedAt  time.Time      // zero once that query is closed
+	thriving time.Time      // when a whole chunk last came
+	denied   bool           // since then, a peer has failed to give what it offered
 }
 
 // NewReplayer returns a Replayer whose query ids count up from seed.
 func NewReplayer(cfg Config, seed uint64) *Replayer {
-	return &Replayer{Config: cfg, sources: newSources(len(cfg.Group.Keys), seed)}
+	return &Replayer{Config: cfg, sources: newSources(len(cfg.Group.Keys), seed), from: make([]receipt.Head, len(cfg.Group.Keys))}
 }
 
 // Advance returns any history that has come after head, which is the signer's own, and the queries to
 // send. It asks for more only if wanted. While it does, call it again every few tens of milliseconds.
 func (r *Replayer) Advance(now time.Time, head receipt.Head, wanted bool) (History, []Ask) {
 	var got History
-	next := head.Height + 1
-	for i := range r.peers {
-		p := &r.peers[i]
-		q, body, closed := p.collect(now)
-		if !closed {
-			continue
-		}
-		r.askedAt = time.Time{}
-		if q.Epoch != next || got.Records != nil {
-			continue // the signer has moved on
-		}
-		h, ok := checkChunk(r.Group, r.Verifier, head, body)
-		if !ok {
-			p.failed(now)
-			r.denied = true
-			continue
-		}
-		got = h
-		p.served(len(body), r.ChunkSize)
-		if len(body) >= r.ChunkSize {
-			r.thriving, r.denied = now, false
-		}
+	for peer := 0; peer < len(r.peers) && got.Records == nil; peer++ {
+		got = r.take(now, peer, head.Height+1)
 	}
-	// The next chunk is read and sent while the caller plans this one.
-	next += uint64(len(got.Records))
-	if peer, ok := r.best(now, next); ok && wanted && now.Sub(r.askedAt) >= hedgeAfter {
-		r.ask(now, peer, Query{Subject: Epochs, Epoch: next})
-		r.askedAt = now
+	if got.Records != nil { // the next chunk is read and sent while the caller plans this one
+		head = got.head
+	}
+	if peer, ok := r.best(now, head.Height+1); ok && wanted && now.Sub(r.askedAt) >= hedgeAfter {
+		r.ask(now, peer, Query{Subject: Epochs, Epoch: head.Height + 1})
+		r.askedAt, r.from[peer] = now, head
 	}
 	r.denied = r.denied && wanted
 	return got, r.takeAsks()
+}
+
+// take returns the history from epoch next on in a peer's reply, if one has come. The signer may have
+// moved on since it asked, and liars can see to it that it always has.
+func (r *Replayer) take(now time.Time, peer int, next uint64) History {
+	p := &r.peers[peer]
+	_, body, closed := p.collect(now)
+	if !closed {
+		return History{}
+	}
+	r.askedAt = time.Time{}
+	if r.from[peer].Height >= next { // the caller dropped the chunk before, for a copy of the state
+		return History{}
+	}
+	h, ok := checkChunk(r.Group, r.Verifier, r.from[peer], next, body)
+	switch {
+	case !ok && len(body) > 0:
+		p.failed(now, lieRest)
+	case h.size < r.ChunkSize/2:
+		p.failed(now, failureRest)
+	default:
+		p.served()
+		r.thriving, r.denied = now, false
+	}
+	r.denied = r.denied || !ok
+	return h
 }
 
 // Starved reports whether history is not to be had, or only in a trickle.

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"time"
 
 	"quorate/internal/order"
@@ -10,8 +11,10 @@ import (
 const (
 	firstPatience = time.Second
 	maxPatience   = 16 * time.Second
-	// failureRest is how long a peer is left alone after it has failed.
+	// A peer is left alone for failureRest after it has failed, and for lieRest if that was by a false
+	// chunk, which is dear to check.
 	failureRest = 250 * time.Millisecond
+	lieRest     = 2 * time.Second
 )
 
 // Config is what both sides need to know.
@@ -28,6 +31,9 @@ type Ask struct {
 }
 
 // sources keeps track of the peers as servers. Each has at most one query open.
+//
+// A peer keeps its rank only while it gives whole chunks. All others take turns, however they failed,
+// so no trickle from a liar outranks an honest peer that was once out of reach.
 type sources struct {
 	peers  []source
 	lastID uint64
@@ -36,9 +42,9 @@ type sources struct {
 
 type source struct {
 	offers   uint64        // it says that it can prove every epoch before this one
-	cost     time.Duration // what a whole chunk took lately, or would have; 0 if it is untried
+	cost     time.Duration // what its last whole chunk took; 0 if it is untried
 	patience time.Duration
-	failedAt time.Time
+	restEnds time.Time // zero unless it has failed since that chunk
 
 	query   Query // its ID is 0 if none is open
 	askedAt time.Time
@@ -75,15 +81,19 @@ func (s *sources) Ahead(next uint64) bool {
 	return false
 }
 
-// best returns the cheapest peer that is free and offers an epoch from next on.
+// best returns the first in rank that is free and offers an epoch from next on.
 func (s *sources) best(now time.Time, next uint64) (best int, ok bool) {
 	for i := range s.peers {
 		p := &s.peers[i]
-		if p.offers > next && p.query.ID == 0 && now.Sub(p.failedAt) >= failureRest && (!ok || p.cost < s.peers[best].cost) {
+		if p.offers > next && p.query.ID == 0 && !now.Before(p.restEnds) && (!ok || p.outranks(&s.peers[best])) {
 			best, ok = i, true
 		}
 	}
 	return best, ok
+}
+
+func (p *source) outranks(other *source) bool {
+	return cmp.Or(p.restEnds.Compare(other.restEnds), cmp.Compare(p.cost, other.cost)) < 0
 }
 
 func (s *sources) ask(now time.Time, peer int, q Query) {
@@ -115,11 +125,11 @@ func (p *source) collect(now time.Time) (q Query, body []byte, closed bool) {
 	return q, body, true
 }
 
-// served notes a sound reply of got bytes, where wanted would have been a whole one.
-func (p *source) served(got, wanted int) {
-	p.cost = max(p.took, time.Millisecond) * time.Duration(max(wanted/got, 1))
-	p.cost, p.patience = min(p.cost, maxPatience), min(max(firstPatience, 4*p.took), maxPatience)
+// served notes a whole chunk.
+func (p *source) served() {
+	p.cost, p.restEnds = max(p.took, time.Millisecond), time.Time{}
+	p.patience = min(max(firstPatience, 4*p.took), maxPatience)
 }
 
-// failed ranks p after every peer that serves, and after those that have failed less often.
-func (p *source) failed(now time.Time) { p.cost, p.failedAt = max(p.cost, maxPatience)+p.patience, now }
+// failed sends p to the back of the queue.
+func (p *source) failed(now time.Time, rest time.Duration) { p.restEnds = now.Add(rest) }

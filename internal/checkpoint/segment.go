@@ -41,11 +41,6 @@ func keyOf(id string, slot byte) []byte {
 	return key
 }
 
-// validID reports whether id is one that segmentOf returns for a replicated key.
-func validID(id string) bool {
-	return id >= FirstKey && len(id) <= MaxKey && id[len(id)-1]%segmentKeys == 0
-}
-
 // scanSegment visits a segment's values in order.
 func scanSegment(state store.Reader, id string, each func(slot byte, value []byte)) error {
 	return state.Scan([]byte(id), append(keyOf(id, segmentKeys-1), 0), func(key, value []byte) bool {
@@ -57,11 +52,13 @@ func scanSegment(state store.Reader, id string, each func(slot byte, value []byt
 }
 
 // AppendSegment appends the encoding of the segment with the given id, which a peer may have made up.
+// It reads only what the manifest lists: the range of a short id can hold the whole state.
 func AppendSegment(dst []byte, state store.Reader, id string) ([]byte, error) {
-	if !validID(id) {
-		return dst, nil
+	entry, err := state.Get([]byte(prefixManifest + id))
+	if entry == nil || err != nil {
+		return dst, err
 	}
-	err := scanSegment(state, id, func(slot byte, value []byte) { dst = codec.AppendBytes(append(dst, slot), value) })
+	err = scanSegment(state, id, func(slot byte, value []byte) { dst = codec.AppendBytes(append(dst, slot), value) })
 	return dst, err
 }
 
