@@ -11,6 +11,10 @@ import (
 	"quorate/internal/receipt"
 )
 
+// maxKeptLinks bounds the receipts kept from one answer. Each has its own copy of the links, and a liar
+// can add any number of those.
+const maxKeptLinks = 1 << 18
+
 var errUnproved = errors.New("it gave no receipt where it must have one")
 
 // CheckReceipt returns nil if r.Receipt proves r's requester, id, number, address, amount and status,
@@ -98,7 +102,7 @@ func (c *Client) examine(a *wire.Results, name string) (testimony, error) {
 	for i := range a.Results {
 		t.words[i] = wordOf(&a.Results[i])
 	}
-	left := len(t.words)
+	left, links := len(t.words), 0
 	for i, sent := range a.Receipts {
 		left -= len(sent.Results)
 		if left < 0 {
@@ -113,6 +117,10 @@ func (c *Client) examine(a *wire.Results, name string) (testimony, error) {
 		}
 		var singles []*receipt.Receipt
 		if c.keepReceipts {
+			links += len(r.Links) * len(facts)
+			if links > maxKeptLinks {
+				return t, errMisfit
+			}
 			singles = r.Split(facts)
 		}
 		t.cover(sent.Results, singles, name)

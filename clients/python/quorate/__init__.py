@@ -2,6 +2,7 @@
 
 from .client import Client, load_key
 from .model import Balance, Error, Rejected, Result, Status, UnknownOutcome, Withdrawal
+from .receipt import Verifier
 from .signer import Signer
 
 __all__ = [
@@ -13,6 +14,7 @@ __all__ = [
     "Signer",
     "Status",
     "UnknownOutcome",
+    "Verifier",
     "Withdrawal",
     "load_key",
 ]

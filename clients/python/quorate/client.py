@@ -1,38 +1,28 @@
-"""Signing, failover, and deciding which answers to believe."""
+"""The calls of the client."""
 
-import http.client
 import json
-import random
 import time
-import tomllib
-from collections.abc import Callable, Hashable, Iterator, Sequence
-from dataclasses import asdict
+from collections.abc import Callable, Hashable, Sequence
+from dataclasses import asdict, replace
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
-from .model import Balance, Error, Rejected, Result, Status, UnknownOutcome, Withdrawal
+from .ballot import believed_result, contradicts
+from .charter import load_group
+from .group import Group, Question
+from .model import Balance, Error, Rejected, Result, Status, UnknownOutcome, Withdrawal, take
+from .receipt import Verifier
 from .signer import Signer
+from .testimony import Testimony, conflicts
 
-T = TypeVar("T")
+T = TypeVar("T", bound=Hashable)
 
 _HOLD = 1.0  # seconds for which a signer holds a call that waits for a status
-_REST = 0.2  # seconds before a signer is asked the same thing again
-_MAX_REST = 5.0
+_FIRST_RETRY, _LAST_RETRY = 0.05, 1.0  # seconds, after "not now"
 _CREDENTIAL_LIFE = 12 * 3600
-
-# What a broken connection, or an answer of any wrong shape, can raise.
-_BROKEN = (
-    OSError,
-    http.client.HTTPException,
-    ValueError,
-    LookupError,
-    TypeError,
-    OverflowError,
-    RecursionError,
-)
 
 
 def load_key(path: str | Path, passphrase: bytes | None = None) -> Ed25519PrivateKey:
@@ -44,7 +34,10 @@ def load_key(path: str | Path, passphrase: bytes | None = None) -> Ed25519Privat
 
 
 class Client:
-    """Talks to one group. Calls block, and try one signer after another until `timeout`."""
+    """Talks to one group. Calls block, and try one signer after another until `timeout`.
+
+    It believes an answer only with a receipt, or from enough signers to include an honest one.
+    """
 
     def __init__(
         self,
@@ -54,15 +47,24 @@ class Client:
         key: Ed25519PrivateKey,
         patience: float = 2.0,
     ) -> None:
-        """`signers` are all the charter's members. `patience` is the seconds given to each."""
-        self.treasury, self.signers, self.patience = treasury, list(signers), patience
+        """`signers` are all the charter's members, in the order of their names. `patience` is the
+        seconds given to each."""
+        self.treasury = treasury
+        self.verifier = Verifier(treasury, [s.identity for s in signers], threshold)
+        self.vouchers = self.verifier.vouchers
+        self._group = Group(treasury, signers, self.vouchers, patience)
+        self.signers = self._group.signers
         self._key = key
         self._public = key.public_key().public_bytes_raw().hex()
-        self._first = random.randrange(len(signers))  # moves to whoever answered last
-        n = len(signers)
-        quorum = max(threshold, (n + 3) // 2)
-        #: The fewest signers that include an honest one.
-        self.vouchers = min(2 * quorum - n, threshold)
+        self._name = ""
+
+    @property
+    def patience(self) -> float:
+        return self._group.patience
+
+    @patience.setter
+    def patience(self, seconds: float) -> None:
+        self._group.patience = seconds
 
     @classmethod
     def from_directory(
@@ -70,13 +72,7 @@ class Client:
     ) -> Self:
         """Reads a directory file and a charter. `treasury` is the treasury's address, and `name`
         picks its entry if the file has several."""
-        entries = [t for t in _load(Path(path))["treasury"] if name in (None, t["name"])]
-        if len(entries) != 1:
-            raise ValueError(f"{path}: {len(entries)} treasuries match the name {name!r}")
-        charter = _load(Path(path).parent / entries[0]["charter"])
-        urls = {s["member"]: s["api"] for s in entries[0]["signers"]}
-        signers = [Signer(urls[m["name"]], bytes.fromhex(m["identity"])) for m in charter["member"]]
-        return cls(treasury, signers, charter["threshold"], key)
+        return cls(treasury, *load_group(path, name), key)
 
     def withdraw(
         self,
@@ -85,133 +81,152 @@ class Client:
         timeout: float = 60,
     ) -> list[Result]:
         """Submits up to 1,000 withdrawals, and returns once each has reached `until` or has a
-        final `error`. It is safe to repeat."""
+        final `error`. It is safe to repeat. While payouts are paused it keeps trying."""
         if not Status.RECEIVED <= until <= Status.CONFIRMED:
             raise ValueError("until must be from RECEIVED to CONFIRMED")
         deadline = time.monotonic() + timeout
         results = self._submit(withdrawals, deadline)
-        wait = f"?wait={until.name.lower()}&timeout_ms={_HOLD * 1000:.0f}"
         try:
-            while behind := [i for i, r in enumerate(results) if not r.error and r.status < until]:
-                latest = self._status([results[i].id for i in behind], wait, deadline)
-                if all(_accepts(r, withdrawals[i]) for i, r in zip(behind, latest, strict=True)):
-                    for i, r in zip(behind, latest, strict=True):
-                        results[i] = r
-                else:  # one of the two signers lied
-                    results = self._submit(withdrawals, deadline)
-        except Rejected as e:
-            raise UnknownOutcome(f"acknowledged, but can't be followed: {e}") from e
+            self._finish(withdrawals, results, until, deadline)
+        except (Rejected, UnknownOutcome) as e:
+            reason = next((r.error for r in results if r.error and not r.error.final), None)
+            if isinstance(e, UnknownOutcome):
+                reason = e.error or reason
+            unknown = UnknownOutcome(f"not all are settled: {reason or e}", reason)
+            unknown.results = results
+            raise unknown from e
         return results
 
     def status(self, ids: Sequence[str], timeout: float = 60) -> list[Result]:
         """Returns a result for each of up to 1,000 ids."""
-        return self._status(ids, "", time.monotonic() + timeout)
+        return self._status(ids, Status.UNKNOWN, time.monotonic() + timeout)
 
     def balance(self, timeout: float = 60) -> Balance:
-        """Returns the treasury's money."""
-
-        def read(v: Any) -> Balance:
-            return Balance(int(v["balance"]), int(v["spendable"]), int(v["coins"]))
-
+        """Returns the treasury's money, as of a moment during the call."""
         deadline = time.monotonic() + timeout
-        return next(self._answers("balance", None, self._credential(), read, deadline))[1]
+        while True:
+            present = self._present(deadline)
+            if isinstance(present, Balance):
+                return present
+            # Signers soon forget an epoch's figures, so after a while it takes a later one.
+            soon = min(deadline, time.monotonic() + self.vouchers * self.patience)
+            try:
+                return self._agreed(f"balance?epoch={present}", Balance.from_json, soon)
+            except UnknownOutcome:
+                if soon == deadline:
+                    raise
+
+    def _finish(
+        self, asked: Sequence[Withdrawal], results: list[Result], until: Status, deadline: float
+    ) -> None:
+        """Moves results on, and sends again what the group has not recorded."""
+        wait = _FIRST_RETRY
+        while True:
+            behind = [i for i, r in enumerate(results) if not r.error and r.status < until]
+            if behind:
+                latest = self._status([results[i].id for i in behind], until, deadline)
+                for i, r in zip(behind, latest, strict=True):
+                    results[i] = _answer(r, asked[i])
+            unsent = [i for i, r in enumerate(results) if _unrecorded(r)]
+            if unsent:
+                time.sleep(max(0, min(wait, deadline - time.monotonic())))
+                wait = min(2 * wait, _LAST_RETRY)
+                latest = self._submit([asked[i] for i in unsent], deadline)
+                for i, r in zip(unsent, latest, strict=True):
+                    results[i] = r
+            elif not behind:
+                return
 
     def _submit(self, withdrawals: Sequence[Withdrawal], deadline: float) -> list[Result]:
         body = json.dumps({"withdrawals": [asdict(w) for w in withdrawals]}).encode()
         signature = self._sign("withdrawals", body)
         headers = {"Quorate-Key": self._public, "Quorate-Signature": signature}
+        question = Question("withdrawals?receipts=true", headers, body)
 
-        def read(v: Any) -> list[Result]:
-            results = [Result.from_json(r) for r in v["results"]]
-            for r, w in zip(results, withdrawals, strict=True):
-                if r.error and r.error.code == "unknown_requester":
-                    raise Rejected(r.error)  # it is about the whole batch
-                if not (r.error.final if r.error else _accepts(r, w)):
-                    raise ValueError("the answer doesn't fit the question")
-            return results
+        def read(v: Any) -> Testimony:
+            return Testimony.of_submission(v, withdrawals, self.verifier)
 
-        return self._believe(self._answers("withdrawals", body, headers, read, deadline))
+        results = self._believe(question, read, Status.RECEIVED, deadline)
+        return [_answer(r, w) for r, w in zip(results, withdrawals, strict=True)]
 
-    def _status(self, ids: Sequence[str], query: str, deadline: float) -> list[Result]:
-        def read(v: Any) -> list[Result]:
-            results = [Result.from_json(r) for r in v["results"]]
-            for r, asked in zip(results, ids, strict=True):
-                if r.id != asked or (r.status == Status.REFUSED) != (r.error is not None):
-                    raise ValueError("the answer doesn't fit the question")
-            return results
-
+    def _status(self, ids: Sequence[str], wait: Status, deadline: float) -> list[Result]:
         body = json.dumps({"ids": list(ids)}).encode()
-        # A different signer each time, so that none can vouch for its own false acknowledgement.
-        self._first += 1
-        answers = self._answers("status" + query, body, self._credential(), read, deadline)
-        return self._believe(answers)
+        question = Question("status?receipts=true", self._credential(), body)
+        if wait != Status.UNKNOWN:
+            query = f"&wait={wait.name.lower()}&timeout_ms={_HOLD * 1000:.0f}"
+            question = replace(question, path=question.path + query, hold=_HOLD)
 
-    def _believe(self, answers: Iterator[tuple[int, list[Result]]]) -> list[Result]:
-        """An undisputed yes is believed at once. A false no could make the caller pay again under
-        a new id, so after any no it takes `vouchers` signers to settle that item either way."""
-        believed: dict[int, Result] = {}
-        said: dict[int, dict[int, Hashable]] = {}
-        while True:
-            signer, results = next(answers)
-            for i, r in enumerate(results):
-                refused = r.status == Status.REFUSED  # with a conflict, the first request
-                verdict = (r.error.code, r.address, r.amount, refused) if r.error else None
-                if verdict or i in said:
-                    said.setdefault(i, {})[signer] = verdict
-                    if list(said[i].values()).count(verdict) < self.vouchers:
-                        continue
-                believed.setdefault(i, r)
-            if len(believed) == len(results):
-                return [believed[i] for i in range(len(results))]
+        def read(v: Any) -> Testimony:
+            return Testimony.of_status(v, ids, self.verifier)
 
-    def _answers(
+        # A receipt shows that a status was reached, and not that it is the latest.
+        return self._believe(question, read, Status.CONFIRMED, deadline)
+
+    def _believe(
         self,
-        path: str,
-        body: bytes | None,
-        headers: dict[str, str],
-        read: Callable[[Any], T],
+        question: Question,
+        read: Callable[[Any], Testimony],
+        provable: Status,
         deadline: float,
-    ) -> Iterator[tuple[int, T]]:
-        """Sends the same call to each signer in turn, and yields their answers."""
-        path = f"/v1/treasuries/{self.treasury}/{path}"
-        headers = {**headers, "Content-Type": "application/json"}
-        patience = self.patience + (_HOLD if "wait=" in path else 0)
-        noes: dict[int, str] = {}
-        resting: dict[int, float] = {}
-        unsure = 0  # tries that got no final error, and so may have been ordered
-        problem, signer = "none: the requests are still on their way", self._first - 1
-        while (now := time.monotonic()) < deadline:
-            signer = (signer + 1) % len(self.signers)
-            if resting.get(signer, now) > now:
-                time.sleep(_REST / len(self.signers))
-                continue
-            resting[signer] = now + _REST
-            unsure += 1
-            try:
-                v = self.signers[signer].call(path, body, headers, min(patience, deadline - now))
-                answer = Error.from_json(v["error"]) if "error" in v else read(v)
-            except Rejected as e:
-                answer = e.error
-            except _BROKEN as e:
-                problem = f"{self.signers[signer].url}: {e}"
-                continue
-            if not isinstance(answer, Error):
-                self._first = signer
-                yield signer, answer
-                continue
-            problem = f"{self.signers[signer].url}: {answer}"
-            resting[signer] = (
-                time.monotonic() + min(answer.retry_after_ms / 1000, _MAX_REST) + _REST
-            )
-            if answer.final:
-                unsure -= 1
-                noes[signer] = answer.code
-                if list(noes.values()).count(answer.code) < self.vouchers:
+    ) -> list[Result]:
+        """Asks until each result has a receipt for `provable` or more, or enough signers' word."""
+        believed: dict[int, Result] = {}
+        said: dict[int, dict[int, Result]] = {}
+        answers = self._group.answers(question, read, deadline)
+        while True:
+            signer, testimony = next(answers)
+            if testimony.faulty:
+                self._group.demote(signer)
+            for i, r in enumerate(testimony.results):
+                if i in believed:
                     continue
-                if unsure and path.endswith("/withdrawals"):  # a key can be removed between tries
-                    raise UnknownOutcome(f"an earlier try may stand, but now: {answer}")
-                raise Rejected(answer)
-        raise UnknownOutcome(f"time ran out; the last problem was {problem}")
+                words = said.setdefault(i, {})
+                proved = r.receipt and r.status >= provable and self._is_own(r, deadline)
+                words[signer] = replace(r, receipt="")
+                truth = r if proved else believed_result(words.values(), self.vouchers)
+                if truth:
+                    believed[i] = truth
+                    for dissenter in (s for s, word in words.items() if contradicts(word, truth)):
+                        self._group.demote(dissenter)
+            if len(believed) == len(testimony.results):
+                return [believed[i] for i in range(len(believed))]
+
+    def _is_own(self, r: Result, deadline: float) -> bool:
+        """Another requester may have used the same id. A key's name never changes."""
+        if not self._name:
+            try:
+                self._name = self._agreed("requester", lambda v: take(v, "name", str), deadline)
+            except Rejected:
+                return False  # the key is not listed now, which the next signer will say
+        return r.requester == self._name
+
+    def _agreed(self, path: str, read: Callable[[Any], T], deadline: float) -> T:
+        said: dict[int, T] = {}
+        answers = self._group.answers(Question(path, self._credential()), read, deadline)
+        while True:
+            signer, said[signer] = next(answers)
+            if list(said.values()).count(said[signer]) >= self.vouchers:
+                return said[signer]
+
+    def _present(self, deadline: float) -> Balance | int:
+        """Returns the balance if enough signers give the same. Otherwise it returns an epoch that
+        one honest signer was at or below, and one at or above."""
+
+        def read(v: Any) -> tuple[Balance, int]:
+            return Balance.from_json(v), take(v, "epoch", int)
+
+        said: dict[int, Balance] = {}
+        epochs: dict[int, list[int]] = {}
+        answers = self._group.answers(Question("balance", self._credential()), read, deadline)
+        while True:
+            signer, (said[signer], epoch) = next(answers)
+            if list(said.values()).count(said[signer]) >= self.vouchers:
+                return said[signer]
+            epochs.setdefault(signer, []).append(epoch)
+            if len(epochs) >= self.vouchers:
+                middle = sorted(map(min, epochs.values()))[self.vouchers - 1]
+                if sum(max(seen) >= middle for seen in epochs.values()) >= self.vouchers:
+                    return middle
 
     def _credential(self) -> dict[str, str]:
         expires = str(int(time.time()) + _CREDENTIAL_LIFE)
@@ -222,16 +237,10 @@ class Client:
         return self._key.sign(f"quorate {purpose} v1\n{self.treasury}\n".encode() + text).hex()
 
 
-def _accepts(r: Result, w: Withdrawal) -> bool:
-    """Whether r says yes to exactly this withdrawal. Signers write bech32 in lower case."""
-    bech32 = w.address.startswith(("BC1", "TB1", "BCRT1"))
-    address = w.address.lower() if bech32 else w.address
-    live = Status.RECEIVED <= r.status <= Status.CONFIRMED
-    return live and not r.error and (r.id, r.address, r.amount) == (w.id, address, w.amount)
+def _answer(r: Result, w: Withdrawal) -> Result:
+    """Returns r as the answer to w. The client finds a conflict by itself."""
+    return replace(r, error=Error.of_refusal("conflict")) if conflicts(r, w) else r
 
 
-def _load(path: Path) -> dict[str, Any]:
-    v = tomllib.loads(path.read_text())
-    if v.get("version") != 1:
-        raise ValueError(f"{path}: this client reads only version 1")
-    return v
+def _unrecorded(r: Result) -> bool:
+    return r.status == Status.UNKNOWN and not (r.error and r.error.final)

@@ -1,8 +1,28 @@
 """What the client sends and returns. Amounts are whole satoshis."""
 
-from dataclasses import dataclass
+import dataclasses
+from collections.abc import Sequence
+from dataclasses import asdict, dataclass
 from enum import IntEnum
-from typing import Any, Self
+from typing import Any, Self, TypeVar
+
+T = TypeVar("T")
+
+_MAX_TEXT = 300
+_MAX_NUMBER = 2**63 - 1
+
+
+def take(v: Any, name: str, kind: type[T], absent: T | None = None) -> T:
+    """Returns a field of a JSON object. Raises ValueError unless it has exactly this type."""
+    found = v.get(name, absent) if isinstance(v, dict) else None
+    if type(found) is not kind or (isinstance(found, int) and abs(found) > _MAX_NUMBER):
+        raise ValueError(f"the field {name} is missing or wrong")
+    return found
+
+
+def printable(text: str) -> str:
+    """Makes a signer's words fit to show."""
+    return "".join(c if c.isprintable() else "?" for c in text[:_MAX_TEXT])
 
 
 class Status(IntEnum):
@@ -14,6 +34,13 @@ class Status(IntEnum):
     SUBMITTED = 3
     CONFIRMED = 4
     REFUSED = 5
+
+    @property
+    def final(self) -> bool:
+        return self >= Status.CONFIRMED
+
+
+_STATUSES = {status.name.lower(): status for status in Status}
 
 
 @dataclass(frozen=True)
@@ -27,7 +54,7 @@ class Withdrawal:
 
 @dataclass(frozen=True)
 class Error:
-    """A signer's answer other than yes."""
+    """An answer other than yes."""
 
     code: str
     message: str
@@ -36,17 +63,33 @@ class Error:
     retry_after_ms: int = 0
 
     @classmethod
-    def from_json(cls, v: dict[str, Any]) -> Self:
+    def from_json(cls, v: Any) -> Self:
         return cls(
-            str(v["code"]),
-            str(v["message"]),
-            str(v.get("field", "")),
-            v["final"] is True,
-            int(v.get("retry_after_ms", 0)),
+            printable(take(v, "code", str)),
+            printable(take(v, "message", str)),
+            printable(take(v, "field", str, "")),
+            take(v, "final", bool),
+            max(0, take(v, "retry_after_ms", int, 0)),
         )
+
+    @classmethod
+    def of_refusal(cls, code: str) -> Self:
+        """Explains a refusal or a conflict in the client's words, since no receipt covers any."""
+        field, message = _REFUSALS.get(code, ("", "the request was refused"))
+        return cls(code, message, field, final=True)
 
     def __str__(self) -> str:
         return f"{self.field + ': ' if self.field else ''}{self.message} ({self.code})"
+
+
+_REFUSALS = {
+    "insufficient_funds": ("amount", "the treasury can't pay this after the requests before it"),
+    "amount_limit": ("amount", "the amount is above the policy's largest withdrawal"),
+    "amount_too_small": ("amount", "the amount is below the policy's smallest withdrawal"),
+    "volume_limit": ("amount", "the amount and its fees would exceed the rolling volume limit"),
+    "address_denied": ("address", "the policy doesn't allow payments to this address"),
+    "conflict": ("id", "the id is already used with another address or amount, which stands"),
+}
 
 
 @dataclass(frozen=True)
@@ -60,18 +103,43 @@ class Result:
     txid: str = ""
     waiting: str = ""
     error: Error | None = None
+    requester: str = ""
+    number: int = 0
+    #: The code with which the request was refused, if it was.
+    refusal: str = ""
+    #: The signers' proof of this result, if they gave one. `Verifier.check` checks it.
+    receipt: str = dataclasses.field(default="", compare=False, repr=False)
 
     @classmethod
-    def from_json(cls, v: dict[str, Any]) -> Self:
+    def from_json(cls, v: Any) -> Self:
+        """Keeps only the fields that the status gives a meaning to, and drops a conflict."""
+        id, status = take(v, "id", str), _STATUSES.get(take(v, "status", str))
+        if status is None:
+            raise ValueError("the status is unheard of")
+        error = Error.from_json(v["error"]) if "error" in v else None
+        if status == Status.UNKNOWN:
+            return cls(id, status, error=error)
+        refusal = ""
+        if status == Status.REFUSED:
+            refusal = take(v, "refusal", str, "") or (error.code if error else "")
         return cls(
-            str(v["id"]),
-            Status[str(v["status"]).upper()],
-            str(v.get("address", "")),
-            int(v.get("amount", 0)),
-            str(v.get("txid", "")),
-            str(v.get("waiting", "")),
-            Error.from_json(v["error"]) if "error" in v else None,
+            id,
+            status,
+            take(v, "address", str),
+            take(v, "amount", int),
+            take(v, "txid", str) if Status.COMMITTED <= status <= Status.CONFIRMED else "",
+            "" if status.final else take(v, "waiting", str, ""),
+            Error.of_refusal(refusal) if refusal else None,
+            take(v, "requester", str),
+            take(v, "number", int),
+            refusal,
+            take(v, "receipt", str, ""),
         )
+
+    def to_json(self) -> dict[str, Any]:
+        """Returns the form that `from_json` and `quorate receipt` read."""
+        v = {**asdict(self), "status": self.status.name.lower()}
+        return {name: value for name, value in v.items() if value or name == "id"}
 
 
 @dataclass(frozen=True)
@@ -81,6 +149,10 @@ class Balance:
     balance: int
     spendable: int
     coins: int
+
+    @classmethod
+    def from_json(cls, v: Any) -> Self:
+        return cls(take(v, "balance", int), take(v, "spendable", int), take(v, "coins", int))
 
 
 class Rejected(Exception):
@@ -93,3 +165,10 @@ class Rejected(Exception):
 
 class UnknownOutcome(Exception):
     """Withdrawals may still be paid. Send them again under the same ids, never under new ones."""
+
+    def __init__(self, message: str, error: Error | None = None) -> None:
+        super().__init__(message)
+        #: The reason that enough signers gave, such as `paused` or `key_not_listed`.
+        self.error = error
+        #: From `withdraw`: how far each withdrawal is known to have come.
+        self.results: Sequence[Result] = ()

@@ -17,6 +17,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 MAX_ANSWER = 8 << 20
+MAX_VALUES = 1 << 18  # a list of tiny ones takes many times its size once decoded
 
 
 @dataclass(frozen=True)
@@ -47,7 +48,10 @@ class Signer:
                 self._check_key(secure)
             method = "GET" if body is None else "POST"
             link.request(method, url.path.rstrip("/") + path, body, headers)
-            return json.loads(link.getresponse().read(MAX_ANSWER))
+            text = link.getresponse().read(MAX_ANSWER)
+        if text.count(b",") + text.count(b"[") > MAX_VALUES:
+            raise ValueError("the answer has too many values")
+        return json.loads(text)
 
     @staticmethod
     def _context() -> ssl.SSLContext:

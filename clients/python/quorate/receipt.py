@@ -1,0 +1,215 @@
+"""Receipts: proof, in enough signers' signatures, of what one of them says.
+
+docs/receipts.md gives the bytes.
+"""
+
+import base64
+import functools
+import hashlib
+import io
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from .address import script_of
+from .charter import load_group
+from .model import Result, Status
+
+_FORMAT = 1
+_OUTCOMES, _CONFIRMATIONS = 0, 1
+_HASH, _HEAD, _SIGNATURE = 32, 40, 64
+_STATEMENT = 1 + _HASH + 2 * _HEAD + _SIGNATURE
+_MAX_LINKS = 1 << 18  # in all that one receipt is split into; a liar can add any number
+
+#: A tree's nodes, by level from the leaves up, and by index.
+Nodes = dict[tuple[int, int], bytes]
+
+
+def _number(n: int, size: int) -> bytes:
+    if not 0 <= n < 256**size:
+        raise ValueError("a number is out of range")
+    return n.to_bytes(size)
+
+
+def _counted(items: Sequence[bytes]) -> bytes:
+    return _number(len(items), 4) + b"".join(items)
+
+
+def _text(data: bytes) -> bytes:
+    return _number(len(data), 4) + data
+
+
+def _hash(*parts: bytes) -> bytes:
+    return hashlib.sha256(b"".join(parts)).digest()
+
+
+def _node(left: bytes, right: bytes) -> bytes:
+    return _hash(b"\x01", left, right)
+
+
+def _head(previous: bytes, height: int, digest: bytes) -> bytes:
+    """Returns a chain's head, as statements hold it."""
+    return _number(height, 8) + _hash(previous, _number(height, 8), digest)
+
+
+class _Reader(io.BytesIO):
+    def take(self, size: int) -> bytes:
+        data = self.read(size)
+        if len(data) != size:
+            raise ValueError("the receipt is cut short")
+        return data
+
+    def number(self, size: int) -> int:
+        return int.from_bytes(self.take(size))
+
+    def items(self, size: int) -> list[bytes]:
+        data = self.take(self.number(4) * size)
+        return [data[i : i + size] for i in range(0, len(data), size)]
+
+
+@dataclass(frozen=True)
+class _Receipt:
+    chain: int
+    height: int
+    previous: bytes
+    context: bytes
+    leaves: int
+    indexes: list[int]
+    siblings: list[bytes]
+    links: list[bytes]
+    statements: list[bytes]
+
+    @classmethod
+    def decode(cls, text: str) -> Self:
+        r = _Reader(base64.b64decode(text, validate=True))
+        if r.number(1) != _FORMAT:
+            raise ValueError("the receipt's format is unknown")
+        receipt = cls(
+            chain=r.number(1),
+            height=r.number(8),
+            previous=r.take(_HASH),
+            context=r.take(_HASH),
+            leaves=r.number(4),
+            indexes=[int.from_bytes(index) for index in r.items(4)],
+            siblings=r.items(_HASH),
+            links=r.items(_HASH),
+            statements=r.items(_STATEMENT),
+        )
+        if r.read(1):
+            raise ValueError("the receipt has bytes left over")
+        return receipt
+
+    def rebuild(self, shown: Sequence[bytes]) -> tuple[Nodes, bytes]:
+        """Returns the nodes that follow from the leaves of its facts, and the root."""
+        known = self.indexes
+        if not known or known != sorted(set(known)) or known[-1] >= self.leaves:
+            raise ValueError("the receipt's indexes are wrong")
+        nodes = {(0, index): leaf for index, leaf in zip(known, shown, strict=True)}
+        unused, level, width = self.siblings[::-1], 0, self.leaves
+        while width > 1:
+            known = sorted({index // 2 for index in known})
+            for parent in known:
+                children = [(level, i) for i in (2 * parent, 2 * parent + 1) if i < width]
+                for child in children:
+                    if child not in nodes:
+                        nodes[child] = unused.pop() if unused else _too_few()
+                nodes[level + 1, parent] = functools.reduce(_node, [nodes[c] for c in children])
+            level, width = level + 1, (width + 1) // 2
+        if unused:
+            raise ValueError("the receipt has siblings left over")
+        return nodes, nodes[level, 0]
+
+    def only(self, index: int, nodes: Nodes) -> str:
+        """Encodes the receipt of one of its facts alone."""
+        path = [(level, (index >> level) ^ 1) for level in range(self.leaves.bit_length())]
+        parts = [
+            bytes([_FORMAT, self.chain]) + _number(self.height, 8) + self.previous + self.context,
+            _number(self.leaves, 4) + _counted([_number(index, 4)]),
+            _counted([nodes[place] for place in path if place in nodes]),
+            _counted(self.links) + _counted(self.statements),
+        ]
+        return base64.b64encode(b"".join(parts)).decode()
+
+
+def _too_few() -> bytes:
+    raise ValueError("the receipt has too few siblings")
+
+
+@functools.lru_cache(maxsize=256)  # receipts of one round share their statements
+def _check_signature(key: bytes, treasury: str, statement: bytes) -> None:
+    message = f"quorate block 2\n{treasury}\n".encode() + statement[1:-_SIGNATURE]
+    try:
+        Ed25519PublicKey.from_public_bytes(key).verify(statement[-_SIGNATURE:], message)
+    except InvalidSignature:
+        raise ValueError(f"the signature of member {statement[0]} is false") from None
+
+
+class Verifier:
+    """Checks one group's receipts. It needs no key and no network."""
+
+    def __init__(self, treasury: str, identities: Sequence[bytes], threshold: int) -> None:
+        """`identities` are the members' identity keys, in the order of their names."""
+        self.treasury, self.identities = treasury, list(identities)
+        n = len(identities)
+        self.quorum = max(threshold, (n + 3) // 2)
+        #: The fewest signers that include an honest one.
+        self.vouchers = min(2 * self.quorum - n, threshold)
+
+    @classmethod
+    def from_directory(cls, path: str | Path, treasury: str, name: str | None = None) -> Self:
+        """Takes the same arguments as `Client.from_directory`, but for the key."""
+        signers, threshold = load_group(path, name)
+        return cls(treasury, [s.identity for s in signers], threshold)
+
+    def check(self, result: Result) -> None:
+        """Raises ValueError unless the result's receipt proves its requester, id, number, address,
+        amount and status, with its txid or its reason for refusal."""
+        if not result.receipt:
+            raise ValueError("the result has no receipt")
+        if result.error and result.error.code not in ("conflict", result.refusal):
+            raise ValueError("the result's error is not its refusal")
+        self.split(result.receipt, [result])
+
+    def split(self, text: str, results: Sequence[Result]) -> list[str]:
+        """Checks a receipt of several results, and returns one for each alone."""
+        receipt = _Receipt.decode(text)
+        if len(receipt.links) * len(results) > _MAX_LINKS:
+            raise ValueError("the receipt has too many links to keep")
+        nodes, root = receipt.rebuild([self._leaf(receipt.chain, r) for r in results])
+        self._check_certificate(receipt, root)
+        return [receipt.only(index, nodes) for index in receipt.indexes]
+
+    def _leaf(self, chain: int, r: Result) -> bytes:
+        outcome = Status.REFUSED if r.refusal else Status.RECEIVED
+        txid = bytes.fromhex(r.txid)
+        if chain == _OUTCOMES and r.status == outcome and not r.txid:
+            last = _text(r.refusal.encode())
+        elif chain == _CONFIRMATIONS and r.status == Status.CONFIRMED and not r.refusal:
+            last = txid[::-1]
+        else:
+            raise ValueError(f"this receipt can't show that a request is {r.status.name}")
+        if r.txid != txid.hex():
+            raise ValueError("the txid is not in plain lower-case hex")
+        texts = r.requester.encode(), r.id.encode(), script_of(r.address, self.treasury)
+        numbers = _number(r.number, 8), _number(r.amount, 8)
+        return _hash(bytes([0, chain]), *numbers, *map(_text, texts), last)
+
+    def _check_certificate(self, receipt: _Receipt, root: bytes) -> None:
+        members = {statement[0] for statement in receipt.statements}
+        needed = self.quorum if receipt.chain == _CONFIRMATIONS else self.vouchers
+        if not needed <= len(members) == len(receipt.statements):
+            raise ValueError(f"the receipt needs one signature each from {needed} members")
+        if max(members) >= len(self.identities):
+            raise ValueError("the receipt is signed by no member")
+        heads = [_head(receipt.previous, receipt.height, _node(root, receipt.context))]
+        for digest in receipt.links:
+            heads.append(_head(heads[-1][8:], receipt.height + len(heads), digest))
+        start = 1 + _HASH + receipt.chain * _HEAD
+        for statement in receipt.statements:
+            if statement[start : start + _HEAD] not in heads:
+                raise ValueError(f"member {statement[0]} signed something else")
+            _check_signature(self.identities[statement[0]], self.treasury, statement)
