@@ -17,4 +17,6 @@ The cost falls on reads. A read of an unfinished request must wait until the ord
 | one site | 28, 26, 28 | 53, 51, 60 | 36, 31, 37 | 69, 59, 78 |
 | 40 ms on every link | 362, 358, 384 | 416, 406, 435 | 467, 442, 480 | 538, 480, 544 |
 
+Since release 0.1.0 the five blocks attest a hash of what the entry paid, and not only its position: see [receipts](receipts.md).
+
 If exactly five signers are up, and one alone saw an entry just before the ledger died, such reads wait for the ledger. They time out, and are never wrong.
