@@ -1,0 +1,47 @@
+# Floods of twins and orphans
+
+Two scripted liars got past the budgets of 0.1.0. Timings here are from a busy shared machine.
+
+## Twins on the disk
+A liar named each of 600 full-size twins in a block that would never be complete. That made the twin wanted, so it was accepted and stored. Memory shed it within a few rounds, which freed the budget for the next 48 MiB. The log held 449 MiB after 60 rounds, and a restart loaded all of it, because twins were shed only when an epoch finished and none does while old rounds are restored.
+
+| option | outcome |
+|---|---|
+| Store a twin only once the signer's own block links it | Not built. A liar's block can be the fifth certifier, so the signer would vote on an epoch that its disk can't decide again. Storing the evidence at each decision brings the flood back. |
+| Count as evidence only what is linked | Not built. It changes when slots are decided, and makes liveness depend on the allowances. |
+| A quota for the whole log | Not built. An honest signer's history can use it up, and then no epoch comes to prune the log. |
+| Accept a twin only under a complete first block, and keep it on its budget for 16 epochs after its place is settled | Chosen. "Accepted" still means "stored and counted", so the argument for promise 3 is untouched. |
+
+The baited twins now leave nothing on the disk. A liar that names its twins in complete blocks can still store 48 MiB for each 16 epochs: about 1 GiB over the 320 rounds that a log keeps, against 240 MiB for full-size blocks without twins. A lower rate would need a lower allowance, since an honest signer's history can be as heavy.
+
+At a restart, twins in settled places go to shelves of 24 MiB. One shelf for all would let a liar push out the history of the signer's own blocks, so each member has one for what its blocks brought in, and twins that nothing names share another. The same shelves hold what leaves a budget, so keeping blocks for a slow peer can't fill a budget.
+
+To check that old logs decide the same, 0.1.0 ran 30 worlds with two twinned signers, and the new code restored 90 of their logs: 17,323 twins, and the same 62,605 blocks in the same order.
+
+### What the longer charge broke
+With eleven patterns of the twin flood, the fullest honest budget rose from 5 to 32 MiB. Heavier blocks could fill it, and a full budget was freed only by an epoch that it prevented. So a signer whose own round has lacked a quorum for 500 ms frees settled twins early, once in an epoch. I first thought of "the rounds stand still" as the condition, but an idle group meets it.
+
+## Orphans
+12 MiB of small blocks with 28 missing parents each opened 344,000 wants, and every turn visited them all. Real signers asked the liar for 2.2 million blocks in 10 s, and payments took 0.3 to 4.3 s.
+
+One cap on wants, or one rate for fetches, would be used up by the liar. So each backer has a lane with its own rate, and a want is in the lane of every author that builds on it. A block now takes at least 32 KiB of a budget, not 4, which caps a liar at 1,536 blocks and 43,000 wants. The same flood now costs about 6,500 asks in 1.5 s, and payments take 24 to 35 ms. With two liars the longest call of `Missing` is 3,640 steps.
+
+Reading every loop for its length found more of the kind:
+
+| where | what a liar could do | now |
+|---|---|---|
+| A round's blocks | Thousands of twins, scanned to judge a slot, and priced again for each pick of a parent | A round lists one block for each author |
+| Late blocks | One failed walk of the history for each | Newest first, then oldest first, each until one fails |
+| Settled wants | All wants scanned in each epoch | Places are scanned |
+| Expiry | All in one turn, each removed by a scan | 64 a turn, from a list |
+| The allowance | It counted bytes and the budget counted at least 4 KiB, so tiny twins within the allowances could overfill an honest budget | Both count a suspect's block alike |
+| A full budget | The same large twin fetched again and again, on the signer's credit at honest peers | Asked for again after a second |
+
+## The wait for a lighter quorum
+The new way to pick late blocks made the old flood test fail: 6 epochs in the second after the flood, where it wants 100. My guess was that all signers brought in different late twins at once, so I had them take turns. That made it 0. The cause was the 500 ms wait for the round's other blocks, which waited for the two silent liars. It no longer waits for authors of twins. 0.1.0 had the fault too, in a pattern that its test lacked.
+
+| epochs in 3 s of flood, and in the second after | steady | silent for 20 ms in 200 |
+|---|---|---|
+| 0.1.0 | 264, 125 | 89, 6 |
+| no wait for suspects, and turns | 362, 152 | 429, 189 |
+| no wait for suspects | 704, 250 | 611, 199 |
