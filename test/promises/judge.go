@@ -31,7 +31,7 @@ type judge struct {
 	coins    map[wire.OutPoint]int64
 	spent    map[wire.OutPoint]bool
 
-	tally struct{ calls, unanswered, reads, events, transactions, executed, conflicts, invalid, faults int }
+	tally struct{ calls, unanswered, reads, events, transactions, executed, conflicts, invalid, open, faults int }
 }
 
 // A head is one reading of the ledger's position.
@@ -137,7 +137,7 @@ func (j *judge) describe(acknowledged, refusals, duringOutage int, waits []time.
 		"4": fmt.Sprintf("%d statuses read, %d events, %d readings of the ledger", t.reads, t.events, len(j.heads)),
 		"5": fmt.Sprintf("%d sent in %d windows without a quorum; waits outside outages: median %.2fs, longest %.2fs, limit %v",
 			duringOutage, len(j.noQuorum), waits[len(waits)/2].Seconds(), waits[len(waits)-1].Seconds(), j.within),
-		"api": fmt.Sprintf("%d refusals, %d conflicts, %d bad items, %d balances", refusals, t.conflicts, t.invalid, len(j.balances)),
+		"api": fmt.Sprintf("%d refusals, %d open answers, %d conflicts, %d bad items, %d balances", refusals, t.open, t.conflicts, t.invalid, len(j.balances)),
 		"run": fmt.Sprintf("%d calls, %d of them failed; %d steps of faults", t.calls, t.unanswered, t.faults),
 	}
 }

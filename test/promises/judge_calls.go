@@ -83,7 +83,11 @@ func (j *judge) addAnswer(e *entry, it item, res result) {
 	if r == nil {
 		return
 	}
-	conflict := e.Kind == kindSubmit && st != unknown && it.Form.content() != r.form
+	if e.Kind == kindSubmit && st == unknown {
+		j.addOpenAnswer(e, it, res)
+		return
+	}
+	conflict := e.Kind == kindSubmit && it.Form.content() != r.form
 	if conflict {
 		j.tally.conflicts++
 	} else if e.Kind == kindSubmit && !res.Retry {
@@ -95,11 +99,20 @@ func (j *judge) addAnswer(e *entry, it item, res result) {
 		!conflict && (st == refused) != (code == "insufficient_funds"),
 		!conflict && st != refused && code != "",
 		code != "" && !res.Error.Final,
-		e.Kind == kindSubmit && st == unknown,
 		e.Kind == kindStatus && live && res.Waiting == "":
 		j.violate(wrongAnswer, "%+v, known in form %d, got %+v, %+v at %v", it, r.form, res, res.Error, sight(e, e.Return))
 	case e.Wait && live && !conflict && e.Return-e.Call < waitTimeout:
 		j.violate(waitCutShort, "%s is %v after a wait of %v, at %v", res.ID, st, e.Return-e.Call, sight(e, e.Return))
+	}
+}
+
+// addOpenAnswer takes an answer that records nothing. It counts as a read of "unknown", and the id
+// must still be decided in time. Each code needs its cause: the load's key is always listed, nobody
+// pauses, and only an unpayable amount is over the funds.
+func (j *judge) addOpenAnswer(e *entry, it item, res result) {
+	j.tally.open++
+	if res.Error == nil || res.Error.Final || res.Retry || res.Error.Code != "undecided" || it.Form != unpayable {
+		j.violate(wrongAnswer, "%+v got %+v, %+v at %v", it, res, res.Error, sight(e, e.Return))
 	}
 }
 

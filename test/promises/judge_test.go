@@ -59,6 +59,11 @@ func readOf(call, ret time.Duration, st status) *entry {
 	return callOf(kindStatus, call, ret, item{}, said(st))
 }
 
+// leftOpen is a submission whose answer records nothing.
+func leftOpen(call time.Duration, it item, code string) *entry {
+	return callOf(kindSubmit, call, call+ms, it, result{ID: testTag.id(it.N), Status: "unknown", Error: &apiError{Code: code}})
+}
+
 // A story is a record with named entries, so that a test can spoil one.
 type story map[string]*entry
 
@@ -73,6 +78,7 @@ func trueStory() story {
 		"a header":   {Kind: kindHeader, Header: &header{recordVersion, time.Unix(2e9, 0), testTag, treasuryScript, 5, totals{Head: 1, Unspent: opening}}},
 		"submit":     callOf(kindSubmit, 100*ms, 120*ms, item{}, said(received)),
 		"refusal":    callOf(kindSubmit, 100*ms, 120*ms, item{1, unpayable}, said(refused)),
+		"undecided":  leftOpen(90*ms, item{1, unpayable}, "undecided"),
 		"early read": readOf(110*ms, 400*ms, unknown), // it overlaps the acknowledgement
 		"slow read":  readOf(299*ms, 500*ms, committed),
 		"stream 0":   events(0, all...),
@@ -152,15 +158,21 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		"timeout is final": {wrongAnswer, func(s story) {
 			s["late"] = &entry{Kind: kindSubmit, HTTP: 503, Error: &apiError{Code: "timeout", Final: true}}
 		}},
-		"retry called new":    {wrongRetry, func(s story) { s["again"] = callOf(kindSubmit, 130*ms, 140*ms, item{}, said(received)) }},
-		"short wait":          {waitCutShort, func(s story) { s["submit"].Wait = true }},
-		"list lacks one":      {wrongList, func(s story) { s["list"].Results = s["list"].Results[:1] }},
-		"list out of order":   {wrongList, func(s story) { slices.Reverse(s["list"].Results) }},
-		"event lost":          {wrongStream, func(s story) { s["stream 2"].Results = nil }},
-		"deposit not shown":   {wrongStream, func(s story) { s["mint"] = &entry{Kind: kindMint, Minted: 1} }},
-		"money missing":       {wrongBalance, func(s story) { s["z end"].Totals.Unspent-- }},
-		"signer's balance":    {wrongBalance, func(s story) { s["z end"].Balances[0].Balance++ }},
-		"record is cut short": {incomplete, func(s story) { delete(s, "z end") }},
+		"undecided is final":   {wrongAnswer, func(s story) { s["undecided"].Results[0].Error.Final = true }},
+		"undecided after a no": {forgotten, func(s story) { s["undecided"].Call = 121 * ms }},
+		"undecided for ever":   {tooSlow, func(s story) { s["open"] = leftOpen(0, item{2, unpayable}, "undecided") }},
+		"payable is undecided": {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "undecided") }},
+		"paused by nobody":     {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "paused") }},
+		"listed key is not":    {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "key_not_listed") }},
+		"retry called new":     {wrongRetry, func(s story) { s["again"] = callOf(kindSubmit, 130*ms, 140*ms, item{}, said(received)) }},
+		"short wait":           {waitCutShort, func(s story) { s["submit"].Wait = true }},
+		"list lacks one":       {wrongList, func(s story) { s["list"].Results = s["list"].Results[:1] }},
+		"list out of order":    {wrongList, func(s story) { slices.Reverse(s["list"].Results) }},
+		"event lost":           {wrongStream, func(s story) { s["stream 2"].Results = nil }},
+		"deposit not shown":    {wrongStream, func(s story) { s["mint"] = &entry{Kind: kindMint, Minted: 1} }},
+		"money missing":        {wrongBalance, func(s story) { s["z end"].Totals.Unspent-- }},
+		"signer's balance":     {wrongBalance, func(s story) { s["z end"].Balances[0].Balance++ }},
+		"record is cut short":  {incomplete, func(s story) { delete(s, "z end") }},
 		"stale balance": {wrongBalance, func(s story) {
 			s["new"], s["old"] = balanceOf(0, balance{Epoch: 2, Cursor: 2}), balanceOf(2*ms, balance{Epoch: 1, Cursor: 1})
 		}},
