@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -21,16 +24,16 @@ func healthCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "health",
 		Short: "Ask every signer how it is",
-		Long:  "Ask every signer how it is. The exit code is 1 unless all are ready.",
-		Args:  cobra.NoArgs,
+		Long: `Ask every signer how it is. The exit code is 1 unless all are ready and nothing stalls payments, not
+even a pause. The time shown is the group's at its latest epoch, and stands still while it is idle.`,
+		Args: cobra.NoArgs,
 	}
-	wait := cmd.Flags().Bool("wait", false, "wait, up to --timeout, until all are ready")
+	wait := cmd.Flags().Bool("wait", false, "wait, up to --timeout, until all is well")
 	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
 		const pause = 100 * time.Millisecond
-		notReady := func(r healthReport) bool { return !r.Ready }
 		for deadline := time.Now().Add(s.timeout); ; time.Sleep(pause) {
 			reports := askHealth(ctx, s)
-			if !*wait || !slices.ContainsFunc(reports, notReady) || ctx.Err() != nil || time.Now().After(deadline) {
+			if !*wait || healthVerdict(s.Charter(), reports) == nil || ctx.Err() != nil || time.Now().After(deadline) {
 				return printHealth(s, reports)
 			}
 		}
@@ -64,16 +67,18 @@ func askHealth(ctx context.Context, s session) []healthReport {
 // notes lists what an operator should know beyond the phase.
 func (r healthReport) notes() (notes []string) {
 	if r.Epoch > 0 {
-		notes = append(notes, fmt.Sprint("epoch ", r.Epoch))
+		notes = append(notes, fmt.Sprintf("epoch %d at %s", r.Epoch, time.UnixMilli(r.TimeMS).UTC().Format(time.RFC3339)))
+	}
+	if r.PlanVersion > 0 {
+		notes = append(notes, r.versions())
 	}
 	if r.Detail != "" {
 		notes = append(notes, r.Detail)
 	}
-	if r.Paused {
-		notes = append(notes, "payouts paused")
-	}
-	if r.Ready && !r.LedgerConnected {
-		notes = append(notes, "no link to the ledger")
+	for _, stall := range r.Stalls {
+		if stall.Reason != r.Detail {
+			notes = append(notes, stall.Cause+": "+stall.Reason)
+		}
 	}
 	for _, peer := range r.Peers {
 		if peer.Connected || peer.Name == r.Name {
@@ -88,21 +93,65 @@ func (r healthReport) notes() (notes []string) {
 	return notes
 }
 
+// versions shows how far a rolling upgrade has got.
+func (r healthReport) versions() string {
+	text := fmt.Sprint("plan version ", r.PlanVersion)
+	for _, peer := range r.Peers {
+		if peer.Name == r.Name && peer.PlanVersion > 0 {
+			text += fmt.Sprint(", knows ", peer.PlanVersion)
+		}
+	}
+	return text
+}
+
 func printHealth(s session, reports []healthReport) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	ready := 0
 	for _, r := range reports {
-		if r.Ready {
-			ready++
-		}
 		if !s.json {
-			fmt.Fprintf(table, "%s\t%s\t%s\n", r.Name, r.Phase, strings.Join(r.notes(), "; "))
+			fmt.Fprintf(table, "%s\t%s\t%s\n", r.Name, printable(r.Phase), printable(strings.Join(r.notes(), "; ")))
 		} else if err := printJSON(r); err != nil {
 			return err
 		}
 	}
-	if err := table.Flush(); err != nil || ready == len(reports) {
-		return err
+	return cmp.Or(table.Flush(), healthVerdict(s.Charter(), reports))
+}
+
+// printable keeps a signer's words on its own line.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return ' '
+	}, text)
+}
+
+// healthVerdict returns nil if all is well. It speaks of the group only on the word of more signers
+// than may lie.
+func healthVerdict(c *client.Charter, reports []healthReport) error {
+	ready, troubled, votes := 0, 0, map[string]int{}
+	for _, r := range reports {
+		if !r.Ready {
+			continue
+		}
+		ready++
+		troubled += min(len(r.Stalls), 1)
+		causes := map[string]bool{}
+		for _, stall := range r.Stalls {
+			causes[stall.Cause] = true
+		}
+		for cause := range causes {
+			votes[cause]++
+		}
 	}
-	return fmt.Errorf("%d of %d signers are ready, and payments need %d", ready, len(reports), s.Charter().Quorum())
+	maps.DeleteFunc(votes, func(_ string, n int) bool { return n < c.Vouchers() })
+	switch {
+	case len(votes) > 0:
+		return fmt.Errorf("payments are stalled: %s", strings.Join(slices.Sorted(maps.Keys(votes)), ", "))
+	case ready < len(reports):
+		return fmt.Errorf("%d of %d signers are ready, and payments need %d", ready, len(reports), c.Quorum())
+	case troubled > 0:
+		return fmt.Errorf("%d of %d signers report trouble, and payments need %d sound ones", troubled, len(reports), c.Quorum())
+	}
+	return nil
 }

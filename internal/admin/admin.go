@@ -84,6 +84,17 @@ func (s status) Connected() (n int) {
 	return n
 }
 
+// Reasons says in words what is amiss.
+func (s status) Reasons() (reasons []string) {
+	if s.Detail != "" {
+		reasons = append(reasons, s.Detail)
+	}
+	for _, stall := range s.Stalls {
+		reasons = append(reasons, stall.Reason)
+	}
+	return slices.Compact(reasons)
+}
+
 func readiness(w http.ResponseWriter, all []status) {
 	var waiting []string
 	for _, s := range all {

@@ -2,12 +2,14 @@ package admin
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"quorate/internal/bitcoin"
+	"quorate/internal/replica"
 )
 
 // metric describes one of ours. Each has the label "group", and then its own.
@@ -27,6 +29,7 @@ func counter(name, help string, labels ...string) metric {
 var (
 	phase           = gauge("phase", "Always 1; the label is the signer's phase.", "phase")
 	ready           = gauge("ready", "Whether the signer takes clients' calls.")
+	stalled         = gauge("stalled", "Whether this cause keeps payments from going through.", "cause")
 	signing         = gauge("signing", "Whether the signer signs committed templates.")
 	ledgerConnected = gauge("ledger_connected", "Whether the signer is following the ledger.")
 	quorum          = gauge("quorum", "Signers that the group needs to make progress.")
@@ -42,18 +45,21 @@ var (
 	peerTimely    = gauge("peer_timely", "Whether the member's blocks are making their rounds.", "peer")
 	peerTwins     = gauge("peer_twins", "Whether the member has signed two blocks for one round.", "peer")
 	peerLag       = gauge("peer_lag_rounds", "Rounds since the member's latest block.", "peer")
+	peerSpeaks    = gauge("peer_plan_version", "The latest rules that the member's program knows.", "peer")
 	peerBytes     = counter("peer_bytes", "Bytes of messages exchanged with the member.", "peer", "direction")
 
-	paused    = gauge("paused", "Whether the operators have paused payouts.")
-	position  = gauge("ledger_position", "Ledger entries that the treasury has applied.")
-	requests  = counter("requests", "Requests that have reached the status, or passed it.", "status")
-	conflicts = counter("conflicts", "Ids that were used again with other content.")
-	waiting   = gauge("waiting_requests", "Admitted requests that have no template yet.")
-	inFlight  = gauge("templates_in_flight", "Templates that are not yet confirmed.")
-	coins     = gauge("coins", "Confirmed coins that no template spends.")
-	funds     = gauge("funds_satoshis", "The treasury's funds.", "kind")
-	moved     = counter("moved_satoshis", "Money in and out.", "kind")
-	feeRate   = gauge("fee_rate_satoshis_per_vbyte", "The fee rate for new requests.")
+	paused      = gauge("paused", "Whether the operators have paused payouts.")
+	groupTime   = gauge("group_time_seconds", "The group's time at its latest epoch, as a Unix time.")
+	planVersion = gauge("plan_version", "The rules by which the group plans.")
+	position    = gauge("ledger_position", "Ledger entries that the treasury has applied.")
+	requests    = counter("requests", "Requests that have reached the status, or passed it.", "status")
+	conflicts   = counter("conflicts", "Ids that were used again with other content.")
+	waiting     = gauge("waiting_requests", "Admitted requests that have no template yet.")
+	inFlight    = gauge("templates_in_flight", "Templates that are not yet confirmed.")
+	coins       = gauge("coins", "Confirmed coins that no template spends.")
+	funds       = gauge("funds_satoshis", "The treasury's funds.", "kind")
+	moved       = counter("moved_satoshis", "Money in and out.", "kind")
+	feeRate     = gauge("fee_rate_satoshis_per_vbyte", "The fee rate for new requests.")
 )
 
 func metricsHandler(groups func() []Group) http.Handler {
@@ -91,6 +97,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 }
 
 func collectSigner(s status, emit func(metric, float64, ...string)) {
+	for _, cause := range replica.Causes {
+		emit(stalled, truth(slices.ContainsFunc(s.Stalls, func(st replica.Stall) bool { return st.Cause == cause })), string(cause))
+	}
 	emit(signing, truth(s.Signing))
 	emit(ledgerConnected, truth(s.LedgerConnected))
 	emit(quorum, float64(s.Signer.Charter().Quorum()))
@@ -116,6 +125,11 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 func collectTreasury(s status, emit func(metric, float64, ...string)) {
 	t := s.Summary
 	emit(paused, truth(s.Paused))
+	emit(groupTime, float64(max(t.Time.UnixMilli(), 0))/1000)
+	emit(planVersion, float64(t.Version))
+	for _, p := range s.Peers {
+		emit(peerSpeaks, float64(p.Speaks), p.Name)
+	}
 	emit(position, float64(t.Position))
 	for i, n := range passed(t.Totals) {
 		emit(requests, float64(n), stages[i].Ends.String())

@@ -479,13 +479,22 @@ components:
         member: { type: integer }
         phase: { type: string, example: ready }
         detail: { type: string }
-        ready: { type: boolean }
+        ready: { type: boolean, description: The signer takes calls. Payments may still be stalled. }
+        stalls:
+          type: array
+          description: What keeps payments from going through. Absent if nothing does.
+          items:
+            type: object
+            required: [cause, reason]
+            properties:
+              cause: { type: string, example: no-ledger, description: docs/monitoring.md lists the causes. More may be added. }
+              reason: { type: string, description: For people. }
         signing: { type: boolean }
         ledger_connected: { type: boolean }
         paused: { type: boolean }
         round: { type: integer, format: int64 }
         epoch: { type: integer, format: int64 }
-        time_ms: { type: integer, format: int64, description: "The group's time as of that epoch, in Unix milliseconds." }
+        time_ms: { type: integer, format: int64, description: "The group's time as of that epoch, in Unix milliseconds. It stands still while the group is idle." }
         plan_version: { type: integer, description: Of the rules by which the group plans. }
         peers:
           type: array
@@ -497,3 +506,4 @@ components:
               connected: { type: boolean }
               lag: { type: integer, format: int64, description: In rounds. }
               problem: { type: string }
+              plan_version: { type: integer, description: "The latest rules that the member's program knows, by its last ordered block." }

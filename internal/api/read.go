@@ -96,7 +96,12 @@ func health(c *call, _ reader) error {
 		TimeMS: max(0, h.Summary.Time.UnixMilli()), PlanVersion: h.Summary.Version,
 	}
 	for _, p := range h.Peers {
-		out.Peers = append(out.Peers, wire.PeerHealth{Name: p.Name, Connected: p.Connected, Lag: p.Lag, Problem: p.Problem})
+		out.Peers = append(out.Peers, wire.PeerHealth{
+			Name: p.Name, Connected: p.Connected, Lag: p.Lag, Problem: p.Problem, PlanVersion: p.Speaks,
+		})
+	}
+	for _, s := range h.Stalls {
+		out.Stalls = append(out.Stalls, wire.Stall{Cause: string(s.Cause), Reason: s.Reason})
 	}
 	return c.answer(out)
 }

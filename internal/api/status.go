@@ -1,8 +1,8 @@
 package api
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"quorate/internal/api/wire"
@@ -70,21 +70,7 @@ func checkIDs(field string, ids []string) error {
 func (c *call) records(requester string, ids []string) ([]request.Record, error) {
 	ctx, cancel := c.ordering()
 	defer cancel()
-	records, err := c.group.Lookup(ctx, requester, ids)
-	if err != nil {
-		return nil, err
-	}
-	for i := range records {
-		records[i].Waiting = cmp.Or(records[i].Waiting, nextStep[records[i].Status])
-	}
-	return records, nil
-}
-
-// nextStep is why a request waits when the treasury knows of no special reason.
-var nextStep = map[request.Status]string{
-	request.Received:  "a quorum has yet to vote for its template",
-	request.Committed: "its transaction is being signed, or is on its way to the ledger",
-	request.Submitted: "the ledger has yet to confirm its transaction",
+	return c.group.Lookup(ctx, requester, ids)
 }
 
 // wish is the status that a call wants its requests to reach, how long it gives them, and whether it
@@ -136,8 +122,10 @@ func (c *call) await(requester string, answers []request.Answer, w wish) {
 	if err != nil && c.r.Context().Err() == nil {
 		records, err = c.records(requester, ids) // how far they came, and why they wait
 	}
-	if err != nil {
-		return
+	if why, ok := errors.AsType[*request.Error](err); ok {
+		for _, a := range behind {
+			a.Waiting = why.Message
+		}
 	}
 	for i, r := range records {
 		behind[i].Record = r

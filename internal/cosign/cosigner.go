@@ -79,6 +79,8 @@ type Cosigner struct {
 	doubts  []doubt     // by signer
 	cutOff  order.Set   // who may not hear all its peers
 
+	rejection *ledger.Result // the latest that no forged signature can have caused
+
 	schedule
 	out Effects
 }
@@ -91,8 +93,9 @@ type entry struct {
 	own        Signatures
 	others     []Signatures // by signer; nil until a share arrives
 	have       order.Set
-	signing    bool // queued or at work
-	submitting bool // from when it is ready until the ledger's verdict, and any check, is in
+	result     ledger.Result // of its last submission; zero if there was no answer
+	signing    bool          // queued or at work
+	submitting bool          // from when it is ready until the ledger's verdict, and any check, is in
 	done       bool
 }
 
@@ -224,11 +227,20 @@ func (c *Cosigner) Submitted(now time.Time, job *Job, results []ledger.Result) {
 		c.ledgerTime += (now.Sub(job.started) - c.ledgerTime) / 4
 	}
 	var suspect Job
+	oldest := c.oldest()
 	for i, item := range job.Items {
 		e := c.entries[item.Number]
-		if e != nil && results != nil && results[i].Verdict == ledger.BadSignature {
+		if e == nil {
+			continue
+		}
+		e.result = ledger.Result{}
+		if results != nil {
+			e.result = results[i]
+		}
+		// A forged signature can draw any verdict, for instance by making the transaction longer.
+		if e.result.Verdict == ledger.BadSignature || e.result.Verdict != ledger.Accepted && e == oldest && e.slice.level >= stuckLevel {
 			suspect.Items = append(suspect.Items, item)
-		} else if e != nil {
+		} else {
 			e.submitting = false
 		}
 	}
@@ -247,6 +259,11 @@ func (c *Cosigner) Checked(now time.Time, job *Job, bad []order.Set) {
 		}
 		if e := c.entries[item.Number]; e != nil {
 			e.submitting = false
+			if bad[i] == 0 {
+				c.rejection = new(e.result)
+			} else {
+				e.result = ledger.Result{}
+			}
 			if e.have &^= bad[i]; bad[i].Without(c.Self) != 0 {
 				c.offer(e)
 			}

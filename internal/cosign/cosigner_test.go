@@ -19,6 +19,9 @@ type group struct {
 	dead      order.Set
 	forgers   order.Set
 	accepted  map[uint64]bool
+
+	rejection string // the ledger's answer to every transaction, unless empty
+	oversized bool   // it rejects a forged signature for its length, before checking it
 }
 
 func newGroup(templates uint64) *group {
@@ -94,6 +97,10 @@ func (g *group) submit(t *testing.T, job *Job) []ledger.Result {
 		}
 		if count != 5 {
 			t.Fatalf("template %d is submitted with %d signatures", item.Number, count)
+		}
+		if g.rejection != "" || g.oversized && forged(item) != 0 {
+			results[i] = ledger.Result{Verdict: ledger.Rejected, Reason: g.rejection}
+			continue
 		}
 		if forged(item) != 0 {
 			results[i].Verdict = ledger.BadSignature

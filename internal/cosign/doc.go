@@ -6,7 +6,8 @@
 //
 // Templates are handled in slices. Each slice has a crew (crew.go) that says who signs and who
 // collects. Signers that disagree about a crew lose time, never safety: until the ledger shows the
-// transactions, timeouts bring in more signers and more collectors (slices.go).
+// transactions, timeouts bring in more signers and more collectors (slices.go). If that doesn't help,
+// obstacle.go says why.
 //
 // Everything here is a pure state machine. Signing, checking and submitting are [Effects] that the
 // caller carries out and reports back.

@@ -57,6 +57,7 @@ type slice struct {
 	collectors order.Set
 	counted    bool // in the window
 	level      int  // timeouts so far
+	opened     time.Time
 	deadline   time.Time
 }
 
@@ -118,7 +119,7 @@ func (c *Cosigner) openSlices(now time.Time, committed uint64, roundTime time.Du
 			}
 			s = c.waiting[0]
 		}
-		s.counted, c.inWindow = true, c.inWindow+s.inputs
+		s.opened, s.counted, c.inWindow = now, true, c.inWindow+s.inputs
 		c.open = append(c.open, s)
 		if s.inputs <= lightInputs && now.Before(c.doubts[s.crew[0]].until) {
 			s.collectors = c.fewCollectors(s)

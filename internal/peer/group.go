@@ -42,6 +42,7 @@ type Handler interface {
 // PeerState describes the connection to one member.
 type PeerState struct {
 	Connected      bool
+	Heard          bool   // it is connected, and has not gone silent
 	Problem        string // why it is not connected, or that it has gone silent
 	Sent, Received uint64 // bytes of messages
 }
@@ -53,6 +54,7 @@ type Group struct {
 	charter     *charter.Charter
 	certificate *tls.Certificate
 	handler     Handler
+	changed     chan struct{}
 	routes      []*route // by member; nil for the signer itself, and after Leave
 }
 
@@ -66,6 +68,7 @@ type route struct {
 
 	sent, received uint64
 	connectedAt    int    // the last tick with a live link
+	wasHeard       bool   // at the last tick
 	reported       string // the refusal last logged
 }
 
@@ -91,6 +94,7 @@ func (n *Network) Join(c *charter.Charter, identity ed25519.PrivateKey, endpoint
 		return nil, fmt.Errorf("%d peer endpoints for %d members", len(endpoints), c.Size())
 	}
 	g := &Group{net: n, charter: c, certificate: n.keys.Add(identity), handler: h, routes: make([]*route, c.Size())}
+	g.changed = make(chan struct{}, 1)
 
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -166,9 +170,25 @@ func (g *Group) Peers() []PeerState {
 	states := make([]PeerState, len(g.routes))
 	g.each(func(r *route) {
 		problem, _ := r.problem()
-		states[r.member] = PeerState{r.queues[Live].link != nil, problem, r.sent, r.received}
+		states[r.member] = PeerState{r.queues[Live].link != nil, r.heard(), problem, r.sent, r.received}
 	})
 	return states
+}
+
+// Changed gets a value within a tick of any change to a member's [PeerState.Heard].
+func (g *Group) Changed() <-chan struct{} { return g.changed }
+
+func (r *route) heard() bool { return r.queues[Live].link != nil && !r.queues[Live].link.suspect() }
+
+func (r *route) announce() {
+	if r.heard() == r.wasHeard {
+		return
+	}
+	r.wasHeard = !r.wasHeard
+	select {
+	case r.group.changed <- struct{}{}:
+	default:
+	}
 }
 
 // SetEndpoints replaces the members' addresses. Links that work are kept.

@@ -173,6 +173,7 @@ func (n *Network) tick() {
 		for _, r := range routes {
 			r.connect()
 			r.report()
+			r.announce()
 		}
 	}
 	for t, d := range n.dialers {

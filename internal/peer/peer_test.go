@@ -42,7 +42,7 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 					}
 				}
 			}
-			if got, want := ends[0].other(), (PeerState{true, "", uint64(total), uint64(total)}); got != want {
+			if got, want := ends[0].other(), (PeerState{true, true, "", uint64(total), uint64(total)}); got != want {
 				t.Errorf("got %+v, want %+v", got, want)
 			}
 		}

@@ -88,7 +88,7 @@ func (r *Replica) admit(now time.Time, c *call) {
 	case err != nil:
 		c.finish(err)
 	case !r.hasRoom(c):
-		c.finish(errOverloaded)
+		c.finish(r.overloaded(now))
 	default:
 		r.begin(now, c)
 	}
@@ -134,7 +134,7 @@ func (r *Replica) expireCalls(now time.Time) {
 		case r.stalledFor(now) >= noQuorumAfter:
 			c.finish(errNoQuorum)
 		case c.queued:
-			c.finish(errOverloaded)
+			c.finish(r.overloaded(now))
 		default:
 			c.finish(errTimeout)
 		}

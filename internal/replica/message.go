@@ -31,6 +31,7 @@ type Standing struct {
 	Question uint64 // chosen by the signer that asks
 	Life     uint64 // the sender's
 	Witness  Witness
+	Trouble  Trouble
 	Frontier order.Frontier
 	Yours    uint64 // the round of the peer's latest block that the sender holds
 	Offers   uint64 // the sender can prove every epoch before this one
@@ -65,7 +66,7 @@ func Encode(m Message) []byte {
 		return cosign.AppendShares(append(make([]byte, 0, 16+72*len(m)), tagShares), m)
 	case Standing:
 		out := m.Frontier.Append(codec.AppendInt(codec.AppendBool([]byte{tagStanding}, m.Ask), int(m.Witness)))
-		for _, n := range []uint64{m.Question, m.Life, m.Yours, m.Offers} {
+		for _, n := range []uint64{m.Question, m.Life, m.Yours, m.Offers, uint64(m.Trouble)} {
 			out = binary.AppendUvarint(out, n)
 		}
 		if m.Statement != nil {
@@ -155,7 +156,7 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 func (p *Parser) readStanding(r *codec.Reader) Standing {
 	s := Standing{
 		Ask: r.Bool(), Witness: Witness(r.Int(int(Provisional))), Frontier: p.Group.ReadFrontier(r),
-		Question: r.Uvarint(), Life: r.Uvarint(), Yours: order.ReadRound(r), Offers: order.ReadRound(r),
+		Question: r.Uvarint(), Life: r.Uvarint(), Yours: order.ReadRound(r), Offers: order.ReadRound(r), Trouble: Trouble(r.Int(int(troubles - 1))),
 	}
 	if r.Len() > 0 {
 		s.Statement = new(receipt.ReadStatement(r))

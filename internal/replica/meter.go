@@ -24,12 +24,12 @@ const (
 
 // meter measures the signer's own progress. Only the pace feeds back into the protocol.
 type meter struct {
-	movedAt     time.Time // when the last epoch was planned
-	wantedSince time.Time // since when rounds have been wanted; zero while they aren't
-	requests    int       // ordered since countedAt
-	countedAt   time.Time
-	loadPace    time.Duration
-	backlog     time.Duration // of signing, smoothed
+	movedAt   time.Time // when the last epoch was planned
+	wanted    spell     // rounds are
+	requests  int       // ordered since countedAt
+	countedAt time.Time
+	loadPace  time.Duration
+	backlog   time.Duration // of signing, smoothed
 
 	Waits   Waits
 	sample  uint64    // the template being timed
@@ -97,20 +97,12 @@ func (r *Replica) watch(now time.Time) {
 	}
 }
 
-func (m *meter) noteWanted(now time.Time, wanted bool) {
-	if !wanted {
-		m.wantedSince = time.Time{}
-	} else if m.wantedSince.IsZero() {
-		m.wantedSince = now
-	}
-}
-
 // stalledFor returns how long the signer has wanted an epoch without getting one.
 func (r *Replica) stalledFor(now time.Time) time.Duration {
-	if r.state == nil || r.meter.wantedSince.IsZero() {
+	if r.state == nil || r.meter.wanted.since.IsZero() {
 		return 0
 	}
-	return now.Sub(latest(r.meter.wantedSince, r.meter.movedAt))
+	return now.Sub(latest(r.meter.wanted.since, r.meter.movedAt))
 }
 
 // InStep reports whether the signer, as far as it can tell, is seeing events as they happen.

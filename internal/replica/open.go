@@ -74,7 +74,7 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 	size := cfg.Charter.Size()
 	r := &Replica{
 		outbox: new(outbox), cfg: &cfg, self: self, peers: order.Everyone(size).Without(self),
-		parser: NewParser(cfg.Charter), disk: disk, fetches: make([]catchup.Throttle, size),
+		parser: NewParser(cfg.Charter), disk: disk, fetches: make([]catchup.Throttle, size), lookout: lookout{trouble: unready},
 	}
 	catching := catchup.Config{Group: r.parser.Group, Verifier: r.parser.verifier, ChunkSize: cfg.Limits.ChunkSize}
 	r.server, r.transfer = catchup.NewServer(catching, disk, r.certified), newTransfer(catching, disk.State, cfg.Life)

@@ -32,7 +32,7 @@ func (r *Replica) wantsRounds() bool {
 // propose makes the signer's next block if one is wanted and due, and reports whether it did.
 func (r *Replica) propose(now time.Time) bool {
 	wanted := r.recovery.stage >= settling && r.wantsRounds()
-	r.meter.noteWanted(now, wanted)
+	r.meter.wanted.note(now, wanted)
 	if !wanted || r.err != nil {
 		return false
 	}

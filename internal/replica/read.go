@@ -65,7 +65,11 @@ func (r *Replica) Lookup(now time.Time, requester string, ids []string, done fun
 			return
 		}
 	}
-	r.Read(now, func(t *treasury.Treasury) error { return lookUp(t, requester, ids, records) }, finish)
+	r.admit(now, &call{done: finish, view: func(now time.Time, t *treasury.Treasury) error {
+		err := lookUp(t, requester, ids, records)
+		r.explain(now, records)
+		return err
+	}})
 }
 
 // Await gives done the records of ids once each has reached want, or is refused. The caller must have

@@ -18,7 +18,7 @@ func (r *Replica) Connected(now time.Time, peer int) {
 }
 
 func (r *Replica) standing(now time.Time, peer int, ask bool, question uint64) Standing {
-	s := Standing{Ask: ask, Question: question, Life: r.cfg.Life}
+	s := Standing{Ask: ask, Question: question, Life: r.cfg.Life, Trouble: r.lookout.trouble}
 	if r.state == nil {
 		return s
 	}
@@ -56,9 +56,11 @@ func (r *Replica) probe(now time.Time) {
 		at = rc.probedAt.Add(min(time.Duration(rc.questions.asked)*probeInterval/16, probeInterval))
 	case rc.stage < settling || rc.outrun || r.transfer.active:
 		at = rc.probedAt.Add(probeInterval)
-	case !r.meter.wantedSince.IsZero():
+	case r.isolated() && r.stalledFor(now) >= noQuorumAfter:
+		at = rc.probedAt.Add(time.Second).Truncate(time.Second) // what it waits for is a link
+	case !r.meter.wanted.since.IsZero():
 		pause := max(probeInterval, 4*r.order.RoundTime())
-		at = latest(rc.probedAt, r.meter.wantedSince, r.meter.movedAt).Add(pause)
+		at = latest(rc.probedAt, r.meter.wanted.since, r.meter.movedAt).Add(pause)
 	default:
 		// On whole seconds, so that the idle groups of one process share their wake-ups and writes.
 		at = latest(rc.probedAt, r.meter.movedAt).Add(idleInterval).Truncate(time.Second)
@@ -73,7 +75,7 @@ func (r *Replica) probe(now time.Time) {
 	for peer := range r.peers.All() {
 		r.Connected(now, peer)
 	}
-	r.wake(now.Add(probeInterval))
+	r.probe(now) // for the next alarm
 }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

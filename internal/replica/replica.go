@@ -30,6 +30,7 @@ type Replica struct {
 	server   *catchup.Server
 	fetches  []catchup.Throttle // by peer
 	calls    calls
+	lookout  lookout
 
 	counts   Counts
 	syncing  bool          // the caller is running a Sync
@@ -92,17 +93,9 @@ func (r *Replica) Signed(job *cosign.Job, signatures []cosign.Signatures) {
 
 // Submitted takes the ledger's result for each item of a job, or nil if it didn't answer.
 func (r *Replica) Submitted(now time.Time, job *cosign.Job, results []ledger.Result) {
-	if r.state == nil {
-		return
+	if r.state != nil {
+		r.cosigner.Submitted(now, job, results)
 	}
-	for i, result := range results {
-		if result.Verdict == ledger.Rejected {
-			r.cfg.Log.Error("the ledger rejects a committed transaction",
-				"txid", job.Items[i].Template.ID(), "reason", result.Reason)
-			break
-		}
-	}
-	r.cosigner.Submitted(now, job, results)
 }
 
 // Checked takes, for each item of a job, the signers whose signatures are bad.
@@ -137,8 +130,9 @@ func (r *Replica) Advance(now time.Time) (Effects, error) {
 		r.fetch(now)
 		r.tidy(now)
 	}
-	r.probe(now)
 	r.expireCalls(now)
+	r.lookOut(now)
+	r.probe(now)
 	again, err := r.server.Expire(now)
 	r.wake(again)
 	if !r.ok(err) {

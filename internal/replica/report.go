@@ -11,6 +11,7 @@ import (
 // Report describes a replica, for people and for metrics.
 type Report struct {
 	Phase, Detail            string
+	Stalls                   []Stall
 	Ready                    bool // it takes clients' calls
 	Signing, LedgerConnected bool
 	Witness                  bool
@@ -27,6 +28,7 @@ type Report struct {
 func (r *Replica) Report(now time.Time) Report {
 	report := Report{Latest: make([]uint64, r.cfg.Charter.Size()), Counts: r.counts, Witness: r.recovery.witness == Intact}
 	report.Phase, report.Detail = r.phase(now)
+	report.Stalls = r.Stalls(now)
 	if r.state == nil {
 		return report
 	}
@@ -58,13 +60,11 @@ func (r *Replica) phase(now time.Time) (phase, detail string) {
 	case rc.stage == levelling:
 		return "recovering", fmt.Sprintf("level with %d of the %d witnesses needed", rc.questions.matched(), r.cfg.Charter.Quorum()-1)
 	case r.stalledFor(now) >= noQuorumAfter:
-		return "no-quorum", fmt.Sprintf("nothing has been ordered for %s", r.stalledFor(now).Round(time.Second))
+		return "no-quorum", r.noQuorumReason(now)
 	case rc.stage == settling:
 		return "recovering", fmt.Sprintf("waiting for the group to pass epoch %d", rc.settledBy)
 	case !r.mayServe(now):
 		return "recovering", "reading the ledger"
-	case !r.follower.connected():
-		return "ready", "the ledger is out of reach, so nothing is signed"
 	}
 	return "ready", ""
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"quorate/internal/replica"
 	"quorate/internal/treasury"
 )
 
@@ -15,6 +16,7 @@ type Health struct {
 	Member int
 	Phase  string // recovering, catching-up, snapshot, ready, no-quorum, halted or stopped
 	Detail string
+	Stalls []replica.Stall // what keeps payments from going through
 
 	Ready           bool // it takes clients' calls
 	Signing         bool
@@ -40,6 +42,7 @@ type PeerHealth struct {
 	Timely         bool // its blocks are making their rounds
 	Twins          bool // it has signed two blocks for one round
 	Problem        string
+	Speaks         int    // the latest rules that its program knows, by its last ordered block; 0 if unknown
 	Lag            uint64 // rounds since its latest block
 	Sent, Received uint64 // bytes
 }
@@ -56,7 +59,7 @@ func (s *Signer) Health() Health {
 	stale := *s.health.Load()
 	stale.Ready, stale.Detail = false, "too busy to answer"
 	if ctx.Err() == nil {
-		stale.Phase, stale.Detail, stale.Signing = "stopped", "", false
+		stale.Phase, stale.Detail, stale.Signing, stale.Stalls = "stopped", "", false, nil
 		if err := s.Err(); err != nil {
 			stale.Detail = err.Error()
 		}
@@ -67,7 +70,7 @@ func (s *Signer) Health() Health {
 func (l *loop) describe(now time.Time) Health {
 	r := l.replica.Report(now)
 	h := Health{
-		Member: l.self, Phase: r.Phase, Detail: r.Detail,
+		Member: l.self, Phase: r.Phase, Detail: r.Detail, Stalls: r.Stalls,
 		Ready: r.Ready, Signing: r.Signing, LedgerConnected: r.LedgerConnected, Witness: r.Witness,
 		Round: r.Round, Epoch: r.Epoch, Queued: r.Queued, Unsigned: r.Unsigned,
 		Signatures: r.Signatures, Widened: r.Widened,
@@ -75,15 +78,18 @@ func (l *loop) describe(now time.Time) Health {
 			"order": r.Waits.Order, "vote": r.Waits.Vote, "sign": r.Waits.Sign, "confirm": r.Waits.Confirm,
 		},
 	}
-	if t := l.replica.Treasury(); t != nil {
-		h.Summary, h.Paused = t.Summary(), t.Rules().Paused
-	}
 	for i, link := range l.links.Peers() {
 		h.Peers = append(h.Peers, PeerHealth{
-			Name: l.cfg.Charter.Members[i].Name, Connected: link.Connected || i == l.self, Problem: link.Problem,
+			Name: l.cfg.Charter.Members[i].Name, Connected: link.Heard || i == l.self, Problem: link.Problem,
 			Timely: !r.Absent.Has(i), Twins: r.Twins.Has(i), Lag: max(r.Round, r.Latest[i]) - r.Latest[i],
 			Sent: link.Sent, Received: link.Received,
 		})
+	}
+	if t := l.replica.Treasury(); t != nil {
+		h.Summary, h.Paused = t.Summary(), t.Rules().Paused
+		for i := range h.Peers {
+			h.Peers[i].Speaks = t.Speaks(i)
+		}
 	}
 	return h
 }

@@ -164,12 +164,12 @@ func (l *loop) follow(ctx context.Context, drop context.CancelCauseFunc, after l
 		return nil
 	})
 	lost := ctx.Err() == nil
-	l.postBack(func(now time.Time) {
+	l.postBack(func(time.Time) {
 		l.replica.LedgerLost(err)
-		if lost && (delivered || now.Sub(l.complainedAt) > time.Minute) {
-			l.complainedAt = now
+		if lost && (delivered || !l.feedLost) {
 			l.cfg.Log.Warn("can't follow the ledger", "error", err)
 		}
+		l.feedLost = lost
 	})
 	sleep.For(l.ctx, ledgerRetry)
 	l.postBack(func(time.Time) { l.dropFeed = nil })

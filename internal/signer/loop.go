@@ -3,7 +3,6 @@ package signer
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -25,8 +24,8 @@ type loop struct {
 
 	dropFeed     context.CancelCauseFunc // set while a goroutine reads the ledger's feed, or waits to try again
 	subscribers  []subscriber
-	phase        string // as last logged
-	loggedAt     time.Time
+	diary        diary
+	feedLost     bool // the log has the error with which the last stream failed
 	pingedAt     time.Time
 	complainedAt time.Time
 }
@@ -43,7 +42,7 @@ func newLoop(s *Signer) (*loop, error) {
 	if err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
-	return &loop{Signer: s, folder: folder, replica: r}, nil
+	return &loop{Signer: s, folder: folder, replica: r, diary: diary{log: s.cfg.Log}}, nil
 }
 
 // close returns the error that ended this life, if any.
@@ -55,6 +54,7 @@ func (l *loop) close() error {
 // run returns when ctx ends or the replica fails.
 func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 	l.ctx, l.work = ctx, work
+	l.noteLinks()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var events []event
@@ -65,6 +65,8 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 			return
 		case <-timer.C:
 			alarm = time.Time{}
+		case <-l.links.Changed():
+			l.noteLinks()
 		case <-l.inbox.ready:
 		}
 		events = l.inbox.take(events)
@@ -123,23 +125,28 @@ func (l *loop) postBack(e func(now time.Time)) {
 	})
 }
 
-// keepUp publishes the policy and readiness, and logs changes of phase and the progress of long ones.
+// noteLinks tells the replica whom it can't hear.
+func (l *loop) noteLinks() {
+	var unheard order.Set
+	for member, link := range l.links.Peers() {
+		if !link.Heard {
+			unheard = unheard.With(member)
+		}
+	}
+	l.replica.Unlinked(unheard)
+}
+
+// keepUp publishes the policy and readiness, and keeps the log.
 func (l *loop) keepUp(now time.Time) {
 	if t := l.replica.Treasury(); t != nil {
 		l.policy.Store(t.Rules().Policy)
 	}
 	l.farBehind.Store(l.replica.FarBehind())
 	ready := l.replica.Unavailable(now) == nil
-	if l.ready.Store(ready); ready && l.phase == "ready" {
-		return
+	l.ready.Store(ready)
+	if !ready || l.diary.phase != "ready" {
+		r := l.replica.Report(now)
+		l.diary.notePhase(now, r.Phase, r.Detail)
 	}
-	r := l.replica.Report(now)
-	if r.Phase != l.phase || r.Phase != "halted" && now.Sub(l.loggedAt) > 5*time.Second {
-		l.phase, l.loggedAt = r.Phase, now
-		level := slog.LevelInfo
-		if r.Phase == "halted" {
-			level = slog.LevelError
-		}
-		l.cfg.Log.Log(l.ctx, level, r.Phase, "detail", r.Detail)
-	}
+	l.diary.noteStalls(l.replica.Stalls(now))
 }

@@ -134,7 +134,17 @@ func (t *Treasury) describeAt(r record, id string, status request.Status) reques
 	return d
 }
 
-// reason says why the requests in a line wait, unless it is only for their turn.
+// Holdup says why the next request to be planned has to wait, or returns "" if none does.
+func (t *Treasury) Holdup() string {
+	for _, l := range [...]line{lineLarge, lineShort, lineNew} {
+		if t.backlog.lines[l].Len() > 0 {
+			return t.reason(l)
+		}
+	}
+	return ""
+}
+
+// reason says why the requests in a line wait.
 func (t *Treasury) reason(l line) string {
 	switch {
 	case t.rules.Paused():
@@ -146,7 +156,7 @@ func (t *Treasury) reason(l line) string {
 	case l == lineLarge:
 		return "small coins are being consolidated to pay it"
 	}
-	return ""
+	return "earlier requests have yet to get their coins"
 }
 
 // Totals counts all that a treasury has done.

@@ -39,7 +39,7 @@ func (g *group) orphans(round uint64, n int, serial *uint64) []*order.Block {
 // The liar sends 12 MiB of small blocks with missing parents to two signers, of which the group needs one.
 func TestOrphansNeitherStopPaymentsNorFloodThePeersWithFetches(t *testing.T) {
 	g := start(t)
-	g.pay(t, "before")
+	g.Pay("before")
 	var serial uint64
 	flood := g.orphans(g.round.Load()+230, 12_000, &serial)
 	must(g.parser.Parse(flood[0].Bytes))
@@ -53,7 +53,7 @@ func TestOrphansNeitherStopPaymentsNorFloodThePeersWithFetches(t *testing.T) {
 	}
 	var waits []time.Duration
 	for i := range 10 {
-		waits = append(waits, g.pay(t, fmt.Sprint("during", i)))
+		waits = append(waits, g.Pay(fmt.Sprint("during", i)))
 	}
 	// Each of the two may ask for 256 blocks at once, and then 2,000 a second. A slow machine only
 	// raises the limit.

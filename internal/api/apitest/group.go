@@ -221,7 +221,13 @@ func (g *Group) SummaryAt(_ context.Context, epoch uint64) (treasury.Summary, er
 
 // Lookup reads records.
 func (g *Group) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
-	return g.Await(ctx, requester, ids, request.Unknown)
+	records, err := g.Await(ctx, requester, ids, request.Unknown)
+	for i, r := range records {
+		if r.Status == request.Committed {
+			records[i].Waiting = "the test holds its transaction"
+		}
+	}
+	return records, err
 }
 
 // Await reads records once all have the wanted status.

@@ -135,22 +135,30 @@ type Health struct {
 	Phase           string       `json:"phase"`
 	Detail          string       `json:"detail,omitempty"`
 	Ready           bool         `json:"ready"`
+	Stalls          []Stall      `json:"stalls,omitempty"` // none while payments can go through
 	Signing         bool         `json:"signing"`
 	LedgerConnected bool         `json:"ledger_connected"`
 	Paused          bool         `json:"paused"`
 	Round           uint64       `json:"round"`
 	Epoch           uint64       `json:"epoch"`
-	TimeMS          int64        `json:"time_ms"` // the group's time, in Unix milliseconds
+	TimeMS          int64        `json:"time_ms"` // the group's time at that epoch, in Unix milliseconds
 	PlanVersion     int          `json:"plan_version"`
 	Peers           []PeerHealth `json:"peers"`
 }
 
+// Stall is something that keeps payments from going through.
+type Stall struct {
+	Cause  string `json:"cause"`
+	Reason string `json:"reason"` // for people
+}
+
 // PeerHealth is one signer as another sees it.
 type PeerHealth struct {
-	Name      string `json:"name"`
-	Connected bool   `json:"connected"`
-	Lag       uint64 `json:"lag"` // in rounds
-	Problem   string `json:"problem,omitempty"`
+	Name        string `json:"name"`
+	Connected   bool   `json:"connected"`
+	Lag         uint64 `json:"lag"` // in rounds
+	Problem     string `json:"problem,omitempty"`
+	PlanVersion int    `json:"plan_version,omitzero"` // the latest that its program knows, by its last ordered block
 }
 
 // Error is the JSON form of [request.Error].

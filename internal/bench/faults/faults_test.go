@@ -62,26 +62,26 @@ func wantBytes(t *testing.T, c net.Conn, want []byte) {
 
 func TestPartitionIsSilentAndTLSOutlivesIt(t *testing.T) {
 	n, caller, callee := link(t)
-	n.apply(workload.Fault{Action: workload.Partition, Sides: [][]int{{0, 1, 2}, {3, 4, 5, 6}}})
+	n.Apply(workload.Fault{Action: workload.Partition, Sides: [][]int{{0, 1, 2}, {3, 4, 5, 6}}})
 	data := make([]byte, 16<<20) // more than the proxy holds
 	must(rand.NewChaCha8([32]byte{}).Read(data))
 	go func() { _, _ = caller.Write(data) }()
 	must(callee.Write([]byte("back")))
 	wantSilence(t, caller)
 	wantSilence(t, callee)
-	n.apply(workload.Fault{Action: workload.Heal})
+	n.Apply(workload.Fault{Action: workload.Heal})
 	wantBytes(t, callee, data)
 	wantBytes(t, caller, []byte("back"))
 }
 
 func TestCutIsOneWayAndHidesAClose(t *testing.T) {
 	n, caller, callee := link(t)
-	n.apply(workload.Fault{Action: workload.Cut, Signers: []int{3, 0}})
+	n.Apply(workload.Fault{Action: workload.Cut, Signers: []int{3, 0}})
 	must(caller.Write([]byte("out")))
 	wantBytes(t, callee, []byte("out"))
 	_ = callee.Close()
 	wantSilence(t, caller)
-	n.apply(workload.Fault{Action: workload.Heal})
+	n.Apply(workload.Fault{Action: workload.Heal})
 	if _, err := caller.Read(make([]byte, 1)); err != io.EOF {
 		t.Fatalf("after the heal: %v", err)
 	}
@@ -89,7 +89,7 @@ func TestCutIsOneWayAndHidesAClose(t *testing.T) {
 
 func TestDelayHoldsWhatItsTargetSends(t *testing.T) {
 	n, caller, callee := link(t)
-	n.apply(workload.Fault{Action: workload.Delay, Signers: []int{0}, Delay: time.Hour})
+	n.Apply(workload.Fault{Action: workload.Delay, Signers: []int{0}, Delay: time.Hour})
 	must(caller.Write([]byte("out")))
 	must(callee.Write([]byte("back")))
 	wantBytes(t, caller, []byte("back"))

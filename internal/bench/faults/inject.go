@@ -55,7 +55,7 @@ func NewInjector(cluster *local.Cluster, network *Network, backups string) *Inje
 // Apply returns when the fault is in effect. It hits all its targets at once.
 func (in *Injector) Apply(f workload.Fault) error {
 	if f.OnNetwork() {
-		in.network.apply(f)
+		in.network.Apply(f)
 		return nil
 	}
 	var acts errgroup.Group

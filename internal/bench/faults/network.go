@@ -101,7 +101,8 @@ func (n *Network) Route(from, to int, endpoint string) (string, error) {
 	return listener.Addr().String(), nil
 }
 
-func (n *Network) apply(f workload.Fault) {
+// Apply changes the links as a network fault says.
+func (n *Network) Apply(f workload.Fault) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.links.apply(f)

@@ -1,0 +1,149 @@
+package signer_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"quorate/client"
+	"quorate/internal/bench/workload"
+	"quorate/internal/charter"
+	"quorate/internal/order"
+	"quorate/internal/replica"
+	"quorate/internal/signer"
+	"quorate/internal/signer/signertest"
+	"quorate/internal/treasury"
+)
+
+var everyone = order.Everyone(signertest.Size)
+
+func well(h signer.Health) bool { return h.Ready && h.Phase == "ready" && len(h.Stalls) == 0 }
+
+// stalled is true of a signer that gives this cause and no other, with these words in its reason.
+func stalled(cause replica.Cause, words string) func(signer.Health) bool {
+	return func(h signer.Health) bool {
+		return len(h.Stalls) == 1 && h.Stalls[0].Cause == cause && strings.Contains(h.Stalls[0].Reason, words)
+	}
+}
+
+func settle(g *signertest.Group) {
+	g.Pay("first")
+	g.Await("the group is idle", everyone, func(h signer.Health) bool { return well(h) && h.Summary.Totals.Confirmed == 1 })
+}
+
+func wantWaiting(t *testing.T, g *signertest.Group, id, words string) {
+	t.Helper()
+	for i := range signertest.Size {
+		if got := lookUp(t, g, i, id); !strings.Contains(got.Waiting, words) {
+			t.Errorf("at signer %d, %s is %v because %q", i, id, got.Status, got.Waiting)
+		}
+	}
+}
+
+func wantLoggedOnce(t *testing.T, g *signertest.Group, members order.Set, text string) {
+	t.Helper()
+	for i := range members.All() {
+		if n := g.Logged(i, text); n != 1 {
+			t.Errorf("signer %d logged %q %d times", i, text, n)
+		}
+	}
+}
+
+func TestAnIdleGroupNoticesThatItsPeersHaveStopped(t *testing.T) {
+	t.Parallel()
+	g := signertest.Start(t)
+	settle(g)
+	for i := 4; i < signertest.Size; i++ {
+		check(t, g.Signer(i).Stop())
+	}
+	four := order.Everyone(4)
+	g.Await("the quorum is lost", four, stalled(replica.NoQuorum, "not heard from: signer4, signer5, signer6"))
+	g.Await("none is ready", four, func(h signer.Health) bool { return !h.Ready && h.Phase == "no-quorum" })
+	wantLoggedOnce(t, g, four, "msg=no-quorum")
+	g.Run(4)
+	g.Await("five are enough", four.With(4), well)
+}
+
+// A partition holds the bytes and closes nothing, as a frozen process does.
+func TestAnIdleGroupNoticesThatItsPeersAreSilent(t *testing.T) {
+	t.Parallel()
+	g := signertest.Start(t)
+	settle(g)
+	g.Links.Apply(workload.Fault{Action: workload.Partition, Sides: [][]int{{0, 1, 2, 3}, {4, 5, 6}}})
+	g.Await("the quorum is lost", everyone, stalled(replica.NoQuorum, "not heard from"))
+	g.Links.Apply(workload.Fault{Action: workload.Heal})
+	g.Await("it is back", everyone, well)
+}
+
+func TestEverySignerGivesTheLedgersReasonForARejection(t *testing.T) {
+	t.Parallel()
+	g := signertest.Start(t)
+	settle(g)
+	const full = "the mempool is full"
+	g.Ledger.Reject(full)
+	g.Withdraw("held", client.Received)
+	g.Await("the rejection shows", everyone, stalled(replica.Rejected, full))
+	wantWaiting(t, g, "held", full)
+	g.Ledger.Reject("")
+	g.Pay("held")
+	g.Await("it has passed", everyone, well)
+	wantLoggedOnce(t, g, everyone, "msg=stalled cause=rejected")
+	wantLoggedOnce(t, g, everyone, `msg="no longer stalled" cause=rejected`)
+}
+
+func TestALedgerOutOfReachIsNamedAsTheReason(t *testing.T) {
+	t.Parallel()
+	g := signertest.Start(t)
+	settle(g)
+	two, three := order.Everyone(2), order.Everyone(3)
+	g.Ledger.KeepFrom(two)
+	g.Await("two say so of themselves", two, stalled(replica.NoLedgerHere, "this signer"))
+	g.Pay("by five")
+	g.Await("the others are well", everyone&^two, well)
+
+	const reason = "the ledger is out of reach of signer0, signer1, signer2"
+	g.Ledger.KeepFrom(three)
+	g.Await("all say so of the idle group", everyone, stalled(replica.NoLedger, reason))
+	g.Withdraw("held", client.Received)
+	wantWaiting(t, g, "held", reason)
+	g.Ledger.KeepFrom(0)
+	g.Pay("held")
+	g.Await("it has passed", everyone, well)
+	wantLoggedOnce(t, g, three, "can't follow the ledger")
+	wantLoggedOnce(t, g, everyone, "msg=stalled cause=no-ledger reason")
+}
+
+func TestSignersThatCannotSignAreCountedTogether(t *testing.T) {
+	t.Parallel()
+	g := signertest.Start(t)
+	settle(g)
+	check(t, g.Signer(5).Stop())
+	check(t, g.Signer(6).Stop())
+	g.Ledger.KeepFrom(order.Everyone(1))
+	g.Await("all five say who is out", order.Everyone(5),
+		stalled(replica.TooFewSigners, "not heard from: signer5, signer6; without the ledger: signer0"))
+}
+
+func TestAPauseIsAStall(t *testing.T) {
+	t.Parallel()
+	g := signertest.Start(t)
+	for member := range 3 {
+		check(t, g.Signer(member).Approve(g.Context(), approve(t, g, member, charter.Change{Action: charter.Pause})))
+	}
+	g.Await("all say so", everyone, stalled(replica.Paused, "paused"))
+	wantLoggedOnce(t, g, everyone, "msg=stalled cause=paused")
+}
+
+func TestHealthShowsTheTimeAndEachMembersVersion(t *testing.T) {
+	t.Parallel()
+	g := signertest.Start(t, 6)
+	g.Pay("first")
+	g.Await("six have spoken", order.Everyone(1), func(h signer.Health) bool {
+		return !slices.ContainsFunc(h.Peers[:6], func(p signer.PeerHealth) bool { return p.Speaks != treasury.Version })
+	})
+	h, err := g.Client.Health(g.Context(), 0)
+	check(t, err)
+	if h.PlanVersion != treasury.Version || h.TimeMS == 0 || h.Peers[5].PlanVersion != treasury.Version || h.Peers[6].PlanVersion != 1 {
+		t.Errorf("%+v", h)
+	}
+}
