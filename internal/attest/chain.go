@@ -53,7 +53,7 @@ type Chain[T any] struct {
 
 type member struct {
 	matched *receipt.Statement   // its highest that agrees
-	early   []*receipt.Statement // oldest first
+	early   []*receipt.Statement // by height
 	differs receipt.Head         // its latest statement, if that disagrees
 }
 
@@ -122,10 +122,7 @@ func (c *Chain[T]) Hear(s *receipt.Statement) {
 	own := c.At(head.Height)
 	switch {
 	case head.Height > c.Head().Height:
-		if len(m.early) == maxEarly { // the oldest is the next to be reached, and the newest covers most
-			m.early = slices.Delete(m.early, maxEarly/2, maxEarly/2+1)
-		}
-		m.early = append(m.early, s)
+		c.keepEarly(m, s)
 	case own == nil:
 	case own.Head != head:
 		m.differs = head
@@ -134,6 +131,21 @@ func (c *Chain[T]) Hear(s *receipt.Statement) {
 		c.count()
 	}
 }
+
+// keepEarly keeps the lowest statements, which are the next to be reached, and the highest, which cover most.
+func (c *Chain[T]) keepEarly(m *member, s *receipt.Statement) {
+	i, found := slices.BinarySearchFunc(m.early, s, c.compare)
+	if found {
+		m.early[i] = s
+		return
+	}
+	m.early = slices.Insert(m.early, i, s)
+	if len(m.early) > maxEarly {
+		m.early = slices.Delete(m.early, maxEarly/2, maxEarly/2+1)
+	}
+}
+
+func (c *Chain[T]) compare(a, b *receipt.Statement) int { return cmp.Compare(c.height(a), c.height(b)) }
 
 func (c *Chain[T]) height(s *receipt.Statement) uint64 { return s.Heads[c.kind].Height }
 
@@ -177,7 +189,7 @@ func (c *Chain[T]) Certify(height uint64) (receipt.Certificate, bool) {
 	if len(covering) < needs || c.At(height) == nil {
 		return receipt.Certificate{}, false
 	}
-	slices.SortStableFunc(covering, func(a, b *receipt.Statement) int { return cmp.Compare(c.height(a), c.height(b)) })
+	slices.SortStableFunc(covering, c.compare)
 	certificate := receipt.Certificate{Statements: make([]receipt.Statement, needs)}
 	for i, s := range covering[:needs] {
 		certificate.Statements[i] = *s

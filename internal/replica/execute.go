@@ -87,6 +87,7 @@ func (r *Replica) apply(now time.Time, e order.Epoch) catchup.Step {
 		r.follower.repeatNews(p.news)
 	}
 	r.measure(now, outcome.Planned)
+	r.awaitLaggards()
 	return step
 }
 

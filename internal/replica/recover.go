@@ -10,6 +10,10 @@ import (
 const (
 	probeInterval = 100 * time.Millisecond // while the signer is recovering, behind or stalled
 	idleInterval  = 15 * time.Second
+
+	// See awaitLaggards.
+	unchainedEpochs = 16
+	unchainedPace   = 4 * probeInterval
 )
 
 // Connected notes that a link to peer has come up. Messages may have been lost meanwhile.
@@ -54,7 +58,7 @@ func (r *Replica) probe(now time.Time) {
 	switch {
 	case renew: // soon, unless a liar keeps it up
 		at = rc.probedAt.Add(min(time.Duration(rc.questions.asked)*probeInterval/16, probeInterval))
-	case rc.stage < settling || rc.outrun || r.transfer.active:
+	case rc.stage < settling || !r.chained() || rc.outrun || r.transfer.active:
 		at = rc.probedAt.Add(probeInterval)
 	case r.isolated() && r.stalledFor(now) >= noQuorumAfter:
 		at = rc.probedAt.Add(time.Second).Truncate(time.Second) // what it waits for is a link
@@ -100,6 +104,14 @@ func (r *Replica) recover(now time.Time) {
 			r.ok(checkpoint.Discard(r.disk.State))
 		}
 		r.cfg.Log.Info("recovered", "epoch", r.order.Next()-1)
+	}
+}
+
+// awaitLaggards slows the rounds if liars keep them going under rules 1. A peer that lacks those epochs
+// must copy a state, which has a certificate only once probes have gone round, and until the next epoch.
+func (r *Replica) awaitLaggards() {
+	if !r.chained() && r.recovery.stage == settling && r.order.Next() > r.recovery.settledBy+unchainedEpochs {
+		r.order.SetPace(unchainedPace)
 	}
 }
 

@@ -92,7 +92,7 @@ func (s *storage) commit(chain *attest.Chain[figures], mark uint64) {
 	assert(last.certified() || last.alone(), "a checkpoint in the chain is stored with its certificate")
 	var proof []byte
 	if last.certified() {
-		proof = last.StateProof.Append(nil)
+		proof = last.Append(nil)
 		s.ok((&catchup.Certified{Epoch: last.Epoch, Certificate: last.Certificate}).Store(s.disk.History))
 	} else if n == 0 {
 		return

@@ -38,19 +38,22 @@ func newSlowSource(t *testing.T, missed time.Duration, historyBytes int64) *slow
 	return &slowSource{calm: c}
 }
 
-// firstEpoch cuts a chunk of history down to one record, with a certificate that still holds.
-func (s *slowSource) firstEpoch(chunk []byte) []byte {
+// cutChunk cuts a chunk of history down to just over size bytes, with a certificate that still holds.
+func (s *slowSource) cutChunk(chunk []byte, size int) (cut []byte) {
 	r := codec.NewReader(chunk)
-	first := r.Bytes(len(chunk))
 	var links []receipt.Hash
 	for data := r.Bytes(len(chunk)); len(data) > 0; data = r.Bytes(len(chunk)) {
 		record, err := catchup.DecodeRecord(s.parser.Group, data)
 		must(err)
-		links = append(links, receipt.Node(record.Facts, record.Context(s.parser.Group.ID)))
+		if len(cut) <= size {
+			cut = codec.AppendBytes(cut, data)
+		} else {
+			links = append(links, receipt.Node(record.Facts, record.Context(s.parser.Group.ID)))
+		}
 	}
 	certificate := receipt.ReadCertificate(r)
 	certificate.Links = slices.Concat(links, certificate.Links, make([]receipt.Hash, s.padding/len(receipt.Hash{})))
-	return certificate.Append(codec.AppendBytes(codec.AppendBytes(nil, first), ""))
+	return certificate.Append(codec.AppendBytes(cut, ""))
 }
 
 func (s *slowSource) shorten(subject catchup.Subject, body []byte) []byte {
@@ -58,7 +61,7 @@ func (s *slowSource) shorten(subject catchup.Subject, body []byte) []byte {
 	case len(body) == 0 || subject == catchup.Offer:
 		return body
 	case subject == catchup.Epochs:
-		return s.firstEpoch(body)
+		return s.cutChunk(body, 0)
 	}
 	return body[:1]
 }
@@ -145,5 +148,43 @@ func TestAStateIsCopiedOverSlowLinks(t *testing.T) {
 	c.bringUp(lateSigner)
 	if _, paid := c.pay(); !paid {
 		t.Errorf("nothing is paid (%v):\n%s", c.Err, c.describe())
+	}
+}
+
+// A checkpoint stays in memory until it is certified, so a replay must not run far ahead of that.
+func TestALongReplayIsStoredAsItGoes(t *testing.T) {
+	for name, lies := range map[string]bool{"slow honest peers": false, "a liar with late certificates": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSlowSource(t, 4*time.Second, 1<<30)
+			s.limits.ChunkSize = 32 << 10
+			s.keepDown(1, 2, 3, 4)
+			s.bringUp(1, 2, 3, 4)
+			if !lies {
+				s.keepDown(slowLiar)
+			}
+			s.setScript(func(from *node, to int, m replica.Message) replica.Message {
+				reply, ok := m.(catchup.Reply)
+				if !ok {
+					return m
+				}
+				p, delay := s.nodes[to].process, 280*time.Millisecond
+				if from.member == slowLiar {
+					reply.Body, delay = s.cutChunk(reply.Body, s.limits.ChunkSize), 20*time.Millisecond
+				}
+				p.after(delay, func(now time.Time) { p.replica.Receive(now, from.member, reply) })
+				return nil
+			})
+			s.bringUp(lateSigner)
+			s.read(s.nodes[1], &withdrawal{id: "none"})
+			var unstored uint64
+			level := s.playUntil(time.Minute, func() bool {
+				stored, _ := replicated(s.nodes[lateSigner].disk)
+				unstored = max(unstored, s.report(lateSigner).Epoch-stored)
+				return s.report(lateSigner).Ready
+			})
+			if !level || unstored > 4*uint64(s.limits.CheckpointEpochs) {
+				t.Errorf("level is %v, and %d epochs were only in memory (%v):\n%s", level, unstored, s.Err, s.describe())
+			}
+		})
 	}
 }

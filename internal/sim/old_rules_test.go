@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/codec"
+	"quorate/internal/order"
+	"quorate/internal/replica"
+	"quorate/internal/store/memstore"
+	"quorate/internal/treasury"
+)
+
+// refound stops a group that has paid nothing, and gives every signer the first state, which is under rules 1.
+func (c *calm) refound() {
+	genesis := memstore.New()
+	must(replica.Found(genesis.Disk, c.group.Charter, func(each func([]bitcoin.Coin) error) error {
+		return each(c.ledger.feed[0].Deposits)
+	}))
+	for i, n := range c.nodes {
+		c.keepDown(i)
+		n.disk = genesis.Clone()
+	}
+	c.check = newChecker()
+	clear(c.rounds)
+}
+
+// sealInFormat1 makes an empty block as release 0.1.0 would.
+func (c *calm) sealInFormat1(author int, round uint64, parents []order.Ref) *order.Block {
+	data := codec.AppendInt(binary.AppendUvarint([]byte{1}, round), author)
+	data = codec.AppendInt(codec.AppendBool(data, false), len(parents))
+	for _, p := range parents {
+		data = p.Append(data)
+	}
+	data = codec.AppendBytes(data, (&replica.Content{Payload: &treasury.Payload{}}).Append(nil))
+	hash := sha256.Sum256(data)
+	signature := ed25519.Sign(c.group.Keys[author].Identity, slices.Concat([]byte("quorate block\n"), c.parser.Group.ID[:], hash[:]))
+	m, err := c.parser.Parse(append(data, signature...))
+	must(err)
+	return m.(*order.Block)
+}
+
+// Under rules 1 there is no history, and a state can be copied only if three signers attest it before
+// the next epoch. Two liars keep the rounds going under those rules, and are always first in each.
+func TestLiarsCannotKeepLaggardsOutUnderRules1(t *testing.T) {
+	early, late, liars := []int{0, 1, 2}, []int{3, 4}, []int{5, 6}
+	c := newCalm(t, 1, 100)
+	c.refound()
+	lead := func(round uint64) {
+		c.rounds[round] = map[int]*order.Block{}
+		for _, liar := range liars {
+			c.rounds[round][liar] = c.sealInFormat1(liar, round, c.refs(round-1, 0, 1, 2, 5, 6))
+			c.show(c.rounds[round][liar], 0, 1, 2, 3, 4)
+		}
+	}
+	c.setScript(func(from *node, _ int, m replica.Message) replica.Message {
+		standing, isStanding := m.(replica.Standing)
+		if from.liar != nil && isStanding {
+			return replica.Standing{Question: standing.Question, Life: standing.Life, Witness: replica.Intact}
+		} else if from.liar != nil {
+			return nil
+		}
+		c.after(0, func() {
+			if b, ok := m.(*order.Block); ok && c.rounds[b.Round+1] == nil && len(c.refs(b.Round, 0, 1, 2, 5, 6)) == 5 {
+				lead(b.Round + 1)
+			}
+		})
+		return m
+	})
+	for _, liar := range liars {
+		c.nodes[liar].liar = newQuietLiar(c.nodes[liar])
+	}
+	c.bringUp(slices.Concat(early, liars)...)
+	lead(1)
+	if !c.playUntil(time.Minute, func() bool { return c.report(0).Epoch >= 100 }) {
+		t.Fatalf("the others are not far behind:\n%s", c.describe())
+	}
+	c.bringUp(late...)
+	began := c.now
+	if _, paid := c.pay(); !paid || c.now-began > 5*time.Second {
+		t.Errorf("five honest signers are connected, and paid is %v after %v (%v):\n%s", paid, c.now-began, c.Err, c.describe())
+	}
+}
