@@ -77,7 +77,8 @@ func (o *Orderer) chooseParents(r uint64) *choice {
 		if v.linked && !v.free {
 			c.used[v.Author] += o.burden(v)
 		}
-		if !v.linked && !v.twin && v.Round < r-1 {
+		previous := v.Author == o.self && v.Round == o.latest[o.self] // it may have reached nobody
+		if (!v.linked || previous) && !v.twin && v.Round < r-1 {
 			late = append(late, v)
 		}
 	}
