@@ -24,8 +24,13 @@ type market struct {
 // observe takes in an epoch's clocks and rates.
 func (t *Treasury) observe(in []Input) {
 	m, c := &t.market, t.charter
+	votes := append(make([]uint64, 0, charter.MaxSize), t.chain.votes...)
 	for _, block := range in {
-		m.clocks[block.Author] = block.Payload.Clock
+		// Liars can have an honest block ordered after a later one. See [Treasury.latest].
+		if t.gate.version >= 2 && block.Payload.Vote.Epoch < votes[block.Author] {
+			continue
+		}
+		votes[block.Author], m.clocks[block.Author] = block.Payload.Vote.Epoch, block.Payload.Clock
 		if block.Payload.FeeRate > 0 || t.gate.version >= 2 {
 			m.rates[block.Author] = max(block.Payload.FeeRate, 0)
 		}
