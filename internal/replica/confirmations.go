@@ -139,6 +139,5 @@ func (c *confirmations) find(number, after uint64) (request.Record, bool) {
 	return request.Record{}, false
 }
 
-func (c *confirmations) trim(now time.Time) {
-	c.chain.Trim(now, min(c.chain.Attested(), c.treasury.Position()))
-}
+// trim doesn't wait for attestations, which liars can withhold while the order goes on.
+func (c *confirmations) trim(now time.Time) { c.chain.Trim(now, c.treasury.Position()) }
