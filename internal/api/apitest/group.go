@@ -224,7 +224,7 @@ func (g *Group) Lookup(ctx context.Context, requester string, ids []string) ([]r
 	records, err := g.Await(ctx, requester, ids, request.Unknown)
 	for i, r := range records {
 		if r.Status == request.Committed {
-			records[i].Waiting = "the test holds its transaction"
+			records[i].Waiting = "its transaction is being signed"
 		}
 	}
 	return records, err
