@@ -13,11 +13,11 @@ import (
 func TestLinksThatNoQuorumAttestsAreNotKeptForEver(t *testing.T) {
 	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e8))
 	c := newConfirmations(new(outbox), w.Group.Charter.NewVerifier(), w.Treasury)
-	for second := range time.Duration(1000) {
+	for second := range 1000 {
 		w.Deposit(1000)
 		in := w.Next()
 		in[0].Payload.Reports[0].Facts = receipt.Node(receipt.Hash{}, receipt.Hash{})
-		now := start.Add(second * time.Second)
+		now := start.Add(time.Duration(second) * time.Second)
 		c.applied(now, w.Run(in).Entries, true)
 		c.trim(now)
 	}
