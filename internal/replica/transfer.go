@@ -41,9 +41,21 @@ func (t *transfer) receive(now time.Time, peer int, reply catchup.Reply) {
 	t.copier.Receive(now, peer, reply)
 }
 
+// nearGap is fetchGap, or less in a group that keeps few rounds.
+func (r *Replica) nearGap() uint64 { return min(fetchGap, r.cfg.Charter.Depth/2+4) }
+
+// worthCopying returns the first epoch whose state is worth failing the open calls for. A signer that
+// keeps up still trails its peers a little, and a liar could offer it every checkpoint.
+func (r *Replica) worthCopying(now time.Time) uint64 {
+	if now.Sub(r.meter.movedAt) < replayAfter {
+		return r.order.Next() + r.nearGap()
+	}
+	return r.order.Next()
+}
+
 // behind reports whether enough peers to include an honest one are more than fetchGap ahead.
 func (r *Replica) behind() bool {
-	return r.recovery.ahead() > r.order.Next()+min(fetchGap, r.cfg.Charter.Depth/2+4)
+	return r.recovery.ahead() > r.order.Next()+r.nearGap()
 }
 
 // FarBehind reports whether the peers' new blocks are of no use yet. The caller may drop them unread.
@@ -63,7 +75,7 @@ func (r *Replica) catchUp(now time.Time) {
 	} else {
 		r.replay(now)
 		r.fetchHistory(now)
-		r.copyState(now, r.order.Next(), t.replayer.Starved(now))
+		r.copyState(now, r.worthCopying(now), t.replayer.Starved(now))
 	}
 	if t.active || t.copier.Busy() {
 		r.wake(now.Add(probeInterval / 2))
@@ -87,7 +99,7 @@ func (r *Replica) fetchHistory(now time.Time) {
 	} else if t.gapFrom.IsZero() {
 		t.gapFrom = now
 	}
-	t.active = ahead && (t.replayer.Ahead(next+min(fetchGap, r.cfg.Charter.Depth/2+4)) || t.active && r.storage.adopted ||
+	t.active = ahead && (t.replayer.Ahead(next+r.nearGap()) || t.active && r.storage.adopted ||
 		r.reached(now, latest(t.gapFrom, r.meter.movedAt).Add(replayAfter)))
 	var asks []catchup.Ask
 	t.fetched, asks = t.replayer.Advance(now, r.outcomes.Head(), t.active)

@@ -188,3 +188,38 @@ func TestALongReplayIsStoredAsItGoes(t *testing.T) {
 		})
 	}
 }
+
+// A copy fails the signer's open calls, and makes it recover anew. This signer is only 40 ms from the
+// others, but the liar is next to it, claims to be far ahead, and has no history.
+func TestALiarCannotMakeASignerThatKeepsUpCopyTheState(t *testing.T) {
+	c := newCalm(t, 1, 1000)
+	for peer := 1; peer < lateSigner; peer++ {
+		c.net.links[peer][lateSigner].delay = 40 * time.Millisecond
+	}
+	c.nodes[slowLiar].liar = newQuietLiar(c.nodes[slowLiar])
+	forHistory := map[uint64]bool{}
+	c.setScript(func(from *node, to int, m replica.Message) replica.Message {
+		if q, ok := m.(catchup.Query); ok {
+			forHistory[q.ID] = q.Subject == catchup.Epochs
+		}
+		if from.member != slowLiar || to != lateSigner {
+			return m
+		}
+		switch m := m.(type) {
+		case replica.Standing:
+			m.Offers = 1 << 40
+			return m
+		case catchup.Reply:
+			if forHistory[m.ID] {
+				m.Body = nil
+			}
+			return m
+		}
+		return nil
+	})
+	c.connect(c.nodes[slowLiar], c.nodes[lateSigner])
+	c.payFor(10 * time.Second)
+	if copies := c.report(lateSigner).Snapshots; copies > 0 {
+		t.Errorf("it copied the state %d times", copies)
+	}
+}
