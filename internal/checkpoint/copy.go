@@ -53,7 +53,7 @@ func manifests(disk store.Reader) (own, staged *Manifest, err error) {
 func (c *Copy) Put(s Segment, data []byte) error {
 	var batch store.Batch
 	if c.staged {
-		if err := s.decode(data, func(byte, []byte) {}); err != nil {
+		if _, err := s.decode(data, func(byte, []byte) {}); err != nil {
 			return err
 		}
 		batch.Set([]byte(prefixStagedData+s.ID), data)
@@ -71,9 +71,12 @@ func replace(disk store.Reader, b *store.Batch, s Segment, data []byte) error {
 	}
 	storeEntry(b, prefixManifest, s)
 	if s.Size == 0 {
+		storeHint(b, s.ID, nil)
 		return nil
 	}
-	return s.decode(data, func(slot byte, value []byte) { b.Set(keyOf(s.ID, slot), value) })
+	ps, err := s.decode(data, func(slot byte, value []byte) { b.Set(keyOf(s.ID, slot), value) })
+	storeHint(b, s.ID, ps)
+	return err
 }
 
 // Install makes the copy the disk's state, durably. Nothing may be missing, and any [Store] on the

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"errors"
 	"fmt"
 
 	"quorate/internal/store"
@@ -10,6 +11,7 @@ import (
 const (
 	keyStatus         = "\x00checkpoint/status" // a [Status], and then the certificate
 	prefixManifest    = "\x00checkpoint/manifest/"
+	prefixHint        = "\x00checkpoint/hint/"
 	prefixStaged      = "\x00checkpoint/staged/"
 	prefixStagedEntry = prefixStaged + "entry/"
 	prefixStagedData  = prefixStaged + "data/"
@@ -42,9 +44,13 @@ func setStatus(b *store.Batch, s Status, certificate []byte) {
 	b.Set([]byte(keyStatus), append([]byte{byte(s)}, certificate...))
 }
 
+// indexBatch is about how many bytes Index writes at once.
+const indexBatch = 1 << 20
+
 // Index reads the whole state on an unindexed disk, and gives it a manifest.
 func Index(disk store.KV) error {
 	var batch store.Batch
+	var failed error
 	open := map[int]*indexing{} // by length of key: only such segments can interleave
 	err := disk.Scan([]byte(FirstKey), nil, func(key, value []byte) bool {
 		id, slot := segmentOf(key)
@@ -53,9 +59,13 @@ func Index(disk store.KV) error {
 			open[len(id)] = &indexing{id: id}
 		}
 		open[len(id)].pages = append(open[len(id)].pages, newPage(slot, value))
-		return true
+		if batch.Len() >= indexBatch {
+			failed = disk.Write(&batch)
+			batch.Reset()
+		}
+		return failed == nil
 	})
-	if err != nil {
+	if err := errors.Join(err, failed); err != nil {
 		return err
 	}
 	for length := range MaxKey + 1 {
@@ -73,6 +83,7 @@ type indexing struct {
 func (s *indexing) store(b *store.Batch) {
 	if s != nil {
 		storeEntry(b, prefixManifest, s.segment(s.id))
+		storeHint(b, s.id, s.pages)
 	}
 }
 

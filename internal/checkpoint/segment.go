@@ -1,11 +1,7 @@
 package checkpoint
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
-	"slices"
 
 	"quorate/internal/codec"
 	"quorate/internal/store"
@@ -65,8 +61,8 @@ func AppendSegment(dst []byte, state store.Reader, id string) ([]byte, error) {
 // ErrMismatch means that a peer's bytes are not those that were certified.
 var ErrMismatch = errors.New("the data doesn't have the certified hash")
 
-// decode calls each for the values in a segment's encoding, and then says whether they were s's.
-func (s Segment) decode(data []byte, each func(slot byte, value []byte)) error {
+// decode calls each for the values in a segment's encoding, and returns their pages if they were s's.
+func (s Segment) decode(data []byte, each func(slot byte, value []byte)) (pages, error) {
 	var found pages
 	r := codec.NewReader(data)
 	for r.Len() > 0 && len(found) < segmentKeys {
@@ -75,42 +71,7 @@ func (s Segment) decode(data []byte, each func(slot byte, value []byte)) error {
 		each(slot, value)
 	}
 	if r.Close() != nil || found.segment(s.ID) != s {
-		return ErrMismatch
+		return nil, ErrMismatch
 	}
-	return nil
-}
-
-// page sums up one value.
-type page struct {
-	slot byte
-	size uint32 // with its slot and length
-	hash [32]byte
-}
-
-func newPage(slot byte, value []byte) page {
-	var room [binary.MaxVarintLen64]byte
-	return page{slot, uint32(1 + len(codec.AppendInt(room[:0], len(value))) + len(value)), sha256.Sum256(value)}
-}
-
-// pages are those of one segment, by ascending slot.
-type pages []page
-
-func (ps pages) with(p page) pages {
-	i, found := slices.BinarySearchFunc(ps, p.slot, func(p page, slot byte) int { return cmp.Compare(p.slot, slot) })
-	if !found {
-		return slices.Insert(ps, i, p)
-	}
-	ps[i] = p
-	return ps
-}
-
-func (ps pages) segment(id string) Segment {
-	s := Segment{ID: id}
-	var room [segmentKeys * (1 + sha256.Size)]byte
-	text := room[:0]
-	for i := range ps {
-		text, s.Size = append(append(text, ps[i].slot), ps[i].hash[:]...), s.Size+uint64(ps[i].size)
-	}
-	s.Hash = sha256.Sum256(text)
-	return s
+	return found, nil
 }

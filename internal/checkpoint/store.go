@@ -31,7 +31,7 @@ func (s *Store) Summary() Summary { return s.manifest.Summary() }
 
 // Write adds a checkpoint, which may change only replicated keys.
 func (s *Store) Write(b *store.Batch) error {
-	changed := map[string]pages{}
+	changed, filled := map[string]pages{}, map[string]bool{}
 	for op := range b.Ops() {
 		if string(op.Key) < FirstKey || len(op.Key) > MaxKey {
 			panic(fmt.Sprintf("checkpoint: %q is not a replicated key", op.Key))
@@ -39,12 +39,19 @@ func (s *Store) Write(b *store.Batch) error {
 		if err := s.note(op, changed); err != nil {
 			return err
 		}
+		if op.Kind == store.Set && op.Key[len(op.Key)-1]%segmentKeys == segmentKeys-1 {
+			id, _ := segmentOf(op.Key)
+			filled[id] = true
+		}
 	}
 	l := newLayer(b)
 	for _, id := range slices.Sorted(maps.Keys(changed)) {
 		segment := changed[id].segment(id)
 		s.manifest.set(segment)
 		storeEntry(&l.batch, prefixManifest, segment)
+		if filled[id] || segment.Size == 0 {
+			storeHint(&l.batch, id, changed[id])
+		}
 		s.remember(id, changed[id])
 	}
 	s.layers = append(s.layers, l)
@@ -101,8 +108,11 @@ func (s *Store) pagesOf(id string, changed map[string]pages) (pages, error) {
 	if listed.Size == 0 {
 		return nil, nil
 	}
-	var ps pages
-	err := scanSegment(s, id, func(slot byte, value []byte) { ps = append(ps, newPage(slot, value)) })
+	ps, err := readHint(s.KV, listed)
+	if ps != nil || err != nil {
+		return ps, err
+	}
+	err = scanSegment(s, id, func(slot byte, value []byte) { ps = append(ps, newPage(slot, value)) })
 	if err == nil && ps.segment(id) != listed {
 		err = fmt.Errorf("%w: segment %x differs from the manifest", store.ErrCorrupt, id)
 	}

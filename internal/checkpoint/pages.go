@@ -1,0 +1,74 @@
+package checkpoint
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"quorate/internal/codec"
+	"quorate/internal/store"
+)
+
+// page sums up one value.
+type page struct {
+	slot byte
+	size uint32 // with its slot and length
+	hash [32]byte
+}
+
+func newPage(slot byte, value []byte) page {
+	var room [binary.MaxVarintLen64]byte
+	return page{slot, uint32(1 + len(codec.AppendInt(room[:0], len(value))) + len(value)), sha256.Sum256(value)}
+}
+
+// pages are those of one segment, by ascending slot.
+type pages []page
+
+func (ps pages) with(p page) pages {
+	i, found := slices.BinarySearchFunc(ps, p.slot, func(p page, slot byte) int { return cmp.Compare(p.slot, slot) })
+	if !found {
+		return slices.Insert(ps, i, p)
+	}
+	ps[i] = p
+	return ps
+}
+
+func (ps pages) segment(id string) Segment {
+	s := Segment{ID: id}
+	var room [segmentKeys * (1 + sha256.Size)]byte
+	text := room[:0]
+	for i := range ps {
+		text, s.Size = append(append(text, ps[i].slot), ps[i].hash[:]...), s.Size+uint64(ps[i].size)
+	}
+	s.Hash = sha256.Sum256(text)
+	return s
+}
+
+// storeHint adds to b a list of a segment's pages, which saves reading them all when one changes. It is
+// stored only when the segment is likely to rest, and is used only while it has the segment's hash.
+func storeHint(b *store.Batch, id string, ps pages) {
+	if len(ps) == 0 {
+		b.Delete([]byte(prefixHint + id))
+		return
+	}
+	var text []byte
+	for i := range ps {
+		text = append(codec.AppendInt(append(text, ps[i].slot), int(ps[i].size)), ps[i].hash[:]...)
+	}
+	b.Set([]byte(prefixHint+id), text)
+}
+
+// readHint returns the pages of s, or nil if no hint is up to date.
+func readHint(disk store.Reader, s Segment) (ps pages, err error) {
+	text, err := disk.Get([]byte(prefixHint + s.ID))
+	for r := codec.NewReader(text); r.Len() > 0 && len(ps) < segmentKeys; {
+		p := page{slot: r.Byte(), size: uint32(r.Uvarint())}
+		r.Fill(p.hash[:])
+		ps = append(ps, p)
+	}
+	if ps.segment(s.ID) != s {
+		return nil, err
+	}
+	return ps, err
+}
