@@ -53,7 +53,7 @@ type Limits struct {
 // DefaultLimits returns the limits of a real signer.
 func DefaultLimits() Limits {
 	return Limits{
-		CheckpointEpochs: 128, CheckpointBytes: 4 << 20, EpochBytes: 6 << 20,
+		CheckpointEpochs: 512, CheckpointBytes: 4 << 20, EpochBytes: 6 << 20,
 		SyncEvery:    3 * time.Second,
 		HistoryBytes: 768 << 20, ChunkSize: 2 << 20,
 		Queued: 16_000, Unsubmitted: 12_000, Parked: 300_000,
