@@ -20,7 +20,7 @@ CLUSTERS := quorate/cmd/quorate quorate/internal/host quorate/internal/local quo
 PACKAGES = $(or $(shell go list $(PKGS)),$(error no packages match $(PKGS)))
 go_test = $(if $2,go test $1 $2)
 
-.PHONY: build demo test test-python test-release lint release clean
+.PHONY: build demo test test-python test-release models lint release clean
 
 build:
 	$(GO_BUILD) -o bin/quorate ./cmd/quorate
@@ -40,6 +40,10 @@ test-python: build
 
 test-release: release
 	packaging/check dist/$(RELEASE).tar.gz
+
+# Needs Spin.
+models:
+	models/run
 
 lint: $(GOLANGCI)
 	go vet $(PKGS)
