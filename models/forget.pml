@@ -31,6 +31,7 @@
 #define LEVELLING 1
 #define SETTLING 2
 
+/* ONLY_TWINS checks the first alone, so that a planted error must go all the way to it. */
 bool few_equivocators = true; /* round R has at most LIARS */
 bool sound_is_past = true;    /* a signer that forgot a block is sound only once it has executed that round */
 bool order_kept = true;       /* a signer that starts after epoch R is decided levels beyond it */
@@ -39,21 +40,22 @@ typedef Signer {
 	byte condition;
 	byte phase;
 	byte level;
-	byte target;   /* levelling: the highest level testified. Settling: the epoch to wait for. */
-	byte question; /* levelling: a bit that no other open question has */
+	byte target;    /* levelling: the highest level testified. Settling: the epoch to wait for. */
+	byte question;  /* levelling: a bit that no other open question has */
 	byte answers;
-	byte late;     /* epoch R was decided before it asked */
-	byte owes;     /* the questions to which its answer would count */
-	byte begun;    /* it has signed round top+1, in some life */
-	byte blocks;   /* how many it has signed for round R, in all its lives, up to two */
+	byte late;      /* epoch R was decided before it asked */
+	byte owes;      /* the questions to which its answer would count */
+	byte begun;     /* it has signed round top+1, in some life */
+	byte blocks;    /* how many it has signed for round R, in all its lives, up to two */
 	byte remembers; /* its disk has its block of round R, or has executed that epoch */
-	byte abstains; /* from round R, until it restarts */
+	byte abstains;  /* from round R, until it restarts */
 	byte name
 }
 #include "signers.pml"
 
 byte top; /* the highest round that a quorum has signed */
-byte open, round;
+byte open; /* the questions in use */
+byte round;
 
 /* No epoch is decided before a quorum has signed the round two on. */
 #define DECIDED(epoch) (top >= MIN((epoch) + 2, R + 2))
@@ -115,13 +117,15 @@ inline hear() {
 	fi
 }
 
+#define EXECUTED_R (me.target >= R && me.level >= R && DECIDED(R))
+
 inline be_sound() {
 	printf("%d is sound\n", me.name);
 	GOAL(me.blocks == 2 && me.condition != INTACT, "goal: a signer is sound after signing twins");
 #ifndef ONLY_TWINS
-	CHECK(sound_is_past, !me.blocks || me.remembers || me.level >= R && DECIDED(R));
+	CHECK(sound_is_past, !me.blocks || me.remembers || EXECUTED_R);
 #endif
-	me.remembers = me.remembers || me.target >= R && me.level >= R && DECIDED(R);
+	me.remembers = me.remembers || EXECUTED_R;
 	me.abstains = me.abstains && !me.remembers;
 	me.condition = INTACT;
 	me.phase = SOUND;

@@ -25,6 +25,7 @@
 #define LOST 1  /* old or empty, until the signer is sound */
 #define LYING 2 /* holds nothing that others can count on */
 
+/* ONLY_PROGRESS leaves out the second, so that a planted error must go on to a stall. */
 bool state_is_true = true; /* nobody holds history or state that no honest signer derived */
 bool order_kept = true;    /* the last epoch is on a quorum's disks, counting those that lie or are lost */
 bool quorum_resumes = true;
