@@ -134,6 +134,22 @@ class LiarsTest(ClusterCase):
         for script in self.replay, forgetful:
             self.endure(script, lambda client: self.expect(client.status(ids), want))
 
+    def test_a_sound_receipt_of_an_old_status_or_of_another_requester(self) -> None:
+        w = Withdrawal("sound", PAYEE, 50_000)
+        body = json.dumps({"withdrawals": [vars(w)]}).encode()
+        received = self.ask("withdrawals?receipts=true", body)
+        want = self.real.withdraw([w])
+        stage = Stage(self.replay, "status", Lie((), received), 2)
+        self.perform(stage, lambda client: self.expect(client.status([w.id]), want))
+
+        def as_another(path: str, *_: object) -> Any:
+            unknown = {"results": [{"id": w.id, "status": "unknown"}]}
+            return {"name": "another"} if path == "requester" else unknown
+
+        confirmed = self.ask(f"status?receipts=true&id={w.id}")
+        stage, want = Stage(as_another, "status", Lie((), confirmed), 2), [Result(w.id, Status(0))]
+        self.perform(stage, lambda client: self.expect(client.status([w.id]), want))
+
     def test_balance_that_keeps_changing(self) -> None:
         presents, past = [], {}
         for i in range(MAX_CALLS):
