@@ -17,6 +17,20 @@ func (b *Block) weight() int { return len(b.Bytes) + b.Decoded }
 // toll returns what b takes of a budget.
 func (b *Block) toll() int { return max(b.weight(), minCharge) }
 
+// room returns how much a budget may hold for v's sake.
+//
+// A signer that needs a liar's block for its quorum builds on it, however long a chain of skipped rounds
+// lies behind it, and its peers then need that whole chain too. They fetch it newest first, and none of it
+// is complete before the last. So while the rounds stand still, the history of another author's block may
+// take what the places of all liars can hold. Liars can't stop the rounds while a quorum is connected.
+func (o *Orderer) room(now time.Time, v *vertex) int {
+	stuck := (o.last > o.top || o.lastAt.IsZero()) && o.top > 0 && now.Sub(o.peek(o.top).quorumAt) >= crowdedWait
+	if !stuck || v.Round > o.top+1 || o.backers(v).Len() < 2 {
+		return budget
+	}
+	return budget + int(o.top+2-min(o.Floor(), o.top))*(o.group.size()-o.group.Quorum)*allowance
+}
+
 // charge finds a budget with room for v, and reports whether there is one: its author's, or else the
 // emptiest of its backers'.
 func (o *Orderer) charge(now time.Time, v *vertex) bool {
@@ -29,7 +43,7 @@ func (o *Orderer) charge(now time.Time, v *vertex) bool {
 			}
 		}
 	}
-	if o.charged[payer]+v.toll() > budget {
+	if o.charged[payer]+v.toll() > o.room(now, v) {
 		return false
 	}
 	o.chargeTo(payer, v)
