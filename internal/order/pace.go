@@ -11,6 +11,8 @@ const (
 	maxLinger    = 2 * time.Second
 	// usualLag is how far the decided rounds may trail the top before the order counts as stuck.
 	usualLag = 9
+	// absentRounds is how many rounds a peer may have missed, and still be worth a long wait.
+	absentRounds = 3
 )
 
 // pacer holds what decides when the signer makes its next block.
@@ -110,8 +112,8 @@ func (o *Orderer) Due(now time.Time) (time.Time, bool) {
 	}
 	due := now
 	// Rather than go beyond an allowance, wait for the round's other blocks. But not for suspects', which
-	// it would pick last: they could cost every round that wait by keeping silent.
-	if row := o.peek(o.ownRound() - 1); (row.authors|o.suspects()).Len() < o.group.size() && o.crowded() {
+	// it would pick last: they could cost every round that wait by keeping silent. So would a dead peer.
+	if row := o.peek(o.ownRound() - 1); (row.authors|o.suspects()|o.absent()).Len() < o.group.size() && o.crowded() {
 		if at := row.quorumAt.Add(crowdedWait); at.After(due) && o.chooseParents(o.ownRound()).strained {
 			due = at
 		}
@@ -128,6 +130,16 @@ func (o *Orderer) Due(now time.Time) (time.Time, bool) {
 		due = at
 	}
 	return due, true
+}
+
+// absent returns the signers that have no block in the last few rounds.
+func (o *Orderer) absent() (s Set) {
+	for signer, round := range o.latest {
+		if round+absentRounds < o.top {
+			s = s.With(signer)
+		}
+	}
+	return s
 }
 
 // awaited returns the peers whose block of the top round is still worth waiting for.
