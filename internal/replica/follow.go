@@ -55,6 +55,7 @@ func (r *Replica) LedgerHead(asked, head uint64, err error) {
 func (r *Replica) follow(now time.Time) {
 	f := r.follower
 	f.match(now)
+	f.recheck(now)
 	if r.recovery.stage >= settling && f.vet(now) {
 		r.begin(now, &call{
 			view: func(now time.Time, _ *treasury.Treasury) error {

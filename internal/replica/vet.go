@@ -31,6 +31,8 @@ type vetter struct {
 
 	awaited  ledger.Point // an applied point that the feed has yet to pass
 	compared uint64       // the last position that it did
+	trailing time.Time    // since when the feed has stood still short of the applied position
+	trailsAt uint64       // and where
 	reason   string       // why the state is halted
 }
 
@@ -58,6 +60,21 @@ func (f *follower) compare(read, applied ledger.Point) {
 		if known.Position == read.Position && known.CheckAgainst(read) != nil {
 			f.haltForked(known.CheckAgainst(read))
 		}
+	}
+}
+
+// recheck ends a stream that stands still short of what the order has applied from the peers' reports.
+// Its ledger may have lost those entries, and the next stream starts after them, which shows that.
+func (f *follower) recheck(now time.Time) {
+	switch {
+	case f.state < vetting || f.state == halted || f.point.Position >= f.treasury.Position():
+		f.trailing = time.Time{}
+	case f.trailing.IsZero() || f.trailsAt != f.point.Position:
+		f.trailing, f.trailsAt = now, f.point.Position
+		f.wake(now.Add(suspectAfter))
+	case f.reached(now, f.trailing.Add(suspectAfter)):
+		f.out.EndStream = true
+		f.close()
 	}
 }
 
