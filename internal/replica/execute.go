@@ -2,6 +2,7 @@ package replica
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"quorate/internal/bitcoin"
@@ -71,6 +72,9 @@ func (r *Replica) adopt(now time.Time, record *catchup.Record) {
 // apply plans one epoch, and tells the other parts what it did.
 func (r *Replica) apply(now time.Time, e order.Epoch) catchup.Step {
 	inputs, own := r.inputs(e)
+	if r.leavesRules1(inputs) {
+		dropBatches(inputs)
+	}
 	outcome, step := r.plan(now, e, inputs)
 	if r.err != nil {
 		return step
@@ -89,6 +93,28 @@ func (r *Replica) apply(now time.Time, e order.Epoch) catchup.Step {
 	r.measure(now, outcome.Planned)
 	r.awaitLaggards()
 	return step
+}
+
+// leavesRules1 reports whether an epoch is under rules 1, though no program of theirs can have planned it:
+// it holds or follows a block that they can't read. Its requests are passed over, and their clients send
+// them again. Otherwise a liar could have one judged by those rules in the first epochs of any group.
+func (r *Replica) leavesRules1(inputs []treasury.Input) bool {
+	if r.chained() {
+		return false
+	}
+	for member := range r.cfg.Charter.Size() {
+		if r.treasury.Speaks(member) >= firstChained {
+			return true
+		}
+	}
+	return slices.ContainsFunc(inputs, func(in treasury.Input) bool { return in.Payload.Speaks >= firstChained })
+}
+
+func dropBatches(inputs []treasury.Input) {
+	for i := range inputs {
+		payload := *inputs[i].Payload
+		payload.Batches, inputs[i].Payload = nil, &payload
+	}
 }
 
 // inputs returns an epoch's payloads, and the signer's own proposals among them. It also tells the
