@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"quorate/internal/bitcoin"
@@ -23,6 +24,10 @@ type checker struct {
 	epochs  map[uint64][32]byte
 	votes   map[uint64]treasury.Vote
 	blocks  map[place]made
+	top     uint64             // the highest round among those
+	atTop   order.Set          // and who has a block there
+	flood   map[*byte]*flooded // by the first byte
+	books
 	// restored says that the whole group went back to a backup. It has then forgotten its promises,
 	// and only the ledger's record is checked.
 	restored bool
@@ -36,12 +41,14 @@ type place struct {
 type made struct {
 	hash [32]byte
 	at   time.Duration
+	rate bitcoin.Amount
 }
 
 func newChecker() checker {
 	return checker{
 		spender: map[bitcoin.Outpoint]bitcoin.TxID{}, epochs: map[uint64][32]byte{},
-		votes: map[uint64]treasury.Vote{}, blocks: map[place]made{},
+		votes: map[uint64]treasury.Vote{}, blocks: map[place]made{}, flood: map[*byte]*flooded{},
+		books: books{reports: map[int]report{}},
 	}
 }
 
@@ -126,11 +133,17 @@ func (w *world) answered(n *node, items []*version, answers []request.Answer, be
 	for i, a := range answers {
 		if a.Err != nil && !a.Err.Final() && a.ID == items[i].id && a.Status == request.Unknown {
 			w.count("status: left open, " + string(a.Err.Code))
-			w.told(n, a.Record, before[i])
+			items[i].awaitsClocks = strings.Contains(a.Err.Message, "volume limit")
+			if a.Err.Code != request.CodeKeyNotListed { // which says nothing of the id
+				w.told(n, a.Record, before[i])
+			}
 			continue
 		}
 		if a.Err != nil || a.ID != items[i].id || a.Status == request.Unknown || a.Conflict == bytes.Equal(a.Script, items[i].script) {
 			w.fail("%v answered %s with %+v", n, items[i].id, a)
+		}
+		if !a.Retry && !a.Conflict && a.Proof.Source == nil {
+			w.fail("%v says that %s is %v without a proof", n, a.ID, a.Status)
 		}
 		if a.Conflict {
 			w.count("status: conflict")
@@ -152,7 +165,7 @@ func (w *world) told(n *node, record request.Record, before request.Status) {
 		return
 	}
 	v := w.clients.byScript[string(record.Script)]
-	if v == nil || v.id != record.ID || v.amount != record.Amount {
+	if v == nil || v.id != record.ID || v.amount != record.Amount || record.Requester != chartertest.RequesterName {
 		w.fail("%v tells of a request that nobody made: %+v", n, record)
 		return
 	}
@@ -165,6 +178,8 @@ func (w *world) told(n *node, record request.Record, before request.Status) {
 		record.Status == request.Submitted && !w.ledger.seen[record.TxID],
 		record.Status == request.Confirmed && !w.ledger.confirmed[record.TxID]:
 		w.fail("promise 4: %v says that %s is %v as %v, which is not so", n, v.id, record.Status, record.TxID)
+	case v.pause > w.clients.resumed:
+		w.fail("pause: %v says that %s is %v, though it was made during a pause that has not ended", n, v.id, record.Status)
 	case record.Status > v.status:
 		w.moved(n, v.withdrawal, record)
 	}
@@ -205,7 +220,8 @@ func (w *world) moved(n *node, r *withdrawal, record request.Record) {
 	if r.status == request.Unknown && w.oneIn(8) {
 		w.checkDurable(r)
 	}
-	if r.status = record.Status; r.status == request.Refused {
+	r.status, r.number, r.refusal = record.Status, record.Number, record.Refusal
+	if r.status == request.Refused {
 		w.count("status: refused, " + string(record.Refusal))
 	}
 	if w.stormy && w.oneIn(6) { // now is when another signer is most likely to be behind
@@ -258,6 +274,15 @@ func (n *node) holds(id string) (found bool) {
 	return err == nil && record.Status != request.Unknown
 }
 
+// checkState checks that a signer gives up its state only for another.
+func (p *process) checkState() {
+	whole := p.replica.Treasury() != nil
+	if p.hasState && !whole {
+		p.w.fail("promise 3: %v has given up its state, and has no other", p.node)
+	}
+	p.hasState = whole
+}
+
 // madeBlock checks that a signer signs one block a round, unless a replaced disk made it forget,
 // and that it derives what the others do.
 func (w *world) madeBlock(n *node, b *order.Block) {
@@ -271,7 +296,13 @@ func (w *world) madeBlock(n *node, b *order.Block) {
 	} else if again {
 		w.count("order: twin made by a replaced disk")
 	}
-	w.check.blocks[at] = made{b.Hash, w.now}
+	w.check.blocks[at] = made{b.Hash, w.now, payload(b).FeeRate}
+	if b.Round > w.check.top {
+		w.check.top, w.check.atTop = b.Round, 0
+	}
+	if b.Round == w.check.top {
+		w.check.atTop = w.check.atTop.With(b.Author)
+	}
 	if n.diverged {
 		return
 	}
@@ -306,6 +337,7 @@ func (w *world) ordered(n *node, r *catchup.Record) {
 		return
 	}
 	w.check.epochs[r.Round] = r.Order
+	w.checkRate(n, r.Epoch)
 	w.count("order: epoch")
 	w.Reached["order: slot skipped"] += w.size - r.Slots.Len()
 	if slices.ContainsFunc(r.Blocks, (*order.Block).LeftOut) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"quorate/internal/bitcoin"
-	"quorate/internal/charter"
 	"quorate/internal/charter/chartertest"
 	"quorate/internal/request"
 	"quorate/internal/treasury"
@@ -19,19 +18,25 @@ type clients struct {
 	byScript map[string]*version // each version has an address of its own, so an output names its request
 	batches  []*request.Batch
 	probedAt time.Duration // when every signer was last asked at once
+	resumed  uint64        // the latest version of the rules for which operators have approved a resume
 }
 
 // withdrawal is one id, and what the checks know of it.
 type withdrawal struct {
-	id       string
-	madeAt   time.Duration
-	versions []*version // more than one is a conflict
+	id        string
+	madeAt    time.Duration
+	versions  []*version     // more than one is a conflict
+	deposited bitcoin.Amount // on the ledger, when it was made
+	pause     uint64         // the version of the rules, if payouts were paused then
 
-	status request.Status // the furthest that any honest signer has told
-	chosen *version       // the one that was told or signed
-	txID   bitcoin.TxID   // likewise
-	signed bool
-	paid   bool // the ledger holds a payment
+	status       request.Status // the furthest that any honest signer has told
+	chosen       *version       // the one that was told or signed
+	txID         bitcoin.TxID   // likewise
+	number       uint64         // likewise
+	refusal      request.Code
+	awaitsClocks bool // its last answer left it undecided for volume
+	signed       bool
+	paid         bool // the ledger holds a payment
 }
 
 type version struct {
@@ -46,7 +51,10 @@ func addressOf(label string) []byte {
 }
 
 func (w *world) newRequest() *version {
-	r := &withdrawal{id: fmt.Sprintf("w%d.", len(w.clients.requests)), madeAt: w.now}
+	r := &withdrawal{id: fmt.Sprintf("w%d.", len(w.clients.requests)), madeAt: w.now, deposited: w.ledger.deposited}
+	if rules := w.rules(); rules.Paused {
+		r.pause = rules.Version
+	}
 	w.clients.requests = append(w.clients.requests, r)
 	return w.newVersion(r)
 }
@@ -56,8 +64,22 @@ func (w *world) newVersion(r *withdrawal) *version {
 	if v.amount = bitcoin.Amount(w.between(1000, 100_000)); w.oneIn(10) {
 		v.amount = bitcoin.Amount(w.between(100_000, 1e8))
 	}
+	if w.stormy && w.oneIn(20) {
+		w.shorten(v)
+	}
 	r.versions, w.clients.byScript[string(v.script)] = append(r.versions, v), v
 	return v
+}
+
+// shorten makes v a payment to the shortest script, of about what one coin leaves after the fee. With
+// no change, that transaction would be too small to relay.
+func (w *world) shorten(v *version) {
+	serial, deposits := len(w.clients.byScript), pick(w, w.ledger.feed...).Deposits
+	v.script = []byte{0x52, 2, byte(serial >> 8), byte(serial)}
+	if len(deposits) > 0 {
+		fee := w.ledger.feeRate * bitcoin.Amount(w.group.Charter.Wallet().VSize(1, []bitcoin.Output{{Script: v.script}}))
+		v.amount = max(pick(w, deposits...).Amount-fee-bitcoin.Amount(w.rng.IntN(200)), 1000)
+	}
 }
 
 // recent draws one of the last few requests.
@@ -75,11 +97,14 @@ func (w *world) startClients() {
 		}
 	})
 	w.duringStorm(20, func() { w.read(pick(w, w.nodes...), w.recent(), pick(w, w.clients.requests...)) })
+	w.duringStorm(60, func() { w.readBalance(pick(w, w.nodes...)) })
 	w.duringStorm(100, func() { w.chase() })
 	w.duringStorm(60, func() {
 		if w.open() < 20 {
 			w.ledger.deposit(w.mint(1+w.rng.IntN(5), 300, 1e7))
-			w.ledger.feeRate = pick[bitcoin.Amount](w, 1, 2, 2, 5, 20)
+		}
+		if w.ledger.feeRate != spikeRate {
+			w.ledger.advise(pick[bitcoin.Amount](w, 1, 2, 2, 5, 20))
 		}
 	})
 }
@@ -114,7 +139,10 @@ func (w *world) signBatch(key ed25519.PrivateKey, items []*version) *request.Bat
 	for _, v := range items {
 		body.Add(v.id, bitcoin.FormatAddress(bitcoin.Regtest, v.script), v.amount)
 	}
-	text := body.Bytes()
+	return w.signBody(key, body.Bytes())
+}
+
+func (w *world) signBody(key ed25519.PrivateKey, text []byte) *request.Batch {
 	b, err := request.Parse(bitcoin.Regtest, [32]byte(key.Public().(ed25519.PublicKey)),
 		request.Sign(key, w.group.Charter.Address(), text), text)
 	must(err)
@@ -123,7 +151,11 @@ func (w *world) signBatch(key ed25519.PrivateKey, items []*version) *request.Bat
 
 // submit sends one batch to each of the given nodes.
 func (w *world) submit(items []*version, nodes func(func(int) bool)) {
-	b := w.signBatch(w.group.Requester, items)
+	key := w.group.Requester
+	if w.stormy && w.oneIn(10) {
+		key = lateKey
+	}
+	b := w.signBatch(key, items)
 	w.clients.batches = append(w.clients.batches, b)
 	before := make([]request.Status, len(items))
 	for i, v := range items {
@@ -135,32 +167,68 @@ func (w *world) submit(items []*version, nodes func(func(int) bool)) {
 			p.replica.Submit(now, b, func(answers []request.Answer, err error) {
 				if n.answers(err) {
 					w.answered(n, items, answers, before)
+					w.await(p, answers)
 				}
 			})
 		})
 	}
 }
 
+// await sometimes waits at the same signer for a status of the requests that it has acknowledged.
+func (w *world) await(p *process, answers []request.Answer) {
+	var ids []string
+	for _, a := range answers {
+		if a.Status != request.Unknown {
+			ids = append(ids, a.ID)
+		}
+	}
+	if ids == nil || !w.stormy || w.oneIn(2) {
+		return
+	}
+	want := pick(w, request.Committed, request.Submitted, request.Confirmed, request.Confirmed)
+	p.after(w.upTo(w.rounds(10)), func(now time.Time) {
+		p.awaiting++
+		p.replica.Await(now, chartertest.RequesterName, ids, want, func(records []request.Record, err error) {
+			p.awaiting--
+			if p.answers(err) {
+				w.count("status: awaited")
+				for _, record := range records {
+					w.told(p.node, record, want)
+				}
+			}
+		})
+	})
+}
+
 // read asks a signer for the status of some requests.
 func (w *world) read(n *node, requests ...*withdrawal) {
-	before, records := make([]request.Status, len(requests)), make([]request.Record, len(requests))
+	before, ids := make([]request.Status, len(requests)), make([]string, len(requests))
 	for i, r := range requests {
-		before[i] = r.status
-	}
-	view := func(t *treasury.Treasury) (err error) {
-		for i := 0; i < len(requests) && err == nil; i++ {
-			records[i], err = t.Lookup(chartertest.RequesterName, requests[i].id)
-			records[i].ID = requests[i].id
-		}
-		return err
+		before[i], ids[i] = r.status, r.id
 	}
 	n.call(func(p *process, now time.Time) {
-		p.replica.Read(now, view, func(err error) {
+		p.replica.Lookup(now, chartertest.RequesterName, ids, func(records []request.Record, err error) {
 			if n.answers(err) {
 				w.count("status: read")
 				for i, record := range records {
 					w.told(n, record, before[i])
 				}
+			}
+		})
+	})
+}
+
+// readBalance asks a signer for the treasury's figures.
+func (w *world) readBalance(n *node) {
+	var summary treasury.Summary
+	view := func(t *treasury.Treasury) error {
+		summary = t.Summary()
+		return nil
+	}
+	n.call(func(p *process, now time.Time) {
+		p.replica.Read(now, view, func(err error) {
+			if n.answers(err) {
+				w.check.summaries = append(w.check.summaries, summary)
 			}
 		})
 	})
@@ -197,44 +265,4 @@ func (w *world) chase() bool {
 		w.submit(unknown[:min(len(unknown), request.MaxBatch)], func(yield func(int) bool) { yield(n.index) })
 	}
 	return w.open() == 0
-}
-
-// rules returns the newest rules that an honest signer knows.
-func (w *world) rules() (newest treasury.Rules) {
-	for _, n := range w.nodes {
-		if p := n.process; p != nil && n.liar == nil && p.replica.Treasury() != nil {
-			if rules := p.replica.Treasury().Rules(); rules.Version >= newest.Version {
-				newest = rules
-			}
-		}
-	}
-	return newest
-}
-
-// changeRules has a quorum of operators approve a change, each through a random signer.
-func (w *world) changeRules(action charter.Action) {
-	change := charter.Change{Action: action, Version: w.rules().Version}
-	if action == charter.SetPolicy {
-		policy := w.group.Charter.Policy
-		policy.MaxAmount, policy.MinFeeRate = pick[bitcoin.Amount](w, 0, 50_000), pick[bitcoin.Amount](w, 1, 3)
-		if w.oneIn(2) {
-			policy.VolumeLimit, policy.VolumeWindow = 500_000, time.Minute
-		}
-		change.Policy = &policy
-	}
-	w.putToOperators(change)
-}
-
-func (w *world) putToOperators(change charter.Change) {
-	for _, member := range w.rng.Perm(w.size)[:w.quorum] {
-		n, approval := pick(w, w.nodes...), w.approve(member, change)
-		n.call(func(p *process, now time.Time) { p.replica.Approve(now, approval, func(err error) { n.answers(err) }) })
-	}
-}
-
-func (w *world) approve(member int, change charter.Change) *charter.Approval {
-	expires := firstDay.Add(w.now + maxSkew + time.Hour)
-	approval, err := w.group.Charter.Approve(w.group.Keys[member].Identity, change, expires)
-	must(err)
-	return approval
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"quorate/internal/charter"
-	"quorate/internal/store/memstore"
 )
 
 const (
@@ -34,7 +33,8 @@ var faults = []fault{
 	{"crash", func(w *world) func() { return w.takeDown((*node).kill) }},
 	{"power loss", func(w *world) func() { return w.takeDown((*node).losePower) }},
 	{"clean stop", func(w *world) func() { return w.takeDown((*node).shutDown) }},
-	{"wrong clock", func(w *world) func() { return w.takeDown((*node).setClock) }},
+	{"wrong clock", (*world).skewClocks},
+	{"clocks jump together, and are mended", (*world).jumpClocks},
 	{"power loss inside a disk operation", func(w *world) func() { return w.trip("", func() error { panic(powerCut{}) }) }},
 	{"failed fsync", func(w *world) func() { return w.trip(".sync", func() error { return errDisk }) }},
 	{"failed read or write", func(w *world) func() { return w.trip("", func() error { return errDisk }) }},
@@ -44,6 +44,8 @@ var faults = []fault{
 	{"diverged state", func(w *world) func() { return w.spoil(w.anyMember(), func(n *node) { n.misreads = true }) }},
 	{"ledger down", (*world).stopLedger},
 	{"ledger slow or flaky", (*world).troubleLedger},
+	{"fee spike", (*world).spikeFees},
+	{"refill that the signers don't hear of", (*world).refill},
 	{"burst", (*world).burst},
 	{"rule change", (*world).amend},
 }
@@ -55,17 +57,18 @@ func (w *world) rounds(n int) time.Duration {
 
 // storm runs clients and faults together, and then repairs everything. Each run draws from only some
 // kinds of fault: with all of them at once, the group would mostly stand still.
-func (w *world) storm() {
-	w.stormy = true
+func (w *world) storm(epochs int) {
+	w.stormy, epochs = true, epochs+len(w.check.epochs)
 	w.startClients()
+	w.plot()
 	menu := []fault{pick(w, faults...)}
 	for range w.rng.IntN(8) {
 		menu = append(menu, pick(w, faults...))
 	}
-	var active []*outbreak
 	w.duringStorm(pick(w, 8, 20, 50), func() {
-		if active = slices.DeleteFunc(active, (*outbreak).over); len(active) < maxAtOnce {
-			active = append(active, w.strike(pick(w, menu...)))
+		w.outbreaks = slices.DeleteFunc(w.outbreaks, (*outbreak).over)
+		if len(w.outbreaks) < maxAtOnce && !w.holding() {
+			w.strike(pick(w, menu...))
 		}
 	})
 	w.duringStorm(40, func() {
@@ -73,9 +76,11 @@ func (w *world) storm() {
 			n.backup = n.disk.Clone()
 		}
 	})
-	w.playUntil(stormTime, func() bool { return len(w.check.epochs) >= stormEpochs })
+	w.duringStorm(400, func() { pick(w, w.nodes...).checkMemory() })
+	w.playUntil(stormTime, func() bool { return len(w.check.epochs) >= epochs })
+	w.playUntil(settleLimit, func() bool { return !w.holding() })
 	w.stormy = false
-	for _, o := range active {
+	for _, o := range w.outbreaks {
 		w.end(o)
 	}
 }
@@ -88,12 +93,32 @@ type outbreak struct {
 
 func (o *outbreak) over() bool { return o.repair == nil }
 
-func (w *world) strike(f fault) *outbreak {
+func (w *world) strike(f fault) {
 	w.logf("fault: %s", f.name)
 	w.count("fault: " + f.name)
 	o := &outbreak{f.name, f.strike(w)}
-	w.after(w.between(w.rounds(1), min(w.rounds(pick(w, 100, 400, 4000)), longestFault)), func() { w.end(o) })
-	return o
+	w.endAfter(w.between(w.rounds(1), min(w.rounds(pick(w, 100, 400, 4000)), longestFault)), o)
+	w.outbreaks = append(w.outbreaks, o)
+	w.faultsChanged()
+}
+
+func (w *world) endAfter(d time.Duration, o *outbreak) {
+	w.after(d, func() {
+		if w.holding() {
+			w.endAfter(w.upTo(w.rounds(40)), o)
+		} else if !o.over() {
+			w.end(o)
+			w.faultsChanged()
+		}
+	})
+}
+
+// faultsChanged doesn't begin a vigil every time, since its reads would never let the group fall idle.
+func (w *world) faultsChanged() {
+	w.reviewVigil()
+	if w.oneIn(2) {
+		w.watchProgress()
+	}
 }
 
 func (w *world) end(o *outbreak) {
@@ -193,10 +218,38 @@ func (n *node) shutDown() {
 }
 
 // setClock takes a restart, because a running signer times itself by a clock that can't jump.
-func (n *node) setClock() {
+func (n *node) setClock(skew time.Duration) {
+	running := n.process != nil
 	n.kill()
-	n.skew = n.w.between(time.Millisecond, maxSkew)
-	n.skew = pick(n.w, -n.skew, n.skew)
+	n.w.logf("%v has its clock off by %v", n, skew)
+	n.skew, n.w.check.clockError = skew, max(n.w.check.clockError, skew.Abs())
+	if running {
+		n.start()
+	}
+}
+
+// skewClocks is never mended.
+func (w *world) skewClocks() func() {
+	return w.takeDown(func(n *node) {
+		n.kill()
+		n.setClock(pick[time.Duration](w, -1, 1) * w.between(time.Millisecond, maxSkew))
+	})
+}
+
+func (w *world) jumpClocks() func() {
+	jumped, skew := pick(w, w.nodes, w.victims()), w.between(time.Second, 400*24*time.Hour)
+	for _, n := range jumped {
+		n.setClock(skew)
+	}
+	return func() { w.mendClocks(jumped) }
+}
+
+func (w *world) mendClocks(nodes []*node) {
+	for _, n := range nodes {
+		if n.skew != 0 {
+			n.setClock(0)
+		}
+	}
 }
 
 // trip has one of the victims' coming disk operations, of those whose name ends in suffix, go wrong.
@@ -250,7 +303,7 @@ func (n *node) restoreBackup() {
 	}
 }
 
-func (n *node) wipe() { n.replaceDisk(memstore.New()) }
+func (n *node) wipe() { n.replaceDisk(n.w.newDisk()) }
 
 func (w *world) anyMember() *node { return pick(w, w.nodes[:w.size]...) }
 
@@ -290,7 +343,35 @@ func (w *world) stopLedger() func() {
 func (w *world) troubleLedger() func() {
 	slowness := w.between(w.net.hop, 2*time.Second)
 	w.ledger.slowness, w.ledger.flaky = slowness*time.Duration(w.rng.IntN(2)), !w.oneIn(3)
-	return func() { w.ledger.slowness, w.ledger.flaky = 0, false }
+	return func() {
+		w.ledger.promptFrom = max(w.ledger.promptFrom, w.now+2*slowness)
+		w.ledger.slowness, w.ledger.flaky = 0, false
+	}
+}
+
+// spikeFees may end with signers dying, whose last word is then the high rate.
+func (w *world) spikeFees() func() {
+	w.ledger.advise(spikeRate)
+	return func() {
+		w.ledger.advise(2)
+		if w.stormy && w.oneIn(2) {
+			w.strike(fault{"signers die in a fee spike", func(w *world) func() { return w.takeDown((*node).kill) }})
+		}
+	}
+}
+
+// refill has the ledger confirm a large deposit out of the signers' reach, and then asks for most of it.
+func (w *world) refill() func() {
+	repair := w.stopLedger()
+	if w.open() < 20 {
+		const amount = 2e9
+		w.ledger.deposit(w.mint(1, amount, amount))
+		w.ledger.mine()
+		v := w.newRequest()
+		v.amount = amount * 3 / 4
+		w.submit([]*version{v}, w.someNodes(1).All())
+	}
+	return repair
 }
 
 func (w *world) burst() func() {

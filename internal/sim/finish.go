@@ -8,7 +8,6 @@ import (
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/catchup"
-	"quorate/internal/charter"
 	"quorate/internal/charter/chartertest"
 	"quorate/internal/checkpoint"
 	"quorate/internal/request"
@@ -23,26 +22,19 @@ const (
 	quietFor = 20 * time.Second
 )
 
-// crippled reports whether the group has lost its state beyond what it could safely recover. That takes
-// more bad disks than it can do without, which only arises in a 3-of-5 group, and too few sound signers
-// at the latest epoch to outnumber the liars that it must allow for.
-func (w *world) crippled() bool {
-	bad := w.nodesWhere(func(n *node) bool { return n.liar == nil && (n.unsound || n.diverged) })
-	var latest uint64
-	for _, n := range w.nodes {
-		latest = max(latest, n.epoch())
+// settle checks promise 5: with a quorum of honest signers, of which at most one has a lost or old
+// disk, every request completes. So the other signers may go on lying, or die now.
+func (w *world) settle() {
+	spare, unsound := w.size-w.quorum, false
+	for _, n := range w.nodes[:w.size] {
+		n.misreads, n.keptDown = false, false
+		n.start()
+		if n.liar != nil || n.diverged || n.unsound && unsound {
+			spare--
+		} else if n.unsound {
+			unsound = true
+		}
 	}
-	vouchers := w.nodesWhere(func(n *node) bool { return !slices.Contains(bad, n) && n.epoch() == latest })
-	return len(bad) > max(w.size-w.quorum, 1) && len(vouchers) <= w.liars
-}
-
-// settle checks promise 5: with a quorum of sound signers, every request completes. So the other
-// signers may go on lying, or die now. It reports whether the group can go on.
-func (w *world) settle() bool {
-	for _, n := range w.nodes {
-		n.misreads = false
-	}
-	spare := w.size - w.quorum - len(w.nodesWhere(func(n *node) bool { return n.faulty() && n.index < w.size }))
 	if spare < 0 {
 		w.reform()
 	}
@@ -55,29 +47,58 @@ func (w *world) settle() bool {
 	}
 	w.logf("the faults are over")
 	w.makeRequests(1)
+	w.watchProgress()
 	start := w.now
-	if !w.payEverything() {
-		if w.crippled() {
-			w.count("fault: too many bad disks to expect progress")
-			return false
-		}
+	paid := w.payEverything()
+	if !paid && w.awaitsClocks() {
+		w.count("status: undecided until the clocks were mended")
+		w.mendClocks(w.nodes)
+		start, paid = w.now, w.payEverything()
+	}
+	if !paid {
 		w.fail("promise 5: requests are still open %v after the faults\n%s", settleLimit, w.describe())
 	}
-	w.Settled = w.now - start
-	return true
+	w.Settled = max(w.Settled, w.now-start)
+	w.playUntil(settleLimit, func() bool { return w.vigil == nil })
+}
+
+// idle leaves the group alone for long enough that its time, fee rates and links are stale. Then any
+// liars that have behaved so far wake up.
+func (w *world) idle() {
+	w.logf("the group is left idle")
+	w.count("fault: idle spell")
+	w.play(w.between(2*time.Second, 3*time.Minute))
+	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar != nil }) {
+		n.liar.asleep = false
+	}
+}
+
+// awaitsClocks reports whether honest clocks differ, and all that is open is undecided for volume. If the
+// window has passed by some clocks and not by others, either answer could be wrong.
+func (w *world) awaitsClocks() bool {
+	least, most := w.skews()
+	return least != most && !slices.ContainsFunc(w.clients.requests, func(r *withdrawal) bool {
+		return !r.status.Final() && (r.status != request.Unknown || !r.awaitsClocks)
+	})
 }
 
 // payEverything chases the requests until all are final.
 func (w *world) payEverything() bool {
+	return w.retryUntil(func() bool {
+		w.reopen()
+		return w.chase()
+	})
+}
+
+// retryUntil calls try as often as a client would, and reports whether it succeeded within the limit.
+func (w *world) retryUntil(try func() bool) bool {
 	next := w.now
 	return w.playUntil(settleLimit, func() bool {
 		if w.now < next {
 			return false
 		}
-		if next = w.now + max(w.rounds(10), 100*time.Millisecond); w.rules().Paused {
-			w.changeRules(charter.Resume)
-		}
-		return w.chase()
+		next = w.now + max(w.rounds(10), 100*time.Millisecond)
+		return try()
 	})
 }
 
@@ -108,6 +129,9 @@ func (w *world) audit() {
 		balance += amount
 	}
 	w.Reached["plan: rules changed"] += int(w.rules().Version)
+	w.checkVolume()
+	w.checkRefusals()
+	w.checkBalances()
 	paused, states := w.rules().Paused, map[uint64][]byte{}
 	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar == nil }) {
 		if w.Err != nil {
@@ -117,7 +141,10 @@ func (w *world) audit() {
 			w.fail("progress: %v is not signing\n%s", n, w.describe())
 			return
 		}
-		r := n.process.replica
+		if n.process.awaiting > 0 {
+			w.fail("progress: %v leaves a client waiting for a request that is final", n)
+		}
+		p, r := n.process, n.process.replica
 		summary := r.Treasury().Summary()
 		if summary.Balance != balance && !paused {
 			w.fail("audit: %v counts %d satoshis, and the ledger %d\n%s", n, summary.Balance, balance, w.describe())
@@ -131,6 +158,7 @@ func (w *world) audit() {
 		}
 		n.shutDown()
 		epoch, state := replicated(n.disk)
+		p.checkPruned(epoch)
 		if other, ok := states[epoch]; ok && !n.diverged && !slices.Equal(state, other) {
 			w.fail("audit: %v stores another state than its peers at epoch %d", n, epoch)
 		} else if !n.diverged {
@@ -153,50 +181,6 @@ func replicated(disk *memstore.Disk) (epoch uint64, state []byte) {
 		return true
 	}))
 	return proof.Epoch, state
-}
-
-// restoreWholeGroup puts every signer back to one earlier moment, and sends all requests again. The
-// group has forgotten payments that the ledger holds, so it must halt before it makes another.
-func (w *world) restoreWholeGroup() {
-	w.stormy = true
-	w.startClients()
-	w.play(w.between(w.rounds(1), w.rounds(60)))
-	var backups []*memstore.Disk
-	for _, n := range w.nodes {
-		backups = append(backups, n.disk.Clone())
-	}
-	w.play(w.between(w.rounds(10), w.rounds(100)))
-
-	w.logf("the whole group is restored")
-	w.count("fault: whole group restored")
-	w.stormy, w.check.restored = false, true
-	for i, n := range w.nodes {
-		n.replaceDisk(backups[i])
-		n.restartSoon()
-	}
-	w.after(w.between(time.Millisecond, 4*time.Second), w.stopLedger())
-	var all []*version
-	for _, r := range slices.Backward(w.clients.requests) {
-		all = append(all, r.versions[0])
-	}
-	halted := func() bool {
-		return len(w.nodesWhere(func(n *node) bool { return n.process != nil && n.process.phase == "halted" })) > w.size-w.quorum
-	}
-	for end := w.now + 10*time.Second; w.now < end && !halted(); w.play(500 * time.Millisecond) {
-		w.submit(all, w.someNodes(1).All())
-	}
-	if halted() {
-		w.count("ledger: restored group halted")
-		return
-	}
-	// It may be lucky: nothing was paid since the backup, or it planned the very same again.
-	w.playUntil(settleLimit, w.ledger.idle)
-	w.play(time.Second)
-	for _, n := range w.nodes {
-		if t := n.process.replica.Treasury(); t.Position() != uint64(len(w.ledger.feed)) && !halted() {
-			w.fail("progress: restored %v neither halts nor follows the ledger\n%s", n, w.describe())
-		}
-	}
 }
 
 // describe says where everything stands, for a failure's message.

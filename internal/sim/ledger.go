@@ -12,6 +12,9 @@ import (
 	"quorate/internal/order"
 )
 
+// minRelayed is the smallest transaction that Bitcoin's nodes pass on.
+const minRelayed = 65
+
 var errLedger = errors.New("the simulated ledger is out of reach")
 
 // sign stands in for ECDSA.
@@ -40,6 +43,7 @@ type chain struct {
 	w         *world
 	unspent   map[bitcoin.Outpoint]bitcoin.Amount // as of the mempool
 	mempool   []*bitcoin.Template
+	accepted  []*bitcoin.Template   // ever
 	held      map[bitcoin.TxID]bool // in the mempool or confirmed
 	seen      map[bitcoin.TxID]bool // accepted at some time
 	confirmed map[bitcoin.TxID]bool
@@ -47,13 +51,16 @@ type chain struct {
 	feed      []ledger.Entry
 	streams   []*stream
 	feeRate   bitcoin.Amount
+	peakRate  bitcoin.Amount
+	deposited bitcoin.Amount // in the feed
 
-	interval time.Duration // between its blocks
-	mining   bool
-	outages  int
-	restarts int
-	slowness time.Duration
-	flaky    bool // calls or their replies are lost
+	interval   time.Duration // between its blocks
+	mining     bool
+	outages    int
+	restarts   int
+	slowness   time.Duration
+	flaky      bool          // calls or their replies are lost
+	promptFrom time.Duration // when the last slow call has ended
 }
 
 type stream struct {
@@ -97,6 +104,20 @@ func (w *world) mint(n int, low, high time.Duration) []bitcoin.Coin {
 }
 
 func (c *chain) delay() time.Duration { return c.w.upTo(c.w.net.hop + c.slowness) }
+
+// advise sets the fee rate, which the streams hear of at once.
+func (c *chain) advise(rate bitcoin.Amount) {
+	c.feeRate, c.peakRate = rate, max(c.peakRate, rate)
+	c.publish(ledger.Update{})
+}
+
+// highestRate returns the highest that the ledger or a policy has called for.
+func (c *chain) highestRate() bitcoin.Amount { return max(c.peakRate, c.feeRate, highestMinRate) }
+
+// prompt reports whether calls succeed without delay.
+func (c *chain) prompt() bool {
+	return c.outages == 0 && c.slowness == 0 && !c.flaky && c.w.now >= c.promptFrom
+}
 
 // submit carries a job to the ledger, and its results back.
 func (c *chain) submit(p *process, job *cosign.Job) {
@@ -155,10 +176,15 @@ func (c *chain) accept(item cosign.Item) ledger.Verdict {
 	if size := c.w.group.Charter.Wallet().VSize(len(t.Inputs), t.Outputs); size > bitcoin.MaxVSize || fee < bitcoin.Amount(size) {
 		c.w.fail("ledger: %v has %d vbytes and a fee of %d", id, size, fee)
 	}
+	if size := len(t.AppendUnsigned(nil)); size < minRelayed {
+		c.w.fail("ledger: %v has %d bytes without its witness, so no node relays it", id, size)
+	}
+	c.w.checkFee(t)
 	for _, change := range c.change(t) {
 		c.unspent[change.Outpoint] = change.Amount
 	}
 	c.mempool, c.held[id], c.seen[id] = append(c.mempool, t), true, true
+	c.accepted = append(c.accepted, t)
 	c.w.accepted(t)
 	c.publish(ledger.Update{Mempool: []bitcoin.TxID{id}})
 	c.mineSoon()
@@ -203,7 +229,7 @@ func (c *chain) mine() {
 		e.Spends, c.confirmed[t.ID()] = append(e.Spends, t.ID()), true
 	}
 	for _, coin := range e.Deposits {
-		c.unspent[coin.Outpoint] = coin.Amount
+		c.unspent[coin.Outpoint], c.deposited = coin.Amount, c.deposited+coin.Amount
 	}
 	e.Link(c.pointAt(e.Position - 1).Hash)
 	c.feed, c.mempool, c.deposits = append(c.feed, e), c.mempool[spends:], c.deposits[deposits:]

@@ -21,6 +21,11 @@ var (
 	errDisk  = errors.New("simulated disk failure")
 )
 
+const (
+	serveTime = 5 * time.Millisecond // the longest that reading a chunk for a peer takes
+	pinTime   = 2 * time.Minute      // how long a state is kept for a peer that has stopped asking
+)
+
 // powerCut is the panic that ends a process in the middle of a disk operation.
 type powerCut struct{}
 
@@ -38,21 +43,27 @@ type node struct {
 	misreads   bool          // it will misread the next batch, as another version of the program might
 	diverged   bool          // it has, and still has that disk
 	replacedAt time.Duration // when its disk was last replaced; 0 if never
+	hasState   bool          // this disk has held a whole state
+	servedAt   time.Duration // when it last read its disk for a peer
 }
 
 // process is one run of a signer. Events for a process that has ended are dropped.
 type process struct {
 	*node
-	replica   *replica.Replica
-	life      uint64
-	pauses    int
-	backlog   []func(time.Time) // what came during a pause
-	advancing bool              // a call of Advance is on the agenda
-	wake      time.Duration
-	stream    *stream // of the ledger's feed; nil once it may open another
-	cursor    uint64  // of its stream of events
-	position  uint64  // and of confirmations
-	phase     string
+	replica       *replica.Replica
+	life          uint64
+	pauses        int
+	backlog       []func(time.Time) // what came during a pause
+	advancing     bool              // a call of Advance is on the agenda
+	wake          time.Duration
+	stream        *stream // of the ledger's feed; nil once it may open another
+	cursor        uint64  // of its stream of events
+	position      uint64  // and of confirmations
+	phase         string
+	awaiting      int              // open calls of Await
+	planned, leap uint64           // its epoch, and the most that this has grown in one turn
+	serving       order.Set        // the peers for which it is reading its disk
+	queued        [maxNodes][2]int // by sender and lane: bytes on their way to it
 }
 
 func (w *world) addNode(member int, disk *memstore.Disk) *node {
@@ -80,7 +91,7 @@ func (n *node) start() {
 	p := &process{node: n, life: uint64(w.rng.Uint32())}
 	n.process = p
 	disk := n.disk.Disk
-	disk.History = watchedHistory{disk.History, n}
+	disk.History, disk.Blocks = watchedHistory{disk.History, n}, watchedBlocks{disk.Blocks, n, map[place]int{}}
 	p.handle(func(now time.Time) {
 		var err error
 		p.replica, err = replica.Open(now, replica.Config{
@@ -116,6 +127,7 @@ func (n *node) losePower() {
 func (n *node) replaceDisk(disk *memstore.Disk) {
 	n.kill()
 	n.disk, n.unsound, n.diverged, n.misreads, n.replacedAt = disk, true, false, false, n.w.now
+	n.hasState = false
 }
 
 func (n *node) restartSoon() { n.w.after(n.w.between(n.w.net.hop, time.Second), n.start) }
@@ -186,6 +198,13 @@ func (p *process) advance(now time.Time) {
 		p.stopped(err)
 		return
 	}
+	if p.liar == nil {
+		p.checkTurn(out)
+		p.checkState()
+	}
+	if t := p.replica.Treasury(); t != nil && !p.diverged && p.liar == nil {
+		p.w.notePlanned(t)
+	}
 	p.sendAll(out.Send)
 	p.work(out)
 	if p.liar == nil {
@@ -220,7 +239,7 @@ func (p *process) stopped(err error) {
 		p.losePower()
 	case errors.Is(err, replica.ErrDiverged) && (p.diverged || p.liar != nil):
 		w.count("vote: diverged signer rebuilt")
-		p.replaceDisk(memstore.New())
+		p.wipe()
 	default:
 		w.fail("%v stopped for no good reason: %v", p.node, err)
 	}
@@ -245,11 +264,10 @@ func (p *process) notePhase(now time.Time) {
 func (p *process) sendAll(messages []replica.Outgoing) {
 	for _, m := range messages {
 		if p.liar != nil {
-			p.liar.send(m.Peer, m.Data)
+			p.liar.send(m)
 			continue
 		}
-		p.w.send(p.node, m.Peer, m.Data)
-		if b, ok := p.w.net.lastMessage.(*order.Block); ok && b.Content.(*replica.Content).Life == p.life {
+		if b, ok := p.w.post(p.node, m).(*order.Block); ok && b.Content.(*replica.Content).Life == p.life {
 			p.w.madeBlock(p.node, b)
 		}
 	}
@@ -284,8 +302,9 @@ func (p *process) work(out replica.Effects) {
 		w.ledger.head(p, out.AskHead)
 	}
 	for _, task := range out.Serve {
-		p.after(w.upTo(5*time.Millisecond), func(now time.Time) {
+		p.after(w.upTo(serveTime), func(now time.Time) {
 			reply, err := task.Run()
+			p.serving, p.servedAt = p.serving.Without(task.Peer), w.now
 			r.Served(now, task, reply, err)
 		})
 	}
@@ -311,9 +330,10 @@ func (p *process) announce(now time.Time) {
 		}
 	}
 	for more := true; more; {
-		events, next, further, _ := r.Events(p.cursor, treasury.Filter{Statuses: 0xff}) // an error stops the replica
+		events, next, further, _ := r.Events(p.cursor, treasury.Filter{Statuses: 0xff, Deposits: true}) // an error stops the replica
 		p.cursor, more = next, further
 		for _, e := range events {
+			w.noteEvent(p.node, e)
 			if e.Deposit == nil {
 				w.told(p.node, e.Record, request.Unknown)
 			}
@@ -323,6 +343,9 @@ func (p *process) announce(now time.Time) {
 
 // perceive returns m as this node understands it.
 func (n *node) perceive(m replica.Message) replica.Message {
+	if n.liar != nil {
+		n.liar.overhear(m)
+	}
 	b, ok := m.(*order.Block)
 	if !ok || !n.misreads || len(payload(b).Batches) == 0 {
 		return m

@@ -14,7 +14,6 @@ import (
 	"quorate/internal/charter/chartertest"
 	"quorate/internal/receipt"
 	"quorate/internal/replica"
-	"quorate/internal/store/memstore"
 	"quorate/internal/treasury"
 )
 
@@ -35,6 +34,7 @@ type Result struct {
 	Digest  uint32         // of every message and its time: equal for equal seeds
 	Reached map[string]int // how often each fault struck and each rare path was taken
 	Settled time.Duration  // from the end of the faults until every request was final
+	Resumed time.Duration  // the longest that a connected quorum took to resume, without its copying
 }
 
 // world is one run.
@@ -51,13 +51,17 @@ type world struct {
 	parser   *replica.Parser
 	verifier *receipt.Verifier
 	limits   replica.Limits
+	shrink   int     // how often the limits on bytes are halved
 	nodes    []*node // by member, and then the liars' second copies
 
-	net     network
-	ledger  *chain
-	clients clients
-	check   checker
-	stormy  bool // faults may strike, and clients make new requests
+	net       network
+	ledger    *chain
+	clients   clients
+	check     checker
+	vigil     *vigil
+	outbreaks []*outbreak
+	stormy    bool // faults may strike, and clients make new requests
+	idles     bool // the run has an idle spell, and a second storm after it
 }
 
 // Run plays the scenario that seed stands for. If trace is not nil, it gets a line for each event of note.
@@ -70,14 +74,21 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		result = w.Result
 	}()
 	w.build()
-	if w.oneIn(12) {
-		w.restoreWholeGroup()
+	if w.oneIn(10) {
+		pick(w, w.restoreWholeGroup, w.restoreLedger)()
 		return
 	}
+	w.idles = w.oneIn(3)
 	w.chooseLiars()
-	w.storm()
-	if !w.settle() {
-		return
+	w.storm(stormEpochs)
+	w.settle()
+	if w.idles {
+		w.idle()
+		w.storm(stormEpochs / 4)
+		w.settle()
+	}
+	if w.oneIn(3) || w.check.clockError > 0 {
+		w.pauseAndResume()
 	}
 	w.fallSilent()
 	w.audit()
@@ -91,7 +102,10 @@ func (w *world) build() {
 	coins := func(each func([]bitcoin.Coin) error) error { return each(opening) }
 	imported := w.oneIn(2) || len(opening) > 100
 	w.group = chartertest.New(w.threshold, w.size, func(c *charter.Charter) {
-		c.Depth = pick[uint64](w, 16, 16, 24, 64)
+		c.Depth = pick[uint64](w, 16, 16, 24, 64, charter.DefaultDepth)
+		if w.oneIn(5) {
+			c.Policy.VolumeLimit, c.Policy.VolumeWindow = pick[bitcoin.Amount](w, 200_000, 2e6), pick(w, time.Second, 4*time.Second, time.Minute)
+		}
 		if imported {
 			digest, err := treasury.Digest(coins)
 			must(err)
@@ -102,19 +116,14 @@ func (w *world) build() {
 		coins = nil
 	}
 	w.parser, w.verifier = replica.NewParser(w.group.Charter), w.group.Charter.NewVerifier()
-	w.limits = replica.Limits{
-		CheckpointEpochs: pick(w, 1, 8, 32, 128), CheckpointBytes: pick(w, 8<<10, 4<<20), EpochBytes: 6 << 20,
-		SyncEvery:    w.between(20*time.Millisecond, 3*time.Second),
-		HistoryBytes: pick[int64](w, 1, 20<<10, 1<<30), ChunkSize: pick(w, 2<<10, 16<<10, 1<<20),
-		Queued: pick(w, 20, 1000), Unsubmitted: pick[uint64](w, 10, 1000), Parked: pick[uint64](w, 60, 1000),
-	}
+	w.drawLimits()
 	w.check, w.clients = newChecker(), clients{byScript: map[string]*version{}}
 	w.ledger = newChain(w, opening)
 	w.drawNetwork()
 	w.count(fmt.Sprintf("group: %d-of-%d", w.threshold, w.size))
 	w.logf("depth %d, limits %+v, hop %v", w.group.Charter.Depth, w.limits, w.net.hop)
 
-	genesis := memstore.New()
+	genesis := w.newDisk()
 	must(replica.Found(genesis.Disk, w.group.Charter, coins))
 	for member := range w.size {
 		w.addNode(member, genesis.Clone())

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 var (
@@ -79,15 +80,24 @@ func summary(results []Result) string {
 	for _, path := range slices.Sorted(maps.Keys(times)) {
 		fmt.Fprintf(&b, "| %s | %d | %d |\n", path, times[path], seeds[path])
 	}
-	settled := slices.DeleteFunc(results, func(r Result) bool { return r.Settled == 0 })
-	slices.SortFunc(settled, func(a, b Result) int { return cmp.Compare(a.Settled, b.Settled) })
-	if n := len(settled); n > 0 {
-		fmt.Fprintf(&b, "all was paid after the faults within: p50 %v, p99 %v; slowest:", settled[n/2].Settled, settled[n*99/100].Settled)
-		for _, r := range settled[max(n-10, 0):] {
-			fmt.Fprintf(&b, " %v (seed %d)", r.Settled, r.Seed)
-		}
-	}
+	b.WriteString(spread(results, "all was paid after the faults within", func(r Result) time.Duration { return r.Settled }))
+	b.WriteString(spread(results, "a connected quorum always resumed within", func(r Result) time.Duration { return r.Resumed }))
 	return b.String()
+}
+
+// spread sums up a time that most runs measure.
+func spread(results []Result, what string, of func(Result) time.Duration) string {
+	results = slices.DeleteFunc(slices.Clone(results), func(r Result) bool { return of(r) == 0 })
+	slices.SortFunc(results, func(a, b Result) int { return cmp.Compare(of(a), of(b)) })
+	n := len(results)
+	if n == 0 {
+		return ""
+	}
+	line := fmt.Sprintf("%s: p50 %v, p99 %v; slowest:", what, of(results[n/2]), of(results[n*99/100]))
+	for _, r := range results[max(n-10, 0):] {
+		line += fmt.Sprintf(" %v (seed %d)", of(r), r.Seed)
+	}
+	return line + "\n"
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

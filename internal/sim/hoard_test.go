@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"quorate/internal/order"
+	"quorate/internal/treasury"
+)
+
+// A liar skips many rounds. While one honest signer restarts, it shows another a chain of the largest
+// blocks for those rounds, which that one needs for its quorum. Then it falls silent, and the five honest
+// signers can go on only once all of them hold that chain.
+func TestAHoardShownToOneSignerReachesTheOthers(t *testing.T) {
+	for _, s := range []struct {
+		rounds uint64
+		twins  bool // the others were shown other blocks for those rounds
+	}{{100, false}, {240, false}, {100, true}, {240, true}} {
+		t.Run(fmt.Sprintf("%+v", s), func(t *testing.T) {
+			c := newCalm(t, 1, 100)
+			const liar, shown, restarting = 6, 0, 4
+			c.keepDown(5, liar)
+			c.Seed = 2 // its blocks count as being of the largest size
+			c.nodes[liar].corrupt([]lie{}, stonewall{})
+			c.pay()
+			from := c.report(0).Round + 1
+			for c.report(0).Round < from+s.rounds {
+				c.read(c.nodes[0], &withdrawal{id: "none"})
+				c.play(50 * time.Millisecond)
+			}
+			c.nodes[restarting].kill()
+			c.read(c.nodes[0], &withdrawal{id: "none"})
+			c.play(50 * time.Millisecond)
+			chain := func(life, until uint64, to ...int) {
+				var last []order.Ref
+				for r := from; r <= until; r++ {
+					b := c.seal(liar, r, life, append(c.refs(r-1, 0, 1, 2, 3, 4), last...), &treasury.Payload{})
+					c.weigh(b)
+					last = []order.Ref{b.Ref}
+					c.show(b, to...)
+				}
+			}
+			top := c.report(shown).Latest[shown]
+			chain(1, top, shown)
+			if s.twins {
+				chain(2, top-1, 1, 2, 3)
+			}
+			c.play(time.Second)
+			c.nodes[restarting].start()
+			began := c.now
+			if _, paid := c.pay(); !paid || c.now-began > resumeLimit {
+				t.Errorf("paid is %v after %v (%v):\n%s", paid, c.now-began, c.Err, c.describe())
+			}
+		})
+	}
+}
