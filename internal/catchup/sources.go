@@ -10,6 +10,9 @@ import (
 
 const (
 	firstPatience = time.Second
+	// Past blindPatience it grows only when a reply comes late. If replies are lost, a longer wait
+	// would outlast that fault.
+	blindPatience = 2 * time.Second
 	maxPatience   = 16 * time.Second
 	// A peer is left alone for failureRest after it has failed, and for lieRest if that was by a false
 	// chunk, which is dear to check.
@@ -46,7 +49,8 @@ type source struct {
 	patience time.Duration
 	restEnds time.Time // zero unless it has failed since that chunk
 
-	query   Query // its ID is 0 if none is open
+	query   Query  // its ID is 0 if none is open
+	overdue uint64 // the ID of its first query that was given up, or 0
 	askedAt time.Time
 	reply   *Reply
 	took    time.Duration
@@ -66,8 +70,13 @@ func (s *sources) Offer(peer int, next uint64) { s.peers[peer].offers = next }
 
 // Receive takes a peer's reply, if it answers an open query.
 func (s *sources) Receive(now time.Time, peer int, reply Reply) {
-	if p := &s.peers[peer]; p.query.ID != 0 && p.query.ID == reply.ID && p.reply == nil {
-		p.reply, p.took = &reply, now.Sub(p.askedAt)
+	switch p := &s.peers[peer]; {
+	case p.query.ID != 0 && p.query.ID == reply.ID:
+		if p.reply == nil {
+			p.reply, p.took, p.overdue = &reply, now.Sub(p.askedAt), 0
+		}
+	case p.overdue != 0 && reply.ID-p.overdue <= s.lastID-p.overdue:
+		p.patience = min(2*p.patience, maxPatience)
 	}
 }
 
@@ -119,7 +128,7 @@ func (p *source) collect(now time.Time) (q Query, body []byte, closed bool) {
 	case now.Sub(p.askedAt) < p.patience:
 		return q, nil, false
 	default: // if it is alive, it will renew its offer
-		p.patience, p.offers = min(2*p.patience, maxPatience), 0
+		p.patience, p.offers, p.overdue = max(p.patience, blindPatience), 0, cmp.Or(p.overdue, p.query.ID)
 	}
 	q, p.query, p.reply = p.query, Query{}, nil
 	return q, body, true
