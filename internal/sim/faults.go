@@ -232,7 +232,8 @@ func (n *node) setClock(skew time.Duration) {
 func (w *world) skewClocks() func() {
 	return w.takeDown(func(n *node) {
 		n.kill()
-		n.setClock(pick[time.Duration](w, -1, 1) * w.between(time.Millisecond, maxSkew))
+		skew := w.between(time.Millisecond, maxSkew)
+		n.setClock(pick(w, -skew, skew))
 	})
 }
 

@@ -149,7 +149,7 @@ func (w *world) checkRefusals() {
 
 // noteEvent checks that every signer tells the same event at a cursor.
 func (w *world) noteEvent(n *node, e treasury.Event) {
-	events := &w.check.books.events
+	events := &w.check.events
 	if w.check.restored {
 		return
 	}
