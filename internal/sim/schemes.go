@@ -64,18 +64,18 @@ func (l *liar) watch(patience int) {
 	if !l.lurking {
 		l.lurking = w.oneIn(10)
 	} else if still && len(l.hoard) > patience && w.check.atTop.Len() < w.quorum && l.means(ambushes) {
-		l.spring()
+		l.spring(pick(w, l.favoured, order.Everyone(w.size)))
 	}
 }
 
-// spring sends some or all peers every block that can still be ordered, at the largest size.
-func (l *liar) spring() {
+// spring shows some peers every block that can still be ordered, at the largest size.
+func (l *liar) spring(shown order.Set) {
 	w := l.w
 	hoard := l.hoard[max(len(l.hoard)-int(w.group.Charter.Depth), 0):]
 	l.hoard, l.lurking = nil, false
 	w.logf("%v fills %d rounds", l.node, len(hoard))
 	w.count("liar: " + string(ambushes))
-	shown := pick(w, l.favoured, order.Everyone(w.size)) & order.Everyone(w.size).Without(l.member)
+	shown &= order.Everyone(w.size).Without(l.member)
 	for _, b := range hoard {
 		for peer := range shown.All() {
 			w.send(l.node, peer, l.version(b, l.favoured.Has(peer), l.largest()).Bytes)
