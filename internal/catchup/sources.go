@@ -47,7 +47,8 @@ type source struct {
 	offers   uint64        // it says that it can prove every epoch before this one
 	cost     time.Duration // what its last whole chunk took; 0 if it is untried
 	patience time.Duration
-	restEnds time.Time // zero unless it has failed since that chunk
+	doubled  time.Duration // the patience, had every query that was given up doubled it
+	restEnds time.Time     // zero unless it has failed since that chunk
 
 	query   Query  // its ID is 0 if none is open
 	overdue uint64 // the ID of its first query that was given up, or 0
@@ -60,7 +61,7 @@ type source struct {
 func newSources(size int, seed uint64) sources {
 	s := sources{peers: make([]source, size), lastID: seed}
 	for i := range s.peers {
-		s.peers[i].patience = firstPatience
+		s.peers[i].patience, s.peers[i].doubled = firstPatience, firstPatience
 	}
 	return s
 }
@@ -76,7 +77,7 @@ func (s *sources) Receive(now time.Time, peer int, reply Reply) {
 			p.reply, p.took, p.overdue = &reply, now.Sub(p.askedAt), 0
 		}
 	case p.overdue != 0 && reply.ID-p.overdue <= s.lastID-p.overdue:
-		p.patience = min(2*p.patience, maxPatience)
+		p.patience = p.doubled
 	}
 }
 
@@ -125,19 +126,30 @@ func (p *source) collect(now time.Time) (q Query, body []byte, closed bool) {
 		return q, nil, false
 	case p.reply != nil:
 		body = p.reply.Body
-	case now.Sub(p.askedAt) < p.patience:
+	case now.Sub(p.askedAt) < p.wait():
 		return q, nil, false
 	default: // if it is alive, it will renew its offer
+		p.doubled = min(2*p.doubled, maxPatience)
 		p.patience, p.offers, p.overdue = max(p.patience, blindPatience), 0, cmp.Or(p.overdue, p.query.ID)
 	}
 	q, p.query, p.reply = p.query, Query{}, nil
 	return q, body, true
 }
 
+// wait returns how long the open query may take. An offer is small, and is how a copy finds out that a
+// peer has died since it last spoke.
+func (p *source) wait() time.Duration {
+	if p.query.Subject == Offer {
+		return p.patience / 4
+	}
+	return p.patience
+}
+
 // served notes a whole chunk.
 func (p *source) served() {
 	p.cost, p.restEnds = max(p.took, time.Millisecond), time.Time{}
 	p.patience = min(max(firstPatience, 4*p.took), maxPatience)
+	p.doubled = p.patience
 }
 
 // failed sends p to the back of the queue.
