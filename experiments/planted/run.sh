@@ -1,5 +1,6 @@
 #!/bin/sh
-# Plants each bug in a temporary copy of the source, and shows that the simulation catches it.
+# Plants each bug in a temporary copy of the source, and shows that the simulation catches it. The random
+# seeds get the first try, alone. If they miss, the directed tests and scenarios get theirs.
 # Usage: experiments/planted/run.sh [NAME...]     SEEDS=FROM:TO sets where to look (default 0:3000).
 set -eu
 cd "$(dirname "$0")"
@@ -8,17 +9,19 @@ here=$PWD
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
 cp -R ../../go.mod ../../go.sum ../../internal "$copy"
-cd "$copy"
+cd "$copy/internal/sim"
 
 missed=0
 for name; do
 	name=${name%.patch}
-	patch -s -p1 <"$here/$name.patch"
-	go test -trimpath -c -o sim.test ./internal/sim
-	patch -s -p1 -R <"$here/$name.patch"
+	patch -s -p1 -d "$copy" <"$here/$name.patch"
+	go test -trimpath -vet=off -c -o sim.test
+	patch -s -p1 -d "$copy" -R <"$here/$name.patch"
 	./sim.test -test.run TestSeeds -seeds "${SEEDS:-0:3000}" -failures 1 >log 2>&1 || true
 	if found=$(grep -o 'seed [0-9]*: .*' log | sort -k2n | grep -m1 .); then
 		printf '%s: caught by %.170s\n' "$name" "$found"
+	elif ! ./sim.test -test.skip TestSeed -test.failfast >log 2>&1; then
+		echo "$name: missed by the seeds, caught by $(grep -o -m1 'Test[A-Za-z0-9]*' log)"
 	else
 		echo "$name: MISSED"
 		missed=1
