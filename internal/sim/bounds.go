@@ -23,7 +23,8 @@ const (
 // flooded is a block of a liar's flood.
 type flooded struct {
 	place
-	stored bool // by an honest signer, to which it was the first in its place
+	baits  *place // where the twin lies that it names, if it is a bait
+	stored bool   // by an honest signer, to which it was the first in its place
 }
 
 // checkTurn bounds what one call of Advance puts out.
@@ -48,6 +49,11 @@ func (p *process) checkTurn(out replica.Effects) {
 			w.fail("bounds: %v sends signer %d as many as %d blocks in one turn", p.node, peer, blocks)
 		}
 	}
+	for _, stored := range p.twins { // it needs only those that came first to some signer
+		if stored > 2*w.size {
+			w.fail("bounds: %v stores twins that no whole block needs", p.node)
+		}
+	}
 	for _, task := range out.Serve {
 		if p.serving.Has(task.Peer) {
 			w.fail("bounds: %v reads its disk for signer %d twice at once", p.node, task.Peer)
@@ -56,20 +62,19 @@ func (p *process) checkTurn(out replica.Effects) {
 	}
 }
 
-// watchedBlocks keeps floods off an honest signer's disk. Of one place it needs only the blocks that
-// came first to some signer.
+// watchedBlocks counts the blocks of floods that an honest signer stores, by place. Those that a stored bait
+// needs are left out.
 type watchedBlocks struct {
 	store.Log
-	n      *node
-	stored map[place]int
+	p *process
 }
 
 func (b watchedBlocks) Append(round uint64, data []byte) error {
-	if w, f := b.n.w, b.n.w.check.flood[&data[0]]; f != nil && b.n.liar == nil {
+	if f := b.p.w.check.flood[&data[0]]; f != nil && b.p.liar == nil {
 		f.stored = true
-		b.stored[f.place]++
-		if b.stored[f.place] > 2*w.size {
-			w.fail("bounds: %v stores %d twins of one block", b.n, b.stored[f.place])
+		b.p.twins[f.place]++
+		if f.baits != nil {
+			b.p.twins[*f.baits]--
 		}
 	}
 	return b.Log.Append(round, data)
@@ -155,10 +160,10 @@ func isSimulated(t reflect.Type) bool {
 }
 
 // checkPruned checks that a signer which stopped at rest has dropped what its checkpoint replaces. It keeps
-// blocks for its peers from the last epoch that had a certificate when that turn began.
+// blocks for its peers from the last epoch that had a certificate when that turn or replay began.
 func (p *process) checkPruned(checkpoint uint64) {
 	w, n := p.w, p.node
-	needed := checkpoint - min(checkpoint, w.group.Charter.Depth+keptRounds+p.leap+certifiedIn)
+	needed := checkpoint - min(checkpoint, w.group.Charter.Depth+keptRounds+p.leap+p.replica.Report(n.clock()).Replayed+certifiedIn)
 	if records, _ := staleRecords(n.disk.Blocks, needed); records > diskSegments {
 		w.fail("bounds: %v keeps %d blocks from before round %d", n, records, needed)
 	}

@@ -182,7 +182,7 @@ func (l *liar) standing(s replica.Standing) replica.Standing {
 		far := s.Frontier.Top + pick[uint64](w, 1, 3, 100, 1<<40)
 		s.Witness, s.Yours = pick(w, replica.Intact, replica.Intact, replica.Provisional, replica.NoWitness), pick(w, 0, far)
 		s.Frontier = pick(w, order.Frontier{}, order.Frontier{Next: far, Top: far}, s.Frontier)
-		s.Offers = pick(w, s.Offers, 0, far)
+		s.Offers, s.Life = pick(w, s.Offers, 0, far), pick(w, s.Life, s.Life, w.rng.Uint64())
 	}
 	if l.means(stonewalls) {
 		s.Offers += l.lure

@@ -62,6 +62,7 @@ type process struct {
 	phase         string
 	awaiting      int              // open calls of Await
 	planned, leap uint64           // its epoch, and the most that this has grown in one turn
+	twins         map[place]int    // see watchedBlocks
 	serving       order.Set        // the peers for which it is reading its disk
 	queued        [maxNodes][2]int // by sender and lane: bytes on their way to it
 }
@@ -88,10 +89,10 @@ func (n *node) start() {
 		return
 	}
 	w.logf("%v starts", n)
-	p := &process{node: n, life: uint64(w.rng.Uint32())}
+	p := &process{node: n, life: uint64(w.rng.Uint32()), twins: map[place]int{}}
 	n.process = p
 	disk := n.disk.Disk
-	disk.History, disk.Blocks = watchedHistory{disk.History, n}, watchedBlocks{disk.Blocks, n, map[place]int{}}
+	disk.History, disk.Blocks = watchedHistory{disk.History, n}, watchedBlocks{disk.Blocks, p}
 	p.handle(func(now time.Time) {
 		var err error
 		p.replica, err = replica.Open(now, replica.Config{

@@ -87,22 +87,22 @@ func (l *liar) spring(shown order.Set) {
 // a later round that names it, and whose other parents don't exist.
 func (l *liar) flood(victims order.Set) {
 	w, last := l.w, l.latest
-	seal := func(round uint64, life int, parents []order.Ref) *order.Block {
+	seal := func(round uint64, life int, parents []order.Ref, baits *place) *order.Block {
 		c, p := *last.Content.(*replica.Content), *payload(last)
 		c.Life, c.Payload, p.Batches = c.Life+uint64(life), &p, nil
 		l.pad(&c, l.largest())
 		b := &order.Block{Ref: order.Ref{Round: round, Author: l.member}, Parents: parents, Attested: last.Attested, Payload: c.Append(nil)}
 		w.parser.Group.Seal(b, l.key())
-		w.check.flood[&b.Bytes[0]] = &flooded{place: place{round, l.member}}
+		w.check.flood[&b.Bytes[0]] = &flooded{place: place{round, l.member}, baits: baits}
 		return b
 	}
 	for i := range pick(w, 10, 100) {
-		twin, far := seal(last.Round, 2+i, l.parents(last, 0)), last.Round+2+uint64(i)%w.group.Charter.Depth
+		twin, far := seal(last.Round, 2+i, l.parents(last, 0), nil), last.Round+2+uint64(i)%w.group.Charter.Depth
 		parents := make([]order.Ref, w.quorum)
 		for author := range parents {
 			parents[author] = order.Ref{Round: far - 1, Author: author, Hash: [32]byte{1, byte(i)}}
 		}
-		for _, b := range []*order.Block{seal(far, 2+i, append(parents, twin.Ref)), twin} {
+		for _, b := range []*order.Block{seal(far, 2+i, append(parents, twin.Ref), &place{twin.Round, l.member}), twin} {
 			for peer := range victims.All() {
 				w.send(l.node, peer, b.Bytes)
 			}
