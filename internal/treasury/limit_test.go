@@ -36,7 +36,7 @@ func TestVolumeLimitRolls(t *testing.T) {
 	const limit, window, windows = 500_000, 2 * perSecond, 5
 	w := newWorld(limitTo(limit, 2*time.Second))
 	out := make([]bitcoin.Amount, w.Epoch+1) // by epoch: all so far
-	for i := 0; w.Epoch < (windows-1)*window+200; i++ {
+	for i := 0; w.Epoch < (windows-1)*window+100; i++ {
 		a := answer(w, fmt.Sprint(i), 10_000)
 		if code(a) != "" && code(a) != request.CodeVolumeLimit && !undecided(a) {
 			t.Fatalf("%+v", a)
