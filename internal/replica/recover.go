@@ -37,7 +37,7 @@ func (r *Replica) standing(now time.Time, peer int, ask bool, question uint64) S
 // hear takes a peer's standing. It answers at once, even during its own recovery: after a power
 // loss every signer is recovering.
 func (r *Replica) hear(now time.Time, from int, s Standing) {
-	if s.Statement != nil && r.state != nil {
+	if s.Statement != nil && s.Statement.Member == from && r.state != nil { // another's may be from another charter
 		r.outcomes.Hear(s.Statement)
 	}
 	if s.Ask {
