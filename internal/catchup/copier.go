@@ -83,7 +83,7 @@ func (c *Copier) step(now time.Time, next uint64) (whole bool, err error) {
 	if !closed {
 		return false, nil
 	}
-	slow := q.Subject != Offer && (p.took > slowChunk || len(body) < c.due())
+	slow := q.Subject != Offer && p.took > slowChunk
 	if len(body) >= c.ChunkSize { // a smaller reply says little about the link
 		p.served()
 	}
@@ -115,12 +115,6 @@ func (c *Copier) othersOffer(next uint64) bool {
 	return false
 }
 
-// due returns the length of a whole reply to the open query for a manifest or for segments.
-func (c *Copier) due() int {
-	_, size := c.wanted()
-	return int(min(size-uint64(len(c.buffer)), uint64(c.ChunkSize)))
-}
-
 func (c *Copier) take(subject Subject, body []byte, next uint64) error {
 	if len(body) == 0 {
 		return errUseless
@@ -129,6 +123,9 @@ func (c *Copier) take(subject Subject, body []byte, next uint64) error {
 		return c.takeOffer(body, next)
 	}
 	_, size := c.wanted()
+	if uint64(len(body)) < min(size-uint64(len(c.buffer)), uint64(c.ChunkSize)) {
+		return errUseless // only a liar trickles
+	}
 	c.buffer, c.received = append(c.buffer, body...), c.received+uint64(len(body))
 	if uint64(len(c.buffer)) > size {
 		return errUseless

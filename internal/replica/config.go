@@ -41,7 +41,7 @@ type Limits struct {
 
 	SyncEvery    time.Duration // how often checkpoints are made durable, which bounds the work at a restart
 	HistoryBytes int64         // ordered epochs kept for peers to replay
-	ChunkSize    int           // of history and of copies of the state
+	ChunkSize    int           // of history and of copies of the state; a peer's smaller chunk of a state is refused
 	Queued       int           // requests waiting for a block; more are turned away
 	// Intake pauses while more requests than this are admitted and not yet on the ledger. The first
 	// limit is for each core, up to four. It is kept short because signers are chosen when a template
