@@ -6,13 +6,8 @@ import (
 	"quorate/internal/receipt"
 )
 
-const (
-	// hedgeAfter is how long a query for history may be open before another peer is asked as well.
-	hedgeAfter = 300 * time.Millisecond
-	// nearLinks is how far past a chunk its certificate may lie, for the peer to keep its rank. The
-	// signer's checkpoints stay in memory until it has replayed up to some certificate.
-	nearLinks = 256
-)
+// hedgeAfter is how long a query for history may be open before another peer is asked as well.
+const hedgeAfter = 300 * time.Millisecond
 
 // Replayer fetches certified history.
 type Replayer struct {
@@ -63,7 +58,7 @@ func (r *Replayer) take(now time.Time, peer int, next uint64) History {
 	switch {
 	case !ok && len(body) > 0:
 		p.failed(now, lieRest)
-	case h.size < r.ChunkSize/2 || len(h.Links) > nearLinks:
+	case h.size < r.ChunkSize/2 || len(h.Links) > 2*r.CheckpointEpochs:
 		p.failed(now, failureRest)
 	default:
 		p.served()

@@ -25,6 +25,9 @@ type Config struct {
 	Group     *order.Group
 	Verifier  *receipt.Verifier
 	ChunkSize int
+	// CheckpointEpochs is about how far past a chunk an honest peer's certificate lies. One that lies much
+	// further is of less use: the asker's checkpoints stay in memory until it has replayed that far.
+	CheckpointEpochs int
 }
 
 // Ask is a query for one peer.

@@ -76,7 +76,9 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 		outbox: new(outbox), cfg: &cfg, self: self, peers: order.Everyone(size).Without(self),
 		parser: NewParser(cfg.Charter), disk: disk, fetches: make([]catchup.Throttle, size), lookout: lookout{trouble: unready},
 	}
-	catching := catchup.Config{Group: r.parser.Group, Verifier: r.parser.verifier, ChunkSize: cfg.Limits.ChunkSize}
+	catching := catchup.Config{
+		Group: r.parser.Group, Verifier: r.parser.verifier, ChunkSize: cfg.Limits.ChunkSize, CheckpointEpochs: cfg.Limits.CheckpointEpochs,
+	}
 	r.server, r.transfer = catchup.NewServer(catching, disk, r.certified), newTransfer(catching, disk.State, cfg.Life)
 	r.claimDisk()
 	r.recovery = newRecovery(cfg.Charter, self, r.storedWitness(), cfg.Life)

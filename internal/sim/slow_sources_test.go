@@ -25,9 +25,18 @@ type slowSource struct {
 	nudges      bool          // while a query is open, it shows the laggard one more round of old blocks
 }
 
+func newCalmWithManyCheckpoints(t *testing.T) *calm {
+	c := newCalm(t, 1, 1000)
+	c.limits.CheckpointEpochs = 128
+	c.keepDown(0, 1, 2, 3, 4, 5, 6)
+	c.bringUp(0, 1, 2, 3, 4, 5, 6)
+	c.play(time.Second)
+	return c
+}
+
 // newSlowSource leaves the laggard down and far behind. Only the liar is sure to keep all history.
 func newSlowSource(t *testing.T, missed time.Duration, historyBytes int64) *slowSource {
-	c := newCalm(t, 1, 1000)
+	c := newCalmWithManyCheckpoints(t)
 	c.limits.HistoryBytes = historyBytes
 	c.keepDown(1, 2, 3, 4, 5, lateSigner)
 	c.bringUp(1, 2, 3, 4, 5)
@@ -192,7 +201,7 @@ func TestALongReplayIsStoredAsItGoes(t *testing.T) {
 // A copy fails the signer's open calls, and makes it recover anew. This signer is only 40 ms from the
 // others, but the liar is next to it, claims to be far ahead, and has no history.
 func TestALiarCannotMakeASignerThatKeepsUpCopyTheState(t *testing.T) {
-	c := newCalm(t, 1, 1000)
+	c := newCalmWithManyCheckpoints(t)
 	for peer := 1; peer < lateSigner; peer++ {
 		c.net.links[peer][lateSigner].delay = 40 * time.Millisecond
 	}
