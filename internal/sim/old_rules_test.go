@@ -77,8 +77,13 @@ func TestLiarsCannotKeepLaggardsOutUnderRules1(t *testing.T) {
 	}
 	c.bringUp(slices.Concat(early, liars)...)
 	lead(1)
-	if !c.playUntil(time.Minute, func() bool { return c.report(0).Epoch >= 100 }) {
+	if !c.playUntil(5*time.Minute, func() bool { return c.report(0).Epoch >= 600 }) {
 		t.Fatalf("the others are not far behind:\n%s", c.describe())
+	}
+	for peer := range 7 { // so far away that a copy takes many quick epochs
+		for _, laggard := range late {
+			c.net.links[peer][laggard].delay, c.net.links[laggard][peer].delay = 40*time.Millisecond, 40*time.Millisecond
+		}
 	}
 	c.bringUp(late...)
 	began := c.now
