@@ -22,8 +22,8 @@ type questions struct {
 
 type question struct {
 	number   uint64
-	lives    []uint64   // by peer: its Life when the question was first asked
-	answers  []Standing // by peer: its first answer
+	lives    []uint64      // by peer: its Life when the question was first asked
+	answers  [][2]Standing // by peer: its first answer, which can't run away, and its last, in case that was false
 	answered order.Set
 	matched  order.Set // whose blocks the signer now holds
 }
@@ -43,7 +43,7 @@ func (qs *questions) outdated(standings []Standing) bool {
 // renew opens a new question. The earlier ones stay open.
 func (qs *questions) renew(standings []Standing) {
 	qs.asked++
-	q := &question{number: qs.latest(), answers: make([]Standing, len(standings))}
+	q := &question{number: qs.latest(), answers: make([][2]Standing, len(standings))}
 	for _, s := range standings {
 		q.lives = append(q.lives, s.Life)
 	}
@@ -52,20 +52,26 @@ func (qs *questions) renew(standings []Standing) {
 
 func (qs *questions) answer(peer int, s Standing) {
 	for _, q := range qs.open {
-		if q.number == s.Question && q.lives[peer] == s.Life && !q.answered.Has(peer) {
-			q.answers[peer], q.answered = s, q.answered.With(peer)
+		if q.number != s.Question || q.lives[peer] != s.Life {
+			continue
 		}
+		if !q.answered.Has(peer) {
+			q.answers[peer][0] = s
+		}
+		q.answers[peer][1], q.answered = s, q.answered.With(peer)
 	}
 }
 
 // match compares the answers with what the signer holds, and returns the most that match for one question.
 func (qs *questions) match(o *order.Orderer) int {
 	own := o.Frontier()
+	holds := func(s Standing) bool {
+		// After a replay or a copy, a witness has got further than the blocks that it holds.
+		return max(own.Top+1, own.Next) >= max(s.Frontier.Top+1, s.Frontier.Next) && o.Abstain(s.Yours)
+	}
 	for _, q := range qs.open {
 		for peer := range (q.answered &^ q.matched).All() {
-			s := q.answers[peer]
-			// After a replay or a copy, a witness has got further than the blocks that it holds.
-			if max(own.Top+1, own.Next) >= max(s.Frontier.Top+1, s.Frontier.Next) && o.Abstain(s.Yours) {
+			if slices.ContainsFunc(q.answers[peer][:], holds) {
 				q.matched = q.matched.With(peer)
 			}
 		}

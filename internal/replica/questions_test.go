@@ -41,3 +41,18 @@ func TestAnswersFromDisksThatWereOldInTurnDoNotAddUp(t *testing.T) {
 		t.Fatal("four witnesses at one moment are not enough")
 	}
 }
+
+// A small group needs every member, so one false answer must not outlast the lying.
+func TestALaterAnswerCountsIfTheFirstCannotBeMatched(t *testing.T) {
+	r := founded(t, group)
+	r.recovery.questions.renew(r.recovery.standings)
+	for _, frontier := range []order.Frontier{{Next: 50, Top: 52}, r.order.Frontier()} {
+		for peer := 1; peer <= 4; peer++ {
+			r.Receive(start, peer, Standing{Question: r.recovery.questions.latest(), Witness: Intact, Frontier: frontier})
+		}
+		r.recover(start)
+	}
+	if r.recovery.stage != settling {
+		t.Error("the signer is not level")
+	}
+}
