@@ -16,16 +16,17 @@ const (
 
 // round holds what is known of one round.
 type round struct {
-	vertices []*vertex // the first accepted block of each author; never its twins, so loops are short
-	holders  []*vertex // by author: that block, or else one that waits or has waited
-	authors  Set       // who has an accepted block
-	ordered  Set       // whose place is settled
-	slots    []slot    // by author
-	quorumAt time.Time // when authors became a quorum
+	vertices  []*vertex // the first accepted block of each author; never its twins, so loops are short
+	holders   []*vertex // by author: that block, or else one that waits or has waited
+	authors   Set       // who has an accepted block
+	ordered   Set       // whose place is settled
+	orderedIn []uint64  // by author: the epoch that settled it, or 0 if that was before the start
+	slots     []slot    // by author
+	quorumAt  time.Time // when authors became a quorum
 }
 
 // vertex is a block and its standing in the DAG. It waits until it is complete: every parent is
-// complete or in a settled place. The first complete block of a place is accepted at once. A twin is
+// complete or in a closed place. The first complete block of a place is accepted at once. A twin is
 // accepted only as the ancestor of such a block, and until then is neither stored nor counted.
 type vertex struct {
 	*Block
@@ -67,7 +68,7 @@ func (o *Orderer) peek(r uint64) *round {
 func (o *Orderer) round(r uint64) *round {
 	row := o.rounds[r]
 	if row == nil {
-		row = &round{slots: make([]slot, o.group.size()), holders: make([]*vertex, o.group.size())}
+		row = &round{slots: make([]slot, o.group.size()), holders: make([]*vertex, o.group.size()), orderedIn: make([]uint64, o.group.size())}
 		o.rounds[r], o.lowest = row, min(o.lowest, r)
 	}
 	return row
@@ -80,13 +81,13 @@ func (o *Orderer) Add(now time.Time, sender int, b *Block) bool {
 		return false
 	}
 	o.noteRoute(now, sender, b)
-	if o.blocks[b.Ref] != nil || b.Round < o.Floor() {
+	if o.blocks[b.Ref] != nil || b.Round < o.closedBelow() {
 		return true
 	}
 	v, twin := &vertex{Block: b, sender: sender, since: now}, o.noteTwin(b)
 	switch {
-	case o.Settled(b.Ref):
-	case !o.peek(b.Round).authors.Has(b.Author) && o.hasParents(b): // even if a twin waits there
+	case o.closed(b.Ref), o.Settled(b.Ref) && o.want(b.Ref) == nil:
+	case !o.peek(b.Round).authors.Has(b.Author) && o.hasParents(v): // even if a twin waits there
 		o.insert(now, v)
 	case twin && o.want(b.Ref) == nil: // any other twin is only needed as somebody's ancestor
 	case o.charge(now, v):
@@ -125,13 +126,14 @@ func (o *Orderer) noteTwin(b *Block) bool {
 	return true
 }
 
-func (o *Orderer) present(ref Ref) bool {
-	v := o.blocks[ref]
-	return v != nil && v.complete || o.Settled(ref)
+// present reports whether v needn't wait for one of its parents. A stored block was accepted before.
+func (o *Orderer) present(v *vertex, parent Ref) bool {
+	p := o.blocks[parent]
+	return p != nil && p.complete || o.closed(parent) || v.stored && o.Settled(parent)
 }
 
-func (o *Orderer) hasParents(b *Block) bool {
-	return !slices.ContainsFunc(b.Parents, func(p Ref) bool { return !o.present(p) })
+func (o *Orderer) hasParents(v *vertex) bool {
+	return !slices.ContainsFunc(v.Parents, func(p Ref) bool { return !o.present(v, p) })
 }
 
 func (o *Orderer) insert(now time.Time, v *vertex) {
@@ -139,7 +141,7 @@ func (o *Orderer) insert(now time.Time, v *vertex) {
 		row.holders[v.Author] = v
 	}
 	o.blocks[v.Ref] = v
-	if o.hasParents(v.Block) {
+	if o.hasParents(v) {
 		o.completeAll(now, []*vertex{v})
 	} else {
 		o.beginWait(now, v)
@@ -183,14 +185,16 @@ func (o *Orderer) accept(v *vertex) {
 	var parents []*vertex
 	o.steps += len(v.Parents)
 	for _, ref := range v.Parents {
-		if o.Settled(ref) {
+		p, settled := o.blocks[ref], o.Settled(ref)
+		if settled && (p == nil || !p.complete || o.closed(ref)) {
 			continue
 		}
-		p := o.blocks[ref]
 		if !p.accepted {
 			o.accept(p)
 		}
-		parents = append(parents, p)
+		if !settled {
+			parents = append(parents, p)
+		}
 	}
 	v.accepted, v.sponsor = true, o.nobody()
 	if !v.stored {

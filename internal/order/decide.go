@@ -91,10 +91,15 @@ func (o *Orderer) Adopt(e Epoch) {
 		panic(fmt.Sprintf("order: adopting epoch %d in place of %d", e.Round, o.next))
 	}
 	for _, b := range e.Blocks {
-		row := o.round(b.Round)
-		row.ordered = row.ordered.With(b.Author)
+		o.settle(b.Ref)
 	}
 	o.finish()
+}
+
+// settle notes that the next epoch orders a block in ref's place.
+func (o *Orderer) settle(ref Ref) {
+	row := o.round(ref.Round)
+	row.ordered, row.orderedIn[ref.Author] = row.ordered.With(ref.Author), o.next
 }
 
 func (o *Orderer) decideRound() bool {
@@ -176,8 +181,7 @@ func (o *Orderer) gather(v *vertex, out []*Block) []*Block {
 	if o.Settled(v.Ref) {
 		return out
 	}
-	row := o.rounds[v.Round]
-	row.ordered = row.ordered.With(v.Author)
+	o.settle(v.Ref)
 	for i := len(v.parents) - 1; i >= 0; i-- {
 		out = o.gather(v.parents[i], out)
 	}

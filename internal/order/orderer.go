@@ -15,8 +15,8 @@ import (
 //   - Rounds below next are decided. A place (an author and a round) is settled once a block in it
 //     is ordered, or it lies below the floor. Nothing is ever ordered from a settled place, and no
 //     decision looks at one.
-//   - Every parent of an accepted block is accepted or in a settled place. So the only history
-//     that a signer needs, to join in, is a [Progress].
+//   - Every parent of an accepted block is accepted or in a closed place, which is a settled one.
+//     So the only history that a signer needs, to join in, is a [Progress].
 type Orderer struct {
 	group *Group
 	self  int
@@ -114,9 +114,10 @@ func (o *Orderer) Oldest() uint64 {
 }
 
 // Keep holds on to the blocks that a peer would need whose next undecided round is round, however
-// far this signer gets. Zero ends the wish. Blocks that are gone already don't come back, so after
-// a restart call it before [Orderer.Oldest] and [Orderer.Restore]. The caller bounds the memory.
-func (o *Orderer) Keep(round uint64) { o.keep = round }
+// far this signer gets. Peers must be able to replay the epochs before that, whose places then count as
+// closed. Zero ends the wish. Blocks that are gone already don't come back, so after a restart call it
+// before [Orderer.Oldest] and [Orderer.Restore]. The caller bounds the memory.
+func (o *Orderer) Keep(round uint64) { o.keep, o.moved = round, o.moved || round != o.keep }
 
 // horizon returns the next undecided round of the slowest peer that blocks are kept for.
 func (o *Orderer) horizon() uint64 { return min(o.next, cmp.Or(o.keep, o.next)) }
@@ -125,6 +126,17 @@ func (o *Orderer) horizon() uint64 { return min(o.next, cmp.Or(o.keep, o.next)) 
 func (o *Orderer) Settled(ref Ref) bool {
 	return ref.Round < o.Floor() || o.peek(ref.Round).ordered.Has(ref.Author)
 }
+
+// closed reports whether ref's place is settled for every peer, or can be from history: by an epoch before
+// the horizon. Only then may a block do without a parent there. Otherwise liars could have a few signers
+// decide an epoch, and build on a block that is whole only after it. The rest would need those signers'
+// blocks to decide that epoch, and could never accept them.
+func (o *Orderer) closed(ref Ref) bool {
+	row := o.peek(ref.Round)
+	return ref.Round < o.closedBelow() || row.ordered.Has(ref.Author) && row.orderedIn[ref.Author] < o.horizon()
+}
+
+func (o *Orderer) closedBelow() uint64 { return max(o.floorAt(o.horizon()), o.pruned) }
 
 // Accepted returns the blocks accepted since the last call, parents first, for the caller to store.
 func (o *Orderer) Accepted() []*Block {

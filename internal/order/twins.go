@@ -81,12 +81,12 @@ func (o *Orderer) relieve(now time.Time) {
 	}
 }
 
-// shedTwins takes twins in settled places off their budgets, accepted ones only after so many epochs.
+// shedTwins takes twins in closed places off their budgets, accepted ones only after so many epochs.
 func (o *Orderer) shedTwins(epochs uint64) {
 	o.steps += len(o.spare)
 	o.spare = slices.DeleteFunc(o.spare, func(v *vertex) bool {
 		switch {
-		case !o.Settled(v.Ref), v.accepted && o.next < v.settledIn+epochs:
+		case !o.closed(v.Ref), v.accepted && o.next < v.settledIn+epochs:
 			return false
 		case v.accepted:
 			o.shelve(v)

@@ -22,7 +22,7 @@ type waits struct {
 	waiters list.List                    // of *vertex, oldest first
 	wanted  map[place]map[[32]byte]*want // by hash
 	serial  uint64                       // of the latest want
-	moved   bool                         // places were settled since wanted was last checked
+	moved   bool                         // places were closed since wanted was last checked
 }
 
 type place struct {
@@ -53,7 +53,7 @@ func (o *Orderer) beginWait(now time.Time, v *vertex) {
 	}
 	backers := o.backers(v)
 	for _, ref := range v.Parents {
-		if o.present(ref) {
+		if o.present(v, ref) {
 			continue
 		}
 		w := o.openWant(now, ref)
@@ -136,7 +136,7 @@ func (o *Orderer) resolve(w *want, ready []*vertex) []*vertex {
 	return ready
 }
 
-// releaseSettled takes in the blocks whose missing parents' places have been settled meanwhile, and
+// releaseSettled takes in the blocks whose missing parents' places have been closed meanwhile, and
 // reports whether there were any.
 func (o *Orderer) releaseSettled(now time.Time) bool {
 	if !o.moved {
@@ -146,7 +146,7 @@ func (o *Orderer) releaseSettled(now time.Time) bool {
 	o.steps += len(o.wanted)
 	var settled []*want
 	for at, twins := range o.wanted {
-		if o.Settled(Ref{Round: at.round, Author: at.author}) {
+		if o.closed(Ref{Round: at.round, Author: at.author}) {
 			settled = slices.AppendSeq(settled, maps.Values(twins))
 		}
 	}
