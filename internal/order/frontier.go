@@ -14,6 +14,21 @@ func (o *Orderer) Block(ref Ref) *Block {
 	return nil
 }
 
+// Trail returns some of the history of an old block that no quorum supported, children first. Liars can have
+// one honest signer build on hundreds of such blocks in a row, and its peers would fetch them one by one.
+func (o *Orderer) Trail(ref Ref) (trail []*Block) {
+	unsupported := func(v *vertex) bool { return v != nil && v.complete && v.certifiers == 0 && v.Round+usualLag < o.top }
+	o.visit++
+	for queue := []*vertex{o.blocks[ref]}; len(queue) > 0 && unsupported(queue[0]) && len(trail) < MaxFetch; queue = queue[1:] {
+		for _, parent := range queue[0].Parents {
+			if p := o.blocks[parent]; unsupported(p) && p.visit != o.visit {
+				p.visit, queue, trail = o.visit, append(queue, p), append(trail, p.Block)
+			}
+		}
+	}
+	return trail
+}
+
 // Since returns the first block of each place from round from on, in whole rounds. It stops past
 // maxBytes, but not before two rounds, so that a peer whose top is from always gets further.
 func (o *Orderer) Since(from uint64, maxBytes int) []*Block {

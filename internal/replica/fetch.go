@@ -45,12 +45,22 @@ func (r *Replica) answerFetch(now time.Time, peer int, m Message) {
 	switch m := m.(type) {
 	case Fetch:
 		bytes := 0
-		for _, ref := range m {
-			r.order.Lease(peer, ref)
-			if b := r.order.Block(ref); b != nil && bytes < fetchBytes {
+		answer := func(b *order.Block) {
+			if bytes < fetchBytes {
 				r.send(peer, b)
 				throttle.Spend(now, fetchCost(b))
 				bytes += len(b.Bytes)
+			}
+		}
+		for _, ref := range m {
+			r.order.Lease(peer, ref)
+			if b := r.order.Block(ref); b != nil {
+				answer(b)
+			}
+		}
+		if len(m) > 0 {
+			for _, b := range r.order.Trail(m[0]) {
+				answer(b)
 			}
 		}
 	case FetchSince:

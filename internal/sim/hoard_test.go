@@ -11,7 +11,8 @@ import (
 
 // A liar skips many rounds. While one honest signer restarts, it shows another a chain of the largest
 // blocks for those rounds, which that one needs for its quorum. Then it falls silent, and the five honest
-// signers can go on only once all of them hold that chain.
+// signers can go on only once all of them hold that chain. The blocks only count as large, so this
+// checks the room for them and the round trips, and not the time that their bytes would take.
 func TestAHoardShownToOneSignerReachesTheOthers(t *testing.T) {
 	for _, s := range []struct {
 		rounds uint64
@@ -45,6 +46,11 @@ func TestAHoardShownToOneSignerReachesTheOthers(t *testing.T) {
 			chain(1, top, shown)
 			if s.twins {
 				chain(2, top-1, 1, 2, 3)
+			}
+			for from := range c.size {
+				for to := range c.size {
+					c.net.links[from][to].delay = 20 * time.Millisecond
+				}
 			}
 			c.play(time.Second)
 			c.nodes[restarting].start()
