@@ -33,6 +33,7 @@ var faults = []fault{
 	{"crash", func(w *world) func() { return w.takeDown((*node).kill) }},
 	{"power loss", func(w *world) func() { return w.takeDown((*node).losePower) }},
 	{"clean stop", func(w *world) func() { return w.takeDown((*node).shutDown) }},
+	{"signers down in shifts", (*world).workShifts},
 	{"wrong clock", (*world).skewClocks},
 	{"clocks jump together, and are mended", (*world).jumpClocks},
 	{"power loss inside a disk operation", func(w *world) func() { return w.trip("", func() error { panic(powerCut{}) }) }},
@@ -207,6 +208,33 @@ func (w *world) takeDown(stop func(*node)) func() {
 		for _, n := range down {
 			n.start()
 		}
+	}
+}
+
+// workShifts takes down as many signers as the group can do without. Others go down at the moment when those
+// come back, and a disk may go too, so a bare quorum is left of which few are up to date.
+func (w *world) workShifts() func() {
+	down := w.rng.Perm(w.size)
+	shift := func(members []int) (start func()) {
+		for _, member := range members {
+			w.nodes[member].losePower()
+		}
+		return func() {
+			for _, member := range members {
+				w.nodes[member].start()
+			}
+		}
+	}
+	spare := w.size - w.quorum
+	endFirst := shift(down[:spare])
+	return func() {
+		if w.stormy {
+			w.strike(fault{"second shift", func(*world) func() { return shift(down[spare : 2*spare]) }})
+			if start := w.spoil(w.nodes[down[2*spare]], pick(w, (*node).wipe, (*node).restoreBackup, (*node).kill)); start != nil {
+				start()
+			}
+		}
+		endFirst()
 	}
 }
 
