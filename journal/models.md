@@ -65,7 +65,7 @@ Times are from a busy shared machine.
 | Forgetting | Sets of signers as bit masks: unfinished at 10 million states | Sorting the signers after each step: 3.8 million. Dropping questions that can't succeed, with smaller merges: 1.2 million. |
 | Transfer | A field for each log's ends, and a copy in two steps: 1.1 million states for two epochs | Syncing as late and dropping as early as allowed, and a copy in one step: 118,000. |
 
-With those reductions the forgetting model also finishes at 5-of-7, in 56 million states and 13 minutes.
+With those reductions the forgetting model also finishes at 5-of-7, in 56 million states and 13 to 17 minutes.
 
 ## What went wrong
 
