@@ -20,7 +20,7 @@ CLUSTERS := quorate/cmd/quorate quorate/internal/host quorate/internal/local quo
 PACKAGES = $(or $(shell go list $(PKGS)),$(error no packages match $(PKGS)))
 go_test = $(if $2,go test $1 $2)
 
-.PHONY: build demo test test-python test-release models lint release clean
+.PHONY: build demo test test-race test-python test-release models lint release clean
 
 build:
 	$(GO_BUILD) -o bin/quorate ./cmd/quorate
@@ -31,6 +31,12 @@ demo: build
 test:
 	@$(call go_test,,$(filter-out $(CLUSTERS),$(PACKAGES)))
 	@$(call go_test,-count=1,$(filter $(CLUSTERS),$(PACKAGES)))
+
+# The packages that start goroutines. The host's tests build the program, which GOFLAGS reaches too.
+RACY := ./client/... $(addprefix ./internal/,$(addsuffix /...,signer host peer api admin store openfiles ledger/remote))
+
+test-race:
+	GOFLAGS='$(GOFLAGS) -race' GORACE=halt_on_error=1 go test -count=1 -p 2 $(RACY)
 
 test-python: build
 	clients/python/check bin/quorate
