@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	jobInputs    = 64   // in one signing job: about 2 ms of work
-	inputsAtWork = 512  // for each worker; the rest wait here, where finished ones can be dropped
+	jobInputs    = 64  // in one signing job: about 2 ms of work
+	inputsAtWork = 512 // for each worker; the rest wait here, where lanes take turns and finished ones are dropped
+	// A lone worker shares its core with the caller, and so needs no stock to last while that is busy.
+	loneAtWork   = 3 * jobInputs
 	submitInputs = 1024 // in one call to the ledger
 	maxEarly     = 1 << 15
 	distrustFor  = time.Minute
@@ -23,6 +25,8 @@ type Config struct {
 	Threshold  int // signatures in a transaction
 	Liars      int
 	Workers    int // signing jobs that can run at once
+	// Owner names the requester that a template pays for. Owners share the signing equally.
+	Owner func(template uint64) string
 }
 
 // Item is a template with the signatures that a job needs.
@@ -71,7 +75,7 @@ type Cosigner struct {
 	entries map[uint64]*entry
 	planned uint64      // templates below this have been offered to Plan
 	early   []Parcel    // by sender: shares of templates that are not planned here yet
-	queue   []*entry    // to sign
+	first   uint64      // those below this are settled
 	ready   []*entry    // to submit
 	jobs    []*Job      // signing jobs under way, oldest first
 	atWork  int         // their inputs
@@ -109,12 +113,10 @@ func New(cfg Config, roster *Roster) *Cosigner {
 
 // Reset forgets all templates, because the ledger's mempool may be gone. Plan those in flight again.
 func (c *Cosigner) Reset() {
-	for _, s := range slices.Concat(c.waiting, c.open) {
-		for _, e := range s.entries {
-			e.done = true
-		}
+	for _, e := range c.entries {
+		e.done = true
 	}
-	c.entries, c.planned, c.queue, c.ready = map[uint64]*entry{}, 0, nil, nil
+	c.entries, c.planned, c.ready = map[uint64]*entry{}, 0, nil
 	c.schedule = schedule{ledgerTime: c.ledgerTime}
 }
 
@@ -125,6 +127,14 @@ func (c *Cosigner) SetCutOff(signers order.Set) { c.cutOff = signers }
 // Unsettled returns how many planned templates the ledger has not shown yet.
 func (c *Cosigner) Unsettled() int { return len(c.entries) }
 
+// UnsettledOf returns how many of those are one owner's.
+func (c *Cosigner) UnsettledOf(owner string) int {
+	if l := c.findLane(owner); l != nil {
+		return l.unsettled
+	}
+	return 0
+}
+
 // Holds reports whether the numbered template is one of those.
 func (c *Cosigner) Holds(number uint64) bool { return c.entries[number] != nil }
 
@@ -133,8 +143,11 @@ func (c *Cosigner) Backlog(now time.Time) time.Duration {
 	if len(c.jobs) == 0 {
 		return 0
 	}
-	age := max(now.Sub(c.jobs[0].started), 0)
-	return min(age+age*time.Duration(len(c.queue))/time.Duration(c.atWork), MaxClaim)
+	age, queued := max(now.Sub(c.jobs[0].started), 0), 0
+	for _, l := range c.lanes {
+		queued += len(l.queue)
+	}
+	return min(age+age*time.Duration(queued)/time.Duration(c.atWork), MaxClaim)
 }
 
 // Seen stops the work on a template that is in the ledger's mempool, or confirmed.
@@ -275,7 +288,10 @@ func (c *Cosigner) Checked(now time.Time, job *Job, bad []order.Set) {
 // may be signed. roundTime is how long a round of the order takes.
 func (c *Cosigner) Advance(now time.Time, committed uint64, roundTime time.Duration) (Effects, time.Time) {
 	c.retime(now, roundTime)
-	c.openSlices(now, committed, roundTime)
+	c.lanes = slices.DeleteFunc(c.lanes, func(l *lane) bool { return l.unsettled == 0 })
+	for _, l := range c.lanes {
+		c.openSlices(now, l, committed, roundTime)
+	}
 	c.startSigning(now)
 	c.startSubmitting(now)
 	out := c.out
@@ -283,11 +299,20 @@ func (c *Cosigner) Advance(now time.Time, committed uint64, roundTime time.Durat
 	return out, c.due
 }
 
+// startSigning gives each lane a job in turn.
 func (c *Cosigner) startSigning(now time.Time) {
-	for len(c.queue) > 0 && c.atWork < inputsAtWork*c.Workers {
+	limit := inputsAtWork * c.Workers
+	if c.Workers == 1 {
+		limit = loneAtWork
+	}
+	for c.atWork < limit {
+		l := c.nextToSign()
+		if l == nil {
+			return
+		}
 		job := &Job{started: now}
-		for ; len(c.queue) > 0 && job.inputs < jobInputs; c.queue = c.queue[1:] {
-			if e := c.queue[0]; !e.done {
+		for ; len(l.queue) > 0 && job.inputs < jobInputs; l.queue = l.queue[1:] {
+			if e := l.queue[0]; !e.done {
 				job.add(Item{Number: e.number, Template: e.template})
 			}
 		}

@@ -20,14 +20,15 @@ type group struct {
 	forgers   order.Set
 	accepted  map[uint64]bool
 
-	rejection string // the ledger's answer to every transaction, unless empty
-	oversized bool   // it rejects a forged signature for its length, before checking it
+	owners    map[uint64]string // of the templates that are not the flood's
+	rejection string            // the ledger's answer to every transaction, unless empty
+	oversized bool              // it rejects a forged signature for its length, before checking it
 }
 
 func newGroup(templates uint64) *group {
 	g := &group{now: time.Unix(1_800_000_000, 0), committed: templates, accepted: map[uint64]bool{}}
 	for self := range 7 {
-		c := New(Config{Self: self, Size: 7, Threshold: 5, Liars: 2, Workers: 1}, NewRoster(7))
+		c := New(Config{Self: self, Size: 7, Threshold: 5, Liars: 2, Workers: 1, Owner: func(n uint64) string { return g.owners[n] }}, NewRoster(7))
 		c.Plan(g.now, func(yield func(uint64, *bitcoin.Template) bool) {
 			for n := range templates {
 				yield(n, &bitcoin.Template{Inputs: make([]bitcoin.Coin, 1)})

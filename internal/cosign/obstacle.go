@@ -39,14 +39,10 @@ func (c *Cosigner) Obstacle(now time.Time) (*Obstacle, time.Time) {
 	return o, time.Time{}
 }
 
-// oldest returns the first open template. The ledger has shown its parents, so nothing excuses a rejection.
+// oldest returns the first unsettled template. The ledger has shown its parents, so nothing excuses a rejection.
 func (c *Cosigner) oldest() *entry {
-	for _, s := range c.open {
-		for i := 0; i < len(s.entries) && s.inputs > 0; i++ {
-			if !s.entries[i].done {
-				return s.entries[i]
-			}
-		}
+	for c.first < c.planned && c.entries[c.first] == nil {
+		c.first++
 	}
-	return nil
+	return c.entries[c.first]
 }

@@ -14,8 +14,8 @@ const (
 	sliceSize = 128
 	// heavyInputs is the size from which a template gets a slice to itself, and holds up no other.
 	heavyInputs = 16
-	// lightInputs is the size of an epoch up to which every signer signs: the spare signatures then
-	// cost little, and the collector needn't wait for the slowest of a chosen few.
+	// lightInputs is the size of an epoch, or of its quiet lanes, up to which every signer signs: the spare
+	// signatures then cost little, and the collector needn't wait for the slowest of a chosen few.
 	lightInputs = 48
 	// window bounds the inputs being worked on, so that a timeout means trouble, not a long queue.
 	window = 16384
@@ -34,7 +34,7 @@ const (
 
 // schedule tracks slices from planned, through open, to seen on the ledger.
 type schedule struct {
-	waiting    []*slice // not yet committed, or not yet in the window
+	lanes      []*lane // in the order of their next turns
 	open       []*slice
 	inWindow   int           // inputs
 	due        time.Time     // no deadline of an open slice is earlier
@@ -48,8 +48,9 @@ type doubt struct {
 	until   time.Time
 }
 
-// slice is a run of templates with one crew and one timer.
+// slice is a run of one lane's templates with one crew and one timer.
 type slice struct {
+	lane       *lane
 	entries    []*entry
 	inputs     int // of its entries that are not done
 	crew       crew
@@ -63,26 +64,34 @@ type slice struct {
 
 // Plan adds templates, in ascending order. Nothing is signed until they are committed.
 func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Template]) {
-	var s *slice
-	first, inputs := len(c.waiting), 0
+	var added []*slice
+	var l *lane
 	for number, t := range templates {
-		heavy := len(t.Inputs) >= heavyInputs
+		if owner := c.Owner(number); l == nil || l.owner != owner {
+			l = c.laneOf(owner)
+		}
+		s, heavy := l.filling, len(t.Inputs) >= heavyInputs
 		if s == nil || heavy || number/sliceSize != s.entries[0].number/sliceSize {
-			s = &slice{crew: c.roster.pick(number/sliceSize, c.Threshold)}
+			s = &slice{lane: l, crew: c.roster.pick(number/sliceSize, c.Threshold)}
 			s.signers, s.collectors = s.crew.first(c.Threshold), s.crew.first(1)
-			c.waiting = append(c.waiting, s)
+			l.waiting, added = append(l.waiting, s), append(added, s)
+		}
+		if len(c.entries) == 0 {
+			c.first = number
 		}
 		e := &entry{number: number, template: t, slice: s}
 		c.entries[number], c.planned = e, number+1
 		s.entries, s.inputs = append(s.entries, e), s.inputs+len(t.Inputs)
-		if inputs += len(t.Inputs); heavy {
-			s = nil
+		l.filling, l.unsettled = s, l.unsettled+1
+		if heavy {
+			l.filling = nil
 		}
 	}
-	if inputs <= lightInputs {
-		for _, s := range c.waiting[first:] {
-			s.signers = order.Everyone(c.Size)
-		}
+	for _, s := range added {
+		s.lane.filling = nil
+	}
+	if !c.signByAll(added) {
+		c.signByAll(slices.DeleteFunc(added, func(s *slice) bool { return s.lane.unsettled > lightInputs }))
 	}
 	for from, p := range c.early {
 		c.early[from] = Parcel{}
@@ -90,36 +99,53 @@ func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Temp
 	}
 }
 
+// signByAll has every signer sign some slices if they are light together, and reports whether they are.
+func (c *Cosigner) signByAll(some []*slice) bool {
+	inputs := 0
+	for _, s := range some {
+		inputs += s.inputs
+	}
+	if inputs > lightInputs {
+		return false
+	}
+	for _, s := range some {
+		s.signers = order.Everyone(c.Size)
+	}
+	return true
+}
+
 // settle takes a finished entry off its slice's account.
 func (c *Cosigner) settle(e *entry) {
+	e.slice.lane.unsettled--
 	e.slice.inputs -= len(e.template.Inputs)
 	if e.slice.inputs == 0 && e.slice.level == 0 {
 		c.doubts[e.slice.crew[0]].strikes = 0
 	}
 	if e.slice.counted {
-		c.inWindow -= len(e.template.Inputs)
+		c.count(e.slice.lane, -len(e.template.Inputs))
 	}
 	e.template, e.own, e.others = nil, nil, nil
 }
 
-func (c *Cosigner) patience(roundTime time.Duration) time.Duration {
-	return max(minPatience, 5*roundTime) + 2*c.ledgerTime + time.Duration(c.inWindow)*inputPatience
+func (c *Cosigner) patience(l *lane, roundTime time.Duration) time.Duration {
+	return max(minPatience, 5*roundTime) + 2*c.ledgerTime + time.Duration(c.ahead(l))*inputPatience
 }
 
-// openSlices starts the work on committed slices, oldest first, while the window has room.
-func (c *Cosigner) openSlices(now time.Time, committed uint64, roundTime time.Duration) {
-	for ; len(c.waiting) > 0 && c.inWindow < window; c.waiting = c.waiting[1:] {
-		s := c.waiting[0]
+// openSlices starts the work on a lane's committed slices, oldest first, while the window has room for it.
+func (c *Cosigner) openSlices(now time.Time, l *lane, committed uint64, roundTime time.Duration) {
+	for ; len(l.waiting) > 0 && c.hasRoom(l); l.waiting = l.waiting[1:] {
+		s := l.waiting[0]
 		if s.inputs == 0 {
 			continue
 		}
 		if s.entries[len(s.entries)-1].number >= committed {
-			if !c.splitFirst(committed) {
+			if !l.splitFirst(committed) {
 				return
 			}
-			s = c.waiting[0]
+			s = l.waiting[0]
 		}
-		s.opened, s.counted, c.inWindow = now, true, c.inWindow+s.inputs
+		s.opened, s.counted = now, true
+		c.count(l, s.inputs)
 		c.open = append(c.open, s)
 		if s.inputs <= lightInputs && now.Before(c.doubts[s.crew[0]].until) {
 			s.collectors = c.fewCollectors(s)
@@ -130,14 +156,14 @@ func (c *Cosigner) openSlices(now time.Time, committed uint64, roundTime time.Du
 		if c.deserted(s) {
 			c.widen(s)
 		}
-		c.work(s, now.Add(c.patience(roundTime)))
+		c.work(s, now.Add(c.patience(l, roundTime)))
 	}
 }
 
 // splitFirst cuts the first waiting slice at the commit point, if that lies inside it. Only a slice
 // that was planned again after a [Cosigner.Reset] can span epochs.
-func (c *Cosigner) splitFirst(committed uint64) bool {
-	s := c.waiting[0]
+func (l *lane) splitFirst(committed uint64) bool {
+	s := l.waiting[0]
 	n := slices.IndexFunc(s.entries, func(e *entry) bool { return e.number >= committed })
 	if n == 0 {
 		return false
@@ -150,7 +176,7 @@ func (c *Cosigner) splitFirst(committed uint64) bool {
 		}
 	}
 	s.inputs -= rest.inputs
-	c.waiting = slices.Insert(c.waiting, 1, &rest)
+	l.waiting = slices.Insert(l.waiting, 1, &rest)
 	return true
 }
 
@@ -178,7 +204,7 @@ func (c *Cosigner) retime(now time.Time, roundTime time.Duration) {
 			}
 		}
 		c.widen(s)
-		c.work(s, now.Add(min(c.patience(roundTime)<<min(s.level-1, 8), maxPatience)))
+		c.work(s, now.Add(min(c.patience(s.lane, roundTime)<<min(s.level-1, 8), maxPatience)))
 	}
 }
 
@@ -191,7 +217,8 @@ func (c *Cosigner) widen(s *slice) {
 	if s.level >= stuckLevel {
 		s.collectors = s.signers
 		if s.counted {
-			s.counted, c.inWindow = false, c.inWindow-s.inputs
+			s.counted = false
+			c.count(s.lane, -s.inputs)
 		}
 	}
 }
@@ -210,7 +237,7 @@ func (c *Cosigner) work(s *slice, deadline time.Time) {
 			c.share(e)
 		case s.signers.Has(c.Self) && !e.signing:
 			e.signing = true
-			c.queue = append(c.queue, e)
+			s.lane.queue = append(s.lane.queue, e)
 		}
 		if s.level > 0 {
 			c.offer(e)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/order"
 	"quorate/internal/request"
 )
 
@@ -19,9 +20,11 @@ func (r *Replica) ordered(now time.Time, p *proposal, epoch uint64, answers [][]
 	var ready []*call
 	for i, c := range p.batches {
 		c.merge(answers[i])
-		until := c.deadline.Add(min(max(lookTime, lookRounds*r.order.RoundTime()), callLife/2) - callLife)
-		if slices.ContainsFunc(c.answers, undecided) && now.Before(until) {
-			r.answerer.undecided = append(r.answerer.undecided, secondLook{c, epoch, until})
+		if c.lookBy.IsZero() { // counted from here, or a long queue would leave no time for a second look
+			c.lookBy = order.Earliest(now.Add(max(lookTime, lookRounds*r.order.RoundTime())), c.deadline.Add(-lookTime/2))
+		}
+		if slices.ContainsFunc(c.answers, undecided) && now.Before(c.lookBy) {
+			r.answerer.undecided = append(r.answerer.undecided, secondLook{c, epoch})
 		} else {
 			ready = append(ready, c)
 		}
@@ -44,7 +47,7 @@ func (r *Replica) lookAgain(now time.Time) {
 		case l.finished():
 		case r.treasury.Decidable(l.epoch, l.answers):
 			r.intake.enqueue(r.treasury, l.call)
-		case r.reached(now, l.until):
+		case r.reached(now, l.lookBy):
 			r.answerer.take([]*call{l.call}, l.epoch)
 		default:
 			return false

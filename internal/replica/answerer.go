@@ -37,7 +37,6 @@ type answerer struct {
 type secondLook struct {
 	*call
 	epoch uint64
-	until time.Time // when it is answered as it stands
 }
 
 type gate struct {

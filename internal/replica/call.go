@@ -34,14 +34,17 @@ func unknownOutcome(code request.Code, message string) *request.Error {
 // call is something that a client waits for. It rides in one of the signer's own blocks, with a
 // batch, an approval or nothing.
 type call struct {
-	batch    *request.Batch
-	approval *charter.Approval
-	answers  []request.Answer
-	view     func(time.Time, *treasury.Treasury) error // runs when the state is recent enough for this call
-	done     func(error)                               // nil once it has been called
-	deadline time.Time
-	queued   bool
-	carried  bool // its approval is in the block, and not only its place
+	batch     *request.Batch
+	requester string // of the batch; empty if the policy doesn't list its key
+	approval  *charter.Approval
+	answers   []request.Answer
+	view      func(time.Time, *treasury.Treasury) error // runs when the state is recent enough for this call
+	done      func(error)                               // nil once it has been called
+	deadline  time.Time
+	queued    bool
+	tried     bool      // it has been in a block
+	lookBy    time.Time // when its second looks end; zero before the first
+	carried   bool      // its approval is in the block, and not only its place
 }
 
 func (c *call) finished() bool { return c.done == nil }
@@ -60,6 +63,9 @@ type calls []*call
 // once a quorum has derived them, or a *request.Error after which the outcome is unknown.
 func (r *Replica) Submit(now time.Time, b *request.Batch, done func([]request.Answer, error)) {
 	c := &call{batch: b}
+	if r.state != nil {
+		c.requester, _ = r.treasury.Rules().Policy.Requester(b.Key[:])
+	}
 	c.done = func(err error) {
 		if err != nil {
 			c.answers = nil
@@ -94,12 +100,17 @@ func (r *Replica) admit(now time.Time, c *call) {
 	}
 }
 
-// hasRoom judges approvals apart from all other calls, so that no flood keeps operators from pausing.
+// hasRoom judges each kind of call apart, so that no flood keeps operators from pausing, or another
+// requester from asking.
 func (r *Replica) hasRoom(c *call) bool {
-	if c.approval != nil {
+	switch {
+	case c.approval != nil:
 		return r.intake.approvals.hasRoom(r.treasury, c.approval)
+	case c.batch == nil:
+		return len(r.calls) < maxCalls
 	}
-	return len(r.calls) < maxCalls && (c.batch == nil || r.intake.queued < r.cfg.Limits.Queued)
+	own := r.intake.batches.queuedBy(c.requester)
+	return own == 0 || len(r.calls) < maxCalls && spare(r.cfg.Limits.Queued, r.intake.batches.queued, own) > 0
 }
 
 func (r *Replica) begin(now time.Time, c *call) {

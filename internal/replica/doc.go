@@ -3,7 +3,7 @@
 //
 // A request passes through these parts, each a type that owns its state:
 //
-//	intake         it joins a queue, and then the signer's next block (propose.go)
+//	intake         it joins its requester's lane, and then one of the signer's blocks (share.go, propose.go)
 //	executor       package order yields an epoch, package treasury plans it, and the signer attests it
 //	answerer       once a quorum has derived that epoch, the client gets its answer
 //	cosign         gathers signatures, and submits the transaction

@@ -5,14 +5,12 @@ import (
 	"time"
 
 	"quorate/internal/order"
-	"quorate/internal/request"
 	"quorate/internal/treasury"
 )
 
 // intake holds the calls on their way into the order.
 type intake struct {
-	batches   []*call
-	queued    int     // requests in batches
+	batches   lanes
 	reads     []*call // overload holds back neither these nor approvals
 	approvals approvals
 	proposals []*proposal // the signer's own blocks that are not settled yet
@@ -36,40 +34,11 @@ func (in *intake) enqueue(t *treasury.Treasury, c *call) {
 	case c.batch == nil:
 		in.reads = append(in.reads, c)
 	default:
-		c.queued = true
-		in.batches, in.queued = append(in.batches, c), in.queued+len(c.batch.Items)
+		in.batches.add(c)
 	}
-}
-
-func (in *intake) dequeue() *call {
-	c := in.batches[0]
-	c.queued = false
-	in.batches[0], in.batches, in.queued = nil, in.batches[1:], in.queued-len(c.batch.Items)
-	return c
-}
-
-// hasBatches drops the batches at the front that nobody waits for, and reports whether any is left.
-func (in *intake) hasBatches() bool {
-	for len(in.batches) > 0 && in.batches[0].finished() {
-		in.dequeue()
-	}
-	return len(in.batches) > 0
 }
 
 func (in *intake) hasRiders() bool { return len(in.reads) > 0 || in.approvals.any() }
-
-// takeBatches fills the block with up to one full batch's worth of requests.
-func (in *intake) takeBatches(p *proposal, payload *treasury.Payload) {
-	requests, size := 0, 0
-	for in.hasBatches() && len(p.batches) < treasury.MaxBatches {
-		b := in.batches[0].batch
-		requests, size = requests+len(b.Items), size+len(b.Body)
-		if len(p.batches) > 0 && (requests > treasury.MaxRequests || size > request.MaxBody) {
-			return
-		}
-		p.batches, payload.Batches = append(p.batches, in.dequeue()), append(payload.Batches, b)
-	}
-}
 
 // takeRiders adds all reads, and as many approvals as fit.
 func (in *intake) takeRiders(t *treasury.Treasury, p *proposal, payload *treasury.Payload) {

@@ -12,6 +12,7 @@ import (
 const (
 	minPace     = 3 * time.Millisecond
 	maxPace     = 30 * time.Millisecond
+	sharedPace  = 10 * time.Millisecond  // the most while one requester's load could slow another's rounds
 	pacePerRate = 1250 * time.Nanosecond // for each request a second and core
 	dearPace    = 7 * time.Millisecond   // a round that takes longer is slow because of distance, not work
 	rateWindow  = 200 * time.Millisecond
@@ -63,6 +64,9 @@ func (r *Replica) measure(now time.Time, planned treasury.Span) {
 	pace += r.meter.backlog / 4
 	if r.follower.events > feedBacklog {
 		pace = minPace
+	}
+	if r.shared() {
+		pace = min(pace, sharedPace)
 	}
 	r.order.SetPace(min(pace, maxPace))
 	if r.meter.stage == 0 && planned.To > planned.From {

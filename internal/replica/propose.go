@@ -7,21 +7,6 @@ import (
 	"quorate/internal/treasury"
 )
 
-// takesRequests reports whether a batch is waiting, and the stages after the order have room for it.
-func (r *Replica) takesRequests() bool {
-	// Full blocks make rounds long, and the ledger's feed would fall further behind with each.
-	if !r.intake.hasBatches() || r.follower.events > feedBacklog {
-		return false
-	}
-	limit := r.cfg.Limits.Parked
-	if r.follower.connected() {
-		limit = r.cfg.Limits.Unsubmitted * uint64(r.cfg.cores())
-	}
-	s := r.treasury.Summary()
-	unsubmitted := max(s.Totals.Received+s.Totals.Committed, s.Waiting) - s.Waiting
-	return max(unsubmitted, uint64(r.cosigner.Unsettled())) < limit && s.Waiting < r.cfg.Limits.Parked
-}
-
 // wantsRounds reports whether anything is pending. When nothing is, the group falls silent.
 func (r *Replica) wantsRounds() bool {
 	return r.takesRequests() || r.order.Active() || r.treasury.Busy() || r.intake.hasRiders() || r.follower.hasNews() ||
@@ -61,8 +46,9 @@ func (r *Replica) propose(now time.Time) bool {
 func (r *Replica) fill(now time.Time) (*proposal, *Content) {
 	p := &proposal{at: now}
 	payload := &treasury.Payload{Speaks: treasury.Version, Clock: max(now.UnixMilli(), 0), Vote: r.treasury.Vote()}
-	if r.takesRequests() {
-		r.intake.takeBatches(p, payload)
+	p.batches = r.intake.batches.take(r.allowance())
+	for _, c := range p.batches {
+		payload.Batches = append(payload.Batches, c.batch)
 	}
 	r.intake.takeRiders(r.treasury, p, payload)
 	p.news = r.follower.takeNews(payload)

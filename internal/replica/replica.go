@@ -48,6 +48,7 @@ type state struct {
 	answerer      *answerer
 	waiters       *waiters
 	meter         meter
+	traffic       traffic
 }
 
 // Close fails the open calls and syncs the disk, so that the next start has little to redo.

@@ -34,7 +34,7 @@ func (r *Replica) Report(now time.Time) Report {
 	}
 	report.Ready, report.Signing, report.LedgerConnected = r.Unavailable(now) == nil, r.signing(), r.follower.connected()
 	report.Round, report.Epoch, report.Absent = r.order.Frontier().Top, r.order.Next()-1, r.roster.Absent()
-	report.Queued, report.Unsigned = r.intake.queued, r.cosigner.Unsettled()
+	report.Queued, report.Unsigned = r.intake.batches.queued, r.cosigner.Unsettled()
 	report.Waits, report.Stats = r.meter.Waits, r.cosigner.Stats
 	for signer := range report.Latest {
 		report.Latest[signer] = r.order.Latest(signer)

@@ -4,12 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/charter/chartertest"
 	"quorate/internal/ledger"
 )
 
 // serving returns a signer that is ready, and follows the ledger.
-func serving(t *testing.T) *Replica {
-	r := founded(t, group)
+func serving(t *testing.T, g *chartertest.Group) *Replica {
+	r := founded(t, g)
 	r.recovery.stage = sound
 	r.FollowFrom()
 	r.Observe(start, ledger.Update{Current: true})
@@ -24,7 +25,7 @@ func serving(t *testing.T) *Replica {
 func TestTwoLiarsCannotPlantAStall(t *testing.T) {
 	for first := range troubles {
 		for second := range troubles {
-			r := serving(t)
+			r := serving(t, group)
 			r.Receive(start, 1, Standing{Ask: true, Trouble: first})
 			r.Receive(start, 2, Standing{Ask: true, Trouble: second})
 			r.lookOut(start)
@@ -37,7 +38,7 @@ func TestTwoLiarsCannotPlantAStall(t *testing.T) {
 
 func TestThreeSignersAreBelieved(t *testing.T) {
 	for trouble, want := range map[Trouble]Cause{unready: TooFewSigners, stopped: TooFewSigners, ledgerless: NoLedger, rebuffed: Rejected} {
-		r := serving(t)
+		r := serving(t, group)
 		for peer := 1; peer <= 3; peer++ {
 			r.Receive(start, peer, Standing{Ask: true, Trouble: trouble})
 		}

@@ -3,8 +3,6 @@ package signer
 import (
 	"context"
 	"errors"
-	"runtime"
-	"sync"
 	"time"
 
 	"quorate/internal/catchup"
@@ -23,12 +21,6 @@ const (
 	serveRest = 2
 )
 
-// All groups in the process share these, and take turns.
-var (
-	signingPool = sync.OnceValue(func() *pool { return newPool(runtime.NumCPU()) })
-	servingPool = sync.OnceValue(func() *pool { return newPool((runtime.NumCPU() + 1) / 2) })
-)
-
 var errDropFeed = errors.New("the signer has no use for the feed now")
 
 func (l *loop) startJobs(out replica.Effects) {
@@ -36,17 +28,17 @@ func (l *loop) startJobs(out replica.Effects) {
 		l.work.Go(func() { l.submit(job) })
 	}
 	for _, job := range out.Sign {
-		l.inTurn(signingPool(), func() { l.sign(job) })
+		l.inTurn(l.pools.signing, func() { l.sign(job) })
 	}
 	if len(out.Sign) > 0 && time.Since(l.pingedAt) > pingInterval {
 		l.pingedAt = time.Now()
 		l.work.Go(l.ping)
 	}
 	for _, job := range out.Check {
-		l.inTurn(signingPool(), func() { l.check(job) })
+		l.inTurn(l.pools.signing, func() { l.check(job) })
 	}
 	for _, task := range out.Serve {
-		l.inTurn(servingPool(), func() { l.serve(task) })
+		l.inTurn(l.pools.serving, func() { l.serve(task) })
 	}
 	if out.Sync != nil {
 		l.work.Go(func() {
@@ -64,7 +56,7 @@ func (l *loop) startJobs(out replica.Effects) {
 
 func (l *loop) inTurn(p *pool, job func()) {
 	l.work.Add(1)
-	p.add(func() {
+	p.add(l, func() {
 		defer l.work.Done()
 		if l.ctx.Err() == nil {
 			job()

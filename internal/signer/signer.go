@@ -42,6 +42,7 @@ type Signer struct {
 	parser *replica.Parser
 	links  *peer.Group
 	inbox  inbox
+	pools  pools
 
 	policy    atomic.Pointer[charter.Policy]
 	ready     atomic.Bool
@@ -84,7 +85,11 @@ func Start(cfg Config) (*Signer, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &Signer{cfg: cfg, self: self, parser: replica.NewParser(cfg.Charter), done: make(chan struct{})}
+	shared, err := processPools()
+	if err != nil {
+		return nil, err
+	}
+	s := &Signer{cfg: cfg, self: self, pools: shared, parser: replica.NewParser(cfg.Charter), done: make(chan struct{})}
 	s.inbox.init(cfg.Charter.Size())
 	s.policy.Store(&cfg.Charter.Policy)
 	s.health.Store(&Health{Member: self, Phase: "recovering"})

@@ -165,7 +165,7 @@ func (w *world) told(n *node, record request.Record, before request.Status) {
 		return
 	}
 	v := w.clients.byScript[string(record.Script)]
-	if v == nil || v.id != record.ID || v.amount != record.Amount || record.Requester != chartertest.RequesterName {
+	if v == nil || v.id != record.ID || v.amount != record.Amount || record.Requester != v.requester {
 		w.fail("%v tells of a request that nobody made: %+v", n, record)
 		return
 	}

@@ -23,6 +23,7 @@ type clients struct {
 
 // withdrawal is one id, and what the checks know of it.
 type withdrawal struct {
+	requester string
 	id        string
 	madeAt    time.Duration
 	versions  []*version     // more than one is a conflict
@@ -51,7 +52,7 @@ func addressOf(label string) []byte {
 }
 
 func (w *world) newRequest() *version {
-	r := &withdrawal{id: fmt.Sprintf("w%d.", len(w.clients.requests)), madeAt: w.now, deposited: w.ledger.deposited}
+	r := &withdrawal{requester: chartertest.RequesterName, id: fmt.Sprintf("w%d.", len(w.clients.requests)), madeAt: w.now, deposited: w.ledger.deposited}
 	if rules := w.rules(); rules.Paused {
 		r.pause = rules.Version
 	}

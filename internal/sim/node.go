@@ -65,6 +65,7 @@ type process struct {
 	twins         map[place]int    // see watchedBlocks
 	serving       order.Set        // the peers for which it is reading its disk
 	queued        [maxNodes][2]int // by sender and lane: bytes on their way to it
+	signingUntil  time.Duration    // when it will have done the signing jobs that it has
 }
 
 func (w *world) addNode(member int, disk *memstore.Disk) *node {
@@ -284,7 +285,8 @@ func (p *process) work(out replica.Effects) {
 				w.signed(p.node, item.Template)
 			}
 		}
-		p.after(w.upTo(2*time.Millisecond), func(time.Time) { r.Signed(job, signatures) })
+		p.signingUntil = max(p.signingUntil, w.now) + time.Duration(len(job.Items))*w.signTime
+		p.after(p.signingUntil-w.now+w.upTo(2*time.Millisecond), func(time.Time) { r.Signed(job, signatures) })
 	}
 	for _, job := range out.Submit {
 		w.ledger.submit(p, job)

@@ -51,8 +51,9 @@ type world struct {
 	parser   *replica.Parser
 	verifier *receipt.Verifier
 	limits   replica.Limits
-	shrink   int     // how often the limits on bytes are halved
-	nodes    []*node // by member, and then the liars' second copies
+	signTime time.Duration // what a template costs a signer; zero in the seeded runs
+	shrink   int           // how often the limits on bytes are halved
+	nodes    []*node       // by member, and then the liars' second copies
 
 	net       network
 	ledger    *chain

@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"time"
+
+	"quorate/internal/charter"
+	"quorate/internal/order"
+)
+
+const (
+	// fillRounds is over how many rounds a requester's spare room is dealt out. A request is planned, and
+	// so counted, in half as many. The signers together therefore don't overshoot.
+	fillRounds = 8
+	// shortLine is how many requests, for each core, may wait to be planned before floods are held back.
+	shortLine = 1000
+	// sharedRate bounds one requester's requests a second, for each core, while the group is shared. It
+	// is above what a core can sign, and holds back what needs no signing: repeats and refusals.
+	sharedRate = 64_000
+	// A signer counts as a sender, and the group as shared, for this many rounds after the last sign of it.
+	senderRounds, sharedRounds = 32, 6000
+)
+
+// traffic is who has lately sent requests, by the blocks that were accepted.
+type traffic struct {
+	senderUntil [charter.MaxSize]uint64 // by signer: a round
+	sharedUntil uint64
+	lastKey     [32]byte
+}
+
+func (t *traffic) note(b *order.Block) {
+	for _, batch := range content(b).Payload.Batches {
+		if batch.Key != t.lastKey && t.lastKey != [32]byte{} {
+			t.sharedUntil = b.Round + sharedRounds
+		}
+		t.senderUntil[b.Author], t.lastKey = b.Round+senderRounds, batch.Key
+	}
+}
+
+// shared reports whether more than one key has lately sent requests.
+func (r *Replica) shared() bool { return r.order.Latest(r.self) < r.traffic.sharedUntil }
+
+// senders counts this signer, and the peers whose blocks have lately carried requests.
+func (r *Replica) senders() int {
+	n := 1
+	for peer := range r.peers.All() {
+		if r.order.Latest(r.self) < r.traffic.senderUntil[peer] {
+			n++
+		}
+	}
+	return n
+}
+
+// spare returns how much more one requester may add to a queue. Nobody may hold more than is left free
+// of twice the limit. So one alone gets the limit, floods settle at equal shares, and there is always
+// room for a newcomer.
+func spare(limit, total, own int) int { return max(2*limit-total-own, 0) }
+
+// taper scales n down, to nothing once a queue has reached its limit.
+func taper(n, length, limit int) int { return n * max(limit-length, 0) / limit }
+
+// takesRequests reports whether a batch is waiting, and the stages after the order have room for it.
+func (r *Replica) takesRequests() bool {
+	return r.intake.batches.queued > 0 && r.intake.batches.any(r.allowance())
+}
+
+// allowance returns a function that gives how many of a requester's requests the next block may carry.
+//
+// It shrinks as the stages after the order fill. So a flood enters in a steady stream, and not in bursts
+// whose blocks and epochs would hold up everyone.
+func (r *Replica) allowance() func(requester string) int {
+	s, limits, cores := r.treasury.Summary(), &r.cfg.Limits, r.cfg.cores()
+	total := max(int(max(s.Totals.Received+s.Totals.Committed, s.Waiting)-s.Waiting), r.cosigner.Unsettled())
+	parts, most := fillRounds*r.senders(), int(limits.Parked)
+	if r.shared() {
+		most = sharedRate * cores * fillRounds * int(r.order.RoundTime()) / int(time.Second)
+	}
+	return func(requester string) int {
+		room := spare(int(limits.Parked), total, total)
+		if r.follower.connected() {
+			room = spare(int(limits.Unsubmitted)*cores, total, r.cosigner.UnsettledOf(requester))
+		}
+		if room == 0 || s.Waiting >= limits.Parked {
+			return 0
+		}
+		// The ledger's feed and the plan's lines are first come, first served. Only being short keeps
+		// them fair, so as they grow each requester is slowed to a trickle.
+		room = taper(min(room, most), r.follower.events, feedBacklog)
+		if r.follower.connected() {
+			room = taper(room, int(s.Waiting), shortLine*cores)
+		}
+		return max(room/parts, 1)
+	}
+}
+
+// owner returns the requester that a template in flight pays for, or "" for the treasury's own.
+func (x *executor) owner(template uint64) string {
+	record, _ := x.treasury.Payment(template)
+	return record.Requester
+}

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/client"
+	"quorate/internal/bench/report"
+	"quorate/internal/bitcoin"
+	"quorate/internal/ledger/remote"
+	"quorate/internal/sleep"
+)
+
+const (
+	quietRate  = 50
+	fileWindow = 4000
+	// The quiet requester's waits count from the flood's first moment. The flood's rate leaves out
+	// the time in which queues fill.
+	filling = 3 * time.Second
+	// patience is how long after the flood the quiet requester's last answers may take.
+	patience = time.Minute
+)
+
+var payee = bitcoin.FormatAddress(bitcoin.Regtest, append([]byte{0, 20}, make([]byte, 20)...))
+
+// atRate calls do at a steady rate, whatever becomes of earlier calls, until ctx ends.
+func atRate(ctx context.Context, rate int, do func(n int, due time.Time)) {
+	began := time.Now()
+	for n := 0; ; n++ {
+		due := began.Add(time.Duration(n) * time.Second / time.Duration(rate))
+		if !sleep.For(ctx, time.Until(due)) {
+			return
+		}
+		do(n, due)
+	}
+}
+
+// flood sends withdrawals until ctx ends, and counts those that get the final answer that they should.
+func flood(ctx context.Context, c *client.Client, finished *atomic.Int64) {
+	asked := int64(amount)
+	if *unfunded {
+		asked = int64(bitcoin.MaxAmount)
+	}
+	send := func(n int, answered func()) {
+		answered = sync.OnceFunc(answered)
+		c.Send(context.WithoutCancel(ctx), client.Withdrawal{ID: fmt.Sprint("loud", n), Address: payee, Amount: asked}, func(r client.Result, _ error) {
+			answered()
+			if r.Status == client.Confirmed || *unfunded && r.Status == client.Refused {
+				finished.Add(1)
+			}
+		})
+	}
+	if *rate > 0 {
+		atRate(ctx, *rate, func(n int, _ time.Time) { send(n, func() {}) })
+		return
+	}
+	window := make(chan struct{}, fileWindow)
+	for n := 0; ; n++ {
+		select {
+		case window <- struct{}{}:
+			send(n, func() { <-window })
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// trickle sends withdrawals until flooding ends, and returns their waits from when each was due.
+func trickle(ctx, flooding context.Context, c *client.Client) (*report.Histogram, error) {
+	var mu sync.Mutex
+	var waits report.Histogram
+	var sending errgroup.Group
+	atRate(flooding, quietRate, func(n int, due time.Time) {
+		sending.Go(func() error {
+			_, err := c.Withdraw(ctx, client.Withdrawal{ID: fmt.Sprint("quiet", n), Address: payee, Amount: amount}, client.Confirmed)
+			mu.Lock()
+			defer mu.Unlock()
+			waits.Add(time.Since(due))
+			return err
+		})
+	})
+	return &waits, sending.Wait()
+}
+
+// deposit mints coins twenty times a second until flooding ends.
+func deposit(ctx, flooding context.Context, faucet *remote.Client, script []byte) error {
+	const lots = 20
+	amounts := slices.Repeat([]bitcoin.Amount{100 * amount}, *deposits/lots)
+	var minting errgroup.Group
+	if len(amounts) > 0 {
+		atRate(flooding, lots, func(n int, _ time.Time) {
+			minting.Go(func() error { return faucet.Mint(ctx, script, fmt.Sprint(n), amounts) })
+		})
+	}
+	return minting.Wait()
+}
+
+func measure(ctx context.Context, loud, quiet *client.Client, faucet *remote.Client) error {
+	if *duration <= filling {
+		return fmt.Errorf("--duration: want more than %v", filling)
+	}
+	ctx, cancel := context.WithTimeout(ctx, *duration+patience)
+	defer cancel()
+	flooding, stop := context.WithTimeout(ctx, *duration)
+	defer stop()
+	var finished atomic.Int64
+	var perSecond float64
+	var work errgroup.Group
+	go flood(flooding, loud, &finished)
+	work.Go(func() error { return deposit(ctx, flooding, faucet, loud.Charter().Wallet().Script()) })
+	work.Go(func() error {
+		sleep.For(flooding, filling)
+		before := finished.Load()
+		<-flooding.Done()
+		perSecond = float64(finished.Load()-before) / (*duration - filling).Seconds()
+		return nil
+	})
+	if *alone {
+		err := work.Wait()
+		fmt.Printf("flood: %.0f finished a second\n", perSecond)
+		return err
+	}
+	waits, err := trickle(ctx, flooding, quiet)
+	err = errors.Join(err, work.Wait())
+	fmt.Printf("flood: %.0f finished a second; quiet: p50 %v, p99 %v, max %v ms\n",
+		perSecond, waits.Percentile(50), waits.Percentile(99), waits.Percentile(100))
+	return err
+}
