@@ -18,6 +18,7 @@ import (
 	"quorate/internal/api/apitest"
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
+	"quorate/internal/replica"
 	"quorate/internal/request"
 	"quorate/internal/signer"
 	"quorate/internal/treasury"
@@ -33,19 +34,20 @@ func check(t *testing.T, err error) {
 // fake is a signer with a real treasury, and one peer down.
 type fake struct {
 	*apitest.Group
-	phase string
+	phase  string
+	stalls []replica.Stall
 }
 
 func newFake(phase string) *fake {
 	deny := func(c *charter.Charter) { c.Policy.Deny = []string{apitest.Address(9)} }
-	return &fake{apitest.New(10, deny), phase}
+	return &fake{Group: apitest.New(10, deny), phase: phase}
 }
 
 func (f *fake) Health() signer.Health {
-	h := signer.Health{Phase: f.phase, Ready: f.phase == "ready", Signing: true, LedgerConnected: true,
+	h := signer.Health{Phase: f.phase, Stalls: f.stalls, Ready: f.phase == "ready", Signing: true, LedgerConnected: true,
 		Waits: map[string]time.Duration{"order": 12 * time.Millisecond}}
 	for _, m := range f.Charter().Members {
-		h.Peers = append(h.Peers, signer.PeerHealth{Name: m.Name, Connected: true, Timely: true})
+		h.Peers = append(h.Peers, signer.PeerHealth{Name: m.Name, Connected: true, Timely: true, Speaks: 3})
 	}
 	h.Peers[6] = signer.PeerHealth{Name: "signer6", Problem: "its charter <differs>", Lag: 1234}
 	_ = f.View(context.Background(), func(t *treasury.Treasury) error {
@@ -133,6 +135,18 @@ func TestReadyOnlyWhenEveryGroupIs(t *testing.T) {
 	expect(t, h, "/?group=b&requester=exchange&id=1", 200, errNotReady.Error())
 	expect(t, h, "/?group=c", 200, "disk full")
 	expect(t, h, "/?group=d", 404)
+}
+
+func TestAStallShowsOnThePageAndInTheMetrics(t *testing.T) {
+	f := newFake("ready")
+	f.stalls = []replica.Stall{{Cause: replica.Rejected, Reason: "the <mempool> is full"}}
+	h := Handler(only(Group{Name: "a", Signer: f}, Group{Name: "b", Signer: newFake("ready")}), "")
+	for _, path := range []string{"/", "/?group=a"} {
+		expect(t, h, path, 200, `<span class="badge bad">rejected</span>`, "the &lt;mempool&gt; is full")
+	}
+	expect(t, h, "/metrics", 200, `quorate_stalled{cause="rejected",group="a"} 1`, `quorate_stalled{cause="paused",group="a"} 0`,
+		`quorate_stalled{cause="rejected",group="b"} 0`, `quorate_peer_plan_version{group="a",peer="signer1"} 3`)
+	expect(t, h, "/readyz", 200)
 }
 
 func TestMetricsAreSoundAndDocumented(t *testing.T) {

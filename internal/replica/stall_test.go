@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/bitcoin"
 	"quorate/internal/charter/chartertest"
 	"quorate/internal/ledger"
+	"quorate/internal/request"
+	"quorate/internal/treasury"
 )
 
 // serving returns a signer that is ready, and follows the ledger.
@@ -45,5 +48,26 @@ func TestThreeSignersAreBelieved(t *testing.T) {
 		if stalls := r.Stalls(start); len(stalls) != 1 || stalls[0].Cause != want {
 			t.Errorf("trouble %d gives %v", trouble, stalls)
 		}
+	}
+}
+
+func TestAPlanThatWaitsForCoinsIsAStallOnlyIfItLasts(t *testing.T) {
+	r := serving(t, group)
+	deposit := treasury.Report{Position: 1, Deposits: []bitcoin.Coin{{Amount: 1e8}}}
+	batch := &request.Batch{Key: [32]byte(group.Charter.Policy.Requesters[0].Key)}
+	for _, id := range []string{"first", "second"} {
+		batch.Items = append(batch.Items, request.Withdrawal{ID: id, Script: append([]byte{0, 20}, make([]byte, 20)...), Amount: 1e4})
+	}
+	var in []treasury.Input
+	for author := range 3 {
+		in = append(in, treasury.Input{Author: author, Payload: &treasury.Payload{Reports: []treasury.Report{deposit}, Batches: []*request.Batch{batch}}})
+	}
+	if _, err := r.treasury.Apply(1, in); err != nil {
+		t.Fatal(err)
+	}
+	r.lookOut(start)
+	early, late := r.Stalls(start.Add(heldAfter/2)), r.Stalls(start.Add(heldAfter))
+	if early != nil || len(late) != 1 || late[0].Cause != NoCoins {
+		t.Errorf("first %v, and then %v", early, late)
 	}
 }

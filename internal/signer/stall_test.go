@@ -1,6 +1,7 @@
 package signer_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -81,9 +82,15 @@ func TestEverySignerGivesTheLedgersReasonForARejection(t *testing.T) {
 	settle(g)
 	const full = "the mempool is full"
 	g.Ledger.Reject(full)
-	g.Withdraw("held", client.Received)
+	if acknowledged := g.Withdraw("held", client.Received); acknowledged.Waiting != "" {
+		t.Errorf("a new request is said to wait because %s", acknowledged.Waiting)
+	}
 	g.Await("the rejection shows", everyone, stalled(replica.Rejected, full))
 	wantWaiting(t, g, "held", full)
+	results, err := g.Client.Status(g.Context(), "held")
+	if err != nil || !strings.Contains(results[0].Waiting, full) {
+		t.Errorf("the client, which wants the same words from three, has %+v, %v", results, err)
+	}
 	g.Ledger.Reject("")
 	g.Pay("held")
 	g.Await("it has passed", everyone, well)
@@ -111,6 +118,20 @@ func TestALedgerOutOfReachIsNamedAsTheReason(t *testing.T) {
 	g.Await("it has passed", everyone, well)
 	wantLoggedOnce(t, g, three, "can't follow the ledger")
 	wantLoggedOnce(t, g, everyone, "msg=stalled cause=no-ledger reason")
+}
+
+// The first payments take all the coins, and their change can't come back.
+func TestARequestWithoutATemplateBlamesTheLedgerThatHoldsItsCoins(t *testing.T) {
+	t.Parallel()
+	g := signertest.Start(t)
+	g.Ledger.KeepFrom(everyone)
+	last := ""
+	for n := 0; g.Signer(0).Health().Summary.Waiting == 0; n++ {
+		last = fmt.Sprint(n)
+		g.Withdraw(last, client.Received)
+	}
+	g.Await("the ledger is missed", everyone, stalled(replica.NoLedger, "out of reach"))
+	wantWaiting(t, g, last, "on their way to the ledger, and the ledger is out of reach")
 }
 
 func TestSignersThatCannotSignAreCountedTogether(t *testing.T) {

@@ -92,13 +92,17 @@ func (t *Treasury) plan() {
 	p := pass{budget: planBudget}
 	for _, l := range [...]line{lineLarge, lineShort, lineNew} {
 		t.serve(l, &p)
-		if b.stuck[l] != 0 && t.epoch-b.stuck[l] >= patience {
+		if t.outOfPatience(l) {
 			break
 		}
 	}
 	if t.slack() < 0 {
 		panic(fmt.Sprintf("treasury: epoch %d leaves admitted requests %d satoshis short", t.epoch, -t.slack()))
 	}
+}
+
+func (t *Treasury) outOfPatience(l line) bool {
+	return t.backlog.stuck[l] != 0 && t.epoch-t.backlog.stuck[l] >= patience
 }
 
 // serve pays the requests of a line in order, until one has to wait.

@@ -144,7 +144,7 @@ func (t *Treasury) Holdup() string {
 	return ""
 }
 
-// reason says why the requests in a line wait.
+// reason says why the requests in a line wait, unless the present epoch is about to plan them.
 func (t *Treasury) reason(l line) string {
 	switch {
 	case t.rules.Paused():
@@ -155,8 +155,10 @@ func (t *Treasury) reason(l line) string {
 		return "the coins to pay it are in transactions on their way to the ledger"
 	case l == lineLarge:
 		return "small coins are being consolidated to pay it"
+	case t.backlog.more || t.outOfPatience(lineShort) || t.outOfPatience(lineLarge):
+		return "earlier requests have yet to get their coins"
 	}
-	return "earlier requests have yet to get their coins"
+	return ""
 }
 
 // Totals counts all that a treasury has done.
