@@ -1,11 +1,8 @@
 package sim
 
 import (
-	"bytes"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -130,11 +127,7 @@ func newQuietLiar(n *node) *liar {
 
 // padding is a payload of the largest size, in batches that a stranger's key has properly signed.
 func (c *calm) padding() *treasury.Payload {
-	body := fmt.Appendf(nil, `{"withdrawals":[{"id":"x","address":%q,"amount":1000}]}`, bitcoin.FormatAddress(bitcoin.Regtest, addressOf("x")))
-	body = append(body, bytes.Repeat([]byte{' '}, 255<<10-len(body))...)
-	b, err := request.Parse(bitcoin.Regtest, [32]byte(thief.Public().(ed25519.PublicKey)), request.Sign(thief, c.group.Charter.Address(), body), body)
-	must(err)
-	return &treasury.Payload{Batches: slices.Repeat([]*request.Batch{b}, 3)}
+	return &treasury.Payload{Batches: slices.Repeat([]*request.Batch{c.paddedBatch(255 << 10)}, 3)}
 }
 
 func TestACalmGroupPaysWithOneSignerPlayedByHand(t *testing.T) {

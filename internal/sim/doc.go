@@ -4,14 +4,19 @@
 //
 // Start with [Run] in sim.go, which draws a scenario and plays its acts. Then:
 //
-//	node.go     one signer's process: it feeds a replica and carries out its effects
-//	network.go  the links between signers
-//	ledger.go   an independent model of the ledger
-//	clients.go  requesters and operators
-//	faults.go   what goes wrong, and when
-//	liar.go     what a lying signer does to its messages
-//	check.go    the promises, judged from signatures, answers, disks and the ledger
-//	finish.go   progress once faults end, and the final audit
+//	node.go       one signer's process: it feeds a replica and carries out its effects
+//	network.go    the links between signers, and limits.go what they and the disks hold
+//	ledger.go     an independent model of the ledger
+//	clients.go    requesters, and operators.go their operators
+//	faults.go     what goes wrong; storm.go says when, and restore.go puts back old copies
+//	liar.go       what a lying signer does to its messages; forge.go to its blocks
+//	schemes.go    what it sends of its own accord; stonewall.go how it treats a peer's recovery
+//	check.go      promises 1 to 4, judged from signatures, answers, disks and the ledger
+//	money.go      fees, the volume limit, refusals and balances
+//	bounds.go     each signer's memory, disk and work in a turn
+//	progress.go   promise 5 during the faults; finish.go after them, with the final audit
+//
+// The files in testdata are named scenarios, which run under the same checks.
 //
 // ECDSA is replaced by a tag that names the signer and the transaction. Ed25519 is real.
 package sim

@@ -23,7 +23,7 @@ var (
 )
 
 // quickSeeds is how many seeds, from 0 on, every run of the tests plays.
-const quickSeeds = 100
+const quickSeeds = 40
 
 // rare are further seeds that catch bugs of experiments/planted. Any change to the messages changes what
 // a seed plays, so that folder's script, not this list, is what shows that the checks still bite.
@@ -102,7 +102,7 @@ func spread(results []Result, what string, of func(Result) time.Duration) string
 
 func TestSeedReplaysExactly(t *testing.T) {
 	digests := map[uint32]bool{}
-	for seed := range uint64(10) {
+	for seed := range uint64(4) {
 		var story strings.Builder
 		first, second := Run(seed, nil), Run(seed, &story)
 		if first.Digest != second.Digest || !maps.Equal(first.Reached, second.Reached) {

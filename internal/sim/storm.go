@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	maxAtOnce    = 4
+	longestFault = 12 * time.Second
+	// A storm ends at whichever of these comes first. Epochs are what a run's cost depends on.
+	stormEpochs = 200
+	stormTime   = 20 * time.Second
+)
+
+// rounds is about how long n rounds take without faults.
+func (w *world) rounds(n int) time.Duration {
+	return time.Duration(n) * max(w.net.hop, 2*time.Millisecond)
+}
+
+// storm runs clients and faults together, and then repairs everything. Each run draws from only some
+// kinds of fault: with all of them at once, the group would mostly stand still.
+func (w *world) storm(epochs int) {
+	w.stormy, epochs = true, epochs+len(w.check.epochs)
+	w.startClients()
+	w.plot()
+	menu := []fault{pick(w, faults...)}
+	for range w.rng.IntN(8) {
+		menu = append(menu, pick(w, faults...))
+	}
+	w.duringStorm(pick(w, 8, 20, 50), func() {
+		w.outbreaks = slices.DeleteFunc(w.outbreaks, (*outbreak).over)
+		if len(w.outbreaks) < maxAtOnce && !w.holding() {
+			w.strike(pick(w, menu...))
+		}
+	})
+	w.duringStorm(40, func() {
+		if n := pick(w, w.nodes...); !n.faulty() {
+			n.backup = n.disk.Clone()
+		}
+	})
+	w.duringStorm(400, func() { pick(w, w.nodes...).checkMemory() })
+	w.playUntil(stormTime, func() bool { return len(w.check.epochs) >= epochs })
+	w.playUntil(settleLimit, func() bool { return !w.holding() })
+	w.stormy = false
+	for _, o := range w.outbreaks {
+		w.end(o)
+	}
+}
+
+// outbreak is a fault that has struck.
+type outbreak struct {
+	name   string
+	repair func()
+}
+
+func (o *outbreak) over() bool { return o.repair == nil }
+
+func (w *world) strike(f fault) {
+	w.logf("fault: %s", f.name)
+	w.count("fault: " + f.name)
+	o := &outbreak{f.name, f.strike(w)}
+	w.endAfter(w.between(w.rounds(1), min(w.rounds(pick(w, 100, 400, 4000)), longestFault)), o)
+	w.outbreaks = append(w.outbreaks, o)
+	w.faultsChanged()
+}
+
+func (w *world) endAfter(d time.Duration, o *outbreak) {
+	w.after(d, func() {
+		if w.holding() {
+			w.endAfter(w.upTo(w.rounds(40)), o)
+		} else if !o.over() {
+			w.end(o)
+			w.faultsChanged()
+		}
+	})
+}
+
+// faultsChanged doesn't begin a vigil every time, since its reads would never let the group fall idle.
+func (w *world) faultsChanged() {
+	w.reviewVigil()
+	if w.oneIn(2) {
+		w.watchProgress()
+	}
+}
+
+func (w *world) end(o *outbreak) {
+	if repair := o.repair; repair != nil {
+		w.logf("end of: %s", o.name)
+		o.repair = nil
+		repair()
+	}
+}
