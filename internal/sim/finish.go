@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,29 +23,45 @@ const (
 	quietFor = 20 * time.Second
 )
 
-// settle checks promise 5: with a quorum of honest signers, of which at most one has a lost or old
-// disk, every request completes. So the other signers may go on lying, or die now.
-func (w *world) settle() {
+// leaveAQuorum ends the faults as harshly as promise 5 allows: it leaves a quorum of honest signers, of which
+// at most one has a lost or old disk. The others may go on lying, or die now, the furthest ahead first.
+func (w *world) leaveAQuorum() {
+	if w.oneIn(3) {
+		w.spoil(w.anyMember(), pick(w, (*node).wipe, (*node).restoreBackup))
+	}
+	var sound []*node
 	spare, unsound := w.size-w.quorum, false
-	for _, n := range w.nodes[:w.size] {
+	for _, i := range w.rng.Perm(w.size) {
+		n := w.nodes[i]
 		n.misreads, n.keptDown = false, false
 		n.start()
-		if n.liar != nil || n.diverged || n.unsound && unsound {
+		switch {
+		case n.liar != nil || n.diverged || n.unsound && unsound:
 			spare--
-		} else if n.unsound {
+		case n.unsound:
 			unsound = true
+		default:
+			sound = append(sound, n)
 		}
 	}
 	if spare < 0 {
 		w.reform()
 	}
-	for _, i := range w.rng.Perm(w.size) {
-		if n := w.nodes[i]; spare > 0 && !n.faulty() && !w.oneIn(3) {
+	if w.oneIn(2) {
+		slices.SortStableFunc(sound, func(a, b *node) int { return cmp.Compare(b.epoch(), a.epoch()) })
+	}
+	for _, n := range sound {
+		if spare > 0 && !w.oneIn(3) {
 			w.count("fault: signer stays down")
 			n.losePower()
 			n.keptDown, spare = true, spare-1
 		}
 	}
+}
+
+// settle checks promise 5 after a storm: every request completes.
+func (w *world) settle() {
+	w.leaveAQuorum()
 	w.logf("the faults are over")
 	w.makeRequests(1)
 	w.watchProgress()
