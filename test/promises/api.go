@@ -30,6 +30,43 @@ type result struct {
 	Waiting string    `json:"waiting,omitempty"`
 	Retry   bool      `json:"retry,omitempty"`
 	Error   *apiError `json:"error,omitempty"`
+
+	Requester string `json:"requester,omitempty"`
+	Refusal   string `json:"refusal,omitempty"`
+	Sequence  uint64 `json:"sequence,omitempty"` // of the event that it came in
+}
+
+func (r result) code() string {
+	if r.Error == nil {
+		return ""
+	}
+	return r.Error.Code
+}
+
+// refusal is the code with which the request was refused, if it was.
+func (r result) refusal() string {
+	if r.Refusal != "" || r.code() == "conflict" {
+		return r.Refusal
+	}
+	return r.code()
+}
+
+// A proof is a receipt, and the places in its answer of the results that it proves.
+type proof struct {
+	Receipt []byte `json:"receipt"`
+	Results []int  `json:"results"`
+}
+
+type listedKey struct {
+	Name string `json:"name" toml:"name"`
+	Key  string `json:"key" toml:"key"`
+}
+
+type rules struct {
+	Version uint64 `json:"version"`
+	Policy  struct {
+		Requesters []listedKey `json:"requesters"`
+	} `json:"policy"`
 }
 
 type apiError struct {
@@ -39,32 +76,36 @@ type apiError struct {
 }
 
 type balance struct {
-	Balance   int64  `json:"balance"`
-	Available int64  `json:"available"`
-	Pending   int64  `json:"pending"`
-	Owed      int64  `json:"owed"`
-	Coins     int64  `json:"coins"`
-	Waiting   int64  `json:"waiting"`
-	InFlight  int64  `json:"in_flight"`
-	Epoch     uint64 `json:"epoch"`
-	Position  uint64 `json:"ledger_position"`
-	Cursor    uint64 `json:"cursor"`
+	Balance    int64  `json:"balance"`
+	Available  int64  `json:"available"`
+	Pending    int64  `json:"pending"`
+	Owed       int64  `json:"owed"`
+	Admissible int64  `json:"admissible"`
+	Coins      int64  `json:"coins"`
+	Waiting    int64  `json:"waiting"`
+	InFlight   int64  `json:"in_flight"`
+	Epoch      uint64 `json:"epoch"`
+	Position   uint64 `json:"ledger_position"`
+	Cursor     uint64 `json:"cursor"`
 }
 
 type deposit struct {
 	TxID   string `json:"txid"`
 	Index  uint32 `json:"index"`
 	Amount int64  `json:"amount"`
+
+	Sequence uint64 `json:"sequence,omitempty"`
 }
 
-// An answer has the fields of every call's answer.
+// An answer has the fields of every call's answer but the rules.
 type answer struct {
 	balance
-	Results []result  `json:"results"`
-	Error   *apiError `json:"error"`
-	Next    uint64    `json:"next"`
-	More    bool      `json:"more"`
-	Ready   bool      `json:"ready"`
+	Results  []result  `json:"results"`
+	Receipts []proof   `json:"receipts"`
+	Error    *apiError `json:"error"`
+	Next     uint64    `json:"next"`
+	More     bool      `json:"more"`
+	Ready    bool      `json:"ready"`
 }
 
 // An api makes single tries at the signers of a group.
@@ -77,7 +118,8 @@ type api struct {
 func newAPI(g *group) *api {
 	a := &api{group: g}
 	expires := fmt.Sprint(time.Now().Add(23 * time.Hour).Unix())
-	a.credential = fmt.Sprintf("Bearer %x.%s.%s", g.requester.Public(), expires, a.sign("read", []byte(expires)))
+	s := a.sign(g.requester, "read", []byte(expires))
+	a.credential = fmt.Sprintf("Bearer %s.%s.%s", s.key, expires, s.signature)
 	for _, s := range g.signers {
 		a.clients = append(a.clients, &http.Client{Transport: &http.Transport{
 			MaxIdleConnsPerHost: 2 * callsPerSigner,
@@ -95,13 +137,16 @@ func newAPI(g *group) *api {
 	return a
 }
 
-func (a *api) sign(purpose string, message []byte) string {
+// A seal is a public key and its signature, in hex.
+type seal struct{ key, signature string }
+
+func (a *api) sign(key ed25519.PrivateKey, purpose string, message []byte) *seal {
 	signed := fmt.Appendf(nil, "quorate %s v1\n%s\n%s", purpose, a.address, message)
-	return hex.EncodeToString(ed25519.Sign(a.requester, signed))
+	return &seal{fmt.Sprintf("%x", key.Public()), hex.EncodeToString(ed25519.Sign(key, signed))}
 }
 
-// open starts a call: a GET, or a POST if there is a body. Without a signature it is a read.
-func (a *api) open(ctx context.Context, signer int, path string, body []byte, signature string) (*http.Response, error) {
+// open starts a call: a GET, or a POST if there is a body. Without a seal it is a read.
+func (a *api) open(ctx context.Context, signer int, path string, body []byte, sealed *seal) (*http.Response, error) {
 	method := http.MethodGet
 	if body != nil {
 		method = http.MethodPost
@@ -111,34 +156,37 @@ func (a *api) open(ctx context.Context, signer int, path string, body []byte, si
 	if err != nil {
 		return nil, err
 	}
-	if signature == "" {
+	if sealed == nil {
 		req.Header.Set("Authorization", a.credential)
 	} else {
-		req.Header.Set("Quorate-Key", fmt.Sprintf("%x", a.requester.Public()))
-		req.Header.Set("Quorate-Signature", signature)
+		req.Header.Set("Quorate-Key", sealed.key)
+		req.Header.Set("Quorate-Signature", sealed.signature)
 	}
 	return a.clients[signer].Do(req)
 }
 
 // call makes a whole call. The HTTP status is 0 if no whole answer came.
-func (a *api) call(ctx context.Context, signer int, path string, body []byte, signature string) (int, answer, error) {
+func (a *api) call(ctx context.Context, signer int, path string, body []byte, sealed *seal) (int, answer, error) {
+	return fetch[answer](ctx, a, signer, path, body, sealed)
+}
+
+func fetch[T any](ctx context.Context, a *api, signer int, path string, body []byte, sealed *seal) (code int, ans T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	resp, err := a.open(ctx, signer, path, body, signature)
+	resp, err := a.open(ctx, signer, path, body, sealed)
 	if err != nil {
-		return 0, answer{}, err
+		return 0, ans, err
 	}
 	defer func() { _ = resp.Body.Close() }()
 	text, err := io.ReadAll(resp.Body)
 	if err != nil {
-		return 0, answer{}, err
+		return 0, ans, err
 	}
-	var ans answer
 	err = json.Unmarshal(text, &ans)
 	return resp.StatusCode, ans, err
 }
 
 func (a *api) ready(ctx context.Context, signer int) bool {
-	_, ans, err := a.call(ctx, signer, "health", nil, "")
+	_, ans, err := a.call(ctx, signer, "health", nil, nil)
 	return err == nil && ans.Ready
 }

@@ -16,7 +16,7 @@ type book struct {
 	cursors        [len(streamFilters)]uint64
 }
 
-type progress struct{ acknowledged, finished bool }
+type progress struct{ reserved, acknowledged, finished bool }
 
 type retry struct {
 	item
@@ -30,10 +30,21 @@ func (b *book) open(limit int) (int, bool) {
 	if b.unacknowledged >= limit {
 		return 0, false
 	}
-	b.progress = append(b.progress, progress{})
+	return b.append(progress{}), true
+}
+
+// reserve returns the number of a new request that the load leaves alone.
+func (b *book) reserve() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.append(progress{reserved: true})
+}
+
+func (b *book) append(p progress) int {
+	b.progress = append(b.progress, p)
 	b.unacknowledged++
 	b.unfinished++
-	return len(b.progress) - 1, true
+	return len(b.progress) - 1
 }
 
 func (b *book) size() int {
@@ -59,6 +70,16 @@ func (b *book) heard(n int, st status) (news bool) {
 		b.unfinished--
 	}
 	return news
+}
+
+// state is how far request n has come, which is nowhere before it is opened.
+func (b *book) state(n int) progress {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if n >= len(b.progress) {
+		return progress{}
+	}
+	return b.progress[n]
 }
 
 func (b *book) finished() bool {

@@ -68,7 +68,7 @@ func runLocal(ctx context.Context, o options) (err error) {
 	if err := c.found(ctx, o.coins); err != nil {
 		return err
 	}
-	return run(ctx, o, func(ctx context.Context, s *session) error { return injectFaults(ctx, s, c) })
+	return run(ctx, o, c)
 }
 
 // found sets up the group with the commands of docs/fleet.md and docs/operations.md.
@@ -98,7 +98,7 @@ func (c *cluster) found(ctx context.Context, coins int) error {
 		if err := c.configure(signer); err != nil {
 			return err
 		}
-		if err := errors.Join(c.command(ctx, "init", "--config", c.config(signer)), c.start(signer)); err != nil {
+		if err := errors.Join(quorate(ctx, c.program, "init", "--config", c.config(signer)), c.start(signer)); err != nil {
 			return err
 		}
 	}
@@ -113,7 +113,7 @@ func (c *cluster) place(ctx context.Context, coins int) error {
 	if err := errors.Join(c.write("hosts.csv", hosts), c.write("treasuries.csv", fmt.Sprintf("name,coins\nmain,%d\n", coins))); err != nil {
 		return err
 	}
-	return c.command(ctx, "fleet", "place", "--test", "--dir", c.dir,
+	return quorate(ctx, c.program, "fleet", "place", "--test", "--dir", c.dir,
 		"--hosts", filepath.Join(c.dir, "hosts.csv"), "--treasuries", filepath.Join(c.dir, "treasuries.csv"))
 }
 
@@ -175,13 +175,6 @@ func (c *cluster) config(signer int) string {
 
 func (c *cluster) write(name, text string) error {
 	return os.WriteFile(filepath.Join(c.dir, name), []byte(text), 0o600)
-}
-
-func (c *cluster) command(ctx context.Context, args ...string) error {
-	if output, err := exec.CommandContext(ctx, c.program, args...).CombinedOutput(); err != nil {
-		return fmt.Errorf("quorate %s: %w: %s", strings.Join(args, " "), err, output)
-	}
-	return nil
 }
 
 // start starts a node, or wakes it if it is frozen.

@@ -34,6 +34,14 @@ var minorEpisodes = []episode{
 			f.kill(s[:2])
 		}
 	},
+	func(f *faults, s []int) { // six disks are lost one after another, while the seventh falls behind
+		f.kill(s[6:])
+		for _, signer := range s[:6] {
+			f.wipe([]int{signer})
+			f.start([]int{signer})
+			f.awaitReady(signer)
+		}
+	},
 }
 
 // Payments may stop in these. Where only five signers return at first, they must go on then.
@@ -43,16 +51,14 @@ var majorEpisodes = []episode{
 		f.kill(s[:3])
 		f.noQuorum()
 		f.start(s[:1])
-		f.over()
-		f.hold()
+		f.resume()
 	},
 	func(f *faults, s []int) {
 		f.outage()
 		f.freeze(s[:3])
 		f.noQuorum()
 		f.start(s[:1])
-		f.over()
-		f.hold()
+		f.resume()
 	},
 	func(f *faults, s []int) { f.outage(); f.split(s[:3], s[3:]); f.noQuorum() },
 	func(f *faults, s []int) { f.outage(); f.cut(s[:3], s); f.noQuorum() },
@@ -65,8 +71,7 @@ var majorEpisodes = []episode{
 		f.start(slices.Concat(s[:4], theLedger))
 		f.noQuorum()
 		f.start(s[4:5])
-		f.over()
-		f.hold()
+		f.resume()
 	},
 	func(f *faults, s []int) { // everything at once, and two disks don't come back as they were
 		f.backUp(s[:1])
@@ -87,6 +92,9 @@ var majorEpisodes = []episode{
 		f.start(s[:2])
 		f.hold()
 	},
+	func(f *faults, s []int) { f.farBehind(s, f.wipe) },
+	func(f *faults, s []int) { f.backUp(s[4:5]); f.farBehind(s, f.restore) },
+	func(f *faults, s []int) { f.outage(); f.split(s, theLedger); f.hold() }, // refills go on, unseen
 	func(f *faults, s []int) { // links that come and go
 		f.outage()
 		for range 3 {
@@ -109,11 +117,14 @@ type faults struct {
 	err         error
 }
 
-// injectFaults takes turns between major and minor episodes, in the seed's order, until the load ends.
-func injectFaults(ctx context.Context, s *session, c *cluster) error {
-	f := &faults{session: s, ctx: ctx, cluster: c, random: rand.New(rand.NewPCG(s.seed, 2))}
+func newFaults(ctx context.Context, s *session, c *cluster) *faults {
+	return &faults{session: s, ctx: ctx, cluster: c, random: rand.New(rand.NewPCG(s.seed, 2))}
+}
+
+// inject takes turns between major and minor episodes, in the seed's order, until the load ends.
+func (f *faults) inject() error {
 	var deck []episode
-	for f.hold(); s.rec.now() < s.duration && f.err == nil && ctx.Err() == nil; deck = deck[1:] {
+	for f.hold(); f.rec.now() < f.duration && f.err == nil && f.ctx.Err() == nil; deck = deck[1:] {
 		if len(deck) == 0 {
 			minor := f.random.Perm(len(minorEpisodes))
 			for i, major := range f.random.Perm(len(majorEpisodes)) {
@@ -123,7 +134,7 @@ func injectFaults(ctx context.Context, s *session, c *cluster) error {
 		deck[0](f, f.random.Perm(signers))
 		f.repair()
 	}
-	return errors.Join(f.err, ctx.Err())
+	return errors.Join(f.err, f.ctx.Err())
 }
 
 // repair undoes every fault, and waits until no disk counts as old or empty any more.
@@ -135,10 +146,41 @@ func (f *faults) repair() {
 	}
 	f.over()
 	for signer := range signers {
-		if f.err == nil && !eventually(f.ctx, func() bool { return f.api.ready(f.ctx, signer) }) {
-			f.must(fmt.Errorf("signer %d is not ready %v after the repair", signer, patience))
-		}
+		f.awaitReady(signer)
 	}
+	f.hold()
+}
+
+func (f *faults) awaitReady(signer int) {
+	f.await(fmt.Sprintf("signer %d is not ready", signer), func() bool { return f.api.ready(f.ctx, signer) })
+}
+
+func (f *faults) await(failure string, done func() bool) {
+	if f.err == nil && !eventually(f.ctx, done) {
+		f.must(fmt.Errorf("%s after %v", failure, patience))
+	}
+}
+
+// farBehind leaves five signers, of which two missed a long stretch and s[4] has lost its disk.
+func (f *faults) farBehind(s []int, lose func(victims []int)) {
+	f.kill(s[:2])
+	sleep(f.ctx, f.faultLength)
+	f.hold()
+	f.outage()
+	f.kill(s[2:4])
+	lose(s[4:5])
+	f.start([]int{s[0], s[1], s[4]})
+	f.resume()
+}
+
+// resume ends an outage with only five signers back, and keeps the others away until those five
+// have decided a new request. A repair would otherwise hide a stall.
+func (f *faults) resume() {
+	f.over()
+	from, items := f.rec.now(), []item{{N: f.book.reserve()}}
+	f.book.expect(items)
+	eventually(f.ctx, func() bool { return f.book.state(items[0].N).finished })
+	f.rec.note(kindFault, fmt.Sprintf("five signers were alone for %.2fs before a new request finished", (f.rec.now()-from).Seconds()))
 	f.hold()
 }
 

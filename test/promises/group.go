@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/btcsuite/btcd/address/v2"
 	"github.com/btcsuite/btcd/chaincfg/v2"
@@ -19,13 +20,16 @@ import (
 
 // A group is what a test fleet's folder says about one treasury.
 type group struct {
-	address   string
-	script    []byte
-	threshold int
-	signers   []endpoint
-	ledger    endpoint
-	requester ed25519.PrivateKey
-	faucet    ed25519.PrivateKey // nil on loopback
+	name, address string
+	script        []byte
+	threshold     int
+	members       [][]byte  // their identity keys, by name
+	listed        listedKey // the requester, as the charter has it
+	operators     []string  // their key files
+	signers       []endpoint
+	ledger        endpoint
+	requester     ed25519.PrivateKey
+	faucet        ed25519.PrivateKey // nil on loopback
 }
 
 type endpoint struct {
@@ -47,12 +51,15 @@ type directoryEntry struct {
 	Signers               []struct{ Member, API string }
 }
 
+type member struct {
+	Name             string
+	Identity, Wallet hexKey
+}
+
 type charter struct {
 	Threshold int
-	Member    []struct {
-		Name             string
-		Identity, Wallet hexKey
-	}
+	Member    []member
+	Policy    struct{ Requester []listedKey }
 }
 
 func readGroup(dir, name string) (*group, error) {
@@ -69,7 +76,14 @@ func readGroup(dir, name string) (*group, error) {
 	if err := readTOML(filepath.Join(dir, listed.Charter), &c); err != nil {
 		return nil, err
 	}
-	g := &group{threshold: c.Threshold, ledger: endpoint{listed.Ledger, []byte(listed.LedgerKey)}}
+	if len(c.Policy.Requester) != 1 {
+		return nil, fmt.Errorf("%s must list one requester, as a test fleet's charters do", listed.Charter)
+	}
+	g := &group{name: listed.Name, threshold: c.Threshold, listed: c.Policy.Requester[0], ledger: endpoint{listed.Ledger, []byte(listed.LedgerKey)}}
+	slices.SortFunc(c.Member, func(a, b member) int { return strings.Compare(a.Name, b.Name) })
+	for _, m := range c.Member {
+		g.members = append(g.members, m.Identity)
+	}
 	for _, s := range listed.Signers {
 		for _, m := range c.Member {
 			if m.Name == s.Member {
@@ -87,10 +101,19 @@ func readGroup(dir, name string) (*group, error) {
 	if g.requester, err = readKey(filepath.Join(dir, "requester.pem")); err != nil {
 		return nil, err
 	}
+	if g.operators, err = filepath.Glob(filepath.Join(dir, "hosts", "*", g.name+".key")); err != nil {
+		return nil, err
+	}
 	if g.ledger.key != nil {
 		g.faucet, err = findLedgerKey(dir, g.ledger.key)
 	}
 	return g, err
+}
+
+// quorums returns how many of n members make a quorum, and how many must include an honest one.
+func quorums(threshold, n int) (quorum, honest int) {
+	quorum = max(threshold, (n+3)/2)
+	return quorum, min(2*quorum-n, threshold)
 }
 
 // address works out the charter's wsh(sortedmulti(...)) address, and the script that pays it.

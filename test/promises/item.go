@@ -3,12 +3,15 @@ package main
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"strings"
 
 	"github.com/btcsuite/btcd/address/v2"
+	"github.com/btcsuite/btcd/address/v2/bech32"
 	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/txscript/v2"
 )
 
 // A form is one of the things that may be sent under a request's id.
@@ -27,10 +30,19 @@ const (
 	mainnetAddress
 	fractionalAmount
 	longID
+
+	// refilled is more than the treasury had before a deposit of just enough. It pays a script of
+	// four bytes, so the transaction of that coin alone, with no change, would be too short.
+	refilled
 	forms
+
+	drawnForms = refilled // the load draws from those before it
 )
 
-func (f form) valid() bool { return f < dust }
+// contents are the forms that a signer may hold.
+var contents = []form{plain, otherAddress, otherAmount, unpayable, refilled}
+
+func (f form) valid() bool { return f < dust || f == refilled }
 
 // content is the form that a signer must treat this one as.
 func (f form) content() form {
@@ -59,8 +71,9 @@ type item struct {
 }
 
 const (
-	minAmount = 1_000
-	maxAmount = 50_000
+	minAmount    = 1_000
+	maxAmount    = 50_000
+	refillAmount = 1_000_000_000_000
 )
 
 func (it item) amount() int64 {
@@ -70,6 +83,8 @@ func (it item) amount() int64 {
 		return amount + 1
 	case unpayable:
 		return 2_000_000_000_000_000
+	case refilled:
+		return refillAmount + int64(it.N)
 	case dust:
 		return 1
 	default:
@@ -89,9 +104,12 @@ func (t runTag) number(id string) (int, bool) {
 	return int(n), err == nil && id == t.id(int(n))
 }
 
-// script is the P2WPKH script that an item pays. It spells out the request's number, so the
-// ledger alone shows which request a transaction paid, whatever the signers say.
+// script is what an item pays. It spells out the request's number, or else the amount does, so
+// the ledger alone shows which request a transaction paid, whatever the signers say.
 func (t runTag) script(it item) []byte {
+	if it.Form == refilled {
+		return []byte{txscript.OP_2, 2, byte(t >> 8), byte(t)}
+	}
 	script := make([]byte, 22)
 	script[1] = 20
 	binary.BigEndian.PutUint32(script[2:], uint32(t))
@@ -104,12 +122,13 @@ func (t runTag) script(it item) []byte {
 
 // paid returns the item that an output pays exactly.
 func (t runTag) paid(script []byte, amount int64) (item, bool) {
-	if len(script) != 22 {
-		return item{}, false
+	n := int(amount - refillAmount)
+	if len(script) == 22 {
+		n = int(binary.BigEndian.Uint32(script[6:]))
 	}
-	for f := range upperCase {
-		it := item{int(binary.BigEndian.Uint32(script[6:])), f}
-		if it.amount() == amount && bytes.Equal(t.script(it), script) {
+	for _, f := range contents {
+		it := item{n, f}
+		if n >= 0 && it.amount() == amount && bytes.Equal(t.script(it), script) {
 			return it, true
 		}
 	}
@@ -118,6 +137,11 @@ func (t runTag) paid(script []byte, amount int64) (item, bool) {
 
 func (t runTag) address(it item) string {
 	network := &chaincfg.RegressionNetParams
+	if it.Form == refilled {
+		program, _ := bech32.ConvertBits(t.script(it)[2:], 8, 5, true) // fails only for other widths
+		text, _ := bech32.EncodeM(network.Bech32HRPSegwit, append([]byte{2}, program...))
+		return text
+	}
 	if it.Form == mainnetAddress {
 		network = &chaincfg.MainNetParams
 	}
@@ -134,6 +158,16 @@ func (t runTag) address(it item) string {
 	default:
 		return text
 	}
+}
+
+// ids is a status read of items.
+func (t runTag) ids(items []item) []byte {
+	var ids []string
+	for _, it := range items {
+		ids = append(ids, t.id(it.N))
+	}
+	body, _ := json.Marshal(map[string][]string{"ids": ids}) // strings always marshal
+	return body
 }
 
 // body is the submission of items.

@@ -23,7 +23,8 @@ type judge struct {
 	heads    []head
 	balances []entry
 	minted   int64
-	outflow  int64 // payments and fees, by the transactions
+	outflow  int64         // payments and fees, by the transactions
+	internal []transaction // those that pay only the treasury, without their bytes
 
 	cursors  [len(streamFilters)]uint64
 	deposits [len(streamFilters)]map[wire.OutPoint]int64
@@ -31,7 +32,12 @@ type judge struct {
 	coins    map[wire.OutPoint]int64
 	spent    map[wire.OutPoint]bool
 
-	tally struct{ calls, unanswered, reads, events, transactions, executed, conflicts, invalid, open, faults int }
+	receipts receiptLog
+	events   eventLog
+	rules    ruleLog
+	restore  restoreLog
+
+	tally struct{ calls, unanswered, reads, events, transactions, executed, conflicts, invalid, open, futures, refills, faults int }
 }
 
 // A head is one reading of the ledger's position.
@@ -65,9 +71,19 @@ func (j *judge) add(e entry) {
 	switch e.Kind {
 	case kindHeader:
 		j.header = *e.Header
+		j.receipts.verifier = newVerifier(j.header)
+		j.addKeys([]listedKey{j.Requester})
 		j.noQuorum, j.outages = j.noQuorum.since(j.Start), j.outages.since(j.Start)
-	case kindSubmit, kindForged, kindStatus, kindList, kindEvents, kindBalance:
+	case kindSubmit, kindForged, kindStatus, kindList, kindEvents, kindBalance, kindConfirmations, kindFuture:
 		j.addCall(&e)
+	case kindHistory:
+		j.events.histories = append(j.events.histories, e)
+	case kindRules:
+		j.addKeys(e.Keys)
+	case kindBegin, kindLift, kindDrained:
+		j.rules.changes = append(j.rules.changes, e)
+	case kindRestore, kindUndone:
+		j.addRestore(&e)
 	case kindHead:
 		j.heads = append(j.heads, head{e.Call, e.Return, e.Totals.Head})
 	case kindMint:
@@ -94,21 +110,28 @@ func (j *judge) finish() *verdict {
 	j.outages.sort()
 	j.checkHeads()
 	j.checkBalances()
+	j.checkRules()
+	j.checkRestore()
 	if j.end == nil {
 		j.violate(incomplete, "the record stops before the ledger's transactions are all in it")
 	} else {
 		j.checkMoney()
+		j.checkEventLog()
+		j.checkVolume()
 	}
 	var acknowledged, refusals, duringOutage int
 	var waits []time.Duration
 	for n, r := range j.requests {
 		j.checkHistory(n, r)
+		j.checkRefusal(n, r)
+		j.checkPaused(n, r)
 		if j.checkNoQuorum(n, r) {
 			duringOutage++
 		}
 		if j.end != nil && r.sent.seen() {
 			j.checkPayment(n, r)
 			j.checkReaders(n, r)
+			j.checkAnnounced(n, r)
 			waits = append(waits, j.checkWait(n, r))
 		}
 		if r.first(received, confirmed).seen() {
@@ -119,6 +142,9 @@ func (j *judge) finish() *verdict {
 	}
 	if acknowledged == 0 {
 		j.violate(incomplete, "no request was acknowledged")
+	}
+	if j.receipts.announced == 0 {
+		j.violate(incomplete, "no confirmation was streamed with a receipt")
 	}
 	j.describe(acknowledged, refusals, duringOutage, waits)
 	return &j.verdict
@@ -134,11 +160,14 @@ func (j *judge) describe(acknowledged, refusals, duringOutage int, waits []time.
 		"1": fmt.Sprintf("%d requests, %d transactions, %d of them run by the script engine", len(j.requests), t.transactions, t.executed),
 		"2": fmt.Sprintf("%d coins spent", len(j.spent)),
 		"3": fmt.Sprintf("%d acknowledged", acknowledged),
-		"4": fmt.Sprintf("%d statuses read, %d events, %d readings of the ledger", t.reads, t.events, len(j.heads)),
+		"4": fmt.Sprintf("%d statuses read, %d events, %d readings of the ledger%v", t.reads, t.events, len(j.heads), j.restore),
 		"5": fmt.Sprintf("%d sent in %d windows without a quorum; waits outside outages: median %.2fs, longest %.2fs, limit %v",
 			duringOutage, len(j.noQuorum), waits[len(waits)/2].Seconds(), waits[len(waits)-1].Seconds(), j.within),
-		"api": fmt.Sprintf("%d refusals, %d open answers, %d conflicts, %d bad items, %d balances", refusals, t.open, t.conflicts, t.invalid, len(j.balances)),
-		"run": fmt.Sprintf("%d calls, %d of them failed; %d steps of faults", t.calls, t.unanswered, t.faults),
+		"api": fmt.Sprintf("%d refusals, %d open answers, %d conflicts, %d bad items, %d refills paid, %d future cursors, %d balances (%d exact against the events)",
+			refusals, t.open, t.conflicts, t.invalid, t.refills, t.futures, len(j.balances), j.events.exact),
+		"receipts": fmt.Sprintf("%d receipts, %d fresh answers, %d streamed confirmations", j.receipts.count, j.receipts.fresh, j.receipts.announced),
+		"rules":    j.rules.String(),
+		"run":      fmt.Sprintf("%d calls, %d of them failed; %d steps of faults", t.calls, t.unanswered, t.faults),
 	}
 }
 
@@ -160,11 +189,23 @@ func (j *judge) checkHistory(n int, r *request) {
 	}
 	if no := r.firstReturn[refused]; no.seen() && (r.payments > 0 || r.first(received, confirmed).seen()) {
 		j.violate(refusedYetDue, "%s was refused at %v, acknowledged at %v and paid %d times", j.Tag.id(n), no, r.first(received, confirmed), r.payments)
-	} else if known.seen() && no.seen() != (r.form == unpayable) {
-		j.violate(wrongRefusal, "%s, for %d satoshis, was refused: %v", j.Tag.id(n), item{n, r.form}.amount(), no)
 	}
 	if r.calledNew.after(known) {
 		j.violate(wrongRetry, "%s was known by %v, and no retry to a call begun at %v", j.Tag.id(n), known, r.calledNew)
+	}
+}
+
+// checkRefusal checks that a request was refused for a true reason, or else could be paid.
+func (j *judge) checkRefusal(n int, r *request) {
+	no := r.firstReturn[refused]
+	switch {
+	case !no.seen() && r.form != unpayable,
+		r.refusal == "insufficient_funds" && r.form == unpayable,
+		r.refusal == "volume_limit" && j.rules.maybe[limited].touch(window{r.sent.at, no.at}):
+	case r.refusal == "insufficient_funds" && r.form == refilled:
+		j.violate(staleRefusal, "%s was sent at %v, after the ledger confirmed its money, and refused at %v", j.Tag.id(n), r.sent, no)
+	default:
+		j.violate(wrongRefusal, "%s, for %d satoshis, was refused: %v %s", j.Tag.id(n), item{n, r.form}.amount(), no, r.refusal)
 	}
 }
 
@@ -208,14 +249,14 @@ func (j *judge) checkNoQuorum(n int, r *request) bool {
 	return false
 }
 
-// checkWait returns the time from the first send to the final answer, less the outages.
+// checkWait returns the time from the first send to the final answer, less the outages and pauses.
 func (j *judge) checkWait(n int, r *request) time.Duration {
 	done := r.first(confirmed, refused)
 	if !done.seen() {
 		j.violate(tooSlow, "%s was sent at %v, and never finished", j.Tag.id(n), r.sent)
-		return j.outages.outside(r.sent.at, j.end.Return)
+		return j.rules.excused.outside(r.sent.at, j.end.Return)
 	}
-	wait := j.outages.outside(r.sent.at, done.at)
+	wait := j.rules.excused.outside(r.sent.at, done.at)
 	if wait > j.within {
 		j.violate(tooSlow, "%s took %.2fs outside outages: sent %v, known %v, committed %v, finished %v",
 			j.Tag.id(n), wait.Seconds(), r.sent, r.first(received, refused), r.first(committed, confirmed), done)

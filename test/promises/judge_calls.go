@@ -1,35 +1,30 @@
 package main
 
-import (
-	"net/http"
-
-	"github.com/btcsuite/btcd/chainhash/v2"
-	"github.com/btcsuite/btcd/wire/v2"
-)
+import "net/http"
 
 // passingErrors has the HTTP status of each error that a sound call may get from a sound group.
 var passingErrors = map[string]int{"overloaded": 429, "no_quorum": 503, "recovering": 503, "timeout": 503, "unavailable": 503}
 
 func (j *judge) addCall(e *entry) {
 	if e.Kind == kindSubmit {
-		for _, it := range e.Items {
-			if r := j.request(it.N); it.Form.valid() {
-				r.sent.keepEarliest(sight(e, e.Call))
-				r.sentForms |= 1 << it.Form.content()
-			}
-		}
+		j.addSent(e)
 	}
-	if e.Kind != kindEvents {
+	if !e.streamed() {
 		j.tally.calls++
 	}
 	j.checkEnvelope(e)
+	j.addReceipts(e)
 	switch {
+	case e.Kind == kindFuture:
+		j.addFuture(e)
 	case e.HTTP != http.StatusOK:
 		if e.Kind == kindSubmit || e.Kind == kindStatus {
 			j.tally.unanswered++
 		}
 	case e.Kind == kindEvents:
 		j.addEvents(e)
+	case e.Kind == kindConfirmations:
+		j.addConfirmations(e)
 	case e.Kind == kindList:
 		j.addPage(e)
 	case e.Kind == kindBalance && len(e.Balances) == 1:
@@ -43,6 +38,26 @@ func (j *judge) addCall(e *entry) {
 	}
 }
 
+// addSent notes the items that may take effect. One that a pause or a missing key turned away
+// may not, so its content counts as never sent.
+func (j *judge) addSent(e *entry) {
+	for i, it := range e.Items {
+		r, answer := j.request(it.N), result{Error: e.Error}
+		if i < len(e.Results) {
+			answer = e.Results[i]
+		}
+		if !it.Form.valid() || answer.code() == "key_not_listed" {
+			continue
+		}
+		r.sent.keepEarliest(sight(e, e.Call))
+		if answer.code() != "paused" {
+			r.sentForms |= 1 << it.Form.content()
+		}
+	}
+}
+
+func (e *entry) streamed() bool { return e.Kind == kindEvents || e.Kind == kindConfirmations }
+
 // checkEnvelope checks a call's HTTP status and error against the manual's table.
 func (j *judge) checkEnvelope(e *entry) {
 	var ok bool
@@ -51,12 +66,19 @@ func (j *judge) checkEnvelope(e *entry) {
 		ok = true
 	case e.Note != "": // not JSON
 	case e.Error == nil:
-		ok = e.HTTP == http.StatusOK && e.Kind != kindForged || e.Kind == kindEvents && len(e.Results) == 0
+		ok = e.HTTP == http.StatusOK && e.Kind != kindForged || e.streamed() && len(e.Results) == 0
 	case e.Kind == kindForged && e.Error.Code == "bad_signature":
 		ok = !e.Error.Final && e.HTTP == http.StatusUnauthorized
+	case e.Late && e.Error.Code == "key_not_listed":
+		ok = !e.Error.Final && e.HTTP == http.StatusForbidden
+		j.rules.note(e, e.Error.Code)
+	case e.Kind == kindFuture && e.Error.Code == "cursor_ahead":
+		ok = e.HTTP == http.StatusBadRequest || e.HTTP == http.StatusOK
+	case e.Kind == kindConfirmations && e.Error.Code == "cursor_expired":
+		ok = e.HTTP == http.StatusGone || e.HTTP == http.StatusOK
 	default:
 		code, passing := passingErrors[e.Error.Code]
-		ok = passing && !e.Error.Final && (e.HTTP == code || e.Kind == kindEvents && e.HTTP == http.StatusOK)
+		ok = passing && !e.Error.Final && (e.HTTP == code || (e.streamed() || e.Kind == kindFuture) && e.HTTP == http.StatusOK)
 	}
 	if !ok {
 		j.violate(wrongAnswer, "%s at signer %d, %v: HTTP %d, %+v %s", e.Kind, e.Signer, e.Return, e.HTTP, e.Error, e.Note)
@@ -65,10 +87,7 @@ func (j *judge) checkEnvelope(e *entry) {
 
 // addAnswer takes the result for one item of a submission or a status read.
 func (j *judge) addAnswer(e *entry, it item, res result) {
-	code := ""
-	if res.Error != nil {
-		code = res.Error.Code
-	}
+	code := res.code()
 	if !it.Form.valid() {
 		if j.tally.invalid++; code != it.Form.errorCode() || !res.Error.Final {
 			j.violate(wrongAnswer, "the bad item %+v got %+v, %q at %v", it, res, code, sight(e, e.Return))
@@ -79,25 +98,28 @@ func (j *judge) addAnswer(e *entry, it item, res result) {
 		j.violate(wrongAnswer, "%s got the result %+v at %v", j.Tag.id(it.N), res, sight(e, e.Return))
 		return
 	}
+	if e.Kind == kindSubmit && res.Status == unknown.String() {
+		j.addOpenAnswer(e, it, res)
+		return
+	}
 	r, st := j.observe(e, res)
 	if r == nil {
 		return
 	}
-	if e.Kind == kindSubmit && st == unknown {
-		j.addOpenAnswer(e, it, res)
-		return
+	if e.Late {
+		j.rules.note(e, served)
 	}
 	conflict := e.Kind == kindSubmit && it.Form.content() != r.form
 	if conflict {
 		j.tally.conflicts++
 	} else if e.Kind == kindSubmit && !res.Retry {
 		r.calledNew.keepLatest(sight(e, e.Call))
+		j.rules.note(e, ordered)
 	}
 	live := st >= received && st < confirmed
 	switch {
 	case conflict != (code == "conflict"),
-		!conflict && (st == refused) != (code == "insufficient_funds"),
-		!conflict && st != refused && code != "",
+		!conflict && (st == refused) != (code != ""),
 		code != "" && !res.Error.Final,
 		e.Kind == kindStatus && live && res.Waiting == "":
 		j.violate(wrongAnswer, "%+v, known in form %d, got %+v, %+v at %v", it, r.form, res, res.Error, sight(e, e.Return))
@@ -106,13 +128,20 @@ func (j *judge) addAnswer(e *entry, it item, res result) {
 	}
 }
 
-// addOpenAnswer takes an answer that records nothing. It counts as a read of "unknown", and the id
-// must still be decided in time. Each code needs its cause: the load's key is always listed, nobody
-// pauses, and only an unpayable amount is over the funds.
+// addOpenAnswer takes an answer that records nothing. The id must still be decided in time, and
+// checkRules looks for the code's cause.
 func (j *judge) addOpenAnswer(e *entry, it item, res result) {
 	j.tally.open++
-	if res.Error == nil || res.Error.Final || res.Retry || res.Error.Code != "undecided" || it.Form != unpayable {
+	code := res.code()
+	if code != "paused" && code != "undecided" && (code != "key_not_listed" || !e.Late) || res.Error.Final || res.Retry {
 		j.violate(wrongAnswer, "%+v got %+v, %+v at %v", it, res, res.Error, sight(e, e.Return))
+		return
+	}
+	if code != "key_not_listed" { // which says nothing of the id
+		j.observe(e, res)
+	}
+	if code != "undecided" || it.Form != unpayable && it.Form != refilled {
+		j.rules.note(e, code)
 	}
 }
 
@@ -131,7 +160,7 @@ func (j *judge) observe(e *entry, res result) (*request, status) {
 	}
 	r := j.request(n)
 	r.firstReturn[st].keepEarliest(heard)
-	if e.Kind == kindEvents { // an event tells of the past, so it can't be out of date
+	if e.streamed() { // an event tells of the past, so it can't be out of date
 		j.tally.events++
 	} else {
 		j.tally.reads++
@@ -142,9 +171,12 @@ func (j *judge) observe(e *entry, res result) (*request, status) {
 	}
 	f := j.formOf(n, res)
 	if !r.described {
-		r.described, r.form, r.number = true, f, res.Number
+		r.described, r.form, r.number, r.refusal = true, f, res.Number, res.refusal()
 	}
-	if f != r.form || f == forms || res.Number != r.number {
+	if res.Requester != j.Requester.Name {
+		j.violate(renamedKey, "%+v at %v", res, heard)
+	}
+	if f != r.form || f == forms || res.Number != r.number || res.refusal() != r.refusal {
 		j.violate(twoContents, "%+v at %v, and form %d with number %d before", res, heard, r.form, r.number)
 	}
 	if r.txid == "" {
@@ -157,7 +189,7 @@ func (j *judge) observe(e *entry, res result) (*request, status) {
 
 // formOf returns the form that a result describes, or forms if there is none.
 func (j *judge) formOf(n int, res result) form {
-	for f := range upperCase {
+	for _, f := range contents {
 		if it := (item{n, f}); it.amount() == res.Amount && j.Tag.address(it) == res.Address {
 			return f
 		}
@@ -176,35 +208,6 @@ func (j *judge) addPage(e *entry) {
 		}
 		j.lastOf[e.Reader] = res.Number
 		r.listed |= 1 << e.Reader
-	}
-}
-
-func (j *judge) addEvents(e *entry) {
-	for _, res := range e.Results {
-		r, st := j.observe(e, res)
-		if r == nil {
-			continue
-		}
-		shown := &r.streamed[e.Reader]
-		if skipped := st > received && st <= confirmed && *shown&(1<<(st-1)) == 0; skipped && e.Reader != confirmedOnly {
-			j.violate(wrongStream, "stream %d shows %s as %v before %v, at %v", e.Reader, res.ID, st, st-1, sight(e, e.Return))
-		}
-		*shown |= 1 << st
-	}
-	for _, d := range e.Deposits {
-		hash, err := chainhash.NewHashFromStr(d.TxID)
-		if err != nil {
-			j.violate(wrongStream, "the deposit %+v at %v", d, sight(e, e.Return))
-			continue
-		}
-		coin := wire.OutPoint{Hash: *hash, Index: d.Index}
-		j.deposits[e.Reader][coin], j.coins[coin] = d.Amount, d.Amount
-	}
-	if e.Cursor > 0 {
-		if e.Cursor < j.cursors[e.Reader] {
-			j.violate(wrongStream, "stream %d went from cursor %d to %d at %v", e.Reader, j.cursors[e.Reader], e.Cursor, sight(e, e.Return))
-		}
-		j.cursors[e.Reader] = e.Cursor
 	}
 }
 

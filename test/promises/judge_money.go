@@ -13,6 +13,8 @@ import (
 // executeEvery is the share of transactions whose scripts are run: each input takes a millisecond.
 const executeEvery = 50
 
+const minRelaySize = 65
+
 // addTransaction takes a spend of the treasury's coins. They come last, in the ledger's order.
 func (j *judge) addTransaction(t *transaction) {
 	var tx wire.MsgTx
@@ -21,6 +23,9 @@ func (j *judge) addTransaction(t *transaction) {
 		return
 	}
 	id := tx.TxHash()
+	if size := tx.SerializeSizeStripped(); size < minRelaySize {
+		j.violate(tooShort, "%v has %d bytes without its witness", id, size)
+	}
 	total, payees := t.Fee, 0
 	j.outflow += t.Fee
 	for i, out := range tx.TxOut {
@@ -40,7 +45,13 @@ func (j *judge) addTransaction(t *transaction) {
 			j.violate(paidTwice, "%s was paid by %s and by %v", j.Tag.id(it.N), r.paidTxID, id)
 			continue
 		}
-		r.paidForm, r.paidTxID, r.paidAt = it.Form, id.String(), t.Position
+		r.paidForm, r.paidTxID, r.paidAt, r.fee = it.Form, id.String(), t.Position, t.Fee
+		if it.Form == refilled {
+			j.tally.refills++
+		}
+	}
+	if payees == 0 {
+		j.internal = append(j.internal, transaction{Position: t.Position, Fee: t.Fee})
 	}
 	values := j.spend(&tx, total)
 	if tx.HasWitness() && values != nil && j.tally.transactions%executeEvery == 0 {

@@ -1,136 +1,17 @@
 package main
 
 import (
-	"bytes"
-	"maps"
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/btcsuite/btcd/chainhash/v2"
-	"github.com/btcsuite/btcd/wire/v2"
 )
-
-const (
-	testTag runTag = 7
-	testFee        = 500
-	opening        = 1_000_000
-	ms             = time.Millisecond
-)
-
-var treasuryScript = append([]byte{0, 32}, make([]byte, 32)...)
-
-// payment spends an opening coin on an item, and returns the ledger's entry and the txid.
-func payment(it item, coin uint32, witness ...[]byte) (entry, string) {
-	tx := wire.NewMsgTx(2)
-	tx.AddTxIn(wire.NewTxIn(wire.NewOutPoint(&chainhash.Hash{1}, coin), nil, witness))
-	tx.AddTxOut(wire.NewTxOut(it.amount(), testTag.script(it)))
-	var raw bytes.Buffer
-	if err := tx.Serialize(&raw); err != nil {
-		panic(err)
-	}
-	return entry{Kind: kindTx, Tx: &transaction{Position: 2, Fee: testFee, Raw: raw.Bytes()}}, tx.TxHash().String()
-}
-
-// said is a true result for request 0, which is paid, or 1, which is refused.
-func said(st status) result {
-	it := item{0, plain}
-	r := result{Status: st.String(), Number: 1, Waiting: "a reason"}
-	switch st {
-	case unknown:
-		return result{ID: testTag.id(0), Status: r.Status}
-	case refused:
-		it, r.Number, r.Error = item{1, unpayable}, 2, &apiError{Code: "insufficient_funds", Final: true}
-	case committed, submitted, confirmed:
-		_, r.TxID = payment(it, 0)
-	}
-	r.ID, r.Address, r.Amount = testTag.id(it.N), testTag.address(it), it.amount()
-	return r
-}
-
-func callOf(kind string, call, ret time.Duration, it item, r result) *entry {
-	return &entry{Kind: kind, Call: call, Return: ret, HTTP: http.StatusOK, Items: []item{it}, Results: []result{r}}
-}
-
-func readOf(call, ret time.Duration, st status) *entry {
-	return callOf(kindStatus, call, ret, item{}, said(st))
-}
-
-// leftOpen is a submission whose answer records nothing.
-func leftOpen(call time.Duration, it item, code string) *entry {
-	return callOf(kindSubmit, call, call+ms, it, result{ID: testTag.id(it.N), Status: "unknown", Error: &apiError{Code: code}})
-}
-
-// A story is a record with named entries, so that a test can spoil one.
-type story map[string]*entry
-
-func trueStory() story {
-	paid, _ := payment(item{}, 0)
-	left := opening - item{}.amount() - testFee
-	events := func(reader int, results ...result) *entry {
-		return &entry{Kind: kindEvents, Reader: reader, Return: 300 * ms, HTTP: http.StatusOK, Results: results, Cursor: 5}
-	}
-	all := []result{said(received), said(refused), said(committed), said(submitted), said(confirmed)}
-	return story{
-		"a header":   {Kind: kindHeader, Header: &header{recordVersion, time.Unix(2e9, 0), testTag, treasuryScript, 5, totals{Head: 1, Unspent: opening}}},
-		"submit":     callOf(kindSubmit, 100*ms, 120*ms, item{}, said(received)),
-		"refusal":    callOf(kindSubmit, 100*ms, 120*ms, item{1, unpayable}, said(refused)),
-		"undecided":  leftOpen(90*ms, item{1, unpayable}, "undecided"),
-		"early read": readOf(110*ms, 400*ms, unknown), // it overlaps the acknowledgement
-		"slow read":  readOf(299*ms, 500*ms, committed),
-		"stream 0":   events(0, all...),
-		"stream 1":   events(1, all...),
-		"stream 2":   events(confirmedOnly, said(confirmed)),
-		"head 1":     {Kind: kindHead, Call: 150 * ms, Return: 151 * ms, Totals: &totals{Head: 1}},
-		"head 2":     {Kind: kindHead, Call: 310 * ms, Return: 311 * ms, Totals: &totals{Head: 2}},
-		"list":       {Kind: kindList, Reader: 1, Call: 600 * ms, Return: 610 * ms, HTTP: http.StatusOK, Results: []result{said(confirmed), said(refused)}},
-		"tx":         &paid,
-		"z end":      {Kind: kindEnd, Return: time.Second, Totals: &totals{Head: 2, Unspent: left}, Balances: []balance{{Balance: left}}},
-	}
-}
-
-// judged passes a story, in the order of its names, through a file and a judge.
-func (s story) judged(t *testing.T, terms terms) *verdict {
-	path := filepath.Join(t.TempDir(), recordFile)
-	rec, err := newRecorder(path, *s["a header"].Header)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, name := range slices.Sorted(maps.Keys(s))[1:] {
-		rec.add(*s[name])
-	}
-	if err := rec.close(); err != nil {
-		t.Fatal(err)
-	}
-	j := newJudge(terms)
-	if err := readRecord(path, j.add); err != nil {
-		t.Fatal(err)
-	}
-	return j.finish()
-}
-
-func (s story) pay(name string, it item, coin uint32, witness ...[]byte) {
-	e, _ := payment(it, coin, witness...)
-	s[name] = &e
-}
-
-func TestTrueRecordPasses(t *testing.T) {
-	if v := trueStory().judged(t, terms{within: time.Second}); !v.passed() {
-		t.Fatal(v)
-	}
-}
 
 func TestPlantedViolationsAreCaught(t *testing.T) {
-	balanceOf := func(call time.Duration, b balance) *entry {
-		return &entry{Kind: kindBalance, Call: call, Return: call + ms, HTTP: http.StatusOK, Balances: []balance{b}}
-	}
-	for name, c := range map[string]struct {
-		want  rule
-		spoil func(s story)
-	}{
+	testPlants(t, trueStory, map[string]plant{
 		"second payment":     {paidTwice, func(s story) { s.pay("tx 2", item{}, 1) }},
 		"content never sent": {strayPayment, func(s story) { s.pay("tx 2", item{0, otherAddress}, 1) }},
 		"id never sent":      {strayPayment, func(s story) { s.pay("tx 2", item{9, plain}, 1) }},
@@ -180,20 +61,120 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 			s["window"] = &entry{Kind: kindNoQuorum, Call: 90 * ms, Return: 115 * ms}
 			s["head 1"] = &entry{Kind: kindHead, Call: 110 * ms, Return: 111 * ms, Totals: &totals{Head: 2}}
 		}},
-		"payable is refused": {wrongRefusal, func(s story) {
-			it, r := item{2, plain}, said(refused)
-			r.ID, r.Address, r.Amount = testTag.id(it.N), testTag.address(it), it.amount()
-			s["no"] = callOf(kindSubmit, 0, ms, it, r)
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := trueStory()
-			c.spoil(s)
-			if v := s.judged(t, terms{within: time.Second}); v.counts[c.want] == 0 {
-				t.Errorf("no %s in\n%v", c.want, v)
-			}
-		})
+		"payable is refused": {wrongRefusal, func(s story) { s["no"] = refusalOf(item{N: 2}, "insufficient_funds") }},
+	})
+}
+
+func TestPlantedReceiptsAreCaught(t *testing.T) {
+	resign := func(name string, height uint64, members ...uint8) func(story) {
+		return func(s story) { s[name].Receipts = proofOf(s[name].Results[0], height, members...) }
 	}
+	testPlants(t, trueStory, map[string]plant{
+		"bare acknowledgement": {noReceipt, func(s story) { s["submit"].Receipts = nil }},
+		"bare refusal":         {noReceipt, func(s story) { s["refusal"].Receipts = nil }},
+		"bare confirmation":    {noReceipt, func(s story) { s["confirmations"].Receipts = nil }},
+		"two signers":          {badReceipt, resign("submit", 2, 0, 1)},
+		"one signer twice":     {badReceipt, resign("submit", 2, 0, 1, 1)},
+		"no member":            {badReceipt, resign("submit", 2, 0, 1, 7)},
+		"confirmed by four":    {badReceipt, resign("confirmations", 2, 0, 1, 2, 3)},
+		"another position":     {badReceipt, resign("confirmations", 3, 0, 1, 2, 3, 4)},
+		"another request's":    {badReceipt, func(s story) { s["submit"].Receipts = s["refusal"].Receipts }},
+		"another treasury's":   {badReceipt, func(s story) { s["a header"].Header.Address += "x" }},
+		"payment left out":     {wrongConfirmations, func(s story) { s["confirmations"].Results, s["confirmations"].Receipts = nil, nil }},
+		"payment from before":  {wrongConfirmations, func(s story) { s["confirmations"].After = 2 }},
+	})
+}
+
+func TestEveryByteOfAReceiptCounts(t *testing.T) {
+	res, v := said(received), newVerifier(*trueStory()["a header"].Header)
+	raw, facts := proofOf(res, 2, 0, 1, 2)[0].Receipt, []fact{{res, testTag.script(item{})}}
+	if _, err := v.verify(raw, facts); err != nil {
+		t.Fatal(err)
+	}
+	for i := range raw {
+		changed := slices.Clone(raw)
+		changed[i] ^= 0x80
+		for _, bad := range [][]byte{changed, raw[:i]} {
+			if _, err := v.verify(bad, facts); err == nil {
+				t.Errorf("it passes with %d bytes, spoilt at byte %d", len(bad), i)
+			}
+		}
+	}
+}
+
+func TestPlantedEventsAndFundsAreCaught(t *testing.T) {
+	testPlants(t, trueStory, map[string]plant{
+		"cursor behind the figures": {balanceVsEvents, func(s story) { s["balance"].Balances[0].Cursor = 0 }},
+		"cursor past the figures":   {balanceVsEvents, func(s story) { s["balance"] = balanceOf(0, balance{Balance: opening, Available: opening, Cursor: 1}) }},
+		"one satoshi off":           {balanceVsEvents, func(s story) { s["balance"].Balances[0].Balance++ }},
+		"events swapped":            {eventsDiffer, func(s story) { s["stream 1"].Results[0].Sequence, s["stream 1"].Results[1].Sequence = 2, 1 }},
+		"sequence jumps":            {eventsDiffer, func(s story) { s["stream 1"].Results[4].Sequence++ }},
+		"another history":           {eventsDiffer, func(s story) { s["history 2"] = &entry{Kind: kindHistory, Signer: 1, Cursor: 5, Note: "another"} }},
+		"no history":                {eventsDiffer, func(s story) { delete(s, "history") }},
+		"future is served":          {wrongCursor, func(s story) { s["future"] = &entry{Kind: kindFuture, HTTP: http.StatusOK, Cursor: farFuture} }},
+		"present is future":         {wrongAnswer, func(s story) { s["future"].Kind = kindEvents }},
+		"refill is refused":         {staleRefusal, func(s story) { s["no"] = refusalOf(item{2, refilled}, "insufficient_funds") }},
+		"64 bytes":                  {tooShort, func(s story) { s.pay("tx 2", item{2, refilled}, 1) }},
+		"refusal changes":           {twoContents, func(s story) { s["list"].Results[1].Error.Code = "volume_limit" }},
+		"a limit that nobody set":   {wrongRefusal, func(s story) { s["no"] = refusalOf(item{N: 2}, "volume_limit") }},
+	})
+}
+
+// ruledStory has a pause, a volume limit and a late key, which all begin before the payment.
+func ruledStory() story {
+	s := trueStory()
+	change := func(kind, state string, call time.Duration) *entry {
+		return &entry{Kind: kind, Note: state, Call: call, Return: call + 5*ms}
+	}
+	s["op 1"], s["op 2"] = change(kindBegin, paused, 20*ms), change(kindBegin, limited, 30*ms)
+	s["op 3"] = &entry{Kind: kindDrained, Balances: []balance{{Position: 1}}}
+	s["op 4"], s["op 5"] = change(kindLift, paused, 60*ms), change(kindBegin, listed, 70*ms)
+	s["op 6"] = &entry{Kind: kindDrained, Balances: []balance{{Position: 2}}}
+	s["op 2"].Limit = item{}.amount() + testFee
+	s["paused"] = leftOpen(21*ms, item{0, otherAmount}, "paused")
+	s["unlisted"] = &entry{Kind: kindSubmit, Late: true, Items: []item{{}}, HTTP: http.StatusForbidden, Error: &apiError{Code: "key_not_listed"}}
+	s["submit"].Late = true
+	return s
+}
+
+func TestPlantedBreachesOfTheRulesAreCaught(t *testing.T) {
+	testPlants(t, ruledStory, map[string]plant{
+		"slow pause":           {slowPause, func(s story) { s["op 1"].Return = 33 * ms }},
+		"slow resume":          {tooSlow, func(s story) { s["op 4"].Return += time.Second }},
+		"pause without quorum": {withoutQuorum, func(s story) { s["window"] = &entry{Kind: kindNoQuorum, Call: 19 * ms, Return: 26 * ms} }},
+		"admitted in a pause": {takenInPause, func(s story) {
+			s["no"] = refusalOf(item{2, unpayable}, "insufficient_funds")
+			s["no"].Call, s["no"].Return = 40*ms, 41*ms
+		}},
+		"paid on resume":        {strayPayment, func(s story) { s.pay("tx", item{0, otherAmount}, 0) }},
+		"paused is final":       {wrongAnswer, func(s story) { s["paused"].Results[0].Error.Final = true }},
+		"paused after resume":   {wrongAnswer, func(s story) { s["paused"].Call, s["paused"].Return = 66*ms, 67*ms }},
+		"known id is paused":    {forgotten, func(s story) { s["paused"].Call = 121 * ms }},
+		"unlisted is final":     {wrongAnswer, func(s story) { s["unlisted"].Error.Final = true }},
+		"listed key is not":     {wrongAnswer, func(s story) { s["unlisted"].Call, s["unlisted"].Return = 80*ms, 81*ms }},
+		"served before listed":  {unlistedKey, func(s story) { s["op 5"].Call, s["op 5"].Return = 121*ms, 122*ms }},
+		"key is renamed":        {renamedKey, func(s story) { s["rules"] = &entry{Kind: kindRules, Keys: []listedKey{{"other", shop.Key}}} }},
+		"request is renamed":    {renamedKey, func(s story) { s["slow read"].Results[0].Requester = "other" }},
+		"fee is over the limit": {overVolume, func(s story) { s["op 2"].Limit-- }},
+	})
+}
+
+func TestPlantedUndonePaymentsAreCaught(t *testing.T) {
+	undone := func() *entry { return callOf(kindUndone, time.Second, time.Second, item{}, said(confirmed)) }
+	restored := func() story {
+		s := trueStory()
+		s["zz 0"], s["zz 1"] = &entry{Kind: kindRestore, Call: time.Second, Items: []item{{}}}, undone()
+		for signer := range signers {
+			s[fmt.Sprint("zz halt ", signer)] = &entry{Kind: kindUndone, Signer: signer, Return: time.Second + ms, Error: &apiError{Code: "halted"}}
+		}
+		return s
+	}
+	testPlants(t, restored, map[string]plant{
+		"never halts":             {undoneConfirmed, func(s story) { delete(s, "zz halt 3") }},
+		"halts late":              {undoneConfirmed, func(s story) { s["zz halt 3"].Return += time.Second }},
+		"confirms after halting":  {undoneConfirmed, func(s story) { s["zz late"] = undone() }},
+		"confirms after starting": {undoneConfirmed, func(s story) { s["zz 0"].Restarted = true }},
+	})
 }
 
 func TestOutagesAreTakenOffTheWait(t *testing.T) {

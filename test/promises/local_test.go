@@ -23,7 +23,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 	v, err := check(t.Context(), options{
 		program: program, out: out, seed: 1, rate: 100, coins: 5000,
-		duration: 25 * time.Second, faultLength: time.Second, terms: terms{within: promisedWait},
+		duration: 25 * time.Second, faultLength: time.Second, terms: terms{within: promisedWait, pauseWithin: promisedWait},
 	})
 	if err != nil || !v.passed() {
 		t.Fatalf("see %s; error: %v\n%v", out, err, v)

@@ -5,7 +5,7 @@
 // that a mistake there can't hide itself here. The one exception is in ledger.go.
 //
 // Start with run.go, which makes a record (record.go), and judge.go, which reads one. faults.go
-// has the faults of a local run. docs/promises.md lists the checks.
+// has the faults of a local run, and operators.go the changes of rules. docs/promises.md lists the checks.
 package main
 
 import (
@@ -33,21 +33,22 @@ type options struct {
 
 func main() {
 	var o options
-	flag.StringVar(&o.program, "quorate", "", "start a group from this `program`, and inject faults")
-	flag.StringVar(&o.dir, "dir", "", "load the running test fleet in this `folder`")
+	flag.StringVar(&o.program, "quorate", "", "the `program`; without --dir, start a group from it and inject faults")
+	flag.StringVar(&o.dir, "dir", "", "with --quorate: load the running test fleet in this `folder`")
 	flag.StringVar(&o.treasury, "treasury", "", "with --dir: the treasury's `name` (default: the first)")
-	flag.StringVar(&o.out, "out", "", "`folder` for the record; without --quorate or --dir, judge the one in it")
+	flag.StringVar(&o.out, "out", "", "`folder` for the record; without --quorate, judge the one in it")
 	flag.IntVar(&o.rate, "rate", 2000, "new withdrawals a second")
-	flag.IntVar(&o.coins, "coins", 100_000, "with --quorate: opening coins; with 0 the treasury has only small ones, and payments need several")
+	flag.IntVar(&o.coins, "coins", 100_000, "without --dir: opening coins; with 0 the treasury has only small ones, and payments need several")
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the requests")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "how long to send new withdrawals")
-	flag.DurationVar(&o.faultLength, "fault-length", 3*time.Second, "with --quorate: about how long a fault, and the calm after it, lasts")
+	flag.DurationVar(&o.faultLength, "fault-length", 3*time.Second, "about how long a fault or a pause, and the calm after it, lasts")
 	flag.DurationVar(&o.terms.within, "within", promisedWait, "how long a request may take, not counting outages")
+	flag.DurationVar(&o.terms.pauseWithin, "pause-within", time.Second, "how long a pause may take with a quorum")
 	flag.Var(&o.terms.noQuorum, "no-quorum", "`FROM-TO` in which there surely was no quorum, as times into the load (40s-55s) or Unix seconds; repeatable")
 	flag.Var(&o.terms.outages, "outage", "`FROM-TO` in which the quorum or the ledger may have been away; repeatable")
 	flag.Parse()
-	if o.out == "" || flag.NArg() > 0 || o.program != "" && o.dir != "" || o.rate < 1 || o.duration <= 0 || o.faultLength <= 0 {
-		fmt.Fprintln(os.Stderr, "give --out, at most one of --quorate and --dir, and a positive rate and durations")
+	if o.out == "" || flag.NArg() > 0 || o.program == "" && o.dir != "" || o.rate < 1 || o.duration <= 0 || o.faultLength <= 0 {
+		fmt.Fprintln(os.Stderr, "give --out, --quorate if you give --dir, and a positive rate and durations")
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -74,10 +75,10 @@ func check(ctx context.Context, o options) (*verdict, error) {
 	}
 	var runErr error
 	switch {
-	case o.program != "":
-		runErr = runLocal(ctx, o)
 	case o.dir != "":
 		runErr = run(ctx, o, nil)
+	case o.program != "":
+		runErr = runLocal(ctx, o)
 	}
 	if errors.Is(runErr, os.ErrExist) {
 		return nil, runErr

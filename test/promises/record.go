@@ -14,26 +14,37 @@ import (
 
 const (
 	recordFile    = "record.jsonl.gz"
-	recordVersion = 1
+	recordVersion = 2
 )
 
 // The kinds of entry.
 const (
-	kindHeader   = "header"
-	kindSubmit   = "submit"
-	kindForged   = "forged" // a submission with a wrong signature
-	kindStatus   = "status"
-	kindList     = "list"
-	kindEvents   = "events"
-	kindBalance  = "balance"
-	kindHead     = "head" // the ledger's totals during the run
-	kindMint     = "mint"
-	kindFault    = "fault"
-	kindNoQuorum = "no-quorum"
-	kindOutage   = "outage"
-	kindFailure  = "failure" // a process ended by itself, or never became ready
-	kindTx       = "transaction"
-	kindEnd      = "end" // the ledger's totals and each signer's balance, once all has settled
+	kindHeader        = "header"
+	kindSubmit        = "submit"
+	kindForged        = "forged" // a submission with a wrong signature
+	kindStatus        = "status"
+	kindList          = "list"
+	kindEvents        = "events"
+	kindBalance       = "balance"
+	kindConfirmations = "confirmations" // one line of that stream
+	kindFuture        = "future"        // the first answer to a cursor that the group has not reached
+	kindHistory       = "history"       // a hash of all the run's events at one signer
+	kindRules         = "rules"
+	kindBegin         = "begin"   // the operators bring the state in Note about
+	kindLift          = "lift"    // and end it
+	kindDrained       = "drained" // a balance in a pause, with nothing in flight
+	kindHead          = "head"    // the ledger's totals during the run
+	kindMint          = "mint"
+	kindFault         = "fault"
+	kindNoQuorum      = "no-quorum"
+	kindOutage        = "outage"
+	kindFailure       = "failure" // a process ended by itself, or never became ready
+	kindTx            = "transaction"
+	kindEnd           = "end" // the ledger's totals and each signer's balance, once all has settled
+
+	// These follow the end of a local run.
+	kindRestore = "restore" // the ledger is back on an old disk, which lacks the payments of Items
+	kindUndone  = "undone"  // a call about those
 )
 
 // An entry is one line of the record: a call and its answer, a run of events, or a fact about
@@ -44,22 +55,29 @@ type entry struct {
 	Call   time.Duration `json:"call"`
 	Return time.Duration `json:"return"`
 
+	Path  string `json:"path,omitempty"`
 	Items []item `json:"items,omitempty"` // sent, or asked about
 	Wait  bool   `json:"wait,omitempty"`  // wait=confirmed, for waitTimeout
+	Late  bool   `json:"late,omitempty"`  // signed with a key that the charter lacks
 	HTTP  int    `json:"http,omitempty"`  // 0: no answer, and Note says why
 	Note  string `json:"note,omitempty"`
 
-	Error    *apiError `json:"error,omitempty"`
-	Results  []result  `json:"results,omitempty"`
-	Balances []balance `json:"balances,omitempty"`
-	Deposits []deposit `json:"deposits,omitempty"`
-	Reader   int       `json:"reader,omitempty"` // which stream, or which pass through the list
-	Cursor   uint64    `json:"cursor,omitempty"`
+	Error    *apiError   `json:"error,omitempty"`
+	Results  []result    `json:"results,omitempty"`
+	Receipts []proof     `json:"receipts,omitempty"`
+	Keys     []listedKey `json:"keys,omitempty"`
+	Balances []balance   `json:"balances,omitempty"`
+	Deposits []deposit   `json:"deposits,omitempty"`
+	Reader   int         `json:"reader,omitempty"` // which stream, or which pass through the list
+	After    uint64      `json:"after,omitempty"`  // the stream's sequence or position before this entry
+	Cursor   uint64      `json:"cursor,omitempty"` // or the position
 
-	Header *header      `json:"header,omitempty"`
-	Totals *totals      `json:"totals,omitempty"`
-	Minted int64        `json:"minted,omitempty"`
-	Tx     *transaction `json:"tx,omitempty"`
+	Header    *header      `json:"header,omitempty"`
+	Totals    *totals      `json:"totals,omitempty"`
+	Minted    int64        `json:"minted,omitempty"`
+	Limit     int64        `json:"limit,omitempty"`     // on volume
+	Restarted bool         `json:"restarted,omitempty"` // the signers were down during the restore
+	Tx        *transaction `json:"tx,omitempty"`
 }
 
 type header struct {
@@ -69,6 +87,10 @@ type header struct {
 	Script    []byte    `json:"script"` // the treasury's
 	Threshold int       `json:"threshold"`
 	Opening   totals    `json:"opening"`
+	Cursor    uint64    `json:"cursor"` // the opening one
+	Address   string    `json:"address"`
+	Members   [][]byte  `json:"members"`
+	Requester listedKey `json:"requester"`
 }
 
 // A recorder writes entries to disk as they come, so a long run needs no memory for them.

@@ -32,7 +32,7 @@ type sighting struct {
 	kind   uint8 // 1 + its place in sightingKinds; 0: there was none
 }
 
-var sightingKinds = []string{kindSubmit, kindStatus, kindList, kindEvents}
+var sightingKinds = []string{kindSubmit, kindStatus, kindList, kindEvents, kindConfirmations}
 
 func sight(e *entry, at time.Duration) sighting {
 	return sighting{at, int8(e.Signer), uint8(1 + slices.Index(sightingKinds, e.Kind))}
@@ -71,7 +71,7 @@ func (s *sighting) keepLatest(t sighting) {
 type request struct {
 	firstReturn, lastCall [statuses]sighting
 
-	sent      sighting // the first call with a valid form
+	sent      sighting // the first call with a valid form and a key that may be listed
 	sentForms uint16
 	calledNew sighting // the last submission that was answered without "retry"
 
@@ -79,6 +79,11 @@ type request struct {
 	form      form
 	number    uint64
 	txid      string
+	refusal   string // its code
+
+	admittedAt uint64 // the sequence of its first event
+	provedAt   uint64 // the ledger position in its confirmation's receipt
+	announced  bool   // by the stream of confirmations
 
 	streamed [len(streamFilters)]uint8 // the statuses that each stream has shown
 	listed   uint32                    // the passes through the list that have shown it
@@ -87,6 +92,7 @@ type request struct {
 	paidForm form
 	paidTxID string
 	paidAt   uint64
+	fee      int64
 }
 
 // first is when the request was first heard to have any of the statuses from..to.

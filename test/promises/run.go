@@ -28,11 +28,12 @@ type session struct {
 	tasks  sync.WaitGroup
 
 	startCursor, startOfList uint64
+
+	unlimited sync.Mutex // keeps a refill's request from a volume limit, which would leave its money behind
 }
 
-// run loads the fleet in o.dir and writes the record. faults, if any, runs beside the load, and
-// leaves all repaired.
-func run(ctx context.Context, o options, faults func(context.Context, *session) error) (err error) {
+// run loads the fleet in o.dir and writes the record. If the fleet is the cluster c, it gets faults.
+func run(ctx context.Context, o options, c *cluster) (err error) {
 	g, err := readGroup(o.dir, o.treasury)
 	if err != nil {
 		return err
@@ -42,25 +43,35 @@ func run(ctx context.Context, o options, faults func(context.Context, *session) 
 	if err != nil {
 		return err
 	}
-	s.rec, err = newRecorder(filepath.Join(o.out, recordFile), header{recordVersion, time.Now(), s.tag, g.script, g.threshold, opening})
+	s.rec, err = newRecorder(filepath.Join(o.out, recordFile), header{
+		Version: recordVersion, Start: time.Now(), Tag: s.tag, Script: g.script, Threshold: g.threshold,
+		Opening: opening, Cursor: s.startCursor, Address: g.address, Members: g.members, Requester: g.listed,
+	})
 	if err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "the load starts at Unix time %.3f\n", float64(s.rec.start.UnixMilli())/1000)
-	ctx, cancel := context.WithCancel(ctx)
-	defer func() {
-		cancel()
-		s.tasks.Wait()
-		err = errors.Join(err, s.rec.close())
-	}()
+	err = s.load(ctx, c)
+	if err == nil && c != nil {
+		err = newFaults(ctx, s, c).restoreLedger()
+	}
+	return errors.Join(err, s.rec.close())
+}
 
+// load runs the clients and the operators, until all that they asked for has settled.
+func (s *session) load(ctx context.Context, c *cluster) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer s.tasks.Wait()
+	defer cancel()
 	s.watch(ctx)
 	s.tasks.Go(func() { s.retry(ctx) })
 	var load sync.WaitGroup
 	load.Go(func() { s.offer(ctx) })
 	load.Go(func() { s.deposit(ctx) })
-	if faults != nil {
-		if err = faults(ctx, s); err != nil {
+	load.Go(func() { s.refill(ctx) })
+	load.Go(func() { s.operate(ctx) })
+	if c != nil {
+		if err = newFaults(ctx, s, c).inject(); err != nil {
 			cancel()
 		}
 	}
@@ -93,7 +104,7 @@ func (s *session) prepare(ctx context.Context) (opening totals, err error) {
 		var page answer
 		if !eventually(ctx, func() bool {
 			var code int
-			code, page, err = s.api.call(ctx, s.anySigner(), listPath(s.startOfList), nil, "")
+			code, page, err = s.api.call(ctx, s.anySigner(), listPath(s.startOfList), nil, nil)
 			return err == nil && code == http.StatusOK
 		}) {
 			return totals{}, errors.Join(errors.New("no signer lists the earlier requests"), err)
@@ -105,7 +116,7 @@ func (s *session) prepare(ctx context.Context) (opening totals, err error) {
 
 // idle reads a signer's balance and the ledger's totals. It fails while either has work left.
 func (s *session) idle(ctx context.Context, signer int) (balance, totals, error) {
-	code, ans, err := s.api.call(ctx, signer, "balance", nil, "")
+	code, ans, err := s.api.call(ctx, signer, "balance", nil, nil)
 	if err != nil || code != http.StatusOK {
 		return balance{}, totals{}, errors.Join(fmt.Errorf("signer %d: HTTP %d, %+v", signer, code, ans.Error), err)
 	}
@@ -128,8 +139,16 @@ func (s *session) settle(ctx context.Context) error {
 			break
 		}
 		end.Balances = append(end.Balances, b)
-		s.listAll(ctx, signer)
 	}
+	var readers sync.WaitGroup
+	for signer, b := range end.Balances {
+		readers.Go(func() {
+			s.listAll(ctx, signer)
+			eventually(ctx, func() bool { return s.hashHistory(ctx, signer, b.Cursor) })
+			eventually(ctx, func() bool { return s.askFuture(ctx, signer, "events", b.Cursor+1) })
+		})
+	}
+	readers.Wait()
 	if len(end.Balances) > 0 {
 		eventually(ctx, func() bool { return s.book.streamsReached(end.Balances[0].Cursor) })
 	}

@@ -16,6 +16,7 @@ const (
 	twoTemplates  rule = "1/two-templates"
 	twoContents   rule = "1/two-contents"
 	refusedYetDue rule = "1/refused-and-paid"
+	renamedKey    rule = "1/renamed-key"
 	badWitness    rule = "1/bad-witness"
 
 	coinSpentTwice rule = "2/coin-spent-twice"
@@ -24,22 +25,37 @@ const (
 	requestLost rule = "3/acknowledged-not-paid"
 	forgotten   rule = "3/forgotten"
 
-	wentBack       rule = "4/went-back"
-	neverSent      rule = "4/known-before-sent"
-	confirmedEarly rule = "4/confirmed-before-ledger"
-	ledgerWentBack rule = "4/ledger-went-back"
+	wentBack        rule = "4/went-back"
+	neverSent       rule = "4/known-before-sent"
+	confirmedEarly  rule = "4/confirmed-before-ledger"
+	undoneConfirmed rule = "4/undone-yet-confirmed"
+	ledgerWentBack  rule = "4/ledger-went-back"
 
 	withoutQuorum rule = "5/progress-without-quorum"
 	tooSlow       rule = "5/too-slow"
 	failed        rule = "5/failed"
 
-	wrongAnswer  rule = "api/wrong-answer"
-	wrongRefusal rule = "api/wrong-refusal"
-	wrongRetry   rule = "api/wrong-retry-flag"
-	waitCutShort rule = "api/wait-cut-short"
-	wrongList    rule = "api/wrong-list"
-	wrongStream  rule = "api/wrong-stream"
-	wrongBalance rule = "api/wrong-balance"
+	wrongAnswer     rule = "api/wrong-answer"
+	wrongRefusal    rule = "api/wrong-refusal"
+	wrongRetry      rule = "api/wrong-retry-flag"
+	waitCutShort    rule = "api/wait-cut-short"
+	wrongList       rule = "api/wrong-list"
+	wrongStream     rule = "api/wrong-stream"
+	wrongBalance    rule = "api/wrong-balance"
+	wrongCursor     rule = "api/future-cursor"
+	eventsDiffer    rule = "api/events-differ"
+	balanceVsEvents rule = "api/balance-against-events"
+	staleRefusal    rule = "api/refused-after-refill"
+	tooShort        rule = "api/transaction-too-short"
+
+	noReceipt          rule = "receipts/missing"
+	badReceipt         rule = "receipts/invalid"
+	wrongConfirmations rule = "receipts/wrong-confirmations"
+
+	slowPause    rule = "rules/slow-pause"
+	takenInPause rule = "rules/recorded-in-a-pause"
+	unlistedKey  rule = "rules/unlisted-key-served"
+	overVolume   rule = "rules/over-the-volume-limit"
 
 	incomplete rule = "run/incomplete"
 )
@@ -51,6 +67,8 @@ var promises = []struct{ key, name string }{
 	{"4", "status never goes back"},
 	{"5", "no quorum, no payment"},
 	{"api", "answers, lists, events, money"},
+	{"receipts", "answers come with proof"},
+	{"rules", "pauses, keys and limits"},
 	{"run", "the record is whole"},
 }
 
@@ -84,7 +102,7 @@ func (v *verdict) String() string {
 		if broken[p.key] > 0 {
 			outcome = fmt.Sprintf("BROKEN (%d)", broken[p.key])
 		}
-		fmt.Fprintf(&b, "%-3s %-30s %s: %s\n", p.key, p.name, outcome, v.evidence[p.key])
+		fmt.Fprintf(&b, "%-8s %-30s %s: %s\n", p.key, p.name, outcome, v.evidence[p.key])
 	}
 	return b.String()
 }

@@ -12,9 +12,9 @@ import (
 
 // terms are what the judge is told beside the record.
 type terms struct {
-	within   time.Duration
-	noQuorum windows // there surely was none
-	outages  windows // the quorum or the ledger may have been away
+	within, pauseWithin time.Duration
+	noQuorum            windows // there surely was none
+	outages             windows // the quorum or the ledger may have been away
 }
 
 type window struct{ from, to time.Duration }
@@ -58,6 +58,16 @@ func (ws windows) since(start time.Time) windows {
 
 func (ws windows) sort() {
 	slices.SortFunc(ws, func(a, b window) int { return cmp.Compare(a.from, b.from) })
+}
+
+// touch reports whether any window overlaps w.
+func (ws windows) touch(w window) bool {
+	return slices.ContainsFunc(ws, func(o window) bool { return o.from <= w.to && w.from <= o.to })
+}
+
+// cover reports whether one window holds all of w.
+func (ws windows) cover(w window) bool {
+	return slices.ContainsFunc(ws, func(o window) bool { return o.from <= w.from && w.to <= o.to })
 }
 
 // outside is how much of the time between from and to lies in no window. ws must be sorted.
