@@ -78,6 +78,7 @@ func (o *operators) quorum() int {
 func (o *operators) limitVolume() {
 	o.unlimited.Lock()
 	defer o.unlimited.Unlock()
+	o.awaitBalance(func(b balance) bool { return b.Owed < refillAmount }) // or it would take up the whole limit
 	limit := int64(max(o.rate/2, 40)) * maxAmount
 	o.pause()
 	o.drain()
