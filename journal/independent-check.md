@@ -73,3 +73,40 @@ Seven one-core signers, a ledger with a delay of 1 s, and the checker, at 2,000 
 | ac9e8c9 | 255,509 | none: the freeze came after the load had ended | every check held | 3.7 s |
 
 In the last run the split took 35 s to apply and 12 s to heal, so all of that counts as an outage, and none as surely without a quorum.
+
+## Receipts, rules and restores
+After 0.1.0 the manual promised more: receipts, answers that record nothing, a limit that counts fees, and a halt on a restored ledger. The checker was extended from the manual again. Its verifier of receipts follows `docs/receipts.md` alone, and accepted the signers' receipts at its first run.
+
+### Choices
+- **An answer that records nothing counts as not sent.** A content that only ever got `paused` or `key_not_listed` must never be known or paid, so the old rules for stray payments cover a pause too. `undecided` is not held to that, since the manual has the same batch ordered again.
+- **Operators use the program's commands,** because an approval's bytes are not public. So a pause's second includes starting three processes, which is what an operator would see. The price: the command refuses to rename a listed key, so the signers' own refusal may never be reached.
+- **The volume limit is set and lifted in pauses with nothing in flight.** The ledger's positions then say exactly what was planned under it. A rolling window was not tried: faults move a payment's time on the ledger away from its commit. At 50 satoshis a vbyte fees are about a third of what leaves, and runs came within 0.06% of the limit.
+- **One request tests a refill and the 65 bytes.** It asks for 10^12 satoshis just after a deposit of 600 more, and pays a script of four bytes. Its amount holds its number.
+- **Five signers stay alone until a new request finishes.** Before, the repair came after about 3 s, and would have hidden a stall that lasts until a sixth returns.
+- **A running signer may say `confirmed` until it first says `halted`,** since it can't know of a restore sooner. One that starts after the restore may not.
+
+### Runs
+Each seed ran once, for 3 minutes at 2,000 a second (about 360,000 requests), two or three at a time on a 32-core machine whose load average was 20 to 60. **None passed:** all found the first fault below. Promises 1 to 3 held in all.
+
+| seed | `--coins`, `--fault-length` | commit | longest wait | slowest pause | other faults found |
+|---|---|---|---|---|---|
+| 1 | 100000, 3s | 1868080 | 4.8 s | 0.40 s | |
+| 2 | 0, 3s | 1868080 | 5.4 s | 4.88 s | 2, 3, 4 |
+| 3 | 1000, 1s | 1868080 | 2.7 s | 0.79 s | 4 |
+| 4 | 100000, 2s | 1868080 | 3.5 s | 0.54 s | 4 |
+| 5 | 0, 500ms | df66436 | 11.3 s | 0.87 s | 5 |
+| 6 | 1000, 2s | df66436 | 3.1 s | 0.78 s | 2 |
+| 7 | 100000, 6s | df66436 | 5.8 s | 0.55 s | 4 |
+| 8 | 0, 2s | 81b64f0 | 5.8 s | 0.75 s | 6 |
+| 9 | 1000, 3s | 81b64f0 | 4.5 s | 0.54 s | 4 |
+
+1. `GET confirmations` after a future position answered 200 and repeated that position, and only then sent `cursor_ahead`.
+2. Signers that started after the ledger's restore did not halt while it stayed shorter, and called undone payments confirmed. In a short run where it had grown past its old position, one of seven did the same.
+3. A pause that was begun while three signers were frozen came through only when the last two woke, 4.9 s after the quorum's return.
+4. A submission held for `confirmed` came back without its receipt, at a signer that was frozen or deaf during the call.
+5. A large request took 11.3 s, to consolidate 115,000 coins. Small payments seem to have spent the large coins while earlier large requests waited.
+6. A signer answered `key_not_listed` for a key that another had already shown as listed.
+
+In 55 episodes that left five signers alone, a new request finished within 0.7 to 3.2 s.
+
+**A check that showed nothing:** in seed 5 a waiting refill took up the whole volume limit, so nothing left under it. From seed 8 on, the limit is set only when none waits.
