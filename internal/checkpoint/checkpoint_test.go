@@ -74,9 +74,15 @@ func TestAStoreAgreesWithAPlainDiskThatIsIndexedAfresh(t *testing.T) {
 	disk := indexed()
 	s := must(Open(disk.State))
 	var batches []*store.Batch
-	for step := range 150 {
+	sealed := []int{0} // how many batches each checkpoint holds
+	for step := range 200 {
 		batches = append(batches, randomBatch(rng))
 		check(s.Write(batches[step]))
+		if rng.IntN(2) == 0 {
+			continue
+		}
+		s.Seal()
+		sealed = append(sealed, len(batches))
 		plain := indexed(batches...).State
 		if s.Summary() != must(Open(plain)).Summary() || !maps.Equal(contents(s), contents(plain)) {
 			t.Fatalf("step %d: the summary or the contents differ", step)
@@ -87,11 +93,11 @@ func TestAStoreAgreesWithAPlainDiskThatIsIndexedAfresh(t *testing.T) {
 				t.Fatalf("step %d: %x is %x, not %x", step, key, got, want)
 			}
 		}
-		check(s.Commit(rng.IntN(len(s.layers)+1), nil, new(store.Batch)))
-		if !maps.Equal(contents(disk.State), contents(indexed(batches[:len(batches)-len(s.layers)]...).State)) {
+		check(s.Commit(rng.IntN(len(s.layers)), nil, new(store.Batch)))
+		if !maps.Equal(contents(disk.State), contents(indexed(batches[:sealed[len(sealed)-len(s.layers)]]...).State)) {
 			t.Fatalf("step %d: the disk holds other than the committed checkpoints", step)
 		}
-		if len(s.layers) == 0 {
+		if len(s.layers) == 1 {
 			s = must(Open(disk.State))
 		}
 	}

@@ -11,51 +11,53 @@ import (
 // hotSegments is about how many segments' pages are remembered. A change to any other reads it first.
 const hotSegments = 2048
 
-// Store is the replicated state: the disk's, and on top of it the checkpoints that are not committed
-// yet. Each Write is one checkpoint. Sync and Snapshot are the disk's own. A Store is for one goroutine.
+// Store is the replicated state: the disk's, and on top of it what is not committed yet. Sync and
+// Snapshot are the disk's own. A Store is for one goroutine.
 type Store struct {
 	store.KV
-	layers    []*layer // oldest first
-	manifest  *Manifest
-	hot, warm map[string]pages // by id; when hot is full, it becomes warm
+	layers    []*layer         // oldest first; all but the last are checkpoints
+	manifest  *Manifest        // of the last checkpoint
+	hot, warm map[string]pages // by id, as of the last checkpoint; when hot is full, it becomes warm
 }
 
 // Open returns the state on a disk whose status is [Whole].
 func Open(disk store.KV) (*Store, error) {
 	m, err := loadEntries(disk, prefixManifest)
-	return &Store{KV: disk, manifest: m, hot: map[string]pages{}}, err
+	return &Store{KV: disk, layers: []*layer{newLayer()}, manifest: m, hot: map[string]pages{}}, err
 }
 
-// Summary stands for the state with all its checkpoints.
+// Summary stands for the state at the last checkpoint.
 func (s *Store) Summary() Summary { return s.manifest.Summary() }
 
-// Write adds a checkpoint, which may change only replicated keys.
+// Write changes replicated keys, and hashes their values. How the changes between two checkpoints
+// are divided among writes makes no difference.
 func (s *Store) Write(b *store.Batch) error {
-	changed, filled := map[string]pages{}, map[string]bool{}
+	l := s.layers[len(s.layers)-1]
 	for op := range b.Ops() {
 		if string(op.Key) < FirstKey || len(op.Key) > MaxKey {
 			panic(fmt.Sprintf("checkpoint: %q is not a replicated key", op.Key))
 		}
-		if err := s.note(op, changed); err != nil {
+		if err := s.note(op, l.segments); err != nil {
 			return err
 		}
-		if op.Kind == store.Set && op.Key[len(op.Key)-1]%segmentKeys == segmentKeys-1 {
-			id, _ := segmentOf(op.Key)
-			filled[id] = true
-		}
+		l.apply(op)
 	}
-	l := newLayer(b)
-	for _, id := range slices.Sorted(maps.Keys(changed)) {
-		segment := changed[id].segment(id)
-		s.manifest.set(segment)
-		storeEntry(&l.batch, prefixManifest, segment)
-		if filled[id] || segment.Size == 0 {
-			storeHint(&l.batch, id, changed[id])
-		}
-		s.remember(id, changed[id])
-	}
-	s.layers = append(s.layers, l)
 	return nil
+}
+
+// Seal makes the present state a checkpoint.
+func (s *Store) Seal() {
+	l := s.layers[len(s.layers)-1]
+	for _, id := range slices.Sorted(maps.Keys(l.segments)) {
+		segment := l.segments[id].segment(id)
+		s.manifest.set(segment)
+		storeEntry(&l.index, prefixManifest, segment)
+		if segment.Size == 0 || l.values[string(keyOf(id, segmentKeys-1))] != nil {
+			storeHint(&l.index, id, l.segments[id])
+		}
+		s.remember(id, l.segments[id])
+	}
+	l.segments, s.layers = nil, append(s.layers, newLayer())
 }
 
 // note applies op to the pages of the segments that it changes.
@@ -130,7 +132,7 @@ func (s *Store) remember(id string, ps pages) {
 // that they lead to, and with extra. It doesn't sync.
 func (s *Store) Commit(n int, certificate []byte, extra *store.Batch) error {
 	for _, l := range s.layers[:n] {
-		extra.Append(&l.batch)
+		l.addTo(extra)
 	}
 	setStatus(extra, Whole, certificate)
 	s.layers = slices.Delete(s.layers, 0, n)

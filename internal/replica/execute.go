@@ -49,9 +49,9 @@ func (r *Replica) execute(now time.Time) {
 		if chained && r.err == nil {
 			r.storage.addRecord(&catchup.Record{Epoch: e, Step: step})
 		}
-		r.storage.commit(r.outcomes, r.answerer.marks[r.self])
+		r.storage.commit(now, r.outcomes, r.answerer.marks[r.self])
 	}
-	r.storage.commit(r.outcomes, r.answerer.marks[r.self])
+	r.storage.commit(now, r.outcomes, r.answerer.marks[r.self])
 	if r.outcomes.Contradicted() {
 		r.ok(ErrDiverged)
 	}

@@ -63,7 +63,7 @@ func openExecutor(now time.Time, o *outbox, cfg *Config, p *Parser, self int, di
 	}
 	x := &executor{outbox: o, group: p.Group, limits: &cfg.Limits, treasury: t, order: order.New(p.Group, self, cfg.Identity, progress)}
 	x.order.Keep(progress.Next)
-	x.storage, err = openStorage(now, o, disk, states, x.order)
+	x.storage, err = openStorage(now, o, disk, states, x.order, self)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +93,7 @@ func (x *executor) plan(now time.Time, e order.Epoch, inputs []treasury.Input) (
 		return outcome, catchup.Step{}
 	}
 	if !chained {
-		proof := x.storage.addCheckpoint(x.treasury, x.order, catchup.StateProof{Epoch: e.Round})
+		proof := x.storage.addCheckpoint(now, x.treasury, x.order, catchup.StateProof{Epoch: e.Round})
 		x.outcomes.Rebase(proof.Head(x.group.ID), x.figures())
 		return outcome, proof.Step
 	}
@@ -101,7 +101,7 @@ func (x *executor) plan(now time.Time, e order.Epoch, inputs []treasury.Input) (
 	proof := catchup.StateProof{Epoch: e.Round, Previous: previous.Hash}
 	proof.Step = catchup.Step{Order: catchup.OrderHash(e), Vote: x.treasury.Vote().Hash, Facts: tree.Root()}
 	if x.endsCheckpoint(e) {
-		proof = x.storage.addCheckpoint(x.treasury, x.order, proof)
+		proof = x.storage.addCheckpoint(now, x.treasury, x.order, proof)
 	}
 	x.outcomes.Extend(now, tree, proof.Context(x.group.ID), x.figures())
 	return outcome, proof.Step

@@ -15,6 +15,11 @@ import (
 	"quorate/internal/treasury"
 )
 
+const (
+	flushEvery = 200 * time.Millisecond
+	turnLength = 20 * time.Millisecond // about what it takes to write a checkpoint
+)
+
 // storage keeps the disk up to date. The two logs are what makes an epoch durable. The state follows
 // at leisure, a checkpoint at a time, and is brought up to date from the logs at a restart.
 //
@@ -30,13 +35,19 @@ type storage struct {
 	synced   uint64 // the epoch of the last checkpoint that a Sync began with
 	syncedAt time.Time
 	adopted  bool // epochs came from peers since history was synced, so the log of blocks lacks them
-	record   []byte
+
+	turn      time.Duration // how long this signer lets others go first
+	flushed   uint64        // the epoch after which the treasury was last flushed
+	flushedAt time.Time
+	record    []byte
+	batch     store.Batch
 }
 
 // stop is a checkpoint.
 type stop struct {
 	catchup.StateProof
 	oldest uint64 // the round of the oldest block that is needed to go on from it
+	madeAt time.Time
 }
 
 func (s *stop) certified() bool { return len(s.Statements) > 0 }
@@ -44,7 +55,7 @@ func (s *stop) certified() bool { return len(s.Statements) > 0 }
 // alone reports whether the checkpoint is in no chain: see firstChained.
 func (s *stop) alone() bool { return s.Order == [32]byte{} }
 
-func openStorage(now time.Time, o *outbox, disk store.Disk, states *checkpoint.Store, at *order.Orderer) (storage, error) {
+func openStorage(now time.Time, o *outbox, disk store.Disk, states *checkpoint.Store, at *order.Orderer, self int) (storage, error) {
 	proof := &catchup.StateProof{Epoch: at.Next() - 1, Step: catchup.Step{State: states.Summary()}}
 	_, stored, err := checkpoint.ReadStatus(disk.State)
 	if err == nil && len(stored) > 0 {
@@ -54,18 +65,33 @@ func openStorage(now time.Time, o *outbox, disk store.Disk, states *checkpoint.S
 		}
 		err = corrupt("the state's certificate", err)
 	}
-	return storage{outbox: o, disk: disk, states: states, stored: stop{*proof, at.Oldest()}, syncedAt: now}, err
+	return storage{
+		outbox: o, disk: disk, states: states, stored: stop{*proof, at.Oldest(), now},
+		syncedAt: now, turn: time.Duration(self) * turnLength, flushed: proof.Epoch, flushedAt: now,
+	}, err
 }
 
 // addCheckpoint takes the state as it stands between two epochs, and completes the proof of it.
-func (s *storage) addCheckpoint(t *treasury.Treasury, at *order.Orderer, proof catchup.StateProof) catchup.StateProof {
-	var batch store.Batch
-	batch.Set(keyProgress, at.Progress().Append(nil))
-	if s.ok(t.Flush(&batch)) {
+func (s *storage) addCheckpoint(now time.Time, t *treasury.Treasury, at *order.Orderer, proof catchup.StateProof) catchup.StateProof {
+	s.batch.Reset()
+	s.batch.Set(keyProgress, at.Progress().Append(nil))
+	if s.ok(t.Flush(&s.batch)) {
+		s.states.Seal()
 		proof.State = s.states.Summary()
-		s.pending = append(s.pending, stop{proof, at.Oldest()})
+		s.pending = append(s.pending, stop{proof, at.Oldest(), now})
 	}
+	s.flushed, s.flushedAt = proof.Epoch, now
 	return proof
+}
+
+// flush does a part of the next checkpoint's work, if that is due. All signers take a checkpoint at the
+// same epoch, so whatever is left until then holds up the group. Each flushes at times of its own.
+func (s *storage) flush(now time.Time, t *treasury.Treasury, epoch uint64) {
+	if epoch != s.flushed && s.err == nil && s.reached(now, s.flushedAt.Add(flushEvery+s.turn)) {
+		s.batch.Reset()
+		s.ok(t.Flush(&s.batch))
+		s.flushed, s.flushedAt = epoch, now
+	}
 }
 
 func (s *storage) oldestPending() uint64 {
@@ -75,10 +101,14 @@ func (s *storage) oldestPending() uint64 {
 	return s.pending[0].Epoch
 }
 
-// commit writes the checkpoints that have a certificate by now, with the signer's own mark.
-func (s *storage) commit(chain *attest.Chain[figures], mark uint64) {
+// commit writes the checkpoints that have a certificate by now, with the signer's own mark. The
+// latest waits for the signer's turn, so that a quorum is never writing at once.
+func (s *storage) commit(now time.Time, chain *attest.Chain[figures], mark uint64) {
 	n := 0
 	for n < len(s.pending) && (s.pending[n].alone() || s.pending[n].Epoch <= chain.Vouched()) {
+		if n == len(s.pending)-1 && !s.pending[n].alone() && !s.reached(now, s.pending[n].madeAt.Add(s.turn)) {
+			break
+		}
 		n++
 	}
 	if s.err != nil || n == 0 && s.stored.certified() {
@@ -97,9 +127,9 @@ func (s *storage) commit(chain *attest.Chain[figures], mark uint64) {
 	} else if n == 0 {
 		return
 	}
-	var batch store.Batch
-	batch.Set(keyMark, binary.AppendUvarint(nil, mark))
-	s.ok(s.states.Commit(n, proof, &batch))
+	s.batch.Reset()
+	s.batch.Set(keyMark, binary.AppendUvarint(nil, mark))
+	s.ok(s.states.Commit(n, proof, &s.batch))
 	s.stored, s.pending = last, slices.Delete(s.pending, 0, n)
 }
 
