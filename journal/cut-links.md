@@ -21,9 +21,14 @@ Simulated waits in ms, over 10 s from the cut. The last column is for 40 random 
 | lease, and **wide slices** for cut-off collectors | 420, 760 | 675, 815 | 715, 965 |
 | that, and a trial lease from all peers at the first fetch | 420, 730 | 680, 845 | 725, 1200 |
 | that without the trial, an **earlier lease** and a **longer linger** | 420, 735 | 465, 895 | 760, 970 |
+| that, and only after **60 ms of silence** |  | 470, 1020 | 745, 1160 |
+| that, the latest block, and a lease with the first fetch | 420, 650 | 465, 790 | 650, 860 |
+| that with only **the latest block** passed on at once | 420, 690 | 470, 810 | 690, 895 |
 
 The last row is what stayed. Its p99 is the few rounds that it takes to notice a cut.
 
+- On separate one-core machines, with no cut at all, leases kept themselves going. A busy signer's block is often a round late, a relayed copy wins, and the relays make everyone busier. The median wait at 2,000 a second was 74 ms, against 60 with leases off. One large machine had shown no lease. Hence the silence.
+- That cost the two-way pattern its margin. A trace showed why: the relay had got the author's next block 3 ms before the lease came, so the signer had to fetch that one too, and seven epochs waited for an anchor. A new lease now brings the latest block at once. A lease with the first fetch saves another 40 ms, but acts on less evidence, so I left it out.
 - The receiver asks for the lease, since only it sees when the author's own copies are back. A relay that guessed from fetches would have to stop now and then to find out.
 - The lease rides in a fetch, so a peer on 0.1.0 just finds no such block.
 - Once blocks are relayed the order looks healthy, so the roster picks collectors that can't hear five signers. The notice of a lease goes to all peers, and such a collector's slices start with all signers, three collectors, and one that isn't cut off. Without this the real p99 was 1203 ms against 947, one run each.
@@ -38,8 +43,6 @@ The last row is what stayed. Its p99 is the few rounds that it takes to notice a
 | now, at commit 339f758 | 518, 506, 518 | 947, 870, 909 |
 
 The margin is thin. The worst single second, usually the one in which the connections close, has a p99 of 0.98 to 1.06 s. A client that hears of confirmations only from the order, not early, saw 1.3 to 1.8 s over the stretch, and 0.48 s without cuts.
-
-Without faults, 15 s at 2,000 and at 6,000 requests a second took no lease. A signer that is starved of CPU for 20 ms can cause one, which ends after 32 rounds.
 
 ## Not solved
 A signer needs one peer that it can reach both ways, and that hears the author directly. Otherwise it falls back on fetches.

@@ -15,6 +15,9 @@ const (
 	// A link counts as cut when a fetch wins against the author's own copy although that is overdue,
 	// or although it is not the first of the author's blocks to be missing.
 	overdue = 20 * time.Millisecond
+	// And nothing must have come from the author itself for this long. On busy machines links are often a
+	// round or two late, and a lease only adds to the load.
+	silence = 60 * time.Millisecond
 	// staleRounds is how far below the top a block says nothing about the links any more.
 	staleRounds = 2
 )
@@ -29,10 +32,17 @@ type relays struct {
 
 // route is how one author's blocks travel.
 type route struct {
-	direct uint64   // the highest round that came from the author itself
-	via    int      // the peer that passes them on to this signer
-	until  uint64   // up to this round
-	given  []uint64 // by peer: up to which round this signer passes them on
+	direct uint64    // the highest round that came from the author itself
+	latest *Block    // in which block
+	heard  time.Time // and when
+	via    int       // the peer that passes them on to this signer
+	until  uint64    // up to this round
+	given  []grant   // by peer
+}
+
+// grant is a lease that this signer has given.
+type grant struct {
+	until, passed uint64 // rounds
 }
 
 // Relay is a block to pass on to a peer.
@@ -44,7 +54,7 @@ type Relay struct {
 func newRelays(size int) relays {
 	r := relays{routes: make([]route, size), cut: make([]uint64, size)}
 	for author := range r.routes {
-		r.routes[author].given = make([]uint64, size)
+		r.routes[author].given = make([]grant, size)
 	}
 	return r
 }
@@ -54,7 +64,7 @@ func (o *Orderer) noteRoute(now time.Time, sender int, b *Block) {
 	r := &o.routes[b.Author]
 	switch {
 	case sender == b.Author:
-		o.passOn(r, b)
+		o.passOn(now, r, b)
 	case o.callsForLease(now, sender, b):
 		r.via, r.until = sender, o.top+leaseRounds
 		o.renew, o.cut[b.Author], o.cut[o.self] = o.renew.With(b.Author), r.until, r.until
@@ -68,6 +78,8 @@ func (o *Orderer) callsForLease(now time.Time, sender int, b *Block) bool {
 	switch {
 	case b.Author == o.self, o.blocks[b.Ref] != nil, b.Round <= r.direct, b.Round+staleRounds < o.top:
 		return false
+	case now.Sub(r.heard) < silence:
+		return false
 	case r.until == o.top+leaseRounds: // one lease a round, whatever liars deliver
 		return false
 	case sender == r.via && o.top < r.until:
@@ -78,15 +90,19 @@ func (o *Orderer) callsForLease(now time.Time, sender int, b *Block) bool {
 }
 
 // passOn relays a block that came from its author, at most one for each round.
-func (o *Orderer) passOn(r *route, b *Block) {
+func (o *Orderer) passOn(now time.Time, r *route, b *Block) {
 	if b.Round <= r.direct {
 		return
 	}
-	r.direct = b.Round
-	for peer, until := range r.given {
-		if b.Round <= until {
-			o.passing = append(o.passing, Relay{peer, b})
-		}
+	r.direct, r.latest, r.heard = b.Round, b, now
+	for peer := range r.given {
+		o.passTo(peer, r)
+	}
+}
+
+func (o *Orderer) passTo(peer int, r *route) {
+	if g := &r.given[peer]; g.passed < r.direct && r.direct <= g.until {
+		g.passed, o.passing = r.direct, append(o.passing, Relay{peer, r.latest})
 	}
 }
 
@@ -97,7 +113,9 @@ func (o *Orderer) Lease(peer int, ref Ref) {
 	}
 	o.cut[peer] = o.top + leaseRounds
 	if peer != ref.Author {
-		o.routes[ref.Author].given[peer] = min(ref.Round, o.top+2*leaseRounds)
+		r := &o.routes[ref.Author]
+		r.given[peer].until = min(ref.Round, o.top+2*leaseRounds)
+		o.passTo(peer, r) // what came while the lease was on its way
 	}
 }
 
