@@ -2,6 +2,7 @@ package api
 
 import (
 	"strconv"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,10 +21,29 @@ func confirmations(s *stream) error {
 	if err != nil {
 		return err
 	}
-	// The check takes some rounds, and runs beside the stream so that a change of signer is quick.
+	// The check takes some rounds, and runs beside the stream so that a change of signer is quick. The
+	// first line waits for it, unless an entry after the start shows that the group has come so far.
+	var writing sync.Mutex
 	work, ctx := errgroup.WithContext(s.ctx)
-	work.Go(func() error { return s.checkStart(after, (*treasury.Treasury).Position) })
-	work.Go(func() error { return s.group.Confirmations(ctx, after, requester, s.entry) })
+	work.Go(func() error {
+		err := s.checkStart(after, (*treasury.Treasury).Position)
+		writing.Lock()
+		defer writing.Unlock()
+		if err != nil || s.begun || ctx.Err() != nil {
+			return err
+		}
+		return s.entry(after, nil)
+	})
+	work.Go(func() error {
+		return s.group.Confirmations(ctx, after, requester, func(position uint64, records []request.Record) error {
+			writing.Lock()
+			defer writing.Unlock()
+			if !s.begun && position == after {
+				return nil
+			}
+			return s.entry(position, records)
+		})
+	})
 	return work.Wait()
 }
 

@@ -3,9 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
-	"net/http/httptest"
 	"slices"
-	"strings"
 	"testing"
 
 	"quorate/internal/api/apitest"
@@ -74,13 +72,9 @@ func TestConfirmations(t *testing.T) {
 	h.refused(h.read(exchange, from, ""), 410, request.CodeCursorExpired, "after")
 }
 
-func TestConfirmationsFromTheFutureEndInAnError(t *testing.T) {
+func TestConfirmationsFromTheFutureAreRefused(t *testing.T) {
 	h := start(t)
-	w := httptest.NewRecorder()
-	h.handler.ServeHTTP(w, h.read(exchange, "confirmations?after=99", ""))
-	if !strings.Contains(w.Body.String(), string(request.CodeCursorAhead)) {
-		t.Errorf("got %s", w.Body)
-	}
+	h.refused(h.read(exchange, "confirmations?after=99", ""), 400, request.CodeCursorAhead, "after")
 }
 
 // oneEntry is a group whose ledger has one entry, at position 7.
