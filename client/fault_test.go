@@ -263,6 +263,12 @@ func TestRouter(t *testing.T) {
 	if !r.mayHedge(hedgeBudget) || r.mayHedge(hedgeBudget) {
 		t.Error("the budget doesn't bound hedges")
 	}
+	for i := range 4 {
+		r.failed(i, &Error{Code: CodeNoQuorum})
+	}
+	if r.patience() >= time.Second {
+		t.Error("three frozen signers set the pace, so the four that lacked a quorum are never asked again")
+	}
 }
 
 func TestRemovedKeyDoesNotRefuseWhatWasAcknowledged(t *testing.T) {

@@ -231,11 +231,21 @@ func (r *router) startProbe(signer int, began time.Time) {
 }
 
 // patience is how long an answer may take before it counts as late. It grows when every signer
-// slows down, because a hedge would then only add load.
+// slows down, because a hedge would then only add load. While many are down, the rest may all be
+// frozen, and must not set the pace.
 func (r *router) patience() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.usual(time.Now())*3/2 + 15*time.Millisecond
+	usual, down := r.usual(time.Now()), 0
+	for i := range r.signers {
+		if r.signers[i].down {
+			down++
+		}
+	}
+	if down >= r.vouchers {
+		usual = min(usual, defaultRest)
+	}
+	return usual*3/2 + 15*time.Millisecond
 }
 
 // late reports whether a call to the signer has outlasted patience.
