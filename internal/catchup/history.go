@@ -13,8 +13,8 @@ import (
 	"quorate/internal/store"
 )
 
-// The history log is keyed by epoch. It holds each epoch's record, and a little after each checkpoint's
-// its certificate. Records in format 1 begin with neither prefix. No certificate covers them, so they
+// The history log is keyed by epoch. It holds each epoch's record, and a certificate after each checkpoint
+// and each chunk from a peer. Records in format 1 begin with neither prefix. No certificate covers them, so they
 // are never served.
 var (
 	epochPrefix       = []byte{0, 1}
@@ -88,6 +88,16 @@ func (c *Certified) Store(history store.Log) error {
 	return history.Append(c.Epoch, c.Append(slices.Clone(certificatePrefix)))
 }
 
+// StoredCertificate returns the certificate in an entry of the log, if it holds one.
+func StoredCertificate(data []byte) (receipt.Certificate, bool) {
+	certificate, ok := bytes.CutPrefix(data, certificatePrefix)
+	if !ok {
+		return receipt.Certificate{}, false
+	}
+	r := codec.NewReader(certificate)
+	return receipt.ReadCertificate(r), r.Close() == nil
+}
+
 // chunker gathers a chunk of history: about size bytes of records, an empty one, and the certificate
 // of the head after them. That is a later certificate, with the links that lead to it.
 type chunker struct {
@@ -116,10 +126,10 @@ func historyChunk(log store.Log, c chunker) ([]byte, error) {
 // after a copy of the state it has a gap.
 func (c *chunker) take(epoch uint64, data []byte) bool {
 	full := len(c.links) > 0 || len(c.chunk) >= c.size
-	switch certificate, certifies := bytes.CutPrefix(data, certificatePrefix); {
+	switch certificate, certifies := StoredCertificate(data); {
 	case certifies && full && epoch < c.next && epoch+1+uint64(len(c.links)) >= c.next:
 		c.links = c.links[:uint64(len(c.links))+epoch+1-c.next]
-		c.finish(receipt.ReadCertificate(codec.NewReader(certificate)))
+		c.finish(certificate)
 		return false
 	case certifies || epoch < c.next:
 		return true

@@ -121,13 +121,14 @@ func (c *confirmations) after(position uint64, requester string) (uint64, []requ
 	return position, records, c.err
 }
 
-// find returns a request as confirmed, with its proof, if an attested entry after a position paid it.
+// find returns a request as confirmed if an entry after a position paid it. It has a proof only if that
+// entry is attested.
 func (c *confirmations) find(number, after uint64) (request.Record, bool) {
 	for _, l := range slices.Backward(c.chain.Links()) {
-		if l.Height <= after {
+		if l.Height <= max(after, c.chain.Links()[0].Height) {
 			break
 		}
-		if l.Source == nil || number < l.Data[0].request || number > l.Data[len(l.Data)-1].request {
+		if len(l.Data) == 0 || number < l.Data[0].request || number > l.Data[len(l.Data)-1].request {
 			continue
 		}
 		if i, ok := slices.BinarySearchFunc(l.Data, number, func(p payment, n uint64) int { return cmp.Compare(p.request, n) }); ok {

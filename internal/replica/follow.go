@@ -20,8 +20,14 @@ func (r *Replica) FollowFrom() (after ledger.Point, ok bool) {
 	return r.follower.open(), true
 }
 
+// settled reports whether the signer has planned all that was under way when it got level. That may hold
+// reports of entries which clients were told of, and the first stream must show that the ledger has them.
+func (r *Replica) settled() bool {
+	return r.recovery.stage >= settling && r.order.Next() > r.recovery.settledBy
+}
+
 func (r *Replica) wantsFeed() bool {
-	return r.state != nil && r.recovery.stage >= settling && !r.behind() && r.follower.state != halted && r.follower.hasRoom()
+	return r.settled() && !r.behind() && r.follower.state != halted && r.follower.hasRoom()
 }
 
 // Observe takes an update of the stream. If it reports false, the caller must end the stream.
@@ -54,6 +60,7 @@ func (r *Replica) LedgerHead(asked, head uint64, err error) {
 // follow matches what the feed has shown with what the order has planned.
 func (r *Replica) follow(now time.Time) {
 	f := r.follower
+	f.unreached.note(now, r.wantsFeed() && !f.connected())
 	f.match(now)
 	f.recheck(now)
 	if r.recovery.stage >= settling && f.vet(now) {
@@ -74,5 +81,5 @@ func (r *Replica) follow(now time.Time) {
 // mayServe keeps a group that was restored from a backup, or whose ledger was, from answering before
 // it has found out.
 func (r *Replica) mayServe(now time.Time) bool {
-	return r.follower.cleared || !r.follower.connected() && now.Sub(r.recovery.levelAt) >= ledgerGrace
+	return r.follower.cleared || r.follower.unreached.exceeds(now, ledgerGrace)
 }

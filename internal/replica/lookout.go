@@ -87,7 +87,7 @@ func (r *Replica) troubled(t Trouble) (signers order.Set) {
 func (r *Replica) lookOut(now time.Time) {
 	l := &r.lookout
 	if r.state != nil {
-		l.unsigning.note(now, r.recovery.stage >= settling && !r.signing())
+		l.unsigning.note(now, r.settled() && !r.signing())
 		r.watchPlan(now)
 		r.testQuorum(now)
 	}

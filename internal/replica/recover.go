@@ -92,12 +92,10 @@ func (r *Replica) recover(now time.Time) {
 		if rc.witness == NoWitness {
 			r.storeWitness(Provisional)
 		}
-		rc.settle(now, r.order)
+		rc.settle(r.order)
 		r.wake(now)
 	case rc.stage == settling && r.outcomes.Attested() >= rc.settledBy && r.treasury.Version() >= firstChained:
-		if rc.witness != Intact {
-			r.storeWitness(Intact)
-		}
+		r.storeWitness(Intact)
 		rc.stage = sound
 		r.wake(now)
 		if !r.transfer.copier.Busy() {
@@ -118,7 +116,7 @@ func (r *Replica) awaitLaggards() {
 // storeWitness first syncs all that the signer is to be a witness of.
 func (r *Replica) storeWitness(w Witness) {
 	r.storeAccepted()
-	if r.storage.syncLogs() && r.set(keyWitness, []byte{byte(w)}) && r.ok(r.disk.State.Sync()) {
+	if r.storage.syncLogs() && w != r.recovery.witness && r.set(keyWitness, []byte{byte(w)}) && r.ok(r.disk.State.Sync()) {
 		r.recovery.witness = w
 	}
 }

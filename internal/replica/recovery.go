@@ -46,7 +46,6 @@ type recovery struct {
 
 	standings []Standing // by peer: the latest
 	questions questions
-	levelAt   time.Time
 	settledBy uint64 // the epoch that a quorum must attest
 
 	probedAt time.Time
@@ -88,11 +87,11 @@ func (rc *recovery) level(o *order.Orderer) bool {
 
 // settle begins the settling. The signer stays out of the rounds below the one that it has reached,
 // where another signer may have had its turn at making twins.
-func (rc *recovery) settle(now time.Time, o *order.Orderer) {
+func (rc *recovery) settle(o *order.Orderer) {
 	reach := o.Frontier().Reach()
 	abstains := o.Abstain(reach - 1)
 	assert(abstains, "the group needs no block below the top")
-	rc.stage, rc.levelAt, rc.settledBy = settling, now, reach+2
+	rc.stage, rc.settledBy = settling, reach+2
 	rc.questions.open = nil
 }
 

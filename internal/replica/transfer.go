@@ -128,6 +128,9 @@ func (r *Replica) replay(now time.Time) {
 		}
 	}
 	r.hearAll(&history.Certificate)
+	if c := r.certified(); len(c.Statements) > 0 && r.err == nil { // no stored block attests these epochs
+		r.ok(c.Store(r.disk.History))
+	}
 	r.execute(now)
 }
 

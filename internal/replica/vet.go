@@ -28,6 +28,7 @@ type vetter struct {
 	barrier    *barrier                // the one under way
 	suspicious time.Time               // since when some spend has been unknown without a break
 	cleared    bool                    // some stream was vetted
+	unreached  spell                   // a stream is wanted, and none delivers
 
 	awaited  ledger.Point // an applied point that the feed has yet to pass
 	compared uint64       // the last position that it did

@@ -45,14 +45,17 @@ func (w *waiter) finish(records []request.Record, err error) {
 // add takes a waiter whose records are as they stand now.
 func (ws *waiters) add(w *waiter) {
 	if len(ws.waiting) == 0 {
-		ws.waiting, ws.cursor, ws.position = map[uint64][]place{}, ws.treasury.Cursor(), ws.treasury.Position()
+		chain := ws.confirmations.chain
+		ws.waiting, ws.cursor, ws.position = map[uint64][]place{}, ws.treasury.Cursor(), max(chain.Attested(), chain.Links()[0].Height)
 	}
 	for i := range w.records {
 		record := &w.records[i]
-		if early, ok := ws.confirmations.find(record.Number, ws.treasury.Position()); ok {
-			*record = early
+		paid, found := ws.confirmations.find(record.Number, min(ws.position, ws.treasury.Position()))
+		if paid.Proof.Source != nil {
+			*record = paid
 		}
-		if record.Status < w.want {
+		unproved := found && paid.Proof.Source == nil && w.want == request.Confirmed // for a moment
+		if record.Status < w.want || unproved {
 			ws.waiting[record.Number] = append(ws.waiting[record.Number], place{w, i})
 			w.left++
 		}
