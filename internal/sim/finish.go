@@ -26,7 +26,7 @@ const (
 // leaveAQuorum ends the faults as harshly as promise 5 allows: it leaves a quorum of honest signers, of which
 // at most one has a lost or old disk. The others may go on lying, or die now, the furthest ahead first.
 func (w *world) leaveAQuorum() {
-	if w.oneIn(3) {
+	if w.oneIn(3) || w.longAbsence() {
 		w.spoil(w.anyMember(), pick(w, (*node).wipe, (*node).restoreBackup))
 	}
 	var sound []*node
@@ -47,11 +47,11 @@ func (w *world) leaveAQuorum() {
 	if spare < 0 {
 		w.reform()
 	}
-	if w.oneIn(2) {
+	if w.oneIn(2) || w.longAbsence() {
 		slices.SortStableFunc(sound, func(a, b *node) int { return cmp.Compare(b.epoch(), a.epoch()) })
 	}
 	for _, n := range sound {
-		if spare > 0 && !w.oneIn(3) {
+		if spare > 0 && (!w.oneIn(3) || w.longAbsence()) {
 			w.count("fault: signer stays down")
 			n.losePower()
 			n.keptDown, spare = true, spare-1

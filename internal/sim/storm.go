@@ -24,6 +24,9 @@ func (w *world) storm(epochs int) {
 	w.stormy, epochs = true, epochs+len(w.check.epochs)
 	w.startClients()
 	w.plot()
+	if w.longAbsence() {
+		w.after(w.upTo(w.rounds(30)), w.sendAway)
+	}
 	menu := []fault{pick(w, faults...)}
 	for range w.rng.IntN(8) {
 		menu = append(menu, pick(w, faults...))
@@ -45,6 +48,21 @@ func (w *world) storm(epochs int) {
 	w.stormy = false
 	for _, o := range w.outbreaks {
 		w.end(o)
+	}
+}
+
+// longAbsence reports whether some signers miss nearly all of each storm. Faults of a random length seldom
+// leave one so far behind that its peers have dropped the blocks which it lacks.
+func (w *world) longAbsence() bool { return w.Seed%5 == 4 }
+
+// sendAway keeps down as many signers as the group can do without, until the storm is over.
+func (w *world) sendAway() {
+	for _, member := range w.rng.Perm(w.size)[:w.size-w.quorum] {
+		if n := w.nodes[member]; w.stormy && !n.faulty() {
+			w.count("fault: long absence")
+			n.losePower()
+			n.keptDown = true
+		}
 	}
 }
 
