@@ -83,76 +83,74 @@ blocks counted at the largest size. Options that were rejected without being bui
 - A budget that grows during a stall has no bound, since a liar's endless history looks like an honest heavy one.
 - An airtight bound seems to need signers to commit to one version of each twin by reliable broadcast. That is a second protocol.
 
+## Making it stronger than its authors
+
+Twenty thousand seeds had missed three ways to stop the group. Each miss had a cause in the simulation.
+
+| miss | cause | change |
+|---|---|---|
+| An epoch over the record limit | The disk had no limit, and large blocks were only counted as large | Real limits, or a 32nd of all of them |
+| State given up for half a copy | Liars lied at random in single messages, and never had a plan | An attitude for each kind of question, drawn once for the run |
+| Three holders needed | Progress was checked with the lost disk counted as absent, and a stall of that kind was excused | A vigil during the faults; the excuse is gone |
+
+- **Scale.** At real sizes an ambush is 77 MiB on each of seven disks, twice. A 32nd costs little more than an ordinary
+  run. The order's budgets are constants, so padding is weighed up again there.
+- **The vigil holds the faults still.** A quorum seldom stays untouched for 5 s in a storm, so watching alone would give
+  few verdicts on a stall. Once a watched quorum is slow, half the vigils keep faults from beginning or ending.
+- **The ambush waits for its moment.** With allowances, a hoard is linked whole only when the quorum needs it. So the
+  liar springs when the honest signers stand still, and not at a random time.
+- **Memory is weighed by reflection**, so the product needs no counters that it could get wrong.
+
+### Bugs found
+
+| bug | found by | fix |
+|---|---|---|
+| One liar showed one signer a full-size chain of skipped rounds. The others fetched it newest first, ran out of budget, and stopped for good. | A stall of 5 s in seed 108, then a longer chain by hand | A stalled signer's budget grows to what the liars' places can hold |
+| Two liars had two signers build on a block that only their own uncertified epoch made whole. The group stopped for good. | 1 of 3,200 seeds, where reformed liars did it to themselves. Three earlier seeds looked the same. | A place excuses a missing parent only once its epoch has a certificate |
+| Such a chain came at one round trip a block: 11 s for 240 rounds at 20 ms. | The slowest seeds | A fetch brings an unsupported block's history |
+| With one signer dead and one liar's blocks large, each round waited 500 ms. | 1 of 800 | No wait for a peer that has missed three rounds |
+| A copy waited 2 s for each dead peer, and lost replies doubled the wait. | 1 of 3,200, and a directed test under other random draws | A quarter for an offer; growth only on late replies |
+| A signer applied a lost entry from its peers' reports, and didn't halt on the restored ledger. | 1 of 700 | A feed that stands short of the applied position is reopened |
+| A liar had a request judged by rules 1 in a new group's first epochs. | 3 of 700 | Requests are passed over while the group leaves those rules |
+
+The first fix has a price. While the rounds stand still, two liars that back each other can each fill a budget of about
+1 GiB at the default depth. I looked for a rule by which a signer refuses to build on so much. Every cap failed the same way:
+an honest block that links just under it is itself just over it for the next signer.
+
+### Checks that were wrong
+
+- A bait whose made-up parents fall into settled places is whole, so it may bring its twin to the disk. The check now
+  counts only twins that no stored bait needs.
+- A checkpoint made during a replay keeps the blocks from before it, until the next checkpoint.
+- A read can wait for the ledger: one signer's mark covers an entry that the rest can't read. So a vigil needs the ledger.
+- A liar that merely stopped lying left its false answer standing. Reform now takes a restart.
+- An intake limit of 10 became one request a round once room was dealt out by rounds. It is now 120, about one burst.
+
+### Wrong guesses
+
+- I expected the new vigil to find the three holders at once. It missed in 400, 500 and 900 seeds, also after I added
+  shifts and a harsher ending. A laggard within 80 rounds simply fetches blocks, and few faults last longer. It took runs
+  in which signers stay away for a whole storm. So that fault was added knowing the bug.
+- One seed seemed to catch it earlier, but failed without the patch too. Run a catching seed on the clean source.
+
+### A request that stays undecided
+
+One seed of 3-of-4 left a request `undecided` for volume for over 30 s. One signer was dead, and the other clocks were
+2, 6 and 118 s slow, after jumps of hours. By the slowest the amounts were seconds old, and by the other two the window had passed.
+
+The same blocks arise if the window has truly passed and the slowest is a liar, where a refusal is wrong for ever. They
+also arise if no time has passed and two clocks jumped, where admitting doubles the limit. So when clocks jump, no rule decides
+safely. The check now allows this wait only for volume and only while honest clocks differ. It then mends them, and demands the
+usual 30 s.
+
+A steady offset could be decided. Each slice would keep every voter's clock, and each member would be compared only with
+itself. By my reading that settles this seed, in which two of the three clocks were steady. It is not built: it changes the
+stored volume and the golden histories, and leaves the jumps. Until then a slow clock in a bare quorum delays requests at the
+edge of the limit by its error.
+
 ## Open
 
 - The rules against floods are not proved, and `docs/protocol.md` names the schedules that they don't cover.
-- Liars can still stretch the linger, and the slowest seed takes 20 s of its 30.
+- Liars can still stretch the linger.
+- A request that is undecided by the clocks is ordered again at once, so rounds spin for as long as its client retries.
 - With one honest signer dead or too late to be ordered, two liars can hold the treasury's time still.
-
-## What 20,000 seeds injected
-
-These are the seeds at e8edbd7. The rare paths that they reached are in `docs/testing.md`.
-
-| path | times | seeds |
-|---|---|---|
-| fault: burst | 56563 | 3299 |
-| fault: clean stop | 47777 | 3362 |
-| fault: crash | 48513 | 3422 |
-| fault: diverged state | 57560 | 3303 |
-| fault: empty disk | 64410 | 3418 |
-| fault: failed fsync | 43633 | 3416 |
-| fault: failed read or write | 45165 | 3422 |
-| fault: ledger down | 45713 | 3310 |
-| fault: ledger slow or flaky | 41128 | 3403 |
-| fault: lossy network | 66045 | 3445 |
-| fault: old disk | 56796 | 3366 |
-| fault: old disks, one after another, behind a partition | 64632 | 3361 |
-| fault: one-way cuts | 62157 | 3412 |
-| fault: partition | 72503 | 3413 |
-| fault: pause | 59615 | 3444 |
-| fault: power loss | 48474 | 3308 |
-| fault: power loss inside a disk operation | 46522 | 3403 |
-| fault: rule change | 47290 | 3418 |
-| fault: signer stays down | 10426 | 6669 |
-| fault: signers cut off | 61853 | 3399 |
-| fault: slow signers | 54646 | 3344 |
-| fault: whole group restored | 1688 | 1688 |
-| fault: withheld, to stay within the model | 218023 | 8699 |
-| fault: wrong clock | 47230 | 3353 |
-| group: 2-of-3 | 2505 | 2505 |
-| group: 3-of-4 | 5015 | 5015 |
-| group: 3-of-5 | 2456 | 2456 |
-| group: 5-of-7 | 7488 | 7488 |
-| group: 7-of-10 | 2536 | 2536 |
-| liar: bad signature | 1739525 | 2717 |
-| liar: damaged or oversized message | 1474011 | 3066 |
-| liar: fake or sparing references | 619016 | 2813 |
-| liar: false catch-up answer | 3977 | 744 |
-| liar: false clock, fee and backlog | 695079 | 2903 |
-| liar: false ledger mark | 594933 | 2184 |
-| liar: false ledger report | 697652 | 2923 |
-| liar: false standing | 3042408 | 3023 |
-| liar: false vote | 704126 | 2849 |
-| liar: forged request or approval | 74299 | 2710 |
-| liar: largest blocks | 2309 | 2309 |
-| liar: message refused | 1492818 | 4608 |
-| liar: second copy | 7200 | 4580 |
-| liar: selective sending | 4553945 | 2755 |
-| liar: twin blocks | 531012 | 2899 |
-| liar: withholding as collector | 9116 | 1405 |
-| network: even | 4913 | 4913 |
-| network: regions | 5069 | 5069 |
-| network: ring | 5061 | 5061 |
-| network: uneven | 4957 | 4957 |
-| status: confirmed ahead of the order | 1831702 | 19789 |
-| status: conflict | 210135 | 15310 |
-| status: read | 2101453 | 18966 |
-| status: refused, amount_limit | 20856 | 1337 |
-| status: refused, insufficient_funds | 248084 | 8596 |
-| status: refused, volume_limit | 40157 | 823 |
-| turned away: halted | 18 | 18 |
-| turned away: no_quorum | 520924 | 7437 |
-| turned away: overloaded | 55249 | 4932 |
-| turned away: recovering | 1183122 | 20000 |
-| turned away: timeout | 150410 | 4239 |
-| turned away: unavailable | 269695 | 8149 |
