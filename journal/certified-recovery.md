@@ -33,6 +33,23 @@ Two things followed:
 
 History and the copy run side by side. With one state machine for both, a liar that holds old history could feed it an epoch at a time, and keep the signer from ever starting the copy.
 
+## What checkpoints did to the wait
+
+In 0.1.0 each signer flushed on its own timer, and the other six carried on. Now all seven stop at the same epoch. I had thought of the hashing as a few milliseconds, and hadn't thought of that at all.
+
+| step | p99 at 2,000/s, ms | |
+|---|---|---|
+| first version, one quiet machine, three runs | 54 to 63, against 42 to 47 | A checkpoint read back each segment that it changed for the first time, in 10 to 45 ms. |
+| the store is told which pages the treasury has read, and checkpoints are 512 epochs apart | | Segments are hashed when they are first read. |
+| the same, one-core machines, 30 million coins, single runs | 136 to 173, against 104 to 106 | The whole group still stood for 50 to 90 ms. |
+| each signer flushes every 200 to 320 ms, and writes in its own 20 ms turn | 123 | With leases off: see [cut links](cut-links.md). |
+
+Only the changes since the last flush are left for the checkpoint's epoch. [Performance](../docs/performance.md) has the present figures.
+
+## A ledger restored between an attestation and its order
+
+The outside checker killed all seven just after a payment was confirmed early, and restored the ledger. They started from the position before, which the ledger still had, applied the old reports, and said `confirmed`. They also signed the templates again, so the ledger soon held the very same entry, and nobody ever halted. I first took that for a fault of the checker's. But for a moment the answer was false, and a ledger that has lost data should stop the group. A signer now opens its first stream only after it has planned the rounds that were under way.
+
 ## Epochs from before the chain
 
 Programs of 0.1.0 kept no chain, and stop at different epochs. Keeping the three-voucher code just for them would have meant two mechanisms for ever. Instead each such epoch is a checkpoint that stands alone, and standing messages carry a signed head. Any three signers at one epoch certify it, and a laggard copies what differs. New groups start under the old rules too, so every test passes through this path.
