@@ -40,7 +40,7 @@ In 0.1.0 each signer flushed on its own timer, and the other six carried on. Now
 | step | p99 at 2,000/s, ms | |
 |---|---|---|
 | first version, one quiet machine, three runs | 54 to 63, against 42 to 47 | A checkpoint read back each segment that it changed for the first time, in 10 to 45 ms. |
-| the store is told which pages the treasury has read, and checkpoints are 512 epochs apart | | Segments are hashed when they are first read. |
+| a resting segment's list of page hashes is stored, and checkpoints are 512 epochs apart | | One small read replaces 64. |
 | the same, one-core machines, 30 million coins, single runs | 136 to 173, against 104 to 106 | The whole group still stood for 50 to 90 ms. |
 | each signer flushes every 200 to 320 ms, and writes in its own 20 ms turn | 123 | With leases off: see [cut links](cut-links.md). |
 
