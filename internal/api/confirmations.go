@@ -23,13 +23,16 @@ func confirmations(s *stream) error {
 	}
 	// The check takes some rounds, and runs beside the stream so that a change of signer is quick. The
 	// first line waits for it, unless an entry after the start shows that the group has come so far.
+	// The check sends no line of its own, which could get ahead of the group's first entry or error.
 	var writing sync.Mutex
+	var checked, held bool // held: the first line waits
 	work, ctx := errgroup.WithContext(s.ctx)
 	work.Go(func() error {
 		err := s.checkStart(after, (*treasury.Treasury).Position)
 		writing.Lock()
 		defer writing.Unlock()
-		if err != nil || s.begun || ctx.Err() != nil {
+		checked = err == nil
+		if !checked || !held || s.begun || ctx.Err() != nil {
 			return err
 		}
 		return s.entry(after, nil)
@@ -38,7 +41,8 @@ func confirmations(s *stream) error {
 		return s.group.Confirmations(ctx, after, requester, func(position uint64, records []request.Record) error {
 			writing.Lock()
 			defer writing.Unlock()
-			if !s.begun && position == after {
+			if !s.begun && !checked && position == after {
+				held = true
 				return nil
 			}
 			return s.entry(position, records)
