@@ -239,23 +239,41 @@ func TestABadFrameDropsTheLink(t *testing.T) {
 	}
 }
 
+// fill opens connections that say nothing.
+func fill(t *testing.T, x *host, n int) (strangers []net.Conn) {
+	for range n {
+		conn, err := net.Dial("tcp", x.Addr())
+		check(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		strangers = append(strangers, conn)
+	}
+	return strangers
+}
+
+// answers reports whether the host still holds a stranger's connection, and so ends it: a TLS
+// message of no known type gets an alert. Waiting for the close would not do, because the
+// handshake's timeout closes every connection in the end.
+func answers(conn net.Conn) bool {
+	_, _ = conn.Write([]byte{22, 3, 1, 0, 4, 99, 0, 0, 0})
+	n, _ := conn.Read(make([]byte, 1))
+	return n > 0
+}
+
 func TestConnectionsAreBounded(t *testing.T) {
 	t.Parallel()
 	x := newHost(t)
 	a := x.join(t, treasury(0), 0, "")
 	const room = 256
 	x.listener.Resize(openfiles.Room{Strangers: room})
-	var strangers []net.Conn
-	for range room + 20 {
-		conn, err := net.Dial("tcp", x.Addr())
-		check(t, err)
-		t.Cleanup(func() { _ = conn.Close() })
-		strangers = append(strangers, conn)
-	}
-	for _, conn := range strangers[:20] {
-		_, _ = io.Copy(io.Discard, conn)
+	strangers := fill(t, x, room+20)
+	dialAsMember(t, x) // it is accepted last, and takes one more stranger's place
+	for i, conn := range strangers {
+		if held := answers(conn); held != (i > 20) {
+			t.Fatalf("stranger %d of %d is held: %t, in room for %d", i, len(strangers), held, room)
+		}
 	}
 	eventually(t, "they are dropped for want of room", func() bool { return x.timesLogged("too many connections") == 1 })
+	fill(t, x, room)
 	for i := range 20 {
 		l := dialAsMember(t, x)
 		_, err := l.conn.Write(hello{Version: protocolVersion, Instance: instance{byte(i)}}.encode())
