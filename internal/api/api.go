@@ -25,7 +25,6 @@ import (
 type Group interface {
 	Charter() *charter.Charter
 	Requester(key ed25519.PublicKey) (name string, ok bool)
-	Ready() bool
 	Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error)
 	Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error)
 	Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error)

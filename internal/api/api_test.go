@@ -98,6 +98,16 @@ func TestBadCalls(t *testing.T) {
 	h.expect(h.read(exchange, "status?id=a", ""), "a unknown") // none of that used up the id
 }
 
+func TestAPauseWorksWhateverTheClocksSay(t *testing.T) {
+	h := start(t)
+	for member := range h.Charter().Needs(charter.Pause) {
+		ok[struct{}](h, h.approval(member, charter.Change{Action: charter.Pause}, time.Now().Add(-time.Hour)))
+	}
+	if !ok[wire.Rules](h, h.read(operator, "rules", "")).Paused {
+		t.Error("votes that are out of date did not pause payouts")
+	}
+}
+
 func TestRequestersReadOnlyTheirOwn(t *testing.T) {
 	h := start(t)
 	h.expect(h.submission(exchange, "?wait=confirmed", pay("a", 1000, "b", 1000, "c", apitest.MaxAmount+1)), "a confirmed", "b confirmed", "c refused amount_limit")
@@ -265,20 +275,5 @@ func BenchmarkResult(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		out = appendResult(out[:0], bitcoin.Regtest, &a)
-	}
-}
-
-// recovering is a signer that may have missed a change of policy.
-type recovering struct{ *apitest.Group }
-
-func (recovering) Ready() bool { return false }
-
-func TestASignerThatLagsCallsNoKeyUnknown(t *testing.T) {
-	h := start(t)
-	h.served = recovering{h.Group}
-	for _, r := range []*http.Request{h.submission(stranger, "", pay("a", 1000)), h.read(stranger, "status?id=a", "")} {
-		if f, _ := do[wire.Failure](h, r, 503); f.Error.Final {
-			t.Errorf("%s: got %+v", r.URL, f.Error)
-		}
 	}
 }

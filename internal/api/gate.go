@@ -14,6 +14,7 @@ const maxCredentials = 4096
 type gate struct {
 	submissions, reads, streams room
 	approvals                   desk
+	barriers                    barriers
 
 	mu       sync.Mutex
 	verified map[wire.Credential]bool

@@ -27,15 +27,6 @@ var (
 	errNotListed  = request.Errorf(request.CodeKeyNotListed, "key", "the policy doesn't list this key; the batch can still be paid if it is added")
 )
 
-// unknownKey returns answer only from a signer that is in step. One that has lost its disk knows
-// just the charter's requesters, and one that is cut off may have missed a change of policy.
-func (c *call) unknownKey(answer error) error {
-	if !c.group.Ready() {
-		return request.Errorf(request.CodeRecovering, "key", "this signer doesn't know the key, but it is behind its group")
-	}
-	return answer
-}
-
 // reading wraps an operation that needs a credential.
 func reading(serve func(*call, reader) error) func(*call) error {
 	return func(c *call) error {
@@ -73,21 +64,31 @@ func (c *call) authenticate() (wire.Credential, reader, error) {
 
 // identify does the checks whose result can change during a credential's life.
 func (c *call) identify(credential wire.Credential) (who reader, err error) {
+	err = checkExpiry(credential)
+	if err != nil {
+		return who, err
+	}
+	member, isMember := c.charter.Member(credential.Key[:])
+	if isMember { // an operator must be served without a quorum too
+		who.requester, _ = c.group.Requester(credential.Key[:])
+		who.operator = c.charter.Members[member].Name
+		return who, nil
+	}
+	who.requester, err = c.requester(credential.Key[:])
+	if err == nil && who.requester == "" {
+		err = errUnknownKey
+	}
+	return who, err
+}
+
+func checkExpiry(credential wire.Credential) error {
 	switch now := time.Now(); {
 	case credential.Expires <= now.Unix():
-		return who, badCredential("the credential has expired, by this signer's clock")
+		return badCredential("the credential has expired, by this signer's clock")
 	case credential.Expires > now.Add(wire.MaxLifetime).Unix():
-		return who, badCredential("the credential must expire within 24 hours, by this signer's clock")
+		return badCredential("the credential must expire within 24 hours, by this signer's clock")
 	}
-	who.requester, _ = c.group.Requester(credential.Key[:])
-	member, isMember := c.charter.Member(credential.Key[:])
-	if isMember {
-		who.operator = c.charter.Members[member].Name
-	}
-	if who == (reader{}) {
-		return who, c.unknownKey(errUnknownKey)
-	}
-	return who, nil
+	return nil
 }
 
 func badCredential(message string) error {

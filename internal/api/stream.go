@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
@@ -34,9 +35,7 @@ func streaming(serve func(*stream) error) func(*call) error {
 		defer cancel()
 		s := &stream{call: c, ctx: ctx, credential: credential, who: who}
 		err = serve(s)
-		if _, lapsed := c.identify(credential); lapsed != nil {
-			err = lapsed
-		}
+		err = cmp.Or(checkExpiry(credential), err)
 		if !s.begun {
 			return explain(err)
 		}

@@ -16,9 +16,12 @@ func submit(c *call) error {
 	if !wire.DecodeHex(signature[:], c.r.Header.Get(wire.HeaderSignature)) {
 		return request.Errorf(request.CodeBadSignature, wire.HeaderSignature, "the header must hold an Ed25519 signature, as 128 hex digits")
 	}
-	requester, ok := c.group.Requester(key[:])
-	if !ok {
-		return c.unknownKey(errNotListed)
+	requester, err := c.requester(key[:])
+	if err != nil {
+		return err
+	}
+	if requester == "" {
+		return errNotListed
 	}
 	w, err := c.parseWish()
 	if err != nil {

@@ -169,9 +169,6 @@ func (g *Group) Requester(key ed25519.PublicKey) (string, bool) {
 	return g.treasury.Rules().Policy.Requester(key)
 }
 
-// Ready is always true.
-func (g *Group) Ready() bool { return true }
-
 // Submit orders a batch. Its confirmations race with the answer, as real ones can.
 func (g *Group) Submit(_ context.Context, b *request.Batch) ([]request.Answer, error) {
 	g.mu.Lock()
