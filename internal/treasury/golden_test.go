@@ -147,8 +147,8 @@ func TestRules1DeriveAndStoreWhatTheFirstReleaseDid(t *testing.T) {
 }
 
 var rules2Sums = []string{
-	"b07b4bd70abf2419c12f5fce", "58b67a834fb2b2a10210e4be", "921587874b35ea407a785249",
-	"0c21f3526047adc121d053e0", "4061e54dc347ca6f4bfea16f", "bfa682f7eae7dd3bf3b35ad2",
+	"f478c6165368a5e308147ec3", "58b67a834fb2b2a10210e4be", "f3f2de21b76ae9dd6088ec2a",
+	"0c21f3526047adc121d053e0", "8e2dd031ae67de61d737a1fb", "bfa682f7eae7dd3bf3b35ad2",
 }
 
 // If this fails, signers would derive different templates from one order. See [treasury.Version].

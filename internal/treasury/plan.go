@@ -16,7 +16,8 @@ const (
 	MaxInFlight = 1 << 20
 	// patience is for how many epochs others may take the coins that a request is waiting for.
 	patience = 64
-	// fewInputs is how many confirmed coins are better than one that is unconfirmed, under rules 1.
+	// fewInputs is how many confirmed coins are better than one that is vast, or under rules 1 than
+	// one that is unconfirmed.
 	fewInputs = 4
 	// manyInputs is how many coins a request takes at once, even if half as many are on their way.
 	manyInputs = 8
@@ -30,7 +31,7 @@ type line byte
 const (
 	lineNew   line = iota // not yet tried
 	lineShort             // the coins for it are in flight
-	lineLarge             // it needs a consolidation
+	lineLarge             // it needs a consolidation, or the coins of one ahead of it
 	lines
 	lineNone = lines // it has its template
 )
@@ -77,6 +78,7 @@ func (b *backlog) load(r *codec.Reader) {
 type pass struct {
 	budget  int
 	awaited bitcoin.Amount // the most that a line's first request is waiting for
+	ceiling bitcoin.Amount // keeps payments off the coins that a consolidation is gathering
 }
 
 // plan serves the lines, those that have waited longest first.
@@ -89,7 +91,7 @@ func (t *Treasury) plan() {
 	if b.more = false; t.rules.Paused() {
 		return
 	}
-	p := pass{budget: planBudget}
+	p := pass{budget: planBudget, ceiling: pool.NoCeiling}
 	for _, l := range [...]line{lineLarge, lineShort, lineNew} {
 		t.serve(l, &p)
 		if t.outOfPatience(l) {
@@ -116,9 +118,10 @@ func (t *Treasury) serve(l line, p *pass) {
 		r := t.records.get(q.Peek())
 		need, _ := t.needOf(r)
 		t.fanOut(need, p)
-		switch way, upTo := t.wayToPay(need); {
+		ceiling := t.ceiling(need, p)
+		switch way, upTo := t.wayToPay(need, ceiling); {
 		case way == payNow:
-			p.budget -= t.pay(r, upTo) - 1
+			p.budget -= t.pay(r, upTo, ceiling) - 1
 		case l == lineNew || l == lineShort && way == mergeFirst:
 			t.records.setProgress(r, l+1, 0, bitcoin.TxID{})
 			b.lines[l+1].Push(r.number)
@@ -129,6 +132,9 @@ func (t *Treasury) serve(l line, p *pass) {
 				b.stuck[l] = 0
 			} else if b.stuck[l] == 0 {
 				b.stuck[l] = t.epoch
+			}
+			if l == lineLarge && t.gate.version >= 2 {
+				p.ceiling = t.pool.CeilingFor(need)
 			}
 			return
 		}
@@ -147,35 +153,37 @@ const (
 
 // wayToPay says how to raise need, and for payNow from which coins. Unconfirmed coins let one stuck
 // transaction hold up others, so they come second. Inputs set the fee and the cost of signing.
-func (t *Treasury) wayToPay(need bitcoin.Amount) (way, pool.Stage) {
-	inputs, upTo := t.pool.Inputs(need, pool.Confirmed), pool.Confirmed
+//
+// A request that can't do without the coins over the ceiling goes behind the one they are kept for.
+func (t *Treasury) wayToPay(need, ceiling bitcoin.Amount) (way, pool.Stage) {
+	inputs, upTo := t.pool.InputsUnder(need, pool.Confirmed, ceiling), pool.Confirmed
 	if inputs == 1 {
 		return payNow, upTo
 	}
-	fewest := t.pool.Inputs(need, pool.Planned)
-	most := t.mostInputs(fewest)
+	fewest := t.pool.InputsUnder(need, pool.Planned, ceiling)
+	most := t.mostInputs(need)
 	if t.gate.version >= 2 && inputs <= most || t.gate.version < 2 && inputs <= fewInputs {
 		return payNow, upTo
 	}
-	if fewer := t.pool.Inputs(need, pool.Submitted); fewer < inputs {
+	if fewer := t.pool.InputsUnder(need, pool.Submitted, ceiling); fewer < inputs {
 		inputs, upTo = fewer, pool.Submitted
 	}
 	switch {
 	case inputs <= most && (inputs <= manyInputs || inputs < 2*min(fewest, maxInputs)):
 		return payNow, upTo
-	case fewest <= maxInputs:
+	case fewest <= most:
 		return awaitCoins, upTo
 	}
 	return mergeFirst, upTo
 }
 
 // mostInputs returns how many inputs a payment may have. The volume limit has set aside the fewest.
-func (t *Treasury) mostInputs(fewest int) int {
+func (t *Treasury) mostInputs(need bitcoin.Amount) int {
 	if !t.limited() {
 		return maxInputs
 	}
 	more := max(t.headroom(load{}, t.market.rate), 0) / t.sizes.price(t.market.rate).Cost
-	return min(min(fewest, maxInputs)+int(more), maxInputs)
+	return min(min(t.pool.Inputs(need, pool.Planned), maxInputs)+int(more), maxInputs)
 }
 
 // needOf returns what a request's inputs must raise. If its script is so short that the transaction
@@ -189,10 +197,10 @@ func (t *Treasury) needOf(r record) (need, change bitcoin.Amount) {
 }
 
 // pay plans a request's one template, and returns its number of inputs.
-func (t *Treasury) pay(r record, upTo pool.Stage) int {
+func (t *Treasury) pay(r record, upTo pool.Stage, ceiling bitcoin.Amount) int {
 	need, forced := t.needOf(r)
 	var room [fewInputs]bitcoin.Coin
-	inputs := t.pool.Take(room[:0], need, upTo)
+	inputs := t.pool.Take(room[:0], need, upTo, ceiling)
 	left := netValue(inputs, t.sizes.price(t.market.rate)) - need + forced
 	change := []bitcoin.Amount{left - t.market.rate*t.sizes.own}
 	if forced == 0 && change[0] < t.leastChange() {

@@ -88,6 +88,9 @@ func (t *Treasury) piecesWanted(largest, value, awaited bitcoin.Amount) bitcoin.
 	if stock == enough {
 		return 0
 	}
+	if t.smallCoinsServe(largest, value, enough) {
+		return 0
+	}
 	// The demand may be for smaller coins, with those of this size lying idle.
 	if idle := t.pool.Count(value, pool.Confirmed, enough); idle >= stock-idle+waiting {
 		return 0
@@ -107,11 +110,15 @@ func (t *Treasury) consolidate(need bitcoin.Amount) bool {
 		return true
 	}
 	var inputs []bitcoin.Coin
+	least := 0
 	if t.gate.version >= 2 {
-		inputs = t.pool.TakeToMerge(need, mergeInputs, pool.Confirmed)
+		// Later payments would spend what a merge gathers beyond the need, and the next would
+		// gather it again. So it takes only coins that the payment needs.
+		least = mergeInputs
+		inputs = t.pool.TakeToMerge(need, mergeInputs, least, pool.Confirmed)
 	}
 	if inputs == nil {
-		inputs = t.pool.TakeToMerge(need, mergeInputs, pool.Submitted)
+		inputs = t.pool.TakeToMerge(need, mergeInputs, least, pool.Submitted)
 	}
 	if inputs == nil {
 		return false

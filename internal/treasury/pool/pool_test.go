@@ -39,20 +39,24 @@ func TestPicksAgainstSortedList(t *testing.T) {
 		slices.Sort(coins)
 		need := 1 + bitcoin.Amount(rng.Int64N(1<<(8+rng.IntN(14))))
 		fewest, rest, worth := 0, need, bitcoin.Amount(0)
+		ceiling := [...]bitcoin.Amount{NoCeiling, floor(shelfOf(bitcoin.Amount(rng.Int64N(1 << 19))))}[rng.IntN(2)]
 		for _, c := range slices.Backward(coins) {
-			if worth += c - price.Cost; rest > 0 {
+			if worth += c - price.Cost; rest > 0 && c < ceiling {
 				fewest, rest = fewest+1, rest-(c-price.Fee)
 			}
 		}
-		bound := p.Inputs(need, Confirmed)
+		bound := p.InputsUnder(need, Confirmed, ceiling)
 		if p.Worth() != worth || p.WorthAt(price) != worth || (bound == Unpayable) != (rest > 0) {
 			t.Fatalf("worth %d instead of %d; %d inputs for %d", p.Worth(), worth, bound, need)
 		}
 		if bound == Unpayable {
 			continue
 		}
-		taken := p.Take(nil, need, Confirmed)
+		taken := p.Take(nil, need, Confirmed, ceiling)
 		for _, c := range taken {
+			if c.Amount >= ceiling {
+				t.Fatalf("took a coin of %d under a ceiling of %d", c.Amount, ceiling)
+			}
 			i, _ := slices.BinarySearch(coins, c.Amount)
 			coins, need = slices.Delete(coins, i, i+1), need-(c.Amount-price.Fee)
 		}
