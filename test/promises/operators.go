@@ -127,7 +127,8 @@ func (o *operators) listLateKey() {
 	send(answered)
 }
 
-// rename proposes a key under another name. Either the command or the group must refuse.
+// rename proposes a key under another name. The command refuses a key that is listed. It doesn't
+// know one that has been removed, so then the group must refuse.
 func (o *operators) rename(k listedKey) {
 	k.Name += "-renamed"
 	_ = o.command(o.quorum(), "rules", "propose", o.write(policy{Requester: []listedKey{k}}), "--timeout", "2s")
