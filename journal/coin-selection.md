@@ -39,6 +39,38 @@ The first version kept four merges of 128 coins on their way at once. Without si
 
 One merge of 64 at a time leaves their p99 at 50 to 71 ms, which is within the spread of the other seconds. It merges about 2,000 coins a second instead of 6,000. That run and the test now use a payment of 5,000 coins, so that it ends within them.
 
+## Large coins are spared
+
+**Problem.** The outside checker (seed 5, `--coins 0`) saw a request for 10^12 satoshis take 11.3 s. Its treasury has coins of 30,000, and now and then a deposit of 10^12 that a request asks for at once. The ledger's transactions show what happened:
+
+1. A small payment took the third huge deposit before its request was planned, and at least 78 fan-outs cut it up for payments that needed only two small coins.
+2. That request now needed consolidations, but the next deposit came first and paid it. So did each after it: for three minutes, one request was always waiting.
+3. Payments of over 30,000 took the pieces, and the merged coins too, faster than the consolidations gathered them. The shortfall grew to 3.4 billion satoshis.
+4. The last request had no next deposit. It took 1,844 consolidations, at about 10,000 coins a second.
+
+The first guess, that the closest fit wears large coins down, was only part of it. The fan-out began it, and step 3 was worse than a slow request: with deposits to keep the load going, a request **starved**. Its patience never ran out, since each consolidation counted as progress.
+
+The figures are epochs that the large request waits, from `spare_test.go` and variants of it. In the last two columns it needs 12,000 coins, and the load lasts 4,000 epochs.
+
+| rules | 20 huge deposits | 5,000 coins; later payments of 150 coins, for 2,000 epochs | later payments of 2 coins, 1 an epoch | of 85 coins, 3 an epoch |
+|---|---|---|---|---|
+| before | 108, with 260 internal transactions | 2,087 | 4,007 | 4,227 |
+| all but the fan-out's check | 26, with 6 | 713 | | |
+| all but the ceiling of a waiting request | 0 | 2,087 | | |
+| that ceiling only where 128 coins under it can pay | 0 | 2,099 | | |
+| all but "merge only what is needed" | 0 | 713 | 1,730 | 4,017 |
+| **all** | 0, with none | 713 | 1,721 | 1,721 |
+
+A copy of the checker's load without signers (360,000 payments) went from 3,901 internal transactions to none, from 1.63 inputs a payment to 1.42, and from 299 million satoshis in fees to 266.
+
+**A few small coins before a vast one.** I expected this to cost fees, and on MoneyPot it doesn't: 10,156,945 before, and 10,139,680, 10,151,421 and 10,152,678 with a ratio of 4, 64 and 1,024. With 1,024, the generated loads keep their figures. A pool with a gap in its sizes does pay up to four inputs for one, so I took the ratio that acts least. No rule can know of a request that has not come yet: coins under that ratio still wear.
+
+**Later requests queue.** My first ceiling gave way when the coins under it couldn't pay, so that nobody new had to wait. Payments of 150 coins then starved the request as before. They now go behind it, which costs them its wait. They would need the same consolidations once it was paid.
+
+**Merge only what is needed.** A merge of 64 coins, where the payment lacked three, left a surplus that later payments could spend before the next merge. With heavy load the merged coins were then never merged in their turn.
+
+**Faster consolidation** was not tried again. It costs the other payments their p99 (above), and a heavier load would outrun any rate.
+
 ## The fee rate is not fixed at admission
 
 Fixing each request's rate when it is admitted needs the pool valued at many rates at once, and pays a stale rate after a long pause. Instead one rate applies to all, and it rises only if every waiting request can still be paid. The plan checks that after each epoch and stops if it is false. Dropping the reserve for change, the consolidation surcharge or the check on a rising rate each makes a test fail there.
