@@ -187,6 +187,7 @@ func (o *Orderer) accept(v *vertex) {
 	for _, ref := range v.Parents {
 		p, settled := o.blocks[ref], o.Settled(ref)
 		if settled && (p == nil || !p.complete || o.closed(ref)) {
+			o.excused = o.excused || !v.stored && (p == nil || !p.accepted)
 			continue
 		}
 		if !p.accepted {

@@ -31,6 +31,7 @@ type Orderer struct {
 	blocks  map[Ref]*vertex // accepted and waiting
 	loose   []*vertex       // accepted and not yet settled
 	fresh   []*Block        // accepted and not yet handed to the caller
+	excused bool            // see [Orderer.Excused]
 	latest  []uint64        // by author: the highest round accepted
 	twins   [][2]*Block     // by author: one pair of blocks for the same round
 	charged []int           // by signer: bytes held on its budget
@@ -143,6 +144,13 @@ func (o *Orderer) Accepted() []*Block {
 	fresh := o.fresh
 	o.fresh = nil
 	return fresh
+}
+
+// Excused reports whether a block was accepted without one of its parents since the last call.
+func (o *Orderer) Excused() bool {
+	excused := o.excused
+	o.excused = false
+	return excused
 }
 
 // Latest returns the highest round in which a block by author was accepted.

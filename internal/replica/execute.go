@@ -21,6 +21,9 @@ func (r *Replica) storeAccepted() {
 			r.note(b)
 		}
 	}
+	if r.order.Excused() { // a peer may need the history, to accept whatever builds on that block
+		r.storeCertificate()
+	}
 }
 
 // note takes from an accepted block what counts before it is ordered.

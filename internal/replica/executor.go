@@ -22,6 +22,9 @@ import (
 // and a signer that lacks them copies the state.
 const firstChained = 2
 
+// maxUncertified is for how many such epochs in a row a signer keeps more blocks, for want of a certificate.
+const maxUncertified = 64
+
 // executor plans the ordered epochs, and links what it derives into the chain of outcomes.
 //
 // Invariant: the order, the treasury and the chain are all at the same epoch.
@@ -36,6 +39,7 @@ type executor struct {
 
 	epochs, bytes int    // ordered since the last checkpoint
 	shown         uint64 // the cursor up to which events may be shown
+	horizon       uint64 // see trim
 	statement     *receipt.Statement
 	statedAt      time.Time
 }
@@ -62,7 +66,8 @@ func openExecutor(now time.Time, o *outbox, cfg *Config, p *Parser, self int, di
 		return nil, corrupt("the order's progress", err)
 	}
 	x := &executor{outbox: o, group: p.Group, limits: &cfg.Limits, treasury: t, order: order.New(p.Group, self, cfg.Identity, progress)}
-	x.order.Keep(progress.Next)
+	x.horizon = progress.Next
+	x.order.Keep(x.horizon)
 	x.storage, err = openStorage(now, o, disk, states, x.order, self)
 	if err != nil {
 		return nil, err
@@ -192,9 +197,14 @@ func (x *executor) attestation(now time.Time, self int, key ed25519.PrivateKey) 
 }
 
 // trim drops old links, and the blocks that no peer needs: it can have history up to the last epoch
-// that has a certificate, and must decide the rest for itself.
-func (x *executor) trim(now time.Time) {
-	proven, _ := x.proven()
-	x.order.Keep(proven + 1)
+// that has a certificate, and must decide the rest for itself. An epoch that stands alone can be passed
+// before its certificate forms, so it also counts if it is below offered, which an honest peer can prove.
+func (x *executor) trim(now time.Time, offered uint64) {
+	proven, certified := x.proven()
+	if certified {
+		offered = proven + 1
+	}
+	x.horizon = max(x.horizon, min(offered, proven+1), proven-min(proven, maxUncertified))
+	x.order.Keep(x.horizon)
 	x.outcomes.Trim(now, min(proven, x.storage.oldestPending()))
 }

@@ -167,7 +167,7 @@ func (r *Replica) load(now time.Time) {
 
 // restoreHistory plans the stored epochs again. Those that came from peers are in no stored block.
 func (r *Replica) restoreHistory(now time.Time) {
-	r.ok(r.disk.History.Read(r.order.Next(), func(epoch uint64, data []byte) bool {
+	r.ok(r.disk.History.Read(r.order.Next()-1, func(epoch uint64, data []byte) bool {
 		if certificate, ok := catchup.StoredCertificate(data); ok {
 			r.hearAll(&certificate)
 		}

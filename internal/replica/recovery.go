@@ -72,11 +72,20 @@ func (rc *recovery) hear(from int, s Standing) {
 
 // ahead returns an epoch that enough peers have reached to include an honest one.
 func (rc *recovery) ahead() uint64 {
-	next := make([]uint64, len(rc.standings), charter.MaxSize)
+	return rc.vouched(func(s *Standing) uint64 { return s.Frontier.Next })
+}
+
+// offered likewise returns an epoch such that an honest peer can prove all before it.
+func (rc *recovery) offered() uint64 {
+	return rc.vouched(func(s *Standing) uint64 { return s.Offers })
+}
+
+func (rc *recovery) vouched(claim func(*Standing) uint64) uint64 {
+	claims := make([]uint64, len(rc.standings), charter.MaxSize)
 	for peer := range rc.standings {
-		next[peer] = rc.standings[peer].Frontier.Next
+		claims[peer] = claim(&rc.standings[peer])
 	}
-	return charter.NthHighest(next, rc.charter.Vouchers())
+	return charter.NthHighest(claims, rc.charter.Vouchers())
 }
 
 // level reports whether the signer holds what enough witnesses hold.

@@ -175,7 +175,7 @@ func (r *Replica) release(now time.Time) {
 
 // tidy drops what is no longer needed in memory, and has the disk synced when that is due.
 func (r *Replica) tidy(now time.Time) {
-	r.trim(now)
+	r.trim(now, r.recovery.offered())
 	r.storage.flush(now, r.treasury, r.order.Next()-1)
 	r.confirmations.trim(now)
 	if !r.syncing && r.storage.syncDue(now, r.cfg.Limits.SyncEvery) {

@@ -34,7 +34,7 @@ type storage struct {
 
 	synced   uint64 // the epoch of the last checkpoint that a Sync began with
 	syncedAt time.Time
-	adopted  bool // epochs came from peers since history was synced, so the log of blocks lacks them
+	adopted  bool // since history was synced it has got epochs or a certificate, which the log of blocks lacks
 
 	turn      time.Duration // how long this signer lets others go first
 	flushed   uint64        // the epoch after which the treasury was last flushed

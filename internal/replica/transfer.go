@@ -128,10 +128,15 @@ func (r *Replica) replay(now time.Time) {
 		}
 	}
 	r.hearAll(&history.Certificate)
-	if c := r.certified(); len(c.Statements) > 0 && r.err == nil { // no stored block attests these epochs
-		r.ok(c.Store(r.disk.History))
-	}
+	r.storeCertificate() // no stored block attests these epochs
 	r.execute(now)
+}
+
+// storeCertificate adds the latest certificate to the history. The signer's next block syncs it.
+func (r *Replica) storeCertificate() {
+	if c := r.certified(); len(c.Statements) > 0 && r.err == nil {
+		r.storage.adopted = r.ok(c.Store(r.disk.History))
+	}
 }
 
 // copyState works on a copy of a state that includes epoch next. The signer's own stays in use until
