@@ -11,6 +11,7 @@ import (
 	"quorate/internal/bitcoin"
 	"quorate/internal/receipt"
 	"quorate/internal/request"
+	"quorate/internal/treasury"
 )
 
 // proved checks an answer's receipts from its JSON alone, and compares the indexes that they cover.
@@ -72,8 +73,35 @@ func TestConfirmations(t *testing.T) {
 	h.refused(h.read(exchange, from, ""), 410, request.CodeCursorExpired, "after")
 }
 
+// eager is a group that gives back any position at once, as a real signer does. Its reads take longer.
+type eager struct {
+	Group
+	given chan struct{}
+}
+
+func (g eager) Confirmations(ctx context.Context, after uint64, _ string, each func(uint64, []request.Record) error) error {
+	err := each(after, nil)
+	close(g.given)
+	<-ctx.Done()
+	return err
+}
+
+func (g eager) View(ctx context.Context, read func(*treasury.Treasury) error) error {
+	<-g.given
+	return g.Group.View(ctx, read)
+}
+
+func TestTheFirstLineOfConfirmationsFollowsTheCheckOfItsStart(t *testing.T) {
+	h := start(t)
+	h.served = eager{h.Group, make(chan struct{})}
+	if line := lines[wire.Confirmations](h, h.read(exchange, "confirmations?after=1", ""), "Confirmations")(); line.Position != 1 {
+		t.Errorf("got %+v", line)
+	}
+}
+
 func TestConfirmationsFromTheFutureAreRefused(t *testing.T) {
 	h := start(t)
+	h.served = eager{h.Group, make(chan struct{})}
 	h.refused(h.read(exchange, "confirmations?after=99", ""), 400, request.CodeCursorAhead, "after")
 }
 
