@@ -26,7 +26,7 @@ Two groups share seven signer processes, each pinned to one core, and have separ
 | 1,000 a second | 33 / 60 | 44 / 94 |
 | offered 15,000 a second, more than it can pay | 168 / 332 | 147 / 317 |
 
-Every audit passed. Queues and links are bounded for each group, but CPU is not, so an overloaded group slows its neighbours by about 300 ms. With one ledger node for both it was 330 / 512. More threads were meant to let the kernel favour the quiet group, and made no clear difference. Real isolation needs a CPU budget for each group, which isn't built. Placement avoids the case: from 100 withdrawals a second, a treasury gets hosts to itself.
+Every audit passed. Queues and links are bounded for each group, but CPU is not, so an overloaded group slows its neighbours by about 300 ms. With one ledger node for both it was 330 / 512. More threads were meant to let the kernel favour the quiet group, and made no clear difference. Groups have since come to take turns (`fair-shares.md`). Placement avoids the case: from 100 withdrawals a second, a treasury gets hosts to itself.
 
 ## Runtime settings
 

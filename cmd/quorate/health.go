@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -54,6 +55,9 @@ func askHealth(ctx context.Context, s session) []healthReport {
 	for i, member := range s.Charter().Members {
 		all.Go(func() {
 			health, err := s.Health(ctx, i)
+			if err != nil && ctx.Err() != nil {
+				err = errors.New("it did not answer in time")
+			}
 			if err != nil {
 				health = client.Health{Member: i, Phase: "no-answer", Detail: err.Error()}
 			}

@@ -1,0 +1,60 @@
+# Sharing capacity
+
+**Problem.** Every queue was first come, first served, so a quiet requester waited behind a flood three times: for a block, for the limit on unsubmitted requests, and for signing. The aim was a p99 under 250 ms beside any overload, at over 90% of capacity, without changing what the treasury derives.
+
+All figures are from `scripts/cases/neighbour` on a machine that was busy with other work, with a load average of 14 to over 100 on 32 cores. Rates moved by a quarter between like runs. `docs/fairness.md` has the commands and the final figures.
+
+## Before
+
+Three runs each, alternating with the final ones.
+
+| flood | quiet p99, ms | flood, thousands a second |
+|---|---|---|
+| alone | | 21.7, 26.4, 22.4 |
+| over twice the capacity | 2,458, 4,301, 3,021 | 24.9, 19.9, 22.3 |
+| a payout file | 544, 518, 563 | 20.6, 19.6, 19.5 |
+| in another group | 806, 602, 627 | 20.7, 21.7, 21.1 |
+| with deposits | 4,915, 3,430, 3,251 | 16.8, 19.9, 20.4 |
+| from 5,000 coins | 18,227, 17,203, 20,060 | 14.6, 16.6, 13.8 |
+| of refusals | 416, 403, 576 | 71.6, 71.2, 70.3 |
+
+## Two designs
+
+Both have a lane for each requester at the intake.
+
+| | quiet p99, ms | flood, thousands a second |
+|---|---|---|
+| One signing queue, kept to 2,500 requests (`experiments/variants/short-queues.patch`) | 214, 246, 259 | 22.6, 19.9, 17.4 |
+| **A deep queue, with a lane for each requester** | 155, 883, 205 | 31.7, 23.4, 25.0 |
+
+A short queue runs dry whenever a round is late, and its right length depends on the machine and the distance. Lanes need no such number. They are safe to reorder because a template spends only what the ledger has shown. The run with 883, and every other final run above 350 ms, fell in the four minutes in which I also had 200 groups tested on the same disk. I suspect its fsyncs, and did not trace them.
+
+## Lanes were not enough
+
+Single runs at over twice the capacity. Each row includes those above it.
+
+| step | quiet p50 / p99, ms |
+|---|---|
+| before | 1,690 / 2,509 |
+| lanes, and a flood dealt out over eight rounds | 278 / 461 |
+| the signing worker lets the network in after each job | 190 / 358 |
+| rounds paced at 15 ms, not 30 | 125 / 294 |
+| 10 ms, and 192 inputs at work, not 512 | 112 / 259, 100 / 240 |
+| a checkpoint for each MiB, not 4 | 141 / 275, 102 / 198 |
+| all seven sign a quiet lane's templates | 102 / 192, 92 / 163 |
+
+A request takes about eight rounds, so the length of a round was most of what was left. The short pace applies only while two keys are sending. It cost nothing that showed here, but rounds are dearer on small virtual machines, where I couldn't measure it.
+
+I expected the tail to be signing timeouts. There were none. A trace showed all signers spending 50 to 100 ms on the same checkpoint, every 1.2 s. Smaller checkpoints shorten that and rewrite more. In one pair of benchmarks at full load, a signer wrote 2,375 bytes for each request against 2,039, at the same rate.
+
+The poller matters because Go, on one thread, looks at the network only every 10 ms while any goroutine can run. The worker waits on a pipe of its own, which only a poll can wake.
+
+## Queues that can't have lanes
+
+**The plan's lines** are part of what the treasury derives. With 5,000 coins, the first version of lanes still left the quiet requester 5.9 s behind the flood in the line for coins. So the intake slows everyone as that line grows. A quiet requester fits in the trickle. The price is that a large file from a wallet with few coins is acknowledged as fast as it is planned, and no faster.
+
+My first taper scaled the whole spare room, and gave 387 ms: seven signers saw an empty line at once, and each sent a full batch for four rounds. Scaling the rate below brought it to about 240.
+
+**Refusals and repeats** need no signing, so no signing limit holds them back, and they filled every block. Quiet p99 was 227 to 691 ms. With a bound of 64,000 places a second it was 77 to 342 outside those four minutes. Refusals then run at 28,000 a second in place of 70,000, but only while another key is sending.
+
+**Second looks** had a second from the call's start, so a batch that queued for longer never got one, and its client was told "undecided" for as long as the flood lasted. The time now runs from the first look, and the batch returns to the front of its lane.
