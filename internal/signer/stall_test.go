@@ -51,7 +51,6 @@ func wantLoggedOnce(t *testing.T, g *signertest.Group, members order.Set, text s
 }
 
 func TestAnIdleGroupNoticesThatItsPeersHaveStopped(t *testing.T) {
-	t.Parallel()
 	g := signertest.Start(t)
 	settle(g)
 	for i := 4; i < signertest.Size; i++ {
@@ -67,7 +66,6 @@ func TestAnIdleGroupNoticesThatItsPeersHaveStopped(t *testing.T) {
 
 // A partition holds the bytes and closes nothing, as a frozen process does.
 func TestAnIdleGroupNoticesThatItsPeersAreSilent(t *testing.T) {
-	t.Parallel()
 	g := signertest.Start(t)
 	settle(g)
 	g.Links.Apply(workload.Fault{Action: workload.Partition, Sides: [][]int{{0, 1, 2, 3}, {4, 5, 6}}})
@@ -77,7 +75,6 @@ func TestAnIdleGroupNoticesThatItsPeersAreSilent(t *testing.T) {
 }
 
 func TestEverySignerGivesTheLedgersReasonForARejection(t *testing.T) {
-	t.Parallel()
 	g := signertest.Start(t)
 	settle(g)
 	const full = "the mempool is full"
@@ -99,7 +96,6 @@ func TestEverySignerGivesTheLedgersReasonForARejection(t *testing.T) {
 }
 
 func TestALedgerOutOfReachIsNamedAsTheReason(t *testing.T) {
-	t.Parallel()
 	g := signertest.Start(t)
 	settle(g)
 	two, three := order.Everyone(2), order.Everyone(3)
@@ -122,7 +118,6 @@ func TestALedgerOutOfReachIsNamedAsTheReason(t *testing.T) {
 
 // The first payments take all the coins, and their change can't come back.
 func TestARequestWithoutATemplateBlamesTheLedgerThatHoldsItsCoins(t *testing.T) {
-	t.Parallel()
 	g := signertest.Start(t)
 	g.Ledger.KeepFrom(everyone)
 	last := ""
@@ -135,7 +130,6 @@ func TestARequestWithoutATemplateBlamesTheLedgerThatHoldsItsCoins(t *testing.T) 
 }
 
 func TestSignersThatCannotSignAreCountedTogether(t *testing.T) {
-	t.Parallel()
 	g := signertest.Start(t)
 	settle(g)
 	check(t, g.Signer(5).Stop())
@@ -146,7 +140,6 @@ func TestSignersThatCannotSignAreCountedTogether(t *testing.T) {
 }
 
 func TestAPauseIsAStall(t *testing.T) {
-	t.Parallel()
 	g := signertest.Start(t)
 	for member := range 3 {
 		check(t, g.Signer(member).Approve(g.Context(), approve(t, g, member, charter.Change{Action: charter.Pause})))
@@ -156,7 +149,6 @@ func TestAPauseIsAStall(t *testing.T) {
 }
 
 func TestHealthShowsTheTimeAndEachMembersVersion(t *testing.T) {
-	t.Parallel()
 	g := signertest.Start(t, 6)
 	g.Pay("first")
 	g.Await("six have spoken", order.Everyone(1), func(h signer.Health) bool {

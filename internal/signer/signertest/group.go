@@ -52,6 +52,7 @@ func must[T any](v T, err error) T {
 }
 
 // Start founds a funded group, and starts all its members but those that the test plays itself.
+// Run one group at a time: each member budgets open files as if it had the process to itself.
 func Start(t *testing.T, played ...int) *Group {
 	g := &Group{Group: chartertest.New(5, Size), Links: faults.NewNetwork(), t: t}
 	t.Cleanup(g.Links.Close)
