@@ -18,7 +18,8 @@ type ambush struct {
 // plot starts what liars do of their own accord, for as long as the storm lasts.
 func (w *world) plot() {
 	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar != nil }) {
-		l, patience := n.liar, w.rng.IntN(int(min(w.group.Charter.Depth, stormEpochs/2)))
+		longest := int(min(w.group.Charter.Depth, stormEpochs/2))
+		l, patience := n.liar, min(w.rng.IntN(3*longest), longest) // mostly for as many rounds as are of use
 		w.duringStorm(10, func() { l.watch(patience) })
 		w.duringStorm(100, func() {
 			if l.old == nil || w.oneIn(2) {
