@@ -131,6 +131,8 @@ an honest block that links just under it is itself just over it for the next sig
 - I expected the new vigil to find the three holders at once. It missed in 400, 500 and 900 seeds, also after I added
   shifts and a harsher ending. A laggard within 80 rounds simply fetches blocks, and few faults last longer. It took runs
   in which signers stay away for a whole storm. So that fault was added knowing the bug.
+- The unbounded epoch was caught by seed 58, and after my fixes by none of about 1,000. A hoard must be near its longest,
+  and I had drawn its length evenly. With two in three at the longest, seed 507 catches it.
 - One seed seemed to catch it earlier, but failed without the patch too. Run a catching seed on the clean source.
 
 ### A request that stays undecided
@@ -152,5 +154,7 @@ edge of the limit by its error.
 
 - The rules against floods are not proved, and `docs/protocol.md` names the schedules that they don't cover.
 - Liars can still stretch the linger.
+- Three fresh seeds fail, and four planted bugs escape: `docs/testing.md` lists them. Two of those, pruning before the sync and
+  trusting one chunk, were caught in the old core. Liars damage chunks at random, and don't forge consistent ones.
 - A request that is undecided by the clocks is ordered again at once, so rounds spin for as long as its client retries.
 - With one honest signer dead or too late to be ordered, two liars can hold the treasury's time still.
