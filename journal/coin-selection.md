@@ -61,7 +61,7 @@ The figures are epochs that the large request waits, from `spare_test.go` and va
 | all but "merge only what is needed" | 0 | 713 | 1,730 | 4,017 |
 | **all** | 0, with none | 713 | 1,721 | 1,721 |
 
-A copy of the checker's load without signers (360,000 payments) went from 3,901 internal transactions to none, from 1.63 inputs a payment to 1.42, and from 299 million satoshis in fees to 266.
+A copy of the checker's load without signers (360,000 payments) went from 3,901 internal transactions to none, from 1.63 inputs a payment to 1.42, and from 299 million satoshis in fees to 266. The checker itself, run once more with the same flags at `35824d3`, held every promise. Its longest wait was 3.33 s, and no transaction was internal. The machine was busy in both runs (load average 25 to 55).
 
 **A few small coins before a vast one.** I expected this to cost fees, and on MoneyPot it doesn't: 10,156,945 before, and 10,139,680, 10,151,421 and 10,152,678 with a ratio of 4, 64 and 1,024. With 1,024, the generated loads keep their figures. A pool with a gap in its sizes does pay up to four inputs for one, so I took the ratio that acts least. No rule can know of a request that has not come yet: coins under that ratio still wear.
 
