@@ -22,6 +22,7 @@ const (
 type transfer struct {
 	replayer *catchup.Replayer
 	copier   *catchup.Copier
+	chase    catchup.Chase
 	active   bool            // it is looking for either
 	gapFrom  time.Time       // since when some peer has offered epochs that the signer lacks
 	fetched  catchup.History // to plan once the query for the next chunk has gone out
@@ -58,6 +59,19 @@ func (r *Replica) behind() bool {
 	return r.recovery.ahead() > r.order.Next()+r.nearGap()
 }
 
+// replayLags reports whether a copy of the state should race the replay. The gap is an honest peer's
+// word, so no liar can bring this on a signer that keeps up.
+func (r *Replica) replayLags(now time.Time) bool {
+	t := &r.transfer
+	if r.behind() {
+		return t.chase.Slow(now, r.recovery.ahead()-r.order.Next()) && t.replayer.Scarce()
+	}
+	if r.recovery.stage == sound {
+		t.chase = catchup.Chase{}
+	}
+	return false
+}
+
 // FarBehind reports whether the peers' new blocks are of no use yet. The caller may drop them unread.
 func (r *Replica) FarBehind() bool {
 	return r.state == nil || r.recovery.ahead() > r.order.Next()+2*r.cfg.Charter.Depth+fetchGap
@@ -75,7 +89,7 @@ func (r *Replica) catchUp(now time.Time) {
 	} else {
 		r.replay(now)
 		r.fetchHistory(now)
-		r.copyState(now, r.worthCopying(now), t.replayer.Starved(now))
+		r.copyState(now, r.worthCopying(now), r.replayLags(now) || t.replayer.Starved(now))
 	}
 	if t.active || t.copier.Busy() {
 		r.wake(now.Add(probeInterval / 2))
@@ -161,6 +175,7 @@ func (r *Replica) copyState(now time.Time, next uint64, wanted bool) {
 	if r.err == nil && r.ok(r.transfer.copier.Install(now)) {
 		r.cfg.Log.Info("copied a peer's state", "epoch", epoch, "bytes", received)
 		r.counts.Snapshots++
+		r.transfer.chase.Copied()
 		r.load(now)
 		r.wake(now)
 	}

@@ -1,0 +1,32 @@
+package catchup
+
+import "time"
+
+const (
+	firstLap = time.Second
+	maxLap   = 10 * time.Minute
+)
+
+// Chase judges whether a replay gains on the group: it must halve the gap in every lap. Whole chunks
+// don't show that, since they may hold one epoch each, and come no faster than the group makes them.
+// The zero value has yet to begin.
+type Chase struct {
+	lap     time.Duration
+	beganAt time.Time // the lap
+	gap     uint64    // then
+	slow    bool      // the lap before was
+}
+
+// Slow takes the epochs that the signer still lacks, and reports whether the last lap fell short.
+func (c *Chase) Slow(now time.Time, gap uint64) bool {
+	c.lap = max(c.lap, firstLap)
+	if c.beganAt.IsZero() {
+		c.beganAt, c.gap = now, gap
+	} else if now.Sub(c.beganAt) >= c.lap {
+		c.beganAt, c.gap, c.slow = now, gap, gap > c.gap/2
+	}
+	return c.slow
+}
+
+// Copied begins anew with longer laps. A copy leaves a gap of its own, which only a replay can close.
+func (c *Chase) Copied() { *c = Chase{lap: min(2*c.lap, maxLap)} }

@@ -1,0 +1,26 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAChaseMustHalveTheGapInLapsThatEachCopyDoubles(t *testing.T) {
+	var c Chase
+	start := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	check := func(laps int, gap uint64, want bool) {
+		t.Helper()
+		if slow := c.Slow(start.Add(time.Duration(laps)*firstLap), gap); slow != want {
+			t.Errorf("with a gap of %d after %d laps, slow is %v", gap, laps, slow)
+		}
+	}
+	check(0, 1000, false)
+	check(1, 500, false)
+	check(2, 251, true)
+	check(3, 100, false)
+	check(4, 200, true)
+	c.Copied()
+	check(5, 200, false)
+	check(6, 200, false)
+	check(7, 200, true)
+}
