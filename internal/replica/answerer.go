@@ -23,7 +23,8 @@ import (
 //   - A commit by a signer that has diverged and doesn't know it yet. The gate also waits until this
 //     signer has committed as much as such a one could have.
 //
-// Then the answer is held until a quorum has derived the state that it was read from.
+// Then the answer is held until a quorum has derived the state that it was read from, and a batch's until
+// it has a proof.
 type answerer struct {
 	*executor
 	quorum    int
@@ -107,10 +108,20 @@ func (a *answerer) awaitsBlocks() bool {
 	return slices.ContainsFunc(a.gates, func(g *gate) bool { return g.fresh.Len() < len(g.marks) })
 }
 
+// awaitsProof reports whether the next answer lacks only its certificate. Liars may vote truly and
+// attest falsely, and in some groups the rest of a quorum are too few for one. An honest quorum never is.
+func (a *answerer) awaitsProof() bool {
+	if len(a.held) == 0 || a.held[0].batch == nil {
+		return false
+	}
+	epoch, base := a.held[0].epoch, a.outcomes.Links()[0].Height
+	return epoch <= a.agreed() && epoch > max(a.outcomes.Vouched(), base)
+}
+
 // release gives every answer that has become safe.
 func (a *answerer) release(now time.Time) {
 	a.gates = slices.DeleteFunc(a.gates, func(g *gate) bool { return a.pass(now, g) })
-	for len(a.held) > 0 && a.err == nil && (a.held[0].epoch <= a.agreed() || a.held[0].finished()) {
+	for len(a.held) > 0 && a.err == nil && (a.held[0].epoch <= a.agreed() && !a.awaitsProof() || a.held[0].finished()) {
 		c := a.held[0].call
 		a.held[0], a.held = heldCall{}, a.held[1:]
 		c.finish(nil)

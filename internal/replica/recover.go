@@ -58,7 +58,7 @@ func (r *Replica) probe(now time.Time) {
 	switch {
 	case renew: // soon, unless a liar keeps it up
 		at = rc.probedAt.Add(min(time.Duration(rc.questions.asked)*probeInterval/16, probeInterval))
-	case rc.stage < settling || !r.chained() || rc.outrun || r.transfer.active:
+	case rc.stage < settling || !r.chained() || rc.outrun || r.transfer.active || r.answerer.awaitsProof():
 		at = rc.probedAt.Add(probeInterval)
 	case r.isolated() && r.stalledFor(now) >= noQuorumAfter:
 		at = rc.probedAt.Add(time.Second).Truncate(time.Second) // what it waits for is a link

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"quorate/internal/order"
+	"quorate/internal/replica"
+	"quorate/internal/request"
+)
+
+// In a group of 3-of-5, two liars and two honest signers are a quorum, but a certificate takes three.
+// The liars vote truly and attest falsely, and the third honest signer is heard only when it is asked.
+func TestAnAcknowledgementWaitsForItsProof(t *testing.T) {
+	const unheard = 2
+	var w *world
+	for seed := uint64(0); w == nil || w.size != 5 || w.net.hop > 10*time.Millisecond; seed++ {
+		w = &world{rng: rand.New(rand.NewPCG(seed, 0)), Result: Result{Reached: map[string]int{}}}
+		w.build()
+	}
+	w.ledger.deposit(w.mint(50, 1e7, 2e7))
+	w.play(5 * time.Second)
+	for _, n := range w.nodes[unheard+1:] {
+		n.corrupt([]lie{falseAttestations}, stonewall{}).favoured = order.Everyone(w.size)
+	}
+	w.net.script = func(from *node, _ int, m replica.Message) replica.Message {
+		if b, ok := m.(*order.Block); ok && b.Author == unheard {
+			return nil
+		}
+		if s, ok := m.(replica.Standing); ok && s.Ask && from.member == unheard {
+			return nil
+		}
+		return m
+	}
+	for range 60 {
+		v, proved := w.newRequest(), false
+		v.amount = 50_000
+		w.nodes[0].call(func(p *process, now time.Time) {
+			p.replica.Submit(now, w.signBatch(w.group.Requester, []*version{v}), func(answers []request.Answer, err error) {
+				proved = err == nil && answers[0].Proof.Source != nil
+			})
+		})
+		if !w.playUntil(time.Second, func() bool { return proved }) {
+			t.Fatalf("%s has no answer with a proof (%v):\n%s", v.id, w.Err, w.describe())
+		}
+	}
+}
