@@ -37,7 +37,8 @@ type answerer struct {
 // secondLook is a batch with requests that can't be refused until the treasury knows more.
 type secondLook struct {
 	*call
-	epoch uint64
+	epoch     uint64
+	notBefore time.Time
 }
 
 type gate struct {
