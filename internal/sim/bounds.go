@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"strings"
 
+	"quorate/internal/catchup"
+	"quorate/internal/checkpoint"
 	"quorate/internal/order"
 	"quorate/internal/replica"
 	"quorate/internal/store"
@@ -78,6 +80,22 @@ func (b watchedBlocks) Append(round uint64, data []byte) error {
 		}
 	}
 	return b.Log.Append(round, data)
+}
+
+// Prune checks that a power loss would leave a state that needs none of the blocks that go.
+func (b watchedBlocks) Prune(below uint64, keepBytes int64) error {
+	disk := b.p.disk.Clone()
+	disk.Crash(loseAll{})
+	status, stored, err := checkpoint.ReadStatus(disk.State)
+	must(err)
+	if status == checkpoint.Whole && len(stored) > 0 {
+		proof, err := catchup.DecodeStateProof(stored)
+		must(err)
+		if below > proof.Epoch+1 {
+			b.p.w.fail("promise 3: %v drops the blocks before round %d, and its synced state ends at epoch %d", b.p.node, below, proof.Epoch)
+		}
+	}
+	return b.Log.Prune(below, keepBytes)
 }
 
 // checkMemory weighs all that an honest signer's replica can reach.

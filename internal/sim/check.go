@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/catchup"
 	"quorate/internal/charter/chartertest"
 	"quorate/internal/checkpoint"
+	"quorate/internal/codec"
 	"quorate/internal/order"
 	"quorate/internal/receipt"
 	"quorate/internal/request"
@@ -23,6 +23,7 @@ type checker struct {
 	spender map[bitcoin.Outpoint]bitcoin.TxID // by the signatures of all honest signers
 	epochs  map[uint64][32]byte
 	votes   map[uint64]treasury.Vote
+	heads   map[uint64]receipt.Head // of the chain of outcomes
 	blocks  map[place]made
 	top     uint64             // the highest round among those
 	atTop   order.Set          // and who has a block there
@@ -48,7 +49,7 @@ func newChecker() checker {
 	return checker{
 		spender: map[bitcoin.Outpoint]bitcoin.TxID{}, epochs: map[uint64][32]byte{},
 		votes: map[uint64]treasury.Vote{}, blocks: map[place]made{}, flood: map[*byte]*flooded{},
-		books: books{reports: map[int]report{}},
+		heads: map[uint64]receipt.Head{}, books: books{reports: map[int]report{}},
 	}
 }
 
@@ -133,7 +134,10 @@ func (w *world) answered(n *node, items []*version, answers []request.Answer, be
 	for i, a := range answers {
 		if a.Err != nil && !a.Err.Final() && a.ID == items[i].id && a.Status == request.Unknown {
 			w.count("status: left open, " + string(a.Err.Code))
-			items[i].awaitsClocks = strings.Contains(a.Err.Message, "volume limit")
+			items[i].awaitsClocks = 0
+			if forVolume(a.Err) {
+				items[i].awaitsClocks = w.now
+			}
 			if a.Err.Code != request.CodeKeyNotListed { // which says nothing of the id
 				w.told(n, a.Record, before[i])
 			}
@@ -306,11 +310,22 @@ func (w *world) madeBlock(n *node, b *order.Block) {
 	if n.diverged {
 		return
 	}
+	w.checkHead(n, b)
 	vote := payload(b).Vote
 	if other, ok := w.check.votes[vote.Epoch]; ok && other != vote {
 		w.fail("plan: %v derives another hash at epoch %d", n, vote.Epoch)
 	}
 	w.check.votes[vote.Epoch] = vote
+}
+
+// checkHead checks that honest signers attest the same head for an epoch. A checkpoint's head covers the stored
+// state and the order's progress, and under rules 1, which keep no history, every epoch is a checkpoint.
+func (w *world) checkHead(n *node, b *order.Block) {
+	head := receipt.ReadHeads(codec.NewReader(b.Attested))[receipt.Outcomes]
+	if other, ok := w.check.heads[head.Height]; ok && other != head {
+		w.fail("plan: %v attests another order or state at epoch %d", n, head.Height)
+	}
+	w.check.heads[head.Height] = head
 }
 
 // watchedHistory checks that all honest signers order the same blocks in each epoch.

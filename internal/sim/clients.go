@@ -35,7 +35,7 @@ type withdrawal struct {
 	txID         bitcoin.TxID   // likewise
 	number       uint64         // likewise
 	refusal      request.Code
-	awaitsClocks bool // its last answer left it undecided for volume
+	awaitsClocks time.Duration // when its last answer left it undecided for volume; 0 if that didn't
 	signed       bool
 	paid         bool // the ledger holds a payment
 }
@@ -165,8 +165,10 @@ func (w *world) submit(items []*version, nodes func(func(int) bool)) {
 	for i := range nodes {
 		n := w.nodes[i]
 		n.call(func(p *process, now time.Time) {
+			rules := p.rulesInForce()
 			p.replica.Submit(now, b, func(answers []request.Answer, err error) {
 				if n.answers(err) {
+					p.checkLeftOpen(b, answers, rules)
 					w.answered(n, items, answers, before)
 					w.await(p, answers)
 				}

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"quorate/internal/charter/chartertest"
 	"quorate/internal/checkpoint"
 	"quorate/internal/request"
+	"quorate/internal/store"
 	"quorate/internal/store/memstore"
 )
 
@@ -90,12 +92,12 @@ func (w *world) idle() {
 	}
 }
 
-// awaitsClocks reports whether honest clocks differ, and all that is open is undecided for volume. If the
-// window has passed by some clocks and not by others, either answer could be wrong.
+// awaitsClocks reports whether honest clocks differ, and the group is still answering that all that is open is
+// undecided for volume. If the window has passed by some clocks and not by others, either answer could be wrong.
 func (w *world) awaitsClocks() bool {
 	least, most := w.skews()
 	return least != most && !slices.ContainsFunc(w.clients.requests, func(r *withdrawal) bool {
-		return !r.status.Final() && (r.status != request.Unknown || !r.awaitsClocks)
+		return !r.status.Final() && (r.status != request.Unknown || r.awaitsClocks == 0 || w.now-r.awaitsClocks > resumeLimit)
 	})
 }
 
@@ -149,7 +151,7 @@ func (w *world) audit() {
 	w.checkVolume()
 	w.checkRefusals()
 	w.checkBalances()
-	paused, states := w.rules().Paused, map[uint64][]byte{}
+	paused, stored, final := w.rules().Paused, map[uint64][]byte{}, map[uint64][]byte{}
 	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar == nil }) {
 		if w.Err != nil {
 			return
@@ -176,12 +178,33 @@ func (w *world) audit() {
 		n.shutDown()
 		epoch, state := replicated(n.disk)
 		p.checkPruned(epoch)
-		if other, ok := states[epoch]; ok && !n.diverged && !slices.Equal(state, other) {
-			w.fail("audit: %v stores another state than its peers at epoch %d", n, epoch)
-		} else if !n.diverged {
-			states[epoch] = state
+		if !n.diverged {
+			w.compare(n, stored, epoch, state)
+			w.compare(n, final, summary.Epoch, p.finalState())
 		}
 	}
+}
+
+func (w *world) compare(n *node, states map[uint64][]byte, epoch uint64, state []byte) {
+	if other, ok := states[epoch]; ok && !slices.Equal(state, other) {
+		w.fail("audit: %v holds another state than its peers at epoch %d", n, epoch)
+	}
+	states[epoch] = state
+}
+
+// finalState returns the state of a signer that has stopped, with all that it planned since its last checkpoint.
+func (p *process) finalState() []byte {
+	must(p.replica.Treasury().Flush(nil))
+	states := reflect.ValueOf(p.replica).Elem().FieldByName("storage").FieldByName("states")
+	return dump((*checkpoint.Store)(states.UnsafePointer()))
+}
+
+func dump(from store.Reader) (state []byte) {
+	must(from.Scan([]byte(checkpoint.FirstKey), nil, func(key, value []byte) bool {
+		state = append(append(state, key...), value...)
+		return true
+	}))
+	return state
 }
 
 // replicated returns the checkpoint that a disk holds.
@@ -193,11 +216,7 @@ func replicated(disk *memstore.Disk) (epoch uint64, state []byte) {
 	}
 	proof, err := catchup.DecodeStateProof(stored)
 	must(err)
-	must(disk.State.Scan([]byte(checkpoint.FirstKey), nil, func(key, value []byte) bool {
-		state = append(append(state, key...), value...)
-		return true
-	}))
-	return proof.Epoch, state
+	return proof.Epoch, dump(disk.State)
 }
 
 // describe says where everything stands, for a failure's message.
