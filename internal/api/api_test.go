@@ -193,6 +193,26 @@ func TestRemovedRequesterLosesAccess(t *testing.T) {
 	}
 }
 
+// An operator's key stays good whatever the policy says, so only the change of its name can end the stream.
+func TestAStreamEndsWhenItsReaderBecomesSomeoneElse(t *testing.T) {
+	h := start(t)
+	policy := h.Charter().Policy
+	policy.Requesters = append(slices.Clone(policy.Requesters), charter.Requester{Name: "zoo", Key: operator.Public().(ed25519.PublicKey)})
+	next := h.follow(h.read(operator, "events", ""))
+	if e := next(); e.Error != nil {
+		t.Fatalf("the stream began with %+v", e.Error)
+	}
+	h.Change(charter.Change{Action: charter.SetPolicy, Policy: &policy})
+	ok[wire.Results](h, h.submission(shop, "", pay("a", 1000)))
+	e := next()
+	for e.Error == nil && e.Request == nil {
+		e = next()
+	}
+	if e.Error == nil || e.Error.Code != request.CodeUnknownRequester {
+		t.Errorf("the stream went on with %+v", e)
+	}
+}
+
 // scripted is a group whose Submit is replaced.
 type scripted struct {
 	Group
