@@ -1,6 +1,7 @@
 #!/bin/sh
 # Plants each bug in a temporary copy of the source, and shows that the simulation catches it. The random
-# seeds get the first try, alone. If they miss, the directed tests and scenarios get theirs.
+# seeds get the first try, alone. If they miss, the directed tests and scenarios get theirs, and then
+# the tests of the package that has the bug.
 # Usage: experiments/planted/run.sh [NAME...]     SEEDS=FROM:TO sets where to look (default 0:3000).
 set -eu
 cd "$(dirname "$0")"
@@ -15,16 +16,17 @@ missed=0
 for name; do
 	name=${name%.patch}
 	patch -s -p1 -d "$copy" <"$here/$name.patch"
+	package=$(dirname "$(sed -n 's|^+++ b/||p' "$here/$name.patch" | head -1)")
 	go test -trimpath -vet=off -c -o sim.test
-	patch -s -p1 -d "$copy" -R <"$here/$name.patch"
 	./sim.test -test.run TestSeeds -seeds "${SEEDS:-0:3000}" -failures 1 >log 2>&1 || true
 	if found=$(grep -o 'seed [0-9]*: .*' log | sort -k2n | grep -m1 .); then
 		printf '%s: caught by %.170s\n' "$name" "$found"
-	elif ! ./sim.test -test.skip TestSeed -test.failfast >log 2>&1; then
+	elif ! ./sim.test -test.skip TestSeed -test.failfast >log 2>&1 || ! go test -trimpath -vet=off -failfast "$copy/$package" >log 2>&1; then
 		echo "$name: missed by the seeds, caught by $(grep -o -m1 'Test[A-Za-z0-9]*' log)"
 	else
 		echo "$name: MISSED"
 		missed=1
 	fi
+	patch -s -p1 -d "$copy" -R <"$here/$name.patch"
 done
 exit $missed
