@@ -74,7 +74,13 @@ func (r *Replica) replayLags(now time.Time) bool {
 
 // FarBehind reports whether the peers' new blocks are of no use yet. The caller may drop them unread.
 func (r *Replica) FarBehind() bool {
-	return r.state == nil || r.recovery.ahead() > r.order.Next()+2*r.cfg.Charter.Depth+fetchGap
+	return r.state == nil || r.recovery.ahead() > r.order.Next()+2*r.cfg.Charter.Depth+fetchGap && !r.needsBlocks()
+}
+
+// needsBlocks reports whether blocks are the way forward. However long the gap, they are if no peer
+// offers its next epoch: that may get no certificate until this signer attests it.
+func (r *Replica) needsBlocks() bool {
+	return !r.behind() || !r.transfer.replayer.Ahead(r.order.Next())
 }
 
 // catchUp closes the gap to the peers, by the cheapest means that works.
@@ -94,7 +100,7 @@ func (r *Replica) catchUp(now time.Time) {
 	if t.active || t.copier.Busy() {
 		r.wake(now.Add(probeInterval / 2))
 	}
-	if r.state != nil && !r.behind() {
+	if r.state != nil && r.needsBlocks() {
 		r.fetchSince(now)
 	}
 }

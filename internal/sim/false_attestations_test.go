@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -14,13 +13,7 @@ import (
 // The liars vote truly and attest falsely, and the third honest signer is heard only when it is asked.
 func TestAnAcknowledgementWaitsForItsProof(t *testing.T) {
 	const unheard = 2
-	var w *world
-	for seed := uint64(0); w == nil || w.size != 5 || w.net.hop > 10*time.Millisecond; seed++ {
-		w = &world{rng: rand.New(rand.NewPCG(seed, 0)), Result: Result{Reached: map[string]int{}}}
-		w.build()
-	}
-	w.ledger.deposit(w.mint(50, 1e7, 2e7))
-	w.play(5 * time.Second)
+	w := newThreeOfFive()
 	for _, n := range w.nodes[unheard+1:] {
 		n.corrupt([]lie{falseAttestations}, stonewall{}).favoured = order.Everyone(w.size)
 	}
