@@ -80,7 +80,7 @@ func (s *sources) Receive(now time.Time, peer int, reply Reply) {
 			p.reply, p.took, p.overdue = &reply, now.Sub(p.askedAt), 0
 		}
 	case p.overdue != 0 && reply.ID-p.overdue <= s.lastID-p.overdue:
-		p.patience = p.doubled
+		p.patience = min(2*p.patience, p.doubled)
 	}
 }
 
