@@ -5,6 +5,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"quorate/internal/order"
+	"quorate/internal/replica"
 )
 
 // Two of five have diverged, so the order goes on with too few sound signers for a certificate. The
@@ -23,6 +26,14 @@ func TestALaggardFetchesALongGapThatHasNoCertificate(t *testing.T) {
 	}
 	laggard.keptDown = false
 	laggard.start()
+	w.net.script = func(_ *node, to int, m replica.Message) replica.Message {
+		if _, block := m.(*order.Block); block && to == laggard.member {
+			return nil // until it knows how far behind it is
+		}
+		return m
+	}
+	w.play(time.Second)
+	w.net.script = nil
 	if !w.payEverything() || w.Reached["vote: diverged signer rebuilt"] != 2 {
 		t.Errorf("%d signers were rebuilt (%v):\n%s", w.Reached["vote: diverged signer rebuilt"], w.Err, w.describe())
 	}
