@@ -150,11 +150,32 @@ itself. By my reading that settles this seed, in which two of the three clocks w
 stored volume and the golden histories, and leaves the jumps. Until then a slow clock in a bare quorum delays requests at the
 edge of the limit by its error.
 
+## The seeds that were left open
+
+| seed | cause | fix |
+|---|---|---|
+| 101248, 102149 at b3ff81c | Whole chunks counted as progress, so no copy began. In the first, one peer had the history and gave 120 epochs a second. In the second, liars gave one padded epoch a round trip, no faster than the group made them. | If a peer lacks the history and a second doesn't halve the gap, a copy races the replay. The laggards are ready after 1.2 s and 1.7 s. |
+| 102183 at b3ff81c | At 3-of-5, two liars' true votes commit an epoch that only two signers attest. | A batch's answer waits for its certificate, and the signer probes for it. |
+| 101248 again | A request that waited for the clocks was ordered again at once, which made those 4,000 epochs. | Looks after the second are 500 ms apart. One call took 330 epochs, and now takes 18. |
+| 300009 at d05da54 | Two of five diverged, so the order ran on with no certificate. The laggard waited for history that only its own attestation could certify. | It fetches blocks across any gap that no peer offers. |
+| 300543 at d05da54 | After many lost queries, one late reply raised a peer's patience to 16 s. The next query was lost too. | Each late reply doubles it once. That wait became 4.9 s, which is just inside the limit. |
+
+- **A wrong guess.** 120 epochs a second is also what six peers give if each rests 250 ms, so honest chunks seemed to count as
+  failures. A line for each chunk showed one peer that never rested, with one to five epochs in each 12 ms.
+- **A seed can pass by luck.** With the first fix, 101248 took another course before the laggard came back. It proved
+  something only once the fix was switched on at that moment.
+- **Why not always race?** Where every peer has the history, the replay goes at an honest peer's pace, and a copy would take
+  half the link. That was reasoned and not measured. The lap doubles after each copy, since a large state leaves a gap of its own.
+- **Withheld attestations** hold an answer only where the liars are needed for the quorum, and there silence would do as much.
+  An honest quorum always makes a certificate. The directed test passes without the probe too, so nothing tests that line.
+- Two directed tests first passed without their fix. In one the laggard's first fetch closed the gap before it knew of it.
+
 ## Open
 
 - The rules against floods are not proved, and `docs/protocol.md` names the schedules that they don't cover.
-- Liars can still stretch the linger.
-- Three fresh seeds fail, and four planted bugs escape: `docs/testing.md` lists them. Two of those, pruning before the sync and
+- Liars can still stretch the linger. That may be why seed 311869 at ff3d41c fails, but it is not diagnosed. It fails
+  at 10ecf0d too. Its first 14 rounds decide nothing, and the next 16 take 5 s.
+- Four planted bugs escape: `docs/testing.md` lists them. Two of those, pruning before the sync and
   trusting one chunk, were caught in the old core. Liars damage chunks at random, and don't forge consistent ones.
-- A request that is undecided by the clocks is ordered again at once, so rounds spin for as long as its client retries.
+- A copy asks one peer at a time. After three late replies, one lost query can still cost it 16 s.
 - With one honest signer dead or too late to be ordered, two liars can hold the treasury's time still.
