@@ -43,10 +43,6 @@ func (s *Signer) Requester(key ed25519.PublicKey) (string, bool) {
 	return s.policy.Load().Requester(key)
 }
 
-// Ready reports whether the signer took calls at its loop's last turn. If it didn't, the policy
-// behind [Signer.Requester] may be an old one.
-func (s *Signer) Ready() bool { return s.ready.Load() }
-
 // Submit orders a batch whose signature the caller has checked. It returns an answer for each item
 // once a quorum has stored and derived them. After an error the outcome is unknown.
 func (s *Signer) Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error) {

@@ -136,15 +136,13 @@ func (l *loop) noteLinks() {
 	l.replica.Unlinked(unheard)
 }
 
-// keepUp publishes the policy and readiness, and keeps the log.
+// keepUp publishes the policy, and keeps the log.
 func (l *loop) keepUp(now time.Time) {
 	if t := l.replica.Treasury(); t != nil {
 		l.policy.Store(t.Rules().Policy)
 	}
 	l.farBehind.Store(l.replica.FarBehind())
-	ready := l.replica.Unavailable(now) == nil
-	l.ready.Store(ready)
-	if !ready || l.diary.phase != "ready" {
+	if l.replica.Unavailable(now) != nil || l.diary.phase != "ready" {
 		r := l.replica.Report(now)
 		l.diary.notePhase(now, r.Phase, r.Detail)
 	}

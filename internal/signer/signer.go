@@ -45,7 +45,6 @@ type Signer struct {
 	pools  pools
 
 	policy    atomic.Pointer[charter.Policy]
-	ready     atomic.Bool
 	farBehind atomic.Bool
 	health    atomic.Pointer[Health] // the last one made, for when the loop is too busy to be asked
 
