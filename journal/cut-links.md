@@ -40,7 +40,8 @@ The last row is what stayed. Its p99 is the few rounds that it takes to notice a
 | | p50 | p99 |
 |---|---|---|
 | 0.1.0 | 1485, 1472, 1472 | 2176, 1997, 2048 |
-| now, at commit 339f758 | 518, 506, 518 | 947, 870, 909 |
+| at commit 339f758 | 518, 506, 518 | 947, 870, 909 |
+| at commit b5ccc18, with the last row above, beside two other benchmarks | 538, 531, 557 | 845, 832, 858 |
 
 The margin is thin. The worst single second, usually the one in which the connections close, has a p99 of 0.98 to 1.06 s. A client that hears of confirmations only from the order, not early, saw 1.3 to 1.8 s over the stretch, and 0.48 s without cuts.
 

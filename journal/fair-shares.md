@@ -58,3 +58,19 @@ My first taper scaled the whole spare room, and gave 387 ms: seven signers saw a
 **Refusals and repeats** need no signing, so no signing limit holds them back, and they filled every block. Quiet p99 was 227 to 691 ms. With a bound of 64,000 places a second it was 77 to 342 outside those four minutes. Refusals then run at 28,000 a second in place of 70,000, but only while another key is sending.
 
 **Second looks** had a second from the call's start, so a batch that queued for longer never got one, and its client was told "undecided" for as long as the flood lasted. The time now runs from the first look, and the batch returns to the front of its lane.
+
+## On a busy machine
+
+Each cell has three runs, on a 32-core AMD EPYC machine whose cores and disk were busy with other work (load average 20 to 85). Runs marked * fell in four minutes in which another test used 1,400 data folders on the same disk.
+
+| flood | flags | quiet p99, ms | flood, thousands a second |
+|---|---|---|---|
+| alone, for the capacity | `--rate 60000 --alone` | | 27.8, 25.6*, 28.1 |
+| over twice the capacity | `--rate 60000` | 155, 883*, 205 | 31.7, 23.4*, 25.0 |
+| a payout file | | 394*, 1,498*, 187 | 22.3*, 17.2*, 24.4 |
+| in another group of the processes | `--rate 60000 --groups` | 787*, 227*, 190 | 22.8*, 24.4*, 21.1 |
+| with 60,000 deposits a second | `--rate 60000 --deposits 60000` | 1,267*, 192, 227 | 19.2*, 22.0, 19.0 |
+| from 5,000 coins | `--rate 60000 --coins 5000` | 1,766*, 234, 243 | 22.1*, 26.0, 22.1 |
+| of refusals for funds | `--rate 100000 --unfunded` | 678*, 118, 342 | 23.0*, 28.9, 27.9 |
+
+On a quiet machine, commit df66436, from before the shares, gave the quiet requester a p99 of 3,277, 4,710 and 3,994 ms beside `--rate 60000`.

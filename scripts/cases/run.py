@@ -30,6 +30,8 @@ CASES = {
     "two-down": ("--duration 45s", "two signers killed, then two frozen, twice"),
     "two-slow": ("--duration 35s", "two signers 200 ms slow, twice"),
     "cuts": ("--duration 25s", "six one-way cuts"),
+    "far-cuts": ("--duration 29s --coins 200000", "six one-way cuts, and 40 ms on every link"),
+    "five-left": ("--duration 20s", "two lag, then two die and one loses its disk"),
     "split": ("--duration 30s", "4-3 splits of 10 s and 3 s"),
     "backlog": ("--duration 130s", "a 4-3 split of 100 s, which leaves 200,000 to pay"),
     "long-split": ("--duration 640s", "one signer is away for 10 minutes; two die 15 s after"),
