@@ -16,7 +16,6 @@ const (
 	resumeLimit = 5 * time.Second
 	// resumeHops replaces it where a message takes more than 100 ms.
 	resumeHops = 50
-	usualLag   = 16 // rounds; a block further back is old
 )
 
 // vigil checks promise 5 in the midst of faults. It watches a quorum of honest signers that are running
@@ -27,7 +26,6 @@ type vigil struct {
 	began   time.Duration
 	hop     time.Duration   // the longest that a message between them takes
 	copying []time.Duration // by signer: the round trips that brought it history or state
-	fetched map[place]bool  // by round and signer: those for liars' old blocks
 	holds   bool            // once the quorum is slow, the faults stay as they are until the verdict
 
 	asking, served order.Set
@@ -46,7 +44,7 @@ func (w *world) watchProgress() {
 		return
 	}
 	v := &vigil{
-		quorum: quorum, fetched: map[place]bool{}, began: w.now, copying: make([]time.Duration, w.size), holds: w.oneIn(2), accepted: len(w.ledger.accepted),
+		quorum: quorum, began: w.now, copying: make([]time.Duration, w.size), holds: w.oneIn(2), accepted: len(w.ledger.accepted),
 	}
 	for _, p := range quorum {
 		for _, q := range quorum {
@@ -152,26 +150,12 @@ func (v *vigil) probe(p *process) {
 	})
 }
 
-// credit allows a round trip for what an honest peer sends that counts as copying: a reply with history or
-// state, or the next link of a chain of a liar's old blocks.
+// credit allows a round trip for each reply with history or state that an honest peer sends.
 func (v *vigil) credit(from, to *node, m replica.Message) {
-	if v == nil || from.liar != nil || to.liar != nil {
+	reply, _ := m.(catchup.Reply)
+	if v == nil || from.liar != nil || to.liar != nil || len(reply.Body) == 0 {
 		return
 	}
 	w := from.w
-	switch m := m.(type) {
-	case catchup.Reply:
-		if len(m.Body) == 0 {
-			return
-		}
-	case *order.Block:
-		link := place{m.Round, to.member}
-		if w.nodes[m.Author].liar == nil || m.Round+usualLag >= w.check.top || v.fetched[link] {
-			return
-		}
-		v.fetched[link] = true
-	default:
-		return
-	}
 	v.copying[to.member] += w.net.longest(&w.net.links[from.index][to.index]) + w.net.longest(&w.net.links[to.index][from.index]) + serveTime
 }
