@@ -87,7 +87,11 @@ func New(g *Group, self int, key ed25519.PrivateKey, p Progress) *Orderer {
 		pacer: pacer{timely: Everyone(g.size()), heardAt: make([]time.Time, g.size())},
 	}
 	for i, authors := range p.Ordered {
-		o.round(p.Next - uint64(len(p.Ordered)-i)).ordered = authors
+		row := o.round(p.Next - uint64(len(p.Ordered)-i))
+		row.ordered = authors
+		for author := range authors.All() {
+			row.orderedIn[author] = p.Next - 1
+		}
 	}
 	return o
 }

@@ -72,6 +72,11 @@ func openExecutor(now time.Time, o *outbox, cfg *Config, p *Parser, self int, di
 	if err != nil {
 		return nil, err
 	}
+	if stored := &x.storage.stored; !stored.certified() { // it may be the only signer that has got so far
+		x.horizon = max(stored.Epoch-min(stored.Epoch, maxUncertified), 1)
+		x.order.Keep(x.horizon)
+		stored.oldest = x.order.Oldest()
+	}
 	proof := &x.storage.stored.StateProof
 	x.outcomes = attest.NewChain(receipt.Outcomes, p.verifier, proof.Head(p.Group.ID), x.figures())
 	x.hearAll(&proof.Certificate)

@@ -83,3 +83,23 @@ func TestTheCertificateThatExcusedAParentSurvivesARestart(t *testing.T) {
 		t.Errorf("nothing is paid (%v):\n%s", c.Err, c.describe())
 	}
 }
+
+// A checkpoint under rules 1 is stored before it has a certificate.
+func TestARestartExcusesNoParentByAnEpochUnderRules1(t *testing.T) {
+	c := newCalm(t, 1, 100)
+	c.refound()
+	c.bringUp(0, 1, 2, 3, 4)
+	orphan := c.decideAlone(1)
+	for c.report(0).Epoch == 0 && c.now < time.Minute {
+		c.play(10 * time.Microsecond)
+	}
+	c.nodes[0].shutDown()
+	c.nodes[0].start()
+	c.show(orphan, 0)
+	if c.report(0).Epoch != 1 || c.report(1).Epoch != 0 {
+		t.Fatalf("nobody is left behind:\n%s", c.describe())
+	}
+	if _, paid := c.pay(); !paid {
+		t.Errorf("nothing is paid (%v):\n%s", c.Err, c.describe())
+	}
+}
