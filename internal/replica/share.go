@@ -11,6 +11,9 @@ const (
 	// fillRounds is over how many rounds a requester's spare room is dealt out. A request is planned, and
 	// so counted, in half as many. The signers together therefore don't overshoot.
 	fillRounds = 8
+	// leastShare is the part of the limit on unsubmitted requests that is open to a requester whatever others
+	// hold. After an outage of the ledger, they may hold many times the limit.
+	leastShare = 64
 	// shortLine is how many requests, for each core, may wait to be planned before floods are held back.
 	shortLine = 1000
 	// sharedRate bounds one requester's requests a second, for each core, while the group is shared. It
@@ -77,7 +80,8 @@ func (r *Replica) allowance() func(requester string) int {
 	return func(requester string) int {
 		room := spare(int(limits.Parked), total, total)
 		if r.follower.connected() {
-			room = spare(int(limits.Unsubmitted)*cores, total, r.cosigner.UnsettledOf(requester))
+			limit, own := int(limits.Unsubmitted)*cores, r.cosigner.UnsettledOf(requester)
+			room = max(spare(limit, total, own), min(room, limit/leastShare-own))
 		}
 		if room == 0 || s.Waiting >= limits.Parked {
 			return 0

@@ -129,3 +129,25 @@ func TestAFloodAgainstAnEmptyWalletGetsFinalAnswers(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// While the ledger is out of reach, one requester may leave many times its usual share to be signed.
+func TestAQuietRequesterIsServedBesideWhatAFloodLeftDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 10_000)
+	c.limits.Unsubmitted = 1000
+	c.keepDown(0, 1, 2, 3, 4, 5, 6)
+	c.bringUp(0, 1, 2, 3, 4, 5, 6)
+	c.play(2 * time.Second)
+	restart := c.stopLedger()
+	c.play(3 * time.Second)
+	for range 8 {
+		c.send(loud, 1000, time.Hour, 5000)
+	}
+	c.play(time.Second)
+	restart()
+	c.play(500 * time.Millisecond)
+	if unsigned := c.report(0).Unsigned; unsigned < 6000 {
+		t.Fatalf("only %d are left to sign", unsigned)
+	}
+	c.watch(c.send(quiet, 1, 50*time.Millisecond, 5000), time.Second, 250*time.Millisecond)
+}
