@@ -77,10 +77,10 @@ func (r *Replica) FarBehind() bool {
 	return r.state == nil || r.recovery.ahead() > r.order.Next()+2*r.cfg.Charter.Depth+fetchGap && !r.needsBlocks()
 }
 
-// needsBlocks reports whether blocks are the way forward. However long the gap, they are if no peer
-// offers its next epoch: that may get no certificate until this signer attests it.
+// needsBlocks reports whether blocks are the way forward. However long the gap, they are if only liars
+// may be offering its next epoch: that may get no certificate until this signer attests it.
 func (r *Replica) needsBlocks() bool {
-	return !r.behind() || !r.transfer.replayer.Ahead(r.order.Next())
+	return !r.behind() || r.recovery.offered() <= r.order.Next()
 }
 
 // catchUp closes the gap to the peers, by the cheapest means that works.

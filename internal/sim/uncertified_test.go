@@ -13,6 +13,15 @@ import (
 // Two of five have diverged, so the order goes on with too few sound signers for a certificate. The
 // laggard can get no history, and until it attests, nothing tells the two that they are wrong.
 func TestALaggardFetchesALongGapThatHasNoCertificate(t *testing.T) {
+	fetchUncertifiedGap(t, func(*replica.Standing) {})
+}
+
+func TestAFalseOfferOfHistoryKeepsNoLaggardFromFetchingBlocks(t *testing.T) {
+	fetchUncertifiedGap(t, func(s *replica.Standing) { s.Offers = 1 << 30 })
+}
+
+// fetchUncertifiedGap edits the standings of one of the two.
+func fetchUncertifiedGap(t *testing.T, edit func(*replica.Standing)) {
 	w := newThreeOfFive()
 	laggard := w.nodes[0]
 	laggard.keptDown = true
@@ -26,14 +35,18 @@ func TestALaggardFetchesALongGapThatHasNoCertificate(t *testing.T) {
 	}
 	laggard.keptDown = false
 	laggard.start()
-	w.net.script = func(_ *node, to int, m replica.Message) replica.Message {
-		if _, block := m.(*order.Block); block && to == laggard.member {
+	learnt := w.now + time.Second
+	w.net.script = func(from *node, to int, m replica.Message) replica.Message {
+		if s, ok := m.(replica.Standing); ok && from.member == 1 && from.diverged {
+			edit(&s)
+			return s
+		}
+		if _, block := m.(*order.Block); block && to == laggard.member && w.now <= learnt {
 			return nil // until it knows how far behind it is
 		}
 		return m
 	}
 	w.play(time.Second)
-	w.net.script = nil
 	if !w.payEverything() || w.Reached["vote: diverged signer rebuilt"] != 2 {
 		t.Errorf("%d signers were rebuilt (%v):\n%s", w.Reached["vote: diverged signer rebuilt"], w.Err, w.describe())
 	}
