@@ -170,12 +170,31 @@ edge of the limit by its error.
   An honest quorum always makes a certificate. The directed test passes without the probe too, so nothing tests that line.
 - Two directed tests first passed without their fix. In one the laggard's first fetch closed the gap before it knew of it.
 
+## The loosened checks, tried again
+
+Each was put back as it had been, or given a planted error.
+
+| check | finding | now |
+|---|---|---|
+| Any item may be left open | A false `paused` in every seventh epoch passed 16 of 16 seeds | The rules must give a reason, and 13 of them fail. `undecided` for funds is bounded only by the 30 s. |
+| State compared at the last checkpoint | A count that only a block's author keeps passed 2 of 32 | Heads and the final bytes are compared, and none passes |
+| Time for a liar's old blocks | No seed of 3,500 needed it, since chains come at once | Gone |
+| Intake limits of 120 and 240 | With 10 and 60, 3 of 3,500 fail, each with about 200 requests open and one let in a round | Kept. Calls are still turned away in 35 of 200 seeds, against 50. |
+| Twins; pruning | Storing unwanted twins fails 4 of 40 seeds, and keeping 100 more rounds 2 of 12 | Kept |
+
+Reading the fixes found three more faults, each with a directed test.
+
+- A restart closed every settled place, also by a checkpoint under rules 1 without a certificate. Two liars could then stop five signers for good.
+- One false offer of history kept a laggard from fetching blocks. It now takes an offer that an honest peer must share.
+- After an outage of the ledger, 55,000 requests of one flood shut out a quiet requester for 12 s. A 64th of the limit is now always open to each.
+
 ## Open
 
 - The rules against floods are not proved, and `docs/protocol.md` names the schedules that they don't cover.
 - Liars can still stretch the linger. That may be why seed 311869 at ff3d41c fails, but it is not diagnosed. It fails
   at 10ecf0d too. Its first 14 rounds decide nothing, and the next 16 take 5 s.
-- Four planted bugs escape: `docs/testing.md` lists them. Two of those, pruning before the sync and
-  trusting one chunk, were caught in the old core. Liars damage chunks at random, and don't forge consistent ones.
+- Seed 1378 never falls idle, also at 10ecf0d. No signer's treasury is busy, and one liar runs twice. It is not diagnosed.
+- Three planted bugs are caught only by their packages' tests. One of those, trusting one chunk, was caught
+  by the seeds in the old core. Liars damage chunks at random, and don't forge consistent ones.
 - A copy asks one peer at a time. After three late replies, one lost query can still cost it 16 s.
 - With one honest signer dead or too late to be ordered, two liars can hold the treasury's time still.
