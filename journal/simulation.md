@@ -198,3 +198,6 @@ Reading the fixes found three more faults, each with a directed test.
   by the seeds in the old core. Liars damage chunks at random, and don't forge consistent ones.
 - A copy asks one peer at a time. After three late replies, one lost query can still cost it 16 s.
 - With one honest signer dead or too late to be ordered, two liars can hold the treasury's time still.
+
+## A linger that outlived its cause
+Seed 311869 at commit ff3d41c: two signers were down, so every quorum needed both liars, whose twins kept the order stuck. The linger doubled up to its 2 s, and then the rounds stopped. When the two came back 17 s later, the others still lingered for the liars, and two rounds took 2.4 s. A quorum that comes over 4 s after the last now starts the linger afresh. Five connected honest signers never take that long, so liars can't use it to keep the linger short. The seed takes the same course until the return, and the two are ready after 2.6 s, not 4.0.

@@ -22,6 +22,7 @@ type pacer struct {
 	pace      time.Duration // the least time between its blocks
 	roundTime time.Duration // recent time from its own block to that round's quorum
 	timely    Set           // the peers worth lingering for
+	resumed   uint64        // the last round whose quorum ended an outage
 	heardAt   []time.Time   // by author: when a block of its was last accepted
 }
 
@@ -51,6 +52,7 @@ func (o *Orderer) lag() uint64 {
 		// would let a liar, who can always keep its own slot open, slow every round.
 		usual += 3 * uint64(o.group.size()-o.group.Quorum)
 	}
+	usual = max(usual, o.resumed) // what failed before an outage says nothing of those who are back
 	return max(o.top, usual) - usual
 }
 
@@ -85,6 +87,9 @@ func (o *Orderer) noteArrival(now time.Time, v *vertex, row *round) {
 	}
 	if !row.quorumAt.IsZero() || row.authors.Len() < o.group.Quorum {
 		return
+	}
+	if v.Round > o.top && now.Sub(o.peek(o.top).quorumAt) > 2*maxLinger {
+		o.resumed = v.Round
 	}
 	row.quorumAt = now
 	o.top = max(o.top, v.Round)

@@ -1,0 +1,22 @@
+package order
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyAnOutageResetsTheLinger(t *testing.T) {
+	for gap, want := range map[time.Duration]time.Duration{maxLinger + time.Second: maxLinger, 3 * maxLinger: 100 * time.Millisecond} {
+		g, keys := testGroup(7, 5, 64)
+		o := New(g, 0, keys[0], Genesis())
+		o.SetPace(100 * time.Millisecond)
+		o.top = 3 * usualLag
+		o.round(o.top).quorumAt = start
+		row := o.round(o.top + 1)
+		row.authors = Everyone(5)
+		o.noteArrival(start.Add(gap), &vertex{Block: &Block{Ref: Ref{Round: o.top + 1, Author: 4}}}, row)
+		if got := o.linger(); got != want {
+			t.Errorf("after a round of %v a stuck order lingers %v, not %v", gap, got, want)
+		}
+	}
+}
