@@ -22,3 +22,6 @@ All of this is under rules 1 only, where there is no history to replay. The firs
 - To bound memory, an epoch counts once it lies 64 back.
 - Liars can certify an epoch to one signer, and then take it past that state.
 - A state needs three holders at one epoch. With two signers dead, two 600 epochs behind and one disk lost, the five that are connected wait. With that disk kept, they paid in 0.2 s.
+
+## A restart that closed too little
+After a restart on a checkpoint without a certificate, every settled place was dated to that epoch. Its peers still excused parents by the certified epoch before, so the signer could accept none of their blocks, never came level, and five honest signers stood still. Dating the places to the start had failed the other way round, so no single date serves. Such a checkpoint now stores each place's epoch beside it, outside the hashed state. A folder from 0.1.0 has no such record until its next epoch, and keeps the fault until then.

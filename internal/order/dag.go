@@ -20,7 +20,7 @@ type round struct {
 	holders   []*vertex // by author: that block, or else one that waits or has waited
 	authors   Set       // who has an accepted block
 	ordered   Set       // whose place is settled
-	orderedIn []uint64  // by author: the epoch that settled it, or the last one before the start
+	orderedIn []uint64  // by author: the epoch that settled it; if unknown, the last one before the start
 	slots     []slot    // by author
 	quorumAt  time.Time // when authors became a quorum
 }

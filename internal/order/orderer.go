@@ -105,6 +105,26 @@ func (o *Orderer) Progress() Progress {
 	return p
 }
 
+// AppendSettlements appends the epoch that settled each place of [Orderer.Progress], as this signer knows it.
+func (o *Orderer) AppendSettlements(dst []byte) []byte {
+	for r := o.Floor(); r < o.next; r++ {
+		for author := range o.peek(r).ordered.All() {
+			dst = binary.AppendUvarint(dst, o.next-o.peek(r).orderedIn[author])
+		}
+	}
+	return dst
+}
+
+// ReadSettlements gives a new orderer what [Orderer.AppendSettlements] wrote at the same progress. Without
+// that, no place is closed until the horizon has passed the last epoch before the start.
+func (o *Orderer) ReadSettlements(reader *codec.Reader) {
+	for r := o.Floor(); r < o.next; r++ {
+		for author := range o.peek(r).ordered.All() {
+			o.peek(r).orderedIn[author] = o.next - reader.Uvarint()
+		}
+	}
+}
+
 // Next returns the first undecided round, which is the number of the next epoch.
 func (o *Orderer) Next() uint64 { return o.next }
 

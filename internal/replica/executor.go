@@ -72,15 +72,32 @@ func openExecutor(now time.Time, o *outbox, cfg *Config, p *Parser, self int, di
 	if err != nil {
 		return nil, err
 	}
-	if stored := &x.storage.stored; !stored.certified() { // it may be the only signer that has got so far
-		x.horizon = max(stored.Epoch-min(stored.Epoch, maxUncertified), 1)
-		x.order.Keep(x.horizon)
-		stored.oldest = x.order.Oldest()
+	if !x.storage.stored.certified() {
+		err = x.lowerHorizon()
+	}
+	if err != nil {
+		return nil, err
 	}
 	proof := &x.storage.stored.StateProof
 	x.outcomes = attest.NewChain(receipt.Outcomes, p.verifier, proof.Head(p.Group.ID), x.figures())
 	x.hearAll(&proof.Certificate)
 	return x, nil
+}
+
+// lowerHorizon allows for a stored checkpoint that no other signer may have reached. The epochs before it
+// must still close their own places, since peers build on what those excuse.
+func (x *executor) lowerHorizon() error {
+	stored := &x.storage.stored
+	x.horizon = max(stored.Epoch-min(stored.Epoch, maxUncertified), 1)
+	x.order.Keep(x.horizon)
+	stored.oldest = x.order.Oldest()
+	settled, err := x.storage.disk.State.Get(keySettled)
+	if err != nil || len(settled) == 0 {
+		return err
+	}
+	reader := codec.NewReader(settled)
+	x.order.ReadSettlements(reader)
+	return corrupt("the epochs of the settled places", reader.Close())
 }
 
 func (x *executor) figures() figures { return figures{x.treasury.Summary(), x.treasury.Requests()} }

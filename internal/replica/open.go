@@ -22,6 +22,7 @@ var (
 	keyOwner    = []byte("\x00replica/owner")   // the charter's fingerprint and the member's number
 	keyWitness  = []byte("\x00replica/witness") // a Witness; absent for NoWitness
 	keyMark     = []byte("\x00replica/mark")    // the signer's own Content.Mark
+	keySettled  = []byte("\x00replica/settled") // stop.settled, of the last checkpoint stored without a certificate
 	keyProgress = []byte(checkpoint.FirstKey + "progress")
 	keyEnd      = []byte("\xff\xff")
 	// keyTransfer is present in a folder of format 1 whose state is only part of a peer's.
