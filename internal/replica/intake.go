@@ -57,14 +57,15 @@ func (in *intake) claim(ref order.Ref) *proposal {
 	return p
 }
 
-// takeLost queues the calls again whose block the order has passed by or left out, and returns their
+// takeLost queues the open calls again whose block the order has passed by or left out, and returns their
 // proposals. If such a block was in fact ordered, in an adopted epoch, the repeat is harmless.
+// A call that has ended is dropped, or a signer that keeps losing its blocks would ask for rounds for ever.
 func (in *intake) takeLost(x *executor) (lost []*proposal) {
 	in.proposals = slices.DeleteFunc(in.proposals, func(p *proposal) bool {
 		if !x.order.Settled(p.ref) {
 			return false
 		}
-		for _, c := range slices.Concat(p.batches, p.riders) {
+		for _, c := range slices.DeleteFunc(slices.Concat(p.batches, p.riders), (*call).finished) {
 			in.enqueue(x.treasury, c)
 		}
 		lost = append(lost, p)

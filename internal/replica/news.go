@@ -67,10 +67,10 @@ func (f *follower) takeNews(payload *treasury.Payload) (c carried) {
 	return c
 }
 
-// repeatNews has the news of a lost block reported again.
+// repeatNews has the news of a lost block reported again, as far as the order still lacks it.
 func (f *follower) repeatNews(c carried) {
 	if c.other {
-		f.reported, f.viewSent = 0, false
+		f.reported, f.viewSent = 0, f.viewSent && !f.treasury.AwaitsViews()
 	}
 	for n := range inFlight(f.treasury, numbers(c.submitted...)) {
 		f.submitted = append(f.submitted, n)

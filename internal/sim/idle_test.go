@@ -46,3 +46,36 @@ func TestVolumeIsJudgedAtThePresentTimeAfterAnIdleSpell(t *testing.T) {
 		}
 	}
 }
+
+// Peers get a twin of each of one signer's blocks, so it finds all its own lost. It must stop proposing
+// an approval once the call has timed out: each such block makes the whole group run further rounds.
+func TestAnExpiredApprovalKeepsNoRoundsGoing(t *testing.T) {
+	c := newCalm(t, 1, 100)
+	n := c.nodes[6]
+	n.corrupt([]lie{falseAttestations}, stonewall{})
+	approval := c.approve(0, charter.Change{Action: charter.Pause})
+	var told error
+	n.call(func(p *process, now time.Time) { p.replica.Approve(now, approval, func(err error) { told = err }) })
+	c.play(6 * time.Second)
+	before := c.report(0).Round
+	c.play(2 * time.Second)
+	if rounds := c.report(0).Round - before; told == nil || rounds > 0 || c.Err != nil {
+		t.Errorf("%d more rounds after the call ended with %v (error: %v)", rounds, told, c.Err)
+	}
+}
+
+// Nor may such a signer go on repeating its view of the ledger, once the refusal that needed it is made.
+func TestAViewThatNothingAwaitsKeepsNoRoundsGoing(t *testing.T) {
+	c := newCalm(t, 1, 1)
+	c.nodes[6].corrupt([]lie{falseAttestations}, stonewall{})
+	v := c.newRequest()
+	v.amount = 2e8
+	c.submit([]*version{v}, slices.Values([]int{0}))
+	c.play(2 * time.Second)
+	before := c.report(0).Round
+	c.play(2 * time.Second)
+	asked := c.nodes[6].process.replica.Treasury().WantsView() > 0
+	if rounds := c.report(0).Round - before; !asked || !v.status.Final() || rounds > 0 || c.Err != nil {
+		t.Errorf("%d more rounds after the request was %v; views asked for: %v (error: %v)", rounds, v.status, asked, c.Err)
+	}
+}

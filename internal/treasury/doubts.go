@@ -63,6 +63,9 @@ type sighting struct {
 // WantsView returns the last epoch that needs a [View], or 0.
 func (t *Treasury) WantsView() uint64 { return t.doubts.wanted }
 
+// AwaitsViews reports whether that epoch still lacks the views of a quorum.
+func (t *Treasury) AwaitsViews() bool { return t.viewed() < t.doubts.wanted }
+
 // Decidable reports whether a batch that got these answers in that epoch is worth ordering again:
 // the treasury has learnt what its undecided requests were waiting for.
 func (t *Treasury) Decidable(epoch uint64, answers []request.Answer) bool {
