@@ -36,4 +36,4 @@ A receipt can't carry whole blocks. So a block's signature is over the treasury'
 
 Trees stay in memory for half a minute. Storing them would add at least 32 bytes to each request for good, for proofs that three plain answers can replace.
 
-A signer that is catching up skips the confirmations' trees, to replay faster. That left a held call without its receipt whenever its signer had been frozen. It now builds them while any call is open.
+A signer that is catching up skips the confirmations' trees, to replay faster. That left a held call without its receipt whenever its signer had been frozen. Building them while a call was open still missed one in the next seven runs, since a waiter is not a call. Now only a signer that has just started skips them.

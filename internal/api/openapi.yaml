@@ -305,7 +305,7 @@ components:
       in: query
       description: |
         Add receipts for the results that are received, confirmed or refused, and became so in about
-        the last half minute. A signer that has just restarted or caught up may lack some.
+        the last half minute. A signer that has just started, or copied a state, may lack some.
       schema: { type: boolean, default: false }
   responses:
     Results:

@@ -83,7 +83,7 @@ func (r *Replica) apply(now time.Time, e order.Epoch) catchup.Step {
 	if r.err != nil {
 		return step
 	}
-	r.confirmations.applied(now, outcome.Entries, !r.behind() || len(r.calls) > 0)
+	r.confirmations.applied(now, outcome.Entries, !r.behind() || r.recovery.stage == sound)
 	r.follower.planned(now, outcome)
 	for _, p := range own {
 		r.meter.Waits.Order = smooth(r.meter.Waits.Order, now.Sub(p.at))

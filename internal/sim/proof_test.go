@@ -8,10 +8,9 @@ import (
 	"quorate/internal/order"
 	"quorate/internal/replica"
 	"quorate/internal/request"
-	"quorate/internal/treasury"
 )
 
-// The signer hears nothing for hundreds of epochs, while a client's call is open.
+// The signer hears nothing for hundreds of epochs, while a client may be waiting on it.
 func TestACallThatOutlastsADeafSpellGetsItsReceipt(t *testing.T) {
 	c := newCalm(t, 1, 1000)
 	c.pay()
@@ -20,9 +19,6 @@ func TestACallThatOutlastsADeafSpellGetsItsReceipt(t *testing.T) {
 	deaf.process.replica.LedgerLost(errLedger)
 	deaf.process.stream.ended = true
 	var told []request.Record
-	deaf.call(func(p *process, now time.Time) {
-		p.replica.Read(now, func(*treasury.Treasury) error { return nil }, func(error) {})
-	})
 	c.payFor(time.Second / 2)
 	v := c.newRequest()
 	v.amount = 50_000
