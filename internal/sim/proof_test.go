@@ -23,6 +23,7 @@ func TestACallThatOutlastsADeafSpellGetsItsReceipt(t *testing.T) {
 	v := c.newRequest()
 	v.amount = 50_000
 	c.payFor(time.Second)
+	c.play(6 * time.Second) // its open calls end, and the client's wait is renewed from outside
 	repair()
 	for told == nil && c.now < time.Minute {
 		c.play(100 * time.Microsecond)
