@@ -110,3 +110,20 @@ Each seed ran once, for 3 minutes at 2,000 a second (about 360,000 requests), tw
 In 55 episodes that left five signers alone, a new request finished within 0.7 to 3.2 s.
 
 **A check that showed nothing:** in seed 5 a waiting refill took up the whole volume limit, so nothing left under it. From seed 8 on, the limit is set only when none waits.
+
+### After the fixes
+All six faults were mended in the system, and the checker was not loosened. Local runs are as above. The others had 1,500 requests a second for 215 s on seven one-core machines. Their faults were power losses of two signers, of all seven and of the ledger, two frozen, a 4-3 split, a one-way split, an old disk, and five left alone of which two lagged and one was empty.
+
+| seed | `--coins`, `--fault-length` | commit | longest wait | slowest pause | faults found |
+|---|---|---|---|---|---|
+| 2 | 0, 3s | a90c918 | 3.8 s | 0.51 s | |
+| 1 | separate machines | a90c918 | 3.0 s | 0.79 s | |
+| 4 | 100000, 2s | 860d84d | 3.0 s | 0.48 s | |
+| 5 | 0, 500ms | 860d84d | 2.8 s | 0.55 s | |
+| 6 | 1000, 2s | 860d84d | 2.9 s | 0.69 s | |
+| 10 | 0, 2s | c18f8b1 | 2.6 s | 0.60 s | 22 receipts missing |
+| 11 | 1000, 1s | c18f8b1 | 3.5 s | 0.53 s | |
+| 12 | 100000, 3s | c18f8b1 | 3.7 s | 0.82 s | |
+| 2 | separate machines | c18f8b1 | 3.3 s | **1.25 s** | a slow pause |
+
+The five promises held in every run. The missing receipts were fault 4 again, at a signer whose wait the API had renewed, and b49fd13 mends that. The slow pause is open. It was begun while all seven were without power, and its 1.25 s run from the command that started them, so they include their recovery.
