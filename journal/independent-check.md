@@ -125,5 +125,7 @@ All six faults were mended in the system, and the checker was not loosened. Loca
 | 11 | 1000, 1s | c18f8b1 | 3.5 s | 0.53 s | |
 | 12 | 100000, 3s | c18f8b1 | 3.7 s | 0.82 s | |
 | 2 | separate machines | c18f8b1 | 3.3 s | **1.25 s** | a slow pause |
+| 10 | 0, 2s | b49fd13 | 3.3 s | 0.60 s | |
+| 13 | 100000, 3s | b49fd13 | 2.8 s | 0.20 s | |
 
-The five promises held in every run. The missing receipts were fault 4 again, at a signer whose wait the API had renewed, and b49fd13 mends that. The slow pause is open. It was begun while all seven were without power, and its 1.25 s run from the command that started them, so they include their recovery.
+The five promises held in every run. The missing receipts were fault 4 again, at a signer whose wait the API had renewed, and b49fd13 mends that. The slow pause is open. It was begun while all seven were without power, and came through 1.9 s after they were started. The limit is a second.
