@@ -35,7 +35,7 @@ type look struct {
 func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer) {
 	before := t.records.count
 	if t.gate.version >= 2 {
-		t.doubts.observe(in, t.epoch, t.feed.position)
+		t.doubts.observe(t.store, in, t.epoch, t.feed.position)
 	}
 	for _, block := range in {
 		for _, batch := range block.Payload.Batches {

@@ -85,13 +85,14 @@ func (t *Treasury) viewed() uint64 {
 }
 
 // observe takes in an epoch's views and clocks, once the feed has reached position.
-func (d *doubts) observe(in []Input, epoch, position uint64) {
+func (d *doubts) observe(s *paged.Store, in []Input, epoch, position uint64) {
 	for _, block := range in {
 		a, view := &d.authors[block.Author], block.Payload.View
 		if view.Epoch > a.viewed && view.Epoch < epoch {
 			a.last = view
 		}
 		for len(a.sightings) > 0 && a.sightings[0].expired(block.Payload.Clock) {
+			s.Abandon()
 			a.forgetOldest()
 		}
 	}
@@ -118,6 +119,7 @@ func (t *Treasury) doubt(l *look, refusal request.Code, w *request.Withdrawal) (
 		return nil
 	}
 	if !l.taken {
+		t.store.Abandon()
 		first := t.doubts.authors[l.Author].see(sighting{identify(l.batch), t.epoch, l.Payload.Clock})
 		l.taken, l.ledger, l.clocks = true, t.viewed() >= first, t.Committed().Epoch >= first
 	}

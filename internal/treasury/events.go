@@ -122,7 +122,7 @@ func (f Filter) wants(e *Event) bool {
 }
 
 func (l *eventLog) add(kind eventKind, first, count uint64) {
-	for count > 0 {
+	for count > 0 && !l.store.Trying() { // no outcome depends on the log
 		n := min(count, eventsInPage-l.count%eventsInPage)
 		runs := l.last.runs
 		if i := len(runs) - 1; i >= 0 && runs[i].kind == kind && runs[i].first+runs[i].count == first {

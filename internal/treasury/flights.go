@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
+	"quorate/internal/treasury/paged"
 	"quorate/internal/treasury/pool"
 )
 
@@ -34,8 +35,12 @@ type flight struct {
 
 // A flightPage holds consecutive templates. It is dropped when it is full and all are confirmed.
 type flightPage struct {
-	first                uint64
-	flights              [flightsInPage]flight
+	first   uint64
+	flights [flightsInPage]flight
+	flightMarks
+}
+
+type flightMarks struct {
 	seen                 [charter.MaxSize]uint64 // by author: those it reported in the mempool
 	submitted, confirmed uint64
 	oldest               uint64 // the lowest request number
@@ -44,6 +49,7 @@ type flightPage struct {
 
 // flights holds all unconfirmed templates in memory. flightstore.go keeps them on disk too.
 type flights struct {
+	store    *paged.Store
 	own      []byte // the treasury's script
 	next     uint64
 	count    uint64
@@ -109,10 +115,13 @@ func (fs *flights) isSubmitted(n uint64) bool { return fs.page(n).submitted>>(n%
 func (fs *flights) build(n uint64, r record, inputs []bitcoin.Coin, own []bitcoin.Amount) *flight {
 	p := fs.page(n)
 	if p == nil {
-		p = &flightPage{first: n, oldest: math.MaxUint64}
+		p = &flightPage{first: n, flightMarks: flightMarks{oldest: math.MaxUint64}}
+		paged.KeepEntry(fs.store, fs.pages, n)
 		fs.pages[n], fs.order = p, append(fs.order, n)
 	}
 	f := &p.flights[n%flightsInPage]
+	paged.Keep(fs.store, f)
+	paged.Keep(fs.store, &p.oldest)
 	f.Inputs, f.Outputs = append(f.input[:0], inputs...), f.outputs[:0]
 	if r.number != 0 {
 		f.request, f.requester, f.id, p.oldest = r.number, r.requester, string(r.id), min(p.oldest, r.number)
@@ -129,27 +138,35 @@ func (fs *flights) build(n uint64, r record, inputs []bitcoin.Coin, own []bitcoi
 func (fs *flights) add(r record, inputs []bitcoin.Coin, own []bitcoin.Amount) (*flight, uint64) {
 	n := fs.next
 	f := fs.build(n, r, inputs, own)
+	paged.KeepEntry(fs.store, fs.byID, f.txid)
 	fs.byID[f.txid] = n
 	fs.next++
 	fs.count++
-	fs.touch(fs.page(n))
+	fs.change(fs.page(n))
 	return f, n
 }
 
 // remove marks a template in flight as confirmed.
 func (fs *flights) remove(n uint64) {
 	p := fs.page(n)
-	delete(fs.byID, p.flights[n%flightsInPage].txid)
+	txid := p.flights[n%flightsInPage].txid
+	paged.KeepEntry(fs.store, fs.byID, txid)
+	delete(fs.byID, txid)
 	fs.count--
-	fs.touch(p)
-	if p.confirmed |= 1 << (n % flightsInPage); p.done() {
+	fs.change(p)
+	p.confirmed |= 1 << (n % flightsInPage)
+	if p.done() {
+		paged.KeepEntry(fs.store, fs.pages, p.first)
+		paged.KeepElements(fs.store, &fs.order)
 		delete(fs.pages, p.first)
 		i, _ := slices.BinarySearch(fs.order, p.first)
 		fs.order = slices.Delete(fs.order, i, i+1)
 	}
 }
 
-func (fs *flights) touch(p *flightPage) {
+// change comes before any change to a page's marks.
+func (fs *flights) change(p *flightPage) {
+	paged.Keep(fs.store, &p.flightMarks)
 	if !p.changed {
 		p.changed, fs.changed = true, append(fs.changed, p)
 	}
@@ -193,8 +210,9 @@ func (fs *flights) Unspent(ref pool.Ref) bool {
 func (fs *flights) Spend(ref pool.Ref) bitcoin.Coin {
 	n := uint64(ref / maxOutputs)
 	f := fs.get(n)
+	fs.change(fs.page(n))
+	paged.Keep(fs.store, &f.spent)
 	f.spent |= 1 << (ref % maxOutputs)
-	fs.touch(fs.page(n))
 	return f.coin(int(ref % maxOutputs))
 }
 

@@ -28,7 +28,8 @@ var seeds = flag.Int("seeds", 60, "how many random histories to run")
 // TestRandomHistories runs random requests, deposits, fee rates, pauses and renamings, with idle
 // spells, late signers and as many liars as the group tolerates. Some histories have a volume limit,
 // and the others change to rules 2 on the way. A model judges every step. A twin treasury gets the same
-// epochs, but is flushed and reopened at other times, and must hold the same bytes.
+// epochs, but also tries right and wrong guesses of them, and is flushed and reopened at other times. It must
+// hold the same bytes.
 func TestRandomHistories(t *testing.T) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -75,6 +76,7 @@ type history struct {
 	signers              []signerView
 	batches              []*request.Batch
 	approvals            []*charter.Approval
+	lastEpoch            []treasury.Input
 }
 
 // signerView is how much an honest signer has reported.
@@ -173,6 +175,7 @@ func (h *history) apply(in []treasury.Input) {
 	position := h.main.Position()
 	out, err := h.main.Apply(h.epoch, in)
 	h.must(err)
+	h.foresee(in)
 	twinOut, err := h.twin.Apply(h.epoch, in)
 	h.must(err)
 	if !reflect.DeepEqual(out, twinOut) || h.main.WantsView() != h.twin.WantsView() ||
@@ -208,6 +211,21 @@ func (h *history) apply(in []treasury.Input) {
 		h.model.planned(h.main, n)
 		h.outside = append(h.outside, n)
 	}
+}
+
+// foresee has the twin try the epoch that the main treasury has just applied, and a wrong guess of it.
+func (h *history) foresee(in []treasury.Input) {
+	vote, ok := h.twin.Foresee(h.epoch, in)
+	if ok && vote != h.main.Vote() {
+		h.Fatalf("epoch %d was foreseen as %v, and led to %v", h.epoch, vote, h.main.Vote())
+	}
+	guess := slices.Concat(h.lastEpoch, in[len(in)/2:], in[:len(in)/3])
+	for i := range guess {
+		payload := *guess[i].Payload
+		payload.Approvals, guess[i].Payload = nil, &payload // they would end most trials at once
+	}
+	h.twin.Foresee(h.epoch, guess)
+	h.lastEpoch = in
 }
 
 func (h *history) compareStores() {

@@ -71,6 +71,7 @@ func (rs *records) add(requester int, w *request.Withdrawal, refusal request.Cod
 		rs.cache[number%cachedPages] = &recordPage{number: number, data: make([]byte, 0, room)}
 	}
 	p := rs.change(number)
+	paged.Keep(rs.store, &p.data)
 	p.starts[i] = uint16(len(p.data))
 	b := codec.AppendBytes(codec.AppendBytes(codec.AppendInt(p.data, requester), w.ID), w.Script)
 	b = codec.AppendInt(binary.AppendUvarint(b, uint64(w.Amount)), slices.Index(refusals, refusal))
@@ -110,6 +111,7 @@ func readRecord(r *codec.Reader, data []byte) record {
 func (rs *records) setProgress(r record, l line, template uint64, txid bitcoin.TxID) {
 	p := rs.change((r.number - 1) / recordsInPage)
 	progress := p.data[int(p.starts[(r.number-1)%recordsInPage])+len(r.content):]
+	paged.Keep(rs.store, (*[progressSize]byte)(progress))
 	progress[0] = byte(l)
 	binary.LittleEndian.PutUint64(progress[1:], template)
 	copy(progress[9:], txid[:])
@@ -118,6 +120,8 @@ func (rs *records) setProgress(r record, l line, template uint64, txid bitcoin.T
 func (rs *records) change(number uint64) *recordPage {
 	p := rs.page(number)
 	if !p.changed {
+		paged.Keep(rs.store, &p.changed)
+		paged.KeepEntry(rs.store, rs.changed, number)
 		p.changed, rs.changed[number] = true, p
 	}
 	return p

@@ -62,18 +62,28 @@ func (t *Treasury) noteReport(author int, r *Report) {
 		return
 	}
 	tl := f.tallies[r.Position]
+	if tl != nil && tl.vouched {
+		return
+	}
+	f.change(t.store, r.Position)
 	if tl == nil {
 		tl = new(tally)
 		f.tallies[r.Position] = tl
-	} else if tl.vouched {
-		return
 	}
+	paged.Keep(t.store, tl)
+	paged.KeepElements(t.store, &tl.claims)
 	f.scratch = r.appendStored(f.scratch[:0])
-	f.changed[r.Position] = true
 	if tl.add(claim{author, sha256.Sum256(f.scratch)}) >= t.charter.Vouchers() {
 		*tl = tally{vouched: true}
 		t.store.Set(entryKey(r.Position), slices.Clone(f.scratch))
 	}
+}
+
+// change comes before any change to a position's tally.
+func (f *feed) change(s *paged.Store, position uint64) {
+	paged.KeepEntry(s, f.tallies, position)
+	paged.KeepEntry(s, f.changed, position)
+	f.changed[position] = true
 }
 
 // appendStored leaves out hashes that are zero, so a report in format 1 is stored in format 1.
@@ -133,8 +143,9 @@ func (t *Treasury) followFeed(out *Outcome) {
 		}
 		budget -= t.applyEntry(&entry, out)
 		t.store.Delete(entryKey(next))
+		f.change(t.store, next)
 		delete(f.tallies, next)
-		f.position, f.changed[next], f.hash = next, true, entry.Hash
+		f.position, f.hash = next, entry.Hash
 		if entry.Facts != [32]byte{} || f.confirmations != [32]byte{} {
 			f.confirmations = receipt.Link(f.confirmations, next, entry.Facts)
 		}
@@ -197,8 +208,8 @@ func (t *Treasury) noteSubmitted(author int, spans []Span) {
 		end = max(end, s.To)
 		for p, members := range t.flights.pagesOf(s) {
 			if news := members &^ (p.seen[author] | p.submitted | p.confirmed); news != 0 {
+				t.flights.change(p)
 				p.seen[author] |= news
-				t.flights.touch(p)
 				t.submitVouched(p, news)
 			}
 		}
@@ -218,8 +229,8 @@ func (t *Treasury) submitVouched(p *flightPage, members uint64) {
 	for ; members != 0; members &= members - 1 {
 		i := bits.TrailingZeros64(members)
 		f := &p.flights[i]
+		t.flights.change(p)
 		p.submitted |= 1 << i
-		t.flights.touch(p)
 		t.noteInLedger(f)
 		for output := range t.flights.unspentOutputs(f) {
 			t.pool.Submit(outputRef(p.first+uint64(i), output), f.Outputs[output].Amount)

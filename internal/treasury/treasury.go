@@ -13,7 +13,8 @@
 //	upkeep.go    coins are split and merged, so that requests needn't wait
 //
 // The state is in records.go (requests), flights.go (unconfirmed templates), events.go, and the
-// packages ids, pool and rules. state.go puts it on disk, and query.go reads it.
+// packages ids, pool and rules. state.go puts it on disk, and query.go reads it. foresee.go plans an
+// epoch on trial.
 //
 // Nothing that is stored or hashed depends on a clock, map order, floating point, a local setting,
 // or when the state was flushed or opened. A payload may come from a liar: it can hold anything
@@ -98,13 +99,15 @@ func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
 		return out, err
 	}
 	if t.failed == nil {
-		out = t.apply(epoch, in)
+		func() {
+			defer paged.Catch(&t.failed)
+			out = t.apply(epoch, in)
+		}()
 	}
 	return out, t.failed
 }
 
 func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
-	defer paged.Catch(&t.failed)
 	t.epoch, t.dirty = epoch, true
 	t.adoptRules()
 	t.gate.observe(epoch, in)
@@ -116,6 +119,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 			t.noteReport(block.Author, &block.Payload.Reports[i])
 		}
 		for _, a := range block.Payload.Approvals {
+			t.store.Abandon()
 			if t.rules.Approve(a, t.market.now) {
 				digest := a.Change.Digest()
 				t.transcript = append(append(t.transcript, noteChange), digest[:]...)

@@ -109,15 +109,24 @@ func (x *Index) Prefetch(hashes []uint64) {
 func (x *Index) Add(hash uint64) {
 	x.table.add(hash)
 	x.count++
-	if x.count%idsPerStep != 0 {
-		return
+	if x.store.Trying() {
+		x.store.OnUndo(x.removeLast)
 	}
 	if x.count == x.tableStart() {
+		x.store.Abandon()
 		x.seal()
+	}
+	if x.count%idsPerStep != 0 || x.store.Trying() { // a merge changes no answer
+		return
 	}
 	for level := 1; level < levels; level++ {
 		x.merge(level)
 	}
+}
+
+func (x *Index) removeLast() {
+	x.table.removeLast()
+	x.count--
 }
 
 // Save hands the table's new hashes to the store.

@@ -22,13 +22,22 @@ func (t *table) add(hash uint64) {
 	t.place(len(t.hashes) - 1)
 }
 
-func (t *table) place(i int) {
+// removeLast undoes add. No other hash was placed after that one, so none has to move.
+func (t *table) removeLast() {
+	n := len(t.hashes)
+	*t.slot(t.hashes[n-1], uint32(n)), t.hashes = 0, t.hashes[:n-1]
+}
+
+func (t *table) place(i int) { *t.slot(t.hashes[i], 0) = uint32(i + 1) }
+
+// slot returns the first slot with this content, from a hash's home on.
+func (t *table) slot(hash uint64, content uint32) *uint32 {
 	last := uint64(len(t.slots) - 1)
-	slot := t.home(t.hashes[i])
-	for t.slots[slot] != 0 {
+	slot := t.home(hash)
+	for t.slots[slot] != content {
 		slot = (slot + 1) & last
 	}
-	t.slots[slot] = uint32(i + 1)
+	return &t.slots[slot]
 }
 
 // find is [Index.Find] for a table whose first hash has the number first.

@@ -48,6 +48,7 @@ type Store struct {
 	dropped [][2]Key
 	size    int
 	scratch []byte
+	trial
 }
 
 // New returns a Store over kv.
@@ -117,8 +118,9 @@ func Decode(k Key, page []byte, decode func(*codec.Reader)) {
 	}
 }
 
-// Set writes a page, which must not be nil. The Store keeps the slice until the next flush.
+// Set writes a page, or removes it if that is nil. The Store keeps the slice until the next flush.
 func (s *Store) Set(k Key, page []byte) {
+	KeepEntry(s, s.pending, k)
 	s.pending[k] = page
 	s.size += len(page)
 }
@@ -130,10 +132,11 @@ func (s *Store) Write(k Key, encode func(dst []byte) []byte) {
 }
 
 // Delete removes a page.
-func (s *Store) Delete(k Key) { s.pending[k] = nil }
+func (s *Store) Delete(k Key) { s.Set(k, nil) }
 
 // Drop removes the pages in [from, to). They must never be read or written again.
 func (s *Store) Drop(from, to Key) {
+	s.Abandon()
 	maps.DeleteFunc(s.pending, func(k Key, _ []byte) bool { return k.compare(from) >= 0 && k.compare(to) < 0 })
 	s.dropped = append(s.dropped, [2]Key{from, to})
 }

@@ -50,8 +50,10 @@ func (q *Queue[T]) Used() bool { return q.tail > 0 }
 
 // Push adds an item at the end.
 func (q *Queue[T]) Push(item T) {
+	Keep(q.store, q)
 	q.back, q.dirty = append(q.lastPage(), item), true
 	if len(q.back) == PageItems {
+		KeepElements(q.store, &q.back)
 		q.writeBack()
 		if q.head/PageItems == q.tail/PageItems {
 			q.front, q.back = q.back, nil
@@ -67,6 +69,8 @@ func (q *Queue[T]) Peek() T {
 		return q.lastPage()[q.head%PageItems]
 	}
 	if q.front == nil {
+		Keep(q.store, q)
+		KeepElements(q.store, &q.ahead)
 		if len(q.ahead) == 0 {
 			q.reads = min(max(2*q.reads, 1), maxReadAhead)
 			q.ahead = q.store.GetRange(q.keyOf(q.head), min(q.reads, q.tail/PageItems-q.head/PageItems))
@@ -80,6 +84,7 @@ func (q *Queue[T]) Peek() T {
 // Pop removes the first item and returns it. The queue must not be empty.
 func (q *Queue[T]) Pop() T {
 	item := q.Peek()
+	Keep(q.store, q)
 	if q.head%PageItems == PageItems-1 {
 		q.store.Delete(q.keyOf(q.head))
 		q.front = nil

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"quorate/internal/bitcoin"
+	"quorate/internal/treasury/paged"
 )
 
 // Unpayable is what [Pool.Inputs] returns when all the coins together are not enough.
@@ -87,6 +88,7 @@ func (p *Pool) pop(i int) bitcoin.Coin {
 		p.count(c.Amount, Confirmed, stages, -1)
 		return c
 	}
+	paged.Keep(p.store, &s.submitted)
 	for !p.outputs.Unspent(s.submitted[0]) {
 		s.submitted = s.submitted[1:]
 	}

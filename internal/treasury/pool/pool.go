@@ -117,9 +117,11 @@ func (p *Pool) Plan(value bitcoin.Amount) { p.count(value, Planned, stages, +1) 
 // Submit makes a planned output spendable.
 func (p *Pool) Submit(ref Ref, value bitcoin.Amount) {
 	s := p.count(value, Submitted, Planned, +1)
+	paged.Keep(p.store, &s.submitted)
 	i := len(s.submitted)
 	if i > 0 && s.submitted[i-1] > ref {
 		i, _ = slices.BinarySearch(s.submitted, ref)
+		paged.KeepElements(p.store, &s.submitted)
 	}
 	s.submitted = slices.Insert(s.submitted, i, ref)
 }
@@ -130,6 +132,7 @@ func (p *Pool) Confirm(c bitcoin.Coin, was Stage) {
 	s.confirmed.Push(c)
 	// Sweeping only when half are stale keeps the cost for each output constant.
 	if live := s.stock[Submitted].count - s.stock[Confirmed].count; uint64(len(s.submitted)) > 2*live {
+		paged.KeepElements(p.store, &s.submitted)
 		s.submitted = slices.DeleteFunc(s.submitted, func(ref Ref) bool { return !p.outputs.Unspent(ref) })
 	}
 }
@@ -138,6 +141,7 @@ func (p *Pool) Confirm(c bitcoin.Coin, was Stage) {
 func (p *Pool) count(value bitcoin.Amount, from, to Stage, sign int) *shelf {
 	i := shelfOf(value)
 	s := p.shelf(i)
+	paged.Keep(p.store, &s.stock)
 	for stage := from; stage < to; stage++ {
 		s.stock[stage].add(value, sign)
 		p.total[stage].add(value, sign)
