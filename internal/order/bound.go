@@ -2,6 +2,7 @@ package order
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 )
 
@@ -36,6 +37,17 @@ func (e Epoch) Bound(limit int) Epoch {
 		}
 	}
 	return e
+}
+
+// Kept yields the blocks that [Epoch.Bound] has not left out.
+func (e Epoch) Kept() iter.Seq[*Block] {
+	return func(yield func(*Block) bool) {
+		for _, b := range e.Blocks {
+			if !b.LeftOut() && !yield(b) {
+				return
+			}
+		}
+	}
 }
 
 // LeftOut reports whether b is only the place of a block that [Epoch.Bound] left out.

@@ -39,10 +39,7 @@ func (o *Orderer) weigh(v *vertex) {
 			if g.Round != v.Round-2 {
 				break
 			}
-			if g.visit != o.visit {
-				g.visit, g.tally = o.visit, 0
-			}
-			if g.tally++; g.tally == o.group.Quorum {
+			if o.count(g) == o.group.Quorum {
 				v.certifies = append(v.certifies, g)
 				o.certify(g, v.Author)
 			}
@@ -52,6 +49,15 @@ func (o *Orderer) weigh(v *vertex) {
 	for author := range (Everyone(o.group.size()) &^ supported).All() {
 		slots[author].shunned = slots[author].shunned.With(v.Author)
 	}
+}
+
+// count adds one to v's tally in the present visit, and returns it.
+func (o *Orderer) count(v *vertex) int {
+	if v.visit != o.visit {
+		v.visit, v.tally = o.visit, 0
+	}
+	v.tally++
+	return v.tally
 }
 
 func (o *Orderer) certify(v *vertex, by int) {
@@ -73,15 +79,22 @@ func (o *Orderer) Decide(now time.Time) (Epoch, bool) {
 	if !o.decideRound() && (!o.releaseSettled(now) || !o.decideRound()) {
 		return Epoch{}, false
 	}
+	slots := o.rounds[o.next].slots
+	e := o.collect(func(author int) *vertex { return slots[author].block })
+	o.finish()
+	return e, true
+}
+
+// collect orders the next epoch, given the block that each author's slot commits, if any.
+func (o *Orderer) collect(committed func(author int) *vertex) Epoch {
 	e := Epoch{Round: o.next}
 	for i := range o.group.size() {
-		if v := o.rounds[e.Round].slots[o.slotAuthor(e.Round, i)].block; v != nil {
+		if v := committed(o.slotAuthor(e.Round, i)); v != nil {
 			e.Slots = e.Slots.With(v.Author)
 			e.Blocks = o.gather(v, e.Blocks)
 		}
 	}
-	o.finish()
-	return e, true
+	return e
 }
 
 // Adopt moves past an epoch that was learnt from peers, not decided here. It needs only the

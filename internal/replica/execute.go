@@ -126,25 +126,24 @@ func dropBatches(inputs []treasury.Input) {
 func (r *Replica) inputs(e order.Epoch) (inputs []treasury.Input, own []*proposal) {
 	var present order.Set
 	inputs = make([]treasury.Input, 0, len(e.Blocks))
-	for _, b := range e.Blocks {
-		if b.LeftOut() {
-			continue
-		}
-		c, p := content(b), r.intake.claim(b.Ref)
-		inputs = append(inputs, treasury.Input{Author: b.Author, Payload: c.Payload, Answer: p != nil})
+	for b := range e.Kept() {
+		p := r.intake.claim(b.Ref)
+		inputs = append(inputs, inputOf(b, p != nil))
 		if p != nil {
 			own = append(own, p)
 		}
 		if b.Round+recentRounds >= e.Round {
 			present = present.With(b.Author)
-			r.roster.Claim(b.Author, c.Claim)
-		}
-		for _, batch := range c.Payload.Batches {
-			r.meter.requests += len(batch.Items)
+			r.roster.Claim(b.Author, content(b).Claim)
 		}
 	}
+	r.meter.requests += requestsIn(e)
 	r.roster.Epoch(present, e.Slots)
 	return inputs, own
+}
+
+func inputOf(b *order.Block, answer bool) treasury.Input {
+	return treasury.Input{Author: b.Author, Payload: content(b).Payload, Answer: answer}
 }
 
 // numbers yields the template numbers in spans.

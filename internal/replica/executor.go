@@ -30,12 +30,13 @@ const maxUncertified = 64
 // Invariant: the order, the treasury and the chain are all at the same epoch.
 type executor struct {
 	*outbox
-	group    *order.Group
-	limits   *Limits
-	order    *order.Orderer
-	treasury *treasury.Treasury
-	outcomes *attest.Chain[figures]
-	storage  storage
+	group     *order.Group
+	limits    *Limits
+	order     *order.Orderer
+	treasury  *treasury.Treasury
+	outcomes  *attest.Chain[figures]
+	storage   storage
+	forecasts forecasts
 
 	epochs, bytes int    // ordered since the last checkpoint
 	shown         uint64 // the cursor up to which events may be shown
@@ -48,6 +49,7 @@ type executor struct {
 type figures struct {
 	treasury.Summary
 	requests uint64
+	digest   [32]byte // that of a true [Forecast] of the epoch; zero at the start of a chain
 }
 
 func openExecutor(now time.Time, o *outbox, cfg *Config, p *Parser, self int, disk store.Disk) (*executor, error) {
@@ -66,7 +68,7 @@ func openExecutor(now time.Time, o *outbox, cfg *Config, p *Parser, self int, di
 		return nil, corrupt("the order's progress", err)
 	}
 	x := &executor{outbox: o, group: p.Group, limits: &cfg.Limits, treasury: t, order: order.New(p.Group, self, cfg.Identity, progress)}
-	x.horizon = progress.Next
+	x.horizon, x.forecasts.heard = progress.Next, make([][keptForecasts]Forecast, cfg.Charter.Size())
 	x.order.Keep(x.horizon)
 	x.storage, err = openStorage(now, o, disk, states, x.order, self)
 	if err != nil {
@@ -100,7 +102,9 @@ func (x *executor) lowerHorizon() error {
 	return corrupt("the epochs of the settled places", reader.Close())
 }
 
-func (x *executor) figures() figures { return figures{x.treasury.Summary(), x.treasury.Requests()} }
+func (x *executor) figures() figures {
+	return figures{Summary: x.treasury.Summary(), requests: x.treasury.Requests()}
+}
 
 func (x *executor) hearAll(c *receipt.Certificate) {
 	for i := range c.Statements {
@@ -130,7 +134,10 @@ func (x *executor) plan(now time.Time, e order.Epoch, inputs []treasury.Input) (
 	if x.endsCheckpoint(e) {
 		proof = x.storage.addCheckpoint(now, x.treasury, x.order, proof)
 	}
-	x.outcomes.Extend(now, tree, proof.Context(x.group.ID), x.figures())
+	figures := x.figures()
+	figures.digest = forecastDigest(previous, proof.Order, x.treasury.Vote())
+	x.outcomes.Extend(now, tree, proof.Context(x.group.ID), figures)
+	x.countForecasts(e.Round)
 	return outcome, proof.Step
 }
 
@@ -170,7 +177,7 @@ func (x *executor) signable() uint64 {
 	if attested := x.outcomes.Attested(); attested > x.treasury.Committed().Epoch && x.outcomes.At(attested) != nil {
 		templates = x.outcomes.At(attested).Data.Totals.Templates
 	}
-	return templates
+	return max(templates, x.forecasts.templates)
 }
 
 // cursor returns the cursor after the events that a quorum has derived.

@@ -13,7 +13,7 @@ import (
 )
 
 // Message is what signers send each other: an *order.Block, [Fetch], [FetchSince], [Shares],
-// [Standing], catchup.Query or catchup.Reply.
+// [Forecast], [Standing], catchup.Query or catchup.Reply.
 type Message any
 
 // Fetch asks for blocks by name.
@@ -47,6 +47,7 @@ const (
 	tagStanding
 	tagQuery
 	tagReply
+	tagForecast
 )
 
 // Encode returns a message's bytes.
@@ -64,6 +65,8 @@ func Encode(m Message) []byte {
 		return binary.AppendUvarint([]byte{tagFetchSince}, uint64(m))
 	case Shares:
 		return cosign.AppendShares(append(make([]byte, 0, 16+72*len(m)), tagShares), m)
+	case Forecast:
+		return append(binary.AppendUvarint([]byte{tagForecast}, m.Epoch), m.Digest[:]...)
 	case Standing:
 		out := m.Frontier.Append(codec.AppendInt(codec.AppendBool([]byte{tagStanding}, m.Ask), int(m.Witness)))
 		for _, n := range []uint64{m.Question, m.Life, m.Yours, m.Offers, uint64(m.Trouble)} {
@@ -138,6 +141,10 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 		m = FetchSince(order.ReadRound(r))
 	case tagShares:
 		m = Shares(cosign.ReadShares(r))
+	case tagForecast:
+		f := Forecast{Epoch: order.ReadRound(r)}
+		r.Fill(f.Digest[:])
+		m = f
 	case tagStanding:
 		m = p.readStanding(r)
 	case tagQuery:

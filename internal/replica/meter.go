@@ -29,7 +29,7 @@ type meter struct {
 	wanted    spell     // rounds are
 	requests  int       // ordered since countedAt
 	countedAt time.Time
-	loadPace  time.Duration
+	rate      int           // requests a second, before that
 	backlog   time.Duration // of signing, smoothed
 
 	Waits   Waits
@@ -55,12 +55,11 @@ func smooth(mean, sample time.Duration) time.Duration {
 func (r *Replica) measure(now time.Time, planned treasury.Span) {
 	r.meter.movedAt = now
 	if elapsed := now.Sub(r.meter.countedAt); elapsed >= rateWindow {
-		rate := r.meter.requests * 1000 / int(elapsed.Milliseconds())
-		r.meter.loadPace = time.Duration(rate/r.cfg.cores()) * pacePerRate
+		r.meter.rate = r.meter.requests * 1000 / int(elapsed.Milliseconds())
 		r.meter.requests, r.meter.countedAt = 0, now
 	}
 	r.meter.backlog += (r.cosigner.Backlog(now) - r.meter.backlog) / 16
-	pace := max(minPace, r.meter.loadPace, min(r.order.QuorumTime()*3/2, dearPace))
+	pace := max(minPace, time.Duration(r.meter.rate/r.cfg.cores())*pacePerRate, min(r.order.QuorumTime()*3/2, dearPace))
 	pace += r.meter.backlog / 4
 	if r.follower.events > feedBacklog {
 		pace = minPace

@@ -24,6 +24,7 @@ func (r *Replica) propose(now time.Time) bool {
 	if due, ok := r.order.Due(now); !ok || !r.reached(now, due) {
 		return false
 	}
+	r.forecast()
 	p, c := r.fill(now)
 	urgent := len(p.batches)+len(p.riders) > 0 || p.news.any()
 	b := r.order.Propose(now, r.heads().Append(nil), c.Append(nil), c, urgent)
@@ -36,10 +37,15 @@ func (r *Replica) propose(now time.Time) bool {
 	if urgent {
 		r.intake.proposals = append(r.intake.proposals, p)
 	}
-	for peer := range r.peers.All() {
-		r.send(peer, b)
-	}
+	r.broadcast(b)
 	return true
+}
+
+func (r *Replica) broadcast(m Message) {
+	data := Encode(m)
+	for peer := range r.peers.All() {
+		r.out.Send = append(r.out.Send, Outgoing{Peer: peer, Data: data})
+	}
 }
 
 // fill takes the contents of the signer's next block.

@@ -80,6 +80,8 @@ func (r *Replica) Receive(now time.Time, from int, m Message) {
 		}
 	case Shares:
 		r.cosigner.Receive(now, from, m)
+	case Forecast:
+		r.hearForecast(from, m)
 	case Fetch, FetchSince:
 		r.answerFetch(now, from, m)
 	}

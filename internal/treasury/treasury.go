@@ -146,6 +146,9 @@ func (t *Treasury) Busy() bool {
 	return len(t.chain.marks) > 1 || t.backlog.more || t.feed.more || t.gate.version < max(t.gate.agreed, 2)
 }
 
+// Waiting returns how many admitted requests have no template yet.
+func (t *Treasury) Waiting() uint64 { return t.backlog.waiting }
+
 // The kinds of entry in a transcript.
 const (
 	noteRequest byte = iota
