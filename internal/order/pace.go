@@ -103,7 +103,12 @@ func (o *Orderer) noteArrival(now time.Time, v *vertex, row *round) {
 func (o *Orderer) Active() bool {
 	// Having missed a round is no reason to begin the next: somebody would miss that one in turn.
 	joinable := o.top >= o.last && o.peek(o.ownRound()).authors != 0
-	return joinable || slices.ContainsFunc(o.loose, func(v *vertex) bool { return v.Urgent })
+	return joinable || o.Unordered(func(b *Block) bool { return b.Urgent })
+}
+
+// Unordered reports whether some accepted block of a kind has yet to be ordered.
+func (o *Orderer) Unordered(kind func(*Block) bool) bool {
+	return slices.ContainsFunc(o.loose, func(v *vertex) bool { return kind(v.Block) })
 }
 
 // ownRound is the round of the signer's next block. It jumps over round r only if r-2 is decided:

@@ -101,6 +101,19 @@ func (c *confirmations) applied(now time.Time, entries []treasury.Applied, prove
 // unattested reports whether rounds must go on, so that what was applied gets its receipts.
 func (c *confirmations) unattested() bool { return c.chain.Attested() < c.treasury.Position() }
 
+// owesProofs reports whether an entry that paid requests has yet to be attested.
+func (c *confirmations) owesProofs() bool {
+	for _, l := range slices.Backward(c.chain.Links()) {
+		if l.Height <= c.chain.Attested() {
+			break
+		}
+		if len(l.Data) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // after returns a requester's payments in the first attested entry after a position that has any, and
 // that entry's position. If there is none, it returns how far it looked. The requester "" is any.
 func (c *confirmations) after(position uint64, requester string) (uint64, []request.Record, error) {

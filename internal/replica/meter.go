@@ -27,6 +27,7 @@ const (
 type meter struct {
 	movedAt   time.Time // when the last epoch was planned
 	wanted    spell     // rounds are
+	chores    spell     // there are some, and the signer has made no block
 	requests  int       // ordered since countedAt
 	countedAt time.Time
 	rate      int           // requests a second, before that

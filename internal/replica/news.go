@@ -26,11 +26,11 @@ type news struct {
 
 // carried is the news in one block.
 type carried struct {
-	submitted []treasury.Span
-	other     bool // reports, or a new view
+	submitted     []treasury.Span
+	reports, view bool
 }
 
-func (c carried) any() bool { return len(c.submitted) > 0 || c.other }
+func (c carried) any() bool { return len(c.submitted) > 0 || c.reports || c.view }
 
 // unreported returns the reports that are in no block yet.
 func (f *follower) unreported() []treasury.Report {
@@ -54,7 +54,7 @@ func (f *follower) takeNews(payload *treasury.Payload) (c carried) {
 	if f.connected() {
 		payload.FeeRate = f.feeRate
 	}
-	c.other, f.viewSent = f.view.Epoch > 0 && !f.viewSent, true
+	c.view, f.viewSent = f.view.Epoch > 0 && !f.viewSent, true
 
 	events, last := 0, f.treasury.Position()+treasury.ReportWindow
 	for _, report := range f.unreported() {
@@ -62,14 +62,14 @@ func (f *follower) takeNews(payload *treasury.Payload) (c carried) {
 			break
 		}
 		payload.Reports, events = append(payload.Reports, report), events+reportEvents(report)
-		c.other, f.reported = true, report.Position
+		c.reports, f.reported = true, report.Position
 	}
 	return c
 }
 
 // repeatNews has the news of a lost block reported again, as far as the order still lacks it.
 func (f *follower) repeatNews(c carried) {
-	if c.other {
+	if c.reports || c.view {
 		f.reported, f.viewSent = 0, f.viewSent && !f.treasury.AwaitsViews()
 	}
 	for n := range inFlight(f.treasury, numbers(c.submitted...)) {

@@ -76,6 +76,7 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 	r := &Replica{
 		outbox: new(outbox), cfg: &cfg, self: self, peers: order.Everyone(size).Without(self),
 		parser: NewParser(cfg.Charter), disk: disk, fetches: make([]catchup.Throttle, size), lookout: lookout{trouble: unready},
+		leisure: MinLeisure,
 	}
 	catching := catchup.Config{
 		Group: r.parser.Group, Verifier: r.parser.verifier, ChunkSize: cfg.Limits.ChunkSize, CheckpointEpochs: cfg.Limits.CheckpointEpochs,

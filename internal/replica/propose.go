@@ -7,16 +7,9 @@ import (
 	"quorate/internal/treasury"
 )
 
-// wantsRounds reports whether anything is pending. When nothing is, the group falls silent.
-func (r *Replica) wantsRounds() bool {
-	return r.takesRequests() || r.order.Active() || r.treasury.Busy() || r.intake.hasRiders() || r.follower.hasNews() ||
-		r.answerer.awaitsBlocks() || r.confirmations.unattested() || r.recovery.stage == settling ||
-		r.treasury.Speaks(r.self) < treasury.Version
-}
-
 // propose makes the signer's next block if one is wanted and due, and reports whether it did.
 func (r *Replica) propose(now time.Time) bool {
-	wanted := r.recovery.stage >= settling && r.wantsRounds()
+	wanted := r.recovery.stage >= settling && r.wantsRound(now)
 	r.meter.wanted.note(now, wanted)
 	if !wanted || r.err != nil {
 		return false
@@ -26,15 +19,15 @@ func (r *Replica) propose(now time.Time) bool {
 	}
 	r.forecast()
 	p, c := r.fill(now)
-	urgent := len(p.batches)+len(p.riders) > 0 || p.news.any()
+	urgent := len(p.batches)+len(p.riders) > 0 || p.news.view
 	b := r.order.Propose(now, r.heads().Append(nil), c.Append(nil), c, urgent)
 	r.storeAccepted()
 	// A block stands for its whole history being on this disk.
 	if !r.storage.syncLogs() {
 		return false
 	}
-	p.ref = b.Ref
-	if urgent {
+	p.ref, r.meter.chores, r.out.Rounds = b.Ref, spell{}, r.out.Rounds+1
+	if urgent || p.news.any() {
 		r.intake.proposals = append(r.intake.proposals, p)
 	}
 	r.broadcast(b)

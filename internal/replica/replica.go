@@ -35,6 +35,7 @@ type Replica struct {
 	counts   Counts
 	syncing  bool          // the caller is running a Sync
 	distance time.Duration // to the ledger and back
+	leisure  time.Duration
 }
 
 // state is everything that rests on the replicated state, and goes when a copy replaces that.

@@ -20,6 +20,7 @@ type waiters struct {
 	waiting  map[uint64][]place // by request
 	cursor   uint64             // of the events that they have been told of
 	position uint64             // and of the confirmations
+	eager    int                // waiters that want a status before confirmed
 }
 
 // place is one request of one waiter.
@@ -35,15 +36,25 @@ type waiter struct {
 	done    func([]request.Record, error) // nil once called
 }
 
-func (w *waiter) finish(records []request.Record, err error) {
+func (ws *waiters) finish(w *waiter, records []request.Record, err error) {
 	if done := w.done; done != nil {
-		w.done = nil
+		ws.end(w)
 		done(records, err)
 	}
 }
 
+func (ws *waiters) end(w *waiter) {
+	if w.done != nil && w.want < request.Confirmed {
+		ws.eager--
+	}
+	w.done = nil
+}
+
 // add takes a waiter whose records are as they stand now.
 func (ws *waiters) add(w *waiter) {
+	if w.want < request.Confirmed {
+		ws.eager++
+	}
 	if len(ws.waiting) == 0 {
 		chain := ws.confirmations.chain
 		ws.waiting, ws.cursor, ws.position = map[uint64][]place{}, ws.treasury.Cursor(), max(chain.Attested(), chain.Links()[0].Height)
@@ -61,12 +72,15 @@ func (ws *waiters) add(w *waiter) {
 		}
 	}
 	if w.left == 0 {
-		w.finish(w.records, nil)
+		ws.finish(w, w.records, nil)
 	}
 }
 
+// awaitEvents reports whether some waiter wants a status that only the order's events show.
+func (ws *waiters) awaitEvents() bool { return ws.eager > 0 }
+
 func (ws *waiters) remove(w *waiter) {
-	w.done = nil
+	ws.end(w)
 	for _, record := range w.records {
 		ws.drop(record.Number, func(p place) bool { return p.waiter == w })
 	}
@@ -150,7 +164,7 @@ func (ws *waiters) tell(record request.Record) {
 		p.records[p.index] = record
 		p.left--
 		if p.left == 0 {
-			p.finish(p.records, nil)
+			ws.finish(p.waiter, p.records, nil)
 		}
 		return true
 	})
@@ -159,7 +173,7 @@ func (ws *waiters) tell(record request.Record) {
 func (ws *waiters) fail(err error) {
 	for _, number := range slices.Sorted(maps.Keys(ws.waiting)) {
 		for _, p := range ws.waiting[number] {
-			p.finish(nil, err)
+			ws.finish(p.waiter, nil, err)
 		}
 	}
 	ws.waiting = nil

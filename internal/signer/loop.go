@@ -79,6 +79,9 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 			return
 		}
 		l.send(out.Send)
+		if out.Rounds > 0 {
+			l.replica.SetLeisure(rounds.add(now, out.Rounds, runtime.NumCPU()))
+		}
 		l.startJobs(out)
 		if out.EndStream && l.dropFeed != nil {
 			l.dropFeed(errDropFeed)

@@ -102,7 +102,9 @@ func (n *node) start() {
 		}, disk)
 		if err != nil {
 			p.stopped(err)
+			return
 		}
+		p.replica.SetLeisure(w.leisure)
 	})
 	for _, peer := range w.nodes {
 		w.connect(n, peer)

@@ -52,6 +52,7 @@ type world struct {
 	verifier *receipt.Verifier
 	limits   replica.Limits
 	signTime time.Duration // what a template costs a signer; zero in the seeded runs
+	leisure  time.Duration // zero outside the seeded runs, whose scripts count on a load making many epochs
 	shrink   int           // how often the limits on bytes are halved
 	nodes    []*node       // by member, and then the liars' second copies
 
@@ -74,6 +75,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		}
 		result = w.Result
 	}()
+	w.leisure = []time.Duration{0, replica.MinLeisure, replica.MaxLeisure}[seed%3]
 	w.build()
 	if w.oneIn(10) {
 		pick(w, w.restoreWholeGroup, w.restoreLedger)()
