@@ -2,11 +2,13 @@ package treasury_test
 
 import (
 	"fmt"
+	"hash/maphash"
 	"reflect"
 	"testing"
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/store/memstore"
+	"quorate/internal/treasury"
 	"quorate/internal/treasury/treasurytest"
 )
 
@@ -48,5 +50,57 @@ func TestTrialsLeaveNoTraceInABusyTreasury(t *testing.T) {
 	}
 	if worlds[0].Summary() != worlds[1].Summary() || !reflect.DeepEqual(dump(t, worlds[0].KV), dump(t, worlds[1].KV)) {
 		t.Errorf("the trials left a trace:\n%+v\n%+v", worlds[0].Summary(), worlds[1].Summary())
+	}
+}
+
+// untracked names the fields that a trial may leave changed: caches, scratch space, and the disk.
+var untracked = map[string]bool{
+	"kv": true, "charter": true, "scratch": true, "undo": true,
+	"slots": true, "filters": true, "budget": true, "fetched": true, "starts": true, "back": true,
+}
+
+// memoryOf hashes all that can be reached from v. It lets no new state escape a trial unnoticed.
+func memoryOf(v reflect.Value, seen map[uintptr]bool) (sum uint64) {
+	mix := func(n uint64) { sum = maphash.Comparable(memorySeed, [2]uint64{sum, n}) }
+	switch kind := v.Kind(); {
+	case v.CanInt():
+		mix(uint64(v.Int()))
+	case v.CanUint():
+		mix(v.Uint())
+	case kind == reflect.Bool && v.Bool():
+		mix(1)
+	case kind == reflect.String:
+		mix(maphash.String(memorySeed, v.String()))
+	case kind == reflect.Pointer && !v.IsNil() && !seen[v.Pointer()]:
+		seen[v.Pointer()] = true
+		defer delete(seen, v.Pointer())
+		mix(memoryOf(v.Elem(), seen))
+	case kind == reflect.Slice || kind == reflect.Array:
+		for i := range v.Len() {
+			mix(memoryOf(v.Index(i), seen))
+		}
+	case kind == reflect.Map:
+		for key, value := range v.Seq2() {
+			sum += maphash.Comparable(memorySeed, [2]uint64{memoryOf(key, seen), memoryOf(value, seen)})
+		}
+	case kind == reflect.Struct:
+		for field, value := range v.Fields() {
+			if !untracked[field.Name] && (field.Name != "store" || v.Type().Name() == "Treasury") {
+				mix(memoryOf(value, seen))
+			}
+		}
+	}
+	return sum
+}
+
+var memorySeed = maphash.MakeSeed()
+
+// tryUnnoticed has tr try an epoch, and fails if that changes its memory.
+func tryUnnoticed(t *testing.T, tr *treasury.Treasury, epoch uint64, in []treasury.Input) {
+	t.Helper()
+	before := memoryOf(reflect.ValueOf(tr), map[uintptr]bool{})
+	tr.Foresee(epoch, in)
+	if memoryOf(reflect.ValueOf(tr), map[uintptr]bool{}) != before {
+		t.Fatalf("a trial of epoch %d changed the treasury", epoch)
 	}
 }

@@ -215,6 +215,10 @@ func (h *history) apply(in []treasury.Input) {
 
 // foresee has the twin try the epoch that the main treasury has just applied, and a wrong guess of it.
 func (h *history) foresee(in []treasury.Input) {
+	check := h.epoch%16 == 0
+	if check {
+		tryUnnoticed(h.T, h.twin, h.epoch, in)
+	}
 	vote, ok := h.twin.Foresee(h.epoch, in)
 	if ok && vote != h.main.Vote() {
 		h.Fatalf("epoch %d was foreseen as %v, and led to %v", h.epoch, vote, h.main.Vote())
@@ -223,6 +227,10 @@ func (h *history) foresee(in []treasury.Input) {
 	for i := range guess {
 		payload := *guess[i].Payload
 		payload.Approvals, guess[i].Payload = nil, &payload // they would end most trials at once
+		payload.Speaks++
+	}
+	if check {
+		tryUnnoticed(h.T, h.twin, h.epoch, guess)
 	}
 	h.twin.Foresee(h.epoch, guess)
 	h.lastEpoch = in
