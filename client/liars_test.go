@@ -113,7 +113,7 @@ func resultOf(r request.Record) Result {
 	if r.Status == Refused {
 		out.Error = wire.NewError(request.Refusal(r.Refusal))
 	} else if r.Status != Received {
-		out.TxID = r.TxID.String()
+		out.TxID, out.Vout = r.TxID.String(), r.Vout
 	}
 	return out
 }
@@ -180,7 +180,7 @@ func withdrawSome(ctx context.Context, w *world) {
 			w.Errorf("%s: got %v, want %q", ws[i].ID, last.err, codes[i])
 		}
 		if first := heard[0].result; len(heard) > 1 && first.Status == Received {
-			want.Status, want.TxID = Received, ""
+			want.Status, want.TxID, want.Vout = Received, "", 0
 			w.expect(first, want)
 		} else if len(heard) > 1 {
 			want.Status = Committed

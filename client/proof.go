@@ -18,7 +18,7 @@ const maxKeptLinks = 1 << 18
 var errUnproved = errors.New("it gave no receipt where it must have one")
 
 // CheckReceipt returns nil if r.Receipt proves r's requester, id, number, address, amount and status,
-// with its txid or its reason for refusal. It needs no network. See [Config.KeepReceipts].
+// with its txid and vout or its reason for refusal. It needs no network. See [Config.KeepReceipts].
 func CheckReceipt(group *Charter, r Result) error {
 	if r.Receipt == "" {
 		return errors.New("the result has no receipt")
@@ -28,8 +28,8 @@ func CheckReceipt(group *Charter, r Result) error {
 		return fmt.Errorf("the receipt is not base64: %w", err)
 	}
 	words := []word{wordOf(&r)}
-	if words[0].txid != r.TxID || r.Status != Refused && r.Error != nil && r.Error.Code != CodeConflict {
-		return fmt.Errorf("a request that is %v has no such txid or error", r.Status)
+	if words[0].txid != r.TxID || words[0].vout != r.Vout || r.Status != Refused && r.Error != nil && r.Error.Code != CodeConflict {
+		return fmt.Errorf("a request that is %v has no such txid, vout or error", r.Status)
 	}
 	_, _, err = checker{group.NewVerifier(), group.Network}.check(wire.Receipt{Receipt: data, Results: []int{0}}, words)
 	return err
@@ -62,7 +62,7 @@ func (k checker) check(sent wire.Receipt, words []word) (*receipt.Receipt, []rec
 // fact returns what a receipt of the chain must hold to bear out w. No two words give the same fact:
 // one that is spelt another way than an honest signer's is refused.
 func (k checker) fact(w *word, chain receipt.Chain) (f receipt.Fact, err error) {
-	f = receipt.Fact{Number: w.number, Amount: w.amount, Requester: w.requester, ID: w.id, Refusal: string(w.refusal)}
+	f = receipt.Fact{Number: w.number, Amount: w.amount, Requester: w.requester, ID: w.id, Refusal: string(w.refusal), Vout: w.vout}
 	switch {
 	case chain == receipt.Confirmations && w.status == Confirmed:
 		f.TxID, err = bitcoin.ParseTxID(w.txid)

@@ -15,7 +15,7 @@ type Withdrawal struct {
 }
 
 type (
-	// Result is what is known of a request: its id, status, address, amount and txid.
+	// Result is what is known of a request: its id, status, address, amount, txid and vout.
 	Result = wire.Result
 	// Status is how far a request has come. It only moves forward.
 	Status = request.Status

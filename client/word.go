@@ -19,6 +19,7 @@ type word struct {
 	content
 	status    Status
 	txid      string
+	vout      uint32
 	objection *Error // only with Unknown: why a submitted item was not recorded
 
 	waiting string
@@ -40,7 +41,7 @@ func wordOf(r *Result) word {
 	case r.Status == Refused:
 		w.refusal = r.Refusal
 	case r.Status >= Committed:
-		w.txid = r.TxID
+		w.txid, w.vout = r.TxID, r.Vout
 	}
 	if !r.Status.Final() {
 		w.waiting = r.Waiting
@@ -50,7 +51,7 @@ func wordOf(r *Result) word {
 
 func (w *word) result() Result {
 	r := Result{
-		ID: w.id, Status: w.status, Address: w.address, Amount: w.amount, TxID: w.txid, Requester: w.requester,
+		ID: w.id, Status: w.status, Address: w.address, Amount: w.amount, TxID: w.txid, Vout: w.vout, Requester: w.requester,
 		Number: w.number, Waiting: w.waiting, Retry: w.retry, Receipt: w.receipt,
 	}
 	switch {
@@ -86,7 +87,8 @@ func (w *word) supports(other *word) bool {
 	if other.status == Unknown {
 		return w.status == Unknown && w.reason() == other.reason()
 	}
-	return w.content == other.content && w.status >= other.status && (other.status == Received || w.txid == other.txid)
+	return w.content == other.content && w.status >= other.status &&
+		(other.status == Received || w.txid == other.txid && w.vout == other.vout)
 }
 
 // contradicts reports whether w can't be an earlier or a later state of a recorded request.

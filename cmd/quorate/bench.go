@@ -51,7 +51,7 @@ Exits non-zero if a promise was broken. With --dir it drives a cluster that is a
 	for _, name := range []string{"rate", "duration", "coins", "treasuries", "skew", "seed", "burst", "burst-at", "faults", "random-faults"} {
 		cmd.MarkFlagsMutuallyExclusive("workload", name)
 	}
-	for _, name := range []string{"treasuries", "faults", "random-faults", "signer-cores", "ledger-nodes", "keep-cluster"} {
+	for _, name := range []string{"treasuries", "faults", "random-faults", "signer-cores", "ledger-nodes", "keep-cluster", "share-up-to", "share-wait"} {
 		cmd.MarkFlagsMutuallyExclusive("dir", name)
 	}
 	cmd.MarkFlagsMutuallyExclusive("faults", "random-faults")
@@ -67,6 +67,7 @@ func (f *benchFlags) declare(s *pflag.FlagSet) {
 	s.DurationVar(&f.options.LedgerDelay, "ledger-delay", time.Second, "the ledger's confirmation delay, which is taken off every wait; with --dir the default is 0")
 	s.IntVar(&f.cluster.SignerCores, "signer-cores", 0, "pin each signer to this many cores of its own")
 	s.IntVar(&f.cluster.LedgerNodes, "ledger-nodes", 1, "ledger processes, which divide the treasuries among them")
+	declareSharing(s, &f.cluster.ShareUpTo, &f.cluster.ShareWait)
 	s.BoolVar(&f.options.KeepTransactions, "keep-transactions", false, "write transactions.hex")
 	s.BoolVar(&f.options.KeepAnswers, "answers", true, "write answers.csv; with --dir the default is false")
 	s.BoolVar(&f.cluster.Keep, "keep-cluster", false, "leave the cluster's folder among the results")
@@ -105,7 +106,7 @@ func (f *benchFlags) check() error {
 	case f.set.Changed("random-faults") && f.randomFaults < 100*time.Millisecond:
 		return usageError("--random-faults: want 100ms or more")
 	}
-	return nil
+	return checkSharing(f.cluster.ShareUpTo, f.cluster.ShareWait)
 }
 
 func (f *benchFlags) run(ctx context.Context) error {

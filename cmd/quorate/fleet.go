@@ -45,11 +45,14 @@ threshold and size. Run again with longer lists, it moves nothing.`,
 			if errors.Is(err, fs.ErrNotExist) {
 				plan, err = &fresh, nil
 			}
-			if err := errors.Join(hostsErr, treasuriesErr, err); err != nil {
+			if err := errors.Join(hostsErr, treasuriesErr, err, checkSharing(fresh.ShareUpTo, fresh.ShareWait)); err != nil {
 				return err
 			}
 			if fresh.Test && !plan.Test {
 				return usageError("%s holds a real fleet, which can't become a test fleet", *dir)
+			}
+			if fresh.ShareUpTo > 0 && (!plan.Test || plan.ShareUpTo != fresh.ShareUpTo || plan.ShareWait != fresh.ShareWait) {
+				return usageError("--share-up-to is for a new test fleet; any other treasury takes it from its policy")
 			}
 			if err := plan.Update(hosts, treasuries, busy); err != nil {
 				return err
@@ -67,6 +70,7 @@ threshold and size. Run again with longer lists, it moves nothing.`,
 	f.IntVar(&busy, "busy", fleet.DefaultBusy, "withdrawals a second from which a treasury gets hosts to itself")
 	f.BoolVar(&fresh.Test, "test", false, "make all keys, unencrypted, and regtest charters")
 	f.Uint64Var(&fresh.Seed, "seed", 1, "chooses the opening coins of a new test fleet")
+	declareSharing(f, &fresh.ShareUpTo, &fresh.ShareWait)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("hosts"), cmd.MarkFlagRequired("treasuries")))
 	return cmd
 }

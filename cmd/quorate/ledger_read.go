@@ -75,7 +75,7 @@ func findTransaction(ctx context.Context, f *treasuryFlags, id bitcoin.TxID) (*s
 	}
 	shown := &shownTransaction{TxID: tx.TxID, Confirmed: found.Position > 0, Position: found.Position, Fee: found.Fee}
 	for _, in := range tx.Inputs {
-		shown.Inputs = append(shown.Inputs, fmt.Sprintf("%s:%d", in.TxID, in.Index))
+		shown.Inputs = append(shown.Inputs, in.Text())
 	}
 	for _, out := range tx.Outputs {
 		shown.Outputs = append(shown.Outputs, shownOutput{bitcoin.FormatAddress(c.Network, out.Script), out.Amount})

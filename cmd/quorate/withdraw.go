@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -122,20 +123,21 @@ func withdrawVia(ctx context.Context, s session, member string, w client.Withdra
 	}
 }
 
-// printResult writes one request as a line for people, or as JSON that always has a txid.
+// printResult writes one request as a line for people, or as JSON that always has a txid, and with it a vout.
 func printResult(s session, r client.Result) error {
 	if s.json {
 		return printJSON(struct {
 			client.Result
-			TxID string `json:"txid"`
-		}{r, r.TxID})
+			TxID string      `json:"txid"`
+			Vout json.Number `json:"vout,omitempty"`
+		}{r, r.TxID, json.Number(payouts.VoutCell(r))})
 	}
 	line := fmt.Sprintf("%s: %v", r.ID, r.Status)
 	if r.Address != "" {
 		line += fmt.Sprintf(", %d satoshis to %s", r.Amount, r.Address)
 	}
 	if r.TxID != "" {
-		line += ", txid " + r.TxID
+		line += fmt.Sprintf(", txid %s, vout %d", r.TxID, r.Vout)
 	}
 	if r.Waiting != "" {
 		line += " (" + r.Waiting + ")"

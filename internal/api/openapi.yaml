@@ -361,6 +361,7 @@ components:
         address: { type: string, description: In lower case if it is bech32. }
         amount: { type: integer, format: int64 }
         txid: { type: string, pattern: "^[0-9a-f]{64}$", description: From `committed` on. It never changes. }
+        vout: { type: integer, minimum: 0, description: "With `txid`, which of its outputs pays the request. It never changes. Release 0.1.0 leaves it out, and it is then 0." }
         requester: { type: string }
         number: { type: integer, format: int64, description: Its place among the treasury's requests. }
         waiting: { type: string, description: "Why it hasn't moved on, for people." }
@@ -454,7 +455,7 @@ components:
     Policy:
       type: object
       description: A limit of 0 means none.
-      required: [requesters, max_amount, min_amount, volume_limit, volume_window_ms, allow, deny, min_fee_rate, max_fee_rate]
+      required: [requesters, max_amount, min_amount, volume_limit, volume_window_ms, allow, deny, min_fee_rate, max_fee_rate, share_up_to, share_wait_ms]
       properties:
         requesters:
           type: array
@@ -472,6 +473,8 @@ components:
         deny: { type: array, items: { type: string } }
         min_fee_rate: { type: integer, format: int64 }
         max_fee_rate: { type: integer, format: int64 }
+        share_up_to: { type: integer, description: "The most requests that one transaction pays. With 0, each has its own." }
+        share_wait_ms: { type: integer, format: int64, description: How long a request waits for others to share its transaction. }
     Health:
       type: object
       required: [member, phase, ready, signing, ledger_connected, paused, round, epoch, time_ms, plan_version, peers]

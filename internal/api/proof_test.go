@@ -30,6 +30,7 @@ func (h *harness) proved(a wire.Results, want ...int) {
 			}
 			f.Script, _ = bitcoin.ParseAddress(bitcoin.Regtest, result.Address)
 			f.TxID, _ = bitcoin.ParseTxID(result.TxID)
+			f.Vout = result.Vout
 			facts = append(facts, f)
 		}
 		h.must(h.Charter().NewVerifier().Check(r, facts))

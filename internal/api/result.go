@@ -73,7 +73,7 @@ func appendResult(dst []byte, n bitcoin.Network, a *request.Answer) []byte {
 		dst = strconv.AppendInt(append(dst, `","amount":`...), int64(a.Amount), 10)
 		if a.Status >= request.Committed && a.Status != request.Refused {
 			dst, _ = a.TxID.AppendText(append(dst, `,"txid":"`...)) // it can't fail
-			dst = append(dst, '"')
+			dst = strconv.AppendUint(append(dst, `","vout":`...), uint64(a.Vout), 10)
 		}
 		dst = appendPlain(dst, `,"requester":`, a.Requester)
 		dst = strconv.AppendUint(append(dst, `,"number":`...), a.Number, 10)

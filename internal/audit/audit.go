@@ -6,10 +6,11 @@
 // any order, and call [Audit.Finish]. It checks that:
 //
 //   - the answers to one id agree with each other;
-//   - every acknowledged request is paid, by the transaction that it names;
+//   - every acknowledged request is paid, by the output that it names,
+//     and no output stands for two;
 //   - refused and conflicting requests are not paid;
 //   - a request with an unknown outcome is paid once at most;
-//   - every other transaction pays only its own treasury;
+//   - every other output pays its own treasury;
 //   - the money adds up.
 //
 // A [Watch] checks the remaining promise while a run goes on: that status
@@ -50,9 +51,9 @@ type Claim struct {
 	Script        []byte
 	Amount        bitcoin.Amount
 	Outcome       Outcome
-	Acknowledged  bool         // the request must be paid; Confirmed implies it
-	TxID          bitcoin.TxID // zero if the client never heard of one
-	Row           uint64       // the caller's number for the claim; see Audit.Repeat
+	Acknowledged  bool             // the request must be paid; Confirmed implies it
+	Paid          bitcoin.Outpoint // its txid and vout; zero if the client never heard of one
+	Row           uint64           // the caller's number for the claim; see Audit.Repeat
 }
 
 // Kind names a way of breaking a promise.
@@ -60,10 +61,10 @@ type Kind string
 
 // The kinds of violation.
 const (
-	DoublePayment  Kind = "double_payment"   // one id has two transactions, or one transaction two ids
+	DoublePayment  Kind = "double_payment"   // one id has two outputs, or one output two ids
 	StrayPayment   Kind = "stray_payment"    // money left that no request accounts for
 	LostRequest    Kind = "lost_request"     // an acknowledged request is not paid
-	WrongPayment   Kind = "wrong_payment"    // a transaction does not pay what its request asked
+	WrongPayment   Kind = "wrong_payment"    // an output is not what its request asked
 	Contradiction  Kind = "contradiction"    // the answers to one id cannot all be true
 	MoneyMismatch  Kind = "money_mismatch"   // the treasury holds more or less than it should
 	StatusWentBack Kind = "status_went_back" // see Watch
@@ -75,13 +76,14 @@ const maxExamples = 20
 
 // Report is an audit's result.
 type Report struct {
-	Requests    uint64         `json:"requests"` // distinct ids
-	Payments    uint64         `json:"payments"` // transactions that pay someone else
-	Internal    uint64         `json:"internal"` // transactions that pay only their treasury
-	Inputs      uint64         `json:"inputs"`   // of both
-	Paid        bitcoin.Amount `json:"paid"`
-	Fees        bitcoin.Amount `json:"fees"`
-	StatusReads uint64         `json:"status_reads"` // checked by a Watch
+	Requests     uint64         `json:"requests"` // distinct ids
+	Payments     uint64         `json:"payments"` // outputs that pay someone else
+	Transactions uint64         `json:"transactions"`
+	Internal     uint64         `json:"internal"` // those that pay only their treasury
+	Inputs       uint64         `json:"inputs"`
+	Paid         bitcoin.Amount `json:"paid"`
+	Fees         bitcoin.Amount `json:"fees"`
+	StatusReads  uint64         `json:"status_reads"` // checked by a Watch
 
 	Violations map[Kind]uint64 `json:"violations"`
 	Examples   []string        `json:"examples,omitempty"` // the first few, in words
@@ -103,6 +105,7 @@ func (r *Report) Fail(kind Kind, format string, args ...any) {
 func (r *Report) Add(o Report) {
 	r.Requests += o.Requests
 	r.Payments += o.Payments
+	r.Transactions += o.Transactions
 	r.Internal += o.Internal
 	r.Inputs += o.Inputs
 	r.Paid += o.Paid
@@ -127,20 +130,19 @@ type Audit struct {
 	// claim that only repeats an earlier confirmed claim.
 	Repeat func(row uint64)
 
-	report  Report
-	scripts map[int][]byte // each treasury's own
-	claims  *spill         // parted by id
-	dues    *spill         // parted by txid
-	spends  *spill         // parted by txid
-	loose   []due          // without a txid
-	record  []byte
+	report Report
+	claims *spill // parted by id
+	dues   *spill // parted by txid
+	spends *spill // parted by txid
+	loose  []due  // without a txid
+	record []byte
 }
 
 // New returns an audit that keeps its temporary files in dir, or in the
 // system's temporary folder if dir is empty. They take about 300 bytes for
 // each request. The caller must Close it.
 func New(dir string) *Audit {
-	return &Audit{scripts: map[int][]byte{}, claims: newSpill(dir), dues: newSpill(dir), spends: newSpill(dir)}
+	return &Audit{claims: newSpill(dir), dues: newSpill(dir), spends: newSpill(dir)}
 }
 
 // Close frees the temporary files.

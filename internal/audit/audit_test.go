@@ -21,9 +21,10 @@ var own = bitcoin.P2WSH([]byte("treasury"))
 
 // books is both records of one treasury.
 type books struct {
-	claims []Claim
-	txs    []ledger.Transaction
-	totals ledger.Totals
+	claims    []Claim
+	txs       []ledger.Transaction
+	totals    ledger.Totals
+	shareUpTo int
 }
 
 func (b *books) Totals(context.Context, []byte) (ledger.Totals, error) { return b.totals, nil }
@@ -54,8 +55,17 @@ func (b *books) pay(outputs ...bitcoin.Output) bitcoin.TxID {
 }
 
 func (b *books) claim(id string, to bitcoin.Output, outcome Outcome, txid bitcoin.TxID) *Claim {
-	b.claims = append(b.claims, Claim{ID: id, Script: to.Script, Amount: to.Amount, Outcome: outcome, TxID: txid, Row: uint64(len(b.claims))})
+	b.claims = append(b.claims, Claim{ID: id, Script: to.Script, Amount: to.Amount, Outcome: outcome, Paid: bitcoin.Outpoint{TxID: txid}, Row: uint64(len(b.claims))})
 	return &b.claims[len(b.claims)-1]
+}
+
+// share puts one transaction on the ledger, and confirms each claim as the output of that number.
+func (b *books) share(outputs []bitcoin.Output, claims []bitcoin.Output, vouts ...uint32) {
+	b.shareUpTo = 3
+	txid := b.pay(outputs...)
+	for i, to := range claims {
+		b.claim(fmt.Sprint("shared-", i), to, Confirmed, txid).Paid.Index = vouts[i]
+	}
 }
 
 // honest returns the books of n requests that were each paid once.
@@ -76,7 +86,7 @@ func (b *books) audit(t testing.TB, repeat func(uint64)) Report {
 	for _, c := range b.claims {
 		a.Claim(c)
 	}
-	if _, err := a.ReadLedger(t.Context(), b, Account{Script: own}); err != nil {
+	if _, err := a.ReadLedger(t.Context(), b, Account{Script: own, ShareUpTo: b.shareUpTo}); err != nil {
 		t.Fatal(err)
 	}
 	r, err := a.Finish()
@@ -89,6 +99,8 @@ func (b *books) audit(t testing.TB, repeat func(uint64)) Report {
 func TestPlantedFaults(t *testing.T) {
 	x, y, z := bitcoin.Output{Script: script(1), Amount: 700}, bitcoin.Output{Script: script(1), Amount: 800}, bitcoin.Output{Script: script(2), Amount: 700}
 	var none bitcoin.TxID
+	back := bitcoin.Output{Script: own, Amount: 1000}
+	all := func(outputs ...bitcoin.Output) []bitcoin.Output { return outputs }
 	for name, c := range map[string]struct {
 		plant func(*books)
 		want  []Kind
@@ -114,6 +126,22 @@ func TestPlantedFaults(t *testing.T) {
 			b.claim("b", x, Unknown, none).Acknowledged = true
 			b.pay(x)
 		}, nil},
+
+		"shared":                 {func(b *books) { b.share(all(x, x, z), all(x, z, x), 0, 2, 1) }, nil},
+		"shared with an unknown": {func(b *books) { b.share(all(x, z), all(z), 1); b.claim("a", x, Unknown, none) }, nil},
+		"paid to the treasury":   {func(b *books) { b.claim("a", back, Confirmed, b.pay()) }, nil},
+
+		"two ids, one of two like outputs": {func(b *books) { b.share(all(x, x), all(x, x), 0, 0) }, []Kind{DoublePayment, StrayPayment}},
+		"equal addresses merged":           {func(b *books) { b.share(all(x), all(x, x), 0, 0) }, []Kind{DoublePayment}},
+		"vouts swapped":                    {func(b *books) { b.share(all(x, z), all(x, z), 1, 0) }, []Kind{WrongPayment}},
+		"vout of the change":               {func(b *books) { b.share(all(x, z), all(x, z, back), 0, 1, 2) }, []Kind{WrongPayment}},
+		"an output of nobody's":            {func(b *books) { b.share(all(x, y, z), all(x, z), 0, 2) }, []Kind{StrayPayment}},
+		"too many shared":                  {func(b *books) { b.share(all(x, y, z, z), all(x, y, z, z), 0, 1, 2, 3) }, []Kind{StrayPayment}},
+		"shared against the policy":        {func(b *books) { b.share(all(x, z), all(x, z), 0, 1); b.shareUpTo = 0 }, []Kind{StrayPayment}},
+		"two vouts for an id": {func(b *books) {
+			b.share(all(x, x), all(x), 0)
+			b.claim("shared-0", x, Confirmed, b.claims[len(b.claims)-1].Paid.TxID).Paid.Index = 1
+		}, []Kind{DoublePayment, StrayPayment}},
 
 		"paid twice":                 {func(b *books) { b.claim("a", x, Confirmed, b.pay(x)); b.pay(x) }, []Kind{StrayPayment}},
 		"paid again on a retry":      {func(b *books) { b.claim("a", x, Confirmed, b.pay(x)); b.claim("a", x, Confirmed, b.pay(x)) }, []Kind{DoublePayment, StrayPayment}},
@@ -172,6 +200,7 @@ func TestWatch(t *testing.T) {
 		"forgotten":         {first: at(request.Received, ""), second: at(request.Unknown, ""), want: StatusWentBack},
 		"refusal forgotten": {first: at(request.Refused, ""), second: at(request.Unknown, ""), want: StatusWentBack},
 		"refused after all": {first: at(request.Received, ""), second: at(request.Refused, ""), overlap: true, want: Contradiction},
+		"another vout":      {first: at(request.Committed, "a"), second: Sighting{Status: request.Confirmed, TxID: "a", Vout: 1}, want: DoublePayment},
 		"another txid":      {first: at(request.Committed, "a"), second: at(request.Confirmed, "b"), overlap: true, want: DoublePayment},
 	} {
 		t.Run(name, func(t *testing.T) {

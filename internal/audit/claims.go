@@ -44,9 +44,6 @@ func (p payment) fields() (treasury int, script []byte, amount uint64) {
 
 func (p payment) String() string {
 	treasury, script, amount := p.fields()
-	if len(script) == 0 {
-		return fmt.Sprintf("only treasury %d", treasury)
-	}
 	return fmt.Sprintf("%d satoshis from treasury %d to script %x", amount, treasury, script)
 }
 
@@ -55,7 +52,7 @@ type answer struct {
 	payment      payment
 	outcome      Outcome
 	acknowledged bool
-	txid         bitcoin.TxID
+	paid         bitcoin.Outpoint
 	row          uint64
 }
 
@@ -67,18 +64,25 @@ func (a *Audit) Claim(c Claim) {
 	record := codec.AppendBytes(a.record[:0], name)
 	record = codec.AppendBytes(record, appendPayment(buffers[1][:0], c.Treasury, c.Script, c.Amount))
 	record = codec.AppendBool(append(record, byte(c.Outcome)), c.Acknowledged || c.Outcome == Confirmed)
-	a.record = binary.AppendUvarint(append(record, c.TxID[:]...), c.Row)
+	a.record = binary.AppendUvarint(appendOutpoint(record, c.Paid), c.Row)
 	a.claims.add(name, a.record)
 }
 
 func readAnswer(r *codec.Reader) answer {
-	a := answer{payment: r.Bytes(r.Len()), outcome: Outcome(r.Byte()), acknowledged: r.Bool()}
-	r.Fill(a.txid[:])
-	a.row = r.Uvarint()
-	return a
+	return answer{payment: r.Bytes(r.Len()), outcome: Outcome(r.Byte()), acknowledged: r.Bool(), paid: readOutpoint(r), row: r.Uvarint()}
 }
 
-// due is what the ledger may hold for one request: at most one transaction,
+func appendOutpoint(dst []byte, o bitcoin.Outpoint) []byte {
+	return binary.AppendUvarint(append(dst, o.TxID[:]...), uint64(o.Index))
+}
+
+func readOutpoint(r *codec.Reader) (o bitcoin.Outpoint) {
+	r.Fill(o.TxID[:])
+	o.Index = uint32(r.Uvarint())
+	return o
+}
+
+// due is what the ledger may hold for one request: at most one output,
 // which makes one of the payments.
 type due struct {
 	name     name
@@ -122,10 +126,11 @@ func (a *Audit) reduceClaims() error {
 func (a *Audit) reduce(name name, answers []answer) {
 	// The content that stands is known from any answer but conflict or unknown.
 	var stands payment
-	var txid, none bitcoin.TxID
+	var paid bitcoin.Outpoint
+	var none bitcoin.TxID
 	var acknowledged, refused, confirmed bool
 	for _, x := range answers {
-		if !x.acknowledged && x.outcome != Refused && x.txid == none {
+		if !x.acknowledged && x.outcome != Refused && x.paid.TxID == none {
 			continue
 		}
 		if stands == nil {
@@ -133,10 +138,10 @@ func (a *Audit) reduce(name name, answers []answer) {
 		} else if !bytes.Equal(stands, x.payment) {
 			a.report.Fail(Contradiction, "%v was recorded both as %v and as %v", name, stands, x.payment)
 		}
-		if txid == none {
-			txid = x.txid
-		} else if x.txid != none && x.txid != txid {
-			a.report.Fail(DoublePayment, "%v was given transactions %v and %v", name, txid, x.txid)
+		if paid.TxID == none {
+			paid = x.paid
+		} else if x.paid.TxID != none && x.paid != paid {
+			a.report.Fail(DoublePayment, "%v was given outputs %v and %v", name, paid.Text(), x.paid.Text())
 		}
 		if confirmed && x.outcome == Confirmed && a.Repeat != nil {
 			a.Repeat(x.row)
@@ -153,10 +158,10 @@ func (a *Audit) reduce(name name, answers []answer) {
 	case len(possible) == 0:
 		a.report.Fail(Contradiction, "%v was told of a conflict, but no other content can stand under its id", name)
 	case refused && !acknowledged: // nothing is due
-	case txid != none:
-		record := codec.AppendBytes(codec.AppendBytes(append(a.record[:0], txid[:]...), name), stands)
+	case paid.TxID != none:
+		record := codec.AppendBytes(codec.AppendBytes(appendOutpoint(a.record[:0], paid), name), stands)
 		a.record = codec.AppendBool(record, acknowledged)
-		a.dues.add(txid[:], a.record)
+		a.dues.add(paid.TxID[:], a.record)
 	default:
 		for i := range possible {
 			possible[i] = slices.Clone(possible[i])

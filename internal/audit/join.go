@@ -9,15 +9,18 @@ import (
 	"quorate/internal/codec"
 )
 
-// joinByTxID gives each due its transaction. It returns the payments that no
-// due named, by their content.
-func (a *Audit) joinByTxID() (map[string][]bitcoin.TxID, error) {
-	type spend struct {
-		payment payment
-		owner   name
-	}
-	spends := map[bitcoin.TxID]spend{}
-	unclaimed := map[string][]bitcoin.TxID{}
+// An output is one of a transaction's, as the join reads it.
+type output struct {
+	payment payment
+	own     bool // it pays the treasury, and so needs no request
+	owner   name
+}
+
+// joinByTxID gives each due its output. It returns the payments that no due
+// named, by their content.
+func (a *Audit) joinByTxID() (map[string][]bitcoin.Outpoint, error) {
+	spends := map[bitcoin.TxID][]output{}
+	unclaimed := map[string][]bitcoin.Outpoint{}
 	for part := range parts {
 		err := a.spends.each(part, func(r *codec.Reader) {
 			var txid bitcoin.TxID
@@ -25,35 +28,31 @@ func (a *Audit) joinByTxID() (map[string][]bitcoin.TxID, error) {
 			if _, twice := spends[txid]; twice {
 				a.report.Fail(DoublePayment, "the ledger lists transaction %v twice", txid)
 			}
-			spends[txid] = spend{payment: r.Bytes(r.Len())}
+			outputs := make([]output, r.Count(r.Len(), 1))
+			for i := range outputs {
+				outputs[i] = output{payment: r.Bytes(r.Len()), own: r.Bool()}
+			}
+			spends[txid] = outputs
 		})
 		if err != nil {
 			return nil, err
 		}
 		err = a.dues.each(part, func(r *codec.Reader) {
-			var txid bitcoin.TxID
-			r.Fill(txid[:])
-			name, asked, must := name(r.Bytes(r.Len())), payment(r.Bytes(r.Len())), r.Bool()
-			s, found := spends[txid]
-			switch {
-			case !found && must:
-				a.report.Fail(LostRequest, "%v names transaction %v, which the ledger has not confirmed", name, txid)
-			case !found:
-			case s.owner != nil:
-				a.report.Fail(DoublePayment, "transaction %v stands for both %v and %v", txid, s.owner, name)
-			default:
-				spends[txid] = spend{s.payment, name}
-				if !a.satisfies(s.payment, asked) {
-					a.report.Fail(WrongPayment, "%v asked for %v, but transaction %v pays %v", name, asked, txid, s.payment)
-				}
+			paid, name, asked, must := readOutpoint(r), name(r.Bytes(r.Len())), payment(r.Bytes(r.Len())), r.Bool()
+			if outputs, found := spends[paid.TxID]; found {
+				a.assign(outputs, paid, name, asked)
+			} else if must {
+				a.report.Fail(LostRequest, "%v names transaction %v, which the ledger has not confirmed", name, paid.TxID)
 			}
 		})
 		if err != nil {
 			return nil, err
 		}
-		for txid, s := range spends {
-			if s.owner == nil && !s.payment.internal() {
-				unclaimed[string(s.payment)] = append(unclaimed[string(s.payment)], txid)
+		for txid, outputs := range spends {
+			for i, o := range outputs {
+				if o.owner == nil && !o.own {
+					unclaimed[string(o.payment)] = append(unclaimed[string(o.payment)], bitcoin.Outpoint{TxID: txid, Index: uint32(i)})
+				}
 			}
 		}
 		clear(spends)
@@ -61,26 +60,27 @@ func (a *Audit) joinByTxID() (map[string][]bitcoin.TxID, error) {
 	return unclaimed, nil
 }
 
-// internal reports whether nothing leaves the treasury but a fee.
-func (p payment) internal() bool {
-	_, script, _ := p.fields()
-	return len(script) == 0
-}
-
-// satisfies reports whether made is the payment asked for. A request for the
-// treasury's own address looks like an internal transaction.
-func (a *Audit) satisfies(made, asked payment) bool {
-	if bytes.Equal(made, asked) {
-		return true
+// assign gives a request the one of its transaction's outputs that it names.
+func (a *Audit) assign(outputs []output, paid bitcoin.Outpoint, name name, asked payment) {
+	if uint64(paid.Index) >= uint64(len(outputs)) {
+		a.report.Fail(WrongPayment, "%v asked for %v, but output %v is no payment", name, asked, paid.Text())
+		return
 	}
-	treasury, script, _ := asked.fields()
-	return made.internal() && bytes.Equal(script, a.scripts[treasury])
+	o := &outputs[paid.Index]
+	if o.owner != nil {
+		a.report.Fail(DoublePayment, "output %v stands for both %v and %v", paid.Text(), o.owner, name)
+		return
+	}
+	o.owner = name
+	if !bytes.Equal(o.payment, asked) {
+		a.report.Fail(WrongPayment, "%v asked for %v, but output %v pays %v", name, asked, paid.Text(), o.payment)
+	}
 }
 
 // joinByContent shares the unclaimed payments among the dues that name no
 // transaction. Ids may have the same content, and an id may have been sent
 // with several, so this is a bipartite matching.
-func (a *Audit) joinByContent(unclaimed map[string][]bitcoin.TxID) {
+func (a *Audit) joinByContent(unclaimed map[string][]bitcoin.Outpoint) {
 	m := matching{unclaimed: unclaimed, holders: map[string][]*due{}, full: map[string]bool{}}
 	// A due that is placed stays placed, so those that must be go first.
 	for _, must := range []bool{true, false} {
@@ -91,19 +91,19 @@ func (a *Audit) joinByContent(unclaimed map[string][]bitcoin.TxID) {
 		}
 	}
 	for _, content := range slices.Sorted(maps.Keys(unclaimed)) {
-		for _, txid := range unclaimed[content][len(m.holders[content]):] {
-			a.report.Fail(StrayPayment, "transaction %v pays %v: a second payment, or one that was refused or never asked for", txid, payment(content))
+		for _, paid := range unclaimed[content][len(m.holders[content]):] {
+			a.report.Fail(StrayPayment, "output %v pays %v: a second payment, or one that was refused or never asked for", paid.Text(), payment(content))
 		}
 	}
 }
 
 type matching struct {
-	unclaimed map[string][]bitcoin.TxID
-	holders   map[string][]*due // at most one for each transaction of that content
+	unclaimed map[string][]bitcoin.Outpoint
+	holders   map[string][]*due // at most one for each output of that content
 	full      map[string]bool   // contents that the present search has tried
 }
 
-// place finds a transaction for d, moving other dues if that makes room.
+// place finds an output for d, moving other dues if that makes room.
 func (m *matching) place(d *due) bool {
 	placed := m.search(d)
 	// After a failure nothing has moved, so what was full still is.

@@ -22,6 +22,8 @@ type Account struct {
 	// Since is the ledger's totals before the first claim was sent. It is zero
 	// if the claims are all that the treasury has ever had.
 	Since ledger.Totals
+	// ShareUpTo is the most payments that one transaction may make. Zero means one.
+	ShareUpTo int
 	// Keep, if set, is given each transaction that is read.
 	Keep func(ledger.Transaction) error
 }
@@ -33,7 +35,6 @@ type Account struct {
 // read after it may be confirmed by a later transaction, and a transaction
 // may pay a request that was made after the claims were read.
 func (a *Audit) ReadLedger(ctx context.Context, record Record, account Account) (ledger.Totals, error) {
-	a.scripts[account.Treasury] = account.Script
 	now, err := record.Totals(ctx, account.Script)
 	if err != nil {
 		return now, err
@@ -61,26 +62,31 @@ func (a *Audit) ReadLedger(ctx context.Context, record Record, account Account) 
 	return now, nil
 }
 
+// spend notes a transaction's outputs, up to the last that leaves the treasury. The first is always
+// among them, since a request may be for the treasury's own address.
 func (a *Audit) spend(account Account, tx *bitcoin.Tx, fee bitcoin.Amount) {
-	var paid bitcoin.Output // stays empty for an internal transaction
-	for _, out := range tx.Outputs {
-		if out.Pays(account.Script) {
-			continue
-		}
-		if a.report.Paid += out.Amount; paid.Script == nil {
-			paid = out
-		} else {
-			a.report.Fail(StrayPayment, "transaction %v makes a second payment, of %v", tx.TxID, appendPayment(nil, account.Treasury, out.Script, out.Amount))
+	payments, noted := 0, min(1, len(tx.Outputs))
+	for i, out := range tx.Outputs {
+		if !out.Pays(account.Script) {
+			a.report.Paid += out.Amount
+			payments, noted = payments+1, i+1
 		}
 	}
-	if paid.Script == nil {
+	if most := max(account.ShareUpTo, 1); payments > most {
+		a.report.Fail(StrayPayment, "transaction %v makes %d payments, and the policy allows %d", tx.TxID, payments, most)
+	}
+	if payments == 0 {
 		a.report.Internal++
-	} else {
-		a.report.Payments++
 	}
+	a.report.Payments += uint64(payments)
+	a.report.Transactions++
 	a.report.Inputs += uint64(len(tx.Inputs))
 	a.report.Fees += fee
 	var buffer [64]byte
-	a.record = codec.AppendBytes(append(a.record[:0], tx.TxID[:]...), appendPayment(buffer[:0], account.Treasury, paid.Script, paid.Amount))
+	a.record = codec.AppendInt(append(a.record[:0], tx.TxID[:]...), noted)
+	for _, out := range tx.Outputs[:noted] {
+		a.record = codec.AppendBytes(a.record, appendPayment(buffer[:0], account.Treasury, out.Script, out.Amount))
+		a.record = codec.AppendBool(a.record, out.Pays(account.Script))
+	}
 	a.spends.add(tx.TxID[:], a.record)
 }

@@ -20,6 +20,7 @@ type Watch struct {
 type Sighting struct {
 	Status request.Status
 	TxID   string // empty before Committed
+	Vout   uint32
 	Source string // who said so, for messages
 }
 
@@ -49,8 +50,8 @@ func (w *Watch) End(t *Trail, floor, seen Sighting) {
 		w.report.Fail(Contradiction, "%s is %v to %s, and %v to %s", t.Name, best.Status, best.Source, seen.Status, seen.Source)
 	case seen.Status < floor.Status:
 		w.report.Fail(StatusWentBack, "%s was %v to %s, and later %v to %s", t.Name, floor.Status, floor.Source, seen.Status, seen.Source)
-	case best.TxID != "" && seen.TxID != "" && best.TxID != seen.TxID:
-		w.report.Fail(DoublePayment, "%s has transaction %s to %s, and %s to %s", t.Name, best.TxID, best.Source, seen.TxID, seen.Source)
+	case best.TxID != "" && seen.TxID != "" && (best.TxID != seen.TxID || best.Vout != seen.Vout):
+		w.report.Fail(DoublePayment, "%s has output %s:%d to %s, and %s:%d to %s", t.Name, best.TxID, best.Vout, best.Source, seen.TxID, seen.Vout, seen.Source)
 	case seen.Status > best.Status:
 		t.best = seen
 	}

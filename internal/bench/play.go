@@ -121,20 +121,21 @@ func (r *run) send(ctx context.Context, row *workload.Withdrawal) {
 func (f *flight) hear(result client.Result, err error) {
 	r, now := f.run, time.Since(f.run.start)
 	outcome := classify(result, err)
-	var txid bitcoin.TxID
+	var paid bitcoin.Outpoint
 	if outcome == audit.Confirmed {
-		txid, _ = bitcoin.ParseTxID(result.TxID) // if it is bad, the audit finds the payment by its content
+		paid.Index = result.Vout
+		paid.TxID, _ = bitcoin.ParseTxID(result.TxID) // if it is bad, the audit finds the payment by its content
 	}
 	if f.watched != nil && err == nil {
-		r.watch.End(&f.watched.trail, audit.Sighting{}, audit.Sighting{Status: result.Status, TxID: result.TxID, Source: "the client"})
+		r.watch.End(&f.watched.trail, audit.Sighting{}, audit.Sighting{Status: result.Status, TxID: result.TxID, Vout: result.Vout, Source: "the client"})
 	}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	a := &f.answer
 	if f.slot.page == nil {
-		if outcome != audit.Unknown && (outcome != a.outcome || txid != a.txid) || err == nil && a.outcome != audit.Confirmed {
-			r.fail(audit.Contradiction, "request %q was %v (%v) at one signer, and %v (%v) at another", f.id, a.outcome, a.txid, result.Status, txid)
+		if outcome != audit.Unknown && (outcome != a.outcome || paid != a.paid) || err == nil && a.outcome != audit.Confirmed {
+			r.fail(audit.Contradiction, "request %q was %v (%v) at one signer, and %v (%v) at another", f.id, a.outcome, a.paid.Text(), result.Status, paid.Text())
 		}
 		return
 	}
@@ -143,7 +144,7 @@ func (f *flight) hear(result client.Result, err error) {
 	}
 	last := outcome != audit.Unknown
 	if last {
-		a.done, a.outcome, a.txid = now, outcome, txid
+		a.done, a.outcome, a.paid = now, outcome, paid
 		a.invalid = outcome == audit.Refused && result.Status != client.Refused
 	} else if err != nil {
 		f.tries--

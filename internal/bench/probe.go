@@ -76,6 +76,6 @@ func (r *run) read(ctx context.Context, g *group, signer int, sample []*watched)
 	}
 	source := fmt.Sprintf("signer %d at %v", signer, time.Since(r.start).Round(time.Millisecond))
 	for i, result := range results {
-		r.watch.End(&sample[i].trail, floors[i], audit.Sighting{Status: result.Status, TxID: result.TxID, Source: source})
+		r.watch.End(&sample[i].trail, floors[i], audit.Sighting{Status: result.Status, TxID: result.TxID, Vout: result.Vout, Source: source})
 	}
 }

@@ -19,28 +19,30 @@ import (
 // the run, and zero if that never happened.
 type answer struct {
 	at, saved, done time.Duration
-	txid            bitcoin.TxID
+	paid            bitcoin.Outpoint
 	treasury        uint16
 	outcome         audit.Outcome
 	invalid         bool // refused without being recorded
 	oneTry          bool
 }
 
-const answerSize = 3*8 + len(bitcoin.TxID{}) + 2 + 3
+const answerSize = 3*8 + len(bitcoin.TxID{}) + 4 + 2 + 3
 
 func (a *answer) append(dst []byte) []byte {
 	for _, d := range [...]time.Duration{a.at, a.saved, a.done} {
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(d))
 	}
-	dst = binary.LittleEndian.AppendUint16(append(dst, a.txid[:]...), a.treasury)
+	dst = binary.LittleEndian.AppendUint32(append(dst, a.paid.TxID[:]...), a.paid.Index)
+	dst = binary.LittleEndian.AppendUint16(dst, a.treasury)
 	return codec.AppendBool(codec.AppendBool(append(dst, byte(a.outcome)), a.invalid), a.oneTry)
 }
 
 func readAnswer(b *[answerSize]byte) answer {
 	duration := func(i int) time.Duration { return time.Duration(binary.LittleEndian.Uint64(b[8*i:])) }
 	return answer{
-		at: duration(0), saved: duration(1), done: duration(2), txid: bitcoin.TxID(b[24:56]),
-		treasury: binary.LittleEndian.Uint16(b[56:]), outcome: audit.Outcome(b[58]), invalid: b[59] == 1, oneTry: b[60] == 1,
+		at: duration(0), saved: duration(1), done: duration(2),
+		paid:     bitcoin.Outpoint{TxID: bitcoin.TxID(b[24:56]), Index: binary.LittleEndian.Uint32(b[56:])},
+		treasury: binary.LittleEndian.Uint16(b[60:]), outcome: audit.Outcome(b[62]), invalid: b[63] == 1, oneTry: b[64] == 1,
 	}
 }
 

@@ -25,7 +25,7 @@ func TestRecordKeepsOrderAndFreesFinishedPages(t *testing.T) {
 	for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(rows) {
 		a := &answers[i]
 		if a.saved = a.at + 1; i != stuck {
-			a.done, a.outcome, a.txid, a.invalid = a.at+2, audit.Outcome(i%4), bitcoin.TxID{0: byte(i), 31: 1}, i%3 == 0
+			a.done, a.outcome, a.paid, a.invalid = a.at+2, audit.Outcome(i%4), bitcoin.Outpoint{TxID: bitcoin.TxID{0: byte(i), 31: 1}, Index: uint32(i)}, i%3 == 0
 		}
 		r.set(slots[i], a, i != stuck)
 	}

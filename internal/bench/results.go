@@ -30,7 +30,7 @@ const (
 )
 
 var (
-	answerColumns    = append(workload.WithdrawalColumns(), "saved_ms", "done_ms", "outcome", "txid")
+	answerColumns    = append(workload.WithdrawalColumns(), "saved_ms", "done_ms", "outcome", "txid", "vout")
 	treasuryColumns  = []string{"treasury", "address"}
 	transactionsFile = outfile.StartingWith("a list of transactions", `02000000[0-9a-f]{100}`)
 	logFile          = outfile.StartingWith("a process's log", `time=\S+ level=|quorate: |panic: `)
@@ -40,7 +40,7 @@ var (
 // so that nobody can take them for this one's.
 func clearResults(dir string) error {
 	for name, kind := range map[string]outfile.Kind{
-		AnswersFile: workload.CSVFile(answerColumns), TreasuriesFile: workload.CSVFile(treasuryColumns),
+		AnswersFile: workload.CSVFile(answerColumns[:len(answerColumns)-1], "vout"), TreasuriesFile: workload.CSVFile(treasuryColumns),
 		TransactionsFile: transactionsFile, report.FileName: report.File,
 	} {
 		if err := kind.Remove(filepath.Join(dir, name)); err != nil {
@@ -106,7 +106,7 @@ func (r *run) readAnswers(ctx context.Context, a *audit.Audit) error {
 				script, _ := bitcoin.ParseAddress(r.groups[row.Treasury].Charter.Network, row.Address) // nil matches no payment
 				a.Claim(audit.Claim{
 					Treasury: row.Treasury, ID: row.ID, Script: script, Amount: bitcoin.Amount(row.Amount),
-					Outcome: x.outcome, Acknowledged: x.saved != 0, TxID: x.txid, Row: number,
+					Outcome: x.outcome, Acknowledged: x.saved != 0, Paid: x.paid, Row: number,
 				})
 			}
 			if number++; out != nil {
@@ -136,11 +136,11 @@ func (a *answer) appendFields(dst []string) []string {
 		}
 		return strconv.FormatInt((d + time.Millisecond - 1).Milliseconds(), 10)
 	}
-	txid := ""
-	if a.txid != (bitcoin.TxID{}) {
-		txid = a.txid.String()
+	txid, vout := "", ""
+	if a.paid != (bitcoin.Outpoint{}) {
+		txid, vout = a.paid.TxID.String(), strconv.FormatUint(uint64(a.paid.Index), 10)
 	}
-	return append(dst, millis(a.saved), millis(a.done), a.outcome.String(), txid)
+	return append(dst, millis(a.saved), millis(a.done), a.outcome.String(), txid, vout)
 }
 
 // readLedger gives the audit the ledger's record, and writes transactions.hex.
@@ -163,7 +163,7 @@ func (r *run) auditLedger(ctx context.Context, a *audit.Audit, keep func(ledger.
 		return err
 	}
 	for i, g := range r.groups {
-		now, err := a.ReadLedger(ctx, g.ledger, audit.Account{Treasury: i, Script: g.script, Since: g.since, Keep: keep})
+		now, err := a.ReadLedger(ctx, g.ledger, audit.Account{Treasury: i, Script: g.script, Since: g.since, ShareUpTo: g.Charter.Policy.ShareUpTo, Keep: keep})
 		if err != nil {
 			return fmt.Errorf("read the ledger's record of %s: %w", g.Name, err)
 		}

@@ -76,6 +76,9 @@ type Outpoint struct {
 	Index uint32
 }
 
+// Text returns the outpoint as explorers write it.
+func (o Outpoint) Text() string { return fmt.Sprintf("%v:%d", o.TxID, o.Index) }
+
 // Coin is an output that can be spent.
 type Coin struct {
 	Outpoint

@@ -22,7 +22,9 @@ func public(label string) ed25519.PublicKey {
 }
 
 // laterFields gives a value to those that the first release lacks.
-func laterFields(c *charter.Charter) { c.Policy.MinAmount = 1000 }
+func laterFields(c *charter.Charter) {
+	c.Policy.MinAmount, c.Policy.ShareUpTo, c.Policy.ShareWait = 1000, 100, 1500*time.Millisecond
+}
 
 // everyField gives each of the first release's optional fields a value.
 func everyField(c *charter.Charter) {

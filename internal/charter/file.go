@@ -48,6 +48,8 @@ type policyTable struct {
 	VolumeWindow durationText     `toml:"volume_window"`
 	MinFeeRate   int64            `toml:"min_fee_rate" comment:"Bounds of the fee rate, in satoshis a vbyte."`
 	MaxFeeRate   int64            `toml:"max_fee_rate"`
+	ShareUpTo    int              `toml:"share_up_to,omitempty" comment:"The most requests that one transaction pays, and how long they wait for it to fill."`
+	ShareWait    *durationText    `toml:"share_wait,omitempty"`
 	Allow        []string         `toml:"allow,multiline" comment:"Unless empty, the only addresses that may be paid."`
 	Deny         []string         `toml:"deny,multiline" comment:"Addresses that are never paid."`
 	Requesters   []requesterTable `toml:"requester,omitempty"`
@@ -181,6 +183,10 @@ func (p *Policy) table() policyTable {
 		MaxAmount: int64(p.MaxAmount), MinAmount: int64(p.MinAmount),
 		VolumeLimit: int64(p.VolumeLimit), VolumeWindow: durationText{p.VolumeWindow},
 		MinFeeRate: int64(p.MinFeeRate), MaxFeeRate: int64(p.MaxFeeRate), Allow: p.Allow, Deny: p.Deny,
+		ShareUpTo: p.ShareUpTo,
+	}
+	if p.ShareUpTo != 0 {
+		t.ShareWait = &durationText{p.ShareWait}
 	}
 	for _, r := range p.Requesters {
 		t.Requesters = append(t.Requesters, r.table())
@@ -194,6 +200,10 @@ func (t policyTable) policy() Policy {
 		VolumeLimit: bitcoin.Amount(t.VolumeLimit), VolumeWindow: t.VolumeWindow.Duration,
 		MinFeeRate: bitcoin.Amount(t.MinFeeRate), MaxFeeRate: bitcoin.Amount(t.MaxFeeRate),
 		Allow: append([]string(nil), t.Allow...), Deny: append([]string(nil), t.Deny...),
+		ShareUpTo: t.ShareUpTo,
+	}
+	if t.ShareWait != nil {
+		p.ShareWait = t.ShareWait.Duration
 	}
 	for _, r := range t.Requesters {
 		p.Requesters = append(p.Requesters, r.requester())

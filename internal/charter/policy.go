@@ -18,6 +18,10 @@ const (
 	MaxListed       = 1000 // addresses in Allow and Deny together
 	MaxVolumeWindow = 366 * 24 * time.Hour
 	FeeRateCeiling  = 100_000 // satoshis a vbyte
+	// MaxShare requests fit in a standard transaction, whatever their addresses, beside the most inputs
+	// that a template has, in the largest group.
+	MaxShare     = 500
+	MaxShareWait = time.Hour
 
 	maxAddressLength = 90 // BIP 173
 )
@@ -51,6 +55,10 @@ type Policy struct {
 	Allow, Deny []string
 	// MinFeeRate and MaxFeeRate bound the fee rate, in satoshis a vbyte.
 	MinFeeRate, MaxFeeRate bitcoin.Amount
+	// ShareUpTo is the most requests that one transaction pays. With zero, each has its own.
+	ShareUpTo int
+	// ShareWait is how long requests wait for that many to gather.
+	ShareWait time.Duration
 }
 
 func (p *Policy) setDefaults() {
@@ -103,6 +111,12 @@ func (p *Policy) Check(network bitcoin.Network) error {
 		return badKey("min_fee_rate", "must be from 1 to max_fee_rate, which is %d", p.MaxFeeRate)
 	case p.MaxFeeRate > FeeRateCeiling:
 		return badKey("max_fee_rate", "must be at most %d satoshis a vbyte", FeeRateCeiling)
+	case p.ShareUpTo < 0 || p.ShareUpTo == 1 || p.ShareUpTo > MaxShare:
+		return badKey("share_up_to", "must be 0 (a transaction for each request), or from 2 to %d", MaxShare)
+	case p.ShareWait < 0 || p.ShareWait > MaxShareWait || p.ShareWait%time.Millisecond != 0:
+		return badKey("share_wait", "must be whole milliseconds, and at most %dh", MaxShareWait/time.Hour)
+	case p.ShareWait > 0 && p.ShareUpTo == 0:
+		return badKey("share_up_to", "a share_wait needs one, such as 100")
 	case len(p.Allow)+len(p.Deny) > MaxListed:
 		return badKey("allow", "allow and deny hold at most %d addresses together", MaxListed)
 	}
@@ -139,12 +153,18 @@ func checkAddresses(network bitcoin.Network, field string, addresses []string) e
 // No count of requesters can be a tag, and tags ascend.
 const (
 	tagMinAmount = MaxRequesters + 1 + iota
+	tagShare
+	lastTag = tagShare
 )
 
 // Append appends the policy's binary form, which fingerprints and approvals cover.
 func (p *Policy) Append(dst []byte) []byte {
 	if p.MinAmount != 0 {
 		dst = codec.AppendBytes(codec.AppendInt(dst, tagMinAmount), binary.AppendUvarint(nil, uint64(p.MinAmount)))
+	}
+	if p.ShareUpTo != 0 {
+		value := binary.AppendUvarint(codec.AppendInt(nil, p.ShareUpTo), uint64(p.ShareWait))
+		dst = codec.AppendBytes(codec.AppendInt(dst, tagShare), value)
 	}
 	dst = codec.AppendInt(dst, len(p.Requesters))
 	for _, r := range p.Requesters {
@@ -166,12 +186,12 @@ func (p *Policy) Append(dst []byte) []byte {
 // ReadPolicy reads what Append wrote. It only bounds sizes: [Policy.Check] judges the content.
 func ReadPolicy(r *codec.Reader) *Policy {
 	p := new(Policy)
-	next := r.Int(tagMinAmount)
-	if next == tagMinAmount {
-		value := codec.NewReader(r.Bytes(binary.MaxVarintLen64))
-		p.MinAmount, next = bitcoin.ReadAmount(value), r.Int(MaxRequesters)
-		if value.Close() != nil || p.MinAmount == 0 {
-			r.Fail("bad smallest withdrawal")
+	next := r.Int(lastTag)
+	for last := MaxRequesters; next > MaxRequesters; last, next = next, r.Int(lastTag) {
+		value := codec.NewReader(r.Bytes(2 * binary.MaxVarintLen64))
+		set := p.readTagged(next, value)
+		if next <= last || !set || value.Close() != nil {
+			r.Fail("bad field %d of a policy", next)
 		}
 	}
 	for len(p.Requesters) < next && r.Err() == nil {
@@ -187,6 +207,16 @@ func ReadPolicy(r *codec.Reader) *Policy {
 	p.Allow = readAddresses(r, MaxListed)
 	p.Deny = readAddresses(r, MaxListed-len(p.Allow))
 	return p
+}
+
+// readTagged reads the value behind a tag, and reports whether it is one that Append writes.
+func (p *Policy) readTagged(tag int, value *codec.Reader) bool {
+	if tag == tagMinAmount {
+		p.MinAmount = bitcoin.ReadAmount(value)
+		return p.MinAmount != 0
+	}
+	p.ShareUpTo, p.ShareWait = value.Int(MaxShare), time.Duration(value.Uvarint())
+	return p.ShareUpTo != 0
 }
 
 func readAddresses(r *codec.Reader, limit int) []string {

@@ -79,6 +79,7 @@ func (p *Plan) dealKeys(dir string, t Treasury) (*charter.Charter, error) {
 	}
 	c := charter.Charter{Network: bitcoin.Regtest, Threshold: t.Threshold}
 	c.Policy.Requesters = []charter.Requester{{Name: RequesterName, Key: requester.Public().(ed25519.PublicKey)}}
+	c.Policy.ShareUpTo, c.Policy.ShareWait = p.ShareUpTo, p.ShareWait
 	for _, host := range t.Signers {
 		k, err := ensureSigner(dir, host, t.Name)
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"quorate/internal/tlsid"
 	"quorate/internal/tomlfile"
@@ -45,6 +46,9 @@ type Plan struct {
 	Test bool `toml:"test"`
 	// Seed chooses the amounts of a test fleet's opening coins.
 	Seed uint64 `toml:"seed"`
+	// These go in the policy of a test fleet's treasuries.
+	ShareUpTo int           `toml:"share_up_to,omitempty"`
+	ShareWait time.Duration `toml:"share_wait_ns,omitempty"`
 	// TLS encrypts the API and the ledger on loopback too.
 	TLS        bool       `toml:"tls"`
 	Hosts      []Host     `toml:"hosts,inline,multiline"`

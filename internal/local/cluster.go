@@ -35,6 +35,8 @@ type Options struct {
 	Size, Threshold int // default 7 and 5
 	LedgerNodes     int // default 1
 	TLS             bool
+	ShareUpTo       int // with ShareWait, as in a policy
+	ShareWait       time.Duration
 
 	Binary        string // the quorate program; default this one
 	LedgerDelay   time.Duration

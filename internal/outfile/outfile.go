@@ -34,9 +34,11 @@ func StartingWith(name, pattern string) Kind {
 	return Kind{name, func(file io.Reader) bool { return start.MatchReader(bufio.NewReader(file)) }}
 }
 
-// CSV returns the kind of the files that have exactly this header.
-func CSV(name string, header []string) Kind {
-	return StartingWith(name, regexp.QuoteMeta(strings.Join(header, ","))+`\n`)
+// CSV returns the kind of the files that have exactly this header. The later columns may follow it,
+// or be missing as in a file from an earlier release.
+func CSV(name string, header []string, later ...string) Kind {
+	rest := regexp.QuoteMeta(strings.Join(append([]string{""}, later...), ","))
+	return StartingWith(name, regexp.QuoteMeta(strings.Join(header, ","))+`(?:`+rest+`)?\n`)
 }
 
 // Check returns an error unless an output of this kind may take the place of what is at path.

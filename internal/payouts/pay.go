@@ -112,10 +112,18 @@ func (p *Plan) Tally() Tally {
 	return t
 }
 
-var resultColumns = []string{"row", "id", "address", "amount", "status", "txid", "error"}
+var resultColumns = []string{"row", "id", "address", "amount", "status", "txid", "error", "vout"}
 
 // ResultFile is the kind of file that WriteResults writes.
-var ResultFile = outfile.CSV("a file of payout results", resultColumns)
+var ResultFile = outfile.CSV("a file of payout results", resultColumns[:7], resultColumns[7:]...)
+
+// VoutCell returns a result's vout, or nothing if it has no txid.
+func VoutCell(r client.Result) string {
+	if r.TxID == "" {
+		return ""
+	}
+	return strconv.FormatUint(uint64(r.Vout), 10)
+}
 
 // WriteResults writes every row with its outcome, as a file that Read accepts too.
 func (p *Plan) WriteResults(w io.Writer) error {
@@ -128,7 +136,7 @@ func (p *Plan) WriteResults(w io.Writer) error {
 				status = code // the id is not refused: it stands for another payment
 			}
 		}
-		out.Row(strconv.Itoa(row.Line), TextCell(row.ID), row.Address, strconv.FormatInt(row.Amount, 10), status, r.TxID, code)
+		out.Row(strconv.Itoa(row.Line), TextCell(row.ID), row.Address, strconv.FormatInt(row.Amount, 10), status, r.TxID, code, VoutCell(r))
 	}
 	return out.Flush()
 }

@@ -32,6 +32,7 @@ type Fact struct {
 	Script        []byte
 	Refusal       string // only in Outcomes: the code, or "" if the request was admitted
 	TxID          Hash   // only in Confirmations: in the order of the wire format
+	Vout          uint32 // likewise: which of that transaction's outputs
 }
 
 // Leaf returns the fact's hash in a tree of the given chain.
@@ -43,7 +44,7 @@ func (f *Fact) Leaf(c Chain) Hash {
 	if c == Outcomes {
 		return sha256.Sum256(appendText(b, f.Refusal))
 	}
-	return sha256.Sum256(append(b, f.TxID[:]...))
+	return sha256.Sum256(binary.BigEndian.AppendUint32(append(b, f.TxID[:]...), f.Vout))
 }
 
 // appendText gives the length four bytes, so that a liar's overlong field can't run into the next.

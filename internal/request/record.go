@@ -60,6 +60,7 @@ type Record struct {
 	Amount        bitcoin.Amount
 	Status        Status
 	TxID          bitcoin.TxID // from Committed on
+	Vout          uint32       // with TxID: which output pays it
 	Refusal       Code         // why it was Refused
 	Waiting       string       // why it hasn't moved on, for people
 	// Proof, if a signer has one, is of the confirmation of a request that is Confirmed, and of the
@@ -71,7 +72,7 @@ type Record struct {
 func (r *Record) Fact() receipt.Fact {
 	return receipt.Fact{
 		Number: r.Number, Amount: int64(r.Amount), Requester: r.Requester, ID: r.ID, Script: r.Script,
-		Refusal: string(r.Refusal), TxID: r.TxID,
+		Refusal: string(r.Refusal), TxID: r.TxID, Vout: r.Vout,
 	}
 }
 

@@ -22,6 +22,7 @@ func decodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy,
 		MaxAmount: bitcoin.Amount(told.MaxAmount), MinAmount: bitcoin.Amount(told.MinAmount), VolumeLimit: bitcoin.Amount(told.VolumeLimit),
 		VolumeWindow: time.Duration(told.VolumeWindowMS) * time.Millisecond, Allow: told.Allow, Deny: told.Deny,
 		MinFeeRate: bitcoin.Amount(told.MinFeeRate), MaxFeeRate: bitcoin.Amount(told.MaxFeeRate),
+		ShareUpTo: told.ShareUpTo, ShareWait: time.Duration(told.ShareWaitMS) * time.Millisecond,
 	}
 	for _, r := range told.Requesters {
 		key, err := hex.DecodeString(r.Key)
@@ -109,6 +110,9 @@ func Describe(p *charter.Policy) []string {
 	}
 	if p.MinAmount > 0 {
 		lines = append(lines, fmt.Sprintf("smallest withdrawal %d satoshis", p.MinAmount))
+	}
+	if p.ShareUpTo > 0 {
+		lines = append(lines, fmt.Sprintf("up to %d requests share a transaction, and wait up to %v for it to fill", p.ShareUpTo, p.ShareWait))
 	}
 	for _, r := range p.Requesters {
 		lines = append(lines, fmt.Sprintf("requester %s %x", r.Name, []byte(r.Key)))

@@ -26,6 +26,7 @@ type result struct {
 	Address string    `json:"address,omitempty"`
 	Amount  int64     `json:"amount,omitempty"`
 	TxID    string    `json:"txid,omitempty"`
+	Vout    *uint32   `json:"vout,omitempty"`
 	Number  uint64    `json:"number,omitempty"`
 	Waiting string    `json:"waiting,omitempty"`
 	Retry   bool      `json:"retry,omitempty"`

@@ -94,12 +94,12 @@ func (f fact) leaf(chain uint8) (hash, error) {
 	switch st := parseStatus(f.Status); {
 	case chain == outcomes && st == received && f.refusal() == "", chain == outcomes && st == refused && f.refusal() != "":
 		last = text(f.refusal())
-	case chain == confirmations && st == confirmed:
+	case chain == confirmations && st == confirmed && f.Vout != nil:
 		txid, err := chainhash.NewHashFromStr(f.TxID)
 		if err != nil {
 			return hash{}, err
 		}
-		last = txid[:]
+		last = join(txid[:], *f.Vout)
 	default:
 		return hash{}, fmt.Errorf("chain %d can't prove %s to be %s", chain, f.ID, f.Status)
 	}

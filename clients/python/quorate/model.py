@@ -109,6 +109,8 @@ class Result:
     refusal: str = ""
     #: The signers' proof of this result, if they gave one. `Verifier.check` checks it.
     receipt: str = dataclasses.field(default="", compare=False, repr=False)
+    #: With `txid`: which of its outputs pays the request.
+    vout: int = 0
 
     @classmethod
     def from_json(cls, v: Any) -> Self:
@@ -122,18 +124,20 @@ class Result:
         refusal = ""
         if status == Status.REFUSED:
             refusal = take(v, "refusal", str, "") or (error.code if error else "")
+        planned = Status.COMMITTED <= status <= Status.CONFIRMED
         return cls(
             id,
             status,
             take(v, "address", str),
             take(v, "amount", int),
-            take(v, "txid", str) if Status.COMMITTED <= status <= Status.CONFIRMED else "",
+            take(v, "txid", str) if planned else "",
             "" if status.final else take(v, "waiting", str, ""),
             Error.of_refusal(refusal) if refusal else None,
             take(v, "requester", str),
             take(v, "number", int),
             refusal,
             take(v, "receipt", str, ""),
+            take(v, "vout", int, 0) if planned else 0,
         )
 
     def to_json(self) -> dict[str, Any]:

@@ -167,7 +167,7 @@ class Verifier:
 
     def check(self, result: Result) -> None:
         """Raises ValueError unless the result's receipt proves its requester, id, number, address,
-        amount and status, with its txid or its reason for refusal."""
+        amount and status, with its txid and vout or its reason for refusal."""
         if not result.receipt:
             raise ValueError("the result has no receipt")
         if result.error and result.error.code not in ("conflict", result.refusal):
@@ -186,10 +186,10 @@ class Verifier:
     def _leaf(self, chain: int, r: Result) -> bytes:
         outcome = Status.REFUSED if r.refusal else Status.RECEIVED
         txid = bytes.fromhex(r.txid)
-        if chain == _OUTCOMES and r.status == outcome and not r.txid:
+        if chain == _OUTCOMES and r.status == outcome and not r.txid and not r.vout:
             last = _text(r.refusal.encode())
         elif chain == _CONFIRMATIONS and r.status == Status.CONFIRMED and not r.refusal:
-            last = txid[::-1]
+            last = txid[::-1] + _number(r.vout, 4)
         else:
             raise ValueError(f"this receipt can't show that a request is {r.status.name}")
         if r.txid != txid.hex():

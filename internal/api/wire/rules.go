@@ -19,6 +19,8 @@ type Policy struct {
 	Deny           []string    `json:"deny"`
 	MinFeeRate     int64       `json:"min_fee_rate"`
 	MaxFeeRate     int64       `json:"max_fee_rate"`
+	ShareUpTo      int         `json:"share_up_to"`
+	ShareWaitMS    int64       `json:"share_wait_ms"`
 }
 
 // Requester is a key, in hex, that may ask for payments under a name.

@@ -34,6 +34,7 @@ type Result struct {
 	Address   string         `json:"address,omitempty"`
 	Amount    int64          `json:"amount,omitzero"`
 	TxID      string         `json:"txid,omitempty"` // from Committed on
+	Vout      uint32         `json:"vout,omitzero"`  // with TxID: which output pays it
 	Requester string         `json:"requester,omitempty"`
 	Number    uint64         `json:"number,omitzero"`   // its place among the treasury's requests
 	Waiting   string         `json:"waiting,omitempty"` // why it hasn't moved on, for people

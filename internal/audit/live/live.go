@@ -42,10 +42,10 @@ type Report struct {
 	Refused   uint64         `json:"refused"`
 }
 
-var exportColumns = []string{"number", "requester", "id", "address", "amount", "status", "txid", "error"}
+var exportColumns = []string{"number", "requester", "id", "address", "amount", "status", "txid", "error", "vout"}
 
 // ExportFile is the kind of file that Run exports.
-var ExportFile = outfile.CSV("an audit's export", exportColumns)
+var ExportFile = outfile.CSV("an audit's export", exportColumns[:8], exportColumns[8:]...)
 
 // Run reconciles the sources and writes every request to export as CSV, unless that is nil. It calls
 // progress with the number of transactions and requests read so far. An error means that it could
@@ -55,8 +55,9 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 	defer r.audit.Close()
 	var read int64
 	totals, err := r.audit.ReadLedger(ctx, from.Ledger, audit.Account{
-		Script: from.Charter.Wallet().Script(),
-		Keep:   func(ledger.Transaction) error { read++; progress(read); return nil },
+		Script:    from.Charter.Wallet().Script(),
+		ShareUpTo: charter.MaxShare, // past policies are not kept
+		Keep:      func(ledger.Transaction) error { read++; progress(read); return nil },
 	})
 	if err != nil {
 		return Report{}, fmt.Errorf("reading the ledger: %w", err)
@@ -121,7 +122,8 @@ func (r *run) claim(request client.Result) (err error) {
 		return err
 	}
 	if request.TxID != "" {
-		if claim.TxID, err = bitcoin.ParseTxID(request.TxID); err != nil {
+		claim.Paid.Index = request.Vout
+		if claim.Paid.TxID, err = bitcoin.ParseTxID(request.TxID); err != nil {
 			return err
 		}
 	}
@@ -129,7 +131,7 @@ func (r *run) claim(request client.Result) (err error) {
 	case request.Status == client.Refused:
 		claim.Outcome = audit.Refused
 		r.report.Refused++
-	case request.Status == client.Confirmed && !r.late[claim.TxID]:
+	case request.Status == client.Confirmed && !r.late[claim.Paid.TxID]:
 		claim.Outcome = audit.Confirmed
 		r.report.Confirmed++
 	default: // it may have been paid once, and need not have been
@@ -146,6 +148,6 @@ func row(request client.Result) []string {
 	}
 	return []string{
 		strconv.FormatUint(request.Number, 10), payouts.TextCell(request.Requester), payouts.TextCell(request.ID),
-		request.Address, strconv.FormatInt(request.Amount, 10), request.Status.String(), request.TxID, code,
+		request.Address, strconv.FormatInt(request.Amount, 10), request.Status.String(), request.TxID, code, payouts.VoutCell(request),
 	}
 }

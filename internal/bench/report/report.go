@@ -102,7 +102,7 @@ type Role struct {
 func (r *Report) derive() {
 	r.Version = version
 	r.Passed = r.Audit.Passed() && len(r.Problems) == 0
-	r.InputsPerTransaction = ratio(float64(r.Audit.Inputs), float64(r.Audit.Payments+r.Audit.Internal))
+	r.InputsPerTransaction = ratio(float64(r.Audit.Inputs), float64(r.Audit.Transactions))
 	r.Roles = map[string]Role{}
 	seconds := map[string]float64{}
 	for _, p := range r.Processes {

@@ -86,6 +86,10 @@ func (r *Report) verdict() string {
 	}
 	text := fmt.Sprintf("audit: passed (%d requests, %d payments, %d internal transactions, %d status reads)",
 		a.Requests, a.Payments, a.Internal, a.StatusReads)
+	if paying := a.Transactions - a.Internal; paying < a.Payments {
+		text += fmt.Sprintf("; the payments share %d transactions, and each took %.3f inputs and %d satoshis in fees",
+			paying, float64(a.Inputs)/float64(a.Payments), uint64(a.Fees)/a.Payments)
+	}
 	if !r.Passed {
 		text += ", but the run FAILED: see the lines marked !"
 	}

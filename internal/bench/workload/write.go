@@ -90,4 +90,6 @@ func WriteCSV(path string, header []string, rows func(*csv.Writer) error) error 
 }
 
 // CSVFile is the kind of file that WriteCSV makes with this header.
-func CSVFile(header []string) outfile.Kind { return outfile.CSV("a benchmark's table", header) }
+func CSVFile(header []string, later ...string) outfile.Kind {
+	return outfile.CSV("a benchmark's table", header, later...)
+}
