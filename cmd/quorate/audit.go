@@ -90,10 +90,10 @@ func printReconciliation(s session, r live.Report) error {
 		}
 	} else {
 		fmt.Printf(`requests      %d: %d confirmed, %d open, %d refused
-transactions  %d that make %d payments, and %d internal, up to ledger position %d
+transactions  %d payments in %d, and %d internal, up to ledger position %d
 paid          %d satoshis, and %d in fees
 unspent       %d satoshis
-`, r.Requests, r.Confirmed, r.Open, r.Refused, r.Transactions-r.Internal, r.Payments, r.Internal, r.Position, r.Paid, r.Fees, r.Unspent)
+`, r.Requests, r.Confirmed, r.Open, r.Refused, r.Payments, r.Transactions-r.Internal, r.Internal, r.Position, r.Paid, r.Fees, r.Unspent)
 		for _, example := range r.Examples {
 			fmt.Println(example)
 		}

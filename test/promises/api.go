@@ -67,6 +67,7 @@ type rules struct {
 	Version uint64 `json:"version"`
 	Policy  struct {
 		Requesters []listedKey `json:"requesters"`
+		ShareUpTo  int         `json:"share_up_to"`
 	} `json:"policy"`
 }
 

@@ -25,6 +25,7 @@ type judge struct {
 	minted   int64
 	outflow  int64         // payments and fees, by the transactions
 	internal []transaction // those that pay only the treasury, without their bytes
+	shared   [][]*request  // for each transaction that pays several
 
 	cursors  [len(streamFilters)]uint64
 	deposits [len(streamFilters)]map[wire.OutPoint]int64
@@ -111,6 +112,7 @@ func (j *judge) finish() *verdict {
 	j.checkHeads()
 	j.checkBalances()
 	j.checkRules()
+	j.checkSharing()
 	j.checkRestore()
 	if j.end == nil {
 		j.violate(incomplete, "the record stops before the ledger's transactions are all in it")
@@ -157,7 +159,7 @@ func (j *judge) describe(acknowledged, refusals, duringOutage int, waits []time.
 	}
 	t := j.tally
 	j.evidence = map[string]string{
-		"1": fmt.Sprintf("%d requests, %d transactions, %d of them run by the script engine", len(j.requests), t.transactions, t.executed),
+		"1": fmt.Sprintf("%d requests, %d transactions, %d of them shared and %d run by the script engine", len(j.requests), t.transactions, len(j.shared), t.executed),
 		"2": fmt.Sprintf("%d coins spent", len(j.spent)),
 		"3": fmt.Sprintf("%d acknowledged", acknowledged),
 		"4": fmt.Sprintf("%d statuses read, %d events, %d readings of the ledger%v", t.reads, t.events, len(j.heads), j.restore),
@@ -221,6 +223,8 @@ func (j *judge) checkPayment(n int, r *request) {
 	// A template that lost a coin to another can never reach the ledger.
 	if r.txid != "" && r.txid != r.paidTxID {
 		j.violate(templateLost, "%s was committed as %s, and the ledger has %q", j.Tag.id(n), r.txid, r.paidTxID)
+	} else if r.txid != "" && r.vout != r.paidVout {
+		j.violate(wrongVout, "%s was committed as output %d of %s, and is output %d", j.Tag.id(n), r.vout, r.txid, r.paidVout)
 	}
 	if heard := r.firstReturn[confirmed]; heard.seen() {
 		i := sort.Search(len(j.heads), func(i int) bool { return j.heads[i].call > heard.at })

@@ -154,7 +154,7 @@ func (j *judge) observe(e *entry, res result) (*request, status) {
 		j.violate(neverSent, "%q at %v", res.ID, heard)
 		return nil, 0
 	}
-	if st < 0 || (res.TxID != "") != (st >= committed && st <= confirmed) {
+	if st < 0 || (res.TxID != "") != (st >= committed && st <= confirmed) || (res.TxID != "") != (res.Vout != nil) {
 		j.violate(wrongAnswer, "%+v at %v", res, heard)
 		return nil, 0
 	}
@@ -179,10 +179,14 @@ func (j *judge) observe(e *entry, res result) (*request, status) {
 	if f != r.form || f == forms || res.Number != r.number || res.refusal() != r.refusal {
 		j.violate(twoContents, "%+v at %v, and form %d with number %d before", res, heard, r.form, r.number)
 	}
-	if r.txid == "" {
-		r.txid = res.TxID
-	} else if res.TxID != "" && res.TxID != r.txid {
+	switch {
+	case res.TxID == "":
+	case r.txid == "":
+		r.txid, r.vout = res.TxID, *res.Vout
+	case res.TxID != r.txid:
 		j.violate(twoTemplates, "%s has the txid %s at %v, and had %s", res.ID, res.TxID, heard, r.txid)
+	case *res.Vout != r.vout:
+		j.violate(wrongVout, "%s has the vout %d at %v, and had %d", res.ID, *res.Vout, heard, r.vout)
 	}
 	return r, st
 }

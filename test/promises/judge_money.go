@@ -26,7 +26,8 @@ func (j *judge) addTransaction(t *transaction) {
 	if size := tx.SerializeSizeStripped(); size < minRelaySize {
 		j.violate(tooShort, "%v has %d bytes without its witness", id, size)
 	}
-	total, payees := t.Fee, 0
+	total := t.Fee
+	var paid []*request
 	j.outflow += t.Fee
 	for i, out := range tx.TxOut {
 		total += out.Value
@@ -36,8 +37,8 @@ func (j *judge) addTransaction(t *transaction) {
 		}
 		j.outflow += out.Value
 		it, ok := j.Tag.paid(out.PkScript, out.Value)
-		if payees++; !ok || payees > 1 || it.N >= len(j.requests) || !j.requests[it.N].wasSent(it.Form) {
-			j.violate(strayPayment, "%v pays %d satoshis to %x, which is not the one payment of a request", id, out.Value, out.PkScript)
+		if !ok || it.N >= len(j.requests) || !j.requests[it.N].wasSent(it.Form) {
+			j.violate(strayPayment, "%v pays %d satoshis to %x, which is not the payment of a request", id, out.Value, out.PkScript)
 			continue
 		}
 		r := j.requests[it.N]
@@ -45,12 +46,14 @@ func (j *judge) addTransaction(t *transaction) {
 			j.violate(paidTwice, "%s was paid by %s and by %v", j.Tag.id(it.N), r.paidTxID, id)
 			continue
 		}
-		r.paidForm, r.paidTxID, r.paidAt, r.fee = it.Form, id.String(), t.Position, t.Fee
+		r.paidForm, r.paidTxID, r.paidVout, r.paidAt, r.fee = it.Form, id.String(), uint32(i), t.Position, t.Fee
+		paid = append(paid, r)
 		if it.Form == refilled {
 			j.tally.refills++
 		}
 	}
-	if payees == 0 {
+	j.noteSharing(&tx, paid)
+	if len(paid) == 0 {
 		j.internal = append(j.internal, transaction{Position: t.Position, Fee: t.Fee})
 	}
 	values := j.spend(&tx, total)

@@ -12,6 +12,7 @@ const (
 	paused  = "pause"
 	listed  = "late key"
 	limited = "volume limit"
+	sharing = "sharing"
 )
 
 // Beside the codes of open answers, these say what an answer showed.
@@ -33,6 +34,7 @@ type ruleLog struct {
 
 	slowestPause time.Duration
 	left, limit  int64
+	shareUpTo    int
 }
 
 // A shown is a call, and one thing that its answer showed.
@@ -78,6 +80,7 @@ func (j *judge) checkRules() {
 		} else if e.Kind == kindLift && last >= 0 {
 			l.maybe[e.Note][last].to, l.surely[e.Note][last].to = e.Return, e.Call
 		}
+		l.shareUpTo = max(l.shareUpTo, e.ShareUpTo)
 		j.checkChange(e)
 	}
 	l.excused = slices.Concat(j.outages, l.maybe[paused])

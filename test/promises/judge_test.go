@@ -16,6 +16,8 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		"content never sent": {strayPayment, func(s story) { s.pay("tx 2", item{0, otherAddress}, 1) }},
 		"id never sent":      {strayPayment, func(s story) { s.pay("tx 2", item{9, plain}, 1) }},
 		"txid changes":       {twoTemplates, func(s story) { s["slow read"].Results[0].TxID = strings.Repeat("0", 64) }},
+		"vout changes":       {wrongVout, func(s story) { *s["slow read"].Results[0].Vout = 1 }},
+		"vout is missing":    {wrongAnswer, func(s story) { s["slow read"].Results[0].Vout = nil }},
 		"amount changes":     {twoContents, func(s story) { s["slow read"].Results[0].Amount++ }},
 		"refused is paid":    {refusedYetDue, func(s story) { s.pay("tx 2", item{1, unpayable}, 1) }},
 		"false signatures":   {badWitness, func(s story) { s.pay("tx", item{}, 0, slices.Repeat([][]byte{{1}}, 7)...) }},

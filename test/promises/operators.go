@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -21,11 +22,16 @@ import (
 // dearFeeRate holds under the volume limit, so that fees are a third of what leaves.
 const dearFeeRate = 50
 
+// shareWait is long enough for a light load to share transactions.
+const shareWait = "100ms"
+
 type policy struct {
 	Version      int         `toml:"version"`
 	VolumeLimit  int64       `toml:"volume_limit,omitempty"`
 	VolumeWindow string      `toml:"volume_window,omitempty"`
 	MinFeeRate   int         `toml:"min_fee_rate,omitempty"`
+	ShareUpTo    int         `toml:"share_up_to,omitempty"`
+	ShareWait    string      `toml:"share_wait,omitempty"`
 	Requester    []listedKey `toml:"requester"`
 }
 
@@ -36,14 +42,26 @@ type operators struct {
 	ctx     context.Context
 	random  *rand.Rand
 	version uint64 // of the rules in force
+	shares  int    // its share_up_to
 	failed  bool
 }
 
-// operate pauses and lists a key by turns until the load ends, and once limits the volume.
+// operate pauses and lists a key by turns until the load ends, and once limits the volume. If
+// transactions are to be shared, they are so in two turns of three.
 func (s *session) operate(ctx context.Context) {
 	o := &operators{session: s, ctx: ctx, random: rand.New(rand.NewPCG(s.seed, 3))}
-	o.version = o.awaitRules(0).Version
+	first := o.awaitRules(0)
+	o.version, o.shares = first.Version, first.Policy.ShareUpTo
+	if o.shares > 0 {
+		o.rec.add(entry{Kind: kindBegin, Note: sharing, ShareUpTo: o.shares})
+	}
+	upTo := cmp.Or(s.shareUpTo, o.shares)
 	for turn := 0; o.rest() && s.rec.now() < s.duration; turn++ {
+		if turn%3 == 2 {
+			o.share(0)
+		} else {
+			o.share(upTo)
+		}
 		switch {
 		case turn == 1+int(s.seed%2)*2:
 			o.limitVolume()
@@ -59,6 +77,21 @@ func (s *session) operate(ctx context.Context) {
 
 func (o *operators) rest() bool {
 	return !o.failed && sleep(o.ctx, o.faultLength+time.Duration(o.random.Int64N(int64(2*o.faultLength))))
+}
+
+func (o *operators) share(upTo int) {
+	if upTo == o.shares {
+		return
+	}
+	if o.shares > 0 && upTo > 0 {
+		o.share(0)
+	}
+	e := entry{Kind: kindBegin, Note: sharing, ShareUpTo: upTo}
+	if upTo == 0 {
+		e.Kind = kindLift
+	}
+	o.shares = upTo
+	o.setPolicy(e, policy{})
 }
 
 func (o *operators) pause() {
@@ -139,9 +172,12 @@ func (o *operators) setPolicy(e entry, p policy) {
 	o.change(e, o.quorum(), "rules", "propose", o.write(p))
 }
 
-// write adds the charter's requester to a policy, and returns the name of its file.
+// write adds the charter's requester and the present sharing to a policy, and returns the name of its file.
 func (o *operators) write(p policy) string {
 	p.Version, p.Requester = 1, append(p.Requester, o.api.listed)
+	if o.shares > 0 {
+		p.ShareUpTo, p.ShareWait = o.shares, shareWait
+	}
 	path := filepath.Join(o.out, "policy.toml")
 	text, err := toml.Marshal(p)
 	o.must(errors.Join(err, os.WriteFile(path, text, 0o644)))

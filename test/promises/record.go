@@ -75,7 +75,8 @@ type entry struct {
 	Header    *header      `json:"header,omitempty"`
 	Totals    *totals      `json:"totals,omitempty"`
 	Minted    int64        `json:"minted,omitempty"`
-	Limit     int64        `json:"limit,omitempty"`     // on volume
+	Limit     int64        `json:"limit,omitempty"` // on volume
+	ShareUpTo int          `json:"share_up_to,omitempty"`
 	Restarted bool         `json:"restarted,omitempty"` // the signers were down during the restore
 	Tx        *transaction `json:"tx,omitempty"`
 }

@@ -79,6 +79,7 @@ type request struct {
 	form      form
 	number    uint64
 	txid      string
+	vout      uint32
 	refusal   string // its code
 
 	admittedAt uint64 // the sequence of its first event
@@ -91,8 +92,9 @@ type request struct {
 	payments int // on the ledger, where the rest describes the first
 	paidForm form
 	paidTxID string
+	paidVout uint32
 	paidAt   uint64
-	fee      int64
+	fee      int64 // its equal part of the transaction's
 }
 
 // first is when the request was first heard to have any of the statuses from..to.

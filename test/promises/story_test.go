@@ -52,6 +52,7 @@ func said(st status) result {
 		it, r.Number, r.Error = item{1, unpayable}, 2, &apiError{Code: "insufficient_funds", Final: true}
 	case committed, submitted, confirmed:
 		_, r.TxID = payment(it, 0)
+		r.Vout = new(uint32)
 	}
 	r.ID, r.Address, r.Amount = testTag.id(it.N), testTag.address(it), it.amount()
 	return r

@@ -17,6 +17,7 @@ const (
 	twoContents   rule = "1/two-contents"
 	refusedYetDue rule = "1/refused-and-paid"
 	renamedKey    rule = "1/renamed-key"
+	wrongVout     rule = "1/wrong-vout"
 	badWitness    rule = "1/bad-witness"
 
 	coinSpentTwice rule = "2/coin-spent-twice"
@@ -55,6 +56,7 @@ const (
 	slowPause    rule = "rules/slow-pause"
 	takenInPause rule = "rules/recorded-in-a-pause"
 	unlistedKey  rule = "rules/unlisted-key-served"
+	wrongSharing rule = "rules/wrong-sharing"
 	overVolume   rule = "rules/over-the-volume-limit"
 
 	incomplete rule = "run/incomplete"
