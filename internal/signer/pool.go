@@ -5,13 +5,16 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+
+	"quorate/internal/sched"
 )
 
 // pool runs long jobs. Groups take turns, and each one's jobs run oldest first.
 //
 // The jobs must not compete with the loops and the links, or the signer would be late with its blocks
 // exactly when the load is highest. With several cores the pool's threads have a low priority. With one,
-// the process runs one thread at a time, and the worker gives way after each job.
+// the process runs one thread at a time, and the worker gives way before each job: Go would
+// otherwise run it ahead of the writes that the same turn of the loop began.
 type pool struct {
 	mu    sync.Mutex
 	more  sync.Cond
@@ -40,16 +43,16 @@ func newPool() *pool {
 
 func (p *pool) start(workers int) error {
 	if runtime.NumCPU() == 1 {
-		y, err := newYielder()
+		y, err := sched.NewYielder()
 		if err == nil {
-			go p.work(y.yield)
+			go p.work(y.Yield)
 		}
 		return err
 	}
 	for range workers {
 		go func() {
 			runtime.LockOSThread()
-			lowerThreadPriority()
+			sched.LowerThreadPriority()
 			p.work(func() {})
 		}()
 	}
@@ -85,7 +88,7 @@ func (p *pool) next() func() {
 func (p *pool) work(giveWay func()) {
 	for {
 		job := p.next()
-		job()
 		giveWay()
+		job()
 	}
 }

@@ -1,30 +1,32 @@
-package signer
+package sched
 
 import (
 	"os"
+	"runtime"
 	"syscall"
 )
 
-// yielder lets everything else in a one-core process run, including what waits for the network.
+// Yielder lets everything else in a one-core process run, including what waits for the network.
 //
 // runtime.Gosched won't do: while any goroutine can run, Go polls the network only every 10 ms, and each
 // message of a round would wait that long. So this waits for a pipe of its own, which only a poll can wake.
-type yielder struct {
+type Yielder struct {
 	in  syscall.RawConn
 	out *os.File
 }
 
-func newYielder() (*yielder, error) {
+// NewYielder opens the pipe, which stays open for as long as the process runs.
+func NewYielder() (*Yielder, error) {
 	r, w, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
 	in, err := r.SyscallConn()
-	return &yielder{in, w}, err
+	return &Yielder{in, w}, err
 }
 
-// yield is for one goroutine. If the pipe fails, the signer is merely slower under load.
-func (y *yielder) yield() {
+// Yield is for one goroutine. If the pipe fails, the signer is merely slower under load.
+func (y *Yielder) Yield() {
 	var token [1]byte
 	sent := false
 	_ = y.in.Read(func(fd uintptr) (done bool) {
@@ -36,4 +38,5 @@ func (y *yielder) yield() {
 		_, _ = syscall.Read(int(fd), token[:])
 		return true
 	})
+	runtime.Gosched() // the poll puts the goroutine that it woke last first
 }
