@@ -41,7 +41,7 @@ that file again.`,
 	flags.StringVar(&f.Dir, "data", "", "the node's data `folder`, created if need be")
 	flags.StringVar(&f.listen, "listen", defaultLedgerAddress, "`host:port` to listen on")
 	flags.DurationVar(&f.Delay, "delay", 0, "how long a transaction or deposit waits before it confirms")
-	flags.DurationVar(&f.BlockInterval, "block-interval", node.DefaultBlockInterval, "the least time between blocks")
+	flags.DurationVar(&f.BlockInterval, "block-interval", node.DefaultBlockInterval, "the least time between two blocks of one address")
 	flags.Int64Var((*int64)(&f.FeeRate), "fee-rate", node.DefaultFeeRate, "the fee rate to advise, in satoshis a vbyte")
 	flags.BoolVar(&f.KeepWitnesses, "keep-witnesses", false, "store whole transactions, not only their inputs and outputs")
 	flags.StringVar(&f.keyFile, "key", "", "Ed25519 key `file` for TLS; needed beyond loopback")

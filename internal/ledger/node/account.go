@@ -1,15 +1,14 @@
 package node
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/ledger"
 	"quorate/internal/ledger/verify"
-	"quorate/internal/store"
 )
 
 // account is all that the node holds for one address.
@@ -18,82 +17,45 @@ type account struct {
 	script []byte
 	wallet atomic.Pointer[verify.Wallet] // known from the first witness
 
-	mu        sync.Mutex
-	totals    ledger.Totals // as of the last durable block
-	hash      [32]byte      // of the entry at totals.Head
-	records   map[bitcoin.TxID]*record
-	judging   map[bitcoin.TxID]chan struct{} // see judgeInTurn
-	mempool   []*spend                       // in order of arrival, until their block is durable
-	announced int                            // how many of those the followers have heard of
-	deposits  []*deposit
-	followers map[*follower]bool
+	mu       sync.Mutex
+	totals   ledger.Totals // as of the last block shown
+	coins    coinSet
+	judging  map[bitcoin.TxID]chan struct{} // see judgeInTurn
+	mempool  []*spend                       // in order of arrival, until their block is shown
+	deposits []*deposit                     // until they are in a block
+	tip      tip
+	audience
 }
 
 func newAccount(number uint32, script []byte) *account {
 	return &account{
-		number:    number,
-		script:    slices.Clone(script),
-		records:   map[bitcoin.TxID]*record{},
-		judging:   map[bitcoin.TxID]chan struct{}{},
-		followers: map[*follower]bool{},
+		number:   number,
+		script:   slices.Clone(script),
+		coins:    coinSet{records: map[bitcoin.TxID]record{}},
+		judging:  map[bitcoin.TxID]chan struct{}{},
+		audience: audience{followers: map[*follower]bool{}},
 	}
 }
 
-// record is the outputs of one transaction that pay the account and are not spent for good. On
-// disk it outlives them, as the proof that the transaction is confirmed.
-//
-// It is in account.records exactly while it is pinned, and then that copy is the true one. So
-// memory follows the mempool, and not the size of the pool.
-type record struct {
-	id       bitcoin.TxID
-	position uint64 // 0 until it is in a block
-	coins    []coin // by rising index
-	accepted bool   // false while the transaction's signatures are being checked
-	changed  bool   // the block being made will store it
-	pins     int
+// tip is where an account's last block ends, whether or not that is shown yet.
+type tip struct {
+	at     time.Time // when it is shown
+	totals ledger.Totals
+	hash   [32]byte // of the entry at totals.Head
+	spends int      // how many of the mempool's are in blocks
 }
 
-type coin struct {
-	index  uint32
-	state  coinState
-	amount bitcoin.Amount
+// confirmed reports whether r's entry has been shown. The caller holds a.mu.
+func (a *account) confirmed(r record) bool {
+	return r.position > 0 && uint64(r.position) <= a.totals.Head
 }
 
-type coinState uint8
-
-const (
-	unspent coinState = iota
-	claimed           // by a transaction in the mempool
-	spent
-)
-
-// coin returns the output with this index, or nil.
-func (r *record) coin(index uint32) *coin {
-	i, ok := slices.BinarySearchFunc(r.coins, index, func(c coin, index uint32) int { return cmp.Compare(c.index, index) })
-	if !ok {
-		return nil
-	}
-	return &r.coins[i]
-}
-
-// record returns the record of id from memory or disk, or nil. The caller holds a.mu.
-func (a *account) record(kv store.Reader, id bitcoin.TxID) (*record, error) {
-	if r := a.records[id]; r != nil {
-		return r, nil
-	}
-	return loadRecord(kv, a.number, id)
-}
-
-func (a *account) pin(r *record) {
-	if r.pins++; r.pins == 1 {
-		a.records[r.id] = r
-	}
-}
-
-func (a *account) unpin(r *record) {
-	if r.pins--; r.pins == 0 {
-		delete(a.records, r.id)
-	}
+// spendable returns the number of a coin that exists and that nothing spends. The caller holds a.mu.
+func (a *account) spendable(o bitcoin.Outpoint) (number uint32, confirmed, found bool) {
+	r := a.coins.records[o.TxID]
+	number, found = a.coins.find(r, o.Index)
+	confirmed = a.confirmed(r)
+	return number, confirmed, found && (confirmed || !r.deposit) && !a.coins.taken.Test(uint(number))
 }
 
 // state returns the account's totals.

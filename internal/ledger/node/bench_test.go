@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,8 +18,8 @@ import (
 
 // These benchmarks want a fixed count, such as -benchtime 100000x.
 
-func openOnDisk(b *testing.B, dir string) *running {
-	n, err := Open(Config{Dir: dir})
+func openOnDisk(b *testing.B, c Config) *running {
+	n, err := Open(c)
 	must(b, err)
 	return serve(b, n, "127.0.0.1:0")
 }
@@ -37,19 +39,16 @@ func meter(b *testing.B) func() {
 	}
 }
 
-// callSize is how many transactions the benchmarks submit at once.
-const callSize = 32
-
 // warmNode returns a node with a million coins whose wallet has earned its tables, and b.N
-// transactions that each spend one coin, picked at random.
-func warmNode(b *testing.B) (*running, *treasury, [][]byte) {
-	r, tr := openOnDisk(b, b.TempDir()), newTreasury(b, 1)
+// transactions that each spend one coin, picked at random. Each call's have other signers.
+func warmNode(b *testing.B, delay time.Duration, callSize int) (*running, *treasury, [][]byte) {
+	r, tr := openOnDisk(b, Config{Dir: b.TempDir(), Delay: delay}), newTreasury(b, 1)
 	coins := r.fund(b, tr, max(b.N+wideWarmUp, 1_000_000))
 	rand.New(rand.NewPCG(1, 1)).Shuffle(len(coins), func(i, j int) { coins[i], coins[j] = coins[j], coins[i] })
 	txs := make([][]byte, b.N+wideWarmUp)
-	procs := runtime.GOMAXPROCS(4)
-	inParallel(4, func(worker int) {
-		for i := worker; i < len(txs); i += 4 {
+	procs := runtime.GOMAXPROCS(runtime.NumCPU())
+	inParallel(runtime.NumCPU(), func(worker int) {
+		for i := worker; i < len(txs); i += runtime.NumCPU() {
 			template := tr.pay(payee, 5000, coins[i])
 			txs[i] = tr.Assemble(template, tr.signatures(template, i/callSize))
 		}
@@ -60,32 +59,46 @@ func warmNode(b *testing.B) (*running, *treasury, [][]byte) {
 	return r, tr, txs[:b.N]
 }
 
-// BenchmarkWait offers 20,000 transactions a second on a fixed schedule, and reports the time
-// from when each was due until a follower saw it confirmed.
+// BenchmarkWait offers transactions on a fixed schedule to a node with a delay of a second. It
+// reports how long a call takes, and the whole time until a follower sees the confirmation, less the delay.
 func BenchmarkWait(b *testing.B) {
-	const gap = callSize * time.Second / 20_000
-	r, tr, txs := warmNode(b)
+	for _, load := range []struct{ rate, call int }{{2000, 12}, {20_000, 64}, {100_000, 64}} {
+		b.Run(fmt.Sprint(load.rate), func(b *testing.B) { benchmarkWait(b, load.rate, load.call) })
+	}
+}
+
+func benchmarkWait(b *testing.B, rate, callSize int) {
+	gap := time.Duration(callSize) * time.Second / time.Duration(rate)
+	r, tr, txs := warmNode(b, time.Second, callSize)
 	head, l := r.settle(b, tr).Head, r.client.Treasury(tr.Script())
-	due := map[bitcoin.TxID]time.Duration{}
+	calls, callOf := slices.Collect(slices.Chunk(txs, callSize)), map[bitcoin.TxID]int{}
 	for i, raw := range txs {
 		tx, err := bitcoin.ParseTx(raw)
 		must(b, err)
-		due[tx.TxID] = time.Duration(i/callSize) * gap
+		callOf[tx.TxID] = i / callSize
 	}
+	sent, took := make([]atomic.Int64, len(calls)), make([]time.Duration, len(calls))
+	defer meter(b)()
 	start := time.Now()
-	go func() {
-		for i, call := range slices.Collect(slices.Chunk(txs, callSize)) {
+	var calling sync.WaitGroup
+	calling.Go(func() {
+		for i, call := range calls {
 			time.Sleep(time.Duration(i)*gap - time.Since(start))
-			go func() { _, _ = l.Submit(b.Context(), call) }()
+			sent[i].Store(int64(time.Since(start)))
+			calling.Go(func() {
+				_, _ = l.Submit(b.Context(), call) // the follower will tell
+				took[i] = time.Since(start) - time.Duration(sent[i].Load())
+			})
 		}
-	}()
-	var waits []float64
-	ctx, cancel := context.WithTimeout(b.Context(), time.Duration(b.N)*gap+testLimit)
+	})
+	var waits []time.Duration
+	ctx, cancel := context.WithTimeout(b.Context(), time.Duration(len(calls))*gap+testLimit)
 	defer cancel()
 	err := l.Follow(ctx, ledger.Point{Position: head}, func(u ledger.Update) error {
+		now := time.Since(start)
 		for _, e := range u.Entries {
 			for _, id := range e.Spends {
-				waits = append(waits, (time.Since(start)-due[id]).Seconds()*1000)
+				waits = append(waits, now-time.Duration(sent[callOf[id]].Load())-r.Delay)
 			}
 		}
 		if len(waits) == b.N {
@@ -93,20 +106,21 @@ func BenchmarkWait(b *testing.B) {
 		}
 		return nil
 	})
-	if err != errEnough {
+	if calling.Wait(); err != errEnough {
 		b.Fatal(err)
 	}
-	slices.Sort(waits)
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(waits[b.N/2], "p50-ms")
-	b.ReportMetric(waits[b.N*99/100], "p99-ms")
-	b.ReportMetric(waits[b.N-1], "max-ms")
+	for name, times := range map[string][]time.Duration{"call": took, "wait": waits} {
+		slices.Sort(times)
+		b.ReportMetric(times[len(times)/2].Seconds()*1000, name+"-p50-ms")
+		b.ReportMetric(times[len(times)*99/100].Seconds()*1000, name+"-p99-ms")
+	}
 }
 
 // BenchmarkSpend is the whole path of a one-input transaction, with seven submitters and seven
 // followers in this same process.
 func BenchmarkSpend(b *testing.B) {
-	r, tr, txs := warmNode(b)
+	const callSize = 32
+	r, tr, txs := warmNode(b, time.Second, callSize)
 	head, l := r.settle(b, tr).Head, r.client.Treasury(tr.Script())
 	ctx, stop := context.WithCancel(b.Context())
 	defer stop()
@@ -137,7 +151,7 @@ func inParallel(n int, work func(worker int)) {
 }
 
 func BenchmarkFund(b *testing.B) {
-	r, rng := openOnDisk(b, b.TempDir()), rand.New(rand.NewPCG(1, 1))
+	r, rng := openOnDisk(b, Config{Dir: b.TempDir()}), rand.New(rand.NewPCG(1, 1))
 	defer meter(b)()
 	_, err := r.client.Fund(b.Context(), newTreasury(b, 1).Script(), func(yield func(bitcoin.Amount) bool) {
 		for i := 0; i < b.N && yield(bitcoin.Amount(1+rng.IntN(1e7))); i++ {
@@ -151,31 +165,29 @@ func BenchmarkFund(b *testing.B) {
 func BenchmarkHistory(b *testing.B) {
 	const call = 500
 	dir, tr, rng := b.TempDir(), newTreasury(b, 1), rand.New(rand.NewPCG(1, 1))
-	r := openOnDisk(b, dir)
+	r := openOnDisk(b, Config{Dir: dir})
 	pool, a := r.fund(b, tr, 1_000_000), r.find(tr.Script())
 	report := meter(b)
 	for done := 0; done < b.N; done += call {
 		for a.state().Mempool > 10*call {
 			time.Sleep(time.Millisecond)
 		}
-		for range min(call, b.N-done) {
+		candidates := make([]candidate, min(call, b.N-done))
+		for i := range candidates {
 			coin := &pool[rng.IntN(len(pool))]
 			template := tr.pay(payee, 1000, *coin)
 			*coin = change(template)
-			c := candidate{spend: new(spend), result: new(ledger.Result)}
-			r.inspect(a, &c, template.AppendUnsigned(nil))
-			must(b, r.resolve(a, &c))
-			a.mu.Lock()
-			a.admit(&c, time.Time{})
-			a.mu.Unlock()
+			candidates[i] = candidate{spend: new(spend), result: new(ledger.Result)}
+			r.inspect(a, &candidates[i], template.AppendUnsigned(nil))
 		}
-		r.schedule(a)
+		r.resolve(a, candidates)
+		r.admit(a, candidates)
 	}
 	totals := r.settle(b, tr)
 	report()
 	r.halt()
 	start := time.Now()
-	if again := openOnDisk(b, dir).settle(b, tr); again != totals || totals.Spends != uint64(b.N) {
+	if again := openOnDisk(b, Config{Dir: dir}).settle(b, tr); again != totals || totals.Spends != uint64(b.N) {
 		b.Fatalf("%+v became %+v", totals, again)
 	}
 	b.ReportMetric(time.Since(start).Seconds(), "restart-s")

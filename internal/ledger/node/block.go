@@ -3,267 +3,157 @@ package node
 import (
 	"time"
 
-	"quorate/internal/bitcoin"
 	"quorate/internal/ledger"
 	"quorate/internal/ledger/protocol"
-	"quorate/internal/sleep"
 	"quorate/internal/store"
 )
 
-// An account's share of a block closes once it passes one of these. The rest waits for the next.
 const (
-	maxShareEvents = 8 * ledger.MaxEntryEvents
-	maxShareBytes  = 4 << 20
+	// A block closes once it passes one of these. The rest waits for the next.
+	maxBlockEvents = 8 * ledger.MaxEntryEvents
+	maxBlockBytes  = 4 << 20
+
+	// maxDepositRide is how long a deposit waits for a block that has spends. An entry of its own
+	// would wake every signer, and take a report in each one's block.
+	maxDepositRide = 50 * time.Millisecond
 )
 
-// schedule tells the block goroutine that the account has new work.
-func (n *Node) schedule(a *account) {
-	n.mu.Lock()
-	n.busy[a] = true
-	n.mu.Unlock()
-	n.wake.ring()
+// block is what one account confirms at one time.
+type block struct {
+	at       time.Time
+	spends   int // how many it takes from the head of the mempool
+	deposits []*deposit
+	totals   ledger.Totals // after it
+	entries  []byte        // encoded
 }
 
-// makeBlocks makes a block whenever there is work, but no sooner than the interval allows. With
-// nothing in any mempool it sets no timer.
-func (n *Node) makeBlocks() {
-	var (
-		batch store.Batch
-		last  time.Time
-		due   <-chan time.Time
-	)
-	n.outbox.release()
-	for {
-		select {
-		case <-n.wake:
-		case <-due:
-		case <-n.ctx.Done():
-		}
-		if !sleep.For(n.ctx, n.BlockInterval-time.Since(last)) {
-			return
-		}
-		last, due = time.Now(), nil
-		batch.Reset()
-		next, err := n.makeBlock(&batch, last)
-		if n.fatal(err) != nil {
-			return
-		}
-		if !next.IsZero() {
-			due = time.After(time.Until(next))
-		}
+// nextBlock returns the time of the block after the tip, or zero if nothing waits. The caller holds a.mu.
+func (a *account) nextBlock(interval time.Duration) (at time.Time) {
+	if a.tip.spends < len(a.mempool) {
+		at = a.mempool[a.tip.spends].due
 	}
+	if len(a.deposits) > 0 && (at.IsZero() || at.Sub(a.deposits[0].due) > maxDepositRide) {
+		at = a.deposits[0].due
+	}
+	if at.IsZero() {
+		return at
+	}
+	return latest(at, a.tip.at.Add(interval))
 }
 
-// makeBlock confirms what is due at now, and tells the followers. It returns when the next thing
-// falls due, or the zero time.
-func (n *Node) makeBlock(batch *store.Batch, now time.Time) (next time.Time, err error) {
-	n.mu.Lock()
-	shares := make([]share, 0, len(n.busy))
-	for a := range n.busy {
-		shares = append(shares, share{node: n, account: a, batch: batch})
-	}
-	clear(n.busy)
-	n.mu.Unlock()
+// maker makes blocks, and adds them to a batch.
+type maker struct {
+	node  *Node
+	batch *store.Batch
 
-	for i := range shares {
-		if err := shares[i].stage(now); err != nil {
-			return next, err
-		}
-	}
-	if batch.Len() > 0 {
-		if err := n.commit(batch); err != nil {
-			return next, err
-		}
-		n.outbox.release()
-	}
-	for i := range shares {
-		if due := shares[i].publish(now); !due.IsZero() {
-			n.mu.Lock()
-			n.busy[shares[i].account] = true
-			n.mu.Unlock()
-			if next.IsZero() || due.Before(next) {
-				next = due
-			}
-		}
-	}
-	return next, nil
-}
-
-// share is one account's part of a block.
-type share struct {
-	node    *Node
+	// These are of the block being made.
 	account *account
-	batch   *store.Batch
-
-	spends, deposits int           // how many it takes from the head of each queue
-	totals           ledger.Totals // after the block
-	hash             [32]byte      // of the entry at totals.Head
-	entries          []byte        // the finished ones, encoded
-
+	entries []byte       // the finished ones, encoded
 	entry   ledger.Entry // the open one
 	bodies  []byte       // its spends, encoded
-	changed []*record
-	scratch []byte
 }
 
-// stage adds what is due to the batch. No reader sees a difference until publish.
-func (s *share) stage(now time.Time) error {
-	a := s.account
+// make returns the account's next block, or nil if there is none up to the horizon.
+func (m *maker) make(a *account, now, horizon time.Time) *block {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	s.totals, s.hash = a.totals, a.hash
-	for size := 0; s.spends < min(len(a.mempool), maxShareEvents) && size < maxShareBytes; s.spends++ {
-		next := a.mempool[s.spends]
-		if next.due.After(now) {
+	at := a.nextBlock(m.node.BlockInterval)
+	if at.IsZero() || at.After(horizon) {
+		return nil
+	}
+	b := &block{at: latest(at, now)}
+	m.account, m.entries = a, nil
+	size := 0
+	for _, next := range a.mempool[a.tip.spends:] {
+		if next.due.After(b.at) || b.spends == maxBlockEvents || size >= maxBlockBytes {
 			break
 		}
-		s.addSpend(next)
-		size += len(next.raw)
+		m.addSpend(next)
+		b.spends, size = b.spends+1, size+len(next.raw)
 	}
-	added := map[bitcoin.TxID]bool{}
-	for events := 0; s.deposits < len(a.deposits) && events < maxShareEvents; s.deposits++ {
-		next := a.deposits[s.deposits]
-		if err := s.addDeposit(next, added); err != nil {
-			return err
-		}
-		events += len(next.coins)
+	for events := 0; len(a.deposits) > 0 && !a.deposits[0].due.After(b.at) && events < maxBlockEvents; {
+		next := a.deposits[0]
+		m.addDeposit(next)
+		b.deposits, a.deposits, events = append(b.deposits, next), dropFirst(a.deposits, 1), events+len(next.coins)
 	}
-	s.closeEntry()
-	for _, r := range s.changed {
-		s.store(r)
-		r.changed = false
+	m.closeEntry()
+	if len(m.entries) > 0 {
+		m.batch.Set(accountKey(a.script), appendAccount(nil, a.number, a.tip.totals))
 	}
-	if len(s.entries) > 0 {
-		s.batch.Set(accountKey(a.script), appendAccount(s.scratch[:0], a.number, s.totals))
-	}
-	return nil
+	a.tip.at, a.tip.spends = b.at, a.tip.spends+b.spends
+	b.totals, b.entries = a.tip.totals, m.entries
+	return b
 }
 
-func (s *share) addSpend(sp *spend) {
-	t := &s.totals
-	for _, in := range sp.inputs {
-		in.coin.state = spent
-		s.touch(in.record)
-	}
-	sp.record.position = s.position()
-	s.touch(sp.record)
-	t.Coins += uint64(len(sp.record.coins)) - uint64(len(sp.inputs))
+func (m *maker) addSpend(sp *spend) {
+	t, records := &m.account.tip.totals, m.account.coins.records
+	r := records[sp.id]
+	r.position = uint32(m.position())
+	records[sp.id] = r
+	t.Coins += uint64(r.count) - uint64(len(sp.inputs))
 	t.Unspent -= sp.paid + sp.fee
 	t.Paid += sp.paid
 	t.Fees += sp.fee
 	t.Spends++
 	for _, transfer := range sp.transfers {
-		s.node.outbox.stage(s.batch, transfer)
+		m.node.outbox.stage(m.batch, transfer)
 	}
-	s.bodies = protocol.AppendTransaction(s.bodies, ledger.Transaction{Position: sp.record.position, Fee: sp.fee, Raw: sp.raw})
-	s.entry.Spends = append(s.entry.Spends, sp.record.id)
-	s.closeFullEntry()
+	m.bodies = protocol.AppendTransaction(m.bodies, ledger.Transaction{Position: m.position(), Fee: sp.fee, Raw: sp.raw})
+	m.entry.Spends = append(m.entry.Spends, sp.id)
+	m.closeFullEntry()
 }
 
-// addDeposit adds the coins whose txid is neither on disk nor among those just added.
-func (s *share) addDeposit(d *deposit, added map[bitcoin.TxID]bool) error {
+// addDeposit adds the coins whose txid is new to the account.
+func (m *maker) addDeposit(d *deposit) {
 	if d.source == protocol.Opening {
-		s.closeEntry()
-		defer s.closeEntry()
+		m.closeEntry()
+		defer m.closeEntry()
 	}
-	total := &s.totals.Minted
+	t, coins := &m.account.tip.totals, &m.account.coins
+	total := &t.Minted
 	if d.source == protocol.Transfer {
-		total = &s.totals.Received
+		total = &t.Received
 	}
-	var r record
 	for group := range byTxID(d.coins) {
-		id := group[0].TxID
-		known, err := s.account.record(s.node.kv, id)
-		if err != nil {
-			return err
-		}
-		if known != nil || added[id] {
+		if _, known := coins.records[group[0].TxID]; known {
 			continue
 		}
-		added[id] = true
-		r = record{id: id, position: s.position(), coins: r.coins[:0]}
+		coins.add(group[0].TxID, record{position: uint32(m.position()), deposit: true}, group)
 		for _, c := range group {
-			r.coins = append(r.coins, coin{index: c.Index, amount: c.Amount})
 			*total += c.Amount
-			s.totals.Unspent += c.Amount
-			s.totals.Coins++
-			s.entry.Deposits = append(s.entry.Deposits, c)
-			s.closeFullEntry()
+			t.Unspent += c.Amount
+			t.Coins++
+			m.entry.Deposits = append(m.entry.Deposits, c)
+			m.closeFullEntry()
 		}
-		s.store(&r)
 	}
-	return nil
 }
 
 // position returns that of the open entry.
-func (s *share) position() uint64 { return s.totals.Head + 1 }
+func (m *maker) position() uint64 { return m.account.tip.totals.Head + 1 }
 
-func (s *share) closeFullEntry() {
-	if len(s.entry.Spends)+len(s.entry.Deposits) == ledger.MaxEntryEvents {
-		s.closeEntry()
+func (m *maker) closeFullEntry() {
+	if len(m.entry.Spends)+len(m.entry.Deposits) == ledger.MaxEntryEvents {
+		m.closeEntry()
 	}
 }
 
-func (s *share) closeEntry() {
-	if len(s.entry.Spends)+len(s.entry.Deposits) == 0 {
+func (m *maker) closeEntry() {
+	a, e := m.account, &m.entry
+	if len(e.Spends)+len(e.Deposits) == 0 {
 		return
 	}
-	s.entry.Position = s.position()
-	s.entry.Link(s.hash)
-	s.totals.Head, s.hash = s.entry.Position, s.entry.Hash
-	s.batch.Set(positionKey(hashSpace, s.account.number, s.entry.Position), s.hash[:])
-	start := len(s.entries)
-	s.entries = protocol.AppendEntry(s.entries, &s.entry)
-	s.batch.Set(positionKey(entrySpace, s.account.number, s.entry.Position), s.entries[start:])
-	if len(s.bodies) > 0 {
-		s.batch.Set(positionKey(bodySpace, s.account.number, s.entry.Position), s.bodies)
+	e.Position = m.position()
+	e.Link(a.tip.hash)
+	a.tip.totals.Head, a.tip.hash = e.Position, e.Hash
+	m.batch.Set(positionKey(hashSpace, a.number, e.Position), e.Hash[:])
+	start := len(m.entries)
+	m.entries = protocol.AppendEntry(m.entries, e)
+	m.batch.Set(positionKey(entrySpace, a.number, e.Position), m.entries[start:])
+	if len(m.bodies) > 0 {
+		m.batch.Set(positionKey(bodySpace, a.number, e.Position), m.bodies)
 	}
-	s.entry.Spends, s.entry.Deposits, s.bodies = s.entry.Spends[:0], s.entry.Deposits[:0], s.bodies[:0]
-}
-
-func (s *share) touch(r *record) {
-	if !r.changed {
-		r.changed, s.changed = true, append(s.changed, r)
-	}
-}
-
-func (s *share) store(r *record) {
-	key := recordKey(s.scratch[:0], s.account.number, r.id)
-	s.scratch = appendRecord(key, r)
-	s.batch.Set(s.scratch[:len(key)], s.scratch[len(key):])
-}
-
-// publish shows the share, which is now durable. It returns when the account's next work falls
-// due, or the zero time.
-func (s *share) publish(now time.Time) time.Time {
-	a := s.account
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, sp := range a.mempool[:s.spends] {
-		a.release(sp)
-		s.node.mempoolBytes.Add(-sp.cost())
-	}
-	for _, d := range a.deposits[:s.deposits] {
-		close(d.confirmed)
-	}
-	a.totals, a.hash = s.totals, s.hash
-	a.mempool, a.deposits = dropFirst(a.mempool, s.spends), dropFirst(a.deposits, s.deposits)
-
-	arrivals := a.mempool[max(a.announced-s.spends, 0):]
-	a.announced = len(a.mempool)
-	if len(a.followers) > 0 && len(arrivals)+len(s.entries) > 0 {
-		frames := s.node.appendUpdates(s.scratch[:0], true, txIDs(arrivals), s.entries)
-		for f := range a.followers {
-			f.push(frames)
-		}
-	}
-	switch {
-	case len(a.deposits) > 0:
-		return now
-	case len(a.mempool) > 0:
-		return a.mempool[0].due
-	}
-	return time.Time{}
+	e.Spends, e.Deposits, m.bodies = e.Spends[:0], e.Deposits[:0], m.bodies[:0]
 }
 
 // dropFirst removes the head of a queue, and lets go of what it pointed to.

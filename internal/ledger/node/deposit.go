@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"time"
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/ledger/protocol"
@@ -13,14 +14,15 @@ import (
 // maxMinted keeps an account's totals far from overflow. Test pools may exceed the real supply.
 const maxMinted = 1000 * bitcoin.MaxAmount
 
-// deposit is coins that wait for the next block.
+// deposit is coins that wait for a block.
 type deposit struct {
+	due       time.Time
 	source    protocol.Source
 	coins     []bitcoin.Coin
 	confirmed chan struct{}
 }
 
-// deposit creates coins at script, and returns once they are durable. The block leaves out those
+// deposit creates coins at script, and returns once they are confirmed. The block leaves out those
 // whose txid the account knows, which makes both the faucet and transfers safe to repeat.
 func (n *Node) deposit(ctx context.Context, script []byte, source protocol.Source, coins []bitcoin.Coin) error {
 	a, err := n.registered(script)
@@ -30,13 +32,16 @@ func (n *Node) deposit(ctx context.Context, script []byte, source protocol.Sourc
 	if err := checkDeposit(coins, a.state().Minted); err != nil {
 		return err
 	}
-	if source == protocol.Faucet && !sleep.For(ctx, n.Delay) {
-		return context.Cause(ctx)
+	d := &deposit{due: time.Now(), source: source, coins: coins, confirmed: make(chan struct{})}
+	if source == protocol.Faucet {
+		d.due = d.due.Add(n.Delay)
+		if !sleep.For(ctx, n.Delay-n.lead()) {
+			return context.Cause(ctx)
+		}
 	}
-	d := &deposit{source: source, coins: coins, confirmed: make(chan struct{})}
-	a.mu.Lock()
-	a.deposits = append(a.deposits, d)
-	a.mu.Unlock()
+	if !a.queue(d) {
+		return refusal(historyFull)
+	}
 	n.schedule(a)
 	select {
 	case <-d.confirmed:
@@ -46,6 +51,17 @@ func (n *Node) deposit(ctx context.Context, script []byte, source protocol.Sourc
 	}
 }
 
+// queue reports false if the account has no room for more coins.
+func (a *account) queue(d *deposit) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.coins.full() {
+		return false
+	}
+	a.deposits = append(a.deposits, d)
+	return true
+}
+
 func checkDeposit(coins []bitcoin.Coin, minted bitcoin.Amount) error {
 	seen := map[bitcoin.TxID]bool{}
 	for group := range byTxID(coins) {
@@ -53,6 +69,8 @@ func checkDeposit(coins []bitcoin.Coin, minted bitcoin.Amount) error {
 			switch minted += c.Amount; {
 			case c.Amount < 1:
 				return refusal(fmt.Sprintf("amount: %d is not positive", c.Amount))
+			case c.Index > maxIndex:
+				return refusal(fmt.Sprintf("index: %d is above the limit of %d", c.Index, maxIndex))
 			case minted > maxMinted:
 				return refusal(fmt.Sprintf("amount: one address can be given at most %d in all", maxMinted))
 			case i == 0 && seen[c.TxID], i > 0 && c.Index <= group[i-1].Index:

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/codec"
@@ -12,12 +11,11 @@ import (
 	"quorate/internal/store"
 )
 
-// The first byte of a key says what follows it, and what its value is. A spend costs one random
-// read for each input, and one random write for each input and for itself. The rest is sequential.
+// The first byte of a key says what follows it, and what its value is.
 const (
 	formatSpace  = 'f' // nothing: the format
 	accountSpace = 'a' // script: its number and totals
-	recordSpace  = 'r' // number, txid: a record
+	horizonSpace = 'w' // nothing: the Unix nanosecond by which every stored block is due
 	entrySpace   = 'e' // number, position: the entry, as the feed sends it
 	hashSpace    = 'h' // number, position: the entry's hash
 	bodySpace    = 'b' // number, position: the entry's spends, as the audit stream sends them
@@ -25,10 +23,6 @@ const (
 )
 
 func accountKey(script []byte) []byte { return append([]byte{accountSpace}, script...) }
-
-func recordKey(dst []byte, account uint32, id bitcoin.TxID) []byte {
-	return append(binary.BigEndian.AppendUint32(append(dst, recordSpace), account), id[:]...)
-}
 
 func positionKey(space byte, account uint32, position uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{space}, account), position)
@@ -74,31 +68,6 @@ func loadHash(kv store.Reader, account uint32, position uint64) (hash [32]byte, 
 	}
 	copy(hash[:], value)
 	return hash, err
-}
-
-func appendRecord(dst []byte, r *record) []byte {
-	dst = binary.AppendUvarint(dst, r.position)
-	for _, c := range r.coins {
-		if c.state != spent {
-			dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.index)), uint64(c.amount))
-		}
-	}
-	return dst
-}
-
-// loadRecord returns nil if the transaction has not confirmed at this account.
-func loadRecord(kv store.Reader, account uint32, id bitcoin.TxID) (*record, error) {
-	value, err := kv.Get(recordKey(make([]byte, 0, 1+4+len(id)), account, id))
-	if value == nil {
-		return nil, err
-	}
-	const usualCoinSize = 4
-	r := codec.NewReader(value)
-	found := &record{id: id, position: r.Uvarint(), accepted: true, coins: make([]coin, 0, r.Len()/usualCoinSize)}
-	for r.Len() > 0 {
-		found.coins = append(found.coins, coin{index: uint32(r.Int(math.MaxUint32)), amount: bitcoin.ReadAmount(r)})
-	}
-	return found, r.Close()
 }
 
 // scan visits the keys in [from, to) until each fails.

@@ -13,7 +13,7 @@ import (
 const (
 	// maxBacklog is how many bytes may wait for one follower. A slower one loses its stream, and
 	// catches up from disk when it comes back.
-	maxBacklog = 4 << 20
+	maxBacklog = 16 << 20
 	// nearHead is how many entries behind a follower may be when live updates start to queue for it.
 	nearHead = 1024
 )
@@ -110,8 +110,8 @@ func (n *Node) relay(ctx context.Context, a *account, f *follower, send func([]b
 
 // appendUpdates appends one frame, or more if the mempool's list is too long for one.
 func (n *Node) appendUpdates(dst []byte, current bool, mempool []bitcoin.TxID, entries []byte) []byte {
-	for ; len(mempool) > maxShareEvents; mempool = mempool[maxShareEvents:] {
-		dst = protocol.AppendUpdate(dst, current, n.FeeRate, mempool[:maxShareEvents], nil)
+	for ; len(mempool) > maxBlockEvents; mempool = mempool[maxBlockEvents:] {
+		dst = protocol.AppendUpdate(dst, current, n.FeeRate, mempool[:maxBlockEvents], nil)
 	}
 	return protocol.AppendUpdate(dst, current, n.FeeRate, mempool, entries)
 }
@@ -119,7 +119,7 @@ func (n *Node) appendUpdates(dst []byte, current bool, mempool []bitcoin.TxID, e
 func txIDs(spends []*spend) []bitcoin.TxID {
 	ids := make([]bitcoin.TxID, len(spends))
 	for i, s := range spends {
-		ids[i] = s.record.id
+		ids[i] = s.id
 	}
 	return ids
 }

@@ -78,7 +78,7 @@ func TestAStuckFollowerIsDroppedAndHoldsUpNobody(t *testing.T) {
 	block := sync.OnceFunc(func() { close(stuck); <-resume })
 	go func() { ended <- r.follow(t.Context(), a, 0, func([]byte) error { block(); return nil }) }()
 	<-stuck
-	const entries = 1200 // more than nearHead, and more bytes than maxBacklog
+	const entries = 3800 // more than nearHead, and more bytes than maxBacklog
 	r.fund(t, tr, entries*ledger.MaxEntryEvents)
 	if v := r.now(t, tr); len(v.entries) != entries {
 		t.Errorf("another follower saw %d entries", len(v.entries))
@@ -166,7 +166,7 @@ func TestBadDepositsAreRefused(t *testing.T) {
 		return bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{id}, Index: index}, Amount: amount}
 	}
 	for _, coins := range [][]bitcoin.Coin{
-		{coin(1, 0, 0)}, {coin(1, 0, -1)}, {coin(1, 0, 5), coin(1, 0, 5)}, {coin(1, 0, 5), coin(2, 0, 5), coin(1, 1, 5)},
+		{coin(1, 0, 0)}, {coin(1, maxIndex+1, 5)}, {coin(1, 0, -1)}, {coin(1, 0, 5), coin(1, 0, 5)}, {coin(1, 0, 5), coin(2, 0, 5), coin(1, 1, 5)},
 		ledger.Minted(nil, "", slices.Repeat([]bitcoin.Amount{bitcoin.MaxAmount}, 1001)),
 	} {
 		if err := r.client.Deposit(t.Context(), tr.Script(), protocol.Faucet, coins); err == nil || !strings.Contains(err.Error(), "400") {

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/codec"
 	"quorate/internal/ledger/protocol"
@@ -12,8 +15,10 @@ import (
 
 const (
 	format = "quorate ledger, format 2"
-	// formatWithoutHashes is release 0.1.0's, and lacks only hashSpace.
+	// formatWithoutHashes is release 0.1.0's. It lacks hashSpace, and has each transaction's
+	// unspent coins in oldCoinSpace.
 	formatWithoutHashes = "quorate ledger, format 1"
+	oldCoinSpace        = 'r'
 
 	// migrationBatch is how many hashes a migration holds in memory.
 	migrationBatch = 4096
@@ -32,26 +37,38 @@ func openAccounts(kv store.KV, log *slog.Logger) (map[string]*account, error) {
 	}
 	if found == formatWithoutHashes {
 		log.Info("adding hashes to the ledger's history; afterwards release 0.1.0 can't open this folder")
+		for _, a := range accounts {
+			if err := addHashes(kv, a); err != nil {
+				return nil, err
+			}
+		}
 	}
+	var opening errgroup.Group
+	opening.SetLimit(runtime.GOMAXPROCS(0))
 	for _, a := range accounts {
-		if found == formatWithoutHashes {
-			err = addHashes(kv, a)
-		}
-		if err == nil {
-			a.hash, err = loadHash(kv, a.number, a.totals.Head)
-		}
-		if err != nil {
-			return nil, err
-		}
+		opening.Go(func() error { return openAccount(kv, a) })
+	}
+	if err := opening.Wait(); err != nil {
+		return nil, err
 	}
 	// The mark comes last, and a crash keeps no write without those before it. So a migration that
 	// is cut short leaves a sound folder of the old format, and the next one starts afresh.
 	if found != format {
 		var batch store.Batch
+		batch.DeleteRange([]byte{oldCoinSpace}, []byte{oldCoinSpace + 1})
 		batch.Set([]byte{formatSpace}, []byte(format))
 		err = kv.Write(&batch)
 	}
 	return accounts, err
+}
+
+// openAccount reads the rest of an account whose totals are loaded.
+func openAccount(kv store.Reader, a *account) (err error) {
+	a.tip.totals = a.totals
+	if a.tip.hash, err = loadHash(kv, a.number, a.totals.Head); err != nil {
+		return err
+	}
+	return replay(kv, a)
 }
 
 // readFormat returns a format that this program knows, or "" for an empty store.

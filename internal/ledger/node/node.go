@@ -1,13 +1,17 @@
 // Package node is the simulated ledger: one durable process that stands in for a chain.
 //
 // All state is divided by address, into accounts. A transaction enters an account's mempool in
-// submit.go, is confirmed in block.go, and is shown to followers in feed.go. A payment to another
-// treasury then leaves through outbox.go. disk.go lays out what is stored, and server.go is the
-// HTTP face of it all.
+// submit.go, is put in a block in block.go, made durable in writer.go, and confirmed in show.go.
+// Followers get the news through feed.go, and a payment to another treasury leaves through
+// outbox.go. server.go is the HTTP face of it all.
+//
+// The disk holds only the history (disk.go). Which coins exist is in memory (coins.go), and is
+// worked out again at each start (replay.go).
 //
 // Invariants:
-//   - Only the block goroutine confirms anything, with one write and one fsync for all accounts.
-//   - Nothing confirmed is shown, or sent to another node, before that fsync returns.
+//   - Only the writer's goroutine makes blocks, with one write and one fsync for all accounts.
+//   - Nothing is shown as confirmed, or sent to another node, before that fsync has returned and
+//     its delay is over.
 //   - An account's lock may be held while the node's is taken, never the other way round.
 //   - Any disk error stops the node. A restart loses the mempool and nothing else.
 package node
@@ -41,13 +45,13 @@ const (
 
 	maxAccounts     = 100_000
 	maxMempoolBytes = 512 << 20
-	cacheBytes      = 256 << 20
+	cacheBytes      = 32 << 20
 )
 
 // Config sets up a node. Only Dir is required.
 type Config struct {
 	Dir           string
-	BlockInterval time.Duration  // the least time from one block to the next
+	BlockInterval time.Duration  // the least time from one of an address's blocks to the next
 	Delay         time.Duration  // how long a transaction or deposit waits before it can confirm
 	FeeRate       bitcoin.Amount // what the feed advises
 	KeepWitnesses bool           // store whole transactions, at about five times the size
@@ -77,7 +81,7 @@ type Node struct {
 
 	mu       sync.RWMutex
 	accounts map[string]*account // by script
-	busy     map[*account]bool   // those with work for the next block
+	busy     map[*account]bool   // those that may have something to put in a block
 	wake     bell
 }
 
@@ -115,11 +119,14 @@ func start(c Config, kv store.KV) (*Node, error) {
 	if err := kv.Sync(); err != nil {
 		return nil, err
 	}
+	if err := awaitHorizon(kv); err != nil {
+		return nil, err
+	}
 	if n.outbox, err = loadOutbox(n); err != nil {
 		return nil, err
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
-	n.workers.Go(n.makeBlocks)
+	n.workers.Go(n.writeBlocks)
 	return n, nil
 }
 

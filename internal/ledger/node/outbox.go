@@ -43,7 +43,7 @@ func addTransfer(transfers []transfer, tx *bitcoin.Tx, i int) []transfer {
 // then deletes it. The receiver ignores a txid that it knows. A treasury on this same node is
 // paid the same way, without the network.
 //
-// Only the block goroutine calls its methods.
+// Only the writer's goroutine calls its methods.
 type outbox struct {
 	node     *Node
 	next     uint64              // the sequence number of the next transfer
@@ -109,6 +109,9 @@ func (c *courier) run() {
 			case <-n.ctx.Done():
 			}
 			continue
+		}
+		if !sleep.For(n.ctx, n.lead()) { // their blocks are durable, and may not be due yet
+			return
 		}
 		err = c.deliver(coins)
 		if err != nil && !failing && n.ctx.Err() == nil {

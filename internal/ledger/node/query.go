@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"quorate/internal/bitcoin"
 	"quorate/internal/codec"
 	"quorate/internal/ledger"
@@ -17,26 +19,22 @@ var errNotFound = errors.New("no such transaction spends this address's coins")
 // listCoins sends a frame for each entry up to upTo, with the coins that it made and that are
 // unspent when the listing starts: its spends' change, and then its deposits.
 func (n *Node) listCoins(a *account, upTo uint64, send func([]byte) error) error {
-	if head := a.state().Head; upTo > head {
+	head, spent := a.spent()
+	if upTo > head {
 		return refusal(fmt.Sprintf("upto: position %d is beyond the head, %d", upTo, head))
-	}
-	snapshot := n.kv.Snapshot()
-	defer func() { _ = snapshot.Close() }()
-	// The snapshot may hold a block that is written and not yet durable.
-	if err := n.fatal(n.kv.Sync()); err != nil {
-		return err
 	}
 	var (
 		frames []byte
 		coins  []bitcoin.Coin
 	)
-	return n.readPositions(entrySpace, a, 0, upTo, func(page []byte) (err error) {
+	return n.readPositions(entrySpace, a, 0, upTo, func(page []byte) error {
 		frames = frames[:0]
 		for r := codec.NewReader(page); r.Len() > 0; {
 			entry := protocol.ReadEntry(r)
-			if coins, err = appendUnspent(coins[:0], snapshot, a.number, entry); err != nil || r.Err() != nil {
-				return n.fatal(errors.Join(err, r.Err()))
+			if r.Err() != nil {
+				return n.fatal(r.Err())
 			}
+			coins = a.appendUnspent(coins[:0], entry, spent)
 			for chunk := range slices.Chunk(coins, ledger.MaxEntryEvents) {
 				frames = protocol.AppendFrame(frames, func(b []byte) []byte { return bitcoin.AppendCoins(b, chunk) })
 			}
@@ -48,35 +46,39 @@ func (n *Node) listCoins(a *account, upTo uint64, send func([]byte) error) error
 	})
 }
 
-func appendUnspent(dst []bitcoin.Coin, kv store.Reader, account uint32, entry ledger.Entry) ([]bitcoin.Coin, error) {
-	load := func(id bitcoin.TxID) (*record, error) {
-		r, err := loadRecord(kv, account, id)
-		if r == nil && err == nil {
-			err = fmt.Errorf("%w: entry %d names %s, which has no record", store.ErrCorrupt, entry.Position, id)
+// spent returns the account's head, and the numbers of the coins that are spent by then.
+func (a *account) spent() (head uint64, spent *bitset.BitSet) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	spent = a.coins.taken.Clone()
+	for _, s := range a.mempool {
+		for _, number := range s.inputs {
+			spent.Clear(uint(number))
 		}
-		return r, err
 	}
+	return a.totals.Head, spent
+}
+
+func (a *account) appendUnspent(dst []bitcoin.Coin, entry ledger.Entry, spent *bitset.BitSet) []bitcoin.Coin {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	for _, id := range entry.Spends {
-		r, err := load(id)
-		if err != nil {
-			return nil, err
-		}
-		for _, c := range r.coins {
-			dst = append(dst, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: id, Index: c.index}, Amount: c.amount})
+		r := a.coins.records[id]
+		for number := r.first; number < r.first+uint32(r.count); number++ {
+			if c := a.coins.coin(number); !spent.Test(uint(number)) {
+				dst = append(dst, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: id, Index: c.index()}, Amount: c.amount()})
+			}
 		}
 	}
 	for group := range byTxID(entry.Deposits) {
-		r, err := load(group[0].TxID)
-		if err != nil {
-			return nil, err
-		}
+		r := a.coins.records[group[0].TxID]
 		for _, c := range group {
-			if r.coin(c.Index) != nil {
+			if number, _ := a.coins.find(r, c.Index); !spent.Test(uint(number)) {
 				dst = append(dst, c)
 			}
 		}
 	}
-	return dst, nil
+	return dst
 }
 
 // listTransactions sends the spends that confirmed at positions in (after, upTo].
@@ -90,12 +92,12 @@ func (n *Node) listTransactions(a *account, after, upTo uint64, send func([]byte
 
 // lookUp finds a transaction that spends the account's coins.
 func (n *Node) lookUp(a *account, id bitcoin.TxID) (ledger.Transaction, error) {
-	waiting, position, err := n.locate(a, id)
+	waiting, position := a.locate(id)
 	if waiting != nil {
 		return ledger.Transaction{Fee: waiting.fee, Raw: waiting.raw}, nil
 	}
-	if err != nil {
-		return ledger.Transaction{}, err
+	if position == 0 {
+		return ledger.Transaction{}, errNotFound
 	}
 	bodies, err := n.kv.Get(positionKey(bodySpace, a.number, position))
 	if err != nil {
@@ -107,24 +109,18 @@ func (n *Node) lookUp(a *account, id bitcoin.TxID) (ledger.Transaction, error) {
 			return found, n.fatal(err)
 		}
 	}
-	return ledger.Transaction{}, errNotFound // it is a deposit's txid
+	return ledger.Transaction{}, n.fatal(fmt.Errorf("%w: entry %d lacks %s", store.ErrCorrupt, position, id))
 }
 
-// locate returns id's place in the mempool, or else its durable position.
-func (n *Node) locate(a *account, id bitcoin.TxID) (waiting *spend, position uint64, err error) {
+// locate returns a spend's place in the mempool, or else its position, or neither.
+func (a *account) locate(id bitcoin.TxID) (waiting *spend, position uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r, err := a.record(n.kv, id)
-	switch {
-	case err != nil:
-		return nil, 0, n.fatal(err)
-	case r == nil:
-		return nil, 0, errNotFound
-	case r.position > 0 && r.position <= a.totals.Head:
-		return nil, r.position, nil
+	switch r, known := a.coins.records[id]; {
+	case !known || r.deposit:
+		return nil, 0
+	case a.confirmed(r):
+		return nil, uint64(r.position)
 	}
-	if i := slices.IndexFunc(a.mempool, func(s *spend) bool { return s.record == r }); i >= 0 {
-		return a.mempool[i], 0, nil
-	}
-	return nil, 0, errNotFound
+	return a.mempool[slices.IndexFunc(a.mempool, func(s *spend) bool { return s.id == id })], 0
 }

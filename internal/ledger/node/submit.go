@@ -12,25 +12,20 @@ import (
 	"quorate/internal/ledger/verify"
 )
 
-// spend is a transaction in the mempool. It pins its own record and those of its inputs.
+// spend is a transaction in the mempool.
 type spend struct {
-	record    *record
-	inputs    []input
-	raw       []byte // as it will be stored
+	id        bitcoin.TxID
+	inputs    []uint32 // the numbers of its coins
+	raw       []byte   // as it will be stored
 	paid, fee bitcoin.Amount
 	transfers []transfer
 	due       time.Time
 }
 
-type input struct {
-	record *record
-	coin   *coin
-}
-
 // cost estimates the memory that the spend holds, in bytes.
 func (s *spend) cost() int64 {
-	const perSpend, perRecord = 256, 1024
-	return int64(len(s.raw) + perSpend + len(s.inputs)*perRecord)
+	const perSpend = 256
+	return int64(len(s.raw) + perSpend + 4*len(s.inputs))
 }
 
 // candidate is a transaction on its way through submit.
@@ -66,29 +61,10 @@ func (n *Node) submit(ctx context.Context, a *account, txs [][]byte) ([]ledger.R
 
 // judge decides candidates that have passed inspection. The account is unlocked while their
 // signatures are checked, so admit looks again at whatever another call could have changed.
-func (n *Node) judge(a *account, candidates []candidate) error {
-	for i := range candidates {
-		if err := n.resolve(a, &candidates[i]); err != nil {
-			return n.fatal(err)
-		}
-	}
+func (n *Node) judge(a *account, candidates []candidate) {
+	n.resolve(a, candidates)
 	n.checkSignatures(a, candidates)
-
-	a.mu.Lock()
-	before, due := len(a.mempool), time.Now().Add(n.Delay)
-	for i := range candidates {
-		if c := &candidates[i]; a.admit(c, due) {
-			n.mempoolBytes.Add(c.cost())
-		} else {
-			a.release(c.spend)
-		}
-	}
-	admitted := len(a.mempool) > before
-	a.mu.Unlock()
-	if admitted {
-		n.schedule(a)
-	}
-	return nil
+	n.admit(a, candidates)
 }
 
 // inspect checks what needs no state: form, size and outputs.
@@ -121,7 +97,7 @@ func (n *Node) inspect(a *account, c *candidate, raw []byte) {
 			return
 		}
 	}
-	c.tx, c.fee = tx, -total
+	c.tx, c.id, c.fee = tx, tx.TxID, -total
 	if n.KeepWitnesses {
 		c.raw = bytes.Clone(raw)
 	} else {
@@ -129,74 +105,59 @@ func (n *Node) inspect(a *account, c *candidate, raw []byte) {
 	}
 }
 
-// resolve finds the coins that the candidate spends, and checks its fee. It then lists the
-// candidate's own outputs, not yet accepted, so that a later one in the same call can spend them.
-func (n *Node) resolve(a *account, c *candidate) error {
+// resolve finds what the candidates' inputs are worth, and checks their fees.
+func (n *Node) resolve(a *account, candidates []candidate) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	own := a.records[c.tx.TxID]
-	if own != nil && own.accepted {
-		c.decide(ledger.Accepted, "")
-		return nil
-	}
-	c.inputs = make([]input, 0, len(c.tx.Inputs))
-	for i := range c.tx.Inputs {
-		in := &c.tx.Inputs[i]
-		r, err := a.record(n.kv, in.TxID)
-		if err != nil {
-			return err
+	full := n.mempoolBytes.Load() > maxMempoolBytes
+	for i := range candidates {
+		c := &candidates[i]
+		if _, known := a.coins.records[c.id]; known {
+			c.decide(ledger.Accepted, "")
+			continue
 		}
-		var found *coin
-		if r != nil {
-			found = r.coin(in.Index)
+		a.price(c, candidates[:i])
+		switch least := MinFeeRate * bitcoin.Amount(c.tx.VSize); {
+		case c.decided:
+		case c.fee < least || c.fee > bitcoin.MaxAmount:
+			c.decide(ledger.Rejected, "the inputs leave a fee of %d, and it must be %d to %d", c.fee, least, bitcoin.MaxAmount)
+		case full:
+			c.decide(ledger.Rejected, "the mempool is full (%d MiB); there is room again once some of it confirms", maxMempoolBytes>>20)
+		case a.coins.full():
+			c.decide(ledger.Rejected, historyFull)
 		}
-		if found == nil || found.state != unspent {
-			return n.explainMissing(a, c, i)
-		}
-		a.pin(r)
-		c.inputs = append(c.inputs, input{r, found})
-		in.Amount = found.amount
-		c.fee += found.amount
 	}
-	if least := MinFeeRate * bitcoin.Amount(c.tx.VSize); c.fee < least || c.fee > bitcoin.MaxAmount {
-		c.decide(ledger.Rejected, "the inputs leave a fee of %d, and it must be %d to %d", c.fee, least, bitcoin.MaxAmount)
-		return nil
-	}
-	if n.mempoolBytes.Load() > maxMempoolBytes {
-		c.decide(ledger.Rejected, "the mempool is full (%d MiB); there is room again once some of it confirms", maxMempoolBytes>>20)
-		return nil
-	}
-	if c.record = own; own == nil {
-		c.record = changeOf(c.tx, a.script)
-	}
-	a.pin(c.record)
-	return nil
 }
 
-// explainMissing decides a candidate whose input i is gone. It may have spent that coin itself.
-func (n *Node) explainMissing(a *account, c *candidate, i int) error {
-	own, err := a.record(n.kv, c.tx.TxID)
-	if own != nil && own.accepted {
-		c.decide(ledger.Accepted, "")
-	} else {
-		c.missing(i)
+// price fills in the amounts of c's inputs, which may be outputs of earlier candidates.
+func (a *account) price(c *candidate, earlier []candidate) {
+	for i := range c.tx.Inputs {
+		in := &c.tx.Inputs[i]
+		if number, _, found := a.spendable(in.Outpoint); found {
+			in.Amount = a.coins.coin(number).amount()
+		} else if out := outputOf(earlier, in.Outpoint); out.Pays(a.script) {
+			in.Amount = out.Amount
+		} else {
+			c.missing(i)
+			return
+		}
+		c.fee += in.Amount
 	}
-	return err
+}
+
+// outputOf returns an output of an open candidate, or a zero one.
+func outputOf(candidates []candidate, o bitcoin.Outpoint) bitcoin.Output {
+	for i := range candidates {
+		if c := &candidates[i]; c.id == o.TxID && !c.decided && uint64(o.Index) < uint64(len(c.tx.Outputs)) {
+			return c.tx.Outputs[o.Index]
+		}
+	}
+	return bitcoin.Output{}
 }
 
 func (c *candidate) missing(i int) {
 	in := c.tx.Inputs[i]
 	c.decide(ledger.MissingInput, "input %d, %s:%d, does not exist or is already spent", i, in.TxID, in.Index)
-}
-
-func changeOf(tx *bitcoin.Tx, script []byte) *record {
-	r := &record{id: tx.TxID}
-	for i, out := range tx.Outputs {
-		if out.Pays(script) {
-			r.coins = append(r.coins, coin{index: uint32(i), amount: out.Amount})
-		}
-	}
-	return r
 }
 
 // checkSignatures verifies every input of every open candidate, as one batch.
@@ -228,12 +189,12 @@ func (n *Node) checkSignatures(a *account, candidates []candidate) {
 		if c.decided {
 			continue
 		}
-		for j, in := range inputs[:len(c.inputs)] {
+		for j, in := range inputs[:len(c.tx.Inputs)] {
 			if !in.Valid && !c.decided {
 				c.decide(ledger.BadSignature, "the signatures of input %d do not satisfy the script", j)
 			}
 		}
-		inputs = inputs[len(c.inputs):]
+		inputs = inputs[len(c.tx.Inputs):]
 	}
 }
 
@@ -254,32 +215,50 @@ func (n *Node) readWitness(a *account, tx *bitcoin.Tx) (bitcoin.Witness, error) 
 	return witness, err
 }
 
-// admit claims the candidate's inputs and puts it in the mempool, if it is still sound. The caller holds a.mu.
-func (a *account) admit(c *candidate, due time.Time) bool {
-	if c.decided || c.record.accepted {
-		return false
+// admit puts the candidates that are still sound in the mempool.
+func (n *Node) admit(a *account, candidates []candidate) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var change []bitcoin.Coin
+	now, before, chained := time.Now(), len(a.mempool), false
+	for i := range candidates {
+		c := &candidates[i]
+		if _, known := a.coins.records[c.id]; known || c.decided {
+			continue
+		}
+		confirmed := a.take(c)
+		if c.decided {
+			continue
+		}
+		change = appendChange(change[:0], c.tx, a.script)
+		a.coins.add(c.id, record{}, change)
+		c.due, chained = now.Add(n.Delay), chained || !confirmed
+		a.mempool = append(a.mempool, c.spend)
+		n.mempoolBytes.Add(c.cost())
 	}
-	for i, in := range c.inputs {
-		if !in.record.accepted || in.coin.state != unspent {
-			for _, earlier := range c.inputs[:i] {
-				earlier.coin.state = unspent
+	if len(a.mempool) == before {
+		return
+	}
+	if a.tip.spends == before { // otherwise the writer knows of an earlier spend
+		n.schedule(a)
+	}
+	n.announce(a, now, chained)
+}
+
+// take claims all of c's inputs, or none and decides it. It reports whether they are all confirmed.
+func (a *account) take(c *candidate) (allConfirmed bool) {
+	c.inputs, allConfirmed = make([]uint32, 0, len(c.tx.Inputs)), true
+	for i, in := range c.tx.Inputs {
+		number, confirmed, found := a.spendable(in.Outpoint)
+		if !found || a.coins.coin(number).amount() != in.Amount {
+			for _, earlier := range c.inputs {
+				a.coins.taken.Clear(uint(earlier))
 			}
 			c.missing(i)
 			return false
 		}
-		in.coin.state = claimed
+		a.coins.taken.Set(uint(number))
+		c.inputs, allConfirmed = append(c.inputs, number), allConfirmed && confirmed
 	}
-	c.record.accepted, c.due = true, due
-	a.mempool = append(a.mempool, c.spend)
-	return true
-}
-
-// release drops a spend's pins. The caller holds a.mu.
-func (a *account) release(s *spend) {
-	for _, in := range s.inputs {
-		a.unpin(in.record)
-	}
-	if s.record != nil {
-		a.unpin(s.record)
-	}
+	return allConfirmed
 }

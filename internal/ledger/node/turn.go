@@ -25,7 +25,8 @@ func (n *Node) judgeInTurn(ctx context.Context, a *account, candidates []candida
 	select {
 	case n.cores <- struct{}{}:
 		defer func() { <-n.cores }()
-		return n.judge(a, candidates)
+		n.judge(a, candidates)
+		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
