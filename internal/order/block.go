@@ -74,7 +74,7 @@ type Block struct {
 	Attested    []byte
 	Payload     []byte // opaque to this package, like Attested
 	PayloadHash [32]byte
-	Content     any    // the caller's decoded Payload, carried along
+	Content     any    // the caller's decoded Payload, carried along until the block is decided
 	Decoded     int    // about how much memory Content takes, in bytes
 	Bytes       []byte // the signed encoding, as stored and sent
 }

@@ -82,7 +82,19 @@ func (o *Orderer) Decide(now time.Time) (Epoch, bool) {
 	slots := o.rounds[o.next].slots
 	e := o.collect(func(author int) *vertex { return slots[author].block })
 	o.finish()
+	o.dropContent(e)
 	return e, true
+}
+
+// dropContent leaves the decoded payloads to the epoch alone. Its blocks stay for hundreds of rounds
+// more, when only their bytes are of use.
+func (o *Orderer) dropContent(e Epoch) {
+	for _, b := range e.Blocks {
+		if v := o.blocks[b.Ref]; v != nil {
+			v.Block = new(*b)
+			v.Content = nil
+		}
+	}
 }
 
 // collect orders the next epoch, given the block that each author's slot commits, if any.
