@@ -10,10 +10,8 @@ package bitcoin
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"math"
 	"slices"
 
 	"quorate/internal/codec"
@@ -89,49 +87,6 @@ type Coin struct {
 type Output struct {
 	Script []byte
 	Amount Amount
-}
-
-// AppendCoins appends a list of coins. A run of coins that share a txid writes it once.
-func AppendCoins(dst []byte, coins []Coin) []byte {
-	dst = codec.AppendInt(dst, len(coins))
-	for i := range coins {
-		c := &coins[i]
-		// The index's low bit says whether a txid follows.
-		if i > 0 && c.TxID == coins[i-1].TxID {
-			dst = binary.AppendUvarint(dst, uint64(c.Index)<<1)
-		} else {
-			dst = append(binary.AppendUvarint(dst, uint64(c.Index)<<1|1), c.TxID[:]...)
-		}
-		dst = binary.AppendUvarint(dst, uint64(c.Amount))
-	}
-	return dst
-}
-
-// ReadCoins reads what [AppendCoins] wrote, and refuses more than limit coins.
-func ReadCoins(r *codec.Reader, limit int) []Coin {
-	n := r.Count(limit, 2)
-	if n == 0 {
-		return nil
-	}
-	coins := make([]Coin, n)
-	for i := range coins {
-		c, head := &coins[i], r.Uvarint()
-		switch {
-		case head>>1 > math.MaxUint32:
-			r.Fail("coin index %d is too large", head>>1)
-		case head&1 == 1:
-			r.Fill(c.TxID[:])
-		case i == 0:
-			r.Fail("the first coin has no txid")
-		default:
-			c.TxID = coins[i-1].TxID
-		}
-		c.Index, c.Amount = uint32(head>>1), ReadAmount(r)
-	}
-	if r.Err() != nil {
-		return nil
-	}
-	return coins
 }
 
 // Pays reports whether the output goes to script.

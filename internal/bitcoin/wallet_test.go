@@ -190,8 +190,18 @@ func FuzzReadCoins(f *testing.F) {
 		f.Fatalf("read back as %v", got)
 	}
 	f.Add(data)
+	f.Add([]byte{0})
+	f.Add(data[:len(data)-1])
+	first := slices.Concat([]byte{1}, make([]byte, len(TxID{})), []byte{9})
+	f.Add(slices.Concat([]byte{2}, first, first))                 // a txid that needn't be repeated
+	f.Add(slices.Concat([]byte{2}, first, []byte{2, 0x85, 0, 7})) // a long form of 5, and a byte more
 	f.Fuzz(func(t *testing.T, data []byte) {
-		coins := ReadCoins(codec.NewReader(data), 100)
+		plain, packing := codec.NewReader(data), codec.NewReader(data)
+		coins, packed := ReadCoins(plain, 100), ReadPackedCoins(packing, 100)
+		if (plain.Err() == nil) != (packing.Err() == nil) || plain.Len() != packing.Len() || packed.Len() != len(coins) ||
+			!slices.Equal(slices.Collect(packed.All()), coins) || !slices.Equal(packed.Append(nil), AppendCoins(nil, coins)) {
+			t.Fatalf("%v was packed as %v", coins, packed)
+		}
 		if again := ReadCoins(codec.NewReader(AppendCoins(nil, coins)), 100); !slices.Equal(again, coins) {
 			t.Fatalf("%v became %v", coins, again)
 		}

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 )
 
 // ErrMalformed is wrapped by every error of a Reader.
@@ -62,6 +63,17 @@ func (r *Reader) Close() error {
 
 // Uvarint reads what binary.AppendUvarint wrote.
 func (r *Reader) Uvarint() uint64 {
+	// Numbers of mixed lengths defeat the branch predictor, so up to eight bytes are read with no loop.
+	if len(r.rest) >= 8 {
+		word := binary.LittleEndian.Uint64(r.rest)
+		if ends := ^word & 0x8080808080808080; ends != 0 {
+			r.rest = r.rest[bits.TrailingZeros64(ends)/8+1:]
+			word &= ends ^ (ends - 1)
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		}
+	}
 	v, n := binary.Uvarint(r.rest)
 	if n <= 0 {
 		r.Fail("bad number")

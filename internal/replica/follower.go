@@ -195,7 +195,8 @@ func (f *follower) translate(now time.Time, e *ledger.Entry) bool {
 		templates[i] = n
 	}
 	slices.Sort(templates)
-	report := treasury.Report{Position: e.Position, Deposits: e.Deposits, Hash: e.Hash, Facts: f.confirmations.read(now, e.Position, templates)}
+	report := treasury.Report{Position: e.Position, Deposits: bitcoin.PackCoins(e.Deposits...), Hash: e.Hash}
+	report.Facts = f.confirmations.read(now, e.Position, templates)
 	for _, n := range templates {
 		report.Confirmed = treasury.AddToSpans(report.Confirmed, n)
 	}
@@ -205,7 +206,7 @@ func (f *follower) translate(now time.Time, e *ledger.Entry) bool {
 }
 
 func reportEvents(report treasury.Report) int {
-	events := len(report.Deposits)
+	events := report.Deposits.Len()
 	for _, span := range report.Confirmed {
 		events += int(span.To - span.From)
 	}

@@ -71,13 +71,13 @@ func TestHistoryOutlastsASnapshot(t *testing.T) {
 }
 
 func TestABlockIsChargedItsDecodedSize(t *testing.T) {
-	const deposits = 1000
-	c := &Content{Payload: &treasury.Payload{Reports: []treasury.Report{{Deposits: make([]bitcoin.Coin, deposits)}}}}
+	const spans = 1000
+	c := &Content{Payload: &treasury.Payload{Reports: []treasury.Report{{Confirmed: make([]treasury.Span, spans)}}}}
 	b := &order.Block{Format: 1, Payload: c.Append(nil)}
 	if err := NewParser(group.Charter).decodeContent(b); err != nil {
 		t.Fatal(err)
 	}
-	if least := deposits * int(unsafe.Sizeof(bitcoin.Coin{})); b.Decoded < least {
+	if least := spans * int(unsafe.Sizeof(treasury.Span{})); b.Decoded < least {
 		t.Errorf("%d bytes decode to at least %d, and count as %d", len(b.Payload), least, b.Decoded)
 	}
 }

@@ -53,7 +53,7 @@ func TestThreeSignersAreBelieved(t *testing.T) {
 
 func TestAPlanThatWaitsForCoinsIsAStallOnlyIfItLasts(t *testing.T) {
 	r := serving(t, group)
-	deposit := treasury.Report{Position: 1, Deposits: []bitcoin.Coin{{Amount: 1e8}}}
+	deposit := treasury.Report{Position: 1, Deposits: bitcoin.PackCoins(bitcoin.Coin{Amount: 1e8})}
 	batch := &request.Batch{Key: [32]byte(group.Charter.Policy.Requesters[0].Key)}
 	for _, id := range []string{"first", "second"} {
 		batch.Items = append(batch.Items, request.Withdrawal{ID: id, Script: append([]byte{0, 20}, make([]byte, 20)...), Amount: 1e4})

@@ -190,7 +190,7 @@ func (l *liar) falsify(c *replica.Content) {
 	if l.tells(falseReports) {
 		position := uint64(len(w.ledger.feed)) + pick[uint64](w, 0, 1, 1, 2)
 		p.Submitted = []treasury.Span{{To: pick[uint64](w, 1000, 1<<63)}}
-		p.Reports = []treasury.Report{{Position: position, Deposits: []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{Index: uint32(position)}, Amount: 1e9}}}}
+		p.Reports = []treasury.Report{{Position: position, Deposits: bitcoin.PackCoins(bitcoin.Coin{Outpoint: bitcoin.Outpoint{Index: uint32(position)}, Amount: 1e9})}}
 		if position%2 == 0 {
 			p.Reports[0].Confirmed = []treasury.Span{{To: 1000}}
 		}

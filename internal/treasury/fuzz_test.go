@@ -33,7 +33,7 @@ func fullPayload(g *chartertest.Group) *treasury.Payload {
 		Batches:   []*request.Batch{must(request.Parse(bitcoin.Regtest, [32]byte(g.Requester[32:]), signature, body.Bytes()))},
 		Submitted: []treasury.Span{{From: 6, To: 9}, {From: 0, To: 2}},
 		Reports: []treasury.Report{{
-			Position: 2, Confirmed: []treasury.Span{{From: 0, To: 1}}, Deposits: []bitcoin.Coin{{Amount: 7}},
+			Position: 2, Confirmed: []treasury.Span{{From: 0, To: 1}}, Deposits: bitcoin.PackCoins(bitcoin.Coin{Amount: 7}),
 			Hash: [32]byte{9}, Facts: [32]byte{10},
 		}},
 		Approvals: []*charter.Approval{must(g.Charter.Approve(g.Keys[1].Identity, charter.Change{Action: charter.Pause}, time.UnixMilli(2e12)))},
@@ -70,7 +70,7 @@ func TestAPayloadDecodesIntoLittleMemory(t *testing.T) {
 		"tiny items":     {Batches: batches(treasury.MaxBatches, "0")},
 		"one tiny batch": {Batches: batches(1, "0")},
 		"padded items":   {Batches: batches(20, "0"+strings.Repeat(" ", 32))},
-		"deposits":       {Reports: reports(treasury.Report{Deposits: make([]bitcoin.Coin, 1000)})},
+		"deposits":       {Reports: reports(treasury.Report{Deposits: bitcoin.PackCoins(make([]bitcoin.Coin, 1000)...)})},
 		"spans":          {Reports: reports(treasury.Report{Confirmed: make([]treasury.Span, 1000)})},
 	} {
 		data := p.Append(nil)

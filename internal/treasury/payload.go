@@ -36,7 +36,7 @@ type Vote struct {
 type Report struct {
 	Position  uint64
 	Confirmed []Span // ascending
-	Deposits  []bitcoin.Coin
+	Deposits  bitcoin.PackedCoins
 
 	// Format 1 has neither of these.
 	Hash  [32]byte // the ledger's hash of its feed up to this entry
@@ -101,7 +101,7 @@ func ReadPayload(r *codec.Reader, c *charter.Charter, format int) *Payload {
 	p.Submitted = readSpans(r, MaxSpans)
 	p.Reports = readList(r, MaxReports, 1, func(r *codec.Reader) Report {
 		report := readReport(r)
-		if events += len(report.Confirmed) + len(report.Deposits); events > MaxReportEvents {
+		if events += len(report.Confirmed) + report.Deposits.Len(); events > MaxReportEvents {
 			r.Fail("the reports hold more than %d events", MaxReportEvents)
 		}
 		return report
@@ -123,13 +123,13 @@ func ReadPayload(r *codec.Reader, c *charter.Charter, format int) *Payload {
 // Footprint returns about how many bytes the decoded payload takes, beside its encoding. That can
 // be many times the encoding's size.
 func (p *Payload) Footprint() int {
-	const perRequest, perEvent, perName = 256, 48, 128 // a request may hold an error, with its message
-	n := perEvent * len(p.Submitted)
+	const perRequest, perSpan, perDeposit, perName = 256, 48, 8, 128 // a request may hold an error, with its message
+	n := perSpan * len(p.Submitted)
 	for _, b := range p.Batches {
 		n += perRequest * (1 + len(b.Items))
 	}
 	for _, r := range p.Reports {
-		n += perEvent * (3 + len(r.Confirmed) + len(r.Deposits))
+		n += perSpan*(3+len(r.Confirmed)) + perDeposit*r.Deposits.Len()
 	}
 	for _, a := range p.Approvals {
 		if policy := a.Change.Policy; policy != nil {
@@ -167,12 +167,12 @@ func readVote(r *codec.Reader) Vote {
 
 func (p *Report) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, p.Position)
-	return bitcoin.AppendCoins(appendSpans(dst, p.Confirmed), p.Deposits)
+	return p.Deposits.Append(appendSpans(dst, p.Confirmed))
 }
 
 func readReport(r *codec.Reader) Report {
 	return Report{
-		Position: r.Uvarint(), Confirmed: readSpans(r, ledger.MaxEntryEvents), Deposits: bitcoin.ReadCoins(r, ledger.MaxEntryEvents),
+		Position: r.Uvarint(), Confirmed: readSpans(r, ledger.MaxEntryEvents), Deposits: bitcoin.ReadPackedCoins(r, ledger.MaxEntryEvents),
 	}
 }
 

@@ -195,7 +195,7 @@ func (h *history) apply(in []treasury.Input) {
 	}
 	var confirmed []treasury.Span
 	for _, entry := range h.feed[position:h.main.Position()] {
-		for _, c := range entry.Deposits {
+		for c := range entry.Deposits.All() {
 			h.model.coins[c.Outpoint] = c.Amount
 		}
 		for _, s := range entry.Confirmed {
@@ -273,11 +273,13 @@ func (h *history) runLedger(calm bool) {
 	}
 	if !calm && (h.oneIn(40) || len(h.feed) == 0) {
 		txid := bitcoin.TxID{byte(h.epoch), byte(h.epoch >> 8)}
+		var coins []bitcoin.Coin
 		for i := range uint32(1 + h.rng.IntN(max(500>>max((h.coinBits-16)/2, 0), 2))) {
-			entry.Deposits = append(entry.Deposits, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: txid, Index: i}, Amount: h.amount(h.coinBits)})
+			coins = append(coins, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: txid, Index: i}, Amount: h.amount(h.coinBits)})
 		}
+		entry.Deposits = bitcoin.PackCoins(coins...)
 	}
-	if entry.Confirmed != nil || entry.Deposits != nil {
+	if entry.Confirmed != nil || entry.Deposits.Len() > 0 {
 		h.feed = append(h.feed, entry)
 	}
 	if h.oneIn(50) {
@@ -375,7 +377,7 @@ func (h *history) lie(calm bool) *treasury.Payload {
 	p.Vote.Hash[0] ^= byte(h.rng.IntN(2))
 	// The liars agree on a deposit that never was.
 	p.Reports = []treasury.Report{
-		{Position: h.main.Position() + 1, Deposits: []bitcoin.Coin{{Amount: 1e9}}},
+		{Position: h.main.Position() + 1, Deposits: bitcoin.PackCoins(bitcoin.Coin{Amount: 1e9})},
 		{Position: number(len(h.feed)), Confirmed: spans()},
 	}
 	r := codec.NewReader(p.Append(nil))

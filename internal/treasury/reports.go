@@ -103,7 +103,7 @@ func (r *Report) readStored(page *codec.Reader) {
 
 // wellFormed reports whether r could be an entry of the ledger's feed.
 func (r *Report) wellFormed() bool {
-	room, end := ledger.MaxEntryEvents-len(r.Deposits), uint64(0)
+	room, end := ledger.MaxEntryEvents-r.Deposits.Len(), uint64(0)
 	for _, s := range r.Confirmed {
 		if room < 0 || s.From < end || s.To <= s.From || s.To-s.From > uint64(room) {
 			return false
@@ -170,14 +170,14 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 			out.Confirmed = AddToSpans(out.Confirmed, n)
 		}
 	}
-	for _, c := range entry.Deposits {
+	for c := range entry.Deposits.All() {
 		t.pool.Deposit(c)
 		t.events.addDeposit(c)
 		t.totals.Deposits++
 		t.totals.Deposited += c.Amount
 	}
 	out.Entries = append(out.Entries, applied)
-	return events + len(entry.Deposits)
+	return events + entry.Deposits.Len()
 }
 
 // confirm settles a committed template, and shelves its outputs to the treasury that no later

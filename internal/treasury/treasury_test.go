@@ -116,7 +116,7 @@ func TestLiarsReportsTakeLittleRoom(t *testing.T) {
 	}
 	var p treasury.Payload
 	for position := uint64(treasury.ReportWindow - 100); position < treasury.ReportWindow+100; position++ {
-		p.Reports = append(p.Reports, treasury.Report{Position: position, Deposits: deposits})
+		p.Reports = append(p.Reports, treasury.Report{Position: position, Deposits: bitcoin.PackCoins(deposits...)})
 	}
 	p.Submitted = slices.Repeat([]treasury.Span{{From: 0, To: math.MaxUint64}}, treasury.MaxSpans)
 	say(w, p, 0, 1)

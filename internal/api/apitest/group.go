@@ -100,9 +100,11 @@ func (g *Group) Deposit(coins int, amount bitcoin.Amount) {
 	r := treasury.Report{Position: g.treasury.Position() + 1}
 	var txid bitcoin.TxID
 	binary.BigEndian.PutUint64(txid[:], r.Position)
-	for i := range coins {
-		r.Deposits = append(r.Deposits, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: txid, Index: uint32(i)}, Amount: amount})
+	deposits := make([]bitcoin.Coin, coins)
+	for i := range deposits {
+		deposits[i] = bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: txid, Index: uint32(i)}, Amount: amount}
 	}
+	r.Deposits = bitcoin.PackCoins(deposits...)
 	g.apply(treasury.Payload{}, r)
 }
 

@@ -192,7 +192,7 @@ func (w *World) reports() (list []treasury.Report) {
 	}
 	for chunk := range slices.Chunk(w.deposits, ledger.MaxEntryEvents) {
 		w.position++
-		list = append(list, treasury.Report{Position: w.position, Deposits: chunk})
+		list = append(list, treasury.Report{Position: w.position, Deposits: bitcoin.PackCoins(chunk...)})
 	}
 	w.deposits = nil
 	return list

@@ -1,0 +1,27 @@
+package codec
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestUvarintAgreesWithTheStandardLibrary(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	for range 100_000 {
+		data := make([]byte, rng.IntN(14))
+		continued := rng.IntN(12)
+		for i := range data {
+			data[i] = byte(rng.Uint32() >> rng.IntN(40))
+			if i < continued {
+				data[i] |= 0x80
+			}
+		}
+		want, size := binary.Uvarint(data)
+		r := NewReader(data)
+		got := r.Uvarint()
+		if got != want || (r.Err() == nil) != (size > 0) || size > 0 && r.Len() != len(data)-size {
+			t.Fatalf("%x: read %d with %d left and the error %v, want %d in %d bytes", data, got, r.Len(), r.Err(), want, size)
+		}
+	}
+}
