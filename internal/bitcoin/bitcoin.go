@@ -92,6 +92,13 @@ type Output struct {
 // Pays reports whether the output goes to script.
 func (o Output) Pays(script []byte) bool { return bytes.Equal(o.Script, script) }
 
+// IsFutureWitness reports whether script is a witness program that has no meaning yet. It is valid to
+// pay, but not every node relays that.
+func IsFutureWitness(script []byte) bool {
+	version, program, ok := witnessProgram(script)
+	return ok && version > 0 && (version > 1 || len(program) != 32)
+}
+
 // Dust returns the smallest amount that an output to script may hold. It follows Bitcoin Core's
 // relay rule: 3 satoshis for each vbyte of the output and of a typical input that spends it.
 func Dust(script []byte) Amount {

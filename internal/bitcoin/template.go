@@ -98,16 +98,17 @@ func appendCompactSize(dst []byte, n int) []byte {
 	}
 }
 
-func compactSize(n int) int {
+// CompactSize returns how many bytes a count takes in a transaction.
+func CompactSize(n int) int {
 	var buf [5]byte
 	return len(appendCompactSize(buf[:0], n))
 }
 
-func outputSize(script []byte) int { return 8 + compactSize(len(script)) + len(script) }
+func outputSize(script []byte) int { return 8 + CompactSize(len(script)) + len(script) }
 
 // baseSize returns the size of a transaction without its witness.
 func baseSize(inputs int, outputs []Output) int {
-	size := 4 + compactSize(inputs) + inputs*inputSize + compactSize(len(outputs)) + 4
+	size := 4 + CompactSize(inputs) + inputs*inputSize + CompactSize(len(outputs)) + 4
 	for _, o := range outputs {
 		size += outputSize(o.Script)
 	}

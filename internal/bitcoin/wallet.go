@@ -67,7 +67,7 @@ func (w *Wallet) Script() []byte { return w.script }
 // witnessSize returns the largest size of one input's witness: the count of items, the empty item
 // that CHECKMULTISIG discards, the signatures and the script.
 func (w *Wallet) witnessSize() int {
-	return 2 + w.threshold*(1+maxWitnessSignature) + compactSize(len(w.witnessScript)) + len(w.witnessScript)
+	return 2 + w.threshold*(1+maxWitnessSignature) + CompactSize(len(w.witnessScript)) + len(w.witnessScript)
 }
 
 // VSize returns the largest size that such a transaction can have once it is signed, in vbytes.

@@ -25,8 +25,8 @@ type Config struct {
 	Threshold  int // signatures in a transaction
 	Liars      int
 	Workers    int // signing jobs that can run at once
-	// Owner names the requester that a template pays for. Owners share the signing equally.
-	Owner func(template uint64) string
+	// Owner names the requester that a template pays for, and how many requests. Owners share the signing equally.
+	Owner func(template uint64) (owner string, requests int)
 }
 
 // Item is a template with the signatures that a job needs.
@@ -93,6 +93,7 @@ type Cosigner struct {
 type entry struct {
 	number     uint64
 	template   *bitcoin.Template
+	weight     int // in its lane's unsettled
 	slice      *slice
 	own        Signatures
 	others     []Signatures // by signer; nil until a share arrives
@@ -124,8 +125,13 @@ func (c *Cosigner) Reset() {
 // the roster can't tell, but shares don't. A slice that one of them collects starts wide.
 func (c *Cosigner) SetCutOff(signers order.Set) { c.cutOff = signers }
 
-// Unsettled returns how many planned templates the ledger has not shown yet.
-func (c *Cosigner) Unsettled() int { return len(c.entries) }
+// Unsettled returns how many planned templates the ledger has not shown yet. A shared one counts for each request.
+func (c *Cosigner) Unsettled() (n int) {
+	for _, l := range c.lanes {
+		n += l.unsettled
+	}
+	return n
+}
 
 // UnsettledOf returns how many of those are one owner's.
 func (c *Cosigner) UnsettledOf(owner string) int {

@@ -7,7 +7,7 @@ import "slices"
 // what the ledger has shown.
 type lane struct {
 	owner     string
-	unsettled int      // templates
+	unsettled int      // templates, or requests where they share one
 	filling   *slice   // the one that Plan is adding to
 	waiting   []*slice // not yet committed, or not yet in the window
 	inWindow  int      // inputs

@@ -67,7 +67,8 @@ func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Temp
 	var added []*slice
 	var l *lane
 	for number, t := range templates {
-		if owner := c.Owner(number); l == nil || l.owner != owner {
+		owner, requests := c.Owner(number)
+		if l == nil || l.owner != owner {
 			l = c.laneOf(owner)
 		}
 		s, heavy := l.filling, len(t.Inputs) >= heavyInputs
@@ -79,10 +80,10 @@ func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Temp
 		if len(c.entries) == 0 {
 			c.first = number
 		}
-		e := &entry{number: number, template: t, slice: s}
+		e := &entry{number: number, template: t, weight: max(requests, 1), slice: s}
 		c.entries[number], c.planned = e, number+1
 		s.entries, s.inputs = append(s.entries, e), s.inputs+len(t.Inputs)
-		l.filling, l.unsettled = s, l.unsettled+1
+		l.filling, l.unsettled = s, l.unsettled+e.weight
 		if heavy {
 			l.filling = nil
 		}
@@ -116,7 +117,7 @@ func (c *Cosigner) signByAll(some []*slice) bool {
 
 // settle takes a finished entry off its slice's account.
 func (c *Cosigner) settle(e *entry) {
-	e.slice.lane.unsettled--
+	e.slice.lane.unsettled -= e.weight
 	e.slice.inputs -= len(e.template.Inputs)
 	if e.slice.inputs == 0 && e.slice.level == 0 {
 		c.doubts[e.slice.crew[0]].strikes = 0

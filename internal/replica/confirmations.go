@@ -27,6 +27,7 @@ type confirmations struct {
 type payment struct {
 	request  uint64
 	template uint64 // noTemplate if the order applied the entry before the follower read it
+	vout     uint32
 }
 
 const noTemplate = math.MaxUint64
@@ -49,8 +50,8 @@ func (c *confirmations) read(now time.Time, position uint64, templates []uint64)
 	assert(position == c.chain.Head().Height+1, "the follower reads the entry after the chain's head")
 	payments := make([]payment, 0, len(templates))
 	for _, n := range templates {
-		if record, ok := c.treasury.Payment(n); ok {
-			payments = append(payments, payment{record.Number, n})
+		for vout, number := range c.treasury.Pays(n) {
+			payments = append(payments, payment{number, n, vout})
 		}
 	}
 	return c.extend(now, payments)
@@ -71,7 +72,7 @@ func (c *confirmations) extend(now time.Time, payments []payment) receipt.Hash {
 
 // record returns a paid request as confirmed, though the order may not have got that far.
 func (c *confirmations) record(p payment) request.Record {
-	record, inFlight := c.treasury.Payment(p.template)
+	record, inFlight := c.treasury.Payment(p.template, p.vout)
 	if !inFlight {
 		var err error
 		record, err = c.treasury.Request(p.request)
@@ -88,7 +89,7 @@ func (c *confirmations) applied(now time.Time, entries []treasury.Applied, prove
 		if prove && e.Position == c.chain.Head().Height+1 {
 			payments := make([]payment, len(e.Requests))
 			for i, number := range e.Requests {
-				payments[i] = payment{number, noTemplate}
+				payments[i] = payment{request: number, template: noTemplate}
 			}
 			c.extend(now, payments)
 		}

@@ -19,7 +19,7 @@ func (r *Replica) SetLeisure(d time.Duration) { r.leisure = d }
 
 // wantsRound reports whether the signer should make a block. When nothing is pending, the group falls silent.
 func (r *Replica) wantsRound(now time.Time) bool {
-	if r.pressed() {
+	if r.pressed() || r.endsGathering(now) {
 		return true
 	}
 	r.meter.chores.note(now, r.hasChores())
@@ -31,6 +31,13 @@ func (r *Replica) wantsRound(now time.Time) bool {
 func (r *Replica) pressed() bool {
 	return r.takesRequests() || r.order.Active() || r.intake.hasRiders() || r.answerer.awaitsBlocks() ||
 		r.recovery.stage == settling || r.treasury.Speaks(r.self) < treasury.Version
+}
+
+// endsGathering reports whether requests have waited long enough to share a transaction, by this
+// signer's clock, and the order has yet to hear that.
+func (r *Replica) endsGathering(now time.Time) bool {
+	at, awaited := r.treasury.GatherEnds(r.self, now)
+	return awaited && r.reached(now, at)
 }
 
 // hasChores reports whether votes, or what the ledger has shown, have yet to be ordered or attested.

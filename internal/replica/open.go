@@ -149,7 +149,7 @@ func (r *Replica) load(now time.Time) {
 	}
 	s := &state{executor: x, roster: cosign.NewRoster(c.Size()), intake: newIntake(c.Size()), meter: meter{movedAt: now, countedAt: now}}
 	s.cosigner = cosign.New(cosign.Config{
-		Self: r.self, Size: c.Size(), Threshold: c.Threshold, Liars: c.Liars(), Workers: r.cfg.Workers, Owner: x.owner,
+		Self: r.self, Size: c.Size(), Threshold: c.Threshold, Liars: c.Liars(), Workers: r.cfg.Workers, Owner: x.treasury.Payer,
 	}, s.roster)
 	s.confirmations = newConfirmations(r.outbox, r.parser.verifier, x.treasury)
 	s.follower = &follower{outbox: r.outbox, treasury: x.treasury, cosigner: s.cosigner, confirmations: s.confirmations}

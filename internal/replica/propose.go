@@ -19,7 +19,7 @@ func (r *Replica) propose(now time.Time) bool {
 	}
 	r.forecast()
 	p, c := r.fill(now)
-	urgent := len(p.batches)+len(p.riders) > 0 || p.news.view
+	urgent := len(p.batches)+len(p.riders) > 0 || p.news.view || r.endsGathering(now)
 	b := r.order.Propose(now, r.heads().Append(nil), c.Append(nil), c, urgent)
 	r.storeAccepted()
 	// A block stands for its whole history being on this disk.

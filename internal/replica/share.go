@@ -90,14 +90,8 @@ func (r *Replica) allowance() func(requester string) int {
 		// them fair, so as they grow each requester is slowed to a trickle.
 		room = taper(min(room, most), r.follower.events, feedBacklog)
 		if r.follower.connected() {
-			room = taper(room, int(s.Waiting), shortLine*cores)
+			room = taper(room, int(r.treasury.Waiting()), shortLine*cores)
 		}
 		return max(room/parts, 1)
 	}
-}
-
-// owner returns the requester that a template in flight pays for, or "" for the treasury's own.
-func (x *executor) owner(template uint64) string {
-	record, _ := x.treasury.Payment(template)
-	return record.Requester
 }

@@ -20,14 +20,15 @@ import (
 
 // checker remembers what honest signers have done. What it knows of a request is in [withdrawal].
 type checker struct {
-	spender map[bitcoin.Outpoint]bitcoin.TxID // by the signatures of all honest signers
-	epochs  map[uint64][32]byte
-	votes   map[uint64]treasury.Vote
-	heads   map[uint64]receipt.Head // of the chain of outcomes
-	blocks  map[place]made
-	top     uint64             // the highest round among those
-	atTop   order.Set          // and who has a block there
-	flood   map[*byte]*flooded // by the first byte
+	spender   map[bitcoin.Outpoint]bitcoin.TxID // by the signatures of all honest signers
+	epochs    map[uint64][32]byte
+	votes     map[uint64]treasury.Vote
+	heads     map[uint64]receipt.Head // of the chain of outcomes
+	blocks    map[place]made
+	top       uint64             // the highest round among those
+	atTop     order.Set          // and who has a block there
+	flood     map[*byte]*flooded // by the first byte
+	shareUpTo int                // the most that any policy has had
 	books
 	// restored says that the whole group went back to a backup. It has then forgotten its promises,
 	// and only the ledger's record is checked.
@@ -53,22 +54,6 @@ func newChecker() checker {
 	}
 }
 
-// payee returns the request that t pays, or nil if it pays only the treasury.
-func (w *world) payee(t *bitcoin.Template) (paid *version) {
-	for _, out := range t.Outputs {
-		if bytes.Equal(out.Script, w.group.Charter.Wallet().Script()) {
-			continue
-		}
-		v := w.clients.byScript[string(out.Script)]
-		if v == nil || v.amount != out.Amount || paid != nil {
-			w.fail("promise 1: %v pays %d to %x, which is not the one payment of a request", t.ID(), out.Amount, out.Script)
-			return nil
-		}
-		paid = v
-	}
-	return paid
-}
-
 // signed checks promises 1 and 2 against every signature that any honest signer has made, whether or
 // not it ever left that signer.
 func (w *world) signed(n *node, t *bitcoin.Template) {
@@ -82,46 +67,51 @@ func (w *world) signed(n *node, t *bitcoin.Template) {
 		}
 		w.check.spender[in.Outpoint] = id
 	}
-	if v := w.payee(t); v != nil {
+	for vout, v := range w.payees(t) {
 		if v.signed = true; v.status == request.Refused {
 			w.fail("promise 1: %v signed for %s, which was refused", n, v.id)
 		}
-		w.bind(n, v, id)
+		w.bind(n, v, bitcoin.Outpoint{TxID: id, Index: uint32(vout)})
 	}
 }
 
-// bind checks that a request only ever has one content and one template.
-func (w *world) bind(n *node, v *version, id bitcoin.TxID) {
+// bind checks that a request only ever has one content, one template and one output of that.
+func (w *world) bind(n *node, v *version, output bitcoin.Outpoint) {
 	if v.chosen != nil && v.chosen != v {
 		w.fail("promise 1: %v gives %s other content than it had", n, v.id)
 	}
-	if v.chosen = v; id == (bitcoin.TxID{}) {
+	v.chosen = v
+	if output == (bitcoin.Outpoint{}) {
 		return
 	}
-	if v.txID != (bitcoin.TxID{}) && v.txID != id {
-		w.fail("promise 1: %v gives %s the template %v, after %v", n, v.id, id, v.txID)
+	if v.output != (bitcoin.Outpoint{}) && v.output != output {
+		w.fail("promise 1: %v gives %s the output %s, after %s", n, v.id, output.Text(), v.output.Text())
 	}
-	v.txID = id
+	v.output = output
 }
 
 // accepted checks promise 1 against the ledger.
 func (w *world) accepted(t *bitcoin.Template) {
-	v := w.payee(t)
+	paid := w.payees(t)
 	switch {
-	case v == nil && len(t.Inputs) > len(t.Outputs):
+	case paid == nil && len(t.Inputs) > len(t.Outputs):
 		w.count("plan: coins consolidated")
-	case v == nil:
+	case paid == nil:
 		w.count("plan: coin split")
-	case v.paid:
-		w.fail("promise 1: the ledger accepted a second payment of %s", v.id)
-	default:
+	case len(paid) > 1:
+		w.count("plan: transaction shared")
+	}
+	for _, v := range paid {
+		if v.paid {
+			w.fail("promise 1: the ledger accepted a second payment of %s", v.id)
+		}
 		w.count("ledger: payment accepted")
 		v.paid = true
 	}
 }
 
 func (w *world) dropped(t *bitcoin.Template) {
-	if v := w.payee(t); v != nil {
+	for _, v := range w.payees(t) {
 		v.paid = false
 	}
 }
@@ -173,7 +163,7 @@ func (w *world) told(n *node, record request.Record, before request.Status) {
 		w.fail("%v tells of a request that nobody made: %+v", n, record)
 		return
 	}
-	w.bind(n, v, record.TxID)
+	w.bind(n, v, bitcoin.Outpoint{TxID: record.TxID, Index: record.Vout})
 	w.checkProof(n, record)
 	switch refused := record.Status == request.Refused; {
 	case v.status != request.Unknown && refused != (v.status == request.Refused), refused && v.signed:

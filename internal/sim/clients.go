@@ -30,10 +30,10 @@ type withdrawal struct {
 	deposited bitcoin.Amount // on the ledger, when it was made
 	pause     uint64         // the version of the rules, if payouts were paused then
 
-	status       request.Status // the furthest that any honest signer has told
-	chosen       *version       // the one that was told or signed
-	txID         bitcoin.TxID   // likewise
-	number       uint64         // likewise
+	status       request.Status   // the furthest that any honest signer has told
+	chosen       *version         // the one that was told or signed
+	output       bitcoin.Outpoint // likewise
+	number       uint64           // likewise
 	refusal      request.Code
 	awaitsClocks time.Duration // when its last answer left it undecided for volume; 0 if that didn't
 	signed       bool

@@ -43,6 +43,7 @@ func (w *world) drawPolicy() *charter.Policy {
 	if policy.VolumeLimit == 0 && w.oneIn(2) {
 		policy.VolumeLimit, policy.VolumeWindow = 500_000, time.Minute
 	}
+	w.drawSharing(&policy)
 	first := policy.Requesters[0]
 	late := charter.Requester{Name: first.Name, Key: lateKey.Public().(ed25519.PublicKey)}
 	renamed := charter.Requester{Name: "renamed", Key: first.Key} // which the group must ignore

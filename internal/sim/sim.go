@@ -63,6 +63,7 @@ type world struct {
 	vigil     *vigil
 	outbreaks []*outbreak
 	stormy    bool // faults may strike, and clients make new requests
+	shares    bool // policies may share transactions
 	idles     bool // the run has an idle spell, and a second storm after it
 }
 
@@ -76,6 +77,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		result = w.Result
 	}()
 	w.leisure = []time.Duration{0, replica.MinLeisure, replica.MaxLeisure}[seed%3]
+	w.shares = seed%4 == 3
 	w.build()
 	if w.oneIn(10) {
 		pick(w, w.restoreWholeGroup, w.restoreLedger)()
@@ -100,7 +102,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 
 // build founds the group, and starts its signers.
 func (w *world) build() {
-	w.shape = pick(w, shapes...)
+	w.shape, w.check = pick(w, shapes...), newChecker()
 	opening := w.drawCoins()
 	coins := func(each func([]bitcoin.Coin) error) error { return each(opening) }
 	imported := w.oneIn(2) || len(opening) > 100
@@ -109,6 +111,7 @@ func (w *world) build() {
 		if w.oneIn(5) {
 			c.Policy.VolumeLimit, c.Policy.VolumeWindow = pick[bitcoin.Amount](w, 200_000, 2e6), pick(w, time.Second, 4*time.Second, time.Minute)
 		}
+		w.drawSharing(&c.Policy)
 		if imported {
 			digest, err := treasury.Digest(coins)
 			must(err)
@@ -120,7 +123,7 @@ func (w *world) build() {
 	}
 	w.parser, w.verifier = replica.NewParser(w.group.Charter), w.group.Charter.NewVerifier()
 	w.drawLimits()
-	w.check, w.clients = newChecker(), clients{byScript: map[string]*version{}}
+	w.clients = clients{byScript: map[string]*version{}}
 	w.ledger = newChain(w, opening)
 	w.drawNetwork()
 	w.count(fmt.Sprintf("group: %d-of-%d", w.threshold, w.size))

@@ -42,6 +42,9 @@ func (w *world) storm(epochs int) {
 			n.backup = n.disk.Clone()
 		}
 	})
+	if w.shares {
+		w.duringStorm(60, w.changeSharing)
+	}
 	w.duringStorm(400, func() { pick(w, w.nodes...).checkMemory() })
 	w.playUntil(stormTime, func() bool { return len(w.check.epochs) >= epochs })
 	w.playUntil(settleLimit, func() bool { return !w.holding() })

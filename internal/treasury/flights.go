@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
@@ -13,24 +14,46 @@ import (
 
 const (
 	flightsInPage = 64 // so that a set of a page's flights is one word
-	maxOutputs    = 64 // of a template, for the same reason
+	maxOutputs    = 64 // to the treasury in a template, for the same reason
 )
 
-// A flight is a template that is planned and not yet confirmed. A payment's first output is its
-// request's. All other outputs pay the treasury.
+// kind is what a template is for. The values are stored.
+type kind byte
+
+const (
+	kindPayment kind = iota
+	kindFanOut
+	kindConsolidation
+	kinds
+)
+
+// shape is a template's kind, and how that is stored.
+type shape struct {
+	kind     kind
+	implicit bool // it was planned under rules 1, which store no kind
+}
+
+// A flight is a template that is planned and not yet confirmed. A payment's first outputs are its
+// requests'. All other outputs pay the treasury.
 type flight struct {
 	bitcoin.Template // never changed, since other goroutines read it
 	txid             bitcoin.TxID
-	spent            uint64 // the outputs that later templates spend
+	spent            uint64 // the outputs that later templates spend, counted from [flight.firstOwn]
 
-	request   uint64 // 0 for an internal transaction
+	shape
 	requester int
-	id        string
+	payees    []payee // by vout, and ascending
 
-	// Room for what the usual template points to, which saves three allocations.
+	// Room for what the usual template points to, which saves four allocations.
 	input   [1]bitcoin.Coin
 	outputs [2]bitcoin.Output
+	payee   [1]payee
 	script  [bitcoin.MaxScript]byte
+}
+
+type payee struct {
+	request uint64
+	id      string
 }
 
 // A flightPage holds consecutive templates. It is dropped when it is full and all are confirmed.
@@ -53,6 +76,7 @@ type flights struct {
 	own      []byte // the treasury's script
 	next     uint64
 	count    uint64
+	requests uint64                 // that they pay
 	pages    map[uint64]*flightPage // by first template
 	order    []uint64               // the keys of pages, ascending
 	byID     map[bitcoin.TxID]uint64
@@ -110,9 +134,9 @@ func (fs *flights) get(n uint64) *flight {
 // isSubmitted is for a template in flight.
 func (fs *flights) isSubmitted(n uint64) bool { return fs.page(n).submitted>>(n%flightsInPage)&1 == 1 }
 
-// build makes template n. It pays r, unless that is the zero record, and own to the treasury.
-// It keeps none of its arguments' memory.
-func (fs *flights) build(n uint64, r record, inputs []bitcoin.Coin, own []bitcoin.Amount) *flight {
+// build makes template n, which pays the requests and then own to the treasury. It keeps none of its
+// arguments' memory.
+func (fs *flights) build(n uint64, s shape, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) *flight {
 	p := fs.page(n)
 	if p == nil {
 		p = &flightPage{first: n, flightMarks: flightMarks{oldest: math.MaxUint64}}
@@ -122,10 +146,10 @@ func (fs *flights) build(n uint64, r record, inputs []bitcoin.Coin, own []bitcoi
 	f := &p.flights[n%flightsInPage]
 	paged.Keep(fs.store, f)
 	paged.Keep(fs.store, &p.oldest)
-	f.Inputs, f.Outputs = append(f.input[:0], inputs...), f.outputs[:0]
-	if r.number != 0 {
-		f.request, f.requester, f.id, p.oldest = r.number, r.requester, string(r.id), min(p.oldest, r.number)
-		f.Outputs = append(f.Outputs, bitcoin.Output{Script: append(f.script[:0], r.script...), Amount: r.amount})
+	f.shape, f.Inputs, f.Outputs = s, append(f.input[:0], inputs...), slices.Grow(f.outputs[:0], len(requests)+len(own))
+	if len(requests) > 0 {
+		f.addPayees(requests)
+		p.oldest = min(p.oldest, requests[0].number)
 	}
 	for _, amount := range own {
 		f.Outputs = append(f.Outputs, bitcoin.Output{Script: fs.own, Amount: amount})
@@ -134,25 +158,51 @@ func (fs *flights) build(n uint64, r record, inputs []bitcoin.Coin, own []bitcoi
 	return f
 }
 
+// addPayees adds an output for each request. Their ids share an allocation, and so do their scripts.
+func (f *flight) addPayees(requests []record) {
+	var idBytes, scriptBytes int
+	for i := range requests {
+		idBytes, scriptBytes = idBytes+len(requests[i].id), scriptBytes+len(requests[i].script)
+	}
+	var ids strings.Builder
+	ids.Grow(idBytes)
+	scripts := slices.Grow(f.script[:0], scriptBytes)
+	f.requester, f.payees = requests[0].requester, slices.Grow(f.payee[:0], len(requests))
+	for i := range requests {
+		r := &requests[i]
+		ids.Write(r.id)
+		scripts = append(scripts, r.script...)
+		f.payees = append(f.payees, payee{r.number, ids.String()[ids.Len()-len(r.id):]})
+		f.Outputs = append(f.Outputs, bitcoin.Output{Script: slices.Clip(scripts[len(scripts)-len(r.script):]), Amount: r.amount})
+	}
+}
+
 // add builds the next template, and returns its number too.
-func (fs *flights) add(r record, inputs []bitcoin.Coin, own []bitcoin.Amount) (*flight, uint64) {
+func (fs *flights) add(s shape, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) (*flight, uint64) {
 	n := fs.next
-	f := fs.build(n, r, inputs, own)
-	paged.KeepEntry(fs.store, fs.byID, f.txid)
-	fs.byID[f.txid] = n
+	f := fs.build(n, s, requests, inputs, own)
 	fs.next++
-	fs.count++
+	fs.enter(n, f)
 	fs.change(fs.page(n))
 	return f, n
+}
+
+// enter counts a template as in flight.
+func (fs *flights) enter(n uint64, f *flight) {
+	paged.KeepEntry(fs.store, fs.byID, f.txid)
+	fs.byID[f.txid] = n
+	fs.count++
+	fs.requests += uint64(len(f.payees))
 }
 
 // remove marks a template in flight as confirmed.
 func (fs *flights) remove(n uint64) {
 	p := fs.page(n)
-	txid := p.flights[n%flightsInPage].txid
-	paged.KeepEntry(fs.store, fs.byID, txid)
-	delete(fs.byID, txid)
+	f := &p.flights[n%flightsInPage]
+	paged.KeepEntry(fs.store, fs.byID, f.txid)
+	delete(fs.byID, f.txid)
 	fs.count--
+	fs.requests -= uint64(len(f.payees))
 	fs.change(p)
 	p.confirmed |= 1 << (n % flightsInPage)
 	if p.done() {
@@ -184,12 +234,20 @@ func (fs *flights) pagesOf(s Span) iter.Seq2[*flightPage, uint64] {
 	}
 }
 
-// unspentOutputs yields the indexes of f's outputs to the treasury that no template spends.
-// A request's own output is among them if it pays the treasury's address.
-func (fs *flights) unspentOutputs(f *flight) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for i, o := range f.Outputs {
-			if f.spent>>i&1 == 0 && string(o.Script) == string(fs.own) && !yield(i) {
+// firstOwn returns the first output that can be the treasury's. That of a request can, if it is alone.
+// The pool and the marks count outputs from here.
+func (f *flight) firstOwn() int {
+	if len(f.payees) > 1 {
+		return len(f.payees)
+	}
+	return 0
+}
+
+// unspentOutputs yields f's outputs to the treasury that no template spends, with their amounts.
+func (fs *flights) unspentOutputs(f *flight) iter.Seq2[int, bitcoin.Amount] {
+	return func(yield func(int, bitcoin.Amount) bool) {
+		for i, o := range f.Outputs[f.firstOwn():] {
+			if f.spent>>i&1 == 0 && string(o.Script) == string(fs.own) && !yield(i, o.Amount) {
 				return
 			}
 		}
@@ -217,10 +275,9 @@ func (fs *flights) Spend(ref pool.Ref) bitcoin.Coin {
 }
 
 func (f *flight) coin(output int) bitcoin.Coin {
+	output += f.firstOwn()
 	return bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: f.txid, Index: uint32(output)}, Amount: f.Outputs[output].Amount}
 }
-
-func (f *flight) isConsolidation() bool { return f.request == 0 && len(f.Inputs) > 1 }
 
 func (p *flightPage) done() bool { return p.confirmed == math.MaxUint64 }
 

@@ -1,7 +1,11 @@
 package treasury
 
 import (
+	"encoding/binary"
+	"math"
+
 	"quorate/internal/bitcoin"
+	"quorate/internal/charter"
 	"quorate/internal/codec"
 	"quorate/internal/treasury/paged"
 )
@@ -49,14 +53,36 @@ func (t *Treasury) saveFlights(dst []byte) []byte {
 	return appendSpans(appendNumbers(dst, fs.next), pages)
 }
 
+// A template is stored as its shape and requests, its inputs, and the amounts of its other outputs.
+//
+// Rules 1 write only a request's number, or 0 for a fan-out of one input or a consolidation of more.
+// Later rules write 0 and an empty list of inputs, which no such template has, and then the kind.
 func appendTemplates(dst []byte, held []flight) []byte {
 	for i := range held {
 		f := &held[i]
-		own := f.Outputs[min(f.request, 1):]
-		dst = codec.AppendInt(bitcoin.AppendCoins(appendNumbers(dst, f.request), f.Inputs), len(own))
+		switch {
+		case !f.implicit:
+			dst = f.appendRequests(append(dst, 0, 0, byte(f.kind)))
+		case f.kind == kindPayment:
+			dst = appendNumbers(dst, f.payees[0].request)
+		default:
+			dst = appendNumbers(dst, 0)
+		}
+		own := f.Outputs[len(f.payees):]
+		dst = codec.AppendInt(bitcoin.AppendCoins(dst, f.Inputs), len(own))
 		for _, o := range own {
 			dst = appendNumbers(dst, uint64(o.Amount))
 		}
+	}
+	return dst
+}
+
+// appendRequests appends the numbers of a template's requests, each as its step from the one before.
+func (f *flight) appendRequests(dst []byte) []byte {
+	dst = codec.AppendInt(dst, len(f.payees))
+	var last uint64
+	for _, p := range f.payees {
+		dst, last = binary.AppendUvarint(dst, p.request-last), p.request
 	}
 	return dst
 }
@@ -77,14 +103,14 @@ func (t *Treasury) loadFlights(head *codec.Reader) {
 	}
 	for n := range t.InFlight() {
 		f, submitted := fs.get(n), fs.isSubmitted(n)
-		fs.byID[f.txid] = n
-		fs.count++
-		if f.isConsolidation() && !submitted {
+		fs.enter(n, f)
+		if f.kind == kindConsolidation && !submitted {
 			t.backlog.merging++
 		}
-		for i := range fs.unspentOutputs(f) {
-			if t.pool.Plan(f.Outputs[i].Amount); submitted {
-				t.pool.Submit(outputRef(n, i), f.Outputs[i].Amount)
+		for i, amount := range fs.unspentOutputs(f) {
+			t.pool.Plan(amount)
+			if submitted {
+				t.pool.Submit(outputRef(n, i), amount)
 			}
 		}
 	}
@@ -109,12 +135,35 @@ func (t *Treasury) loadFlightPage(s Span) {
 }
 
 func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
-	var paid record
-	if number := r.Int(int(t.records.count)); number != 0 {
-		paid = t.records.get(uint64(number))
+	var requests []record
+	var last uint64
+	readRequest := func(step int) {
+		last += uint64(step)
+		if step == 0 || last > t.records.count {
+			r.Fail("template %d pays no request %d", n, last)
+			return
+		}
+		requests = append(requests, t.records.get(last))
 	}
-	f := t.flights.build(n, paid, bitcoin.ReadCoins(r, maxInputs), readList(r, maxOutputs, 1, bitcoin.ReadAmount))
-	if paid.number != 0 && (paid.refusal != "" || paid.txid() != f.txid) {
-		r.Fail("template %d is not the one that request %d records", n, paid.number)
+	first, inputs := r.Int(math.MaxInt), bitcoin.ReadCoins(r, maxInputs)
+	s := shape{kindFanOut, true}
+	switch {
+	case first != 0:
+		s.kind = kindPayment
+		readRequest(first)
+	case len(inputs) > 1:
+		s.kind = kindConsolidation
+	case len(inputs) == 0:
+		s = shape{kind: kind(r.Int(int(kinds - 1)))}
+		for range r.Count(charter.MaxShare, 1) {
+			readRequest(r.Int(math.MaxInt))
+		}
+		inputs = bitcoin.ReadCoins(r, maxInputs)
+	}
+	f := t.flights.build(n, s, requests, inputs, readList(r, maxOutputs, 1, bitcoin.ReadAmount))
+	for vout, paid := range requests {
+		if paid.refusal != "" || paid.txid() != f.txid || paid.vout() != uint32(vout) {
+			r.Fail("template %d is not the one that request %d records", n, paid.number)
+		}
 	}
 }

@@ -23,7 +23,7 @@ func spread(rng *rand.Rand, low, high bitcoin.Amount) bitcoin.Amount {
 }
 
 // someTreasury has a few kinds of coin, any fee rate and ledger, and half the time a volume limit.
-func someTreasury(rng *rand.Rand) (w *treasurytest.World, limited bool) {
+func someTreasury(rng *rand.Rand, edits ...func(*charter.Charter)) (w *treasurytest.World, limited bool) {
 	var coins []bitcoin.Amount
 	var sum bitcoin.Amount
 	for range 1 + rng.IntN(3) {
@@ -34,7 +34,7 @@ func someTreasury(rng *rand.Rand) (w *treasurytest.World, limited bool) {
 	if limited = rng.IntN(2) == 0; limited {
 		limit = limitTo(spread(rng, sum/1000+1, sum), 24*time.Hour)
 	}
-	w = treasurytest.New(memstore.New().State, slices.Values(coins), limit)
+	w = treasurytest.New(memstore.New().State, slices.Values(coins), append(edits, limit)...)
 	w.FeeRate, w.SubmitAfter, w.ConfirmAfter = spread(rng, 1, 100), 1+rng.Uint64N(5), 6+rng.Uint64N(100)
 	w.Settle(10)
 	return w, limited
@@ -85,11 +85,11 @@ func fullList(rng *rand.Rand, w *treasurytest.World, limited bool) []bitcoin.Amo
 }
 
 func TestRequestsThatLeaveTheirOverheadAreAllAdmitted(t *testing.T) {
-	const seeds = 150
+	seeds := *seeds * 5
 	tried := 0
 	for seed := range uint64(seeds) {
 		rng := rand.New(rand.NewPCG(seed, 1))
-		w, limited := someTreasury(rng)
+		w, limited := someTreasury(rng, sharingIf(seed >= uint64(seeds/2), rng))
 		amounts := fullList(rng, w, limited)
 		if amounts == nil {
 			continue

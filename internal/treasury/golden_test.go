@@ -169,7 +169,7 @@ func TestRules2DeriveWhatTheyAlwaysDid(t *testing.T) {
 
 // inFormat1 returns the pages of a treasury that has only heard rules 1, as release 0.1.0 stores them.
 func inFormat1(t *testing.T, w *treasurytest.World) map[string]string {
-	const added = (2*7 + 4) + 2*32 + (6*7 + 1) // the gate, the feed's hashes and the doubts, all empty
+	const added = (2*7 + 4) + 2*32 + (6*7 + 1) + 1 // the gate, the feed's hashes, the doubts and the timer, all empty
 	check(w.Flush(nil))
 	pages, key := dump(t, w.KV), "\x10"+string(make([]byte, 10))
 	pages[key] = "\x01" + pages[key][1:len(pages[key])-added]

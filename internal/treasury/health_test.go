@@ -32,7 +32,7 @@ func watch(opening iter.Seq[bitcoin.Amount]) *watched {
 	w := &watched{World: treasurytest.New(memstore.New().State, opening)}
 	w.SubmitAfter = 8
 	w.Planned = func(n uint64, t *bitcoin.Template) {
-		if r, ok := w.Payment(n); ok {
+		if r, ok := w.Payment(n, 0); ok {
 			w.waits[r.Number-1] = w.Epoch - w.sent[r.Number-1]
 		} else {
 			w.internal = append(w.internal, t)

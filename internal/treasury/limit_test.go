@@ -158,7 +158,7 @@ func TestLiarsCannotHaveARequestJudgedInThePast(t *testing.T) {
 
 // Odd pools, and bursts that ask for all that the limit leaves, while the rate leaps about.
 func TestNothingGetsPastTheVolumeLimit(t *testing.T) {
-	for seed := range uint64(2 * *seeds) {
+	for seed := range uint64(4 * *seeds) {
 		rng := rand.New(rand.NewPCG(seed, 3))
 		var coins []bitcoin.Amount
 		var funds bitcoin.Amount
@@ -171,7 +171,7 @@ func TestNothingGetsPastTheVolumeLimit(t *testing.T) {
 			}
 		}
 		limit := 1 + funds>>rng.IntN(4)*bitcoin.Amount(50+rng.IntN(50))/100
-		w := treasurytest.New(memstore.New().State, slices.Values(coins), limitTo(limit, time.Hour))
+		w := treasurytest.New(memstore.New().State, slices.Values(coins), limitTo(limit, time.Hour), sharingIf(seed >= uint64(2**seeds), rng))
 		w.ConfirmAfter = 5 + rng.Uint64N(60)
 		for turn := range 40 {
 			if rng.IntN(4) == 0 {

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/charter"
 	"quorate/internal/request"
 	"quorate/internal/treasury"
+	"quorate/internal/treasury/treasurytest"
 )
 
 // model is a naive treasury and ledger in maps. It makes no choices of its own: it judges those of
@@ -49,7 +50,7 @@ type modelTemplate struct {
 type modelRequest struct {
 	request.Withdrawal
 	refused bool
-	paid    *bitcoin.TxID
+	paid    *bitcoin.Outpoint
 	logged  request.Status // by the last event
 	shown   request.Status // by the last look-up
 }
@@ -127,13 +128,13 @@ func (m *model) matches(r *modelRequest, got request.Record) {
 func (m *model) checkTxID(r *modelRequest, got request.Record) {
 	m.t.Helper()
 	if got.Status == request.Received || got.Status == request.Refused {
-		if got.TxID != (bitcoin.TxID{}) {
+		if got.TxID != (bitcoin.TxID{}) || got.Vout != 0 {
 			m.t.Fatalf("%+v shows a txid too early", got)
 		}
 		return
 	}
-	if r.paid == nil || got.TxID != *r.paid {
-		m.t.Fatalf("%+v shows the wrong txid", got)
+	if r.paid == nil || (bitcoin.Outpoint{TxID: got.TxID, Index: got.Vout}) != *r.paid {
+		m.t.Fatalf("%+v shows the wrong output", got)
 	}
 	tx := m.templates[m.maker[got.TxID]]
 	if got.Status == request.Submitted && !tx.inMempool || got.Status == request.Confirmed && !tx.confirmed {
@@ -166,10 +167,10 @@ func (m *model) planned(tr *treasury.Treasury, n uint64) {
 		delete(m.coins, c.Outpoint)
 		fee += c.Amount
 	}
-	payment, pays := tr.Payment(n)
+	payments, amounts := m.paidBy(tr, n)
 	for i, o := range tx.Outputs {
 		own := bytes.Equal(o.Script, wallet.Script())
-		if o.Amount < bitcoin.Dust(o.Script) || !own && (i > 0 || !pays) {
+		if o.Amount < bitcoin.Dust(o.Script) || !own && i >= payments {
 			m.t.Fatalf("template %d has the output %v", n, o)
 		}
 		if fee -= o.Amount; own {
@@ -183,15 +184,30 @@ func (m *model) planned(tr *treasury.Treasury, n uint64) {
 	if size := len(tx.AppendUnsigned(nil)); size < 65 && m.after.Version >= 2 {
 		m.t.Fatalf("template %d has only %d bytes", n, size)
 	}
-	m.spend(fee + payment.Amount)
-	if pays {
-		r := m.requests[payment.ID]
-		if r.paid != nil || r.refused || tx.Outputs[0].Amount != r.Amount || !bytes.Equal(tx.Outputs[0].Script, r.Script) {
-			m.t.Fatalf("template %d pays %v for %+v", n, tx.Outputs[0], r)
-		}
-		r.paid = &txid
-	}
+	m.spend(fee + amounts)
 	m.maker[txid], m.templates = n, append(m.templates, tx)
+}
+
+// paidBy gives each of a template's requests its output, and returns their count and their sum.
+func (m *model) paidBy(tr *treasury.Treasury, n uint64) (count int, sum bitcoin.Amount) {
+	m.t.Helper()
+	template, _ := tr.Template(n)
+	var last uint64
+	var odd bool
+	for vout, number := range tr.Pays(n) {
+		payment, _ := tr.Payment(n, vout)
+		r, o := m.requests[payment.ID], template.Outputs[vout]
+		if int(vout) != count || number <= last || r != m.order[number-1] ||
+			r.paid != nil || r.refused || o.Amount != r.Amount || !bytes.Equal(o.Script, r.Script) {
+			m.t.Fatalf("output %d of template %d pays %v for %+v", vout, n, o, r)
+		}
+		r.paid = &bitcoin.Outpoint{TxID: template.ID(), Index: vout}
+		count, sum, last, odd = count+1, sum+r.Amount, number, odd || !bytes.Equal(r.Script, treasurytest.Payee)
+	}
+	if count > 1 && (count > tr.Rules().Policy.ShareUpTo || odd || m.after.Version < 2) {
+		m.t.Fatalf("template %d pays %d requests: %v", n, count, template.Outputs)
+	}
+	return count, sum
 }
 
 // readEvents checks that each request's events come once each and in order.

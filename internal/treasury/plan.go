@@ -12,7 +12,7 @@ import (
 const (
 	// planBudget is about how many requests and inputs one epoch handles.
 	planBudget = 4096
-	// MaxInFlight is how many templates may be unconfirmed. Beyond it, requests wait on disk.
+	// MaxInFlight is how many templates, and how many requests in them, may be unconfirmed. Beyond it, requests wait on disk.
 	MaxInFlight = 1 << 20
 	// patience is for how many epochs others may take the coins that a request is waiting for.
 	patience = 64
@@ -43,6 +43,7 @@ type backlog struct {
 	waiting uint64
 	owed    bitcoin.Amount // the sum of their amounts
 	more    bool           // the last epoch left work that the next can do
+	timer   timer          // of the new requests, while they gather
 	merging int            // consolidations that the ledger doesn't hold yet
 }
 
@@ -77,6 +78,7 @@ func (b *backlog) load(r *codec.Reader) {
 // A pass is one epoch's planning.
 type pass struct {
 	budget  int
+	open    payment
 	awaited bitcoin.Amount // the most that a line's first request is waiting for
 	ceiling bitcoin.Amount // keeps payments off the coins that a consolidation is gathering
 }
@@ -88,16 +90,18 @@ type pass struct {
 // comes back within one trip to the ledger, and by [Treasury.slack] that is enough.
 func (t *Treasury) plan() {
 	b := &t.backlog
+	defer t.setTimer()
 	if b.more = false; t.rules.Paused() {
 		return
 	}
-	p := pass{budget: planBudget, ceiling: pool.NoCeiling}
+	p := pass{budget: planBudget, ceiling: pool.NoCeiling, open: payment{requests: t.scratch.open}}
 	for _, l := range [...]line{lineLarge, lineShort, lineNew} {
 		t.serve(l, &p)
 		if t.outOfPatience(l) {
 			break
 		}
 	}
+	t.scratch.open = p.open.requests
 	if t.slack() < 0 {
 		panic(fmt.Sprintf("treasury: epoch %d leaves admitted requests %d satoshis short", t.epoch, -t.slack()))
 	}
@@ -109,37 +113,76 @@ func (t *Treasury) outOfPatience(l line) bool {
 
 // serve pays the requests of a line in order, until one has to wait.
 func (t *Treasury) serve(l line, p *pass) {
-	b := &t.backlog
-	for q := &b.lines[l]; q.Len() > 0 && t.flights.count < MaxInFlight; {
+	b, most := &t.backlog, t.shareUpTo()
+	if l == lineNew && most > 1 {
+		t.serveGathered(p)
+		return
+	}
+	if l == lineLarge {
+		most = 1
+	}
+	for q := &b.lines[l]; q.Len() > 0 && !t.flightsFull(); {
 		if p.budget--; p.budget < 0 {
 			b.more = true
-			return
+			break
 		}
 		r := t.records.get(q.Peek())
-		need, _ := t.needOf(r)
-		t.fanOut(need, p)
-		ceiling := t.ceiling(need, p)
-		switch way, upTo := t.wayToPay(need, ceiling); {
+		switch way := t.offer(&r, most, p); {
 		case way == payNow:
-			p.budget -= t.pay(r, upTo, ceiling) - 1
 		case l == lineNew || l == lineShort && way == mergeFirst:
-			t.records.setProgress(r, l+1, 0, bitcoin.TxID{})
-			b.lines[l+1].Push(r.number)
-			b.more = b.more || b.lines[l+1].Len() == 1 // that line has had its turn
+			t.stepAside(&r, l+1)
 		default:
-			p.awaited = max(p.awaited, need)
-			if way == mergeFirst && t.consolidate(need) {
-				b.stuck[l] = 0
-			} else if b.stuck[l] == 0 {
-				b.stuck[l] = t.epoch
-			}
-			if l == lineLarge && t.gate.version >= 2 {
-				p.ceiling = t.pool.CeilingFor(need)
-			}
+			t.holdLine(l, &r, way, p)
 			return
 		}
 		q.Pop()
 		b.stuck[l] = 0
+	}
+	t.pay(p)
+}
+
+func (t *Treasury) flightsFull() bool { return max(t.flights.count, t.flights.requests) >= MaxInFlight }
+
+// offer puts a request in the open payment or else in a new one, which it pays once that has the most
+// requests. If it returns another way than payNow, no payment is open.
+func (t *Treasury) offer(r *record, most int, p *pass) way {
+	if !t.join(r, p) {
+		t.pay(p)
+		need, change := t.needOf(r)
+		t.fanOut(need, p)
+		ceiling := t.ceiling(need, p)
+		way, upTo := t.wayToPay(need, ceiling)
+		if way != payNow {
+			return way
+		}
+		p.open = payment{append(p.open.requests, *r), need, change, upTo, ceiling}
+	}
+	if len(p.open.requests) == most {
+		t.pay(p)
+	}
+	return payNow
+}
+
+// stepAside puts a request at the end of a later line.
+func (t *Treasury) stepAside(r *record, to line) {
+	b := &t.backlog
+	t.records.setLine(r, to)
+	b.lines[to].Push(r.number)
+	b.more = b.more || b.lines[to].Len() == 1 // that line has had its turn
+}
+
+// holdLine has a line wait for the coins of its first request.
+func (t *Treasury) holdLine(l line, first *record, way way, p *pass) {
+	b := &t.backlog
+	need, _ := t.needOf(first)
+	p.awaited = max(p.awaited, need)
+	if way == mergeFirst && t.consolidate(need) {
+		b.stuck[l] = 0
+	} else if b.stuck[l] == 0 {
+		b.stuck[l] = t.epoch
+	}
+	if l == lineLarge && t.gate.version >= 2 {
+		p.ceiling = t.pool.CeilingFor(need)
 	}
 }
 
@@ -184,70 +227,4 @@ func (t *Treasury) mostInputs(need bitcoin.Amount) int {
 	}
 	more := max(t.headroom(load{}, t.market.rate), 0) / t.sizes.price(t.market.rate).Cost
 	return min(min(t.pool.Inputs(need, pool.Planned), maxInputs)+int(more), maxInputs)
-}
-
-// needOf returns what a request's inputs must raise. If its script is so short that the transaction
-// could be too small to relay, that includes change.
-func (t *Treasury) needOf(r record) (need, change bitcoin.Amount) {
-	need = r.amount + t.market.rate*(t.sizes.frame+outputSize(len(r.script)))
-	if t.gate.version >= 2 && baseSize(1, outputSize(len(r.script))) < minBaseSize {
-		change = t.market.rate*t.sizes.own + t.sizes.dust
-	}
-	return need + change, change
-}
-
-// pay plans a request's one template, and returns its number of inputs.
-func (t *Treasury) pay(r record, upTo pool.Stage, ceiling bitcoin.Amount) int {
-	need, forced := t.needOf(r)
-	var room [fewInputs]bitcoin.Coin
-	inputs := t.pool.Take(room[:0], need, upTo, ceiling)
-	left := netValue(inputs, t.sizes.price(t.market.rate)) - need + forced
-	change := []bitcoin.Amount{left - t.market.rate*t.sizes.own}
-	if forced == 0 && change[0] < t.leastChange() {
-		change = nil
-	}
-	f, n := t.addTemplate(r, inputs, change)
-	t.records.setProgress(r, lineNone, n, f.txid)
-	t.backlog.waiting--
-	t.backlog.owed -= r.amount
-	return len(inputs)
-}
-
-// netValue returns what coins raise after the fees for spending them.
-func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
-	for _, c := range coins {
-		net += c.Amount - price.Fee
-	}
-	return net
-}
-
-// addTemplate plans a template from coins that have left the pool, and enters it in the books.
-// A template is for ever, so one that the ledger could reject stops the program instead.
-func (t *Treasury) addTemplate(r record, inputs []bitcoin.Coin, own []bitcoin.Amount) (*flight, uint64) {
-	f, n := t.flights.add(r, inputs, own)
-	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
-	for i := range t.flights.unspentOutputs(f) {
-		t.pool.Plan(f.Outputs[i].Amount)
-		kept += f.Outputs[i].Amount
-	}
-	fee, dusty, outputs := spent, false, bitcoin.Amount(0)
-	for _, o := range f.Outputs {
-		fee, dusty = fee-o.Amount, dusty || o.Amount < bitcoin.Dust(o.Script)
-		outputs += outputSize(len(o.Script))
-	}
-	size := t.charter.Wallet().VSize(len(inputs), f.Outputs)
-	tiny := t.gate.version >= 2 && baseSize(len(inputs), outputs) < minBaseSize
-	if dusty || tiny || size > bitcoin.MaxVSize || len(inputs) > maxInputs || fee < t.market.rate*bitcoin.Amount(size) {
-		panic(fmt.Sprintf("treasury: the ledger would reject template %d, with a fee of %d: %v", n, fee, f.Template))
-	}
-	t.totals.Templates++
-	t.totals.Inputs += uint64(len(inputs))
-	t.totals.Fees += fee
-	t.totals.Paid += spent - kept - fee
-	if t.limited() {
-		t.rules.Spend(r.amount+fee, t.epoch)
-	}
-	// Signatures cover the inputs' amounts, and the txid doesn't.
-	t.transcript = appendNumbers(append(append(t.transcript, noteTemplate), f.txid[:]...), r.number, uint64(spent))
-	return f, n
 }

@@ -62,7 +62,7 @@ func TestNothingHangsBehindAStuckTransaction(t *testing.T) {
 			w.Step()
 		}
 		w.Planned = func(n uint64, tx *bitcoin.Template) {
-			_, pays := w.Payment(n)
+			_, pays := w.Payment(n, 0)
 			if pays && slices.ContainsFunc(tx.Inputs, func(c bitcoin.Coin) bool { return c.TxID == stuck }) {
 				t.Errorf("%s: template %d spends the stuck change", name, n)
 			}

@@ -1,6 +1,7 @@
 package treasury
 
 import (
+	"iter"
 	"time"
 
 	"quorate/internal/bitcoin"
@@ -76,17 +77,39 @@ func (t *Treasury) oldestOpen() uint64 {
 	return oldest
 }
 
-// Payment returns the request that a template in flight pays, without reading the disk. It has the
-// template's txid whatever its status. An internal transaction has no request.
-func (t *Treasury) Payment(n uint64) (request.Record, bool) {
+// Payment returns the request that an output of a template in flight pays, without reading the disk. It
+// has the txid whatever its status. An output to the treasury alone has no request.
+func (t *Treasury) Payment(n uint64, vout uint32) (request.Record, bool) {
 	f := t.flights.get(n)
-	if f == nil || f.request == 0 {
+	if f == nil || int(vout) >= len(f.payees) {
 		return request.Record{}, false
 	}
 	return request.Record{
-		Number: f.request, Requester: t.rules.Name(f.requester), ID: f.id,
-		Script: f.Outputs[0].Script, Amount: f.Outputs[0].Amount, Status: t.templateStatus(n), TxID: f.txid,
+		Number: f.payees[vout].request, Requester: t.rules.Name(f.requester), ID: f.payees[vout].id,
+		Script: f.Outputs[vout].Script, Amount: f.Outputs[vout].Amount, Status: t.templateStatus(n), TxID: f.txid, Vout: vout,
 	}, true
+}
+
+// Pays yields the vout and the number of each request that a template in flight pays, in ascending order.
+func (t *Treasury) Pays(n uint64) iter.Seq2[uint32, uint64] {
+	return func(yield func(uint32, uint64) bool) {
+		if f := t.flights.get(n); f != nil {
+			for vout, p := range f.payees {
+				if !yield(uint32(vout), p.request) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Payer returns for whom a template in flight pays, and how many requests. An internal one pays none.
+func (t *Treasury) Payer(n uint64) (requester string, requests int) {
+	f := t.flights.get(n)
+	if f == nil || f.kind != kindPayment {
+		return "", 0
+	}
+	return t.rules.Name(f.requester), len(f.payees)
 }
 
 func (t *Treasury) status(r record) request.Status {
@@ -116,6 +139,9 @@ func (t *Treasury) describe(r record, id string) request.Record {
 	d := t.describeAt(r, id, t.status(r))
 	if d.Status == request.Received && r.line() != lineNone {
 		d.Waiting = t.reason(r.line())
+		if d.Waiting == "" && t.gathering() > 0 {
+			d.Waiting = "it waits for other requests to share its transaction"
+		}
 	}
 	return d
 }
@@ -129,7 +155,7 @@ func (t *Treasury) describeAt(r record, id string, status request.Status) reques
 	if r.refusal != "" {
 		d.Status = request.Refused
 	} else if status != request.Received {
-		d.TxID = r.txid()
+		d.TxID, d.Vout = r.txid(), r.vout()
 	}
 	return d
 }
@@ -149,7 +175,7 @@ func (t *Treasury) reason(l line) string {
 	switch {
 	case t.rules.Paused():
 		return "the operators have paused payouts"
-	case t.flights.count >= MaxInFlight:
+	case t.flightsFull():
 		return "too many transactions are unconfirmed"
 	case l == lineShort:
 		return "the coins to pay it are in transactions on their way to the ledger"

@@ -30,11 +30,14 @@ var seeds = flag.Int("seeds", 60, "how many random histories to run")
 // and the others change to rules 2 on the way. A model judges every step. A twin treasury gets the same
 // epochs, but also tries right and wrong guesses of them, and is flushed and reopened at other times. It must
 // hold the same bytes.
+//
+// In the last third of them, operators keep changing how transactions are shared.
 func TestRandomHistories(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	for seed := range uint64(*seeds * 3 / 2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := newHistory(t, seed)
+			h.shares = seed >= uint64(*seeds)
 			for range 300 {
 				h.step(false)
 			}
@@ -65,7 +68,8 @@ type history struct {
 	main, twin     *treasury.Treasury
 	mainKV, twinKV store.KV
 	epoch          uint64
-	clock          int64  // the true time
+	clock          int64 // the true time
+	shares         bool
 	upgradeAt      uint64 // the epoch from which honest signers speak rules 2
 
 	coinBits, amountBits int // the scale of this history's deposits and withdrawals
@@ -323,6 +327,11 @@ func (h *history) change(calm bool) (charter.Change, bool) {
 	case rules.Paused:
 		change.Action = charter.Resume
 		return change, h.oneIn(10)
+	case h.shares && !calm && h.epoch/25%3 == 0: // all approve the same, for a while
+		policy := *rules.Policy
+		shareSomehow(rand.New(rand.NewPCG(uint64(h.amountBits), h.epoch/25)), &policy)
+		change.Action, change.Policy = charter.SetPolicy, &policy
+		return change, policy.ShareUpTo != rules.Policy.ShareUpTo
 	case h.main.Version() >= 2 && h.oneIn(20):
 		policy := *rules.Policy
 		policy.Requesters = []charter.Requester{{Name: "renamed", Key: policy.Requesters[0].Key}}

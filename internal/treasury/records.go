@@ -37,8 +37,12 @@ type recordPage struct {
 }
 
 // A record is stored as its requester, id, script, amount and refusal. If there is no refusal, its
-// progress follows: the place where it waits, then its template's number and txid once it has one.
-// Progress has a fixed size, and is the only part that changes.
+// progress follows: the place where it waits, then its template's number, its vout and the txid once it
+// has those. Progress has a fixed size, and is the only part that changes.
+//
+// A record needn't grow to say more. What is the same for a whole template, such as its fee, can be kept
+// once under the template's number, and what is the same for an epoch's requests under a span of theirs.
+// For anything else, the numbers above the last refusal are free to mark a longer record.
 type record struct {
 	number     uint64
 	requester  int
@@ -49,7 +53,10 @@ type record struct {
 	progress   []byte
 }
 
-const progressSize = 1 + 8 + len(bitcoin.TxID{})
+const (
+	progressSize = 1 + 8 + len(bitcoin.TxID{})
+	templateBits = 48 // of the eight bytes; vout has the rest, which format 1 left zero
+)
 
 // refusals gives each reason its stored number. Add to the end only.
 var refusals = []request.Code{
@@ -57,8 +64,13 @@ var refusals = []request.Code{
 	request.CodeAmountTooSmall,
 }
 
-func (r record) line() line         { return line(r.progress[0]) }
-func (r record) template() uint64   { return binary.LittleEndian.Uint64(r.progress[1:]) }
+func (r record) line() line { return line(r.progress[0]) }
+func (r record) template() uint64 {
+	return binary.LittleEndian.Uint64(r.progress[1:]) & (1<<templateBits - 1)
+}
+func (r record) vout() uint32 {
+	return uint32(binary.LittleEndian.Uint64(r.progress[1:]) >> templateBits)
+}
 func (r record) txid() bitcoin.TxID { return bitcoin.TxID(r.progress[9:]) }
 
 func (rs *records) add(requester int, w *request.Withdrawal, refusal request.Code) record {
@@ -107,14 +119,22 @@ func readRecord(r *codec.Reader, data []byte) record {
 	return rec
 }
 
-// setProgress notes where an admitted request waits, or its template.
-func (rs *records) setProgress(r record, l line, template uint64, txid bitcoin.TxID) {
-	p := rs.change((r.number - 1) / recordsInPage)
-	progress := p.data[int(p.starts[(r.number-1)%recordsInPage])+len(r.content):]
-	paged.Keep(rs.store, (*[progressSize]byte)(progress))
-	progress[0] = byte(l)
-	binary.LittleEndian.PutUint64(progress[1:], template)
+// setLine notes where an admitted request waits.
+func (rs *records) setLine(r *record, l line) { rs.changeProgress(r)[0] = byte(l) }
+
+// setTemplate notes which output pays an admitted request.
+func (rs *records) setTemplate(r *record, template uint64, vout int, txid bitcoin.TxID) {
+	progress := rs.changeProgress(r)
+	progress[0] = byte(lineNone)
+	binary.LittleEndian.PutUint64(progress[1:], template|uint64(vout)<<templateBits)
 	copy(progress[9:], txid[:])
+}
+
+func (rs *records) changeProgress(r *record) *[progressSize]byte {
+	p := rs.change((r.number - 1) / recordsInPage)
+	progress := (*[progressSize]byte)(p.data[int(p.starts[(r.number-1)%recordsInPage])+len(r.content):])
+	paged.Keep(rs.store, progress)
+	return progress
 }
 
 func (rs *records) change(number uint64) *recordPage {

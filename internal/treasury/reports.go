@@ -152,7 +152,7 @@ func (t *Treasury) followFeed(out *Outcome) {
 	}
 }
 
-// applyEntry returns how many spends and deposits the entry has.
+// applyEntry returns how many spends and deposits the entry has. A shared spend counts for each request.
 func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 	applied := Applied{Position: entry.Position, Facts: entry.Facts}
 	for _, s := range entry.Confirmed {
@@ -163,9 +163,10 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 			if f == nil {
 				continue
 			}
-			if f.request != 0 {
-				applied.Requests = append(applied.Requests, f.request)
+			for _, p := range f.payees {
+				applied.Requests = append(applied.Requests, p.request)
 			}
+			events += max(len(f.payees)-1, 0)
 			t.confirm(n, f)
 			out.Confirmed = AddToSpans(out.Confirmed, n)
 		}
@@ -232,15 +233,15 @@ func (t *Treasury) submitVouched(p *flightPage, members uint64) {
 		t.flights.change(p)
 		p.submitted |= 1 << i
 		t.noteInLedger(f)
-		for output := range t.flights.unspentOutputs(f) {
-			t.pool.Submit(outputRef(p.first+uint64(i), output), f.Outputs[output].Amount)
+		for output, amount := range t.flights.unspentOutputs(f) {
+			t.pool.Submit(outputRef(p.first+uint64(i), output), amount)
 		}
 	}
 }
 
 func (t *Treasury) noteInLedger(f *flight) {
 	t.advance(f, request.Committed, request.Submitted)
-	if f.isConsolidation() {
+	if f.kind == kindConsolidation {
 		t.backlog.merging--
 	}
 }

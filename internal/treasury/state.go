@@ -134,6 +134,7 @@ func (t *Treasury) save() {
 	head = t.gate.append(head)
 	head = append(append(head, t.feed.hash[:]...), t.feed.confirmations[:]...)
 	head = t.doubts.save(t.store, head)
+	head = t.backlog.timer.append(head, t.charter.Size())
 	t.records.save()
 	t.ids.Save()
 	t.store.Set(headKey, head)
@@ -145,6 +146,7 @@ func (t *Treasury) save() {
 // shrink frees what only a busy treasury needs, since a process may hold hundreds of quiet ones.
 func (t *Treasury) shrink() {
 	t.records.keepNewest()
+	t.scratch.taken, t.scratch.open = nil, nil
 	t.flights.byID, t.transcript = map[bitcoin.TxID]uint64{}, nil
 }
 
@@ -174,4 +176,5 @@ func (t *Treasury) load(head *codec.Reader, format uint64) {
 	head.Fill(t.feed.hash[:])
 	head.Fill(t.feed.confirmations[:])
 	t.doubts.load(t.store, head)
+	t.backlog.timer.read(head, t.charter.Size())
 }

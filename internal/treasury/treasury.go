@@ -9,7 +9,7 @@
 //	reports.go   what enough signers saw in the ledger confirms templates and adds deposits
 //	admit.go     each new request is admitted or refused, by funds.go and the volume in limit.go
 //	doubts.go    a refusal waits until the ledger and the time are known as of the request
-//	plan.go      admitted requests get templates
+//	plan.go      admitted requests get templates (pay.go), alone or together (shared.go)
 //	upkeep.go    coins are split and merged, so that requests needn't wait
 //
 // The state is in records.go (requests), flights.go (unconfirmed templates), events.go, and the
@@ -56,7 +56,7 @@ type Outcome struct {
 type Applied struct {
 	Position uint64
 	Facts    [32]byte
-	Requests []uint64 // those that it confirmed, in the order of their templates
+	Requests []uint64 // those that it confirmed, in the order of their templates and outputs
 }
 
 // Treasury is one signer's copy of a group's requests, coins and templates.
@@ -80,10 +80,11 @@ type Treasury struct {
 	events  eventLog
 	totals  Totals
 
-	transcript []byte // what the present epoch adds to the hash chain
-	lastFound  uint64 // the request that the last search for an id found, or 0
-	dirty      bool   // an epoch was applied since the last flush
-	failed     error  // a disk error left an epoch half applied
+	scratch    struct{ taken, open []record } // room for a pass
+	transcript []byte                         // what the present epoch adds to the hash chain
+	lastFound  uint64                         // the request that the last search for an id found, or 0
+	dirty      bool                           // an epoch was applied since the last flush
+	failed     error                          // a disk error left an epoch half applied
 }
 
 // Apply runs an epoch. Epochs rise from 1, and every signer must apply the same ones.
@@ -112,6 +113,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	t.adoptRules()
 	t.gate.observe(epoch, in)
 	t.observe(in)
+	t.runTimer(in)
 	t.countVotes(in)
 	for _, block := range in {
 		t.noteSubmitted(block.Author, block.Payload.Submitted)
@@ -146,8 +148,8 @@ func (t *Treasury) Busy() bool {
 	return len(t.chain.marks) > 1 || t.backlog.more || t.feed.more || t.gate.version < max(t.gate.agreed, 2)
 }
 
-// Waiting returns how many admitted requests have no template yet.
-func (t *Treasury) Waiting() uint64 { return t.backlog.waiting }
+// Waiting returns how many admitted requests have no template yet, besides those that are gathering.
+func (t *Treasury) Waiting() uint64 { return t.backlog.waiting - t.gathering() }
 
 // The kinds of entry in a transcript.
 const (
@@ -157,6 +159,7 @@ const (
 	noteChange
 	noteRules
 	noteDoubt
+	noteShared
 )
 
 // extendChain hashes the epoch's transcript, unless it is empty: such an epoch needs no vote.

@@ -42,7 +42,7 @@ func (t *Treasury) fanOut(need bitcoin.Amount, p *pass) {
 	left := netValue(inputs, price) - frameFee - n*outputFee
 	amounts := slices.Repeat([]bitcoin.Amount{left / n}, int(n))
 	amounts[0] += left % n
-	t.addTemplate(record{}, inputs, amounts)
+	t.addTemplate(kindFanOut, nil, inputs, amounts)
 	p.budget -= int(n)
 }
 
@@ -56,7 +56,7 @@ func (t *Treasury) coinToSplit(value, awaited bitcoin.Amount) (pieces bitcoin.Am
 	if pieces < minPieces || t.gate.version < 2 {
 		return pieces, pool.Submitted
 	}
-	enough := t.backlog.waiting + 1
+	enough := t.paymentsWaiting() + 1
 	confirmed := t.pool.Count(value, pool.Confirmed, enough)
 	_, unconfirmed := t.pool.Total(pool.Submitted)
 	_, settled := t.pool.Total(pool.Confirmed)
@@ -77,12 +77,12 @@ func (t *Treasury) coinToSplit(value, awaited bitcoin.Amount) (pieces bitcoin.Am
 // waiting or in flight, and the aim is twice as many coins, counting those in flight.
 func (t *Treasury) piecesWanted(largest, value, awaited bitcoin.Amount) bitcoin.Amount {
 	// Pieces too small for a request that is waiting would only have to be merged again.
-	waiting := t.backlog.waiting
+	waiting := t.paymentsWaiting()
 	pieces := largest / max(piecePayments*value, 2*awaited)
 	if pieces < minPieces {
 		return 0
 	}
-	demand := min(t.totals.Received+t.totals.Committed+t.totals.Submitted, maxStock)
+	demand := min(t.totals.Received+t.totals.Committed+t.totals.Submitted, waiting+t.flights.count, maxStock)
 	enough := min(demand+demand/2, maxStock)
 	stock := t.pool.Count(value, pool.Planned, enough)
 	if stock == enough {
@@ -124,7 +124,7 @@ func (t *Treasury) consolidate(need bitcoin.Amount) bool {
 		return false
 	}
 	merged := netValue(inputs, t.sizes.price(t.market.rate)) - t.market.rate*(t.sizes.frame+t.sizes.own)
-	t.addTemplate(record{}, inputs, []bitcoin.Amount{merged})
+	t.addTemplate(kindConsolidation, nil, inputs, []bitcoin.Amount{merged})
 	t.backlog.merging++
 	t.backlog.more = true
 	return true

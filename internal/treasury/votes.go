@@ -76,12 +76,12 @@ func (t *Treasury) countVotes(in []Input) {
 	t.checkSubmitted(Span{from.Templates, to.Templates})
 }
 
-// advance counts and logs the next status of a template's request.
+// advance counts and logs the next status of a template's requests.
 func (t *Treasury) advance(f *flight, from, to request.Status) {
-	if f.request != 0 {
-		*t.totals.of(from)--
-		*t.totals.of(to)++
-		t.events.add(eventKind(to), f.request, 1)
+	*t.totals.of(from) -= uint64(len(f.payees))
+	*t.totals.of(to) += uint64(len(f.payees))
+	for _, p := range f.payees {
+		t.events.add(eventKind(to), p.request, 1)
 	}
 }
 

@@ -125,9 +125,8 @@ func (g *Group) confirm() {
 		var paid []uint64
 		for _, n := range part {
 			r.Confirmed = treasury.AddToSpans(r.Confirmed, n)
-			record, pays := g.treasury.Payment(n)
-			if pays {
-				paid = append(paid, record.Number)
+			for _, number := range g.treasury.Pays(n) {
+				paid = append(paid, number)
 			}
 		}
 		g.apply(treasury.Payload{}, r)

@@ -1,0 +1,105 @@
+package treasury
+
+import (
+	"fmt"
+
+	"quorate/internal/bitcoin"
+	"quorate/internal/treasury/pool"
+)
+
+// A payment is the requests that the next template will pay, and the coins that are known to be enough.
+// Nothing else may take from the pool while it is open.
+type payment struct {
+	requests []record       // ascending
+	need     bitcoin.Amount // what its inputs must raise
+	forced   bitcoin.Amount // the part of that which is for change
+	upTo     pool.Stage
+	ceiling  bitcoin.Amount
+}
+
+// needOf returns what a request's inputs must raise. If its script is so short that the transaction
+// could be too small to relay, that includes change.
+func (t *Treasury) needOf(r *record) (need, change bitcoin.Amount) {
+	need = r.amount + t.market.rate*(t.sizes.frame+outputSize(len(r.script)))
+	if t.gate.version >= 2 && baseSize(1, outputSize(len(r.script))) < minBaseSize {
+		change = t.market.rate*t.sizes.own + t.sizes.dust
+	}
+	return need + change, change
+}
+
+// pay plans the template of the open payment, if there is one.
+func (t *Treasury) pay(p *pass) {
+	o := &p.open
+	if len(o.requests) == 0 {
+		return
+	}
+	var room [fewInputs]bitcoin.Coin
+	inputs := t.pool.Take(room[:0], o.need, o.upTo, o.ceiling)
+	left := netValue(inputs, t.sizes.price(t.market.rate)) - o.need + o.forced
+	change := []bitcoin.Amount{left - t.market.rate*t.sizes.own}
+	if o.forced == 0 && change[0] < t.leastChange() {
+		change = nil
+	}
+	f, n := t.addTemplate(kindPayment, o.requests, inputs, change)
+	for vout := range o.requests {
+		t.records.setTemplate(&o.requests[vout], n, vout, f.txid)
+		t.backlog.owed -= o.requests[vout].amount
+	}
+	t.backlog.waiting -= uint64(len(o.requests))
+	p.budget -= len(inputs) - 1
+	o.requests = o.requests[:0]
+}
+
+// netValue returns what coins raise after the fees for spending them.
+func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
+	for _, c := range coins {
+		net += c.Amount - price.Fee
+	}
+	return net
+}
+
+// addTemplate plans a template from coins that have left the pool, and enters it in the books.
+// A template is for ever, so one that the ledger could reject stops the program instead.
+func (t *Treasury) addTemplate(k kind, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) (*flight, uint64) {
+	f, n := t.flights.add(shape{k, t.gate.version < 2}, requests, inputs, own)
+	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
+	for _, amount := range t.flights.unspentOutputs(f) {
+		t.pool.Plan(amount)
+		kept += amount
+	}
+	fee, dusty, outputs := spent, false, bitcoin.Amount(0)
+	for _, o := range f.Outputs {
+		fee, dusty = fee-o.Amount, dusty || o.Amount < bitcoin.Dust(o.Script)
+		outputs += outputSize(len(o.Script))
+	}
+	size := t.charter.Wallet().VSize(len(inputs), f.Outputs)
+	tiny := t.gate.version >= 2 && baseSize(len(inputs), outputs) < minBaseSize
+	if dusty || tiny || size > bitcoin.MaxVSize || len(inputs) > maxInputs || fee < t.market.rate*bitcoin.Amount(size) {
+		panic(fmt.Sprintf("treasury: the ledger would reject template %d, with a fee of %d: %v", n, fee, f.Template))
+	}
+	t.totals.Templates++
+	t.totals.Inputs += uint64(len(inputs))
+	t.totals.Fees += fee
+	t.totals.Paid += spent - kept - fee
+	if t.limited() {
+		leaves := fee
+		for i := range requests {
+			leaves += requests[i].amount
+		}
+		t.rules.Spend(leaves, t.epoch)
+	}
+	t.noteTemplate(f, spent)
+	return f, n
+}
+
+// noteTemplate puts a template in the transcript. Signatures cover what it spends, and the txid doesn't.
+func (t *Treasury) noteTemplate(f *flight, spent bitcoin.Amount) {
+	var first uint64
+	if len(f.payees) > 0 {
+		first = f.payees[0].request
+	}
+	t.transcript = appendNumbers(append(append(t.transcript, noteTemplate), f.txid[:]...), first, uint64(spent))
+	if len(f.payees) > 1 {
+		t.transcript = f.appendRequests(append(t.transcript, noteShared))
+	}
+}
