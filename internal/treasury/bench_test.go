@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
 	"quorate/internal/store"
@@ -24,7 +26,7 @@ var (
 )
 
 // BenchmarkRequest takes requests from admission to confirmation on a real store, as at 20,000 a
-// second: 100 in an epoch, and a flush every 50 epochs. Run it on one core, and with a fixed count:
+// second: 100 in an epoch, and a flush every 50 epochs. Run it on Linux, on one core, and with a fixed count:
 //
 //	taskset -c 0 go test ./internal/treasury -run - -bench Request -benchtime 5000000x -coins 30000000
 //
@@ -64,13 +66,13 @@ func BenchmarkRequest(b *testing.B) {
 	awaitCompactions()
 	settling = processTime() - settling
 
-	pauses, before, cpu := nil, w.Summary().Totals, processTime()
+	pauses, before, cpu, written := nil, w.Summary().Totals, processTime(), bytesWritten()
 	for i := 0; b.Loop(); i++ {
 		if i%perEpoch == 0 {
 			epoch()
 		}
 	}
-	cpu, after := processTime()-cpu, w.Summary().Totals
+	cpu, written, after := processTime()-cpu, bytesWritten()-written, w.Summary().Totals
 	slices.Sort(pauses)
 	p50, p99, longest := pauses[len(pauses)/2], pauses[len(pauses)*99/100], pauses[len(pauses)-1]
 	var memory runtime.MemStats
@@ -89,6 +91,7 @@ func BenchmarkRequest(b *testing.B) {
 	restart := time.Since(start)
 
 	b.ReportMetric(float64(cpu)/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(float64(written)/float64(b.N), "written-B/op")
 	b.ReportMetric(float64(after.Inputs-before.Inputs)/float64(max(after.Templates-before.Templates, 1)), "inputs/tx")
 	b.ReportMetric(p50.Seconds()*1000, "p50-epoch-ms")
 	b.ReportMetric(p99.Seconds()*1000, "p99-epoch-ms")
@@ -106,6 +109,8 @@ func processTime() time.Duration {
 	check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+func bytesWritten() uint64 { return must(must(procfs.Self()).IO()).WChar }
 
 // awaitCompactions returns when the process has used next to no CPU for a second.
 func awaitCompactions() {
