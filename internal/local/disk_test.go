@@ -33,9 +33,8 @@ func TestASignerSurvivesDamageToEachKindOfFile(t *testing.T) {
 	p, first := c.Signer(0), pay(t, c, "t0", "first", stranger)
 	for i, pattern := range []string{
 		"FORMAT", "blocks/SYNCED", "blocks/*.segment", "history/SYNCED", "history/*.segment",
-		"state/SYNCED", "state/MANIFEST-*", "state/OPTIONS-*", "state/*.log", "state/*.sst",
+		"state/SYNCED", "state/MANIFEST-*", "state/OPTIONS-*", "state/*.volume", "state/*.sst",
 	} {
-		// A restart turns the state's log into a table, and the payment then fills the next log.
 		must(t, p.stop())
 		must(t, p.Restart())
 		must(t, c.WaitReady(patience(t)))

@@ -58,10 +58,16 @@ func (b *Batch) Reset() { b.data = b.data[:0] }
 // Ops yields the changes in order. Their slices are valid until the batch is reset.
 func (b *Batch) Ops() iter.Seq[Op] {
 	return func(yield func(Op) bool) {
-		for r := codec.NewReader(b.data); r.Len() > 0; {
-			if !yield(Op{Kind(r.Byte()), r.Bytes(len(b.data)), r.Bytes(len(b.data))}) {
-				return
-			}
+		b.placedOps(func(_ int, op Op) bool { return yield(op) })
+	}
+}
+
+// placedOps yields each change with the offset of its value in the batch.
+func (b *Batch) placedOps(yield func(int, Op) bool) {
+	for r := codec.NewReader(b.data); r.Len() > 0; {
+		op := Op{Kind(r.Byte()), r.Bytes(len(b.data)), r.Bytes(len(b.data))}
+		if !yield(len(b.data)-r.Len()-len(op.Value), op) {
+			return
 		}
 	}
 }

@@ -16,11 +16,11 @@ type breaker struct {
 	mu        sync.Mutex
 	failure   error
 	closed    bool
-	snapshots map[*view]struct{}
+	snapshots map[*snapshot]struct{}
 }
 
 func newBreaker() *breaker {
-	return &breaker{tripped: make(chan struct{}), snapshots: map[*view]struct{}{}}
+	return &breaker{tripped: make(chan struct{}), snapshots: map[*snapshot]struct{}{}}
 }
 
 // trip makes err permanent, unless it is nil, and returns the first such error.
@@ -50,7 +50,7 @@ func (b *breaker) guard(operation func() error) error {
 }
 
 // shut refuses new operations, waits for the running ones, and returns the snapshots left open.
-func (b *breaker) shut() []*view {
+func (b *breaker) shut() []*snapshot {
 	b.mu.Lock()
 	b.closed = true
 	b.mu.Unlock()
@@ -58,17 +58,17 @@ func (b *breaker) shut() []*view {
 	return slices.Collect(maps.Keys(b.snapshots))
 }
 
-func (b *breaker) hold(snapshot *view) {
+func (b *breaker) hold(s *snapshot) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.snapshots[snapshot] = struct{}{}
+	b.snapshots[s] = struct{}{}
 }
 
 // drop reports whether the snapshot was still held.
-func (b *breaker) drop(snapshot *view) bool {
+func (b *breaker) drop(s *snapshot) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	_, held := b.snapshots[snapshot]
-	delete(b.snapshots, snapshot)
+	_, held := b.snapshots[s]
+	delete(b.snapshots, s)
 	return held
 }

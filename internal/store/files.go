@@ -98,6 +98,14 @@ func readStamp(files vfs.FS, path string, numbers ...*uint64) error {
 	if _, err := io.ReadFull(file, b); err != nil {
 		return missingIsDamage(fmt.Errorf("%s: %w", path, err))
 	}
+	return parseStamp(b, path, numbers...)
+}
+
+// parseStamp reads the stamp that fills b. The path is for errors.
+func parseStamp(b []byte, path string, numbers ...*uint64) error {
+	if len(b) != stampSize(len(numbers)) {
+		return damage("%s has a header of %d bytes", path, len(b))
+	}
 	body, sum := b[:len(b)-4], b[len(b)-4:]
 	if crc32.Checksum(body, castagnoli) != binary.LittleEndian.Uint32(sum) {
 		return damage("%s has a bad header", path)

@@ -1,33 +1,36 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
-	"io"
+	"fmt"
 	"io/fs"
 	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// pebbleKV is the [KV] on disk.
+// MaxBatch is the size in bytes of the largest batch that a [KV] takes.
+const MaxBatch = 1 << 30
+
+// diskKV is the [KV] on disk. Each batch is appended to a volume, and its large values stay there.
+// Pebble is the index: it has the small values and pointers to the others, so that its compactions
+// rewrite little. It keeps no log, since a start replays the volumes from where the index ends.
+//
+// Invariants:
+//   - The index on the disk is never ahead of what is durable in the volumes: see [shield].
+//   - A volume is deleted only when neither that index nor any reader can point into it: see reclaim.go.
 //
 // Its first error of any kind trips the breaker. From then on every operation returns that error,
 // and Pebble is closed, because it would retry a failed compaction without end.
-type pebbleKV struct {
+type diskKV struct {
 	view // of the present
 	db   *pebble.DB
 	*breaker
+	reclaimer reclaimer
 
 	writing sync.Mutex
-	written atomic.Uint64 // batches, ever
-
-	syncing sync.Mutex
-	synced  uint64 // batches
-	mark    mark   // holds synced
 
 	closing sync.Once
 	closed  error
@@ -38,7 +41,7 @@ func createKV(dir string, o Options) error {
 		return err
 	}
 	b := newBreaker()
-	db, err := pebble.Open(dir, pebbleOptions(o, b))
+	db, err := pebble.Open(dir, pebbleOptions(o, b, func() error { return nil }))
 	if err == nil {
 		err = db.Close()
 	}
@@ -48,26 +51,23 @@ func createKV(dir string, o Options) error {
 	return createMark(o.FS, dir, 0)
 }
 
-func openKV(dir string, o Options) (*pebbleKV, error) {
-	var synced uint64
-	m, err := openMark(o.FS, dir, &synced)
+func openKV(dir string, o Options) (*diskKV, error) {
+	vs, err := openVolumes(o.FS, dir, o.Cache.volumeSize())
 	if err != nil {
 		return nil, err
 	}
-	s := &pebbleKV{breaker: newBreaker(), mark: m}
-	options := pebbleOptions(o, s.breaker)
+	s := &diskKV{breaker: newBreaker(), reclaimer: reclaimer{emptied: map[uint64]uint64{}}}
+	options := pebbleOptions(o, s.breaker, vs.sync)
 	options.ErrorIfNotExists = true
 	// Open waits for any compaction that starts meanwhile, which takes seconds after heavy load.
 	_, slot := options.Experimental.CompactionScheduler.TrySchedule()
 	if s.db, err = pebble.Open(dir, options); err != nil {
-		release(m)
+		vs.release()
 		return nil, s.trip(classify(err))
 	}
 	slot.Done()
-	s.view = view{breaker: s.breaker, source: s.db}
-	s.synced, err = countBatches(s, synced) // all durable: Pebble flushes what it replays
-	s.written.Store(s.synced)
-	if err := s.trip(err); err != nil {
+	s.view = view{breaker: s.breaker, volumes: vs, source: s.db}
+	if err := s.guard(s.restore); err != nil {
 		_ = s.Close()
 		return nil, err
 	}
@@ -81,167 +81,88 @@ func openKV(dir string, o Options) (*pebbleKV, error) {
 // classify sorts Pebble's errors. Only some damage is marked as such, so whatever the operating
 // system did not cause counts as damage, and so does a missing file.
 func classify(err error) error {
-	if _, system := errors.AsType[syscall.Errno](err); err == nil || system && !errors.Is(err, fs.ErrNotExist) {
+	_, system := errors.AsType[syscall.Errno](err)
+	if err == nil || errors.Is(err, ErrCorrupt) || system && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return damage("%v", err)
 }
 
-func (s *pebbleKV) Write(b *Batch) error {
-	return s.guard(func() (err error) {
-		batch := s.db.NewBatchWithSize(b.Len() + 64)
-		defer release(batch)
-		for op := range b.Ops() {
-			switch op.Kind {
-			case Set:
-				err = batch.Set(op.Key, op.Value, nil)
-			case Delete:
-				err = batch.Delete(op.Key, nil)
-			case DeleteRange:
-				err = deleteRange(batch, op.Key, op.Value)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return s.commit(batch)
+func (s *diskKV) Write(b *Batch) error {
+	if b.Len() > MaxBatch {
+		return fmt.Errorf("a batch of %d bytes is above the limit of %d", b.Len(), MaxBatch)
+	}
+	return s.guard(func() error {
+		s.writing.Lock()
+		defer s.writing.Unlock()
+		return s.write(b)
 	})
 }
 
-func (s *pebbleKV) commit(batch *pebble.Batch) error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	if err := batch.Merge([]byte(tallyKey), tally{1, s.written.Load() + 1}.encode(), nil); err != nil {
+// write needs the lock. It trips the breaker itself, so that no write follows a failed one.
+func (s *diskKV) write(b *Batch) error {
+	if err := s.err(); err != nil {
 		return err
 	}
-	defer s.forget()
-	defer s.written.Add(1)
-	return batch.Commit(pebble.NoSync)
+	from := s.volumes.end()
+	to, err := s.volumes.append(b.data)
+	if err == nil {
+		err = s.index(b, from, to)
+	}
+	if err == nil && to.volume > max(from.volume, 1) {
+		_, err = s.db.AsyncFlush() // so that a start has no more than this volume to replay
+		s.reclaimSoon()
+	}
+	return s.trip(classify(err))
 }
 
-func (s *pebbleKV) Sync() error {
-	s.syncing.Lock()
-	defer s.syncing.Unlock()
-	return s.guard(func() error {
-		written := s.written.Load()
-		if written == s.synced {
-			return nil
-		}
-		err := s.db.LogData(nil, pebble.Sync)
-		if err := cmp.Or(s.err(), err); err != nil {
-			return err
-		}
-		s.synced = written
-		return s.trip(s.mark.set(written))
-	})
+// flushIndex makes the index durable.
+func (s *diskKV) flushIndex() error {
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-s.tripped:
+	}
+	return s.err()
 }
 
-func (s *pebbleKV) Snapshot() Snapshot {
-	v := &view{breaker: s.breaker}
+func (s *diskKV) Sync() error { return s.guard(s.volumes.sync) }
+
+func (s *diskKV) Snapshot() Snapshot {
+	frozen := &snapshot{view: view{breaker: s.breaker, volumes: s.volumes}, store: s}
 	_ = s.guard(func() error { // a failure is permanent, so the snapshot's reads report it
-		v.source = s.db.NewSnapshot()
-		s.hold(v)
+		frozen.pin = s.volumes.pins.add()
+		frozen.source = s.db.NewSnapshot()
+		s.volumes.pins.limit(frozen.pin, s.volumes.end().volume)
+		s.hold(frozen)
 		return nil
 	})
-	return v
+	return frozen
 }
 
 // Close waits for running operations, and returns the failure if there was one.
-func (s *pebbleKV) Close() error {
+func (s *diskKV) Close() error {
 	s.closing.Do(func() {
-		s.closed = s.Sync()
-		for _, v := range s.shut() {
-			v.free()
+		for _, frozen := range s.shut() {
+			frozen.free()
 		}
+		s.reclaimer.running.Wait()
 		s.forget()
-		s.closed = cmp.Or(s.closed, s.db.Close(), s.err(), s.mark.SyncData())
-		release(s.mark)
+		_ = s.trip(s.syncAll())
+		s.closed = cmp.Or(s.err(), s.db.Close(), s.err())
+		s.volumes.release()
 		_ = s.trip(errClosed)
 	})
 	return s.closed
 }
 
-// view reads the present or a snapshot.
-type view struct {
-	breaker *breaker
-	source  interface {
-		NewIter(*pebble.IterOptions) (*pebble.Iterator, error)
-		io.Closer
-	}
-
-	// Pebble's own Get skips the bloom filters of the bottom level, where most keys are, and the
-	// usual question here is about an id that is new. So Get seeks with an iterator, which it keeps
-	// until the next write.
-	seeking sync.Mutex
-	seeker  *pebble.Iterator
-}
-
-func (v *view) Get(key []byte) (value []byte, err error) {
-	err = v.breaker.guard(func() (err error) {
-		v.seeking.Lock()
-		defer v.seeking.Unlock()
-		if v.seeker == nil {
-			if v.seeker, err = v.source.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
-				return err
-			}
-		}
-		if !v.seeker.SeekPrefixGE(key) {
-			return v.seeker.Error()
-		}
-		found, err := v.seeker.ValueAndErr()
-		value = append([]byte{}, found...)
+// syncAll syncs the volumes and their mark, unless the store has failed.
+func (s *diskKV) syncAll() error {
+	if err := s.err(); err != nil {
 		return err
-	})
-	if err != nil {
-		return nil, err
 	}
-	return value, nil
-}
-
-// forget drops the iterator that Get keeps.
-func (v *view) forget() {
-	v.seeking.Lock()
-	defer v.seeking.Unlock()
-	if v.seeker != nil {
-		release(v.seeker)
-		v.seeker = nil
-	}
-}
-
-func (v *view) Scan(from, to []byte, each func(key, value []byte) bool) error {
-	if to != nil && bytes.Compare(from, to) >= 0 {
-		return nil
-	}
-	return v.breaker.guard(func() error {
-		keys, err := v.source.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
-		if err != nil {
-			return err
-		}
-		defer release(keys)
-		for ok := keys.First(); ok; ok = keys.Next() {
-			if string(keys.Key()) == tallyKey {
-				continue
-			}
-			if value, err := keys.ValueAndErr(); err != nil || !each(keys.Key(), value) {
-				return err
-			}
-		}
-		return keys.Error()
-	})
-}
-
-// Close ends a snapshot. If the store has failed or closed, it has done that already.
-func (v *view) Close() error {
-	_ = v.breaker.guard(func() error {
-		if v.breaker.drop(v) {
-			v.free()
-		}
-		return nil
-	})
-	return nil
-}
-
-func (v *view) free() {
-	v.forget()
-	release(v.source)
+	return cmp.Or(s.volumes.sync(), s.volumes.mark.SyncData())
 }

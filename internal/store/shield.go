@@ -16,6 +16,8 @@ import (
 type shield struct {
 	vfs.FS
 	breaker *breaker
+	// beforeTable makes durable whatever the next table may point to.
+	beforeTable func() error
 }
 
 // change runs a step that changes the disk, unless the breaker has tripped. It always returns nil.
@@ -35,13 +37,18 @@ func (s shield) open(name string, c vfs.DiskWriteCategory, open func() (vfs.File
 	if file == nil {
 		file = vfs.NewMemFile(nil)
 	}
-	if file = (&shieldedFile{file, s}); strings.HasSuffix(name, ".sst") {
+	if file = (&shieldedFile{file, s}); isTable(name) {
 		file = newTableFile(file, c)
 	}
 	return file, nil
 }
 
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+
 func (s shield) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	if isTable(name) {
+		_ = s.change(s.beforeTable)
+	}
 	return s.open(name, c, func() (vfs.File, error) { return s.FS.Create(name, c) })
 }
 

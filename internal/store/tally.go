@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,14 +9,12 @@ import (
 	"quorate/internal/codec"
 )
 
-// tallyKey is reserved, and hidden from scans.
-const tallyKey = "\x00\x00store/tally"
-
-// tally finds lost batches. Pebble opens without complaint when a write-ahead log is missing or cut
-// short, even one that has a successor, and would then serve a state that never existed.
+// tally finds lost batches in a folder of format 1, which has Pebble's write-ahead logs in place of
+// volumes. Pebble opens without complaint when one is missing or cut short, even one that has a
+// successor, and would then serve a state that never existed.
 //
-// So batches are numbered from 1, and each merges {1, its number} into tallyKey. If present is less
-// than last there is a hole, and if last is behind the mark the end is missing.
+// There batches are numbered from 1, and each merged {1, its number} into keyTally. If present is
+// less than last there is a hole, and if last is behind the mark the end is missing.
 type tally struct{ present, last uint64 }
 
 var tallyMerger = &pebble.Merger{
@@ -44,7 +41,7 @@ func (t *tally) Finish(bool) ([]byte, io.Closer, error) { return t.encode(), nil
 // countBatches returns how many batches the store holds, if none is lost.
 func countBatches(r Reader, synced uint64) (uint64, error) {
 	var t tally
-	value, err := r.Get([]byte(tallyKey))
+	value, err := r.Get([]byte(keyTally))
 	if value != nil {
 		err = classify(t.MergeNewer(value))
 	}
@@ -52,12 +49,4 @@ func countBatches(r Reader, synced uint64) (uint64, error) {
 		err = damage("the state has %d of its %d batches", t.present, want)
 	}
 	return t.last, err
-}
-
-// deleteRange spares tallyKey.
-func deleteRange(batch *pebble.Batch, from, to []byte) error {
-	if string(from) > tallyKey || string(to) <= tallyKey {
-		return batch.DeleteRange(from, to, nil)
-	}
-	return errors.Join(batch.DeleteRange(from, []byte(tallyKey), nil), batch.DeleteRange([]byte(tallyKey+"\x00"), to, nil))
 }

@@ -26,12 +26,17 @@ type Cache struct {
 // Memory is taken only as it is used.
 func NewCache(size int64, groups int) *Cache {
 	n := int64(max(groups, 1))
-	// A restart replays about one memtable, and a stall lasts as long as it takes to flush one.
+	// A stall lasts as long as it takes to flush one memtable.
 	memtable := min(max(size/(4*n), 256<<10), 8<<20)
 	// Pebble charges each store's two memtables to the cache.
 	blocks := pebble.NewCache(size + 2*n*memtable)
 	return &Cache{blocks, pebble.NewFileCache(int(min(n, 4)), openfiles.Tables(openfiles.Limit())), memtable}
 }
+
+// volumeSize returns the size at which a store ends a volume and flushes its index. A restart replays
+// about that much. All signers of a group write the same bytes, so with equal sizes they would all
+// flush and compact in the same instant, and leave no quorum that is free to run rounds.
+func (c *Cache) volumeSize() uint64 { return uint64(4*c.memtable - rand.Int64N(c.memtable)) }
 
 // Close frees the cache once the folders that use it are closed.
 func (c *Cache) Close() {
@@ -39,9 +44,9 @@ func (c *Cache) Close() {
 	c.blocks.Unref()
 }
 
-func pebbleOptions(o Options, b *breaker) *pebble.Options {
+func pebbleOptions(o Options, b *breaker, beforeTable func() error) *pebble.Options {
 	options := &pebble.Options{
-		FS:        shield{o.FS, b},
+		FS:        shield{o.FS, b, beforeTable},
 		Cache:     o.Cache.blocks,
 		FileCache: o.Cache.tables,
 		Merger:    tallyMerger,
@@ -49,11 +54,9 @@ func pebbleOptions(o Options, b *breaker) *pebble.Options {
 		// Named, so that a newer Pebble doesn't change the format unasked.
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 
-		// All signers of a group write the same bytes. With equal sizes they would all flush and
-		// compact in the same instant, and leave no quorum that is free to run rounds.
-		MemTableSize:                uint64(o.Cache.memtable - rand.Int64N(o.Cache.memtable/3)),
+		DisableWAL:                  true, // the volumes are the log
+		MemTableSize:                uint64(o.Cache.memtable),
 		MemTableStopWritesThreshold: 4,
-		WALBytesPerSync:             512 << 10, // so that the fsync which ends a WAL is short
 		L0CompactionThreshold:       4,
 		// In effect never: a write that waits for compactions would hang if they failed.
 		// A backlog slows reads, and that slows intake.

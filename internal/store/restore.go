@@ -1,0 +1,191 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// restore brings the index up to the last whole batch in the volumes, and makes the disk agree with that.
+func (s *diskKV) restore() error {
+	vs := s.volumes
+	synced := vs.synced
+	start, err := s.indexEnd(synced)
+	if err != nil {
+		return err
+	}
+	vs.pins.indexed.Store(start.batch)
+	vs.advance(nil, start)
+	if err := s.replay(start, synced); err != nil {
+		return err
+	}
+	if found := vs.last.batch; found < synced {
+		return damage("the state has %d of its %d batches", found, synced)
+	}
+	sizes, err := s.fullVolumes()
+	if err != nil {
+		return err
+	}
+	if vs.last.volume > 0 {
+		sizes[vs.last.volume] = vs.last.offset
+	}
+	if err := vs.checkSizes(sizes); err != nil {
+		return err
+	}
+	if err := vs.eraseTail(); err != nil {
+		return err
+	}
+	return cmp.Or(vs.removeOthers(sizes), vs.sync())
+}
+
+// indexEnd returns the position that the index has reached. A new folder has none, nor has one of format 1.
+// That keeps its values in the index, until they change.
+func (s *diskKV) indexEnd(synced uint64) (end position, err error) {
+	stored, err := s.entry([]byte(keyEnd))
+	if err != nil {
+		return end, err
+	}
+	if stored != nil {
+		err = parseStamp(stored, "the index", &end.batch, &end.volume, &end.offset)
+		return end, err
+	}
+	if end.batch, err = countBatches(s, synced); err != nil {
+		return end, err
+	}
+	s.forget()
+	if err := s.db.Set([]byte(keyEnd), end.stamp(), pebble.NoSync); err != nil {
+		return end, err
+	}
+	return end, s.flushIndex()
+}
+
+// replay indexes the batches after a position. It goes on to the next volume if that starts with the next batch.
+func (s *diskKV) replay(at position, synced uint64) error {
+	vs := s.volumes
+	for at.volume = max(at.volume, 1); ; at = (position{vs.last.batch, at.volume + 1, 0}) {
+		file, size, err := vs.reopen(at.volume)
+		if errors.Is(err, fs.ErrNotExist) && at.offset == 0 {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if at.offset > 0 {
+			vs.advance(file, at)
+		}
+		err = s.replayVolume(file, size, at, synced)
+		if file != vs.head {
+			release(file)
+			return err
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *diskKV) replayVolume(file vfs.File, size uint64, at position, synced uint64) error {
+	var b Batch
+	for {
+		whole, err := readBatch(file, size, at, &b)
+		if err != nil || !whole {
+			return err
+		}
+		from, to := s.volumes.last, at.after(b.data)
+		// A batch beyond the mark is written again: after a failed fsync it may exist only in the kernel's cache.
+		if to.batch > synced {
+			if err := writeBatch(file, at, b.data); err != nil {
+				return err
+			}
+		}
+		s.volumes.advance(file, to)
+		if err := s.index(&b, from, to); err != nil {
+			return err
+		}
+		at = to
+	}
+}
+
+// readBatch reads the batch that follows a position, and reports whether it is there and sound.
+func readBatch(file vfs.File, size uint64, at position, b *Batch) (bool, error) {
+	start := at.offset + batchHeaderSize
+	if start > size {
+		return false, nil
+	}
+	header := make([]byte, batchHeaderSize)
+	if _, err := file.ReadAt(header, int64(at.offset)); err != nil {
+		return false, err
+	}
+	var number, length, sum uint64
+	sound := parseStamp(header, "", &number, &length, &sum) == nil
+	if !sound || number != at.batch+1 || length > size-start {
+		return false, nil
+	}
+	b.data = slices.Grow(b.data[:0], int(length))[:length]
+	if _, err := file.ReadAt(b.data, int64(start)); err != nil && length > 0 {
+		return false, err
+	}
+	return uint64(crc32.Checksum(b.data, castagnoli)) == sum, nil
+}
+
+// reopen opens a volume that exists for writing, and returns its size.
+func (vs *volumes) reopen(number uint64) (vfs.File, uint64, error) {
+	info, err := vs.files.Stat(vs.path(number))
+	if err != nil {
+		return nil, 0, err
+	}
+	file, err := vs.files.OpenReadWrite(vs.path(number), vfs.WriteCategoryUnspecified)
+	return file, uint64(info.Size()), err
+}
+
+func (vs *volumes) checkSizes(sizes map[uint64]uint64) error {
+	for number, size := range sizes {
+		info, err := vs.files.Stat(vs.path(number))
+		if err != nil {
+			return err
+		}
+		if uint64(info.Size()) < size {
+			return damage("%s has %d of its %d bytes", vs.path(number), info.Size(), size)
+		}
+	}
+	return nil
+}
+
+// eraseTail clears what follows a torn write, or a part of that could later come back to life.
+func (vs *volumes) eraseTail() error {
+	if vs.head == nil {
+		return nil
+	}
+	info, err := vs.head.Stat()
+	if err != nil || uint64(info.Size()) == vs.last.offset {
+		return err
+	}
+	if _, err := vs.head.WriteAt(make([]byte, uint64(info.Size())-vs.last.offset), int64(vs.last.offset)); err != nil {
+		return err
+	}
+	return vs.head.SyncData()
+}
+
+// removeOthers durably deletes the volumes that were reclaimed just before a crash, or follow a torn write.
+func (vs *volumes) removeOthers(kept map[uint64]uint64) error {
+	names, err := vs.files.List(vs.dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		digits, isVolume := strings.CutSuffix(name, volumeSuffix)
+		number, err := strconv.ParseUint(digits, 10, 64)
+		if !isVolume || err != nil || kept[number] > 0 {
+			continue
+		}
+		if err := vs.remove(number); err != nil {
+			return err
+		}
+	}
+	return syncDir(vs.files, vs.dir)
+}
