@@ -274,13 +274,13 @@ func TestStateErasesWhatFollowsATornWrite(t *testing.T) {
 			check(t, err)
 			for _, key := range keys {
 				var b Batch
-				b.Set([]byte(key), make([]byte, size))
+				b.Set([]byte(key), make([]byte, size*len(key)))
 				check(t, f.State.Write(&b))
 			}
 			check(t, f.Close())
 			return f.State.(*diskKV).volumes
 		}
-		write()
+		write("")
 		before := map[string][]byte{}
 		names, err := disk.List("/data/current/state")
 		check(t, err)
@@ -292,7 +292,7 @@ func TestStateErasesWhatFollowsATornWrite(t *testing.T) {
 		for number := range vs.last.volume {
 			volumes[vs.path(number+1)] = contentOf(t, disk, vs.path(number+1))
 		}
-		volumes[vs.path(1)][100] ^= 1
+		volumes[vs.path(1)][500] ^= 1
 		check(t, errors.Join(disk.RemoveAll(vs.dir), makeDir(disk, vs.dir)))
 		maps.Copy(before, volumes)
 		for path, content := range before {

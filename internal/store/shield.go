@@ -49,6 +49,10 @@ func (s shield) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	if isTable(name) {
 		_ = s.change(s.beforeTable)
 	}
+	// Pebble points a marker to a new manifest before that file's name is durable.
+	if strings.HasPrefix(s.PathBase(name), "marker.") {
+		_ = s.change(func() error { return syncDir(s.FS, s.PathDir(name)) })
+	}
 	return s.open(name, c, func() (vfs.File, error) { return s.FS.Create(name, c) })
 }
 
