@@ -16,13 +16,19 @@
 // A [Watch] checks the remaining promise while a run goes on: that status
 // never goes back.
 //
-// Records are sorted into parts on disk and joined one part at a time. Memory
-// holds 1/256 of them, and the requests whose transaction nobody heard of.
+// Records are sorted into parts on disk and joined one part at a time on each
+// core. Memory holds 1/256 of them for each core, and the requests whose
+// transaction nobody heard of.
 package audit
 
 import (
-	"errors"
 	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/bitcoin"
 )
@@ -71,8 +77,8 @@ const (
 	Unanswered     Kind = "unanswered"       // a group with a quorum gave no final answer
 )
 
-// maxExamples bounds the violations that a report describes.
-const maxExamples = 20
+// These bound the violations that a report describes. One kind must not crowd out the others.
+const maxExamples, maxOfAKind = 20, 5
 
 // Report is an audit's result.
 type Report struct {
@@ -95,9 +101,22 @@ func (r *Report) Passed() bool { return len(r.Violations) == 0 }
 // Fail records a violation.
 func (r *Report) Fail(kind Kind, format string, args ...any) {
 	r.count(kind, 1)
-	// One kind must not crowd out the others.
-	if len(r.Examples) < maxExamples && r.Violations[kind] <= maxExamples/4 {
-		r.Examples = append(r.Examples, string(kind)+": "+fmt.Sprintf(format, args...))
+	if r.Violations[kind] <= maxOfAKind {
+		r.describe(string(kind) + ": " + fmt.Sprintf(format, args...))
+	}
+}
+
+// describe adds an example, which starts with its kind, if there is room for it.
+func (r *Report) describe(example string) {
+	kind, _, _ := strings.Cut(example, ": ")
+	alike := 0
+	for _, other := range r.Examples {
+		if strings.HasPrefix(other, kind+": ") {
+			alike++
+		}
+	}
+	if len(r.Examples) < maxExamples && alike < maxOfAKind {
+		r.Examples = append(r.Examples, example)
 	}
 }
 
@@ -114,7 +133,9 @@ func (r *Report) Add(o Report) {
 	for kind, n := range o.Violations {
 		r.count(kind, n)
 	}
-	r.Examples = append(r.Examples, o.Examples[:min(len(o.Examples), maxExamples-len(r.Examples))]...)
+	for _, example := range o.Examples {
+		r.describe(example)
+	}
 }
 
 func (r *Report) count(kind Kind, n uint64) {
@@ -124,22 +145,40 @@ func (r *Report) count(kind Kind, n uint64) {
 	r.Violations[kind] += n
 }
 
-// Audit gathers the two records. It is not safe for concurrent use.
+// Audit gathers the two records. Calls of ReadLedger may run beside each other,
+// and beside one goroutine that calls Claim.
 type Audit struct {
 	// Repeat, if set, is called by Finish with the Row of each confirmed
 	// claim that only repeats an earlier confirmed claim.
 	Repeat func(row uint64)
 
-	report Report
 	claims *spill // parted by id
 	dues   *spill // parted by txid
 	spends *spill // parted by txid
-	loose  []due  // without a txid
-	record []byte
+
+	mu     sync.Mutex
+	report Report
+}
+
+// auditor is one goroutine's share of an audit, and what it has found.
+type auditor struct {
+	*Audit
+	report    Report
+	repeats   []uint64
+	loose     []due                         // without a txid
+	unclaimed map[string][]bitcoin.Outpoint // the payments that no due names, by their content
+
+	// These are reused from part to part.
+	record   []byte
+	buffers  [2][]byte
+	requests []claimed
+	places   map[string]int
+	outputs  []output
+	txs      map[bitcoin.TxID][]output
 }
 
 // New returns an audit that keeps its temporary files in dir, or in the
-// system's temporary folder if dir is empty. They take about 300 bytes for
+// system's temporary folder if dir is empty. They take about 170 bytes for
 // each request. The caller must Close it.
 func New(dir string) *Audit {
 	return &Audit{claims: newSpill(dir), dues: newSpill(dir), spends: newSpill(dir)}
@@ -155,10 +194,48 @@ func (a *Audit) Close() {
 // Finish joins the two records. An error means that the audit could not be
 // done; what it found wrong is in the report.
 func (a *Audit) Finish() (Report, error) {
-	if err := a.reduceClaims(); err != nil {
-		return Report{}, err
+	team := make([]auditor, min(runtime.GOMAXPROCS(0), maxAuditors))
+	for i := range team {
+		team[i] = auditor{
+			Audit: a, unclaimed: map[string][]bitcoin.Outpoint{}, places: map[string]int{}, txs: map[bitcoin.TxID][]output{},
+		}
 	}
-	unclaimed, err := a.joinByTxID()
-	a.joinByContent(unclaimed)
-	return a.report, errors.Join(err, a.claims.err, a.dues.err, a.spends.err)
+	for _, step := range []func(*auditor, int) error{(*auditor).reduceClaims, (*auditor).joinByTxID} {
+		if err := eachPart(team, step); err != nil {
+			return Report{}, err
+		}
+	}
+	var loose []due
+	unclaimed := map[string][]bitcoin.Outpoint{}
+	for i := range team {
+		member := &team[i]
+		a.report.Add(member.report)
+		loose = append(loose, member.loose...)
+		for content, outputs := range member.unclaimed {
+			unclaimed[content] = append(unclaimed[content], outputs...)
+		}
+		for j := 0; a.Repeat != nil && j < len(member.repeats); j++ {
+			a.Repeat(member.repeats[j])
+		}
+	}
+	a.joinByContent(loose, unclaimed)
+	return a.report, nil
+}
+
+// maxAuditors bounds the parts that are in memory at once.
+const maxAuditors = 8
+
+// eachPart shares the parts among the team, in order, so that their files go one after another.
+func eachPart(team []auditor, step func(*auditor, int) error) error {
+	var next atomic.Int64
+	var working errgroup.Group
+	for i := range team {
+		working.Go(func() (err error) {
+			for part := next.Add(1) - 1; part < parts && err == nil; part = next.Add(1) - 1 {
+				err = step(&team[i], int(part))
+			}
+			return err
+		})
+	}
+	return working.Wait()
 }

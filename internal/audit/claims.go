@@ -59,13 +59,12 @@ type answer struct {
 // Claim adds to the clients' record. The claims to one id should come in the
 // order in which they were sent.
 func (a *Audit) Claim(c Claim) {
-	var buffers [2][128]byte
+	var buffers [3][192]byte
 	name := appendName(buffers[0][:0], &c)
-	record := codec.AppendBytes(a.record[:0], name)
+	record := codec.AppendBytes(buffers[2][:0], name)
 	record = codec.AppendBytes(record, appendPayment(buffers[1][:0], c.Treasury, c.Script, c.Amount))
 	record = codec.AppendBool(append(record, byte(c.Outcome)), c.Acknowledged || c.Outcome == Confirmed)
-	a.record = binary.AppendUvarint(appendOutpoint(record, c.Paid), c.Row)
-	a.claims.add(name, a.record)
+	a.claims.add(name, binary.AppendUvarint(appendOutpoint(record, c.Paid), c.Row))
 }
 
 func readAnswer(r *codec.Reader) answer {
@@ -90,40 +89,39 @@ type due struct {
 	must     bool // the request was acknowledged
 }
 
-// reduceClaims turns the claims to each id into at most one due.
-func (a *Audit) reduceClaims() error {
-	type request struct {
-		name    name
-		answers []answer
-	}
-	var requests []request
-	places := map[string]int{}
-	for part := range parts {
-		err := a.claims.each(part, func(r *codec.Reader) {
-			name := r.Bytes(r.Len())
-			place, ok := places[string(name)]
-			if !ok {
-				place, places[string(name)] = len(requests), len(requests)
-				requests = append(requests, request{name: name})
-			}
-			requests[place].answers = append(requests[place].answers, readAnswer(r))
-		})
-		if err != nil {
-			return err
+// claimed is an id and its answers.
+type claimed struct {
+	name    name
+	answers []answer
+}
+
+// reduceClaims turns the claims to each id of a part into at most one due.
+func (a *auditor) reduceClaims(part int) error {
+	requests := a.requests[:0]
+	clear(a.places)
+	err := a.claims.each(part, &a.buffers[0], func(r *codec.Reader) {
+		name := r.Bytes(r.Len())
+		place, ok := a.places[string(name)]
+		if !ok {
+			place, a.places[string(name)] = len(requests), len(requests)
+			requests = slices.Grow(requests, 1)[:place+1]
+			requests[place] = claimed{name, requests[place].answers[:0]}
 		}
-		for _, r := range requests {
-			a.reduce(r.name, r.answers)
-		}
-		a.report.Requests += uint64(len(requests))
-		requests = requests[:0]
-		clear(places)
+		requests[place].answers = append(requests[place].answers, readAnswer(r))
+	})
+	if err != nil {
+		return err
 	}
-	a.claims.close()
+	for _, r := range requests {
+		a.reduce(r.name, r.answers)
+	}
+	a.requests = requests
+	a.report.Requests += uint64(len(requests))
 	return nil
 }
 
 // reduce checks the answers to one id against each other, and notes its due.
-func (a *Audit) reduce(name name, answers []answer) {
+func (a *auditor) reduce(name name, answers []answer) {
 	// The content that stands is known from any answer but conflict or unknown.
 	var stands payment
 	var paid bitcoin.Outpoint
@@ -143,8 +141,8 @@ func (a *Audit) reduce(name name, answers []answer) {
 		} else if x.paid.TxID != none && x.paid != paid {
 			a.report.Fail(DoublePayment, "%v was given outputs %v and %v", name, paid.Text(), x.paid.Text())
 		}
-		if confirmed && x.outcome == Confirmed && a.Repeat != nil {
-			a.Repeat(x.row)
+		if confirmed && x.outcome == Confirmed {
+			a.repeats = append(a.repeats, x.row)
 		}
 		acknowledged = acknowledged || x.acknowledged
 		refused = refused || x.outcome == Refused

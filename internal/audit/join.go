@@ -16,52 +16,45 @@ type output struct {
 	owner   name
 }
 
-// joinByTxID gives each due its output. It returns the payments that no due
-// named, by their content.
-func (a *Audit) joinByTxID() (map[string][]bitcoin.Outpoint, error) {
-	spends := map[bitcoin.TxID][]output{}
-	unclaimed := map[string][]bitcoin.Outpoint{}
-	for part := range parts {
-		err := a.spends.each(part, func(r *codec.Reader) {
-			var txid bitcoin.TxID
-			r.Fill(txid[:])
-			if _, twice := spends[txid]; twice {
-				a.report.Fail(DoublePayment, "the ledger lists transaction %v twice", txid)
-			}
-			outputs := make([]output, r.Count(r.Len(), 1))
-			for i := range outputs {
-				outputs[i] = output{payment: r.Bytes(r.Len()), own: r.Bool()}
-			}
-			spends[txid] = outputs
-		})
-		if err != nil {
-			return nil, err
+// joinByTxID gives each due of a part its output, and notes the payments that are left.
+func (a *auditor) joinByTxID(part int) error {
+	clear(a.txs)
+	a.outputs = a.outputs[:0]
+	err := a.spends.each(part, &a.buffers[0], func(r *codec.Reader) {
+		var txid bitcoin.TxID
+		r.Fill(txid[:])
+		if _, twice := a.txs[txid]; twice {
+			a.report.Fail(DoublePayment, "the ledger lists transaction %v twice", txid)
 		}
-		err = a.dues.each(part, func(r *codec.Reader) {
-			paid, name, asked, must := readOutpoint(r), name(r.Bytes(r.Len())), payment(r.Bytes(r.Len())), r.Bool()
-			if outputs, found := spends[paid.TxID]; found {
-				a.assign(outputs, paid, name, asked)
-			} else if must {
-				a.report.Fail(LostRequest, "%v names transaction %v, which the ledger has not confirmed", name, paid.TxID)
-			}
-		})
-		if err != nil {
-			return nil, err
+		first := len(a.outputs)
+		for range r.Count(r.Len(), 1) {
+			a.outputs = append(a.outputs, output{payment: r.Bytes(r.Len()), own: r.Bool()})
 		}
-		for txid, outputs := range spends {
-			for i, o := range outputs {
-				if o.owner == nil && !o.own {
-					unclaimed[string(o.payment)] = append(unclaimed[string(o.payment)], bitcoin.Outpoint{TxID: txid, Index: uint32(i)})
-				}
-			}
-		}
-		clear(spends)
+		a.txs[txid] = a.outputs[first:]
+	})
+	if err != nil {
+		return err
 	}
-	return unclaimed, nil
+	err = a.dues.each(part, &a.buffers[1], func(r *codec.Reader) {
+		paid, name, asked, must := readOutpoint(r), name(r.Bytes(r.Len())), payment(r.Bytes(r.Len())), r.Bool()
+		if outputs, found := a.txs[paid.TxID]; found {
+			a.assign(outputs, paid, name, asked)
+		} else if must {
+			a.report.Fail(LostRequest, "%v names transaction %v, which the ledger has not confirmed", name, paid.TxID)
+		}
+	})
+	for txid, outputs := range a.txs {
+		for i, o := range outputs {
+			if o.owner == nil && !o.own {
+				a.unclaimed[string(o.payment)] = append(a.unclaimed[string(o.payment)], bitcoin.Outpoint{TxID: txid, Index: uint32(i)})
+			}
+		}
+	}
+	return err
 }
 
 // assign gives a request the one of its transaction's outputs that it names.
-func (a *Audit) assign(outputs []output, paid bitcoin.Outpoint, name name, asked payment) {
+func (a *auditor) assign(outputs []output, paid bitcoin.Outpoint, name name, asked payment) {
 	if uint64(paid.Index) >= uint64(len(outputs)) {
 		a.report.Fail(WrongPayment, "%v asked for %v, but output %v is no payment", name, asked, paid.Text())
 		return
@@ -80,12 +73,12 @@ func (a *Audit) assign(outputs []output, paid bitcoin.Outpoint, name name, asked
 // joinByContent shares the unclaimed payments among the dues that name no
 // transaction. Ids may have the same content, and an id may have been sent
 // with several, so this is a bipartite matching.
-func (a *Audit) joinByContent(unclaimed map[string][]bitcoin.Outpoint) {
+func (a *Audit) joinByContent(loose []due, unclaimed map[string][]bitcoin.Outpoint) {
 	m := matching{unclaimed: unclaimed, holders: map[string][]*due{}, full: map[string]bool{}}
 	// A due that is placed stays placed, so those that must be go first.
 	for _, must := range []bool{true, false} {
-		for i := range a.loose {
-			if d := &a.loose[i]; d.must == must && !m.place(d) && must {
+		for i := range loose {
+			if d := &loose[i]; d.must == must && !m.place(d) && must {
 				a.report.Fail(LostRequest, "%v was acknowledged, but no transaction pays %v", d.name, d.payments[0])
 			}
 		}

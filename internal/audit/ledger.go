@@ -39,13 +39,13 @@ func (a *Audit) ReadLedger(ctx context.Context, record Record, account Account) 
 	if err != nil {
 		return now, err
 	}
-	since, before := account.Since, a.report
+	since, reader := account.Since, auditor{Audit: a}
 	err = record.Transactions(ctx, account.Script, since.Head, now.Head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
 		if err != nil {
 			return fmt.Errorf("transaction at position %d: %w", t.Position, err)
 		}
-		if a.spend(account, tx, t.Fee); account.Keep != nil {
+		if reader.spend(account, tx, t.Fee); account.Keep != nil {
 			return account.Keep(t)
 		}
 		return nil
@@ -54,17 +54,20 @@ func (a *Audit) ReadLedger(ctx context.Context, record Record, account Account) 
 		return now, err
 	}
 	deposited := now.Minted - since.Minted + now.Received - since.Received
-	paid, fees := a.report.Paid-before.Paid, a.report.Fees-before.Fees
+	paid, fees := reader.report.Paid, reader.report.Fees
 	if want := since.Unspent + deposited - paid - fees; want != now.Unspent {
-		a.report.Fail(MoneyMismatch, "treasury %d holds %d satoshis, not %d: it had %d, received %d, and paid %d with %d in fees",
+		reader.report.Fail(MoneyMismatch, "treasury %d holds %d satoshis, not %d: it had %d, received %d, and paid %d with %d in fees",
 			account.Treasury, now.Unspent, want, since.Unspent, deposited, paid, fees)
 	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.report.Add(reader.report)
 	return now, nil
 }
 
 // spend notes a transaction's outputs, up to the last that leaves the treasury. The first is always
 // among them, since a request may be for the treasury's own address.
-func (a *Audit) spend(account Account, tx *bitcoin.Tx, fee bitcoin.Amount) {
+func (a *auditor) spend(account Account, tx *bitcoin.Tx, fee bitcoin.Amount) {
 	payments, noted := 0, min(1, len(tx.Outputs))
 	for i, out := range tx.Outputs {
 		if !out.Pays(account.Script) {

@@ -4,12 +4,17 @@ import (
 	"fmt"
 	"hash/maphash"
 	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"quorate/internal/codec"
 )
 
 const (
 	parts = 256
+	// partsInFile is how many neighbouring parts share a file, which goes once they are all read.
+	partsInFile = 16
 	// blockSize is how much of a part waits in memory before it is written.
 	blockSize = 32 << 10
 )
@@ -17,15 +22,18 @@ const (
 // partSeed is shared, so that equal keys fall in the same part of any spill.
 var partSeed = maphash.MakeSeed()
 
-// spill sorts records into parts by key. They share one nameless file, which
-// a small audit never needs. It keeps its first error.
+// spill sorts records into parts by key. They go to nameless files, which a
+// small audit never needs. Records may be added concurrently, and after that
+// each part may be read once, beside the others.
 type spill struct {
-	dir     string
-	file    *os.File
-	size    int64
-	err     error
-	blocks  [parts][]block
-	pending [parts][]byte
+	parts [parts]part
+	files [parts / partsInFile]spillFile
+}
+
+type part struct {
+	mu      sync.Mutex
+	blocks  []block
+	pending []byte
 }
 
 type block struct {
@@ -33,57 +41,85 @@ type block struct {
 	size   int
 }
 
-func newSpill(dir string) *spill { return &spill{dir: dir} }
+// spillFile keeps its first error.
+type spillFile struct {
+	dir  string
+	read atomic.Int32 // parts
+
+	mu   sync.Mutex
+	file *os.File
+	size int64
+	err  error
+}
+
+func newSpill(dir string) *spill {
+	s := new(spill)
+	for i := range s.files {
+		s.files[i].dir = dir
+	}
+	return s
+}
 
 func (s *spill) add(key, record []byte) {
-	part := maphash.Bytes(partSeed, key) % parts
-	if len(s.pending[part])+len(record) > blockSize {
-		s.write(part)
+	number := maphash.Bytes(partSeed, key) % parts
+	p := &s.parts[number]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.pending)+len(record) > blockSize {
+		p.blocks, p.pending = append(p.blocks, s.files[number/partsInFile].write(p.pending)), p.pending[:0]
 	}
-	s.pending[part] = append(s.pending[part], record...)
+	p.pending = append(p.pending, record...)
 }
 
-func (s *spill) write(part uint64) {
-	data := s.pending[part]
-	s.pending[part] = data[:0]
-	if s.file == nil && s.err == nil {
-		if s.file, s.err = os.CreateTemp(s.dir, "audit-"); s.err == nil {
-			s.err = os.Remove(s.file.Name())
+func (f *spillFile) write(data []byte) block {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.file == nil && f.err == nil {
+		if f.file, f.err = os.CreateTemp(f.dir, "audit-"); f.err == nil {
+			f.err = os.Remove(f.file.Name())
 		}
 	}
-	if s.err == nil {
-		_, s.err = s.file.Write(data)
-		s.blocks[part] = append(s.blocks[part], block{s.size, len(data)})
-		s.size += int64(len(data))
+	if f.err == nil {
+		_, f.err = f.file.Write(data)
 	}
+	f.size += int64(len(data))
+	return block{f.size - int64(len(data)), len(data)}
 }
 
-// each calls read once for each record of a part, in the order added.
-func (s *spill) each(part int, read func(*codec.Reader)) error {
-	if s.err != nil {
-		return fmt.Errorf("write the audit's temporary file: %w", s.err)
+// each calls read once for each record of a part, in the order added. The
+// records are in *buffer, until that is used again.
+func (s *spill) each(number int, buffer *[]byte, read func(*codec.Reader)) error {
+	p, f := &s.parts[number], &s.files[number/partsInFile]
+	if f.err != nil {
+		return fmt.Errorf("write the audit's temporary file: %w", f.err)
 	}
-	size := len(s.pending[part])
-	for _, b := range s.blocks[part] {
-		size += b.size
-	}
-	data := make([]byte, 0, size)
-	for _, b := range s.blocks[part] {
-		data = data[:len(data)+b.size]
-		if _, err := s.file.ReadAt(data[len(data)-b.size:], b.offset); err != nil {
+	data := slices.Grow((*buffer)[:0], (len(p.blocks)+1)*blockSize)
+	for _, b := range p.blocks {
+		data = slices.Grow(data, b.size)[:len(data)+b.size]
+		if _, err := f.file.ReadAt(data[len(data)-b.size:], b.offset); err != nil {
 			return fmt.Errorf("read the audit's temporary file: %w", err)
 		}
 	}
-	r := codec.NewReader(append(data, s.pending[part]...))
+	if f.read.Add(1) == partsInFile {
+		f.close()
+	}
+	*buffer = append(data, p.pending...)
+	r := codec.NewReader(*buffer)
 	for r.Len() > 0 && r.Err() == nil {
 		read(r)
 	}
 	return r.Close()
 }
 
+func (f *spillFile) close() {
+	if f.file != nil {
+		_ = f.file.Close()
+		f.file = nil
+	}
+}
+
 func (s *spill) close() {
-	if s.file != nil {
-		_ = s.file.Close()
-		s.file = nil
+	for i := range s.files {
+		s.files[i].close()
 	}
 }

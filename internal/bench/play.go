@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"iter"
 	"sync"
 	"time"
 
@@ -13,69 +14,18 @@ import (
 	"quorate/internal/bitcoin"
 )
 
-// Rows are read or generated this far ahead of their time.
-const (
-	batchRows    = 256
-	batchesAhead = 128
-)
-
-// batch is some rows, and the error that ended the stream after them, if any.
-type batch struct {
-	rows []workload.Withdrawal
-	err  error
-}
-
-// prefetch starts to read the withdrawals, and returns once it is well ahead.
-func (r *run) prefetch(ctx context.Context) <-chan batch {
-	batches, ahead := make(chan batch, batchesAhead), make(chan struct{})
-	ready := sync.OnceFunc(func() { close(ahead) })
-	put := func(b batch) bool {
-		if len(batches) == cap(batches) {
-			ready()
-		}
-		select {
-		case batches <- b:
-			return true
-		case <-ctx.Done():
-			return false
-		}
-	}
-	r.tasks.Go(func() {
-		defer ready()
-		defer close(batches)
-		var b batch
-		for row, err := range r.Workload.Withdrawals {
-			if b.err = err; err != nil {
-				break
-			}
-			if b.rows = append(b.rows, row); len(b.rows) == batchRows {
-				if !put(b) {
-					return
-				}
-				b.rows = make([]workload.Withdrawal, 0, batchRows)
-			}
-		}
-		put(b)
-	})
-	<-ahead
-	return batches
-}
-
 // playWithdrawals sends each row at its time, whatever became of the rows
 // before it. The requests outlive the playing: they end with live.
-func (r *run) playWithdrawals(playing, live context.Context, batches <-chan batch) error {
-	for b := range batches {
-		for i := range b.rows {
-			row := &b.rows[i]
-			if !faults.SleepUntil(playing, r.start.Add(row.At)) {
-				return playing.Err()
-			}
-			r.report.SendLag.Add(time.Since(r.start) - row.At)
-			r.send(live, row)
+func (r *run) playWithdrawals(playing, live context.Context, rows iter.Seq2[*workload.Withdrawal, error]) error {
+	for row, err := range rows {
+		if err != nil {
+			return err
 		}
-		if b.err != nil {
-			return b.err
+		if !faults.SleepUntil(playing, r.start.Add(row.At)) {
+			break
 		}
+		r.report.SendLag.Add(time.Since(r.start) - row.At)
+		r.send(live, row)
 	}
 	return playing.Err()
 }

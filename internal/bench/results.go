@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"encoding/hex"
@@ -10,9 +11,11 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
+	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/audit"
 	"quorate/internal/bench/report"
@@ -52,25 +55,33 @@ func clearResults(dir string) error {
 
 // results audits the run, computes its figures and writes its files.
 func (r *run) results(ctx context.Context) error {
-	var repeats bitset.BitSet
-	a := audit.New(r.Out)
-	a.Repeat = func(row uint64) { repeats.Set(uint(row)) }
-	defer a.Close()
-	if err := errors.Join(r.writeTreasuries(), r.readAnswers(ctx, a)); err != nil {
-		return err
-	}
-	if err := r.readLedger(ctx, a); err != nil {
-		return err
-	}
-	found, err := a.Finish()
-	if err != nil {
+	if err := errors.Join(r.writeTreasuries(), r.judge(ctx, r.readLedger)); err != nil {
 		return err
 	}
 	// The client sends such a request again, which would hide the loss from the audit.
 	for _, g := range r.groups {
 		if n := g.client.Stats().Resent; n > 0 {
-			found.Fail(audit.LostRequest, "%d requests to %s were acknowledged by one signer, and later unknown to another", n, g.Name)
+			r.fail(audit.LostRequest, "%d requests to %s were acknowledged by one signer, and later unknown to another", n, g.Name)
 		}
+	}
+	return nil
+}
+
+// judge holds the answers against the ledger's record, and computes the figures.
+func (r *run) judge(ctx context.Context, readLedger func(context.Context, *audit.Audit) error) error {
+	var repeats bitset.BitSet
+	a := audit.New(r.Out)
+	a.Repeat = func(row uint64) { repeats.Set(uint(row)) }
+	defer a.Close()
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.Go(func() error { return r.readAnswers(ctx, a) })
+	reading.Go(func() error { return readLedger(ctx, a) })
+	if err := reading.Wait(); err != nil {
+		return err
+	}
+	found, err := a.Finish()
+	if err != nil {
+		return err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -97,9 +108,9 @@ func (r *run) readAnswers(ctx context.Context, a *audit.Audit) error {
 	read := func(out *csv.Writer) error {
 		next, number := r.record.reader(), uint64(0)
 		var fields []string
-		for row, err := range r.Workload.Withdrawals {
+		for row, err := range readAhead(ctx, r.Workload.Withdrawals) {
 			x, readErr := next()
-			if err := errors.Join(err, readErr, ctx.Err()); err != nil {
+			if err := cmp.Or(err, readErr); err != nil {
 				return err
 			}
 			if !x.invalid {
@@ -149,8 +160,11 @@ func (r *run) readLedger(ctx context.Context, a *audit.Audit) error {
 		return r.auditLedger(ctx, a, nil)
 	}
 	return transactionsFile.Write(filepath.Join(r.Out, TransactionsFile), func(out io.Writer) error {
+		var writing sync.Mutex
 		var line []byte
 		return r.auditLedger(ctx, a, func(t ledger.Transaction) error {
+			writing.Lock()
+			defer writing.Unlock()
 			line = append(hex.AppendEncode(line[:0], t.Raw), '\n')
 			_, err := out.Write(line)
 			return err
@@ -162,19 +176,20 @@ func (r *run) auditLedger(ctx context.Context, a *audit.Audit, keep func(ledger.
 	if err := r.eachGroup(ctx, r.drain); err != nil {
 		return err
 	}
-	for i, g := range r.groups {
+	err := r.eachGroup(ctx, func(ctx context.Context, i int, g *group) error {
 		now, err := a.ReadLedger(ctx, g.ledger, audit.Account{Treasury: i, Script: g.script, Since: g.since, ShareUpTo: g.Charter.Policy.ShareUpTo, Keep: keep})
 		if err != nil {
-			return fmt.Errorf("read the ledger's record of %s: %w", g.Name, err)
+			return fmt.Errorf("read the ledger's record: %w", err)
 		}
 		if got := int64(now.Minted - g.since.Minted); got != g.minted.Load() {
 			r.fail(audit.MoneyMismatch, "%s received %d satoshis from the faucet, but %d were deposited", g.Name, got, g.minted.Load())
 		}
-	}
+		return nil
+	})
 	if open := r.minting.Load(); open > 0 {
 		r.report.Problems = append(r.report.Problems, fmt.Sprintf("the ledger's faucet never finished %d deposits", open))
 	}
-	return nil
+	return err
 }
 
 // drain waits a little for work that no client waits for, so that the audit

@@ -156,7 +156,7 @@ func (r *run) load(ctx context.Context, start time.Time) error {
 	live, stop := context.WithCancel(ctx)
 	defer r.tasks.Wait()
 	defer stop()
-	rows := r.prefetch(live)
+	rows := readAhead(live, r.Workload.Withdrawals)
 	if start.IsZero() {
 		start = time.Now().Add(meterLead)
 	} else if late := time.Since(start); late > 0 {
