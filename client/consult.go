@@ -103,8 +103,12 @@ func (s *consultation[T]) ask(need int) time.Duration {
 		s.hopeful = 0
 		s.late++
 	}
+	prefer := leastBusy
+	if s.late > 0 {
+		prefer = lastHeard
+	}
 	for bits.OnesCount32(uint32(s.hopeful)) < need {
-		signer, ok := s.c.router.pick(s.kind, s.busy|s.answered)
+		signer, ok := s.c.router.pick(s.kind, s.busy|s.answered, prefer)
 		if !ok {
 			if time.Since(s.asked) > again[s.kind] {
 				s.answered = 0

@@ -233,7 +233,7 @@ func TestRouter(t *testing.T) {
 	r.shun(6)
 	order := func(skip signerSet, n int) (picked []int) {
 		for range n {
-			i, _ := r.pick(submitting, skip)
+			i, _ := r.pick(submitting, skip, leastBusy)
 			picked = append(picked, i)
 		}
 		return slices.Sorted(slices.Values(picked))
@@ -244,7 +244,7 @@ func TestRouter(t *testing.T) {
 	if got := order(0b111, 1); got[0] != 3 {
 		t.Errorf("the least slow of the rest is not %d", got[0])
 	}
-	if got, ok := r.pick(reading, 0b111); !ok || got != 5 {
+	if got, ok := r.pick(reading, 0b111, leastBusy); !ok || got != 5 {
 		t.Error("a signer with no room for batches is not asked for reads")
 	}
 	if !r.slow(3) || !r.slow(4) || r.slow(2) {
@@ -268,6 +268,37 @@ func TestRouter(t *testing.T) {
 	}
 	if r.patience() >= time.Second {
 		t.Error("three frozen signers set the pace, so the four that lacked a quorum are never asked again")
+	}
+}
+
+func TestRouterChoosesAmongQuickSigners(t *testing.T) {
+	r := newRouter(chartertest.New(5, 7).Charter, func(int) error {
+		<-t.Context().Done()
+		return nil
+	})
+	for i := range r.signers {
+		r.signers[i].latency, r.signers[i].nextProbe = time.Hour, time.Time{}
+	}
+	r.signers[6].latency *= 2
+	for range 3 {
+		r.begin(0, submitting, 1)
+	}
+	answer := r.begin(4, submitting, 1)
+	for range 14 {
+		i, _ := r.pick(submitting, 0, leastBusy)
+		r.begin(i, submitting, 1)
+	}
+	for i := range r.signers {
+		s, slow := &r.signers[i], i == 6
+		if !slow && len(s.calls) != 3 || slow && len(s.calls) > 0 || s.probing.IsZero() == slow {
+			t.Errorf("signer %d has %d calls, and a probe since %v", i, len(s.calls), s.probing)
+		}
+	}
+	answer(nil)
+	r.begin(4, submitting, 1)
+	r.begin(4, submitting, 1)
+	if got, _ := r.pick(submitting, 0, lastHeard); got != 4 {
+		t.Errorf("signer %d takes over, though only signer 4 has answered", got)
 	}
 }
 

@@ -59,7 +59,7 @@ func (f *feed) follow() {
 	var tried signerSet // and given up on, since the feed last ran well
 	var noes objections
 	for c.ctx.Err() == nil {
-		signer, ok := c.router.pick(reading, tried)
+		signer, ok := c.router.pick(reading, tried, lastHeard)
 		if !ok {
 			tried = 0
 			sleep.For(c.ctx, pollEvery)
@@ -143,12 +143,13 @@ func (f *feed) guard(ctx context.Context, signer int) error {
 	return nil
 }
 
-// rumouredPosition returns the ledger position as any one other signer gives it.
+// rumouredPosition returns the ledger position as any one other signer gives it. Asking takes no round,
+// or one withdrawal that waits for a slow ledger would keep an idle group busy.
 func (c *Client) rumouredPosition(ctx context.Context, except int) (position uint64) {
 	need := 1
-	q := asking[Balance](message{path: "balance"})
+	q := asking[Health](message{path: "health", instant: true})
 	q.avoid, q.need = signerSet(0).with(except), func() int { return need }
-	q.heard = func(_ int, b Balance) { position, need = b.Position, 0 }
+	q.heard = func(_ int, h Health) { position, need = h.Position, 0 }
 	_ = consult(ctx, c, q)
 	return position
 }

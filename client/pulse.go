@@ -8,7 +8,9 @@ import (
 const (
 	quietLimit = 250 * time.Millisecond // a healthy signer sends a cursor every 100 ms
 	lull       = 20 * time.Millisecond  // a gap that is odd in a busy stream
-	busyRuns   = 3                      // runs of events in a row that make a stream busy
+	// A stream is busy after this many runs of events in a row, each within busyGap of the last.
+	busyRuns = 3
+	busyGap  = 50 * time.Millisecond
 )
 
 // pulse notices that a stream's signer has frozen. Every confirmation waits until it does.
@@ -23,8 +25,9 @@ type pulse struct {
 	mu       sync.Mutex
 	timer    *time.Timer
 	deadline time.Time // zero while the client isn't listening
-	streak   int       // runs of events since the last bare heartbeat
-	probed   bool      // in this silence
+	streak   int       // of runs of events
+	heard    time.Time
+	probed   bool // in this silence
 }
 
 func startPulse(r *router, signer int, lost func()) *pulse {
@@ -48,10 +51,12 @@ func (p *pulse) stop() {
 func (p *pulse) beat(events bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.streak++; !events {
+	now := time.Now()
+	p.streak++
+	if !events || now.Sub(p.heard) > busyGap {
 		p.streak = 0
 	}
-	p.deadline, p.probed = time.Now().Add(quietLimit), false
+	p.heard, p.deadline, p.probed = now, now.Add(quietLimit), false
 	if p.streak >= busyRuns {
 		p.timer.Reset(lull)
 	} else {

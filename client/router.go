@@ -64,6 +64,7 @@ type standing struct {
 	name      string
 	latency   time.Duration
 	calls     []time.Time // when each call in progress began, oldest first
+	answered  time.Time   // when the latest call that succeeded began
 	room      [kinds]room
 	down      bool      // until a probe succeeds
 	probing   time.Time // when the probe in progress began; zero if there is none
@@ -119,9 +120,18 @@ func (r *router) usual(now time.Time) time.Duration {
 	return delays[min(r.vouchers, len(delays))-1]
 }
 
-// pick returns a signer outside skip, if any can be asked now. Those about as quick as usual take
-// turns. Failing those, it is the least slow.
-func (r *router) pick(k kind, skip signerSet) (int, bool) {
+// A preference reports whether a is to be asked before b, when both are about as quick as usual.
+type preference func(a, b *standing) bool
+
+// leastBusy keeps the signers' queues level under load, long before their latencies would show a difference.
+func leastBusy(a, b *standing) bool { return len(a.calls) < len(b.calls) }
+
+// lastHeard is for taking over from a signer that fell silent, when another may have done so with it.
+func lastHeard(a, b *standing) bool { return a.answered.After(b.answered) }
+
+// pick returns a signer outside skip, if any can be asked now: the preferred of those about as quick as
+// usual, with equals taking turns. Failing those, it is the least slow.
+func (r *router) pick(k kind, skip signerSet, prefer preference) (int, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
@@ -130,7 +140,7 @@ func (r *router) pick(k kind, skip signerSet) (int, bool) {
 	for step := range r.signers {
 		i := (r.turn + step) % len(r.signers)
 		s := &r.signers[i]
-		if now.After(s.nextProbe) {
+		if (s.down || s.latency > quick) && now.After(s.nextProbe) {
 			r.startProbe(i, now)
 		}
 		if skip.has(i) || s.down || now.Before(s.room[k].restUntil) || len(s.calls) >= s.room[k].limit {
@@ -140,7 +150,7 @@ func (r *router) pick(k kind, skip signerSet) (int, bool) {
 		if now.Before(s.shunUntil) {
 			delay += shunFor
 		}
-		if best < 0 || delay < bestDelay {
+		if best < 0 || delay < bestDelay || delay == bestDelay && prefer(s, &r.signers[best]) {
 			best, bestDelay = i, delay
 		}
 	}
@@ -169,6 +179,7 @@ func (r *router) begin(signer int, k kind, weight int) (end func(error)) {
 			return
 		}
 		s.latency += (now.Sub(began) - s.latency) / 4
+		s.answered = began
 		s.room[k].limit = min(s.room[k].limit+1, maxCalls)
 		s.nextProbe = now.Add(probeEvery)
 		r.budget = min(r.budget+hedgeShare*float64(weight), hedgeBudget)

@@ -477,7 +477,7 @@ components:
         share_wait_ms: { type: integer, format: int64, description: How long a request waits for others to share its transaction. }
     Health:
       type: object
-      required: [member, phase, ready, signing, ledger_connected, paused, round, epoch, time_ms, plan_version, peers]
+      required: [member, phase, ready, signing, ledger_connected, paused, round, epoch, ledger_position, time_ms, plan_version, peers]
       properties:
         member: { type: integer }
         phase: { type: string, example: ready }
@@ -497,6 +497,7 @@ components:
         paused: { type: boolean }
         round: { type: integer, format: int64 }
         epoch: { type: integer, format: int64 }
+        ledger_position: { type: integer, format: int64, description: Ledger entries applied as of that epoch. }
         time_ms: { type: integer, format: int64, description: "The group's time as of that epoch, in Unix milliseconds. It stands still while the group is idle." }
         plan_version: { type: integer, description: Of the rules by which the group plans. }
         peers:

@@ -92,7 +92,7 @@ func health(c *call, _ reader) error {
 	h := c.group.Health()
 	out := wire.Health{
 		Member: h.Member, Phase: h.Phase, Detail: h.Detail, Ready: h.Ready, Signing: h.Signing,
-		LedgerConnected: h.LedgerConnected, Paused: h.Paused, Round: h.Round, Epoch: h.Epoch,
+		LedgerConnected: h.LedgerConnected, Paused: h.Paused, Round: h.Round, Epoch: h.Epoch, Position: h.Summary.Position,
 		TimeMS: max(0, h.Summary.Time.UnixMilli()), PlanVersion: h.Summary.Version,
 	}
 	for _, p := range h.Peers {

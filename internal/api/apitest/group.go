@@ -287,5 +287,9 @@ func awaitBeat(ctx context.Context, changed <-chan struct{}) {
 
 // Health says that all is well.
 func (g *Group) Health() signer.Health {
-	return signer.Health{Phase: "ready", Ready: true, Peers: []signer.PeerHealth{{Name: "signer1", Connected: true}}}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return signer.Health{
+		Phase: "ready", Ready: true, Summary: g.treasury.Summary(), Peers: []signer.PeerHealth{{Name: "signer1", Connected: true}},
+	}
 }

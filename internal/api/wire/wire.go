@@ -142,7 +142,8 @@ type Health struct {
 	Paused          bool         `json:"paused"`
 	Round           uint64       `json:"round"`
 	Epoch           uint64       `json:"epoch"`
-	TimeMS          int64        `json:"time_ms"` // the group's time at that epoch, in Unix milliseconds
+	Position        uint64       `json:"ledger_position"` // ledger entries applied
+	TimeMS          int64        `json:"time_ms"`         // the group's time at that epoch, in Unix milliseconds
 	PlanVersion     int          `json:"plan_version"`
 	Peers           []PeerHealth `json:"peers"`
 }
