@@ -12,10 +12,10 @@ const (
 	narrowWidth, narrowInputs = 7, 32
 	wideWidth, wideInputs     = 12, 10_000
 
-	// budgetBytes holds narrow tables for 200 wallets of seven keys, beside wide ones for eight.
-	budgetBytes = 384 << 20
+	// budgetBytes holds narrow tables for 200 wallets of seven keys, beside wide ones for sixteen.
+	budgetBytes = 544 << 20
 	// wideBudgetBytes stops a few wallets from taking the room of all the others.
-	wideBudgetBytes = 168 << 20
+	wideBudgetBytes = 320 << 20
 	// idleTime is how long a wallet must go unused before it can lose its tables to another.
 	idleTime = time.Minute
 )

@@ -21,8 +21,9 @@ import (
 const (
 	// batchInputs is how many inputs share their inversions. Their points fit the L2 cache.
 	batchInputs = 16
-	// minWorkerInputs is the least work for which another core is worth waking.
-	minWorkerInputs = 8
+	// minWorkerInputs is the least work for which another core is worth waking. Each must also
+	// learn for itself who signed.
+	minWorkerInputs = 32
 )
 
 // Input is one input's witness.
