@@ -56,7 +56,7 @@ Exits non-zero if a promise was broken. With --dir it drives a cluster that is a
 	}
 	cmd.MarkFlagsMutuallyExclusive("faults", "random-faults")
 	cmd.MarkFlagsMutuallyExclusive("shard", "only")
-	cmd.AddCommand(benchUsageCommand(), benchMergeCommand())
+	cmd.AddCommand(benchReadyCommand(), benchUsageCommand(), benchMergeCommand())
 	root.AddCommand(cmd)
 }
 

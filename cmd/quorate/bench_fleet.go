@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -30,15 +31,28 @@ type runningFlags struct {
 	only, marks            []string
 }
 
-const startHelp = "wall-clock `time` at which to start, in Unix seconds or RFC 3339"
+const (
+	startHelp = "wall-clock `time` at which to start, in Unix seconds or RFC 3339"
+	keyHelp   = "the requester's key `file` (default: requester.pem in --dir)"
+)
 
 func (f *runningFlags) declare(s *pflag.FlagSet) {
 	s.StringVar(&f.dir, "dir", "", "drive the running cluster whose directory.toml is in this `folder`")
-	s.StringVar(&f.key, "key", "", "the requester's key `file` (default: requester.pem in --dir)")
+	s.StringVar(&f.key, "key", "", keyHelp)
 	s.StringVar(&f.shard, "shard", "0/1", "drive part `i/n` of the treasuries, counting from 0")
 	s.StringSliceVar(&f.only, "only", nil, "drive only the treasuries with these `names`")
 	s.StringVar(&f.start, "start", "", startHelp+" (default: when ready)")
 	s.StringArrayVar(&f.marks, "mark", nil, "start a stretch at `time[=label]` after the start, as in 30s=power-loss; repeatable")
+}
+
+// load reads the cluster's directory, and the requester's key.
+func (f *runningFlags) load() (*directory.Directory, ed25519.PrivateKey, error) {
+	d, err := directory.Load(filepath.Join(f.dir, directory.FileName))
+	if err != nil {
+		return nil, nil, err
+	}
+	key, err := keys.LoadKey(cmp.Or(f.key, filepath.Join(f.dir, directory.RequesterFile)), &keys.Lock{})
+	return d, key, err
 }
 
 // openRunning reads the cluster's folder, and fits the other flags to it.
@@ -50,11 +64,8 @@ func (f *benchFlags) openRunning() (c bench.Running, err error) {
 	if c.Marks, err = parseMarks(r.marks); err != nil {
 		return c, err
 	}
-	d, err := directory.Load(filepath.Join(r.dir, directory.FileName))
-	if err != nil {
-		return c, err
-	}
-	if c.Requester, err = keys.LoadKey(cmp.Or(r.key, filepath.Join(r.dir, directory.RequesterFile)), &keys.Lock{}); err != nil {
+	var d *directory.Directory
+	if d, c.Requester, err = r.load(); err != nil {
 		return c, err
 	}
 	rates, err := f.fleetRates(d)
@@ -155,6 +166,31 @@ func parseMarks(texts []string) (marks []report.Mark, err error) {
 	return marks, nil
 }
 
+func benchReadyCommand() *cobra.Command {
+	var f runningFlags
+	var patience time.Duration
+	cmd := &cobra.Command{
+		Use:   "ready",
+		Short: "Wait until every signer of a running cluster serves clients",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			d, key, err := f.load()
+			if err == nil {
+				err = bench.AwaitReady(cmd.Context(), bench.Running{Treasuries: d.Treasuries, Requester: key}, patience)
+			}
+			if err == nil {
+				fmt.Printf("%d treasuries are ready\n", len(d.Treasuries))
+			}
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&f.dir, "dir", "", "the `folder` with the cluster's directory.toml")
+	cmd.Flags().StringVar(&f.key, "key", "", keyHelp)
+	cmd.Flags().DurationVar(&patience, "patience", 5*time.Minute, "give up after this long")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	return cmd
+}
+
 func benchUsageCommand() *cobra.Command {
 	var start, role, out string
 	var duration time.Duration
@@ -167,12 +203,14 @@ func benchUsageCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			r, err := bench.Measure(cmd.Context(), from, duration, role)
-			if err != nil {
-				return err
+			if duration <= 0 {
+				return usageError("--duration must be more than 0")
 			}
-			fmt.Print(r.Summary())
-			return r.Save(out)
+			r, err := bench.Measure(cmd.Context(), from, duration, role, out)
+			if err == nil {
+				fmt.Print(r.Summary())
+			}
+			return err
 		},
 	}
 	cmd.Flags().StringVar(&start, "start", "", startHelp)

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/bench/report"
 	"quorate/internal/bench/usage"
 	"quorate/internal/directory"
+	"quorate/internal/sleep"
 )
 
 // Running is a cluster that someone else started, or one host's part of it.
@@ -68,13 +69,48 @@ func Shard(rates []float64, i, n int) (mine []int) {
 	return mine
 }
 
+// AwaitReady waits until every signer of every treasury serves clients, or the patience is used up.
+func AwaitReady(ctx context.Context, c Running, patience time.Duration) error {
+	ctx, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+	r, err := connect(ctx, Options{Patience: patience}, c.Treasuries, c.Requester)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	return r.eachGroup(ctx, func(ctx context.Context, _ int, g *group) error {
+		for signer, s := range g.Signers {
+			err := r.retry(ctx, func(ctx context.Context) error {
+				_, err := g.client.StatusVia(ctx, signer, "ready")
+				return err
+			})
+			if err != nil {
+				return fmt.Errorf("signer %s: %w", s.API, err)
+			}
+		}
+		return r.retry(ctx, g.caughtUp)
+	})
+}
+
+// saveEvery bounds what Measure loses if it is killed along with what it measures.
+const saveEvery = 10 * time.Second
+
 // Measure reports what this host's signers and ledger nodes use from start
-// until duration later, for merging with the reports of the load.
-func Measure(ctx context.Context, start time.Time, duration time.Duration, fleetRole string) (*report.Report, error) {
+// until duration later, for merging with the reports of the load. It saves the
+// report in out as it goes. Cores are averaged over the whole duration, so the
+// reports of a host that was measured in parts add up.
+func Measure(ctx context.Context, start time.Time, duration time.Duration, fleetRole, out string) (*report.Report, error) {
 	if !faults.SleepUntil(ctx, start) {
 		return nil, ctx.Err()
 	}
 	meter := usage.Start(usage.Servers(fleetRole))
-	faults.SleepUntil(ctx, start.Add(duration))
-	return &report.Report{Start: start, Hosts: 1, Processes: meter.Stop()}, ctx.Err()
+	defer meter.Stop()
+	for end := start.Add(duration); ; {
+		left := time.Until(end)
+		sleep.For(ctx, min(left, saveEvery))
+		r := &report.Report{Start: start, Hosts: 1, Processes: meter.Read(duration)}
+		if err := cmp.Or(r.Save(out), ctx.Err()); err != nil || left <= saveEvery {
+			return r, err
+		}
+	}
 }

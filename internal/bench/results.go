@@ -228,5 +228,8 @@ func (r *run) tally(repeats *bitset.BitSet) error {
 		}
 	}
 	t.Fill(&r.report)
+	for i, g := range r.groups {
+		r.report.Treasuries[i].Signers = len(g.Signers)
+	}
 	return nil
 }

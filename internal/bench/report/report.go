@@ -10,6 +10,7 @@ package report
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -71,6 +72,7 @@ type Stretch struct {
 // Treasury is one group's figures. Each list has an item for each stretch.
 type Treasury struct {
 	Name         string    `json:"name"`
+	Signers      int       `json:"signers"`
 	Wait         Histogram `json:"wait"`
 	Rate         float64   `json:"confirmed_per_second"`
 	LongestPause Millis    `json:"longest_pause_ms"`
@@ -96,6 +98,9 @@ type Role struct {
 	BusiestCores  float64 `json:"busiest_cores"` // of one process
 	PeakMemory    uint64  `json:"peak_memory_bytes"`
 	PerCoreSecond float64 `json:"withdrawals_per_core_second"`
+	// Written is the bytes written to files for each confirmed withdrawal. For
+	// signers it is the mean of those in that withdrawal's group.
+	Written float64 `json:"written_bytes_per_withdrawal"`
 }
 
 // derive fills the fields that follow from the others.
@@ -104,7 +109,7 @@ func (r *Report) derive() {
 	r.Passed = r.Audit.Passed() && len(r.Problems) == 0
 	r.InputsPerTransaction = ratio(float64(r.Audit.Inputs), float64(r.Audit.Transactions))
 	r.Roles = map[string]Role{}
-	seconds := map[string]float64{}
+	seconds, written := map[string]float64{}, map[string]float64{}
 	for _, p := range r.Processes {
 		role := r.Roles[p.Role]
 		role.Processes++
@@ -113,8 +118,21 @@ func (r *Report) derive() {
 		role.PeakMemory = max(role.PeakMemory, p.PeakMemory)
 		seconds[p.Role] += p.CPUSeconds
 		role.PerCoreSecond = ratio(float64(r.Whole.Confirmed), seconds[p.Role])
+		written[p.Role] += float64(p.DiskWritten)
+		role.Written = math.Round(ratio(written[p.Role], r.handled(p.Role)))
 		r.Roles[p.Role] = role
 	}
+}
+
+// handled counts each confirmed withdrawal once for each process of a role that it passes through.
+func (r *Report) handled(role string) (count float64) {
+	if role != usage.Signer {
+		return float64(r.Whole.Confirmed)
+	}
+	for _, t := range r.Treasuries {
+		count += float64(t.Signers) * float64(t.Wait.total-t.Wait.never)
+	}
+	return count
 }
 
 // ratio divides to two decimals, and gives 0 for a divisor of 0.

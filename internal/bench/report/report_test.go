@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"quorate/internal/audit"
+	"quorate/internal/bench/usage"
 )
 
 const ms = time.Millisecond
@@ -96,7 +97,8 @@ func TestMerge(t *testing.T) {
 	if r.Passed || r.Whole.Confirmed != 1200 || r.Stretches[0].Rate != 200 || r.Whole.LongestPause != 900 || r.Timeline.Max[2] != 900 {
 		t.Fatalf("merged: %+v", r)
 	}
-	if text := r.Summary(); !strings.Contains(text, "for b from 2.0 s") || !strings.HasSuffix(text, "audit: FAILED (1 lost_request)\n") {
+	if text := r.Summary(); !strings.Contains(text, "for b from 2.0 s") || !strings.Contains(text, " (b)\n") ||
+		!strings.HasSuffix(text, "audit: FAILED (1 lost_request)\n") {
 		t.Fatal(text)
 	}
 	if _, err := Merge([]string{dirs[0], dirs[0]}); err == nil {
@@ -105,6 +107,19 @@ func TestMerge(t *testing.T) {
 	b.Start = time.Unix(1, 0)
 	if _, err := Merge([]string{dirs[0], save(t, b)}); err == nil {
 		t.Error("reports of different runs were merged")
+	}
+}
+
+func TestBytesWrittenAreThoseOfOneSigner(t *testing.T) {
+	a, b, servers := stalled("a", 0), stalled("b", 0), new(Report)
+	a.Treasuries[0].Signers, b.Treasuries[0].Signers = 7, 3
+	for range 10 {
+		servers.Processes = append(servers.Processes, usage.Process{Role: usage.Signer, DiskWritten: 600 * 900})
+	}
+	servers.Processes = append(servers.Processes, usage.Process{Role: usage.Ledger, DiskWritten: 1200 * 200})
+	r, err := Merge([]string{save(t, a), save(t, b), save(t, servers)})
+	if err != nil || r.Roles[usage.Signer].Written != 900 || r.Roles[usage.Ledger].Written != 200 {
+		t.Fatalf("%+v, %v", r, err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -32,12 +33,26 @@ func (r *Report) Summary() string {
 }
 
 func (r *Report) stretchRows() []string {
+	several := len(r.Treasuries) > 1
 	rows := []string{"from s\tconfirmed/s\tp50 ms\tp99 ms\tmax ms\tp99 after 1 s\tlongest pause\tafter"}
-	for _, s := range r.Stretches {
-		rows = append(rows, fmt.Sprintf("%.1f\t%.0f\t%s\t%s\t%s\t%s\t%v\t%s", s.From/1000, s.Rate,
-			cell(&s.Wait, 50), cell(&s.Wait, 99), cell(&s.Wait, 100), cell(&s.Settled, 99), s.LongestPause, s.After))
+	if several {
+		rows[0] += "\tworst group's p99"
+	}
+	for i, s := range r.Stretches {
+		row := fmt.Sprintf("%.1f\t%.0f\t%s\t%s\t%s\t%s\t%v\t%s", s.From/1000, s.Rate,
+			cell(&s.Wait, 50), cell(&s.Wait, 99), cell(&s.Wait, 100), cell(&s.Settled, 99), s.LongestPause, s.After)
+		if several {
+			t := r.worstIn(i)
+			row += fmt.Sprintf("\t%v (%s)", t.P99s[i], t.Name)
+		}
+		rows = append(rows, row)
 	}
 	return rows
+}
+
+// worstIn returns the treasury with the highest p99 in a stretch.
+func (r *Report) worstIn(stretch int) Treasury {
+	return slices.MaxFunc(r.Treasuries, func(a, b Treasury) int { return cmp.Compare(a.P99s[stretch], b.P99s[stretch]) })
 }
 
 func cell(h *Histogram, percent uint64) string {
@@ -48,11 +63,11 @@ func cell(h *Histogram, percent uint64) string {
 }
 
 func (r *Report) roleRows() []string {
-	rows := []string{"role\tprocesses\tcores\tbusiest\tpeak MiB\twithdrawals a core-second"}
+	rows := []string{"role\tprocesses\tcores\tbusiest\tpeak MiB\twithdrawals a core-second\tbytes written for each"}
 	for _, name := range slices.Sorted(maps.Keys(r.Roles)) {
 		role := r.Roles[name]
-		rows = append(rows, fmt.Sprintf("%s\t%d\t%.2f\t%.2f\t%d\t%.0f",
-			name, role.Processes, role.Cores, role.BusiestCores, role.PeakMemory>>20, role.PerCoreSecond))
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%.2f\t%.2f\t%d\t%.0f\t%.0f",
+			name, role.Processes, role.Cores, role.BusiestCores, role.PeakMemory>>20, role.PerCoreSecond, role.Written))
 	}
 	return rows
 }
@@ -65,11 +80,9 @@ func (r *Report) worst() string {
 	}
 	var text string
 	highest := Millis(-1)
-	for _, t := range r.Treasuries {
-		for i, p99 := range t.P99s {
-			if p99 > highest {
-				highest, text = p99, fmt.Sprintf("; at worst %v ms, for %s from %.1f s", p99, t.Name, r.Stretches[i].From/1000)
-			}
+	for i, s := range r.Stretches {
+		if t := r.worstIn(i); t.P99s[i] > highest {
+			highest, text = t.P99s[i], fmt.Sprintf("; at worst %v ms, for %s from %.1f s", t.P99s[i], t.Name, s.From/1000)
 		}
 	}
 	return text

@@ -130,10 +130,14 @@ func (m *Meter) Sample() {
 }
 
 // Stop ends the measurement and returns it.
-func (m *Meter) Stop() (processes []Process) {
+func (m *Meter) Stop() []Process {
 	close(m.stop)
+	return m.Read(time.Since(m.started))
+}
+
+// Read returns the measurement so far, with the cores in use averaged over elapsed.
+func (m *Meter) Read(elapsed time.Duration) (processes []Process) {
 	m.Sample()
-	elapsed := time.Since(m.started)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, t := range m.targets() {
