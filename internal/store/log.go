@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/sched"
 )
 
 const (
@@ -21,10 +23,13 @@ const (
 	// Zeros are written ahead of the records, so that most syncs change no file metadata. fallocate
 	// would not do: the first write to each of its blocks still goes through the file system's journal.
 	// The step grows with the segment, so an idle group takes almost no space.
-	minZeros, maxZeros = 16 << 10, 512 << 10
+	minZeros, maxZeros = 16 << 10, 256 << 10
+	// Zeros double what is written. Beside a sync of this size the journal costs less than that.
+	largeSync = 16 << 10
+	pageSize  = 4 << 10
 )
 
-var zeros [maxZeros]byte
+var zeros [pageSize]byte
 
 // segmentLog is the [Log] on disk. Sealing and deleting segments is left to a background
 // goroutine, which exists only while it has work.
@@ -43,6 +48,7 @@ type segmentLog struct {
 	mark      mark     // holds first and synced
 	first     uint64   // the segments before this one may be deleted
 	synced    segment  // how much of last is durable
+	syncer    sched.Syncer
 
 	mu        sync.Mutex
 	sealed    []segment
@@ -80,15 +86,29 @@ func (l *segmentLog) Sync() error {
 		if err := l.flush(); err != nil || l.synced.size == l.last.size {
 			return err
 		}
-		if l.last.size > l.allocated && l.last.size < l.segmentSize {
-			step := min(max(l.last.size, minZeros), maxZeros, l.segmentSize-l.last.size)
-			if _, err := l.file.WriteAt(zeros[:step], int64(l.last.size)); err != nil {
-				return err
-			}
-			l.allocated = l.last.size + step
+		if err := l.writeZeros(); err != nil {
+			return err
 		}
 		return l.syncLast()
 	})
+}
+
+// writeZeros extends the file before a small sync, if the records have reached its end.
+func (l *segmentLog) writeZeros() error {
+	if l.last.size <= l.allocated || l.last.size-l.synced.size >= largeSync {
+		return nil
+	}
+	end := min(l.last.size+min(max(l.last.size, minZeros), maxZeros), l.segmentSize)
+	// A page at a time: the kernel would cache one large write as one piece, and go through all of
+	// it at each later sync.
+	for l.allocated = l.last.size; l.allocated < end; {
+		n, err := l.file.WriteAt(zeros[l.allocated%pageSize:], int64(l.allocated))
+		if err != nil {
+			return err
+		}
+		l.allocated += uint64(n)
+	}
+	return nil
 }
 
 // write runs a step that changes the disk, unless an earlier one has failed.
@@ -139,7 +159,7 @@ func (l *segmentLog) syncLast() error {
 	if l.synced.size == l.last.size {
 		return nil
 	}
-	if err := l.file.SyncData(); err != nil {
+	if err := l.syncer.SyncData(l.file); err != nil {
 		return err
 	}
 	return l.markSynced()

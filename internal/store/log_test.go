@@ -285,8 +285,8 @@ func TestLogSparesTheDisk(t *testing.T) {
 		check(t, l.Sync())
 		check(t, l.Sync())
 	}
-	// One write of records and one of the mark for each sync, and zeros once.
-	if len(counts) != 2 || counts[errorfs.OpFileSyncData] != 100 || counts[errorfs.OpFileWriteAt] != 201 {
+	// One write of records and one of the mark for each sync, and zeros once, in five pages.
+	if len(counts) != 2 || counts[errorfs.OpFileSyncData] != 100 || counts[errorfs.OpFileWriteAt] != 205 {
 		t.Errorf("100 rounds took %v", counts)
 	}
 	fill(t, l, upTo(300)...)
@@ -295,6 +295,17 @@ func TestLogSparesTheDisk(t *testing.T) {
 	l = reopenLog(t, disk)
 	if reads := counts[errorfs.OpFileRead] + counts[errorfs.OpFileReadAt]; reads > len(l.sealed)+3 {
 		t.Errorf("opening %d segments took %d reads", len(l.sealed)+1, reads)
+	}
+}
+
+func TestLargeSyncsWriteEachByteOnce(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	l := newLog(t, disk)
+	check(t, l.Append(1, make([]byte, largeSync)))
+	check(t, l.Sync())
+	if size := len(contentOf(t, disk, segmentPath("/log", 1))); uint64(size) != l.last.size {
+		t.Errorf("the file has %d bytes, and its records end at %d", size, l.last.size)
 	}
 }
 

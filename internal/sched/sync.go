@@ -1,0 +1,35 @@
+package sched
+
+import "time"
+
+// quickSync is the longest sync that is cheaper to sit through than to change threads for.
+const quickSync = 300 * time.Microsecond
+
+// File is an open file, or a stand-in whose descriptor is ^uintptr(0).
+type File interface {
+	Fd() uintptr
+	SyncData() error
+}
+
+// Syncer syncs one file after another, for one goroutine at a time.
+//
+// A goroutine in a system call keeps its P until the monitor thread notices, and with one P nothing else
+// runs meanwhile. So unless the last sync was quick, the next gives the P away first.
+type Syncer struct{ quick bool }
+
+// SyncData does what f.SyncData does.
+func (s *Syncer) SyncData(f File) error {
+	sync := syncAside
+	if s.quick || f.Fd() == ^uintptr(0) {
+		sync = syncInPlace
+	}
+	took, err := sync(f)
+	s.quick = took < quickSync
+	return err
+}
+
+func syncInPlace(f File) (time.Duration, error) {
+	start := time.Now()
+	err := f.SyncData()
+	return time.Since(start), err
+}

@@ -1,0 +1,45 @@
+package sched
+
+import (
+	"os"
+	"syscall"
+	"time"
+	_ "unsafe" // for linkname
+)
+
+// The runtime promises to keep these three: see go.dev/issue/67401.
+
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()
+
+//go:linkname nanotime runtime.nanotime
+func nanotime() int64
+
+// syncAside returns how long the disk took, without the wait for a P afterwards.
+func syncAside(f File) (time.Duration, error) {
+	for {
+		took, errno := blocking(syscall.SYS_FDATASYNC, f.Fd(), 0)
+		if errno == 0 {
+			return took, nil
+		}
+		if errno != syscall.EINTR {
+			return took, os.NewSyscallError("fdatasync", errno)
+		}
+	}
+}
+
+// blocking makes a system call without a P. Nothing in between may allocate, or grow the stack.
+//
+//go:nosplit
+//go:norace
+func blocking(call, a, b uintptr) (time.Duration, syscall.Errno) {
+	entersyscallblock()
+	start := nanotime()
+	_, _, errno := syscall.RawSyscall6(call, a, b, 0, 0, 0, 0)
+	took := nanotime() - start
+	exitsyscall()
+	return time.Duration(took), errno
+}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package sched
+
+// Elsewhere the monitor thread has no slack, and notices at once.
+var syncAside = syncInPlace
