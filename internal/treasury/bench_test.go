@@ -15,6 +15,7 @@ import (
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
+	"quorate/internal/checkpoint"
 	"quorate/internal/store"
 	"quorate/internal/treasury/treasurytest"
 )
@@ -26,7 +27,7 @@ var (
 )
 
 // BenchmarkRequest takes requests from admission to confirmation on a real store, as at 20,000 a
-// second: 100 in an epoch, and a flush every 50 epochs. Run it on Linux, on one core, and with a fixed count:
+// second: 100 in an epoch, and a checkpoint every 50 epochs. Run it on Linux, on one core, with a fixed count:
 //
 //	taskset -c 0 go test ./internal/treasury -run - -bench Request -benchtime 5000000x -coins 30000000
 //
@@ -40,15 +41,30 @@ func BenchmarkRequest(b *testing.B) {
 	folder, start := open(), time.Now()
 	w, load := treasurytest.New(folder.State, treasurytest.MoneyPotCoins(*benchCoins), limit), treasurytest.NewLoad(1)
 	w.ConfirmAfter = *benchDelay
+	check(checkpoint.Index(folder.State))
 	imported := time.Since(start)
+	var states *checkpoint.Store
+	resume := func() {
+		states = must(checkpoint.Open(folder.State))
+		w.KV = states
+		w.Reopen()
+	}
+	resume()
 	var pauses []time.Duration
 	var batch store.Batch
+	flush := func() {
+		batch.Reset()
+		check(w.Flush(&batch))
+		states.Seal()
+		states.Summary()
+		batch.Reset()
+		check(states.Commit(1, nil, &batch))
+	}
 	epoch := func() {
 		load.Add(w, perEpoch)
 		start := time.Now()
 		if w.Step(); w.Epoch%flushEvery == 0 {
-			batch.Reset()
-			check(w.Flush(&batch))
+			flush()
 		}
 		pauses = append(pauses, time.Since(start))
 	}
@@ -56,8 +72,7 @@ func BenchmarkRequest(b *testing.B) {
 	for i := range *benchPast {
 		if w.Withdraw(fmt.Sprintf("%032x", i), bitcoin.MaxAmount); i%(perEpoch*flushEvery) == 0 {
 			w.Step()
-			batch.Reset()
-			check(w.Flush(&batch))
+			flush()
 		}
 	}
 	w.Step()
@@ -79,14 +94,13 @@ func BenchmarkRequest(b *testing.B) {
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
 
-	check(w.Flush(nil))
+	flush()
 	check(folder.Close())
 
 	start = time.Now()
 	folder = open()
 	defer func() { check(folder.Close()) }()
-	w.KV = folder.State
-	w.Reopen()
+	resume()
 	epoch()
 	restart := time.Since(start)
 
