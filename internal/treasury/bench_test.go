@@ -115,6 +115,7 @@ func BenchmarkRequest(b *testing.B) {
 	b.ReportMetric(restart.Seconds(), "restart-s")
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
 	b.ReportMetric(float64(folderSize(dir)>>20), "disk-MiB")
+	b.ReportMetric(float64(liveSize(folder.State)>>20), "live-MiB")
 	b.ReportMetric(float64(w.Summary().Coins), "coins")
 }
 
@@ -133,6 +134,14 @@ func awaitCompactions() {
 		time.Sleep(time.Second)
 		used = processTime() - before
 	}
+}
+
+func liveSize(state store.Reader) (size int) {
+	check(state.Scan(nil, nil, func(key, value []byte) bool {
+		size += len(key) + len(value)
+		return true
+	}))
+	return size
 }
 
 func folderSize(dir string) (size int64) {
