@@ -44,6 +44,8 @@ func (c *Cache) Close() {
 	c.blocks.Unref()
 }
 
+const flushesInCompaction = 8
+
 func pebbleOptions(o Options, b *breaker, beforeTable func() error) *pebble.Options {
 	options := &pebble.Options{
 		FS:        shield{o.FS, b, beforeTable},
@@ -57,7 +59,8 @@ func pebbleOptions(o Options, b *breaker, beforeTable func() error) *pebble.Opti
 		DisableWAL:                  true, // the volumes are the log
 		MemTableSize:                uint64(o.Cache.memtable),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		// Every flush spans the whole index, so a compaction rewrites it all. Pebble counts two for a flush.
+		L0CompactionThreshold: 2 * flushesInCompaction,
 		// In effect never: a write that waits for compactions would hang if they failed.
 		// A backlog slows reads, and that slows intake.
 		L0StopWritesThreshold: 1000,
@@ -77,6 +80,8 @@ func pebbleOptions(o Options, b *breaker, beforeTable func() error) *pebble.Opti
 	// Most of the data is hashes and scripts, and the core is scarcer than the disk.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Experimental.ReadSamplingMultiplier = -1 // reads start no compactions
+	// Nor do the deletions at the heads of queues, which no read comes across.
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	options.Experimental.CompactionScheduler = new(oneCompaction)
 	return options
 }
