@@ -11,8 +11,9 @@ import (
 	"quorate/internal/treasury/paged"
 )
 
-// importBatch is about how many bytes of coins are written at once.
-const importBatch = 1 << 20
+// importBatch is about how many bytes of coins are written at once. A shelf's pages in one batch
+// lie together on the disk.
+const importBatch = 16 << 20
 
 // Coins lists an existing pool, in chunks of any size.
 type Coins = func(each func([]bitcoin.Coin) error) error
