@@ -20,6 +20,7 @@ type batch struct {
 	calls   []*call  // those still open; replaced and never changed, since tries share it
 	signed  *message // of calls; nil until needed
 	anchors int      // book.anchors before the first try
+	place   place
 
 	settled, postponed int // how many calls went each way
 }
@@ -92,6 +93,7 @@ func (b *batch) need() (need int) {
 	}
 	if len(open) < len(b.calls) {
 		b.calls, b.signed = open, nil
+		b.place.shrink(len(open))
 	}
 	return need
 }

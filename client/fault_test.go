@@ -294,6 +294,10 @@ func TestRouterChoosesAmongQuickSigners(t *testing.T) {
 			t.Errorf("signer %d has %d calls, and a probe since %v", i, len(s.calls), s.probing)
 		}
 	}
+	r.signers[6].ahead = 3
+	if got, _ := r.pick(submitting, 0, leastBusy); got != 6 {
+		t.Errorf("signer %d is asked, though signer 6 was slow only for a queue that has gone", got)
+	}
 	answer(nil)
 	r.begin(4, submitting, 1)
 	r.begin(4, submitting, 1)

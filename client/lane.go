@@ -59,15 +59,34 @@ func (c *Client) runLane(l *lane, size int) {
 			return
 		}
 		n := len(b.calls)
-		weight := int64(max(n, floor))
-		room.Release(reserved - weight)
+		b.place = place{room, reserved, int64(floor)}
+		b.place.shrink(n)
 		go func() {
-			defer room.Release(weight)
+			defer b.place.leave()
 			b.deliver(l.signer)
 		}()
 		if linger := p.linger(arrivals, time.Now()); n < size {
 			time.Sleep(linger)
 		}
+	}
+}
+
+// place is what one batch holds of its lane's window.
+type place struct {
+	window      *semaphore.Weighted // nil for a batch outside the lanes
+	held, floor int64
+}
+
+// shrink gives back what so many open calls don't need. A repeated id can take several more answers,
+// and must not keep a whole batch's room meanwhile.
+func (p *place) shrink(calls int) { p.keep(max(int64(calls), p.floor)) }
+
+func (p *place) leave() { p.keep(0) }
+
+func (p *place) keep(n int64) {
+	if n < p.held {
+		p.window.Release(p.held - n)
+		p.held = n
 	}
 }
 

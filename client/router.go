@@ -63,6 +63,7 @@ type router struct {
 type standing struct {
 	name      string
 	latency   time.Duration
+	ahead     float64     // how many calls were in progress when those began that latency is of
 	calls     []time.Time // when each call in progress began, oldest first
 	answered  time.Time   // when the latest call that succeeded began
 	room      [kinds]room
@@ -103,6 +104,12 @@ func (s *standing) age(now time.Time) (age time.Duration) {
 
 // delay is the wait to expect.
 func (s *standing) delay(now time.Time) time.Duration { return max(s.latency, s.age(now)) }
+
+// prospect is the delay, less the part that was due to a queue which has since gone.
+func (s *standing) prospect(now time.Time) time.Duration {
+	left := min(float64(len(s.calls)+1)/(s.ahead+1), 1)
+	return max(time.Duration(float64(s.latency)*left), s.age(now))
+}
 
 // usual is the delay of a good signer: the lowest that liars can't set by themselves.
 func (r *router) usual(now time.Time) time.Duration {
@@ -146,7 +153,7 @@ func (r *router) pick(k kind, skip signerSet, prefer preference) (int, bool) {
 		if skip.has(i) || s.down || now.Before(s.room[k].restUntil) || len(s.calls) >= s.room[k].limit {
 			continue
 		}
-		delay := max(s.delay(now), quick)
+		delay := max(s.prospect(now), quick)
 		if now.Before(s.shunUntil) {
 			delay += shunFor
 		}
@@ -167,6 +174,7 @@ func (r *router) begin(signer int, k kind, weight int) (end func(error)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s, began := &r.signers[signer], time.Now()
+	ahead := float64(len(s.calls))
 	s.calls = append(s.calls, began)
 	return func(err error) {
 		r.mu.Lock()
@@ -179,6 +187,7 @@ func (r *router) begin(signer int, k kind, weight int) (end func(error)) {
 			return
 		}
 		s.latency += (now.Sub(began) - s.latency) / 4
+		s.ahead += (ahead - s.ahead) / 4
 		s.answered = began
 		s.room[k].limit = min(s.room[k].limit+1, maxCalls)
 		s.nextProbe = now.Add(probeEvery)
@@ -237,7 +246,7 @@ func (r *router) startProbe(signer int, began time.Time) {
 			r.note(s, reading, now, err)
 			return
 		}
-		s.latency = now.Sub(began) * 4 / 3 // a read takes three rounds, and an acknowledgement four
+		s.latency, s.ahead = now.Sub(began)*4/3, 0 // a read takes three rounds, and an acknowledgement four
 	}()
 }
 
