@@ -10,10 +10,6 @@ import (
 )
 
 const (
-	jobInputs    = 64  // in one signing job: about 2 ms of work
-	inputsAtWork = 512 // for each worker; the rest wait here, where lanes take turns and finished ones are dropped
-	// A lone worker shares its core with the caller, and so needs no stock to last while that is busy.
-	loneAtWork   = 3 * jobInputs
 	submitInputs = 1024 // in one call to the ledger
 	maxEarly     = 1 << 15
 	distrustFor  = time.Minute
@@ -77,8 +73,6 @@ type Cosigner struct {
 	early   []Parcel    // by sender: shares of templates that are not planned here yet
 	first   uint64      // those below this are settled
 	ready   []*entry    // to submit
-	jobs    []*Job      // signing jobs under way, oldest first
-	atWork  int         // their inputs
 	shunned []time.Time // by signer: until when its shares are ignored
 	doubts  []doubt     // by signer
 	cutOff  order.Set   // who may not hear all its peers
@@ -86,6 +80,7 @@ type Cosigner struct {
 	rejection *ledger.Result // the latest that no forged signature can have caused
 
 	schedule
+	workload
 	out Effects
 }
 
@@ -144,18 +139,6 @@ func (c *Cosigner) UnsettledOf(owner string) int {
 // Holds reports whether the numbered template is one of those.
 func (c *Cosigner) Holds(number uint64) bool { return c.entries[number] != nil }
 
-// Backlog returns how long the oldest signing job under way has taken so far.
-func (c *Cosigner) Backlog(now time.Time) time.Duration {
-	if len(c.jobs) == 0 {
-		return 0
-	}
-	age, queued := max(now.Sub(c.jobs[0].started), 0), 0
-	for _, l := range c.lanes {
-		queued += len(l.queue)
-	}
-	return min(age+age*time.Duration(queued)/time.Duration(c.atWork), MaxClaim)
-}
-
 // Seen stops the work on a template that is in the ledger's mempool, or confirmed.
 func (c *Cosigner) Seen(number uint64) {
 	if e := c.entries[number]; e != nil {
@@ -205,23 +188,6 @@ func (c *Cosigner) offer(e *entry) {
 	if !e.submitting && !e.done && e.have.Len() >= c.Threshold {
 		e.submitting = true
 		c.ready = append(c.ready, e)
-	}
-}
-
-// Signed takes the signer's own signatures for a job, in the order of its items.
-func (c *Cosigner) Signed(job *Job, signatures []Signatures) {
-	at := slices.Index(c.jobs, job)
-	if at < 0 {
-		return // another Cosigner's
-	}
-	c.jobs, c.atWork = slices.Delete(c.jobs, at, at+1), c.atWork-job.inputs
-	c.Signatures += uint64(job.inputs)
-	for i, item := range job.Items {
-		if e := c.entries[item.Number]; e != nil && e.signing {
-			e.signing = false
-			c.merge(e, c.Self, signatures[i])
-			c.share(e)
-		}
 	}
 }
 
@@ -303,30 +269,6 @@ func (c *Cosigner) Advance(now time.Time, committed uint64, roundTime time.Durat
 	out := c.out
 	c.out = Effects{}
 	return out, c.due
-}
-
-// startSigning gives each lane a job in turn.
-func (c *Cosigner) startSigning(now time.Time) {
-	limit := inputsAtWork * c.Workers
-	if c.Workers == 1 {
-		limit = loneAtWork
-	}
-	for c.atWork < limit {
-		l := c.nextToSign()
-		if l == nil {
-			return
-		}
-		job := &Job{started: now}
-		for ; len(l.queue) > 0 && job.inputs < jobInputs; l.queue = l.queue[1:] {
-			if e := l.queue[0]; !e.done {
-				job.add(Item{Number: e.number, Template: e.template})
-			}
-		}
-		if job.inputs > 0 {
-			c.jobs, c.atWork = append(c.jobs, job), c.atWork+job.inputs
-			c.out.Sign = append(c.out.Sign, job)
-		}
-	}
 }
 
 func (c *Cosigner) startSubmitting(now time.Time) {

@@ -80,11 +80,13 @@ type crew []int
 func (r *Roster) pick(seed uint64, threshold int) crew {
 	dice := rand.NewPCG(seed, 0)
 	absent := r.Absent()
+	// Where all have work in hand, nobody runs dry, and an even mix keeps each lane level among them.
+	turns := rotation + r.least(order.Everyone(len(r.missed))&^absent).Backlog/2
 	c, score := make(crew, len(r.missed)), make([]time.Duration, len(r.missed))
 	for signer := range c {
 		c[signer] = signer
 		score[signer] = r.claims[signer].Backlog + time.Duration(bits.OnesCount8(r.late[signer]))*missPenalty +
-			time.Duration(dice.Uint64()%uint64(rotation))
+			time.Duration(dice.Uint64()%uint64(turns))
 		if absent.Has(signer) {
 			score[signer] += 2 * MaxClaim
 		}
@@ -103,13 +105,20 @@ func (r *Roster) pick(seed uint64, threshold int) crew {
 	return c
 }
 
+// least returns the lowest of each figure that the signers claim.
+func (r *Roster) least(signers order.Set) Claim {
+	least := Claim{MaxClaim, MaxClaim}
+	for signer := range signers.All() {
+		c := r.claims[signer]
+		least = Claim{min(least.Backlog, c.Backlog), min(least.Distance, c.Distance)}
+	}
+	return least
+}
+
 // near returns those of the signers that are about as near to the ledger as any of them.
 // Transactions are ten times the size of a share, and a long way takes them several round trips.
 func (r *Roster) near(signers order.Set) order.Set {
-	nearest := MaxClaim
-	for signer := range signers.All() {
-		nearest = min(nearest, r.claims[signer].Distance)
-	}
+	nearest := r.least(signers).Distance
 	for signer := range signers.All() {
 		if r.claims[signer].Distance > nearest+nearest/4+nearEnough {
 			signers = signers.Without(signer)

@@ -44,7 +44,7 @@ func (s *schedule) hasRoom(l *lane) bool {
 
 // ahead returns how many inputs may be signed before the last one that a lane has in the window.
 func (c *Cosigner) ahead(l *lane) int {
-	return min(c.inWindow, (l.inWindow+jobInputs)*len(c.lanes)+c.atWork)
+	return min(c.inWindow, (l.inWindow+mostJob)*len(c.lanes)+c.atWork)
 }
 
 // nextToSign returns the first lane with something to sign, and moves it to the back.

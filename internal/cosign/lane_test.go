@@ -19,7 +19,7 @@ func TestAQuietOwnerPassesAFloodThatFillsTheWindow(t *testing.T) {
 		})
 		jobs := out.Sign
 		for signed := 0; jobs[0].Items[0].Number != flood; signed += len(jobs[0].Items) {
-			if signed > loneAtWork+2*jobInputs {
+			if signed > leastStock+3*leastJob {
 				t.Fatalf("signer %d signs over %d others first", self, signed)
 			}
 			c.Signed(jobs[0], slices.Repeat([]Signatures{{{1}}}, len(jobs[0].Items)))

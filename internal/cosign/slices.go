@@ -20,8 +20,10 @@ const (
 	// window bounds the inputs being worked on, so that a timeout means trouble, not a long queue.
 	window = 16384
 
-	minPatience   = 25 * time.Millisecond
-	inputPatience = 250 * time.Microsecond // more for each input ahead in the queue
+	minPatience = 25 * time.Millisecond
+	// Each input ahead in the queue adds slowerPeer times what it takes here, and at least inputPatience for one worker.
+	slowerPeer    = 4
+	inputPatience = 100 * time.Microsecond
 	maxPatience   = 4 * time.Second
 	// stuckLevel is the number of timeouts after which a slice goes to every signer, and makes room
 	// in the window.
@@ -129,7 +131,8 @@ func (c *Cosigner) settle(e *entry) {
 }
 
 func (c *Cosigner) patience(l *lane, roundTime time.Duration) time.Duration {
-	return max(minPatience, 5*roundTime) + 2*c.ledgerTime + time.Duration(c.ahead(l))*inputPatience
+	each := max(slowerPeer*c.inputTime, inputPatience/time.Duration(c.Workers))
+	return max(minPatience, 5*roundTime) + 2*c.ledgerTime + time.Duration(c.ahead(l))*each
 }
 
 // openSlices starts the work on a lane's committed slices, oldest first, while the window has room for it.

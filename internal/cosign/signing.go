@@ -1,0 +1,110 @@
+package cosign
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// Jobs for stockTime are handed out, which lasts the workers through a long turn of the caller. The rest
+	// wait here, where lanes take turns and finished ones are dropped. An input is about 20 µs of work.
+	stockTime             = 20 * time.Millisecond
+	leastStock, mostStock = 2 * leastJob, 2048 // inputs, for each worker
+	// Between these sizes a job ends with its slice, so that the slice's shares travel in one message.
+	leastJob, mostJob = sliceSize / 2, sliceSize * 5 / 4
+	// The speed of signing is averaged over about timedInputs. An input that seems to take over maxInputTime
+	// has met a freeze, or a jump of the clock.
+	timedInputs  = 4096
+	maxInputTime = time.Millisecond
+)
+
+// workload is the signing that is under way, and how fast it goes.
+type workload struct {
+	jobs      []*Job
+	atWork    int           // their inputs
+	inputTime time.Duration // from one signature to the next while there is work, whatever else takes the cores
+	timedAt   time.Time     // when the work began, or last showed progress
+	untimed   int           // inputs signed since
+	timed     int           // how many inputTime is the mean of
+}
+
+// Backlog returns about how long the signing that has begun or is queued will take.
+func (c *Cosigner) Backlog(now time.Time) time.Duration {
+	if c.atWork == 0 {
+		return 0
+	}
+	inputs := c.atWork
+	for _, l := range c.lanes {
+		inputs += len(l.queue)
+	}
+	return min(max(c.inputTime*time.Duration(inputs), now.Sub(c.timedAt)), MaxClaim)
+}
+
+// clock takes account of the time that the jobs finished since the last call took.
+func (w *workload) clock(now time.Time) {
+	if w.untimed > 0 {
+		took := min(max(now.Sub(w.timedAt), 0), maxInputTime*time.Duration(w.untimed))
+		w.timed = min(w.timed, timedInputs) + w.untimed
+		w.inputTime += (took - w.inputTime*time.Duration(w.untimed)) / time.Duration(w.timed)
+	}
+	if w.untimed > 0 || w.atWork == 0 {
+		w.timedAt, w.untimed = now, 0
+	}
+}
+
+// stock returns how many inputs each worker should have in hand.
+func (c *Cosigner) stock() int {
+	if c.inputTime == 0 {
+		return leastStock
+	}
+	return min(max(int(stockTime/c.inputTime)/c.Workers, leastStock), mostStock)
+}
+
+// startSigning gives each lane a job in turn.
+func (c *Cosigner) startSigning(now time.Time) {
+	c.clock(now)
+	for stock := c.stock(); c.atWork < stock*c.Workers; {
+		l := c.nextToSign()
+		if l == nil {
+			return
+		}
+		job := l.takeJob(min(stock/2, mostJob))
+		if job.inputs > 0 {
+			c.jobs, c.atWork = append(c.jobs, job), c.atWork+job.inputs
+			c.out.Sign = append(c.out.Sign, job)
+		}
+	}
+}
+
+func (l *lane) takeJob(inputs int) *Job {
+	job := &Job{Items: make([]Item, 0, min(len(l.queue), sliceSize))}
+	var last *slice
+	for ; len(l.queue) > 0 && job.inputs < inputs; l.queue = l.queue[1:] {
+		e := l.queue[0]
+		if e.slice != last && job.inputs >= leastJob {
+			break
+		}
+		if !e.done {
+			job.add(Item{Number: e.number, Template: e.template})
+		}
+		last = e.slice
+	}
+	return job
+}
+
+// Signed takes the signer's own signatures for a job, in the order of its items.
+func (c *Cosigner) Signed(job *Job, signatures []Signatures) {
+	at := slices.Index(c.jobs, job)
+	if at < 0 {
+		return // another Cosigner's
+	}
+	c.jobs, c.atWork, c.untimed = slices.Delete(c.jobs, at, at+1), c.atWork-job.inputs, c.untimed+job.inputs
+	c.Signatures += uint64(job.inputs)
+	for i, item := range job.Items {
+		if e := c.entries[item.Number]; e != nil && e.signing {
+			e.signing = false
+			c.merge(e, c.Self, signatures[i])
+			c.share(e)
+		}
+	}
+}

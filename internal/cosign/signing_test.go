@@ -1,0 +1,33 @@
+package cosign
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// A signer that claimed a long backlog after each hiccup would be left out of every crew, and run dry.
+func TestTheBacklogFollowsTheSpeedOfSigningThroughAHiccup(t *testing.T) {
+	const each = 30 * time.Microsecond
+	g := newGroup(window)
+	c := g.signers[0]
+	var jobs []*Job
+	for c.Signatures < 2*timedInputs {
+		out, _ := c.Advance(g.now, window, time.Second)
+		jobs = append(jobs, out.Sign...)
+		if len(out.Send) > 1 {
+			t.Fatalf("one job's shares go in %d messages", len(out.Send))
+		}
+		g.now = g.now.Add(each * time.Duration(jobs[0].inputs))
+		c.Signed(jobs[0], slices.Repeat([]Signatures{{{1}}}, len(jobs[0].Items)))
+		jobs = jobs[1:]
+	}
+	c.Advance(g.now, window, time.Second)
+	want := each * time.Duration(c.atWork+len(c.lanes[0].queue))
+	if got := c.Backlog(g.now.Add(want / 4)); got != want {
+		t.Errorf("a backlog of %v is claimed as %v", want, got)
+	}
+	if got := c.Backlog(g.now.Add(time.Second)); got != time.Second {
+		t.Errorf("after a second with no progress the claim is %v", got)
+	}
+}
