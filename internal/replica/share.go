@@ -74,7 +74,9 @@ func (r *Replica) allowance() func(requester string) int {
 	s, limits, cores := r.treasury.Summary(), &r.cfg.Limits, r.cfg.cores()
 	total := max(int(max(s.Totals.Received+s.Totals.Committed, s.Waiting)-s.Waiting), r.cosigner.Unsettled())
 	parts, most := fillRounds*r.senders(), int(limits.Parked)
+	events := max(r.follower.events-feedBacklog, 0) // short rounds get the first try
 	if r.shared() {
+		events = r.follower.events
 		most = sharedRate * cores * fillRounds * int(r.order.RoundTime()) / int(time.Second)
 	}
 	return func(requester string) int {
@@ -88,7 +90,7 @@ func (r *Replica) allowance() func(requester string) int {
 		}
 		// The ledger's feed and the plan's lines are first come, first served. Only being short keeps
 		// them fair, so as they grow each requester is slowed to a trickle.
-		room = taper(min(room, most), r.follower.events, feedBacklog)
+		room = taper(min(room, most), events, feedBacklog)
 		if r.follower.connected() {
 			room = taper(room, int(r.treasury.Waiting()), shortLine*cores)
 		}
