@@ -118,15 +118,15 @@ func New(cfg Config) (*Client, error) {
 		checker: checker{cfg.Charter.NewVerifier(), cfg.Charter.Network}, keepReceipts: cfg.KeepReceipts,
 	}
 	credential := &credential{key: cfg.Key, treasury: cfg.Charter.Address()}
+	c.router = newRouter(c.charter, c.probe)
 	for i, member := range cfg.Charter.Members {
-		e, err := newEndpoint(i, cfg.URLs[i], member, cfg.RootCAs, credential)
+		e, err := newEndpoint(i, cfg.URLs[i], member, cfg.RootCAs, credential, c.router)
 		if err != nil {
 			return nil, err
 		}
 		c.signers = append(c.signers, e)
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.router = newRouter(c.charter, c.probe)
 	size := maxBatch
 	if cfg.Unbatched {
 		size = 1

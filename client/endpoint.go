@@ -48,7 +48,7 @@ type transport interface {
 	CloseIdleConnections()
 }
 
-func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.CertPool, cred *credential) (*endpoint, error) {
+func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.CertPool, cred *credential, r *router) (*endpoint, error) {
 	u, err := url.Parse(rawURL)
 	if err != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http" {
 		return nil, fmt.Errorf("client: signer %s: %q is not an http or https URL", member.Name, rawURL)
@@ -62,7 +62,7 @@ func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.C
 		base:       strings.TrimSuffix(rawURL, "/") + wire.Prefix + cred.treasury + "/",
 		credential: cred,
 		transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			DialContext:         timedDial(signer, r),
 			TLSClientConfig:     trust(member.Identity, roots, u.Hostname()),
 			TLSHandshakeTimeout: dialTimeout,
 			MaxIdleConnsPerHost: maxCalls,
@@ -70,6 +70,17 @@ func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.C
 			DisableCompression:  true,
 		},
 	}, nil
+}
+
+func timedDial(signer int, r *router) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		began := time.Now()
+		conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+		if err == nil {
+			r.dialled(signer, time.Since(began))
+		}
+		return conn, err
+	}
 }
 
 // trust accepts the signer's identity key, or else a certificate for host from roots.

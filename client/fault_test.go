@@ -222,6 +222,24 @@ func TestEventsOutlastTwoBadStreams(t *testing.T) {
 	}
 }
 
+func TestTheRouterKeepsToANearSignerWhileItIsQuick(t *testing.T) {
+	r := newRouter(chartertest.New(5, 7).Charter, func(int) error { return nil })
+	for i, ms := range []int{80, 80, 1, 80, 80, 80, 80} {
+		r.dialled(i, time.Duration(ms)*time.Millisecond)
+		r.signers[i].latency, r.signers[i].nextProbe = time.Duration(200+ms)*time.Millisecond, time.Now().Add(time.Hour)
+	}
+	for range 3 {
+		if got, _ := r.pick(submitting, 0, leastBusy); got != 2 {
+			t.Errorf("signer %d is asked before the near one", got)
+		}
+		r.begin(2, submitting, 1)
+	}
+	r.signers[2].calls[0] = time.Now().Add(-time.Minute)
+	if got, _ := r.pick(submitting, 0, leastBusy); got == 2 {
+		t.Error("the near signer is asked although it is frozen")
+	}
+}
+
 func TestRouter(t *testing.T) {
 	r := newRouter(chartertest.New(5, 7).Charter, func(int) error { return nil })
 	never := time.Now().Add(time.Hour)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -11,7 +12,10 @@ import (
 
 const (
 	firstGuess = 50 * time.Millisecond // a signer's latency, until it is measured
-	maxCalls   = 512                   // in progress at one signer
+	// nearEnough is how much longer than to the nearest signer a round trip may be, and not count.
+	nearEnough = 20 * time.Millisecond
+	unmeasured = time.Hour // a signer's distance, until it is dialled
+	maxCalls   = 512       // in progress at one signer
 
 	probeEvery  = 500 * time.Millisecond // for a signer that is being passed over
 	defaultRest = 100 * time.Millisecond // after a failure that names no time
@@ -63,9 +67,10 @@ type router struct {
 type standing struct {
 	name      string
 	latency   time.Duration
-	ahead     float64     // how many calls were in progress when those began that latency is of
-	calls     []time.Time // when each call in progress began, oldest first
-	answered  time.Time   // when the latest call that succeeded began
+	distance  time.Duration // the shortest time that a connection to it took
+	ahead     float64       // how many calls were in progress when those began that latency is of
+	calls     []time.Time   // when each call in progress began, oldest first
+	answered  time.Time     // when the latest call that succeeded began
 	room      [kinds]room
 	down      bool      // until a probe succeeds
 	probing   time.Time // when the probe in progress began; zero if there is none
@@ -84,7 +89,7 @@ func newRouter(group *Charter, probe func(int) error) *router {
 	r := &router{probe: probe, vouchers: group.Vouchers(), turn: rand.IntN(group.Size()), budget: hedgeBudget, earned: now}
 	for _, member := range group.Members {
 		// A client that asks one thing and closes shouldn't probe at all.
-		s := standing{name: member.Name, latency: firstGuess, nextProbe: now.Add(2 * firstGuess)}
+		s := standing{name: member.Name, latency: firstGuess, distance: unmeasured, nextProbe: now.Add(2 * firstGuess)}
 		s.room[reading].limit, s.room[submitting].limit = maxCalls, maxCalls
 		r.signers = append(r.signers, s)
 	}
@@ -137,23 +142,27 @@ func leastBusy(a, b *standing) bool { return len(a.calls) < len(b.calls) }
 func lastHeard(a, b *standing) bool { return a.answered.After(b.answered) }
 
 // pick returns a signer outside skip, if any can be asked now: the preferred of those about as quick as
-// usual, with equals taking turns. Failing those, it is the least slow.
+// usual, near ones first, with equals taking turns. Failing those, it is the least slow.
 func (r *router) pick(k kind, skip signerSet, prefer preference) (int, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
 	quick := r.usual(now)*5/4 + 2*time.Millisecond
+	near := slices.MinFunc(r.signers, func(a, b standing) int { return cmp.Compare(a.distance, b.distance) }).distance + nearEnough
 	best, bestDelay := -1, time.Duration(0)
 	for step := range r.signers {
 		i := (r.turn + step) % len(r.signers)
 		s := &r.signers[i]
-		if (s.down || s.latency > quick) && now.After(s.nextProbe) {
+		if (s.down || s.latency > quick || s.distance == unmeasured && s.distance > near) && now.After(s.nextProbe) {
 			r.startProbe(i, now)
 		}
 		if skip.has(i) || s.down || now.Before(s.room[k].restUntil) || len(s.calls) >= s.room[k].limit {
 			continue
 		}
 		delay := max(s.prospect(now), quick)
+		if s.distance > near {
+			delay++ // behind the near ones that are quick, and no further
+		}
 		if now.Before(s.shunUntil) {
 			delay += shunFor
 		}
@@ -166,6 +175,13 @@ func (r *router) pick(k kind, skip signerSet, prefer preference) (int, bool) {
 	}
 	r.turn = best + 1
 	return best, true
+}
+
+// dialled notes how long it took to connect to a signer, which is about one round trip.
+func (r *router) dialled(signer int, took time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.signers[signer].distance = min(r.signers[signer].distance, took)
 }
 
 // begin notes a call, and returns the function that notes its end. The weight is what the call

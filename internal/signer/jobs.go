@@ -30,7 +30,7 @@ func (l *loop) startJobs(out replica.Effects) {
 	for _, job := range out.Sign {
 		l.inTurn(l.pools.signing, func() { l.sign(job) })
 	}
-	if len(out.Sign) > 0 && time.Since(l.pingedAt) > pingInterval {
+	if len(out.Sign) > 0 && time.Since(l.pingedAt) > pingInterval || l.pingedAt.IsZero() && l.dropFeed != nil {
 		l.pingedAt = time.Now()
 		l.work.Go(l.ping)
 	}
