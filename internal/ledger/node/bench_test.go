@@ -109,11 +109,8 @@ func benchmarkWait(b *testing.B, rate, callSize int) {
 	if calling.Wait(); err != errEnough {
 		b.Fatal(err)
 	}
-	for name, times := range map[string][]time.Duration{"call": took, "wait": waits} {
-		slices.Sort(times)
-		b.ReportMetric(times[len(times)/2].Seconds()*1000, name+"-p50-ms")
-		b.ReportMetric(times[len(times)*99/100].Seconds()*1000, name+"-p99-ms")
-	}
+	reportTimes(b, "call", took)
+	reportTimes(b, "wait", waits)
 }
 
 // BenchmarkSpend is the whole path of a one-input transaction, with seven submitters and seven
@@ -160,18 +157,29 @@ func BenchmarkFund(b *testing.B) {
 	must(b, err)
 }
 
-// BenchmarkHistory spends coins of a pool of a million at random, and then restarts. It skips the
-// signatures, which would take hours to make for a long history.
+// BenchmarkHistory spends 100,000 coins a second of a pool of a million, at random, and then
+// restarts. It skips the signatures, which would take hours to make for a long history.
 func BenchmarkHistory(b *testing.B) {
-	const call = 500
-	dir, tr, rng := b.TempDir(), newTreasury(b, 1), rand.New(rand.NewPCG(1, 1))
-	r := openOnDisk(b, Config{Dir: dir})
+	const call, gap = 500, 5 * time.Millisecond
+	c, tr, rng := Config{Dir: b.TempDir(), Delay: time.Second}, newTreasury(b, 1), rand.New(rand.NewPCG(1, 1))
+	r := openOnDisk(b, c)
 	pool, a := r.fund(b, tr, 1_000_000), r.find(tr.Script())
-	report := meter(b)
+	report, start := meter(b), time.Now()
+	waits := make([]time.Duration, 0, b.N)
+	var following sync.WaitGroup
+	following.Go(func() {
+		_ = r.client.Treasury(tr.Script()).Follow(b.Context(), ledger.Point{Position: 1000}, func(u ledger.Update) error {
+			for _, e := range u.Entries {
+				for range e.Spends {
+					if waits = append(waits, time.Since(start)-time.Duration(len(waits)/call)*gap-c.Delay); len(waits) == b.N {
+						return errEnough
+					}
+				}
+			}
+			return nil
+		})
+	})
 	for done := 0; done < b.N; done += call {
-		for a.state().Mempool > 10*call {
-			time.Sleep(time.Millisecond)
-		}
 		candidates := make([]candidate, min(call, b.N-done))
 		for i := range candidates {
 			coin := &pool[rng.IntN(len(pool))]
@@ -180,15 +188,25 @@ func BenchmarkHistory(b *testing.B) {
 			candidates[i] = candidate{spend: new(spend), result: new(ledger.Result)}
 			r.inspect(a, &candidates[i], template.AppendUnsigned(nil))
 		}
+		time.Sleep(time.Duration(done/call)*gap - time.Since(start))
 		r.resolve(a, candidates)
 		r.admit(a, candidates)
 	}
+	following.Wait()
 	totals := r.settle(b, tr)
 	report()
 	r.halt()
-	start := time.Now()
-	if again := openOnDisk(b, Config{Dir: dir}).settle(b, tr); again != totals || totals.Spends != uint64(b.N) {
-		b.Fatalf("%+v became %+v", totals, again)
+	start = time.Now()
+	if again := openOnDisk(b, c).settle(b, tr); again != totals || totals.Spends != uint64(b.N) || len(waits) != b.N {
+		b.Fatalf("%+v became %+v, and the follower saw %d", totals, again, len(waits))
 	}
 	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
+	reportTimes(b, "wait", waits)
+}
+
+func reportTimes(b *testing.B, name string, times []time.Duration) {
+	slices.Sort(times)
+	for label, i := range map[string]int{"p50": len(times) / 2, "p99": len(times) * 99 / 100, "max": len(times) - 1} {
+		b.ReportMetric(times[i].Seconds()*1000, name+"-"+label+"-ms")
+	}
 }
