@@ -324,6 +324,27 @@ func TestRouterChoosesAmongQuickSigners(t *testing.T) {
 	}
 }
 
+func TestAQuietClientSeldomProbesASlowSigner(t *testing.T) {
+	over := make(chan struct{})
+	defer close(over)
+	r := &router{probe: func(int) error { <-over; return nil }, vouchers: 1, signers: make([]standing, 2)}
+	probes := 0
+	for range 3 * picksPerProbe {
+		r.mu.Lock()
+		r.signers[1].latency, r.signers[1].nextProbe, r.signers[1].probing = time.Second, time.Time{}, time.Time{}
+		r.mu.Unlock()
+		r.pick(reading, 0, leastBusy)
+		r.mu.Lock()
+		if !r.signers[1].probing.IsZero() {
+			probes++
+		}
+		r.mu.Unlock()
+	}
+	if probes != 3 {
+		t.Errorf("%d calls came with %d probes", 3*picksPerProbe, probes)
+	}
+}
+
 func TestRemovedKeyDoesNotRefuseWhatWasAcknowledged(t *testing.T) {
 	h := start(t)
 	h.group.Hold(true)

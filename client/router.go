@@ -23,6 +23,10 @@ const (
 	maxRest     = 5 * time.Second
 	shunFor     = time.Minute
 
+	// A probe costs a quiet group as many rounds as a withdrawal does, so a signer that is merely slow gets
+	// another only after this many calls.
+	picksPerProbe = 32
+
 	// A hedge costs every signer the whole batch again, so hedges draw on a budget, counted in
 	// withdrawals. It covers what two frozen signers can swallow before they are noticed, and
 	// under lasting overload it adds at most a twentieth.
@@ -76,6 +80,7 @@ type standing struct {
 	probing   time.Time // when the probe in progress began; zero if there is none
 	shunUntil time.Time
 	nextProbe time.Time
+	picksLeft int // of any signer, before being slow gets this one another probe
 }
 
 // room is what a signer will take of one kind of call.
@@ -153,7 +158,9 @@ func (r *router) pick(k kind, skip signerSet, prefer preference) (int, bool) {
 	for step := range r.signers {
 		i := (r.turn + step) % len(r.signers)
 		s := &r.signers[i]
-		if (s.down || s.latency > quick || s.distance == unmeasured && s.distance > near) && now.After(s.nextProbe) {
+		s.picksLeft = max(s.picksLeft-1, 0)
+		slow := s.latency > quick && s.picksLeft == 0
+		if (s.down || slow || s.distance == unmeasured && s.distance > near) && now.After(s.nextProbe) {
 			r.startProbe(i, now)
 		}
 		if skip.has(i) || s.down || now.Before(s.room[k].restUntil) || len(s.calls) >= s.room[k].limit {
@@ -251,7 +258,7 @@ func (r *router) startProbe(signer int, began time.Time) {
 	if !s.probing.IsZero() || began.Before(s.room[reading].restUntil) || len(s.calls) > 0 && !s.down {
 		return
 	}
-	s.probing = began
+	s.probing, s.picksLeft = began, picksPerProbe
 	go func() {
 		err := r.probe(signer)
 		r.mu.Lock()
