@@ -104,7 +104,7 @@ func (st *stream[T]) feed(now time.Time, r *replica.Replica) (again time.Time, o
 		return again, false
 	}
 	st.cursor = next
-	if len(items) > 0 || now.Sub(st.sentAt) >= heartbeat {
+	if len(items) > 0 || !now.Before(nextHeartbeat(st.sentAt)) {
 		st.sentAt = now
 		if len(items) > 0 || r.InStep(now) {
 			st.pages <- page[T]{items, next}
@@ -113,7 +113,12 @@ func (st *stream[T]) feed(now time.Time, r *replica.Replica) (again time.Time, o
 	if more {
 		return now, true
 	}
-	return st.sentAt.Add(heartbeat), true
+	return nextHeartbeat(st.sentAt), true
+}
+
+// nextHeartbeat is on a multiple of the interval, so that all streams of the process share a wake-up.
+func nextHeartbeat(sentAt time.Time) time.Time {
+	return sentAt.Add(heartbeat - time.Duration(sentAt.UnixNano())%heartbeat)
 }
 
 // publish feeds the streams, and returns when it is next needed.
