@@ -48,7 +48,7 @@ type Chain[T any] struct {
 	leaves   int
 	members  []member
 
-	vouched, attested uint64
+	vouched, attested, unanimous uint64
 }
 
 type member struct {
@@ -82,6 +82,9 @@ func (c *Chain[T]) Vouched() uint64 { return c.vouched }
 // Attested returns the greatest height that a quorum has attested.
 func (c *Chain[T]) Attested() uint64 { return c.attested }
 
+// Unanimous returns the greatest height that every member has attested.
+func (c *Chain[T]) Unanimous() uint64 { return c.unanimous }
+
 // Extend adds a link.
 func (c *Chain[T]) Extend(now time.Time, tree receipt.Tree, context receipt.Hash, data T) {
 	digest := receipt.Node(tree.Root(), context)
@@ -96,7 +99,7 @@ func (c *Chain[T]) Rebase(base receipt.Head, data T) {
 	if len(above) > 0 && above[0].Height != base.Height+1 {
 		panic(fmt.Sprintf("attest: a chain from height %d can't begin at %d", above[0].Height, base.Height))
 	}
-	c.links, c.leaves, c.vouched, c.attested = []*Link[T]{{Head: base, Data: data}}, 0, 0, 0
+	c.links, c.leaves, c.vouched, c.attested, c.unanimous = []*Link[T]{{Head: base, Data: data}}, 0, 0, 0, 0
 	for i := range c.members {
 		c.members[i].matched, c.members[i].differs = nil, receipt.Head{}
 	}
@@ -158,6 +161,7 @@ func (c *Chain[T]) count() {
 		}
 	}
 	sealed := c.sealed()
+	c.unanimous = slices.Min(heights)
 	c.vouched, c.attested = charter.NthHighest(heights, c.verifier.Vouchers), charter.NthHighest(heights, c.verifier.Quorum)
 	for height := max(sealed, c.links[0].Height) + 1; height <= c.sealed(); height++ {
 		if l := c.At(height); l.tree != nil {

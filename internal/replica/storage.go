@@ -34,7 +34,9 @@ type storage struct {
 
 	synced   uint64 // the epoch of the last checkpoint that a Sync began with
 	syncedAt time.Time
-	adopted  bool // since history was synced it has got epochs or a certificate, which the log of blocks lacks
+	adopted  bool   // since history was synced it has got epochs or a certificate, which the log of blocks lacks
+	spared   uint64 // the last checkpoint up to which history was left unwritten
+	gap      bool   // history may have a gap before a checkpoint that is not durable yet
 
 	turn      time.Duration // how long this signer lets others go first
 	flushed   uint64        // the epoch after which the treasury was last flushed
@@ -68,7 +70,7 @@ func openStorage(now time.Time, o *outbox, disk store.Disk, states *checkpoint.S
 	}
 	return storage{
 		outbox: o, disk: disk, states: states, stored: stop{*proof, at.Oldest(), now, nil},
-		syncedAt: now, turn: time.Duration(self) * turnLength, flushed: proof.Epoch, flushedAt: now,
+		syncedAt: now, turn: time.Duration(self) * turnLength, flushed: proof.Epoch, flushedAt: now, gap: true,
 	}, err
 }
 
@@ -109,6 +111,7 @@ func (s *storage) oldestPending() uint64 {
 // commit writes the checkpoints that have a certificate by now, with the signer's own mark. The
 // latest waits for the signer's turn, so that a quorum is never writing at once.
 func (s *storage) commit(now time.Time, chain *attest.Chain[figures], mark uint64) {
+	s.spareHistory(chain.Unanimous())
 	n := 0
 	for n < len(s.pending) && (s.pending[n].alone() || s.pending[n].Epoch <= chain.Vouched()) {
 		if n == len(s.pending)-1 && !s.pending[n].alone() && !s.reached(now, s.pending[n].madeAt.Add(s.turn)) {
@@ -146,8 +149,22 @@ func (s *storage) addRecord(r *catchup.Record) {
 	s.ok(s.disk.History.Append(r.Round, s.record))
 }
 
+// spareHistory leaves the epochs up to the stored checkpoint unwritten, if every member has attested them:
+// each then has them on its own disk. So history grows only while a member lags or is away. One whose disk
+// goes back in time copies the state instead.
+func (s *storage) spareHistory(unanimous uint64) {
+	if s.spared < s.stored.Epoch && s.stored.Epoch <= unanimous && !s.adopted {
+		s.disk.History.Forget(s.stored.Epoch + 1)
+		s.spared, s.gap = s.stored.Epoch, true
+	}
+}
+
 // syncLogs makes every epoch that the signer has planned, and every block that it holds, durable.
 func (s *storage) syncLogs() bool {
+	// A restart reaches adopted epochs only if history runs unbroken from its state up to them.
+	if s.adopted && s.gap && s.err == nil {
+		s.gap = !s.ok(s.disk.State.Sync())
+	}
 	if s.adopted && s.err == nil {
 		s.adopted = !s.ok(s.disk.History.Sync())
 	}
@@ -159,6 +176,7 @@ type Sync struct {
 	disk          store.Disk
 	epoch, oldest uint64
 	historyBytes  int64
+	spared        bool // no member needs the history up to epoch
 }
 
 func (s *storage) syncDue(now time.Time, every time.Duration) bool {
@@ -167,15 +185,17 @@ func (s *storage) syncDue(now time.Time, every time.Duration) bool {
 
 func (s *storage) newSync(now time.Time, historyBytes int64) *Sync {
 	s.synced, s.syncedAt = s.stored.Epoch, now
-	return &Sync{s.disk, s.stored.Epoch, s.stored.oldest, historyBytes}
+	return &Sync{s.disk, s.stored.Epoch, s.stored.oldest, historyBytes, s.spared == s.stored.Epoch}
 }
 
 // Run does the disk work. It may run in any goroutine.
 func (s *Sync) Run() error {
 	// History goes first, so that a power loss seldom leaves a gap in it. A gap costs only time: a
 	// peer that needs those epochs gets them elsewhere, or copies the state.
-	if err := s.disk.History.Sync(); err != nil {
-		return err
+	if !s.spared {
+		if err := s.disk.History.Sync(); err != nil {
+			return err
+		}
 	}
 	if err := s.disk.State.Sync(); err != nil {
 		return err

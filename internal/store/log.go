@@ -17,8 +17,9 @@ import (
 
 const (
 	segmentSize = 4 << 20   // a segment is sealed once it holds this much
-	flushSize   = 256 << 10 // a buffer this large is written in the background
-	maxBuffer   = 4 << 20   // at this size Append waits for the disk
+	flushSize   = 4 << 20   // a buffer this large is written in the background; Forget can save no more
+	maxBuffer   = 8 << 20   // at this size Append waits for the disk
+	keptBuffer  = 512 << 10 // a larger one is freed once it is mostly unused
 
 	// Zeros are written ahead of the records, so that most syncs change no file metadata. fallocate
 	// would not do: the first write to each of its blocks still goes through the file system's journal.
@@ -144,15 +145,30 @@ func (l *segmentLog) flush() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.last.size, l.last.maxKey = l.last.size+uint64(len(records)), max(l.last.maxKey, maxKey)
-	if newer := l.buffer[len(records):]; cap(l.buffer) > 2*flushSize {
-		l.buffer = append([]byte(nil), newer...)
-	} else {
-		l.buffer = append(l.buffer[:0], newer...)
-	}
+	l.dropBuffered(len(records))
 	if l.last.size >= l.segmentSize {
 		l.tidySoon()
 	}
 	return nil
+}
+
+// dropBuffered removes the buffer's first bytes. The caller holds both locks.
+func (l *segmentLog) dropBuffered(size int) {
+	if newer := l.buffer[size:]; cap(l.buffer) > max(keptBuffer, 4*len(l.buffer)) {
+		l.buffer = append([]byte(nil), newer...)
+	} else {
+		l.buffer = append(l.buffer[:0], newer...)
+	}
+}
+
+func (l *segmentLog) Forget(below uint64) {
+	if !l.writing.TryLock() { // the buffer may be on its way to the disk
+		return
+	}
+	defer l.writing.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dropBuffered(sizeBelow(l.buffer, below))
 }
 
 func (l *segmentLog) syncLast() error {

@@ -335,3 +335,19 @@ func TestALaterLogFormatIsRefusedButNotCalledDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestLogForgetsOnlyTheOldestUnwrittenRecords(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	l := newLog(t, disk)
+	fill(t, l, 1, 2)
+	for _, key := range []uint64{3, 4, 6, 5, 7} {
+		check(t, l.Append(key, recordFor(key)))
+	}
+	l.Forget(6)
+	check(t, l.Close())
+	keys, err := keysOf(reopenLog(t, disk), 0)
+	if want := []uint64{1, 2, 6, 5, 7}; err != nil || !slices.Equal(keys, want) {
+		t.Errorf("got %v, want %v: %v", keys, want, err)
+	}
+}

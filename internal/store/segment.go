@@ -31,6 +31,14 @@ func appendRecord(dst []byte, key uint64, data []byte) []byte {
 	return dst
 }
 
+// sizeBelow returns how many bytes of sound records come before the first whose key is at least below.
+func sizeBelow(records []byte, below uint64) (size int) {
+	for size < len(records) && binary.LittleEndian.Uint64(records[size+8:]) < below {
+		size += recordHeaderSize + int(binary.LittleEndian.Uint32(records[size+4:]))
+	}
+	return size
+}
+
 // scanRecords visits the records in the next size bytes of r, until each returns false or one is
 // not sound. It returns the bytes that the visited ones took. The data is valid during the call.
 func scanRecords(r io.Reader, size uint64, each func(key uint64, data []byte) bool) (sound uint64, err error) {

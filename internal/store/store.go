@@ -64,6 +64,9 @@ type Log interface {
 	// were appended, until each returns false. The caller may keep a record. If Prune drops
 	// records that a Read has yet to reach, the Read starts later or ends early, but leaves no gap.
 	Read(from uint64, each func(key uint64, record []byte) bool) error
+	// Forget saves writing records that turn out not to be needed. It may drop unsynced ones, from
+	// the oldest on, as long as their keys are less than below. That leaves a gap in the log.
+	Forget(below uint64)
 	// Prune drops the oldest segments, as long as all their keys are less than below and the log
 	// holds more than keepBytes. The segment being written always stays.
 	Prune(below uint64, keepBytes int64) error

@@ -57,6 +57,18 @@ func (l *log) Read(from uint64, each func(key uint64, record []byte) bool) error
 	return nil
 }
 
+func (l *log) Forget(below uint64) {
+	l.disk.mu.Lock()
+	defer l.disk.mu.Unlock()
+	from := len(l.records) - l.unsynced
+	to := from
+	for to < len(l.records) && l.records[to].key < below {
+		to++
+	}
+	l.size, l.unsynced = l.size-size(l.records[from:to]), l.unsynced-(to-from)
+	l.records = slices.Concat(l.records[:from], l.records[to:])
+}
+
 func (l *log) Prune(below uint64, keepBytes int64) error {
 	needed := func(r record) bool { return r.key >= below }
 	return l.do("prune", func() {
