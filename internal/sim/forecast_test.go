@@ -27,7 +27,11 @@ func TestEchoedForecastsShortOfAQuorumGetNoSignature(t *testing.T) {
 			}
 			return m
 		})
-		_, paid := c.pay()
+		v := c.newRequest()
+		v.amount = 50_000
+		c.submit([]*version{v}, slices.Values([]int{2})) // a signer doesn't misread its own block
+		c.play(100 * time.Millisecond)
+		paid := c.payEverything()
 		signedWrongly := c.Err != nil && strings.Contains(c.Err.Error(), "promise")
 		if enough := 2+len(echoes) >= c.quorum; signedWrongly != enough || paid == enough {
 			t.Errorf("%d echoes: paid %v (%v)", len(echoes), paid, c.Err)
