@@ -30,3 +30,29 @@ After a restart on a checkpoint without a certificate, every settled place was d
 `experiments/open/rules-1-stalls.patch` has failing tests of that, and of one more. Signer 0 stops on an uncertified epoch 2. Its peers certify epoch 1, and build on a block whose made-up parent that excuses. Twins take two of them to epoch 3, where they drop the certificate. Signer 0 then gets two offers where it needs three, and nothing is paid, even with a sixth signer up.
 
 Storing the horizon doesn't mend it. Restarting with the horizon at the stored epoch passes, but is unsafe after two uncertified epochs, by reading. Four reviews in a row have each found a new stall here, so patching is the wrong method. Two designs are untried: keep and serve the last certificate under rules 1, and found new groups under rules 2, which would leave only the upgrade exposed.
+
+## The redesign
+Both halves were needed. The sections above describe what they replaced.
+
+**New groups skip rules 1.** A charter names `plan_version`. [Plan versions](plan-versions.md) had rejected that because `init` with a newer program would disagree, but the version is in the fingerprint, so `init` has no choice to make.
+
+**Upgraded groups share evidence.** Every earlier fix tried to *prevent* a signer from excusing by an epoch that its peers can't get. Under rules 1 that needs all signers to agree on which epochs count, and they start from different ones with nothing signed.
+
+| option | verdict |
+|---|---|
+| Keep and serve the last certified state | Needs a second state on the disk, and does nothing for a folder of 0.1.0, which has no certificate. Not built. |
+| Excuse nothing until the chain begins | History has to end somewhere, and each folder's ends at another round. A made-up parent just below one signer's oldest block is the same attack. Not built. |
+| Accept any excused block, but build on none | After a copy, every block is excused, so there must be a fallback when no quorum is left. Liars reach that whenever a signer is down. Not built. |
+| Begin the chain at the first block in format 2 | Shortens the exposure to the rounds in flight, and closes nothing. Not built. |
+| **Let the peers decide the epoch too** | Chosen. |
+
+A restart decides the same epochs from the stored blocks, so a peer can too. It couldn't only because it didn't count twins that no complete block named. Now a signer under rules 1 excuses by every epoch that it has planned, and tells any peer that is behind which blocks it accepted, in that order. The peer takes them on that signer's budget. By induction on the epochs, one of any five honest signers with their disks decided each epoch from blocks: a certificate's three signers can't all be among the other two. So all five reach the same epoch, whatever was excused, also by 0.1.0.
+
+This removed the stored settlements, the horizon's three special cases and the limit of 64 uncertified epochs.
+
+`excuses_search_test.go` draws plots of twins, made-up parents and restarts. With the evidence withheld, 4 of 600 plots stall. My first version, which struck at random moments, found 1 in 600.
+
+What is left, only while an upgraded group is under rules 1:
+- A signer more than 64 epochs behind, or with an empty disk, needs a certified state, and so three signers within 64 epochs of the furthest. 0.1.0 signed nothing about its state, and two holders can both be liars.
+- The only evidence of an epoch can be on a lost disk and on a signer that is down.
+- Liars that fill their own budgets, and also the budget of the signer that they show the evidence, can keep it out. That is the limit of [floods](floods.md) under any rules.

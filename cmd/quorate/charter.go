@@ -27,7 +27,7 @@ func init() {
 
 type charterFlags struct {
 	network, policy, out string
-	threshold            int
+	threshold, plan      int
 	ledger, ledgerKey    string
 }
 
@@ -63,6 +63,7 @@ repeat it. With --ledger, the coins that the address already holds become the op
 	flags := cmd.Flags()
 	flags.StringVar(&f.network, "network", "", "mainnet, testnet, signet or regtest")
 	flags.IntVar(&f.threshold, "threshold", 0, "how many signatures a transaction needs")
+	flags.IntVar(&f.plan, "plan-version", treasury.Version, "`version` of the plan's rules to begin under; give it to repeat a charter that an earlier release made")
 	flags.StringVar(&f.policy, "policy", "", "`file` with the first policy (default: no limits)")
 	flags.StringVar(&f.out, "out", charterFile, "`file` to write")
 	flags.StringVar(&f.ledger, "ledger", "", "import the address's coins from the ledger at this `host:port`")
@@ -76,6 +77,9 @@ func (f charterFlags) assemble(paths []string) (*charter.Charter, error) {
 	if err != nil {
 		return nil, usageError("--network: %v", err)
 	}
+	if f.plan < 1 || f.plan > treasury.Version {
+		return nil, usageError("--plan-version: this program knows versions 1 to %d, not %d", treasury.Version, f.plan)
+	}
 	policy := new(charter.Policy)
 	if f.policy != "" {
 		if policy, err = charter.LoadPolicy(f.policy, network); err != nil {
@@ -88,7 +92,7 @@ func (f charterFlags) assemble(paths []string) (*charter.Charter, error) {
 			return nil, err
 		}
 	}
-	return charter.Assemble(network, f.threshold, *policy, cards)
+	return charter.Assemble(network, f.threshold, f.plan, *policy, cards)
 }
 
 func (f charterFlags) addOpening(ctx context.Context, c *charter.Charter) (*charter.Charter, error) {
@@ -147,6 +151,7 @@ func charterShowCommand() *cobra.Command {
 				return printJSON(map[string]any{
 					"fingerprint": fingerprint(c), "address": c.Address(), "descriptor": c.Wallet().Descriptor(), "network": c.Network,
 					"threshold": c.Threshold, "size": c.Size(), "quorum": c.Quorum(), "liars": c.Liars(), "absentees": c.Absentees(),
+					"plan_version": c.PlanVersion,
 				})
 			}
 			printCharter(c)
@@ -224,10 +229,11 @@ members      %s
 threshold    %d of %d sign each transaction, and %d must agree on it
 tolerates    %d down, and %d that lie or run on an old disk
 rules        %d can pause; %d can resume or change the policy
+plan         begins under version %d
 opening      %s
 policy       %s
 `, fingerprint(c), c.Address(), c.Network, c.Wallet().Descriptor(), strings.Join(names, ", "), c.Threshold, c.Size(), c.Quorum(),
-		c.Absentees(), c.Liars(), c.Needs(charter.Pause), c.Quorum(), opening, strings.Join(review.Describe(&c.Policy), "\n             "))
+		c.Absentees(), c.Liars(), c.Needs(charter.Pause), c.Quorum(), c.PlanVersion, opening, strings.Join(review.Describe(&c.Policy), "\n             "))
 	if c.Absentees() == 0 {
 		fmt.Println("\nWarning: payments stop whenever any one signer is down.")
 	}

@@ -33,6 +33,8 @@ const (
 	MaxName = 64
 	// DefaultDepth is used when a charter gives no depth.
 	DefaultDepth = 256
+	// MaxPlanVersion bounds the number of a version of the plan.
+	MaxPlanVersion = 1 << 16
 
 	minDepth = 4 // a slot's anchor is at least three rounds above it
 	maxDepth = 1 << 16
@@ -67,16 +69,20 @@ type Charter struct {
 	Opening Opening
 	// Depth is how many rounds late a block may be and still be ordered.
 	Depth uint64
+	// PlanVersion is the version of the plan's rules for the group's first epoch. The charters of
+	// release 0.1.0 name none, which means 1.
+	PlanVersion int
 
 	wallet      *bitcoin.Wallet
 	address     string
 	fingerprint [32]byte
 }
 
-// New checks c and returns a copy that is ready for use. A zero depth or fee bound gets its default.
+// New checks c and returns a copy that is ready for use. A zero depth, plan version or fee bound
+// gets its default.
 func New(c Charter) (*Charter, error) {
 	c.Members = slices.Clone(c.Members)
-	c.Depth = cmp.Or(c.Depth, DefaultDepth)
+	c.Depth, c.PlanVersion = cmp.Or(c.Depth, DefaultDepth), cmp.Or(c.PlanVersion, 1)
 	c.Policy.setDefaults()
 	if err := c.check(); err != nil {
 		return nil, err
@@ -96,8 +102,8 @@ func New(c Charter) (*Charter, error) {
 
 // Assemble makes a charter from cards, and adds the requesters among them to policy. The order of
 // the cards doesn't matter, so whoever has them can check the result by repeating it.
-func Assemble(network bitcoin.Network, threshold int, policy Policy, cards []Card) (*Charter, error) {
-	c := Charter{Network: network, Threshold: threshold, Policy: policy}
+func Assemble(network bitcoin.Network, threshold, planVersion int, policy Policy, cards []Card) (*Charter, error) {
+	c := Charter{Network: network, Threshold: threshold, PlanVersion: planVersion, Policy: policy}
 	c.Policy.Requesters = slices.Clone(policy.Requesters)
 	for _, card := range cards {
 		if card.Member != nil {
@@ -127,6 +133,8 @@ func (c *Charter) check() error {
 		return badKey("threshold", "must be from 1 to the %d members, not %d", n, c.Threshold)
 	case c.Depth < minDepth || c.Depth > maxDepth:
 		return badKey("depth", "must be from %d to %d, not %d", minDepth, maxDepth, c.Depth)
+	case c.PlanVersion < 1 || c.PlanVersion > MaxPlanVersion:
+		return badKey("plan_version", "must be from 1 to %d, not %d", MaxPlanVersion, c.PlanVersion)
 	case c.Opening.Position != 0 && c.Opening.Digest == [32]byte{}:
 		return badKey("opening", "a position needs a digest")
 	}
@@ -165,7 +173,11 @@ func (c *Charter) canonical() []byte {
 	b = c.Policy.Append(b)
 	b = binary.AppendUvarint(b, c.Opening.Position)
 	b = append(b, c.Opening.Digest[:]...)
-	return binary.AppendUvarint(b, c.Depth)
+	b = binary.AppendUvarint(b, c.Depth)
+	if c.PlanVersion > 1 {
+		b = codec.AppendInt(b, c.PlanVersion)
+	}
+	return b
 }
 
 // Size returns the number of members.

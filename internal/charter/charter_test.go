@@ -285,3 +285,21 @@ func must(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
+
+// Release 0.1.0 must still read the charter of a group that begins under its rules.
+func TestThePlanVersionIsNamedOnlyAboveOne(t *testing.T) {
+	seen := map[[32]byte]bool{}
+	for version := 1; version <= 3; version++ {
+		c := chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion = version }).Charter
+		path := filepath.Join(t.TempDir(), "charter.toml")
+		must(t, c.Save(path))
+		loaded, err := charter.Load(path)
+		must(t, err)
+		text, err := os.ReadFile(path)
+		must(t, err)
+		if loaded.PlanVersion != version || seen[loaded.Fingerprint()] || bytes.Contains(text, []byte("plan_version")) != (version > 1) {
+			t.Errorf("version %d became %d, in:\n%s", version, loaded.PlanVersion, text)
+		}
+		seen[loaded.Fingerprint()] = true
+	}
+}

@@ -20,6 +20,7 @@ type charterFile struct {
 	Network   string        `toml:"network"`
 	Threshold int           `toml:"threshold"`
 	Depth     uint64        `toml:"depth"`
+	Plan      int           `toml:"plan_version,omitempty"`
 	Members   []memberTable `toml:"member"`
 	Policy    policyTable   `toml:"policy"`
 	Opening   *openingTable `toml:"opening,omitempty"`
@@ -73,7 +74,7 @@ func Load(path string) (*Charter, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := Charter{Network: bitcoin.Network(f.Network), Threshold: f.Threshold, Depth: f.Depth, Policy: f.Policy.policy()}
+	c := Charter{Network: bitcoin.Network(f.Network), Threshold: f.Threshold, Depth: f.Depth, PlanVersion: f.Plan, Policy: f.Policy.policy()}
 	for _, m := range f.Members {
 		c.Members = append(c.Members, m.member())
 	}
@@ -110,6 +111,9 @@ func (c *Charter) Save(path string) error {
 	f := charterFile{Version: fileVersion, Network: string(c.Network), Threshold: c.Threshold, Depth: c.Depth, Policy: c.Policy.table()}
 	for _, m := range c.Members {
 		f.Members = append(f.Members, m.table())
+	}
+	if c.PlanVersion > 1 { // release 0.1.0 refuses the key
+		f.Plan = c.PlanVersion
 	}
 	if c.Opening != (Opening{}) {
 		f.Opening = &openingTable{c.Opening.Position, c.Opening.Digest}

@@ -15,6 +15,7 @@ import (
 	"quorate/internal/charter"
 	"quorate/internal/directory"
 	"quorate/internal/keys"
+	"quorate/internal/treasury"
 )
 
 // RequesterName is the one requester of a test fleet's treasuries.
@@ -77,7 +78,7 @@ func (p *Plan) dealKeys(dir string, t Treasury) (*charter.Charter, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := charter.Charter{Network: bitcoin.Regtest, Threshold: t.Threshold}
+	c := charter.Charter{Network: bitcoin.Regtest, Threshold: t.Threshold, PlanVersion: treasury.Version}
 	c.Policy.Requesters = []charter.Requester{{Name: RequesterName, Key: requester.Public().(ed25519.PublicKey)}}
 	c.Policy.ShareUpTo, c.Policy.ShareWait = p.ShareUpTo, p.ShareWait
 	for _, host := range t.Signers {

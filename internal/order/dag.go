@@ -27,7 +27,8 @@ type round struct {
 
 // vertex is a block and its standing in the DAG. It waits until it is complete: every parent is
 // complete or in a closed place. The first complete block of a place is accepted at once. A twin is
-// accepted only as the ancestor of such a block, and until then is neither stored nor counted.
+// accepted only as the ancestor of such a block or as a peer's evidence, and until then is neither stored
+// nor counted.
 type vertex struct {
 	*Block
 	sender  int
@@ -43,6 +44,7 @@ type vertex struct {
 
 	complete   bool
 	accepted   bool
+	serial     uint64        // once accepted: how many were before it
 	sponsor    int           // once accepted: whose block it is kept for
 	shelved    *list.Element // its place on that signer's shelf
 	linked     bool          // in the history of one of this signer's own blocks
@@ -89,7 +91,7 @@ func (o *Orderer) Add(now time.Time, sender int, b *Block) bool {
 	case o.closed(b.Ref), o.Settled(b.Ref) && o.want(b.Ref) == nil:
 	case !o.peek(b.Round).authors.Has(b.Author) && o.hasParents(v): // even if a twin waits there
 		o.insert(now, v)
-	case twin && o.want(b.Ref) == nil: // any other twin is only needed as somebody's ancestor
+	case twin && o.want(b.Ref) == nil && o.namers(b.Ref) == 0: // nobody needs this twin
 	case o.charge(now, v):
 		o.insert(now, v)
 	default:
@@ -197,7 +199,8 @@ func (o *Orderer) accept(v *vertex) {
 			parents = append(parents, p)
 		}
 	}
-	v.accepted, v.sponsor = true, o.nobody()
+	v.accepted, v.sponsor, v.serial = true, o.nobody(), o.accepts
+	o.accepts++
 	if !v.stored {
 		o.fresh = append(o.fresh, v.Block)
 	}

@@ -35,6 +35,8 @@ type Orderer struct {
 	latest  []uint64        // by author: the highest round accepted
 	twins   [][2]*Block     // by author: one pair of blocks for the same round
 	charged []int           // by signer: bytes held on its budget
+	named   [][]Ref         // by peer: see [Orderer.Follow]
+	accepts uint64          // blocks accepted so far
 	visit   uint64          // stamps vertices and slots during one walk
 	steps   int             // see [Orderer.Steps]
 
@@ -82,8 +84,8 @@ func New(g *Group, self int, key ed25519.PrivateKey, p Progress) *Orderer {
 		group: g, self: self, key: key, next: p.Next, lowest: p.Next,
 		rounds: map[uint64]*round{}, blocks: map[Ref]*vertex{},
 		latest: make([]uint64, g.size()), twins: make([][2]*Block, g.size()), charged: make([]int, g.size()),
-		twinStore: twinStore{shelves: make([]shelf, g.size()+1)},
-		waits:     waits{wanted: map[place]map[[32]byte]*want{}}, fetcher: newFetcher(g.size()), relays: newRelays(g.size()),
+		named: make([][]Ref, g.size()), twinStore: twinStore{shelves: make([]shelf, g.size()+1)},
+		waits: waits{wanted: map[place]map[[32]byte]*want{}}, fetcher: newFetcher(g.size()), relays: newRelays(g.size()),
 		pacer: pacer{timely: Everyone(g.size()), heardAt: make([]time.Time, g.size())},
 	}
 	for i, authors := range p.Ordered {
@@ -105,26 +107,6 @@ func (o *Orderer) Progress() Progress {
 	return p
 }
 
-// AppendSettlements appends the epoch that settled each place of [Orderer.Progress], as this signer knows it.
-func (o *Orderer) AppendSettlements(dst []byte) []byte {
-	for r := o.Floor(); r < o.next; r++ {
-		for author := range o.peek(r).ordered.All() {
-			dst = binary.AppendUvarint(dst, o.next-o.peek(r).orderedIn[author])
-		}
-	}
-	return dst
-}
-
-// ReadSettlements gives a new orderer what [Orderer.AppendSettlements] wrote at the same progress. Without
-// that, no place is closed until the horizon has passed the last epoch before the start.
-func (o *Orderer) ReadSettlements(reader *codec.Reader) {
-	for r := o.Floor(); r < o.next; r++ {
-		for author := range o.peek(r).ordered.All() {
-			o.peek(r).orderedIn[author] = o.next - reader.Uvarint()
-		}
-	}
-}
-
 // Next returns the first undecided round, which is the number of the next epoch.
 func (o *Orderer) Next() uint64 { return o.next }
 
@@ -139,7 +121,7 @@ func (o *Orderer) Oldest() uint64 {
 }
 
 // Keep holds on to the blocks that a peer would need whose next undecided round is round, however
-// far this signer gets. Peers must be able to replay the epochs before that, whose places then count as
+// far this signer gets. Peers must be able to get the epochs before that, whose places then count as
 // closed. Zero ends the wish. Blocks that are gone already don't come back, so after a restart call it
 // before [Orderer.Oldest] and [Orderer.Restore]. The caller bounds the memory.
 func (o *Orderer) Keep(round uint64) { o.keep, o.moved = round, o.moved || round != o.keep }
@@ -152,7 +134,7 @@ func (o *Orderer) Settled(ref Ref) bool {
 	return ref.Round < o.Floor() || o.peek(ref.Round).ordered.Has(ref.Author)
 }
 
-// closed reports whether ref's place is settled for every peer, or can be from history: by an epoch before
+// closed reports whether ref's place is settled for every peer, or can be from history or evidence: by an epoch before
 // the horizon. Only then may a block do without a parent there. Otherwise liars could have a few signers
 // decide an epoch, and build on a block that is whole only after it. The rest would need those signers'
 // blocks to decide that epoch, and could never accept them.

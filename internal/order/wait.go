@@ -95,12 +95,13 @@ func (o *Orderer) closeWant(w *want) {
 	}
 }
 
-// backers returns v's author, and those of the waiting blocks that descend from v.
+// backers returns v's author, those of the waiting blocks that descend from v, and those who name it.
 func (o *Orderer) backers(v *vertex) Set {
+	backers := o.namers(v.Ref).With(v.Author)
 	if w := o.want(v.Ref); w != nil {
-		return w.backers.With(v.Author)
+		backers |= w.backers
 	}
-	return Set(0).With(v.Author)
+	return backers
 }
 
 // back adds backers to w, and to whatever its block waits for in turn. sender brought the news.

@@ -19,11 +19,8 @@ import (
 
 // firstChained is the first version of the plan's rules whose epochs are linked in a chain. Programs
 // without one may have planned the epochs before. So each of those is a checkpoint that stands alone,
-// and a signer that lacks them copies the state.
+// and a signer that lacks them decides them from a peer's evidence, or copies the state.
 const firstChained = 2
-
-// maxUncertified is for how many such epochs in a row a signer keeps more blocks, for want of a certificate.
-const maxUncertified = 64
 
 // executor plans the ordered epochs, and links what it derives into the chain of outcomes.
 //
@@ -74,32 +71,10 @@ func openExecutor(now time.Time, o *outbox, cfg *Config, p *Parser, self int, di
 	if err != nil {
 		return nil, err
 	}
-	if !x.storage.stored.certified() {
-		err = x.lowerHorizon()
-	}
-	if err != nil {
-		return nil, err
-	}
 	proof := &x.storage.stored.StateProof
 	x.outcomes = attest.NewChain(receipt.Outcomes, p.verifier, proof.Head(p.Group.ID), x.figures())
 	x.hearAll(&proof.Certificate)
 	return x, nil
-}
-
-// lowerHorizon allows for a stored checkpoint that no other signer may have reached. The epochs before it
-// must still close their own places, since peers build on what those excuse.
-func (x *executor) lowerHorizon() error {
-	stored := &x.storage.stored
-	x.horizon = max(stored.Epoch-min(stored.Epoch, maxUncertified), 1)
-	x.order.Keep(x.horizon)
-	stored.oldest = x.order.Oldest()
-	settled, err := x.storage.disk.State.Get(keySettled)
-	if err != nil || len(settled) == 0 {
-		return err
-	}
-	reader := codec.NewReader(settled)
-	x.order.ReadSettlements(reader)
-	return corrupt("the epochs of the settled places", reader.Close())
 }
 
 func (x *executor) figures() figures {
@@ -226,14 +201,11 @@ func (x *executor) attestation(now time.Time, self int, key ed25519.PrivateKey) 
 }
 
 // trim drops old links, and the blocks that no peer needs: it can have history up to the last epoch
-// that has a certificate, and must decide the rest for itself. An epoch that stands alone can be passed
-// before its certificate forms, so it also counts if it is below offered, which an honest peer can prove.
-func (x *executor) trim(now time.Time, offered uint64) {
-	proven, certified := x.proven()
-	if certified {
-		offered = proven + 1
-	}
-	x.horizon = max(x.horizon, min(offered, proven+1), proven-min(proven, maxUncertified))
+// that has a certificate, and must decide the rest for itself. An epoch that stands alone counts without
+// a certificate, since a peer can have its evidence: see [Replica.showEvidence].
+func (x *executor) trim(now time.Time) {
+	proven, _ := x.proven()
+	x.horizon = max(x.horizon, proven+1)
 	x.order.Keep(x.horizon)
 	x.outcomes.Trim(now, min(proven, x.storage.oldestPending()))
 }

@@ -14,6 +14,7 @@ const (
 	fetchByteCost  = 30 * time.Nanosecond
 	fetchBlockCost = 100 * time.Microsecond
 	fetchCredit    = 500 * time.Millisecond
+	evidenceCost   = 20 * time.Millisecond
 )
 
 // fetch asks for the blocks that are missing, and passes on those that peers have taken leases for.
@@ -68,5 +69,26 @@ func (r *Replica) answerFetch(now time.Time, peer int, m Message) {
 			r.sendBulk(peer, b)
 			throttle.Spend(now, fetchCost(b))
 		}
+	}
+}
+
+// showEvidence helps a peer whose next epoch is one that this signer planned under rules 1. No history
+// holds it, and nobody else may have got far enough to certify the state.
+func (r *Replica) showEvidence(now time.Time, peer int, next uint64) {
+	if r.state == nil || !r.storage.stored.alone() || next > r.storage.stored.Epoch || next < r.order.Oldest() {
+		return
+	}
+	if throttle := &r.fetches[peer]; throttle.Open(now, fetchCredit) {
+		r.sendBulk(peer, Evidence(r.order.Evidence(next)))
+		throttle.Spend(now, evidenceCost)
+	}
+}
+
+func (r *Replica) followEvidence(now time.Time, peer int, evidence Evidence) {
+	if r.chained() {
+		return
+	}
+	if lacking := r.order.Follow(now, peer, evidence); len(lacking) > 0 {
+		r.send(peer, Fetch(lacking))
 	}
 }

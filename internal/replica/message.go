@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -12,7 +13,7 @@ import (
 	"quorate/internal/receipt"
 )
 
-// Message is what signers send each other: an *order.Block, [Fetch], [FetchSince], [Shares],
+// Message is what signers send each other: an *order.Block, [Fetch], [FetchSince], [Evidence], [Shares],
 // [Forecast], [Standing], catchup.Query or catchup.Reply.
 type Message any
 
@@ -21,6 +22,9 @@ type Fetch []order.Ref
 
 // FetchSince asks for the blocks from a round on.
 type FetchSince uint64
+
+// Evidence names the blocks from which the sender decided epochs that have no history.
+type Evidence []order.Ref
 
 // Shares carries the sender's own signatures.
 type Shares []cosign.Share
@@ -43,6 +47,7 @@ type Standing struct {
 const (
 	tagFetch = 16 + iota
 	tagFetchSince
+	tagEvidence
 	tagShares
 	tagStanding
 	tagQuery
@@ -56,11 +61,9 @@ func Encode(m Message) []byte {
 	case *order.Block:
 		return m.Bytes
 	case Fetch:
-		out := codec.AppendInt([]byte{tagFetch}, len(m))
-		for _, ref := range m {
-			out = ref.Append(out)
-		}
-		return out
+		return encodeRefs(tagFetch, m)
+	case Evidence:
+		return encodeRefs(tagEvidence, m)
 	case FetchSince:
 		return binary.AppendUvarint([]byte{tagFetchSince}, uint64(m))
 	case Shares:
@@ -82,6 +85,14 @@ func Encode(m Message) []byte {
 		return m.Append([]byte{tagReply})
 	}
 	panic(fmt.Sprintf("replica: %T is not a message", m))
+}
+
+func encodeRefs(tag byte, refs []order.Ref) []byte {
+	out := codec.AppendInt([]byte{tag}, len(refs))
+	for _, ref := range refs {
+		out = ref.Append(out)
+	}
+	return out
 }
 
 // Parser turns bytes into messages. Each link can run it in its own goroutine.
@@ -132,11 +143,9 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 	r := codec.NewReader(data)
 	switch tag := r.Byte(); tag {
 	case tagFetch:
-		refs := make(Fetch, r.Int(order.MaxFetch))
-		for i := range refs {
-			refs[i] = p.Group.ReadRef(r)
-		}
-		m = refs
+		m = Fetch(p.readRefs(r, order.MaxFetch))
+	case tagEvidence:
+		m = Evidence(p.readRefs(r, order.MaxEvidence))
 	case tagFetchSince:
 		m = FetchSince(order.ReadRound(r))
 	case tagShares:
@@ -158,6 +167,14 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 		return nil, err
 	}
 	return m, nil
+}
+
+func (p *Parser) readRefs(r *codec.Reader, limit int) []order.Ref {
+	refs := make([]order.Ref, r.Count(limit, sha256.Size))
+	for i := range refs {
+		refs[i] = p.Group.ReadRef(r)
+	}
+	return refs
 }
 
 func (p *Parser) readStanding(r *codec.Reader) Standing {

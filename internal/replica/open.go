@@ -22,7 +22,6 @@ var (
 	keyOwner    = []byte("\x00replica/owner")   // the charter's fingerprint and the member's number
 	keyWitness  = []byte("\x00replica/witness") // a Witness; absent for NoWitness
 	keyMark     = []byte("\x00replica/mark")    // the signer's own Content.Mark
-	keySettled  = []byte("\x00replica/settled") // stop.settled, of the last checkpoint stored without a certificate
 	keyProgress = []byte(checkpoint.FirstKey + "progress")
 	keyEnd      = []byte("\xff\xff")
 	// keyTransfer is present in a folder of format 1 whose state is only part of a peer's.
@@ -38,7 +37,7 @@ func Found(disk store.Disk, c *charter.Charter, coins func(each func([]bitcoin.C
 	status, _, statusErr := checkpoint.ReadStatus(disk.State)
 	progress, progressErr := disk.State.Get(keyProgress)
 	transfer, err := disk.State.Get(keyTransfer)
-	if err := errors.Join(statusErr, progressErr, err); err != nil {
+	if err := errors.Join(treasury.CheckCharter(c), statusErr, progressErr, err); err != nil {
 		return err
 	}
 	if status != checkpoint.Unindexed || progress != nil || transfer != nil {
@@ -69,7 +68,7 @@ func Found(disk store.Disk, c *charter.Charter, coins func(each func([]bitcoin.C
 // Open continues from what disk holds, which may be nothing.
 func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 	self, err := cfg.member()
-	if err != nil {
+	if err := errors.Join(err, treasury.CheckCharter(cfg.Charter)); err != nil {
 		return nil, err
 	}
 	size := cfg.Charter.Size()

@@ -42,6 +42,7 @@ func (r *Replica) hear(now time.Time, from int, s Standing) {
 	}
 	if s.Ask {
 		r.send(from, r.standing(now, from, false, s.Question))
+		r.showEvidence(now, from, s.Frontier.Next)
 	} else if !r.recovery.questions.own(s.Question) {
 		return
 	}

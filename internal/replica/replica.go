@@ -83,6 +83,8 @@ func (r *Replica) Receive(now time.Time, from int, m Message) {
 		r.cosigner.Receive(now, from, m)
 	case Forecast:
 		r.hearForecast(from, m)
+	case Evidence:
+		r.followEvidence(now, from, m)
 	case Fetch, FetchSince:
 		r.answerFetch(now, from, m)
 	}
@@ -178,7 +180,7 @@ func (r *Replica) release(now time.Time) {
 
 // tidy drops what is no longer needed in memory, and has the disk synced when that is due.
 func (r *Replica) tidy(now time.Time) {
-	r.trim(now, r.recovery.offered())
+	r.trim(now)
 	r.storage.flush(now, r.treasury, r.order.Next()-1)
 	r.confirmations.trim(now)
 	if !r.syncing && r.storage.syncDue(now, r.cfg.Limits.SyncEvery) {

@@ -48,9 +48,8 @@ type storage struct {
 // stop is a checkpoint.
 type stop struct {
 	catchup.StateProof
-	oldest  uint64 // the round of the oldest block that is needed to go on from it
-	madeAt  time.Time
-	settled []byte // if it stands alone: see [order.Orderer.AppendSettlements]
+	oldest uint64 // the round of the oldest block that is needed to go on from it
+	madeAt time.Time
 }
 
 func (s *stop) certified() bool { return len(s.Statements) > 0 }
@@ -69,7 +68,7 @@ func openStorage(now time.Time, o *outbox, disk store.Disk, states *checkpoint.S
 		err = corrupt("the state's certificate", err)
 	}
 	return storage{
-		outbox: o, disk: disk, states: states, stored: stop{*proof, at.Oldest(), now, nil},
+		outbox: o, disk: disk, states: states, stored: stop{*proof, at.Oldest(), now},
 		syncedAt: now, turn: time.Duration(self) * turnLength, flushed: proof.Epoch, flushedAt: now, gap: true,
 	}, err
 }
@@ -81,11 +80,7 @@ func (s *storage) addCheckpoint(now time.Time, t *treasury.Treasury, at *order.O
 	if s.ok(t.Flush(&s.batch)) {
 		s.states.Seal()
 		proof.State = s.states.Summary()
-		next := stop{proof, at.Oldest(), now, nil}
-		if next.alone() {
-			next.settled = at.AppendSettlements(nil)
-		}
-		s.pending = append(s.pending, next)
+		s.pending = append(s.pending, stop{proof, at.Oldest(), now})
 	}
 	s.flushed, s.flushedAt = proof.Epoch, now
 	return proof
@@ -137,9 +132,6 @@ func (s *storage) commit(now time.Time, chain *attest.Chain[figures], mark uint6
 	}
 	s.batch.Reset()
 	s.batch.Set(keyMark, binary.AppendUvarint(nil, mark))
-	if !last.certified() {
-		s.batch.Set(keySettled, last.settled)
-	}
 	s.ok(s.states.Commit(n, proof, &s.batch))
 	s.stored, s.pending = last, slices.Delete(s.pending, 0, n)
 }

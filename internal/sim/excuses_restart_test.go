@@ -62,7 +62,7 @@ func TestARestartStillExcusesAParentByACertifiedEpochUnderRules1(t *testing.T) {
 	for name, orphaned := range map[string]bool{"whole": false, "orphan": true} {
 		t.Run(name, func(t *testing.T) {
 			const r, liar = 2, 5
-			c := newCalm(t, 1, 100)
+			c := newCalm(t, 1, 100, underRules1)
 			c.refound()
 			c.bringUp(0, 1, 2, 3, 4)
 			c.decideAloneUnderRules1()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/bitcoin"
+	"quorate/internal/charter"
 	"quorate/internal/codec"
 	"quorate/internal/order"
 	"quorate/internal/replica"
@@ -16,7 +17,10 @@ import (
 	"quorate/internal/treasury"
 )
 
-// refound stops a group that has paid nothing, and gives every signer the first state, which is under rules 1.
+// underRules1 makes a charter one of release 0.1.0.
+func underRules1(c *charter.Charter) { c.PlanVersion = 1 }
+
+// refound stops a group that has paid nothing, and gives every signer the first state.
 func (c *calm) refound() {
 	genesis := memstore.New()
 	must(replica.Found(genesis.Disk, c.group.Charter, func(each func([]bitcoin.Coin) error) error {
@@ -49,7 +53,7 @@ func (c *calm) sealInFormat1(author int, round uint64, parents []order.Ref) *ord
 // the next epoch. Two liars keep the rounds going under those rules, and are always first in each.
 func TestLiarsCannotKeepLaggardsOutUnderRules1(t *testing.T) {
 	early, late, liars := []int{0, 1, 2}, []int{3, 4}, []int{5, 6}
-	c := newCalm(t, 1, 100)
+	c := newCalm(t, 1, 100, underRules1)
 	c.refound()
 	lead := func(round uint64) {
 		c.rounds[round] = map[int]*order.Block{}

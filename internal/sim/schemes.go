@@ -120,7 +120,7 @@ func (l *liar) pester(victims order.Set) {
 	if victims == 0 {
 		return
 	}
-	kind, peer := w.rng.IntN(5), victims.After(l.member)
+	kind, peer := w.rng.IntN(6), victims.After(l.member)
 	for range pick(w, 10, 300) {
 		w.send(l.node, peer, replica.Encode(l.question(kind)))
 	}
@@ -144,6 +144,8 @@ func (l *liar) question(kind int) replica.Message {
 		}
 	case 3:
 		return catchup.Reply{ID: w.rng.Uint64N(2), Body: l.latest.Bytes}
+	case 4:
+		return replica.Evidence(append(slices.Clone(l.latest.Parents), order.Ref{Round: round, Author: l.member}))
 	}
 	return replica.Standing{Ask: true, Life: w.rng.Uint64(), Witness: replica.Intact, Yours: round, Offers: round}
 }

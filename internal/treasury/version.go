@@ -13,13 +13,13 @@ import (
 // Version is the latest rules that this program can plan by.
 //
 // An epoch must give the same templates whichever program applies it, however much later. So the
-// rules change only at an epoch that the order names, and every treasury starts under rules 1.
+// rules change only at an epoch that the order names, from those that the charter names on.
 // To change what an epoch derives: raise Version, keep the old behaviour under the old number, set
 // up new state in [Treasury.adoptRules], and record the new rules' golden history.
 const Version = 2
 
 const (
-	maxVersion = 1 << 16
+	maxVersion = charter.MaxPlanVersion
 	// A member is silent once none of its blocks was ordered for this many epochs.
 	silentEpochs = 64
 	// maxHold is how long a member can keep the group on the rules that its program knows.
@@ -40,8 +40,17 @@ type gate struct {
 	since   int64    // from when
 }
 
-func newGate(members int) gate {
-	return gate{version: 1, agreed: 1, speaks: slices.Repeat([]int64{1}, members), heard: make([]uint64, members)}
+// newGate has the first epoch adopt the charter's rules, as if an earlier one had agreed on them.
+func newGate(c *charter.Charter) gate {
+	return gate{version: 1, agreed: c.PlanVersion, speaks: slices.Repeat([]int64{1}, c.Size()), heard: make([]uint64, c.Size())}
+}
+
+// CheckCharter fails if the group begins under rules that this program doesn't know.
+func CheckCharter(c *charter.Charter) error {
+	if c.PlanVersion > Version {
+		return fmt.Errorf("the charter's plan_version is %d, and this program knows only rules %d: %w", c.PlanVersion, Version, ErrUpgrade)
+	}
+	return nil
 }
 
 // Version returns the rules under which the last epoch was planned.

@@ -1,0 +1,67 @@
+package order
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Liars can show one signer alone the twins that decide an epoch. If it then does without a parent in a
+// place that this epoch settled, its peers need the epoch before they can accept its blocks. Where they
+// can't be given the epoch itself, they are given its evidence: the signer names the blocks that it has
+// accepted, and they accept those too, twins or not. Whoever holds the same blocks decides the same.
+
+// MaxEvidence is the most blocks that a signer names at once.
+const MaxEvidence = 4096
+
+// Evidence names the blocks that can have decided the epochs from next on, in the order in which they were
+// accepted. So a peer that has accepted some can accept the one after, and has the epochs that it rests on.
+func (o *Orderer) Evidence(next uint64) []Ref {
+	var accepted []*vertex
+	o.steps += len(o.blocks)
+	for _, v := range o.blocks {
+		if v.accepted && v.Round > next {
+			accepted = append(accepted, v)
+		}
+	}
+	slices.SortFunc(accepted, func(a, b *vertex) int { return cmp.Compare(a.serial, b.serial) })
+	refs := make([]Ref, min(len(accepted), MaxEvidence))
+	for i := range refs {
+		refs[i] = accepted[i].Ref
+	}
+	return refs
+}
+
+// Follow takes a peer's [Orderer.Evidence], and returns the blocks to fetch from it. The peer backs the
+// first few that are not accepted yet, as if a block of its own named them, until its next list.
+func (o *Orderer) Follow(now time.Time, peer int, evidence []Ref) (lacking []Ref) {
+	named := o.named[peer][:0]
+	o.steps += len(evidence)
+	for _, ref := range evidence {
+		v := o.blocks[ref]
+		switch {
+		case len(named) == MaxFetch || o.Settled(ref) || v != nil && v.accepted:
+		case v == nil:
+			named, lacking = append(named, ref), append(lacking, ref)
+		case v.complete:
+			o.accept(v)
+		default:
+			named = append(named, ref)
+			for _, parent := range v.wants {
+				o.back(now, parent, Set(0).With(peer), peer)
+			}
+		}
+	}
+	o.named[peer] = named
+	return lacking
+}
+
+// namers returns the peers that back a block as evidence.
+func (o *Orderer) namers(ref Ref) (peers Set) {
+	for peer, named := range o.named {
+		if slices.Contains(named, ref) {
+			peers = peers.With(peer)
+		}
+	}
+	return peers
+}
