@@ -32,6 +32,7 @@ type answerer struct {
 	undecided []secondLook
 	gates     []*gate
 	held      []heldCall // by ascending epoch
+	parked    []*call    // early ones that lack only the signer's readiness
 }
 
 // secondLook is a batch with requests that can't be refused until the treasury knows more.
@@ -120,13 +121,23 @@ func (a *answerer) awaitsProof() bool {
 }
 
 // release gives every answer that has become safe.
-func (a *answerer) release(now time.Time) {
+func (a *answerer) release(now time.Time, ready bool) {
 	a.gates = slices.DeleteFunc(a.gates, func(g *gate) bool { return a.pass(now, g) })
 	for len(a.held) > 0 && a.err == nil && (a.held[0].epoch <= a.agreed() && !a.awaitsProof() || a.held[0].finished()) {
 		c := a.held[0].call
 		a.held[0], a.held = heldCall{}, a.held[1:]
-		c.finish(nil)
+		if c.early {
+			a.parked = append(a.parked, c)
+		} else {
+			c.finish(nil)
+		}
 	}
+	a.parked = slices.DeleteFunc(a.parked, func(c *call) bool {
+		if ready && a.err == nil {
+			c.finish(nil)
+		}
+		return c.finished()
+	})
 }
 
 // pass runs the views of g's calls if it has opened, and reports whether g is done with.

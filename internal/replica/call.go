@@ -44,6 +44,7 @@ type call struct {
 	queued    bool
 	tried     bool      // it has been in a block
 	lookBy    time.Time // when its second looks end; zero before the first
+	early     bool      // it was taken before the signer was ready
 	carried   bool      // its approval is in the block, and not only its place
 }
 
@@ -89,9 +90,13 @@ func (r *Replica) Read(now time.Time, view func(*treasury.Treasury) error, done 
 	r.admit(now, &call{view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, done: done})
 }
 
+// admit takes reads and approvals from the signer's first block on. They ride on the rounds that it needs
+// to settle, and only their answers wait until it is ready. A batch could be planned by a restored group.
 func (r *Replica) admit(now time.Time, c *call) {
-	switch err := r.Unavailable(now); {
-	case err != nil:
+	err := r.Unavailable(now)
+	c.early = err == errRecovering && c.batch == nil && r.recovery.stage >= settling && !r.behind()
+	switch {
+	case err != nil && !c.early:
 		c.finish(err)
 	case !r.hasRoom(c):
 		c.finish(r.overloaded(now))

@@ -170,8 +170,9 @@ func (r *Replica) release(now time.Time) {
 	if r.err != nil {
 		return
 	}
-	r.answerer.release(now)
-	if err := r.Unavailable(now); err != nil {
+	err := r.Unavailable(now)
+	r.answerer.release(now, err == nil)
+	if err != nil {
 		r.waiters.fail(err)
 	}
 	r.waiters.wakeUp()
