@@ -16,7 +16,9 @@ const (
 	callLife = 5 * time.Second
 	// noQuorumAfter is how long the order may stand still before calls are turned away.
 	noQuorumAfter = 2 * time.Second
-	retryAfter    = 200 * time.Millisecond
+	// levelWait is how long a call may wait for the signer to get level. That is usually sooner than a retry.
+	levelWait  = 500 * time.Millisecond
+	retryAfter = 200 * time.Millisecond
 )
 
 var (
@@ -90,11 +92,11 @@ func (r *Replica) Read(now time.Time, view func(*treasury.Treasury) error, done 
 	r.admit(now, &call{view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, done: done})
 }
 
-// admit takes reads and approvals from the signer's first block on. They ride on the rounds that it needs
-// to settle, and only their answers wait until it is ready. A batch could be planned by a restored group.
+// admit takes reads and approvals before the signer is ready. They ride on the rounds that it needs to
+// settle, and only their answers wait. A batch could be planned by a group that was restored from a backup.
 func (r *Replica) admit(now time.Time, c *call) {
 	err := r.Unavailable(now)
-	c.early = err == errRecovering && c.batch == nil && r.recovery.stage >= settling && !r.behind()
+	c.early = err == errRecovering && c.batch == nil && r.state != nil && !r.behind()
 	switch {
 	case err != nil && !c.early:
 		c.finish(err)
@@ -142,11 +144,17 @@ func (r *Replica) Unavailable(now time.Time) *request.Error {
 func (r *Replica) expireCalls(now time.Time) {
 	for len(r.calls) > 0 {
 		c := r.calls[0]
-		if !c.finished() && !r.reached(now, c.deadline) {
+		deadline, unlevel := c.deadline, c.early && (r.recovery.stage < settling || r.behind())
+		if unlevel {
+			deadline = deadline.Add(levelWait - callLife)
+		}
+		if !c.finished() && !r.reached(now, deadline) {
 			break
 		}
 		switch {
 		case c.finished():
+		case unlevel:
+			c.finish(errRecovering)
 		case r.stalledFor(now) >= noQuorumAfter:
 			c.finish(errNoQuorum)
 		case c.queued:

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"quorate/internal/charter"
 	"quorate/internal/charter/chartertest"
 	"quorate/internal/request"
 )
@@ -56,12 +58,41 @@ func TestARestartedSignerAnswersInTimeWhileLiarsSlowTheRounds(t *testing.T) {
 	}
 }
 
-// After a power loss of everyone, with the ledger still down, signers wait a second before they answer.
+// With the ledger down, a signer that has just started waits a second before it answers.
 func TestAReadRidesOnTheRoundsOfSettling(t *testing.T) {
 	c := newCalm(t, 1, 100)
 	c.pay()
 	c.stopLedger()
 	if ready, answered := c.readAtRestart(); answered < time.Second || ready != 0 && answered > ready {
 		t.Errorf("ready after %v, and answered after %v (%v)", ready, answered, c.Err)
+	}
+}
+
+// The votes reach a signer that has just started, before it has heard from any peer.
+func TestAPauseRidesOnTheFirstBlocksAfterAPowerLoss(t *testing.T) {
+	for name, others := range map[string]int{"with a quorum": 4, "without": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := newCalm(t, 1, 100)
+			c.pay()
+			for _, n := range c.nodes {
+				n.losePower()
+			}
+			c.nodes[0].start()
+			p, began := c.nodes[0].process, c.now
+			var errs []error
+			for member := range 3 {
+				vote := c.approve(member, charter.Change{Action: charter.Pause, Version: c.rules().Version})
+				p.handle(func(now time.Time) { p.replica.Approve(now, vote, func(err error) { errs = append(errs, err) }) })
+			}
+			c.play(100 * time.Millisecond)
+			for _, n := range c.nodes[1 : 1+others] {
+				n.start()
+			}
+			c.playUntil(time.Second, func() bool { return len(errs) == 3 })
+			paused, failed := p.replica.Treasury().Rules().Paused, errors.Join(errs...) != nil
+			if len(errs) != 3 || paused != (others == 4) || failed == paused || paused && c.now-began > 300*time.Millisecond {
+				t.Errorf("after %v, paused is %v, and the answers are %v (%v)", c.now-began, paused, errs, c.Err)
+			}
+		})
 	}
 }
