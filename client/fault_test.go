@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -369,5 +370,24 @@ func TestTwoLiarsCannotMisstateTheRules(t *testing.T) {
 	h.prefer(0, 1)
 	if rules, err := h.Rules(h.ctx); err != nil || rules.Policy.Requesters[0].Name == "thief" {
 		t.Fatalf("got %+v, %v", rules, err)
+	}
+}
+
+// While operators vote, each signer may be read at another moment. A pause must not wait for that to end.
+func TestTheRulesInForceNeedNoAgreementOnVotes(t *testing.T) {
+	h := start(t)
+	for member, f := range h.fakes {
+		own := apitest.New(0)
+		vote, err := h.Charter().Approve(own.Secrets.Keys[member].Identity, charter.Change{Action: charter.Pause}, time.Now().Add(time.Hour))
+		h.must(errors.Join(err, own.Approve(h.ctx, vote)))
+		f.fault.Store(&fault{viewed: own})
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, 300*time.Millisecond)
+	defer cancel()
+	if rules, err := h.Rules(ctx); err == nil {
+		t.Fatalf("the signers agree on %+v", rules)
+	}
+	if rules, err := h.RulesInForce(h.ctx); err != nil || rules.Paused || len(rules.Policy.Requesters) == 0 || rules.Pending != nil {
+		t.Errorf("got %+v, %v", rules, err)
 	}
 }

@@ -20,10 +20,16 @@ func asking[T any](m message) question[T] {
 }
 
 // agreed returns an answer that enough signers gave to include an honest one.
-func agreed[T any](ctx context.Context, c *Client, m message) (answer T, err error) {
+func agreed[T any](ctx context.Context, c *Client, m message) (T, error) {
+	return agreedPart(ctx, c, m, func(told T) T { return told })
+}
+
+// agreedPart is like agreed, for a part of the answer.
+func agreedPart[T any](ctx context.Context, c *Client, m message, part func(T) T) (answer T, err error) {
 	var said tally[string]
 	q := asking[T](m)
 	q.heard = func(signer int, told T) {
+		told = part(told)
 		text, err := json.Marshal(told)
 		if err == nil && said.add(signer, string(text)) >= c.charter.Vouchers() {
 			answer = told
@@ -61,6 +67,15 @@ func (c *Client) probe(signer int) error {
 // Rules returns the policy in force, and the changes that wait for approvals.
 func (c *Client) Rules(ctx context.Context) (Rules, error) {
 	return agreed[Rules](ctx, c, message{path: "rules"})
+}
+
+// RulesInForce is [Client.Rules] without the changes that wait. It is quicker while operators vote,
+// since each signer may then have counted other approvals.
+func (c *Client) RulesInForce(ctx context.Context) (Rules, error) {
+	return agreedPart(ctx, c, message{path: "rules"}, func(told Rules) Rules {
+		told.Pending = nil
+		return told
+	})
 }
 
 // Health returns one signer's view of itself and its peers, which is only its word.

@@ -54,7 +54,7 @@ func checkSeesAll(ctx context.Context, s session) error {
 	if _, operator := s.Charter().Member(key); operator {
 		return nil
 	}
-	_, now, err := readRules(ctx, s)
+	_, now, err := readRules(ctx, s, s.Rules)
 	if err != nil {
 		return err
 	}

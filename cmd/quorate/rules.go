@@ -40,7 +40,7 @@ func rulesShowCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "show", Short: "Show the policy in force, and changes that wait for approvals", Args: cobra.NoArgs}
 	asTOML := cmd.Flags().Bool("toml", false, "print the policy as a file to edit and propose")
 	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
-		told, state, err := readRules(ctx, s)
+		told, state, err := readRules(ctx, s, s.Rules)
 		switch {
 		case err != nil:
 			return err
@@ -63,8 +63,8 @@ func rulesShowCommand() *cobra.Command {
 	})
 }
 
-func readRules(ctx context.Context, s session) (client.Rules, review.Rules, error) {
-	told, err := ask(ctx, s, s.Rules)
+func readRules(ctx context.Context, s session, read func(context.Context) (client.Rules, error)) (client.Rules, review.Rules, error) {
+	told, err := ask(ctx, s, read)
 	if err != nil {
 		return told, review.Rules{}, err
 	}
@@ -104,7 +104,11 @@ func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
 		if *lifetime <= 0 {
 			return usageError("--expires must be positive")
 		}
-		_, now, err := readRules(ctx, s)
+		read := s.Rules
+		if len(args) == 0 && !*dryRun { // a pause or a resume, which must not wait for the others' votes to come to rest
+			read = s.RulesInForce
+		}
+		_, now, err := readRules(ctx, s, read)
 		if err != nil {
 			return err
 		}
@@ -137,7 +141,7 @@ func submitApproval(ctx context.Context, s session, approval *charter.Approval) 
 	if _, err := ask(ctx, s, func(ctx context.Context) (any, error) { return nil, s.Approve(ctx, approval) }); err != nil {
 		return review.Rules{}, err
 	}
-	_, after, err := readRules(ctx, s)
+	_, after, err := readRules(ctx, s, s.Rules)
 	if err != nil || after.Satisfies(approval.Change) {
 		return after, err
 	}
