@@ -70,3 +70,9 @@ The order could have stopped gathering ancestors at a size. That changes which p
 ## What the first simulation runs found
 
 The first 1,500 seeds found one bug in the new code: an approval whose call had timed out was queued again after every block, so three groups never fell silent.
+
+## Reads while a signer settles
+
+Seed 500333 had no stall. Three liars' twins and selective sending made each round take 300 ms. A restarted signer spent eight rounds settling, and only then took the read, which needed nine more.
+
+Nothing in a read depends on the signer being sound. Its block is unlike any of an earlier life, and its own mark counts as one of the two faults. So reads and approvals are now taken at once, and only the answer waits. The seed's quorum then resumed in 2.2 s. In `settling_test.go`, a restarted signer among two such liars answers after 2.0 to 3.2 s, against 3.5 to 5.5 s. Batches still wait, since a group that was restored from a backup would plan them before it halts.

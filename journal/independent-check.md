@@ -129,3 +129,17 @@ All six faults were mended in the system, and the checker was not loosened. Loca
 | 13 | 100000, 3s | b49fd13 | 2.8 s | 0.20 s | |
 
 The five promises held in every run. The missing receipts were fault 4 again, at a signer whose wait the API had renewed, and b49fd13 mends that. The slow pause is open. It was begun while all seven were without power, and came through 1.9 s after they were started. The limit is a second.
+
+
+### The slow pause
+It was played again on one machine: seven one-core signers under 1,500 requests a second, all killed for 5 s while three operators vote. Each call of the commands was timed. Signers were ready about 60 ms after they listened, so neither levelling nor the ledger's grace mattered. The rest was the client's, and each read took 60 to 180 ms behind the backlog of requests.
+
+| where the time went | now |
+|---|---|
+| A signer that had just started said `recovering`, so the command rested for 200 ms. | A read or an approval waits up to 500 ms for the signer to get level, and rides on its first blocks. |
+| The command probed each signer with a read before it asked anything. | The probe rides on the rounds of settling. |
+| It read the rules until three signers gave the same answer, pending votes included. The first operator's vote made the others' answers differ, and each further try was another read. | A pause reads only the rules in force. |
+
+From the first ready signer to the pause: 320 to 660 ms in eight trials before, 160 to 650 in twenty with the first two changes, and 210 to 330 in eight with all three. **Wrong guess:** that the 200 ms rest was most of it. It was not run again on separate machines.
+
+Not changed: a client whose dial gets no answer, as from a machine without power, waits for TCP's own retries.

@@ -15,7 +15,7 @@ The last epoch under the old rules only *agrees* on the new ones. Their state is
 
 A quorum that includes two liars could leave three upgraded honest signers on their own. So the change waits for members that are at work with an older program. One liar could then hold it for ever, so the wait ends after a day. Version 1 gets no such wait: its programs can't read the new blocks at all.
 
-New treasuries start under version 1 too. Starting them later would need the founding version in the charter, and a signer that ran `init` with a newer program than its peers would disagree with them.
+New treasuries start under version 1 too. Starting them later would need the founding version in the charter, and a signer that ran `init` with a newer program than its peers would disagree with them. That was wrong, and they no longer do: see [excused parents](excused-parents.md#the-redesign).
 
 ## The stored bytes
 
