@@ -56,7 +56,7 @@ func Found(kv store.KV, c *charter.Charter, coins Coins) (err error) {
 			return err
 		}
 	}
-	t.dirty = true
+	t.gate.agreed, t.dirty = c.PlanVersion, true // the first epoch adopts those rules
 	if err := t.Flush(&b); err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func newTreasury(kv store.KV, c *charter.Charter) *Treasury {
 		charter: c,
 		store:   s,
 		sizes:   sizesOf(c.Wallet()),
-		gate:    newGate(c),
+		gate:    newGate(c.Size()),
 		doubts:  doubts{authors: make([]author, c.Size())},
 		market:  market{clocks: make([]int64, c.Size()), rates: make([]bitcoin.Amount, c.Size())},
 		rules:   rules.New(s, spaceRules, c),

@@ -40,9 +40,8 @@ type gate struct {
 	since   int64    // from when
 }
 
-// newGate has the first epoch adopt the charter's rules, as if an earlier one had agreed on them.
-func newGate(c *charter.Charter) gate {
-	return gate{version: 1, agreed: c.PlanVersion, speaks: slices.Repeat([]int64{1}, c.Size()), heard: make([]uint64, c.Size())}
+func newGate(members int) gate {
+	return gate{version: 1, agreed: 1, speaks: slices.Repeat([]int64{1}, members), heard: make([]uint64, members)}
 }
 
 // CheckCharter fails if the group begins under rules that this program doesn't know.
