@@ -50,6 +50,7 @@ type segmentLog struct {
 	first     uint64   // the segments before this one may be deleted
 	synced    segment  // how much of last is durable
 	syncer    sched.Syncer
+	packer    packer
 
 	mu        sync.Mutex
 	sealed    []segment
@@ -139,12 +140,13 @@ func (l *segmentLog) flush() error {
 	if len(records) == 0 {
 		return nil
 	}
-	if _, err := l.file.WriteAt(records, int64(l.last.size)); err != nil {
+	stored := l.packer.pack(records)
+	if _, err := l.file.WriteAt(stored, int64(l.last.size)); err != nil {
 		return err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.last.size, l.last.maxKey = l.last.size+uint64(len(records)), max(l.last.maxKey, maxKey)
+	l.last.size, l.last.maxKey = l.last.size+uint64(len(stored)), max(l.last.maxKey, maxKey)
 	l.dropBuffered(len(records))
 	if l.last.size >= l.segmentSize {
 		l.tidySoon()

@@ -42,9 +42,21 @@ func reopenLog(t testing.TB, files vfs.FS) *segmentLog {
 	return l
 }
 
-// recordFor gives each key its own length and content.
+// recordFor gives each key its own length and content. One in five can be packed.
 func recordFor(key uint64) []byte {
-	return bytes.Repeat(fmt.Appendf(nil, "%d,", key), int(key*7919%1500))
+	record := bytes.Repeat(fmt.Appendf(nil, "%d,", key), int(key*7919%1500))
+	if key%5 == 0 {
+		return record
+	}
+	return noise(key, len(record))
+}
+
+func noise(seed uint64, size int) []byte {
+	b, rng := make([]byte, size), rand.New(rand.NewPCG(seed, 0))
+	for i := range b {
+		b[i] = byte(rng.Uint32())
+	}
+	return b
 }
 
 // keysOf reads a log whose records come from recordFor.
@@ -281,7 +293,7 @@ func TestLogSparesTheDisk(t *testing.T) {
 	l := newLog(t, disk)
 	clear(counts)
 	for range 100 {
-		check(t, l.Append(1, make([]byte, 100)))
+		check(t, l.Append(1, noise(1, 100)))
 		check(t, l.Sync())
 		check(t, l.Sync())
 	}
@@ -302,10 +314,43 @@ func TestLargeSyncsWriteEachByteOnce(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewMem()
 	l := newLog(t, disk)
-	check(t, l.Append(1, make([]byte, largeSync)))
+	check(t, l.Append(1, noise(1, largeSync)))
 	check(t, l.Sync())
 	if size := len(contentOf(t, disk, segmentPath("/log", 1))); uint64(size) != l.last.size {
 		t.Errorf("the file has %d bytes, and its records end at %d", size, l.last.size)
+	}
+}
+
+func TestWhatRecordsOfOneSyncShareIsWrittenOnce(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	l := newLog(t, disk)
+	want := []uint64{1, 2, 1, 2, 1, 2}
+	for _, key := range want {
+		check(t, l.Append(key, recordFor(key)))
+	}
+	check(t, l.Close())
+	if once := len(recordFor(1)) + len(recordFor(2)); int(l.last.size) > once+200 {
+		t.Errorf("three copies of %d bytes take %d", once, l.last.size)
+	}
+	l = reopenLog(t, disk)
+	if keys, err := keysOf(l, 0); err != nil || !slices.Equal(keys, want) {
+		t.Errorf("got %v, %v", keys, err)
+	}
+	visits := 0
+	check(t, l.Read(2, func(uint64, []byte) bool { visits++; return visits < 2 }))
+	if check(t, l.Close()); visits != 2 {
+		t.Errorf("a read that stopped at its second record got %d", visits)
+	}
+	path := segmentPath("/log", 1)
+	content := contentOf(t, disk, path)
+	for at := int(segmentHeaderSize); at < int(l.last.size); at += 7 {
+		changed := bytes.Clone(content)
+		changed[at] ^= 0x80
+		check(t, writeFile(disk, path, changed))
+		if _, err := openLog(disk, "/log", segmentSize); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("with byte %d changed: got %v", at, err)
+		}
 	}
 }
 
