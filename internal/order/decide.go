@@ -83,10 +83,11 @@ func (o *Orderer) Decide(now time.Time) (Epoch, bool) {
 	e := o.collect(func(author int) *vertex { return slots[author].block })
 	o.finish()
 	o.dropContent(e)
+	o.shed()
 	return e, true
 }
 
-// dropContent leaves the decoded payloads to the epoch alone. Its blocks stay for hundreds of rounds
+// dropContent leaves the decoded payloads to the epoch alone. Its blocks stay for dozens of rounds
 // more, when only their bytes are of use.
 func (o *Orderer) dropContent(e Epoch) {
 	for _, b := range e.Blocks {
