@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 	"runtime"
@@ -147,10 +148,14 @@ func tuneRuntime(c *config.Config) {
 	}
 	// The live heap is small and the collector shares the signer's core, so
 	// collect rarely, and rely on the limit when a backlog makes the heap grow.
+	// The signers of a group allocate alike. With equal settings they would all
+	// collect at the same moment, and leave no quorum that is free to run rounds.
+	early := rand.Float64() / 4
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400)
+		debug.SetGCPercent(int(450 * (1 - early)))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(c.MemoryBytes - c.CacheBytes*3/2) // the cache and the write buffers are outside the Go heap
+		heap := c.MemoryBytes - c.CacheBytes*3/2 // the cache and the write buffers are outside it
+		debug.SetMemoryLimit(int64(float64(heap) * (1 - early/2)))
 	}
 }
