@@ -45,7 +45,7 @@ func newFetcher(size int) fetcher {
 func (o *Orderer) hasten(now time.Time, w *want, sender int) {
 	at := w.askAt
 	if w.lanes == 0 || at.After(now.Add(o.fetchRetry())) || o.holdsUp(now, w) {
-		at = now.Add(fetchDelay)
+		at = now.Add(fetchDelay + o.backlog)
 	}
 	w.peer, w.tries = sender, 0
 	o.schedule(w, at)

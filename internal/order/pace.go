@@ -9,6 +9,7 @@ const (
 	// maxRoundTime caps the estimate that the linger rests on, so that no peer can ratchet it up.
 	maxRoundTime = 250 * time.Millisecond
 	maxLinger    = 2 * time.Second
+	maxBacklog   = 2 * time.Second
 	// usualLag is how far the decided rounds may trail the top before the order counts as stuck.
 	usualLag = 9
 	// absentRounds is how many rounds a peer may have missed, and still be worth a long wait.
@@ -21,6 +22,7 @@ type pacer struct {
 	lastAt    time.Time     // when it made its last block
 	pace      time.Duration // the least time between its blocks
 	roundTime time.Duration // recent time from its own block to that round's quorum
+	backlog   time.Duration // see [Orderer.SetBacklog]
 	timely    Set           // the peers worth lingering for
 	resumed   uint64        // the last round whose quorum ended an outage
 	heardAt   []time.Time   // by author: when a block of its was last accepted
@@ -29,8 +31,15 @@ type pacer struct {
 // SetPace sets the least time between the signer's own blocks. Longer rounds cost less CPU.
 func (o *Orderer) SetPace(pace time.Duration) { o.pace = pace }
 
-// RoundTime returns how long a round has taken lately.
-func (o *Orderer) RoundTime() time.Duration { return max(o.roundTime, o.pace) }
+// SetBacklog says how long peers' messages may be waiting, on their way or unread, because the caller is
+// busy. Whatever seems to be missing may be among them, and asking again would only add to them.
+func (o *Orderer) SetBacklog(d time.Duration) { o.backlog = min(d, maxBacklog) }
+
+// Backlog returns what [Orderer.SetBacklog] set, up to a limit.
+func (o *Orderer) Backlog() time.Duration { return o.backlog }
+
+// RoundTime returns how long a round has taken lately, or may take. Timeouts rest on it.
+func (o *Orderer) RoundTime() time.Duration { return max(o.roundTime, o.pace, o.backlog) }
 
 // QuorumTime returns how long it has lately taken from the signer's own block to its round's quorum.
 func (o *Orderer) QuorumTime() time.Duration { return o.roundTime }
@@ -71,7 +80,7 @@ func (o *Orderer) sound(r uint64) bool {
 // order is stuck: on an uneven network, quorums that keep missing each other decide nothing. It doubles
 // only every other round, since a linger that is long enough takes several rounds to show it.
 func (o *Orderer) linger() time.Duration {
-	base := o.RoundTime()
+	base := max(o.roundTime, o.pace)
 	// A relayed block takes a hop more, and its author may have waited a hop for one. Twice would
 	// just miss it.
 	if o.top < o.cut[o.self] {

@@ -27,6 +27,20 @@ func TestALeaseMovesOnWhenItsRelayFails(t *testing.T) {
 	w.check(t, Set(0).With(1), before+4)
 }
 
+func TestABusySignerPutsOffAskingButNotForEver(t *testing.T) {
+	g, keys := testGroup(7, 5, 256)
+	for backlog, want := range map[time.Duration]time.Duration{0: 0, time.Second: time.Second, time.Hour: maxBacklog} {
+		o := New(g, 0, keys[0], Genesis())
+		o.SetBacklog(backlog)
+		o.Add(start, 6, &Block{Ref: at(2, 6), Parents: []Ref{at(1, 1)}})
+		early, due := o.Missing(start)
+		fetches, _ := o.Missing(due)
+		if len(early) != 0 || len(fetches) != 1 || due.Sub(start) != want+fetchDelay {
+			t.Errorf("with a backlog of %v: %v at once, and %v after %v", backlog, early, fetches, due.Sub(start))
+		}
+	}
+}
+
 func TestALeaseIsShortAndPassesOnOneBlockARound(t *testing.T) {
 	g, keys := testGroup(7, 5, 256)
 	o := New(g, 0, keys[0], Genesis())

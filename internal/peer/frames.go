@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 )
 
 // A link carries frames, each a header and a body. A long message is cut into pieces, so that
@@ -24,6 +25,12 @@ const (
 	maxPiece   = 16 << 10  // of a message, and so a group's turn
 	maxControl = 256       // the body of any other frame
 	maxWrite   = 128 << 10 // no further turn is added to a write of this size
+
+	// On a small machine a write costs much the same whatever it holds. So a link that many groups
+	// are using rests between writes, and their messages gather.
+	crowd    = 8 // groups in a tick, for each step of rest
+	restStep = 4 * time.Millisecond
+	maxRest  = 2 * restStep
 )
 
 var errProtocol = errors.New("it broke the protocol")
@@ -69,6 +76,7 @@ func (l *link) writeAll() error {
 		}
 		buffer, greet := buffers.Get().(*[]byte), l.greet
 		*buffer, l.greet = l.gather((*buffer)[:0]), nil
+		rest, more := l.rest(), len(l.ready) > 0
 		l.net.mu.Unlock()
 
 		for _, r := range greet {
@@ -78,7 +86,15 @@ func (l *link) writeAll() error {
 		if buffers.Put(buffer); err != nil {
 			return err
 		}
+		if rest > 0 && !more { // until a multiple of it, so that all links share a wake-up
+			time.Sleep(rest - time.Duration(time.Now().UnixNano())%rest)
+		}
 	}
+}
+
+// rest returns the least time between the link's writes, unless they are full.
+func (l *link) rest() time.Duration {
+	return min(time.Duration(l.groupsBefore/crowd)*restStep, maxRest)
 }
 
 // gather appends the control frames, and then a turn from each queue in rotation.
@@ -88,6 +104,10 @@ func (l *link) gather(dst []byte) []byte {
 	for ; served < len(l.ready) && len(dst) < maxWrite; served++ {
 		q := l.ready[served]
 		dst, q.listed, l.usedAt = q.turn(dst), false, l.net.now
+		if q.servedAt != l.net.now {
+			q.servedAt = l.net.now
+			l.groups++
+		}
 		q.list()
 	}
 	l.ready = shift(l.ready, served)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"quorate/internal/charter"
 )
@@ -28,6 +29,9 @@ func (l Lane) maxQueue() int { return [lanes]int{8 << 20, 32 << 20}[l] }
 
 // queueOverhead is charged for each waiting message, so that tiny ones are bounded too.
 const queueOverhead = 64
+
+// restsInBacklog allows for a round trip on crowded links, at twice its length.
+const restsInBacklog = 4
 
 // Handler receives a group's messages. Its methods are called concurrently, on goroutines that
 // other groups share, so they must not block for long. Calls may begin before Join returns, and
@@ -80,6 +84,7 @@ type queue struct {
 	offset   int  // how much of the first message link has taken
 	size     int  // in bytes, with overhead
 	listed   bool // in link.ready
+	servedAt int  // the tick of its last turn
 }
 
 // Join connects a signer to the other members of its group. The endpoints are their addresses, in
@@ -173,6 +178,23 @@ func (g *Group) Peers() []PeerState {
 		states[r.member] = PeerState{r.queues[Live].link != nil, r.heard(), problem, r.sent, r.received}
 	})
 	return states
+}
+
+// Backlog returns about how long messages may be waiting because this process is busy: unread, or gathered
+// on a crowded link. It is so for more members than may lie, so those can't raise it with their own links.
+func (g *Group) Backlog(now time.Time) time.Duration {
+	g.net.mu.Lock()
+	defer g.net.mu.Unlock()
+	waits := make([]time.Duration, len(g.routes), charter.MaxSize)
+	g.each(func(r *route) {
+		for lane := range lanes {
+			if l := r.queues[lane].link; l != nil {
+				waits[r.member] = max(waits[r.member], l.socket.busyFor(now)+restsInBacklog*l.rest())
+			}
+		}
+	})
+	slices.Sort(waits)
+	return waits[len(waits)-g.charter.Vouchers()]
 }
 
 // Changed gets a value within a tick of any change to a member's [PeerState.Heard].

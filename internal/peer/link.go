@@ -39,6 +39,7 @@ type link struct {
 	heardAt, sentAt, usedAt int // ticks: the last bytes in, bytes out, and message either way
 	bulkAt                  int // the tick before which no bulk link is asked for again
 	diallingBulk            bool
+	groups, groupsBefore    int // how many have sent in this tick, and in the last
 }
 
 // offer is a group that the other side serves.
@@ -120,6 +121,7 @@ func (l *link) suspect() bool { return l.net.now-l.heardAt >= suspectTicks }
 
 func (l *link) tick() {
 	now := l.net.now
+	l.groups, l.groupsBefore = 0, l.groups
 	if l.socket.heard.Swap(false) {
 		l.heardAt = now
 	}

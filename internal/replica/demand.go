@@ -17,6 +17,13 @@ const (
 // work rides on other rounds, and the later events show it.
 func (r *Replica) SetLeisure(d time.Duration) { r.leisure = d }
 
+// SetBacklog is [order.Orderer.SetBacklog].
+func (r *Replica) SetBacklog(d time.Duration) {
+	if r.state != nil {
+		r.order.SetBacklog(d)
+	}
+}
+
 // wantsRound reports whether the signer should make a block. When nothing is pending, the group falls silent.
 func (r *Replica) wantsRound(now time.Time) bool {
 	if r.pressed() || r.endsGathering(now) {

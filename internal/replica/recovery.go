@@ -119,7 +119,7 @@ func (rc *recovery) nextFetch(o *order.Orderer, self int) (peer int, at time.Tim
 	if own.Reach() > rc.fetchedTo { // the last fetch worked
 		pause /= 4
 	}
-	return rc.unused.After(rc.fetchPeer), rc.fetchedAt.Add(pause), true
+	return rc.unused.After(rc.fetchPeer), rc.fetchedAt.Add(pause + o.Backlog()), true
 }
 
 func (rc *recovery) fetched(now time.Time, peer int, reach uint64) {

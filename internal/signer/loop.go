@@ -71,6 +71,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		}
 		events = l.inbox.take(events)
 		now := time.Now()
+		l.replica.SetBacklog(l.links.Backlog(now))
 		for _, e := range events {
 			e(l, now)
 		}
