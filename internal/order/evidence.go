@@ -2,6 +2,7 @@ package order
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 )
@@ -9,7 +10,7 @@ import (
 // Liars can show one signer alone the twins that decide an epoch. If it then does without a parent in a
 // place that this epoch settled, its peers need the epoch before they can accept its blocks. Where they
 // can't be given the epoch itself, they are given its evidence: the signer names the blocks that it has
-// accepted, and they accept those too, twins or not. Whoever holds the same blocks decides the same.
+// accepted, and they accept those that bear on a slot, twins or not. Whoever holds the same blocks decides the same.
 
 // MaxEvidence is the most blocks that a signer names at once.
 const MaxEvidence = 4096
@@ -43,8 +44,9 @@ func (o *Orderer) Follow(now time.Time, peer int, evidence []Ref) (lacking []Ref
 		case len(named) == MaxFetch || o.Settled(ref) || v != nil && v.accepted:
 		case v == nil:
 			named, lacking = append(named, ref), append(lacking, ref)
-		case v.complete:
+		case v.complete && o.tells(v):
 			o.accept(v)
+		case v.complete:
 		default:
 			named = append(named, ref)
 			for _, parent := range v.wants {
@@ -54,6 +56,42 @@ func (o *Orderer) Follow(now time.Time, peer int, evidence []Ref) (lacking []Ref
 	}
 	o.named[peer] = named
 	return lacking
+}
+
+// tells reports whether a complete block would add its author to those that shun an undecided slot, or
+// certify a block in one. Few in each place can, so liars can't fill a signer's evidence by naming twins.
+func (o *Orderer) tells(v *vertex) bool {
+	if v.Round <= o.next {
+		return false
+	}
+	var supported Set
+	o.visit++
+	for p := range o.justBefore(v) {
+		supported = supported.With(p.Author)
+		for g := range o.justBefore(p) {
+			if g.Round >= o.next && o.count(g) == o.group.Quorum && !g.certifiers.Has(v.Author) {
+				return true
+			}
+		}
+	}
+	for author := range (Everyone(o.group.size()) &^ supported).All() {
+		if !o.round(v.Round - 1).slots[author].shunned.Has(v.Author) {
+			return true
+		}
+	}
+	return false
+}
+
+// justBefore yields the blocks at hand that v references in the round before its own.
+func (o *Orderer) justBefore(v *vertex) iter.Seq[*vertex] {
+	return func(yield func(*vertex) bool) {
+		o.steps += len(v.Parents)
+		for _, ref := range v.Parents {
+			if p := o.blocks[ref]; ref.Round == v.Round-1 && p != nil && !yield(p) {
+				return
+			}
+		}
+	}
 }
 
 // namers returns the peers that back a block as evidence.

@@ -42,7 +42,7 @@ func (o *Orderer) nobody() int { return o.group.size() }
 // holdTwin takes a twin that has become complete. A stored one was accepted before, and may have
 // decided an epoch, so it counts again at once.
 func (o *Orderer) holdTwin(v *vertex) {
-	if v.stored || o.namers(v.Ref) != 0 {
+	if v.stored || o.namers(v.Ref) != 0 && o.tells(v) {
 		o.accept(v)
 	}
 	if v.stored && o.Settled(v.Ref) {

@@ -164,6 +164,9 @@ func (r *Replica) expireCalls(now time.Time) {
 		}
 		r.calls[0], r.calls = nil, r.calls[1:]
 	}
+	if r.state != nil {
+		r.intake.dropEndedReads()
+	}
 	if len(r.calls) >= maxCalls { // one slow call must not make the finished ones count
 		r.calls = slices.DeleteFunc(r.calls, (*call).finished)
 	}

@@ -40,6 +40,13 @@ func (in *intake) enqueue(t *treasury.Treasury, c *call) {
 
 func (in *intake) hasRiders() bool { return len(in.reads) > 0 || in.approvals.any() }
 
+// dropEndedReads is for a signer that makes no blocks. Reads end in the order in which they came.
+func (in *intake) dropEndedReads() {
+	for len(in.reads) > 0 && in.reads[0].finished() {
+		in.reads[0], in.reads = nil, in.reads[1:]
+	}
+}
+
 // takeRiders adds all reads, and as many approvals as fit.
 func (in *intake) takeRiders(t *treasury.Treasury, p *proposal, payload *treasury.Payload) {
 	p.riders = append(slices.DeleteFunc(in.reads, (*call).finished), in.approvals.take(t, payload)...)
