@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -120,8 +121,8 @@ func (s Share) keepMinting(ctx context.Context, self *remote.Client) {
 	}
 }
 
-// mint takes one treasury after another, so that the signers of one can import
-// while the next is minted.
+// mint takes only as many treasuries at once as keep the cores busy, so that the
+// signers of some can import while the next are minted.
 func (s Share) mint(ctx context.Context, self *remote.Client) error {
 	p, err := Open(s.Dir)
 	if err != nil {
@@ -131,16 +132,21 @@ func (s Share) mint(ctx context.Context, self *remote.Client) error {
 	if err != nil {
 		return err
 	}
+	var minting errgroup.Group
+	minting.SetLimit(runtime.GOMAXPROCS(0))
 	for _, t := range d.Treasuries {
 		if placed := p.Treasury(t.Name); placed == nil || placed.Ledger != s.Host {
 			continue
 		}
-		if err := p.Mint(ctx, self, t); err != nil {
+		minting.Go(func() error {
+			err := p.Mint(ctx, self, t)
+			if err == nil {
+				s.Log.Info("the treasury has its opening coins", "treasury", t.Name)
+			}
 			return err
-		}
-		s.Log.Info("the treasury has its opening coins", "treasury", t.Name)
+		})
 	}
-	return nil
+	return minting.Wait()
 }
 
 func (s Share) directoryFile() string { return filepath.Join(s.Dir, directory.FileName) }
