@@ -53,6 +53,15 @@ contents and two ids may share one. It is a bipartite matching.
 Status needs no clocks. Before a read, the watcher notes the furthest status that has already
 arrived, and the answer must not be below it. Overlapping reads can therefore never be accused.
 
+## Thirty million rows on one load machine
+A large cluster waits for its audit. `BenchmarkJudge` is all that follows the load, with generated rows. It took 2.0 µs a row on one goroutine: 0.8 to generate the rows again and file the claims, 0.55 to parse transactions, and 0.6 for the two joins. Its files came to about 330 bytes a row, which is 10 GB.
+
+Now the generator, the claims and each treasury's transactions are read side by side, and the joins share their parts among the cores: 0.8 to 0.9 µs a row on eight. Sixteen parts share a file, which goes as soon as they are read, so claims shrink as dues grow: about 235 bytes a row at the peak, by the sizes of the records.
+
+Filing claims during the load would save most of what is left, and comparing short hashes would halve the files. Neither was built. The first puts the audit inside the waits, and the second makes a violation hard to describe.
+
+Against `experiments/instant`, 100,000/s for 40 s took 1.09 cores and 246 MiB, and its four million rows were judged in 4 s. Against a real group at 45,000/s the load took 0.60 cores.
+
 ## A partition holds bytes
 
 A proxy that drops bytes breaks the TLS stream, and the signers then see an error that a real

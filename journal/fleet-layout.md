@@ -19,6 +19,8 @@ With 11 million coins, on a busy 32-core AMD EPYC machine and two threads for ea
 
 **What failed.** The ledger lists unspent coins, so a host that started after its group had paid 2,000 withdrawals imported for several seconds and then failed on the digest. Founding now first asks the ledger whether the treasury has spent. If so, `fleet start` starts empty: the same host was ready from a snapshot in 6 s. The check also stops the more dangerous mistake of founding a wiped signer again, though only when the ledger is reachable and the group has spent something.
 
+With 30 million coins in every group, placing takes 3 s of a core for each. A four-core node minted six such pools in 36 s one after another, and in 18 s side by side. A signer imports one in about 11 s. That was quick enough to leave the design alone. What was missing was a way to know that all had finished, since a group answers with five signers: `quorate bench ready` asks every one.
+
 ## Ports
 
 Asking the kernel for a free port fails twice. The port comes from the range for outgoing connections, so one of those can take it while a killed signer is down, and so can a second cluster. The launcher instead takes slots of four ports below that range, and listens on the fourth for as long as the cluster runs.

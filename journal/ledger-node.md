@@ -1,6 +1,8 @@
 # How the ledger stores coins, and survives a backlog
 
 ## One record for each transaction
+This was the design up to commit dadfe97. [The next section](#coins-in-memory) replaced it.
+
 The faucet must mint tens of millions of coins in seconds, a spend must stay cheap after tens of millions of transactions, and a restart must load nothing big.
 
 | option | verdict |
@@ -12,6 +14,26 @@ The faucet must mint tens of millions of coins in seconds, a spend must stay che
 A spend is one random read and two random writes. Only the records that the mempool touches are in memory. A block is one write and one fsync for all treasuries.
 
 Minting 30 million coins took 13 s and 94 MB (`BenchmarkFund`). Storage cost 35 µs of CPU a spend over the first 2 million (`BenchmarkHistory`, which skips signatures). A run killed with SIGKILL at 15.5 million had averaged 62 µs and peaked at 744 MiB, and its folder reopened in 0.12 s. So the cost does grow with history, which the choice had not allowed for; the machine was also busier. A longer history has not been run. Moving emptied records out of the live key range is the next thing to try.
+
+## Coins in memory
+A fleet's node must take about 100,000 a second for five minutes, on 8 GiB of disk. The records were in the way: every read went through the account's lock and the store's one iterator, one compaction thread rewrote them all, and that cost grew with history. A short run hid it: over 400,000 transactions the old node held 100,000/s on eight cores too.
+
+| option | verdict |
+|---|---|
+| Keep the records, with parallel reads and a store tuned for them | On paper only: about 20 µs a spend would remain, and the store was being rebuilt for signers, whose keys are not random |
+| A cache of changed records, flushed in order, with replay from the last flush | On paper only: bounded memory and a quick restart, for the most code |
+| **All coins in memory; only the history on disk** | Chosen (commit 3368b96). It is the option rejected above, less the checkpoints: the history is its log. Pins and record loading are gone. |
+
+| storage alone, `BenchmarkHistory` | records on disk, at 15.5 million | in memory, at 30 million |
+|---|---|---|
+| CPU a transaction | 62 µs, and growing | 5.9 µs, flat, with the benchmark's own 1 to 2 |
+| disk a transaction | about 210 bytes | 163, and each is written once |
+| memory | 744 MiB | 4.9 GiB, with 0.3 of the benchmark's |
+| restart | 0.12 s | **57 s** |
+
+The last two rows are the price, and they grow with history. We took it because a simulated ledger serves trials of minutes or hours, on machines with more memory than disk. Coins that were only minted are cheap: six pools of 30 million restart in 4.4 s. A ledger that had to run for weeks would want the second option.
+
+Paced at 100,000/s for those five minutes, a confirmation was late by 2.2 ms at p50, 7.8 at p99 and 40 at most. Go's map grows a small table at a time, so it needed no replacement. What is serial for one treasury is about 3 µs a spend, nearly all cache misses in that map.
 
 ## The faucet and other nodes use one door
 A deposit is a list of coins, and the node ignores those whose txid it knows. The faucet derives txids from the caller's key, so a retry mints nothing, and an opening pool's digest can be worked out before any ledger runs. A payment between treasuries is the same call, made from a durable outbox. Two-phase commit was not needed, because the receiver has no reason to refuse.
@@ -26,4 +48,4 @@ The first version checked each call's signatures as it came, and found duplicate
 Now a call waits for any other that holds the same txid, takes a core in turn, and is dropped if its caller has gone (`turn.go`). In the same change, the small signature tables stopped yielding to other work while they are built, since a restarted node needs them most when it is busiest. The same run then confirmed over 3,000 a second after each outage, with a worst p99 of 4.6 s, on a machine with a load average above 100. The two changes were not measured apart.
 
 ## HTTP
-Calls are HTTP/1.1 with binary bodies. A framing of our own would save perhaps tens of microseconds a call, and would need its own pooling, cancellation and TLS set-up; it was not tried. The feed turns chunking off, so that an update is one write.
+Calls are HTTP/1.1 with binary bodies. A framing of our own would save perhaps tens of microseconds a call, and would need its own pooling, cancellation and TLS set-up; it was not tried, and [a profile](ledger-feed.md#not-kept) says that it needn't be. The feed turns chunking off, so that an update is one write.

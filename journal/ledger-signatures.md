@@ -37,6 +37,20 @@ The assembly, huge-page and prefetch trials were a few lines each and were not k
 
 The whole node reaches 7,200 to 9,400 transactions a CPU-second in `BenchmarkSpend`, clients included. That misses the goal, on a machine where a plain signature also took 49 µs rather than the 27 known for an idle one. It has not been measured on an idle machine. In its profile a verification takes about 60 µs rather than 37, presumably because the store competes for the cache; reading the coin takes about 15, and the block about 15.
 
+## At 100,000 a second
+With coins in memory, verification was 62% of the node and Go's scheduler 12%. A call of 64 inputs was split eight ways, and each part woke a core, guessed the signers afresh and paid for its own inversions. `BenchmarkWait/100000` on eight cores, clients included, single runs:
+
+| least inputs for a core | in a batch | bits: generator, keys | transactions a CPU-second | p50 of a call, ms |
+|---|---|---|---|---|
+| 8 | 16 | 14, 12 | 23,400 | 1.0 |
+| **32** | **16** | **14, 12** | 29,800 | 1.2 |
+| 32 | 32 | 14, 12 | 28,900 | 1.3 |
+| 32 | 32 | 16, 14 | 31,600 | 1.2 |
+| 32 | 32 | 16, 16 | 31,500 | 1.2 |
+| 64 | 64 | 16, 13 | 33,300 | 1.7 |
+
+Wider tables save a fifth of the additions and gain 6%, for 3.5 to 12 times the memory and time to build. Eight-lane multiplication with AVX-512 IFMA is the one large gain left. It was not tried: it is code for one kind of processor, and ledgers would be only a few percent of a fleet's machines.
+
 ## Why this is safe enough
 It is hand-made cryptography, so it is fenced in. Only the simulated ledger uses it. It can only accept: a signature that it can't prove, including every case that the affine formula leaves out, goes to libsecp256k1. Tests compare it with that library on valid and spoiled witnesses, on crafted signatures whose two halves are equal or cancel, and compare the field with gnark-crypto's on limbs drawn from the extremes.
 
