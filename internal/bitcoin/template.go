@@ -1,6 +1,7 @@
 package bitcoin
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 )
@@ -57,11 +58,10 @@ func (t *Template) SigHashes(dst [][32]byte, witnessScript []byte) [][32]byte {
 		b = t.Inputs[i].appendWire(b)
 	}
 	outpoints := hash256(b)
-	b = b[:0]
-	for range t.Inputs {
-		b = le.AppendUint32(b, finalSequence)
+	sequences := oneSequence
+	if len(t.Inputs) != 1 {
+		sequences = hashSequences(len(t.Inputs))
 	}
-	sequences := hash256(b)
 	outputs := hash256(appendOutputs(b[:0], t.Outputs))
 
 	shared := append(append(le.AppendUint32(b[:0], txVersion), outpoints[:]...), sequences[:]...)
@@ -72,6 +72,12 @@ func (t *Template) SigHashes(dst [][32]byte, witnessScript []byte) [][32]byte {
 		dst = append(dst, hash256(b))
 	}
 	return dst
+}
+
+var oneSequence = hashSequences(1)
+
+func hashSequences(inputs int) [32]byte {
+	return hash256(bytes.Repeat(le.AppendUint32(nil, finalSequence), inputs))
 }
 
 func (o *Outpoint) appendWire(dst []byte) []byte {

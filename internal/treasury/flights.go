@@ -79,7 +79,7 @@ type flights struct {
 	requests uint64                 // that they pay
 	pages    map[uint64]*flightPage // by first template
 	order    []uint64               // the keys of pages, ascending
-	byID     map[bitcoin.TxID]uint64
+	byID     txidIndex
 	changed  []*flightPage
 	nextSave uint64 // the first template that is not on disk
 }
@@ -102,17 +102,27 @@ func (t *Treasury) TemplateID(n uint64) (bitcoin.TxID, bool) {
 
 // TemplateByID undoes [Treasury.TemplateID].
 func (t *Treasury) TemplateByID(txid bitcoin.TxID) (n uint64, ok bool) {
-	n, ok = t.flights.byID[txid]
-	return n, ok
+	return t.flights.byID.find(&t.flights, txid)
 }
 
 // InFlight yields the templates that are planned and not yet confirmed, in ascending order.
 // Don't apply an epoch meanwhile.
 func (t *Treasury) InFlight() iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		for p, members := range t.flights.pagesOf(Span{0, t.flights.next}) {
+		for n := range t.flights.from(0) {
+			if !yield(n) {
+				return
+			}
+		}
+	}
+}
+
+// from yields the templates in flight from number first on.
+func (fs *flights) from(first uint64) iter.Seq2[uint64, *flight] {
+	return func(yield func(uint64, *flight) bool) {
+		for p, members := range fs.pagesOf(Span{first, fs.next}) {
 			for i := range uint64(flightsInPage) {
-				if (members&^p.confirmed)>>i&1 == 1 && !yield(p.first+i) {
+				if (members&^p.confirmed)>>i&1 == 1 && !yield(p.first+i, &p.flights[i]) {
 					return
 				}
 			}
@@ -182,15 +192,13 @@ func (fs *flights) add(s shape, requests []record, inputs []bitcoin.Coin, own []
 	n := fs.next
 	f := fs.build(n, s, requests, inputs, own)
 	fs.next++
-	fs.enter(n, f)
+	fs.enter(f)
 	fs.change(fs.page(n))
 	return f, n
 }
 
 // enter counts a template as in flight.
-func (fs *flights) enter(n uint64, f *flight) {
-	paged.KeepEntry(fs.store, fs.byID, f.txid)
-	fs.byID[f.txid] = n
+func (fs *flights) enter(f *flight) {
 	fs.count++
 	fs.requests += uint64(len(f.payees))
 }
@@ -199,8 +207,6 @@ func (fs *flights) enter(n uint64, f *flight) {
 func (fs *flights) remove(n uint64) {
 	p := fs.page(n)
 	f := &p.flights[n%flightsInPage]
-	paged.KeepEntry(fs.store, fs.byID, f.txid)
-	delete(fs.byID, f.txid)
 	fs.count--
 	fs.requests -= uint64(len(f.payees))
 	fs.change(p)

@@ -103,7 +103,7 @@ func (t *Treasury) loadFlights(head *codec.Reader) {
 	}
 	for n := range t.InFlight() {
 		f, submitted := fs.get(n), fs.isSubmitted(n)
-		fs.enter(n, f)
+		fs.enter(f)
 		if f.kind == kindConsolidation && !submitted {
 			t.backlog.merging++
 		}

@@ -56,7 +56,7 @@ func newTreasury(kv store.KV, c *charter.Charter) *Treasury {
 		feed:    feed{position: c.Opening.Position, tallies: map[uint64]*tally{}, changed: map[uint64]bool{}},
 		records: records{store: s, changed: map[uint64]*recordPage{}},
 		ids:     ids.Open(s, spaceIDs, 0),
-		flights: flights{store: s, own: c.Wallet().Script(), pages: map[uint64]*flightPage{}, byID: map[bitcoin.TxID]uint64{}},
+		flights: flights{store: s, own: c.Wallet().Script(), pages: map[uint64]*flightPage{}},
 		events:  eventLog{store: s},
 	}
 	for l := range lines {
@@ -147,7 +147,7 @@ func (t *Treasury) save() {
 func (t *Treasury) shrink() {
 	t.records.keepNewest()
 	t.scratch.taken, t.scratch.open = nil, nil
-	t.flights.byID, t.transcript = map[bitcoin.TxID]uint64{}, nil
+	t.flights.byID, t.transcript = txidIndex{}, nil
 }
 
 func (t *Treasury) load(head *codec.Reader, format uint64) {
