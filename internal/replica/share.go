@@ -16,9 +16,10 @@ const (
 	leastShare = 64
 	// shortLine is how many requests, for each core, may wait to be planned before floods are held back.
 	shortLine = 1000
-	// sharedRate bounds one requester's requests a second, for each core, while the group is shared. It
-	// is above what a core can sign, and holds back what needs no signing: repeats and refusals.
-	sharedRate = 64_000
+	// While the group is shared, one requester may have sharedRate places a second, or half as many again as
+	// were lately ordered. So a flood comes on gently, and one that needs no signing can still take what is
+	// free. That growth ends at sharedRound places in a round, whose planning makes it no longer than sharedPace.
+	sharedRate, sharedRound = 64_000, 3000
 	// A signer counts as a sender, and the group as shared, for this many rounds after the last sign of it.
 	senderRounds, sharedRounds = 32, 6000
 )
@@ -61,6 +62,10 @@ func spare(limit, total, own int) int { return max(2*limit-total-own, 0) }
 // taper scales n down, to nothing once a queue has reached its limit.
 func taper(n, length, limit int) int { return n * max(limit-length, 0) / limit }
 
+func (r *Replica) perRound(perSecond int) int {
+	return perSecond * int(r.order.RoundTime()) / int(time.Second)
+}
+
 // takesRequests reports whether a batch is waiting, and the stages after the order have room for it.
 func (r *Replica) takesRequests() bool {
 	return r.intake.batches.queued > 0 && r.intake.batches.any(r.allowance())
@@ -77,7 +82,7 @@ func (r *Replica) allowance() func(requester string) int {
 	events := max(r.follower.events-feedBacklog, 0) // short rounds get the first try
 	if r.shared() {
 		events = r.follower.events
-		most = sharedRate * cores * fillRounds * int(r.order.RoundTime()) / int(time.Second)
+		most = fillRounds * max(r.perRound(sharedRate), min(r.perRound(r.meter.rate*3/2), sharedRound))
 	}
 	return func(requester string) int {
 		room := spare(int(limits.Parked), total, total)
