@@ -264,7 +264,7 @@ func (c *Cosigner) Advance(now time.Time, committed uint64, roundTime time.Durat
 	for _, l := range c.lanes {
 		c.openSlices(now, l, committed, roundTime)
 	}
-	c.startSigning(now)
+	c.startSigning(now, roundTime)
 	c.startSubmitting(now)
 	out := c.out
 	c.out = Effects{}

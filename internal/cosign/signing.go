@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// Jobs for stockTime are handed out, which lasts the workers through a long turn of the caller. The rest
-	// wait here, where lanes take turns and finished ones are dropped. An input is about 20 µs of work.
+	// Jobs for a round's time, and at most stockTime, are handed out: the caller's longest turn is about that.
+	// The rest wait here, where lanes take turns and finished ones are dropped. An input is about 20 µs of work.
 	stockTime             = 20 * time.Millisecond
 	leastStock, mostStock = 2 * leastJob, 2048 // inputs, for each worker
 	// Between these sizes a job ends with its slice, so that the slice's shares travel in one message.
@@ -53,17 +53,17 @@ func (w *workload) clock(now time.Time) {
 }
 
 // stock returns how many inputs each worker should have in hand.
-func (c *Cosigner) stock() int {
+func (c *Cosigner) stock(roundTime time.Duration) int {
 	if c.inputTime == 0 {
 		return leastStock
 	}
-	return min(max(int(stockTime/c.inputTime)/c.Workers, leastStock), mostStock)
+	return min(max(int(min(roundTime, stockTime)/c.inputTime)/c.Workers, leastStock), mostStock)
 }
 
 // startSigning gives each lane a job in turn.
-func (c *Cosigner) startSigning(now time.Time) {
+func (c *Cosigner) startSigning(now time.Time, roundTime time.Duration) {
 	c.clock(now)
-	for stock := c.stock(); c.atWork < stock*c.Workers; {
+	for stock := c.stock(roundTime); c.atWork < stock*c.Workers; {
 		l := c.nextToSign()
 		if l == nil {
 			return
