@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"quorate/internal/cosign"
 	"quorate/internal/receipt"
 	"quorate/internal/treasury"
 )
@@ -53,6 +54,9 @@ func (r *Replica) fill(now time.Time) (*proposal, *Content) {
 	p.news = r.follower.takeNews(payload)
 	r.answerer.noteMark(r.self, r.heads()[receipt.Confirmations].Height)
 	claim := newClaim(r.cosigner.Backlog(now), r.distance)
+	if !r.signing() { // one that has just returned is back in the order before it has read the ledger
+		claim.Backlog = cosign.MaxClaim
+	}
 	return p, &Content{Life: r.cfg.Life, Mark: r.answerer.marks[r.self], Claim: claim, Payload: payload}
 }
 
