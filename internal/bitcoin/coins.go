@@ -102,6 +102,9 @@ func ReadPackedCoins(r *codec.Reader, limit int) PackedCoins {
 // Len returns the number of coins.
 func (p PackedCoins) Len() int { return p.count }
 
+// Size returns how many bytes the coins take, without their count.
+func (p PackedCoins) Size() int { return len(p.coins) }
+
 // Append appends what [AppendCoins] would.
 func (p PackedCoins) Append(dst []byte) []byte {
 	return append(codec.AppendInt(dst, p.count), p.coins...)

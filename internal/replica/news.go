@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	blockEvents = treasury.MaxReportEvents - ledger.MaxEntryEvents // a block takes no further report from here on
-	headRetry   = 100 * time.Millisecond
+	// A block takes no further report once it has this many events, or this many bytes of reports.
+	blockEvents, blockReportBytes = treasury.MaxReportEvents - ledger.MaxEntryEvents, 176 << 10
+	headRetry                     = 100 * time.Millisecond
 )
 
 // news is what the follower has yet to put in the signer's blocks.
@@ -56,12 +57,12 @@ func (f *follower) takeNews(payload *treasury.Payload) (c carried) {
 	}
 	c.view, f.viewSent = f.view.Epoch > 0 && !f.viewSent, true
 
-	events, last := 0, f.treasury.Position()+treasury.ReportWindow
+	events, size, last := 0, 0, f.treasury.Position()+treasury.ReportWindow
 	for _, report := range f.unreported() {
-		if events >= blockEvents || len(payload.Reports) == treasury.MaxReports || report.Position > last {
+		if events >= blockEvents || size >= blockReportBytes || len(payload.Reports) == treasury.MaxReports || report.Position > last {
 			break
 		}
-		payload.Reports, events = append(payload.Reports, report), events+reportEvents(report)
+		payload.Reports, events, size = append(payload.Reports, report), events+reportEvents(report), size+report.Size()
 		c.reports, f.reported = true, report.Position
 	}
 	return c

@@ -19,8 +19,9 @@ const (
 	MaxApprovals = 4
 
 	// Two bytes can decode into a request or a deposit, so the sums are limited too.
-	MaxRequests     = request.MaxBatch          // in all batches
-	MaxReportEvents = 5 * ledger.MaxEntryEvents // spans and deposits, in all reports
+	MaxRequests         = request.MaxBatch           // in all batches
+	MaxReportEvents     = 16 * ledger.MaxEntryEvents // spans and deposits, in all reports
+	format1ReportEvents = 5 * ledger.MaxEntryEvents
 )
 
 // ReportWindow is how far ahead of [Treasury.Position] a report still counts.
@@ -87,7 +88,10 @@ func (p *Payload) Append(dst []byte) []byte {
 // ReadPayload decodes what [Payload.Append] wrote in that format. It checks no signature.
 func ReadPayload(r *codec.Reader, c *charter.Charter, format int) *Payload {
 	p := &Payload{Speaks: 1, Clock: int64(r.Uvarint()), FeeRate: bitcoin.Amount(r.Uvarint()), Vote: readVote(r)}
-	requests, events := 0, 0
+	requests, events, maxEvents := 0, 0, MaxReportEvents
+	if format == 1 {
+		maxEvents = format1ReportEvents
+	}
 	p.Batches = readList(r, MaxBatches, 1, func(r *codec.Reader) *request.Batch {
 		b := request.ReadBatch(r, c.Network)
 		if b == nil {
@@ -101,8 +105,8 @@ func ReadPayload(r *codec.Reader, c *charter.Charter, format int) *Payload {
 	p.Submitted = readSpans(r, MaxSpans)
 	p.Reports = readList(r, MaxReports, 1, func(r *codec.Reader) Report {
 		report := readReport(r)
-		if events += len(report.Confirmed) + report.Deposits.Len(); events > MaxReportEvents {
-			r.Fail("the reports hold more than %d events", MaxReportEvents)
+		if events += len(report.Confirmed) + report.Deposits.Len(); events > maxEvents {
+			r.Fail("the reports hold more than %d events", maxEvents)
 		}
 		return report
 	})
@@ -163,6 +167,11 @@ func readVote(r *codec.Reader) Vote {
 	v := Vote{Epoch: r.Uvarint()}
 	r.Fill(v.Hash[:])
 	return v
+}
+
+// Size returns at most how many bytes the report adds to a payload.
+func (p *Report) Size() int {
+	return binary.MaxVarintLen64*(3+2*len(p.Confirmed)) + p.Deposits.Size() + len(p.Hash) + len(p.Facts)
 }
 
 func (p *Report) append(dst []byte) []byte {

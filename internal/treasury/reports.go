@@ -21,7 +21,12 @@ import (
 // keeps a signer that derived other templates from ever showing them as paid.
 
 // feedBudget is about how many spends and deposits one epoch applies.
-const feedBudget = 4096
+func (t *Treasury) feedBudget() int {
+	if t.gate.version < 2 {
+		return 4096
+	}
+	return 16384
+}
 
 // feed follows the ledger's confirmed entries.
 type feed struct {
@@ -128,7 +133,7 @@ func (tl *tally) add(c claim) (matching int) {
 func (t *Treasury) followFeed(out *Outcome) {
 	f := &t.feed
 	f.more = false
-	for budget := feedBudget; ; {
+	for budget := t.feedBudget(); ; {
 		next := f.position + 1
 		if tl := f.tallies[next]; tl == nil || !tl.vouched {
 			return
