@@ -117,8 +117,10 @@ func (st *stream[T]) feed(now time.Time, r *replica.Replica) (again time.Time, o
 }
 
 // nextHeartbeat is on a multiple of the interval, so that all streams of the process share a wake-up.
+// A busy stream gets none: clients take one to mean that silence is normal, and then are slow to notice a freeze.
 func nextHeartbeat(sentAt time.Time) time.Time {
-	return sentAt.Add(heartbeat - time.Duration(sentAt.UnixNano())%heartbeat)
+	earliest := sentAt.Add(heartbeat / 2)
+	return earliest.Add(heartbeat - time.Duration(earliest.UnixNano())%heartbeat)
 }
 
 // publish feeds the streams, and returns when it is next needed.
