@@ -12,7 +12,7 @@ import (
 
 const (
 	perProcess = 32 // standard streams, the poller, listeners, and files that are read at a reload
-	perFolder  = 20 // logs, locks and files being written; an idle folder holds 13
+	perFolder  = 20 // logs, locks and files being written; an idle folder holds 8 to 12
 	perFeed    = 1
 	// perPeer is two lanes and a dial, and one more since a faulty peer may hold six links.
 	perPeer = 4

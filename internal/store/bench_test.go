@@ -2,10 +2,13 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 func reportTail(b *testing.B, took []time.Duration) {
@@ -30,6 +33,35 @@ func BenchmarkRound(b *testing.B) {
 	}
 	reportTail(b, took)
 	check(b, f.Close())
+}
+
+// BenchmarkRoundBesideCheckpoints is a round every 4 ms beside the state's writes at 20,000 requests a
+// second: 1.6 MB every 58 rounds, and a sync in the background every 750.
+func BenchmarkRoundBesideCheckpoints(b *testing.B) {
+	f, err := Open(b.TempDir(), Options{})
+	check(b, err)
+	var batch Batch
+	var syncs errgroup.Group
+	var took []time.Duration
+	block := noise(1, 4<<10)
+	for round := uint64(1); b.Loop(); round++ {
+		if round%58 == 0 {
+			batch.Reset()
+			for page := range uint64(400) {
+				batch.Set(binary.BigEndian.AppendUint64(nil, round*400+page), block)
+			}
+			check(b, f.State.Write(&batch))
+		}
+		if round%750 == 0 {
+			syncs.Go(f.State.Sync)
+		}
+		began := time.Now()
+		check(b, errors.Join(f.Blocks.Append(round, block), f.Blocks.Sync()))
+		took = append(took, time.Since(began))
+		time.Sleep(4 * time.Millisecond)
+	}
+	reportTail(b, took)
+	check(b, errors.Join(syncs.Wait(), f.Close()))
 }
 
 // BenchmarkNewKey looks up a random key and inserts it. The tail is that of a batch of 1,000.

@@ -14,6 +14,10 @@ import (
 // MaxBatch is the size in bytes of the largest batch that a [KV] takes.
 const MaxBatch = 1 << 30
 
+// syncStep is after how many bytes the volumes are synced unasked. If they went to the disk in larger
+// pieces, the log of blocks would wait behind them.
+const syncStep = 512 << 10
+
 // diskKV is the [KV] on disk. Each batch is appended to a volume, and its large values stay there.
 // Pebble is the index: it has the small values and pointers to the others, so that its compactions
 // rewrite little. It keeps no log, since a start replays the volumes from where the index ends.
@@ -29,6 +33,7 @@ type diskKV struct {
 	db   *pebble.DB
 	*breaker
 	reclaimer reclaimer
+	syncer    chore
 
 	writing sync.Mutex
 
@@ -109,6 +114,9 @@ func (s *diskKV) write(b *Batch) error {
 	if err == nil {
 		err = s.index(b, from, to)
 	}
+	if to.offset/syncStep != from.offset/syncStep {
+		s.syncer.soon(func() { _ = s.Sync() }) // a failure is permanent, so the next call reports it
+	}
 	if err == nil && to.volume > max(from.volume, 1) {
 		_, err = s.db.AsyncFlush() // so that a start has no more than this volume to replay
 		s.reclaimSoon()
@@ -149,7 +157,8 @@ func (s *diskKV) Close() error {
 		for _, frozen := range s.shut() {
 			frozen.free()
 		}
-		s.reclaimer.running.Wait()
+		s.reclaimer.Wait()
+		s.syncer.Wait()
 		s.forget()
 		_ = s.trip(s.syncAll())
 		s.closed = cmp.Or(s.err(), s.db.Close(), s.err())

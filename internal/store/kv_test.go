@@ -86,7 +86,7 @@ func openChurn(t *testing.T, files vfs.FS) (*Folder, *churn) {
 func (c *churn) run(t *testing.T, kv KV, batches int) {
 	for range batches {
 		check(t, kv.Write(c.next()))
-		kv.(*diskKV).reclaimer.running.Wait()
+		kv.(*diskKV).reclaimer.Wait()
 	}
 }
 
@@ -208,7 +208,7 @@ func TestASnapshotHoldsItsOwnVolumesAndNoOthers(t *testing.T) {
 		t.Errorf("the snapshot has %d batches: %v", then.batches, err)
 	}
 	check(t, frozen.Close())
-	f.State.(*diskKV).reclaimer.running.Wait()
+	f.State.(*diskKV).reclaimer.Wait()
 	if left, _ := stateFiles(t, disk, volumeSuffix); left >= held {
 		t.Errorf("%d volumes with the snapshot, and %d without", held, left)
 	}
@@ -274,20 +274,20 @@ func TestStateErasesWhatFollowsATornWrite(t *testing.T) {
 			check(t, err)
 			for _, key := range keys {
 				var b Batch
-				b.Set([]byte(key), make([]byte, size*len(key)))
+				b.Set([]byte(key), make([]byte, size*(len(key)-1)))
 				check(t, f.State.Write(&b))
 			}
 			check(t, f.Close())
 			return f.State.(*diskKV).volumes
 		}
-		write("")
+		write("0")
 		before := map[string][]byte{}
 		names, err := disk.List("/data/current/state")
 		check(t, err)
 		for _, name := range names {
 			before["/data/current/state/"+name] = contentOf(t, disk, "/data/current/state/"+name)
 		}
-		vs := write("a", "b")
+		vs := write("aa", "bb")
 		volumes := map[string][]byte{}
 		for number := range vs.last.volume {
 			volumes[vs.path(number+1)] = contentOf(t, disk, vs.path(number+1))
@@ -298,12 +298,12 @@ func TestStateErasesWhatFollowsATornWrite(t *testing.T) {
 		for path, content := range before {
 			check(t, writeFile(disk, path, content))
 		}
-		write("c")
+		write("cc")
 		f, err := Open("/data", small(t, disk))
 		check(t, err)
 		keys := ""
 		check(t, f.State.Scan(nil, nil, func(key, _ []byte) bool { keys += string(key); return true }))
-		if check(t, f.Close()); keys != "c" {
+		if check(t, f.Close()); keys != "0cc" {
 			t.Errorf("with values of %d bytes, the keys are %q", size, keys)
 		}
 	}

@@ -41,7 +41,7 @@ type segmentLog struct {
 	files       vfs.FS
 	dir         string
 	segmentSize uint64
-	background  sync.WaitGroup
+	background  chore
 
 	writing   sync.Mutex
 	file      vfs.File // of the last segment
@@ -57,8 +57,6 @@ type segmentLog struct {
 	last      segment // changes only under both locks
 	buffer    []byte
 	bufferKey uint64 // the highest key in buffer
-	tidying   bool   // the background goroutine is running
-	untidy    bool   // and has been given more work
 	err       error  // permanent
 }
 
@@ -214,23 +212,13 @@ func (l *segmentLog) spill() error {
 
 // tidySoon makes the background goroutine run. The caller holds mu.
 func (l *segmentLog) tidySoon() {
-	if l.untidy = true; l.tidying || l.err != nil {
+	if l.err != nil {
 		return
 	}
-	l.tidying = true
-	l.background.Go(func() {
-		for l.moreToTidy() {
-			_ = l.write(l.spill) // a failure is permanent, so the next call reports it
-			_ = l.fail(l.deleteDropped())
-		}
+	l.background.soon(func() {
+		_ = l.write(l.spill) // a failure is permanent, so the next call reports it
+		_ = l.fail(l.deleteDropped())
 	})
-}
-
-func (l *segmentLog) moreToTidy() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.tidying, l.untidy = l.untidy, false
-	return l.tidying
 }
 
 // oldest returns the number of the oldest segment that has not been dropped.

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,45 +16,22 @@ const (
 	stepRest            = 8 * time.Millisecond
 )
 
-// reclaimer frees the volumes that are less than half in use, on a goroutine that exists only while
-// it has work.
+// reclaimer frees the volumes that are less than half in use.
 //
 // Writes keep no account of what they replace, which would cost each a read. Instead a survey adds up
 // the index's pointers now and then. Values only ever move to the last volume, so a walk through the
 // index meets every pointer into a full one that is still there at its end, and needs no snapshot.
 type reclaimer struct {
-	running sync.WaitGroup
-
-	mu           sync.Mutex
-	awake, asked bool
-
-	// These belong to the goroutine.
+	chore
 	surveyed uint64            // the last volume at the last survey
 	emptied  map[uint64]uint64 // volumes that only readers hold: the batch since which each is empty
 }
 
-// reclaimSoon makes the goroutine run. It is called under the breaker's guard.
+// reclaimSoon is called under the breaker's guard.
 func (s *diskKV) reclaimSoon() {
-	r := &s.reclaimer
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.asked = true; r.awake {
-		return
-	}
-	r.awake = true
-	r.running.Go(func() {
-		for r.wanted() {
-			// A failure is permanent, so the next call reports it.
-			_ = cmp.Or(s.reclaim(), s.guard(s.removeEmptied))
-		}
+	s.reclaimer.soon(func() {
+		_ = cmp.Or(s.reclaim(), s.guard(s.removeEmptied)) // a failure is permanent, so the next call reports it
 	})
-}
-
-func (r *reclaimer) wanted() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.awake, r.asked = r.asked, false
-	return r.awake
 }
 
 func (s *diskKV) reclaim() error {

@@ -51,7 +51,7 @@ func (s shield) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	}
 	// Pebble points a marker to a new manifest before that file's name is durable.
 	if strings.HasPrefix(s.PathBase(name), "marker.") {
-		_ = s.change(func() error { return syncDir(s.FS, s.PathDir(name)) })
+		_ = s.syncDir(s.PathDir(name))
 	}
 	return s.open(name, c, func() (vfs.File, error) { return s.FS.Create(name, c) })
 }
@@ -61,7 +61,20 @@ func (s shield) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (vfs.Fi
 }
 
 func (s shield) OpenDir(name string) (vfs.File, error) {
-	return s.open(name, vfs.WriteCategoryUnspecified, func() (vfs.File, error) { return s.FS.OpenDir(name) })
+	return shieldedDir{vfs.NewMemFile(nil), s, name}, nil
+}
+
+// shieldedDir is open only while it is synced. Pebble would hold its folder open five times over.
+type shieldedDir struct {
+	vfs.File
+	shield shield
+	name   string
+}
+
+func (d shieldedDir) Sync() error { return d.shield.syncDir(d.name) }
+
+func (s shield) syncDir(name string) error {
+	return s.change(func() error { return syncDir(s.FS, name) })
 }
 
 func (s shield) Rename(old, name string) error {
