@@ -75,6 +75,10 @@ func (f *fake) View(ctx context.Context, read func(*treasury.Treasury) error) er
 	return f.Group.View(ctx, read)
 }
 
+func (f *fake) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
+	return f.View(ctx, read)
+}
+
 func (f *fake) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
 	now := f.stall(ctx)
 	if now.lookupFails != nil {

@@ -61,6 +61,10 @@ func (g restless) View(ctx context.Context, read func(*treasury.Treasury) error)
 	return g.Group.View(ctx, read)
 }
 
+func (g restless) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
+	return g.View(ctx, read)
+}
+
 func (w *world) connect(config Config) *Client {
 	config.Charter, config.URLs = w.group.Charter(), slices.Repeat([]string{"http://localhost"}, 7)
 	c, err := New(config)

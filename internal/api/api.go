@@ -29,6 +29,7 @@ type Group interface {
 	Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error)
 	Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error)
 	View(ctx context.Context, read func(*treasury.Treasury) error) error
+	ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error
 	Follow(ctx context.Context, after uint64, f treasury.Filter, each func(events []treasury.Event, cursor uint64) error) error
 	Confirmations(ctx context.Context, after uint64, requester string, each func(position uint64, records []request.Record) error) error
 	SummaryAt(ctx context.Context, epoch uint64) (treasury.Summary, error)

@@ -45,6 +45,10 @@ func (g *jammed) View(ctx context.Context, _ func(*treasury.Treasury) error) err
 	return g.keep(ctx)
 }
 
+func (g *jammed) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
+	return g.View(ctx, read)
+}
+
 func (g *jammed) Follow(ctx context.Context, _ uint64, _ treasury.Filter, _ func([]treasury.Event, uint64) error) error {
 	return g.keep(ctx)
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"net/http"
@@ -12,10 +13,14 @@ import (
 
 // view reads the treasury as it is after everything that was answered before the call.
 func view[T any](c *call, read func(*treasury.Treasury) (T, error)) (T, error) {
+	return viewBy(c, c.group.View, read)
+}
+
+func viewBy[T any](c *call, by func(context.Context, func(*treasury.Treasury) error) error, read func(*treasury.Treasury) (T, error)) (T, error) {
 	ctx, cancel := c.ordering()
 	defer cancel()
 	var got, none T
-	err := c.group.View(ctx, func(t *treasury.Treasury) (err error) {
+	err := by(ctx, func(t *treasury.Treasury) (err error) {
 		got, err = read(t)
 		return err
 	})
@@ -76,7 +81,7 @@ func listRequests(c *call, who reader) error {
 		next    uint64
 		more    bool
 	}
-	p, err := view(c, func(t *treasury.Treasury) (p page, err error) {
+	p, err := viewBy(c, c.group.ViewStatuses, func(t *treasury.Treasury) (p page, err error) {
 		p.records, p.next, p.more, err = t.List(requester, status, after, int(limit))
 		return p, err
 	})

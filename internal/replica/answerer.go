@@ -19,7 +19,8 @@ import (
 //   - An early confirmation: a ledger position that a quorum had attested, and so marked, in their
 //     blocks, before those were ordered. So a call that shows an unfinished status also waits at a
 //     gate, until the ordered position has reached the marks of a quorum, read from blocks made after
-//     the call began. The two quorums share an honest signer.
+//     the call began. The two quorums share an honest signer. It may have lost its disk since, so while
+//     payments are in flight a status rests only on signers that have caught up with the ledger.
 //   - A commit by a signer that has diverged and doesn't know it yet. The gate also waits until this
 //     signer has committed as much as such a one could have.
 //
@@ -29,6 +30,7 @@ type answerer struct {
 	*executor
 	quorum    int
 	marks     []uint64 // by signer: the highest Content.Mark in its accepted blocks
+	sureIn    []uint64 // by signer: the round of its latest block that is not Content.Unsure
 	undecided []secondLook
 	gates     []*gate
 	held      []heldCall // by ascending epoch
@@ -47,7 +49,8 @@ type gate struct {
 	round uint64    // blocks from this round on were made after the calls began
 	epoch uint64    // must be committed
 	fresh order.Set // who has such a block
-	marks []uint64  // by signer: its mark when that block came
+	sure  order.Set // and one that is sure of its mark
+	marks []uint64  // by signer: its mark when the last of those came
 }
 
 type heldCall struct {
@@ -56,6 +59,13 @@ type heldCall struct {
 }
 
 func (a *answerer) noteMark(signer int, mark uint64) { a.marks[signer] = max(a.marks[signer], mark) }
+
+func (a *answerer) noteBlock(b *order.Block) {
+	a.noteMark(b.Author, content(b).Mark)
+	if !content(b).Unsure {
+		a.sureIn[b.Author] = max(a.sureIn[b.Author], b.Round)
+	}
+}
 
 func undecided(a request.Answer) bool { return a.Err != nil && a.Err.Code == request.CodeUndecided }
 
@@ -86,7 +96,7 @@ func (a *answerer) take(calls []*call, epoch uint64) {
 	var gated []*call
 	for _, c := range calls {
 		if slices.ContainsFunc(c.answers, mayBeStale) {
-			c.view = c.refresh
+			c.view, c.statuses = c.refresh, true
 		}
 		if c.view != nil {
 			gated = append(gated, c)
@@ -107,7 +117,7 @@ func (a *answerer) hold(c *call) { a.held = append(a.held, heldCall{c, a.treasur
 
 // awaitsBlocks reports whether a gate could use further blocks.
 func (a *answerer) awaitsBlocks() bool {
-	return slices.ContainsFunc(a.gates, func(g *gate) bool { return g.fresh.Len() < len(g.marks) })
+	return slices.ContainsFunc(a.gates, func(g *gate) bool { return g.sure.Len() < len(g.marks) })
 }
 
 // awaitsProof reports whether the next answer lacks only its certificate. Liars may vote truly and
@@ -121,8 +131,8 @@ func (a *answerer) awaitsProof() bool {
 }
 
 // release gives every answer that has become safe.
-func (a *answerer) release(now time.Time, ready bool) {
-	a.gates = slices.DeleteFunc(a.gates, func(g *gate) bool { return a.pass(now, g) })
+func (a *answerer) release(now time.Time, ready, ledgerless bool) {
+	a.gates = slices.DeleteFunc(a.gates, func(g *gate) bool { return a.pass(now, g, ledgerless) })
 	for len(a.held) > 0 && a.err == nil && (a.held[0].epoch <= a.agreed() && !a.awaitsProof() || a.held[0].finished()) {
 		c := a.held[0].call
 		a.held[0], a.held = heldCall{}, a.held[1:]
@@ -141,26 +151,47 @@ func (a *answerer) release(now time.Time, ready bool) {
 }
 
 // pass runs the views of g's calls if it has opened, and reports whether g is done with.
-func (a *answerer) pass(now time.Time, g *gate) bool {
-	g.calls = slices.DeleteFunc(g.calls, (*call).finished)
-	covered := 0
+func (a *answerer) pass(now time.Time, g *gate, ledgerless bool) bool {
+	covered := a.covered(g)
+	open := covered.Len() >= a.quorum && a.treasury.Committed().Epoch >= g.epoch
+	sure := open && ((covered&g.sure).Len() >= a.quorum || a.treasury.Summary().InFlight == 0)
+	g.calls = slices.DeleteFunc(g.calls, func(c *call) bool {
+		switch {
+		case c.finished():
+		case sure || open && !c.statuses:
+			a.look(now, c)
+		case open && ledgerless && a.order.Next() > g.round+recentRounds: // the slower signers were no surer
+			c.finish(errUnsure)
+		default:
+			return false
+		}
+		return true
+	})
+	return len(g.calls) == 0
+}
+
+// covered returns the signers whose marks, from fresh blocks, the ordered position has reached.
+func (a *answerer) covered(g *gate) (covered order.Set) {
 	for signer := range g.marks {
-		if !g.fresh.Has(signer) && a.order.Latest(signer) >= g.round {
+		sure := a.sureIn[signer] >= g.round
+		if !g.fresh.Has(signer) && a.order.Latest(signer) >= g.round || sure && !g.sure.Has(signer) {
 			g.fresh, g.marks[signer] = g.fresh.With(signer), a.marks[signer]
 		}
+		if sure {
+			g.sure = g.sure.With(signer)
+		}
 		if g.fresh.Has(signer) && g.marks[signer] <= a.treasury.Position() {
-			covered++
+			covered = covered.With(signer)
 		}
 	}
-	if covered < a.quorum || a.treasury.Committed().Epoch < g.epoch {
-		return len(g.calls) == 0
+	return covered
+}
+
+func (a *answerer) look(now time.Time, c *call) {
+	err := c.view(now, a.treasury)
+	if err != nil {
+		c.finish(a.ReadFailed(err))
+	} else {
+		a.hold(c)
 	}
-	for _, c := range g.calls {
-		if err := c.view(now, a.treasury); err != nil {
-			c.finish(a.ReadFailed(err))
-		} else {
-			a.hold(c)
-		}
-	}
-	return true
 }

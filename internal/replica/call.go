@@ -26,7 +26,9 @@ var (
 	errNoQuorum   = unknownOutcome(request.CodeNoQuorum, "this signer can't reach a quorum of its group")
 	errRecovering = unknownOutcome(request.CodeRecovering, "this signer is catching up with its group")
 	errTimeout    = unknownOutcome(request.CodeTimeout, "the group did not answer in time")
-	errStopping   = unknownOutcome(request.CodeUnavailable, "this signer is stopping")
+	errUnsure     = unknownOutcome(request.CodeUnavailable,
+		"the ledger is out of reach, and too few signers have read it since they started to know which payments it holds")
+	errStopping = unknownOutcome(request.CodeUnavailable, "this signer is stopping")
 )
 
 func unknownOutcome(code request.Code, message string) *request.Error {
@@ -43,6 +45,7 @@ type call struct {
 	view      func(time.Time, *treasury.Treasury) error // runs when the state is recent enough for this call
 	done      func(error)                               // nil once it has been called
 	deadline  time.Time
+	statuses  bool // the view shows requests' present statuses
 	queued    bool
 	tried     bool      // it has been in a block
 	lookBy    time.Time // when its second looks end; zero before the first
@@ -87,9 +90,15 @@ func (r *Replica) Approve(now time.Time, a *charter.Approval, done func(error)) 
 }
 
 // Read runs view on a state that holds everything that any signer has told any client before now.
-// done follows once a quorum has derived that state; only then may the client see it.
+// done follows once a quorum has derived that state; only then may the client see it. A view that shows
+// requests' present statuses needs [Replica.ReadStatuses].
 func (r *Replica) Read(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
 	r.admit(now, &call{view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, done: done})
+}
+
+// ReadStatuses is like [Replica.Read], but may also wait until a quorum has read the ledger.
+func (r *Replica) ReadStatuses(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
+	r.admit(now, &call{view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, statuses: true, done: done})
 }
 
 // admit takes reads and approvals before the signer is ready. They ride on the rounds that it needs to

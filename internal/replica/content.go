@@ -17,9 +17,15 @@ import (
 type Content struct {
 	Life uint64 // the author's; it makes the block unlike any that the author made before
 	Mark uint64 // the highest ledger position that the author has ever reported
+	// Unsure says that the author has yet to catch up with the ledger since its start. An old or empty disk
+	// may have forgotten a higher mark.
+	Unsure bool
 	cosign.Claim
 	Payload *treasury.Payload
 }
+
+// unsureBit is set in the encoded mark. No ledger gets that far.
+const unsureBit = 1 << 62
 
 // newClaim rounds as the encoding does. An author doesn't decode its own block, and if it read more
 // from it than its peers can, it would pick other crews, and their slices would wait for a timeout.
@@ -29,7 +35,11 @@ func newClaim(backlog, distance time.Duration) cosign.Claim {
 
 // Append appends the encoding of c.
 func (c *Content) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, uint32(c.Life)), c.Mark)
+	mark := c.Mark
+	if c.Unsure {
+		mark |= unsureBit
+	}
+	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, uint32(c.Life)), mark)
 	dst = codec.AppendInt(codec.AppendInt(dst, int(c.Backlog.Milliseconds())), int(c.Distance.Milliseconds()))
 	return c.Payload.Append(dst)
 }
@@ -63,8 +73,9 @@ func (p *Parser) decodeContent(b *order.Block) error {
 	claimed := func() time.Duration {
 		return time.Duration(r.Int(int(cosign.MaxClaim.Milliseconds()))) * time.Millisecond
 	}
+	mark := r.Uvarint()
 	b.Content = &Content{
-		Life: uint64(binary.LittleEndian.Uint32(life[:])), Mark: r.Uvarint(),
+		Life: uint64(binary.LittleEndian.Uint32(life[:])), Mark: mark &^ unsureBit, Unsure: mark&unsureBit != 0,
 		Claim:   cosign.Claim{Backlog: claimed(), Distance: claimed()},
 		Payload: treasury.ReadPayload(r, p.charter, b.Format),
 	}

@@ -26,7 +26,7 @@ func (r *Replica) SetBacklog(d time.Duration) {
 
 // wantsRound reports whether the signer should make a block. When nothing is pending, the group falls silent.
 func (r *Replica) wantsRound(now time.Time) bool {
-	if r.pressed() || r.endsGathering(now) {
+	if r.pressed() || r.endsGathering(now) || r.awaitsSightings(now) {
 		return true
 	}
 	r.meter.chores.note(now, r.hasChores())
@@ -47,6 +47,12 @@ func (r *Replica) endsGathering(now time.Time) bool {
 	return awaited && r.reached(now, at)
 }
 
+// awaitsSightings reports whether it is time to fetch the peers' news for a waiter. They have none, and
+// would bring it only at their leisure.
+func (r *Replica) awaitsSightings(now time.Time) bool {
+	return r.waiters.awaitEvents() && r.treasury.Summary().Totals.Committed > 0 && r.reached(now, r.meter.movedAt.Add(MinLeisure))
+}
+
 // hasChores reports whether votes, or what the ledger has shown, have yet to be ordered or attested.
 func (r *Replica) hasChores() bool {
 	return r.treasury.Busy() || r.follower.hasNews() || r.order.Unordered(carriesNews) || r.confirmations.unattested()
@@ -60,6 +66,6 @@ func carriesNews(b *order.Block) bool {
 // awaited reports whether a payment or a client may be waiting for the chores.
 func (r *Replica) awaited() bool {
 	return r.treasury.Vote().Epoch > r.agreed() || r.confirmations.owesProofs() ||
-		r.treasury.Waiting() > 0 || r.treasury.AwaitsViews() || r.follower.events > blockEvents ||
+		r.treasury.Waiting() > 0 || r.treasury.AwaitsViews() || r.follower.events > blockEvents || !r.follower.connected() ||
 		r.intake.batches.queued > 0 || len(r.answerer.gates)+len(r.answerer.undecided) > 0 || r.waiters.awaitEvents()
 }

@@ -28,7 +28,7 @@ func (r *Replica) storeAccepted() {
 
 // note takes from an accepted block what counts before it is ordered.
 func (r *Replica) note(b *order.Block) {
-	r.answerer.noteMark(b.Author, content(b).Mark)
+	r.answerer.noteBlock(b)
 	r.traffic.note(b)
 	if s := statementOf(b); s != nil {
 		r.outcomes.Hear(s)

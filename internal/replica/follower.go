@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -45,6 +46,8 @@ type follower struct {
 	reports []treasury.Report // entries whose spends are all known
 	entries []ledger.Entry    // the entries after those
 	events  int               // in both
+
+	firstHead *uint64 // where the feed ended when a stream first caught up
 
 	news
 	vetter
@@ -99,9 +102,6 @@ func (f *follower) observe(now time.Time, u ledger.Update) bool {
 			f.settle(report.Confirmed)
 		}
 	}
-	if f.state == listing && u.Current {
-		f.state = vetting
-	}
 	f.feeRate = u.FeeRate
 	for _, id := range u.Mempool {
 		if !f.sight(id) {
@@ -112,8 +112,14 @@ func (f *follower) observe(now time.Time, u ledger.Update) bool {
 		f.entries, f.point = append(f.entries, e), e.Point()
 		f.events += len(e.Spends) + len(e.Deposits)
 	}
+	if f.state == listing && u.Current {
+		f.state, f.firstHead = vetting, cmp.Or(f.firstHead, new(f.point.Position))
+	}
 	return true
 }
+
+// unsure reports whether the signer may have attested more than its mark, before its start.
+func (f *follower) unsure(mark uint64) bool { return f.firstHead == nil || mark < *f.firstHead }
 
 // sight notes a transaction in the mempool, and reports whether it is a template in flight.
 func (f *follower) sight(id bitcoin.TxID) bool {

@@ -152,7 +152,7 @@ func (r *Replica) load(now time.Time) {
 	}, s.roster)
 	s.confirmations = newConfirmations(r.outbox, r.parser.verifier, x.treasury)
 	s.follower = &follower{outbox: r.outbox, treasury: x.treasury, cosigner: s.cosigner, confirmations: s.confirmations}
-	s.answerer = &answerer{executor: x, quorum: c.Quorum(), marks: make([]uint64, c.Size())}
+	s.answerer = &answerer{executor: x, quorum: c.Quorum(), marks: make([]uint64, c.Size()), sureIn: make([]uint64, c.Size())}
 	s.waiters = &waiters{executor: x, confirmations: s.confirmations}
 	s.answerer.marks[r.self], _ = binary.Uvarint(r.get(keyMark))
 	r.state, r.recovery.stage, r.recovery.questions.open = s, levelling, nil

@@ -65,7 +65,7 @@ func (r *Replica) Lookup(now time.Time, requester string, ids []string, done fun
 			return
 		}
 	}
-	r.admit(now, &call{done: finish, view: func(now time.Time, t *treasury.Treasury) error {
+	r.admit(now, &call{done: finish, statuses: true, view: func(now time.Time, t *treasury.Treasury) error {
 		err := lookUp(t, requester, ids, records)
 		r.explain(now, records)
 		return err

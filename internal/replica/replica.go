@@ -171,7 +171,7 @@ func (r *Replica) release(now time.Time) {
 		return
 	}
 	err := r.Unavailable(now)
-	r.answerer.release(now, err == nil)
+	r.answerer.release(now, err == nil, r.follower.unreached.exceeds(now, ledgerGrace))
 	if err != nil {
 		r.waiters.fail(err)
 	}

@@ -106,10 +106,10 @@ func TestAReadWaitsForWhatADivergedSignerMayHaveCommitted(t *testing.T) {
 	read := &call{view: func(time.Time, *treasury.Treasury) error { return nil }, done: func(error) {}}
 	r.ordered(start, &proposal{riders: []*call{read}}, 2, nil)
 	g := r.answerer.gates[0]
-	if g.fresh = order.Everyone(7); r.answerer.pass(start, g) {
+	if g.fresh = order.Everyone(7); r.answerer.pass(start, g, false) {
 		t.Fatal("the read ran with three votes")
 	}
-	if apply(3, vote, 3, 4); !r.answerer.pass(start, g) {
+	if apply(3, vote, 3, 4); !r.answerer.pass(start, g, false) {
 		t.Fatal("the read still waits with five votes")
 	}
 }

@@ -68,6 +68,14 @@ func (s *Signer) View(ctx context.Context, read func(*treasury.Treasury) error) 
 	return err
 }
 
+// ViewStatuses is like [Signer.View] for a read that shows requests' present statuses.
+func (s *Signer) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
+	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
+		l.replica.ReadStatuses(now, read, func(err error) { answer(struct{}{}, err) })
+	})
+	return err
+}
+
 // Lookup returns the records of a requester's ids, never older than any signer has shown before.
 func (s *Signer) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
 	return ask(ctx, s, func(l *loop, now time.Time, answer func([]request.Record, error)) {

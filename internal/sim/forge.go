@@ -181,7 +181,7 @@ func (l *liar) falsify(c *replica.Content) {
 		p.Clock, p.FeeRate = pick(w, p.Clock, firstDay.UnixMilli()), spikeRate
 	}
 	if l.tells(falseMarks) {
-		c.Mark = pick(w, 0, c.Mark+1, 1<<60)
+		c.Mark = pick(w, 0, c.Mark+1, 1<<60, c.Mark|1<<62)
 	}
 	if l.tells(falseViews) {
 		p.View = treasury.View{Epoch: pick(w, 0, uint64(len(w.check.epochs)), 1<<60), Head: pick[uint64](w, 0, 1<<60)}

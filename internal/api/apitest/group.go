@@ -206,6 +206,11 @@ func (g *Group) View(_ context.Context, read func(*treasury.Treasury) error) err
 	return read(g.treasury)
 }
 
+// ViewStatuses is View.
+func (g *Group) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
+	return g.View(ctx, read)
+}
+
 // SummaryAt returns the figures at any epoch so far.
 func (g *Group) SummaryAt(_ context.Context, epoch uint64) (treasury.Summary, error) {
 	g.mu.Lock()
