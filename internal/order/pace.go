@@ -18,14 +18,16 @@ const (
 
 // pacer holds what decides when the signer makes its next block.
 type pacer struct {
-	last      uint64        // the highest round in which this signer may have signed a block
-	lastAt    time.Time     // when it made its last block
-	pace      time.Duration // the least time between its blocks
-	roundTime time.Duration // recent time from its own block to that round's quorum
-	backlog   time.Duration // see [Orderer.SetBacklog]
-	timely    Set           // the peers worth lingering for
-	resumed   uint64        // the last round whose quorum ended an outage
-	heardAt   []time.Time   // by author: when a block of its was last accepted
+	last        uint64           // the highest round in which this signer may have signed a block
+	lastAt      time.Time        // when it made its last block
+	pace        time.Duration    // the least time between its blocks
+	roundTime   time.Duration    // recent time from its own block to that round's quorum
+	backlog     time.Duration    // see [Orderer.SetBacklog]
+	quorumWaits [8]time.Duration // the last few of those, wrapping around
+	samples     int
+	timely      Set         // the peers worth lingering for
+	resumed     uint64      // the last round whose quorum ended an outage
+	heardAt     []time.Time // by author: when a block of its was last accepted
 }
 
 // SetPace sets the least time between the signer's own blocks. Longer rounds cost less CPU.
@@ -103,8 +105,21 @@ func (o *Orderer) noteArrival(now time.Time, v *vertex, row *round) {
 	row.quorumAt = now
 	o.top = max(o.top, v.Round)
 	if v.Round == o.last && !o.lastAt.IsZero() {
-		o.roundTime += (min(now.Sub(o.lastAt), maxRoundTime) - o.roundTime) / 8
+		wait := min(now.Sub(o.lastAt), maxRoundTime)
+		o.roundTime += (wait - o.roundTime) / 8
+		o.quorumWaits[o.samples%len(o.quorumWaits)] = wait
+		o.samples++
 	}
+}
+
+// TransitTime returns about how long a block takes to reach a quorum: the least that two rounds in a row
+// have lately waited on average.
+func (o *Orderer) TransitTime() time.Duration {
+	least := maxRoundTime
+	for i, wait := range o.quorumWaits {
+		least = min(least, (wait+o.quorumWaits[(i+1)%len(o.quorumWaits)])/2)
+	}
+	return least
 }
 
 // Active reports whether the DAG itself needs more rounds: an urgent block is unordered, or a peer
@@ -141,7 +156,8 @@ func (o *Orderer) Due(now time.Time) (time.Time, bool) {
 		return due, true
 	}
 	// A signer whose pace leaves it outside the quorum of a round follows the others.
-	if at := o.lastAt.Add(o.pace); at.After(due) && o.peek(o.top+1).authors.Len() <= o.group.size()-o.group.Quorum {
+	// Two sites would otherwise take turns, each making two blocks at once and then none for a round trip.
+	if at := o.lastAt.Add(max(o.pace, o.TransitTime()*7/8)); at.After(due) && o.peek(o.top+1).authors.Len() <= o.group.size()-o.group.Quorum {
 		due = at
 	}
 	// One that missed the last round doesn't linger: two such would wait for each other for ever.

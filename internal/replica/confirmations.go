@@ -19,8 +19,9 @@ import (
 // that the follower has read.
 type confirmations struct {
 	*outbox
-	treasury *treasury.Treasury
-	chain    *attest.Chain[[]payment]
+	treasury  *treasury.Treasury
+	chain     *attest.Chain[[]payment]
+	noticedAt time.Time // when the signer last sent a [Notice]
 }
 
 // payment is a request that an entry paid. An entry's payments are in the order of their requests.
@@ -102,10 +103,10 @@ func (c *confirmations) applied(now time.Time, entries []treasury.Applied, prove
 // unattested reports whether rounds must go on, so that what was applied gets its receipts.
 func (c *confirmations) unattested() bool { return c.chain.Attested() < c.treasury.Position() }
 
-// owesProofs reports whether an entry that paid requests has yet to be attested.
-func (c *confirmations) owesProofs() bool {
+// owesProofs reports whether an entry after a position paid requests, and has yet to be attested.
+func (c *confirmations) owesProofs(after uint64) bool {
 	for _, l := range slices.Backward(c.chain.Links()) {
-		if l.Height <= c.chain.Attested() {
+		if l.Height <= max(after, c.chain.Attested()) {
 			break
 		}
 		if len(l.Data) > 0 {

@@ -65,7 +65,7 @@ func carriesNews(b *order.Block) bool {
 
 // awaited reports whether a payment or a client may be waiting for the chores.
 func (r *Replica) awaited() bool {
-	return r.treasury.Vote().Epoch > r.agreed() || r.confirmations.owesProofs() ||
+	return r.treasury.Vote().Epoch > r.agreed() || r.confirmations.owesProofs(0) ||
 		r.treasury.Waiting() > 0 || r.treasury.AwaitsViews() || r.follower.events > blockEvents || !r.follower.connected() ||
 		r.intake.batches.queued > 0 || len(r.answerer.gates)+len(r.answerer.undecided) > 0 || r.waiters.awaitEvents()
 }

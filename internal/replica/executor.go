@@ -192,12 +192,17 @@ func (x *executor) attestation(now time.Time, self int, key ed25519.PrivateKey) 
 		return x.statement
 	}
 	if x.storage.syncLogs() {
-		s := &receipt.Statement{Member: self, Heads: receipt.Heads{receipt.Outcomes: head}}
-		copy(s.Signature[:], ed25519.Sign(key, s.Message(x.group.Treasury)))
+		s := x.attest(self, key, receipt.Heads{receipt.Outcomes: head})
 		x.statement, x.statedAt = s, now
 		x.outcomes.Hear(s)
 	}
 	return x.statement
+}
+
+func (x *executor) attest(self int, key ed25519.PrivateKey, heads receipt.Heads) *receipt.Statement {
+	s := &receipt.Statement{Member: self, Heads: heads}
+	copy(s.Signature[:], ed25519.Sign(key, s.Message(x.group.Treasury)))
+	return s
 }
 
 // trim drops old links, and the blocks that no peer needs: it can have history up to the last epoch

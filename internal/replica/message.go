@@ -14,7 +14,7 @@ import (
 )
 
 // Message is what signers send each other: an *order.Block, [Fetch], [FetchSince], [Evidence], [Shares],
-// [Forecast], [Standing], catchup.Query or catchup.Reply.
+// [Forecast], [Notice], [Standing], catchup.Query or catchup.Reply.
 type Message any
 
 // Fetch asks for blocks by name.
@@ -53,6 +53,7 @@ const (
 	tagQuery
 	tagReply
 	tagForecast
+	tagNotice
 )
 
 // Encode returns a message's bytes.
@@ -68,6 +69,8 @@ func Encode(m Message) []byte {
 		return binary.AppendUvarint([]byte{tagFetchSince}, uint64(m))
 	case Shares:
 		return cosign.AppendShares(append(make([]byte, 0, 16+72*len(m)), tagShares), m)
+	case Notice:
+		return (*receipt.Statement)(&m).Append([]byte{tagNotice})
 	case Forecast:
 		return append(binary.AppendUvarint([]byte{tagForecast}, m.Epoch), m.Digest[:]...)
 	case Standing:
@@ -119,6 +122,8 @@ func (p *Parser) Parse(data []byte) (Message, error) {
 		if err == nil {
 			err = content(m).Payload.Verify(p.charter)
 		}
+	case Notice:
+		err = p.verifier.CheckStatement((*receipt.Statement)(&m))
 	case Standing:
 		if m.Statement != nil {
 			err = p.verifier.CheckStatement(m.Statement)
@@ -150,6 +155,8 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 		m = FetchSince(order.ReadRound(r))
 	case tagShares:
 		m = Shares(cosign.ReadShares(r))
+	case tagNotice:
+		m = Notice(receipt.ReadStatement(r))
 	case tagForecast:
 		f := Forecast{Epoch: order.ReadRound(r)}
 		r.Fill(f.Digest[:])

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/cosign"
 	"quorate/internal/ledger"
 	"quorate/internal/order"
+	"quorate/internal/receipt"
 	"quorate/internal/store"
 )
 
@@ -81,6 +82,10 @@ func (r *Replica) Receive(now time.Time, from int, m Message) {
 		}
 	case Shares:
 		r.cosigner.Receive(now, from, m)
+	case Notice:
+		if m.Member == from { // another's may be from another charter
+			r.confirmations.chain.Hear((*receipt.Statement)(&m))
+		}
 	case Forecast:
 		r.hearForecast(from, m)
 	case Evidence:
@@ -130,6 +135,7 @@ func (r *Replica) Advance(now time.Time) (Effects, error) {
 		for r.propose(now) {
 			r.execute(now)
 		}
+		r.notify(now)
 		r.recover(now)
 		r.release(now)
 		r.cosign(now)

@@ -7,6 +7,7 @@ import (
 	"quorate/internal/catchup"
 	"quorate/internal/cosign"
 	"quorate/internal/order"
+	"quorate/internal/receipt"
 	"quorate/internal/replica"
 	"quorate/internal/request"
 )
@@ -161,6 +162,10 @@ func (l *liar) send(out replica.Outgoing) {
 		out.Data = l.version(m, l.favoured.Has(out.Peer), 0).Bytes
 	case replica.Standing:
 		out.Data = replica.Encode(l.standing(m))
+	case replica.Notice:
+		if l.means(falseAttestations) {
+			out.Data = replica.Encode(replica.Notice(l.restate(receipt.Statement(m))))
+		}
 	case replica.Shares:
 		out.Data = replica.Encode(l.shares(m))
 	case catchup.Reply:
@@ -188,11 +193,14 @@ func (l *liar) standing(s replica.Standing) replica.Standing {
 		s.Offers += l.lure
 	}
 	if s.Statement != nil && l.means(falseAttestations) {
-		statement := *s.Statement
-		statement.Heads = l.attest(statement.Heads)
-		copy(statement.Signature[:], ed25519.Sign(l.key(), statement.Message(w.parser.Group.Treasury)))
-		s.Statement = pick(w, &statement, nil)
+		s.Statement = pick(w, new(l.restate(*s.Statement)), nil)
 	}
+	return s
+}
+
+func (l *liar) restate(s receipt.Statement) receipt.Statement {
+	s.Heads = l.attest(s.Heads)
+	copy(s.Signature[:], ed25519.Sign(l.key(), s.Message(l.w.parser.Group.Treasury)))
 	return s
 }
 

@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"time"
+
+	"quorate/internal/receipt"
+)
+
+const (
+	// noticeFrom is the transit time from which the wait for the next block is worth a message.
+	noticeFrom = 10 * time.Millisecond
+	// noticesInRound is about the most that a signer sends between two blocks.
+	noticesInRound = 8
+)
+
+// Notice attests an entry of the ledger between two blocks, where rounds are long because signers are far
+// apart. Like a block it raises its author's mark. It needs no disk: see [Content.Unsure].
+type Notice receipt.Statement
+
+// notify attests the payments that the signer has read since its last block, if the next can report them.
+func (r *Replica) notify(now time.Time) {
+	transit, mark := r.order.TransitTime(), r.answerer.marks[r.self]
+	if transit < noticeFrom || r.recovery.stage < sound || r.follower.events > blockEvents || !r.confirmations.owesProofs(mark) ||
+		!r.reached(now, r.confirmations.noticedAt.Add(transit/noticesInRound)) {
+		return
+	}
+	s := r.attest(r.self, r.cfg.Identity, receipt.Heads{receipt.Confirmations: r.confirmations.chain.Head()})
+	r.answerer.noteMark(r.self, s.Heads[receipt.Confirmations].Height)
+	r.confirmations.chain.Hear(s)
+	r.confirmations.noticedAt = now
+	r.broadcast(Notice(*s))
+}
