@@ -57,7 +57,8 @@ func (r *Replica) fill(now time.Time) (*proposal, *Content) {
 	if !r.signing() { // one that has just returned is back in the order before it has read the ledger
 		claim.Backlog = cosign.MaxClaim
 	}
-	return p, &Content{Life: r.cfg.Life, Mark: r.answerer.marks[r.self], Claim: claim, Payload: payload}
+	mark := r.answerer.marks[r.self]
+	return p, &Content{Life: r.cfg.Life, Mark: mark, Unsure: r.follower.unsure(mark), Claim: claim, Payload: payload}
 }
 
 // heads returns what the signer's next block attests. That is no entry of the ledger that it has yet to
