@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/catchup"
+	"quorate/internal/charter"
 	"quorate/internal/order"
 	"quorate/internal/treasury"
 )
@@ -77,7 +78,7 @@ func (r *Replica) adopt(now time.Time, record *catchup.Record) {
 func (r *Replica) apply(now time.Time, e order.Epoch) catchup.Step {
 	inputs, own := r.inputs(e)
 	if r.leavesRules1(inputs) {
-		dropBatches(inputs)
+		passOver(inputs, own)
 	}
 	outcome, step := r.plan(now, e, inputs)
 	if r.err != nil {
@@ -100,8 +101,8 @@ func (r *Replica) apply(now time.Time, e order.Epoch) catchup.Step {
 }
 
 // leavesRules1 reports whether an epoch is under rules 1, though no program of theirs can have planned it:
-// it holds or follows a block that they can't read. Its requests are passed over, and their clients send
-// them again. Otherwise a liar could have one judged by those rules in the first epochs of any group.
+// it holds or follows a block that they can't read. Its requests and changes of policy are passed over,
+// and are sent again. Otherwise a liar could have one judged by those rules in the first epochs of any group.
 func (r *Replica) leavesRules1(inputs []treasury.Input) bool {
 	if r.chained() {
 		return false
@@ -114,10 +115,17 @@ func (r *Replica) leavesRules1(inputs []treasury.Input) bool {
 	return slices.ContainsFunc(inputs, func(in treasury.Input) bool { return in.Payload.Speaks >= firstChained })
 }
 
-func dropBatches(inputs []treasury.Input) {
+func passOver(inputs []treasury.Input, own []*proposal) {
+	setsPolicy := func(a *charter.Approval) bool { return a != nil && a.Change.Action == charter.SetPolicy }
 	for i := range inputs {
 		payload := *inputs[i].Payload
-		payload.Batches, inputs[i].Payload = nil, &payload
+		payload.Batches, payload.Approvals = nil, slices.DeleteFunc(slices.Clone(payload.Approvals), setsPolicy)
+		inputs[i].Payload = &payload
+	}
+	for _, p := range own {
+		for _, c := range p.riders {
+			c.carried = c.carried && !setsPolicy(c.approval)
+		}
 	}
 }
 

@@ -95,3 +95,22 @@ func TestLiarsCannotKeepLaggardsOutUnderRules1(t *testing.T) {
 		t.Errorf("five honest signers are connected, and paid is %v after %v (%v):\n%s", paid, c.now-began, c.Err, c.describe())
 	}
 }
+
+// The operators' votes ride in the first blocks after an upgrade, which are ordered under rules 1.
+func TestNoKeyIsRenamedInTheLastEpochsUnderRules1(t *testing.T) {
+	c := newCalm(t, 1, 100, underRules1)
+	c.refound()
+	c.bringUp(0, 1, 2, 3, 4)
+	policy := c.group.Charter.Policy
+	first := policy.Requesters[0]
+	policy.Requesters, policy.MaxAmount = []charter.Requester{{Name: "renamed", Key: first.Key}}, 1e9
+	answered := 0
+	for member, n := range c.nodes[:5] {
+		approval := c.approve(member, charter.Change{Action: charter.SetPolicy, Policy: &policy})
+		n.call(func(p *process, now time.Time) { p.replica.Approve(now, approval, func(error) { answered++ }) })
+	}
+	c.play(time.Second)
+	if name, _ := c.rules().Policy.Requester(first.Key); name != first.Name || answered != 5 || c.Err != nil {
+		t.Errorf("after %d answers the key is %q's (%v)", answered, name, c.Err)
+	}
+}
