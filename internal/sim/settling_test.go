@@ -96,3 +96,25 @@ func TestAPauseRidesOnTheFirstBlocksAfterAPowerLoss(t *testing.T) {
 		})
 	}
 }
+
+// Rules 1 would let the policy through, and the key's old ids could then be paid again.
+func TestAnEarlyApprovalWaitsForThePresentRules(t *testing.T) {
+	c := newCalm(t, 1, 100, underRules1)
+	c.refound()
+	c.bringUp(0, 1, 2, 3, 4)
+	policy, answered := c.group.Charter.Policy, 0
+	policy.Requesters = []charter.Requester{{Name: "renamed", Key: policy.Requesters[0].Key}}
+	for member, n := range c.nodes[:5] {
+		vote, p := c.approve(member, charter.Change{Action: charter.SetPolicy, Policy: &policy}), n.process
+		p.handle(func(now time.Time) {
+			p.replica.Approve(now, vote, func(err error) {
+				must(err)
+				answered++
+			})
+		})
+	}
+	c.play(time.Second)
+	if name := c.rules().Policy.Requesters[0].Name; answered != 5 || name != chartertest.RequesterName {
+		t.Errorf("after %d answers the requester is %s (%v)", answered, name, c.Err)
+	}
+}
