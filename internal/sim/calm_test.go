@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
@@ -41,6 +42,7 @@ func newCalm(t *testing.T, seed uint64, coins int, edits ...func(*charter.Charte
 		digest, err := treasury.Digest(each)
 		must(err)
 		c.Opening = charter.Opening{Position: uint64((coins + 999) / 1000), Digest: digest}
+		c.PlanVersion = cmp.Or(c.PlanVersion, treasury.Version)
 	})...)
 	w.parser, w.limits = replica.NewParser(w.group.Charter), replica.DefaultLimits()
 	w.verifier = w.group.Charter.NewVerifier()

@@ -47,7 +47,7 @@ func (c *calm) foundWithoutCoins(rules int) {
 }
 
 func TestANewGroupsFirstEpochIsUnderThePresentRules(t *testing.T) {
-	c := newCalm(t, 1, 100, func(c *charter.Charter) { c.PlanVersion = treasury.Version })
+	c := newCalm(t, 1, 100)
 	c.refound()
 	c.bringUp(0, 1, 2, 3, 4)
 	for c.report(0).Epoch == 0 && c.now < time.Minute {
