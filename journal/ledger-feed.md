@@ -33,7 +33,16 @@ A spend of an unconfirmed coin is shown at once. That is how the node can tell t
 | one opening coin, 500/s: p50; p99 | 20.3, 20.9; 29.9, 35.9 | 19.7, 19.7; 35.1, 28.3 |
 | 18,000/s: p50; p99 | 136; 224 | 128; 166 |
 
-The p99 at 2,000/s was 1.6 ms worse in all three pairs, while it moved by 25 ms between pairs. We did not find whether the difference is real. A signer's CPU did not change measurably on loopback.
+A signer's CPU did not change measurably on loopback. The p99 at 2,000/s was 1.6 ms worse in all three pairs, so we suspected that late sightings set off signing timeouts, and ran commit 8909406 with and without the ride:
+
+| six runs each, in turn | sightings at once | riding |
+|---|---|---|
+| frames a second, in the first three | 462, 438, 454 | 282, 282, 266 |
+| p50, ms | 18.7, 19.7, 18.9, 18.9, 26.3, 24.1 | 19.3, 19.1, 19.9, 19.1, 20.3, 21.7 |
+| p99, ms | 30.7, 35.9, 31.9, 31.1, 3,021, 54.3 | 37.5, 32.3, 33.1, 32.3, 35.9, 50.3 |
+| runs with a signing timeout in the first 8 s | 2 | 0 |
+
+So it is not timeouts. A difference of a millisecond or two is within this machine's noise, and is not ruled out. The run with 3,021 ms had a pause of a second, whose cause was not found; the disk was shared.
 
 **A wrong guess.** We expected half the frames, since half the news is sightings. But the block interval had already merged many, and what is left is the floor: collectors make about 280 calls a second, and each call's transactions fall due at their own instant. Fewer frames now take fewer calls, or a longer `--block-interval` and so a longer wait.
 
