@@ -13,8 +13,8 @@ const (
 	maxBatch = 500
 
 	// window bounds a lane's withdrawals that are sent and not yet acknowledged. A batch counts
-	// as no less than a floor, which bounds the batches too: to 256, or 2,048 if unbatched.
-	window         = 32768
+	// as no less than a floor, which bounds the batches too: to 384, or 3,072 if unbatched.
+	window         = 49152
 	batchedFloor   = 128
 	unbatchedFloor = 16
 )

@@ -57,6 +57,6 @@ func DefaultLimits() Limits {
 		CheckpointEpochs: 512, CheckpointBytes: 1 << 20, EpochBytes: 6 << 20,
 		SyncEvery:    3 * time.Second,
 		HistoryBytes: 768 << 20, ChunkSize: 2 << 20,
-		Queued: 16_000, Unsubmitted: 12_000, Parked: 300_000,
+		Queued: 16_000, Unsubmitted: 20_000, Parked: 300_000,
 	}
 }
