@@ -60,12 +60,12 @@ func (r *Replica) measure(now time.Time, planned treasury.Span) {
 		r.meter.requests, r.meter.countedAt = 0, now
 	}
 	r.meter.backlog += (r.cosigner.Backlog(now) - r.meter.backlog) / 16
-	pace := max(minPace, time.Duration(r.meter.rate/r.cfg.cores())*pacePerRate, min(r.order.QuorumTime()*3/2, dearPace))
+	pace := max(minPace, time.Duration(r.meter.rate/r.cfg.cores()/r.gain())*pacePerRate, min(r.order.QuorumTime()*3/2, dearPace))
 	pace += r.meter.backlog / 4
 	if r.follower.events > feedBacklog {
 		pace = minPace
 	}
-	if r.shared() {
+	if r.shared() || r.gain() > 1 { // long rounds can't carry the deposits that pay for shared transactions
 		pace = min(pace, sharedPace)
 	}
 	r.order.SetPace(min(pace, maxPace))

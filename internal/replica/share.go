@@ -43,6 +43,10 @@ func (t *traffic) note(b *order.Block) {
 // shared reports whether more than one key has lately sent requests.
 func (r *Replica) shared() bool { return r.order.Latest(r.self) < r.traffic.sharedUntil }
 
+// gain returns about how many times more requests a core serves under the policy than with a
+// transaction for each.
+func (r *Replica) gain() int { return min(r.treasury.ShareUpTo(), 4) }
+
 // senders counts this signer, and the peers whose blocks have lately carried requests.
 func (r *Replica) senders() int {
 	n := 1
@@ -76,7 +80,7 @@ func (r *Replica) takesRequests() bool {
 // It shrinks as the stages after the order fill. So a flood enters in a steady stream, and not in bursts
 // whose blocks and epochs would hold up everyone.
 func (r *Replica) allowance() func(requester string) int {
-	s, limits, cores := r.treasury.Summary(), &r.cfg.Limits, r.cfg.cores()
+	s, limits, cores := r.treasury.Summary(), &r.cfg.Limits, r.cfg.cores()*r.gain()
 	total := max(int(max(s.Totals.Received+s.Totals.Committed, s.Waiting)-s.Waiting), r.cosigner.Unsettled())
 	parts, most := fillRounds*r.senders(), int(limits.Parked)
 	events := max(r.follower.events-feedBacklog, 0) // short rounds get the first try

@@ -113,7 +113,7 @@ func (t *Treasury) outOfPatience(l line) bool {
 
 // serve pays the requests of a line in order, until one has to wait.
 func (t *Treasury) serve(l line, p *pass) {
-	b, most := &t.backlog, t.shareUpTo()
+	b, most := &t.backlog, t.ShareUpTo()
 	if l == lineNew && most > 1 {
 		t.serveGathered(p)
 		return
