@@ -23,6 +23,7 @@ import (
 var (
 	benchCoins = flag.Int("coins", 300_000, "the benchmark's opening coins")
 	benchPast  = flag.Int("past", 0, "ids used before the benchmark starts")
+	benchShare = flag.Int("share", 0, "the benchmark's share_up_to")
 	benchDelay = flag.Uint64("delay", 200, "epochs until the benchmark's ledger confirms")
 )
 
@@ -37,7 +38,7 @@ func BenchmarkRequest(b *testing.B) {
 	dir, cache := b.TempDir(), store.NewCache(64<<20, 1)
 	defer cache.Close()
 	open := func() *store.Folder { return must(store.Open(dir, store.Options{Cache: cache})) }
-	limit := func(c *charter.Charter) { c.Policy.MaxAmount = bitcoin.MaxAmount - 1 }
+	limit := func(c *charter.Charter) { c.Policy.MaxAmount, c.Policy.ShareUpTo = bitcoin.MaxAmount-1, *benchShare }
 	folder, start := open(), time.Now()
 	w, load := treasurytest.New(folder.State, treasurytest.MoneyPotCoins(*benchCoins), limit), treasurytest.NewLoad(1)
 	w.ConfirmAfter = *benchDelay

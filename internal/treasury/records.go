@@ -96,27 +96,38 @@ func (rs *records) add(requester int, w *request.Withdrawal, refusal request.Cod
 }
 
 // get returns a record that exists. Its id and script stay valid; its progress is valid until the
-// records next change.
+// records next change. A request is read several times on its way, so this checks nothing again.
 func (rs *records) get(number uint64) record {
 	p := rs.page((number - 1) / recordsInPage)
 	data := p.data[p.starts[(number-1)%recordsInPage]:]
-	r := codec.NewReader(data)
-	rec := readRecord(r, data)
-	rec.number = number
-	return rec
+	at := 0
+	uvarint := func() uint64 {
+		v, n := binary.Uvarint(data[at:])
+		at += n
+		return v
+	}
+	take := func(n uint64) []byte {
+		at += int(n)
+		return data[at-int(n) : at : at]
+	}
+	r := record{number: number, requester: int(uvarint()), id: take(uvarint()), script: take(uvarint())}
+	r.amount, r.refusal = bitcoin.Amount(uvarint()), refusals[uvarint()]
+	r.content = data[:at]
+	if r.refusal == "" {
+		r.progress = take(uint64(progressSize))
+	}
+	return r
 }
 
-// readRecord reads from r, whose unread bytes are data.
-func readRecord(r *codec.Reader, data []byte) record {
-	rec := record{
-		requester: r.Int(math.MaxInt32), id: r.Bytes(request.MaxID), script: r.Bytes(bitcoin.MaxScript),
-		amount: bitcoin.ReadAmount(r), refusal: refusals[r.Int(len(refusals)-1)],
+// checkRecord reads past a record from the disk, and fails unless [records.get] can read it.
+func checkRecord(r *codec.Reader) {
+	r.Int(math.MaxInt32)
+	r.Bytes(request.MaxID)
+	r.Bytes(bitcoin.MaxScript)
+	bitcoin.ReadAmount(r)
+	if r.Int(len(refusals)-1) == 0 {
+		r.Take(progressSize)
 	}
-	rec.content = data[:len(data)-r.Len()]
-	if rec.refusal == "" {
-		rec.progress = r.Take(progressSize)
-	}
-	return rec
 }
 
 // setLine notes where an admitted request waits.
@@ -163,9 +174,8 @@ func (rs *records) load(number uint64) *recordPage {
 	p := &recordPage{number: number, data: slices.Clip(rs.store.Get(recordKey(number)))}
 	r := codec.NewReader(p.data)
 	for i := range min(recordsInPage, rs.count-number*recordsInPage) {
-		start := len(p.data) - r.Len()
-		p.starts[i] = uint16(start)
-		readRecord(r, p.data[start:])
+		p.starts[i] = uint16(len(p.data) - r.Len())
+		checkRecord(r)
 	}
 	if err := r.Close(); err != nil {
 		paged.Corrupt("page %d of the records: %v", number, err)
