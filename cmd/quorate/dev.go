@@ -48,6 +48,7 @@ All keys are kept in DIR, unencrypted. Run again, the cluster resumes from DIR.`
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the `folder` for keys, data and logs")
 	cmd.Flags().DurationVar(&o.LedgerDelay, "ledger-delay", 100*time.Millisecond, "how long the ledger takes to confirm")
+	declareSharing(cmd.Flags(), &o.ShareUpTo, &o.ShareWait)
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)
 }
@@ -56,6 +57,10 @@ All keys are kept in DIR, unencrypted. Run again, the cluster resumes from DIR.`
 func runCluster(ctx context.Context, dir string, o local.Options, use func(*local.Cluster)) error {
 	if o.LedgerDelay < 0 {
 		return usageError("--ledger-delay can't be negative")
+	}
+	err := checkSharing(o.ShareUpTo, o.ShareWait)
+	if err != nil {
+		return err
 	}
 	c, err := local.Start(ctx, dir, o)
 	if err != nil {

@@ -47,6 +47,7 @@ func newCalm(t *testing.T, seed uint64, coins int, edits ...func(*charter.Charte
 	w.parser, w.limits = replica.NewParser(w.group.Charter), replica.DefaultLimits()
 	w.verifier = w.group.Charter.NewVerifier()
 	w.check, w.clients = newChecker(), clients{byScript: map[string]*version{}}
+	w.check.shareUpTo = w.group.Charter.Policy.ShareUpTo
 	w.ledger = newChain(w, opening)
 	for len(w.ledger.deposits) > 0 {
 		w.ledger.mine()

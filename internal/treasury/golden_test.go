@@ -167,6 +167,24 @@ func TestRules2DeriveWhatTheyAlwaysDid(t *testing.T) {
 	}
 }
 
+var sharedSums = []string{"385e05dba1ce48b41748e6b6", "163e90980bbc70d0ac6ad5df", "46d14f438117bccd50f21a25", "23b920d4d0a8dbe320fc0082"}
+
+// The same holds for shared transactions.
+func TestRules2ShareWhatTheyAlwaysDid(t *testing.T) {
+	for seed, want := range sharedSums {
+		s := newSaga(uint64(seed))
+		s.Speaks = 2
+		s.Settle(10)
+		setPolicy(s.World, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 3+20*seed, time.Duration(seed)*20*time.Millisecond })
+		for s.Epoch < sagaEpochs {
+			s.step()
+		}
+		if got, totals := s.sum(nil), s.Summary().Totals; got != want || totals.Templates >= totals.Confirmed {
+			t.Errorf("saga %d gives %s instead of %s: %+v", seed, got, want, totals)
+		}
+	}
+}
+
 // inFormat1 returns the pages of a treasury that has only heard rules 1, as release 0.1.0 stores them.
 func inFormat1(t *testing.T, w *treasurytest.World) map[string]string {
 	const added = (2*7 + 4) + 2*32 + (6*7 + 1) + 1 // the gate, the feed's hashes, the doubts and the timer, all empty

@@ -120,7 +120,7 @@ func (j *judge) checkEventLog() {
 type sums struct {
 	money                       int64 // before any fee
 	admittedFees, committedFees int64
-	open                        int64 // requests that are admitted and not confirmed
+	open                        int64 // requests that are admitted and not confirmed, one for each transaction
 }
 
 func (j *judge) count(s *sums, ev event) {
@@ -130,11 +130,15 @@ func (j *judge) count(s *sums, ev event) {
 	case received:
 		s.money -= ev.amount
 		s.admittedFees += j.requests[ev.subject].fee
-		s.open++
+		if !j.requests[ev.subject].follows {
+			s.open++
+		}
 	case committed:
 		s.committedFees += j.requests[ev.subject].fee
 	case confirmed:
-		s.open--
+		if !j.requests[ev.subject].follows {
+			s.open--
+		}
 	}
 }
 
@@ -143,7 +147,7 @@ func (j *judge) count(s *sums, ev event) {
 // template and no internal transaction is in flight, and otherwise lies between two bounds.
 func (j *judge) checkAgainst(s sums, e entry) {
 	b := e.Balances[0]
-	unconfirmed := b.Waiting + b.InFlight - s.open // internal transactions
+	unconfirmed := b.Waiting + b.InFlight - s.open // internal transactions, at most
 	least, most := s.committedFees, s.admittedFees
 	if b.Waiting == 0 {
 		least = most

@@ -4,12 +4,21 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
 
 // TestPromisesHoldUnderFaults is the whole check in small. A failure keeps its record and logs.
-func TestPromisesHoldUnderFaults(t *testing.T) {
+func TestPromisesHoldUnderFaults(t *testing.T) { checkLocally(t, 0, 25*time.Second) }
+
+func TestPromisesHoldWhileTransactionsAreShared(t *testing.T) {
+	if v := checkLocally(t, 5, 15*time.Second); strings.Contains(v.evidence["1"], " 0 of them shared") {
+		t.Error("no transaction was shared")
+	}
+}
+
+func checkLocally(t *testing.T, shareUpTo int, duration time.Duration) *verdict {
 	if testing.Short() {
 		t.Skip("it runs a group for half a minute")
 	}
@@ -22,8 +31,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	v, err := check(t.Context(), options{
-		program: program, out: out, seed: 1, rate: 100, coins: 5000,
-		duration: 25 * time.Second, faultLength: time.Second, terms: terms{within: promisedWait, pauseWithin: promisedWait},
+		program: program, out: out, seed: 1, rate: 100, coins: 5000, shareUpTo: shareUpTo,
+		duration: duration, faultLength: time.Second, terms: terms{within: promisedWait, pauseWithin: promisedWait},
 	})
 	if err != nil || !v.passed() {
 		t.Fatalf("see %s; error: %v\n%v", out, err, v)
@@ -32,4 +41,5 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if err := os.RemoveAll(out); err != nil {
 		t.Error(err)
 	}
+	return v
 }

@@ -94,7 +94,8 @@ type request struct {
 	paidTxID string
 	paidVout uint32
 	paidAt   uint64
-	fee      int64 // its equal part of the transaction's
+	fee      int64
+	follows  bool // another request of its transaction comes first, and stands for that and its fee
 }
 
 // first is when the request was first heard to have any of the statuses from..to.

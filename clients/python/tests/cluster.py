@@ -19,11 +19,12 @@ class ClusterCase(unittest.TestCase):
     folder: Path
     treasury: str
     pids: list[int]
+    flags: tuple[str, ...] = ()
 
     @classmethod
     def setUpClass(cls) -> None:
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
-        command = [os.environ["QUORATE"], "dev", "--dir", str(cls.folder / "dev")]
+        command = [os.environ["QUORATE"], "dev", "--dir", str(cls.folder / "dev"), *cls.flags]
         dev = cls.enterClassContext(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
         cls.addClassCleanup(dev.send_signal, signal.SIGINT)
         assert dev.stdout
