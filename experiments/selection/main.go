@@ -4,12 +4,14 @@
 //	QUORATE_DATA=folder go run ./experiments/selection         # replays moneypot.csv
 //	go run ./experiments/selection -coins 1000000 -payments 7200000
 //	QUORATE_DATA=folder go run ./experiments/selection -spikes 200
+//	go run ./experiments/selection -coins 1000000 -payments 7200000 -share 100
 //
 // The row "treasury" is the real one, with its admission and upkeep. The other rules run on a plain
 // pool in memory, in which change can be spent at once and a transaction takes any number of inputs.
 // All pay 2 satoshis a vbyte from a 5-of-7 wallet, and none spends a coin at a loss.
 //
 // With -spikes, only the treasury runs, and its fee rate moves between 2 and that peak.
+// With -share, only the treasury runs, and that many withdrawals at a time share a transaction.
 package main
 
 import (
@@ -29,6 +31,7 @@ import (
 	"text/tabwriter"
 
 	"quorate/internal/bitcoin"
+	"quorate/internal/charter"
 	"quorate/internal/store/memstore"
 	"quorate/internal/treasury/treasurytest"
 )
@@ -39,6 +42,7 @@ type scenario struct {
 	events   iter.Seq[bitcoin.Amount]
 	perEpoch int     // withdrawals; 0 lets each one confirm before the next
 	peak     float64 // the highest fee rate
+	share    int
 }
 
 type result struct {
@@ -73,6 +77,7 @@ func main() {
 	coins := flag.Int("coins", 0, "generate traffic like MoneyPot's on a pool of this many coins")
 	payments := flag.Int("payments", 1_000_000, "how many payments to generate")
 	peak := flag.Float64("spikes", 2, "the fee rate's peak")
+	share := flag.Int("share", 0, "the policy's share_up_to")
 	flag.Parse()
 	s := generated(*coins, *payments)
 	if *coins == 0 {
@@ -81,8 +86,8 @@ func main() {
 			log.Fatal(err)
 		}
 	}
-	s.peak = *peak
-	if s.peak != 2 {
+	s.peak, s.share = *peak, *share
+	if s.peak != 2 || s.share > 0 {
 		rivals = nil
 	}
 	names, results := []string{"treasury"}, make([]result, 1+len(rivals))
@@ -136,7 +141,7 @@ func generated(coins, payments int) scenario {
 }
 
 func runTreasury(s scenario) (r result) {
-	w := treasurytest.New(memstore.New().State, s.opening)
+	w := treasurytest.New(memstore.New().State, s.opening, func(c *charter.Charter) { c.Policy.ShareUpTo = s.share })
 	if s.perEpoch == 0 {
 		w.SubmitAfter, w.ConfirmAfter = 1, 2
 	}
@@ -163,9 +168,11 @@ func runTreasury(s scenario) (r result) {
 		n++
 		w.FeeRate = s.rate(n)
 		w.Withdraw(strconv.Itoa(n), -amount)
-		if s.perEpoch == 0 {
+		switch {
+		case n%max(s.share, s.perEpoch, 1) != 0:
+		case s.perEpoch == 0:
 			w.Settle(10_000)
-		} else if n%s.perEpoch == 0 {
+		default:
 			w.Step()
 		}
 	}
