@@ -45,3 +45,20 @@ The new way to pick late blocks made the old flood test fail: 6 epochs in the se
 | 0.1.0 | 264, 125 | 89, 6 |
 | no wait for suspects, and turns | 362, 152 | 429, 189 |
 | no wait for suspects | 704, 250 | 611, 199 |
+
+## Blocks that can't be refused
+A signer that needs a liar's block for its quorum builds on it, with whatever chain of skipped rounds lies behind it, and its peers then need that chain. So a budget took about 1 GiB more while the rounds stood still. Two liars could fill that by backing each other. A chain without twins was on no budget at all: it took up to 256 blocks of about 2 MiB each, decoded.
+
+| option | verdict |
+|---|---|
+| Build on no history above some weight | An honest block's history is the union of its parents'. Liars show two signers different twins just under the limit, and the next honest block is over it. Any limit by refusal stalls this way. Not built. |
+| One pool for all budgets | The liars fill it first. Not built. |
+| Keep only the references of waiting blocks, and fetch them again | It stops junk, but two liars make complete twins just as easily. Not built. |
+| A lower depth | At 64 rounds, a signer that is 200 ms slow loses its blocks. |
+| **Put the payloads on the disk** | Chosen. Nothing is refused that was taken before, apart from the count below. |
+
+Once an author's unordered blocks take 48 MiB, its further large ones are stowed under the signer's own keys in the state, and only their references stay. They are read back to be logged, to be sent, and to be planned if the epoch's bound keeps them. In `hoard_test.go` the most that a signer's blocks take fell from 365 MiB to 48. **Wrong guess:** stowing only what is beyond a budget. A restarted signer then still held 183 MiB, because four honest authors had built on the chain, and each lent it a budget.
+
+References take memory too, so each block beyond a budget now counts as one of the largest. That leaves room for one chain of each liar, as before, but no longer for 64 small twins in each place. Liars could already overfill that room with large twins, shown to one signer on both their budgets.
+
+The disk takes the rest: at most about 400 MiB for each budget, while the rounds stand still. An epoch under rules 1 has no bound, and is read back whole.

@@ -77,6 +77,9 @@ type Block struct {
 	Content     any    // the caller's decoded Payload, carried along until the block is decided
 	Decoded     int    // about how much memory Content takes, in bytes
 	Bytes       []byte // the signed encoding, as stored and sent
+	// Stowed is zero unless the block has only its references here. The rest is under this key: see [Stow].
+	Stowed     uint64
+	stowedSize int // of that payload
 }
 
 // IsBlock reports whether data begins as an encoded block does.

@@ -16,7 +16,7 @@ func (e Epoch) Bound(limit int) Epoch {
 	type claim struct{ index, upTo int } // upTo: its author's bytes, from the newest block to this one
 	claims, authors, total := make([]claim, len(e.Blocks)), map[int]int{}, 0
 	for i, b := range e.Blocks {
-		claims[i].index, total = i, total+len(b.Payload)
+		claims[i].index, total = i, total+b.payloadSize()
 	}
 	if total <= limit {
 		return e
@@ -24,14 +24,14 @@ func (e Epoch) Bound(limit int) Epoch {
 	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(e.Blocks[b.index].Round, e.Blocks[a.index].Round) })
 	for i, c := range claims {
 		b := e.Blocks[c.index]
-		authors[b.Author] += len(b.Payload)
+		authors[b.Author] += b.payloadSize()
 		claims[i].upTo = authors[b.Author]
 	}
 	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(a.upTo, b.upTo) })
 	e.Blocks = slices.Clone(e.Blocks)
 	for _, c := range claims {
-		if b := e.Blocks[c.index]; len(b.Payload) <= limit {
-			limit -= len(b.Payload)
+		if b := e.Blocks[c.index]; b.payloadSize() <= limit {
+			limit -= b.payloadSize()
 		} else {
 			e.Blocks[c.index] = &Block{Ref: Ref{Round: b.Round, Author: b.Author}}
 		}

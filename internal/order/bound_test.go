@@ -24,3 +24,22 @@ func TestABoundedEpochLeavesOutTheFloodAndKeepsItsPlaces(t *testing.T) {
 		t.Errorf("%d bytes are left, against a limit of %d", total, limit)
 	}
 }
+
+// Each signer stows other blocks, and all must plan the same epoch.
+func TestStowingChangesNothingAboutWhatAnEpochLeavesOut(t *testing.T) {
+	o, whole, stowed := new(Orderer), Epoch{Round: 100}, Epoch{Round: 100}
+	for i := range 60 {
+		v := &vertex{Block: &Block{Ref: at(uint64(i/3+1), i%3), Format: BlockFormat, Payload: make([]byte, i*37%100)}}
+		whole.Blocks = append(whole.Blocks, v.Block)
+		if i%2 == 0 {
+			o.stow(v)
+		}
+		stowed.Blocks = append(stowed.Blocks, v.Block)
+	}
+	want := whole.Bound(1000).Blocks
+	for i, b := range stowed.Bound(1000).Blocks {
+		if b.LeftOut() != want[i].LeftOut() || b.LeftOut() && b.stowed() {
+			t.Errorf("block %d: left out is %v, and stowed is %v", i, b.LeftOut(), b.stowed())
+		}
+	}
+}

@@ -23,6 +23,7 @@ func (b *Block) toll() int { return max(b.weight(), minCharge) }
 // lies behind it, and its peers then need that whole chain too. They fetch it newest first, and none of it
 // is complete before the last. So while the rounds stand still, the history of another author's block may
 // take what the places of all liars can hold. Liars can't stop the rounds while a quorum is connected.
+// There each block counts as one of the largest, which bounds their number. stow.go bounds their memory.
 func (o *Orderer) room(now time.Time, v *vertex) int {
 	stuck := (o.last > o.top || o.lastAt.IsZero()) && o.top > 0 && now.Sub(o.peek(o.top).quorumAt) >= crowdedWait
 	if !stuck || v.Round > o.top+1 || o.backers(v).Len() < 2 {
@@ -43,15 +44,19 @@ func (o *Orderer) charge(now time.Time, v *vertex) bool {
 			}
 		}
 	}
-	if o.charged[payer]+v.toll() > o.room(now, v) {
+	charge := v.toll()
+	if o.charged[payer]+charge > budget {
+		charge = max(charge, allowance)
+	}
+	if o.charged[payer]+charge > o.room(now, v) {
 		return false
 	}
-	o.chargeTo(payer, v)
+	o.chargeTo(payer, v, charge)
 	return true
 }
 
-func (o *Orderer) chargeTo(payer int, v *vertex) {
-	v.payer, v.charge = payer, v.toll()
+func (o *Orderer) chargeTo(payer int, v *vertex, charge int) {
+	v.payer, v.charge = payer, charge
 	o.charged[payer] += v.charge
 }
 

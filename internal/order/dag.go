@@ -31,16 +31,17 @@ type round struct {
 // nor counted.
 type vertex struct {
 	*Block
-	sender  int
-	payer   int           // whose budget it is held on
-	charge  int           // what it takes of that budget
-	since   time.Time     // when it arrived
-	wants   []*want       // while it waits: for the parents that it lacked
-	missing int           // how many of those are still open
-	waiting *list.Element // its place among the waiting blocks
-	twin    bool          // its place had an accepted block before it
-	gone    bool          // forgotten
-	stored  bool          // the caller has it on disk already
+	sender   int
+	payer    int           // whose budget it is held on
+	charge   int           // what it takes of that budget
+	resident int           // what it counts for in its author's memory
+	since    time.Time     // when it arrived
+	wants    []*want       // while it waits: for the parents that it lacked
+	missing  int           // how many of those are still open
+	waiting  *list.Element // its place among the waiting blocks
+	twin     bool          // its place had an accepted block before it
+	gone     bool          // forgotten
+	stored   bool          // the caller has it on disk already
 
 	complete   bool
 	accepted   bool
@@ -110,7 +111,7 @@ func (o *Orderer) Restore(now time.Time, b *Block) {
 	if o.blocks[b.Ref] == nil && b.Round >= o.Oldest() {
 		v := &vertex{Block: b, sender: o.self, since: now, stored: true}
 		if o.noteTwin(b) {
-			o.chargeTo(b.Author, v)
+			o.chargeTo(b.Author, v, v.toll())
 		}
 		o.insert(now, v)
 	}
@@ -139,6 +140,7 @@ func (o *Orderer) hasParents(v *vertex) bool {
 }
 
 func (o *Orderer) insert(now time.Time, v *vertex) {
+	o.house(v)
 	if row := o.round(v.Round); row.holders[v.Author] == nil || row.holders[v.Author].gone {
 		row.holders[v.Author] = v
 	}
@@ -215,6 +217,7 @@ func (o *Orderer) forget(v *vertex) {
 	o.refund(v)
 	delete(o.blocks, v.Ref)
 	v.gone, v.parents, v.certifies = true, nil, nil
+	o.vacate(v)
 }
 
 // drop forgets v before its round is over. Others may still point to v, but not to its bytes.
@@ -236,6 +239,7 @@ func (o *Orderer) finish() {
 	o.loose = slices.DeleteFunc(o.loose, func(v *vertex) bool {
 		if o.Settled(v.Ref) {
 			v.settledIn = o.next
+			o.vacate(v)
 		}
 		return v.settledIn != 0
 	})

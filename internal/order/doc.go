@@ -7,11 +7,12 @@
 // An [Orderer] is a pure state machine: it has no disk, socket or clock. Start with orderer.go.
 // Then dag.go takes blocks in, decide.go orders them, pace.go makes the signer's own, parents.go
 // picks their references, wait.go tracks what is missing, fetch.go asks for it, and relay.go goes
-// around cut links. evidence.go lets a peer decide what only this signer has. budget.go, twins.go and
-// lane.go bound what liars can make a signer hold, store and ask for.
+// around cut links. evidence.go lets a peer decide what only this signer has. budget.go, twins.go,
+// stow.go and lane.go bound what liars can make a signer hold, store and ask for.
 //
 // The caller must:
 //   - pass only blocks whose signature it has checked;
+//   - keep what [Orderer.Stowing] returns, and read it back for any block that is [Block.Stowed];
 //   - store what [Orderer.Accepted] returns, and after [Orderer.Propose] sync it all before it
 //     sends the block or calls [Orderer.Decide]. That is why an ordered block is on a quorum of
 //     disks, and why a signer that restarts never signs two blocks in a round.

@@ -1,5 +1,7 @@
 package order
 
+import "slices"
+
 // Foresee guesses the next epoch from its supporters, a round before that can be decided. It changes nothing.
 func (o *Orderer) Foresee() (Epoch, bool) {
 	if o.top <= o.next {
@@ -19,5 +21,5 @@ func (o *Orderer) Foresee() (Epoch, bool) {
 		row := o.round(b.Round)
 		row.ordered = row.ordered.Without(b.Author)
 	}
-	return e, true
+	return e, !slices.ContainsFunc(e.Blocks, (*Block).stowed)
 }

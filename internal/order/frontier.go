@@ -39,7 +39,7 @@ func (o *Orderer) Since(from uint64, maxBytes int) []*Block {
 	for r := from; r <= o.top+1 && (maxBytes > 0 || r < from+2); r++ {
 		for _, v := range o.peek(r).vertices {
 			blocks = append(blocks, v.Block)
-			maxBytes -= len(v.Bytes)
+			maxBytes -= len(v.Bytes) + v.stowedSize
 		}
 	}
 	return blocks

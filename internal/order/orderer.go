@@ -42,6 +42,7 @@ type Orderer struct {
 
 	waits
 	twinStore
+	stowage
 	fetcher
 	relays
 	pacer
@@ -84,7 +85,7 @@ func New(g *Group, self int, key ed25519.PrivateKey, p Progress) *Orderer {
 		group: g, self: self, key: key, next: p.Next, lowest: p.Next,
 		rounds: map[uint64]*round{}, blocks: map[Ref]*vertex{},
 		latest: make([]uint64, g.size()), twins: make([][2]*Block, g.size()), charged: make([]int, g.size()),
-		named: make([][]Ref, g.size()), twinStore: twinStore{shelves: make([]shelf, g.size()+1)},
+		stowage: stowage{resident: make([]int, g.size())}, named: make([][]Ref, g.size()), twinStore: twinStore{shelves: make([]shelf, g.size()+1)},
 		waits: waits{wanted: map[place]map[[32]byte]*want{}}, fetcher: newFetcher(g.size()), relays: newRelays(g.size()),
 		pacer: pacer{timely: Everyone(g.size()), heardAt: make([]time.Time, g.size())},
 	}

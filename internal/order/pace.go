@@ -130,9 +130,9 @@ func (o *Orderer) Active() bool {
 	return joinable || o.Unordered(func(b *Block) bool { return b.Urgent })
 }
 
-// Unordered reports whether some accepted block of a kind has yet to be ordered.
+// Unordered reports whether some accepted block of a kind has yet to be ordered. A stowed one may be of any.
 func (o *Orderer) Unordered(kind func(*Block) bool) bool {
-	return slices.ContainsFunc(o.loose, func(v *vertex) bool { return kind(v.Block) })
+	return slices.ContainsFunc(o.loose, func(v *vertex) bool { return v.stowed() || kind(v.Block) })
 }
 
 // ownRound is the round of the signer's next block. It jumps over round r only if r-2 is decided:

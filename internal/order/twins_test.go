@@ -181,7 +181,7 @@ func TestFullBudgetsAreFreedWhenTheRoundsStandStill(t *testing.T) {
 	f.show(f.seal(f.victim.top-1, 0))
 	for _, v := range f.victim.spare { // as if an honest block had brought it
 		f.victim.refund(v)
-		f.victim.chargeTo(1, v)
+		f.victim.chargeTo(1, v, v.toll())
 		f.victim.peek(v.Round).ordered = f.victim.peek(v.Round).ordered.With(6)
 	}
 	f.delay = func(int, int) time.Duration { return -1 }

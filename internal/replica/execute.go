@@ -18,7 +18,8 @@ const recentRounds = 3
 // storeAccepted appends the newly accepted blocks to the log. The signer's next block syncs them.
 func (r *Replica) storeAccepted() {
 	for _, b := range r.order.Accepted() {
-		if r.ok(r.disk.Blocks.Append(b.Round, b.Bytes)) {
+		b, ok := r.whole(b)
+		if ok && r.ok(r.disk.Blocks.Append(b.Round, b.Bytes)) {
 			r.note(b)
 		}
 	}
@@ -48,6 +49,9 @@ func (r *Replica) execute(now time.Time) {
 		chained := r.chained()
 		if chained {
 			e = e.Bound(r.cfg.Limits.EpochBytes)
+		}
+		if !r.fillIn(e) {
+			break
 		}
 		step := r.apply(now, e)
 		if chained && r.err == nil {

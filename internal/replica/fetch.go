@@ -31,6 +31,7 @@ func (r *Replica) fetch(now time.Time) {
 		}
 	}
 	r.cosigner.SetCutOff(r.order.CutOff())
+	r.tidyCellar()
 }
 
 func fetchCost(b *order.Block) time.Duration {
@@ -47,7 +48,10 @@ func (r *Replica) answerFetch(now time.Time, peer int, m Message) {
 	case Fetch:
 		bytes := 0
 		answer := func(b *order.Block) {
-			if bytes < fetchBytes {
+			if bytes >= fetchBytes {
+				return
+			}
+			if b, ok := r.whole(b); ok {
 				r.send(peer, b)
 				throttle.Spend(now, fetchCost(b))
 				bytes += len(b.Bytes)
@@ -66,8 +70,10 @@ func (r *Replica) answerFetch(now time.Time, peer int, m Message) {
 		}
 	case FetchSince:
 		for _, b := range r.order.Since(uint64(m), fetchBytes) {
-			r.sendBulk(peer, b)
-			throttle.Spend(now, fetchCost(b))
+			if b, ok := r.whole(b); ok {
+				r.sendBulk(peer, b)
+				throttle.Spend(now, fetchCost(b))
+			}
 		}
 	}
 }

@@ -160,7 +160,7 @@ func (r *Replica) load(now time.Time) {
 
 	// After a crash, as opposed to a power loss, the disk may show records that were never synced.
 	// They are about to be counted, and served to peers.
-	if r.ok(r.disk.Blocks.Sync()) && r.ok(r.disk.History.Sync()) {
+	if r.emptyCellar() && r.ok(r.disk.Blocks.Sync()) && r.ok(r.disk.History.Sync()) {
 		r.restoreHistory(now)
 		r.restoreBlocks(now)
 	}
@@ -193,6 +193,7 @@ func (r *Replica) restoreBlocks(now time.Time) {
 			r.order.Restore(now, b)
 			r.note(b)
 			r.execute(now)
+			r.tidyCellar()
 		}
 		return r.err == nil
 	}))

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
@@ -52,12 +53,38 @@ func TestAHoardShownToOneSignerReachesTheOthers(t *testing.T) {
 					c.net.links[from][to].delay = 20 * time.Millisecond
 				}
 			}
+			var most int
+			c.weighBlocks(&most)
 			c.play(time.Second)
 			c.nodes[restarting].start()
 			began := c.now
 			if _, paid := c.pay(); !paid || c.now-began > resumeLimit {
 				t.Errorf("paid is %v after %v (%v):\n%s", paid, c.now-began, c.Err, c.describe())
 			}
+			c.play(time.Second)
+			c.nodes[shown].shutDown()
+			c.nodes[shown].start()
+			if _, paid := c.pay(); !paid || most > hoardMemory {
+				t.Errorf("after a restart paid is %v, and a signer held %d MiB of blocks (%v)", paid, most>>20, c.Err)
+			}
 		})
 	}
+}
+
+// hoardMemory is a budget, and a few blocks more. The longer chains weigh 180 MiB each.
+const hoardMemory = 56 << 20
+
+// weighBlocks keeps track of the most memory that any signer's blocks take, from now on.
+func (c *calm) weighBlocks(most *int) {
+	for _, n := range c.nodesWhere(func(n *node) bool { return n.process != nil && n.process.replica != nil }) {
+		held, bytes := scales{seen: map[any]bool{}}, 0
+		held.add(reflect.ValueOf(n.process.replica))
+		for _, b := range held.blocks {
+			if b.Content != nil {
+				bytes += len(b.Bytes) + b.Decoded
+			}
+		}
+		*most = max(*most, bytes)
+	}
+	c.after(100*time.Millisecond, func() { c.weighBlocks(most) })
 }
