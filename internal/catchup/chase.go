@@ -3,12 +3,13 @@ package catchup
 import "time"
 
 const (
-	firstLap = time.Second
+	firstLap = 250 * time.Millisecond
 	maxLap   = 10 * time.Minute
 )
 
-// Chase judges whether a replay gains on the group: it must halve the gap in every lap. Whole chunks
-// don't show that, since they may hold one epoch each, and come no faster than the group makes them.
+// Chase judges whether a replay gains on the group: it must close an eighth of the gap in every lap.
+// Otherwise it has seconds to go, and a copy is usually quicker. Whole chunks don't show that, since
+// they may hold one epoch each, and come no faster than the group makes them.
 // The zero value has yet to begin.
 type Chase struct {
 	lap     time.Duration
@@ -23,7 +24,7 @@ func (c *Chase) Slow(now time.Time, gap uint64) bool {
 	if c.beganAt.IsZero() {
 		c.beganAt, c.gap = now, gap
 	} else if now.Sub(c.beganAt) >= c.lap {
-		c.beganAt, c.gap, c.slow = now, gap, gap > c.gap/2
+		c.beganAt, c.gap, c.slow = now, gap, gap > c.gap-c.gap/8
 	}
 	return c.slow
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestAChaseMustHalveTheGapInLapsThatEachCopyDoubles(t *testing.T) {
+func TestAChaseMustCloseAnEighthOfTheGapInLapsThatEachCopyDoubles(t *testing.T) {
 	var c Chase
 	start := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	check := func(laps int, gap uint64, want bool) {
@@ -15,8 +15,8 @@ func TestAChaseMustHalveTheGapInLapsThatEachCopyDoubles(t *testing.T) {
 		}
 	}
 	check(0, 1000, false)
-	check(1, 500, false)
-	check(2, 251, true)
+	check(1, 875, false)
+	check(2, 767, true)
 	check(3, 100, false)
 	check(4, 200, true)
 	c.Copied()

@@ -12,6 +12,9 @@ import (
 // slowChunk is the time for a chunk from which a Copier looks for a better peer.
 const slowChunk = 500 * time.Millisecond
 
+// briskByte is the time for a byte, at 20 MB a second, up to which a copy is worth all of a core.
+const briskByte = 50 * time.Nanosecond
+
 // errUseless is a reply that the copy can't go on from. It is the peer's fault, and not the disk's.
 var errUseless = errors.New("the peer's reply is of no use")
 
@@ -49,6 +52,11 @@ func (c *Copier) Progress() (epoch, received uint64, ok bool) {
 
 // Busy reports whether a copy is under way.
 func (c *Copier) Busy() bool { return c.busy }
+
+// Brisk reports whether a certified state is coming so fast that a replay beside it would only slow it down.
+func (c *Copier) Brisk(now time.Time) bool {
+	return c.proof != nil && now.Sub(c.peers[c.peer].askedAt) < time.Duration(c.ChunkSize)*briskByte
+}
 
 // Advance works towards a state that includes epoch next, and begins a copy only if wanted. While it
 // is busy or wanted, call it again every few tens of milliseconds. If it reports that the copy is
@@ -165,13 +173,15 @@ func (c *Copier) takeManifest() error {
 // takeSegments stores those that have come whole. The signer's own state may have changed since the
 // missing ones were listed, so the copy is whole only if a fresh list is empty.
 func (c *Copier) takeSegments() (err error) {
-	for len(c.missing) > 0 && uint64(len(c.buffer)) >= c.missing[0].Size {
+	rest := c.buffer
+	for len(c.missing) > 0 && uint64(len(rest)) >= c.missing[0].Size {
 		s := c.missing[0]
-		if err := c.copy.Put(s, c.buffer[:s.Size]); err != nil {
+		if err := c.copy.Put(s, rest[:s.Size]); err != nil {
 			return err
 		}
-		c.missing, c.buffer = c.missing[1:], c.buffer[s.Size:]
+		c.missing, rest = c.missing[1:], rest[s.Size:]
 	}
+	c.buffer = append(c.buffer[:0], rest...)
 	if len(c.missing) == 0 {
 		c.missing, err = c.copy.Missing()
 	}

@@ -17,7 +17,6 @@ type Replayer struct {
 	askedAt  time.Time      // zero once that query is closed
 	thriving time.Time      // when a whole chunk last came
 	denied   bool           // since then, a peer has failed to give what it offered
-	scarce   bool           // one has since history became wanted
 }
 
 // NewReplayer returns a Replayer whose query ids count up from seed.
@@ -39,7 +38,7 @@ func (r *Replayer) Advance(now time.Time, head receipt.Head, wanted bool) (Histo
 		r.ask(now, peer, Query{Subject: Epochs, Epoch: head.Height + 1})
 		r.askedAt, r.from[peer] = now, head
 	}
-	r.denied, r.scarce = r.denied && wanted, r.scarce && wanted
+	r.denied = r.denied && wanted
 	return got, r.takeAsks()
 }
 
@@ -65,12 +64,9 @@ func (r *Replayer) take(now time.Time, peer int, next uint64) History {
 		p.served()
 		r.thriving, r.denied = now, false
 	}
-	r.denied, r.scarce = r.denied || !ok, r.scarce || !ok
+	r.denied = r.denied || !ok
 	return h
 }
-
-// Scarce reports whether some peer lacks the history, so that liars may be setting the pace.
-func (r *Replayer) Scarce() bool { return r.scarce }
 
 // Starved reports whether history is not to be had, or only in a trickle.
 func (r *Replayer) Starved(now time.Time) bool { return r.denied && now.Sub(r.thriving) >= hedgeAfter }

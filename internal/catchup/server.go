@@ -160,6 +160,8 @@ func stateChunk(state store.Reader, q Query, size int) (data []byte, err error) 
 		return proof, nil
 	case q.Subject == Manifest:
 		data, err = checkpoint.ReadManifest(state)
+	default:
+		data = make([]byte, 0, size+size/2) // segments overhang it at both ends
 	}
 	for i := 0; i < len(q.Segments) && err == nil && uint64(len(data)) < q.Offset+uint64(size); i++ {
 		data, err = checkpoint.AppendSegment(data, state, q.Segments[i])

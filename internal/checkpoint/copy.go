@@ -14,6 +14,7 @@ type Copy struct {
 	disk   store.KV
 	target *Manifest
 	staged bool
+	batch  store.Batch
 }
 
 // NewCopy begins or resumes a copy.
@@ -25,7 +26,7 @@ func NewCopy(disk store.KV, target *Manifest) (*Copy, error) {
 		setStatus(&batch, Partial, nil)
 		err = disk.Write(&batch)
 	}
-	return &Copy{disk, target, status == Whole}, err
+	return &Copy{disk: disk, target: target, staged: status == Whole}, err
 }
 
 // Missing lists the segments that the disk lacks now.
@@ -51,17 +52,18 @@ func manifests(disk store.Reader) (own, staged *Manifest, err error) {
 
 // Put stores a missing segment from its encoding, or returns [ErrMismatch].
 func (c *Copy) Put(s Segment, data []byte) error {
-	var batch store.Batch
+	batch := &c.batch
+	batch.Reset()
 	if c.staged {
 		if _, err := s.decode(data, func(byte, []byte) {}); err != nil {
 			return err
 		}
 		batch.Set([]byte(prefixStagedData+s.ID), data)
-		storeEntry(&batch, prefixStagedEntry, s)
-	} else if err := replace(c.disk, &batch, s, data); err != nil {
+		storeEntry(batch, prefixStagedEntry, s)
+	} else if err := replace(c.disk, batch, s, data); err != nil {
 		return err
 	}
-	return c.disk.Write(&batch)
+	return c.disk.Write(batch)
 }
 
 // replace adds to b what makes a segment of the state s.
@@ -111,16 +113,17 @@ func Resume(disk store.KV) error {
 	if err := errors.Join(statusErr, err); err != nil {
 		return err
 	}
+	var batch store.Batch
 	var failed error
 	err = scanPrefix(disk, prefixStagedData, func(id string, data []byte) {
 		if failed == nil {
-			failed = unstage(disk, staged.get(id), data)
+			failed = unstage(disk, &batch, staged.get(id), data)
 		}
 	})
 	if err := errors.Join(err, failed); err != nil {
 		return err
 	}
-	var batch store.Batch
+	batch.Reset()
 	discard(&batch)
 	setStatus(&batch, Whole, certificate)
 	if err := disk.Write(&batch); err != nil {
@@ -130,19 +133,19 @@ func Resume(disk store.KV) error {
 }
 
 // unstage moves a staged segment into the state. Empty data removes the segment.
-func unstage(disk store.KV, s Segment, data []byte) error {
+func unstage(disk store.KV, batch *store.Batch, s Segment, data []byte) error {
 	if len(data) == 0 {
 		s = Segment{ID: s.ID}
 	}
-	var batch store.Batch
-	err := replace(disk, &batch, s, data)
+	batch.Reset()
+	err := replace(disk, batch, s, data)
 	if errors.Is(err, ErrMismatch) {
 		return fmt.Errorf("%w: staged segment %x", store.ErrCorrupt, s.ID)
 	} else if err != nil {
 		return err
 	}
 	batch.Delete([]byte(prefixStagedData + s.ID))
-	return disk.Write(&batch)
+	return disk.Write(batch)
 }
 
 // Discard frees what copies have staged, once the signer has caught up without them.

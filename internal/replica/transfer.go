@@ -64,7 +64,7 @@ func (r *Replica) behind() bool {
 func (r *Replica) replayLags(now time.Time) bool {
 	t := &r.transfer
 	if r.behind() {
-		return t.chase.Slow(now, r.recovery.ahead()-r.order.Next()) && t.replayer.Scarce()
+		return t.chase.Slow(now, r.recovery.ahead()-r.order.Next())
 	}
 	if r.recovery.stage == sound {
 		t.chase = catchup.Chase{}
@@ -88,14 +88,17 @@ func (r *Replica) catchUp(now time.Time) {
 	if r.err != nil {
 		return
 	}
-	t := &r.transfer
+	t, before := &r.transfer, r.state
 	if r.state == nil {
 		t.active = true
 		r.copyState(now, 0, true)
 	} else {
+		r.copyState(now, r.worthCopying(now), r.replayLags(now) || t.replayer.Starved(now))
+	}
+	// Installing a copy takes so long that a query dated now would be overdue when it left.
+	if r.state != nil && r.state == before && !t.copier.Brisk(now) {
 		r.replay(now)
 		r.fetchHistory(now)
-		r.copyState(now, r.worthCopying(now), r.replayLags(now) || t.replayer.Starved(now))
 	}
 	if t.active || t.copier.Busy() {
 		r.wake(now.Add(probeInterval / 2))

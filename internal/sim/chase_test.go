@@ -5,14 +5,19 @@ import (
 	"time"
 )
 
-// Only one peer has the history. Its chunks are true, whole and prompt, but each holds few epochs.
+// Chunks of history are true, whole and prompt, but each holds few epochs.
 func TestASlowReplayOfWholeChunksGivesWayToACopy(t *testing.T) {
+	t.Run("one peer has the history", func(t *testing.T) { replaySlowly(t, 1) })
+	t.Run("all have it", func(t *testing.T) { replaySlowly(t, 1<<30) })
+}
+
+func replaySlowly(t *testing.T, othersHistory int64) {
 	const keeper, laggard = 0, 6
 	c := newCalm(t, 1, 1000)
 	c.limits.CheckpointEpochs, c.limits.ChunkSize = 128, 2<<10
 	c.refound()
 	c.bringUp(keeper)
-	c.limits.HistoryBytes = 1
+	c.limits.HistoryBytes = othersHistory
 	c.bringUp(1, 2, 3, 4, 5, laggard)
 	c.pay()
 	c.keepDown(laggard)

@@ -1,0 +1,118 @@
+#!/usr/bin/env python3
+"""Times the return of a signer that is far behind, many times over from one long absence.
+
+    scripts/cases/run.py --out gap away --keep-cluster    # ten minutes, once
+    scripts/cases/comeback.py gap/cluster                 # half a minute
+
+Each run works on a copy of the cluster. It gives each signer one core, so it needs at least nine.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+import time
+import tomllib
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+HERE = Path(__file__).resolve().parent
+AWAY = 6  # the signer that away.csv kills
+BEFORE, AFTER = 8, 22  # seconds of load around its start
+
+
+def metric(host: Path, name: str) -> float:
+    """Returns the sum of a signer's series, or 0 while it doesn't answer."""
+    admin = tomllib.loads((host / "signer.toml").read_text())["admin"]["listen"]
+    with contextlib.suppress(OSError):
+        with urllib.request.urlopen(f"http://{admin}/metrics", timeout=5) as page:
+            values = re.findall(rf"^quorate_{name}\S* (\S+)$", page.read().decode(), re.MULTILINE)
+        return sum(map(float, values))
+    return 0
+
+
+def wait_for(host: Path, name: str) -> float:
+    """Returns the time at which a metric was first above zero."""
+    deadline = time.time() + 60
+    while not metric(host, name):
+        if time.time() > deadline:
+            raise TimeoutError(f"{host.name} has no {name}")
+        time.sleep(0.1)
+    return time.time()
+
+
+def start(stack: contextlib.ExitStack, cores: list[int], log: Path, *command: Any) -> Any:
+    output = stack.enter_context(log.open("w"))
+    pinned = ["taskset", "-c", ",".join(map(str, cores)), *map(str, command)]
+    process = stack.enter_context(subprocess.Popen(pinned, stdout=output, stderr=output))
+    stack.callback(process.kill)
+    return process
+
+
+def play(stack: contextlib.ExitStack, quorate: str, cluster: Path, rate: int) -> None:
+    cores = sorted(os.sched_getaffinity(0))
+    signers = [cluster / "hosts" / f"signer{i}" for i in range(7)]
+    ledger, directory = cluster / "hosts" / "ledger0", cluster / "directory.toml"
+    address = re.findall(r"ledger = '(\S+)'", directory.read_text())[0]
+    flags = f"--listen {address} --address {address} --delay 1s".split()
+    flags += ["--data", ledger / "data", "--key", ledger / "ledger.pem", "--directory", directory]
+    start(stack, cores[7:], ledger / "log", quorate, "ledger", *flags)
+
+    def start_signer(i: int) -> None:
+        config = signers[i] / "signer.toml"
+        start(stack, [cores[i]], signers[i] / "log", quorate, "signer", "--config", config)
+
+    for i in range(AWAY):
+        start_signer(i)
+    for host in signers[:AWAY]:
+        wait_for(host, "signing")
+    begin, out = int(time.time()) + 3, cluster / "results"
+    flags = f"--rate {rate} --duration {BEFORE + AFTER}s --start {begin} --ledger-delay 1s".split()
+    flags += ["--dir", cluster, "--out", out]
+    bench = start(stack, cores[7:], cluster / "log", quorate, "bench", *flags)
+    time.sleep(begin + BEFORE - time.time())
+    started = time.time()
+    start_signer(AWAY)
+    took = wait_for(signers[AWAY], "signatures_total") - started
+    print((signers[AWAY] / "log").read_text(), f"it signed after {took:.1f} s", sep="")
+    bench.wait()
+    print(*(cluster / "log").read_text().splitlines()[-3:], sep="\n")
+    p99 = json.loads((out / "report.json").read_text())["timeline"]["p99_ms"]
+    back = BEFORE + int(took) + 2
+    parts = {"before": p99[2:BEFORE], "meanwhile": p99[BEFORE:back], "after": p99[back:-1]}
+    for name, part in parts.items():
+        print(f"p99 by second {name}:", *(f"{float(ms):.0f}" for ms in part))
+
+
+def copy_file(source: str, target: str) -> None:
+    """Links the volumes of a state that are full, and so never change. They are most of it."""
+    path = Path(source).resolve()
+    if path.suffix == ".volume" and path != max(path.parent.glob("*.volume")):
+        os.link(path, target)
+    else:
+        shutil.copy2(path, target)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--quorate", default=str(HERE.parents[1] / "bin" / "quorate"))
+    parser.add_argument("--rate", type=int, default=2000)
+    parser.add_argument("cluster", type=Path)
+    args = parser.parse_args()
+    with contextlib.ExitStack() as stack:
+        scratch = stack.enter_context(tempfile.TemporaryDirectory(dir=args.cluster.parent))
+        cluster = Path(scratch).resolve() / "cluster"
+        shutil.copytree(args.cluster, cluster, copy_function=copy_file)
+        os.sync()
+        play(stack, args.quorate, cluster, args.rate)
+
+
+if __name__ == "__main__":
+    main()
