@@ -26,7 +26,9 @@ For the state it took three tries to find what to record. `TestDamageToAnyFileIs
 2. A count of syncs under one key. It missed the loss of a log that had a successor, and served a state with a hole (34 of 40). This showed only under the race detector, where flushes are slower. The test now holds flushes back on purpose.
 3. **A tally that every batch merges into** (`tally.go`): how many batches are present, and the highest number among them.
 
+Since [volumes](volumes.md) replaced Pebble's log, batches carry their numbers themselves. The tally is read once, to check a folder of 0.1.0.
+
 ## What is still missed
 After a power loss, `SYNCED` is behind by the kernel's write-back delay, by default about 30 s on Linux. Damage to only that newest data is then taken for a torn write. The signer has an old disk, which the protocol tolerates.
 
-Damage inside a sealed segment or a table is found when it is read, not at the start.
+Damage inside a sealed segment, a table or a full volume is found when it is read, not at the start.
