@@ -68,7 +68,7 @@ type Cosigner struct {
 	Stats
 	roster *Roster
 
-	entries map[uint64]*entry
+	entries entries
 	planned uint64      // templates below this have been offered to Plan
 	early   []Parcel    // by sender: shares of templates that are not planned here yet
 	first   uint64      // those below this are settled
@@ -102,17 +102,14 @@ type entry struct {
 // New returns a Cosigner with nothing to do, which picks crews from roster.
 func New(cfg Config, roster *Roster) *Cosigner {
 	return &Cosigner{
-		Config: cfg, roster: roster, entries: map[uint64]*entry{},
+		Config: cfg, roster: roster,
 		early: make([]Parcel, cfg.Size), shunned: make([]time.Time, cfg.Size), doubts: make([]doubt, cfg.Size),
 	}
 }
 
 // Reset forgets all templates, because the ledger's mempool may be gone. Plan those in flight again.
 func (c *Cosigner) Reset() {
-	for _, e := range c.entries {
-		e.done = true
-	}
-	c.entries, c.planned, c.ready = map[uint64]*entry{}, 0, nil
+	c.entries, c.planned, c.ready = entries{}, 0, nil
 	c.schedule = schedule{ledgerTime: c.ledgerTime}
 }
 
@@ -137,13 +134,12 @@ func (c *Cosigner) UnsettledOf(owner string) int {
 }
 
 // Holds reports whether the numbered template is one of those.
-func (c *Cosigner) Holds(number uint64) bool { return c.entries[number] != nil }
+func (c *Cosigner) Holds(number uint64) bool { return c.entries.get(number) != nil }
 
 // Seen stops the work on a template that is in the ledger's mempool, or confirmed.
 func (c *Cosigner) Seen(number uint64) {
-	if e := c.entries[number]; e != nil {
-		delete(c.entries, number)
-		e.done = true
+	if e := c.entries.get(number); e != nil {
+		c.entries.remove(e)
 		c.settle(e)
 	}
 }
@@ -155,7 +151,7 @@ func (c *Cosigner) Receive(now time.Time, from int, shares []Share) {
 	}
 	early := &c.early[from]
 	for _, s := range shares {
-		if e := c.entries[s.Number]; e != nil {
+		if e := c.entries.get(s.Number); e != nil {
 			c.merge(e, from, s.Signatures)
 		} else if s.Number >= c.planned {
 			if early.inputs += 1 + len(s.Signatures); early.inputs > maxEarly {
@@ -214,7 +210,7 @@ func (c *Cosigner) Submitted(now time.Time, job *Job, results []ledger.Result) {
 	var suspect Job
 	oldest := c.oldest()
 	for i, item := range job.Items {
-		e := c.entries[item.Number]
+		e := c.entries.get(item.Number)
 		if e == nil {
 			continue
 		}
@@ -242,7 +238,7 @@ func (c *Cosigner) Checked(now time.Time, job *Job, bad []order.Set) {
 			c.shunned[signer] = now.Add(distrustFor)
 			c.Forged++
 		}
-		if e := c.entries[item.Number]; e != nil {
+		if e := c.entries.get(item.Number); e != nil {
 			e.submitting = false
 			if bad[i] == 0 {
 				c.rejection = new(e.result)

@@ -38,8 +38,9 @@ func (s *schedule) count(l *lane, inputs int) {
 
 // hasRoom reports whether a lane may open a slice. Its equal share is open to it even if others have
 // filled the window.
-func (s *schedule) hasRoom(l *lane) bool {
-	return s.inWindow < window || l.inWindow < window/len(s.lanes)
+func (c *Cosigner) hasRoom(l *lane) bool {
+	limit := window * min(c.Workers, windowWorkers)
+	return c.inWindow < limit || l.inWindow < limit/len(c.lanes)
 }
 
 // ahead returns how many inputs may be signed before the last one that a lane has in the window.

@@ -41,8 +41,8 @@ func (c *Cosigner) Obstacle(now time.Time) (*Obstacle, time.Time) {
 
 // oldest returns the first unsettled template. The ledger has shown its parents, so nothing excuses a rejection.
 func (c *Cosigner) oldest() *entry {
-	for c.first < c.planned && c.entries[c.first] == nil {
+	for c.first < c.planned && c.entries.get(c.first) == nil {
 		c.first++
 	}
-	return c.entries[c.first]
+	return c.entries.get(c.first)
 }

@@ -101,7 +101,7 @@ func (c *Cosigner) Signed(job *Job, signatures []Signatures) {
 	c.jobs, c.atWork, c.untimed = slices.Delete(c.jobs, at, at+1), c.atWork-job.inputs, c.untimed+job.inputs
 	c.Signatures += uint64(job.inputs)
 	for i, item := range job.Items {
-		if e := c.entries[item.Number]; e != nil && e.signing {
+		if e := c.entries.get(item.Number); e != nil && e.signing {
 			e.signing = false
 			c.merge(e, c.Self, signatures[i])
 			c.share(e)

@@ -17,8 +17,9 @@ const (
 	// lightInputs is the size of an epoch, or of its quiet lanes, up to which every signer signs: the spare
 	// signatures then cost little, and the collector needn't wait for the slowest of a chosen few.
 	lightInputs = 48
-	// window bounds the inputs being worked on, so that a timeout means trouble, not a long queue.
-	window = 16384
+	// window bounds the inputs being worked on, so that a timeout means trouble, not a long queue. It is
+	// for each worker, up to windowWorkers.
+	window, windowWorkers = 16384, 4
 
 	minPatience = 25 * time.Millisecond
 	// Each input ahead in the queue adds slowerPeer times what it takes here, and at least inputPatience for one worker.
@@ -79,11 +80,11 @@ func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Temp
 			s.signers, s.collectors = s.crew.first(c.Threshold), s.crew.first(1)
 			l.waiting, added = append(l.waiting, s), append(added, s)
 		}
-		if len(c.entries) == 0 {
+		if c.entries.empty() {
 			c.first = number
 		}
-		e := &entry{number: number, template: t, weight: max(requests, 1), slice: s}
-		c.entries[number], c.planned = e, number+1
+		e := c.entries.add(entry{number: number, template: t, weight: max(requests, 1), slice: s})
+		c.planned = number + 1
 		s.entries, s.inputs = append(s.entries, e), s.inputs+len(t.Inputs)
 		l.filling, l.unsettled = s, l.unsettled+e.weight
 		if heavy {

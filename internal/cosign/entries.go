@@ -1,0 +1,49 @@
+package cosign
+
+const entriesInPage = 32
+
+// entries holds the unsettled templates by number. Numbers come in runs, so pages make a search far
+// cheaper than a map of single ones. The zero value is empty.
+type entries struct {
+	pages map[uint64]*entryPage
+}
+
+type entryPage struct {
+	entries [entriesInPage]entry
+	held    uint32 // a set
+}
+
+// get returns nil if the template is not held.
+func (es *entries) get(number uint64) *entry {
+	p := es.pages[number/entriesInPage]
+	if p == nil || p.held>>(number%entriesInPage)&1 == 0 {
+		return nil
+	}
+	return &p.entries[number%entriesInPage]
+}
+
+// add takes a number that was never held before.
+func (es *entries) add(e entry) *entry {
+	if es.pages == nil {
+		es.pages = map[uint64]*entryPage{}
+	}
+	p := es.pages[e.number/entriesInPage]
+	if p == nil {
+		p = new(entryPage)
+		es.pages[e.number/entriesInPage] = p
+	}
+	i := e.number % entriesInPage
+	p.entries[i], p.held = e, p.held|1<<i
+	return &p.entries[i]
+}
+
+// remove marks an entry as done. It stays readable for the slices and queues that point to it.
+func (es *entries) remove(e *entry) {
+	p := es.pages[e.number/entriesInPage]
+	e.done, p.held = true, p.held&^(1<<(e.number%entriesInPage))
+	if p.held == 0 {
+		delete(es.pages, e.number/entriesInPage)
+	}
+}
+
+func (es *entries) empty() bool { return len(es.pages) == 0 }
