@@ -133,7 +133,7 @@ func (c *Cosigner) settle(e *entry) {
 
 func (c *Cosigner) patience(l *lane, roundTime time.Duration) time.Duration {
 	each := max(slowerPeer*c.inputTime, inputPatience/time.Duration(c.Workers))
-	return max(minPatience, 5*roundTime) + 2*c.ledgerTime + time.Duration(c.ahead(l))*each
+	return min(max(minPatience, 5*roundTime)+2*c.ledgerTime+time.Duration(c.ahead(l))*each, maxPatience)
 }
 
 // openSlices starts the work on a lane's committed slices, oldest first, while the window has room for it.
