@@ -52,3 +52,32 @@ At 50,000/s the client had no stream for 3 s. Every signer had answered "retry l
 One early run had p50 550 ms for four seconds after two signers resumed. The load average rose from 20 to 49 during it, and no later run showed that. Its cause is not known.
 
 The client costs 8 to 12 µs of CPU for each withdrawal (`go test ./client -run - -bench Send -cpu 1`), with a stand-in server in the same process. About 30% of that is decoding JSON.
+
+## The fewest open calls
+
+Quick signers used to take turns. Under overload, latency shows a queue only a second after it formed, so batches herded onto three signers while others had none. Now the quick signer with the fewest open calls gets the batch, which also keeps a second batch from a signer that has just frozen. A hedge, or a stream that moves, goes to the one that answered last, since two may freeze together.
+
+At 2,000/s, with pinned signers on a busy machine and a fault every 2.5 s, this is the worst stretch's p99 in ms:
+
+| | two killed, frozen and slow in turn, and their returns |
+|---|---|
+| 0.1.0's routing, commit dadfe97 | 62, 50 |
+| with these changes, and fewer rounds | 40; 146 in a run that was slow throughout |
+
+The largest waits were 109 and 72 before, and 68 and 166 after. Five freezes in 17 s gave 62 in both of two runs.
+
+**A heartbeat hid a freeze.** For a while all streams got their heartbeats at the same moments, busy or not. The client takes a heartbeat as the end of a busy spell, so one freeze went unnoticed for 159 ms. A heartbeat now needs 50 ms of silence first.
+
+**An idle client kept its group busy.** Each pick probed every signer that had not answered for 500 ms, and the stream's guard read the balance four times a second while anything waited. Each of those takes rounds. Only signers that are passed over are probed now, and the guard asks for `health`, which takes none.
+
+## The gap between batches
+
+Three runs each at 2,000/s, alternating:
+
+| gap | p50, ms | p99, ms | cores a signer |
+|---|---|---|---|
+| 1 ms | 17.9, 17.9, 20.3 | 31, 32, 39 | 0.41, 0.44, 0.43 |
+| **3 ms** | 18.5, 19.5, 18.7 | 31, 32, 30 | 0.39, 0.43, 0.41 |
+| 6 ms | 21.1, 21.7, 21.3 | 32, 34, 32 | 0.36, 0.40, 0.38 |
+
+It stays at 3 ms. Where CPU is scarcer than time, 6 ms buys 7% of it for 2 ms.

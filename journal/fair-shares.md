@@ -24,7 +24,7 @@ Both have a lane for each requester at the intake.
 
 | | quiet p99, ms | flood, thousands a second |
 |---|---|---|
-| One signing queue, kept to 2,500 requests (`experiments/variants/short-queues.patch`) | 214, 246, 259 | 22.6, 19.9, 17.4 |
+| One signing queue, kept to 2,500 requests (`experiments/variants/short-queues.patch`, which applies to commit dadfe97) | 214, 246, 259 | 22.6, 19.9, 17.4 |
 | **A deep queue, with a lane for each requester** | 155, 883, 205 | 31.7, 23.4, 25.0 |
 
 A short queue runs dry whenever a round is late, and its right length depends on the machine and the distance. Lanes need no such number. They are safe to reorder because a template spends only what the ledger has shown. The run with 883, and every other final run above 350 ms, fell in the four minutes in which I also had 200 groups tested on the same disk. I suspect its fsyncs, and did not trace them.
@@ -58,6 +58,20 @@ My first taper scaled the whole spare room, and gave 387 ms: seven signers saw a
 **Refusals and repeats** need no signing, so no signing limit holds them back, and they filled every block. Quiet p99 was 227 to 691 ms. With a bound of 64,000 places a second it was 77 to 342 outside those four minutes. Refusals then run at 28,000 a second in place of 70,000, but only while another key is sending.
 
 **Second looks** had a second from the call's start, so a batch that queued for longer never got one, and its client was told "undecided" for as long as the flood lasted. The time now runs from the first look, and the batch returns to the front of its lane.
+
+## A bound that follows the rate
+
+Once a refusal cost about 3 µs a place, the fixed 64,000 places a second left the signers four fifths idle. Single runs, with a flood of 200,000 refusals or 90,000 payments a second:
+
+| bound while the group is shared | refusals a second | quiet p99 beside payments, ms | the same from 5,000 coins |
+|---|---|---|---|
+| 64,000 a second | 29,700 | 157 | not run |
+| 3,000 a round | 123,600 | 203 | 314 |
+| **64,000 a second, growing with the rate to 3,000 a round** | 120,000, 115,100 | 203, 208, 208 | 186, 205 |
+
+With 3,000 a round from the start, three rounds' worth lands in the line for coins before any signer sees it grow. The quiet wait beside payments rose because the signers are now really full: a round takes 18 ms, not 10, when each message waits for a signing job.
+
+One more run of the last design beside payments had a p99 of 3,477 ms, and the flood lost as long. I suspect the disk, which other work shared, and it didn't recur in six runs. Three of those, on cores that were shared too, gave 194, 291 and 326.
 
 ## On a busy machine
 

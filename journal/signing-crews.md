@@ -10,11 +10,13 @@ Both are in `experiments/variants`. p99 in ms on one busy machine, three runs ea
 
 On one-core virtual machines at 10,000/s it was 461 against 883. At light load seven is slightly better or the same, and at high load clearly worse. So all sign when an epoch has at most 48 inputs, and five otherwise. A second collector at light load gained nothing that stood out from the noise.
 
+With fewer rounds for a request I measured it again, with pinned signers on a busy machine. At 2,000/s, seven gave a p99 of 44, 35 and 32 ms on 0.36 to 0.39 cores, and five gave 40, 35 and 46 on 0.34 to 0.39. At 100/s it was 21 against 23 and 30. (Another run with seven gave 2 s, with half as many rounds; I suspect the disk.) Five saves nothing that shows, and needs a timeout whenever any of them dies, so seven stays.
+
 ## Choosing the five
 Machines differ twofold in signing speed. Each signer states its backlog in its blocks, and the five least behind get the slice. Since that is ordered, all pick the same crew. Three things went wrong.
 
 - **They didn't pick the same crew.** An author kept its own claim in nanoseconds, while its peers read whole milliseconds. About 1% of slices then lacked a signer until a timeout, which was the whole p99 at high load. I had put those timeouts down to noise.
-- **The queue was too long.** With 32,000 requests planned ahead, crews were chosen three seconds before the work began. In an overloaded group a fast signer was idle 19% of the time. The limit is now 12,000 for each core.
+- **The queue was too long.** With 32,000 requests planned ahead, crews were chosen three seconds before the work began. In an overloaded group a fast signer was idle 19% of the time. The limit became 12,000 for each core, and 20,000 once signers were faster (`request-cost.md`).
 - **Late was taken for gone.** Four missed slots made a signer absent, and widened all its slices, just when CPU was scarce. It now takes eight epochs without any recent block.
 
 ## Collectors near the ledger
