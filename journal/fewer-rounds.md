@@ -37,3 +37,19 @@ I expected that running a request's three rounds back to back, and then resting,
 A lone request also set off rounds for its ordered vote, its sighting in the mempool, the report of its confirmation and each deposit. No client waits for those. They now start after a pause, so most ride on the rounds of other requests, and a lone request waits for five rounds in all. The pause is 20 ms, and grows to 500 ms with the rounds that the process runs. It ends at once if a read, a wait for `submitted` or a request short of coins depends on them.
 
 Three named scenarios stopped reaching their replay and copy, because their load no longer made enough epochs. Rewriting their traces would have hidden that. Scripted runs have no pause, and the seeds take turns with none, the least and the most.
+
+## When the hosts are busy
+An hour later the same machines were twice as slow, and 0.1.0 had a p99 of 97 ms on them. The traces showed why. Two or three signers stopped for 10 to 20 ms at a fixed phase of each 100 ms: their hosts were throttling them, though the machines themselves looked 70% busy. One round in twenty then had a slot in dispute, which holds up three epochs.
+
+Many disputed slots were by a signer that was no longer stopped. It counted the pace from its own late block, so it stayed just at the edge of its peers' linger. Runs of 14 s at 2,000/s with rounds of 5.5 ms, about 1,500 each:
+
+| | rounds in dispute | block to decision: p99, ms | whole wait: p99, ms |
+|---|---|---|---|
+| before | 56 | 36 | 76 |
+| pace counted from the round's third block, if that is earlier | 26, 34 | 34, 35 | 68, 72 |
+| the same, less a quarter of the pace | 46, 19 | 36, 32 | 77, 74 |
+| **the same, and 40% of the pace while a slot is in dispute** | 32, 25 | 30, 27 | 78, 74 |
+| the same as the second, with twice the linger | 9, 6 | 31, 26 | 82, 74 |
+| fast commit and forecast, nine runs of 12 s | | 28 to 41 | 73 to 86 |
+
+I kept the second and the fourth, with half the pace. They mend what they aim at, and the whole wait hardly shows it. Stage by stage, p50 / p99 in ms: into a block 3 / 11, the order 16 / 40, signing 3 / 21, the ledger 5 / 18, the attestations 6 / 15. Every stage is stretched by the same stops, so on such hosts only less CPU will help.

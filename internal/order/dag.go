@@ -22,6 +22,7 @@ type round struct {
 	ordered   Set       // whose place is settled
 	orderedIn []uint64  // by author: the epoch that settled it; if unknown, the last one before the start
 	slots     []slot    // by author
+	begunAt   time.Time // when authors came to include more than a quorum can do without
 	quorumAt  time.Time // when authors became a quorum
 }
 

@@ -93,6 +93,9 @@ func (o *Orderer) linger() time.Duration {
 
 func (o *Orderer) noteArrival(now time.Time, v *vertex, row *round) {
 	o.heardAt[v.Author] = now
+	if row.authors.Len() == o.group.size()-o.group.Quorum+1 {
+		row.begunAt = now
+	}
 	if row.quorumAt.IsZero() || now.Sub(row.quorumAt) <= o.linger() {
 		o.timely = o.timely.With(v.Author)
 	}
@@ -156,8 +159,7 @@ func (o *Orderer) Due(now time.Time) (time.Time, bool) {
 		return due, true
 	}
 	// A signer whose pace leaves it outside the quorum of a round follows the others.
-	// Two sites would otherwise take turns, each making two blocks at once and then none for a round trip.
-	if at := o.lastAt.Add(max(o.pace, o.TransitTime()*7/8)); at.After(due) && o.peek(o.top+1).authors.Len() <= o.group.size()-o.group.Quorum {
+	if at := o.paced(); at.After(due) && o.peek(o.top+1).begunAt.IsZero() {
 		due = at
 	}
 	// One that missed the last round doesn't linger: two such would wait for each other for ever.
@@ -165,6 +167,18 @@ func (o *Orderer) Due(now time.Time) (time.Time, bool) {
 		due = at
 	}
 	return due, true
+}
+
+// paced returns when the pace allows the block after the top round.
+func (o *Orderer) paced() time.Time {
+	pace := o.pace
+	if o.top > o.next+1 { // a slot waits for its anchor, and every later epoch for that
+		pace /= 2
+	}
+	// A signer that counted from its own late block would stay late, and its slots be the ones in dispute.
+	at := Earliest(o.lastAt, o.peek(o.top).begunAt).Add(pace)
+	// Two sites would otherwise take turns, each making two blocks at once and then none for a round trip.
+	return later(at, o.lastAt.Add(o.TransitTime()*7/8))
 }
 
 // absent returns the signers that have no block in the last few rounds.

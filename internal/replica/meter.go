@@ -10,7 +10,7 @@ import (
 // A round costs about the same whatever it carries. So rounds lengthen, and leave the CPU to
 // signing, as the load rises, as signing falls behind, and where messages are dear.
 const (
-	minPace     = 3 * time.Millisecond
+	minPace     = 4 * time.Millisecond
 	maxPace     = 30 * time.Millisecond
 	sharedPace  = 10 * time.Millisecond  // the most while one requester's load could slow another's rounds
 	pacePerRate = 1250 * time.Nanosecond // for each request a second and core
