@@ -82,7 +82,7 @@ func (r *Replica) adopt(now time.Time, record *catchup.Record) {
 func (r *Replica) apply(now time.Time, e order.Epoch) catchup.Step {
 	inputs, own := r.inputs(e)
 	if r.leavesRules1(inputs) {
-		passOver(inputs, own)
+		passOver(inputs)
 	}
 	outcome, step := r.plan(now, e, inputs)
 	if r.err != nil {
@@ -119,17 +119,12 @@ func (r *Replica) leavesRules1(inputs []treasury.Input) bool {
 	return slices.ContainsFunc(inputs, func(in treasury.Input) bool { return in.Payload.Speaks >= firstChained })
 }
 
-func passOver(inputs []treasury.Input, own []*proposal) {
-	setsPolicy := func(a *charter.Approval) bool { return a != nil && a.Change.Action == charter.SetPolicy }
+func passOver(inputs []treasury.Input) {
+	setsPolicy := func(a *charter.Approval) bool { return a.Change.Action == charter.SetPolicy }
 	for i := range inputs {
 		payload := *inputs[i].Payload
 		payload.Batches, payload.Approvals = nil, slices.DeleteFunc(slices.Clone(payload.Approvals), setsPolicy)
 		inputs[i].Payload = &payload
-	}
-	for _, p := range own {
-		for _, c := range p.riders {
-			c.carried = c.carried && !setsPolicy(c.approval)
-		}
 	}
 }
 

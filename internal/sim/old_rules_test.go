@@ -96,21 +96,22 @@ func TestLiarsCannotKeepLaggardsOutUnderRules1(t *testing.T) {
 	}
 }
 
-// The operators' votes ride in the first blocks after an upgrade, which are ordered under rules 1.
-func TestNoKeyIsRenamedInTheLastEpochsUnderRules1(t *testing.T) {
+// Two liars carry the operators' votes in the first blocks after an upgrade, which are ordered under rules 1.
+func TestLiarsCannotHaveAKeyRenamedInTheLastEpochsUnderRules1(t *testing.T) {
 	c := newCalm(t, 1, 100, underRules1)
 	c.refound()
 	c.bringUp(0, 1, 2, 3, 4)
 	policy := c.group.Charter.Policy
 	first := policy.Requesters[0]
-	policy.Requesters, policy.MaxAmount = []charter.Requester{{Name: "renamed", Key: first.Key}}, 1e9
-	answered := 0
-	for member, n := range c.nodes[:5] {
-		approval := c.approve(member, charter.Change{Action: charter.SetPolicy, Policy: &policy})
-		n.call(func(p *process, now time.Time) { p.replica.Approve(now, approval, func(error) { answered++ }) })
+	policy.Requesters = []charter.Requester{{Name: "renamed", Key: first.Key}}
+	var votes []*charter.Approval
+	for member := range 5 {
+		votes = append(votes, c.approve(member, charter.Change{Action: charter.SetPolicy, Policy: &policy}))
 	}
+	c.show(c.seal(5, 1, 1, nil, &treasury.Payload{Approvals: votes[:3]}), 0, 1, 2, 3, 4)
+	c.show(c.seal(6, 1, 1, nil, &treasury.Payload{Approvals: votes[3:]}), 0, 1, 2, 3, 4)
 	c.play(time.Second)
-	if name, _ := c.rules().Policy.Requester(first.Key); name != first.Name || answered != 5 || c.Err != nil {
-		t.Errorf("after %d answers the key is %q's (%v)", answered, name, c.Err)
+	if name, _ := c.rules().Policy.Requester(first.Key); name != first.Name || c.report(0).Latest[6] != 1 || c.Err != nil {
+		t.Errorf("the key is %q's (%v):\n%s", name, c.Err, c.describe())
 	}
 }
