@@ -19,6 +19,9 @@ type Notice receipt.Statement
 
 // notify attests the payments that the signer has read since its last block, if the next can report them.
 func (r *Replica) notify(now time.Time) {
+	if r.meter.backlog >= noticeFrom { // then messages are slow for want of CPU, and more would only take it
+		return
+	}
 	transit, mark := r.order.TransitTime(), r.answerer.marks[r.self]
 	if transit < noticeFrom || r.recovery.stage < sound || r.follower.events > blockEvents || !r.confirmations.owesProofs(mark) ||
 		!r.reached(now, r.confirmations.noticedAt.Add(transit/noticesInRound)) {
