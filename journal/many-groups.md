@@ -1,6 +1,6 @@
 # Many groups in one process
 
-All figures are from one 32-core AMD EPYC machine that was busy with other work (load average 15 to 100), in single runs. Trust the comparisons more than the values.
+Figures in the first three parts are from one 32-core AMD EPYC machine that was busy with other work (load average 15 to 100), in single runs. Trust the comparisons more than the values.
 
 ## Idle cost
 
@@ -30,4 +30,59 @@ Every audit passed. Queues and links are bounded for each group, but CPU is not,
 
 ## Runtime settings
 
-`GOGC=400` under a memory limit, and at least two threads, were chosen by reasoning and not compared with the defaults here. Under the flood above, signers peaked at 725 MiB against the 900 MiB setting.
+`GOGC` of about 400 under a memory limit, and at least two threads, were chosen by reasoning and not compared with the defaults here. Under the flood above, signers peaked at 725 MiB against the 900 MiB setting.
+
+## Many groups at one request a second
+
+**The aim** was 200 on seven one-core hosts, with a p99 under 250 ms. It was missed. These figures are from seven one-core virtual machines, whose speed drifted twofold (`round-cost.md`), in runs of 15 to 60 s.
+
+A lone request takes about eight rounds, so 200 groups need 1,600 a second. With everything that a request brings, a round cost the process 0.35 ms on a machine in a quick spell and 0.8 ms in a slow one, and the kernel half as much again.
+
+| groups | machines | machine busy, % | p50 / p99, ms | p99 without the first second |
+|---|---|---|---|---|
+| 60, for 60 s | slow | 52 to 72 | 65 / 179 | 173 |
+| 60, four runs of 15 to 30 s | slow | 47 to 80 | 72 to 74 / 317 to 525 | 200 to 266 |
+| 100, for 15 s | mostly quick | 47 to 86 | 63 / 429 | 128 |
+| 100, for 60 s, three runs | slower each time | 47 to 88 | 64 / 723, 79 / 960, 310 / 3,482 | 595, 922, 3,482 |
+| 150 and 200 | any | 74 or more | not carried | |
+| 200, pinned on one busy machine | | 89 | 371 / 3,021 | 3,021 |
+
+I didn't find what makes the first second slow. The later spikes at 100 groups fell where the signers collected garbage, which takes 200 to 700 ms with that heap.
+
+### It collapsed before it was full
+At first a process that fell behind never came back, even at half the load. Counts of each kind of message showed three causes.
+
+| cause | seen | now |
+|---|---|---|
+| Blocks that lay unread in a socket were taken for lost, and fetched again from each peer in turn. | Up to 36,000 second copies a second at the slowest host, each checked, and no round of its own | Fetches and probes wait for as long as the links' readers have gone without running dry, 2 s at most. Second copies were then mostly under a tenth of all blocks, and at worst 40%. |
+| The client probed each slower signer twice a second, and a probe is a read that takes rounds. | Reads made over half of all rounds. | A probe for every 32 calls. Reads make a twentieth. |
+| Each group kept 320 rounds of blocks. | About 2 MB of live heap for each group after 150 rounds, and a collector that ran a tenth of the time | Blocks go 16 epochs after every peer is past them, and after 80 in any case. At 100 groups the heap levels off at 185 MB. |
+
+Past its capacity a process still does worse than it need: late answers make clients move their streams and look requests up, and those reads take rounds.
+
+### Sharing a write
+100 groups, on the quickest machine:
+
+| design | machine, % | process, % | packets a second | p50, ms |
+|---|---|---|---|---|
+| every message at once | 72 | 38 | 5,300 | 134 |
+| **a crowded link rests 8 ms between writes** | 49 | 31 | 1,650 | 63 |
+| each group's loop turns only every 8 ms (`loops-on-a-beat.patch`) | 56 | 32 | 2,500 | 104 |
+
+I expected the beat to win, since it takes a round's turns of the loop from eight to three. But a turn with nothing to do is cheap, and on a beat every step waits, not only a message. Resting between reads as well (`readers-rest.patch`) saved 5% of the process at 60 groups and added 13 ms to the p50.
+
+### Sharing a sync or a signature
+A journal for all groups would make their syncs almost free (`round-cost.md`). It would also mean that a group's folder no longer holds all that the group has promised. As an upper bound I turned the logs' syncs off, and 200 groups were still not carried, so I didn't build it.
+
+One signature over many groups' blocks would spare most checks, but receipts are made of those signatures, so every client would have to change. It was not built either. What is left is spread out. At 60 groups, of the 44% of a core that the process took:
+
+| | % of the core |
+|---|---|
+| Ed25519 checks; making and signing blocks | 7.6; 3.2 |
+| decoding blocks, taking them into the order, and deciding | 6 |
+| the log, with 5 more in the kernel's workers | 4.2 |
+| planning, forecasts and flushing the state | 4.6 |
+| the rest of the loop's turns | 7 |
+| links, the API, the ledger and the runtime | 11 |
+
+Both together would take off about a third, and the slow machines need two thirds.

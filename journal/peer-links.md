@@ -29,6 +29,7 @@ Over loopback, on a shared 32-core AMD EPYC machine.
 In that benchmark a proxy swallows every connection that met the partition, so only redialling can heal it. It doesn't drop real packets. A new link takes four round trips, so add that across regions.
 
 ## Limits
+- A link that many groups are using rests between writes (`many-groups.md`), which also delays a busy group that shares it.
 - Groups take turns at the sender only. A handler that blocks delays every group on its link.
 - Groups share a link only if both operators use the same identity keys in them.
 - If two live hosts serve the same member of one group, messages go to the one that connected last, and are taken from both.

@@ -3,7 +3,7 @@
 All figures are from one core of a shared, busy 32-core AMD EPYC machine with ext4. Differences under about 20% are noise.
 
 ## The logs
-A round waits for one sync, so that path is one write, one `fdatasync` and a 29-byte write to the `SYNCED` file. Zeros are written ahead in growing steps, because the first write to a block from `fallocate` still changes metadata. Sealing and deleting segments happen in the background. The cost is that synced bytes are written twice.
+A round waits for one sync, so that path is one write, one `fdatasync` and a 29-byte write to the `SYNCED` file. Zeros are written ahead in growing steps, because the first write to a block from `fallocate` still changes metadata. Sealing and deleting segments happen in the background. The cost is that the bytes of small syncs are written twice (`round-cost.md`).
 
 | Measure | Result |
 |---|---|
