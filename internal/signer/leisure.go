@@ -9,7 +9,8 @@ import (
 
 const (
 	leisurePerRound = 500 * time.Microsecond // for each round a second and core
-	countFor        = time.Second
+	// countFor is short, or a process that was idle would be swamped by such rounds when load begins.
+	countFor = 100 * time.Millisecond
 )
 
 // rounds counts those of all groups in the process.
