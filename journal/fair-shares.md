@@ -88,3 +88,16 @@ Each cell has three runs, on a 32-core AMD EPYC machine whose cores and disk wer
 | of refusals for funds | `--rate 100000 --unfunded` | 678*, 118, 342 | 23.0*, 28.9, 27.9 |
 
 On a quiet machine, commit df66436, from before the shares, gave the quiet requester a p99 of 3,277, 4,710 and 3,994 ms beside `--rate 60000`.
+
+## Beside a flood in another group, with cheaper rounds
+
+Pairs of 10 s runs at `--rate 60000 --groups`, with and without `--alone`, on a machine whose other cores were busy.
+
+| when | the flood's share of its rate alone, % | quiet p99, ms |
+|---|---|---|
+| with slack for the monitor thread, and forecasts | 91, 85 | 82, 144 |
+| half an hour of changes later, with a larger signing stock | 94, 98, 93 | 194, 162, 152 |
+| commit 457921e, load average about 80 | 95, 88, 86 | 214, 221, 221 |
+| the same with a quicker leisure, load average about 55 | 94, 94, 85 | 208, 211, 214 |
+
+The wait holds in every run, and the share in seven of eleven. Runs alone differed by up to 18% among themselves, so the share needs a quiet machine to settle. Making the quiet group's rounds rarer would raise it, but the wait has no room left for that.

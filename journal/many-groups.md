@@ -38,16 +38,19 @@ Every audit passed. Queues and links are bounded for each group, but CPU is not,
 
 A lone request takes about eight rounds, so 200 groups need 1,600 a second. With everything that a request brings, a round cost the process 0.35 ms on a machine in a quick spell and 0.8 ms in a slow one, and the kernel half as much again.
 
-| groups | machines | machine busy, % | p50 / p99, ms | p99 without the first second |
-|---|---|---|---|---|
-| 60, for 60 s | slow | 52 to 72 | 65 / 179 | 173 |
-| 60, four runs of 15 to 30 s | slow | 47 to 80 | 72 to 74 / 317 to 525 | 200 to 266 |
-| 100, for 15 s | mostly quick | 47 to 86 | 63 / 429 | 128 |
-| 100, for 60 s, three runs | slower each time | 47 to 88 | 64 / 723, 79 / 960, 310 / 3,482 | 595, 922, 3,482 |
-| 150 and 200 | any | 74 or more | not carried | |
-| 200, pinned on one busy machine | | 89 | 371 / 3,021 | 3,021 |
+| groups | machines | machine busy, % | p50 / p99, ms |
+|---|---|---|---|
+| 60, for 20 s, two runs | slow | 52 to 79 | 71 / 192, 70 / 158 |
+| 60, for 60 s, two runs | slow | 52 to 75 | 65 / 179*, 73 / 595 |
+| 100 with 80 requests a second, for 40 s | slow | 68 to 88 | 442 / 3,789 |
+| 100, for 15 s | mostly quick | 47 to 86 | 63 / 429*, and 128 without the first second |
+| 100, for 60 s, four runs | slower each time | 47 to 88 | 64 / 723*, 79 / 960*, 310 / 3,482*, not carried |
+| 150 and 200 | any | 74 or more | not carried* |
+| 200, pinned on one busy machine | | 89 | 371 / 3,021* |
 
-I didn't find what makes the first second slow. The later spikes at 100 groups fell where the signers collected garbage, which takes 200 to 700 ms with that heap.
+Runs marked * had a slow first second. I blamed cold caches and the ledger. The cause was the leisure, which took a second to notice the load, while every deposit ran rounds of its own. Counting rounds over 100 ms took that second's p99 from 727, 746 and 740 ms to 222, 254 and 266.
+
+In one traced run at 100 groups, the worst later spike fell where all signers collected garbage, which takes 200 to 700 ms with that heap. The 595 comes from one spell of three seconds, which I didn't trace.
 
 ### It collapsed before it was full
 At first a process that fell behind never came back, even at half the load. Counts of each kind of message showed three causes.
@@ -69,7 +72,7 @@ Past its capacity a process still does worse than it need: late answers make cli
 | **a crowded link rests 8 ms between writes** | 49 | 31 | 1,650 | 63 |
 | each group's loop turns only every 8 ms (`loops-on-a-beat.patch`) | 56 | 32 | 2,500 | 104 |
 
-I expected the beat to win, since it takes a round's turns of the loop from eight to three. But a turn with nothing to do is cheap, and on a beat every step waits, not only a message. Resting between reads as well (`readers-rest.patch`) saved 5% of the process at 60 groups and added 13 ms to the p50.
+I expected the beat to win, since it takes a round's turns of the loop from eight to three. But a turn with nothing to do is cheap, and on a beat every step waits, not only a message. Resting between reads as well (`readers-rest.patch`) saved about 5% of the process at 60 groups and added 13 ms to the p50. Both patches are in `experiments/variants`, and apply to commit b6a86e2.
 
 ### Sharing a sync or a signature
 A journal for all groups would make their syncs almost free (`round-cost.md`). It would also mean that a group's folder no longer holds all that the group has promised. As an upper bound I turned the logs' syncs off, and 200 groups were still not carried, so I didn't build it.

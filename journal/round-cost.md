@@ -68,6 +68,7 @@ Only a shared journal is much cheaper. `many-groups.md` says why it was not buil
 - **Signing went ahead of the block.** Go runs the goroutine that was woken last first, and a turn of the loop woke the signing worker after the links' writers. The worker now gives way before a job, and behind whatever the poll found. I didn't measure this alone.
 - **Left alone:** the read that finds nothing, the hop to the writer's goroutine, and TCP's acknowledgements. All reads together are 1% of the core, and nine in ten packets on a link carry data.
 - **Garbage collection** takes 20 to 40 ms every 6 s with 30 million coins. The seven signers did it in the same second, so their settings now differ at random. The spikes that led me to this were with many groups; I have no pair of runs that shows a gain.
+- **No gain:** transparent huge pages for the heap, and a build guided by a profile. In alternating runs the seven signers' mean was within 4% either way, and the guided build takes three minutes of CPU.
 
 ## The hosts' throttling
 A real-time thread on each machine slept 4 ms at a time, and noted when it woke over 3 ms late.
