@@ -68,7 +68,7 @@ Only a shared journal is much cheaper. `many-groups.md` says why it was not buil
 - **Signing went ahead of the block.** Go runs the goroutine that was woken last first, and a turn of the loop woke the signing worker after the links' writers. The worker now gives way before a job, and behind whatever the poll found. I didn't measure this alone.
 - **Left alone:** the read that finds nothing, the hop to the writer's goroutine, and TCP's acknowledgements. All reads together are 1% of the core, and nine in ten packets on a link carry data.
 - **Garbage collection** takes 20 to 40 ms every 6 s with 30 million coins. The seven signers did it in the same second, so their settings now differ at random. The spikes that led me to this were with many groups; I have no pair of runs that shows a gain.
-- **No gain:** transparent huge pages for the heap, and a build guided by a profile. In alternating runs the seven signers' mean was within 4% either way, and the guided build takes three minutes of CPU.
+- **No gain:** transparent huge pages for the heap, and a build guided by a profile. In alternating runs the seven signers' mean was within 5% either way, and the guided build takes three minutes of CPU.
 
 ## The hosts' throttling
 A real-time thread on each machine slept 4 ms at a time, and noted when it woke over 3 ms late.
@@ -77,6 +77,18 @@ A real-time thread on each machine slept 4 ms at a time, and noted when it woke 
 |---|---|---|---|
 | 100/s | 38 to 58 | 0 | |
 | 2,000/s | 52 to 72 | 0.1 to 1.3 | 7 on average, 16 at most |
-| 100 groups at 1/s | 75 to 88 | 1.5 to 7.5 | 9 on average, 33 at most |
+| 100 groups at 1/s | 75 to 88 | 1.5 to 7.2 | 9 on average, 33 at most |
 
-All but one of 1,540 stalls ended in the same tenth of a 100 ms cycle, a different one for each machine. That is a CPU quota, and it begins to bite when the guest sees itself 60 to 65% busy, presumably because the host's work for its packets and syncs counts too. At 2,000/s a machine stands still for at most 1% of the time, and the machines do so at different moments, which a quorum of five hides. So there the tail follows the machines' speed, not the quota: the same build had a p99 of 30 ms in one hour and 60 in the next. Past 75% the quota is the limit.
+All but one of 1,540 stalls ended in the same tenth of a 100 ms cycle, a different one for each machine. That is a CPU quota, and it begins to bite when the guest sees itself 60 to 65% busy, presumably because the host's work for its packets and syncs counts too. At 2,000/s a machine stands still for at most 1% of the time, and the machines do so at different moments, which a quorum of five hides. So there the tail follows the machines' speed, not the quota: builds a few commits apart had a p99 of 30 ms in a quick spell and 60 in a slow one. Past 75% the quota is the limit.
+
+## Beside release 0.1.0
+Alternating runs in a slow spell, at commit 379fc3a with a quicker leisure. CPU is the seven signers' mean, in cores.
+
+| load | | CPU | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 100/s | 0.1.0 | 0.34, 0.34 | 34, 31 | 54, 51 |
+| | now | 0.27, 0.27 | 26, 25 | 43, 52 |
+| 2,000/s | 0.1.0 | 0.43, 0.45 | 49, 53 | 94, 100 |
+| | now | 0.39, 0.40 | 40, 37 | 80, 147 |
+
+The aims were a half and 0.6 times the CPU, and a p99 of 50 ms. A round is cheaper, but the pace follows how soon a quorum comes, so part of the saving became more rounds and a shorter wait: at 100/s the signers sent 11% more packets than 0.1.0 in one pair of runs. A longer pace would trade that back.
