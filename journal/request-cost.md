@@ -49,6 +49,21 @@ In the last row the signers made 254,000 to 395,000 signatures each, as their co
 
 Where every signer has a deep queue, ranking them strictly by backlog leaves one lane ahead here and another there, and transactions wait for the slowest of five. The dice now span half the least backlog. Two simulated floods got 2,492 to 2,603 of 2,800 a second without that (three seeds), and 2,497 to 2,751 with it (five).
 
+## Beside 0.1.0
+
+Alternating overloaded runs, in confirmations a second. The machine was busy each time; around the last three rows a signature took 23 to 37 µs, as on a small virtual machine.
+
+| commit | 0.1.0 | new | ratio |
+|---|---|---|---|
+| a84bb75, before its rebase | 21,000 | 29,200 | 1.39 |
+| 869a79a | 16,300 | 21,300 | 1.31 |
+| 0e8b497 | 16,800 | 24,000 | 1.43 |
+| 0e8b497 | 16,700 | 22,800 | 1.37 |
+
+The new signers were 99% busy, and half of that was ECDSA. Deposits come at the offered rate, which was 28,000 to 30,000 for 0.1.0 and 46,000 to 50,000 for the new code, so overload flatters neither. What is left is spread thin: the plan 11%, decoding 7%, storage 11%, and nothing else over 4%. The largest single waste is that every signer still checks seven copies of each deposit's encoding, 1 to 2%.
+
+At 15,000 a second in the second row's sitting, with two killed, frozen and slow in turn, each stretch's p99 was 282 to 570 ms.
+
 ## libsecp256k1
 
 | µs a signature, best of 40 batches | |
