@@ -59,7 +59,7 @@ def play(stack: contextlib.ExitStack, quorate: str, cluster: Path, rate: int) ->
     signers = [cluster / "hosts" / f"signer{i}" for i in range(7)]
     ledger, directory = cluster / "hosts" / "ledger0", cluster / "directory.toml"
     address = re.findall(r"ledger = '(\S+)'", directory.read_text())[0]
-    flags = f"--listen {address} --address {address} --delay 1s".split()
+    flags: list[Any] = f"--listen {address} --address {address} --delay 1s".split()
     flags += ["--data", ledger / "data", "--key", ledger / "ledger.pem", "--directory", directory]
     start(stack, cores[7:], ledger / "log", quorate, "ledger", *flags)
 
@@ -73,6 +73,7 @@ def play(stack: contextlib.ExitStack, quorate: str, cluster: Path, rate: int) ->
         wait_for(host, "signing")
     begin, out = int(time.time()) + 3, cluster / "results"
     flags = f"--rate {rate} --duration {BEFORE + AFTER}s --start {begin} --ledger-delay 1s".split()
+    flags += f"--mark 2s=before --mark {BEFORE}s=return --mark {BEFORE + 5}s=after".split()
     flags += ["--dir", cluster, "--out", out]
     bench = start(stack, cores[7:], cluster / "log", quorate, "bench", *flags)
     time.sleep(begin + BEFORE - time.time())
@@ -81,12 +82,10 @@ def play(stack: contextlib.ExitStack, quorate: str, cluster: Path, rate: int) ->
     took = wait_for(signers[AWAY], "signatures_total") - started
     print((signers[AWAY] / "log").read_text(), f"it signed after {took:.1f} s", sep="")
     bench.wait()
-    print(*(cluster / "log").read_text().splitlines()[-3:], sep="\n")
+    lines = (cluster / "log").read_text().splitlines()
+    print(*(line for line in lines if not line.startswith("msg=")), sep="\n")
     p99 = json.loads((out / "report.json").read_text())["timeline"]["p99_ms"]
-    back = BEFORE + int(took) + 2
-    parts = {"before": p99[2:BEFORE], "meanwhile": p99[BEFORE:back], "after": p99[back:-1]}
-    for name, part in parts.items():
-        print(f"p99 by second {name}:", *(f"{float(ms):.0f}" for ms in part))
+    print("p99 by second:", *(f"{float(ms):.0f}" for ms in p99))
 
 
 def copy_file(source: str, target: str) -> None:
