@@ -59,8 +59,9 @@ def play(stack: contextlib.ExitStack, quorate: str, cluster: Path, rate: int) ->
     signers = [cluster / "hosts" / f"signer{i}" for i in range(7)]
     ledger, directory = cluster / "hosts" / "ledger0", cluster / "directory.toml"
     address = re.findall(r"ledger = '(\S+)'", directory.read_text())[0]
-    flags: list[Any] = f"--listen {address} --address {address} --delay 1s".split()
-    flags += ["--data", ledger / "data", "--key", ledger / "ledger.pem", "--directory", directory]
+    flags = f"--listen {address} --address {address} --delay 1s".split()
+    flags += ["--data", f"{ledger}/data", "--key", f"{ledger}/ledger.pem"]
+    flags += ["--directory", str(directory)]
     start(stack, cores[7:], ledger / "log", quorate, "ledger", *flags)
 
     def start_signer(i: int) -> None:
@@ -74,7 +75,7 @@ def play(stack: contextlib.ExitStack, quorate: str, cluster: Path, rate: int) ->
     begin, out = int(time.time()) + 3, cluster / "results"
     flags = f"--rate {rate} --duration {BEFORE + AFTER}s --start {begin} --ledger-delay 1s".split()
     flags += f"--mark 2s=before --mark {BEFORE}s=return --mark {BEFORE + 5}s=after".split()
-    flags += ["--dir", cluster, "--out", out]
+    flags += ["--dir", str(cluster), "--out", str(out)]
     bench = start(stack, cores[7:], cluster / "log", quorate, "bench", *flags)
     time.sleep(begin + BEFORE - time.time())
     started = time.time()
