@@ -30,7 +30,7 @@ After a split of 100 s the signers were ready in 0.2 s, but the first new confir
 
 Rounds now run at their shortest while the feed is backed up. The pause after the heal is 0.7 to 1.0 s.
 
-## A replay of ten minutes still takes too long
+## A replay of ten minutes took too long
 
 A signer that is 1.2 million requests behind should sign within 15 s. It takes 17.6 s, and 22.5 s on a busy machine. The first run, on a very busy one, took 25.5 s, so the two changes are not measured apart from the noise:
 
@@ -46,6 +46,37 @@ What remains is the plan itself, at 11 to 15 µs a request on one core. Its prof
 | the store's flushes and compactions | about 20% |
 
 Not tried: holding compactions back until the signer is level, and decoding each report once instead of once for each signer that made it. A snapshot comes at about 30 MB/s, so it would win for a small pool, but takes 31 s with 30 million coins.
+
+## Copying beats replaying
+
+The aim became 5 s, with the group's p99 rising at most 1.5 times. `comeback.py` starts a signer that missed 1.2 million requests, with 30 million coins and 2,000 a second going on, and stops the clock at its first signature. Signers had a core each, but the disk and the rest of the machine were busy. The last column compares the five seconds after its start with the six before.
+
+| design | signs after, s | p99, ms |
+|---|---|---|
+| Replay, as it was | 14.3, 19.4 | 32 to 34 in the first |
+| A replay that takes old links on trust, and hashes one checkpoint in 16 (`skim-replay.patch`) | 15.8, beside the 19.4 | |
+| **Copy the segments that differ, and hold the replay back meanwhile** | 3.8, 4.3, 5.0, 5.1 | 1.13, 1.27, 1.20 and 1.26 times |
+| The same at earlier steps | 4.2, 4.6, 4.6, 4.6 | The worst single second was up to 2.4 times the usual. |
+| The same, with a sync asked for whenever none was running | 10.8 | |
+
+`long-split` itself, on shared cores with a load average of 35, took 6.0 s to be ready.
+
+No replay can get there. The plan alone is 31% of one and decoding 14%, which is 6 s of the better run. Signing certified templates without the state was not built: a signer would sign what it has not derived, and could not check the ledger for unknown spends.
+
+The copy existed, but began only if some peer lacked the history. It had come at 30 MB/s, and with the state in [volumes](volumes.md) it comes at about 100. What differs is 308 MB, against 380 MB of history. Now a copy begins when a quarter of a second of replay closes less than an eighth of the gap. A chunk of history takes some twenty times as long to plan as a chunk of state takes to store, so the replay waits while chunks come at 20 MB/s or more. A liar can hold it back only by delivering a certified state that fast.
+
+**Wrong guess:** a second copy always followed the first, and I blamed the laps. The query for history was dated before the installation, which takes a second, so it was overdue when it left.
+
+What limits it now:
+
+| part | s |
+|---|---|
+| Start, the first lap, offer and manifest | 0.5 |
+| 150 chunks, one at a time from one peer. It reads each in 4 ms and rests twice as long, and the signer checks and stages each in 4 ms. | 2.4 to 2.9 |
+| Installing: each segment is read, hashed and written a second time | 0.6 to 1.3 |
+| The replay of what came meanwhile, settling, and joining a crew | 0.4 to 0.8 |
+
+Not tried: asking for the next chunk before storing this one, and several sources at once, which would slow more than the one signer that a quorum can spare. The signer writes 620 MB, so a disk below about 200 MB/s would set the time.
 
 ## The audit
 
