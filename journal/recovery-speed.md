@@ -53,7 +53,7 @@ The aim became 5 s, with the group's p99 rising at most 1.5 times. `comeback.py`
 
 | design | signs after, s | p99, ms |
 |---|---|---|
-| Replay, as it was | 14.3, 18.6, 19.4 | 32 to 34 in the first |
+| Replay, as it was | 14.3, 18.6, 19.4 | 1.06 and 1.44 times in the first two |
 | A replay that takes old links on trust, and hashes one checkpoint in 16 (`skim-replay.patch`) | 15.8, beside the 19.4 | |
 | **Copy the segments that differ, and hold the replay back meanwhile** | 3.8, 4.3, 5.0, 5.1 | 1.13, 1.27, 1.20 and 1.26 times |
 | The same at earlier steps | 4.2, 4.6, 4.6, 4.6 | The worst single second was up to 2.4 times the usual. |
