@@ -1,5 +1,7 @@
 # Storage on one core
 
+The state's large values have since left Pebble: see [volumes](volumes.md). The flushes and compactions below are from before that.
+
 All figures are from one core of a shared, busy 32-core AMD EPYC machine with ext4. Differences under about 20% are noise.
 
 ## The logs

@@ -24,7 +24,15 @@ Nearly all of it is pages of queues and logs, of 2 to 7 KB, in some 300 places. 
 | Pebble's value separation (`experiments/variants/value-separation.patch`, for commit 767bbe2) | 9.5, 9.4 | 924, 923 | 0.12, 0.20 | 2,267, 2,268 |
 | **volumes** (commit e784b30, and after) | 7.1, 6.9 | 512, 507 | 0.06, 0.06 | 2,370, 2,368 |
 
-Value separation is ten lines, and gets most of the way. It lost on three counts. It still writes everything twice, since Pebble's log has the values too. Pebble 2.1.7, the latest release served, panics on a damaged blob file (`TestDamageToAnyFileIsReportedOrHarmless` shows it), and a compaction could do that on a goroutine where nothing can recover. And it raises Pebble's format, for an option that is still experimental.
+In `quorate bench`, for 15 s just after an import of 30 million coins, with a core for each signer. Only the state's store differs, so all three have the changes to history and blocks below. The machine's speed drifted between runs.
+
+| | 20,000/s: p99, ms | bytes, by the kernel's count | 2,000/s: p99, ms | bytes |
+|---|---|---|---|---|
+| Pebble alone | 653, 4,352 (not held) | 4,964, 4,694 | 141 | 18,309 |
+| value separation | 371, 960 | 942, 954 | 37 | 1,897 |
+| **volumes** | 512, 563 | 619, 617 | 34 | 1,724 |
+
+So the waits don't separate the last two. Value separation is ten lines, and gets most of the way. It lost on three counts. It still writes everything twice, since Pebble's log has the values too. Pebble 2.1.7, the latest release served, panics on a damaged blob file (`TestDamageToAnyFileIsReportedOrHarmless` shows it), and a compaction could do that on a goroutine where nothing can recover. And it raises Pebble's format, for an option that is still experimental.
 
 An index wholly in memory was not built. It would save perhaps 1 µs, but grows with every request ever made, and 0.1.0's folders and the ledger would still need Pebble.
 
