@@ -31,7 +31,7 @@ A fleet's node must take about 100,000 a second for five minutes, on 8 GiB of di
 | memory | 744 MiB | 4.9 GiB, with 0.3 of the benchmark's |
 | restart | 0.12 s | **57 s** |
 
-The last two rows are the price, and they grow with history. We took it because a simulated ledger serves trials of minutes or hours, on machines with more memory than disk. Coins that were only minted are cheap: six pools of 30 million restart in 4.4 s. A ledger that had to run for weeks would want the second option.
+The last two rows are the price, and they grow with history. We took it because a simulated ledger serves trials of minutes or hours, on machines with more memory than disk. Coins that were only minted are cheap: six pools of 30 million restart in 4.4 s. That was wrong for the default back end, where 2,000 a second get there in four hours, and [it was replaced](ledger-memory.md) before any release.
 
 Paced at 100,000/s for those five minutes, a confirmation was late by 2.2 ms at p50, 7.8 at p99 and 40 at most. Go's map grows a small table at a time, so it needed no replacement. What is serial for one treasury is about 3 µs a spend, nearly all cache misses in that map.
 

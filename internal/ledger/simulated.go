@@ -15,8 +15,7 @@ import (
 // MaxDeposit is the most coins that one call can mint or deposit.
 const MaxDeposit = 50 * MaxEntryEvents
 
-// mintOutputs is how many minted coins share a txid. Fewer make minting slower; more make each
-// spend slower, because the node rewrites the rest of them.
+// mintOutputs is how many minted coins share a txid. Each txid costs the node memory and a look-up.
 const mintOutputs = 50
 
 // Minted returns the coins that minting amounts to script under key makes. Their outpoints depend

@@ -33,6 +33,9 @@ type Options struct {
 	Cache *Cache       // nil: a small one for this folder alone
 	Log   *slog.Logger // nil: silent
 	FS    vfs.FS       // nil: the operating system's
+
+	// Tight frees a volume when a quarter of it is unused, rather than half. More is copied for it.
+	Tight bool
 }
 
 // Folder is a [Disk] in a locked folder.

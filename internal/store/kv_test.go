@@ -336,3 +336,26 @@ func TestRestartsLeaveNoFilesBehind(t *testing.T) {
 		t.Errorf("files after each start: %v", counts)
 	}
 }
+
+func TestATightStoreFreesVolumesThatAreMostlyInUse(t *testing.T) {
+	t.Parallel()
+	const batches, kept, replaced = 1000, 6000, 4000
+	for tight, most := range map[bool]int{true: batches * kept * 3 / 2, false: batches * (kept + replaced) * 11 / 10} {
+		disk := vfs.NewMem()
+		o := small(t, disk)
+		o.Tight = tight
+		f, err := Open("/data", o)
+		check(t, err)
+		for i := range batches {
+			var b Batch
+			b.Set(fmt.Append(nil, "kept/", i), make([]byte, kept))
+			b.Set([]byte("replaced"), make([]byte, replaced))
+			check(t, f.State.Write(&b))
+			f.State.(*diskKV).reclaimer.Wait()
+		}
+		if _, size := stateFiles(t, disk, volumeSuffix); size > most || !tight && size < batches*(kept+replaced) {
+			t.Errorf("tight %t: the volumes take %d bytes", tight, size)
+		}
+		check(t, f.Close())
+	}
+}

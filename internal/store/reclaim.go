@@ -16,13 +16,14 @@ const (
 	stepRest            = 8 * time.Millisecond
 )
 
-// reclaimer frees the volumes that are less than half in use.
+// reclaimer frees the volumes that are less than half in use, or three quarters if it is tight.
 //
 // Writes keep no account of what they replace, which would cost each a read. Instead a survey adds up
 // the index's pointers now and then. Values only ever move to the last volume, so a walk through the
 // index meets every pointer into a full one that is still there at its end, and needs no snapshot.
 type reclaimer struct {
 	chore
+	tight    bool              // see [Options]
 	surveyed uint64            // the last volume at the last survey
 	emptied  map[uint64]uint64 // volumes that only readers hold: the batch since which each is empty
 }
@@ -65,7 +66,7 @@ func (s *diskKV) survey() (sparse map[uint64]bool, inUse bool, err error) {
 	}, func() error { return nil })
 	sparse = map[uint64]bool{}
 	for number, size := range sizes {
-		if used[number] < size/2 {
+		if used[number] < size/2 || s.reclaimer.tight && used[number] < size/4*3 {
 			sparse[number], inUse = true, inUse || used[number] > 0
 		}
 	}

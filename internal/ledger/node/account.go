@@ -17,9 +17,12 @@ type account struct {
 	script []byte
 	wallet atomic.Pointer[verify.Wallet] // known from the first witness
 
+	depositing sync.Mutex // held from asking whether a deposit is new until it is queued
+
 	mu       sync.Mutex
 	totals   ledger.Totals // as of the last block shown
 	coins    coinSet
+	pending  map[bitcoin.TxID]*spend        // the mempool, and nil for each deposit that is not shown yet
 	judging  map[bitcoin.TxID]chan struct{} // see judgeInTurn
 	mempool  []*spend                       // in order of arrival, until their block is shown
 	deposits []*deposit                     // until they are in a block
@@ -31,7 +34,7 @@ func newAccount(number uint32, script []byte) *account {
 	return &account{
 		number:   number,
 		script:   slices.Clone(script),
-		coins:    coinSet{records: map[bitcoin.TxID]record{}},
+		pending:  map[bitcoin.TxID]*spend{},
 		judging:  map[bitcoin.TxID]chan struct{}{},
 		audience: audience{followers: map[*follower]bool{}},
 	}
@@ -45,17 +48,11 @@ type tip struct {
 	spends int      // how many of the mempool's are in blocks
 }
 
-// confirmed reports whether r's entry has been shown. The caller holds a.mu.
-func (a *account) confirmed(r record) bool {
-	return r.position > 0 && uint64(r.position) <= a.totals.Head
-}
-
-// spendable returns the number of a coin that exists and that nothing spends. The caller holds a.mu.
-func (a *account) spendable(o bitcoin.Outpoint) (number uint32, confirmed, found bool) {
-	r := a.coins.records[o.TxID]
-	number, found = a.coins.find(r, o.Index)
-	confirmed = a.confirmed(r)
-	return number, confirmed, found && (confirmed || !r.deposit) && !a.coins.taken.Test(uint(number))
+// holds reports whether a txid is known without asking the archive. One leaves memory only after
+// its entry is shown. The caller holds a.mu.
+func (a *account) holds(id bitcoin.TxID) bool {
+	_, pending := a.pending[id]
+	return pending || a.coins.has(id)
 }
 
 // state returns the account's totals.

@@ -157,18 +157,34 @@ func BenchmarkFund(b *testing.B) {
 	must(b, err)
 }
 
-// BenchmarkHistory spends 100,000 coins a second of a pool of a million, at random, and then
-// restarts. It skips the signatures, which would take hours to make for a long history.
+// BenchmarkHistory spends 100,000 coins a second of a pool, at random, and then restarts. It skips
+// the signatures, which would take hours to make for a long history.
 func BenchmarkHistory(b *testing.B) {
+	for _, millions := range []int{1, 30} {
+		b.Run(fmt.Sprint(millions, "M"), func(b *testing.B) { benchmarkHistory(b, millions*1_000_000) })
+	}
+}
+
+// liveHeap returns the MiB that the process holds after a collection.
+func liveHeap() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc) / (1 << 20)
+}
+
+func benchmarkHistory(b *testing.B, coins int) {
 	const call, gap = 500, 5 * time.Millisecond
 	c, tr, rng := Config{Dir: b.TempDir(), Delay: time.Second}, newTreasury(b, 1), rand.New(rand.NewPCG(1, 1))
 	r := openOnDisk(b, c)
-	pool, a := r.fund(b, tr, 1_000_000), r.find(tr.Script())
+	pool, a := r.fund(b, tr, coins), r.find(tr.Script())
+	funded := ledger.Point{Position: a.state().Head}
+	var samples []*bitcoin.Template
 	report, start := meter(b), time.Now()
 	waits := make([]time.Duration, 0, b.N)
 	var following sync.WaitGroup
 	following.Go(func() {
-		_ = r.client.Treasury(tr.Script()).Follow(b.Context(), ledger.Point{Position: 1000}, func(u ledger.Update) error {
+		_ = r.client.Treasury(tr.Script()).Follow(b.Context(), funded, func(u ledger.Update) error {
 			for _, e := range u.Entries {
 				for range e.Spends {
 					if waits = append(waits, time.Since(start)-time.Duration(len(waits)/call)*gap-c.Delay); len(waits) == b.N {
@@ -180,28 +196,43 @@ func BenchmarkHistory(b *testing.B) {
 		})
 	})
 	for done := 0; done < b.N; done += call {
-		candidates := make([]candidate, min(call, b.N-done))
-		for i := range candidates {
+		templates := make([]*bitcoin.Template, min(call, b.N-done))
+		for i := range templates {
 			coin := &pool[rng.IntN(len(pool))]
-			template := tr.pay(payee, 1000, *coin)
-			*coin = change(template)
-			candidates[i] = candidate{spend: new(spend), result: new(ledger.Result)}
-			r.inspect(a, &candidates[i], template.AppendUnsigned(nil))
+			templates[i] = tr.pay(payee, 1000, *coin)
+			*coin = change(templates[i])
 		}
+		samples = append(samples, templates[0])
 		time.Sleep(time.Duration(done/call)*gap - time.Since(start))
-		r.resolve(a, candidates)
-		r.admit(a, candidates)
+		_, err := r.unsigned(a, templates)
+		must(b, err)
 	}
 	following.Wait()
 	totals := r.settle(b, tr)
 	report()
-	r.halt()
-	start = time.Now()
-	if again := openOnDisk(b, c).settle(b, tr); again != totals || totals.Spends != uint64(b.N) || len(waits) != b.N {
-		b.Fatalf("%+v became %+v, and the follower saw %d", totals, again, len(waits))
-	}
-	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
 	reportTimes(b, "wait", waits)
+	waits = nil // so that the heap is the node's
+	b.ReportMetric(liveHeap(), "heap-MiB")
+	r.halt()
+	benchmarkRestart(b, c, tr, totals, samples)
+}
+
+// benchmarkRestart also submits confirmed transactions again.
+func benchmarkRestart(b *testing.B, c Config, tr *treasury, totals ledger.Totals, confirmed []*bitcoin.Template) {
+	start := time.Now()
+	r := openOnDisk(b, c)
+	b.ReportMetric(time.Since(start).Seconds(), "restart-s")
+	start = time.Now()
+	for chunk := range slices.Chunk(confirmed, 64) {
+		results, err := r.unsigned(r.find(tr.Script()), chunk)
+		if err != nil || slices.ContainsFunc(results, func(r ledger.Result) bool { return r.Verdict != ledger.Accepted }) {
+			b.Fatalf("%+v, %v", results, err)
+		}
+	}
+	b.ReportMetric(float64(time.Since(start).Microseconds())/float64(len(confirmed)), "repeat-µs")
+	if again := r.settle(b, tr); again != totals || totals.Spends != uint64(b.N) {
+		b.Fatalf("%+v became %+v", totals, again)
+	}
 }
 
 func reportTimes(b *testing.B, name string, times []time.Duration) {

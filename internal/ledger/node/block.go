@@ -21,7 +21,8 @@ const (
 // block is what one account confirms at one time.
 type block struct {
 	at       time.Time
-	spends   int // how many it takes from the head of the mempool
+	spends   int       // how many it takes from the head of the mempool
+	spent    []coinRef // their inputs
 	deposits []*deposit
 	totals   ledger.Totals // after it
 	entries  []byte        // encoded
@@ -43,8 +44,9 @@ func (a *account) nextBlock(interval time.Duration) (at time.Time) {
 
 // maker makes blocks, and adds them to a batch.
 type maker struct {
-	node  *Node
-	batch *store.Batch
+	node   *Node
+	batch  *store.Batch
+	filing filing
 
 	// These are of the block being made.
 	account *account
@@ -68,7 +70,7 @@ func (m *maker) make(a *account, now, horizon time.Time) *block {
 		if next.due.After(b.at) || b.spends == maxBlockEvents || size >= maxBlockBytes {
 			break
 		}
-		m.addSpend(next)
+		m.addSpend(b, next)
 		b.spends, size = b.spends+1, size+len(next.raw)
 	}
 	for events := 0; len(a.deposits) > 0 && !a.deposits[0].due.After(b.at) && events < maxBlockEvents; {
@@ -85,12 +87,20 @@ func (m *maker) make(a *account, now, horizon time.Time) *block {
 	return b
 }
 
-func (m *maker) addSpend(sp *spend) {
-	t, records := &m.account.tip.totals, m.account.coins.records
-	r := records[sp.id]
-	r.position = uint32(m.position())
-	records[sp.id] = r
-	t.Coins += uint64(r.count) - uint64(len(sp.inputs))
+func (m *maker) addSpend(b *block, sp *spend) {
+	t, coins := &m.account.tip.totals, &m.account.coins
+	for _, in := range sp.inputs {
+		at, _ := in.place() // its parent came first
+		b.spent, coins.spends = append(b.spent, at), append(coins.spends, at)
+	}
+	for i := range sp.change {
+		out := &sp.change[i]
+		out.ref, out.placed = coins.add(m.position(), sp.id, out.index, out.amount), true
+		if out.taken {
+			coins.setTaken(out.ref, true)
+		}
+	}
+	t.Coins += uint64(len(sp.change)) - uint64(len(sp.inputs))
 	t.Unspent -= sp.paid + sp.fee
 	t.Paid += sp.paid
 	t.Fees += sp.fee
@@ -103,7 +113,6 @@ func (m *maker) addSpend(sp *spend) {
 	m.closeFullEntry()
 }
 
-// addDeposit adds the coins whose txid is new to the account.
 func (m *maker) addDeposit(d *deposit) {
 	if d.source == protocol.Opening {
 		m.closeEntry()
@@ -114,18 +123,13 @@ func (m *maker) addDeposit(d *deposit) {
 	if d.source == protocol.Transfer {
 		total = &t.Received
 	}
-	for group := range byTxID(d.coins) {
-		if _, known := coins.records[group[0].TxID]; known {
-			continue
-		}
-		coins.add(group[0].TxID, record{position: uint32(m.position()), deposit: true}, group)
-		for _, c := range group {
-			*total += c.Amount
-			t.Unspent += c.Amount
-			t.Coins++
-			m.entry.Deposits = append(m.entry.Deposits, c)
-			m.closeFullEntry()
-		}
+	for _, c := range d.coins {
+		coins.add(m.position(), c.TxID, c.Index, c.Amount)
+		*total += c.Amount
+		t.Unspent += c.Amount
+		t.Coins++
+		m.entry.Deposits = append(m.entry.Deposits, c)
+		m.closeFullEntry()
 	}
 }
 
@@ -147,6 +151,7 @@ func (m *maker) closeEntry() {
 	e.Link(a.tip.hash)
 	a.tip.totals.Head, a.tip.hash = e.Position, e.Hash
 	m.batch.Set(positionKey(hashSpace, a.number, e.Position), e.Hash[:])
+	m.filing.add(a.number, e.Position, e.Spends, e.Deposits)
 	start := len(m.entries)
 	m.entries = protocol.AppendEntry(m.entries, e)
 	m.batch.Set(positionKey(entrySpace, a.number, e.Position), m.entries[start:])

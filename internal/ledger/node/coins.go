@@ -2,81 +2,125 @@ package node
 
 import (
 	"cmp"
-	"sort"
-
-	"github.com/bits-and-blooms/bitset"
+	"slices"
 
 	"quorate/internal/bitcoin"
 )
 
-const (
-	// maxIndex is the highest output index of a coin. No transaction within the limit on size has
-	// that many outputs, and it leaves 51 bits for the amount, which hold [bitcoin.MaxAmount].
-	maxIndex  = 1<<indexBits - 1
-	indexBits = 13
-	// maxHistory bounds an account's coins and transactions together, so that 32 bits can number them.
-	maxHistory  = 1 << 31
-	historyFull = "the address has had as many coins and transactions as a node can hold"
-
-	pageCoins = 1 << 16
-)
-
-// coinSet is every coin that an account has ever had, the mempool's included. It only grows, and
-// holds almost no pointers, so the garbage collector needn't read it. Coins are numbered from 0.
+// coinSet is the coins that an account's blocks have made, shown or not, in order of creation.
+// Spent ones stay until the sweep comes by (sweep.go). It holds few pointers, so the garbage
+// collector needn't read it.
 type coinSet struct {
-	records map[bitcoin.TxID]record
-	pages   [][]coin // so that growing never copies much
-	count   uint32
-	taken   bitset.BitSet // by number: a transaction spends it, confirmed or not
+	pages    []*page // by rising number; new coins go to the last, which is never removed
+	numbered map[uint32]*page
+	finder   finder
+
+	unsaved int       // how many of the last pages have records that are not on disk
+	spends  []coinRef // those that are not on disk
+	sweep   sweep
 }
 
-// record is the outputs of one transaction that pay the account.
-type record struct {
-	position uint32 // of its entry, which may not be shown yet; 0 until there is one
-	first    uint32 // its coins have numbers from here, by rising index
-	count    uint16
-	deposit  bool
+// coinRef names a coin for life.
+type coinRef struct {
+	page uint32
+	slot uint16
 }
 
-// coin is an amount above an output index.
-type coin uint64
-
-func (c coin) index() uint32          { return uint32(c & maxIndex) }
-func (c coin) amount() bitcoin.Amount { return bitcoin.Amount(c >> indexBits) }
-
-func (s *coinSet) full() bool { return int(s.count)+len(s.records) >= maxHistory }
-
-func (s *coinSet) coin(number uint32) coin { return s.pages[number/pageCoins][number%pageCoins] }
-
-// add lists a transaction's coins after those that r has already, which must be the newest.
-func (s *coinSet) add(id bitcoin.TxID, r record, coins []bitcoin.Coin) {
-	r.first, r.count = s.count-uint32(r.count), r.count+uint16(len(coins))
-	s.records[id] = r
-	for _, c := range coins {
-		if s.count%pageCoins == 0 {
-			s.pages = append(s.pages, make([]coin, 0, min(s.count, pageCoins)))
+// add appends a coin. Those of one transaction come in a row, by rising index.
+func (s *coinSet) add(position uint64, id bitcoin.TxID, index uint32, amount bitcoin.Amount) coinRef {
+	if len(s.pages) == 0 {
+		s.open(&page{})
+	}
+	p := s.pages[len(s.pages)-1]
+	if !p.continues(id) {
+		if p.next >= pageSlots {
+			p = &page{number: p.number + 1}
+			s.open(p)
+			s.unsaved++
 		}
-		last := &s.pages[len(s.pages)-1]
-		*last = append(*last, coin(c.Amount)<<indexBits|coin(c.Index))
-		s.count++
+		s.finder.add(&id, location{p.number, uint32(len(p.records))})
+	}
+	p.add(record{id: id, position: position, high: index >> indexBits}, p.next, newCoin(index, amount))
+	p.next, s.unsaved = p.next+1, max(s.unsaved, 1)
+	return coinRef{p.number, p.next - 1}
+}
+
+func (s *coinSet) open(p *page) {
+	if s.numbered == nil {
+		s.numbered = map[uint32]*page{}
+	}
+	s.pages, s.numbered[p.number] = append(s.pages, p), p
+}
+
+// recordsFrom returns the page that has coins of a transaction, and its records from the first of
+// those on. It returns nil if there is none.
+func (s *coinSet) recordsFrom(id *bitcoin.TxID) (*page, []record) {
+	at, ok := s.finder.get(id)
+	if p := s.numbered[at.page]; ok && p.records[at.record].id == *id {
+		return p, p.records[at.record:]
+	}
+	return nil, nil
+}
+
+// has reports whether the set still has coins of a transaction, even spent ones.
+func (s *coinSet) has(id bitcoin.TxID) bool {
+	p, _ := s.recordsFrom(&id)
+	return p != nil
+}
+
+// found is a coin of the set.
+type found struct {
+	ref      coinRef
+	amount   bitcoin.Amount
+	position uint64
+}
+
+// find returns a coin that the set has, even a spent one.
+func (s *coinSet) find(o *bitcoin.Outpoint) (c found, ok bool) {
+	p, records := s.recordsFrom(&o.TxID)
+	for ; len(records) > 0 && records[0].id == o.TxID; records = records[1:] {
+		r := &records[0]
+		i, ok := slices.BinarySearchFunc(p.coins[r.start:r.end], o.Index&lowIndex, func(c coin, index uint32) int { return cmp.Compare(c.index(), index) })
+		if i += int(r.start); ok && r.high == o.Index>>indexBits {
+			return found{coinRef{p.number, p.slots[i]}, p.coins[i].amount(), r.position}, true
+		}
+	}
+	return found{}, false
+}
+
+// free reports whether nothing spends a coin that find once returned.
+func (s *coinSet) free(at coinRef) bool {
+	p := s.numbered[at.page]
+	return p != nil && !p.taken.Test(uint(at.slot))
+}
+
+func (s *coinSet) setTaken(at coinRef, taken bool) {
+	s.numbered[at.page].taken.SetTo(uint(at.slot), taken)
+}
+
+// markSpent passes over a coin whose page is gone.
+func (s *coinSet) markSpent(at coinRef) {
+	if p := s.numbered[at.page]; p != nil {
+		p.spent.Set(uint(at.slot))
 	}
 }
 
-// find returns the number of the coin with this index among r's.
-func (s *coinSet) find(r record, index uint32) (number uint32, found bool) {
-	if index < uint32(r.count) && s.coin(r.first+index).index() == index { // as with minted coins
-		return r.first + index, true
+// freeze returns copies of the pages with coins from positions up to upTo, which later changes don't reach.
+func (s *coinSet) freeze(upTo uint64) (frozen []page) {
+	for _, p := range s.pages {
+		if len(p.records) > 0 && p.records[0].position <= upTo {
+			frozen = append(frozen, page{records: p.records, coins: p.coins, slots: p.slots, spent: *p.spent.Clone()})
+		}
 	}
-	i, found := sort.Find(int(r.count), func(i int) int { return cmp.Compare(index, s.coin(r.first+uint32(i)).index()) })
-	return r.first + uint32(i), found
+	return frozen
 }
 
-// appendChange appends the outputs of tx that pay script.
-func appendChange(dst []bitcoin.Coin, tx *bitcoin.Tx, script []byte) []bitcoin.Coin {
+// changeOf returns the outputs of tx that pay script.
+func changeOf(tx *bitcoin.Tx, script []byte) (change []output) {
 	for i, out := range tx.Outputs {
 		if out.Pays(script) {
-			dst = append(dst, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}, Amount: out.Amount})
+			change = append(change, output{index: uint32(i), amount: out.Amount})
 		}
 	}
-	return dst
+	return change
 }

@@ -22,7 +22,7 @@ type deposit struct {
 	confirmed chan struct{}
 }
 
-// deposit creates coins at script, and returns once they are confirmed. The block leaves out those
+// deposit creates coins at script, and returns once they are confirmed. It leaves out those
 // whose txid the account knows, which makes both the faucet and transfers safe to repeat.
 func (n *Node) deposit(ctx context.Context, script []byte, source protocol.Source, coins []bitcoin.Coin) error {
 	a, err := n.registered(script)
@@ -39,8 +39,8 @@ func (n *Node) deposit(ctx context.Context, script []byte, source protocol.Sourc
 			return context.Cause(ctx)
 		}
 	}
-	if !a.queue(d) {
-		return refusal(historyFull)
+	if err := n.queue(a, d); err != nil {
+		return err
 	}
 	n.schedule(a)
 	select {
@@ -51,15 +51,38 @@ func (n *Node) deposit(ctx context.Context, script []byte, source protocol.Sourc
 	}
 }
 
-// queue reports false if the account has no room for more coins.
-func (a *account) queue(d *deposit) bool {
+// queue lines up what is new in d. Even if that is nothing, d takes its turn, since the deposit that
+// it repeats may still be ahead of it.
+func (n *Node) queue(a *account, d *deposit) error {
+	a.depositing.Lock()
+	defer a.depositing.Unlock()
+	var fresh [][]bitcoin.Coin
+	for group := range byTxID(d.coins) {
+		a.mu.Lock()
+		held, head := a.holds(group[0].TxID), a.totals.Head
+		a.mu.Unlock()
+		if held {
+			continue
+		}
+		position, _, err := n.archive.find(a.number, head, group[0].TxID)
+		if err != nil {
+			return n.fatal(err)
+		}
+		if position == 0 {
+			fresh = append(fresh, group)
+		}
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.coins.full() {
-		return false
+	d.coins = make([]bitcoin.Coin, 0, len(d.coins))
+	for _, group := range fresh {
+		if !a.holds(group[0].TxID) { // a spend may have taken the txid meanwhile
+			a.pending[group[0].TxID] = nil
+			d.coins = append(d.coins, group...)
+		}
 	}
 	a.deposits = append(a.deposits, d)
-	return true
+	return nil
 }
 
 func checkDeposit(coins []bitcoin.Coin, minted bitcoin.Amount) error {
@@ -69,8 +92,6 @@ func checkDeposit(coins []bitcoin.Coin, minted bitcoin.Amount) error {
 			switch minted += c.Amount; {
 			case c.Amount < 1:
 				return refusal(fmt.Sprintf("amount: %d is not positive", c.Amount))
-			case c.Index > maxIndex:
-				return refusal(fmt.Sprintf("index: %d is above the limit of %d", c.Index, maxIndex))
 			case minted > maxMinted:
 				return refusal(fmt.Sprintf("amount: one address can be given at most %d in all", maxMinted))
 			case i == 0 && seen[c.TxID], i > 0 && c.Index <= group[i-1].Index:

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/bitcoin"
 	"quorate/internal/codec"
 	"quorate/internal/ledger"
+	"quorate/internal/ledger/protocol"
 	"quorate/internal/store"
 )
 
@@ -20,12 +21,28 @@ const (
 	hashSpace    = 'h' // number, position: the entry's hash
 	bodySpace    = 'b' // number, position: the entry's spends, as the audit stream sends them
 	outboxSpace  = 'o' // script, sequence: coins on their way to that script
+
+	pageSpace  = 'p' // number, page and part: coins
+	spendSpace = 's' // number, position: the places of the coins that the write up to there spent
+	sweepSpace = 'u' // number, 0: how far the sweep has come
+
+	indexSpace  = 'i' // the pages of the archive's index
+	countSpace  = 'c' // nothing: how many txids the archive has
+	numberSpace = 'n' // the archive's number for an entry's last txid: the account's number, and the position
 )
 
 func accountKey(script []byte) []byte { return append([]byte{accountSpace}, script...) }
 
 func positionKey(space byte, account uint32, position uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{space}, account), position)
+}
+
+func partKey(account, page uint32, part int) []byte {
+	return positionKey(pageSpace, account, uint64(page)*maxParts+uint64(part))
+}
+
+func numberKey(number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{numberSpace}, number)
 }
 
 func outboxKey(script string, sequence uint64) []byte {
@@ -68,6 +85,29 @@ func loadHash(kv store.Reader, account uint32, position uint64) (hash [32]byte, 
 	}
 	copy(hash[:], value)
 	return hash, err
+}
+
+// loadEntry returns an entry that the account has, without its hash.
+func loadEntry(kv store.Reader, account uint32, position uint64) (ledger.Entry, error) {
+	value, err := kv.Get(positionKey(entrySpace, account, position))
+	r := codec.NewReader(value)
+	entry := protocol.ReadEntry(r)
+	if err == nil && (r.Close() != nil || entry.Position != position) {
+		err = fmt.Errorf("%w: entry %d is missing or malformed", store.ErrCorrupt, position)
+	}
+	return entry, err
+}
+
+// decodeAll has read decode the whole value of each key in [from, to). It passes the key's last number.
+func decodeAll(kv store.Reader, from, to []byte, read func(key uint64, in *codec.Reader)) error {
+	return scan(kv, from, to, func(key, value []byte) error {
+		in := codec.NewReader(value)
+		read(sequenceOf(key), in)
+		if err := in.Close(); err != nil {
+			return fmt.Errorf("%w: key %x: %w", store.ErrCorrupt, key, err)
+		}
+		return nil
+	})
 }
 
 // scan visits the keys in [from, to) until each fails.

@@ -166,7 +166,7 @@ func TestBadDepositsAreRefused(t *testing.T) {
 		return bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{id}, Index: index}, Amount: amount}
 	}
 	for _, coins := range [][]bitcoin.Coin{
-		{coin(1, 0, 0)}, {coin(1, maxIndex+1, 5)}, {coin(1, 0, -1)}, {coin(1, 0, 5), coin(1, 0, 5)}, {coin(1, 0, 5), coin(2, 0, 5), coin(1, 1, 5)},
+		{coin(1, 0, 0)}, {coin(1, 0, -1)}, {coin(1, 0, 5), coin(1, 0, 5)}, {coin(1, 0, 5), coin(2, 0, 5), coin(1, 1, 5)},
 		ledger.Minted(nil, "", slices.Repeat([]bitcoin.Amount{bitcoin.MaxAmount}, 1001)),
 	} {
 		if err := r.client.Deposit(t.Context(), tr.Script(), protocol.Faucet, coins); err == nil || !strings.Contains(err.Error(), "400") {

@@ -8,21 +8,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quorate/internal/codec"
-	"quorate/internal/ledger/protocol"
 	"quorate/internal/store"
 )
 
 const (
 	format = "quorate ledger, format 2"
-	// formatWithoutHashes is release 0.1.0's. It lacks hashSpace, and has each transaction's
+	// formatWithoutHashes is release 0.1.0's. It lacks derivedSpaces, and has each transaction's
 	// unspent coins in oldCoinSpace.
 	formatWithoutHashes = "quorate ledger, format 1"
 	oldCoinSpace        = 'r'
-
-	// migrationBatch is how many hashes a migration holds in memory.
-	migrationBatch = 4096
 )
+
+// derivedSpaces hold what can be worked out from the entries and their spends.
+var derivedSpaces = []byte{hashSpace, pageSpace, spendSpace, sweepSpace, indexSpace, countSpace, numberSpace}
 
 // openAccounts returns a store's accounts. It marks an empty store as a ledger's, brings an older
 // one to today's format, and refuses one that holds anything else.
@@ -36,11 +34,9 @@ func openAccounts(kv store.KV, log *slog.Logger) (map[string]*account, error) {
 		return nil, err
 	}
 	if found == formatWithoutHashes {
-		log.Info("adding hashes to the ledger's history; afterwards release 0.1.0 can't open this folder")
-		for _, a := range accounts {
-			if err := addHashes(kv, a); err != nil {
-				return nil, err
-			}
+		log.Info("converting the ledger's history; afterwards release 0.1.0 can't open this folder")
+		if err := migrate(kv, accounts); err != nil {
+			return nil, err
 		}
 	}
 	var opening errgroup.Group
@@ -68,7 +64,7 @@ func openAccount(kv store.Reader, a *account) (err error) {
 	if a.tip.hash, err = loadHash(kv, a.number, a.totals.Head); err != nil {
 		return err
 	}
-	return replay(kv, a)
+	return loadCoins(kv, a)
 }
 
 // readFormat returns a format that this program knows, or "" for an empty store.
@@ -84,33 +80,21 @@ func readFormat(kv store.Reader) (string, error) {
 	return "", scan(kv, nil, nil, func(_, _ []byte) error { return errors.New("it is not a ledger's folder") })
 }
 
-// addHashes works out the hash of each of the account's entries, and writes it.
-func addHashes(kv store.KV, a *account) error {
-	var (
-		batch    store.Batch
-		previous [32]byte
-	)
-	for after := uint64(0); after < a.totals.Head; batch.Reset() {
-		upTo := min(after+migrationBatch, a.totals.Head)
-		from, to := positionKey(entrySpace, a.number, after+1), positionKey(entrySpace, a.number, upTo+1)
-		err := scan(kv, from, to, func(_, value []byte) error {
-			r := codec.NewReader(value)
-			entry := protocol.ReadEntry(r)
-			if entry.Position != after+1 {
-				r.Fail("entry %d is stored in place of %d", entry.Position, after+1)
-			}
-			entry.Link(previous)
-			after, previous = entry.Position, entry.Hash
-			batch.Set(positionKey(hashSpace, a.number, after), previous[:])
-			return r.Close()
-		})
-		if err == nil && after != upTo {
-			err = fmt.Errorf("%w: entry %d is missing", store.ErrCorrupt, after+1)
-		}
-		if err == nil {
-			err = kv.Write(&batch)
-		}
-		if err != nil {
+// migrate adds what format 1 lacks, in place of whatever an earlier attempt left.
+func migrate(kv store.KV, accounts map[string]*account) error {
+	var batch store.Batch
+	for _, space := range derivedSpaces {
+		batch.DeleteRange([]byte{space}, []byte{space + 1})
+	}
+	if err := kv.Write(&batch); err != nil {
+		return err
+	}
+	x, err := openArchive(kv)
+	if err != nil {
+		return err
+	}
+	for _, a := range accounts {
+		if err := replay(kv, x, a); err != nil {
 			return err
 		}
 	}

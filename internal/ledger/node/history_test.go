@@ -90,18 +90,25 @@ func oldDisk(t *testing.T, treasuries ...*treasury) (*memstore.Disk, [][]ledger.
 		feeds = append(feeds, r.now(t, tr).entries)
 	}
 	r.halt()
+	makeOld(t, disk)
+	return disk, feeds
+}
+
+// makeOld leaves only what format 1 has in common with today's.
+func makeOld(t *testing.T, disk *memstore.Disk) {
 	var batch store.Batch
-	batch.DeleteRange([]byte{hashSpace}, []byte{hashSpace + 1})
+	for _, space := range derivedSpaces {
+		batch.DeleteRange([]byte{space}, []byte{space + 1})
+	}
 	batch.Set([]byte{formatSpace}, []byte(formatWithoutHashes))
 	must(t, errors.Join(disk.State.Write(&batch), disk.State.Sync()))
-	return disk, feeds
 }
 
 func TestAMigrationSurvivesAPowerCutAtEveryStep(t *testing.T) {
 	treasuries := []*treasury{newTreasury(t, 1), newTreasury(t, 2)}
 	old, feeds := oldDisk(t, treasuries...)
 	rng := rand.New(rand.NewPCG(1, 1))
-	const steps = 5 // three batches of hashes, the mark, and the sync
+	const steps = 6 // clearing up, three batches, the mark, and the sync
 	for cut := range 4 * steps {
 		disk, fuse := old.Clone(), cut%steps
 		disk.Hook = func(op string) error {

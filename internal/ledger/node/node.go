@@ -5,8 +5,8 @@
 // Followers get the news through feed.go, and a payment to another treasury leaves through
 // outbox.go. server.go is the HTTP face of it all.
 //
-// The disk holds only the history (disk.go). Which coins exist is in memory (coins.go), and is
-// worked out again at each start (replay.go).
+// The unspent coins are in memory (coins.go), and a start reads them from disk (load.go). The
+// history is only on disk (disk.go), where archive.go finds any txid in it.
 //
 // Invariants:
 //   - Only the writer's goroutine makes blocks, with one write and one fsync for all accounts.
@@ -67,6 +67,7 @@ type Node struct {
 	kv        store.KV
 	closeDisk func() error
 	tables    *verify.Tables
+	archive   *archive
 	outbox    *outbox
 	cores     chan struct{} // holds a token for each call that is having its turn
 
@@ -91,7 +92,7 @@ var errClosed = errors.New("the node is shutting down")
 func Open(c Config) (*Node, error) {
 	cache := store.NewCache(cacheBytes, 1)
 	defer cache.Close()
-	folder, err := store.Open(c.Dir, store.Options{Cache: cache, Log: c.Log})
+	folder, err := store.Open(c.Dir, store.Options{Cache: cache, Log: c.Log, Tight: true}) // each volume mixes history with what the sweep replaces
 	if err != nil {
 		return nil, err
 	}
@@ -113,6 +114,9 @@ func start(c Config, kv store.KV) (*Node, error) {
 	n.routes.Store(&routes{})
 	var err error
 	if n.accounts, err = openAccounts(kv, c.Log); err != nil {
+		return nil, err
+	}
+	if n.archive, err = openArchive(kv); err != nil {
 		return nil, err
 	}
 	// What a killed run wrote last may be readable and yet not durable.
@@ -172,7 +176,7 @@ func (n *Node) register(scripts ...[]byte) error {
 	if len(added) == 0 {
 		return nil
 	}
-	if err := n.commit(&batch); err != nil {
+	if err := n.commit(&batch, new(filing)); err != nil {
 		return err
 	}
 	n.mu.Lock()
@@ -192,9 +196,9 @@ func (n *Node) registered(script []byte) (*account, error) {
 	return n.find(script), err
 }
 
-// commit makes a batch durable.
-func (n *Node) commit(batch *store.Batch) error {
-	if err := n.kv.Write(batch); err != nil {
+// commit makes a batch durable, and files the txids of its entries.
+func (n *Node) commit(batch *store.Batch, f *filing) error {
+	if err := n.archive.write(batch, f); err != nil {
 		return n.fatal(err)
 	}
 	return n.fatal(n.kv.Sync())

@@ -9,80 +9,71 @@ import (
 	"quorate/internal/store"
 )
 
-// replay works out an account's coins from its stored history, and checks them against its totals.
-func replay(kv store.Reader, a *account) error {
-	r := replayer{account: a}
-	each := func(space byte, read func(*codec.Reader)) error {
-		from, to := positionKey(space, a.number, 1), positionKey(space, a.number, a.totals.Head+1)
-		return scan(kv, from, to, func(key, value []byte) error {
-			in := codec.NewReader(value)
-			for in.Len() > 0 && in.Err() == nil {
-				read(in)
+// A migration writes after this many entries, or this many txids.
+const migrationBatch, migrationIDs = 4096, 1 << 16
+
+// replay works out from an account's entries and their spends all else that is stored of it: the
+// hashes, the coins and the archive's part.
+func replay(kv store.KV, x *archive, stored *account) error {
+	a := newAccount(stored.number, stored.script)
+	var (
+		batch store.Batch
+		f     filing
+	)
+	for position := uint64(1); position <= stored.totals.Head; position++ {
+		entry, err := loadEntry(kv, a.number, position)
+		if err != nil {
+			return err
+		}
+		if len(entry.Spends) > 0 {
+			if err := a.replaySpends(kv, position, entry.Spends); err != nil {
+				return err
 			}
-			if err := in.Close(); err != nil {
-				return fmt.Errorf("%w: entry %d: %w", store.ErrCorrupt, sequenceOf(key), err)
-			}
-			return nil
-		})
+		}
+		for _, c := range entry.Deposits {
+			a.coins.add(position, c.TxID, c.Index, c.Amount)
+		}
+		entry.Link(a.tip.hash)
+		a.tip.hash, a.tip.totals.Head, a.totals.Head = entry.Hash, position, position
+		batch.Set(positionKey(hashSpace, a.number, position), entry.Hash[:])
+		f.add(a.number, position, entry.Spends, entry.Deposits)
+		if len(f.entries) < migrationBatch && len(f.hashes) < migrationIDs && position < stored.totals.Head {
+			continue
+		}
+		a.saveCoins(&batch)
+		if err := x.write(&batch, &f); err != nil {
+			return err
+		}
+		batch.Reset()
+		f = filing{}
 	}
-	if err := each(entrySpace, r.readDeposits); err != nil {
+	a.totals = stored.totals
+	return a.checkCoins()
+}
+
+func (a *account) replaySpends(kv store.Reader, position uint64, ids []bitcoin.TxID) error {
+	bodies, err := kv.Get(positionKey(bodySpace, a.number, position))
+	if err != nil {
 		return err
 	}
-	if err := each(bodySpace, r.readSpend); err != nil {
-		return err
-	}
-	if t := a.totals; r.spends != t.Spends || r.unspent != t.Unspent {
-		return fmt.Errorf("%w: %d spends leave %d satoshis, but the totals have %d and %d", store.ErrCorrupt, r.spends, r.unspent, t.Spends, t.Unspent)
+	in := codec.NewReader(bodies)
+	for _, id := range ids {
+		tx, err := bitcoin.ParseTx(protocol.ReadTransaction(in).Raw)
+		if err != nil || tx.TxID != id {
+			return fmt.Errorf("%w: entry %d lacks %s", store.ErrCorrupt, position, id)
+		}
+		for _, input := range tx.Inputs {
+			c, ok := a.coins.find(&input.Outpoint)
+			if !ok || !a.coins.free(c.ref) {
+				return fmt.Errorf("%w: %s spends %s:%d, which is not there", store.ErrCorrupt, id, input.TxID, input.Index)
+			}
+			a.coins.spends = append(a.coins.spends, c.ref)
+			a.coins.setTaken(c.ref, true)
+			a.coins.markSpent(c.ref)
+		}
+		for _, out := range changeOf(tx, a.script) {
+			a.coins.add(position, id, out.index, out.amount)
+		}
 	}
 	return nil
-}
-
-type replayer struct {
-	*account
-	spends  uint64
-	unspent bitcoin.Amount
-	change  []bitcoin.Coin
-}
-
-func (r *replayer) readDeposits(in *codec.Reader) {
-	entry := protocol.ReadEntry(in)
-	for group := range byTxID(entry.Deposits) {
-		if last := group[len(group)-1]; last.Index > maxIndex {
-			in.Fail("the index of deposit %s:%d is above %d", last.TxID, last.Index, maxIndex)
-			return
-		}
-		begun, straddles := r.coins.records[group[0].TxID] // the entry before was full
-		if !straddles {
-			begun = record{position: uint32(entry.Position), deposit: true}
-		}
-		r.add(group[0].TxID, begun, group)
-	}
-}
-
-func (r *replayer) readSpend(in *codec.Reader) {
-	stored := protocol.ReadTransaction(in)
-	tx, err := bitcoin.ParseTx(stored.Raw)
-	if err != nil {
-		in.Fail("%v", err)
-		return
-	}
-	for _, input := range tx.Inputs {
-		number, _, found := r.spendable(input.Outpoint)
-		if !found {
-			in.Fail("%s spends %s:%d, which is not there", tx.TxID, input.TxID, input.Index)
-			return
-		}
-		r.coins.taken.Set(uint(number))
-		r.unspent -= r.coins.coin(number).amount()
-	}
-	r.spends++
-	r.change = appendChange(r.change[:0], tx, r.script)
-	r.add(tx.TxID, record{position: uint32(stored.Position)}, r.change)
-}
-
-func (r *replayer) add(id bitcoin.TxID, begun record, coins []bitcoin.Coin) {
-	r.coins.add(id, begun, coins)
-	for _, c := range coins {
-		r.unspent += c.Amount
-	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -18,7 +19,7 @@ import (
 func TestARestartFindsTheSameCoins(t *testing.T) {
 	disk, tr, rng := memstore.New(), newTreasury(t, 1), rand.New(rand.NewPCG(1, 1))
 	r := runOn(t, Config{Delay: 10 * time.Millisecond, KeepWitnesses: true}, disk.State)
-	pool := r.fund(t, tr, pageCoins-500)
+	pool := r.fund(t, tr, 16*pageSlots-500)
 	for round := range 3 {
 		for range 7 {
 			i := len(pool) - 1 - rng.IntN(20)
@@ -51,13 +52,20 @@ func TestAHistoryThatLacksSomethingIsDamage(t *testing.T) {
 	r.settle(t, tr)
 	r.mint(t, tr, "last")
 	r.halt()
-	for _, key := range [][]byte{positionKey(entrySpace, 1, 1), positionKey(bodySpace, 1, 2), positionKey(entrySpace, 1, 3)} {
-		disk := whole.Clone()
-		var batch store.Batch
-		batch.Delete(key)
-		must(t, disk.State.Write(&batch))
-		if _, err := start(Config{}, disk.State); !errors.Is(err, store.ErrCorrupt) {
-			t.Errorf("without %q: %v", key, err)
+	old := whole.Clone()
+	makeOld(t, old)
+	for from, keys := range map[*memstore.Disk][][]byte{
+		old:   {positionKey(entrySpace, 1, 1), positionKey(bodySpace, 1, 2), positionKey(entrySpace, 1, 3)},
+		whole: {partKey(1, 0, 0), partKey(1, 0, 1), positionKey(spendSpace, 1, 2), positionKey(hashSpace, 1, 3)},
+	} {
+		for _, key := range keys {
+			disk := from.Clone()
+			var batch store.Batch
+			batch.Delete(key)
+			must(t, disk.State.Write(&batch))
+			if _, err := start(Config{}, disk.State); !errors.Is(err, store.ErrCorrupt) {
+				t.Errorf("without %q: %v", key, err)
+			}
 		}
 	}
 }
@@ -77,4 +85,24 @@ func TestADepositCanStraddleEntries(t *testing.T) {
 	between.Index++
 	r.expect(t, tr, ledger.MissingInput, tr.sign(tr.pay(payee, 5000, between)))
 	r.expect(t, tr, ledger.Accepted, tr.sign(tr.pay(payee, 5000, coins[1], coins[len(coins)-1])))
+}
+
+func TestCoinsCanDifferInOnlyTheHighBitsOfTheirIndexes(t *testing.T) {
+	disk, tr := memstore.New(), newTreasury(t, 1)
+	r := runOn(t, Config{}, disk.State)
+	coin := func(high uint32) bitcoin.Coin {
+		return bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}, Index: high<<indexBits | lowIndex}, Amount: testCoin + bitcoin.Amount(high)}
+	}
+	first, second, last := coin(0), coin(1), coin(math.MaxUint32>>indexBits)
+	must(t, r.client.Deposit(t.Context(), tr.Script(), protocol.Faucet, []bitcoin.Coin{first, second, last}))
+	r.halt()
+	makeOld(t, disk)
+
+	r = runOn(t, Config{}, disk.State)
+	r.expect(t, tr, ledger.MissingInput, tr.sign(tr.pay(payee, 5000, coin(2))))
+	r.expect(t, tr, ledger.Accepted, tr.sign(tr.pay(payee, 5000, second)))
+	r.settle(t, tr)
+	if left := r.coins(t, tr, 1); !slices.Equal(left, []bitcoin.Coin{first, last}) {
+		t.Errorf("unspent: %+v", left)
+	}
 }

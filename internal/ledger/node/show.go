@@ -70,11 +70,18 @@ func (n *Node) confirm(a *account, b *block) {
 	var freed int64
 	for _, sp := range a.mempool[:b.spends] {
 		freed += sp.cost()
+		delete(a.pending, sp.id)
+	}
+	for _, at := range b.spent {
+		a.coins.markSpent(at)
 	}
 	n.mempoolBytes.Add(-freed)
 	a.totals, a.mempool = b.totals, dropFirst(a.mempool, b.spends)
 	a.tip.spends, a.announced = a.tip.spends-b.spends, max(a.announced-b.spends, 0)
 	for _, d := range b.deposits {
+		for group := range byTxID(d.coins) {
+			delete(a.pending, group[0].TxID)
+		}
 		close(d.confirmed)
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -153,9 +154,14 @@ func TestNothingOfAWrittenBlockShowsBeforeItsTime(t *testing.T) {
 		early, err := r.submit(t.Context(), a, [][]byte{r.tr.sign(r.tr.pay(payee, 5000, deposited))})
 		tx, lookErr := r.lookUp(a, transfer.ID())
 		must(t, errors.Join(err, lookErr))
-		head, spent := a.spent()
-		if early[0].Verdict != ledger.MissingInput || tx.Position != 0 || head != 1 || spent.Any() || neighbour.state().Head != 0 {
-			t.Errorf("%+v, position %d, head %d, %d spent, %+v", early, tx.Position, head, spent.Count(), neighbour.state())
+		var listed []byte
+		must(t, r.listCoins(a, 1, func(frames []byte) error {
+			listed = append(listed, frames...)
+			return nil
+		}))
+		head, unspent := a.state().Head, bytes.Equal(listed, protocol.AppendFrame(nil, func(b []byte) []byte { return bitcoin.AppendCoins(b, r.coins) }))
+		if early[0].Verdict != ledger.MissingInput || tx.Position != 0 || head != 1 || !unspent || neighbour.state().Head != 0 {
+			t.Errorf("%+v, position %d, head %d, all unspent: %t, %+v", early, tx.Position, head, unspent, neighbour.state())
 		}
 
 		r.stop(context.Canceled)

@@ -15,8 +15,9 @@ import (
 // spend is a transaction in the mempool.
 type spend struct {
 	id        bitcoin.TxID
-	inputs    []uint32 // the numbers of its coins
-	raw       []byte   // as it will be stored
+	inputs    []input
+	change    []output
+	raw       []byte // as it will be stored
 	paid, fee bitcoin.Amount
 	transfers []transfer
 	due       time.Time
@@ -24,8 +25,8 @@ type spend struct {
 
 // cost estimates the memory that the spend holds, in bytes.
 func (s *spend) cost() int64 {
-	const perSpend = 256
-	return int64(len(s.raw) + perSpend + 4*len(s.inputs))
+	const perSpend, perCoin = 256, 24
+	return int64(len(s.raw) + perSpend + perCoin*(len(s.inputs)+len(s.change)))
 }
 
 // candidate is a transaction on its way through submit.
@@ -34,6 +35,7 @@ type candidate struct {
 	tx      *bitcoin.Tx
 	result  *ledger.Result
 	decided bool
+	located int // how many of its first inputs resolve found confirmed
 }
 
 func (c *candidate) decide(verdict ledger.Verdict, format string, args ...any) {
@@ -61,10 +63,14 @@ func (n *Node) submit(ctx context.Context, a *account, txs [][]byte) ([]ledger.R
 
 // judge decides candidates that have passed inspection. The account is unlocked while their
 // signatures are checked, so admit looks again at whatever another call could have changed.
-func (n *Node) judge(a *account, candidates []candidate) {
-	n.resolve(a, candidates)
+func (n *Node) judge(a *account, candidates []candidate) error {
+	head := n.resolve(a, candidates)
+	if err := n.recall(a, head, candidates); err != nil {
+		return err
+	}
 	n.checkSignatures(a, candidates)
 	n.admit(a, candidates)
+	return nil
 }
 
 // inspect checks what needs no state: form, size and outputs.
@@ -98,6 +104,7 @@ func (n *Node) inspect(a *account, c *candidate, raw []byte) {
 		}
 	}
 	c.tx, c.id, c.fee = tx, tx.TxID, -total
+	c.inputs, c.change = make([]input, len(tx.Inputs)), changeOf(tx, a.script)
 	if n.KeepWitnesses {
 		c.raw = bytes.Clone(raw)
 	} else {
@@ -105,36 +112,58 @@ func (n *Node) inspect(a *account, c *candidate, raw []byte) {
 	}
 }
 
-// resolve finds what the candidates' inputs are worth, and checks their fees.
-func (n *Node) resolve(a *account, candidates []candidate) {
+// resolve finds what the candidates' inputs are worth, and checks their fees. It returns the head.
+func (n *Node) resolve(a *account, candidates []candidate) (head uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	full := n.mempoolBytes.Load() > maxMempoolBytes
 	for i := range candidates {
 		c := &candidates[i]
-		if _, known := a.coins.records[c.id]; known {
-			c.decide(ledger.Accepted, "")
-			continue
+		if i%prefetchCount == 0 {
+			a.prefetch(candidates[i:min(i+prefetchCount, len(candidates))])
 		}
 		a.price(c, candidates[:i])
 		switch least := MinFeeRate * bitcoin.Amount(c.tx.VSize); {
+		case c.decided && a.holds(c.id): // it has taken its inputs itself
+			c.decide(ledger.Accepted, "")
 		case c.decided:
 		case c.fee < least || c.fee > bitcoin.MaxAmount:
 			c.decide(ledger.Rejected, "the inputs leave a fee of %d, and it must be %d to %d", c.fee, least, bitcoin.MaxAmount)
 		case full:
 			c.decide(ledger.Rejected, "the mempool is full (%d MiB); there is room again once some of it confirms", maxMempoolBytes>>20)
-		case a.coins.full():
-			c.decide(ledger.Rejected, historyFull)
 		}
 	}
+	return a.totals.Head
+}
+
+// recall accepts the candidates whose inputs are missing because they themselves have confirmed.
+// None can have done so after head, since no other call is judging them.
+func (n *Node) recall(a *account, head uint64, candidates []candidate) error {
+	for i := range candidates {
+		c := &candidates[i]
+		if c.result.Verdict != ledger.MissingInput {
+			continue
+		}
+		position, _, err := n.archive.find(a.number, head, c.id)
+		if err != nil {
+			return n.fatal(err)
+		}
+		if position > 0 {
+			c.decide(ledger.Accepted, "")
+		}
+	}
+	return nil
 }
 
 // price fills in the amounts of c's inputs, which may be outputs of earlier candidates.
 func (a *account) price(c *candidate, earlier []candidate) {
 	for i := range c.tx.Inputs {
 		in := &c.tx.Inputs[i]
-		if number, _, found := a.spendable(in.Outpoint); found {
-			in.Amount = a.coins.coin(number).amount()
+		if at, amount, confirmed, ok := a.locate(&in.Outpoint); ok && a.free(at) {
+			in.Amount = amount
+			if confirmed && c.located == i {
+				c.inputs[i], c.located = at, i+1
+			}
 		} else if out := outputOf(earlier, in.Outpoint); out.Pays(a.script) {
 			in.Amount = out.Amount
 		} else {
@@ -219,19 +248,17 @@ func (n *Node) readWitness(a *account, tx *bitcoin.Tx) (bitcoin.Witness, error) 
 func (n *Node) admit(a *account, candidates []candidate) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	var change []bitcoin.Coin
 	now, before, chained := time.Now(), len(a.mempool), false
 	for i := range candidates {
 		c := &candidates[i]
-		if _, known := a.coins.records[c.id]; known || c.decided {
+		if c.decided || a.holds(c.id) {
 			continue
 		}
 		confirmed := a.take(c)
 		if c.decided {
 			continue
 		}
-		change = appendChange(change[:0], c.tx, a.script)
-		a.coins.add(c.id, record{}, change)
+		a.pending[c.id] = c.spend
 		c.due, chained = now.Add(n.Delay), chained || !confirmed
 		a.mempool = append(a.mempool, c.spend)
 		n.mempoolBytes.Add(c.cost())
@@ -247,18 +274,21 @@ func (n *Node) admit(a *account, candidates []candidate) {
 
 // take claims all of c's inputs, or none and decides it. It reports whether they are all confirmed.
 func (a *account) take(c *candidate) (allConfirmed bool) {
-	c.inputs, allConfirmed = make([]uint32, 0, len(c.tx.Inputs)), true
-	for i, in := range c.tx.Inputs {
-		number, confirmed, found := a.spendable(in.Outpoint)
-		if !found || a.coins.coin(number).amount() != in.Amount {
-			for _, earlier := range c.inputs {
-				a.coins.taken.Clear(uint(earlier))
+	allConfirmed = true
+	for i := range c.inputs {
+		ok := true
+		if in := &c.tx.Inputs[i]; i >= c.located {
+			at, amount, confirmed, found := a.locate(&in.Outpoint)
+			c.inputs[i], ok, allConfirmed = at, found && amount == in.Amount, allConfirmed && confirmed
+		}
+		if !ok || !a.free(c.inputs[i]) {
+			for _, earlier := range c.inputs[:i] {
+				a.setTaken(earlier, false)
 			}
 			c.missing(i)
 			return false
 		}
-		a.coins.taken.Set(uint(number))
-		c.inputs, allConfirmed = append(c.inputs, number), allConfirmed && confirmed
+		a.setTaken(c.inputs[i], true)
 	}
 	return allConfirmed
 }

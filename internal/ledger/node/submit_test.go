@@ -82,8 +82,8 @@ func TestRejections(t *testing.T) {
 	if totals := r.settle(t, tr); totals.Spends != 2 || totals.Coins != 600-510+2 {
 		t.Errorf("totals: %+v", totals)
 	}
-	if a := r.find(tr.Script()); len(a.coins.records) != 600/50+2 || a.coins.taken.Count() != 510 || r.mempoolBytes.Load() != 0 {
-		t.Errorf("%d records, %d taken coins and %d bytes are held", len(a.coins.records), a.coins.taken.Count(), r.mempoolBytes.Load())
+	if a := r.find(tr.Script()); len(a.pending) > 0 || a.coins.pages[0].taken.Count() != 510 || r.mempoolBytes.Load() != 0 {
+		t.Errorf("%d txids, %d taken coins and %d bytes are held", len(a.pending), a.coins.pages[0].taken.Count(), r.mempoolBytes.Load())
 	}
 }
 

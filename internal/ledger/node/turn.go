@@ -25,8 +25,7 @@ func (n *Node) judgeInTurn(ctx context.Context, a *account, candidates []candida
 	select {
 	case n.cores <- struct{}{}:
 		defer func() { <-n.cores }()
-		n.judge(a, candidates)
-		return nil
+		return n.judge(a, candidates)
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}

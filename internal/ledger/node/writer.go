@@ -93,10 +93,11 @@ func (n *Node) write(batch *store.Batch, accounts []*account, now time.Time) err
 				break
 			}
 		}
+		a.saveCoins(batch)
 	}
 	if batch.Len() > 0 {
 		batch.Set([]byte{horizonSpace}, binary.AppendVarint(nil, horizon.UnixNano()))
-		if err := n.commit(batch); err != nil {
+		if err := n.commit(batch, &m.filing); err != nil {
 			return err
 		}
 		n.outbox.release()
