@@ -62,3 +62,8 @@ Once an author's unordered blocks take 48 MiB, its further large ones are stowed
 References take memory too, so each block beyond a budget now counts as one of the largest. That leaves room for one chain of each liar, as before, but no longer for 64 small twins in each place. Liars could already overfill that room with large twins, shown to one signer on both their budgets.
 
 The disk takes the rest: at most about 400 MiB for each budget, while the rounds stand still. An epoch under rules 1 has no bound, and is read back whole.
+
+## What two budgets take, one must hold
+A reader then stopped the group with a megabyte of empty twins. While one honest signer restarted, the liars showed another a block that it needed, with twins behind it on both their budgets. At its peers they filled those budgets with junk, so only the honest signer's one was left. Charging small blocks as small ones only raised the price to 54,000 twins. Any equal room fails this way, since two liars have twice as much as one honest signer.
+
+The way out is that the honest signer's block adds a backer. History that one liar backed alone has two at the peers, and history that both backed has three, which junk can't have. So room now grows with the backers: one gets a plain budget, two get three times that, and three or more share a common budget as large as both liars'. `small_twins_test.go` plays 2,955 and 9,724 twins. The argument is for two liars; with three, history that two of them back is still a gap.

@@ -21,3 +21,6 @@ Three signers, the ledger and the client were in one region, and two signers in 
 
 ## Not built
 Several interleaved DAGs would cut the wait for the first block, 22 ms on average, at several times the rounds. The fast commit would take off 40 ms, but not with a signer dead.
+
+## The notice needed its disk after all
+A second reader showed why. If all signers lose power just after their notices, and the ledger comes back without that entry, no report of it is anywhere, so nobody halts and the payment is `submitted` again. A notice now syncs its point of the feed first. The figures above are from before that.

@@ -77,7 +77,11 @@ func (c *call) checkStart(after uint64, present func(*treasury.Treasury) uint64)
 	if !c.query.Has("after") || after == 0 {
 		return nil
 	}
-	ahead, err := view(c, func(t *treasury.Treasury) (bool, error) { return after > present(t), nil })
+	beyond := func(t *treasury.Treasury) (bool, error) { return after > present(t), nil }
+	ahead, err := view(c, beyond)
+	if ahead { // a stream may have shown a position that only the signers' marks cover
+		ahead, err = viewBy(c, c.group.ViewStatuses, beyond)
+	}
 	if ahead {
 		return errAhead
 	}

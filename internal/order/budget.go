@@ -17,38 +17,47 @@ func (b *Block) weight() int { return len(b.Bytes) + b.Decoded }
 // toll returns what b takes of a budget.
 func (b *Block) toll() int { return max(b.weight(), minCharge) }
 
-// room returns how much a budget may hold for v's sake.
-//
-// A signer that needs a liar's block for its quorum builds on it, however long a chain of skipped rounds
-// lies behind it, and its peers then need that whole chain too. They fetch it newest first, and none of it
-// is complete before the last. So while the rounds stand still, the history of another author's block may
-// take what the places of all liars can hold. Liars can't stop the rounds while a quorum is connected.
-// There each block counts as one of the largest, which bounds their number. stow.go bounds their memory.
-func (o *Orderer) room(now time.Time, v *vertex) int {
-	stuck := (o.last > o.top || o.lastAt.IsZero()) && o.top > 0 && now.Sub(o.peek(o.top).quorumAt) >= crowdedWait
-	if !stuck || v.Round > o.top+1 || o.backers(v).Len() < 2 {
-		return budget
-	}
-	return budget + int(o.top+2-min(o.Floor(), o.top))*(o.group.size()-o.group.Quorum)*allowance
+// stuck reports whether v may be what the rounds stand still for. Liars can't stop them while a quorum is connected.
+func (o *Orderer) stuck(now time.Time, v *vertex) bool {
+	return (o.last > o.top || o.lastAt.IsZero()) && o.top > 0 && now.Sub(o.peek(o.top).quorumAt) >= crowdedWait && v.Round <= o.top+1
 }
 
 // charge finds a budget with room for v, and reports whether there is one: its author's, or else the
 // emptiest of its backers'.
+//
+// A signer that needs a liar's block for its quorum builds on it, whatever lies behind it, and its peers then
+// need all that too. The liars may have filled their own budgets there. So while the rounds stand still,
+// there is room for whatever a signer can have taken on the liars' budgets:
+//
+//   - What one liar backed alone took its plain budget. With the honest signer it has two backers, and
+//     each of those gets the plain budgets of all liars on top of its own.
+//   - What all liars backed took up to that much. With the honest signer it has more backers than liars
+//     can muster, and goes on a common budget that is as large as all of theirs.
 func (o *Orderer) charge(now time.Time, v *vertex) bool {
 	o.relieve(now)
-	payer := v.Author
+	payer, backers, liars := v.Author, o.backers(v), o.group.size()-o.group.Quorum
 	if o.charged[payer]+v.toll() > budget {
-		for backer := range o.backers(v).All() {
+		for backer := range backers.All() {
 			if o.charged[backer] < o.charged[payer] {
 				payer = backer
 			}
 		}
 	}
+	if backers.Len() < 2 || !o.stuck(now, v) {
+		return o.chargeWithin(payer, v, budget, 0)
+	}
+	room, places := (1+liars)*budget, int(o.top+2-min(o.Floor(), o.top))*liars
+	return backers.Len() > liars && o.chargeWithin(o.nobody(), v, liars*room, liars*places) || o.chargeWithin(payer, v, room, places)
+}
+
+// chargeWithin charges v if it fits the room, or is one of so many blocks beyond that: the liars may have
+// filled each place that they skipped with one of the largest. stow.go bounds their memory.
+func (o *Orderer) chargeWithin(payer int, v *vertex, room, beyond int) bool {
 	charge := v.toll()
-	if o.charged[payer]+charge > budget {
+	if o.charged[payer]+charge > room {
 		charge = max(charge, allowance)
 	}
-	if o.charged[payer]+charge > o.room(now, v) {
+	if o.charged[payer]+charge > room+beyond*allowance {
 		return false
 	}
 	o.chargeTo(payer, v, charge)

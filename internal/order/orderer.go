@@ -34,7 +34,7 @@ type Orderer struct {
 	excused bool            // see [Orderer.Excused]
 	latest  []uint64        // by author: the highest round accepted
 	twins   [][2]*Block     // by author: one pair of blocks for the same round
-	charged []int           // by signer: bytes held on its budget
+	charged []int           // by signer, and then for nobody: bytes held on its budget
 	named   [][]Ref         // by peer: see [Orderer.Follow]
 	accepts uint64          // blocks accepted so far
 	visit   uint64          // stamps vertices and slots during one walk
@@ -84,7 +84,7 @@ func New(g *Group, self int, key ed25519.PrivateKey, p Progress) *Orderer {
 	o := &Orderer{
 		group: g, self: self, key: key, next: p.Next, lowest: p.Next,
 		rounds: map[uint64]*round{}, blocks: map[Ref]*vertex{},
-		latest: make([]uint64, g.size()), twins: make([][2]*Block, g.size()), charged: make([]int, g.size()),
+		latest: make([]uint64, g.size()), twins: make([][2]*Block, g.size()), charged: make([]int, g.size()+1),
 		stowage: stowage{resident: make([]int, g.size())}, named: make([][]Ref, g.size()), twinStore: twinStore{shelves: make([]shelf, g.size()+1)},
 		waits: waits{wanted: map[place]map[[32]byte]*want{}}, fetcher: newFetcher(g.size()), relays: newRelays(g.size()),
 		pacer: pacer{timely: Everyone(g.size()), heardAt: make([]time.Time, g.size())},

@@ -130,12 +130,13 @@ func (o *Orderer) TransitTime() time.Duration {
 func (o *Orderer) Active() bool {
 	// Having missed a round is no reason to begin the next: somebody would miss that one in turn.
 	joinable := o.top >= o.last && o.peek(o.ownRound()).authors != 0
-	return joinable || o.Unordered(func(b *Block) bool { return b.Urgent })
+	return joinable || slices.ContainsFunc(o.loose, func(v *vertex) bool { return v.Urgent })
 }
 
-// Unordered reports whether some accepted block of a kind has yet to be ordered. A stowed one may be of any.
+// Unordered reports whether a block of a kind has yet to be ordered. A stowed one may be of any. One that
+// the signer's own blocks have passed over doesn't count, since it may never be ordered.
 func (o *Orderer) Unordered(kind func(*Block) bool) bool {
-	return slices.ContainsFunc(o.loose, func(v *vertex) bool { return v.stowed() || kind(v.Block) })
+	return slices.ContainsFunc(o.loose, func(v *vertex) bool { return (v.linked || v.Round >= o.last) && (v.stowed() || kind(v.Block)) })
 }
 
 // ownRound is the round of the signer's next block. It jumps over round r only if r-2 is decided:

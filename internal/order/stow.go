@@ -34,7 +34,7 @@ func (o *Orderer) Unstowed() (keys []uint64) {
 
 // house keeps a new block in memory, or stows it. Small ones are bounded by their number.
 func (o *Orderer) house(v *vertex) {
-	if v.Author != o.self && v.weight() > minCharge && o.resident[v.Author]+v.weight() > budget {
+	if v.Author != o.self && v.weight() > minCharge/8 && o.resident[v.Author]+v.weight() > budget {
 		o.stow(v)
 	} else if !o.Settled(v.Ref) {
 		v.resident = v.weight()

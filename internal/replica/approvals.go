@@ -40,6 +40,7 @@ func (as *approvals) queueOf(t *treasury.Treasury, a *charter.Approval) (queue *
 
 func (as *approvals) hasRoom(t *treasury.Treasury, a *charter.Approval) bool {
 	queue, limit := as.queueOf(t, a)
+	*queue = slices.DeleteFunc(*queue, (*call).finished) // a signer that makes no blocks drops them only here
 	return len(*queue) < limit
 }
 

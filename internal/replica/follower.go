@@ -47,7 +47,8 @@ type follower struct {
 	entries []ledger.Entry    // the entries after those
 	events  int               // in both
 
-	firstHead *uint64 // where the feed ended when a stream first caught up
+	firstHead *uint64      // where the feed ended when a stream first caught up
+	noticed   ledger.Point // attested before the start, perhaps in no block
 
 	news
 	vetter
@@ -111,6 +112,12 @@ func (f *follower) observe(now time.Time, u ledger.Update) bool {
 	for _, e := range u.Entries {
 		f.entries, f.point = append(f.entries, e), e.Point()
 		f.events += len(e.Spends) + len(e.Deposits)
+		if e.Position == f.noticed.Position && e.Hash != f.noticed.Hash {
+			f.haltForked(f.noticed.CheckAgainst(f.point))
+		}
+	}
+	if u.Current && f.point.Position < f.noticed.Position {
+		f.haltForked(f.noticed.CheckAgainst(f.point))
 	}
 	if f.state == listing && u.Current {
 		f.state, f.firstHead = vetting, cmp.Or(f.firstHead, new(f.point.Position))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"time"
 
 	"quorate/internal/receipt"
@@ -14,7 +15,8 @@ const (
 )
 
 // Notice attests an entry of the ledger between two blocks, where rounds are long because signers are far
-// apart. Like a block it raises its author's mark. It needs no disk: see [Content.Unsure].
+// apart. Like a block it raises its author's mark. No block has reported the entry yet, so its point
+// goes to the disk, for the check of the ledger after a restart.
 type Notice receipt.Statement
 
 // notify attests the payments that the signer has read since its last block, if the next can report them.
@@ -23,8 +25,12 @@ func (r *Replica) notify(now time.Time) {
 		return
 	}
 	transit, mark := r.order.TransitTime(), r.answerer.marks[r.self]
-	if transit < noticeFrom || r.recovery.stage < sound || r.follower.events > blockEvents || !r.confirmations.owesProofs(mark) ||
-		!r.reached(now, r.confirmations.noticedAt.Add(transit/noticesInRound)) {
+	if transit < noticeFrom || r.recovery.stage < sound || r.follower.events > blockEvents || len(r.follower.reports) == 0 ||
+		!r.confirmations.owesProofs(mark) || !r.reached(now, r.confirmations.noticedAt.Add(transit/noticesInRound)) {
+		return
+	}
+	last := r.follower.reports[len(r.follower.reports)-1]
+	if !r.set(keyNoticed, append(binary.BigEndian.AppendUint64(nil, last.Position), last.Hash[:]...)) || !r.ok(r.disk.State.Sync()) {
 		return
 	}
 	s := r.attest(r.self, r.cfg.Identity, receipt.Heads{receipt.Confirmations: r.confirmations.chain.Head()})

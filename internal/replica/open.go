@@ -12,6 +12,7 @@ import (
 	"quorate/internal/checkpoint"
 	"quorate/internal/codec"
 	"quorate/internal/cosign"
+	"quorate/internal/ledger"
 	"quorate/internal/order"
 	"quorate/internal/store"
 	"quorate/internal/treasury"
@@ -22,6 +23,7 @@ var (
 	keyOwner    = []byte("\x00replica/owner")   // the charter's fingerprint and the member's number
 	keyWitness  = []byte("\x00replica/witness") // a Witness; absent for NoWitness
 	keyMark     = []byte("\x00replica/mark")    // the signer's own Content.Mark
+	keyNoticed  = []byte("\x00replica/noticed") // the ledger's point at its last Notice
 	keyProgress = []byte(checkpoint.FirstKey + "progress")
 	keyEnd      = []byte("\xff\xff")
 	// keyTransfer is present in a folder of format 1 whose state is only part of a peer's.
@@ -155,6 +157,9 @@ func (r *Replica) load(now time.Time) {
 	s.answerer = &answerer{executor: x, quorum: c.Quorum(), marks: make([]uint64, c.Size()), sureIn: make([]uint64, c.Size())}
 	s.waiters = &waiters{executor: x, confirmations: s.confirmations}
 	s.answerer.marks[r.self], _ = binary.Uvarint(r.get(keyMark))
+	if stored := r.get(keyNoticed); len(stored) == 40 {
+		s.follower.noticed = ledger.Point{Position: binary.BigEndian.Uint64(stored), Hash: [32]byte(stored[8:])}
+	}
 	r.state, r.recovery.stage, r.recovery.questions.open = s, levelling, nil
 	r.order.SetPace(minPace)
 

@@ -11,6 +11,8 @@ import (
 const (
 	// fetchGap is the most epochs that a signer makes up by fetching blocks. Past it, it replays.
 	fetchGap = 64
+	// keptGap is how many epochs' blocks a peer keeps in any case.
+	keptGap = 16
 	// replayAfter is how long fetching may get nowhere before the signer replays a smaller gap.
 	replayAfter = 500 * time.Millisecond
 	// pinnedHistory is how much more history is kept while a peer copies the state.
@@ -45,10 +47,19 @@ func (t *transfer) receive(now time.Time, peer int, reply catchup.Reply) {
 // nearGap is fetchGap, or less in a group that keeps few rounds.
 func (r *Replica) nearGap() uint64 { return min(fetchGap, r.cfg.Charter.Depth/2+4) }
 
+// gainedAt returns when the order last moved, unless that may be a liar's doing: honest peers drop the
+// blocks that an old disk has forgotten, and a liar could then hand those out one round at a time.
+func (r *Replica) gainedAt() time.Time {
+	if r.recovery.stage == levelling && r.recovery.ahead() > r.order.Next()+keptGap {
+		return time.Time{}
+	}
+	return r.meter.movedAt
+}
+
 // worthCopying returns the first epoch whose state is worth failing the open calls for. A signer that
 // keeps up still trails its peers a little, and a liar could offer it every checkpoint.
 func (r *Replica) worthCopying(now time.Time) uint64 {
-	if now.Sub(r.meter.movedAt) < replayAfter {
+	if now.Sub(r.gainedAt()) < replayAfter {
 		return r.order.Next() + r.nearGap()
 	}
 	return r.order.Next()
@@ -123,7 +134,7 @@ func (r *Replica) fetchHistory(now time.Time) {
 		t.gapFrom = now
 	}
 	t.active = ahead && (t.replayer.Ahead(next+r.nearGap()) || t.active && r.storage.adopted ||
-		r.reached(now, latest(t.gapFrom, r.meter.movedAt).Add(replayAfter)))
+		r.reached(now, latest(t.gapFrom, r.gainedAt()).Add(replayAfter)))
 	var asks []catchup.Ask
 	t.fetched, asks = t.replayer.Advance(now, r.outcomes.Head(), t.active)
 	r.ask(asks)

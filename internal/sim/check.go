@@ -43,7 +43,6 @@ type place struct {
 type made struct {
 	hash [32]byte
 	at   time.Duration
-	rate bitcoin.Amount
 }
 
 func newChecker() checker {
@@ -290,7 +289,7 @@ func (w *world) madeBlock(n *node, b *order.Block) {
 	} else if again {
 		w.count("order: twin made by a replaced disk")
 	}
-	w.check.blocks[at] = made{b.Hash, w.now, payload(b).FeeRate}
+	w.check.blocks[at] = made{b.Hash, w.now}
 	if b.Round > w.check.top {
 		w.check.top, w.check.atTop = b.Round, 0
 	}

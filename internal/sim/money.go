@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/bitcoin"
+	"quorate/internal/codec"
 	"quorate/internal/order"
 	"quorate/internal/request"
 	"quorate/internal/treasury"
@@ -94,13 +95,23 @@ func (w *world) checkFee(t *bitcoin.Template) {
 	}
 }
 
+// rateIn reads the fee rate in an ordered block. Its author may have crashed before it could send it.
+func (w *world) rateIn(b *order.Block) bitcoin.Amount {
+	r := codec.NewReader(b.Payload)
+	r.Take(4)     // the life
+	for range 3 { // the mark and the claim
+		r.Uvarint()
+	}
+	return treasury.ReadPayload(r, w.group.Charter, b.Format).FeeRate
+}
+
 // checkRate checks the fee rate after an epoch, if enough honest signers have reported one lately: liars
 // and the last words of dead signers must not hold it above all of those.
 func (w *world) checkRate(n *node, e order.Epoch) {
 	b := &w.check.books
 	for _, block := range e.Blocks {
-		if made, honest := w.check.blocks[place{block.Round, block.Author}]; honest && !block.LeftOut() {
-			b.reports[block.Author] = report{e.Round, made.rate}
+		if w.nodes[block.Author].liar == nil && !block.LeftOut() {
+			b.reports[block.Author] = report{e.Round, w.rateIn(block)}
 		}
 	}
 	reporters, highest := 0, bitcoin.Amount(highestMinRate)

@@ -76,7 +76,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		}
 		result = w.Result
 	}()
-	w.leisure = []time.Duration{0, replica.MinLeisure, replica.MaxLeisure}[seed%3]
+	w.leisure = []time.Duration{0, replica.MinLeisure, replica.MaxLeisure}[seed/3%3]
 	w.shares = seed%4 == 3
 	w.build()
 	if w.oneIn(10) {
