@@ -37,7 +37,9 @@ A transaction whose inputs are unspent can't have confirmed. So only deposits an
 | disk at the peak | 4.9 GB | 6.6 GiB | 7.0 GiB |
 | wait, p99 | 8 ms | 70 ms, and 1.2 s beside a test suite | 3.3 and 3.5 s |
 
-Side by side over 2 million, the old took 7.7 µs and the new 10.3. With signatures (`Wait/100000`, eight cores, alternately) both did 16,000 to 17,000 a CPU-second, and p99 was 20 to 25 ms before and 27 to 40 after. Minting 30 million coins went from 7 s to 10. Killed with SIGKILL about two thirds through the second run, the real program was ready in 3.7 s on eight cores and 5.9 on two.
+Those runs were of versions that differ from 888e430 in their locking. That commit itself, with both pools at once on eight cores each and the machine's load rising from 10 to 32, had the same memory and restarts, and a p99 of 2.4 s and 21 s. The benchmark's one submitter was late by as much: it kept time for 17 and 11 million transactions, and then slid over tens of seconds, with no single stall to be seen. How much of that is the machine was not separated, and a long run on a quiet one is still owed.
+
+Side by side over 2 million, the old took 7.7 µs and the new 10.3. With signatures (`Wait/100000`, eight cores, alternately) both did 16,000 to 17,000 a CPU-second, and p99 was 18 to 25 ms before and 23 to 35 after. Minting 30 million coins went from 7 s to 10. Killed with SIGKILL about two thirds through the second run, the real program was ready in 3.7 s on eight cores and 5.9 on two.
 
 ## What I got wrong
 
