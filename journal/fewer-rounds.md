@@ -53,3 +53,8 @@ Many disputed slots were by a signer that was no longer stopped. It counted the 
 | fast commit and forecast, nine runs of 12 s | | 28 to 41 | 73 to 86 |
 
 I kept the second and the fourth, with half the pace. They mend what they aim at, and the whole wait hardly shows it. Stage by stage, p50 / p99 in ms: into a block 3 / 11, the order 16 / 40, signing 3 / 21, the ledger 5 / 18, the attestations 6 / 15. Every stage is stretched by the same stops, so on such hosts only less CPU will help.
+
+## The longest round
+On one machine, capping rounds at 12 ms in place of 30 had won two saturated pairs. On the throttled machines, at 15,000/s offered, it made no difference: 14,707, 14,426 and 14,498 confirmed a second against 14,625, 14,280 and 14,896. It stays at 30.
+
+An earlier series of these runs failed its audits, for 0.1.0 too, and one run stalled for 8 s. My script had begun the next run's ledger before the audit was over, and one signer had met the old ledger and never started. I threw that series away, and ran it again with a gap.

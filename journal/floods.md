@@ -66,4 +66,13 @@ The disk takes the rest: at most about 400 MiB for each budget, while the rounds
 ## What two budgets take, one must hold
 A reader then stopped the group with a megabyte of empty twins. While one honest signer restarted, the liars showed another a block that it needed, with twins behind it on both their budgets. At its peers they filled those budgets with junk, so only the honest signer's one was left. Charging small blocks as small ones only raised the price to 54,000 twins. Any equal room fails this way, since two liars have twice as much as one honest signer.
 
-The way out is that the honest signer's block adds a backer. History that one liar backed alone has two at the peers, and history that both backed has three, which junk can't have. So room now grows with the backers: one gets a plain budget, two get three times that, and three or more share a common budget as large as both liars'. `small_twins_test.go` plays 2,955 and 9,724 twins. The argument is for two liars; with three, history that two of them back is still a gap.
+The way out is that the honest signer's block adds a backer. History that one liar backed alone has two at the peers, and history that both backed has three, which junk can't have. So room now grows with the backers: one gets a plain budget, two get three times that, and three or more share a common budget as large as both liars'. `small_twins_test.go` plays 2,955 and 9,724 twins. I believed that this closed the case for two liars.
+
+**It doesn't.** The next reader stalled the group twice more, for over 90 s. Both tests are in `experiments/open/twin-trees.patch`, and fail.
+
+| plot | why | tried |
+|---|---|---|
+| One liar signs 7,200 twins. The other backs them at one signer only, with a block that never completes. | They have two backers there, and two at its peers, which can't tell that pair from the liars. | Nothing yet |
+| Four signers each build on a tree of their own. | The common budget holds one signer's worth. | A second budget for each backer (`second-budgets.patch`): it pays after 5.6 s, against a limit of 5. |
+
+More room is the wrong direction, since fetching it takes the time. Two ideas are untried. Count the backers again when a block completes, from its own history alone, and don't build on it if it then doesn't fit. And allow far fewer small twins to begin with: honest signers need a handful, and the 1,536 were chosen for waiting blocks.

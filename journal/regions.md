@@ -12,6 +12,8 @@ Three signers, the ledger and the client were in one region, and two signers in 
 | and the client keeps to near signers | 323 / 384 | 346 / 403 | |
 | **and notices, and even blocks** | 298 / 333 | 310 / 365 | 294 / 330 |
 
+With that second, the last row's p99 was 336, 378 and 362 ms, and 339 with one signer dead in each far region.
+
 ## What each step was for
 **The client.** It counted a signer as quick up to 1.25 times the third quickest, so that two liars can't set the measure. With one signer left nearby, that admits everyone, and most batches and the stream of confirmations crossed once more. Using the quickest instead would let a liar attract everything with instant answers to probes. The time of a TCP connection can't be faked downwards, so the client now prefers near signers among those that are quick by the old rule.
 

@@ -154,3 +154,16 @@ func TestAnEventsSequenceResumesJustAfterIt(t *testing.T) {
 		after = e.Sequence
 	}
 }
+
+// unsure is a signer that has started without the ledger, and may have streamed more than it now shows.
+type unsure struct{ Group }
+
+func (unsure) ViewStatuses(context.Context, func(*treasury.Treasury) error) error {
+	return request.Errorf(request.CodeUnavailable, "", "the ledger is out of reach")
+}
+
+func TestAnUnsureSignerCallsNoPositionAhead(t *testing.T) {
+	h := start(t)
+	h.served = unsure{h.Group}
+	h.leftOpen(h.read(exchange, "confirmations?after=99", ""), 503, request.CodeUnavailable, "")
+}

@@ -27,12 +27,10 @@ func (o *Orderer) stuck(now time.Time, v *vertex) bool {
 //
 // A signer that needs a liar's block for its quorum builds on it, whatever lies behind it, and its peers then
 // need all that too. The liars may have filled their own budgets there. So while the rounds stand still,
-// there is room for whatever a signer can have taken on the liars' budgets:
+// the room grows with the backers, since the honest signer adds one. Two backers each get the plain budgets
+// of all liars on top of their own. More than liars can muster share a common budget as large as all of theirs.
 //
-//   - What one liar backed alone took its plain budget. With the honest signer it has two backers, and
-//     each of those gets the plain budgets of all liars on top of its own.
-//   - What all liars backed took up to that much. With the honest signer it has more backers than liars
-//     can muster, and goes on a common budget that is as large as all of theirs.
+// That is not always enough. A backer may be shown to one signer alone, and each signer other history.
 func (o *Orderer) charge(now time.Time, v *vertex) bool {
 	o.relieve(now)
 	payer, backers, liars := v.Author, o.backers(v), o.group.size()-o.group.Quorum

@@ -36,7 +36,7 @@ func (o *Orderer) Unstowed() (keys []uint64) {
 func (o *Orderer) house(v *vertex) {
 	if v.Author != o.self && v.weight() > minCharge/8 && o.resident[v.Author]+v.weight() > budget {
 		o.stow(v)
-	} else if !o.Settled(v.Ref) {
+	} else if !o.Settled(v.Ref) || v.charge > 0 { // a place that is not closed still takes twins
 		v.resident = v.weight()
 		o.resident[v.Author] += v.resident
 	}

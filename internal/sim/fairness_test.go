@@ -20,7 +20,7 @@ const capacity = 2800 // requests a second, when five of seven sign
 const loud, louder, quiet = chartertest.RequesterName, "louder", "quiet"
 
 func newCrowd(t *testing.T, coins int, edits ...func(*charter.Charter)) crowd {
-	c := newCalm(t, 1, coins, append(edits, underRules1, func(c *charter.Charter) {
+	c := newCalm(t, 1, coins, append(edits, func(c *charter.Charter) {
 		for _, name := range []string{louder, quiet} {
 			key := chartertest.Key(name).Public().(ed25519.PublicKey)
 			c.Policy.Requesters = append(c.Policy.Requesters, charter.Requester{Name: name, Key: key})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -52,14 +53,14 @@ func TestAGroupHaltsOnALedgerThatLostAnEntryWhichClientsWereToldOf(t *testing.T)
 			c.ledger.rewind(int(position) - 1)
 			c.bringUp(0, 1, 2, 3, 4)
 			c.play(haltLimit)
+			var told error
 			c.nodes[0].call(func(p *process, now time.Time) {
-				p.replica.Lookup(now, v.requester, []string{v.id}, func(records []request.Record, err error) {
-					if err == nil && records[0].Status != request.Confirmed {
-						t.Errorf("the payment is %v after it was confirmed, and the signer is %s", records[0].Status, p.phase)
-					}
-				})
+				p.replica.Lookup(now, v.requester, []string{v.id}, func(_ []request.Record, err error) { told = err })
 			})
 			c.play(6 * time.Second)
+			if refusal, _ := errors.AsType[*request.Error](told); refusal == nil || refusal.Code != request.CodeHalted {
+				t.Errorf("a client is told %v:\n%s", told, c.describe())
+			}
 		})
 	}
 }
@@ -74,17 +75,22 @@ func TestAReadShowsNoPositionBeforeOneThatAStreamHasShown(t *testing.T) {
 			c.bringUp(0, 1, 2, 3, 4)
 			c.play(5 * time.Second)
 			var shown uint64
+			answered := false
 			c.nodes[0].call(func(p *process, now time.Time) {
 				p.replica.ReadStatuses(now, func(t *treasury.Treasury) error {
 					shown = t.Position()
 					return nil
 				}, func(err error) {
+					answered = true
 					if err == nil && shown < position {
 						t.Errorf("the position is %d, after a stream showed %d", shown, position)
 					}
 				})
 			})
 			c.play(6 * time.Second)
+			if !answered {
+				t.Error("the read never ended")
+			}
 		})
 	}
 }
