@@ -51,7 +51,7 @@ type process struct {
 // runLocal makes a record of a new cluster under faults. The logs stay, and the data doesn't.
 func runLocal(ctx context.Context, o options) (err error) {
 	o.dir = filepath.Join(o.out, "cluster")
-	c := &cluster{program: o.program, dir: o.dir, logs: filepath.Join(o.out, "logs"), net: newNetwork()}
+	c := &cluster{program: o.program, dir: o.dir, logs: filepath.Join(o.out, "logs"), net: newNetwork(o.linkDelay)}
 	if err := errors.Join(os.Mkdir(c.logs, 0o755), os.Mkdir(c.dir, 0o700)); err != nil {
 		return err
 	}

@@ -28,6 +28,7 @@ type options struct {
 	rate, coins, shareUpTo      int
 	seed                        uint64
 	duration, faultLength       time.Duration
+	linkDelay                   time.Duration
 	terms                       terms
 }
 
@@ -40,6 +41,7 @@ func main() {
 	flag.IntVar(&o.rate, "rate", 2000, "new withdrawals a second")
 	flag.IntVar(&o.coins, "coins", 100_000, "without --dir: opening coins; with 0 the treasury has only small ones, and payments need several")
 	flag.IntVar(&o.shareUpTo, "share-up-to", 0, "have the operators turn shared transactions of this size on and off (default: as the policy has it)")
+	flag.DurationVar(&o.linkDelay, "link-delay", 0, "without --dir: how long bytes take from a signer to another, or to the ledger, each way")
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the requests")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "how long to send new withdrawals")
 	flag.DurationVar(&o.faultLength, "fault-length", 3*time.Second, "about how long a fault or a pause, and the calm after it, lasts")

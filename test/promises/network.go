@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"net"
 	"sync"
 	"time"
@@ -9,14 +10,21 @@ import (
 // A network is a TCP proxy on each link between nodes. A cut direction holds its bytes until the
 // heal, as TCP would by sending them again, and tells nobody.
 type network struct {
+	delay     time.Duration // each way
 	mu        sync.Mutex
 	changed   *sync.Cond
 	cuts      [nodes][nodes]bool // by sender, then receiver
 	listeners []net.Listener
 }
 
-func newNetwork() *network {
-	n := &network{}
+// A chunk is bytes on their way.
+type chunk struct {
+	data []byte
+	due  time.Time
+}
+
+func newNetwork(delay time.Duration) *network {
+	n := &network{delay: delay}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -53,11 +61,32 @@ func (n *network) connect(from, to int, near net.Conn, target string) {
 
 // carry copies one direction, and then its end.
 func (n *network) carry(from, to int, source, sink net.Conn) {
-	defer func() { _ = sink.Close() }()
+	const chunksInMillisecond = 16
+	underway, ended := make(chan chunk, chunksInMillisecond*n.delay.Milliseconds()), make(chan struct{})
+	defer close(underway)
+	go func() {
+		deliver(underway, sink)
+		close(ended)
+	}()
 	for buf := make([]byte, 32<<10); ; {
 		size, err := source.Read(buf)
 		n.await(from, to)
-		if _, failed := sink.Write(buf[:size]); failed != nil || err != nil {
+		select {
+		case underway <- chunk{bytes.Clone(buf[:size]), time.Now().Add(n.delay)}:
+		case <-ended:
+			return
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+func deliver(underway <-chan chunk, sink net.Conn) {
+	defer func() { _ = sink.Close() }()
+	for c := range underway {
+		time.Sleep(time.Until(c.due))
+		if _, err := sink.Write(c.data); err != nil {
 			return
 		}
 	}
