@@ -143,3 +143,22 @@ It was played again on one machine: seven one-core signers under 1,500 requests 
 From the first ready signer to the pause: 320 to 660 ms in eight trials before, 160 to 650 in twenty with the first two changes, and 210 to 330 in eight with all three. **Wrong guess:** that the 200 ms rest was most of it. It was not run again on separate machines.
 
 Not changed: a client whose dial gets no answer, as from a machine without power, waits for TCP's own retries.
+
+## After the work on speed
+Since the runs above came forecasts, rounds at leisure, notices, a new store, spared history, a new core for the ledger, and shared transactions. Each seed ran once, alone on 14 cores, for 3 minutes at 2,000 a second (about 360,000 requests). The machine's load average was 6 to 18. Seeds and flags were fixed before each run, and the limits were the usual ones.
+
+| seed | flags | commit | longest wait | slowest pause | faults found |
+|---|---|---|---|---|---|
+| 21 | | b4c0866 | 2.8 s | 0.21 s | |
+| 22 | `--coins 0 --fault-length 2s` | 11cefd2 | 2.4 s | 0.32 s | |
+| 23 | `--share-up-to 50` | 41a00ac | 2.3 s | 0.23 s | **167 receipts missing** |
+| 24 | | 1913e83 | 3.2 s | 0.16 s | |
+| 25 | `--link-delay 15ms` | e361ba1 | 2.9 s | 0.48 s | |
+
+The five promises held in every run. Seed 23 had 4,962 shared transactions. A signer that diverges rebuilds by itself, which the judge would not see, so the logs were searched too: none shows divergence or damage.
+
+**Found, seed 23: a wait that times out can say `confirmed` without a receipt.** All 167 were in one submission, held at a signer that was cut off 20 ms before they confirmed. Its 3 s ran out just after the heal, when four other signers had been killed. On a timeout the API looks the requests up, and a look-up says `confirmed` once the order has applied the entry, even if five attestations have yet to arrive. The wait itself guards against that moment. This cause is read from the record and the code, and was not reproduced. Nothing in it depends on sharing. The run was not repeated.
+
+**Why links can now be delayed.** Notices are sent only where a block takes over 10 ms to reach a quorum. A build that logged each one ran twice for 15 s, with seed 20, and every check held in both. It sent 336 notices and 1,755 forecasts with no delay, and 2,511 and 774 with 15 ms each way.
+
+**What these runs can't show:** a missing fsync in the new store, the ledger or a notice, since no power was lost; and anything at rates where forecasts stop or the queues fill.
