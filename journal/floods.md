@@ -75,4 +75,4 @@ The way out is that the honest signer's block adds a backer. History that one li
 | One liar signs 7,200 twins. The other backs them at one signer only, with a block that never completes. | They have two backers there, and two at its peers, which can't tell that pair from the liars. | Nothing yet |
 | Four signers each build on a tree of their own. | The common budget holds one signer's worth. | A second budget for each backer (`second-budgets.patch`): it pays after 5.6 s, against a limit of 5. |
 
-More room is the wrong direction, since fetching it takes the time. Two ideas are untried. Count the backers again when a block completes, from its own history alone, and don't build on it if it then doesn't fit. And allow far fewer small twins to begin with: honest signers need a handful, and the 1,536 were chosen for waiting blocks.
+More room is the wrong direction, since fetching it takes the time. Two ideas are untried. Count the backers again when a signer builds on a block, from its own unsettled history alone, and refuse if twins that only their author backs exceed a plain budget. Counting when the block completes is too early: the other liar can bring the twins in with a block that is then passed over. And allow far fewer small twins to begin with: honest signers need a handful, and the 1,536 were chosen for waiting blocks.
