@@ -167,3 +167,30 @@ func TestAnUnsureSignerCallsNoPositionAhead(t *testing.T) {
 	h.served = unsure{h.Group}
 	h.leftOpen(h.read(exchange, "confirmations?after=99", ""), 503, request.CodeUnavailable, "")
 }
+
+// unattested is a signer whose order has applied a confirmation that no quorum has attested yet.
+type unattested struct{ Group }
+
+func (unattested) Await(ctx context.Context, _ string, _ []string, _ request.Status) ([]request.Record, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func (g unattested) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
+	records, err := g.Group.Await(context.WithoutCancel(ctx), requester, ids, request.Confirmed)
+	for i := range records {
+		records[i].Proof = receipt.Proof{}
+	}
+	return records, err
+}
+
+func TestAWaitThatTimesOutGivesNoConfirmationWithoutItsReceipt(t *testing.T) {
+	h := start(t)
+	h.served = unattested{h.Group}
+	a := ok[wire.Results](h, h.submission(exchange, "?receipts=true&wait=confirmed&timeout_ms=10", pay("a", 1000)))
+	h.proved(a, 0)
+	b := ok[wire.Results](h, h.submission(exchange, "?wait=confirmed&timeout_ms=10", pay("b", 1000)))
+	if a.Results[0].Status != request.Received || b.Results[0].Status != request.Confirmed {
+		t.Errorf("with receipts it is %v, and without %v", a.Results[0].Status, b.Results[0].Status)
+	}
+}

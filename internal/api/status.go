@@ -119,7 +119,8 @@ func (c *call) await(requester string, answers []request.Answer, w wish) {
 	for err != nil && sleep.For(ctx, awaitAgain) { // the signer lost its quorum or is catching up, which may pass
 		records, err = c.group.Await(ctx, requester, ids, w.status)
 	}
-	if err != nil && c.r.Context().Err() == nil {
+	late := err != nil
+	if late && c.r.Context().Err() == nil {
 		records, err = c.records(requester, ids) // how far they came, and why they wait
 	}
 	if why, ok := errors.AsType[*request.Error](err); ok {
@@ -128,6 +129,10 @@ func (c *call) await(requester string, answers []request.Answer, w wish) {
 		}
 	}
 	for i, r := range records {
-		behind[i].Record = r
+		if late && w.receipts && r.Status == request.Confirmed && r.Proof.Source == nil {
+			behind[i].Waiting = "its confirmation waits for a receipt" // the earlier answer stands
+		} else {
+			behind[i].Record = r
+		}
 	}
 }
