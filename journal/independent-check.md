@@ -157,7 +157,7 @@ Since the runs above came forecasts, rounds at leisure, notices, a new store, sp
 
 The five promises held in every run. Seed 23 had 4,962 shared transactions. A signer that diverges rebuilds by itself, which the judge would not see, so the logs were searched too: none shows divergence or damage.
 
-**Found, seed 23: a wait that times out can say `confirmed` without a receipt.** All 167 were in one submission, held at a signer that was cut off 20 ms before they confirmed. Its 3 s ran out just after the heal, when four other signers had been killed. On a timeout the API looks the requests up, and a look-up says `confirmed` once the order has applied the entry, even if five attestations have yet to arrive. The wait itself guards against that moment. This cause is read from the record and the code, and was not reproduced. Nothing in it depends on sharing. The run was not repeated.
+**Found, seed 23: a wait that times out can say `confirmed` without a receipt.** All 167 were in one submission, held at a signer that was cut off 20 ms before they confirmed. Its 3 s ran out just after the heal, when four other signers had been killed. On a timeout the API looks the requests up, and a look-up says `confirmed` once the order has applied the entry, even if five attestations have yet to arrive. The wait itself guards against that moment. This cause is read from the record and the code, and was not reproduced. Nothing in it depends on sharing. Since commit 5d66aae such a wait keeps its earlier answer, which has a receipt, and a test of the API plays that moment. The same seed then held in every check, with a longest wait of 2.8 s; real processes don't repeat a schedule, so that shows only that nothing else broke.
 
 **Why links can now be delayed.** Notices are sent only where a block takes over 10 ms to reach a quorum. A build that logged each one ran twice for 15 s, with seed 20, and every check held in both. It sent 336 notices and 1,755 forecasts with no delay, and 2,511 and 774 with 15 ms each way.
 
