@@ -22,12 +22,12 @@ type pacer struct {
 	lastAt      time.Time        // when it made its last block
 	pace        time.Duration    // the least time between its blocks
 	roundTime   time.Duration    // recent time from its own block to that round's quorum
-	backlog     time.Duration    // see [Orderer.SetBacklog]
 	quorumWaits [8]time.Duration // the last few of those, wrapping around
-	samples     int
-	timely      Set         // the peers worth lingering for
-	resumed     uint64      // the last round whose quorum ended an outage
-	heardAt     []time.Time // by author: when a block of its was last accepted
+	samples     int              // how many there have been
+	backlog     time.Duration    // see [Orderer.SetBacklog]
+	timely      Set              // the peers worth lingering for
+	resumed     uint64           // the last round whose quorum ended an outage
+	heardAt     []time.Time      // by author: when a block of its was last accepted
 }
 
 // SetPace sets the least time between the signer's own blocks. Longer rounds cost less CPU.

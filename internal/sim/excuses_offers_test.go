@@ -13,29 +13,7 @@ import (
 // rules 1 too. Only signer 0 sees the fifth certifier of signer 6's block in round 2. It returns signer 6's
 // block of round 3, and the one of round 4 that the others hold.
 func (c *calm) withholdEpoch2() (support, twin *order.Block) {
-	made := map[uint64]map[int]*order.Block{1: {}, 2: {}, 3: {}, 4: {}, 5: {}}
-	c.setScript(func(_ *node, _ int, m replica.Message) replica.Message {
-		if b, ok := m.(*order.Block); ok {
-			made[b.Round][b.Author] = b
-			return nil
-		}
-		return m
-	})
-	await := func(round uint64) {
-		for c.rounds[round] = made[round]; len(made[round]) < 5 && c.now < time.Minute; {
-			c.play(10 * time.Microsecond)
-		}
-	}
-	deliver := func(round uint64, authors ...int) {
-		for _, author := range authors {
-			c.show(made[round][author], 0, 1, 2, 3, 4)
-		}
-	}
-	lie := func(author int, round uint64, parents []order.Ref, to ...int) *order.Block {
-		b := c.sealInFormat1(author, round, parents)
-		c.show(b, to...)
-		return b
-	}
+	await, deliver, lie := c.byHand()
 	await(1)
 	first := append(c.refs(1, 0, 1, 2, 3), lie(5, 1, nil, 0, 1, 2, 3, 4).Ref)
 	deliver(1, 0, 1, 2, 3)

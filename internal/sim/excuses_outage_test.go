@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"quorate/internal/order"
-	"quorate/internal/treasury"
 )
 
 // Signer 0 alone decides an epoch under rules 1, and its peers build on an excused parent. Then any
@@ -16,20 +13,7 @@ func TestFiveSignersPayAfterAnyOutageUnderRules1(t *testing.T) {
 	for name, stop := range stops {
 		for peers := range 5 {
 			t.Run(fmt.Sprint(name, peers), func(t *testing.T) {
-				const r, liar = 2, 5
-				c := newCalm(t, 1, 100, underRules1)
-				c.refound()
-				c.bringUp(0, 1, 2, 3, 4)
-				c.decideAloneUnderRules1()
-				for c.report(0).Epoch < r && c.now < time.Minute {
-					c.play(10 * time.Microsecond)
-				}
-				c.nodes[0].keptDown = true
-				stop(c.nodes[0])
-				c.play(time.Second)
-				parents := append(c.refs(r+2, 0, 1, 2, 3, 4), order.Ref{Round: r - 1, Author: 0, Hash: [32]byte{1}})
-				c.show(c.seal(liar, r+3, 1, parents, &treasury.Payload{}), 1, 2, 3, 4)
-				c.play(3 * time.Second)
+				c, _ := stopAheadUnderRules1(t, stop, true)
 				for _, n := range c.nodes[1 : 1+peers] {
 					n.keptDown = true
 					stop(n)
