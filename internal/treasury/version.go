@@ -16,7 +16,7 @@ import (
 // rules change only at an epoch that the order names, from those that the charter names on.
 // To change what an epoch derives: raise Version, keep the old behaviour under the old number, set
 // up new state in [Treasury.adoptRules], and record the new rules' golden history.
-const Version = 2
+const Version = 3
 
 const (
 	maxVersion = charter.MaxPlanVersion
