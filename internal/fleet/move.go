@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 
+	"quorate/internal/durable"
 	"quorate/internal/outfile"
 )
 
@@ -33,6 +34,9 @@ func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
 	}
 	for _, name := range moved {
 		err := os.Rename(KeyFile(dir, from, name), KeyFile(dir, to, name))
+		if err == nil {
+			err = durable.SyncName(KeyFile(dir, to, name))
+		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}

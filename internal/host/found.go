@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"quorate/internal/config"
+	"quorate/internal/durable"
 	"quorate/internal/ledger"
 	"quorate/internal/ledger/remote"
 	"quorate/internal/signer"
@@ -94,11 +95,7 @@ func publish(draft, folder string) error {
 	if err := os.Rename(draft, folder); err != nil {
 		return err
 	}
-	parent, err := os.Open(filepath.Dir(folder))
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return durable.SyncName(folder)
 }
 
 // awaitPosition waits for a ledger that may not have started, or caught up, yet.

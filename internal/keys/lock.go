@@ -7,13 +7,14 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 	"strings"
 	"sync"
 
 	"filippo.io/age"
 	"golang.org/x/term"
+
+	"quorate/internal/durable"
 )
 
 // PassphraseVariable is the environment variable that a Lock reads when it has no file.
@@ -70,11 +71,7 @@ func create(path string, data []byte) error {
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.SyncName(path)
 }
 
 func (l *Lock) read(path string) (*pem.Block, error) {

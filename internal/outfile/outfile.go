@@ -16,6 +16,8 @@ import (
 	"strings"
 
 	"github.com/google/renameio/v2"
+
+	"quorate/internal/durable"
 )
 
 // ErrInTheWay means that a path holds something other than an earlier output.
@@ -65,7 +67,7 @@ func (k Kind) Check(path string) error {
 	return nil
 }
 
-// Write puts all that write writes at path, or leaves the path alone. It calls write only once it
+// Write durably puts all that write writes at path, or leaves the path alone. It calls write only once it
 // knows that the result can be kept.
 func (k Kind) Write(path string, write func(io.Writer) error) error {
 	if err := k.Check(path); err != nil {
@@ -84,7 +86,10 @@ func (k Kind) Write(path string, write func(io.Writer) error) error {
 	if err := errors.Join(out.Flush(), k.Check(path)); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return durable.SyncName(path)
 }
 
 // WriteBytes is Write for contents that are at hand.

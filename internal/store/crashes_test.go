@@ -62,8 +62,8 @@ func dieAfter(disk vfs.FS, changes int) vfs.FS {
 	}))
 }
 
-// durable is how much of the churn and of a log must survive.
-type durable struct{ batches, records uint64 }
+// survivors says how much of the churn and of a log must survive.
+type survivors struct{ batches, records uint64 }
 
 // The process dies again and again, often while it starts, and only now and then the power goes too. So one
 // run builds on what another left unsynced. All that a start has shown counts as synced.
@@ -73,7 +73,7 @@ func TestAFolderSurvivesDeathsAndThenPowerLoss(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng, disk := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
-			var d durable
+			var d survivors
 			if seed%2 == 0 {
 				d.batches = 1 + rng.Uint64N(40)
 				disk = churnOfFormat1(t, d.batches)
@@ -92,7 +92,7 @@ func TestAFolderSurvivesDeathsAndThenPowerLoss(t *testing.T) {
 }
 
 // live checks a folder, and writes to it until that fails.
-func (d *durable) live(t *testing.T, files vfs.FS, rng *rand.Rand) error {
+func (d *survivors) live(t *testing.T, files vfs.FS, rng *rand.Rand) error {
 	f, err := Open("/data", small(t, files))
 	if err != nil {
 		return err
@@ -107,13 +107,13 @@ func (d *durable) live(t *testing.T, files vfs.FS, rng *rand.Rand) error {
 	if err != nil || c.batches < d.batches || records < d.records || !gapless(keys) {
 		return fmt.Errorf("%+v were durable, and %d and %d found: %w", *d, c.batches, records, err)
 	}
-	*d = durable{c.batches, records}
+	*d = survivors{c.batches, records}
 	frozen := f.State.Snapshot()
 	for then, rarity := c.batches, 1+rng.IntN(30); err == nil; records++ {
 		err = errors.Join(f.State.Write(c.next()), f.Blocks.Append(records, recordFor(records)))
 		if err == nil && rng.IntN(rarity) == 0 {
 			if err = errors.Join(f.State.Sync(), f.Blocks.Sync()); err == nil {
-				*d = durable{c.batches, records + 1}
+				*d = survivors{c.batches, records + 1}
 			}
 		}
 		if err == nil && c.batches == then+60 {

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/durable"
 )
 
 var (
@@ -41,19 +43,15 @@ func syncDir(files vfs.FS, dir string) error {
 	return d.Sync()
 }
 
-// makeDir durably creates dir and its parents.
+// makeDir creates dir and its parents, and makes their names durable even if they were there already.
 func makeDir(files vfs.FS, dir string) error {
-	if _, err := files.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(filepath.Clean(dir))
-	if err := makeDir(files, parent); err != nil {
-		return err
-	}
 	if err := files.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return syncDir(files, parent)
+	if files == vfs.Default {
+		return durable.SyncName(dir)
+	}
+	return durable.SyncAbove(dir, func(above string) error { return syncDir(files, above) })
 }
 
 // writeFile durably creates a file, which appears whole or not at all.
