@@ -64,7 +64,7 @@ repeat it. With --ledger, the coins that the address already holds become the op
 	flags.StringVar(&f.network, "network", "", "mainnet, testnet, signet or regtest")
 	flags.IntVar(&f.threshold, "threshold", 0, "how many signatures a transaction needs")
 	flags.IntVar(&f.plan, "plan-version", treasury.Version, "`version` of the plan's rules to begin under; give it to repeat a charter that an earlier release made")
-	flags.StringVar(&f.policy, "policy", "", "`file` with the first policy (default: no limits)")
+	flags.StringVar(&f.policy, "policy", "", "`file` with the first policy; mainnet needs one (default: no limits)")
 	flags.StringVar(&f.out, "out", charterFile, "`file` to write")
 	flags.StringVar(&f.ledger, "ledger", "", "import the address's coins from the ledger at this `host:port`")
 	flags.StringVar(&f.ledgerKey, "ledger-key", "", "the ledger's public key, in `hex`; needed beyond loopback")
@@ -82,9 +82,11 @@ func (f charterFlags) assemble(paths []string) (*charter.Charter, error) {
 	}
 	policy := new(charter.Policy)
 	if f.policy != "" {
-		if policy, err = charter.LoadPolicy(f.policy, network); err != nil {
+		if policy, err = charter.LoadPolicy(f.policy, network, nil); err != nil {
 			return nil, err
 		}
+	} else if network == bitcoin.Mainnet {
+		return nil, usageError("a mainnet charter needs --policy, with a file that states max_amount and volume_limit (0 for no limit)")
 	}
 	cards := make([]charter.Card, len(paths))
 	for i, path := range paths {

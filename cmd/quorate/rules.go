@@ -82,7 +82,7 @@ func chooseAction(action charter.Action) chooser {
 }
 
 func proposePolicy(s session, now review.Rules, args []string) (charter.Change, error) {
-	policy, err := charter.LoadPolicy(args[0], s.Charter().Network)
+	policy, err := charter.LoadPolicy(args[0], s.Charter().Network, now.Policy)
 	if err == nil && len(policy.Requesters) == 0 {
 		err = fmt.Errorf("%s lists no requester, so nobody could withdraw; begin from 'quorate rules show --toml'", args[0])
 	}

@@ -116,7 +116,7 @@ func TestFilesRoundTrip(t *testing.T) {
 	text, err := c.Policy.TOML()
 	must(t, err)
 	must(t, os.WriteFile(path, text, 0o600))
-	policy, err := charter.LoadPolicy(path, c.Network)
+	policy, err := charter.LoadPolicy(path, c.Network, &c.Policy)
 	must(t, err)
 	if !reflect.DeepEqual(*policy, c.Policy) {
 		t.Errorf("policy %+v, want %+v", *policy, c.Policy)

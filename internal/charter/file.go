@@ -121,20 +121,6 @@ func (c *Charter) Save(path string) error {
 	return tomlfile.Write(path, f)
 }
 
-// LoadPolicy reads and checks a file that holds only a policy.
-func LoadPolicy(path string, network bitcoin.Network) (*Policy, error) {
-	var f policyFile
-	file, err := tomlfile.Read(path, fileVersion, &f)
-	if err != nil {
-		return nil, err
-	}
-	p := f.policy()
-	if err := p.Check(network); err != nil {
-		return nil, locate(file, err)
-	}
-	return &p, nil
-}
-
 // TOML returns the policy as a file that [LoadPolicy] reads.
 func (p *Policy) TOML() ([]byte, error) { return toml.Marshal(policyFile{fileVersion, p.table()}) }
 

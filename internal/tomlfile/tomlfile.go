@@ -83,6 +83,12 @@ func (f *File) Errorf(key, format string, args ...any) error {
 	return fmt.Errorf("%s: %s: %w", f.path, key, err)
 }
 
+// Has reports whether the file gives a key, which tells a zero from an omission.
+func (f *File) Has(key string) bool {
+	_, ok := f.lines()[key]
+	return ok
+}
+
 // lines maps each key and table to its line.
 func (f *File) lines() map[string]int {
 	lines, counts := map[string]int{}, map[string]int{}

@@ -27,7 +27,7 @@ const shareWait = "100ms"
 
 type policy struct {
 	Version      int         `toml:"version"`
-	VolumeLimit  int64       `toml:"volume_limit,omitempty"`
+	VolumeLimit  int64       `toml:"volume_limit"`
 	VolumeWindow string      `toml:"volume_window,omitempty"`
 	MinFeeRate   int         `toml:"min_fee_rate,omitempty"`
 	ShareUpTo    int         `toml:"share_up_to,omitempty"`
