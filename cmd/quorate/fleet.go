@@ -86,8 +86,8 @@ Give --found only when the groups are new. A signer that has lost its disk or
 has moved must start without it, and then recovers from its peers.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			s.Dir, s.Log = *dir, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-			return fleet.Start(cmd.Context(), s)
+			s.Dir = *dir
+			return fleet.Start(cmd.Context(), s, serverLog(cmd))
 		},
 	}
 	f := cmd.Flags()

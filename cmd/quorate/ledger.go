@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"log/slog"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -34,6 +33,7 @@ that file again.`,
 			if err := f.complete(); err != nil {
 				return err
 			}
+			f.Log = serverLog(cmd).Logger(slog.LevelInfo, false)
 			return node.Run(cmd.Context(), f.Config, f.listen, f.directory, cmp.Or(f.address, f.listen))
 		},
 	}
@@ -71,7 +71,6 @@ func (f *ledgerFlags) complete() (err error) {
 		}
 		f.FaucetKeys = append(f.FaucetKeys, key)
 	}
-	f.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
 	if f.keyFile != "" {
 		f.Key, err = keys.LoadKey(f.keyFile, &keys.Lock{})
 	}

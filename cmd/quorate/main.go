@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"os/signal"
 	"runtime"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quorate/internal/logsink"
 	"quorate/internal/outfile"
 )
 
@@ -47,12 +49,15 @@ func execute() int {
 	started := false
 	markStart(root, &started)
 	cmd, err := root.ExecuteContextC(ctx)
+	if sink, ok := cmd.ErrOrStderr().(*logsink.Sink); ok {
+		defer sink.Flush()
+	}
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "quorate:", err)
+	cmd.PrintErrln("quorate:", err)
 	if !started {
-		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+		cmd.PrintErrf("Run '%s --help' for usage.\n", cmd.CommandPath())
 		return exitUsage
 	}
 	if exit, ok := errors.AsType[exitError](err); ok {
@@ -62,6 +67,16 @@ func execute() int {
 		return exitUsage
 	}
 	return exitFailed
+}
+
+// serverLog puts a server's standard error behind a sink, so that no reader of it can block the
+// process, or end it by going away.
+func serverLog(cmd *cobra.Command) *logsink.Sink {
+	signal.Ignore(syscall.SIGPIPE)
+	sink := logsink.New(os.Stderr)
+	cmd.SetErr(sink)
+	log.SetOutput(sink) // where libraries complain
+	return sink
 }
 
 // markStart makes every command set started when it begins its work. Cobra's own complaints about

@@ -18,7 +18,7 @@ groups and applies peers' new addresses, while the other groups keep running.
 SIGINT and SIGTERM stop the process cleanly.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return host.Run(cmd.Context(), configFile, data)
+			return host.Run(cmd.Context(), configFile, data, serverLog(cmd))
 		},
 	}
 	cmd.Flags().StringVar(&configFile, "config", "", "the configuration `file`")

@@ -21,6 +21,7 @@ import (
 	"quorate/internal/keys"
 	"quorate/internal/ledger/node"
 	"quorate/internal/ledger/remote"
+	"quorate/internal/logsink"
 )
 
 // Share says which host of a fleet to run, and how.
@@ -31,11 +32,13 @@ type Share struct {
 	// for why that must be asked for.
 	Found       bool
 	LedgerDelay time.Duration
-	Log         *slog.Logger
+
+	log *slog.Logger
 }
 
 // Start runs one host's share until ctx ends. Hosts may start in any order.
-func Start(ctx context.Context, s Share) error {
+func Start(ctx context.Context, s Share, sink *logsink.Sink) error {
+	s.log = sink.Logger(slog.LevelInfo, false)
 	p, err := Open(s.Dir)
 	if err != nil {
 		return err
@@ -49,15 +52,15 @@ func Start(ctx context.Context, s Share) error {
 	}
 	switch h.Role {
 	case Signer:
-		return s.runSigner(ctx)
+		return s.runSigner(ctx, sink)
 	case Ledger:
 		return s.runLedger(ctx, p, *h)
 	}
-	s.Log.Info("this host runs no server", "host", h.Name, "role", h.Role)
+	s.log.Info("this host runs no server", "host", h.Name, "role", h.Role)
 	return nil
 }
 
-func (s Share) runSigner(ctx context.Context) error {
+func (s Share) runSigner(ctx context.Context, sink *logsink.Sink) error {
 	file := ConfigFile(s.Dir, s.Host)
 	if s.Found {
 		c, err := config.Load(file, s.Data)
@@ -65,19 +68,19 @@ func (s Share) runSigner(ctx context.Context) error {
 			return err
 		}
 		for _, seat := range c.Seats {
-			switch err := host.Found(ctx, c, seat, s.Log); {
+			switch err := host.Found(ctx, c, seat, s.log); {
 			case errors.Is(err, host.ErrUnderWay):
-				s.Log.Warn("starting empty", "treasury", seat.Name, "reason", err)
+				s.log.Warn("starting empty", "treasury", seat.Name, "reason", err)
 			case err != nil && !errors.Is(err, host.ErrFounded):
 				return err
 			}
 		}
 	}
-	return host.Run(ctx, file, s.Data)
+	return host.Run(ctx, file, s.Data, sink)
 }
 
 func (s Share) runLedger(ctx context.Context, p *Plan, h Host) (err error) {
-	c, self := node.Config{Dir: s.Data, Delay: s.LedgerDelay, Log: s.Log}, remote.New(h.Endpoint(), nil)
+	c, self := node.Config{Dir: s.Data, Delay: s.LedgerDelay, Log: s.log}, remote.New(h.Endpoint(), nil)
 	if p.Encrypts(h) {
 		if c.Key, err = keys.LoadKey(LedgerKeyFile(s.Dir, h.Name), keys.Plain()); err != nil {
 			return err
@@ -115,7 +118,7 @@ func (s Share) keepMinting(ctx context.Context, self *remote.Client) {
 		case <-retry:
 		}
 		if err := s.mint(ctx, self); err != nil && ctx.Err() == nil {
-			s.Log.Warn("can't mint yet", "error", err)
+			s.log.Warn("can't mint yet", "error", err)
 			retry = time.After(time.Second)
 		}
 	}
@@ -141,7 +144,7 @@ func (s Share) mint(ctx context.Context, self *remote.Client) error {
 		minting.Go(func() error {
 			err := p.Mint(ctx, self, t)
 			if err == nil {
-				s.Log.Info("the treasury has its opening coins", "treasury", t.Name)
+				s.log.Info("the treasury has its opening coins", "treasury", t.Name)
 			}
 			return err
 		})

@@ -21,6 +21,7 @@ import (
 	"quorate/internal/directory"
 	"quorate/internal/keys"
 	"quorate/internal/ledger/remote"
+	"quorate/internal/logsink"
 	"quorate/internal/openfiles"
 	"quorate/internal/peer"
 	"quorate/internal/store"
@@ -30,6 +31,7 @@ import (
 // host is what the groups of a process share.
 type host struct {
 	config     *config.Config // as at the start; a reload changes only the groups
+	sink       *logsink.Sink
 	log        *slog.Logger
 	lock       *keys.Lock
 	files      openfiles.Signer
@@ -45,7 +47,7 @@ type host struct {
 // Run serves the groups of a configuration file until ctx ends. A data folder
 // that is not empty replaces the file's. SIGHUP reads the file and the
 // directory again. Run fails if every group has stopped by itself.
-func Run(ctx context.Context, configFile, data string) (err error) {
+func Run(ctx context.Context, configFile, data string, sink *logsink.Sink) (err error) {
 	hangup := make(chan os.Signal, 1)
 	signal.Notify(hangup, syscall.SIGHUP)
 	defer signal.Stop(hangup)
@@ -54,7 +56,7 @@ func Run(ctx context.Context, configFile, data string) (err error) {
 	if err != nil {
 		return err
 	}
-	h := &host{config: c, log: newLogger(c), lock: c.Lock(), ledgers: map[string]*remote.Client{}, ended: make(chan struct{}, 1)}
+	h := &host{config: c, sink: sink, log: sink.Logger(c.LogLevel, c.LogJSON), lock: c.Lock(), ledgers: map[string]*remote.Client{}, ended: make(chan struct{}, 1)}
 	// All that an operator can get wrong fails here, before any group has started.
 	first, err := h.unlock(c, c.Seats)
 	if err != nil {
@@ -127,14 +129,6 @@ func (h *host) ledger(e directory.Endpoint, calls int) *remote.Client {
 		h.ledgers[id] = remote.New(e.Address, e.Key).WithCallLimit(calls)
 	}
 	return h.ledgers[id]
-}
-
-func newLogger(c *config.Config) *slog.Logger {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	if c.LogJSON {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
 }
 
 // tuneRuntime sets what the Go runtime's own variables leave open.

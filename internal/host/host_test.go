@@ -16,6 +16,7 @@ import (
 	"quorate/internal/fleet"
 	"quorate/internal/host"
 	"quorate/internal/local"
+	"quorate/internal/logsink"
 )
 
 // These tests run signer 0 inside the test, where the race detector sees it.
@@ -30,7 +31,7 @@ func (c *cluster) takeOver() string {
 func (c *cluster) run(configFile string) (stop func() error) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	ended := make(chan error, 1)
-	go func() { ended <- host.Run(ctx, configFile, "") }()
+	go func() { ended <- host.Run(ctx, configFile, "", logsink.New(os.Stderr)) }()
 	c.eventually("it serves", func() bool { return len(ended) > 0 || c.get(c.Signer(0).AdminURL()+"/healthz") == http.StatusOK })
 	return func() error { cancel(); return <-ended }
 }
@@ -78,7 +79,7 @@ func TestAGroupThatCannotStartStopsNoOther(t *testing.T) {
 		return func() { must(t, errors.Join(os.Remove(folder), os.Rename(folder+".kept", folder))) }
 	}
 	mendFirst, mendSecond := spoil("t0"), spoil("t1")
-	if err := host.Run(c.ctx, file, ""); err == nil || !strings.Contains(err.Error(), "no group is left") {
+	if err := host.Run(c.ctx, file, "", logsink.New(os.Stderr)); err == nil || !strings.Contains(err.Error(), "no group is left") {
 		t.Fatalf("with no sound folder: %v", err)
 	}
 
@@ -103,7 +104,7 @@ func TestAPortInUseStopsTheStartAndFreesTheOthers(t *testing.T) {
 	} {
 		taken, err := net.Listen("tcp", address)
 		must(t, err)
-		if err := host.Run(c.ctx, file, ""); err == nil || !strings.HasPrefix(err.Error(), key) {
+		if err := host.Run(c.ctx, file, "", logsink.New(os.Stderr)); err == nil || !strings.HasPrefix(err.Error(), key) {
 			t.Errorf("with %s in use: %v", key, err)
 		}
 		must(t, taken.Close())
