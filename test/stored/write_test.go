@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"quorate/client"
 	"quorate/internal/bitcoin"
@@ -26,18 +27,19 @@ func TestWriteArchive(t *testing.T) {
 		t.Skip("it runs only with -release")
 	}
 	dir := t.TempDir()
-	g := start(t, dir, local.Options{Size: signers, Threshold: 2, Fund: func(_ int, node *remote.Client, script []byte) error {
+	fund := func(_ int, node *remote.Client, script []byte) error {
 		_, err := node.Fund(t.Context(), script, slices.Values(slices.Repeat([]bitcoin.Amount{1_000_000}, 20)))
 		return err
-	}})
+	}
+	g := start(t, dir, local.Options{Size: signers, Threshold: 2, ShareUpTo: 2, ShareWait: time.Second, Fund: fund})
 	g.reach(client.Confirmed, 10_000)
 	g.reach(client.Refused, 1_000_000_000)
 	g.stop()
 
 	g = start(t, dir, local.Options{LedgerDelay: never})
 	g.reach(client.Submitted, 20_000)
+	g.reach(client.Received, 30_000) // it waits for another to share its transaction, and then for the resume
 	g.approve(charter.Change{Action: charter.Pause}, 0, 1)
-	g.reach(client.Received, 30_000)
 	g.approve(charter.Change{Action: charter.Resume, Version: 1}, 0)
 	text, err := json.MarshalIndent(g.ask(0), "", "  ")
 	must(t, err)
