@@ -29,7 +29,7 @@ func init() {
 		Short: "Check saved receipts, with no key and no network",
 		Long: `Check saved receipts against the charter, with no key and no network, and show what they prove.
 The file has results as 'withdraw --receipt' or 'status --receipt' print them. The exit code is 1
-unless all are proved.`,
+unless all are proved. A conflict is not: its receipt is of an earlier request under the same id.`,
 		Example: `  quorate withdraw --dir DIR --id order-17 --to bcrt1q... --amount 50000 --wait --receipt >order-17.json
   quorate receipt --dir DIR order-17.json`,
 		Args: cobra.ExactArgs(1),
@@ -52,11 +52,12 @@ func checkReceipts(s session, path string) error {
 	}
 	defer func() { _ = file.Close() }()
 	in := jsontext.NewDecoder(file)
+	conflicts := 0
 	for n := 1; ; n++ {
 		var r client.Result
 		err := json.UnmarshalDecode(in, &r)
 		if errors.Is(err, io.EOF) && n > 1 {
-			return nil
+			break
 		}
 		if err == nil {
 			err = client.CheckReceipt(s.config.Charter, r)
@@ -67,20 +68,35 @@ func checkReceipts(s session, path string) error {
 		if err := printProved(s, r); err != nil {
 			return err
 		}
+		if isConflict(r) {
+			conflicts++
+		}
 	}
+	if conflicts > 0 {
+		return fmt.Errorf("%s: %d in conflict: what was asked for is not paid, because an earlier request has its id", path, conflicts)
+	}
+	return nil
 }
 
-// printProved shows none of the file's own words, which the receipt doesn't cover.
+func isConflict(r client.Result) bool { return r.Error != nil && r.Error.Code == client.CodeConflict }
+
+// printProved shows none of the file's own words, which the receipt doesn't cover. It doesn't cover a
+// conflict either, but only the caller knew what it had asked for, so the file is believed on that.
 func printProved(s session, r client.Result) error {
-	refusal := r.Refusal
-	if refusal == "" && r.Error != nil {
+	conflict, refusal := isConflict(r), r.Refusal
+	if refusal == "" && r.Error != nil && !conflict {
 		refusal = r.Error.Code
 	}
 	r.Waiting, r.Retry, r.Error, r.Refusal, r.Receipt = "", false, nil, "", ""
 	if r.Status == client.Refused {
 		r.Error = wire.NewError(request.Refusal(refusal))
 	}
-	if !s.json {
+	switch {
+	case conflict && s.json:
+		r.Error, r.Refusal = wire.NewError(request.Refusal(client.CodeConflict)), refusal
+	case conflict:
+		fmt.Printf("Conflict for %s, and NOT paid as asked. The id stands for an earlier request: ", r.Requester)
+	case !s.json:
 		fmt.Printf("Proved for %s: ", r.Requester)
 	}
 	return printResult(s, r)

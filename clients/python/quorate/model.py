@@ -92,6 +92,13 @@ _REFUSALS = {
 }
 
 
+def _status_and_error(v: Any) -> tuple[Status, Error | None]:
+    status = _STATUSES.get(take(v, "status", str))
+    if status is None:
+        raise ValueError("the status is unheard of")
+    return status, Error.from_json(v["error"]) if "error" in v else None
+
+
 @dataclass(frozen=True)
 class Result:
     """What is known of a request. With a conflict, it describes the first use of the id."""
@@ -114,11 +121,31 @@ class Result:
 
     @classmethod
     def from_json(cls, v: Any) -> Self:
-        """Keeps only the fields that the status gives a meaning to, and drops a conflict."""
-        id, status = take(v, "id", str), _STATUSES.get(take(v, "status", str))
-        if status is None:
-            raise ValueError("the status is unheard of")
-        error = Error.from_json(v["error"]) if "error" in v else None
+        """Reads a result that either client or the command line stored. It checks no receipt."""
+        status, error = _status_and_error(v)
+        refusal = take(v, "refusal", str, "")
+        if status == Status.REFUSED and error and error.code != "conflict":
+            refusal = refusal or error.code
+        return cls(
+            take(v, "id", str),
+            status,
+            take(v, "address", str, ""),
+            take(v, "amount", int, 0),
+            take(v, "txid", str, ""),
+            take(v, "waiting", str, ""),
+            error or (Error.of_refusal(refusal) if refusal else None),
+            take(v, "requester", str, ""),
+            take(v, "number", int, 0),
+            refusal,
+            take(v, "receipt", str, ""),
+            take(v, "vout", int, 0),
+        )
+
+    @classmethod
+    def from_signer(cls, v: Any) -> Self:
+        """Keeps only the fields that the status gives a meaning to. It drops a conflict, which the
+        client finds by itself, and a receipt, which comes apart from the results."""
+        id, (status, error) = take(v, "id", str), _status_and_error(v)
         if status == Status.UNKNOWN:
             return cls(id, status, error=error)
         refusal = ""
@@ -136,8 +163,7 @@ class Result:
             take(v, "requester", str),
             take(v, "number", int),
             refusal,
-            take(v, "receipt", str, ""),
-            take(v, "vout", int, 0) if planned else 0,
+            vout=take(v, "vout", int, 0) if planned else 0,
         )
 
     def to_json(self) -> dict[str, Any]:

@@ -53,7 +53,7 @@ class Testimony:
         sent = take(v, "results", list)
         if len(sent) != count:
             raise ValueError(_MISFIT)
-        t = cls([replace(Result.from_json(r), receipt="") for r in sent])
+        t = cls([Result.from_signer(r) for r in sent])
         try:
             t._prove(take(v, "receipts", list, []), verifier)
         except ValueError:
