@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"quorate/internal/api/wire"
@@ -21,6 +22,7 @@ type batch struct {
 	signed  *message // of calls; nil until needed
 	anchors int      // book.anchors before the first try
 	place   place
+	poll    *epochPoll // nil if no caller is to see an acknowledgement
 
 	settled, postponed int // how many calls went each way
 }
@@ -42,6 +44,11 @@ func (b *batch) deliver(signer int) {
 	b.c.learnName()
 	var err error
 	if signer == anySigner {
+		if slices.ContainsFunc(b.calls, func(c *call) bool { return !c.quiet }) {
+			ctx, cancel := context.WithCancel(b.c.ctx)
+			defer cancel()
+			b.poll = b.c.pollEpochs(ctx)
+		}
 		err = consult(b.c.ctx, b.c, question[answers]{
 			kind:   submitting,
 			weight: len(b.calls),
@@ -166,6 +173,7 @@ func (t *testimony) lacksProof(calls []*call) bool {
 func (b *batch) hear(signer int, a answers, vouchers int) {
 	book, now := b.c.book, time.Now()
 	var dissenters signerSet
+	var acks []acknowledgement
 	book.mu.Lock()
 	for i, c := range a.calls {
 		w := &a.words[i]
@@ -181,10 +189,17 @@ func (b *batch) hear(signer int, a answers, vouchers int) {
 			*w = believed
 		}
 		dissenters |= c.ballot.dissenters(w)
-		b.act(c, w, now)
+		if b.mayBeOld(c, w) {
+			acks = append(acks, acknowledgement{c, w})
+		} else {
+			b.act(c, w, now)
+		}
 	}
 	book.mu.Unlock()
 	b.c.router.shunAll(dissenters)
+	if len(acks) > 0 {
+		b.actOnPresent(b.actIfFresh(acks))
+	}
 }
 
 // act acts on a word that is believed. The caller holds the book's lock.

@@ -17,6 +17,7 @@ type call struct {
 	Withdrawal
 	lane     *lane
 	until    Status // Received or Confirmed
+	quiet    bool   // the caller doesn't see the acknowledgement
 	progress func(Result, error)
 
 	// Guarded by the book's lock. A call is open until it is acknowledged, then waits in

@@ -12,7 +12,8 @@
 // Inside, a withdrawal is a call in the book (book.go). A lane gathers calls into batches
 // (lane.go), and each batch (batch.go) consults signers (consult.go) that the router picks
 // (router.go). What a signer says is a word (word.go), which a receipt proves (proof.go) or a ballot
-// bears out (ballot.go). One stream brings every confirmation (feed.go, confirm.go).
+// bears out (ballot.go). An acknowledgement must also be fresh (freshness.go). One stream brings every
+// confirmation (feed.go, confirm.go).
 package client
 
 import (
@@ -97,12 +98,14 @@ type Client struct {
 	anyLane *lane   // for Send
 	viaLane []*lane // for SendVia, by signer
 
+	pollOrder *pollOrder
+
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
 	workers    sync.WaitGroup
 	confirming sync.Once
 
-	hedged, resent, streams atomic.Uint64
+	hedged, resent, reread, streams atomic.Uint64
 }
 
 // New returns a client. It connects to no signer until it has something to ask.
@@ -114,7 +117,7 @@ func New(cfg Config) (*Client, error) {
 		cfg.MaxPending = DefaultMaxPending
 	}
 	c := &Client{
-		charter: cfg.Charter, key: cfg.Key, book: newBook(cfg.MaxPending),
+		charter: cfg.Charter, key: cfg.Key, book: newBook(cfg.MaxPending), pollOrder: newPollOrder(cfg.Charter.Size()),
 		checker: checker{cfg.Charter.NewVerifier(), cfg.Charter.Network}, keepReceipts: cfg.KeepReceipts,
 	}
 	credential := &credential{key: cfg.Key, treasury: cfg.Charter.Address()}
@@ -194,6 +197,7 @@ func (c *Client) Warm(ctx context.Context) error {
 type Stats struct {
 	Hedged  uint64 // calls repeated at another signer because the first was late
 	Streams uint64 // streams of events or confirmations opened
+	Reread  uint64 // acknowledgements that might have been old, and cost a read of the status
 	// Resent counts withdrawals that were acknowledged, and that the group later didn't know. It
 	// stays 0 unless the group breaks its promises, or the signer given to SendVia lies.
 	Resent uint64
@@ -201,5 +205,5 @@ type Stats struct {
 
 // Stats returns the counts so far.
 func (c *Client) Stats() Stats {
-	return Stats{Hedged: c.hedged.Load(), Streams: c.streams.Load(), Resent: c.resent.Load()}
+	return Stats{Hedged: c.hedged.Load(), Streams: c.streams.Load(), Reread: c.reread.Load(), Resent: c.resent.Load()}
 }

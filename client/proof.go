@@ -19,6 +19,8 @@ var errUnproved = errors.New("it gave no receipt where it must have one")
 
 // CheckReceipt returns nil if r.Receipt proves r's requester, id, number, address, amount and status,
 // with its txid and vout or its reason for refusal. It needs no network. See [Config.KeepReceipts].
+//
+// If r.Error has CodeConflict, what it proves is the earlier request, and not the one that was asked for.
 func CheckReceipt(group *Charter, r Result) error {
 	if r.Receipt == "" {
 		return errors.New("the result has no receipt")
@@ -28,7 +30,8 @@ func CheckReceipt(group *Charter, r Result) error {
 		return fmt.Errorf("the receipt is not base64: %w", err)
 	}
 	words := []word{wordOf(&r)}
-	if words[0].txid != r.TxID || words[0].vout != r.Vout || r.Status != Refused && r.Error != nil && r.Error.Code != CodeConflict {
+	if words[0].txid != r.TxID || words[0].vout != r.Vout || r.Refusal != "" && r.Refusal != words[0].refusal ||
+		r.Error != nil && r.Error.Code != CodeConflict && (r.Status != Refused || r.Error.Code != words[0].refusal) {
 		return fmt.Errorf("a request that is %v has no such txid, vout or error", r.Status)
 	}
 	_, _, err = checker{group.NewVerifier(), group.Network}.check(wire.Receipt{Receipt: data, Results: []int{0}}, words)
@@ -123,7 +126,7 @@ func (c *Client) examine(a *wire.Results, name string) (testimony, error) {
 			}
 			singles = r.Split(facts)
 		}
-		t.cover(sent.Results, singles, name)
+		t.cover(sent.Results, singles, name, r.Height)
 	}
 	if left > 0 && len(a.Receipts) > 0 {
 		t.coverRepeats()
@@ -131,14 +134,14 @@ func (c *Client) examine(a *wire.Results, name string) (testimony, error) {
 	return t, nil
 }
 
-func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, name string) {
+func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, name string, height uint64) {
 	for i, index := range indexes {
 		w := &t.words[index]
 		t.covered[index] = true
 		if w.requester != name {
 			continue
 		}
-		w.proved, w.waiting = true, ""
+		w.proved, w.waiting, w.height = true, "", height
 		if singles != nil {
 			w.receipt = base64.StdEncoding.EncodeToString(singles[i].Append(nil))
 		}

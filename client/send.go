@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"quorate/internal/api/wire"
 	"quorate/internal/bitcoin"
 	"quorate/internal/request"
 )
@@ -35,17 +36,17 @@ func (c *Client) canonical(w Withdrawal) (Withdrawal, error) {
 // withdrawal that is invalid, or finds the client full (CodeOverloaded) or closed, gets its one
 // call before Send returns.
 func (c *Client) Send(ctx context.Context, w Withdrawal, progress func(Result, error)) {
-	c.send(ctx, c.anyLane, w, Confirmed, progress)
+	c.send(ctx, &call{Withdrawal: w, lane: c.anyLane, until: Confirmed, progress: progress})
 }
 
 // SendVia is Send with one try at one signer, whose answer it believes. The confirmation may come
 // from any signer. It is meant for testing a group.
 func (c *Client) SendVia(ctx context.Context, signer int, w Withdrawal, progress func(Result, error)) {
 	if err := c.checkSigner(signer); err != nil {
-		progress(Result{ID: w.ID}, err)
+		progress(unsent(w, err), err)
 		return
 	}
-	c.send(ctx, c.viaLane[signer], w, Confirmed, progress)
+	c.send(ctx, &call{Withdrawal: w, lane: c.viaLane[signer], until: Confirmed, progress: progress})
 }
 
 func (c *Client) checkSigner(signer int) error {
@@ -56,20 +57,31 @@ func (c *Client) checkSigner(signer int) error {
 }
 
 // send follows a withdrawal until Received or Confirmed.
-func (c *Client) send(ctx context.Context, l *lane, w Withdrawal, until Status, progress func(Result, error)) {
-	w, err := c.canonical(w)
+func (c *Client) send(ctx context.Context, call *call) {
+	w, err := c.canonical(call.Withdrawal)
+	call.Withdrawal = w
 	if err == nil && ctx.Err() != nil {
 		err = interrupted(ctx.Err(), nil)
 	}
 	if err == nil {
-		if until == Confirmed {
+		if call.until == Confirmed {
 			c.startConfirming()
 		}
-		err = c.book.add(ctx, &call{Withdrawal: w, lane: l, until: until, progress: progress}, c.router.lastProblem)
+		err = c.book.add(ctx, call, c.router.lastProblem)
 	}
 	if err != nil {
-		progress(Result{ID: w.ID}, err)
+		call.progress(unsent(w, err), err)
 	}
+}
+
+// unsent is the result of a withdrawal that never left the client. A definite no is part of it, so
+// that it is still one after being stored.
+func unsent(w Withdrawal, err error) Result {
+	r := Result{ID: w.ID}
+	if no := finalError(err); no != nil {
+		r.Error = wire.NewError(no)
+	}
+	return r
 }
 
 // Withdraw submits a withdrawal and returns once it has reached the status until, or a later one.
@@ -82,16 +94,18 @@ func (c *Client) Withdraw(ctx context.Context, w Withdrawal, until Status) (Resu
 	case Committed, Submitted:
 		return c.sendAndPoll(ctx, w, until)
 	}
-	return Result{ID: w.ID}, request.Errorf(CodeMalformed, "until", "wait for Received, Committed, Submitted or Confirmed")
+	err := request.Errorf(CodeMalformed, "until", "wait for Received, Committed, Submitted or Confirmed")
+	return unsent(w, err), err
 }
 
 func (c *Client) sendAndWait(ctx context.Context, w Withdrawal, until Status) (Result, error) {
 	last := make(chan notice, 1)
-	c.send(ctx, c.anyLane, w, until, func(r Result, err error) {
+	progress := func(r Result, err error) {
 		if err != nil || r.Status >= until {
 			last <- notice{result: r, err: err}
 		}
-	})
+	}
+	c.send(ctx, &call{Withdrawal: w, lane: c.anyLane, until: until, quiet: until == Confirmed, progress: progress})
 	n := <-last
 	return n.result, n.err
 }

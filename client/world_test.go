@@ -127,7 +127,11 @@ func (wireTo) CloseIdleConnections() {}
 func (to wireTo) RoundTrip(r *http.Request) (*http.Response, error) {
 	last := path.Base(r.URL.Path)
 	rank := to.w.rank(last, to.signer)
-	if !sleep.For(r.Context(), time.Duration(5+rank)*time.Millisecond) {
+	wait := time.Duration(5+rank) * time.Millisecond
+	if last == "health" { // it takes no round of the group
+		wait /= 4
+	}
+	if !sleep.For(r.Context(), wait) {
 		return nil, r.Context().Err()
 	}
 	body, pipe := io.Pipe()

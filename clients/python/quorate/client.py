@@ -12,9 +12,10 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from .ballot import believed_result, contradicts
 from .charter import load_group
+from .freshness import EpochPoll
 from .group import Group, Question
 from .model import Balance, Error, Rejected, Result, Status, UnknownOutcome, Withdrawal, take
-from .receipt import Verifier
+from .receipt import Verifier, height_of
 from .signer import Signer
 from .testimony import Testimony, conflicts
 
@@ -85,9 +86,13 @@ class Client:
         if not Status.RECEIVED <= until <= Status.CONFIRMED:
             raise ValueError("until must be from RECEIVED to CONFIRMED")
         deadline = time.monotonic() + timeout
+        poll = None
+        if until == Status.RECEIVED:
+            poll = EpochPoll(self._group, self.verifier.quorum, self._credential(), deadline)
         results = self._submit(withdrawals, deadline)
         try:
             self._finish(withdrawals, results, until, deadline)
+            self._freshen(withdrawals, results, poll, deadline)
         except (Rejected, UnknownOutcome) as e:
             reason = next((r.error for r in results if r.error and not r.error.final), None)
             if isinstance(e, UnknownOutcome):
@@ -136,6 +141,25 @@ class Client:
                     results[i] = r
             elif not behind:
                 return
+
+    def _freshen(
+        self,
+        asked: Sequence[Withdrawal],
+        results: list[Result],
+        poll: EpochPoll | None,
+        deadline: float,
+    ) -> None:
+        """Reads the status where it rests on a receipt that may be older than the call."""
+        acknowledged = [i for i, r in enumerate(results) if r.receipt and not r.status.final]
+        epochs = {i: height_of(results[i].receipt) for i in acknowledged}
+        fresh = {epoch for epoch in set(epochs.values()) if poll and poll.precedes(epoch)}
+        old = [i for i in acknowledged if epochs[i] not in fresh]
+        if not old:
+            return
+        present = self._status([results[i].id for i in old], Status.UNKNOWN, deadline)
+        for i, r in zip(old, present, strict=True):
+            if r.status > Status.RECEIVED:
+                results[i] = _answer(r, asked[i])
 
     def _submit(self, withdrawals: Sequence[Withdrawal], deadline: float) -> list[Result]:
         body = json.dumps({"withdrawals": [asdict(w) for w in withdrawals]}).encode()

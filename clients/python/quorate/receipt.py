@@ -135,6 +135,11 @@ class _Receipt:
         return base64.b64encode(b"".join(parts)).decode()
 
 
+def height_of(receipt: str) -> int:
+    """Returns the height of a receipt's link: for RECEIVED, the epoch that admitted the request."""
+    return _Receipt.decode(receipt).height
+
+
 def _too_few() -> bytes:
     raise ValueError("the receipt has too few siblings")
 
@@ -167,7 +172,8 @@ class Verifier:
 
     def check(self, result: Result) -> None:
         """Raises ValueError unless the result's receipt proves its requester, id, number, address,
-        amount and status, with its txid and vout or its reason for refusal."""
+        amount and status, with its txid and vout or its reason for refusal. If its error is a
+        conflict, that is the earlier request, and not the one that was asked for."""
         if not result.receipt:
             raise ValueError("the result has no receipt")
         if result.error and result.error.code not in ("conflict", result.refusal):

@@ -295,6 +295,6 @@ func (g *Group) Health() signer.Health {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return signer.Health{
-		Phase: "ready", Ready: true, Summary: g.treasury.Summary(), Peers: []signer.PeerHealth{{Name: "signer1", Connected: true}},
+		Phase: "ready", Ready: true, Epoch: g.epoch, Summary: g.treasury.Summary(), Peers: []signer.PeerHealth{{Name: "signer1", Connected: true}},
 	}
 }
