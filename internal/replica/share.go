@@ -81,7 +81,7 @@ func (r *Replica) takesRequests() bool {
 // whose blocks and epochs would hold up everyone.
 func (r *Replica) allowance() func(requester string) int {
 	s, limits, cores := r.treasury.Summary(), &r.cfg.Limits, r.cfg.cores()*r.gain()
-	total := max(int(max(s.Totals.Received+s.Totals.Committed, s.Waiting)-s.Waiting), r.cosigner.Unsettled())
+	total := max(int(max(s.Totals.Received+s.Totals.Committed-s.HeldRequests, s.Waiting)-s.Waiting), r.cosigner.Unsettled())
 	parts, most := fillRounds*r.senders(), int(limits.Parked)
 	events := max(r.follower.events-feedBacklog, 0) // short rounds get the first try
 	if r.shared() {

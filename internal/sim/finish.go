@@ -69,6 +69,9 @@ func (w *world) settle() {
 	w.watchProgress()
 	start := w.now
 	paid := w.payEverything()
+	for !paid && w.outwaitVolume() {
+		start, paid = w.now, w.payEverything()
+	}
 	if !paid && w.awaitsClocks() {
 		w.count("status: undecided until the clocks were mended")
 		w.mendClocks(w.nodes)

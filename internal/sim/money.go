@@ -183,7 +183,7 @@ func (w *world) checkBalances() {
 			w.fail("balance: cursor %d is beyond the last event", s.Cursor)
 			return
 		}
-		balance, confirmed := s.Totals.Opening-s.Totals.Fees, uint64(0)
+		balance, confirmed := s.Totals.Opening-s.Totals.Fees+s.Held, uint64(0)
 		for _, e := range b.events[:s.Cursor] {
 			switch {
 			case e.Deposit != nil:
@@ -195,6 +195,9 @@ func (w *world) checkBalances() {
 			}
 		}
 		w.count("money: balance checked")
+		if s.Held > 0 {
+			w.count("held: balance checked")
+		}
 		if balance != s.Balance || confirmed != s.Totals.Confirmed {
 			w.fail("balance: it was %d with %d confirmed, and the events before its cursor give %d with %d", s.Balance, s.Totals.Confirmed, balance, confirmed)
 		}

@@ -59,6 +59,8 @@ func (w *world) reopen() {
 	rules, policy := w.rules(), w.group.Charter.Policy
 	if rules.Paused {
 		w.changeRules(charter.Resume)
+	} else if held := w.held(); held > 0 {
+		w.release(rules, held)
 	} else if rules.Policy != nil && !slices.ContainsFunc(rules.Policy.Requesters, func(r charter.Requester) bool { return r.Key.Equal(policy.Requesters[0].Key) }) {
 		w.putToOperators(charter.Change{Action: charter.SetPolicy, Version: rules.Version, Policy: &policy})
 	}

@@ -45,6 +45,9 @@ func (w *world) storm(epochs int) {
 	if w.shares {
 		w.duringStorm(60, w.changeSharing)
 	}
+	if w.fearsTheft() {
+		w.duringStorm(20, w.followRunbook)
+	}
 	w.duringStorm(400, func() { pick(w, w.nodes...).checkMemory() })
 	w.playUntil(stormTime, func() bool { return len(w.check.epochs) >= epochs })
 	w.playUntil(settleLimit, func() bool { return !w.holding() })

@@ -105,7 +105,7 @@ func (t *Treasury) answer(a *request.Answer, l *look, hash uint64, requester int
 		refusal := t.refuses(w)
 		a.Err = t.doubt(l, refusal, w)
 		if a.Err == nil {
-			r = t.record(hash, requester, w, refusal)
+			r = t.record(hash, requester, l.batch.Key, w, refusal)
 		}
 	}
 	if l.Answer && a.Err == nil {
@@ -124,8 +124,11 @@ func (t *Treasury) refuses(w *request.Withdrawal) request.Code {
 }
 
 // record uses up an id.
-func (t *Treasury) record(hash uint64, requester int, w *request.Withdrawal, refusal request.Code) record {
-	r := t.records.add(requester, w, refusal)
+func (t *Treasury) record(hash uint64, requester int, key [32]byte, w *request.Withdrawal, refusal request.Code) record {
+	if t.gate.version < 3 {
+		key = [32]byte{}
+	}
+	r := t.records.add(requester, key, w, refusal)
 	t.ids.Add(hash)
 	t.transcript = append(append(t.transcript, noteRequest), r.content...)
 	if refusal != "" {
@@ -160,18 +163,6 @@ func (t *Treasury) find(hash uint64, requester int, id string) (r record, found 
 		t.lastFound = r.number
 	}
 	return r, t.lastFound != 0
-}
-
-// findRenamed returns the record that a withdrawal got under another name. Under a name that the key
-// may never have had, the address and the amount must match too.
-func (t *Treasury) findRenamed(past *rules.Past, w *request.Withdrawal) (record, bool) {
-	for _, name := range past.Names {
-		r, found := t.find(hashID(name.Number, w.ID), name.Number, w.ID)
-		if found && r.number <= past.Last && (name.Certain || r.asks(w)) {
-			return r, true
-		}
-	}
-	return record{}, false
 }
 
 // hashID is a cryptographic hash, so that it is expensive to choose ids that share a block of the

@@ -31,14 +31,14 @@ type line byte
 const (
 	lineNew   line = iota // not yet tried
 	lineShort             // the coins for it are in flight
-	lineLarge             // it needs a consolidation, or the coins of one ahead of it
+	lineLarge             // it needs a consolidation, or the coins of one ahead of it; or it was held
 	lines
 	lineNone = lines // it has its template
 )
 
 // backlog is the admitted requests that have no template yet.
 type backlog struct {
-	lines   [lines]paged.Queue[uint64] // request numbers, ascending
+	lines   [lines]paged.Queue[uint64] // request numbers, ascending but for [Treasury.release]
 	stuck   [lines]uint64              // the epoch since which a line's first has lacked coins, or 0
 	waiting uint64
 	owed    bitcoin.Amount // the sum of their amounts

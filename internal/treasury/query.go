@@ -1,6 +1,7 @@
 package treasury
 
 import (
+	"cmp"
 	"iter"
 	"time"
 
@@ -50,11 +51,11 @@ func (t *Treasury) Request(number uint64) (found request.Record, err error) {
 func (t *Treasury) List(requester string, status request.Status, after uint64, limit int) (page []request.Record, next uint64, more bool, err error) {
 	defer paged.Catch(&err)
 	next = after
-	if status != request.Unknown && !status.Final() {
-		next = max(next, t.oldestOpen()-1)
-	}
+	candidate := t.candidates(status)
 	for budget := scanBudget; next < t.records.count && len(page) < limit && budget > 0; budget-- {
-		next++
+		if next = candidate(next + 1); next > t.records.count {
+			return page, t.records.count, false, nil
+		}
 		r := t.records.get(next)
 		if (requester == "" || requester == t.rules.Name(r.requester)) && (status == request.Unknown || status == t.status(r)) {
 			page = append(page, t.describe(r, string(r.id)))
@@ -63,9 +64,24 @@ func (t *Treasury) List(requester string, status request.Status, after uint64, l
 	return page, next, next < t.records.count, nil
 }
 
-// oldestOpen returns a number below which every request is confirmed or refused.
+// candidates returns a function that gives the first number, from one on, whose request may have a status.
+// Requests can stay held for ever, so it skips the settled ones after those too.
+func (t *Treasury) candidates(status request.Status) func(from uint64) uint64 {
+	open := uint64(0)
+	if status != request.Unknown && !status.Final() {
+		open = t.oldestOpen()
+	}
+	return func(from uint64) uint64 {
+		if h := &t.held; status == request.Received && h.queue.Len() > 0 && from <= h.last {
+			return max(from, min(h.first, open))
+		}
+		return max(from, open)
+	}
+}
+
+// oldestOpen returns a number below which every request is confirmed, refused or held.
 func (t *Treasury) oldestOpen() uint64 {
-	oldest := t.records.count + 1
+	oldest := cmp.Or(t.held.floor, t.records.count+1)
 	for l := range lines {
 		if q := &t.backlog.lines[l]; q.Len() > 0 {
 			oldest = min(oldest, q.Peek())
@@ -137,7 +153,9 @@ func (t *Treasury) templateStatus(n uint64) request.Status {
 // describe returns a record as it stands. Most callers have its id as a string already.
 func (t *Treasury) describe(r record, id string) request.Record {
 	d := t.describeAt(r, id, t.status(r))
-	if d.Status == request.Received && r.line() != lineNone {
+	if d.Status == request.Received && r.line() == lineHeld {
+		d.Waiting = t.whyHeld(&r)
+	} else if d.Status == request.Received && r.line() != lineNone {
 		d.Waiting = t.reason(r.line())
 		if d.Waiting == "" && t.gathering() > 0 {
 			d.Waiting = "it waits for other requests to share its transaction"
@@ -177,6 +195,8 @@ func (t *Treasury) reason(l line) string {
 		return "the operators have paused payouts"
 	case t.flightsFull():
 		return "too many transactions are unconfirmed"
+	case l == lineLarge && t.held.floor != 0:
+		return "it waits for coins, with requests that were released from a hold"
 	case l == lineShort:
 		return "the coins to pay it are in transactions on their way to the ledger"
 	case l == lineLarge:
@@ -221,7 +241,8 @@ type Summary struct {
 
 	Available  bitcoin.Amount // in confirmed coins that no template spends
 	Pending    bitcoin.Amount // in unconfirmed outputs to the treasury that no template spends
-	Owed       bitcoin.Amount // to admitted requests that have no template yet
+	Owed       bitcoin.Amount // to admitted requests that have no template yet, and are not held
+	Held       bitcoin.Amount // to those that are held; nothing is set aside for them
 	Balance    bitcoin.Amount // Available + Pending - Owed
 	Uneconomic bitcoin.Amount // the part of Balance in coins that cost more to spend than they hold
 	Spendable  bitcoin.Amount // the most that the funds allow one new request, after all fees
@@ -229,10 +250,11 @@ type Summary struct {
 	FeeRate    bitcoin.Amount
 	Volume     bitcoin.Amount // what counts towards the policy's volume limit, if it has one
 
-	Coins    uint64 // those that make up Available
-	Waiting  uint64 // admitted requests that have no template yet
-	InFlight uint64 // templates that are not yet confirmed
-	Totals   Totals
+	Coins        uint64 // those that make up Available
+	Waiting      uint64 // the requests that make up Owed
+	HeldRequests uint64 // those that make up Held
+	InFlight     uint64 // templates that are not yet confirmed
+	Totals       Totals
 }
 
 // Summary returns the treasury's figures, without reading the disk.
@@ -244,6 +266,7 @@ func (t *Treasury) Summary() Summary {
 		Available: available, Pending: all - available, Owed: t.backlog.owed, Balance: all - t.backlog.owed,
 		Uneconomic: t.pool.Uneconomic(), Spendable: t.spendable(), Admissible: t.admissible(), FeeRate: t.market.rate, Volume: t.volume(),
 		Coins: coins, Waiting: t.backlog.waiting, InFlight: t.flights.count, Totals: t.totals,
+		Held: t.held.amount, HeldRequests: t.held.queue.Len(),
 	}
 }
 

@@ -38,7 +38,8 @@ type recordPage struct {
 
 // A record is stored as its requester, id, script, amount and refusal. If there is no refusal, its
 // progress follows: the place where it waits, then its template's number, its vout and the txid once it
-// has those. Progress has a fixed size, and is the only part that changes.
+// has those. Until then, under rules 3, the txid's place has the key that signed it. Progress has a fixed
+// size, and is the only part that changes.
 //
 // A record needn't grow to say more. What is the same for a whole template, such as its fee, can be kept
 // once under the template's number, and what is the same for an epoch's requests under a span of theirs.
@@ -72,8 +73,9 @@ func (r record) vout() uint32 {
 	return uint32(binary.LittleEndian.Uint64(r.progress[1:]) >> templateBits)
 }
 func (r record) txid() bitcoin.TxID { return bitcoin.TxID(r.progress[9:]) }
+func (r record) key() [32]byte      { return [32]byte(r.progress[9:]) }
 
-func (rs *records) add(requester int, w *request.Withdrawal, refusal request.Code) record {
+func (rs *records) add(requester int, key [32]byte, w *request.Withdrawal, refusal request.Code) record {
 	number, i := rs.count/recordsInPage, rs.count%recordsInPage
 	if i == 0 {
 		room := 0 // a page is likely to be as large as the one before
@@ -88,7 +90,7 @@ func (rs *records) add(requester int, w *request.Withdrawal, refusal request.Cod
 	b := codec.AppendBytes(codec.AppendBytes(codec.AppendInt(p.data, requester), w.ID), w.Script)
 	b = codec.AppendInt(binary.AppendUvarint(b, uint64(w.Amount)), slices.Index(refusals, refusal))
 	if refusal == "" {
-		b = append(b, make([]byte, progressSize)...)
+		b = append(append(b, make([]byte, progressSize-len(key))...), key[:]...)
 	}
 	p.data = b
 	rs.count++

@@ -58,6 +58,7 @@ func newTreasury(kv store.KV, c *charter.Charter) *Treasury {
 		ids:     ids.Open(s, spaceIDs, 0),
 		flights: flights{store: s, own: c.Wallet().Script(), pages: map[uint64]*flightPage{}},
 		events:  eventLog{store: s},
+		held:    newHeld(s),
 	}
 	for l := range lines {
 		t.backlog.lines[l] = paged.NewQueue(s, paged.Key{Space: spaceBacklog, Part: uint16(l)}, &numberFormat)
@@ -135,6 +136,7 @@ func (t *Treasury) save() {
 	head = append(append(head, t.feed.hash[:]...), t.feed.confirmations[:]...)
 	head = t.doubts.save(t.store, head)
 	head = t.backlog.timer.append(head, t.charter.Size())
+	t.held.save(t.store)
 	t.records.save()
 	t.ids.Save()
 	t.store.Set(headKey, head)
@@ -164,6 +166,7 @@ func (t *Treasury) load(head *codec.Reader, format uint64) {
 	t.rules.Load(head)
 	t.feed.load(t.store, head, t.charter.Size())
 	t.backlog.load(head)
+	t.held.load(t.store)
 	t.events.load(head)
 	t.pool.Load(head)
 	t.useRate(t.market.rate)

@@ -7,6 +7,7 @@
 //	market.go    the authors' clocks and fee rates set the time and the fee rate
 //	votes.go     matching votes commit earlier epochs
 //	reports.go   what enough signers saw in the ledger confirms templates and adds deposits
+//	held.go      a removed key's requests are held in a pause, and released when it is listed again
 //	admit.go     each new request is admitted or refused, by funds.go and the volume in limit.go
 //	doubts.go    a refusal waits until the ledger and the time are known as of the request
 //	plan.go      admitted requests get templates (pay.go), alone or together (shared.go)
@@ -75,6 +76,7 @@ type Treasury struct {
 	records records
 	ids     *ids.Index
 	backlog backlog
+	held    held
 	pool    *pool.Pool
 	flights flights
 	events  eventLog
@@ -125,6 +127,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 			if t.rules.Approve(a, t.market.now) {
 				digest := a.Change.Digest()
 				t.transcript = append(append(t.transcript, noteChange), digest[:]...)
+				t.holdUnlisted()
 			}
 		}
 	}
@@ -133,6 +136,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	}
 	t.followFeed(&out)
 	t.setRate()
+	t.reviewHeld()
 	out.Answers = t.admitAll(in)
 	out.Planned.From = t.flights.next
 	t.plan()
@@ -145,10 +149,10 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 // Busy reports whether the treasury needs more epochs, even if they hold nothing new but votes:
 // an outcome lacks a quorum of ordered votes, work was left over, or the rules are due to change.
 func (t *Treasury) Busy() bool {
-	return len(t.chain.marks) > 1 || t.backlog.more || t.feed.more || t.gate.version < max(t.gate.agreed, 2)
+	return len(t.chain.marks) > 1 || t.backlog.more || t.held.unseen > 0 || t.feed.more || t.gate.version < max(t.gate.agreed, 2)
 }
 
-// Waiting returns how many admitted requests have no template yet, besides those that are gathering.
+// Waiting returns how many admitted requests have no template yet, besides those that are gathering or held.
 func (t *Treasury) Waiting() uint64 { return t.backlog.waiting - t.gathering() }
 
 // The kinds of entry in a transcript.
@@ -160,6 +164,9 @@ const (
 	noteRules
 	noteDoubt
 	noteShared
+	noteClaim
+	noteHeld
+	noteReleased
 )
 
 // extendChain hashes the epoch's transcript, unless it is empty: such an epoch needs no vote.

@@ -109,8 +109,12 @@ func (t *Treasury) adoptRules() {
 		t.logOutcomes(t.chain.marks[0].requests, t.records.count)
 		t.rules.Upgrade(t.records.count)
 	}
+	if g.version < 3 && g.agreed >= 3 {
+		t.rules.ClosePast()
+	}
 	g.version = g.agreed
 	t.transcript = codec.AppendInt(append(t.transcript, noteRules), g.version)
+	t.holdUnlisted()
 }
 
 func (g *gate) append(dst []byte) []byte {

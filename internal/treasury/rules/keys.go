@@ -29,32 +29,6 @@ type binding struct {
 	steady bool // the charter and the last policy of rules 1 both list the key under this name
 }
 
-// Past says under which other names a key may have had requests recorded.
-type Past struct {
-	Last  uint64 // the highest number that such a request can have
-	Names []PastName
-}
-
-// PastName is a requester's number.
-type PastName struct {
-	Number  int
-	Certain bool
-}
-
-// Past returns a requester's past. Without one of its keys, that has only the certain names.
-func (b *Book) Past(requester int, key *[32]byte) Past {
-	past := Past{Last: b.keys.lastOld}
-	for _, name := range b.keys.former[requester] {
-		past.Names = append(past.Names, PastName{name, true})
-	}
-	if key != nil && !b.keys.bound[*key].steady {
-		for _, name := range b.keys.retired {
-			past.Names = append(past.Names, PastName{name, false})
-		}
-	}
-	return past
-}
-
 // bindOldKeys begins rules 2. A key that was renamed keeps its present name: that has ids too.
 func (b *Book) bindOldKeys(requests uint64) {
 	k := keys{bound: map[[32]byte]binding{}, lastOld: requests, former: map[int][]int{}}
@@ -74,6 +48,7 @@ func (b *Book) bindOldKeys(requests uint64) {
 		}
 	}
 	b.keys = k
+	b.indexKeys()
 }
 
 // bind gives the policy's new keys their names.
@@ -82,6 +57,28 @@ func (k *keys) bind(p *charter.Policy, numbers map[string]int) {
 		_, known := k.bound[[32]byte(r.Key)]
 		if k.bound != nil && !known {
 			k.bound[[32]byte(r.Key)] = binding{name: numbers[r.Name]}
+		}
+	}
+}
+
+// Lists reports whether the policy lists the key that signed a request. The zero key stands for one that
+// was not recorded, and so for all that the requester has ever had.
+func (b *Book) Lists(requester int, key [32]byte) bool {
+	if key == [32]byte{} {
+		return b.intact[requester]
+	}
+	return b.listed[key]
+}
+
+// indexKeys prepares [Book.Lists].
+func (b *Book) indexKeys() {
+	b.listed, b.intact = map[[32]byte]bool{}, map[int]bool{}
+	for _, r := range b.policy.Requesters {
+		b.listed[[32]byte(r.Key)], b.intact[b.numbers[r.Name]] = true, true
+	}
+	for key, bound := range b.keys.bound {
+		if !b.listed[key] {
+			delete(b.intact, bound.name)
 		}
 	}
 }

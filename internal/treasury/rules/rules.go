@@ -29,9 +29,12 @@ type Book struct {
 	dirty   bool // the five above
 
 	upgraded bool // rules 2 are in force
+	oldNames int  // how many names there were when rules 3 began, or 0 before
 
-	numbers     map[string]int  // names, inverted
-	allow, deny map[string]bool // by script
+	numbers     map[string]int    // names, inverted
+	allow, deny map[string]bool   // by script
+	listed      map[[32]byte]bool // the policy's keys
+	intact      map[int]bool      // its requesters that have lost no key
 	members     []member
 	volume      volume
 }
@@ -115,6 +118,7 @@ func (b *Book) setPolicy(p *charter.Policy) {
 		b.addName(r.Name)
 	}
 	b.keys.bind(p, b.numbers)
+	b.indexKeys()
 }
 
 func (b *Book) addName(name string) {
@@ -179,6 +183,7 @@ func (b *Book) Load(r *codec.Reader) {
 		}
 	})
 	b.setPolicy(policy)
+	b.loadOldNames()
 	for i := range b.members {
 		b.store.Read(b.memberKey(i), b.members[i].read)
 	}
