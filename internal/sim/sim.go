@@ -133,17 +133,13 @@ func (w *world) build() {
 
 	genesis := w.newDisk()
 	must(replica.Found(genesis.Disk, w.group.Charter, coins))
+	if w.group.Charter.PlanVersion == previousRules {
+		w.addUpgradingNodes(genesis)
+		return
+	}
 	for member := range w.size {
 		w.addNode(member, genesis.Clone())
 	}
-}
-
-// foundingRules has a third of the groups begin under rules 1, as those of release 0.1.0 do.
-func (w *world) foundingRules() int {
-	if w.Seed%3 == 1 {
-		return 1
-	}
-	return treasury.Version
 }
 
 func must(err error) {
