@@ -185,6 +185,51 @@ func TestRules2ShareWhatTheyAlwaysDid(t *testing.T) {
 	}
 }
 
+// rob has the operators pause, change the keys and resume at random, and picks the key of the next requests.
+func (s *saga) rob() {
+	labels := []string{requester, "second", "third"}
+	s.Group.Requester = chartertest.Key(labels[s.rng.IntN(len(labels))])
+	if !s.oneIn(5) {
+		return
+	}
+	rules := s.Rules()
+	change := charter.Change{Action: charter.Pause, Version: rules.Version}
+	if rules.Paused && s.oneIn(2) {
+		change.Action = charter.Resume
+	} else if rules.Paused || !s.oneIn(3) {
+		policy := *rules.Policy
+		policy.Requesters = keysOf(slices.Delete(labels, 0, s.rng.IntN(3))...)
+		change.Action, change.Policy = charter.SetPolicy, &policy
+	}
+	for member := range 5 {
+		s.Approve(&charter.Approval{Member: member, Change: change, Expires: s.Time().Add(time.Hour)})
+	}
+}
+
+// These come from running the sagas on release 0.2.0.
+var rules2Stores = []string{"1107b8e31e956752d89dc8af", "2b0d250a653f645434bbd125", "f0b8bf7c62adb7e2777060cc", "7ab49b5e8b6bc612c92558f8"}
+
+// Checkpoints hash the store, so signers of two releases must agree on that too. Keys are renamed under
+// rules 1, and removed during pauses.
+func TestRules2StoreWhatTheSecondReleaseDid(t *testing.T) {
+	for seed, want := range rules2Stores {
+		s := newSaga(uint64(seed))
+		for s.Epoch < sagaEpochs {
+			if s.Epoch == uint64(seed)*100 {
+				s.Speaks = 2
+			}
+			s.rob()
+			if s.step(); s.Epoch%100 == 0 {
+				restart(s.World)
+				s.sum(dump(t, s.KV))
+			}
+		}
+		if got := s.sum(nil); got != want {
+			t.Errorf("saga %d gives %s instead of %s: %+v", seed, got, want, s.Summary().Totals)
+		}
+	}
+}
+
 // inFormat1 returns the pages of a treasury that has only heard rules 1, as release 0.1.0 stores them.
 func inFormat1(t *testing.T, w *treasurytest.World) map[string]string {
 	const added = (2*7 + 4) + 2*32 + (6*7 + 1) + 1 // the gate, the feed's hashes, the doubts and the timer, all empty

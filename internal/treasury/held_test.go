@@ -208,3 +208,24 @@ func TestManyHeldRequestsReturnOverSeveralEpochs(t *testing.T) {
 	}
 	wantAllPaid(t, w)
 }
+
+// One epoch holds a whole backlog. This is the largest that signers let in.
+func BenchmarkHoldingAFullBacklog(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		w := newWorld()
+		w.SubmitAfter, w.ConfirmAfter = 1e6, 1e6
+		for i := range 300_000 {
+			if w.Withdraw(fmt.Sprintf("%036d", i), 1000); i%1000 == 999 {
+				w.Step()
+			}
+		}
+		listKeys(w, spare)
+		for member := range 3 {
+			w.Approve(&charter.Approval{Member: member, Change: charter.Change{Action: charter.Pause, Version: 1}, Expires: w.Time().Add(time.Hour)})
+		}
+		b.StartTimer()
+		w.Step()
+		b.ReportMetric(float64(w.Summary().HeldRequests), "requests")
+	}
+}
