@@ -1,0 +1,48 @@
+# Holding the requests of a stolen key
+
+**Problem.** The runbook said: pause, remove the key, resume. A thief who asks for all of `spendable` has a request that waits while coins are merged, so the pause catches it with no template. But an admitted request was always paid, so the resume emptied the treasury. The docs had waved this away: requests are "nearly always" planned at once. The thief chooses not to be.
+
+A request can't be refused after its acknowledgement, since status only moves forward. It can stay `received`.
+
+## When to hold
+
+| option | why not, or why |
+|---|---|
+| Whenever a key is removed | A routine rotation would strand whatever was gathering or waiting for coins. |
+| When a policy that removes it takes effect in a pause | Operators in a hurry may remove first. So may a group that is still under version 2. |
+| Operators name the requests | A new kind of approval, and one request that they overlook is paid. |
+| **While paused, the backlog has no request whose key is unlisted** | It is a property of the state, so the order of the steps doesn't matter. It is restored after each change, since all three can take effect in one epoch. |
+
+The price: a rotation, and then an unrelated pause while that key's requests still wait, holds those too. `resume` shows it, and listing the key undoes it.
+
+## Which key signed
+
+Records had a name and no key. Holding by name would strand the requests of a requester's other keys, and never release them. But a record without a template has 32 unused bytes, where its txid will go. The key waits there, so records don't grow and a settled one is as before.
+
+Earlier versions left zeros. Such a request counts as signed by every key that its name has had. Counting only the keys that were listed when version 3 began is kinder to a name that once rotated, but pays the thief if the key was removed just before. A wrong hold can be undone, so the strict rule won.
+
+## How much work
+
+Holding goes through the whole backlog in one epoch. With 299,995 requests, the most that signers let in, that took 173 to 202 ms (`BenchmarkHoldingAFullBacklog`, three runs, state in memory, load average 65 on 32 cores). It happens only at an operators' change in a pause. Spreading it over epochs would need the plan to stand still meanwhile, and `resume` would show half a result.
+
+Release can be set off by any deposit, so it has the plan's budget of 4,096 an epoch. It rotates the queue, since in a first-in, first-out line the thief's request, which never fits again, would block the honest ones behind it. The smallest amount that lacks room is kept, so no epoch looks at the queue until one request can leave it.
+
+## When the funds are gone
+
+A held request has given up its reserve, and the plan stops the program if admitted requests exceed the funds. So a request returns only through the checks of admission. Taking all of those, with the address lists and `max_amount`, gave operators a tool for free: list the key again with the thief's addresses denied, and only the honest requests return.
+
+A large one can starve while new requests take each deposit. Keeping new ones out for its sake would let the thief's request close the treasury.
+
+Released requests join the line for consolidations. The others must be in ascending order, for shared transactions. So released requests are paid one to a transaction.
+
+## What else had counted on it
+
+- Intake took `received` less `waiting` for the work in flight, so a large hold would have throttled a group for ever.
+- A list of open requests starts at the oldest. One held for ever would make each list read all history since, so lists jump from the last held request.
+- Consolidations that were planned go on, as any template does. Their fees are the theft's cost.
+
+## Checks
+
+The golden histories of version 2 hashed no store, and never changed a policy in a pause. New ones do both, with sums from `bf87e32`. Holding under version 2 makes them fail.
+
+The first random test passed on most seeds and proved little: one large coin paid everything at once, so in some seeds nothing ever waited. It now fails if nothing was held, and has small coins and large requests. The simulation's operators follow the runbook in every seventh seed. In 10 of the first 60 such seeds a client read a balance with held requests.
