@@ -33,7 +33,7 @@ The file replaces the whole policy, requesters included. Begin from 'quorate rul
 		}, choosePending))
 	root.AddCommand(cmd,
 		approvalCommand(&cobra.Command{Use: "pause", Short: "Vote to pause payouts", Args: cobra.NoArgs}, chooseAction(charter.Pause)),
-		approvalCommand(&cobra.Command{Use: "resume", Short: "Vote to resume payouts", Args: cobra.NoArgs}, chooseAction(charter.Resume)))
+		approvalCommand(&cobra.Command{Use: "resume", Short: "Show what a resume would pay, and vote for it", Args: cobra.NoArgs}, chooseAction(charter.Resume)))
 }
 
 func rulesShowCommand() *cobra.Command {
@@ -123,9 +123,15 @@ func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w", s.key, err)
 		}
+		var due *review.Due
 		if !now.Satisfies(change) {
 			if !s.json {
 				printChange(now, change)
+			}
+			if change.Action == charter.Resume {
+				if due, err = showDue(ctx, s); err != nil {
+					return err
+				}
 			}
 			if !*dryRun {
 				if now, err = submitApproval(ctx, s, approval); err != nil {
@@ -133,7 +139,7 @@ func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
 				}
 			}
 		}
-		return reportChange(s, now, change, *dryRun)
+		return reportChange(s, now, change, due, *dryRun)
 	})
 }
 
@@ -153,15 +159,19 @@ func submitApproval(ctx context.Context, s session, approval *charter.Approval) 
 	return after, nil
 }
 
-func reportChange(s session, now review.Rules, change charter.Change, dryRun bool) error {
+func reportChange(s session, now review.Rules, change charter.Change, due *review.Due, dryRun bool) error {
 	digest := review.Digest(change)
 	pending, _ := now.Find(digest)
 	switch {
 	case s.json:
-		return printJSON(map[string]any{
+		report := map[string]any{
 			"action": change.Action.String(), "digest": digest, "in_force": now.Satisfies(change), "version": now.Version,
 			"approved_by": append([]string{}, pending.ApprovedBy...), "needs": s.Charter().Needs(change.Action),
-		})
+		}
+		if due != nil {
+			report["due"] = due
+		}
+		return printJSON(report)
 	case now.Satisfies(change):
 		fmt.Println("In force.", headline(now))
 	case dryRun:

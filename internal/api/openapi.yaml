@@ -409,12 +409,14 @@ components:
         balance: { type: integer, format: int64, description: available + pending - owed }
         available: { type: integer, format: int64, description: In confirmed coins that no template spends. }
         pending: { type: integer, format: int64, description: In unconfirmed change that no template spends. }
-        owed: { type: integer, format: int64, description: To requests that have no template yet. }
+        owed: { type: integer, format: int64, description: "To requests that have no template yet, and are not held." }
+        held: { type: integer, format: int64, description: To requests that are held because their key was removed. Absent if there are none. }
+        held_requests: { type: integer, format: int64, description: How many those are. }
         spendable: { type: integer, format: int64, description: "The most that the funds allow one new request, after fees." }
         admissible: { type: integer, format: int64, description: "The most that the funds and the volume limit allow one new request, after fees." }
         fee_rate: { type: integer, format: int64, description: In satoshis a vbyte. }
         coins: { type: integer, format: int64 }
-        waiting: { type: integer, format: int64, description: Requests that have no template yet. }
+        waiting: { type: integer, format: int64, description: The requests that make up owed. }
         in_flight: { type: integer, format: int64, description: Templates that are not yet confirmed. }
         epoch: { type: integer, format: int64 }
         ledger_position: { type: integer, format: int64, description: Ledger entries applied. }

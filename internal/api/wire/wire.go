@@ -100,6 +100,10 @@ type Balance struct {
 	Epoch      uint64 `json:"epoch"`
 	Position   uint64 `json:"ledger_position"` // ledger entries applied
 	Cursor     uint64 `json:"cursor"`          // follow events from here to see what happens next
+
+	// Requests whose key was removed in a pause. They are not in Owed and Waiting.
+	Held         int64  `json:"held,omitzero"`
+	HeldRequests uint64 `json:"held_requests,omitzero"`
 }
 
 // Event is one line of the event stream. Exactly one field is set.
