@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
 	"quorate/internal/charter/chartertest"
 	"quorate/internal/request"
@@ -77,9 +76,9 @@ func wantHeld(t *testing.T, w *treasurytest.World, id, why string) {
 }
 
 func TestTheRunbookDoesNotPayTheThief(t *testing.T) {
-	for name, limit := range map[string]bitcoin.Amount{"funds": 0, "volume": 2e8} {
+	for name, limit := range map[string]func(*charter.Charter){"funds": limitTo(0, 0), "volume": limitTo(2e8, time.Hour)} {
 		t.Run(name, func(t *testing.T) {
-			w := robbedWorld(treasury.Version, limitTo(limit, min(time.Duration(limit), 1)*time.Hour))
+			w := robbedWorld(treasury.Version, limit)
 			loot := w.Summary().Owed
 			decide(w, charter.Pause)
 			merges := w.Summary().Totals.Templates
