@@ -141,7 +141,7 @@ func collectTreasury(s status, emit func(metric, float64, ...string)) {
 	emit(coins, float64(t.Coins))
 	emit(feeRate, float64(t.FeeRate))
 	for kind, amount := range map[string]bitcoin.Amount{
-		"balance": t.Balance, "available": t.Available, "pending": t.Pending, "owed": t.Owed, "spendable": t.Spendable,
+		"balance": t.Balance, "available": t.Available, "pending": t.Pending, "owed": t.Owed, "held": t.Held, "spendable": t.Spendable,
 	} {
 		emit(funds, float64(amount), kind)
 	}
