@@ -134,6 +134,7 @@ func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
 		r.Header.Set("Authorization", e.credential.header())
 	}
 	r.Header.Set("Content-Type", "application/json")
+	r.Header.Set(wire.HeaderReceiptFormat, wire.BoundReceipts)
 	r.Header["Idempotency-Key"] = nil // not sent; lets net/http retry on a connection that had gone stale
 	answer, err := e.transport.RoundTrip(r)
 	if err != nil {

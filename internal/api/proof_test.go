@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -33,7 +34,9 @@ func (h *harness) proved(a wire.Results, want ...int) {
 			f.Vout = result.Vout
 			facts = append(facts, f)
 		}
-		h.must(h.Charter().NewVerifier().Check(r, facts))
+		if err := h.Charter().NewVerifier().Check(r, facts); !errors.Is(err, receipt.ErrUnbound) {
+			h.Fatalf("a call without the header gets format 1 that holds, and not: %v", err)
+		}
 		got = append(got, sent.Results...)
 	}
 	if slices.Sort(got); !slices.Equal(got, want) {
@@ -48,7 +51,7 @@ func TestReceipts(t *testing.T) {
 	h.proved(ok[wire.Results](h, h.read(exchange, "status?receipts=true&id=none&id=big&id=a", "")), 1, 2)
 	h.proved(ok[wire.Results](h, h.read(exchange, "status?id=a", "")))
 	h.Forget()
-	h.proved(ok[wire.Results](h, h.read(exchange, "status?receipts=true&id=a", "")))
+	h.proved(ok[wire.Results](h, h.read(exchange, "status?receipts=true&id=a", "")), 0)
 	for key, want := range map[string]string{string(shop): "shop", string(operator): ""} {
 		if got := ok[wire.Name](h, h.read([]byte(key), "requester", "")); got.Name != want {
 			t.Errorf("got %q, want %q", got.Name, want)

@@ -9,7 +9,6 @@ import (
 
 	"quorate/internal/api/wire"
 	"quorate/internal/bitcoin"
-	"quorate/internal/receipt"
 	"quorate/internal/request"
 )
 
@@ -19,7 +18,8 @@ const resultSize = 256
 func (c *call) results(answers []request.Answer, receipts bool) error {
 	out := c.openResults(answers)
 	if receipts {
-		out = appendReceipts(out, answers)
+		c.prove(answers)
+		out = appendReceipts(out, answers, c.receiptFormat())
 	}
 	c.write(http.StatusOK, contentJSON, append(out, "}\n"...))
 	return nil
@@ -36,19 +36,6 @@ func appendAnswers(dst []request.Answer, records []request.Record) []request.Ans
 		dst = append(dst, request.Answer{Record: r})
 	}
 	return dst
-}
-
-// appendReceipts appends the field "receipts", for those answers that have a proof.
-func appendReceipts(out []byte, answers []request.Answer) []byte {
-	proofs := make([]receipt.Proof, len(answers))
-	for i := range answers {
-		proofs[i] = answers[i].Proof
-	}
-	var list []wire.Receipt
-	for _, covered := range receipt.Cover(proofs) {
-		list = append(list, wire.Receipt{Receipt: covered.Receipt.Append(nil), Results: covered.Items})
-	}
-	return appendValue(append(out, `,"receipts":`...), list)
 }
 
 // appendResults appends the field "results".

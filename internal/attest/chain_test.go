@@ -1,7 +1,6 @@
 package attest
 
 import (
-	"crypto/ed25519"
 	"testing"
 	"time"
 
@@ -33,15 +32,14 @@ func grow(c *Chain[int], top uint64, context receipt.Hash) {
 
 func say(c *Chain[int], head receipt.Head, members ...int) {
 	for _, member := range members {
-		s := &receipt.Statement{Member: member}
-		s.Heads[c.kind] = head
-		copy(s.Signature[:], ed25519.Sign(group.Keys[member].Identity, s.Message(verifier.Treasury)))
-		c.Hear(s)
+		var heads receipt.Heads
+		heads[c.kind] = head
+		c.Hear(verifier.Sign(member, group.Keys[member].Identity, heads))
 	}
 }
 
 func proves(c *Chain[int], height uint64) bool {
-	covered := receipt.Cover([]receipt.Proof{{Source: c.At(height).Source}})
+	covered := receipt.Cover([]receipt.Proof{{Source: c.At(height).Source}}, receipt.Bound)
 	return len(covered) == 1 && verifier.Check(covered[0].Receipt, []receipt.Fact{fact(height)}) == nil
 }
 

@@ -217,7 +217,7 @@ func (c *Charter) Identities() []ed25519.PublicKey {
 
 // NewVerifier returns a checker of the group's receipts.
 func (c *Charter) NewVerifier() *receipt.Verifier {
-	return &receipt.Verifier{Treasury: c.address, Keys: c.Identities(), Vouchers: c.Vouchers(), Quorum: c.Quorum()}
+	return &receipt.Verifier{Treasury: c.address, Charter: c.fingerprint, Keys: c.Identities(), Vouchers: c.Vouchers(), Quorum: c.Quorum()}
 }
 
 // Member returns the index of the member with this identity.

@@ -11,7 +11,20 @@ import (
 	"quorate/internal/codec"
 )
 
-const format = 1
+// Format is a receipt's first byte.
+type Format byte
+
+// The formats.
+const (
+	// Unbound names only the treasury's address, which any charter with the same keys has too.
+	Unbound Format = 1
+	// Bound adds each statement's preimage, and with it the charter's fingerprint.
+	Bound Format = 2
+)
+
+// OnDemand is the height of a link that is in no chain. Signers make one when they are asked for a
+// receipt that they no longer hold, over facts that their ordered state has.
+const OnDemand = 0
 
 // Seal places a link in its chain, and certifies it.
 type Seal struct {
@@ -29,6 +42,7 @@ func (s *Seal) Head(root Hash) Head {
 
 // Receipt proves some of one link's facts. It doesn't hold them.
 type Receipt struct {
+	Format Format
 	Seal
 	Leaves   int   // in the link's tree
 	Indexes  []int // of the facts, ascending
@@ -37,27 +51,35 @@ type Receipt struct {
 
 // Append appends the encoding of r.
 func (r *Receipt) Append(dst []byte) []byte {
-	dst = binary.BigEndian.AppendUint64(append(dst, format, byte(r.Chain)), r.Height)
+	dst = binary.BigEndian.AppendUint64(append(dst, byte(r.Format), byte(r.Chain)), r.Height)
 	dst = binary.BigEndian.AppendUint32(append(append(dst, r.Previous[:]...), r.Context[:]...), uint32(r.Leaves))
 	dst = binary.BigEndian.AppendUint32(dst, uint32(len(r.Indexes)))
 	for _, index := range r.Indexes {
 		dst = binary.BigEndian.AppendUint32(dst, uint32(index))
 	}
-	return r.Certificate.Append(appendHashes(dst, r.Siblings))
+	dst = r.Certificate.Append(appendHashes(dst, r.Siblings))
+	for i := 0; i < len(r.Statements) && r.Format == Bound; i++ {
+		dst = appendText(dst, r.Statements[i].Preimage)
+	}
+	return dst
 }
 
 // Decode undoes [Receipt.Append]. It checks no proof.
 func Decode(data []byte) (*Receipt, error) {
 	in := codec.NewReader(data)
-	if version := in.Byte(); version != format {
-		in.Fail("format %d is unknown", version)
+	format := Format(in.Byte())
+	if format != Unbound && format != Bound {
+		in.Fail("format %d is unknown", format)
 	}
-	r := &Receipt{Seal: Seal{Chain: Chain(in.Byte()), Height: readNumber(in, 8), Previous: ReadHash(in), Context: ReadHash(in)}}
+	r := &Receipt{Format: format, Seal: Seal{Chain: Chain(in.Byte()), Height: readNumber(in, 8), Previous: ReadHash(in), Context: ReadHash(in)}}
 	r.Leaves = int(readNumber(in, 4))
 	for range readCount(in, math.MaxInt32, 4) {
 		r.Indexes = append(r.Indexes, int(readNumber(in, 4)))
 	}
 	r.Siblings, r.Certificate = readHashes(in), ReadCertificate(in)
+	for i := 0; i < len(r.Statements) && format == Bound; i++ {
+		r.Statements[i].Preimage = string(in.Take(readCount(in, maxPreimage, 1)))
+	}
 	if r.Chain >= chains {
 		in.Fail("chain %d is unknown", r.Chain)
 	}
@@ -96,7 +118,7 @@ func (r *Receipt) Split(facts []Fact) []*Receipt {
 	}
 	list := make([]*Receipt, len(facts))
 	for i := range list {
-		one := &Receipt{Seal: r.Seal, Leaves: r.Leaves, Indexes: r.Indexes[i : i+1]}
+		one := &Receipt{Format: r.Format, Seal: r.Seal, Leaves: r.Leaves, Indexes: r.Indexes[i : i+1]}
 		one.Siblings = siblings(r.Leaves, one.Indexes, func(p place) Hash { return nodes[p] })
 		list[i] = one
 	}
@@ -116,6 +138,9 @@ type Proof struct {
 	Index  int
 }
 
+// Gives reports whether p makes a receipt of the format.
+func (p Proof) Gives(f Format) bool { return p.Source != nil && (f == Unbound || p.Source.Bound()) }
+
 // Covered is a receipt, and which items of a list it proves, in the order of its facts.
 type Covered struct {
 	Receipt *Receipt
@@ -123,8 +148,8 @@ type Covered struct {
 }
 
 // Cover returns a receipt for each source among the proofs. An item that repeats an earlier one's
-// fact is left out.
-func Cover(proofs []Proof) []Covered {
+// fact is left out. Each has the wanted format if its source allows, and is [Unbound] otherwise.
+func Cover(proofs []Proof, wanted Format) []Covered {
 	var sources []*Source
 	items := map[*Source][]int{}
 	for i, p := range proofs {
@@ -140,7 +165,10 @@ func Cover(proofs []Proof) []Covered {
 	for i, s := range sources {
 		slices.SortStableFunc(items[s], func(a, b int) int { return cmp.Compare(proofs[a].Index, proofs[b].Index) })
 		shown := slices.CompactFunc(items[s], func(a, b int) bool { return proofs[a].Index == proofs[b].Index })
-		r := &Receipt{Seal: s.Seal, Leaves: s.Tree.Len(), Indexes: make([]int, len(shown))}
+		r := &Receipt{Format: Unbound, Seal: s.Seal, Leaves: s.Tree.Len(), Indexes: make([]int, len(shown))}
+		if s.Bound() {
+			r.Format = wanted
+		}
 		for j, item := range shown {
 			r.Indexes[j] = proofs[item].Index
 		}

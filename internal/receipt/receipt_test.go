@@ -2,20 +2,25 @@ package receipt
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 )
 
 const treasury = "bcrt1qtreasury"
+
+var production = Hash{7} // a charter's fingerprint
 
 func key(member int) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(slices.Repeat([]byte{byte(member)}, ed25519.SeedSize))
 }
 
 func verifier() *Verifier {
-	v := &Verifier{Treasury: treasury, Vouchers: 3, Quorum: 5}
+	v := &Verifier{Treasury: treasury, Charter: production, Vouchers: 3, Quorum: 5}
 	for member := range 7 {
 		v.Keys = append(v.Keys, key(member).Public().(ed25519.PublicKey))
 	}
@@ -36,7 +41,8 @@ func source(chain Chain, n int, members ...int) (*Source, []Fact) {
 			s.Links = append(s.Links, Hash{byte(i)})
 			head = head.Next(Hash{byte(i)})
 		}
-		statement := Statement{Member: member, Block: Hash{byte(member)}}
+		preimage := append(production[:], byte(member))
+		statement := Statement{Member: member, Block: sha256.Sum256(preimage), Preimage: string(preimage)}
 		statement.Heads[chain] = head
 		copy(statement.Signature[:], ed25519.Sign(key(member), statement.Message(treasury)))
 		s.Statements = append(s.Statements, statement)
@@ -49,7 +55,7 @@ func prove(s *Source, all []Fact, indexes ...int) (*Receipt, []Fact) {
 	for _, index := range indexes {
 		proofs = append(proofs, Proof{s, index})
 	}
-	covered := Cover(proofs)[0]
+	covered := Cover(proofs, Bound)[0]
 	var facts []Fact
 	for _, item := range covered.Items {
 		facts = append(facts, all[indexes[item]])
@@ -121,6 +127,37 @@ func TestTooFewMembersProveNothing(t *testing.T) {
 		if verifier().Check(prove(s, all, 1)) == nil {
 			t.Errorf("chain %d: members %v pass", c.chain, c.members)
 		}
+	}
+}
+
+func TestAReceiptProvesNothingUnderAnotherCharterWithTheSameKeys(t *testing.T) {
+	trial := verifier()
+	trial.Charter = Hash{8}
+	for _, chain := range []Chain{Outcomes, Confirmations} {
+		s, all := source(chain, 3, 0, 1, 2, 3, 4)
+		r, facts := prove(s, all, 1)
+		if err := trial.Check(r, facts); err == nil || !strings.Contains(err.Error(), "another charter") {
+			t.Errorf("chain %d: got %v", chain, err)
+		}
+		r.Format = Unbound
+		if old, err := Decode(r.Append(nil)); err != nil || !errors.Is(trial.Check(old, facts), ErrUnbound) {
+			t.Errorf("chain %d: it passes with its preimages taken off, or: %v", chain, err)
+		}
+		r.Format = Bound
+		for i := range r.Statements {
+			r.Statements[i].Preimage = string(trial.Charter[:]) + r.Statements[i].Preimage[len(production):]
+		}
+		if trial.Check(r, facts) == nil {
+			t.Errorf("chain %d: it passes with another fingerprint put in", chain)
+		}
+	}
+}
+
+func TestAStatementWithoutItsPreimageLeavesAReceiptUnbound(t *testing.T) {
+	s, all := source(Outcomes, 3, 0, 1, 2)
+	s.Statements[1].Preimage = ""
+	if r, _ := prove(s, all, 1); r.Format != Unbound || (Proof{Source: s}).Gives(Bound) {
+		t.Errorf("it has format %d", r.Format)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"quorate/internal/codec"
 )
@@ -15,6 +16,7 @@ const (
 
 	statementSize = 1 + sha256.Size + HeadsSize + ed25519.SignatureSize
 	maxStatements = 32
+	maxPreimage   = 4096 // a block of the largest group, with every reference that it may have, needs 3,400
 )
 
 // Heads is how far one signer has followed both chains.
@@ -46,9 +48,31 @@ func Message(treasury string, block Hash, heads []byte) []byte {
 // Statement is one member's signature on its heads.
 type Statement struct {
 	Member    int
-	Block     Hash // of the block that it came with; zero if it came alone
+	Block     Hash // of the block that it came with, but see [Verifier.Sign]
 	Heads     Heads
 	Signature [ed25519.SignatureSize]byte
+	// Preimage is what Block is the hash of, or "" if that isn't known. It begins with the fingerprint of
+	// the charter under which the member signed. Peers don't send it: they have the block.
+	Preimage string
+}
+
+// Sign returns a member's statement of heads outside any block. Its Block stands for the charter alone.
+func (v *Verifier) Sign(member int, key ed25519.PrivateKey, heads Heads) *Statement {
+	s := v.Alone(member, heads)
+	copy(s.Signature[:], ed25519.Sign(key, s.Message(v.Treasury)))
+	return s
+}
+
+// Alone is [Verifier.Sign] without the signature.
+func (v *Verifier) Alone(member int, heads Heads) *Statement {
+	return &Statement{Member: member, Block: sha256.Sum256(v.Charter[:]), Heads: heads, Preimage: string(v.Charter[:])}
+}
+
+// Recognize fills in the Preimage of a peer's statement that [Verifier.Sign] made.
+func (v *Verifier) Recognize(s *Statement) {
+	if alone := v.Alone(s.Member, s.Heads); alone.Block == s.Block {
+		s.Preimage = alone.Preimage
+	}
 }
 
 // Message returns what the statement's signature covers.
@@ -73,6 +97,11 @@ func ReadStatement(r *codec.Reader) Statement {
 type Certificate struct {
 	Links      []Hash // the digests of the links after the head, as far as any member signed
 	Statements []Statement
+}
+
+// Bound reports whether c can show under which charter each of its statements was signed.
+func (c *Certificate) Bound() bool {
+	return !slices.ContainsFunc(c.Statements, func(s Statement) bool { return s.Preimage == "" })
 }
 
 // Append appends the encoding of c.

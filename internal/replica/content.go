@@ -56,13 +56,13 @@ func (p *Parser) decodeBlock(data []byte) (*order.Block, error) {
 }
 
 // statementOf returns what a block attests, or nil if its format has no room for that.
-func statementOf(b *order.Block) *receipt.Statement {
+func statementOf(g *order.Group, b *order.Block) *receipt.Statement {
 	if b.Format == 1 {
 		return nil
 	}
 	return &receipt.Statement{
 		Member: b.Author, Block: b.Hash, Heads: receipt.ReadHeads(codec.NewReader(b.Attested)),
-		Signature: [ed25519.SignatureSize]byte(b.Signature()),
+		Signature: [ed25519.SignatureSize]byte(b.Signature()), Preimage: string(g.Preimage(b)),
 	}
 }
 

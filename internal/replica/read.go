@@ -19,6 +19,15 @@ func (r *Replica) Treasury() *treasury.Treasury {
 	return r.treasury
 }
 
+// OrderedState returns the planned state if what it shows as past may be told without a round, and
+// otherwise nil. It may trail other signers.
+func (r *Replica) OrderedState(now time.Time) *treasury.Treasury {
+	if r.state == nil || r.recovery.stage < settling || r.follower.state == halted || !r.mayServe(now) {
+		return nil
+	}
+	return r.treasury
+}
+
 // prove adds the proof of a record's status, if there is one.
 func (r *Replica) prove(record *request.Record) {
 	switch record.Status {
@@ -55,7 +64,7 @@ func (r *Replica) Lookup(now time.Time, requester string, ids []string, done fun
 		done(records, err)
 	}
 	// Nothing follows confirmed, so that needs no barrier, and no quorum.
-	if r.recovery.stage >= settling && r.follower.state != halted && r.mayServe(now) {
+	if r.OrderedState(now) != nil {
 		if err := lookUp(r.treasury, requester, ids, records); err != nil {
 			finish(r.ReadFailed(err))
 			return

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/notary"
 	"quorate/internal/order"
 	"quorate/internal/peer"
 )
@@ -60,6 +61,10 @@ func (in *inbox) take(spare []event) []event {
 type handler struct{ *Signer }
 
 func (h handler) Receive(from int, _ peer.Lane, data []byte) {
+	if notary.IsMessage(data) {
+		h.notary.Receive(from, data)
+		return
+	}
 	waiting, cost := &h.inbox.waiting[from], int64(max(len(data), minCost))
 	if waiting.Load() > peerBudget {
 		return

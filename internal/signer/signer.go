@@ -18,6 +18,7 @@ import (
 	"quorate/internal/charter"
 	"quorate/internal/keys"
 	"quorate/internal/ledger"
+	"quorate/internal/notary"
 	"quorate/internal/peer"
 	"quorate/internal/replica"
 	"quorate/internal/store"
@@ -41,6 +42,7 @@ type Signer struct {
 	self   int
 	parser *replica.Parser
 	links  *peer.Group
+	notary *notary.Notary
 	inbox  inbox
 	pools  pools
 
@@ -90,6 +92,7 @@ func Start(cfg Config) (*Signer, error) {
 	}
 	s := &Signer{cfg: cfg, self: self, pools: shared, parser: replica.NewParser(cfg.Charter), done: make(chan struct{})}
 	s.inbox.init(cfg.Charter.Size())
+	s.notary = notary.New(cfg.Charter.NewVerifier(), self, cfg.Keys.Identity, notaryHost{s})
 	s.policy.Store(&cfg.Charter.Policy)
 	s.health.Store(&Health{Member: self, Phase: "recovering"})
 
@@ -130,6 +133,7 @@ func (s *Signer) open(cause error) (*loop, error) {
 func (s *Signer) run(ctx context.Context, l *loop) {
 	defer close(s.done)
 	defer s.links.Leave()
+	defer s.notary.Start()()
 	for {
 		var work sync.WaitGroup
 		life, end := context.WithCancel(ctx)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -184,9 +185,11 @@ func (w *world) checkProof(n *node, record request.Record) {
 		return
 	}
 	w.count("status: receipt checked")
-	r := receipt.Cover([]receipt.Proof{record.Proof})[0].Receipt
+	r := receipt.Cover([]receipt.Proof{record.Proof}, receipt.Bound)[0].Receipt
 	err := w.verifier.Check(r, []receipt.Fact{record.Fact()})
-	if err != nil || (r.Chain == receipt.Confirmations) != (record.Status == request.Confirmed) {
+	if errors.Is(err, receipt.ErrUnbound) { // a stored certificate has no blocks
+		w.count("status: receipt unbound")
+	} else if err != nil || (r.Chain == receipt.Confirmations) != (record.Status == request.Confirmed) {
 		w.fail("%v gives a receipt of chain %d for %s as %v: %v", n, r.Chain, record.ID, record.Status, err)
 	}
 }

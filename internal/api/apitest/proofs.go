@@ -2,7 +2,7 @@ package apitest
 
 import (
 	"context"
-	"crypto/ed25519"
+	"errors"
 	"slices"
 
 	"quorate/internal/charter/chartertest"
@@ -13,21 +13,40 @@ import (
 // Prove makes the records a link of a chain, has as many members attest it as a receipt needs, and
 // gives each record its proof.
 func Prove(g *chartertest.Group, chain receipt.Chain, height uint64, records []request.Record) {
+	v := g.Charter.NewVerifier()
 	leaves := make([]receipt.Hash, len(records))
 	for i := range records {
 		fact := records[i].Fact()
 		leaves[i] = fact.Leaf(chain)
 	}
 	source := &receipt.Source{Seal: receipt.Seal{Chain: chain, Height: height}, Tree: receipt.NewTree(leaves)}
-	for member, keys := range g.Keys[:g.Charter.NewVerifier().Needs(chain)] {
-		s := receipt.Statement{Member: member}
-		s.Heads[chain] = source.Head(source.Tree.Root())
-		copy(s.Signature[:], ed25519.Sign(keys.Identity, s.Message(g.Charter.Address())))
-		source.Statements = append(source.Statements, s)
+	for member, keys := range g.Keys[:v.Needs(chain)] {
+		var heads receipt.Heads
+		heads[chain] = source.Head(source.Tree.Root())
+		source.Statements = append(source.Statements, *v.Sign(member, keys.Identity, heads))
 	}
 	for i := range records {
 		records[i].Proof = receipt.Proof{Source: source, Index: i}
 	}
+}
+
+// Prove gives each record a link of its own, made on demand, unless one is false.
+func (g *Group) Prove(_ context.Context, records []request.Record, _ receipt.Format) ([]receipt.Proof, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	proofs := make([]receipt.Proof, len(records))
+	for i, r := range records {
+		chain, _ := r.Status.Chain()
+		truth, err := g.treasury.Request(r.Number)
+		must(err)
+		if truth.Status < r.Status || new(truth.Fact()).Leaf(chain) != new(r.Fact()).Leaf(chain) {
+			return nil, errors.New("no honest signer would sign that")
+		}
+		alone := []request.Record{r}
+		Prove(g.Secrets, chain, receipt.OnDemand, alone)
+		proofs[i] = alone[0].Proof
+	}
+	return proofs, nil
 }
 
 // proofs is what the group can prove.
@@ -37,7 +56,7 @@ type proofs struct {
 	oldest             uint64                      // the first position that can be followed from
 }
 
-// Forget drops every proof so far, as signers do after half a minute.
+// Forget drops every link so far, as signers do after half a minute.
 func (g *Group) Forget() {
 	g.mu.Lock()
 	defer g.mu.Unlock()

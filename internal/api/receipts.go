@@ -1,0 +1,48 @@
+package api
+
+import (
+	"quorate/internal/api/wire"
+	"quorate/internal/receipt"
+	"quorate/internal/request"
+)
+
+func (c *call) receiptFormat() receipt.Format {
+	if c.r.Header.Get(wire.HeaderReceiptFormat) == wire.BoundReceipts {
+		return receipt.Bound
+	}
+	return receipt.Unbound
+}
+
+// prove has the group sign for those answers whose proof this signer doesn't hold. Like await it can't
+// fail: an answer without a receipt is still true, and several signers can bear it out.
+func (c *call) prove(answers []request.Answer) {
+	format := c.receiptFormat()
+	var lacking []*request.Answer
+	var records []request.Record
+	for i := range answers {
+		a := &answers[i]
+		if _, provable := a.Status.Chain(); provable && !a.Proof.Gives(format) {
+			lacking, records = append(lacking, a), append(records, a.Record)
+		}
+	}
+	if lacking == nil {
+		return
+	}
+	proofs, _ := c.group.Prove(c.r.Context(), records, format)
+	for i, p := range proofs {
+		lacking[i].Proof = p
+	}
+}
+
+// appendReceipts appends the field "receipts", for those answers that have a proof.
+func appendReceipts(out []byte, answers []request.Answer, format receipt.Format) []byte {
+	proofs := make([]receipt.Proof, len(answers))
+	for i := range answers {
+		proofs[i] = answers[i].Proof
+	}
+	var list []wire.Receipt
+	for _, covered := range receipt.Cover(proofs, format) {
+		list = append(list, wire.Receipt{Receipt: covered.Receipt.Append(nil), Results: covered.Items})
+	}
+	return appendValue(append(out, `,"receipts":`...), list)
+}
