@@ -119,7 +119,7 @@ func (b *batch) try() try[answers] {
 			return answers{}, err
 		}
 		t, err := c.examine(&got, c.name(ctx))
-		if err != nil || t.lacksProof(calls) {
+		if err != nil || t.unbound || t.lacksProof(calls) {
 			c.router.shun(e.signer)
 		}
 		return answers{calls, t.words}, nil
@@ -134,7 +134,7 @@ func (b *batch) sign() *message {
 		text.Add(c.ID, c.Address, bitcoin.Amount(c.Amount))
 	}
 	body := text.Bytes()
-	signature := request.Sign(b.c.key, b.c.charter.Address(), body)
+	signature := request.Sign(b.c.key, b.c.charter.Audience(), body)
 	return &message{path: "withdrawals", query: withReceipts, body: body, header: http.Header{
 		wire.HeaderKey:       {hex.EncodeToString(b.c.key.Public().(ed25519.PublicKey))},
 		wire.HeaderSignature: {hex.EncodeToString(signature[:])},
@@ -215,7 +215,7 @@ func (b *batch) act(c *call, w *word, now time.Time) {
 	book.settle(c, w.answer(c.Withdrawal), now)
 	// The stream is sure to bring the confirmation only of a request that is younger than both the
 	// call and the stream.
-	if w.retry || !w.proved || b.anchors != book.anchors {
+	if w.retry || !w.proved || c.rumoured || b.anchors != book.anchors {
 		book.addDoubt(c)
 	}
 }

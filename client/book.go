@@ -22,16 +22,17 @@ type call struct {
 
 	// Guarded by the book's lock. A call is open until it is acknowledged, then waits in
 	// book.acked until it is done.
-	status  Status // the furthest reported
-	done    bool
-	doubted bool
-	scope   *scope
-	batch   *batch        // the one that carries it now
-	ballot  ballot        // while no signer has proved an answer
-	reason  *Error        // why it was last postponed
-	place   *list.Element // in book.acked
-	ackedAt time.Time
-	checked time.Time // the acknowledgement, or the last look-up
+	status   Status // the furthest reported
+	done     bool
+	doubted  bool
+	rumoured bool // the stream has called it confirmed, without proof
+	scope    *scope
+	batch    *batch        // the one that carries it now
+	ballot   ballot        // while no signer has proved an answer
+	reason   *Error        // why it was last postponed
+	place    *list.Element // in book.acked
+	ackedAt  time.Time
+	checked  time.Time // the acknowledgement, or the last look-up
 }
 
 func (c *call) open() bool { return !c.done && c.place == nil }

@@ -48,7 +48,7 @@ type Config struct {
 	// signature check.
 	Unbatched bool
 	// KeepReceipts fills in Result.Receipt, for [CheckReceipt]. Signers can prove that a request is
-	// received, confirmed or refused for about half a minute after it became so.
+	// received, confirmed or refused, at any age. If too few are in touch for that, Status gives it later.
 	KeepReceipts bool
 	// MaxPending bounds the withdrawals that haven't had their last answer. Zero means
 	// DefaultMaxPending.
@@ -120,7 +120,7 @@ func New(cfg Config) (*Client, error) {
 		charter: cfg.Charter, key: cfg.Key, book: newBook(cfg.MaxPending), pollOrder: newPollOrder(cfg.Charter.Size()),
 		checker: checker{cfg.Charter.NewVerifier(), cfg.Charter.Network}, keepReceipts: cfg.KeepReceipts,
 	}
-	credential := &credential{key: cfg.Key, treasury: cfg.Charter.Address()}
+	credential := &credential{key: cfg.Key, charter: cfg.Charter}
 	c.router = newRouter(c.charter, c.probe)
 	for i, member := range cfg.Charter.Members {
 		e, err := newEndpoint(i, cfg.URLs[i], member, cfg.RootCAs, credential, c.router)

@@ -63,22 +63,24 @@ func (b *book) addDoubt(c *call) {
 	}
 }
 
-// confirm ends the calls that the stream has proved paid.
+// confirm ends the calls that the stream has proved paid. Those that it only says are paid get looked up.
 func (b *book) confirm(words []word) {
 	now := time.Now()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i := range words {
 		w := &words[i]
-		if !w.proved {
-			continue
-		}
 		w.retry = false
 		if w.id == b.missed.id {
 			b.missed = miss{}
 		}
 		// Backwards, because finish takes the call out of the list.
 		for _, c := range slices.Backward(b.byID[w.id]) {
+			if !w.proved {
+				c.rumoured = true
+				b.addDoubt(c)
+				continue
+			}
 			if w.conflicts(c.Withdrawal) {
 				b.addDoubt(c) // it is a conflict, and if it was acknowledged, someone lied
 				continue

@@ -59,7 +59,7 @@ func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.C
 	return &endpoint{
 		signer:     signer,
 		name:       member.Name,
-		base:       strings.TrimSuffix(rawURL, "/") + wire.Prefix + cred.treasury + "/",
+		base:       strings.TrimSuffix(rawURL, "/") + wire.Prefix + cred.charter.Address() + "/",
 		credential: cred,
 		transport: &http.Transport{
 			DialContext:         timedDial(signer, r),
@@ -219,8 +219,8 @@ func unmarshal(text []byte, into any) error {
 // credential keeps a read credential good. It stays between a quarter and a half of the longest
 // lifetime from expiry, so clocks may differ by hours.
 type credential struct {
-	key      ed25519.PrivateKey
-	treasury string
+	key     ed25519.PrivateKey
+	charter *charter.Charter
 
 	mu      sync.Mutex
 	value   string
@@ -231,7 +231,7 @@ func (c *credential) header() string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if now := time.Now().Round(0); now.After(c.renewal) { // by the wall clock, which signers use
-		c.value = wire.NewCredential(c.key, c.treasury, now.Add(wire.MaxLifetime/2)).Header()
+		c.value = wire.NewCredential(c.key, c.charter.Audience(), now.Add(wire.MaxLifetime/2)).Header()
 		c.renewal = now.Add(wire.MaxLifetime / 4)
 	}
 	return c.value

@@ -15,6 +15,10 @@ import (
 // can add any number of those.
 const maxKeptLinks = 1 << 18
 
+// ErrUnboundReceipt is [CheckReceipt]'s error for a receipt of release 0.2.0's format that holds in all else.
+// Another group with the same keys, such as a trial, may have made it. [Client.Status] gives a new one.
+var ErrUnboundReceipt = receipt.ErrUnbound
+
 var errUnproved = errors.New("it gave no receipt where it must have one")
 
 // CheckReceipt returns nil if r.Receipt proves r's requester, id, number, address, amount and status,
@@ -94,6 +98,7 @@ func spell(n bitcoin.Network, address string, script []byte) string {
 type testimony struct {
 	words   []word
 	covered []bool // by a sound receipt, under whatever name
+	unbound bool   // some receipt names no charter, and so proves nothing: a signer of release 0.2.0 has no other
 	lowest  uint64 // the least height of any receipt
 }
 
@@ -112,11 +117,16 @@ func (c *Client) examine(a *wire.Results, name string) (testimony, error) {
 			return t, errMisfit
 		}
 		r, facts, err := c.checker.check(sent, t.words)
-		if err != nil {
+		unbound := errors.Is(err, receipt.ErrUnbound)
+		if err != nil && !unbound {
 			return t, err
 		}
 		if i == 0 || r.Height < t.lowest {
 			t.lowest = r.Height
+		}
+		if unbound {
+			t.coverUnbound(sent.Results)
+			continue
 		}
 		var singles []*receipt.Receipt
 		if c.keepReceipts {
@@ -145,6 +155,13 @@ func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, name string
 		if singles != nil {
 			w.receipt = base64.StdEncoding.EncodeToString(singles[i].Append(nil))
 		}
+	}
+}
+
+func (t *testimony) coverUnbound(indexes []int) {
+	t.unbound = true
+	for _, index := range indexes {
+		t.covered[index] = true
 	}
 }
 

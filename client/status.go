@@ -11,12 +11,46 @@ import (
 	"quorate/internal/request"
 )
 
-const pollHold = 500 * time.Millisecond // short, because a frozen signer looks the same meanwhile
+const (
+	pollHold    = 500 * time.Millisecond // short, because a frozen signer looks the same meanwhile
+	receiptWait = 2 * time.Second        // for a missing receipt: twice what a signer gives its peers
+)
 
 // Status returns a result for each id, in order. An id that the group doesn't know has the status
 // Unknown, which is not final: a copy of it may still be on its way.
 func (c *Client) Status(ctx context.Context, ids ...string) ([]Result, error) {
-	return inParts(ids, func(part []string) ([]word, error) { return c.lookUp(ctx, part, Unknown) })
+	return inParts(ids, func(part []string) ([]word, error) { return c.lookUpWithReceipts(ctx, part) })
+}
+
+// lookUpWithReceipts asks every signer once if a receipt that is to be kept is missing, since those that
+// were believed may be liars, or of release 0.2.0.
+func (c *Client) lookUpWithReceipts(ctx context.Context, ids []string) ([]word, error) {
+	words, err := c.lookUp(ctx, ids, Unknown)
+	if err != nil || !c.keepReceipts || !slices.ContainsFunc(words, lacksReceipt) {
+		return words, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, receiptWait)
+	defer cancel()
+	try, answers := c.tryLookUp(ids, Unknown), make(chan []word, len(c.signers))
+	for _, e := range c.signers {
+		go func() {
+			said, _ := try(ctx, e)
+			answers <- said
+		}()
+	}
+	for left := len(c.signers); left > 0 && slices.ContainsFunc(words, lacksReceipt); left-- {
+		for i, said := range <-answers {
+			if lacksReceipt(words[i]) && said.status == words[i].status && said.supports(&words[i]) {
+				words[i].receipt = said.receipt
+			}
+		}
+	}
+	return words, nil
+}
+
+func lacksReceipt(w word) bool {
+	_, provable := w.status.Chain()
+	return provable && w.receipt == ""
 }
 
 // StatusVia is Status with one try at one signer, whose answer it believes.
@@ -109,7 +143,7 @@ func (c *Client) statuses(ctx context.Context, from *endpoint, got *wire.Results
 		got.Receipts = nil
 	}
 	t, err := c.examine(got, name)
-	if err != nil {
+	if err != nil || name != "" && slices.ContainsFunc(t.words, lacksReceipt) {
 		c.router.shun(from.signer)
 	}
 	for i := range t.words {

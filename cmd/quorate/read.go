@@ -49,6 +49,7 @@ func statusCommand() *cobra.Command {
 			case client.Refused:
 				err = errors.Join(err, fmt.Errorf("the request %q was refused", r.ID))
 			}
+			err = errors.Join(err, requireReceipt(s, r))
 		}
 		return err
 	})

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -19,7 +20,36 @@ const receiptFlag = "receipt"
 
 // offerReceipts gives a command that prints results the flag that keeps their receipts.
 func offerReceipts(cmd *cobra.Command) {
-	cmd.Flags().Bool(receiptFlag, false, "print JSON with the signers' receipt, for 'quorate receipt'; they have it for half a minute")
+	cmd.Flags().Bool(receiptFlag, false, "print JSON with the signers' receipt, for 'quorate receipt'; the exit code is 3 if there is none yet")
+}
+
+// requireReceipt fails if the session keeps receipts, and a request that exists has none.
+func requireReceipt(s session, r client.Result) error {
+	if !s.receipts || r.Receipt != "" || r.Status == client.Unknown {
+		return nil
+	}
+	why := "too few signers that give one are in touch"
+	if _, provable := r.Status.Chain(); !provable {
+		why = "the next comes when it is confirmed"
+	}
+	return exitError{fmt.Errorf("the request %q is %v, but there is no receipt yet: %s; run this again", r.ID, r.Status, why), exitUnknown}
+}
+
+// withdrawWithReceipt is Withdraw. If the session keeps receipts and the answer has none, it goes on to a
+// status that has one, and asks other signers.
+func withdrawWithReceipt(ctx context.Context, s session, w client.Withdrawal, until client.Status) (client.Result, error) {
+	r, err := s.Withdraw(ctx, w, until)
+	if _, provable := r.Status.Chain(); err == nil && s.receipts && !provable {
+		retry := r.Retry
+		r, err = s.Withdraw(ctx, w, client.Confirmed)
+		r.Retry = retry
+	}
+	if requireReceipt(s, r) != nil {
+		if read, _ := s.Status(ctx, w.ID); len(read) == 1 && read[0].Status == r.Status {
+			r.Receipt = read[0].Receipt
+		}
+	}
+	return r, err
 }
 
 func init() {
@@ -61,6 +91,9 @@ func checkReceipts(s session, path string) error {
 		}
 		if err == nil {
 			err = client.CheckReceipt(s.config.Charter, r)
+		}
+		if errors.Is(err, client.ErrUnboundReceipt) {
+			err = fmt.Errorf("%w\nRelease 0.2.0 made it, in this group or in another with the same keys. 'quorate status --receipt' gives a new one", err)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: result %d is not proved: %w", path, n, err)

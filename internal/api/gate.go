@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"quorate/internal/api/wire"
+	"quorate/internal/charter"
 )
 
 // maxCredentials is how many are remembered as verified.
@@ -17,7 +18,7 @@ type gate struct {
 	barriers                    barriers
 
 	mu       sync.Mutex
-	verified map[wire.Credential]bool
+	verified map[wire.Credential][32]byte // to the fingerprint of the charter: another may take over the address
 }
 
 func newGate() *gate {
@@ -29,21 +30,21 @@ func newGate() *gate {
 
 // verify checks a credential's signature once, and then remembers it. It says nothing of expiry
 // or of whose key it is, which can change and are checked on every call.
-func (g *gate) verify(c wire.Credential, treasury string) bool {
+func (g *gate) verify(c wire.Credential, group *charter.Charter) bool {
 	g.mu.Lock()
-	known := g.verified[c]
+	known := g.verified[c] == group.Fingerprint()
 	g.mu.Unlock()
 	if known {
 		return true
 	}
-	if !c.Verify(treasury) {
+	if !c.Verify(group.Audiences()...) {
 		return false
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.verified == nil || len(g.verified) == maxCredentials {
-		g.verified = make(map[wire.Credential]bool)
+		g.verified = make(map[wire.Credential][32]byte)
 	}
-	g.verified[c] = true
+	g.verified[c] = group.Fingerprint()
 	return true
 }

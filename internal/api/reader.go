@@ -53,8 +53,8 @@ func (c *call) authenticate() (wire.Credential, reader, error) {
 		return credential, reader{}, badCredential(`reads need the header "Authorization: Bearer KEY.EXPIRES.SIGNATURE"`)
 	}
 	who, err := c.identify(credential)
-	if err == nil && !c.gate.verify(credential, c.charter.Address()) {
-		err = badCredential("the signature doesn't match this key, treasury and expiry")
+	if err == nil && !c.gate.verify(credential, c.charter) {
+		err = badCredential("the signature doesn't match this key, treasury, charter and expiry")
 	}
 	if err == nil {
 		openfiles.Trust(c.r.Context())

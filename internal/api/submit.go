@@ -51,7 +51,7 @@ func (c *call) batch(requester string, key [32]byte, signature [64]byte) (*reque
 	signed := request.Batch{Key: key, Signature: signature}
 	err := c.receive(requester, func(body []byte) error {
 		signed.Body = body
-		return signed.Verify(c.charter.Address())
+		return signed.Verify(c.charter.Audiences()...)
 	})
 	if err != nil {
 		return nil, err

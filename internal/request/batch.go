@@ -41,23 +41,25 @@ type Batch struct {
 	Items     []Withdrawal
 }
 
-// Sign signs a body for the treasury with the given address.
-func Sign(key ed25519.PrivateKey, treasury string, body []byte) [64]byte {
-	return [64]byte(ed25519.Sign(key, message(treasury, body)))
+// Sign signs a body for the group that its charter's audience names.
+func Sign(key ed25519.PrivateKey, audience string, body []byte) [64]byte {
+	return [64]byte(ed25519.Sign(key, message(audience, body)))
 }
 
-// Verify checks that the batch's key signed its body for this treasury. Whether that key belongs
-// to a requester is for the caller to check.
-func (b *Batch) Verify(treasury string) error {
-	if !edsig.Verify(b.Key[:], message(treasury, b.Body), b.Signature[:]) {
-		return Errorf(CodeBadSignature, "signature", "the signature doesn't match this key, treasury and body")
+// Verify checks that the batch's key signed its body for one of a group's audiences. Whether that key
+// belongs to a requester is for the caller to check.
+func (b *Batch) Verify(audiences ...string) error {
+	for _, audience := range audiences {
+		if edsig.Verify(b.Key[:], message(audience, b.Body), b.Signature[:]) {
+			return nil
+		}
 	}
-	return nil
+	return Errorf(CodeBadSignature, "signature", "the signature doesn't match this key, treasury, charter and body")
 }
 
-func message(treasury string, body []byte) []byte {
-	m := make([]byte, 0, len(domain)+len(treasury)+1+len(body))
-	m = append(append(m, domain...), treasury...)
+func message(audience string, body []byte) []byte {
+	m := make([]byte, 0, len(domain)+len(audience)+1+len(body))
+	m = append(append(m, domain...), audience...)
 	return append(append(m, '\n'), body...)
 }
 

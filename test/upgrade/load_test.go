@@ -81,9 +81,15 @@ func (c *cluster) noteTemplates() (results []client.Result) {
 	return results
 }
 
-// checkReceipts has each program pay and keep a receipt, which it and the present program must accept.
+// checkReceipts has each program pay and keep a receipt, which it must accept. The present program
+// accepts none that doesn't name the charter, and gets a new one in its place. It is sure to get
+// one only once enough signers run it to include an honest one.
 func (c *cluster) checkReceipts(programs ...string) {
 	for _, program := range programs {
+		served := len(c.upgraded) >= 3
+		if program == present && !served {
+			continue
+		}
 		c.receipts++
 		id := fmt.Sprint("receipt-", c.receipts)
 		kept, err := c.run(program, "withdraw", "--id", id, "--to", payee(id), "--amount", "30000", "--wait", "--receipt")
@@ -93,9 +99,21 @@ func (c *cluster) checkReceipts(programs ...string) {
 		c.mu.Unlock()
 		file := filepath.Join(filepath.Dir(c.dir), id+".json")
 		c.must(os.WriteFile(file, kept, 0o600))
-		for _, judge := range slices.Compact([]string{program, present}) {
-			_, err := c.run(judge, "receipt", file)
-			c.must(err)
+		_, err = c.run(program, "receipt", file)
+		c.must(err)
+		if program == present {
+			continue
 		}
+		if _, err := c.run(present, "receipt", file); err == nil || !strings.Contains(err.Error(), "under which charter") {
+			c.t.Errorf("the release's receipt: %v", err)
+		}
+		if !served {
+			continue
+		}
+		kept, err = c.run(present, "status", id, "--receipt")
+		c.must(err)
+		c.must(os.WriteFile(file, kept, 0o600))
+		_, err = c.run(present, "receipt", file)
+		c.must(err)
 	}
 }

@@ -1,18 +1,21 @@
 """A client for a Quorate group of signers. Start at `Client.from_directory`."""
 
+from .charter import Charter
 from .client import Client, load_key
 from .model import Balance, Error, Rejected, Result, Status, UnknownOutcome, Withdrawal
-from .receipt import Verifier
+from .receipt import UnboundReceipt, Verifier
 from .signer import Signer
 
 __all__ = [
     "Balance",
+    "Charter",
     "Client",
     "Error",
     "Rejected",
     "Result",
     "Signer",
     "Status",
+    "UnboundReceipt",
     "UnknownOutcome",
     "Verifier",
     "Withdrawal",

@@ -1,14 +1,31 @@
 """Directory files and charters."""
 
 import tomllib
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from .fingerprint import fingerprint_of
 from .signer import Signer
 
+_FIRST_BOUND = 3  # the first version of the plan whose signers know a charter as an audience
 
-def load_group(directory: str | Path, name: str | None) -> tuple[list[Signer], int]:
-    """Returns a treasury's signers, in the order of their names, and its threshold."""
+
+@dataclass(frozen=True)
+class Charter:
+    """What tells a group from another with the same keys. `quorate charter show` prints both."""
+
+    fingerprint: bytes
+    plan_version: int
+
+    def audience(self, treasury: str) -> str:
+        """Returns the text by which a requester's signature names the group."""
+        bound = self.plan_version >= _FIRST_BOUND
+        return f"{treasury}/{self.fingerprint.hex()}" if bound else treasury
+
+
+def load_group(directory: str | Path, name: str | None) -> tuple[list[Signer], int, Charter]:
+    """Returns a treasury's signers, in the order of their names, its threshold and its charter."""
     entries = [t for t in _load(Path(directory))["treasury"] if name in (None, t["name"])]
     if len(entries) != 1:
         raise ValueError(f"{directory}: {len(entries)} treasuries match the name {name!r}")
@@ -16,7 +33,8 @@ def load_group(directory: str | Path, name: str | None) -> tuple[list[Signer], i
     urls = {s["member"]: s["api"] for s in entries[0]["signers"]}
     members = sorted(charter["member"], key=lambda m: m["name"])
     signers = [Signer(urls[m["name"]], bytes.fromhex(m["identity"])) for m in members]
-    return signers, charter["threshold"]
+    identity = Charter(fingerprint_of(charter), charter.get("plan_version", 1))
+    return signers, charter["threshold"], identity
 
 
 def _load(path: Path) -> dict[str, Any]:

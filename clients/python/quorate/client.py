@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from .ballot import believed_result, contradicts
-from .charter import load_group
+from .charter import Charter, load_group
 from .freshness import EpochPoll
 from .group import Group, Question
 from .model import Balance, Error, Rejected, Result, Status, UnknownOutcome, Withdrawal, take
@@ -47,11 +47,14 @@ class Client:
         threshold: int,
         key: Ed25519PrivateKey,
         patience: float = 2.0,
+        charter: Charter | None = None,
     ) -> None:
         """`signers` are all the charter's members, in the order of their names. `patience` is the
-        seconds given to each."""
+        seconds given to each. Without `charter` no receipt can be checked, so every answer takes
+        several signers."""
         self.treasury = treasury
-        self.verifier = Verifier(treasury, [s.identity for s in signers], threshold)
+        self.verifier = Verifier(treasury, [s.identity for s in signers], threshold, charter)
+        self._audience = charter.audience(treasury) if charter else treasury
         self.vouchers = self.verifier.vouchers
         self._group = Group(treasury, signers, self.vouchers, patience)
         self.signers = self._group.signers
@@ -73,7 +76,8 @@ class Client:
     ) -> Self:
         """Reads a directory file and a charter. `treasury` is the treasury's address, and `name`
         picks its entry if the file has several."""
-        return cls(treasury, *load_group(path, name), key)
+        signers, threshold, charter = load_group(path, name)
+        return cls(treasury, signers, threshold, key, charter=charter)
 
     def withdraw(
         self,
@@ -258,7 +262,7 @@ class Client:
         return {"Authorization": f"Bearer {self._public}.{expires}.{signature}"}
 
     def _sign(self, purpose: str, text: bytes) -> str:
-        return self._key.sign(f"quorate {purpose} v1\n{self.treasury}\n".encode() + text).hex()
+        return self._key.sign(f"quorate {purpose} v1\n{self._audience}\n".encode() + text).hex()
 
 
 def _answer(r: Result, w: Withdrawal) -> Result:

@@ -8,7 +8,7 @@ import functools
 import hashlib
 import io
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Self
 
@@ -16,10 +16,11 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from .address import script_of
-from .charter import load_group
+from .charter import Charter, load_group
 from .model import Result, Status
 
-_FORMAT = 1
+_UNBOUND, _BOUND = 1, 2  # formats
+_ON_DEMAND = 0  # a height
 _OUTCOMES, _CONFIRMATIONS = 0, 1
 _HASH, _HEAD, _SIGNATURE = 32, 40, 64
 _STATEMENT = 1 + _HASH + 2 * _HEAD + _SIGNATURE
@@ -27,6 +28,11 @@ _MAX_LINKS = 1 << 18  # in all that one receipt is split into; a liar can add an
 
 #: A tree's nodes, by level from the leaves up, and by index.
 Nodes = dict[tuple[int, int], bytes]
+
+
+class UnboundReceipt(ValueError):
+    """The members' keys signed a receipt, but nothing shows under which charter: it may be a
+    trial's. Release 0.2.0 made only such receipts. `Client.status` gives a new one."""
 
 
 def _number(n: int, size: int) -> bytes:
@@ -82,11 +88,14 @@ class _Receipt:
     siblings: list[bytes]
     links: list[bytes]
     statements: list[bytes]
+    #: Of each statement's block. None in the unbound format.
+    preimages: list[bytes] | None = None
 
     @classmethod
     def decode(cls, text: str) -> Self:
         r = _Reader(base64.b64decode(text, validate=True))
-        if r.number(1) != _FORMAT:
+        version = r.number(1)
+        if version not in (_UNBOUND, _BOUND):
             raise ValueError("the receipt's format is unknown")
         receipt = cls(
             chain=r.number(1),
@@ -99,6 +108,8 @@ class _Receipt:
             links=r.items(_HASH),
             statements=r.items(_STATEMENT),
         )
+        if version == _BOUND:
+            receipt = replace(receipt, preimages=[r.take(r.number(4)) for _ in receipt.statements])
         if r.read(1):
             raise ValueError("the receipt has bytes left over")
         return receipt
@@ -127,16 +138,18 @@ class _Receipt:
         """Encodes the receipt of one of its facts alone."""
         path = [(level, (index >> level) ^ 1) for level in range(self.leaves.bit_length())]
         parts = [
-            bytes([_FORMAT, self.chain]) + _number(self.height, 8) + self.previous + self.context,
+            bytes([_BOUND, self.chain]) + _number(self.height, 8) + self.previous + self.context,
             _number(self.leaves, 4) + _counted([_number(index, 4)]),
             _counted([nodes[place] for place in path if place in nodes]),
             _counted(self.links) + _counted(self.statements),
+            *map(_text, self.preimages or ()),
         ]
         return base64.b64encode(b"".join(parts)).decode()
 
 
 def height_of(receipt: str) -> int:
-    """Returns the height of a receipt's link: for RECEIVED, the epoch that admitted the request."""
+    """Returns the height of a receipt's link: for RECEIVED, the epoch that admitted the request,
+    or 0 if the receipt was made on demand."""
     return _Receipt.decode(receipt).height
 
 
@@ -156,9 +169,16 @@ def _check_signature(key: bytes, treasury: str, statement: bytes) -> None:
 class Verifier:
     """Checks one group's receipts. It needs no key and no network."""
 
-    def __init__(self, treasury: str, identities: Sequence[bytes], threshold: int) -> None:
-        """`identities` are the members' identity keys, in the order of their names."""
-        self.treasury, self.identities = treasury, list(identities)
+    def __init__(
+        self,
+        treasury: str,
+        identities: Sequence[bytes],
+        threshold: int,
+        charter: Charter | None = None,
+    ) -> None:
+        """`identities` are the members' identity keys, in the order of their names. Without
+        `charter`, every receipt is unbound."""
+        self.treasury, self.identities, self.charter = treasury, list(identities), charter
         n = len(identities)
         self.quorum = max(threshold, (n + 3) // 2)
         #: The fewest signers that include an honest one.
@@ -167,8 +187,8 @@ class Verifier:
     @classmethod
     def from_directory(cls, path: str | Path, treasury: str, name: str | None = None) -> Self:
         """Takes the same arguments as `Client.from_directory`, but for the key."""
-        signers, threshold = load_group(path, name)
-        return cls(treasury, [s.identity for s in signers], threshold)
+        signers, threshold, charter = load_group(path, name)
+        return cls(treasury, [s.identity for s in signers], threshold, charter)
 
     def check(self, result: Result) -> None:
         """Raises ValueError unless the result's receipt proves its requester, id, number, address,
@@ -187,6 +207,7 @@ class Verifier:
             raise ValueError("the receipt has too many links to keep")
         nodes, root = receipt.rebuild([self._leaf(receipt.chain, r) for r in results])
         self._check_certificate(receipt, root)
+        self._check_charter(receipt)
         return [receipt.only(index, nodes) for index in receipt.indexes]
 
     def _leaf(self, chain: int, r: Result) -> bytes:
@@ -204,9 +225,21 @@ class Verifier:
         numbers = _number(r.number, 8), _number(r.amount, 8)
         return _hash(bytes([0, chain]), *numbers, *map(_text, texts), last)
 
+    def _check_charter(self, receipt: _Receipt) -> None:
+        if receipt.preimages is None:
+            raise UnboundReceipt("the receipt's format doesn't say under which charter it was made")
+        if not self.charter:
+            raise UnboundReceipt("the verifier was given no charter")
+        for statement, preimage in zip(receipt.statements, receipt.preimages, strict=True):
+            if _hash(preimage) != statement[1 : 1 + _HASH]:
+                raise ValueError(f"member {statement[0]} signed another block")
+            if preimage[:_HASH] != self.charter.fingerprint:
+                raise ValueError(f"member {statement[0]} signed it under another charter")
+
     def _check_certificate(self, receipt: _Receipt, root: bytes) -> None:
         members = {statement[0] for statement in receipt.statements}
-        needed = self.quorum if receipt.chain == _CONFIRMATIONS else self.vouchers
+        ordered = receipt.height == _ON_DEMAND and receipt.preimages is not None
+        needed = self.quorum if receipt.chain == _CONFIRMATIONS and not ordered else self.vouchers
         if not needed <= len(members) == len(receipt.statements):
             raise ValueError(f"the receipt needs one signature each from {needed} members")
         if max(members) >= len(self.identities):

@@ -46,6 +46,7 @@ class Signer:
                     link.sock, server_hostname=self._name()
                 )
                 self._check_key(secure)
+            headers = {"Quorate-Receipt-Format": "2", **headers}
             method = "GET" if body is None else "POST"
             link.request(method, url.path.rstrip("/") + path, body, headers)
             text = link.getresponse().read(MAX_ANSWER)

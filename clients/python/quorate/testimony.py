@@ -21,7 +21,7 @@ class Testimony:
     """One signer's results. Those with a `receipt` are true of the requester that they name."""
 
     results: list[Result]
-    #: A receipt was false or missing. The results still stand as one signer's word.
+    #: A receipt was false, missing or unbound. The results still stand as one signer's word.
     faulty: bool = False
 
     @classmethod

@@ -72,7 +72,8 @@ class LiarsTest(ClusterCase):
 
     def perform(self, stage: Stage, errand: Callable[[Client], None]) -> None:
         real = self.real
-        client = Client(self.treasury, real.signers, real.verifier.quorum, real._key)
+        quorum, charter = real.verifier.quorum, real.verifier.charter
+        client = Client(self.treasury, real.signers, quorum, real._key, charter=charter)
         with mock.patch.object(Signer, "call", lambda s, p, b, *_: stage.answer(s, p, b)):
             errand(client)
 

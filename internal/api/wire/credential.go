@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,20 +21,22 @@ type Credential struct {
 	Signature [64]byte
 }
 
-// NewCredential signs a credential for the treasury with the given address.
-func NewCredential(key ed25519.PrivateKey, treasury string, expires time.Time) Credential {
+// NewCredential signs a credential for the group that its charter's audience names.
+func NewCredential(key ed25519.PrivateKey, audience string, expires time.Time) Credential {
 	c := Credential{Key: [32]byte(key.Public().(ed25519.PublicKey)), Expires: expires.Unix()}
-	c.Signature = [64]byte(ed25519.Sign(key, c.message(treasury)))
+	c.Signature = [64]byte(ed25519.Sign(key, c.message(audience)))
 	return c
 }
 
-// Verify reports whether the credential's key signed it for this treasury.
-func (c Credential) Verify(treasury string) bool {
-	return ed25519.Verify(c.Key[:], c.message(treasury), c.Signature[:])
+// Verify reports whether the credential's key signed it for one of a group's audiences.
+func (c Credential) Verify(audiences ...string) bool {
+	return slices.ContainsFunc(audiences, func(audience string) bool {
+		return ed25519.Verify(c.Key[:], c.message(audience), c.Signature[:])
+	})
 }
 
-func (c Credential) message(treasury string) []byte {
-	return fmt.Appendf(nil, "quorate read v1\n%s\n%d", treasury, c.Expires)
+func (c Credential) message(audience string) []byte {
+	return fmt.Appendf(nil, "quorate read v1\n%s\n%d", audience, c.Expires)
 }
 
 // Header returns the value of an Authorization header.

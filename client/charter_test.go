@@ -1,0 +1,120 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"quorate/internal/api"
+	"quorate/internal/api/apitest"
+	"quorate/internal/api/wire"
+	"quorate/internal/charter"
+	"quorate/internal/request"
+	"quorate/internal/treasury"
+)
+
+// trialOf returns a group with the same keys, and so the same address, under another charter.
+func trialOf(planVersion int) *apitest.Group {
+	return apitest.New(30, func(c *charter.Charter) { c.Depth, c.PlanVersion = 100, planVersion })
+}
+
+func serving(g api.Group) http.Handler {
+	return api.Handler(func(string) (api.Group, bool) { return g, true })
+}
+
+// detour sends a signer's calls to another world's handler. An old one is of release 0.2.0.
+type detour struct {
+	wireTo
+	old bool
+}
+
+func (d detour) RoundTrip(r *http.Request) (*http.Response, error) {
+	if d.old {
+		r.Header.Del(wire.HeaderReceiptFormat)
+	}
+	return d.wireTo.RoundTrip(r)
+}
+
+func (w *world) beside(g *apitest.Group) *world {
+	return &world{T: w.T, group: g, handler: serving(g), asked: map[string][]int{}}
+}
+
+func TestATrialsReceiptProvesNothingInProduction(t *testing.T) {
+	calmly(t, nil, func(w *world) {
+		trial := w.beside(trialOf(1))
+		r, err := trial.connect(Config{Key: w.group.Secrets.Requester, KeepReceipts: true}).Withdraw(w.Context(), withdrawal("a", 1000), Confirmed)
+		w.must(errors.Join(err, CheckReceipt(trial.group.Charter(), r)))
+		if trial.group.Charter().Address() != w.group.Charter().Address() || CheckReceipt(w.group.Charter(), r) == nil {
+			w.Error("production never saw it, and it is proved")
+		}
+	})
+}
+
+func TestLiarsCannotReplayATrial(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		calmly(t, nil, func(w *world) {
+			trial := w.beside(trialOf(1))
+			trial.submit(withdrawal("a", 1000))
+			w.client.router.turn = 0
+			for liar := range 2 {
+				w.client.signers[liar].transport = detour{wireTo{trial, liar}, old}
+			}
+			for honest := 2; honest < 7; honest++ {
+				w.client.router.shun(honest)
+			}
+			r, err := w.client.Withdraw(w.Context(), withdrawal("a", 1000), Confirmed)
+			if truth := w.truth("a"); err != nil || truth.Status != Confirmed || r.Number != truth.Number || trial.calls("withdrawals") == 0 {
+				w.Errorf("heard %+v, %v, and the truth is %+v", r, err, truth)
+			}
+		})
+	}
+}
+
+func TestPaymentsAreQuickWhileSignersGiveOnlyUnboundReceipts(t *testing.T) {
+	for _, upgraded := range []int{0, 1, 4} {
+		calmly(t, nil, func(w *world) {
+			for i, e := range w.client.signers {
+				e.transport = detour{wireTo{w, i}, i >= upgraded}
+			}
+			w.must(w.client.Warm(w.Context()))
+			for _, id := range []string{"a", "b", "c", "d", "e", "f"} {
+				began := time.Now()
+				w.group.Hold(true)
+				time.AfterFunc(100*time.Millisecond, func() { w.group.Hold(false) })
+				if _, err := w.client.Withdraw(w.Context(), withdrawal(id, 1000), Confirmed); err != nil || time.Since(began) > 150*time.Millisecond {
+					w.Errorf("%d upgraded: %v after %v", upgraded, err, time.Since(began))
+				}
+			}
+			got, err := w.client.Status(w.Context(), "old", "a")
+			w.must(err)
+			for _, r := range got {
+				if err := CheckReceipt(w.group.Charter(), r); (err == nil) != (upgraded > 0) || r.Status != Confirmed {
+					w.Errorf("%d upgraded: %s is %v: %v", upgraded, r.ID, r.Status, err)
+				}
+			}
+		})
+	}
+}
+
+func TestWhatIsSignedForATrialIsRefusedInProduction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		trial := (&world{T: t}).beside(trialOf(treasury.Version))
+		c := trial.connect(Config{Key: trial.group.Secrets.Requester})
+		_, err := c.Withdraw(t.Context(), withdrawal("a", 1000), Confirmed)
+		trial.must(err)
+		batch := (&batch{c: c, calls: []*call{{Withdrawal: withdrawal("a", 1000)}}}).sign()
+		for _, version := range []int{2, treasury.Version} {
+			production := trial.beside(apitest.New(30, func(c *charter.Charter) { c.PlanVersion = version }))
+			e := *c.signers[0]
+			e.transport = wireTo{production, 0}
+			_, submitted := fetch[wire.Results](t.Context(), &e, *batch)
+			_, read := fetch[wire.Balance](t.Context(), &e, message{path: "balance"})
+			if got := []Code{codeOf(submitted), codeOf(read)}; !slices.Equal(got, []Code{request.CodeBadSignature, request.CodeBadCredential}) {
+				t.Errorf("version %d: got %v", version, got)
+			}
+		}
+	})
+}

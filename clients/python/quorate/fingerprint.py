@@ -1,0 +1,72 @@
+"""A charter's fingerprint, as `quorate charter show` prints it: the hash of all that it says."""
+
+import hashlib
+import re
+from collections.abc import Iterable
+from fractions import Fraction
+from typing import Any
+
+_DEFAULT_DEPTH, _DEFAULT_MIN_FEE_RATE, _DEFAULT_MAX_FEE_RATE = 256, 1, 500
+_TAG_MIN_AMOUNT, _TAG_SHARE = 257, 258
+_NANOSECONDS = {"ns": 1, "us": 10**3, "\u00b5s": 10**3, "\u03bcs": 10**3, "ms": 10**6, "s": 10**9}
+_NANOSECONDS |= {"m": 60 * 10**9, "h": 3600 * 10**9}
+
+
+def fingerprint_of(charter: dict[str, Any]) -> bytes:
+    """Takes a charter's file, parsed."""
+    opening, plan = charter.get("opening", {}), charter.get("plan_version", 0)
+    parts = [
+        _text("quorate charter 1") + _text(charter["network"]) + _uvarint(charter["threshold"]),
+        _list(
+            _text(m["name"]) + bytes.fromhex(m["identity"] + m["wallet"]) for m in charter["member"]
+        ),
+        _policy(charter.get("policy", {})),
+        _uvarint(opening.get("position", 0)) + bytes.fromhex(opening.get("digest", "00" * 32)),
+        _uvarint(charter.get("depth") or _DEFAULT_DEPTH),
+        _uvarint(plan) if plan > 1 else b"",
+    ]
+    if before := charter.get("predecessor"):
+        parts += [_text("predecessor"), _text(before["address"])]
+        parts += [_uvarint(before.get("requests", 0)), bytes.fromhex(before["digest"])]
+    return hashlib.sha256(b"".join(parts)).digest()
+
+
+def _policy(p: dict[str, Any]) -> bytes:
+    parts = []
+    if p.get("min_amount"):
+        parts += [_uvarint(_TAG_MIN_AMOUNT), _sized(_uvarint(p["min_amount"]))]
+    if p.get("share_up_to"):
+        sharing = _uvarint(p["share_up_to"]) + _duration(p.get("share_wait", "0"))
+        parts += [_uvarint(_TAG_SHARE), _sized(sharing)]
+    least = p.get("min_fee_rate") or _DEFAULT_MIN_FEE_RATE
+    most = p.get("max_fee_rate") or max(_DEFAULT_MAX_FEE_RATE, least)
+    parts += [
+        _list(_text(r["name"]) + bytes.fromhex(r["key"]) for r in p.get("requester", [])),
+        *map(_uvarint, (p.get("max_amount", 0), p.get("volume_limit", 0), least, most)),
+        _duration(p.get("volume_window", "0")),
+        *(_list(map(_text, p.get(key, []))) for key in ("allow", "deny")),
+    ]
+    return b"".join(parts)
+
+
+def _uvarint(n: int) -> bytes:
+    return bytes([n]) if n < 0x80 else bytes([n & 0x7F | 0x80]) + _uvarint(n >> 7)
+
+
+def _sized(data: bytes) -> bytes:
+    return _uvarint(len(data)) + data
+
+
+def _text(text: str) -> bytes:
+    return _sized(text.encode())
+
+
+def _list(items: Iterable[bytes]) -> bytes:
+    listed = list(items)
+    return _uvarint(len(listed)) + b"".join(listed)
+
+
+def _duration(text: str) -> bytes:
+    """Encodes a duration such as `1h30m0s`."""
+    terms = re.findall(r"([\d.]+)([^\d.]+)", text)
+    return _uvarint(sum(int(Fraction(n) * _NANOSECONDS[unit]) for n, unit in terms))

@@ -1,0 +1,69 @@
+"""What ties a receipt to one charter."""
+
+import json
+import os
+import subprocess
+import tomllib
+from dataclasses import replace
+from typing import Any
+from unittest import mock
+
+from cluster import PAYEE, ClusterCase
+
+from quorate import Charter, Signer, Status, UnboundReceipt, Verifier, Withdrawal
+from quorate.fingerprint import fingerprint_of
+
+FULL_POLICY = f"""[policy]
+max_amount = 5_000_000_000
+min_amount = 1000
+volume_limit = 9_000_000_000
+volume_window = '36h30m'
+min_fee_rate = 2
+max_fee_rate = 900
+share_up_to = 200
+share_wait = '1.25s'
+allow = ['{PAYEE}']
+deny = ['mipcBbFg9gMiCh81Kj8tqqdgoZub1ZJRfn']
+"""
+
+
+class CharterTest(ClusterCase):
+    def test_fingerprints_are_the_programs(self) -> None:
+        directory = tomllib.loads((self.folder / "dev" / "directory.toml").read_text())
+        charter = self.folder / "dev" / directory["treasury"][0]["charter"]
+        head, _, policy = charter.read_text().partition("[policy]")
+        requesters = "[[policy.requester]]" + policy.partition("[[policy.requester]]")[2]
+        terse = "\n".join(x for x in head.splitlines() if not x.startswith(("depth", "plan_")))
+        for text in charter.read_text(), head + FULL_POLICY + requesters, f"{terse}\n{requesters}":
+            path = self.folder / "other.toml"
+            path.write_text(text)
+            command = [os.environ["QUORATE"], "charter", "show", str(path), "--json"]
+            shown = json.loads(subprocess.check_output(command))["fingerprint"]
+            self.assertEqual(fingerprint_of(tomllib.loads(text)).hex(), shown.replace(" ", ""))
+
+    def test_a_receipt_proves_nothing_under_another_charter(self) -> None:
+        client = self.client()
+        [paid] = client.withdraw([Withdrawal("trial", PAYEE, 50_000)])
+        own = client.verifier
+        own.check(paid)
+        other = Verifier(own.treasury, own.identities, own.quorum, Charter(bytes(32), 3))
+        with self.assertRaisesRegex(ValueError, "another charter"):
+            other.check(paid)
+        with self.assertRaises(UnboundReceipt):
+            Verifier(own.treasury, own.identities, own.quorum).check(paid)
+
+    def test_signers_of_the_last_release_are_believed_only_together(self) -> None:
+        client, call = self.client(), Signer.call
+        asked: list[Any] = []
+
+        def old(s: Signer, path: str, body: bytes | None, headers: Any, timeout: float) -> Any:
+            answer = call(s, path, body, headers | {"Quorate-Receipt-Format": "1"}, timeout)
+            asked.extend([answer] if "/withdrawals" in path else [])
+            return answer
+
+        with mock.patch.object(Signer, "call", old):
+            [paid] = client.withdraw([Withdrawal("old", PAYEE, 50_000)])
+        self.assertEqual((paid.status, paid.receipt, len(asked)), (Status.CONFIRMED, "", 3))
+        received = replace(paid, status=Status.RECEIVED, txid="")
+        with self.assertRaises(UnboundReceipt):
+            client.verifier.check(replace(received, receipt=asked[0]["receipts"][0]["receipt"]))
