@@ -35,19 +35,22 @@ func requireReceipt(s session, r client.Result) error {
 	return exitError{fmt.Errorf("the request %q is %v, but there is no receipt yet: %s; run this again", r.ID, r.Status, why), exitUnknown}
 }
 
-// withdrawWithReceipt is Withdraw. If the session keeps receipts and the answer has none, it goes on to a
-// status that has one, and asks other signers.
-func withdrawWithReceipt(ctx context.Context, s session, w client.Withdrawal, until client.Status) (client.Result, error) {
-	r, err := s.Withdraw(ctx, w, until)
+// Withdraw is the client's. If the session keeps receipts and the answer has none, it goes on to a status
+// that has one, asks other signers, and fails if that doesn't help.
+func (s session) Withdraw(ctx context.Context, w client.Withdrawal, until client.Status) (client.Result, error) {
+	r, err := s.Client.Withdraw(ctx, w, until)
 	if _, provable := r.Status.Chain(); err == nil && s.receipts && !provable {
 		retry := r.Retry
-		r, err = s.Withdraw(ctx, w, client.Confirmed)
+		r, err = s.Client.Withdraw(ctx, w, client.Confirmed)
 		r.Retry = retry
 	}
-	if requireReceipt(s, r) != nil {
+	if r.Requester != "" && requireReceipt(s, r) != nil {
 		if read, _ := s.Status(ctx, w.ID); len(read) == 1 && read[0].Status == r.Status {
 			r.Receipt = read[0].Receipt
 		}
+	}
+	if err == nil {
+		err = requireReceipt(s, r)
 	}
 	return r, err
 }

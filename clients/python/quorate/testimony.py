@@ -46,6 +46,7 @@ class Testimony:
         for r, asked in zip(t.results, ids, strict=True):
             if r.id != asked or (r.status == Status.REFUSED) != (r.error is not None):
                 raise ValueError(_MISFIT)
+            t.faulty |= r.status.final and not r.receipt
         return t
 
     @classmethod

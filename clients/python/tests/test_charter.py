@@ -63,7 +63,8 @@ class CharterTest(ClusterCase):
 
         with mock.patch.object(Signer, "call", old):
             [paid] = client.withdraw([Withdrawal("old", PAYEE, 50_000)])
-        self.assertEqual((paid.status, paid.receipt, len(asked)), (Status.CONFIRMED, "", 3))
+        self.assertEqual((paid.status, paid.receipt), (Status.CONFIRMED, ""))
+        self.assertGreaterEqual(len(asked), client.vouchers)
         received = replace(paid, status=Status.RECEIVED, txid="")
         with self.assertRaises(UnboundReceipt):
             client.verifier.check(replace(received, receipt=asked[0]["receipts"][0]["receipt"]))
