@@ -53,6 +53,9 @@ func (c *Copier) Progress() (epoch, received uint64, ok bool) {
 // Busy reports whether a copy is under way.
 func (c *Copier) Busy() bool { return c.busy }
 
+// Source returns the peer that a copy is coming from, if one is under way.
+func (c *Copier) Source() (peer int, busy bool) { return c.peer, c.busy }
+
 // Brisk reports whether a certified state is coming so fast that a replay beside it would only slow it down.
 func (c *Copier) Brisk(now time.Time) bool {
 	return c.proof != nil && now.Sub(c.peers[c.peer].askedAt) < time.Duration(c.ChunkSize)*briskByte
@@ -101,6 +104,7 @@ func (c *Copier) step(now time.Time, next uint64) (whole bool, err error) {
 		p.failed(now, failureRest)
 		c.stop()
 	case err != nil:
+		c.stop()
 		return false, err
 	case c.copy != nil && len(c.missing) == 0:
 		return true, nil
@@ -131,17 +135,21 @@ func (c *Copier) take(subject Subject, body []byte, next uint64) error {
 		return c.takeOffer(body, next)
 	}
 	_, size := c.wanted()
-	if uint64(len(body)) < min(size-uint64(len(c.buffer)), uint64(c.ChunkSize)) {
-		return errUseless // only a liar trickles
-	}
+	short := uint64(len(body)) < min(size-uint64(len(c.buffer)), uint64(c.ChunkSize))
 	c.buffer, c.received = append(c.buffer, body...), c.received+uint64(len(body))
 	if uint64(len(c.buffer)) > size {
 		return errUseless
 	}
+	var err error
 	if subject == Manifest {
-		return c.takeManifest()
+		err = c.takeManifest()
+	} else {
+		err = c.takeSegments()
 	}
-	return c.takeSegments()
+	if err == nil && short { // a liar trickles, or the next segment is damaged there; those before it are kept
+		return errUseless
+	}
+	return err
 }
 
 func (c *Copier) takeOffer(body []byte, next uint64) error {

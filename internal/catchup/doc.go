@@ -6,6 +6,8 @@
 // side, so a liar that stalls one doesn't stop the other, and each turns to the peer that has served
 // it best (sources.go). A copy begins once a replay proves long (chase.go).
 //
-// Neither reads a clock or starts a goroutine. The answering side (server.go) hands its disk work to
+// A [Mender] fetches single segments, in place of those that are damaged on the signer's disk.
+//
+// None reads a clock or starts a goroutine. The answering side (server.go) hands its disk work to
 // the caller as a [Task], to run beside the signer's main loop.
 package catchup

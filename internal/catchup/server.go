@@ -125,9 +125,13 @@ func (s *Server) Done(now time.Time, t *Task) (*Task, error) {
 	return s.Ask(now, t.Peer, q)
 }
 
-// Run reads the chunk. It may run in any goroutine. An error is the disk's.
+// Run reads the chunk. It may run in any goroutine. An error is the disk's. A chunk ends with what is left of a
+// damaged segment, and damaged history counts as a gap: the peer gets those elsewhere.
 func (t *Task) Run() (Reply, error) {
 	chunk, err := t.read()
+	if store.IsBadValue(err) || t.query.Subject == Epochs && errors.Is(err, store.ErrCorrupt) {
+		err = nil
+	}
 	if err != nil || len(chunk) > MaxBody {
 		chunk = nil
 	}
@@ -154,14 +158,14 @@ func (t *Task) read() ([]byte, error) {
 func stateChunk(state store.Reader, q Query, size int) (data []byte, err error) {
 	status, proof, err := checkpoint.ReadStatus(state)
 	switch {
+	case q.Subject == Segments: // even a state that is not whole may have what mends the peer's
+		data, err = make([]byte, 0, size+size/2), nil // segments overhang it at both ends
 	case err != nil || status != checkpoint.Whole:
 		return nil, err
 	case q.Subject == Offer:
 		return proof, nil
-	case q.Subject == Manifest:
-		data, err = checkpoint.ReadManifest(state)
 	default:
-		data = make([]byte, 0, size+size/2) // segments overhang it at both ends
+		data, err = checkpoint.ReadManifest(state)
 	}
 	for i := 0; i < len(q.Segments) && err == nil && uint64(len(data)) < q.Offset+uint64(size); i++ {
 		data, err = checkpoint.AppendSegment(data, state, q.Segments[i])

@@ -1,8 +1,8 @@
 package checkpoint
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 
 	"quorate/internal/store"
 )
@@ -29,15 +29,16 @@ func NewCopy(disk store.KV, target *Manifest) (*Copy, error) {
 	return &Copy{disk: disk, target: target, staged: status == Whole}, err
 }
 
-// Missing lists the segments that the disk lacks now.
+// Missing lists the segments that the disk lacks now, or has only damaged.
 func (c *Copy) Missing() ([]Segment, error) {
 	own, staged, err := manifests(c.disk)
-	if err != nil {
+	damaged, damagedErr := Damaged(c.disk)
+	if err := errors.Join(err, damagedErr); err != nil {
 		return nil, err
 	}
 	var missing []Segment
 	for s := range c.target.all() {
-		if own.get(s.ID) != s && staged.get(s.ID) != s {
+		if (own.get(s.ID) != s || damaged[s.ID] != Unharmed) && staged.get(s.ID) != s {
 			missing = append(missing, s)
 		}
 	}
@@ -68,9 +69,14 @@ func (c *Copy) Put(s Segment, data []byte) error {
 
 // replace adds to b what makes a segment of the state s.
 func replace(disk store.Reader, b *store.Batch, s Segment, data []byte) error {
-	if err := scanSegment(disk, s.ID, func(slot byte, _ []byte) { b.Delete(keyOf(s.ID, slot)) }); err != nil {
+	bad, err := salvageSegment(disk, s.ID, func(slot byte, _ []byte) { b.Delete(keyOf(s.ID, slot)) })
+	if err != nil {
 		return err
 	}
+	for _, value := range bad {
+		b.Delete(value.Key)
+	}
+	storeHarm(b, s.ID, Unharmed)
 	storeEntry(b, prefixManifest, s)
 	if s.Size == 0 {
 		storeHint(b, s.ID, nil)
@@ -114,13 +120,7 @@ func Resume(disk store.KV) error {
 		return err
 	}
 	var batch store.Batch
-	var failed error
-	err = scanPrefix(disk, prefixStagedData, func(id string, data []byte) {
-		if failed == nil {
-			failed = unstage(disk, &batch, staged.get(id), data)
-		}
-	})
-	if err := errors.Join(err, failed); err != nil {
+	if err := unstageAll(disk, staged); err != nil {
 		return err
 	}
 	batch.Reset()
@@ -132,6 +132,31 @@ func Resume(disk store.KV) error {
 	return disk.Sync()
 }
 
+// unstageAll moves the staged segments into the state. One that was damaged meanwhile is left to be mended.
+func unstageAll(disk store.KV, staged *Manifest) error {
+	var batch store.Batch
+	for {
+		var failed error
+		err := scanPrefix(disk, prefixStagedData, func(id string, data []byte) {
+			if failed == nil {
+				failed = unstage(disk, &batch, staged.get(id), data)
+			}
+		})
+		bad, ok := errors.AsType[*store.BadValue](cmp.Or(failed, err))
+		if !ok {
+			return cmp.Or(failed, err)
+		}
+		s := staged.get(string(bad.Key[len(prefixStagedData):]))
+		batch.Reset()
+		batch.Delete(bad.Key)
+		storeEntry(&batch, prefixManifest, s)
+		storeHarm(&batch, s.ID, Wrong)
+		if err := disk.Write(&batch); err != nil {
+			return err
+		}
+	}
+}
+
 // unstage moves a staged segment into the state. Empty data removes the segment.
 func unstage(disk store.KV, batch *store.Batch, s Segment, data []byte) error {
 	if len(data) == 0 {
@@ -140,7 +165,7 @@ func unstage(disk store.KV, batch *store.Batch, s Segment, data []byte) error {
 	batch.Reset()
 	err := replace(disk, batch, s, data)
 	if errors.Is(err, ErrMismatch) {
-		return fmt.Errorf("%w: staged segment %x", store.ErrCorrupt, s.ID)
+		return &store.BadValue{Key: []byte(prefixStagedData + s.ID), Cause: err}
 	} else if err != nil {
 		return err
 	}
@@ -155,7 +180,7 @@ func Discard(disk store.KV) error {
 		staged = true
 		return false
 	})
-	if err != nil || !staged {
+	if staged = staged || store.IsBadValue(err); !staged {
 		return err
 	}
 	var batch store.Batch

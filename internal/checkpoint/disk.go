@@ -12,6 +12,7 @@ const (
 	keyStatus         = "\x00checkpoint/status" // a [Status], and then the certificate
 	prefixManifest    = "\x00checkpoint/manifest/"
 	prefixHint        = "\x00checkpoint/hint/"
+	prefixDamaged     = "\x00checkpoint/damaged/" // a [Harm]
 	prefixStaged      = "\x00checkpoint/staged/"
 	prefixStagedEntry = prefixStaged + "entry/"
 	prefixStagedData  = prefixStaged + "data/"

@@ -8,5 +8,7 @@
 // checkpoint in memory, and the caller commits it to the disk together with its certificate. A [Copy]
 // builds a peer's state beside the signer's own, which it replaces only once it is whole.
 //
+// A damaged segment is listed until a peer's data mends it (damage.go), and [Scrub] looks for such.
+//
 // Keys below [FirstKey] are the signer's own. They are in no segment, and a copy leaves them alone.
 package checkpoint

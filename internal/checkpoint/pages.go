@@ -62,6 +62,9 @@ func storeHint(b *store.Batch, id string, ps pages) {
 // readHint returns the pages of s, or nil if no hint is up to date.
 func readHint(disk store.Reader, s Segment) (ps pages, err error) {
 	text, err := disk.Get([]byte(prefixHint + s.ID))
+	if store.IsBadValue(err) {
+		return nil, nil
+	}
 	for r := codec.NewReader(text); r.Len() > 0 && len(ps) < segmentKeys; {
 		p := page{slot: r.Byte(), size: uint32(r.Uvarint())}
 		r.Fill(p.hash[:])

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"errors"
+	"slices"
 
 	"quorate/internal/codec"
 	"quorate/internal/store"
@@ -37,18 +38,38 @@ func keyOf(id string, slot byte) []byte {
 	return key
 }
 
-// scanSegment visits a segment's values in order.
+// scanSegment visits a segment's values in order. It returns a [store.BadValue] only after all the others.
 func scanSegment(state store.Reader, id string, each func(slot byte, value []byte)) error {
-	return state.Scan([]byte(id), append(keyOf(id, segmentKeys-1), 0), func(key, value []byte) bool {
-		if len(key) == len(id) { // a longer key may sort between them
-			each(key[len(key)-1]%segmentKeys, value)
+	bad, err := salvageSegment(state, id, each)
+	if err == nil && len(bad) > 0 {
+		return bad[0]
+	}
+	return err
+}
+
+// salvageSegment visits those of a segment's values that can be read, and returns the others.
+func salvageSegment(state store.Reader, id string, each func(slot byte, value []byte)) (bad []*store.BadValue, err error) {
+	for from := []byte(id); ; {
+		err := state.Scan(from, append(keyOf(id, segmentKeys-1), 0), func(key, value []byte) bool {
+			if len(key) == len(id) { // a longer key may sort between them
+				each(key[len(key)-1]%segmentKeys, value)
+			}
+			return true
+		})
+		unread, ok := errors.AsType[*store.BadValue](err)
+		if !ok {
+			return bad, err
 		}
-		return true
-	})
+		if len(unread.Key) == len(id) {
+			bad = append(bad, unread)
+		}
+		from = append(slices.Clone(unread.Key), 0)
+	}
 }
 
 // AppendSegment appends the encoding of the segment with the given id, which a peer may have made up.
-// It reads only what the manifest lists: the range of a short id can hold the whole state.
+// It reads only what the manifest lists: the range of a short id can hold the whole state. With a
+// [store.BadValue] it has appended the other pages, which may be those that the peer lacks.
 func AppendSegment(dst []byte, state store.Reader, id string) ([]byte, error) {
 	entry, err := state.Get([]byte(prefixManifest + id))
 	if entry == nil || err != nil {

@@ -116,7 +116,7 @@ func (s *Store) pagesOf(id string, changed map[string]pages) (pages, error) {
 	}
 	err = scanSegment(s, id, func(slot byte, value []byte) { ps = append(ps, newPage(slot, value)) })
 	if err == nil && ps.segment(id) != listed {
-		err = fmt.Errorf("%w: segment %x differs from the manifest", store.ErrCorrupt, id)
+		err = &store.BadValue{Key: []byte(id), Cause: ErrMismatch}
 	}
 	return ps, err
 }

@@ -11,7 +11,8 @@
 //	confirmations  once a quorum has attested the ledger's entry, waiters and streams hear of it
 //
 // The executor's storage keeps the disk up to date. The recovery compares the signer with its peers
-// at every start, and transfer.go catches up whenever it has fallen behind. The lookout watches
+// at every start, and transfer.go catches up whenever it has fallen behind. The repairer mends
+// what the disk has damaged, and scrub.go looks for that. The lookout watches
 // for whatever stalls payments, and stall.go gives the reasons.
 //
 // The caller feeds events through the methods of [Replica], then calls [Replica.Advance] and

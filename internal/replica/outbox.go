@@ -50,10 +50,13 @@ func (o *outbox) ok(err error) bool {
 }
 
 // ReadFailed returns what to tell a client whose read of the treasury returned err. If the disk is
-// to blame, the replica stops.
+// to blame, the replica stops, unless one bad value is: that will be mended.
 func (o *outbox) ReadFailed(err error) error {
 	if refusal, ok := errors.AsType[*request.Error](err); ok {
 		return refusal
+	}
+	if store.IsBadValue(err) {
+		return errDamaged
 	}
 	o.ok(err)
 	return errStopping

@@ -132,6 +132,7 @@ func (s *storage) commit(now time.Time, chain *attest.Chain[figures], mark uint6
 	}
 	s.batch.Reset()
 	s.batch.Set(keyMark, binary.AppendUvarint(nil, mark))
+	s.batch.Set(keyEpoch, binary.AppendUvarint(nil, last.Epoch))
 	s.ok(s.states.Commit(n, proof, &s.batch))
 	s.stored, s.pending = last, slices.Delete(s.pending, 0, n)
 }

@@ -102,7 +102,8 @@ func (r *Replica) catchUp(now time.Time) {
 	t, before := &r.transfer, r.state
 	if r.state == nil {
 		t.active = true
-		r.copyState(now, 0, true)
+		// Mending costs less than a copy, so it goes first.
+		r.copyState(now, r.repairer.floor, now.Sub(r.repairer.suspendedAt) >= replayAfter)
 	} else {
 		r.copyState(now, r.worthCopying(now), r.replayLags(now) || t.replayer.Starved(now))
 	}
@@ -196,7 +197,7 @@ func (r *Replica) copyState(now time.Time, next uint64, wanted bool) {
 		r.cfg.Log.Info("copied a peer's state", "epoch", epoch, "bytes", received)
 		r.counts.Snapshots++
 		r.transfer.chase.Copied()
-		r.load(now)
+		r.resume(now)
 		r.wake(now)
 	}
 }
@@ -229,7 +230,7 @@ func (r *Replica) historyBytes() int64 {
 }
 
 func (r *Replica) serve(t *catchup.Task, err error) {
-	if r.ok(err) && t != nil {
+	if r.ok(err); t != nil { // even after an error: the replica may outlive it, and the peer waits for the task
 		r.out.Serve = append(r.out.Serve, t)
 	}
 }
@@ -238,6 +239,6 @@ func (r *Replica) serve(t *catchup.Task, err error) {
 func (r *Replica) Served(now time.Time, t *catchup.Task, reply catchup.Reply, err error) {
 	if r.ok(err) {
 		r.sendBulk(t.Peer, reply)
-		r.serve(r.server.Done(now, t))
 	}
+	r.serve(r.server.Done(now, t))
 }

@@ -55,6 +55,7 @@ func (l *loop) close() error {
 func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 	l.ctx, l.work = ctx, work
 	l.noteLinks()
+	work.Go(func() { l.keepScrubbing(ctx) })
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var events []event

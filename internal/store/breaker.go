@@ -46,7 +46,11 @@ func (b *breaker) guard(operation func() error) error {
 	b.running.Add(1)
 	b.mu.Unlock()
 	defer b.running.Done()
-	return b.trip(classify(operation()))
+	err := operation()
+	if IsBadValue(err) {
+		return cmp.Or(b.err(), err)
+	}
+	return b.trip(classify(err))
 }
 
 // shut refuses new operations, waits for the running ones, and returns the snapshots left open.

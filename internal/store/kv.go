@@ -26,7 +26,7 @@ const syncStep = 512 << 10
 //   - The index on the disk is never ahead of what is durable in the volumes: see [shield].
 //   - A volume is deleted only when neither that index nor any reader can point into it: see reclaim.go.
 //
-// Its first error of any kind trips the breaker. From then on every operation returns that error,
+// Its first error, other than a [BadValue], trips the breaker. From then on every operation returns that error,
 // and Pebble is closed, because it would retry a failed compaction without end.
 type diskKV struct {
 	view // of the present

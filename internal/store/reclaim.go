@@ -123,7 +123,8 @@ type move struct {
 	from pointer
 }
 
-// evacuate moves the values out of some volumes. They come to lie in the order of their keys.
+// evacuate moves the values out of some volumes. They come to lie in the order of their keys. A volume with
+// a bad value is taken off the list: it stays until that is mended.
 func (s *diskKV) evacuate(sparse map[uint64]bool) error {
 	var moves []move
 	size := 0
@@ -133,17 +134,19 @@ func (s *diskKV) evacuate(sparse map[uint64]bool) error {
 		}
 		return size < stepBytes
 	}, func() error {
-		err := s.moveAll(moves)
+		err := s.moveAll(moves, sparse)
 		moves, size = moves[:0], 0
 		return err
 	})
 }
 
 // moveAll writes values again, except those that have been replaced meanwhile.
-func (s *diskKV) moveAll(moves []move) (err error) {
+func (s *diskKV) moveAll(moves []move, sparse map[uint64]bool) (err error) {
 	values := make([][]byte, len(moves))
 	for i, m := range moves {
-		if values[i], err = s.volumes.read(nil, m.from); err != nil {
+		if values[i], err = s.volumes.value(nil, m.key, m.from); IsBadValue(err) {
+			delete(sparse, uint64(m.from.volume))
+		} else if err != nil {
 			return err
 		}
 	}
@@ -155,7 +158,7 @@ func (s *diskKV) moveAll(moves []move) (err error) {
 		if err != nil {
 			return err
 		}
-		if p, _ := asPointer(entry); p == m.from {
+		if p, _ := asPointer(entry); p == m.from && values[i] != nil {
 			b.Set(m.key, values[i])
 		}
 	}

@@ -3,7 +3,8 @@
 // Start with [Disk], which is all that the rest of the program sees. [Open] provides it from a
 // folder, and package memstore provides it from memory for the simulation.
 //
-// Many groups share a process, so nothing here ends it. Damage comes back as [ErrCorrupt]. After
+// Many groups share a process, so nothing here ends it. Damage comes back as [ErrCorrupt], and
+// if it is confined to one value, as a [BadValue], which leaves the rest in use. After
 // a failed write or fsync the kernel may have dropped the data, so that failure is permanent:
 // every later write returns it, until the folder is opened again.
 package store
@@ -42,6 +43,9 @@ type KV interface {
 	Sync() error
 	// Snapshot freezes the present contents. Close it before the store.
 	Snapshot() Snapshot
+	// TakeBadKeys returns the keys at which a [BadValue] was met since the last call, by any reader or
+	// by the store's own work. Some may have been written since.
+	TakeBadKeys() [][]byte
 }
 
 // Snapshot is a frozen view of a [KV]. It is safe for concurrent use.

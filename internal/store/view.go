@@ -30,7 +30,7 @@ func (v *view) Get(key []byte) (value []byte, err error) {
 		defer v.volumes.pins.remove(v.volumes.pins.add())
 		value, err = v.entry(key)
 		if p, ok := asPointer(value); ok {
-			value, err = v.volumes.read(nil, p)
+			value, err = v.volumes.value(nil, key, p)
 		}
 		return err
 	})
@@ -79,7 +79,7 @@ func (v *view) Scan(from, to []byte, each func(key, value []byte) bool) error {
 				return true
 			}
 			if p, ok := asPointer(value); ok {
-				room, failed = v.volumes.read(room, p)
+				room, failed = v.volumes.value(room, key, p)
 				value = room
 			}
 			return failed == nil && each(key, value)

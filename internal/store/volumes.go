@@ -33,6 +33,7 @@ type volumes struct {
 	dir     string
 	size    uint64 // a volume takes no more batches once it holds this much
 	pins    pins
+	bad     BadKeys
 	readers [3]volumeReader // by number, wrapping around
 
 	syncing sync.Mutex

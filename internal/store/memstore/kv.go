@@ -15,17 +15,18 @@ type tree = btreemap.BTreeMap[string, []byte]
 
 type kv struct {
 	part
+	*store.BadKeys
 	live, synced *tree
 	unsynced     [][]store.Op // the batches that lead from synced to live
 }
 
 func newKV() kv {
 	live := btreemap.New[string, []byte](16, strings.Compare)
-	return kv{live: live, synced: live.Clone()}
+	return kv{BadKeys: new(store.BadKeys), live: live, synced: live.Clone()}
 }
 
 func (s *kv) clone() kv {
-	return kv{live: s.live.Clone(), synced: s.synced.Clone(), unsynced: slices.Clone(s.unsynced)}
+	return kv{BadKeys: new(store.BadKeys), live: s.live.Clone(), synced: s.synced.Clone(), unsynced: slices.Clone(s.unsynced)}
 }
 
 func (s *kv) crash(rng Rand) {
@@ -36,7 +37,9 @@ func (s *kv) crash(rng Rand) {
 }
 
 func (s *kv) Get(key []byte) (value []byte, err error) {
-	err = s.do("get", func() { value = get(s.live, key) })
+	if failed := s.do("get", func() { value, err = get(s.live, s.BadKeys, key) }); failed != nil {
+		return nil, failed
+	}
 	return value, err
 }
 
@@ -45,8 +48,7 @@ func (s *kv) Scan(from, to []byte, each func(key, value []byte) bool) error {
 	if err := s.do("scan", func() { frozen = s.live.Clone() }); err != nil {
 		return err
 	}
-	scan(frozen, from, to, each)
-	return nil
+	return read(frozen, s.BadKeys, from, to, each)
 }
 
 func (s *kv) Write(b *store.Batch) error {
@@ -67,16 +69,19 @@ func (s *kv) Sync() error {
 func (s *kv) Snapshot() store.Snapshot {
 	s.disk.mu.Lock()
 	defer s.disk.mu.Unlock()
-	return snapshot{s.part, s.live.Clone()}
+	return snapshot{s.part, s.BadKeys, s.live.Clone()}
 }
 
 type snapshot struct {
 	part
+	bad    *store.BadKeys
 	frozen *tree
 }
 
 func (s snapshot) Get(key []byte) (value []byte, err error) {
-	err = s.do("get", func() { value = get(s.frozen, key) })
+	if failed := s.do("get", func() { value, err = get(s.frozen, s.bad, key) }); failed != nil {
+		return nil, failed
+	}
 	return value, err
 }
 
@@ -84,15 +89,69 @@ func (s snapshot) Scan(from, to []byte, each func(key, value []byte) bool) error
 	if err := s.do("scan", func() {}); err != nil {
 		return err
 	}
-	scan(s.frozen, from, to, each)
-	return nil
+	return read(s.frozen, s.bad, from, to, each)
 }
 
 func (snapshot) Close() error { return nil }
 
-func get(t *tree, key []byte) []byte {
+// rotten is put before a value that fails its checksum.
+const rotten = "\x00memstore: a rotten value\x00"
+
+// Rot damages the value that a key has on the disk, as a flipped bit would. It reports whether there was one.
+func (d *Disk) Rot(key []byte) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	s := d.state
+	_, value, found := s.live.Get(string(key))
+	if !found {
+		return false
+	}
+	s.live.ReplaceOrInsert(string(key), append([]byte(rotten), bytes.TrimPrefix(value, []byte(rotten))...))
+	d.rotted = true
+	s.synced, s.unsynced = s.live.Clone(), nil // the kernel has written all back by then
+	return true
+}
+
+// Healed is like [Disk.Clone], without what [Disk.Rot] did. It is for checks of what was written.
+func (d *Disk) Healed() *Disk {
+	healed := d.Clone()
+	healed.Heal()
+	return healed
+}
+
+// Heal undoes what [Disk.Rot] did.
+func (d *Disk) Heal() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.rotted {
+		return
+	}
+	for _, t := range []*tree{d.state.live, d.state.synced} {
+		scan(t.Clone(), nil, nil, func(key, value []byte) bool {
+			if original, bad := bytes.CutPrefix(value, []byte(rotten)); bad {
+				t.ReplaceOrInsert(string(key), bytes.Clone(original))
+			}
+			return true
+		})
+	}
+}
+
+func get(t *tree, bad *store.BadKeys, key []byte) ([]byte, error) {
 	_, value, _ := t.Get(string(key))
-	return bytes.Clone(value)
+	if bytes.HasPrefix(value, []byte(rotten)) {
+		return nil, bad.Note(key, store.ErrCorrupt)
+	}
+	return bytes.Clone(value), nil
+}
+
+func read(t *tree, bad *store.BadKeys, from, to []byte, each func(key, value []byte) bool) (err error) {
+	scan(t, from, to, func(key, value []byte) bool {
+		if bytes.HasPrefix(value, []byte(rotten)) {
+			err = bad.Note(key, store.ErrCorrupt)
+		}
+		return err == nil && each(key, value)
+	})
+	return err
 }
 
 // scan reuses its buffers, as the real store does, so that a caller who keeps one finds out here.

@@ -25,6 +25,7 @@ type Disk struct {
 	mu              sync.Mutex // guards the three parts; never held during a callback
 	state           *kv
 	blocks, history *log
+	rotted          bool
 }
 
 // New returns an empty disk.
@@ -52,7 +53,7 @@ func (d *Disk) Clone() *Disk {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	clone := assemble(d.state.clone(), d.blocks.clone(), d.history.clone())
-	clone.MaxRecord = d.MaxRecord
+	clone.MaxRecord, clone.rotted = d.MaxRecord, d.rotted
 	return clone
 }
 
