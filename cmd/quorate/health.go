@@ -25,8 +25,9 @@ func healthCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "health",
 		Short: "Ask every signer how it is",
-		Long: `Ask every signer how it is. The exit code is 1 unless all are ready and nothing stalls payments, not
-even a pause. The time shown is the group's at its latest epoch, and stands still while it is idle.`,
+		Long: `Ask every signer how it is. The exit code is 1 unless all are ready and doing their part, and nothing
+stalls payments, not even a pause. The time shown is the group's at its latest epoch, and stands still
+while it is idle.`,
 		Args: cobra.NoArgs,
 	}
 	wait := cmd.Flags().Bool("wait", false, "wait, up to --timeout, until all is well")
@@ -85,6 +86,9 @@ func (r healthReport) notes() (notes []string) {
 		}
 	}
 	for _, peer := range r.Peers {
+		if len(peer.Neglects) > 0 {
+			notes = append(notes, "no "+strings.Join(peer.Neglects, " or ")+" from "+peer.Name)
+		}
 		if peer.Connected || peer.Name == r.Name {
 			continue
 		}
@@ -149,13 +153,31 @@ func healthVerdict(c *client.Charter, reports []healthReport) error {
 		}
 	}
 	maps.DeleteFunc(votes, func(_ string, n int) bool { return n < c.Vouchers() })
-	switch {
+	switch idle := neglectful(c, reports); {
 	case len(votes) > 0:
 		return fmt.Errorf("payments are stalled: %s", strings.Join(slices.Sorted(maps.Keys(votes)), ", "))
+	case len(idle) > 0:
+		return fmt.Errorf("up, but not doing their part: %s", strings.Join(idle, ", "))
 	case ready < len(reports):
 		return fmt.Errorf("%d of %d signers are ready, and payments need %d", ready, len(reports), c.Quorum())
 	case troubled > 0:
 		return fmt.Errorf("%d of %d signers report trouble, and payments need %d sound ones", troubled, len(reports), c.Quorum())
 	}
 	return nil
+}
+
+// neglectful returns the members that are overdue with some duty, by the word of more signers than may lie.
+func neglectful(c *client.Charter, reports []healthReport) (names []string) {
+	for i, member := range c.Members {
+		observers := 0
+		for _, r := range reports {
+			if i < len(r.Peers) && len(r.Peers[i].Neglects) > 0 {
+				observers++
+			}
+		}
+		if observers >= c.Vouchers() {
+			names = append(names, member.Name)
+		}
+	}
+	return names
 }

@@ -27,3 +27,20 @@ func TestHealthBlamesTheGroupOnlyOnTheWordOfThree(t *testing.T) {
 		}
 	}
 }
+
+func TestHealthNamesASignerThatCallsItselfReadyOnTheWordOfThree(t *testing.T) {
+	c := chartertest.New(5, 7).Charter
+	for observers, want := range []string{"<nil>", "<nil>", "<nil>", "up, but not doing their part: signer6"} {
+		reports := slices.Repeat([]healthReport{{Health: client.Health{Ready: true}}}, 7)
+		for i := range observers {
+			reports[i].Peers = slices.Repeat([]wire.PeerHealth{{Connected: true}}, 7)
+			reports[i].Peers[6] = wire.PeerHealth{Name: "signer6", Connected: true, Neglects: []string{"blocks", "reports"}}
+			if notes := reports[i].notes(); !slices.Equal(notes, []string{"no blocks or reports from signer6"}) {
+				t.Errorf("an observer's line has %q", notes)
+			}
+		}
+		if got := fmt.Sprint(healthVerdict(c, reports)); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}

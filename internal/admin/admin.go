@@ -92,6 +92,11 @@ func (s status) Reasons() (reasons []string) {
 	for _, stall := range s.Stalls {
 		reasons = append(reasons, stall.Reason)
 	}
+	for _, p := range s.Peers {
+		if len(p.Neglects) > 0 {
+			reasons = append(reasons, p.Name+" is connected, and is not doing its part")
+		}
+	}
 	return slices.Compact(reasons)
 }
 

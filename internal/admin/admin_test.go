@@ -34,8 +34,9 @@ func check(t *testing.T, err error) {
 // fake is a signer with a real treasury, and one peer down.
 type fake struct {
 	*apitest.Group
-	phase  string
-	stalls []replica.Stall
+	phase    string
+	stalls   []replica.Stall
+	neglects []replica.Duty // signer5's
 }
 
 func newFake(phase string) *fake {
@@ -49,6 +50,7 @@ func (f *fake) Health() signer.Health {
 	for _, m := range f.Charter().Members {
 		h.Peers = append(h.Peers, signer.PeerHealth{Name: m.Name, Connected: true, Timely: true, Speaks: 3})
 	}
+	h.Peers[5].Neglects = f.neglects
 	h.Peers[6] = signer.PeerHealth{Name: "signer6", Problem: "its charter <differs>", Lag: 1234}
 	_ = f.View(context.Background(), func(t *treasury.Treasury) error {
 		h.Summary = t.Summary()
@@ -147,6 +149,16 @@ func TestAStallShowsOnThePageAndInTheMetrics(t *testing.T) {
 	expect(t, h, "/metrics", 200, `quorate_stalled{cause="rejected",group="a"} 1`, `quorate_stalled{cause="paused",group="a"} 0`,
 		`quorate_stalled{cause="rejected",group="b"} 0`, `quorate_peer_plan_version{group="a",peer="signer1"} 3`)
 	expect(t, h, "/readyz", 200)
+}
+
+func TestAPeerThatIsNotDoingItsPartShowsOnThePageAndInTheMetrics(t *testing.T) {
+	f := newFake("ready")
+	f.neglects = []replica.Duty{replica.Reports}
+	h := Handler(only(Group{Name: "a", Signer: f}, Group{Name: "b", Signer: newFake("ready")}), "")
+	expect(t, h, "/", 200, "signer5 is connected, and is not doing its part")
+	expect(t, h, "/?group=a", 200, `<span class="badge bad">no reports</span>`)
+	expect(t, h, "/metrics", 200, `quorate_peer_neglects{duty="reports",group="a",peer="signer5"} 1`,
+		`quorate_peer_neglects{duty="blocks",group="a",peer="signer5"} 0`, `quorate_peer_neglects{duty="reports",group="b",peer="signer5"} 0`)
 }
 
 func TestMetricsAreSoundAndDocumented(t *testing.T) {

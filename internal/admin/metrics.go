@@ -28,7 +28,7 @@ func counter(name, help string, labels ...string) metric {
 
 var (
 	phase           = gauge("phase", "Always 1; the label is the signer's phase.", "phase")
-	ready           = gauge("ready", "Whether the signer takes clients' calls.")
+	ready           = gauge("ready", "Whether the signer takes clients' calls, and is level with its group.")
 	stalled         = gauge("stalled", "Whether this cause keeps payments from going through.", "cause")
 	signing         = gauge("signing", "Whether the signer signs committed templates.")
 	ledgerConnected = gauge("ledger_connected", "Whether the signer is following the ledger.")
@@ -44,6 +44,7 @@ var (
 	peerConnected = gauge("peer_connected", "Whether the member can be reached; 1 for the signer itself.", "peer")
 	peerTimely    = gauge("peer_timely", "Whether the member's blocks are making their rounds.", "peer")
 	peerTwins     = gauge("peer_twins", "Whether the member has signed two blocks for one round.", "peer")
+	peerNeglects  = gauge("peer_neglects", "Whether the member is connected, and overdue with this duty.", "peer", "duty")
 	peerLag       = gauge("peer_lag_rounds", "Rounds since the member's latest block.", "peer")
 	peerSpeaks    = gauge("peer_plan_version", "The latest rules that the member's program knows.", "peer")
 	peerBytes     = counter("peer_bytes", "Bytes of messages exchanged with the member.", "peer", "direction")
@@ -116,6 +117,9 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 		emit(peerConnected, truth(p.Connected), p.Name)
 		emit(peerTimely, truth(p.Timely), p.Name)
 		emit(peerTwins, truth(p.Twins), p.Name)
+		for _, duty := range replica.Duties {
+			emit(peerNeglects, truth(slices.Contains(p.Neglects, duty)), p.Name, string(duty))
+		}
 		emit(peerLag, float64(p.Lag), p.Name)
 		emit(peerBytes, float64(p.Sent), p.Name, "sent")
 		emit(peerBytes, float64(p.Received), p.Name, "received")

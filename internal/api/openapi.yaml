@@ -484,7 +484,7 @@ components:
         member: { type: integer }
         phase: { type: string, example: ready }
         detail: { type: string }
-        ready: { type: boolean, description: The signer takes calls. Payments may still be stalled. }
+        ready: { type: boolean, description: "The signer takes calls, and is level with its group. Payments may still be stalled." }
         stalls:
           type: array
           description: What keeps payments from going through. Absent if nothing does.
@@ -512,4 +512,8 @@ components:
               connected: { type: boolean }
               lag: { type: integer, format: int64, description: In rounds. }
               problem: { type: string }
+              neglects:
+                type: array
+                description: The duties with which the member is overdue, though it is connected. docs/monitoring.md lists them.
+                items: { type: string, example: blocks }
               plan_version: { type: integer, description: "The latest rules that the member's program knows, by its last ordered block." }

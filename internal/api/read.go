@@ -101,9 +101,11 @@ func health(c *call, _ reader) error {
 		TimeMS: max(0, h.Summary.Time.UnixMilli()), PlanVersion: h.Summary.Version,
 	}
 	for _, p := range h.Peers {
-		out.Peers = append(out.Peers, wire.PeerHealth{
-			Name: p.Name, Connected: p.Connected, Lag: p.Lag, Problem: p.Problem, PlanVersion: p.Speaks,
-		})
+		peer := wire.PeerHealth{Name: p.Name, Connected: p.Connected, Lag: p.Lag, Problem: p.Problem, PlanVersion: p.Speaks}
+		for _, duty := range p.Neglects {
+			peer.Neglects = append(peer.Neglects, string(duty))
+		}
+		out.Peers = append(out.Peers, peer)
 	}
 	for _, s := range h.Stalls {
 		out.Stalls = append(out.Stalls, wire.Stall{Cause: string(s.Cause), Reason: s.Reason})

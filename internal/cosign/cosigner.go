@@ -75,6 +75,7 @@ type Cosigner struct {
 	ready   []*entry    // to submit
 	shunned []time.Time // by signer: until when its shares are ignored
 	doubts  []doubt     // by signer
+	misses  []int       // by signer: see [Cosigner.Misses]
 	cutOff  order.Set   // who may not hear all its peers
 
 	rejection *ledger.Result // the latest that no forged signature can have caused
@@ -104,6 +105,7 @@ func New(cfg Config, roster *Roster) *Cosigner {
 	return &Cosigner{
 		Config: cfg, roster: roster,
 		early: make([]Parcel, cfg.Size), shunned: make([]time.Time, cfg.Size), doubts: make([]doubt, cfg.Size),
+		misses: make([]int, cfg.Size),
 	}
 }
 
@@ -151,6 +153,7 @@ func (c *Cosigner) Receive(now time.Time, from int, shares []Share) {
 	}
 	early := &c.early[from]
 	for _, s := range shares {
+		c.Forgive(from)
 		if e := c.entries.get(s.Number); e != nil {
 			c.merge(e, from, s.Signatures)
 		} else if s.Number >= c.planned {

@@ -122,6 +122,9 @@ func (c *Cosigner) signByAll(some []*slice) bool {
 func (c *Cosigner) settle(e *entry) {
 	e.slice.lane.unsettled -= e.weight
 	e.slice.inputs -= len(e.template.Inputs)
+	if e.slice.inputs == 0 {
+		c.countMisses(e.slice, e)
+	}
 	if e.slice.inputs == 0 && e.slice.level == 0 {
 		c.doubts[e.slice.crew[0]].strikes = 0
 	}

@@ -13,7 +13,8 @@
 // The executor's storage keeps the disk up to date. The recovery compares the signer with its peers
 // at every start, and transfer.go catches up whenever it has fallen behind. The repairer mends
 // what the disk has damaged, and scrub.go looks for that. The lookout watches
-// for whatever stalls payments, and stall.go gives the reasons.
+// for whatever stalls payments, and stall.go gives the reasons. Its parts hold the peers' words
+// (troubles.go), their deeds (duties.go), the signer's own lag (lag.go) and the funds (shortfall.go).
 //
 // The caller feeds events through the methods of [Replica], then calls [Replica.Advance] and
 // carries out the [Effects]. A replica reads no clock and starts no goroutine. It does call its

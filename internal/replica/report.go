@@ -12,7 +12,7 @@ import (
 type Report struct {
 	Phase, Detail            string
 	Stalls                   []Stall
-	Ready                    bool // it takes clients' calls
+	Ready                    bool // see [Replica.Ready]
 	Signing, LedgerConnected bool
 	Witness                  bool
 	Round, Epoch             uint64
@@ -32,7 +32,7 @@ func (r *Replica) Report(now time.Time) Report {
 	if r.state == nil {
 		return report
 	}
-	report.Ready, report.Signing, report.LedgerConnected = r.Unavailable(now) == nil, r.signing(), r.follower.connected()
+	report.Ready, report.Signing, report.LedgerConnected = r.Ready(now), r.signing(), r.follower.connected()
 	report.Round, report.Epoch, report.Absent = r.order.Frontier().Top, r.order.Next()-1, r.roster.Absent()
 	report.Queued, report.Unsigned = r.intake.batches.queued, r.cosigner.Unsettled()
 	report.Waits, report.Stats = r.meter.Waits, r.cosigner.Stats
@@ -67,6 +67,8 @@ func (r *Replica) phase(now time.Time) (phase, detail string) {
 		return "recovering", fmt.Sprintf("waiting for the group to pass epoch %d", rc.settledBy)
 	case !r.mayServe(now):
 		return "recovering", "reading the ledger"
+	case r.lookout.lag.trailing:
+		return "catching-up", r.lookout.lag.detail(r.order.Next() - 1)
 	}
 	return "ready", ""
 }

@@ -24,10 +24,12 @@ const (
 	TooFewSigners Cause = "too-few-signers"
 	Paused        Cause = "paused"
 	NoCoins       Cause = "no-coins"
+	NoFunds       Cause = "no-funds"
+	Unresponsive  Cause = "unresponsive" // only the replica's caller can tell
 )
 
 // Causes lists them all.
-var Causes = []Cause{Halted, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, NoCoins}
+var Causes = []Cause{Halted, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, NoCoins, NoFunds, Unresponsive}
 
 // Stall is a cause, and its particulars in words for a person.
 type Stall struct {
@@ -35,10 +37,17 @@ type Stall struct {
 	Reason string
 }
 
+var noLedgerHere = Stall{NoLedgerHere, "the ledger is out of this signer's reach, so it signs nothing"}
+
+// Ready reports whether the signer takes clients' calls, and is level with its group.
+func (r *Replica) Ready(now time.Time) bool {
+	return r.Unavailable(now) == nil && !r.lookout.lag.trailing
+}
+
 // Stalls returns all that keeps payments from going through, as far as this signer can tell. Requests'
 // statuses, health, the metrics and the log all take their reasons from here.
 func (r *Replica) Stalls(now time.Time) (stalls []Stall) {
-	if r.Unavailable(now) != nil {
+	if !r.Ready(now) {
 		phase, detail := r.phase(now)
 		if cause := Cause(phase); cause == Halted || cause == NoQuorum {
 			return []Stall{{cause, detail}}
@@ -48,12 +57,14 @@ func (r *Replica) Stalls(now time.Time) (stalls []Stall) {
 	if s := r.ledgerStall(now); s.Cause != "" {
 		stalls = append(stalls, s)
 	}
-	if r.treasury.Rules().Paused {
-		return append(stalls, Stall{Paused, "the operators have paused payouts"})
+	switch {
+	case r.treasury.Rules().Paused:
+		stalls = append(stalls, Stall{Paused, "the operators have paused payouts"})
+	case len(stalls) == 0 && r.lookout.held.exceeds(now, heldAfter): // coins come back by way of the ledger
+		stalls = append(stalls, Stall{NoCoins, "the next request has to wait: " + r.treasury.Holdup()})
 	}
-	// Coins come back by way of the ledger, so whatever is wrong there comes first.
-	if len(stalls) == 0 && r.lookout.held.exceeds(now, heldAfter) {
-		return []Stall{{NoCoins, "the next request has to wait: " + r.treasury.Holdup()}}
+	if reason := r.lookout.shortfall.reason; reason != "" {
+		stalls = append(stalls, Stall{NoFunds, reason})
 	}
 	return stalls
 }
@@ -64,22 +75,25 @@ func (r *Replica) ledgerStall(now time.Time) Stall {
 	c := r.cfg.Charter
 	obstacle, _ := r.cosigner.Obstacle(now)
 	unreached, rejecting := r.troubled(ledgerless), r.troubled(rebuffed)
-	unable := unreached | r.troubled(unready) | r.troubled(stopped) | r.lookout.missing
+	unable := unreached | r.troubled(unready) | r.troubled(stopped) | r.lookout.missing(r.order)
 	switch {
 	case obstacle != nil && obstacle.Rejection != nil:
 		return Stall{Rejected, fmt.Sprintf("the ledger rejects transaction %s: %s", obstacle.TxID, obstacle.Rejection.Reason)}
 	case rejecting.Len() >= c.Vouchers():
 		return Stall{Rejected, "the ledger rejects the transactions that these signers submit: " + r.names(rejecting)}
+	case r.lookout.paying(now) && unreached.Has(r.self):
+		return noLedgerHere
+	case r.lookout.paying(now):
 	case unreached.Len() > max(c.Size()-c.Threshold, c.Liars()):
 		return Stall{NoLedger, "the ledger is out of reach of " + r.names(unreached)}
 	case unable.Len() > max(c.Size()-c.Threshold, c.Liars()):
 		return Stall{TooFewSigners, fmt.Sprintf("a payment needs %d signers%s", c.Threshold, r.absentees(unable))}
 	case unreached.Has(r.self):
-		return Stall{NoLedgerHere, "the ledger is out of this signer's reach, so it signs nothing"}
+		return noLedgerHere
 	case obstacle != nil && obstacle.Unsigned != 0:
 		return Stall{TooFewSigners, fmt.Sprintf("transaction %s needs %d signatures, and has no valid one from %s",
 			obstacle.TxID, c.Threshold, r.names(obstacle.Unsigned))}
-	case obstacle != nil:
+	case obstacle != nil && r.lookout.unshown.exceeds(now, unshownAfter):
 		return Stall{NoLedger, fmt.Sprintf("transaction %s is signed, and the ledger has neither shown nor rejected it", obstacle.TxID)}
 	}
 	return Stall{}
@@ -88,7 +102,7 @@ func (r *Replica) ledgerStall(now time.Time) Stall {
 // noQuorumReason is for a signer whose rounds stand still.
 func (r *Replica) noQuorumReason(now time.Time) string {
 	return fmt.Sprintf("nothing has been ordered for %s, which takes %d signers%s", r.stalledFor(now).Round(time.Second),
-		r.cfg.Charter.Quorum(), r.absentees(r.lookout.unlinked|r.troubled(unready)))
+		r.cfg.Charter.Quorum(), r.absentees(r.lookout.unlinked|r.troubled(unready)|r.lookout.attendance.overdue(answering)))
 }
 
 // absentees says what is known to be wrong with each of some signers.
@@ -98,6 +112,7 @@ func (r *Replica) absentees(signers order.Set) (text string) {
 		what string
 	}{
 		{r.lookout.unlinked, "not heard from"},
+		{r.lookout.attendance.overdue(answering), "not answering"},
 		{r.troubled(stopped), "halted"},
 		{r.troubled(unready), "recovering"},
 		{r.troubled(ledgerless), "without the ledger"},
@@ -146,7 +161,7 @@ func (r *Replica) explain(now time.Time, records []request.Record) {
 // overloaded is the error for a call that found no room. Queues also fill because nothing leaves them.
 func (r *Replica) overloaded(now time.Time) *request.Error {
 	for _, s := range r.Stalls(now) {
-		if s.Cause != NoLedgerHere {
+		if s.Cause != NoLedgerHere && s.Cause != NoFunds {
 			return unknownOutcome(request.CodeOverloaded, "the group's queues are full, and payments are stalled: "+s.Reason)
 		}
 	}

@@ -5,17 +5,25 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/charter"
 	"quorate/internal/replica"
 )
 
-const progressInterval = 5 * time.Second
+const (
+	progressInterval = 5 * time.Second
+	refusalsInterval = time.Minute
+)
 
-// diary logs each phase and each stall once.
+// diary logs once each phase, each stall, and each peer that stops doing its part.
 type diary struct {
 	log      *slog.Logger
 	phase    string
 	loggedAt time.Time
 	stalls   []replica.Stall
+	neglects [charter.MaxSize][]replica.Duty
+
+	refusals   uint64 // the treasury's count, as far as it is logged or was only caught up with
+	refusalsAt time.Time
 }
 
 // notePhase repeats only the phases that have progress to show.
@@ -51,6 +59,29 @@ func (d *diary) noteStalls(stalls []replica.Stall) {
 		}
 	}
 	d.stalls = stalls
+}
+
+// noteNeglect logs a change in the duties with which a peer is overdue.
+func (d *diary) noteNeglect(peer int, name string, duties []replica.Duty) {
+	switch {
+	case slices.Equal(duties, d.neglects[peer]):
+		return
+	case len(duties) > 0:
+		d.log.Warn("a peer is not doing its part", "peer", name, "missing", duties)
+	default:
+		d.log.Info("a peer is no longer overdue", "peer", name)
+	}
+	d.neglects[peer] = duties
+}
+
+// noteRefusals logs the first refusal at once, and further ones as a count. Each has used up an id.
+func (d *diary) noteRefusals(now time.Time, total uint64) {
+	if d.phase != "ready" {
+		d.refusals = total
+	} else if total > d.refusals && now.Sub(d.refusalsAt) >= refusalsInterval {
+		d.log.Warn("requests were refused for good", "count", total-d.refusals)
+		d.refusals, d.refusalsAt = total, now
+	}
 }
 
 func hasCause(stalls []replica.Stall, cause replica.Cause) bool {

@@ -8,17 +8,14 @@ import (
 	"quorate/internal/treasury"
 )
 
-// healthWait is how long Health waits for the loop before it makes do with older figures.
-const healthWait = time.Second
-
 // Health describes a signer as it sees itself. It is for operators, and promises nothing to clients.
 type Health struct {
 	Member int
-	Phase  string // recovering, catching-up, snapshot, ready, no-quorum, halted or stopped
+	Phase  string // recovering, catching-up, snapshot, ready, no-quorum, halted, unresponsive or stopped
 	Detail string
 	Stalls []replica.Stall // what keeps payments from going through
 
-	Ready           bool // it takes clients' calls
+	Ready           bool // it takes clients' calls, and is level with its group
 	Signing         bool
 	LedgerConnected bool
 	Witness         bool // its disk counts for peers that are recovering
@@ -42,14 +39,15 @@ type PeerHealth struct {
 	Timely         bool // its blocks are making their rounds
 	Twins          bool // it has signed two blocks for one round
 	Problem        string
-	Speaks         int    // the latest rules that its program knows, by its last ordered block; 0 if unknown
-	Lag            uint64 // rounds since its latest block
-	Sent, Received uint64 // bytes
+	Neglects       []replica.Duty // what it is overdue with, though it is connected
+	Speaks         int            // the latest rules that its program knows, by its last ordered block; 0 if unknown
+	Lag            uint64         // rounds since its latest block
+	Sent, Received uint64         // bytes
 }
 
-// Health describes the signer as it is now.
+// Health describes the signer as it is now. If the loop does not answer, it says so, beside older figures.
 func (s *Signer) Health() Health {
-	ctx, cancel := context.WithTimeout(context.Background(), healthWait)
+	ctx, cancel := context.WithTimeout(context.Background(), longestTurn)
 	defer cancel()
 	h, err := ask(ctx, s, func(l *loop, now time.Time, answer func(Health, error)) { answer(l.describe(now), nil) })
 	if err == nil {
@@ -57,9 +55,10 @@ func (s *Signer) Health() Health {
 		return h
 	}
 	stale := *s.health.Load()
-	stale.Ready, stale.Detail = false, "too busy to answer"
+	stale.Ready, stale.Signing, stale.Phase, stale.Detail = false, false, string(replica.Unresponsive), unresponsiveReason
+	stale.Stalls = []replica.Stall{{Cause: replica.Unresponsive, Reason: unresponsiveReason}}
 	if ctx.Err() == nil {
-		stale.Phase, stale.Detail, stale.Signing, stale.Stalls = "stopped", "", false, nil
+		stale.Phase, stale.Detail, stale.Stalls = "stopped", "", nil
 		if err := s.Err(); err != nil {
 			stale.Detail = err.Error()
 		}
@@ -82,7 +81,7 @@ func (l *loop) describe(now time.Time) Health {
 		h.Peers = append(h.Peers, PeerHealth{
 			Name: l.cfg.Charter.Members[i].Name, Connected: link.Heard || i == l.self, Problem: link.Problem,
 			Timely: !r.Absent.Has(i), Twins: r.Twins.Has(i), Lag: max(r.Round, r.Latest[i]) - r.Latest[i],
-			Sent: link.Sent, Received: link.Received,
+			Sent: link.Sent, Received: link.Received, Neglects: l.replica.Neglected(i),
 		})
 	}
 	if t := l.replica.Treasury(); t != nil {

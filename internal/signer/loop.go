@@ -25,6 +25,7 @@ type loop struct {
 	dropFeed     context.CancelCauseFunc // set while a goroutine reads the ledger's feed, or waits to try again
 	subscribers  []subscriber
 	diary        diary
+	watchdog     watchdog
 	feedLost     bool // the log has the error with which the last stream failed
 	pingedAt     time.Time
 	complainedAt time.Time
@@ -42,7 +43,7 @@ func newLoop(s *Signer) (*loop, error) {
 	if err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
-	return &loop{Signer: s, folder: folder, replica: r, diary: diary{log: s.cfg.Log}}, nil
+	return &loop{Signer: s, folder: folder, replica: r, diary: diary{log: s.cfg.Log}, watchdog: watchdog{log: s.cfg.Log}}, nil
 }
 
 // close returns the error that ended this life, if any.
@@ -60,7 +61,9 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 	defer timer.Stop()
 	var events []event
 	var alarm time.Time
+	defer l.watchdog.endTurn()
 	for {
+		l.watchdog.endTurn()
 		select {
 		case <-ctx.Done():
 			return
@@ -72,6 +75,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		}
 		events = l.inbox.take(events)
 		now := time.Now()
+		l.watchdog.beginTurn(now)
 		l.replica.SetBacklog(l.links.Backlog(now))
 		for _, e := range events {
 			e(l, now)
@@ -145,11 +149,15 @@ func (l *loop) noteLinks() {
 func (l *loop) keepUp(now time.Time) {
 	if t := l.replica.Treasury(); t != nil {
 		l.policy.Store(t.Rules().Policy)
+		l.diary.noteRefusals(now, t.Refusals())
 	}
 	l.farBehind.Store(l.replica.FarBehind())
-	if l.replica.Unavailable(now) != nil || l.diary.phase != "ready" {
+	if !l.replica.Ready(now) || l.diary.phase != "ready" {
 		r := l.replica.Report(now)
 		l.diary.notePhase(now, r.Phase, r.Detail)
 	}
 	l.diary.noteStalls(l.replica.Stalls(now))
+	for peer := range l.cfg.Charter.Members {
+		l.diary.noteNeglect(peer, l.cfg.Charter.Members[peer].Name, l.replica.Neglected(peer))
+	}
 }

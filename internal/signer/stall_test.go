@@ -1,12 +1,14 @@
 package signer_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"quorate/client"
+	"quorate/internal/api/apitest"
 	"quorate/internal/bench/workload"
 	"quorate/internal/charter"
 	"quorate/internal/order"
@@ -159,4 +161,55 @@ func TestHealthShowsTheTimeAndEachMembersVersion(t *testing.T) {
 	if h.PlanVersion != treasury.Version || h.TimeMS == 0 || h.Peers[5].PlanVersion != treasury.Version || h.Peers[6].PlanVersion != 1 {
 		t.Errorf("%+v", h)
 	}
+}
+
+func TestAStuckLoopIsNotReadyAndItsPeersNameIt(t *testing.T) {
+	g := signertest.Start(t)
+	settle(g)
+	const stuck = 6
+	entered, ctx := make(chan struct{}), g.Context()
+	hang, release := context.WithCancel(ctx)
+	defer release()
+	go func() {
+		_ = g.Signer(stuck).View(ctx, func(*treasury.Treasury) error {
+			close(entered)
+			<-hang.Done()
+			return nil
+		})
+	}()
+	<-entered
+	if h := g.Signer(stuck).Health(); h.Ready || h.Phase != "unresponsive" || !stalled("unresponsive", "main loop")(h) {
+		t.Fatalf("%+v", h)
+	}
+	g.Pay("by six")
+	others := everyone.Without(stuck)
+	g.Await("its peers name it", others, func(h signer.Health) bool {
+		return well(h) && h.Peers[stuck].Connected && slices.Contains(h.Peers[stuck].Neglects, replica.Blocks)
+	})
+	if h, err := g.Client.Health(ctx, 0); err != nil || !slices.Contains(h.Peers[stuck].Neglects, "blocks") {
+		t.Errorf("the API gives %+v, %v", h, err)
+	}
+	release()
+	g.Await("it is cleared", everyone, func(h signer.Health) bool { return well(h) && h.Peers[stuck].Neglects == nil })
+	if g.Logged(stuck, "msg=stalled cause=unresponsive") == 0 || g.Logged(0, `msg="a peer is not doing its part" peer=signer6`) == 0 {
+		t.Error("the logs don't say so")
+	}
+}
+
+func TestAnEmptiedTreasuryIsAStallAndItsRefusalsAreLogged(t *testing.T) {
+	g := signertest.Start(t)
+	withdraw := func(id string, amount int64) client.Status {
+		result, _ := g.Client.Withdraw(g.Context(), client.Withdrawal{ID: id, Address: apitest.Address(1), Amount: amount}, client.Confirmed)
+		return result.Status
+	}
+	settle(g)
+	if all, next := withdraw("all", int64(g.Signer(0).Health().Summary.Spendable)), withdraw("next", 50_000); all != client.Confirmed || next != client.Refused {
+		t.Fatalf("the first is %v, and the second %v", all, next)
+	}
+	g.Await("all say so", everyone, func(h signer.Health) bool {
+		return stalled("no-funds", "refused for good")(h) && h.Summary.Totals.Refused == 1
+	})
+	g.Await("the log is written", everyone, stalled("no-funds", ""))
+	wantLoggedOnce(t, g, everyone, "msg=stalled cause=no-funds")
+	wantLoggedOnce(t, g, everyone, `msg="requests were refused for good" count=1`)
 }

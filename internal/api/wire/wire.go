@@ -160,11 +160,12 @@ type Stall struct {
 
 // PeerHealth is one signer as another sees it.
 type PeerHealth struct {
-	Name        string `json:"name"`
-	Connected   bool   `json:"connected"`
-	Lag         uint64 `json:"lag"` // in rounds
-	Problem     string `json:"problem,omitempty"`
-	PlanVersion int    `json:"plan_version,omitzero"` // the latest that its program knows, by its last ordered block
+	Name        string   `json:"name"`
+	Connected   bool     `json:"connected"`
+	Lag         uint64   `json:"lag"` // in rounds
+	Problem     string   `json:"problem,omitempty"`
+	PlanVersion int      `json:"plan_version,omitzero"` // the latest that its program knows, by its last ordered block
+	Neglects    []string `json:"neglects,omitempty"`    // the duties with which it is overdue, though connected
 }
 
 // Error is the JSON form of [request.Error].
