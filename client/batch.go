@@ -206,7 +206,7 @@ func (b *batch) hear(signer int, a answers, vouchers int) {
 func (b *batch) act(c *call, w *word, now time.Time) {
 	book := b.c.book
 	c.batch, c.ballot = nil, nil
-	if w.objection != nil && !w.objection.Final() && c.lane == b.c.anyLane {
+	if w.objection != nil && !w.objection.Final() && w.reason() != CodeClosed && c.lane == b.c.anyLane {
 		b.postponed++
 		book.postpone(c, w.objection)
 		return

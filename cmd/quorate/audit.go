@@ -67,6 +67,10 @@ func checkSeesAll(ctx context.Context, s session) error {
 }
 
 func reconcileLive(ctx context.Context, s session, export io.Writer) (live.Report, error) {
+	_, rules, err := readRules(ctx, s, s.RulesInForce)
+	if err != nil {
+		return live.Report{}, err
+	}
 	node, _, err := s.openLedger()
 	if err != nil {
 		return live.Report{}, err
@@ -76,7 +80,7 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (live.Repor
 	defer stop()
 	show, finish := newProgress("transactions and requests read", -1)
 	defer finish()
-	sources := live.Sources{Charter: s.Charter(), List: s.List, Ledger: node}
+	sources := live.Sources{Charter: s.Charter(), List: s.List, Ledger: node, Successor: rules.Successor}
 	return live.Run(ctx, sources, export, func(read int64) { alive(); show(read) })
 }
 
@@ -93,7 +97,13 @@ func printReconciliation(s session, r live.Report) error {
 transactions  %d payments in %d, and %d internal, up to ledger position %d
 paid          %d satoshis, and %d in fees
 unspent       %d satoshis
-`, r.Requests, r.Confirmed, r.Open, r.Refused, r.Payments, r.Transactions-r.Internal, r.Internal, r.Position, r.Paid, r.Fees, r.Unspent)
+`, r.Requests, r.Confirmed, r.Open, r.Refused, r.Payments, r.Transactions-r.Internal-r.Sweeps, r.Internal, r.Position, r.Paid, r.Fees, r.Unspent)
+		if r.Inherited > 0 {
+			fmt.Printf("inherited     %d requests besides, which the predecessor's audit covers\n", r.Inherited)
+		}
+		if r.Sweeps > 0 {
+			fmt.Printf("swept         %d satoshis to the successor, in %d transactions\n", r.Swept, r.Sweeps)
+		}
 		for _, example := range r.Examples {
 			fmt.Println(example)
 		}

@@ -29,6 +29,7 @@ type charterFlags struct {
 	network, policy, out string
 	threshold, plan      int
 	ledger, ledgerKey    string
+	handover             string
 }
 
 func charterCreateCommand() *cobra.Command {
@@ -39,13 +40,17 @@ func charterCreateCommand() *cobra.Command {
 		Long: `Assemble members' and requesters' cards into a charter.
 
 It needs no secret. The same cards, in any order, give the same fingerprint, so every operator can
-repeat it. With --ledger, the coins that the address already holds become the opening pool.`,
+repeat it. With --ledger, the coins that the address already holds become the opening pool.
+With --handover, the group begins with a closed group's ids and outcomes, and pays none again.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, cards []string) error {
 			if exists(f.out) {
 				return fmt.Errorf("%s exists, and a charter is never overwritten", f.out)
 			}
 			c, err := f.assemble(cards)
+			if err == nil && f.handover != "" {
+				c, err = addPredecessor(c, f.handover)
+			}
 			if err == nil && f.ledger != "" {
 				c, err = f.addOpening(cmd.Context(), c)
 			}
@@ -66,6 +71,7 @@ repeat it. With --ledger, the coins that the address already holds become the op
 	flags.IntVar(&f.plan, "plan-version", treasury.Version, "`version` of the plan's rules to begin under; give it to repeat a charter that an earlier release made")
 	flags.StringVar(&f.policy, "policy", "", "`file` with the first policy; mainnet needs one (default: no limits)")
 	flags.StringVar(&f.out, "out", charterFile, "`file` to write")
+	flags.StringVar(&f.handover, "handover", "", "succeed the closed group whose handover `file` this is")
 	flags.StringVar(&f.ledger, "ledger", "", "import the address's coins from the ledger at this `host:port`")
 	flags.StringVar(&f.ledgerKey, "ledger-key", "", "the ledger's public key, in `hex`; needed beyond loopback")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("network"), cmd.MarkFlagRequired("threshold")))
@@ -233,9 +239,11 @@ tolerates    %d down, and %d that lie or run on an old disk
 rules        %d can pause; %d can resume or change the policy
 plan         begins under version %d
 opening      %s
+predecessor  %s
 policy       %s
 `, fingerprint(c), c.Address(), c.Network, c.Wallet().Descriptor(), strings.Join(names, ", "), c.Threshold, c.Size(), c.Quorum(),
-		c.Absentees(), c.Liars(), c.Needs(charter.Pause), c.Quorum(), c.PlanVersion, opening, strings.Join(review.Describe(&c.Policy), "\n             "))
+		c.Absentees(), c.Liars(), c.Needs(charter.Pause), c.Quorum(), c.PlanVersion, opening, describePredecessor(c),
+		strings.Join(review.Describe(&c.Policy), "\n             "))
 	if c.Absentees() == 0 {
 		fmt.Println("\nWarning: payments stop whenever any one signer is down.")
 	}

@@ -13,11 +13,12 @@ import (
 )
 
 func init() {
-	var file, data, only string
+	var file, data, only, handover string
 	cmd := &cobra.Command{
 		Use:   "init --config FILE",
 		Short: "Prepare a signer's data folder for a NEW group",
-		Long: `Prepare a signer's data folder for a NEW group, importing the charter's opening coins.
+		Long: `Prepare a signer's data folder for a NEW group, importing the charter's opening coins,
+and its predecessor's ids from the --handover file.
 Every operator runs it once, before the group's first start. It refuses a folder that has data.
 
 NEVER run it to replace a lost or damaged disk. Just start the signer on the empty folder, and it
@@ -35,6 +36,7 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 				if only != "" && seat.Name != only {
 					continue
 				}
+				seat.Handover = handover
 				err := host.Found(cmd.Context(), c, seat, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 				if errors.Is(err, host.ErrFounded) {
 					return fmt.Errorf("%w; just start the signer", err)
@@ -50,6 +52,7 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 	cmd.Flags().StringVar(&file, "config", "", "the signer's configuration `file`")
 	cmd.Flags().StringVar(&data, "data", "", "use this data `folder` instead of the file's")
 	cmd.Flags().StringVar(&only, "treasury", "", "`name` of the new group, if the signer serves several")
+	cmd.Flags().StringVar(&handover, "handover", "", "the predecessor's handover `file`, if the charter names one")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	root.AddCommand(cmd)
 }

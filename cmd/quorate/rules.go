@@ -94,6 +94,9 @@ func choosePending(_ session, now review.Rules, args []string) (charter.Change, 
 	if !ok {
 		return charter.Change{}, fmt.Errorf("no pending change has the digest %s: it took effect, expired or was overtaken; see 'quorate rules show'", args[0])
 	}
+	if pending.Action == charter.Close || pending.Action == charter.Sweep {
+		return charter.Change{}, fmt.Errorf("that change can't be undone, and has its own command: see 'quorate succession %v --help'", pending.Action)
+	}
 	return pending.Change, nil
 }
 
@@ -154,7 +157,7 @@ func submitApproval(ctx context.Context, s session, approval *charter.Approval) 
 	pending, _ := after.Find(review.Digest(approval.Change))
 	if !slices.Contains(pending.ApprovedBy, s.Charter().Members[approval.Member].Name) {
 		return after, errors.New("the approval did not count: another change took effect first, it is out of date by the group's clock, " +
-			"or it lists a key that once had another name; see 'quorate rules show'")
+			"it lists a key that once had another name, or it needs version 3 of the plan; see 'quorate rules show'")
 	}
 	return after, nil
 }
@@ -184,22 +187,32 @@ func reportChange(s session, now review.Rules, change charter.Change, due *revie
 
 func headline(s review.Rules) string {
 	if s.Paused {
-		return fmt.Sprintf("Rules version %d: payouts are paused.", s.Version)
+		return fmt.Sprintf("Rules version %d: payouts are paused.%s", s.Version, describeClosure(s))
 	}
-	return fmt.Sprintf("Rules version %d: payouts are running.", s.Version)
+	return fmt.Sprintf("Rules version %d: payouts are running.%s", s.Version, describeClosure(s))
 }
 
 func printChange(now review.Rules, change charter.Change) {
 	fmt.Println(change.Action, review.Digest(change))
-	if change.Action == charter.SetPolicy {
+	switch change.Action {
+	case charter.SetPolicy:
 		fmt.Println("  " + strings.Join(review.Diff(now.Policy, change.Policy), "\n  "))
+	case charter.Close:
+		fmt.Println("  admit no request ever again, and never pay those that are held")
+	case charter.Sweep:
+		fmt.Println("  send all funds, now and later, to", change.Successor)
 	}
 }
 
 func printApprovals(s session, p review.Pending) {
 	next := p.Action.String()
-	if p.Action == charter.SetPolicy {
+	switch p.Action {
+	case charter.SetPolicy:
 		next = "rules approve " + review.Digest(p.Change)
+	case charter.Close:
+		next = "succession close"
+	case charter.Sweep:
+		next = "succession sweep SUCCESSOR_CHARTER"
 	}
 	fmt.Printf("%d of %d approvals: %s. Others add theirs with: quorate %s\n", len(p.ApprovedBy), s.Charter().Needs(p.Action), strings.Join(p.ApprovedBy, ", "), next)
 }

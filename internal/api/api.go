@@ -58,6 +58,7 @@ var routes = []route{
 	{http.MethodGet, "confirmations", []string{"requester", "after"}, streaming(confirmations)},
 	{http.MethodGet, "requester", nil, reading(requesterName)},
 	{http.MethodGet, "rules", nil, reading(rules)},
+	{http.MethodGet, "handover", nil, reading(handover)},
 	{http.MethodPost, "approvals", nil, approve},
 	{http.MethodGet, "health", nil, reading(health)},
 }

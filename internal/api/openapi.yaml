@@ -215,6 +215,26 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/Rules" }
         default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/handover:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: handover
+      summary: Read what a successor needs of a closed group, beside its requests. For operators only.
+      responses:
+        "200":
+          description: All is zero until the group is closed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [closed, unsettled, requests]
+                properties:
+                  closed: { type: boolean }
+                  unsettled: { type: integer, format: int64, description: Admitted requests that have yet to be confirmed. The list is final once there are none. }
+                  requests: { type: integer, format: int64 }
+                  names: { type: string, format: byte, description: The requesters and their keys in binary form. }
+        default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/approvals:
     parameters:
       - $ref: "#/components/parameters/treasury"
@@ -393,7 +413,7 @@ components:
           type: string
           description: Later versions may add codes. Go by `final` for one that you don't know.
           enum: [
-            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, undecided, key_not_listed,
+            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, closed, undecided, key_not_listed,
             malformed, too_large, invalid_id, invalid_address, invalid_amount, invalid_approval,
             bad_signature, bad_credential, unknown_requester, forbidden, not_found, cursor_expired, cursor_ahead, conflict,
             insufficient_funds, amount_limit, amount_too_small, volume_limit, address_denied,
@@ -443,6 +463,8 @@ components:
       properties:
         version: { type: integer, format: int64, description: A change must name this version to take effect. }
         paused: { type: boolean }
+        closed: { type: boolean, description: The group admits no request ever again. }
+        successor: { type: string, description: The address that a closed group's funds go to. }
         policy: { $ref: "#/components/schemas/Policy" }
         pending:
           type: array
@@ -453,6 +475,7 @@ components:
               action: { type: string }
               digest: { type: string }
               policy: { $ref: "#/components/schemas/Policy" }
+              successor: { type: string }
               approved_by: { type: array, items: { type: string } }
     Policy:
       type: object

@@ -13,10 +13,12 @@ func rules(c *call, _ reader) error {
 	if err != nil {
 		return err
 	}
-	out := wire.Rules{Version: r.Version, Paused: r.Paused, Policy: *policyOf(r.Policy)}
+	out := wire.Rules{Version: r.Version, Paused: r.Paused, Closed: r.Closed, Successor: r.Successor, Policy: *policyOf(r.Policy)}
 	for _, p := range r.Pending {
 		digest := p.Change.Digest()
-		change := wire.PendingChange{Action: p.Change.Action.String(), Digest: hex.EncodeToString(digest[:]), Policy: policyOf(p.Change.Policy)}
+		change := wire.PendingChange{
+			Action: p.Change.Action.String(), Digest: hex.EncodeToString(digest[:]), Policy: policyOf(p.Change.Policy), Successor: p.Change.Successor,
+		}
 		for _, m := range p.Members {
 			change.ApprovedBy = append(change.ApprovedBy, c.charter.Members[m].Name)
 		}

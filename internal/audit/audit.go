@@ -10,7 +10,7 @@
 //     and no output stands for two;
 //   - refused and conflicting requests are not paid;
 //   - a request with an unknown outcome is paid once at most;
-//   - every other output pays its own treasury;
+//   - every other output pays its own treasury, or is a sweep to its successor;
 //   - the money adds up.
 //
 // A [Watch] checks the remaining promise while a run goes on: that status
@@ -89,6 +89,8 @@ type Report struct {
 	Inputs       uint64         `json:"inputs"`
 	Paid         bitcoin.Amount `json:"paid"`
 	Fees         bitcoin.Amount `json:"fees"`
+	Sweeps       uint64         `json:"sweeps,omitzero"` // transactions that pay only a closed treasury's successor
+	Swept        bitcoin.Amount `json:"swept,omitzero"`
 	StatusReads  uint64         `json:"status_reads"` // checked by a Watch
 
 	Violations map[Kind]uint64 `json:"violations"`
@@ -129,6 +131,8 @@ func (r *Report) Add(o Report) {
 	r.Inputs += o.Inputs
 	r.Paid += o.Paid
 	r.Fees += o.Fees
+	r.Sweeps += o.Sweeps
+	r.Swept += o.Swept
 	r.StatusReads += o.StatusReads
 	for kind, n := range o.Violations {
 		r.count(kind, n)

@@ -24,6 +24,8 @@ type Account struct {
 	Since ledger.Totals
 	// ShareUpTo is the most payments that one transaction may make. Zero means one.
 	ShareUpTo int
+	// Successor is the script that a closed treasury's funds go to, if it has one.
+	Successor []byte
 	// Keep, if set, is given each transaction that is read.
 	Keep func(ledger.Transaction) error
 }
@@ -54,7 +56,7 @@ func (a *Audit) ReadLedger(ctx context.Context, record Record, account Account) 
 		return now, err
 	}
 	deposited := now.Minted - since.Minted + now.Received - since.Received
-	paid, fees := reader.report.Paid, reader.report.Fees
+	paid, fees := reader.report.Paid+reader.report.Swept, reader.report.Fees
 	if want := since.Unspent + deposited - paid - fees; want != now.Unspent {
 		reader.report.Fail(MoneyMismatch, "treasury %d holds %d satoshis, not %d: it had %d, received %d, and paid %d with %d in fees",
 			account.Treasury, now.Unspent, want, since.Unspent, deposited, paid, fees)
@@ -69,8 +71,9 @@ func (a *Audit) ReadLedger(ctx context.Context, record Record, account Account) 
 // among them, since a request may be for the treasury's own address.
 func (a *auditor) spend(account Account, tx *bitcoin.Tx, fee bitcoin.Amount) {
 	payments, noted := 0, min(1, len(tx.Outputs))
+	sweep := account.Successor != nil && len(tx.Outputs) == 1 && tx.Outputs[0].Pays(account.Successor)
 	for i, out := range tx.Outputs {
-		if !out.Pays(account.Script) {
+		if !sweep && !out.Pays(account.Script) {
 			a.report.Paid += out.Amount
 			payments, noted = payments+1, i+1
 		}
@@ -78,7 +81,10 @@ func (a *auditor) spend(account Account, tx *bitcoin.Tx, fee bitcoin.Amount) {
 	if most := max(account.ShareUpTo, 1); payments > most {
 		a.report.Fail(StrayPayment, "transaction %v makes %d payments, and the policy allows %d", tx.TxID, payments, most)
 	}
-	if payments == 0 {
+	if sweep {
+		a.report.Sweeps++
+		a.report.Swept += tx.Outputs[0].Amount
+	} else if payments == 0 {
 		a.report.Internal++
 	}
 	a.report.Payments += uint64(payments)
@@ -89,7 +95,7 @@ func (a *auditor) spend(account Account, tx *bitcoin.Tx, fee bitcoin.Amount) {
 	a.record = codec.AppendInt(append(a.record[:0], tx.TxID[:]...), noted)
 	for _, out := range tx.Outputs[:noted] {
 		a.record = codec.AppendBytes(a.record, appendPayment(buffer[:0], account.Treasury, out.Script, out.Amount))
-		a.record = codec.AppendBool(a.record, out.Pays(account.Script))
+		a.record = codec.AppendBool(a.record, sweep || out.Pays(account.Script))
 	}
 	a.spends.add(tx.TxID[:], a.record)
 }

@@ -22,6 +22,9 @@ const (
 	SetPolicy Action = iota + 1
 	Pause
 	Resume
+	// These two end a group, and have the binary form of others: see [Change.encoded].
+	Close // admit no more requests, for good
+	Sweep // send a closed group's funds to its successor
 )
 
 func (a Action) String() string {
@@ -32,6 +35,10 @@ func (a Action) String() string {
 		return "pause"
 	case Resume:
 		return "resume"
+	case Close:
+		return "close"
+	case Sweep:
+		return "sweep"
 	}
 	return fmt.Sprintf("action %d", uint8(a))
 }
@@ -53,6 +60,8 @@ type Change struct {
 	Version uint64
 	// Policy is the whole new policy for SetPolicy, and nil otherwise.
 	Policy *Policy
+	// Successor is the address that Sweep sends the funds to, and empty otherwise.
+	Successor string
 }
 
 // Digest identifies the change. Approvals count together when their digests are equal.
@@ -62,6 +71,7 @@ func (c Change) Digest() [32]byte {
 
 // Append appends the change's binary form.
 func (c Change) Append(dst []byte) []byte {
+	c = c.encoded()
 	dst = binary.AppendUvarint(append(dst, byte(c.Action)), c.Version)
 	if c.Action == SetPolicy {
 		dst = c.Policy.Append(dst)
@@ -79,11 +89,11 @@ func ReadChange(r *codec.Reader) Change {
 	default:
 		r.Fail("unknown %v", c.Action)
 	}
-	return c
+	return c.decoded()
 }
 
 func (c *Charter) checkChange(ch Change) error {
-	switch {
+	switch ch = ch.encoded(); {
 	case ch.Action < SetPolicy || ch.Action > Resume:
 		return fmt.Errorf("unknown %v", ch.Action)
 	case (ch.Action == SetPolicy) != (ch.Policy != nil):

@@ -67,6 +67,8 @@ type Charter struct {
 	Members []Member
 	Policy  Policy
 	Opening Opening
+	// Predecessor is the closed group whose ids this one begins with, if there is one.
+	Predecessor Predecessor
 	// Depth is how many rounds late a block may be and still be ordered.
 	Depth uint64
 	// PlanVersion is the version of the plan's rules for the group's first epoch. The charters of
@@ -94,6 +96,9 @@ func New(c Charter) (*Charter, error) {
 	var err error
 	if c.wallet, err = bitcoin.NewWallet(c.Network, c.Threshold, keys); err != nil {
 		return nil, badKey("member", "%w", err)
+	}
+	if err := c.checkPredecessor(); err != nil {
+		return nil, err
 	}
 	c.address = c.wallet.Address()
 	c.fingerprint = sha256.Sum256(c.canonical())
@@ -176,6 +181,9 @@ func (c *Charter) canonical() []byte {
 	b = binary.AppendUvarint(b, c.Depth)
 	if c.PlanVersion > 1 {
 		b = codec.AppendInt(b, c.PlanVersion)
+	}
+	if c.IsSuccessor() {
+		b = c.Predecessor.append(b)
 	}
 	return b
 }

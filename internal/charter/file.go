@@ -24,6 +24,8 @@ type charterFile struct {
 	Members   []memberTable `toml:"member"`
 	Policy    policyTable   `toml:"policy"`
 	Opening   *openingTable `toml:"opening,omitempty"`
+
+	Predecessor *predecessorTable `toml:"predecessor,omitempty"`
 }
 
 type memberTable struct {
@@ -39,6 +41,12 @@ type requesterTable struct {
 
 type openingTable struct {
 	Position uint64 `toml:"position"`
+	Digest   hex32  `toml:"digest"`
+}
+
+type predecessorTable struct {
+	Address  string `toml:"address"`
+	Requests uint64 `toml:"requests"`
 	Digest   hex32  `toml:"digest"`
 }
 
@@ -81,6 +89,9 @@ func Load(path string) (*Charter, error) {
 	if f.Opening != nil {
 		c.Opening = Opening{f.Opening.Position, f.Opening.Digest}
 	}
+	if p := f.Predecessor; p != nil {
+		c.Predecessor = Predecessor{p.Address, p.Requests, p.Digest}
+	}
 	checked, err := New(c)
 	return checked, locate(file, err)
 }
@@ -117,6 +128,9 @@ func (c *Charter) Save(path string) error {
 	}
 	if c.Opening != (Opening{}) {
 		f.Opening = &openingTable{c.Opening.Position, c.Opening.Digest}
+	}
+	if p := c.Predecessor; c.IsSuccessor() {
+		f.Predecessor = &predecessorTable{p.Address, p.Requests, p.Digest}
 	}
 	return tomlfile.Write(path, f)
 }

@@ -109,6 +109,7 @@ type Seat struct {
 	*directory.Treasury
 	Endpoints []string // what to dial, by member
 	KeyFile   string
+	Handover  string // the predecessor's handover file; only founding needs it, and no setting names it
 
 	setting string // where the file names KeyFile, for errors
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -41,6 +42,15 @@ func Found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Lo
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	var handover io.Reader
+	if seat.Handover != "" {
+		file, err := os.Open(seat.Handover)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }()
+		handover = file
+	}
 	client := remote.New(seat.Ledger.Address, seat.Ledger.Key)
 	defer client.Close()
 	pool, position := client.Treasury(seat.Charter.Wallet().Script()), seat.Charter.Opening.Position
@@ -58,7 +68,7 @@ func Found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Lo
 		return err
 	}
 	due := every(progressInterval)
-	err := signer.Found(ctx, draft, seat.Charter, pool, func(coins uint64) {
+	err := signer.Found(ctx, draft, seat.Charter, pool, handover, func(coins uint64) {
 		if due() {
 			log.Info("importing the opening coins", "coins", coins)
 		}

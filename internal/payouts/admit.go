@@ -38,6 +38,9 @@ func (p *Plan) checkAdmission(ctx context.Context) error {
 	if err := problems.err(); err != nil {
 		return err
 	}
+	if told.Closed {
+		return errors.New("nothing was sent: the group is closed for good; send the same file to its successor")
+	}
 	if told.Paused {
 		return errors.New("nothing was sent: the operators have paused payouts")
 	}

@@ -26,6 +26,7 @@ const (
 const (
 	CodePaused       Code = "paused"         // the id is new, and payouts are paused
 	CodeKeyNotListed Code = "key_not_listed" // the policy in force doesn't list the batch's key
+	CodeClosed       Code = "closed"         // the id is new, and the group has closed: its successor can pay it
 	CodeUndecided    Code = "undecided"      // a refusal waits for news of the ledger or the time
 )
 

@@ -45,10 +45,12 @@ type Pending struct {
 
 // Rules is the rules in force, and the changes that wait.
 type Rules struct {
-	Version uint64
-	Paused  bool
-	Policy  *charter.Policy
-	Pending []Pending
+	Version   uint64
+	Paused    bool
+	Closed    bool
+	Successor string
+	Policy    *charter.Policy
+	Pending   []Pending
 }
 
 // Decode checks a signer's account of the rules. It ignores the digests that the signer gives.
@@ -57,7 +59,7 @@ func Decode(network bitcoin.Network, told client.Rules) (Rules, error) {
 	if err != nil {
 		return Rules{}, err
 	}
-	s := Rules{Version: told.Version, Paused: told.Paused, Policy: policy}
+	s := Rules{Version: told.Version, Paused: told.Paused, Closed: told.Closed, Successor: told.Successor, Policy: policy}
 	for _, waiting := range told.Pending {
 		change := charter.Change{Version: told.Version}
 		switch {
@@ -65,6 +67,10 @@ func Decode(network bitcoin.Network, told client.Rules) (Rules, error) {
 			change.Action = charter.Pause
 		case waiting.Action == charter.Resume.String():
 			change.Action = charter.Resume
+		case waiting.Action == charter.Close.String():
+			change.Action = charter.Close
+		case waiting.Action == charter.Sweep.String():
+			change.Action, change.Successor = charter.Sweep, waiting.Successor
 		case waiting.Action == charter.SetPolicy.String() && waiting.Policy != nil:
 			change.Action = charter.SetPolicy
 			if change.Policy, err = decodePolicy(network, *waiting.Policy); err != nil {
@@ -93,10 +99,16 @@ func (s Rules) Find(digest string) (Pending, bool) {
 
 // Satisfies reports whether the rules already are as change would leave them.
 func (s Rules) Satisfies(change charter.Change) bool {
-	if change.Action == charter.SetPolicy {
+	switch change.Action {
+	case charter.SetPolicy:
 		return len(Diff(s.Policy, change.Policy)) == 0
+	case charter.Close:
+		return s.Closed
+	case charter.Sweep:
+		return s.Successor == change.Successor
+	default:
+		return s.Paused == (change.Action == charter.Pause)
 	}
-	return s.Paused == (change.Action == charter.Pause)
 }
 
 // Describe returns a policy as one line for each fact.

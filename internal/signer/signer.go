@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -57,7 +58,7 @@ type Signer struct {
 
 // Found creates the data folder with which a member of a new group begins. If the charter names an
 // opening pool, Found imports it from l, and calls progress with the coins read so far.
-func Found(ctx context.Context, dir string, c *charter.Charter, l ledger.Ledger, progress func(coins uint64)) error {
+func Found(ctx context.Context, dir string, c *charter.Charter, l ledger.Ledger, handover io.Reader, progress func(coins uint64)) error {
 	folder, err := store.Open(dir, store.Options{})
 	if err != nil {
 		return err
@@ -74,7 +75,7 @@ func Found(ctx context.Context, dir string, c *charter.Charter, l ledger.Ledger,
 			})
 		}
 	}
-	return errors.Join(replica.Found(folder.Disk, c, coins), folder.Close())
+	return errors.Join(replica.FoundFrom(folder.Disk, c, coins, handover), folder.Close())
 }
 
 // Start opens the data folder and joins the group. The signer catches up by itself.

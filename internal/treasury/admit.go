@@ -99,6 +99,8 @@ func (t *Treasury) answer(a *request.Answer, l *look, hash uint64, requester int
 		t.transcript = codec.AppendBytes(t.transcript, w.Script)
 		t.totals.Conflicts++
 		a.Conflict = true
+	case t.rules.Closed():
+		a.Err = t.errClosed()
 	case t.rules.Paused() && t.gate.version >= 2:
 		a.Err = errPaused
 	default:

@@ -24,8 +24,12 @@ const (
 	kindPayment kind = iota
 	kindFanOut
 	kindConsolidation
+	kindSweep // its one output pays the successor
 	kinds
 )
+
+// merges reports whether such a template has many inputs, and is paced by [backlog.merging].
+func (k kind) merges() bool { return k == kindConsolidation || k == kindSweep }
 
 // shape is a template's kind, and how that is stored.
 type shape struct {
@@ -34,7 +38,7 @@ type shape struct {
 }
 
 // A flight is a template that is planned and not yet confirmed. A payment's first outputs are its
-// requests'. All other outputs pay the treasury.
+// requests'. All other outputs pay the treasury, except a sweep's.
 type flight struct {
 	bitcoin.Template // never changed, since other goroutines read it
 	txid             bitcoin.TxID
@@ -72,16 +76,17 @@ type flightMarks struct {
 
 // flights holds all unconfirmed templates in memory. flightstore.go keeps them on disk too.
 type flights struct {
-	store    *paged.Store
-	own      []byte // the treasury's script
-	next     uint64
-	count    uint64
-	requests uint64                 // that they pay
-	pages    map[uint64]*flightPage // by first template
-	order    []uint64               // the keys of pages, ascending
-	byID     txidIndex
-	changed  []*flightPage
-	nextSave uint64 // the first template that is not on disk
+	store     *paged.Store
+	own       []byte // the treasury's script
+	successor []byte // the script that sweeps pay
+	next      uint64
+	count     uint64
+	requests  uint64                 // that they pay
+	pages     map[uint64]*flightPage // by first template
+	order     []uint64               // the keys of pages, ascending
+	byID      txidIndex
+	changed   []*flightPage
+	nextSave  uint64 // the first template that is not on disk
 }
 
 // Template returns a template that is planned and not yet confirmed. Any goroutine may read it.
@@ -161,8 +166,12 @@ func (fs *flights) build(n uint64, s shape, requests []record, inputs []bitcoin.
 		f.addPayees(requests)
 		p.oldest = min(p.oldest, requests[0].number)
 	}
+	script := fs.own
+	if s.kind == kindSweep {
+		script = fs.successor
+	}
 	for _, amount := range own {
-		f.Outputs = append(f.Outputs, bitcoin.Output{Script: fs.own, Amount: amount})
+		f.Outputs = append(f.Outputs, bitcoin.Output{Script: script, Amount: amount})
 	}
 	f.txid = f.ID()
 	return f

@@ -87,9 +87,10 @@ func (f *flight) appendRequests(dst []byte) []byte {
 	return dst
 }
 
-// loadFlights needs the records and the pool to be loaded.
+// loadFlights needs the rules, the records and the pool to be loaded.
 func (t *Treasury) loadFlights(head *codec.Reader) {
 	fs := &t.flights
+	_, fs.successor = t.rules.Successor()
 	fs.next = head.Uvarint()
 	fs.nextSave = fs.next
 	for _, pages := range readSpans(head, head.Len()) {
@@ -104,7 +105,7 @@ func (t *Treasury) loadFlights(head *codec.Reader) {
 	for n := range t.InFlight() {
 		f, submitted := fs.get(n), fs.isSubmitted(n)
 		fs.enter(f)
-		if f.kind == kindConsolidation && !submitted {
+		if f.kind.merges() && !submitted {
 			t.backlog.merging++
 		}
 		for i, amount := range fs.unspentOutputs(f) {

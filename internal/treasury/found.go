@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"io"
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
@@ -40,7 +41,10 @@ func Digest(coins Coins) ([32]byte, error) {
 //
 // The page that [Open] starts from is written last, so a founding that failed or was interrupted
 // can simply be run again.
-func Found(kv store.KV, c *charter.Charter, coins Coins) (err error) {
+func Found(kv store.KV, c *charter.Charter, coins Coins) error { return FoundFrom(kv, c, coins, nil) }
+
+// FoundFrom is [Found] for a charter that may name a predecessor, with that group's handover file.
+func FoundFrom(kv store.KV, c *charter.Charter, coins Coins, handover io.Reader) (err error) {
 	defer paged.Catch(&err)
 	t := newTreasury(kv, c)
 	if t.store.Find(headKey) != nil {
@@ -48,6 +52,9 @@ func Found(kv store.KV, c *charter.Charter, coins Coins) (err error) {
 	}
 	var b store.Batch
 	b.DeleteRange([]byte{spaceHead}, []byte{spaceEnd})
+	if err := t.inherit(handover, &b); err != nil {
+		return err
+	}
 	if c.Opening != (charter.Opening{}) {
 		if coins == nil {
 			return fmt.Errorf("the charter imports the coins up to ledger position %d, so founding needs the ledger", c.Opening.Position)

@@ -104,6 +104,9 @@ func (t *Treasury) reviewHeld() {
 
 // holds returns why the rules would not admit a held request now, or "".
 func (t *Treasury) holds(r *record) request.Code {
+	if t.rules.Closed() || t.inherited(*r) { // the handover says that it is unpaid, and is final
+		return request.CodeClosed
+	}
 	if !t.rules.Lists(r.requester, r.key()) {
 		return request.CodeKeyNotListed
 	}
@@ -129,6 +132,8 @@ func (t *Treasury) release(r *record) {
 // whyHeld says why a held request waits.
 func (t *Treasury) whyHeld(r *record) string {
 	switch why := t.holds(r); why {
+	case request.CodeClosed:
+		return HeldPrefix + "the group that admitted it has closed, so it will never be paid"
 	case request.CodeKeyNotListed:
 		if r.key() == [32]byte{} {
 			return HeldPrefix + "it is older than the record of keys, and is not paid unless the operators list all its requester's keys again"

@@ -44,7 +44,7 @@ type backlog struct {
 	owed    bitcoin.Amount // the sum of their amounts
 	more    bool           // the last epoch left work that the next can do
 	timer   timer          // of the new requests, while they gather
-	merging int            // consolidations that the ledger doesn't hold yet
+	merging int            // consolidations and sweeps that the ledger doesn't hold yet
 }
 
 var numberFormat = paged.Format[uint64]{
@@ -102,6 +102,7 @@ func (t *Treasury) plan() {
 		}
 	}
 	t.scratch.open = p.open.requests
+	t.sweep()
 	if t.slack() < 0 {
 		panic(fmt.Sprintf("treasury: epoch %d leaves admitted requests %d satoshis short", t.epoch, -t.slack()))
 	}

@@ -134,6 +134,8 @@ func (t *Treasury) status(r record) request.Status {
 		return request.Refused
 	case r.line() != lineNone:
 		return request.Received
+	case t.inherited(r):
+		return request.Confirmed
 	}
 	return t.templateStatus(r.template())
 }
@@ -279,13 +281,19 @@ type Rules struct {
 	Paused  bool
 	Policy  *charter.Policy // never changed, so any goroutine may read it
 	Pending []PendingChange
+
+	Closed    bool   // the group admits no request ever again
+	Successor string // the address that its funds then go to, once that is approved
 }
 
 // Rules returns the rules in force.
 func (t *Treasury) Rules() Rules {
-	return Rules{t.rules.Version(), t.rules.Paused(), t.rules.Policy(), t.rules.Pending(t.market.now)}
+	successor, _ := t.rules.Successor()
+	return Rules{t.rules.Version(), t.rules.Paused(), t.rules.Policy(), t.rules.Pending(t.market.now), t.rules.Closed(), successor}
 }
 
 // Wants reports whether ordering an approval could change anything. It could not if the approval is
 // for an earlier version, has expired, is pointless, renames a key or is counted already.
-func (t *Treasury) Wants(a *charter.Approval) bool { return t.rules.Wants(a, t.market.now) }
+func (t *Treasury) Wants(a *charter.Approval) bool {
+	return t.mayApprove(a) && t.rules.Wants(a, t.market.now)
+}

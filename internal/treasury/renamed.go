@@ -21,6 +21,9 @@ func (t *Treasury) findRenamed(past *rules.Past, w *request.Withdrawal) (same re
 			same, found = r, true
 		}
 	}
+	if t.rules.Closed() { // the handover is final, so the claim is for the successor to make
+		return record{}, false
+	}
 	if found && t.gate.version >= 3 {
 		t.rules.Claim(past.Requester, same.number)
 		t.transcript = appendNumbers(append(t.transcript, noteClaim), same.number, uint64(past.Requester))

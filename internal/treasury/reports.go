@@ -246,7 +246,7 @@ func (t *Treasury) submitVouched(p *flightPage, members uint64) {
 
 func (t *Treasury) noteInLedger(f *flight) {
 	t.advance(f, request.Committed, request.Submitted)
-	if f.kind == kindConsolidation {
+	if f.kind.merges() {
 		t.backlog.merging--
 	}
 }

@@ -12,6 +12,7 @@
 //	doubts.go    a refusal waits until the ledger and the time are known as of the request
 //	plan.go      admitted requests get templates (pay.go), alone or together (shared.go)
 //	upkeep.go    coins are split and merged, so that requests needn't wait
+//	close.go     a closed group's coins go to its successor, which began with its ids (inherit.go)
 //
 // The state is in records.go (requests), flights.go (unconfirmed templates), events.go, and the
 // packages ids, pool and rules. state.go puts it on disk, and query.go reads it. foresee.go plans an
@@ -124,7 +125,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 		}
 		for _, a := range block.Payload.Approvals {
 			t.store.Abandon()
-			if t.rules.Approve(a, t.market.now) {
+			if t.mayApprove(a) && t.rules.Approve(a, t.market.now) {
 				digest := a.Change.Digest()
 				t.transcript = append(append(t.transcript, noteChange), digest[:]...)
 				t.holdUnlisted()

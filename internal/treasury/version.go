@@ -105,11 +105,12 @@ func (t *Treasury) adoptRules() {
 	if g.version == g.agreed {
 		return
 	}
-	if g.version < 2 {
+	inherited := t.charter.IsSuccessor() // its names and keys were set up when it was founded
+	if g.version < 2 && !inherited {
 		t.logOutcomes(t.chain.marks[0].requests, t.records.count)
 		t.rules.Upgrade(t.records.count)
 	}
-	if g.version < 3 && g.agreed >= 3 {
+	if g.version < 3 && g.agreed >= 3 && !inherited {
 		t.rules.ClosePast()
 	}
 	g.version = g.agreed

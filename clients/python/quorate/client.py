@@ -137,7 +137,10 @@ class Client:
                 for i, r in zip(behind, latest, strict=True):
                     results[i] = _answer(r, asked[i])
             unsent = [i for i, r in enumerate(results) if _unrecorded(r)]
-            if unsent:
+            closed = next((r.error for r in results if r.error and r.error.code == "closed"), None)
+            if closed and not behind:
+                raise UnknownOutcome("the group is closed", closed)
+            if unsent and not closed:
                 time.sleep(max(0, min(wait, deadline - time.monotonic())))
                 wait = min(2 * wait, _LAST_RETRY)
                 latest = self._submit([asked[i] for i in unsent], deadline)

@@ -25,6 +25,12 @@ share_wait = '1.25s'
 allow = ['{PAYEE}']
 deny = ['mipcBbFg9gMiCh81Kj8tqqdgoZub1ZJRfn']
 """
+PREDECESSOR = f"""
+[predecessor]
+address = '{PAYEE}'
+requests = 300
+digest = '{"ab" * 32}'
+"""
 
 
 class CharterTest(ClusterCase):
@@ -34,7 +40,9 @@ class CharterTest(ClusterCase):
         head, _, policy = charter.read_text().partition("[policy]")
         requesters = "[[policy.requester]]" + policy.partition("[[policy.requester]]")[2]
         terse = "\n".join(x for x in head.splitlines() if not x.startswith(("depth", "plan_")))
-        for text in charter.read_text(), head + FULL_POLICY + requesters, f"{terse}\n{requesters}":
+        whole = charter.read_text()
+        full, successor = head + FULL_POLICY + requesters, whole + PREDECESSOR
+        for text in whole, full, f"{terse}\n{requesters}", successor:
             path = self.folder / "other.toml"
             path.write_text(text)
             command = [os.environ["QUORATE"], "charter", "show", str(path), "--json"]

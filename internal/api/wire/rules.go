@@ -6,6 +6,9 @@ type Rules struct {
 	Paused  bool            `json:"paused"`
 	Policy  Policy          `json:"policy"`
 	Pending []PendingChange `json:"pending"`
+
+	Closed    bool   `json:"closed,omitzero"`     // the group admits no request ever again
+	Successor string `json:"successor,omitempty"` // the address that its funds then go to
 }
 
 // Policy is what every signer enforces. Amounts are satoshis, and a limit of 0 means none.
@@ -34,5 +37,6 @@ type PendingChange struct {
 	Action     string   `json:"action"`
 	Digest     string   `json:"digest"`
 	Policy     *Policy  `json:"policy,omitempty"`
-	ApprovedBy []string `json:"approved_by"` // members' names
+	Successor  string   `json:"successor,omitempty"` // of a sweep
+	ApprovedBy []string `json:"approved_by"`         // members' names
 }

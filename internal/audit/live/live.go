@@ -30,6 +30,8 @@ type Sources struct {
 	// It is called from several goroutines at once.
 	List   func(context.Context, client.Query) (client.Page, error)
 	Ledger audit.Record
+	// Successor is the address that the operators have sent a closed treasury's funds to, or "".
+	Successor string
 }
 
 // Report is the outcome of a reconciliation, as of one ledger position.
@@ -40,6 +42,7 @@ type Report struct {
 	Confirmed uint64         `json:"confirmed"`
 	Open      uint64         `json:"open"` // acknowledged, and not known to be paid by then
 	Refused   uint64         `json:"refused"`
+	Inherited uint64         `json:"inherited,omitzero"` // a predecessor's requests, which are in no other figure
 }
 
 var exportColumns = []string{"number", "requester", "id", "address", "amount", "status", "txid", "error", "vout"}
@@ -54,8 +57,16 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 	r := &run{Sources: from, audit: audit.New(""), late: map[bitcoin.TxID]bool{}}
 	defer r.audit.Close()
 	var read int64
+	var successor []byte
+	if from.Successor != "" {
+		var err error
+		if successor, err = bitcoin.ParseAddress(from.Charter.Network, from.Successor); err != nil {
+			return Report{}, fmt.Errorf("the successor's address: %w", err)
+		}
+	}
 	totals, err := r.audit.ReadLedger(ctx, from.Ledger, audit.Account{
 		Script:    from.Charter.Wallet().Script(),
+		Successor: successor,
 		ShareUpTo: charter.MaxShare, // past policies are not kept
 		Keep:      func(ledger.Transaction) error { read++; progress(read); return nil },
 	})
@@ -117,6 +128,10 @@ func (r *run) readLate(ctx context.Context) error {
 }
 
 func (r *run) claim(request client.Result) (err error) {
+	if r.Charter.IsSuccessor() && request.Number <= r.Charter.Predecessor.Requests { // so a payment of it here is a stray
+		r.report.Inherited++
+		return nil
+	}
 	claim := audit.Claim{Requester: request.Requester, ID: request.ID, Amount: bitcoin.Amount(request.Amount)}
 	if claim.Script, err = bitcoin.ParseAddress(r.Charter.Network, request.Address); err != nil {
 		return err

@@ -62,7 +62,7 @@ func (w *world) reconcile(t *testing.T) (Report, string) {
 		return client.Page{Results: w.requests[q.After:end], Next: uint64(end), More: end < len(w.requests)}, nil
 	}
 	var export strings.Builder
-	report, err := Run(t.Context(), Sources{group, list, w}, &export, func(int64) {})
+	report, err := Run(t.Context(), Sources{group, list, w, ""}, &export, func(int64) {})
 	if err != nil {
 		t.Fatal(err)
 	}

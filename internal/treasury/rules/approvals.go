@@ -52,9 +52,12 @@ func (b *Book) Approve(a *charter.Approval, now int64) bool {
 	if !b.carried(change, digest, now) {
 		return false
 	}
-	if change.Action == charter.SetPolicy {
+	switch change.Action {
+	case charter.SetPolicy:
 		b.setPolicy(change.Policy)
-	} else {
+	case charter.Close, charter.Sweep:
+		b.advanceClosure(change)
+	default:
 		b.paused = change.Action == charter.Pause
 	}
 	b.version, b.dirty = b.version+1, true
@@ -84,6 +87,8 @@ func (b *Book) applies(a *charter.Approval, now int64) bool {
 		return !b.paused && (!expired || b.upgraded)
 	case change.Action == charter.Resume:
 		return b.paused && !expired
+	case change.Action == charter.Close, change.Action == charter.Sweep:
+		return !expired && b.closureApplies(change)
 	default:
 		return !expired && !b.keys.renames(change.Policy, b.names)
 	}
@@ -149,7 +154,7 @@ func (b *Book) compare(x, y approval, now int64) int {
 func (b *Book) trim(approvals []approval) []approval {
 	taken := map[bool]int{}
 	return slices.DeleteFunc(approvals, func(a approval) bool {
-		apart := b.upgraded && a.change.Action != charter.SetPolicy
+		apart := b.upgraded && (a.change.Action == charter.Pause || a.change.Action == charter.Resume)
 		taken[apart]++
 		return taken[apart] > MaxPending
 	})

@@ -28,6 +28,8 @@ type Book struct {
 	keys    keys
 	dirty   bool // the five above
 
+	closure closure
+
 	upgraded bool // rules 2 are in force
 	oldNames int  // how many names there were when rules 3 began, or 0 before
 
@@ -173,6 +175,7 @@ func (b *Book) Load(r *codec.Reader) {
 	var policy *charter.Policy
 	b.store.Read(paged.Key{Space: b.space}, func(r *codec.Reader) {
 		b.version, b.paused, b.dirty = r.Uvarint(), r.Bool(), false
+		b.names, b.numbers = nil, map[string]int{} // a successor's don't begin with its charter's
 		for range r.Count(math.MaxInt, 1) {
 			b.addName(string(r.Bytes(charter.MaxName)))
 		}
@@ -184,6 +187,7 @@ func (b *Book) Load(r *codec.Reader) {
 	})
 	b.setPolicy(policy)
 	b.loadOldNames()
+	b.loadClosure()
 	for i := range b.members {
 		b.store.Read(b.memberKey(i), b.members[i].read)
 	}

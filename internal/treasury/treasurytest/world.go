@@ -5,6 +5,7 @@ package treasurytest
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"io"
 	"iter"
 	"slices"
 
@@ -48,7 +49,15 @@ type World struct {
 
 // New founds a treasury in kv with the given opening coins, and brings it to the latest rules.
 func New(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*charter.Charter)) *World {
-	w := Founded(kv, opening, edits...)
+	return Founded(kv, opening, edits...).upgraded()
+}
+
+// Successor is like [New] for a group that begins with a handover file, which the edits must name.
+func Successor(kv store.KV, opening iter.Seq[bitcoin.Amount], handover io.Reader, edits ...func(*charter.Charter)) *World {
+	return found(kv, opening, handover, append(edits, func(c *charter.Charter) { c.PlanVersion = treasury.Version })).upgraded()
+}
+
+func (w *World) upgraded() *World {
 	w.Speaks = treasury.Version
 	for w.Busy() {
 		w.Step()
@@ -58,6 +67,10 @@ func New(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*charter.C
 
 // Founded is like [New], but applies no epoch, and its signers speak rules 1.
 func Founded(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*charter.Charter)) *World {
+	return found(kv, opening, nil, edits)
+}
+
+func found(kv store.KV, opening iter.Seq[bitcoin.Amount], handover io.Reader, edits []func(*charter.Charter)) *World {
 	w := &World{KV: kv, Speaks: 1, FeeRate: 2, SubmitAfter: 4, ConfirmAfter: 200, committed: []uint64{0}, position: 1}
 	coins := func(each func([]bitcoin.Coin) error) error {
 		w.minted = 0
@@ -77,7 +90,7 @@ func Founded(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*chart
 	w.Group = chartertest.New(5, 7, append(edits, func(c *charter.Charter) {
 		c.Opening = charter.Opening{Position: w.position, Digest: digest}
 	})...)
-	check(treasury.Found(kv, w.Group.Charter, coins))
+	check(treasury.FoundFrom(kv, w.Group.Charter, coins, handover))
 	w.Reopen()
 	return w
 }

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"quorate/internal/charter"
+	"quorate/internal/review"
+	"quorate/internal/succession"
+)
+
+func init() {
+	cmd := &cobra.Command{Use: "succession", Short: "Close a group, and hand its ids and funds to a successor"}
+	cmd.AddCommand(
+		approvalCommand(&cobra.Command{
+			Use:   "close",
+			Short: "Vote to stop admitting requests FOR GOOD",
+			Long: `Vote to stop admitting requests FOR GOOD. It can't be undone.
+
+What was admitted is still paid, and known ids are still answered. A new id gets the answer
+"closed", which records nothing. Requests that are being held for a removed key are never paid.`,
+			Args: cobra.NoArgs,
+		}, chooseAction(charter.Close)),
+		exportCommand(), sweepCommand())
+	root.AddCommand(cmd)
+}
+
+func exportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write a closed group's ids and outcomes to a handover file",
+		Long: `Write a closed group's ids and outcomes to a handover file.
+Every operator gets the same file. Give it to 'charter create' and 'init' with --handover.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) error {
+		var sum succession.Summary
+		err := succession.File.Write(args[0], func(to io.Writer) error {
+			return readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) (err error) {
+				sum, err = succession.Export(ctx, s, to, progress)
+				return err
+			})
+		})
+		switch {
+		case err != nil:
+			return err
+		case s.json:
+			return printJSON(map[string]any{
+				"requests": sum.Requests, "confirmed": sum.Confirmed, "refused": sum.Refused, "unpaid": sum.Unpaid, "digest": fmt.Sprintf("%x", sum.Digest),
+			})
+		}
+		fmt.Printf("requests  %d: %d confirmed, %d refused, %d held and never to be paid\ndigest    %x\nWrote %s.\n",
+			sum.Requests, sum.Confirmed, sum.Refused, sum.Unpaid, sum.Digest, args[0])
+		return nil
+	})
+}
+
+func sweepCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sweep SUCCESSOR_CHARTER",
+		Short: "Vote to send all of a closed group's funds to its successor",
+		Long: `Vote to send all of a closed group's funds to its successor. It can't be undone.
+
+It first reads every request again, to check that the charter begins with them all. Compare the
+fingerprint with the successor's operators, and see that their signers run, before you vote.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return approvalCommand(cmd, func(s session, now review.Rules, args []string) (charter.Change, error) {
+		successor, err := charter.Load(args[0])
+		if err != nil {
+			return charter.Change{}, err
+		}
+		if now.Successor != "" && now.Successor != successor.Address() {
+			return charter.Change{}, fmt.Errorf("the funds already go to %s, and that can't be changed", now.Successor)
+		}
+		err = readingRequests(cmd.Context(), s, func(ctx context.Context, progress func(int64)) error {
+			return succession.Check(ctx, s, successor, progress)
+		})
+		if err == nil && !s.json {
+			printCharter(successor)
+			fmt.Println()
+		}
+		return charter.Change{Action: charter.Sweep, Version: now.Version, Successor: successor.Address()}, err
+	})
+}
+
+// readingRequests runs work for as long as it makes progress, and shows that.
+func readingRequests(ctx context.Context, s session, work func(ctx context.Context, progress func(read int64)) error) error {
+	ctx, alive, stop := s.patient(ctx)
+	defer stop()
+	show, finish := newProgress("requests read", -1)
+	defer finish()
+	return classify(work(ctx, func(read int64) { alive(); show(read) }))
+}
+
+// addPredecessor returns c as the successor of the group behind a handover file.
+func addPredecessor(c *charter.Charter, path string) (*charter.Charter, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	if c, err = succession.Charter(c, file); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+func describePredecessor(c *charter.Charter) string {
+	if p := c.Predecessor; c.IsSuccessor() {
+		return fmt.Sprintf("%s, with %d requests and the digest %x", p.Address, p.Requests, p.Digest)
+	}
+	return "none; every id is new to this group"
+}
+
+func describeClosure(s review.Rules) string {
+	switch {
+	case s.Successor != "":
+		return " The group is closed, and its funds go to " + s.Successor + "."
+	case s.Closed:
+		return " The group is closed: it admits no new request."
+	}
+	return ""
+}

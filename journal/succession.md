@@ -1,0 +1,48 @@
+# Replacing a group without paying twice
+
+**Problem.** Members make the address, so replacing an operator means a new group. Release 0.2.0's runbook said to set one up, withdraw the funds to it, and "settle every open request first". But clients are told that sending an id again is always safe, and settled ids are sent again too: by a back end that replays its queue, or by someone who runs last week's payout file. [replace-by-0.2.0.txtar](../experiments/replace-by-0.2.0.txtar) follows that runbook with real processes. On `bf87e32` the id `paid` gets a second transaction, and the withdrawal of the funds is refused with `amount_limit`.
+
+Only the chosen design was built. The others were set aside by argument.
+
+## How the ids travel
+
+| option | why not, or why |
+|---|---|
+| The successor asks the old group about each new id | The plan would depend on something outside the order, and the old group could never stop. |
+| Change the members inside one group | It keeps the ids for free, but every quorum rule, chain and receipt would need epochs of membership. |
+| A Bloom filter of the old ids | It can't give the old txid, or tell a retry from a conflict, and a false hit refuses a good id. |
+| Copy the old checkpoint | Its bytes hold the old wallet's coins and change with every epoch, so two operators would not get the same digest. |
+| **A file of all requests, whose SHA-256 is in the charter** | It is what opening coins already do. It is read through the list that `audit` uses, where three signers vouch for each row. |
+
+Inherited requests become the successor's first records, under the same numbers. So the look-up of an id, the list, checkpoints and recovery from an empty disk needed no new code, and a second successor is no special case. Equal numbers also keep "recorded under version 1" meaningful for renamed keys.
+
+`BenchmarkInherit` founds a successor on a real disk. The most heap in use was 98 MiB for 2 million ids and 85 MiB for 20 million. It took 3.7 and 2.2 µs an id, in single runs with a load average of 60 on 32 cores, so those times are only a bound. Nothing was run with hundreds of millions, where the id filters grow to their cap of 384 MiB. The export's speed was not measured.
+
+## Two votes, not one
+
+The successor's address is known before its charter, so one vote could close the group and name the address. The funds would then leave before anyone could check the charter, which can't exist until the list is final. With two, `succession sweep` reads the list again and refuses a charter that lacks it. The price is a second reading while payouts are stopped.
+
+The successor begins paused. Otherwise a requester that switched before the funds arrived would have its ids refused for ever with `insufficient_funds`.
+
+## The sweep
+
+| option | why not, or why |
+|---|---|
+| Lift the limits, and withdraw `spendable` | Every requester's key could take everything meanwhile. It would also merge all coins first, 64 at a time, and miss later deposits. |
+| Exempt one address from the policy | A requester would choose the time and the amounts, and the closed group would have to admit ids. |
+| **Templates that pay no request** | Up to 128 coins each, paced like consolidations. Each coin is spent once. |
+
+The address can't be changed once it is approved. That spares storing a script with each template, and three operators can still pause.
+
+## Held requests
+
+A removed key's requests can stay `received` for ever, so waiting for them would let a thief block a succession. Refusing them would take a status back. Letting the successor release them would need their keys in the file, and an audit that tells which group paid an inherited number. They are handed over as `received`, neither group ever pays them, and their status says so. The old group must not release them either, or the file would be false.
+
+## The votes' bytes
+
+0.2.0 refuses a block with an unknown action. If newer programs accepted one, a single faulty member could split a group during an upgrade, with an approval that nobody else need sign. A block's validity can't depend on the plan's version, since blocks are checked before they are ordered. So the two votes are encoded as a resume and a policy for a version of the rules above 2^62, which 0.2.0 verifies and ignores.
+
+## Wrong guesses
+
+- That the key bindings were all that says whose an id is. Version 3 also stores which names have a past, and which old records a retry has claimed. Without the claims, another payment under a claimed id would have been paid by the successor. They are in the file, and a closed group makes no more.
+- That opening a store restores the names' order. It first numbered the charter's names, which for every earlier group are the first ones. A successor with other names would have looked for ids under the wrong requester after its first start. Every test with one name passed; the one with a renamed key and two successions failed.
