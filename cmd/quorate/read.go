@@ -73,11 +73,12 @@ balance    %d satoshis
 available  %d satoshis
 pending    %d satoshis
 owed       %d satoshis
+held       %d satoshis, for %d requests
 coins      %d
 waiting    %d requests
 in flight  %d transactions
 fee rate   %d satoshis a vbyte
-`, s.Charter().Address(), b.Balance, b.Available, b.Pending, b.Owed, b.Coins, b.Waiting, b.InFlight, b.FeeRate)
+`, s.Charter().Address(), b.Balance, b.Available, b.Pending, b.Owed, b.Held, b.HeldRequests, b.Coins, b.Waiting, b.InFlight, b.FeeRate)
 		return err
 	})
 }
