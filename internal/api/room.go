@@ -83,10 +83,11 @@ func (c *call) enter(r *room, holder string) error {
 }
 
 func (c *call) weight() int64 {
-	if c.r.ContentLength < 0 {
-		return callWeight + request.MaxBody
+	body := c.r.ContentLength
+	if body < 0 {
+		body = request.MaxBody
 	}
-	return callWeight + c.r.ContentLength
+	return callWeight + int64(len(c.r.URL.RawQuery)) + body
 }
 
 func (c *call) leave() {

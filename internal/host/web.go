@@ -14,6 +14,7 @@ import (
 
 	"quorate/internal/admin"
 	"quorate/internal/api"
+	"quorate/internal/api/wire"
 	"quorate/internal/config"
 	"quorate/internal/openfiles"
 	"quorate/internal/tlsid"
@@ -32,11 +33,14 @@ type web struct {
 func (h *host) listen() (*web, error) {
 	w := &web{failed: make(chan error, 2)}
 	var err error
-	if w.api, err = h.addServer(w, h.config.API, h.files.API, api.Handler(h.findGroup)); err != nil {
+	// No read or write timeout: event streams are endless, and the handlers set their own deadlines.
+	if w.api, err = h.addServer(w, h.config.API, h.files.API, &http.Server{Handler: api.Handler(h.findGroup), MaxHeaderBytes: wire.MaxHead}); err != nil {
 		return nil, fmt.Errorf("api.listen: %w", err)
 	}
 	if h.config.Admin.Address != "" {
-		if _, err := h.addServer(w, h.config.Admin, h.files.Admin, admin.Handler(h.adminGroups, h.config.AdminToken)); err != nil {
+		// The timeout keeps readers that have stopped from holding every place for metrics. Profiles extend it.
+		server := &http.Server{Handler: admin.Handler(h.adminGroups, h.config.AdminToken), MaxHeaderBytes: 64 << 10, WriteTimeout: 30 * time.Second}
+		if _, err := h.addServer(w, h.config.Admin, h.files.Admin, server); err != nil {
 			w.close()
 			return nil, fmt.Errorf("admin.listen: %w", err)
 		}
@@ -44,7 +48,7 @@ func (h *host) listen() (*web, error) {
 	return w, nil
 }
 
-func (h *host) addServer(w *web, c config.Listener, room openfiles.Room, handler http.Handler) (*openfiles.Listener, error) {
+func (h *host) addServer(w *web, c config.Listener, room openfiles.Room, server *http.Server) (*openfiles.Listener, error) {
 	tcp, err := net.Listen("tcp", c.Address)
 	if err != nil {
 		return nil, err
@@ -54,14 +58,8 @@ func (h *host) addServer(w *web, c config.Listener, room openfiles.Room, handler
 	if c.TLS {
 		listener = tls.NewListener(listener, h.serverTLS(c.Certificate))
 	}
-	// No read or write timeout: event streams are endless, and the handlers set their own deadlines.
-	server := &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    64 << 10,
-		ErrorLog:          log.New(serverLog{h.log}, "", 0),
-	}
+	server.ReadHeaderTimeout, server.IdleTimeout = 10*time.Second, 2*time.Minute
+	server.ErrorLog = log.New(serverLog{h.log}, "", 0)
 	openfiles.Watch(server)
 	w.listeners, w.servers = append(w.listeners, listener), append(w.servers, server)
 	return bounded, nil

@@ -17,7 +17,8 @@ const (
 	// perPeer is two lanes and a dial, and one more since a faulty peer may hold six links.
 	perPeer = 4
 
-	// maxStrangers bounds memory too: one may hold about 100 KiB of headers and TLS buffers.
+	// maxStrangers bounds memory too: one may hold about 100 KiB of headers and TLS buffers,
+	// unless it is one of the few that are bulky.
 	maxStrangers = 2048
 	minAPI       = 32
 	maxAPI       = 16384

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,10 +26,10 @@ type Listener struct {
 	net.Listener
 	log *slog.Logger
 
-	mu                    sync.Mutex // guards the rest, and each connection's place
-	room                  Room
-	strangers, idle, busy crowd
-	warnedAt              time.Time
+	mu                           sync.Mutex // guards the rest, and each connection's place
+	room                         Room
+	strangers, bulky, idle, busy crowd
+	warnedAt                     time.Time
 }
 
 // conn is an accepted connection. It is in a crowd until it is closed or released.
@@ -39,6 +40,7 @@ type conn struct {
 	accepted time.Time
 	crowd    *crowd
 	place    *list.Element
+	head     atomic.Int64 // bytes read of the next call's head
 }
 
 // Listen wraps a TCP listener. TLS goes on top of the result.
@@ -64,7 +66,7 @@ func (l *Listener) admit(c *conn) bool {
 	l.mu.Lock()
 	c.accepted = time.Now()
 	chance := turnover * time.Duration(l.room.Strangers)
-	if l.strangers.size >= l.room.Strangers && c.accepted.Sub(l.strangers.next().accepted) < chance {
+	if l.strangers.size >= l.strangerRoom() && c.accepted.Sub(l.strangers.next().accepted) < chance {
 		l.mu.Unlock()
 		return false
 	}
@@ -92,7 +94,7 @@ func (l *Listener) trimAndUnlock() {
 	if warn {
 		l.warnedAt = time.Now()
 	}
-	strangers, known := l.strangers.size, l.idle.size+l.busy.size
+	strangers, known := l.strangers.size+l.bulky.size, l.idle.size+l.busy.size
 	l.mu.Unlock()
 
 	for _, c := range dropped {
@@ -106,7 +108,9 @@ func (l *Listener) trimAndUnlock() {
 // overfull returns the crowd that must lose a connection, or nil.
 func (l *Listener) overfull() *crowd {
 	switch {
-	case l.strangers.size > l.room.Strangers:
+	case l.bulky.size > l.room.bulky():
+		return &l.bulky
+	case l.strangers.size > l.strangerRoom():
 		return &l.strangers
 	case l.idle.size+l.busy.size <= l.room.Known:
 		return nil
@@ -139,6 +143,7 @@ func Watch(server *http.Server) {
 	}
 	server.ConnState = func(c net.Conn, state http.ConnState) {
 		if state == http.StateIdle || state == http.StateActive {
+			underlying(c).countHead(state)
 			underlying(c).rest()
 		}
 	}
