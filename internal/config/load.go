@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
 	"quorate/internal/directory"
+	"quorate/internal/infile"
 	"quorate/internal/tlsid"
 	"quorate/internal/tomlfile"
 )
@@ -122,7 +122,7 @@ func (l *loader) adminToken(a Admin) {
 		}
 		return
 	}
-	text, err := os.ReadFile(l.f.Resolve(a.TokenFile))
+	text, err := infile.Read(l.f.Resolve(a.TokenFile))
 	if l.c.AdminToken = strings.TrimSpace(string(text)); err != nil {
 		l.fail("admin.token_file", "%w", err)
 	} else if len(l.c.AdminToken) < minToken {

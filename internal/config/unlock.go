@@ -2,8 +2,8 @@ package config
 
 import (
 	"encoding/pem"
-	"os"
 
+	"quorate/internal/infile"
 	"quorate/internal/keys"
 )
 
@@ -13,7 +13,7 @@ func (c *Config) Lock() *keys.Lock { return &keys.Lock{File: c.passphraseFile} }
 
 // Unlock reads a seat's keys and checks that they are a member's.
 func (c *Config) Unlock(s Seat, lock *keys.Lock) (*keys.Signer, error) {
-	text, err := os.ReadFile(s.KeyFile)
+	text, err := infile.Read(s.KeyFile)
 	if err != nil {
 		return nil, c.file.Errorf(s.setting, "%w", err)
 	}

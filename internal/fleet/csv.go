@@ -2,12 +2,10 @@ package fleet
 
 import (
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -15,6 +13,7 @@ import (
 
 	"quorate/internal/charter"
 	"quorate/internal/directory"
+	"quorate/internal/infile"
 )
 
 // ReadHosts reads a CSV list with the columns name, role, operator, site,
@@ -123,11 +122,11 @@ func (r *row) number(column string, fallback, least, most int) int {
 // readRows calls each for every row of a CSV file whose header names some of
 // the known columns, in any order and case. Names must be unique.
 func readRows(path string, known []string, each func(*row)) error {
-	text, err := os.ReadFile(path)
+	text, err := infile.Read(path)
 	if err != nil {
 		return err
 	}
-	in := csv.NewReader(strings.NewReader(strings.TrimPrefix(string(text), "\ufeff")))
+	in := infile.NewCSV(strings.NewReader(strings.TrimPrefix(string(text), "\ufeff")))
 	header, err := readHeader(in, known)
 	if err != nil {
 		return fmt.Errorf("%s:1: %w", path, err)
@@ -159,7 +158,7 @@ func readRows(path string, known []string, each func(*row)) error {
 	return nil
 }
 
-func readHeader(in *csv.Reader, known []string) ([]string, error) {
+func readHeader(in infile.CSV, known []string) ([]string, error) {
 	header, err := in.Read()
 	if err != nil {
 		return nil, fmt.Errorf("no header: %w", err)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/term"
 
 	"quorate/internal/durable"
+	"quorate/internal/infile"
 )
 
 // PassphraseVariable is the environment variable that a Lock reads when it has no file.
@@ -77,7 +78,7 @@ func create(path string, data []byte) error {
 func (l *Lock) read(path string) (*pem.Block, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	data, err := os.ReadFile(path)
+	data, err := infile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -170,7 +171,7 @@ func (l *Lock) obtain(prompts ...string) (string, error) {
 	}
 	secret := os.Getenv(PassphraseVariable)
 	if l.File != "" {
-		data, err := os.ReadFile(l.File)
+		data, err := infile.Read(l.File)
 		if err != nil {
 			return "", fmt.Errorf("passphrase file: %w", err)
 		}

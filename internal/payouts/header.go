@@ -9,6 +9,7 @@ import (
 	"unicode"
 
 	"quorate/internal/bitcoin"
+	"quorate/internal/infile"
 )
 
 const maxTitleLines = 50 // lines that may stand above the header
@@ -27,6 +28,9 @@ func findHeader(data []byte, network bitcoin.Network) (h header, body []byte, er
 	for line := 1; line <= maxTitleLines && len(data) > 0; line++ {
 		var text []byte
 		text, data, _ = bytes.Cut(data, []byte("\n"))
+		if len(text) >= infile.MaxRow {
+			return h, nil, fmt.Errorf("row %d: %w", line, infile.ErrLongRow)
+		}
 		for _, separator := range separators {
 			cells, _ := newReader(text, separator).Read() // a title need not be CSV
 			h, ok, err := parseHeader(cells)

@@ -19,6 +19,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/bitcoin"
+	"quorate/internal/infile"
 	"quorate/internal/request"
 )
 
@@ -76,16 +77,27 @@ func Read(r io.Reader, network bitcoin.Network) ([]Row, error) {
 	if len(data) > maxFileSize {
 		return nil, fmt.Errorf("the file is larger than %d MiB; split it", maxFileSize>>20)
 	}
-	data = bytes.ReplaceAll(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
-	h, body, err := findHeader(data, network)
+	h, body, err := findHeader(unifyLineEnds(data), network)
 	if err != nil {
 		return nil, err
 	}
 	return h.readRows(body, network)
 }
 
-func newReader(data []byte, separator rune) *csv.Reader {
-	r := csv.NewReader(bytes.NewReader(data))
+// unifyLineEnds turns CRLF and CR into LF, in place.
+func unifyLineEnds(data []byte) []byte {
+	out := data[:0]
+	for {
+		line, rest, found := bytes.Cut(data, []byte("\r"))
+		if out = append(out, line...); !found {
+			return out
+		}
+		out, data = append(out, '\n'), bytes.TrimPrefix(rest, []byte("\n"))
+	}
+}
+
+func newReader(data []byte, separator rune) infile.CSV {
+	r := infile.NewCSV(bytes.NewReader(data))
 	r.Comma, r.FieldsPerRecord, r.ReuseRecord = separator, -1, true
 	r.TrimLeadingSpace = separator != '\t' // it would swallow the tab of an empty cell
 	return r
@@ -96,9 +108,12 @@ func (h header) readRows(body []byte, network bitcoin.Network) ([]Row, error) {
 	var problems Problems
 	var long longIDs
 	lineOf := map[string]int{}
-	for r := newReader(body, h.separator); ; {
+	for r := newReader(body, h.separator); problems.count < MaxRows; {
 		cells, err := r.Read()
-		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+		if bad, ok := errors.AsType[*csv.ParseError](err); ok && errors.Is(err, infile.ErrLongRow) {
+			problems.add(h.line+bad.StartLine, "%v", bad.Err)
+			break
+		} else if ok {
 			problems.add(h.line+bad.StartLine, "%v; remove stray quotes and ditto marks", bad.Err)
 			continue
 		} else if err != nil {

@@ -9,13 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 
+	"quorate/internal/infile"
 	"quorate/internal/outfile"
 )
 
@@ -28,7 +28,7 @@ type File struct {
 // Read decodes the file at path into v, which must have a field for the key "version". A file of
 // another version is refused before any of its other keys is judged.
 func Read(path string, version int, v any) (*File, error) {
-	data, err := os.ReadFile(path)
+	data, err := infile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +61,7 @@ func (f *File) locate(err error) error {
 	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := strict.Errors[0]
 		line, _ := first.Position()
-		return fmt.Errorf("%s:%d: unknown key %q", f.path, line, strings.Join(first.Key(), "."))
+		return fmt.Errorf("%s:%d: unknown key %.200q", f.path, line, strings.Join(first.Key(), "."))
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()
@@ -93,15 +93,16 @@ func (f *File) Has(key string) bool {
 func (f *File) lines() map[string]int {
 	lines, counts := map[string]int{}, map[string]int{}
 	var p unstable.Parser
-	table := ""
+	table, line, counted := "", 1, uint32(0)
 	for p.Reset(f.data); p.NextExpression(); {
-		e, path, line := p.Expression(), "", 0
+		e, path := p.Expression(), ""
 		if e.Kind == unstable.KeyValue {
 			path = table
 		}
 		for parts := e.Key(); parts.Next(); {
 			path = strings.TrimPrefix(path+"."+string(parts.Node().Data), ".")
-			line = p.Shape(parts.Node().Raw).Start.Line
+			at := parts.Node().Raw.Offset // Parser.Shape would count from the start each time
+			line, counted = line+bytes.Count(f.data[counted:at], []byte("\n")), at
 			if e.Kind == unstable.ArrayTable && parts.IsLast() {
 				counts[path]++
 			}
@@ -133,8 +134,8 @@ func Write[T any](path string, v T) error {
 		return err
 	}
 	kind := outfile.Kind{Name: "a file of the kind being written", Is: func(file io.Reader) bool {
-		old, err := io.ReadAll(file)
-		return err == nil && decodeStrictly(bytes.TrimPrefix(old, byteOrderMark), new(T)) == nil
+		old, err := io.ReadAll(io.LimitReader(file, infile.MaxFile+1))
+		return err == nil && len(old) <= infile.MaxFile && decodeStrictly(bytes.TrimPrefix(old, byteOrderMark), new(T)) == nil
 	}}
 	return kind.WriteBytes(path, data)
 }

@@ -2,7 +2,6 @@ package workload
 
 import (
 	"bufio"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +15,7 @@ import (
 	"time"
 
 	"quorate/internal/bitcoin"
+	"quorate/internal/infile"
 )
 
 // table is the name and the columns of one file. The first column is at_ms.
@@ -123,7 +123,7 @@ func scan[T any](in io.Reader, t table, parse parser[T], each func(T) bool) erro
 	if start, _ := buffered.Peek(len(byteOrderMark)); string(start) == byteOrderMark {
 		_, _ = buffered.Discard(len(byteOrderMark))
 	}
-	r := csv.NewReader(buffered)
+	r := infile.NewCSV(buffered)
 	r.ReuseRecord = true
 	header, err := r.Read()
 	if err != nil && err != io.EOF {
