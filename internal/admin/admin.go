@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"quorate/internal/charter"
 	"quorate/internal/request"
 	"quorate/internal/signer"
@@ -37,12 +39,12 @@ type Group struct {
 
 // Handler serves the admin interface for the groups that the function returns at each call.
 // Without a token it answers only this machine. With one it answers whoever presents it, over TLS
-// unless they are on this machine.
-func Handler(groups func() []Group, token string) http.Handler {
+// unless they are on this machine. More collectors add the process's own metrics.
+func Handler(groups func() []Group, token string, more ...prometheus.Collector) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", &page{groups: groups})
 	mux.Handle("GET /web/", http.FileServerFS(assets))
-	mux.Handle("GET /metrics", metricsHandler(groups))
+	mux.Handle("GET /metrics", metricsHandler(groups, more))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "alive") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { readiness(w, survey(groups())) })
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)

@@ -63,8 +63,15 @@ var (
 	feeRate     = gauge("fee_rate_satoshis_per_vbyte", "The fee rate for new requests.")
 )
 
-func metricsHandler(groups func() []Group) http.Handler {
+// LostLines returns the metric of the log's lost lines, which belongs to no group.
+func LostLines(count func() uint64) prometheus.Collector {
+	opts := prometheus.CounterOpts{Name: "quorate_log_lines_lost_total", Help: "Log lines that standard error did not take."}
+	return prometheus.NewCounterFunc(opts, func() float64 { return float64(count()) })
+}
+
+func metricsHandler(groups func() []Group, more []prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
+	registry.MustRegister(more...)
 	registry.MustRegister(
 		collector(groups),
 		collectors.NewGoCollector(),

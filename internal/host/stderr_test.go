@@ -2,8 +2,11 @@ package host_test
 
 import (
 	"errors"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -44,6 +47,13 @@ func TestNoReaderOfTheLogHoldsUpPaymentsOrAnExit(t *testing.T) {
 	full := stuckPipe(t, true)
 	running := []*exec.Cmd{c.spawn(c.Ledger(0), full), c.spawn(c.Signer(0), full), c.spawn(c.Signer(1), stuckPipe(t, false))}
 	c.pay("t0", "unlogged")
+	answer, err := http.Get(c.Signer(1).AdminURL() + "/metrics")
+	must(t, err)
+	metrics, err := io.ReadAll(answer.Body)
+	must(t, errors.Join(err, answer.Body.Close()))
+	if !regexp.MustCompile(`\nquorate_log_lines_lost_total [1-9]`).Match(metrics) {
+		t.Error("the metrics count no lost line")
+	}
 
 	if second := c.spawn(c.Signer(0), full); second.Wait() == nil || second.ProcessState.ExitCode() != 1 {
 		t.Errorf("a signer whose ports are taken ended with %v", second.ProcessState)

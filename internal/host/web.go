@@ -38,8 +38,9 @@ func (h *host) listen() (*web, error) {
 		return nil, fmt.Errorf("api.listen: %w", err)
 	}
 	if h.config.Admin.Address != "" {
+		handler := admin.Handler(h.adminGroups, h.config.AdminToken, admin.LostLines(h.sink.Lost))
 		// The timeout keeps readers that have stopped from holding every place for metrics. Profiles extend it.
-		server := &http.Server{Handler: admin.Handler(h.adminGroups, h.config.AdminToken), MaxHeaderBytes: 64 << 10, WriteTimeout: 30 * time.Second}
+		server := &http.Server{Handler: handler, MaxHeaderBytes: 64 << 10, WriteTimeout: 30 * time.Second}
 		if _, err := h.addServer(w, h.config.Admin, h.files.Admin, server); err != nil {
 			w.close()
 			return nil, fmt.Errorf("admin.listen: %w", err)
