@@ -197,6 +197,10 @@ func printChange(now review.Rules, change charter.Change) {
 	switch change.Action {
 	case charter.SetPolicy:
 		fmt.Println("  " + strings.Join(review.Diff(now.Policy, change.Policy), "\n  "))
+	case charter.Resume:
+		if now.Successor != "" {
+			fmt.Println("  sends all funds to", now.Successor)
+		}
 	case charter.Close:
 		fmt.Println("  admit no request ever again, and never pay those that are held")
 	case charter.Sweep:

@@ -23,13 +23,14 @@ const (
 	Rejected      Cause = "rejected"
 	TooFewSigners Cause = "too-few-signers"
 	Paused        Cause = "paused"
+	Closed        Cause = "closed"
 	NoCoins       Cause = "no-coins"
 	NoFunds       Cause = "no-funds"
 	Unresponsive  Cause = "unresponsive" // only the replica's caller can tell
 )
 
 // Causes lists them all.
-var Causes = []Cause{Halted, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, NoCoins, NoFunds, Unresponsive}
+var Causes = []Cause{Halted, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, Unresponsive}
 
 // Stall is a cause, and its particulars in words for a person.
 type Stall struct {
@@ -63,7 +64,9 @@ func (r *Replica) Stalls(now time.Time) (stalls []Stall) {
 	case len(stalls) == 0 && r.lookout.held.exceeds(now, heldAfter): // coins come back by way of the ledger
 		stalls = append(stalls, Stall{NoCoins, "the next request has to wait: " + r.treasury.Holdup()})
 	}
-	if reason := r.lookout.shortfall.reason; reason != "" {
+	if r.treasury.Rules().Closed { // it then refuses nothing, however little it holds
+		stalls = append(stalls, Stall{Closed, "the group is closed for good, and admits no new request"})
+	} else if reason := r.lookout.shortfall.reason; reason != "" {
 		stalls = append(stalls, Stall{NoFunds, reason})
 	}
 	return stalls
