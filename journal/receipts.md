@@ -30,10 +30,10 @@ Three would also show that the ledger has a payment. But status must not go back
 
 ## The signature
 
-A receipt can't carry whole blocks. So a block's signature is over the treasury's address, the block's hash and the two heads, and that statement can be checked by itself. It names the address and not the charter, because the address is what a client already signs for. The price is that keys must never serve two charters. A review showed that a liar could replay such statements to signers too, who now take one only from its own author.
+A receipt can't carry whole blocks. So a block's signature is over the treasury's address, the block's hash and the two heads, and that statement can be checked by itself. It names the address and not the charter, because the address is what a client already signs for. In 0.2.0 the price was that keys must never serve two charters: see [the mend](receipts-and-charters.md). A review showed that a liar could replay such statements to signers too, who now take one only from its own author.
 
 ## What is kept
 
-Trees stay in memory for half a minute. Storing them would add at least 32 bytes to each request for good, for proofs that three plain answers can replace.
+Trees stay in memory for half a minute. Storing them would add at least 32 bytes to each request for good, for proofs that three plain answers can replace. That left a back end that had been down with nothing to keep, so older ones are now [made on demand](receipts-on-demand.md).
 
 A signer that is catching up skips the confirmations' trees, to replay faster. That left a held call without its receipt whenever its signer had been frozen. Building them while a call was open still missed one in the next seven runs, since a waiter is not a call. Now only a signer that has just started skips them.

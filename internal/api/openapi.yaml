@@ -30,6 +30,7 @@ paths:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_ms"
         - $ref: "#/components/parameters/receipts"
+        - $ref: "#/components/parameters/receiptFormat"
       requestBody:
         required: true
         content:
@@ -83,6 +84,7 @@ paths:
       - $ref: "#/components/parameters/wait"
       - $ref: "#/components/parameters/timeout_ms"
       - $ref: "#/components/parameters/receipts"
+      - $ref: "#/components/parameters/receiptFormat"
     get:
       operationId: status
       summary: Read the status of a few ids
@@ -173,6 +175,7 @@ paths:
         An endless stream in the ledger's order. A line has up to 1,000 confirmations of one entry of
         the ledger. One with none comes at least every 100 ms from a healthy signer.
       parameters:
+        - $ref: "#/components/parameters/receiptFormat"
         - $ref: "#/components/parameters/requester"
         - name: after
           in: query
@@ -285,15 +288,17 @@ components:
       in: header
       name: Quorate-Signature
       description: |
-        In hex, the Ed25519 signature of `quorate withdrawals v1`, a newline, the treasury's
-        address, a newline, and the exact bytes of the body.
+        In hex, the Ed25519 signature of `quorate withdrawals v1`, a newline, the audience, a
+        newline, and the exact bytes of the body. The audience is the treasury's address. If the
+        charter's plan_version is 3 or more, add `/` and its fingerprint in hex, so that the
+        signature is good under no other charter.
     credential:
       type: http
       scheme: bearer
       description: |
         `KEY.EXPIRES.SIGNATURE`. KEY is a requester's key or an operator's identity key, in hex.
         EXPIRES is in Unix seconds, at most 24 hours ahead. SIGNATURE is, in hex, the Ed25519
-        signature of `quorate read v1`, a newline, the treasury's address, a newline, and EXPIRES.
+        signature of `quorate read v1`, a newline, the audience, a newline, and EXPIRES.
   parameters:
     treasury:
       name: treasury
@@ -324,9 +329,14 @@ components:
       name: receipts
       in: query
       description: |
-        Add receipts for the results that are received, confirmed or refused, and became so in about
-        the last half minute. A signer that has just started, or copied a state, may lack some.
+        Add receipts for the results that are received, confirmed or refused, at any age. An old
+        one lacks its receipt while too few signers are in touch.
       schema: { type: boolean, default: false }
+    receiptFormat:
+      name: Quorate-Receipt-Format
+      in: header
+      description: With 2, receipts name the charter. Format 1 names only the treasury's address.
+      schema: { type: integer, enum: [1, 2], default: 1 }
   responses:
     Results:
       description: One result for each item or id, in order.
