@@ -19,14 +19,26 @@ class ClusterCase(unittest.TestCase):
     folder: Path
     treasury: str
     pids: list[int]
+    dev: subprocess.Popen[str]
     flags: tuple[str, ...] = ()
 
     @classmethod
     def setUpClass(cls) -> None:
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        cls.start()
+
+    @classmethod
+    def restart(cls) -> None:
+        cls.dev.send_signal(signal.SIGINT)
+        cls.dev.communicate()
+        cls.start()
+
+    @classmethod
+    def start(cls) -> None:
         command = [os.environ["QUORATE"], "dev", "--dir", str(cls.folder / "dev"), *cls.flags]
         dev = cls.enterClassContext(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
         cls.addClassCleanup(dev.send_signal, signal.SIGINT)
+        cls.dev = dev
         assert dev.stdout
         said = ""
         while "ready" not in said:
