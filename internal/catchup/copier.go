@@ -66,7 +66,8 @@ func (c *Copier) Brisk(now time.Time) bool {
 // whole, the caller must drop its own state, and call [Copier.Install] before it writes anything else.
 // An error is the disk's.
 func (c *Copier) Advance(now time.Time, next uint64, wanted bool) (whole bool, asks []Ask, err error) {
-	if c.proof != nil && c.proof.Epoch < next {
+	// With no query open, the caller has failed to install a whole copy. Its segments are kept.
+	if c.proof != nil && (c.proof.Epoch < next || c.peers[c.peer].query.ID == 0) {
 		c.stop()
 	}
 	if c.busy {

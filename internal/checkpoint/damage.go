@@ -2,6 +2,9 @@ package checkpoint
 
 import (
 	"errors"
+	"iter"
+	"math/bits"
+	"slices"
 	"strings"
 
 	"quorate/internal/codec"
@@ -87,14 +90,15 @@ func Examine(disk store.KV, id string) (Harm, error) {
 }
 
 // Mend repairs a segment from a peer's encoding of it, or returns [ErrMismatch]. The result has the hash that
-// the disk's own manifest lists. The peer may be at another checkpoint, if the unreadable pages are the same there.
+// the disk's own manifest lists. The peer may be at another checkpoint, if the bad pages are the same there,
+// and its own segment may be damaged in other pages.
 func Mend(disk store.KV, id string, data []byte) error {
 	s, err := Listed(disk, id)
 	if err != nil {
 		return err
 	}
 	if _, mismatch := s.decode(data, func(byte, []byte) {}); mismatch != nil && s.Size > 0 {
-		if data, err = patch(disk, id, data); err != nil {
+		if data, err = patch(disk, s, data); err != nil {
 			return err
 		}
 	}
@@ -108,24 +112,83 @@ func Mend(disk store.KV, id string, data []byte) error {
 	return disk.Sync()
 }
 
-// patch returns the encoding of the disk's segment, with a peer's pages in place of the unreadable ones.
-func patch(disk store.Reader, id string, theirs []byte) (data []byte, err error) {
-	var own, offered [segmentKeys][]byte
-	bad, err := salvageSegment(disk, id, func(slot byte, value []byte) { own[slot] = append([]byte{}, value...) })
+// maxGuessed is how many pages may differ from the peer's, for every choice among them to be tried.
+const maxGuessed = 8
+
+// patch returns the encoding of s, from the disk's pages and a peer's. Where both can be read and differ, only
+// the hash tells which is right.
+func patch(disk store.Reader, s Segment, theirs []byte) ([]byte, error) {
+	var own, offered variant
+	bad, err := salvageSegment(disk, s.ID, own.set)
+	if err != nil {
+		return nil, err
+	}
 	for r, n := codec.NewReader(theirs), 0; r.Len() > 0 && n < segmentKeys; n++ {
-		slot := r.Byte() % segmentKeys
-		offered[slot] = r.Bytes(len(theirs))
+		offered.set(r.Byte()%segmentKeys, r.Bytes(len(theirs)))
 	}
 	for _, value := range bad {
 		_, slot := segmentOf(value.Key)
 		own[slot] = offered[slot]
 	}
-	for slot, value := range own {
-		if value != nil {
-			data = codec.AppendBytes(append(data, byte(slot)), value)
+	var differing []int
+	for slot := range own {
+		if own[slot].page != offered[slot].page {
+			differing = append(differing, slot)
 		}
 	}
-	return data, err
+	for choice := range choices(len(differing)) {
+		mixed := own
+		for i, slot := range differing {
+			if choice>>i&1 == 1 {
+				mixed[slot] = offered[slot]
+			}
+		}
+		if data, ok := mixed.encodeAs(s); ok {
+			return data, nil
+		}
+	}
+	return nil, ErrMismatch
+}
+
+// choices yields subsets of n things, as bits: all of them if there are few, and otherwise those of one at most.
+func choices(n int) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for choice := uint64(0); yield(choice); {
+			if choice++; n > maxGuessed && choice > 2 {
+				choice = (choice - 1) << 1
+			}
+			if choice == 0 || bits.Len64(choice) > n {
+				return
+			}
+		}
+	}
+}
+
+// variant is someone's version of a segment, by slot.
+type variant [segmentKeys]struct {
+	page
+	value []byte
+}
+
+func (v *variant) set(slot byte, value []byte) {
+	v[slot].page, v[slot].value = newPage(slot, value), slices.Clone(value)
+}
+
+// encodeAs returns the variant's encoding, if it is the segment s.
+func (v *variant) encodeAs(s Segment) (data []byte, ok bool) {
+	var ps pages
+	for slot := range v {
+		if v[slot].size > 0 {
+			ps = append(ps, v[slot].page)
+		}
+	}
+	if ps.segment(s.ID) != s {
+		return nil, false
+	}
+	for _, p := range ps {
+		data = codec.AppendBytes(append(data, p.slot), v[p.slot].value)
+	}
+	return data, true
 }
 
 // Scrubbed is the result of one step of a scrub.

@@ -96,7 +96,6 @@ func (p *repairer) mend(now time.Time, peers order.Set) {
 func (r *Replica) repair(now time.Time) {
 	p := &r.repairer
 	if bad, ok := errors.AsType[*store.BadValue](r.err); ok {
-		r.err = nil
 		r.suspend(now)
 		r.noteBadKey(bad.Key)
 		id, _ := checkpoint.SegmentID(bad.Key)
@@ -142,8 +141,10 @@ func (r *Replica) noteBadKey(key []byte) {
 
 // suspend drops the state in memory, with all that it was about to send.
 func (r *Replica) suspend(now time.Time) {
+	if r.failCalls(errRecovering); store.IsBadValue(r.err) {
+		r.err = nil
+	}
 	r.out = Effects{Serve: r.out.Serve, Sync: r.out.Sync, EndStream: true, Wake: now}
-	r.failCalls(errRecovering)
 	r.keepMark()
 	if !r.repairer.suspended() {
 		r.repairer.suspendedAt = now

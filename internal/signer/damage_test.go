@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -88,4 +89,91 @@ func TestACopyIsTakenFromDisksWithOneBadBitEach(t *testing.T) {
 	check(t, os.RemoveAll(g.Dirs[wiped]))
 	g.Run(wiped)
 	wantWhole(t, g)
+}
+
+// restartAll stops every member, harms its folder, and starts it again.
+func restartAll(t *testing.T, g *signertest.Group, harm func(member int)) {
+	for i := range signertest.Size {
+		check(t, g.Signer(i).Stop())
+	}
+	for i := range signertest.Size {
+		harm(i)
+		g.Run(i)
+	}
+}
+
+// One group meets each kind of damage in turn, at all seven at once, since filling it takes seconds.
+func TestAGroupOutlivesDamageAtEverySigner(t *testing.T) {
+	g := rottenGroup(t, everyone)
+	rot := func(i int) {
+		if !flipBit(t, g.Dirs[i], "state/*.volume", rottenID(i)) {
+			t.Fatalf("signer %d has no such page", i)
+		}
+	}
+	mended := func(n int) {
+		t.Helper()
+		for i := range signertest.Size {
+			g.Await("the damage is mended", order.Set(0).With(i), func(signer.Health) bool { return g.Logged(i, "is whole again") >= n })
+		}
+		wantWhole(t, g)
+	}
+
+	t.Log("the scrub finds it")
+	for i := range signertest.Size {
+		for more := true; more; {
+			u, err := g.Signer(i).Scrub(g.Context())
+			check(t, err)
+			more = u.Scrubbing
+		}
+	}
+	mended(1)
+
+	t.Log("the start finds it, in a batch that it replays")
+	restartAll(t, g, rot)
+	mended(2)
+
+	t.Log("the plan finds it, when the requests are sent again")
+	restartAll(t, g, func(int) {}) // so that no page is cached
+	g.Await("all are well", everyone, well)
+	for i := range signertest.Size {
+		rot(i)
+	}
+	for i := range signertest.Size {
+		w := client.Withdrawal{ID: rottenID(i), Address: apitest.Address(1), Amount: 1e15}
+		if result, err := g.Client.Withdraw(g.Context(), w, client.Confirmed); result.Status != client.Refused {
+			t.Fatalf("sent again: %+v, %v", result, err)
+		}
+	}
+	mended(3)
+
+	t.Log("the index is damaged")
+	restartAll(t, g, func(i int) {
+		tables, err := filepath.Glob(filepath.Join(g.Dirs[i], "current", "state", "*.sst"))
+		check(t, err)
+		check(t, os.Truncate(tables[0], 10))
+	})
+	wantWhole(t, g)
+	for i := range signertest.Size {
+		if g.Logged(i, "salvaged") != 1 {
+			t.Errorf("signer %d salvaged nothing", i)
+		}
+	}
+}
+
+func TestASignerWithADamagedLogOfBlocksKeepsItsState(t *testing.T) {
+	g := signertest.Start(t)
+	g.Pay(strings.Repeat("x", 40))
+	check(t, g.Signer(0).Stop())
+	check(t, os.Truncate(filepath.Join(g.Dirs[0], "current", "blocks", "0000000001.segment"), 100))
+	for i := 4; i < signertest.Size; i++ {
+		check(t, g.Signer(i).Stop())
+	}
+	g.Run(0)
+	if h := g.Signer(0).Health(); h.Witness || h.Phase == "snapshot" {
+		t.Errorf("it may have forgotten a block, and has its state, yet it is %+v", h)
+	}
+	g.Run(4)
+	g.Run(5)
+	g.Await("it is a witness again", order.Set(0).With(0), func(h signer.Health) bool { return h.Ready && h.Witness })
+	g.Pay("afterwards")
 }

@@ -32,7 +32,7 @@ type loop struct {
 }
 
 func newLoop(s *Signer) (*loop, error) {
-	folder, err := store.Open(s.cfg.Dir, store.Options{Cache: s.cfg.Cache, Log: s.cfg.Log})
+	folder, err := store.Open(s.cfg.Dir, s.storeOptions())
 	if err != nil {
 		return nil, err
 	}

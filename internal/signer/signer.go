@@ -17,6 +17,7 @@ import (
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
+	"quorate/internal/checkpoint"
 	"quorate/internal/keys"
 	"quorate/internal/ledger"
 	"quorate/internal/notary"
@@ -115,13 +116,31 @@ func untrustworthy(err error) bool {
 	return errors.Is(err, store.ErrCorrupt) || errors.Is(err, replica.ErrDiverged)
 }
 
-// open opens the data folder. If it proves untrustworthy, or cause says that it did, its contents
-// are set aside, and the signer rebuilds from its peers like one with an empty disk.
+func (s *Signer) storeOptions() store.Options {
+	return store.Options{Cache: s.cfg.Cache, Log: s.cfg.Log, Checked: checkpoint.Checked}
+}
+
+// open opens the data folder. If it proves damaged, or cause says that it did, the damaged files are
+// rebuilt. If that fails, or the signer has diverged, the contents are set aside, and the signer
+// rebuilds from its peers like one with an empty disk.
 func (s *Signer) open(cause error) (*loop, error) {
 	if cause == nil {
 		l, err := newLoop(s)
 		if cause = err; !untrustworthy(err) {
 			return l, err
+		}
+	}
+	if errors.Is(cause, store.ErrCorrupt) {
+		parts, err := store.Salvage(s.cfg.Dir, s.storeOptions(), replica.NeededHistory)
+		if err != nil && !untrustworthy(err) { // such as a full disk
+			return nil, fmt.Errorf("%w; salvaging it: %w", cause, err)
+		}
+		if err == nil && len(parts) > 0 {
+			s.cfg.Log.Warn("salvaged damaged files; fetching what was lost from peers", "parts", parts, "cause", cause)
+			l, err := newLoop(s)
+			if cause = err; !untrustworthy(err) {
+				return l, err
+			}
 		}
 	}
 	s.cfg.Log.Error("setting the data aside, and rebuilding from peers", "dir", s.cfg.Dir, "cause", cause)

@@ -62,6 +62,17 @@ func (b *Batch) Ops() iter.Seq[Op] {
 	}
 }
 
+// parses reports whether a damaged batch still consists of whole changes.
+func (b *Batch) parses() bool {
+	r := codec.NewReader(b.data)
+	for r.Len() > 0 {
+		r.Byte()
+		r.Bytes(len(b.data))
+		r.Bytes(len(b.data))
+	}
+	return r.Close() == nil
+}
+
 // placedOps yields each change with the offset of its value in the batch.
 func (b *Batch) placedOps(yield func(int, Op) bool) {
 	for r := codec.NewReader(b.data); r.Len() > 0; {

@@ -36,6 +36,25 @@ type Options struct {
 
 	// Tight frees a volume when a quarter of it is unused, rather than half. More is copied for it.
 	Tight bool
+
+	// Checked, if set, lets a start go on past a damaged batch whose changes can still be told apart. It
+	// applies those to keys that the owner can check, and sets [KeySuspect].
+	Checked func(key []byte) bool
+}
+
+// fillIn sets the defaults, and returns what frees them.
+func (o *Options) fillIn() (free func()) {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
+	}
+	if o.Cache != nil {
+		return func() {}
+	}
+	o.Cache = NewCache(32<<20, 1)
+	return o.Cache.Close
 }
 
 // Folder is a [Disk] in a locked folder.
@@ -46,16 +65,7 @@ type Folder struct {
 
 // Open locks dir and opens the disk in it, or creates an empty one if there is none.
 func Open(dir string, o Options) (*Folder, error) {
-	if o.FS == nil {
-		o.FS = vfs.Default
-	}
-	if o.Log == nil {
-		o.Log = slog.New(slog.DiscardHandler)
-	}
-	if o.Cache == nil {
-		o.Cache = NewCache(32<<20, 1)
-		defer o.Cache.Close()
-	}
+	defer o.fillIn()()
 	f := new(Folder)
 	if err := f.open(dir, o); err != nil {
 		_ = f.Close()

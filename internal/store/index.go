@@ -57,13 +57,17 @@ func asPointer(entry []byte) (pointer, bool) {
 }
 
 // index applies the batch that took the volumes from one position to the next.
-func (s *diskKV) index(b *Batch, from, to position) (err error) {
+func (s *diskKV) index(b *Batch, from, to position) error { return s.indexSome(b, from, to, nil) }
+
+// indexSome is like index. Given checked, it takes a damaged batch: see [Options].
+func (s *diskKV) indexSome(b *Batch, from, to position, checked func(key []byte) bool) (err error) {
 	changes := s.db.NewBatch()
 	defer release(changes)
 	var room [pointerSize]byte
 	start := int(to.offset) - b.Len()
 	for offset, op := range b.placedOps {
 		switch _, ambiguous := asPointer(op.Value); {
+		case checked != nil && (!checked(op.Key) || op.Kind > DeleteRange):
 		case op.Kind == Delete:
 			err = changes.Delete(op.Key, nil)
 		case op.Kind == DeleteRange:
@@ -78,7 +82,10 @@ func (s *diskKV) index(b *Batch, from, to position) (err error) {
 			return err
 		}
 	}
-	if from.volume != to.volume && from.volume > 0 {
+	if checked != nil {
+		err = changes.Set([]byte(KeySuspect), nil, nil)
+	}
+	if from.volume != to.volume && from.volume > 0 && err == nil {
 		err = changes.Set(volumeKey(from.volume), stamp(from.offset), nil)
 	}
 	if err := cmp.Or(err, changes.Set([]byte(keyEnd), to.stamp(), nil)); err != nil {

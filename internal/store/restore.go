@@ -92,8 +92,12 @@ func (s *diskKV) replay(at position, synced uint64) error {
 func (s *diskKV) replayVolume(file vfs.File, size uint64, at position, synced uint64) error {
 	var b Batch
 	for {
-		whole, err := readBatch(file, size, at, &b)
-		if err != nil || !whole {
+		found, sound, err := readBatch(file, size, at, &b)
+		var checked func(key []byte) bool
+		if found && !sound && at.batch < synced && b.parses() { // it was synced, so it is no torn write
+			checked = s.checked
+		}
+		if err != nil || !sound && checked == nil {
 			return err
 		}
 		from, to := s.volumes.last, at.after(b.data)
@@ -104,33 +108,33 @@ func (s *diskKV) replayVolume(file vfs.File, size uint64, at position, synced ui
 			}
 		}
 		s.volumes.advance(file, to)
-		if err := s.index(&b, from, to); err != nil {
+		if err := s.indexSome(&b, from, to, checked); err != nil {
 			return err
 		}
 		at = to
 	}
 }
 
-// readBatch reads the batch that follows a position, and reports whether it is there and sound.
-func readBatch(file vfs.File, size uint64, at position, b *Batch) (bool, error) {
+// readBatch reads the batch that follows a position, and reports whether it is there, and whether it is sound.
+func readBatch(file vfs.File, size uint64, at position, b *Batch) (found, sound bool, err error) {
 	start := at.offset + batchHeaderSize
 	if start > size {
-		return false, nil
+		return false, false, nil
 	}
 	header := make([]byte, batchHeaderSize)
 	if _, err := file.ReadAt(header, int64(at.offset)); err != nil {
-		return false, err
+		return false, false, err
 	}
 	var number, length, sum uint64
-	sound := parseStamp(header, "", &number, &length, &sum) == nil
+	sound = parseStamp(header, "", &number, &length, &sum) == nil
 	if !sound || number != at.batch+1 || length > size-start {
-		return false, nil
+		return false, false, nil
 	}
 	b.data = slices.Grow(b.data[:0], int(length))[:length]
 	if _, err := file.ReadAt(b.data, int64(start)); err != nil && length > 0 {
-		return false, err
+		return false, false, err
 	}
-	return uint64(crc32.Checksum(b.data, castagnoli)) == sum, nil
+	return true, uint64(crc32.Checksum(b.data, castagnoli)) == sum, nil
 }
 
 // reopen opens a volume that exists for writing, and returns its size.
@@ -173,14 +177,12 @@ func (vs *volumes) eraseTail() error {
 
 // removeOthers durably deletes the volumes that were reclaimed just before a crash, or follow a torn write.
 func (vs *volumes) removeOthers(kept map[uint64]uint64) error {
-	names, err := vs.files.List(vs.dir)
+	numbers, err := vs.list()
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		digits, isVolume := strings.CutSuffix(name, volumeSuffix)
-		number, err := strconv.ParseUint(digits, 10, 64)
-		if !isVolume || err != nil || kept[number] > 0 {
+	for _, number := range numbers {
+		if kept[number] > 0 {
 			continue
 		}
 		if err := vs.remove(number); err != nil {
@@ -188,4 +190,16 @@ func (vs *volumes) removeOthers(kept map[uint64]uint64) error {
 		}
 	}
 	return syncDir(vs.files, vs.dir)
+}
+
+// list returns the numbers of the volumes in the folder.
+func (vs *volumes) list() (numbers []uint64, err error) {
+	names, err := vs.files.List(vs.dir)
+	for _, name := range names {
+		digits, isVolume := strings.CutSuffix(name, volumeSuffix)
+		if number, err := strconv.ParseUint(digits, 10, 64); isVolume && err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
 }
