@@ -246,7 +246,7 @@ func (w *world) checkDurable(r *withdrawal) {
 }
 
 func (n *node) holds(id string) (found bool) {
-	disk, quoted := n.disk.Clone(), fmt.Appendf(nil, "%q", id)
+	disk, quoted := n.disk.Healed(), fmt.Appendf(nil, "%q", id)
 	disk.Crash(loseAll{})
 	for _, log := range []store.Log{disk.Blocks, disk.History} {
 		must(log.Read(0, func(_ uint64, record []byte) bool {
@@ -273,7 +273,7 @@ func (n *node) holds(id string) (found bool) {
 // checkState checks that a signer gives up its state only for another.
 func (p *process) checkState() {
 	whole := p.replica.Treasury() != nil
-	if p.hasState && !whole {
+	if p.hasState && !whole && !p.w.rotten { // damage may suspend it
 		p.w.fail("promise 3: %v has given up its state, and has no other", p.node)
 	}
 	p.hasState = whole

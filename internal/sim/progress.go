@@ -36,7 +36,7 @@ type vigil struct {
 // watchProgress begins a vigil if none is kept, and such a quorum exists.
 func (w *world) watchProgress() {
 	w.reviewVigil()
-	if w.vigil != nil {
+	if w.vigil != nil || w.rotten { // a page may be whole only outside the quorum
 		return
 	}
 	quorum := w.connectedQuorum()

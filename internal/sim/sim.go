@@ -62,6 +62,7 @@ type world struct {
 	check     checker
 	vigil     *vigil
 	outbreaks []*outbreak
+	rotten    bool // disks may have bad pages
 	stormy    bool // faults may strike, and clients make new requests
 	shares    bool // policies may share transactions
 	idles     bool // the run has an idle spell, and a second storm after it

@@ -48,6 +48,10 @@ func (w *world) storm(epochs int) {
 	if w.fearsTheft() {
 		w.duringStorm(20, w.followRunbook)
 	}
+	if w.rots() {
+		w.startRot()
+		defer w.scrubAll()
+	}
 	w.duringStorm(400, func() { pick(w, w.nodes...).checkMemory() })
 	w.playUntil(stormTime, func() bool { return len(w.check.epochs) >= epochs })
 	w.playUntil(settleLimit, func() bool { return !w.holding() })

@@ -112,6 +112,14 @@ func (d *Disk) Rot(key []byte) bool {
 	return true
 }
 
+// Synced returns the value that a key would have after any power loss, without running the hook.
+func (d *Disk) Synced(key []byte) []byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_, value, _ := d.state.synced.Get(string(key))
+	return value
+}
+
 // Healed is like [Disk.Clone], without what [Disk.Rot] did. It is for checks of what was written.
 func (d *Disk) Healed() *Disk {
 	healed := d.Clone()
