@@ -7,7 +7,6 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
 	"quorate/internal/api/wire"
@@ -18,13 +17,18 @@ import (
 // batch carries calls to their acknowledgement or refusal, or until they are postponed.
 type batch struct {
 	c       *Client
-	calls   []*call  // those still open; replaced and never changed, since tries share it
-	signed  *message // of calls; nil until needed
-	anchors int      // book.anchors before the first try
+	calls   []*call // those still open; replaced and never changed, since tries share it
+	signed  *signed // of calls; nil until needed
+	anchors int     // book.anchors before the first try
 	place   place
-	poll    *epochPoll // nil if no caller is to see an acknowledgement
 
 	settled, postponed int // how many calls went each way
+}
+
+// signed is a batch as it is sent.
+type signed struct {
+	message
+	signature [64]byte
 }
 
 // answers is one signer's words on the calls that it was sent.
@@ -44,11 +48,6 @@ func (b *batch) deliver(signer int) {
 	b.c.learnName()
 	var err error
 	if signer == anySigner {
-		if slices.ContainsFunc(b.calls, func(c *call) bool { return !c.quiet }) {
-			ctx, cancel := context.WithCancel(b.c.ctx)
-			defer cancel()
-			b.poll = b.c.pollEpochs(ctx)
-		}
 		err = consult(b.c.ctx, b.c, question[answers]{
 			kind:   submitting,
 			weight: len(b.calls),
@@ -111,14 +110,14 @@ func (b *batch) try() try[answers] {
 	}
 	c, calls, m := b.c, b.calls, *b.signed
 	return func(ctx context.Context, e *endpoint) (answers, error) {
-		got, err := fetch[wire.Results](ctx, e, m)
+		got, err := fetch[wire.Results](ctx, e, m.message)
 		if err == nil {
 			err = fit(got.Results, calls)
 		}
 		if err != nil {
 			return answers{}, err
 		}
-		t, err := c.examine(&got, c.name(ctx))
+		t, err := c.examine(&got, c.name(ctx), &m.signature)
 		if err != nil || t.unbound || t.lacksProof(calls) {
 			c.router.shun(e.signer)
 		}
@@ -128,17 +127,17 @@ func (b *batch) try() try[answers] {
 
 var withReceipts = url.Values{"receipts": {"true"}}
 
-func (b *batch) sign() *message {
+func (b *batch) sign() *signed {
 	var text request.Body
 	for _, c := range b.calls {
 		text.Add(c.ID, c.Address, bitcoin.Amount(c.Amount))
 	}
-	body := text.Bytes()
+	body := text.Salted()
 	signature := request.Sign(b.c.key, b.c.charter.Audience(), body)
-	return &message{path: "withdrawals", query: withReceipts, body: body, header: http.Header{
+	return &signed{message{path: "withdrawals", query: withReceipts, body: body, header: http.Header{
 		wire.HeaderKey:       {hex.EncodeToString(b.c.key.Public().(ed25519.PublicKey))},
 		wire.HeaderSignature: {hex.EncodeToString(signature[:])},
-	}}
+	}}, signature}
 }
 
 var errMisfit = broken(errors.New("the answer doesn't fit the question"))
@@ -198,7 +197,7 @@ func (b *batch) hear(signer int, a answers, vouchers int) {
 	book.mu.Unlock()
 	b.c.router.shunAll(dissenters)
 	if len(acks) > 0 {
-		b.actOnPresent(b.actIfFresh(acks))
+		b.actOnPresent(acks)
 	}
 }
 

@@ -110,7 +110,7 @@ func TestWhatIsSignedForATrialIsRefusedInProduction(t *testing.T) {
 			production := trial.beside(apitest.New(30, func(c *charter.Charter) { c.PlanVersion = version }))
 			e := *c.signers[0]
 			e.transport = wireTo{production, 0}
-			_, submitted := fetch[wire.Results](t.Context(), &e, *batch)
+			_, submitted := fetch[wire.Results](t.Context(), &e, batch.message)
 			_, read := fetch[wire.Balance](t.Context(), &e, message{path: "balance"})
 			if got := []Code{codeOf(submitted), codeOf(read)}; !slices.Equal(got, []Code{request.CodeBadSignature, request.CodeBadCredential}) {
 				t.Errorf("version %d: got %v", version, got)

@@ -98,8 +98,6 @@ type Client struct {
 	anyLane *lane   // for Send
 	viaLane []*lane // for SendVia, by signer
 
-	pollOrder *pollOrder
-
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
 	workers    sync.WaitGroup
@@ -117,7 +115,7 @@ func New(cfg Config) (*Client, error) {
 		cfg.MaxPending = DefaultMaxPending
 	}
 	c := &Client{
-		charter: cfg.Charter, key: cfg.Key, book: newBook(cfg.MaxPending), pollOrder: newPollOrder(cfg.Charter.Size()),
+		charter: cfg.Charter, key: cfg.Key, book: newBook(cfg.MaxPending),
 		checker: checker{cfg.Charter.NewVerifier(), cfg.Charter.Network}, keepReceipts: cfg.KeepReceipts,
 	}
 	credential := &credential{key: cfg.Key, charter: cfg.Charter}

@@ -100,7 +100,7 @@ func (f *feed) connect(signer int) error {
 
 func (f *feed) take(line *wire.Confirmations) error {
 	if len(line.Results.Results) > 0 {
-		t, err := f.c.examine(&line.Results, f.name)
+		t, err := f.c.examine(&line.Results, f.name, nil)
 		switch {
 		case err != nil:
 			return err

@@ -35,11 +35,11 @@ func TestARepeatedAcknowledgementDoesNotTakeAStatusBack(t *testing.T) {
 	})
 }
 
-// Every submission is answered with the first acknowledgement, and four signers show the epoch 0: two
-// liars and two that lag. Each way of asking is tried by a client that has just started, and by one
-// that was running before the request was made.
+// Every submission is answered with the first acknowledgement, which is of the very same withdrawal. Each
+// way of asking is tried by a client that has just started, and by one that was running before the request
+// was made.
 func TestNoCallBelievesAnOldAcknowledgement(t *testing.T) {
-	item, epoch := withdrawal("a", 1000), regexp.MustCompile(`"epoch":\d+`)
+	item := withdrawal("a", 1000)
 	withdraw := func(item Withdrawal, until Status) func(*world, *Client) Result {
 		return func(w *world, c *Client) Result {
 			r, _ := c.Withdraw(w.Context(), item, until)
@@ -61,12 +61,9 @@ func TestNoCallBelievesAnOldAcknowledgement(t *testing.T) {
 			t.Run(fmt.Sprint(name, " ", held), func(t *testing.T) {
 				var first atomic.Pointer[[]byte]
 				calmly(t, func(path string, rank int, line []byte) []byte {
-					switch {
-					case path == "withdrawals":
+					if path == "withdrawals" {
 						first.CompareAndSwap(nil, new(slices.Clone(line)))
 						return *first.Load()
-					case path == "health" && rank < 4:
-						return epoch.ReplaceAll(line, []byte(`"epoch":0`))
 					}
 					return line
 				}, func(w *world) {
@@ -87,29 +84,30 @@ func TestNoCallBelievesAnOldAcknowledgement(t *testing.T) {
 	}
 }
 
-// Two signers that show a false epoch cost a read each at most, and none if receipts are kept.
-func TestAFreshAcknowledgementTakesNoRead(t *testing.T) {
-	epoch := regexp.MustCompile(`"epoch":\d+`)
-	for _, c := range []struct {
-		liars, reads int
-		keep         bool
-	}{{0, 0, false}, {0, 0, true}, {2, 2, false}, {2, 0, true}} {
-		calmly(t, func(path string, rank int, line []byte) []byte {
-			if path == "health" && rank < c.liars {
-				return epoch.ReplaceAll(line, []byte(`"epoch":999999`))
-			}
-			return line
-		}, func(w *world) {
-			client := w.connect(Config{Key: w.group.Secrets.Requester, KeepReceipts: c.keep})
+func TestAFreshAcknowledgementTakesNoOtherCall(t *testing.T) {
+	for _, keep := range []bool{false, true} {
+		calmly(t, nil, func(w *world) {
+			client := w.connect(Config{Key: w.group.Secrets.Requester, KeepReceipts: keep})
 			for i := range 20 {
 				_, err := client.Withdraw(w.Context(), withdrawal(fmt.Sprint("fresh", i), 1000), Received)
 				w.must(err)
 			}
-			if w.calls("withdrawals") != 20 || w.calls("status") > 3*c.reads {
-				w.Errorf("%+v: got these calls: %v", c, w.asked)
+			if w.calls("withdrawals") != 20 || w.calls("status") > 0 || w.calls("health") >= 20 {
+				w.Errorf("got these calls: %v", w.asked)
 			}
 		})
 	}
+}
+
+// A group under version 2 of the plan has no leaves for batches.
+func TestAnAcknowledgementWithoutItsBatchIsReadAgain(t *testing.T) {
+	path := regexp.MustCompile(`,"batch":"[^"]*"`)
+	calmly(t, func(_ string, _ int, line []byte) []byte { return path.ReplaceAll(line, nil) }, func(w *world) {
+		got, err := w.client.Withdraw(w.Context(), withdrawal("a", 1000), Received)
+		if err != nil || got.Status != Confirmed || w.calls("withdrawals") != 1 || w.client.Stats().Reread != 1 {
+			w.Errorf("got %+v, %v, after these calls: %v", got, err, w.asked)
+		}
+	})
 }
 
 func TestAFreshAcknowledgementKeepsItsReceipt(t *testing.T) {

@@ -29,7 +29,7 @@ var errands = map[string]struct {
 	paths []string
 	run   func(context.Context, *world)
 }{
-	"withdraw":   {[]string{"withdrawals", "confirmations", "requester", "balance", "health"}, withdrawSome},
+	"withdraw":   {[]string{"withdrawals", "confirmations", "requester", "balance"}, withdrawSome},
 	"paused":     {[]string{"withdrawals"}, withdrawInAPause},
 	"unlisted":   {[]string{"withdrawals", "balance"}, useAnUnlistedKey},
 	"status":     {[]string{"status"}, readStatuses},

@@ -105,7 +105,8 @@ type testimony struct {
 // examine checks an answer's receipts. After an error the words still stand as one signer's.
 //
 // A receipt proves a word only under the client's name. Another requester may have used the same id.
-func (c *Client) examine(a *wire.Results, name string) (testimony, error) {
+// batch is the signature of the batch that a answers, or nil.
+func (c *Client) examine(a *wire.Results, name string, batch *[64]byte) (testimony, error) {
 	t := testimony{words: make([]word, len(a.Results)), covered: make([]bool, len(a.Results))}
 	for i := range a.Results {
 		t.words[i] = wordOf(&a.Results[i])
@@ -136,7 +137,8 @@ func (c *Client) examine(a *wire.Results, name string) (testimony, error) {
 			}
 			singles = r.Split(facts)
 		}
-		t.cover(sent.Results, singles, name, r.Height)
+		fresh := batch != nil && c.checker.verifier.CheckBatch(r, *batch, sent.Batch) == nil
+		t.cover(sent.Results, singles, name, fresh)
 	}
 	if left > 0 && len(a.Receipts) > 0 {
 		t.coverRepeats()
@@ -144,14 +146,14 @@ func (c *Client) examine(a *wire.Results, name string) (testimony, error) {
 	return t, nil
 }
 
-func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, name string, height uint64) {
+func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, name string, fresh bool) {
 	for i, index := range indexes {
 		w := &t.words[index]
 		t.covered[index] = true
 		if w.requester != name {
 			continue
 		}
-		w.proved, w.waiting, w.height = true, "", height
+		w.proved, w.waiting, w.fresh = true, "", fresh
 		if singles != nil {
 			w.receipt = base64.StdEncoding.EncodeToString(singles[i].Append(nil))
 		}

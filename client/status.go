@@ -142,7 +142,7 @@ func (c *Client) statuses(ctx context.Context, from *endpoint, got *wire.Results
 	} else {
 		got.Receipts = nil
 	}
-	t, err := c.examine(got, name)
+	t, err := c.examine(got, name, nil)
 	if err != nil || name != "" && slices.ContainsFunc(t.words, lacksReceipt) {
 		c.router.shun(from.signer)
 	}

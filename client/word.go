@@ -27,7 +27,7 @@ type word struct {
 
 	proved  bool   // a receipt bears it out, under the client's own name
 	receipt string // that receipt, if the client keeps them
-	height  uint64 // of its link: for Received, the epoch that admitted the request
+	fresh   bool   // the receipt's epoch ordered the batch that this answers
 }
 
 // wordOf keeps only the fields that r's status gives a meaning to.

@@ -127,11 +127,7 @@ func (wireTo) CloseIdleConnections() {}
 func (to wireTo) RoundTrip(r *http.Request) (*http.Response, error) {
 	last := path.Base(r.URL.Path)
 	rank := to.w.rank(last, to.signer)
-	wait := time.Duration(5+rank) * time.Millisecond
-	if last == "health" { // it takes no round of the group
-		wait /= 4
-	}
-	if !sleep.For(r.Context(), wait) {
+	if !sleep.For(r.Context(), time.Duration(5+rank)*time.Millisecond) {
 		return nil, r.Context().Err()
 	}
 	body, pipe := io.Pipe()

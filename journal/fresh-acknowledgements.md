@@ -8,7 +8,7 @@ Reading every path found three that showed such a status: `Withdraw` until `Rece
 
 ## Options
 
-Only the last was built. The others were ruled out by reasoning.
+The last two were built. The others were ruled out by reasoning.
 
 | option | why not |
 |---|---|
@@ -18,16 +18,26 @@ Only the last was built. The others were ruled out by reasoning.
 | Put a time in the receipt | Clocks may be wrong, and a replay within the allowance still works. |
 | Read the status after every acknowledgement | It doubles the wait. |
 | Read the status beside the batch | No added wait, but three ordered reads of every id, and the answer is often `committed`, which has no receipt. |
-| A nonce in the batch, and a leaf for each batch in the epoch's tree | No further calls at all. But it changes what an epoch derives and what clients check, and a group that is still upgrading would need another way meanwhile. |
-| **Ask a quorum for their epoch, beside the batch** | Five small calls for each batch. It works with 0.2.0's signers as they are. |
+| A nonce in a header, which the asked signer puts in its block | Release 0.2.0 refuses a block with more bytes. Were new signers to take such blocks, a liar could make one during an upgrade, and the old signers could follow nothing built on it. |
+| A nonce as a field of the body | 0.2.0 refuses the field, and what a block may hold would change likewise. |
+| Ask a quorum for their epoch, beside the batch | Built first (commit 6450689), since it works with 0.2.0's signers. But it costs five calls for each batch, each on a signer's loop, and sometimes loses its race. |
+| **A salted body, and a leaf for each batch's signature in the epoch's tree** | No call. It takes version 3 of the plan, so a group that is upgrading pays a status read for each acknowledgement. |
+
+## The salt
+
+A signature already travels in every block, and nobody can foresee it. But Ed25519 gives a repeated body the same one, and a repeated body is the very case. JSON's white space is the one part of a body that every release passes over, so 64 characters of it carry 128 random bits. With the salt taken out, the tests of old acknowledgements fail.
+
+The leaves come after those of the facts, so no index moves, and to a client of 0.2.0 they are only more siblings. The path is a field beside the receipt and not a third format: it means nothing once the call is over, so nobody should keep it. A hedge carries the same signature, so whichever copy is ordered first, both answers are fresh.
+
+It costs each signer about two hashes for each batch, and 64 bytes of its block.
+
+## The poll, which lost
 
 The receipt's height is the epoch that admitted the request. No status passes `received` until a quorum has planned that epoch. So if a quorum names earlier epochs during the call, one of them is honest and in both, and `received` was true at some moment of the call. Three answers are too few: two liars and one signer that lags. A signer that is not ready doesn't count, since it may have been further before a restart.
 
 The question takes no round and the batch takes four, so its answers are nearly always first. If not, the client reads the status. It doesn't send the batch again, which under overload would triple what the group orders.
 
-## How often it reads
-
-Counts against `quorate dev`, one run each, on a shared 32-core machine at a load average of 70.
+How often it still had to read: counts against `quorate dev`, one run each, on a shared 32-core machine at a load average of 70.
 
 | client | these signers | 0.2.0's |
 |---|---|---|
@@ -36,13 +46,11 @@ Counts against `quorate dev`, one run each, on a shared 32-core machine at a loa
 | Go, `Send` at up to 2,000/s | 14 of 6,000 | 0 of 6,000 |
 | The same, keeping receipts | 2 of 6,000 | 0 of 6,000 |
 
-The CPU that the extra calls take was not measured, for want of quiet cores. `GET health` runs on the signer's loop, so it is worth a look in a profile. If it shows, a call that returns only the epoch is the small step, and the nonce is the large one. `Withdraw` until `Confirmed` shows no acknowledgement, and asks nothing.
+The CPU that the extra calls took was not measured.
 
-## A wrong guess
+A wrong guess: asking exactly five seemed enough, since a liar that names a high epoch only forces a read, and is then asked last. But the read may find `committed`, and the caller then has no receipt. So a client that keeps receipts asks all seven, and two liars can't force the read.
 
-Asking exactly five seemed enough, since a liar that names a high epoch only forces a read, and is then asked last. But the read may find `committed`, and the caller then has no receipt. So a client that keeps receipts asks all seven, and two liars can't force the read.
-
-A test showed this. Its stand-in group orders a batch in no time, so the poll lost the race. That case now runs on the simulated clock, where a call that takes no round is quicker than one that does.
+A test showed this. Its stand-in group orders a batch in no time, so the poll lost the race. That case was moved to the simulated clock, with `health` made four times as quick. It checked as much as before, but under kinder timing. With the salt there is no race, so the case is back as it was.
 
 ## Stored results
 

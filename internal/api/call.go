@@ -33,7 +33,8 @@ type call struct {
 	lobby   *lobby
 	seat    seat
 
-	misworded bool // its signed body is no batch
+	submitted *request.Batch // nil unless it is a submission
+	misworded bool           // its signed body is no batch
 }
 
 // Errors of the controller's deadlines are dropped throughout: they mean a connection that is

@@ -66,7 +66,7 @@ func (s *stream) confirmed(position uint64, records []request.Record) error {
 	s.answers = appendAnswers(s.answers[:0], records)
 	out := strconv.AppendUint(append(s.lines, `{"position":`...), position, 10)
 	if len(records) > 0 {
-		out = appendReceipts(appendResults(append(out, ','), s.charter.Network, s.answers), s.answers, s.receiptFormat())
+		out = s.appendReceipts(appendResults(append(out, ','), s.charter.Network, s.answers), s.answers)
 	}
 	s.lines = append(out, "}\n"...)
 	return s.flush()

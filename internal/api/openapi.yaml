@@ -407,6 +407,10 @@ components:
           type: array
           description: The indexes of the results that it proves, in the order of its facts. A repeated request is listed once.
           items: { type: integer }
+        batch:
+          type: string
+          format: byte
+          description: With format 2, the proof that the receipt's epoch ordered this very batch. docs/receipts.md gives the bytes.
     Confirmations:
       type: object
       minProperties: 1

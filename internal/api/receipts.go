@@ -35,14 +35,19 @@ func (c *call) prove(answers []request.Answer) {
 }
 
 // appendReceipts appends the field "receipts", for those answers that have a proof.
-func appendReceipts(out []byte, answers []request.Answer, format receipt.Format) []byte {
+func (c *call) appendReceipts(out []byte, answers []request.Answer) []byte {
+	format := c.receiptFormat()
 	proofs := make([]receipt.Proof, len(answers))
 	for i := range answers {
 		proofs[i] = answers[i].Proof
 	}
 	var list []wire.Receipt
 	for _, covered := range receipt.Cover(proofs, format) {
-		list = append(list, wire.Receipt{Receipt: covered.Receipt.Append(nil), Results: covered.Items})
+		r := wire.Receipt{Receipt: covered.Receipt.Append(nil), Results: covered.Items}
+		if c.submitted != nil && format == receipt.Bound && covered.Receipt.Chain == receipt.Outcomes {
+			r.Batch = proofs[covered.Items[0]].Source.Tree.BatchPath(c.submitted.Signature)
+		}
+		list = append(list, r)
 	}
 	return appendValue(append(out, `,"receipts":`...), list)
 }

@@ -19,7 +19,7 @@ func (c *call) results(answers []request.Answer, receipts bool) error {
 	out := c.openResults(answers)
 	if receipts {
 		c.prove(answers)
-		out = appendReceipts(out, answers, c.receiptFormat())
+		out = c.appendReceipts(out, answers)
 	}
 	c.write(http.StatusOK, contentJSON, append(out, "}\n"...))
 	return nil

@@ -31,6 +31,7 @@ func submit(c *call) error {
 	if err != nil {
 		return err
 	}
+	c.submitted = batch
 	answers, err := c.order(batch)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package request
 
 import (
+	"crypto/rand"
 	"strconv"
 
 	"quorate/internal/bitcoin"
@@ -72,6 +73,17 @@ func (b *Body) Add(id, address string, amount bitcoin.Amount) {
 
 // Bytes returns the body. Call it after the last Add.
 func (b *Body) Bytes() []byte { return append(b.text, "]}"...) }
+
+// Salted is like Bytes, but the body ends in 128 random bits of white space, which every release's Parse
+// passes over. So its signature is unlike any that the key has made before.
+func (b *Body) Salted() []byte {
+	var salt [64]byte
+	rand.Read(salt[:])
+	for i := range salt {
+		salt[i] = " \t\n\r"[salt[i]%4]
+	}
+	return append(b.Bytes(), salt[:]...)
+}
 
 // AppendID appends an id that CheckID accepts, as a JSON string.
 func AppendID(dst []byte, id string) []byte {

@@ -1,6 +1,7 @@
 """The calls of the client."""
 
 import json
+import secrets
 import time
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import asdict, replace
@@ -12,10 +13,9 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from .ballot import believed_result, contradicts
 from .charter import Charter, load_group
-from .freshness import EpochPoll
 from .group import Group, Question
 from .model import Balance, Error, Rejected, Result, Status, UnknownOutcome, Withdrawal, take
-from .receipt import Verifier, height_of
+from .receipt import Verifier
 from .signer import Signer
 from .testimony import Testimony, conflicts
 
@@ -90,13 +90,11 @@ class Client:
         if not Status.RECEIVED <= until <= Status.CONFIRMED:
             raise ValueError("until must be from RECEIVED to CONFIRMED")
         deadline = time.monotonic() + timeout
-        poll = None
-        if until == Status.RECEIVED:
-            poll = EpochPoll(self._group, self.verifier.quorum, self._credential(), deadline)
-        results = self._submit(withdrawals, deadline)
+        fresh: set[str] = set()
+        results = self._submit(withdrawals, fresh, deadline)
         try:
-            self._finish(withdrawals, results, until, deadline)
-            self._freshen(withdrawals, results, poll, deadline)
+            self._finish(withdrawals, results, until, fresh, deadline)
+            self._freshen(withdrawals, results, fresh, deadline)
         except (Rejected, UnknownOutcome) as e:
             reason = next((r.error for r in results if r.error and not r.error.final), None)
             if isinstance(e, UnknownOutcome):
@@ -126,7 +124,12 @@ class Client:
                     raise
 
     def _finish(
-        self, asked: Sequence[Withdrawal], results: list[Result], until: Status, deadline: float
+        self,
+        asked: Sequence[Withdrawal],
+        results: list[Result],
+        until: Status,
+        fresh: set[str],
+        deadline: float,
     ) -> None:
         """Moves results on, and sends again what the group has not recorded."""
         wait = _FIRST_RETRY
@@ -143,7 +146,7 @@ class Client:
             if unsent and not closed:
                 time.sleep(max(0, min(wait, deadline - time.monotonic())))
                 wait = min(2 * wait, _LAST_RETRY)
-                latest = self._submit([asked[i] for i in unsent], deadline)
+                latest = self._submit([asked[i] for i in unsent], fresh, deadline)
                 for i, r in zip(unsent, latest, strict=True):
                     results[i] = r
             elif not behind:
@@ -153,14 +156,12 @@ class Client:
         self,
         asked: Sequence[Withdrawal],
         results: list[Result],
-        poll: EpochPoll | None,
+        fresh: set[str],
         deadline: float,
     ) -> None:
         """Reads the status where it rests on a receipt that may be older than the call."""
         acknowledged = [i for i, r in enumerate(results) if r.receipt and not r.status.final]
-        epochs = {i: height_of(results[i].receipt) for i in acknowledged}
-        fresh = {epoch for epoch in set(epochs.values()) if poll and poll.precedes(epoch)}
-        old = [i for i in acknowledged if epochs[i] not in fresh]
+        old = [i for i in acknowledged if results[i].receipt not in fresh]
         if not old:
             return
         present = self._status([results[i].id for i in old], Status.UNKNOWN, deadline)
@@ -168,14 +169,21 @@ class Client:
             if r.status > Status.RECEIVED:
                 results[i] = _answer(r, asked[i])
 
-    def _submit(self, withdrawals: Sequence[Withdrawal], deadline: float) -> list[Result]:
-        body = json.dumps({"withdrawals": [asdict(w) for w in withdrawals]}).encode()
+    def _submit(
+        self, withdrawals: Sequence[Withdrawal], fresh: set[str], deadline: float
+    ) -> list[Result]:
+        """Adds to `fresh` the receipts that are younger than this call. The salt makes the batch
+        one that no earlier epoch can have ordered."""
+        salt = bytes(b" \t\n\r"[byte % 4] for byte in secrets.token_bytes(64))
+        body = json.dumps({"withdrawals": [asdict(w) for w in withdrawals]}).encode() + salt
         signature = self._sign("withdrawals", body)
         headers = {"Quorate-Key": self._public, "Quorate-Signature": signature}
         question = Question("withdrawals?receipts=true", headers, body)
 
         def read(v: Any) -> Testimony:
-            return Testimony.of_submission(v, withdrawals, self.verifier)
+            t = Testimony.of_submission(v, withdrawals, bytes.fromhex(signature), self.verifier)
+            fresh.update(t.fresh)
+            return t
 
         results = self._believe(question, read, Status.RECEIVED, deadline)
         return [_answer(r, w) for r, w in zip(results, withdrawals, strict=True)]

@@ -72,15 +72,6 @@ class Group:
             self.demote(signer)
         raise UnknownOutcome(f"time ran out; the last problem was {problem}")
 
-    def ask_once(
-        self, signer: int, question: Question, read: Callable[[Any], T], deadline: float
-    ) -> T | None:
-        """Returns one signer's answer, or None if it has none that fits."""
-        try:
-            return self._ask(signer, question, read, deadline)
-        except (Rejected, *_BROKEN):
-            return None
-
     def _turns(self, resting: list[float], deadline: float) -> Iterator[int]:
         while time.monotonic() < deadline:
             for signer in sorted(range(len(self.signers)), key=self._demoted.__getitem__):

@@ -147,12 +147,6 @@ class _Receipt:
         return base64.b64encode(b"".join(parts)).decode()
 
 
-def height_of(receipt: str) -> int:
-    """Returns the height of a receipt's link: for RECEIVED, the epoch that admitted the request,
-    or 0 if the receipt was made on demand."""
-    return _Receipt.decode(receipt).height
-
-
 def _too_few() -> bytes:
     raise ValueError("the receipt has too few siblings")
 
@@ -209,6 +203,17 @@ class Verifier:
         self._check_certificate(receipt, root)
         self._check_charter(receipt)
         return [receipt.only(index, nodes) for index in receipt.indexes]
+
+    def orders(self, text: str, signature: bytes, path: str) -> bool:
+        """Whether `path` shows that the epoch of a receipt, which has passed `split`, ordered the
+        batch with that signature."""
+        try:
+            r = _Reader(base64.b64decode(path, validate=True))
+            batch = replace(_Receipt.decode(text), indexes=[r.number(4)], siblings=r.items(_HASH))
+            self._check_certificate(batch, batch.rebuild([_hash(b"\x02", signature)])[1])
+        except ValueError:
+            return False
+        return True
 
     def _leaf(self, chain: int, r: Result) -> bytes:
         outcome = Status.REFUSED if r.refusal else Status.RECEIVED

@@ -1,7 +1,7 @@
 """Reading one signer's results, and checking their receipts."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any, Self
 
 from .address import spell
@@ -23,10 +23,14 @@ class Testimony:
     results: list[Result]
     #: A receipt was false, missing or unbound. The results still stand as one signer's word.
     faulty: bool = False
+    #: The receipts whose epoch ordered the batch that this answers.
+    fresh: set[str] = field(default_factory=set)
 
     @classmethod
-    def of_submission(cls, v: Any, asked: Sequence[Withdrawal], verifier: Verifier) -> Self:
-        t = cls._read(v, len(asked), verifier)
+    def of_submission(
+        cls, v: Any, asked: Sequence[Withdrawal], signature: bytes, verifier: Verifier
+    ) -> Self:
+        t = cls._read(v, len(asked), verifier, signature)
         for sent, r, w in zip(v["results"], t.results, asked, strict=True):
             if r.status != Status.UNKNOWN:
                 fits = r.id == w.id
@@ -50,23 +54,26 @@ class Testimony:
         return t
 
     @classmethod
-    def _read(cls, v: Any, count: int, verifier: Verifier) -> Self:
+    def _read(cls, v: Any, count: int, verifier: Verifier, signature: bytes = b"") -> Self:
         sent = take(v, "results", list)
         if len(sent) != count:
             raise ValueError(_MISFIT)
         t = cls([Result.from_signer(r) for r in sent])
         try:
-            t._prove(take(v, "receipts", list, []), verifier)
+            t._prove(take(v, "receipts", list, []), verifier, signature)
         except ValueError:
             t.faulty = True
         return t
 
-    def _prove(self, receipts: list[Any], verifier: Verifier) -> None:
+    def _prove(self, receipts: list[Any], verifier: Verifier, signature: bytes) -> None:
         unproved, proved = dict(enumerate(self.results)), {}
         for sent in receipts:
             indexes = take(sent, "results", list)
             covered = [unproved.pop(i) for i in indexes if type(i) is int and i in unproved]
             singles = verifier.split(take(sent, "receipt", str), covered)
+            path = take(sent, "batch", str, "")
+            if path and verifier.orders(sent["receipt"], signature, path):
+                self.fresh.update(singles)
             for r, receipt in zip(covered, singles, strict=True):
                 proved[r.id] = replace(r, waiting="", receipt=receipt)
         # A request that is in the batch twice is in a receipt once.

@@ -153,19 +153,17 @@ class LiarsTest(ClusterCase):
 
     def test_a_repeated_acknowledgement_does_not_take_a_status_back(self) -> None:
         w = Withdrawal("repeated", PAYEE, 50_000)
-        body = json.dumps({"withdrawals": [vars(w)]}).encode()
-        received = self.ask("withdrawals?receipts=true", body)
-        [paid] = self.real.withdraw([w])
-        behind = [s.url for s in self.real.signers[:4]]  # two liars, and two that lag
+        first: list[Any] = []
 
         def call(signer: Signer, path: str, *rest: Any) -> Any:
-            if "/withdrawals" in path:
-                return received
-            if path.endswith("/health") and signer.url in behind:
-                return {"ready": True, "epoch": 0}
-            return self.call(signer, path, *rest)
+            if "/withdrawals" not in path:
+                return self.call(signer, path, *rest)
+            if not first:
+                first.append(self.call(signer, path, *rest))
+            return first[0]
 
         with mock.patch.object(Signer, "call", call):
+            [paid] = self.real.withdraw([w])
             for asked in w, replace(w, amount=60_000):
                 for until in Status.RECEIVED, Status.CONFIRMED:
                     for client in self.real, self.client():
@@ -175,19 +173,16 @@ class LiarsTest(ClusterCase):
 
     def test_a_fresh_acknowledgement_takes_no_read(self) -> None:
         w = Withdrawal("fresh", PAYEE, 50_000)
-        before = self.ask("health")
         paths = []
 
         def call(signer: Signer, path: str, *rest: Any) -> Any:
             paths.append(path.rpartition("/")[2].partition("?")[0])
-            if path.endswith("/health"):
-                return before if signer in self.real.signers[2:] else {**before, "epoch": 2**62}
             return self.call(signer, path, *rest)
 
         with mock.patch.object(Signer, "call", call):
             [got] = self.real.withdraw([w], Status.RECEIVED)
         self.real.verifier.check(got)
-        self.assertEqual((paths.count("withdrawals"), paths.count("status")), (1, 0))
+        self.assertEqual([p for p in paths if p != "requester"], ["withdrawals"])
 
     def test_balance_that_keeps_changing(self) -> None:
         presents, past = [], {}

@@ -84,7 +84,7 @@ func (g *Group) apply(own treasury.Payload, reports ...treasury.Report) (answers
 		recorded := g.treasury.Requests()
 		out, err := g.treasury.Apply(g.epoch, in)
 		must(err)
-		g.proveOutcomes(recorded)
+		g.proveOutcomes(recorded, in[0].Payload.Batches)
 		g.summaries[g.epoch] = g.treasury.Summary()
 		answers, reports = append(answers, out.Answers...), nil
 	}

@@ -40,7 +40,7 @@ func (g *Instant) Submit(_ context.Context, b *request.Batch) ([]request.Answer,
 	for i, w := range b.Items {
 		records[i] = request.Record{Requester: chartertest.RequesterName, ID: w.ID, Script: w.Script, Amount: w.Amount, Status: request.Received}
 	}
-	Prove(g.Secrets, receipt.Outcomes, 1, records)
+	Prove(g.Secrets, receipt.Outcomes, 1, records, b)
 	for i := range records {
 		answers[i].Record = records[i]
 		records[i].Status, records[i].TxID = request.Confirmed, sha256.Sum256([]byte(records[i].ID))

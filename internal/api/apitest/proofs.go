@@ -11,13 +11,16 @@ import (
 )
 
 // Prove makes the records a link of a chain, has as many members attest it as a receipt needs, and
-// gives each record its proof.
-func Prove(g *chartertest.Group, chain receipt.Chain, height uint64, records []request.Record) {
+// gives each record its proof. The link also stands for the batches.
+func Prove(g *chartertest.Group, chain receipt.Chain, height uint64, records []request.Record, batches ...*request.Batch) {
 	v := g.Charter.NewVerifier()
 	leaves := make([]receipt.Hash, len(records))
 	for i := range records {
 		fact := records[i].Fact()
 		leaves[i] = fact.Leaf(chain)
+	}
+	for _, b := range batches {
+		leaves = append(leaves, receipt.BatchLeaf(b.Signature))
 	}
 	source := &receipt.Source{Seal: receipt.Seal{Chain: chain, Height: height}, Tree: receipt.NewTree(leaves)}
 	for member, keys := range g.Keys[:v.Needs(chain)] {
@@ -67,14 +70,14 @@ func (g *Group) Forget() {
 }
 
 // prove makes a link of the numbered requests, and files their proofs.
-func (g *Group) prove(chain receipt.Chain, height uint64, numbers []uint64, into map[uint64]receipt.Proof) (records []request.Record) {
+func (g *Group) prove(chain receipt.Chain, height uint64, numbers []uint64, into map[uint64]receipt.Proof, batches ...*request.Batch) (records []request.Record) {
 	for _, n := range numbers {
 		r, err := g.treasury.Request(n)
 		must(err)
 		records = append(records, r)
 	}
 	if records != nil {
-		Prove(g.Secrets, chain, height, records)
+		Prove(g.Secrets, chain, height, records, batches...)
 	}
 	for _, r := range records {
 		into[r.Number] = r.Proof
@@ -83,12 +86,12 @@ func (g *Group) prove(chain receipt.Chain, height uint64, numbers []uint64, into
 }
 
 // proveOutcomes proves the requests after a number, which the last epoch recorded.
-func (g *Group) proveOutcomes(after uint64) {
+func (g *Group) proveOutcomes(after uint64, batches []*request.Batch) {
 	var numbers []uint64
 	for n := after + 1; n <= g.treasury.Requests(); n++ {
 		numbers = append(numbers, n)
 	}
-	g.prove(receipt.Outcomes, g.epoch, numbers, g.proofs.outcomes)
+	g.prove(receipt.Outcomes, g.epoch, numbers, g.proofs.outcomes, batches...)
 }
 
 func (g *Group) proveEntry(position uint64, paid []uint64) {

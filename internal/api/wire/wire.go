@@ -52,6 +52,8 @@ type Result struct {
 type Receipt struct {
 	Receipt []byte `json:"receipt"`
 	Results []int  `json:"results"` // their indexes, in the order of the receipt's facts
+	// Batch shows that the receipt's epoch ordered the batch that is being answered.
+	Batch []byte `json:"batch,omitempty"`
 }
 
 // Results answers a submission or a look-up, in the order asked.
