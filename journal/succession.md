@@ -32,6 +32,8 @@ The successor begins paused. Otherwise a requester that switched before the fund
 | Exempt one address from the policy | A requester would choose the time and the amounts, and the closed group would have to admit ids. |
 | **Templates that pay no request** | Up to 128 coins each, paced like consolidations. Each coin is spent once. |
 
+In one run of seven real signers, with one killed a second into the sweep, 165,497 coins left in 1,293 transactions, and the audit passed. The 822 that stayed held 382 satoshis on average, less than the fee to spend one. That group's 50,000 ids of 37 characters made a file of 5.2 MB. The run was not timed.
+
 The address can't be changed once it is approved. That spares storing a script with each template, and three operators can still pause.
 
 ## Held requests
@@ -40,9 +42,10 @@ A removed key's requests can stay `received` for ever, so waiting for them would
 
 ## The votes' bytes
 
-0.2.0 refuses a block with an unknown action. If newer programs accepted one, a single faulty member could split a group during an upgrade, with an approval that nobody else need sign. A block's validity can't depend on the plan's version, since blocks are checked before they are ordered. So the two votes are encoded as a resume and a policy for a version of the rules above 2^62, which 0.2.0 verifies and ignores.
+0.2.0 refuses a block with an unknown action. If newer programs accepted one, a single faulty member could split a group during an upgrade, with an approval that nobody else need sign. A block's validity can't depend on the plan's version, since blocks are checked before they are ordered. So the two votes are encoded as a resume and a policy for a version of the rules above 2^62, which 0.2.0 verifies and ignores. Its own code decoded and verified both.
 
 ## Wrong guesses
 
+- That health needed no change. A swept group said that it refuses requests for lack of funds, so `closed` became a cause of its own.
 - That the key bindings were all that says whose an id is. Version 3 also stores which names have a past, and which old records a retry has claimed. Without the claims, another payment under a claimed id would have been paid by the successor. They are in the file, and a closed group makes no more.
 - That opening a store restores the names' order. It first numbered the charter's names, which for every earlier group are the first ones. A successor with other names would have looked for ids under the wrong requester after its first start. Every test with one name passed; the one with a renamed key and two successions failed.
