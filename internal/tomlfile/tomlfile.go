@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"reflect"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -18,6 +19,10 @@ import (
 	"quorate/internal/infile"
 	"quorate/internal/outfile"
 )
+
+// maxItems bounds the decoder's memory, which may be 600 bytes for an item of three. A directory has
+// about 35 for each treasury.
+const maxItems = 500_000
 
 // File is a file that was read. It places the caller's own objections on a line.
 type File struct {
@@ -32,11 +37,15 @@ func Read(path string, version int, v any) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
+	if bytes.Count(data, []byte(","))+bytes.Count(data, []byte("\n")) > maxItems {
+		return nil, fmt.Errorf("%s has more than %d lines and commas", path, maxItems)
+	}
 	f := &File{path, bytes.TrimPrefix(data, byteOrderMark)}
 	var header struct {
 		Version *int `toml:"version"`
 	}
-	if err := toml.Unmarshal(f.data, &header); err != nil {
+	unknown, known := findUnknownKey(f.data, structIn(reflect.TypeOf(v)))
+	if err := toml.Unmarshal(known, &header); err != nil {
 		return nil, f.locate(err)
 	}
 	if header.Version == nil {
@@ -44,6 +53,9 @@ func Read(path string, version int, v any) (*File, error) {
 	}
 	if *header.Version != version {
 		return nil, f.Errorf("version", "%d is unknown to this release, which reads version %d", *header.Version, version)
+	}
+	if unknown != nil {
+		return nil, f.unknown(1+bytes.Count(f.data[:unknown.offset], []byte("\n")), unknown.path)
 	}
 	if err := decodeStrictly(f.data, v); err != nil {
 		return nil, f.locate(err)
@@ -57,11 +69,15 @@ func decodeStrictly(data []byte, v any) error {
 	return toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(v)
 }
 
+func (f *File) unknown(line int, key string) error {
+	return fmt.Errorf("%s:%d: unknown key %.200q", f.path, line, key)
+}
+
 func (f *File) locate(err error) error {
 	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := strict.Errors[0]
 		line, _ := first.Position()
-		return fmt.Errorf("%s:%d: unknown key %.200q", f.path, line, strings.Join(first.Key(), "."))
+		return f.unknown(line, strings.Join(first.Key(), "."))
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()
@@ -135,7 +151,11 @@ func Write[T any](path string, v T) error {
 	}
 	kind := outfile.Kind{Name: "a file of the kind being written", Is: func(file io.Reader) bool {
 		old, err := io.ReadAll(io.LimitReader(file, infile.MaxFile+1))
-		return err == nil && len(old) <= infile.MaxFile && decodeStrictly(bytes.TrimPrefix(old, byteOrderMark), new(T)) == nil
+		if err != nil || len(old) > infile.MaxFile {
+			return false
+		}
+		unknown, known := findUnknownKey(bytes.TrimPrefix(old, byteOrderMark), reflect.TypeFor[T]())
+		return unknown == nil && decodeStrictly(known, new(T)) == nil
 	}}
 	return kind.WriteBytes(path, data)
 }
