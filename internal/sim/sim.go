@@ -97,6 +97,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		w.pauseAndResume()
 	}
 	w.fallSilent()
+	w.checkHealth()
 	w.audit()
 	return
 }
