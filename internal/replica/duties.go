@@ -40,6 +40,9 @@ const (
 	maxMisses = 16
 	// missLife is how long such a run counts once no further slice adds to it.
 	missLife = time.Minute
+	// slowSigning is the wait for signatures from which the group counts as overloaded. One idle signer
+	// costs a timeout, which is far shorter.
+	slowSigning = 500 * time.Millisecond
 )
 
 // debt is how far a peer is with a duty that can be measured by a rising number.
@@ -156,12 +159,14 @@ func (p *conduct) judge(now time.Time, s *state, peer int, stalled bool) {
 	if misses > p.misses {
 		p.missedAt = now
 	}
-	// Misses that another duty explains must not outlast that.
-	if p.unfed || p.debts[proposing].doubtful(now) || misses > 0 && now.Sub(p.missedAt) >= missLife {
+	// Where all are overloaded, any may be too late to be of use. And misses that another duty explains
+	// must not outlast that.
+	overloaded := max(s.meter.Waits.Sign, s.meter.backlog) >= slowSigning
+	if overloaded || p.unfed || p.debts[proposing].doubtful(now) || misses > 0 && now.Sub(p.missedAt) >= missLife {
 		s.cosigner.Forgive(peer)
 	}
 	p.misses = s.cosigner.Misses(peer)
-	p.debts[cosigning].noteOwing(now, p.swamped || p.misses >= maxMisses)
+	p.debts[cosigning].noteOwing(now, p.swamped && !overloaded || p.misses >= maxMisses)
 	if !p.needsRounds(now) {
 		p.chance = 0
 	}
