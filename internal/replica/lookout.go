@@ -230,7 +230,7 @@ func (r *Replica) watchPlan(now time.Time) {
 	if !l.held.since.IsZero() {
 		r.reached(now, l.held.since.Add(heldAfter))
 	}
-	if l.unlinked|l.board.troubled() != 0 {
+	if l.unlinked|l.board.troubled() != 0 || !l.held.since.IsZero() {
 		r.reached(now, l.paidAt.Add(stillAfter))
 	}
 }

@@ -61,7 +61,7 @@ func (r *Replica) Stalls(now time.Time) (stalls []Stall) {
 	switch {
 	case r.treasury.Rules().Paused:
 		stalls = append(stalls, Stall{Paused, "the operators have paused payouts"})
-	case len(stalls) == 0 && r.lookout.held.exceeds(now, heldAfter): // coins come back by way of the ledger
+	case len(stalls) == 0 && !r.lookout.paying(now) && r.lookout.held.exceeds(now, heldAfter): // coins come back by way of the ledger
 		stalls = append(stalls, Stall{NoCoins, "the next request has to wait: " + r.treasury.Holdup()})
 	}
 	if r.treasury.Rules().Closed { // it then refuses nothing, however little it holds
