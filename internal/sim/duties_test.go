@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/bitcoin"
 	"quorate/internal/order"
 	"quorate/internal/replica"
 )
@@ -126,4 +127,20 @@ func TestNobodyIsNamedAfterARestartOrAShortCut(t *testing.T) {
 	}
 	c.fallSilent()
 	c.wantWell("in the end")
+}
+
+// Every signer has seconds of signing in hand, and one claims the most that can be said.
+func TestNobodyIsNamedUnderOverload(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 2000)
+	c.signTime = 10 * time.Millisecond
+	edit(c, func(b *replica.Content) { b.Backlog = 10 * time.Second })
+	for range 3 {
+		c.sendAmounts(slices.Repeat([]bitcoin.Amount{50_000}, 500)...)
+		c.play(50 * time.Millisecond)
+	}
+	for range 80 {
+		c.play(100 * time.Millisecond)
+		c.wantNamed("", 0)
+	}
 }
