@@ -31,5 +31,7 @@ I gave the line of new requests a reason of its own, since a request there was s
 
 ## What it doesn't do
 
+Several of these reasons later proved false: see `true-health.md`.
+
 - `/readyz` stays 200 in a stall. A load balancer that dropped the signers would cut off the status reads that explain it.
 - A ledger that accepts and never confirms is no stall, because a real chain may take hours.

@@ -1,0 +1,71 @@
+# Making health true
+
+**Problem.** Release 0.2.0's health was false in five ways. Each is now a test in `internal/sim/health_test.go`, `duties_test.go` or `internal/signer/stall_test.go`.
+
+| on 0.2.0 | cause |
+|---|---|
+| `too-few-signers` while all seven paid | A signer told its peers of its trouble only when that changed. The probe that would have corrected it is put off by every epoch. |
+| `no-ledger` and `too-few-signers` in turn under overload | "The oldest template is 2 s old" counted as stuck. In a long queue each one is, first without its signatures and then with them. |
+| `ready`, 724 epochs behind in the test | "Behind" rested on standings. A signer that makes progress asks for none. |
+| An empty treasury passed | No cause covered it. |
+| A hung loop gave the phase `ready`, and no peer named it | The last answer was served again. Heartbeats come from the links' goroutines, not from the loop. |
+
+No message could change, since 0.2.0 drops what it doesn't know, and an upgrade takes days. So everything below uses what 0.2.0 already sends, and judges its signers too. Options without figures were rejected on paper.
+
+## A lost word
+
+| option | verdict |
+|---|---|
+| Put the trouble in blocks | A signer in trouble often makes none, nor does an idle group. It also changes their format. |
+| The sender repeats for a while after each change | 0.2.0 doesn't, and any while can be lost. |
+| **The troubled repeat, the hearer asks again, and a word expires** | Asking mends a lost "I am well", also from 0.2.0. Repeating mends a lost "I am not". Expiry covers a peer that can't be asked. Nothing is sent while all are well. |
+
+The set of peers that missed the last test of the quorum could go stale in the same way. It is now derived from their latest blocks.
+
+## Overload
+
+I first blamed the ledger's feed: a signer that drops its stream for want of room called itself `ledgerless` while it opened the next. That was wrong of it, and is mended, but the logs of a real overload showed only the other cause.
+
+Damping the log would have hidden the flapping and left the falsehood. One signer said `no-ledger` for 89 s of a run that confirmed 4,300 a second. So a stall now needs the group's own count of payments on the ledger to stand still for 2 s. One transaction that is held up for 30 s still shows while others pass.
+
+`quorate bench --rate 40000 --duration 12s --coins 100000`, two clusters at once on eight cores of a busy machine. They confirmed 3,900 to 5,300 a second. Lines in the seven logs:
+
+| | `no-ledger` | `too-few-signers` | a peer named |
+|---|---|---|---|
+| 0.2.0, one run | 32 | 32 | |
+| First version, one run | 1 | 0 | 195 |
+| With the rule for overload below, two runs | 0 | 0 | 0 |
+
+Those runs still logged `no-coins` once or twice at each signer, and so it now needs the same standstill. Starved signers logged `unresponsive` five times in the three runs, which was true.
+
+## Being behind
+
+After a cut, TCP delivers what was missed in order. The signer runs epochs at full speed, and nothing that it has read says that there is more. An answer to a question would queue behind the rest.
+
+| option | verdict |
+|---|---|
+| Compare blocks' clocks with its own | A wrong clock would make it unready. |
+| The epochs that three peers' blocks attest | Right when messages were lost, and blind to a queue. Kept as one half. |
+| **Its own blocks must be ordered** | Peers order them where they are. So old epochs hold none of them, and after a lost quorum the signer waits for a new one. If the group is idle it runs a read. |
+
+With two real signers cut off for 3 s at 1,000 a second, both said `catching-up` from the heal, for 130 and 160 ms.
+
+This changes only what is reported. Such a signer still takes calls, which go through the order and are safe. Refusing them would add rounds to every return of a quorum. For its first 2 s a cut-off signer still says `ready`.
+
+## Funds
+
+One refusal is a mistyped amount, and must not fail `health` for a day. So the cause is a treasury that can't pay the least amount, or ten refusals in a row of which it still can't pay the smallest. Both are read from the state, so signers agree, a restart forgets nothing, and a deposit ends it. A group that was never asked passes, since operators check `health` before they fund it.
+
+## Duties
+
+Each duty is a number that the peer must raise to where the group was 5 s ago. So a peer that trails a busy group by a little is never named, and one payment is enough to name a frozen one.
+
+The hard part is clearing a peer in an idle group. A restarted signer's last blocks have nothing from the ledger, and a thawed one may have missed the last rounds. Its word can't clear it, or a signer that answers and does nothing else would pass. Its word only earns it one read, in whose rounds it can deliver. Repeating that read would keep an idle group awake for ever.
+
+Reports can't be counted directly. Three make an entry take effect, and a signer that is further from the ledger rightly sends none. A block's fee rate shows that its author has a stream.
+
+Signatures are the weakest. Shares go only to a collector, which at light load is one signer for 128 templates, and the slowest signer often finds the work done. So a run of 16 misses counts, and only that collector can tell. A hung signing pool is seen by all, through the backlog in its blocks.
+
+My first version passed the simulation, and then named healthy peers 195 times in a real overload: the same mistake as 0.2.0's, of taking late for absent. Signatures are now not judged while signing takes the observer over 500 ms. The price is that a peer whose signing hangs during an overload is named only after it.
+
+Every seed now ends by checking that no stall or name is left over.
