@@ -13,8 +13,8 @@ func TestAHugeBadFileIsRefusedInLittleMemory(t *testing.T) {
 	for _, c := range []struct{ start, each, end, want string }{
 		{"", "k%d = 1\n", "", `:2: unknown key "k0"`},
 		{"", "[k%d]\n", "", `:2: unknown key "k0"`},
-		{"", "[[row]]\nNAME = 'a'\nnmae = %d\n", "", `:4: unknown key "row.nmae"`},
-		{"free.any = 'a'\nrow = [\n{name = 'a'},\n", "{nmae = %d},\n", "]", `:5: unknown key "row.nmae"`},
+		{"", "[[row]]\nNAME = 'a'\nother = %d\n", "", `:4: unknown key "row.other"`},
+		{"free.any = 'a'\nrow = [\n{name = 'a'},\n", "{other = %d},\n", "]", `:5: unknown key "row.other"`},
 		{"row = [", strings.Repeat("{},", 200) + "{name = '%d'},", "]", "more than 500000 lines and commas"},
 	} {
 		text := []byte("version = 1\n" + c.start)
