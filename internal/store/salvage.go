@@ -59,7 +59,9 @@ func openSoundKV(dir string, o Options) (*diskKV, error) {
 		return nil, err
 	}
 	// A compaction reads what newer entries hide from a scan.
-	if err := s.guard(func() error { return cmp.Or(s.entries(nil, nil, func(_, _ []byte) bool { return true }), s.db.CheckLevels(nil)) }); err != nil {
+	if err := s.guard(func() error {
+		return cmp.Or(s.entries(nil, nil, func(_, _ []byte) bool { return true }), s.db.CheckLevels(nil))
+	}); err != nil {
 		_ = s.Close()
 		return nil, err
 	}
