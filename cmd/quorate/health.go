@@ -80,6 +80,9 @@ func (r healthReport) notes() (notes []string) {
 	if r.Detail != "" {
 		notes = append(notes, r.Detail)
 	}
+	if r.DamagedSegments > 0 {
+		notes = append(notes, fmt.Sprint("damaged segments on its disk: ", r.DamagedSegments))
+	}
 	for _, stall := range r.Stalls {
 		if stall.Reason != r.Detail {
 			notes = append(notes, stall.Cause+": "+stall.Reason)

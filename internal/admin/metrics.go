@@ -41,6 +41,11 @@ var (
 	signatures      = counter("signatures", "Inputs that this signer has signed.")
 	widened         = counter("signing_timeouts", "Times that signing was widened to more signers.")
 
+	damaged    = gauge("damaged_segments", "Segments of the state that are damaged on the disk, and wait for a peer's copy.")
+	mended     = counter("repaired_segments", "Damaged segments that are whole again.")
+	scrubbed   = counter("scrubbed_bytes", "Bytes of the state that the scrub has checked.")
+	scrubbedAt = gauge("scrub_completed_time_seconds", "When the scrub last finished a pass, as a Unix time; 0 if it never has.")
+
 	peerConnected = gauge("peer_connected", "Whether the member can be reached; 1 for the signer itself.", "peer")
 	peerTimely    = gauge("peer_timely", "Whether the member's blocks are making their rounds.", "peer")
 	peerTwins     = gauge("peer_twins", "Whether the member has signed two blocks for one round.", "peer")
@@ -117,6 +122,10 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 	emit(unsigned, float64(s.Unsigned))
 	emit(signatures, float64(s.Signatures))
 	emit(widened, float64(s.Widened))
+	emit(damaged, float64(s.Disk.Damaged))
+	emit(mended, float64(s.Disk.Mended))
+	emit(scrubbed, float64(s.Disk.Scrubbed))
+	emit(scrubbedAt, float64(max(s.Disk.ScrubbedAt.Unix(), 0)))
 	for stage, wait := range s.Waits {
 		emit(stageWait, wait.Seconds(), stage)
 	}

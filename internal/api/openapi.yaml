@@ -539,6 +539,8 @@ components:
         ledger_position: { type: integer, format: int64, description: Ledger entries applied as of that epoch. }
         time_ms: { type: integer, format: int64, description: "The group's time as of that epoch, in Unix milliseconds. It stands still while the group is idle." }
         plan_version: { type: integer, description: Of the rules by which the group plans. }
+        damaged_segments: { type: integer, description: Of the signer's state on its disk. They wait for a peer's copy. Absent if there are none. }
+        scrubbed_ms: { type: integer, format: int64, description: "When the signer last finished checking its whole state, in Unix milliseconds. Absent until it has." }
         peers:
           type: array
           items:

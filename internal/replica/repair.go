@@ -18,6 +18,9 @@ import (
 // keyEpoch repeats the epoch of the last checkpoint that the signer stored, where no bad page can hide it.
 var keyEpoch = []byte("\x00replica/epoch")
 
+// lastUnrepairing is the version of the plan that the last release without repair knows.
+const lastUnrepairing = 2
+
 var errDamaged = unknownOutcome(request.CodeUnavailable, "this signer is repairing the part of its disk that holds the answer")
 
 // repairer keeps the list of damaged segments, and has them mended from the peers.
@@ -113,6 +116,12 @@ func (r *Replica) repair(now time.Time) {
 	if source, busy := r.transfer.copier.Source(); busy { // it freezes one state for this signer at a time
 		peers = peers.Without(source)
 	}
+	for peer := range peers.All() {
+		// A peer that runs 0.2.0 gives up its disk if the segment is damaged there too, so it is asked only in need.
+		if len(p.damaged) > 0 && r.state != nil && r.treasury.Speaks(peer) == lastUnrepairing {
+			peers = peers.Without(peer)
+		}
+	}
 	p.mend(now, peers)
 	switch {
 	case r.state != nil && p.misleading():
@@ -177,10 +186,11 @@ func (r *Replica) resume(now time.Time) {
 // keepMark stores the signer's own mark, since a copy may take it past the blocks that hold it.
 func (r *Replica) keepMark() {
 	mark, _ := binary.Uvarint(r.get(keyMark))
+	var from uint64
 	if r.state != nil {
-		mark = max(mark, r.answerer.marks[r.self])
+		mark, from = max(mark, r.answerer.marks[r.self]), r.storage.stored.oldest
 	}
-	r.ok(r.disk.Blocks.Read(0, func(_ uint64, data []byte) bool {
+	r.ok(r.disk.Blocks.Read(from, func(_ uint64, data []byte) bool {
 		if b, err := r.parser.decodeBlock(data); err == nil && b.Author == r.self {
 			mark = max(mark, content(b).Mark)
 		}

@@ -127,10 +127,18 @@ func TestAGroupOutlivesDamageAtEverySigner(t *testing.T) {
 		}
 	}
 	mended(1)
+	if disk := g.Signer(0).Health().Disk; disk.Damaged != 0 || disk.Mended != 1 || disk.Scrubbed == 0 || disk.ScrubbedAt.IsZero() {
+		t.Errorf("after a pass: %+v", disk)
+	}
+	first, err := g.Signer(0).Scrub(g.Context())
+	check(t, err)
 
 	t.Log("the start finds it, in a batch that it replays")
 	restartAll(t, g, rot)
 	mended(2)
+	if disk := g.Signer(0).Health().Disk; !first.Scrubbing || !disk.Scrubbing {
+		t.Errorf("the scrub was %+v, and after a restart is %+v", first, disk)
+	}
 
 	t.Log("the plan finds it, when the requests are sent again")
 	restartAll(t, g, func(int) {}) // so that no page is cached

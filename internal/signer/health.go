@@ -28,6 +28,7 @@ type Health struct {
 	Unsigned     int    // planned templates that the ledger has not shown yet
 	Signatures   uint64 // inputs signed in this run
 	Widened      uint64 // signing timeouts in this run
+	Disk         replica.Upkeep
 	// Waits holds the recent wait of each stage: order, vote, sign and confirm.
 	Waits map[string]time.Duration
 }
@@ -72,7 +73,7 @@ func (l *loop) describe(now time.Time) Health {
 		Member: l.self, Phase: r.Phase, Detail: r.Detail, Stalls: r.Stalls,
 		Ready: r.Ready, Signing: r.Signing, LedgerConnected: r.LedgerConnected, Witness: r.Witness,
 		Round: r.Round, Epoch: r.Epoch, Queued: r.Queued, Unsigned: r.Unsigned,
-		Signatures: r.Signatures, Widened: r.Widened,
+		Signatures: r.Signatures, Widened: r.Widened, Disk: l.replica.Upkeep(),
 		Waits: map[string]time.Duration{
 			"order": r.Waits.Order, "vote": r.Waits.Vote, "sign": r.Waits.Sign, "confirm": r.Waits.Confirm,
 		},

@@ -151,6 +151,8 @@ type Health struct {
 	Position        uint64       `json:"ledger_position"` // ledger entries applied
 	TimeMS          int64        `json:"time_ms"`         // the group's time at that epoch, in Unix milliseconds
 	PlanVersion     int          `json:"plan_version"`
+	DamagedSegments int          `json:"damaged_segments,omitempty"` // of its state, that wait for a peer's copy
+	ScrubbedMS      int64        `json:"scrubbed_ms,omitempty"`      // when it last finished checking its state, in Unix milliseconds
 	Peers           []PeerHealth `json:"peers"`
 }
 
