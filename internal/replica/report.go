@@ -55,6 +55,8 @@ func (r *Replica) phase(now time.Time) (phase, detail string) {
 		return "snapshot", fmt.Sprintf("received %d MiB of the state at epoch %d", received>>20, epoch)
 	case r.repairer.suspended():
 		return "recovering", fmt.Sprintf("fetching %d damaged segments of the state from peers", len(r.repairer.damaged))
+	case r.state == nil && r.repairer.floor > 0:
+		return "snapshot", "the state was damaged; waiting for a peer to offer one that is no older"
 	case r.state == nil:
 		return "snapshot", "the disk is empty; waiting for a peer to offer its state"
 	case r.behind():

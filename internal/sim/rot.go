@@ -29,7 +29,9 @@ func (w *world) rot() {
 	must(n.disk.Healed().State.Scan(nil, nil, func(key, value []byte) bool {
 		id, replicated := checkpoint.SegmentID(key)
 		own := int(crc32.ChecksumIEEE([]byte(id)))%w.size == n.member
-		if replicated && own && w.heldElsewhere(n, key, value) || !replicated && n.member == 0 && len(value) > inlineValue {
+		same := func(held []byte) bool { return bytes.Equal(held, value) }
+		large := func(held []byte) bool { return len(held) > inlineValue }
+		if replicated && own && w.heldElsewhere(n, key, same) || !replicated && n.member == 0 && large(value) && w.heldElsewhere(n, key, large) {
 			keys = append(keys, string(key))
 		}
 		return true
@@ -42,12 +44,12 @@ func (w *world) rot() {
 	}
 }
 
-// heldElsewhere reports whether two other honest members have a value, or all if there are fewer. Signers at
+// heldElsewhere reports whether two other honest members have a value that would serve, or all if there are fewer. Signers at
 // different checkpoints could otherwise each lose the only copy of a page.
-func (w *world) heldElsewhere(n *node, key, value []byte) bool {
+func (w *world) heldElsewhere(n *node, key []byte, serves func(value []byte) bool) bool {
 	others, holders := w.nodesWhere(func(o *node) bool { return o != n && o.liar == nil }), 0
 	for _, o := range others {
-		if bytes.Equal(o.disk.Synced(key), value) && !o.faulty() {
+		if serves(o.disk.Synced(key)) && !o.faulty() {
 			holders++
 		}
 	}
