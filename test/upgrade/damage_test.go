@@ -13,7 +13,7 @@ func TestTheFirstToUpgradeIsRepairedByPeersOf020(t *testing.T) {
 	c := start(t, setup{founder: old, signers: old, clients: []string{old}})
 	c.awaitPayments()
 	c.kill(0)
-	volumes, err := filepath.Glob(filepath.Join(c.Signer(0).DataDir(), "current", "state", "*.volume"))
+	volumes, err := filepath.Glob(filepath.Join(c.Signer(0).DataDir(), "*", "current", "state", "*.volume"))
 	c.must(err)
 	path := volumes[len(volumes)-1]
 	content, err := os.ReadFile(path)
