@@ -38,6 +38,8 @@ Damping the log would have hidden the flapping and left the falsehood. One signe
 
 Those runs still logged `no-coins` once or twice at each signer, and so it now needs the same standstill. Starved signers logged `unresponsive` five times in the three runs, which was true.
 
+A last run of the final code, alone on four cores, confirmed 3,500 a second and logged no `no-coins` and no name. Each signer logged `too-few-signers` once, in a run whose longest pause in payments was 2.8 s. Its reason called all seven `recovering`, which is the only word that 0.2.0's message has for a signer that has the ledger and can't sign yet.
+
 ## Being behind
 
 After a cut, TCP delivers what was missed in order. The signer runs epochs at full speed, and nothing that it has read says that there is more. An answer to a question would queue behind the rest.
