@@ -1,0 +1,92 @@
+// Loops over libsecp256k1's public functions. There is no arithmetic here, and secrets are only copied.
+
+#include "library.h"
+
+#include <string.h>
+
+typedef unsigned char byte;
+typedef struct { byte data[64]; } secp256k1_pubkey;
+typedef struct { byte data[64]; } secp256k1_ecdsa_signature;
+typedef int (*secp256k1_nonce_function)(byte *nonce32, const byte *msg32, const byte *key32, const byte *algo16, void *data, unsigned int attempt);
+#define SECP256K1_EC_UNCOMPRESSED 2
+
+extern const secp256k1_nonce_function secp256k1_nonce_function_rfc6979;
+int secp256k1_ecdsa_sign(const secp256k1_context *, secp256k1_ecdsa_signature *, const byte *msg32, const byte *key32, secp256k1_nonce_function, const void *data);
+int secp256k1_ecdsa_signature_serialize_compact(const secp256k1_context *, byte *out64, const secp256k1_ecdsa_signature *);
+int secp256k1_ec_pubkey_create(const secp256k1_context *, secp256k1_pubkey *, const byte *key32);
+int secp256k1_ec_pubkey_serialize(const secp256k1_context *, byte *out, size_t *size, const secp256k1_pubkey *, unsigned int flags);
+// The library's own constant-time test (src/ctime_tests.c) covers these three, with every operand secret.
+int secp256k1_ec_seckey_negate(const secp256k1_context *, byte *key32);
+int secp256k1_ec_seckey_tweak_add(const secp256k1_context *, byte *key32, const byte *tweak32);
+int secp256k1_ec_seckey_tweak_mul(const secp256k1_context *, byte *key32, const byte *tweak32);
+
+// given_nonce hands over RFC 6979's first candidate. The library derives it if none is given, and
+// any later one, which about one signature in 2^128 needs.
+static int given_nonce(byte *nonce32, const byte *msg32, const byte *key32, const byte *algo16, void *given, unsigned int attempt) {
+	if (given == NULL || attempt > 0) return secp256k1_nonce_function_rfc6979(nonce32, msg32, key32, algo16, NULL, attempt);
+	memcpy(nonce32, given, 32);
+	return 1;
+}
+
+int quorate_sign(const secp256k1_context *ctx, signature *sigs, const scalar *key, const scalar *hashes, const scalar *nonces, size_t n) {
+	int ok = 1;
+	for (size_t i = 0; i < n; i++) {
+		secp256k1_ecdsa_signature sig;
+		ok &= secp256k1_ecdsa_sign(ctx, &sig, hashes[i].b, key->b, given_nonce, nonces ? &nonces[i] : NULL);
+		ok &= secp256k1_ecdsa_signature_serialize_compact(ctx, (byte *)&sigs[i], &sig);
+	}
+	return ok;
+}
+
+int quorate_multiply(const secp256k1_context *ctx, point *out, const scalar *k) {
+	secp256k1_pubkey product;
+	byte encoded[1 + sizeof *out];
+	size_t size = sizeof encoded;
+	if (!secp256k1_ec_pubkey_create(ctx, &product, k->b)) return 0;
+	int ok = secp256k1_ec_pubkey_serialize(ctx, encoded, &size, &product, SECP256K1_EC_UNCOMPRESSED);
+	memcpy(out, encoded + 1, sizeof *out);
+	return ok;
+}
+
+int quorate_subtract(const secp256k1_context *ctx, scalar *difference, const scalar *a, const scalar *b) {
+	*difference = *b;
+	int ok = secp256k1_ec_seckey_negate(ctx, difference->b);
+	return ok & secp256k1_ec_seckey_tweak_add(ctx, difference->b, a->b);
+}
+
+int quorate_blind(const secp256k1_context *ctx, scalar *blinded, scalar *products, const scalar *nonces, const scalar *blind, size_t n) {
+	int ok = 1;
+	for (size_t i = 0; i < n; i++) {
+		blinded[i] = nonces[i];
+		ok &= secp256k1_ec_seckey_tweak_add(ctx, blinded[i].b, blind->b);
+		products[i + 1] = products[i];
+		ok &= secp256k1_ec_seckey_tweak_mul(ctx, products[i + 1].b, nonces[i].b);
+	}
+	return ok;
+}
+
+static const scalar half_order = {{
+	0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff,
+	0x5d, 0x57, 0x6e, 0x73, 0x57, 0xa4, 0x50, 0x1d, 0xdf, 0xe9, 0x2f, 0x46, 0x68, 0x1b, 0x20, 0xa0,
+}};
+
+int quorate_finish(const secp256k1_context *ctx, signature *sigs, byte *negated, scalar *products, const scalar *key,
+                   const scalar *hashes, const scalar *nonces, const point *points, size_t n) {
+	int ok = 1;
+	byte *inverse = products[n].b; // of products[i+1], as i falls
+	for (size_t i = n; i-- > 0;) {
+		ok &= secp256k1_ec_seckey_tweak_mul(ctx, products[i].b, inverse); // now 1 / nonces[i]
+		ok &= secp256k1_ec_seckey_tweak_mul(ctx, inverse, nonces[i].b);
+
+		byte *s = sigs[i].s.b;
+		sigs[i].r = sigs[i].s = points[i].x;
+		ok &= secp256k1_ec_seckey_tweak_mul(ctx, s, key->b);
+		ok &= secp256k1_ec_seckey_tweak_add(ctx, s, hashes[i].b);
+		ok &= secp256k1_ec_seckey_tweak_mul(ctx, s, products[i].b);
+
+		// (r, s) and (r, -s) are both signatures, so this branch is on nothing secret.
+		negated[i] = memcmp(s, half_order.b, 32) > 0;
+		if (negated[i]) ok &= secp256k1_ec_seckey_negate(ctx, s);
+	}
+	return ok;
+}

@@ -1,0 +1,103 @@
+package ecdsa
+
+import (
+	"bytes"
+	cryptorand "crypto/rand"
+	"crypto/subtle"
+	"iter"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
+
+	"quorate/internal/bitcoin"
+)
+
+// workspace is one goroutine's memory for signing a batch. It belongs to no key.
+type workspace struct {
+	library     library
+	libraryUses int // signatures that it may still make before it is randomised again
+	deriver     nonces
+	stream      *rand.ChaCha8 // a cryptographic generator, seeded by the system
+	random      *rand.Rand    // on stream
+	drawn       scalar
+	vector      *vectorMemory // made on first use
+
+	// A batch is signed from these copies, and judged against the originals. So memory that changes
+	// between a nonce's derivation and its use can't pair that nonce with another hash or key.
+	key    scalar
+	hashes [maxBatch]scalar // reduced modulo the order
+	nonces [maxBatch]scalar
+	sigs   [maxBatch]bitcoin.Signature // they stay here until they have passed
+}
+
+var workspaces = sync.Pool{New: func() any {
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	stream := rand.NewChaCha8(seed)
+	return &workspace{library: newLibrary(), deriver: newNonces(), stream: stream, random: rand.New(stream)}
+}}
+
+// load copies a batch's inputs, and derives its nonces.
+func (w *workspace) load(key *scalar, hashes []scalar) {
+	w.key = *key
+	for i := range hashes {
+		w.hashes[i] = reduced(&hashes[i])
+	}
+	w.deriver.derive(w.nonces[:], &w.key, w.hashes[:len(hashes)])
+}
+
+// holds reports whether the copies still equal the originals.
+func (w *workspace) holds(key *scalar, hashes []scalar) bool {
+	for i := range hashes {
+		if w.hashes[i] != reduced(&hashes[i]) {
+			return false
+		}
+	}
+	return subtle.ConstantTimeCompare(w.key[:], key[:]) == 1
+}
+
+func (w *workspace) wipe(n int) {
+	w.key, w.drawn = scalar{}, scalar{}
+	clear(w.nonces[:n])
+	clear(w.sigs[:n])
+}
+
+// signInLibrary signs with libsecp256k1 alone. If nonces is nil, it derives those too.
+func (w *workspace) signInLibrary(sigs []bitcoin.Signature, key *scalar, hashes, nonces []scalar) bool {
+	if w.libraryUses <= 0 {
+		w.library.randomize(w.randomScalar())
+		w.libraryUses = blindLife
+	}
+	w.libraryUses -= len(hashes)
+	return w.library.sign(sigs, key, hashes, nonces)
+}
+
+// randomScalar returns 256 random bits, which last until the next call. One draw in 2^127 is out of
+// range, and the library then refuses it.
+func (w *workspace) randomScalar() *scalar {
+	_, _ = w.stream.Read(w.drawn[:])
+	return &w.drawn
+}
+
+var order = scalar(fr.Modulus().Bytes())
+
+// reduced returns a public hash modulo the order.
+func reduced(hash *scalar) scalar {
+	if bytes.Compare(hash[:], order[:]) < 0 {
+		return *hash
+	}
+	return new(fr.Element).SetBytes(hash[:]).Bytes()
+}
+
+// parts cuts n items into the fewest ranges of at most limit, of about equal sizes.
+func parts(n, limit int) iter.Seq2[int, int] {
+	return func(yield func(from, to int) bool) {
+		count := (n + limit - 1) / limit
+		for i := range count {
+			if !yield(n*i/count, n*(i+1)/count) {
+				return
+			}
+		}
+	}
+}
