@@ -54,6 +54,12 @@ threshold and size. Run again with longer lists, it moves nothing.`,
 			if fresh.ShareUpTo > 0 && (!plan.Test || plan.ShareUpTo != fresh.ShareUpTo || plan.ShareWait != fresh.ShareWait) {
 				return usageError("--share-up-to is for a new test fleet; any other treasury takes it from its policy")
 			}
+			if cmd.Flags().Changed("vector-signing") {
+				if !plan.Test {
+					return usageError("--vector-signing is for a test fleet; in any other, each operator sets vector_signing for itself")
+				}
+				plan.VectorSigning = fresh.VectorSigning
+			}
 			if err := plan.Update(hosts, treasuries, busy); err != nil {
 				return err
 			}
@@ -71,6 +77,7 @@ threshold and size. Run again with longer lists, it moves nothing.`,
 	f.BoolVar(&fresh.Test, "test", false, "make all keys, unencrypted, and regtest charters")
 	f.Uint64Var(&fresh.Seed, "seed", 1, "chooses the opening coins of a new test fleet")
 	declareSharing(f, &fresh.ShareUpTo, &fresh.ShareWait)
+	declareVectorSigning(f, &fresh.VectorSigning)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("hosts"), cmd.MarkFlagRequired("treasuries")))
 	return cmd
 }

@@ -83,6 +83,12 @@ func (r healthReport) notes() (notes []string) {
 	if r.DamagedSegments > 0 {
 		notes = append(notes, fmt.Sprint("damaged segments on its disk: ", r.DamagedSegments))
 	}
+	if r.VectorSigning {
+		notes = append(notes, "vector signing")
+	}
+	if r.SigningAlarm != "" {
+		notes = append(notes, "signing alarm: "+r.SigningAlarm)
+	}
 	for _, stall := range r.Stalls {
 		if stall.Reason != r.Detail {
 			notes = append(notes, stall.Cause+": "+stall.Reason)
@@ -165,6 +171,8 @@ func healthVerdict(c *client.Charter, reports []healthReport) error {
 		return fmt.Errorf("%d of %d signers are ready, and payments need %d", ready, len(reports), c.Quorum())
 	case troubled > 0:
 		return fmt.Errorf("%d of %d signers report trouble, and payments need %d sound ones", troubled, len(reports), c.Quorum())
+	case slices.ContainsFunc(reports, func(r healthReport) bool { return r.SigningAlarm != "" }):
+		return errors.New("a signer's check of its own signatures has failed")
 	}
 	return nil
 }

@@ -91,6 +91,9 @@ func (s status) Reasons() (reasons []string) {
 	if s.Detail != "" {
 		reasons = append(reasons, s.Detail)
 	}
+	if s.SigningAlarm != "" {
+		reasons = append(reasons, "signing alarm: "+s.SigningAlarm)
+	}
 	for _, stall := range s.Stalls {
 		reasons = append(reasons, stall.Reason)
 	}

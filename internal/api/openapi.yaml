@@ -541,6 +541,8 @@ components:
         plan_version: { type: integer, description: Of the rules by which the group plans. }
         damaged_segments: { type: integer, description: Of the signer's state on its disk. They wait for a peer's copy. Absent if there are none. }
         scrubbed_ms: { type: integer, format: int64, description: "When the signer last finished checking its whole state, in Unix milliseconds. Absent until it has." }
+        vector_signing: { type: boolean, description: Whether the signer uses vector signing. Absent if it doesn't. }
+        signing_alarm: { type: string, description: "Why a check of its own signatures failed, for people. It goes on signing, with libsecp256k1 alone. Absent if none has." }
         peers:
           type: array
           items:

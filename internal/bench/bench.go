@@ -43,12 +43,13 @@ type Options struct {
 
 // Cluster describes the cluster that Run makes.
 type Cluster struct {
-	Binary      string // the quorate program
-	SignerCores int    // 0: not pinned
-	LedgerNodes int
-	ShareUpTo   int // with ShareWait, as in a policy
-	ShareWait   time.Duration
-	Keep        bool // leave its folder, as cluster/ among the results
+	Binary        string // the quorate program
+	SignerCores   int    // 0: not pinned
+	LedgerNodes   int
+	ShareUpTo     int // with ShareWait, as in a policy
+	ShareWait     time.Duration
+	VectorSigning int  // as in a fleet.Plan
+	Keep          bool // leave its folder, as cluster/ among the results
 }
 
 // Run starts a cluster on this machine, plays the workload with its faults,
@@ -93,7 +94,7 @@ func startCluster(ctx context.Context, dir string, o Options, c Cluster, network
 	options := local.Options{
 		Binary: c.Binary, Treasuries: o.Workload.Treasuries, Size: workload.Signers, Threshold: workload.Threshold,
 		LedgerDelay: o.LedgerDelay, LedgerNodes: c.LedgerNodes, KeepWitnesses: o.KeepTransactions,
-		ShareUpTo: c.ShareUpTo, ShareWait: c.ShareWait, TLS: true, SignerCores: c.SignerCores, Log: o.Log,
+		ShareUpTo: c.ShareUpTo, ShareWait: c.ShareWait, TLS: true, SignerCores: c.SignerCores, VectorSigning: c.VectorSigning, Log: o.Log,
 		Fund: func(treasury int, ledger *remote.Client, script []byte) error {
 			var readErr error
 			_, err := ledger.Fund(ctx, script, func(yield func(bitcoin.Amount) bool) {

@@ -27,19 +27,23 @@ const (
 // File is the configuration as it is written. Relative paths start at the
 // file's own folder.
 type File struct {
-	Version        int     `toml:"version"`
-	Directory      string  `toml:"directory"`
-	Data           string  `toml:"data"`
-	PassphraseFile string  `toml:"passphrase_file,omitempty"`
-	PlainKeys      bool    `toml:"plain_keys,omitempty"`
-	CacheMiB       int64   `toml:"cache_mib,omitempty"`
-	MemoryMiB      int64   `toml:"memory_mib,omitempty"`
-	LogLevel       string  `toml:"log_level,omitempty"`
-	LogFormat      string  `toml:"log_format,omitempty"`
-	Peer           Peer    `toml:"peer"`
-	API            API     `toml:"api"`
-	Admin          Admin   `toml:"admin,omitempty"`
-	Groups         []Group `toml:"group,omitempty"`
+	Version        int    `toml:"version"`
+	Directory      string `toml:"directory"`
+	Data           string `toml:"data"`
+	PassphraseFile string `toml:"passphrase_file,omitempty"`
+	PlainKeys      bool   `toml:"plain_keys,omitempty"`
+	CacheMiB       int64  `toml:"cache_mib,omitempty"`
+	MemoryMiB      int64  `toml:"memory_mib,omitempty"`
+	LogLevel       string `toml:"log_level,omitempty"`
+	LogFormat      string `toml:"log_format,omitempty"`
+	// VectorSigning makes a signature cost about a fifth as much, on processors with AVX-512 IFMA. It
+	// is off by default because nobody outside the project has audited its arithmetic. Turn it on when
+	// signing limits the group, at fewer operators than can spend. See journal/vector-signing.md.
+	VectorSigning bool    `toml:"vector_signing,omitempty"`
+	Peer          Peer    `toml:"peer"`
+	API           API     `toml:"api"`
+	Admin         Admin   `toml:"admin,omitempty"`
+	Groups        []Group `toml:"group,omitempty"`
 }
 
 // Peer is the listener for other signers. Its links always use mutual TLS.
@@ -91,6 +95,8 @@ type Config struct {
 	API, Admin  Listener
 	AdminToken  string
 	Seats       []Seat
+
+	VectorSigning bool
 
 	file           *tomlfile.File
 	plainKeys      bool

@@ -30,6 +30,7 @@ func Load(path, data string) (*Config, error) {
 	c := &Config{
 		Data:           cmp.Or(data, f.Resolve(raw.Data)),
 		PeerListen:     raw.Peer.Listen,
+		VectorSigning:  raw.VectorSigning,
 		file:           f,
 		plainKeys:      raw.PlainKeys,
 		passphraseFile: f.Resolve(raw.PassphraseFile),

@@ -26,6 +26,8 @@ const (
 	DefaultPort = 7100
 	// PortsPerHost counts a host's ports: peer (or ledger), API and admin.
 	PortsPerHost = 3
+	// AllOperators stands for their number, whatever it is.
+	AllOperators = -1
 )
 
 // Role is what a host runs.
@@ -49,6 +51,8 @@ type Plan struct {
 	// These go in the policy of a test fleet's treasuries.
 	ShareUpTo int           `toml:"share_up_to,omitempty"`
 	ShareWait time.Duration `toml:"share_wait_ns,omitempty"`
+	// VectorSigning is how many of a test fleet's operators use it, in the order of their first hosts, or AllOperators.
+	VectorSigning int `toml:"vector_signing,omitempty"`
 	// TLS encrypts the API and the ledger on loopback too.
 	TLS        bool       `toml:"tls"`
 	Hosts      []Host     `toml:"hosts,inline,multiline"`

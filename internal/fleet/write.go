@@ -124,11 +124,27 @@ func (p *Plan) configuration(dir string, h Host) config.File {
 		Peer:      config.Peer{Listen: h.listen(0)},
 		API:       config.API{Listen: h.listen(1), TLS: p.Encrypts(h)},
 		Admin:     config.Admin{Listen: h.AdminAddress()},
+
+		VectorSigning: p.signsByVector(h.Operator),
 	}
 	for _, name := range p.Groups(h.Name) {
 		f.Groups = append(f.Groups, config.Group{Treasury: name, Keys: filepath.Base(KeyFile(dir, h.Name, name))})
 	}
 	return f
+}
+
+func (p *Plan) signsByVector(operator string) bool {
+	before := map[string]bool{}
+	for _, h := range p.Hosts {
+		if h.Role != Signer {
+			continue
+		}
+		if h.Operator == operator {
+			break
+		}
+		before[h.Operator] = true
+	}
+	return p.Test && (p.VectorSigning == AllOperators || len(before) < p.VectorSigning)
 }
 
 // ensureKey reads an unencrypted Ed25519 key, which it makes if there is none.

@@ -51,6 +51,9 @@ func (h *host) start(all *config.Config, groups []group) {
 			Ledger:    h.ledger(g.seat.Ledger, calls).Treasury(g.seat.Charter.Wallet().Script()),
 			Cache:     h.cache,
 			Log:       h.log.With("treasury", g.seat.Name),
+
+			VectorSigning: h.config.VectorSigning,
+			SigningAlarm:  h.alarm,
 		}
 		starting.Go(func() error {
 			if g.signer, g.err = signer.Start(c); g.err != nil {

@@ -19,6 +19,7 @@ import (
 
 	"quorate/internal/config"
 	"quorate/internal/directory"
+	"quorate/internal/ecdsa"
 	"quorate/internal/keys"
 	"quorate/internal/ledger/remote"
 	"quorate/internal/logsink"
@@ -38,6 +39,7 @@ type host struct {
 	web        *web
 	network    *peer.Network
 	cache      *store.Cache
+	alarm      *ecdsa.Alarm
 	ledgers    map[string]*remote.Client
 	groups     table
 	identities tlsid.Keyring
@@ -66,6 +68,7 @@ func Run(ctx context.Context, configFile, data string, sink *logsink.Sink) (err 
 		return err
 	}
 	tuneRuntime(c)
+	h.alarm = signingAlarm(c, h.log)
 	if h.web, err = h.listen(); err != nil {
 		return err
 	}

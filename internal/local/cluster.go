@@ -35,6 +35,7 @@ type Options struct {
 	Size, Threshold int // default 7 and 5
 	LedgerNodes     int // default 1
 	TLS             bool
+	VectorSigning   int // as in a fleet.Plan
 	ShareUpTo       int // with ShareWait, as in a policy
 	ShareWait       time.Duration
 

@@ -58,7 +58,7 @@ func (o Options) plan() (*fleet.Plan, error) {
 	case size < charter.MinSize || size > charter.MaxSize || threshold < 1 || threshold > size:
 		return nil, fmt.Errorf("there is no %d-of-%d group", threshold, size)
 	}
-	p := &fleet.Plan{Test: true, TLS: o.TLS, ShareUpTo: o.ShareUpTo, ShareWait: o.ShareWait}
+	p := &fleet.Plan{Test: true, TLS: o.TLS, ShareUpTo: o.ShareUpTo, ShareWait: o.ShareWait, VectorSigning: o.VectorSigning}
 	var signers []string
 	for i := range size {
 		name := fmt.Sprint("signer", i)

@@ -21,6 +21,10 @@ type Health struct {
 	Witness         bool // its disk counts for peers that are recovering
 	Paused          bool
 
+	VectorSigning    bool   // it is in use
+	VectorSignatures uint64 // inputs signed by it in this run
+	SigningAlarm     string // why a check of its own signatures failed, if one ever has
+
 	Round, Epoch uint64
 	Peers        []PeerHealth // all members, itself included, in the charter's order
 	Summary      treasury.Summary
@@ -77,6 +81,10 @@ func (l *loop) describe(now time.Time) Health {
 		Waits: map[string]time.Duration{
 			"order": r.Waits.Order, "vote": r.Waits.Vote, "sign": r.Waits.Sign, "confirm": r.Waits.Confirm,
 		},
+	}
+	h.VectorSigning, h.VectorSignatures = l.wallet.Vector(), l.wallet.VectorSignatures()
+	if cause := l.cfg.SigningAlarm.Cause(); cause != nil {
+		h.SigningAlarm = cause.Error()
 	}
 	for i, link := range l.links.Peers() {
 		h.Peers = append(h.Peers, PeerHealth{

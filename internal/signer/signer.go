@@ -7,6 +7,7 @@
 package signer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
 	"quorate/internal/checkpoint"
+	"quorate/internal/ecdsa"
 	"quorate/internal/keys"
 	"quorate/internal/ledger"
 	"quorate/internal/notary"
@@ -36,12 +38,16 @@ type Config struct {
 	Ledger    ledger.Ledger
 	Cache     *store.Cache
 	Log       *slog.Logger
+
+	VectorSigning bool         // see config.File
+	SigningAlarm  *ecdsa.Alarm // the process's; nil gives the signer its own
 }
 
 // Signer is one member of one group, running. Its methods are safe for concurrent use.
 type Signer struct {
 	cfg    Config
 	self   int
+	wallet *ecdsa.Signer
 	parser *replica.Parser
 	links  *peer.Group
 	notary *notary.Notary
@@ -88,11 +94,13 @@ func Start(cfg Config) (*Signer, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
+	cfg.SigningAlarm = cmp.Or(cfg.SigningAlarm, new(ecdsa.Alarm))
 	shared, err := processPools()
 	if err != nil {
 		return nil, err
 	}
 	s := &Signer{cfg: cfg, self: self, pools: shared, parser: replica.NewParser(cfg.Charter), done: make(chan struct{})}
+	s.wallet = ecdsa.NewSigner(cfg.Keys.Wallet, cfg.VectorSigning, cfg.SigningAlarm)
 	s.inbox.init(cfg.Charter.Size())
 	s.notary = notary.New(cfg.Charter.NewVerifier(), self, cfg.Keys.Identity, notaryHost{s})
 	s.policy.Store(&cfg.Charter.Policy)

@@ -153,6 +153,8 @@ type Health struct {
 	PlanVersion     int          `json:"plan_version"`
 	DamagedSegments int          `json:"damaged_segments,omitempty"` // of its state, that wait for a peer's copy
 	ScrubbedMS      int64        `json:"scrubbed_ms,omitempty"`      // when it last finished checking its state, in Unix milliseconds
+	VectorSigning   bool         `json:"vector_signing,omitempty"`   // it is in use
+	SigningAlarm    string       `json:"signing_alarm,omitempty"`    // why a check of its own signatures failed
 	Peers           []PeerHealth `json:"peers"`
 }
 
