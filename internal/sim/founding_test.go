@@ -39,7 +39,7 @@ func refuseInFirstEpoch(t *testing.T, rules int) {
 // foundWithoutCoins gives the stopped signers the disks of a new group that imports no coins.
 func (c *calm) foundWithoutCoins(rules int) {
 	c.group = chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion = rules })
-	c.parser, c.check = replica.NewParser(c.group.Charter), newChecker()
+	c.parser, c.verifier, c.check = replica.NewParser(c.group.Charter), c.group.Charter.NewVerifier(), newChecker()
 	for _, n := range c.nodes {
 		n.disk = c.newDisk()
 		must(replica.Found(n.disk.Disk, c.group.Charter, nil))
