@@ -2,8 +2,10 @@ package upgrade
 
 import (
 	"net"
+	"strings"
 	"testing"
 
+	"quorate/internal/fleet"
 	"quorate/internal/treasury"
 )
 
@@ -27,13 +29,30 @@ func TestPaymentsGoOnWhileEachOperatorLeaves020(t *testing.T) {
 		}
 		c.upgrade(signer)
 		c.awaitHealth(old, present)
+		if signer == 2 {
+			c.voteToCloseTooSoon()
+		}
 		c.awaitPayments()
 		c.checkReceipts(old, present)
 	}
 	c.awaitPlanVersion(treasury.Version)
 	c.awaitPayments()
 	c.checkReceipts(old, present)
+	for _, program := range []string{first, old} {
+		for _, command := range []string{"audit", "balance", "health --wait", "rules show", "events --after 0 --follow=false"} {
+			_, err := c.run(program, strings.Fields(command)...)
+			c.must(err)
+		}
+	}
 	c.finish()
+}
+
+// voteToCloseTooSoon sends an approval that 0.2.0 can't read. In a block, it would split the mix.
+func (c *cluster) voteToCloseTooSoon() {
+	key := fleet.KeyFile(c.dir, c.Signer(0).Name(), c.Directory().Treasuries[0].Name)
+	if _, err := c.run(present, "succession", "close", "--key", key); err == nil || !strings.Contains(err.Error(), "version 3") {
+		c.t.Errorf("a vote to close, under version 2: %v", err)
+	}
 }
 
 func TestEitherProgramRecoversFromTheOther(t *testing.T) {
