@@ -192,6 +192,18 @@ func TestRequestsFromEarlierRulesAreHeldForAnyKeyOfTheirName(t *testing.T) {
 	}
 }
 
+func TestAStolenKeyThatRules1RenamedIsHeldUnderTheChartersNameToo(t *testing.T) {
+	w := robbedWorld(1)
+	decide(w, charter.Pause)
+	both := append(keysOf(spare), charter.Requester{Name: "renamed", Key: keysOf(stolen)[0].Key})
+	setPolicy(w, func(p *charter.Policy) { p.Requesters = both })
+	upgrade(w)
+	followRunbook(w)
+	wantHeld(t, w, "loot", "all its requester's keys")
+	setPolicy(w, func(p *charter.Policy) { p.Requesters = both })
+	wantAllPaid(t, w)
+}
+
 func TestManyHeldRequestsReturnOverSeveralEpochs(t *testing.T) {
 	const many = 10_000
 	w := newWorld()

@@ -105,3 +105,16 @@ func TestWhatRules2AnsweredWithAnOldRecordIsNotPaidUnderRules3(t *testing.T) {
 		t.Errorf("%+v, and then %+v", first, a)
 	}
 }
+
+func TestTheChartersNameNeedsNoClaim(t *testing.T) {
+	w := oldWorld()
+	answer(w, "invoice", 5000)
+	listKey(w, "renamed", requester)
+	upgrade(w)
+	if found := must(w.Lookup("renamed", "invoice")); found.Number != 1 {
+		t.Errorf("a look-up before any retry: %+v", found)
+	}
+	if a := ask(w, "invoice", 6000); !a.Conflict {
+		t.Errorf("another payment before any retry: %+v", a)
+	}
+}

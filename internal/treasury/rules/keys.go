@@ -81,6 +81,11 @@ func (b *Book) indexKeys() {
 			delete(b.intact, bound.name)
 		}
 	}
+	for _, r := range b.charter.Policy.Requesters { // rules 1 may have moved the key to another name since
+		if !b.listed[[32]byte(r.Key)] {
+			delete(b.intact, b.numbers[r.Name])
+		}
+	}
 }
 
 // renames reports whether the policy lists a bound key under another name.
