@@ -46,3 +46,11 @@ Released requests join the line for consolidations. The others must be in ascend
 The golden histories of version 2 hashed no store, and never changed a policy in a pause. New ones do both, with sums from `bf87e32`. Holding under version 2 makes them fail.
 
 The first random test passed on most seeds and proved little: one large coin paid everything at once, so in some seeds nothing ever waited. It now fails if nothing was held, and has small coins and large requests. The simulation's operators follow the runbook in every seventh seed. The first 1,000 such seeds pass. In 142 a client read a balance with held requests, and in 25 one needed a deposit after its key's return.
+
+## What a review found
+
+- **A theft in mid-upgrade paid the thief.** Version 2 can hold nothing, and only a sentence in the runbook said so. With three signers upgraded, the vote to resume went through. Signers can't refuse it: any of 0.2.0 orders it, and a group that once rotated a key would stay paused for days. So the command refuses while requests wait, and `--pay-waiting` overrides it. Three operators with the new command are enough to keep five votes from gathering.
+- **`resume` said "does not pay" of a request that the next deposit paid.** Its key was listed again, and it lacked only funds. Such requests are now named. That rests on one signer's reason, and no total bears it out.
+- **A charter's key that version 1 had renamed** counted only for its new name, so removing it didn't hold what it had sent under the old one.
+
+`TestRandomSuccessions` takes a group through all three versions, thefts, a close and a sweep, beside a twin that restarts and tries each epoch first. Its first 120 seeds found nothing.

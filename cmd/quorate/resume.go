@@ -2,11 +2,46 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
+	"github.com/spf13/cobra"
+
+	"quorate/client"
+	"quorate/internal/charter"
 	"quorate/internal/review"
 )
+
+const (
+	payWaitingFlag   = "pay-waiting"
+	firstHoldingPlan = 3 // the first version of the plan that holds a removed key's requests
+)
+
+func resumeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "resume", Short: "Show what a resume would pay, and vote for it", Args: cobra.NoArgs}
+	cmd.Flags().Bool(payWaitingFlag, false, "during an upgrade, vote even though a removed key's waiting requests would be paid")
+	return approvalCommand(cmd, chooseAction(charter.Resume))
+}
+
+// checkHolding fails if a resume could pay a removed key's requests. Earlier versions of the plan don't
+// record which key signed, so only the operator can tell. A pause that is a group's first change removed none.
+func checkHolding(ctx context.Context, cmd *cobra.Command, s session, now review.Rules, due *review.Due) error {
+	if anyway, _ := cmd.Flags().GetBool(payWaitingFlag); anyway || due.Requests == 0 || now.Version <= 1 {
+		return nil
+	}
+	holding := 0
+	for _, report := range askHealth(ctx, s) {
+		if report.PlanVersion >= firstHoldingPlan {
+			holding++
+		}
+	}
+	if holding >= s.Charter().Vouchers() {
+		return nil
+	}
+	return errors.New("the group is not known to be under version 3 of the plan, so it would pay even a removed key's waiting requests; " +
+		"if a key was stolen, stay paused and finish the upgrade, and otherwise give --" + payWaitingFlag)
+}
 
 // showDue reads what a resume would pay, and prints that unless the output is JSON.
 //
@@ -25,14 +60,21 @@ func showDue(ctx context.Context, s session) (*review.Due, error) {
 		return due, nil
 	}
 	fmt.Printf("  pays %d satoshis, for %d waiting requests\n", due.Amount, due.Requests)
-	for _, r := range due.Largest {
-		fmt.Printf("    %d satoshis to %s, for %s's %q\n", r.Amount, r.Address, r.Requester, r.ID)
-	}
+	printDue(due.Largest)
 	if rest := due.Unnamed(); rest > 0 {
 		fmt.Printf("    %d satoshis for others; see 'quorate list --status received'\n", rest)
 	}
-	if due.HeldRequests > 0 {
+	if len(due.Returning) > 0 {
+		fmt.Printf("  holds %d satoshis, for %d requests, but will pay these as soon as the funds and the volume limit allow:\n", due.Held, due.HeldRequests)
+		printDue(due.Returning)
+	} else if due.HeldRequests > 0 {
 		fmt.Printf("  does not pay %d satoshis, for %d held requests\n", due.Held, due.HeldRequests)
 	}
 	return due, nil
+}
+
+func printDue(requests []client.Result) {
+	for _, r := range requests {
+		fmt.Printf("    %d satoshis to %s, for %s's %q\n", r.Amount, r.Address, r.Requester, r.ID)
+	}
 }

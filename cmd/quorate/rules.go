@@ -33,7 +33,7 @@ The file replaces the whole policy, requesters included. Begin from 'quorate rul
 		}, choosePending))
 	root.AddCommand(cmd,
 		approvalCommand(&cobra.Command{Use: "pause", Short: "Vote to pause payouts", Args: cobra.NoArgs}, chooseAction(charter.Pause)),
-		approvalCommand(&cobra.Command{Use: "resume", Short: "Show what a resume would pay, and vote for it", Args: cobra.NoArgs}, chooseAction(charter.Resume)))
+		resumeCommand())
 }
 
 func rulesShowCommand() *cobra.Command {
@@ -132,7 +132,10 @@ func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
 				printChange(now, change)
 			}
 			if change.Action == charter.Resume {
-				if due, err = showDue(ctx, s); err != nil {
+				if due, err = showDue(ctx, s); err == nil && !*dryRun {
+					err = checkHolding(ctx, cmd, s, now, due)
+				}
+				if err != nil {
 					return err
 				}
 			}

@@ -18,9 +18,10 @@ const MaxShown = 20
 type Due struct {
 	Requests     uint64          `json:"requests"`
 	Amount       int64           `json:"amount"`
-	HeldRequests uint64          `json:"held_requests"` // these are not paid
+	HeldRequests uint64          `json:"held_requests"` // these are not paid for now
 	Held         int64           `json:"held"`
 	Largest      []client.Result `json:"largest"`
+	Returning    []client.Result `json:"returning,omitempty"` // the largest held ones that lack only funds or volume
 }
 
 // DueIn returns the totals of a paused treasury.
@@ -31,20 +32,28 @@ func DueIn(b client.Balance) *Due {
 // FindLargest goes through the requests that wait. After an error it has the largest of those it saw.
 func (d *Due) FindLargest(ctx context.Context, list func(context.Context, client.Query) (client.Page, error)) error {
 	query := client.Query{Status: client.Received, Limit: wire.MaxPage}
-	for more := d.Requests > 0; more; {
+	for more := d.Requests+d.HeldRequests > 0; more; {
 		page, err := list(ctx, query)
 		if err != nil {
 			return err
 		}
-		d.Largest = append(d.Largest, slices.DeleteFunc(page.Results, isHeld)...)
-		slices.SortStableFunc(d.Largest, func(a, b client.Result) int { return cmp.Compare(b.Amount, a.Amount) })
-		d.Largest = d.Largest[:min(len(d.Largest), MaxShown)]
+		for _, r := range page.Results {
+			if strings.HasPrefix(r.Waiting, treasury.ReturningPrefix) {
+				d.Returning = append(d.Returning, r)
+			} else if !strings.HasPrefix(r.Waiting, treasury.HeldPrefix) {
+				d.Largest = append(d.Largest, r)
+			}
+		}
+		d.Largest, d.Returning = largest(d.Largest), largest(d.Returning)
 		query.After, more = page.Next, page.More
 	}
 	return nil
 }
 
-func isHeld(r client.Result) bool { return strings.HasPrefix(r.Waiting, treasury.HeldPrefix) }
+func largest(list []client.Result) []client.Result {
+	slices.SortStableFunc(list, func(a, b client.Result) int { return cmp.Compare(b.Amount, a.Amount) })
+	return list[:min(len(list), MaxShown)]
+}
 
 // Unnamed returns how much of the amount is not in Largest. The reason why a request waits is one signer's
 // word, so a liar could pass one off as held. The totals rest on enough signers, and would show the gap.

@@ -16,8 +16,12 @@ import (
 // A held request returns to the backlog once the rules would admit it as a new one, key and all. It is
 // never refused, since it was acknowledged.
 
-// HeldPrefix begins the reason why a held request waits.
-const HeldPrefix = "it is held: "
+const (
+	// HeldPrefix begins the reason why a held request waits.
+	HeldPrefix = "it is held: "
+	// ReturningPrefix begins that of one which will be paid with no further change of the rules.
+	ReturningPrefix = HeldPrefix + "its key is listed again, and it will be paid "
+)
 
 // lineHeld is in the record of a held request.
 const lineHeld = lineNone + 1
@@ -140,9 +144,9 @@ func (t *Treasury) whyHeld(r *record) string {
 		}
 		return HeldPrefix + "the operators removed its key, and it is not paid unless they list that again"
 	case "":
-		return HeldPrefix + "it is about to be released"
+		return ReturningPrefix + "shortly"
 	case request.CodeInsufficientFunds, request.CodeVolumeLimit:
-		return HeldPrefix + "its key is listed again, and it will be paid once there is room for it (" + string(why) + ")"
+		return ReturningPrefix + "once there is room for it (" + string(why) + ")"
 	default:
 		return HeldPrefix + "its key is listed again, but the policy now forbids it (" + string(why) + ")"
 	}
