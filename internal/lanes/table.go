@@ -60,3 +60,23 @@ func NewTable(p curve.G1Affine, width int, pause func()) *Table {
 	}
 	return t
 }
+
+// Digits is a scalar plus a table's bias, lowest word first. The last row may reach into the fifth word.
+type Digits [5]uint64
+
+// Digits prepares a public scalar for [Table.Term].
+func (t *Table) Digits(k *fr.Element) (d Digits) {
+	var biased fr.Element
+	*(*Words)(d[:]) = biased.Add(k, &t.Bias).Bits()
+	return d
+}
+
+// Term returns the entry that a row adds to the sum, or subtracts from it. It is not constant-time.
+func (t *Table) Term(d *Digits, row int) (entry *Point, negate bool) {
+	width := uint(t.Width) % 64
+	word, shift := uint(row)*width/64, uint(row)*width%64
+	digit := d[word]>>shift | d[word+1]<<1<<(63-shift)
+	entries := uint64(1) << width >> 1
+	flip := (digit&entries - 1) >> 63 // 1 if the top bit is clear
+	return &t.Points[uint64(row)*entries+(digit^-flip)&(entries-1)], flip == 1
+}

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"quorate/internal/lanes"
 )
 
 // A wallet earns tables once it has cost about as much without them as they take to build.
@@ -23,7 +25,7 @@ const (
 // keyTables is a table for each key of a wallet.
 type keyTables struct {
 	width int
-	keys  []*table
+	keys  []*lanes.Table
 }
 
 // usage is what decides a wallet's tables.
@@ -85,7 +87,7 @@ func (t *Tables) makeRoom(w *Wallet, width int) bool {
 func (t *Tables) fits(w *Wallet, width int) bool {
 	var all, wide int
 	count := func(w *Wallet, width int) {
-		size := len(w.keys) * tableBytes(width)
+		size := len(w.keys) * lanes.TableBytes(width)
 		if all += size; width == wideWidth {
 			wide += size
 		}

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
+
+	"quorate/internal/lanes"
 )
 
 // element is a number modulo the curve's prime, 2^256 - fold, always fully reduced.
@@ -16,15 +18,12 @@ type element struct{ l0, l1, l2, l3 uint64 }
 // fold is 2^256 modulo the prime.
 const fold = 1<<32 + 977
 
-// elementOf reads 32 big-endian bytes, whose value must be below the prime.
-func elementOf(b []byte) element {
-	be := binary.BigEndian
-	return element{be.Uint64(b[24:]), be.Uint64(b[16:]), be.Uint64(b[8:]), be.Uint64(b)}
-}
+// elementOf takes a number below the prime.
+func elementOf(w *lanes.Words) element { return element{w[0], w[1], w[2], w[3]} }
 
 func fromLibrary(x *fp.Element) element {
 	l := x.Bits()
-	return element{l[0], l[1], l[2], l[3]}
+	return elementOf(&l)
 }
 
 func (a element) toLibrary() *fp.Element {

@@ -6,12 +6,14 @@ import (
 	"testing"
 
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
+
+	"quorate/internal/lanes"
 )
 
 func checkField(t *testing.T, x, y *fp.Element) {
 	t.Helper()
 	xBytes := x.Bytes()
-	a, b := elementOf(xBytes[:]), fromLibrary(y)
+	a, b := elementOf(new(lanes.WordsOf(&xBytes))), fromLibrary(y)
 	if got, want := a.mul(b), fromLibrary(new(fp.Element).Mul(x, y)); got != want {
 		t.Fatalf("%x * %x: got %x, want %x", a, b, got, want)
 	}

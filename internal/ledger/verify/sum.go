@@ -1,11 +1,15 @@
 package verify
 
-import "slices"
+import (
+	"slices"
+
+	"quorate/internal/lanes"
+)
 
 // point is a point of the curve other than infinity.
 type point struct{ x, y element }
 
-// adder sums many lists of points at once.
+// adder is the portable matcher. It sums many lists of points at once.
 //
 // An affine addition needs one inversion, and any number of inversions cost one plus three
 // multiplications each. So each pass halves every list with a single inversion. A lone signature
@@ -17,9 +21,15 @@ type adder struct {
 	pairs  []pair
 }
 
-// list is points[start:start+size]. A size of 0 means that its sum is unknown: it was empty, or
-// two of its points had the same x, for which the formula doesn't hold.
+// list is points[start:start+size]. A size of 0 means that its sum is unknown: two
+// of its points had the same x, for which the formula doesn't hold.
 type list struct{ start, size int }
+
+// term is an entry of a table, or its negation.
+type term struct {
+	entry  *lanes.Point
+	negate bool
+}
 
 type pair struct {
 	into, from int
@@ -28,10 +38,27 @@ type pair struct {
 
 func (a *adder) reset() { a.points, a.terms, a.lists = a.points[:0], a.terms[:0], a.lists[:0] }
 
+// match works out only the key's half again when a check comes back with another key.
+func (a *adder) match(tables *keyTables, tries []*check) {
+	for _, c := range tries {
+		if c.gSum < 0 {
+			c.gSum = a.add(generator(), &c.u1)
+		}
+		c.qSum = a.add(tables.keys[c.key], &c.u2)
+	}
+	a.run()
+	for _, c := range tries {
+		c.matched = sumHasX(a.sum(c.gSum), a.sum(c.qSum), elementOf(&c.x))
+	}
+}
+
 // add queues the sum that is k times t's point, and returns its number.
-func (a *adder) add(t *table, k *scalar) int {
-	before := len(a.terms)
-	a.terms = t.appendTerms(a.terms, k)
+func (a *adder) add(t *lanes.Table, k *scalar) int {
+	before, digits := len(a.terms), t.Digits(k)
+	for row := range lanes.Rows(t.Width) {
+		entry, negate := t.Term(&digits, row)
+		a.terms = append(a.terms, term{entry, negate})
+	}
 	a.lists = append(a.lists, list{len(a.points) + before, len(a.terms) - before})
 	return len(a.lists) - 1
 }
@@ -71,7 +98,7 @@ func (a *adder) fetch() {
 	a.points = slices.Grow(a.points, len(a.terms))[:start+len(a.terms)]
 	points := a.points[start:]
 	for i, t := range a.terms {
-		points[i] = *t.point
+		points[i] = point{elementOf(&t.entry.X), elementOf(&t.entry.Y)}
 	}
 	for i, t := range a.terms {
 		if t.negate {

@@ -2,7 +2,8 @@
 //
 // [Wallet.Verify] has two paths. The plain one is CHECKMULTISIG on libsecp256k1. The fast one
 // (batch.go) uses that a wallet's keys never change: with tables of their multiples (table.go), a
-// signature takes about 40 point additions, and a batch of them shares its inversions (sum.go).
+// signature takes about 40 point additions. Those run eight at a time where the processor can
+// (lanes.go). Elsewhere a batch of them shares its inversions (sum.go).
 // The fast path can only accept. Whatever it doesn't, for any reason, the plain path judges.
 //
 // This is hand-made cryptography on public data, and not constant time. Signers never use it.
@@ -71,7 +72,7 @@ func (w *Wallet) Verify(inputs []Input) {
 	wg.Wait()
 }
 
-var batches = sync.Pool{New: func() any { return new(batch) }}
+var batches = sync.Pool{New: func() any { return newBatch() }}
 
 // verify takes the first input alone, to learn who signed: its neighbours usually have the same signers.
 func (w *Wallet) verify(inputs []Input) {

@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto/secp256k1"
 
 	"quorate/internal/bitcoin"
+	"quorate/internal/lanes"
 )
 
 type fixture struct {
@@ -91,9 +92,24 @@ func (f *fixture) spoil(in *Input) {
 	}
 }
 
-func TestFastPathAgreesWithTheLibrary(t *testing.T) {
+func pointOf(p *curve.G1Affine) point { return point{fromLibrary(&p.X), fromLibrary(&p.Y)} }
+
+// withEachMatcher runs a test on the portable matcher, and on the lanes if the processor has them.
+func withEachMatcher(t *testing.T, test func(*testing.T, *batch)) {
+	t.Run("portable", func(t *testing.T) { test(t, &batch{matcher: new(adder)}) })
+	t.Run("lanes", func(t *testing.T) {
+		if !lanes.Available {
+			t.Skip("no AVX-512 IFMA")
+		}
+		test(t, &batch{matcher: new(laneMatcher)})
+	})
+}
+
+func TestFastPathAgreesWithTheLibrary(t *testing.T) { withEachMatcher(t, fastPathAgrees) }
+
+func fastPathAgrees(t *testing.T, b *batch) {
 	for _, c := range []struct{ m, n, width, batches int }{{5, 7, narrowWidth, 40}, {5, 7, wideWidth, 40}, {1, 1, 8, 20}, {2, 3, 5, 20}, {11, 20, narrowWidth, 4}} {
-		f, b := newFixture(t, c.m, c.n, c.width), new(batch)
+		f := newFixture(t, c.m, c.n, c.width)
 		for range c.batches {
 			inputs, want := make([]Input, 1+f.rng.IntN(20)), []bool{}
 			for i := range inputs {
@@ -160,7 +176,9 @@ func TestEqualPointsSpoilOnlyTheirOwnSum(t *testing.T) {
 }
 
 // These signatures meet the cases that the addition formula leaves out.
-func TestEdgeSignatures(t *testing.T) {
+func TestEdgeSignatures(t *testing.T) { withEachMatcher(t, edgeSignatures) }
+
+func edgeSignatures(t *testing.T, b *batch) {
 	f := newFixture(t, 1, 1, narrowWidth)
 	var d, k, r, z, s scalar
 	d.SetBytes(f.private[0][:])
@@ -190,10 +208,60 @@ func TestEdgeSignatures(t *testing.T) {
 		"a hash of zero and a bad s": {crafted(scalar{}, k), false},
 	} {
 		inputs := []Input{f.signed(f.hash(), []int{0}), c.in, f.signed(f.hash(), []int{0})}
+		if b.accept(f.tables.Load(), 1, inputs); !inputs[0].Valid || inputs[1].Valid && !c.want || !inputs[2].Valid {
+			t.Errorf("%s: the fast path says %+v", name, inputs)
+		}
 		f.Verify(inputs)
 		if !inputs[0].Valid || inputs[1].Valid != c.want || !inputs[2].Valid || f.checkMultisig(&c.in) != c.want {
 			t.Errorf("%s: got %+v, want %v", name, inputs, c.want)
 		}
+	}
+}
+
+// The owner of a key can choose both scalars of the sum. These pairs make a partial sum equal the next
+// term or its negation, at every row of the key's table. The fast path may give up, but must not be fooled.
+func TestSumsThatCollideHalfway(t *testing.T) { withEachMatcher(t, sumsThatCollide) }
+
+func sumsThatCollide(t *testing.T, b *batch) {
+	f := newFixture(t, 1, 1, narrowWidth)
+	table, gaveUp := f.tables.Load().keys[0], 0
+	var d scalar
+	d.SetBytes(f.private[0][:])
+	for row := range lanes.Rows(narrowWidth) {
+		for _, sign := range []int64{1, -1} {
+			var u1, u2, term, partial, k, r, s, z scalar
+			hash := f.hash()
+			u2.SetBytes(hash[:])
+			digits := new(big.Int).SetBytes(new(scalar).Add(&u2, &table.Bias).Marshal())
+			for i := 0; i <= row; i++ {
+				partial.Add(&partial, &term)
+				digit := new(big.Int).Rsh(digits, uint(i*narrowWidth)).Uint64() % (1 << narrowWidth)
+				term.SetBigInt(new(big.Int).Lsh(big.NewInt(int64(2*digit+1)-1<<narrowWidth), uint(i*narrowWidth))).Halve()
+			}
+			u1.SetInt64(sign).Mul(&u1, &term).Sub(&u1, &partial).Mul(&u1, &d)
+			k.Mul(&u2, &d).Add(&k, &u1)
+			x := new(curve.G1Affine).ScalarMultiplicationBase(k.BigInt(new(big.Int))).X.Bytes()
+			for _, x := range [][32]byte{x, f.hash()} { // the sum's, and a wrong one
+				r.SetBytes(x[:])
+				z.Mul(&u1, s.Div(&r, &u2))
+				if s.LexicographicallyLargest() { // the other scalars that this gives don't collide
+					s.Neg(&s)
+				}
+				in := []Input{{Hash: z.Bytes(), Signatures: []bitcoin.Signature{bitcoin.Signature(append(r.Marshal(), s.Marshal()...))}}}
+				want := f.checkMultisig(&in[0])
+				if b.accept(f.tables.Load(), 1, in); in[0].Valid && !want {
+					t.Fatalf("row %d: the fast path accepts %x", row, in[0].Signatures)
+				} else if want && !in[0].Valid {
+					gaveUp++
+				}
+				if f.Verify(in); in[0].Valid != want {
+					t.Fatalf("row %d: Verify says %v of %x", row, !want, in[0].Signatures)
+				}
+			}
+		}
+	}
+	if _, inOrder := b.matcher.(*laneMatcher); inOrder && gaveUp < 20 {
+		t.Errorf("only %d sums collided", gaveUp)
 	}
 }
 
@@ -213,7 +281,7 @@ func TestTablesAreEarnedAndBounded(t *testing.T) {
 	}
 
 	var others []*Wallet
-	for range wideBudgetBytes / (7 * tableBytes(wideWidth)) {
+	for range wideBudgetBytes / (7 * lanes.TableBytes(wideWidth)) {
 		other := &Wallet{keys: f.keys}
 		other.tables.Store(&keyTables{width: wideWidth})
 		other.lastUsed.Store(time.Now().UnixNano())
@@ -226,7 +294,7 @@ func TestTablesAreEarnedAndBounded(t *testing.T) {
 	if use(wideInputs) != wideWidth || others[0].tables.Load() != nil || others[1].tables.Load() == nil {
 		t.Fatal("the idle wallet, and only it, should have made room")
 	}
-	if room := budgetBytes - wideBudgetBytes; room < 200*7*tableBytes(narrowWidth) {
+	if room := budgetBytes - wideBudgetBytes; room < 200*7*lanes.TableBytes(narrowWidth) {
 		t.Errorf("%d bytes do not hold 200 narrow wallets", room)
 	}
 }
