@@ -31,4 +31,4 @@ Since [volumes](volumes.md) replaced Pebble's log, batches carry their numbers t
 ## What is still missed
 After a power loss, `SYNCED` is behind by the kernel's write-back delay, by default about 30 s on Linux. Damage to only that newest data is then taken for a torn write. The signer has an old disk, which the protocol tolerates.
 
-Damage inside a sealed segment, a table or a full volume is found when it is read, not at the start.
+Damage inside a sealed segment, a table or a full volume is found when it is read, not at the start. [Repair](repair.md) covers what happens then.

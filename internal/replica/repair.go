@@ -49,8 +49,20 @@ func (p *repairer) suspended() bool { return !p.suspendedAt.IsZero() }
 // refresh reads the list from the disk.
 func (p *repairer) refresh() {
 	damaged, err := checkpoint.Damaged(p.disk)
+	if p.ok(err); err != nil { // an earlier error may be one that the replica outlives
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.damaged)) {
+		if damaged[id] == checkpoint.Unharmed { // a copy of the state has replaced it
+			p.noteMended(id)
+		}
+	}
 	p.damaged = damaged
-	p.ok(err)
+}
+
+func (p *repairer) noteMended(id string) {
+	p.log.Info("a damaged segment is whole again", "segment", []byte(id))
+	p.mended++
 }
 
 // misleading reports whether a read could give a wrong page, and no error.
@@ -61,12 +73,14 @@ func (p *repairer) misleading() bool {
 // examine brings the list up to date for one segment.
 func (p *repairer) examine(id string) {
 	harm, err := checkpoint.Examine(p.disk, id)
-	_, listed := p.damaged[id]
+	listed := p.damaged[id] != checkpoint.Unharmed
 	switch {
 	case !p.ok(err):
-	case harm == checkpoint.Unharmed:
+	case harm == checkpoint.Unharmed && listed:
 		delete(p.damaged, id)
-		p.worthTrying = p.worthTrying || listed
+		p.noteMended(id)
+		p.worthTrying = true
+	case harm == checkpoint.Unharmed:
 	case !listed:
 		p.log.Warn("a segment of the state is damaged; fetching it from a peer", "segment", []byte(id))
 		fallthrough
@@ -89,10 +103,6 @@ func (p *repairer) mend(now time.Time, peers order.Set) {
 		return
 	}
 	p.examine(tried) // even if the peer failed: the bad page may have been written anew
-	if _, left := p.damaged[tried]; !left {
-		p.log.Info("a damaged segment is whole again", "segment", []byte(tried))
-		p.mended++
-	}
 }
 
 // repair deals with all damage that has been met, by whomever.

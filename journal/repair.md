@@ -1,0 +1,49 @@
+# Repair a damaged page, and keep the disk
+
+## The problem
+Any damage made a signer set its whole disk aside, and nothing read old pages. So bad bits gathered unseen, until a copy for one empty disk met them at each peer in turn. With one flipped bit on each of six disks, the empty signer of 0.2.0 still had no state after a minute (`TestACopyIsTakenFromDisksWithOneBadBitEach`).
+
+## Where the good bytes come from
+| option | verdict |
+|---|---|
+| Copy a peer's checkpoint, counting damaged segments as missing | Kept as the fallback. Each repair would fetch a whole manifest, and installing it fails the open calls. It is needed when the peers have overwritten the page. |
+| A new message that asks for a segment by its hash | On paper only. 0.2.0 could not answer it. |
+| **Ask for the segment with the queries of a copy, and check it against the signer's own manifest** | Chosen. It needs no certificate from the peer, no new message and no new format. |
+
+**A wrong guess: that a segment is the unit.** In the first version a server left out a damaged segment. The test still failed three times in three: its six bits all lay in one segment, since 64 pages hold thousands of records. No peer had that segment whole. Now a server sends the pages that it can read, and the signer takes only those that it lacks. That also lets a peer at another checkpoint help.
+
+The same mistake came back at the start. A replayed batch has one checksum, so a flipped bit gives a page that reads well and is wrong, and nothing says which. All seven then had a different wrong page in one segment. `patch` now tries the choices among the pages that differ from the peer's, until the segment's hash matches: all 256 for up to eight, and one at a time beyond that. The hints hold each page's hash, but only for full segments, so they weren't used.
+
+## What the plan does meanwhile
+The plan can't go on from half an epoch, and the replica may not block. The options, of which only the last was built:
+
+- Stop and open the folder again. The start plans the same epoch, so it must cope with the bad page anyway.
+- Undo the epoch, as a forecast does. The order and the chain have moved too, and a trial can't be undone past a merge of the ids.
+- **Drop the state in memory, and load it again after the repair**, as a copy does. The server of segments keeps running, so signers that are all stuck repair each other.
+
+A client's read changes nothing, so it only fails.
+
+The signer stays a witness because its logs are untouched and it takes no copy older than its own checkpoint. The first version read that epoch from the certificate or from the order's progress. The simulation damaged both, or the progress before any certificate existed, and groups ran out of witnesses (seed 1000024 at the time). The epoch now has a small key of its own, in the index.
+
+## Damage that no key confines
+| part | choice |
+|---|---|
+| Pebble's index | It is copied around the bad blocks, whose ends are found by bisecting the keys, and the latest unbroken run of volumes is replayed on top. Dropping the table would lose all of a small state. |
+| A synced batch at the start | Applied if it still parses, but only to keys that the certificate covers. Correcting one bit from the CRC would mend no sector, and could mend it wrongly. |
+| History | Only the epochs after the checkpoint matter, so damage before them costs nothing. |
+| The log of blocks | Emptied, and the signer is no witness until it is level. The lost record may be its own block. |
+
+After the first two, the whole state is compared with the certified manifest before anything reads it.
+
+**Still open:** if four signers find their logs of blocks damaged at once, no four witnesses are left. A signer could stay one when a later block of its own is sound, once it has fetched that block's history. But peers drop ordered blocks after 80 epochs, so this needs a way to serve them from the log.
+
+## 0.2.0 as a source
+It gives up its disk when it meets damage, so a scrub that asked such peers could start the very cascade that it is there to prevent. They are asked only while the signer is suspended.
+
+## The simulation
+900 seeds damaged 455,476 values and repaired 33,687 segments; most of the rest were overwritten or hit again first. Earlier sweeps found the lost witnesses, and bad pages that were met after the repair's turn in `Advance`, or while it failed the open calls.
+
+They also found the limit of the promise. "Each page is whole somewhere" must hold for one checkpoint. Two signers at different checkpoints can each lose the only copy of a page that has changed between them, and then neither state can be completed. The one failure among the 900 was of that kind: a certificate that only a liar still had. The fault now strikes only what other honest signers hold.
+
+## The scrub
+`Replica.Scrub` is one step of a given size, with no pace of its own, so that whoever owns background work can drive it. The signer takes half a MiB four times a second, through the pool that serves copies. Its cost to payments has not been measured. It reads through the kernel's cache, so it may miss damage under a page that stays cached.
