@@ -41,9 +41,9 @@ After the first two, the whole state is compared with the certified manifest bef
 It gives up its disk when it meets damage, so a scrub that asked such peers could start the very cascade that it is there to prevent. They are asked only while the signer is suspended.
 
 ## The simulation
-900 seeds damaged 455,476 values and repaired 33,687 segments; most of the rest were overwritten or hit again first. Earlier sweeps found the lost witnesses, and bad pages that were met after the repair's turn in `Advance`, or while it failed the open calls.
+900 seeds damaged 455,476 values and repaired 33,687 segments, counted in the processes that were running at the end of each storm. Earlier sweeps found the lost witnesses, and bad pages that were met after the repair's turn in `Advance`, or while it failed the open calls.
 
-They also found the limit of the promise. "Each page is whole somewhere" must hold for one checkpoint. Two signers at different checkpoints can each lose the only copy of a page that has changed between them, and then neither state can be completed. The one failure among the 900 was of that kind: a certificate that only a liar still had. The fault now strikes only what other honest signers hold.
+They also found the limit of the promise. "Each page is whole somewhere" must hold for one checkpoint. Two signers at different checkpoints can each lose the only copy of a page that has changed between them, and then neither state can be completed. The one failure among the 900 looks like that kind: a 2-of-3 group with a liar lost the certificate of its first state. The fault now strikes only what other honest signers hold.
 
 ## The scrub
 `Replica.Scrub` is one step of a given size, with no pace of its own, so that whoever owns background work can drive it. The signer takes half a MiB four times a second, through the pool that serves copies. Its cost to payments has not been measured. It reads through the kernel's cache, so it may miss damage under a page that stays cached.
