@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"time"
 )
@@ -107,7 +108,6 @@ type answer struct {
 	Error    *apiError `json:"error"`
 	Next     uint64    `json:"next"`
 	More     bool      `json:"more"`
-	Ready    bool      `json:"ready"`
 }
 
 // An api makes single tries at the signers of a group.
@@ -158,6 +158,9 @@ func (a *api) open(ctx context.Context, signer int, path string, body []byte, se
 	if err != nil {
 		return nil, err
 	}
+	if rand.IntN(2) == 0 {
+		req.Header.Set("Quorate-Receipt-Format", "2")
+	}
 	if sealed == nil {
 		req.Header.Set("Authorization", a.credential)
 	} else {
@@ -186,9 +189,4 @@ func fetch[T any](ctx context.Context, a *api, signer int, path string, body []b
 	}
 	err = json.Unmarshal(text, &ans)
 	return resp.StatusCode, ans, err
-}
-
-func (a *api) ready(ctx context.Context, signer int) bool {
-	_, ans, err := a.call(ctx, signer, "health", nil, nil)
-	return err == nil && ans.Ready
 }

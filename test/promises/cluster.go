@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,11 +37,12 @@ keys = "hosts/n%[1]d/main.key"
 
 // A cluster is a 5-of-7 group and its ledger, as real processes on this machine.
 type cluster struct {
-	program, dir, logs string
-	basePort           int
-	claim              net.Listener
-	net                *network
-	running            [nodes]*process
+	dir, logs string
+	programs  [nodes]string
+	basePort  int
+	claim     net.Listener
+	net       *network
+	running   [nodes]*process
 }
 
 type process struct {
@@ -51,7 +53,10 @@ type process struct {
 // runLocal makes a record of a new cluster under faults. The logs stay, and the data doesn't.
 func runLocal(ctx context.Context, o options) (err error) {
 	o.dir = filepath.Join(o.out, "cluster")
-	c := &cluster{program: o.program, dir: o.dir, logs: filepath.Join(o.out, "logs"), net: newNetwork(o.linkDelay)}
+	c := &cluster{dir: o.dir, logs: filepath.Join(o.out, "logs"), net: newNetwork(o.linkDelay)}
+	for node := range nodes {
+		c.programs[node] = cmp.Or(o.upgradeFrom, o.program)
+	}
 	if err := errors.Join(os.Mkdir(c.logs, 0o755), os.Mkdir(c.dir, 0o700)); err != nil {
 		return err
 	}
@@ -98,7 +103,7 @@ func (c *cluster) found(ctx context.Context, coins int) error {
 		if err := c.configure(signer); err != nil {
 			return err
 		}
-		if err := errors.Join(quorate(ctx, c.program, "init", "--config", c.config(signer)), c.start(signer)); err != nil {
+		if err := errors.Join(quorate(ctx, c.programs[signer], "init", "--config", c.config(signer)), c.start(signer)); err != nil {
 			return err
 		}
 	}
@@ -113,7 +118,7 @@ func (c *cluster) place(ctx context.Context, coins int) error {
 	if err := errors.Join(c.write("hosts.csv", hosts), c.write("treasuries.csv", fmt.Sprintf("name,coins\nmain,%d\n", coins))); err != nil {
 		return err
 	}
-	return quorate(ctx, c.program, "fleet", "place", "--test", "--dir", c.dir,
+	return quorate(ctx, c.programs[ledgerNode], "fleet", "place", "--test", "--dir", c.dir,
 		"--hosts", filepath.Join(c.dir, "hosts.csv"), "--treasuries", filepath.Join(c.dir, "treasuries.csv"))
 }
 
@@ -195,7 +200,7 @@ func (c *cluster) spawn(node int, args ...string) error {
 		return err
 	}
 	defer func() { _ = log.Close() }()
-	p := &process{exec.Command(c.program, args...), make(chan struct{})}
+	p := &process{exec.Command(c.programs[node], args...), make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = log, log
 	if err := p.cmd.Start(); err != nil {
 		return err

@@ -42,6 +42,8 @@ var minorEpisodes = []episode{
 			f.awaitReady(signer)
 		}
 	},
+	func(f *faults, s []int) { f.flipBits(s[:5]); f.wipe(s[5:6]); f.start(s[5:6]); f.hold() },
+	func(f *faults, s []int) { f.split(s[:1], theLedger); f.awaitBlame(s[0]) },
 }
 
 // Payments may stop in these. Where only five signers return at first, they must go on then.
@@ -105,6 +107,14 @@ var majorEpisodes = []episode{
 			sleep(f.ctx, f.faultLength/2)
 		}
 	},
+	func(f *faults, s []int) { // an empty disk has only damaged ones to copy, until the repair
+		f.outage()
+		f.kill(s)
+		f.flipBits(s[:5])
+		f.wipe(s[5:6])
+		f.start(s[:6])
+		f.hold()
+	},
 }
 
 // faults applies episodes to a cluster, and records them.
@@ -114,11 +124,13 @@ type faults struct {
 	cluster     *cluster
 	random      *rand.Rand
 	outageSince time.Duration // 0: there is none
+	upgraded    int           // signers
+	current     bool          // all run the program under test
 	err         error
 }
 
 func newFaults(ctx context.Context, s *session, c *cluster) *faults {
-	return &faults{session: s, ctx: ctx, cluster: c, random: rand.New(rand.NewPCG(s.seed, 2))}
+	return &faults{session: s, ctx: ctx, cluster: c, random: rand.New(rand.NewPCG(s.seed, 2)), current: s.upgradeFrom == ""}
 }
 
 // inject takes turns between major and minor episodes, in the seed's order, until the load ends.
@@ -131,8 +143,12 @@ func (f *faults) inject() error {
 				deck = append(deck, majorEpisodes[major], minorEpisodes[minor[i%len(minor)]])
 			}
 		}
+		f.upgradeSome()
 		deck[0](f, f.random.Perm(signers))
 		f.repair()
+	}
+	for !f.current && f.err == nil && f.ctx.Err() == nil {
+		f.upgradeSome()
 	}
 	return errors.Join(f.err, f.ctx.Err())
 }
@@ -148,11 +164,12 @@ func (f *faults) repair() {
 	for signer := range signers {
 		f.awaitReady(signer)
 	}
+	f.awaitHealth()
 	f.hold()
 }
 
 func (f *faults) awaitReady(signer int) {
-	f.await(fmt.Sprintf("signer %d is not ready", signer), func() bool { return f.api.ready(f.ctx, signer) })
+	f.await(fmt.Sprintf("signer %d is not ready", signer), func() bool { return f.askHealth(f.ctx, signer).Ready })
 }
 
 func (f *faults) await(failure string, done func() bool) {

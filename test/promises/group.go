@@ -1,13 +1,16 @@
 package main
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
+	"encoding/json"
 	"encoding/pem"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,6 +24,7 @@ import (
 // A group is what a test fleet's folder says about one treasury.
 type group struct {
 	name, address string
+	charterFile   string
 	script        []byte
 	threshold     int
 	members       [][]byte  // their identity keys, by name
@@ -73,13 +77,14 @@ func readGroup(dir, name string) (*group, error) {
 	}
 	listed := directory.Treasury[i]
 	var c charter
-	if err := readTOML(filepath.Join(dir, listed.Charter), &c); err != nil {
+	file := filepath.Join(dir, listed.Charter)
+	if err := readTOML(file, &c); err != nil {
 		return nil, err
 	}
 	if len(c.Policy.Requester) != 1 {
 		return nil, fmt.Errorf("%s must list one requester, as a test fleet's charters do", listed.Charter)
 	}
-	g := &group{name: listed.Name, threshold: c.Threshold, listed: c.Policy.Requester[0], ledger: endpoint{listed.Ledger, []byte(listed.LedgerKey)}}
+	g := &group{name: listed.Name, charterFile: file, threshold: c.Threshold, listed: c.Policy.Requester[0], ledger: endpoint{listed.Ledger, []byte(listed.LedgerKey)}}
 	slices.SortFunc(c.Member, func(a, b member) int { return strings.Compare(a.Name, b.Name) })
 	for _, m := range c.Member {
 		g.members = append(g.members, m.Identity)
@@ -108,6 +113,17 @@ func readGroup(dir, name string) (*group, error) {
 		g.faucet, err = findLedgerKey(dir, g.ledger.key)
 	}
 	return g, err
+}
+
+// fingerprint asks the program for the charter's, as its operators do.
+func (g *group) fingerprint(ctx context.Context, program string) ([]byte, error) {
+	out, err := exec.CommandContext(ctx, program, "charter", "show", "--json", g.charterFile).Output()
+	if err != nil {
+		return nil, fmt.Errorf("quorate charter show: %w", err)
+	}
+	var shown struct{ Fingerprint hexKey }
+	err = json.Unmarshal(out, &shown)
+	return shown.Fingerprint, err
 }
 
 // quorums returns how many of n members make a quorum, and how many must include an honest one.

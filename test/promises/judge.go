@@ -37,6 +37,9 @@ type judge struct {
 	events   eventLog
 	rules    ruleLog
 	restore  restoreLog
+	health   healthLog
+
+	currentFrom time.Duration // when the last older program was gone
 
 	tally struct{ calls, unanswered, reads, events, transactions, executed, conflicts, invalid, open, futures, refills, faults int }
 }
@@ -74,6 +77,9 @@ func (j *judge) add(e entry) {
 		j.header = *e.Header
 		j.receipts.verifier = newVerifier(j.header)
 		j.addKeys([]listedKey{j.Requester})
+		if j.Upgrades {
+			j.currentFrom = never
+		}
 		j.noQuorum, j.outages = j.noQuorum.since(j.Start), j.outages.since(j.Start)
 	case kindSubmit, kindForged, kindStatus, kindList, kindEvents, kindBalance, kindConfirmations, kindFuture:
 		j.addCall(&e)
@@ -85,6 +91,12 @@ func (j *judge) add(e entry) {
 		j.rules.changes = append(j.rules.changes, e)
 	case kindRestore, kindUndone:
 		j.addRestore(&e)
+	case kindHeld, kindReleased:
+		j.addHeld(&e)
+	case kindHealth, kindWell, kindBlame:
+		j.addHealth(&e)
+	case kindUpgraded:
+		j.currentFrom = e.Call
 	case kindHead:
 		j.heads = append(j.heads, head{e.Call, e.Return, e.Totals.Head})
 	case kindMint:
@@ -114,6 +126,7 @@ func (j *judge) finish() *verdict {
 	j.checkRules()
 	j.checkSharing()
 	j.checkRestore()
+	j.checkHealth()
 	if j.end == nil {
 		j.violate(incomplete, "the record stops before the ledger's transactions are all in it")
 	} else {
@@ -167,9 +180,11 @@ func (j *judge) describe(acknowledged, refusals, duringOutage int, waits []time.
 			duringOutage, len(j.noQuorum), waits[len(waits)/2].Seconds(), waits[len(waits)-1].Seconds(), j.within),
 		"api": fmt.Sprintf("%d refusals, %d open answers, %d conflicts, %d bad items, %d refills paid, %d future cursors, %d balances (%d exact against the events)",
 			refusals, t.open, t.conflicts, t.invalid, t.refills, t.futures, len(j.balances), j.events.exact),
-		"receipts": fmt.Sprintf("%d receipts, %d fresh answers, %d streamed confirmations", j.receipts.count, j.receipts.fresh, j.receipts.announced),
-		"rules":    j.rules.String(),
-		"run":      fmt.Sprintf("%d calls, %d of them failed; %d steps of faults", t.calls, t.unanswered, t.faults),
+		"receipts": fmt.Sprintf("%d receipts, %d of them bound to the charter; %d fresh answers, %d streamed confirmations, %d old requests",
+			j.receipts.count, j.receipts.bound, j.receipts.fresh, j.receipts.announced, j.receipts.old),
+		"health": j.health.String(),
+		"rules":  j.rules.String(),
+		"run":    fmt.Sprintf("%d calls, %d of them failed; %d steps of faults", t.calls, t.unanswered, t.faults),
 	}
 }
 

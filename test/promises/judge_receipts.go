@@ -8,8 +8,8 @@ import (
 // A receiptLog is what the judge keeps of receipts and of the stream of confirmations.
 type receiptLog struct {
 	verifier
-	stretches               []stretch // of the ledger, that the stream claims to have sent in full
-	count, fresh, announced int
+	stretches                           []stretch // of the ledger, that the stream claims to have sent in full
+	count, bound, fresh, announced, old int
 }
 
 type stretch struct{ after, upTo uint64 }
@@ -30,7 +30,11 @@ func (j *judge) addReceipts(e *entry) {
 		if fresh {
 			j.receipts.fresh++
 		}
-		if (fresh || e.Kind == kindConfirmations) && !proved[res.ID] {
+		old := e.Owed && st >= confirmed
+		if old {
+			j.receipts.old++
+		}
+		if (fresh || old || e.Kind == kindConfirmations) && !proved[res.ID] {
 			j.violate(noReceipt, "%s is %v, to a call begun at %v, at %v", res.ID, st, e.Call, sight(e, e.Return))
 		}
 	}
@@ -54,9 +58,12 @@ func (j *judge) addReceipt(e *entry, p proof, proved map[string]bool) error {
 	if err != nil {
 		return err
 	}
+	if r.Format == bound {
+		j.receipts.bound++
+	}
 	for _, n := range numbers {
 		proved[j.Tag.id(n)] = true
-		if r.Chain == confirmations {
+		if r.Chain == confirmations && r.Height > 0 {
 			j.request(n).provedAt = r.Height
 		}
 	}

@@ -35,6 +35,7 @@ type ruleLog struct {
 	slowestPause time.Duration
 	left, limit  int64
 	shareUpTo    int
+	released     int // requests that had been held
 }
 
 // A shown is a call, and one thing that its answer showed.
@@ -52,8 +53,8 @@ func (l *ruleLog) note(e *entry, what string) {
 }
 
 func (l *ruleLog) String() string {
-	return fmt.Sprintf("%d pauses, the slowest in %.2fs; %d late keys; %d satoshis left under a limit of %d",
-		len(l.maybe[paused]), l.slowestPause.Seconds(), len(l.maybe[listed]), l.left, l.limit)
+	return fmt.Sprintf("%d pauses, the slowest in %.2fs; %d late keys; %d requests held and released; %d satoshis left under a limit of %d",
+		len(l.maybe[paused]), l.slowestPause.Seconds(), len(l.maybe[listed]), l.released, l.left, l.limit)
 }
 
 func (j *judge) addKeys(keys []listedKey) {

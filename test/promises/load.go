@@ -24,7 +24,7 @@ const (
 
 func newSlots(signers int) map[string][]chan struct{} {
 	slots := map[string][]chan struct{}{}
-	for _, kind := range []string{kindSubmit, kindForged, kindStatus, kindBalance, kindFuture} {
+	for _, kind := range []string{kindSubmit, kindForged, kindStatus, kindBalance, kindFuture, kindHealth} {
 		for range signers {
 			slots[kind] = append(slots[kind], make(chan struct{}, callsPerSigner))
 		}

@@ -10,7 +10,11 @@ import (
 )
 
 // TestPromisesHoldUnderFaults is the whole check in small. A failure keeps its record and logs.
-func TestPromisesHoldUnderFaults(t *testing.T) { checkLocally(t, 0, 25*time.Second) }
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	if v := checkLocally(t, 0, 25*time.Second); strings.Contains(v.evidence["receipts"], " 0 of them bound") {
+		t.Error("no receipt named the charter")
+	}
+}
 
 func TestPromisesHoldWhileTransactionsAreShared(t *testing.T) {
 	if v := checkLocally(t, 5, 15*time.Second); strings.Contains(v.evidence["1"], " 0 of them shared") {
@@ -32,7 +36,7 @@ func checkLocally(t *testing.T, shareUpTo int, duration time.Duration) *verdict 
 	}
 	v, err := check(t.Context(), options{
 		program: program, out: out, seed: 1, rate: 100, coins: 5000, shareUpTo: shareUpTo,
-		duration: duration, faultLength: time.Second, terms: terms{within: promisedWait, pauseWithin: promisedWait},
+		duration: duration, faultLength: time.Second, terms: terms{within: promisedWait, pauseWithin: promisedWait, noticeWithin: promisedWait},
 	})
 	if err != nil || !v.passed() {
 		t.Fatalf("see %s; error: %v\n%v", out, err, v)

@@ -25,6 +25,7 @@ const promisedWait = 10 * time.Second
 
 type options struct {
 	program, dir, treasury, out string
+	upgradeFrom                 string
 	rate, coins, shareUpTo      int
 	seed                        uint64
 	duration, faultLength       time.Duration
@@ -35,6 +36,7 @@ type options struct {
 func main() {
 	var o options
 	flag.StringVar(&o.program, "quorate", "", "the `program`; without --dir, start a group from it and inject faults")
+	flag.StringVar(&o.upgradeFrom, "upgrade-from", "", "without --dir: start the group from this older `program`, and upgrade it between the faults")
 	flag.StringVar(&o.dir, "dir", "", "with --quorate: load the running test fleet in this `folder`")
 	flag.StringVar(&o.treasury, "treasury", "", "with --dir: the treasury's `name` (default: the first)")
 	flag.StringVar(&o.out, "out", "", "`folder` for the record; without --quorate, judge the one in it")
@@ -47,11 +49,12 @@ func main() {
 	flag.DurationVar(&o.faultLength, "fault-length", 3*time.Second, "about how long a fault or a pause, and the calm after it, lasts")
 	flag.DurationVar(&o.terms.within, "within", promisedWait, "how long a request may take, not counting outages")
 	flag.DurationVar(&o.terms.pauseWithin, "pause-within", time.Second, "how long a pause may take with a quorum")
+	flag.DurationVar(&o.terms.noticeWithin, "notice-within", 3*time.Second, "how long a signer may stay ready without a quorum, or behind the group")
 	flag.Var(&o.terms.noQuorum, "no-quorum", "`FROM-TO` in which there surely was no quorum, as times into the load (40s-55s) or Unix seconds; repeatable")
 	flag.Var(&o.terms.outages, "outage", "`FROM-TO` in which the quorum or the ledger may have been away; repeatable")
 	flag.Parse()
-	if o.out == "" || flag.NArg() > 0 || o.program == "" && o.dir != "" || o.rate < 1 || o.duration <= 0 || o.faultLength <= 0 {
-		fmt.Fprintln(os.Stderr, "give --out, --quorate if you give --dir, and a positive rate and durations")
+	if o.out == "" || flag.NArg() > 0 || o.program == "" && o.dir != "" || o.upgradeFrom != "" && (o.dir != "" || o.upgradeFrom == o.program) || o.rate < 1 || o.duration <= 0 || o.faultLength <= 0 {
+		fmt.Fprintln(os.Stderr, "give --out, --quorate if you give --dir, another program and no --dir with --upgrade-from, and a positive rate and durations")
 		flag.Usage()
 		os.Exit(2)
 	}

@@ -184,6 +184,14 @@ func (o *operators) write(p policy) string {
 	return path
 }
 
+// enact changes the rules outside the record.
+func (o *operators) enact(count int, args ...string) {
+	if !o.failed {
+		o.must(o.command(count, args...))
+		o.version = o.awaitRules(o.version + 1).Version
+	}
+}
+
 // change has some operators run a command at once, and records how long it took until a signer
 // showed the new rules.
 func (o *operators) change(e entry, count int, args ...string) {

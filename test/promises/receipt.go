@@ -19,6 +19,9 @@ const (
 	confirmations = 1
 )
 
+// bound is the format of a receipt that names its charter.
+const bound = 2
+
 type hash = [sha256.Size]byte
 
 type chainHead struct {
@@ -45,6 +48,7 @@ type receipt struct {
 	indexes         []uint32
 	siblings, links []hash
 	statements      []statement
+	blocks          [][]byte // if it is bound: what each statement's block is the hash of
 }
 
 // A fact is a result, with the script of its address.
@@ -57,7 +61,13 @@ func parseReceipt(raw []byte) (r receipt, err error) {
 	in := bytes.NewReader(raw)
 	err = errors.Join(binary.Read(in, binary.BigEndian, &r.receiptStart),
 		readList(in, &r.indexes), readList(in, &r.siblings), readList(in, &r.links), readList(in, &r.statements))
-	if err == nil && (r.Format != 1 || r.Chain > confirmations || in.Len() > 0) {
+	if r.Format == bound {
+		r.blocks = make([][]byte, len(r.statements))
+		for i := range r.blocks {
+			err = errors.Join(err, readList(in, &r.blocks[i]))
+		}
+	}
+	if err == nil && (r.Format != 1 && r.Format != bound || r.Chain > confirmations || in.Len() > 0) {
 		err = fmt.Errorf("format %d, chain %d, and %d bytes left over", r.Format, r.Chain, in.Len())
 	}
 	return r, err
@@ -166,6 +176,7 @@ func (s statement) signed(address string) []byte {
 // A verifier checks the receipts of one treasury.
 type verifier struct {
 	address string
+	charter []byte // its fingerprint
 	members [][]byte
 	needed  [2]int // by chain
 	good    map[statement]bool
@@ -173,7 +184,7 @@ type verifier struct {
 
 func newVerifier(h header) verifier {
 	quorum, honest := quorums(h.Threshold, len(h.Members))
-	return verifier{h.Address, h.Members, [2]int{honest, quorum}, map[statement]bool{}}
+	return verifier{h.Address, h.Fingerprint, h.Members, [2]int{honest, quorum}, map[statement]bool{}}
 }
 
 func (v verifier) verify(raw []byte, facts []fact) (receipt, error) {
@@ -186,7 +197,10 @@ func (v verifier) verify(raw []byte, facts []fact) (receipt, error) {
 		return r, err
 	}
 	members := map[uint8]bool{}
-	for _, s := range r.statements {
+	for i, s := range r.statements {
+		if r.Format == bound && (sha256.Sum256(r.blocks[i]) != s.Block || !bytes.HasPrefix(r.blocks[i], v.charter)) {
+			return r, fmt.Errorf("member %d's statement is not bound to this charter", s.Member)
+		}
 		if !slices.Contains(heads, s.Heads[r.Chain]) {
 			return r, fmt.Errorf("member %d attests a head that the facts don't lead to", s.Member)
 		}
@@ -195,8 +209,12 @@ func (v verifier) verify(raw []byte, facts []fact) (receipt, error) {
 		}
 		v.good[s], members[s.Member] = true, true
 	}
-	if len(members) < v.needed[r.Chain] {
-		return r, fmt.Errorf("%d members signed, and chain %d needs %d", len(members), r.Chain, v.needed[r.Chain])
+	needed := v.needed[r.Chain]
+	if r.Format == bound && r.Height == 0 { // made on demand, of what is settled
+		needed = v.needed[outcomes]
+	}
+	if len(members) < needed {
+		return r, fmt.Errorf("%d members signed, and chain %d needs %d", len(members), r.Chain, needed)
 	}
 	return r, nil
 }

@@ -35,6 +35,10 @@ const (
 	kindDrained       = "drained" // a balance in a pause, with nothing in flight
 	kindHead          = "head"    // the ledger's totals during the run
 	kindMint          = "mint"
+	kindHealth        = "health"
+	kindWell          = "well"     // from when all was mended and ready, until each signer had said that all is well
+	kindBlame         = "blame"    // from when Signer stopped doing its part, until others had named it
+	kindUpgraded      = "upgraded" // the last signer of a rolling upgrade
 	kindFault         = "fault"
 	kindNoQuorum      = "no-quorum"
 	kindOutage        = "outage"
@@ -43,8 +47,10 @@ const (
 	kindEnd           = "end" // the ledger's totals and each signer's balance, once all has settled
 
 	// These follow the end of a local run.
-	kindRestore = "restore" // the ledger is back on an old disk, which lacks the payments of Items
-	kindUndone  = "undone"  // a call about those
+	kindHeld     = "held"     // all that is shown of Items, whose key was removed in a pause
+	kindReleased = "released" // and once it is listed again
+	kindRestore  = "restore"  // the ledger is back on an old disk, which lacks the payments of Items
+	kindUndone   = "undone"   // a call about those
 )
 
 // An entry is one line of the record: a call and its answer, a run of events, or a fact about
@@ -59,6 +65,7 @@ type entry struct {
 	Items []item `json:"items,omitempty"` // sent, or asked about
 	Wait  bool   `json:"wait,omitempty"`  // wait=confirmed, for waitTimeout
 	Late  bool   `json:"late,omitempty"`  // signed with a key that the charter lacks
+	Owed  bool   `json:"owed,omitempty"`  // a receipt, for every settled request
 	HTTP  int    `json:"http,omitempty"`  // 0: no answer, and Note says why
 	Note  string `json:"note,omitempty"`
 
@@ -72,13 +79,15 @@ type entry struct {
 	After    uint64      `json:"after,omitempty"`  // the stream's sequence or position before this entry
 	Cursor   uint64      `json:"cursor,omitempty"` // or the position
 
-	Header    *header      `json:"header,omitempty"`
-	Totals    *totals      `json:"totals,omitempty"`
-	Minted    int64        `json:"minted,omitempty"`
-	Limit     int64        `json:"limit,omitempty"` // on volume
-	ShareUpTo int          `json:"share_up_to,omitempty"`
-	Restarted bool         `json:"restarted,omitempty"` // the signers were down during the restore
-	Tx        *transaction `json:"tx,omitempty"`
+	Header    *header       `json:"header,omitempty"`
+	Totals    *totals       `json:"totals,omitempty"`
+	Minted    int64         `json:"minted,omitempty"`
+	Limit     int64         `json:"limit,omitempty"` // on volume
+	ShareUpTo int           `json:"share_up_to,omitempty"`
+	Restarted bool          `json:"restarted,omitempty"` // the signers were down during the restore
+	Tx        *transaction  `json:"tx,omitempty"`
+	Txs       []transaction `json:"txs,omitempty"`
+	Health    *health       `json:"health,omitempty"`
 }
 
 type header struct {
@@ -92,6 +101,9 @@ type header struct {
 	Address   string    `json:"address"`
 	Members   [][]byte  `json:"members"`
 	Requester listedKey `json:"requester"`
+
+	Fingerprint []byte `json:"fingerprint"`        // the charter's
+	Upgrades    bool   `json:"upgrades,omitempty"` // the group begins with an older program
 }
 
 // A recorder writes entries to disk as they come, so a long run needs no memory for them.

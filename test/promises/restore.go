@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 )
@@ -22,8 +21,7 @@ func (f *faults) restoreLedger() error {
 		return err == nil
 	})
 	items, first := f.payMore()
-	var before totals
-	f.await("the ledger gives no totals", func() (ok bool) { before, ok = f.totals(); return ok })
+	before := f.head()
 	if down {
 		f.kill(all)
 	}
@@ -34,7 +32,7 @@ func (f *faults) restoreLedger() error {
 	f.await("the restored ledger doesn't move", func() bool {
 		t, ok := f.totals()
 		if round++; ok && overtakes {
-			return f.ledger.mint(f.ctx, fmt.Sprint("after the restore ", round), 1, depositAmount) == nil && t.Head > before.Head
+			return f.ledger.mint(f.ctx, fmt.Sprint("after the restore ", round), 1, depositAmount) == nil && t.Head > before
 		}
 		return ok
 	})
@@ -62,15 +60,9 @@ func (f *faults) payMore() (items []item, first uint64) {
 	for range 10 {
 		items = append(items, item{N: f.book.reserve()})
 	}
-	body := f.tag.body(items)
-	f.await("the payments to undo are not confirmed", func() bool {
-		_, ans, _ := f.api.call(f.ctx, f.anySigner(), "withdrawals?wait=confirmed", body, f.api.sign(f.api.requester, "withdrawals", body))
-		if len(ans.Results) == 0 {
-			return false
-		}
-		first = ans.Results[0].Number
-		return !slices.ContainsFunc(ans.Results, func(r result) bool { return r.Status != confirmed.String() })
-	})
+	if results := f.send(items, f.api.requester, confirmed); len(results) > 0 {
+		first = results[0].Number
+	}
 	return items, first
 }
 

@@ -38,6 +38,10 @@ func run(ctx context.Context, o options, c *cluster) (err error) {
 	if err != nil {
 		return err
 	}
+	fingerprint, err := g.fingerprint(ctx, o.program)
+	if err != nil {
+		return err
+	}
 	s := &session{options: o, api: newAPI(g), ledger: newLedger(g), tag: runTag(rand.Uint32()), slots: newSlots(len(g.signers))}
 	opening, err := s.prepare(ctx)
 	if err != nil {
@@ -46,6 +50,7 @@ func run(ctx context.Context, o options, c *cluster) (err error) {
 	s.rec, err = newRecorder(filepath.Join(o.out, recordFile), header{
 		Version: recordVersion, Start: time.Now(), Tag: s.tag, Script: g.script, Threshold: g.threshold,
 		Opening: opening, Cursor: s.startCursor, Address: g.address, Members: g.members, Requester: g.listed,
+		Fingerprint: fingerprint, Upgrades: o.upgradeFrom != "",
 	})
 	if err != nil {
 		return err
@@ -53,7 +58,7 @@ func run(ctx context.Context, o options, c *cluster) (err error) {
 	fmt.Fprintf(os.Stderr, "the load starts at Unix time %.3f\n", float64(s.rec.start.UnixMilli())/1000)
 	err = s.load(ctx, c)
 	if err == nil && c != nil {
-		err = newFaults(ctx, s, c).restoreLedger()
+		err = newFaults(ctx, s, c).aftermath()
 	}
 	return errors.Join(err, s.rec.close())
 }

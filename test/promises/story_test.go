@@ -23,8 +23,9 @@ const (
 )
 
 var (
-	testTerms = terms{within: time.Second, pauseWithin: 10 * ms}
-	shop      = listedKey{"shop", "aa"}
+	testTerms   = terms{within: time.Second, pauseWithin: 10 * ms, noticeWithin: 100 * ms}
+	testCharter = hash{9}
+	shop        = listedKey{"shop", "aa"}
 )
 
 var treasuryScript = append([]byte{0, 32}, make([]byte, 32)...)
@@ -91,7 +92,7 @@ func trueStory() story {
 		return &entry{Kind: kindEvents, Reader: reader, Return: 300 * ms, HTTP: http.StatusOK, Results: results, Cursor: 5}
 	}
 	h := &header{Version: recordVersion, Start: time.Unix(2e9, 0), Tag: testTag, Script: treasuryScript, Threshold: 5,
-		Opening: totals{Head: 1, Unspent: opening}, Address: testAddress, Requester: shop}
+		Opening: totals{Head: 1, Unspent: opening}, Address: testAddress, Requester: shop, Fingerprint: testCharter[:]}
 	for member := range uint8(signers) {
 		h.Members = append(h.Members, memberKey(member).Public().(ed25519.PublicKey))
 	}
@@ -176,7 +177,7 @@ func proofOf(res result, height uint64, members ...uint8) []proof {
 	if res.Status == confirmed.String() {
 		chain = confirmations
 	}
-	r := receipt{receiptStart{1, chain, height, hash{1}, hash{2}, 3}, []uint32{1}, []hash{{3}, {4}}, []hash{{5}}, nil}
+	r := receipt{receiptStart{1, chain, height, hash{1}, hash{2}, 3}, []uint32{1}, []hash{{3}, {4}}, []hash{{5}}, nil, nil}
 	n, _ := testTag.number(res.ID)
 	heads, err := r.heads([]fact{{res, testTag.script(item{N: n})}})
 	if err != nil {

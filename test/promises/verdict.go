@@ -58,6 +58,11 @@ const (
 	unlistedKey  rule = "rules/unlisted-key-served"
 	wrongSharing rule = "rules/wrong-sharing"
 	overVolume   rule = "rules/over-the-volume-limit"
+	wrongHold    rule = "rules/removed-key-not-held"
+
+	falseAlarm rule = "health/false-alarm"
+	unblamed   rule = "health/idler-not-named"
+	falseReady rule = "health/falsely-ready"
 
 	incomplete rule = "run/incomplete"
 )
@@ -71,6 +76,7 @@ var promises = []struct{ key, name string }{
 	{"api", "answers, lists, events, money"},
 	{"receipts", "answers come with proof"},
 	{"rules", "pauses, keys and limits"},
+	{"health", "signers know how they are"},
 	{"run", "the record is whole"},
 }
 

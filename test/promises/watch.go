@@ -34,6 +34,7 @@ func (s *session) watch(ctx context.Context) {
 	every(50*time.Millisecond, func() {
 		s.start(kindBalance, func(signer int) { s.exchange(ctx, entry{Kind: kindBalance, Signer: signer}, "balance", nil, nil) })
 	})
+	every(20*time.Millisecond, func() { s.start(kindHealth, func(signer int) { s.askHealth(ctx, signer) }) })
 	next := s.startOfList
 	every(100*time.Millisecond, func() {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)

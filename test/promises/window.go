@@ -13,6 +13,7 @@ import (
 // terms are what the judge is told beside the record.
 type terms struct {
 	within, pauseWithin time.Duration
+	noticeWithin        time.Duration
 	noQuorum            windows // there surely was none
 	outages             windows // the quorum or the ledger may have been away
 }

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+)
+
+// A health is what one signer says of itself.
+type health struct {
+	Ready  bool    `json:"ready"`
+	Epoch  uint64  `json:"epoch"`
+	Stalls []stall `json:"stalls,omitempty"`
+	Peers  []peer  `json:"peers"` // by member
+}
+
+type peer struct {
+	Neglects []string `json:"neglects,omitempty"`
+}
+
+func (p peer) named() bool { return len(p.Neglects) > 0 }
+
+type stall struct {
+	Cause  string `json:"cause"`
+	Reason string `json:"reason"`
+}
+
+// well reports whether a signer sees no fault. The operators and the load can cause the stalls that it passes over.
+func (h health) well() bool {
+	return h.Ready && !slices.ContainsFunc(h.Peers, peer.named) &&
+		!slices.ContainsFunc(h.Stalls, func(s stall) bool { return s.Cause != "paused" && s.Cause != "no-coins" })
+}
+
+// askHealth records a signer's health, if it answers.
+func (s *session) askHealth(ctx context.Context, signer int) health {
+	e := entry{Kind: kindHealth, Signer: signer, Call: s.rec.now()}
+	_, h, err := fetch[health](ctx, s.api, signer, "health", nil, nil)
+	if err != nil {
+		return health{}
+	}
+	e.Return, e.Health = s.rec.now(), &h
+	s.rec.add(e)
+	return h
+}
+
+// awaitHealth holds back the next fault until every signer has noticed that the last is over.
+func (f *faults) awaitHealth() {
+	if !f.current || f.err != nil {
+		return
+	}
+	e := entry{Kind: kindWell, Call: f.rec.now()}
+	signer := 0
+	eventually(f.ctx, func() bool {
+		for ; signer < signers; signer++ {
+			if h := f.askHealth(f.ctx, signer); !h.well() {
+				e.Note = fmt.Sprintf("signer %d said %+v", signer, h)
+				return false
+			}
+		}
+		return true
+	})
+	e.Return = f.rec.now()
+	f.rec.add(e)
+}
+
+// awaitBlame holds a fault that leaves a signer up and linked, but useless, until three others name it.
+func (f *faults) awaitBlame(idler int) {
+	if !f.current {
+		f.hold()
+		return
+	}
+	_, enough := quorums(f.api.threshold, signers)
+	e := entry{Kind: kindBlame, Signer: idler, Call: f.rec.now()}
+	eventually(f.ctx, func() bool {
+		accusers := 0
+		for signer := range signers {
+			if h := f.askHealth(f.ctx, signer); signer != idler && len(h.Peers) > idler && h.Peers[idler].named() {
+				accusers++
+			}
+		}
+		return accusers >= enough || f.rec.now() > f.duration // without a load it neglects nothing
+	})
+	e.Return = f.rec.now()
+	f.rec.add(e)
+}
