@@ -9,7 +9,7 @@ import (
 
 // aftermath plays the acts that follow the load of a local run, in a calm group whose upgrade is over.
 func (f *faults) aftermath() error {
-	f.current = true
+	f.current, f.recorded = true, f.book.size()
 	for _, act := range []func(){f.oldReceipts, f.stolenKey, f.rottenDisks} {
 		if act(); f.err != nil {
 			return f.err
@@ -38,7 +38,7 @@ func (f *faults) readAllAges(owed bool) {
 	for signer := range signers {
 		var items []item
 		for range 200 {
-			items = append(items, item{N: f.random.IntN(f.book.size())})
+			items = append(items, item{N: f.random.IntN(f.recorded)})
 		}
 		f.await(fmt.Sprintf("signer %d gives no status", signer), func() bool {
 			_, ok := f.exchange(f.ctx, entry{Kind: kindStatus, Signer: signer, Items: items, Owed: owed}, "status?receipts=true", f.tag.ids(items), nil)

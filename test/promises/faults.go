@@ -126,6 +126,7 @@ type faults struct {
 	outageSince time.Duration // 0: there is none
 	upgraded    int           // signers
 	current     bool          // all run the program under test
+	recorded    int           // requests of the load; those of the closing acts are outside the record
 	err         error
 }
 
