@@ -166,6 +166,7 @@ func (f *faults) repair() {
 		f.awaitReady(signer)
 	}
 	f.awaitHealth()
+	f.checkNothingSetAside()
 	f.hold()
 }
 
