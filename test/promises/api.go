@@ -57,6 +57,7 @@ func (r result) refusal() string {
 type proof struct {
 	Receipt []byte `json:"receipt"`
 	Results []int  `json:"results"`
+	Batch   []byte `json:"batch,omitempty"` // the path of the call's own batch, if the receipt's epoch ordered it
 }
 
 type listedKey struct {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"sort"
 )
@@ -8,8 +10,8 @@ import (
 // A receiptLog is what the judge keeps of receipts and of the stream of confirmations.
 type receiptLog struct {
 	verifier
-	stretches                           []stretch // of the ledger, that the stream claims to have sent in full
-	count, bound, fresh, announced, old int
+	stretches                                    []stretch // of the ledger, that the stream claims to have sent in full
+	count, bound, batches, fresh, announced, old int
 }
 
 type stretch struct{ after, upTo uint64 }
@@ -57,6 +59,13 @@ func (j *judge) addReceipt(e *entry, p proof, proved map[string]bool) error {
 	r, err := j.receipts.verify(p.Receipt, facts)
 	if err != nil {
 		return err
+	}
+	if p.Batch != nil {
+		signature, err := hex.DecodeString(e.Signature)
+		if err := errors.Join(err, r.checkBatch(p.Batch, signature, facts)); err != nil {
+			return err
+		}
+		j.receipts.batches++
 	}
 	if r.Format == bound {
 		j.receipts.bound++

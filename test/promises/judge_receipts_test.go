@@ -21,7 +21,7 @@ func onDemand(res result, charter hash, members ...uint8) []proof {
 		s.Signature = [ed25519.SignatureSize]byte(ed25519.Sign(memberKey(member), s.signed(testAddress)))
 		r.statements, preimages = append(r.statements, s), append(preimages, text(preimage)...)
 	}
-	return []proof{{join(r.receiptStart, uint32(1), r.indexes, uint32(0), uint32(0), uint32(len(members)), r.statements, preimages), []int{0}}}
+	return []proof{{join(r.receiptStart, uint32(1), r.indexes, uint32(0), uint32(0), uint32(len(members)), r.statements, preimages), []int{0}, nil}}
 }
 
 func TestPlantedOldReceiptsAreCaught(t *testing.T) {
@@ -40,4 +40,14 @@ func TestPlantedOldReceiptsAreCaught(t *testing.T) {
 			raw[len(raw)-1]++
 		}},
 	})
+}
+
+func TestABatchsPathMustLeadToItsReceiptsRoot(t *testing.T) {
+	facts, signature := []fact{{said(received), testTag.script(item{})}}, []byte("a signature")
+	leaf, err := facts[0].leaf(outcomes)
+	r := receipt{receiptStart: receiptStart{Leaves: 2}, indexes: []uint32{0}, siblings: []hash{hashOf(uint8(2), signature)}}
+	path := join(uint32(1), uint32(1), leaf)
+	if err != nil || r.checkBatch(path, signature, facts) != nil || r.checkBatch(path, []byte("another"), facts) == nil {
+		t.Errorf("the path must hold for its own batch alone (%v)", err)
+	}
 }

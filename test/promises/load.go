@@ -54,6 +54,9 @@ func (s *session) exchange(ctx context.Context, e entry, path string, body []byt
 	if e.Wait {
 		path += fmt.Sprintf("&wait=confirmed&timeout_ms=%d", waitTimeout.Milliseconds())
 	}
+	if sealed != nil {
+		e.Signature = sealed.signature
+	}
 	e.Call = s.rec.now()
 	code, ans, err := s.api.call(ctx, e.Signer, path, body, sealed)
 	e.Return, e.HTTP, e.Results, e.Receipts, e.Error = s.rec.now(), code, ans.Results, ans.Receipts, ans.Error

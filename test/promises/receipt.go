@@ -149,16 +149,33 @@ func (r receipt) root(hashes []hash) (hash, error) {
 	return hashes[0], nil
 }
 
-// heads are the chain's heads from the facts' link on.
-func (r receipt) heads(facts []fact) ([]chainHead, error) {
+func (r receipt) rootOf(facts []fact) (hash, error) {
 	leaves := make([]hash, len(facts))
 	for i, f := range facts {
 		var err error
 		if leaves[i], err = f.leaf(r.Chain); err != nil {
-			return nil, err
+			return hash{}, err
 		}
 	}
-	root, err := r.root(leaves)
+	return r.root(leaves)
+}
+
+// checkBatch checks that the facts' tree also has the leaf of the batch with this signature.
+func (r receipt) checkBatch(path, signature []byte, facts []fact) error {
+	in, batch := bytes.NewReader(path), receipt{receiptStart: r.receiptStart, indexes: []uint32{0}}
+	if err := errors.Join(binary.Read(in, binary.BigEndian, batch.indexes), readList(in, &batch.siblings)); err != nil {
+		return err
+	}
+	want, err := r.rootOf(facts)
+	if got, batchErr := batch.root([]hash{hashOf(uint8(2), signature)}); err != nil || batchErr != nil || got != want || in.Len() > 0 {
+		return errors.Join(errors.New("the batch's path doesn't lead to the receipt's root"), err, batchErr)
+	}
+	return nil
+}
+
+// heads are the chain's heads from the facts' link on.
+func (r receipt) heads(facts []fact) ([]chainHead, error) {
+	root, err := r.rootOf(facts)
 	var heads []chainHead
 	last := r.Previous
 	for i, digest := range slices.Concat([]hash{node(root, r.Context)}, r.links) {

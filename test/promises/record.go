@@ -69,15 +69,16 @@ type entry struct {
 	HTTP  int    `json:"http,omitempty"`  // 0: no answer, and Note says why
 	Note  string `json:"note,omitempty"`
 
-	Error    *apiError   `json:"error,omitempty"`
-	Results  []result    `json:"results,omitempty"`
-	Receipts []proof     `json:"receipts,omitempty"`
-	Keys     []listedKey `json:"keys,omitempty"`
-	Balances []balance   `json:"balances,omitempty"`
-	Deposits []deposit   `json:"deposits,omitempty"`
-	Reader   int         `json:"reader,omitempty"` // which stream, or which pass through the list
-	After    uint64      `json:"after,omitempty"`  // the stream's sequence or position before this entry
-	Cursor   uint64      `json:"cursor,omitempty"` // or the position
+	Signature string      `json:"signature,omitempty"` // of a submission, in hex
+	Error     *apiError   `json:"error,omitempty"`
+	Results   []result    `json:"results,omitempty"`
+	Receipts  []proof     `json:"receipts,omitempty"`
+	Keys      []listedKey `json:"keys,omitempty"`
+	Balances  []balance   `json:"balances,omitempty"`
+	Deposits  []deposit   `json:"deposits,omitempty"`
+	Reader    int         `json:"reader,omitempty"` // which stream, or which pass through the list
+	After     uint64      `json:"after,omitempty"`  // the stream's sequence or position before this entry
+	Cursor    uint64      `json:"cursor,omitempty"` // or the position
 
 	Header    *header       `json:"header,omitempty"`
 	Totals    *totals       `json:"totals,omitempty"`

@@ -190,7 +190,7 @@ func proofOf(res result, height uint64, members ...uint8) []proof {
 		r.statements = append(r.statements, s)
 	}
 	raw := join(r.receiptStart, uint32(1), r.indexes, uint32(2), r.siblings, uint32(1), r.links, uint32(len(members)), r.statements)
-	return []proof{{raw, []int{0}}}
+	return []proof{{raw, []int{0}, nil}}
 }
 
 func balanceOf(call time.Duration, b balance) *entry {
