@@ -162,3 +162,29 @@ The five promises held in every run. Seed 23 had 4,962 shared transactions. A si
 **Why links can now be delayed.** Notices are sent only where a block takes over 10 ms to reach a quorum. A build that logged each one ran twice for 15 s, with seed 20, and every check held in both. It sent 336 notices and 1,755 forecasts with no delay, and 2,511 and 774 with 15 ms each way.
 
 **What these runs can't show:** a missing fsync in the new store, the ledger or a notice, since no power was lost; and anything at rates where forecasts stop or the queues fill.
+
+## Damage, old receipts, held requests, health and upgrades
+Release 0.2.0 passed every run above, and still had faults that no run provoked. Each got an episode or a closing act. To see that they bite, the checker ran against 0.2.0 (seed 2): all 1,400 old requests lacked a receipt, the removed key's five requests were paid, and after flipped bits on five disks and one wiped, no signer was ready within a minute. The checks of `ready` and of idle peers were shown to bite only on planted records.
+
+The runs below were on a machine with a load average of 50 to 160, at 200 requests a second unless noted, with `--fault-length 2s --pause-within 10s`.
+
+| seed | flags | flips | commit | result |
+|---|---|---|---|---|
+| 1403 | 45 s | yes | 7f43708 | **Five disks set aside, and the group halted** |
+| 3 | `--upgrade-from` 0.2.0, 60 s | yes | 7f43708 | The same, in the last act. All else held. |
+| 1403 | 150 s | no | after 7f43708 | All held. `ready` was at most 1.65 s behind; a signer without the ledger was named in 6.1 s. |
+| 1403, 1714 | 25 s | yes | 0bf45ff | Every answer was right, but with 1403 the logs showed **a divergence** |
+| 1403, 2844, 4037 | 25 s | yes | 4d4fd1f | The divergence again; **one disk set aside**; one run clean |
+| 6 | `--upgrade-from` 0.2.0, `--coins 0`, 500 a second, 120 s | no | fa7c764 | All held, for 60,118 requests |
+
+**Found: damage in the part of a volume that a start replays.** The first repair covered pages that are read through the index. After a kill, the latest batches are replayed, and one that failed its checksum cost the whole disk. In a young group that is all of the state. Commit 2d4ac3b goes on past such a batch, and audits the state.
+
+**Found: an audit can be cancelled by an earlier one.** The replay marks the state as suspect at the bad batch, and gives its pages new checksums. A later batch in the same replay can hold the deletion of that mark, from the audit after an earlier flip. The wrong page is then used, until the signer sees that it has diverged. No client could see this, so the judge passed the run; only a search of the logs showed it. A run now fails if any signer sets its data aside. **Wrong guesses:** a repair that landed after a copy, and a bad hint.
+
+**Found: a flip in a batch's header or framing still set the disk aside**, since the salvage replays the same batches and stops at the same place.
+
+**A fault of the checker:** one run (seed 5, shared transactions, delayed links, an upgrade) reported a request that was never sent. The last act had read one from the act before, which is outside the record.
+
+**Why the upgrade's last three signers go together.** Once five know the new rules, those begin when the others have been silent for 64 epochs, and an old program then stops. Any episode may do that, so faults come only after the first four. `test/upgrade` plays the later mixes by script. There an old signer is made to recover from new ones by cutting its link to the only other old one, since stopping that one would let the rules change.
+
+**Moving the simulation to new rules under load.** A charter that names version 2 is not enough: every simulated signer knows version 3, so the group leaves in its first epochs. The first round is therefore written to the founding disk as version 2's, and one signer stays away, for which the gate waits. In seeds 0 to 249, 45 groups began so, and 16 changed rules with payments in flight. All passed.

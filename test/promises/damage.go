@@ -8,9 +8,6 @@ import (
 	"path/filepath"
 )
 
-// flipsPerDisk makes it likely that one hits a page that is in use.
-const flipsPerDisk = 4
-
 // flipBits damages the victims' stored state, as a failing disk would: silently, and whether or not they
 // are running. Some other signer must be left whole, since nothing says which segments are hit.
 func (f *faults) flipBits(victims []int) {
@@ -22,7 +19,7 @@ func (f *faults) flipBits(victims []int) {
 		if err != nil || len(volumes) == 0 {
 			return errors.Join(err, fmt.Errorf("signer %d has no state/*.volume", node))
 		}
-		for range flipsPerDisk {
+		for range f.flips {
 			// A running signer may have deleted the volume since.
 			if e := f.flipBit(volumes[f.random.IntN(len(volumes))]); !errors.Is(e, fs.ErrNotExist) {
 				err = errors.Join(err, e)

@@ -24,13 +24,13 @@ import (
 const promisedWait = 10 * time.Second
 
 type options struct {
-	program, dir, treasury, out string
-	upgradeFrom                 string
-	rate, coins, shareUpTo      int
-	seed                        uint64
-	duration, faultLength       time.Duration
-	linkDelay                   time.Duration
-	terms                       terms
+	program, dir, treasury, out   string
+	upgradeFrom                   string
+	rate, coins, shareUpTo, flips int
+	seed                          uint64
+	duration, faultLength         time.Duration
+	linkDelay                     time.Duration
+	terms                         terms
 }
 
 func main() {
@@ -44,6 +44,7 @@ func main() {
 	flag.IntVar(&o.coins, "coins", 100_000, "without --dir: opening coins; with 0 the treasury has only small ones, and payments need several")
 	flag.IntVar(&o.shareUpTo, "share-up-to", 0, "have the operators turn shared transactions of this size on and off (default: as the policy has it)")
 	flag.DurationVar(&o.linkDelay, "link-delay", 0, "without --dir: how long bytes take from a signer to another, or to the ledger, each way")
+	flag.IntVar(&o.flips, "flips", 4, "without --dir: bits to flip each time that a disk is damaged")
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the requests")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "how long to send new withdrawals")
 	flag.DurationVar(&o.faultLength, "fault-length", 3*time.Second, "about how long a fault or a pause, and the calm after it, lasts")
