@@ -65,12 +65,7 @@ int quorate_blind(const secp256k1_context *ctx, scalar *blinded, scalar *product
 	return ok;
 }
 
-static const scalar half_order = {{
-	0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff,
-	0x5d, 0x57, 0x6e, 0x73, 0x57, 0xa4, 0x50, 0x1d, 0xdf, 0xe9, 0x2f, 0x46, 0x68, 0x1b, 0x20, 0xa0,
-}};
-
-int quorate_finish(const secp256k1_context *ctx, signature *sigs, byte *negated, scalar *products, const scalar *key,
+int quorate_finish(const secp256k1_context *ctx, signature *sigs, scalar *products, const scalar *key,
                    const scalar *hashes, const scalar *nonces, const point *points, size_t n) {
 	int ok = 1;
 	byte *inverse = products[n].b; // of products[i+1], as i falls
@@ -83,10 +78,6 @@ int quorate_finish(const secp256k1_context *ctx, signature *sigs, byte *negated,
 		ok &= secp256k1_ec_seckey_tweak_mul(ctx, s, key->b);
 		ok &= secp256k1_ec_seckey_tweak_add(ctx, s, hashes[i].b);
 		ok &= secp256k1_ec_seckey_tweak_mul(ctx, s, products[i].b);
-
-		// (r, s) and (r, -s) are both signatures, so this branch is on nothing secret.
-		negated[i] = memcmp(s, half_order.b, 32) > 0;
-		if (negated[i]) ok &= secp256k1_ec_seckey_negate(ctx, s);
 	}
 	return ok;
 }

@@ -68,11 +68,11 @@ func (l library) blind(blinded, products, nonces []scalar, blind *scalar) bool {
 	return C.quorate_blind(l.context(), cScalar(&blinded[:n][0]), cScalar(&products[:n+1][0]), cScalar(&nonces[0]), cScalar(blind), C.size_t(n)) == 1
 }
 
-// finish makes the signatures: r is the point's x, and s is (hash + r * key) / nonce, or its negation
-// if that is lower, which it notes. It takes blind's products with the last one inverted, and
-// unwinds them into each nonce's inverse (Montgomery's trick). The hashes must be below the order.
-func (l library) finish(sigs []bitcoin.Signature, negated []bool, products []scalar, key *scalar, hashes, nonces []scalar, points []lanes.Affine) bool {
+// finish makes the signatures: r is the point's x, and s is (hash + r * key) / nonce, which may be high.
+// It takes blind's products with the last one inverted, and unwinds them into each nonce's inverse
+// (Montgomery's trick). The hashes must be below the order.
+func (l library) finish(sigs []bitcoin.Signature, products []scalar, key *scalar, hashes, nonces []scalar, points []lanes.Affine) bool {
 	n := len(nonces)
-	return C.quorate_finish(l.context(), cSignature(&sigs[:n][0]), (*C.uchar)(unsafe.Pointer(&negated[:n][0])), cScalar(&products[:n+1][0]),
+	return C.quorate_finish(l.context(), cSignature(&sigs[:n][0]), cScalar(&products[:n+1][0]),
 		cScalar(key), cScalar(&hashes[:n][0]), cScalar(&nonces[0]), cPoint(&points[:n][0]), C.size_t(n)) == 1
 }

@@ -18,5 +18,5 @@ int quorate_sign(const secp256k1_context *, signature *, const scalar *key, cons
 int quorate_multiply(const secp256k1_context *, point *, const scalar *);
 int quorate_subtract(const secp256k1_context *, scalar *difference, const scalar *a, const scalar *b);
 int quorate_blind(const secp256k1_context *, scalar *blinded, scalar *products, const scalar *nonces, const scalar *blind, size_t n);
-int quorate_finish(const secp256k1_context *, signature *, unsigned char *negated, scalar *products, const scalar *key,
+int quorate_finish(const secp256k1_context *, signature *, scalar *products, const scalar *key,
                    const scalar *hashes, const scalar *nonces, const point *points, size_t n);

@@ -120,7 +120,7 @@ func (s *Signer) signChecked(w *workspace, dst []bitcoin.Signature, hashes []sca
 		if !w.multiplyNonces(n) || !w.finishSignatures(sigs) {
 			return errRefused
 		}
-		if !checkBatch(s.public, hashes, sigs, w.vector.points[:], w.vector.negated[:], w.random) {
+		if !s.verifies(w, sigs, hashes) {
 			return errInvalid
 		}
 	} else if !w.signInLibrary(sigs, &w.key, w.hashes[:n], w.nonces[:n]) {
@@ -137,6 +137,15 @@ func (s *Signer) signChecked(w *workspace, dst []bitcoin.Signature, hashes []sca
 		s.byVector.Add(uint64(n))
 	}
 	return nil
+}
+
+// verifies gives the signatures their final form, and checks that.
+func (s *Signer) verifies(w *workspace, sigs []bitcoin.Signature, hashes []scalar) bool {
+	v := w.vector
+	for i := range sigs {
+		v.negated[i] = lower(&sigs[i])
+	}
+	return checkBatch(s.public, hashes, sigs, v.points[:], v.negated[:], w.random)
 }
 
 // sampleAgrees has the library make at most one of the signatures again. It always takes one of a

@@ -1,6 +1,9 @@
 package ecdsa
 
 import (
+	"encoding/binary"
+	"math/bits"
+
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 
 	"quorate/internal/bitcoin"
@@ -42,7 +45,7 @@ func (w *workspace) multiplyNonces(n int) bool {
 	return ok
 }
 
-// finishSignatures turns the points into signatures.
+// finishSignatures turns the points into signatures, whose s may be high.
 func (w *workspace) finishSignatures(sigs []bitcoin.Signature) bool {
 	v, n := w.vector, len(sigs)
 	// libsecp256k1 exports no inversion, and gnark-crypto's arithmetic is not constant-time. But the
@@ -51,7 +54,22 @@ func (w *workspace) finishSignatures(sigs []bitcoin.Signature) bool {
 	var product fr.Element
 	v.products[n] = product.Inverse(product.SetBytes(v.products[n][:])).Bytes()
 
-	ok := w.library.finish(sigs, v.negated[:], v.products[:], &w.key, w.hashes[:], w.nonces[:n], v.points[:])
+	ok := w.library.finish(sigs, v.products[:], &w.key, w.hashes[:], w.nonces[:n], v.points[:])
 	clear(v.products[:n+1])
 	return ok
+}
+
+// lower replaces s by its negation if that is smaller, as relaying nodes demand, and reports whether it did.
+func lower(sig *bitcoin.Signature) bool {
+	s, n := lanes.WordsOf((*scalar)(sig[32:])), lanes.WordsOf(&order)
+	var negation lanes.Words
+	var borrow, smaller uint64
+	for i := range s {
+		negation[i], borrow = bits.Sub64(n[i], s[i], borrow)
+		_, smaller = bits.Sub64(negation[i], s[i], smaller)
+	}
+	for i := range s {
+		binary.BigEndian.PutUint64(sig[56-8*i:], s[i]^(s[i]^negation[i])&-smaller)
+	}
+	return smaller == 1
 }
