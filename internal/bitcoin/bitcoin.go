@@ -4,7 +4,7 @@
 // Start with [Template], an unsigned transaction, and [Wallet], which signs templates and
 // assembles them into transactions. [ParseTx] is the ledger's view of the result.
 //
-// Every signer runs [ParseAddress], [Template.ID] and [Wallet.SigHashes] for every request, so the
+// Every signer runs [ParseAddress], [Template.ID] and [Wallet.SigHashesOfAll] for every request, so the
 // encodings are written out here, with few allocations. The tests hold them equal to btcd's.
 package bitcoin
 

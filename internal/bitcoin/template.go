@@ -1,7 +1,6 @@
 package bitcoin
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 )
@@ -47,37 +46,6 @@ func (t *Template) appendBody(dst []byte) []byte {
 		dst = le.AppendUint32(append(t.Inputs[i].appendWire(dst), 0), finalSequence)
 	}
 	return appendOutputs(appendCompactSize(dst, len(t.Outputs)), t.Outputs)
-}
-
-// SigHashes appends what the signers of each input sign (BIP 143, SIGHASH_ALL), when all inputs
-// are locked by witnessScript.
-func (t *Template) SigHashes(dst [][32]byte, witnessScript []byte) [][32]byte {
-	var buf [2 * scratchSize]byte
-	b := buf[:0]
-	for i := range t.Inputs {
-		b = t.Inputs[i].appendWire(b)
-	}
-	outpoints := hash256(b)
-	sequences := oneSequence
-	if len(t.Inputs) != 1 {
-		sequences = hashSequences(len(t.Inputs))
-	}
-	outputs := hash256(appendOutputs(b[:0], t.Outputs))
-
-	shared := append(append(le.AppendUint32(b[:0], txVersion), outpoints[:]...), sequences[:]...)
-	for i := range t.Inputs {
-		b = appendPrefixed(t.Inputs[i].appendWire(shared), witnessScript)
-		b = le.AppendUint32(le.AppendUint64(b, uint64(t.Inputs[i].Amount)), finalSequence)
-		b = le.AppendUint32(le.AppendUint32(append(b, outputs[:]...), lockTime), sigHashAll)
-		dst = append(dst, hash256(b))
-	}
-	return dst
-}
-
-var oneSequence = hashSequences(1)
-
-func hashSequences(inputs int) [32]byte {
-	return hash256(bytes.Repeat(le.AppendUint32(nil, finalSequence), inputs))
 }
 
 func (o *Outpoint) appendWire(dst []byte) []byte {

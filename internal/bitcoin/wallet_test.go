@@ -116,6 +116,22 @@ func TestVerify(t *testing.T) {
 	}
 }
 
+func TestSigHashesOfAllAreEachTemplates(t *testing.T) {
+	w, _ := testWallet(t, 5, 7)
+	rng := rand.New(rand.NewPCG(1, 2))
+	for n := range 40 {
+		var templates []*Template
+		var want [][32]byte
+		for range n {
+			template := randomTemplate(rng, 1+rng.IntN(2)*rng.IntN(40), 1+rng.IntN(2)*rng.IntN(40))
+			templates, want = append(templates, template), template.SigHashes(want, w.witnessScript)
+		}
+		if !slices.Equal(w.SigHashesOfAll(templates), want) {
+			t.Fatalf("the hashes of %d templates differ", n)
+		}
+	}
+}
+
 func TestSignaturesEncodeAsBtcecDoes(t *testing.T) {
 	rng := rand.New(rand.NewPCG(5, 5))
 	for range 2000 {

@@ -2,104 +2,111 @@ package ecdsa
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"crypto/subtle"
-	"encoding"
-	"hash"
+
+	"quorate/internal/multisha"
 )
 
-// nonces derives RFC 6979's nonces (section 3.2) on crypto/sha256, which uses the processor's SHA
+// deriver derives RFC 6979's nonces (section 3.2) on crypto/sha256, which uses the processor's SHA
 // instructions. libsecp256k1's portable SHA-256 is a fifth of the cost of its signatures.
 //
-// crypto/hmac would allocate for each of a nonce's three keys, so HMAC is spelled out here.
-type nonces struct {
-	sha    sha
-	first  hmacKey // the first K, which is zero, having already taken in V, 0x00 and the private key
-	k      hmacKey
-	v, sum [32]byte
-	block  [sha256.BlockSize]byte
+// A nonce takes five HMACs under three keys. crypto/hmac would allocate for each key, and take
+// one nonce at a time, so HMAC (RFC 2104) is spelled out here for several at once.
+type deriver struct {
+	sha     multisha.Batch
+	n       int     // nonces under way
+	first   hmacKey // the first K, which is zero, having already taken in V, 0x00 and the private key
+	k       hmacKey
+	v, sums [multisha.Size][32]byte
+	padded  [multisha.Size][32]byte
 }
 
-// sha is a SHA-256 whose state can be saved and restored.
-type sha interface {
-	hash.Hash
-	encoding.BinaryAppender
-	encoding.BinaryUnmarshaler
-}
-
-// hmacKey is the saved states of HMAC's two hashes.
-type hmacKey struct{ inner, outer []byte }
+// hmacKey is the states of HMAC's two hashes once they have taken in the key.
+type hmacKey struct{ inner, outer multisha.Saved }
 
 var (
-	firstV   = [32]byte(bytes.Repeat([]byte{1}, 32))
-	innerPad = [sha256.BlockSize]byte(bytes.Repeat([]byte{0x36}, sha256.BlockSize))
-	outerPad = [sha256.BlockSize]byte(bytes.Repeat([]byte{0x5c}, sha256.BlockSize))
-	byteZero = []byte{0}
-	byteOne  = []byte{1}
+	firstV   = bytes.Repeat([]byte{0x01}, 32)
+	innerPad = bytes.Repeat([]byte{0x36}, 32) // half a block
+	outerPad = bytes.Repeat([]byte{0x5c}, 32)
+	byte0    = []byte{0x00}
+	byte1    = []byte{0x01}
 )
 
-func newNonces() nonces { return nonces{sha: sha256.New().(sha)} }
-
-// derive sets dst[i] to the first candidate for hashes[i], which must be below the order.
-// It leaves nothing of the key or the nonces in n.
-func (n *nonces) derive(dst []scalar, key *scalar, hashes []scalar) {
-	n.sum = [32]byte{}
-	n.setKey(&n.first, &n.sum) // step c
-	n.restore(n.first.inner)
-	n.sha.Write(firstV[:]) // step b
-	n.sha.Write(byteZero)
-	n.sha.Write(key[:])
-	n.save(&n.first.inner)
-
-	for i := range hashes {
-		n.mac(&n.sum, &n.first, hashes[i][:]) // step d
-		n.setKey(&n.k, &n.sum)
-		n.mac(&n.v, &n.k, firstV[:])                               // step e
-		n.mac(&n.sum, &n.k, n.v[:], byteOne, key[:], hashes[i][:]) // step f
-		n.setKey(&n.k, &n.sum)
-		n.mac(&n.v, &n.k, n.v[:])    // step g
-		n.mac(&dst[i], &n.k, n.v[:]) // step h
+// derive sets nonces[i] to the first candidate for hashes[i], which must be below the order.
+// It leaves nothing of the key or the nonces in d.
+func (d *deriver) derive(nonces []scalar, key *scalar, hashes []scalar) {
+	d.takeKey(key)
+	for from, to := range parts(len(hashes), multisha.Size) {
+		d.n = to - from
+		d.deriveSome(nonces[from:to], key, hashes[from:to])
 	}
-
-	n.v, n.sum = [32]byte{}, [32]byte{}
-	n.setKey(&n.first, &n.sum)
-	n.setKey(&n.k, &n.sum)
-	n.restore(n.k.inner) // this overwrites the hash's buffer too
+	d.sha.Wipe(min(len(hashes), multisha.Size))
+	*d = deriver{sha: d.sha}
 }
 
-func (n *nonces) setKey(k *hmacKey, key *[32]byte) {
-	n.pad(&k.inner, &innerPad, key)
-	n.pad(&k.outer, &outerPad, key)
-}
-
-func (n *nonces) pad(state *[]byte, pad *[sha256.BlockSize]byte, key *[32]byte) {
-	n.block = *pad
-	subtle.XORBytes(n.block[:], pad[:], key[:])
-	n.sha.Reset()
-	n.sha.Write(n.block[:])
-	n.save(state)
-}
-
-func (n *nonces) mac(dst *[32]byte, k *hmacKey, message ...[]byte) {
-	n.restore(k.inner)
-	for _, part := range message {
-		n.sha.Write(part)
-	}
-	n.sha.Sum(dst[:0])
-	n.restore(k.outer)
-	n.sha.Write(dst[:])
-	n.sha.Sum(dst[:0])
-}
-
-func (n *nonces) save(state *[]byte) {
-	var err error
-	if *state, err = n.sha.AppendBinary((*state)[:0]); err != nil {
-		panic("ecdsa: saving a hash's state: " + err.Error())
+// takeKey does the part of step d that doesn't depend on the hash.
+func (d *deriver) takeKey(key *scalar) {
+	d.n, d.sums[0] = 1, [32]byte{} // c: K = 0x00 0x00 ...
+	d.setKey(&d.first)
+	d.begin(&d.first)
+	d.sha.WriteAll(firstV) // b: V = 0x01 0x01 ...
+	d.sha.WriteAll(byte0)
+	d.sha.WriteAll(key[:])
+	d.sha.Save(&d.first.inner)
+	for i := range d.first.inner {
+		d.first.inner[i], d.first.outer[i] = d.first.inner[0], d.first.outer[0]
 	}
 }
 
-func (n *nonces) restore(state []byte) {
-	if err := n.sha.UnmarshalBinary(state); err != nil {
-		panic("ecdsa: restoring a hash's state: " + err.Error())
+func (d *deriver) deriveSome(nonces []scalar, key *scalar, hashes []scalar) {
+	d.begin(&d.first) // d: K = HMAC_K(V || 0x00 || key || hash)
+	d.sha.WriteEach(hashes)
+	d.end(&d.first, d.sums[:])
+	d.setKey(&d.k)
+
+	d.begin(&d.k) // e: V = HMAC_K(V)
+	d.sha.WriteAll(firstV)
+	d.end(&d.k, d.v[:])
+
+	d.begin(&d.k) // f: K = HMAC_K(V || 0x01 || key || hash)
+	d.sha.WriteEach(d.v[:])
+	d.sha.WriteAll(byte1)
+	d.sha.WriteAll(key[:])
+	d.sha.WriteEach(hashes)
+	d.end(&d.k, d.sums[:])
+	d.setKey(&d.k)
+
+	d.begin(&d.k) // g: V = HMAC_K(V)
+	d.sha.WriteEach(d.v[:])
+	d.end(&d.k, d.v[:])
+
+	d.begin(&d.k) // h: the nonce is HMAC_K(V)
+	d.sha.WriteEach(d.v[:])
+	d.end(&d.k, nonces)
+}
+
+// setKey makes the sums the new keys.
+func (d *deriver) setKey(k *hmacKey) {
+	d.absorbKey(&k.inner, innerPad)
+	d.absorbKey(&k.outer, outerPad)
+}
+
+func (d *deriver) absorbKey(into *multisha.Saved, pad []byte) {
+	for i := range d.n {
+		subtle.XORBytes(d.padded[i][:], d.sums[i][:], pad)
 	}
+	d.sha.Reset(d.n)
+	d.sha.WriteEach(d.padded[:])
+	d.sha.WriteAll(pad) // the key is filled up to a block with zeros
+	d.sha.Save(into)
+}
+
+// begin starts an HMAC, whose message is what is written until end.
+func (d *deriver) begin(k *hmacKey) { d.sha.Restore(d.n, &k.inner) }
+
+func (d *deriver) end(k *hmacKey, dst [][32]byte) {
+	d.sha.Finish(dst)
+	d.sha.Restore(d.n, &k.outer)
+	d.sha.WriteEach(dst)
+	d.sha.Finish(dst)
 }

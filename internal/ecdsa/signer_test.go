@@ -94,35 +94,51 @@ func TestKeysAndHashesAtTheEdges(t *testing.T) {
 	}
 }
 
-// BenchmarkSign reports a signer's whole cost for one signature, from its template on.
+// benchWallet returns a 5-of-7 wallet, and templates with one input, a payment and change.
+func benchWallet(t testing.TB, n int) (*bitcoin.Wallet, []*bitcoin.Template) {
+	random, keys := stream(0), make([]bitcoin.PublicKey, 7)
+	for i := range keys {
+		keys[i] = randomKey(t, random).Public()
+	}
+	wallet, err := bitcoin.NewWallet(bitcoin.Regtest, 5, keys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var templates []*bitcoin.Template
+	for _, id := range randomHashes(random, n) {
+		coin := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: id}}
+		templates = append(templates, &bitcoin.Template{Inputs: []bitcoin.Coin{coin}, Outputs: []bitcoin.Output{{Script: id[:22]}, {Script: wallet.Script()}}})
+	}
+	return wallet, templates
+}
+
+// BenchmarkSign reports a signer's whole cost for one signature, from its template on, by path and
+// size of batch. "single" is one call of go-ethereum's binding for each.
 func BenchmarkSign(b *testing.B) {
-	random := stream(0)
-	key, script := randomKey(b, random), make([]byte, 241)
-	for _, path := range []string{"go-ethereum", "stopped", "default", "vector"} {
+	key := randomKey(b, stream(0))
+	for _, path := range []string{"single", "alarm", "default", "vector"} {
 		for _, n := range []int{1, 4, 8, 16, 32, 64, 128, 256} {
 			if path != "vector" && n != 1 && n != 128 {
 				continue
 			}
 			b.Run(fmt.Sprintf("%s/%d", path, n), func(b *testing.B) {
 				var alarm Alarm
-				if path == "stopped" {
+				if path == "alarm" {
 					alarm.Raise(errInvalid)
 				}
-				s, hashes := NewSigner(key, path == "vector", &alarm), make([]scalar, 0, n)
-				template := bitcoin.Template{Inputs: make([]bitcoin.Coin, 1), Outputs: []bitcoin.Output{{Script: script[:22]}, {Script: script[:34]}}}
+				s := NewSigner(key, path == "vector", &alarm)
+				wallet, templates := benchWallet(b, n)
 				for b.Loop() {
-					for hashes = hashes[:0]; len(hashes) < n; template.Inputs[0].Index++ {
-						hashes = template.SigHashes(hashes, script)
+					for _, t := range templates {
+						if t.Inputs[0].Index++; path == "single" {
+							wallet.Sign(key, t)
+						}
 					}
-					if path != "go-ethereum" {
-						s.Sign(hashes)
-						continue
-					}
-					for i := range hashes {
-						_, _ = secp256k1.Sign(hashes[i][:], key[:])
+					if path != "single" {
+						s.Sign(wallet.SigHashesOfAll(templates))
 					}
 				}
-				if path != "stopped" && alarm.Cause() != nil {
+				if path != "alarm" && alarm.Cause() != nil {
 					b.Fatal(alarm.Cause())
 				}
 				b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*n), "µs/signature")

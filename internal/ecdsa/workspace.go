@@ -17,7 +17,7 @@ import (
 type workspace struct {
 	library     library
 	libraryUses int // signatures that it may still make before it is randomised again
-	deriver     nonces
+	deriver     deriver
 	stream      *rand.ChaCha8 // a cryptographic generator, seeded by the system
 	random      *rand.Rand    // on stream
 	drawn       scalar
@@ -35,7 +35,7 @@ var workspaces = sync.Pool{New: func() any {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	stream := rand.NewChaCha8(seed)
-	return &workspace{library: newLibrary(), deriver: newNonces(), stream: stream, random: rand.New(stream)}
+	return &workspace{library: newLibrary(), stream: stream, random: rand.New(stream)}
 }}
 
 // load copies a batch's inputs, and derives its nonces.

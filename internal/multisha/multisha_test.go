@@ -1,0 +1,46 @@
+package multisha
+
+import (
+	"crypto/sha256"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestHashesAreSHA256(t *testing.T) {
+	stream := rand.NewChaCha8([32]byte{})
+	random := rand.New(stream)
+	bytes := func(n int) []byte {
+		b := make([]byte, n)
+		_, _ = stream.Read(b)
+		return b
+	}
+	var b Batch
+	var saved Saved
+	for length := range 400 {
+		n, common := 1+random.IntN(Size), bytes(length)
+		parts, words, got := make([][]byte, n), make([][32]byte, n), make([][32]byte, n)
+		for i := range n {
+			parts[i], words[i] = bytes(random.IntN(200)), [32]byte(bytes(32))
+		}
+		b.Reset(n)
+		b.Write(parts)
+		b.Save(&saved)
+		b.Finish(got)
+		for i := range n {
+			if got[i] != sha256.Sum256(parts[i]) {
+				t.Fatalf("wrong hash of %d bytes", len(parts[i]))
+			}
+		}
+		b.Wipe(n)
+		b.Restore(n, &saved)
+		b.WriteAll(common)
+		b.WriteEach(words)
+		b.Finish(got)
+		for i := range n {
+			if got[i] != sha256.Sum256(slices.Concat(parts[i], common, words[i][:])) {
+				t.Fatalf("wrong hash of %d + %d + 32 bytes", len(parts[i]), length)
+			}
+		}
+	}
+}
