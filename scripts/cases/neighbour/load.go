@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,11 +17,11 @@ import (
 	"quorate/internal/bitcoin"
 	"quorate/internal/ledger/remote"
 	"quorate/internal/sleep"
+	"quorate/scripts/cases/internal/rig"
 )
 
 const (
-	quietRate  = 50
-	fileWindow = 4000
+	quietRate = 50
 	// The quiet requester's waits count from the flood's first moment. The flood's rate leaves out
 	// the time in which queues fill.
 	filling = 3 * time.Second
@@ -28,29 +29,14 @@ const (
 	patience = time.Minute
 )
 
-var payee = bitcoin.FormatAddress(bitcoin.Regtest, append([]byte{0, 20}, make([]byte, 20)...))
-
-// atRate calls do at a steady rate, whatever becomes of earlier calls, until ctx ends.
-func atRate(ctx context.Context, rate int, do func(n int, due time.Time)) {
-	began := time.Now()
-	for n := 0; ; n++ {
-		due := began.Add(time.Duration(n) * time.Second / time.Duration(rate))
-		if !sleep.For(ctx, time.Until(due)) {
-			return
-		}
-		do(n, due)
-	}
-}
-
 // flood sends withdrawals until ctx ends, and counts those that get the final answer that they should.
 func flood(ctx context.Context, c *client.Client, finished *atomic.Int64) {
-	asked := int64(amount)
-	if *unfunded {
-		asked = int64(bitcoin.MaxAmount)
-	}
 	send := func(n int, answered func()) {
-		answered = sync.OnceFunc(answered)
-		c.Send(context.WithoutCancel(ctx), client.Withdrawal{ID: fmt.Sprint("loud", n), Address: payee, Amount: asked}, func(r client.Result, _ error) {
+		w := rig.Withdrawal("loud", n)
+		if *unfunded {
+			w.Amount = int64(bitcoin.MaxAmount)
+		}
+		c.Send(context.WithoutCancel(ctx), w, func(r client.Result, _ error) {
 			answered()
 			if r.Status == client.Confirmed || *unfunded && r.Status == client.Refused {
 				finished.Add(1)
@@ -58,18 +44,10 @@ func flood(ctx context.Context, c *client.Client, finished *atomic.Int64) {
 		})
 	}
 	if *rate > 0 {
-		atRate(ctx, *rate, func(n int, _ time.Time) { send(n, func() {}) })
+		rig.AtRate(ctx, *rate, func(n int, _ time.Time) { send(n, func() {}) })
 		return
 	}
-	window := make(chan struct{}, fileWindow)
-	for n := 0; ; n++ {
-		select {
-		case window <- struct{}{}:
-			send(n, func() { <-window })
-		case <-ctx.Done():
-			return
-		}
-	}
+	rig.AsFile(ctx, math.MaxInt, send)
 }
 
 // trickle sends withdrawals until flooding ends, and returns their waits from when each was due.
@@ -77,9 +55,9 @@ func trickle(ctx, flooding context.Context, c *client.Client) (*report.Histogram
 	var mu sync.Mutex
 	var waits report.Histogram
 	var sending errgroup.Group
-	atRate(flooding, quietRate, func(n int, due time.Time) {
+	rig.AtRate(flooding, quietRate, func(n int, due time.Time) {
 		sending.Go(func() error {
-			_, err := c.Withdraw(ctx, client.Withdrawal{ID: fmt.Sprint("quiet", n), Address: payee, Amount: amount}, client.Confirmed)
+			_, err := c.Withdraw(ctx, rig.Withdrawal("quiet", n), client.Confirmed)
 			mu.Lock()
 			defer mu.Unlock()
 			waits.Add(time.Since(due))
@@ -92,10 +70,10 @@ func trickle(ctx, flooding context.Context, c *client.Client) (*report.Histogram
 // deposit mints coins twenty times a second until flooding ends.
 func deposit(ctx, flooding context.Context, faucet *remote.Client, script []byte) error {
 	const lots = 20
-	amounts := slices.Repeat([]bitcoin.Amount{100 * amount}, *deposits/lots)
+	amounts := slices.Repeat([]bitcoin.Amount{100 * rig.Amount}, *deposits/lots)
 	var minting errgroup.Group
 	if len(amounts) > 0 {
-		atRate(flooding, lots, func(n int, _ time.Time) {
+		rig.AtRate(flooding, lots, func(n int, _ time.Time) {
 			minting.Go(func() error { return faucet.Mint(ctx, script, fmt.Sprint(n), amounts) })
 		})
 	}

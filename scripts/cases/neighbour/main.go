@@ -7,29 +7,16 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"flag"
 	"fmt"
-	"log"
-	"os"
-	"os/signal"
-	"path/filepath"
-	"slices"
 	"time"
 
-	"quorate/client"
-	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
 	"quorate/internal/directory"
 	"quorate/internal/fleet"
 	"quorate/internal/keys"
-	"quorate/internal/ledger/remote"
 	"quorate/internal/local"
-)
-
-const (
-	funds  = 1e13 // of each treasury at the start, in equal coins
-	amount = 10_000
+	"quorate/scripts/cases/internal/rig"
 )
 
 var (
@@ -45,79 +32,42 @@ var (
 
 func main() {
 	flag.Parse()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := run(ctx)
-	stop()
-	if err != nil {
-		log.Fatal(err)
-	}
-}
-
-func run(ctx context.Context) (err error) {
-	dir, err := os.MkdirTemp("", "quorate-neighbour-")
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	cluster, err := start(ctx, dir)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, cluster.Stop()) }()
-	treasuries := cluster.Directory().Treasuries
-	flooded, calm := treasuries[0], treasuries[len(treasuries)-1]
-	key, err := addRequester(ctx, dir, calm)
-	if err != nil {
-		return err
-	}
-	loud, err := connect(ctx, dir, flooded, cluster.Requester())
-	if err != nil {
-		return err
-	}
-	defer loud.Close()
-	quiet, err := connect(ctx, dir, calm, key)
-	if err != nil {
-		return err
-	}
-	defer quiet.Close()
-	faucet := remote.New(flooded.Ledger.Address, flooded.Ledger.Key).WithCredential(cluster.Requester())
-	defer faucet.Close()
-	return measure(ctx, loud, quiet, faucet)
-}
-
-func start(ctx context.Context, dir string) (*local.Cluster, error) {
-	program, err := filepath.Abs(*binary)
-	if err != nil {
-		return nil, err
-	}
 	sizes := []int{*coins}
 	if *apart {
 		sizes = append(sizes, 10_000)
 	}
-	return local.Start(ctx, dir, local.Options{
-		Binary: program, Treasuries: len(sizes), LedgerNodes: len(sizes), TLS: true, SignerCores: 1,
-		Fund: func(treasury int, node *remote.Client, script []byte) error {
-			_, err := node.Fund(ctx, script, slices.Values(slices.Repeat([]bitcoin.Amount{funds / bitcoin.Amount(sizes[treasury])}, sizes[treasury])))
-			return err
-		},
-	})
+	rig.Main(local.Options{Binary: *binary, LedgerNodes: len(sizes)}, sizes, run)
 }
 
-func connect(ctx context.Context, dir string, t *directory.Treasury, key ed25519.PrivateKey) (*client.Client, error) {
-	c, err := client.Open(filepath.Join(dir, directory.FileName), t.Name, key)
+func run(ctx context.Context, cluster rig.Rig) error {
+	treasuries := cluster.Directory().Treasuries
+	flooded, calm := treasuries[0], treasuries[len(treasuries)-1]
+	key, err := addRequester(ctx, cluster, calm)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return c, c.Warm(ctx)
+	loud, err := cluster.Connect(ctx, flooded, cluster.Requester())
+	if err != nil {
+		return err
+	}
+	defer loud.Close()
+	quiet, err := cluster.Connect(ctx, calm, key)
+	if err != nil {
+		return err
+	}
+	defer quiet.Close()
+	faucet := cluster.Ledger(flooded)
+	defer faucet.Close()
+	return measure(ctx, loud, quiet, faucet)
 }
 
 // addRequester has all operators list a new key.
-func addRequester(ctx context.Context, dir string, t *directory.Treasury) (ed25519.PrivateKey, error) {
+func addRequester(ctx context.Context, cluster rig.Rig, t *directory.Treasury) (ed25519.PrivateKey, error) {
 	public, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
-	c, err := client.Open(filepath.Join(dir, directory.FileName), t.Name, key)
+	c, err := cluster.Open(t, key)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +75,7 @@ func addRequester(ctx context.Context, dir string, t *directory.Treasury) (ed255
 	policy := t.Charter.Policy
 	policy.Requesters = append([]charter.Requester{{Name: "quiet", Key: public}}, policy.Requesters...)
 	for _, member := range t.Charter.Members {
-		secrets, err := keys.Load(fleet.KeyFile(dir, member.Name, t.Name), keys.Plain())
+		secrets, err := keys.Load(fleet.KeyFile(cluster.Dir, member.Name, t.Name), keys.Plain())
 		if err != nil {
 			return nil, err
 		}
