@@ -1,0 +1,9 @@
+//go:build !amd64 || purego
+
+package shalanes
+
+var available = false
+
+func sum(*[lanes]Hash, *[lanes]*byte, *[lanes]uint32, int, bool) {
+	panic("shalanes: this build has no kernel")
+}

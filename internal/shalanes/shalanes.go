@@ -1,0 +1,99 @@
+// Package shalanes computes the SHA-256 of many messages, 16 at a time where the processor has AVX-512.
+// That is known as multi-buffer hashing. Elsewhere, and where too few messages are of like length, it
+// calls crypto/sha256. The results are the same. Messages stay in its memory, so secrets go to package
+// multisha instead.
+//
+// journal/request-cost.md has the figures.
+package shalanes
+
+//go:generate go run ./gen -out kernel_amd64.s
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync"
+)
+
+// Hash is a SHA-256 hash.
+type Hash = [sha256.Size]byte
+
+// Message appends message i to dst. It is called for each i in ascending order, and may read hash i,
+// which has not been written by then.
+type Message func(dst []byte, i int) []byte
+
+const (
+	lanes = 16
+	// breakEven is about how many blocks crypto/sha256 hashes in the time that the lanes take for one each.
+	breakEven = 5
+	// maxKept is the largest buffer that a lane keeps between calls.
+	maxKept = 32 << 10
+)
+
+// Sum sets each of hashes to that of its message.
+func Sum(hashes []Hash, message Message) { sumAll(hashes, message, false) }
+
+// SumTwice sets each of hashes to the hash of its message's hash, as Bitcoin does.
+func SumTwice(hashes []Hash, message Message) { sumAll(hashes, message, true) }
+
+type workspace struct {
+	sums     [lanes]Hash
+	messages [lanes][]byte
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+func sumAll(hashes []Hash, message Message, twice bool) {
+	w := workspaces.Get().(*workspace)
+	defer w.release()
+	for first := 0; first < len(hashes); first += lanes {
+		group := hashes[first:min(first+lanes, len(hashes))]
+		total, most := 0, 0
+		for i := range group {
+			w.messages[i] = message(w.messages[i][:0], first+i)
+			n := blocksOf(w.messages[i])
+			total, most = total+n, max(most, n)
+		}
+		if available && total >= breakEven*most {
+			w.sumInLanes(group, most, twice)
+			continue
+		}
+		for i := range group {
+			if group[i] = sha256.Sum256(w.messages[i]); twice {
+				group[i] = sha256.Sum256(group[i][:])
+			}
+		}
+	}
+}
+
+// blocksOf counts the padding too, which is at least a byte and the length.
+func blocksOf(message []byte) int { return (len(message)+8)/sha256.BlockSize + 1 }
+
+func (w *workspace) sumInLanes(group []Hash, most int, twice bool) {
+	var starts [lanes]*byte
+	var blocks [lanes]uint32
+	for i := range group {
+		size, n := len(w.messages[i]), blocksOf(w.messages[i])
+		if room := (most + 1) * sha256.BlockSize; cap(w.messages[i]) < room {
+			w.messages[i] = slices.Grow(w.messages[i], room-size)
+		}
+		padded := w.messages[i][:cap(w.messages[i])]
+		*(*[sha256.BlockSize]byte)(padded[size:]) = [sha256.BlockSize]byte{0x80}
+		binary.BigEndian.PutUint64(padded[n*sha256.BlockSize-8:], 8*uint64(size))
+		starts[i], blocks[i] = &padded[0], uint32(n)
+	}
+	for i := len(group); i < lanes; i++ {
+		starts[i] = starts[0]
+	}
+	sum(&w.sums, &starts, &blocks, most, twice)
+	copy(group, w.sums[:])
+}
+
+func (w *workspace) release() {
+	for i, m := range w.messages {
+		if cap(m) > maxKept {
+			w.messages[i] = nil
+		}
+	}
+	workspaces.Put(w)
+}
