@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"strings"
-
-	"github.com/btcsuite/btcd/address/v2/base58"
 )
 
 // Network is the chain that an address belongs to.
@@ -65,47 +62,42 @@ var errChecksum = errors.New("the checksum does not match: the address is mistyp
 // ParseAddress returns the script that address s pays on network n. It accepts exactly what
 // Bitcoin Core accepts, which includes witness versions that have no meaning yet.
 func ParseAddress(n Network, s string) (script []byte, err error) {
-	if s == "" {
+	var text [maxAddress + 1]byte
+	var room [MaxScript]byte
+	parsed, err := AppendScript(room[:0], n, text[:copy(text[:], s)])
+	return bytes.Clone(parsed), err
+}
+
+// AppendScript appends what [ParseAddress] returns. With an error it returns nil.
+func AppendScript(dst []byte, n Network, address []byte) ([]byte, error) {
+	if len(address) == 0 {
 		return nil, errors.New("the address is empty")
 	}
-	if len(s) > maxAddress {
+	if len(address) > maxAddress {
 		return nil, fmt.Errorf("the address is longer than %d characters", maxAddress)
 	}
-	want, _, _ := n.prefixes()
+	want, keyHash, scriptHash := n.prefixes()
 	for _, hrp := range [...]string{"bcrt", "bc", "tb"} {
-		if len(s) > len(hrp) && s[len(hrp)] == '1' && strings.EqualFold(s[:len(hrp)], hrp) {
+		if hasBech32Prefix(address, hrp) {
 			if hrp != want {
 				return nil, wrongNetwork(n)
 			}
-			return parseBech32(hrp, s)
+			return parseBech32(dst, hrp, address)
 		}
 	}
-	return parseBase58(n, s)
+	switch version, hash, err := decodeBase58(address); {
+	case err != nil:
+		return nil, err
+	case version == keyHash:
+		return append(append(append(dst, keyHashHead...), hash[:]...), keyHashTail...), nil
+	case version == scriptHash:
+		return append(append(append(dst, scriptHashHead...), hash[:]...), scriptHashTail...), nil
+	}
+	return nil, wrongNetwork(n)
 }
 
 func wrongNetwork(n Network) error {
 	return fmt.Errorf("the address belongs to another network than %s", n)
-}
-
-func parseBase58(n Network, s string) ([]byte, error) {
-	// The decoder indexes a table by rune, so it must see only ASCII.
-	if strings.IndexFunc(s, func(r rune) bool { return r > 'z' }) >= 0 {
-		return nil, errors.New("the text is not a Bitcoin address")
-	}
-	hash, version, err := base58.CheckDecode(s)
-	if errors.Is(err, base58.ErrChecksum) {
-		return nil, errChecksum
-	}
-	if err != nil || len(hash) != 20 {
-		return nil, errors.New("the text is not a Bitcoin address")
-	}
-	switch _, keyHash, scriptHash := n.prefixes(); version {
-	case keyHash:
-		return bytes.Join([][]byte{keyHashHead, hash, keyHashTail}, nil), nil
-	case scriptHash:
-		return bytes.Join([][]byte{scriptHashHead, hash, scriptHashTail}, nil), nil
-	}
-	return nil, wrongNetwork(n)
 }
 
 // FormatAddress returns the address of script on network n, or "" if it has none.
@@ -121,10 +113,10 @@ func AppendAddress(dst []byte, n Network, script []byte) []byte {
 		return appendBech32(dst, hrp, version, program)
 	}
 	if hash, ok := hashBetween(script, keyHashHead, keyHashTail); ok {
-		return append(dst, base58.CheckEncode(hash, keyHash)...)
+		return appendBase58(dst, keyHash, hash)
 	}
 	if hash, ok := hashBetween(script, scriptHashHead, scriptHashTail); ok {
-		return append(dst, base58.CheckEncode(hash, scriptHash)...)
+		return appendBase58(dst, scriptHash, hash)
 	}
 	return dst
 }

@@ -1,7 +1,6 @@
 package bitcoin
 
 import (
-	"encoding/binary"
 	"iter"
 	"math"
 	"math/bits"
@@ -13,17 +12,27 @@ import (
 // AppendCoins appends a list of coins. A run of coins that share a txid writes it once.
 func AppendCoins(dst []byte, coins []Coin) []byte {
 	dst = codec.AppendInt(dst, len(coins))
+	var previous *Coin
 	for i := range coins {
-		c := &coins[i]
-		// The index's low bit says whether a txid follows.
-		if i > 0 && c.TxID == coins[i-1].TxID {
-			dst = binary.AppendUvarint(dst, uint64(c.Index)<<1)
-		} else {
-			dst = append(binary.AppendUvarint(dst, uint64(c.Index)<<1|1), c.TxID[:]...)
-		}
-		dst = binary.AppendUvarint(dst, uint64(c.Amount))
+		dst, previous = coins[i].AppendAfter(dst, previous), &coins[i]
 	}
 	return dst
+}
+
+// AppendAfter appends c as it stands in a list after previous, which is nil for the first.
+func (c *Coin) AppendAfter(dst []byte, previous *Coin) []byte {
+	// The index's low bit says whether a txid follows.
+	if previous != nil && c.TxID.equal(&previous.TxID) {
+		dst = codec.AppendUvarint(dst, uint64(c.Index)<<1)
+	} else {
+		dst = append(codec.AppendUvarint(dst, uint64(c.Index)<<1|1), c.TxID[:]...)
+	}
+	return codec.AppendUvarint(dst, uint64(c.Amount))
+}
+
+// equal is ==, which would be a call.
+func (id *TxID) equal(other *TxID) bool {
+	return *(*[16]byte)(id[:]) == *(*[16]byte)(other[:]) && *(*[16]byte)(id[16:]) == *(*[16]byte)(other[16:])
 }
 
 // ReadCoins reads what [AppendCoins] wrote, and refuses more than limit coins.
@@ -33,34 +42,53 @@ func ReadCoins(r *codec.Reader, limit int) []Coin {
 		return nil
 	}
 	coins := make([]Coin, n)
-	var c Coin
-	for i := range coins {
-		c.readNext(r, i == 0)
-		coins[i] = c
-	}
+	readCoins(r, n, coins)
 	if r.Err() != nil {
 		return nil
 	}
 	return coins
 }
 
-// readNext replaces a coin of a list with the next, and returns the size of that one's shortest encoding.
-func (c *Coin) readNext(r *codec.Reader, first bool) (size int) {
-	head := r.Uvarint()
-	switch {
-	case head>>1 > math.MaxUint32:
-		r.Fail("coin index %d is too large", head>>1)
-	case head&1 == 1:
-		previous := c.TxID
-		r.Fill(c.TxID[:])
-		if first || c.TxID != previous {
-			size = len(c.TxID)
+// readCoins reads n coins, into dst unless that is nil, and reports whether they are in their shortest form.
+func readCoins(r *codec.Reader, n int, dst []Coin) (shortest bool) {
+	data, at, shortest := r.Peek(), 0, true
+	var c Coin
+	for i := range n {
+		size, short := c.ReadNext(data[at:], i == 0)
+		if size == 0 {
+			r.Fail("coin %d of a list is cut short, lacks a txid, or has too large an index or amount", i)
+			return false
 		}
-	case first:
-		r.Fail("the first coin has no txid")
+		at, shortest = at+size, shortest && short
+		if dst != nil {
+			dst[i] = c
+		}
 	}
-	c.Index, c.Amount = uint32(head>>1), ReadAmount(r)
-	return size + uvarintSize(head) + uvarintSize(uint64(c.Amount))
+	r.Take(at)
+	return shortest
+}
+
+// ReadNext replaces a coin of a list with the next, which data begins with. It returns how many bytes that
+// took, or 0 if they are malformed, and whether [Coin.AppendAfter] would have written the same.
+func (c *Coin) ReadNext(data []byte, first bool) (size int, shortest bool) {
+	head, at := codec.Uvarint(data)
+	if at == 0 || head>>1 > math.MaxUint32 {
+		return 0, false
+	}
+	shortest = at == uvarintSize(head)
+	if head&1 == 1 && len(data) >= at+len(c.TxID) {
+		id := (*TxID)(data[at:])
+		shortest = shortest && (first || !id.equal(&c.TxID))
+		c.TxID, at = *id, at+len(id)
+	} else if head&1 == 1 || first {
+		return 0, false
+	}
+	amount, n := codec.Uvarint(data[at:])
+	if n == 0 || amount > uint64(MaxAmount) {
+		return 0, false
+	}
+	c.Index, c.Amount = uint32(head>>1), Amount(amount)
+	return at + n, shortest && n == uvarintSize(amount)
 }
 
 func uvarintSize(v uint64) int { return (bits.Len64(v|1) + 6) / 7 }
@@ -84,16 +112,13 @@ func PackCoins(coins ...Coin) PackedCoins {
 // ReadPackedCoins accepts what [ReadCoins] does. The result may alias r's input.
 func ReadPackedCoins(r *codec.Reader, limit int) PackedCoins {
 	p := PackedCoins{count: r.Count(limit, 2)}
-	start, shortest := *r, 0
-	var c Coin
-	for i := range p.count {
-		shortest += c.readNext(r, i == 0)
-	}
+	start := *r
+	shortest := readCoins(r, p.count, nil)
 	if r.Err() != nil || p.count == 0 {
 		return PackedCoins{}
 	}
 	p.coins = start.Take(start.Len() - r.Len())
-	if len(p.coins) > shortest { // equal lists must have equal bytes
+	if !shortest { // equal lists must have equal bytes
 		return PackCoins(slices.Collect(p.All())...)
 	}
 	return p
@@ -113,10 +138,10 @@ func (p PackedCoins) Append(dst []byte) []byte {
 // All yields the coins in order.
 func (p PackedCoins) All() iter.Seq[Coin] {
 	return func(yield func(Coin) bool) {
-		r := codec.NewReader(p.coins)
 		var c Coin
-		for i := range p.count {
-			c.readNext(r, i == 0)
+		for i, rest := 0, p.coins; i < p.count; i++ {
+			size, _ := c.ReadNext(rest, i == 0)
+			rest = rest[size:]
 			if !yield(c) {
 				return
 			}

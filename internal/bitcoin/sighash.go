@@ -2,10 +2,8 @@ package bitcoin
 
 import (
 	"bytes"
-	"slices"
-	"sync"
 
-	"quorate/internal/multisha"
+	"quorate/internal/shalanes"
 )
 
 // SigHashes appends what the signers of each input sign (BIP 143, SIGHASH_ALL), when all inputs
@@ -20,27 +18,34 @@ func (t *Template) SigHashes(dst [][32]byte, witnessScript []byte) [][32]byte {
 	return dst
 }
 
-// SigHashesOfAll returns the [Template.SigHashes] of each template, one after the other. From a few
-// templates on, it takes a quarter less time.
+// SigHashesOfAll is the function [SigHashesOfAll] for templates that spend from w.
 func (w *Wallet) SigHashesOfAll(templates []*Template) [][32]byte {
-	q := hashQueues.Get().(*hashQueue)
-	defer hashQueues.Put(q)
-	inputs := 0
+	return SigHashesOfAll(templates, w.witnessScript)
+}
+
+// SigHashesOfAll returns the [Template.SigHashes] of each template, one after the other, in as little as a
+// third of the time.
+func SigHashesOfAll(templates []*Template, witnessScript []byte) [][32]byte {
+	n, inputs := len(templates), 0
 	for _, t := range templates {
-		q.add(t.appendOutpoints(q.buffer()))
 		inputs += len(t.Inputs)
 	}
-	for _, t := range templates {
-		q.add(appendOutputs(q.buffer(), t.Outputs))
-	}
-	parts := q.finish(make([][32]byte, 0, 2*len(templates)+inputs))
-	for i, t := range templates {
-		sequences := hashSequences(len(t.Inputs))
-		for j := range t.Inputs {
-			q.add(appendPreimage(q.buffer(), &t.Inputs[j], w.witnessScript, &parts[i], &sequences, &parts[len(templates)+i]))
+	room := make([][32]byte, 2*n+inputs)
+	outpoints, outputs, hashes := room[:n], room[n:2*n], room[2*n:]
+	shalanes.SumTwice(outpoints, func(b []byte, i int) []byte { return templates[i].appendOutpoints(b) })
+	shalanes.SumTwice(outputs, func(b []byte, i int) []byte { return appendOutputs(b, templates[i].Outputs) })
+	var sequences [32]byte
+	i, left := -1, []Coin(nil)
+	shalanes.SumTwice(hashes, func(b []byte, _ int) []byte {
+		for len(left) == 0 {
+			i++
+			left, sequences = templates[i].Inputs, hashSequences(len(templates[i].Inputs))
 		}
-	}
-	return q.finish(parts[len(parts):])
+		in := &left[0]
+		left = left[1:]
+		return appendPreimage(b, in, witnessScript, &outpoints[i], &sequences, &outputs[i])
+	})
+	return hashes
 }
 
 func (t *Template) appendOutpoints(dst []byte) []byte {
@@ -68,44 +73,4 @@ func hashSequences(inputs int) [32]byte {
 		return oneSequence
 	}
 	return hash256(bytes.Repeat(sequence, inputs))
-}
-
-// hashQueue takes the hash256 of messages, several at a time.
-type hashQueue struct {
-	sha      multisha.Batch
-	messages [multisha.Size][]byte
-	waiting  int
-	hashes   [][32]byte
-}
-
-var hashQueues = sync.Pool{New: func() any { return new(hashQueue) }}
-
-// buffer returns room for the next message.
-func (q *hashQueue) buffer() []byte { return q.messages[q.waiting][:0] }
-
-func (q *hashQueue) add(message []byte) {
-	q.messages[q.waiting] = message
-	if q.waiting++; q.waiting == len(q.messages) {
-		q.hashWaiting()
-	}
-}
-
-func (q *hashQueue) hashWaiting() {
-	done := len(q.hashes)
-	q.hashes = slices.Grow(q.hashes, q.waiting)[:done+q.waiting]
-	fresh := q.hashes[done:]
-	q.sha.Reset(q.waiting)
-	q.sha.Write(q.messages[:])
-	q.sha.Finish(fresh)
-	q.sha.Reset(q.waiting)
-	q.sha.WriteEach(fresh)
-	q.sha.Finish(fresh)
-	q.waiting = 0
-}
-
-// finish appends the hash of every message added since it was last called.
-func (q *hashQueue) finish(dst [][32]byte) [][32]byte {
-	q.hashWaiting()
-	dst, q.hashes = append(dst, q.hashes...), q.hashes[:0]
-	return dst
 }

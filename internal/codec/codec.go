@@ -63,24 +63,45 @@ func (r *Reader) Close() error {
 
 // Uvarint reads what binary.AppendUvarint wrote.
 func (r *Reader) Uvarint() uint64 {
-	// Numbers of mixed lengths defeat the branch predictor, so up to eight bytes are read with no loop.
-	if len(r.rest) >= 8 {
-		word := binary.LittleEndian.Uint64(r.rest)
-		if ends := ^word & 0x8080808080808080; ends != 0 {
-			r.rest = r.rest[bits.TrailingZeros64(ends)/8+1:]
-			word &= ends ^ (ends - 1)
-			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
-			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
-			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
-		}
-	}
-	v, n := binary.Uvarint(r.rest)
-	if n <= 0 {
+	v, n := Uvarint(r.rest)
+	if n == 0 {
 		r.Fail("bad number")
-		return 0
 	}
 	r.rest = r.rest[n:]
 	return v
+}
+
+// Uvarint is binary.Uvarint, but returns two zeros for any failure. Numbers of mixed lengths defeat the
+// branch predictor, so it reads up to eight bytes with no loop.
+func Uvarint(b []byte) (v uint64, n int) {
+	if len(b) >= 8 {
+		word := binary.LittleEndian.Uint64(b)
+		if ends := ^word & continues; ends != 0 {
+			word &= ends ^ (ends - 1)
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4, bits.TrailingZeros64(ends)/8 + 1
+		}
+	}
+	v, n = binary.Uvarint(b)
+	return v, max(n, 0)
+}
+
+// continues has the bit of each byte that says whether a number goes on.
+const continues = 0x8080808080808080
+
+// AppendUvarint is binary.AppendUvarint, likewise with no loop. It may change up to seven bytes of dst's
+// array beyond those that it appends.
+func AppendUvarint(dst []byte, v uint64) []byte {
+	if v >= 1<<56 || cap(dst)-len(dst) < 8 {
+		return binary.AppendUvarint(dst, v)
+	}
+	n := (bits.Len64(v|1) + 6) / 7
+	v = v&0x000000000fffffff | v&0x00fffffff0000000<<4
+	v = v&0x00003fff00003fff | v&0x0fffc0000fffc000<<2
+	v = v&0x007f007f007f007f | v&0x3f803f803f803f80<<1
+	binary.LittleEndian.PutUint64(dst[len(dst):len(dst)+8], v|continues&(1<<(8*(n-1)&63)-1))
+	return dst[:len(dst)+n]
 }
 
 // Int reads what AppendInt wrote, and refuses a value above limit.
@@ -107,6 +128,9 @@ func (r *Reader) Take(n int) []byte {
 	r.rest = r.rest[n:]
 	return b
 }
+
+// Peek returns the unread bytes, and leaves them unread.
+func (r *Reader) Peek() []byte { return r.rest }
 
 // Fill reads len(dst) bytes into dst.
 func (r *Reader) Fill(dst []byte) { copy(dst, r.Take(len(dst))) }

@@ -25,3 +25,16 @@ func TestUvarintAgreesWithTheStandardLibrary(t *testing.T) {
 		}
 	}
 }
+
+func TestAppendUvarintIsBinarys(t *testing.T) {
+	for shift := range 64 {
+		for _, v := range []uint64{1<<shift - 1, 1 << shift, 0x9e3779b97f4a7c15 >> shift} {
+			for room := range 12 {
+				got := AppendUvarint(append(make([]byte, 0, 1+room), 7), v)
+				if want := binary.AppendUvarint([]byte{7}, v); string(got) != string(want) {
+					t.Fatalf("%d is written as %x, not %x", v, got, want)
+				}
+			}
+		}
+	}
+}

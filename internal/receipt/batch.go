@@ -45,7 +45,7 @@ func (v *Verifier) CheckBatch(r *Receipt, signature [64]byte, path []byte) error
 	if in.Close() != nil || index >= r.Leaves {
 		return errBatchPath
 	}
-	_, root, ok := rebuild(r.Leaves, []int{index}, []Hash{BatchLeaf(signature)}, hashes)
+	root, ok := rebuild(r.Leaves, []int{index}, []Hash{BatchLeaf(signature)}, hashes, nil)
 	if !ok {
 		return errBatchPath
 	}

@@ -38,13 +38,21 @@ type Fact struct {
 // Leaf returns the fact's hash in a tree of the given chain.
 func (f *Fact) Leaf(c Chain) Hash {
 	var room [320]byte
-	b := binary.BigEndian.AppendUint64(append(room[:0], leafPrefix, byte(c)), f.Number)
+	return sha256.Sum256(f.Append(room[:0], c))
+}
+
+// Append appends what the fact's leaf is the hash of.
+func (f *Fact) Append(dst []byte, c Chain) []byte { return AppendFact(dst, c, f, f.ID) }
+
+// AppendFact is [Fact.Append] with id in place of the fact's own, for callers that don't have it as a string.
+func AppendFact[T ~string | ~[]byte](dst []byte, c Chain, f *Fact, id T) []byte {
+	b := binary.BigEndian.AppendUint64(append(dst, leafPrefix, byte(c)), f.Number)
 	b = binary.BigEndian.AppendUint64(b, uint64(f.Amount))
-	b = appendText(appendText(appendText(b, f.Requester), f.ID), f.Script)
+	b = appendText(appendText(appendText(b, f.Requester), id), f.Script)
 	if c == Outcomes {
-		return sha256.Sum256(appendText(b, f.Refusal))
+		return appendText(b, f.Refusal)
 	}
-	return sha256.Sum256(binary.BigEndian.AppendUint32(append(b, f.TxID[:]...), f.Vout))
+	return binary.BigEndian.AppendUint32(append(b, f.TxID[:]...), f.Vout)
 }
 
 // appendText gives the length four bytes, so that a liar's overlong field can't run into the next.
@@ -55,10 +63,12 @@ func appendText[T ~string | ~[]byte](dst []byte, text T) []byte {
 // Node returns the parent of two nodes. A link's digest is the parent of its tree's root and of its
 // context, which stands for all else that the link covers.
 func Node(left, right Hash) Hash {
-	b := [1 + 2*sha256.Size]byte{nodePrefix}
-	copy(b[1:], left[:])
-	copy(b[1+sha256.Size:], right[:])
-	return sha256.Sum256(b[:])
+	var room [1 + 2*sha256.Size]byte
+	return sha256.Sum256(appendNode(room[:0], &left, &right))
+}
+
+func appendNode(dst []byte, left, right *Hash) []byte {
+	return append(append(append(dst, nodePrefix), left[:]...), right[:]...)
 }
 
 // Link returns a chain's hash at a height, from the hash before it and the new link's digest.

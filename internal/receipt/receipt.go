@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"quorate/internal/codec"
+	"quorate/internal/shalanes"
 )
 
 // Format is a receipt's first byte.
@@ -91,29 +92,29 @@ func Decode(data []byte) (*Receipt, error) {
 
 var errPath = errors.New("receipt: its path doesn't fit the facts")
 
-// rebuild returns what follows of the tree from the facts, which are in the order of Indexes.
-func (r *Receipt) rebuild(facts []Fact) (nodes map[place]Hash, root Hash, err error) {
+// rebuild returns the root that follows from the facts, which are in the order of Indexes.
+func (r *Receipt) rebuild(facts []Fact, learn func(place, Hash)) (root Hash, err error) {
 	if len(facts) == 0 || len(facts) != len(r.Indexes) {
-		return nil, root, errPath
+		return root, errPath
 	}
-	shown := make([]Hash, len(facts))
 	for i, index := range r.Indexes {
 		if index >= r.Leaves || i > 0 && index <= r.Indexes[i-1] {
-			return nil, root, errPath
+			return root, errPath
 		}
-		shown[i] = facts[i].Leaf(r.Chain)
 	}
-	nodes, root, ok := rebuild(r.Leaves, r.Indexes, shown, r.Siblings)
+	shown := make([]Hash, len(facts))
+	shalanes.Sum(shown, func(b []byte, i int) []byte { return facts[i].Append(b, r.Chain) })
+	root, ok := rebuild(r.Leaves, r.Indexes, shown, r.Siblings, learn)
 	if !ok {
-		return nil, root, errPath
+		return root, errPath
 	}
-	return nodes, root, nil
+	return root, nil
 }
 
 // Split returns a receipt for each of r's facts alone. The facts must have passed [Verifier.Check].
 func (r *Receipt) Split(facts []Fact) []*Receipt {
-	nodes, _, err := r.rebuild(facts)
-	if err != nil {
+	nodes := make(map[place]Hash, 2*len(facts)+2*len(r.Siblings))
+	if _, err := r.rebuild(facts, func(p place, node Hash) { nodes[p] = node }); err != nil {
 		panic(err)
 	}
 	list := make([]*Receipt, len(facts))
@@ -152,14 +153,22 @@ type Covered struct {
 func Cover(proofs []Proof, wanted Format) []Covered {
 	var sources []*Source
 	items := map[*Source][]int{}
-	for i, p := range proofs {
-		if p.Source == nil {
+	for from, to := 0, 0; from < len(proofs); from = to { // neighbours mostly share a source
+		s := proofs[from].Source
+		for to < len(proofs) && proofs[to].Source == s {
+			to++
+		}
+		if s == nil {
 			continue
 		}
-		if items[p.Source] == nil {
-			sources = append(sources, p.Source)
+		if items[s] == nil {
+			sources = append(sources, s)
 		}
-		items[p.Source] = append(items[p.Source], i)
+		list := slices.Grow(items[s], to-from)
+		for i := from; i < to; i++ {
+			list = append(list, i)
+		}
+		items[s] = list
 	}
 	list := make([]Covered, len(sources))
 	for i, s := range sources {

@@ -1,5 +1,11 @@
 package receipt
 
+import (
+	"math/bits"
+
+	"quorate/internal/shalanes"
+)
+
 // Tree is a Merkle tree, as its levels from the leaves up. A last node with no sibling moves up
 // unchanged. The nil tree has no leaves.
 type Tree [][]Hash
@@ -9,16 +15,14 @@ func NewTree(leaves []Hash) Tree {
 	if len(leaves) == 0 {
 		return nil
 	}
-	t := Tree{leaves}
+	height := bits.Len(uint(len(leaves) - 1))
+	t, room := append(make(Tree, 0, 1+height), leaves), make([]Hash, len(leaves)-1+height)
 	for below := leaves; len(below) > 1; below = t[len(t)-1] {
-		level := make([]Hash, (len(below)+1)/2)
-		for i := range level {
-			level[i] = below[2*i]
-			if 2*i+1 < len(below) {
-				level[i] = Node(below[2*i], below[2*i+1])
-			}
-		}
-		t = append(t, level)
+		width := (len(below) + 1) / 2
+		level := room[:width:width]
+		level[width-1] = below[len(below)-1]
+		shalanes.Sum(level[:len(below)/2], func(b []byte, i int) []byte { return appendNode(b, &below[2*i], &below[2*i+1]) })
+		t, room = append(t, level), room[width:]
 	}
 	return t
 }
@@ -42,55 +46,60 @@ func (t Tree) Root() Hash {
 // place is a node's position in a tree.
 type place struct{ level, index int }
 
-// climb walks from the leaves at indexes, which ascend, to the root of a tree of that many leaves.
-// It calls lacks for each node on the way that doesn't follow from those leaves, in the order in which a
-// receipt lists them, and then join for the parent of each node that does.
-func climb(leaves int, indexes []int, lacks func(place), join func(parent place, lone bool)) {
+// siblings lists the nodes that lead from the leaves at indexes, which ascend, to the root of a tree of that
+// many leaves: level by level, those that don't follow from the ones before.
+func siblings(leaves int, indexes []int, node func(place) Hash) (list []Hash) {
 	known := append([]int(nil), indexes...)
 	for level, width := 0, leaves; width > 1; level, width = level+1, (width+1)/2 {
 		above := known[:0]
 		for i := 0; i < len(known); i++ {
 			index := known[i]
-			sibling := index ^ 1
-			switch {
+			switch sibling := index ^ 1; {
 			case sibling >= width:
 			case i+1 < len(known) && known[i+1] == sibling:
 				i++
 			default:
-				lacks(place{level, sibling})
+				list = append(list, node(place{level, sibling}))
 			}
-			join(place{level + 1, index / 2}, sibling >= width)
 			above = append(above, index/2)
 		}
 		known = above
 	}
-}
-
-// siblings lists the nodes that lead from the leaves at indexes to the root.
-func siblings(leaves int, indexes []int, node func(place) Hash) (list []Hash) {
-	climb(leaves, indexes, func(p place) { list = append(list, node(p)) }, func(place, bool) {})
 	return list
 }
 
-// rebuild undoes siblings. It returns all the nodes that it learnt and the root, or false if the
-// number of siblings is wrong.
-func rebuild(leaves int, indexes []int, shown, siblings []Hash) (nodes map[place]Hash, root Hash, ok bool) {
-	nodes, root = make(map[place]Hash, 2*len(indexes)+2*len(siblings)), shown[0]
-	for i, index := range indexes {
-		nodes[place{0, index}] = shown[i]
+// rebuild undoes siblings. It tells learn, unless that is nil, of every node on the way that has a sibling. It returns the
+// root, or false if the number of siblings is wrong.
+func rebuild(leaves int, indexes []int, shown, siblings []Hash, learn func(place, Hash)) (root Hash, ok bool) {
+	known := append([]int(nil), indexes...)
+	nodes, pairs := append([]Hash(nil), shown...), make([]Hash, 0, 2*len(shown))
+	for level, width := 0, leaves; width > 1; level, width = level+1, (width+1)/2 {
+		above, last, lone := known[:0], nodes[len(nodes)-1], known[len(known)-1]^1 >= width
+		pairs = pairs[:0]
+		for i := 0; i < len(known); i++ {
+			index := known[i]
+			switch sibling := index ^ 1; {
+			case sibling >= width:
+			case i+1 < len(known) && known[i+1] == sibling:
+				pairs = append(pairs, nodes[i], nodes[i+1])
+				i++
+			case len(siblings) == 0:
+				return root, false
+			case sibling < index:
+				pairs, siblings = append(pairs, siblings[0], nodes[i]), siblings[1:]
+			default:
+				pairs, siblings = append(pairs, nodes[i], siblings[0]), siblings[1:]
+			}
+			above = append(above, index/2)
+		}
+		for i := 0; learn != nil && i < len(pairs); i++ {
+			learn(place{level, 2*above[i/2] + i%2}, pairs[i])
+		}
+		known, nodes = above, nodes[:len(pairs)/2]
+		shalanes.Sum(nodes, func(b []byte, i int) []byte { return appendNode(b, &pairs[2*i], &pairs[2*i+1]) })
+		if lone {
+			nodes = append(nodes, last)
+		}
 	}
-	used := 0
-	climb(leaves, indexes, func(p place) {
-		if used < len(siblings) {
-			nodes[p] = siblings[used]
-		}
-		used++
-	}, func(p place, lone bool) {
-		root = nodes[place{p.level - 1, 2 * p.index}]
-		if !lone {
-			root = Node(root, nodes[place{p.level - 1, 2*p.index + 1}])
-		}
-		nodes[p] = root
-	})
-	return nodes, root, used == len(siblings)
+	return nodes[0], len(siblings) == 0
 }

@@ -52,7 +52,7 @@ func (v *Verifier) NeedsOnDemand(c Chain, f Format) int {
 
 // Check returns nil if r proves the facts, which are in the order of its indexes, under v's charter.
 func (v *Verifier) Check(r *Receipt, facts []Fact) error {
-	_, root, err := r.rebuild(facts)
+	root, err := r.rebuild(facts, nil)
 	if err != nil {
 		return err
 	}

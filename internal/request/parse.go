@@ -27,12 +27,25 @@ func Parse(n bitcoin.Network, key [32]byte, sig [64]byte, body []byte) (*Batch, 
 	if len(body) > MaxBody {
 		return nil, Errorf(CodeTooLarge, "body", "the body is larger than %d bytes", MaxBody)
 	}
+	items := readUsual(n, body)
+	if items == nil {
+		var err error
+		if items, err = readAny(n, body); err != nil {
+			return nil, err
+		}
+	}
+	return &Batch{Key: key, Signature: sig, Body: body, Items: items}, nil
+}
+
+// leastItem is under what a sound item takes, unless its address has a witness program of a few bytes.
+const leastItem = 56
+
+func readAny(n bitcoin.Network, body []byte) ([]Withdrawal, error) {
 	p := parsers.Get().(*parser)
 	defer parsers.Put(p)
 	p.input = *bytes.NewBuffer(body) // the decoder reads a bytes.Buffer in place
 	p.json.Reset(&p.input, perItem)
-	// A sound item takes over 56 bytes, so this is room enough for all but a batch of bad ones.
-	items, err := p.batch(n, make([]Withdrawal, 0, min(bytes.Count(body, []byte{'}'}), len(body)/56, MaxBatch)))
+	items, err := p.batch(n, make([]Withdrawal, 0, min(bytes.Count(body, []byte{'}'}), len(body)/leastItem, MaxBatch)))
 	if err != nil {
 		if refusal, ok := errors.AsType[*Error](err); ok {
 			return nil, refusal
@@ -43,7 +56,7 @@ func Parse(n bitcoin.Network, key [32]byte, sig [64]byte, body []byte) (*Batch, 
 	if len(items) > 4+len(body)/24 {
 		return nil, Errorf(CodeMalformed, "withdrawals", "most entries of the list are too short to be withdrawals")
 	}
-	return &Batch{Key: key, Signature: sig, Body: body, Items: items}, nil
+	return items, nil
 }
 
 // perItem leaves repeated names and bad UTF-8 to the checks of each item. The decoder's own would

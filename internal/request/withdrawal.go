@@ -34,7 +34,7 @@ func invalid(id string, why *Error) Withdrawal {
 // count.
 func CheckID(id string) *Error {
 	for i := range len(id) {
-		if id[i] < ' ' || id[i] > '~' {
+		if id[i]-' ' > '~'-' ' {
 			return Errorf(CodeInvalidID, "id", "character %d of the id is not printable ASCII", i+1)
 		}
 	}
