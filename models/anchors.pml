@@ -1,9 +1,12 @@
-/* The choice of anchors: judge and anchor in internal/order/decide.go, at two honest signers.
+/* The choice of anchors: judge and anchor in internal/order, at two honest signers.
  *
  * A slot's verdict rests on later slots, so a run goes from the newest round down, without end. Each
  * signer holds any part of the direct evidence. All that is assumed is what slot.pml shows: a slot
  * has at most one direct verdict, and then every anchor gives that one. Otherwise two anchors may
- * give any two. */
+ * give any two.
+ *
+ * Where a whole round is skipped, its anchor is a block that the anchor two rounds later vouches for.
+ * Under DEEP it is the next round's anchor. The two rules never read each other's verdicts. */
 
 #include "common.pml"
 
@@ -14,8 +17,8 @@
 
 bool same_verdict = true;
 
-/* first[k] is the block of the first slot, from k rounds on, that the signer doesn't skip. It is
- * UNDECIDED if that slot is. */
+/* first[k] is the anchor in the round that lies k on: the block of its first slot that the signer doesn't
+ * skip. It is UNDECIDED if that slot is. */
 typedef Signer { byte first[4]; byte verdict }
 Signer signer[2];
 
@@ -71,7 +74,15 @@ inline round_before() {
 		for (k : 0 .. 2) {
 			signer[s].first[3 - k] = signer[s].first[2 - k]
 		}
+#if defined(BUG_FALLBACK_BY_OWN_VIEW)
+		pick(signer[s].first[0], 1, 2)
+#elif defined(BUG_RULES_MIXED)
+		signer[s].first[0] = (s == 0 -> signer[s].first[2] : (signer[s].first[1] -> 3 : UNDECIDED))
+#elif !defined(DEEP)
+		signer[s].first[0] = signer[s].first[2] /* the same block vouches for the same */
+#endif
 	}
+	rename();
 	printf("the round before\n");
 	slot = N
 }

@@ -34,7 +34,7 @@
 /* ONLY_TWINS checks the first alone, so that a planted error must go all the way to it. */
 bool few_equivocators = true; /* round R has at most LIARS */
 bool sound_is_past = true;    /* a signer that forgot a block is sound only once it has executed that round */
-bool order_kept = true;       /* a signer that starts after epoch R is decided levels beyond it */
+bool order_kept = true;       /* a signer that starts after epoch R is decided levels beyond it, or to it under FAST */
 
 typedef Signer {
 	byte condition;
@@ -57,8 +57,18 @@ byte top; /* the highest round that a quorum has signed */
 byte open; /* the questions in use */
 byte round;
 
-/* No epoch is decided before a quorum has signed the round two on. */
-#define DECIDED(epoch) (top >= MIN((epoch) + 2, R + 2))
+/* No epoch is decided before a quorum has signed the round two on, or the next one with the fast commit. */
+#ifdef FAST
+#define DECIDING 1
+#else
+#define DECIDING 2
+#endif
+#define DECIDED(epoch) (top >= MIN((epoch) + DECIDING, R + 2))
+
+/* How many rounds past its level a signer settles. */
+#ifndef SETTLE
+#define SETTLE (4 - DECIDING)
+#endif
 
 inline close_question() {
 	for (j : 0 .. N - 1) {
@@ -138,14 +148,14 @@ inline end_levelling() {
 	count_signers(j != i && peer.blocks == 2);
 	GOAL(count == LIARS && me.blocks && !me.remembers, "goal: one more author of the round has lost its disk");
 #ifndef ONLY_TWINS
-	CHECK(order_kept, !me.late || me.level > R);
+	CHECK(order_kept, !me.late || me.level >= R + DECIDING - 1);
 #endif
 #ifndef BUG_NO_ABSTAINING
 	me.abstains = me.level > R && !me.remembers;
 #endif
 	me.condition = (me.condition == EMPTIED -> PROVISIONAL : me.condition);
 	me.phase = SETTLING;
-	me.target = MIN(me.level + 2, HIGHEST);
+	me.target = MIN(me.level + SETTLE, HIGHEST);
 	me.answers = 0;
 	me.late = false;
 #ifdef BUG_SOUND_AFTER_LEVELLING

@@ -1,9 +1,12 @@
-/* The verdict on one slot of round r: weigh, judge and certifiedBelow in internal/order/decide.go.
+/* The verdict on one slot of round r: weigh, judge and verdict in internal/order.
  *
  * A run builds rounds r+1 and r+2 of a DAG, and the history of one anchor. Evidence only adds up as
  * blocks arrive, so a signer can reach a direct verdict, in some order of delivery, exactly if the
  * whole DAG holds the evidence. The run collects every such verdict, and the anchor's. They must be
  * one and the same. anchors.pml shows that signers then agree on the anchor too.
+ *
+ * The anchor's history is its parents. Under the deep rule it holds more of round r+2, twins included,
+ * and the model allows that under either.
  *
  * Each round has its own equivocators, LIARS at most, who sign any number of blocks in it. */
 
@@ -15,26 +18,26 @@
 #define SKIP 0          /* as a verdict; as support, "nothing in this slot" */
 #define ANY (TWINS + 1) /* an equivocator's support: it has a block for each choice */
 
-/* The proposed fast path commits a block that everyone supports. Two changes go with it. */
-#if defined(FAST) && !defined(BUG_ONE_STEP_SKIP)
+/* The fast commit takes a block that everyone supports. Two changes go with it. */
+#if defined(FAST) && !defined(BUG_ONE_STEP_SKIP) && !defined(BUG_KEEP_DEEP_VERDICTS)
 #define TWO_STEP_SKIP
 #endif
 #if defined(FAST) && !defined(BUG_ANCHOR_IGNORES_SUPPORT)
 #define ANCHOR_COUNTS_SUPPORT
 #endif
-#ifndef ENOUGH_SUPPORT
-#define ENOUGH_SUPPORT (LIARS + 1)
+#ifndef VOUCHERS
+#define VOUCHERS (LIARS + 1)
 #endif
 
 bool one_verdict = true;
 
 byte support[N];              /* by author of round r+1 */
-byte certifiers[TWINS + 1];   /* by verdict: how many authors of round r+2 certify it */
+byte certifiers[TWINS + 1];   /* by twin: how many authors of round r+2 certify it; by SKIP: vouch for none */
 byte anchor_authors;          /* how many authors of round r+2 the anchor's history has, up to a quorum */
 byte anchor_certified;        /* the verdicts that are certified in that history */
-byte anchor_sees[TWINS + 1];  /* by verdict: its supporters in that history */
+byte anchor_misses;           /* the twins that some block of round r+2 in that history doesn't vouch for */
 
-byte author, equivocators, certified, references[TWINS + 1];
+byte author, equivocators, certified, vouched, references[TWINS + 1];
 bool anchored;
 byte a, v, count;
 
@@ -65,12 +68,14 @@ inline make_supporters() {
 
 inline join_anchor() {
 	anchored = true;
-	for (v : SKIP .. TWINS) {
-		anchor_certified = anchor_certified | (SIZE(references[v]) >= QUORUM) << v;
-#ifdef ANCHOR_COUNTS_SUPPORT
-		anchor_sees[v] = anchor_sees[v] | (v != SKIP -> references[v] : 0)
-#endif
+	for (v : 1 .. TWINS) {
+		anchor_certified = anchor_certified | (SIZE(references[v]) >= QUORUM) << v
 	}
+#if defined(BUG_ANY_PARENT_VOUCHES)
+	anchor_misses = (anchor_authors -> anchor_misses & ~vouched : ~vouched)
+#elif defined(ANCHOR_COUNTS_SUPPORT)
+	anchor_misses = anchor_misses | ~vouched
+#endif
 }
 
 /* One block of round r+2. It references a quorum or more of round r+1, one block of each author. */
@@ -82,15 +87,19 @@ inline make_certifier() {
 		:: count < N - QUORUM -> count++
 		fi
 	}
+	for (v : 1 .. TWINS) {
+		vouched = vouched | (SIZE(references[v]) >= VOUCHERS) << v
+	}
 	if
 	:: printf("r+2: a block by %d, in the anchor's history\n", author); join_anchor()
 	:: printf("r+2: a block by %d\n", author)
 	fi;
 	for (v : SKIP .. TWINS) {
 		printf("     references %d supporters of %d\n", SIZE(references[v]), v);
-		certified = certified | (SIZE(references[v]) >= QUORUM) << v;
+		certified = certified | (v == SKIP -> !vouched : SIZE(references[v]) >= QUORUM) << v;
 		references[v] = 0
 	}
+	vouched = 0;
 	count = 0
 }
 
@@ -113,8 +122,10 @@ inline judge_directly() {
 		for (a : 0 .. N - 1) {
 			count = count + (support[a] == v || support[a] == ANY)
 		}
-#ifdef TWO_STEP_SKIP
+#if defined(BUG_SKIP_WITHOUT_SHUNNING)
 		direct = direct | (certifiers[v] >= QUORUM) << v;
+#elif defined(TWO_STEP_SKIP)
+		direct = direct | (certifiers[v] >= QUORUM && (v != SKIP || count >= QUORUM)) << v;
 #else
 		direct = direct | ((v == SKIP -> count : certifiers[v]) >= QUORUM) << v;
 #endif
@@ -125,24 +136,13 @@ inline judge_directly() {
 }
 
 inline judge_by_anchor() {
-	by_anchor = anchor_certified & ~ONE(SKIP);
+	by_anchor = anchor_certified;
 #ifdef BUG_SKIP_WITHOUT_ANCHOR
 	by_anchor = 0;
 #endif
 #ifdef ANCHOR_COUNTS_SUPPORT
 	for (v : 1 .. TWINS) {
-		/* Late references can bring more of round r+1 into the history. */
-		for (a : 0 .. N - 1) {
-			if
-			:: support[a] == v || support[a] == ANY -> anchor_sees[v] = anchor_sees[v] | ONE(a)
-			:: skip
-			fi
-		}
-		if
-		:: !anchor_certified && !by_anchor && SIZE(anchor_sees[v]) >= ENOUGH_SUPPORT -> by_anchor = ONE(v)
-		:: else
-		fi;
-		anchor_sees[v] = 0
+		by_anchor = (!by_anchor && !HAS(anchor_misses, v) -> ONE(v) : by_anchor)
 	}
 #endif
 	by_anchor = (by_anchor -> by_anchor : ONE(SKIP))
