@@ -99,7 +99,13 @@ func (o *operators) pause() {
 	o.change(entry{Kind: kindBegin, Note: paused}, honest, "pause")
 }
 
-func (o *operators) resume() { o.change(entry{Kind: kindLift, Note: paused}, o.quorum(), "resume") }
+func (o *operators) resume() {
+	args := []string{"resume"}
+	if o.upgradeFrom != "" { // the older rules hold no requests, so the command asks for the operators' word
+		args = append(args, "--pay-waiting")
+	}
+	o.change(entry{Kind: kindLift, Note: paused}, o.quorum(), args...)
+}
 
 func (o *operators) quorum() int {
 	quorum, _ := quorums(o.api.threshold, len(o.api.members))
