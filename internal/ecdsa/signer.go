@@ -143,9 +143,9 @@ func (s *Signer) signChecked(w *workspace, dst []bitcoin.Signature, hashes []sca
 func (s *Signer) verifies(w *workspace, sigs []bitcoin.Signature, hashes []scalar) bool {
 	v := w.vector
 	for i := range sigs {
-		v.negated[i] = lower(&sigs[i])
+		v.hints[i] = hint{v.points[i].Y, lower(&sigs[i])}
 	}
-	return checkBatch(s.public, hashes, sigs, v.points[:], v.negated[:], w.random)
+	return checkBatch(s.public, hashes, sigs, v.hints[:], w.random)
 }
 
 // sampleAgrees has the library make at most one of the signatures again. It always takes one of a

@@ -23,7 +23,7 @@ type vectorMemory struct {
 	blinded  [maxBatch]scalar
 	products [maxBatch + 1]scalar
 	points   [maxBatch]lanes.Affine
-	negated  [maxBatch]bool
+	hints    [maxBatch]hint
 }
 
 // multiplyNonces sets the points of w's first n nonces, and prepares their inversion.

@@ -3,11 +3,12 @@ package verify
 import (
 	"slices"
 
+	"quorate/internal/field"
 	"quorate/internal/lanes"
 )
 
 // point is a point of the curve other than infinity.
-type point struct{ x, y element }
+type point struct{ x, y field.Element }
 
 // adder is the portable matcher. It sums many lists of points at once.
 //
@@ -33,7 +34,7 @@ type term struct {
 
 type pair struct {
 	into, from int
-	dx, before element // before is the product of all earlier pairs' dx
+	dx, before field.Element // before is the product of all earlier pairs' dx
 }
 
 func (a *adder) reset() { a.points, a.terms, a.lists = a.points[:0], a.terms[:0], a.lists[:0] }
@@ -48,7 +49,7 @@ func (a *adder) match(tables *keyTables, tries []*check) {
 	}
 	a.run()
 	for _, c := range tries {
-		c.matched = sumHasX(a.sum(c.gSum), a.sum(c.qSum), elementOf(&c.x))
+		c.matched = sumHasX(a.sum(c.gSum), a.sum(c.qSum), field.FromWords(&c.x))
 	}
 }
 
@@ -79,14 +80,14 @@ func (a *adder) run() {
 		if len(a.pairs) == 0 {
 			return
 		}
-		inverse := product.inverse()
+		inverse := product.Inverse()
 		for i := len(a.pairs) - 1; i >= 0; i-- {
 			pair := &a.pairs[i]
 			p, q := &a.points[pair.into], &a.points[pair.from]
-			slope := inverse.mul(pair.before).mul(q.y.sub(p.y))
-			inverse = inverse.mul(pair.dx)
-			x := slope.mul(slope).sub(p.x).sub(q.x)
-			p.x, p.y = x, p.x.sub(x).mul(slope).sub(p.y)
+			slope := inverse.Mul(pair.before).Mul(q.y.Sub(p.y))
+			inverse = inverse.Mul(pair.dx)
+			x := slope.Mul(slope).Sub(p.x).Sub(q.x)
+			p.x, p.y = x, p.x.Sub(x).Mul(slope).Sub(p.y)
 		}
 	}
 }
@@ -98,32 +99,32 @@ func (a *adder) fetch() {
 	a.points = slices.Grow(a.points, len(a.terms))[:start+len(a.terms)]
 	points := a.points[start:]
 	for i, t := range a.terms {
-		points[i] = point{elementOf(&t.entry.X), elementOf(&t.entry.Y)}
+		points[i] = point{field.FromWords(&t.entry.X), field.FromWords(&t.entry.Y)}
 	}
 	for i, t := range a.terms {
 		if t.negate {
-			points[i].y = element{}.sub(points[i].y)
+			points[i].y = field.Element{}.Sub(points[i].y)
 		}
 	}
 	a.terms = a.terms[:0]
 }
 
 // pairUp pairs the upper half of each list with its lower half, and returns the product of the pairs' dx.
-func (a *adder) pairUp() element {
-	product := element{l0: 1}
+func (a *adder) pairUp() field.Element {
+	product := field.FromWords(&lanes.Words{1})
 	a.pairs = a.pairs[:0]
 	for i := range a.lists {
 		l := &a.lists[i]
 		end := l.start + l.size
 		l.size = (l.size + 1) / 2
 		for into, from := l.start, l.start+l.size; from < end; into, from = into+1, from+1 {
-			dx := a.points[from].x.sub(a.points[into].x)
-			if dx.isZero() {
+			dx := a.points[from].x.Sub(a.points[into].x)
+			if dx.IsZero() {
 				l.size = 0
 				break
 			}
 			a.pairs = append(a.pairs, pair{into, from, dx, product})
-			product = product.mul(dx)
+			product = product.Mul(dx)
 		}
 	}
 	return product
@@ -131,11 +132,11 @@ func (a *adder) pairUp() element {
 
 // sumHasX reports whether p + q has this x. It needs no inversion: slope² = x + p.x + q.x is
 // multiplied through by dx². It reports false where that formula doesn't hold.
-func sumHasX(p, q *point, x element) bool {
+func sumHasX(p, q *point, x field.Element) bool {
 	if p == nil || q == nil || p.x == q.x {
 		return false
 	}
-	dx, dy := q.x.sub(p.x), q.y.sub(p.y)
-	sum := x.sub(element{}.sub(p.x).sub(q.x))
-	return sum.mul(dx).mul(dx) == dy.mul(dy)
+	dx, dy := q.x.Sub(p.x), q.y.Sub(p.y)
+	sum := x.Sub(field.Element{}.Sub(p.x).Sub(q.x))
+	return sum.Mul(dx).Mul(dx) == dy.Mul(dy)
 }

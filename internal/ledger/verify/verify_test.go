@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto/secp256k1"
 
 	"quorate/internal/bitcoin"
+	"quorate/internal/field"
 	"quorate/internal/lanes"
 )
 
@@ -92,7 +93,7 @@ func (f *fixture) spoil(in *Input) {
 	}
 }
 
-func pointOf(p *curve.G1Affine) point { return point{fromLibrary(&p.X), fromLibrary(&p.Y)} }
+func pointOf(p *curve.G1Affine) point { return point{field.FromLibrary(&p.X), field.FromLibrary(&p.Y)} }
 
 // withEachMatcher runs a test on the portable matcher, and on the lanes if the processor has them.
 func withEachMatcher(t *testing.T, test func(*testing.T, *batch)) {

@@ -1,4 +1,4 @@
-package verify
+package field
 
 import (
 	"math/big"
@@ -6,18 +6,20 @@ import (
 	"testing"
 
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
-
-	"quorate/internal/lanes"
 )
 
 func checkField(t *testing.T, x, y *fp.Element) {
 	t.Helper()
 	xBytes := x.Bytes()
-	a, b := elementOf(new(lanes.WordsOf(&xBytes))), fromLibrary(y)
-	if got, want := a.mul(b), fromLibrary(new(fp.Element).Mul(x, y)); got != want {
+	a, ok := FromBytes(&xBytes)
+	if !ok || a.Bytes() != xBytes {
+		t.Fatalf("%x was read as %x", xBytes, a)
+	}
+	b := FromLibrary(y)
+	if got, want := a.Mul(b), FromLibrary(new(fp.Element).Mul(x, y)); got != want {
 		t.Fatalf("%x * %x: got %x, want %x", a, b, got, want)
 	}
-	if got, want := a.sub(b), fromLibrary(new(fp.Element).Sub(x, y)); got != want {
+	if got, want := a.Sub(b), FromLibrary(new(fp.Element).Sub(x, y)); got != want {
 		t.Fatalf("%x - %x: got %x, want %x", a, b, got, want)
 	}
 }
@@ -38,9 +40,15 @@ func TestFieldMatchesTheLibrary(t *testing.T) {
 		x, y := draw(), draw()
 		checkField(t, x, y)
 		checkField(t, x, new(fp.Element).Div(y, x))
-		if a := fromLibrary(x); !a.isZero() && a.mul(a.inverse()) != (element{l0: 1}) {
+		if a := FromLibrary(x); !a.IsZero() && a.Mul(a.Inverse()) != (Element{l0: 1}) {
 			t.Fatalf("%x times its inverse is not 1", a)
 		}
+	}
+}
+
+func TestThePrimeIsOutOfRange(t *testing.T) {
+	if _, ok := FromBytes((*[32]byte)(fp.Modulus().Bytes())); ok {
+		t.Error("it was read")
 	}
 }
 

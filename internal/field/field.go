@@ -1,48 +1,56 @@
-package verify
+// Package field is portable arithmetic modulo secp256k1's prime, for checking signatures.
+// It is for public values only: it is not constant-time.
+package field
 
 import (
 	"encoding/binary"
 	"math/bits"
 
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
-
-	"quorate/internal/lanes"
 )
 
-// element is a number modulo the curve's prime, 2^256 - fold, always fully reduced.
+// Element is a number modulo the curve's prime, 2^256 - fold, always fully reduced.
 //
 // Multiplication is most of a verification. gnark-crypto's works for any prime; using the form
 // of this one halves its time. The limbs are fields, lowest first, so that they stay in registers.
-type element struct{ l0, l1, l2, l3 uint64 }
+type Element struct{ l0, l1, l2, l3 uint64 }
 
 // fold is 2^256 modulo the prime.
 const fold = 1<<32 + 977
 
-// elementOf takes a number below the prime.
-func elementOf(w *lanes.Words) element { return element{w[0], w[1], w[2], w[3]} }
+// FromWords takes a number below the prime, lowest word first.
+func FromWords(w *[4]uint64) Element { return Element{w[0], w[1], w[2], w[3]} }
 
-func fromLibrary(x *fp.Element) element {
-	l := x.Bits()
-	return elementOf(&l)
+// FromBytes reads a big-endian number, and reports whether it is below the prime.
+func FromBytes(b *[32]byte) (a Element, ok bool) {
+	be := binary.BigEndian
+	a = Element{be.Uint64(b[24:]), be.Uint64(b[16:]), be.Uint64(b[8:]), be.Uint64(b[:])}
+	return a, a.l3&a.l2&a.l1 != 1<<64-1 || a.l0 < 1<<64-fold
 }
 
-func (a element) toLibrary() *fp.Element {
-	var b [32]byte
+// FromLibrary converts gnark-crypto's form.
+func FromLibrary(x *fp.Element) Element { return FromWords(new(x.Bits())) }
+
+// Bytes returns a, big-endian.
+func (a Element) Bytes() (b [32]byte) {
 	for i, limb := range [...]uint64{a.l3, a.l2, a.l1, a.l0} {
 		binary.BigEndian.PutUint64(b[8*i:], limb)
 	}
-	return new(fp.Element).SetBytes(b[:])
+	return b
 }
 
-func (a element) inverse() element {
-	x := a.toLibrary()
-	return fromLibrary(x.Inverse(x))
+// Inverse returns 1 / a, or zero for zero.
+func (a Element) Inverse() Element {
+	b := a.Bytes()
+	x := new(fp.Element).SetBytes(b[:])
+	return FromLibrary(x.Inverse(x))
 }
 
-func (a element) isZero() bool { return a.l0|a.l1|a.l2|a.l3 == 0 }
+// IsZero reports whether a is zero.
+func (a Element) IsZero() bool { return a.l0|a.l1|a.l2|a.l3 == 0 }
 
-// sub has no branch, because it would be mispredicted half of the time.
-func (a element) sub(b element) element {
+// Sub returns a - b. It has no branch, because it would be mispredicted half of the time.
+func (a Element) Sub(b Element) Element {
 	var borrow uint64
 	a.l0, borrow = bits.Sub64(a.l0, b.l0, 0)
 	a.l1, borrow = bits.Sub64(a.l1, b.l1, borrow)
@@ -56,8 +64,8 @@ func (a element) sub(b element) element {
 	return a
 }
 
-// mul is written out in full: the compiler unrolls no loop, and would inline no helper of this size.
-func (a element) mul(b element) element {
+// Mul returns a * b. It is written out in full: the compiler unrolls no loop, and would inline no helper of this size.
+func (a Element) Mul(b Element) Element {
 	// The product t0..t7, a row for each limb of b.
 	var c, t5, t6, t7 uint64
 	h0, t0 := bits.Mul64(a.l0, b.l0)
@@ -138,5 +146,5 @@ func (a element) mul(b element) element {
 		t2, c = bits.Add64(t2, 0, c)
 		t3, _ = bits.Add64(t3, 0, c)
 	}
-	return element{t0, t1, t2, t3}
+	return Element{t0, t1, t2, t3}
 }
