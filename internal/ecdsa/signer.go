@@ -87,6 +87,10 @@ func (s *Signer) VectorSignatures() uint64 { return s.byVector.Load() }
 func (s *Signer) Sign(hashes [][32]byte) []bitcoin.Signature {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
+	return s.sign(w, hashes)
+}
+
+func (s *Signer) sign(w *workspace, hashes []scalar) []bitcoin.Signature {
 	sigs := make([]bitcoin.Signature, len(hashes))
 	vector, limit := s.Vector() && len(hashes) >= minVectorBatch, libraryBatch
 	if vector {
@@ -114,9 +118,6 @@ func (s *Signer) signChecked(w *workspace, dst []bitcoin.Signature, hashes []sca
 	w.load(&s.key, hashes)
 	sigs := w.sigs[:n]
 	if vector {
-		if w.vector == nil {
-			w.vector = new(vectorMemory)
-		}
 		if !w.multiplyNonces(n) || !w.finishSignatures(sigs) {
 			return errRefused
 		}

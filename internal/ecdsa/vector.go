@@ -28,6 +28,9 @@ type vectorMemory struct {
 
 // multiplyNonces sets the points of w's first n nonces, and prepares their inversion.
 func (w *workspace) multiplyNonces(n int) bool {
+	if w.vector == nil {
+		w.vector = new(vectorMemory)
+	}
 	v, ok := w.vector, true
 	if v.blindUses <= 0 {
 		a, bias := w.randomScalar(), lanes.CombBias()

@@ -34,9 +34,13 @@ type workspace struct {
 var workspaces = sync.Pool{New: func() any {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
+	return newWorkspace(seed)
+}}
+
+func newWorkspace(seed [32]byte) *workspace {
 	stream := rand.NewChaCha8(seed)
 	return &workspace{library: newLibrary(), stream: stream, random: rand.New(stream)}
-}}
+}
 
 // load copies a batch's inputs, and derives its nonces.
 func (w *workspace) load(key *scalar, hashes []scalar) {
