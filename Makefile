@@ -20,7 +20,7 @@ CLUSTERS := quorate/cmd/quorate quorate/internal/host quorate/internal/local quo
 PACKAGES = $(or $(shell go list $(PKGS)),$(error no packages match $(PKGS)))
 go_test = $(if $2,go test $1 $2)
 
-.PHONY: build demo test test-race test-python test-release models lint release clean
+.PHONY: build demo test test-race test-portable test-python test-release models lint release clean
 
 build:
 	$(GO_BUILD) -o bin/quorate ./cmd/quorate
@@ -37,6 +37,10 @@ RACY := ./client/... $(addprefix ./internal/,$(addsuffix /...,signer host peer a
 
 test-race:
 	GOFLAGS='$(GOFLAGS) -race' GORACE=halt_on_error=1 go test -count=1 -p 2 $(RACY)
+
+# What a processor without AVX-512 IFMA runs, whatever this one has.
+test-portable:
+	go test -tags purego $(addprefix ./internal/,ecdsa lanes multisha ledger/verify ledger/node)
 
 test-python: build
 	clients/python/check bin/quorate

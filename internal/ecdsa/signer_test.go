@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/crypto/secp256k1"
 
@@ -144,5 +145,37 @@ func BenchmarkSign(b *testing.B) {
 				b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*n), "µs/signature")
 			})
 		}
+	}
+}
+
+// BenchmarkStages divides the cost of a signature in a vector batch of 128.
+func BenchmarkStages(b *testing.B) {
+	needLanes(b)
+	const n = 128
+	w, s := newWorkspace([32]byte{}), NewSigner(randomKey(b, stream(0)), true, new(Alarm))
+	wallet, templates := benchWallet(b, n)
+	hashes := wallet.SigHashesOfAll(templates)
+	stages := []struct {
+		name string
+		run  func() bool
+	}{
+		{"hash", func() bool { hashes = wallet.SigHashesOfAll(templates); return true }},
+		{"nonce", func() bool { w.load(&s.key, hashes); return true }},
+		{"point", func() bool { return w.multiplyNonces(n) }},
+		{"s", func() bool { return w.finishSignatures(w.sigs[:n]) }},
+		{"check", func() bool { return s.verifies(w, w.sigs[:n], hashes) }},
+	}
+	took := make([]time.Duration, len(stages))
+	for b.Loop() {
+		for i, stage := range stages {
+			began := time.Now()
+			if !stage.run() {
+				b.Fatal(stage.name, " failed")
+			}
+			took[i] += time.Since(began)
+		}
+	}
+	for i, stage := range stages {
+		b.ReportMetric(took[i].Seconds()*1e6/float64(b.N*n), "µs/"+stage.name)
 	}
 }

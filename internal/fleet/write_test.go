@@ -61,6 +61,26 @@ func TestAFolderCanBeCopiedAndItsSignersMoved(t *testing.T) {
 	}
 }
 
+func TestVectorSigningGoesByOperator(t *testing.T) {
+	for operators, want := range map[int]int{0: 0, 4: 4, AllOperators: 7} {
+		dir, p := t.TempDir(), &Plan{Test: true, VectorSigning: operators}
+		must(t, p.Update(machines(7, 2, 1), treasuries(DefaultBusy, DefaultBusy), DefaultBusy))
+		must(t, p.Write(dir, nil))
+		for _, treasury := range p.Treasuries {
+			got := 0
+			for _, host := range treasury.Signers {
+				c, err := config.Load(ConfigFile(dir, host), "")
+				if must(t, err); c.VectorSigning {
+					got++
+				}
+			}
+			if got != want {
+				t.Errorf("with %d, %d signers of %s use it", operators, got, treasury.Name)
+			}
+		}
+	}
+}
+
 func TestARealFleetFollowsItsCharterAndHoldsNoSignerKeys(t *testing.T) {
 	in, dir, c := t.TempDir(), t.TempDir(), chartertest.New(2, 3).Charter
 	must(t, c.Save(filepath.Join(in, "main.toml")))

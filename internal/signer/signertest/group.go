@@ -18,6 +18,7 @@ import (
 	"quorate/internal/api/apitest"
 	"quorate/internal/bench/faults"
 	"quorate/internal/charter/chartertest"
+	"quorate/internal/ecdsa"
 	"quorate/internal/order"
 	"quorate/internal/peer"
 	"quorate/internal/signer"
@@ -26,6 +27,8 @@ import (
 const (
 	// Size is the number of members.
 	Size = 7
+	// ByVector is how many members, from the first, have vector signing turned on.
+	ByVector = 4
 	// patience only ends a test that hangs.
 	patience = time.Minute
 )
@@ -38,6 +41,7 @@ type Group struct {
 	Links    *faults.Network // lies between the members
 	Dirs     [Size]string
 	Client   *client.Client
+	Alarms   [Size]ecdsa.Alarm
 
 	t       *testing.T
 	signers [Size]atomic.Pointer[signer.Signer]
@@ -91,6 +95,7 @@ func (g *Group) Run(i int) {
 	s := must(signer.Start(signer.Config{
 		Charter: g.Charter, Keys: g.Keys[i], Dir: g.Dirs[i], Network: g.Networks[i], Endpoints: g.Endpoints(i),
 		Ledger: g.Ledger.seenBy(i), Log: slog.New(slog.NewTextHandler(&g.logs[i], nil)),
+		VectorSigning: i < ByVector, SigningAlarm: &g.Alarms[i],
 	}))
 	g.t.Cleanup(func() { _ = s.Stop() })
 	g.signers[i].Store(s)
