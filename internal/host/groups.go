@@ -50,6 +50,7 @@ func (h *host) start(all *config.Config, groups []group) {
 			Endpoints: g.seat.Endpoints,
 			Ledger:    h.ledger(g.seat.Ledger, calls).Treasury(g.seat.Charter.Wallet().Script()),
 			Cache:     h.cache,
+			Filters:   h.filters,
 			Log:       h.log.With("treasury", g.seat.Name),
 
 			VectorSigning: h.config.VectorSigning,

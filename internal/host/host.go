@@ -27,6 +27,7 @@ import (
 	"quorate/internal/peer"
 	"quorate/internal/store"
 	"quorate/internal/tlsid"
+	"quorate/internal/treasury/ids"
 )
 
 // host is what the groups of a process share.
@@ -39,6 +40,7 @@ type host struct {
 	web        *web
 	network    *peer.Network
 	cache      *store.Cache
+	filters    *ids.Budget
 	alarm      *ecdsa.Alarm
 	ledgers    map[string]*remote.Client
 	groups     table
@@ -77,6 +79,7 @@ func Run(ctx context.Context, configFile, data string, sink *logsink.Sink) (err 
 		return fmt.Errorf("peer.listen: %w", err)
 	}
 	h.cache = store.NewCache(c.CacheBytes, max(1, len(first)))
+	h.filters = ids.NewBudget(filterBytes(c))
 	defer func() {
 		h.web.close() // first, so that clients fail over at once
 		err = errors.Join(err, h.stop(h.groups.all()), h.network.Close())
@@ -152,7 +155,12 @@ func tuneRuntime(c *config.Config) {
 		debug.SetGCPercent(int(450 * (1 - early)))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		heap := c.MemoryBytes - c.CacheBytes*3/2 // the cache and the write buffers are outside it
-		debug.SetMemoryLimit(int64(float64(heap) * (1 - early/2)))
+		debug.SetMemoryLimit(int64(float64(heapBytes(c)) * (1 - early/2)))
 	}
 }
+
+// heapBytes is the limit of the heap. The cache and the write buffers are outside it.
+func heapBytes(c *config.Config) int64 { return c.MemoryBytes - c.CacheBytes*3/2 }
+
+// filterBytes is what the groups' id filters may take: about half of the heap, and by default [ids.DefaultBudget].
+func filterBytes(c *config.Config) int { return int(heapBytes(c) * 51 / 100) }

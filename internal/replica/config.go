@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/charter"
+	"quorate/internal/treasury/ids"
 )
 
 // Config says who a replica is.
@@ -18,6 +19,7 @@ type Config struct {
 	Life    uint64
 	Workers int // signing jobs that the caller can run at once
 	Limits  Limits
+	Filters *ids.Cache // nil keeps the id index's filters in memory only
 	Log     *slog.Logger
 }
 

@@ -12,12 +12,14 @@ import (
 	"quorate/internal/peer"
 	"quorate/internal/replica"
 	"quorate/internal/store"
+	"quorate/internal/treasury/ids"
 )
 
 // loop is one life of a signer: one open data folder, and its replica. Only run's goroutine touches it.
 type loop struct {
 	*Signer
 	folder  *store.Folder
+	filters *ids.Cache
 	replica *replica.Replica
 	ctx     context.Context // ends with this life
 	work    *sync.WaitGroup // the goroutines that must end before the folder closes
@@ -36,20 +38,22 @@ func newLoop(s *Signer) (*loop, error) {
 	if err != nil {
 		return nil, err
 	}
+	fingerprint := s.cfg.Charter.Fingerprint()
+	filters := s.cfg.Filters.NewCache(store.DiskDir(s.cfg.Dir), fingerprint[:], folder.State, s.cfg.Log)
 	r, err := replica.Open(time.Now(), replica.Config{
 		Charter: s.cfg.Charter, Identity: s.cfg.Keys.Identity, Life: rand.Uint64(),
-		Workers: runtime.NumCPU(), Limits: replica.DefaultLimits(), Log: s.cfg.Log,
+		Workers: runtime.NumCPU(), Limits: replica.DefaultLimits(), Filters: filters, Log: s.cfg.Log,
 	}, folder.Disk)
 	if err != nil {
-		return nil, errors.Join(err, folder.Close())
+		return nil, errors.Join(err, filters.Close(), folder.Close())
 	}
-	return &loop{Signer: s, folder: folder, replica: r, diary: diary{log: s.cfg.Log}, watchdog: watchdog{log: s.cfg.Log}}, nil
+	return &loop{Signer: s, folder: folder, filters: filters, replica: r, diary: diary{log: s.cfg.Log}, watchdog: watchdog{log: s.cfg.Log}}, nil
 }
 
 // close returns the error that ended this life, if any.
 func (l *loop) close() error {
 	l.endStreams(errStopped)
-	return errors.Join(l.replica.Close(), l.folder.Close())
+	return errors.Join(l.replica.Close(), l.filters.Close(), l.folder.Close())
 }
 
 // run returns when ctx ends or the replica fails.

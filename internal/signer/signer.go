@@ -26,6 +26,7 @@ import (
 	"quorate/internal/peer"
 	"quorate/internal/replica"
 	"quorate/internal/store"
+	"quorate/internal/treasury/ids"
 )
 
 // Config is what a signer needs to serve one group.
@@ -37,6 +38,7 @@ type Config struct {
 	Endpoints []string // the members' peer addresses, in the charter's order
 	Ledger    ledger.Ledger
 	Cache     *store.Cache
+	Filters   *ids.Budget // the process's; nil gives the signer its own
 	Log       *slog.Logger
 
 	VectorSigning bool         // see config.File
@@ -94,6 +96,7 @@ func Start(cfg Config) (*Signer, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
+	cfg.Filters = cmp.Or(cfg.Filters, ids.NewBudget(ids.DefaultBudget))
 	cfg.SigningAlarm = cmp.Or(cfg.SigningAlarm, new(ecdsa.Alarm))
 	shared, err := processPools()
 	if err != nil {

@@ -20,7 +20,8 @@ import (
 //
 // A transaction whose inputs are unspent has not confirmed, so the usual spend doesn't ask it.
 type archive struct {
-	kv store.KV
+	kv           store.KV
+	closeFilters func() error
 
 	mu     sync.Mutex // held until what was added can be read
 	pages  *paged.Store
@@ -68,6 +69,26 @@ func openArchive(kv store.KV) (_ *archive, err error) {
 	x.count, _ = binary.Uvarint(count)
 	x.index = ids.Open(x.pages, indexSpace, x.count)
 	return x, nil
+}
+
+// keepFilters lets the index keep its older filters in a file, if the node has a folder.
+func (x *archive) keepFilters(c Config) {
+	if x.closeFilters = func() error { return nil }; c.Dir != "" {
+		filters := ids.NewBudget(ids.DefaultBudget).NewCache(store.DiskDir(c.Dir), nil, x.kv, c.Log)
+		x.index.Use(filters)
+		x.closeFilters = filters.Close
+	}
+}
+
+// expect starts the reads that finding some coins' txids will need, so that they overlap.
+func (x *archive) expect(account uint32, coins []bitcoin.Coin) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.index.OnDisk() {
+		for group := range byTxID(coins) {
+			x.index.Expect(archiveHash(account, group[0].TxID))
+		}
+	}
 }
 
 // write writes a batch that has f's entries, together with their txids.

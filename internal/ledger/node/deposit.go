@@ -56,6 +56,7 @@ func (n *Node) deposit(ctx context.Context, script []byte, source protocol.Sourc
 func (n *Node) queue(a *account, d *deposit) error {
 	a.depositing.Lock()
 	defer a.depositing.Unlock()
+	n.archive.expect(a.number, d.coins)
 	var fresh [][]bitcoin.Coin
 	for group := range byTxID(d.coins) {
 		a.mu.Lock()

@@ -129,6 +129,7 @@ func start(c Config, kv store.KV) (*Node, error) {
 	if n.outbox, err = loadOutbox(n); err != nil {
 		return nil, err
 	}
+	n.archive.keepFilters(c)
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.workers.Go(n.writeBlocks)
 	return n, nil
@@ -139,7 +140,7 @@ func (n *Node) Close() error {
 	n.stop(errClosed)
 	n.workers.Wait()
 	n.routes.Load().close()
-	return n.closeDisk()
+	return errors.Join(n.archive.closeFilters(), n.closeDisk())
 }
 
 // fatal stops the node if err, which comes from the disk, is not nil. It returns err.

@@ -5,6 +5,8 @@ import "encoding/binary"
 const (
 	lineWords = 4
 	lineSize  = 8 * lineWords
+
+	smallLevels = 3 // see filterBytes
 )
 
 // A filter is a split-block Bloom filter: a hash sets two bits in each word of one line. A probe
@@ -14,7 +16,7 @@ type filter []byte
 // filterBytes returns the size of a level's filters for each id. A false alarm costs the same in
 // any run, and the lower levels have half of the runs but few of the ids, so they get more.
 func filterBytes(level int) int {
-	if level < 3 {
+	if level < smallLevels {
 		return 4
 	}
 	return 2

@@ -10,13 +10,18 @@
 //   - Four runs of one level are merged into one of the next, a step at a time as ids are added.
 //
 // Which runs exist, and how far each merge has come, follows from the number of ids alone. There is
-// no background work and no manifest, and the pages are the same at every signer.
+// no manifest, and the pages are the same at every signer.
+//
+// The newer runs' filters are kept in memory, within a [Budget]. Those of the older runs are copied to a
+// local file in the background, interleaved so that one read probes them all: see [Cache].
 //
 // A hash has only 64 bits, so a match is a candidate that the caller checks against its record.
 package ids
 
 import (
 	"encoding/binary"
+	"math/bits"
+	"slices"
 
 	"quorate/internal/treasury/paged"
 )
@@ -27,38 +32,34 @@ const (
 	idsPerStep   = 2048 // each merge takes a step whenever this many ids have been added...
 	stepSegments = 16   // ...and writes this many segments
 	hashesInPage = 256  // the table's hashes are logged in pages of this many
-
-	// filterBudget caps the filters in memory, which take about 2 bytes an id. Past it, a look-up reads a page
-	// for each run whose filter did not fit.
-	filterBudget = 384 << 20
 )
 
 // Index maps hashes to the numbers 0, 1, 2... in the order in which they were added.
 type Index struct {
-	store     *paged.Store
-	space     byte
-	tableBits int
-	count     uint64
-	saved     uint64 // the ids whose hashes have been handed to the store
-	table     table
-	runs      [levels][]*run // the live runs of each level, oldest first
-	budget    int            // bytes left for filters
-	fetched   byte           // keeps the compiler from dropping the reads of Prefetch
+	geometry
+	store   *paged.Store
+	cache   *Cache
+	count   uint64
+	saved   uint64 // the ids whose hashes have been handed to the store
+	table   table
+	runs    [levels][]*run // the live runs of each level, oldest first
+	fetched byte           // keeps the compiler from dropping the reads of Prefetch
 }
 
 // Open resumes the index that holds count ids, in the pages of the given key space.
-// It reads the table, and leaves filters to be read when they are first needed.
+// It reads the table, and leaves filters to be read when they are first needed. Until [Index.Use] it has
+// a budget of its own, and no file.
 func Open(s *paged.Store, space byte, count uint64) *Index { return open(s, space, count, tableBits) }
 
 func open(s *paged.Store, space byte, count uint64, tableBits int) *Index {
-	x := &Index{store: s, space: space, tableBits: tableBits, count: count, saved: count, budget: filterBudget}
+	x := &Index{geometry: geometry{space, tableBits}, store: s, count: count, saved: count}
 	for level := range levels {
 		var first uint64
 		if level+1 < levels {
 			first = x.finished(level+1) * fanIn
 		}
 		for n := first; n < x.finished(level); n++ {
-			x.runs[level] = append(x.runs[level], x.newRun(level, n))
+			x.runs[level] = append(x.runs[level], x.place(level, n))
 		}
 	}
 	for n := x.tableStart(); n < count; n += hashesInPage {
@@ -70,7 +71,26 @@ func open(s *paged.Store, space byte, count uint64, tableBits int) *Index {
 			x.table.add(binary.LittleEndian.Uint64(page))
 		}
 	}
+	x.Use(&Cache{budget: NewBudget(DefaultBudget)})
 	return x
+}
+
+// Use has the index keep its filters in c, in place of any index that did before.
+func (x *Index) Use(c *Cache) {
+	x.cache = c
+	c.load(x.geometry, x.count)
+	x.claim()
+}
+
+// claim tells the budget which runs there are now.
+func (x *Index) claim() {
+	var runs []*run
+	for _, level := range x.runs {
+		for _, r := range slices.Backward(level) {
+			runs = append(runs, r)
+		}
+	}
+	x.cache.budget.claim(x.cache, x.count, runs)
 }
 
 // Find offers match each number that was added with this hash, until it returns true.
@@ -78,10 +98,14 @@ func (x *Index) Find(hash uint64, match func(number uint64) bool) bool {
 	if x.table.find(hash, x.tableStart(), match) {
 		return true
 	}
-	mask := maskOf(hash)
+	mask, probe := maskOf(hash), x.cache.probe(hash)
 	for _, runs := range x.runs {
 		for _, r := range runs {
-			if x.filter(r, hash).mayHold(hash, mask) && x.search(r, hash, match) {
+			maybe, known := probe.mayHold(r)
+			if !known {
+				maybe = x.filter(r, hash).mayHold(hash, mask)
+			}
+			if maybe && x.search(r, hash, match) {
 				return true
 			}
 		}
@@ -89,15 +113,22 @@ func (x *Index) Find(hash uint64, match func(number uint64) bool) bool {
 	return false
 }
 
+// OnDisk reports whether a look-up reads the file of filters, so that [Index.Expect] is worth calling.
+func (x *Index) OnDisk() bool { return x.cache.file.Load() != nil }
+
+// Expect starts the disk on what [Index.Find] will read for a hash, and doesn't wait. So many reads overlap.
+func (x *Index) Expect(hash uint64) { x.cache.file.Load().expect(hash) }
+
 // Prefetch brings into the processor's cache what [Index.Find] will read for a few dozen hashes.
 // Nearly all of a look-up's time goes on cache misses, and in these tight loops they overlap.
 func (x *Index) Prefetch(hashes []uint64) {
 	sum := x.table.prefetch(hashes)
 	for _, runs := range x.runs {
 		for _, r := range runs {
-			for _, hash := range hashes {
-				if f := r.filters[r.blockOf(hash)/fanIn]; f != nil {
-					sum += f.line(hash)[0]
+			kept := r.kept.Load()
+			for i := 0; kept != nil && i < len(hashes); i++ {
+				if hash := hashes[i]; kept.page(r, hash) != nil {
+					sum += kept.page(r, hash).line(hash)[0]
 				}
 			}
 		}
@@ -122,6 +153,15 @@ func (x *Index) Add(hash uint64) {
 	for level := 1; level < levels; level++ {
 		x.merge(level)
 	}
+	x.refresh(false)
+}
+
+// refresh has the file of filters written anew, if that is due. That is each time the runs have grown by as
+// many ids as the memory has room for.
+func (x *Index) refresh(urgent bool) {
+	period := x.period(int(x.cache.share.Load()))
+	level := min((bits.TrailingZeros64(period)-x.tableBits)/fanInBits, levels-1)
+	x.cache.cover(x.geometry, x.finished(level)*x.runSize(level)/period*period, urgent)
 }
 
 func (x *Index) removeLast() {
@@ -151,9 +191,6 @@ func (x *Index) logKey(number uint64) paged.Key {
 	return paged.Key{Space: x.space, Page: number / hashesInPage}
 }
 
-// runSize returns how many ids a run of this level holds. Run n holds those from n*runSize on.
-func (x *Index) runSize(level int) uint64 { return 1 << (x.tableBits + level*fanInBits) }
-
 // lag returns how many more ids are added between a run's last id and the run being finished:
 // the time that its own merge takes, after those of the levels below.
 func (x *Index) lag(level int) (ids uint64) {
@@ -170,8 +207,8 @@ func (x *Index) finished(level int) uint64 {
 
 // seal turns the full table into a run.
 func (x *Index) seal() {
-	r := x.newRun(0, x.finished(0)-1)
-	blocks := newBlocks(len(r.filters) * fanIn)
+	r := x.place(0, x.finished(0)-1)
+	blocks := newBlocks(int(r.segments()) * fanIn)
 	for offset, hash := range x.table.hashes {
 		b := r.blockOf(hash)
 		blocks[b] = appendEntry(blocks[b], hash, uint32(offset))
@@ -181,6 +218,7 @@ func (x *Index) seal() {
 	x.store.Drop(x.logKey(r.first), x.logKey(x.count))
 	x.table.reset()
 	x.saved = x.count
+	x.claim()
 }
 
 // merge takes the step that is due, if any, towards the next run of a level. Block i of each of
@@ -206,12 +244,13 @@ func (x *Index) merge(level int) {
 			}
 		}
 	}
-	x.writeSegments(&r, segment, blocks)
+	x.writeSegments(r, segment, blocks)
 	if done {
 		for _, source := range sources {
 			x.drop(source)
 		}
 		x.runs[level-1] = append([]*run(nil), x.runs[level-1][fanIn:]...)
-		x.runs[level] = append(x.runs[level], x.newRun(level, n))
+		x.runs[level] = append(x.runs[level], r)
+		x.claim()
 	}
 }

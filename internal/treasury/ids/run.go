@@ -3,6 +3,8 @@ package ids
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
+	"sync/atomic"
 
 	"quorate/internal/treasury/paged"
 )
@@ -19,29 +21,40 @@ const (
 // a block without an index, and a block is small enough to be left unsorted. The blocks of one
 // segment share a page of the filter.
 type run struct {
+	level      int
 	key        paged.Key // of its first block; the filter's pages are in the next Part
-	first      uint64    // its lowest number
+	first, end uint64    // its numbers
 	shift      int       // from a hash to its block
 	filterSize int       // of a page of its filter
-	filters    []filter  // by segment; nil until read
+
+	kept atomic.Pointer[chunks] // nil unless the budget has room for its filter
 }
 
-// place says where run n of a level lies.
-func (x *Index) place(level int, n uint64) run {
-	first := n * x.runSize(level)
-	return run{
-		key:        paged.Key{Space: x.space, Part: uint16(1 + 2*level), Page: first >> blockBits},
+// geometry says where an index's runs lie.
+type geometry struct {
+	space     byte
+	tableBits int
+}
+
+// runSize returns how many ids a run of this level holds. Run n holds those from n*runSize on.
+func (g geometry) runSize(level int) uint64 { return 1 << (g.tableBits + level*fanInBits) }
+
+// place returns run n of a level.
+func (g geometry) place(level int, n uint64) *run {
+	first := n * g.runSize(level)
+	return &run{
+		level:      level,
+		key:        paged.Key{Space: g.space, Part: uint16(1 + 2*level), Page: first >> blockBits},
 		first:      first,
+		end:        first + g.runSize(level),
 		filterSize: filterBytes(level) * segmentIDs,
-		shift:      64 - (x.tableBits + level*fanInBits - blockBits),
+		shift:      64 - (g.tableBits + level*fanInBits - blockBits),
 	}
 }
 
-func (x *Index) newRun(level int, n uint64) *run {
-	r := x.place(level, n)
-	r.filters = make([]filter, x.runSize(level)/segmentIDs)
-	return &r
-}
+func (r *run) segments() uint64 { return (r.end - r.first) / segmentIDs }
+
+func (r *run) segmentOf(hash uint64) uint64 { return r.blockOf(hash) / fanIn }
 
 func (r *run) blockOf(hash uint64) uint64 { return hash >> r.shift }
 
@@ -51,28 +64,41 @@ func (r *run) filterKey(segment uint64) paged.Key {
 	return paged.Key{Space: r.key.Space, Part: r.key.Part + 1, Page: r.key.Page/fanIn + segment}
 }
 
+// chunks is a run's filter in memory, in pieces of stepSegments pages. Each is nil until it is read.
+type chunks [][]byte
+
+// page returns the page of r's filter that covers hash, if it has been read.
+func (c chunks) page(r *run, hash uint64) filter {
+	segment := r.segmentOf(hash)
+	if chunk := c[segment/stepSegments]; chunk != nil {
+		return chunk[int(segment%stepSegments)*r.filterSize:][:r.filterSize]
+	}
+	return nil
+}
+
 // filter returns the page of r's filter that covers hash.
 func (x *Index) filter(r *run, hash uint64) filter {
-	segment := r.blockOf(hash) / fanIn
-	if f := r.filters[segment]; f != nil {
-		return f
+	segment, kept := r.segmentOf(hash), r.kept.Load()
+	if kept == nil {
+		x.refresh(true)
+		return r.appendFilters(nil, x.store, segment, 1)
 	}
-	// Every page will soon be needed, so its neighbours are read with it, if there is room for them.
-	first, n := segment-segment%stepSegments, stepSegments
-	keep := x.budget >= n*r.filterSize
-	if !keep {
-		first, n = segment, 1
+	if chunk := &(*kept)[segment/stepSegments]; *chunk == nil { // every page will soon be needed
+		*chunk = r.appendFilters(nil, x.store, segment-segment%stepSegments, stepSegments)
 	}
-	pages := x.store.GetRange(r.filterKey(first), uint64(n))
-	for i, page := range pages {
+	return kept.page(r, hash)
+}
+
+// appendFilters appends n pages of r's filter, from the given segment's on.
+func (r *run) appendFilters(dst []byte, s *paged.Store, segment, n uint64) []byte {
+	dst = slices.Grow(dst, int(n)*r.filterSize)
+	for _, page := range s.GetRange(r.filterKey(segment), n) {
 		if len(page) != r.filterSize {
 			paged.Corrupt("an id filter has %d bytes", len(page))
 		}
-		if keep {
-			r.filters[first+uint64(i)], x.budget = page, x.budget-len(page)
-		}
+		dst = append(dst, page...)
 	}
-	return pages[segment-first]
+	return dst
 }
 
 func (x *Index) search(r *run, hash uint64, match func(number uint64) bool) bool {
@@ -99,10 +125,7 @@ func (x *Index) writeSegments(r *run, segment uint64, blocks [][]byte) {
 }
 
 func (x *Index) drop(r *run) {
-	for _, f := range r.filters {
-		x.budget += len(f)
-	}
-	segments := uint64(len(r.filters))
+	segments := r.segments()
 	x.store.Drop(r.blockKey(0), r.blockKey(segments*fanIn))
 	x.store.Drop(r.filterKey(0), r.filterKey(segments))
 }
