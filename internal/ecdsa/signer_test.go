@@ -124,8 +124,11 @@ func BenchmarkSign(b *testing.B) {
 			}
 			b.Run(fmt.Sprintf("%s/%d", path, n), func(b *testing.B) {
 				var alarm Alarm
-				if path == "alarm" {
+				switch path {
+				case "alarm":
 					alarm.Raise(errInvalid)
+				case "vector":
+					needLanes(b)
 				}
 				s := NewSigner(key, path == "vector", &alarm)
 				wallet, templates := benchWallet(b, n)
