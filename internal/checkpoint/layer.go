@@ -25,11 +25,7 @@ func newLayer() *layer { return &layer{values: map[string][]byte{}, segments: ma
 func (l *layer) apply(op store.Op) {
 	switch op.Kind {
 	case store.Set:
-		room := l.values[string(op.Key)]
-		if room == nil {
-			room = []byte{}
-		}
-		l.values[string(op.Key)] = append(room[:0], op.Value...)
+		l.values[string(op.Key)] = op.Value
 	case store.Delete:
 		l.values[string(op.Key)] = nil
 	case store.DeleteRange:

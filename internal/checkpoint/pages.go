@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"quorate/internal/codec"
+	"quorate/internal/shalanes"
 	"quorate/internal/store"
 )
 
@@ -17,9 +19,17 @@ type page struct {
 	hash [32]byte
 }
 
-func newPage(slot byte, value []byte) page {
+func newPage(slot byte, value []byte) page { return hashedPage(slot, value, sha256.Sum256(value)) }
+
+func hashedPage(slot byte, value []byte, hash [32]byte) page {
 	var room [binary.MaxVarintLen64]byte
-	return page{slot, uint32(1 + len(codec.AppendInt(room[:0], len(value))) + len(value)), sha256.Sum256(value)}
+	return page{slot, uint32(1 + len(codec.AppendInt(room[:0], len(value))) + len(value)), hash}
+}
+
+func hashValues(ops []store.Op) [][32]byte {
+	return shalanes.SumUneven(len(ops),
+		func(i int) int { return len(ops[i].Value) },
+		func(dst []byte, i int) []byte { return append(dst, ops[i].Value...) })
 }
 
 // pages are those of one segment, by ascending slot.
@@ -35,14 +45,38 @@ func (ps pages) with(p page) pages {
 }
 
 func (ps pages) segment(id string) Segment {
-	s := Segment{ID: id}
 	var room [segmentKeys * (1 + sha256.Size)]byte
-	text := room[:0]
-	for i := range ps {
-		text, s.Size = append(append(text, ps[i].slot), ps[i].hash[:]...), s.Size+uint64(ps[i].size)
+	return Segment{id, ps.size(), sha256.Sum256(ps.appendHashes(room[:0]))}
+}
+
+// segmentsOf returns the segment of each id, in order.
+func segmentsOf(byID map[string]pages) []Segment {
+	segments, lists := make([]Segment, len(byID)), make([]pages, len(byID))
+	for i, id := range slices.Sorted(maps.Keys(byID)) {
+		segments[i].ID, lists[i] = id, byID[id]
 	}
-	s.Hash = sha256.Sum256(text)
-	return s
+	hashes := shalanes.SumUneven(len(lists),
+		func(i int) int { return len(lists[i]) },
+		func(dst []byte, i int) []byte { return lists[i].appendHashes(dst) })
+	for i := range segments {
+		segments[i].Size, segments[i].Hash = lists[i].size(), hashes[i]
+	}
+	return segments
+}
+
+// appendHashes appends what a segment's hash is the hash of.
+func (ps pages) appendHashes(dst []byte) []byte {
+	for i := range ps {
+		dst = append(append(dst, ps[i].slot), ps[i].hash[:]...)
+	}
+	return dst
+}
+
+func (ps pages) size() (size uint64) {
+	for i := range ps {
+		size += uint64(ps[i].size)
+	}
+	return size
 }
 
 // storeHint adds to b a list of a segment's pages, which saves reading them all when one changes. It is

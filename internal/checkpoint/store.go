@@ -32,12 +32,21 @@ func (s *Store) Summary() Summary { return s.manifest.Summary() }
 // Write changes replicated keys, and hashes their values. How the changes between two checkpoints
 // are divided among writes makes no difference.
 func (s *Store) Write(b *store.Batch) error {
-	l := s.layers[len(s.layers)-1]
-	for op := range b.Ops() {
+	ops := slices.Collect(b.Ops())
+	for i := range ops {
+		ops[i].Value = append([]byte{}, ops[i].Value...)
+	}
+	return s.Keep(ops)
+}
+
+// Keep is Write without a copy: the values must never change.
+func (s *Store) Keep(ops []store.Op) error {
+	l, hashes := s.layers[len(s.layers)-1], hashValues(ops)
+	for i, op := range ops {
 		if string(op.Key) < FirstKey || len(op.Key) > MaxKey {
 			panic(fmt.Sprintf("checkpoint: %q is not a replicated key", op.Key))
 		}
-		if err := s.note(op, l.segments); err != nil {
+		if err := s.note(op, hashes[i], l.segments); err != nil {
 			return err
 		}
 		l.apply(op)
@@ -48,8 +57,8 @@ func (s *Store) Write(b *store.Batch) error {
 // Seal makes the present state a checkpoint.
 func (s *Store) Seal() {
 	l := s.layers[len(s.layers)-1]
-	for _, id := range slices.Sorted(maps.Keys(l.segments)) {
-		segment := l.segments[id].segment(id)
+	for _, segment := range segmentsOf(l.segments) {
+		id := segment.ID
 		s.manifest.set(segment)
 		storeEntry(&l.index, prefixManifest, segment)
 		if segment.Size == 0 || l.values[string(keyOf(id, segmentKeys-1))] != nil {
@@ -61,14 +70,14 @@ func (s *Store) Seal() {
 }
 
 // note applies op to the pages of the segments that it changes.
-func (s *Store) note(op store.Op, changed map[string]pages) error {
+func (s *Store) note(op store.Op, hash [32]byte, changed map[string]pages) error {
 	if op.Kind == store.DeleteRange {
 		return s.noteRange(keyRange{string(op.Key), string(op.Value)}, changed)
 	}
 	id, slot := segmentOf(op.Key)
 	ps, err := s.pagesOf(id, changed)
 	if op.Kind == store.Set {
-		changed[id] = ps.with(newPage(slot, op.Value))
+		changed[id] = ps.with(hashedPage(slot, op.Value, hash))
 	} else {
 		changed[id] = slices.DeleteFunc(ps, func(p page) bool { return p.slot == slot })
 	}

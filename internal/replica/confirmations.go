@@ -9,6 +9,7 @@ import (
 	"quorate/internal/attest"
 	"quorate/internal/receipt"
 	"quorate/internal/request"
+	"quorate/internal/shalanes"
 	"quorate/internal/treasury"
 )
 
@@ -61,11 +62,15 @@ func (c *confirmations) read(now time.Time, position uint64, templates []uint64)
 func (c *confirmations) extend(now time.Time, payments []payment) receipt.Hash {
 	slices.SortFunc(payments, func(a, b payment) int { return cmp.Compare(a.request, b.request) })
 	leaves := make([]receipt.Hash, len(payments))
-	for i, p := range payments {
-		record := c.record(p)
+	shalanes.Sum(leaves, func(b []byte, i int) []byte {
+		b, inFlight := c.treasury.AppendPayment(b, payments[i].template, payments[i].vout)
+		if inFlight {
+			return b
+		}
+		record := c.record(payments[i])
 		fact := record.Fact()
-		leaves[i] = fact.Leaf(receipt.Confirmations)
-	}
+		return fact.Append(b, receipt.Confirmations)
+	})
 	tree := receipt.NewTree(leaves)
 	c.chain.Extend(now, tree, receipt.Hash{}, payments)
 	return receipt.Node(tree.Root(), receipt.Hash{})

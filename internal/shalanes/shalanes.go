@@ -36,6 +36,23 @@ func Sum(hashes []Hash, message Message) { sumAll(hashes, message, false) }
 // SumTwice sets each of hashes to the hash of its message's hash, as Bitcoin does.
 func SumTwice(hashes []Hash, message Message) { sumAll(hashes, message, true) }
 
+// SumUneven returns the hashes of n messages whose sizes differ widely. The lanes wait for their longest,
+// so it takes the messages in order of size. Any measure of that will do, up to 32 bits.
+func SumUneven(n int, size func(i int) int, message func(dst []byte, i int) []byte) []Hash {
+	order := make([]uint64, n)
+	for i := range order {
+		order[i] = uint64(size(i))<<32 | uint64(i)
+	}
+	slices.Sort(order)
+	room := make([]Hash, 2*n)
+	hashes, sorted := room[:n:n], room[n:]
+	Sum(sorted, func(dst []byte, i int) []byte { return message(dst, int(uint32(order[i]))) })
+	for i := range sorted {
+		hashes[uint32(order[i])] = sorted[i]
+	}
+	return hashes
+}
+
 type workspace struct {
 	sums     [lanes]Hash
 	messages [lanes][]byte

@@ -13,8 +13,9 @@ func check(t *testing.T, messages [][]byte) {
 	message := func(dst []byte, i int) []byte { return append(dst, messages[i]...) }
 	Sum(once, message)
 	SumTwice(twice, message)
+	uneven := SumUneven(len(messages), func(i int) int { return len(messages[i]) }, message)
 	for i, m := range messages {
-		if want := sha256.Sum256(m); once[i] != want || twice[i] != sha256.Sum256(want[:]) {
+		if want := sha256.Sum256(m); once[i] != want || uneven[i] != want || twice[i] != sha256.Sum256(want[:]) {
 			t.Fatalf("message %d of %d, with %d bytes, has a wrong hash", i, len(messages), len(m))
 		}
 	}

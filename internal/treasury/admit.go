@@ -107,7 +107,10 @@ func (t *Treasury) answer(a *request.Answer, l *look, hash uint64, requester int
 		refusal := t.refuses(w)
 		a.Err = t.doubt(l, refusal, w)
 		if a.Err == nil {
-			r = t.record(hash, requester, l.batch.Key, w, refusal)
+			t.record(hash, requester, l.batch.Key, w, refusal)
+		}
+		if a.Err == nil && l.Answer {
+			r = t.records.get(t.records.count)
 		}
 	}
 	if l.Answer && a.Err == nil {
@@ -126,25 +129,24 @@ func (t *Treasury) refuses(w *request.Withdrawal) request.Code {
 }
 
 // record uses up an id.
-func (t *Treasury) record(hash uint64, requester int, key [32]byte, w *request.Withdrawal, refusal request.Code) record {
+func (t *Treasury) record(hash uint64, requester int, key [32]byte, w *request.Withdrawal, refusal request.Code) {
 	if t.gate.version < 3 {
 		key = [32]byte{}
 	}
-	r := t.records.add(requester, key, w, refusal)
+	content := t.records.add(requester, key, w, refusal)
 	t.ids.Add(hash)
-	t.transcript = append(append(t.transcript, noteRequest), r.content...)
+	t.transcript = append(append(t.transcript, noteRequest), content...)
 	if refusal != "" {
 		t.totals.Refused++
-		return r
+		return
 	}
 	t.totals.Received++
 	if t.gate.version < 2 {
 		t.rules.Admit(w.Amount, t.market.now)
 	}
-	t.backlog.lines[lineNew].Push(r.number)
+	t.backlog.lines[lineNew].Push(t.records.count)
 	t.backlog.waiting++
 	t.backlog.owed += w.Amount
-	return r
 }
 
 func (r record) asks(w *request.Withdrawal) bool {

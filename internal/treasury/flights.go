@@ -39,20 +39,22 @@ type shape struct {
 
 // A flight is a template that is planned and not yet confirmed. A payment's first outputs are its
 // requests'. All other outputs pay the treasury, except a sweep's.
+//
+// Every step that a template takes finds it out of the cache. So what most of them read comes first.
 type flight struct {
-	bitcoin.Template // never changed, since other goroutines read it
-	txid             bitcoin.TxID
-	spent            uint64 // the outputs that later templates spend, counted from [flight.firstOwn]
+	txid   bitcoin.TxID
+	spent  uint64  // the outputs that later templates spend, counted from [flight.firstOwn]
+	payees []payee // by vout, and ascending
+	payee  [1]payee
 
 	shape
-	requester int
-	payees    []payee // by vout, and ascending
+	requester        int
+	bitcoin.Template // never changed, since other goroutines read it
 
-	// Room for what the usual template points to, which saves four allocations.
-	input   [1]bitcoin.Coin
+	// Room for what the usual template points to, like payee. That saves four allocations.
 	outputs [2]bitcoin.Output
-	payee   [1]payee
 	script  [bitcoin.MaxScript]byte
+	input   [1]bitcoin.Coin
 }
 
 type payee struct {
@@ -62,16 +64,17 @@ type payee struct {
 
 // A flightPage holds consecutive templates. It is dropped when it is full and all are confirmed.
 type flightPage struct {
-	first   uint64
-	flights [flightsInPage]flight
+	first uint64
 	flightMarks
+	flights [flightsInPage]flight
 }
 
 type flightMarks struct {
-	seen                 [charter.MaxSize]uint64 // by author: those it reported in the mempool
 	submitted, confirmed uint64
+	spentFrom            uint64 // those of which some output is spent
 	oldest               uint64 // the lowest request number
 	changed              bool
+	seen                 [charter.MaxSize]uint64 // by author: those it reported in the mempool
 }
 
 // flights holds all unconfirmed templates in memory. flightstore.go keeps them on disk too.
@@ -81,9 +84,10 @@ type flights struct {
 	successor []byte // the script that sweeps pay
 	next      uint64
 	count     uint64
-	requests  uint64                 // that they pay
-	pages     map[uint64]*flightPage // by first template
-	order     []uint64               // the keys of pages, ascending
+	requests  uint64          // that they pay
+	pages     []*flightPage   // ascending
+	order     []uint64        // the first template of each
+	ids       strings.Builder // where the newest payees' ids are
 	byID      txidIndex
 	changed   []*flightPage
 	nextSave  uint64 // the first template that is not on disk
@@ -135,7 +139,25 @@ func (fs *flights) from(first uint64) iter.Seq2[uint64, *flight] {
 	}
 }
 
-func (fs *flights) page(n uint64) *flightPage { return fs.pages[n-n%flightsInPage] }
+// page returns nil if all of that page's templates are confirmed.
+func (fs *flights) page(n uint64) *flightPage {
+	if i, found := fs.search(n); found {
+		return fs.pages[i]
+	}
+	return nil
+}
+
+// search returns where template n's page is in pages, or would be. Pages go roughly in order, so counting
+// back from the last nearly always finds it.
+func (fs *flights) search(n uint64) (index int, found bool) {
+	first := n - n%flightsInPage
+	if last := len(fs.order) - 1; last >= 0 {
+		if i := uint64(last) - (fs.order[last]-first)/flightsInPage; i <= uint64(last) && fs.order[i] == first {
+			return int(i), true
+		}
+	}
+	return slices.BinarySearch(fs.order, first)
+}
 
 // get returns nil unless template n is in flight.
 func (fs *flights) get(n uint64) *flight {
@@ -150,20 +172,19 @@ func (fs *flights) get(n uint64) *flight {
 func (fs *flights) isSubmitted(n uint64) bool { return fs.page(n).submitted>>(n%flightsInPage)&1 == 1 }
 
 // build makes template n, which pays the requests and then own to the treasury. It keeps none of its
-// arguments' memory.
+// arguments' memory, and leaves the txid to the caller.
 func (fs *flights) build(n uint64, s shape, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) *flight {
 	p := fs.page(n)
 	if p == nil {
 		p = &flightPage{first: n, flightMarks: flightMarks{oldest: math.MaxUint64}}
-		paged.KeepEntry(fs.store, fs.pages, n)
-		fs.pages[n], fs.order = p, append(fs.order, n)
+		fs.pages, fs.order = append(fs.pages, p), append(fs.order, n)
 	}
 	f := &p.flights[n%flightsInPage]
 	paged.Keep(fs.store, f)
 	paged.Keep(fs.store, &p.oldest)
 	f.shape, f.Inputs, f.Outputs = s, append(f.input[:0], inputs...), slices.Grow(f.outputs[:0], len(requests)+len(own))
 	if len(requests) > 0 {
-		f.addPayees(requests)
+		f.addPayees(requests, &fs.ids)
 		p.oldest = min(p.oldest, requests[0].number)
 	}
 	script := fs.own
@@ -173,18 +194,20 @@ func (fs *flights) build(n uint64, s shape, requests []record, inputs []bitcoin.
 	for _, amount := range own {
 		f.Outputs = append(f.Outputs, bitcoin.Output{Script: script, Amount: amount})
 	}
-	f.txid = f.ID()
 	return f
 }
 
-// addPayees adds an output for each request. Their ids share an allocation, and so do their scripts.
-func (f *flight) addPayees(requests []record) {
+// addPayees adds an output for each request. Their scripts share an allocation. Their ids share
+// one with those of other templates.
+func (f *flight) addPayees(requests []record, ids *strings.Builder) {
 	var idBytes, scriptBytes int
 	for i := range requests {
 		idBytes, scriptBytes = idBytes+len(requests[i].id), scriptBytes+len(requests[i].script)
 	}
-	var ids strings.Builder
-	ids.Grow(idBytes)
+	if ids.Cap()-ids.Len() < idBytes {
+		ids.Reset()
+		ids.Grow(max(idBytes, 1024))
+	}
 	scripts := slices.Grow(f.script[:0], scriptBytes)
 	f.requester, f.payees = requests[0].requester, slices.Grow(f.payee[:0], len(requests))
 	for i := range requests {
@@ -221,11 +244,10 @@ func (fs *flights) remove(n uint64) {
 	fs.change(p)
 	p.confirmed |= 1 << (n % flightsInPage)
 	if p.done() {
-		paged.KeepEntry(fs.store, fs.pages, p.first)
+		paged.KeepElements(fs.store, &fs.pages)
 		paged.KeepElements(fs.store, &fs.order)
-		delete(fs.pages, p.first)
-		i, _ := slices.BinarySearch(fs.order, p.first)
-		fs.order = slices.Delete(fs.order, i, i+1)
+		i, _ := fs.search(n)
+		fs.pages, fs.order = slices.Delete(fs.pages, i, i+1), slices.Delete(fs.order, i, i+1)
 	}
 }
 
@@ -240,9 +262,9 @@ func (fs *flights) change(p *flightPage) {
 // pagesOf yields the pages that overlap s, each with the set of its templates that are in s.
 func (fs *flights) pagesOf(s Span) iter.Seq2[*flightPage, uint64] {
 	return func(yield func(*flightPage, uint64) bool) {
-		i, _ := slices.BinarySearch(fs.order, s.From-s.From%flightsInPage)
+		i, _ := fs.search(s.From)
 		for ; i < len(fs.order) && max(fs.order[i], s.From) < s.To; i++ {
-			if p := fs.pages[fs.order[i]]; !yield(p, p.members(s)) {
+			if p := fs.pages[i]; !yield(p, p.members(s)) {
 				return
 			}
 		}
@@ -275,16 +297,19 @@ func outputRef(template uint64, output int) pool.Ref {
 
 // Unspent implements [pool.Outputs].
 func (fs *flights) Unspent(ref pool.Ref) bool {
-	f := fs.get(uint64(ref / maxOutputs))
-	return f != nil && f.spent>>(ref%maxOutputs)&1 == 0
+	n := uint64(ref / maxOutputs)
+	p := fs.page(n)
+	return p != nil && p.confirmed>>(n%flightsInPage)&1 == 0 && p.spent(n%flightsInPage)>>(ref%maxOutputs)&1 == 0
 }
 
 // Spend implements [pool.Outputs].
 func (fs *flights) Spend(ref pool.Ref) bitcoin.Coin {
 	n := uint64(ref / maxOutputs)
 	f := fs.get(n)
-	fs.change(fs.page(n))
+	p := fs.page(n)
+	fs.change(p)
 	paged.Keep(fs.store, &f.spent)
+	p.spentFrom |= 1 << (n % flightsInPage)
 	f.spent |= 1 << (ref % maxOutputs)
 	return f.coin(int(ref % maxOutputs))
 }
@@ -292,6 +317,14 @@ func (fs *flights) Spend(ref pool.Ref) bitcoin.Coin {
 func (f *flight) coin(output int) bitcoin.Coin {
 	output += f.firstOwn()
 	return bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: f.txid, Index: uint32(output)}, Amount: f.Outputs[output].Amount}
+}
+
+// spent returns [flight.spent], mostly without reading the flight.
+func (p *flightPage) spent(i uint64) uint64 {
+	if p.spentFrom>>i&1 == 0 {
+		return 0
+	}
+	return p.flights[i].spent
 }
 
 func (p *flightPage) done() bool { return p.confirmed == math.MaxUint64 }

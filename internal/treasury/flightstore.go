@@ -40,7 +40,7 @@ func (t *Treasury) saveFlights(dst []byte) []byte {
 		marks := appendNumbers(make([]byte, 0, 256), p.submitted, p.confirmed)
 		marks = appendNumbers(marks, p.seen[:t.charter.Size()]...)
 		for i := range held {
-			marks = appendNumbers(marks, held[i].spent)
+			marks = appendNumbers(marks, p.spent(uint64(i)))
 		}
 		t.store.Set(marksKey(p.first), marks)
 	}
@@ -130,7 +130,9 @@ func (t *Treasury) loadFlightPage(s Span) {
 			p.seen[author] = r.Uvarint()
 		}
 		for i := range s.To - s.From {
-			p.flights[i].spent = r.Uvarint()
+			if p.flights[i].spent = r.Uvarint(); p.flights[i].spent != 0 {
+				p.spentFrom |= 1 << i
+			}
 		}
 	})
 }
@@ -162,6 +164,7 @@ func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
 		inputs = bitcoin.ReadCoins(r, maxInputs)
 	}
 	f := t.flights.build(n, s, requests, inputs, readList(r, maxOutputs, 1, bitcoin.ReadAmount))
+	f.txid = f.ID()
 	for vout, paid := range requests {
 		if paid.refusal != "" || paid.txid() != f.txid || paid.vout() != uint32(vout) {
 			r.Fail("template %d is not the one that request %d records", n, paid.number)

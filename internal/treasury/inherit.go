@@ -65,15 +65,15 @@ func (t *Treasury) inheritRecord(r *request.Record) error {
 	if !known || r.Status == request.Refused && !slices.Contains(refusals[1:], r.Refusal) {
 		return fmt.Errorf("its requester %q or its refusal %q is unknown", r.Requester, r.Refusal)
 	}
-	added := t.records.add(requester, [32]byte{}, &request.Withdrawal{ID: r.ID, Script: r.Script, Amount: r.Amount}, r.Refusal)
+	t.records.add(requester, [32]byte{}, &request.Withdrawal{ID: r.ID, Script: r.Script, Amount: r.Amount}, r.Refusal)
 	t.ids.Add(hashID(requester, r.ID))
 	switch r.Status {
 	case request.Confirmed:
-		t.records.setTemplate(&added, 0, int(r.Vout), r.TxID)
+		t.records.setTemplate(t.records.count, 0, int(r.Vout), &r.TxID)
 	case request.Received: // it was held, and stays so: see [Treasury.holds]
 		t.totals.Received++
 		t.backlog.waiting, t.backlog.owed = t.backlog.waiting+1, t.backlog.owed+r.Amount
-		t.hold(&added)
+		t.hold(new(t.records.get(t.records.count)))
 		t.transcript = nil
 	}
 	return nil

@@ -2,8 +2,10 @@ package treasury
 
 import (
 	"fmt"
+	"math/bits"
 
 	"quorate/internal/bitcoin"
+	"quorate/internal/shalanes"
 	"quorate/internal/treasury/pool"
 )
 
@@ -40,10 +42,9 @@ func (t *Treasury) pay(p *pass) {
 	if o.forced == 0 && change[0] < t.leastChange() {
 		change = nil
 	}
-	f, n := t.addTemplate(kindPayment, o.requests, inputs, change)
-	for vout := range o.requests {
-		t.records.setTemplate(&o.requests[vout], n, vout, f.txid)
-		t.backlog.owed -= o.requests[vout].amount
+	t.addTemplate(kindPayment, o.requests, inputs, change)
+	for i := range o.requests {
+		t.backlog.owed -= o.requests[i].amount
 	}
 	t.backlog.waiting -= uint64(len(o.requests))
 	p.budget -= len(inputs) - 1
@@ -59,8 +60,10 @@ func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
 }
 
 // addTemplate plans a template from coins that have left the pool, and enters it in the books.
+// It gets its txid from [Treasury.nameTemplates].
+//
 // A template is for ever, so one that the ledger could reject stops the program instead.
-func (t *Treasury) addTemplate(k kind, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) (*flight, uint64) {
+func (t *Treasury) addTemplate(k kind, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) {
 	f, n := t.flights.add(shape{k, t.gate.version < 2}, requests, inputs, own)
 	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
 	for _, amount := range t.flights.unspentOutputs(f) {
@@ -88,12 +91,31 @@ func (t *Treasury) addTemplate(k kind, requests []record, inputs []bitcoin.Coin,
 		}
 		t.rules.Spend(leaves, t.epoch)
 	}
-	t.noteTemplate(f, spent)
-	return f, n
+}
+
+// nameTemplates gives an epoch's templates their txids, which are cheaper all at once, and notes them in
+// the records and the transcript. Nothing needs a txid sooner: a planned output can't be spent yet.
+func (t *Treasury) nameTemplates(planned Span) {
+	var room [flightsInPage]shalanes.Hash
+	for p, members := range t.flights.pagesOf(planned) {
+		first := bits.TrailingZeros64(members)
+		flights := p.flights[first:bits.Len64(members)]
+		txids := room[:len(flights)]
+		shalanes.SumTwice(txids, func(b []byte, i int) []byte { return flights[i].AppendUnsigned(b) })
+		for i := range flights {
+			f := &flights[i]
+			f.txid = txids[i]
+			for vout := range f.payees {
+				t.records.setTemplate(f.payees[vout].request, p.first+uint64(first+i), vout, &f.txid)
+			}
+			t.noteTemplate(f)
+		}
+	}
 }
 
 // noteTemplate puts a template in the transcript. Signatures cover what it spends, and the txid doesn't.
-func (t *Treasury) noteTemplate(f *flight, spent bitcoin.Amount) {
+func (t *Treasury) noteTemplate(f *flight) {
+	spent := netValue(f.Inputs, pool.Price{})
 	var first uint64
 	if len(f.payees) > 0 {
 		first = f.payees[0].request

@@ -48,10 +48,11 @@ type backlog struct {
 }
 
 var numberFormat = paged.Format[uint64]{
-	Append: func(dst []byte, numbers []uint64) []byte {
-		return appendNumbers(codec.AppendInt(dst, len(numbers)), numbers...)
+	Append: func(dst []byte, n uint64, _ *uint64) []byte { return codec.AppendUvarint(dst, n) },
+	Read: func(data []byte, n *uint64, _ bool) (size int) {
+		*n, size = codec.Uvarint(data)
+		return size
 	},
-	Read: func(r *codec.Reader, limit int) []uint64 { return readList(r, limit, 1, (*codec.Reader).Uvarint) },
 }
 
 // claim returns the most that paying the backlog can take from the pool's worth.
@@ -94,6 +95,7 @@ func (t *Treasury) plan() {
 	if b.more = false; t.rules.Paused() {
 		return
 	}
+	first := t.flights.next
 	p := pass{budget: planBudget, ceiling: pool.NoCeiling, open: payment{requests: t.scratch.open}}
 	for _, l := range [...]line{lineLarge, lineShort, lineNew} {
 		t.serve(l, &p)
@@ -103,6 +105,7 @@ func (t *Treasury) plan() {
 	}
 	t.scratch.open = p.open.requests
 	t.sweep()
+	t.nameTemplates(Span{first, t.flights.next})
 	if t.slack() < 0 {
 		panic(fmt.Sprintf("treasury: epoch %d leaves admitted requests %d satoshis short", t.epoch, -t.slack()))
 	}

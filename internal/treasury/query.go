@@ -7,7 +7,9 @@ import (
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/charter"
+	"quorate/internal/receipt"
 	"quorate/internal/request"
+	"quorate/internal/shalanes"
 	"quorate/internal/treasury/paged"
 	"quorate/internal/treasury/pool"
 	"quorate/internal/treasury/rules"
@@ -43,6 +45,17 @@ func (t *Treasury) Request(number uint64) (found request.Record, err error) {
 	}
 	r := t.records.get(number)
 	return t.describe(r, string(r.id)), nil
+}
+
+// OutcomeLeaves sets leaves to those of the requests after a number, in the chain of outcomes.
+func (t *Treasury) OutcomeLeaves(leaves []receipt.Hash, after uint64) (err error) {
+	defer paged.Catch(&err)
+	shalanes.Sum(leaves, func(b []byte, i int) []byte {
+		r := t.records.get(after + 1 + uint64(i))
+		fact := receipt.Fact{Number: r.number, Amount: int64(r.amount), Requester: t.rules.Name(r.requester), Script: r.script, Refusal: string(r.refusal)}
+		return receipt.AppendFact(b, receipt.Outcomes, &fact, r.id)
+	})
+	return nil
 }
 
 // List returns up to limit requests with numbers above after, in order. The requester "" and the
@@ -104,6 +117,19 @@ func (t *Treasury) Payment(n uint64, vout uint32) (request.Record, bool) {
 		Number: f.payees[vout].request, Requester: t.rules.Name(f.requester), ID: f.payees[vout].id,
 		Script: f.Outputs[vout].Script, Amount: f.Outputs[vout].Amount, Status: t.templateStatus(n), TxID: f.txid, Vout: vout,
 	}, true
+}
+
+// AppendPayment appends the fact of [Treasury.Payment] for the chain of confirmations.
+func (t *Treasury) AppendPayment(dst []byte, n uint64, vout uint32) ([]byte, bool) {
+	f := t.flights.get(n)
+	if f == nil || int(vout) >= len(f.payees) {
+		return dst, false
+	}
+	fact := receipt.Fact{
+		Number: f.payees[vout].request, Requester: t.rules.Name(f.requester), ID: f.payees[vout].id,
+		Script: f.Outputs[vout].Script, Amount: int64(f.Outputs[vout].Amount), TxID: f.txid, Vout: vout,
+	}
+	return fact.Append(dst, receipt.Confirmations), true
 }
 
 // Pays yields the vout and the number of each request that a template in flight pays, in ascending order.

@@ -50,7 +50,6 @@ type record struct {
 	id, script []byte
 	amount     bitcoin.Amount
 	refusal    request.Code
-	content    []byte // all the above but the number, as stored
 	progress   []byte
 }
 
@@ -75,7 +74,8 @@ func (r record) vout() uint32 {
 func (r record) txid() bitcoin.TxID { return bitcoin.TxID(r.progress[9:]) }
 func (r record) key() [32]byte      { return [32]byte(r.progress[9:]) }
 
-func (rs *records) add(requester int, key [32]byte, w *request.Withdrawal, refusal request.Code) record {
+// add returns the new record as it is stored, without its progress. Its number is then count.
+func (rs *records) add(requester int, key [32]byte, w *request.Withdrawal, refusal request.Code) (content []byte) {
 	number, i := rs.count/recordsInPage, rs.count%recordsInPage
 	if i == 0 {
 		room := 0 // a page is likely to be as large as the one before
@@ -88,13 +88,14 @@ func (rs *records) add(requester int, key [32]byte, w *request.Withdrawal, refus
 	paged.Keep(rs.store, &p.data)
 	p.starts[i] = uint16(len(p.data))
 	b := codec.AppendBytes(codec.AppendBytes(codec.AppendInt(p.data, requester), w.ID), w.Script)
-	b = codec.AppendInt(binary.AppendUvarint(b, uint64(w.Amount)), slices.Index(refusals, refusal))
+	b = codec.AppendInt(codec.AppendUvarint(b, uint64(w.Amount)), slices.Index(refusals, refusal))
+	content = b[len(p.data):]
 	if refusal == "" {
 		b = append(append(b, make([]byte, progressSize-len(key))...), key[:]...)
 	}
 	p.data = b
 	rs.count++
-	return rs.get(rs.count)
+	return content
 }
 
 // get returns a record that exists. Its id and script stay valid; its progress is valid until the
@@ -102,21 +103,20 @@ func (rs *records) add(requester int, key [32]byte, w *request.Withdrawal, refus
 func (rs *records) get(number uint64) record {
 	p := rs.page((number - 1) / recordsInPage)
 	data := p.data[p.starts[(number-1)%recordsInPage]:]
-	at := 0
-	uvarint := func() uint64 {
-		v, n := binary.Uvarint(data[at:])
-		at += n
-		return v
-	}
-	take := func(n uint64) []byte {
-		at += int(n)
-		return data[at-int(n) : at : at]
-	}
-	r := record{number: number, requester: int(uvarint()), id: take(uvarint()), script: take(uvarint())}
-	r.amount, r.refusal = bitcoin.Amount(uvarint()), refusals[uvarint()]
-	r.content = data[:at]
-	if r.refusal == "" {
-		r.progress = take(uint64(progressSize))
+	requester, at := binary.Uvarint(data)
+	size, n := binary.Uvarint(data[at:])
+	id := data[at+n:][:size:size]
+	at += n + len(id)
+	size, n = binary.Uvarint(data[at:])
+	script := data[at+n:][:size:size]
+	at += n + len(script)
+	amount, n := codec.Uvarint(data[at:])
+	at += n
+	refusal, n := binary.Uvarint(data[at:])
+	at += n
+	r := record{number, int(requester), id, script, bitcoin.Amount(amount), refusals[refusal], nil}
+	if refusal == 0 {
+		r.progress = data[at:][:progressSize:progressSize]
 	}
 	return r
 }
@@ -133,19 +133,23 @@ func checkRecord(r *codec.Reader) {
 }
 
 // setLine notes where an admitted request waits.
-func (rs *records) setLine(r *record, l line) { rs.changeProgress(r)[0] = byte(l) }
+func (rs *records) setLine(r *record, l line) { rs.changeProgress(r.number)[0] = byte(l) }
 
 // setTemplate notes which output pays an admitted request.
-func (rs *records) setTemplate(r *record, template uint64, vout int, txid bitcoin.TxID) {
-	progress := rs.changeProgress(r)
+func (rs *records) setTemplate(number, template uint64, vout int, txid *bitcoin.TxID) {
+	progress := rs.changeProgress(number)
 	progress[0] = byte(lineNone)
 	binary.LittleEndian.PutUint64(progress[1:], template|uint64(vout)<<templateBits)
-	copy(progress[9:], txid[:])
+	*(*bitcoin.TxID)(progress[9:]) = *txid
 }
 
-func (rs *records) changeProgress(r *record) *[progressSize]byte {
-	p := rs.change((r.number - 1) / recordsInPage)
-	progress := (*[progressSize]byte)(p.data[int(p.starts[(r.number-1)%recordsInPage])+len(r.content):])
+func (rs *records) changeProgress(number uint64) *[progressSize]byte {
+	p := rs.change((number - 1) / recordsInPage)
+	end := len(p.data)
+	if number%recordsInPage != 0 && number < rs.count {
+		end = int(p.starts[number%recordsInPage])
+	}
+	progress := (*[progressSize]byte)(p.data[end-progressSize:])
 	paged.Keep(rs.store, progress)
 	return progress
 }
@@ -155,6 +159,10 @@ func (rs *records) change(number uint64) *recordPage {
 	if !p.changed {
 		paged.Keep(rs.store, &p.changed)
 		paged.KeepEntry(rs.store, rs.changed, number)
+		paged.Keep(rs.store, &p.data)
+		if len(p.data) > 0 { // the store may have kept it
+			p.data = append(make([]byte, 0, cap(p.data)), p.data...)
+		}
 		p.changed, rs.changed[number] = true, p
 	}
 	return p

@@ -56,7 +56,7 @@ func newTreasury(kv store.KV, c *charter.Charter) *Treasury {
 		feed:    feed{position: c.Opening.Position, tallies: map[uint64]*tally{}, changed: map[uint64]bool{}},
 		records: records{store: s, changed: map[uint64]*recordPage{}},
 		ids:     ids.Open(s, spaceIDs, 0),
-		flights: flights{store: s, own: c.Wallet().Script(), pages: map[uint64]*flightPage{}},
+		flights: flights{store: s, own: c.Wallet().Script()},
 		events:  eventLog{store: s},
 		held:    newHeld(s),
 	}

@@ -10,12 +10,13 @@ import (
 
 func TestTheIndexOfTxidsAgreesWithAListAsFlightsComeAndGo(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
-	fs := &flights{store: new(paged.Store), pages: map[uint64]*flightPage{}}
+	fs := &flights{store: new(paged.Store)}
 	var txids []bitcoin.TxID
 	var open []uint64
 	for step := range 600 {
 		for range rng.IntN(1 << rng.IntN(9)) {
 			f, n := fs.add(shape{}, nil, []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{Index: uint32(fs.next)}}}, nil)
+			f.txid = f.ID()
 			txids, open = append(txids, f.txid), append(open, n)
 		}
 		rng.Shuffle(len(open), func(i, j int) { open[i], open[j] = open[j], open[i] })

@@ -32,13 +32,17 @@ const keySize = 1 + 2 + 8
 // Plus returns the key of the page that comes n later.
 func (k Key) Plus(n uint64) Key { return Key{k.Space, k.Part, k.Page + n} }
 
-func (k Key) bytes() []byte {
-	b := append(make([]byte, 0, keySize), k.Space)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(b, k.Part), k.Page)
+func (k Key) bytes() []byte { return k.append(make([]byte, 0, keySize)) }
+
+func (k Key) append(dst []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(append(dst, k.Space), k.Part), k.Page)
 }
 
 func (k Key) compare(o Key) int {
-	return cmp.Or(cmp.Compare(k.Space, o.Space), cmp.Compare(k.Part, o.Part), cmp.Compare(k.Page, o.Page))
+	if a, b := uint32(k.Space)<<16|uint32(k.Part), uint32(o.Space)<<16|uint32(o.Part); a != b {
+		return cmp.Compare(a, b)
+	}
+	return cmp.Compare(k.Page, o.Page)
 }
 
 // Store is a key-value store, seen together with the writes that have not been flushed to it.
@@ -118,7 +122,7 @@ func Decode(k Key, page []byte, decode func(*codec.Reader)) {
 	}
 }
 
-// Set writes a page, or removes it if that is nil. The Store keeps the slice until the next flush.
+// Set writes a page, or removes it if that is nil. The page must never change afterwards.
 func (s *Store) Set(k Key, page []byte) {
 	KeepEntry(s, s.pending, k)
 	s.pending[k] = page
@@ -144,20 +148,32 @@ func (s *Store) Drop(from, to Key) {
 // Size returns how many bytes were set since the last flush.
 func (s *Store) Size() int { return s.size }
 
-// Flush adds the pending writes to b and writes it.
+// A keeper is a [store.KV] that can take changes without copying them.
+type keeper interface{ Keep([]store.Op) error }
+
+// Flush writes b and the pending writes, all or none.
 func (s *Store) Flush(b *store.Batch) error {
+	ops := make([]store.Op, 0, len(s.dropped)+len(s.pending))
 	for _, span := range s.dropped {
-		b.DeleteRange(span[0].bytes(), span[1].bytes())
+		ops = append(ops, store.Op{Kind: store.DeleteRange, Key: span[0].bytes(), Value: span[1].bytes()})
 	}
+	keys := make([]byte, 0, keySize*len(s.pending))
 	for _, k := range slices.SortedFunc(maps.Keys(s.pending), Key.compare) {
-		if page := s.pending[k]; page != nil {
-			b.Set(k.bytes(), page)
-		} else {
-			b.Delete(k.bytes())
+		keys = k.append(keys[len(keys):])
+		op := store.Op{Kind: store.Set, Key: keys, Value: s.pending[k]}
+		if op.Value == nil {
+			op.Kind = store.Delete
 		}
+		ops = append(ops, op)
 	}
 	clear(s.pending)
 	s.dropped, s.size = nil, 0
+	if kv, ok := s.kv.(keeper); ok { // it writes nothing to the disk until it is told to
+		return cmp.Or(s.kv.Write(b), kv.Keep(ops))
+	}
+	for _, op := range ops {
+		b.Add(op)
+	}
 	return s.kv.Write(b)
 }
 

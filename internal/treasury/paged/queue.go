@@ -2,6 +2,7 @@ package paged
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"quorate/internal/codec"
 )
@@ -14,10 +15,12 @@ const (
 	maxReadAhead = 16
 )
 
-// Format encodes and decodes the items of one page.
+// Format encodes and decodes items. A page is its number of items, in one byte, and then those.
 type Format[T any] struct {
-	Append func(dst []byte, items []T) []byte
-	Read   func(r *codec.Reader, limit int) []T
+	// Append appends an item after the previous one of its page, which is nil for the first.
+	Append func(dst []byte, item T, previous *T) []byte
+	// Read replaces an item with the next, and returns how many bytes that took, or 0 if they are malformed.
+	Read func(data []byte, item *T, first bool) int
 }
 
 // Queue is a first-in, first-out list of any length, with only its first few pages and its last
@@ -26,15 +29,25 @@ type Format[T any] struct {
 // Items are numbered as they are pushed, and page p holds those from p*PageItems on. A page keeps
 // its popped items until all are gone. So popping rewrites nothing, and what is on disk depends
 // only on the pushes and pops, not on when they were flushed.
+//
+// Pages stay encoded. With hundreds of queues in use, decoded ones would not fit the processor's cache.
 type Queue[T any] struct {
-	store       *Store
-	format      *Format[T]
-	key         Key
-	head, tail  uint64   // the numbers of the first item and of the next one to be pushed
-	front, back []T      // a full page that holds head, and the page that tail falls in
-	dirty       bool     // back has changed
-	ahead       [][]byte // the full pages after front, still encoded
-	reads       uint64   // how many pages the last read took; it doubles, so a quiet queue stays small
+	store      *Store
+	format     *Format[T]
+	head, tail uint64 // the numbers of the first item and of the next one to be pushed
+
+	back  []byte // the page that tail falls in, with its number of items out of date
+	last  T      // of that page
+	dirty bool   // back has changed
+
+	front []byte // the page that head falls in, if that is full
+	next  uint64 // the items of that page before this number have been read...
+	at    int    // ...and end here
+	first T      // the last that was read
+
+	key   Key
+	ahead [][]byte // the full pages after front
+	reads uint64   // how many pages the last read took; it doubles, so a quiet queue stays small
 }
 
 // NewQueue returns an empty queue whose pages start at the given key.
@@ -51,34 +64,53 @@ func (q *Queue[T]) Used() bool { return q.tail > 0 }
 // Push adds an item at the end.
 func (q *Queue[T]) Push(item T) {
 	Keep(q.store, q)
-	q.back, q.dirty = append(q.lastPage(), item), true
-	if len(q.back) == PageItems {
-		KeepElements(q.store, &q.back)
-		q.writeBack()
-		if q.head/PageItems == q.tail/PageItems {
-			q.front, q.back = q.back, nil
-		}
-		q.back = q.back[:0]
+	if q.tail%PageItems == 0 {
+		q.back = q.format.Append(append(q.back, 0), item, nil)
+	} else {
+		q.loadBack()
+		q.back = q.format.Append(q.back, item, &q.last)
 	}
-	q.tail++
+	q.last, q.dirty = item, true
+	if q.tail++; q.tail%PageItems != 0 {
+		return
+	}
+	full := q.back
+	full[0] = PageItems
+	q.store.Set(q.keyOf(q.tail-1), full)
+	if q.head >= q.tail-PageItems {
+		q.front = full
+	}
+	q.back, q.dirty = make([]byte, 0, len(full)*9/8), false
 }
 
 // Peek returns the first item. The queue must not be empty.
 func (q *Queue[T]) Peek() T {
+	if q.next <= q.head {
+		q.readFirst()
+	}
+	return q.first
+}
+
+func (q *Queue[T]) readFirst() {
+	Keep(q.store, q)
 	if q.head/PageItems == q.tail/PageItems {
-		return q.lastPage()[q.head%PageItems]
+		q.loadBack()
+	} else if q.front == nil {
+		q.loadFront()
 	}
-	if q.front == nil {
-		Keep(q.store, q)
-		KeepElements(q.store, &q.ahead)
-		if len(q.ahead) == 0 {
-			q.reads = min(max(2*q.reads, 1), maxReadAhead)
-			q.ahead = q.store.GetRange(q.keyOf(q.head), min(q.reads, q.tail/PageItems-q.head/PageItems))
-		}
-		q.front = q.decode(q.head, q.ahead[0], PageItems)
-		q.ahead[0], q.ahead = nil, q.ahead[1:]
+	page := q.front
+	if page == nil {
+		page = q.back
 	}
-	return q.front[q.head%PageItems]
+	if start := q.head - q.head%PageItems; q.next <= start {
+		q.next, q.at = start, 1
+	}
+	for ; q.next <= q.head; q.next++ {
+		q.at = q.read(page, q.at, q.next, &q.first)
+	}
+	if q.next%PageItems == 0 && q.at != len(page) {
+		Corrupt("page %v has bytes left over", q.keyOf(q.head))
+	}
 }
 
 // Pop removes the first item and returns it. The queue must not be empty.
@@ -96,7 +128,9 @@ func (q *Queue[T]) Pop() T {
 // Save writes the last page if it has changed, and appends what [Queue.Load] needs to dst.
 func (q *Queue[T]) Save(dst []byte) []byte {
 	if q.dirty {
-		q.writeBack()
+		page := slices.Clone(q.back)
+		page[0], q.dirty = byte(q.tail%PageItems), false
+		q.store.Set(q.keyOf(q.tail), page)
 	}
 	return binary.AppendUvarint(binary.AppendUvarint(dst, q.head), q.Len())
 }
@@ -107,25 +141,45 @@ func (q *Queue[T]) Load(r *codec.Reader) {
 	q.tail = q.head + r.Uvarint()
 }
 
-func (q *Queue[T]) lastPage() []T {
-	if size := int(q.tail % PageItems); len(q.back) != size {
-		q.back = q.decode(q.tail, q.store.Get(q.keyOf(q.tail)), size)
+func (q *Queue[T]) loadFront() {
+	KeepElements(q.store, &q.ahead)
+	if len(q.ahead) == 0 {
+		q.reads = min(max(2*q.reads, 1), maxReadAhead)
+		q.ahead = q.store.GetRange(q.keyOf(q.head), min(q.reads, q.tail/PageItems-q.head/PageItems))
 	}
-	return q.back
+	q.checkCount(q.ahead[0], q.head, PageItems)
+	q.front, q.ahead[0], q.ahead = q.ahead[0], nil, q.ahead[1:]
 }
 
-func (q *Queue[T]) writeBack() {
-	q.store.Write(q.keyOf(q.tail), func(dst []byte) []byte { return q.format.Append(dst, q.back) })
-	q.dirty = false
+// loadBack needs the last page to have an item.
+func (q *Queue[T]) loadBack() {
+	if len(q.back) > 0 {
+		return
+	}
+	page, at := q.store.Get(q.keyOf(q.tail)), 1
+	q.checkCount(page, q.tail, q.tail%PageItems)
+	for n := q.tail - q.tail%PageItems; n < q.tail; n++ {
+		at = q.read(page, at, n, &q.last)
+	}
+	if at != len(page) {
+		Corrupt("page %v has bytes left over", q.keyOf(q.tail))
+	}
+	q.back = slices.Clone(page)
 }
 
-func (q *Queue[T]) decode(item uint64, data []byte, size int) (page []T) {
-	Decode(q.keyOf(item), data, func(r *codec.Reader) {
-		if page = q.format.Read(r, size); len(page) != size {
-			r.Fail("%d items instead of %d", len(page), size)
-		}
-	})
-	return page
+func (q *Queue[T]) checkCount(page []byte, item, want uint64) {
+	if len(page) == 0 || uint64(page[0]) != want {
+		Corrupt("page %v doesn't have %d items", q.keyOf(item), want)
+	}
+}
+
+// read decodes item n, which begins at an offset of its page, and returns where it ends.
+func (q *Queue[T]) read(page []byte, at int, n uint64, item *T) int {
+	size := q.format.Read(page[at:], item, n%PageItems == 0)
+	if size == 0 {
+		Corrupt("page %v: item %d is malformed", q.keyOf(n), n)
+	}
+	return at + size
 }
 
 func (q *Queue[T]) keyOf(item uint64) Key { return q.key.Plus(item / PageItems) }

@@ -12,17 +12,10 @@ import (
 )
 
 var numbers = paged.Format[uint64]{
-	Append: func(dst []byte, items []uint64) []byte {
-		for _, n := range items {
-			dst = binary.AppendUvarint(dst, n)
-		}
-		return dst
-	},
-	Read: func(r *codec.Reader, _ int) (items []uint64) {
-		for r.Len() > 0 {
-			items = append(items, r.Uvarint())
-		}
-		return items
+	Append: func(dst []byte, n uint64, _ *uint64) []byte { return binary.AppendUvarint(dst, n) },
+	Read: func(data []byte, n *uint64, _ bool) (size int) {
+		*n, size = codec.Uvarint(data)
+		return size
 	},
 }
 

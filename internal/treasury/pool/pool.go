@@ -66,7 +66,13 @@ type Pool struct {
 	worth   bitcoin.Amount // WorthAt(price)
 }
 
-var coinFormat = paged.Format[bitcoin.Coin]{Append: bitcoin.AppendCoins, Read: bitcoin.ReadCoins}
+var coinFormat = paged.Format[bitcoin.Coin]{
+	Append: func(dst []byte, c bitcoin.Coin, previous *bitcoin.Coin) []byte { return c.AppendAfter(dst, previous) },
+	Read: func(data []byte, c *bitcoin.Coin, first bool) int {
+		size, _ := c.ReadNext(data, first)
+		return size
+	},
+}
 
 // New returns an empty pool whose pages are in the given key space. Call [Pool.SetPrice] before
 // the first pick.
