@@ -66,11 +66,15 @@ func (b *Batch) Ops() iter.Seq[Op] {
 func (b *Batch) parses() bool {
 	r := codec.NewReader(b.data)
 	for r.Len() > 0 {
-		r.Byte()
-		r.Bytes(len(b.data))
-		r.Bytes(len(b.data))
+		skipChange(r)
 	}
 	return r.Close() == nil
+}
+
+func skipChange(r *codec.Reader) {
+	r.Byte()
+	r.Bytes(MaxBatch)
+	r.Bytes(MaxBatch)
 }
 
 // placedOps yields each change with the offset of its value in the batch.

@@ -37,8 +37,8 @@ type Options struct {
 	// Tight frees a volume when a quarter of it is unused, rather than half. More is copied for it.
 	Tight bool
 
-	// Checked, if set, lets a start go on past a damaged batch whose changes can still be told apart. It
-	// applies those to keys that the owner can check, and sets [KeySuspect].
+	// Checked, if set, lets a start go on past a damaged batch, and set [KeySuspect]. If the batch's changes can
+	// still be told apart, it applies those to keys that the owner can check.
 	Checked func(key []byte) bool
 }
 

@@ -57,10 +57,13 @@ func asPointer(entry []byte) (pointer, bool) {
 }
 
 // index applies the batch that took the volumes from one position to the next.
-func (s *diskKV) index(b *Batch, from, to position) error { return s.indexSome(b, from, to, nil) }
+func (s *diskKV) index(b *Batch, from, to position) error {
+	return s.indexSome(b, from, to, nil, true)
+}
 
-// indexSome is like index. Given checked, it takes a damaged batch: see [Options].
-func (s *diskKV) indexSome(b *Batch, from, to position, checked func(key []byte) bool) (err error) {
+// indexSome is like index. Given checked, it takes a damaged batch: see [Options]. Without movesEnd,
+// the next start replays the batch again.
+func (s *diskKV) indexSome(b *Batch, from, to position, checked func(key []byte) bool, movesEnd bool) (err error) {
 	changes := s.db.NewBatch()
 	defer release(changes)
 	var room [pointerSize]byte
@@ -82,13 +85,13 @@ func (s *diskKV) indexSome(b *Batch, from, to position, checked func(key []byte)
 			return err
 		}
 	}
-	if checked != nil {
-		err = changes.Set([]byte(KeySuspect), nil, nil)
-	}
-	if from.volume != to.volume && from.volume > 0 && err == nil {
+	if from.volume != to.volume && from.volume > 0 {
 		err = changes.Set(volumeKey(from.volume), stamp(from.offset), nil)
 	}
-	if err := cmp.Or(err, changes.Set([]byte(keyEnd), to.stamp(), nil)); err != nil {
+	if movesEnd && err == nil {
+		err = changes.Set([]byte(keyEnd), to.stamp(), nil)
+	}
+	if err != nil {
 		return err
 	}
 	err = changes.Commit(pebble.NoSync)

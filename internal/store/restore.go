@@ -23,11 +23,15 @@ func (s *diskKV) restore() error {
 	}
 	vs.pins.indexed.Store(start.batch)
 	vs.advance(nil, start)
-	if err := s.replay(start, synced); err != nil {
+	var harm replayHarm
+	if err := s.replay(start, synced, &harm); err != nil {
 		return err
 	}
 	if found := vs.last.batch; found < synced {
 		return damage("the state has %d of its %d batches", found, synced)
+	}
+	if err := s.recordHarm(harm); err != nil {
+		return err
 	}
 	sizes, err := s.fullVolumes()
 	if err != nil {
@@ -67,7 +71,7 @@ func (s *diskKV) indexEnd(synced uint64) (end position, err error) {
 }
 
 // replay indexes the batches after a position. It goes on to the next volume if that starts with the next batch.
-func (s *diskKV) replay(at position, synced uint64) error {
+func (s *diskKV) replay(at position, synced uint64, harm *replayHarm) error {
 	vs := s.volumes
 	for at.volume = max(at.volume, 1); ; at = (position{vs.last.batch, at.volume + 1, 0}) {
 		file, size, err := vs.reopen(at.volume)
@@ -79,7 +83,7 @@ func (s *diskKV) replay(at position, synced uint64) error {
 		if at.offset > 0 {
 			vs.advance(file, at)
 		}
-		err = s.replayVolume(file, size, at, synced)
+		err = s.replayVolume(file, size, at, synced, harm)
 		if file != vs.head {
 			release(file)
 			return err
@@ -89,26 +93,32 @@ func (s *diskKV) replay(at position, synced uint64) error {
 	}
 }
 
-func (s *diskKV) replayVolume(file vfs.File, size uint64, at position, synced uint64) error {
+func (s *diskKV) replayVolume(file vfs.File, size uint64, at position, synced uint64, harm *replayHarm) error {
 	var b Batch
 	for {
+		wasSynced := at.batch < synced // so it is no torn write
 		found, sound, err := readBatch(file, size, at, &b)
-		var checked func(key []byte) bool
-		if found && !sound && at.batch < synced && b.parses() { // it was synced, so it is no torn write
-			checked = s.checked
+		if err == nil && !found && wasSynced {
+			found, err = reframe(file, size, at, &b)
+			sound = found
 		}
-		if err != nil || !sound && checked == nil {
+		if err != nil || !found || !sound && (!wasSynced || s.checked == nil) {
 			return err
 		}
 		from, to := s.volumes.last, at.after(b.data)
 		// A batch beyond the mark is written again: after a failed fsync it may exist only in the kernel's cache.
-		if to.batch > synced {
+		if !wasSynced {
 			if err := writeBatch(file, at, b.data); err != nil {
 				return err
 			}
 		}
 		s.volumes.advance(file, to)
-		if err := s.indexSome(&b, from, to, checked); err != nil {
+		var only func(key []byte) bool
+		if !sound {
+			only = s.checked
+			harm.take(&b)
+		}
+		if err := s.indexSome(&b, from, to, only, harm.batches == 0); err != nil {
 			return err
 		}
 		at = to

@@ -18,7 +18,8 @@ const (
 	// KeySuspect means that any key may be missing or out of date, and that those for which
 	// [Options.Checked] holds may be wrong.
 	KeySuspect = "\x00store/suspect"
-	// KeyForgot means that a log has lost records which the state doesn't replace.
+	// KeyForgot means that a log has lost records which the state doesn't replace, or that the state may have
+	// gone back with nothing to show it.
 	KeyForgot = "\x00store/forgot"
 )
 

@@ -1,0 +1,83 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const replayedKey = "\x10b"
+
+var replayedPage = bytes.Repeat([]byte("page"), 70)
+
+func checking(t *testing.T, disk vfs.FS) Options {
+	o := small(t, disk)
+	o.Checked = func(key []byte) bool { return len(key) > 0 && key[0] >= 0x10 }
+	return o
+}
+
+func clearSuspicion(t *testing.T, kv KV) {
+	var b Batch
+	b.Delete([]byte(KeySuspect))
+	check(t, errors.Join(kv.Write(&b), kv.Sync()))
+}
+
+// replayedDisk returns a disk whose next start replays two pages and then the end of an earlier audit, with the
+// volume's path and where each page's batch ends.
+func replayedDisk(t *testing.T) (disk vfs.FS, volume string, ends [2]int) {
+	disk = vfs.NewMem()
+	f, err := Open("/data", checking(t, disk))
+	check(t, err)
+	kv := f.State.(*diskKV)
+	for i, key := range []string{replayedKey, "\x10c"} {
+		var b Batch
+		b.Set([]byte(key), replayedPage)
+		check(t, kv.Write(&b))
+		ends[i] = int(kv.volumes.end().offset)
+	}
+	clearSuspicion(t, kv)
+	check(t, f.Close())
+	return disk, kv.volumes.path(1), ends
+}
+
+func TestAFlipInAReplayedBatchIsUndoneOrMakesTheStateSuspect(t *testing.T) {
+	t.Parallel()
+	for at := range int(batchHeaderSize) + 10 { // the header, the framing, the key and the value
+		disk, volume, _ := replayedDisk(t)
+		flip(t, disk, volume, at)
+		f, err := Open("/data", checking(t, disk))
+		if err != nil {
+			t.Fatalf("byte %d: %v", at, err)
+		}
+		page, err := f.State.Get([]byte(replayedKey))
+		check(t, err)
+		whole, suspect := bytes.Equal(page, replayedPage), has(t, f.State, KeySuspect)
+		if whole != (at < int(batchHeaderSize)) || suspect == whole || has(t, f.State, KeyForgot) || !has(t, f.State, "\x10c") {
+			t.Errorf("byte %d: whole %v, suspect %v", at, whole, suspect)
+		}
+		clearSuspicion(t, f.State)
+		check(t, f.Close())
+
+		f, err = Open("/data", checking(t, disk))
+		check(t, err)
+		if has(t, f.State, KeySuspect) {
+			t.Errorf("byte %d: the same damage is met twice", at)
+		}
+		check(t, f.Close())
+	}
+}
+
+func TestALostBatchBesideADamagedOneMayHideThatTheStateWentBack(t *testing.T) {
+	t.Parallel()
+	disk, volume, ends := replayedDisk(t)
+	flip(t, disk, volume, ends[0]-len(replayedPage)-1) // the value's length
+	flip(t, disk, volume, ends[1]-1)
+	f, err := Open("/data", checking(t, disk))
+	check(t, err)
+	if !has(t, f.State, KeySuspect) || !has(t, f.State, KeyForgot) {
+		t.Error("a flag is missing")
+	}
+	check(t, f.Close())
+}
