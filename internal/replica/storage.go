@@ -176,7 +176,14 @@ func (s *storage) syncDue(now time.Time, every time.Duration) bool {
 	return s.stored.Epoch != s.synced && s.reached(now, s.syncedAt.Add(every))
 }
 
+// newSync first writes the checkpoint's epoch, in a batch apart from its certificate. Whichever of the two is
+// damaged, the other then tells which blocks may be gone.
 func (s *storage) newSync(now time.Time, historyBytes int64) *Sync {
+	s.batch.Reset()
+	s.batch.Set(keyEpoch, binary.AppendUvarint(nil, s.stored.Epoch))
+	if s.err == nil {
+		s.ok(s.disk.State.Write(&s.batch))
+	}
 	s.synced, s.syncedAt = s.stored.Epoch, now
 	return &Sync{s.disk, s.stored.Epoch, s.stored.oldest, historyBytes, s.spared == s.stored.Epoch}
 }
