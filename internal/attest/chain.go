@@ -23,6 +23,8 @@ const (
 	maxLeaves = 1 << 17
 	// maxEarly bounds one member's statements about heights that the signer has yet to reach.
 	maxEarly = 8
+	// maxDissent bounds those that disagree. One is too few: members may never be at one height together.
+	maxDissent = 8
 )
 
 // Link is one link of a chain, with what the caller keeps about it.
@@ -54,7 +56,7 @@ type Chain[T any] struct {
 type member struct {
 	matched *receipt.Statement   // its highest that agrees
 	early   []*receipt.Statement // by height
-	differs receipt.Head         // its latest statement, if that disagrees
+	differs []receipt.Head       // its latest statements that disagree, since the last that agreed
 }
 
 // NewChain returns a chain that begins at base. It checks no signature.
@@ -101,7 +103,7 @@ func (c *Chain[T]) Rebase(base receipt.Head, data T) {
 	}
 	c.links, c.leaves, c.vouched, c.attested, c.unanimous = []*Link[T]{{Head: base, Data: data}}, 0, 0, 0, 0
 	for i := range c.members {
-		c.members[i].matched, c.members[i].differs = nil, receipt.Head{}
+		c.members[i].matched, c.members[i].differs = nil, nil
 	}
 	c.hearEarly()
 	for _, l := range above {
@@ -128,9 +130,11 @@ func (c *Chain[T]) Hear(s *receipt.Statement) {
 		c.keepEarly(m, s)
 	case own == nil:
 	case own.Head != head:
-		m.differs = head
+		if !slices.Contains(m.differs, head) {
+			m.differs = append(m.differs[max(len(m.differs)+1-maxDissent, 0):], head)
+		}
 	case m.matched == nil || head.Height > c.height(m.matched):
-		m.matched, m.differs = s, receipt.Head{}
+		m.matched, m.differs = s, nil
 		c.count()
 	}
 }
@@ -209,17 +213,22 @@ func (c *Chain[T]) Certify(height uint64) (receipt.Certificate, bool) {
 // quorum has attested doesn't count, or members that went wrong one after another would add up.
 func (c *Chain[T]) Contradicted() bool {
 	for _, m := range c.members {
-		same := 0
-		for i := 0; i < len(c.members) && m.differs.Height > c.attested; i++ {
-			if c.members[i].differs == m.differs {
-				same++
+		for _, head := range m.differs {
+			if head.Height > c.attested && c.dissenters(head) >= max(c.verifier.Quorum-1, c.verifier.Vouchers) {
+				return true
 			}
-		}
-		if same >= max(c.verifier.Quorum-1, c.verifier.Vouchers) {
-			return true
 		}
 	}
 	return false
+}
+
+func (c *Chain[T]) dissenters(head receipt.Head) (n int) {
+	for _, m := range c.members {
+		if slices.Contains(m.differs, head) {
+			n++
+		}
+	}
+	return n
 }
 
 // Trim drops old links, but none from the given height on.

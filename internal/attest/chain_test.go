@@ -93,3 +93,14 @@ func TestTrimKeepsWhatItIsToldToAndRebaseTheLinksAbove(t *testing.T) {
 		t.Errorf("the head is %v, not %v", c.Head(), want.Head())
 	}
 }
+
+func TestMembersContradictThoughTheyAreNeverAtOneHeightTogether(t *testing.T) {
+	c, right := grown(receipt.Outcomes, 20, receipt.Hash{}), grown(receipt.Outcomes, 20, receipt.Hash{1})
+	for height := uint64(11); height < 15; height++ {
+		say(c, right.At(height+1).Head, 1, 2)
+		say(c, right.At(height).Head, 3, 4)
+	}
+	if !c.Contradicted() {
+		t.Error("four that attested the same heads don't contradict")
+	}
+}
