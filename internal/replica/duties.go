@@ -40,6 +40,8 @@ const (
 	maxMisses = 16
 	// missLife is how long such a run counts once no further slice adds to it.
 	missLife = time.Minute
+	// maxDoublings bounds the wait between a peer's chances, at about an hour.
+	maxDoublings = 12
 	// slowSigning is the wait for signatures from which the group counts as overloaded. One idle signer
 	// costs a timeout, which is far shorter.
 	slowSigning = 500 * time.Millisecond
@@ -91,7 +93,9 @@ type conduct struct {
 	missedAt   time.Time
 	// chance is the round by which a peer in doubt, that has since shown itself level and untroubled,
 	// can have proved that with a block. It is zero if there is no such peer.
-	chance uint64
+	chance   uint64
+	chances  int // how many it has had during this doubt
+	chanceAt time.Time
 }
 
 // attendance judges the peers by what they deliver, whatever they say of themselves. It is each signer's
@@ -99,24 +103,34 @@ type conduct struct {
 type attendance struct {
 	peers    [charter.MaxSize]conduct
 	debtors  order.Set // who owed anything at judgedAt
+	excused  order.Set // who was unlinked then, or has since said that it is in trouble
 	judgedAt time.Time
 }
 
-func (a *attendance) hearBlock(b *order.Block) {
+// noteBlock takes an accepted block. One that was only received could name any round.
+func (a *attendance) noteBlock(b *order.Block) {
 	if p, c := &a.peers[b.Author], content(b); b.Round >= p.round {
 		p.round, p.unfed = b.Round, c.Payload.FeeRate == 0 && len(c.Payload.Reports) == 0
 		p.swamped = !p.unfed && c.Backlog >= cosign.MaxClaim
 	}
 }
 
-// hearStanding gives a peer in doubt one chance. An idle group makes no blocks that could clear it.
+// hearStanding gives a peer in doubt a chance. An idle group makes no blocks that could clear it. The peer may
+// say that it is untroubled before it has reached the ledger, so it gets further chances, ever more seldom.
 func (a *attendance) hearStanding(now time.Time, peer int, s Standing, own order.Frontier) {
 	p := &a.peers[peer]
 	if s.Trouble != untroubled {
-		p.chance = 0
-	} else if p.chance == 0 && p.needsRounds(now) && s.Frontier.Next+recentRounds >= own.Next {
-		p.chance = own.Top + recentRounds
+		p.chance, a.excused = 0, a.excused.With(peer)
+	} else if p.dueChance(now) && p.needsRounds(now) && s.Frontier.Next+recentRounds >= own.Next {
+		if p.chance == 0 {
+			p.chances = 0
+		}
+		p.chance, p.chances, p.chanceAt = own.Top+recentRounds, p.chances+1, now
 	}
+}
+
+func (p *conduct) dueChance(now time.Time) bool {
+	return p.chance == 0 || now.Sub(p.chanceAt) >= ledgerGrace<<min(p.chances-1, maxDoublings)
 }
 
 func (p *conduct) needsRounds(now time.Time) bool {
@@ -132,7 +146,12 @@ func (a *attendance) judge(now time.Time, s *state, linked order.Set, stalled bo
 			p.debts, p.chance, p.unanswered = [len(Duties)]debt{}, 0, false
 		}
 	}
+	excused := a.excused
+	a.excused = ^linked
 	for peer := range linked.All() {
+		if excused.Has(peer) {
+			s.cosigner.Forgive(peer)
+		}
 		p := &a.peers[peer]
 		if p.judge(now, s, peer, stalled); p.debts != [len(Duties)]debt{} {
 			a.debtors = a.debtors.With(peer)

@@ -89,7 +89,6 @@ func (l *lookout) hear(now time.Time, from int, m Message, s *state) {
 	l.attendance.peers[from].unanswered = false
 	switch m := m.(type) {
 	case *order.Block:
-		l.attendance.hearBlock(m)
 		l.lag.hearBlock(m)
 	case Standing:
 		if l.board.post(now, from, m.Trouble); s != nil {
