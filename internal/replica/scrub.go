@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"quorate/internal/checkpoint"
@@ -43,7 +44,8 @@ func (s *scrubber) append(dst []byte) []byte {
 
 // Scrub is one step of the scrub.
 type Scrub struct {
-	disk  store.KV
+	disk  store.Disk
+	epoch uint64 // of the stored checkpoint
 	from  string
 	bytes uint64
 	done  checkpoint.Scrubbed
@@ -52,15 +54,20 @@ type Scrub struct {
 // Scrub returns the next step, which reads about the given number of bytes. Hand it back to
 // [Replica.Scrubbed] before asking for another.
 func (r *Replica) Scrub(bytes uint64) *Scrub {
-	return &Scrub{disk: r.disk.State, from: r.scrubber.next, bytes: bytes}
+	return &Scrub{disk: r.disk, epoch: NeededHistory(r.disk.State), from: r.scrubber.next, bytes: bytes}
 }
 
-// Run does the disk work. It may run in any goroutine.
+// Run does the disk work. It may run in any goroutine. A pass ends with the parts of the logs that a start needs.
 func (s *Scrub) Run() (err error) {
-	frozen := s.disk.Snapshot()
+	frozen := s.disk.State.Snapshot()
 	defer func() { _ = frozen.Close() }()
-	s.done, err = checkpoint.Scrub(frozen, s.from, s.bytes)
-	return err
+	if s.done, err = checkpoint.Scrub(frozen, s.from, s.bytes); err != nil || s.done.Next != "" {
+		return err
+	}
+	// Only a start reads these. Damage to them costs a signer its place as a witness for a moment, so it must not
+	// gather until a power loss starts all signers at once.
+	each := func(uint64, []byte) bool { return true }
+	return errors.Join(s.disk.Blocks.Read(0, each), s.disk.History.Read(s.epoch, each))
 }
 
 // Scrubbed takes the result of [Scrub.Run].

@@ -185,3 +185,25 @@ func TestASignerWithADamagedLogOfBlocksKeepsItsState(t *testing.T) {
 	g.Await("it is a witness again", order.Set(0).With(0), func(h signer.Health) bool { return h.Ready && h.Witness })
 	g.Pay("afterwards")
 }
+
+// Without the scrub the restart would leave no witness.
+func TestDamagedLogsOfBlocksAreFoundBeforeAllRestart(t *testing.T) {
+	g := signertest.Start(t)
+	g.Pay("first")
+	for i := range signertest.Size {
+		file, err := os.OpenFile(filepath.Join(g.Dirs[i], "current", "blocks", "0000000001.segment"), os.O_WRONLY, 0)
+		check(t, err)
+		_, err = file.WriteAt([]byte("damage"), 100)
+		check(t, errors.Join(err, file.Close()))
+	}
+	for i := range signertest.Size {
+		g.Await("the log is salvaged", order.Set(0).With(i), func(signer.Health) bool {
+			_, _ = g.Signer(i).Scrub(g.Context()) // it fails with the damage
+			return g.Logged(i, "salvaged") == 1
+		})
+		g.Pay(fmt.Sprint("after ", i))
+		g.Await("all are witnesses", everyone, func(h signer.Health) bool { return h.Ready && h.Witness })
+	}
+	restartAll(t, g, func(int) {})
+	g.Pay("afterwards")
+}

@@ -35,7 +35,7 @@ func checkLocally(t *testing.T, shareUpTo int, duration time.Duration) *verdict 
 		t.Fatal(err)
 	}
 	v, err := check(t.Context(), options{
-		program: program, out: out, seed: 1, rate: 100, coins: 5000, shareUpTo: shareUpTo,
+		program: program, out: out, seed: 1, rate: 100, coins: 5000, flips: 4, shareUpTo: shareUpTo,
 		duration: duration, faultLength: time.Second, terms: terms{within: promisedWait, pauseWithin: promisedWait, noticeWithin: promisedWait},
 	})
 	if err != nil || !v.passed() {
