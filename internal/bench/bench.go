@@ -8,6 +8,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"quorate/internal/bench/faults"
+	"quorate/internal/bench/past"
 	"quorate/internal/bench/report"
 	"quorate/internal/bench/usage"
 	"quorate/internal/bench/workload"
@@ -48,8 +50,10 @@ type Cluster struct {
 	LedgerNodes   int
 	ShareUpTo     int // with ShareWait, as in a policy
 	ShareWait     time.Duration
-	VectorSigning int  // as in a fleet.Plan
-	Keep          bool // leave its folder, as cluster/ among the results
+	VectorSigning int    // as in a fleet.Plan
+	PastIDs       uint64 // requests that each group begins with
+	PastDir       string // where those are kept for later runs, if anywhere
+	Keep          bool   // leave its folder, as cluster/ among the results
 }
 
 // Run starts a cluster on this machine, plays the workload with its faults,
@@ -102,6 +106,13 @@ func startCluster(ctx context.Context, dir string, o Options, c Cluster, network
 			})
 			return errors.Join(readErr, err)
 		},
+	}
+	if c.PastIDs > 0 {
+		old, err := past.Invent(cmp.Or(c.PastDir, filepath.Join(dir, "past")), c.PastIDs, o.Log)
+		if err != nil {
+			return nil, err
+		}
+		options.Founded = old.Give
 	}
 	// A proxy costs time and CPU, so links go through one only when they must.
 	var routeErr error

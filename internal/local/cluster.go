@@ -20,6 +20,7 @@ import (
 	"syscall"
 	"time"
 
+	"quorate/internal/charter"
 	"quorate/internal/directory"
 	"quorate/internal/fleet"
 	"quorate/internal/ledger/remote"
@@ -48,6 +49,8 @@ type Options struct {
 	// Fund mints a treasury's coins before it is founded, and they become its
 	// opening. It is called concurrently, and again if founding was interrupted.
 	Fund func(treasury int, ledger *remote.Client, script []byte) error
+	// Founded may change a new treasury's data folders, before its signers first start.
+	Founded func(c *charter.Charter, folders []string) error
 	// Route returns what signer from dials in place of signer to's endpoint.
 	Route func(from, to int, endpoint string) string
 	// Log receives progress. It may be nil.

@@ -75,6 +75,7 @@ func (c *Cluster) fund(ctx context.Context, plan *fleet.Plan, index int) error {
 
 func (c *Cluster) foundSigners(ctx context.Context, fresh map[string]int) error {
 	founding, ctx := parallel(ctx)
+	folders := map[string][]string{}
 	for _, p := range c.signers {
 		cfg, err := config.Load(fleet.ConfigFile(c.dir, p.name), "")
 		if err != nil {
@@ -84,6 +85,7 @@ func (c *Cluster) foundSigners(ctx context.Context, fresh map[string]int) error 
 			if _, ok := fresh[seat.Name]; !ok {
 				continue
 			}
+			folders[seat.Name] = append(folders[seat.Name], cfg.Folder(seat))
 			founding.Go(func() error {
 				err := host.Found(ctx, cfg, seat, c.options.Log.With("host", p.name))
 				if errors.Is(err, host.ErrFounded) {
@@ -93,7 +95,13 @@ func (c *Cluster) foundSigners(ctx context.Context, fresh map[string]int) error 
 			})
 		}
 	}
-	return founding.Wait()
+	err := founding.Wait()
+	for name, i := range fresh {
+		if err == nil && c.options.Founded != nil {
+			err = c.options.Founded(c.directory.Treasuries[i].Charter, folders[name])
+		}
+	}
+	return err
 }
 
 func parallel(ctx context.Context) (*errgroup.Group, context.Context) {

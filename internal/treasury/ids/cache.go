@@ -54,12 +54,15 @@ func (b *Budget) NewCache(dir string, owner []byte, disk store.KV, log *slog.Log
 
 func (c *Cache) path() string { return filepath.Join(c.dir, fileName) }
 
+// Wait returns once no file is being written. It is for the index's goroutine.
+func (c *Cache) Wait() { c.writer.Wait() }
+
 // Close frees all that the cache holds, and never fails. Its index is of no further use.
 func (c *Cache) Close() error {
 	if c.stop != nil {
 		c.stop()
 	}
-	c.writer.Wait()
+	c.Wait()
 	c.replace(nil)
 	c.budget.divide(func() { delete(c.budget.claims, c) })
 	return nil

@@ -77,7 +77,7 @@ func (x *oldIndex) grow(n int) {
 
 func (x *oldIndex) settle() {
 	x.refresh(true)
-	x.cache.writer.Wait()
+	x.cache.Wait()
 }
 
 func (x *oldIndex) checkEvery(stride int) {
@@ -187,7 +187,7 @@ func TestABadFileChangesNoAnswerAndIsWrittenAnew(t *testing.T) {
 			spoil(x)
 			x.start()
 			x.checkEvery(53)
-			x.cache.writer.Wait()
+			x.cache.Wait()
 			x.checkEvery(53)
 			if reads := x.storeReads(); reads > 0.03 {
 				t.Errorf("%.2f reads of the store", reads)
