@@ -105,7 +105,7 @@ func TestAStoreAgreesWithAPlainDiskThatIsIndexedAfresh(t *testing.T) {
 
 // copyFrom copies up to limit segments, and installs them if that was all.
 func copyFrom(source store.KV, disk store.KV, limit int) error {
-	target := must(DecodeManifest(must(ReadManifest(source)), must(Open(source)).Summary()))
+	target := must(DecodeManifest(wholeManifest(source), must(Open(source)).Summary()))
 	c, err := NewCopy(disk, target)
 	if err != nil {
 		return err
@@ -167,7 +167,7 @@ func TestACrashLeavesTheOldStateOrTheWholeCopy(t *testing.T) {
 
 func TestNoChangedByteIsCopied(t *testing.T) {
 	source := randomDisk(rand.New(rand.NewPCG(4, 4))).State
-	manifest, summary := must(ReadManifest(source)), must(Open(source)).Summary()
+	manifest, summary := wholeManifest(source), must(Open(source)).Summary()
 	eachChange := func(sound []byte, try func([]byte) error) {
 		for i := range sound {
 			data := append([]byte{}, sound...)

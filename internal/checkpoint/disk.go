@@ -9,7 +9,9 @@ import (
 
 // The package's own keys. Each prefix is followed by a segment's id.
 const (
-	keyStatus         = "\x00checkpoint/status" // a [Status], and then the certificate
+	keyStatus         = "\x00checkpoint/status"  // a [Status], and then the certificate
+	keyBranchSeal     = "\x00checkpoint/seal"    // see [lazyManifest]
+	prefixBranch      = "\x00checkpoint/branch/" // followed by a branch's prefix
 	prefixManifest    = "\x00checkpoint/manifest/"
 	prefixHint        = "\x00checkpoint/hint/"
 	prefixDamaged     = "\x00checkpoint/damaged/" // a [Harm]

@@ -29,6 +29,12 @@ type branch struct {
 	prefix   string
 	segments []Segment // by id
 	hash     [32]byte  // zero while it is out of date
+	size     uint64    // of its entries
+
+	// These are for a [lazyManifest].
+	resting bool // its segments are only on the disk
+	listed  bool // unless it rests: the table says that it doesn't
+	usedAt  int  // the checkpoint
 }
 
 // entrySize is the length of a segment's entry, without its id.
@@ -47,10 +53,29 @@ func readEntry(r *codec.Reader) Segment {
 	return s
 }
 
+func prefixOf(id string) string { return id[:max(len(id)-2, 0)] }
+
 func (m *Manifest) branchOf(id string) (index int, prefix string, found bool) {
-	prefix = id[:max(len(id)-2, 0)]
+	prefix = prefixOf(id)
 	index, found = slices.BinarySearchFunc(m.branches, prefix, func(b *branch, prefix string) int { return strings.Compare(b.prefix, prefix) })
 	return index, prefix, found
+}
+
+// branchFor returns an id's branch, and adds it if need be.
+func (m *Manifest) branchFor(id string) *branch {
+	i, prefix, found := m.branchOf(id)
+	if !found {
+		m.branches = slices.Insert(m.branches, i, &branch{prefix: prefix})
+	}
+	return m.branches[i]
+}
+
+func (b *branch) sum() [32]byte {
+	text := make([]byte, 0, b.size)
+	for _, s := range b.segments {
+		text = s.append(text)
+	}
+	return sha256.Sum256(text)
 }
 
 func (b *branch) find(id string) (int, bool) {
@@ -69,20 +94,18 @@ func (m *Manifest) get(id string) Segment {
 
 // set puts s in place of any segment with its id. One of size zero only removes that.
 func (m *Manifest) set(s Segment) {
-	i, prefix, found := m.branchOf(s.ID)
-	if !found {
-		m.branches = slices.Insert(m.branches, i, &branch{prefix: prefix})
-	}
-	b, size := m.branches[i], uint64(entrySize+len(s.ID))
+	b, size := m.branchFor(s.ID), uint64(entrySize+len(s.ID))
+	m.size -= b.size
 	j, found := b.find(s.ID)
 	if found {
-		b.segments, m.size = slices.Delete(b.segments, j, j+1), m.size-size
+		b.segments, b.size = slices.Delete(b.segments, j, j+1), b.size-size
 	}
 	if s.Size > 0 {
-		b.segments, m.size = slices.Insert(b.segments, j, s), m.size+size
+		b.segments, b.size = slices.Insert(b.segments, j, s), b.size+size
 	}
-	b.hash = [32]byte{}
-	if len(b.segments) == 0 {
+	b.hash, m.size = [32]byte{}, m.size+b.size
+	if b.size == 0 {
+		i, _, _ := m.branchOf(s.ID)
 		m.branches = slices.Delete(m.branches, i, i+1)
 	}
 }
@@ -102,21 +125,16 @@ func (m *Manifest) all() iter.Seq[Segment] {
 // Summary returns what signers attest of the state.
 func (m *Manifest) Summary() Summary {
 	top := sha256.New()
-	var text []byte
 	for _, b := range m.branches {
 		if b.hash == [32]byte{} {
-			text = text[:0]
-			for _, s := range b.segments {
-				text = s.append(text)
-			}
-			b.hash = sha256.Sum256(text)
+			b.hash = b.sum()
 		}
 		top.Write(b.hash[:])
 	}
 	return Summary{[32]byte(top.Sum(nil)), m.size}
 }
 
-// DecodeManifest undoes [ReadManifest]. It returns [ErrMismatch] unless the result has the summary want.
+// DecodeManifest undoes [ManifestReader.Read]. It returns [ErrMismatch] unless the result has the summary want.
 func DecodeManifest(data []byte, want Summary) (*Manifest, error) {
 	m, r, last := new(Manifest), codec.NewReader(data), ""
 	for r.Len() > 0 {
@@ -131,12 +149,6 @@ func DecodeManifest(data []byte, want Summary) (*Manifest, error) {
 		return nil, ErrMismatch
 	}
 	return m, nil
-}
-
-// ReadManifest returns the encoding of the manifest that a disk, or a snapshot of one, holds.
-func ReadManifest(disk store.Reader) (data []byte, err error) {
-	err = scanPrefix(disk, prefixManifest, func(_ string, entry []byte) { data = append(data, entry...) })
-	return data, err
 }
 
 // loadEntries reads the manifest whose entries are stored under a prefix.

@@ -15,19 +15,20 @@ const hotSegments = 2048
 // Snapshot are the disk's own. A Store is for one goroutine.
 type Store struct {
 	store.KV
-	layers    []*layer         // oldest first; all but the last are checkpoints
-	manifest  *Manifest        // of the last checkpoint
+	layers    []*layer      // oldest first; all but the last are checkpoints
+	manifest  *lazyManifest // of the last checkpoint, less the branches that were dropped since
+	summary   Summary
 	hot, warm map[string]pages // by id, as of the last checkpoint; when hot is full, it becomes warm
 }
 
 // Open returns the state on a disk whose status is [Whole].
 func Open(disk store.KV) (*Store, error) {
-	m, err := loadEntries(disk, prefixManifest)
-	return &Store{KV: disk, layers: []*layer{newLayer()}, manifest: m, hot: map[string]pages{}}, err
+	m, err := openManifest(disk)
+	return &Store{KV: disk, layers: []*layer{newLayer()}, manifest: m, summary: m.Summary(), hot: map[string]pages{}}, err
 }
 
 // Summary stands for the state at the last checkpoint.
-func (s *Store) Summary() Summary { return s.manifest.Summary() }
+func (s *Store) Summary() Summary { return s.summary }
 
 // Write changes replicated keys, and hashes their values. How the changes between two checkpoints
 // are divided among writes makes no difference.
@@ -59,13 +60,13 @@ func (s *Store) Seal() {
 	l := s.layers[len(s.layers)-1]
 	for _, segment := range segmentsOf(l.segments) {
 		id := segment.ID
-		s.manifest.set(segment)
-		storeEntry(&l.index, prefixManifest, segment)
+		s.manifest.change(segment, &l.index)
 		if segment.Size == 0 || l.values[string(keyOf(id, segmentKeys-1))] != nil {
 			storeHint(&l.index, id, l.segments[id])
 		}
 		s.remember(id, l.segments[id])
 	}
+	s.summary = s.manifest.seal()
 	l.segments, s.layers = nil, append(s.layers, newLayer())
 }
 
@@ -86,13 +87,11 @@ func (s *Store) note(op store.Op, hash [32]byte, changed map[string]pages) error
 
 // noteRange reads only the segments at the ends of a range, so dropping a large one is cheap.
 func (s *Store) noteRange(r keyRange, changed map[string]pages) error {
-	ids := slices.Collect(maps.Keys(changed))
-	for segment := range s.manifest.all() {
-		if segment.ID < r.to && segment.ID[0] >= r.from[0] {
-			ids = append(ids, segment.ID)
-		}
+	ids, err := s.manifest.cut(r, &s.layers[len(s.layers)-1].index)
+	if err != nil {
+		return err
 	}
-	for _, id := range ids {
+	for _, id := range slices.AppendSeq(ids, maps.Keys(changed)) {
 		last := string(keyOf(id, segmentKeys-1))
 		switch {
 		case id >= r.to || last < r.from:
@@ -110,14 +109,17 @@ func (s *Store) noteRange(r keyRange, changed map[string]pages) error {
 }
 
 func (s *Store) pagesOf(id string, changed map[string]pages) (pages, error) {
-	for _, known := range []map[string]pages{changed, s.hot, s.warm} {
+	if ps, ok := changed[id]; ok {
+		return ps, nil
+	}
+	listed, err := s.manifest.fetch(id)
+	if listed.Size == 0 {
+		return nil, err
+	}
+	for _, known := range []map[string]pages{s.hot, s.warm} {
 		if ps, ok := known[id]; ok {
 			return ps, nil
 		}
-	}
-	listed := s.manifest.get(id)
-	if listed.Size == 0 {
-		return nil, nil
 	}
 	ps, err := readHint(s.KV, listed)
 	if ps != nil || err != nil {
@@ -140,9 +142,11 @@ func (s *Store) remember(id string, ps pages) {
 // Commit writes the oldest n checkpoints to the disk in one batch, with the certificate of the state
 // that they lead to, and with extra. It doesn't sync.
 func (s *Store) Commit(n int, certificate []byte, extra *store.Batch) error {
+	s.manifest.beginCommit(extra)
 	for _, l := range s.layers[:n] {
 		l.addTo(extra)
 	}
+	s.manifest.endCommit(n, certificate, extra)
 	setStatus(extra, Whole, certificate)
 	s.layers = slices.Delete(s.layers, 0, n)
 	return s.KV.Write(extra)

@@ -59,7 +59,7 @@ func BenchmarkRequest(b *testing.B) {
 		states.Seal()
 		states.Summary()
 		batch.Reset()
-		check(states.Commit(1, nil, &batch))
+		check(states.Commit(1, []byte("a certificate"), &batch))
 	}
 	epoch := func() {
 		load.Add(w, perEpoch)
