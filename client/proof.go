@@ -80,10 +80,19 @@ func (k checker) fact(w *word, chain receipt.Chain) (f receipt.Fact, err error) 
 	if err == nil {
 		f.Script, err = bitcoin.ParseAddress(k.network, w.address)
 	}
-	if err == nil && (w.txid != strings.ToLower(w.txid) || w.address != spell(k.network, w.address, f.Script)) {
+	if err == nil && (hasUpperHex(w.txid) || w.address != spell(k.network, w.address, f.Script)) {
 		err = errors.New("the txid or the address is in upper case")
 	}
 	return f, err
+}
+
+// hasUpperHex is for text that has only hexadecimal digits. Of those, only A to F have bit 6 and lack bit 5.
+func hasUpperHex(s string) bool {
+	var found byte
+	for i := range len(s) {
+		found |= s[i] &^ (s[i] << 1)
+	}
+	return found&0x40 != 0
 }
 
 // spell returns an address as signers write it. Only upper-case bech32 has another spelling.

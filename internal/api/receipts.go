@@ -1,9 +1,13 @@
 package api
 
 import (
+	"encoding/base64"
+	"strconv"
+
 	"quorate/internal/api/wire"
 	"quorate/internal/receipt"
 	"quorate/internal/request"
+	"quorate/internal/scratch"
 )
 
 func (c *call) receiptFormat() receipt.Format {
@@ -41,13 +45,33 @@ func (c *call) appendReceipts(out []byte, answers []request.Answer) []byte {
 	for i := range answers {
 		proofs[i] = answers[i].Proof
 	}
-	var list []wire.Receipt
-	for _, covered := range receipt.Cover(proofs, format) {
-		r := wire.Receipt{Receipt: covered.Receipt.Append(nil), Results: covered.Items}
+	encoded := scratch.Get()
+	defer scratch.Put(encoded)
+	out = append(out, `,"receipts":[`...)
+	for i, covered := range receipt.Cover(proofs, format) {
+		if i > 0 {
+			out = append(out, ',')
+		}
+		*encoded = covered.Receipt.Append((*encoded)[:0])
+		r := wire.Receipt{Receipt: *encoded, Results: covered.Items}
 		if c.submitted != nil && format == receipt.Bound && covered.Receipt.Chain == receipt.Outcomes {
 			r.Batch = proofs[covered.Items[0]].Source.Tree.BatchPath(c.submitted.Signature)
 		}
-		list = append(list, r)
+		out = appendReceipt(out, &r)
 	}
-	return appendValue(append(out, `,"receipts":`...), list)
+	return append(out, ']')
+}
+
+// appendReceipt is written out by hand, like [appendResult]. A receipt has at least one result.
+func appendReceipt(dst []byte, r *wire.Receipt) []byte {
+	dst = base64.StdEncoding.AppendEncode(append(dst, `{"receipt":"`...), r.Receipt)
+	dst = append(dst, `","results":[`...)
+	for _, index := range r.Results {
+		dst = append(strconv.AppendInt(dst, int64(index), 10), ',')
+	}
+	dst[len(dst)-1] = ']'
+	if len(r.Batch) > 0 {
+		dst = append(base64.StdEncoding.AppendEncode(append(dst, `,"batch":"`...), r.Batch), '"')
+	}
+	return append(dst, '}')
 }

@@ -10,18 +10,22 @@ import (
 	"quorate/internal/api/wire"
 	"quorate/internal/bitcoin"
 	"quorate/internal/request"
+	"quorate/internal/scratch"
 )
 
 // resultSize is about what one result takes.
 const resultSize = 256
 
 func (c *call) results(answers []request.Answer, receipts bool) error {
-	out := c.openResults(answers)
+	room := scratch.Get()
+	defer scratch.Put(room)
+	out := appendResults(append(*room, '{'), c.charter.Network, answers)
 	if receipts {
 		c.prove(answers)
 		out = c.appendReceipts(out, answers)
 	}
-	c.write(http.StatusOK, contentJSON, append(out, "}\n"...))
+	*room = append(out, "}\n"...)
+	c.write(http.StatusOK, contentJSON, *room)
 	return nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
-	"slices"
 )
 
 // A base58 address is a number of 25 bytes: a version, a hash and a checksum. Each leading zero byte
@@ -42,9 +41,9 @@ func decodeBase58(s []byte) (version byte, hash [20]byte, err error) {
 		return 0, hash, errNoAddress
 	}
 	var number [4]uint64 // the lowest word first
-	for digits := range slices.Chunk(s, wordDigits) {
+	for at := 0; at < len(s); at += wordDigits {
 		scale, carry, bad := uint64(1), uint64(0), int8(0)
-		for _, c := range digits {
+		for _, c := range s[at:min(at+wordDigits, len(s))] {
 			scale, carry, bad = scale*58, carry*58+uint64(base58Values[c]), bad|base58Values[c]
 		}
 		if bad < 0 {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 )
 
 // What the checksum of a sound address comes to: BIP 173 for witness version 0, BIP 350 for the rest.
@@ -138,7 +137,10 @@ func parseBech32(dst []byte, hrp string, s []byte) ([]byte, error) {
 	case seen&isLower != 0 && seen&isUpper != 0:
 		return nil, errors.New("the address mixes upper and lower case")
 	case seen&isForeign != 0:
-		i := slices.IndexFunc(text, func(c byte) bool { return bech32Values[c] == isForeign })
+		i := 0
+		for bech32Values[text[i]] != isForeign {
+			i++
+		}
 		return nil, fmt.Errorf("character %d is not one that a bech32 address can hold", len(hrp)+2+i)
 	case len(groups) <= checksumLength:
 		return nil, errors.New("the address is cut short")

@@ -39,12 +39,12 @@ type TxID [32]byte
 // ParseTxID reads the text of a transaction id.
 func ParseTxID(s string) (TxID, error) {
 	var id TxID
-	b, err := hex.DecodeString(s)
-	if err != nil || len(b) != len(id) {
-		return id, fmt.Errorf("txid %.80q is not 64 hexadecimal digits", s)
+	var text [2 * len(id)]byte
+	if _, err := hex.Decode(id[:], text[:copy(text[:], s)]); err != nil || len(s) != len(text) {
+		return TxID{}, fmt.Errorf("txid %.80q is not 64 hexadecimal digits", s)
 	}
-	slices.Reverse(b)
-	return TxID(b), nil
+	slices.Reverse(id[:])
+	return id, nil
 }
 
 // AppendText implements encoding.TextAppender. It never fails.

@@ -3,7 +3,6 @@ package bitcoin
 import (
 	"iter"
 	"math"
-	"math/bits"
 	"slices"
 
 	"quorate/internal/codec"
@@ -71,11 +70,16 @@ func readCoins(r *codec.Reader, n int, dst []Coin) (shortest bool) {
 // ReadNext replaces a coin of a list with the next, which data begins with. It returns how many bytes that
 // took, or 0 if they are malformed, and whether [Coin.AppendAfter] would have written the same.
 func (c *Coin) ReadNext(data []byte, first bool) (size int, shortest bool) {
+	// Most coins of a run fit one word. Their amount then has seven bytes at most, and can't be too large.
+	if head, amount, size := codec.UvarintPair(data); size > 0 && head&1 == 0 && head>>1 <= math.MaxUint32 && !first {
+		c.Index, c.Amount = uint32(head>>1), Amount(amount)
+		return size, size == codec.UvarintSize(head)+codec.UvarintSize(amount)
+	}
 	head, at := codec.Uvarint(data)
 	if at == 0 || head>>1 > math.MaxUint32 {
 		return 0, false
 	}
-	shortest = at == uvarintSize(head)
+	shortest = at == codec.UvarintSize(head)
 	if head&1 == 1 && len(data) >= at+len(c.TxID) {
 		id := (*TxID)(data[at:])
 		shortest = shortest && (first || !id.equal(&c.TxID))
@@ -88,10 +92,8 @@ func (c *Coin) ReadNext(data []byte, first bool) (size int, shortest bool) {
 		return 0, false
 	}
 	c.Index, c.Amount = uint32(head>>1), Amount(amount)
-	return at + n, shortest && n == uvarintSize(amount)
+	return at + n, shortest && n == codec.UvarintSize(amount)
 }
-
-func uvarintSize(v uint64) int { return (bits.Len64(v|1) + 6) / 7 }
 
 // PackedCoins is a list of coins that stays as [AppendCoins] writes it, in about an eighth of the memory.
 // It suits lists that are more often passed on or compared than read. The zero value is empty.
@@ -106,7 +108,7 @@ func PackCoins(coins ...Coin) PackedCoins {
 		return PackedCoins{}
 	}
 	list := AppendCoins(make([]byte, 0, 48+8*len(coins)), coins)
-	return PackedCoins{len(coins), list[uvarintSize(uint64(len(coins))):]}
+	return PackedCoins{len(coins), list[codec.UvarintSize(uint64(len(coins))):]}
 }
 
 // ReadPackedCoins accepts what [ReadCoins] does. The result may alias r's input.

@@ -77,15 +77,38 @@ func Uvarint(b []byte) (v uint64, n int) {
 	if len(b) >= 8 {
 		word := binary.LittleEndian.Uint64(b)
 		if ends := ^word & continues; ends != 0 {
-			word &= ends ^ (ends - 1)
-			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
-			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
-			return word&0x000000000fffffff | word&0x0fffffff00000000>>4, bits.TrailingZeros64(ends)/8 + 1
+			return squeeze(word & (ends ^ (ends - 1))), bits.TrailingZeros64(ends)/8 + 1
 		}
 	}
 	v, n = binary.Uvarint(b)
 	return v, max(n, 0)
 }
+
+// UvarintPair reads two numbers at the cost of one. It returns a size of 0 unless b has eight bytes, and
+// both numbers are in those.
+func UvarintPair(b []byte) (first, second uint64, size int) {
+	if len(b) < 8 {
+		return 0, 0, 0
+	}
+	word := binary.LittleEndian.Uint64(b)
+	ends := ^word & continues
+	later := ends & (ends - 1)
+	if later == 0 {
+		return 0, 0, 0
+	}
+	both, split := squeeze(word&(later^(later-1))), (bits.TrailingZeros64(ends)>>3+1)*7&63
+	return both & (1<<split - 1), both >> split, bits.TrailingZeros64(later)>>3 + 1
+}
+
+// squeeze joins the low seven bits of each byte.
+func squeeze(word uint64) uint64 {
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+}
+
+// UvarintSize returns how many bytes a number takes. For up to 64 bits, 9/64 will do for a seventh.
+func UvarintSize(v uint64) int { return (bits.Len64(v|1)*9 + 64) >> 6 }
 
 // continues has the bit of each byte that says whether a number goes on.
 const continues = 0x8080808080808080
@@ -96,7 +119,7 @@ func AppendUvarint(dst []byte, v uint64) []byte {
 	if v >= 1<<56 || cap(dst)-len(dst) < 8 {
 		return binary.AppendUvarint(dst, v)
 	}
-	n := (bits.Len64(v|1) + 6) / 7
+	n := UvarintSize(v)
 	v = v&0x000000000fffffff | v&0x00fffffff0000000<<4
 	v = v&0x00003fff00003fff | v&0x0fffc0000fffc000<<2
 	v = v&0x007f007f007f007f | v&0x3f803f803f803f80<<1

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/codec"
+	"quorate/internal/scratch"
 )
 
 // ErrForked means that a ledger lacks a history that it once showed: it was emptied, restored from
@@ -26,12 +27,15 @@ func (e *Entry) Point() Point { return Point{e.Position, e.Hash} }
 // Link sets the entry's Hash, from its other fields and the hash of the entry before it, which is
 // zero for the first. Ledgers and signers store these hashes, so the formula can never change.
 func (e *Entry) Link(previous [32]byte) {
-	b := binary.BigEndian.AppendUint64(append([]byte("quorate ledger entry 1"), previous[:]...), e.Position)
+	room := scratch.Get()
+	defer scratch.Put(room)
+	b := binary.BigEndian.AppendUint64(append(append(*room, "quorate ledger entry 1"...), previous[:]...), e.Position)
 	b = codec.AppendInt(b, len(e.Spends))
 	for i := range e.Spends {
 		b = append(b, e.Spends[i][:]...)
 	}
-	e.Hash = sha256.Sum256(bitcoin.AppendCoins(b, e.Deposits))
+	*room = bitcoin.AppendCoins(b, e.Deposits)
+	e.Hash = sha256.Sum256(*room)
 }
 
 // CheckAgainst returns an error that wraps [ErrForked] unless a ledger's history contains p. found

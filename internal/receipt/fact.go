@@ -42,13 +42,22 @@ func (f *Fact) Leaf(c Chain) Hash {
 }
 
 // Append appends what the fact's leaf is the hash of.
-func (f *Fact) Append(dst []byte, c Chain) []byte { return AppendFact(dst, c, f, f.ID) }
+func (f *Fact) Append(dst []byte, c Chain) []byte {
+	return f.appendAfterID(appendText(f.appendBeforeID(dst, c), f.ID), c)
+}
 
-// AppendFact is [Fact.Append] with id in place of the fact's own, for callers that don't have it as a string.
-func AppendFact[T ~string | ~[]byte](dst []byte, c Chain, f *Fact, id T) []byte {
+// AppendWithID is [Fact.Append] with id in place of the fact's own, for callers that don't have it as a string.
+func (f *Fact) AppendWithID(dst []byte, c Chain, id []byte) []byte {
+	return f.appendAfterID(appendText(f.appendBeforeID(dst, c), id), c)
+}
+
+func (f *Fact) appendBeforeID(dst []byte, c Chain) []byte {
 	b := binary.BigEndian.AppendUint64(append(dst, leafPrefix, byte(c)), f.Number)
-	b = binary.BigEndian.AppendUint64(b, uint64(f.Amount))
-	b = appendText(appendText(appendText(b, f.Requester), id), f.Script)
+	return appendText(binary.BigEndian.AppendUint64(b, uint64(f.Amount)), f.Requester)
+}
+
+func (f *Fact) appendAfterID(b []byte, c Chain) []byte {
+	b = appendText(b, f.Script)
 	if c == Outcomes {
 		return appendText(b, f.Refusal)
 	}

@@ -104,6 +104,7 @@ func (f *follower) observe(now time.Time, u ledger.Update) bool {
 		}
 	}
 	f.feeRate = u.FeeRate
+	f.submitted = slices.Grow(f.submitted, len(u.Mempool))
 	for _, id := range u.Mempool {
 		if !f.sight(id) {
 			f.strangers[id] = f.barriers

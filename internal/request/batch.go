@@ -7,10 +7,12 @@ package request
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/codec"
 	"quorate/internal/edsig"
+	"quorate/internal/scratch"
 )
 
 // Limits on what a requester sends.
@@ -43,22 +45,24 @@ type Batch struct {
 
 // Sign signs a body for the group that its charter's audience names.
 func Sign(key ed25519.PrivateKey, audience string, body []byte) [64]byte {
-	return [64]byte(ed25519.Sign(key, message(audience, body)))
+	return [64]byte(ed25519.Sign(key, appendMessage(nil, audience, body)))
 }
 
 // Verify checks that the batch's key signed its body for one of a group's audiences. Whether that key
 // belongs to a requester is for the caller to check.
 func (b *Batch) Verify(audiences ...string) error {
+	message := scratch.Get()
+	defer scratch.Put(message)
 	for _, audience := range audiences {
-		if edsig.Verify(b.Key[:], message(audience, b.Body), b.Signature[:]) {
+		if *message = appendMessage((*message)[:0], audience, b.Body); edsig.Verify(b.Key[:], *message, b.Signature[:]) {
 			return nil
 		}
 	}
 	return Errorf(CodeBadSignature, "signature", "the signature doesn't match this key, treasury, charter and body")
 }
 
-func message(audience string, body []byte) []byte {
-	m := make([]byte, 0, len(domain)+len(audience)+1+len(body))
+func appendMessage(dst []byte, audience string, body []byte) []byte {
+	m := slices.Grow(dst, len(domain)+len(audience)+1+len(body))
 	m = append(append(m, domain...), audience...)
 	return append(append(m, '\n'), body...)
 }

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/codec"
 	"quorate/internal/request"
+	"quorate/internal/shalanes"
 	"quorate/internal/treasury/rules"
 )
 
@@ -66,10 +67,7 @@ func (t *Treasury) admitBatch(l *look) (answers []request.Answer) {
 	requester, _ := t.rules.Number(name)
 	l.past = t.rules.Past(requester, &l.batch.Key)
 	for items := range slices.Chunk(l.batch.Items, admitGroup) {
-		var hashes [admitGroup]uint64
-		for i := range items {
-			hashes[i] = hashID(requester, items[i].ID)
-		}
+		hashes := hashIDs(requester, items)
 		t.ids.Prefetch(hashes[:len(items)])
 		for i := range items {
 			a := request.Answer{Record: request.Record{ID: items[i].ID}, Err: items[i].Invalid}
@@ -173,6 +171,21 @@ func (t *Treasury) find(hash uint64, requester int, id string) (r record, found 
 // index.
 func hashID(requester int, id string) uint64 {
 	var room [binary.MaxVarintLen64 + request.MaxID]byte
-	sum := sha256.Sum256(append(codec.AppendInt(room[:0], requester), id...))
-	return binary.BigEndian.Uint64(sum[:])
+	return shortHash(sha256.Sum256(appendID(room[:0], requester, id)))
 }
+
+// hashIDs is [hashID] for a group of withdrawals.
+func hashIDs(requester int, items []request.Withdrawal) (hashes [admitGroup]uint64) {
+	var sums [admitGroup]shalanes.Hash
+	shalanes.Sum(sums[:len(items)], func(b []byte, i int) []byte { return appendID(b, requester, items[i].ID) })
+	for i := range items {
+		hashes[i] = shortHash(sums[i])
+	}
+	return hashes
+}
+
+func appendID(dst []byte, requester int, id string) []byte {
+	return append(codec.AppendInt(dst, requester), id...)
+}
+
+func shortHash(sum [sha256.Size]byte) uint64 { return binary.BigEndian.Uint64(sum[:]) }

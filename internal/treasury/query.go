@@ -53,7 +53,7 @@ func (t *Treasury) OutcomeLeaves(leaves []receipt.Hash, after uint64) (err error
 	shalanes.Sum(leaves, func(b []byte, i int) []byte {
 		r := t.records.get(after + 1 + uint64(i))
 		fact := receipt.Fact{Number: r.number, Amount: int64(r.amount), Requester: t.rules.Name(r.requester), Script: r.script, Refusal: string(r.refusal)}
-		return receipt.AppendFact(b, receipt.Outcomes, &fact, r.id)
+		return fact.AppendWithID(b, receipt.Outcomes, r.id)
 	})
 	return nil
 }

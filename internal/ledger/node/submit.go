@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"quorate/internal/bitcoin"
@@ -192,7 +193,7 @@ func (c *candidate) missing(i int) {
 // checkSignatures verifies every input of every open candidate, as one batch.
 func (n *Node) checkSignatures(a *account, candidates []candidate) {
 	inputs := make([]verify.Input, 0, len(candidates))
-	var hashes [][32]byte
+	templates := make([]*bitcoin.Template, 0, len(candidates))
 	for i := range candidates {
 		c := &candidates[i]
 		if c.decided {
@@ -203,14 +204,16 @@ func (n *Node) checkSignatures(a *account, candidates []candidate) {
 			c.decide(ledger.BadSignature, "%v", err)
 			continue
 		}
-		hashes = c.tx.SigHashes(hashes[:0], witness.Script)
-		m := len(witness.Signatures) / len(hashes)
-		for j, hash := range hashes {
-			inputs = append(inputs, verify.Input{Hash: hash, Signatures: witness.Signatures[j*m:][:m]})
+		templates = append(templates, &c.tx.Template)
+		for signatures := range slices.Chunk(witness.Signatures, len(witness.Signatures)/len(c.tx.Inputs)) {
+			inputs = append(inputs, verify.Input{Signatures: signatures})
 		}
 	}
 	if len(inputs) == 0 {
 		return
+	}
+	for i, hash := range bitcoin.SigHashesOfAll(templates, a.wallet.Load().Script()) {
+		inputs[i].Hash = hash
 	}
 	a.wallet.Load().Verify(inputs)
 	for i := range candidates {
