@@ -77,6 +77,7 @@ type Cosigner struct {
 	doubts  []doubt     // by signer
 	misses  []int       // by signer: see [Cosigner.Misses]
 	cutOff  order.Set   // who may not hear all its peers
+	silent  order.Set   // see [Cosigner.SetSilent]
 
 	rejection *ledger.Result // the latest that no forged signature can have caused
 

@@ -5,9 +5,10 @@
 // transaction.
 //
 // Each requester has a lane (lane.go), whose templates are handled in slices. Lanes take turns at
-// signing (signing.go). Each slice has a crew (crew.go) that says who signs and who collects. Signers
-// that disagree about a crew lose time, never safety: until the ledger shows the transactions, timeouts
-// bring in more signers and more collectors (slices.go). If that doesn't help, obstacle.go says why.
+// signing (signing.go). Each slice has a crew (crew.go) that says who signs and who collects. One that
+// falls silent gets a stand-in (standin.go). Signers that disagree about a crew lose time, never safety:
+// until the ledger shows the transactions, timeouts bring in more signers and more collectors (slices.go).
+// If that doesn't help, obstacle.go says why.
 //
 // Everything here is a pure state machine. Signing, checking and submitting are [Effects] that the
 // caller carries out and reports back.

@@ -41,7 +41,7 @@ type schedule struct {
 	open       []*slice
 	inWindow   int           // inputs
 	due        time.Time     // no deadline of an open slice is earlier
-	absent     order.Set     // as of the last look at the deadlines
+	gone       order.Set     // who has stand-ins, as of the last look at the deadlines
 	ledgerTime time.Duration // how long a submission has taken lately
 }
 
@@ -59,6 +59,7 @@ type slice struct {
 	crew       crew
 	signers    order.Set
 	collectors order.Set
+	covered    bool // it has stand-ins, which other signers may not have picked
 	counted    bool // in the window
 	level      int  // timeouts so far
 	opened     time.Time
@@ -122,7 +123,7 @@ func (c *Cosigner) signByAll(some []*slice) bool {
 func (c *Cosigner) settle(e *entry) {
 	e.slice.lane.unsettled -= e.weight
 	e.slice.inputs -= len(e.template.Inputs)
-	if e.slice.inputs == 0 {
+	if e.slice.inputs == 0 && !e.slice.covered {
 		c.countMisses(e.slice, e)
 	}
 	if e.slice.inputs == 0 && e.slice.level == 0 {
@@ -159,11 +160,9 @@ func (c *Cosigner) openSlices(now time.Time, l *lane, committed uint64, roundTim
 			s.collectors = c.fewCollectors(s)
 		}
 		if c.cutOff.Has(s.crew[0]) {
-			s.signers, s.collectors = order.Everyone(c.Size), c.fewCollectors(s)|s.crew.firstOutside(c.cutOff|c.absent)
+			s.signers, s.collectors = order.Everyone(c.Size), c.fewCollectors(s)|s.crew.firstOutside(c.cutOff|c.gone)
 		}
-		if c.deserted(s) {
-			c.widen(s)
-		}
+		c.cover(s)
 		c.work(s, now.Add(c.patience(l, roundTime)))
 	}
 }
@@ -188,21 +187,20 @@ func (l *lane) splitFirst(committed uint64) bool {
 	return true
 }
 
-// deserted reports whether s, on its first try, depends on a signer that has since gone absent.
-func (c *Cosigner) deserted(s *slice) bool {
-	return s.level == 0 && (s.collectors&^c.absent == 0 || (s.signers&^c.absent).Len() < c.Threshold)
-}
-
-// retime widens the slices that are late or deserted, and drops the finished ones.
+// retime covers for signers that have gone, widens the slices that are late, and drops the finished ones.
 func (c *Cosigner) retime(now time.Time, roundTime time.Duration) {
-	absent := c.roster.Absent()
-	if absent == c.absent && (c.due.IsZero() || now.Before(c.due)) {
+	before := c.gone
+	c.gone = c.whoIsGone(now, roundTime)
+	if c.gone&^before == 0 && (c.due.IsZero() || now.Before(c.due)) {
 		return
 	}
-	c.absent, c.due = absent, time.Time{}
+	c.due = time.Time{}
 	c.open = slices.DeleteFunc(c.open, func(s *slice) bool { return s.inputs == 0 })
 	for _, s := range c.open {
-		if now.Before(s.deadline) && !c.deserted(s) {
+		if now.Before(s.deadline) {
+			if c.cover(s) {
+				c.work(s, s.deadline)
+			}
 			c.due = order.Earliest(c.due, s.deadline)
 			continue
 		}
