@@ -22,7 +22,6 @@ import (
 
 	"quorate/internal/api/wire"
 	"quorate/internal/charter"
-	"quorate/internal/tcpopt"
 	"quorate/internal/tlsid"
 )
 
@@ -76,7 +75,7 @@ func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.C
 func timedDial(signer int, r *router) func(context.Context, string, string) (net.Conn, error) {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		began := time.Now()
-		conn, err := (&net.Dialer{Timeout: dialTimeout, Control: tcpopt.Control}).DialContext(ctx, network, address)
+		conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
 		if err == nil {
 			r.dialled(signer, time.Since(began))
 		}

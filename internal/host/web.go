@@ -1,7 +1,6 @@
 package host
 
 import (
-	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
@@ -18,7 +17,6 @@ import (
 	"quorate/internal/api/wire"
 	"quorate/internal/config"
 	"quorate/internal/openfiles"
-	"quorate/internal/tcpopt"
 	"quorate/internal/tlsid"
 )
 
@@ -52,7 +50,7 @@ func (h *host) listen() (*web, error) {
 }
 
 func (h *host) addServer(w *web, c config.Listener, room openfiles.Room, server *http.Server) (*openfiles.Listener, error) {
-	tcp, err := (&net.ListenConfig{Control: tcpopt.Control}).Listen(context.Background(), "tcp", c.Address)
+	tcp, err := net.Listen("tcp", c.Address)
 	if err != nil {
 		return nil, err
 	}

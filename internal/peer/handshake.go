@@ -11,7 +11,6 @@ import (
 	"net"
 	"time"
 
-	"quorate/internal/tcpopt"
 	"quorate/internal/tlsid"
 )
 
@@ -65,7 +64,7 @@ func (n *Network) readHello(in io.Reader) (h hello, err error) {
 func (n *Network) call(ctx context.Context, timeout time.Duration, t target, own *tls.Certificate, lane Lane) (*link, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	conn, err := (&net.Dialer{KeepAlive: -1, Control: tcpopt.Control}).DialContext(ctx, "tcp", t.endpoint)
+	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", t.endpoint)
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,6 @@ import (
 	"time"
 
 	"quorate/internal/openfiles"
-	"quorate/internal/tcpopt"
 	"quorate/internal/tlsid"
 )
 
@@ -80,7 +79,7 @@ func Listen(addr string, log *slog.Logger) (*Network, error) {
 }
 
 func listen(addr string, log *slog.Logger, version uint32) (*Network, error) {
-	listener, err := (&net.ListenConfig{KeepAlive: -1, Control: tcpopt.Control}).Listen(context.Background(), "tcp", addr)
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}

@@ -10,7 +10,6 @@ import (
 	"syscall"
 
 	"quorate/internal/directory"
-	"quorate/internal/tcpopt"
 )
 
 // Run is a node's process: it opens the node and serves on listen until ctx ends. If directoryFile
@@ -29,7 +28,7 @@ func Run(ctx context.Context, c Config, listen, directoryFile, address string) (
 	if err := n.readDirectory(directoryFile, address); err != nil {
 		return err
 	}
-	listener, err := (&net.ListenConfig{Control: tcpopt.Control}).Listen(ctx, "tcp", listen)
+	listener, err := net.Listen("tcp", listen)
 	if err != nil {
 		return err
 	}

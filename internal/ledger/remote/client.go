@@ -21,7 +21,6 @@ import (
 
 	"quorate/internal/codec"
 	"quorate/internal/ledger/protocol"
-	"quorate/internal/tcpopt"
 	"quorate/internal/tlsid"
 )
 
@@ -40,7 +39,7 @@ type Client struct {
 // key. With a nil key it speaks plain HTTP, and only to loopback.
 func New(endpoint string, key ed25519.PublicKey) *Client {
 	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: protocol.Silence, Control: tcpopt.Control}).DialContext,
+		DialContext:         (&net.Dialer{Timeout: protocol.Silence}).DialContext,
 		TLSHandshakeTimeout: protocol.Silence,
 		MaxIdleConnsPerHost: 256,
 		IdleConnTimeout:     time.Minute,
