@@ -49,7 +49,7 @@ func (c claim) grant(room int, inFile uint64) {
 		if room -= int(r.segments()) * r.filterSize; room < 0 || r.end <= inFile {
 			r.kept.Store(nil)
 		} else if r.kept.Load() == nil {
-			r.kept.Store(new(make(chunks, r.segments()/stepSegments)))
+			r.kept.Store(newResident(r))
 		}
 	}
 }

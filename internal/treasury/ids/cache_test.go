@@ -196,6 +196,30 @@ func TestABadFileChangesNoAnswerAndIsWrittenAnew(t *testing.T) {
 	}
 }
 
+// Reading a merged run's filter back would stop all signers at once.
+func TestAMergeLeavesItsFilterInMemory(t *testing.T) {
+	x := newOldIndex(t, NewBudget(DefaultBudget), 5)
+	for len(x.runs[2]) == 0 {
+		x.checkEvery(499)
+		x.grow(idsPerStep)
+		held := 0
+		for _, runs := range x.runs {
+			for _, r := range runs {
+				held += len(slices.Concat(r.kept.Load().chunks...))
+			}
+			if into := merging(runs); into != nil {
+				held += len(slices.Concat(into.chunks...))
+			}
+		}
+		if held > x.inMemory()+2*fanIn*stepSegments*filterBytes(0)*segmentIDs {
+			t.Fatalf("%d ids: %d bytes are held for filters of %d", x.count, held, x.inMemory())
+		}
+	}
+	if slices.ContainsFunc(x.runs[2][0].kept.Load().chunks, func(c []byte) bool { return c == nil }) {
+		t.Error("the merge did not hand its filter on")
+	}
+}
+
 // One that has gone idle gives way to those that grow after it.
 func TestIndexesShareOneBudget(t *testing.T) {
 	const size = 1 << 20

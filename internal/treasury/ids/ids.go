@@ -100,6 +100,13 @@ func (x *Index) Find(hash uint64, match func(number uint64) bool) bool {
 	}
 	mask, probe := maskOf(hash), x.cache.probe(hash)
 	for _, runs := range x.runs {
+		into := merging(runs)
+		if f := into.page(hash); f != nil {
+			if f.mayHold(hash, mask) && x.search(into.run, hash, match) {
+				return true
+			}
+			runs = runs[fanIn:]
+		}
 		for _, r := range runs {
 			maybe, known := probe.mayHold(r)
 			if !known {
@@ -124,13 +131,9 @@ func (x *Index) Expect(hash uint64) { x.cache.file.Load().expect(hash) }
 func (x *Index) Prefetch(hashes []uint64) {
 	sum := x.table.prefetch(hashes)
 	for _, runs := range x.runs {
+		sum += merging(runs).prefetch(hashes)
 		for _, r := range runs {
-			kept := r.kept.Load()
-			for i := 0; kept != nil && i < len(hashes); i++ {
-				if hash := hashes[i]; kept.page(r, hash) != nil {
-					sum += kept.page(r, hash).line(hash)[0]
-				}
-			}
+			sum += r.kept.Load().prefetch(hashes)
 		}
 	}
 	x.fetched = sum
@@ -244,8 +247,9 @@ func (x *Index) merge(level int) {
 			}
 		}
 	}
-	x.writeSegments(r, segment, blocks)
+	into := handOver(sources, r, segment, x.writeSegments(r, segment, blocks))
 	if done {
+		r.kept.Store(into)
 		for _, source := range sources {
 			x.drop(source)
 		}

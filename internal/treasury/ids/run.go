@@ -27,7 +27,7 @@ type run struct {
 	shift      int       // from a hash to its block
 	filterSize int       // of a page of its filter
 
-	kept atomic.Pointer[chunks] // nil unless the budget has room for its filter
+	kept atomic.Pointer[resident] // nil unless the budget has room for its filter
 }
 
 // geometry says where an index's runs lie.
@@ -64,31 +64,6 @@ func (r *run) filterKey(segment uint64) paged.Key {
 	return paged.Key{Space: r.key.Space, Part: r.key.Part + 1, Page: r.key.Page/fanIn + segment}
 }
 
-// chunks is a run's filter in memory, in pieces of stepSegments pages. Each is nil until it is read.
-type chunks [][]byte
-
-// page returns the page of r's filter that covers hash, if it has been read.
-func (c chunks) page(r *run, hash uint64) filter {
-	segment := r.segmentOf(hash)
-	if chunk := c[segment/stepSegments]; chunk != nil {
-		return chunk[int(segment%stepSegments)*r.filterSize:][:r.filterSize]
-	}
-	return nil
-}
-
-// filter returns the page of r's filter that covers hash.
-func (x *Index) filter(r *run, hash uint64) filter {
-	segment, kept := r.segmentOf(hash), r.kept.Load()
-	if kept == nil {
-		x.refresh(true)
-		return r.appendFilters(nil, x.store, segment, 1)
-	}
-	if chunk := &(*kept)[segment/stepSegments]; *chunk == nil { // every page will soon be needed
-		*chunk = r.appendFilters(nil, x.store, segment-segment%stepSegments, stepSegments)
-	}
-	return kept.page(r, hash)
-}
-
 // appendFilters appends n pages of r's filter, from the given segment's on.
 func (r *run) appendFilters(dst []byte, s *paged.Store, segment, n uint64) []byte {
 	dst = slices.Grow(dst, int(n)*r.filterSize)
@@ -110,10 +85,11 @@ func (x *Index) search(r *run, hash uint64, match func(number uint64) bool) bool
 	return false
 }
 
-// writeSegments writes blocks and their filters, from the given segment on.
-func (x *Index) writeSegments(r *run, segment uint64, blocks [][]byte) {
-	for ; len(blocks) > 0; segment, blocks = segment+1, blocks[fanIn:] {
-		f := make(filter, r.filterSize)
+// writeSegments writes blocks and their filters, from the given segment on. It returns the filters.
+func (x *Index) writeSegments(r *run, segment uint64, blocks [][]byte) []byte {
+	filters := make([]byte, len(blocks)/fanIn*r.filterSize)
+	for rest := filters; len(blocks) > 0; segment, blocks, rest = segment+1, blocks[fanIn:], rest[r.filterSize:] {
+		f := filter(rest[:r.filterSize:r.filterSize])
 		for i, block := range blocks[:fanIn] {
 			for hash := range entries(block) {
 				f.add(hash)
@@ -122,6 +98,7 @@ func (x *Index) writeSegments(r *run, segment uint64, blocks [][]byte) {
 		}
 		x.store.Set(r.filterKey(segment), f)
 	}
+	return filters
 }
 
 func (x *Index) drop(r *run) {
