@@ -158,12 +158,14 @@ func (r *Replica) noteBadKey(key []byte) {
 	}
 }
 
-// suspend drops the state in memory, with all that it was about to send.
+// suspend drops the state in memory, with all that it was about to send but for catch-up traffic. That rests on the
+// disk alone, and each lost query or reply would cost a repair a timeout.
 func (r *Replica) suspend(now time.Time) {
 	if r.failCalls(errRecovering); store.IsBadValue(r.err) {
 		r.err = nil
 	}
-	r.out = Effects{Serve: r.out.Serve, Sync: r.out.Sync, EndStream: true, Wake: now}
+	bulk := slices.DeleteFunc(r.out.Send, func(o Outgoing) bool { return !o.Bulk })
+	r.out = Effects{Send: bulk, Serve: r.out.Serve, Sync: r.out.Sync, EndStream: true, Wake: now}
 	r.keepMark()
 	if !r.repairer.suspended() {
 		r.repairer.suspendedAt = now
