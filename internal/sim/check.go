@@ -187,11 +187,19 @@ func (w *world) checkProof(n *node, record request.Record) {
 	w.count("status: receipt checked")
 	r := receipt.Cover([]receipt.Proof{record.Proof}, receipt.Bound)[0].Receipt
 	err := w.verifier.Check(r, []receipt.Fact{record.Fact()})
-	if errors.Is(err, receipt.ErrUnbound) { // a stored certificate has no blocks
+	if errors.Is(err, receipt.ErrUnbound) && n.process.mayLackPreimages(r.Statements) {
 		w.count("status: receipt unbound")
 	} else if err != nil || (r.Chain == receipt.Confirmations) != (record.Status == request.Confirmed) {
 		w.fail("%v gives a receipt of chain %d for %s as %v: %v", n, r.Chain, record.ID, record.Status, err)
 	}
+}
+
+// mayLackPreimages reports whether every statement without its block is a liar's, or may have come in a
+// certificate: from the signer's disk at its start, or with history or a state.
+func (p *process) mayLackPreimages(statements []receipt.Statement) bool {
+	counts := p.replica.Report(p.clock()).Counts
+	return p.starts > 1 || counts.Replayed+counts.Snapshots > 0 ||
+		!slices.ContainsFunc(statements, func(s receipt.Statement) bool { return s.Preimage == "" && p.w.nodes[s.Member].liar == nil })
 }
 
 // confirmedEarly checks a confirmation that the order doesn't hold yet, and at once asks every signer.
@@ -273,7 +281,7 @@ func (n *node) holds(id string) (found bool) {
 // checkState checks that a signer gives up its state only for another.
 func (p *process) checkState() {
 	whole := p.replica.Treasury() != nil
-	if p.hasState && !whole && !p.w.rotten { // damage may suspend it
+	if p.hasState && !whole && !p.suspendedByDamage() {
 		p.w.fail("promise 3: %v has given up its state, and has no other", p.node)
 	}
 	p.hasState = whole

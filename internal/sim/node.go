@@ -38,12 +38,15 @@ type node struct {
 	liar          *liar    // nil if it is honest
 	skew          time.Duration
 	keptDown      bool
+	starts        int
 
 	unsound    bool          // its disk is old or empty, and it has not recovered since
 	misreads   bool          // it will misread the next batch, as another version of the program might
 	diverged   bool          // it has, and still has that disk
 	replacedAt time.Duration // when its disk was last replaced; 0 if never
 	hasState   bool          // this disk has held a whole state
+	badPages   bool          // some went bad in this storm
+	badStatus  bool          // and so did a certificate or a hint
 	servedAt   time.Duration // when it last read its disk for a peer
 }
 
@@ -91,7 +94,7 @@ func (n *node) start() {
 	}
 	w.logf("%v starts", n)
 	p := &process{node: n, life: uint64(w.rng.Uint32()), twins: map[place]int{}}
-	n.process = p
+	n.process, n.starts = p, n.starts+1
 	disk := n.disk.Disk
 	disk.History, disk.Blocks = watchedHistory{disk.History, n}, watchedBlocks{disk.Blocks, p}
 	p.handle(func(now time.Time) {

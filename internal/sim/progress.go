@@ -36,11 +36,11 @@ type vigil struct {
 // watchProgress begins a vigil if none is kept, and such a quorum exists.
 func (w *world) watchProgress() {
 	w.reviewVigil()
-	if w.vigil != nil || w.rotten { // a page may be whole only outside the quorum
+	if w.vigil != nil {
 		return
 	}
 	quorum := w.connectedQuorum()
-	if quorum == nil {
+	if quorum == nil || w.rotten && !wholeAmong(quorum) {
 		return
 	}
 	v := &vigil{

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"quorate/internal/checkpoint"
@@ -13,7 +14,7 @@ import (
 func (w *world) rots() bool { return w.Seed%16 == 10 || w.Seed/1e6 == 1 }
 
 func (w *world) startRot() {
-	w.rotten, w.vigil = true, nil
+	w.rotten = true
 	w.duringStorm(pick(w, 3, 20), w.rot)
 	w.duringStorm(pick(w, 5, 100), func() { w.anyMember().scrub() })
 }
@@ -41,7 +42,41 @@ func (w *world) rot() {
 		w.logf("%v has a bad value at key %x", n, key)
 		w.count("fault: bad page")
 		n.disk.Rot([]byte(key))
+		_, replicated := checkpoint.SegmentID([]byte(key))
+		n.badPages, n.badStatus = true, n.badStatus || !replicated
+		if v := w.vigil; v != nil && slices.Contains(v.quorum, n.process) && !wholeAmong(v.quorum) {
+			w.vigil = nil
+		}
 	}
+}
+
+// wholeAmong reports whether some signers can mend each other: one of them holds each value that is bad
+// at another.
+func wholeAmong(signers []*process) bool {
+	whole := true
+	for _, p := range signers {
+		if !p.badPages {
+			continue
+		}
+		healed := p.disk.Healed()
+		must(healed.State.Scan(nil, nil, func(key, value []byte) bool {
+			holds := func(q *process) bool { return bytes.Equal(q.disk.Synced(key), value) }
+			whole = !p.disk.Rotten(key) || slices.ContainsFunc(signers, holds)
+			return whole
+		}))
+		if !whole {
+			return false
+		}
+	}
+	return true
+}
+
+// suspendedByDamage reports whether damage explains a signer that has no state in memory. Its disk must
+// still hold one, unless the certificate was struck.
+func (p *process) suspendedByDamage() bool {
+	status, _, err := checkpoint.ReadStatus(p.disk.Healed().State)
+	must(err)
+	return p.w.rotten && p.badPages && (status == checkpoint.Whole || p.badStatus)
 }
 
 // heldElsewhere reports whether two other honest members have a value that would serve, or all if there are fewer. Signers at
@@ -90,6 +125,7 @@ func (w *world) scrubAll() {
 		if n.hasState = false; n.backup != nil {
 			n.backup = n.backup.Healed()
 		}
+		n.badPages, n.badStatus = false, false
 		n.disk.Heal() // what is left is unused, or in a state that has diverged
 		if n.process != nil {
 			w.Reached["disk: segment mended"] += int(n.process.replica.Upkeep().Mended)

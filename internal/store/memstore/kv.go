@@ -112,6 +112,9 @@ func (d *Disk) Rot(key []byte) bool {
 	return true
 }
 
+// Rotten reports whether [Disk.Rot] has damaged the value that a key has now.
+func (d *Disk) Rotten(key []byte) bool { return bytes.HasPrefix(d.Synced(key), []byte(rotten)) }
+
 // Synced returns the value that a key would have after any power loss, without running the hook.
 func (d *Disk) Synced(key []byte) []byte {
 	d.mu.Lock()
