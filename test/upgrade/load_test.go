@@ -3,8 +3,10 @@ package upgrade
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -83,20 +85,22 @@ func (c *cluster) noteTemplates() (results []client.Result) {
 
 // checkReceipts has each program pay and keep a receipt, which it must accept. The present program
 // accepts none that doesn't name the charter, and gets a new one in its place. It is sure to get
-// one only once enough signers run it to include an honest one.
+// one only once enough signers run it to include an honest one. Until then it must pay, and
+// give a sound receipt or say that it has none.
 func (c *cluster) checkReceipts(programs ...string) {
+	const noReceipt = 3 // the exit code
 	for _, program := range programs {
 		served := len(c.upgraded) >= 3
-		if program == present && !served {
-			continue
-		}
 		c.receipts++
 		id := fmt.Sprint("receipt-", c.receipts)
 		kept, err := c.run(program, "withdraw", "--id", id, "--to", payee(id), "--amount", "30000", "--wait", "--receipt")
-		c.must(err)
 		c.mu.Lock()
 		c.amounts[id] = 30_000
 		c.mu.Unlock()
+		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == noReceipt && program == present && !served {
+			continue
+		}
+		c.must(err)
 		file := filepath.Join(filepath.Dir(c.dir), id+".json")
 		c.must(os.WriteFile(file, kept, 0o600))
 		_, err = c.run(program, "receipt", file)
