@@ -45,5 +45,19 @@ It gives up its disk when it meets damage, so a scrub that asked such peers coul
 
 They also found the limit of the promise. "Each page is whole somewhere" must hold for one checkpoint. Two signers at different checkpoints can each lose the only copy of a page that has changed between them, and then neither state can be completed. The one failure among the 900 looks like that kind: a 2-of-3 group with a liar lost the certificate of its first state. The fault now strikes only what other honest signers hold.
 
+## What a review found
+| fault | how it showed | mend |
+|---|---|---|
+| A later batch of the replay deleted the flag that asks for an audit, so a wrong page was used | A signer diverged in the outside check | The flags are set after the replay. Until then the index's end stays before the damage, so a crash meets it again. |
+| A flip in a batch's header or framing set the disk aside | The same check | A header with one bad field is rebuilt: each change's end is tried as the batch's. A batch that doesn't parse is passed over, and the state audited. |
+| The key with the state's epoch was stale after a copy, while the blocks behind it went | A new check, in seed 23 of the first 40 | It is written before each pruning, in a batch of its own. So one lost batch can't hide that the state went back. With a second damaged one, the signer is no witness. |
+| Suspending dropped the mender's next query, and replies to peers | Seed 1000022, once progress was checked during damage: one page a second | Catch-up traffic is kept. |
+
+The rule "a replay never clears the flag" was tried on paper. The owner's deletion is replayed until the index is flushed, so every start would audit the whole state again.
+
+A header with several bad fields, as from a lost sector, still sets the disk aside. Searching for the next header could find one that a requester had put in a page.
+
+Damaged logs of blocks remain open. Signers with gaps in different places would each have to serve blocks beyond their own gap, and read their logs again after catching up. The scrub now reads that log, so that such damage is met at one signer at a time.
+
 ## The scrub
 `Replica.Scrub` is one step of a given size, with no pace of its own, so that whoever owns background work can drive it. The signer takes half a MiB four times a second, through the pool that serves copies. Its cost to payments has not been measured. It reads through the kernel's cache, so it may miss damage under a page that stays cached.

@@ -71,3 +71,11 @@ Signatures are the weakest. Shares go only to a collector, which at light load i
 My first version passed the simulation, and then named healthy peers 195 times in a real overload: the same mistake as 0.2.0's, of taking late for absent. Signatures are now not judged while signing takes the observer over 500 ms. The price is that a peer whose signing hangs during an overload is named only after it.
 
 Every seed now ends by checking that no stall or name is left over.
+
+## False names that later seeds found
+| seed | cause | mend |
+|---|---|---|
+| 2271 | A signer that doubts a collector collects too. Its peers can't know that, and it missed all their shares. | Only a slice's first collector counts misses. |
+| 9344 | A peer missed slices while it was down, and came back so level that no block of its showed it. | Misses are forgiven while a peer is unlinked, or says that it is in trouble. |
+| 2355 | A peer's one chance went on the rounds of its own recovery, before it read the ledger. | Further chances, at doubling intervals. Having the peer make a block once it reads the ledger would not have cleared 0.2.0. |
+| 1000738 | A liar's block of a far round stood as its latest for good. | Only accepted blocks count. |
