@@ -29,5 +29,6 @@ func (c *Chase) Slow(now time.Time, gap uint64) bool {
 	return c.slow
 }
 
-// Copied begins anew with longer laps. A copy leaves a gap of its own, which only a replay can close.
-func (c *Chase) Copied() { *c = Chase{lap: min(2*c.lap, maxLap)} }
+// Copied begins anew with longer laps, after a copy that took the given time. A copy leaves a gap of its
+// own, which only a replay can close, and on a slow link that too is slow.
+func (c *Chase) Copied(took time.Duration) { *c = Chase{lap: min(max(2*c.lap, took/4), maxLap)} }

@@ -2,44 +2,63 @@ package catchup
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"quorate/internal/checkpoint"
+	"quorate/internal/order"
 	"quorate/internal/receipt"
 	"quorate/internal/store"
 )
 
-// slowChunk is the time for a chunk from which a Copier looks for a better peer.
-const slowChunk = 500 * time.Millisecond
-
-// briskByte is the time for a byte, at 20 MB a second, up to which a copy is worth all of a core.
-const briskByte = 50 * time.Nanosecond
+const (
+	// slowChunk is the time for a chunk's worth of bytes from which a Copier looks for a better source.
+	slowChunk = 500 * time.Millisecond
+	// briskByte is the time for a byte, at 20 MB a second, up to which a copy is worth all of a core.
+	briskByte = 50 * time.Nanosecond
+	// turnRest is how long a peer gets to store the checkpoint that another has stored already.
+	turnRest = 60 * time.Millisecond
+)
 
 // errUseless is a reply that the copy can't go on from. It is the peer's fault, and not the disk's.
 var errUseless = errors.New("the peer's reply is of no use")
 
-// Copier fetches one peer's certified state. It has one query open at a time, whose subject is its
-// stage: Offer, then Manifest, then Segments. If the peer fails, it begins again with another, and
-// keeps the segments that it has.
+func isPeersFault(err error) bool {
+	return errors.Is(err, errUseless) || errors.Is(err, checkpoint.ErrMismatch)
+}
+
+// Copier fetches a certified state. One peer, the source, offers the state and gives its manifest. The
+// segments come from every peer that holds the same state, so that none of them bears all the work. When
+// no such peer is left, it begins again with another source, and keeps the segments that it has.
+//
+// Invariant: a segment is stored only while copy is set, and only if that copy has listed it as missing.
 type Copier struct {
 	Config
 	sources
+	download
 	disk store.KV
 
-	busy     bool
-	peer     int
-	beganAt  time.Time     // with that peer
-	stint    time.Duration // how long a slow one is kept; it doubles, since all may be slow
+	busy    bool
+	chooser int           // the peer that offered the state
+	source  int           // the same, or once that has failed another holder
+	beganAt time.Time     // when the offer came
+	stint   time.Duration // how long a slow one is kept; it doubles, since all may be slow
+
 	proof    *StateProof
+	manifest []byte // its start
 	copy     *checkpoint.Copy
-	missing  []checkpoint.Segment
-	buffer   []byte // the start of the manifest, or of missing[0]
+	whole    bool
+	holders  order.Set // the peers that say they keep that state for this signer
+	past     order.Set // those that no longer have it
+
 	received uint64
+	chunkAt  time.Time // when received last passed a multiple of the chunk size
 }
 
 // NewCopier returns a Copier whose query ids count up from seed.
 func NewCopier(cfg Config, disk store.KV, seed uint64) *Copier {
-	return &Copier{Config: cfg, sources: newSources(len(cfg.Group.Keys), seed), disk: disk, stint: slowChunk}
+	parts := make([]part, len(cfg.Group.Keys))
+	return &Copier{Config: cfg, sources: newSources(cfg, seed), download: download{parts: parts}, disk: disk, stint: slowChunk}
 }
 
 // Progress returns the epoch of the state being copied, and the bytes received for it so far.
@@ -50,181 +69,244 @@ func (c *Copier) Progress() (epoch, received uint64, ok bool) {
 	return c.proof.Epoch, c.received, true
 }
 
+// BeganAt returns when the state being copied was offered.
+func (c *Copier) BeganAt() time.Time { return c.beganAt }
+
 // Busy reports whether a copy is under way.
 func (c *Copier) Busy() bool { return c.busy }
 
-// Source returns the peer that a copy is coming from, if one is under way.
-func (c *Copier) Source() (peer int, busy bool) { return c.peer, c.busy }
+// Flowing reports whether segments are being fetched from peers that include an honest one.
+func (c *Copier) Flowing() bool { return c.copy != nil && c.holders.Len() >= c.Verifier.Vouchers }
+
+// Source returns a peer that a copy relies on, if one is under way.
+func (c *Copier) Source() (peer int, busy bool) { return c.source, c.busy }
 
 // Brisk reports whether a certified state is coming so fast that a replay beside it would only slow it down.
 func (c *Copier) Brisk(now time.Time) bool {
-	return c.proof != nil && now.Sub(c.peers[c.peer].askedAt) < time.Duration(c.ChunkSize)*briskByte
+	return c.proof != nil && now.Sub(c.chunkAt) < time.Duration(c.ChunkSize)*briskByte
+}
+
+// Backlogged reports whether segments have come that the next [Copier.Advance] will store.
+func (c *Copier) Backlogged() bool { return c.answered() >= 0 }
+
+// answered returns a peer whose segments can be stored now, or -1.
+func (c *Copier) answered() int {
+	return slices.IndexFunc(c.parts, func(p part) bool { return p.answered && c.copy != nil })
+}
+
+// Receive takes a peer's reply.
+func (c *Copier) Receive(now time.Time, peer int, reply Reply) {
+	c.sources.Receive(now, peer, reply)
+	c.download.receive(peer, reply)
 }
 
 // Advance works towards a state that includes epoch next, and begins a copy only if wanted. While it
-// is busy or wanted, call it again every few tens of milliseconds. If it reports that the copy is
-// whole, the caller must drop its own state, and call [Copier.Install] before it writes anything else.
-// An error is the disk's.
+// is busy or wanted, call it again every few tens of milliseconds, and at once if it is backlogged. If
+// it reports that the copy is whole, the caller must drop its own state, and call [Copier.Install] before
+// it writes anything else. An error is the disk's.
 func (c *Copier) Advance(now time.Time, next uint64, wanted bool) (whole bool, asks []Ask, err error) {
-	// With no query open, the caller has failed to install a whole copy. Its segments are kept.
-	if c.proof != nil && (c.proof.Epoch < next || c.peers[c.peer].query.ID == 0) {
+	if c.proof != nil && (c.proof.Epoch < next || c.whole) { // whole: the caller has failed to install it
 		c.stop()
 	}
-	if c.busy {
-		whole, err = c.step(now, next)
+	if err := c.step(now, next); err != nil {
+		c.stop()
+		return false, nil, err
 	}
 	if peer, ok := c.best(now, next); ok && wanted && !c.busy {
-		c.busy, c.peer, c.beganAt = true, peer, now
-		c.ask(now, peer, Query{Subject: Offer})
+		c.busy, c.chooser, c.source = true, peer, peer
+		c.ask(now, peer, Query{Subject: Offer}, 0)
 	}
 	if !wanted && !c.busy {
 		c.stint = slowChunk
+		clear(c.parts)
 	}
-	return whole, c.takeAsks(), err
+	return c.whole, c.takeAsks(), nil
 }
 
+// stop gives up the state. Queries for segments stay open, since most are the same in the next one.
 func (c *Copier) stop() {
-	c.peers[c.peer].query = Query{}
-	c.busy, c.proof, c.copy, c.missing, c.buffer, c.received = false, nil, nil, nil, nil, 0
+	for peer := range c.peers {
+		if p := &c.peers[peer]; p.query.Subject != Segments {
+			p.query = Query{}
+		}
+	}
+	c.need(nil)
+	c.busy, c.proof, c.manifest, c.copy, c.whole = false, nil, nil, nil, false
+	c.holders, c.past, c.received = 0, 0, 0
 }
 
-// step takes the peer's reply if it has come, and asks the next question.
-func (c *Copier) step(now time.Time, next uint64) (whole bool, err error) {
-	p := &c.peers[c.peer]
-	q, body, closed := p.collect(now)
-	if !closed {
-		return false, nil
+// step takes the replies that have come, and asks the next questions. It stores one peer's segments at
+// most, so that the peer reads its next while the others' are stored.
+func (c *Copier) step(now time.Time, next uint64) error {
+	for peer := range c.peers {
+		if err := c.judge(now, peer, c.take(now, peer, next)); err != nil {
+			return err
+		}
 	}
-	slow := q.Subject != Offer && p.took > slowChunk
-	if len(body) >= c.ChunkSize { // a smaller reply says little about the link
-		p.served()
+	if peer := c.answered(); peer >= 0 {
+		if err := c.judge(now, peer, c.takeSegments(now, peer)); err != nil {
+			return err
+		}
 	}
-	err = c.take(q.Subject, body, next)
-	switch {
-	case errors.Is(err, errUseless) || errors.Is(err, checkpoint.ErrMismatch):
-		p.failed(now, failureRest)
-		c.stop()
-	case err != nil:
-		c.stop()
-		return false, err
-	case c.copy != nil && len(c.missing) == 0:
-		return true, nil
-	case slow && now.Sub(c.beganAt) >= c.stint && c.othersOffer(next):
-		p.failed(now, failureRest)
+	// The signer's own state may have changed since the list was made, so only a fresh one can be final.
+	if c.copy != nil && len(c.needed) == 0 {
+		missing, err := c.copy.Missing()
+		if c.need(missing); err != nil || len(missing) == 0 {
+			c.whole = err == nil
+			return err
+		}
+	}
+	if c.proof != nil && c.lags(now) && c.othersOffer(next) {
+		c.peers[c.source].failed(now, failureRest)
 		c.stop()
 		c.stint *= 2
-	default:
-		c.ask(now, c.peer, c.nextQuery())
 	}
-	return false, nil
+	for peer := 0; peer < len(c.peers) && c.proof != nil; peer++ {
+		c.employ(now, peer)
+	}
+	return nil
+}
+
+// judge drops a peer whose reply was of no use, and returns any other error.
+func (c *Copier) judge(now time.Time, peer int, err error) error {
+	if !isPeersFault(err) {
+		return err
+	}
+	c.peers[peer].failed(now, failureRest)
+	switch c.holders = c.holders.Without(peer); {
+	case peer != c.source:
+	case c.copy != nil && c.holders != 0:
+		c.source = c.holders.After(peer)
+	default:
+		c.stop()
+	}
+	return nil
+}
+
+// lags reports whether the copy has been slow for a while, and rests on peers that may all be liars.
+func (c *Copier) lags(now time.Time) bool {
+	return !c.Flowing() && now.Sub(c.chunkAt) > slowChunk &&
+		now.Sub(c.beganAt) >= c.stint+firstSpeed.timeFor(int(c.proof.State.ManifestSize))
 }
 
 func (c *Copier) othersOffer(next uint64) bool {
 	for peer := range c.peers {
-		if peer != c.peer && c.peers[peer].offers > next {
+		if peer != c.source && c.peers[peer].offers > next {
 			return true
 		}
 	}
 	return false
 }
 
-func (c *Copier) take(subject Subject, body []byte, next uint64) error {
-	if len(body) == 0 {
+// take closes a peer's query, if it is answered or overdue.
+func (c *Copier) take(now time.Time, peer int, next uint64) error {
+	p := &c.peers[peer]
+	q, body, closed := p.collect(now)
+	if len(body) >= c.ChunkSize/2 { // a smaller reply says little about the peer
+		p.served(len(body))
+	}
+	switch {
+	case !closed, q.Subject == Segments && (c.parts[peer].answered || !c.parts[peer].promised):
+		return nil
+	case len(body) == 0:
 		return errUseless
+	case q.Subject == Manifest:
+		return c.takeManifest(now, body)
 	}
-	if subject == Offer {
-		return c.takeOffer(body, next)
-	}
-	_, size := c.wanted()
-	short := uint64(len(body)) < min(size-uint64(len(c.buffer)), uint64(c.ChunkSize))
-	c.buffer, c.received = append(c.buffer, body...), c.received+uint64(len(body))
-	if uint64(len(c.buffer)) > size {
-		return errUseless
-	}
-	var err error
-	if subject == Manifest {
-		err = c.takeManifest()
-	} else {
-		err = c.takeSegments()
-	}
-	if err == nil && short { // a liar trickles, or the next segment is damaged there; those before it are kept
-		return errUseless
-	}
-	return err
-}
-
-func (c *Copier) takeOffer(body []byte, next uint64) error {
 	proof, err := DecodeStateProof(body)
-	if err != nil || proof.Epoch < next || proof.State.ManifestSize == 0 ||
-		c.Verifier.CheckCertificate(receipt.Outcomes, proof.Head(c.Group.ID), &proof.Certificate) != nil {
+	switch {
+	case err != nil:
 		return errUseless
+	case c.proof == nil:
+		return c.takeOffer(now, proof, next)
+	case proof.State == c.proof.State:
+		c.holders = c.holders.With(peer)
+	case proof.Epoch < c.proof.Epoch:
+		p.failed(now, turnRest)
+	default:
+		c.past = c.past.With(peer)
 	}
-	c.proof = proof
 	return nil
 }
 
-func (c *Copier) takeManifest() error {
-	if uint64(len(c.buffer)) < c.proof.State.ManifestSize {
-		return nil
+func (c *Copier) takeOffer(now time.Time, proof *StateProof, next uint64) error {
+	if proof.Epoch < next || proof.State.ManifestSize == 0 ||
+		c.Verifier.CheckCertificate(receipt.Outcomes, proof.Head(c.Group.ID), &proof.Certificate) != nil {
+		return errUseless
 	}
-	manifest, err := checkpoint.DecodeManifest(c.buffer, c.proof.State)
-	if err != nil {
-		return err
-	}
-	c.buffer = nil
-	c.copy, err = checkpoint.NewCopy(c.disk, manifest)
-	if err != nil {
-		return err
-	}
-	return c.takeSegments()
+	c.proof, c.holders, c.beganAt, c.chunkAt = proof, c.holders.With(c.source), now, now
+	return nil
 }
 
-// takeSegments stores those that have come whole. The signer's own state may have changed since the
-// missing ones were listed, so the copy is whole only if a fresh list is empty.
-func (c *Copier) takeSegments() (err error) {
-	rest := c.buffer
-	for len(c.missing) > 0 && uint64(len(rest)) >= c.missing[0].Size {
-		s := c.missing[0]
-		if err := c.copy.Put(s, rest[:s.Size]); err != nil {
-			return err
-		}
-		c.missing, rest = c.missing[1:], rest[s.Size:]
+// manifestOwed returns the size of the manifest's next chunk.
+func (c *Copier) manifestOwed() int {
+	return int(min(c.proof.State.ManifestSize-uint64(len(c.manifest)), uint64(c.ChunkSize)))
+}
+
+func (c *Copier) takeManifest(now time.Time, body []byte) error {
+	size := c.proof.State.ManifestSize
+	if len(body) < c.manifestOwed() || uint64(len(c.manifest)+len(body)) > size {
+		return errUseless
 	}
-	c.buffer = append(c.buffer[:0], rest...)
-	if len(c.missing) == 0 {
-		c.missing, err = c.copy.Missing()
+	c.count(now, len(body))
+	if c.manifest = append(c.manifest, body...); uint64(len(c.manifest)) < size {
+		return nil
+	}
+	manifest, err := checkpoint.DecodeManifest(c.manifest, c.proof.State)
+	if err != nil {
+		return err
+	}
+	c.manifest = nil
+	c.copy, err = checkpoint.NewCopy(c.disk, manifest)
+	return err
+}
+
+func (c *Copier) takeSegments(now time.Time, peer int) error {
+	size, promised := len(c.parts[peer].body), c.parts[peer].promised
+	if len(c.needed) == 0 { // the first list is still to be made
+		return nil
+	}
+	err := c.store(peer, c.ChunkSize, c.copy)
+	if err == nil {
+		c.count(now, size)
+		return nil
+	}
+	if c.release(peer); isPeersFault(err) && !promised {
+		return nil
 	}
 	return err
 }
 
-// wanted returns the segments of the next query, or none for the manifest, and the size of it all.
-func (c *Copier) wanted() (ids []string, size uint64) {
-	if c.copy == nil {
-		return nil, c.proof.State.ManifestSize
+func (c *Copier) count(now time.Time, bytes int) {
+	chunks := c.received / uint64(c.ChunkSize)
+	if c.received += uint64(bytes); c.received/uint64(c.ChunkSize) > chunks {
+		c.chunkAt = now
 	}
-	for _, s := range c.missing {
-		if size >= uint64(len(c.buffer)+c.ChunkSize) || len(ids) == maxSegments {
-			break
+}
+
+// employ asks an idle peer for whatever it can do for the copy.
+func (c *Copier) employ(now time.Time, peer int) {
+	switch p := &c.peers[peer]; {
+	case p.query.ID != 0 || c.copy != nil && c.parts[peer].answered:
+	case !c.holders.Has(peer):
+		if p.offers > c.proof.Epoch && !c.past.Has(peer) && !now.Before(p.restEnds) {
+			c.ask(now, peer, Query{Subject: Offer, Epoch: c.proof.Epoch}, 0)
 		}
-		ids, size = append(ids, s.ID), size+s.Size
+	case c.copy != nil:
+		if part, ok := c.assign(now, peer, p.speed.askSize(c.ChunkSize), p.speed.timeFor); ok {
+			q := Query{Subject: Segments, Epoch: c.proof.Epoch, Offset: uint64(len(part.start)), Segments: part.ids()}
+			part.query = c.ask(now, peer, q, min(part.size(), c.ChunkSize))
+		}
+	case peer == c.source:
+		c.ask(now, peer, Query{Subject: Manifest, Epoch: c.proof.Epoch, Offset: uint64(len(c.manifest))}, c.manifestOwed())
 	}
-	return ids, size
 }
 
-func (c *Copier) nextQuery() Query {
-	q := Query{Subject: Manifest, Epoch: c.proof.Epoch, Offset: uint64(len(c.buffer))}
-	if c.copy != nil {
-		q.Subject = Segments
-		q.Segments, _ = c.wanted()
-	}
-	return q
-}
-
-// Install makes the whole copy the disk's state. If that is not recent enough, the next copy is
-// another peer's, or a liar could lead the signer through every old state that it has kept.
+// Install makes the whole copy the disk's state. If that is not recent enough, the next copy has
+// another source, or a liar could lead the signer through every old state that it has kept.
 func (c *Copier) Install(now time.Time) error {
 	err := c.copy.Install(c.proof.Append(nil))
-	c.peers[c.peer].failed(now, failureRest)
+	c.peers[c.chooser].failed(now, failureRest)
 	c.stop()
 	return err
 }

@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -31,7 +30,7 @@ type Mender struct {
 // NewMender returns a Mender whose query ids count up from seed.
 func NewMender(cfg Config, disk store.KV, seed uint64) *Mender {
 	size := len(cfg.Group.Keys)
-	return &Mender{Config: cfg, sources: newSources(size, seed), disk: disk, refused: make([]string, size)}
+	return &Mender{Config: cfg, sources: newSources(cfg, seed), disk: disk, refused: make([]string, size)}
 }
 
 // Busy reports whether a query is open.
@@ -54,7 +53,7 @@ func (m *Mender) Advance(now time.Time, damaged []string, peers order.Set) (trie
 	}
 	if peer, ok := m.best(now, 0); ok {
 		m.busy, m.peer, m.id = true, peer, m.refused[peer]
-		m.ask(now, peer, Query{Subject: Offer})
+		m.ask(now, peer, Query{Subject: Offer}, 0)
 	}
 	return "", m.takeAsks(), err
 }
@@ -75,11 +74,11 @@ func (m *Mender) step(now time.Time, damaged []string) (tried string, err error)
 			m.askSegment(now)
 			return "", nil
 		} else if err == nil {
-			p.served()
+			p.served(len(body))
 			tried = m.id
 		}
 	}
-	if errors.Is(err, errUseless) || errors.Is(err, checkpoint.ErrMismatch) {
+	if isPeersFault(err) {
 		p.failed(now, mendRest)
 		m.refused[m.peer], m.busy, m.buffer = m.id, false, nil
 		return m.id, nil
@@ -94,7 +93,7 @@ func (m *Mender) step(now time.Time, damaged []string) (tried string, err error)
 }
 
 func (m *Mender) askSegment(now time.Time) {
-	m.ask(now, m.peer, Query{Subject: Segments, Offset: uint64(len(m.buffer)), Segments: []string{m.id}})
+	m.ask(now, m.peer, Query{Subject: Segments, Offset: uint64(len(m.buffer)), Segments: []string{m.id}}, 0)
 }
 
 // take adds a chunk, and mends the segment if that was the last. The peer may be at another checkpoint,

@@ -29,10 +29,13 @@ const (
 
 // Query names a chunk. A reply may stop early, at the chunk size.
 type Query struct {
-	ID       uint64 // echoed in the reply
-	Subject  Subject
-	Epoch    uint64
-	Offset   uint64 // bytes of a manifest or of the first segment that the asker has
+	ID      uint64 // echoed in the reply
+	Subject Subject
+	// Epoch is the first of history. In an Offer it names the checkpoint that the asker prefers, if any.
+	Epoch uint64
+	// Offset is the bytes of a manifest or of the first segment that the asker has. For history it is the
+	// size of chunk that the asker prefers, if any. Release 0.2.0 passes over both wishes.
+	Offset   uint64
 	Segments []string
 }
 

@@ -6,7 +6,7 @@ import (
 	"quorate/internal/receipt"
 )
 
-// hedgeAfter is how long a query for history may be open before another peer is asked as well.
+// hedgeAfter is how much longer than its bytes need a query may be open, before another peer is asked as well.
 const hedgeAfter = 300 * time.Millisecond
 
 // Replayer fetches certified history.
@@ -14,14 +14,14 @@ type Replayer struct {
 	Config
 	sources
 	from     []receipt.Head // by peer: what its query follows on from
-	askedAt  time.Time      // zero once that query is closed
+	hedgeAt  time.Time      // when to ask another peer; zero once a query has closed
 	thriving time.Time      // when a whole chunk last came
 	denied   bool           // since then, a peer has failed to give what it offered
 }
 
 // NewReplayer returns a Replayer whose query ids count up from seed.
 func NewReplayer(cfg Config, seed uint64) *Replayer {
-	return &Replayer{Config: cfg, sources: newSources(len(cfg.Group.Keys), seed), from: make([]receipt.Head, len(cfg.Group.Keys))}
+	return &Replayer{Config: cfg, sources: newSources(cfg, seed), from: make([]receipt.Head, len(cfg.Group.Keys))}
 }
 
 // Advance returns any history that has come after head, which is the signer's own, and the queries to
@@ -34,9 +34,10 @@ func (r *Replayer) Advance(now time.Time, head receipt.Head, wanted bool) (Histo
 	if got.Records != nil { // the next chunk is read and sent while the caller plans this one
 		head = got.head
 	}
-	if peer, ok := r.best(now, head.Height+1); ok && wanted && now.Sub(r.askedAt) >= hedgeAfter {
-		r.ask(now, peer, Query{Subject: Epochs, Epoch: head.Height + 1})
-		r.askedAt, r.from[peer] = now, head
+	if peer, ok := r.best(now, head.Height+1); ok && wanted && !now.Before(r.hedgeAt) {
+		size := r.peers[peer].speed.askSize(r.ChunkSize)
+		r.ask(now, peer, Query{Subject: Epochs, Epoch: head.Height + 1, Offset: uint64(size)}, size)
+		r.hedgeAt, r.from[peer] = now.Add(hedgeAfter+r.fastest().timeFor(size)), head
 	}
 	r.denied = r.denied && wanted
 	return got, r.takeAsks()
@@ -46,11 +47,11 @@ func (r *Replayer) Advance(now time.Time, head receipt.Head, wanted bool) (Histo
 // moved on since it asked, and liars can see to it that it always has.
 func (r *Replayer) take(now time.Time, peer int, next uint64) History {
 	p := &r.peers[peer]
-	_, body, closed := p.collect(now)
+	q, body, closed := p.collect(now)
 	if !closed {
 		return History{}
 	}
-	r.askedAt = time.Time{}
+	r.hedgeAt = time.Time{}
 	if r.from[peer].Height >= next { // the caller dropped the chunk before, for a copy of the state
 		return History{}
 	}
@@ -58,10 +59,10 @@ func (r *Replayer) take(now time.Time, peer int, next uint64) History {
 	switch {
 	case !ok && len(body) > 0:
 		p.failed(now, lieRest)
-	case h.size < r.ChunkSize/2 || len(h.Links) > 2*r.CheckpointEpochs:
+	case h.size < int(q.Offset)/2 || len(h.Links) > 2*r.CheckpointEpochs:
 		p.failed(now, failureRest)
 	default:
-		p.served()
+		p.served(h.size)
 		r.thriving, r.denied = now, false
 	}
 	r.denied = r.denied || !ok

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -26,6 +27,7 @@ type Server struct {
 	disk   store.Disk
 	latest func() Certified
 	peers  []client
+	recent recent
 }
 
 type client struct {
@@ -40,6 +42,7 @@ type client struct {
 type pin struct {
 	sync.Mutex
 	state store.Snapshot // nil once closed
+	epoch uint64
 }
 
 // NewServer returns a Server for a disk. latest returns the signer's latest certificate.
@@ -65,6 +68,7 @@ func (p *pin) close() error {
 
 // Expire drops unused states, and returns when to call again.
 func (s *Server) Expire(now time.Time) (again time.Time, err error) {
+	err = s.recent.expire(now, maxRecent)
 	for i := range s.peers {
 		c := &s.peers[i]
 		if end := c.usedAt.Add(pinLife); c.pin != nil && now.Before(end) {
@@ -78,6 +82,7 @@ func (s *Server) Expire(now time.Time) (again time.Time, err error) {
 
 // Close drops all states.
 func (s *Server) Close() (err error) {
+	err = s.recent.expire(time.Time{}, 0)
 	for i := range s.peers {
 		err, s.peers[i].pin = errors.Join(err, s.peers[i].pin.close()), nil
 	}
@@ -105,8 +110,10 @@ func (s *Server) Ask(now time.Time, peer int, q Query) (t *Task, err error) {
 		t.latest = s.latest()
 		return t, nil
 	}
-	if q.Subject == Offer && c.pins.Open(now, pinBurst*pinInterval) {
-		err, c.pin = c.pin.close(), &pin{state: s.disk.State.Snapshot()}
+	frozen := c.pin != nil && q.Epoch > 0 && c.pin.epoch == q.Epoch
+	if q.Subject == Offer && !frozen && c.pins.Open(now, pinBurst*pinInterval) {
+		err, c.pin = c.pin.close(), new(pin)
+		c.pin.state, c.pin.epoch = s.recent.freeze(s.disk.State, q.Epoch)
 		c.pins.Spend(now, pinInterval)
 	}
 	t.pin, c.usedAt = c.pin, now
@@ -141,7 +148,8 @@ func (t *Task) Run() (Reply, error) {
 func (t *Task) read() ([]byte, error) {
 	s := t.server
 	if t.query.Subject == Epochs {
-		return historyChunk(s.disk.History, chunker{group: s.Group.ID, size: s.ChunkSize, latest: t.latest, next: t.query.Epoch})
+		size := min(cmp.Or(t.query.Offset, MaxBody), uint64(s.ChunkSize))
+		return historyChunk(s.disk.History, chunker{group: s.Group.ID, size: int(size), latest: t.latest, next: t.query.Epoch})
 	}
 	if t.pin == nil {
 		return nil, nil
@@ -154,12 +162,21 @@ func (t *Task) read() ([]byte, error) {
 	return stateChunk(t.pin.state, t.query, s.ChunkSize)
 }
 
+// segmentsSize returns about how much room the segments of a query need.
+func segmentsSize(state store.Reader, q Query, size int) (room uint64) {
+	for i := 0; i < len(q.Segments) && room < uint64(size); i++ {
+		s, _ := checkpoint.Listed(state, q.Segments[i]) // reading the segment reports any error
+		room += s.Size
+	}
+	return min(room, MaxBody)
+}
+
 // stateChunk doesn't check that the state is the one that the peer was offered: the peer does.
 func stateChunk(state store.Reader, q Query, size int) (data []byte, err error) {
 	status, proof, err := checkpoint.ReadStatus(state)
 	switch {
 	case q.Subject == Segments: // even a state that is not whole may have what mends the peer's
-		data, err = make([]byte, 0, size+size/2), nil // segments overhang it at both ends
+		data, err = make([]byte, 0, segmentsSize(state, q, size)), nil
 	case err != nil || status != checkpoint.Whole:
 		return nil, err
 	case q.Subject == Offer:

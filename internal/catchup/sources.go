@@ -28,6 +28,8 @@ type Config struct {
 	// CheckpointEpochs is about how far past a chunk an honest peer's certificate lies. One that lies much
 	// further is of less use: the asker's checkpoints stay in memory until it has replayed that far.
 	CheckpointEpochs int
+	// Speeds, if set, has a zero for each peer. All that are made with it learn from each other's replies.
+	Speeds []Speed
 }
 
 // Ask is a query for one peer.
@@ -47,24 +49,31 @@ type sources struct {
 }
 
 type source struct {
-	offers   uint64        // it says that it can prove every epoch before this one
-	cost     time.Duration // what its last whole chunk took; 0 if it is untried
+	offers   uint64 // it says that it can prove every epoch before this one
+	speed    *Speed
+	cost     time.Duration // what a MiB of its last whole chunk took; 0 if it is untried
 	patience time.Duration
 	doubled  time.Duration // the patience, had every query that was given up doubled it
 	restEnds time.Time     // zero unless it has failed since that chunk
 
-	query   Query  // its ID is 0 if none is open
-	overdue uint64 // the ID of its first query that was given up, or 0
+	query   Query // its ID is 0 if none is open
 	askedAt time.Time
+	owed    int // the most bytes that it should bring
 	reply   *Reply
 	took    time.Duration
+
+	overdue   uint64    // the ID of its first query that was given up, or 0
+	overdueAt time.Time // when that was asked
 }
 
 // newSources counts its ids up from seed, which must differ at every start.
-func newSources(size int, seed uint64) sources {
-	s := sources{peers: make([]source, size), lastID: seed}
+func newSources(cfg Config, seed uint64) sources {
+	s := sources{peers: make([]source, len(cfg.Group.Keys)), lastID: seed}
+	if cfg.Speeds == nil {
+		cfg.Speeds = make([]Speed, len(s.peers))
+	}
 	for i := range s.peers {
-		s.peers[i].patience, s.peers[i].doubled = firstPatience, firstPatience
+		s.peers[i] = source{speed: &cfg.Speeds[i], patience: firstPatience, doubled: firstPatience}
 	}
 	return s
 }
@@ -78,9 +87,13 @@ func (s *sources) Receive(now time.Time, peer int, reply Reply) {
 	case p.query.ID != 0 && p.query.ID == reply.ID:
 		if p.reply == nil {
 			p.reply, p.took, p.overdue = &reply, now.Sub(p.askedAt), 0
+			p.speed.measure(len(reply.Body), p.took)
 		}
 	case p.overdue != 0 && reply.ID-p.overdue <= s.lastID-p.overdue:
 		p.patience = min(2*p.patience, p.doubled)
+		if reply.ID == p.overdue {
+			p.speed.measure(len(reply.Body), now.Sub(p.overdueAt))
+		}
 	}
 }
 
@@ -109,12 +122,14 @@ func (p *source) outranks(other *source) bool {
 	return cmp.Or(p.restEnds.Compare(other.restEnds), cmp.Compare(p.cost, other.cost)) < 0
 }
 
-func (s *sources) ask(now time.Time, peer int, q Query) {
+// ask opens a query whose reply should have at most owed bytes, and returns its id.
+func (s *sources) ask(now time.Time, peer int, q Query, owed int) uint64 {
 	s.lastID = max(s.lastID+1, 1)
 	q.ID = s.lastID
 	p := &s.peers[peer]
-	p.query, p.askedAt, p.reply = q, now, nil
+	p.query, p.askedAt, p.owed, p.reply = q, now, owed, nil
 	s.asks = append(s.asks, Ask{peer, q})
+	return q.ID
 }
 
 func (s *sources) takeAsks() (asks []Ask) {
@@ -133,7 +148,9 @@ func (p *source) collect(now time.Time) (q Query, body []byte, closed bool) {
 		return q, nil, false
 	default: // if it is alive, it will renew its offer
 		p.doubled = min(2*p.doubled, maxPatience)
-		p.patience, p.offers, p.overdue = max(p.patience, blindPatience), 0, cmp.Or(p.overdue, p.query.ID)
+		if p.patience, p.offers = max(p.patience, blindPatience), 0; p.overdue == 0 {
+			p.overdue, p.overdueAt = p.query.ID, p.askedAt
+		}
 	}
 	q, p.query, p.reply = p.query, Query{}, nil
 	return q, body, true
@@ -145,12 +162,12 @@ func (p *source) wait() time.Duration {
 	if p.query.Subject == Offer {
 		return p.patience / 4
 	}
-	return p.patience
+	return min(max(p.patience, 4*p.speed.timeFor(p.owed)), maxPatience)
 }
 
-// served notes a whole chunk.
-func (p *source) served() {
-	p.cost, p.restEnds = max(p.took, time.Millisecond), time.Time{}
+// served notes a whole chunk of the given size.
+func (p *source) served(bytes int) {
+	p.cost, p.restEnds = max(p.took, time.Millisecond)<<20/time.Duration(max(bytes, 1)), time.Time{}
 	p.patience = min(max(firstPatience, 4*p.took), maxPatience)
 	p.doubled = p.patience
 }

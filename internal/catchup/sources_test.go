@@ -1,16 +1,19 @@
 package catchup
 
 import (
+	"crypto/ed25519"
 	"testing"
 	"time"
+
+	"quorate/internal/order"
 )
 
 // A long wait would outlast the fault, if the next query is lost too.
 func TestOnlyLateRepliesAddToPatience(t *testing.T) {
-	s, now := newSources(1, 1), time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	s, now := newSources(Config{Group: &order.Group{Keys: make([]ed25519.PublicKey, 1)}}, 1), time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	p := &s.peers[0]
 	for range 8 {
-		s.ask(now, 0, Query{Subject: Manifest})
+		s.ask(now, 0, Query{Subject: Manifest}, 0)
 		now = now.Add(p.wait())
 		p.collect(now)
 	}

@@ -3,7 +3,11 @@ package checkpoint
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 
+	"quorate/internal/codec"
 	"quorate/internal/store"
 )
 
@@ -12,7 +16,7 @@ import (
 // and counts towards any later copy.
 type Copy struct {
 	disk   store.KV
-	target *Manifest
+	target []Segment // by id
 	staged bool
 	batch  store.Batch
 }
@@ -26,29 +30,57 @@ func NewCopy(disk store.KV, target *Manifest) (*Copy, error) {
 		setStatus(&batch, Partial, nil)
 		err = disk.Write(&batch)
 	}
-	return &Copy{disk: disk, target: target, staged: status == Whole}, err
+	segments := slices.SortedFunc(target.all(), func(a, b Segment) int { return strings.Compare(a.ID, b.ID) })
+	return &Copy{disk: disk, target: segments, staged: status == Whole}, err
 }
 
-// Missing lists the segments that the disk lacks now, or has only damaged.
-func (c *Copy) Missing() ([]Segment, error) {
-	own, staged, err := manifests(c.disk)
+// maxMissing bounds a list of missing segments, at about 8 GiB of them.
+const maxMissing = 1 << 15
+
+// Missing lists the first segments that the disk lacks now, or has only damaged.
+func (c *Copy) Missing() (missing []Segment, err error) {
 	damaged, damagedErr := Damaged(c.disk)
-	if err := errors.Join(err, damagedErr); err != nil {
-		return nil, err
-	}
-	var missing []Segment
-	for s := range c.target.all() {
-		if (own.get(s.ID) != s || damaged[s.ID] != Unharmed) && staged.get(s.ID) != s {
-			missing = append(missing, s)
+	held := make([]bool, len(c.target))
+	ownErr := c.compare(prefixManifest, func(s Segment, i int) {
+		if i >= 0 && c.target[i] == s && damaged[s.ID] == Unharmed {
+			held[i] = true
+		}
+	})
+	stagedErr := c.compare(prefixStagedEntry, func(s Segment, i int) {
+		if i >= 0 && c.target[i] == s {
+			held[i] = true
+		}
+	})
+	for i := 0; i < len(held) && len(missing) < maxMissing; i++ {
+		if !held[i] {
+			missing = append(missing, c.target[i])
 		}
 	}
-	return missing, nil
+	return missing, errors.Join(damagedErr, ownErr, stagedErr)
 }
 
-func manifests(disk store.Reader) (own, staged *Manifest, err error) {
-	own, ownErr := loadEntries(disk, prefixManifest)
-	staged, stagedErr := loadEntries(disk, prefixStagedEntry)
-	return own, staged, errors.Join(ownErr, stagedErr)
+// compare visits the entries under a prefix, each with the index of its id in the target, or -1. An old
+// state has millions, so they are not kept.
+func (c *Copy) compare(prefix string, each func(s Segment, i int)) error {
+	next, sound := 0, true
+	err := scanPrefix(c.disk, prefix, func(id string, entry []byte) {
+		for next < len(c.target) && c.target[next].ID < id {
+			next++
+		}
+		r := codec.NewReader(entry)
+		switch s := readEntry(r); {
+		case r.Close() != nil || s.ID != id:
+			sound = false
+		case next < len(c.target) && c.target[next].ID == id:
+			each(s, next)
+		default:
+			each(s, -1)
+		}
+	})
+	if !sound {
+		return fmt.Errorf("%w: an entry of the state's manifest", store.ErrCorrupt)
+	}
+	return err
 }
 
 // Put stores a missing segment from its encoding, or returns [ErrMismatch].
@@ -90,20 +122,19 @@ func replace(disk store.Reader, b *store.Batch, s Segment, data []byte) error {
 // Install makes the copy the disk's state, durably. Nothing may be missing, and any [Store] on the
 // disk is of no further use.
 func (c *Copy) Install(certificate []byte) error {
-	own, staged, err := manifests(c.disk)
-	if err != nil {
-		return err
-	}
 	var batch store.Batch
-	for s := range staged.all() {
-		if c.target.get(s.ID) != s { // left from an earlier copy
+	stagedErr := c.compare(prefixStagedEntry, func(s Segment, i int) {
+		if i < 0 || c.target[i] != s { // left from an earlier copy
 			batch.Delete([]byte(prefixStagedData + s.ID))
 		}
-	}
-	for s := range own.all() {
-		if c.target.get(s.ID).Size == 0 {
+	})
+	ownErr := c.compare(prefixManifest, func(s Segment, i int) {
+		if i < 0 {
 			batch.Set([]byte(prefixStagedData+s.ID), nil)
 		}
+	})
+	if err := errors.Join(stagedErr, ownErr); err != nil {
+		return err
 	}
 	setStatus(&batch, Installing, certificate)
 	if err := c.disk.Write(&batch); err != nil {

@@ -31,6 +31,7 @@ type transfer struct {
 }
 
 func newTransfer(cfg catchup.Config, disk store.KV, life uint64) transfer {
+	cfg.Speeds = make([]catchup.Speed, len(cfg.Group.Keys))
 	return transfer{replayer: catchup.NewReplayer(cfg, life), copier: catchup.NewCopier(cfg, disk, life+1<<62)}
 }
 
@@ -105,6 +106,8 @@ func (r *Replica) catchUp(now time.Time) {
 		// Mending costs less than a copy, so it goes first.
 		r.copyState(now, r.repairer.floor, now.Sub(r.repairer.suspendedAt) >= replayAfter)
 	} else {
+		stored := r.storage.stored.Epoch
+		r.server.Stored(now, stored, r.outcomes.Unanimous()+r.nearGap() < stored)
 		r.copyState(now, r.worthCopying(now), r.replayLags(now) || t.replayer.Starved(now))
 	}
 	// Installing a copy takes so long that a query dated now would be overdue when it left.
@@ -112,7 +115,9 @@ func (r *Replica) catchUp(now time.Time) {
 		r.replay(now)
 		r.fetchHistory(now)
 	}
-	if t.active || t.copier.Busy() {
+	if t.copier.Backlogged() {
+		r.wake(now)
+	} else if t.active || t.copier.Busy() {
 		r.wake(now.Add(probeInterval / 2))
 	}
 	if r.state != nil && r.needsBlocks() {
@@ -196,7 +201,7 @@ func (r *Replica) copyState(now time.Time, next uint64, wanted bool) {
 	if r.err == nil && r.ok(r.transfer.copier.Install(now)) {
 		r.cfg.Log.Info("copied a peer's state", "epoch", epoch, "bytes", received)
 		r.counts.Snapshots++
-		r.transfer.chase.Copied()
+		r.transfer.chase.Copied(now.Sub(r.transfer.copier.BeganAt()))
 		r.resume(now)
 		r.wake(now)
 	}

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Times the return of a signer that is far behind, many times over from one long absence.
+"""Times the return of signers that are far behind, many times over from one long absence.
 
     scripts/cases/run.py --out gap away --keep-cluster    # ten minutes, once
     scripts/cases/comeback.py gap/cluster                 # half a minute
 
+After the case two-away, add --away 2 --rate 15000. With --empty they return with no data.
 Each run works on a copy of the cluster. It gives each signer one core, so it needs at least nine.
 """
 
@@ -22,7 +23,6 @@ from pathlib import Path
 from typing import Any
 
 HERE = Path(__file__).resolve().parent
-AWAY = 6  # the signer that away.csv kills
 BEFORE, AFTER = 8, 22  # seconds of load around its start
 
 
@@ -54,7 +54,7 @@ def start(stack: contextlib.ExitStack, cores: list[int], log: Path, *command: An
     return process
 
 
-def play(stack: contextlib.ExitStack, quorate: str, cluster: Path, rate: int) -> None:
+def play(stack: contextlib.ExitStack, quorate: str, cluster: Path, args: Any) -> None:
     cores = sorted(os.sched_getaffinity(0))
     signers = [cluster / "hosts" / f"signer{i}" for i in range(7)]
     ledger, directory = cluster / "hosts" / "ledger0", cluster / "directory.toml"
@@ -68,25 +68,31 @@ def play(stack: contextlib.ExitStack, quorate: str, cluster: Path, rate: int) ->
         config = signers[i] / "signer.toml"
         start(stack, [cores[i]], signers[i] / "log", quorate, "signer", "--config", config)
 
-    for i in range(AWAY):
+    stayed = len(signers) - args.away
+    for i in range(stayed):
         start_signer(i)
-    for host in signers[:AWAY]:
+    for host in signers[stayed:] if args.empty else []:
+        shutil.rmtree(host / "data")
+    for host in signers[:stayed]:
         wait_for(host, "signing")
     begin, out = int(time.time()) + 3, cluster / "results"
-    flags = f"--rate {rate} --duration {BEFORE + AFTER}s --start {begin} --ledger-delay 1s".split()
+    flags = f"--rate {args.rate} --duration {BEFORE + AFTER}s --start {begin} --ledger-delay 1s".split()
     flags += f"--mark 2s=before --mark {BEFORE}s=return --mark {BEFORE + 5}s=after".split()
     flags += ["--dir", str(cluster), "--out", str(out)]
     bench = start(stack, cores[7:], cluster / "log", quorate, "bench", *flags)
     time.sleep(begin + BEFORE - time.time())
     started = time.time()
-    start_signer(AWAY)
-    took = wait_for(signers[AWAY], "signatures_total") - started
-    print((signers[AWAY] / "log").read_text(), f"it signed after {took:.1f} s", sep="")
+    for i in range(stayed, len(signers)):
+        start_signer(i)
+    took = max(wait_for(host, "signatures_total") for host in signers[stayed:]) - started
+    for host in signers[stayed:]:
+        print((host / "log").read_text(), end="")
     bench.wait()
     lines = (cluster / "log").read_text().splitlines()
     print(*(line for line in lines if not line.startswith("msg=")), sep="\n")
     p99 = json.loads((out / "report.json").read_text())["timeline"]["p99_ms"]
     print("p99 by second:", *(f"{float(ms):.0f}" for ms in p99))
+    print(f"the last to return signed after {took:.1f} s")
 
 
 def copy_file(source: str, target: str) -> None:
@@ -104,6 +110,8 @@ def main() -> None:
     )
     parser.add_argument("--quorate", default=str(HERE.parents[1] / "bin" / "quorate"))
     parser.add_argument("--rate", type=int, default=2000)
+    parser.add_argument("--away", type=int, default=1, help="how many signers the case killed")
+    parser.add_argument("--empty", action="store_true", help="delete their data first")
     parser.add_argument("cluster", type=Path)
     args = parser.parse_args()
     with contextlib.ExitStack() as stack:
@@ -111,7 +119,7 @@ def main() -> None:
         cluster = Path(scratch).resolve() / "cluster"
         shutil.copytree(args.cluster, cluster, copy_function=copy_file)
         os.sync()
-        play(stack, args.quorate, cluster, args.rate)
+        play(stack, args.quorate, cluster, args)
 
 
 if __name__ == "__main__":

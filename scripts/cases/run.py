@@ -36,6 +36,7 @@ CASES = {
     "backlog": ("--duration 130s", "a 4-3 split of 100 s, which leaves 200,000 to pay"),
     "long-split": ("--duration 640s", "one signer is away for 10 minutes; two die 15 s after"),
     "away": ("--duration 610s --coins 30000000", "one signer stays away: see comeback.py"),
+    "two-away": ("--duration 43s --rate 15000 --coins 3000000", "two stay away: see comeback.py"),
     "big-pool": ("--duration 175s --coins 30000000", "a restart and an empty disk, then two die"),
     "ledger-outage": ("--duration 25s", "the ledger killed for 2 s, then frozen for 2 s"),
     "in-flight": ("--duration 200s --ledger-delay 100s --patience 3m", "200,000 in flight"),
