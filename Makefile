@@ -40,7 +40,7 @@ test-race:
 
 # What a processor without AVX-512 IFMA runs, whatever this one has.
 test-portable:
-	go test -tags purego $(addprefix ./internal/,ecdsa lanes multisha ledger/verify ledger/node)
+	go test -tags purego $(addprefix ./internal/,ecdsa lanes multisha shalanes receipt ledger/verify ledger/node)
 
 test-python: build
 	clients/python/check bin/quorate
