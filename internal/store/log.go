@@ -19,7 +19,7 @@ const (
 	segmentSize = 4 << 20   // a segment is sealed once it holds this much
 	flushSize   = 4 << 20   // a buffer this large is written in the background; Forget can save no more
 	maxBuffer   = 8 << 20   // at this size Append waits for the disk
-	keptBuffer  = 512 << 10 // a larger one is freed once it is mostly unused
+	keptBuffer  = 512 << 10 // a larger one is freed once it has been mostly unused a few times running
 
 	// Zeros are written ahead of the records, so that most syncs change no file metadata. fallocate
 	// would not do: the first write to each of its blocks still goes through the file system's journal.
@@ -56,6 +56,7 @@ type segmentLog struct {
 	sealed    []segment
 	last      segment // changes only under both locks
 	buffer    []byte
+	needed    int    // about the most that buffer has lately held
 	bufferKey uint64 // the highest key in buffer
 	err       error  // permanent
 }
@@ -68,6 +69,10 @@ func (l *segmentLog) Append(key uint64, record []byte) error {
 	if l.err != nil {
 		defer l.mu.Unlock()
 		return l.err
+	}
+	// Large memory is often new to the process, and so faults on each page. append would take five times the final size.
+	if size := len(l.buffer) + recordHeaderSize + len(record); size > cap(l.buffer) {
+		l.buffer = append(make([]byte, 0, max(size, 2*len(l.buffer))), l.buffer...)
 	}
 	l.buffer, l.bufferKey = appendRecord(l.buffer, key, record), max(l.bufferKey, key)
 	buffered := len(l.buffer)
@@ -154,7 +159,8 @@ func (l *segmentLog) flush() error {
 
 // dropBuffered removes the buffer's first bytes. The caller holds both locks.
 func (l *segmentLog) dropBuffered(size int) {
-	if newer := l.buffer[size:]; cap(l.buffer) > max(keptBuffer, 4*len(l.buffer)) {
+	l.needed = max(len(l.buffer), l.needed/2)
+	if newer := l.buffer[size:]; cap(l.buffer) > max(keptBuffer, 8*l.needed) {
 		l.buffer = append([]byte(nil), newer...)
 	} else {
 		l.buffer = append(l.buffer[:0], newer...)
