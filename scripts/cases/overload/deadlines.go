@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	filling = 3 * time.Second // rates leave out the time in which queues fill
-	gauging = 5 * time.Second // the capacity is measured for this long
+	filling      = 3 * time.Second // rates leave out the time in which queues fill
+	gauging      = 5 * time.Second // the capacity is measured for this long
+	quickRefusal = 100 * time.Millisecond
 	// After an overload, a tenth of the capacity is offered. Its waits count from calmAfter, for calmFor.
 	calmAfter, calmFor = 5 * time.Second, 2 * time.Second
 )
@@ -25,11 +26,13 @@ type hearing struct {
 	series string
 	open   sync.WaitGroup
 
-	mu                     sync.Mutex
-	confirmed              []time.Time
-	waits, refusals, sends report.Histogram
-	refused, expired       int
-	owed                   []string // acknowledged, and then given up
+	mu               sync.Mutex
+	confirmed        []time.Time
+	waits, sends     report.Histogram
+	refused, expired int
+	lateRefusals     int
+	lastLate         time.Time // when the last of those was sent
+	owed             []string  // acknowledged, and then given up
 }
 
 // send follows a withdrawal for as long as its limit, or for ever if that is 0.
@@ -62,7 +65,12 @@ func (h *hearing) note(r client.Result, err error, began time.Time, limit time.D
 		h.waits.Add(now.Sub(began) - ledgerDelay)
 	case e != nil && e.Code == client.CodeOverloaded:
 		h.refused++
-		h.refusals.Add(now.Sub(began))
+		if now.Sub(began) > quickRefusal {
+			h.lateRefusals++
+			if began.After(h.lastLate) {
+				h.lastLate = began
+			}
+		}
 	default:
 		h.expired++
 	}
@@ -123,8 +131,8 @@ func deadlines(ctx context.Context, r rig.Rig) error {
 	timely := burst.rateIn(began.Add(filling), *duration-filling)
 	fmt.Printf("%d times a capacity of %d/s: %d/s paid, %d/s in time (%d%%), with a p99 of %v ms; %d expired\n",
 		*times, capacity, paying, timely, 100*timely/capacity, burst.waits.Percentile(99), burst.expired)
-	fmt.Printf("  %d refused, in p99 %v and at most %v ms; longest Send %v ms; %v later: p99 %v ms, and %d failed; %+v\n",
-		burst.refused, burst.refusals.Percentile(99), burst.refusals.Percentile(100), burst.sends.Percentile(100),
+	fmt.Printf("  %d refused, %d of them after over %v (sent in the first %.1f s); longest Send %v ms; %v later: p99 %v ms, and %d failed; %+v\n",
+		burst.refused, burst.lateRefusals, quickRefusal, max(burst.lastLate.Sub(began), 0).Seconds(), burst.sends.Percentile(100),
 		calmAfter, calm.waits.Percentile(99), calm.refused+calm.expired, c.Stats())
 	return errors.Join(err, audit(ctx, c, burst.owed))
 }
