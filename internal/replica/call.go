@@ -81,7 +81,9 @@ func (r *Replica) Submit(now time.Time, b *request.Batch, done func([]request.An
 		}
 		done(c.answers, err)
 	}
-	r.admit(now, c)
+	if !r.answerRepeats(now, c) {
+		r.admit(now, c)
+	}
 }
 
 // Approve orders an approval whose signature the caller has checked.
@@ -109,24 +111,36 @@ func (r *Replica) admit(now time.Time, c *call) {
 	switch {
 	case err != nil && !c.early:
 		c.finish(err)
-	case !r.hasRoom(c):
+	case r.hasRoom(now, c):
+		r.begin(now, c)
+	case c.batch == nil:
 		c.finish(r.overloaded(now))
 	default:
-		r.begin(now, c)
+		refusal := *r.overloaded(now)
+		refusal.RetryAfter = r.intake.batches.find(c.requester).turnAway(now)
+		c.finish(&refusal)
 	}
 }
 
 // hasRoom judges each kind of call apart, so that no flood keeps operators from pausing, or another
 // requester from asking.
-func (r *Replica) hasRoom(c *call) bool {
+func (r *Replica) hasRoom(now time.Time, c *call) bool {
 	switch {
 	case c.approval != nil:
 		return r.intake.approvals.hasRoom(r.treasury, c.approval)
 	case c.batch == nil:
 		return len(r.calls) < maxCalls
 	}
-	own := r.intake.batches.queuedBy(c.requester)
-	return own == 0 || len(r.calls) < maxCalls && spare(r.cfg.Limits.Queued, r.intake.batches.queued, own) > 0
+	l, limits := r.intake.batches.find(c.requester), &r.cfg.Limits
+	if l == nil || l.queued == 0 {
+		return true
+	}
+	if len(r.calls) >= maxCalls || spare(limits.Queued, r.intake.batches.queued, l.queued) == 0 {
+		return false
+	}
+	// A lane holds what it has lately served, and what is about to go. The second gets it started.
+	beyond := l.queued - l.served.Add(now, limits.QueuedFor, 0)
+	return beyond < 0 || beyond < fillRounds*r.allowance()(c.requester)
 }
 
 func (r *Replica) begin(now time.Time, c *call) {

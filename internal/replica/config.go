@@ -46,10 +46,12 @@ type Limits struct {
 	HistoryBytes int64         // ordered epochs kept for peers to replay
 	ChunkSize    int           // of history and of copies of the state; a peer's smaller chunk of a state is refused
 	Queued       int           // one requester's requests waiting for a block; more are turned away
+	QueuedFor    time.Duration // and so are more than it has had places for in about this long
 	// Intake pauses while more requests than this are admitted and not yet on the ledger. The first
 	// limit is for one requester and each core, up to four. It is kept short because signers are chosen
 	// when a template is planned, by their backlog then. The second is for all, and applies while the
 	// ledger is out of reach, and to requests that wait for coins or a resume. See also [spare].
+	// A slow group has a lower limit than the first: see [Replica.unsubmittedLimit].
 	Unsubmitted, Parked uint64
 }
 
@@ -59,6 +61,6 @@ func DefaultLimits() Limits {
 		CheckpointEpochs: 512, CheckpointBytes: 1 << 20, EpochBytes: 6 << 20,
 		SyncEvery:    3 * time.Second,
 		HistoryBytes: 768 << 20, ChunkSize: 2 << 20,
-		Queued: 16_000, Unsubmitted: 20_000, Parked: 300_000,
+		Queued: 16_000, QueuedFor: 500 * time.Millisecond, Unsubmitted: 20_000, Parked: 300_000,
 	}
 }

@@ -10,10 +10,11 @@ import (
 
 // intake holds the calls on their way into the order.
 type intake struct {
-	batches   lanes
-	reads     []*call // overload holds back neither these nor approvals
-	approvals approvals
-	proposals []*proposal // the signer's own blocks that are not settled yet
+	batches    lanes
+	throughput throughput
+	reads      []*call // overload holds back neither these nor approvals
+	approvals  approvals
+	proposals  []*proposal // the signer's own blocks that are not settled yet
 }
 
 // proposal is what rides on one of the signer's own blocks.

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"slices"
+	"time"
 
+	"quorate/internal/fading"
 	"quorate/internal/request"
 	"quorate/internal/treasury"
 )
@@ -22,6 +24,22 @@ type lane struct {
 	// credit is how many requests it may still add. A batch can't be split, so it goes if there is any
 	// credit, and later blocks pay off the debt.
 	credit int
+
+	served     fading.Count // requests
+	turnedAway fading.Count // calls
+}
+
+// A call that is turned away is told to stay away for these two, and for half of what its lane's front has
+// waited. So the lane doesn't run dry meanwhile, and however many wait, refusing them takes little of a core.
+const (
+	leastRetry   = 20 * time.Millisecond
+	retryPerCall = 5 * time.Millisecond // that was turned away in the last second
+)
+
+// turnAway returns when a call that found the lane full should come again.
+func (l *lane) turnAway(now time.Time) time.Duration {
+	waited := callLife - (*l.front())[0].deadline.Sub(now)
+	return min(leastRetry+waited/2+retryPerCall*time.Duration(l.turnedAway.Add(now, time.Second, 1)), callLife)
 }
 
 func (ls *lanes) find(requester string) *lane {
@@ -29,13 +47,6 @@ func (ls *lanes) find(requester string) *lane {
 		return ls.all[i]
 	}
 	return nil
-}
-
-func (ls *lanes) queuedBy(requester string) int {
-	if l := ls.find(requester); l != nil {
-		return l.queued
-	}
-	return 0
 }
 
 func (ls *lanes) add(c *call) {
@@ -85,11 +96,12 @@ func (ls *lanes) any(allowance func(requester string) int) bool {
 }
 
 // take returns the batches for one block: up to one full batch's worth of requests.
-func (ls *lanes) take(allowance func(requester string) int) (taken []*call) {
+func (ls *lanes) take(now time.Time, memory time.Duration, allowance func(requester string) int) (taken []*call) {
 	for _, l := range ls.all {
 		l.credit = min(l.credit, 0) + allowance(l.requester)
+		l.served.Add(now, memory, 0)
 	}
-	ls.all = slices.DeleteFunc(ls.all, func(l *lane) bool { return ls.peek(l) == nil && l.credit >= 0 })
+	ls.all = slices.DeleteFunc(ls.all, func(l *lane) bool { return ls.peek(l) == nil && l.credit >= 0 && l.served.Sum() == 0 })
 	requests, size := 0, 0
 	for i := 0; i < len(ls.all) && len(taken) < treasury.MaxBatches; {
 		l := ls.all[i]
@@ -99,6 +111,7 @@ func (ls *lanes) take(allowance func(requester string) int) (taken []*call) {
 			continue
 		}
 		ls.pop(l)
+		l.served.Add(now, memory, len(c.batch.Items))
 		c.tried, taken = true, append(taken, c)
 		requests, size, l.credit = requests+len(c.batch.Items), size+len(c.batch.Body), l.credit-len(c.batch.Items)
 		ls.all = append(slices.Delete(ls.all, i, i+1), l)

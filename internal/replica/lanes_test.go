@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"slices"
 	"testing"
+	"time"
 
 	"quorate/internal/charter"
 	"quorate/internal/charter/chartertest"
@@ -22,7 +23,7 @@ func TestFullBatchesAndSmallOnesKeepEachOtherOutOfOneBlockAtMost(t *testing.T) {
 	missed := map[string]int{}
 	for range 50 {
 		ls.add(batchCall("quiet", 1))
-		taken := ls.take(func(string) int { return 10 * request.MaxBatch })
+		taken := ls.take(start, time.Second, func(string) int { return 10 * request.MaxBatch })
 		for _, requester := range []string{"flood", "quiet"} {
 			missed[requester]++
 			if slices.ContainsFunc(taken, func(c *call) bool { return c.requester == requester }) {
@@ -42,7 +43,7 @@ func TestLargeBatchesKeepToTheAllowanceOnAverage(t *testing.T) {
 		if ls.queued == 0 { // an empty lane must not forget its debt
 			ls.add(batchCall("flood", 500))
 		}
-		requests += 500 * len(ls.take(func(string) int { return 50 }))
+		requests += 500 * len(ls.take(start, time.Second, func(string) int { return 50 }))
 	}
 	if requests != 50*1000 {
 		t.Errorf("%d requests in 1,000 blocks", requests)
@@ -57,13 +58,21 @@ func TestAFloodLeavesRoomInTheQueue(t *testing.T) {
 	r := serving(t, g)
 	submit := func(key ed25519.PublicKey) (refused bool) {
 		b := &request.Batch{Key: [32]byte(key), Items: make([]request.Withdrawal, 1000)}
-		r.Submit(start, b, func(_ []request.Answer, err error) { refused = err == errOverloaded })
+		r.Submit(start, b, func(_ []request.Answer, err error) { refused = err != nil })
 		return refused
 	}
-	for range 100 {
-		submit(g.Requester.Public().(ed25519.PublicKey))
+	// Until it has been served, the flood has only what the next few blocks will take. However fast it is
+	// served, it has no more than the limit by count.
+	for _, want := range []int{2 * leastUnsubmitted, r.cfg.Limits.Queued} {
+		for range 100 {
+			submit(g.Requester.Public().(ed25519.PublicKey))
+		}
+		if queued := r.Report(start).Queued; queued != want {
+			t.Errorf("the flood has %d requests queued, and not %d", queued, want)
+		}
+		r.intake.batches.all[0].served.Add(start, time.Second, 1_000_000)
 	}
-	if queued := r.Report(start).Queued; queued != r.cfg.Limits.Queued || submit(quiet) {
-		t.Errorf("the flood has %d requests queued, and another requester has %d", queued, r.intake.batches.queuedBy("quiet"))
+	if submit(quiet) {
+		t.Error("another requester is turned away")
 	}
 }

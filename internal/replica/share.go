@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"quorate/internal/charter"
+	"quorate/internal/fading"
 	"quorate/internal/order"
 )
 
@@ -14,6 +16,10 @@ const (
 	// leastShare is the part of the limit on unsubmitted requests that is open to a requester whatever others
 	// hold. After an outage of the ledger, they may hold many times the limit.
 	leastShare = 64
+	// One requester may have as many unsubmitted requests as the group has submitted in unsubmittedFor, or in
+	// unsubmittedRounds if that is longer. That is over twice what keeps the rate up, so a rate can grow quickly.
+	// It starts from leastUnsubmitted.
+	unsubmittedFor, unsubmittedRounds, leastUnsubmitted = time.Second, 20, 2000
 	// shortLine is how many requests, for each core, may wait to be planned before floods are held back.
 	shortLine = 1000
 	// While the group is shared, one requester may have sharedRate places a second, or half as many again as
@@ -38,6 +44,26 @@ func (t *traffic) note(b *order.Block) {
 		}
 		t.senderUntil[b.Author], t.lastKey = b.Round+senderRounds, batch.Key
 	}
+}
+
+// throughput is how many requests have lately reached the ledger.
+type throughput struct {
+	fading.Count
+	total uint64
+}
+
+// takeBatches returns the batches for the signer's next block.
+func (r *Replica) takeBatches(now time.Time) []*call {
+	totals, t := r.treasury.Summary().Totals, &r.intake.throughput
+	total := totals.Submitted + totals.Confirmed
+	t.Add(now, max(unsubmittedFor, unsubmittedRounds*r.order.RoundTime()), int(total-min(cmp.Or(t.total, total), total)))
+	t.total = total
+	return r.intake.batches.take(now, r.cfg.Limits.QueuedFor, r.allowance())
+}
+
+// unsubmittedLimit bounds by time what a slow group would take too long to pay at the limit by count.
+func (r *Replica) unsubmittedLimit(byCount int) int {
+	return min(byCount, max(r.intake.throughput.Sum(), leastUnsubmitted))
 }
 
 // shared reports whether more than one key has lately sent requests.
@@ -92,7 +118,7 @@ func (r *Replica) allowance() func(requester string) int {
 		room := spare(int(limits.Parked), total, total)
 		if r.follower.connected() {
 			limit, own := int(limits.Unsubmitted)*cores, r.cosigner.UnsettledOf(requester)
-			room = max(spare(limit, total, own), min(room, limit/leastShare-own))
+			room = max(spare(r.unsubmittedLimit(limit), total, own), min(room, limit/leastShare-own))
 		}
 		if room == 0 || s.Waiting >= limits.Parked {
 			return 0

@@ -114,7 +114,7 @@ func TestAQuietRequesterIsServedBesideAFloodThatWaitsForCoins(t *testing.T) {
 func TestAFloodAgainstAnEmptyWalletGetsFinalAnswers(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t, 100)
-	c.limits.Unsubmitted = 200
+	c.limits.Unsubmitted, c.limits.QueuedFor = 200, time.Minute
 	c.keepDown(0, 1, 2, 3, 4, 5, 6)
 	c.bringUp(0, 1, 2, 3, 4, 5, 6)
 	c.play(2 * time.Second)
