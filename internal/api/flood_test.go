@@ -72,23 +72,34 @@ func jam(t *testing.T, test func(h *harness, g *jammed)) {
 
 // post starts n copies of a call, and returns once each is answered or waits. It returns the last.
 func (h *harness) post(r *http.Request, n int, hangUp bool) (last *httptest.ResponseRecorder) {
+	return h.postEach(func() *http.Request { return r }, n, hangUp)
+}
+
+// postEach is like post for calls that may differ. They hang up once they wait.
+func (h *harness) postEach(next func() *http.Request, n int, hangUp bool) (last *httptest.ResponseRecorder) {
 	ctx, cancel := context.WithCancel(h.Context())
-	if h.Cleanup(cancel); hangUp {
-		cancel()
-	}
+	h.Cleanup(cancel)
 	for range n {
+		r := next()
 		again := r.Clone(ctx)
 		again.Body, _ = r.GetBody()
 		w := httptest.NewRecorder()
 		go h.handler.ServeHTTP(w, again)
 		last = w
 	}
-	synctest.Wait()
+	if synctest.Wait(); hangUp {
+		cancel()
+		synctest.Wait()
+	}
 	return last
 }
 
 func TestOneRequestersFloodShutsOutNoOther(t *testing.T) {
-	submission := func(h *harness, key ed25519.PrivateKey) *http.Request { return h.submission(key, "", pay("a", 1000)) }
+	ids := 0 // copies would share a place
+	submission := func(h *harness, key ed25519.PrivateKey) *http.Request {
+		ids++
+		return h.submission(key, "", pay(fmt.Sprint(ids), 1000))
+	}
 	read := func(h *harness, key ed25519.PrivateKey) *http.Request { return h.read(key, "balance", "") }
 	stream := func(h *harness, key ed25519.PrivateKey) *http.Request { return h.read(key, "events?after=0", "") }
 	for name, c := range map[string]struct {
@@ -106,12 +117,12 @@ func TestOneRequestersFloodShutsOutNoOther(t *testing.T) {
 			jam(t, func(h *harness, g *jammed) {
 				defer close(g.open)
 				half := c.room / callWeight / 2
-				h.post(c.call(h, exchange), half+20, c.hangUp)
+				h.postEach(func() *http.Request { return c.call(h, exchange) }, half+20, c.hangUp)
 				flood := g.calls.Load()
 				if flood > int64(half) || flood < int64(half)*9/10 || h.post(c.call(h, exchange), 1, false).Code != http.StatusTooManyRequests {
 					h.Fatalf("%d calls of the flood reached the group, and half the room is %d", flood, half)
 				}
-				h.post(c.call(h, shop), half/4, false)
+				h.postEach(func() *http.Request { return c.call(h, shop) }, half/4, false)
 				if others := g.calls.Load() - flood; others != int64(half/4) {
 					h.Errorf("%d of another requester's %d calls reached the group", others, half/4)
 				}

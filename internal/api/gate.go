@@ -16,6 +16,7 @@ type gate struct {
 	submissions, reads, streams room
 	approvals                   desk
 	barriers                    barriers
+	copies                      copies
 
 	mu       sync.Mutex
 	verified map[wire.Credential][32]byte // to the fingerprint of the charter: another may take over the address

@@ -69,9 +69,7 @@ func (c *call) batch(requester string, key [32]byte, signature [64]byte) (*reque
 func (c *call) order(b *request.Batch) ([]request.Answer, error) {
 	for _, item := range b.Items {
 		if item.Invalid == nil {
-			ctx, cancel := c.ordering()
-			defer cancel()
-			return c.group.Submit(ctx, b)
+			return c.orderInTurn(b)
 		}
 	}
 	// No item can be recorded, so the other signers needn't hear of this batch.
