@@ -50,6 +50,10 @@ func (h *host) listen() (*web, error) {
 }
 
 func (h *host) addServer(w *web, c config.Listener, room openfiles.Room, server *http.Server) (*openfiles.Listener, error) {
+	turns, err := processHandshakes()
+	if err != nil {
+		return nil, err
+	}
 	tcp, err := net.Listen("tcp", c.Address)
 	if err != nil {
 		return nil, err
@@ -57,7 +61,9 @@ func (h *host) addServer(w *web, c config.Listener, room openfiles.Room, server 
 	bounded := openfiles.Listen(tcp, room, h.log)
 	var listener net.Listener = bounded
 	if c.TLS {
-		listener = tls.NewListener(listener, h.serverTLS(c.Certificate))
+		secure := h.serverTLS(c.Certificate)
+		secure.GetConfigForClient = turns.await
+		listener = tls.NewListener(listener, secure)
 	}
 	server.ReadHeaderTimeout, server.IdleTimeout = 10*time.Second, 2*time.Minute
 	server.ErrorLog = log.New(serverLog{h.log}, "", 0)
