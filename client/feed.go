@@ -119,21 +119,23 @@ func (f *feed) take(line *wire.Confirmations) error {
 }
 
 // guard gives up on a signer whose stream is alive but behind. One other signer's word raises the
-// question, and enough to include an honest one settle it.
+// question, and enough to include an honest one settle it. In a slow group it allows more time, and
+// doesn't judge a stream by its signer's other answers, which then show only the length of a queue.
 func (f *feed) guard(ctx context.Context, signer int) error {
 	c := f.c
 	var witnessed uint64
 	vouched, began := false, time.Now()
-	for sleep.For(ctx, guardEvery) {
+	for sleep.For(ctx, max(guardEvery, c.router.patience())) {
+		patience := c.router.patience()
 		waiting, missed := c.book.watch()
 		behind := f.claimed.Load() < witnessed
 		switch {
-		case missed.id != "" && min(time.Since(missed.at), time.Since(began)) > missLimit:
+		case missed.id != "" && min(time.Since(missed.at), time.Since(began)) > max(missLimit, 2*patience):
 			if began.Before(missed.at) {
 				c.router.shun(signer)
 			}
 			return errWithheld
-		case behind && vouched, c.router.slow(signer):
+		case behind && vouched, patience < guardEvery && c.router.slow(signer):
 			return errLagging
 		case behind:
 			witnessed, _ = c.position(ctx)

@@ -16,26 +16,27 @@ const (
 // pulse notices that a stream's signer has frozen. Every confirmation waits until it does.
 //
 // Missing heartbeats take quietLimit to be sure of. So when a busy stream falls silent, its
-// signer is probed at once, and given up as soon as any call to it is late.
+// signer is probed at once, and given up as soon as any call to it is late. In a group so busy that all its
+// answers take longer than quietLimit, a stream gets as long as they do: another would be no better.
 type pulse struct {
 	router *router
 	signer int
 	lost   func()
 
-	mu       sync.Mutex
-	timer    *time.Timer
-	deadline time.Time // zero while the client isn't listening
-	streak   int       // of runs of events
-	heard    time.Time
-	probed   bool // in this silence
+	mu     sync.Mutex
+	timer  *time.Timer
+	since  time.Time // when the present silence began to count; zero while the client isn't listening
+	streak int       // of runs of events
+	heard  time.Time
+	probed bool // in this silence
 }
 
 func startPulse(r *router, signer int, lost func()) *pulse {
 	p := &pulse{router: r, signer: signer, lost: lost}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	wait := quietLimit + r.patience() // which allows for connecting
-	p.deadline, p.timer = time.Now().Add(wait), time.AfterFunc(wait, p.check)
+	connecting := r.patience()
+	p.since, p.timer = time.Now().Add(connecting), time.AfterFunc(connecting+quietLimit, p.check)
 	return p
 }
 
@@ -43,7 +44,7 @@ func startPulse(r *router, signer int, lost func()) *pulse {
 func (p *pulse) stop() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.deadline = time.Time{}
+	p.since = time.Time{}
 	p.timer.Stop()
 }
 
@@ -56,7 +57,7 @@ func (p *pulse) beat(events bool) {
 	if !events || now.Sub(p.heard) > busyGap {
 		p.streak = 0
 	}
-	p.heard, p.deadline, p.probed = now, now.Add(quietLimit), false
+	p.heard, p.since, p.probed = now, now, false
 	if p.streak >= busyRuns {
 		p.timer.Reset(lull)
 	} else {
@@ -67,10 +68,11 @@ func (p *pulse) beat(events bool) {
 func (p *pulse) check() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.deadline.IsZero() {
+	if p.since.IsZero() {
 		return
 	}
-	if !time.Now().Before(p.deadline) || p.router.late(p.signer) {
+	silence, patience := time.Since(p.since), p.router.patience()
+	if silence >= max(quietLimit, patience) || patience < quietLimit && p.router.late(p.signer) {
 		p.lost()
 		return
 	}
@@ -78,5 +80,5 @@ func (p *pulse) check() {
 		p.probed = true
 		p.router.probeNow(p.signer)
 	}
-	p.timer.Reset(lull / 4)
+	p.timer.Reset(max(lull/4, patience/16))
 }
