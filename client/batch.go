@@ -21,6 +21,7 @@ type batch struct {
 	signed  *signed // of calls; nil until needed
 	anchors int     // book.anchors before the first try
 	place   place
+	ticket  ticket
 
 	settled, postponed int // how many calls went each way
 }
@@ -53,6 +54,7 @@ func (b *batch) deliver(signer int) {
 			weight: len(b.calls),
 			try:    b.try,
 			need:   b.need,
+			ticket: &b.ticket,
 			heard:  func(signer int, a answers) { b.hear(signer, a, b.c.charter.Vouchers()) },
 		})
 	} else {
@@ -88,8 +90,9 @@ func (b *batch) need() (need int) {
 	b.c.book.mu.Lock()
 	defer b.c.book.mu.Unlock()
 	var open []*call
+	now := time.Now()
 	for _, c := range b.calls {
-		if !b.holds(c) {
+		if !b.holds(c) || b.ticket.waiting && !b.c.book.worthSending(now, c) {
 			continue
 		}
 		open, need = append(open, c), max(need, 1) // one with a receipt is enough
@@ -211,6 +214,7 @@ func (b *batch) act(c *call, w *word, now time.Time) {
 		return
 	}
 	b.settled++
+	c.lane.answered(now)
 	book.settle(c, w.answer(c.Withdrawal), now)
 	// The stream is sure to bring the confirmation only of a request that is younger than both the
 	// call and the stream.

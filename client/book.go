@@ -3,7 +3,6 @@ package client
 import (
 	"container/list"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -16,8 +15,9 @@ import (
 type call struct {
 	Withdrawal
 	lane     *lane
-	until    Status // Received or Confirmed
-	quiet    bool   // the caller doesn't see the acknowledgement
+	until    Status    // Received or Confirmed
+	quiet    bool      // the caller doesn't see the acknowledgement
+	deadline time.Time // zero if it has none
 	progress func(Result, error)
 
 	// Guarded by the book's lock. A call is open until it is acknowledged, then waits in
@@ -31,18 +31,12 @@ type call struct {
 	ballot   ballot        // while no signer has proved an answer
 	reason   *Error        // why it was last postponed
 	place    *list.Element // in book.acked
+	queuedAt time.Time
 	ackedAt  time.Time
 	checked  time.Time // the acknowledgement, or the last look-up
 }
 
 func (c *call) open() bool { return !c.done && c.place == nil }
-
-// scope is the calls that end with one context. They share one watch on it.
-type scope struct {
-	done  <-chan struct{}
-	calls map[*call]struct{}
-	stop  func() bool
-}
 
 // notice is a progress call that is due.
 type notice struct {
@@ -60,6 +54,8 @@ type book struct {
 	doubt        chan struct{} // wakes the sweep
 	postponement chan struct{} // wakes retryPostponed
 	anchored     chan struct{} // closed at the first anchor
+	ended        chan *scope   // for the reaper
+	shut         chan struct{} // closed with the book
 
 	mu        sync.Mutex
 	closed    bool
@@ -84,6 +80,8 @@ func newBook(maxPending int) *book {
 		doubt:        make(chan struct{}, 1),
 		postponement: make(chan struct{}, 1),
 		anchored:     make(chan struct{}),
+		ended:        make(chan *scope, endedRoom),
+		shut:         make(chan struct{}),
 		byID:         make(map[string][]*call),
 		scopes:       make(map[<-chan struct{}]*scope),
 	}
@@ -97,7 +95,9 @@ func wake(c chan<- struct{}) {
 }
 
 // add enters a call and queues it in its lane. The call ends when ctx does.
-func (b *book) add(ctx context.Context, c *call, lastProblem func() error) error {
+func (b *book) add(ctx context.Context, c *call) error {
+	now := time.Now()
+	c.deadline, _ = ctx.Deadline()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.closed {
@@ -107,35 +107,16 @@ func (b *book) add(ctx context.Context, c *call, lastProblem func() error) error
 	if b.pending >= b.maxPending || len(c.lane.queue) >= b.maxPending {
 		return request.Errorf(CodeOverloaded, "", "the client already has %d withdrawals pending, and didn't send this one", b.maxPending)
 	}
+	if b.tooLateToJoin(now, c) {
+		return errNoTime
+	}
 	b.pending++
 	b.byID[c.ID] = append(b.byID[c.ID], c)
 	if ctx.Done() != nil {
-		c.scope = b.scopeOf(ctx, lastProblem)
-		c.scope.calls[c] = struct{}{}
+		b.join(ctx, c)
 	}
-	c.lane.push(c)
+	c.lane.push(now, c)
 	return nil
-}
-
-func (b *book) scopeOf(ctx context.Context, lastProblem func() error) *scope {
-	if s := b.scopes[ctx.Done()]; s != nil {
-		return s
-	}
-	s := &scope{done: ctx.Done(), calls: make(map[*call]struct{})}
-	s.stop = context.AfterFunc(ctx, func() {
-		err := interrupted(ctx.Err(), lastProblem())
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		for c := range s.calls {
-			if c.reason != nil {
-				b.abandon(c, fmt.Errorf("%w: %w", c.reason, ctx.Err()))
-			} else {
-				b.abandon(c, err)
-			}
-		}
-	})
-	b.scopes[s.done] = s
-	return s
 }
 
 // settle acts on an answer that is believed. The caller holds the lock, as for the methods below.
@@ -171,12 +152,7 @@ func (b *book) finish(c *call, r Result, err error) {
 	} else {
 		delete(b.byID, c.ID)
 	}
-	if s := c.scope; s != nil {
-		if delete(s.calls, c); len(s.calls) == 0 {
-			s.stop()
-			delete(b.scopes, s.done)
-		}
-	}
+	b.leave(c)
 	b.post(notice{call: c, result: r, err: err, last: true})
 }
 
@@ -216,6 +192,9 @@ func (b *book) notify() {
 func (b *book) close() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if !b.closed {
+		close(b.shut)
+	}
 	b.closed = true
 	for _, calls := range b.byID {
 		for _, c := range slices.Clone(calls) {

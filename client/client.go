@@ -11,7 +11,8 @@
 //
 // Inside, a withdrawal is a call in the book (book.go). A lane gathers calls into batches
 // (lane.go), and each batch (batch.go) consults signers (consult.go) that the router picks
-// (router.go). What a signer says is a word (word.go), which a receipt proves (proof.go) or a ballot
+// (router.go), in turn if none has room (line.go). Under overload, calls that can't meet their deadlines
+// are shed (shed.go). What a signer says is a word (word.go), which a receipt proves (proof.go) or a ballot
 // bears out (ballot.go). An acknowledgement must also be fresh (freshness.go). One stream brings every
 // confirmation (feed.go, confirm.go).
 package client
@@ -137,6 +138,7 @@ func New(cfg Config) (*Client, error) {
 		c.viaLane = append(c.viaLane, c.startLane(i, size))
 	}
 	c.workers.Go(c.book.notify)
+	c.workers.Go(func() { c.book.reap(c.router.lastProblem) })
 	c.workers.Go(func() { c.retryPostponed(size) })
 	return c, nil
 }

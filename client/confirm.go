@@ -181,7 +181,7 @@ func (c *Client) retract(call *call) {
 	c.resent.Add(1)
 	c.book.unlist(call)
 	if call.lane == c.anyLane {
-		call.lane.push(call)
+		call.lane.push(time.Now(), call)
 		return
 	}
 	c.book.abandon(call, request.Errorf(CodeUnavailable, "", "signer %s acknowledged the withdrawal, and others contradict it", c.signers[call.lane.signer].name))

@@ -44,6 +44,7 @@ type question[T any] struct {
 	try     func() try[T]
 	heard   func(signer int, answer T)
 	need    func() int // how many more signers must answer, at the least; 0 ends the consultation
+	ticket  *ticket    // nil unless it takes turns with others for a signer that has room
 }
 
 type reply[T any] struct {
@@ -108,7 +109,7 @@ func (s *consultation[T]) ask(need int) time.Duration {
 		prefer = lastHeard
 	}
 	for bits.OnesCount32(uint32(s.hopeful)) < need {
-		signer, ok := s.c.router.pick(s.kind, s.busy|s.answered, prefer)
+		signer, ok := s.pick(prefer)
 		if !ok {
 			if time.Since(s.asked) > again[s.kind] {
 				s.answered = 0
@@ -118,6 +119,18 @@ func (s *consultation[T]) ask(need int) time.Duration {
 		s.start(signer)
 	}
 	return patience - time.Since(s.asked)
+}
+
+// pick returns the next signer to ask. A question that no signer has yet taken waits its turn.
+func (s *consultation[T]) pick(prefer preference) (signer int, ok bool) {
+	inLine := s.ticket != nil && s.busy|s.answered == 0
+	if !inLine || !s.ticket.behind() {
+		signer, ok = s.c.router.pick(s.kind, s.busy|s.answered, prefer)
+	}
+	if inLine {
+		s.ticket.wait(!ok)
+	}
+	return signer, ok
 }
 
 // start makes a call that outlives the consultation. Cancelling the loser of a hedge would close

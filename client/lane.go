@@ -25,15 +25,18 @@ type lane struct {
 	filled chan struct{}
 	queue  []*call // guarded by the book's lock
 	pushed int     // likewise; since the pace was last worked out
+	gauge  gauge   // likewise
+	line   line
 }
 
 func (c *Client) startLane(signer, size int) *lane {
-	l := &lane{signer: signer, filled: make(chan struct{}, 1)}
+	l := &lane{signer: signer, filled: make(chan struct{}, 1), line: line{emptied: make(chan struct{}, 1)}}
 	c.workers.Go(func() { c.runLane(l, size) })
 	return l
 }
 
-func (l *lane) push(c *call) {
+func (l *lane) push(now time.Time, c *call) {
+	c.queuedAt = now
 	l.pushed++
 	if l.queue = append(l.queue, c); len(l.queue) == 1 {
 		wake(l.filled)
@@ -51,7 +54,7 @@ func (c *Client) runLane(l *lane, size int) {
 	for {
 		// Room for a full batch comes first, so that calls gather while the window is shut.
 		reserved := int64(max(size, floor))
-		if room.Acquire(c.ctx, reserved) != nil {
+		if room.Acquire(c.ctx, reserved) != nil || !l.line.awaitEmpty(c.ctx) {
 			return
 		}
 		b, arrivals := c.take(l, size)
@@ -61,8 +64,12 @@ func (c *Client) runLane(l *lane, size int) {
 		n := len(b.calls)
 		b.place = place{room, reserved, int64(floor)}
 		b.place.shrink(n)
+		if l.signer == anySigner {
+			b.ticket = l.line.issue()
+		}
 		go func() {
 			defer b.place.leave()
+			defer b.ticket.wait(false)
 			b.deliver(l.signer)
 		}()
 		if linger := p.linger(arrivals, time.Now()); n < size {
@@ -95,9 +102,10 @@ func (p *place) keep(n int64) {
 func (c *Client) take(l *lane, size int) (*batch, int) {
 	b := &batch{c: c}
 	for {
+		now := time.Now()
 		c.book.mu.Lock()
 		for len(l.queue) > 0 && len(b.calls) < size {
-			if next := l.queue[0]; next.open() {
+			if next := l.queue[0]; next.open() && c.book.worthSending(now, next) {
 				b.add(next)
 			}
 			l.queue[0], l.queue = nil, l.queue[1:]

@@ -66,8 +66,9 @@ func (c *Client) takePostponed(size int) *batch {
 func (b *book) resume() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	now := time.Now()
 	for _, c := range b.postponed {
-		c.lane.push(c)
+		c.lane.push(now, c)
 	}
 	b.postponed = nil
 }

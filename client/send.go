@@ -34,7 +34,7 @@ func (c *Client) canonical(w Withdrawal) (Withdrawal, error) {
 //
 // Progress calls come one at a time from a goroutine of the client, and should be quick. A
 // withdrawal that is invalid, or finds the client full (CodeOverloaded) or closed, gets its one
-// call before Send returns.
+// call before Send returns. So does one that an overloaded group could not finish by ctx's deadline.
 func (c *Client) Send(ctx context.Context, w Withdrawal, progress func(Result, error)) {
 	c.send(ctx, &call{Withdrawal: w, lane: c.anyLane, until: Confirmed, progress: progress})
 }
@@ -67,7 +67,7 @@ func (c *Client) send(ctx context.Context, call *call) {
 		if call.until == Confirmed {
 			c.startConfirming()
 		}
-		err = c.book.add(ctx, call, c.router.lastProblem)
+		err = c.book.add(ctx, call)
 	}
 	if err != nil {
 		call.progress(unsent(w, err), err)

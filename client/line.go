@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+)
+
+// line is a lane's batches that have yet to find a signer with room. The oldest has the first try, and the
+// lane makes no more meanwhile. So calls wait in one queue, in order, where their wait can be foreseen.
+type line struct {
+	emptied chan struct{}
+	issued  uint64 // only the lane's goroutine uses it
+
+	mu      sync.Mutex
+	waiting []uint64 // ascending
+}
+
+// ticket is one batch's claim on a line. The zero value belongs to none, and never waits.
+type ticket struct {
+	line    *line
+	number  uint64
+	waiting bool
+}
+
+// issue returns a ticket that is waiting.
+func (l *line) issue() ticket {
+	l.issued++
+	t := ticket{line: l, number: l.issued}
+	t.wait(true)
+	return t
+}
+
+// awaitEmpty reports false if ctx ends first.
+func (l *line) awaitEmpty(ctx context.Context) bool {
+	for l.hasBefore(l.issued + 1) {
+		select {
+		case <-l.emptied:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+func (l *line) hasBefore(number uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.waiting) > 0 && l.waiting[0] < number
+}
+
+// behind reports whether an older batch waits.
+func (t *ticket) behind() bool { return t.line != nil && t.line.hasBefore(t.number) }
+
+// wait has the batch join the line, or leave it.
+func (t *ticket) wait(waiting bool) {
+	l := t.line
+	if l == nil || t.waiting == waiting {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i, _ := slices.BinarySearch(l.waiting, t.number)
+	if t.waiting = waiting; waiting {
+		l.waiting = slices.Insert(l.waiting, i, t.number)
+	} else if l.waiting = slices.Delete(l.waiting, i, i+1); len(l.waiting) == 0 {
+		wake(l.emptied)
+	}
+}
