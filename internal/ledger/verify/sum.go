@@ -16,10 +16,11 @@ type point struct{ x, y field.Element }
 // multiplications each. So each pass halves every list with a single inversion. A lone signature
 // takes five or six passes, just as a hundred do, which keeps small batches quick.
 type adder struct {
-	points []point
-	terms  []term // queued: they will follow points
-	lists  []list
-	pairs  []pair
+	points  []point
+	terms   []term        // queued: they will follow points
+	entries []lanes.Point // the terms', while they are fetched
+	lists   []list
+	pairs   []pair
 }
 
 // list is points[start:start+size]. A size of 0 means that its sum is unknown: two
@@ -98,15 +99,16 @@ func (a *adder) fetch() {
 	start := len(a.points)
 	a.points = slices.Grow(a.points, len(a.terms))[:start+len(a.terms)]
 	points := a.points[start:]
+	entries := slices.Grow(a.entries[:0], len(a.terms))[:len(a.terms)]
 	for i, t := range a.terms {
-		points[i] = point{field.FromWords(&t.entry.X), field.FromWords(&t.entry.Y)}
+		entries[i] = *t.entry
 	}
 	for i, t := range a.terms {
-		if t.negate {
+		if points[i] = (point{field.FromWords(&entries[i].X), field.FromWords(&entries[i].Y)}); t.negate {
 			points[i].y = field.Element{}.Sub(points[i].y)
 		}
 	}
-	a.terms = a.terms[:0]
+	a.terms, a.entries = a.terms[:0], entries
 }
 
 // pairUp pairs the upper half of each list with its lower half, and returns the product of the pairs' dx.
