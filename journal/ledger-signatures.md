@@ -49,7 +49,7 @@ With coins in memory, verification was 62% of the node and Go's scheduler 12%. A
 | 32 | 32 | 16, 16 | 31,500 | 1.2 |
 | 64 | 64 | 16, 13 | 33,300 | 1.7 |
 
-Wider tables save a fifth of the additions and gain 6%, for 3.5 to 12 times the memory and time to build. Eight-lane multiplication with AVX-512 IFMA is the one large gain left. It was not tried: it is code for one kind of processor, and ledgers would be only a few percent of a fleet's machines.
+Wider tables save a fifth of the additions and gain 6%, for 3.5 to 12 times the memory and time to build. Eight-lane multiplication with AVX-512 IFMA is the one large gain left. It was not tried: it is code for one kind of processor, and ledgers would be only a few percent of a fleet's machines. It came later, with `vector-signing.md`.
 
 ## Why this is safe enough
 It is hand-made cryptography, so it is fenced in. Only the simulated ledger uses it. It can only accept: a signature that it can't prove, including every case that the affine formula leaves out, goes to libsecp256k1. Tests compare it with that library on valid and spoiled witnesses, on crafted signatures whose two halves are equal or cancel, and compare the field with gnark-crypto's on limbs drawn from the extremes.

@@ -36,7 +36,7 @@ type File struct {
 	MemoryMiB      int64  `toml:"memory_mib,omitempty"`
 	LogLevel       string `toml:"log_level,omitempty"`
 	LogFormat      string `toml:"log_format,omitempty"`
-	// VectorSigning makes a signature cost about a fifth as much, on processors with AVX-512 IFMA. It
+	// VectorSigning makes a signature cost about a sixth as much, on processors with AVX-512 IFMA. It
 	// is off by default because nobody outside the project has audited its arithmetic. Turn it on when
 	// signing limits the group, at fewer operators than can spend. See journal/vector-signing.md.
 	VectorSigning bool    `toml:"vector_signing,omitempty"`
