@@ -129,6 +129,9 @@ func New(cfg Config) (*Client, error) {
 		c.signers = append(c.signers, e)
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	for _, e := range c.signers {
+		e.pinger = &pinger{ctx: c.ctx, router: c.router, endpoint: e}
+	}
 	size := maxBatch
 	if cfg.Unbatched {
 		size = 1

@@ -78,13 +78,15 @@ func consult[T any](ctx context.Context, c *Client, q question[T]) error {
 		if ctx.Err() != nil {
 			return interrupted(ctx.Err(), c.router.lastProblem())
 		}
-		timer.Reset(s.ask(need))
+		frozen, freeze := c.router.frozenNow()
+		timer.Reset(s.ask(need, frozen))
 		select {
 		case r := <-s.replies:
 			if err := s.hear(r); err != nil {
 				return err
 			}
 		case <-timer.C:
+		case <-freeze:
 		case <-ctx.Done():
 		case <-c.ctx.Done():
 			return errClosed
@@ -94,14 +96,18 @@ func consult[T any](ctx context.Context, c *Client, q question[T]) error {
 }
 
 // ask starts the calls that are due, and returns when to look again.
-func (s *consultation[T]) ask(need int) time.Duration {
+func (s *consultation[T]) ask(need int, frozen signerSet) time.Duration {
 	patience := s.hold + s.c.router.patience()<<min(s.late, 4)
-	if s.hopeful != 0 && time.Since(s.asked) >= patience {
+	overdue := s.hopeful & frozen
+	if time.Since(s.asked) >= patience {
+		overdue = s.hopeful
+	}
+	if overdue != 0 {
 		if !s.c.router.mayHedge(s.weight) {
 			return pollEvery
 		}
 		s.c.hedged.Add(1)
-		s.hopeful = 0
+		s.hopeful &^= overdue
 		s.late++
 	}
 	prefer := leastBusy

@@ -36,7 +36,8 @@ const (
 type endpoint struct {
 	signer     int
 	name       string
-	base       string
+	root, base string // of its server, and of the treasury there
+	pinger     *pinger
 	credential *credential
 	// HTTP/1.1 with a connection for each call in progress: it costs a signer less than HTTP/2,
 	// and one lost packet holds up one call.
@@ -59,6 +60,7 @@ func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.C
 	return &endpoint{
 		signer:     signer,
 		name:       member.Name,
+		root:       strings.TrimSuffix(rawURL, "/"),
 		base:       strings.TrimSuffix(rawURL, "/") + wire.Prefix + cred.charter.Address() + "/",
 		credential: cred,
 		transport: &http.Transport{
@@ -136,7 +138,9 @@ func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
 	r.Header.Set("Content-Type", "application/json")
 	r.Header.Set(wire.HeaderReceiptFormat, wire.BoundReceipts)
 	r.Header["Idempotency-Key"] = nil // not sent; lets net/http retry on a connection that had gone stale
+	e.pinger.begin()
 	answer, err := e.transport.RoundTrip(r)
+	e.pinger.end()
 	if err != nil {
 		return nil, broken(err)
 	}

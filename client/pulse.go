@@ -72,7 +72,8 @@ func (p *pulse) check() {
 		return
 	}
 	silence, patience := time.Since(p.since), p.router.patience()
-	if silence >= max(quietLimit, patience) || patience < quietLimit && p.router.late(p.signer) {
+	frozen, _ := p.router.frozenNow()
+	if silence >= max(quietLimit, patience) || frozen.has(p.signer) || patience < quietLimit && p.router.late(p.signer) {
 		p.lost()
 		return
 	}

@@ -130,6 +130,9 @@ func (to wireTo) RoundTrip(r *http.Request) (*http.Response, error) {
 	if !sleep.For(r.Context(), time.Duration(5+rank)*time.Millisecond) {
 		return nil, r.Context().Err()
 	}
+	if r.Method == http.MethodHead { // a ping
+		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+	}
 	body, pipe := io.Pipe()
 	out := &pipedAnswer{header: http.Header{}, pipe: pipe, status: make(chan int, 1), edit: func(line []byte) []byte { return line }}
 	if to.w.tamper != nil {

@@ -31,6 +31,7 @@ CASES = {
     "two-slow": ("--duration 35s", "two signers 200 ms slow, twice"),
     "cuts": ("--duration 25s", "six one-way cuts"),
     "far-cuts": ("--duration 29s --coins 200000", "six one-way cuts, and 40 ms on every link"),
+    "far-frozen": ("--duration 25s --coins 200000", "pairs frozen, and 40 ms on every link"),
     "five-left": ("--duration 20s", "two lag, then two die and one loses its disk"),
     "split": ("--duration 30s", "4-3 splits of 10 s and 3 s"),
     "backlog": ("--duration 130s", "a 4-3 split of 100 s, which leaves 200,000 to pay"),

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"quorate/client"
 	"quorate/internal/sleep"
 	"quorate/scripts/cases/internal/rig"
@@ -30,26 +28,22 @@ func manyGroups(ctx context.Context, r rig.Rig) error {
 	var streams uint64
 	var heard, paid int
 	var unheard time.Duration
-	work, ctx := errgroup.WithContext(ctx)
+	var work sync.WaitGroup
 	offering, stop := context.WithTimeout(ctx, *duration)
 	defer stop()
 	for i, c := range clients {
 		h, meter := &hearing{series: "many"}, newMeter(r, treasuries[i])
-		work.Go(func() error {
+		work.Go(func() {
 			rig.AtRate(offering, *rate / *groups, func(n int, _ time.Time) { h.send(offering, c, n, 0, func() {}) })
-			return nil
 		})
-		work.Go(func() error {
-			lag, n, err := h.trail(ctx, offering, meter)
+		work.Go(func() {
+			lag, n := h.trail(ctx, offering, meter)
 			mu.Lock()
 			defer mu.Unlock()
 			streams, heard, paid, unheard = streams+c.Stats().Streams, heard+h.count(), paid+n, max(unheard, lag)
-			return err
 		})
 	}
-	if err := work.Wait(); err != nil {
-		return err
-	}
+	work.Wait()
 	fmt.Printf("%d groups for %v: %d paid, %d heard of, unheard for up to %.1f s; %d streams\n", *groups, *duration, paid, heard, unheard.Seconds(), streams)
 	return nil
 }
@@ -61,15 +55,16 @@ func (h *hearing) count() int {
 }
 
 // trail returns the longest time for which the confirmations were fewer than the ledger had shown, and its last figure.
-func (h *hearing) trail(ctx, offering context.Context, meter meter) (longest time.Duration, paid int, err error) {
+func (h *hearing) trail(ctx, offering context.Context, meter meter) (longest time.Duration, paid int) {
 	type sample struct {
 		paid int
 		at   time.Time
 	}
 	var ahead []sample
-	for err == nil && sleep.For(offering, 250*time.Millisecond) {
-		paid, err = meter(ctx)
-		ahead = append(ahead, sample{paid, time.Now()})
+	for sleep.For(offering, 250*time.Millisecond) {
+		if n, err := meter(ctx); err == nil { // the ledger is busy too
+			paid, ahead = n, append(ahead, sample{n, time.Now()})
+		}
 		for heard := h.count(); len(ahead) > 0 && ahead[0].paid <= heard; {
 			ahead = ahead[1:]
 		}
@@ -77,5 +72,5 @@ func (h *hearing) trail(ctx, offering context.Context, meter meter) (longest tim
 			longest = max(longest, time.Since(ahead[0].at))
 		}
 	}
-	return longest, paid, err
+	return longest, paid
 }
