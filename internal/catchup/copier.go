@@ -44,12 +44,12 @@ type Copier struct {
 	beganAt time.Time     // when the offer came
 	stint   time.Duration // how long a slow one is kept; it doubles, since all may be slow
 
-	proof    *StateProof
-	manifest []byte // its start
-	copy     *checkpoint.Copy
-	whole    bool
-	holders  order.Set // the peers that say they keep that state for this signer
-	past     order.Set // those that no longer have it
+	proof   *StateProof
+	listing listing
+	copy    *checkpoint.Copy // the listing's, unless that waits for a part of the manifest
+	whole   bool
+	holders order.Set // the peers that say they keep that state for this signer
+	past    order.Set // those that no longer have it
 
 	received uint64
 	chunkAt  time.Time // when received last passed a multiple of the chunk size
@@ -131,7 +131,7 @@ func (c *Copier) stop() {
 		}
 	}
 	c.need(nil)
-	c.busy, c.proof, c.manifest, c.copy, c.whole = false, nil, nil, nil, false
+	c.busy, c.proof, c.listing, c.copy, c.whole = false, nil, listing{}, nil, false
 	c.holders, c.past, c.received = 0, 0, 0
 }
 
@@ -151,9 +151,13 @@ func (c *Copier) step(now time.Time, next uint64) error {
 	// The signer's own state may have changed since the list was made, so only a fresh one can be final.
 	if c.copy != nil && len(c.needed) == 0 {
 		missing, err := c.copy.Missing()
-		if c.need(missing); err != nil || len(missing) == 0 {
+		c.need(missing)
+		if c.copy = c.listing.ready(); err != nil || len(missing) == 0 && c.copy != nil {
 			c.whole = err == nil
 			return err
+		}
+		if c.copy == nil && c.source != c.chooser { // no other is known to give branches
+			c.stop()
 		}
 	}
 	if c.proof != nil && c.lags(now) && c.othersOffer(next) {
@@ -234,30 +238,17 @@ func (c *Copier) takeOffer(now time.Time, proof *StateProof, next uint64) error 
 		c.Verifier.CheckCertificate(receipt.Outcomes, proof.Head(c.Group.ID), &proof.Certificate) != nil {
 		return errUseless
 	}
+	c.listing.summary = proof.State
 	c.proof, c.holders, c.beganAt, c.chunkAt = proof, c.holders.With(c.source), now, now
 	return nil
 }
 
-// manifestOwed returns the size of the manifest's next chunk.
-func (c *Copier) manifestOwed() int {
-	return int(min(c.proof.State.ManifestSize-uint64(len(c.manifest)), uint64(c.ChunkSize)))
-}
-
 func (c *Copier) takeManifest(now time.Time, body []byte) error {
-	size := c.proof.State.ManifestSize
-	if len(body) < c.manifestOwed() || uint64(len(c.manifest)+len(body)) > size {
-		return errUseless
+	err := c.listing.take(c.disk, body, c.ChunkSize)
+	if err == nil {
+		c.count(now, len(body))
+		c.copy = c.listing.ready()
 	}
-	c.count(now, len(body))
-	if c.manifest = append(c.manifest, body...); uint64(len(c.manifest)) < size {
-		return nil
-	}
-	manifest, err := checkpoint.DecodeManifest(c.manifest, c.proof.State)
-	if err != nil {
-		return err
-	}
-	c.manifest = nil
-	c.copy, err = checkpoint.NewCopy(c.disk, manifest)
 	return err
 }
 
@@ -298,7 +289,9 @@ func (c *Copier) employ(now time.Time, peer int) {
 			part.query = c.ask(now, peer, q, min(part.size(), c.ChunkSize))
 		}
 	case peer == c.source:
-		c.ask(now, peer, Query{Subject: Manifest, Epoch: c.proof.Epoch, Offset: uint64(len(c.manifest))}, c.manifestOwed())
+		q, size := c.listing.query(c.ChunkSize)
+		q.Epoch = c.proof.Epoch
+		c.ask(now, peer, q, int(min(size-q.Offset, uint64(c.ChunkSize))))
 	}
 }
 

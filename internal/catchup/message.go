@@ -36,7 +36,7 @@ type Query struct {
 	// Offset is the bytes of a manifest or of the first segment that the asker has. For history it is the
 	// size of chunk that the asker prefers, if any. Release 0.2.0 passes over both wishes.
 	Offset   uint64
-	Segments []string
+	Segments []string // their ids; for a manifest, see partOutline
 }
 
 // Append appends the encoding of q.

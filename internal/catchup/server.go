@@ -41,8 +41,9 @@ type client struct {
 // pin is a frozen state. Its lock keeps it open while a task reads it.
 type pin struct {
 	sync.Mutex
-	state store.Snapshot // nil once closed
-	epoch uint64
+	state    store.Snapshot // nil once closed
+	manifest checkpoint.ManifestReader
+	epoch    uint64
 }
 
 // NewServer returns a Server for a disk. latest returns the signer's latest certificate.
@@ -159,7 +160,7 @@ func (t *Task) read() ([]byte, error) {
 	if t.pin.state == nil {
 		return nil, nil
 	}
-	return stateChunk(t.pin.state, t.query, s.ChunkSize)
+	return stateChunk(t.pin.state, &t.pin.manifest, t.query, s.ChunkSize)
 }
 
 // segmentsSize returns about how much room the segments of a query need.
@@ -172,7 +173,7 @@ func segmentsSize(state store.Reader, q Query, size int) (room uint64) {
 }
 
 // stateChunk doesn't check that the state is the one that the peer was offered: the peer does.
-func stateChunk(state store.Reader, q Query, size int) (data []byte, err error) {
+func stateChunk(state store.Reader, manifest *checkpoint.ManifestReader, q Query, size int) (data []byte, err error) {
 	status, proof, err := checkpoint.ReadStatus(state)
 	switch {
 	case q.Subject == Segments: // even a state that is not whole may have what mends the peer's
@@ -182,7 +183,7 @@ func stateChunk(state store.Reader, q Query, size int) (data []byte, err error) 
 	case q.Subject == Offer:
 		return proof, nil
 	default:
-		data, err = checkpoint.ReadManifest(state)
+		return manifestChunk(state, manifest, q, size)
 	}
 	for i := 0; i < len(q.Segments) && err == nil && uint64(len(data)) < q.Offset+uint64(size); i++ {
 		data, err = checkpoint.AppendSegment(data, state, q.Segments[i])

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -105,21 +106,34 @@ func TestAStoreAgreesWithAPlainDiskThatIsIndexedAfresh(t *testing.T) {
 
 // copyFrom copies up to limit segments, and installs them if that was all.
 func copyFrom(source store.KV, disk store.KV, limit int) error {
-	target := must(DecodeManifest(wholeManifest(source), must(Open(source)).Summary()))
+	var reader ManifestReader
+	read := reader.ReadOutline
+	if len(contents(source))%3 == 0 { // as from release 0.2.0
+		read = reader.Read
+	}
+	target := must(DecodeManifest(must(read(source, 0, 1<<30)), must(Open(source)).Summary()))
 	c, err := NewCopy(disk, target)
 	if err != nil {
 		return err
 	}
-	missing := must(c.Missing())
-	for _, s := range missing[:min(limit, len(missing))] {
-		if err := c.Put(s, must(AppendSegment(nil, source, s.ID))); err != nil {
-			return err
+	for {
+		missing := must(c.Missing())
+		unlisted := c.Unlisted()
+		if len(missing)+len(unlisted) == 0 {
+			return c.Install([]byte("certificate"))
+		}
+		for _, b := range unlisted {
+			check(c.List(must(reader.ReadBranches(source, []string{b.Prefix}, 0, 1<<30))))
+		}
+		for _, s := range missing[:min(limit, len(missing))] {
+			if err := c.Put(s, must(AppendSegment(nil, source, s.ID))); err != nil {
+				return err
+			}
+		}
+		if limit -= len(missing); limit < 0 {
+			return nil
 		}
 	}
-	if limit < len(missing) {
-		return nil
-	}
-	return c.Install([]byte("certificate"))
 }
 
 func TestACrashLeavesTheOldStateOrTheWholeCopy(t *testing.T) {
@@ -158,7 +172,8 @@ func TestACrashLeavesTheOldStateOrTheWholeCopy(t *testing.T) {
 
 		check(copyFrom(source, disk.State, 1000))
 		status, certificate, _ := ReadStatus(disk.State)
-		same := maps.Equal(contents(disk.State), contents(source)) && must(Open(disk.State)).Summary() == must(Open(source)).Summary()
+		same := maps.Equal(contents(disk.State), contents(source)) && must(Open(disk.State)).Summary() == must(Open(source)).Summary() &&
+			bytes.Equal(wholeManifest(disk.State), wholeManifest(source))
 		if !same || status != Whole || string(certificate) != "certificate" {
 			t.Fatalf("seed %d: the second try leaves status %d, certificate %q, the same state: %v", seed, status, certificate, same)
 		}
@@ -180,6 +195,23 @@ func TestNoChangedByteIsCopied(t *testing.T) {
 	eachChange(manifest, func(data []byte) error {
 		_, err := DecodeManifest(data, summary)
 		return err
+	})
+	var reader ManifestReader
+	eachChange(must(reader.ReadOutline(source, 0, 1<<30)), func(data []byte) error {
+		target, err := DecodeManifest(data, summary)
+		if err != nil {
+			return err
+		}
+		c := must(NewCopy(memstore.New().State, target))
+		must(c.Missing())
+		for i, b := range c.Unlisted() { // whatever the outline calls it, the liar gives the true branch
+			data := must(reader.ReadBranches(source, []string{reader.branches.branches[i].prefix}, 0, int(b.Size)))
+			eachChange(data, c.List)
+			if err := c.List(data); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	for _, disk := range []*memstore.Disk{indexed(), memstore.New()} {
 		c := must(NewCopy(disk.State, must(DecodeManifest(manifest, summary))))

@@ -3,9 +3,6 @@ package checkpoint
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"slices"
-	"strings"
 
 	"quorate/internal/codec"
 	"quorate/internal/store"
@@ -15,10 +12,12 @@ import (
 // go on changing meanwhile, and the segments are staged beside it. What was stored outlasts a restart,
 // and counts towards any later copy.
 type Copy struct {
-	disk   store.KV
-	target []Segment // by id
-	staged bool
-	batch  store.Batch
+	disk     store.KV
+	target   *Manifest     // a branch that rests is known only by its hash
+	own      *lazyManifest // the disk's branches, as far as they are known to be the target's
+	unlisted []*branch
+	staged   bool
+	batch    store.Batch
 }
 
 // NewCopy begins or resumes a copy.
@@ -30,57 +29,11 @@ func NewCopy(disk store.KV, target *Manifest) (*Copy, error) {
 		setStatus(&batch, Partial, nil)
 		err = disk.Write(&batch)
 	}
-	segments := slices.SortedFunc(target.all(), func(a, b Segment) int { return strings.Compare(a.ID, b.ID) })
-	return &Copy{disk: disk, target: segments, staged: status == Whole}, err
-}
-
-// maxMissing bounds a list of missing segments, at about 8 GiB of them.
-const maxMissing = 1 << 15
-
-// Missing lists the first segments that the disk lacks now, or has only damaged.
-func (c *Copy) Missing() (missing []Segment, err error) {
-	damaged, damagedErr := Damaged(c.disk)
-	held := make([]bool, len(c.target))
-	ownErr := c.compare(prefixManifest, func(s Segment, i int) {
-		if i >= 0 && c.target[i] == s && damaged[s.ID] == Unharmed {
-			held[i] = true
-		}
-	})
-	stagedErr := c.compare(prefixStagedEntry, func(s Segment, i int) {
-		if i >= 0 && c.target[i] == s {
-			held[i] = true
-		}
-	})
-	for i := 0; i < len(held) && len(missing) < maxMissing; i++ {
-		if !held[i] {
-			missing = append(missing, c.target[i])
-		}
+	c := &Copy{disk: disk, target: target, staged: status == Whole}
+	if !c.staged && err == nil {
+		c.own, err = openManifest(disk)
 	}
-	return missing, errors.Join(damagedErr, ownErr, stagedErr)
-}
-
-// compare visits the entries under a prefix, each with the index of its id in the target, or -1. An old
-// state has millions, so they are not kept.
-func (c *Copy) compare(prefix string, each func(s Segment, i int)) error {
-	next, sound := 0, true
-	err := scanPrefix(c.disk, prefix, func(id string, entry []byte) {
-		for next < len(c.target) && c.target[next].ID < id {
-			next++
-		}
-		r := codec.NewReader(entry)
-		switch s := readEntry(r); {
-		case r.Close() != nil || s.ID != id:
-			sound = false
-		case next < len(c.target) && c.target[next].ID == id:
-			each(s, next)
-		default:
-			each(s, -1)
-		}
-	})
-	if !sound {
-		return fmt.Errorf("%w: an entry of the state's manifest", store.ErrCorrupt)
-	}
-	return err
+	return c, err
 }
 
 // Put stores a missing segment from its encoding, or returns [ErrMismatch].
@@ -123,19 +76,20 @@ func replace(disk store.Reader, b *store.Batch, s Segment, data []byte) error {
 // disk is of no further use.
 func (c *Copy) Install(certificate []byte) error {
 	var batch store.Batch
-	stagedErr := c.compare(prefixStagedEntry, func(s Segment, i int) {
-		if i < 0 || c.target[i] != s { // left from an earlier copy
-			batch.Delete([]byte(prefixStagedData + s.ID))
+	stagedErr := scanPrefix(c.disk, prefixStagedEntry, func(id string, entry []byte) {
+		if c.target.get(id) != readEntry(codec.NewReader(entry)) { // left from an earlier copy
+			batch.Delete([]byte(prefixStagedData + id))
 		}
 	})
-	ownErr := c.compare(prefixManifest, func(s Segment, i int) {
-		if i < 0 {
-			batch.Set([]byte(prefixStagedData+s.ID), nil)
-		}
-	})
-	if err := errors.Join(stagedErr, ownErr); err != nil {
+	surplus, err := c.surplus()
+	if err := errors.Join(stagedErr, err); err != nil {
 		return err
 	}
+	for _, id := range surplus {
+		batch.Set([]byte(prefixStagedData+id), nil)
+	}
+	storeTable(&batch, c.target)
+	batch.Set([]byte(keyBranchSeal), sealOf(certificate, c.target.Summary().Digest))
 	setStatus(&batch, Installing, certificate)
 	if err := c.disk.Write(&batch); err != nil {
 		return err

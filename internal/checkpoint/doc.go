@@ -4,6 +4,9 @@
 // attest the manifest's [Summary], so whoever holds a certificate for that can check every segment,
 // whoever sent it, and needn't fetch those that it has.
 //
+// An old state's manifest is large, so it is hashed in branches. Only those in use are in memory (lazy.go),
+// and a copy fetches only those that differ (outline.go).
+//
 // A certificate comes a few rounds after the state that it is about. A [Store] therefore holds each
 // checkpoint in memory, and the caller commits it to the disk together with its certificate. A [Copy]
 // builds a peer's state beside the signer's own, which it replaces only once it is whole.

@@ -48,8 +48,8 @@ func openManifest(disk store.Reader) (*lazyManifest, error) {
 
 // readTable reports whether the disk's table is that of its state.
 func (m *lazyManifest) readTable() (bool, error) {
-	_, certificate, err := ReadStatus(m.disk)
-	if store.IsBadValue(err) || err == nil && len(certificate) == 0 {
+	status, certificate, err := ReadStatus(m.disk)
+	if store.IsBadValue(err) || err == nil && (status != Whole || len(certificate) == 0) {
 		return false, nil
 	} else if err != nil {
 		return false, err
@@ -62,7 +62,8 @@ func (m *lazyManifest) readTable() (bool, error) {
 	})
 	for _, b := range m.branches {
 		if !b.resting && err == nil {
-			b.size, err = m.readBranch(b)
+			b.segments, err = readEntries(m.disk, prefixManifest, b)
+			b.size = uint64(len(appendEntries(nil, b.segments)))
 		}
 		m.size += b.size
 	}
@@ -84,12 +85,19 @@ func (m *lazyManifest) makeTable() error {
 		hashes[b].Write(entry)
 		b.size, m.size = b.size+uint64(len(entry)), m.size+uint64(len(entry))
 	})
-	m.table.DeleteRange([]byte(prefixBranch), endOf(prefixBranch))
 	for _, b := range m.branches {
 		b.hash = [32]byte(hashes[b].Sum(nil))
-		b.rest(&m.table)
 	}
+	storeTable(&m.table, &m.Manifest)
 	return err
+}
+
+// storeTable puts all of m's branches to rest, and adds a table of just those to b.
+func storeTable(b *store.Batch, m *Manifest) {
+	b.DeleteRange([]byte(prefixBranch), endOf(prefixBranch))
+	for _, branch := range m.branches {
+		branch.rest(b)
+	}
 }
 
 // span returns the range of a branch's keys. Other branches' may sort between them.
@@ -100,17 +108,21 @@ func (b *branch) span() keyRange {
 	return keyRange{b.prefix + "\x00\x00", b.prefix + "\xff\xff\x00"}
 }
 
-// readBranch reads a branch's entries, and returns their size.
-func (m *lazyManifest) readBranch(b *branch) (size uint64, err error) {
-	span := b.span()
-	b.segments = nil
-	err = m.disk.Scan([]byte(prefixManifest+span.from), []byte(prefixManifest+span.to), func(key, entry []byte) bool {
-		if prefixOf(string(key[len(prefixManifest):])) == b.prefix {
-			b.segments, size = append(b.segments, readEntry(codec.NewReader(entry))), size+uint64(len(entry))
+// readEntries returns those entries under a prefix that belong in a branch.
+func readEntries(disk store.Reader, prefix string, b *branch) (segments []Segment, err error) {
+	span, sound := b.span(), true
+	err = disk.Scan([]byte(prefix+span.from), []byte(prefix+span.to), func(key, entry []byte) bool {
+		if id := key[len(prefix):]; string(id[:max(len(id)-2, 0)]) == b.prefix {
+			r := codec.NewReader(entry)
+			s := readEntry(r)
+			segments, sound = append(segments, s), r.Close() == nil && s.ID == string(id)
 		}
-		return true
+		return sound
 	})
-	return size, err
+	if !sound {
+		return nil, errBadEntry
+	}
+	return segments, err
 }
 
 // use keeps a branch in memory, at least until the next checkpoint is committed.
@@ -118,7 +130,8 @@ func (m *lazyManifest) use(b *branch) error {
 	if b.usedAt = m.sealed + 1; !b.resting {
 		return nil
 	}
-	if _, err := m.readBranch(b); err != nil {
+	var err error
+	if b.segments, err = readEntries(m.disk, prefixManifest, b); err != nil {
 		return err
 	}
 	if b.sum() != b.hash {
@@ -130,8 +143,8 @@ func (m *lazyManifest) use(b *branch) error {
 
 // fetch is like [Manifest.get]. It must come before any change to the segment.
 func (m *lazyManifest) fetch(id string) (Segment, error) {
-	if i, _, found := m.branchOf(id); found {
-		if err := m.use(m.branches[i]); err != nil {
+	if b := m.branchAt(prefixOf(id)); b != nil {
+		if err := m.use(b); err != nil {
 			return Segment{}, err
 		}
 	}

@@ -47,8 +47,8 @@ func oldDisk(segments int) *scanCounter {
 }
 
 func (s *Store) inMemory() (segments int) {
-	for range s.manifest.all() {
-		segments++
+	for _, b := range s.manifest.branches {
+		segments += len(b.segments)
 	}
 	return segments
 }
@@ -168,5 +168,43 @@ func TestAManifestIsTheSameInAnyParts(t *testing.T) {
 		if got := must(reader.Read(disk, uint64(from), size)); !bytes.Equal(got, whole[min(from, len(whole)):min(from+size, len(whole))]) {
 			t.Fatalf("%d bytes from %d differ", size, from)
 		}
+	}
+}
+
+func TestACopyOfAnOldStateReadsOnlyWhatDiffers(t *testing.T) {
+	const segments = 50 << 10
+	source, disk := oldDisk(segments), oldDisk(segments)
+	s := must(Open(source))
+	s.step("later", func(b *store.Batch) {
+		b.DeleteRange(segmentKey(2<<10), segmentKey(3<<10))
+		b.Set(segmentKey(segments), []byte("new"))
+	})
+	var reader ManifestReader
+	c := must(NewCopy(disk, must(DecodeManifest(must(reader.ReadOutline(source, 0, 1<<20)), s.Summary()))))
+	if missing := must(c.Missing()); len(missing) > 0 || len(c.Unlisted()) != 1 {
+		t.Fatalf("%d segments and %d branches are wanted", len(missing), len(c.Unlisted()))
+	}
+	check(c.List(must(reader.ReadBranches(source, []string{c.Unlisted()[0].Prefix}, 0, 1<<20))))
+	for _, s := range must(c.Missing()) {
+		check(c.Put(s, must(AppendSegment(nil, source, s.ID))))
+	}
+	check(c.Install([]byte("later")))
+	if must(Open(disk)).Summary() != s.Summary() || source.keys > 3<<10 || disk.keys > 6<<10 {
+		t.Errorf("the source read %d keys, and the copier %d", source.keys, disk.keys)
+	}
+	if !bytes.Equal(wholeManifest(disk), wholeManifest(source)) {
+		t.Error("the manifests differ")
+	}
+}
+
+// An empty disk keeps only a part of an old manifest in memory, and finds its place again after a restart.
+func TestACopyToAnEmptyDiskListsAPartAtATime(t *testing.T) {
+	source, disk := oldDisk(45<<10+2), memstore.New().State
+	check(copyFrom(source, disk, 2500))
+	var reader ManifestReader
+	c := must(NewCopy(disk, must(DecodeManifest(must(reader.ReadOutline(source, 0, 1<<20)), must(Open(source)).Summary()))))
+	must(c.Missing())
+	if wanted := c.Unlisted(); len(wanted) > 41 || wanted[0].Prefix != prefixOf(string(segmentKey(2500))) {
+		t.Errorf("%d branches are wanted, from %x on", len(wanted), wanted[0].Prefix)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"iter"
 	"slices"
 	"strings"
 
@@ -30,11 +29,11 @@ type branch struct {
 	segments []Segment // by id
 	hash     [32]byte  // zero while it is out of date
 	size     uint64    // of its entries
+	resting  bool      // its segments are not in memory
 
 	// These are for a [lazyManifest].
-	resting bool // its segments are only on the disk
-	listed  bool // unless it rests: the table says that it doesn't
-	usedAt  int  // the checkpoint
+	listed bool // unless it rests: the table says that it doesn't
+	usedAt int  // the checkpoint
 }
 
 // entrySize is the length of a segment's entry, without its id.
@@ -55,27 +54,36 @@ func readEntry(r *codec.Reader) Segment {
 
 func prefixOf(id string) string { return id[:max(len(id)-2, 0)] }
 
-func (m *Manifest) branchOf(id string) (index int, prefix string, found bool) {
-	prefix = prefixOf(id)
-	index, found = slices.BinarySearchFunc(m.branches, prefix, func(b *branch, prefix string) int { return strings.Compare(b.prefix, prefix) })
-	return index, prefix, found
+func (m *Manifest) search(prefix string) (index int, found bool) {
+	return slices.BinarySearchFunc(m.branches, prefix, func(b *branch, prefix string) int { return strings.Compare(b.prefix, prefix) })
+}
+
+// branchAt returns the branch with a prefix, or nil.
+func (m *Manifest) branchAt(prefix string) *branch {
+	if i, found := m.search(prefix); found {
+		return m.branches[i]
+	}
+	return nil
 }
 
 // branchFor returns an id's branch, and adds it if need be.
 func (m *Manifest) branchFor(id string) *branch {
-	i, prefix, found := m.branchOf(id)
+	i, found := m.search(prefixOf(id))
 	if !found {
-		m.branches = slices.Insert(m.branches, i, &branch{prefix: prefix})
+		m.branches = slices.Insert(m.branches, i, &branch{prefix: prefixOf(id)})
 	}
 	return m.branches[i]
 }
 
 func (b *branch) sum() [32]byte {
-	text := make([]byte, 0, b.size)
-	for _, s := range b.segments {
-		text = s.append(text)
+	return sha256.Sum256(appendEntries(make([]byte, 0, b.size), b.segments))
+}
+
+func appendEntries(dst []byte, segments []Segment) []byte {
+	for _, s := range segments {
+		dst = s.append(dst)
 	}
-	return sha256.Sum256(text)
+	return dst
 }
 
 func (b *branch) find(id string) (int, bool) {
@@ -84,10 +92,15 @@ func (b *branch) find(id string) (int, bool) {
 
 // get returns the segment with the given id. One that holds nothing has only its id.
 func (m *Manifest) get(id string) Segment {
-	if i, _, found := m.branchOf(id); found {
-		if j, found := m.branches[i].find(id); found {
-			return m.branches[i].segments[j]
-		}
+	if b := m.branchAt(prefixOf(id)); b != nil {
+		return b.get(id)
+	}
+	return Segment{ID: id}
+}
+
+func (b *branch) get(id string) Segment {
+	if i, found := b.find(id); found {
+		return b.segments[i]
 	}
 	return Segment{ID: id}
 }
@@ -105,20 +118,8 @@ func (m *Manifest) set(s Segment) {
 	}
 	b.hash, m.size = [32]byte{}, m.size+b.size
 	if b.size == 0 {
-		i, _, _ := m.branchOf(s.ID)
+		i, _ := m.search(b.prefix)
 		m.branches = slices.Delete(m.branches, i, i+1)
-	}
-}
-
-func (m *Manifest) all() iter.Seq[Segment] {
-	return func(yield func(Segment) bool) {
-		for _, b := range m.branches {
-			for _, s := range b.segments {
-				if !yield(s) {
-					return
-				}
-			}
-		}
 	}
 }
 
@@ -134,8 +135,11 @@ func (m *Manifest) Summary() Summary {
 	return Summary{[32]byte(top.Sum(nil)), m.size}
 }
 
-// DecodeManifest undoes [ManifestReader.Read]. It returns [ErrMismatch] unless the result has the summary want.
+// DecodeManifest undoes [ManifestReader.Read] or [ManifestReader.ReadOutline]. It returns [ErrMismatch] unless the result has the summary want.
 func DecodeManifest(data []byte, want Summary) (*Manifest, error) {
+	if len(data) > 0 && data[0] == 0 {
+		return decodeOutline(data, want)
+	}
 	m, r, last := new(Manifest), codec.NewReader(data), ""
 	for r.Len() > 0 {
 		s := readEntry(r)
@@ -151,6 +155,8 @@ func DecodeManifest(data []byte, want Summary) (*Manifest, error) {
 	return m, nil
 }
 
+var errBadEntry = fmt.Errorf("%w: an entry of the state's manifest", store.ErrCorrupt)
+
 // loadEntries reads the manifest whose entries are stored under a prefix.
 func loadEntries(disk store.Reader, prefix string) (*Manifest, error) {
 	m, damaged := new(Manifest), false
@@ -161,7 +167,7 @@ func loadEntries(disk store.Reader, prefix string) (*Manifest, error) {
 		m.set(s)
 	})
 	if damaged {
-		return nil, fmt.Errorf("%w: an entry of the state's manifest", store.ErrCorrupt)
+		return nil, errBadEntry
 	}
 	return m, err
 }

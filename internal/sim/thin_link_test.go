@@ -67,7 +67,7 @@ func (l *thinLink) pour() {
 // stateSize returns the bytes that an empty disk needs.
 func (c *calm) stateSize() int {
 	disk := c.nodes[0].disk.State
-	manifest, err := checkpoint.ReadManifest(disk)
+	manifest, err := new(checkpoint.ManifestReader).Read(disk, 0, 1<<30)
 	must(err)
 	all, err := checkpoint.Scrub(disk, "", 1<<40)
 	must(err)
