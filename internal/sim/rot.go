@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/checkpoint"
+	"quorate/internal/replica"
 )
 
 // rots reports whether pages go bad on all disks throughout the run's storms. They do in all seeds
@@ -51,7 +52,7 @@ func (w *world) rot() {
 }
 
 // wholeAmong reports whether some signers can mend each other: one of them holds each value that is bad
-// at another.
+// at another, and a checkpoint that is no older than any whose certificate is lost.
 func wholeAmong(signers []*process) bool {
 	whole := true
 	for _, p := range signers {
@@ -64,7 +65,12 @@ func wholeAmong(signers []*process) bool {
 			whole = !p.disk.Rotten(key) || slices.ContainsFunc(signers, holds)
 			return whole
 		}))
-		if !whole {
+		replaces := func(q *process) bool {
+			disk := q.disk.Clone().State
+			status, _, err := checkpoint.ReadStatus(disk)
+			return err == nil && status == checkpoint.Whole && replica.NeededHistory(disk) >= replica.NeededHistory(healed.State)
+		}
+		if !whole || p.badStatus && !slices.ContainsFunc(signers, replaces) {
 			return false
 		}
 	}
