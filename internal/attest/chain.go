@@ -87,6 +87,14 @@ func (c *Chain[T]) Attested() uint64 { return c.attested }
 // Unanimous returns the greatest height that every member has attested.
 func (c *Chain[T]) Unanimous() uint64 { return c.unanimous }
 
+// HeightOf returns the greatest height that a member has attested.
+func (c *Chain[T]) HeightOf(member int) uint64 {
+	if matched := c.members[member].matched; matched != nil {
+		return c.height(matched)
+	}
+	return 0
+}
+
 // Extend adds a link.
 func (c *Chain[T]) Extend(now time.Time, tree receipt.Tree, context receipt.Hash, data T) {
 	digest := receipt.Node(tree.Root(), context)
@@ -159,10 +167,8 @@ func (c *Chain[T]) height(s *receipt.Statement) uint64 { return s.Heads[c.kind].
 // count moves on the heights that enough members have reached, and seals the links up to there.
 func (c *Chain[T]) count() {
 	heights := make([]uint64, len(c.members), charter.MaxSize)
-	for i, m := range c.members {
-		if m.matched != nil {
-			heights[i] = c.height(m.matched)
-		}
+	for member := range heights {
+		heights[member] = c.HeightOf(member)
 	}
 	sealed := c.sealed()
 	c.unanimous = slices.Min(heights)

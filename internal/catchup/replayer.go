@@ -16,6 +16,7 @@ type Replayer struct {
 	from     []receipt.Head // by peer: what its query follows on from
 	hedgeAt  time.Time      // when to ask another peer; zero once a query has closed
 	thriving time.Time      // when a whole chunk last came
+	afresh   bool           // a copy was installed, and the peers get as long as after a whole chunk
 	denied   bool           // since then, a peer has failed to give what it offered
 }
 
@@ -28,6 +29,9 @@ func NewReplayer(cfg Config, seed uint64) *Replayer {
 // send. It asks for more only if wanted. While it does, call it again every few tens of milliseconds.
 func (r *Replayer) Advance(now time.Time, head receipt.Head, wanted bool) (History, []Ask) {
 	var got History
+	if r.afresh {
+		r.afresh, r.thriving = false, now
+	}
 	for peer := 0; peer < len(r.peers) && got.Records == nil; peer++ {
 		got = r.take(now, peer, head.Height+1)
 	}
@@ -68,6 +72,9 @@ func (r *Replayer) take(now time.Time, peer int, next uint64) History {
 	r.denied = r.denied || !ok
 	return h
 }
+
+// Copied forgets that history was not to be had: after a copy of the state, other epochs are needed.
+func (r *Replayer) Copied() { r.denied, r.afresh = false, true }
 
 // Starved reports whether history is not to be had, or only in a trickle.
 func (r *Replayer) Starved(now time.Time) bool { return r.denied && now.Sub(r.thriving) >= hedgeAfter }

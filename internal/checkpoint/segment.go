@@ -85,11 +85,15 @@ var ErrMismatch = errors.New("the data doesn't have the certified hash")
 // decode calls each for the values in a segment's encoding, and returns their pages if they were s's.
 func (s Segment) decode(data []byte, each func(slot byte, value []byte)) (pages, error) {
 	var found pages
+	var values []store.Op
 	r := codec.NewReader(data)
 	for r.Len() > 0 && len(found) < segmentKeys {
 		slot, value := r.Byte(), r.Bytes(len(data))
-		found = append(found, newPage(slot, value))
+		found, values = append(found, page{slot: slot}), append(values, store.Op{Value: value})
 		each(slot, value)
+	}
+	for i, hash := range hashValues(values) {
+		found[i] = hashedPage(found[i].slot, values[i].Value, hash)
 	}
 	if r.Close() != nil || found.segment(s.ID) != s {
 		return nil, ErrMismatch

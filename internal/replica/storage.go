@@ -38,6 +38,9 @@ type storage struct {
 	spared   uint64 // the last checkpoint up to which history was left unwritten
 	gap      bool   // history may have a gap before a checkpoint that is not durable yet
 
+	absences absences
+	deserted bool // history was last spared although a member that is gone lacks it
+
 	turn      time.Duration // how long this signer lets others go first
 	flushed   uint64        // the epoch after which the treasury was last flushed
 	flushedAt time.Time
@@ -106,7 +109,7 @@ func (s *storage) oldestPending() uint64 {
 // commit writes the checkpoints that have a certificate by now, with the signer's own mark. The
 // latest waits for the signer's turn, so that a quorum is never writing at once.
 func (s *storage) commit(now time.Time, chain *attest.Chain[figures], mark uint64) {
-	s.spareHistory(chain.Unanimous())
+	s.spareHistory(s.absences.needed(chain))
 	n := 0
 	for n < len(s.pending) && (s.pending[n].alone() || s.pending[n].Epoch <= chain.Vouched()) {
 		if n == len(s.pending)-1 && !s.pending[n].alone() && !s.reached(now, s.pending[n].madeAt.Add(s.turn)) {
@@ -139,16 +142,17 @@ func (s *storage) commit(now time.Time, chain *attest.Chain[figures], mark uint6
 
 func (s *storage) addRecord(r *catchup.Record) {
 	s.record = r.Append(s.record[:0])
+	s.absences.add(len(s.record))
 	s.ok(s.disk.History.Append(r.Round, s.record))
 }
 
-// spareHistory leaves the epochs up to the stored checkpoint unwritten, if every member has attested them:
-// each then has them on its own disk. So history grows only while a member lags or is away. One whose disk
-// goes back in time copies the state instead.
-func (s *storage) spareHistory(unanimous uint64) {
-	if s.spared < s.stored.Epoch && s.stored.Epoch <= unanimous && !s.adopted {
+// spareHistory leaves the epochs up to the stored checkpoint unwritten, if every member that is not gone
+// has attested them: each then has them on its own disk. So history grows only while a member lags or is
+// briefly away. One whose disk goes back in time copies the state instead.
+func (s *storage) spareHistory(attested uint64, gone bool) {
+	if s.spared < s.stored.Epoch && s.stored.Epoch <= attested && !s.adopted {
 		s.disk.History.Forget(s.stored.Epoch + 1)
-		s.spared, s.gap = s.stored.Epoch, true
+		s.spared, s.gap, s.deserted = s.stored.Epoch, true, gone
 	}
 }
 
@@ -185,6 +189,9 @@ func (s *storage) newSync(now time.Time, historyBytes int64) *Sync {
 		s.ok(s.disk.State.Write(&s.batch))
 	}
 	s.synced, s.syncedAt = s.stored.Epoch, now
+	if s.deserted && s.spared == s.stored.Epoch { // the part before the gap would only delay its copy
+		historyBytes = 0
+	}
 	return &Sync{s.disk, s.stored.Epoch, s.stored.oldest, historyBytes, s.spared == s.stored.Epoch}
 }
 

@@ -106,6 +106,9 @@ func (r *Replica) catchUp(now time.Time) {
 		// Mending costs less than a copy, so it goes first.
 		r.copyState(now, r.repairer.floor, now.Sub(r.repairer.suspendedAt) >= replayAfter)
 	} else {
+		if r.server.Pinning() { // a copy is of no use without the history that follows it
+			clear(r.storage.absences.missed)
+		}
 		stored := r.storage.stored.Epoch
 		r.server.Stored(now, stored, r.outcomes.Unanimous()+r.nearGap() < stored)
 		r.copyState(now, r.worthCopying(now), r.replayLags(now) || t.replayer.Starved(now))
@@ -201,6 +204,7 @@ func (r *Replica) copyState(now time.Time, next uint64, wanted bool) {
 	if r.err == nil && r.ok(r.transfer.copier.Install(now)) {
 		r.cfg.Log.Info("copied a peer's state", "epoch", epoch, "bytes", received)
 		r.counts.Snapshots++
+		r.transfer.replayer.Copied()
 		r.transfer.chase.Copied(now.Sub(r.transfer.copier.BeganAt()))
 		r.resume(now)
 		r.wake(now)

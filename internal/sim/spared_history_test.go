@@ -30,6 +30,25 @@ func (c *calm) recorded(signer int, after uint64) (epochs uint64) {
 	return epochs
 }
 
+func TestHistoryIsNotKeptForAMemberThatIsLongGone(t *testing.T) {
+	c := newCalm(t, 1, 1000)
+	c.limits.CheckpointBytes, c.limits.SyncEvery = 4<<10, time.Second
+	c.refound()
+	c.bringUp(0, 1, 2, 3, 4, 5, 6)
+	c.keepDown(0, 6)
+	c.payFor(10 * time.Second)
+	if kept, missed := c.recorded(1, 0), c.report(1).Epoch; kept > missed/10 {
+		t.Errorf("%d of %d epochs are kept", kept, missed)
+	}
+	c.bringUp(0, 6)
+	c.payFor(time.Second)
+	for _, member := range []int{0, 6} {
+		if r := c.report(member); !r.Ready || r.Snapshots != 1 {
+			t.Errorf("ready is %v after %d copies (%v):\n%s", r.Ready, r.Snapshots, c.Err, c.describe())
+		}
+	}
+}
+
 func TestHistoryIsKeptOnlyWhileAMemberIsAway(t *testing.T) {
 	c := newCalmWithShortCheckpoints(t, replica.DefaultLimits().SyncEvery)
 	c.payFor(7 * time.Second)
