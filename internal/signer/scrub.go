@@ -5,30 +5,31 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"quorate/internal/background"
 	"quorate/internal/replica"
 	"quorate/internal/sleep"
 )
 
 const (
 	scrubStep  = 512 << 10              // bytes
-	scrubRest  = 250 * time.Millisecond // between steps
+	scrubRest  = 250 * time.Millisecond // the least between steps
 	scrubEvery = 6 * time.Hour          // from the end of one pass to the next
 	scrubLook  = time.Minute            // how often, on average, a signer sees whether a pass is due
 )
 
 // Scrub checks the next half MiB of the state on the disk, and has whatever is damaged there fetched
-// from the peers. It takes its turn with the process's other background reads.
+// from the peers. It rests as long as the process needs.
 func (s *Signer) Scrub(ctx context.Context) (replica.Upkeep, error) {
 	return ask(ctx, s, func(l *loop, _ time.Time, answer func(replica.Upkeep, error)) {
 		step := l.replica.Scrub(scrubStep)
-		l.inTurn(l.pools.serving, func() {
-			start := time.Now()
+		l.work.Go(func() {
+			pacer := background.Begin(background.Scrub, l.ctx.Done())
 			err := step.Run()
+			pacer.Rest()
 			l.postBack(func(now time.Time) {
 				l.replica.Scrubbed(now, step, err)
 				answer(l.replica.Upkeep(), err)
 			})
-			sleep.For(l.ctx, serveRest*time.Since(start))
 		})
 	})
 }

@@ -10,8 +10,9 @@ import (
 // breaker holds a store's first failure. It also tracks who is using Pebble, which panics if it is
 // used after it was closed.
 type breaker struct {
-	tripped chan struct{} // closed at the first failure
-	running sync.WaitGroup
+	tripped  chan struct{} // closed at the first failure
+	stopping chan struct{} // closed when the store begins to close
+	running  sync.WaitGroup
 
 	mu        sync.Mutex
 	failure   error
@@ -20,7 +21,7 @@ type breaker struct {
 }
 
 func newBreaker() *breaker {
-	return &breaker{tripped: make(chan struct{}), snapshots: map[*snapshot]struct{}{}}
+	return &breaker{tripped: make(chan struct{}), stopping: make(chan struct{}), snapshots: map[*snapshot]struct{}{}}
 }
 
 // trip makes err permanent, unless it is nil, and returns the first such error.
@@ -57,6 +58,7 @@ func (b *breaker) guard(operation func() error) error {
 func (b *breaker) shut() []*snapshot {
 	b.mu.Lock()
 	b.closed = true
+	close(b.stopping)
 	b.mu.Unlock()
 	b.running.Wait()
 	return slices.Collect(maps.Keys(b.snapshots))

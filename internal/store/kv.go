@@ -62,7 +62,7 @@ func openKV(dir string, o Options) (*diskKV, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &diskKV{breaker: newBreaker(), checked: o.Checked, reclaimer: reclaimer{tight: o.Tight, emptied: map[uint64]uint64{}}}
+	s := &diskKV{breaker: newBreaker(), checked: o.Checked, reclaimer: reclaimer{chooser: chooser{tight: o.Tight}, emptied: map[uint64]uint64{}}}
 	options := pebbleOptions(o, s.breaker, vs.sync)
 	options.ErrorIfNotExists = true
 	// Open waits for any compaction that starts meanwhile, which takes seconds after heavy load.

@@ -3,9 +3,10 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"quorate/internal/background"
 )
 
 const (
@@ -13,18 +14,18 @@ const (
 	surveyShare = 8
 	// A step reads this many keys or moves this many bytes, which takes about a millisecond.
 	stepKeys, stepBytes = 4096, 256 << 10
-	stepRest            = 8 * time.Millisecond
 )
 
-// reclaimer frees the volumes that are less than half in use, or three quarters if it is tight.
+// reclaimer frees the volumes that a [chooser] picks.
 //
 // Writes keep no account of what they replace, which would cost each a read. Instead a survey adds up
 // the index's pointers now and then. Values only ever move to the last volume, so a walk through the
 // index meets every pointer into a full one that is still there at its end, and needs no snapshot.
 type reclaimer struct {
 	chore
-	tight    bool              // see [Options]
+	chooser
 	surveyed uint64            // the last volume at the last survey
+	between  uint64            // how many more the next waits for, by the store's size when it was last added up
 	emptied  map[uint64]uint64 // volumes that only readers hold: the batch since which each is empty
 }
 
@@ -40,6 +41,7 @@ func (s *diskKV) reclaim() error {
 	if err != nil || len(sparse) == 0 {
 		return err
 	}
+	defer func() { s.reclaimer.between = 0 }() // the store has shrunk
 	if inUse {
 		err = s.evacuate(sparse)
 	}
@@ -64,39 +66,47 @@ func (s *diskKV) survey() (sparse map[uint64]bool, inUse bool, err error) {
 		used[uint64(p.volume)] += uint64(len(key)) + uint64(p.size)
 		return true
 	}, func() error { return nil })
-	sparse = map[uint64]bool{}
-	for number, size := range sizes {
-		if used[number] < size/2 || s.reclaimer.tight && used[number] < size/4*3 {
-			sparse[number], inUse = true, inUse || used[number] > 0
-		}
+	if err != nil {
+		return nil, false, err
 	}
-	return sparse, inUse, err
+	sparse = s.reclaimer.choose(usage{sizes, used})
+	for number := range sparse {
+		inUse = inUse || used[number] > 0
+	}
+	return sparse, inUse, nil
+}
+
+// overdue reports whether the store has grown enough for another survey.
+func (s *diskKV) overdue() bool {
+	return s.volumes.end().volume-s.reclaimer.surveyed > s.reclaimer.between
 }
 
 // dueVolumes returns the full volumes if a survey is due. One costs as much as the index is large.
 func (s *diskKV) dueVolumes() (map[uint64]uint64, error) {
+	if !s.overdue() {
+		return nil, nil
+	}
 	sizes, err := s.fullVolumes()
 	total := uint64(s.db.Metrics().Total().TablesSize)
 	for _, size := range sizes {
 		total += size
 	}
-	last := s.volumes.end().volume
-	if err != nil || (last-s.reclaimer.surveyed)*s.volumes.size <= total/surveyShare {
+	if s.reclaimer.between = total / surveyShare / s.volumes.size; err != nil || !s.overdue() {
 		return nil, err
 	}
-	s.reclaimer.surveyed = last
+	s.reclaimer.surveyed = s.volumes.end().volume
 	return sizes, nil
 }
 
 // walk visits the index's pointers in steps. A step ends early if visit returns false, and then finish runs.
-// It rests between steps, unless the volumes grow so fast that it would fall behind.
+// It rests between steps, unless the next survey is overdue by more than a volume.
 func (s *diskKV) walk(visit func(key []byte, p pointer) bool, finish func() error) error {
-	began := s.volumes.end().volume
+	pacer := background.Begin(background.Upkeep, s.stopping)
 	var from []byte
-	for steps, more := uint64(1), true; more; steps++ {
+	for {
+		more := false
 		err := s.guard(func() error {
 			keys := 0
-			more = false
 			err := s.entries(from, nil, func(key, entry []byte) bool {
 				p, isPointer := asPointer(entry)
 				keys++
@@ -107,14 +117,11 @@ func (s *diskKV) walk(visit func(key []byte, p pointer) bool, finish func() erro
 			})
 			return cmp.Or(err, finish())
 		})
-		if err != nil {
+		if err != nil || !more {
 			return err
 		}
-		if grown := (s.volumes.end().volume - began) * s.volumes.size; more && grown <= 2*steps*stepBytes {
-			time.Sleep(stepRest)
-		}
+		pacer.RestUnless(s.volumes.end().volume-s.reclaimer.surveyed > s.reclaimer.between+1)
 	}
-	return nil
 }
 
 // move is a value that is to be written again.

@@ -3,6 +3,7 @@ package store
 import (
 	"io"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -18,6 +19,7 @@ type shield struct {
 	breaker *breaker
 	// beforeTable makes durable whatever the next table may point to.
 	beforeTable func() error
+	flushes     *atomic.Int64 // tables flushed since level 0 was last taken for a compaction
 }
 
 // change runs a step that changes the disk, unless the breaker has tripped. It always returns nil.
@@ -38,7 +40,7 @@ func (s shield) open(name string, c vfs.DiskWriteCategory, open func() (vfs.File
 		file = vfs.NewMemFile(nil)
 	}
 	if file = (&shieldedFile{file, s}); isTable(name) {
-		file = newTableFile(file, c)
+		file = s.newTableFile(file, c)
 	}
 	return file, nil
 }

@@ -4,10 +4,11 @@ import (
 	"bufio"
 	"cmp"
 	"io"
-	"runtime"
-	"time"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/background"
 )
 
 // tableFile buffers the output of a flush or a compaction, which is most of what Pebble writes.
@@ -17,30 +18,28 @@ type tableFile struct {
 	buffer *bufio.Writer
 }
 
-func newTableFile(file vfs.File, category vfs.DiskWriteCategory) *tableFile {
+func (s shield) newTableFile(file vfs.File, category vfs.DiskWriteCategory) *tableFile {
 	var out io.Writer = file
-	if category == "pebble-compaction" && runtime.NumCPU() == 1 {
-		out = &pacedWriter{file, time.Now()}
+	switch category {
+	case "pebble-compaction":
+		out = &pacedWriter{file, background.Begin(background.Upkeep, s.breaker.stopping), s.flushes}
+	case "pebble-memtable-flush":
+		s.flushes.Add(1)
 	}
 	return &tableFile{file, bufio.NewWriterSize(out, 256<<10)}
 }
 
-const (
-	// compactionRest is how many times as long as it has worked a compaction rests, on one core.
-	compactionRest = 2
-	maxRest        = 10 * time.Millisecond // so that compactions keep up when the core is full
-)
-
-// pacedWriter spreads a compaction out, which would otherwise fill the core for half a second.
+// pacedWriter spreads a compaction out, which would otherwise fill a core for half a second. It hurries
+// once half of the next one's work has gathered, since every read pays for that.
 type pacedWriter struct {
 	io.Writer
-	woke time.Time
+	pacer   *background.Pacer
+	flushes *atomic.Int64
 }
 
 func (w *pacedWriter) Write(p []byte) (int, error) {
 	n, err := w.Writer.Write(p)
-	time.Sleep(min(compactionRest*time.Since(w.woke), maxRest))
-	w.woke = time.Now()
+	w.pacer.RestUnless(w.flushes.Load() > flushesInCompaction/2)
 	return n, err
 }
 

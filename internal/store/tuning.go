@@ -47,8 +47,9 @@ func (c *Cache) Close() {
 const flushesInCompaction = 8
 
 func pebbleOptions(o Options, b *breaker, beforeTable func() error) *pebble.Options {
+	flushes := new(atomic.Int64)
 	options := &pebble.Options{
-		FS:        shield{o.FS, b, beforeTable},
+		FS:        shield{o.FS, b, beforeTable, flushes},
 		Cache:     o.Cache.blocks,
 		FileCache: o.Cache.tables,
 		Merger:    tallyMerger,
@@ -67,6 +68,11 @@ func pebbleOptions(o Options, b *breaker, beforeTable func() error) *pebble.Opti
 		MaxManifestFileSize:   4 << 20,
 
 		EventListener: &pebble.EventListener{
+			CompactionBegin: func(info pebble.CompactionInfo) {
+				if len(info.Input) > 0 && info.Input[0].Level == 0 {
+					flushes.Store(0)
+				}
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = b.trip(damage("%s: %v", info.Path, info.Details)) },
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, pebble.ErrClosed) {

@@ -6,11 +6,10 @@ import (
 	"math/bits"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quorate/internal/sleep"
+	"quorate/internal/background"
 	"quorate/internal/store"
 	"quorate/internal/treasury/paged"
 )
@@ -19,8 +18,7 @@ const (
 	unfinished = ".tmp"
 
 	// A step writes up to this much, which takes under a millisecond.
-	stepBytes            = 512 << 10
-	stepRest, urgentRest = 5 * time.Millisecond, 200 * time.Microsecond
+	stepBytes = 512 << 10
 )
 
 var errEarly = errors.New("the disk lacks some of the runs")
@@ -58,15 +56,11 @@ func (c *Cache) write(g geometry, ids uint64) (_ *file, err error) {
 	header, w.layout = newHeader(c.owner, g, counts)
 	_, err = out.Write(header)
 	p := prefix{bits: min(bits.Len64(uint64(w.size()-1)/stepBytes), w.bits)}
+	pacer := background.Begin(background.Upkeep, c.ctx.Done())
 	for ; p.value < 1<<p.bits && err == nil; p.value++ {
 		_, err = out.Write(w.rowsOf(p))
-		rest := stepRest
-		if c.urgent.Load() {
-			rest = urgentRest
-		}
-		if !sleep.For(c.ctx, rest) {
-			err = c.ctx.Err()
-		}
+		pacer.RestUnless(c.urgent.Load())
+		err = cmp.Or(err, c.ctx.Err())
 	}
 	if err != nil {
 		return nil, err

@@ -1,0 +1,143 @@
+// Package background shares out the CPU that payments leave, among all other work of the process.
+//
+// Such work runs in short steps, and calls [Pacer.Rest] between them. It gets whatever keeps the process
+// under [target]. However busy that is, each [Kind] also gets a floor of its own, so that disks don't fill
+// and peers do return. The budget is for the whole process, whatever the number of groups.
+//
+// See journal/background.md.
+package background
+
+import (
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Kind is a kind of background work.
+type Kind int
+
+// The kinds.
+const (
+	Serving Kind = iota // a peer that catches up. It goes first, since its return relieves the others.
+	Upkeep              // reclaiming volumes, and rewriting indexes
+	Scrub
+	kinds
+)
+
+// All shares are of the cores that the process may use.
+const (
+	// target leaves room for the kernel's own threads, and keeps the queues of payments short.
+	target = 0.7
+	// maxSpare bounds the spare share, since even a step on an idle core delays whatever arrives during it.
+	maxSpare = 1.0 / 3
+)
+
+// floors are the shares that each kind always gets. Upkeep needs about 2% at peak.
+var floors = [kinds]float64{Serving: 1.0 / 6, Upkeep: 1.0 / 25, Scrub: 1.0 / 500}
+
+const (
+	// window is how often the load is measured.
+	window = 200 * time.Millisecond
+	// maxStep is the most that one step is charged. A longer one has mostly waited, for the disk or a core.
+	maxStep = 10 * time.Millisecond
+	// minRest is the shortest rest worth a timer. Shorter ones add up.
+	minRest = 500 * time.Microsecond
+)
+
+// budget is an account of time. Each share has a clock, which says until when it is spent.
+type budget struct {
+	cores float64
+
+	mu       sync.Mutex
+	spare    float64
+	spent    time.Time // of the spare share
+	floors   [kinds]time.Time
+	servedAt time.Time
+
+	measuredAt time.Time
+	cpu        time.Duration // the process's, then
+	charged    time.Duration // since
+}
+
+var process = budget{cores: float64(runtime.NumCPU())}
+
+func processCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// measure finds the share that payments have lately left.
+func (b *budget) measure(now time.Time, cpu func() time.Duration) {
+	elapsed := now.Sub(b.measuredAt)
+	if elapsed < window {
+		return
+	}
+	used := cpu()
+	payments := float64(used-b.cpu-b.charged) / float64(elapsed) / b.cores
+	if b.spare = min(max(target-payments, 0), maxSpare); elapsed > 10*window { // too long ago to tell
+		b.spare = 0
+	}
+	b.measuredAt, b.cpu, b.charged = now, used, 0
+}
+
+// charge books a step that has just ended, and returns when the next may begin.
+func (b *budget) charge(now time.Time, kind Kind, took time.Duration, cpu func() time.Duration) time.Time {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	took = min(took, maxStep)
+	b.charged += took
+	b.measure(now, cpu)
+	if kind == Serving {
+		b.servedAt = now
+	}
+	until := func(clock time.Time, share float64) time.Time {
+		if began := now.Add(-took); clock.Before(began) {
+			clock = began
+		}
+		return clock.Add(time.Duration(float64(took) / (share * b.cores)))
+	}
+	floor := until(b.floors[kind], floors[kind])
+	if b.spare > floors[Scrub] && (kind == Serving || now.Sub(b.servedAt) > 5*window) {
+		if spare := until(b.spent, b.spare); spare.Before(floor) {
+			b.spent = spare
+			return spare
+		}
+	}
+	b.floors[kind] = floor
+	return floor
+}
+
+// Pacer paces one piece of work, for one goroutine.
+type Pacer struct {
+	kind  Kind
+	stop  <-chan struct{}
+	began time.Time // the step
+}
+
+// Begin starts the first step. Once stop is closed the work no longer rests, so that it ends soon.
+func Begin(kind Kind, stop <-chan struct{}) *Pacer { return &Pacer{kind, stop, time.Now()} }
+
+// Rest ends a step, which should take about a millisecond, and waits until the next may begin.
+func (p *Pacer) Rest() {
+	now := time.Now()
+	if rest := process.charge(now, p.kind, now.Sub(p.began), processCPU).Sub(now); rest >= minRest {
+		select {
+		case <-time.After(rest):
+		case <-p.stop:
+		}
+	}
+	p.began = time.Now()
+}
+
+// RestUnless is like Rest, but goes straight on if the work is behind: it could no longer catch up
+// with what payments add to it. It then competes with them, which slows them to what it can follow.
+func (p *Pacer) RestUnless(behind bool) {
+	if !behind {
+		p.Rest()
+		return
+	}
+	runtime.Gosched()
+	p.began = time.Now()
+}

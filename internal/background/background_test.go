@@ -1,0 +1,58 @@
+package background
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+// shares plays a minute on one core, and returns the share that each worker got.
+func shares(payments float64, workers ...Kind) []float64 {
+	const step, length = time.Millisecond, time.Minute
+	b, start := &budget{cores: 1}, time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	got, next := make([]float64, len(workers)), make([]time.Time, len(workers))
+	var worked time.Duration
+	for elapsed := time.Duration(0); elapsed < length; elapsed += step / 10 {
+		now := start.Add(elapsed)
+		cpu := func() time.Duration { return worked + time.Duration(payments*float64(elapsed)) }
+		for i, kind := range workers {
+			if !now.Before(next[i].Add(step)) {
+				worked, got[i] = worked+step, got[i]+float64(step)/float64(length)
+				next[i] = b.charge(now, kind, step, cpu)
+			}
+		}
+	}
+	return got
+}
+
+func TestWorkGetsWhatPaymentsLeaveOrElseItsFloor(t *testing.T) {
+	for name, c := range map[string]struct {
+		payments float64
+		workers  []Kind
+		want     []float64
+	}{
+		"idle":                    {0, []Kind{Upkeep}, []float64{maxSpare}},
+		"half busy":               {0.5, []Kind{Upkeep}, []float64{target - 0.5}},
+		"full":                    {1, []Kind{Serving, Upkeep, Scrub}, floors[:]},
+		"groups share a floor":    {1, []Kind{Upkeep, Upkeep}, []float64{floors[Upkeep] / 2, floors[Upkeep] / 2}},
+		"serving takes the spare": {0, []Kind{Serving, Upkeep}, []float64{maxSpare, floors[Upkeep]}},
+	} {
+		for i, got := range shares(c.payments, c.workers...) {
+			if math.Abs(got-c.want[i]) > c.want[i]/10 {
+				t.Errorf("%s: worker %d got %.3f of the core, not %.3f", name, i, got, c.want[i])
+			}
+		}
+	}
+}
+
+func TestARestEndsWithTheWork(t *testing.T) {
+	stop := make(chan struct{})
+	close(stop)
+	process.floors[Scrub] = time.Now().Add(24 * time.Hour)
+	process.servedAt = time.Now().Add(24 * time.Hour)
+	p := Begin(Scrub, stop)
+	began := p.began
+	if p.Rest(); p.began.Sub(began) > time.Hour {
+		t.Error("it rested")
+	}
+}
