@@ -44,6 +44,7 @@ type pin struct {
 	state    store.Snapshot // nil once closed
 	manifest checkpoint.ManifestReader
 	epoch    uint64
+	room     []byte // of the last segments
 }
 
 // NewServer returns a Server for a disk. latest returns the signer's latest certificate.
@@ -92,7 +93,10 @@ func (s *Server) Close() (err error) {
 
 // Task is the disk work behind one reply.
 type Task struct {
-	Peer   int
+	Peer int
+	// Rest is called after each segment that is read. The caller may set it, to let other work go first.
+	Rest func()
+
 	query  Query
 	pin    *pin
 	latest Certified
@@ -106,7 +110,7 @@ func (s *Server) Ask(now time.Time, peer int, q Query) (t *Task, err error) {
 		c.queued = append(slices.DeleteFunc(c.queued, func(old Query) bool { return (old.Subject == Epochs) == (q.Subject == Epochs) }), q)
 		return nil, nil
 	}
-	c.busy, t = true, &Task{Peer: peer, query: q, server: s}
+	c.busy, t = true, &Task{Peer: peer, Rest: func() {}, query: q, server: s}
 	if q.Subject == Epochs {
 		t.latest = s.latest()
 		return t, nil
@@ -134,7 +138,8 @@ func (s *Server) Done(now time.Time, t *Task) (*Task, error) {
 }
 
 // Run reads the chunk. It may run in any goroutine. An error is the disk's. A chunk ends with what is left of a
-// damaged segment, and damaged history counts as a gap: the peer gets those elsewhere.
+// damaged segment, and damaged history counts as a gap: the peer gets those elsewhere. The reply is valid
+// until [Server.Done].
 func (t *Task) Run() (Reply, error) {
 	chunk, err := t.read()
 	if store.IsBadValue(err) || t.query.Subject == Epochs && errors.Is(err, store.ErrCorrupt) {
@@ -160,37 +165,30 @@ func (t *Task) read() ([]byte, error) {
 	if t.pin.state == nil {
 		return nil, nil
 	}
-	return stateChunk(t.pin.state, &t.pin.manifest, t.query, s.ChunkSize)
+	return t.pin.chunk(t.query, s.ChunkSize, t.Rest)
 }
 
-// segmentsSize returns about how much room the segments of a query need.
-func segmentsSize(state store.Reader, q Query, size int) (room uint64) {
-	for i := 0; i < len(q.Segments) && room < uint64(size); i++ {
-		s, _ := checkpoint.Listed(state, q.Segments[i]) // reading the segment reports any error
-		room += s.Size
-	}
-	return min(room, MaxBody)
-}
-
-// stateChunk doesn't check that the state is the one that the peer was offered: the peer does.
-func stateChunk(state store.Reader, manifest *checkpoint.ManifestReader, q Query, size int) (data []byte, err error) {
+// chunk doesn't check that the state is the one that the peer was offered: the peer does.
+func (p *pin) chunk(q Query, size int, rest func()) (data []byte, err error) {
+	state := p.state
 	status, proof, err := checkpoint.ReadStatus(state)
 	switch {
 	case q.Subject == Segments: // even a state that is not whole may have what mends the peer's
-		data, err = make([]byte, 0, segmentsSize(state, q, size)), nil
+		data, err = p.room[:0], nil
 	case err != nil || status != checkpoint.Whole:
 		return nil, err
 	case q.Subject == Offer:
 		return proof, nil
 	default:
-		return manifestChunk(state, manifest, q, size)
+		return manifestChunk(state, &p.manifest, q, size)
 	}
 	for i := 0; i < len(q.Segments) && err == nil && uint64(len(data)) < q.Offset+uint64(size); i++ {
 		data, err = checkpoint.AppendSegment(data, state, q.Segments[i])
 		if uint64(len(data)) < q.Offset { // an offset lies within the first segment
 			break
 		}
+		rest()
 	}
-	data = data[min(q.Offset, uint64(len(data))):]
+	p.room, data = data, data[min(q.Offset, uint64(len(data))):]
 	return data[:min(len(data), size)], err
 }

@@ -23,7 +23,7 @@ from pathlib import Path
 from typing import Any
 
 HERE = Path(__file__).resolve().parent
-BEFORE, AFTER = 8, 22  # seconds of load around its start
+BEFORE = 8  # seconds of load before the return
 
 
 def metric(host: Path, name: str) -> float:
@@ -76,7 +76,7 @@ def play(stack: contextlib.ExitStack, quorate: str, cluster: Path, args: Any) ->
     for host in signers[:stayed]:
         wait_for(host, "signing")
     begin, out = int(time.time()) + 3, cluster / "results"
-    flags = f"--rate {args.rate} --duration {BEFORE + AFTER}s --start {begin} --ledger-delay 1s".split()
+    flags = f"--rate {args.rate} --duration {BEFORE + args.after}s --start {begin} --ledger-delay 1s".split()
     flags += f"--mark 2s=before --mark {BEFORE}s=return --mark {BEFORE + 5}s=after".split()
     flags += ["--dir", str(cluster), "--out", str(out)]
     bench = start(stack, cores[7:], cluster / "log", quorate, "bench", *flags)
@@ -112,6 +112,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=2000)
     parser.add_argument("--away", type=int, default=1, help="how many signers the case killed")
     parser.add_argument("--empty", action="store_true", help="delete their data first")
+    parser.add_argument("--after", type=int, default=22, help="seconds of load from the return on")
     parser.add_argument("cluster", type=Path)
     args = parser.parse_args()
     with contextlib.ExitStack() as stack:
