@@ -1,97 +1,141 @@
-"""Asking one signer after another, and steering around the bad ones."""
+"""Putting a question to as many signers as it takes, and to more when some are late."""
 
-import http.client
-import random
+import asyncio
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import Any, Generic, TypeVar
 
 from .ballot import believed_error
+from .loop import Tasks
 from .model import Error, Rejected, UnknownOutcome, printable
-from .signer import Signer
+from .requester import Requester
+from .router import Router
+from .transport import BROKEN, Message, Transport
 
 T = TypeVar("T")
 
 _REST = 0.2  # seconds before a signer is asked the same thing again
-_MAX_REST = 5.0
 
 # Every honest signer would give these for a batch, though they are not final.
 _ABOUT_THE_CALL = ("key_not_listed", "bad_signature", "malformed", "not_found")
 
-# What a broken connection, or an answer of any wrong shape, can raise.
-_BROKEN = (OSError, http.client.HTTPException, ValueError, RecursionError)
+_ROUNDLESS = ("requester", "health")  # their speed says nothing of other calls'
 
 
 @dataclass(frozen=True)
-class Question:
-    """An HTTP call that any signer can be sent, any number of times."""
+class Question(Generic[T]):
+    message: Message
+    #: Raises ValueError at an answer that doesn't fit, or Rejected with an objection.
+    read: Callable[[Any], T]
 
-    path: str
-    headers: dict[str, str]
-    body: bytes | None = None
-    hold: float = 0  # seconds for which a signer may keep the call on purpose
+
+@dataclass(frozen=True)
+class _Try(Generic[T]):
+    signer: int
+    question: Question[T]
+    began: float
 
 
 class Group:
-    """A treasury's signers. Those that failed, lied or were slow least lately are asked first."""
+    """A treasury's signers, as one requester reaches them."""
 
-    def __init__(
-        self, treasury: str, signers: Sequence[Signer], vouchers: int, patience: float
+    def __init__(self, requester: Requester, transport: Transport, tasks: Tasks) -> None:
+        self.requester, self.transport, self.tasks = requester, transport, tasks
+        self.vouchers = requester.verifier.vouchers
+        self.router = Router(requester.order, self.vouchers)
+        self._problem, self._problem_at = "", 0.0
+
+    async def consult(
+        self,
+        ask: Callable[[], Question[T]],
+        hear: Callable[[int, T], Awaitable[None]],
+        need: Callable[[], int],
     ) -> None:
-        self.treasury, self.signers = treasury, list(signers)
-        self.vouchers, self.patience = vouchers, patience
-        self._demoted = [-random.random() for _ in signers]
-
-    def demote(self, signer: int) -> None:
-        self._demoted[signer] = time.monotonic()
-
-    def answers(
-        self, question: Question, read: Callable[[Any], T], deadline: float
-    ) -> Iterator[tuple[int, T]]:
-        """Yields signers' answers until the deadline, or until enough make the same objection.
-
-        `read` raises ValueError at an answer that doesn't fit, or Rejected with an objection.
-        """
+        """Keeps `need()` calls open and not late, until that is 0 or enough make the same
+        objection. A call that lost stays open, to keep its connection and to measure its signer."""
+        tries: dict[asyncio.Task[Any], _Try[T]] = {}
+        late: set[int] = set()
         objections: dict[int, Error] = {}
-        resting = [0.0] * len(self.signers)
-        problem = "none: too few signers agreed"
-        for signer in self._turns(resting, deadline):
-            try:
-                answer = self._ask(signer, question, read, deadline)
-            except Rejected as no:
-                problem = f"at {self.signers[signer].url}: {no}"
-                resting[signer] += min(no.error.retry_after_ms / 1000, _MAX_REST)
-                objections[signer] = no.error
-                self._raise_if_agreed(objections)
-            except _BROKEN as e:
-                problem = f"at {self.signers[signer].url}: {printable(str(e))}"
-            else:
-                yield signer, answer
-                continue
-            self.demote(signer)
-        raise UnknownOutcome(f"time ran out; the last problem was {problem}")
-
-    def _turns(self, resting: list[float], deadline: float) -> Iterator[int]:
-        while time.monotonic() < deadline:
-            for signer in sorted(range(len(self.signers)), key=self._demoted.__getitem__):
-                now = time.monotonic()
-                if resting[signer] <= now < deadline:
+        resting: dict[int, float] = {}
+        while wanted := need():
+            now, hedge_after = time.monotonic(), self.router.hedge_after()
+            for t in tries.values():
+                if t.signer not in late and now >= t.began + hedge_after:
+                    late.update([t.signer] if self.router.may_hedge() else ())
+            if len(tries) - len(late) < wanted:
+                question = ask()
+                free = self._free(question.message, resting, {t.signer for t in tries.values()})
+                for signer in free[: wanted - len(tries) + len(late)]:
                     resting[signer] = now + _REST
-                    yield signer
-            time.sleep(max(0, min(*resting, deadline) - time.monotonic()))
+                    task = self.tasks.start(self.call(signer, question.message))
+                    tries[task] = _Try(signer, question, now)
+            waits = [t.began + hedge_after - now for t in tries.values()]
+            wait = min((w for w in waits if w > 0), default=min(hedge_after, _REST / 4))
+            if not tries:
+                await asyncio.sleep(wait)
+                continue
+            done, _ = await asyncio.wait(tries, timeout=wait, return_when=asyncio.FIRST_COMPLETED)
+            for task in [task for task in tries if task in done]:
+                t = tries.pop(task)
+                late.discard(t.signer)
+                if need() and (answer := self._read(t, task.result(), objections)):
+                    await hear(t.signer, *answer)
 
-    def _ask(self, signer: int, q: Question, read: Callable[[Any], T], deadline: float) -> T:
-        path = f"/v1/treasuries/{self.treasury}/{q.path}"
-        headers = {**q.headers, "Content-Type": "application/json"}
-        began = time.monotonic()
-        timeout = min(self.patience + q.hold, deadline - began)
-        v = self.signers[signer].call(path, q.body, headers, timeout)
-        if time.monotonic() - began > self.patience / 4:
-            self.demote(signer)
-        if isinstance(v, dict) and "error" in v:
-            raise Rejected(Error.from_json(v["error"]))
-        return read(v)
+    async def call(self, signer: int, m: Message) -> Any:
+        """Returns a signer's JSON, or the exception that came in its place."""
+        with self.router.calling(signer) as began:
+            try:
+                async with asyncio.timeout(self.requester.patience):
+                    v = await self.transport.call(self.requester.signers[signer], m)
+            except BROKEN as e:
+                if time.monotonic() < m.expires:
+                    self.router.failed(signer)
+                if time.monotonic() - began >= self.requester.patience:
+                    self.router.answered(signer, began)  # it takes at least so long
+                return e
+        if m.path not in _ROUNDLESS and isinstance(v, dict) and "error" not in v:
+            self.router.answered(signer, began)
+        return v
+
+    def problem(self, since: float) -> str:
+        """Returns the latest thing to go wrong at any signer, for people."""
+        return f"; the last problem was {self._problem}" if self._problem_at >= since else ""
+
+    def _free(self, m: Message, resting: dict[int, float], busy: set[int]) -> list[int]:
+        """Those that have not been asked come first, or two liars could answer in turn."""
+        now, batch = time.monotonic(), _is_batch(m)
+        return [
+            signer
+            for signer in sorted(self.router.ranked(), key=lambda s: resting.get(s, 0))
+            if signer not in busy
+            and resting.get(signer, 0) <= now
+            and not (batch and self.router.full_until(signer) > now)
+        ]
+
+    def _read(self, t: _Try[T], v: Any, objections: dict[int, Error]) -> tuple[T] | None:
+        if isinstance(v, Exception):
+            self._note(t.signer, str(v) or "no answer in time")
+            return None
+        try:
+            raise_objection(v)
+            return (t.question.read(v),)
+        except Rejected as no:
+            self._note(t.signer, str(no))
+            objections[t.signer] = no.error
+            if _is_batch(t.question.message):
+                self.router.turned_away(t.signer, no.error.retry_after_ms)
+            if no.error.code != "overloaded":
+                self.router.failed(t.signer)
+        except BROKEN as e:
+            self._note(t.signer, str(e))
+            self.router.lied(t.signer)
+        self._raise_if_agreed(objections)
+        return None
+
+    def _note(self, signer: int, problem: str) -> None:
+        self._problem = f"at {self.requester.signers[signer].url}: {printable(problem)}"
+        self._problem_at = time.monotonic()
 
     def _raise_if_agreed(self, objections: dict[int, Error]) -> None:
         # A signer that is overloaded or out of touch says nothing of the others.
@@ -101,3 +145,12 @@ class Group:
             raise Rejected(error)
         if error:
             raise UnknownOutcome(f"the batch may yet be paid, but: {error}", error)
+
+
+def raise_objection(v: Any) -> None:
+    if isinstance(v, dict) and "error" in v:
+        raise Rejected(Error.from_json(v["error"]))
+
+
+def _is_batch(m: Message) -> bool:
+    return m.path.startswith("withdrawals")

@@ -7,6 +7,7 @@ import base64
 import functools
 import hashlib
 import io
+import struct
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -27,7 +28,9 @@ _STATEMENT = 1 + _HASH + 2 * _HEAD + _SIGNATURE
 _MAX_LINKS = 1 << 18  # in all that one receipt is split into; a liar can add any number
 
 #: A tree's nodes, by level from the leaves up, and by index.
-Nodes = dict[tuple[int, int], bytes]
+Levels = list[dict[int, bytes]]
+
+_PATH, _LEAF = struct.Struct(">II"), struct.Struct(">BBQQI")
 
 
 class UnboundReceipt(ValueError):
@@ -54,7 +57,7 @@ def _hash(*parts: bytes) -> bytes:
 
 
 def _node(left: bytes, right: bytes) -> bytes:
-    return _hash(b"\x01", left, right)
+    return hashlib.sha256(b"\x01" + left + right).digest()
 
 
 def _head(previous: bytes, height: int, digest: bytes) -> bytes:
@@ -92,6 +95,7 @@ class _Receipt:
     preimages: list[bytes] | None = None
 
     @classmethod
+    @functools.lru_cache(maxsize=1)  # its path and its height are looked at next
     def decode(cls, text: str) -> Self:
         r = _Reader(base64.b64decode(text, validate=True))
         version = r.number(1)
@@ -114,44 +118,57 @@ class _Receipt:
             raise ValueError("the receipt has bytes left over")
         return receipt
 
-    def rebuild(self, shown: Sequence[bytes]) -> tuple[Nodes, bytes]:
-        """Returns the nodes that follow from the leaves of its facts, and the root."""
+    def rebuild(self, shown: Sequence[bytes]) -> Levels:
+        """Returns the nodes that follow from the leaves of its facts, up to the root."""
         known = self.indexes
         if not known or known != sorted(set(known)) or known[-1] >= self.leaves:
             raise ValueError("the receipt's indexes are wrong")
-        nodes = {(0, index): leaf for index, leaf in zip(known, shown, strict=True)}
-        unused, level, width = self.siblings[::-1], 0, self.leaves
+        levels = [dict(zip(known, shown, strict=True))]
+        unused, width = self.siblings[::-1], self.leaves
         while width > 1:
-            known = sorted({index // 2 for index in known})
-            for parent in known:
-                children = [(level, i) for i in (2 * parent, 2 * parent + 1) if i < width]
-                for child in children:
-                    if child not in nodes:
-                        nodes[child] = unused.pop() if unused else _too_few()
-                nodes[level + 1, parent] = functools.reduce(_node, [nodes[c] for c in children])
-            level, width = level + 1, (width + 1) // 2
+            nodes, parents = levels[-1], {}
+            for index in list(nodes):
+                if index ^ 1 >= width:
+                    parents[index // 2] = nodes[index]
+                elif index // 2 not in parents:
+                    if index ^ 1 not in nodes:
+                        nodes[index ^ 1] = unused.pop() if unused else _too_few()
+                    parents[index // 2] = _node(nodes[index & ~1], nodes[index | 1])
+            levels.append(parents)
+            width = (width + 1) // 2
         if unused:
             raise ValueError("the receipt has siblings left over")
-        return nodes, nodes[level, 0]
+        return levels
 
-    def only(self, index: int, nodes: Nodes) -> str:
-        """Encodes the receipt of one of its facts alone."""
-        path = [(level, (index >> level) ^ 1) for level in range(self.leaves.bit_length())]
-        parts = [
-            bytes([_BOUND, self.chain]) + _number(self.height, 8) + self.previous + self.context,
-            _number(self.leaves, 4) + _counted([_number(index, 4)]),
-            _counted([nodes[place] for place in path if place in nodes]),
-            _counted(self.links) + _counted(self.statements),
-            *map(_text, self.preimages or ()),
-        ]
-        return base64.b64encode(b"".join(parts)).decode()
+    def singles(self, levels: Levels) -> list[str]:
+        """Encodes the receipt of each of its facts alone."""
+        paths = {0: b""}  # each node's siblings, from itself up
+        for nodes in levels[-2::-1]:
+            paths = {i: nodes.get(i ^ 1, b"") + paths[i // 2] for i in nodes}
+        head = bytes([_BOUND, self.chain]) + _number(self.height, 8) + self.previous + self.context
+        head += _number(self.leaves, 4) + _number(1, 4)
+        tail = _counted(self.links) + _counted(self.statements)
+        tail += b"".join(map(_text, self.preimages or ()))
+        # Base64 goes by threes, so the long tail is encoded once for each way that it can fall.
+        tails = [base64.b64encode(tail[i:]).decode() for i in range(3)]
+        singles = []
+        for index in self.indexes:
+            own = head + _PATH.pack(index, len(paths[index]) // _HASH) + paths[index]
+            short = -len(own) % 3
+            singles.append(base64.b64encode(own + tail[:short]).decode() + tails[short])
+        return singles
+
+
+def height_of(text: str) -> int:
+    """Returns the height of a receipt's link."""
+    return _Receipt.decode(text).height
 
 
 def _too_few() -> bytes:
     raise ValueError("the receipt has too few siblings")
 
 
-@functools.lru_cache(maxsize=256)  # receipts of one round share their statements
+@functools.lru_cache(maxsize=1024)  # receipts of one round share their statements
 def _check_signature(key: bytes, treasury: str, statement: bytes) -> None:
     message = f"quorate block 2\n{treasury}\n".encode() + statement[1:-_SIGNATURE]
     try:
@@ -199,10 +216,10 @@ class Verifier:
         receipt = _Receipt.decode(text)
         if len(receipt.links) * len(results) > _MAX_LINKS:
             raise ValueError("the receipt has too many links to keep")
-        nodes, root = receipt.rebuild([self._leaf(receipt.chain, r) for r in results])
-        self._check_certificate(receipt, root)
+        levels = receipt.rebuild([self._leaf(receipt.chain, r) for r in results])
+        self._check_certificate(receipt, levels[-1][0])
         self._check_charter(receipt)
-        return [receipt.only(index, nodes) for index in receipt.indexes]
+        return receipt.singles(levels)
 
     def orders(self, text: str, signature: bytes, path: str) -> bool:
         """Whether `path` shows that the epoch of a receipt, which has passed `split`, ordered the
@@ -210,7 +227,7 @@ class Verifier:
         try:
             r = _Reader(base64.b64decode(path, validate=True))
             batch = replace(_Receipt.decode(text), indexes=[r.number(4)], siblings=r.items(_HASH))
-            self._check_certificate(batch, batch.rebuild([_hash(b"\x02", signature)])[1])
+            self._check_certificate(batch, batch.rebuild([_hash(b"\x02", signature)])[-1][0])
         except ValueError:
             return False
         return True
@@ -226,9 +243,12 @@ class Verifier:
             raise ValueError(f"this receipt can't show that a request is {r.status.name}")
         if r.txid != txid.hex():
             raise ValueError("the txid is not in plain lower-case hex")
-        texts = r.requester.encode(), r.id.encode(), script_of(r.address, self.treasury)
-        numbers = _number(r.number, 8), _number(r.amount, 8)
-        return _hash(bytes([0, chain]), *numbers, *map(_text, texts), last)
+        name, id, script = r.requester.encode(), r.id.encode(), script_of(r.address, self.treasury)
+        try:
+            head = _LEAF.pack(0, chain, r.number, r.amount, len(name))
+        except struct.error:
+            raise ValueError("a number is out of range") from None
+        return _hash(head, name, len(id).to_bytes(4), id, len(script).to_bytes(4), script, last)
 
     def _check_charter(self, receipt: _Receipt) -> None:
         if receipt.preimages is None:

@@ -6,7 +6,7 @@ from typing import Any, Self
 
 from .address import spell
 from .model import Rejected, Result, Status, Withdrawal, take
-from .receipt import Verifier
+from .receipt import UnboundReceipt, Verifier
 
 _MISFIT = "the answer doesn't fit the question"
 
@@ -23,7 +23,9 @@ class Testimony:
     results: list[Result]
     #: A receipt was false, missing or unbound. The results still stand as one signer's word.
     faulty: bool = False
-    #: The receipts whose epoch ordered the batch that this answers.
+    #: The fault was a receipt that is sound but names no charter, as those of release 0.2.0.
+    unbound: bool = False
+    #: The ids whose receipt's epoch ordered the batch that this answers.
     fresh: set[str] = field(default_factory=set)
 
     @classmethod
@@ -61,20 +63,28 @@ class Testimony:
         t = cls([Result.from_signer(r) for r in sent])
         try:
             t._prove(take(v, "receipts", list, []), verifier, signature)
-        except ValueError:
-            t.faulty = True
+        except ValueError as e:
+            t.faulty, t.unbound = True, isinstance(e, UnboundReceipt)
         return t
 
     def _prove(self, receipts: list[Any], verifier: Verifier, signature: bytes) -> None:
-        unproved, proved = dict(enumerate(self.results)), {}
+        unproved = dict(enumerate(self.results))
+        proofs: dict[str, tuple[Result, str, bool]] = {}
         for sent in receipts:
             indexes = take(sent, "results", list)
             covered = [unproved.pop(i) for i in indexes if type(i) is int and i in unproved]
             singles = verifier.split(take(sent, "receipt", str), covered)
             path = take(sent, "batch", str, "")
-            if path and verifier.orders(sent["receipt"], signature, path):
-                self.fresh.update(singles)
+            fresh = bool(path) and verifier.orders(sent["receipt"], signature, path)
             for r, receipt in zip(covered, singles, strict=True):
-                proved[r.id] = replace(r, waiting="", receipt=receipt)
-        # A request that is in the batch twice is in a receipt once.
-        self.results = [proved.get(r.id, r) if r.status else r for r in self.results]
+                proofs[r.id] = r, receipt, fresh
+        for r, receipt, fresh in proofs.values():
+            # Nobody else has seen r yet, and a copy would cost as much as reading it did.
+            object.__setattr__(r, "receipt", receipt)
+            object.__setattr__(r, "waiting", "")
+            if fresh:
+                self.fresh.add(r.id)
+        for i, r in enumerate(self.results):
+            # A request that is in the batch twice is in a receipt once.
+            if not r.receipt and r.status and r.id in proofs:
+                self.results[i] = proofs[r.id][0]

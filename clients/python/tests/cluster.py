@@ -19,6 +19,7 @@ class ClusterCase(unittest.TestCase):
     folder: Path
     treasury: str
     pids: list[int]
+    ledger_pid: int
     dev: subprocess.Popen[str]
     flags: tuple[str, ...] = ()
 
@@ -46,10 +47,12 @@ class ClusterCase(unittest.TestCase):
             assert line, f"quorate dev ended early:\n{said}"
             said += line
         cls.treasury = re.findall(r"treasury (\w+)", said)[0]
+        cls.ledger_pid = int(re.findall(r"ledger\d* +pid (\d+)", said)[0])
         cls.pids = [int(pid) for pid in re.findall(r"signer\d+ +pid (\d+)", said)]
 
     def client(self, key: Ed25519PrivateKey | None = None) -> Client:
         key = key or load_key(self.folder / "dev" / "requester.pem")
         client = Client.from_directory(self.folder / "dev" / "directory.toml", self.treasury, key)
-        client._group._demoted = [0] * 7  # so that it asks them in order
+        client._requester.order.sort()  # so that it asks them in order
+        self.addCleanup(client.close)
         return client

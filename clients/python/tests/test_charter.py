@@ -12,6 +12,7 @@ from cluster import PAYEE, ClusterCase
 
 from quorate import Charter, Signer, Status, UnboundReceipt, Verifier, Withdrawal
 from quorate.fingerprint import fingerprint_of
+from quorate.transport import Message, Transport
 
 FULL_POLICY = f"""[policy]
 max_amount = 5_000_000_000
@@ -61,15 +62,20 @@ class CharterTest(ClusterCase):
             Verifier(own.treasury, own.identities, own.quorum).check(paid)
 
     def test_signers_of_the_last_release_are_believed_only_together(self) -> None:
-        client, call = self.client(), Signer.call
+        client, call, lines = self.client(), Transport.call, Transport.lines
         asked: list[Any] = []
 
-        def old(s: Signer, path: str, body: bytes | None, headers: Any, timeout: float) -> Any:
-            answer = call(s, path, body, headers | {"Quorate-Receipt-Format": "1"}, timeout)
-            asked.extend([answer] if "/withdrawals" in path else [])
+        def as_of_old(m: Message) -> Message:
+            return replace(m, headers=m.headers | {"Quorate-Receipt-Format": "1"})
+
+        async def old(transport: Transport, s: Signer, m: Message) -> Any:
+            answer = await call(transport, s, as_of_old(m))
+            asked.extend([answer] if m.path.startswith("withdrawals") else [])
             return answer
 
-        with mock.patch.object(Signer, "call", old):
+        with mock.patch.multiple(
+            Transport, call=old, lines=lambda transport, s, m: lines(transport, s, as_of_old(m))
+        ):
             [paid] = client.withdraw([Withdrawal("old", PAYEE, 50_000)])
         self.assertEqual((paid.status, paid.receipt), (Status.CONFIRMED, ""))
         self.assertGreaterEqual(len(asked), client.vouchers)

@@ -1,15 +1,21 @@
 """Replays a real cluster's answers, with every lie that lies.py makes of them."""
 
+import asyncio
+import http.client
 import json
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import aclosing, closing
 from dataclasses import dataclass, field, replace
 from typing import Any
 from unittest import mock
+from urllib.parse import urlsplit
 
 from cluster import PAYEE, ClusterCase
 from lies import Corpus, Lie
 
-from quorate import Client, Result, Signer, Status, Withdrawal
+from quorate import Client, Result, Signer, Status, UnknownOutcome, Withdrawal
+from quorate.survey import survey
+from quorate.transport import Message, Transport
 
 MAX_CALLS = 20  # for any call of the client, whatever the lie
 BASE58 = "mipcBbFg9gMiCh81Kj8tqqdgoZub1ZJRfn"
@@ -40,30 +46,39 @@ class Stage:
     heard: dict[str, Any] = field(default_factory=dict)
 
     def answer(self, signer: Signer, path: str, body: bytes | None) -> Any:
-        path = path.rpartition("/")[2]
         kind = path.partition("?")[0]
         earlier = [url for asked, url in self.calls if asked == kind]
         self.calls.append((kind, signer.url))
-        assert len(self.calls) <= MAX_CALLS, self.calls
         truth = self.script(path, body, len(earlier))
         self.heard.setdefault(kind, truth)
         lying = signer.url in list(dict.fromkeys([*earlier, signer.url]))[: self.liars]
         return self.lie.tell(truth) if self.lie and lying and kind == self.path else truth
 
 
+async def no_stream(*_: object) -> AsyncIterator[Any]:
+    """Leaves the client to look everything up."""
+    await asyncio.Event().wait()
+    yield None
+
+
 class LiarsTest(ClusterCase):
     def setUp(self) -> None:
-        self.real, self.call = self.client(), Signer.call
+        self.real, self.call = self.client(), Transport.call
         self.recorded: dict[tuple[str, bytes | None], Any] = {}
 
     def ask(self, path: str, body: bytes | None = None) -> Any:
-        """Returns a real signer's answer."""
-        headers = self.real._credential()
+        """Returns a real signer's answer. It holds the client's loop, so no call seems late."""
+        requester = self.real._requester
+        headers = requester.read(path).headers
         if path.startswith("withdrawals") and body:
-            signature = self.real._sign("withdrawals", body)
-            headers = {"Quorate-Key": self.real._public, "Quorate-Signature": signature}
+            signature = requester._sign("withdrawals", body).hex()
+            headers = {"Quorate-Key": requester._public, "Quorate-Signature": signature}
         target = f"/v1/treasuries/{self.treasury}/{path}"
-        return self.call(self.real.signers[0], target, body, headers, 30)
+        with closing(http.client.HTTPConnection(urlsplit(self.real.signers[0].url).netloc)) as link:
+            link.request(
+                "POST" if body else "GET", target, body, {"Quorate-Receipt-Format": "2", **headers}
+            )
+            return json.load(link.getresponse())
 
     def replay(self, path: str, body: bytes | None, _: int = 0) -> Any:
         if (path, body) not in self.recorded:
@@ -73,9 +88,15 @@ class LiarsTest(ClusterCase):
     def perform(self, stage: Stage, errand: Callable[[Client], None]) -> None:
         real = self.real
         quorum, charter = real.verifier.quorum, real.verifier.charter
-        client = Client(self.treasury, real.signers, quorum, real._key, charter=charter)
-        with mock.patch.object(Signer, "call", lambda s, p, b, *_: stage.answer(s, p, b)):
+        client = Client(self.treasury, real.signers, quorum, real._requester._key, charter=charter)
+
+        async def call(_: Transport, signer: Signer, m: Message) -> Any:
+            return stage.answer(signer, m.path, m.body)
+
+        real.close()
+        with mock.patch.multiple(Transport, call=call, lines=no_stream), client:
             errand(client)
+        self.assertLessEqual(len(stage.calls), MAX_CALLS, stage.calls)
 
     def endure(self, script: Script, errand: Callable[[Client], None]) -> None:
         """Runs an errand under every lie, told by one signer and by two."""
@@ -111,8 +132,12 @@ class LiarsTest(ClusterCase):
         codes = [r.error and r.error.code for r in want]
         self.assertEqual(codes, [None, "insufficient_funds", "conflict", "invalid_amount"])
 
-        def script(path: str, asked: bytes | None, earlier: int) -> Any:
-            return fresh if asked == body and earlier < 3 else self.replay(path, asked)
+        def settled(path: str, asked: bytes | None, _: int) -> Any:
+            return self.replay(path, asked and json.dumps(json.loads(asked)).encode())  # no salt
+
+        def acknowledged(path: str, asked: bytes | None, earlier: int) -> Any:
+            whole = path.startswith("withdrawals") and json.loads(asked or "") == json.loads(body)
+            return fresh if whole and earlier < 3 else settled(path, asked, earlier)
 
         def errand(client: Client) -> None:
             got = client.withdraw(batch)
@@ -121,7 +146,8 @@ class LiarsTest(ClusterCase):
                 got[-1] = replace(got[-1], error=replace(true, code=error.code, final=error.final))
             self.expect(got, want)
 
-        self.endure(script, errand)
+        for script in settled, acknowledged:
+            self.endure(script, errand)
 
     def test_status_with_receipts_and_without(self) -> None:
         self.real.withdraw([Withdrawal("s", PAYEE, 50_000), Withdrawal("no", PAYEE, 10**15)])
@@ -155,14 +181,14 @@ class LiarsTest(ClusterCase):
         w = Withdrawal("repeated", PAYEE, 50_000)
         first: list[Any] = []
 
-        def call(signer: Signer, path: str, *rest: Any) -> Any:
-            if "/withdrawals" not in path:
-                return self.call(signer, path, *rest)
+        async def call(transport: Transport, signer: Signer, m: Message) -> Any:
+            if not m.path.startswith("withdrawals"):
+                return await self.call(transport, signer, m)
             if not first:
-                first.append(self.call(signer, path, *rest))
+                first.append(await self.call(transport, signer, m))
             return first[0]
 
-        with mock.patch.object(Signer, "call", call):
+        with mock.patch.object(Transport, "call", call):
             [paid] = self.real.withdraw([w])
             for asked in w, replace(w, amount=60_000):
                 for until in Status.RECEIVED, Status.CONFIRMED:
@@ -175,14 +201,78 @@ class LiarsTest(ClusterCase):
         w = Withdrawal("fresh", PAYEE, 50_000)
         paths = []
 
-        def call(signer: Signer, path: str, *rest: Any) -> Any:
-            paths.append(path.rpartition("/")[2].partition("?")[0])
-            return self.call(signer, path, *rest)
+        async def call(_: Transport, signer: Signer, m: Message) -> Any:
+            paths.append(m.path.partition("?")[0])
+            return self.ask(m.path, m.body)
 
-        with mock.patch.object(Signer, "call", call):
+        with mock.patch.object(Transport, "call", call):
             [got] = self.real.withdraw([w], Status.RECEIVED)
         self.real.verifier.check(got)
         self.assertEqual([p for p in paths if p != "requester"], ["withdrawals"])
+
+    def test_every_lie_in_the_stream(self) -> None:
+        """The first two streams tell the lie. Nothing else shows that the requests are paid."""
+        batch = [Withdrawal("t1", BASE58, 50_000), Withdrawal("t2", PAYEE, 50_000)]
+        want = self.real.withdraw(batch)
+        line = {**self.ask("status?receipts=true&id=t1&id=t2"), "position": 10**6}
+        for lie in Corpus([line, *ERRORS]).lies(line):
+            with self.subTest(lie=f"{lie!r:.300}"):
+                self.expect(self.hear(batch, [lie.tell(line)] * 2 + [line]), want)
+
+    def test_a_stream_proves_nothing_of_another_requester_or_other_content(self) -> None:
+        w = Withdrawal("streamed", PAYEE, 50_000)
+        self.real.withdraw([w])
+        lines = [{**self.ask(f"status?receipts=true&id={w.id}"), "position": 10**6}]
+        for asked, name in (w, "another"), (replace(w, amount=60_000), "test"):
+            with self.assertRaises(UnknownOutcome) as caught:
+                self.hear([asked], lines, name, timeout=0.3)
+            self.assertEqual(caught.exception.results, [Result(w.id, Status.UNKNOWN)])
+
+    def hear(
+        self, batch: list[Withdrawal], lines: list[Any], name: str = "test", timeout: float = 30
+    ) -> list[Result]:
+        """Withdraws from signers that never answer a batch, and whose streams each have a line."""
+        streams = iter(lines)
+
+        async def call(_: Transport, signer: Signer, m: Message) -> Any:
+            return {"name": name} if m.path == "requester" else await asyncio.Event().wait()
+
+        async def stream(*_: object) -> AsyncIterator[Any]:
+            yield next(streams, lines[-1])
+
+        self.real.close()
+        with mock.patch.multiple(Transport, call=call, lines=stream), self.client() as client:
+            return client.withdraw(batch, timeout=timeout)
+
+    def test_a_stream_that_keeps_confirmations_back_is_left(self) -> None:
+        real, streams = Transport.lines, []
+
+        async def lines(transport: Transport, signer: Signer, m: Message) -> AsyncIterator[Any]:
+            streams.append(signer)
+            async with aclosing(real(transport, signer, m)) as said:
+                async for line in said:
+                    yield {"position": line["position"]} if signer == streams[0] else line
+
+        with mock.patch.object(Transport, "lines", lines):
+            for i in range(10):
+                [r] = self.real.withdraw([Withdrawal(f"withheld{i}", PAYEE, 50_000)], timeout=20)
+                self.assertEqual(r.status, Status.CONFIRMED)
+                if len(streams) > 1:
+                    break
+        self.assertNotEqual(streams[-1], streams[0])
+
+    def test_two_signers_cannot_plant_a_reason(self) -> None:
+        down = {"ledger_connected": False, "ledger_position": 1, "stalls": [{"cause": "no-ledger"}]}
+        for liars, want in (2, None), (3, "no_ledger"):
+
+            async def call(_: Transport, signer: Signer, m: Message, liars: int = liars) -> Any:
+                return down if signer in self.real.signers[:liars] else self.ask(m.path)
+
+            with mock.patch.object(Transport, "call", call):
+                found = (
+                    self.real._engine().read(lambda judge: survey(judge._group, 30), 30).result()
+                )
+            self.assertEqual(found.stall and found.stall.code, want)
 
     def test_balance_that_keeps_changing(self) -> None:
         presents, past = [], {}

@@ -1,0 +1,64 @@
+"""Carrying several callers' withdrawals to their acknowledgement or refusal."""
+
+import time
+from collections.abc import Callable
+
+from .call import Item
+from .group import Group, Question
+from .judge import Judge
+from .model import Result, Status
+from .testimony import Testimony
+
+#: One signer's words, and the items that they are about.
+_Answer = tuple[list[Item], Testimony]
+
+#: Takes the result that is believed, and whether it proves that this batch admitted the request.
+Settle = Callable[[Item, Result, bool], None]
+
+
+class Batch:
+    """Every try leaves out what is settled, cancelled or past its deadline."""
+
+    def __init__(self, group: Group, judge: Judge, items: list[Item], settle: Settle) -> None:
+        self._group, self._judge, self._settle = group, judge, settle
+        self.items = items  # those still open; replaced and never changed, since tries share it
+        self._question: Question[_Answer] | None = None
+
+    async def deliver(self) -> None:
+        self._judge.learn_name()
+        await self._group.consult(self._ask, self._hear, self._need)
+
+    def _need(self) -> int:
+        now = time.monotonic()
+        wanted = {call for call in {item.call for item in self.items} if call.wanted(now)}
+        self._keep([item for item in self.items if item.open and item.call in wanted])
+        needs = (self._judge.need(item.ballot) for item in self.items if item.ballot)
+        return max(needs, default=1) if self.items else 0
+
+    def _keep(self, items: list[Item]) -> None:
+        if len(items) < len(self.items):
+            self.items, self._question = items, None
+
+    def _ask(self) -> Question[_Answer]:
+        if not self._question:
+            items, requester = self.items, self._group.requester
+            expires = min(item.call.deadline for item in items)
+            message, signature = requester.batch((item.text for item in items), expires)
+            asked, verifier = [item.asked for item in items], requester.verifier
+            self._question = Question(
+                message, lambda v: (items, Testimony.of_submission(v, asked, signature, verifier))
+            )
+        return self._question
+
+    async def _hear(self, signer: int, answer: _Answer) -> None:
+        items, testimony = answer
+        await self._judge.examine(signer, testimony)
+        unsettled = set(self.items)
+        for item, r in zip(items, testimony.results, strict=True):
+            if item not in unsettled or not item.open:
+                continue
+            if truth := self._judge.weigh(item.ballot, signer, r, Status.RECEIVED):
+                unsettled.remove(item)
+                item.ballot.clear()
+                self._settle(item, truth, bool(truth.receipt) and r.id in testimony.fresh)
+        self._keep([item for item in self.items if item in unsettled])

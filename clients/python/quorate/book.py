@@ -1,0 +1,85 @@
+"""The calls in progress, and the one place where they end."""
+
+import asyncio
+import math
+from collections import OrderedDict
+
+from .call import Call, Item
+from .group import Group
+from .model import Error, UnknownOutcome
+
+# Deadlines share a timer with those in the same tick. One each would be a sixth of the objects of a
+# call, and the collector's pauses grow with those.
+_TICK = 0.01  # seconds
+_NEVER = 1e12
+
+
+class Book:
+    def __init__(self, group: Group) -> None:
+        self._group = group
+        self.calls: dict[Call, float] = {}  # oldest first, with the tick of each one's deadline
+        self._ticks: dict[float, tuple[asyncio.TimerHandle, set[Call]]] = {}
+        self.pending = 0  # withdrawals in those calls
+        self.by_id: dict[str, list[Item]] = {}
+        #: Acknowledged and still open, with when each was last checked, oldest first.
+        self.waiting: OrderedDict[Item, float] = OrderedDict()
+        self.usual = 0.5  # seconds from an acknowledgement to the confirmation
+        self.stall: Error | None = None  # what enough signers say holds payments up
+
+    def enter(self, call: Call) -> None:
+        tick = self.calls[call] = math.ceil(min(call.deadline, _NEVER) / _TICK) * _TICK
+        if tick not in self._ticks:
+            timer = asyncio.get_running_loop().call_at(tick, self._expire, tick)
+            self._ticks[tick] = timer, set()
+        self._ticks[tick][1].add(call)
+        self.pending += len(call.items)
+        if call.plain:
+            for item in call.items:
+                self.by_id.setdefault(item.asked.id, []).append(item)
+
+    def finish(self, item: Item) -> None:
+        call = item.call
+        self._close(item)
+        call.open -= 1
+        if not call.open:
+            closed = call.reason()  # the only reason that is not final, and not worth a retry
+            cause = UnknownOutcome("the group is closed", closed) if closed else None
+            self.end(call, cause and call.unknown(cause))
+
+    def abandon(self, call: Call, cause: Exception) -> None:
+        if not call.ended:
+            self.end(call, call.unknown(cause, self.stall))
+
+    def end(self, call: Call, failure: Exception | None) -> None:
+        if call.ended:
+            return
+        call.ended = True
+        tick = self.calls.pop(call)
+        timer, due = self._ticks[tick]
+        due.remove(call)
+        if not due:
+            timer.cancel()
+            del self._ticks[tick]
+        self.pending -= len(call.items)
+        for item in call.items if call.open else ():
+            if item.open:
+                self._close(item)
+        call.answer(failure)
+        call.items = []  # so that they are freed without the cycle collector
+
+    def drop_if_cancelled(self, call: Call) -> None:
+        if call.future.cancelled():
+            self.end(call, None)
+
+    def _expire(self, tick: float) -> None:
+        for call in list(self._ticks[tick][1]):
+            self.abandon(call, UnknownOutcome("time ran out" + self._group.problem(call.began)))
+
+    def _close(self, item: Item) -> None:
+        item.open = False
+        self.waiting.pop(item, None)
+        if item.call.plain:
+            same = self.by_id[item.asked.id]
+            same.remove(item)
+            if not same:
+                del self.by_id[item.asked.id]

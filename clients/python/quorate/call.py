@@ -1,0 +1,96 @@
+"""One caller's withdrawals, from the call to its answer."""
+
+import json
+import math
+import time
+from collections.abc import Sequence
+from concurrent.futures import Future
+from contextlib import suppress
+from dataclasses import replace
+
+from .judge import Ballot
+from .model import Error, Result, Status, UnknownOutcome, Withdrawal
+from .testimony import conflicts
+
+_FIRST_RETRY, _LAST_RETRY = 0.025, 1.0  # seconds
+
+_json = json.JSONEncoder().encode
+
+
+class Item:
+    """A withdrawal, and how far it is known to have come."""
+
+    __slots__ = ("asked", "ballot", "call", "open", "result", "rumoured", "since", "text")
+
+    def __init__(self, call: "Call", asked: Withdrawal) -> None:
+        self.call, self.asked, self.open = call, asked, True
+        amount = asked.amount if type(asked.amount) is int else _json(asked.amount)
+        self.text = f'{{"id":{_json(asked.id)},"address":{_json(asked.address)},"amount":{amount}}}'
+        self.result: Result | None = None
+        self.ballot: Ballot = {}
+        self.rumoured = False  # a stream has called it confirmed, without proof
+        self.since = 0.0  # when it was acknowledged
+
+    def learn(self, r: Result) -> None:
+        """Takes r as the answer. The client finds a conflict by itself."""
+        conflict = conflicts(r, self.asked)
+        self.result = replace(r, error=Error.of_refusal("conflict")) if conflict else r
+
+
+class Call:
+    """It is made on the caller's thread, and from then on belongs to the loop's."""
+
+    def __init__(
+        self, withdrawals: Sequence[Withdrawal], until: Status, timeout: float, client: object
+    ) -> None:
+        if not Status.RECEIVED <= until <= Status.CONFIRMED:
+            raise ValueError("until must be from RECEIVED to CONFIRMED")
+        if math.isnan(timeout):
+            raise ValueError("timeout must be a number")
+        self.until, self.began = until, time.monotonic()
+        self.deadline = self.began + timeout
+        self.items = [Item(self, w) for w in withdrawals]
+        self.open = len(self.items)
+        #: It can share a batch, since none of it can make signers refuse the batch as a whole.
+        self.plain = all(_plain(item.asked) for item in self.items)
+        self.future: Future[list[Result]] = Future()
+        self.ended = self.sent = False
+        self._pause = _FIRST_RETRY
+        self._client = client  # which closes once nothing refers to it
+
+    def wanted(self, now: float) -> bool:
+        return not self.ended and now < self.deadline and not self.future.cancelled()
+
+    def pause(self) -> float:
+        """Returns the seconds to wait before asking again, which grow."""
+        pause, self._pause = self._pause, min(2 * self._pause, _LAST_RETRY)
+        return pause
+
+    def results(self) -> list[Result]:
+        return [item.result or Result(item.asked.id, Status.UNKNOWN) for item in self.items]
+
+    def reason(self) -> Error | None:
+        """Returns the signers' reason for recording nothing, such as `paused`."""
+        errors = (item.result.error for item in self.items if item.result)
+        return next((e for e in errors if e and not e.final), None)
+
+    def unknown(self, cause: Exception, stall: Error | None = None) -> UnknownOutcome:
+        given = cause.error if isinstance(cause, UnknownOutcome) else None
+        reason = given or self.reason() or stall
+        unknown = UnknownOutcome(f"not all are settled: {reason or cause}", reason)
+        unknown.results, unknown.__cause__ = self.results(), cause
+        return unknown
+
+    def answer(self, failure: Exception | None) -> None:
+        self._client = None
+        if not self.future.set_running_or_notify_cancel():
+            return
+        with suppress(SystemExit):  # from a callback, which must not end every client's thread
+            if failure:
+                self.future.set_exception(failure)
+            else:
+                self.future.set_result(self.results())
+
+
+def _plain(w: Withdrawal) -> bool:
+    return isinstance(w.id, str) and isinstance(w.address, str) and type(w.amount) is int

@@ -1,0 +1,50 @@
+"""Who the client is, and the messages that it signs."""
+
+import random
+import secrets
+import time
+from collections.abc import Iterable, Sequence
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from .receipt import Verifier
+from .signer import Signer
+from .transport import Message
+
+_CREDENTIAL_LIFE, _CREDENTIAL_USE = 12 * 3600, 60  # seconds
+_WHITE_SPACE = b" \t\n\r" * 64
+
+
+class Requester:
+    """What a client keeps through a fork or a close: all but its connections and calls."""
+
+    def __init__(
+        self, verifier: Verifier, signers: Sequence[Signer], key: Ed25519PrivateKey, patience: float
+    ) -> None:
+        self.verifier, self.signers, self.patience = verifier, list(signers), patience
+        self.order = random.SystemRandom().sample(range(len(signers)), len(signers))
+        self.name = ""  # once enough signers have given it
+        charter, treasury = verifier.charter, verifier.treasury
+        self._audience = charter.audience(treasury) if charter else treasury
+        self._key, self._public = key, key.public_key().public_bytes_raw().hex()
+        self._credential = 0, ""
+
+    def read(self, path: str, body: bytes | None = None) -> Message:
+        now = int(time.time())
+        if abs(now - self._credential[0]) > _CREDENTIAL_USE:
+            expires = str(now + _CREDENTIAL_LIFE)
+            signature = self._sign("read", expires.encode()).hex()
+            self._credential = now, f"Bearer {self._public}.{expires}.{signature}"
+        return Message(path, {"Authorization": self._credential[1]}, body)
+
+    def batch(self, items: Iterable[str], expires: float) -> tuple[Message, bytes]:
+        """Returns a batch of withdrawals that are in JSON, and its signature. The salt makes it one
+        that no earlier epoch can have ordered."""
+        salt = secrets.token_bytes(64).translate(_WHITE_SPACE)
+        body = ('{"withdrawals":[' + ",".join(items) + "]}").encode() + salt
+        signature = self._sign("withdrawals", body)
+        headers = {"Quorate-Key": self._public, "Quorate-Signature": signature.hex()}
+        return Message("withdrawals?receipts=true", headers, body, expires), signature
+
+    def _sign(self, purpose: str, text: bytes) -> bytes:
+        return self._key.sign(f"quorate {purpose} v1\n{self._audience}\n".encode() + text)

@@ -1,0 +1,112 @@
+"""HTTP calls to single signers, over connections that are kept."""
+
+import json
+import math
+import time
+from collections.abc import AsyncGenerator, AsyncIterator
+from contextlib import AbstractAsyncContextManager
+from dataclasses import dataclass
+from typing import Any
+
+import aiohttp
+
+from .loop import Loop
+from .signer import Signer, pinned_to, server_name
+
+MAX_ANSWER = 8 << 20
+MAX_VALUES = 1 << 18  # a list of tiny ones takes many times its size once decoded
+
+#: What a broken connection, or an answer of any wrong shape, can raise.
+BROKEN = (
+    OSError,
+    aiohttp.ClientError,
+    aiohttp.http.HttpProcessingError,
+    ValueError,
+    RecursionError,
+)
+
+
+@dataclass(frozen=True)
+class Message:
+    """An HTTP call that any signer can be sent, any number of times."""
+
+    path: str
+    headers: dict[str, str]
+    body: bytes | None = None
+    #: The monotonic time from which the body must not leave, however long connecting took.
+    expires: float = math.inf
+
+
+class Transport:
+    def __init__(self, loop: Loop, treasury: str) -> None:
+        self._loop, self._prefix = loop, f"/v1/treasuries/{treasury}/"
+        self._session: aiohttp.ClientSession | None = None
+
+    async def call(self, signer: Signer, m: Message) -> Any:
+        """Returns the answer's JSON, whatever its HTTP status."""
+        text = bytearray()
+        async with self._request(signer, m) as answer:
+            async for piece in answer.content.iter_any():
+                text += piece
+                _check_size(text)
+        return _decode(text)
+
+    async def lines(self, signer: Signer, m: Message) -> AsyncGenerator[Any, None]:
+        """Yields the JSON of each line of a stream, or of the error that comes in its place."""
+        text = bytearray()
+        async with self._request(signer, m) as answer:
+            async for piece in answer.content.iter_any():
+                text += piece
+                _check_size(text)
+                if b"\n" in piece:
+                    *whole, text = text.split(b"\n")
+                    for line in whole:
+                        yield _decode(line)
+        if text:
+            yield _decode(text)
+
+    async def close(self) -> None:
+        if self._session:
+            await self._session.close()
+        self._loop.residents.discard(self)
+
+    def _request(
+        self, signer: Signer, m: Message
+    ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
+        self._session = self._session or aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, socket_factory=self._loop.open_socket),
+            headers={"Quorate-Receipt-Format": "2", "Content-Type": "application/json"},
+            skip_auto_headers=("Accept", "Accept-Encoding"),
+            auto_decompress=False,
+            cookie_jar=aiohttp.DummyCookieJar(),
+            timeout=aiohttp.ClientTimeout(),
+        )
+        self._loop.residents.add(self)
+        secure = signer.url[:5].lower() == "https"
+        length = {"Content-Length": str(len(m.body))} if m.body else {}
+        return self._session.request(
+            "POST" if m.body else "GET",
+            signer.url.rstrip("/") + self._prefix + m.path,
+            headers=m.headers | length,
+            data=_in_time(m.body, m.expires) if m.body else None,
+            allow_redirects=False,
+            ssl=pinned_to(signer.identity),
+            server_hostname=server_name(signer.identity) if secure else None,
+        )
+
+
+async def _in_time(body: bytes, expires: float) -> AsyncIterator[bytes]:
+    if time.monotonic() >= expires:
+        raise TimeoutError("a deadline passed before the batch could leave")
+    yield body
+
+
+def _check_size(text: bytearray) -> None:
+    if len(text) > MAX_ANSWER:
+        raise ValueError("the answer is too long")
+
+
+def _decode(text: bytearray) -> Any:
+    if len(text) > MAX_VALUES and text.count(b",") + text.count(b"[") > MAX_VALUES:
+        raise ValueError("the answer has too many values")
+    return json.loads(text)
