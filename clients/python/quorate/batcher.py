@@ -38,7 +38,7 @@ _NO_TIME = Error("overloaded", "the group has more work than it can finish befor
 class Batcher:
     def __init__(self, loop: asyncio.AbstractEventLoop, group: Group, judge: Judge) -> None:
         self._loop, self._group, self._judge = loop, group, judge
-        self._book = Book(group)
+        self._book = Book(group, lambda call: self._queue.pop(call, None))
         self._follower = Follower(group, judge, self._book, self._resend)
         self._inbox: deque[Call] = deque()  # the only thing that callers' threads change
         self._gathering = False  # a timer will look at the inbox
@@ -127,7 +127,7 @@ class Batcher:
                     taken += items
             else:
                 self._book.drop_if_cancelled(call)
-            del self._queue[call]
+            self._queue.pop(call, None)
             if taken and not call.plain:
                 break
         return taken

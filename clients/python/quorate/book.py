@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections import OrderedDict
+from collections.abc import Callable
 
 from .call import Call, Item
 from .group import Group
@@ -15,8 +16,8 @@ _NEVER = 1e12
 
 
 class Book:
-    def __init__(self, group: Group) -> None:
-        self._group = group
+    def __init__(self, group: Group, on_end: Callable[[Call], object]) -> None:
+        self._group, self._on_end = group, on_end
         self.calls: dict[Call, float] = {}  # oldest first, with the tick of each one's deadline
         self._ticks: dict[float, tuple[asyncio.TimerHandle, set[Call]]] = {}
         self.pending = 0  # withdrawals in those calls
@@ -54,6 +55,7 @@ class Book:
         if call.ended:
             return
         call.ended = True
+        self._on_end(call)
         tick = self.calls.pop(call)
         timer, due = self._ticks[tick]
         due.remove(call)

@@ -144,6 +144,15 @@ class CallersTest(ClusterCase):
             self.assertEqual(patient.result()[0].status, Status.CONFIRMED)
         self.assertNotIn(["hasty"], batches)
 
+    def test_calls_that_expire_behind_a_patient_one_leave_the_queue(self) -> None:
+        client = self.client()
+        batcher = client._engine().batcher
+        batcher._room = 0
+        client.submit(one("front"), timeout=float("inf"))
+        for future in [client.submit(one(f"behind{i}"), timeout=0.05) for i in range(5)]:
+            self.assertIsInstance(future.exception(), UnknownOutcome)
+        self.assertEqual(len(batcher._queue), 1)
+
     def test_asyncio_on_one_loop_after_another(self) -> None:
         dev = self.folder / "dev"
         key = load_key(dev / "requester.pem")
