@@ -1,0 +1,73 @@
+# A Python client for a web back end
+
+The client of 0.2.0 opened a connection, made a TLS context and started a timer thread for every HTTP call, and each withdrawal took at least two. Nothing was shared between callers. It tried signers one after another, so a frozen one cost its whole 2 s. With the ledger down it cut off its own last call at the deadline, and reported that as "Remote end closed connection".
+
+[The figures](../docs/performance.md#the-clients) are from a quiet machine. Those here that say *busy* are from 32 shared cores at a load average of 30 to 50.
+
+## The HTTP library
+
+`experiments/python-http/compare.py`: CPU for one POST of 1 KB, eight at a time, without TLS. Three runs in turn, busy.
+
+| | µs |
+|---|---|
+| **aiohttp** | 198, 284, 128 |
+| aiohttp on uvloop | 149, 222, 108 |
+| `http.client`, a new connection each, as in 0.2.0 | 1,204, 807, 658 |
+| urllib3, threads | 1,387, 1,074, 968 |
+| httpx, asyncio | 2,122, 2,077, 1,456 |
+| httpx, threads | 2,299, 2,675, 1,886 |
+
+httpx was the first guess, since it has both forms. At 140 batches a second it would take a quarter of the core. uvloop would gain under 1% of it, and its epoll is shared with a forked child.
+
+The identity key is checked inside the handshake, by an `SSLObject` of the client's own. aiohttp's `Fingerprint` pins a certificate and not a key, and an override of it would fail open if the library stopped calling it.
+
+## One logic for both forms
+
+All of it runs on one asyncio loop in a daemon thread. `Client` waits for a future, and `AsyncClient` awaits the same one. The others were ruled out by reasoning:
+
+| option | why not |
+|---|---|
+| A state machine without I/O, and two drivers | Hedges, timers and the stream's watch are most of the client, and each driver would have its own. |
+| Generating the blocking form from the other | Batching across threads still needs a thread of its own. |
+| `AsyncClient` on its caller's loop | It would save the hand-over. But the client would be tied to that loop and have to be closed, and a handler that blocks would make every signer look frozen. |
+
+A hidden thread has its price, and each of these has a test or a comment:
+
+- **A forked child** shares the parent's sockets, and would share its epoll. One finalizer there could send TLS's goodbye on the parent's connection. So the loop uses `poll`, the child closes its copies at once, and a fork waits until the loop is idle.
+- **Name look-ups** go through a pool that takes no work once the main thread has ended, which would have broken a program whose other threads pay on. They have threads of their own.
+- **An interrupt** can come between any two lines of the caller's thread, so that thread only appends to a queue. The flag that saves waking the loop is the loop's.
+
+## Where it differs from the Go client
+
+- **A call is the unit**, since `withdraw` takes a list whose order matters. A call that could spoil a batch, such as an amount of `nan`, which is not JSON, goes alone. So the client needs no copy of the signers' checks.
+- **The stream starts with no position.** Go first asks five signers for one. Here a batch counts as covered only if it was signed after the stream's first line, and a liar's false start costs what withholding does: a look-up when the request is overdue.
+- **No call is held at a signer.** `committed` and `submitted` are polled, because a held call can't be told from a frozen one.
+- **A deadline is checked as the body is written.** A handshake with a frozen signer can end long after the batch was made.
+- **The reason for a stall** is a cause that three signers give in `health`, in the client's own words. `waiting` can't serve, since it is free text, and only a look-up has it.
+
+## The cost, and the tail
+
+At 2,000 single calls a second the process uses about 0.8 of a core, so any pause takes several times its length to work off. Quiet, three runs each. The rows are from two sittings, and signers changed between them.
+
+| | p99, ms | CPU each, µs | Go's p99 |
+|---|---|---|---|
+| First version: batches 5 ms apart, a timer and a callback for each call | 107, 78, 109 | 493, 419, 469 | 32, 28, 29 |
+| 7 ms apart, deadlines in shared ticks, no callback | 58, 66, 125 | 393, 412, 432 | 32, 37, 41 |
+| The same, with `gc.set_threshold(50_000)` | 46, 46, 42 | 379, 395, 363 | the same |
+
+The second row's three changes were not measured apart.
+
+The wrong guess was that receipts would be the tail. Signatures were a tenth of the CPU (busy). The collector was about as much, but in lumps: a full pass over 2,000 calls in flight took 110 to 135 ms there, and all its passes together freed 114 objects. A third of a call's objects are gone, and about half of the rest are the standard `Future`'s. The threshold belongs to the program, so the library leaves it alone, and with the default the aim of 1.5 times Go's p99 is missed.
+
+`AsyncClient` first used `asyncio.wrap_future`, which wakes the caller's loop once for each future. With the raised threshold, its p99 was 138, 115 and 94 ms, at 478 to 488 µs. Now all the calls that one receipt settles share a wake-up.
+
+| other changes | before | after |
+|---|---|---|
+| Decoding an address with a table and one big integer, in place of the `bech32m` library, which the tests now compare it with (busy) | 30 µs | 4.9 µs |
+| libsodium for Ed25519: not taken, since 45 µs a signature doesn't pay for a second library of cryptography (busy) | 112 µs | 68 µs |
+
+Splitting a receipt now encodes its statements once, and not once for each result. That was not measured by itself.
+
+## What is left
+
+Every process hears all of its requester's confirmations. It passes over a line with none of its own, but must hash the whole of one that has any. Many busy workers under one requester therefore each pay for the others' traffic. A filter at the signer would need receipts for subsets.
