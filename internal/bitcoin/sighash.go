@@ -18,6 +18,11 @@ func (t *Template) SigHashes(dst [][32]byte, witnessScript []byte) [][32]byte {
 	return dst
 }
 
+// SigHashes is [Template.SigHashes] for a template that spends from w.
+func (w *Wallet) SigHashes(dst [][32]byte, t *Template) [][32]byte {
+	return t.SigHashes(dst, w.witnessScript)
+}
+
 // SigHashesOfAll is the function [SigHashesOfAll] for templates that spend from w.
 func (w *Wallet) SigHashesOfAll(templates []*Template) [][32]byte {
 	return SigHashesOfAll(templates, w.witnessScript)

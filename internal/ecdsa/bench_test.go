@@ -63,7 +63,7 @@ func BenchmarkSign(b *testing.B) {
 						}
 					}
 					if path != "single" {
-						s.Sign(wallet.SigHashesOfAll(templates))
+						s.SignTemplates(wallet, templates)
 					}
 					took = append(took, time.Since(began))
 				}

@@ -3,9 +3,11 @@ package ecdsa
 import (
 	"bytes"
 	"encoding/binary"
+	"math/big"
 	"math/rand/v2"
 
 	curve "github.com/consensys/gnark-crypto/ecc/secp256k1"
+	"github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 	"github.com/ethereum/go-ethereum/crypto/secp256k1"
 
@@ -27,8 +29,9 @@ type hint struct {
 // lanes, and a mistake in the adding gives a sum that the library refuses.
 //
 // So one invalid signature never passes. Several pass only if their errors cancel. In a plain sum
-// they would whenever two lanes were swapped, so each equation gets a weight: its own power of two,
-// in an order and with a sign that are drawn after the signatures were made.
+// they would whenever two lanes were swapped, so each equation gets a weight: its own power of base,
+// in an order and with a sign that are drawn after the signatures were made. Errors in the ratio of
+// two weights still cancel, in about one draw of twice the batch's size.
 func checkBatch(key []byte, hashes []scalar, sigs []bitcoin.Signature, hints []hint, random *rand.Rand) bool {
 	var order [maxBatch]uint16
 	for i := range hashes {
@@ -50,11 +53,19 @@ func checkBatch(key []byte, hashes []scalar, sigs []bitcoin.Signature, hints []h
 		if subtract != hints[i].negated {
 			p.y = field.Element{}.Sub(p.y)
 		}
-		sum.left.doubleAndAdd(p)
-		sum.right.doubleAndAdd(&next)
+		sum.left.weighAndAdd(p)
+		sum.right.weighAndAdd(&next)
 	}
 	return sum.holds(key)
 }
+
+// base is 1 - λ, where λ (x, y) = (βx, y) is the curve's endomorphism. It costs about what 2 would.
+// But a flipped bit of a scalar is an error of a power of two, so two of those could then cancel.
+var base, beta = func() (fr.Element, field.Element) {
+	lambda, _ := new(big.Int).SetString("5363ad4cc05c30e0a5261c028812645a122e22ea20816678df02967c1b23bd72", 16)
+	beta, _ := new(big.Int).SetString("7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee", 16)
+	return *new(fr.Element).SetBigInt(lambda.Sub(big.NewInt(1), lambda)), field.FromLibrary(new(fp.Element).SetBigInt(beta))
+}()
 
 // equation claims that left = (z/s) G + (r/s) Q.
 type equation struct {
@@ -82,12 +93,12 @@ func (e *equation) holds(key []byte) bool {
 // fractions is z/s and r/s, modulo the order.
 type fractions struct{ z, r, s fr.Element }
 
-// doubleAndAdd uses that 2a/b + c/d = (2ad + cb) / bd.
-func (f *fractions) doubleAndAdd(next *fractions) {
-	var twice, t fr.Element
-	twice.Double(&next.s)
-	f.z.Mul(&f.z, &twice).Add(&f.z, t.Mul(&next.z, &f.s))
-	f.r.Mul(&f.r, &twice).Add(&f.r, t.Mul(&next.r, &f.s))
+// weighAndAdd uses that base a/b + c/d = (base ad + cb) / bd.
+func (f *fractions) weighAndAdd(next *fractions) {
+	var factor, t fr.Element
+	factor.Mul(&base, &next.s)
+	f.z.Mul(&f.z, &factor).Add(&f.z, t.Mul(&next.z, &f.s))
+	f.r.Mul(&f.r, &factor).Add(&f.r, t.Mul(&next.r, &f.s))
 	f.s.Mul(&f.s, &next.s)
 }
 
@@ -123,11 +134,12 @@ func pointOf(xBytes, yBytes *[32]byte) (p point, onCurve bool) {
 	return point{x, y}, xOK && yOK && y.Mul(y).Sub(x.Mul(x).Mul(x)) == seven
 }
 
-// doubleAndAdd sets a to (a + p) + a. If either addition meets equal x, z becomes zero for good, and
-// the equation doesn't hold.
-func (a *jacobian) doubleAndAdd(p point) {
+// weighAndAdd sets a to base a + p, as (a + p) - λa. If either addition meets equal x, z becomes zero
+// for good, and the equation doesn't hold.
+func (a *jacobian) weighAndAdd(p point) {
 	zz := a.z.Mul(a.z)
 	sum := a.addSameZ(point{p.x.Mul(zz), p.y.Mul(zz.Mul(a.z))})
+	a.x, a.y = a.x.Mul(beta), field.Element{}.Sub(a.y)
 	a.point = a.addSameZ(sum)
 }
 

@@ -154,7 +154,7 @@ func TestABadBatchStopsVectorSigningForEveryKey(t *testing.T) {
 	}
 }
 
-// Wrong nonces give valid signatures, which only the sample can tell.
+// Wrong nonces give valid signatures, which verifying can't tell.
 func TestTheSampleCatchesWrongNonces(t *testing.T) {
 	spoil := func(t *testing.T) {
 		byte1[0]++
@@ -164,9 +164,10 @@ func TestTheSampleCatchesWrongNonces(t *testing.T) {
 	key := randomKey(t, random)
 	for name, vector := range map[string]bool{"default": false, "vector": true} {
 		t.Run(name+", from the start", func(t *testing.T) {
+			w, hashes := newWorkspace([32]byte{}), randomHashes(random, 100)
+			w.passesSelfTest() // before the fault, so that only the sample is left to catch it
 			spoil(t)
-			hashes := randomHashes(random, 100)
-			wantLibrarys(t, key, hashes, NewSigner(key, vector, raisedOnce(t, errMismatch)).Sign(hashes))
+			wantLibrarys(t, key, hashes, NewSigner(key, vector, raisedOnce(t, errMismatch)).sign(w, hashes))
 		})
 		t.Run(name+", later on", func(t *testing.T) {
 			w, s, hashes := newWorkspace([32]byte{}), NewSigner(key, vector, raisedOnce(t, errMismatch)), randomHashes(stream(1), 8*sampleOneIn)

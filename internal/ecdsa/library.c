@@ -38,6 +38,12 @@ int quorate_sign(const secp256k1_context *ctx, signature *sigs, const scalar *ke
 	return ok;
 }
 
+int quorate_nonces(scalar *nonces, const scalar *key, const scalar *hashes, size_t n) {
+	int ok = 1;
+	for (size_t i = 0; i < n; i++) ok &= secp256k1_nonce_function_rfc6979(nonces[i].b, hashes[i].b, key->b, NULL, NULL, 0);
+	return ok;
+}
+
 int quorate_multiply(const secp256k1_context *ctx, point *out, const scalar *k) {
 	secp256k1_pubkey product;
 	byte encoded[1 + sizeof *out];

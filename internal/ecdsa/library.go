@@ -52,6 +52,12 @@ func (l library) sign(sigs []bitcoin.Signature, key *scalar, hashes, nonces []sc
 	return C.quorate_sign(l.context(), cSignature(&sigs[:n][0]), cScalar(key), cScalar(&hashes[0]), given, C.size_t(n)) == 1
 }
 
+// nonces sets dst[i] to RFC 6979's first candidate for hashes[i].
+func (library) nonces(dst []scalar, key *scalar, hashes []scalar) bool {
+	n := len(hashes)
+	return C.quorate_nonces(cScalar(&dst[:n][0]), cScalar(key), cScalar(&hashes[0]), C.size_t(n)) == 1
+}
+
 // multiply sets p to k * G.
 func (l library) multiply(p *lanes.Affine, k *scalar) bool {
 	return C.quorate_multiply(l.context(), cPoint(p), cScalar(k)) == 1

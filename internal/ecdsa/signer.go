@@ -11,7 +11,8 @@
 // The checks matter more than usual, because nonces are deterministic and a signer may sign a hash
 // twice. A signature with a wrong r, beside the right one, gives the key away. So every batch from
 // the lanes is verified (check.go) before any of it leaves this package. A wrong nonce gives a
-// valid signature, so on both paths the library also signs a random sample again by itself.
+// valid signature, so on both paths the derivation has a self-test, and the library signs a random
+// sample again by itself. Signature hashes have a sample too (templates.go).
 //
 // journal/vector-signing.md has the reasoning and the figures.
 package ecdsa
@@ -44,7 +45,9 @@ const (
 var (
 	errRefused  = errors.New("libsecp256k1 refused a value")
 	errInvalid  = errors.New("a batch from vector signing was not valid")
-	errChanged  = errors.New("a hash or the key changed in memory while it was in use")
+	errChanged  = errors.New("a hash, a nonce or the key changed in memory while it was in use")
+	errNonces   = errors.New("the derivation of nonces failed its self-test")
+	errHashes   = errors.New("a signature hash was not the one that crypto/sha256 gives")
 	errMismatch = errors.New("a signature was not the one that libsecp256k1 makes")
 )
 
@@ -113,6 +116,9 @@ func (s *Signer) sign(w *workspace, hashes []scalar) []bitcoin.Signature {
 
 // signChecked writes dst only if the whole batch has passed.
 func (s *Signer) signChecked(w *workspace, dst []bitcoin.Signature, hashes []scalar, vector bool) error {
+	if !w.passesSelfTest() {
+		return errNonces
+	}
 	n := len(hashes)
 	defer w.wipe(n)
 	w.load(&s.key, hashes)
@@ -150,7 +156,7 @@ func (s *Signer) verifies(w *workspace, sigs []bitcoin.Signature, hashes []scala
 }
 
 // sampleAgrees has the library make at most one of the signatures again. It always takes one of a
-// signer's first batch, so that a build or a processor that derives wrong nonces releases none.
+// signer's first batch, so that a fault that spoils all of a key's nonces releases none.
 func (s *Signer) sampleAgrees(w *workspace, sigs []bitcoin.Signature, hashes []scalar) bool {
 	among := sampleOneIn
 	if !s.sampled.Load() {

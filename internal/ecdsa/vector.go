@@ -15,7 +15,8 @@ type vectorMemory struct {
 	comb lanes.Comb // first, so that it is aligned
 
 	// For a secret random a, start is a * G and blind is the comb's bias less a. So the comb makes
-	// nonce * G from nonce + blind, and sees neither the nonce nor the blind.
+	// nonce * G from nonce + blind, and sees neither the nonce nor the blind. Nonces share a blind,
+	// so blinded nonces are still secret: two of them give the key away.
 	start     lanes.Affine
 	blind     scalar
 	blindUses int // nonces that it may still hide

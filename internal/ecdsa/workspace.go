@@ -3,7 +3,7 @@ package ecdsa
 import (
 	"bytes"
 	cryptorand "crypto/rand"
-	"crypto/subtle"
+	"encoding/binary"
 	"iter"
 	"math/rand/v2"
 	"sync"
@@ -11,6 +11,7 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 
 	"quorate/internal/bitcoin"
+	"quorate/internal/multisha"
 )
 
 // workspace is one goroutine's memory for signing a batch. It belongs to no key.
@@ -18,6 +19,7 @@ type workspace struct {
 	library     library
 	libraryUses int // signatures that it may still make before it is randomised again
 	deriver     deriver
+	tested      bool          // the deriver has passed its self-test
 	stream      *rand.ChaCha8 // a cryptographic generator, seeded by the system
 	random      *rand.Rand    // on stream
 	drawn       scalar
@@ -29,6 +31,9 @@ type workspace struct {
 	hashes [maxBatch]scalar // reduced modulo the order
 	nonces [maxBatch]scalar
 	sigs   [maxBatch]bitcoin.Signature // they stay here until they have passed
+
+	// The nonces' originals. A nonce that changed while it waited would give a valid signature.
+	derived [maxBatch]scalar
 }
 
 var workspaces = sync.Pool{New: func() any {
@@ -48,22 +53,50 @@ func (w *workspace) load(key *scalar, hashes []scalar) {
 	for i := range hashes {
 		w.hashes[i] = reduced(&hashes[i])
 	}
-	w.deriver.derive(w.nonces[:], &w.key, w.hashes[:len(hashes)])
+	w.deriver.derive(w.derived[:], &w.key, w.hashes[:len(hashes)])
+	copy(w.nonces[:], w.derived[:len(hashes)])
+}
+
+// passesSelfTest compares the deriver with the library, before its first use. It takes a made-up key
+// through every place of a group of hashes, and through a second group: a sample would leave a bug
+// at one place some hundred signatures, and one known nonce gives the key away.
+func (w *workspace) passesSelfTest() bool {
+	if !w.tested {
+		var hashes, got, want [2 * multisha.Size]scalar
+		key := *w.randomScalar()
+		for i := range hashes {
+			hashes[i] = reduced(w.randomScalar())
+		}
+		w.deriver.derive(got[:], &key, hashes[:])
+		w.tested = w.library.nonces(want[:], &key, hashes[:]) && got == want
+	}
+	return w.tested
 }
 
 // holds reports whether the copies still equal the originals.
 func (w *workspace) holds(key *scalar, hashes []scalar) bool {
+	changed := difference(&w.key, key)
 	for i := range hashes {
 		if w.hashes[i] != reduced(&hashes[i]) {
 			return false
 		}
+		changed |= difference(&w.nonces[i], &w.derived[i])
 	}
-	return subtle.ConstantTimeCompare(w.key[:], key[:]) == 1
+	return changed == 0
+}
+
+// difference is zero if two secrets are equal. It has no branch on them.
+func difference(a, b *scalar) (bits uint64) {
+	for i := 0; i < len(a); i += 8 {
+		bits |= binary.LittleEndian.Uint64(a[i:]) ^ binary.LittleEndian.Uint64(b[i:])
+	}
+	return bits
 }
 
 func (w *workspace) wipe(n int) {
 	w.key, w.drawn = scalar{}, scalar{}
 	clear(w.nonces[:n])
+	clear(w.derived[:n])
 	clear(w.sigs[:n])
 }
 

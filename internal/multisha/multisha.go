@@ -81,22 +81,6 @@ func (b *Batch) Restore(n int, from *Saved) {
 	}
 }
 
-// Write adds parts[i] to hash i, a block from each in turn.
-func (b *Batch) Write(parts [][]byte) {
-	longest := 0
-	for i, part := range parts[:b.n] {
-		b.lengths[i] += len(part)
-		longest = max(longest, len(part))
-	}
-	for at := 0; at < longest; at += sha256.BlockSize {
-		for i, part := range parts[:b.n] {
-			if at < len(part) {
-				b.digests[i].Write(part[at:min(at+sha256.BlockSize, len(part))])
-			}
-		}
-	}
-}
-
 // WriteEach adds parts[i] to hash i.
 func (b *Batch) WriteEach(parts [][32]byte) {
 	for i, d := range b.digests[:b.n] {

@@ -19,17 +19,17 @@ func TestHashesAreSHA256(t *testing.T) {
 	var saved Saved
 	for length := range 400 {
 		n, common := 1+random.IntN(Size), bytes(length)
-		parts, words, got := make([][]byte, n), make([][32]byte, n), make([][32]byte, n)
+		first, words, got := bytes(random.IntN(200)), make([][32]byte, n), make([][32]byte, n)
 		for i := range n {
-			parts[i], words[i] = bytes(random.IntN(200)), [32]byte(bytes(32))
+			words[i] = [32]byte(bytes(32))
 		}
 		b.Reset(n)
-		b.Write(parts)
+		b.WriteAll(first)
 		b.Save(&saved)
 		b.Finish(got)
 		for i := range n {
-			if got[i] != sha256.Sum256(parts[i]) {
-				t.Fatalf("wrong hash of %d bytes", len(parts[i]))
+			if got[i] != sha256.Sum256(first) {
+				t.Fatalf("wrong hash of %d bytes", len(first))
 			}
 		}
 		b.Wipe(n)
@@ -38,8 +38,8 @@ func TestHashesAreSHA256(t *testing.T) {
 		b.WriteEach(words)
 		b.Finish(got)
 		for i := range n {
-			if got[i] != sha256.Sum256(slices.Concat(parts[i], common, words[i][:])) {
-				t.Fatalf("wrong hash of %d + %d + 32 bytes", len(parts[i]), length)
+			if got[i] != sha256.Sum256(slices.Concat(first, common, words[i][:])) {
+				t.Fatalf("wrong hash of %d + %d + 32 bytes", len(first), length)
 			}
 		}
 	}
