@@ -39,6 +39,14 @@ func TestEveryLengthAndCount(t *testing.T) {
 	}
 }
 
+// These cover the preimage of a signature hash, for a script of any number of keys.
+func TestEveryLongerLength(t *testing.T) {
+	source := rand.NewChaCha8([32]byte{3})
+	for size := 4 * sha256.BlockSize; size <= 2048; size++ {
+		check(t, randomMessages(source, lanes, func() int { return size }))
+	}
+}
+
 // Lanes end at different blocks, and their buffers hold what longer messages left there.
 func TestMixedLengths(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{2})
