@@ -10,6 +10,8 @@ A prototype (`experiments/variants/vector-prototype.patch`) signed in 2.2 µs wi
 3. Every batch is verified before it leaves, and a sample is signed again. A mismatch ends the vector path.
 4. Small batches and other processors use the library.
 
+[A later review](signing-review.md) changed the check's weights, and closed three gaps around nonces and signature hashes. This entry has the design as it was before.
+
 ## Figures
 In µs for a signature, from its template on. They are from a Zen 5 virtual machine whose other cores were all busy, where means moved by half from run to run. So they are the first percentile of the batches (`µs/undisturbed` in `BenchmarkSign`), as the median of five runs, with the worst in brackets. That leaves out the sample and the new blinds, which add about 0.15 (computed). Means on that machine were 1.2 to 2 times as high, on every path.
 
