@@ -66,6 +66,7 @@ type payee struct {
 type flightPage struct {
 	first uint64
 	flightMarks
+	hashes  [flightsInPage]uint64 // of the txids, for [txidIndex]; here it needn't fetch each flight from memory
 	flights [flightsInPage]flight
 }
 
@@ -118,20 +119,9 @@ func (t *Treasury) TemplateByID(txid bitcoin.TxID) (n uint64, ok bool) {
 // Don't apply an epoch meanwhile.
 func (t *Treasury) InFlight() iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		for n := range t.flights.from(0) {
-			if !yield(n) {
-				return
-			}
-		}
-	}
-}
-
-// from yields the templates in flight from number first on.
-func (fs *flights) from(first uint64) iter.Seq2[uint64, *flight] {
-	return func(yield func(uint64, *flight) bool) {
-		for p, members := range fs.pagesOf(Span{first, fs.next}) {
+		for p, members := range t.flights.pagesOf(Span{0, t.flights.next}) {
 			for i := range uint64(flightsInPage) {
-				if (members&^p.confirmed)>>i&1 == 1 && !yield(p.first+i, &p.flights[i]) {
+				if (members&^p.confirmed)>>i&1 == 1 && !yield(p.first+i) {
 					return
 				}
 			}
@@ -302,6 +292,14 @@ func (fs *flights) Unspent(ref pool.Ref) bool {
 	return p != nil && p.confirmed>>(n%flightsInPage)&1 == 0 && p.spent(n%flightsInPage)>>(ref%maxOutputs)&1 == 0
 }
 
+// Oldest implements [pool.Outputs].
+func (fs *flights) Oldest() pool.Ref {
+	if len(fs.order) == 0 {
+		return outputRef(fs.next, 0)
+	}
+	return outputRef(fs.order[0], 0)
+}
+
 // Spend implements [pool.Outputs].
 func (fs *flights) Spend(ref pool.Ref) bitcoin.Coin {
 	n := uint64(ref / maxOutputs)
@@ -317,6 +315,10 @@ func (fs *flights) Spend(ref pool.Ref) bitcoin.Coin {
 func (f *flight) coin(output int) bitcoin.Coin {
 	output += f.firstOwn()
 	return bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: f.txid, Index: uint32(output)}, Amount: f.Outputs[output].Amount}
+}
+
+func (p *flightPage) setTxID(i int, txid bitcoin.TxID) {
+	p.flights[i].txid, p.hashes[i] = txid, hashTxID(&txid)
 }
 
 // spent returns [flight.spent], mostly without reading the flight.

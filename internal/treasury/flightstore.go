@@ -164,7 +164,7 @@ func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
 		inputs = bitcoin.ReadCoins(r, maxInputs)
 	}
 	f := t.flights.build(n, s, requests, inputs, readList(r, maxOutputs, 1, bitcoin.ReadAmount))
-	f.txid = f.ID()
+	t.flights.page(n).setTxID(int(n%flightsInPage), f.ID())
 	for vout, paid := range requests {
 		if paid.refusal != "" || paid.txid() != f.txid || paid.vout() != uint32(vout) {
 			r.Fail("template %d is not the one that request %d records", n, paid.number)

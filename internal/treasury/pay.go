@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/bitcoin"
 	"quorate/internal/shalanes"
+	"quorate/internal/treasury/paged"
 	"quorate/internal/treasury/pool"
 )
 
@@ -100,11 +101,12 @@ func (t *Treasury) nameTemplates(planned Span) {
 	for p, members := range t.flights.pagesOf(planned) {
 		first := bits.TrailingZeros64(members)
 		flights := p.flights[first:bits.Len64(members)]
+		paged.Keep(t.store, &p.hashes)
 		txids := room[:len(flights)]
 		shalanes.SumTwice(txids, func(b []byte, i int) []byte { return flights[i].AppendUnsigned(b) })
 		for i := range flights {
 			f := &flights[i]
-			f.txid = txids[i]
+			p.setTxID(first+i, txids[i])
 			for vout := range f.payees {
 				t.records.setTemplate(f.payees[vout].request, p.first+uint64(first+i), vout, &f.txid)
 			}

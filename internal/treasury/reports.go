@@ -163,13 +163,18 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 	for _, s := range entry.Confirmed {
 		events += int(s.To - s.From)
 		applied.Requests = slices.Grow(applied.Requests, int(s.To-s.From))
+		// This comes first and alone, so that the waits for the flights' memory overlap.
+		for p, members := range t.flights.pagesOf(Span{s.From, min(s.To, t.flights.next)}) {
+			for members &^= p.confirmed; members != 0; members &= members - 1 {
+				for _, paid := range p.flights[bits.TrailingZeros64(members)].payees {
+					applied.Requests = append(applied.Requests, paid.request)
+				}
+			}
+		}
 		for n := s.From; n < s.To; n++ {
 			f := t.flights.get(n)
 			if f == nil {
 				continue
-			}
-			for _, p := range f.payees {
-				applied.Requests = append(applied.Requests, p.request)
 			}
 			events += max(len(f.payees)-1, 0)
 			t.confirm(n, f)

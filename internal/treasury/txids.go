@@ -32,7 +32,7 @@ func (x *txidIndex) find(fs *flights, txid bitcoin.TxID) (n uint64, ok bool) {
 		return x.guess - 1, true
 	}
 	x.catchUp(fs)
-	for i, tag := x.home(&txid); x.slots[i] != 0; i = x.after(i) {
+	for i, tag := x.home(hashTxID(&txid)); x.slots[i] != 0; i = x.after(i) {
 		n := x.slots[i]>>tagBits - 1
 		if uint16(x.slots[i]) == tag && matches(n) {
 			x.guess = n + 1
@@ -47,19 +47,23 @@ func (x *txidIndex) catchUp(fs *flights) {
 	if 4*(x.used+fs.next-x.indexed) >= 3*uint64(len(x.slots)) {
 		*x = txidIndex{slots: make([]uint64, 2<<bits.Len64(fs.count+flightsInPage)), guess: x.guess}
 	}
-	for n, f := range fs.from(x.indexed) {
-		i, tag := x.home(&f.txid)
-		for x.slots[i] != 0 {
-			i = x.after(i)
+	for p, members := range fs.pagesOf(Span{x.indexed, fs.next}) {
+		for members &^= p.confirmed; members != 0; members &= members - 1 {
+			member := uint64(bits.TrailingZeros64(members))
+			i, tag := x.home(p.hashes[member])
+			for x.slots[i] != 0 {
+				i = x.after(i)
+			}
+			x.slots[i] = (p.first+member+1)<<tagBits | uint64(tag)
+			x.used++
 		}
-		x.slots[i] = (n+1)<<tagBits | uint64(tag)
-		x.used++
 	}
 	x.indexed = fs.next
 }
 
-func (x *txidIndex) home(txid *bitcoin.TxID) (slot int, tag uint16) {
-	hash := maphash.Bytes(txidSeed, txid[:])
+func hashTxID(txid *bitcoin.TxID) uint64 { return maphash.Bytes(txidSeed, txid[:]) }
+
+func (x *txidIndex) home(hash uint64) (slot int, tag uint16) {
 	return int(hash>>tagBits) & (len(x.slots) - 1), uint16(hash)
 }
 

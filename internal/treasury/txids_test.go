@@ -16,7 +16,7 @@ func TestTheIndexOfTxidsAgreesWithAListAsFlightsComeAndGo(t *testing.T) {
 	for step := range 600 {
 		for range rng.IntN(1 << rng.IntN(9)) {
 			f, n := fs.add(shape{}, nil, []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{Index: uint32(fs.next)}}}, nil)
-			f.txid = f.ID()
+			fs.page(n).setTxID(int(n%flightsInPage), f.ID())
 			txids, open = append(txids, f.txid), append(open, n)
 		}
 		rng.Shuffle(len(open), func(i, j int) { open[i], open[j] = open[j], open[i] })

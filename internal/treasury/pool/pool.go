@@ -36,6 +36,8 @@ type Ref uint64
 type Outputs interface {
 	// Unspent reports whether an output is still unconfirmed and unspent.
 	Unspent(Ref) bool
+	// Oldest returns a ref below which none is.
+	Oldest() Ref
 	// Spend returns an unspent output, and marks it as spent.
 	Spend(Ref) bitcoin.Coin
 }
@@ -136,9 +138,15 @@ func (p *Pool) Submit(ref Ref, value bitcoin.Amount) {
 func (p *Pool) Confirm(c bitcoin.Coin, was Stage) {
 	s := p.count(c.Amount, Confirmed, was, +1)
 	s.confirmed.Push(c)
-	// Sweeping only when half are stale keeps the cost for each output constant.
-	if live := s.stock[Submitted].count - s.stock[Confirmed].count; uint64(len(s.submitted)) > 2*live {
-		paged.KeepElements(p.store, &s.submitted)
+	// Sweeping only when half are stale keeps the cost for each output constant. Outputs mostly confirm in
+	// order, so it is seldom necessary to ask about each.
+	live := s.stock[Submitted].count - s.stock[Confirmed].count
+	if uint64(len(s.submitted)) <= 2*live {
+		return
+	}
+	paged.KeepElements(p.store, &s.submitted)
+	old, _ := slices.BinarySearch(s.submitted, p.outputs.Oldest())
+	if s.submitted = slices.Delete(s.submitted, 0, old); uint64(len(s.submitted)) > live+live/2 {
 		s.submitted = slices.DeleteFunc(s.submitted, func(ref Ref) bool { return !p.outputs.Unspent(ref) })
 	}
 }
