@@ -2,12 +2,17 @@ package bitcoin
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/btcsuite/btcd/address/v2/base58"
 	"github.com/btcsuite/btcd/address/v2/bech32"
+
+	"quorate/internal/codec"
 )
 
 // Payloads of other lengths, with any number of leading zeros, have a sound checksum too.
@@ -64,5 +69,60 @@ func TestBech32AcceptsWhatBtcdDoes(t *testing.T) {
 	}
 	if accepted < 3000 {
 		t.Errorf("only %d were sound", accepted)
+	}
+}
+
+// plainCoins reads a list of coins one field at a time.
+func plainCoins(r *codec.Reader) []Coin {
+	coins := make([]Coin, r.Count(100, 2))
+	for i := range coins {
+		head := r.Uvarint()
+		switch {
+		case head>>1 > math.MaxUint32, i == 0 && head&1 == 0:
+			r.Fail("bad head")
+		case head&1 == 1:
+			r.Fill(coins[i].TxID[:])
+		default:
+			coins[i].TxID = coins[i-1].TxID
+		}
+		coins[i].Index, coins[i].Amount = uint32(head>>1), ReadAmount(r)
+	}
+	return coins
+}
+
+// Signers compare reports by their bytes, so every long form must be found and packed again.
+func TestCoinsReadAsTheyDoOneFieldAtATime(t *testing.T) {
+	rng := rand.New(rand.NewPCG(6, 6))
+	appendNumber := func(dst []byte, v uint64) []byte {
+		if dst = binary.AppendUvarint(dst, v); rng.IntN(20) == 0 {
+			dst[len(dst)-1] |= 0x80
+			dst = append(dst, 0)
+		}
+		return dst
+	}
+	for range 50_000 {
+		n := 1 + rng.IntN(5)
+		data := []byte{byte(n)}
+		for i := range n {
+			head := rng.Uint64() >> (30 + rng.IntN(35))
+			if i == 0 && rng.IntN(10) > 0 {
+				head |= 1
+			}
+			if data = appendNumber(data, head); head&1 == 1 {
+				id := TxID{}
+				id[31*rng.IntN(2)] = byte(rng.IntN(2))
+				data = append(data, id[:]...)
+			}
+			data = appendNumber(data, rng.Uint64()>>(12+rng.IntN(53)))
+		}
+		data = append(data, randomBytes(rng, 8)...)[:len(data)-1+rng.IntN(10)]
+		plain, packing := codec.NewReader(data), codec.NewReader(data)
+		want, got := plainCoins(plain), ReadPackedCoins(packing, 100)
+		if (plain.Err() == nil) != (packing.Err() == nil) || plain.Len() != packing.Len() {
+			t.Fatalf("%x: %v, against %v", data, packing.Err(), plain.Err())
+		}
+		if plain.Err() == nil && (!slices.Equal(slices.Collect(got.All()), want) || !bytes.Equal(got.Append(nil), AppendCoins(nil, want))) {
+			t.Fatalf("%x: %v was packed as %v", data, want, got)
+		}
 	}
 }
