@@ -9,6 +9,9 @@ import (
 // hedgeAfter is how much longer than its bytes need a query may be open, before another peer is asked as well.
 const hedgeAfter = 300 * time.Millisecond
 
+// strideEpochs is how many epochs a chunk must hold to be a quicker way forward than their blocks.
+const strideEpochs = 8
+
 // Replayer fetches certified history.
 type Replayer struct {
 	Config
@@ -16,6 +19,7 @@ type Replayer struct {
 	from     []receipt.Head // by peer: what its query follows on from
 	hedgeAt  time.Time      // when to ask another peer; zero once a query has closed
 	thriving time.Time      // when a whole chunk last came
+	striding bool           // the last query that closed brought a whole chunk of many epochs
 	afresh   bool           // a copy was installed, and the peers get as long as after a whole chunk
 	denied   bool           // since then, a peer has failed to give what it offered
 }
@@ -41,6 +45,7 @@ func (r *Replayer) Advance(now time.Time, head receipt.Head, wanted bool) (Histo
 	if peer, ok := r.best(now, head.Height+1); ok && wanted && !now.Before(r.hedgeAt) {
 		size := r.peers[peer].speed.askSize(r.ChunkSize)
 		r.ask(now, peer, Query{Subject: Epochs, Epoch: head.Height + 1, Offset: uint64(size)}, size)
+		r.striding = r.striding && got.Records != nil // a hedge ends the run
 		r.hedgeAt, r.from[peer] = now.Add(hedgeAfter+r.fastest().timeFor(size)), head
 	}
 	r.denied = r.denied && wanted
@@ -55,7 +60,7 @@ func (r *Replayer) take(now time.Time, peer int, next uint64) History {
 	if !closed {
 		return History{}
 	}
-	r.hedgeAt = time.Time{}
+	r.hedgeAt, r.striding = time.Time{}, false
 	if r.from[peer].Height >= next { // the caller dropped the chunk before, for a copy of the state
 		return History{}
 	}
@@ -67,7 +72,7 @@ func (r *Replayer) take(now time.Time, peer int, next uint64) History {
 		p.failed(now, failureRest)
 	default:
 		p.served(h.size)
-		r.thriving, r.denied = now, false
+		r.thriving, r.denied, r.striding = now, false, len(h.Records) >= strideEpochs
 	}
 	r.denied = r.denied || !ok
 	return h
@@ -75,6 +80,10 @@ func (r *Replayer) take(now time.Time, peer int, next uint64) History {
 
 // Copied forgets that history was not to be had: after a copy of the state, other epochs are needed.
 func (r *Replayer) Copied() { r.denied, r.afresh = false, true }
+
+// Striding reports whether the next of a run of large chunks is on its way. Blocks would only repeat it, at
+// many times the cost.
+func (r *Replayer) Striding(now time.Time) bool { return r.striding && now.Before(r.hedgeAt) }
 
 // Starved reports whether history is not to be had, or only in a trickle.
 func (r *Replayer) Starved(now time.Time) bool { return r.denied && now.Sub(r.thriving) >= hedgeAfter }

@@ -123,7 +123,7 @@ func (r *Replica) catchUp(now time.Time) {
 	} else if t.active || t.copier.Busy() {
 		r.wake(now.Add(probeInterval / 2))
 	}
-	if r.state != nil && r.needsBlocks() {
+	if r.state != nil && r.needsBlocks() && !t.replayer.Striding(now) {
 		r.fetchSince(now)
 	}
 }

@@ -79,11 +79,13 @@ func TestAnEmptyDiskIsFilledInTwiceTheTimeThatItsBytesNeed(t *testing.T) {
 		kbits     int
 		roundTrip time.Duration
 		dead      []int
+		paying    bool
 	}{
-		{2000, 2 * time.Millisecond, nil},
-		{2000, 200 * time.Millisecond, nil},
-		{2000, 200 * time.Millisecond, []int{0, 1}},
-		{1000, 200 * time.Millisecond, nil},
+		{2000, 2 * time.Millisecond, nil, false},
+		{2000, 200 * time.Millisecond, nil, false},
+		{2000, 200 * time.Millisecond, nil, true},
+		{2000, 200 * time.Millisecond, []int{0, 1}, false},
+		{1000, 200 * time.Millisecond, nil, false},
 	} {
 		t.Run(fmt.Sprint(link), func(t *testing.T) {
 			l := &thinLink{calm: newCalm(t, 1, 70_000), to: lateSigner, perSecond: link.kbits * 1000 / 8, delay: link.roundTrip / 2}
@@ -97,7 +99,13 @@ func TestAnEmptyDiskIsFilledInTwiceTheTimeThatItsBytesNeed(t *testing.T) {
 			size, began := l.stateSize(), l.now
 			needed := time.Duration(size) * time.Second / time.Duration(l.perSecond)
 			l.bringUp(lateSigner)
-			ready := l.playUntil(2*needed, func() bool { return l.report(lateSigner).Ready })
+			ready := l.playUntil(2*needed, func() bool {
+				if link.paying && (l.now-began)%time.Second == 0 {
+					l.newRequest().amount = 50_000
+					l.chase()
+				}
+				return l.report(lateSigner).Ready
+			})
 			t.Logf("%d bytes need %v; it took %d bytes and %v", size, needed, l.carried, l.now-began)
 			if !ready || l.carried > size*3/2 {
 				t.Errorf("ready is %v (%v):\n%s", ready, l.Err, l.describe())
