@@ -9,9 +9,10 @@ import (
 // usage is a survey's result: for each full volume, by number, its size and the bytes of it in use.
 type usage struct{ sizes, used map[uint64]uint64 }
 
-// chooser decides which volumes to free. Freeing one costs a copy of what is still in use, and that is wasted
-// on values that are about to go anyway. So a sparse volume waits until its use has stopped falling, and then
-// its values are copied once and for all. Only if the whole store is too sparse do the emptiest go sooner.
+// chooser decides which volumes to free. Freeing one costs a copy of what is still in use. That is a poor
+// trade near the half at which a busy signer's volumes come to rest, and wasted on values that are about to
+// go anyway. So a volume waits until two thirds of it are unused and its use has stopped falling. Only while
+// the store as a whole is sparse do the emptiest go sooner.
 type chooser struct {
 	tight  bool              // see [Options]
 	before map[uint64]uint64 // the use of the volumes that were sparse at the last survey
@@ -33,7 +34,7 @@ func (c *chooser) choose(u usage) map[uint64]bool {
 		before, known := c.before[number]
 		switch {
 		case !c.sparse(used, size):
-		case used == 0 || known && before-used < size/settledShare:
+		case used == 0 || used < size/3 && known && before-used < size/settledShare:
 			chosen[number], size = true, used
 		default:
 			waiting[number] = used
