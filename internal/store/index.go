@@ -14,9 +14,10 @@ const (
 	prefixReserved = "\x00\x00store/"
 	endReserved    = "\x00\x00store0"
 
-	keyEnd       = prefixReserved + "end"     // a stamp of the position up to which the index goes
-	keyTally     = prefixReserved + "tally"   // see [tally]
-	prefixVolume = prefixReserved + "volume/" // and a full volume's number: a stamp of its size
+	keyEnd       = prefixReserved + "end"      // a stamp of the position up to which the index goes
+	keyTally     = prefixReserved + "tally"    // see [tally]
+	keySurveyed  = prefixReserved + "surveyed" // a stamp of the last volume at the last reclaiming that ran to its end
+	prefixVolume = prefixReserved + "volume/"  // and a full volume's number: a stamp of its size
 	endVolumes   = prefixReserved + "volume0"
 )
 

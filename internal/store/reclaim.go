@@ -36,7 +36,21 @@ func (s *diskKV) reclaimSoon() {
 	})
 }
 
-func (s *diskKV) reclaim() error {
+// readSurveyed lets a start go on from the last survey. An old store's takes minutes.
+func (s *diskKV) readSurveyed() error {
+	stored, err := s.entry([]byte(keySurveyed))
+	if stored == nil {
+		return err
+	}
+	return parseStamp(stored, "the index", &s.reclaimer.surveyed)
+}
+
+func (s *diskKV) reclaim() (err error) {
+	defer func(before uint64) {
+		if err == nil && s.reclaimer.surveyed != before {
+			err = s.guard(func() error { return s.db.Set([]byte(keySurveyed), stamp(s.reclaimer.surveyed), pebble.NoSync) })
+		}
+	}(s.reclaimer.surveyed)
 	sparse, inUse, err := s.survey()
 	if err != nil || len(sparse) == 0 {
 		return err

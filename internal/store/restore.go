@@ -18,7 +18,7 @@ func (s *diskKV) restore() error {
 	vs := s.volumes
 	synced := vs.synced
 	start, err := s.indexEnd(synced)
-	if err != nil {
+	if err := cmp.Or(err, s.readSurveyed()); err != nil {
 		return err
 	}
 	vs.pins.indexed.Store(start.batch)
