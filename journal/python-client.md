@@ -2,7 +2,7 @@
 
 The client of 0.2.0 opened a connection, made a TLS context and started a timer thread for every HTTP call, and each withdrawal took at least two. Nothing was shared between callers. It tried signers one after another, so a frozen one cost its whole 2 s. With the ledger down it cut off its own last call at the deadline, and reported that as "Remote end closed connection".
 
-[The figures](../docs/performance.md#the-clients) are from a quiet machine. Those here that say *busy* are from 32 shared cores at a load average of 30 to 50.
+[The figures](../docs/performance.md#the-clients) say which machine each is from. Those here that say *busy* are from 32 shared cores at a load average of 30 to 50.
 
 ## The HTTP library
 
@@ -55,11 +55,11 @@ At 2,000 single calls a second the process uses about 0.8 of a core, so any paus
 | 7 ms apart, deadlines in shared ticks, no callback | 58, 66, 125 | 393, 412, 432 | 32, 37, 41 |
 | The same, with `gc.set_threshold(50_000)` | 46, 46, 42 | 379, 395, 363 | the same |
 
-The second row's three changes were not measured apart.
+The second row's three changes were not measured apart. The quiet figures for calls of 500 and for freezes are from the first version, and were not taken again. One busy run of the final one, at a load average of 60, confirmed 9,353 of 10,000 a second at 101 µs each.
 
 The wrong guess was that receipts would be the tail. Signatures were a tenth of the CPU (busy). The collector was about as much, but in lumps: a full pass over 2,000 calls in flight took 110 to 135 ms there, and all its passes together freed 114 objects. A third of a call's objects are gone, and about half of the rest are the standard `Future`'s. The threshold belongs to the program, so the library leaves it alone, and with the default the aim of 1.5 times Go's p99 is missed.
 
-`AsyncClient` first used `asyncio.wrap_future`, which wakes the caller's loop once for each future. With the raised threshold, its p99 was 138, 115 and 94 ms, at 478 to 488 µs. Now all the calls that one receipt settles share a wake-up.
+`AsyncClient` first used `asyncio.wrap_future`, which wakes the caller's loop once for each future. With the raised threshold, its p99 was 138, 115 and 94 ms, at 478 to 488 µs. Now all the calls that one receipt settles share a wake-up. That has only one busy run, of 77 ms at 516 µs, so its gain is not shown.
 
 | other changes | before | after |
 |---|---|---|
@@ -67,6 +67,10 @@ The wrong guess was that receipts would be the tail. Signatures were a tenth of 
 | libsodium for Ed25519: not taken, since 45 µs a signature doesn't pay for a second library of cryptography (busy) | 112 µs | 68 µs |
 
 Splitting a receipt now encodes its statements once, and not once for each result. That was not measured by itself.
+
+## The tests
+
+The generated lies now also go into the stream, and into a first acknowledgement. The old test meant to cover that, but had compared salted bodies since the salt came in, and so saw only settled answers. Six errors were planted, and each was caught: another requester's receipt, a streamed conflict, an old acknowledgement, a body sent late, no pin, and a stall on two signers' word.
 
 ## What is left
 
