@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/charter"
 	"quorate/internal/order"
 )
 
@@ -22,7 +23,7 @@ const (
 // Claim is what a signer says of itself in its blocks. A false one wins it work, or spares it some.
 type Claim struct {
 	Backlog  time.Duration // how far behind it is with signing
-	Distance time.Duration // its round trip to the ledger
+	Distance time.Duration // its round trip to the ledger; zero if unknown
 }
 
 // Roster is what the order has lately shown of each signer. It depends on the order alone, so
@@ -125,6 +126,17 @@ func (r *Roster) near(signers order.Set) order.Set {
 		}
 	}
 	return signers
+}
+
+// Reach returns the round trip to the ledger within which n of the signers that are present are known to lie.
+func (r *Roster) Reach(n int) time.Duration {
+	distances, absent := make([]time.Duration, len(r.claims), charter.MaxSize), r.Absent()
+	for signer, c := range r.claims {
+		if distances[signer] = c.Distance; c.Distance == 0 || absent.Has(signer) {
+			distances[signer] = MaxClaim
+		}
+	}
+	return charter.NthHighest(distances, len(distances)+1-n)
 }
 
 // firstOutside returns the first signer that is not in s, if there is one.

@@ -22,3 +22,19 @@ func TestCollectorsThatAreCutOffCostNoTimeout(t *testing.T) {
 		t.Errorf("%d accepted, after %d timeouts", len(g.accepted), g.signers[0].Widened)
 	}
 }
+
+func TestReachCountsOnlySignersThatArePresentAndMeasured(t *testing.T) {
+	r := NewRoster(7)
+	for signer, ms := range []time.Duration{2, 0, 3, 80, 1, 4, 90} {
+		r.Claim(signer, Claim{Distance: ms * time.Millisecond})
+	}
+	if four, five := r.Reach(4), r.Reach(5); four != 4*time.Millisecond || five != 80*time.Millisecond {
+		t.Errorf("four lie within %v, and five within %v", four, five)
+	}
+	for range 8 {
+		r.Epoch(order.Everyone(7).Without(0), 0)
+	}
+	if five := r.Reach(5); five != 90*time.Millisecond {
+		t.Errorf("without signer 0, five lie within %v", five)
+	}
+}

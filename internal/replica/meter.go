@@ -80,7 +80,7 @@ func (r *Replica) LedgerRoundTrip(d time.Duration) {
 	if r.distance > 0 {
 		d = min(d, r.distance+r.distance/4+time.Millisecond)
 	}
-	r.distance = min(d, cosign.MaxClaim)
+	r.distance = min(max(d, time.Millisecond), cosign.MaxClaim) // a claim of less would say that it is unknown
 }
 
 // watch times one template at a time through the stages after the order.

@@ -29,6 +29,10 @@ func (r *Replica) notify(now time.Time) {
 		!r.confirmations.owesProofs(mark) || !r.reached(now, r.confirmations.noticedAt.Add(transit/noticesInRound)) {
 		return
 	}
+	// Signers that are all near the ledger are near each other. Then a quorum is slow because one of them is short of CPU.
+	if r.roster.Reach(r.group.Quorum) < 2*noticeFrom {
+		return
+	}
 	last := r.follower.reports[len(r.follower.reports)-1]
 	if !r.set(keyNoticed, append(binary.BigEndian.AppendUint64(nil, last.Position), last.Hash[:]...)) || !r.ok(r.disk.State.Sync()) {
 		return
