@@ -89,3 +89,22 @@ One signature over many groups' blocks would spare most checks, but receipts are
 | links, the API, the ledger and the runtime | 11 |
 
 Both together would take off about a third, and the slow machines need two thirds.
+
+## Where the rounds come from
+With the fast commit, on machines that were slower than those above: 0.2.0 had a p99 of 685 ms at 40 groups, and didn't carry 60. Each block was counted by the first reason that its signer had for it, while the settings switched every 2.5 s (`pace-and-tail.md`). The benchmark's 50 status reads a second outnumber the 40 requests.
+
+| blocks a second, for | as it is | four times the leisure | that, and no status reads |
+|---|---|---|---|
+| a request that is not ordered yet | 147 | 155 | 125 |
+| a read, with its gate | 114 | 136 | 49 |
+| an epoch's attestations | 23 | 23 | 32 |
+| a confirmation's | 19 | 19 | 31 |
+| leisure, or joining a peer's round | 101 | 55 | 64 |
+| all | 405 | 393 | 306 |
+| cores | 0.52 | 0.52 | 0.45 |
+
+- A quarter of the epochs took four rounds or more, because a full host is late at random. So a request took 3.7 rounds to order, and the fast commit was rare. Four times the linger cut the rounds to 250 and the CPU by a tenth, but the waits rose, and so did the probes, from 300 messages a second to 700.
+- Confirmations outside rounds, which took a lone request from 12 rounds to 4 in a prototype, could save at most the 19 and some of the 101 here. They were not built.
+- The largest avoidable part is reads. A read could ask five signers for their latest round and mark, in one round trip with no signature or sync, and wait until it has planned that far. That changes the proof of promise 4, and has not been built.
+
+So 100 groups are missed, and nothing here was kept.

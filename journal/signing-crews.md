@@ -21,3 +21,16 @@ Machines differ twofold in signing speed. Each signer states its backlog in its 
 
 ## Collectors near the ledger
 Across three regions with 80 ms round trips, the sign stage took 227 ms where I had expected 120. My guess is TCP's slow start on a burst of 100 KB from a far collector; I didn't confirm it. Signers now state their round trip to the ledger, and the near ones collect. The stage fell to 61 ms, and the p99 from 909 to 499 (with the fix to the crews). A liar can claim to be near and withhold; its slices then cost a timeout.
+
+## Stand-ins
+A dead signer's slices waited for their timeout, or for eight epochs without its blocks, and then went to all seven signers and three collectors. Across regions either takes 300 to 500 ms. The order knows much sooner, since each signer has had to make a block without that peer's. So a signer now adds the next of the crew in the silent one's place, and nobody else (18488d3).
+
+That is a local view, and the lesson above, "late was taken for gone", applies. So silence counts only while the signer's own backlog is under a round. An idle signer's help is free, and a busy one waits for the roster as before.
+
+| at 2,000/s, two frozen for 8 s: p99 of that stretch, ms | with | without |
+|---|---|---|
+| one site, with one machine that stood still for 200 ms at a time | 563, 461 | 710 |
+| three regions, the two beside the client | 1,690 | 1,229 |
+| no fault, switched every 2.5 s within a run, on two sets of machines | 87, 123 | 84, 114 |
+
+So on real machines the gain is not shown: single runs, in which other causes were larger. Across regions that was the client, whose batches sat at the frozen signers (see `client-tail.md`). It stays because the simulation shows it (two scenarios now reach the ledger before their acknowledgement), and because a death no longer triples a slice's traffic.
