@@ -2,6 +2,8 @@
 
 **Problem.** A one-core signer stopped at 22,000 requests a second. ECDSA takes 16 µs on an idle core, and five of seven sign, so signing alone would allow over 80,000.
 
+[The other half](other-half.md) takes this up again, once signing had become cheap.
+
 All figures are from one 32-core machine, with `quorate bench --signer-cores 1 --coins 300000`, overloaded for about 10 s, and `perf` on one signer. Other work shared the machine's caches, memory and disk. It moved like runs by a third, so the tables give single runs that were made one after another, and the idle share says more than the rate.
 
 ## The profile was flat

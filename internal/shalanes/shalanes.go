@@ -3,7 +3,7 @@
 // calls crypto/sha256. The results are the same. Messages stay in its memory, so secrets go to package
 // multisha instead.
 //
-// journal/request-cost.md has the figures.
+// journal/other-half.md has the figures.
 package shalanes
 
 //go:generate go run ./gen -out kernel_amd64.s
