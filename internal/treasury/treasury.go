@@ -113,7 +113,6 @@ func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
 
 func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	t.epoch, t.dirty = epoch, true
-	t.expectIDs(in)
 	t.adoptRules()
 	t.gate.observe(epoch, in)
 	t.observe(in)
