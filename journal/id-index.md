@@ -31,6 +31,10 @@ A table of 65,536 hashes becomes an immutable run, and four runs merge into one.
 
 Each was one noisy run against an unchanged store. Blocks of 16 or 32 KiB and an eager level 0 moved the CPU for a request by about 3% or less. Small tables with 32 KiB blocks raised it from 13.1 to 17.6 µs. Pebble's value separation lowered it to 12.5, and cut the time in reads by four fifths. It is still an experimental option there, so it waits.
 
+## Past the budget
+
+The filters of more than 200 million ids did not fit. See [age](age.md).
+
 ## What is left
 
 The aim was 6 µs for a whole request. The median epoch takes 6 to 8, but flushes and compaction bring it to 15, and to 21 with 50 million past ids. That load has two deposits for each request, and each is written to a shelf and to the event log. Compaction takes about 2 µs with 300,000 coins, and more in a larger store. The rest is mostly cache misses.

@@ -1,0 +1,80 @@
+# A hundred days old
+
+**Problem.** A group at 2,000 a second takes 173 million ids a day, and every figure was from its first minutes. Past 200 million ids the filters no longer fitted, and a new id cost 7 to 12 reads. The manifest grew by 55,000 entries a day, all in memory. The aim for day 100, with 17 billion ids: about one read, 1 GiB, a restart in 5 s, and day one's rate and p99 within 20%.
+
+[Performance](../docs/performance.md#age) has the results. The benchmarks here ran on one core of a busy 32-core AMD EPYC virtual machine.
+
+## The roofline
+
+1 GiB is half a bit for each of 17 billion ids, so a new id must cost a read. It costs only one if all that is known about a hash lies in one place. New ids wait in memory until they are put there, and putting them there rewrites every place. So each id costs *the structure's size, divided by the ids that memory holds*. The only lever is the size.
+
+| one place holds | size on day 100 | written for each id | |
+|---|---|---|---|
+| The hashes, in one run that a sweep rewrites | 207 GB | 1,500 B, or half that if memory is freed as the sweep passes | Computed, not built. It is replicated, so it takes a new plan and a migration, and all seven hash it at the same moments. A copy would find much of it changed. |
+| The hashes, in buckets that are written in place | 207 GB | 4 KB, at random | Computed, not built |
+| One Bloom filter of all old ids | 21 to 43 GB | 160 to 320 B | Not built. To grow, it must read every hash again. A hit doesn't say which run has the id, so a retry or a false alarm costs 20 reads. |
+| **The runs' own filters, interleaved** | 36 GB | 270 B | Chosen |
+
+Two things decided it. Nothing replicated changes, so it works under every version of the plan, beside 0.2.0, and for the ledger. And a read of the store is not one read: on day 100 Pebble's index has 350 million keys in about 15 GB, so finding a page costs reads of its own. A plain file with computed offsets has no index.
+
+## The design
+
+A row of the file has the 32-byte line that a hash probes in each old run. The bytes are the replicated filters' own, so the file can't answer otherwise, and each row has a checksum. A row is 644 bytes at 10 billion ids.
+
+**When to write it** took three tries, on paper.
+
+1. *When a run no longer fits the budget.* Then every id costs a read of the store while the file is written, at all seven signers at once.
+2. *Keep the merged sources' filters until the file has them.* They are gone from the state, so a restart loses them.
+3. *At multiples of a period.* The layout follows from the count, so it is known when the next run that doesn't fit will be finished: at least a third of a period after its last id. The file is written in that time, from the smaller runs that are about to be merged. It stays true afterwards, since it speaks of ranges of numbers.
+
+That leaves 33 million ids for a rewrite: 4.6 hours at 2,000 a second, and 22 minutes at 25,000. Writing 21.6 GB took 41 s of CPU, and 7 GB took 25 s on a busier machine. So day 100 takes 70 to 130 s, or 0.5 to 1 µs an id. A core that is full for all those 22 minutes gives background work only 53 s, and the rest is then done at once, with more reads meanwhile.
+
+## Each change by itself
+
+`BenchmarkNewID`, with 10.3 billion ids, a real file of 21.6 GB outside the kernel's cache, and 100 ids at a time:
+
+| for a new id | reads of the store | of the file | µs | µs of CPU |
+|---|---|---|---|---|
+| The budget goes to the smallest runs first; no file | 11.0 | 0 | not timed | |
+| The file, read in turn | 0.02 | 1 | 166, 205, 196 | 69, 68, 77 |
+| **The file, with `readahead` for all first** | 0.02 | 1 | 17.7, 17.4, 18.2 | 11.3, 11.1, 11.8 |
+
+Reads now start when a block arrives, so the wait beyond the CPU falls in its ordering. That was not measured apart. An epoch is planned on trial and then again, so the file remembers the last 8,192 new ids.
+
+**Direct reads lost, narrowly.** `experiments/reads` on the same file:
+
+| µs of CPU for a read | 15 at a time | 400 at a time |
+|---|---|---|
+| **Through the kernel's cache** | 14.2, 15.4, 12.1 | 8.3, 9.0, 12.9 |
+| `O_DIRECT`, with `io_submit` | 8.9, 8.9, 11.3 | 5.2, 5.1, 5.6 |
+
+They would save about 4 µs of a request's 45. But they take raw system calls and a second path for other file systems. And a file that fits the cache, as it does for the first days or for a small group, would lose it. This is where to look if an old group must run at its limit.
+
+**A merge's end.** All seven read the new run's filter back at the same moment: 134 MB, every 67 million ids. A start reads about as much, and its first second had a p99 of 339 ms. A merge now keeps what it writes, and frees its sources' share.
+
+## The manifest
+
+The digest was already a hash of branches of 1,024 entries, so nothing replicated had to change here either. A branch that rests keeps only its hash. `BenchmarkOldManifest` has 5.5 million entries; its figures are in the docs.
+
+- **The worst cost was one that nobody had listed.** Every dropped range walked the whole manifest, and a range is dropped for each 65,536 ids. On day 100 that stops the whole group for 1.6 to 2.1 s, every half minute.
+- **The table of branches** could have been written at each checkpoint. That doubles the manifest's writes, since each shelf is a branch. So a row is written only when a branch wakes or rests.
+- **0.2.0 can run on the folder in between**, and ignores the table. So it counts only while it is sealed with the stored certificate, and is otherwise made again, in 3 to 5 s on day 100.
+- **I thought that serving in linear time was enough.** Then the log of the first old group showed that a plain restart ends in a copy. On day 100 that is 286 MB of manifest, and four scans of the signer's own. A copy now fetches an outline of 280 KB, and then the branches that differ, for one round trip more. It asks in a field that 0.2.0 passes over, since an empty signer can't know its peer's release.
+
+## What else grows
+
+| | on day 100 | |
+|---|---|---|
+| The store's survey | 350 million keys | It ran after every start, and was 29% of a signer's first four seconds at 300 million ids. A start now goes on from the last one. |
+| Volumes | About 75,000 files, of which a start checks each size | Not measured beyond 500 |
+| The scrub | 13 days for a pass | Left |
+| Pebble's index | 15 GB, against a cache of 128 MiB | Not measured. False alarms, 3% of new ids, and reads of old requests go through it, one at a time, on the loop. At 25,000 a second that may be the limit. |
+| The file's rewrite | 270 B an id, and 2,700 on day 1,000 | A second file for the oldest runs would stop that, for a second read. |
+
+## Records were not made smaller
+
+A record of a UUID and a random script takes 112 bytes, of which 74 are random. On such pages S2 saved nothing, and zstd 9% for 1.5 µs a record. Packing the id's hex and the template's number would save about 27 bytes (computed). That is a fifth of an old state, and so of a copy, for a second format of the one thing that is kept for ever. It was not built.
+
+## Timer slack
+
+The monitor thread has 1 ms of slack, and starts a thread whenever it takes a P from a system call. Those inherited it. The old test looked only at threads that Go's scheduler had started, and also passed with no slack at all.
