@@ -13,6 +13,7 @@ import (
 	"quorate/internal/order"
 	"quorate/internal/request"
 	"quorate/internal/store"
+	"quorate/internal/treasury"
 )
 
 // keyEpoch repeats the epoch of the last checkpoint that the signer stored, where no bad page can hide it.
@@ -68,6 +69,16 @@ func (p *repairer) noteMended(id string) {
 // misleading reports whether a read could give a wrong page, and no error.
 func (p *repairer) misleading() bool {
 	return len(p.damaged) > 0 && slices.Contains(slices.Collect(maps.Values(p.damaged)), checkpoint.Wrong)
+}
+
+// misleadingIDs is like misleading, for the id index alone.
+func (p *repairer) misleadingIDs() bool {
+	for id, harm := range p.damaged {
+		if harm == checkpoint.Wrong && treasury.IndexesIDs(id) {
+			return true
+		}
+	}
+	return false
 }
 
 // examine brings the list up to date for one segment.
@@ -167,6 +178,9 @@ func (r *Replica) suspend(now time.Time) {
 	bulk := slices.DeleteFunc(r.out.Send, func(o Outgoing) bool { return !o.Bulk })
 	r.out = Effects{Send: bulk, Serve: r.out.Serve, Sync: r.out.Sync, EndStream: true, Wake: now}
 	r.keepMark()
+	if r.cfg.Filters != nil && r.repairer.misleadingIDs() {
+		r.ok(r.cfg.Filters.Drop())
+	}
 	if !r.repairer.suspended() {
 		r.repairer.suspendedAt = now
 	}

@@ -5,6 +5,9 @@ import "quorate/internal/treasury/ids"
 // KeepFilters has the id index keep its filters in c. That changes no answer, and only c runs in the background.
 func (t *Treasury) KeepFilters(c *ids.Cache) { t.ids.Use(c) }
 
+// IndexesIDs reports whether a key of the state is one of the id index.
+func IndexesIDs(key string) bool { return key != "" && key[0] == spaceIDs }
+
 // Expect starts any reads that a payload's ids will need, and doesn't wait for them. If it is called when a block
 // arrives, the disk works while the block is being ordered. It changes nothing.
 func (t *Treasury) Expect(p *Payload) {

@@ -28,7 +28,7 @@ const (
 // look-up reads the runs' own filters, and the file is written anew.
 //
 // Invariant: the file has only runs that were durable in the store. A run's ids never change, so it stays true
-// whatever is added or merged later. It is dropped if the store turns out to be older.
+// whatever is added or merged later. It is dropped if the store turns out to be older, or to have a wrong page.
 type Cache struct {
 	budget *Budget
 	dir    string // empty if there is to be no file
@@ -65,6 +65,16 @@ func (c *Cache) Close() error {
 	c.Wait()
 	c.replace(nil)
 	c.budget.divide(func() { delete(c.budget.claims, c) })
+	return nil
+}
+
+// Drop is like Close, and deletes the file. It is for a store in which a page of the index was wrong: the file
+// may have a copy of that.
+func (c *Cache) Drop() error {
+	_ = c.Close()
+	if err := c.remove(); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	return nil
 }
 
