@@ -1,6 +1,9 @@
 package ids
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // DefaultBudget is what a process has unless it is told otherwise. It holds the filters of 134 million ids.
 const DefaultBudget = 360 << 20
@@ -24,7 +27,15 @@ type claim struct {
 func NewBudget(size int) *Budget { return &Budget{size: size, claims: map[*Cache]claim{}} }
 
 func (b *Budget) claim(c *Cache, count uint64, runs []*run) {
-	b.divide(func() { b.claims[c] = claim{count, runs} })
+	b.divide(func() {
+		for _, old := range b.claims[c].runs { // an index that was opened again keeps what the last one has read
+			i, kept := slices.IndexFunc(runs, func(r *run) bool { return r.key == old.key }), old.kept.Load()
+			if i >= 0 && runs[i] != old && kept != nil {
+				runs[i].kept.Store(&resident{run: runs[i], chunks: kept.chunks})
+			}
+		}
+		b.claims[c] = claim{count, runs}
+	})
 }
 
 // divide makes a change, and then settles anew which runs have their filters in memory.

@@ -86,12 +86,12 @@ func (c *Cache) replace(f *file) {
 	}
 }
 
-// load opens the file for an index that holds count ids.
+// load opens the file for the cache's first index, which holds count ids. Later ones have the same history. They
+// leave the writer at work, or a signer that lags for want of the file would begin it again with each copy.
 func (c *Cache) load(g geometry, count uint64) {
-	if c.dir == "" {
+	if c.dir == "" || c.ctx != nil {
 		return
 	}
-	_ = c.Close()
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	_ = os.Remove(c.path() + unfinished) // the next writer would replace it
 	f, err := openFile(c.path(), c.owner, g)

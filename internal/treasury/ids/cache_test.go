@@ -196,6 +196,26 @@ func TestABadFileChangesNoAnswerAndIsWrittenAnew(t *testing.T) {
 	}
 }
 
+// As when a signer has copied a peer's state.
+func TestAnIndexThatIsOpenedAgainKeepsTheWriterAndTheFilters(t *testing.T) {
+	x := newOldIndex(t, NewBudget(DefaultBudget), 6)
+	x.grow(200_000)
+	x.storeReads()
+	cache := x.cache
+	cache.cover(x.geometry, x.runSize(1), false)
+	ctx := cache.ctx
+	x.reopen()
+	x.Use(cache)
+	x.reads.Store(0)
+	for range 100 {
+		x.all(x.rng.Uint64())
+	}
+	if cache.Wait(); x.reads.Load() > 3 || !x.OnDisk() || ctx.Err() != nil {
+		t.Errorf("%d reads; a file: %v; the writer: %v", x.reads.Load(), x.OnDisk(), ctx.Err())
+	}
+	x.checkEvery(101)
+}
+
 // Reading a merged run's filter back would stop all signers at once.
 func TestAMergeLeavesItsFilterInMemory(t *testing.T) {
 	x := newOldIndex(t, NewBudget(DefaultBudget), 5)
