@@ -97,7 +97,7 @@ func (c *Copier) answered() int {
 // Receive takes a peer's reply.
 func (c *Copier) Receive(now time.Time, peer int, reply Reply) {
 	c.sources.Receive(now, peer, reply)
-	c.download.receive(peer, reply)
+	c.receive(peer, reply)
 }
 
 // Advance works towards a state that includes epoch next, and begins a copy only if wanted. While it

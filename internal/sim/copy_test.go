@@ -138,3 +138,32 @@ func TestEveryPeerServesAPartOfACopy(t *testing.T) {
 		t.Errorf("of %d bytes the peers served %v (%v):\n%s", size, served, c.Err, c.describe())
 	}
 }
+
+// The liars offer the right state, so each is given a part of it.
+func TestLiarsThatSpoilTheirPartsDelayACopyLittle(t *testing.T) {
+	for name, spoil := range map[string]func(catchup.Reply) replica.Message{
+		"silent": func(catchup.Reply) replica.Message { return nil },
+		"short":  func(r catchup.Reply) replica.Message { return catchup.Reply{ID: r.ID, Body: r.Body[:len(r.Body)/2]} },
+		"wrong":  func(r catchup.Reply) replica.Message { return catchup.Reply{ID: r.ID, Body: make([]byte, len(r.Body))} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, forSegments, spoiled := newCalm(t, 1, 70_000), map[uint64]bool{}, 0
+			c.keepDown(lateSigner)
+			c.nodes[lateSigner].wipe()
+			c.setScript(func(from *node, _ int, m replica.Message) replica.Message {
+				if q, ok := m.(catchup.Query); ok {
+					forSegments[q.ID] = q.Subject == catchup.Segments
+				}
+				if reply, ok := m.(catchup.Reply); ok && forSegments[reply.ID] && from.member < 2 {
+					spoiled++
+					return spoil(reply)
+				}
+				return m
+			})
+			c.bringUp(lateSigner)
+			if !c.playUntil(time.Second, func() bool { return c.report(lateSigner).Ready }) || spoiled < 2 {
+				t.Errorf("after %d spoiled replies (%v):\n%s", spoiled, c.Err, c.describe())
+			}
+		})
+	}
+}
