@@ -86,10 +86,10 @@ func (c *Cache) replace(f *file) {
 	}
 }
 
-// load opens the file for the cache's first index, which holds count ids. Later ones have the same history. They
+// load opens the file for the first index since any Close, which holds count ids. Later ones have the same history. They
 // leave the writer at work, or a signer that lags for want of the file would begin it again with each copy.
 func (c *Cache) load(g geometry, count uint64) {
-	if c.dir == "" || c.ctx != nil {
+	if c.dir == "" || c.ctx != nil && c.ctx.Err() == nil {
 		return
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())

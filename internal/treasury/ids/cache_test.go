@@ -216,6 +216,21 @@ func TestAnIndexThatIsOpenedAgainKeepsTheWriterAndTheFilters(t *testing.T) {
 	x.checkEvery(101)
 }
 
+func TestADroppedCacheWritesItsFileForTheNextIndex(t *testing.T) {
+	x := newOldIndex(t, NewBudget(200<<10), 7)
+	x.grow(150_000)
+	cache := x.cache
+	if err := cache.Drop(); err != nil {
+		t.Fatal(err)
+	}
+	x.reopen()
+	x.Use(cache)
+	if x.settle(); !x.OnDisk() {
+		t.Error("there is no file")
+	}
+	x.checkEvery(101)
+}
+
 // Reading a merged run's filter back would stop all signers at once.
 func TestAMergeLeavesItsFilterInMemory(t *testing.T) {
 	x := newOldIndex(t, NewBudget(DefaultBudget), 5)
