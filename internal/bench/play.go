@@ -3,37 +3,40 @@ package bench
 import (
 	"context"
 	"errors"
-	"iter"
 	"sync"
 	"time"
 
 	"quorate/client"
 	"quorate/internal/audit"
 	"quorate/internal/bench/faults"
+	"quorate/internal/bench/report"
 	"quorate/internal/bench/workload"
 	"quorate/internal/bitcoin"
 )
 
-// playWithdrawals sends each row at its time, whatever became of the rows
-// before it. The requests outlive the playing: they end with live.
-func (r *run) playWithdrawals(playing, live context.Context, rows iter.Seq2[*workload.Withdrawal, error]) error {
-	for row, err := range rows {
-		if err != nil {
-			return err
+// playWithdrawals sends each of a treasury's rows at its time, whatever became of
+// the rows before it. The requests outlive the playing: they end with live.
+func (r *run) playWithdrawals(playing, live context.Context, hands <-chan []*flight) error {
+	var lag report.Histogram
+	for hand := range hands {
+		for _, f := range hand {
+			if !faults.SleepUntil(playing, r.start.Add(f.row.At)) {
+				return playing.Err()
+			}
+			lag.Add(time.Since(r.start) - f.row.At)
+			f.send(live)
 		}
-		if !faults.SleepUntil(playing, r.start.Add(row.At)) {
-			break
-		}
-		r.report.SendLag.Add(time.Since(r.start) - row.At)
-		r.send(live, row)
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.SendLag.Merge(&lag)
 	return playing.Err()
 }
 
-// flight is a row that has been sent.
+// flight is a row from its dealing to its last answer.
 type flight struct {
 	run     *run
-	id      string
+	row     workload.Withdrawal
 	watched *watched // nil for most
 
 	mu     sync.Mutex
@@ -42,15 +45,20 @@ type flight struct {
 	tries  int  // calls of the client that have not ended
 }
 
-func (r *run) send(ctx context.Context, row *workload.Withdrawal) {
-	g := r.groups[row.Treasury]
-	f := &flight{run: r, id: row.ID, tries: 1}
+// newFlight gives the workload's next row its slot in the record.
+func (r *run) newFlight(row workload.Withdrawal) *flight {
+	f := &flight{run: r, row: row, tries: 1}
 	f.answer = answer{at: row.At, treasury: uint16(row.Treasury), oneTry: row.Via != workload.ViaClient}
 	f.slot = r.record.add(&f.answer)
+	return f
+}
+
+func (f *flight) send(ctx context.Context) {
+	r, row := f.run, &f.row
+	g := r.groups[row.Treasury]
 	r.sent.Add(1)
 	w := client.Withdrawal{ID: row.ID, Address: row.Address, Amount: row.Amount}
-	if r.wanted.Load() && g.client.Check(w) == nil {
-		r.wanted.Store(false)
+	if r.wanted.Load() && g.client.Check(w) == nil && r.wanted.Swap(false) {
 		f.watched = g.watch(row.ID)
 	}
 	switch row.Via {
@@ -85,7 +93,7 @@ func (f *flight) hear(result client.Result, err error) {
 	a := &f.answer
 	if f.slot.page == nil {
 		if outcome != audit.Unknown && (outcome != a.outcome || paid != a.paid) || err == nil && a.outcome != audit.Confirmed {
-			r.fail(audit.Contradiction, "request %q was %v (%v) at one signer, and %v (%v) at another", f.id, a.outcome, a.paid.Text(), result.Status, paid.Text())
+			r.fail(audit.Contradiction, "request %q was %v (%v) at one signer, and %v (%v) at another", f.row.ID, a.outcome, a.paid.Text(), result.Status, paid.Text())
 		}
 		return
 	}

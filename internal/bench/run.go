@@ -154,9 +154,15 @@ const meterLead = 100 * time.Millisecond
 func (r *run) load(ctx context.Context, start time.Time) error {
 	defer calmCollector()()
 	live, stop := context.WithCancel(ctx)
-	defer r.tasks.Wait()
-	defer stop()
-	rows := readAhead(live, r.Workload.Withdrawals)
+	players, playing := errgroup.WithContext(live)
+	defer func() {
+		stop()
+		_ = players.Wait() // the dealer, if the load never began
+		r.tasks.Wait()
+	}()
+	dealer := newDealer(len(r.groups))
+	players.Go(func() error { return dealer.deal(playing, r) })
+	<-dealer.ahead
 	if start.IsZero() {
 		start = time.Now().Add(meterLead)
 	} else if late := time.Since(start); late > 0 {
@@ -173,8 +179,9 @@ func (r *run) load(ctx context.Context, start time.Time) error {
 	r.tasks.Go(func() { r.probe(live) })
 	r.tasks.Go(func() { r.logProgress(live) })
 
-	players, playing := errgroup.WithContext(live)
-	players.Go(func() error { return r.playWithdrawals(playing, live, rows) })
+	for _, hands := range dealer.hands {
+		players.Go(func() error { return r.playWithdrawals(playing, live, hands) })
+	}
 	players.Go(func() error { return r.playDeposits(playing, live) })
 	players.Go(func() error { return r.playFaults(playing, meter) })
 	if err := players.Wait(); err != nil {
