@@ -76,7 +76,8 @@ def play(stack: contextlib.ExitStack, quorate: str, cluster: Path, args: Any) ->
     for host in signers[:stayed]:
         wait_for(host, "signing")
     begin, out = int(time.time()) + 3, cluster / "results"
-    flags = f"--rate {args.rate} --duration {BEFORE + args.after}s --start {begin} --ledger-delay 1s".split()
+    flags = f"--rate {args.rate} --duration {BEFORE + args.after}s --start {begin}".split()
+    flags += ["--ledger-delay", "1s"]
     flags += f"--mark 2s=before --mark {BEFORE}s=return --mark {BEFORE + 5}s=after".split()
     flags += ["--dir", str(cluster), "--out", str(out)]
     bench = start(stack, cores[7:], cluster / "log", quorate, "bench", *flags)
