@@ -117,9 +117,8 @@ class Feed:
         raise_objection(line)
         position, sent = take(line, "position", int), take(line, "results", list, [])
         ids = [take(r, "id", str) for r in sent]
-        if self._missed and self._missed[0] in ids:
-            self._missed = None
-        if not self._book.by_id.keys().isdisjoint(ids):  # the rest are other processes'
+        missed = self._missed and self._missed[0] in ids
+        if missed or not self._book.by_id.keys().isdisjoint(ids):  # the rest are other processes'
             await self._check(signer, line, ids)
         now = time.monotonic()
         self._heard, self._busy = now, bool(sent) and now - self._heard < 2 * _BUSY_LULL
@@ -135,7 +134,10 @@ class Feed:
             raise ValueError("the stream has a confirmation without proof")
         await self._judge.examine(signer, t)
         self._confirm(t.results)
-        heights = () if t.faulty else (height_of(r["receipt"]) for r in line["receipts"])
-        if self.run and any(0 < height <= self._position for height in heights):
-            # Otherwise it could hold them back for as long as it liked, and not seem to lag.
+        heights = (height_of(take(r, "receipt", str)) for r in line["receipts"])
+        if self.run and any(height <= self._position for height in heights):
+            # Otherwise it could hold them back for as long as it liked, and not seem to lag. That
+            # goes for a receipt made on demand too, whose height is 0.
             raise ValueError("the stream brought a confirmation after the position that covers it")
+        if self._missed and self._missed[0] in (r.id for r in t.results if self._judge.proves(r)):
+            self._missed = None

@@ -26,6 +26,7 @@ _LOOK_UP, _OVERDUE = 1000, 64  # ids in a look-up: at most, and while the feed i
 _SWEEP = 0.25
 _SURVEY = 1.0  # between surveys, and the wait of a call that sets them off
 _LONGEST_POLL = 0.25
+_LONGEST_TRUST = 5.0  # in the feed, though a stall has made the usual wait long
 _IDLE = 10.0  # without a call, after which the stream is closed
 
 
@@ -65,7 +66,7 @@ class Follower:
             self._doubt([item])
 
     def _covers(self, item: Item, run: int) -> bool:
-        streamed = item.call.until == Status.CONFIRMED and not item.rumoured
+        streamed = item.call.until == Status.CONFIRMED and item.call.plain and not item.rumoured
         return streamed and run != 0 and run == self.feed.run
 
     def _confirm(self, results: list[Result]) -> None:
@@ -150,9 +151,14 @@ class Follower:
         self._watching, book.stall = False, None
 
     def _overdue(self, most: int) -> list[Item]:
+        """A call that ran out of time before it was overdue would never show a liar up."""
         waiting, now = self._book.waiting, time.monotonic()
-        limit = now - 2 * self._book.usual - 1
-        items = [i for i, checked in itertools.islice(waiting.items(), most) if checked < limit]
+        limit = min(2 * self._book.usual + 1, _LONGEST_TRUST)
+        items = [
+            item
+            for item, checked in itertools.islice(waiting.items(), most)
+            if now - checked > min(limit, (item.call.deadline - item.since) / 2)
+        ]
         for item in items:
             waiting[item] = now
             waiting.move_to_end(item)

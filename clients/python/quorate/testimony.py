@@ -13,7 +13,8 @@ _MISFIT = "the answer doesn't fit the question"
 
 def conflicts(r: Result, w: Withdrawal) -> bool:
     """Whether r is about another request under the withdrawal's id."""
-    return r.status != Status.UNKNOWN and (r.address, r.amount) != (spell(w.address), w.amount)
+    to = spell(w.address) if isinstance(w.address, str) else None
+    return r.status != Status.UNKNOWN and (r.address, r.amount) != (to, w.amount)
 
 
 @dataclass

@@ -1,9 +1,15 @@
 """Receipts that signers make on demand."""
 
+import asyncio
+from collections.abc import AsyncIterator
+from typing import Any
+from unittest import mock
+
 from cluster import PAYEE, ClusterCase
 
-from quorate import Result, Status, Withdrawal
+from quorate import Client, Result, Signer, Status, Withdrawal
 from quorate.receipt import height_of
+from quorate.transport import Message, Transport
 
 
 class OldReceiptsTest(ClusterCase):
@@ -23,3 +29,23 @@ class OldReceiptsTest(ClusterCase):
             for r in results:
                 client.verifier.check(Result.from_json(r.to_json()))
                 self.assertEqual(height_of(r.receipt), 0)
+        self.check_that_a_stream_may_not_use_one(client, asked[0], results[0])
+
+    def check_that_a_stream_may_not_use_one(self, client: Client, w: Withdrawal, r: Result) -> None:
+        """It has no height, so it could hide any delay."""
+        receipts, streams, excused = [{"receipt": r.receipt, "results": [0]}], [], []
+
+        async def call(*_: object) -> None:
+            await asyncio.Event().wait()
+
+        async def lines(_: Transport, signer: Signer, m: Message) -> AsyncIterator[Any]:
+            streams.append(signer)
+            yield {"position": 5}
+            yield {"position": 6, "results": [r.to_json()], "receipts": receipts}
+            excused.append(signer)
+
+        client.close()
+        with mock.patch.multiple(Transport, call=call, lines=lines), client:
+            self.assertEqual(client.withdraw([w]), [r])
+            client._engine().read(lambda _: asyncio.sleep(0), 30).result()  # some more turns
+        self.assertNotIn(streams[0], excused)
