@@ -70,7 +70,7 @@ class Book:
         call.items = []  # so that they are freed without the cycle collector
 
     def drop_if_cancelled(self, call: Call) -> None:
-        if call.future.cancelled():
+        if call.reply.cancelled():
             self.end(call, None)
 
     def _expire(self, tick: float) -> None:

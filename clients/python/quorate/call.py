@@ -4,12 +4,12 @@ import json
 import math
 import time
 from collections.abc import Sequence
-from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import replace
 
 from .judge import Ballot
 from .model import Error, Result, Status, UnknownOutcome, Withdrawal
+from .reply import Reply
 from .testimony import conflicts
 
 _FIRST_RETRY, _LAST_RETRY = 0.025, 1.0  # seconds
@@ -41,25 +41,30 @@ class Call:
     """It is made on the caller's thread, and from then on belongs to the loop's."""
 
     def __init__(
-        self, withdrawals: Sequence[Withdrawal], until: Status, timeout: float, client: object
+        self,
+        withdrawals: Sequence[Withdrawal],
+        until: Status,
+        timeout: float,
+        reply: Reply[list[Result]],
+        client: object,
     ) -> None:
         if not Status.RECEIVED <= until <= Status.CONFIRMED:
             raise ValueError("until must be from RECEIVED to CONFIRMED")
         if math.isnan(timeout):
             raise ValueError("timeout must be a number")
         self.until, self.began = until, time.monotonic()
-        self.deadline = self.began + timeout
+        self.deadline = self.began + max(timeout, 0)
         self.items = [Item(self, w) for w in withdrawals]
         self.open = len(self.items)
         #: It can share a batch, since none of it can make signers refuse the batch as a whole.
         self.plain = all(_plain(item.asked) for item in self.items)
-        self.future: Future[list[Result]] = Future()
+        self.reply = reply
         self.ended = self.sent = False
         self._pause = _FIRST_RETRY
         self._client = client  # which closes once nothing refers to it
 
     def wanted(self, now: float) -> bool:
-        return not self.ended and now < self.deadline and not self.future.cancelled()
+        return not self.ended and now < self.deadline and not self.reply.cancelled()
 
     def pause(self) -> float:
         """Returns the seconds to wait before asking again, which grow."""
@@ -83,13 +88,13 @@ class Call:
 
     def answer(self, failure: Exception | None) -> None:
         self._client = None
-        if not self.future.set_running_or_notify_cancel():
+        if not self.reply.set_running_or_notify_cancel():
             return
-        with suppress(SystemExit):  # from a callback, which must not end every client's thread
+        with suppress(BaseException):  # from a callback, which must not end every client's thread
             if failure:
-                self.future.set_exception(failure)
+                self.reply.set_exception(failure)
             else:
-                self.future.set_result(self.results())
+                self.reply.set_result(self.results())
 
 
 def _plain(w: Withdrawal) -> bool:

@@ -4,6 +4,7 @@ import asyncio
 import weakref
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
+from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -18,6 +19,7 @@ from .loop import Loop, process
 from .model import Balance, Result, Status, Withdrawal
 from .receipt import Verifier
 from .relay import outcome
+from .reply import Reply, Waiter
 from .requester import Requester
 from .signer import Signer
 
@@ -75,16 +77,24 @@ class _Base:
         engine = self._engines.get(loop)
         return engine or self._engines.setdefault(loop, Engine(loop, self._requester))
 
+    def _offer(
+        self,
+        withdrawals: Sequence[Withdrawal],
+        until: Status,
+        timeout: float,
+        reply: Reply[list[Result]],
+    ) -> None:
+        self._engine().batcher.offer(Call(withdrawals, until, timeout, reply, self))
+
     def _withdraw(
         self, withdrawals: Sequence[Withdrawal], until: Status, timeout: float
     ) -> Future[list[Result]]:
-        call = Call(withdrawals, until, timeout, self)
-        self._engine().batcher.offer(call)
-        return call.future
+        future: Future[list[Result]] = Future()
+        self._offer(withdrawals, until, timeout, future)
+        return future
 
-    def _status(self, ids: Sequence[str], timeout: float) -> Future[list[Result]]:
-        listed = list(ids)
-        return self._engine().read(lambda judge: judge.status(listed), timeout)
+    def _status(self, ids: list[str], timeout: float) -> Future[list[Result]]:
+        return self._engine().read(lambda judge: judge.status(ids), timeout)
 
     def _balance(self, timeout: float) -> Future[Balance]:
         return self._engine().read(Judge.balance, timeout)
@@ -105,7 +115,7 @@ class Client(_Base):
     ) -> list[Result]:
         """Submits up to 1,000 withdrawals, and returns once each has reached `until` or has a
         final `error`. It is safe to repeat. While payouts are paused it keeps trying."""
-        return _wait(lambda: self._withdraw(withdrawals, until, timeout))
+        return _wait(partial(self._offer, withdrawals, until, timeout))
 
     def submit(
         self,
@@ -119,16 +129,18 @@ class Client(_Base):
 
     def status(self, ids: Sequence[str], timeout: float = 60) -> list[Result]:
         """Returns a result for each of up to 1,000 ids."""
-        return _wait(lambda: self._status(ids, timeout))
+        return _run(partial(self._status, list(ids), timeout))
 
     def balance(self, timeout: float = 60) -> Balance:
         """Returns the treasury's money, as of a moment during the call."""
-        return _wait(lambda: self._balance(timeout))
+        return _run(partial(self._balance, timeout))
 
     def close(self) -> None:
         """Closes the connections, and ends the calls in progress with `UnknownOutcome`. A later
         call opens new ones."""
-        _wait(lambda: _close(self._engines))
+        _check_thread()
+        if process.loop and (engine := self._engines.pop(process.loop, None)):
+            _run(engine.close)
 
     def __enter__(self) -> Self:
         return self
@@ -149,7 +161,7 @@ class AsyncClient(_Base):
         return await outcome(self._withdraw(withdrawals, until, timeout))
 
     async def status(self, ids: Sequence[str], timeout: float = 60) -> list[Result]:
-        return await outcome(self._status(ids, timeout))
+        return await outcome(self._status(list(ids), timeout))
 
     async def balance(self, timeout: float = 60) -> Balance:
         return await outcome(self._balance(timeout))
@@ -164,15 +176,32 @@ class AsyncClient(_Base):
         await self.close()
 
 
-def _wait(start: Callable[[], Future[T]]) -> T:
+def _check_thread() -> None:
     if process.on_loop():
         raise RuntimeError("a future's callback can't wait for the client: use submit")
-    future = start()
+
+
+def _wait(start: Callable[[Waiter[T]], object]) -> T:
+    _check_thread()
+    waiter: Waiter[T] = Waiter()
     try:
-        return future.result()
+        start(waiter)
+        return waiter.result()
     except BaseException:
-        future.cancel()  # the caller was interrupted, so nothing more is sent for it
+        waiter.cancel()  # the caller was interrupted, so no withdrawal is sent for it any more
         raise
+
+
+def _run(start: Callable[[], Future[T]]) -> T:
+    """Waits for a future that only the client's thread touches."""
+
+    def begin(waiter: Waiter[T]) -> None:
+        try:
+            start().add_done_callback(waiter.copy)
+        except Exception as e:
+            waiter.set_exception(e)
+
+    return _wait(lambda waiter: process.current().call_soon_threadsafe(begin, waiter))
 
 
 def _close(engines: dict[Loop, Engine]) -> Future[None]:

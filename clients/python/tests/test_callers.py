@@ -70,8 +70,8 @@ class CallersTest(ClusterCase):
         client, release = self.client(), self.hold_the_loop()
         calls = [
             one("twin"),
+            one("twin", 60_000),  # in the same batch, since batches may overtake each other
             one("nan", float("nan")),
-            one("twin", 60_000),
             one("x" * 300_000),
             one("twin"),
             one("float", 50_000.0),
@@ -86,10 +86,36 @@ class CallersTest(ClusterCase):
             f"!{self.code(f)}" if f.exception() else getattr(f.result()[0].error, "code", "")
             for f in futures
         ]
-        want = ",!malformed,conflict,!too_large,,invalid_amount,!malformed,!too_large,invalid_id,"
+        want = ",conflict,!malformed,!too_large,,invalid_amount,!malformed,!too_large,invalid_id,"
         self.assertEqual(",".join(codes), want)
         self.assertTrue(all(isinstance(f.exception(), Rejected | None) for f in futures))
         self.assertEqual(futures[0].result(), futures[4].result())
+
+    def test_odd_text_and_numbers_spoil_no_shared_batch(self) -> None:
+        client, batches, release = self.client(), self.watch(), self.hold_the_loop()
+        texts = "", "\0", "é", "\u2028", "x" * 129, "x" * 5000, "\ud800", "\U0001f600"
+        calls = [one(id) for id in texts]
+        calls += [[Withdrawal(f"to{i}", to, 50_000)] for i, to in enumerate(texts)]
+        calls += [one(f"sum{n}", n) for n in (0, -1, 2**63, 2**64 + 50_000)]
+        futures = [client.submit(call) for call in [*calls, one('<"\\&>')]]
+        release()
+        codes = [getattr(f.result()[0].error, "code", "") for f in futures]
+        want = ["invalid_id"] * 8 + ["invalid_address"] * 8 + ["invalid_amount"] * 4
+        self.assertEqual((codes, len(batches[0])), ([*want, ""], len(futures)))
+
+    def test_a_deadline_of_minus_infinity_has_passed(self) -> None:
+        future = self.client().submit(one("never"), timeout=float("-inf"))
+        self.assertIsInstance(future.exception(10), UnknownOutcome)
+
+    def test_a_call_interrupted_as_it_is_handed_over_is_not_sent(self) -> None:
+        client, batches = self.client(), self.watch()
+        interrupt = mock.patch.object(
+            process.current(), "call_soon_threadsafe", side_effect=KeyboardInterrupt
+        )
+        with interrupt, self.assertRaises(KeyboardInterrupt):
+            client.withdraw(one("interrupted"))
+        client.withdraw(one("next"))
+        self.assertEqual({id for batch in batches for id in batch}, {"next"})
 
     def test_each_status_can_be_waited_for(self) -> None:
         client = self.client()

@@ -77,6 +77,46 @@ class ProgramsTest(ClusterCase):
         """
         self.assertEqual(self.output(program), "interrupted\n")
 
+    def test_is_interrupted_at_every_point_and_goes_on(self) -> None:
+        """Signals are handled as a function begins, and as one in C returns."""
+        program = f"""
+            def interrupted(call, left):
+                def profile(frame, event, arg):
+                    nonlocal left
+                    left -= event in ("call", "c_return")
+                    if left == 0:
+                        raise KeyboardInterrupt
+                try:
+                    sys.setprofile(profile)
+                    call()
+                    sys.setprofile(None)
+                except KeyboardInterrupt:
+                    return True
+
+            w = [Withdrawal("again", "{PAYEE}", 50_000)]
+            client.withdraw(w)
+            gc.disable()  # finalizers would be interrupted too
+            for call in lambda: client.withdraw(w), client.balance, client.close:
+                point = 1
+                while interrupted(call, point):
+                    client.submit(w).result(20)
+                    point += 1
+                print(point > 5, end=" ")
+        """
+        self.assertEqual(self.output(program), "True " * 3)
+
+    def test_a_callback_cannot_end_the_clients_thread(self) -> None:
+        program = f"""
+            def callback(_):
+                if threading.current_thread() is not threading.main_thread():
+                    raise KeyboardInterrupt
+            future = client.submit([Withdrawal("raises", "{PAYEE}", 50_000)])
+            future.add_done_callback(callback)
+            future.result()
+            print(client.submit([Withdrawal("on", "{PAYEE}", 50_000)]).result(20)[0].status.name)
+        """
+        self.assertEqual(self.output(program), "CONFIRMED\n")
+
     def test_clients_that_are_dropped_leave_nothing_open(self) -> None:
         program = f"""
             from quorate.loop import process
