@@ -18,7 +18,7 @@ from .judge import Judge
 from .loop import Loop, process
 from .model import Balance, Result, Status, Withdrawal
 from .receipt import Verifier
-from .relay import outcome
+from .relay import Relay
 from .reply import Reply, Waiter
 from .requester import Requester
 from .signer import Signer
@@ -86,13 +86,6 @@ class _Base:
     ) -> None:
         self._engine().batcher.offer(Call(withdrawals, until, timeout, reply, self))
 
-    def _withdraw(
-        self, withdrawals: Sequence[Withdrawal], until: Status, timeout: float
-    ) -> Future[list[Result]]:
-        future: Future[list[Result]] = Future()
-        self._offer(withdrawals, until, timeout, future)
-        return future
-
     def _status(self, ids: list[str], timeout: float) -> Future[list[Result]]:
         return self._engine().read(lambda judge: judge.status(ids), timeout)
 
@@ -125,7 +118,9 @@ class Client(_Base):
     ) -> Future[list[Result]]:
         """Does what `withdraw` does, without blocking. The future's callbacks run on the client's
         thread, so they must not block. Cancelling it takes back nothing that has been sent."""
-        return self._withdraw(withdrawals, until, timeout)
+        future: Future[list[Result]] = Future()
+        self._offer(withdrawals, until, timeout, future)
+        return future
 
     def status(self, ids: Sequence[str], timeout: float = 60) -> list[Result]:
         """Returns a result for each of up to 1,000 ids."""
@@ -158,13 +153,15 @@ class AsyncClient(_Base):
         until: Status = Status.CONFIRMED,
         timeout: float = 60,
     ) -> list[Result]:
-        return await outcome(self._withdraw(withdrawals, until, timeout))
+        relay: Relay[list[Result]] = Relay()
+        self._offer(withdrawals, until, timeout, relay)
+        return await relay.result()
 
     async def status(self, ids: Sequence[str], timeout: float = 60) -> list[Result]:
-        return await outcome(self._status(list(ids), timeout))
+        return await asyncio.wrap_future(self._status(list(ids), timeout))
 
     async def balance(self, timeout: float = 60) -> Balance:
-        return await outcome(self._balance(timeout))
+        return await asyncio.wrap_future(self._balance(timeout))
 
     async def close(self) -> None:
         await asyncio.shield(asyncio.wrap_future(_close(self._engines)))

@@ -1,40 +1,42 @@
-"""Awaiting the client's futures from another event loop.
+"""Awaiting withdrawals from another event loop.
 
 asyncio.wrap_future wakes that loop with a system call for each future, and each call hands the
 interpreter's lock over and back. Here all that one receipt settles share a call.
 """
 
 import asyncio
-from concurrent.futures import Future
 from contextlib import suppress
-from functools import partial
 from typing import TypeVar
 
 from .loop import process
+from .reply import Slot
 
 T = TypeVar("T")
 
 
-async def outcome(future: Future[T]) -> T:
-    if not future.done():
-        waiter: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        future.add_done_callback(partial(_ended, waiter))
+class Relay(Slot[T]):
+    __slots__ = ("_waiter",)
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._waiter: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    async def result(self) -> T:
         try:
-            await waiter
+            await self._waiter
         except BaseException:
-            future.cancel()
+            self.cancel()
             raise
-    return future.result()
+        return self._take()
 
-
-def _ended(waiter: asyncio.Future[None], _: object) -> None:
-    loop = process.loop
-    if loop and process.on_loop():
-        if not loop.to_wake:
-            loop.call_soon(_flush, loop.to_wake)
-        loop.to_wake.setdefault(waiter.get_loop(), []).append(waiter)
-    else:
-        _flush({waiter.get_loop(): [waiter]})
+    def _wake(self) -> None:
+        loop, waiter = process.loop, self._waiter
+        if loop and process.on_loop():
+            if not loop.to_wake:
+                loop.call_soon(_flush, loop.to_wake)
+            loop.to_wake.setdefault(waiter.get_loop(), []).append(waiter)
+        else:
+            _flush({waiter.get_loop(): [waiter]})
 
 
 def _flush(to_wake: dict[asyncio.AbstractEventLoop, list[asyncio.Future[None]]]) -> None:

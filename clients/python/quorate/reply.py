@@ -2,10 +2,11 @@
 
 A `Future` takes its lock in Python, so an interrupt can leave that lock held, and the client's
 thread would then wait for it for ever. So a thread that blocks is given a `Waiter`, which the
-client's thread never waits for. It is also fewer objects for the collector to walk.
+client's thread never waits for. A `Future` is also half of the collector's work on a call.
 """
 
 import threading
+from abc import ABC, abstractmethod
 from concurrent.futures import Future
 from typing import Generic, Protocol, TypeVar
 
@@ -22,22 +23,16 @@ class Reply(Protocol[Taken]):
     def set_exception(self, failure: BaseException, /) -> None: ...
 
 
-class Waiter(Generic[T]):
-    __slots__ = ("_cancelled", "_failure", "_pending", "_result")
+class Slot(ABC, Generic[T]):
+    """A reply for the one caller that waits for it."""
+
+    __slots__ = ("_cancelled", "_failure", "_result")
 
     _result: T
 
     def __init__(self) -> None:
         self._cancelled = False
         self._failure: BaseException | None = None
-        self._pending = threading.Lock()
-        self._pending.acquire()
-
-    def result(self) -> T:
-        self._pending.acquire()
-        if self._failure:
-            raise self._failure
-        return self._result
 
     def cancel(self) -> None:
         self._cancelled = True
@@ -50,14 +45,38 @@ class Waiter(Generic[T]):
 
     def set_result(self, result: T) -> None:
         self._result = result
-        self._pending.release()
+        self._wake()
 
     def set_exception(self, failure: BaseException) -> None:
         self._failure = failure
-        self._pending.release()
+        self._wake()
+
+    def _take(self) -> T:
+        if self._failure:
+            raise self._failure
+        return self._result
+
+    @abstractmethod
+    def _wake(self) -> None: ...
+
+
+class Waiter(Slot[T]):
+    __slots__ = ("_pending",)
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._pending = threading.Lock()
+        self._pending.acquire()
+
+    def result(self) -> T:
+        self._pending.acquire()
+        return self._take()
 
     def copy(self, done: Future[T]) -> None:
         try:
             self.set_result(done.result())
         except Exception as e:
             self.set_exception(e)
+
+    def _wake(self) -> None:
+        self._pending.release()

@@ -194,6 +194,27 @@ class CallersTest(ClusterCase):
         asyncio.run(pay())
         asyncio.run(pay())
 
+    def test_a_cancelled_task_sends_nothing_and_a_failure_is_raised(self) -> None:
+        dev, batches, release = self.folder / "dev", self.watch(), self.hold_the_loop()
+        key = load_key(dev / "requester.pem")
+
+        async def pay() -> None:
+            client = AsyncClient.from_directory(dev / "directory.toml", self.treasury, key)
+            gone = asyncio.create_task(client.withdraw(one("cancelled-task")))
+            await asyncio.sleep(0)
+            gone.cancel()
+            await asyncio.wait([gone])
+            release()
+            async with client:
+                await client.withdraw(one("kept-task"))
+                with self.assertRaises(Rejected):  # on the caller's thread
+                    await client.withdraw([])
+                with self.assertRaises(UnknownOutcome):
+                    await client.withdraw(one("late-task"), timeout=0)
+
+        asyncio.run(pay())
+        self.assertEqual({id for batch in batches for id in batch}, {"kept-task"})
+
     def test_closing_ends_calls_and_a_callback_cannot_block(self) -> None:
         client, failures = self.client(), []
 
