@@ -72,6 +72,36 @@ Splitting a receipt now encodes its statements once, and not once for each resul
 
 The generated lies now also go into the stream, and into a first acknowledgement. The old test meant to cover that, but had compared salted bodies since the salt came in, and so saw only settled answers. Six errors were planted, and each was caught: another requester's receipt, a streamed conflict, an old acknowledgement, a body sent late, no pin, and a stall on two signers' word.
 
+## A second look
+
+No lie gave a false answer, another caller's answer or a status that went back. What lies and interrupts could take was time. Each of these has a test that failed.
+
+| fault | mended by |
+|---|---|
+| A liar withheld each confirmation, and named the id once a look-up had found it. That cleared the suspicion unchecked, so it kept the stream, and every payment took 2 s. | Only a timely receipt clears it. |
+| Receipts made on demand were exempt from the check for lateness. A liar could delay with them, and so raise the usual wait that decides what is overdue. | They count as late, as in Go. Honest streams have none. |
+| A call that timed out before it was overdue never showed the liar up. That took a timeout under 2 s, or a usual wait that a stall had made long. | Overdue comes after 5 s at most, or half of the call's remaining time. |
+| Good withdrawals in a call with an ill-typed one waited for a stream that doesn't serve such calls. | They are polled. |
+| An interrupt inside `Condition.__enter__` leaves a future's lock held. The shared thread then waited for it, and every client hung. Found by raising at each point where a signal can be handled. | A blocking caller touches no future. A program that uses `submit`'s futures on its main thread still has that risk, as with any standard future. |
+| A call interrupted as it was handed over was sent with the next. A callback's `KeyboardInterrupt` ended the thread. A timeout of `-inf` lost the call. A liar's word on an address that is not text raised. | Each directly. |
+
+The address decoder stays. It agrees with the library on 100,000 generated and damaged addresses of three networks, 36,867 of them valid, and with Bitcoin Core's 140 vectors. It took 5 to 9 µs against 61 (busy), of about 90 for a withdrawal in a large call.
+
+Seven more errors were planted under `test_withdraw` alone, and it caught six. The seventh took out the check that an unrecorded result fits its withdrawal, where three signers must agree anyway.
+
+### Fewer objects don't close the tail
+
+Three runs in turn of 8 s at 2,000 a second, busy, with the default collector. Its times are the thread's CPU, from `gc.callbacks`.
+
+| | collector in all, ms | its longest pass, ms | p99, ms |
+|---|---|---|---|
+| `submit` | 648, 594, 414 | 96, 74, 57 | 214, 144, 136 |
+| The same with one object in place of the future, as a bound | 339, 269, 293 | 54, 52, 41 | 326, 73, 87 |
+| `AsyncClient` on a future | 839, 699, 773 | 109, 110, 84 | 197, 198, 171 |
+| **`AsyncClient` without one** | 459, 449, 544 | 41, 54, 85 | 86, 87, 158 |
+
+The future is about half of the collector's work, so `withdraw` now has none in either form. `submit` keeps it: `concurrent.futures.wait` needs the real thing, and a lighter subclass would depend on private fields. Even without it a full pass comes in every run, and is about as long as the whole p99 that is aimed for. The aim is still missed. None of this was run on the quiet machine.
+
 ## What is left
 
 Every process hears all of its requester's confirmations. It passes over a line with none of its own, but must hash the whole of one that has any. Many busy workers under one requester therefore each pay for the others' traffic. A filter at the signer would need receipts for subsets.
