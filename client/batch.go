@@ -113,7 +113,9 @@ func (b *batch) try() try[answers] {
 	}
 	c, calls, m := b.c, b.calls, *b.signed
 	return func(ctx context.Context, e *endpoint) (answers, error) {
-		got, err := fetch[wire.Results](ctx, e, m.message)
+		var got wire.Results
+		defer borrowResults(&got)()
+		err := fetchInto(ctx, e, m.message, &got)
 		if err == nil {
 			err = fit(got.Results, calls)
 		}
@@ -132,6 +134,11 @@ var withReceipts = url.Values{"receipts": {"true"}}
 
 func (b *batch) sign() *signed {
 	var text request.Body
+	size := 0
+	for _, c := range b.calls {
+		size += len(c.ID) + len(c.Address)
+	}
+	text.Grow(len(b.calls), size)
 	for _, c := range b.calls {
 		text.Add(c.ID, c.Address, bitcoin.Amount(c.Amount))
 	}

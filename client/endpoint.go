@@ -190,14 +190,21 @@ func broken(cause error) *Error {
 // fetch makes one call and decodes its answer.
 func fetch[T any](ctx context.Context, e *endpoint, m message) (T, error) {
 	var v, none T
-	body, err := e.open(ctx, m)
-	if err != nil {
+	if err := fetchInto(ctx, e, m, &v); err != nil {
 		return none, err
 	}
-	if err := decode(body, &v); err != nil {
-		return none, broken(err)
-	}
 	return v, nil
+}
+
+func fetchInto(ctx context.Context, e *endpoint, m message, answer any) error {
+	body, err := e.open(ctx, m)
+	if err != nil {
+		return err
+	}
+	if err := decode(body, answer); err != nil {
+		return broken(err)
+	}
+	return nil
 }
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}

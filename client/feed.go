@@ -84,7 +84,12 @@ func (f *feed) connect(signer int) error {
 	f.claimed.Store(f.resume)
 	go func() { cancel(f.guard(ctx, signer)) }()
 	m := message{path: "confirmations", query: url.Values{"after": {strconv.FormatUint(f.resume, 10)}}}
-	return listen(ctx, f.c, signer, m, maxEntry, func(line *wire.Confirmations, p *pulse) error {
+	return listen(ctx, f.c, signer, m, maxEntry, func(text []byte, p *pulse) error {
+		line := new(wire.Confirmations)
+		defer borrowResults(&line.Results)()
+		if err := unmarshal(text, line); err != nil {
+			return broken(err)
+		}
 		if line.Error != nil {
 			return tame(line.Error)
 		}

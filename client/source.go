@@ -87,7 +87,11 @@ func (m *matcher) open(signer int) *source {
 		defer wake(m.news)
 		defer close(s.items)
 		busy := false
-		s.err = listen(ctx, m.c, signer, question, maxEventLine, func(line *wire.NumberedEvent, p *pulse) error {
+		s.err = listen(ctx, m.c, signer, question, maxEventLine, func(text []byte, p *pulse) error {
+			line := new(wire.NumberedEvent)
+			if err := unmarshal(text, line); err != nil {
+				return broken(err)
+			}
 			it, err := itemOf(line, after)
 			if err != nil {
 				return err

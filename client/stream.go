@@ -12,7 +12,7 @@ var errQuiet = errors.New("its stream went quiet")
 
 // listen reads one signer's stream of lines, and returns why it stopped. each must tell the pulse of
 // signs of life, and stop it while it keeps the stream waiting.
-func listen[T any](ctx context.Context, c *Client, signer int, m message, maxLine int, each func(*T, *pulse) error) error {
+func listen(ctx context.Context, c *Client, signer int, m message, maxLine int, each func(line []byte, p *pulse) error) error {
 	c.streams.Add(1)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -21,7 +21,7 @@ func listen[T any](ctx context.Context, c *Client, signer int, m message, maxLin
 	defer p.stop()
 	body, err := c.signers[signer].open(ctx, m)
 	if err == nil {
-		err = readLines(body, maxLine, func(line *T) error { return each(line, p) })
+		err = readLines(body, maxLine, func(line []byte) error { return each(line, p) })
 		_ = body.Close()
 	}
 	if ctx.Err() != nil {
@@ -31,15 +31,11 @@ func listen[T any](ctx context.Context, c *Client, signer int, m message, maxLin
 	return err
 }
 
-func readLines[T any](body io.Reader, maxLine int, each func(*T) error) error {
+func readLines(body io.Reader, maxLine int, each func([]byte) error) error {
 	lines := bufio.NewScanner(body)
 	lines.Buffer(make([]byte, min(maxLine, 64<<10)), maxLine)
 	for lines.Scan() {
-		var line T
-		if err := unmarshal(lines.Bytes(), &line); err != nil {
-			return broken(err)
-		}
-		if err := each(&line); err != nil {
+		if err := each(lines.Bytes()); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package request
 
 import (
 	"crypto/rand"
+	"slices"
 	"strconv"
 
 	"quorate/internal/bitcoin"
@@ -59,10 +60,16 @@ func checkAmount(amount, dust bitcoin.Amount) *Error {
 // Body builds the text that Parse reads. The zero value is empty.
 type Body struct{ text []byte }
 
+// Grow makes room for so many withdrawals, whose ids and addresses have size bytes in all.
+func (b *Body) Grow(count, size int) {
+	const item, ends = 48, 96 // the other bytes of each; and those around the list, with a salt
+	b.text = slices.Grow(b.text, size+count*item+ends)
+}
+
 // Add appends a withdrawal that NewWithdrawal accepts.
 func (b *Body) Add(id, address string, amount bitcoin.Amount) {
 	before := `,{"id":`
-	if b.text == nil {
+	if len(b.text) == 0 {
 		before = `{"withdrawals":[{"id":`
 	}
 	t := AppendID(append(b.text, before...), id)
