@@ -27,6 +27,7 @@ type call struct {
 	doubted  bool
 	rumoured bool // the stream has called it confirmed, without proof
 	scope    *scope
+	inScope  int           // its index among the scope's calls
 	batch    *batch        // the one that carries it now
 	ballot   ballot        // while no signer has proved an answer
 	reason   *Error        // why it was last postponed

@@ -16,7 +16,7 @@ const (
 // if those took the book's lock, Send would wait behind them all.
 type scope struct {
 	ctx   context.Context
-	calls map[*call]struct{}
+	calls []*call // in no order
 	stop  func() bool
 }
 
@@ -24,7 +24,7 @@ type scope struct {
 func (b *book) join(ctx context.Context, c *call) {
 	s := b.scopes[ctx.Done()]
 	if s == nil {
-		s = &scope{ctx: ctx, calls: make(map[*call]struct{})}
+		s = &scope{ctx: ctx}
 		s.stop = context.AfterFunc(ctx, func() {
 			select {
 			case b.ended <- s:
@@ -33,16 +33,23 @@ func (b *book) join(ctx context.Context, c *call) {
 		})
 		b.scopes[ctx.Done()] = s
 	}
-	c.scope, s.calls[c] = s, struct{}{}
+	c.scope, c.inScope = s, len(s.calls)
+	s.calls = append(s.calls, c)
 }
 
 // leave undoes join.
 func (b *book) leave(c *call) {
-	if s := c.scope; s != nil {
-		if delete(s.calls, c); len(s.calls) == 0 {
-			s.stop()
-			delete(b.scopes, s.ctx.Done())
-		}
+	s := c.scope
+	if s == nil {
+		return
+	}
+	last := len(s.calls) - 1
+	moved := s.calls[last]
+	s.calls[c.inScope], moved.inScope = moved, c.inScope
+	s.calls[last], s.calls = nil, s.calls[:last]
+	if last == 0 {
+		s.stop()
+		delete(b.scopes, s.ctx.Done())
 	}
 }
 
@@ -62,16 +69,12 @@ func (b *book) reap(lastProblem func() error) {
 func (b *book) reapSome(s *scope, err error) (more bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	left := reapSize
-	for c := range s.calls {
-		if left--; left < 0 {
-			return true
-		}
-		if c.reason != nil {
+	for range min(reapSize, len(s.calls)) {
+		if c := s.calls[len(s.calls)-1]; c.reason != nil {
 			b.abandon(c, fmt.Errorf("%w: %w", c.reason, s.ctx.Err()))
 		} else {
 			b.abandon(c, err)
 		}
 	}
-	return false
+	return len(s.calls) > 0
 }
