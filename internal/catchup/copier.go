@@ -187,10 +187,11 @@ func (c *Copier) judge(now time.Time, peer int, err error) error {
 	return nil
 }
 
-// lags reports whether the copy has been slow for a while, and rests on peers that may all be liars.
+// lags reports whether the copy has been slow for a while, and rests on peers that may all be liars. The
+// first chunk of the manifest has time to cross a thin link. More would be for a liar to fill with junk.
 func (c *Copier) lags(now time.Time) bool {
-	return !c.Flowing() && now.Sub(c.chunkAt) > slowChunk &&
-		now.Sub(c.beganAt) >= c.stint+firstSpeed.timeFor(int(c.proof.State.ManifestSize))
+	listing := firstSpeed.timeFor(int(min(c.proof.State.ManifestSize, uint64(c.ChunkSize))))
+	return !c.Flowing() && now.Sub(c.chunkAt) > slowChunk && now.Sub(c.beganAt) >= c.stint+listing
 }
 
 func (c *Copier) othersOffer(next uint64) bool {
