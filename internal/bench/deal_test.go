@@ -42,7 +42,10 @@ func TestDealerGivesEachPlayerItsRowsInOrder(t *testing.T) {
 	}
 	all.Wait()
 	var number uint64
-	for row := range r.Workload.Withdrawals {
+	for row, err := range r.Workload.Withdrawals {
+		if err != nil {
+			t.Fatal(err)
+		}
 		f := got[row.Treasury][0]
 		if f.row != row || f.slot.page.first+uint64(f.slot.index) != number {
 			t.Fatalf("row %d is %+v, and its player has %+v", number, row, f)
