@@ -224,6 +224,12 @@ func unmarshal(text []byte, into any) error {
 	if bytes.Count(text, []byte(",")) > maxValues {
 		return errors.New("the answer has too many values")
 	}
+	switch a := into.(type) {
+	case *wire.Results:
+		return unmarshalResults(text, a, &a.Results)
+	case *wire.Confirmations:
+		return unmarshalResults(text, a, &a.Results.Results)
+	}
 	return json.Unmarshal(text, into)
 }
 
