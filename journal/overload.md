@@ -48,6 +48,10 @@ Three things failed on the way:
 
 What is left: until the lane has been backed up for 300 ms the client knows no rate, and takes everything. Some of those calls are refused seconds later. A pessimistic first guess would mend that, and would turn away a burst that a quick group could have paid.
 
+### What it costs a patient caller
+
+Nothing that shows. A file of 300,000 rows, with a core for each signer, ran at 27,325, 25,947 and 28,913 a second just before these changes (commit 92b490d), and at 26,593, 26,788 and 28,176 just after (d7fa892), in turn. Beside `scripts/cases/neighbour --rate 90000`, the quiet p99 was 218, 307 and 298 ms at commit fe501f7, against 0.2.0's 301, 416 and 253, on the busy machine.
+
 ## The storm
 
 10,000 callers, each with its own TLS connection, for at most 40 s.
@@ -68,7 +72,7 @@ A copy can't take its original's answer. That may say `received` after another s
 
 ## Streams
 
-With 40 groups overloaded, a log of why each stream ended showed two causes about equally: 250 ms of silence, and 250 ms behind another signer. Those groups took 1 to 4 s to answer anything, so the next stream was no better. Both limits now stretch to the client's patience. In 40 s that took the streams from 489 to 43, of which 40 are the first.
+With 40 groups overloaded, a log of why each stream ended showed two causes about equally: 250 ms of silence, and 250 ms behind another signer. Those groups took 1 to 4 s to answer anything, so the next stream was no better. Both limits now stretch to the client's patience. In 40 s that took the streams from 489 to 43, of which 40 are the first. With the ping below, later runs of 30 s opened 117 to 135. I suspect that a signer starved of CPU sometimes misses its ping, and did not trace it.
 
 That made a frozen stream cost more wherever answers are slow, as across regions. So the client now pings a signer that has open calls and is silent. The ping takes no round, and is judged by the signer's own distance. With `scripts/cases/run.py far-frozen --rate 1000`, unpinned, in two runs each:
 
