@@ -26,3 +26,4 @@ It covered the id index's file, the lazy manifest, copies from all peers, the pl
 In both cases one signer may take a known id for a new one. It then derives another state than the quorum, and rebuilds.
 
 - A liar that sends junk at 4 MB a second or more doesn't count as slow, and is found out only at the manifest's end: about 70 s for 280 MiB, all of it in memory.
+- Two of 1,450 new seeds still fail at e25bc0e, and did before these mends. In 1780050 a twin liar keeps rounds running through an idle spell, past the simulation's cap on events. In 1780194 a liar stalls a 2-of-3 group at epoch 1. Each member's last ordered block still speaks version 2, so damage that no read meets is not fetched from them, and the check finds it left.
