@@ -49,3 +49,45 @@ The returner writes what it copies twice: beside its state, and then into it. I 
 | a replay that was thrown away | 0.19 |
 
 So the store's format stays. The pages are now hashed in lanes, and [the replay is gone](background.md#history-for-the-dead). On a disk below about 200 MB/s the second write would matter again.
+
+## What it gained
+`comeback.py --away 2` after the case `two-away`, at 12,000 a second with default signing, on a quiet 32-core machine, in turn:
+
+| | 0.2.0 | commit cf63594 |
+|---|---|---|
+| the last signs after, s | 3.8, 4.7, 4.9 | 2.8, 2.6, 2.8 |
+| p50 before, and in the 5 s of the return, ms | 115 and 115; 130 and 186; 134 and 190 | 100 and 109; 106 and 102; 109 and 101 |
+| p99 likewise | 158 and 246; 179 and 330; 176 and 304 | 134 and 150; 142 and 155; 144 and 141 |
+
+The steps were timed apart only on a busy machine, at 15,000 a second with vector signing, where noise is as large as all but the first:
+
+| step | signs after, s |
+|---|---|
+| before | 11.2 |
+| all peers serve (commit 77b6fad) | 3.1, 5.9 |
+| and the budget, and no fetch of blocks beside a replay | 6.1 |
+| and no history for the dead (commit 1d4ccb3) | 4.1 |
+
+An empty disk, with 200 MB of state at 2,000 a second on the busy machine, was filled in 1.3, 1.8 and 1.2 s, against 0.2.0's 3.0, 2.8 and 2.9. That is 110 to 165 MB/s. The signer spends about 4 ns on a byte, more than half of it in the kernel, so one core allows about 250.
+
+## What is still missed
+On separate one-core machines, one run each:
+
+| two return after 40 s | ready after, s | p50 before, without them, and in the 10 s of the return, ms |
+|---|---|---|
+| 7,000/s, default signing, 3 million coins (6d14b94) | 2.7 and 3.0; 0.2.0 took 8.1 and 10.6 | |
+| 12,000/s, vector signing, 3 million coins (6d14b94) | 4.2 and 5.5 | 126, 384, 614 |
+| 13,500/s, vector signing, 30 million coins (c5dbf77) | 7.7 and 13.0 | 214, 294, 761 |
+
+So at three quarters of what five carry, both the 5 s and the steady p50 are missed. The last run's logs show where the slower signer's time went:
+
+| part | s |
+|---|---|
+| fetching 155 MB | 4.2 |
+| installing it, in one turn of the loop | 1.8 |
+| a replay, and then a needless second copy of 44 MB | 3.7 |
+| levelling, settling and reading the ledger | 2.3 |
+
+- The second copy began at the end of the replay's first lap, at both signers. That lap's gap was measured from standings that had waited through the installation, so the replay seemed to gain nothing.
+- Installing costs seven times what it did here, so the judgement above doesn't hold on those machines. Moving pointers is the next thing to build.
+- The floor for serving is a sixth of a core, and sending is not charged to it. Five signers with a quarter to spare have no room for both. A lower floor would protect the p50 and lengthen the return; it was not tried.
