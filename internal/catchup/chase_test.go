@@ -22,5 +22,7 @@ func TestAChaseMustCloseAnEighthOfTheGapInLapsThatEachCopyDoubles(t *testing.T) 
 	c.Copied(0)
 	check(5, 200, false)
 	check(6, 200, false)
-	check(7, 200, true)
+	check(7, 300, false) // the gap of 200 was out of date
+	check(8, 300, false)
+	check(9, 300, true)
 }
