@@ -25,8 +25,8 @@ func TestCollectorsThatAreCutOffCostNoTimeout(t *testing.T) {
 
 func TestReachCountsOnlySignersThatArePresentAndMeasured(t *testing.T) {
 	r := NewRoster(7)
-	for signer, ms := range []time.Duration{2, 0, 3, 80, 1, 4, 90} {
-		r.Claim(signer, Claim{Distance: ms * time.Millisecond})
+	for signer, ms := range []int{2, 0, 3, 80, 1, 4, 90} {
+		r.Claim(signer, Claim{Distance: time.Duration(ms) * time.Millisecond})
 	}
 	if four, five := r.Reach(4), r.Reach(5); four != 4*time.Millisecond || five != 80*time.Millisecond {
 		t.Errorf("four lie within %v, and five within %v", four, five)
