@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 )
@@ -29,16 +30,20 @@ func TestAWorkerThatYieldsLetsMessagesIn(t *testing.T) {
 		}
 	}()
 	const messages = 100
-	turns := 0
+	turns := make([]int, messages)
 	for sent := range int64(messages) {
 		if _, err := w.Write([]byte{1}); err != nil {
 			t.Fatal(err)
 		}
-		for ; read.Load() == sent; turns++ {
+		for ; read.Load() == sent; turns[sent]++ {
 			y.Yield()
 		}
 	}
-	if turns > 10*messages {
-		t.Errorf("%d messages took %d turns", messages, turns)
+	// The runtime's other threads may hold a message for as long as the kernel keeps them off a core,
+	// which no worker can help. That befalls a few messages in a million, and a bad yield nearly all.
+	const heldUp, mostTurns = 2, 10
+	slices.Sort(turns)
+	if turns[messages-heldUp-1] > mostTurns {
+		t.Errorf("more than %d messages took over %d turns: %v", heldUp, mostTurns, turns)
 	}
 }
