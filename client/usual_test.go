@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"errors"
 	"reflect"
 	"slices"
 	"testing"
@@ -42,6 +43,24 @@ func TestUsualResultsReadAsTheDecoderReadsThem(t *testing.T) {
 				readsAlike(t, slices.Concat(text[:i], []byte{byte(c)}, text[i:]))
 				readsAlike(t, slices.Concat(text[:i], []byte{byte(c)}, text[i+1:]))
 			}
+		}
+	}
+}
+
+// The short reader leaves its results in the list's spare room when it gives up, and so does an earlier answer.
+func TestABorrowedListLendsNothingToTheNextAnswer(t *testing.T) {
+	const usual = `{"id":"a","status":"confirmed","address":"b","amount":1,"txid":"c","vout":2,"requester":"d","number":3,"retry":true}`
+	for _, list := range []string{usual, `{"id":"e"}`, usual + `,{"id":"e","error":{"code":"conflict"}},{}`} {
+		text := []byte(`{"results":[` + list + `]}`)
+		kept := &wire.Error{Code: "kept"}
+		used := slices.Repeat([]Result{{Status: Refused, Amount: 9, Waiting: "stale", Error: kept}}, 3)
+		got, want := wire.Results{Results: used[:0]}, wire.Results{}
+		if err := errors.Join(unmarshal(text, &got), json.Unmarshal(text, &want)); err != nil {
+			t.Fatal(err)
+		}
+		clear(text) // its buffer is borrowed too
+		if !reflect.DeepEqual(got, want) || kept.Code != "kept" {
+			t.Errorf("%s reads as %+v, against %+v, and an earlier error as %q", list, got, want, kept.Code)
 		}
 	}
 }
