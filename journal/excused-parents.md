@@ -27,7 +27,7 @@ All of this is under rules 1 only, where there is no history to replay. The firs
 After a restart on a checkpoint without a certificate, every settled place was dated to that epoch. Its peers still excused parents by the certified epoch before, so the signer could accept none of their blocks, never came level, and five honest signers stood still. Dating the places to the start had failed the other way round, so no single date serves. Such a checkpoint now stores each place's epoch beside it, outside the hashed state. A folder from 0.1.0 has no such record, and with five signers up the epoch that would write one never comes. A sixth signer, or emptying that folder, ends the stall.
 
 ## Still open under rules 1
-`experiments/open/rules-1-stalls.patch` has failing tests of that, and of one more. Signer 0 stops on an uncertified epoch 2. Its peers certify epoch 1, and build on a block whose made-up parent that excuses. Twins take two of them to epoch 3, where they drop the certificate. Signer 0 then gets two offers where it needs three, and nothing is paid, even with a sixth signer up.
+`experiments/open/rules-1-stalls.patch`, which commit 339d582 removed, had failing tests of that, and of one more. Signer 0 stops on an uncertified epoch 2. Its peers certify epoch 1, and build on a block whose made-up parent that excuses. Twins take two of them to epoch 3, where they drop the certificate. Signer 0 then gets two offers where it needs three, and nothing is paid, even with a sixth signer up.
 
 Storing the horizon doesn't mend it. Restarting with the horizon at the stored epoch passes, but is unsafe after two uncertified epochs, by reading. Four reviews in a row have each found a new stall here, so patching is the wrong method. Two designs are untried: keep and serve the last certificate under rules 1, and found new groups under rules 2, which would leave only the upgrade exposed.
 
