@@ -128,7 +128,11 @@ func (x *Index) Expect(hash uint64) { x.cache.file.Load().expect(hash) }
 
 // Prefetch brings into the processor's cache what [Index.Find] will read for a few dozen hashes.
 // Nearly all of a look-up's time goes on cache misses, and in these tight loops they overlap.
+// So do any reads of rows that the kernel has dropped since [Index.Expect].
 func (x *Index) Prefetch(hashes []uint64) {
+	for _, hash := range hashes {
+		x.Expect(hash)
+	}
 	sum := x.table.prefetch(hashes)
 	for _, runs := range x.runs {
 		sum += merging(runs).prefetch(hashes)
