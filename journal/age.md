@@ -41,6 +41,8 @@ That leaves 33 million ids for a rewrite: 4.6 hours at 2,000 a second, and 22 mi
 
 Reads now start when a block arrives, so the wait beyond the CPU falls in its ordering. That was not measured apart. An epoch is planned on trial and then again, so the file remembers the last 8,192 new ids.
 
+**The peak was missed.** With 40,000 a second offered, an old group confirmed 3,500 to 5,600, where a new one confirms 34,000. The seven signers shared a disk, which gave about 80,000 reads a second, so 11,000 was the most. The case also empties the cache five times a second, and under a backlog that drops rows between their block's arrival and its epoch: there were 1.8 reads for each id. At first those rows were then read in turn, so admission now starts them again, 32 at a time. The 3,500 is from before that and the 5,600 from after, on a busier machine. A run with a disk for each signer is still to be made.
+
 **Direct reads lost, narrowly.** `experiments/reads` on the same file:
 
 | µs of CPU for a read | 15 at a time | 400 at a time |
