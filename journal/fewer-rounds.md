@@ -15,7 +15,7 @@ Seven one-core machines, 2,000/s, a million coins, 15 s runs in turn, rounds hel
 
 A signer used 19 to 22% of its core in all eight runs with seven up. The forecast's second plan is about one point of that.
 
-The forecast stays: it is the one that also wins with two dead, and it leaves the commit rule alone. Both together are 5 ms better while all seven are punctual, or use about 10% less CPU at the same wait (7 ms rounds: 24.7 / 35.5, and 19% of a core). I gave that up for three reasons. It is unsafe at 3-of-5, so there would be two commit rules. Slots in flight at an upgrade would need a rule for which applies, and anchors reach across that line. And one slow signer turns it off. It is `experiments/variants/fast-commit.patch`, on commit c59c630, with both mends from the model and no such gate. It passed 1,000 simulated seeds.
+The forecast stays: it is the one that also wins with two dead, and it leaves the commit rule alone. Both together are 5 ms better while all seven are punctual, or use about 10% less CPU at the same wait (7 ms rounds: 24.7 / 35.5, and 19% of a core). I gave that up for three reasons. It is unsafe at 3-of-5, so there would be two commit rules. Slots in flight at an upgrade would need a rule for which applies, and anchors reach across that line. And one slow signer turns it off. It is `experiments/variants/fast-commit.patch`, on commit c59c630, with both mends from the model and no such gate. It passed 1,000 simulated seeds. It was [built again](vouched-history.md#the-fast-commit) with the vouched rule, and is shelved with that.
 
 ## How to take a plan back
 | option | why, or why not |

@@ -76,3 +76,5 @@ The way out is that the honest signer's block adds a backer. History that one li
 | Four signers each build on a tree of their own. | The common budget holds one signer's worth. | A second budget for each backer (`second-budgets.patch`): it pays after 5.6 s, against a limit of 5. |
 
 More room is the wrong direction, since fetching it takes the time. Two ideas are untried. Count the backers again when a signer builds on a block, from its own unsettled history alone, and refuse if twins that only their author backs exceed a plain budget. Counting when the block completes is too early: the other liar can bring the twins in with a block that is then passed over. And allow far fewer small twins to begin with: honest signers need a handful, and the 1,536 were chosen for waiting blocks.
+
+A [rule in place of the budgets](vouched-history.md) passes both tests, but has faults of its own, and is not in the product.

@@ -18,7 +18,7 @@ On commit bf87e32, three runs in turn:
 ## Measuring under drift
 Runs in turn were not enough. One program gave a p50 of 55 and then 70 ms on the same machines, 100 s apart, which is more than any effect that I was looking for. So each signer now switched its setting by the wall clock, every 2.5 s, and timed its own batches through the stages (`experiments/variants/switching.patch`). Every variant then meets the same hosts. It can't show what takes longer than a few seconds to settle.
 
-One run of 125 s, with the fast commit. The wait is a signer's own, from a batch's arrival until its confirmation is attested; a client sees about 11 ms more.
+One run of 125 s, with the fast commit, which is [not in the product](vouched-history.md). The wait is a signer's own, from a batch's arrival until its confirmation is attested; a client sees about 11 ms more.
 
 | | cores | rounds a second | epochs decided after one round; after four or more | wait: p50 / p99, ms |
 |---|---|---|---|---|
