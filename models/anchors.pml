@@ -1,12 +1,13 @@
-/* The choice of anchors: judge and anchor in internal/order, at two honest signers.
+/* The choice of anchors: judge and anchor in internal/order/decide.go, at two honest signers.
  *
  * A slot's verdict rests on later slots, so a run goes from the newest round down, without end. Each
  * signer holds any part of the direct evidence. All that is assumed is what slot.pml shows: a slot
  * has at most one direct verdict, and then every anchor gives that one. Otherwise two anchors may
  * give any two.
  *
- * Where a whole round is skipped, its anchor is a block that the anchor two rounds later vouches for.
- * Under DEEP it is the next round's anchor. The two rules never read each other's verdicts. */
+ * Where a whole round is skipped, its anchor is the next round's. Under VOUCHED, which the program
+ * doesn't have, it is a block that the anchor two rounds later vouches for. The two rules never read
+ * each other's verdicts. */
 
 #include "common.pml"
 
@@ -78,7 +79,7 @@ inline round_before() {
 		pick(signer[s].first[0], 1, 2)
 #elif defined(BUG_RULES_MIXED)
 		signer[s].first[0] = (s == 0 -> signer[s].first[2] : (signer[s].first[1] -> 3 : UNDECIDED))
-#elif !defined(DEEP)
+#elif defined(VOUCHED)
 		signer[s].first[0] = signer[s].first[2] /* the same block vouches for the same */
 #endif
 	}

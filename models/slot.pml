@@ -1,12 +1,12 @@
-/* The verdict on one slot of round r: weigh, judge and verdict in internal/order.
+/* The verdict on one slot of round r: weigh, judge and certifiedBelow in internal/order/decide.go.
  *
  * A run builds rounds r+1 and r+2 of a DAG, and the history of one anchor. Evidence only adds up as
  * blocks arrive, so a signer can reach a direct verdict, in some order of delivery, exactly if the
  * whole DAG holds the evidence. The run collects every such verdict, and the anchor's. They must be
  * one and the same. anchors.pml shows that signers then agree on the anchor too.
  *
- * The anchor's history is its parents. Under the deep rule it holds more of round r+2, twins included,
- * and the model allows that under either.
+ * The anchor's history holds a quorum or more of round r+2, twins included. That also covers the
+ * vouched rule, which reads only the anchor's parents.
  *
  * Each round has its own equivocators, LIARS at most, who sign any number of blocks in it. */
 
@@ -18,7 +18,8 @@
 #define SKIP 0          /* as a verdict; as support, "nothing in this slot" */
 #define ANY (TWINS + 1) /* an equivocator's support: it has a block for each choice */
 
-/* The fast commit takes a block that everyone supports. Two changes go with it. */
+/* The fast commit, which the program doesn't have, takes a block that everyone supports. Two changes
+ * go with it. */
 #if defined(FAST) && !defined(BUG_ONE_STEP_SKIP) && !defined(BUG_KEEP_DEEP_VERDICTS)
 #define TWO_STEP_SKIP
 #endif

@@ -1,5 +1,5 @@
 /* What a signer needs before it counts a block as complete, and what it then reads from that block: examine,
- * gather and verdict in internal/order.
+ * gather and verdict in experiments/open/vouched-history.patch. The program doesn't have this rule.
  *
  * An epoch reads a block of its own round R, as a slot, or one of round R+2, as a parent of an anchor. Either way
  * it counts what the block's on-time parents reference. A run builds those parents, and their references to one
