@@ -61,37 +61,40 @@ var untracked = map[string]bool{
 
 // memoryOf hashes all that can be reached from v. It lets no new state escape a trial unnoticed.
 func memoryOf(v reflect.Value, seen map[uintptr]bool) (sum uint64) {
-	mix := func(n uint64) { sum = maphash.Comparable(memorySeed, [2]uint64{sum, n}) }
 	switch kind := v.Kind(); {
 	case v.CanInt():
-		mix(uint64(v.Int()))
+		return uint64(v.Int())
 	case v.CanUint():
-		mix(v.Uint())
+		return v.Uint()
 	case kind == reflect.Bool && v.Bool():
-		mix(1)
+		return 1
 	case kind == reflect.String:
-		mix(maphash.String(memorySeed, v.String()))
+		return maphash.String(memorySeed, v.String())
 	case kind == reflect.Pointer && !v.IsNil() && !seen[v.Pointer()]:
 		seen[v.Pointer()] = true
 		defer delete(seen, v.Pointer())
-		mix(memoryOf(v.Elem(), seen))
+		return mix(1, memoryOf(v.Elem(), seen))
+	case (kind == reflect.Slice || kind == reflect.Array && v.CanAddr()) && v.Type().Elem().Kind() == reflect.Uint8:
+		return maphash.Bytes(memorySeed, v.Bytes())
 	case kind == reflect.Slice || kind == reflect.Array:
 		for i := range v.Len() {
-			mix(memoryOf(v.Index(i), seen))
+			sum = mix(sum, memoryOf(v.Index(i), seen))
 		}
 	case kind == reflect.Map:
-		for key, value := range v.Seq2() {
-			sum += maphash.Comparable(memorySeed, [2]uint64{memoryOf(key, seen), memoryOf(value, seen)})
+		for entry := v.MapRange(); entry.Next(); {
+			sum += mix(memoryOf(entry.Key(), seen), memoryOf(entry.Value(), seen))
 		}
 	case kind == reflect.Struct:
-		for field, value := range v.Fields() {
-			if !untracked[field.Name] && (field.Name != "store" || v.Type().Name() == "Treasury") {
-				mix(memoryOf(value, seen))
+		for i := range v.NumField() {
+			if name := v.Type().Field(i).Name; !untracked[name] && (name != "store" || v.Type().Name() == "Treasury") {
+				sum = mix(sum, memoryOf(v.Field(i), seen))
 			}
 		}
 	}
 	return sum
 }
+
+func mix(a, b uint64) uint64 { return maphash.Comparable(memorySeed, [2]uint64{a, b}) }
 
 var memorySeed = maphash.MakeSeed()
 
