@@ -185,7 +185,7 @@ func (f *follower) dropEntry() {
 // match works off the entries up to the first with an unknown spend, and the strangers that are known by now.
 func (f *follower) match(now time.Time) {
 	f.dropApplied()
-	for len(f.entries) > 0 && f.state != halted && f.translate(now, &f.entries[0]) {
+	for len(f.entries) > 0 && f.state != halted && f.err == nil && f.translate(now, &f.entries[0]) {
 		f.dropEntry()
 	}
 	if f.replanned {

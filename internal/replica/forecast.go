@@ -79,7 +79,7 @@ func (r *Replica) forecast() {
 		inputs = append(inputs, inputOf(b, false))
 	}
 	vote, ok := r.treasury.Foresee(e.Round, inputs)
-	if ok {
+	if r.ok(r.treasury.Err()) && ok {
 		r.broadcast(Forecast{e.Round, forecastDigest(r.outcomes.Head(), catchup.OrderHash(e), vote)})
 	}
 }

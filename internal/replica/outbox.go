@@ -42,11 +42,28 @@ type outbox struct {
 
 // ok keeps the first error, which stops the replica, and reports whether there is none so far.
 // After a failed write or sync nothing on the disk can be relied on, so nothing more may go out.
+//
+// The replica outlives a bad value, so that must not hide a disk that fails next. It does hide further
+// signs of damage, which may only follow from the value that was missing.
 func (o *outbox) ok(err error) bool {
-	if o.err == nil {
+	if o.err == nil || err != nil && store.IsBadValue(o.err) && !signOfDamage(err) {
 		o.err = err
 	}
 	return o.err == nil
+}
+
+func signOfDamage(err error) bool {
+	return store.IsBadValue(err) || errors.Is(err, store.ErrCorrupt) || errors.Is(err, ErrDiverged)
+}
+
+// run takes the steps in turn, until there is an error. That may leave an epoch half applied, with the order,
+// the plan and the chains at different points, so nothing may work on them afterwards.
+func (o *outbox) run(now time.Time, steps ...func(time.Time)) {
+	for _, step := range steps {
+		if o.err == nil {
+			step(now)
+		}
+	}
 }
 
 // ReadFailed returns what to tell a client whose read of the treasury returned err. If the disk is

@@ -38,6 +38,9 @@ type repairer struct {
 
 	damaged map[string]checkpoint.Harm // as on the disk
 	mended  uint64
+	// upgraded holds the peers whose latest block is from a release with repair. The plan knows that only
+	// once such a block is ordered, and the order may stand still.
+	upgraded order.Set
 
 	suspendedAt time.Time // zero unless damage keeps the state from being loaded
 	worthTrying bool      // a load may get further than the last one
@@ -46,6 +49,13 @@ type repairer struct {
 }
 
 func (p *repairer) suspended() bool { return !p.suspendedAt.IsZero() }
+
+// noteLatest takes the latest accepted block of its author.
+func (p *repairer) noteLatest(b *order.Block) {
+	if p.upgraded = p.upgraded.Without(b.Author); content(b).Payload.Speaks > lastUnrepairing {
+		p.upgraded = p.upgraded.With(b.Author)
+	}
+}
 
 // refresh reads the list from the disk.
 func (p *repairer) refresh() {
@@ -137,7 +147,7 @@ func (r *Replica) repair(now time.Time) {
 	if source, busy := r.transfer.copier.Source(); busy { // it freezes one state for this signer at a time
 		peers = peers.Without(source)
 	}
-	for peer := range peers.All() {
+	for peer := range (peers &^ p.upgraded).All() {
 		// A peer that runs 0.2.0 gives up its disk if the segment is damaged there too, so it is asked only in need.
 		if len(p.damaged) > 0 && r.state != nil && r.treasury.Speaks(peer) == lastUnrepairing {
 			peers = peers.Without(peer)
@@ -228,7 +238,10 @@ func (r *Replica) keepMark() {
 // storedEpoch returns the epoch that a copy must include for the signer to remain a witness: it has dropped
 // the blocks before that. If the disk no longer says, the signer stops being one.
 func (r *Replica) storedEpoch() uint64 {
-	_, stored, _ := checkpoint.ReadStatus(r.disk.State)
+	_, stored, err := checkpoint.ReadStatus(r.disk.State)
+	if !signOfDamage(err) {
+		r.ok(err)
+	}
 	if proof, err := catchup.DecodeStateProof(stored); err == nil {
 		return proof.Epoch
 	}

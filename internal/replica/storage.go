@@ -79,11 +79,12 @@ func openStorage(now time.Time, o *outbox, disk store.Disk, states *checkpoint.S
 // addCheckpoint takes the state as it stands between two epochs, and completes the proof of it.
 func (s *storage) addCheckpoint(now time.Time, t *treasury.Treasury, at *order.Orderer, proof catchup.StateProof) catchup.StateProof {
 	s.batch.Reset()
-	s.batch.Set(keyProgress, at.Progress().Append(nil))
+	progress := at.Progress()
+	s.batch.Set(keyProgress, progress.Append(nil))
 	if s.ok(t.Flush(&s.batch)) {
 		s.states.Seal()
 		proof.State = s.states.Summary()
-		s.pending = append(s.pending, stop{proof, at.Oldest(), now})
+		s.pending = append(s.pending, stop{proof, progress.Oldest(), now})
 	}
 	s.flushed, s.flushedAt = proof.Epoch, now
 	return proof

@@ -97,9 +97,6 @@ func (r *Replica) needsBlocks() bool {
 
 // catchUp closes the gap to the peers, by the cheapest means that works.
 func (r *Replica) catchUp(now time.Time) {
-	if r.err != nil {
-		return
-	}
 	t, before := &r.transfer, r.state
 	if r.state == nil {
 		t.active = true
@@ -115,8 +112,10 @@ func (r *Replica) catchUp(now time.Time) {
 	}
 	// Installing a copy takes so long that a query dated now would be overdue when it left.
 	if r.state != nil && r.state == before && !t.copier.Brisk(now) {
-		r.replay(now)
-		r.fetchHistory(now)
+		r.run(now, r.replay, r.fetchHistory)
+	}
+	if r.err != nil {
+		return
 	}
 	if t.copier.Backlogged() {
 		r.wake(now)
@@ -160,15 +159,17 @@ func (r *Replica) replay(now time.Time) {
 	}
 	r.transfer.fetched = catchup.History{}
 	for _, record := range history.Records {
-		if record.Round != r.order.Next() || r.err != nil {
+		if record.Round != r.order.Next() {
 			continue // decided here meanwhile
 		}
-		r.adopt(now, record)
-		if r.err == nil {
+		if r.adopt(now, record); r.err == nil {
 			r.storage.addRecord(record)
-			r.storage.adopted = true
-			r.counts.Replayed++
 		}
+		if r.err != nil {
+			return
+		}
+		r.storage.adopted = true
+		r.counts.Replayed++
 	}
 	r.hearAll(&history.Certificate)
 	r.storeCertificate() // no stored block attests these epochs

@@ -29,6 +29,16 @@ type calm struct {
 }
 
 func newCalm(t *testing.T, seed uint64, coins int, edits ...func(*charter.Charter)) *calm {
+	c, genesis := foundCalm(t, seed, coins, edits...)
+	for member := range 7 {
+		c.addNode(member, genesis.Clone())
+	}
+	c.play(2 * time.Second)
+	return c
+}
+
+// foundCalm returns a group without signers, and the disk that they begin with.
+func foundCalm(t *testing.T, seed uint64, coins int, edits ...func(*charter.Charter)) (*calm, *memstore.Disk) {
 	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), Result: Result{Reached: map[string]int{}}, shape: shape{5, 7, 5, 2}}
 	if *trace {
 		w.trace = os.Stdout
@@ -63,11 +73,7 @@ func newCalm(t *testing.T, seed uint64, coins int, edits ...func(*charter.Charte
 	must(replica.Found(genesis.Disk, w.group.Charter, each))
 	c := &calm{world: w, t: t, rounds: map[uint64]map[int]*order.Block{}}
 	c.setScript(nil)
-	for member := range 7 {
-		w.addNode(member, genesis.Clone())
-	}
-	w.play(2 * time.Second)
-	return c
+	return c, genesis
 }
 
 func (c *calm) setScript(s func(from *node, member int, m replica.Message) replica.Message) {

@@ -53,22 +53,21 @@ type node struct {
 // process is one run of a signer. Events for a process that has ended are dropped.
 type process struct {
 	*node
-	replica       *replica.Replica
-	life          uint64
-	pauses        int
-	backlog       []func(time.Time) // what came during a pause
-	advancing     bool              // a call of Advance is on the agenda
-	wake          time.Duration
-	stream        *stream // of the ledger's feed; nil once it may open another
-	cursor        uint64  // of its stream of events
-	position      uint64  // and of confirmations
-	phase         string
-	awaiting      int              // open calls of Await
-	planned, leap uint64           // its epoch, and the most that this has grown in one turn
-	twins         map[place]int    // see watchedBlocks
-	serving       order.Set        // the peers for which it is reading its disk
-	queued        [maxNodes][2]int // by sender and lane: bytes on their way to it
-	signingUntil  time.Duration    // when it will have done the signing jobs that it has
+	replica      *replica.Replica
+	life         uint64
+	pauses       int
+	backlog      []func(time.Time) // what came during a pause
+	advancing    bool              // a call of Advance is on the agenda
+	wake         time.Duration
+	stream       *stream // of the ledger's feed; nil once it may open another
+	cursor       uint64  // of its stream of events
+	position     uint64  // and of confirmations
+	phase        string
+	awaiting     int              // open calls of Await
+	twins        map[place]int    // see watchedBlocks
+	serving      order.Set        // the peers for which it is reading its disk
+	queued       [maxNodes][2]int // by sender and lane: bytes on their way to it
+	signingUntil time.Duration    // when it will have done the signing jobs that it has
 }
 
 func (w *world) addNode(member int, disk *memstore.Disk) *node {

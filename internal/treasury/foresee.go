@@ -29,3 +29,6 @@ func (t *Treasury) Foresee(epoch uint64, in []Input) (vote Vote, ok bool) {
 	})
 	return vote, ok
 }
+
+// Err returns the disk error, if any, that has ended the planning. A forecast can meet one too.
+func (t *Treasury) Err() error { return t.failed }
