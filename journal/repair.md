@@ -59,5 +59,18 @@ A header with several bad fields, as from a lost sector, still sets the disk asi
 
 Damaged logs of blocks remain open. Signers with gaps in different places would each have to serve blocks beyond their own gap, and read their logs again after catching up. The scrub now reads that log, so that such damage is met at one signer at a time.
 
+## What further seeds found
+| fault | how it showed | mend |
+|---|---|---|
+| The rest of `Advance` ran on an epoch that a bad page had cut short | An assert in the follower, in seed 812346 with the vouched rule | The steps run in one list, which ends at the first error. So do the loops inside them. |
+| A bad value hid a disk that failed next, since only the first error was kept and that one is outlived | A write to a nil map, in seed 811338 with that rule. A failed sync could have been lost in the same way. | Any error that is no sign of damage takes its place. |
+| A bad page in a forecast was noticed only at the next epoch | Seed 1790027 suspended after the page was whole again | The forecast's error counts at once. |
+| A peer counted as 0.2.0 until a newer block of its own was ordered | Seed 1780194, whose order stood still | Its latest accepted block counts too. |
+| A checkpoint kept the blocks that peers needed when it was taken | Seed 41149 at 6d14b94 had no certificate for about 150 epochs, and kept all blocks | It keeps what a start from it reads. |
+
+The last had been taken for a need of the protocol, and the simulation's bound allowed for the longest turn, every replayed epoch and 16 more. But a start never reads those blocks, and peers get them from memory. The bound is now the depth and 64 rounds, with no allowance.
+
+Seed 1790155 is the limit described above, and still fails: four signers hold four checkpoints, two of them have a bad page that no other has, and the one whole state is too old for the rest to take.
+
 ## The scrub
 `Replica.Scrub` is one step of a given size, with no pace of its own, so that whoever owns background work can drive it. The signer takes half a MiB four times a second, through the pool that serves copies. Its cost to payments has not been measured. It reads through the kernel's cache, so it may miss damage under a page that stays cached.

@@ -8,7 +8,7 @@ It covered the id index's file, the lazy manifest, copies from all peers, the pl
 
 **The file of filters outlived a wrong page.** Its rows have checksums, but it copies the store's pages as any read gets them. If the scrub later found such a page wrong, the page was mended and the copy was not. Each new file takes its columns from the last, so it would have hidden known ids for good. The file now goes when a segment of the index is found wrong. It is kept after other damage, since writing it again takes long in an old group.
 
-**The simulation's bound on old blocks missed one kind of replay.** It allows for the blocks of a replay, and measured those only after a start. Seed 1770247 replayed after a suspension.
+**The simulation's bound on old blocks missed one kind of replay.** It allows for the blocks of a replay, and measured those only after a start. Seed 1770247 replayed after a suspension. The allowance has since gone altogether: see [repair](repair.md#what-further-seeds-found).
 
 ## What held
 
@@ -26,4 +26,4 @@ It covered the id index's file, the lazy manifest, copies from all peers, the pl
 In both cases one signer may take a known id for a new one. It then derives another state than the quorum, and rebuilds.
 
 - A liar that sends junk at 4 MB a second or more doesn't count as slow, and is found out only at the manifest's end: about 70 s for 280 MiB, all of it in memory.
-- Two of 1,450 new seeds still fail at e25bc0e, and did before these mends. In 1780050 a twin liar keeps rounds running through an idle spell, past the simulation's cap on events. In 1780194 a liar stalls a 2-of-3 group at epoch 1. Each member's last ordered block still speaks version 2, so damage that no read meets is not fetched from them, and the check finds it left.
+- Two of 1,450 new seeds still fail at e25bc0e, and did before these mends. In 1780050 a twin liar keeps rounds running through an idle spell, past the simulation's cap on events. In 1780194 a liar stalls a 2-of-3 group at epoch 1. Each member's last ordered block still speaks version 2, so damage that no read meets is not fetched from them, and the check finds it left. That one is [mended](repair.md#what-further-seeds-found).
