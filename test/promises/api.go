@@ -77,6 +77,8 @@ type apiError struct {
 	Code    string `json:"code"`
 	Message string `json:"message"`
 	Final   bool   `json:"final"`
+
+	RetryAfter int64 `json:"retry_after_ms,omitempty"`
 }
 
 type balance struct {
@@ -144,7 +146,7 @@ func newAPI(g *group) *api {
 type seal struct{ key, signature string }
 
 func (a *api) sign(key ed25519.PrivateKey, purpose string, message []byte) *seal {
-	signed := fmt.Appendf(nil, "quorate %s v1\n%s\n%s", purpose, a.address, message)
+	signed := fmt.Appendf(nil, "quorate %s v1\n%s\n%s", purpose, a.audiences[rand.IntN(len(a.audiences))], message)
 	return &seal{fmt.Sprintf("%x", key.Public()), hex.EncodeToString(ed25519.Sign(key, signed))}
 }
 

@@ -43,6 +43,9 @@ type cluster struct {
 	claim     net.Listener
 	net       *network
 	running   [nodes]*process
+
+	program       string // under test
+	vectorSigners int    // the first so many, once they run it
 }
 
 type process struct {
@@ -53,7 +56,8 @@ type process struct {
 // runLocal makes a record of a new cluster under faults. The logs stay, and the data doesn't.
 func runLocal(ctx context.Context, o options) (err error) {
 	o.dir = filepath.Join(o.out, "cluster")
-	c := &cluster{dir: o.dir, logs: filepath.Join(o.out, "logs"), net: newNetwork(o.linkDelay)}
+	c := &cluster{dir: o.dir, logs: filepath.Join(o.out, "logs"), net: newNetwork(o.linkDelay), vectorSigners: o.vectorSigners}
+	c.program = o.program
 	for node := range nodes {
 		c.programs[node] = cmp.Or(o.upgradeFrom, o.program)
 	}
@@ -164,8 +168,15 @@ func (c *cluster) configure(signer int) error {
 		}
 		directory = strings.ReplaceAll(directory, target, proxy)
 	}
+	return errors.Join(c.write(fmt.Sprintf("directory-%d.toml", signer), directory), c.writeConfig(signer))
+}
+
+func (c *cluster) writeConfig(signer int) error {
 	config := fmt.Sprintf(signerConfig, signer, loopback(c.port(signer)), loopback(c.port(signer)+1))
-	return errors.Join(c.write(fmt.Sprintf("directory-%d.toml", signer), directory), os.WriteFile(c.config(signer), []byte(config), 0o600))
+	if signer < c.vectorSigners && c.programs[signer] == c.program {
+		config = "vector_signing = true\n" + config
+	}
+	return os.WriteFile(c.config(signer), []byte(config), 0o600)
 }
 
 func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }

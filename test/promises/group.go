@@ -27,6 +27,8 @@ type group struct {
 	charterFile   string
 	script        []byte
 	threshold     int
+	audiences     []string // what a signature may name
+	planVersion   int
 	members       [][]byte  // their identity keys, by name
 	listed        listedKey // the requester, as the charter has it
 	operators     []string  // their key files
@@ -61,9 +63,10 @@ type member struct {
 }
 
 type charter struct {
-	Threshold int
-	Member    []member
-	Policy    struct{ Requester []listedKey }
+	Threshold   int
+	PlanVersion int `toml:"plan_version"`
+	Member      []member
+	Policy      struct{ Requester []listedKey }
 }
 
 func readGroup(dir, name string) (*group, error) {
@@ -84,7 +87,7 @@ func readGroup(dir, name string) (*group, error) {
 	if len(c.Policy.Requester) != 1 {
 		return nil, fmt.Errorf("%s must list one requester, as a test fleet's charters do", listed.Charter)
 	}
-	g := &group{name: listed.Name, charterFile: file, threshold: c.Threshold, listed: c.Policy.Requester[0], ledger: endpoint{listed.Ledger, []byte(listed.LedgerKey)}}
+	g := &group{name: listed.Name, charterFile: file, threshold: c.Threshold, planVersion: c.PlanVersion, listed: c.Policy.Requester[0], ledger: endpoint{listed.Ledger, []byte(listed.LedgerKey)}}
 	slices.SortFunc(c.Member, func(a, b member) int { return strings.Compare(a.Name, b.Name) })
 	for _, m := range c.Member {
 		g.members = append(g.members, m.Identity)

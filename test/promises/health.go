@@ -12,6 +12,9 @@ type health struct {
 	Epoch  uint64  `json:"epoch"`
 	Stalls []stall `json:"stalls,omitempty"`
 	Peers  []peer  `json:"peers"` // by member
+
+	VectorSigning bool   `json:"vector_signing,omitempty"`
+	SigningAlarm  string `json:"signing_alarm,omitempty"`
 }
 
 type peer struct {

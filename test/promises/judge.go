@@ -41,7 +41,7 @@ type judge struct {
 
 	currentFrom time.Duration // when the last older program was gone
 
-	tally struct{ calls, unanswered, reads, events, transactions, executed, conflicts, invalid, open, futures, refills, faults int }
+	tally struct{ calls, unanswered, overloaded, reads, events, transactions, executed, conflicts, invalid, open, futures, refills, faults int }
 }
 
 // A head is one reading of the ledger's position.
@@ -184,7 +184,7 @@ func (j *judge) describe(acknowledged, refusals, duringOutage int, waits []time.
 			j.receipts.count, j.receipts.bound, j.receipts.batches, j.receipts.fresh, j.receipts.announced, j.receipts.old),
 		"health": j.health.String(),
 		"rules":  j.rules.String(),
-		"run":    fmt.Sprintf("%d calls, %d of them failed; %d steps of faults", t.calls, t.unanswered, t.faults),
+		"run":    fmt.Sprintf("%d calls, %d of them failed, %d as overloaded; %d steps of faults", t.calls, t.unanswered, t.overloaded, t.faults),
 	}
 }
 

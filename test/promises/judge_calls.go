@@ -13,6 +13,7 @@ func (j *judge) addCall(e *entry) {
 		j.tally.calls++
 	}
 	j.checkEnvelope(e)
+	j.checkOverload(e)
 	j.addReceipts(e)
 	switch {
 	case e.Kind == kindFuture:
@@ -82,6 +83,19 @@ func (j *judge) checkEnvelope(e *entry) {
 	}
 	if !ok {
 		j.violate(wrongAnswer, "%s at signer %d, %v: HTTP %d, %+v %s", e.Kind, e.Signer, e.Return, e.HTTP, e.Error, e.Note)
+	}
+}
+
+// checkOverload checks that a call that is turned away is told when to return, and that a resend of
+// settled requests is never turned away.
+func (j *judge) checkOverload(e *entry) {
+	if e.Error != nil && e.Error.Code == "overloaded" {
+		if j.tally.overloaded++; e.Error.RetryAfter <= 0 {
+			j.violate(wrongAnswer, "%s at signer %d, %v: overloaded, with no time to retry", e.Kind, e.Signer, e.Return)
+		}
+	}
+	if e.Settled && e.HTTP != http.StatusOK {
+		j.violate(resendQueued, "signer %d had called them settled, and at %v answered HTTP %d, %+v %s", e.Signer, e.Return, e.HTTP, e.Error, e.Note)
 	}
 }
 

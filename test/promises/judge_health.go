@@ -37,6 +37,9 @@ func (j *judge) addHealth(e *entry) {
 		}
 	case e.Call >= j.currentFrom:
 		l.answers = append(l.answers, *e)
+		if h := e.Health; h.SigningAlarm != "" || h.Ready && e.Signer < j.VectorSigners && !h.VectorSigning {
+			j.violate(wrongSigning, "signer %d at %v: vector signing %v, alarm %q", e.Signer, e.Call, h.VectorSigning, h.SigningAlarm)
+		}
 	}
 }
 

@@ -20,10 +20,12 @@ func TestPlantedHealthIsCaught(t *testing.T) {
 		return s
 	}
 	testPlants(t, tell, map[string]plant{
-		"ready far behind":     {falseReady, func(s story) { s["knows it is behind"].Health.Ready = true }},
-		"ready with no quorum": {falseReady, func(s story) { s["window"].Call -= 100 * ms }},
-		"alarm outlasts fault": {falseAlarm, func(s story) { s["well"].Return += ms }},
-		"idler is not named":   {unblamed, func(s story) { s["blame"] = &entry{Kind: kindBlame, Return: 2 * time.Second} }},
+		"ready far behind":      {falseReady, func(s story) { s["knows it is behind"].Health.Ready = true }},
+		"ready with no quorum":  {falseReady, func(s story) { s["window"].Call -= 100 * ms }},
+		"alarm outlasts fault":  {falseAlarm, func(s story) { s["well"].Return += ms }},
+		"idler is not named":    {unblamed, func(s story) { s["blame"] = &entry{Kind: kindBlame, Return: 2 * time.Second} }},
+		"signing alarm":         {wrongSigning, func(s story) { s["front"].Health.SigningAlarm = "a bad sample" }},
+		"vector signing unused": {wrongSigning, func(s story) { s["a header"].Header.VectorSigners = 1 }},
 		"after an upgrade": {falseReady, func(s story) {
 			s["a header"].Header.Upgrades, s["b upgraded"] = true, &entry{Kind: kindUpgraded, Call: time.Second}
 			s["knows it is behind"].Health.Ready = true

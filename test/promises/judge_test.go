@@ -41,6 +41,12 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		"timeout is final": {wrongAnswer, func(s story) {
 			s["late"] = &entry{Kind: kindSubmit, HTTP: 503, Error: &apiError{Code: "timeout", Final: true}}
 		}},
+		"no time to retry": {wrongAnswer, func(s story) {
+			s["full"] = &entry{Kind: kindSubmit, HTTP: 429, Error: &apiError{Code: "overloaded"}}
+		}},
+		"settled resend needs a quorum": {resendQueued, func(s story) {
+			s["again"] = &entry{Kind: kindSubmit, Settled: true, HTTP: 503, Error: &apiError{Code: "no_quorum"}}
+		}},
 		"undecided is final":   {wrongAnswer, func(s story) { s["undecided"].Results[0].Error.Final = true }},
 		"undecided after a no": {forgotten, func(s story) { s["undecided"].Call = 121 * ms }},
 		"undecided for ever":   {tooSlow, func(s story) { s["open"] = leftOpen(0, item{2, unpayable}, "undecided") }},

@@ -27,9 +27,10 @@ type options struct {
 	program, dir, treasury, out   string
 	upgradeFrom                   string
 	rate, coins, shareUpTo, flips int
+	vectorSigners                 int
 	seed                          uint64
 	duration, faultLength         time.Duration
-	linkDelay                     time.Duration
+	linkDelay, absence            time.Duration
 	terms                         terms
 }
 
@@ -45,6 +46,8 @@ func main() {
 	flag.IntVar(&o.shareUpTo, "share-up-to", 0, "have the operators turn shared transactions of this size on and off (default: as the policy has it)")
 	flag.DurationVar(&o.linkDelay, "link-delay", 0, "without --dir: how long bytes take from a signer to another, or to the ledger, each way")
 	flag.IntVar(&o.flips, "flips", 4, "without --dir: bits to flip each time that a disk is damaged")
+	flag.IntVar(&o.vectorSigners, "vector-signing", 0, "without --dir: how many signers use vector signing, once they run --quorate")
+	flag.DurationVar(&o.absence, "absence", 0, "without --dir: in place of the usual faults, flood the group, resend known requests, and keep two signers away this long")
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the requests")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "how long to send new withdrawals")
 	flag.DurationVar(&o.faultLength, "fault-length", 3*time.Second, "about how long a fault or a pause, and the calm after it, lasts")

@@ -61,13 +61,14 @@ type entry struct {
 	Call   time.Duration `json:"call"`
 	Return time.Duration `json:"return"`
 
-	Path  string `json:"path,omitempty"`
-	Items []item `json:"items,omitempty"` // sent, or asked about
-	Wait  bool   `json:"wait,omitempty"`  // wait=confirmed, for waitTimeout
-	Late  bool   `json:"late,omitempty"`  // signed with a key that the charter lacks
-	Owed  bool   `json:"owed,omitempty"`  // a receipt, for every settled request
-	HTTP  int    `json:"http,omitempty"`  // 0: no answer, and Note says why
-	Note  string `json:"note,omitempty"`
+	Path    string `json:"path,omitempty"`
+	Items   []item `json:"items,omitempty"`   // sent, or asked about
+	Wait    bool   `json:"wait,omitempty"`    // wait=confirmed, for waitTimeout
+	Late    bool   `json:"late,omitempty"`    // signed with a key that the charter lacks
+	Owed    bool   `json:"owed,omitempty"`    // a receipt, for every settled request
+	Settled bool   `json:"settled,omitempty"` // Signer has called all the items confirmed or refused
+	HTTP    int    `json:"http,omitempty"`    // 0: no answer, and Note says why
+	Note    string `json:"note,omitempty"`
 
 	Signature string      `json:"signature,omitempty"` // of a submission, in hex
 	Error     *apiError   `json:"error,omitempty"`
@@ -105,6 +106,8 @@ type header struct {
 
 	Fingerprint []byte `json:"fingerprint"`        // the charter's
 	Upgrades    bool   `json:"upgrades,omitempty"` // the group begins with an older program
+
+	VectorSigners int `json:"vector_signers,omitempty"` // the first so many were told to use vector signing
 }
 
 // A recorder writes entries to disk as they come, so a long run needs no memory for them.

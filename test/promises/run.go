@@ -42,6 +42,9 @@ func run(ctx context.Context, o options, c *cluster) (err error) {
 	if err != nil {
 		return err
 	}
+	if g.audiences = []string{g.address}; g.planVersion >= 3 {
+		g.audiences = append(g.audiences, fmt.Sprintf("%s/%x", g.address, fingerprint))
+	}
 	s := &session{options: o, api: newAPI(g), ledger: newLedger(g), tag: runTag(rand.Uint32()), slots: newSlots(len(g.signers))}
 	opening, err := s.prepare(ctx)
 	if err != nil {
@@ -50,7 +53,7 @@ func run(ctx context.Context, o options, c *cluster) (err error) {
 	s.rec, err = newRecorder(filepath.Join(o.out, recordFile), header{
 		Version: recordVersion, Start: time.Now(), Tag: s.tag, Script: g.script, Threshold: g.threshold,
 		Opening: opening, Cursor: s.startCursor, Address: g.address, Members: g.members, Requester: g.listed,
-		Fingerprint: fingerprint, Upgrades: o.upgradeFrom != "",
+		Fingerprint: fingerprint, Upgrades: o.upgradeFrom != "", VectorSigners: o.vectorSigners,
 	})
 	if err != nil {
 		return err

@@ -37,6 +37,9 @@ func (f *faults) replace(node int) {
 	f.kill([]int{node})
 	f.each("upgrade", []int{node}, func(node int) error {
 		f.cluster.programs[node] = f.program
+		if node != ledgerNode {
+			f.must(f.cluster.writeConfig(node))
+		}
 		return f.cluster.start(node)
 	})
 }

@@ -40,6 +40,7 @@ const (
 	wrongRefusal    rule = "api/wrong-refusal"
 	wrongRetry      rule = "api/wrong-retry-flag"
 	waitCutShort    rule = "api/wait-cut-short"
+	resendQueued    rule = "api/settled-resend-unanswered"
 	wrongList       rule = "api/wrong-list"
 	wrongStream     rule = "api/wrong-stream"
 	wrongBalance    rule = "api/wrong-balance"
@@ -60,9 +61,10 @@ const (
 	overVolume   rule = "rules/over-the-volume-limit"
 	wrongHold    rule = "rules/removed-key-not-held"
 
-	falseAlarm rule = "health/false-alarm"
-	unblamed   rule = "health/idler-not-named"
-	falseReady rule = "health/falsely-ready"
+	falseAlarm   rule = "health/false-alarm"
+	unblamed     rule = "health/idler-not-named"
+	falseReady   rule = "health/falsely-ready"
+	wrongSigning rule = "health/signing"
 
 	incomplete rule = "run/incomplete"
 )

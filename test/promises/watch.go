@@ -31,6 +31,9 @@ func (s *session) watch(ctx context.Context) {
 		})
 	})
 	every(20*time.Millisecond, func() { s.readOld(ctx) })
+	if s.absence > 0 {
+		every(10*time.Millisecond, func() { s.resendKnown(ctx) })
+	}
 	every(50*time.Millisecond, func() {
 		s.start(kindBalance, func(signer int) { s.exchange(ctx, entry{Kind: kindBalance, Signer: signer}, "balance", nil, nil) })
 	})
