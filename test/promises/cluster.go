@@ -56,7 +56,7 @@ type process struct {
 // runLocal makes a record of a new cluster under faults. The logs stay, and the data doesn't.
 func runLocal(ctx context.Context, o options) (err error) {
 	o.dir = filepath.Join(o.out, "cluster")
-	c := &cluster{dir: o.dir, logs: filepath.Join(o.out, "logs"), net: newNetwork(o.linkDelay), vectorSigners: o.vectorSigners}
+	c := &cluster{dir: o.dir, logs: filepath.Join(o.out, "logs"), net: newNetwork(o.linkDelay, o.linkMbits), vectorSigners: o.vectorSigners}
 	c.program = o.program
 	for node := range nodes {
 		c.programs[node] = cmp.Or(o.upgradeFrom, o.program)

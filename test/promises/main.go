@@ -27,7 +27,7 @@ type options struct {
 	program, dir, treasury, out   string
 	upgradeFrom                   string
 	rate, coins, shareUpTo, flips int
-	vectorSigners                 int
+	vectorSigners, linkMbits      int
 	seed                          uint64
 	duration, faultLength         time.Duration
 	linkDelay, absence            time.Duration
@@ -45,6 +45,7 @@ func main() {
 	flag.IntVar(&o.coins, "coins", 100_000, "without --dir: opening coins; with 0 the treasury has only small ones, and payments need several")
 	flag.IntVar(&o.shareUpTo, "share-up-to", 0, "have the operators turn shared transactions of this size on and off (default: as the policy has it)")
 	flag.DurationVar(&o.linkDelay, "link-delay", 0, "without --dir: how long bytes take from a signer to another, or to the ledger, each way")
+	flag.IntVar(&o.linkMbits, "link-mbits", 0, "without --dir: Mbit/s that each connection of a signer to another, or to the ledger, carries each way (default: no limit)")
 	flag.IntVar(&o.flips, "flips", 4, "without --dir: bits to flip each time that a disk is damaged")
 	flag.IntVar(&o.vectorSigners, "vector-signing", 0, "without --dir: how many signers use vector signing, once they run --quorate")
 	flag.DurationVar(&o.absence, "absence", 0, "without --dir: in place of the usual faults, flood the group, resend known requests, and keep two signers away this long")

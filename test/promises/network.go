@@ -11,6 +11,7 @@ import (
 // heal, as TCP would by sending them again, and tells nobody.
 type network struct {
 	delay     time.Duration // each way
+	byteTime  time.Duration // what a byte takes on each connection, each way
 	mu        sync.Mutex
 	changed   *sync.Cond
 	cuts      [nodes][nodes]bool // by sender, then receiver
@@ -23,8 +24,11 @@ type chunk struct {
 	due  time.Time
 }
 
-func newNetwork(delay time.Duration) *network {
+func newNetwork(delay time.Duration, mbits int) *network {
 	n := &network{delay: delay}
+	if mbits > 0 {
+		n.byteTime = 8 * time.Microsecond / time.Duration(mbits)
+	}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -68,8 +72,15 @@ func (n *network) carry(from, to int, source, sink net.Conn) {
 		deliver(underway, sink)
 		close(ended)
 	}()
+	var free time.Time // when the bytes so far have left
 	for buf := make([]byte, 32<<10); ; {
 		size, err := source.Read(buf)
+		if now := time.Now(); free.Before(now) {
+			free = now
+		}
+		if free = free.Add(time.Duration(size) * n.byteTime); time.Until(free) > time.Millisecond {
+			time.Sleep(time.Until(free))
+		}
 		n.await(from, to)
 		select {
 		case underway <- chunk{bytes.Clone(buf[:size]), time.Now().Add(n.delay)}:
