@@ -78,6 +78,18 @@ What limits it now:
 
 Not tried: asking for the next chunk before storing this one, and several sources at once, which would slow more than the one signer that a quorum can spare. The signer writes 620 MB, so a disk below about 200 MB/s would set the time.
 
+## Five signers crawled on slow links
+
+The outside check left five signers, three of them behind, and they paid nothing for a minute. Two peers ahead are too few to be believed, so those three went on asking for blocks, every 25 to 100 ms. Each answer has up to 3 MiB, and the only limit was 32 MiB a second. On a slower link the answers piled up in the bulk lane. They were stale when they came, and every reply with history came after its timeout. The simulation has no bandwidth, so it can't show this.
+
+| 6,000 requests a second, links of 50 Mbit/s, one run each on a busy machine | seconds until five pay again, by episode |
+|---|---|
+| Before | 29.9, and the second hadn't ended after 20 |
+| Ask no peer for blocks while a query to it is open | 4.1, 3.3, 8.1, 3.6 |
+| **The peer drops such a request while its bulk queue for the asker holds anything** | 2.0, 1.8, 2.1, 2.0, 2.3, 1.5, 2.7, 1.8 |
+
+The last lets the link set the pace, and needs no timer. A peer that runs 0.2.0 still queues its answers, so the fault remains while the only peers ahead run that release.
+
 ## The audit
 
 Of the reads, `quorate audit` was the worst: 32 to 37 s for a million requests. 59% of its CPU went to the patterns that escape ids for spreadsheets, in an export that was being thrown away. Most of the other time was the wait for one page of the list after another. It now exports only when asked, and reads eight pages ahead: 7.6 s, or 15 s with an export.

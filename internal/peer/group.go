@@ -168,6 +168,14 @@ func (g *Group) Send(to int, lane Lane, msgs ...[]byte) {
 	q.list()
 }
 
+// Queued reports whether messages for a member wait for their turn on a lane.
+func (g *Group) Queued(to int, lane Lane) bool {
+	g.net.mu.Lock()
+	defer g.net.mu.Unlock()
+	r := g.routes[to]
+	return r != nil && r.queues[lane].size > 0
+}
+
 // Peers returns the state of each member, in the charter's order. The signer's own is zero.
 func (g *Group) Peers() []PeerState {
 	g.net.mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/notary"
 	"quorate/internal/order"
 	"quorate/internal/peer"
+	"quorate/internal/replica"
 )
 
 const (
@@ -77,12 +78,20 @@ func (h handler) Receive(from int, _ peer.Lane, data []byte) {
 	waiting.Add(cost)
 	h.inbox.post(func(l *loop, now time.Time) {
 		if waiting.Add(-cost); err == nil {
-			l.replica.Receive(now, from, m)
+			l.receive(now, from, m)
 		} else if now.Sub(l.complainedAt) > time.Minute {
 			l.complainedAt = now
 			h.cfg.Log.Warn("dropped a bad message", "from", h.cfg.Charter.Members[from].Name, "error", err)
 		}
 	})
+}
+
+// receive drops a request for blocks while the last answer is still queued. A peer that is behind asks many
+// times a second, so on a slow link the answers would pile up: each stale, and in the way of history.
+func (l *loop) receive(now time.Time, from int, m replica.Message) {
+	if _, fetches := m.(replica.FetchSince); !fetches || !l.links.Queued(from, peer.Bulk) {
+		l.replica.Receive(now, from, m)
+	}
 }
 
 func (h handler) Connected(member int) {
