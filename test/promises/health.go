@@ -57,6 +57,9 @@ func (f *faults) awaitHealth() {
 		for ; signer < signers; signer++ {
 			if h := f.askHealth(f.ctx, signer); !h.well() {
 				e.Note = fmt.Sprintf("signer %d said %+v", signer, h)
+				if f.rec.now() > f.duration && slices.ContainsFunc(h.Stalls, func(s stall) bool { return s.Cause == "no-funds" }) {
+					f.payOne()
+				}
 				return false
 			}
 		}
@@ -64,6 +67,17 @@ func (f *faults) awaitHealth() {
 	})
 	e.Return = f.rec.now()
 	f.rec.add(e)
+}
+
+// payOne ends the stall that the manual promises if the load's last ten requests were unpayable ones.
+func (f *faults) payOne() {
+	items := []item{{N: f.book.reserve()}}
+	if f.recorded > 0 {
+		f.send(items, f.api.requester, confirmed)
+		return
+	}
+	f.book.expect(items)
+	eventually(f.ctx, func() bool { return f.book.state(items[0].N).finished })
 }
 
 // awaitBlame holds a fault that leaves a signer up and linked, but useless, until three others name it.
