@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"quorate/internal/charter"
 	"quorate/internal/codec"
@@ -17,10 +18,19 @@ import (
 type lag struct {
 	attested [charter.MaxSize]uint64 // by peer: the epoch in its latest block
 	ordered  uint64                  // the round of the signer's latest block that is ordered
-	needs    uint64                  // the round after its last spell without a quorum, in which the group may have gone on
+	needs    uint64                  // the round after its last freeze or spell without a quorum, in which the group may have gone on
 	trailing bool
-	ahead    uint64 // an epoch that an honest peer has run
+	ahead    uint64    // an epoch that an honest peer has run
+	due      time.Time // when the signer last asked to be woken
 }
+
+// overslept reports whether the signer has stood still, so that all it knows of the group may be old.
+func (l *lag) overslept(now time.Time) bool {
+	return !l.due.IsZero() && now.Sub(l.due) >= noQuorumAfter
+}
+
+// level reports whether nothing suggests that the group has gone on without the signer.
+func (l *lag) level(now time.Time) bool { return !l.trailing && !l.overslept(now) }
 
 func (l *lag) hearBlock(b *order.Block) {
 	if b.Format > 1 {

@@ -145,7 +145,7 @@ func (r *Replica) watchPeers(now time.Time) order.Set {
 	stalled, judged := r.stalledFor(now) >= noQuorumAfter, r.peers&^l.unlinked
 	if r.recovery.stage < sound {
 		l.lag.ordered, l.lag.needs, judged = epoch, 0, 0 // recovery has its own proof of being level
-	} else if stalled {
+	} else if stalled || l.lag.overslept(now) {
 		l.lag.needs = r.order.Latest(r.self) + 1
 	}
 	l.lag.judge(epoch, r.nearGap(), r.cfg.Charter)

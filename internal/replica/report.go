@@ -69,7 +69,7 @@ func (r *Replica) phase(now time.Time) (phase, detail string) {
 		return "recovering", fmt.Sprintf("waiting for the group to pass epoch %d", rc.settledBy)
 	case !r.mayServe(now):
 		return "recovering", "reading the ledger"
-	case r.lookout.lag.trailing:
+	case !r.lookout.lag.level(now):
 		return "catching-up", r.lookout.lag.detail(r.order.Next() - 1)
 	}
 	return "ready", ""

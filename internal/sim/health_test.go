@@ -127,6 +127,28 @@ func TestASignerThatWorksThroughOldMessagesIsNotReady(t *testing.T) {
 	}
 }
 
+func TestASignerThatWakesFromAFreezeIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 1000)
+	const frozen = 6
+	c.trickle(200 * time.Millisecond)
+	p := c.nodes[frozen].process
+	p.pauses++
+	c.trickle(3 * time.Second)
+	const first = 20 // of the events that wait: enough for an epoch, so that its order seems to move
+	for _, event := range p.backlog[:first] {
+		event(p.node.clock())
+	}
+	p.backlog = p.backlog[first:]
+	p.advance(p.node.clock())
+	if r := c.report(frozen); r.Ready || r.Phase == "ready" {
+		t.Errorf("it is %s at epoch %d of %d", r.Phase, r.Epoch, c.report(0).Epoch)
+	}
+	p.resume()
+	c.play(2 * time.Second)
+	c.wantWell("once it has caught up")
+}
+
 func TestATreasuryThatRefusesEverythingIsStalled(t *testing.T) {
 	c := newCalm(t, 1, 1)
 	c.sendAmounts(2e8)
