@@ -137,10 +137,10 @@ func TestASignerThatWakesFromAFreezeIsNotReady(t *testing.T) {
 	c.trickle(3 * time.Second)
 	const first = 20 // of the events that wait: enough for an epoch, so that its order seems to move
 	for _, event := range p.backlog[:first] {
-		event(p.node.clock())
+		event(p.clock())
 	}
 	p.backlog = p.backlog[first:]
-	p.advance(p.node.clock())
+	p.advance(p.clock())
 	if r := c.report(frozen); r.Ready || r.Phase == "ready" {
 		t.Errorf("it is %s at epoch %d of %d", r.Phase, r.Epoch, c.report(0).Epoch)
 	}
