@@ -72,5 +72,7 @@ The last had been taken for a need of the protocol, and the simulation's bound a
 
 Seed 1790155 is the limit described above, and still fails: four signers hold four checkpoints, two of them have a bad page that no other has, and the one whole state is too old for the rest to take.
 
+Of 3,780 further seeds at 8f8dbfe's replica, 1,140 of them with bad pages throughout, two fail, as they do at 35e9c75. Seed 1810156 is that limit again. In 930634 two twin liars stall a 3-of-5 group that began under version 1, and a signer's bad pages stay though two honest peers hold them. Why they aren't fetched is not known.
+
 ## The scrub
 `Replica.Scrub` is one step of a given size, with no pace of its own, so that whoever owns background work can drive it. The signer takes half a MiB four times a second, through the pool that serves copies. Its cost to payments has not been measured. It reads through the kernel's cache, so it may miss damage under a page that stays cached.
