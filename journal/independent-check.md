@@ -188,3 +188,38 @@ The runs below were on a machine with a load average of 50 to 160, at 200 reques
 **Why the upgrade's last three signers go together.** Once five know the new rules, those begin when the others have been silent for 64 epochs, and an old program then stops. Any episode may do that, so faults come only after the first four. `test/upgrade` plays the later mixes by script. There an old signer is made to recover from new ones by cutting its link to the only other old one, since stopping that one would let the rules change.
 
 **Moving the simulation to new rules under load.** A charter that names version 2 is not enough: every simulated signer knows version 3, so the group leaves in its first epochs. The first round is therefore written to the founding disk as version 2's, and one signer stays away, for which the gate waits. In seeds 0 to 249, 45 groups began so, and 16 changed rules with payments in flight. All passed.
+
+## Floods, long absences, vector signing and slow links
+The manual had come to promise four things that no run reached: vector signing, calls turned away, resends without a round, and a return after a long absence. They are options, so that the earlier seeds keep their order of faults.
+
+- **A flood's queue counts as an outage.** The manual promises no time for work beyond the group's capacity. All of it must still be acknowledged within a minute, and paid once.
+- **"Without a round" is tested by taking the quorum away.** Counting rounds would not work under load.
+- **Batches of only known requests are a load of their own.** The usual repeats ride with new requests, so they never took the short path, where a stale answer would be easiest.
+
+These runs had four or eight cores each, shared with other work, at a load average of 25 to 90. The rate was 2,000 a second unless given.
+
+| seed | flags | commit | longest wait | result |
+|---|---|---|---|---|
+| 31 | 60 s | 35e9c75 | 2.8 s | All held |
+| 32 | `--upgrade-from` 0.2.0, 120 s | 35e9c75 | 3.2 s | **`ready` when far behind** |
+| 33 | `--absence 40s --vector-signing 4 --rate 4000`, 120 s | 35e9c75 | 3.4 s | All held; 945 calls were turned away |
+| 34 | `--vector-signing 7 --rate 8000`, 100 s | 35e9c75 | over 60 s | **Promise 5 broken** |
+| 35 | `--upgrade-from` 0.2.0, `--vector-signing 4 --coins 0`, 90 s | ae2a4b0 | 4.2 s | A false alarm, which was the checker's fault |
+| 36 | `--vector-signing 7 --link-mbits 100 --fault-length 1s`, 90 s | ae2a4b0 | 3.0 s | All held |
+
+**Found, seed 34: five signers paid nothing for a minute,** until the other two returned. Three of the five were about 190 epochs behind, and gained about 100 in that time. A signer counts as behind, and its links as backlogged, only by its third peer's measure, and just two were ahead. So it asked for the same blocks many times a second. The answers filled the link, and history and offers came too late to be taken. The busy machine had probably slowed the checker's proxies, which is how loopback came to show it. The stall fell while a pause was being voted, so the judge saw it as a pause that never came through.
+
+To reproduce it, links got a speed limit, and a copy of the checker played that episode alone: `--seed 4 --rate 6000 --link-mbits 50 --fault-length 1s --flips 0`. With no limit it did not return in over ten episodes. The load average was 60 to 80.
+
+| program | seconds until five signers paid again, by episode |
+|---|---|
+| 35e9c75 | 28.1, 10.9 |
+| 0.2.0 | 4.2, 3.8, 15.6 |
+| a trial: ask no peer for blocks while a query to it is open or overdue | 4.1, 3.3, 8.1, 3.6 |
+| 8f8dbfe: a peer drops the request while its last answer is queued | 3.1, 4.1, 10.9, 5.2, 3.1 |
+
+So the minute is gone, but one episode in five still passed 10 s, with what the clients had queued meanwhile. Peers of 0.2.0 still pile their answers up. **Wrong guesses:** that the budget for background work starved the serving, and that 0.2.0 was free of it.
+
+**Found, seed 32: a signer that woke from a freeze said `ready`** for 130 ms, 460 epochs behind. Mended in 4c7b7e0. That rests on a missed alarm, so a signer that froze while idle can still say it.
+
+**A fault of the checker, seed 35.** The load's unpayable requests are decided last, and ten in a row raise `no-funds`, as the manual says. The check now sends a payable request, and the stall must end within the same limit. The stall's text overstates: it says that new requests are refused, and the treasury had 24 bitcoins.
