@@ -223,3 +223,21 @@ So the minute is gone, but one episode in five still passed 10 s, with what the 
 **Found, seed 32: a signer that woke from a freeze said `ready`** for 130 ms, 460 epochs behind. Mended in 4c7b7e0. That rests on a missed alarm, so a signer that froze while idle can still say it.
 
 **A fault of the checker, seed 35.** The load's unpayable requests are decided last, and ten in a row raise `no-funds`, as the manual says. The check now sends a payable request, and the stall must end within the same limit. The stall's text overstates: it says that new requests are refused, and the treasury had 24 bitcoins.
+
+### The whole check on 4c7b7e0
+Seeds and flags were fixed beforehand, and each ran once, with the usual limits: 3 minutes at 2,000 a second unless given. Three or four ran at a time, on four cores each, and seeds 34 and 42 on eight. The machine's load average was 10 to 89. **Every check held in all ten.**
+
+| seed | flags | requests | longest wait | slowest pause |
+|---|---|---|---|---|
+| 1 | | 360,157 | 4.26 s | 0.40 s |
+| 21 | | 360,153 | 3.57 s | 0.86 s |
+| 22 | `--coins 0 --fault-length 2s` | 360,175 | 3.76 s | 0.61 s |
+| 23 | `--share-up-to 50` | 360,132 | 3.87 s | 0.35 s |
+| 24 | | 360,121 | 3.74 s | 0.59 s |
+| 25 | `--link-delay 15ms` | 360,127 | 5.56 s | 0.81 s |
+| 32 | `--upgrade-from` 0.2.0, 120 s | 240,084 | 4.45 s | 0.38 s |
+| 34 | `--vector-signing 7 --rate 8000`, 100 s | 800,099 | 4.13 s | 0.49 s |
+| 41 | `--vector-signing 4 --link-mbits 100 --fault-length 2s`, 120 s | 240,116 | 3.23 s | 0.42 s |
+| 42 | `--vector-signing 4 --absence 30s --rate 4000`, 100 s | 486,167 | 4.16 s | 0.21 s |
+
+In seed 34, the five signers that had stalled paid again after 4.1 s. Real processes don't repeat a schedule, so that proves less than the trials with slow links. No power was lost, and no run had separate machines.
