@@ -26,3 +26,20 @@ Several interleaved DAGs would cut the wait for the first block, 22 ms on averag
 
 ## The notice needed its disk after all
 A second reader showed why. If all signers lose power just after their notices, and the ledger comes back without that entry, no report of it is anywhere, so nobody halts and the payment is `submitted` again. A notice now syncs its point of the feed first. The figures above are from before that.
+
+## A tail that came and went
+Later runs of 0.2.0 had a p99 of 486 to 582 ms, not 336. I saw that too: most seconds had 390 to 430, and one or two in a run had 650 to 670.
+
+**A wrong guess: BBR.** The machines' kernels use it, and every ten seconds it allows four packets in flight for 200 ms and a round trip. That fitted both the size of the spikes and their spacing. So every socket on a request's path got CUBIC (4101870), and the first pair of runs on one site looked like a gain as well. It was none:
+
+| p99, ms, in turn | BBR | CUBIC |
+|---|---|---|
+| three regions | 406, 381, 390, 381 | 400, 381, 368 |
+| with 4 ms of jitter | 429, 384 | 416, 582 |
+| one site | 125; 166, 163, 149 | 100; 184, 160 |
+
+The spikes had simply stopped, for 0.2.0 too (374 twice), and one came back under CUBIC. I took it out again (e682c43). A lost packet costs the same 200 ms and a round trip, and so would one of the hosts' longer stalls. I did not separate the two, so the cause is not known. In the final six runs of each, 0.2.0 had one such run and the new code none.
+
+**Where the usual 335 ms go,** at a signer beside the client: 43 until its next block, 147 for the order, 63 to the ledger and 82 for the attestations. Rounds take 53 ms, not 40, since each waits for the slowest of seven. The fast commit took 47 ms off (`vouched-history.md`).
+
+**A freeze beside the client** cost 1.1 to 1.9 s. Its batches sat at the frozen signers for one and a half acknowledgements before the first hedge, which could go to the other frozen one. With the client's ping (`overload.md`) and stand-ins (`signing-crews.md`) it is 557 to 659 ms. The first seconds after the two wake are now the worst, at 608 to 973 ms against 570 to 614, and I have not traced that.
