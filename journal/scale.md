@@ -38,3 +38,5 @@ The last two columns have vector signing, at the same load for each group. Each 
 **What limits a group now.** With vector signing at 21,000 a second, in % of a one-core machine: the plan 13.5, of which the index of ids is 5.4; signing 13; checkpoints and their writes 5; reading blocks 6; the API 3; and outside the process the tunnel 9.5 and the kernel's workers 7. Nothing else is over 3. The slowest of the five is 96 to 100% busy while the mean is 77 to 87%, because they take each round together.
 
 With default signing the gain is 1.1 to 1.2 times, against an aim of 1.3. ECDSA is then more than half of the process, and all that is left to cut there is inside libsecp256k1 (`vector-signing.md`).
+
+**Bursts flatter.** I first offered for ten minutes about what the 25 s runs had confirmed: 14,000 a second by default and 24,000 with vector signing. Neither held (p99 5.1 and 11.9 s). At 12,000 and 20,000 both did (570 and 800 ms). An overloaded run's rate is a ceiling, not a load to plan for. I ran no 0.2.0 beside these, so they give no ratio.
