@@ -27,13 +27,12 @@ func (f *shortfall) judge(t *treasury.Treasury, s *treasury.Summary, dust bitcoi
 		}
 		f.requests, f.refused = requests, s.Totals.Refused
 	}
-	const outcome = ", so new requests are refused for good until it gets a deposit"
 	// A new group is started first and funded then, and lacks nothing until it is asked.
 	switch empty := s.Spendable < max(dust, t.Rules().Policy.MinAmount) && s.Waiting == 0; {
 	case empty && f.requests > 0:
-		f.reason = "the treasury can't pay the smallest amount" + outcome
+		f.reason = "the treasury can't pay the smallest amount, so new requests are refused for good until it gets a deposit"
 	case f.least > s.Spendable:
-		f.reason = fmt.Sprintf("the treasury can pay none of the last %d requests%s", refusalRun, outcome)
+		f.reason = fmt.Sprintf("the treasury can pay none of the last %d requests, so others as large are refused for good until it gets a deposit", refusalRun)
 	default:
 		f.reason = ""
 	}
