@@ -222,7 +222,7 @@ So the minute is gone, but one episode in five still passed 10 s, with what the 
 
 **Found, seed 32: a signer that woke from a freeze said `ready`** for 130 ms, 460 epochs behind. Mended in 4c7b7e0. That rests on a missed alarm, so a signer that froze while idle can still say it.
 
-**A fault of the checker, seed 35.** The load's unpayable requests are decided last, and ten in a row raise `no-funds`, as the manual says. The check now sends a payable request, and the stall must end within the same limit. The stall's text overstates: it says that new requests are refused, and the treasury had 24 bitcoins.
+**A fault of the checker, seed 35.** The load's unpayable requests are decided last, and ten in a row raise `no-funds`, as the manual says. The check now sends a payable request, and the stall must end within the same limit. The stall's text overstates: it says that new requests are refused, and the treasury had 24 bitcoins. Commit c91c1cd rewords it, and changes nothing else.
 
 ### The whole check on 4c7b7e0
 Seeds and flags were fixed beforehand, and each ran once, with the usual limits: 3 minutes at 2,000 a second unless given. Three or four ran at a time, on four cores each, and seeds 34 and 42 on eight. The machine's load average was 10 to 89. **Every check held in all ten.**
@@ -241,3 +241,5 @@ Seeds and flags were fixed beforehand, and each ran once, with the usual limits:
 | 42 | `--vector-signing 4 --absence 30s --rate 4000`, 100 s | 486,167 | 4.16 s | 0.21 s |
 
 In seed 34, the five signers that had stalled paid again after 4.1 s. Real processes don't repeat a schedule, so that proves less than the trials with slow links. No power was lost, and no run had separate machines.
+
+After that rewording the same checker ran twice more on c91c1cd, for 3 minutes: seed 1, and seed 51 with `--vector-signing 7`. Every check held, and the longest waits were 3.57 and 2.93 s.
