@@ -11,12 +11,12 @@ GOLANGCI := .tools/golangci-lint-$(GOLANGCI_VERSION)/golangci-lint
 PYTHON_TOOLS := .tools/python/bin
 PYTHON_CONFIG := clients/python/pyproject.toml
 
-# PKGS narrows test and lint: make lint PKGS=./internal/order/...
+# PKGS narrows test and lint: make lint PKGS=./internal/core/order/...
 PKGS ?= ./...
 
 # These tests start real clusters. They run after the others, whose simulations take
 # every core, and never from the cache, which doesn't know that they depend on the whole program.
-CLUSTERS := quorate/cmd/quorate quorate/internal/host quorate/internal/local quorate/test/%
+CLUSTERS := quorate/cmd/quorate quorate/internal/server/host quorate/internal/lab/local quorate/test/%
 PACKAGES = $(or $(shell go list $(PKGS)),$(error no packages match $(PKGS)))
 go_test = $(if $2,go test $1 $2)
 
@@ -33,14 +33,14 @@ test:
 	@$(call go_test,-count=1,$(filter $(CLUSTERS),$(PACKAGES)))
 
 # The packages that start goroutines. The host's tests build the program, which GOFLAGS reaches too.
-RACY := ./client/... $(addprefix ./internal/,$(addsuffix /...,signer host peer api admin store openfiles ledger/remote))
+RACY := ./client/... $(addprefix ./internal/,$(addsuffix /...,server base/store base/openfiles chain/remote))
 
 test-race:
 	GOFLAGS='$(GOFLAGS) -race' GORACE=halt_on_error=1 go test -count=1 -p 2 $(RACY)
 
 # What a processor without AVX-512 IFMA runs, whatever this one has.
 test-portable:
-	go test -tags purego $(addprefix ./internal/,ecdsa lanes multisha shalanes receipt ledger/verify ledger/node)
+	go test -tags purego $(addprefix ./internal/,crypto/... core/receipt chain/verify chain/node)
 
 test-python: build
 	clients/python/check bin/quorate

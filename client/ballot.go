@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"quorate/internal/request"
+	"quorate/internal/core/request"
 )
 
 // ballot keeps each signer's latest word on one request, until there is one to believe.

@@ -9,9 +9,9 @@ import (
 	"net/url"
 	"time"
 
-	"quorate/internal/api/wire"
-	"quorate/internal/bitcoin"
-	"quorate/internal/request"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/server/api/wire"
 )
 
 // batch carries calls to their acknowledgement or refusal, or until they are postponed.

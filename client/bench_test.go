@@ -7,8 +7,8 @@ import (
 	"sync"
 	"testing"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apitest"
+	"quorate/internal/server/api"
+	"quorate/internal/server/api/apitest"
 )
 
 // BenchmarkSend is the cost of a withdrawal, from Send to its confirmation, to the client and the API

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"quorate/internal/request"
+	"quorate/internal/core/request"
 )
 
 // call is one use of Send. Calls with the same id are independent: each is submitted, and gets the

@@ -8,12 +8,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apitest"
-	"quorate/internal/api/wire"
-	"quorate/internal/charter"
-	"quorate/internal/request"
-	"quorate/internal/treasury"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+	"quorate/internal/server/api"
+	"quorate/internal/server/api/apitest"
+	"quorate/internal/server/api/wire"
 )
 
 // trialOf returns a group with the same keys, and so the same address, under another charter.

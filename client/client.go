@@ -26,8 +26,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"quorate/internal/api/wire"
-	"quorate/internal/directory"
+	"quorate/internal/identity/directory"
+	"quorate/internal/server/api/wire"
 )
 
 // DefaultMaxPending is the default of [Config.MaxPending]. A pending withdrawal takes about 500

@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apitest"
-	"quorate/internal/bitcoin"
-	"quorate/internal/charter"
-	"quorate/internal/charter/chartertest"
-	"quorate/internal/request"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/server/api"
+	"quorate/internal/server/api/apitest"
 )
 
 func TestWithdraw(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/request"
+	"quorate/internal/core/request"
 )
 
 // No confirmation may be missed, and three things see to that.

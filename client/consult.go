@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"time"
 
-	"quorate/internal/request"
+	"quorate/internal/core/request"
 )
 
 const (

@@ -20,9 +20,9 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"quorate/internal/api/wire"
-	"quorate/internal/charter"
-	"quorate/internal/tlsid"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/tlsid"
+	"quorate/internal/server/api/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/charter"
+	"quorate/internal/identity/charter"
 )
 
 const (

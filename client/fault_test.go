@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/api/apitest"
-	"quorate/internal/charter"
-	"quorate/internal/charter/chartertest"
-	"quorate/internal/request"
-	"quorate/internal/treasury"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/server/api/apitest"
 )
 
 // TestTwoBadSigners spoils the signer that has the stream and one more, while confirmations are

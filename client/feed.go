@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quorate/internal/api/wire"
-	"quorate/internal/sleep"
+	"quorate/internal/base/sleep"
+	"quorate/internal/server/api/wire"
 )
 
 const (

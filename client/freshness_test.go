@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"quorate/internal/api/apitest"
+	"quorate/internal/server/api/apitest"
 )
 
 func TestARepeatedAcknowledgementDoesNotTakeAStatusBack(t *testing.T) {

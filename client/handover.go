@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 
-	"quorate/internal/api/wire"
-	"quorate/internal/request"
+	"quorate/internal/core/request"
+	"quorate/internal/server/api/wire"
 )
 
 // CodeClosed answers a new id at a group that has closed for good. Nothing is recorded, and the same

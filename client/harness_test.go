@@ -14,14 +14,14 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apitest"
-	"quorate/internal/charter"
-	"quorate/internal/charter/chartertest"
-	"quorate/internal/request"
-	"quorate/internal/sleep"
-	"quorate/internal/tlsid"
-	"quorate/internal/treasury"
+	"quorate/internal/base/sleep"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/identity/tlsid"
+	"quorate/internal/server/api"
+	"quorate/internal/server/api/apitest"
 )
 
 var shop = chartertest.Key("shop") // another requester

@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/api/apitest"
-	"quorate/internal/api/wire"
-	"quorate/internal/bitcoin"
-	"quorate/internal/charter"
-	"quorate/internal/charter/chartertest"
-	"quorate/internal/request"
-	"quorate/internal/treasury"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/server/api/apitest"
+	"quorate/internal/server/api/wire"
 )
 
 // stallLimit is how long any lie may hold a caller, on the world's clock.

@@ -7,8 +7,8 @@ import (
 	"net/url"
 	"strconv"
 
-	"quorate/internal/api/wire"
-	"quorate/internal/charter"
+	"quorate/internal/identity/charter"
+	"quorate/internal/server/api/wire"
 )
 
 // List returns a page of requests, oldest first. Enough signers vouch for each request in it, for

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"quorate/internal/api/wire"
+	"quorate/internal/server/api/wire"
 )
 
 var askName = message{path: "requester", instant: true}

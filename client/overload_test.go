@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apitest"
-	"quorate/internal/request"
-	"quorate/internal/sleep"
-	"quorate/internal/treasury"
+	"quorate/internal/base/sleep"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/server/api"
+	"quorate/internal/server/api/apitest"
 )
 
 const capacity = 2000 // requests a second

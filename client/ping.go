@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"quorate/internal/sleep"
+	"quorate/internal/base/sleep"
 )
 
 const (

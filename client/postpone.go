@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/sleep"
+	"quorate/internal/base/sleep"
 )
 
 // The group may answer a withdrawal with "not now": payouts are paused, or a refusal awaits news of

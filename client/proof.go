@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"strings"
 
-	"quorate/internal/api/wire"
-	"quorate/internal/bitcoin"
-	"quorate/internal/receipt"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/receipt"
+	"quorate/internal/server/api/wire"
 )
 
 // maxKeptLinks bounds the receipts kept from one answer. Each has its own copy of the links, and a liar

@@ -8,7 +8,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"quorate/internal/api/wire"
+	"quorate/internal/server/api/wire"
 )
 
 const probeTimeout = 5 * time.Second

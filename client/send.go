@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 
-	"quorate/internal/api/wire"
-	"quorate/internal/bitcoin"
-	"quorate/internal/request"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/server/api/wire"
 )
 
 // Check returns the error that a signer would give a badly written withdrawal, or nil.

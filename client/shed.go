@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"quorate/internal/fading"
+	"quorate/internal/base/fading"
 )
 
 // A lane is first come, first served. Offered more than the group can pay, it would grow until each call

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/api/wire"
+	"quorate/internal/server/api/wire"
 )
 
 const (

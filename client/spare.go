@@ -3,7 +3,7 @@ package client
 import (
 	"sync"
 
-	"quorate/internal/api/wire"
+	"quorate/internal/server/api/wire"
 )
 
 // maxSpare is beyond any honest answer's length. A liar's longer list is not kept.

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"time"
 
-	"quorate/internal/api/wire"
-	"quorate/internal/request"
+	"quorate/internal/core/request"
+	"quorate/internal/server/api/wire"
 )
 
 const (

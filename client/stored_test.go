@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"testing"
 
-	"quorate/internal/api/apitest"
+	"quorate/internal/server/api/apitest"
 )
 
 func TestEveryKindOfResultSurvivesBeingStored(t *testing.T) {

@@ -1,9 +1,9 @@
 package client
 
 import (
-	"quorate/internal/api/wire"
-	"quorate/internal/charter"
-	"quorate/internal/request"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+	"quorate/internal/server/api/wire"
 )
 
 // Withdrawal asks for one payment.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"quorate/internal/api/wire"
+	"quorate/internal/server/api/wire"
 )
 
 // unmarshalResults decodes text into answer, of which list is the field "results". The JSON decoder took a fifth

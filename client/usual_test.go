@@ -9,7 +9,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"quorate/internal/api/wire"
+	"quorate/internal/server/api/wire"
 )
 
 // readsAlike fails unless the client reads text as the JSON decoder does. It reports whether text is usual.

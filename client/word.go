@@ -1,8 +1,8 @@
 package client
 
 import (
-	"quorate/internal/api/wire"
-	"quorate/internal/request"
+	"quorate/internal/core/request"
+	"quorate/internal/server/api/wire"
 )
 
 // content is the part of a request that never changes.

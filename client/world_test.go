@@ -12,12 +12,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apitest"
-	"quorate/internal/bitcoin"
-	"quorate/internal/request"
-	"quorate/internal/sleep"
-	"quorate/internal/treasury"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/sleep"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/server/api"
+	"quorate/internal/server/api/apitest"
 )
 
 // world is a client and seven signers with no sockets, on a clock that moves only when all wait. Its

@@ -43,7 +43,7 @@ to 25 ms once it kept a real event log and answered reads.
 
 Requests are sorted into 256 parts by id, and reduced to what each is due. Dues and transactions are
 then sorted by txid and joined. Only a part is in memory at a time. Both sides together take 3.5 µs a
-request (`go test ./internal/audit -bench Audit`).
+request (`go test ./internal/ops/audit -bench Audit`).
 
 A one-try request may be paid without its client hearing the txid. Asking the signers for it would
 let them vouch for themselves, so these requests are matched to the leftover payments by address and

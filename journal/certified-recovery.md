@@ -58,7 +58,7 @@ Programs of 0.1.0 kept no chain, and stop at different epochs. Keeping the three
 
 Both of these were found while the recovery rules were being modelled, and both are in 0.1.0. [Models](models.md) has the traces.
 
-1. A signer counted as recovered once it held what four witnesses held. But it may have forgotten a block that reached none of them, and then signs a twin. Three signers that lose their disks *one after another*, each after the last was `ready`, put three twins in one round. The order split with no liar at all, and two templates spent one coin (`internal/sim/lost_disks_test.go`). A signer now stays a fault until a quorum has attested two rounds past the point that it matched.
+1. A signer counted as recovered once it held what four witnesses held. But it may have forgotten a block that reached none of them, and then signs a twin. Three signers that lose their disks *one after another*, each after the last was `ready`, put three twins in one round. The order split with no liar at all, and two templates spent one coin (`internal/lab/sim/lost_disks_test.go`). A signer now stays a fault until a quorum has attested two rounds past the point that it matched.
 2. The four witnesses answered at different times, so several could be old disks in turn. They must now all have been running when one question was asked. That costs one more round trip at a start.
 
 Requiring a signer to have decided as far as each witness was considered for the first, and dropped. One liar can leave two signers an epoch ahead with no certificate, and after a restart the other four would then never level. Staying out of the rounds below the matched top has the same effect.

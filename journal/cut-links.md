@@ -8,7 +8,7 @@ I expected fetches sent over dead links, and shares sent to a collector that can
 On real links the cuts don't stay one-way. A connection that is silent for 5 s is closed, and the handshake needs both directions. So there are two upsets, and after the second, signers 0 and 3 hear only three peers each.
 
 ## Designs
-Simulated waits in ms, over 10 s from the cut. The last column is for 40 random patterns of two to eight cuts. `go test ./internal/sim -run 'CutLinks|RandomCuts' -cuts 40 -v` measures the present code.
+Simulated waits in ms, over 10 s from the cut. The last column is for 40 random patterns of two to eight cuts. `go test ./internal/lab/sim -run 'CutLinks|RandomCuts' -cuts 40 -v` measures the present code.
 
 | | one way: p50, p99 | both ways | random p99: median, worst |
 |---|---|---|---|

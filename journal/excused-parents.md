@@ -3,7 +3,7 @@
 ## The problem
 A signer accepts a block whose parent it lacks if that parent's place is closed: settled by an epoch that every peer can get. Liars look for an epoch that one signer counts as such and its peers can't get. They let that signer alone decide it, with twins, and show it a block whose made-up parent lies there. Once it has built on that block, the other four can accept nothing more of it, and the five stand still for good.
 
-A review found two such epochs. Both are tests in `internal/sim/excuses_test.go`, and paid nothing in 30 s.
+A review found two such epochs. Both are tests in `internal/lab/sim/excuses_test.go`, and paid nothing in 30 s.
 
 | the epoch | why peers couldn't get it | now |
 |---|---|---|

@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 ## Problem
-The benchmark's audit and the other tests share their authors, client and parsers with the product, so one misreading could sit on both sides. `test/promises` was written by a model that saw only the promises, the manual, the OpenAPI file and `--help`. The ledger's bodies are binary and were then specified only in code, so it uses `internal/ledger/remote`, known from its Go doc and from printing what it returns. It relies on that client and the ledger node for a true list of transactions.
+The benchmark's audit and the other tests share their authors, client and parsers with the product, so one misreading could sit on both sides. `test/promises` was written by a model that saw only the promises, the manual, the OpenAPI file and `--help`. The ledger's bodies are binary and were then specified only in code, so it uses `internal/chain/remote`, known from its Go doc and from printing what it returns. It relies on that client and the ledger node for a true list of transactions.
 
 ## Choices
 - **The payee's address holds the request's number.** Matching by the signers' txids would trust them. The price: two ids never have the same address and amount.

@@ -10,7 +10,7 @@ I chose Spin over TLA+ because it is one small Debian package that needs only a 
 
 ### Disks lost in turn (0.1.0)
 
-This came from writing down what the model should assume. The commit rule needs at most `liars` equivocators in a round, and 0.1.0 counted a signer as recovered once it held what its witnesses held. But it has still forgotten any block that reached none of them. `internal/sim/lost_disks_test.go` splits the order that way with no liar. The model's shortest trace, at 3-of-4 (`sound-after-levelling`):
+This came from writing down what the model should assume. The commit rule needs at most `liars` equivocators in a round, and 0.1.0 counted a signer as recovered once it held what its witnesses held. But it has still forgotten any block that reached none of them. `internal/lab/sim/lost_disks_test.go` splits the order that way with no liar. The model's shortest trace, at 3-of-4 (`sound-after-levelling`):
 
     0 and 1 sign round 3; nobody gets either block
     0 loses its disk, levels, counts as recovered, and signs round 3 again

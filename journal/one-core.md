@@ -37,6 +37,6 @@ Signing on a second, low-priority thread should keep the loop punctual. It does,
 Commit 0858fa0 is the last with two threads on one core.
 
 ## Signatures
-Ed25519 checks were 23% of a signer's CPU at 2,000/s. `curve25519-voi` with cached key tables took 45 µs against the standard library's 131, on a loaded machine; in place it fell only to 18%. The library was last changed in 2023, so it is confined to `internal/edsig` and tested against the standard one. Skipping the check for a block that comes over its author's own link doesn't work: a liar could then have an honest signer reference a block that nobody else can accept.
+Ed25519 checks were 23% of a signer's CPU at 2,000/s. `curve25519-voi` with cached key tables took 45 µs against the standard library's 131, on a loaded machine; in place it fell only to 18%. The library was last changed in 2023, so it is confined to `internal/crypto/edsig` and tested against the standard one. Skipping the check for a block that comes over its author's own link doesn't work: a liar could then have an honest signer reference a block that nobody else can accept.
 
 Compiler flags and larger tables for libsecp256k1 gained about 5%, and were left out, since a plain `go build` wouldn't get them. At full load ECDSA is 43 to 58% of the signer's CPU, and nothing else is above 15%. It takes 20 µs on an idle core and about 40 when the host is busy. That is the next bottleneck; the remedies that I know are hand-made cryptography, which treasury keys don't get.

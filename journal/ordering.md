@@ -20,7 +20,7 @@ Both fetch a chunk from one peer and its hash from two more. That replaced a has
 A signer skips round r only if round r-2 is decided. That rule came second-hand. I could not find the paper by Qiu, Xiao and Shao to check it against, so it rests on the simulation alone.
 
 ## Benching unreliable signers: built, and lost
-Traces from seven one-core virtual machines at 2,000/s showed one machine missing 27 to 46% of its slots, and a fifth of the epochs waiting one to three extra rounds for an anchor. A block that reaches some signers in time and others not is the costly case. So I had all signers agree, from the order, to pass over a signer that had missed 3 of 16 slots, and reference its blocks a round late. The code is in commit 33fd8d8, `internal/order/bench.go`.
+Traces from seven one-core virtual machines at 2,000/s showed one machine missing 27 to 46% of its slots, and a fifth of the epochs waiting one to three extra rounds for an anchor. A block that reaches some signers in time and others not is the costly case. So I had all signers agree, from the order, to pass over a signer that had missed 3 of 16 slots, and reference its blocks a round late. The code is in commit 33fd8d8, `internal/core/order/bench.go`.
 
 | 12 s runs | epochs decided late | p99 ms |
 |---|---|---|

@@ -14,7 +14,7 @@ Reads carry a signed expiry time, and not a signature for each call. A signer ve
 
 ## Cost
 
-On one core of a busy shared machine, in batches of 200 with P2WPKH addresses (`go test ./internal/request ./internal/api -run - -bench . -cpu 1`):
+On one core of a busy shared machine, in batches of 200 with P2WPKH addresses (`go test ./internal/core/request ./internal/server/api -run - -bench . -cpu 1`):
 
 | work for each withdrawal | paid by | at first | now |
 |---|---|---|---|

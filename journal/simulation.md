@@ -1,7 +1,7 @@
 # The seeded simulation
 
 The promises are about rare interleavings, which real processes reach too slowly and never twice. So the
-replica is a state machine, and `internal/sim` runs it from a seed. `docs/testing.md` says what it checks.
+replica is a state machine, and `internal/lab/sim` runs it from a seed. `docs/testing.md` says what it checks.
 
 ## Choices
 
@@ -65,7 +65,7 @@ and 222), but after later changes the witness bug escaped 2,500 seeds, so those 
 ## The flood of twins
 
 Twins were charged to the peer that delivered them, until their round was dropped. So liars could fill the
-budgets of honest peers, and then rounds stopped, and refunds with them. `internal/order/flood_test.go` shows each
+budgets of honest peers, and then rounds stopped, and refunds with them. `internal/core/order/flood_test.go` shows each
 honest signer its own 1 MiB version of every block of two liars for 3 s, and then silences them.
 
 | flood | epochs during it, before and after the fix | epochs in the next second |

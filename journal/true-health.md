@@ -1,6 +1,6 @@
 # Making health true
 
-**Problem.** Release 0.2.0's health was false in five ways. Each is now a test in `internal/sim/health_test.go`, `duties_test.go` or `internal/signer/stall_test.go`.
+**Problem.** Release 0.2.0's health was false in five ways. Each is now a test in `internal/lab/sim/health_test.go`, `duties_test.go` or `internal/server/signer/stall_test.go`.
 
 | on 0.2.0 | cause |
 |---|---|

@@ -67,7 +67,7 @@ We took the second. One wrong signature is always caught. Someone who can place 
 
 **What verification can't see.** A wrong nonce, used throughout, gives a valid signature. The default path now derives nonces in our code at all seven signers, so it has the sample too, and a signer's first batch is always sampled. A batch is also signed from copies of the key and the hashes, which are compared with the originals afterwards: otherwise a bit that flipped between derivation and use would pair one nonce with two hashes. A bit that flips in a finished nonce before its first use is caught only by the sample. The library has the same gap, but its nonce waits for microseconds, and ours for up to half a millisecond.
 
-**Hashing in turn.** We expected `crypto/sha256` to run at the SHA unit's speed. A block took 90 ns through `Sum` and 51 in a chain of writes, but 32 when successive writes went to separate hashes, because the processor then overlaps them. `Sum` and a reused state both prevent that. `internal/multisha` pads by hand and reads the saved states. Sixteen lanes of our own SHA-256 would save about 0.6 µs more (computed), but they would see the key.
+**Hashing in turn.** We expected `crypto/sha256` to run at the SHA unit's speed. A block took 90 ns through `Sum` and 51 in a chain of writes, but 32 when successive writes went to separate hashes, because the processor then overlaps them. `Sum` and a reused state both prevent that. `internal/crypto/multisha` pads by hand and reads the saved states. Sixteen lanes of our own SHA-256 would save about 0.6 µs more (computed), but they would see the key.
 
 **Calls of 32.** Go can't preempt a call into C, and on one core it hands the processor to another thread only after a millisecond or two. Half a millisecond stays under that.
 
@@ -80,9 +80,9 @@ We took the second. One wrong signature is always caught. Someone who can place 
 ## Tests
 | what | result |
 |---|---|
-| `go test ./internal/ecdsa -run AreTheLibrarys -signatures 2500000 -seed 2` | 10 million signatures on each path, in batches of 0 to 699 with a new key for each: all the library's, and no alarm |
-| `go test ./internal/lanes -rounds 10000` | 1.28 million each of products, squares, differences and point additions at the limbs' extremes, against `math/big` and gnark-crypto, within their stated bounds |
-| `go test ./internal/ecdsa -run Timing -timings 2000000 -v` | Welch's t was at most 1.1 for the comb with no blinding, the nonces, and the whole way to s. A planted branch on 64 secret bits gave 169. The machine was busy, which hides small leaks. |
+| `go test ./internal/crypto/ecdsa -run AreTheLibrarys -signatures 2500000 -seed 2` | 10 million signatures on each path, in batches of 0 to 699 with a new key for each: all the library's, and no alarm |
+| `go test ./internal/crypto/lanes -rounds 10000` | 1.28 million each of products, squares, differences and point additions at the limbs' extremes, against `math/big` and gnark-crypto, within their stated bounds |
+| `go test ./internal/crypto/ecdsa -run Timing -timings 2000000 -v` | Welch's t was at most 1.1 for the comb with no blinding, the nonces, and the whole way to s. A planted branch on 64 secret bits gave 169. The machine was busy, which hides small leaks. |
 
 Nothing here looks at power, or at leaks through the processor's frequency.
 

@@ -11,10 +11,10 @@ import (
 	"testing"
 
 	"quorate/client"
-	"quorate/internal/bitcoin"
-	"quorate/internal/directory"
-	"quorate/internal/ledger/remote"
-	"quorate/internal/local"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/remote"
+	"quorate/internal/identity/directory"
+	"quorate/internal/lab/local"
 )
 
 // TestCurlRecipe runs the shell blocks of docs/api.md against a real cluster with TLS.

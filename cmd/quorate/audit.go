@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/audit/live"
-	"quorate/internal/charter"
-	"quorate/internal/directory"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
+	"quorate/internal/ops/audit/live"
 )
 
 func init() {

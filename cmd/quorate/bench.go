@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"quorate/internal/bench"
-	"quorate/internal/bench/faults"
-	"quorate/internal/bench/report"
-	"quorate/internal/bench/workload"
+	"quorate/internal/lab/bench"
+	"quorate/internal/lab/bench/faults"
+	"quorate/internal/lab/bench/report"
+	"quorate/internal/lab/bench/workload"
 )
 
 type benchFlags struct {

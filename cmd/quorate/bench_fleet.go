@@ -16,13 +16,13 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"quorate/internal/bench"
-	"quorate/internal/bench/report"
-	"quorate/internal/bench/usage"
-	"quorate/internal/bench/workload"
-	"quorate/internal/directory"
-	"quorate/internal/fleet"
-	"quorate/internal/keys"
+	"quorate/internal/identity/directory"
+	"quorate/internal/identity/keys"
+	"quorate/internal/lab/bench"
+	"quorate/internal/lab/bench/report"
+	"quorate/internal/lab/bench/usage"
+	"quorate/internal/lab/bench/workload"
+	"quorate/internal/ops/fleet"
 )
 
 // runningFlags say which part of a running cluster to drive, and when.

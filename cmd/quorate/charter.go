@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/bitcoin"
-	"quorate/internal/charter"
-	"quorate/internal/keys"
-	"quorate/internal/ledger/remote"
-	"quorate/internal/review"
-	"quorate/internal/treasury"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/remote"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/keys"
+	"quorate/internal/ops/review"
 )
 
 const charterFile = "charter.toml"

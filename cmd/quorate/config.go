@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/config"
+	"quorate/internal/server/config"
 )
 
 func init() {

@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
-	"quorate/internal/charter"
-	"quorate/internal/directory"
-	"quorate/internal/keys"
-	"quorate/internal/ledger/remote"
+	"quorate/internal/chain/remote"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
+	"quorate/internal/identity/keys"
 )
 
 // signerKeyFile is the name that keygen gives to an operator's keys.

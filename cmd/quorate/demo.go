@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/bench"
-	"quorate/internal/bench/report"
-	"quorate/internal/bench/workload"
+	"quorate/internal/lab/bench"
+	"quorate/internal/lab/bench/report"
+	"quorate/internal/lab/bench/workload"
 )
 
 func init() {

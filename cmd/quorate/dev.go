@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/bitcoin"
-	"quorate/internal/ledger/remote"
-	"quorate/internal/local"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/remote"
+	"quorate/internal/lab/local"
 )
 
 // devPayee is a regtest address for trying things out. Nobody has its key.

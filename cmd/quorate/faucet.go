@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/bitcoin"
-	"quorate/internal/keys"
-	"quorate/internal/ledger"
-	"quorate/internal/ledger/remote"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/remote"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/keys"
 )
 
 type faucetFlags struct {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/fleet"
-	"quorate/internal/local"
+	"quorate/internal/lab/local"
+	"quorate/internal/ops/fleet"
 )
 
 func init() {

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"quorate/client"
-	"quorate/internal/api/wire"
-	"quorate/internal/charter/chartertest"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/server/api/wire"
 )
 
 func TestHealthBlamesTheGroupOnlyOnTheWordOfThree(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/config"
-	"quorate/internal/host"
+	"quorate/internal/server/config"
+	"quorate/internal/server/host"
 )
 
 func init() {

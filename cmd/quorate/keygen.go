@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/charter"
-	"quorate/internal/directory"
-	"quorate/internal/keys"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
+	"quorate/internal/identity/keys"
 )
 
 func init() {

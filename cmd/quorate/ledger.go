@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/keys"
-	"quorate/internal/ledger/node"
+	"quorate/internal/chain/node"
+	"quorate/internal/identity/keys"
 )
 
 const defaultLedgerAddress = "127.0.0.1:7400"

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/bitcoin"
-	"quorate/internal/ledger"
-	"quorate/internal/ledger/remote"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/remote"
+	"quorate/internal/core/ledger"
 )
 
 // These commands ask the ledger and no signer, so they can check what a signer has said.

@@ -16,8 +16,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/logsink"
-	"quorate/internal/outfile"
+	"quorate/internal/base/outfile"
+	"quorate/internal/server/logsink"
 )
 
 // Exit codes. Scripts rely on them, so they are listed in docs/cli.md.

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
-	"quorate/internal/api/wire"
-	"quorate/internal/request"
+	"quorate/internal/core/request"
+	"quorate/internal/server/api/wire"
 )
 
 func init() {

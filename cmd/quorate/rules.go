@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
-	"quorate/internal/charter"
-	"quorate/internal/review"
+	"quorate/internal/identity/charter"
+	"quorate/internal/ops/review"
 )
 
 func init() {

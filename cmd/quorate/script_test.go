@@ -14,7 +14,7 @@ import (
 	"filippo.io/age"
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"quorate/internal/keys"
+	"quorate/internal/identity/keys"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"quorate": main}) }

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"quorate/internal/host"
+	"quorate/internal/server/host"
 )
 
 func init() {

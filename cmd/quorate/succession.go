@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/charter"
-	"quorate/internal/review"
-	"quorate/internal/succession"
+	"quorate/internal/identity/charter"
+	"quorate/internal/ops/review"
+	"quorate/internal/ops/succession"
 )
 
 func init() {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"quorate/internal/fleet"
+	"quorate/internal/ops/fleet"
 )
 
 // declareVectorSigning adds the flag that sets a fleet.Plan's VectorSigning.

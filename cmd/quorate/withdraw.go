@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
-	"quorate/internal/api/wire"
-	"quorate/internal/payouts"
-	"quorate/internal/request"
+	"quorate/internal/core/request"
+	"quorate/internal/ops/payouts"
+	"quorate/internal/server/api/wire"
 )
 
 type withdrawFlags struct {

@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"quorate/client"
-	"quorate/internal/payouts"
+	"quorate/internal/ops/payouts"
 )
 
 // fileSummary is what withdraw --file prints.

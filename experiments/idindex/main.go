@@ -21,9 +21,9 @@ import (
 	"syscall"
 	"time"
 
-	"quorate/internal/store"
-	"quorate/internal/treasury/ids"
-	"quorate/internal/treasury/paged"
+	"quorate/internal/base/store"
+	"quorate/internal/core/treasury/ids"
+	"quorate/internal/core/treasury/paged"
 )
 
 // perFlush is a quarter of a second at 20,000 requests a second.

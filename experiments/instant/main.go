@@ -16,12 +16,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"quorate/internal/api"
-	"quorate/internal/api/apitest"
-	"quorate/internal/directory"
-	"quorate/internal/keys"
-	"quorate/internal/ledger/node"
-	"quorate/internal/tlsid"
+	"quorate/internal/chain/node"
+	"quorate/internal/identity/directory"
+	"quorate/internal/identity/keys"
+	"quorate/internal/identity/tlsid"
+	"quorate/internal/server/api"
+	"quorate/internal/server/api/apitest"
 )
 
 func must[T any](v T, err error) T {

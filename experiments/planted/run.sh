@@ -10,7 +10,7 @@ here=$PWD
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
 cp -R ../../go.mod ../../go.sum ../../internal "$copy"
-cd "$copy/internal/sim"
+cd "$copy/internal/lab/sim"
 
 missed=0
 for name; do

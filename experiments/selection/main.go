@@ -30,10 +30,10 @@ import (
 	"sync"
 	"text/tabwriter"
 
-	"quorate/internal/bitcoin"
-	"quorate/internal/charter"
-	"quorate/internal/store/memstore"
-	"quorate/internal/treasury/treasurytest"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
 )
 
 // A scenario is a pool and what happens to it: deposits are positive, and withdrawals negative.

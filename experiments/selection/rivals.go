@@ -5,9 +5,9 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"quorate/internal/bitcoin"
-	"quorate/internal/charter/chartertest"
-	"quorate/internal/treasury/treasurytest"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter/chartertest"
 )
 
 // A picker is a pool with a rule for which coin goes next.

@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"quorate/internal/order"
-	"quorate/internal/peer"
-	"quorate/internal/replica"
-	"quorate/internal/signer/signertest"
+	"quorate/internal/core/order"
+	"quorate/internal/core/replica"
+	"quorate/internal/server/peer"
+	"quorate/internal/server/signer/signertest"
 )
 
 const size, liar = signertest.Size, 6

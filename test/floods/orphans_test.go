@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/order"
-	"quorate/internal/peer"
-	"quorate/internal/receipt"
-	"quorate/internal/replica"
-	"quorate/internal/treasury"
+	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
+	"quorate/internal/core/replica"
+	"quorate/internal/core/treasury"
+	"quorate/internal/server/peer"
 )
 
 // orphans returns n of the liar's blocks, parents last. Each names as many parents as it may. A few

@@ -19,8 +19,8 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"quorate/internal/bitcoin"
-	"quorate/internal/ledger/protocol"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/protocol"
 )
 
 // btcd is a real node on regtest, with no peers, that relays only standard transactions.

@@ -19,12 +19,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/client"
-	"quorate/internal/bitcoin"
-	"quorate/internal/directory"
-	"quorate/internal/ledger"
-	"quorate/internal/ledger/remote"
-	"quorate/internal/local"
-	"quorate/internal/testbin"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/remote"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/directory"
+	"quorate/internal/lab/local"
+	"quorate/internal/lab/testbin"
 )
 
 var (

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	// The one import from the product: the client for the ledger's binary calls (docs/ledger.md).
-	"quorate/internal/ledger/remote"
+	"quorate/internal/chain/remote"
 )
 
 type totals struct {

@@ -19,12 +19,12 @@ import (
 	"time"
 
 	"quorate/client"
-	"quorate/internal/charter"
-	"quorate/internal/directory"
-	"quorate/internal/fleet"
-	"quorate/internal/keys"
-	"quorate/internal/local"
-	"quorate/internal/testbin"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
+	"quorate/internal/identity/keys"
+	"quorate/internal/lab/local"
+	"quorate/internal/lab/testbin"
+	"quorate/internal/ops/fleet"
 )
 
 // Besides the cluster, an archive holds what it answered last, and an operator's files.

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"quorate/client"
-	"quorate/internal/bitcoin"
-	"quorate/internal/charter"
-	"quorate/internal/ledger/remote"
-	"quorate/internal/local"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/remote"
+	"quorate/internal/identity/charter"
+	"quorate/internal/lab/local"
 )
 
 var release = flag.String("release", "", "write testdata/RELEASE.zip")

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"quorate/client"
-	"quorate/internal/local"
+	"quorate/internal/lab/local"
 )
 
 // setup names the programs with which a cluster begins.

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"quorate/internal/fleet"
-	"quorate/internal/treasury"
+	"quorate/internal/core/treasury"
+	"quorate/internal/ops/fleet"
 )
 
 // Signers of 0.2.0 and of the present program work together, so every client must be paid at every step.

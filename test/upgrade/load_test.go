@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"quorate/client"
-	"quorate/internal/bitcoin"
+	"quorate/internal/base/bitcoin"
 )
 
 func payee(id string) string {

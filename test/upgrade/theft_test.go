@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"quorate/client"
-	"quorate/internal/charter/chartertest"
+	"quorate/internal/identity/charter/chartertest"
 )
 
 // Version 2 of the plan holds nothing, so the runbook for a stolen key must not get past the resume.

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"quorate/internal/testbin"
+	"quorate/internal/lab/testbin"
 )
 
 var present string

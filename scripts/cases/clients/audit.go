@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/client"
-	"quorate/internal/bitcoin"
-	"quorate/internal/sleep"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/sleep"
 	"quorate/scripts/cases/internal/rig"
 )
 

@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"quorate/client"
-	"quorate/internal/bench/report"
-	"quorate/internal/local"
-	"quorate/internal/sleep"
+	"quorate/internal/base/sleep"
+	"quorate/internal/lab/bench/report"
+	"quorate/internal/lab/local"
 	"quorate/scripts/cases/internal/rig"
 )
 

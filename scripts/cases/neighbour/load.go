@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/client"
-	"quorate/internal/bench/report"
-	"quorate/internal/bitcoin"
-	"quorate/internal/ledger/remote"
-	"quorate/internal/sleep"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/sleep"
+	"quorate/internal/chain/remote"
+	"quorate/internal/lab/bench/report"
 	"quorate/scripts/cases/internal/rig"
 )
 

@@ -11,11 +11,11 @@ import (
 	"fmt"
 	"time"
 
-	"quorate/internal/charter"
-	"quorate/internal/directory"
-	"quorate/internal/fleet"
-	"quorate/internal/keys"
-	"quorate/internal/local"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
+	"quorate/internal/identity/keys"
+	"quorate/internal/lab/local"
+	"quorate/internal/ops/fleet"
 	"quorate/scripts/cases/internal/rig"
 )
 

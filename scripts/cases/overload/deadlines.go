@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"quorate/client"
-	"quorate/internal/bench/report"
+	"quorate/internal/lab/bench/report"
 	"quorate/scripts/cases/internal/rig"
 )
 

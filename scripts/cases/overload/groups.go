@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"quorate/client"
-	"quorate/internal/sleep"
+	"quorate/internal/base/sleep"
 	"quorate/scripts/cases/internal/rig"
 )
 

@@ -18,9 +18,9 @@ import (
 	"time"
 
 	"quorate/client"
-	"quorate/internal/directory"
-	"quorate/internal/local"
-	"quorate/internal/sleep"
+	"quorate/internal/base/sleep"
+	"quorate/internal/identity/directory"
+	"quorate/internal/lab/local"
 	"quorate/scripts/cases/internal/rig"
 )
 

@@ -18,12 +18,12 @@ import (
 	"time"
 
 	"quorate/client"
-	"quorate/internal/api/wire"
-	"quorate/internal/bitcoin"
-	"quorate/internal/directory"
-	"quorate/internal/request"
-	"quorate/internal/sleep"
-	"quorate/internal/tlsid"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/sleep"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/directory"
+	"quorate/internal/identity/tlsid"
+	"quorate/internal/server/api/wire"
 	"quorate/scripts/cases/internal/rig"
 )
 

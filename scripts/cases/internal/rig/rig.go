@@ -16,11 +16,11 @@ import (
 	"time"
 
 	"quorate/client"
-	"quorate/internal/bitcoin"
-	"quorate/internal/directory"
-	"quorate/internal/ledger/remote"
-	"quorate/internal/local"
-	"quorate/internal/sleep"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/sleep"
+	"quorate/internal/chain/remote"
+	"quorate/internal/identity/directory"
+	"quorate/internal/lab/local"
 )
 
 const (

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/verify"
+	"quorate/internal/core/ledger"
+)
+
+// account is all that the node holds for one address.
+type account struct {
+	number uint32 // stands for the script in keys; 0 if the address is not registered, and so is empty
+	script []byte
+	wallet atomic.Pointer[verify.Wallet] // known from the first witness
+
+	depositing sync.Mutex // held from asking whether a deposit is new until it is queued
+
+	mu       sync.Mutex
+	totals   ledger.Totals // as of the last block shown
+	coins    coinSet
+	pending  map[bitcoin.TxID]*spend        // the mempool, and nil for each deposit that is not shown yet
+	judging  map[bitcoin.TxID]chan struct{} // see judgeInTurn
+	mempool  []*spend                       // in order of arrival, until their block is shown
+	deposits []*deposit                     // until they are in a block
+	tip      tip
+	audience
+}
+
+func newAccount(number uint32, script []byte) *account {
+	return &account{
+		number:   number,
+		script:   slices.Clone(script),
+		pending:  map[bitcoin.TxID]*spend{},
+		judging:  map[bitcoin.TxID]chan struct{}{},
+		audience: audience{followers: map[*follower]bool{}},
+	}
+}
+
+// tip is where an account's last block ends, whether or not that is shown yet.
+type tip struct {
+	at     time.Time // when it is shown
+	totals ledger.Totals
+	hash   [32]byte // of the entry at totals.Head
+	spends int      // how many of the mempool's are in blocks
+}
+
+// holds reports whether a txid is known without asking the archive. One leaves memory only after
+// its entry is shown. The caller holds a.mu.
+func (a *account) holds(id bitcoin.TxID) bool {
+	_, pending := a.pending[id]
+	return pending || a.coins.has(id)
+}
+
+// state returns the account's totals.
+func (a *account) state() ledger.Totals {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	totals := a.totals
+	totals.Mempool = len(a.mempool)
+	return totals
+}

@@ -1,0 +1,121 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/sleep"
+	"quorate/internal/chain/protocol"
+)
+
+// maxMinted keeps an account's totals far from overflow. Test pools may exceed the real supply.
+const maxMinted = 1000 * bitcoin.MaxAmount
+
+// deposit is coins that wait for a block.
+type deposit struct {
+	due       time.Time
+	source    protocol.Source
+	coins     []bitcoin.Coin
+	confirmed chan struct{}
+}
+
+// deposit creates coins at script, and returns once they are confirmed. It leaves out those
+// whose txid the account knows, which makes both the faucet and transfers safe to repeat.
+func (n *Node) deposit(ctx context.Context, script []byte, source protocol.Source, coins []bitcoin.Coin) error {
+	a, err := n.registered(script)
+	if err != nil || len(coins) == 0 {
+		return err
+	}
+	if err := checkDeposit(coins, a.state().Minted); err != nil {
+		return err
+	}
+	d := &deposit{due: time.Now(), source: source, coins: coins, confirmed: make(chan struct{})}
+	if source == protocol.Faucet {
+		d.due = d.due.Add(n.Delay)
+		if !sleep.For(ctx, n.Delay-n.lead()) {
+			return context.Cause(ctx)
+		}
+	}
+	if err := n.queue(a, d); err != nil {
+		return err
+	}
+	n.schedule(a)
+	select {
+	case <-d.confirmed:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// queue lines up what is new in d. Even if that is nothing, d takes its turn, since the deposit that
+// it repeats may still be ahead of it.
+func (n *Node) queue(a *account, d *deposit) error {
+	a.depositing.Lock()
+	defer a.depositing.Unlock()
+	n.archive.expect(a.number, d.coins)
+	var fresh [][]bitcoin.Coin
+	for group := range byTxID(d.coins) {
+		a.mu.Lock()
+		held, head := a.holds(group[0].TxID), a.totals.Head
+		a.mu.Unlock()
+		if held {
+			continue
+		}
+		position, _, err := n.archive.find(a.number, head, group[0].TxID)
+		if err != nil {
+			return n.fatal(err)
+		}
+		if position == 0 {
+			fresh = append(fresh, group)
+		}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	d.coins = make([]bitcoin.Coin, 0, len(d.coins))
+	for _, group := range fresh {
+		if !a.holds(group[0].TxID) { // a spend may have taken the txid meanwhile
+			a.pending[group[0].TxID] = nil
+			d.coins = append(d.coins, group...)
+		}
+	}
+	a.deposits = append(a.deposits, d)
+	return nil
+}
+
+func checkDeposit(coins []bitcoin.Coin, minted bitcoin.Amount) error {
+	seen := map[bitcoin.TxID]bool{}
+	for group := range byTxID(coins) {
+		for i, c := range group {
+			switch minted += c.Amount; {
+			case c.Amount < 1:
+				return refusal(fmt.Sprintf("amount: %d is not positive", c.Amount))
+			case minted > maxMinted:
+				return refusal(fmt.Sprintf("amount: one address can be given at most %d in all", maxMinted))
+			case i == 0 && seen[c.TxID], i > 0 && c.Index <= group[i-1].Index:
+				return refusal(fmt.Sprintf("the coins of %s do not stand together, by rising index", c.TxID))
+			}
+		}
+		seen[group[0].TxID] = true
+	}
+	return nil
+}
+
+// byTxID yields each run of coins that share a txid.
+func byTxID(coins []bitcoin.Coin) iter.Seq[[]bitcoin.Coin] {
+	return func(yield func([]bitcoin.Coin) bool) {
+		for rest := coins; len(rest) > 0; {
+			n := 1
+			for n < len(rest) && rest[n].TxID == rest[0].TxID {
+				n++
+			}
+			if !yield(rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
+}

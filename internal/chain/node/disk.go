@@ -1,0 +1,144 @@
+package node
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/base/store"
+	"quorate/internal/chain/protocol"
+	"quorate/internal/core/ledger"
+)
+
+// The first byte of a key says what follows it, and what its value is.
+const (
+	formatSpace  = 'f' // nothing: the format
+	accountSpace = 'a' // script: its number and totals
+	horizonSpace = 'w' // nothing: the Unix nanosecond by which every stored block is due
+	entrySpace   = 'e' // number, position: the entry, as the feed sends it
+	hashSpace    = 'h' // number, position: the entry's hash
+	bodySpace    = 'b' // number, position: the entry's spends, as the audit stream sends them
+	outboxSpace  = 'o' // script, sequence: coins on their way to that script
+
+	pageSpace  = 'p' // number, page and part: coins
+	spendSpace = 's' // number, position: the places of the coins that the write up to there spent
+	sweepSpace = 'u' // number, 0: how far the sweep has come
+
+	indexSpace  = 'i' // the pages of the archive's index
+	countSpace  = 'c' // nothing: how many txids the archive has
+	numberSpace = 'n' // the archive's number for an entry's last txid: the account's number, and the position
+)
+
+func accountKey(script []byte) []byte { return append([]byte{accountSpace}, script...) }
+
+func positionKey(space byte, account uint32, position uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{space}, account), position)
+}
+
+func partKey(account, page uint32, part int) []byte {
+	return positionKey(pageSpace, account, uint64(page)*maxParts+uint64(part))
+}
+
+func numberKey(number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{numberSpace}, number)
+}
+
+func outboxKey(script string, sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(append([]byte{outboxSpace}, script...), sequence)
+}
+
+func appendAccount(dst []byte, number uint32, t ledger.Totals) []byte {
+	for _, v := range [...]uint64{
+		uint64(number), t.Head, t.Coins, t.Spends,
+		uint64(t.Minted), uint64(t.Received), uint64(t.Unspent), uint64(t.Paid), uint64(t.Fees),
+	} {
+		dst = binary.AppendUvarint(dst, v)
+	}
+	return dst
+}
+
+func loadAccounts(kv store.Reader) (map[string]*account, error) {
+	accounts := map[string]*account{}
+	return accounts, scan(kv, []byte{accountSpace}, []byte{accountSpace + 1}, func(key, value []byte) error {
+		r := codec.NewReader(value)
+		a := newAccount(uint32(r.Int(maxAccounts)), key[1:])
+		t := &a.totals
+		t.Head, t.Coins, t.Spends = r.Uvarint(), r.Uvarint(), r.Uvarint()
+		for _, amount := range []*bitcoin.Amount{&t.Minted, &t.Received, &t.Unspent, &t.Paid, &t.Fees} {
+			*amount = bitcoin.Amount(r.Uvarint())
+		}
+		accounts[string(a.script)] = a
+		return r.Close()
+	})
+}
+
+// loadHash returns the hash of an entry that the account has, or zero for position 0.
+func loadHash(kv store.Reader, account uint32, position uint64) (hash [32]byte, err error) {
+	if position == 0 {
+		return hash, nil
+	}
+	value, err := kv.Get(positionKey(hashSpace, account, position))
+	if err == nil && len(value) != len(hash) {
+		err = fmt.Errorf("%w: entry %d has no hash", store.ErrCorrupt, position)
+	}
+	copy(hash[:], value)
+	return hash, err
+}
+
+// loadEntry returns an entry that the account has, without its hash.
+func loadEntry(kv store.Reader, account uint32, position uint64) (ledger.Entry, error) {
+	value, err := kv.Get(positionKey(entrySpace, account, position))
+	r := codec.NewReader(value)
+	entry := protocol.ReadEntry(r)
+	if err == nil && (r.Close() != nil || entry.Position != position) {
+		err = fmt.Errorf("%w: entry %d is missing or malformed", store.ErrCorrupt, position)
+	}
+	return entry, err
+}
+
+// decodeAll has read decode the whole value of each key in [from, to). It passes the key's last number.
+func decodeAll(kv store.Reader, from, to []byte, read func(key uint64, in *codec.Reader)) error {
+	return scan(kv, from, to, func(key, value []byte) error {
+		in := codec.NewReader(value)
+		read(sequenceOf(key), in)
+		if err := in.Close(); err != nil {
+			return fmt.Errorf("%w: key %x: %w", store.ErrCorrupt, key, err)
+		}
+		return nil
+	})
+}
+
+// scan visits the keys in [from, to) until each fails.
+func scan(kv store.Reader, from, to []byte, each func(key, value []byte) error) error {
+	var stopped error
+	err := kv.Scan(from, to, func(key, value []byte) bool {
+		stopped = each(key, value)
+		return stopped == nil
+	})
+	return errors.Join(err, stopped)
+}
+
+// readPositions passes each the values at positions in (after, upTo], joined into pages. It holds
+// no iterator while each runs, so a slow reader pins nothing in the store.
+func (n *Node) readPositions(space byte, a *account, after, upTo uint64, each func(page []byte) error) error {
+	const pageBytes = 64 << 10
+	var page []byte
+	for after < upTo {
+		from, to := positionKey(space, a.number, after+1), positionKey(space, a.number, upTo+1)
+		page = page[:0]
+		err := n.kv.Scan(from, to, func(key, value []byte) bool {
+			after = binary.BigEndian.Uint64(key[len(key)-8:])
+			page = append(page, value...)
+			return len(page) < pageBytes
+		})
+		if err != nil || len(page) == 0 {
+			return n.fatal(err)
+		}
+		if err := each(page); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,218 @@
+// Package node is the simulated ledger: one durable process that stands in for a chain.
+//
+// All state is divided by address, into accounts. A transaction enters an account's mempool in
+// submit.go, is put in a block in block.go, made durable in writer.go, and confirmed in show.go.
+// Followers get the news through feed.go, and a payment to another treasury leaves through
+// outbox.go. server.go is the HTTP face of it all.
+//
+// The unspent coins are in memory (coins.go), and a start reads them from disk (load.go). The
+// history is only on disk (disk.go), where archive.go finds any txid in it.
+//
+// Invariants:
+//   - Only the writer's goroutine makes blocks, with one write and one fsync for all accounts.
+//   - Nothing is shown as confirmed, or sent to another node, before that fsync has returned and
+//     its delay is over.
+//   - An account's lock may be held while the node's is taken, never the other way round.
+//   - Any disk error stops the node. A restart loses the mempool and nothing else.
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store"
+	"quorate/internal/chain/verify"
+)
+
+// The defaults of [Config].
+const (
+	DefaultBlockInterval = 2 * time.Millisecond
+	DefaultFeeRate       = 2
+)
+
+const (
+	// MinFeeRate is the lowest fee that the node accepts, in satoshis for each vbyte.
+	MinFeeRate = 1
+
+	maxAccounts     = 100_000
+	maxMempoolBytes = 512 << 20
+	cacheBytes      = 32 << 20
+)
+
+// Config sets up a node. Only Dir is required.
+type Config struct {
+	Dir           string
+	BlockInterval time.Duration  // the least time from one of an address's blocks to the next
+	Delay         time.Duration  // how long a transaction or deposit waits before it can confirm
+	FeeRate       bitcoin.Amount // what the feed advises
+	KeepWitnesses bool           // store whole transactions, at about five times the size
+
+	Key        ed25519.PrivateKey  // turns on TLS, which listening beyond loopback needs
+	FaucetKeys []ed25519.PublicKey // who, besides ledger nodes, may mint beyond loopback
+	Log        *slog.Logger
+}
+
+// Node is a running ledger. It makes blocks from [Open] until [Node.Close].
+type Node struct {
+	Config
+	kv        store.KV
+	closeDisk func() error
+	tables    *verify.Tables
+	archive   *archive
+	outbox    *outbox
+	cores     chan struct{} // holds a token for each call that is having its turn
+
+	ctx     context.Context // ends when the node closes or fails, with that cause
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+
+	routes       atomic.Pointer[routes]
+	mempoolBytes atomic.Int64
+
+	registering sync.Mutex // held across the fsync that adds accounts
+
+	mu       sync.RWMutex
+	accounts map[string]*account // by script
+	busy     map[*account]bool   // those that may have something to put in a block
+	wake     bell
+}
+
+var errClosed = errors.New("the node is shutting down")
+
+// Open loads the ledger in c.Dir, or creates an empty one.
+func Open(c Config) (*Node, error) {
+	cache := store.NewCache(cacheBytes, 1)
+	defer cache.Close()
+	folder, err := store.Open(c.Dir, store.Options{Cache: cache, Log: c.Log, Tight: true}) // each volume mixes history with what the sweep replaces
+	if err != nil {
+		return nil, err
+	}
+	n, err := start(c, folder.State)
+	if err != nil {
+		_ = folder.Close()
+		return nil, fmt.Errorf("open %s: %w", c.Dir, err)
+	}
+	n.closeDisk = folder.Close
+	return n, nil
+}
+
+func start(c Config, kv store.KV) (*Node, error) {
+	c.BlockInterval = cmp.Or(c.BlockInterval, DefaultBlockInterval)
+	c.FeeRate = cmp.Or(c.FeeRate, DefaultFeeRate)
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	n := &Node{Config: c, kv: kv, closeDisk: kv.Sync, tables: verify.NewTables(), busy: map[*account]bool{}, wake: newBell()}
+	n.cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+	n.routes.Store(&routes{})
+	var err error
+	if n.accounts, err = openAccounts(kv, c.Log); err != nil {
+		return nil, err
+	}
+	if n.archive, err = openArchive(kv); err != nil {
+		return nil, err
+	}
+	// What a killed run wrote last may be readable and yet not durable.
+	if err := kv.Sync(); err != nil {
+		return nil, err
+	}
+	if err := awaitHorizon(kv); err != nil {
+		return nil, err
+	}
+	if n.outbox, err = loadOutbox(n); err != nil {
+		return nil, err
+	}
+	n.archive.keepFilters(c)
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.workers.Go(n.writeBlocks)
+	return n, nil
+}
+
+// Close stops the node and releases its folder.
+func (n *Node) Close() error {
+	n.stop(errClosed)
+	n.workers.Wait()
+	n.routes.Load().close()
+	return errors.Join(n.archive.closeFilters(), n.closeDisk())
+}
+
+// fatal stops the node if err, which comes from the disk, is not nil. It returns err.
+func (n *Node) fatal(err error) error {
+	if err != nil {
+		n.stop(fmt.Errorf("the ledger's disk failed: %w", err))
+	}
+	return err
+}
+
+// find returns the account of script, or nil.
+func (n *Node) find(script []byte) *account {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.accounts[string(script)]
+}
+
+// register gives each script an account, durably. From then on payments to it become its coins.
+func (n *Node) register(scripts ...[]byte) error {
+	n.registering.Lock()
+	defer n.registering.Unlock()
+	var batch store.Batch
+	added := map[string]*account{}
+	for _, script := range scripts {
+		if n.find(script) == nil && added[string(script)] == nil {
+			a := newAccount(uint32(len(n.accounts)+len(added)+1), script)
+			if a.number > maxAccounts {
+				return refusal(fmt.Sprintf("the node already serves %d addresses", maxAccounts))
+			}
+			added[string(script)] = a
+			batch.Set(accountKey(script), appendAccount(nil, a.number, a.totals))
+		}
+	}
+	if len(added) == 0 {
+		return nil
+	}
+	if err := n.commit(&batch, new(filing)); err != nil {
+		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for script, a := range added {
+		n.accounts[script] = a
+	}
+	return nil
+}
+
+// registered returns the account of script, which it registers if need be.
+func (n *Node) registered(script []byte) (*account, error) {
+	if a := n.find(script); a != nil {
+		return a, nil
+	}
+	err := n.register(script)
+	return n.find(script), err
+}
+
+// commit makes a batch durable, and files the txids of its entries.
+func (n *Node) commit(batch *store.Batch, f *filing) error {
+	if err := n.archive.write(batch, f); err != nil {
+		return n.fatal(err)
+	}
+	return n.fatal(n.kv.Sync())
+}
+
+// bell wakes one goroutine. Ringing it twice is the same as once.
+type bell chan struct{}
+
+func newBell() bell { return make(bell, 1) }
+
+func (s bell) ring() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

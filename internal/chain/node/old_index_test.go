@@ -1,0 +1,26 @@
+package node
+
+import (
+	"errors"
+	"testing"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/chain/protocol"
+	"quorate/internal/core/ledger"
+)
+
+// Release 0.1.0 took a deposit with any output index.
+func TestAnOldFolderWithAHighOutputIndexOpens(t *testing.T) {
+	tr, disk := newTreasury(t, 1), memstore.New()
+	coin := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}, Index: lowIndex + 1}, Amount: testCoin}
+	var batch store.Batch
+	batch.Set([]byte{formatSpace}, []byte(formatWithoutHashes))
+	batch.Set(accountKey(tr.Script()), appendAccount(nil, 1, ledger.Totals{Head: 1, Coins: 1, Minted: testCoin, Unspent: testCoin}))
+	batch.Set(positionKey(entrySpace, 1, 1), protocol.AppendEntry(nil, &ledger.Entry{Position: 1, Deposits: []bitcoin.Coin{coin}}))
+	must(t, errors.Join(disk.State.Write(&batch), disk.State.Sync()))
+
+	r := runOn(t, Config{}, disk.State)
+	r.expect(t, tr, ledger.Accepted, tr.sign(tr.pay(payee, 5000, coin)))
+}

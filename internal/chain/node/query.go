@@ -1,0 +1,82 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/base/store"
+	"quorate/internal/chain/protocol"
+	"quorate/internal/core/ledger"
+)
+
+var errNotFound = errors.New("no such transaction spends this address's coins")
+
+// listCoins sends the coins that entries up to upTo made, and that are unspent when the listing
+// starts. Each entry has its spends' change, and then its deposits.
+func (n *Node) listCoins(a *account, upTo uint64, send func([]byte) error) error {
+	a.mu.Lock()
+	head, pages := a.totals.Head, a.coins.freeze(upTo)
+	a.mu.Unlock()
+	if upTo > head {
+		return refusal(fmt.Sprintf("upto: position %d is beyond the head, %d", upTo, head))
+	}
+	var (
+		frames []byte
+		coins  []bitcoin.Coin
+	)
+	for _, p := range pages {
+		frames, coins = frames[:0], coins[:0]
+		for r, i := range p.unspent {
+			if c := p.coins[i]; r.position <= upTo {
+				coins = append(coins, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: r.id, Index: r.high<<indexBits | c.index()}, Amount: c.amount()})
+			}
+		}
+		for chunk := range slices.Chunk(coins, ledger.MaxEntryEvents) {
+			frames = protocol.AppendFrame(frames, func(b []byte) []byte { return bitcoin.AppendCoins(b, chunk) })
+		}
+		if err := send(frames); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listTransactions sends the spends that confirmed at positions in (after, upTo].
+func (n *Node) listTransactions(a *account, after, upTo uint64, send func([]byte) error) error {
+	var frame []byte
+	return n.readPositions(bodySpace, a, after, min(upTo, a.state().Head), func(page []byte) error {
+		frame = protocol.AppendFrame(frame[:0], func(b []byte) []byte { return append(b, page...) })
+		return send(frame)
+	})
+}
+
+// lookUp finds a transaction that spends the account's coins.
+func (n *Node) lookUp(a *account, id bitcoin.TxID) (ledger.Transaction, error) {
+	a.mu.Lock()
+	waiting, head := a.pending[id], a.totals.Head
+	a.mu.Unlock()
+	if waiting != nil {
+		return ledger.Transaction{Fee: waiting.fee, Raw: waiting.raw}, nil
+	}
+	position, spend, err := n.archive.find(a.number, head, id)
+	if err != nil {
+		return ledger.Transaction{}, n.fatal(err)
+	}
+	if !spend {
+		return ledger.Transaction{}, errNotFound
+	}
+	bodies, err := n.kv.Get(positionKey(bodySpace, a.number, position))
+	if err != nil {
+		return ledger.Transaction{}, n.fatal(err)
+	}
+	for r := codec.NewReader(bodies); r.Len() > 0; {
+		found := protocol.ReadTransaction(r)
+		if tx, err := bitcoin.ParseTx(found.Raw); err != nil || tx.TxID == id {
+			return found, n.fatal(err)
+		}
+	}
+	return ledger.Transaction{}, n.fatal(fmt.Errorf("%w: entry %d lacks %s", store.ErrCorrupt, position, id))
+}

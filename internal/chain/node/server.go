@@ -1,0 +1,279 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/base/openfiles"
+	"quorate/internal/chain/protocol"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/tlsid"
+)
+
+// ioTimeout is how long a client may take to send a request, or to take one write.
+const ioTimeout = time.Minute
+
+// refusal is an error that is the caller's fault.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+var errForbidden = errors.New("beyond loopback, only a ledger node's key or a faucet key may create coins")
+
+// Serve answers calls on listener, which it closes, until ctx ends or the node closes. It returns
+// an error if the node or the listener failed.
+func (n *Node) Serve(ctx context.Context, listener net.Listener) error {
+	room, err := openfiles.ForLedger(openfiles.Limit())
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	listener = openfiles.Listen(listener, room, n.Log)
+	loopback := tlsid.IsLoopback(listener.Addr().String())
+	if n.Key != nil {
+		config := tlsid.Server(n.Key)
+		config.ClientAuth = tls.RequestClientCert
+		listener = tls.NewListener(listener, config)
+	} else if !loopback {
+		_ = listener.Close()
+		return fmt.Errorf("listening on %s, beyond loopback, needs a key for TLS", listener.Addr())
+	}
+	server := &http.Server{
+		Handler:           n.handler(loopback),
+		ReadHeaderTimeout: ioTimeout,
+		MaxHeaderBytes:    16 << 10,
+		IdleTimeout:       2 * ioTimeout,
+		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
+		BaseContext:       func(net.Listener) context.Context { return n.ctx },
+	}
+	openfiles.Watch(server)
+	failed := make(chan error, 1)
+	var serving sync.WaitGroup
+	serving.Go(func() { failed <- server.Serve(listener) })
+	select {
+	case err := <-failed:
+		return errors.Join(err, server.Close())
+	case <-ctx.Done():
+	case <-n.ctx.Done():
+	}
+	_ = server.Close()
+	serving.Wait()
+	if err := context.Cause(n.ctx); !errors.Is(err, errClosed) {
+		return err
+	}
+	return nil
+}
+
+func (n *Node) handler(loopback bool) http.Handler {
+	mux := http.NewServeMux()
+	handle := func(method, path string, serve func(*call) error) {
+		mux.HandleFunc(method+" "+protocol.Prefix+"{script}"+path, func(w http.ResponseWriter, r *http.Request) {
+			c := &call{Request: r, writer: w, control: http.NewResponseController(w)}
+			err := n.address(c)
+			if err == nil {
+				// A ledger is public, so a whole call is all that a client can show. decode trusts the rest.
+				if r.ContentLength == 0 {
+					openfiles.Trust(r.Context())
+				}
+				err = serve(c)
+			}
+			c.finish(err)
+		})
+	}
+	handle(http.MethodPost, protocol.Submit, n.serveSubmit)
+	handle(http.MethodGet, protocol.Feed, n.serveFeed)
+	handle(http.MethodGet, protocol.Coins, n.serveCoins)
+	handle(http.MethodGet, protocol.Totals, n.serveTotals)
+	handle(http.MethodGet, protocol.Transactions, n.serveTransactions)
+	handle(http.MethodGet, protocol.Transactions+"/{txid}", n.serveTransaction)
+	handle(http.MethodPost, protocol.Deposit, func(c *call) error {
+		if !loopback {
+			if key, err := tlsid.PeerKey(*c.TLS); err != nil || !n.mayDeposit(key) {
+				return errForbidden
+			}
+		}
+		return n.serveDeposit(c)
+	})
+	return mux
+}
+
+// address finds the account that a call is about.
+func (n *Node) address(c *call) error {
+	script, err := hex.DecodeString(c.PathValue("script"))
+	if err != nil || !bitcoin.IsP2WSH(script) {
+		return refusal("script: not a P2WSH script in hexadecimal")
+	}
+	if other := n.routes.Load().elsewhere[string(script)]; other != nil {
+		return refusal("script: this address lives on the node at " + other.Address)
+	}
+	if c.account = n.find(script); c.account == nil {
+		c.account = newAccount(0, script)
+	}
+	return nil
+}
+
+func (n *Node) serveSubmit(c *call) error {
+	var txs [][]byte
+	if err := c.decode(func(r *codec.Reader) { txs = protocol.ReadTxs(r) }); err != nil {
+		return err
+	}
+	results, err := n.submit(c.Context(), c.account, txs)
+	if err != nil {
+		return err
+	}
+	return c.answer(protocol.AppendResults(nil, results))
+}
+
+func (n *Node) serveDeposit(c *call) error {
+	var (
+		source protocol.Source
+		coins  []bitcoin.Coin
+	)
+	if err := c.decode(func(r *codec.Reader) { source, coins = protocol.ReadDeposit(r) }); err != nil {
+		return err
+	}
+	return n.deposit(c.Context(), c.account.script, source, coins)
+}
+
+func (n *Node) serveFeed(c *call) error {
+	after, err := c.position("after")
+	if err != nil {
+		return err
+	}
+	a, err := n.registered(c.account.script)
+	if err != nil {
+		return err
+	}
+	found, err := n.pointAt(a, after)
+	if err != nil {
+		return err
+	}
+	c.writer.Header().Set(protocol.PointHeader, protocol.FormatPoint(found))
+	if err := (ledger.Point{Position: after}).CheckAgainst(found); err != nil {
+		return refusal(err.Error())
+	}
+	// The feed has no orderly end to mark, and without chunks an update takes one write.
+	c.writer.Header().Set("Transfer-Encoding", "identity")
+	return n.follow(c.Context(), a, after, c.send)
+}
+
+func (n *Node) serveCoins(c *call) error {
+	upTo, err := c.position("upto")
+	if err != nil {
+		return err
+	}
+	return n.listCoins(c.account, upTo, c.send)
+}
+
+func (n *Node) serveTotals(c *call) error {
+	totals := c.account.state()
+	totals.Outbox = int(n.outbox.waiting.Load())
+	c.writer.Header().Set("Content-Type", "application/json")
+	return json.NewEncoder(c.writer).Encode(totals)
+}
+
+func (n *Node) serveTransactions(c *call) error {
+	after, afterErr := c.position("after")
+	upTo, upToErr := c.position("upto")
+	if err := errors.Join(afterErr, upToErr); err != nil {
+		return err
+	}
+	return n.listTransactions(c.account, after, upTo, c.send)
+}
+
+func (n *Node) serveTransaction(c *call) error {
+	id, err := bitcoin.ParseTxID(c.PathValue("txid"))
+	if err != nil {
+		return refusal(err.Error())
+	}
+	tx, err := n.lookUp(c.account, id)
+	if err != nil {
+		return err
+	}
+	return c.answer(protocol.AppendTransaction(nil, tx))
+}
+
+// call is one request, and the means to answer it.
+type call struct {
+	*http.Request
+	account   *account
+	writer    http.ResponseWriter
+	control   *http.ResponseController
+	answering bool
+}
+
+func (c *call) position(name string) (uint64, error) {
+	position, err := strconv.ParseUint(c.URL.Query().Get(name), 10, 64)
+	if err != nil {
+		return 0, refusal(name + ": not a position")
+	}
+	return position, nil
+}
+
+// decode reads the whole body with read.
+func (c *call) decode(read func(*codec.Reader)) error {
+	if c.ContentLength < 0 || c.ContentLength > protocol.MaxBody {
+		return refusal(fmt.Sprintf("the body must state its length, of at most %d bytes", protocol.MaxBody))
+	}
+	body := make([]byte, c.ContentLength)
+	_ = c.control.SetReadDeadline(time.Now().Add(ioTimeout)) // a connection that can't take one is closed
+	if _, err := io.ReadFull(c.Body, body); err != nil {
+		return err
+	}
+	_ = c.control.SetReadDeadline(time.Time{})
+	openfiles.Trust(c.Context())
+	r := codec.NewReader(body)
+	if read(r); r.Close() != nil {
+		return refusal("body: " + r.Err().Error())
+	}
+	return nil
+}
+
+// answer sends a whole body.
+func (c *call) answer(body []byte) error {
+	c.writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	return c.send(body)
+}
+
+// send sends the next part of a body at once.
+func (c *call) send(b []byte) error {
+	if !c.answering {
+		c.answering = true
+		c.writer.Header().Set("Content-Type", "application/octet-stream")
+	}
+	_ = c.control.SetWriteDeadline(time.Now().Add(ioTimeout))
+	if _, err := c.writer.Write(b); err != nil {
+		return err
+	}
+	return c.control.Flush()
+}
+
+func (c *call) finish(err error) {
+	if err == nil {
+		return
+	}
+	if c.answering {
+		panic(http.ErrAbortHandler) // breaks the connection, so that the client can't take the part for the whole
+	}
+	status := http.StatusServiceUnavailable
+	if _, refused := errors.AsType[refusal](err); refused {
+		status = http.StatusBadRequest
+	} else if errors.Is(err, errForbidden) {
+		status = http.StatusForbidden
+	} else if errors.Is(err, errNotFound) {
+		status = http.StatusNotFound
+	}
+	http.Error(c.writer, err.Error(), status)
+}

@@ -1,0 +1,297 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/verify"
+	"quorate/internal/core/ledger"
+)
+
+// spend is a transaction in the mempool.
+type spend struct {
+	id        bitcoin.TxID
+	inputs    []input
+	change    []output
+	raw       []byte // as it will be stored
+	paid, fee bitcoin.Amount
+	transfers []transfer
+	due       time.Time
+}
+
+// cost estimates the memory that the spend holds, in bytes.
+func (s *spend) cost() int64 {
+	const perSpend, perCoin = 256, 24
+	return int64(len(s.raw) + perSpend + perCoin*(len(s.inputs)+len(s.change)))
+}
+
+// candidate is a transaction on its way through submit.
+type candidate struct {
+	*spend
+	tx      *bitcoin.Tx
+	result  *ledger.Result
+	decided bool
+	located int // how many of its first inputs resolve found confirmed
+}
+
+func (c *candidate) decide(verdict ledger.Verdict, format string, args ...any) {
+	c.decided, *c.result = true, ledger.Result{Verdict: verdict, Reason: fmt.Sprintf(format, args...)}
+}
+
+// submit judges transactions in order, a turn's worth at a time.
+func (n *Node) submit(ctx context.Context, a *account, txs [][]byte) ([]ledger.Result, error) {
+	results := make([]ledger.Result, len(txs))
+	var candidates []candidate
+	for next := 0; next < len(txs); candidates = candidates[:0] {
+		for size := 0; next < len(txs) && size < turnBytes; next++ {
+			c := candidate{spend: new(spend), result: &results[next]}
+			if n.inspect(a, &c, txs[next]); !c.decided {
+				candidates = append(candidates, c)
+			}
+			size += len(txs[next])
+		}
+		if err := n.judgeInTurn(ctx, a, candidates); err != nil {
+			return nil, err
+		}
+	}
+	return results, nil
+}
+
+// judge decides candidates that have passed inspection. The account is unlocked while their
+// signatures are checked, so admit looks again at whatever another call could have changed.
+func (n *Node) judge(a *account, candidates []candidate) error {
+	head := n.resolve(a, candidates)
+	if err := n.recall(a, head, candidates); err != nil {
+		return err
+	}
+	n.checkSignatures(a, candidates)
+	n.admit(a, candidates)
+	return nil
+}
+
+// inspect checks what needs no state: form, size and outputs.
+func (n *Node) inspect(a *account, c *candidate, raw []byte) {
+	tx, err := bitcoin.ParseTx(raw)
+	if err != nil {
+		c.decide(ledger.Rejected, "%v", err)
+		return
+	}
+	if tx.VSize > bitcoin.MaxVSize {
+		c.decide(ledger.Rejected, "%d vbytes is above the limit of %d", tx.VSize, bitcoin.MaxVSize)
+		return
+	}
+	var total bitcoin.Amount
+	for i, out := range tx.Outputs {
+		switch total += out.Amount; {
+		case !bitcoin.IsStandard(out.Script):
+			c.decide(ledger.Rejected, "output %d pays no address", i)
+		case out.Amount < bitcoin.Dust(out.Script):
+			c.decide(ledger.Rejected, "output %d is dust: %d is below %d", i, out.Amount, bitcoin.Dust(out.Script))
+		case total > bitcoin.MaxAmount:
+			c.decide(ledger.Rejected, "the outputs add up to more than %d", bitcoin.MaxAmount)
+		case !out.Pays(a.script):
+			c.paid += out.Amount
+			if n.isTreasury(out.Script) {
+				c.transfers = addTransfer(c.transfers, tx, i)
+			}
+		}
+		if c.decided {
+			return
+		}
+	}
+	c.tx, c.id, c.fee = tx, tx.TxID, -total
+	c.inputs, c.change = make([]input, len(tx.Inputs)), changeOf(tx, a.script)
+	if n.KeepWitnesses {
+		c.raw = bytes.Clone(raw)
+	} else {
+		c.raw = tx.AppendUnsigned(make([]byte, 0, tx.VSize))
+	}
+}
+
+// resolve finds what the candidates' inputs are worth, and checks their fees. It returns the head.
+func (n *Node) resolve(a *account, candidates []candidate) (head uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	full := n.mempoolBytes.Load() > maxMempoolBytes
+	for i := range candidates {
+		c := &candidates[i]
+		if i%prefetchCount == 0 {
+			a.prefetch(candidates[i:min(i+prefetchCount, len(candidates))])
+		}
+		a.price(c, candidates[:i])
+		switch least := MinFeeRate * bitcoin.Amount(c.tx.VSize); {
+		case c.decided && a.holds(c.id): // it has taken its inputs itself
+			c.decide(ledger.Accepted, "")
+		case c.decided:
+		case c.fee < least || c.fee > bitcoin.MaxAmount:
+			c.decide(ledger.Rejected, "the inputs leave a fee of %d, and it must be %d to %d", c.fee, least, bitcoin.MaxAmount)
+		case full:
+			c.decide(ledger.Rejected, "the mempool is full (%d MiB); there is room again once some of it confirms", maxMempoolBytes>>20)
+		}
+	}
+	return a.totals.Head
+}
+
+// recall accepts the candidates whose inputs are missing because they themselves have confirmed.
+// None can have done so after head, since no other call is judging them.
+func (n *Node) recall(a *account, head uint64, candidates []candidate) error {
+	for i := range candidates {
+		c := &candidates[i]
+		if c.result.Verdict != ledger.MissingInput {
+			continue
+		}
+		position, _, err := n.archive.find(a.number, head, c.id)
+		if err != nil {
+			return n.fatal(err)
+		}
+		if position > 0 {
+			c.decide(ledger.Accepted, "")
+		}
+	}
+	return nil
+}
+
+// price fills in the amounts of c's inputs, which may be outputs of earlier candidates.
+func (a *account) price(c *candidate, earlier []candidate) {
+	for i := range c.tx.Inputs {
+		in := &c.tx.Inputs[i]
+		if at, amount, confirmed, ok := a.locate(&in.Outpoint); ok && a.free(at) {
+			in.Amount = amount
+			if confirmed && c.located == i {
+				c.inputs[i], c.located = at, i+1
+			}
+		} else if out := outputOf(earlier, in.Outpoint); out.Pays(a.script) {
+			in.Amount = out.Amount
+		} else {
+			c.missing(i)
+			return
+		}
+		c.fee += in.Amount
+	}
+}
+
+// outputOf returns an output of an open candidate, or a zero one.
+func outputOf(candidates []candidate, o bitcoin.Outpoint) bitcoin.Output {
+	for i := range candidates {
+		if c := &candidates[i]; c.id == o.TxID && !c.decided && uint64(o.Index) < uint64(len(c.tx.Outputs)) {
+			return c.tx.Outputs[o.Index]
+		}
+	}
+	return bitcoin.Output{}
+}
+
+func (c *candidate) missing(i int) {
+	in := c.tx.Inputs[i]
+	c.decide(ledger.MissingInput, "input %d, %s:%d, does not exist or is already spent", i, in.TxID, in.Index)
+}
+
+// checkSignatures verifies every input of every open candidate, as one batch.
+func (n *Node) checkSignatures(a *account, candidates []candidate) {
+	inputs := make([]verify.Input, 0, len(candidates))
+	templates := make([]*bitcoin.Template, 0, len(candidates))
+	for i := range candidates {
+		c := &candidates[i]
+		if c.decided {
+			continue
+		}
+		witness, err := n.readWitness(a, c.tx)
+		if err != nil {
+			c.decide(ledger.BadSignature, "%v", err)
+			continue
+		}
+		templates = append(templates, &c.tx.Template)
+		for signatures := range slices.Chunk(witness.Signatures, len(witness.Signatures)/len(c.tx.Inputs)) {
+			inputs = append(inputs, verify.Input{Signatures: signatures})
+		}
+	}
+	if len(inputs) == 0 {
+		return
+	}
+	for i, hash := range bitcoin.SigHashesOfAll(templates, a.wallet.Load().Script()) {
+		inputs[i].Hash = hash
+	}
+	a.wallet.Load().Verify(inputs)
+	for i := range candidates {
+		c := &candidates[i]
+		if c.decided {
+			continue
+		}
+		for j, in := range inputs[:len(c.tx.Inputs)] {
+			if !in.Valid && !c.decided {
+				c.decide(ledger.BadSignature, "the signatures of input %d do not satisfy the script", j)
+			}
+		}
+		inputs = inputs[len(c.tx.Inputs):]
+	}
+}
+
+// readWitness returns tx's witness if its script is the account's. The account's wallet is then set.
+func (n *Node) readWitness(a *account, tx *bitcoin.Tx) (bitcoin.Witness, error) {
+	witness, err := tx.Witness()
+	if err != nil {
+		return witness, err
+	}
+	if wallet := a.wallet.Load(); wallet != nil && bytes.Equal(witness.Script, wallet.Script()) {
+		return witness, nil
+	}
+	if !bytes.Equal(bitcoin.P2WSH(witness.Script), a.script) {
+		return witness, errors.New("the witness script is not this address's")
+	}
+	wallet, err := n.tables.NewWallet(witness.Script)
+	a.wallet.CompareAndSwap(nil, wallet)
+	return witness, err
+}
+
+// admit puts the candidates that are still sound in the mempool.
+func (n *Node) admit(a *account, candidates []candidate) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now, before, chained := time.Now(), len(a.mempool), false
+	for i := range candidates {
+		c := &candidates[i]
+		if c.decided || a.holds(c.id) {
+			continue
+		}
+		confirmed := a.take(c)
+		if c.decided {
+			continue
+		}
+		a.pending[c.id] = c.spend
+		c.due, chained = now.Add(n.Delay), chained || !confirmed
+		a.mempool = append(a.mempool, c.spend)
+		n.mempoolBytes.Add(c.cost())
+	}
+	if len(a.mempool) == before {
+		return
+	}
+	if a.tip.spends == before { // otherwise the writer knows of an earlier spend
+		n.schedule(a)
+	}
+	n.announce(a, now, chained)
+}
+
+// take claims all of c's inputs, or none and decides it. It reports whether they are all confirmed.
+func (a *account) take(c *candidate) (allConfirmed bool) {
+	allConfirmed = true
+	for i := range c.inputs {
+		ok := true
+		if in := &c.tx.Inputs[i]; i >= c.located {
+			at, amount, confirmed, found := a.locate(&in.Outpoint)
+			c.inputs[i], ok, allConfirmed = at, found && amount == in.Amount, allConfirmed && confirmed
+		}
+		if !ok || !a.free(c.inputs[i]) {
+			for _, earlier := range c.inputs[:i] {
+				a.setTaken(earlier, false)
+			}
+			c.missing(i)
+			return false
+		}
+		a.setTaken(c.inputs[i], true)
+	}
+	return allConfirmed
+}

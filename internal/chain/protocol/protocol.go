@@ -1,0 +1,190 @@
+// Package protocol is what a simulated ledger's node and its client agree on: HTTP paths, and the
+// binary bodies that travel over them. docs/ledger.md lists the calls.
+//
+// A streamed body is a series of frames, each a four-byte length and that many bytes.
+package protocol
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/ledger"
+)
+
+// Prefix starts every path, and carries the protocol's version. The address's script follows in
+// hexadecimal, and then the call.
+const Prefix = "/v1/"
+
+// The calls.
+const (
+	Submit       = "/submit"
+	Feed         = "/feed"
+	Coins        = "/coins"
+	Totals       = "/totals"
+	Transactions = "/transactions"
+	Deposit      = "/deposit"
+)
+
+const (
+	// MaxBody bounds a request's body, and a frame.
+	MaxBody = 16 << 20
+	// MaxSubmit is the most transactions in one request.
+	MaxSubmit = 4096
+	// MaxList bounds any other list in a frame.
+	MaxList = 1 << 16
+
+	// Heartbeat is the longest that a node leaves a feed silent.
+	Heartbeat = time.Second
+	// Silence is how long a follower waits before it gives the connection up.
+	Silence = 3 * Heartbeat
+
+	maxReason = 1024
+)
+
+// Source says where a deposit comes from.
+type Source uint8
+
+const (
+	// Faucet coins confirm after the node's delay.
+	Faucet Source = iota
+	// Opening coins come from the faucet too, but confirm at once, in entries of their own.
+	Opening
+	// Transfer coins are outputs of another treasury's transaction, which has waited already.
+	Transfer
+)
+
+// AppendDeposit appends the body of a deposit call.
+func AppendDeposit(dst []byte, source Source, coins []bitcoin.Coin) []byte {
+	return bitcoin.AppendCoins(append(dst, byte(source)), coins)
+}
+
+// ReadDeposit reads what AppendDeposit wrote.
+func ReadDeposit(r *codec.Reader) (Source, []bitcoin.Coin) {
+	return Source(r.Int(int(Transfer))), bitcoin.ReadCoins(r, ledger.MaxDeposit)
+}
+
+// AppendTxs appends the body of a submit call.
+func AppendTxs(dst []byte, txs [][]byte) []byte {
+	dst = codec.AppendInt(dst, len(txs))
+	for _, tx := range txs {
+		dst = codec.AppendBytes(dst, tx)
+	}
+	return dst
+}
+
+// ReadTxs reads what AppendTxs wrote.
+func ReadTxs(r *codec.Reader) [][]byte {
+	txs := make([][]byte, r.Count(MaxSubmit, 1))
+	for i := range txs {
+		txs[i] = r.Bytes(MaxBody)
+	}
+	return txs
+}
+
+// AppendResults appends the answer to a submit call.
+func AppendResults(dst []byte, results []ledger.Result) []byte {
+	for _, result := range results {
+		dst = codec.AppendBytes(append(dst, byte(result.Verdict)), result.Reason[:min(len(result.Reason), maxReason)])
+	}
+	return dst
+}
+
+// ReadResults fills results with what AppendResults wrote.
+func ReadResults(r *codec.Reader, results []ledger.Result) {
+	for i := range results {
+		results[i] = ledger.Result{Verdict: ledger.Verdict(r.Int(int(ledger.Rejected))), Reason: string(r.Bytes(maxReason))}
+	}
+}
+
+// AppendEntry appends an entry without its hash. The node stores this form too, and so serves it without decoding.
+func AppendEntry(dst []byte, e *ledger.Entry) []byte {
+	return bitcoin.AppendCoins(appendIDs(binary.AppendUvarint(dst, e.Position), e.Spends), e.Deposits)
+}
+
+// ReadEntry reads what AppendEntry wrote.
+func ReadEntry(r *codec.Reader) ledger.Entry {
+	e := ledger.Entry{Position: r.Uvarint(), Spends: readIDs(r, ledger.MaxEntryEvents)}
+	e.Deposits = bitcoin.ReadCoins(r, ledger.MaxEntryEvents-len(e.Spends))
+	if len(e.Spends)+len(e.Deposits) == 0 {
+		r.Fail("entry %d is empty", e.Position)
+	}
+	return e
+}
+
+// AppendUpdate appends a whole frame of the feed. entries is a series of AppendEntry's results.
+func AppendUpdate(dst []byte, current bool, feeRate bitcoin.Amount, mempool []bitcoin.TxID, entries []byte) []byte {
+	return AppendFrame(dst, func(b []byte) []byte {
+		b = binary.AppendUvarint(codec.AppendBool(b, current), uint64(feeRate))
+		return append(appendIDs(b, mempool), entries...)
+	})
+}
+
+// ReadUpdate reads the content of a frame that AppendUpdate wrote.
+func ReadUpdate(r *codec.Reader) ledger.Update {
+	u := ledger.Update{Current: r.Bool(), FeeRate: bitcoin.ReadAmount(r), Mempool: readIDs(r, MaxList)}
+	for r.Len() > 0 && len(u.Entries) < MaxList {
+		u.Entries = append(u.Entries, ReadEntry(r))
+	}
+	return u
+}
+
+// AppendTransaction appends a transaction of the audit stream. The node stores this form too.
+func AppendTransaction(dst []byte, tx ledger.Transaction) []byte {
+	return codec.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(dst, tx.Position), uint64(tx.Fee)), tx.Raw)
+}
+
+// ReadTransaction reads what AppendTransaction wrote.
+func ReadTransaction(r *codec.Reader) ledger.Transaction {
+	return ledger.Transaction{Position: r.Uvarint(), Fee: bitcoin.ReadAmount(r), Raw: r.Bytes(bitcoin.MaxTxBytes)}
+}
+
+func appendIDs(dst []byte, ids []bitcoin.TxID) []byte {
+	dst = codec.AppendInt(dst, len(ids))
+	for i := range ids {
+		dst = append(dst, ids[i][:]...)
+	}
+	return dst
+}
+
+func readIDs(r *codec.Reader, limit int) []bitcoin.TxID {
+	n := r.Count(limit, len(bitcoin.TxID{}))
+	if n == 0 {
+		return nil
+	}
+	ids := make([]bitcoin.TxID, n)
+	for i := range ids {
+		r.Fill(ids[i][:])
+	}
+	return ids
+}
+
+// AppendFrame appends a frame that holds whatever content appends.
+func AppendFrame(dst []byte, content func([]byte) []byte) []byte {
+	start := len(dst)
+	dst = content(append(dst, 0, 0, 0, 0))
+	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-4))
+	return dst
+}
+
+// ReadFrame returns the next frame's content, in buf if it fits. It returns io.EOF only between frames.
+func ReadFrame(r io.Reader, buf []byte) ([]byte, error) {
+	buf = slices.Grow(buf[:0], 4)[:4]
+	if _, err := io.ReadFull(r, buf); err != nil {
+		return nil, err
+	}
+	size := binary.BigEndian.Uint32(buf)
+	if size > MaxBody {
+		return nil, fmt.Errorf("%w: a frame of %d bytes is above the limit of %d", codec.ErrMalformed, size, MaxBody)
+	}
+	buf = slices.Grow(buf[:0], int(size))[:size]
+	_, err := io.ReadFull(r, buf)
+	if err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	return buf, err
+}

@@ -1,0 +1,56 @@
+package protocol
+
+import (
+	"bytes"
+	"io"
+	"reflect"
+	"testing"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/ledger"
+)
+
+var sample = ledger.Update{
+	Current: true, FeeRate: 2, Mempool: []bitcoin.TxID{{1}, {2}},
+	Entries: []ledger.Entry{{Position: 7, Spends: []bitcoin.TxID{{3}}}, {Position: 8, Deposits: ledger.Minted(nil, "k", []bitcoin.Amount{5, 6})}},
+}
+
+func frameOf(u ledger.Update) []byte {
+	var entries []byte
+	for i := range u.Entries {
+		entries = AppendEntry(entries, &u.Entries[i])
+	}
+	return AppendUpdate(nil, u.Current, u.FeeRate, u.Mempool, entries)
+}
+
+func TestACutFrameIsNeverAnOrderlyEnd(t *testing.T) {
+	frame := frameOf(sample)
+	for n := 1; n < len(frame); n++ {
+		if _, err := ReadFrame(bytes.NewReader(frame[:n]), nil); err == nil || err == io.EOF {
+			t.Fatalf("%d bytes of %d: %v", n, len(frame), err)
+		}
+	}
+	content, err := ReadFrame(bytes.NewReader(frame), nil)
+	if got := ReadUpdate(codec.NewReader(content)); err != nil || !reflect.DeepEqual(got, sample) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func FuzzDecoders(f *testing.F) {
+	f.Add(frameOf(sample)[4:])
+	f.Add(AppendTxs(nil, [][]byte{{1, 2}, {}}))
+	f.Add(AppendDeposit(nil, Transfer, sample.Entries[1].Deposits))
+	f.Add(AppendResults(nil, []ledger.Result{{}, {Verdict: ledger.Rejected, Reason: "dust"}}))
+	f.Add(AppendTransaction(nil, ledger.Transaction{Position: 1, Fee: 2, Raw: []byte{3}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		ReadTxs(codec.NewReader(data))
+		ReadDeposit(codec.NewReader(data))
+		ReadResults(codec.NewReader(data), make([]ledger.Result, 2))
+		ReadTransaction(codec.NewReader(data))
+		r := codec.NewReader(data)
+		if u := ReadUpdate(r); r.Close() == nil && !reflect.DeepEqual(ReadUpdate(codec.NewReader(frameOf(u)[4:])), u) {
+			t.Fatalf("%+v does not read back", u)
+		}
+	})
+}

@@ -1,0 +1,55 @@
+package remote
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/chain/protocol"
+	"quorate/internal/core/ledger"
+)
+
+// Totals returns what the address of script has received, paid and still holds.
+func (c *Client) Totals(ctx context.Context, script []byte) (ledger.Totals, error) {
+	var totals ledger.Totals
+	answer, err := c.call(ctx, script, protocol.Totals, nil)
+	if err != nil {
+		return totals, err
+	}
+	err = json.Unmarshal(answer, &totals)
+	return totals, c.wrap(err)
+}
+
+// Transaction looks up a transaction that spends script's coins, confirmed or in the mempool.
+// The error wraps [ErrNotFound] if there is none.
+func (c *Client) Transaction(ctx context.Context, script []byte, id bitcoin.TxID) (ledger.Transaction, error) {
+	answer, err := c.call(ctx, script, protocol.Transactions+"/"+id.String(), nil)
+	if err != nil {
+		return ledger.Transaction{}, err
+	}
+	r := codec.NewReader(answer)
+	tx := protocol.ReadTransaction(r)
+	return tx, c.wrap(r.Close())
+}
+
+// Transactions passes each the transactions that spend script's coins and confirmed at positions
+// in (after, upTo], in feed order. It stops early at the head. The caller may keep them.
+func (c *Client) Transactions(ctx context.Context, script []byte, after, upTo uint64, each func(ledger.Transaction) error) error {
+	call := fmt.Sprintf("%s?after=%d&upto=%d", protocol.Transactions, after, upTo)
+	return c.stream(ctx, script, call, listingPatience, succeeded, func(r *codec.Reader) error {
+		for r.Len() > 0 {
+			tx := protocol.ReadTransaction(r)
+			if r.Err() != nil {
+				break
+			}
+			tx.Raw = bytes.Clone(tx.Raw)
+			if err := each(tx); err != nil {
+				return err
+			}
+		}
+		return c.wrap(r.Close())
+	})
+}

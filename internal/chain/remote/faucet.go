@@ -1,0 +1,46 @@
+package remote
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/protocol"
+	"quorate/internal/core/ledger"
+)
+
+// Mint deposits a coin of each amount, at most [ledger.MaxDeposit], at script. It returns once
+// they are confirmed, which takes the node's delay, so a steady load calls it concurrently.
+// key names the deposit: repeating the call mints nothing more.
+func (c *Client) Mint(ctx context.Context, script []byte, key string, amounts []bitcoin.Amount) error {
+	return c.Deposit(ctx, script, protocol.Faucet, ledger.Minted(script, key, amounts))
+}
+
+// Fund gives a new address its opening coins, any number of them, without the node's delay. It
+// returns the position of their last entry; [ledger.Opening] says what the entries hold.
+// Repeating the call with the same amounts mints only what an interrupted call left out.
+func (c *Client) Fund(ctx context.Context, script []byte, amounts iter.Seq[bitcoin.Amount]) (position uint64, err error) {
+	batch := make([]bitcoin.Coin, 0, ledger.MaxDeposit)
+	for entry := range ledger.Opening(script, amounts) {
+		position++
+		if batch = append(batch, entry...); len(batch) == ledger.MaxDeposit {
+			if err := c.Deposit(ctx, script, protocol.Opening, batch); err != nil {
+				return 0, err
+			}
+			batch = batch[:0]
+		}
+	}
+	return position, c.Deposit(ctx, script, protocol.Opening, batch)
+}
+
+// Deposit creates exactly these coins at script, and returns once they are confirmed. Coins that
+// share a txid must stand together, by rising index. Those of a txid that the address has seen
+// before are left out.
+func (c *Client) Deposit(ctx context.Context, script []byte, source protocol.Source, coins []bitcoin.Coin) error {
+	if len(coins) > ledger.MaxDeposit {
+		return fmt.Errorf("a deposit of %d coins is above the limit of %d", len(coins), ledger.MaxDeposit)
+	}
+	_, err := c.call(ctx, script, protocol.Deposit, protocol.AppendDeposit(nil, source, coins))
+	return err
+}

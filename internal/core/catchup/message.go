@@ -1,0 +1,73 @@
+package catchup
+
+import (
+	"encoding/binary"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/core/checkpoint"
+	"quorate/internal/core/order"
+)
+
+const (
+	// MaxBody bounds a chunk, so that it fits a message of the bulk lane.
+	MaxBody = 8<<20 - 1<<10
+	// maxRecords bounds the records in a chunk of history. It holds the largest epoch.
+	maxRecords  = MaxBody - 512<<10
+	maxSegments = 1024 // in a query
+)
+
+// Subject is what a query asks for.
+type Subject uint8
+
+// The subjects.
+const (
+	Epochs   Subject = iota // certified history, from Epoch on
+	Offer                   // the peer's [StateProof]; it then keeps that state for the asker
+	Manifest                // of that state
+	Segments                // of that state, one after another
+)
+
+// Query names a chunk. A reply may stop early, at the chunk size.
+type Query struct {
+	ID      uint64 // echoed in the reply
+	Subject Subject
+	// Epoch is the first of history. In an Offer it names the checkpoint that the asker prefers, if any.
+	Epoch uint64
+	// Offset is the bytes of a manifest or of the first segment that the asker has. For history it is the
+	// size of chunk that the asker prefers, if any. Release 0.2.0 passes over both wishes.
+	Offset   uint64
+	Segments []string // their ids; for a manifest, see partOutline
+}
+
+// Append appends the encoding of q.
+func (q Query) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(codec.AppendInt(binary.AppendUvarint(dst, q.ID), int(q.Subject)), q.Epoch)
+	dst = codec.AppendInt(binary.AppendUvarint(dst, q.Offset), len(q.Segments))
+	for _, id := range q.Segments {
+		dst = codec.AppendBytes(dst, id)
+	}
+	return dst
+}
+
+// ReadQuery reads what [Query.Append] wrote.
+func ReadQuery(r *codec.Reader) Query {
+	q := Query{ID: r.Uvarint(), Subject: Subject(r.Int(int(Segments))), Epoch: order.ReadRound(r), Offset: r.Uvarint()}
+	for range r.Count(maxSegments, 1) {
+		q.Segments = append(q.Segments, string(r.Bytes(checkpoint.MaxKey)))
+	}
+	return q
+}
+
+// Reply answers a Query.
+type Reply struct {
+	ID   uint64
+	Body []byte // empty if the peer doesn't hold that
+}
+
+// Append appends the encoding of p.
+func (p Reply) Append(dst []byte) []byte {
+	return codec.AppendBytes(binary.AppendUvarint(dst, p.ID), p.Body)
+}
+
+// ReadReply reads what [Reply.Append] wrote.
+func ReadReply(r *codec.Reader) Reply { return Reply{r.Uvarint(), r.Bytes(MaxBody)} }

@@ -1,0 +1,86 @@
+package catchup
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"quorate/internal/base/store"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/checkpoint"
+)
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// counter counts the keys and the records that are read through it.
+type counter struct {
+	store.Reader
+	store.Log
+	reads int
+}
+
+func (c *counter) Close() error { return nil }
+
+func (c *counter) Scan(from, to []byte, each func(key, value []byte) bool) error {
+	return c.Reader.Scan(from, to, func(key, value []byte) bool {
+		c.reads++
+		return each(key, value)
+	})
+}
+
+func (c *counter) Read(from uint64, each func(key uint64, record []byte) bool) error {
+	return c.Log.Read(from, func(key uint64, record []byte) bool {
+		c.reads++
+		return each(key, record)
+	})
+}
+
+// A short id names a range that all the longer keys sort into, though none of them is in its segment.
+func TestAMadeUpSegmentCostsNoScanOfTheState(t *testing.T) {
+	disk, batch := memstore.New(), new(store.Batch)
+	for page := range uint64(2000) {
+		batch.Set(binary.BigEndian.AppendUint64([]byte{0x18, 0, 0}, page), []byte("a page of records"))
+	}
+	check(disk.State.Write(batch))
+	check(checkpoint.Index(disk.State))
+	state := &counter{Reader: disk.State}
+	data, err := (&pin{state: state}).chunk(Query{Subject: Segments, Segments: slices.Repeat([]string{"\x18\x00"}, maxSegments)}, 2<<20, func() {})
+	if err != nil || len(data) > 0 || state.reads > 0 {
+		t.Errorf("one query read %d pages, for %d bytes (%v)", state.reads, len(data), err)
+	}
+}
+
+func TestServingAManifestReadsItAboutOnce(t *testing.T) {
+	const segments, size = 200_000, 2 << 20
+	disk, batch := memstore.New(), new(store.Batch)
+	for segment := range uint64(segments) {
+		batch.Set(binary.BigEndian.AppendUint64([]byte{0x18, 0, 0}, 64*segment), []byte("a page of records"))
+	}
+	check(disk.State.Write(batch))
+	check(checkpoint.Index(disk.State))
+	state, chunks := &counter{Reader: disk.State}, 0
+	frozen := &pin{state: state}
+	for served := size; served == size; chunks++ {
+		data, err := frozen.chunk(Query{Subject: Manifest, Offset: uint64(chunks * size)}, size, nil)
+		check(err)
+		served = len(data)
+	}
+	if state.reads > 2*segments {
+		t.Errorf("%d chunks of a manifest of %d entries read %d", chunks, segments, state.reads)
+	}
+}
+
+func TestHistoryInFormat1IsNotSearched(t *testing.T) {
+	log := &counter{Log: memstore.New().History}
+	for epoch := range uint64(2000) {
+		check(log.Append(1+epoch, binary.AppendUvarint(nil, 1+epoch)))
+	}
+	chunk, err := historyChunk(log, chunker{size: 2 << 20, latest: Certified{Epoch: 3000}, next: 1})
+	if err != nil || chunk != nil || log.reads > 1 {
+		t.Errorf("one query read %d records, for %d bytes (%v)", log.reads, len(chunk), err)
+	}
+}

@@ -1,0 +1,45 @@
+package catchup
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"quorate/internal/core/checkpoint"
+	"quorate/internal/core/order"
+)
+
+// A whole manifest, as release 0.2.0 gives it, can't be checked before its end. An old state's has hundreds of chunks.
+func TestALiarThatTricklesALargeManifestIsSoonLeft(t *testing.T) {
+	const liar, chunkSize = 3, 2 << 20
+	began := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	c := NewCopier(Config{Group: &order.Group{Keys: make([]ed25519.PublicKey, 7)}, ChunkSize: chunkSize}, nil, 0)
+	for peer := range 6 {
+		c.Offer(peer, 100)
+	}
+	c.busy, c.chooser, c.source, c.holders = true, liar, liar, order.Set(0).With(liar)
+	c.proof, c.beganAt, c.chunkAt = &StateProof{Epoch: 50, Step: Step{State: checkpoint.Summary{ManifestSize: 280 << 20}}}, began, began
+	c.listing.summary = c.proof.State
+
+	junk := bytes.Repeat([]byte{1}, chunkSize)
+	var open Reply
+	var due time.Time
+	for now := began; c.chooser == liar; now = now.Add(50 * time.Millisecond) {
+		if now.Sub(began) > 20*time.Second {
+			t.Fatal("the liar is still the source")
+		}
+		if open.ID != 0 && !now.Before(due) {
+			c.Receive(now, liar, open)
+		}
+		_, asks, err := c.Advance(now, 1, true)
+		check(err)
+		for _, ask := range asks {
+			if ask.Peer == liar {
+				open, due = Reply{ask.Query.ID, junk}, now.Add(c.peers[liar].wait()*9/10)
+			} else if ask.Query.Epoch != 0 { // the honest ones have a later state by now
+				c.Receive(now, ask.Peer, Reply{ask.Query.ID, (&StateProof{Epoch: 99}).Append(nil)})
+			}
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package checkpoint
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"quorate/internal/base/store"
+)
+
+// layer is the changes from one checkpoint to the next, while they are only in memory.
+type layer struct {
+	values   map[string][]byte // nil: deleted
+	dropped  []keyRange        // apart from values
+	segments map[string]pages  // those that changed, by id
+	index    store.Batch       // their entries and hints, once the layer is sealed
+}
+
+type keyRange struct{ from, to string }
+
+func (r keyRange) holds(key string) bool { return key >= r.from && (key < r.to || r.to == "") }
+
+func newLayer() *layer { return &layer{values: map[string][]byte{}, segments: map[string]pages{}} }
+
+func (l *layer) apply(op store.Op) {
+	switch op.Kind {
+	case store.Set:
+		l.values[string(op.Key)] = op.Value
+	case store.Delete:
+		l.values[string(op.Key)] = nil
+	case store.DeleteRange:
+		r := keyRange{string(op.Key), string(op.Value)}
+		maps.DeleteFunc(l.values, func(key string, _ []byte) bool { return r.holds(key) })
+		l.dropped = append(l.dropped, r)
+	}
+}
+
+// addTo adds the layer's changes to a batch for the disk.
+func (l *layer) addTo(b *store.Batch) {
+	for _, r := range l.dropped {
+		b.DeleteRange([]byte(r.from), []byte(r.to))
+	}
+	for _, key := range slices.Sorted(maps.Keys(l.values)) {
+		if value := l.values[key]; value != nil {
+			b.Set([]byte(key), value)
+		} else {
+			b.Delete([]byte(key))
+		}
+	}
+	b.Append(&l.index)
+}
+
+func (l *layer) drops(key string) bool {
+	return slices.ContainsFunc(l.dropped, func(r keyRange) bool { return r.holds(key) })
+}
+
+// collect adds the layer's values in a range to found.
+func (l *layer) collect(r keyRange, found map[string][]byte) {
+	for key, value := range l.values {
+		if r.holds(key) {
+			found[key] = value
+		}
+	}
+}
+
+// Get implements [store.Reader], for the state with all that was written.
+func (s *Store) Get(key []byte) ([]byte, error) {
+	for _, l := range slices.Backward(s.layers) {
+		if value, changed := l.values[string(key)]; changed || l.drops(string(key)) {
+			return bytes.Clone(value), nil
+		}
+	}
+	return s.KV.Get(key)
+}
+
+// Scan implements [store.Reader] likewise. It reads the whole range first, so keep that short.
+func (s *Store) Scan(from, to []byte, each func(key, value []byte) bool) error {
+	found, wanted := map[string][]byte{}, keyRange{string(from), string(to)}
+	err := s.KV.Scan(from, to, func(key, value []byte) bool {
+		found[string(key)] = append([]byte{}, value...)
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	for _, l := range s.layers {
+		maps.DeleteFunc(found, func(key string, _ []byte) bool { return l.drops(key) })
+		l.collect(wanted, found)
+	}
+	for _, key := range slices.Sorted(maps.Keys(found)) {
+		if found[key] != nil && !each([]byte(key), found[key]) {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package checkpoint
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"quorate/internal/base/store"
+)
+
+// hotSegments is about how many segments' pages are remembered. A change to any other reads it first.
+const hotSegments = 2048
+
+// Store is the replicated state: the disk's, and on top of it what is not committed yet. Sync and
+// Snapshot are the disk's own. A Store is for one goroutine.
+type Store struct {
+	store.KV
+	layers    []*layer      // oldest first; all but the last are checkpoints
+	manifest  *lazyManifest // of the last checkpoint, less the branches that were dropped since
+	summary   Summary
+	hot, warm map[string]pages // by id, as of the last checkpoint; when hot is full, it becomes warm
+}
+
+// Open returns the state on a disk whose status is [Whole].
+func Open(disk store.KV) (*Store, error) {
+	m, err := openManifest(disk)
+	return &Store{KV: disk, layers: []*layer{newLayer()}, manifest: m, summary: m.Summary(), hot: map[string]pages{}}, err
+}
+
+// Summary stands for the state at the last checkpoint.
+func (s *Store) Summary() Summary { return s.summary }
+
+// Write changes replicated keys, and hashes their values. How the changes between two checkpoints
+// are divided among writes makes no difference.
+func (s *Store) Write(b *store.Batch) error {
+	ops := slices.Collect(b.Ops())
+	for i := range ops {
+		ops[i].Value = append([]byte{}, ops[i].Value...)
+	}
+	return s.Keep(ops)
+}
+
+// Keep is Write without a copy: the values must never change.
+func (s *Store) Keep(ops []store.Op) error {
+	l, hashes := s.layers[len(s.layers)-1], hashValues(ops)
+	for i, op := range ops {
+		if string(op.Key) < FirstKey || len(op.Key) > MaxKey {
+			panic(fmt.Sprintf("checkpoint: %q is not a replicated key", op.Key))
+		}
+		if err := s.note(op, hashes[i], l.segments); err != nil {
+			return err
+		}
+		l.apply(op)
+	}
+	return nil
+}
+
+// Seal makes the present state a checkpoint.
+func (s *Store) Seal() {
+	l := s.layers[len(s.layers)-1]
+	for _, segment := range segmentsOf(l.segments) {
+		id := segment.ID
+		s.manifest.change(segment, &l.index)
+		if segment.Size == 0 || l.values[string(keyOf(id, segmentKeys-1))] != nil {
+			storeHint(&l.index, id, l.segments[id])
+		}
+		s.remember(id, l.segments[id])
+	}
+	s.summary = s.manifest.seal()
+	l.segments, s.layers = nil, append(s.layers, newLayer())
+}
+
+// note applies op to the pages of the segments that it changes.
+func (s *Store) note(op store.Op, hash [32]byte, changed map[string]pages) error {
+	if op.Kind == store.DeleteRange {
+		return s.noteRange(keyRange{string(op.Key), string(op.Value)}, changed)
+	}
+	id, slot := segmentOf(op.Key)
+	ps, err := s.pagesOf(id, changed)
+	if op.Kind == store.Set {
+		changed[id] = ps.with(hashedPage(slot, op.Value, hash))
+	} else {
+		changed[id] = slices.DeleteFunc(ps, func(p page) bool { return p.slot == slot })
+	}
+	return err
+}
+
+// noteRange reads only the segments at the ends of a range, so dropping a large one is cheap.
+func (s *Store) noteRange(r keyRange, changed map[string]pages) error {
+	ids, err := s.manifest.cut(r, &s.layers[len(s.layers)-1].index)
+	if err != nil {
+		return err
+	}
+	for _, id := range slices.AppendSeq(ids, maps.Keys(changed)) {
+		last := string(keyOf(id, segmentKeys-1))
+		switch {
+		case id >= r.to || last < r.from:
+		case r.holds(id) && r.holds(last):
+			changed[id] = nil
+		default:
+			ps, err := s.pagesOf(id, changed)
+			if err != nil {
+				return err
+			}
+			changed[id] = slices.DeleteFunc(ps, func(p page) bool { return r.holds(string(keyOf(id, p.slot))) })
+		}
+	}
+	return nil
+}
+
+func (s *Store) pagesOf(id string, changed map[string]pages) (pages, error) {
+	if ps, ok := changed[id]; ok {
+		return ps, nil
+	}
+	listed, err := s.manifest.fetch(id)
+	if listed.Size == 0 {
+		return nil, err
+	}
+	for _, known := range []map[string]pages{s.hot, s.warm} {
+		if ps, ok := known[id]; ok {
+			return ps, nil
+		}
+	}
+	ps, err := readHint(s.KV, listed)
+	if ps != nil || err != nil {
+		return ps, err
+	}
+	err = scanSegment(s, id, func(slot byte, value []byte) { ps = append(ps, newPage(slot, value)) })
+	if err == nil && ps.segment(id) != listed {
+		err = &store.BadValue{Key: []byte(id), Cause: ErrMismatch}
+	}
+	return ps, err
+}
+
+func (s *Store) remember(id string, ps pages) {
+	if len(s.hot) >= hotSegments {
+		s.hot, s.warm = map[string]pages{}, s.hot
+	}
+	s.hot[id] = ps
+}
+
+// Commit writes the oldest n checkpoints to the disk in one batch, with the certificate of the state
+// that they lead to, and with extra. It doesn't sync.
+func (s *Store) Commit(n int, certificate []byte, extra *store.Batch) error {
+	s.manifest.beginCommit(extra)
+	for _, l := range s.layers[:n] {
+		l.addTo(extra)
+	}
+	s.manifest.endCommit(n, certificate, extra)
+	setStatus(extra, Whole, certificate)
+	s.layers = slices.Delete(s.layers, 0, n)
+	return s.KV.Write(extra)
+}

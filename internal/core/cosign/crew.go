@@ -1,0 +1,153 @@
+package cosign
+
+import (
+	"cmp"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"quorate/internal/core/order"
+	"quorate/internal/identity/charter"
+)
+
+const (
+	missPenalty = 8 * time.Millisecond  // for each of the last eight epochs that a signer was late for
+	rotation    = 40 * time.Millisecond // signers whose scores are closer than this take turns
+	// nearEnough is how much further from the ledger than the nearest signer a collector may be.
+	nearEnough = 15 * time.Millisecond
+	// MaxClaim is the longest time that a [Claim] can hold.
+	MaxClaim = 10 * time.Second
+)
+
+// Claim is what a signer says of itself in its blocks. A false one wins it work, or spares it some.
+type Claim struct {
+	Backlog  time.Duration // how far behind it is with signing
+	Distance time.Duration // its round trip to the ledger; zero if unknown
+}
+
+// Roster is what the order has lately shown of each signer. It depends on the order alone, so
+// signers pick the same crews without a word between them.
+type Roster struct {
+	// These have one bit for each of the last eight epochs.
+	missed []uint8 // it held no recent block of the signer
+	late   []uint8 // the signer's own slot was skipped
+	claims []Claim
+}
+
+// NewRoster returns a roster on which every signer is present and idle.
+func NewRoster(size int) *Roster {
+	return &Roster{missed: make([]uint8, size), late: make([]uint8, size), claims: make([]Claim, size)}
+}
+
+// Epoch records who had a recent block in an epoch, and whose own slot committed.
+func (r *Roster) Epoch(present, onTime order.Set) {
+	for signer := range r.missed {
+		r.missed[signer] = r.missed[signer]<<1 | uint8(^present>>signer&1)
+		r.late[signer] = r.late[signer]<<1 | uint8(^onTime>>signer&1)
+	}
+}
+
+// punctual returns the signers that were late for at most one of the last eight epochs.
+func (r *Roster) punctual() order.Set {
+	var punctual order.Set
+	for signer, late := range r.late {
+		if bits.OnesCount8(late) <= 1 {
+			punctual = punctual.With(signer)
+		}
+	}
+	return punctual
+}
+
+// Claim records what a signer said in an ordered block.
+func (r *Roster) Claim(signer int, c Claim) { r.claims[signer] = c }
+
+// Absent returns the signers that had no recent block in any of the last eight epochs.
+func (r *Roster) Absent() order.Set {
+	var absent order.Set
+	for signer, missed := range r.missed {
+		if missed == 0xff {
+			absent = absent.With(signer)
+		}
+	}
+	return absent
+}
+
+// crew lists all signers in the order that a slice calls on them: the first few sign, and the
+// very first collects.
+type crew []int
+
+// pick ranks the signers for the slice with the given seed. Slow and late ones get less work.
+func (r *Roster) pick(seed uint64, threshold int) crew {
+	dice := rand.NewPCG(seed, 0)
+	absent := r.Absent()
+	// Where all have work in hand, nobody runs dry, and an even mix keeps each lane level among them.
+	turns := rotation + r.least(order.Everyone(len(r.missed))&^absent).Backlog/2
+	c, score := make(crew, len(r.missed)), make([]time.Duration, len(r.missed))
+	for signer := range c {
+		c[signer] = signer
+		score[signer] = r.claims[signer].Backlog + time.Duration(bits.OnesCount8(r.late[signer]))*missPenalty +
+			time.Duration(dice.Uint64()%uint64(turns))
+		if absent.Has(signer) {
+			score[signer] += 2 * MaxClaim
+		}
+	}
+	slices.SortStableFunc(c, func(a, b int) int { return cmp.Compare(score[a], score[b]) })
+
+	// The collector is any that suits, so that claiming to be idle doesn't win the post.
+	suitable := r.near(order.Everyone(len(c)) &^ absent)
+	for _, preferred := range []order.Set{r.punctual(), c.first(threshold)} {
+		suitable = cmp.Or(suitable&preferred, suitable)
+	}
+	if choice := slices.Collect(suitable.All()); len(choice) > 0 {
+		at := slices.Index(c, choice[dice.Uint64()%uint64(len(choice))])
+		c[0], c[at] = c[at], c[0]
+	}
+	return c
+}
+
+// least returns the lowest of each figure that the signers claim.
+func (r *Roster) least(signers order.Set) Claim {
+	least := Claim{MaxClaim, MaxClaim}
+	for signer := range signers.All() {
+		c := r.claims[signer]
+		least = Claim{min(least.Backlog, c.Backlog), min(least.Distance, c.Distance)}
+	}
+	return least
+}
+
+// near returns those of the signers that are about as near to the ledger as any of them.
+// Transactions are ten times the size of a share, and a long way takes them several round trips.
+func (r *Roster) near(signers order.Set) order.Set {
+	nearest := r.least(signers).Distance
+	for signer := range signers.All() {
+		if r.claims[signer].Distance > nearest+nearest/4+nearEnough {
+			signers = signers.Without(signer)
+		}
+	}
+	return signers
+}
+
+// Reach returns the round trip to the ledger within which n of the signers that are present are known to lie.
+func (r *Roster) Reach(n int) time.Duration {
+	distances, absent := make([]time.Duration, len(r.claims), charter.MaxSize), r.Absent()
+	for signer, c := range r.claims {
+		if distances[signer] = c.Distance; c.Distance == 0 || absent.Has(signer) {
+			distances[signer] = MaxClaim
+		}
+	}
+	return charter.NthHighest(distances, len(distances)+1-n)
+}
+
+// firstOutside returns the first signer that is not in s, if there is one.
+func (c crew) firstOutside(s order.Set) order.Set {
+	return slices.DeleteFunc(slices.Clone(c), s.Has).first(1)
+}
+
+func (c crew) first(n int) order.Set {
+	var s order.Set
+	for _, signer := range c[:min(n, len(c))] {
+		s = s.With(signer)
+	}
+	return s
+}

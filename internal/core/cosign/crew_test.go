@@ -1,0 +1,40 @@
+package cosign
+
+import (
+	"testing"
+	"time"
+
+	"quorate/internal/core/order"
+)
+
+func TestCollectorsThatAreCutOffCostNoTimeout(t *testing.T) {
+	g := newGroup(sliceSize)
+	deaf := NewRoster(7).pick(0, 5).first(3)
+	for self, c := range g.signers {
+		if c.SetCutOff(deaf); deaf.Has(self) {
+			for peer := range order.Everyone(7).All() {
+				c.shunned[peer] = g.now.Add(time.Hour) // no share gets through
+			}
+		}
+	}
+	g.run(t, 5*time.Millisecond)
+	if len(g.accepted) != sliceSize || g.signers[0].Widened != 0 {
+		t.Errorf("%d accepted, after %d timeouts", len(g.accepted), g.signers[0].Widened)
+	}
+}
+
+func TestReachCountsOnlySignersThatArePresentAndMeasured(t *testing.T) {
+	r := NewRoster(7)
+	for signer, ms := range []int{2, 0, 3, 80, 1, 4, 90} {
+		r.Claim(signer, Claim{Distance: time.Duration(ms) * time.Millisecond})
+	}
+	if four, five := r.Reach(4), r.Reach(5); four != 4*time.Millisecond || five != 80*time.Millisecond {
+		t.Errorf("four lie within %v, and five within %v", four, five)
+	}
+	for range 8 {
+		r.Epoch(order.Everyone(7).Without(0), 0)
+	}
+	if five := r.Reach(5); five != 90*time.Millisecond {
+		t.Errorf("without signer 0, five lie within %v", five)
+	}
+}

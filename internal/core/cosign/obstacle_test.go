@@ -1,0 +1,37 @@
+package cosign
+
+import (
+	"testing"
+	"time"
+
+	"quorate/internal/core/order"
+)
+
+func TestEverySignerSeesARejectionForItself(t *testing.T) {
+	g := newGroup(1000)
+	g.rejection = "the mempool is full"
+	g.run(t, stuckAfter+10*time.Millisecond)
+	for self, c := range g.signers {
+		if o, _ := c.Obstacle(g.now); o == nil || o.Rejection == nil || o.Rejection.Reason != g.rejection {
+			t.Errorf("signer %d sees %+v", self, o)
+		}
+	}
+	g.rejection = ""
+	g.run(t, 2*maxPatience)
+	for self, c := range g.signers {
+		if o, _ := c.Obstacle(g.now); o != nil {
+			t.Errorf("signer %d still sees %+v", self, o)
+		}
+	}
+}
+
+func TestAForgerCannotMakeTheLedgerLookGuilty(t *testing.T) {
+	g := newGroup(1)
+	g.dead, g.forgers, g.oversized = order.Everyone(2), 1<<2, true
+	g.run(t, 2*stuckAfter)
+	for self := 3; self < 7; self++ {
+		if o, _ := g.signers[self].Obstacle(g.now); o == nil || o.Rejection != nil || o.Unsigned != order.Everyone(3) {
+			t.Errorf("signer %d sees %+v", self, o)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package cosign
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/core/order"
+)
+
+// SetSilent names the peers whose blocks this signer has had to go on without. That shows a death or a
+// freeze many rounds before the roster does, but also a mere hiccup, and signers may differ on it.
+func (c *Cosigner) SetSilent(peers order.Set) { c.silent = peers }
+
+// whoIsGone returns the signers that need stand-ins. Silence counts only while this signer has time to
+// spare: where all are behind, the hiccups of each would add to the others' work.
+func (c *Cosigner) whoIsGone(now time.Time, roundTime time.Duration) order.Set {
+	if c.Backlog(now) < roundTime {
+		return c.roster.Absent() | c.silent
+	}
+	return c.roster.Absent()
+}
+
+// cover gives a slice the next of its crew in place of those who are gone, and reports whether that
+// added anyone. Nobody is taken off it.
+func (c *Cosigner) cover(s *slice) bool {
+	if (s.signers|s.collectors)&c.gone == 0 {
+		return false
+	}
+	present := slices.DeleteFunc(slices.Clone(s.crew), c.gone.Has)
+	signers, collectors := s.signers|present.first(c.Threshold), s.collectors
+	if collectors&^c.gone == 0 {
+		collectors |= present.firstOutside(^c.roster.near(present.first(len(present))))
+	}
+	added := signers != s.signers || collectors != s.collectors
+	s.signers, s.collectors, s.covered = signers, collectors, s.covered || added
+	return added
+}

@@ -1,0 +1,98 @@
+// Package ledger is all that a signer knows of the chain: the [Ledger] interface.
+//
+// The simulated ledger implements it: package node is the server, and package remote its client.
+// An adapter for a real chain would implement the same four methods.
+package ledger
+
+import (
+	"context"
+
+	"quorate/internal/base/bitcoin"
+)
+
+// MaxEntryEvents is the most spends and deposits, together, in one [Entry].
+const MaxEntryEvents = 1000
+
+// Ledger is the chain as one treasury's address sees it. Its methods may be called concurrently.
+type Ledger interface {
+	// Submit offers transactions that spend the address's coins, and returns a result for each.
+	// They are taken in order, and one may spend the output of another that is not yet confirmed.
+	// After an error, any of them may have been accepted.
+	Submit(ctx context.Context, txs [][]byte) ([]Result, error)
+
+	// Follow sends the entries after a point and the whole present mempool, in bounded updates;
+	// then an update that is Current; then each change as it happens. It uses one connection and
+	// returns when that breaks or falls silent, or when each fails. The caller retries.
+	//
+	// If the ledger's history does not contain after, Follow sends nothing, and its error wraps
+	// [ErrForked]. With a zero Hash, only the position must exist.
+	Follow(ctx context.Context, after Point, each func(Update) error) error
+
+	// Coins lists the unspent coins that were created at positions up to upTo, in bounded chunks.
+	// The order is the same for every caller.
+	Coins(ctx context.Context, upTo uint64, each func([]bitcoin.Coin) error) error
+
+	// Head returns the position of the last entry, or 0 if there is none. It is a fresh read: it
+	// covers all that was confirmed before the call.
+	Head(ctx context.Context) (uint64, error)
+}
+
+// Entry is one step of an address's feed of confirmed events. It is durable before it is shown,
+// and the same for all followers for ever. It holds 1 to [MaxEntryEvents] events.
+type Entry struct {
+	// Position counts 1, 2, 3... without gaps.
+	Position uint64
+	// Hash names the address's whole history up to and including this entry. It is never zero.
+	Hash [32]byte
+	// Spends are the transactions that spend the address's coins, parents first.
+	Spends []bitcoin.TxID
+	// Deposits are the outputs to the address of transactions that spend none of its coins.
+	Deposits []bitcoin.Coin
+}
+
+// Update is one message of [Ledger.Follow]. The receiver may keep its slices.
+type Update struct {
+	// Mempool lists unconfirmed transactions that spend the address's coins. One may be listed twice,
+	// or confirm without being listed, but none is listed after the entry that confirms it. It
+	// stays in the mempool until it confirms or the stream ends.
+	Mempool []bitcoin.TxID
+	Entries []Entry
+	// Current says that the follower has now heard of all that happened before it connected.
+	Current bool
+	// FeeRate is the ledger's advice, in satoshis for each vbyte.
+	FeeRate bitcoin.Amount
+}
+
+// Verdict is the ledger's answer to a transaction.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// Accepted means that the transaction is in the mempool or confirmed, perhaps from earlier.
+	Accepted Verdict = iota
+	// BadSignature means that the witness does not unlock the inputs.
+	BadSignature
+	// MissingInput means that an input does not exist, or that another transaction spent it.
+	MissingInput
+	// Rejected covers every other reason, including one that passes, such as a full mempool.
+	Rejected
+)
+
+func (v Verdict) String() string {
+	switch v {
+	case Accepted:
+		return "accepted"
+	case BadSignature:
+		return "bad signature"
+	case MissingInput:
+		return "missing input"
+	default:
+		return "rejected"
+	}
+}
+
+// Result is a verdict and, unless that is Accepted, its reason in words for a person.
+type Result struct {
+	Verdict Verdict
+	Reason  string
+}

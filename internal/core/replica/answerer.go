@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/core/order"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+)
+
+// answerer holds the calls whose block is ordered, until their answers are safe to give.
+//
+// Status must never go back, across signers. Three things can have been told to a client before a
+// call began:
+//
+//   - What an executed epoch holds. The call's block was made later, so it is ordered in a later
+//     epoch, and by then this signer has executed that one too.
+//   - An early confirmation: a ledger position that a quorum had attested, and so marked, in their
+//     blocks, before those were ordered. So a call that shows an unfinished status also waits at a
+//     gate, until the ordered position has reached the marks of a quorum, read from blocks made after
+//     the call began. The two quorums share an honest signer. It may have lost its disk since, so while
+//     payments are in flight a status rests only on signers that have caught up with the ledger.
+//   - A commit by a signer that has diverged and doesn't know it yet. The gate also waits until this
+//     signer has committed as much as such a one could have.
+//
+// Then the answer is held until a quorum has derived the state that it was read from, and a batch's until
+// it has a proof.
+type answerer struct {
+	*executor
+	quorum    int
+	marks     []uint64 // by signer: the highest Content.Mark in its accepted blocks
+	sureIn    []uint64 // by signer: the round of its latest block that is not Content.Unsure
+	undecided []secondLook
+	gates     []*gate
+	held      []heldCall // by ascending epoch
+	parked    []*call    // early ones that lack only the signer's readiness
+}
+
+// secondLook is a batch with requests that can't be refused until the treasury knows more.
+type secondLook struct {
+	*call
+	epoch     uint64
+	notBefore time.Time
+}
+
+type gate struct {
+	calls []*call
+	round uint64    // blocks from this round on were made after the calls began
+	epoch uint64    // must be committed
+	fresh order.Set // who has such a block
+	sure  order.Set // and one that is sure of its mark
+	marks []uint64  // by signer: its mark when the last of those came
+}
+
+type heldCall struct {
+	*call
+	epoch uint64
+}
+
+func (a *answerer) noteMark(signer int, mark uint64) { a.marks[signer] = max(a.marks[signer], mark) }
+
+func (a *answerer) noteBlock(b *order.Block) {
+	a.noteMark(b.Author, content(b).Mark)
+	if !content(b).Unsure {
+		a.sureIn[b.Author] = max(a.sureIn[b.Author], b.Round)
+	}
+}
+
+func undecided(a request.Answer) bool { return a.Err != nil && a.Err.Code == request.CodeUndecided }
+
+// merge takes a batch's answers. After a second look, only those that were undecided are news.
+func (c *call) merge(answers []request.Answer) {
+	for i, first := range c.answers {
+		if !undecided(first) {
+			answers[i] = first
+		}
+	}
+	c.answers = answers
+}
+
+// mayBeStale reports whether a is about an earlier request, which may have been confirmed early.
+func mayBeStale(a request.Answer) bool { return (a.Retry || a.Conflict) && !a.Status.Final() }
+
+func (c *call) refresh(_ time.Time, t *treasury.Treasury) (err error) {
+	for i, a := range c.answers {
+		if mayBeStale(a) && err == nil {
+			c.answers[i].Record, err = t.Request(a.Number)
+		}
+	}
+	return err
+}
+
+// take moves on calls whose block was ordered in an epoch.
+func (a *answerer) take(calls []*call, epoch uint64) {
+	var gated []*call
+	for _, c := range calls {
+		if slices.ContainsFunc(c.answers, mayBeStale) {
+			c.view, c.statuses = c.refresh, true
+		}
+		if c.view != nil {
+			gated = append(gated, c)
+		} else {
+			a.hold(c)
+		}
+	}
+	if gated != nil {
+		// A quorum of round epoch+1 supports the slot that ordered the block, so those blocks were made
+		// after it. Every block of the round after that references an honest one of them.
+		a.gates = append(a.gates, &gate{
+			calls: gated, round: epoch + 2, epoch: a.treasury.NearlyCommitted(), marks: make([]uint64, len(a.marks)),
+		})
+	}
+}
+
+func (a *answerer) hold(c *call) { a.held = append(a.held, heldCall{c, a.treasury.Vote().Epoch}) }
+
+// awaitsBlocks reports whether a gate could use further blocks.
+func (a *answerer) awaitsBlocks() bool {
+	return slices.ContainsFunc(a.gates, func(g *gate) bool { return g.sure.Len() < len(g.marks) })
+}
+
+// awaitsProof reports whether the next answer lacks only its certificate. Liars may vote truly and
+// attest falsely, and in some groups the rest of a quorum are too few for one. An honest quorum never is.
+func (a *answerer) awaitsProof() bool {
+	if len(a.held) == 0 || a.held[0].batch == nil {
+		return false
+	}
+	epoch, base := a.held[0].epoch, a.outcomes.Links()[0].Height
+	return epoch <= a.agreed() && epoch > max(a.outcomes.Vouched(), base)
+}
+
+// release gives every answer that has become safe.
+func (a *answerer) release(now time.Time, ready, ledgerless bool) {
+	a.gates = slices.DeleteFunc(a.gates, func(g *gate) bool { return a.pass(now, g, ledgerless) })
+	for len(a.held) > 0 && a.err == nil && (a.held[0].epoch <= a.agreed() && !a.awaitsProof() || a.held[0].finished()) {
+		c := a.held[0].call
+		a.held[0], a.held = heldCall{}, a.held[1:]
+		if c.early {
+			a.parked = append(a.parked, c)
+		} else {
+			c.finish(nil)
+		}
+	}
+	a.parked = slices.DeleteFunc(a.parked, func(c *call) bool {
+		if ready && a.err == nil {
+			c.finish(nil)
+		}
+		return c.finished()
+	})
+}
+
+// pass runs the views of g's calls if it has opened, and reports whether g is done with.
+func (a *answerer) pass(now time.Time, g *gate, ledgerless bool) bool {
+	covered := a.covered(g)
+	open := covered.Len() >= a.quorum && a.treasury.Committed().Epoch >= g.epoch
+	sure := open && ((covered&g.sure).Len() >= a.quorum || a.treasury.Summary().InFlight == 0)
+	g.calls = slices.DeleteFunc(g.calls, func(c *call) bool {
+		switch {
+		case c.finished():
+		case sure || open && !c.statuses:
+			a.look(now, c)
+		case open && ledgerless && a.order.Next() > g.round+recentRounds: // the slower signers were no surer
+			c.finish(errUnsure)
+		default:
+			return false
+		}
+		return true
+	})
+	return len(g.calls) == 0
+}
+
+// covered returns the signers whose marks, from fresh blocks, the ordered position has reached.
+func (a *answerer) covered(g *gate) (covered order.Set) {
+	for signer := range g.marks {
+		sure := a.sureIn[signer] >= g.round
+		if !g.fresh.Has(signer) && a.order.Latest(signer) >= g.round || sure && !g.sure.Has(signer) {
+			g.fresh, g.marks[signer] = g.fresh.With(signer), a.marks[signer]
+		}
+		if sure {
+			g.sure = g.sure.With(signer)
+		}
+		if g.fresh.Has(signer) && g.marks[signer] <= a.treasury.Position() {
+			covered = covered.With(signer)
+		}
+	}
+	return covered
+}
+
+func (a *answerer) look(now time.Time, c *call) {
+	err := c.view(now, a.treasury)
+	if err != nil {
+		c.finish(a.ReadFailed(err))
+	} else {
+		a.hold(c)
+	}
+}

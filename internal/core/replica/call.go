@@ -1,0 +1,206 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+)
+
+const (
+	maxCalls = 32_768
+	// callLife is how long a call may stay open. It is then told to retry, though what it asked
+	// for may still happen.
+	callLife = 5 * time.Second
+	// noQuorumAfter is how long the order may stand still before calls are turned away.
+	noQuorumAfter = 2 * time.Second
+	// levelWait is how long a call may wait for the signer to get level. That is usually sooner than a retry.
+	levelWait  = 500 * time.Millisecond
+	retryAfter = 200 * time.Millisecond
+)
+
+var (
+	errOverloaded = unknownOutcome(request.CodeOverloaded, "the group has more work than it can take")
+	errNoQuorum   = unknownOutcome(request.CodeNoQuorum, "this signer can't reach a quorum of its group")
+	errRecovering = unknownOutcome(request.CodeRecovering, "this signer is catching up with its group")
+	errTimeout    = unknownOutcome(request.CodeTimeout, "the group did not answer in time")
+	errUnsure     = unknownOutcome(request.CodeUnavailable,
+		"the ledger is out of reach, and too few signers have read it since they started to know which payments it holds")
+	errStopping = unknownOutcome(request.CodeUnavailable, "this signer is stopping")
+)
+
+func unknownOutcome(code request.Code, message string) *request.Error {
+	return &request.Error{Code: code, Message: message, RetryAfter: retryAfter}
+}
+
+// call is something that a client waits for. It rides in one of the signer's own blocks, with a
+// batch, an approval or nothing.
+type call struct {
+	batch     *request.Batch
+	requester string // of the batch; empty if the policy doesn't list its key
+	approval  *charter.Approval
+	answers   []request.Answer
+	view      func(time.Time, *treasury.Treasury) error // runs when the state is recent enough for this call
+	done      func(error)                               // nil once it has been called
+	deadline  time.Time
+	statuses  bool // the view shows requests' present statuses
+	queued    bool
+	tried     bool      // it has been in a block
+	lookBy    time.Time // when its second looks end; zero before the first
+	early     bool      // it was taken before the signer was ready
+	carried   bool      // its approval is in the block, and not only its place
+}
+
+func (c *call) finished() bool { return c.done == nil }
+
+func (c *call) finish(err error) {
+	if done := c.done; done != nil {
+		c.done = nil
+		done(err)
+	}
+}
+
+// calls is every call that may still be open, oldest first.
+type calls []*call
+
+// Submit orders a batch whose signature the caller has checked. done gets an answer for each item
+// once a quorum has derived them, or a *request.Error after which the outcome is unknown.
+func (r *Replica) Submit(now time.Time, b *request.Batch, done func([]request.Answer, error)) {
+	c := &call{batch: b}
+	if r.state != nil {
+		c.requester, _ = r.treasury.Rules().Policy.Requester(b.Key[:])
+	}
+	c.done = func(err error) {
+		if err != nil {
+			c.answers = nil
+		}
+		for i := range c.answers {
+			r.prove(&c.answers[i].Record)
+		}
+		done(c.answers, err)
+	}
+	if !r.answerRepeats(now, c) {
+		r.admit(now, c)
+	}
+}
+
+// Approve orders an approval whose signature the caller has checked.
+func (r *Replica) Approve(now time.Time, a *charter.Approval, done func(error)) {
+	r.admit(now, &call{approval: a, done: done})
+}
+
+// Read runs view on a state that holds everything that any signer has told any client before now.
+// done follows once a quorum has derived that state; only then may the client see it. A view that shows
+// requests' present statuses needs [Replica.ReadStatuses].
+func (r *Replica) Read(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
+	r.admit(now, &call{view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, done: done})
+}
+
+// ReadStatuses is like [Replica.Read], but may also wait until a quorum has read the ledger.
+func (r *Replica) ReadStatuses(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
+	r.admit(now, &call{view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, statuses: true, done: done})
+}
+
+// admit takes reads and approvals before the signer is ready. They ride on the rounds that it needs to
+// settle, and only their answers wait. A batch could be planned by a group that was restored from a backup.
+func (r *Replica) admit(now time.Time, c *call) {
+	err := r.Unavailable(now)
+	c.early = err == errRecovering && c.batch == nil && r.state != nil && !r.behind()
+	switch {
+	case err != nil && !c.early:
+		c.finish(err)
+	case r.hasRoom(now, c):
+		r.begin(now, c)
+	case c.batch == nil:
+		c.finish(r.overloaded(now))
+	default:
+		refusal := *r.overloaded(now)
+		refusal.RetryAfter = r.intake.batches.find(c.requester).turnAway(now)
+		c.finish(&refusal)
+	}
+}
+
+// hasRoom judges each kind of call apart, so that no flood keeps operators from pausing, or another
+// requester from asking.
+func (r *Replica) hasRoom(now time.Time, c *call) bool {
+	switch {
+	case c.approval != nil:
+		return r.intake.approvals.hasRoom(r.treasury, c.approval)
+	case c.batch == nil:
+		return len(r.calls) < maxCalls
+	}
+	l, limits := r.intake.batches.find(c.requester), &r.cfg.Limits
+	if l == nil || l.queued == 0 {
+		return true
+	}
+	if len(r.calls) >= maxCalls || spare(limits.Queued, r.intake.batches.queued, l.queued) == 0 {
+		return false
+	}
+	// A lane holds what it has lately served, and what is about to go. The second gets it started.
+	beyond := l.queued - l.served.Add(now, limits.QueuedFor, 0)
+	return beyond < 0 || beyond < fillRounds*r.allowance()(c.requester)
+}
+
+func (r *Replica) begin(now time.Time, c *call) {
+	c.deadline = now.Add(callLife)
+	r.calls = append(r.calls, c)
+	r.intake.enqueue(r.treasury, c)
+}
+
+// Unavailable says why the signer takes no calls now, or returns nil.
+func (r *Replica) Unavailable(now time.Time) *request.Error {
+	switch {
+	case r.state != nil && r.follower.state == halted:
+		return unknownOutcome(request.CodeHalted, r.follower.reason)
+	case r.recovery.stage < settling || r.behind():
+		return errRecovering
+	case r.stalledFor(now) >= noQuorumAfter:
+		return errNoQuorum
+	case r.recovery.stage < sound || !r.mayServe(now):
+		return errRecovering
+	}
+	return nil
+}
+
+func (r *Replica) expireCalls(now time.Time) {
+	for len(r.calls) > 0 {
+		c := r.calls[0]
+		deadline, unlevel := c.deadline, c.early && (r.recovery.stage < settling || r.behind())
+		if unlevel {
+			deadline = deadline.Add(levelWait - callLife)
+		}
+		if !c.finished() && !r.reached(now, deadline) {
+			break
+		}
+		switch {
+		case c.finished():
+		case unlevel:
+			c.finish(errRecovering)
+		case r.stalledFor(now) >= noQuorumAfter:
+			c.finish(errNoQuorum)
+		case c.queued:
+			c.finish(r.overloaded(now))
+		default:
+			c.finish(errTimeout)
+		}
+		r.calls[0], r.calls = nil, r.calls[1:]
+	}
+	if r.state != nil {
+		r.intake.dropEndedReads()
+	}
+	if len(r.calls) >= maxCalls { // one slow call must not make the finished ones count
+		r.calls = slices.DeleteFunc(r.calls, (*call).finished)
+	}
+}
+
+func (r *Replica) failCalls(err error) {
+	for _, c := range r.calls {
+		c.finish(err)
+	}
+	r.calls = nil
+	if r.state != nil {
+		r.waiters.fail(err)
+	}
+}

@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"quorate/internal/core/attest"
+	"quorate/internal/core/receipt"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/crypto/shalanes"
+)
+
+// confirmations keeps the chain over the requests that each entry of the ledger paid. A client may hear
+// of an entry once a quorum has attested it, which is two rounds before the order applies it.
+//
+// Invariant: the chain holds the treasury's own head, at its position. Links above that are entries
+// that the follower has read.
+type confirmations struct {
+	*outbox
+	treasury  *treasury.Treasury
+	chain     *attest.Chain[[]payment]
+	noticedAt time.Time // when the signer last sent a [Notice]
+}
+
+// payment is a request that an entry paid. An entry's payments are in the order of their requests.
+type payment struct {
+	request  uint64
+	template uint64 // noTemplate if the order applied the entry before the follower read it
+	vout     uint32
+}
+
+const noTemplate = math.MaxUint64
+
+var errPositionExpired = request.Errorf(request.CodeCursorExpired, "after",
+	"this signer can no longer prove the confirmations after that position; look the requests up")
+
+func newConfirmations(o *outbox, v *receipt.Verifier, t *treasury.Treasury) *confirmations {
+	c := &confirmations{outbox: o, treasury: t}
+	c.chain = attest.NewChain[[]payment](receipt.Confirmations, v, c.appliedHead(), nil)
+	return c
+}
+
+func (c *confirmations) appliedHead() receipt.Head {
+	return receipt.Head{Height: c.treasury.Position(), Hash: c.treasury.Confirmations()}
+}
+
+// read adds the link of the next entry, which confirms templates in flight, and returns its digest.
+func (c *confirmations) read(now time.Time, position uint64, templates []uint64) receipt.Hash {
+	assert(position == c.chain.Head().Height+1, "the follower reads the entry after the chain's head")
+	payments := make([]payment, 0, len(templates))
+	for _, n := range templates {
+		for vout, number := range c.treasury.Pays(n) {
+			payments = append(payments, payment{number, n, vout})
+		}
+	}
+	return c.extend(now, payments)
+}
+
+func (c *confirmations) extend(now time.Time, payments []payment) receipt.Hash {
+	slices.SortFunc(payments, func(a, b payment) int { return cmp.Compare(a.request, b.request) })
+	leaves := make([]receipt.Hash, len(payments))
+	shalanes.Sum(leaves, func(b []byte, i int) []byte {
+		b, inFlight := c.treasury.AppendPayment(b, payments[i].template, payments[i].vout)
+		if inFlight {
+			return b
+		}
+		record := c.record(payments[i])
+		fact := record.Fact()
+		return fact.Append(b, receipt.Confirmations)
+	})
+	tree := receipt.NewTree(leaves)
+	c.chain.Extend(now, tree, receipt.Hash{}, payments)
+	return receipt.Node(tree.Root(), receipt.Hash{})
+}
+
+// record returns a paid request as confirmed, though the order may not have got that far.
+func (c *confirmations) record(p payment) request.Record {
+	record, inFlight := c.treasury.Payment(p.template, p.vout)
+	if !inFlight {
+		var err error
+		record, err = c.treasury.Request(p.request)
+		c.ok(err)
+	}
+	record.Status = request.Confirmed
+	return record
+}
+
+// applied takes the entries that an epoch applied. Those that the follower has yet to read get their
+// links now, if there may be a client to prove them to.
+func (c *confirmations) applied(now time.Time, entries []treasury.Applied, prove bool) {
+	for _, e := range entries {
+		if prove && e.Position == c.chain.Head().Height+1 {
+			payments := make([]payment, len(e.Requests))
+			for i, number := range e.Requests {
+				payments[i] = payment{request: number, template: noTemplate}
+			}
+			c.extend(now, payments)
+		}
+	}
+	if own := c.chain.At(c.treasury.Position()); own == nil || own.Head != c.appliedHead() {
+		c.chain.Rebase(c.appliedHead(), nil)
+	}
+}
+
+// unattested reports whether rounds must go on, so that what was applied gets its receipts.
+func (c *confirmations) unattested() bool { return c.chain.Attested() < c.treasury.Position() }
+
+// owesProofs reports whether an entry after a position paid requests, and has yet to be attested.
+func (c *confirmations) owesProofs(after uint64) bool {
+	for _, l := range slices.Backward(c.chain.Links()) {
+		if l.Height <= max(after, c.chain.Attested()) {
+			break
+		}
+		if len(l.Data) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// after returns a requester's payments in the first attested entry after a position that has any, and
+// that entry's position. If there is none, it returns how far it looked. The requester "" is any.
+func (c *confirmations) after(position uint64, requester string) (uint64, []request.Record, error) {
+	if position < c.chain.Links()[0].Height {
+		return position, nil, errPositionExpired
+	}
+	var records []request.Record
+	for records == nil && position < c.chain.Attested() {
+		position++
+		l := c.chain.At(position)
+		for i, p := range l.Data {
+			if record := c.record(p); requester == "" || requester == record.Requester {
+				record.Proof = receipt.Proof{Source: l.Source, Index: i}
+				records = append(slices.Grow(records, len(l.Data)-i), record)
+			}
+		}
+	}
+	return position, records, c.err
+}
+
+// find returns a request as confirmed if an entry after a position paid it. It has a proof only if that
+// entry is attested.
+func (c *confirmations) find(number, after uint64) (request.Record, bool) {
+	for _, l := range slices.Backward(c.chain.Links()) {
+		if l.Height <= max(after, c.chain.Links()[0].Height) {
+			break
+		}
+		if len(l.Data) == 0 || number < l.Data[0].request || number > l.Data[len(l.Data)-1].request {
+			continue
+		}
+		if i, ok := slices.BinarySearchFunc(l.Data, number, func(p payment, n uint64) int { return cmp.Compare(p.request, n) }); ok {
+			record := c.record(l.Data[i])
+			record.Proof = receipt.Proof{Source: l.Source, Index: i}
+			return record, true
+		}
+	}
+	return request.Record{}, false
+}
+
+// trim doesn't wait for attestations, which liars can withhold while the order goes on.
+func (c *confirmations) trim(now time.Time) { c.chain.Trim(now, c.treasury.Position()) }

@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/catchup"
+	"quorate/internal/core/order"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+)
+
+// recentRounds is how late a block may be ordered, for its author to be relied on for signatures.
+const recentRounds = 3
+
+// storeAccepted appends the newly accepted blocks to the log. The signer's next block syncs them.
+func (r *Replica) storeAccepted() {
+	for _, b := range r.order.Accepted() {
+		b, ok := r.whole(b)
+		if ok && r.ok(r.disk.Blocks.Append(b.Round, b.Bytes)) {
+			r.note(b)
+		}
+	}
+	if r.order.Excused() { // a peer may need the history, to accept whatever builds on that block
+		r.storeCertificate()
+	}
+}
+
+// note takes from an accepted block what counts before it is ordered.
+func (r *Replica) note(b *order.Block) {
+	r.answerer.noteBlock(b)
+	r.traffic.note(b)
+	r.treasury.Expect(content(b).Payload)
+	r.lookout.attendance.noteBlock(b)
+	if b.Round >= r.order.Latest(b.Author) {
+		r.repairer.noteLatest(b)
+	}
+	if s := statementOf(r.parser.Group, b); s != nil {
+		r.outcomes.Hear(s)
+		r.confirmations.chain.Hear(s)
+	}
+}
+
+// execute plans every epoch that can be decided, and stores the checkpoints that are certified.
+func (r *Replica) execute(now time.Time) {
+	for r.err == nil {
+		e, ok := r.order.Decide(now)
+		r.storeAccepted()
+		if !ok {
+			break
+		}
+		chained := r.chained()
+		if chained {
+			e = e.Bound(r.cfg.Limits.EpochBytes)
+		}
+		if !r.fillIn(e) {
+			break
+		}
+		step := r.apply(now, e)
+		if r.err != nil {
+			break
+		}
+		if chained {
+			r.storage.addRecord(&catchup.Record{Epoch: e, Step: step})
+		}
+		r.storage.commit(now, r.outcomes, r.answerer.marks[r.self])
+	}
+	if r.err != nil {
+		return
+	}
+	r.storage.commit(now, r.outcomes, r.answerer.marks[r.self])
+	if r.outcomes.Contradicted() {
+		r.ok(ErrDiverged)
+	}
+}
+
+// adopt plans an epoch that was not decided in this run: a certified one, or one from the disk.
+func (r *Replica) adopt(now time.Time, record *catchup.Record) {
+	for _, b := range record.Blocks {
+		if !b.LeftOut() && !r.ok(corrupt("a block in history", r.parser.decodeContent(b))) {
+			return
+		}
+	}
+	for b := range record.Kept() {
+		r.treasury.Expect(content(b).Payload)
+	}
+	r.order.Adopt(record.Epoch)
+	if r.apply(now, record.Epoch) != record.Step {
+		r.ok(ErrDiverged)
+	}
+}
+
+// apply plans one epoch, and tells the other parts what it did.
+func (r *Replica) apply(now time.Time, e order.Epoch) catchup.Step {
+	inputs, own := r.inputs(e)
+	if r.leavesRules1(inputs) {
+		passOver(inputs)
+	}
+	outcome, step := r.plan(now, e, inputs)
+	if r.err != nil {
+		return step
+	}
+	r.confirmations.applied(now, outcome.Entries, !r.behind() || r.recovery.stage == sound)
+	if r.err != nil {
+		return step
+	}
+	r.follower.planned(now, outcome)
+	for _, p := range own {
+		r.meter.Waits.Order = smooth(r.meter.Waits.Order, now.Sub(p.at))
+		r.ordered(now, p, e.Round, outcome.Answers[:len(p.batches)])
+		outcome.Answers = outcome.Answers[len(p.batches):]
+	}
+	for _, p := range r.intake.takeLost(r.executor) {
+		r.counts.Reproposed++
+		r.follower.repeatNews(p.news)
+	}
+	r.measure(now, outcome.Planned)
+	r.awaitLaggards()
+	return step
+}
+
+// leavesRules1 reports whether an epoch is under rules 1, though no program of theirs can have planned it:
+// it holds or follows a block that they can't read. Its requests and changes of policy are passed over,
+// and are sent again. Otherwise a liar could have one judged by those rules in the first epochs of any group.
+func (r *Replica) leavesRules1(inputs []treasury.Input) bool {
+	if r.chained() {
+		return false
+	}
+	for member := range r.cfg.Charter.Size() {
+		if r.treasury.Speaks(member) >= firstChained {
+			return true
+		}
+	}
+	return slices.ContainsFunc(inputs, func(in treasury.Input) bool { return in.Payload.Speaks >= firstChained })
+}
+
+func passOver(inputs []treasury.Input) {
+	setsPolicy := func(a *charter.Approval) bool { return a.Change.Action == charter.SetPolicy }
+	for i := range inputs {
+		payload := *inputs[i].Payload
+		payload.Batches, payload.Approvals = nil, slices.DeleteFunc(slices.Clone(payload.Approvals), setsPolicy)
+		inputs[i].Payload = &payload
+	}
+}
+
+// inputs returns an epoch's payloads, and the signer's own proposals among them. It also tells the
+// roster and the meter what the epoch holds.
+func (r *Replica) inputs(e order.Epoch) (inputs []treasury.Input, own []*proposal) {
+	var present order.Set
+	inputs = make([]treasury.Input, 0, len(e.Blocks))
+	for b := range e.Kept() {
+		p := r.intake.claim(b.Ref)
+		inputs = append(inputs, inputOf(b, p != nil))
+		if p != nil {
+			own = append(own, p)
+		}
+		if b.Author == r.self {
+			r.lookout.lag.ordered = max(r.lookout.lag.ordered, b.Round)
+		}
+		if b.Round+recentRounds >= e.Round {
+			present = present.With(b.Author)
+			r.roster.Claim(b.Author, content(b).Claim)
+		}
+	}
+	r.meter.requests += requestsIn(e)
+	r.roster.Epoch(present, e.Slots)
+	return inputs, own
+}
+
+func inputOf(b *order.Block, answer bool) treasury.Input {
+	return treasury.Input{Author: b.Author, Payload: content(b).Payload, Answer: answer}
+}
+
+// numbers yields the template numbers in spans.
+func numbers(spans ...treasury.Span) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for _, s := range spans {
+			for n := s.From; n < s.To; n++ {
+				if !yield(n) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// inFlight yields those of the numbered templates that are in flight.
+func inFlight(t *treasury.Treasury, numbers iter.Seq[uint64]) iter.Seq2[uint64, *bitcoin.Template] {
+	return func(yield func(uint64, *bitcoin.Template) bool) {
+		for n := range numbers {
+			if template, ok := t.Template(n); ok && !yield(n, template) {
+				return
+			}
+		}
+	}
+}

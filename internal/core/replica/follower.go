@@ -1,0 +1,228 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/cosign"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/treasury"
+)
+
+const (
+	maxFeedEntries = treasury.ReportWindow // read and not yet applied; at this many the stream is dropped
+	maxFeedEvents  = 500_000
+	maxStrangers   = 500_000
+)
+
+// feedState is how far the follower has got with the ledger. Each stream passes through the states in
+// this order, and any can fall back to closed, except halted.
+type feedState uint8
+
+const (
+	closed  feedState = iota // there is no stream
+	opening                  // the caller was told to open one
+	listing                  // it has delivered something
+	vetting                  // it has listed the whole mempool
+	vetted                   // and every spend that it showed by then is accounted for
+	halted                   // the ledger contradicts the group's records
+)
+
+// follower reads the ledger's feed, and turns it into reports for the signer's blocks (news.go). The
+// feed names transactions, and reports name templates. vet.go looks into what doesn't match.
+//
+// Invariant: reports and then entries are consecutive, and end at point. No report is applied.
+type follower struct {
+	*outbox
+	treasury      *treasury.Treasury
+	cosigner      *cosign.Cosigner
+	confirmations *confirmations
+
+	state   feedState
+	feeRate bitcoin.Amount
+	point   ledger.Point      // of the last entry read
+	reports []treasury.Report // entries whose spends are all known
+	entries []ledger.Entry    // the entries after those
+	events  int               // in both
+
+	firstHead *uint64      // where the feed ended when a stream first caught up
+	noticed   ledger.Point // attested before the start, perhaps in no block
+
+	news
+	vetter
+}
+
+// connected reports whether a stream is delivering.
+func (f *follower) connected() bool { return f.state >= listing && f.state != halted }
+
+func (f *follower) hasRoom() bool {
+	return len(f.reports)+len(f.entries) < maxFeedEntries && f.events < maxFeedEvents && len(f.strangers) < maxStrangers
+}
+
+func (f *follower) appliedPoint() ledger.Point {
+	return ledger.Point{Position: f.treasury.Position(), Hash: f.treasury.LedgerHash()}
+}
+
+// open returns the point after which a new stream starts. The ledger checks that its history has it.
+func (f *follower) open() ledger.Point {
+	f.close()
+	assert(f.state == closed, "a halted signer opens no stream")
+	f.dropApplied()
+	if applied := f.appliedPoint(); applied.Position >= f.point.Position {
+		f.point, f.awaited = applied, applied
+	}
+	if f.state == closed {
+		f.state = opening
+	}
+	return f.point
+}
+
+func (f *follower) close() {
+	if f.state != halted {
+		f.state = closed
+	}
+	f.strangers = nil
+	if f.barrier != nil {
+		f.barrier.vets = false
+	}
+	f.cosigner.Reset()
+}
+
+// observe takes an update of the stream, or reports false if it doesn't follow on.
+func (f *follower) observe(now time.Time, u ledger.Update) bool {
+	if f.state == closed || f.state == halted || len(u.Entries) > 0 && u.Entries[0].Position != f.point.Position+1 {
+		return false
+	}
+	if f.state == opening {
+		// The mempool may be gone, so every template in flight is owed to the ledger until shown.
+		f.state, f.strangers = listing, map[bitcoin.TxID]uint64{}
+		f.cosigner.Plan(now, inFlight(f.treasury, f.treasury.InFlight()))
+		for _, report := range f.reports {
+			f.settle(report.Confirmed)
+		}
+	}
+	f.feeRate = u.FeeRate
+	f.submitted = slices.Grow(f.submitted, len(u.Mempool))
+	for _, id := range u.Mempool {
+		if !f.sight(id) {
+			f.strangers[id] = f.barriers
+		}
+	}
+	for _, e := range u.Entries {
+		f.entries, f.point = append(f.entries, e), e.Point()
+		f.events += len(e.Spends) + len(e.Deposits)
+		if e.Position == f.noticed.Position && e.Hash != f.noticed.Hash {
+			f.haltForked(f.noticed.CheckAgainst(f.point))
+		}
+	}
+	if u.Current && f.point.Position < f.noticed.Position {
+		f.haltForked(f.noticed.CheckAgainst(f.point))
+	}
+	if f.state == listing && u.Current {
+		f.state, f.firstHead = vetting, cmp.Or(f.firstHead, new(f.point.Position))
+	}
+	return true
+}
+
+// unsure reports whether the signer may have attested more than its mark, before its start.
+func (f *follower) unsure(mark uint64) bool { return f.firstHead == nil || mark < *f.firstHead }
+
+// sight notes a transaction in the mempool, and reports whether it is a template in flight.
+func (f *follower) sight(id bitcoin.TxID) bool {
+	n, known := f.treasury.TemplateByID(id)
+	if known {
+		f.cosigner.Seen(n)
+		f.submitted = append(f.submitted, n)
+	}
+	return known
+}
+
+func (f *follower) settle(confirmed []treasury.Span) {
+	for n := range numbers(confirmed...) {
+		f.cosigner.Seen(n)
+	}
+}
+
+// planned takes what an epoch did.
+func (f *follower) planned(now time.Time, outcome treasury.Outcome) {
+	if f.connected() {
+		f.cosigner.Plan(now, inFlight(f.treasury, numbers(outcome.Planned)))
+		f.settle(outcome.Confirmed)
+		f.replanned = f.replanned || outcome.Planned.To > outcome.Planned.From
+	}
+	f.dropApplied()
+}
+
+// dropApplied forgets the reports and entries that the order has applied.
+func (f *follower) dropApplied() {
+	applied := f.appliedPoint()
+	if f.awaited.Position <= f.compared {
+		f.awaited = applied
+	}
+	for len(f.reports) > 0 && f.reports[0].Position <= applied.Position {
+		f.compare(ledger.Point{Position: f.reports[0].Position, Hash: f.reports[0].Hash}, applied)
+		f.events -= reportEvents(f.reports[0])
+		f.reports[0], f.reports = treasury.Report{}, f.reports[1:]
+	}
+	for len(f.entries) > 0 && f.entries[0].Position <= applied.Position {
+		f.compare(f.entries[0].Point(), applied)
+		f.events -= len(f.entries[0].Spends) + len(f.entries[0].Deposits)
+		f.dropEntry()
+	}
+}
+
+// dropEntry ends the first entry's wait. Only then does a stranger that it confirms stop being one,
+// or that could slip past a barrier which is under way.
+func (f *follower) dropEntry() {
+	for _, id := range f.entries[0].Spends {
+		delete(f.strangers, id)
+	}
+	f.entries[0], f.entries = ledger.Entry{}, f.entries[1:]
+}
+
+// match works off the entries up to the first with an unknown spend, and the strangers that are known by now.
+func (f *follower) match(now time.Time) {
+	f.dropApplied()
+	for len(f.entries) > 0 && f.state != halted && f.err == nil && f.translate(now, &f.entries[0]) {
+		f.dropEntry()
+	}
+	if f.replanned {
+		for id := range f.strangers { // in any order: takeNews sorts
+			if f.sight(id) {
+				delete(f.strangers, id)
+			}
+		}
+		f.replanned = false
+	}
+}
+
+// translate turns an entry into a report. It reports false if one of its spends is unknown.
+func (f *follower) translate(now time.Time, e *ledger.Entry) bool {
+	templates := make([]uint64, len(e.Spends))
+	for i, id := range e.Spends {
+		n, known := f.treasury.TemplateByID(id)
+		if !known {
+			return false
+		}
+		templates[i] = n
+	}
+	slices.Sort(templates)
+	report := treasury.Report{Position: e.Position, Deposits: bitcoin.PackCoins(e.Deposits...), Hash: e.Hash}
+	report.Facts = f.confirmations.read(now, e.Position, templates)
+	for _, n := range templates {
+		report.Confirmed = treasury.AddToSpans(report.Confirmed, n)
+	}
+	f.settle(report.Confirmed)
+	f.reports = append(f.reports, report)
+	return true
+}
+
+func reportEvents(report treasury.Report) int {
+	events := report.Deposits.Len()
+	for _, span := range report.Confirmed {
+		events += int(span.To - span.From)
+	}
+	return events
+}

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/core/order"
+	"quorate/internal/core/treasury"
+)
+
+// intake holds the calls on their way into the order.
+type intake struct {
+	batches    lanes
+	throughput throughput
+	reads      []*call // overload holds back neither these nor approvals
+	approvals  approvals
+	proposals  []*proposal // the signer's own blocks that are not settled yet
+}
+
+// proposal is what rides on one of the signer's own blocks.
+type proposal struct {
+	ref     order.Ref
+	at      time.Time
+	batches []*call
+	riders  []*call // reads and approvals
+	news    carried
+}
+
+func newIntake(members int) *intake { return &intake{approvals: newApprovals(members)} }
+
+func (in *intake) enqueue(t *treasury.Treasury, c *call) {
+	switch {
+	case c.approval != nil:
+		in.approvals.add(t, c)
+	case c.batch == nil:
+		in.reads = append(in.reads, c)
+	default:
+		in.batches.add(c)
+	}
+}
+
+func (in *intake) hasRiders() bool { return len(in.reads) > 0 || in.approvals.any() }
+
+// dropEndedReads is for a signer that makes no blocks. Reads end in the order in which they came.
+func (in *intake) dropEndedReads() {
+	for len(in.reads) > 0 && in.reads[0].finished() {
+		in.reads[0], in.reads = nil, in.reads[1:]
+	}
+}
+
+// takeRiders adds all reads, and as many approvals as fit.
+func (in *intake) takeRiders(t *treasury.Treasury, p *proposal, payload *treasury.Payload) {
+	p.riders = append(slices.DeleteFunc(in.reads, (*call).finished), in.approvals.take(t, payload)...)
+	in.reads = nil
+}
+
+// claim removes and returns the proposal of the block that ref names, if it is one of this run's.
+func (in *intake) claim(ref order.Ref) *proposal {
+	i := slices.IndexFunc(in.proposals, func(p *proposal) bool { return p.ref == ref })
+	if i < 0 {
+		return nil
+	}
+	p := in.proposals[i]
+	in.proposals = slices.Delete(in.proposals, i, i+1)
+	return p
+}
+
+// takeLost queues the open calls again whose block the order has passed by or left out, and returns their
+// proposals. If such a block was in fact ordered, in an adopted epoch, the repeat is harmless.
+// A call that has ended is dropped, or a signer that keeps losing its blocks would ask for rounds for ever.
+func (in *intake) takeLost(x *executor) (lost []*proposal) {
+	in.proposals = slices.DeleteFunc(in.proposals, func(p *proposal) bool {
+		if !x.order.Settled(p.ref) {
+			return false
+		}
+		for _, c := range slices.DeleteFunc(slices.Concat(p.batches, p.riders), (*call).finished) {
+			in.enqueue(x.treasury, c)
+		}
+		lost = append(lost, p)
+		return true
+	})
+	return lost
+}

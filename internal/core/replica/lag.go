@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
+	"quorate/internal/identity/charter"
+)
+
+// lag tells whether a signer whose order moves is also level with its group. Standings can't: a signer
+// that makes progress asks for none, and after a cut the answer would queue behind all that it missed.
+//
+// Two things can. Peers' blocks attest the epochs that they have run. And a signer's own blocks are
+// ordered where the group is, so one that works through old epochs finds none of its own in them.
+type lag struct {
+	attested [charter.MaxSize]uint64 // by peer: the epoch in its latest block
+	ordered  uint64                  // the round of the signer's latest block that is ordered
+	needs    uint64                  // the round after its last freeze or spell without a quorum, in which the group may have gone on
+	trailing bool
+	ahead    uint64    // an epoch that an honest peer has run
+	due      time.Time // when the signer last asked to be woken
+}
+
+// overslept reports whether the signer has stood still, so that all it knows of the group may be old.
+func (l *lag) overslept(now time.Time) bool {
+	return !l.due.IsZero() && now.Sub(l.due) >= noQuorumAfter
+}
+
+// level reports whether nothing suggests that the group has gone on without the signer.
+func (l *lag) level(now time.Time) bool { return !l.trailing && !l.overslept(now) }
+
+func (l *lag) hearBlock(b *order.Block) {
+	if b.Format > 1 {
+		l.attested[b.Author] = receipt.ReadHeads(codec.NewReader(b.Attested))[receipt.Outcomes].Height
+	}
+}
+
+// judge takes the signer's epoch, and by how many epochs it may trail.
+func (l *lag) judge(epoch, gap uint64, c *charter.Charter) {
+	l.ahead = charter.NthHighest(l.attested[:c.Size()], c.Vouchers())
+	l.trailing = l.ahead > epoch+gap || epoch > l.ordered+gap || l.ordered < l.needs
+}
+
+func (l *lag) detail(epoch uint64) string {
+	if l.ahead > epoch {
+		return fmt.Sprintf("at epoch %d of %d", epoch, l.ahead)
+	}
+	return fmt.Sprintf("at epoch %d, and the group has yet to order a recent block of this signer", epoch)
+}

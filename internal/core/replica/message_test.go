@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/catchup"
+	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter/chartertest"
+)
+
+var group = chartertest.New(5, 7)
+
+// blockWith returns a validly signed block that carries one batch, which the requester signed for
+// the given treasury.
+func blockWith(t testing.TB, treasuryAddress string) *order.Block {
+	var body request.Body
+	body.Add("id", group.Charter.Address(), 50_000)
+	text := body.Bytes()
+	batch, err := request.Parse(group.Charter.Network, [32]byte(group.Requester[32:]),
+		request.Sign(group.Requester, treasuryAddress, text), text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &Content{Life: 7, Mark: 3, Payload: &treasury.Payload{Speaks: treasury.Version, Batches: []*request.Batch{batch}}}
+	b := &order.Block{Ref: order.Ref{Round: 1, Author: 2}, Attested: receipt.Heads{}.Append(nil), Payload: c.Append(nil)}
+	NewParser(group.Charter).Group.Seal(b, group.Keys[2].Identity)
+	return b
+}
+
+func TestABlockWithAForgedRequestIsRefused(t *testing.T) {
+	p := NewParser(group.Charter)
+	if _, err := p.Parse(blockWith(t, group.Charter.Address()).Bytes); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := p.Parse(blockWith(t, "another treasury").Bytes); err == nil {
+		t.Fatal("accepted a batch that was signed for another treasury")
+	}
+}
+
+func TestPeersReadTheSameClaimAsItsAuthor(t *testing.T) {
+	own := &Content{Claim: newClaim(7654321*time.Nanosecond, 1500*time.Microsecond), Payload: &treasury.Payload{}}
+	b := &order.Block{Format: 1, Payload: own.Append(nil)}
+	if err := NewParser(group.Charter).decodeContent(b); err != nil {
+		t.Fatal(err)
+	}
+	if read := content(b).Claim; read != own.Claim || read.Backlog != 7*time.Millisecond {
+		t.Fatalf("the author claims %+v, and its peers read %+v", own.Claim, read)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	p := NewParser(group.Charter)
+	record := catchup.Record{Epoch: order.Epoch{Round: 1, Blocks: []*order.Block{blockWith(f, "")}}}
+	record.Order = catchup.OrderHash(record.Epoch)
+	for _, m := range []Message{
+		blockWith(f, group.Charter.Address()), Fetch{{Round: 3, Author: 6}}, FetchSince(9), Notice{Member: 2}, Evidence{{Round: 4}}, Forecast{Epoch: 7, Digest: [32]byte{1}},
+		Shares{{Number: 4, Signatures: make([]bitcoin.Signature, 2)}},
+		Standing{Ask: true, Life: 1 << 60, Frontier: order.Frontier{Next: 4, Top: 6}, Yours: 5, Offers: 8, Statement: &receipt.Statement{Member: 3}},
+		catchup.Query{ID: 1, Subject: catchup.Segments, Epoch: 3, Offset: 9, Segments: []string{"key"}},
+		catchup.Reply{ID: 1, Body: record.Append(nil)},
+	} {
+		data := Encode(m)
+		if got, err := p.Decode(data); err != nil || !bytes.Equal(Encode(got), data) {
+			f.Fatalf("%+v became %+v, %v", m, got, err)
+		}
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m, err := p.Decode(data)
+		if err != nil {
+			return
+		}
+		if len(Encode(m)) > len(data) {
+			t.Fatalf("%T grew from %d bytes to %d", m, len(data), len(Encode(m)))
+		}
+		if reply, ok := m.(catchup.Reply); ok { // chunks may be refused, but must not crash
+			_, _ = catchup.DecodeRecord(p.Group, reply.Body)
+			_, _ = catchup.DecodeStateProof(reply.Body)
+		}
+	})
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"slices"
+
+	"quorate/internal/core/order"
+)
+
+// maxQuestions bounds the open questions, since a liar can claim a new life as often as it likes.
+const maxQuestions = 32
+
+// questions are what a signer that is levelling has asked its peers.
+//
+// The fault model bounds the bad disks at any one moment. Answers come at different moments, and so
+// could all come from disks that were old in turn. An answer therefore counts only from a run of the
+// peer that the signer had heard of before it asked, and enough answers must count for one question.
+// All those runs were alive at the moment when that was asked.
+type questions struct {
+	first, asked uint64 // their numbers count up from first, which differs at every start
+	open         []*question
+}
+
+type question struct {
+	number   uint64
+	lives    []uint64      // by peer: its Life when the question was first asked
+	answers  [][2]Standing // by peer: its first answer, which can't run away, and its last, in case that was false
+	answered order.Set
+	matched  order.Set // whose blocks the signer now holds
+}
+
+// own reports whether a question was asked in this run.
+func (qs *questions) own(number uint64) bool { return number-qs.first <= qs.asked }
+
+// latest returns the number of the question to ask.
+func (qs *questions) latest() uint64 { return qs.first + qs.asked }
+
+// outdated reports whether a peer has shown a life that the latest question doesn't know.
+func (qs *questions) outdated(standings []Standing) bool {
+	return len(qs.open) == 0 ||
+		!slices.EqualFunc(qs.open[len(qs.open)-1].lives, standings, func(life uint64, s Standing) bool { return life == s.Life })
+}
+
+// renew opens a new question. The earlier ones stay open.
+func (qs *questions) renew(standings []Standing) {
+	qs.asked++
+	q := &question{number: qs.latest(), answers: make([][2]Standing, len(standings))}
+	for _, s := range standings {
+		q.lives = append(q.lives, s.Life)
+	}
+	qs.open = append(qs.open[max(len(qs.open)+1-maxQuestions, 0):], q)
+}
+
+func (qs *questions) answer(peer int, s Standing) {
+	for _, q := range qs.open {
+		if q.number != s.Question || q.lives[peer] != s.Life {
+			continue
+		}
+		if !q.answered.Has(peer) {
+			q.answers[peer][0] = s
+		}
+		q.answers[peer][1], q.answered = s, q.answered.With(peer)
+	}
+}
+
+// match compares the answers with what the signer holds, and returns the most that match for one question.
+func (qs *questions) match(o *order.Orderer) int {
+	own := o.Frontier()
+	holds := func(s Standing) bool {
+		// After a replay or a copy, a witness has got further than the blocks that it holds.
+		return max(own.Top+1, own.Next) >= max(s.Frontier.Top+1, s.Frontier.Next) && o.Abstain(s.Yours)
+	}
+	for _, q := range qs.open {
+		for peer := range (q.answered &^ q.matched).All() {
+			if slices.ContainsFunc(q.answers[peer][:], holds) {
+				q.matched = q.matched.With(peer)
+			}
+		}
+	}
+	return qs.matched()
+}
+
+func (qs *questions) matched() (most int) {
+	for _, q := range qs.open {
+		most = max(most, q.matched.Len())
+	}
+	return most
+}

@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+)
+
+var errEpochGone = unknownOutcome(request.CodeUnavailable, "this signer has no figures for that epoch")
+
+// Treasury returns the planned state as it is here and now, or nil while there is none. That may
+// trail other signers, and a quorum may not have derived its latest outcomes: it is not for clients.
+func (r *Replica) Treasury() *treasury.Treasury {
+	if r.state == nil {
+		return nil
+	}
+	return r.treasury
+}
+
+// OrderedState returns the planned state if what it shows as past may be told without a round, and
+// otherwise nil. It may trail other signers.
+func (r *Replica) OrderedState(now time.Time) *treasury.Treasury {
+	if r.state == nil || r.recovery.stage < settling || r.follower.state == halted || !r.mayServe(now) {
+		return nil
+	}
+	return r.treasury
+}
+
+// prove adds the proof of a record's status, if there is one.
+func (r *Replica) prove(record *request.Record) {
+	switch record.Status {
+	case request.Received, request.Refused:
+		record.Proof = r.proveOutcome(record)
+	case request.Confirmed:
+		confirmed, _ := r.confirmations.find(record.Number, 0)
+		record.Proof = confirmed.Proof
+	}
+}
+
+func unconfirmed(r request.Record) bool { return r.Status != request.Confirmed }
+
+// lookUp reads the records of ids, except those that are confirmed already.
+func lookUp(t *treasury.Treasury, requester string, ids []string, records []request.Record) (err error) {
+	for i := 0; i < len(ids) && err == nil; i++ {
+		if unconfirmed(records[i]) {
+			records[i], err = t.Lookup(requester, ids[i])
+		}
+	}
+	return err
+}
+
+// Lookup gives done the records of a requester's ids, never older than any signer has shown before.
+func (r *Replica) Lookup(now time.Time, requester string, ids []string, done func([]request.Record, error)) {
+	records := make([]request.Record, len(ids))
+	finish := func(err error) {
+		if err != nil {
+			records = nil
+		}
+		for i := range records {
+			r.prove(&records[i])
+		}
+		done(records, err)
+	}
+	// Nothing follows confirmed, so that needs no barrier, and no quorum.
+	if r.OrderedState(now) != nil {
+		if err := lookUp(r.treasury, requester, ids, records); err != nil {
+			finish(r.ReadFailed(err))
+			return
+		}
+		if !slices.ContainsFunc(records, unconfirmed) {
+			finish(nil)
+			return
+		}
+	}
+	r.admit(now, &call{done: finish, statuses: true, view: func(now time.Time, t *treasury.Treasury) error {
+		err := lookUp(t, requester, ids, records)
+		r.explain(now, records)
+		return err
+	}})
+}
+
+// Await gives done the records of ids once each has reached want, or is refused. The caller must have
+// learnt from Submit or Lookup, at this signer, that they exist. It calls cancel if it loses interest.
+func (r *Replica) Await(now time.Time, requester string, ids []string, want request.Status, done func([]request.Record, error)) (cancel func()) {
+	if err := r.Unavailable(now); err != nil {
+		done(nil, err)
+		return func() {}
+	}
+	w := &waiter{want: want, records: make([]request.Record, len(ids)), done: done}
+	if err := lookUp(r.treasury, requester, ids, w.records); err != nil {
+		done(nil, r.ReadFailed(err))
+		return func() {}
+	}
+	for i := range w.records {
+		r.prove(&w.records[i])
+	}
+	ws := r.waiters
+	ws.add(w)
+	return func() { ws.remove(w) }
+}
+
+// SummaryAt gives done the treasury's figures after a recent epoch.
+func (r *Replica) SummaryAt(now time.Time, epoch uint64, done func(treasury.Summary, error)) {
+	var summary treasury.Summary
+	// After a barrier the signer has every epoch that an honest one had when the call began.
+	r.Read(now, func(*treasury.Treasury) error {
+		l := r.outcomes.At(epoch)
+		if l == nil {
+			return errEpochGone
+		}
+		summary = l.Data.Summary
+		return nil
+	}, func(err error) { done(summary, err) })
+}
+
+// Events returns a page of the events after a cursor that a quorum has derived, and the cursor to go on
+// from. more says that there are further ones already. The signer must be available.
+func (r *Replica) Events(after uint64, f treasury.Filter) (events []treasury.Event, next uint64, more bool, err error) {
+	until := r.cursor()
+	if after >= until {
+		return nil, after, false, nil
+	}
+	events, next, err = r.treasury.Events(after, until, f, pageEvents)
+	if err != nil {
+		return nil, after, false, r.ReadFailed(err)
+	}
+	return events, next, next < until, nil
+}
+
+// Confirmations is like Events for the requests of one ledger entry, by position, each with its proof.
+// It shows them as soon as that is safe. The requester "" is any.
+func (r *Replica) Confirmations(after uint64, requester string) (records []request.Record, next uint64, more bool, err error) {
+	next, records, err = r.confirmations.after(after, requester)
+	if err != nil {
+		return nil, after, false, r.ReadFailed(err)
+	}
+	return records, next, next < r.confirmations.chain.Attested(), nil
+}

@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"time"
+
+	"quorate/internal/core/order"
+	"quorate/internal/identity/charter"
+)
+
+// Witness says for whom a signer's disk can testify. The values are stored.
+type Witness uint8
+
+// The kinds of witness.
+const (
+	NoWitness   Witness = iota // its disk was emptied, and it is not level yet
+	Intact                     // for anyone
+	Provisional                // its disk was emptied, and it is still settling: only for those whose disk wasn't
+)
+
+// stage is how far a signer has recovered since its start, or since it copied a state.
+//
+// A disk can't tell that it is old, so every start passes through all of them.
+type stage uint8
+
+const (
+	// empty: it has no state.
+	empty stage = iota
+	// levelling: it makes no block until it holds what enough witnesses hold. With itself they make a
+	// quorum, which shares an honest signer with every quorum that it has been part of. A liar that claims
+	// more than it can deliver merely fails to count.
+	levelling
+	// settling: it makes blocks, but serves no client. It may have forgotten blocks that reached none
+	// of its witnesses, and be signing their twins. Those lie at most two rounds above the top that it
+	// matched. Until a quorum has decided that far it is still one of the group's faults: if disks lost
+	// in turn did not count together, their twins could outnumber the liars in one round.
+	settling
+	// sound: it is no fault any more.
+	sound
+)
+
+// recovery compares the signer with its peers.
+type recovery struct {
+	charter *charter.Charter
+	stage   stage
+	witness Witness
+
+	standings []Standing // by peer: the latest
+	questions questions
+	settledBy uint64 // the epoch that a quorum must attest
+
+	probedAt time.Time
+	outrun   bool // a block arrived that was too far ahead to keep
+
+	unused    order.Set // whose standing came after they were last fetched from
+	fetchPeer int
+	fetchedAt time.Time
+	fetchedTo uint64 // the signer's reach then
+}
+
+func newRecovery(c *charter.Charter, self int, w Witness, life uint64) recovery {
+	return recovery{charter: c, witness: w, standings: make([]Standing, c.Size()), questions: questions{first: life}, fetchPeer: self}
+}
+
+// hear takes a peer's question, or its answer to one of this run's.
+func (rc *recovery) hear(from int, s Standing) {
+	rc.standings[from], rc.unused = s, rc.unused.With(from)
+	counts := s.Witness == Intact || s.Witness == Provisional && rc.witness != NoWitness
+	if counts && !s.Ask && rc.stage <= levelling {
+		rc.questions.answer(from, s)
+	}
+}
+
+// ahead returns an epoch that enough peers have reached to include an honest one.
+func (rc *recovery) ahead() uint64 {
+	return rc.vouched(func(s *Standing) uint64 { return s.Frontier.Next })
+}
+
+// offered likewise returns an epoch such that an honest peer can prove all before it.
+func (rc *recovery) offered() uint64 {
+	return rc.vouched(func(s *Standing) uint64 { return s.Offers })
+}
+
+func (rc *recovery) vouched(claim func(*Standing) uint64) uint64 {
+	claims := make([]uint64, len(rc.standings), charter.MaxSize)
+	for peer := range rc.standings {
+		claims[peer] = claim(&rc.standings[peer])
+	}
+	return charter.NthHighest(claims, rc.charter.Vouchers())
+}
+
+// level reports whether the signer holds what enough witnesses hold.
+func (rc *recovery) level(o *order.Orderer) bool {
+	assert(rc.stage == levelling, "only a levelling signer matches witnesses")
+	return rc.questions.match(o) >= rc.charter.Quorum()-1
+}
+
+// settle begins the settling. The signer stays out of the rounds below the one that it has reached,
+// where another signer may have had its turn at making twins.
+func (rc *recovery) settle(o *order.Orderer) {
+	reach := o.Frontier().Reach()
+	abstains := o.Abstain(reach - 1)
+	assert(abstains, "the group needs no block below the top")
+	rc.stage, rc.settledBy = settling, reach+2
+	rc.questions.open = nil
+}
+
+// nextFetch returns the next peer in turn that holds blocks which this signer lacks, and when to ask it.
+func (rc *recovery) nextFetch(o *order.Orderer, self int) (peer int, at time.Time, ok bool) {
+	own := o.Frontier()
+	for peer := range rc.unused.All() {
+		if s := rc.standings[peer]; !own.Lacks(s.Frontier) && s.Yours <= o.Latest(self) {
+			rc.unused = rc.unused.Without(peer)
+		}
+	}
+	if rc.unused == 0 {
+		return 0, at, false
+	}
+	pause := probeInterval
+	if own.Reach() > rc.fetchedTo { // the last fetch worked
+		pause /= 4
+	}
+	return rc.unused.After(rc.fetchPeer), rc.fetchedAt.Add(pause + o.Backlog()), true
+}
+
+func (rc *recovery) fetched(now time.Time, peer int, reach uint64) {
+	rc.unused, rc.fetchPeer, rc.fetchedAt, rc.fetchedTo = rc.unused.Without(peer), peer, now, reach
+}

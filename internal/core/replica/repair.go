@@ -1,0 +1,253 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/base/store"
+	"quorate/internal/core/catchup"
+	"quorate/internal/core/checkpoint"
+	"quorate/internal/core/order"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+)
+
+// keyEpoch repeats the epoch of the last checkpoint that the signer stored, where no bad page can hide it.
+var keyEpoch = []byte("\x00replica/epoch")
+
+// lastUnrepairing is the version of the plan that the last release without repair knows.
+const lastUnrepairing = 2
+
+var errDamaged = unknownOutcome(request.CodeUnavailable, "this signer is repairing the part of its disk that holds the answer")
+
+// repairer keeps the list of damaged segments, and has them mended from the peers.
+//
+// The state stays in use meanwhile, since most pages are seldom read. If the plan needs a bad one, the signer
+// suspends: it drops what it has in memory, as in a restart, and loads that again once a segment is mended. It
+// still serves its other segments. If the peers have moved on and no longer have the page, it copies their state.
+// Its logs are untouched and its state never goes back, so it stays a witness.
+type repairer struct {
+	*outbox
+	disk   store.KV
+	log    *slog.Logger
+	mender *catchup.Mender
+
+	damaged map[string]checkpoint.Harm // as on the disk
+	mended  uint64
+	// upgraded holds the peers whose latest block is from a release with repair. The plan knows that only
+	// once such a block is ordered, and the order may stand still.
+	upgraded order.Set
+
+	suspendedAt time.Time // zero unless damage keeps the state from being loaded
+	worthTrying bool      // a load may get further than the last one
+	retriedAt   time.Time // when it last suspended though no segment was to blame
+	floor       uint64    // the epoch of the disk's state while it is suspended
+}
+
+func (p *repairer) suspended() bool { return !p.suspendedAt.IsZero() }
+
+// noteLatest takes the latest accepted block of its author.
+func (p *repairer) noteLatest(b *order.Block) {
+	if p.upgraded = p.upgraded.Without(b.Author); content(b).Payload.Speaks > lastUnrepairing {
+		p.upgraded = p.upgraded.With(b.Author)
+	}
+}
+
+// refresh reads the list from the disk.
+func (p *repairer) refresh() {
+	damaged, err := checkpoint.Damaged(p.disk)
+	if p.ok(err); err != nil { // an earlier error may be one that the replica outlives
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.damaged)) {
+		if damaged[id] == checkpoint.Unharmed { // a copy of the state has replaced it
+			p.noteMended(id)
+		}
+	}
+	p.damaged = damaged
+}
+
+func (p *repairer) noteMended(id string) {
+	p.log.Info("a damaged segment is whole again", "segment", []byte(id))
+	p.mended++
+}
+
+// misleading reports whether a read could give a wrong page, and no error.
+func (p *repairer) misleading() bool {
+	return len(p.damaged) > 0 && slices.Contains(slices.Collect(maps.Values(p.damaged)), checkpoint.Wrong)
+}
+
+// misleadingIDs is like misleading, for the id index alone.
+func (p *repairer) misleadingIDs() bool {
+	for id, harm := range p.damaged {
+		if harm == checkpoint.Wrong && treasury.IndexesIDs(id) {
+			return true
+		}
+	}
+	return false
+}
+
+// examine brings the list up to date for one segment.
+func (p *repairer) examine(id string) {
+	harm, err := checkpoint.Examine(p.disk, id)
+	listed := p.damaged[id] != checkpoint.Unharmed
+	switch {
+	case !p.ok(err):
+	case harm == checkpoint.Unharmed && listed:
+		delete(p.damaged, id)
+		p.noteMended(id)
+		p.worthTrying = true
+	case harm == checkpoint.Unharmed:
+	case !listed:
+		p.log.Warn("a segment of the state is damaged; fetching it from a peer", "segment", []byte(id))
+		fallthrough
+	default:
+		p.damaged[id] = max(p.damaged[id], harm)
+	}
+}
+
+// mend asks the given peers for the damaged segments.
+func (p *repairer) mend(now time.Time, peers order.Set) {
+	if len(p.damaged) == 0 && !p.mender.Busy() {
+		return
+	}
+	tried, asks, err := p.mender.Advance(now, slices.Sorted(maps.Keys(p.damaged)), peers)
+	for _, ask := range asks {
+		p.sendBulk(ask.Peer, ask.Query)
+	}
+	p.wake(now.Add(probeInterval / 2))
+	if !p.ok(err) || tried == "" {
+		return
+	}
+	p.examine(tried) // even if the peer failed: the bad page may have been written anew
+}
+
+// repair deals with all damage that has been met, by whomever.
+func (r *Replica) repair(now time.Time) {
+	p := &r.repairer
+	if bad, ok := errors.AsType[*store.BadValue](r.err); ok {
+		r.suspend(now)
+		r.noteBadKey(bad.Key)
+		id, _ := checkpoint.SegmentID(bad.Key)
+		if p.worthTrying = p.damaged[id] == checkpoint.Unharmed; p.worthTrying { // as after a stowed block was bad
+			p.retriedAt = now
+		}
+	}
+	for _, key := range r.disk.State.TakeBadKeys() {
+		r.noteBadKey(key)
+	}
+	if r.err != nil {
+		return
+	}
+	peers := r.peers &^ r.lookout.unlinked
+	if source, busy := r.transfer.copier.Source(); busy { // it freezes one state for this signer at a time
+		peers = peers.Without(source)
+	}
+	for peer := range (peers &^ p.upgraded).All() {
+		// A peer that runs 0.2.0 gives up its disk if the segment is damaged there too, so it is asked only in need.
+		if len(p.damaged) > 0 && r.state != nil && r.treasury.Speaks(peer) == lastUnrepairing {
+			peers = peers.Without(peer)
+		}
+	}
+	p.mend(now, peers)
+	switch {
+	case r.state != nil && p.misleading():
+		r.suspend(now)
+	case p.suspended() && p.worthTrying && r.reached(now, p.retriedAt.Add(probeInterval)):
+		r.resume(now)
+		r.wake(now)
+	}
+	if store.IsBadValue(r.err) { // the load met more
+		r.repair(now)
+	}
+}
+
+func (r *Replica) noteBadKey(key []byte) {
+	id, replicated := checkpoint.SegmentID(key)
+	switch {
+	case r.err != nil:
+	case replicated:
+		r.repairer.examine(id)
+	case r.state != nil && r.storage.stored.certified():
+		r.ok(checkpoint.MendOwn(r.disk.State, key, r.storage.stored.Append(nil)))
+	default:
+		r.ok(checkpoint.MendOwn(r.disk.State, key, nil))
+	}
+}
+
+// suspend drops the state in memory, with all that it was about to send but for catch-up traffic. That rests on the
+// disk alone, and each lost query or reply would cost a repair a timeout.
+func (r *Replica) suspend(now time.Time) {
+	if r.failCalls(errRecovering); store.IsBadValue(r.err) {
+		r.err = nil
+	}
+	bulk := slices.DeleteFunc(r.out.Send, func(o Outgoing) bool { return !o.Bulk })
+	r.out = Effects{Send: bulk, Serve: r.out.Serve, Sync: r.out.Sync, EndStream: true, Wake: now}
+	r.keepMark()
+	if r.cfg.Filters != nil && r.repairer.misleadingIDs() {
+		r.ok(r.cfg.Filters.Drop())
+	}
+	if !r.repairer.suspended() {
+		r.repairer.suspendedAt = now
+	}
+	r.state, r.recovery.stage, r.transfer.fetched = nil, empty, catchup.History{}
+	r.repairer.floor = r.storedEpoch()
+}
+
+// resume loads the disk's state, if that is whole. A [store.BadValue] is left for [Replica.repair].
+func (r *Replica) resume(now time.Time) {
+	p := &r.repairer
+	whole := r.prepareState()
+	p.refresh()
+	switch p.worthTrying = false; {
+	case r.err != nil:
+	case !whole:
+		p.suspendedAt, p.floor = time.Time{}, r.storedEpoch()
+	case p.misleading():
+		r.suspend(now)
+	default:
+		if r.load(now); r.err == nil {
+			p.suspendedAt = time.Time{}
+		}
+		if r.state != nil && r.err == nil && r.get(keyEpoch) == nil && r.set(keyEpoch, binary.AppendUvarint(nil, r.storage.stored.Epoch)) {
+			r.ok(r.disk.State.Sync())
+		}
+	}
+}
+
+// keepMark stores the signer's own mark, since a copy may take it past the blocks that hold it.
+func (r *Replica) keepMark() {
+	mark, _ := binary.Uvarint(r.get(keyMark))
+	var from uint64
+	if r.state != nil {
+		mark, from = max(mark, r.answerer.marks[r.self]), r.storage.stored.oldest
+	}
+	r.ok(r.disk.Blocks.Read(from, func(_ uint64, data []byte) bool {
+		if b, err := r.parser.decodeBlock(data); err == nil && b.Author == r.self {
+			mark = max(mark, content(b).Mark)
+		}
+		return true
+	}))
+	r.set(keyMark, binary.AppendUvarint(nil, mark))
+}
+
+// storedEpoch returns the epoch that a copy must include for the signer to remain a witness: it has dropped
+// the blocks before that. If the disk no longer says, the signer stops being one.
+func (r *Replica) storedEpoch() uint64 {
+	_, stored, err := checkpoint.ReadStatus(r.disk.State)
+	if !signOfDamage(err) {
+		r.ok(err)
+	}
+	if proof, err := catchup.DecodeStateProof(stored); err == nil {
+		return proof.Epoch
+	}
+	epoch, known := binary.Uvarint(r.get(keyEpoch))
+	if known <= 0 && r.recovery.witness != NoWitness && r.set(keyWitness, []byte{byte(NoWitness)}) && r.ok(r.disk.State.Sync()) {
+		r.recovery.witness = NoWitness
+	}
+	return epoch
+}

@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"encoding/binary"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/base/store"
+	"quorate/internal/core/catchup"
+	"quorate/internal/core/checkpoint"
+	"quorate/internal/core/receipt"
+)
+
+// NeededHistory returns the first epoch of which a start needs the history, for [store.Salvage].
+func NeededHistory(state store.Reader) uint64 {
+	stored, _ := state.Get(keyEpoch)
+	epoch, _ := binary.Uvarint(stored)
+	return epoch
+}
+
+// reviewSalvage settles what the store has left in doubt after damage, before anything else reads the disk.
+//
+// A suspect state is checked whole against its certificate. A signer whose logs have lost records may have
+// forgotten what it signed, so it is no witness until it is level again, like one that has just copied a state.
+func reviewSalvage(disk store.KV, p *Parser) error {
+	var batch store.Batch
+	forgot, err := disk.Get([]byte(store.KeyForgot))
+	if err != nil {
+		return err
+	}
+	if forgot != nil {
+		batch.Delete(keyWitness)
+		batch.Delete([]byte(store.KeyForgot))
+	}
+	suspect, err := disk.Get([]byte(store.KeySuspect))
+	if err == nil && suspect != nil {
+		err = auditState(disk, p, &batch)
+	}
+	if err != nil || batch.Len() == 0 {
+		return err
+	}
+	if err := disk.Write(&batch); err != nil {
+		return err
+	}
+	return disk.Sync()
+}
+
+func auditState(disk store.KV, p *Parser, batch *store.Batch) error {
+	var certified checkpoint.Summary
+	status, stored, _ := checkpoint.ReadStatus(disk)
+	proof, err := catchup.DecodeStateProof(stored)
+	if err == nil && status == checkpoint.Whole && p.verifier.CheckCertificate(receipt.Outcomes, proof.Head(p.Group.ID), &proof.Certificate) == nil {
+		certified = proof.State
+		batch.Set(keyEpoch, binary.AppendUvarint(nil, max(proof.Epoch, NeededHistory(disk))))
+		if proof.Epoch < NeededHistory(disk) { // the state has gone back
+			certified = checkpoint.Summary{}
+		}
+	}
+	batch.Delete([]byte(store.KeySuspect))
+	if err := checkpoint.Audit(disk, certified); err != nil || certified != (checkpoint.Summary{}) {
+		return err
+	}
+	// The epoch may have been lost with the certificate. The order's progress has it too, if that is sound.
+	id, _ := checkpoint.SegmentID(keyProgress)
+	damaged, err := checkpoint.Damaged(disk)
+	if stored, _ = disk.Get(keyProgress); stored == nil || damaged[id] != checkpoint.Unharmed {
+		batch.Delete(keyWitness)
+		return err
+	}
+	next := p.Group.ReadProgress(codec.NewReader(stored)).Next
+	batch.Set(keyEpoch, binary.AppendUvarint(nil, max(next-1, NeededHistory(disk))))
+	return err
+}

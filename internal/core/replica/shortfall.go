@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"fmt"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+)
+
+// refusalRun is how many refusals in a row show that the funds are too small, and not one amount too large.
+const refusalRun = 10
+
+// shortfall tells from the state alone whether the treasury is out of funds, so all signers agree, also
+// after a restart.
+type shortfall struct {
+	requests, refused uint64         // at the last look
+	least             bitcoin.Amount // of the latest refusalRun requests, if all were refused for funds; otherwise 0
+	reason            string         // empty while the funds will do
+}
+
+// judge looks at the treasury after an epoch. It reads records only after a refusal.
+func (f *shortfall) judge(t *treasury.Treasury, s *treasury.Summary, dust bitcoin.Amount) (err error) {
+	if requests := t.Requests(); requests != f.requests {
+		if f.least = 0; s.Totals.Refused != f.refused {
+			f.least, err = leastRefused(t)
+		}
+		f.requests, f.refused = requests, s.Totals.Refused
+	}
+	// A new group is started first and funded then, and lacks nothing until it is asked.
+	switch empty := s.Spendable < max(dust, t.Rules().Policy.MinAmount) && s.Waiting == 0; {
+	case empty && f.requests > 0:
+		f.reason = "the treasury can't pay the smallest amount, so new requests are refused for good until it gets a deposit"
+	case f.least > s.Spendable:
+		f.reason = fmt.Sprintf("the treasury can pay none of the last %d requests, so others as large are refused for good until it gets a deposit", refusalRun)
+	default:
+		f.reason = ""
+	}
+	return err
+}
+
+func leastRefused(t *treasury.Treasury) (least bitcoin.Amount, err error) {
+	if t.Requests() < refusalRun {
+		return 0, nil
+	}
+	for back := range uint64(refusalRun) {
+		r, err := t.Request(t.Requests() - back)
+		if err != nil || r.Refusal != request.CodeInsufficientFunds {
+			return 0, err
+		}
+		if back == 0 || r.Amount < least {
+			least = r.Amount
+		}
+	}
+	return least, nil
+}

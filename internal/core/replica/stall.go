@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"quorate/internal/core/order"
+	"quorate/internal/core/request"
+)
+
+// Cause names a reason why payments stand still.
+type Cause string
+
+// The causes.
+const (
+	Halted        Cause = "halted"
+	Recovering    Cause = "recovering"
+	NoQuorum      Cause = "no-quorum"
+	NoLedger      Cause = "no-ledger"
+	NoLedgerHere  Cause = "no-ledger-here" // the other signers may be paying
+	Rejected      Cause = "rejected"
+	TooFewSigners Cause = "too-few-signers"
+	Paused        Cause = "paused"
+	Closed        Cause = "closed"
+	NoCoins       Cause = "no-coins"
+	NoFunds       Cause = "no-funds"
+	Unresponsive  Cause = "unresponsive" // only the replica's caller can tell
+)
+
+// Causes lists them all.
+var Causes = []Cause{Halted, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, Unresponsive}
+
+// Stall is a cause, and its particulars in words for a person.
+type Stall struct {
+	Cause  Cause
+	Reason string
+}
+
+var noLedgerHere = Stall{NoLedgerHere, "the ledger is out of this signer's reach, so it signs nothing"}
+
+// Ready reports whether the signer takes clients' calls, and is level with its group.
+func (r *Replica) Ready(now time.Time) bool {
+	return r.Unavailable(now) == nil && r.lookout.lag.level(now)
+}
+
+// Stalls returns all that keeps payments from going through, as far as this signer can tell. Requests'
+// statuses, health, the metrics and the log all take their reasons from here.
+func (r *Replica) Stalls(now time.Time) (stalls []Stall) {
+	if !r.Ready(now) {
+		phase, detail := r.phase(now)
+		if cause := Cause(phase); cause == Halted || cause == NoQuorum {
+			return []Stall{{cause, detail}}
+		}
+		return []Stall{{Recovering, detail}}
+	}
+	if s := r.ledgerStall(now); s.Cause != "" {
+		stalls = append(stalls, s)
+	}
+	switch {
+	case r.treasury.Rules().Paused:
+		stalls = append(stalls, Stall{Paused, "the operators have paused payouts"})
+	case len(stalls) == 0 && !r.lookout.paying(now) && r.lookout.held.exceeds(now, heldAfter): // coins come back by way of the ledger
+		stalls = append(stalls, Stall{NoCoins, "the next request has to wait: " + r.treasury.Holdup()})
+	}
+	if r.treasury.Rules().Closed { // it then refuses nothing, however little it holds
+		stalls = append(stalls, Stall{Closed, "the group is closed for good, and admits no new request"})
+	} else if reason := r.lookout.shortfall.reason; reason != "" {
+		stalls = append(stalls, Stall{NoFunds, reason})
+	}
+	return stalls
+}
+
+// ledgerStall returns what keeps committed templates from the ledger. It believes its own eyes, and
+// otherwise only more signers than may lie or be absent.
+func (r *Replica) ledgerStall(now time.Time) Stall {
+	c := r.cfg.Charter
+	obstacle, _ := r.cosigner.Obstacle(now)
+	unreached, rejecting := r.troubled(ledgerless), r.troubled(rebuffed)
+	unable := unreached | r.troubled(unready) | r.troubled(stopped) | r.lookout.missing(r.order)
+	switch {
+	case obstacle != nil && obstacle.Rejection != nil:
+		return Stall{Rejected, fmt.Sprintf("the ledger rejects transaction %s: %s", obstacle.TxID, obstacle.Rejection.Reason)}
+	case rejecting.Len() >= c.Vouchers():
+		return Stall{Rejected, "the ledger rejects the transactions that these signers submit: " + r.names(rejecting)}
+	case r.lookout.paying(now) && unreached.Has(r.self):
+		return noLedgerHere
+	case r.lookout.paying(now):
+	case unreached.Len() > max(c.Size()-c.Threshold, c.Liars()):
+		return Stall{NoLedger, "the ledger is out of reach of " + r.names(unreached)}
+	case unable.Len() > max(c.Size()-c.Threshold, c.Liars()):
+		return Stall{TooFewSigners, fmt.Sprintf("a payment needs %d signers%s", c.Threshold, r.absentees(unable))}
+	case unreached.Has(r.self):
+		return noLedgerHere
+	case obstacle != nil && obstacle.Unsigned != 0:
+		return Stall{TooFewSigners, fmt.Sprintf("transaction %s needs %d signatures, and has no valid one from %s",
+			obstacle.TxID, c.Threshold, r.names(obstacle.Unsigned))}
+	case obstacle != nil && r.lookout.unshown.exceeds(now, unshownAfter):
+		return Stall{NoLedger, fmt.Sprintf("transaction %s is signed, and the ledger has neither shown nor rejected it", obstacle.TxID)}
+	}
+	return Stall{}
+}
+
+// noQuorumReason is for a signer whose rounds stand still.
+func (r *Replica) noQuorumReason(now time.Time) string {
+	return fmt.Sprintf("nothing has been ordered for %s, which takes %d signers%s", r.stalledFor(now).Round(time.Second),
+		r.cfg.Charter.Quorum(), r.absentees(r.lookout.unlinked|r.troubled(unready)|r.lookout.attendance.overdue(answering)))
+}
+
+// absentees says what is known to be wrong with each of some signers.
+func (r *Replica) absentees(signers order.Set) (text string) {
+	for _, kind := range []struct {
+		who  order.Set
+		what string
+	}{
+		{r.lookout.unlinked, "not heard from"},
+		{r.lookout.attendance.overdue(answering), "not answering"},
+		{r.troubled(stopped), "halted"},
+		{r.troubled(unready), "recovering"},
+		{r.troubled(ledgerless), "without the ledger"},
+	} {
+		if who := signers & kind.who; who != 0 {
+			text, signers = text+"; "+kind.what+": "+r.names(who), signers&^who
+		}
+	}
+	return text
+}
+
+func (r *Replica) names(signers order.Set) string {
+	var names []string
+	for signer := range signers.All() {
+		names = append(names, r.cfg.Charter.Members[signer].Name)
+	}
+	return strings.Join(names, ", ")
+}
+
+// nextStep is what a request waits for when nothing is amiss.
+var nextStep = map[request.Status]string{
+	request.Received:  "a quorum has yet to vote for its template",
+	request.Committed: "its transaction is being signed, or is on its way to the ledger",
+	request.Submitted: "the ledger has yet to confirm its transaction",
+}
+
+// explain says in each unfinished record why it waits. The treasury has said so for those without a template.
+func (r *Replica) explain(now time.Time, records []request.Record) {
+	stall, paused := r.ledgerStall(now), r.treasury.Rules().Paused
+	for i := range records {
+		record := &records[i]
+		holdsUp := stall.Cause == NoLedger ||
+			record.Status < request.Submitted && slices.Contains([]Cause{Rejected, TooFewSigners}, stall.Cause)
+		switch {
+		case record.Status == request.Unknown || record.Status.Final():
+		case record.Waiting == "" && holdsUp:
+			record.Waiting = stall.Reason
+		case record.Waiting == "":
+			record.Waiting = nextStep[record.Status]
+		case holdsUp && !paused:
+			record.Waiting += ", and " + stall.Reason
+		}
+	}
+}
+
+// overloaded is the error for a call that found no room. Queues also fill because nothing leaves them.
+func (r *Replica) overloaded(now time.Time) *request.Error {
+	for _, s := range r.Stalls(now) {
+		if s.Cause != NoLedgerHere && s.Cause != NoFunds {
+			return unknownOutcome(request.CodeOverloaded, "the group's queues are full, and payments are stalled: "+s.Reason)
+		}
+	}
+	return errOverloaded
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter/chartertest"
+)
+
+// serving returns a signer that is ready, and follows the ledger.
+func serving(t *testing.T, g *chartertest.Group) *Replica {
+	r := founded(t, g)
+	r.recovery.stage = sound
+	r.FollowFrom()
+	r.Observe(start, ledger.Update{Current: true})
+	r.follow(start)
+	r.lookOut(start)
+	if stalls := r.Stalls(start); stalls != nil {
+		t.Fatal(stalls)
+	}
+	return r
+}
+
+func TestTwoLiarsCannotPlantAStall(t *testing.T) {
+	for first := range troubles {
+		for second := range troubles {
+			r := serving(t, group)
+			r.Receive(start, 1, Standing{Ask: true, Trouble: first})
+			r.Receive(start, 2, Standing{Ask: true, Trouble: second})
+			r.lookOut(start)
+			if stalls := r.Stalls(start.Add(time.Minute)); stalls != nil || r.intake.hasRiders() {
+				t.Errorf("troubles %d and %d give %v", first, second, stalls)
+			}
+		}
+	}
+}
+
+func TestThreeSignersAreBelieved(t *testing.T) {
+	for trouble, want := range map[Trouble]Cause{unready: TooFewSigners, stopped: TooFewSigners, ledgerless: NoLedger, rebuffed: Rejected} {
+		r := serving(t, group)
+		for peer := 1; peer <= 3; peer++ {
+			r.Receive(start, peer, Standing{Ask: true, Trouble: trouble})
+		}
+		if stalls := r.Stalls(start); len(stalls) != 1 || stalls[0].Cause != want {
+			t.Errorf("trouble %d gives %v", trouble, stalls)
+		}
+	}
+}
+
+func TestAPlanThatWaitsForCoinsIsAStallOnlyIfItLasts(t *testing.T) {
+	r := serving(t, group)
+	deposit := treasury.Report{Position: 1, Deposits: bitcoin.PackCoins(bitcoin.Coin{Amount: 1e8})}
+	batch := &request.Batch{Key: [32]byte(group.Charter.Policy.Requesters[0].Key)}
+	for _, id := range []string{"first", "second"} {
+		batch.Items = append(batch.Items, request.Withdrawal{ID: id, Script: append([]byte{0, 20}, make([]byte, 20)...), Amount: 1e4})
+	}
+	var in []treasury.Input
+	for author := range 3 {
+		in = append(in, treasury.Input{Author: author, Payload: &treasury.Payload{Reports: []treasury.Report{deposit}, Batches: []*request.Batch{batch}}})
+	}
+	if _, err := r.treasury.Apply(1, in); err != nil {
+		t.Fatal(err)
+	}
+	r.lookOut(start)
+	early, late := r.Stalls(start.Add(heldAfter/2)), r.Stalls(start.Add(heldAfter))
+	if early != nil || len(late) != 1 || late[0].Cause != NoCoins {
+		t.Errorf("first %v, and then %v", early, late)
+	}
+}

@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+)
+
+const pageEvents = 2000
+
+// waiters holds the calls of [Replica.Await]. It merges two sources: the order's events, and the
+// confirmations that a quorum has attested, which come sooner and have proofs. One pass over each
+// serves all waiters.
+type waiters struct {
+	*executor
+	confirmations *confirmations
+
+	waiting  map[uint64][]place // by request
+	cursor   uint64             // of the events that they have been told of
+	position uint64             // and of the confirmations
+	eager    int                // waiters that want a status before confirmed
+}
+
+// place is one request of one waiter.
+type place struct {
+	*waiter
+	index int
+}
+
+type waiter struct {
+	want    request.Status
+	records []request.Record
+	left    int
+	done    func([]request.Record, error) // nil once called
+}
+
+func (ws *waiters) finish(w *waiter, records []request.Record, err error) {
+	if done := w.done; done != nil {
+		ws.end(w)
+		done(records, err)
+	}
+}
+
+func (ws *waiters) end(w *waiter) {
+	if w.done != nil && w.want < request.Confirmed {
+		ws.eager--
+	}
+	w.done = nil
+}
+
+// add takes a waiter whose records are as they stand now.
+func (ws *waiters) add(w *waiter) {
+	if w.want < request.Confirmed {
+		ws.eager++
+	}
+	if len(ws.waiting) == 0 {
+		chain := ws.confirmations.chain
+		ws.waiting, ws.cursor, ws.position = map[uint64][]place{}, ws.treasury.Cursor(), max(chain.Attested(), chain.Links()[0].Height)
+	}
+	for i := range w.records {
+		record := &w.records[i]
+		paid, found := ws.confirmations.find(record.Number, min(ws.position, ws.treasury.Position()))
+		if paid.Proof.Source != nil {
+			*record = paid
+		}
+		unproved := found && paid.Proof.Source == nil && w.want == request.Confirmed // for a moment
+		if record.Status < w.want || unproved {
+			ws.waiting[record.Number] = append(ws.waiting[record.Number], place{w, i})
+			w.left++
+		}
+	}
+	if w.left == 0 {
+		ws.finish(w, w.records, nil)
+	}
+}
+
+// awaitEvents reports whether some waiter wants a status that only the order's events show.
+func (ws *waiters) awaitEvents() bool { return ws.eager > 0 }
+
+func (ws *waiters) remove(w *waiter) {
+	ws.end(w)
+	for _, record := range w.records {
+		ws.drop(record.Number, func(p place) bool { return p.waiter == w })
+	}
+}
+
+func (ws *waiters) drop(number uint64, drop func(place) bool) {
+	if places := slices.DeleteFunc(ws.waiting[number], drop); len(places) > 0 {
+		ws.waiting[number] = places
+	} else {
+		delete(ws.waiting, number)
+	}
+}
+
+// wakeUp tells the waiters what has happened since the last call.
+func (ws *waiters) wakeUp() {
+	if len(ws.waiting) == 0 {
+		return
+	}
+	err := ws.tellEvents()
+	if err == nil {
+		err = ws.tellConfirmations()
+	}
+	if err != nil {
+		ws.fail(ws.ReadFailed(err))
+	}
+}
+
+func (ws *waiters) tellEvents() error {
+	// These rest on ordered votes, so they needn't wait for the cursor that a quorum has derived.
+	filter := treasury.Filter{Statuses: 1<<request.Committed | 1<<request.Submitted}
+	for ws.cursor < ws.treasury.Cursor() {
+		events, next, err := ws.treasury.Events(ws.cursor, ws.treasury.Cursor(), filter, pageEvents)
+		if err != nil {
+			return err
+		}
+		ws.cursor = next
+		for _, e := range events {
+			ws.tell(e.Record)
+		}
+	}
+	return nil
+}
+
+func (ws *waiters) tellConfirmations() error {
+	if base := ws.confirmations.chain.Links()[0].Height; ws.position < base {
+		ws.position = base
+		if err := ws.lookUp(); err != nil {
+			return err
+		}
+	}
+	for ws.position < ws.confirmations.chain.Attested() {
+		position, records, err := ws.confirmations.after(ws.position, "")
+		if err != nil {
+			return err
+		}
+		ws.position = position
+		for _, record := range records {
+			ws.tell(record)
+		}
+	}
+	return nil
+}
+
+// lookUp makes up for entries that the chain has no links for.
+func (ws *waiters) lookUp() error {
+	for _, number := range slices.Sorted(maps.Keys(ws.waiting)) {
+		record, err := ws.treasury.Request(number)
+		if err != nil {
+			return err
+		}
+		ws.tell(record)
+	}
+	return nil
+}
+
+func (ws *waiters) tell(record request.Record) {
+	ws.drop(record.Number, func(p place) bool {
+		if record.Status < p.want {
+			return false
+		}
+		p.records[p.index] = record
+		p.left--
+		if p.left == 0 {
+			ws.finish(p.waiter, p.records, nil)
+		}
+		return true
+	})
+}
+
+func (ws *waiters) fail(err error) {
+	for _, number := range slices.Sorted(maps.Keys(ws.waiting)) {
+		for _, p := range ws.waiting[number] {
+			ws.finish(p.waiter, nil, err)
+		}
+	}
+	ws.waiting = nil
+}

@@ -1,0 +1,91 @@
+// Package request defines what a requester sends and what it gets back.
+//
+// A requester signs the exact body of its HTTP call. Blocks carry that body, and every signer
+// reads it with [Parse], so no signer has to trust another's reading of it. Start at [Batch] for
+// the way in, and at [Record] and [Error] for the way out.
+package request
+
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/base/scratch"
+	"quorate/internal/crypto/edsig"
+)
+
+// Limits on what a requester sends.
+const (
+	MaxBody  = 256 << 10 // bytes in a batch's body
+	MaxBatch = 1000      // withdrawals in a batch
+	MaxID    = 128       // characters in an id
+)
+
+// domain keeps a batch's signature from meaning anything else, and versions the body's format.
+const domain = "quorate withdrawals v1\n"
+
+// Withdrawal is one item of a batch.
+type Withdrawal struct {
+	ID     string
+	Script []byte
+	Amount bitcoin.Amount
+	// Invalid says what is wrong with a bad item. The plan ignores such an item, so it uses up no
+	// id and disturbs no other. Its ID is kept if that part was sound.
+	Invalid *Error
+}
+
+// Batch is a signed list of withdrawals. It is shared between goroutines and never changed.
+type Batch struct {
+	Key       [32]byte
+	Signature [64]byte
+	Body      []byte
+	Items     []Withdrawal
+}
+
+// Sign signs a body for the group that its charter's audience names.
+func Sign(key ed25519.PrivateKey, audience string, body []byte) [64]byte {
+	return [64]byte(ed25519.Sign(key, appendMessage(nil, audience, body)))
+}
+
+// Verify checks that the batch's key signed its body for one of a group's audiences. Whether that key
+// belongs to a requester is for the caller to check.
+func (b *Batch) Verify(audiences ...string) error {
+	message := scratch.Get()
+	defer scratch.Put(message)
+	for _, audience := range audiences {
+		if *message = appendMessage((*message)[:0], audience, b.Body); edsig.Verify(b.Key[:], *message, b.Signature[:]) {
+			return nil
+		}
+	}
+	return Errorf(CodeBadSignature, "signature", "the signature doesn't match this key, treasury, charter and body")
+}
+
+func appendMessage(dst []byte, audience string, body []byte) []byte {
+	m := slices.Grow(dst, len(domain)+len(audience)+1+len(body))
+	m = append(append(m, domain...), audience...)
+	return append(append(m, '\n'), body...)
+}
+
+// Append appends the form in which blocks carry the batch.
+func (b *Batch) Append(dst []byte) []byte {
+	dst = append(append(dst, b.Key[:]...), b.Signature[:]...)
+	return codec.AppendBytes(dst, b.Body)
+}
+
+// ReadBatch reads what Append wrote, or fails r and returns nil. The body aliases r's input.
+func ReadBatch(r *codec.Reader, n bitcoin.Network) *Batch {
+	var key [32]byte
+	var sig [64]byte
+	r.Fill(key[:])
+	r.Fill(sig[:])
+	body := r.Bytes(MaxBody)
+	if r.Err() != nil {
+		return nil
+	}
+	b, err := Parse(n, key, sig, body)
+	if err != nil {
+		r.Fail("batch: %v", err)
+	}
+	return b
+}

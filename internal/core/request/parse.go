@@ -1,0 +1,223 @@
+package request
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"strconv"
+	"sync"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"quorate/internal/base/bitcoin"
+)
+
+// Parse reads a body of the form
+//
+//	{"withdrawals": [{"id": "…", "address": "…", "amount": 1000}, …]}
+//
+// It returns an [*Error] if the body as a whole is unsound, and marks a bad item as Invalid.
+// Nothing is guessed: an unknown or repeated field makes its item invalid. It doesn't check the
+// signature. The batch keeps body; its items don't refer to it.
+//
+// Every signer must reach the same verdict on every body, so a change to what Parse accepts is a
+// change of protocol.
+func Parse(n bitcoin.Network, key [32]byte, sig [64]byte, body []byte) (*Batch, error) {
+	if len(body) > MaxBody {
+		return nil, Errorf(CodeTooLarge, "body", "the body is larger than %d bytes", MaxBody)
+	}
+	items := readUsual(n, body)
+	if items == nil {
+		var err error
+		if items, err = readAny(n, body); err != nil {
+			return nil, err
+		}
+	}
+	return &Batch{Key: key, Signature: sig, Body: body, Items: items}, nil
+}
+
+// leastItem is under what a sound item takes, unless its address has a witness program of a few bytes.
+const leastItem = 56
+
+func readAny(n bitcoin.Network, body []byte) ([]Withdrawal, error) {
+	p := parsers.Get().(*parser)
+	defer parsers.Put(p)
+	p.input = *bytes.NewBuffer(body) // the decoder reads a bytes.Buffer in place
+	p.json.Reset(&p.input, perItem)
+	items, err := p.batch(n, make([]Withdrawal, 0, min(bytes.Count(body, []byte{'}'}), len(body)/leastItem, MaxBatch)))
+	if err != nil {
+		if refusal, ok := errors.AsType[*Error](err); ok {
+			return nil, refusal
+		}
+		return nil, Malformed(err)
+	}
+	// A bad item takes some 250 bytes of memory at every signer, however few it takes to write.
+	if len(items) > 4+len(body)/24 {
+		return nil, Errorf(CodeMalformed, "withdrawals", "most entries of the list are too short to be withdrawals")
+	}
+	return items, nil
+}
+
+// perItem leaves repeated names and bad UTF-8 to the checks of each item. The decoder's own would
+// refuse the whole batch.
+var perItem = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+
+var parsers = sync.Pool{New: func() any { return new(parser) }}
+
+type parser struct {
+	input   bytes.Buffer
+	json    jsontext.Decoder
+	scratch []byte
+}
+
+func (p *parser) batch(n bitcoin.Network, items []Withdrawal) ([]Withdrawal, error) {
+	if err := p.expect('{'); err != nil {
+		return nil, err
+	}
+	name, err := p.json.ReadToken()
+	if err != nil {
+		return nil, err
+	}
+	if name.Kind() != '"' || name.String() != "withdrawals" {
+		return nil, errShape
+	}
+	if err := p.expect('['); err != nil {
+		return nil, err
+	}
+	for p.json.PeekKind() != ']' {
+		w, err := p.item(n)
+		if err != nil {
+			return nil, err
+		}
+		if len(items) == MaxBatch {
+			return nil, Errorf(CodeTooLarge, "withdrawals", "a batch holds at most %d withdrawals", MaxBatch)
+		}
+		items = append(items, w)
+	}
+	for _, closing := range []jsontext.Kind{']', '}'} {
+		if err := p.expect(closing); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := p.json.ReadToken(); err != io.EOF {
+		return nil, Errorf(CodeMalformed, "body", "there is more text after the JSON object")
+	}
+	if len(items) == 0 {
+		return nil, Errorf(CodeMalformed, "withdrawals", "the list is empty")
+	}
+	return items, nil
+}
+
+var errShape = Errorf(CodeMalformed, "withdrawals", `the body must be an object whose only field is the list "withdrawals"`)
+
+func (p *parser) expect(kind jsontext.Kind) error {
+	t, err := p.json.ReadToken()
+	if err == nil && t.Kind() != kind {
+		return errShape
+	}
+	return err
+}
+
+// item reads one element of the list. Its error is for broken JSON only.
+func (p *parser) item(n bitcoin.Network) (Withdrawal, error) {
+	if p.json.PeekKind() != '{' {
+		bad := Errorf(CodeMalformed, "withdrawals", "a withdrawal must be an object with an id, an address and an amount")
+		return Withdrawal{Invalid: bad}, p.json.SkipValue()
+	}
+	if err := p.expect('{'); err != nil {
+		return Withdrawal{}, err
+	}
+	var f fields
+	for p.json.PeekKind() != '}' {
+		if err := p.field(&f); err != nil {
+			return Withdrawal{}, err
+		}
+	}
+	return f.withdrawal(n), p.expect('}')
+}
+
+// fields is an item as it was written.
+type fields struct {
+	id, address string
+	amount      int64
+	seen        [len(fieldNames)]bool
+	bad         *Error // the first objection
+}
+
+var fieldNames = [...]string{"id", "address", "amount"}
+
+func (f *fields) object(e *Error) {
+	if f.bad == nil {
+		f.bad = e
+	}
+}
+
+func (p *parser) field(f *fields) error {
+	quoted, err := p.json.ReadValue()
+	if err != nil {
+		return err
+	}
+	name := f.claim(p.unquote(quoted))
+	value, err := p.json.ReadValue()
+	if err != nil {
+		return err
+	}
+	switch isText := value.Kind() == '"'; {
+	case name == "id" && isText:
+		f.id = string(p.unquote(value))
+	case name == "id":
+		f.object(Errorf(CodeInvalidID, name, "the id must be a string"))
+	case name == "address" && isText:
+		f.address = string(p.unquote(value))
+	case name == "address":
+		f.object(Errorf(CodeInvalidAddress, name, "the address must be a string"))
+	case name == "amount":
+		// Out of range, ParseInt returns the nearest bound, which the amount's own check refuses.
+		if f.amount, err = strconv.ParseInt(string(value), 10, 64); errors.Is(err, strconv.ErrSyntax) {
+			f.object(Errorf(CodeInvalidAmount, name, "the amount must be a whole number of satoshis, with no quotes, point or exponent"))
+		}
+	}
+	return nil
+}
+
+// claim returns the field's name, or "" if it is unknown or repeated.
+func (f *fields) claim(name []byte) string {
+	for i, known := range fieldNames {
+		if string(name) != known {
+			continue
+		}
+		if f.seen[i] {
+			f.object(Errorf(CodeMalformed, known, "the field is given twice"))
+			return ""
+		}
+		f.seen[i] = true
+		return known
+	}
+	shown := string(bytes.ToValidUTF8(name[:min(len(name), 32)], []byte{'?'}))
+	f.object(Errorf(CodeMalformed, shown, "unknown field: a withdrawal has only an id, an address and an amount"))
+	return ""
+}
+
+func (f *fields) withdrawal(n bitcoin.Network) Withdrawal {
+	for i, seen := range f.seen {
+		if !seen {
+			f.object(Errorf(CodeMalformed, fieldNames[i], "the field is missing"))
+		}
+	}
+	if f.bad != nil {
+		return invalid(f.id, f.bad)
+	}
+	return NewWithdrawal(n, f.id, f.address, bitcoin.Amount(f.amount))
+}
+
+// unquote returns the text of a JSON string, valid until the next call.
+func (p *parser) unquote(quoted jsontext.Value) []byte {
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return quoted[1 : len(quoted)-1]
+	}
+	// The decoder has checked the syntax. What is left is bad UTF-8, which becomes U+FFFD, and no
+	// field accepts that.
+	p.scratch, _ = jsontext.AppendUnquote(p.scratch[:0], quoted)
+	return p.scratch
+}

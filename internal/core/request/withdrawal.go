@@ -1,0 +1,105 @@
+package request
+
+import (
+	"crypto/rand"
+	"slices"
+	"strconv"
+
+	"quorate/internal/base/bitcoin"
+)
+
+// NewWithdrawal checks one withdrawal, and sets Invalid if it is bad. Signers and the client both
+// use it, so they agree on what is valid.
+func NewWithdrawal(n bitcoin.Network, id, address string, amount bitcoin.Amount) Withdrawal {
+	if bad := CheckID(id); bad != nil {
+		return Withdrawal{Invalid: bad}
+	}
+	script, err := bitcoin.ParseAddress(n, address)
+	if err != nil {
+		return invalid(id, Errorf(CodeInvalidAddress, "address", "%.200v", err))
+	}
+	if bad := checkAmount(amount, bitcoin.Dust(script)); bad != nil {
+		return invalid(id, bad)
+	}
+	return Withdrawal{ID: id, Script: script, Amount: amount}
+}
+
+func invalid(id string, why *Error) Withdrawal {
+	if CheckID(id) != nil {
+		id = ""
+	}
+	return Withdrawal{ID: id, Invalid: why}
+}
+
+// CheckID accepts 1 to MaxID printable ASCII characters. An id is taken exactly: case and spaces
+// count.
+func CheckID(id string) *Error {
+	for i := range len(id) {
+		if id[i]-' ' > '~'-' ' {
+			return Errorf(CodeInvalidID, "id", "character %d of the id is not printable ASCII", i+1)
+		}
+	}
+	if id == "" || len(id) > MaxID {
+		return Errorf(CodeInvalidID, "id", "the id has %d characters, and must have 1 to %d", len(id), MaxID)
+	}
+	return nil
+}
+
+func checkAmount(amount, dust bitcoin.Amount) *Error {
+	switch {
+	case amount <= 0:
+		return Errorf(CodeInvalidAmount, "amount", "the amount must be above zero")
+	case amount > bitcoin.MaxAmount:
+		return Errorf(CodeInvalidAmount, "amount", "the amount is above the %d satoshis that can exist", int64(bitcoin.MaxAmount))
+	case amount < dust:
+		return Errorf(CodeInvalidAmount, "amount", "the amount is dust: this address takes at least %d satoshis", int64(dust))
+	}
+	return nil
+}
+
+// Body builds the text that Parse reads. The zero value is empty.
+type Body struct{ text []byte }
+
+// Grow makes room for so many withdrawals, whose ids and addresses have size bytes in all.
+func (b *Body) Grow(count, size int) {
+	const item, ends = 48, 96 // the other bytes of each; and those around the list, with a salt
+	b.text = slices.Grow(b.text, size+count*item+ends)
+}
+
+// Add appends a withdrawal that NewWithdrawal accepts.
+func (b *Body) Add(id, address string, amount bitcoin.Amount) {
+	before := `,{"id":`
+	if len(b.text) == 0 {
+		before = `{"withdrawals":[{"id":`
+	}
+	t := AppendID(append(b.text, before...), id)
+	t = append(append(t, `,"address":"`...), address...)
+	t = strconv.AppendInt(append(t, `","amount":`...), int64(amount), 10)
+	b.text = append(t, '}')
+}
+
+// Bytes returns the body. Call it after the last Add.
+func (b *Body) Bytes() []byte { return append(b.text, "]}"...) }
+
+// Salted is like Bytes, but the body ends in 128 random bits of white space, which every release's Parse
+// passes over. So its signature is unlike any that the key has made before.
+func (b *Body) Salted() []byte {
+	var salt [64]byte
+	rand.Read(salt[:])
+	for i := range salt {
+		salt[i] = " \t\n\r"[salt[i]%4]
+	}
+	return append(b.Bytes(), salt[:]...)
+}
+
+// AppendID appends an id that CheckID accepts, as a JSON string.
+func AppendID(dst []byte, id string) []byte {
+	dst = append(dst, '"')
+	for i := range len(id) {
+		if id[i] == '"' || id[i] == '\\' {
+			dst = append(dst, '\\')
+		}
+		dst = append(dst, id[i])
+	}
+	return append(dst, '"')
+}

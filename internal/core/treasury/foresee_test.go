@@ -1,0 +1,109 @@
+package treasury_test
+
+import (
+	"fmt"
+	"hash/maphash"
+	"reflect"
+	"testing"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/treasurytest"
+)
+
+// The random histories are too small to turn many pages, or to fill the table of ids.
+func TestTrialsLeaveNoTraceInABusyTreasury(t *testing.T) {
+	const epochs, each = 700, 100
+	var worlds [2]*treasurytest.World
+	foreseen := 0
+	for i := range worlds {
+		w := treasurytest.New(memstore.New().State, treasurytest.Coins(3000, 5_000_000))
+		w.ConfirmAfter, worlds[i] = 40, w
+		for epoch := range epochs {
+			for n := range each {
+				w.Withdraw(fmt.Sprint(epoch*each+n-n%50/49*777), bitcoin.Amount(1000+(epoch*each+n)*7919%400_000))
+				w.Deposit(bitcoin.Amount(20_000 + n*3000))
+			}
+			in := w.Next()
+			if i == 0 {
+				w.Run(in)
+				continue
+			}
+			w.Foresee(w.Epoch, in[1:])
+			vote, ok := w.Foresee(w.Epoch, in)
+			w.Run(in)
+			if ok && vote != w.Vote() {
+				t.Fatalf("epoch %d was foreseen as %v, and led to %v", w.Epoch, vote, w.Vote())
+			}
+			if ok {
+				foreseen++
+			}
+		}
+		err := w.Flush(nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if foreseen != epochs-1 {
+		t.Errorf("%d of %d epochs were foreseen, not all but the one that fills the table of ids", foreseen, epochs)
+	}
+	if worlds[0].Summary() != worlds[1].Summary() || !reflect.DeepEqual(dump(t, worlds[0].KV), dump(t, worlds[1].KV)) {
+		t.Errorf("the trials left a trace:\n%+v\n%+v", worlds[0].Summary(), worlds[1].Summary())
+	}
+}
+
+// untracked names the fields that a trial may leave changed: caches, scratch space, and the disk.
+var untracked = map[string]bool{
+	"kv": true, "charter": true, "scratch": true, "undo": true,
+	"slots": true, "filters": true, "budget": true, "fetched": true, "starts": true, "back": true,
+}
+
+// memoryOf hashes all that can be reached from v. It lets no new state escape a trial unnoticed.
+func memoryOf(v reflect.Value, seen map[uintptr]bool) (sum uint64) {
+	switch kind := v.Kind(); {
+	case v.CanInt():
+		return uint64(v.Int())
+	case v.CanUint():
+		return v.Uint()
+	case kind == reflect.Bool && v.Bool():
+		return 1
+	case kind == reflect.String:
+		return maphash.String(memorySeed, v.String())
+	case kind == reflect.Pointer && !v.IsNil() && !seen[v.Pointer()]:
+		seen[v.Pointer()] = true
+		defer delete(seen, v.Pointer())
+		return mix(1, memoryOf(v.Elem(), seen))
+	case (kind == reflect.Slice || kind == reflect.Array && v.CanAddr()) && v.Type().Elem().Kind() == reflect.Uint8:
+		return maphash.Bytes(memorySeed, v.Bytes())
+	case kind == reflect.Slice || kind == reflect.Array:
+		for i := range v.Len() {
+			sum = mix(sum, memoryOf(v.Index(i), seen))
+		}
+	case kind == reflect.Map:
+		for entry := v.MapRange(); entry.Next(); {
+			sum += mix(memoryOf(entry.Key(), seen), memoryOf(entry.Value(), seen))
+		}
+	case kind == reflect.Struct:
+		for i := range v.NumField() {
+			if name := v.Type().Field(i).Name; !untracked[name] && (name != "store" || v.Type().Name() == "Treasury") {
+				sum = mix(sum, memoryOf(v.Field(i), seen))
+			}
+		}
+	}
+	return sum
+}
+
+func mix(a, b uint64) uint64 { return maphash.Comparable(memorySeed, [2]uint64{a, b}) }
+
+var memorySeed = maphash.MakeSeed()
+
+// tryUnnoticed has tr try an epoch, and fails if that changes its memory.
+func tryUnnoticed(t *testing.T, tr *treasury.Treasury, epoch uint64, in []treasury.Input) {
+	t.Helper()
+	before := memoryOf(reflect.ValueOf(tr), map[uintptr]bool{})
+	tr.Foresee(epoch, in)
+	if memoryOf(reflect.ValueOf(tr), map[uintptr]bool{}) != before {
+		t.Fatalf("a trial of epoch %d changed the treasury", epoch)
+	}
+}

@@ -1,0 +1,170 @@
+package treasury
+
+import (
+	"math"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+)
+
+// A stolen key may have had requests admitted that have no template yet. So under rules 3, whenever
+// payouts are paused, the backlog holds no request whose key the policy lacks. Those are held: they
+// stay received, but have no claim on the funds or the volume limit.
+//
+// A held request returns to the backlog once the rules would admit it as a new one, key and all. It is
+// never refused, since it was acknowledged.
+
+const (
+	// HeldPrefix begins the reason why a held request waits.
+	HeldPrefix = "it is held: "
+	// ReturningPrefix begins that of one which will be paid with no further change of the rules.
+	ReturningPrefix = HeldPrefix + "its key is listed again, and it will be paid "
+)
+
+// lineHeld is in the record of a held request.
+const lineHeld = lineNone + 1
+
+var heldKey = paged.Key{Space: spaceBacklog, Part: uint16(lineHeld + 1)}
+
+// held is the requests that are held.
+type held struct {
+	queue       paged.Queue[uint64] // request numbers, in no order
+	amount      bitcoin.Amount      // the sum of theirs
+	first, last uint64              // no number in the queue is outside these
+
+	unseen uint64         // how many at the front are due for a review
+	least  bitcoin.Amount // the smallest of the others that lacks only funds or volume, or 0
+	floor  uint64         // unless it is 0, lineLarge is out of order, and has no lower number
+}
+
+func newHeld(s *paged.Store) held {
+	return held{queue: paged.NewQueue(s, paged.Key{Space: spaceBacklog, Part: uint16(lineHeld)}, &numberFormat)}
+}
+
+// holdUnlisted follows each change of the rules. It goes through the whole backlog at once, since the
+// very next change may be a resume.
+func (t *Treasury) holdUnlisted() {
+	if t.gate.version < 3 {
+		return
+	}
+	h, b := &t.held, &t.backlog
+	h.unseen, h.least = h.queue.Len(), 0
+	if !t.rules.Paused() {
+		return
+	}
+	for l := range lines {
+		for i := range b.lines[l].Len() {
+			r := t.records.get(b.lines[l].Pop())
+			if t.rules.Lists(r.requester, r.key()) {
+				b.lines[l].Push(r.number)
+				continue
+			}
+			if t.hold(&r); i == 0 {
+				b.stuck[l] = 0
+			}
+		}
+	}
+}
+
+func (t *Treasury) hold(r *record) {
+	h, b := &t.held, &t.backlog
+	if h.queue.Len() == 0 {
+		h.first, h.last = math.MaxUint64, 0
+	}
+	h.queue.Push(r.number)
+	h.first, h.last, h.amount = min(h.first, r.number), max(h.last, r.number), h.amount+r.amount
+	b.waiting, b.owed = b.waiting-1, b.owed-r.amount
+	t.records.setLine(r, lineHeld)
+	t.transcript = appendNumbers(append(t.transcript, noteHeld), r.number)
+}
+
+// reviewHeld releases the held requests that can now be paid, ahead of the epoch's new ones. It looks at
+// them only after a change of the rules, or when there is room for one. None holds up another.
+func (t *Treasury) reviewHeld() {
+	h := &t.held
+	if t.backlog.lines[lineLarge].Len() == 0 {
+		h.floor = 0
+	}
+	if h.unseen == 0 && h.least > 0 && t.lacks(h.least, t.market.now) == "" {
+		h.unseen, h.least = h.queue.Len(), 0
+	}
+	for range min(h.unseen, planBudget) {
+		h.unseen--
+		r := t.records.get(h.queue.Pop())
+		switch t.holds(&r) {
+		case "":
+			t.release(&r)
+			continue
+		case request.CodeInsufficientFunds, request.CodeVolumeLimit:
+			if h.least == 0 || r.amount < h.least {
+				h.least = r.amount
+			}
+		}
+		h.queue.Push(r.number)
+	}
+}
+
+// holds returns why the rules would not admit a held request now, or "".
+func (t *Treasury) holds(r *record) request.Code {
+	if t.rules.Closed() || t.inherited(*r) { // the handover says that it is unpaid, and is final
+		return request.CodeClosed
+	}
+	if !t.rules.Lists(r.requester, r.key()) {
+		return request.CodeKeyNotListed
+	}
+	if refusal := t.rules.Forbids(&request.Withdrawal{Script: r.script, Amount: r.amount}); refusal != "" {
+		return refusal
+	}
+	return t.lacks(r.amount, t.market.now)
+}
+
+// release puts a request in the line that is served first. That is also the only one which pays each
+// request alone, and so can do without ascending numbers.
+func (t *Treasury) release(r *record) {
+	h, b := &t.held, &t.backlog
+	if h.floor == 0 {
+		h.floor = t.oldestOpen()
+	}
+	h.floor, h.amount = min(h.floor, r.number), h.amount-r.amount
+	b.waiting, b.owed = b.waiting+1, b.owed+r.amount
+	t.stepAside(r, lineLarge)
+	t.transcript = appendNumbers(append(t.transcript, noteReleased), r.number)
+}
+
+// whyHeld says why a held request waits.
+func (t *Treasury) whyHeld(r *record) string {
+	switch why := t.holds(r); why {
+	case request.CodeClosed:
+		return HeldPrefix + "the group that admitted it has closed, so it will never be paid"
+	case request.CodeKeyNotListed:
+		if r.key() == [32]byte{} {
+			return HeldPrefix + "it is older than the record of keys, and is not paid unless the operators list all its requester's keys again"
+		}
+		return HeldPrefix + "the operators removed its key, and it is not paid unless they list that again"
+	case "":
+		return ReturningPrefix + "shortly"
+	case request.CodeInsufficientFunds, request.CodeVolumeLimit:
+		return ReturningPrefix + "once there is room for it (" + string(why) + ")"
+	default:
+		return HeldPrefix + "its key is listed again, but the policy now forbids it (" + string(why) + ")"
+	}
+}
+
+// save writes nothing until a request has been held, so earlier rules store what they always did.
+func (h *held) save(s *paged.Store) {
+	if h.queue.Used() {
+		s.Set(heldKey, appendNumbers(h.queue.Save(nil), uint64(h.amount), h.first, h.last, h.unseen, uint64(h.least), h.floor))
+	}
+}
+
+func (h *held) load(s *paged.Store) {
+	if page := s.Find(heldKey); page != nil {
+		paged.Decode(heldKey, page, func(r *codec.Reader) {
+			h.queue.Load(r)
+			h.amount, h.first, h.last = bitcoin.Amount(r.Uvarint()), r.Uvarint(), r.Uvarint()
+			h.unseen, h.least, h.floor = uint64(r.Int(int(h.queue.Len()))), bitcoin.ReadAmount(r), r.Uvarint()
+		})
+	}
+}

@@ -1,0 +1,48 @@
+package treasury_test
+
+import (
+	"bytes"
+	"testing"
+
+	"quorate/internal/base/store"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/treasury/treasurytest"
+)
+
+// keeper holds on to the pages that it is given, as a checkpoint does until it is written.
+type keeper struct {
+	store.KV
+	pages, copies [][]byte
+}
+
+func (k *keeper) Keep(ops []store.Op) error {
+	var b store.Batch
+	for _, op := range ops {
+		k.pages, k.copies = append(k.pages, op.Value), append(k.copies, bytes.Clone(op.Value))
+		b.Add(op)
+	}
+	return k.Write(&b)
+}
+
+// The coins are few, so that requests get their templates long after their records were flushed.
+func TestAFlushedPageNeverChanges(t *testing.T) {
+	kv := &keeper{KV: memstore.New().State}
+	w, load := treasurytest.New(kv, treasurytest.Coins(2, 1e11)), treasurytest.NewLoad(1)
+	waited := false
+	for i := range 150 {
+		load.Add(w, i%7*i%100)
+		in := w.Next()
+		w.Foresee(w.Epoch+1, in)
+		w.Run(in)
+		check(w.Flush(nil))
+		waited = waited || w.Waiting() > 0
+	}
+	if !waited {
+		t.Error("no request had to wait")
+	}
+	for i := range kv.pages {
+		if !bytes.Equal(kv.pages[i], kv.copies[i]) {
+			t.Fatalf("page %d of %d has changed", i, len(kv.pages))
+		}
+	}
+}

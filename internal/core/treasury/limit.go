@@ -1,0 +1,69 @@
+package treasury
+
+import (
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+)
+
+// The volume limit bounds all that leaves the treasury: amounts, and the fees of every template.
+//
+// A template counts as it is planned. But an admitted request must be paid, so while it waits, the
+// most that paying it can come to is set aside. The plan spends beyond that, on a higher rate, on
+// more inputs or on a fan-out, only if the headroom covers it.
+
+// load is work that is not in the backlog yet.
+type load struct {
+	amount   bitcoin.Amount // taken from the pool's worth
+	requests int
+	coins    int // that it adds to those which the backlog may have to spend
+}
+
+// exposure returns the most that can leave the treasury to pay the backlog and more, at a fee rate.
+// The funds must suffice.
+//
+// The claim covers all but the inputs. Payments take the largest coins, so together they need those
+// that raise the claim, and each after the first may need another's change.
+func (t *Treasury) exposure(more load, rate bitcoin.Amount) bitcoin.Amount {
+	requests := int(t.backlog.waiting) + more.requests
+	if requests == 0 {
+		return 0
+	}
+	price, reserve := t.sizes.price(rate), t.sizes.reserve(rate)
+	claim := t.backlog.claim(reserve) + more.amount + bitcoin.Amount(more.requests)*reserve
+	coins := t.pool.CoinsWorth(claim, price) + more.coins
+	if coins > maxInputs {
+		coins += coins * mergeInputs / maxInputs // a payment's last consolidation may take coins that it doesn't need
+	}
+	return claim + bitcoin.Amount(coins+requests-1)*price.Cost
+}
+
+// limited reports whether the volume limit counts fees.
+func (t *Treasury) limited() bool { return t.gate.version >= 2 && t.rules.Policy().VolumeLimit > 0 }
+
+// headroom returns what the volume limit leaves after the backlog and more. It can be negative.
+func (t *Treasury) headroom(more load, rate bitcoin.Amount) bitcoin.Amount {
+	return t.rules.Room(t.market.now) - t.exposure(more, rate)
+}
+
+// volume returns what counts towards the limit, with what is set aside for the backlog.
+func (t *Treasury) volume() bitcoin.Amount {
+	if !t.limited() {
+		return 0
+	}
+	return t.rules.Policy().VolumeLimit - t.headroom(load{}, t.market.rate)
+}
+
+// lacks returns which of volume and funds is too small for a new request at this time, or "".
+func (t *Treasury) lacks(amount bitcoin.Amount, at int64) request.Code {
+	switch rate := t.wantedRate(); {
+	case t.rules.Policy().VolumeLimit > 0 && amount > t.rules.Room(at):
+		return request.CodeVolumeLimit
+	case t.limited() && rate != t.market.rate && t.affords(rate):
+		return request.CodeVolumeLimit // it is what holds the rate down
+	case amount > t.spendable():
+		return request.CodeInsufficientFunds
+	case t.limited() && t.exposure(load{amount: amount, requests: 1}, rate) > t.rules.Room(at):
+		return request.CodeVolumeLimit
+	}
+	return ""
+}

@@ -1,0 +1,190 @@
+package treasury_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
+)
+
+func limitTo(limit bitcoin.Amount, window time.Duration) func(*charter.Charter) {
+	return func(c *charter.Charter) { c.Policy.VolumeLimit, c.Policy.VolumeWindow = limit, window }
+}
+
+func outflow(w *treasurytest.World) bitcoin.Amount {
+	totals := w.Summary().Totals
+	return totals.Paid + totals.Fees
+}
+
+func wantAllPaid(t *testing.T, w *treasurytest.World) {
+	t.Helper()
+	w.Settle(10_000)
+	if s := w.Summary().Totals; s.Confirmed == 0 || s.Confirmed+s.Refused != w.Requests() {
+		t.Fatalf("%+v", s)
+	}
+}
+
+func TestVolumeLimitRolls(t *testing.T) {
+	const limit, window, windows = 500_000, 2 * perSecond, 5
+	w := newWorld(limitTo(limit, 2*time.Second))
+	out := make([]bitcoin.Amount, w.Epoch+1) // by epoch: all so far
+	for i := 0; w.Epoch < (windows-1)*window+100; i++ {
+		a := answer(w, fmt.Sprint(i), 10_000)
+		if code(a) != "" && code(a) != request.CodeVolumeLimit && !undecided(a) {
+			t.Fatalf("%+v", a)
+		}
+		for uint64(len(out)) <= w.Epoch {
+			out = append(out, outflow(w))
+		}
+		if i%100 == 30 {
+			restart(w)
+		}
+	}
+	for i := range out[window:] {
+		if out[i+window]-out[i] > limit {
+			t.Fatalf("epochs %d to %d took %d", i, i+window, out[i+window]-out[i])
+		}
+	}
+	if outflow(w) < windows*(limit-12_000) {
+		t.Errorf("only %d left in %d windows", outflow(w), windows)
+	}
+}
+
+func TestFeesCountTowardsTheVolumeLimit(t *testing.T) {
+	const limit = 1_000_000
+	for _, rate := range []bitcoin.Amount{2, 50} {
+		w := newWorld(limitTo(limit, 24*time.Hour))
+		w.FeeRate = rate
+		for i := range 4000 {
+			if w.Withdraw(fmt.Sprint(i), 294); i%100 == 99 {
+				w.Step()
+			}
+		}
+		wantAllPaid(t, w)
+		if s := w.Summary(); outflow(w) > limit || outflow(w) < limit/3 || s.Volume != outflow(w) {
+			t.Errorf("at %d satoshis a vbyte, %d left: %+v", rate, outflow(w), s)
+		}
+	}
+}
+
+// askForTheMost lowers an amount from the volume limit until it is admitted.
+func askForTheMost(w *treasurytest.World, by bitcoin.Amount) {
+	for amount := w.Rules().Policy.VolumeLimit; code(answer(w, fmt.Sprint(amount), amount)) != ""; {
+		amount -= by
+	}
+}
+
+// The payment needs a few of the small coins, and its consolidation takes 64.
+func TestAConsolidationThatTakesTooManyStaysWithinTheLimit(t *testing.T) {
+	const limit = 12_900_000
+	coins := slices.Concat(slices.Repeat([]bitcoin.Amount{100_000}, 128), slices.Repeat([]bitcoin.Amount{20_000}, 1000))
+	w := treasurytest.New(memstore.New().State, slices.Values(coins), limitTo(limit, time.Hour))
+	askForTheMost(w, 500)
+	if wantAllPaid(t, w); outflow(w) > limit || w.Summary().Totals.Templates != 2 {
+		t.Errorf("%d left: %+v", outflow(w), w.Summary())
+	}
+}
+
+// The largest request that is admitted needs consolidations, and the fee rate leaps while it waits.
+func TestConsolidationsAndARisingRateStayWithinTheLimit(t *testing.T) {
+	const limit = 30_000_000
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(5000, 20_000), limitTo(limit, time.Hour))
+	askForTheMost(w, limit/1000)
+	w.FeeRate = 40
+	if a := answer(w, "late", 1000); a.Refusal != request.CodeVolumeLimit || w.Summary().FeeRate != 2 {
+		t.Errorf("at a rate of %d: %+v", w.Summary().FeeRate, a)
+	}
+	wantAllPaid(t, w)
+	if s := w.Summary(); outflow(w) > limit || outflow(w) < limit*98/100 || s.Totals.Templates < 20 || s.FeeRate != 40 {
+		t.Errorf("%d left: %+v", outflow(w), s)
+	}
+}
+
+// afterIdling runs an epoch an hour on. Two liars' clocks stand still, and two honest signers are late.
+func afterIdling(w *treasurytest.World) treasury.Outcome {
+	return must(step(w, func(member int, p *treasury.Payload) bool {
+		if member >= 2 {
+			p.Clock += time.Hour.Milliseconds()
+		}
+		return member < 5
+	}))
+}
+
+func anHourOn(_ int, p *treasury.Payload) bool {
+	p.Clock += time.Hour.Milliseconds()
+	return true
+}
+
+func TestLiarsCannotBackdateAnAmount(t *testing.T) {
+	w := newWorld(limitTo(550_000, time.Minute))
+	w.Withdraw("first", 500_000)
+	for range 5 {
+		afterIdling(w)
+	}
+	wantStatus(t, w, "first", request.Committed)
+	var a request.Answer
+	for range 2 {
+		w.Withdraw("second", 500_000)
+		a = must(step(w, anHourOn)).Answers[0][0]
+	}
+	if a.Refusal != request.CodeVolumeLimit {
+		t.Errorf("%+v", a)
+	}
+}
+
+func TestLiarsCannotHaveARequestJudgedInThePast(t *testing.T) {
+	w := newWorld(limitTo(550_000, time.Minute))
+	answer(w, "first", 500_000)
+	w.Settle(1000)
+	for range 5 {
+		w.Withdraw("second", 500_000)
+		if a := afterIdling(w).Answers[0][0]; !undecided(a) {
+			t.Fatalf("%+v", a)
+		}
+	}
+	w.Withdraw("second", 500_000)
+	if a := must(step(w, anHourOn)).Answers[0][0]; a.Status != request.Received {
+		t.Errorf("%+v", a)
+	}
+}
+
+// Odd pools, and bursts that ask for all that the limit leaves, while the rate leaps about.
+func TestNothingGetsPastTheVolumeLimit(t *testing.T) {
+	for seed := range uint64(4 * *seeds) {
+		rng := rand.New(rand.NewPCG(seed, 3))
+		var coins []bitcoin.Amount
+		var funds bitcoin.Amount
+		for range 1 + rng.IntN(4) {
+			count, size := 1+rng.IntN(1<<rng.IntN(12)), 400+rng.Int64N(1<<(6+rng.IntN(18)))
+			spread := 1 + size>>rng.IntN(8)
+			for range count {
+				coins = append(coins, bitcoin.Amount(size+rng.Int64N(spread)))
+				funds += coins[len(coins)-1]
+			}
+		}
+		limit := 1 + funds>>rng.IntN(4)*bitcoin.Amount(50+rng.IntN(50))/100
+		w := treasurytest.New(memstore.New().State, slices.Values(coins), limitTo(limit, time.Hour), sharingIf(seed >= uint64(2**seeds), rng))
+		w.ConfirmAfter = 5 + rng.Uint64N(60)
+		for turn := range 40 {
+			if rng.IntN(4) == 0 {
+				w.FeeRate = 1 + bitcoin.Amount(rng.IntN(1<<rng.IntN(7)))
+			}
+			left, shift := limit-w.Summary().Volume, rng.IntN(8)
+			for i := range 100 {
+				w.Withdraw(fmt.Sprint(turn, " ", i), max(left>>shift*bitcoin.Amount(100-i)/100, 294))
+			}
+			w.Step()
+		}
+		if !w.Settle(50_000) || outflow(w) > limit {
+			t.Fatalf("seed %d: %d left, against a limit of %d: %+v", seed, outflow(w), limit, w.Summary())
+		}
+	}
+}

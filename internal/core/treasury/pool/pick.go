@@ -1,0 +1,138 @@
+package pool
+
+import (
+	"math"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/treasury/paged"
+)
+
+// Unpayable is what [Pool.Inputs] returns when all the coins together are not enough.
+const Unpayable = math.MaxInt
+
+// NoCeiling lets a pick take coins of any value. Another ceiling closes the shelves on which every
+// coin has at least that value.
+const NoCeiling bitcoin.Amount = math.MaxInt64
+
+// Inputs returns at most how many coins [Pool.Take] needs to raise this much, net of their fees.
+func (p *Pool) Inputs(need bitcoin.Amount, upTo Stage) int {
+	return p.InputsUnder(need, upTo, NoCeiling)
+}
+
+// InputsUnder is like [Pool.Inputs], for a pick under a ceiling.
+func (p *Pool) InputsUnder(need bitcoin.Amount, upTo Stage, ceiling bitcoin.Amount) int {
+	n, _ := p.reach(need, upTo, p.price.Fee, p.lowest, shelfFor(ceiling))
+	return n
+}
+
+// CeilingFor returns the ceiling that keeps other picks off the shelves which a payment of need
+// would empty.
+func (p *Pool) CeilingFor(need bitcoin.Amount) bitcoin.Amount {
+	_, last := p.reach(need, Planned, p.price.Fee, p.lowest, shelves)
+	return floor(last + 1)
+}
+
+// CoinsWorth returns at most how many of the largest coins make up this much of [Pool.WorthAt].
+func (p *Pool) CoinsWorth(worth bitcoin.Amount, price Price) int {
+	n, _ := p.reach(worth, Planned, price.Cost, price.lowestShelf(), shelves)
+	return n
+}
+
+// reach counts the coins on the shelves in [lowest, end), from the largest down, until they raise
+// need, net of a cost for each. It says on which shelf it stopped, and assumes the worst of each
+// coin there.
+func (p *Pool) reach(need bitcoin.Amount, upTo Stage, cost bitcoin.Amount, lowest, end int) (inputs, last int) {
+	set := &p.stocked[upTo]
+	for i := set.below(end); i >= lowest; i = set.below(i) {
+		s := p.shelves[i].stock[upTo]
+		if net := s.net(cost); net < need {
+			need, inputs = need-net, inputs+int(s.count)
+			continue
+		}
+		each := floor(i) - cost
+		return inputs + int(min(s.count, uint64((need+each-1)/each))), i
+	}
+	return Unpayable, lowest
+}
+
+// Take removes coins that raise need, net of their fees, and appends them to dst. The coins up to
+// that stage and under the ceiling must suffice.
+//
+// It takes the largest coins until one coin can cover the rest, and then the closest fit. That
+// uses as few coins as it can, and keeps large ones whole for the requests that need them.
+func (p *Pool) Take(dst []bitcoin.Coin, need bitcoin.Amount, upTo Stage, ceiling bitcoin.Amount) []bitcoin.Coin {
+	for need > 0 {
+		c := p.pop(p.closest(need+p.price.Fee, upTo, shelfFor(ceiling)))
+		dst, need = append(dst, c), need-(c.Amount-p.price.Fee)
+	}
+	return dst
+}
+
+// closest returns, of the shelves before end, the lowest whose next coin has this value, or else
+// the highest.
+func (p *Pool) closest(value bitcoin.Amount, upTo Stage, end int) int {
+	if i := shelfOf(value); i >= p.lowest && i < end && p.stocked[Confirmed].has(i) && p.shelves[i].confirmed.Peek().Amount >= value {
+		return i
+	}
+	if i := p.stocked[upTo].from(max(shelfFor(value), p.lowest)); i >= 0 && i < end {
+		return i
+	}
+	return p.stocked[upTo].below(end)
+}
+
+// pop removes a shelf's oldest confirmed coin, or else its oldest submitted one.
+func (p *Pool) pop(i int) bitcoin.Coin {
+	s := p.shelves[i]
+	if s.confirmed.Len() > 0 {
+		c := s.confirmed.Pop()
+		p.count(c.Amount, Confirmed, stages, -1)
+		return c
+	}
+	paged.Keep(p.store, &s.submitted)
+	for !p.outputs.Unspent(s.submitted[0]) {
+		s.submitted = s.submitted[1:]
+	}
+	c := p.outputs.Spend(s.submitted[0])
+	s.submitted = s.submitted[1:]
+	p.count(c.Amount, Submitted, stages, -1)
+	return c
+}
+
+// TakeToMerge removes n coins up to a stage whose merging brings a payment of need closer to
+// fitting in one transaction, or returns nil if there are not that many.
+//
+// They are the smallest of those that the payment would take. That leaves the larger ones to other
+// payments, and doesn't merge the result of one merge into the next. It passes over the lowest
+// shelf if the payment would take fewer than least coins from there.
+func (p *Pool) TakeToMerge(need bitcoin.Amount, n, least int, upTo Stage) []bitcoin.Coin {
+	inputs, last := p.reach(need, Planned, p.price.Fee, p.lowest, shelves)
+	if inputs-int(p.Count(floor(last+1), Planned, uint64(inputs))) < least {
+		last++
+	}
+	if p.Count(floor(last), upTo, uint64(n)) < uint64(n) {
+		return nil
+	}
+	coins := make([]bitcoin.Coin, n)
+	for i := range coins {
+		coins[i] = p.pop(p.stocked[upTo].from(last))
+	}
+	return coins
+}
+
+// Count returns how many coins up to a stage surely have at least this value. It stops at limit.
+func (p *Pool) Count(value bitcoin.Amount, upTo Stage, limit uint64) (n uint64) {
+	set := &p.stocked[upTo]
+	for i := set.from(shelfFor(value)); i >= 0 && n < limit; i = set.from(i + 1) {
+		n += p.shelves[i].stock[upTo].count
+	}
+	return min(n, limit)
+}
+
+// Largest returns a lower bound on the value of what [Pool.TakeLargest] returns, or 0 if there is
+// no coin up to that stage.
+func (p *Pool) Largest(upTo Stage) bitcoin.Amount {
+	return floor(max(p.stocked[upTo].below(shelves), 0))
+}
+
+// TakeLargest removes a coin from the highest shelf that has one up to a stage, which can't be Planned.
+func (p *Pool) TakeLargest(upTo Stage) bitcoin.Coin { return p.pop(p.stocked[upTo].below(shelves)) }

@@ -1,0 +1,128 @@
+package rules
+
+import (
+	"encoding/binary"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+)
+
+const (
+	// The window is tracked in this many slices. A change of window can leave more, up to maxSlices.
+	windowSlices = 256
+	maxSlices    = 2 * windowSlices
+	// Past this many uncommitted epochs, the last takes in the later ones.
+	maxUndated = 64
+)
+
+// volume is the amounts that count towards the limit. An amount counts until the last one of its
+// slice has left the window, so the limit errs only on the strict side, by at most one slice's time.
+type volume struct {
+	slices  []slice // oldest first
+	undated []undated
+	sum     bitcoin.Amount // of both
+}
+
+type slice struct {
+	last   int64 // the time of its last amount
+	amount bitcoin.Amount
+}
+
+// undated is what an epoch spent. The time of that epoch can be long past, since time stands still
+// while the group is idle. The votes that commit it were cast later, so their clocks will date it.
+type undated struct {
+	epoch  uint64
+	amount bitcoin.Amount
+}
+
+func (b *Book) window() int64 { return b.policy.VolumeWindow.Milliseconds() }
+
+// Room returns what the policy's volume limit leaves at a time. There must be a limit.
+func (b *Book) Room(at int64) bitcoin.Amount {
+	_, expired := b.volume.expired(at, b.window())
+	return b.policy.VolumeLimit - (b.volume.sum - expired)
+}
+
+// Expire forgets the amounts that have left the window.
+func (b *Book) Expire(now int64) {
+	if v := &b.volume; b.policy.VolumeLimit > 0 {
+		n, expired := v.expired(now, b.window())
+		v.slices, v.sum = v.slices[n:], v.sum-expired
+	}
+}
+
+// Admit counts a request's amount from now on, if there is a limit. Only rules 1 do that.
+func (b *Book) Admit(amount bitcoin.Amount, now int64) {
+	if b.policy.VolumeLimit > 0 {
+		b.volume.sum += amount
+		b.volume.add(amount, now, b.window())
+	}
+}
+
+// Spend counts what a template of this epoch takes from the treasury.
+func (b *Book) Spend(amount bitcoin.Amount, epoch uint64) {
+	v := &b.volume
+	if n := len(v.undated); n == 0 || n < maxUndated && v.undated[n-1].epoch != epoch {
+		v.undated = append(v.undated, undated{})
+	}
+	u := &v.undated[len(v.undated)-1]
+	u.epoch, u.amount, v.sum = epoch, u.amount+amount, v.sum+amount
+}
+
+// expired returns how many slices have left the window that ends at a time, and their sum.
+func (v *volume) expired(at, window int64) (n int, sum bitcoin.Amount) {
+	for ; n < len(v.slices) && at-v.slices[n].last >= window; n++ {
+		sum += v.slices[n].amount
+	}
+	return n, sum
+}
+
+// date starts the expiry of what is committed, and brings back what wrong clocks dated later.
+func (v *volume) date(latest int64, committed uint64, window int64) {
+	for n := len(v.slices); n > 0 && v.slices[n-1].last > latest; n-- {
+		v.slices[n-1].last = latest
+	}
+	for len(v.undated) > 0 && v.undated[0].epoch <= committed {
+		v.add(v.undated[0].amount, latest, window)
+		v.undated = v.undated[1:]
+	}
+}
+
+func (v *volume) add(amount bitcoin.Amount, at, window int64) {
+	width, n := window/windowSlices+1, len(v.slices)
+	if n == 0 || n < maxSlices && v.slices[n-1].last/width != at/width {
+		v.slices = append(v.slices, slice{})
+	}
+	s := &v.slices[len(v.slices)-1]
+	s.last, s.amount = at, s.amount+amount
+}
+
+func (v *volume) append(dst []byte) []byte {
+	dst = codec.AppendInt(dst, len(v.slices))
+	for _, s := range v.slices {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.last)), uint64(s.amount))
+	}
+	return dst
+}
+
+func (v *volume) read(r *codec.Reader) {
+	for range r.Count(maxSlices, 2) {
+		s := slice{int64(r.Uvarint()), bitcoin.ReadAmount(r)}
+		v.slices, v.sum = append(v.slices, s), v.sum+s.amount
+	}
+}
+
+func (v *volume) appendUndated(dst []byte) []byte {
+	dst = codec.AppendInt(dst, len(v.undated))
+	for _, u := range v.undated {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, u.epoch), uint64(u.amount))
+	}
+	return dst
+}
+
+func (v *volume) readUndated(r *codec.Reader) {
+	for range r.Count(maxUndated, 2) {
+		u := undated{r.Uvarint(), bitcoin.ReadAmount(r)}
+		v.undated, v.sum = append(v.undated, u), v.sum+u.amount
+	}
+}

@@ -1,0 +1,133 @@
+package treasury
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/identity/charter"
+)
+
+// Version is the latest rules that this program can plan by.
+//
+// An epoch must give the same templates whichever program applies it, however much later. So the
+// rules change only at an epoch that the order names, from those that the charter names on.
+// To change what an epoch derives: raise Version, keep the old behaviour under the old number, set
+// up new state in [Treasury.adoptRules], and record the new rules' golden history.
+const Version = 3
+
+const (
+	maxVersion = charter.MaxPlanVersion
+	// A member is silent once none of its blocks was ordered for this many epochs.
+	silentEpochs = 64
+	// maxHold is how long a member can keep the group on the rules that its program knows.
+	maxHold = 24 * time.Hour
+)
+
+// ErrUpgrade is wrapped by the error for rules or a stored format that are newer than this program.
+var ErrUpgrade = errors.New("upgrade this signer's program")
+
+// gate decides when the rules change. Programs that know only rules 1 don't keep it, so under
+// those rules their payloads leave it as it starts.
+type gate struct {
+	version int      // the rules of the last epoch
+	agreed  int      // the rules of the next
+	speaks  []int64  // by member: what its latest payload said
+	heard   []uint64 // by member: the epoch of that payload
+	held    bool     // a quorum knows later rules, and waits for another member
+	since   int64    // from when
+}
+
+func newGate(members int) gate {
+	return gate{version: 1, agreed: 1, speaks: slices.Repeat([]int64{1}, members), heard: make([]uint64, members)}
+}
+
+// CheckCharter fails if the group begins under rules that this program doesn't know.
+func CheckCharter(c *charter.Charter) error {
+	if c.PlanVersion > Version {
+		return fmt.Errorf("the charter's plan_version is %d, and this program knows only rules %d: %w", c.PlanVersion, Version, ErrUpgrade)
+	}
+	return nil
+}
+
+// Version returns the rules under which the last epoch was planned.
+func (t *Treasury) Version() int { return t.gate.version }
+
+// NextVersion returns the rules under which the next epoch will be planned.
+func (t *Treasury) NextVersion() int { return t.gate.agreed }
+
+// Speaks returns the latest rules that a member's program knows, by its last ordered block.
+func (t *Treasury) Speaks(member int) int { return int(t.gate.speaks[member]) }
+
+func (g *gate) observe(epoch uint64, in []Input) {
+	for _, block := range in {
+		g.speaks[block.Author] = int64(max(block.Payload.Speaks, 1))
+		if block.Payload.Speaks > 1 || g.version > 1 {
+			g.heard[block.Author] = epoch
+		}
+	}
+}
+
+func (g *gate) silent(member int, epoch uint64) bool { return epoch-g.heard[member] >= silentEpochs }
+
+// agree settles the next epoch's rules.
+//
+// A quorum can include liars, who would then leave too few upgraded signers to go on. So it waits
+// for the members that are still at work with an older program, but not for ever.
+func (g *gate) agree(c *charter.Charter, epoch uint64, now int64) {
+	known := charter.NthHighest(g.speaks, c.Quorum())
+	awaited := false
+	for member, speaks := range g.speaks {
+		awaited = awaited || speaks > 1 && speaks < known && !g.silent(member, epoch)
+	}
+	if !g.held || g.since > now {
+		g.since = now
+	}
+	g.held = int(known) > g.version && awaited && now-g.since < maxHold.Milliseconds()
+	if !g.held {
+		g.agreed, g.since = max(g.version, int(known)), 0
+	}
+}
+
+// check fails if the next epoch's rules are unknown.
+func (g *gate) check() error {
+	if g.agreed > Version {
+		return fmt.Errorf("the group has moved to rules %d, and this program knows only rules %d: %w", g.agreed, Version, ErrUpgrade)
+	}
+	return nil
+}
+
+// adoptRules begins an epoch under the rules that the one before agreed on.
+func (t *Treasury) adoptRules() {
+	g := &t.gate
+	if g.version == g.agreed {
+		return
+	}
+	inherited := t.charter.IsSuccessor() // its names and keys were set up when it was founded
+	if g.version < 2 && !inherited {
+		t.logOutcomes(t.chain.marks[0].requests, t.records.count)
+		t.rules.Upgrade(t.records.count)
+	}
+	if g.version < 3 && g.agreed >= 3 && !inherited {
+		t.rules.ClosePast()
+	}
+	g.version = g.agreed
+	t.transcript = codec.AppendInt(append(t.transcript, noteRules), g.version)
+	t.holdUnlisted()
+}
+
+func (g *gate) append(dst []byte) []byte {
+	for member, speaks := range g.speaks {
+		dst = appendNumbers(dst, uint64(speaks), g.heard[member])
+	}
+	return codec.AppendBool(appendNumbers(dst, uint64(g.version), uint64(g.agreed), uint64(g.since)), g.held)
+}
+
+func (g *gate) read(r *codec.Reader) {
+	for member := range g.speaks {
+		g.speaks[member], g.heard[member] = int64(r.Int(maxVersion)), r.Uvarint()
+	}
+	g.version, g.agreed, g.since, g.held = r.Int(maxVersion), r.Int(maxVersion), int64(r.Uvarint()), r.Bool()
+}

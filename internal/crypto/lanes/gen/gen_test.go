@@ -1,0 +1,11 @@
+package main
+
+import (
+	"testing"
+
+	"quorate/internal/lab/gentest"
+)
+
+func TestMain(m *testing.M) { gentest.Main(m, main) }
+
+func TestTheCommittedAssemblyIsTheOutput(t *testing.T) { gentest.Check(t, "../kernels_amd64.s") }

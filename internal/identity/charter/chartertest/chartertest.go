@@ -1,0 +1,50 @@
+// Package chartertest makes groups with fixed keys, for tests and the simulation.
+package chartertest
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/keys"
+)
+
+// RequesterName is the name of a Group's one requester.
+const RequesterName = "exchange"
+
+// Group is a regtest charter with all its secrets.
+type Group struct {
+	Charter   *charter.Charter
+	Keys      []*keys.Signer // by member
+	Requester ed25519.PrivateKey
+}
+
+// New returns the same m-of-n group at every call. Each edit may change the charter before it is
+// checked. New panics if the result is not valid.
+func New(m, n int, edits ...func(*charter.Charter)) *Group {
+	g := &Group{Requester: Key(RequesterName)}
+	c := charter.Charter{Network: bitcoin.Regtest, Threshold: m}
+	c.Policy.Requesters = []charter.Requester{{Name: RequesterName, Key: g.Requester.Public().(ed25519.PublicKey)}}
+	for i := range n {
+		name := fmt.Sprintf("signer%d", i)
+		s := &keys.Signer{Identity: Key(name), Wallet: sha256.Sum256([]byte("wallet " + name))}
+		g.Keys = append(g.Keys, s)
+		c.Members = append(c.Members, s.Member(name))
+	}
+	for _, edit := range edits {
+		edit(&c)
+	}
+	var err error
+	if g.Charter, err = charter.New(c); err != nil {
+		panic(err)
+	}
+	return g
+}
+
+// Key returns the Ed25519 key that belongs to a label.
+func Key(label string) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte(label))
+	return ed25519.NewKeyFromSeed(seed[:])
+}

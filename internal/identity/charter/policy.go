@@ -1,0 +1,228 @@
+package charter
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+)
+
+// Limits of a policy. Together they keep an approval under [MaxApprovalSize].
+const (
+	MaxRequesters   = 256
+	MaxListed       = 1000 // addresses in Allow and Deny together
+	MaxVolumeWindow = 366 * 24 * time.Hour
+	FeeRateCeiling  = 100_000 // satoshis a vbyte
+	// MaxShare requests fit in a standard transaction, whatever their addresses, beside the most inputs
+	// that a template has, in the largest group.
+	MaxShare     = 500
+	MaxShareWait = time.Hour
+
+	maxAddressLength = 90 // BIP 173
+)
+
+// Fee bounds, in satoshis a vbyte, of a charter or policy file that gives none.
+const (
+	DefaultMinFeeRate = 1
+	DefaultMaxFeeRate = 500
+)
+
+// Requester is a party that may ask for withdrawals. Request ids belong to the name, so a key can
+// be replaced, or two keys can be listed under one name, without any id being paid again.
+// A key keeps its first name for ever.
+type Requester struct {
+	Name string
+	Key  ed25519.PublicKey
+}
+
+// Policy is the rules that every signer applies to a request.
+type Policy struct {
+	Requesters []Requester
+	// MaxAmount is the largest withdrawal. Zero means no limit.
+	MaxAmount bitcoin.Amount
+	// MinAmount is the smallest withdrawal. Dust is invalid whatever it says.
+	MinAmount bitcoin.Amount
+	// VolumeLimit is the most that leaves the treasury within any VolumeWindow, fees included. Zero
+	// means no limit.
+	VolumeLimit  bitcoin.Amount
+	VolumeWindow time.Duration
+	// Allow, unless empty, lists the only addresses that may be paid. Those in Deny never are.
+	Allow, Deny []string
+	// MinFeeRate and MaxFeeRate bound the fee rate, in satoshis a vbyte.
+	MinFeeRate, MaxFeeRate bitcoin.Amount
+	// ShareUpTo is the most requests that one transaction pays. With zero, each has its own.
+	ShareUpTo int
+	// ShareWait is how long requests wait for that many to gather.
+	ShareWait time.Duration
+}
+
+func (p *Policy) setDefaults() {
+	p.MinFeeRate = cmp.Or(p.MinFeeRate, DefaultMinFeeRate)
+	p.MaxFeeRate = cmp.Or(p.MaxFeeRate, max(DefaultMaxFeeRate, p.MinFeeRate))
+}
+
+// Requester returns the name of the requester that holds key.
+func (p *Policy) Requester(key ed25519.PublicKey) (name string, ok bool) {
+	for _, r := range p.Requesters {
+		if string(r.Key) == string(key) {
+			return r.Name, true
+		}
+	}
+	return "", false
+}
+
+// CheckNames says whether the policy lists a key under another name than the first of the earlier
+// policies that has the key. The treasury ignores such a policy.
+func (p *Policy) CheckNames(earlier ...*Policy) error {
+	for i, r := range p.Requesters {
+		for _, e := range earlier {
+			name, listed := e.Requester(r.Key)
+			if listed && name != r.Name {
+				return badKey(fmt.Sprintf("requester[%d]", i),
+					"this key belongs to %q for ever: as %q, its old requests would be paid again; keep the name, or use a new key", name, r.Name)
+			}
+			if listed {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// Check says what is wrong with the policy, naming the key of the policy file.
+func (p *Policy) Check(network bitcoin.Network) error {
+	switch {
+	case p.MaxAmount < 0 || p.MaxAmount > bitcoin.MaxAmount:
+		return badKey("max_amount", "must be from 0 (no limit) to %d satoshis", int64(bitcoin.MaxAmount))
+	case p.MinAmount < 0 || p.MinAmount > cmp.Or(p.MaxAmount, bitcoin.MaxAmount):
+		return badKey("min_amount", "must be from 0 to the largest withdrawal, which is %d satoshis", cmp.Or(p.MaxAmount, bitcoin.MaxAmount))
+	case p.VolumeLimit < 0 || p.VolumeLimit > bitcoin.MaxAmount:
+		return badKey("volume_limit", "must be from 0 (no limit) to %d satoshis", int64(bitcoin.MaxAmount))
+	case p.VolumeWindow < 0 || p.VolumeWindow > MaxVolumeWindow || p.VolumeWindow%time.Second != 0:
+		return badKey("volume_window", "must be whole seconds, and at most %dh", MaxVolumeWindow/time.Hour)
+	case p.VolumeLimit > 0 && p.VolumeWindow == 0:
+		return badKey("volume_window", `a volume_limit needs one, such as "24h"`)
+	case p.MinFeeRate < 1 || p.MinFeeRate > p.MaxFeeRate:
+		return badKey("min_fee_rate", "must be from 1 to max_fee_rate, which is %d", p.MaxFeeRate)
+	case p.MaxFeeRate > FeeRateCeiling:
+		return badKey("max_fee_rate", "must be at most %d satoshis a vbyte", FeeRateCeiling)
+	case p.ShareUpTo < 0 || p.ShareUpTo == 1 || p.ShareUpTo > MaxShare:
+		return badKey("share_up_to", "must be 0 (a transaction for each request), or from 2 to %d", MaxShare)
+	case p.ShareWait < 0 || p.ShareWait > MaxShareWait || p.ShareWait%time.Millisecond != 0:
+		return badKey("share_wait", "must be whole milliseconds, and at most %dh", MaxShareWait/time.Hour)
+	case p.ShareWait > 0 && p.ShareUpTo == 0:
+		return badKey("share_up_to", "a share_wait needs one, such as 100")
+	case len(p.Allow)+len(p.Deny) > MaxListed:
+		return badKey("allow", "allow and deny hold at most %d addresses together", MaxListed)
+	}
+	return cmp.Or(p.checkRequesters(), checkAddresses(network, "allow", p.Allow), checkAddresses(network, "deny", p.Deny))
+}
+
+func (p *Policy) checkRequesters() error {
+	if len(p.Requesters) > MaxRequesters {
+		return badKey("requester", "at most %d", MaxRequesters)
+	}
+	for i, r := range p.Requesters {
+		key := fmt.Sprintf("requester[%d]", i)
+		if err := cmp.Or(CheckName(r.Name), checkKey(r.Key)); err != nil {
+			return badKey(key, "%w", err)
+		}
+		if slices.ContainsFunc(p.Requesters[:i], func(earlier Requester) bool { return earlier.Key.Equal(r.Key) }) {
+			return badKey(key, "the key of %q is listed twice", r.Name)
+		}
+	}
+	return nil
+}
+
+func checkAddresses(network bitcoin.Network, field string, addresses []string) error {
+	for _, address := range addresses {
+		if _, err := bitcoin.ParseAddress(network, address); err != nil {
+			return badKey(field, "%q: %w", address, err)
+		}
+	}
+	return nil
+}
+
+// Fields that came after the first release go in front of the rest, and only if they are set, so
+// a policy without them keeps its bytes and its digest. Each is a tag and a value behind its length.
+// No count of requesters can be a tag, and tags ascend.
+const (
+	tagMinAmount = MaxRequesters + 1 + iota
+	tagShare
+	lastTag = tagShare
+)
+
+// Append appends the policy's binary form, which fingerprints and approvals cover.
+func (p *Policy) Append(dst []byte) []byte {
+	if p.MinAmount != 0 {
+		dst = codec.AppendBytes(codec.AppendInt(dst, tagMinAmount), binary.AppendUvarint(nil, uint64(p.MinAmount)))
+	}
+	if p.ShareUpTo != 0 {
+		value := binary.AppendUvarint(codec.AppendInt(nil, p.ShareUpTo), uint64(p.ShareWait))
+		dst = codec.AppendBytes(codec.AppendInt(dst, tagShare), value)
+	}
+	dst = codec.AppendInt(dst, len(p.Requesters))
+	for _, r := range p.Requesters {
+		dst = append(codec.AppendBytes(dst, r.Name), r.Key...)
+	}
+	for _, amount := range []bitcoin.Amount{p.MaxAmount, p.VolumeLimit, p.MinFeeRate, p.MaxFeeRate} {
+		dst = binary.AppendUvarint(dst, uint64(amount))
+	}
+	dst = binary.AppendUvarint(dst, uint64(p.VolumeWindow))
+	for _, list := range [][]string{p.Allow, p.Deny} {
+		dst = codec.AppendInt(dst, len(list))
+		for _, address := range list {
+			dst = codec.AppendBytes(dst, address)
+		}
+	}
+	return dst
+}
+
+// ReadPolicy reads what Append wrote. It only bounds sizes: [Policy.Check] judges the content.
+func ReadPolicy(r *codec.Reader) *Policy {
+	p := new(Policy)
+	next := r.Int(lastTag)
+	for last := MaxRequesters; next > MaxRequesters; last, next = next, r.Int(lastTag) {
+		value := codec.NewReader(r.Bytes(2 * binary.MaxVarintLen64))
+		set := p.readTagged(next, value)
+		if next <= last || !set || value.Close() != nil {
+			r.Fail("bad field %d of a policy", next)
+		}
+	}
+	for len(p.Requesters) < next && r.Err() == nil {
+		name := string(r.Bytes(MaxName))
+		key := make(ed25519.PublicKey, ed25519.PublicKeySize)
+		r.Fill(key)
+		p.Requesters = append(p.Requesters, Requester{name, key})
+	}
+	for _, amount := range []*bitcoin.Amount{&p.MaxAmount, &p.VolumeLimit, &p.MinFeeRate, &p.MaxFeeRate} {
+		*amount = bitcoin.Amount(r.Uvarint())
+	}
+	p.VolumeWindow = time.Duration(r.Uvarint())
+	p.Allow = readAddresses(r, MaxListed)
+	p.Deny = readAddresses(r, MaxListed-len(p.Allow))
+	return p
+}
+
+// readTagged reads the value behind a tag, and reports whether it is one that Append writes.
+func (p *Policy) readTagged(tag int, value *codec.Reader) bool {
+	if tag == tagMinAmount {
+		p.MinAmount = bitcoin.ReadAmount(value)
+		return p.MinAmount != 0
+	}
+	p.ShareUpTo, p.ShareWait = value.Int(MaxShare), time.Duration(value.Uvarint())
+	return p.ShareUpTo != 0
+}
+
+func readAddresses(r *codec.Reader, limit int) []string {
+	var list []string
+	for range r.Count(limit, 1) {
+		list = append(list, string(r.Bytes(maxAddressLength)))
+	}
+	return list
+}

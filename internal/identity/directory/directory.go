@@ -1,0 +1,115 @@
+// Package directory reads and writes the static, public file that says where
+// each treasury's signers and ledger can be reached.
+//
+// Addresses live here and not in the charter, so a signer can move without
+// changing who the group is. The file needs no trust beyond the charters and
+// ledger keys that it names: every link is checked against those keys.
+// Start at Load.
+package directory
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"quorate/internal/identity/charter"
+)
+
+// The files of a cluster folder that a client needs.
+const (
+	FileName      = "directory.toml"
+	RequesterFile = "requester.pem"
+)
+
+// Directory lists treasuries, in the file's order.
+type Directory struct {
+	Treasuries []*Treasury
+}
+
+// Treasury is one group: who it is and where it is.
+type Treasury struct {
+	Name        string
+	Charter     *charter.Charter
+	CharterFile string // absolute, or relative to the directory file
+	Ledger      Endpoint
+	Signers     []Signer // in the order of the charter's members
+}
+
+// Endpoint is a ledger node.
+type Endpoint struct {
+	Address string            // host:port
+	Key     ed25519.PublicKey // pins the node's TLS key; nil means no TLS, on loopback only
+}
+
+// Signer is where one member listens.
+type Signer struct {
+	Peer string // host:port, for the other signers
+	API  string // base URL, for clients; http only on loopback
+}
+
+// Find returns the treasury with this name or address. An empty string is
+// enough when the directory has only one.
+func (d *Directory) Find(nameOrAddress string) (*Treasury, error) {
+	if nameOrAddress == "" && len(d.Treasuries) == 1 {
+		return d.Treasuries[0], nil
+	}
+	for _, t := range d.Treasuries {
+		if t.Name == nameOrAddress || strings.EqualFold(t.Charter.Address(), nameOrAddress) {
+			return t, nil
+		}
+	}
+	if nameOrAddress == "" {
+		return nil, fmt.Errorf("name a treasury: the directory has %s", d.names())
+	}
+	return nil, fmt.Errorf("no treasury %q: the directory has %s", nameOrAddress, d.names())
+}
+
+func (d *Directory) names() string {
+	const shown = 5
+	var names []string
+	for _, t := range d.Treasuries[:min(shown, len(d.Treasuries))] {
+		names = append(names, t.Name)
+	}
+	if more := len(d.Treasuries) - shown; more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(names, ", ")
+}
+
+// Peers returns the signers' peer endpoints, by member.
+func (t *Treasury) Peers() []string {
+	peers := make([]string, len(t.Signers))
+	for i, s := range t.Signers {
+		peers[i] = s.Peer
+	}
+	return peers
+}
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// CheckName refuses a name that is not safe as a file name or in a URL.
+func CheckName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%q is not a name: use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
+	}
+	return nil
+}
+
+// CheckAddress refuses anything but host:port.
+func CheckAddress(address string) error {
+	if address == "" {
+		return errors.New("missing: want host:port")
+	}
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || host == "" {
+		return fmt.Errorf("%q is not host:port", address)
+	}
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
+		return fmt.Errorf("%q has no port from 1 to 65535", address)
+	}
+	return nil
+}

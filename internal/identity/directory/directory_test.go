@@ -1,0 +1,89 @@
+package directory
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"quorate/internal/identity/charter/chartertest"
+)
+
+// sample lists the members backwards, and keeps the ledger on line 5 and the signers on line 6.
+func sample(t *testing.T) (path, text string) {
+	c := chartertest.New(2, 3).Charter
+	dir := t.TempDir()
+	if err := c.Save(filepath.Join(dir, "charter.toml")); err != nil {
+		t.Fatal(err)
+	}
+	return filepath.Join(dir, FileName), strings.NewReplacer("M0", c.Members[0].Name, "M1", c.Members[1].Name, "M2", c.Members[2].Name).Replace(`version = 1
+[[treasury]]
+name = "main"
+charter = "charter.toml"
+ledger = "127.0.0.1:9000"
+signers = [
+  {member = "M2", peer = "c.example:7100", api = "https://c.example/"},
+  {member = "M1", peer = "b.example:7100", api = "https://b.example:7101"},
+  {member = "M0", peer = "127.0.0.1:7100", api = "http://127.0.0.1:7101"},
+]
+`)
+}
+
+func load(t *testing.T, path, text string) (*Directory, error) {
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return Load(path)
+}
+
+func TestSignersFollowTheCharterAndSurviveSaving(t *testing.T) {
+	path, text := sample(t)
+	d, err := load(t, path, text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := d.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	if d, err = Load(path); err != nil {
+		t.Fatal(err)
+	}
+	main := d.Treasuries[0]
+	if want := []string{"127.0.0.1:7100", "b.example:7100", "c.example:7100"}; !slices.Equal(main.Peers(), want) {
+		t.Errorf("peers are %v, want %v", main.Peers(), want)
+	}
+	if got := main.Signers[2].API; got != "https://c.example" {
+		t.Errorf("API is %q", got)
+	}
+	for _, name := range []string{"", "main", main.Charter.Address(), strings.ToUpper(main.Charter.Address())} {
+		if got, err := d.Find(name); got != main {
+			t.Errorf("Find(%q): %v", name, err)
+		}
+	}
+	if _, err := d.Find("other"); err == nil || !strings.Contains(err.Error(), "has main") {
+		t.Errorf("Find of an unknown name: %v", err)
+	}
+}
+
+func TestBadDirectoriesAreRefusedWithTheLine(t *testing.T) {
+	path, text := sample(t)
+	second := strings.TrimPrefix(text, "version = 1\n")
+	last := text[strings.LastIndex(text, "  {member"):]
+	for _, c := range []struct{ old, new, want string }{
+		{"version = 1", "version = 2", ":1: version"},
+		{`"main"`, `"../main"`, ":3: treasury[0].name"},
+		{"charter.toml", "absent.toml", ":4: treasury[0].charter"},
+		{"127.0.0.1:9000", "ledger.example:9000", ":5: treasury[0].ledger: a ledger beyond loopback needs ledger_key"},
+		{"127.0.0.1:9000", "127.0.0.1:0", ":5: treasury[0].ledger"},
+		{"https://b", "http://b", "must use https"},
+		{"b.example:7100", "b.example", ":6: treasury[0].signers: peer of"},
+		{last, "]", "is missing"},
+		{text, text + second, `:12: treasury[1].name: "main" is listed twice`},
+		{text, text + strings.Replace(second, "main", "twin", 1), ":13: treasury[1].charter: gives the same address"},
+	} {
+		if _, err := load(t, path, strings.Replace(text, c.old, c.new, 1)); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("with %q: got %v, want %q", c.new, err, c.want)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package directory
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+
+	"quorate/internal/base/tomlfile"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/tlsid"
+)
+
+const version = 1
+
+type file struct {
+	Version    int     `toml:"version"`
+	Treasuries []entry `toml:"treasury"`
+}
+
+type entry struct {
+	Name      string        `toml:"name"`
+	Charter   string        `toml:"charter"`
+	Ledger    string        `toml:"ledger"`
+	LedgerKey string        `toml:"ledger_key,omitempty"`
+	Signers   []signerEntry `toml:"signers,inline,multiline"`
+}
+
+// signerEntry names its member, so the list's order can't send one member's
+// traffic to another.
+type signerEntry struct {
+	Member string `toml:"member"`
+	Peer   string `toml:"peer"`
+	API    string `toml:"api"`
+}
+
+// Load reads and checks a directory file and the charters that it names.
+func Load(path string) (*Directory, error) {
+	var raw file
+	f, err := tomlfile.Read(path, version, &raw)
+	if err != nil {
+		return nil, err
+	}
+	if len(raw.Treasuries) == 0 {
+		return nil, f.Errorf("treasury", "the directory lists none")
+	}
+	d := &Directory{}
+	names, addresses := map[string]bool{}, map[string]string{}
+	for i, e := range raw.Treasuries {
+		at := fmt.Sprintf("treasury[%d].", i)
+		t, err := e.load(f, at)
+		if err != nil {
+			return nil, err
+		}
+		if names[t.Name] {
+			return nil, f.Errorf(at+"name", "%q is listed twice", t.Name)
+		}
+		// Two groups on one address would spend each other's coins.
+		if other, ok := addresses[t.Charter.Address()]; ok {
+			return nil, f.Errorf(at+"charter", "gives the same address as treasury %q; each treasury needs its own wallet keys", other)
+		}
+		names[t.Name], addresses[t.Charter.Address()] = true, t.Name
+		d.Treasuries = append(d.Treasuries, t)
+	}
+	return d, nil
+}
+
+func (e entry) load(f *tomlfile.File, at string) (*Treasury, error) {
+	if err := CheckName(e.Name); err != nil {
+		return nil, f.Errorf(at+"name", "%w", err)
+	}
+	if e.Charter == "" {
+		return nil, f.Errorf(at+"charter", "missing: want the path of the charter file")
+	}
+	c, err := charter.Load(f.Resolve(e.Charter))
+	if err != nil {
+		return nil, f.Errorf(at+"charter", "%w", err)
+	}
+	t := &Treasury{Name: e.Name, Charter: c, CharterFile: e.Charter, Ledger: Endpoint{Address: e.Ledger}}
+	if err := CheckAddress(e.Ledger); err != nil {
+		return nil, f.Errorf(at+"ledger", "%w", err)
+	}
+	if e.LedgerKey != "" {
+		if t.Ledger.Key, err = hex.DecodeString(e.LedgerKey); err != nil || len(t.Ledger.Key) != ed25519.PublicKeySize {
+			return nil, f.Errorf(at+"ledger_key", "want 64 hex digits")
+		}
+	} else if !tlsid.IsLoopback(e.Ledger) {
+		return nil, f.Errorf(at+"ledger", "a ledger beyond loopback needs ledger_key")
+	}
+	if t.Signers, err = byMember(c, e.Signers); err != nil {
+		return nil, f.Errorf(at+"signers", "%w", err)
+	}
+	return t, nil
+}
+
+func byMember(c *charter.Charter, entries []signerEntry) ([]Signer, error) {
+	signers := make([]Signer, c.Size())
+	for _, e := range entries {
+		i := slices.IndexFunc(c.Members, func(m charter.Member) bool { return m.Name == e.Member })
+		if i < 0 {
+			return nil, fmt.Errorf("the charter has no member %q", e.Member)
+		}
+		if signers[i].Peer != "" {
+			return nil, fmt.Errorf("member %q is listed twice", e.Member)
+		}
+		if err := CheckAddress(e.Peer); err != nil {
+			return nil, fmt.Errorf("peer of member %q: %w", e.Member, err)
+		}
+		if err := checkURL(e.API); err != nil {
+			return nil, fmt.Errorf("api of member %q: %w", e.Member, err)
+		}
+		signers[i] = Signer{Peer: e.Peer, API: strings.TrimSuffix(e.API, "/")}
+	}
+	if i := slices.Index(signers, Signer{}); i >= 0 {
+		return nil, fmt.Errorf("member %q is missing", c.Members[i].Name)
+	}
+	return signers, nil
+}
+
+func checkURL(api string) error {
+	u, err := url.Parse(api)
+	if err != nil || u.Hostname() == "" || (u.Scheme != "http" && u.Scheme != "https") {
+		return fmt.Errorf("%q is not an http or https URL", api)
+	}
+	if u.Scheme == "http" && !tlsid.IsLoopback(u.Host) {
+		return fmt.Errorf("%q is beyond loopback, so it must use https", api)
+	}
+	return nil
+}
+
+// Save writes the directory file. It doesn't write the charters.
+func (d *Directory) Save(path string) error {
+	raw := file{Version: version}
+	for _, t := range d.Treasuries {
+		e := entry{Name: t.Name, Charter: t.CharterFile, Ledger: t.Ledger.Address, LedgerKey: hex.EncodeToString(t.Ledger.Key)}
+		for i, s := range t.Signers {
+			e.Signers = append(e.Signers, signerEntry{Member: t.Charter.Members[i].Name, Peer: s.Peer, API: s.API})
+		}
+		raw.Treasuries = append(raw.Treasuries, e)
+	}
+	return tomlfile.Write(path, raw)
+}

@@ -1,0 +1,136 @@
+// Package keys makes, stores and unlocks secret keys.
+//
+// A key file is PEM inside an age envelope, so the age tool can open it without Quorate. A [Lock]
+// says where the secret of the envelope comes from. Files without an envelope are read too: the
+// throwaway clusters of dev and bench write them, and so does openssl.
+package keys
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/btcsuite/btcd/address/v2/base58"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/identity/charter"
+)
+
+const (
+	signerKind    = "QUORATE SIGNER KEYS"
+	signerType    = signerKind + " V1" // the identity's seed, then the wallet key
+	requesterType = "PRIVATE KEY"      // PKCS #8
+	redacted      = "(secret keys)"
+)
+
+// Signer is one operator's secrets. Printing, logging or marshalling it reveals none of them.
+type Signer struct {
+	Identity ed25519.PrivateKey
+	Wallet   bitcoin.PrivateKey
+}
+
+// NewSigner makes fresh keys from the system's randomness.
+func NewSigner() (*Signer, error) {
+	wallet, err := bitcoin.NewPrivateKey(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	_, identity, err := ed25519.GenerateKey(nil)
+	return &Signer{identity, wallet}, err
+}
+
+// Member returns the public half of the keys, under a name.
+func (s *Signer) Member(name string) charter.Member {
+	return charter.Member{Name: name, Identity: s.Identity.Public().(ed25519.PublicKey), Wallet: s.Wallet.Public()}
+}
+
+// Place returns the member of the charter that has both of these keys. The wallet key counts too:
+// an assembler who swapped only those would own the treasury.
+func (s *Signer) Place(c *charter.Charter) (member int, ok bool) {
+	own := s.Member("")
+	member, ok = c.Member(own.Identity)
+	return member, ok && c.Members[member].Wallet == own.Wallet
+}
+
+// Format hides the keys from every verb of package fmt.
+func (Signer) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, redacted) }
+
+// MarshalText hides the keys from encoders, and so from structured logs.
+func (Signer) MarshalText() ([]byte, error) { return []byte(redacted), nil }
+
+// Save writes the keys to a new file. It never replaces one.
+func (s *Signer) Save(path string, lock *Lock) error {
+	return lock.write(path, &pem.Block{Type: signerType, Bytes: append(s.Identity.Seed(), s.Wallet[:]...)})
+}
+
+// Load reads what Save wrote.
+func Load(path string, lock *Lock) (*Signer, error) {
+	block, err := lock.read(path)
+	if err != nil {
+		return nil, err
+	}
+	return decodeSigner(path, block)
+}
+
+func decodeSigner(path string, block *pem.Block) (*Signer, error) {
+	switch {
+	case !strings.HasPrefix(block.Type, signerKind):
+		return nil, fmt.Errorf("%s: holds a %s, not a signer's keys", path, block.Type)
+	case block.Type != signerType:
+		return nil, fmt.Errorf("%s: the format %q is unknown to this release", path, block.Type)
+	case len(block.Bytes) != ed25519.SeedSize+len(bitcoin.PrivateKey{}),
+		!bitcoin.PrivateKey(block.Bytes[ed25519.SeedSize:]).Valid():
+		return nil, fmt.Errorf("%s: the keys are damaged", path)
+	}
+	seed, wallet := block.Bytes[:ed25519.SeedSize], block.Bytes[ed25519.SeedSize:]
+	return &Signer{ed25519.NewKeyFromSeed(seed), bitcoin.PrivateKey(wallet)}, nil
+}
+
+// SaveKey writes one Ed25519 key, such as a requester's, to a new file as PKCS #8.
+func SaveKey(path string, key ed25519.PrivateKey, lock *Lock) error {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	return lock.write(path, &pem.Block{Type: requesterType, Bytes: der})
+}
+
+// LoadKey reads what SaveKey or "openssl genpkey -algorithm ed25519" wrote. From a signer's
+// file it returns the identity.
+func LoadKey(path string, lock *Lock) (ed25519.PrivateKey, error) {
+	block, err := lock.read(path)
+	if err != nil {
+		return nil, err
+	}
+	if strings.HasPrefix(block.Type, signerKind) {
+		s, err := decodeSigner(path, block)
+		if err != nil {
+			return nil, err
+		}
+		return s.Identity, nil
+	}
+	if block.Type != requesterType {
+		return nil, fmt.Errorf("%s: holds %s, not a %s", path, block.Type, requesterType)
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	key, ok := parsed.(ed25519.PrivateKey)
+	if !ok {
+		return nil, errors.Join(fmt.Errorf("%s: not an Ed25519 private key", path), err)
+	}
+	return key, nil
+}
+
+// WIF returns the wallet key, unprotected, in the form that other wallets import.
+func (s *Signer) WIF(network bitcoin.Network) string {
+	const compressed, mainnet, testnets = 0x01, 0x80, 0xef
+	version := byte(testnets)
+	if network == bitcoin.Mainnet {
+		version = mainnet
+	}
+	return base58.CheckEncode(append(s.Wallet[:], compressed), version)
+}

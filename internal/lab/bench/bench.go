@@ -1,0 +1,151 @@
+// Package bench plays a workload against real signers, through the public
+// client, and audits and measures what happened.
+//
+// Start at [Run], which makes its own cluster, or at [Drive], which loads one
+// that is running. Both play the workload (play.go), and keep what the client
+// hears in a file (record.go). All judging waits until the load is over
+// (results.go), so it adds nothing to the waits.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/remote"
+	"quorate/internal/lab/bench/faults"
+	"quorate/internal/lab/bench/past"
+	"quorate/internal/lab/bench/report"
+	"quorate/internal/lab/bench/usage"
+	"quorate/internal/lab/bench/workload"
+	"quorate/internal/lab/local"
+)
+
+// Options are the settings of any run.
+type Options struct {
+	Workload *workload.Workload
+	Out      string // the results folder; temporary files go here too
+	// LedgerDelay is taken off every wait. Run also gives it to its ledger.
+	LedgerDelay time.Duration
+	// Patience is how long to go on waiting after the workload while nothing
+	// finishes, on top of the ledger's delay.
+	Patience         time.Duration
+	Unbatched        bool // each request is its own signed HTTP call
+	KeepTransactions bool // write transactions.hex
+	KeepAnswers      bool // write answers.csv
+	Log              *slog.Logger
+}
+
+// Cluster describes the cluster that Run makes.
+type Cluster struct {
+	Binary        string // the quorate program
+	SignerCores   int    // 0: not pinned
+	LedgerNodes   int
+	ShareUpTo     int // with ShareWait, as in a policy
+	ShareWait     time.Duration
+	VectorSigning int    // as in a fleet.Plan
+	PastIDs       uint64 // requests that each group begins with
+	PastDir       string // where those are kept for later runs, if anywhere
+	Keep          bool   // leave its folder, as cluster/ among the results
+}
+
+// Run starts a cluster on this machine, plays the workload with its faults,
+// and writes the results. A broken promise is in the report, not the error.
+func Run(ctx context.Context, o Options, c Cluster) (_ *report.Report, err error) {
+	if err := clearResults(o.Out); err != nil {
+		return nil, err
+	}
+	dir := filepath.Join(o.Out, "cluster")
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("every run needs a new cluster: %w", err)
+	}
+	if !c.Keep {
+		defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	}
+	network := faults.NewNetwork()
+	defer network.Close()
+	o.Log.Info("starting the cluster", "treasuries", o.Workload.Treasuries, "results", o.Out)
+	cluster, err := startCluster(ctx, dir, o, c, network)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, cluster.Stop(), keepLogs(cluster, o.Out)) }()
+	if err := cluster.WaitReady(ctx); err != nil {
+		return nil, err
+	}
+	r, err := connect(ctx, o, cluster.Directory().Treasuries, cluster.Requester())
+	if err != nil {
+		return nil, err
+	}
+	defer r.close()
+	r.injector = faults.NewInjector(cluster, network, filepath.Join(dir, "backups"))
+	r.processes = func() []usage.Target { return processes(cluster) }
+	r.report.SignerCores = c.SignerCores
+	for _, f := range o.Workload.Faults {
+		r.marks = append(r.marks, report.Mark{At: f.At, After: f.String()})
+	}
+	return r.run(ctx, time.Time{})
+}
+
+func startCluster(ctx context.Context, dir string, o Options, c Cluster, network *faults.Network) (*local.Cluster, error) {
+	options := local.Options{
+		Binary: c.Binary, Treasuries: o.Workload.Treasuries, Size: workload.Signers, Threshold: workload.Threshold,
+		LedgerDelay: o.LedgerDelay, LedgerNodes: c.LedgerNodes, KeepWitnesses: o.KeepTransactions,
+		ShareUpTo: c.ShareUpTo, ShareWait: c.ShareWait, TLS: true, SignerCores: c.SignerCores, VectorSigning: c.VectorSigning, Log: o.Log,
+		Fund: func(treasury int, ledger *remote.Client, script []byte) error {
+			var readErr error
+			_, err := ledger.Fund(ctx, script, func(yield func(bitcoin.Amount) bool) {
+				readErr = eachAmount(o.Workload.Opening(treasury), func(_ workload.Coins, a bitcoin.Amount) bool { return yield(a) })
+			})
+			return errors.Join(readErr, err)
+		},
+	}
+	if c.PastIDs > 0 {
+		old, err := past.Invent(cmp.Or(c.PastDir, filepath.Join(dir, "past")), c.PastIDs, o.Log)
+		if err != nil {
+			return nil, err
+		}
+		options.Founded = old.Give
+	}
+	// A proxy costs time and CPU, so links go through one only when they must.
+	var routeErr error
+	if slices.ContainsFunc(o.Workload.Faults, workload.Fault.OnNetwork) {
+		options.Route = func(from, to int, endpoint string) string {
+			proxy, err := network.Route(from, to, endpoint)
+			routeErr = errors.Join(routeErr, err)
+			return proxy
+		}
+	}
+	cluster, err := local.Start(ctx, dir, options)
+	if err == nil && routeErr != nil {
+		err = cluster.Stop()
+	}
+	return cluster, errors.Join(routeErr, err)
+}
+
+func processes(cluster *local.Cluster) []usage.Target {
+	targets := []usage.Target{usage.Self()}
+	for role, list := range map[string][]*local.Process{usage.Signer: cluster.Signers(), usage.Ledger: cluster.Ledgers()} {
+		for _, p := range list {
+			targets = append(targets, usage.Target{Name: p.Name(), Role: role, PID: p.PID(), DataDir: p.DataDir()})
+		}
+	}
+	return targets
+}
+
+// keepLogs copies each process's log to logs/ among the results.
+func keepLogs(cluster *local.Cluster, out string) error {
+	err := os.MkdirAll(filepath.Join(out, "logs"), 0o755)
+	for _, p := range slices.Concat(cluster.Signers(), cluster.Ledgers()) {
+		text, readErr := os.ReadFile(p.LogFile())
+		err = errors.Join(err, readErr, logFile.WriteBytes(filepath.Join(out, "logs", p.Name()+".log"), text))
+	}
+	return err
+}

@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/replica"
+	"quorate/internal/identity/charter"
+)
+
+// wantWell fails unless every signer is ready, and gives no stall.
+func (c *calm) wantWell(when string) {
+	c.t.Helper()
+	for i := range c.nodes {
+		if r := c.report(i); !r.Ready || r.Stalls != nil || c.Err != nil {
+			c.t.Fatalf("%s, signer %d is %s with %v (error: %v)", when, i, r.Phase, r.Stalls, c.Err)
+		}
+	}
+}
+
+func (c *calm) wantCause(cause replica.Cause) {
+	c.t.Helper()
+	for i := range c.nodes {
+		if r := c.report(i); len(r.Stalls) != 1 || r.Stalls[0].Cause != cause {
+			c.t.Fatalf("signer %d gives %v, and not %s (error: %v)", i, r.Stalls, cause, c.Err)
+		}
+	}
+}
+
+// sendAmounts has signer 0 take a new request for each amount.
+func (c *calm) sendAmounts(amounts ...bitcoin.Amount) {
+	var batch []*version
+	for _, amount := range amounts {
+		v := c.newRequest()
+		v.amount, batch = amount, append(batch, v)
+	}
+	c.submit(batch, slices.Values([]int{0}))
+}
+
+func TestALostWordOfRecoveryLeavesNoStall(t *testing.T) {
+	for _, load := range []time.Duration{0, 500 * time.Millisecond} {
+		c := newCalm(t, 1, 100)
+		c.setScript(func(from *node, to int, m replica.Message) replica.Message {
+			if s, ok := m.(replica.Standing); ok && to == 0 && from.member >= 4 && s.Trouble == 0 {
+				return nil
+			}
+			return m
+		})
+		for _, n := range c.nodes[4:] {
+			n.kill()
+			n.start()
+			c.play(500 * time.Millisecond)
+		}
+		c.setScript(nil)
+		if load > 0 {
+			c.payFor(load)
+		} else {
+			c.play(2100 * time.Millisecond)
+		}
+		c.wantWell("after three signers' last words were lost")
+	}
+}
+
+func TestALostWordOfTroubleIsRepeated(t *testing.T) {
+	c := newCalm(t, 1, 100)
+	c.setScript(func(*node, int, replica.Message) replica.Message { return nil })
+	c.stopLedger()
+	c.play(1500 * time.Millisecond)
+	c.setScript(nil)
+	c.play(2100 * time.Millisecond)
+	c.wantCause(replica.NoLedger)
+}
+
+// Signing takes so long that every transaction is seconds late, but they keep coming.
+func TestOverloadIsNoStall(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 4000)
+	c.signTime = 4 * time.Millisecond
+	for range 6 {
+		c.sendAmounts(slices.Repeat([]bitcoin.Amount{50_000}, 500)...)
+		c.play(50 * time.Millisecond)
+	}
+	for end := c.now + 7*time.Second; c.now < end; c.play(5 * time.Millisecond) {
+		c.wantWell("under overload")
+	}
+	if r := c.report(0); r.Widened == 0 || r.Unsigned == 0 || r.Unsigned > 2500 {
+		t.Errorf("that was no overload: %+v", r)
+	}
+}
+
+// The cut-off signer then gets all that it missed, in order, and only a little faster than it was sent.
+func TestASignerThatWorksThroughOldMessagesIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 300)
+	const late = 6
+	p, began := c.nodes[late].process, c.now
+	healed := began + 3*time.Second
+	c.setScript(func(from *node, to int, m replica.Message) replica.Message {
+		due := healed + (c.now-began)/4
+		switch {
+		case from.member == late && c.now < healed:
+		case to == late && due > c.now:
+			p.after(due-c.now+c.net.hop, func(now time.Time) { p.replica.Receive(now, from.member, m) })
+		default:
+			return m
+		}
+		return nil
+	})
+	p.after(0, func(now time.Time) {
+		p.replica.Approve(now, c.approve(0, charter.Change{Action: charter.Pause}), func(error) {})
+	})
+	most := uint64(0)
+	for c.now < healed+1500*time.Millisecond {
+		c.sendAmounts(50_000)
+		c.play(20 * time.Millisecond)
+		r := c.report(late)
+		if behind := max(c.report(0).Epoch, r.Epoch) - r.Epoch; c.now > healed {
+			if most = max(most, behind); r.Ready && behind > 64 {
+				t.Fatalf("it is %s, %d epochs behind", r.Phase, behind)
+			}
+		}
+	}
+	if c.wantWell("once it has read them all"); most < 140 {
+		t.Errorf("it was only %d epochs behind", most)
+	}
+}
+
+func TestASignerThatWakesFromAFreezeIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 1000)
+	const frozen = 6
+	c.trickle(200 * time.Millisecond)
+	p := c.nodes[frozen].process
+	p.pauses++
+	c.trickle(3 * time.Second)
+	const first = 20 // of the events that wait: enough for an epoch, so that its order seems to move
+	for _, event := range p.backlog[:first] {
+		event(p.clock())
+	}
+	p.backlog = p.backlog[first:]
+	p.advance(p.clock())
+	if r := c.report(frozen); r.Ready || r.Phase == "ready" {
+		t.Errorf("it is %s at epoch %d of %d", r.Phase, r.Epoch, c.report(0).Epoch)
+	}
+	p.resume()
+	c.play(2 * time.Second)
+	c.wantWell("once it has caught up")
+}
+
+func TestATreasuryThatRefusesEverythingIsStalled(t *testing.T) {
+	c := newCalm(t, 1, 1)
+	c.sendAmounts(2e8)
+	c.play(time.Second)
+	c.wantWell("after one request that was too large")
+	c.sendAmounts(slices.Repeat([]bitcoin.Amount{2e8}, 9)...)
+	c.play(time.Second)
+	c.wantCause("no-funds")
+	c.nodes[1].kill()
+	c.nodes[1].start()
+	c.play(time.Second)
+	c.wantCause("no-funds")
+	c.ledger.deposit(c.mint(1, 2e8, 2e8))
+	c.play(time.Second)
+	c.wantWell("after a deposit")
+
+	c.sendAmounts(c.nodes[0].process.replica.Treasury().Summary().Spendable)
+	c.play(time.Second)
+	c.wantCause("no-funds")
+}

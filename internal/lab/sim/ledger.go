@@ -1,0 +1,347 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/cosign"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/order"
+)
+
+// minRelayed is the smallest transaction that Bitcoin's nodes pass on.
+const minRelayed = 65
+
+var errLedger = errors.New("the simulated ledger is out of reach")
+
+// sign stands in for ECDSA.
+func sign(member int, t *bitcoin.Template) cosign.Signatures {
+	id, signatures := t.ID(), make(cosign.Signatures, len(t.Inputs))
+	for i := range signatures {
+		binary.LittleEndian.PutUint32(signatures[i][copy(signatures[i][:], id[:]):], uint32(i<<8|member))
+	}
+	return signatures
+}
+
+// verify sorts the members who signed an item by whether they signed it properly.
+func verify(item cosign.Item) (good, bad order.Set) {
+	for member, signatures := range item.Signatures {
+		if slices.Equal(signatures, sign(member, item.Template)) {
+			good = good.With(member)
+		} else if signatures != nil {
+			bad = bad.With(member)
+		}
+	}
+	return good, bad
+}
+
+// chain models the ledger for one address. It shares no logic with the ledger that the product ships.
+type chain struct {
+	w         *world
+	unspent   map[bitcoin.Outpoint]bitcoin.Amount // as of the mempool
+	mempool   []*bitcoin.Template
+	accepted  []*bitcoin.Template   // ever
+	held      map[bitcoin.TxID]bool // in the mempool or confirmed
+	seen      map[bitcoin.TxID]bool // accepted at some time
+	confirmed map[bitcoin.TxID]bool
+	deposits  []bitcoin.Coin // not yet confirmed
+	feed      []ledger.Entry
+	streams   []*stream
+	feeRate   bitcoin.Amount
+	peakRate  bitcoin.Amount
+	deposited bitcoin.Amount // in the feed
+
+	interval   time.Duration // between its blocks
+	mining     bool
+	outages    int
+	restarts   int
+	slowness   time.Duration
+	flaky      bool          // calls or their replies are lost
+	promptFrom time.Duration // when the last slow call has ended
+}
+
+type stream struct {
+	*process
+	busyUntil time.Duration
+	ended     bool // by the signer
+}
+
+func newChain(w *world, opening []bitcoin.Coin) *chain {
+	c := &chain{
+		w: w, unspent: map[bitcoin.Outpoint]bitcoin.Amount{}, feeRate: 2, interval: w.between(time.Millisecond, time.Second),
+		held: map[bitcoin.TxID]bool{}, seen: map[bitcoin.TxID]bool{}, confirmed: map[bitcoin.TxID]bool{},
+	}
+	c.deposits = opening
+	c.mine()
+	return c
+}
+
+// drawCoins makes a pool that is rich, poor, a few large coins, or so fine that it needs consolidating.
+func (w *world) drawCoins() []bitcoin.Coin {
+	if w.oneIn(40) {
+		return w.mint(ledger.MaxEntryEvents, 3000, 6000)
+	}
+	switch w.rng.IntN(4) {
+	case 0:
+		return w.mint(1+w.rng.IntN(3), 1e7, 1e9)
+	case 1:
+		return w.mint(30, 300, 200_000)
+	}
+	return w.mint(100, 10_000, 1e7)
+}
+
+func (w *world) mint(n int, low, high time.Duration) []bitcoin.Coin {
+	var id bitcoin.TxID
+	binary.LittleEndian.PutUint64(id[:], w.rng.Uint64())
+	coins := make([]bitcoin.Coin, n)
+	for i := range coins {
+		coins[i] = bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: id, Index: uint32(i)}, Amount: bitcoin.Amount(w.between(low, high))}
+	}
+	return coins
+}
+
+func (c *chain) delay() time.Duration { return c.w.upTo(c.w.net.hop + c.slowness) }
+
+// advise sets the fee rate, which the streams hear of at once.
+func (c *chain) advise(rate bitcoin.Amount) {
+	c.feeRate, c.peakRate = rate, max(c.peakRate, rate)
+	c.publish(ledger.Update{})
+}
+
+// highestRate returns the highest that the ledger or a policy has called for.
+func (c *chain) highestRate() bitcoin.Amount { return max(c.peakRate, c.feeRate, highestMinRate) }
+
+// prompt reports whether calls succeed without delay.
+func (c *chain) prompt() bool {
+	return c.outages == 0 && c.slowness == 0 && !c.flaky && c.w.now >= c.promptFrom
+}
+
+// submit carries a job to the ledger, and its results back.
+func (c *chain) submit(p *process, job *cosign.Job) {
+	w, restarts := c.w, c.restarts
+	answer := func(results []ledger.Result) {
+		p.after(c.delay(), func(now time.Time) { p.replica.Submitted(now, job, results) })
+	}
+	delay := c.delay()
+	if p.liar != nil && p.liar.tells(hoards) {
+		delay += w.between(time.Second, time.Minute)
+	}
+	w.after(delay, func() {
+		if c.outages > 0 || c.restarts != restarts || c.flaky && w.oneIn(3) {
+			answer(nil)
+			return
+		}
+		results := make([]ledger.Result, len(job.Items))
+		for i, item := range job.Items {
+			results[i].Verdict = c.accept(item)
+		}
+		if c.flaky && w.oneIn(2) {
+			w.count("ledger: reply lost")
+			results = nil
+		}
+		answer(results)
+	})
+}
+
+func (c *chain) accept(item cosign.Item) ledger.Verdict {
+	t, id := item.Template, item.Template.ID()
+	if c.held[id] {
+		return ledger.Accepted
+	}
+	for _, in := range t.Inputs {
+		if _, ok := c.unspent[in.Outpoint]; !ok {
+			c.w.count("ledger: input missing")
+			return ledger.MissingInput
+		}
+	}
+	if good, bad := verify(item); bad != 0 || good.Len() != c.w.threshold {
+		return ledger.BadSignature
+	}
+	fee := bitcoin.Amount(0)
+	for _, in := range t.Inputs {
+		if c.unspent[in.Outpoint] != in.Amount {
+			c.w.fail("ledger: %v spends %v twice, or at the wrong amount", id, in.Outpoint)
+		}
+		delete(c.unspent, in.Outpoint)
+		fee += in.Amount
+	}
+	for _, out := range t.Outputs {
+		if fee -= out.Amount; out.Amount < bitcoin.Dust(out.Script) {
+			c.w.fail("ledger: %v has an output of %d, which is dust", id, out.Amount)
+		}
+	}
+	if size := c.w.group.Charter.Wallet().VSize(len(t.Inputs), t.Outputs); size > bitcoin.MaxVSize || fee < bitcoin.Amount(size) {
+		c.w.fail("ledger: %v has %d vbytes and a fee of %d", id, size, fee)
+	}
+	if size := len(t.AppendUnsigned(nil)); size < minRelayed {
+		c.w.fail("ledger: %v has %d bytes without its witness, so no node relays it", id, size)
+	}
+	c.w.checkFee(t)
+	for _, change := range c.change(t) {
+		c.unspent[change.Outpoint] = change.Amount
+	}
+	c.mempool, c.held[id], c.seen[id] = append(c.mempool, t), true, true
+	c.accepted = append(c.accepted, t)
+	c.w.accepted(t)
+	c.publish(ledger.Update{Mempool: []bitcoin.TxID{id}})
+	c.mineSoon()
+	return ledger.Accepted
+}
+
+func (c *chain) change(t *bitcoin.Template) (coins []bitcoin.Coin) {
+	id := t.ID()
+	for i, out := range t.Outputs {
+		if slices.Equal(out.Script, c.w.group.Charter.Wallet().Script()) {
+			coins = append(coins, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: id, Index: uint32(i)}, Amount: out.Amount})
+		}
+	}
+	return coins
+}
+
+func (c *chain) deposit(coins []bitcoin.Coin) {
+	c.deposits = append(c.deposits, coins...)
+	c.mineSoon()
+}
+
+func (c *chain) idle() bool { return len(c.mempool)+len(c.deposits) == 0 }
+
+func (c *chain) mineSoon() {
+	if !c.mining && !c.idle() {
+		c.mining = true
+		c.w.after(c.interval, func() {
+			if c.mining = false; c.outages == 0 && !c.idle() {
+				c.mine()
+			}
+			c.mineSoon()
+		})
+	}
+}
+
+// mine confirms what is waiting, as far as one entry holds it.
+func (c *chain) mine() {
+	spends := min(len(c.mempool), ledger.MaxEntryEvents)
+	deposits := min(len(c.deposits), ledger.MaxEntryEvents-spends)
+	e := ledger.Entry{Position: uint64(len(c.feed) + 1), Deposits: c.deposits[:deposits:deposits]}
+	for _, t := range c.mempool[:spends] {
+		e.Spends, c.confirmed[t.ID()] = append(e.Spends, t.ID()), true
+	}
+	for _, coin := range e.Deposits {
+		c.unspent[coin.Outpoint], c.deposited = coin.Amount, c.deposited+coin.Amount
+	}
+	e.Link(c.pointAt(e.Position - 1).Hash)
+	c.feed, c.mempool, c.deposits = append(c.feed, e), c.mempool[spends:], c.deposits[deposits:]
+	c.publish(ledger.Update{Entries: []ledger.Entry{e}})
+}
+
+// pointAt returns the feed's point at a position, or at its end if it is shorter.
+func (c *chain) pointAt(position uint64) ledger.Point {
+	position = min(position, uint64(len(c.feed)))
+	if position == 0 {
+		return ledger.Point{}
+	}
+	return c.feed[position-1].Point()
+}
+
+// head carries a signer's question for the end of the feed, and its answer.
+func (c *chain) head(p *process, asked uint64) {
+	c.w.after(c.delay(), func() {
+		head, err := uint64(len(c.feed)), error(nil)
+		if c.outages > 0 || c.flaky && c.w.oneIn(3) {
+			head, err = 0, errLedger
+		}
+		p.after(c.delay(), func(time.Time) { p.replica.LedgerHead(asked, head, err) })
+	})
+}
+
+// restart ends every stream and call, and may lose the mempool.
+func (c *chain) restart(loseMempool bool) {
+	c.restarts++
+	for _, s := range c.streams {
+		c.deliver(s, func(time.Time) { c.end(s, errLedger) })
+	}
+	if c.streams = nil; !loseMempool {
+		return
+	}
+	for _, t := range slices.Backward(c.mempool) {
+		c.w.count("ledger: transaction lost from the mempool")
+		for _, change := range c.change(t) {
+			delete(c.unspent, change.Outpoint)
+		}
+		for _, in := range t.Inputs {
+			c.unspent[in.Outpoint] = in.Amount
+		}
+		delete(c.held, t.ID())
+		c.w.dropped(t)
+	}
+	c.mempool = nil
+}
+
+// follow opens a stream for p, if it has none and wants one.
+func (c *chain) follow(p *process) {
+	if p.stream != nil {
+		return
+	}
+	after, ok := p.replica.FollowFrom()
+	if !ok {
+		return
+	}
+	s := &stream{process: p}
+	p.stream = s
+	c.w.after(c.delay(), func() {
+		if c.outages > 0 {
+			c.deliver(s, func(time.Time) { c.end(s, errLedger) })
+			return
+		}
+		if err := after.CheckAgainst(c.pointAt(after.Position)); err != nil {
+			c.deliver(s, func(time.Time) { c.end(s, err) })
+			return
+		}
+		c.streams = append(c.streams, s)
+		for rest := c.feed[after.Position:]; len(rest) > 0; {
+			n := 1 + c.w.rng.IntN(len(rest))
+			c.update(s, ledger.Update{Entries: rest[:n:n]})
+			rest = rest[n:]
+		}
+		var mempool []bitcoin.TxID
+		for _, t := range c.mempool {
+			mempool = append(mempool, t.ID())
+		}
+		c.update(s, ledger.Update{Mempool: mempool})
+		c.update(s, ledger.Update{Current: true})
+	})
+}
+
+func (c *chain) publish(u ledger.Update) {
+	u.Current = true
+	c.streams = slices.DeleteFunc(c.streams, func(s *stream) bool { return s.ended || !s.alive() })
+	for _, s := range c.streams {
+		c.update(s, u)
+	}
+}
+
+func (c *chain) update(s *stream, u ledger.Update) {
+	u.FeeRate = c.feeRate
+	c.deliver(s, func(now time.Time) {
+		if !s.replica.Observe(now, u) {
+			c.end(s, nil)
+		}
+	})
+}
+
+func (c *chain) deliver(s *stream, event func(time.Time)) {
+	s.busyUntil = max(s.busyUntil, c.w.now+c.delay())
+	s.after(s.busyUntil-c.w.now, func(now time.Time) {
+		if !s.ended {
+			event(now)
+		}
+	})
+}
+
+func (c *chain) end(s *stream, cause error) {
+	s.ended = true
+	s.replica.LedgerLost(cause)
+	s.after(100*time.Millisecond, func(time.Time) { s.stream = nil })
+}

@@ -1,0 +1,205 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/order"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+)
+
+const (
+	spikeRate      = 200 // satoshis a vbyte
+	highestMinRate = 3   // of any policy
+	rateEpochs     = 64  // after which a silent signer's fee rate has lapsed
+)
+
+// books is what the checks need to judge fees, limits, refusals and balances. They go by the ledger's
+// record and by real time, not by the treasury's own figures.
+type books struct {
+	outflows   []outflow      // by template, if the charter has a volume limit
+	clockError time.Duration  // the most that an honest clock has been wrong
+	reports    map[int]report // by honest signer: its latest ordered block
+	events     []treasury.Event
+	summaries  []treasury.Summary // that clients were told
+}
+
+// outflow is what a template takes from the treasury, and when the first signer planned it.
+type outflow struct {
+	amount bitcoin.Amount
+	at     time.Duration
+}
+
+type report struct {
+	epoch uint64
+	rate  bitcoin.Amount
+}
+
+// leaves returns all that t takes from the treasury, and how much of that is its fee.
+func (w *world) leaves(t *bitcoin.Template) (all, fee bitcoin.Amount) {
+	for _, in := range t.Inputs {
+		fee += in.Amount
+	}
+	for _, out := range t.Outputs {
+		fee -= out.Amount
+		if !bytes.Equal(out.Script, w.group.Charter.Wallet().Script()) {
+			all += out.Amount
+		}
+	}
+	return all + fee, fee
+}
+
+// notePlanned takes the templates that no signer has planned before.
+func (w *world) notePlanned(t *treasury.Treasury) {
+	for b := &w.check.books; w.group.Charter.Policy.VolumeLimit > 0; {
+		template, ok := t.Template(uint64(len(b.outflows)))
+		if !ok {
+			return
+		}
+		amount, _ := w.leaves(template)
+		b.outflows = append(b.outflows, outflow{amount, w.now})
+	}
+}
+
+// checkVolume checks that no window of real time lets more than the limit out, fees included.
+func (w *world) checkVolume() {
+	policy, b := &w.group.Charter.Policy, &w.check.books
+	window := policy.VolumeWindow - 2*b.clockError - time.Millisecond
+	if window <= 0 {
+		return
+	}
+	w.count("money: volume checked")
+	first, sum := 0, bitcoin.Amount(0)
+	for _, last := range b.outflows {
+		for sum += last.amount; last.at-b.outflows[first].at >= window; first++ {
+			sum -= b.outflows[first].amount
+		}
+		if sum > policy.VolumeLimit {
+			w.fail("volume: %d left between %v and %v, and the limit is %d in %v", sum, b.outflows[first].at, last.at, policy.VolumeLimit, policy.VolumeWindow)
+		}
+	}
+}
+
+// checkFee checks that t pays no rate above any that the ledger has advised, and gives up no change
+// that would be worth spending at the policy's lowest.
+func (w *world) checkFee(t *bitcoin.Template) {
+	wallet := w.group.Charter.Wallet()
+	_, fee := w.leaves(t)
+	change := bitcoin.Output{Script: wallet.Script()}
+	size := bitcoin.Amount(wallet.VSize(len(t.Inputs), append([]bitcoin.Output{change}, t.Outputs...)) + len(t.Inputs))
+	if givenUp := bitcoin.Dust(change.Script) + bitcoin.Amount(2*highestMinRate*wallet.InputVSize()); fee > size*w.ledger.highestRate()+givenUp {
+		w.fail("fees: %v pays %d for %d vbytes, and no rate was above %d", t.ID(), fee, size, w.ledger.highestRate())
+	}
+}
+
+// rateIn reads the fee rate in an ordered block. Its author may have crashed before it could send it.
+func (w *world) rateIn(b *order.Block) bitcoin.Amount {
+	r := codec.NewReader(b.Payload)
+	r.Take(4)     // the life
+	for range 3 { // the mark and the claim
+		r.Uvarint()
+	}
+	return treasury.ReadPayload(r, w.group.Charter, b.Format).FeeRate
+}
+
+// checkRate checks the fee rate after an epoch, if enough honest signers have reported one lately: liars
+// and the last words of dead signers must not hold it above all of those.
+func (w *world) checkRate(n *node, e order.Epoch) {
+	b := &w.check.books
+	for _, block := range e.Blocks {
+		if w.nodes[block.Author].liar == nil && !block.LeftOut() {
+			b.reports[block.Author] = report{e.Round, w.rateIn(block)}
+		}
+	}
+	reporters, highest := 0, bitcoin.Amount(highestMinRate)
+	for _, r := range b.reports {
+		if r.rate > 0 && r.epoch+rateEpochs > e.Round {
+			highest = max(highest, r.rate)
+			reporters++
+		}
+	}
+	// A rate also lapses by the clock, so an idle spell or a wrong clock can leave too few.
+	if n.process.replica == nil || reporters <= w.liars || b.clockError > 0 || w.now >= time.Minute {
+		return
+	}
+	if s := n.process.replica.Treasury().Summary(); s.Epoch == e.Round && s.Version > 1 && s.FeeRate > highest {
+		w.fail("fees: the rate is %d in epoch %d, and no live honest signer says more than %d", s.FeeRate, e.Round, highest)
+	}
+}
+
+// checkRefusals checks that no request was refused for funds that the ledger had confirmed before it was
+// made. It allows for all earlier requests, all fees, and the cost of spending every coin.
+func (w *world) checkRefusals() {
+	costs, coins := bitcoin.Amount(0), len(w.clients.requests)
+	for _, t := range w.ledger.accepted {
+		_, fee := w.leaves(t)
+		costs, coins = costs+fee, coins+len(t.Outputs)
+	}
+	for _, e := range w.ledger.feed {
+		coins += len(e.Deposits)
+	}
+	costs += bitcoin.Amount(coins*2*w.group.Charter.Wallet().InputVSize()) * w.ledger.highestRate()
+	for _, r := range w.clients.requests {
+		if r.refusal != request.CodeInsufficientFunds {
+			continue
+		}
+		funds := r.deposited - costs
+		for _, earlier := range w.clients.requests {
+			if earlier.number < r.number && earlier.paid {
+				funds -= earlier.chosen.amount
+			}
+		}
+		if funds >= r.chosen.amount {
+			w.fail("funds: %s, of %d, was refused although the ledger had confirmed %d to spare", r.id, r.chosen.amount, funds)
+		}
+	}
+}
+
+// noteEvent checks that every signer tells the same event at a cursor.
+func (w *world) noteEvent(n *node, e treasury.Event) {
+	events := &w.check.events
+	if w.check.restored {
+		return
+	}
+	if e.Cursor == uint64(len(*events))+1 {
+		*events = append(*events, e)
+	}
+	if e.Cursor > uint64(len(*events)) {
+		w.fail("events: %v skips to cursor %d", n, e.Cursor)
+	} else if first := (*events)[e.Cursor-1]; first.Record.Number != e.Record.Number || first.Record.Status != e.Record.Status {
+		w.fail("events: %v has %+v at cursor %d, where another had %+v", n, e.Record, e.Cursor, first.Record)
+	}
+}
+
+// checkBalances checks that each balance counts exactly the events before its cursor. A client that goes
+// on from there then counts everything once.
+func (w *world) checkBalances() {
+	b := &w.check.books
+	for _, s := range b.summaries {
+		if s.Cursor > uint64(len(b.events)) {
+			w.fail("balance: cursor %d is beyond the last event", s.Cursor)
+			return
+		}
+		balance, confirmed := s.Totals.Opening-s.Totals.Fees+s.Held, uint64(0)
+		for _, e := range b.events[:s.Cursor] {
+			switch {
+			case e.Deposit != nil:
+				balance += e.Deposit.Amount
+			case e.Record.Status == request.Received:
+				balance -= e.Record.Amount
+			case e.Record.Status == request.Confirmed:
+				confirmed++
+			}
+		}
+		w.count("money: balance checked")
+		if s.Held > 0 {
+			w.count("held: balance checked")
+		}
+		if balance != s.Balance || confirmed != s.Totals.Confirmed {
+			w.fail("balance: it was %d with %d confirmed, and the events before its cursor give %d with %d", s.Balance, s.Totals.Confirmed, balance, confirmed)
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+)
+
+// lateKey belongs to the same requester as the charter's key, once a policy lists it.
+var lateKey = chartertest.Key("late")
+
+// rules returns the newest rules that an honest signer knows.
+func (w *world) rules() (newest treasury.Rules) {
+	for _, n := range w.nodes {
+		if p := n.process; p != nil && n.liar == nil && p.replica.Treasury() != nil {
+			if rules := p.replica.Treasury().Rules(); rules.Version >= newest.Version {
+				newest = rules
+			}
+		}
+	}
+	return newest
+}
+
+// changeRules has a quorum of operators approve a change, each through a random signer.
+func (w *world) changeRules(action charter.Action) {
+	change := charter.Change{Action: action, Version: w.rules().Version}
+	if action == charter.SetPolicy {
+		change.Policy = w.drawPolicy()
+	}
+	w.putToOperators(change)
+}
+
+// drawPolicy keeps a volume limit that the charter has, so that [world.checkVolume] can rely on it.
+func (w *world) drawPolicy() *charter.Policy {
+	policy := w.group.Charter.Policy
+	policy.MaxAmount, policy.MinAmount = pick[bitcoin.Amount](w, 0, 50_000), pick[bitcoin.Amount](w, 0, 2000)
+	policy.MinFeeRate = pick[bitcoin.Amount](w, 1, highestMinRate)
+	if policy.VolumeLimit == 0 && w.oneIn(2) {
+		policy.VolumeLimit, policy.VolumeWindow = 500_000, time.Minute
+	}
+	w.drawSharing(&policy)
+	first := policy.Requesters[0]
+	late := charter.Requester{Name: first.Name, Key: lateKey.Public().(ed25519.PublicKey)}
+	renamed := charter.Requester{Name: "renamed", Key: first.Key} // which the group must ignore
+	policy.Requesters = pick(w, []charter.Requester{first}, []charter.Requester{first, late}, []charter.Requester{late}, []charter.Requester{renamed, late})
+	if policy.Requesters[0].Name == renamed.Name {
+		w.count("operators: key renamed")
+	}
+	return &policy
+}
+
+// reopen has the operators undo whatever keeps the charter's requester from being paid.
+func (w *world) reopen() {
+	rules, policy := w.rules(), w.group.Charter.Policy
+	if rules.Paused {
+		w.changeRules(charter.Resume)
+	} else if held := w.held(); held > 0 {
+		w.release(rules, held)
+	} else if rules.Policy != nil && !slices.ContainsFunc(rules.Policy.Requesters, func(r charter.Requester) bool { return r.Key.Equal(policy.Requesters[0].Key) }) {
+		w.putToOperators(charter.Change{Action: charter.SetPolicy, Version: rules.Version, Policy: &policy})
+	}
+}
+
+func (w *world) putToOperators(change charter.Change) {
+	if change.Action == charter.Resume {
+		w.clients.resumed = max(w.clients.resumed, change.Version)
+	}
+	for _, member := range w.rng.Perm(w.size)[:w.quorum] {
+		n, approval := pick(w, w.nodes...), w.approve(member, change)
+		n.call(func(p *process, now time.Time) { p.replica.Approve(now, approval, func(err error) { n.answers(err) }) })
+	}
+}
+
+func (w *world) approve(member int, change charter.Change) *charter.Approval {
+	expires := firstDay.Add(w.now + maxSkew + time.Hour)
+	approval, err := w.group.Charter.Approve(w.group.Keys[member].Identity, change, expires)
+	must(err)
+	return approval
+}
+
+// pauseAndResume checks that operators can do both after the faults, and that the group's time is then
+// no later than an honest clock.
+func (w *world) pauseAndResume() {
+	w.count("operators: pause checked")
+	for _, action := range []charter.Action{charter.Pause, charter.Resume} {
+		done := w.retryUntil(func() bool {
+			if w.rules().Paused == (action == charter.Pause) {
+				return true
+			}
+			w.changeRules(action)
+			return false
+		})
+		if !done {
+			w.fail("progress: the operators can't %v\n%s", action, w.describe())
+		}
+	}
+	_, ahead := w.skews()
+	for _, n := range w.nodesWhere(func(n *node) bool { return n.process != nil && !n.faulty() }) {
+		// Where a group can't do without its liars, they can hold its time where wrong clocks left it.
+		if t := n.process.replica.Treasury(); t.Rules().Version == w.rules().Version && w.liars <= w.size-w.quorum && t.Time().After(firstDay.Add(w.now+ahead)) {
+			w.fail("time: %v is stuck at %v", n, t.Time())
+		}
+	}
+}
+
+// skews returns how far the slowest and the fastest honest clocks are ahead.
+func (w *world) skews() (least, most time.Duration) {
+	var skews []time.Duration
+	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar == nil }) {
+		skews = append(skews, n.skew)
+	}
+	return slices.Min(skews), slices.Max(skews)
+}

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"quorate/internal/core/request"
+)
+
+// resend submits one request at a signer, and returns where its answer will be.
+func (c crowd) resend(signer int, v *version) *request.Answer {
+	answer := new(request.Answer)
+	b := c.signBatch(c.group.Requester, []*version{v})
+	c.nodes[signer].call(func(p *process, now time.Time) {
+		p.replica.Submit(now, b, func(answers []request.Answer, err error) {
+			if err == nil {
+				*answer = answers[0]
+			}
+		})
+	})
+	return answer
+}
+
+func TestAResendOfASettledRequestTakesNoRound(t *testing.T) {
+	c := newCrowd(t, 100)
+	paid, refused := c.newRequest(), c.newRequest()
+	paid.amount, refused.amount = 5000, 1e15
+	c.resend(0, paid)
+	c.resend(0, refused)
+	c.play(3 * time.Second)
+	before := c.report(0).Round
+	for signer := range c.nodes {
+		for v, want := range map[*version]request.Status{paid: request.Confirmed, refused: request.Refused} {
+			a := c.resend(signer, v)
+			if c.play(50 * time.Millisecond); a.Status != want || !a.Retry {
+				t.Errorf("signer %d answers %+v, and not %v", signer, a, want)
+			}
+		}
+	}
+	if after := c.report(0).Round; after != before || c.Err != nil {
+		t.Errorf("%d rounds ran (%v)", after-before, c.Err)
+	}
+}
+
+func TestAResendOfARequestInFlightDoesNotQueue(t *testing.T) {
+	c := newCrowd(t, 30_000)
+	s := c.send(loud, 500, 20*time.Millisecond, 5000)
+	c.play(2 * time.Second)
+	var latest *version
+	for _, v := range s.sent {
+		if v.status != request.Unknown {
+			latest = v
+		}
+	}
+	c.play(50 * time.Millisecond)
+	a := c.resend(0, latest)
+	if c.play(300 * time.Millisecond); !a.Retry || a.Status.Final() || c.report(0).Queued < 500 || c.Err != nil {
+		t.Errorf("beside a queue of %d, the answer is %+v (%v)", c.report(0).Queued, a, c.Err)
+	}
+}
+
+// The limits by count would let in 20,000 requests, and queue 112,000: most of a minute's work.
+func TestWhatASlowGroupTakesIsPaidWithinSeconds(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 60_000)
+	s := c.send(loud, 200, 200*time.Second/(5*capacity), 5000)
+	c.play(4 * time.Second)
+	before := s.count(request.Confirmed)
+	const seconds = 3
+	for range seconds * 10 {
+		c.play(100 * time.Millisecond)
+		inside := c.report(0).Unsigned
+		for signer := range c.nodes {
+			inside += c.report(signer).Queued
+		}
+		if inside > capacity*5/2 || c.Err != nil {
+			t.Fatalf("%d requests wait for a group that pays %d a second (%v)", inside, capacity, c.Err)
+		}
+	}
+	if rate := (s.count(request.Confirmed) - before) / seconds; rate < capacity*9/10 {
+		t.Errorf("it pays %d of %d a second", rate, capacity)
+	}
+}

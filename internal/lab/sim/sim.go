@@ -1,0 +1,247 @@
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/receipt"
+	"quorate/internal/core/replica"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+)
+
+// maxEvents ends a run in which something spins.
+const maxEvents = 5_000_000
+
+// shape is a threshold and what the documentation promises for it. The figures are written out, so
+// that a mistake in package charter can't move the checks along with the code.
+type shape struct{ threshold, size, quorum, liars int }
+
+// shapes is drawn from evenly, so 5-of-7 gets the most runs.
+var shapes = []shape{{2, 3, 3, 1}, {3, 4, 3, 1}, {3, 4, 3, 1}, {3, 5, 4, 2}, {5, 7, 5, 2}, {5, 7, 5, 2}, {5, 7, 5, 2}, {7, 10, 7, 3}}
+
+// Result is the outcome of one run.
+type Result struct {
+	Seed    uint64
+	Err     error          // the first broken promise, or nil
+	Digest  uint32         // of every message and its time: equal for equal seeds
+	Reached map[string]int // how often each fault struck and each rare path was taken
+	Settled time.Duration  // from the end of the faults until every request was final
+	Resumed time.Duration  // the longest that a connected quorum took to resume, without its copying
+}
+
+// world is one run.
+type world struct {
+	Result
+	shape
+	rng    *rand.Rand
+	trace  io.Writer
+	now    time.Duration
+	agenda agenda
+	events int
+
+	group    *chartertest.Group
+	parser   *replica.Parser
+	verifier *receipt.Verifier
+	limits   replica.Limits
+	signTime time.Duration // what a template costs a signer; zero in the seeded runs
+	leisure  time.Duration // zero outside the seeded runs, whose scripts count on a load making many epochs
+	shrink   int           // how often the limits on bytes are halved
+	nodes    []*node       // by member, and then the liars' second copies
+
+	net       network
+	ledger    *chain
+	clients   clients
+	check     checker
+	vigil     *vigil
+	outbreaks []*outbreak
+	rotten    bool // disks may have bad pages
+	stormy    bool // faults may strike, and clients make new requests
+	shares    bool // policies may share transactions
+	idles     bool // the run has an idle spell, and a second storm after it
+}
+
+// Run plays the scenario that seed stands for. If trace is not nil, it gets a line for each event of note.
+func Run(seed uint64, trace io.Writer) (result Result) {
+	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, Result: Result{Seed: seed, Reached: map[string]int{}}}
+	defer func() {
+		if p := recover(); p != nil {
+			w.fail("panic: %v\n%s", p, debug.Stack())
+		}
+		result = w.Result
+	}()
+	w.leisure = []time.Duration{0, replica.MinLeisure, replica.MaxLeisure}[seed/3%3]
+	w.shares = seed%4 == 3
+	w.build()
+	if w.oneIn(10) {
+		pick(w, w.restoreWholeGroup, w.restoreLedger)()
+		return
+	}
+	w.idles = w.oneIn(3)
+	w.chooseLiars()
+	w.storm(stormEpochs)
+	w.settle()
+	if w.idles {
+		w.idle()
+		w.storm(stormEpochs / 4)
+		w.settle()
+	}
+	if w.oneIn(3) || w.check.clockError > 0 {
+		w.pauseAndResume()
+	}
+	w.fallSilent()
+	w.checkHealth()
+	w.audit()
+	return
+}
+
+// build founds the group, and starts its signers.
+func (w *world) build() {
+	w.shape, w.check = pick(w, shapes...), newChecker()
+	opening := w.drawCoins()
+	coins := func(each func([]bitcoin.Coin) error) error { return each(opening) }
+	imported := w.oneIn(2) || len(opening) > 100
+	w.group = chartertest.New(w.threshold, w.size, func(c *charter.Charter) {
+		c.Depth = pick[uint64](w, 16, 16, 24, 64, charter.DefaultDepth)
+		c.PlanVersion = w.foundingRules()
+		if w.oneIn(5) {
+			c.Policy.VolumeLimit, c.Policy.VolumeWindow = pick[bitcoin.Amount](w, 200_000, 2e6), pick(w, time.Second, 4*time.Second, time.Minute)
+		}
+		w.drawSharing(&c.Policy)
+		if imported {
+			digest, err := treasury.Digest(coins)
+			must(err)
+			c.Opening = charter.Opening{Position: 1, Digest: digest}
+		}
+	})
+	if !imported {
+		coins = nil
+	}
+	w.parser, w.verifier = replica.NewParser(w.group.Charter), w.group.Charter.NewVerifier()
+	w.drawLimits()
+	w.clients = clients{byScript: map[string]*version{}}
+	w.ledger = newChain(w, opening)
+	w.drawNetwork()
+	w.count(fmt.Sprintf("group: %d-of-%d", w.threshold, w.size))
+	w.count(fmt.Sprintf("group: begins under rules %d", w.group.Charter.PlanVersion))
+	w.logf("rules %d, depth %d, limits %+v, hop %v", w.group.Charter.PlanVersion, w.group.Charter.Depth, w.limits, w.net.hop)
+
+	genesis := w.newDisk()
+	must(replica.Found(genesis.Disk, w.group.Charter, coins))
+	if w.group.Charter.PlanVersion == previousRules {
+		w.addUpgradingNodes(genesis)
+		return
+	}
+	for member := range w.size {
+		w.addNode(member, genesis.Clone())
+	}
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// fail records the first broken promise, which ends the run.
+func (w *world) fail(format string, args ...any) {
+	if w.Err == nil {
+		w.Err = fmt.Errorf("%d-of-%d at %v: %s", w.threshold, w.size, w.now, fmt.Sprintf(format, args...))
+		w.logf("FAILED: %v", w.Err)
+	}
+}
+
+func (w *world) logf(format string, args ...any) {
+	if w.trace != nil {
+		_, _ = fmt.Fprintf(w.trace, "%10.4f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) count(path string) { w.Reached[path]++ }
+
+func (w *world) digest(data []byte) {
+	w.Digest = crc32.Update(w.Digest+uint32(w.now), crc32.IEEETable, data)
+}
+
+func (w *world) oneIn(n int) bool { return w.rng.IntN(n) == 0 }
+
+func pick[T any](w *world, options ...T) T { return options[w.rng.IntN(len(options))] }
+
+// upTo draws evenly from [0, d].
+func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.rng.Int64N(int64(d) + 1)) }
+
+// between draws from [low, high] so that each doubling is as likely as the next. It uses no floats,
+// whose rounding differs between processors.
+func (w *world) between(low, high time.Duration) time.Duration {
+	doublings := 1
+	for low<<doublings < high {
+		doublings++
+	}
+	from := low << w.rng.IntN(doublings)
+	return min(from+w.upTo(from), high)
+}
+
+func (w *world) after(d time.Duration, do func()) {
+	w.events++
+	heap.Push(&w.agenda, &event{at: w.now + max(d, 0), serial: w.events, do: do})
+}
+
+// duringStorm calls do at random times, on average once in so many rounds' time, until the storm ends.
+func (w *world) duringStorm(rounds int, do func()) {
+	w.after(w.upTo(w.rounds(2*rounds)), func() {
+		if w.stormy {
+			do()
+			w.duringStorm(rounds, do)
+		}
+	})
+}
+
+// play runs the agenda for d.
+func (w *world) play(d time.Duration) {
+	end := w.now + d
+	for w.Err == nil && len(w.agenda) > 0 && w.agenda[0].at <= end {
+		e := heap.Pop(&w.agenda).(*event)
+		w.now = e.at
+		if e.do(); w.events > maxEvents {
+			w.fail("progress: the group is still busy after %d events", maxEvents)
+		}
+	}
+	w.now = end
+}
+
+// playUntil runs the agenda until done, and reports false if that takes longer than limit.
+func (w *world) playUntil(limit time.Duration, done func() bool) bool {
+	for end := w.now + limit; w.Err == nil && w.now < end; w.play(20 * time.Millisecond) {
+		if done() {
+			return true
+		}
+	}
+	return false
+}
+
+type event struct {
+	at     time.Duration
+	serial int
+	do     func()
+}
+
+type agenda []*event
+
+func (a agenda) Len() int { return len(a) }
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].serial < a[j].serial
+}
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(e any)   { *a = append(*a, e.(*event)) }
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}

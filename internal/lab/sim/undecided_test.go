@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+)
+
+// The window has passed by three of the five clocks that run, and no number of rounds changes that.
+func TestARequestThatTheClocksLeaveUndecidedCostsFewRounds(t *testing.T) {
+	c := newCalm(t, 1, 100, func(c *charter.Charter) { c.Policy.VolumeLimit, c.Policy.VolumeWindow = 80_000, time.Minute })
+	c.pay()
+	c.keepDown(5, 6)
+	for _, n := range c.nodes[:3] {
+		n.setClock(2 * time.Minute)
+	}
+	c.play(3 * time.Second)
+	v := c.newRequest()
+	v.amount = 50_000
+	var answers []request.Answer
+	before := c.report(0).Epoch
+	c.nodes[0].call(func(p *process, now time.Time) {
+		p.replica.Submit(now, c.signBatch(c.group.Requester, []*version{v}), func(told []request.Answer, _ error) { answers = told })
+	})
+	c.play(3 * time.Second)
+	epochs := c.report(0).Epoch - before
+	if len(answers) != 1 || answers[0].Err == nil || answers[0].Err.Code != request.CodeUndecided || epochs > 40 {
+		t.Errorf("after %d epochs the answer is %+v (%v)", epochs, answers, c.Err)
+	}
+}

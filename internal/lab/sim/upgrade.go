@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
+	"quorate/internal/core/replica"
+	"quorate/internal/core/treasury"
+)
+
+// previousRules are the latest that the last release knows.
+const previousRules = treasury.Version - 1
+
+// foundingRules has a third of the groups begin under rules 1, as those of release 0.1.0 do, and
+// two in eleven under the previous rules.
+func (w *world) foundingRules() int {
+	switch part := w.Seed % 11; {
+	case w.Seed%3 == 1:
+		return 1
+	case part == 4 || part == 7 || part == 9:
+		return previousRules
+	}
+	return treasury.Version
+}
+
+// addUpgradingNodes starts a group whose first round was made by the last release. One operator is
+// still upgrading, and the group waits for that one's word, so the rules change in the middle of
+// the storm: when it is back, or has been silent for long enough.
+func (w *world) addUpgradingNodes(genesis *memstore.Disk) {
+	for member := range w.size {
+		content := &replica.Content{Payload: &treasury.Payload{Speaks: previousRules, Clock: firstDay.UnixMilli()}}
+		b := &order.Block{Ref: order.Ref{Round: 1, Author: member}, Attested: receipt.Heads{}.Append(nil), Payload: content.Append(nil)}
+		w.parser.Group.Seal(b, w.group.Keys[member].Identity)
+		must(genesis.Blocks.Append(b.Round, b.Bytes))
+	}
+	must(genesis.Blocks.Sync())
+	for member := range w.size {
+		w.addNode(member, genesis.Clone())
+	}
+	if w.size > w.quorum {
+		last := pick(w, w.nodes...)
+		last.kill()
+		last.keptDown = true
+		w.after(w.between(w.rounds(10), w.rounds(100)), func() {
+			last.keptDown = false
+			last.start()
+		})
+	}
+	w.watchUpgrade()
+}
+
+// watchUpgrade counts the runs that have payments in flight in the last round before the rules change.
+func (w *world) watchUpgrade() {
+	var busy bool
+	var look func()
+	look = func() {
+		for _, n := range w.nodes {
+			if n.process == nil || n.process.replica == nil || n.process.replica.Treasury() == nil {
+				continue
+			}
+			t := n.process.replica.Treasury()
+			if t.Version() > previousRules {
+				if busy {
+					w.count("plan: previous rules left with payments in flight")
+				}
+				return
+			}
+			busy = t.Summary().InFlight > 0
+		}
+		w.after(w.rounds(1), look)
+	}
+	w.after(w.rounds(1), look)
+}

@@ -1,0 +1,103 @@
+package live
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"quorate/client"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/ops/audit"
+)
+
+var group, payee = chartertest.New(5, 7).Charter, chartertest.New(2, 2).Charter
+
+// world is a treasury and its ledger, with one transaction at each position.
+type world struct {
+	paid      []ledger.Transaction
+	requests  []client.Result
+	meanwhile func() // runs before each page is listed
+}
+
+const amount, fee, funds = 1000, 10, 1_000_000
+
+func (w *world) pay() string {
+	t := bitcoin.Template{
+		Inputs:  []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{Index: uint32(len(w.paid))}}},
+		Outputs: []bitcoin.Output{{Script: payee.Wallet().Script(), Amount: amount}},
+	}
+	w.paid = append(w.paid, ledger.Transaction{Position: uint64(len(w.paid) + 1), Fee: fee, Raw: t.AppendUnsigned(nil)})
+	return t.ID().String()
+}
+
+func (w *world) list(status client.Status, txid string) {
+	n := len(w.requests) + 1
+	w.requests = append(w.requests, client.Result{Number: uint64(n), Requester: "shop", ID: fmt.Sprintf("%03d", n),
+		Address: payee.Address(), Amount: amount, Status: status, TxID: txid})
+}
+
+func (w *world) Totals(context.Context, []byte) (ledger.Totals, error) {
+	return ledger.Totals{Head: uint64(len(w.paid)), Minted: funds, Unspent: funds - bitcoin.Amount(len(w.paid))*(amount+fee)}, nil
+}
+
+func (w *world) Transactions(_ context.Context, _ []byte, after, upTo uint64, each func(ledger.Transaction) error) error {
+	for _, t := range w.paid[after:upTo] {
+		if err := each(t); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *world) reconcile(t *testing.T) (Report, string) {
+	t.Helper()
+	list := func(_ context.Context, q client.Query) (client.Page, error) {
+		if w.meanwhile != nil {
+			w.meanwhile()
+		}
+		end := min(int(q.After)+2, len(w.requests))
+		return client.Page{Results: w.requests[q.After:end], Next: uint64(end), More: end < len(w.requests)}, nil
+	}
+	var export strings.Builder
+	report, err := Run(t.Context(), Sources{group, list, w, ""}, &export, func(int64) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report, export.String()
+}
+
+func TestPaymentsDuringTheRunAreNoViolation(t *testing.T) {
+	w := new(world)
+	first := w.pay()
+	w.list(client.Confirmed, first)
+	w.list(client.Submitted, w.pay()) // the signer lags the ledger
+	w.list(client.Refused, "")
+	w.list(client.Received, "")
+	w.meanwhile = func() { w.list(client.Confirmed, w.pay()) }
+	report, export := w.reconcile(t)
+	if !report.Passed() || report.Payments != 2 || report.Confirmed != 1 || report.Refused != 1 || report.Open != 6 {
+		t.Errorf("%+v", report)
+	}
+	if want := "\n1,shop,'001," + payee.Address() + ",1000,confirmed," + first + ",,0\n"; !strings.Contains(export, want) {
+		t.Errorf("the export lacks %q:\n%s", want, export)
+	}
+}
+
+func TestPlantedFaultsAreFound(t *testing.T) {
+	for kind, plant := range map[audit.Kind]func(*world){
+		audit.StrayPayment:  func(w *world) { w.pay(); w.list(client.Refused, "") },
+		audit.LostRequest:   func(w *world) { w.list(client.Confirmed, strings.Repeat("ab", 32)) },
+		audit.DoublePayment: func(w *world) { w.list(client.Confirmed, w.requests[0].TxID) },
+		audit.WrongPayment:  func(w *world) { w.requests[0].Amount++ },
+	} {
+		w := new(world)
+		w.list(client.Confirmed, w.pay())
+		plant(w)
+		if report, _ := w.reconcile(t); report.Violations[kind] != 1 || len(report.Violations) != 1 {
+			t.Errorf("planted %s, found %v", kind, report.Violations)
+		}
+	}
+}

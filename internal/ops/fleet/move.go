@@ -1,0 +1,65 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"quorate/internal/base/durable"
+	"quorate/internal/base/outfile"
+)
+
+// Move puts the signers of host from on host to, which must have the same
+// operator: those of one treasury, or of all when treasury is empty. It writes
+// the folder again and returns the treasuries that moved. No charter changes,
+// and so no address. Key files move too, where the folder has them.
+func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
+	if err := p.checkMove(from, to); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(HostFolder(dir, to), 0o700); err != nil {
+		return nil, err
+	}
+	var moved []string
+	for _, t := range p.Treasuries {
+		if !slices.Contains(t.Signers, from) || (treasury != "" && t.Name != treasury) {
+			continue
+		}
+		if exists(KeyFile(dir, from, t.Name)) && exists(KeyFile(dir, to, t.Name)) {
+			return nil, fmt.Errorf("%s exists and may be another key, so %w", KeyFile(dir, to, t.Name), outfile.ErrInTheWay)
+		}
+		moved = append(moved, t.Name)
+	}
+	for _, name := range moved {
+		err := os.Rename(KeyFile(dir, from, name), KeyFile(dir, to, name))
+		if err == nil {
+			err = durable.SyncName(KeyFile(dir, to, name))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		signers := p.Treasury(name).Signers
+		signers[slices.Index(signers, from)] = to
+	}
+	if len(moved) == 0 {
+		return nil, fmt.Errorf("host %s has no such signer to move", from)
+	}
+	return moved, p.Write(dir, nil)
+}
+
+func (p *Plan) checkMove(from, to string) error {
+	for _, name := range []string{from, to} {
+		if h := p.Host(name); h == nil || h.Role != Signer {
+			return fmt.Errorf("the fleet has no signer host %q; list it and place again first", name)
+		}
+	}
+	if from == to {
+		return fmt.Errorf("the signers are on %s already", to)
+	}
+	if a, b := p.Host(from).Operator, p.Host(to).Operator; a != b {
+		return fmt.Errorf("%s belongs to %s and %s to %s; a signer's keys never leave their operator", from, a, to, b)
+	}
+	return nil
+}

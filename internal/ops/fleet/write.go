@@ -1,0 +1,160 @@
+package fleet
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"quorate/internal/base/outfile"
+	"quorate/internal/base/tomlfile"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
+	"quorate/internal/identity/keys"
+	"quorate/internal/server/config"
+)
+
+// Write lays the plan out in dir: the plan itself, the charters, the directory
+// and a configuration for each signer host. Keys and charters that are already
+// there stay as they are. via, unless nil, gives a host's config.Peer.Via.
+func (p *Plan) Write(dir string, via func(Host) map[string]string) error {
+	p.Version = version
+	if err := p.checkUnclaimed(dir); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Join(dir, "charters"), 0o755); err != nil {
+		return err
+	}
+	// First, so that a second try finds its keys on the hosts where this one left them.
+	if err := tomlfile.Write(planFile(dir), *p); err != nil {
+		return err
+	}
+	for _, h := range p.Hosts {
+		if err := os.MkdirAll(HostFolder(dir, h.Name), 0o700); err != nil {
+			return err
+		}
+	}
+	if err := p.writeCharters(dir); err != nil {
+		return err
+	}
+	if err := p.writeDirectory(dir); err != nil {
+		return err
+	}
+	for _, h := range p.Hosts {
+		if h.Role != Signer {
+			continue
+		}
+		f := p.configuration(dir, h)
+		if via != nil {
+			f.Peer.Via = via(h)
+		}
+		if err := f.Save(ConfigFile(dir, h.Name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkUnclaimed keeps a new fleet out of a folder whose directory or configurations are someone's
+// own, such as a client's.
+func (p *Plan) checkUnclaimed(dir string) error {
+	if exists(planFile(dir)) {
+		return nil
+	}
+	paths := []string{filepath.Join(dir, directory.FileName)}
+	for _, h := range p.Hosts {
+		paths = append(paths, ConfigFile(dir, h.Name))
+	}
+	if i := slices.IndexFunc(paths, exists); i >= 0 {
+		return fmt.Errorf("%s exists and is not part of a fleet, so %w", paths[i], outfile.ErrInTheWay)
+	}
+	return nil
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
+
+func (p *Plan) writeDirectory(dir string) error {
+	var d directory.Directory
+	for _, t := range p.Treasuries {
+		c, err := charter.Load(CharterFile(dir, t.Name))
+		if err != nil {
+			return err
+		}
+		ledger := *p.Host(t.Ledger)
+		entry := &directory.Treasury{Name: t.Name, Charter: c, CharterFile: CharterFile("", t.Name)}
+		entry.Ledger.Address = ledger.Endpoint()
+		if p.Encrypts(ledger) {
+			key, err := ensureKey(LedgerKeyFile(dir, ledger.Name))
+			if err != nil {
+				return err
+			}
+			entry.Ledger.Key = key.Public().(ed25519.PublicKey)
+		}
+		for member, name := range t.Signers {
+			h := *p.Host(name)
+			if operator := c.Members[member].Name; h.Operator != operator {
+				return fmt.Errorf("host %s has %s's signer of treasury %s, so its operator can't become %s", name, operator, t.Name, h.Operator)
+			}
+			entry.Signers = append(entry.Signers, directory.Signer{Peer: h.Endpoint(), API: p.apiURL(h)})
+		}
+		d.Treasuries = append(d.Treasuries, entry)
+	}
+	return d.Save(filepath.Join(dir, directory.FileName))
+}
+
+func (p *Plan) apiURL(h Host) string {
+	if p.Encrypts(h) {
+		return "https://" + h.reach(1)
+	}
+	return "http://" + h.reach(1)
+}
+
+// configuration uses relative paths only, so the folder can be copied anywhere.
+func (p *Plan) configuration(dir string, h Host) config.File {
+	f := config.File{
+		Directory: filepath.Join("..", "..", directory.FileName),
+		Data:      filepath.Base(DataFolder(dir, h.Name)),
+		PlainKeys: p.Test,
+		Peer:      config.Peer{Listen: h.listen(0)},
+		API:       config.API{Listen: h.listen(1), TLS: p.Encrypts(h)},
+		Admin:     config.Admin{Listen: h.AdminAddress()},
+
+		VectorSigning: p.signsByVector(h.Operator),
+	}
+	for _, name := range p.Groups(h.Name) {
+		f.Groups = append(f.Groups, config.Group{Treasury: name, Keys: filepath.Base(KeyFile(dir, h.Name, name))})
+	}
+	return f
+}
+
+func (p *Plan) signsByVector(operator string) bool {
+	before := map[string]bool{}
+	for _, h := range p.Hosts {
+		if h.Role != Signer {
+			continue
+		}
+		if h.Operator == operator {
+			break
+		}
+		before[h.Operator] = true
+	}
+	return p.Test && (p.VectorSigning == AllOperators || len(before) < p.VectorSigning)
+}
+
+// ensureKey reads an unencrypted Ed25519 key, which it makes if there is none.
+func ensureKey(path string) (ed25519.PrivateKey, error) {
+	key, err := keys.LoadKey(path, keys.Plain())
+	if !errors.Is(err, fs.ErrNotExist) {
+		return key, err
+	}
+	if _, key, err = ed25519.GenerateKey(nil); err != nil {
+		return nil, err
+	}
+	return key, keys.SaveKey(path, key, keys.Plain())
+}

@@ -1,0 +1,54 @@
+// Package listing reads a treasury's whole list of requests.
+package listing
+
+import (
+	"context"
+	"iter"
+
+	"quorate/client"
+	"quorate/internal/server/api/wire"
+)
+
+// pagesAhead is how many pages of a long list are being read at once.
+const pagesAhead = 8
+
+// Pages yields every page of the list, in order, and stops at an error. It calls list from several
+// goroutines at once.
+//
+// Each read waits some rounds for the group, so it pays to ask ahead. Requests are numbered without
+// gaps, which makes the cursors after a full page predictable. A wrong guess is thrown away.
+func Pages(ctx context.Context, list func(context.Context, client.Query) (client.Page, error)) iter.Seq2[client.Page, error] {
+	type read struct {
+		after uint64
+		page  client.Page
+		err   error
+		done  chan struct{}
+	}
+	return func(yield func(client.Page, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var reads []*read
+		for next, ahead := uint64(0), 1; ; {
+			if len(reads) > 0 && reads[0].after != next {
+				reads = nil
+			}
+			for len(reads) < ahead {
+				r := &read{after: next + uint64(len(reads))*wire.MaxPage, done: make(chan struct{})}
+				reads = append(reads, r)
+				go func() {
+					defer close(r.done)
+					r.page, r.err = list(ctx, client.Query{After: r.after, Limit: wire.MaxPage})
+				}()
+			}
+			r := reads[0]
+			<-r.done
+			if !yield(r.page, r.err) || r.err != nil || !r.page.More {
+				return
+			}
+			if ahead = 1; r.page.Next == next+wire.MaxPage {
+				ahead = pagesAhead
+			}
+			next, reads = r.page.Next, reads[1:]
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package payouts
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"quorate/client"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/ops/review"
+)
+
+// checkAdmission returns an error unless the treasury, as it stands, will admit every new row.
+func (p *Plan) checkAdmission(ctx context.Context) error {
+	network := p.client.Charter().Network
+	told, err := p.client.Rules(ctx)
+	if err != nil {
+		return err
+	}
+	rules, err := review.Decode(network, told)
+	if err != nil {
+		return err
+	}
+	var problems Problems
+	forbids, least := treasury.Forbids(network, rules.Policy), bitcoin.MaxAmount
+	for i, row := range p.Rows {
+		if p.Results[i].Status != client.Unknown {
+			continue
+		}
+		w := request.NewWithdrawal(network, row.ID, row.Address, bitcoin.Amount(row.Amount))
+		if code := forbids(&w); code != "" {
+			problems.add(row.Line, "%v", request.Refusal(code))
+		}
+		least = min(least, w.Amount)
+	}
+	if err := problems.err(); err != nil {
+		return err
+	}
+	if told.Closed {
+		return errors.New("nothing was sent: the group is closed for good; send the same file to its successor")
+	}
+	if told.Paused {
+		return errors.New("nothing was sent: the operators have paused payouts")
+	}
+	return p.checkMoney(ctx, least, rules.Policy.VolumeLimit > 0)
+}
+
+func (p *Plan) checkMoney(ctx context.Context, least bitcoin.Amount, limited bool) error {
+	b, err := p.client.Balance(ctx)
+	if err != nil {
+		return err
+	}
+	funds, volume := treasury.Overhead(p.client.Charter().Wallet(), treasury.Summary{
+		Available: bitcoin.Amount(b.Available), Pending: bitcoin.Amount(b.Pending), FeeRate: bitcoin.Amount(b.FeeRate),
+		Coins: b.Coins, Waiting: b.Waiting, InFlight: b.InFlight,
+	}, p.New, least)
+	const short = "nothing was sent: the new rows come to %d satoshis and may need %d more for fees, but %s %d; %s, or pay fewer rows at a time"
+	switch {
+	case p.NewAmount+int64(funds) > b.Spendable:
+		return fmt.Errorf(short, p.NewAmount, funds, "the treasury can spend", b.Spendable, "refill it")
+	case limited && p.NewAmount+int64(volume) > b.Admissible:
+		return fmt.Errorf(short, p.NewAmount, volume, "the volume limit leaves", b.Admissible, "wait for its window to roll")
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package payouts
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strconv"
+
+	"quorate/client"
+	"quorate/internal/base/outfile"
+	"quorate/internal/server/api/wire"
+)
+
+// window is how many rows may await their acknowledgement. It keeps a large file from crowding out
+// the treasury's other requests.
+const window = 4000
+
+// answer is one call of the client's callback.
+type answer struct {
+	row    int
+	result client.Result
+	err    error
+}
+
+// Pay sends every row that has not reached the status until (Received or Confirmed), and returns
+// when each has, or was turned down, or ctx ends. It calls progress with the number of such rows
+// after every answer.
+//
+// If a new row is refused, the treasury has changed since [Prepare]. Pay then sends no more, so
+// that the other ids are not used up too.
+func (p *Plan) Pay(ctx context.Context, until client.Status, progress func(done int)) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan answer, 2*len(p.Rows)) // room for all, because a callback must not block
+	acknowledged := make([]bool, len(p.Rows))
+	unsent := p.due(until)
+	open, unfinished, done := 0, 0, len(p.Rows)-len(unsent)
+	for len(unsent)+unfinished > 0 && ctx.Err() == nil {
+		if len(unsent) > 0 && open < window {
+			row := unsent[0]
+			unsent, open, unfinished = unsent[1:], open+1, unfinished+1
+			p.client.Send(ctx, p.Rows[row].Withdrawal, func(r client.Result, err error) { answers <- answer{row, r, err} })
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case a := <-answers:
+			first := !acknowledged[a.row]
+			if acknowledged[a.row] = true; first {
+				open--
+			}
+			last := a.err != nil || a.result.Status == client.Confirmed
+			if until == client.Confirmed && last || until != client.Confirmed && first {
+				unfinished, done = unfinished-1, done+1
+			}
+			if a.result.Status == client.Refused {
+				unsent = nil
+			}
+			p.record(a)
+			progress(done)
+		}
+	}
+	progress(done)
+}
+
+// due returns the rows to send, from the largest amount down, as [treasury.Overhead] assumes.
+func (p *Plan) due(until client.Status) (rows []int) {
+	for row, r := range p.Results {
+		if r.Status < until && r.Status != client.Refused {
+			rows = append(rows, row)
+		}
+	}
+	slices.SortStableFunc(rows, func(a, b int) int { return cmp.Compare(p.Rows[b].Amount, p.Rows[a].Amount) })
+	return rows
+}
+
+func (p *Plan) record(a answer) {
+	if a.err == nil {
+		p.Results[a.row] = a.result
+	} else if no, ok := errors.AsType[*client.Error](a.err); ok && (a.result.Status == client.Refused || no.Code == client.CodeConflict) {
+		p.Results[a.row] = client.Result{Status: client.Refused, Error: wire.NewError(no)}
+	}
+	// Any other error leaves what was last known, and the next run finds out more. That goes for a
+	// removed key too: the row may have been admitted before.
+}
+
+// Tally counts rows by outcome.
+type Tally struct {
+	Confirmed int `json:"confirmed"`
+	Pending   int `json:"pending"` // acknowledged, so it will be paid
+	Refused   int `json:"refused"` // also conflicts
+	Unknown   int `json:"unknown"` // not sent, or sent and not answered
+}
+
+// Tally counts the rows as they now stand.
+func (p *Plan) Tally() Tally {
+	var t Tally
+	for _, r := range p.Results {
+		switch r.Status {
+		case client.Confirmed:
+			t.Confirmed++
+		case client.Refused:
+			t.Refused++
+		case client.Unknown:
+			t.Unknown++
+		default:
+			t.Pending++
+		}
+	}
+	return t
+}
+
+var resultColumns = []string{"row", "id", "address", "amount", "status", "txid", "error", "vout"}
+
+// ResultFile is the kind of file that WriteResults writes.
+var ResultFile = outfile.CSV("a file of payout results", resultColumns[:7], resultColumns[7:]...)
+
+// VoutCell returns a result's vout, or nothing if it has no txid.
+func VoutCell(r client.Result) string {
+	if r.TxID == "" {
+		return ""
+	}
+	return strconv.FormatUint(uint64(r.Vout), 10)
+}
+
+// WriteResults writes every row with its outcome, as a file that Read accepts too.
+func (p *Plan) WriteResults(w io.Writer) error {
+	out := NewSheet(w, resultColumns)
+	for i, row := range p.Rows {
+		r := p.Results[i]
+		status, code := r.Status.String(), ""
+		if r.Error != nil {
+			if code = string(r.Error.Code); r.Error.Code == client.CodeConflict {
+				status = code // the id is not refused: it stands for another payment
+			}
+		}
+		out.Row(strconv.Itoa(row.Line), TextCell(row.ID), row.Address, strconv.FormatInt(row.Amount, 10), status, r.TxID, code, VoutCell(r))
+	}
+	return out.Flush()
+}

@@ -1,0 +1,208 @@
+package payouts
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"quorate/client"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/server/api/wire"
+)
+
+// fakeGroup answers at once. It refuses amounts above a million, which its policy doesn't show, and falls silent after a while.
+type fakeGroup struct {
+	known     map[string]client.Result
+	recorded  []client.Result // in order
+	listed    atomic.Bool
+	sends     int
+	silentAt  int
+	interrupt func()
+	rules     client.Rules
+	balance   client.Balance
+	revoked   bool // the key no longer belongs to a requester
+}
+
+func newFakeGroup() *fakeGroup {
+	return &fakeGroup{
+		known: map[string]client.Result{}, silentAt: -1, rules: client.Rules{Policy: client.Policy{MinFeeRate: 1, MaxFeeRate: 500}},
+		balance: client.Balance{Balance: 2e9, Available: 2e9, Spendable: 1e9, Admissible: 1e9, FeeRate: 2, Coins: 100},
+	}
+}
+
+var fakeCharter = chartertest.New(5, 7).Charter
+
+func (*fakeGroup) Charter() *client.Charter { return fakeCharter }
+
+func (g *fakeGroup) Balance(context.Context) (client.Balance, error) { return g.balance, nil }
+func (g *fakeGroup) Rules(context.Context) (client.Rules, error)     { return g.rules, nil }
+
+func (g *fakeGroup) Status(_ context.Context, ids ...string) ([]client.Result, error) {
+	results := make([]client.Result, len(ids))
+	for i, id := range ids {
+		results[i] = g.known[id]
+	}
+	return results, nil
+}
+
+func (g *fakeGroup) Send(_ context.Context, w client.Withdrawal, progress func(client.Result, error)) {
+	if g.sends == g.silentAt {
+		g.interrupt()
+		return
+	}
+	if g.revoked {
+		progress(client.Result{ID: w.ID}, &client.Error{Code: client.CodeUnknownRequester})
+		return
+	}
+	g.sends++
+	r := client.Result{ID: w.ID, Address: strings.ToLower(w.Address), Amount: w.Amount, Status: client.Received}
+	if w.Amount > 1e6 {
+		r.Status = client.Refused
+		progress(r, request.Refusal(client.CodeAmountLimit))
+	} else {
+		progress(r, nil)
+		r.Status, r.TxID = client.Confirmed, "tx-"+w.ID
+		progress(r, nil)
+	}
+	if r.Status == client.Refused {
+		r.Error = wire.NewError(request.Refusal(client.CodeAmountLimit))
+	}
+	g.known[w.ID], g.recorded = r, append(g.recorded, r)
+}
+
+func (g *fakeGroup) List(_ context.Context, q client.Query) (client.Page, error) {
+	g.listed.Store(true)
+	total := uint64(len(g.recorded))
+	from, to := min(q.After, total), min(q.After+uint64(q.Limit), total)
+	return client.Page{Results: g.recorded[from:to], Next: to, More: to < total}, nil
+}
+
+func (g *fakeGroup) pay(t *testing.T, text string) (*Plan, error) {
+	t.Helper()
+	rows, err := read(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	g.interrupt = cancel
+	plan, err := Prepare(ctx, g, rows, func(int64) {})
+	if err == nil {
+		plan.Pay(ctx, client.Confirmed, func(int) {})
+	}
+	return plan, err
+}
+
+func TestInterruptedRunResumes(t *testing.T) {
+	const rows = 2*window + 500
+	var file strings.Builder
+	file.WriteString("id,address,amount\n")
+	for i := range rows {
+		fmt.Fprintf(&file, "r%d,$A,1000\n", i)
+	}
+	g := newFakeGroup()
+	g.silentAt = window + 100
+	plan, err := g.pay(t, file.String())
+	if err != nil || plan.Tally().Unknown < rows-g.silentAt {
+		t.Fatalf("first run: %+v, %v", plan.Tally(), err)
+	}
+	g.silentAt = -1
+	for _, wantNew := range []int{rows - window - 100, 0} {
+		plan, err = g.pay(t, file.String())
+		if err != nil || plan.New != wantNew || plan.Tally() != (Tally{Confirmed: rows}) || g.sends != rows {
+			t.Errorf("%d new, %+v, %d sends, %v", plan.New, plan.Tally(), g.sends, err)
+		}
+	}
+}
+
+func TestResultsCanBePaidAgain(t *testing.T) {
+	g := newFakeGroup()
+	plan, err := g.pay(t, "id,address,amount\n007,"+strings.ToUpper(addressA)+",1000\nbig,$B,2000000\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var results strings.Builder
+	if err := plan.WriteResults(&results); err != nil {
+		t.Fatal(err)
+	}
+	want := "row,id,address,amount,status,txid,error,vout\n2,'007," + strings.ToUpper(addressA) + ",1000,confirmed,tx-007,,0\n3,big," + addressB + ",2000000,refused,,amount_limit,\n"
+	if results.String() != want {
+		t.Errorf("got\n%swant\n%s", &results, want)
+	}
+	if plan, err = g.pay(t, want); err != nil || plan.New != 0 || plan.Tally() != (Tally{Confirmed: 1, Refused: 1}) {
+		t.Errorf("second run: %+v, %v", plan, err)
+	}
+}
+
+func TestFileThatContradictsThePastSendsNothing(t *testing.T) {
+	g := newFakeGroup()
+	if _, err := g.pay(t, "id,address,amount\n000123,$A,1000\n"); err != nil {
+		t.Fatal(err)
+	}
+	for row, want := range map[string]string{
+		"000123,$A,1001":    "row 3: conflict",
+		"000123,$B,1000":    "row 3: conflict",
+		"123,$A,1000":       `row 3: the id "123" may be "000123", changed by a spreadsheet`,
+		"all,$A,1000000000": "the treasury can spend 1000000000",
+	} {
+		if _, err := g.pay(t, "id,address,amount\nfine,$A,1000\n"+row); err == nil || !strings.Contains(err.Error(), want) || g.sends != 1 {
+			t.Errorf("%s: %v after %d sends, want %q", row, err, g.sends, want)
+		}
+	}
+	if _, err := g.pay(t, "id,address,amount\n123,$A,2000\n"); err != nil {
+		t.Errorf("another payment under a similar id: %v", err)
+	}
+}
+
+func TestARemovedKeyRefusesNoRow(t *testing.T) {
+	g := newFakeGroup()
+	g.known["pending"], g.revoked = client.Result{Status: client.Received, Address: addressA, Amount: 1000}, true
+	plan, err := g.pay(t, "id,address,amount\npending,$A,1000\nunanswered,$A,1000\n")
+	if err != nil || plan.Tally() != (Tally{Pending: 1, Unknown: 1}) {
+		t.Errorf("got %+v, %v", plan.Tally(), err)
+	}
+}
+
+func TestAFileOfWhichARowMightBeRefusedSendsNothing(t *testing.T) {
+	const file = "id,address,amount\na,$A,1000\nb,$B,9000\n"
+	for want, change := range map[string]func(*fakeGroup){
+		"row 3: amount: the amount is above": func(g *fakeGroup) { g.rules.Policy.MaxAmount = 8999 },
+		"row 2: amount: the amount is below": func(g *fakeGroup) { g.rules.Policy.MinAmount = 1001 },
+		"row 2: address: the policy":         func(g *fakeGroup) { g.rules.Policy.Deny = []string{strings.ToUpper(addressA)} },
+		"row 3: address: the policy":         func(g *fakeGroup) { g.rules.Policy.Allow = []string{addressA} },
+		"have paused payouts":                func(g *fakeGroup) { g.rules.Paused = true },
+		"the treasury can spend 10100":       func(g *fakeGroup) { g.balance.Spendable = 10_100 },
+		"the volume limit leaves 10100": func(g *fakeGroup) {
+			g.rules.Policy.VolumeLimit, g.rules.Policy.VolumeWindowMS, g.balance.Admissible = 1e6, 1000, 10_100
+		},
+	} {
+		g := newFakeGroup()
+		change(g)
+		if _, err := g.pay(t, file); err == nil || !strings.Contains(err.Error(), want) || g.sends > 0 {
+			t.Errorf("%v after %d sends, want %q", err, g.sends, want)
+		}
+
+		// What was paid before the change can still be read.
+		g = newFakeGroup()
+		_, firstErr := g.pay(t, file)
+		change(g)
+		if _, err := g.pay(t, file); firstErr != nil || err != nil {
+			t.Errorf("%s: %v, then %v", want, firstErr, err)
+		}
+	}
+}
+
+func TestRowsGoFromTheLargestDownAndStopAtARefusal(t *testing.T) {
+	var file strings.Builder
+	file.WriteString("id,address,amount\n")
+	for i := range 2 * window {
+		fmt.Fprintf(&file, "r%d,$A,1000\n", i)
+	}
+	plan, err := newFakeGroup().pay(t, file.String()+"big,$A,2000000")
+	if want := (Tally{Refused: 1, Confirmed: window - 1, Unknown: window + 1}); err != nil || plan.Tally() != want {
+		t.Errorf("got %+v, %v; want %+v", plan.Tally(), err, want)
+	}
+}

@@ -1,0 +1,96 @@
+package payouts
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/client"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/server/api/wire"
+)
+
+const lookupsAtOnce = 4
+
+// Client is the part of [client.Client] that a payout needs. None of these believes one signer.
+type Client interface {
+	Charter() *client.Charter
+	Status(ctx context.Context, ids ...string) ([]client.Result, error)
+	List(ctx context.Context, q client.Query) (client.Page, error)
+	Rules(ctx context.Context) (client.Rules, error)
+	Balance(ctx context.Context) (client.Balance, error)
+	Send(ctx context.Context, w client.Withdrawal, progress func(client.Result, error))
+}
+
+// Plan is a file's rows beside what the treasury knows of each.
+type Plan struct {
+	Rows []Row
+	// Results has one entry for each row. Pay brings it up to date.
+	Results []client.Result
+	// New counts the rows that the treasury had not seen, and NewAmount adds them up.
+	New       int
+	NewAmount int64
+
+	client Client
+}
+
+// Prepare looks every row up, and sends nothing. It refuses a file that contradicts earlier
+// requests. It also refuses one of which the treasury might refuse a row, because the refusal of a
+// request is final for its id. It calls progress with the number of requests that it has read.
+func Prepare(ctx context.Context, c Client, rows []Row, progress func(read int64)) (*Plan, error) {
+	ids := make([]string, len(rows))
+	for i, row := range rows {
+		ids[i] = row.ID
+	}
+	results, err := lookUp(ctx, c, ids, progress)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{Rows: rows, Results: results, client: c}
+	var problems Problems
+	for i, row := range rows {
+		if known := results[i]; known.Status == client.Unknown {
+			p.New++
+			p.NewAmount = min(p.NewAmount+row.Amount, int64(bitcoin.MaxAmount)+1)
+		} else if !p.same(row, known) {
+			problems.add(row.Line, "conflict: the id %q already stands for %d satoshis to %s", row.ID, known.Amount, known.Address)
+		}
+	}
+	if err := p.findTwins(ctx, &problems, func(read int64) { progress(int64(len(rows)) + read) }); err != nil {
+		return nil, err
+	}
+	if err := problems.err(); err != nil {
+		return nil, err
+	}
+	if p.New > 0 {
+		err = p.checkAdmission(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *Plan) same(row Row, known client.Result) bool {
+	network := p.client.Charter().Network
+	return paymentOf(network, row.Address, row.Amount) == paymentOf(network, known.Address, known.Amount)
+}
+
+func lookUp(ctx context.Context, c Client, ids []string, progress func(read int64)) ([]client.Result, error) {
+	results := make([]client.Result, len(ids))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(lookupsAtOnce)
+	rest := results
+	for chunk := range slices.Chunk(ids, wire.MaxIDs) {
+		into := rest[:len(chunk)]
+		rest = rest[len(chunk):]
+		group.Go(func() error {
+			found, err := c.Status(ctx, chunk...)
+			copy(into, found)
+			return err
+		})
+		progress(int64(len(ids) - len(rest)))
+	}
+	return results, group.Wait()
+}

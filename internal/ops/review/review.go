@@ -1,0 +1,158 @@
+// Package review helps an operator to see what an approval would do, before signing it.
+//
+// An operator signs nothing on the signers' word alone. A pending change is rebuilt and hashed
+// again, and [Rules.Find] returns only the one whose digest the operator was given by the others.
+package review
+
+import (
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"quorate/client"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/identity/charter"
+)
+
+// decodePolicy turns a signer's account of a policy back into one, and checks it.
+func decodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy, error) {
+	p := &charter.Policy{
+		MaxAmount: bitcoin.Amount(told.MaxAmount), MinAmount: bitcoin.Amount(told.MinAmount), VolumeLimit: bitcoin.Amount(told.VolumeLimit),
+		VolumeWindow: time.Duration(told.VolumeWindowMS) * time.Millisecond, Allow: told.Allow, Deny: told.Deny,
+		MinFeeRate: bitcoin.Amount(told.MinFeeRate), MaxFeeRate: bitcoin.Amount(told.MaxFeeRate),
+		ShareUpTo: told.ShareUpTo, ShareWait: time.Duration(told.ShareWaitMS) * time.Millisecond,
+	}
+	for _, r := range told.Requesters {
+		key, err := hex.DecodeString(r.Key)
+		if err != nil {
+			return nil, fmt.Errorf("the signer sent a bad key for %q: %w", r.Name, err)
+		}
+		p.Requesters = append(p.Requesters, charter.Requester{Name: r.Name, Key: key})
+	}
+	if err := p.Check(network); err != nil {
+		return nil, fmt.Errorf("the signer sent a bad policy: %w", err)
+	}
+	return p, nil
+}
+
+// Pending is a change that waits for more approvals.
+type Pending struct {
+	charter.Change
+	ApprovedBy []string
+}
+
+// Rules is the rules in force, and the changes that wait.
+type Rules struct {
+	Version   uint64
+	Paused    bool
+	Closed    bool
+	Successor string
+	Policy    *charter.Policy
+	Pending   []Pending
+}
+
+// Decode checks a signer's account of the rules. It ignores the digests that the signer gives.
+func Decode(network bitcoin.Network, told client.Rules) (Rules, error) {
+	policy, err := decodePolicy(network, told.Policy)
+	if err != nil {
+		return Rules{}, err
+	}
+	s := Rules{Version: told.Version, Paused: told.Paused, Closed: told.Closed, Successor: told.Successor, Policy: policy}
+	for _, waiting := range told.Pending {
+		change := charter.Change{Version: told.Version}
+		switch {
+		case waiting.Action == charter.Pause.String():
+			change.Action = charter.Pause
+		case waiting.Action == charter.Resume.String():
+			change.Action = charter.Resume
+		case waiting.Action == charter.Close.String():
+			change.Action = charter.Close
+		case waiting.Action == charter.Sweep.String():
+			change.Action, change.Successor = charter.Sweep, waiting.Successor
+		case waiting.Action == charter.SetPolicy.String() && waiting.Policy != nil:
+			change.Action = charter.SetPolicy
+			if change.Policy, err = decodePolicy(network, *waiting.Policy); err != nil {
+				return Rules{}, err
+			}
+		default:
+			return Rules{}, fmt.Errorf("the signer sent a change that this release doesn't know: %q", waiting.Action)
+		}
+		s.Pending = append(s.Pending, Pending{change, waiting.ApprovedBy})
+	}
+	return s, nil
+}
+
+// Digest returns the text by which operators name a change to each other.
+func Digest(change charter.Change) string { return fmt.Sprintf("%x", change.Digest()) }
+
+// Find returns the pending change with this digest.
+func (s Rules) Find(digest string) (Pending, bool) {
+	for _, p := range s.Pending {
+		if strings.EqualFold(Digest(p.Change), digest) {
+			return p, true
+		}
+	}
+	return Pending{}, false
+}
+
+// Satisfies reports whether the rules already are as change would leave them.
+func (s Rules) Satisfies(change charter.Change) bool {
+	switch change.Action {
+	case charter.SetPolicy:
+		return len(Diff(s.Policy, change.Policy)) == 0
+	case charter.Close:
+		return s.Closed
+	case charter.Sweep:
+		return s.Successor == change.Successor
+	default:
+		return s.Paused == (change.Action == charter.Pause)
+	}
+}
+
+// Describe returns a policy as one line for each fact.
+func Describe(p *charter.Policy) []string {
+	lines := []string{"no largest withdrawal", "no volume limit", fmt.Sprintf("fee rate from %d to %d satoshis a vbyte", p.MinFeeRate, p.MaxFeeRate)}
+	if p.MaxAmount > 0 {
+		lines[0] = fmt.Sprintf("largest withdrawal %d satoshis", p.MaxAmount)
+	}
+	if p.VolumeLimit > 0 {
+		lines[1] = fmt.Sprintf("volume limit %d satoshis in %v", p.VolumeLimit, p.VolumeWindow)
+	}
+	if p.MinAmount > 0 {
+		lines = append(lines, fmt.Sprintf("smallest withdrawal %d satoshis", p.MinAmount))
+	}
+	if p.ShareUpTo > 0 {
+		lines = append(lines, fmt.Sprintf("up to %d requests share a transaction, and wait up to %v for it to fill", p.ShareUpTo, p.ShareWait))
+	}
+	for _, r := range p.Requesters {
+		lines = append(lines, fmt.Sprintf("requester %s %x", r.Name, []byte(r.Key)))
+	}
+	// Said outright, because removing the last allowed address allows them all.
+	if len(p.Allow) == 0 {
+		lines = append(lines, "allow every address that is not denied")
+	}
+	for _, address := range p.Allow {
+		lines = append(lines, "allow "+address)
+	}
+	for _, address := range p.Deny {
+		lines = append(lines, "deny "+address)
+	}
+	return lines
+}
+
+// Diff returns the facts that a new policy removes, marked -, and then those that it adds, marked +.
+func Diff(from, to *charter.Policy) []string {
+	before, after := Describe(from), Describe(to)
+	return append(missing("- ", before, after), missing("+ ", after, before)...)
+}
+
+func missing(mark string, lines, from []string) (out []string) {
+	for _, line := range lines {
+		if !slices.Contains(from, line) {
+			out = append(out, mark+line)
+		}
+	}
+	return out
+}

@@ -1,0 +1,113 @@
+// Package succession is the operators' side of replacing a group: it reads a closed group's handover
+// from its signers, and makes and checks the charter of its successor.
+//
+// The order of the steps is in docs/operations.md. Package treasury/handover has the file's format.
+package succession
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+
+	"quorate/client"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/outfile"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/handover"
+	"quorate/internal/identity/charter"
+	"quorate/internal/ops/listing"
+)
+
+// File is the kind of file that [Export] writes.
+var File = outfile.StartingWith("a handover file", regexp.QuoteMeta(handover.Magic))
+
+// Group is a client of the group that closes, under an operator's key.
+type Group interface {
+	Charter() *charter.Charter
+	Handover(context.Context) (client.Handover, error)
+	List(context.Context, client.Query) (client.Page, error)
+}
+
+// Summary says what a handover holds.
+type Summary struct {
+	charter.Predecessor
+	Confirmed, Refused uint64
+	Unpaid             uint64 // held when the group closed, and so never paid
+}
+
+// Export writes a closed group's handover. Enough signers vouch for every part of it to include an
+// honest one. It calls progress with the number of requests read so far.
+func Export(ctx context.Context, g Group, to io.Writer, progress func(read int64)) (s Summary, err error) {
+	c := g.Charter()
+	told, err := g.Handover(ctx)
+	switch {
+	case err != nil:
+		return s, err
+	case !told.Closed:
+		return s, errors.New("the group still admits requests; close it first, with 'quorate succession close'")
+	case told.Unsettled > 0:
+		return s, fmt.Errorf("%d admitted requests are not confirmed yet; 'quorate health' says if something holds them up", told.Unsettled)
+	}
+	w := handover.NewWriter(to, handover.Header{Fingerprint: c.Fingerprint(), Address: c.Address(), Requests: told.Requests, Names: told.Names})
+	counts := map[request.Status]uint64{}
+	for page, err := range listing.Pages(ctx, g.List) {
+		for i := 0; i < len(page.Results) && err == nil; i++ {
+			var r request.Record
+			if r, err = recordOf(c.Network, &page.Results[i]); err == nil {
+				counts[r.Status]++
+				err = w.Add(&r)
+			}
+		}
+		if err != nil {
+			return s, fmt.Errorf("listing requests: %w", err)
+		}
+		progress(int64(page.Next))
+	}
+	s = Summary{Confirmed: counts[request.Confirmed], Refused: counts[request.Refused], Unpaid: counts[request.Received]}
+	s.Predecessor, err = w.Close()
+	return s, err
+}
+
+func recordOf(network bitcoin.Network, told *client.Result) (r request.Record, err error) {
+	r = request.Record{Number: told.Number, Requester: told.Requester, ID: told.ID, Amount: bitcoin.Amount(told.Amount), Status: told.Status, Vout: told.Vout}
+	if told.Error != nil {
+		r.Refusal = told.Error.Code
+	}
+	r.Script, err = bitcoin.ParseAddress(network, told.Address)
+	if err == nil && told.Status == request.Confirmed {
+		r.TxID, err = bitcoin.ParseTxID(told.TxID)
+	}
+	return r, err
+}
+
+// Charter returns c as the successor of the group behind a handover file.
+func Charter(c *charter.Charter, file io.Reader) (*charter.Charter, error) {
+	in, err := handover.NewReader(file)
+	if err != nil {
+		return nil, err
+	}
+	if err := treasury.CheckSuccessor(c, in.Header); err != nil {
+		return nil, err
+	}
+	successor := *c
+	if successor.Predecessor, err = in.Each(func(*request.Record) error { return nil }); err != nil {
+		return nil, err
+	}
+	return charter.New(successor)
+}
+
+// Check fails unless a charter begins with every id and outcome of the group, as its signers tell them.
+func Check(ctx context.Context, g Group, successor *charter.Charter, progress func(read int64)) error {
+	if successor.Predecessor.Address != g.Charter().Address() {
+		return errors.New("the charter does not name this group as its predecessor, so it would pay this group's ids again; make it with 'quorate charter create --handover'")
+	}
+	s, err := Export(ctx, g, io.Discard, progress)
+	if err == nil && s.Predecessor != successor.Predecessor {
+		return fmt.Errorf("the charter begins with %d requests and the digest %x, but this group's handover has %d and %x: don't accept it",
+			successor.Predecessor.Requests, successor.Predecessor.Digest, s.Requests, s.Digest)
+	}
+	return err
+}

@@ -1,0 +1,120 @@
+// Package admin shows an operator what the signers of one process are doing: a page, Prometheus
+// metrics, health and readiness, and Go's profiles. Nothing here can change a treasury.
+//
+// Start with [Handler]. All figures are read when they are asked for, so they cost nothing otherwise.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+	"quorate/internal/server/signer"
+)
+
+// Signer is the part of a [signer.Signer] that is read here.
+type Signer interface {
+	Charter() *charter.Charter
+	Health() signer.Health
+	Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error)
+	View(ctx context.Context, read func(*treasury.Treasury) error) error
+}
+
+// Group is one of the groups that the process is meant to serve.
+type Group struct {
+	Name    string // unique in the process
+	Signer  Signer // nil while it is not running
+	Problem string // why it is not running
+}
+
+// Handler serves the admin interface for the groups that the function returns at each call.
+// Without a token it answers only this machine. With one it answers whoever presents it, over TLS
+// unless they are on this machine. More collectors add the process's own metrics.
+func Handler(groups func() []Group, token string, more ...prometheus.Collector) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", &page{groups: groups})
+	mux.Handle("GET /web/", http.FileServerFS(assets))
+	mux.Handle("GET /metrics", metricsHandler(groups, more))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { readiness(w, survey(groups())) })
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return guard(mux, token)
+}
+
+// phaseStopped is also the phase of a group that has no signer.
+const phaseStopped = "stopped"
+
+// status is a group with its health.
+type status struct {
+	Group
+	signer.Health
+}
+
+// survey asks all groups at once, since a busy one is slow to answer. It sorts them by name.
+func survey(groups []Group) []status {
+	all := make([]status, len(groups))
+	var asking sync.WaitGroup
+	for i, g := range groups {
+		if all[i] = (status{g, signer.Health{Phase: phaseStopped, Detail: g.Problem}}); g.Signer != nil {
+			asking.Go(func() { all[i].Health = g.Signer.Health() })
+		}
+	}
+	asking.Wait()
+	slices.SortFunc(all, func(a, b status) int { return cmp.Compare(a.Name, b.Name) })
+	return all
+}
+
+// Connected counts the members that the signer can reach, itself included.
+func (s status) Connected() (n int) {
+	for _, p := range s.Peers {
+		if p.Connected {
+			n++
+		}
+	}
+	return n
+}
+
+// Reasons says in words what is amiss.
+func (s status) Reasons() (reasons []string) {
+	if s.Detail != "" {
+		reasons = append(reasons, s.Detail)
+	}
+	if s.SigningAlarm != "" {
+		reasons = append(reasons, "signing alarm: "+s.SigningAlarm)
+	}
+	for _, stall := range s.Stalls {
+		reasons = append(reasons, stall.Reason)
+	}
+	for _, p := range s.Peers {
+		if len(p.Neglects) > 0 {
+			reasons = append(reasons, p.Name+" is connected, and is not doing its part")
+		}
+	}
+	return slices.Compact(reasons)
+}
+
+func readiness(w http.ResponseWriter, all []status) {
+	var waiting []string
+	for _, s := range all {
+		if !s.Ready {
+			waiting = append(waiting, strings.TrimSuffix(s.Name+": "+s.Phase+": "+s.Detail, ": "))
+		}
+	}
+	if len(waiting) > 0 {
+		http.Error(w, strings.Join(waiting, "\n"), http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = fmt.Fprintln(w, "ready")
+}

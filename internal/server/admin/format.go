@@ -1,0 +1,83 @@
+package admin
+
+import (
+	"fmt"
+	"html/template"
+	"strings"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+)
+
+// formats are the functions of page.html. Ids never pass through one: they are text.
+var formats = template.FuncMap{
+	"count": count, "btc": btc, "rate": rate, "wait": wait, "size": size,
+	"first":    func(n int, list []string) []string { return list[:min(n, len(list))] },
+	"hasTx":    func(r request.Record) bool { return r.TxID != bitcoin.TxID{} },
+	"progress": progress,
+}
+
+const unknown = "–"
+
+// count writes a whole number with commas.
+func count(n any) string {
+	text := fmt.Sprintf("%d", n)
+	for i := len(text) - 3; i > strings.Count(text, "-"); i -= 3 {
+		text = text[:i] + "," + text[i:]
+	}
+	return text
+}
+
+// btc writes an amount exactly.
+func btc(a bitcoin.Amount) string {
+	const satoshis = 100_000_000
+	if a < 0 {
+		return "-" + btc(-a)
+	}
+	return fmt.Sprintf("%s.%08d", count(a/satoshis), a%satoshis)
+}
+
+func rate(perSecond *float64) string {
+	switch {
+	case perSecond == nil:
+		return unknown
+	case 0 < *perSecond && *perSecond < 10:
+		return fmt.Sprintf("%.1f", *perSecond)
+	}
+	return count(int64(*perSecond + 0.5))
+}
+
+func wait(d time.Duration) string {
+	switch {
+	case d <= 0:
+		return unknown
+	case d < time.Second:
+		return fmt.Sprintf("%.1f ms", d.Seconds()*1000)
+	}
+	return fmt.Sprintf("%.1f s", d.Seconds())
+}
+
+func size(bytes uint64) string {
+	value, units := float64(bytes)/1024, []string{"KiB", "MiB", "GiB", "TiB"}
+	for ; value >= 1024 && len(units) > 1; units = units[1:] {
+		value /= 1024
+	}
+	return fmt.Sprintf("%.1f %s", value, units[0])
+}
+
+type milestone struct {
+	Status  request.Status
+	Reached bool
+}
+
+// progress lists the statuses on a request's way.
+func progress(status request.Status) (way []milestone) {
+	if status == request.Refused {
+		return []milestone{{status, true}}
+	}
+	for _, stage := range stages {
+		way = append(way, milestone{stage.Ends, status >= stage.Ends})
+	}
+	return way
+}

@@ -1,0 +1,184 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/replica"
+)
+
+// metric describes one of ours. Each has the label "group", and then its own.
+type metric struct {
+	desc *prometheus.Desc
+	kind prometheus.ValueType
+}
+
+func gauge(name, help string, labels ...string) metric {
+	return metric{prometheus.NewDesc("quorate_"+name, help, append([]string{"group"}, labels...), nil), prometheus.GaugeValue}
+}
+
+func counter(name, help string, labels ...string) metric {
+	return metric{gauge(name+"_total", help, labels...).desc, prometheus.CounterValue}
+}
+
+var (
+	phase            = gauge("phase", "Always 1; the label is the signer's phase.", "phase")
+	ready            = gauge("ready", "Whether the signer takes clients' calls, and is level with its group.")
+	stalled          = gauge("stalled", "Whether this cause keeps payments from going through.", "cause")
+	signing          = gauge("signing", "Whether the signer signs committed templates.")
+	ledgerConnected  = gauge("ledger_connected", "Whether the signer is following the ledger.")
+	quorum           = gauge("quorum", "Signers that the group needs to make progress.")
+	round            = gauge("round", "The signer's latest round.")
+	epoch            = gauge("epoch", "The latest epoch that the signer has run.")
+	queued           = gauge("queued_requests", "Requests at this signer that wait for a block.")
+	unsigned         = gauge("unsigned_templates", "Planned templates that the ledger has not shown yet.")
+	stageWait        = gauge("stage_wait_seconds", "The recent wait in each stage.", "stage")
+	signatures       = counter("signatures", "Inputs that this signer has signed.")
+	vectorSigning    = gauge("vector_signing", "Whether vector signing is in use.")
+	vectorSignatures = counter("vector_signatures", "Inputs that this signer has signed by vector signing.")
+	signingAlarm     = gauge("signing_alarm", "Whether a check of the signer's own signatures has failed.")
+	widened          = counter("signing_timeouts", "Times that signing was widened to more signers.")
+
+	damaged    = gauge("damaged_segments", "Segments of the state that are damaged on the disk, and wait for a peer's copy.")
+	mended     = counter("repaired_segments", "Damaged segments that are whole again.")
+	scrubbed   = counter("scrubbed_bytes", "Bytes of the state that the scrub has checked.")
+	scrubbedAt = gauge("scrub_completed_time_seconds", "When the scrub last finished a pass, as a Unix time; 0 if it never has.")
+
+	peerConnected = gauge("peer_connected", "Whether the member can be reached; 1 for the signer itself.", "peer")
+	peerTimely    = gauge("peer_timely", "Whether the member's blocks are making their rounds.", "peer")
+	peerTwins     = gauge("peer_twins", "Whether the member has signed two blocks for one round.", "peer")
+	peerNeglects  = gauge("peer_neglects", "Whether the member is connected, and overdue with this duty.", "peer", "duty")
+	peerLag       = gauge("peer_lag_rounds", "Rounds since the member's latest block.", "peer")
+	peerSpeaks    = gauge("peer_plan_version", "The latest rules that the member's program knows.", "peer")
+	peerBytes     = counter("peer_bytes", "Bytes of messages exchanged with the member.", "peer", "direction")
+
+	paused      = gauge("paused", "Whether the operators have paused payouts.")
+	groupTime   = gauge("group_time_seconds", "The group's time at its latest epoch, as a Unix time.")
+	planVersion = gauge("plan_version", "The rules by which the group plans.")
+	position    = gauge("ledger_position", "Ledger entries that the treasury has applied.")
+	requests    = counter("requests", "Requests that have reached the status, or passed it.", "status")
+	conflicts   = counter("conflicts", "Ids that were used again with other content.")
+	waiting     = gauge("waiting_requests", "Admitted requests that have no template yet.")
+	inFlight    = gauge("templates_in_flight", "Templates that are not yet confirmed.")
+	coins       = gauge("coins", "Confirmed coins that no template spends.")
+	funds       = gauge("funds_satoshis", "The treasury's funds.", "kind")
+	moved       = counter("moved_satoshis", "Money in and out.", "kind")
+	feeRate     = gauge("fee_rate_satoshis_per_vbyte", "The fee rate for new requests.")
+)
+
+// LostLines returns the metric of the log's lost lines, which belongs to no group.
+func LostLines(count func() uint64) prometheus.Collector {
+	opts := prometheus.CounterOpts{Name: "quorate_log_lines_lost_total", Help: "Log lines that standard error did not take."}
+	return prometheus.NewCounterFunc(opts, func() float64 { return float64(count()) })
+}
+
+func metricsHandler(groups func() []Group, more []prometheus.Collector) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(more...)
+	registry.MustRegister(
+		collector(groups),
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{
+		MaxRequestsInFlight: 4,
+		DisableCompression:  true, // it would run on the core that makes rounds
+	})
+}
+
+type collector func() []Group
+
+// Describe sends nothing, which lets the set of series change with the groups.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	for _, s := range survey(c()) {
+		emit := func(m metric, value float64, labels ...string) {
+			out <- prometheus.MustNewConstMetric(m.desc, m.kind, value, append([]string{s.Name}, labels...)...)
+		}
+		emit(phase, 1, s.Phase)
+		emit(ready, truth(s.Ready))
+		if s.Signer != nil {
+			collectSigner(s, emit)
+		}
+		if s.HasTreasury() {
+			collectTreasury(s, emit)
+		}
+	}
+}
+
+func collectSigner(s status, emit func(metric, float64, ...string)) {
+	for _, cause := range replica.Causes {
+		emit(stalled, truth(slices.ContainsFunc(s.Stalls, func(st replica.Stall) bool { return st.Cause == cause })), string(cause))
+	}
+	emit(signing, truth(s.Signing))
+	emit(ledgerConnected, truth(s.LedgerConnected))
+	emit(quorum, float64(s.Signer.Charter().Quorum()))
+	emit(round, float64(s.Round))
+	emit(epoch, float64(s.Epoch))
+	emit(queued, float64(s.Queued))
+	emit(unsigned, float64(s.Unsigned))
+	emit(signatures, float64(s.Signatures))
+	emit(vectorSigning, truth(s.VectorSigning))
+	emit(vectorSignatures, float64(s.VectorSignatures))
+	emit(signingAlarm, truth(s.SigningAlarm != ""))
+	emit(widened, float64(s.Widened))
+	emit(damaged, float64(s.Disk.Damaged))
+	emit(mended, float64(s.Disk.Mended))
+	emit(scrubbed, float64(s.Disk.Scrubbed))
+	emit(scrubbedAt, float64(max(s.Disk.ScrubbedAt.Unix(), 0)))
+	for stage, wait := range s.Waits {
+		emit(stageWait, wait.Seconds(), stage)
+	}
+	for _, p := range s.Peers {
+		emit(peerConnected, truth(p.Connected), p.Name)
+		emit(peerTimely, truth(p.Timely), p.Name)
+		emit(peerTwins, truth(p.Twins), p.Name)
+		for _, duty := range replica.Duties {
+			emit(peerNeglects, truth(slices.Contains(p.Neglects, duty)), p.Name, string(duty))
+		}
+		emit(peerLag, float64(p.Lag), p.Name)
+		emit(peerBytes, float64(p.Sent), p.Name, "sent")
+		emit(peerBytes, float64(p.Received), p.Name, "received")
+	}
+}
+
+func collectTreasury(s status, emit func(metric, float64, ...string)) {
+	t := s.Summary
+	emit(paused, truth(s.Paused))
+	emit(groupTime, float64(max(t.Time.UnixMilli(), 0))/1000)
+	emit(planVersion, float64(t.Version))
+	for _, p := range s.Peers {
+		emit(peerSpeaks, float64(p.Speaks), p.Name)
+	}
+	emit(position, float64(t.Position))
+	for i, n := range passed(t.Totals) {
+		emit(requests, float64(n), stages[i].Ends.String())
+	}
+	emit(requests, float64(t.Totals.Refused), "refused")
+	emit(conflicts, float64(t.Totals.Conflicts))
+	emit(waiting, float64(t.Waiting))
+	emit(inFlight, float64(t.InFlight))
+	emit(coins, float64(t.Coins))
+	emit(feeRate, float64(t.FeeRate))
+	for kind, amount := range map[string]bitcoin.Amount{
+		"balance": t.Balance, "available": t.Available, "pending": t.Pending, "owed": t.Owed, "held": t.Held, "spendable": t.Spendable,
+	} {
+		emit(funds, float64(amount), kind)
+	}
+	emit(moved, float64(t.Totals.Deposited), "deposited")
+	emit(moved, float64(t.Totals.Paid), "paid")
+	emit(moved, float64(t.Totals.Fees), "fees")
+}
+
+func truth(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

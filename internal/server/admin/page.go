@@ -1,0 +1,147 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"embed"
+	"errors"
+	"html/template"
+	"net/http"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+)
+
+var (
+	//go:embed web
+	assets embed.FS
+	//go:embed page.html
+	pageText     string
+	pageTemplate = template.Must(template.New("page").Funcs(formats).Parse(pageText))
+)
+
+// readTimeout bounds the page's wait for the answers that need a quorum.
+const readTimeout = 3 * time.Second
+
+// page serves the list of groups, or one group in full.
+type page struct {
+	groups func() []Group
+	meter  meter
+}
+
+// pageData is what page.html shows.
+type pageData struct {
+	Groups []groupRow
+	Group  *groupDetail // nil for the list
+}
+
+type groupRow struct {
+	status
+	Stages [len(stages)]stageRow
+}
+
+type stageRow struct {
+	Name   string
+	Ends   request.Status
+	Rate   *float64 // nil until the page has been seen twice
+	Wait   time.Duration
+	Inside uint64
+}
+
+type groupDetail struct {
+	groupRow
+	Charter    *charter.Charter // nil if the signer is not running
+	Rules      treasury.Rules
+	RulesError error
+	Lookup     lookup
+}
+
+// lookup is the form's question, and its answer.
+type lookup struct {
+	Requester, ID string
+	Record        request.Record
+	Address       string
+	Error         error
+}
+
+func (p *page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var data pageData
+	all, query := survey(p.groups()), r.URL.Query()
+	readings, name := p.meter.read(all, time.Now()), query.Get("group")
+	for _, s := range all {
+		row := newGroupRow(s, readings[s.Name].rates)
+		if data.Groups = append(data.Groups, row); s.Name == name || name == "" && len(all) == 1 {
+			data.Group = &groupDetail{groupRow: row}
+		}
+	}
+	if data.Group == nil && name != "" {
+		http.Error(w, "This process serves no group of that name.", http.StatusNotFound)
+		return
+	}
+	if g := data.Group; g != nil && g.Signer != nil {
+		g.Lookup = lookup{Requester: query.Get("requester"), ID: query.Get("id")}
+		g.ask(r.Context())
+	}
+	var html bytes.Buffer
+	if err := pageTemplate.Execute(&html, data); err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	_, _ = html.WriteTo(w)
+}
+
+func newGroupRow(s status, rates []float64) groupRow {
+	row, t := groupRow{status: s}, s.Summary.Totals
+	inside := [len(stages)]uint64{uint64(s.Queued), t.Received, t.Committed, t.Submitted}
+	for i, stage := range stages {
+		if row.Stages[i] = (stageRow{stage.Name, stage.Ends, nil, s.Waits[stage.Name], inside[i]}); rates != nil {
+			row.Stages[i].Rate = &rates[i]
+		}
+	}
+	return row
+}
+
+var errNotReady = errors.New("this signer is not ready, so its answer could be out of date")
+
+// ask fills in what the signer answers only in agreement with its group.
+func (g *groupDetail) ask(ctx context.Context) {
+	if g.Charter = g.Signer.Charter(); !g.Ready {
+		g.RulesError, g.Lookup.Error = errNotReady, errNotReady
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	rules := make(chan treasury.Rules, 1) // the read may still run after View has given up
+	g.RulesError = g.Signer.View(ctx, func(t *treasury.Treasury) error {
+		rules <- t.Rules()
+		return nil
+	})
+	if g.RulesError == nil {
+		g.Rules = <-rules
+	}
+	if g.Lookup.ID != "" {
+		g.Lookup.Error = g.find(ctx, &g.Lookup)
+	}
+}
+
+func (g *groupDetail) find(ctx context.Context, l *lookup) error {
+	if l.Requester == "" {
+		return errors.New("ids belong to a requester, and none was named")
+	}
+	if err := request.CheckID(l.ID); err != nil {
+		return err
+	}
+	records, err := g.Signer.Lookup(ctx, l.Requester, []string{l.ID})
+	if err != nil {
+		return err
+	}
+	if l.Record = records[0]; l.Record.Status == request.Unknown {
+		return errors.New("that requester has made no request with this id")
+	}
+	l.Address = bitcoin.FormatAddress(g.Charter.Network, l.Record.Script)
+	return nil
+}

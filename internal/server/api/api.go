@@ -1,0 +1,126 @@
+// Package api serves the HTTP/JSON interface that requesters and operators use.
+//
+// Start at [Handler] and its table of routes. A call does its cheap checks first (route, key,
+// room) and its costly ones after (body, signature), so a stranger costs a signer very little.
+// The package keeps no state that matters: every answer comes from a [Group]. openapi.yaml
+// describes the interface, and package wire holds its JSON forms.
+package api
+
+import (
+	"context"
+	"crypto/ed25519"
+	_ "embed"
+	"net/http"
+	"sync"
+	"time"
+
+	"quorate/internal/core/receipt"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+	"quorate/internal/server/api/wire"
+	"quorate/internal/server/signer"
+)
+
+// Group is one signer's part in a group. [signer.Signer] documents the methods.
+type Group interface {
+	Charter() *charter.Charter
+	Requester(key ed25519.PublicKey) (name string, ok bool)
+	Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error)
+	Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error)
+	Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error)
+	Prove(ctx context.Context, records []request.Record, f receipt.Format) ([]receipt.Proof, error)
+	View(ctx context.Context, read func(*treasury.Treasury) error) error
+	ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error
+	Follow(ctx context.Context, after uint64, f treasury.Filter, each func(events []treasury.Event, cursor uint64) error) error
+	Confirmations(ctx context.Context, after uint64, requester string, each func(position uint64, records []request.Record) error) error
+	SummaryAt(ctx context.Context, epoch uint64) (treasury.Summary, error)
+	Approve(ctx context.Context, a *charter.Approval) error
+	Health() signer.Health
+}
+
+var _ Group = (*signer.Signer)(nil)
+
+// route is one operation on a treasury.
+type route struct {
+	method, path string
+	params       []string // the query parameters that it takes; others are refused
+	serve        func(*call) error
+}
+
+var routes = []route{
+	{http.MethodPost, "withdrawals", []string{"wait", "timeout_ms", "receipts"}, submit},
+	{http.MethodGet, "withdrawals", []string{"requester", "status", "after", "limit"}, reading(listRequests)},
+	{http.MethodGet, "status", []string{"requester", "id", "wait", "timeout_ms", "receipts"}, reading(statusOfQuery)},
+	{http.MethodPost, "status", []string{"requester", "wait", "timeout_ms", "receipts"}, reading(statusOfBody)},
+	{http.MethodGet, "balance", []string{"epoch"}, reading(balance)},
+	{http.MethodGet, "events", []string{"requester", "after", "status", "deposits", "numbered"}, streaming(events)},
+	{http.MethodGet, "confirmations", []string{"requester", "after"}, streaming(confirmations)},
+	{http.MethodGet, "requester", nil, reading(requesterName)},
+	{http.MethodGet, "rules", nil, reading(rules)},
+	{http.MethodGet, "handover", nil, reading(handover)},
+	{http.MethodPost, "approvals", nil, approve},
+	{http.MethodGet, "health", nil, reading(health)},
+}
+
+//go:embed openapi.yaml
+var description []byte
+
+// Handler serves the groups that find returns. Groups may come and go between calls.
+//
+// It sets its own deadlines for bodies and answers. The server should limit the time and size of
+// headers, and set no ReadTimeout or WriteTimeout, which would cut off event streams.
+func Handler(find func(treasuryAddress string) (Group, bool)) http.Handler {
+	s := &server{find: find, lobby: lobby{parties: make(map[sender]*party)}}
+	mux := http.NewServeMux()
+	for _, rt := range routes {
+		mux.HandleFunc(rt.method+" "+wire.Prefix+"{treasury}/"+rt.path, func(w http.ResponseWriter, r *http.Request) {
+			c := newCall(w, r)
+			if err := s.serve(c, rt); err != nil {
+				c.fail(err)
+			}
+		})
+	}
+	mux.HandleFunc("GET /v1/openapi.yaml", func(w http.ResponseWriter, r *http.Request) {
+		newCall(w, r).write(http.StatusOK, "application/yaml", description)
+	})
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		newCall(w, r).fail(request.Errorf(request.CodeNotFound, "path", "no such method and path: GET /v1/openapi.yaml lists them"))
+	})
+	return mux
+}
+
+type server struct {
+	find  func(string) (Group, bool)
+	lobby lobby
+	gates sync.Map // treasury address to *gate
+}
+
+func (s *server) serve(c *call, rt route) error {
+	address := c.r.PathValue("treasury")
+	group, ok := s.find(address)
+	if !ok {
+		// Not final: the group may have failed here or moved, and be paying the request elsewhere.
+		return request.Errorf(request.CodeUnavailable, "treasury", "this signer serves no treasury with that address now")
+	}
+	g, ok := s.gates.Load(address)
+	if !ok {
+		g, _ = s.gates.LoadOrStore(address, newGate())
+	}
+	c.group, c.charter, c.gate, c.lobby = group, group.Charter(), g.(*gate), &s.lobby
+	if c.r.ContentLength > request.MaxBody {
+		return errTooLarge
+	}
+	if err := c.parseQuery(rt.params); err != nil {
+		return err
+	}
+	defer c.leave()
+	return rt.serve(c)
+}
+
+// Limits on time.
+const (
+	transferTimeout = 10 * time.Second // to send a body, and to take an answer or a run of events
+	orderTimeout    = 10 * time.Second // for the group to order a batch, an approval or a read
+	defaultWait     = 30 * time.Second // for a status, when the call gives no timeout
+)

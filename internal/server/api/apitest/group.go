@@ -1,0 +1,300 @@
+// Package apitest is a stand-in for a group, for testing the API and its clients. A real treasury
+// gives the answers, but there is no ordering, signing or ledger: the test says when to confirm.
+package apitest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/server/signer"
+)
+
+// MaxAmount is the policy's largest withdrawal.
+const MaxAmount = 1_000_000
+
+// Group answers as any of its signers would. It satisfies api.Group, and panics on disk errors.
+type Group struct {
+	Secrets *chartertest.Group
+
+	mu        sync.Mutex
+	treasury  *treasury.Treasury
+	epoch     uint64
+	changed   chan struct{} // closed and replaced at each change
+	held      bool
+	expired   uint64
+	proofs    proofs
+	summaries map[uint64]treasury.Summary // by epoch
+}
+
+// New returns a 5-of-7 group with one coin for each withdrawal that it is to pay. It confirms
+// every withdrawal as soon as it has acknowledged it.
+func New(coins int, edits ...func(*charter.Charter)) *Group {
+	limit := func(c *charter.Charter) { c.Policy.MaxAmount = MaxAmount }
+	g := &Group{Secrets: chartertest.New(5, 7, append(edits, limit)...), changed: make(chan struct{})}
+	g.summaries = map[uint64]treasury.Summary{}
+	g.Forget()
+	disk := memstore.New()
+	must(treasury.Found(disk.State, g.Charter(), nil))
+	var err error
+	g.treasury, err = treasury.Open(disk.State, g.Charter())
+	must(err)
+	g.apply(treasury.Payload{})
+	for ; coins > 0; coins -= perEntry {
+		g.Deposit(min(coins, perEntry), 2*MaxAmount)
+	}
+	return g
+}
+
+const perEntry = 1000
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// Address returns a regtest address.
+func Address(n byte) string {
+	return bitcoin.FormatAddress(bitcoin.Regtest, append([]byte{0, 20}, slices.Repeat([]byte{n}, 20)...))
+}
+
+// apply runs an epoch in which member 0 brings own and everyone brings reports, and then as many
+// as the treasury needs to settle. The caller holds the lock.
+func (g *Group) apply(own treasury.Payload, reports ...treasury.Report) (answers [][]request.Answer) {
+	for first := true; first || g.treasury.Busy(); first = false {
+		in := make([]treasury.Input, g.Charter().Size())
+		for i := range in {
+			p := own
+			p.Clock, p.FeeRate, p.Vote, p.Reports = time.Now().UnixMilli(), 2, g.treasury.Vote(), reports
+			p.Speaks, p.View = treasury.Version, treasury.View{Epoch: g.treasury.WantsView(), Head: g.treasury.Position()}
+			in[i] = treasury.Input{Author: i, Payload: &p, Answer: true}
+			own = treasury.Payload{}
+		}
+		g.epoch++
+		recorded := g.treasury.Requests()
+		out, err := g.treasury.Apply(g.epoch, in)
+		must(err)
+		g.proveOutcomes(recorded, in[0].Payload.Batches)
+		g.summaries[g.epoch] = g.treasury.Summary()
+		answers, reports = append(answers, out.Answers...), nil
+	}
+	close(g.changed)
+	g.changed = make(chan struct{})
+	return answers
+}
+
+// Deposit pays the treasury at most 1,000 coins of one amount.
+func (g *Group) Deposit(coins int, amount bitcoin.Amount) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	r := treasury.Report{Position: g.treasury.Position() + 1}
+	var txid bitcoin.TxID
+	binary.BigEndian.PutUint64(txid[:], r.Position)
+	deposits := make([]bitcoin.Coin, coins)
+	for i := range deposits {
+		deposits[i] = bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: txid, Index: uint32(i)}, Amount: amount}
+	}
+	r.Deposits = bitcoin.PackCoins(deposits...)
+	g.apply(treasury.Payload{}, r)
+}
+
+// Hold stops confirmations, or lets those that were held and later ones through.
+func (g *Group) Hold(held bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.held = held
+	g.confirm()
+}
+
+func (g *Group) confirm() {
+	if g.held {
+		return
+	}
+	for part := range slices.Chunk(slices.Collect(g.treasury.InFlight()), perEntry) {
+		r := treasury.Report{Position: g.treasury.Position() + 1}
+		var paid []uint64
+		for _, n := range part {
+			r.Confirmed = treasury.AddToSpans(r.Confirmed, n)
+			for _, number := range g.treasury.Pays(n) {
+				paid = append(paid, number)
+			}
+		}
+		g.apply(treasury.Payload{}, r)
+		g.proveEntry(r.Position, paid)
+	}
+}
+
+// Expire forgets all events so far.
+func (g *Group) Expire() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.expired = g.treasury.Cursor()
+}
+
+// Change has as many members approve a change of the present rules as it takes.
+func (g *Group) Change(change charter.Change) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	change.Version = g.treasury.Rules().Version
+	for _, keys := range g.Secrets.Keys[:g.Charter().Needs(change.Action)] {
+		a, err := g.Charter().Approve(keys.Identity, change, time.Now().Add(time.Hour))
+		must(err)
+		g.apply(treasury.Payload{Approvals: []*charter.Approval{a}})
+	}
+}
+
+// Totals counts the requests.
+func (g *Group) Totals() treasury.Totals {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.treasury.Summary().Totals
+}
+
+// Charter returns the charter.
+func (g *Group) Charter() *charter.Charter { return g.Secrets.Charter }
+
+// Requester names a key by the policy in force.
+func (g *Group) Requester(key ed25519.PublicKey) (string, bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.treasury.Rules().Policy.Requester(key)
+}
+
+// Submit orders a batch. Its confirmations race with the answer, as real ones can.
+func (g *Group) Submit(_ context.Context, b *request.Batch) ([]request.Answer, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	defer g.confirm()
+	own := treasury.Payload{Batches: []*request.Batch{b}}
+	answers := g.apply(own)[0]
+	undecided := func(a request.Answer) bool { return a.Err != nil && a.Err.Code == request.CodeUndecided }
+	if slices.ContainsFunc(answers, undecided) {
+		for i, second := range g.apply(own)[0] {
+			if undecided(answers[i]) {
+				answers[i] = second
+			}
+		}
+	}
+	for i := range answers {
+		g.attach(&answers[i].Record)
+	}
+	return answers, nil
+}
+
+// Approve orders an approval.
+func (g *Group) Approve(_ context.Context, a *charter.Approval) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.apply(treasury.Payload{Approvals: []*charter.Approval{a}})
+	return nil
+}
+
+// View reads the treasury.
+func (g *Group) View(_ context.Context, read func(*treasury.Treasury) error) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return read(g.treasury)
+}
+
+// ViewStatuses is View.
+func (g *Group) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
+	return g.View(ctx, read)
+}
+
+// SummaryAt returns the figures at any epoch so far.
+func (g *Group) SummaryAt(_ context.Context, epoch uint64) (treasury.Summary, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s, ok := g.summaries[epoch]
+	if !ok {
+		return s, request.Errorf(request.CodeUnavailable, "epoch", "this signer has no figures for that epoch")
+	}
+	return s, nil
+}
+
+// Lookup reads records.
+func (g *Group) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
+	records, err := g.Await(ctx, requester, ids, request.Unknown)
+	for i, r := range records {
+		if r.Status == request.Committed {
+			records[i].Waiting = "its transaction is being signed"
+		}
+	}
+	return records, err
+}
+
+// Await reads records once all have the wanted status.
+func (g *Group) Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error) {
+	for {
+		g.mu.Lock()
+		var records []request.Record
+		for _, id := range ids {
+			r, err := g.treasury.Lookup(requester, id)
+			must(err)
+			g.attach(&r)
+			records = append(records, r)
+		}
+		changed := g.changed
+		g.mu.Unlock()
+		if !slices.ContainsFunc(records, func(r request.Record) bool { return r.Status < want }) {
+			return records, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Follow streams events, with a heartbeat.
+func (g *Group) Follow(ctx context.Context, after uint64, f treasury.Filter, each func([]treasury.Event, uint64) error) error {
+	for ctx.Err() == nil {
+		g.mu.Lock()
+		events, next, err := g.treasury.Events(after, g.treasury.Cursor(), f, perEntry)
+		if after < g.expired {
+			err = request.Errorf(request.CodeCursorExpired, "after", "those events are no longer kept")
+		}
+		changed, more := g.changed, next < g.treasury.Cursor()
+		g.mu.Unlock()
+		if err == nil {
+			err = each(events, next)
+		}
+		if err != nil {
+			return err
+		}
+		if after = next; more {
+			continue
+		}
+		awaitBeat(ctx, changed)
+	}
+	return ctx.Err()
+}
+
+// awaitBeat returns at the next change, or when a stream's heartbeat is due.
+func awaitBeat(ctx context.Context, changed <-chan struct{}) {
+	select {
+	case <-changed:
+	case <-time.After(50 * time.Millisecond):
+	case <-ctx.Done():
+	}
+}
+
+// Health says that all is well.
+func (g *Group) Health() signer.Health {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return signer.Health{
+		Phase: "ready", Ready: true, Epoch: g.epoch, Summary: g.treasury.Summary(), Peers: []signer.PeerHealth{{Name: "signer1", Connected: true}},
+	}
+}

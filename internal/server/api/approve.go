@@ -1,0 +1,151 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/base/openfiles"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+	"quorate/internal/server/api/wire"
+)
+
+// approve needs no credential, because an approval is signed by its operator. Anyone may deliver
+// it, so the operator's key can stay on a machine with no network.
+func approve(c *call) error {
+	var approval *charter.Approval
+	err := c.receive("", func(body []byte) (err error) {
+		approval, err = readApproval(c.charter, body)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	openfiles.Trust(c.r.Context())
+	if err := c.gate.approvals.deliver(c.r.Context(), c.group, approval); err != nil {
+		return err
+	}
+	return c.answer(struct{}{})
+}
+
+func readApproval(group *charter.Charter, text []byte) (*charter.Approval, error) {
+	var body wire.Approval
+	if err := decode(text, &body); err != nil {
+		return nil, err
+	}
+	r := codec.NewReader(body.Approval)
+	approval := charter.ReadApproval(r)
+	err := r.Close()
+	if err == nil {
+		err = group.VerifyApproval(approval)
+	}
+	if err != nil {
+		return nil, request.Errorf(request.CodeInvalidApproval, "approval", "%.200v", err)
+	}
+	// The treasury would ignore it too, but in silence and after every signer had checked it.
+	// A pause must work whatever the clocks say.
+	if approval.Change.Action != charter.Pause && approval.Expires.Before(time.Now()) {
+		return nil, request.Errorf(request.CodeInvalidApproval, "approval", "the approval has expired, by this signer's clock")
+	}
+	return approval, nil
+}
+
+// maxQueued is how many different approvals a queue holds, counting the one being ordered.
+const maxQueued = 4
+
+// desk passes approvals to the group, so that no replay can keep a vote from it.
+//
+// Each member has a queue for each action, of which one approval at a time is with the group, whether
+// or not its callers are still there. Copies of an approval share one place. So all that can be in
+// a vote's way is the same member's other votes for the same action. Those that are replayed are for
+// earlier versions of the rules, and give up their places.
+type desk struct {
+	mu     sync.Mutex
+	queues map[queueKey][]*delivery // the first is being ordered
+}
+
+type queueKey struct {
+	member int
+	action charter.Action
+}
+
+type delivery struct {
+	approval *charter.Approval
+	done     chan struct{}
+	err      error // set before done closes
+}
+
+func (v *delivery) end(err error) {
+	v.err = err
+	close(v.done)
+}
+
+// deliver returns once the group has ordered a, which is verified.
+func (d *desk) deliver(ctx context.Context, g Group, a *charter.Approval) error {
+	v := d.place(g, a)
+	if v == nil {
+		return errNoRoom
+	}
+	select {
+	case <-v.done:
+		return v.err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(orderTimeout):
+		return context.DeadlineExceeded
+	}
+}
+
+// place returns the delivery of a, or nil if it has no place.
+func (d *desk) place(g Group, a *charter.Approval) *delivery {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	key := queueKey{a.Member, a.Change.Action}
+	queue, stalest := d.queues[key], 1
+	for i, v := range queue {
+		if v.approval.Signature == a.Signature {
+			return v
+		}
+		if i > 1 && v.approval.Change.Version <= queue[stalest].approval.Change.Version {
+			stalest = i
+		}
+	}
+	switch {
+	case len(queue) == 0:
+		go d.serve(g, key, a)
+	case len(queue) < maxQueued:
+	case queue[stalest].approval.Change.Version < a.Change.Version:
+		queue[stalest].end(errNoRoom)
+		queue = slices.Delete(queue, stalest, stalest+1)
+	default:
+		return nil
+	}
+	v := &delivery{approval: a, done: make(chan struct{})}
+	d.queues[key] = append(queue, v)
+	return v
+}
+
+// serve orders a queue's approvals, from its first, until it is empty.
+func (d *desk) serve(g Group, key queueKey, a *charter.Approval) {
+	for a != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), orderTimeout)
+		a = d.advance(key, g.Approve(ctx, a))
+		cancel()
+	}
+}
+
+// advance ends a queue's first delivery, and returns the next approval, or nil.
+func (d *desk) advance(key queueKey, err error) *charter.Approval {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.queues[key][0].end(err)
+	rest := slices.Delete(d.queues[key], 0, 1)
+	d.queues[key] = rest
+	if len(rest) == 0 {
+		return nil
+	}
+	return rest[0].approval
+}

@@ -1,0 +1,235 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+	"quorate/internal/server/api/wire"
+)
+
+// call is one HTTP call: its input, and the means to answer it.
+type call struct {
+	w       http.ResponseWriter
+	r       *http.Request
+	control *http.ResponseController
+	query   url.Values
+
+	group   Group
+	charter *charter.Charter
+	gate    *gate
+	room    *room // where its weight was taken, for holder
+	holder  string
+	lobby   *lobby
+	seat    seat
+
+	submitted *request.Batch // nil unless it is a submission
+	misworded bool           // its signed body is no batch
+}
+
+// Errors of the controller's deadlines are dropped throughout: they mean a connection that is
+// already broken, which the next read or write reports.
+
+func newCall(w http.ResponseWriter, r *http.Request) *call {
+	c := &call{w: w, r: r, control: http.NewResponseController(w)}
+	if r.ContentLength != 0 {
+		// Set before any refusal, because the server reads a refused call's body too.
+		_ = c.control.SetReadDeadline(time.Now().Add(transferTimeout))
+	}
+	return c
+}
+
+func (c *call) parseQuery(known []string) (err error) {
+	if c.r.URL.RawQuery == "" {
+		return nil
+	}
+	if c.query, err = url.ParseQuery(c.r.URL.RawQuery); err != nil {
+		return request.Errorf(request.CodeMalformed, "query", "%.200v", err)
+	}
+	for name, values := range c.query {
+		if !slices.Contains(known, name) {
+			return request.Errorf(request.CodeMalformed, "query", "this call has no parameter %.32q", name)
+		}
+		if len(values) > 1 && name != "id" {
+			return request.Errorf(request.CodeMalformed, name, "the parameter is given twice")
+		}
+	}
+	return nil
+}
+
+// number reads a query parameter between low and high.
+func (c *call) number(name string, absent, low, high uint64) (uint64, error) {
+	if !c.query.Has(name) {
+		return absent, nil
+	}
+	n, err := strconv.ParseUint(c.query.Get(name), 10, 64)
+	if err != nil || n < low || n > high {
+		return 0, request.Errorf(request.CodeMalformed, name, "it must be a whole number from %d to %d", low, high)
+	}
+	return n, nil
+}
+
+// flag reads a query parameter that is true or false.
+func (c *call) flag(name string, absent bool) (bool, error) {
+	switch c.query.Get(name) {
+	case "":
+		return absent, nil
+	case "true":
+		return true, nil
+	case "false":
+		return false, nil
+	}
+	return false, request.Errorf(request.CodeMalformed, name, "it must be true or false")
+}
+
+// status reads a query parameter that names a status. It is Unknown if absent.
+func (c *call) status(name string) (request.Status, error) {
+	if !c.query.Has(name) {
+		return request.Unknown, nil
+	}
+	return parseStatus(name, c.query.Get(name))
+}
+
+func parseStatus(field, text string) (request.Status, error) {
+	s, err := request.ParseStatus(text)
+	if err != nil || s == request.Unknown {
+		return s, request.Errorf(request.CodeMalformed, field, "%.32q is not received, committed, submitted, confirmed or refused", text)
+	}
+	return s, nil
+}
+
+var errTooLarge = request.Errorf(request.CodeTooLarge, "body", "the body is larger than %d bytes", request.MaxBody)
+
+// body reads the whole body. A declared size that is too large has been refused.
+func (c *call) body() (body []byte, err error) {
+	if c.r.ContentLength >= 0 {
+		body = make([]byte, c.r.ContentLength)
+		_, err = io.ReadFull(c.r.Body, body)
+	} else {
+		body, err = io.ReadAll(io.LimitReader(c.r.Body, request.MaxBody+1))
+	}
+	if err != nil {
+		return nil, request.Errorf(request.CodeTimeout, "body", "the body didn't arrive whole within %v", transferTimeout)
+	}
+	if len(body) > request.MaxBody {
+		return nil, errTooLarge
+	}
+	_ = c.control.SetReadDeadline(time.Time{})
+	return body, nil
+}
+
+func decode(body []byte, into any) error {
+	if err := json.Unmarshal(body, into, json.RejectUnknownMembers(true)); err != nil {
+		return request.Malformed(err)
+	}
+	return nil
+}
+
+// ordering returns the context for something that the group has to order. It outlasts a client
+// that hangs up, because the group's work does too, and the call must keep its room meanwhile.
+func (c *call) ordering() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(c.r.Context()), orderTimeout)
+}
+
+const contentJSON = "application/json"
+
+func (c *call) answer(v any) error {
+	c.write(http.StatusOK, contentJSON, appendLine(nil, v))
+	return nil
+}
+
+// appendLine appends one of package wire's values as a line of JSON.
+func appendLine(dst []byte, v any) []byte { return append(appendValue(dst, v), '\n') }
+
+func appendValue(dst []byte, v any) []byte {
+	text, err := json.Marshal(v, jsontext.AllowInvalidUTF8(true))
+	if err != nil {
+		panic("api: a wire type can't be encoded: " + err.Error())
+	}
+	return append(dst, text...)
+}
+
+func (c *call) write(status int, contentType string, body []byte) {
+	c.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	c.begin(status, contentType)
+	_ = c.send(body) // if the client has gone, there is nobody left to tell
+}
+
+func (c *call) begin(status int, contentType string) {
+	h := c.w.Header()
+	h.Set("Content-Type", contentType)
+	h.Set("Cache-Control", "no-store")
+	h.Set("X-Content-Type-Options", "nosniff")
+	c.w.WriteHeader(status)
+}
+
+func (c *call) send(p []byte) error {
+	_ = c.control.SetWriteDeadline(time.Now().Add(transferTimeout))
+	_, err := c.w.Write(p)
+	return err
+}
+
+func (c *call) fail(err error) {
+	e := explain(err)
+	status := httpStatus(e)
+	if !e.Final() {
+		// The header counts whole seconds. The body has the finer figure.
+		seconds := max(1, (e.RetryAfter+time.Second-1)/time.Second)
+		c.w.Header().Set("Retry-After", strconv.Itoa(int(seconds)))
+	}
+	if status == http.StatusUnauthorized {
+		c.w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	told := wire.NewError(e)
+	told.Final = told.Final && !c.mayYetBePaid(e)
+	c.write(status, contentJSON, appendLine(nil, wire.Failure{Error: told}))
+}
+
+// mayYetBePaid reports whether the call is a signed batch that e finds no fault with. Whoever has seen
+// it can mend its path, query or headers, and submit it.
+func (c *call) mayYetBePaid(e *request.Error) bool {
+	return c.r.Header.Get(wire.HeaderSignature) != "" && e.Code != request.CodeTooLarge && !c.misworded
+}
+
+// explain turns any error into one for the client. Whatever it doesn't recognize leaves the
+// outcome unknown.
+func explain(err error) *request.Error {
+	if e, ok := errors.AsType[*request.Error](err); ok {
+		return e
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return request.Errorf(request.CodeTimeout, "", "the group didn't answer within %v; retry the same id", orderTimeout)
+	}
+	return request.Errorf(request.CodeUnavailable, "", "this signer can't answer now; retry the same id at another")
+}
+
+func httpStatus(e *request.Error) int {
+	switch e.Code {
+	case request.CodeBadSignature, request.CodeBadCredential:
+		return http.StatusUnauthorized
+	case request.CodeUnknownRequester, request.CodeKeyNotListed, request.CodeForbidden:
+		return http.StatusForbidden
+	case request.CodeNotFound:
+		return http.StatusNotFound
+	case request.CodeCursorExpired:
+		return http.StatusGone
+	case request.CodeTooLarge:
+		return http.StatusRequestEntityTooLarge
+	case request.CodeOverloaded:
+		return http.StatusTooManyRequests
+	}
+	if e.Final() {
+		return http.StatusBadRequest
+	}
+	return http.StatusServiceUnavailable
+}

@@ -1,0 +1,116 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/server/api/wire"
+)
+
+// view reads the treasury as it is after everything that was answered before the call.
+func view[T any](c *call, read func(*treasury.Treasury) (T, error)) (T, error) {
+	return viewBy(c, c.group.View, read)
+}
+
+func viewBy[T any](c *call, by func(context.Context, func(*treasury.Treasury) error) error, read func(*treasury.Treasury) (T, error)) (T, error) {
+	ctx, cancel := c.ordering()
+	defer cancel()
+	var got, none T
+	err := by(ctx, func(t *treasury.Treasury) (err error) {
+		got, err = read(t)
+		return err
+	})
+	if err != nil {
+		return none, err // got is off limits: the read may still be running
+	}
+	return got, nil
+}
+
+func balance(c *call, _ reader) error {
+	s, err := c.summary()
+	if err != nil {
+		return err
+	}
+	return c.answer(wire.Balance{
+		Balance: int64(s.Balance), Available: int64(s.Available), Pending: int64(s.Pending), Owed: int64(s.Owed),
+		Spendable: int64(s.Spendable), Admissible: int64(s.Admissible), FeeRate: int64(s.FeeRate), Coins: s.Coins, Waiting: s.Waiting, InFlight: s.InFlight,
+		Epoch: s.Epoch, Position: s.Position, Cursor: s.Cursor, Held: int64(s.Held), HeldRequests: s.HeldRequests,
+	})
+}
+
+// summary returns the figures at the epoch that the call gives, or else the present ones.
+func (c *call) summary() (treasury.Summary, error) {
+	if !c.query.Has("epoch") {
+		return view(c, func(t *treasury.Treasury) (treasury.Summary, error) { return t.Summary(), nil })
+	}
+	epoch, err := c.number("epoch", 0, 0, math.MaxInt64)
+	if err != nil {
+		return treasury.Summary{}, err
+	}
+	ctx, cancel := c.ordering()
+	defer cancel()
+	return c.group.SummaryAt(ctx, epoch)
+}
+
+// requesterName needs no quorum, because a key never changes its name.
+func requesterName(c *call, who reader) error { return c.answer(wire.Name{Name: who.requester}) }
+
+func listRequests(c *call, who reader) error {
+	requester, err := c.scope(who)
+	if err != nil {
+		return err
+	}
+	status, err := c.status("status")
+	if err != nil {
+		return err
+	}
+	after, err := c.number("after", 0, 0, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	limit, err := c.number("limit", wire.DefaultPage, 1, wire.MaxPage)
+	if err != nil {
+		return err
+	}
+	type page struct {
+		records []request.Record
+		next    uint64
+		more    bool
+	}
+	p, err := viewBy(c, c.group.ViewStatuses, func(t *treasury.Treasury) (p page, err error) {
+		p.records, p.next, p.more, err = t.List(requester, status, after, int(limit))
+		return p, err
+	})
+	if err != nil {
+		return err
+	}
+	out := c.openResults(appendAnswers(nil, p.records))
+	c.write(http.StatusOK, contentJSON, fmt.Appendf(out, `,"next":%d,"more":%t}`+"\n", p.next, p.more))
+	return nil
+}
+
+func health(c *call, _ reader) error {
+	h := c.group.Health()
+	out := wire.Health{
+		Member: h.Member, Phase: h.Phase, Detail: h.Detail, Ready: h.Ready, Signing: h.Signing,
+		LedgerConnected: h.LedgerConnected, Paused: h.Paused, Round: h.Round, Epoch: h.Epoch, Position: h.Summary.Position,
+		TimeMS: max(0, h.Summary.Time.UnixMilli()), PlanVersion: h.Summary.Version,
+		DamagedSegments: h.Disk.Damaged, ScrubbedMS: max(0, h.Disk.ScrubbedAt.UnixMilli()),
+		VectorSigning: h.VectorSigning, SigningAlarm: h.SigningAlarm,
+	}
+	for _, p := range h.Peers {
+		peer := wire.PeerHealth{Name: p.Name, Connected: p.Connected, Lag: p.Lag, Problem: p.Problem, PlanVersion: p.Speaks}
+		for _, duty := range p.Neglects {
+			peer.Neglects = append(peer.Neglects, string(duty))
+		}
+		out.Peers = append(out.Peers, peer)
+	}
+	for _, s := range h.Stalls {
+		out.Stalls = append(out.Stalls, wire.Stall{Cause: string(s.Cause), Reason: s.Reason})
+	}
+	return c.answer(out)
+}

@@ -1,0 +1,102 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/scratch"
+	"quorate/internal/core/request"
+	"quorate/internal/server/api/wire"
+)
+
+// resultSize is about what one result takes.
+const resultSize = 256
+
+func (c *call) results(answers []request.Answer, receipts bool) error {
+	room := scratch.Get()
+	defer scratch.Put(room)
+	out := appendResults(append(*room, '{'), c.charter.Network, answers)
+	if receipts {
+		c.prove(answers)
+		out = c.appendReceipts(out, answers)
+	}
+	*room = append(out, "}\n"...)
+	c.write(http.StatusOK, contentJSON, *room)
+	return nil
+}
+
+// openResults returns an object with the field "results", and leaves it open.
+func (c *call) openResults(answers []request.Answer) []byte {
+	return appendResults(append(make([]byte, 0, (len(answers)+1)*resultSize), '{'), c.charter.Network, answers)
+}
+
+func appendAnswers(dst []request.Answer, records []request.Record) []request.Answer {
+	dst = slices.Grow(dst, len(records))
+	for _, r := range records {
+		dst = append(dst, request.Answer{Record: r})
+	}
+	return dst
+}
+
+// appendResults appends the field "results".
+func appendResults(out []byte, n bitcoin.Network, answers []request.Answer) []byte {
+	out = append(out, `"results":[`...)
+	for i := range answers {
+		if i > 0 {
+			out = append(out, ',')
+		}
+		out = appendResult(out, n, &answers[i])
+	}
+	return append(out, ']')
+}
+
+// appendResult appends a [wire.Result]. It is written out by hand because it runs twice for
+// every withdrawal, on the core that also signs.
+func appendResult(dst []byte, n bitcoin.Network, a *request.Answer) []byte {
+	dst = request.AppendID(append(dst, `{"id":`...), a.ID)
+	dst = appendPlain(dst, `,"status":`, a.Status.String())
+	if a.Status != request.Unknown {
+		dst = bitcoin.AppendAddress(append(dst, `,"address":"`...), n, a.Script)
+		dst = strconv.AppendInt(append(dst, `","amount":`...), int64(a.Amount), 10)
+		if a.Status >= request.Committed && a.Status != request.Refused {
+			dst, _ = a.TxID.AppendText(append(dst, `,"txid":"`...)) // it can't fail
+			dst = strconv.AppendUint(append(dst, `","vout":`...), uint64(a.Vout), 10)
+		}
+		dst = appendPlain(dst, `,"requester":`, a.Requester)
+		dst = strconv.AppendUint(append(dst, `,"number":`...), a.Number, 10)
+	}
+	if a.Waiting != "" {
+		dst, _ = jsontext.AppendQuote(append(dst, `,"waiting":`...), a.Waiting) // it repairs bad UTF-8
+	}
+	if a.Retry {
+		dst = append(dst, `,"retry":true`...)
+	}
+	if a.Conflict && a.Status == request.Refused {
+		dst = appendPlain(dst, `,"refusal":`, string(a.Refusal))
+	}
+	if e := objection(a); e != nil {
+		dst = appendValue(append(dst, `,"error":`...), wire.NewError(e))
+	}
+	return append(dst, '}')
+}
+
+// appendPlain appends a field whose text needs no escaping.
+func appendPlain(dst []byte, name, text string) []byte {
+	return append(append(append(append(dst, name...), '"'), text...), '"')
+}
+
+func objection(a *request.Answer) *request.Error {
+	switch {
+	case a.Err != nil:
+		return a.Err
+	case a.Conflict:
+		return request.Refusal(request.CodeConflict)
+	case a.Status == request.Refused:
+		return request.Refusal(a.Refusal)
+	}
+	return nil
+}

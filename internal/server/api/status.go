@@ -1,0 +1,138 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"quorate/internal/base/sleep"
+	"quorate/internal/core/request"
+	"quorate/internal/server/api/wire"
+)
+
+func statusOfQuery(c *call, who reader) error { return c.lookup(who, "id", c.query["id"]) }
+
+func statusOfBody(c *call, who reader) error {
+	text, err := c.body()
+	if err != nil {
+		return err
+	}
+	var body wire.Lookup
+	if err := decode(text, &body); err != nil {
+		return err
+	}
+	return c.lookup(who, "ids", body.IDs)
+}
+
+func (c *call) lookup(who reader, field string, ids []string) error {
+	requester, err := c.scope(who)
+	if err != nil {
+		return err
+	}
+	if requester == "" {
+		return request.Errorf(request.CodeMalformed, "requester", "ids belong to a requester, so an operator must name one")
+	}
+	if err := checkIDs(field, ids); err != nil {
+		return err
+	}
+	w, err := c.parseWish()
+	if err != nil {
+		return err
+	}
+	records, err := c.records(requester, ids)
+	if err != nil {
+		return err
+	}
+	answers := make([]request.Answer, len(ids))
+	for i, r := range records {
+		r.ID = ids[i]
+		answers[i].Record = r
+	}
+	c.await(requester, answers, w)
+	return c.results(answers, w.receipts)
+}
+
+func checkIDs(field string, ids []string) error {
+	if len(ids) == 0 {
+		return request.Errorf(request.CodeMalformed, field, "give at least one id")
+	}
+	if len(ids) > wire.MaxIDs {
+		return request.Errorf(request.CodeTooLarge, field, "a look-up holds at most %d ids", wire.MaxIDs)
+	}
+	for i, id := range ids {
+		if bad := request.CheckID(id); bad != nil {
+			return request.Errorf(bad.Code, field, "entry %d: %s", i+1, bad.Message)
+		}
+	}
+	return nil
+}
+
+func (c *call) records(requester string, ids []string) ([]request.Record, error) {
+	ctx, cancel := c.ordering()
+	defer cancel()
+	return c.group.Lookup(ctx, requester, ids)
+}
+
+// wish is the status that a call wants its requests to reach, how long it gives them, and whether it
+// wants proof.
+type wish struct {
+	status   request.Status
+	timeout  time.Duration
+	receipts bool
+}
+
+func (c *call) parseWish() (w wish, err error) {
+	w.receipts, err = c.flag("receipts", false)
+	if err != nil {
+		return w, err
+	}
+	if w.status, err = c.status("wait"); err != nil {
+		return w, err
+	}
+	if w.status == request.Refused {
+		return w, request.Errorf(request.CodeMalformed, "wait", "wait for received, committed, submitted or confirmed: a refusal ends any wait")
+	}
+	ms, err := c.number("timeout_ms", uint64(defaultWait.Milliseconds()), 1, uint64(wire.MaxWait.Milliseconds()))
+	w.timeout = time.Duration(ms) * time.Millisecond
+	return w, err
+}
+
+// awaitAgain is the pause before a wait is taken up again at a signer that turned it away.
+const awaitAgain = 100 * time.Millisecond
+
+// await moves the answers on, until each live request has the wanted status or time is up. It
+// can't fail: the answers are already true, and an error would hide an acknowledgement.
+func (c *call) await(requester string, answers []request.Answer, w wish) {
+	var behind []*request.Answer
+	var ids []string
+	for i := range answers {
+		if a := &answers[i]; a.Status != request.Unknown && a.Status < w.status && !a.Conflict {
+			behind, ids = append(behind, a), append(ids, a.ID)
+		}
+	}
+	if len(ids) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.r.Context(), w.timeout)
+	defer cancel()
+	records, err := c.group.Await(ctx, requester, ids, w.status)
+	for err != nil && sleep.For(ctx, awaitAgain) { // the signer lost its quorum or is catching up, which may pass
+		records, err = c.group.Await(ctx, requester, ids, w.status)
+	}
+	late := err != nil
+	if late && c.r.Context().Err() == nil {
+		records, err = c.records(requester, ids) // how far they came, and why they wait
+	}
+	if why, ok := errors.AsType[*request.Error](err); ok {
+		for _, a := range behind {
+			a.Waiting = why.Message
+		}
+	}
+	for i, r := range records {
+		if late && w.receipts && r.Status == request.Confirmed && r.Proof.Source == nil {
+			behind[i].Waiting = "its confirmation waits for a receipt" // the earlier answer stands
+		} else {
+			behind[i].Record = r
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"net/http"
+	"time"
+
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/server/api/wire"
+)
+
+// stream is an answer of endless lines.
+type stream struct {
+	*call
+	ctx        context.Context // ends when the client leaves or its credential expires
+	credential wire.Credential
+	who        reader
+	begun      bool             // the status line waits for the first run, so that a bad cursor gets its own status
+	lines      []byte           // the run being written
+	answers    []request.Answer // room for a run of confirmations
+}
+
+// streaming wraps an operation that writes lines until the client leaves, its credential stops being
+// good, or the signer can't go on.
+func streaming(serve func(*stream) error) func(*call) error {
+	return func(c *call) error {
+		credential, who, err := c.admit(&c.gate.streams)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithDeadline(c.r.Context(), time.Unix(credential.Expires, 0))
+		defer cancel()
+		s := &stream{call: c, ctx: ctx, credential: credential, who: who}
+		err = serve(s)
+		err = cmp.Or(checkExpiry(credential), err)
+		if !s.begun {
+			return explain(err)
+		}
+		_ = c.send(appendLine(nil, wire.Failure{Error: wire.NewError(explain(err))})) // the client may be gone
+		return nil
+	}
+}
+
+// flush sends the lines, if the reader may still have them.
+func (s *stream) flush() error {
+	now, err := s.identify(s.credential)
+	if err != nil {
+		return err
+	}
+	if now != s.who {
+		return errUnknownKey
+	}
+	if !s.begun {
+		s.begun = true
+		s.begin(http.StatusOK, "application/x-ndjson")
+	}
+	if err := s.send(s.lines); err != nil {
+		return err
+	}
+	s.lines = s.lines[:0]
+	return s.control.Flush()
+}
+
+// start returns the point that the call gives, or else the present one.
+func (c *call) start(present func(*treasury.Treasury) uint64) (uint64, error) {
+	if c.query.Has("after") {
+		return c.number("after", 0, 0, math.MaxInt64)
+	}
+	return view(c, func(t *treasury.Treasury) (uint64, error) { return present(t), nil })
+}
+
+// checkStart refuses a given start that is beyond the present, which would skip all until then.
+func (c *call) checkStart(after uint64, present func(*treasury.Treasury) uint64) error {
+	if !c.query.Has("after") || after == 0 {
+		return nil
+	}
+	beyond := func(t *treasury.Treasury) (bool, error) { return after > present(t), nil }
+	ahead, err := view(c, beyond)
+	if ahead { // a stream may have shown a position that only the signers' marks cover
+		ahead, err = viewBy(c, c.group.ViewStatuses, beyond)
+	}
+	if ahead {
+		return errAhead
+	}
+	return err
+}
+
+var errAhead = request.Errorf(request.CodeCursorAhead, "after", "the group has not come so far: take the present point from the balance")

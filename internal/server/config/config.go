@@ -1,0 +1,124 @@
+// Package config reads, checks and writes the configuration of a signer
+// process: its listeners, its data folder and the groups that it serves.
+//
+// Nothing here is shared with other signers; what they must agree on is in the
+// charter. Start at Load.
+package config
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"path/filepath"
+
+	"quorate/internal/base/tomlfile"
+	"quorate/internal/identity/directory"
+)
+
+const (
+	version = 1
+
+	// MaxGroups bounds the groups of one process.
+	MaxGroups = 1000
+
+	defaultCacheMiB  = 128
+	defaultMemoryMiB = 900
+)
+
+// File is the configuration as it is written. Relative paths start at the
+// file's own folder.
+type File struct {
+	Version        int    `toml:"version"`
+	Directory      string `toml:"directory"`
+	Data           string `toml:"data"`
+	PassphraseFile string `toml:"passphrase_file,omitempty"`
+	PlainKeys      bool   `toml:"plain_keys,omitempty"`
+	CacheMiB       int64  `toml:"cache_mib,omitempty"`
+	MemoryMiB      int64  `toml:"memory_mib,omitempty"`
+	LogLevel       string `toml:"log_level,omitempty"`
+	LogFormat      string `toml:"log_format,omitempty"`
+	// VectorSigning makes a signature cost about a sixth as much, on processors with AVX-512 IFMA. It
+	// is off by default because nobody outside the project has audited its arithmetic. Turn it on when
+	// signing limits the group, at fewer operators than can spend. See journal/vector-signing.md.
+	VectorSigning bool    `toml:"vector_signing,omitempty"`
+	Peer          Peer    `toml:"peer"`
+	API           API     `toml:"api"`
+	Admin         Admin   `toml:"admin,omitempty"`
+	Groups        []Group `toml:"group,omitempty"`
+}
+
+// Peer is the listener for other signers. Its links always use mutual TLS.
+type Peer struct {
+	Listen string `toml:"listen"`
+	// Via maps a peer's endpoint in the directory to the address that this
+	// host dials instead, such as a tunnel or a private network.
+	Via map[string]string `toml:"via,omitempty"`
+}
+
+// API is the listener for clients.
+type API struct {
+	Listen string `toml:"listen"`
+	// TLS asks for TLS on loopback. Beyond loopback it is always on.
+	TLS         bool   `toml:"tls,omitempty"`
+	Certificate string `toml:"certificate,omitempty"`
+	Key         string `toml:"key,omitempty"`
+}
+
+// Admin is the optional listener for health, metrics and the status page.
+type Admin struct {
+	Listen      string `toml:"listen,omitempty"`
+	TokenFile   string `toml:"token_file,omitempty"`
+	Certificate string `toml:"certificate,omitempty"`
+	Key         string `toml:"key,omitempty"`
+}
+
+// Group names one treasury of the directory, and this signer's keys for it.
+type Group struct {
+	Treasury string `toml:"treasury"`
+	Keys     string `toml:"keys"`
+}
+
+// Save writes the file.
+func (f File) Save(path string) error {
+	f.Version = version
+	return tomlfile.Write(path, f)
+}
+
+// Config is a checked configuration, with defaults filled in, paths resolved
+// and public files read. Keys stay locked until Unlock.
+type Config struct {
+	Data        string
+	CacheBytes  int64
+	MemoryBytes int64
+	LogLevel    slog.Level
+	LogJSON     bool
+	PeerListen  string
+	API, Admin  Listener
+	AdminToken  string
+	Seats       []Seat
+
+	VectorSigning bool
+
+	file           *tomlfile.File
+	plainKeys      bool
+	passphraseFile string
+}
+
+// Listener is where and how an HTTP server listens.
+type Listener struct {
+	Address     string // empty: don't listen
+	TLS         bool
+	Certificate *tls.Certificate // the operator's own; nil means the identity key
+}
+
+// Seat is this process's place in one group.
+type Seat struct {
+	*directory.Treasury
+	Endpoints []string // what to dial, by member
+	KeyFile   string
+	Handover  string // the predecessor's handover file; only founding needs it, and no setting names it
+
+	setting string // where the file names KeyFile, for errors
+}
+
+// Folder returns the data folder of one group.
+func (c *Config) Folder(s Seat) string { return filepath.Join(c.Data, s.Name) }

@@ -1,0 +1,173 @@
+package config
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"quorate/internal/base/infile"
+	"quorate/internal/base/tomlfile"
+	"quorate/internal/identity/directory"
+	"quorate/internal/identity/tlsid"
+)
+
+// minToken is the shortest admin token, in characters.
+const minToken = 16
+
+// Load reads the configuration and the public files that it names. It reports
+// every problem that it finds, each with its line. A data folder that is not
+// empty replaces the file's.
+func Load(path, data string) (*Config, error) {
+	var raw File
+	f, err := tomlfile.Read(path, version, &raw)
+	if err != nil {
+		return nil, err
+	}
+	c := &Config{
+		Data:           cmp.Or(data, f.Resolve(raw.Data)),
+		PeerListen:     raw.Peer.Listen,
+		VectorSigning:  raw.VectorSigning,
+		file:           f,
+		plainKeys:      raw.PlainKeys,
+		passphraseFile: f.Resolve(raw.PassphraseFile),
+	}
+	l := loader{f: f, c: c}
+	l.process(raw)
+	l.listeners(raw)
+	l.groups(raw)
+	if len(l.problems) > 0 {
+		return nil, errors.Join(l.problems...)
+	}
+	return c, nil
+}
+
+// loader fills a Config and collects the problems on the way.
+type loader struct {
+	f        *tomlfile.File
+	c        *Config
+	problems []error
+}
+
+func (l *loader) fail(key, format string, args ...any) {
+	l.problems = append(l.problems, l.f.Errorf(key, format, args...))
+}
+
+func (l *loader) process(raw File) {
+	if l.c.Data == "" {
+		l.fail("data", "missing: want the folder for the groups' data")
+	}
+	cache, memory := cmp.Or(raw.CacheMiB, defaultCacheMiB), cmp.Or(raw.MemoryMiB, defaultMemoryMiB)
+	const least, most = 384, 1 << 20
+	if memory < least || memory > most {
+		l.fail("memory_mib", "want %d to %d", least, most)
+	} else if cache < 1 || cache > memory/3 {
+		l.fail("cache_mib", "want 1 to %d, which is a third of memory_mib", memory/3)
+	}
+	l.c.CacheBytes, l.c.MemoryBytes = cache<<20, memory<<20
+	if l.c.LogLevel.UnmarshalText([]byte(cmp.Or(raw.LogLevel, "info"))) != nil {
+		l.fail("log_level", "want debug, info, warn or error, not %q", raw.LogLevel)
+	}
+	l.c.LogJSON = raw.LogFormat == "json"
+	if !slices.Contains([]string{"", "text", "json"}, raw.LogFormat) {
+		l.fail("log_format", "want text or json, not %q", raw.LogFormat)
+	}
+}
+
+func (l *loader) listeners(raw File) {
+	taken := map[string]string{}
+	address := func(key, listen string) {
+		if strings.HasPrefix(listen, ":") {
+			listen = "0.0.0.0" + listen
+		}
+		if err := directory.CheckAddress(listen); err != nil {
+			l.fail(key, "%w", err)
+		} else if other, ok := taken[listen]; ok {
+			l.fail(key, "%s is also %s", listen, other)
+		}
+		taken[listen] = key
+	}
+	address("peer.listen", raw.Peer.Listen)
+	address("api.listen", raw.API.Listen)
+	l.c.API = l.listener("api", raw.API.Listen, raw.API.Certificate, raw.API.Key)
+	l.c.API.TLS = l.c.API.TLS || raw.API.TLS
+	if raw.Admin != (Admin{}) {
+		address("admin.listen", raw.Admin.Listen)
+		l.c.Admin = l.listener("admin", raw.Admin.Listen, raw.Admin.Certificate, raw.Admin.Key)
+		l.adminToken(raw.Admin)
+	}
+}
+
+func (l *loader) listener(table, address, certificate, key string) Listener {
+	out := Listener{Address: address, TLS: certificate != "" || !tlsid.IsLoopback(address)}
+	switch {
+	case (certificate == "") != (key == ""):
+		l.fail(table, "certificate and key go together")
+	case certificate != "":
+		pair, err := tls.LoadX509KeyPair(l.f.Resolve(certificate), l.f.Resolve(key))
+		if err != nil {
+			l.fail(table+".certificate", "%w", err)
+		}
+		out.Certificate = &pair
+	}
+	return out
+}
+
+func (l *loader) adminToken(a Admin) {
+	if a.TokenFile == "" {
+		if a.Listen != "" && !tlsid.IsLoopback(a.Listen) {
+			l.fail("admin.listen", "an address beyond loopback needs token_file")
+		}
+		return
+	}
+	text, err := infile.Read(l.f.Resolve(a.TokenFile))
+	if l.c.AdminToken = strings.TrimSpace(string(text)); err != nil {
+		l.fail("admin.token_file", "%w", err)
+	} else if len(l.c.AdminToken) < minToken {
+		l.fail("admin.token_file", "the token must have at least %d characters", minToken)
+	}
+}
+
+func (l *loader) groups(raw File) {
+	for _, endpoint := range slices.Sorted(maps.Keys(raw.Peer.Via)) {
+		if err := errors.Join(directory.CheckAddress(endpoint), directory.CheckAddress(raw.Peer.Via[endpoint])); err != nil {
+			l.fail("peer.via."+endpoint, "%w", err)
+		}
+	}
+	if len(raw.Groups) > MaxGroups {
+		l.fail(fmt.Sprintf("group[%d]", MaxGroups), "one process serves at most %d groups", MaxGroups)
+		return
+	}
+	if raw.Directory == "" {
+		l.fail("directory", "missing: want the path of the directory file")
+		return
+	}
+	d, err := directory.Load(l.f.Resolve(raw.Directory))
+	if err != nil {
+		l.fail("directory", "%w", err)
+		return
+	}
+	seen := map[*directory.Treasury]bool{}
+	for i, g := range raw.Groups {
+		at := fmt.Sprintf("group[%d].", i)
+		t, err := d.Find(g.Treasury)
+		switch {
+		case err != nil:
+			l.fail(at+"treasury", "%w", err)
+		case seen[t]:
+			l.fail(at+"treasury", "%q is listed twice; a process is one signer of a group", t.Name)
+		case g.Keys == "":
+			l.fail(at+"keys", "missing: want the path of this signer's key file")
+		default:
+			seen[t] = true
+			seat := Seat{Treasury: t, Endpoints: t.Peers(), KeyFile: l.f.Resolve(g.Keys), setting: at + "keys"}
+			for member, endpoint := range seat.Endpoints {
+				seat.Endpoints[member] = cmp.Or(raw.Peer.Via[endpoint], endpoint)
+			}
+			l.c.Seats = append(l.c.Seats, seat)
+		}
+	}
+}

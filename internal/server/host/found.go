@@ -1,0 +1,141 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"quorate/internal/base/durable"
+	"quorate/internal/base/sleep"
+	"quorate/internal/chain/remote"
+	"quorate/internal/core/ledger"
+	"quorate/internal/server/config"
+	"quorate/internal/server/signer"
+)
+
+var (
+	// ErrFounded means that a group's data folder is already in use.
+	ErrFounded = errors.New("the data folder is not empty, so there is nothing to found")
+	// ErrUnderWay means that the ledger shows the group to have a history already.
+	ErrUnderWay = errors.New("the treasury has already spent coins, so it is too late to found it; a signer with an empty folder recovers from its peers")
+)
+
+// Found writes the start of a new group's history to the seat's data folder,
+// with the charter's opening coins, for which it waits on the ledger. An
+// interrupted call leaves nothing behind that a signer would use.
+//
+// It is for set-up only. A signer that lost its disk must start empty instead:
+// founded again, it would vouch to its peers that nothing has happened. Found
+// refuses if it can see that mistake on the ledger, but it can't always.
+func Found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Logger) error {
+	log = log.With("treasury", seat.Name)
+	folder := c.Folder(seat)
+	if entries, err := os.ReadDir(folder); len(entries) > 0 {
+		return fmt.Errorf("%s: %w", folder, ErrFounded)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var handover io.Reader
+	if seat.Handover != "" {
+		file, err := os.Open(seat.Handover)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }()
+		handover = file
+	}
+	client := remote.New(seat.Ledger.Address, seat.Ledger.Key)
+	defer client.Close()
+	pool, position := client.Treasury(seat.Charter.Wallet().Script()), seat.Charter.Opening.Position
+	if position > 0 {
+		if err := awaitPosition(ctx, pool, position, log); err != nil {
+			return err
+		}
+	}
+	if spentAfter(ctx, pool, position) {
+		return ErrUnderWay
+	}
+	// No treasury's name starts with a dot.
+	draft := filepath.Join(c.Data, ".founding-"+seat.Name)
+	if err := errors.Join(os.RemoveAll(draft), os.MkdirAll(draft, 0o700)); err != nil {
+		return err
+	}
+	due := every(progressInterval)
+	err := signer.Found(ctx, draft, seat.Charter, pool, handover, func(coins uint64) {
+		if due() {
+			log.Info("importing the opening coins", "coins", coins)
+		}
+	})
+	if err != nil {
+		if spentAfter(ctx, pool, position) {
+			err = ErrUnderWay // just now, which is why the coins lacked the opening's digest
+		}
+		return errors.Join(fmt.Errorf("found treasury %s: %w", seat.Name, err), os.RemoveAll(draft))
+	}
+	return publish(draft, folder)
+}
+
+// spentAfter reports whether the ledger shows a spend after position. One that
+// can't be reached shows none: a group without an opening may be founded first.
+func spentAfter(ctx context.Context, l ledger.Ledger, position uint64) (spent bool) {
+	ctx, stop := context.WithTimeout(ctx, 5*time.Second)
+	defer stop()
+	_ = l.Follow(ctx, ledger.Point{Position: position}, func(u ledger.Update) error {
+		spent = spent || len(u.Mempool) > 0 || slices.ContainsFunc(u.Entries, func(e ledger.Entry) bool { return len(e.Spends) > 0 })
+		if spent || u.Current {
+			stop()
+		}
+		return ctx.Err()
+	})
+	return spent
+}
+
+// publish renames a finished folder, durably.
+func publish(draft, folder string) error {
+	if err := os.Remove(folder); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.Rename(draft, folder); err != nil {
+		return err
+	}
+	return durable.SyncName(folder)
+}
+
+// awaitPosition waits for a ledger that may not have started, or caught up, yet.
+func awaitPosition(ctx context.Context, l ledger.Ledger, position uint64, log *slog.Logger) error {
+	for due := every(progressInterval); ; {
+		head, err := l.Head(ctx)
+		if err == nil && head >= position {
+			return nil
+		}
+		if report := due(); report && err != nil {
+			log.Info("waiting for the ledger", "error", err)
+		} else if report {
+			log.Info("waiting for the opening coins", "position", head, "want", position)
+		}
+		if !sleep.For(ctx, 250*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+}
+
+const progressInterval = 3 * time.Second
+
+// every returns a function that reports true at most once an interval.
+func every(interval time.Duration) func() bool {
+	last := time.Now()
+	return func() bool {
+		if time.Since(last) < interval {
+			return false
+		}
+		last = time.Now()
+		return true
+	}
+}

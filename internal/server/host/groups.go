@@ -1,0 +1,165 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/identity/keys"
+	"quorate/internal/server/config"
+	"quorate/internal/server/signer"
+)
+
+// parallelGroups bounds how many groups open or close their folders at once.
+const parallelGroups = 8
+
+// group is one seat and its signer. It doesn't change once it is in the table.
+type group struct {
+	seat   config.Seat
+	keys   *keys.Signer
+	signer *signer.Signer // nil if the group has failed
+	err    error          // why it failed
+}
+
+func (h *host) unlock(c *config.Config, seats []config.Seat) ([]group, error) {
+	groups := make([]group, len(seats))
+	for i, seat := range seats {
+		k, err := c.Unlock(seat, h.lock)
+		if err != nil {
+			return nil, err
+		}
+		groups[i] = group{seat: seat, keys: k}
+	}
+	return groups, nil
+}
+
+// start enters some of a configuration's groups in the table, running or failed.
+func (h *host) start(all *config.Config, groups []group) {
+	calls := h.ledgerCalls(all)
+	var starting errgroup.Group
+	starting.SetLimit(parallelGroups)
+	for _, g := range groups {
+		h.identities.Add(g.keys.Identity)
+		c := signer.Config{
+			Charter:   g.seat.Charter,
+			Keys:      g.keys,
+			Dir:       h.config.Folder(g.seat),
+			Network:   h.network,
+			Endpoints: g.seat.Endpoints,
+			Ledger:    h.ledger(g.seat.Ledger, calls).Treasury(g.seat.Charter.Wallet().Script()),
+			Cache:     h.cache,
+			Filters:   h.filters,
+			Log:       h.log.With("treasury", g.seat.Name),
+
+			VectorSigning: h.config.VectorSigning,
+			SigningAlarm:  h.alarm,
+		}
+		starting.Go(func() error {
+			if g.signer, g.err = signer.Start(c); g.err != nil {
+				c.Log.Error("the group could not start", "error", g.err)
+			} else {
+				go h.watch(g.signer)
+			}
+			h.groups.put(g)
+			return nil
+		})
+	}
+	_ = starting.Wait() // failures are in the table
+}
+
+func (h *host) watch(s *signer.Signer) {
+	<-s.Done()
+	select {
+	case h.ended <- struct{}{}:
+	default: // a reap is due anyway, and it looks at every group
+	}
+}
+
+// reap releases the groups that stopped by themselves, and marks them failed.
+func (h *host) reap() {
+	for _, g := range h.groups.all() {
+		if g.signer == nil {
+			continue
+		}
+		select {
+		case <-g.signer.Done():
+			cause := g.signer.Err()
+			_ = g.signer.Stop() // after a failure, closing only repeats the cause
+			h.log.Error("the group stopped; repair the cause, then send SIGHUP", "treasury", g.seat.Name, "error", cause)
+			h.groups.put(group{seat: g.seat, keys: g.keys, err: cause})
+		default:
+		}
+	}
+}
+
+func (h *host) stop(groups []group) error {
+	errs := make([]error, len(groups))
+	var stopping errgroup.Group
+	stopping.SetLimit(parallelGroups)
+	for i, g := range groups {
+		h.groups.remove(g)
+		if g.signer == nil {
+			continue
+		}
+		stopping.Go(func() error {
+			if err := g.signer.Stop(); err != nil {
+				errs[i] = fmt.Errorf("stop treasury %s: %w", g.seat.Name, err)
+			}
+			return nil
+		})
+	}
+	_ = stopping.Wait() // failures are in errs
+	return errors.Join(errs...)
+}
+
+// reload brings the groups in line with the files. Groups that stay keep
+// running, and only learn their peers' endpoints. Failed ones start again.
+func (h *host) reload(configFile, data string) error {
+	c, err := config.Load(configFile, data)
+	if err != nil {
+		return err
+	}
+	if c.Data != h.config.Data {
+		return errors.New("the data folder changes only with a restart")
+	}
+	files, err := divideFiles(c)
+	if err != nil {
+		return err
+	}
+	var kept, dropped []group
+	added := slices.Clone(c.Seats)
+	for _, g := range h.groups.all() {
+		i := slices.IndexFunc(added, g.continuesAs)
+		if i < 0 {
+			dropped = append(dropped, g)
+			continue
+		}
+		g.seat = added[i]
+		kept, added = append(kept, g), slices.Delete(added, i, i+1)
+	}
+	fresh, err := h.unlock(c, added)
+	if err != nil {
+		return err
+	}
+	if err := h.stop(dropped); err != nil {
+		h.log.Error("a group did not stop cleanly", "error", err)
+	}
+	for _, g := range kept {
+		g.signer.SetEndpoints(g.seat.Endpoints)
+		h.groups.put(g)
+	}
+	h.files = files
+	h.web.api.Resize(files.API)
+	h.start(c, fresh)
+	h.log.Info("reloaded", "kept", len(kept), "started", len(fresh), "stopped", len(dropped))
+	return nil
+}
+
+// continuesAs reports whether the running signer can serve seat without a restart.
+func (g group) continuesAs(seat config.Seat) bool {
+	return g.signer != nil && g.seat.Name == seat.Name &&
+		g.seat.Charter.Fingerprint() == seat.Charter.Fingerprint() &&
+		g.seat.Ledger.Address == seat.Ledger.Address && g.seat.Ledger.Key.Equal(seat.Ledger.Key)
+}

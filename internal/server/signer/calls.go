@@ -1,0 +1,104 @@
+package signer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"time"
+
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+)
+
+var errStopped = &request.Error{Code: request.CodeUnavailable, Message: "this signer has stopped"}
+
+// ask runs start on the loop, and waits for it to call answer, then or later.
+func ask[T any](ctx context.Context, s *Signer, start func(l *loop, now time.Time, answer func(T, error))) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	var none T
+	select {
+	case <-s.done:
+		return none, errStopped
+	default:
+	}
+	s.inbox.post(func(l *loop, now time.Time) {
+		start(l, now, func(value T, err error) { results <- result{value, err} })
+	})
+	select {
+	case r := <-results:
+		return r.value, r.err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	case <-s.done:
+		return none, errStopped
+	}
+}
+
+// Requester returns the name that the present policy gives a key.
+func (s *Signer) Requester(key ed25519.PublicKey) (string, bool) {
+	return s.policy.Load().Requester(key)
+}
+
+// Submit orders a batch whose signature the caller has checked. It returns an answer for each item
+// once a quorum has stored and derived them. After an error the outcome is unknown.
+func (s *Signer) Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error) {
+	return ask(ctx, s, func(l *loop, now time.Time, answer func([]request.Answer, error)) {
+		l.replica.Submit(now, b, answer)
+	})
+}
+
+// Approve orders an operator's approval whose signature the caller has checked.
+func (s *Signer) Approve(ctx context.Context, a *charter.Approval) error {
+	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
+		l.replica.Approve(now, a, func(err error) { answer(struct{}{}, err) })
+	})
+	return err
+}
+
+// View runs read on a state that holds all that any signer has told any client so far. It runs on
+// the loop, so it must be quick. What it read may be used only if View returns nil.
+func (s *Signer) View(ctx context.Context, read func(*treasury.Treasury) error) error {
+	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
+		l.replica.Read(now, read, func(err error) { answer(struct{}{}, err) })
+	})
+	return err
+}
+
+// ViewStatuses is like [Signer.View] for a read that shows requests' present statuses.
+func (s *Signer) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
+	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
+		l.replica.ReadStatuses(now, read, func(err error) { answer(struct{}{}, err) })
+	})
+	return err
+}
+
+// Lookup returns the records of a requester's ids, never older than any signer has shown before.
+func (s *Signer) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
+	return ask(ctx, s, func(l *loop, now time.Time, answer func([]request.Record, error)) {
+		l.replica.Lookup(now, requester, ids, answer)
+	})
+}
+
+// Await returns the records of ids once each has reached want, or is refused. The caller must have
+// learnt from Submit or Lookup, at this signer, that they exist.
+func (s *Signer) Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error) {
+	cancel := func() {} // only the loop touches it
+	records, err := ask(ctx, s, func(l *loop, now time.Time, answer func([]request.Record, error)) {
+		cancel = l.replica.Await(now, requester, ids, want, answer)
+	})
+	if ctx.Err() != nil {
+		s.inbox.post(func(*loop, time.Time) { cancel() })
+	}
+	return records, err
+}
+
+// SummaryAt returns the treasury's figures after an epoch of the last few seconds.
+func (s *Signer) SummaryAt(ctx context.Context, epoch uint64) (treasury.Summary, error) {
+	return ask(ctx, s, func(l *loop, now time.Time, answer func(treasury.Summary, error)) {
+		l.replica.SummaryAt(now, epoch, answer)
+	})
+}

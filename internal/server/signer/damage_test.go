@@ -1,0 +1,209 @@
+package signer_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"quorate/client"
+	"quorate/internal/core/order"
+	"quorate/internal/core/request"
+	"quorate/internal/server/api/apitest"
+	"quorate/internal/server/signer"
+	"quorate/internal/server/signer/signertest"
+)
+
+// flipBit changes the newest copy of a text in some of a data folder's files, and reports whether it found one.
+func flipBit(t *testing.T, dir, files, text string) bool {
+	paths, err := filepath.Glob(filepath.Join(dir, "current", files))
+	check(t, err)
+	for _, path := range slices.Backward(paths) {
+		content, err := os.ReadFile(path)
+		check(t, err)
+		if at := bytes.LastIndex(content, []byte(text)); at >= 0 {
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			check(t, err)
+			_, err = file.WriteAt([]byte{content[at] ^ 1}, int64(at))
+			check(t, errors.Join(err, file.Close()))
+			return true
+		}
+	}
+	return false
+}
+
+func oldID(n int) string { return fmt.Sprintf("old-%060d", n) }
+
+func rottenID(member int) string { return oldID(100 + 200*member) }
+
+// rottenGroup returns a group in which some members each have one flipped bit, in an old record of their own.
+func rottenGroup(t *testing.T, rotten order.Set) *signertest.Group {
+	const requests = 20_000 // enough for a checkpoint
+	g := signertest.Start(t)
+	var refused sync.WaitGroup
+	for n := range requests {
+		if n == 2000 { // so that the checkpoint has those that go bad
+			refused.Wait()
+		}
+		refused.Add(1)
+		w := client.Withdrawal{ID: oldID(n), Address: apitest.Address(1), Amount: 1e15}
+		g.Client.Send(t.Context(), w, func(client.Result, error) { refused.Done() })
+	}
+	refused.Wait()
+	for i := range rotten.All() {
+		g.Await("a page is on the disk", order.Set(0).With(i), func(signer.Health) bool {
+			return flipBit(t, g.Dirs[i], "state/*.volume", rottenID(i))
+		})
+	}
+	g.Pay("unnoticed")
+	g.Await("all are well", everyone, well)
+	return g
+}
+
+// wantWhole checks that all are ready witnesses, have every damaged record, and have set nothing aside.
+func wantWhole(t *testing.T, g *signertest.Group) {
+	t.Helper()
+	g.Await("all are ready", everyone, func(h signer.Health) bool { return h.Ready && h.Witness })
+	for i := range signertest.Size {
+		for member := range signertest.Size {
+			if r := lookUp(t, g, i, rottenID(member)); r.Status != request.Refused {
+				t.Errorf("signer %d has %+v", i, r)
+			}
+		}
+		if g.Logged(i, "setting the data aside") > 0 {
+			t.Errorf("signer %d set its disk aside", i)
+		}
+	}
+	g.Pay("afterwards")
+}
+
+func TestACopyIsTakenFromDisksWithOneBadBitEach(t *testing.T) {
+	const wiped = signertest.Size - 1
+	g := rottenGroup(t, everyone.Without(wiped))
+	check(t, g.Signer(wiped).Stop())
+	check(t, os.RemoveAll(g.Dirs[wiped]))
+	g.Run(wiped)
+	wantWhole(t, g)
+}
+
+// restartAll stops every member, harms its folder, and starts it again.
+func restartAll(t *testing.T, g *signertest.Group, harm func(member int)) {
+	for i := range signertest.Size {
+		check(t, g.Signer(i).Stop())
+	}
+	for i := range signertest.Size {
+		harm(i)
+		g.Run(i)
+	}
+}
+
+// One group meets each kind of damage in turn, at all seven at once, since filling it takes seconds.
+func TestAGroupOutlivesDamageAtEverySigner(t *testing.T) {
+	g := rottenGroup(t, everyone)
+	rot := func(i int) {
+		if !flipBit(t, g.Dirs[i], "state/*.volume", rottenID(i)) {
+			t.Fatalf("signer %d has no such page", i)
+		}
+	}
+	mended := func(n int) {
+		t.Helper()
+		for i := range signertest.Size {
+			g.Await("the damage is mended", order.Set(0).With(i), func(signer.Health) bool { return g.Logged(i, "is whole again") >= n })
+		}
+		wantWhole(t, g)
+	}
+
+	t.Log("the scrub finds it")
+	for i := range signertest.Size {
+		for more := true; more; {
+			u, err := g.Signer(i).Scrub(g.Context())
+			check(t, err)
+			more = u.Scrubbing
+		}
+	}
+	mended(1)
+	if disk := g.Signer(0).Health().Disk; disk.Damaged != 0 || disk.Mended != 1 || disk.Scrubbed == 0 || disk.ScrubbedAt.IsZero() {
+		t.Errorf("after a pass: %+v", disk)
+	}
+	first, err := g.Signer(0).Scrub(g.Context())
+	check(t, err)
+
+	t.Log("the start finds it, in a batch that it replays")
+	restartAll(t, g, rot)
+	mended(2)
+	if disk := g.Signer(0).Health().Disk; !first.Scrubbing || !disk.Scrubbing {
+		t.Errorf("the scrub was %+v, and after a restart is %+v", first, disk)
+	}
+
+	t.Log("the plan finds it, when the requests are sent again")
+	restartAll(t, g, func(int) {}) // so that no page is cached
+	g.Await("all are well", everyone, well)
+	for i := range signertest.Size {
+		rot(i)
+	}
+	for i := range signertest.Size {
+		w := client.Withdrawal{ID: rottenID(i), Address: apitest.Address(1), Amount: 1e15}
+		if result, err := g.Client.Withdraw(g.Context(), w, client.Confirmed); result.Status != client.Refused {
+			t.Fatalf("sent again: %+v, %v", result, err)
+		}
+	}
+	mended(3)
+
+	t.Log("the index is damaged")
+	restartAll(t, g, func(i int) {
+		tables, err := filepath.Glob(filepath.Join(g.Dirs[i], "current", "state", "*.sst"))
+		check(t, err)
+		check(t, os.Truncate(tables[0], 10))
+	})
+	wantWhole(t, g)
+	for i := range signertest.Size {
+		if g.Logged(i, "salvaged") != 1 {
+			t.Errorf("signer %d salvaged nothing", i)
+		}
+	}
+}
+
+func TestASignerWithADamagedLogOfBlocksKeepsItsState(t *testing.T) {
+	g := signertest.Start(t)
+	g.Pay(strings.Repeat("x", 40))
+	check(t, g.Signer(0).Stop())
+	check(t, os.Truncate(filepath.Join(g.Dirs[0], "current", "blocks", "0000000001.segment"), 100))
+	for i := 4; i < signertest.Size; i++ {
+		check(t, g.Signer(i).Stop())
+	}
+	g.Run(0)
+	if h := g.Signer(0).Health(); h.Witness || h.Phase == "snapshot" {
+		t.Errorf("it may have forgotten a block, and has its state, yet it is %+v", h)
+	}
+	g.Run(4)
+	g.Run(5)
+	g.Await("it is a witness again", order.Set(0).With(0), func(h signer.Health) bool { return h.Ready && h.Witness })
+	g.Pay("afterwards")
+}
+
+// Without the scrub the restart would leave no witness.
+func TestDamagedLogsOfBlocksAreFoundBeforeAllRestart(t *testing.T) {
+	g := signertest.Start(t)
+	g.Pay("first")
+	for i := range signertest.Size {
+		file, err := os.OpenFile(filepath.Join(g.Dirs[i], "current", "blocks", "0000000001.segment"), os.O_WRONLY, 0)
+		check(t, err)
+		_, err = file.WriteAt([]byte("damage"), 100)
+		check(t, errors.Join(err, file.Close()))
+	}
+	for i := range signertest.Size {
+		g.Await("the log is salvaged", order.Set(0).With(i), func(signer.Health) bool {
+			_, _ = g.Signer(i).Scrub(g.Context()) // it fails with the damage
+			return g.Logged(i, "salvaged") == 1
+		})
+		g.Pay(fmt.Sprint("after ", i))
+		g.Await("all are witnesses", everyone, func(h signer.Health) bool { return h.Ready && h.Witness })
+	}
+	restartAll(t, g, func(int) {})
+	g.Pay("afterwards")
+}

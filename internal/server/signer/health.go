@@ -1,0 +1,103 @@
+package signer
+
+import (
+	"context"
+	"time"
+
+	"quorate/internal/core/replica"
+	"quorate/internal/core/treasury"
+)
+
+// Health describes a signer as it sees itself. It is for operators, and promises nothing to clients.
+type Health struct {
+	Member int
+	Phase  string // recovering, catching-up, snapshot, ready, no-quorum, halted, unresponsive or stopped
+	Detail string
+	Stalls []replica.Stall // what keeps payments from going through
+
+	Ready           bool // it takes clients' calls, and is level with its group
+	Signing         bool
+	LedgerConnected bool
+	Witness         bool // its disk counts for peers that are recovering
+	Paused          bool
+
+	VectorSigning    bool   // it is in use
+	VectorSignatures uint64 // inputs signed by it in this run
+	SigningAlarm     string // why a check of its own signatures failed, if one ever has
+
+	Round, Epoch uint64
+	Peers        []PeerHealth // all members, itself included, in the charter's order
+	Summary      treasury.Summary
+	Queued       int    // requests waiting for a block
+	Unsigned     int    // planned templates that the ledger has not shown yet
+	Signatures   uint64 // inputs signed in this run
+	Widened      uint64 // signing timeouts in this run
+	Disk         replica.Upkeep
+	// Waits holds the recent wait of each stage: order, vote, sign and confirm.
+	Waits map[string]time.Duration
+}
+
+// PeerHealth describes one member of the group.
+type PeerHealth struct {
+	Name           string
+	Connected      bool
+	Timely         bool // its blocks are making their rounds
+	Twins          bool // it has signed two blocks for one round
+	Problem        string
+	Neglects       []replica.Duty // what it is overdue with, though it is connected
+	Speaks         int            // the latest rules that its program knows, by its last ordered block; 0 if unknown
+	Lag            uint64         // rounds since its latest block
+	Sent, Received uint64         // bytes
+}
+
+// Health describes the signer as it is now. If the loop does not answer, it says so, beside older figures.
+func (s *Signer) Health() Health {
+	ctx, cancel := context.WithTimeout(context.Background(), longestTurn)
+	defer cancel()
+	h, err := ask(ctx, s, func(l *loop, now time.Time, answer func(Health, error)) { answer(l.describe(now), nil) })
+	if err == nil {
+		s.health.Store(&h)
+		return h
+	}
+	stale := *s.health.Load()
+	stale.Ready, stale.Signing, stale.Phase, stale.Detail = false, false, string(replica.Unresponsive), unresponsiveReason
+	stale.Stalls = []replica.Stall{{Cause: replica.Unresponsive, Reason: unresponsiveReason}}
+	if ctx.Err() == nil {
+		stale.Phase, stale.Detail, stale.Stalls = "stopped", "", nil
+		if err := s.Err(); err != nil {
+			stale.Detail = err.Error()
+		}
+	}
+	return stale
+}
+
+func (l *loop) describe(now time.Time) Health {
+	r := l.replica.Report(now)
+	h := Health{
+		Member: l.self, Phase: r.Phase, Detail: r.Detail, Stalls: r.Stalls,
+		Ready: r.Ready, Signing: r.Signing, LedgerConnected: r.LedgerConnected, Witness: r.Witness,
+		Round: r.Round, Epoch: r.Epoch, Queued: r.Queued, Unsigned: r.Unsigned,
+		Signatures: r.Signatures, Widened: r.Widened, Disk: l.replica.Upkeep(),
+		Waits: map[string]time.Duration{
+			"order": r.Waits.Order, "vote": r.Waits.Vote, "sign": r.Waits.Sign, "confirm": r.Waits.Confirm,
+		},
+	}
+	h.VectorSigning, h.VectorSignatures = l.wallet.Vector(), l.wallet.VectorSignatures()
+	if cause := l.cfg.SigningAlarm.Cause(); cause != nil {
+		h.SigningAlarm = cause.Error()
+	}
+	for i, link := range l.links.Peers() {
+		h.Peers = append(h.Peers, PeerHealth{
+			Name: l.cfg.Charter.Members[i].Name, Connected: link.Heard || i == l.self, Problem: link.Problem,
+			Timely: !r.Absent.Has(i), Twins: r.Twins.Has(i), Lag: max(r.Round, r.Latest[i]) - r.Latest[i],
+			Sent: link.Sent, Received: link.Received, Neglects: l.replica.Neglected(i),
+		})
+	}
+	if t := l.replica.Treasury(); t != nil {
+		h.Summary, h.Paused = t.Summary(), t.Rules().Paused
+		for i := range h.Peers {
+			h.Peers[i].Speaks = t.Speaks(i)
+		}
+	}
+	return h
+}

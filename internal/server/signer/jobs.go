@@ -1,0 +1,174 @@
+package signer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"quorate/internal/base/background"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/sleep"
+	"quorate/internal/core/catchup"
+	"quorate/internal/core/cosign"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/order"
+	"quorate/internal/core/replica"
+)
+
+const (
+	submitTimeout = 10 * time.Second
+	pingInterval  = time.Second // while there is signing to do
+	ledgerRetry   = 100 * time.Millisecond
+)
+
+var errDropFeed = errors.New("the signer has no use for the feed now")
+
+func (l *loop) startJobs(out replica.Effects) {
+	for _, job := range out.Submit {
+		l.work.Go(func() { l.submit(job) })
+	}
+	for _, job := range out.Sign {
+		l.inTurn(l.pools.signing, func() { l.sign(job) })
+	}
+	if len(out.Sign) > 0 && time.Since(l.pingedAt) > pingInterval || l.pingedAt.IsZero() && l.dropFeed != nil {
+		l.pingedAt = time.Now()
+		l.work.Go(l.ping)
+	}
+	for _, job := range out.Check {
+		l.inTurn(l.pools.signing, func() { l.check(job) })
+	}
+	for _, task := range out.Serve {
+		l.inTurn(l.pools.serving, func() { l.serve(task) })
+	}
+	if out.Sync != nil {
+		l.work.Go(func() {
+			err := out.Sync.Run()
+			l.postBack(func(time.Time) { l.replica.Synced(err) })
+		})
+	}
+	if out.AskHead != 0 {
+		l.work.Go(func() {
+			head, err := l.head()
+			l.postBack(func(time.Time) { l.replica.LedgerHead(out.AskHead, head, err) })
+		})
+	}
+}
+
+func (l *loop) inTurn(p *pool, job func()) {
+	l.work.Add(1)
+	p.add(l, func() {
+		defer l.work.Done()
+		if l.ctx.Err() == nil {
+			job()
+		}
+	})
+}
+
+func (l *loop) sign(job *cosign.Job) {
+	templates := make([]*bitcoin.Template, len(job.Items))
+	for i, item := range job.Items {
+		templates[i] = item.Template
+	}
+	rest, signatures := l.wallet.SignTemplates(l.cfg.Charter.Wallet(), templates), make([]cosign.Signatures, len(job.Items))
+	for i, item := range job.Items {
+		n := len(item.Template.Inputs)
+		signatures[i], rest = rest[:n:n], rest[n:]
+	}
+	l.postBack(func(time.Time) { l.replica.Signed(job, signatures) })
+}
+
+func (l *loop) check(job *cosign.Job) {
+	bad := make([]order.Set, len(job.Items))
+	var culprits order.Set
+	for i, item := range job.Items {
+		for member, signatures := range item.Signatures {
+			// One forgery condemns the rest of a signer's shares in the job, unchecked.
+			if signatures != nil && (culprits.Has(member) || !l.cfg.Charter.Wallet().Verify(member, item.Template, signatures)) {
+				bad[i], culprits = bad[i].With(member), culprits.With(member)
+			}
+		}
+	}
+	for member := range culprits.All() {
+		l.cfg.Log.Warn("bad signatures", "from", l.cfg.Charter.Members[member].Name)
+	}
+	l.postBack(func(now time.Time) { l.replica.Checked(now, job, bad) })
+}
+
+func (l *loop) submit(job *cosign.Job) {
+	transactions := make([][]byte, len(job.Items))
+	for i, item := range job.Items {
+		transactions[i] = l.cfg.Charter.Wallet().Assemble(item.Template, item.Signatures)
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, submitTimeout)
+	defer cancel()
+	results, err := l.cfg.Ledger.Submit(ctx, transactions)
+	if err != nil {
+		results = nil
+		l.cfg.Log.Debug("no answer from the ledger", "error", err)
+	}
+	l.postBack(func(now time.Time) { l.replica.Submitted(now, job, results) })
+}
+
+func (l *loop) head() (uint64, error) {
+	ctx, cancel := context.WithTimeout(l.ctx, submitTimeout)
+	defer cancel()
+	return l.cfg.Ledger.Head(ctx)
+}
+
+func (l *loop) ping() {
+	start := time.Now()
+	if _, err := l.head(); err == nil {
+		took := time.Since(start)
+		l.postBack(func(time.Time) { l.replica.LedgerRoundTrip(took) })
+	}
+}
+
+func (l *loop) serve(task *catchup.Task) {
+	pacer := background.Begin(background.Serving, l.ctx.Done())
+	task.Rest = pacer.Rest
+	reply, err := task.Run()
+	l.postBack(func(now time.Time) { l.replica.Served(now, task, reply, err) })
+	pacer.Rest()
+}
+
+// startFollowing connects to the ledger's feed if the replica wants it and nobody is reading it.
+func (l *loop) startFollowing() {
+	if l.dropFeed != nil {
+		return
+	}
+	if after, ok := l.replica.FollowFrom(); ok {
+		ctx, drop := context.WithCancelCause(l.ctx)
+		l.dropFeed = drop
+		l.work.Go(func() { l.follow(ctx, drop, after) })
+	}
+}
+
+// follow reads one stream. It runs a few updates ahead of the loop at most.
+func (l *loop) follow(ctx context.Context, drop context.CancelCauseFunc, after ledger.Point) {
+	defer drop(nil)
+	ahead, delivered := make(chan struct{}, 64), false
+	err := l.cfg.Ledger.Follow(ctx, after, func(u ledger.Update) error {
+		select {
+		case ahead <- struct{}{}:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		delivered = true
+		l.postBack(func(now time.Time) {
+			if <-ahead; ctx.Err() == nil && !l.replica.Observe(now, u) {
+				drop(errDropFeed)
+			}
+		})
+		return nil
+	})
+	lost := ctx.Err() == nil
+	l.postBack(func(time.Time) {
+		l.replica.LedgerLost(err)
+		if lost && (delivered || !l.feedLost) {
+			l.cfg.Log.Warn("can't follow the ledger", "error", err)
+		}
+		l.feedLost = lost
+	})
+	sleep.For(l.ctx, ledgerRetry)
+	l.postBack(func(time.Time) { l.dropFeed = nil })
+}

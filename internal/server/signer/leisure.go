@@ -1,0 +1,38 @@
+package signer
+
+import (
+	"sync"
+	"time"
+
+	"quorate/internal/core/replica"
+)
+
+const (
+	leisurePerRound = 500 * time.Microsecond // for each round a second and core
+	// countFor is short, or a process that was idle would be swamped by such rounds when load begins.
+	countFor = 100 * time.Millisecond
+)
+
+// rounds counts those of all groups in the process.
+var rounds roundCount
+
+// roundCount spaces out the rounds that nobody waits for, the more the busier the process is. Hundreds
+// of quiet groups would otherwise spend most of a core on them.
+type roundCount struct {
+	mu      sync.Mutex
+	count   int
+	since   time.Time
+	leisure time.Duration
+}
+
+// add counts rounds, and returns the leisure that the latest rate calls for.
+func (c *roundCount) add(now time.Time, n, cores int) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.count += n
+	if elapsed := now.Sub(c.since); elapsed >= countFor {
+		c.leisure = time.Duration(float64(leisurePerRound) * float64(c.count) / elapsed.Seconds() / float64(cores))
+		c.count, c.since = 0, now
+	}
+	return min(max(c.leisure, replica.MinLeisure), replica.MaxLeisure)
+}

@@ -1,0 +1,62 @@
+package signer
+
+import (
+	"context"
+	"time"
+
+	"quorate/internal/core/notary"
+	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
+	"quorate/internal/core/request"
+	"quorate/internal/server/peer"
+)
+
+// firstNotary is the version of the plan that the first programs with a notary know.
+const firstNotary = 3
+
+var errNoOrderedState = &request.Error{Code: request.CodeRecovering, Message: "this signer is catching up with its group"}
+
+// Prove returns a proof for each record, of any age, which this signer has given as received, refused or
+// confirmed. It takes one exchange with the peers, and no round.
+func (s *Signer) Prove(ctx context.Context, records []request.Record, f receipt.Format) ([]receipt.Proof, error) {
+	return s.notary.Prove(ctx, records, f)
+}
+
+// notaryHost is the signer, as its notary sees it.
+type notaryHost struct{ *Signer }
+
+var _ notary.Host = notaryHost{}
+
+func (h notaryHost) Send(to int, data []byte) { h.links.Send(to, peer.Live, data) }
+
+func (h notaryHost) Notaries(ctx context.Context) (order.Set, error) {
+	links := h.links.Peers()
+	return ask(ctx, h.Signer, func(l *loop, _ time.Time, answer func(order.Set, error)) {
+		notaries, t := order.Set(0).With(h.self), l.replica.Treasury()
+		for member, link := range links {
+			if link.Heard && t != nil && t.Speaks(member) >= firstNotary {
+				notaries = notaries.With(member)
+			}
+		}
+		answer(notaries, nil)
+	})
+}
+
+func (h notaryHost) Read(ctx context.Context, numbers []uint64) (notary.Page, error) {
+	return ask(ctx, h.Signer, func(l *loop, now time.Time, answer func(notary.Page, error)) {
+		t := l.replica.OrderedState(now)
+		if t == nil {
+			answer(notary.Page{}, errNoOrderedState)
+			return
+		}
+		began, records := time.Now(), make([]request.Record, len(numbers))
+		for i, number := range numbers {
+			var err error
+			if records[i], err = t.Request(number); err != nil {
+				answer(notary.Page{}, l.replica.ReadFailed(err))
+				return
+			}
+		}
+		answer(notary.Page{Records: records, Took: time.Since(began)}, nil)
+	})
+}

@@ -1,0 +1,207 @@
+// Package signer runs one replica on a real disk, network, ledger and clock.
+//
+// One goroutine, the loop in loop.go, owns the replica. Everything else reaches it by posting an
+// event: peers' messages, parsed on their links' goroutines; clients' calls (calls.go); the ledger's
+// feed and the results of jobs (jobs.go). The loop takes all the events that are waiting, advances
+// the replica once, and starts whatever that asks for. So the busier it is, the larger its batches.
+package signer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store"
+	"quorate/internal/core/checkpoint"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/notary"
+	"quorate/internal/core/replica"
+	"quorate/internal/core/treasury/ids"
+	"quorate/internal/crypto/ecdsa"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/keys"
+	"quorate/internal/server/peer"
+)
+
+// Config is what a signer needs to serve one group.
+type Config struct {
+	Charter   *charter.Charter
+	Keys      *keys.Signer
+	Dir       string // the data folder; a missing one is an empty disk
+	Network   *peer.Network
+	Endpoints []string // the members' peer addresses, in the charter's order
+	Ledger    ledger.Ledger
+	Cache     *store.Cache
+	Filters   *ids.Budget // the process's; nil gives the signer its own
+	Log       *slog.Logger
+
+	VectorSigning bool         // see config.File
+	SigningAlarm  *ecdsa.Alarm // the process's; nil gives the signer its own
+}
+
+// Signer is one member of one group, running. Its methods are safe for concurrent use.
+type Signer struct {
+	cfg    Config
+	self   int
+	wallet *ecdsa.Signer
+	parser *replica.Parser
+	links  *peer.Group
+	notary *notary.Notary
+	inbox  inbox
+	pools  pools
+
+	policy    atomic.Pointer[charter.Policy]
+	farBehind atomic.Bool
+	health    atomic.Pointer[Health] // the last one made, for when the loop is too busy to be asked
+
+	stop context.CancelFunc
+	done chan struct{}
+	err  error // set before done closes
+}
+
+// Found creates the data folder with which a member of a new group begins. If the charter names an
+// opening pool, Found imports it from l, and calls progress with the coins read so far.
+func Found(ctx context.Context, dir string, c *charter.Charter, l ledger.Ledger, handover io.Reader, progress func(coins uint64)) error {
+	folder, err := store.Open(dir, store.Options{})
+	if err != nil {
+		return err
+	}
+	var coins func(each func([]bitcoin.Coin) error) error
+	if c.Opening != (charter.Opening{}) {
+		coins = func(each func([]bitcoin.Coin) error) error {
+			var read uint64
+			return l.Coins(ctx, c.Opening.Position, func(chunk []bitcoin.Coin) error {
+				if read += uint64(len(chunk)); progress != nil {
+					progress(read)
+				}
+				return each(chunk)
+			})
+		}
+	}
+	return errors.Join(replica.FoundFrom(folder.Disk, c, coins, handover), folder.Close())
+}
+
+// Start opens the data folder and joins the group. The signer catches up by itself.
+func Start(cfg Config) (*Signer, error) {
+	self, ok := cfg.Keys.Place(cfg.Charter)
+	if !ok {
+		return nil, errors.New("the keys are not those of any member of the charter")
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	cfg.Filters = cmp.Or(cfg.Filters, ids.NewBudget(ids.DefaultBudget))
+	cfg.SigningAlarm = cmp.Or(cfg.SigningAlarm, new(ecdsa.Alarm))
+	shared, err := processPools()
+	if err != nil {
+		return nil, err
+	}
+	s := &Signer{cfg: cfg, self: self, pools: shared, parser: replica.NewParser(cfg.Charter), done: make(chan struct{})}
+	s.wallet = ecdsa.NewSigner(cfg.Keys.Wallet, cfg.VectorSigning, cfg.SigningAlarm)
+	s.inbox.init(cfg.Charter.Size())
+	s.notary = notary.New(cfg.Charter.NewVerifier(), self, cfg.Keys.Identity, notaryHost{s})
+	s.policy.Store(&cfg.Charter.Policy)
+	s.health.Store(&Health{Member: self, Phase: "recovering"})
+
+	l, err := s.open(nil)
+	if err != nil {
+		return nil, err
+	}
+	if s.links, err = cfg.Network.Join(cfg.Charter, cfg.Keys.Identity, cfg.Endpoints, handler{s}); err != nil {
+		return nil, errors.Join(err, l.close())
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	go s.run(ctx, l)
+	return s, nil
+}
+
+// untrustworthy reports whether err means that the disk's contents can't be relied on.
+func untrustworthy(err error) bool {
+	return errors.Is(err, store.ErrCorrupt) || errors.Is(err, replica.ErrDiverged)
+}
+
+func (s *Signer) storeOptions() store.Options {
+	return store.Options{Cache: s.cfg.Cache, Log: s.cfg.Log, Checked: checkpoint.Checked}
+}
+
+// open opens the data folder. If it proves damaged, or cause says that it did, the damaged files are
+// rebuilt. If that fails, or the signer has diverged, the contents are set aside, and the signer
+// rebuilds from its peers like one with an empty disk.
+func (s *Signer) open(cause error) (*loop, error) {
+	if cause == nil {
+		l, err := newLoop(s)
+		if cause = err; !untrustworthy(err) {
+			return l, err
+		}
+	}
+	if errors.Is(cause, store.ErrCorrupt) {
+		parts, err := store.Salvage(s.cfg.Dir, s.storeOptions(), replica.NeededHistory)
+		if err != nil && !untrustworthy(err) { // such as a full disk
+			return nil, fmt.Errorf("%w; salvaging it: %w", cause, err)
+		}
+		if err == nil && len(parts) > 0 {
+			s.cfg.Log.Warn("salvaged damaged files; fetching what was lost from peers", "parts", parts, "cause", cause)
+			l, err := newLoop(s)
+			if cause = err; !untrustworthy(err) {
+				return l, err
+			}
+		}
+	}
+	s.cfg.Log.Error("setting the data aside, and rebuilding from peers", "dir", s.cfg.Dir, "cause", cause)
+	if err := store.SetAside(s.cfg.Dir); err != nil {
+		return nil, fmt.Errorf("%w; setting it aside: %w", cause, err)
+	}
+	return newLoop(s)
+}
+
+func (s *Signer) run(ctx context.Context, l *loop) {
+	defer close(s.done)
+	defer s.links.Leave()
+	defer s.notary.Start()()
+	for {
+		var work sync.WaitGroup
+		life, end := context.WithCancel(ctx)
+		l.run(life, &work)
+		end()
+		work.Wait()
+		if s.err = l.close(); !untrustworthy(s.err) || ctx.Err() != nil {
+			return
+		}
+		if l, s.err = s.open(s.err); s.err != nil {
+			return
+		}
+	}
+}
+
+// Stop saves the signer's state and releases its folder. It returns what [Signer.Err] does.
+func (s *Signer) Stop() error {
+	s.stop()
+	<-s.done
+	return s.err
+}
+
+// Done is closed once the signer has stopped, by [Signer.Stop] or because its disk failed.
+func (s *Signer) Done() <-chan struct{} { return s.done }
+
+// Err says why the signer stopped. It is nil while it runs, and after a clean stop.
+func (s *Signer) Err() error {
+	select {
+	case <-s.done:
+		return s.err
+	default:
+		return nil
+	}
+}
+
+// Charter returns the group's charter.
+func (s *Signer) Charter() *charter.Charter { return s.cfg.Charter }
+
+// SetEndpoints replaces the members' peer addresses.
+func (s *Signer) SetEndpoints(endpoints []string) { s.links.SetEndpoints(endpoints) }

@@ -1,0 +1,147 @@
+package signer
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"quorate/internal/core/order"
+	"quorate/internal/core/replica"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+)
+
+const (
+	heartbeat   = 100 * time.Millisecond
+	pagesQueued = 8
+)
+
+// subscriber is one stream, as the loop sees it.
+type subscriber interface {
+	// feed gives it what it has room for, and returns when it should get more. It reports false once
+	// the stream has ended.
+	feed(now time.Time, r *replica.Replica) (again time.Time, open bool)
+	end(err error)
+}
+
+// stream carries pages of items from the loop to a client's goroutine. They share only the channels.
+type stream[T any] struct {
+	read   func(r *replica.Replica, after uint64) (items []T, next uint64, more bool, err error)
+	cursor uint64
+	sentAt time.Time
+	pages  chan page[T]
+	err    error // why pages was closed
+	gone   <-chan struct{}
+}
+
+type page[T any] struct {
+	items  []T
+	cursor uint64
+}
+
+// Follow calls each with the events after a cursor, as they happen, and with none ten times a
+// second for as long as the signer is in step with its group.
+func (s *Signer) Follow(ctx context.Context, after uint64, f treasury.Filter, each func([]treasury.Event, uint64) error) error {
+	read := func(r *replica.Replica, after uint64) ([]treasury.Event, uint64, bool, error) {
+		return r.Events(after, f)
+	}
+	return (&stream[treasury.Event]{read: read, cursor: after}).run(ctx, s, each)
+}
+
+// Confirmations is like Follow for the entries of the ledger after a position. It calls each with a
+// requester's payments in one entry, and their proofs, as soon as that is safe. The requester "" is any.
+func (s *Signer) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record) error) error {
+	read := func(r *replica.Replica, after uint64) ([]request.Record, uint64, bool, error) {
+		return r.Confirmations(after, requester)
+	}
+	return (&stream[request.Record]{read: read, cursor: after}).run(ctx, s, func(records []request.Record, position uint64) error {
+		return each(position, records)
+	})
+}
+
+func (st *stream[T]) run(ctx context.Context, s *Signer, each func([]T, uint64) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	st.pages, st.gone = make(chan page[T], pagesQueued), ctx.Done()
+	s.inbox.post(func(l *loop, _ time.Time) { l.subscribers = append(l.subscribers, st) })
+	for {
+		select {
+		case p, ok := <-st.pages:
+			if !ok {
+				return st.err
+			}
+			if len(st.pages) >= pagesQueued-1 {
+				s.inbox.poke()
+			}
+			if err := each(p.items, p.cursor); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.done:
+			return errStopped
+		}
+	}
+}
+
+func (st *stream[T]) end(err error) {
+	st.err = err
+	close(st.pages)
+}
+
+func (st *stream[T]) feed(now time.Time, r *replica.Replica) (again time.Time, open bool) {
+	select {
+	case <-st.gone:
+		return again, false
+	default:
+	}
+	if len(st.pages) == pagesQueued {
+		return now.Add(heartbeat), true
+	}
+	items, next, more, err := st.read(r, st.cursor)
+	if err != nil {
+		st.end(err)
+		return again, false
+	}
+	st.cursor = next
+	if len(items) > 0 || !now.Before(nextHeartbeat(st.sentAt)) {
+		st.sentAt = now
+		if len(items) > 0 || r.InStep(now) {
+			st.pages <- page[T]{items, next}
+		}
+	}
+	if more {
+		return now, true
+	}
+	return nextHeartbeat(st.sentAt), true
+}
+
+// nextHeartbeat is on a multiple of the interval, so that all streams of the process share a wake-up.
+// A busy stream gets none: clients take one to mean that silence is normal, and then are slow to notice a freeze.
+func nextHeartbeat(sentAt time.Time) time.Time {
+	earliest := sentAt.Add(heartbeat / 2)
+	return earliest.Add(heartbeat - time.Duration(earliest.UnixNano())%heartbeat)
+}
+
+// publish feeds the streams, and returns when it is next needed.
+func (l *loop) publish(now time.Time) (again time.Time) {
+	if len(l.subscribers) == 0 {
+		return again
+	}
+	if err := l.replica.Unavailable(now); err != nil {
+		l.endStreams(err)
+	}
+	l.subscribers = slices.DeleteFunc(l.subscribers, func(sub subscriber) bool {
+		due, open := sub.feed(now, l.replica)
+		again = order.Earliest(again, due)
+		return !open
+	})
+	return again
+}
+
+func (l *loop) endStreams(err error) {
+	for _, sub := range l.subscribers {
+		sub.end(err)
+	}
+	l.subscribers = nil
+}
