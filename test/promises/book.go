@@ -3,6 +3,7 @@ package main
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,7 @@ type book struct {
 	unfinished     int
 	retries        []retry // oldest first
 	cursors        [len(streamFilters)]uint64
+	latest         atomic.Uint64 // the place of a recent request in the list
 }
 
 type progress struct{ reserved, acknowledged, finished bool }

@@ -57,7 +57,8 @@ func (f *faults) awaitHealth() {
 		for ; signer < signers; signer++ {
 			if h := f.askHealth(f.ctx, signer); !h.well() {
 				e.Note = fmt.Sprintf("signer %d said %+v", signer, h)
-				if f.rec.now() > f.duration && slices.ContainsFunc(h.Stalls, func(s stall) bool { return s.Cause == "no-funds" }) {
+				noFunds := slices.ContainsFunc(h.Stalls, func(s stall) bool { return s.Cause == "no-funds" })
+				if noFunds && f.rec.now() > f.duration && f.endsInRefusals(signer) {
 					f.payOne()
 				}
 				return false
@@ -69,7 +70,27 @@ func (f *faults) awaitHealth() {
 	f.rec.add(e)
 }
 
-// payOne ends the stall that the manual promises if the load's last ten requests were unpayable ones.
+// refusalRun is how many refusals for funds in a row the manual calls a stall.
+const refusalRun = 10
+
+// endsInRefusals reports whether a signer's list bears that stall out. A false one gets no help.
+func (f *faults) endsInRefusals(signer int) bool {
+	run := 0
+	for page := (answer{Next: max(f.book.latest.Load(), refusalRun) - refusalRun, More: true}); page.More; {
+		var err error
+		if _, page, err = f.api.call(f.ctx, signer, listPath(page.Next), nil, nil); err != nil || page.Error != nil {
+			return false
+		}
+		for _, r := range page.Results {
+			if run++; r.refusal() != "insufficient_funds" {
+				run = 0
+			}
+		}
+	}
+	return run >= refusalRun
+}
+
+// payOne ends the stall that follows if the load's last requests were unpayable ones.
 func (f *faults) payOne() {
 	items := []item{{N: f.book.reserve()}}
 	if f.recorded > 0 {

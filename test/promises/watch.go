@@ -61,6 +61,7 @@ func (s *session) hear(ctx context.Context, e entry) {
 	for _, r := range e.Results {
 		if n, ok := s.tag.number(r.ID); ok && s.book.heard(n, parseStatus(r.Status)) {
 			fresh = append(fresh, item{N: n})
+			s.book.latest.Store(max(s.book.latest.Load(), r.Number))
 		}
 	}
 	if len(fresh) > 0 && e.Kind != kindStatus {
