@@ -54,6 +54,22 @@ With two real signers cut off for 3 s at 1,000 a second, both said `catching-up`
 
 This changes only what is reported. Such a signer still takes calls, which go through the order and are safe. Refusing them would add rounds to every return of a quorum. For its first 2 s a cut-off signer still says `ready`.
 
+## Frozen or cut off while idle
+
+The first mend for a freeze looked for a missed alarm. An idle signer sets none for 15 s, so it missed nothing. `TestASignerThatFrozeWhileIdleGivesNoStaleAnswer` stops a real process for 1.5 s while the others pay. On waking it was `ready` in its health, its metrics and `/readyz`, and its stream of events sent the old cursor as a sign of being in step. The balance, the rules, lists and statuses were never stale, since they go through the order.
+
+| option | verdict |
+|---|---|
+| Every signer wakes each second | A timer and a turn for each idle group. Rejected on paper. |
+| Every call for health runs a read | A scrape would make each idle group run rounds. Rejected on paper. |
+| **A gap in the peer network's ticks, or a long turn of the loop** | The process ticks every 100 ms in any case. The loop looks at the last tick's time before it takes any event, so it doesn't matter which goroutine wakes first. |
+
+That replaces the missed alarm, and the threshold fell from 2 s to 1 s, where a loop is already `unresponsive`. Each such freeze costs each group one read. A leap of the wall clock counts too, since the monotonic one stops in a suspended machine; that was not tried on one. Bare cursors now need `ready`.
+
+A silent cut had the same hole. Links count as silent after 0.8 s, and the test of the quorum then had 2 s. If the cut healed sooner, old messages moved the order: in the simulation a signer was `ready` at epoch 14 of 506. With too few links, one second without an epoch is now enough. Requiring every signer's own block to be ordered within 2 s would cover shorter cuts too, but would call a slow, healthy group `catching-up`, and was not built.
+
+What is left: after a freeze of under 1 s, or an idle cut of under 1.8 s, a signer is `ready` while it reads up to 64 old epochs.
+
 ## Funds
 
 One refusal is a mistyped amount, and must not fail `health` for a day. So the cause is a treasury that can't pay the least amount, or ten refusals in a row of which it still can't pay the smallest. Both are read from the state, so signers agree, a restart forgets nothing, and a deposit ends it. A group that was never asked passes, since operators check `health` before they fund it.

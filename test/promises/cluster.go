@@ -53,10 +53,17 @@ type process struct {
 	ended chan struct{}
 }
 
-// runLocal makes a record of a new cluster under faults. The logs stay, and the data doesn't.
-func runLocal(ctx context.Context, o options) (err error) {
-	o.dir = filepath.Join(o.out, "cluster")
-	c := &cluster{dir: o.dir, logs: filepath.Join(o.out, "logs"), net: newNetwork(o.linkDelay, o.linkMbits), vectorSigners: o.vectorSigners}
+// runLocal makes a record of a new cluster under faults.
+func runLocal(ctx context.Context, o options) error {
+	return withCluster(ctx, o, func(c *cluster) error {
+		o.dir = c.dir
+		return run(ctx, o, c)
+	})
+}
+
+// withCluster runs a new cluster until use returns. The logs stay, and the data doesn't.
+func withCluster(ctx context.Context, o options, use func(*cluster) error) (err error) {
+	c := &cluster{dir: filepath.Join(o.out, "cluster"), logs: filepath.Join(o.out, "logs"), net: newNetwork(o.linkDelay, o.linkMbits), vectorSigners: o.vectorSigners}
 	c.program = o.program
 	for node := range nodes {
 		c.programs[node] = cmp.Or(o.upgradeFrom, o.program)
@@ -77,7 +84,7 @@ func runLocal(ctx context.Context, o options) (err error) {
 	if err := c.found(ctx, o.coins); err != nil {
 		return err
 	}
-	return run(ctx, o, c)
+	return use(c)
 }
 
 // found sets up the group with the commands of docs/fleet.md and docs/operations.md.

@@ -22,14 +22,19 @@ func TestPromisesHoldWhileTransactionsAreShared(t *testing.T) {
 	}
 }
 
-func checkLocally(t *testing.T, shareUpTo int, duration time.Duration) *verdict {
+func buildProgram(t *testing.T) string {
 	if testing.Short() {
-		t.Skip("it runs a group for half a minute")
+		t.Skip("it runs a group of real processes")
 	}
 	program := filepath.Join(t.TempDir(), "quorate")
 	if output, err := exec.Command("go", "build", "-o", program, "quorate/cmd/quorate").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
+	return program
+}
+
+func checkLocally(t *testing.T, shareUpTo int, duration time.Duration) *verdict {
+	program := buildProgram(t)
 	out, err := os.MkdirTemp("", "promises")
 	if err != nil {
 		t.Fatal(err)

@@ -20,17 +20,22 @@ type lag struct {
 	ordered  uint64                  // the round of the signer's latest block that is ordered
 	needs    uint64                  // the round after its last freeze or spell without a quorum, in which the group may have gone on
 	trailing bool
-	ahead    uint64    // an epoch that an honest peer has run
-	due      time.Time // when the signer last asked to be woken
+	ahead    uint64 // an epoch that an honest peer has run
 }
 
-// overslept reports whether the signer has stood still, so that all it knows of the group may be old.
-func (l *lag) overslept(now time.Time) bool {
-	return !l.due.IsZero() && now.Sub(l.due) >= noQuorumAfter
+// AwayAfter is how long a signer may be frozen, or without links and epochs, before it has to show that it is level.
+const AwayAfter = time.Second
+
+// Thawed says that the caller has stood still for [AwayAfter] or longer. It comes before any later event.
+// The replica can't tell by itself: while idle, it expects neither messages nor alarms.
+func (r *Replica) Thawed() {
+	if r.recovery.stage == sound {
+		r.lookout.lag.doubt(r.order.Latest(r.self))
+	}
 }
 
-// level reports whether nothing suggests that the group has gone on without the signer.
-func (l *lag) level(now time.Time) bool { return !l.trailing && !l.overslept(now) }
+// doubt has the signer count as trailing until a block after its latest is ordered.
+func (l *lag) doubt(latest uint64) { l.needs, l.trailing = latest+1, true }
 
 func (l *lag) hearBlock(b *order.Block) {
 	if b.Format > 1 {

@@ -77,6 +77,12 @@ func (r *Replica) Unlinked(peers order.Set) {
 // isolated reports whether the signer has links to less than a quorum.
 func (r *Replica) isolated() bool { return !r.leavesQuorum(r.lookout.unlinked) }
 
+// cutOff reports whether the group may be going on without the signer. Silent links show that sooner.
+func (r *Replica) cutOff(now time.Time) bool {
+	stalled := r.stalledFor(now)
+	return stalled >= noQuorumAfter || stalled >= AwayAfter && r.isolated()
+}
+
 func (r *Replica) leavesQuorum(out order.Set) bool {
 	return r.cfg.Charter.Size()-out.Len() >= r.cfg.Charter.Quorum()
 }
@@ -145,8 +151,8 @@ func (r *Replica) watchPeers(now time.Time) order.Set {
 	stalled, judged := r.stalledFor(now) >= noQuorumAfter, r.peers&^l.unlinked
 	if r.recovery.stage < sound {
 		l.lag.ordered, l.lag.needs, judged = epoch, 0, 0 // recovery has its own proof of being level
-	} else if stalled || l.lag.overslept(now) {
-		l.lag.needs = r.order.Latest(r.self) + 1
+	} else if r.cutOff(now) {
+		l.lag.doubt(r.order.Latest(r.self))
 	}
 	l.lag.judge(epoch, r.nearGap(), r.cfg.Charter)
 	if r.behind() || r.follower.state == halted || l.lag.trailing && !stalled {

@@ -111,7 +111,7 @@ func (r *Replica) stalledFor(now time.Time) time.Duration {
 
 // InStep reports whether the signer, as far as it can tell, is seeing events as they happen.
 func (r *Replica) InStep(now time.Time) bool {
-	if r.Unavailable(now) != nil {
+	if !r.Ready(now) {
 		return false
 	}
 	limit := max(lagAfter, 6*r.order.RoundTime())

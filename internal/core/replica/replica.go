@@ -144,7 +144,7 @@ func (r *Replica) Advance(now time.Time) (Effects, error) {
 		return Effects{}, r.err
 	}
 	out := r.out
-	r.out, r.lookout.lag.due = Effects{}, out.Wake
+	r.out = Effects{}
 	return out, nil
 }
 

@@ -63,13 +63,13 @@ func (r *Replica) phase(now time.Time) (phase, detail string) {
 		return "catching-up", fmt.Sprintf("at epoch %d of %d", r.order.Next()-1, rc.ahead()-1)
 	case rc.stage == levelling:
 		return "recovering", fmt.Sprintf("level with %d of the %d witnesses needed", rc.questions.matched(), r.cfg.Charter.Quorum()-1)
-	case r.stalledFor(now) >= noQuorumAfter:
+	case r.cutOff(now):
 		return "no-quorum", r.noQuorumReason(now)
 	case rc.stage == settling:
 		return "recovering", fmt.Sprintf("waiting for the group to pass epoch %d", rc.settledBy)
 	case !r.mayServe(now):
 		return "recovering", "reading the ledger"
-	case !r.lookout.lag.level(now):
+	case r.lookout.lag.trailing:
 		return "catching-up", r.lookout.lag.detail(r.order.Next() - 1)
 	}
 	return "ready", ""

@@ -42,7 +42,7 @@ var noLedgerHere = Stall{NoLedgerHere, "the ledger is out of this signer's reach
 
 // Ready reports whether the signer takes clients' calls, and is level with its group.
 func (r *Replica) Ready(now time.Time) bool {
-	return r.Unavailable(now) == nil && r.lookout.lag.level(now)
+	return r.Unavailable(now) == nil && !r.lookout.lag.trailing && !r.cutOff(now)
 }
 
 // Stalls returns all that keeps payments from going through, as far as this signer can tell. Requests'

@@ -62,7 +62,7 @@ func TestNothingRunsOnAnEpochThatABadPageCutShort(t *testing.T) {
 	n.process.cursor, n.process.position = c.nodes[1].process.cursor, c.nodes[1].process.position // old events would load every page
 	c.play(time.Second)
 	n.rotAll()
-	n.process.pauses++
+	n.process.pause()
 	c.ledger.deposit(c.mint(1, 1e6, 2e6))
 	c.ledger.mine()
 	c.submit([]*version{old, c.newRequest()}, order.Set(0).With(1).All())

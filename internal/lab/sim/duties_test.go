@@ -62,7 +62,7 @@ func edit(c *calm, change func(*replica.Content)) (mend func()) {
 
 func freeze(c *calm) (mend func()) {
 	p := c.nodes[idler].process
-	p.pauses++
+	p.pause()
 	return p.resume
 }
 

@@ -101,7 +101,7 @@ func (w *world) pause() func() {
 	for _, n := range w.victims() {
 		if p := n.process; p != nil {
 			w.logf("%v is paused", n)
-			p.pauses++
+			p.pause()
 			paused = append(paused, p)
 		}
 	}

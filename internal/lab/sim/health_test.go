@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/identity/charter"
 )
@@ -129,24 +130,61 @@ func TestASignerThatWorksThroughOldMessagesIsNotReady(t *testing.T) {
 
 func TestASignerThatWakesFromAFreezeIsNotReady(t *testing.T) {
 	t.Parallel()
+	for _, rest := range []time.Duration{0, time.Second} { // at work, and idle
+		c := newCalm(t, 1, 1000)
+		const frozen = 6
+		c.trickle(200 * time.Millisecond)
+		c.play(rest)
+		p := c.nodes[frozen].process
+		p.pause()
+		c.trickle(3 * time.Second)
+		const first = 20 // of the events that wait: enough for an epoch, so that its order seems to move
+		later := p.backlog[first:]
+		p.backlog = p.backlog[:first]
+		p.resume()
+		p.advance(p.clock())
+		if r := c.report(frozen); r.Ready || r.Phase == "ready" || p.replica.InStep(p.clock()) {
+			t.Errorf("it is %s at epoch %d of %d", r.Phase, r.Epoch, c.report(0).Epoch)
+		}
+		for _, event := range later {
+			p.handle(event)
+		}
+		c.play(2 * time.Second)
+		c.wantWell("once it has caught up")
+	}
+}
+
+// The cut ends before the signer would give up on its quorum, and what it missed then comes slowly.
+func TestASignerThatWasCutOffWhileIdleIsNotReady(t *testing.T) {
+	t.Parallel()
 	c := newCalm(t, 1, 1000)
-	const frozen = 6
-	c.trickle(200 * time.Millisecond)
-	p := c.nodes[frozen].process
-	p.pauses++
-	c.trickle(3 * time.Second)
-	const first = 20 // of the events that wait: enough for an epoch, so that its order seems to move
-	for _, event := range p.backlog[:first] {
-		event(p.clock())
+	const late = 6
+	c.pay()
+	c.play(time.Second)
+	p, began := c.nodes[late].process, c.now
+	healed := began + 2*time.Second
+	c.setScript(func(from *node, to int, m replica.Message) replica.Message {
+		due := healed + (c.now-began)/2
+		switch {
+		case from.member == late && c.now < healed:
+		case to == late && due > c.now:
+			p.after(due-c.now+c.net.hop, func(now time.Time) { p.replica.Receive(now, from.member, m) })
+		default:
+			return m
+		}
+		return nil
+	})
+	c.trickle(800 * time.Millisecond)
+	c.unlink(late, order.Everyone(late))
+	c.trickle(healed - c.now)
+	c.unlink(late, 0)
+	for c.now < healed+2500*time.Millisecond {
+		if r, front := c.report(late), c.report(0).Epoch; r.Ready && r.Epoch+64 < front {
+			t.Fatalf("it is %s at epoch %d of %d", r.Phase, r.Epoch, front)
+		}
+		c.trickle(20 * time.Millisecond)
 	}
-	p.backlog = p.backlog[first:]
-	p.advance(p.clock())
-	if r := c.report(frozen); r.Ready || r.Phase == "ready" {
-		t.Errorf("it is %s at epoch %d of %d", r.Phase, r.Epoch, c.report(0).Epoch)
-	}
-	p.resume()
-	c.play(2 * time.Second)
-	c.wantWell("once it has caught up")
+	c.wantWell("once it has read them all")
 }
 
 func TestATreasuryThatRefusesEverythingIsStalled(t *testing.T) {

@@ -56,6 +56,7 @@ type process struct {
 	replica      *replica.Replica
 	life         uint64
 	pauses       int
+	pausedAt     time.Duration
 	backlog      []func(time.Time) // what came during a pause
 	advancing    bool              // a call of Advance is on the agenda
 	wake         time.Duration
@@ -187,8 +188,17 @@ func (p *process) run(event func(time.Time)) (ran bool) {
 	return p.alive()
 }
 
+func (p *process) pause() {
+	if p.pauses++; p.pauses == 1 {
+		p.pausedAt = p.w.now
+	}
+}
+
 func (p *process) resume() {
 	if p.pauses--; p.pauses == 0 {
+		if p.w.now-p.pausedAt >= replica.AwayAfter {
+			p.handle(func(time.Time) { p.replica.Thawed() })
+		}
 		backlog := p.backlog
 		p.backlog = nil
 		for _, event := range backlog {

@@ -63,6 +63,7 @@ type Network struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 	running  sync.WaitGroup
+	pulse    pulse
 
 	mu         sync.Mutex
 	now        int    // in ticks
@@ -96,6 +97,7 @@ func listen(addr string, log *slog.Logger, version uint32) (*Network, error) {
 	n.server = n.keys.Server()
 	n.server.ClientAuth, n.server.DynamicRecordSizingDisabled = tls.RequireAnyClientCert, true
 	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.pulse.beat(time.Now())
 	n.running.Go(n.acceptAll)
 	n.running.Go(n.keepTime)
 	return n, nil
@@ -153,6 +155,7 @@ func (n *Network) keepTime() {
 	for {
 		select {
 		case <-ticker.C:
+			n.pulse.beat(time.Now())
 			n.tick()
 		case <-n.ctx.Done():
 			return

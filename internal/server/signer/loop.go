@@ -28,6 +28,7 @@ type loop struct {
 	subscribers  []subscriber
 	diary        diary
 	watchdog     watchdog
+	freezes      int  // of the process, as far as the replica knows
 	feedLost     bool // the log has the error with which the last stream failed
 	pingedAt     time.Time
 	complainedAt time.Time
@@ -67,7 +68,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 	var alarm time.Time
 	defer l.watchdog.endTurn()
 	for {
-		l.watchdog.endTurn()
+		hung := l.watchdog.endTurn() >= replica.AwayAfter
 		select {
 		case <-ctx.Done():
 			return
@@ -80,6 +81,10 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		events = l.inbox.take(events)
 		now := time.Now()
 		l.watchdog.beginTurn(now)
+		if freezes := l.links.Freezes(now); hung || freezes > l.freezes {
+			l.freezes = freezes
+			l.replica.Thawed()
+		}
 		l.replica.SetBacklog(l.links.Backlog(now))
 		for _, e := range events {
 			e(l, now)

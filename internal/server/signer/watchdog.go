@@ -33,13 +33,17 @@ func (w *watchdog) beginTurn(now time.Time) {
 	}
 }
 
-func (w *watchdog) endTurn() {
+func (w *watchdog) endTurn() (took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if !w.began.IsZero() {
+		took = time.Since(w.began)
+	}
 	if w.alarmed {
-		w.log.Info("no longer stalled", "cause", replica.Unresponsive, "after", time.Since(w.began).Round(time.Millisecond))
+		w.log.Info("no longer stalled", "cause", replica.Unresponsive, "after", took.Round(time.Millisecond))
 	}
 	w.began, w.alarmed = time.Time{}, false
+	return took
 }
 
 func (w *watchdog) check() {
