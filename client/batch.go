@@ -143,6 +143,9 @@ func (b *batch) sign() *signed {
 		text.Add(c.ID, c.Address, bitcoin.Amount(c.Amount))
 	}
 	body := text.Salted()
+	if !b.c.charter.Bound() {
+		body = request.AppendTag(body, b.c.charter.Fingerprint())
+	}
 	signature := request.Sign(b.c.key, b.c.charter.Audience(), body)
 	return &signed{message{path: "withdrawals", query: withReceipts, body: body, header: http.Header{
 		wire.HeaderKey:       {hex.EncodeToString(b.c.key.Public().(ed25519.PublicKey))},

@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"net/http"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -100,21 +99,27 @@ func TestPaymentsAreQuickWhileSignersGiveOnlyUnboundReceipts(t *testing.T) {
 }
 
 func TestWhatIsSignedForATrialIsRefusedInProduction(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		trial := (&world{T: t}).beside(trialOf(treasury.Version))
-		c := trial.connect(Config{Key: trial.group.Secrets.Requester})
-		_, err := c.Withdraw(t.Context(), withdrawal("a", 1000), Confirmed)
-		trial.must(err)
-		batch := (&batch{c: c, calls: []*call{{Withdrawal: withdrawal("a", 1000)}}}).sign()
-		for _, version := range []int{2, treasury.Version} {
-			production := trial.beside(apitest.New(30, func(c *charter.Charter) { c.PlanVersion = version }))
-			e := *c.signers[0]
-			e.transport = wireTo{production, 0}
-			_, submitted := fetch[wire.Results](t.Context(), &e, batch.message)
-			_, read := fetch[wire.Balance](t.Context(), &e, message{path: "balance"})
-			if got := []Code{codeOf(submitted), codeOf(read)}; !slices.Equal(got, []Code{request.CodeBadSignature, request.CodeBadCredential}) {
-				t.Errorf("version %d: got %v", version, got)
+	for tried := 1; tried <= treasury.Version; tried++ {
+		synctest.Test(t, func(t *testing.T) {
+			trial := (&world{T: t}).beside(trialOf(tried))
+			c := trial.connect(Config{Key: trial.group.Secrets.Requester})
+			_, err := c.Withdraw(t.Context(), withdrawal("a", 1000), Confirmed)
+			trial.must(err)
+			batch := (&batch{c: c, calls: []*call{{Withdrawal: withdrawal("a", 1000)}}}).sign()
+			for version := 1; version <= treasury.Version; version++ {
+				production := trial.beside(apitest.New(30, func(c *charter.Charter) { c.PlanVersion = version }))
+				e := *c.signers[0]
+				e.transport = wireTo{production, 0}
+				if _, err := fetch[wire.Results](t.Context(), &e, batch.message); err == nil || codeOf(err) != request.CodeBadSignature {
+					t.Errorf("a batch for version %d, under %d: %v", tried, version, err)
+				}
+				if max(tried, version) < 3 { // a credential has no body, and so no tag
+					continue
+				}
+				if _, err := fetch[wire.Balance](t.Context(), &e, message{path: "balance"}); err == nil || codeOf(err) != request.CodeBadCredential {
+					t.Errorf("a credential for version %d, under %d: %v", tried, version, err)
+				}
 			}
-		}
-	})
+		})
+	}
 }

@@ -123,7 +123,7 @@ func TestLargestBatchFits(t *testing.T) {
 	for range maxBatch {
 		body.Add(strings.Repeat(`"`, request.MaxID), strings.Repeat("q", 90), bitcoin.MaxAmount)
 	}
-	if n := len(body.Bytes()); n > request.MaxBody {
+	if n := len(request.AppendTag(body.Salted(), [32]byte{})); n > request.MaxBody {
 		t.Fatalf("%d bytes", n)
 	}
 }

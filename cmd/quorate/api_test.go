@@ -2,8 +2,12 @@ package main
 
 import (
 	"bytes"
+	"crypto/x509"
 	"encoding/hex"
 	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,9 +17,65 @@ import (
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/remote"
+	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 	"quorate/internal/lab/local"
+	"quorate/internal/server/api"
+	"quorate/internal/server/api/apitest"
 )
+
+// readRecipe returns the shell blocks of docs/api.md.
+func readRecipe(t *testing.T) (recipe, pin string) {
+	for _, tool := range []string{"curl", "openssl", "basenc"} {
+		if _, err := exec.LookPath(tool); err != nil {
+			t.Skipf("the recipe needs %s", tool)
+		}
+	}
+	page, err := os.ReadFile("../../docs/api.md")
+	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1)
+	if len(blocks) != 2 {
+		t.Fatalf("%d shell blocks, want the recipe and the pin: %v", len(blocks), err)
+	}
+	return blocks[0][1], blocks[1][1]
+}
+
+func runRecipe(t *testing.T, script string, c *charter.Charter, env ...string) ([]byte, error) {
+	shell := exec.Command("sh", "-euc", script)
+	shell.Dir = t.TempDir()
+	shell.Env = append(append(os.Environ(), env...),
+		"no_proxy=*", "TREASURY="+c.Address(), "FINGERPRINT="+fingerprint(c), "AUDIENCE="+c.Audience(), "PAYEE="+devPayee)
+	return shell.CombinedOutput()
+}
+
+func TestWhatTheRecipeSignsIsPaidOnlyUnderItsCharter(t *testing.T) {
+	t.Parallel()
+	recipe, _ := readRecipe(t)
+	var groups []*apitest.Group
+	for _, version := range []int{2, 3} {
+		for _, depth := range []uint64{100, 200} {
+			groups = append(groups, apitest.New(30, func(c *charter.Charter) { c.PlanVersion, c.Depth = version, depth }))
+		}
+	}
+	key := filepath.Join(t.TempDir(), "requester.pem")
+	der, err := x509.MarshalPKCS8PrivateKey(groups[0].Secrets.Requester)
+	if err := errors.Join(err, os.WriteFile(key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for i, served := range groups {
+		server := httptest.NewServer(api.Handler(func(string) (api.Group, bool) { return served, true }))
+		t.Cleanup(server.Close)
+		for j, meant := range groups {
+			out, err := runRecipe(t, recipe, meant.Charter(), "URL="+server.URL, "KEY="+key)
+			want := `"code":"bad_signature"`
+			if i == j {
+				want = `"status":"confirmed"`
+			}
+			if submitted, _, _ := bytes.Cut(out, []byte("\n")); err != nil || !bytes.Contains(submitted, []byte(want)) {
+				t.Errorf("signed for group %d, and sent to %d: %v\n%s", j, i, err, out)
+			}
+		}
+	}
+}
 
 // TestCurlRecipe runs the shell blocks of docs/api.md against a real cluster with TLS.
 func TestCurlRecipe(t *testing.T) {
@@ -26,18 +86,7 @@ func TestCurlRecipe(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for _, tool := range []string{"curl", "openssl", "basenc"} {
-		if _, err := exec.LookPath(tool); err != nil {
-			t.Skipf("the recipe needs %s", tool)
-		}
-	}
-	page, err := os.ReadFile("../../docs/api.md")
-	must(err)
-	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1)
-	if len(blocks) != 2 {
-		t.Fatalf("%d shell blocks, want the recipe and the pin", len(blocks))
-	}
-
+	recipe, pin := readRecipe(t)
 	program, err := exec.LookPath("quorate") // TestMain puts it on the path
 	must(err)
 	const funds = 1_000_000
@@ -51,12 +100,8 @@ func TestCurlRecipe(t *testing.T) {
 
 	group := cluster.Directory().Treasuries[0]
 	run := func(pinned int) ([]byte, error) {
-		shell := exec.Command("sh", "-euc", blocks[1][1]+blocks[0][1])
-		shell.Dir = t.TempDir()
-		shell.Env = append(os.Environ(), "no_proxy=*", "URL="+group.Signers[0].API, "TREASURY="+group.Charter.Address(),
-			"KEY="+filepath.Join(dir, directory.RequesterFile), "PAYEE="+devPayee,
+		return runRecipe(t, pin+recipe, group.Charter, "URL="+group.Signers[0].API, "KEY="+filepath.Join(dir, directory.RequesterFile),
 			"IDENTITY="+hex.EncodeToString(group.Charter.Members[pinned].Identity))
-		return shell.CombinedOutput()
 	}
 	if out, err := run(1); err == nil {
 		t.Fatalf("curl accepted another member's key:\n%s", out)

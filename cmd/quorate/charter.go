@@ -159,7 +159,7 @@ func charterShowCommand() *cobra.Command {
 				return printJSON(map[string]any{
 					"fingerprint": fingerprint(c), "address": c.Address(), "descriptor": c.Wallet().Descriptor(), "network": c.Network,
 					"threshold": c.Threshold, "size": c.Size(), "quorum": c.Quorum(), "liars": c.Liars(), "absentees": c.Absentees(),
-					"plan_version": c.PlanVersion,
+					"plan_version": c.PlanVersion, "audience": c.Audience(),
 				})
 			}
 			printCharter(c)
@@ -232,6 +232,7 @@ func printCharter(c *charter.Charter) {
 	}
 	fmt.Printf(`fingerprint  %s
 address      %s (%s)
+audience     %s
 descriptor   %s
 members      %s
 threshold    %d of %d sign each transaction, and %d must agree on it
@@ -241,7 +242,7 @@ plan         begins under version %d
 opening      %s
 predecessor  %s
 policy       %s
-`, fingerprint(c), c.Address(), c.Network, c.Wallet().Descriptor(), strings.Join(names, ", "), c.Threshold, c.Size(), c.Quorum(),
+`, fingerprint(c), c.Address(), c.Network, c.Audience(), c.Wallet().Descriptor(), strings.Join(names, ", "), c.Threshold, c.Size(), c.Quorum(),
 		c.Absentees(), c.Liars(), c.Needs(charter.Pause), c.Quorum(), c.PlanVersion, opening, describePredecessor(c),
 		strings.Join(review.Describe(&c.Policy), "\n             "))
 	if c.Absentees() == 0 {

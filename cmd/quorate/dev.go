@@ -85,6 +85,7 @@ func greet(out io.Writer, dir string, c *local.Cluster) {
 	t := c.Directory().Treasuries[0]
 	var b strings.Builder
 	fmt.Fprintf(&b, "treasury %s (%d-of-%d, %s)\n", t.Charter.Address(), t.Charter.Threshold, t.Charter.Size(), t.Charter.Network)
+	fmt.Fprintf(&b, "  fingerprint %s\n  audience %s\n", fingerprint(t.Charter), t.Charter.Audience())
 	for i, s := range t.Signers {
 		fmt.Fprintf(&b, "  %s  pid %d  api %s\n", c.Signer(i).Name(), c.Signer(i).PID(), s.API)
 	}

@@ -146,7 +146,7 @@ func newAPI(g *group) *api {
 type seal struct{ key, signature string }
 
 func (a *api) sign(key ed25519.PrivateKey, purpose string, message []byte) *seal {
-	signed := fmt.Appendf(nil, "quorate %s v1\n%s\n%s", purpose, a.audiences[rand.IntN(len(a.audiences))], message)
+	signed := fmt.Appendf(nil, "quorate %s v1\n%s\n%s", purpose, a.audience, message)
 	return &seal{fmt.Sprintf("%x", key.Public()), hex.EncodeToString(ed25519.Sign(key, signed))}
 }
 

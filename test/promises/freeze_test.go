@@ -19,13 +19,18 @@ import (
 func TestASignerThatFrozeWhileIdleGivesNoStaleAnswer(t *testing.T) {
 	const sleeper = 6
 	ctx, others := t.Context(), []int{0, 1, 2, 3, 4, 5, ledgerNode}
-	err := withCluster(ctx, options{program: buildProgram(t), out: t.TempDir(), coins: 100}, func(c *cluster) error {
+	program := buildProgram(t)
+	err := withCluster(ctx, options{program: program, out: t.TempDir(), coins: 100}, func(c *cluster) error {
 		g, err := readGroup(c.dir, "")
 		admin, err2 := c.serveAdmin(sleeper)
 		if err = errors.Join(err, err2); err != nil {
 			return err
 		}
-		g.audiences = []string{g.address}
+		fingerprint, err := g.fingerprint(ctx, program)
+		if err != nil {
+			return err
+		}
+		g.setAudience(fingerprint)
 		f := newFaults(ctx, &session{api: newAPI(g)}, c)
 		var before health
 		f.await("the sleeper is not ready and idle", func() bool {

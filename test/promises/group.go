@@ -27,7 +27,7 @@ type group struct {
 	charterFile   string
 	script        []byte
 	threshold     int
-	audiences     []string // what a signature may name
+	audience      string // what a signature names
 	planVersion   int
 	members       [][]byte  // their identity keys, by name
 	listed        listedKey // the requester, as the charter has it
@@ -197,4 +197,10 @@ func readKey(path string) (ed25519.PrivateKey, error) {
 		}
 	}
 	return nil, fmt.Errorf("%s is not an unencrypted Ed25519 key", path)
+}
+
+func (g *group) setAudience(fingerprint []byte) {
+	if g.audience = g.address; g.planVersion >= 3 {
+		g.audience = fmt.Sprintf("%s/%x", g.address, fingerprint)
+	}
 }

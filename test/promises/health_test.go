@@ -50,7 +50,7 @@ func (g *stalledGroup) falseAlarms(t *testing.T, load time.Duration, closingAct 
 		t.Fatal(err)
 	}
 	s := &session{options: options{duration: load}, rec: rec, api: &api{
-		group:   &group{signers: make([]endpoint, signers), audiences: []string{""}, requester: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))},
+		group:   &group{signers: make([]endpoint, signers), audience: "", requester: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))},
 		clients: slices.Repeat([]*http.Client{{Transport: g}}, signers),
 	}}
 	f := newFaults(t.Context(), s, nil)

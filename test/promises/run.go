@@ -42,9 +42,7 @@ func run(ctx context.Context, o options, c *cluster) (err error) {
 	if err != nil {
 		return err
 	}
-	if g.audiences = []string{g.address}; g.planVersion >= 3 {
-		g.audiences = append(g.audiences, fmt.Sprintf("%s/%x", g.address, fingerprint))
-	}
+	g.setAudience(fingerprint)
 	s := &session{options: o, api: newAPI(g), ledger: newLedger(g), tag: runTag(rand.Uint32()), slots: newSlots(len(g.signers))}
 	opening, err := s.prepare(ctx)
 	if err != nil {

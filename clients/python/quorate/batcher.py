@@ -21,7 +21,7 @@ from .model import Error, Rejected, Result, Status, UnknownOutcome
 
 MAX_PENDING = 200_000  # withdrawals, from their call to its answer
 
-_MAX_ITEMS, _MAX_BYTES = 1000, (256 << 10) - 128  # of a batch, less its frame and salt
+_MAX_ITEMS, _MAX_BYTES = 1000, (256 << 10) - 192  # of a batch, less its frame, salt and tag
 _WINDOW, _FLOOR = 8192, 128  # withdrawals sent and not yet acknowledged; the least a batch counts
 
 # In seconds.

@@ -9,6 +9,7 @@ from .fingerprint import fingerprint_of
 from .signer import Signer
 
 _FIRST_BOUND = 3  # the first version of the plan whose signers know a charter as an audience
+_TAG_BITS = bytes.maketrans(b"0123456789abcdef", b" " * 8 + b"\t" * 8)
 
 
 @dataclass(frozen=True)
@@ -22,6 +23,12 @@ class Charter:
         """Returns the text by which a requester's signature names the group."""
         bound = self.plan_version >= _FIRST_BOUND
         return f"{treasury}/{self.fingerprint.hex()}" if bound else treasury
+
+    def tag(self) -> bytes:
+        """Returns the white space that ends a batch and names the charter, if any is needed."""
+        if self.plan_version >= _FIRST_BOUND:
+            return b""
+        return b"\r\r\r\r" + self.fingerprint.hex().encode().translate(_TAG_BITS)
 
 
 def load_group(directory: str | Path, name: str | None) -> tuple[list[Signer], int, Charter]:

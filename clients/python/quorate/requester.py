@@ -26,6 +26,7 @@ class Requester:
         self.name = ""  # once enough signers have given it
         charter, treasury = verifier.charter, verifier.treasury
         self._audience = charter.audience(treasury) if charter else treasury
+        self._tag = charter.tag() if charter else b""
         self._key, self._public = key, key.public_key().public_bytes_raw().hex()
         self._credential = 0, ""
 
@@ -41,7 +42,7 @@ class Requester:
         """Returns a batch of withdrawals that are in JSON, and its signature. The salt makes it one
         that no earlier epoch can have ordered."""
         salt = secrets.token_bytes(64).translate(_WHITE_SPACE)
-        body = ('{"withdrawals":[' + ",".join(items) + "]}").encode() + salt
+        body = ('{"withdrawals":[' + ",".join(items) + "]}").encode() + salt + self._tag
         signature = self._sign("withdrawals", body)
         headers = {"Quorate-Key": self._public, "Quorate-Signature": signature.hex()}
         return Message("withdrawals?receipts=true", headers, body, expires), signature

@@ -5,13 +5,16 @@ import os
 import subprocess
 import tomllib
 from dataclasses import replace
+from http.client import HTTPConnection
 from typing import Any
 from unittest import mock
+from urllib.parse import urlsplit
 
 from cluster import PAYEE, ClusterCase
 
 from quorate import Charter, Signer, Status, UnboundReceipt, Verifier, Withdrawal
 from quorate.fingerprint import fingerprint_of
+from quorate.requester import Requester
 from quorate.transport import Message, Transport
 
 FULL_POLICY = f"""[policy]
@@ -60,6 +63,25 @@ class CharterTest(ClusterCase):
             other.check(paid)
         with self.assertRaises(UnboundReceipt):
             Verifier(own.treasury, own.identities, own.quorum).check(paid)
+
+    def test_what_is_signed_for_a_trial_is_refused(self) -> None:
+        client = self.client()
+        own = client.verifier
+        assert own.charter
+        for charter, why in {
+            Charter(bytes(32), 3): "doesn't match",
+            Charter(bytes(32), 2): "signed for another charter",
+            Charter(own.charter.fingerprint, 2): "address alone",  # so its tag is the group's
+            None: "address alone",
+        }.items():
+            trial = Verifier(own.treasury, own.identities, own.quorum, charter)
+            item = json.dumps({"id": "replayed", "address": PAYEE, "amount": 50_000})
+            m, _ = Requester(trial, client.signers, client._requester._key, 1).batch([item], 0)
+            signer = HTTPConnection(urlsplit(client.signers[0].url).netloc)
+            self.addCleanup(signer.close)
+            signer.request("POST", f"/v1/treasuries/{own.treasury}/{m.path}", m.body, m.headers)
+            self.assertIn(why, signer.getresponse().read().decode())
+        self.assertEqual(client.status(["replayed"])[0].status, Status.UNKNOWN)
 
     def test_signers_of_the_last_release_are_believed_only_together(self) -> None:
         client, call, lines = self.client(), Transport.call, Transport.lines

@@ -57,10 +57,10 @@ func (t *Treasury) admitBatch(l *look) (answers []request.Answer) {
 	if l.Answer {
 		answers = make([]request.Answer, 0, len(l.batch.Items))
 	}
-	name, known := t.rules.Policy().Requester(l.batch.Key[:])
-	if !known {
+	name, err := t.sender(l.batch)
+	if err != nil {
 		for i := range cap(answers) {
-			answers = append(answers, request.Answer{Record: request.Record{ID: l.batch.Items[i].ID}, Err: errKeyNotListed})
+			answers = append(answers, request.Answer{Record: request.Record{ID: l.batch.Items[i].ID}, Err: err})
 		}
 		return answers
 	}
@@ -80,6 +80,19 @@ func (t *Treasury) admitBatch(l *look) (answers []request.Answer) {
 		}
 	}
 	return answers
+}
+
+// sender returns the requester whose batch it is, or why the batch is passed over. Signers turn away one
+// for another charter when it arrives, but a faulty one may put it in a block.
+func (t *Treasury) sender(b *request.Batch) (string, *request.Error) {
+	if t.gate.version >= 3 && b.NamesAnother(t.charter.Fingerprint()) {
+		return "", request.ErrOtherCharter
+	}
+	name, known := t.rules.Policy().Requester(b.Key[:])
+	if !known {
+		return "", errKeyNotListed
+	}
+	return name, nil
 }
 
 // answer fills in what becomes of a valid withdrawal.

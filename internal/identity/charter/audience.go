@@ -5,18 +5,29 @@ import "encoding/hex"
 // firstBound is the first version of the plan whose programs know an audience other than the address.
 const firstBound = 3
 
-// Audience returns the text by which a requester's signature names the group.
+// Bound reports whether the audience names the charter. It does unless the group began under an earlier
+// version of the plan: any of its signers and clients may then run a program that knows only the address.
+// A batch for such a group names the charter by a tag in its body instead.
+func (c *Charter) Bound() bool { return c.PlanVersion >= firstBound }
+
+// Audience returns the one text by which a requester's signature names the group.
 //
 // Charters with the same wallet keys have one address, so it has the fingerprint too: what was signed for a
-// trial is then worth nothing in production. Only a group that began under an earlier version of the plan
-// goes by its address alone, because any of its signers may still run a program that knows no other way.
-func (c *Charter) Audience() string { return c.Audiences()[0] }
+// trial is then worth nothing in production. It never changes, since a block's validity depends on it.
+func (c *Charter) Audience() string { return c.audience }
 
-// Audiences returns all the texts that signers accept, [Charter.Audience] first. Earlier releases' clients
-// sign for the address.
-func (c *Charter) Audiences() []string {
-	if c.PlanVersion < firstBound {
-		return []string{c.address}
+func (c *Charter) makeAudience() string {
+	if !c.Bound() {
+		return c.address
 	}
-	return []string{c.address + "/" + hex.EncodeToString(c.fingerprint[:]), c.address}
+	return c.address + "/" + hex.EncodeToString(c.fingerprint[:])
+}
+
+// SigningAdvice returns what to add to the error for a requester's bad signature.
+func (c *Charter) SigningAdvice() string {
+	if !c.Bound() {
+		return ""
+	}
+	return "; this group takes no signature for its address alone: upgrade a client of 0.2.0 or earlier, " +
+		"or sign for the audience that 'quorate charter show' prints"
 }

@@ -77,6 +77,7 @@ type Charter struct {
 
 	wallet      *bitcoin.Wallet
 	address     string
+	audience    string
 	fingerprint [32]byte
 }
 
@@ -102,6 +103,7 @@ func New(c Charter) (*Charter, error) {
 	}
 	c.address = c.wallet.Address()
 	c.fingerprint = sha256.Sum256(c.canonical())
+	c.audience = c.makeAudience()
 	return &c, nil
 }
 

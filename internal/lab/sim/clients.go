@@ -145,7 +145,7 @@ func (w *world) signBatch(key ed25519.PrivateKey, items []*version) *request.Bat
 
 func (w *world) signBody(key ed25519.PrivateKey, text []byte) *request.Batch {
 	b, err := request.Parse(bitcoin.Regtest, [32]byte(key.Public().(ed25519.PublicKey)),
-		request.Sign(key, w.group.Charter.Address(), text), text)
+		request.Sign(key, w.group.Charter.Audience(), text), text)
 	must(err)
 	return b
 }

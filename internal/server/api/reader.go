@@ -54,7 +54,7 @@ func (c *call) authenticate() (wire.Credential, reader, error) {
 	}
 	who, err := c.identify(credential)
 	if err == nil && !c.gate.verify(credential, c.charter) {
-		err = badCredential("the signature doesn't match this key, treasury, charter and expiry")
+		err = badCredential("the signature doesn't match this key, treasury, charter and expiry" + c.charter.SigningAdvice())
 	}
 	if err == nil {
 		openfiles.Trust(c.r.Context())

@@ -52,7 +52,7 @@ func (c *call) batch(requester string, key [32]byte, signature [64]byte) (*reque
 	signed := request.Batch{Key: key, Signature: signature}
 	err := c.receive(requester, func(body []byte) error {
 		signed.Body = body
-		return signed.Verify(c.charter.Audiences()...)
+		return c.checkSigned(&signed)
 	})
 	if err != nil {
 		return nil, err
@@ -64,6 +64,18 @@ func (c *call) batch(requester string, key [32]byte, signature [64]byte) (*reque
 	batch, err := request.Parse(c.charter.Network, key, signature, signed.Body)
 	c.misworded = err != nil
 	return batch, err
+}
+
+// checkSigned fails unless the batch's key signed it for this group.
+func (c *call) checkSigned(b *request.Batch) error {
+	if b.NamesAnother(c.charter.Fingerprint()) {
+		return request.ErrOtherCharter
+	}
+	if err := b.Verify(c.charter.Audience()); err != nil {
+		e := explain(err)
+		return request.Errorf(e.Code, e.Field, "%s%s", e.Message, c.charter.SigningAdvice())
+	}
+	return nil
 }
 
 func (c *call) order(b *request.Batch) ([]request.Answer, error) {

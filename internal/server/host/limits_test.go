@@ -22,7 +22,7 @@ func TestTheLongestLookUpWorksAndALongerOneGetsAnError(t *testing.T) {
 		ids = append(ids, strings.NewReplacer("0", `"`, "1", `\`).Replace(fmt.Sprintf("%0*b", request.MaxID, n)))
 	}
 	c.pay("t0", ids[0])
-	credential := wire.NewCredential(c.Requester(), group.Charter.Address(), time.Now().Add(time.Minute))
+	credential := wire.NewCredential(c.Requester(), group.Charter.Audience(), time.Now().Add(time.Minute))
 	get := func(ids []string, into any) int {
 		r, err := http.NewRequestWithContext(c.ctx, http.MethodGet, group.Signers[0].API+wire.Prefix+group.Charter.Address()+"/status?"+url.Values{"id": ids}.Encode(), nil)
 		must(t, err)

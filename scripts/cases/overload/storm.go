@@ -74,7 +74,7 @@ func newCaller(t *directory.Treasury, key ed25519.PrivateKey, w client.Withdrawa
 	var text request.Body
 	text.Add(w.ID, w.Address, bitcoin.Amount(w.Amount))
 	body := text.Bytes()
-	signature := request.Sign(key, t.Charter.Address(), body)
+	signature := request.Sign(key, t.Charter.Audience(), body)
 	return &caller{treasury: t, body: body, header: http.Header{
 		wire.HeaderKey:       {hex.EncodeToString(key.Public().(ed25519.PublicKey))},
 		wire.HeaderSignature: {hex.EncodeToString(signature[:])},

@@ -1,0 +1,49 @@
+package treasury_test
+
+import (
+	"testing"
+
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+)
+
+// A faulty signer can put any validly signed batch in its block.
+func TestAnOrderedBatchForAnotherCharterIsPassedOver(t *testing.T) {
+	for _, version := range []int{2, treasury.Version} {
+		w := treasurytest.Founded(memstore.New().State, treasurytest.Coins(10, 100_000))
+		w.Speaks = version
+		w.Settle(10)
+		for id, body := range map[string][]byte{
+			"own":      request.AppendTag(nil, w.Group.Charter.Fingerprint()),
+			"untagged": []byte("{}\r\r\r\r \t\n"),
+			"trial":    request.AppendTag([]byte("{}"), [32]byte{}),
+		} {
+			w.Withdraw(id, 5000)
+			in := w.Next()
+			in[0].Payload.Batches[0].Body = body
+			answer := w.Run(in).Answers[0][0]
+			passed := id == "trial" && version >= 3 // 0.2.0 admits it, and version 2 must plan alike
+			if unknown := must(w.Lookup(requester, id)).Status == request.Unknown; unknown != passed || (answer.Err != nil) != passed {
+				t.Errorf("version %d, %s: %+v", version, id, answer)
+			}
+		}
+	}
+}
+
+// Every program that can serve a charter must find the same blocks valid.
+func TestABlockHasOneFormOfSignatureForEachCharter(t *testing.T) {
+	bound := chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion = 3 })
+	for version := 1; version <= 3; version++ {
+		c := chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion = version }).Charter
+		for audience, valid := range map[string]bool{c.Address(): version < 3, bound.Charter.Audience(): version == 3} {
+			batch := &request.Batch{Key: [32]byte(bound.Requester[32:]), Signature: request.Sign(bound.Requester, audience, nil)}
+			if err := (&treasury.Payload{Batches: []*request.Batch{batch}}).Verify(c); (err == nil) != valid {
+				t.Errorf("version %d, signed for %s: %v", version, audience, err)
+			}
+		}
+	}
+}

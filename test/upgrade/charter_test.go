@@ -1,0 +1,43 @@
+package upgrade
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestAnOldClientIsToldWhyANewGroupRefusesIt(t *testing.T) {
+	t.Parallel()
+	old := v020.program(t)
+	c := start(t, setup{founder: present, signers: present})
+	for _, command := range []string{"balance", "withdraw --id a --amount 7000 --to " + payee("a")} {
+		if _, err := c.run(old, strings.Fields(command)...); err == nil || !strings.Contains(err.Error(), "upgrade a client of 0.2.0") {
+			t.Errorf("%s: %v", command, err)
+		}
+	}
+	if out, err := c.run(present, "list", "--json"); err != nil || len(out) > 0 {
+		t.Errorf("the group has %s, %v", out, err)
+	}
+}
+
+// A client with a trial's charter signs just what it would send to that trial.
+func TestAnUpgradedGroupPaysNothingThatWasSignedForATrial(t *testing.T) {
+	t.Parallel()
+	c := start(t, setup{founder: v020.program(t), signers: present})
+	file := filepath.Join(c.dir, "charters", c.Directory().Treasuries[0].Name+".toml")
+	production, err := os.ReadFile(file)
+	c.must(err)
+	withdraw := []string{"withdraw", "--id", "a", "--to", payee("a"), "--amount", "7000", "--timeout", "10s"}
+	c.must(os.WriteFile(file, bytes.Replace(production, []byte("depth = 256"), []byte("depth = 255"), 1), 0o600))
+	if _, err := c.run(present, withdraw...); err == nil || !strings.Contains(err.Error(), "signed for another charter") {
+		t.Errorf("under the trial's charter: %v", err)
+	}
+	c.must(os.WriteFile(file, production, 0o600))
+	if out, err := c.run(present, "list", "--json"); err != nil || len(out) > 0 {
+		t.Errorf("the group has %s, %v", out, err)
+	}
+	_, err = c.run(present, withdraw...)
+	c.must(err)
+}
