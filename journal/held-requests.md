@@ -54,3 +54,16 @@ The first random test passed on most seeds and proved little: one large coin pai
 - **A charter's key that version 1 had renamed** counted only for its new name, so removing it didn't hold what it had sent under the old one.
 
 `TestRandomSuccessions` takes a group through all three versions, thefts, a close and a sweep, beside a twin that restarts and tries each epoch first. Its first 120 seeds found nothing.
+
+## The runbook on a mixed group
+
+The thief asked for all of `spendable`, and each operator followed the runbook with the program that its signer ran. One run each:
+
+| operators upgraded | outcome |
+|---|---|
+| 0, 2 | Five of 0.2.0's `resume` gathered, and the thief was paid. The new command refused, even with no upgraded signer. |
+| 3, 6 | It stayed paused, with four votes and with one. |
+
+No code of ours runs at those five operators, and they are a quorum. Upgraded signers that withheld their votes or signatures would only be outvoted, or strand a committed template. So the upgrade now begins with handing out the command line, and the operator who removes the key is told to warn the others. Before, the first word of it came at the resume, when they might have voted already, and the runbook's step 2 said that the requests were held.
+
+`rules approve` can also vote for a resume. It had the check, but its error named a flag that it lacks.

@@ -32,7 +32,31 @@ Python had never needed the fingerprint, and now computes it from the charter's 
 |---|---|
 | Approvals, peers' links, block hashes, forecasts | They had the fingerprint. |
 | Statements between signers | Taken only from their author, or in a certificate of a head that hashes the fingerprint. |
-| Batches and read credentials | Signed for the address and the fingerprint, if the charter begins under version 3. No 0.2.0 signer can serve such a charter, so the client needs no negotiation. |
+| Batches and read credentials | Signed for the address and the fingerprint, if the charter begins under version 3. No 0.2.0 signer can serve such a charter, so the client needs no negotiation. Otherwise see below. |
 | Transactions | Bitcoin's own: the same keys can spend the same coins. |
 
-Signers still accept the address alone, or 0.2.0's clients and the curl recipe would stop. That costs those callers a second signature check at each signer, and a forger too. What matters is how the trial's batches were signed, and every new charter begins under version 3. Still open are batches that an old client signed for a trial, and a group that is founded twice from the very same charter.
+## Batches that name only the address
+
+At first every group also took the address alone, for the sake of earlier clients. So whatever those, or the curl recipe, signed for a trial was paid in production.
+
+**New charters** now have one audience, in blocks too. Release 0.1.0's Go client can't load such a charter. 0.2.0's can, and prints the signers' advice to upgrade. The advice is in every error for a bad signature, since finding out which mistake it was would take a second check, from a forger too.
+
+**Charters of earlier releases** must keep their clients. Only the last option was built.
+
+| option | why not, or why |
+|---|---|
+| Accept both audiences in blocks, and let clients switch at version 3 | A block's validity can't depend on the plan's version, so upgraded signers would accept both from the start. A block's batch may have any key, so one liar could make a block that 0.2.0 refuses and the others build on. With three or four upgraded, neither side has a quorum. This is from reading the code, not from a run. |
+| A second signature in a header | Blocks don't carry it, so one liar gets round it. |
+| Stop taking a key's old form once it has used the new | It needs no operator, but cuts off an old client that shares the key. |
+| A switch in the policy that ends the old form | Replacing the requester's key is already such a switch: five approve it, it takes effect at one point in the order, and it works under version 2 and with old clients. |
+| **A tag in the body's white space** | Every release signs it, carries it and finds the same blocks valid. So clients send it at once, with nothing to negotiate, and it protects production even if the trial still runs 0.2.0. |
+
+The tag has one bit of each hex digit of the fingerprint, so that `tr` can write it. 64 bits keep charters apart that honest operators made; they are not meant to resist someone who chooses both. It costs 68 bytes a batch, and clients leave it out where the audience does its work. The API checks it for the sake of a clear answer, and the plan checks it because a liar skips the API. Version 2 must plan as 0.2.0 does, and so admits it.
+
+What remains, all for a production group with an earlier release's charter:
+
+- An untagged batch is paid if the address and the key match. That includes one that an old client sent to a new trial, which refused it.
+- Until version 3 of the plan, a liar or a signer of 0.2.0 can bring in a batch with another tag.
+- A read credential has no body. It is good under another such charter until it expires, within a day.
+
+Replacing the requester's key ends all three for that requester. And a group that is founded twice from the very same charter can't be told from itself.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,9 @@ import (
 const (
 	payWaitingFlag   = "pay-waiting"
 	firstHoldingPlan = 3 // the first version of the plan that holds a removed key's requests
+
+	notHolding = "the group is not known to be under version 3 of the plan, so a resume would pay even a removed key's waiting requests"
+	stayPaused = "tell every operator to stay paused until the upgrade is finished (release 0.2.0's resume does not refuse)"
 )
 
 func resumeCommand() *cobra.Command {
@@ -30,17 +34,30 @@ func checkHolding(ctx context.Context, cmd *cobra.Command, s session, now review
 	if anyway, _ := cmd.Flags().GetBool(payWaitingFlag); anyway || due.Requests == 0 || now.Version <= 1 {
 		return nil
 	}
+	if isHolding(ctx, s) {
+		return nil
+	}
+	return errors.New(notHolding + "; if a key was stolen, " + stayPaused + ", and otherwise run 'quorate resume --" + payWaitingFlag + "'")
+}
+
+// warnOfRemoval speaks up when a key is removed in a pause, and the plan would not hold its requests. Release
+// 0.2.0's resume has no check, so the other operators must hear of it before they come to that step.
+func warnOfRemoval(ctx context.Context, s session, now review.Rules, next *charter.Policy) {
+	removed := func(r charter.Requester) bool { _, listed := next.Requester(r.Key); return !listed }
+	if now.Paused && slices.ContainsFunc(now.Policy.Requesters, removed) && !isHolding(ctx, s) {
+		fmt.Fprintf(os.Stderr, "Warning: %s. If the key was stolen, %s.\n", notHolding, stayPaused)
+	}
+}
+
+// isHolding reports whether an honest signer plans by a version that holds a removed key's requests.
+func isHolding(ctx context.Context, s session) bool {
 	holding := 0
 	for _, report := range askHealth(ctx, s) {
 		if report.PlanVersion >= firstHoldingPlan {
 			holding++
 		}
 	}
-	if holding >= s.Charter().Vouchers() {
-		return nil
-	}
-	return errors.New("the group is not known to be under version 3 of the plan, so it would pay even a removed key's waiting requests; " +
-		"if a key was stolen, stay paused and finish the upgrade, and otherwise give --" + payWaitingFlag)
+	return holding >= s.Charter().Vouchers()
 }
 
 // showDue reads what a resume would pay, and prints that unless the output is JSON.

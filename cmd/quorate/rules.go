@@ -131,6 +131,9 @@ func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
 			if !s.json {
 				printChange(now, change)
 			}
+			if change.Action == charter.SetPolicy {
+				warnOfRemoval(ctx, s, now, change.Policy)
+			}
 			if change.Action == charter.Resume {
 				if due, err = showDue(ctx, s); err == nil && !*dryRun {
 					err = checkHolding(ctx, cmd, s, now, due)
