@@ -36,6 +36,9 @@ static int countMadeByMonitor(void) { return __atomic_load_n(&madeByMonitor, __A
 */
 import "C"
 
+// monitorSlack is in nanoseconds.
+const monitorSlack = C.monitorSlack
+
 // threadsByMonitor returns how many threads were made by one that has the monitor's slack. Reading another
 // thread's slack takes a privilege, so this is how a test knows that the monitor has it.
 func threadsByMonitor() int { return int(C.countMadeByMonitor()) }
