@@ -103,7 +103,9 @@ func readVectors(t *testing.T, name string) (rows [][]json.RawMessage) {
 	}
 	data, err := os.ReadFile(filepath.Join(dir, name))
 	must(t, err)
-	must(t, json.Unmarshal(data, &rows))
+	if must(t, json.Unmarshal(data, &rows)); len(rows) == 0 {
+		t.Fatalf("%s has no vectors", name)
+	}
 	return rows
 }
 
