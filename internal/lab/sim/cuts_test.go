@@ -14,7 +14,7 @@ import (
 	"quorate/internal/core/request"
 )
 
-var cutPatterns = flag.Int("cuts", 0, "measure the wait under this many random patterns of cut links")
+var cutPatterns = flag.Int("cuts", 8, "try this many random patterns of cut links")
 
 // farApart is a calm group with 40 ms on every link, and a ledger that confirms at once.
 type farApart struct {
@@ -82,7 +82,8 @@ func (g *farApart) load(d time.Duration) (p50, p99 time.Duration) {
 	return waits[len(waits)/2], waits[len(waits)*99/100]
 }
 
-func (g *farApart) measure(pattern string) (p99 time.Duration) {
+// payAround cuts links under load, and fails if the p99 of the wait reaches a second.
+func (g *farApart) payAround(pattern string) (p99 time.Duration) {
 	g.sever(pattern)
 	p50, p99 := g.load(10 * time.Second)
 	widened := uint64(0)
@@ -91,6 +92,9 @@ func (g *farApart) measure(pattern string) (p99 time.Duration) {
 	}
 	g.t.Logf("%-36q p50 %v, p99 %v; %d rounds, %d fetches, %d blocks relayed, %d signing timeouts",
 		pattern, p50, p99, g.report(0).Round, g.fetches, g.relayed, widened)
+	if p99 >= time.Second {
+		g.t.Errorf("with the cuts %q, the p99 is %v of simulated time", pattern, p99)
+	}
 	return p99
 }
 
@@ -103,9 +107,7 @@ func TestPaymentsGoAroundCutLinksWithinASecond(t *testing.T) {
 	for _, pattern := range []string{oneWayCuts, twoWayCuts, "1>6 1>3 1>0 2>1 2>6 4>3", "6-1 3-4 5-4 5-1 6-5 4-1"} {
 		t.Run(pattern, func(t *testing.T) {
 			t.Parallel()
-			if p99 := newFarApart(t, 1).measure(pattern); p99 >= time.Second {
-				t.Errorf("the p99 is %v of simulated time", p99)
-			}
+			newFarApart(t, 1).payAround(pattern)
 		})
 	}
 }
@@ -126,11 +128,8 @@ func TestSoundLinksCarryNoFetchesOrRelays(t *testing.T) {
 	}
 }
 
-// TestRandomCuts is a measurement, not a check.
-func TestRandomCuts(t *testing.T) {
-	if *cutPatterns == 0 {
-		t.Skip("run it with -cuts N")
-	}
+func TestPaymentsGoAroundRandomCutsWithinASecond(t *testing.T) {
+	t.Parallel()
 	var p99s []time.Duration
 	for seed := range uint64(*cutPatterns) {
 		rng := rand.New(rand.NewPCG(seed, 1))
@@ -139,7 +138,7 @@ func TestRandomCuts(t *testing.T) {
 			ends := rng.Perm(7)
 			cuts = append(cuts, fmt.Sprintf("%d%c%d", ends[0], ">-"[seed%2], ends[1]))
 		}
-		p99s = append(p99s, newFarApart(t, seed).measure(strings.Join(cuts, " ")))
+		p99s = append(p99s, newFarApart(t, seed).payAround(strings.Join(cuts, " ")))
 	}
 	slices.Sort(p99s)
 	t.Logf("p99: median %v, nine in ten within %v, worst %v", p99s[len(p99s)/2], p99s[len(p99s)*9/10], p99s[len(p99s)-1])
