@@ -253,16 +253,10 @@ func (w *world) checkDurable(r *withdrawal) {
 	}
 }
 
-func (n *node) holds(id string) (found bool) {
-	disk, quoted := n.disk.Healed(), fmt.Appendf(nil, "%q", id)
+func (n *node) holds(id string) bool {
+	disk := n.disk.Healed()
 	disk.Crash(loseAll{})
-	for _, log := range []store.Log{disk.Blocks, disk.History} {
-		must(log.Read(0, func(_ uint64, record []byte) bool {
-			found = found || bytes.Contains(record, quoted)
-			return !found
-		}))
-	}
-	if found {
+	if disk.LogsContain(fmt.Appendf(nil, "%q", id)) {
 		return true
 	}
 	status, _, err := checkpoint.ReadStatus(disk.State)
