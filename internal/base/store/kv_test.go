@@ -28,21 +28,31 @@ type churn struct {
 const keyBatches = "batches"
 
 func (c *churn) next() *Batch {
-	c.batches++
+	b := churnBatch(c.batches + 1)
+	c.apply(b)
+	return b
+}
+
+func churnBatch(number uint64) *Batch {
 	var b Batch
-	rng := rand.New(rand.NewPCG(c.batches, 0))
+	rng := rand.New(rand.NewPCG(number, 0))
 	set := func(key string, size int) {
 		b.Set([]byte(key), bytes.Repeat(binary.AppendUvarint(nil, rng.Uint64()), size/10))
 	}
 	for range 6 {
 		set(fmt.Sprint("hot/", rng.IntN(20)), rng.IntN(4000))
 	}
-	set(fmt.Sprint("kept/", c.batches), rng.IntN(1500))
+	set(fmt.Sprint("kept/", number), rng.IntN(1500))
 	b.Delete(fmt.Append(nil, "hot/", rng.IntN(20)))
 	if rng.IntN(10) == 0 {
 		b.DeleteRange([]byte("hot/1"), []byte("hot/2"))
 	}
-	b.Set([]byte(keyBatches), binary.AppendUvarint(nil, c.batches))
+	b.Set([]byte(keyBatches), binary.AppendUvarint(nil, number))
+	return &b
+}
+
+func (c *churn) apply(b *Batch) {
+	c.batches++
 	for op := range b.Ops() {
 		switch op.Kind {
 		case Set:
@@ -53,8 +63,11 @@ func (c *churn) next() *Batch {
 			maps.DeleteFunc(c.state, func(key string, _ []byte) bool { return key >= string(op.Key) && key < string(op.Value) })
 		}
 	}
-	return &b
 }
+
+// expectedBatches holds each batch by its number, since every check goes through all that came before.
+// No store sees these copies.
+var expectedBatches sync.Map
 
 // churnIn checks that r holds the state after some of the batches, and returns that.
 func churnIn(r Reader) (*churn, error) {
@@ -65,7 +78,11 @@ func churnIn(r Reader) (*churn, error) {
 	})
 	c := &churn{state: map[string][]byte{}}
 	for batches, _ := binary.Uvarint(found[keyBatches]); c.batches < batches; {
-		c.next()
+		b, made := expectedBatches.Load(c.batches + 1)
+		if !made {
+			b, _ = expectedBatches.LoadOrStore(c.batches+1, churnBatch(c.batches+1))
+		}
+		c.apply(b.(*Batch))
 	}
 	if err == nil && !maps.EqualFunc(found, c.state, bytes.Equal) {
 		err = fmt.Errorf("the state is not the one after batch %d", c.batches)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"reflect"
+	"sync"
 	"testing"
 
 	"quorate/internal/base/bitcoin"
@@ -85,13 +86,26 @@ func memoryOf(v reflect.Value, seen map[uintptr]bool) (sum uint64) {
 			sum += mix(memoryOf(entry.Key(), seen), memoryOf(entry.Value(), seen))
 		}
 	case kind == reflect.Struct:
-		for i := range v.NumField() {
-			if name := v.Type().Field(i).Name; !untracked[name] && (name != "store" || v.Type().Name() == "Treasury") {
-				sum = mix(sum, memoryOf(v.Field(i), seen))
-			}
+		for _, i := range trackedFields(v.Type()) {
+			sum = mix(sum, memoryOf(v.Field(i), seen))
 		}
 	}
 	return sum
+}
+
+var fieldsByType sync.Map // reflection is slow to name a field
+
+func trackedFields(t reflect.Type) (indexes []int) {
+	if known, ok := fieldsByType.Load(t); ok {
+		return known.([]int)
+	}
+	for i := range t.NumField() {
+		if name := t.Field(i).Name; !untracked[name] && (name != "store" || t.Name() == "Treasury") {
+			indexes = append(indexes, i)
+		}
+	}
+	fieldsByType.Store(t, indexes)
+	return indexes
 }
 
 func mix(a, b uint64) uint64 { return maphash.Comparable(memorySeed, [2]uint64{a, b}) }

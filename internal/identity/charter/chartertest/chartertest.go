@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"slices"
+	"sync"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
@@ -28,10 +30,8 @@ func New(m, n int, edits ...func(*charter.Charter)) *Group {
 	c := charter.Charter{Network: bitcoin.Regtest, Threshold: m}
 	c.Policy.Requesters = []charter.Requester{{Name: RequesterName, Key: g.Requester.Public().(ed25519.PublicKey)}}
 	for i := range n {
-		name := fmt.Sprintf("signer%d", i)
-		s := &keys.Signer{Identity: Key(name), Wallet: sha256.Sum256([]byte("wallet " + name))}
-		g.Keys = append(g.Keys, s)
-		c.Members = append(c.Members, s.Member(name))
+		s, member := signer(fmt.Sprintf("signer%d", i))
+		g.Keys, c.Members = append(g.Keys, s), append(c.Members, member)
 	}
 	for _, edit := range edits {
 		edit(&c)
@@ -41,6 +41,25 @@ func New(m, n int, edits ...func(*charter.Charter)) *Group {
 		panic(err)
 	}
 	return g
+}
+
+// derived holds each signer by name. Some tests make thousands of groups, and public keys are most of the cost.
+var derived sync.Map
+
+// signer returns copies, which the caller may change.
+func signer(name string) (*keys.Signer, charter.Member) {
+	type pair struct {
+		secret keys.Signer
+		public charter.Member
+	}
+	known, ok := derived.Load(name)
+	if !ok {
+		s := keys.Signer{Identity: Key(name), Wallet: sha256.Sum256([]byte("wallet " + name))}
+		known, _ = derived.LoadOrStore(name, pair{s, s.Member(name)})
+	}
+	p := known.(pair)
+	p.secret.Identity, p.public.Identity = slices.Clone(p.secret.Identity), slices.Clone(p.public.Identity)
+	return &p.secret, p.public
 }
 
 // Key returns the Ed25519 key that belongs to a label.

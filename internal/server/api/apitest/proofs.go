@@ -2,7 +2,9 @@ package apitest
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
+	"sync"
 	"slices"
 
 	"quorate/internal/core/receipt"
@@ -26,11 +28,41 @@ func Prove(g *chartertest.Group, chain receipt.Chain, height uint64, records []r
 	for member, keys := range g.Keys[:v.Needs(chain)] {
 		var heads receipt.Heads
 		heads[chain] = source.Head(source.Tree.Root())
-		source.Statements = append(source.Statements, *v.Sign(member, keys.Identity, heads))
+		source.Statements = append(source.Statements, statement(v, member, keys.Identity, heads))
 	}
 	for i := range records {
 		records[i].Proof = receipt.Proof{Source: source, Index: i}
 	}
+}
+
+// signed holds recent statements, since some tests replay one story thousands of times.
+var signed struct {
+	sync.Mutex
+	statements map[saying]receipt.Statement
+}
+
+type saying struct {
+	charter [32]byte
+	member  int
+	heads   receipt.Heads
+}
+
+func statement(v *receipt.Verifier, member int, key ed25519.PrivateKey, heads receipt.Heads) receipt.Statement {
+	what := saying{v.Charter, member, heads}
+	signed.Lock()
+	s, known := signed.statements[what]
+	signed.Unlock()
+	if known {
+		return s
+	}
+	s = *v.Sign(member, key, heads)
+	signed.Lock()
+	defer signed.Unlock()
+	if len(signed.statements)%4096 == 0 {
+		signed.statements = map[saying]receipt.Statement{}
+	}
+	signed.statements[what] = s
+	return s
 }
 
 // Prove gives each record a link of its own, made on demand, unless one is false.
