@@ -13,38 +13,47 @@ import (
 const mendRest = time.Second
 
 // Mender fetches segments in place of the signer's damaged ones. It needs no certificate from the peer,
-// since the signer's own manifest says what each must be. It has one query open at a time: an Offer, which
-// makes the peer freeze its state, and then Segments, for one after another until the peer fails.
+// since the signer's own manifest says what each must be. It asks a peer for an Offer, which makes that
+// freeze its state, and then for Segments, one after another until the peer fails. While damage is left,
+// another peer joins in after each hedgeAfter, so one that answers rightly but late holds nothing up.
 type Mender struct {
 	Config
 	sources
 	disk store.KV
 
-	busy    bool
-	peer    int
-	refused []string // by peer: the segment that it last failed to give; it is asked for the next one first
-	id      string
-	buffer  []byte
+	busy    order.Set // the peers that have a query open
+	fetches []segmentFetch
+	hedgeAt time.Time // when to ask one more peer
+}
+
+// segmentFetch is the segment that a peer is giving, or last failed to give. It is asked for the next one after that.
+type segmentFetch struct {
+	id     string
+	buffer []byte
 }
 
 // NewMender returns a Mender whose query ids count up from seed.
 func NewMender(cfg Config, disk store.KV, seed uint64) *Mender {
-	size := len(cfg.Group.Keys)
-	return &Mender{Config: cfg, sources: newSources(cfg, seed), disk: disk, refused: make([]string, size)}
+	return &Mender{Config: cfg, sources: newSources(cfg, seed), disk: disk, fetches: make([]segmentFetch, len(cfg.Group.Keys))}
 }
 
 // Busy reports whether a query is open.
-func (m *Mender) Busy() bool { return m.busy }
+func (m *Mender) Busy() bool { return m.busy != 0 }
 
-// Advance works on the segments with the given ids, which ascend, and returns the id of one that it has
-// just mended or failed to, if any. It asks only the given peers. While any is left, call it again every few tens of
+// Advance works on the segments with the given ids, which ascend, and returns the ids of those that it has
+// just mended or failed to. It asks only the given peers. While any is left, call it again every few tens of
 // milliseconds. An error is the disk's.
-func (m *Mender) Advance(now time.Time, damaged []string, peers order.Set) (tried string, asks []Ask, err error) {
-	if m.busy {
-		tried, err = m.step(now, damaged)
+func (m *Mender) Advance(now time.Time, damaged []string, peers order.Set) (tried []string, asks []Ask, err error) {
+	for peer := range m.busy.All() {
+		id, err := m.step(now, peer, damaged)
+		if err != nil {
+			return nil, m.takeAsks(), err
+		} else if id != "" {
+			tried = append(tried, id)
+		}
 	}
-	if m.busy || len(damaged) == 0 || tried != "" {
-		return tried, m.takeAsks(), err
+	if len(damaged) == 0 || len(tried) > 0 || m.Busy() && now.Before(m.hedgeAt) {
+		return tried, m.takeAsks(), nil
 	}
 	for peer := range m.peers { // one that offers no state may still have the segment
 		if m.Offer(peer, 0); peers.Has(peer) {
@@ -52,15 +61,15 @@ func (m *Mender) Advance(now time.Time, damaged []string, peers order.Set) (trie
 		}
 	}
 	if peer, ok := m.best(now, 0); ok {
-		m.busy, m.peer, m.id = true, peer, m.refused[peer]
+		m.busy, m.hedgeAt = m.busy.With(peer), now.Add(hedgeAfter)
 		m.ask(now, peer, Query{Subject: Offer}, 0)
 	}
-	return "", m.takeAsks(), err
+	return nil, m.takeAsks(), nil
 }
 
-// step takes the peer's reply if it has come, and asks the next question.
-func (m *Mender) step(now time.Time, damaged []string) (tried string, err error) {
-	p := &m.peers[m.peer]
+// step takes a peer's reply if it has come, and asks the next question.
+func (m *Mender) step(now time.Time, peer int, damaged []string) (tried string, err error) {
+	p, f := &m.peers[peer], &m.fetches[peer]
 	answered := p.reply != nil
 	q, body, closed := p.collect(now)
 	switch {
@@ -68,43 +77,66 @@ func (m *Mender) step(now time.Time, damaged []string) (tried string, err error)
 		return "", nil
 	case !answered:
 		err = errUseless
-	case q.Subject == Segments && slices.Contains(damaged, m.id):
+	case q.Subject == Segments && slices.Contains(damaged, f.id):
 		var whole bool
-		if whole, err = m.take(body); err == nil && !whole {
-			m.askSegment(now)
+		if whole, err = m.take(f, body); err == nil && !whole {
+			m.askSegment(now, peer)
 			return "", nil
 		} else if err == nil {
 			p.served(len(body))
-			tried = m.id
+			tried = f.id
 		}
 	}
-	if isPeersFault(err) {
+	if m.busy, f.buffer = m.busy.Without(peer), nil; isPeersFault(err) {
 		p.failed(now, mendRest)
-		m.refused[m.peer], m.busy, m.buffer = m.id, false, nil
-		return m.id, nil
+		m.hedgeAt = time.Time{}
+		return f.id, nil
 	}
-	next, _ := slices.BinarySearch(damaged, m.id+"\x00")
-	m.buffer, m.busy = nil, err == nil && len(damaged) > 0 && damaged[next%len(damaged)] != tried
-	if m.busy {
-		m.id = damaged[next%len(damaged)]
-		m.askSegment(now)
+	if next := m.next(damaged, f.id, tried); err == nil && next != "" {
+		m.busy, f.id = m.busy.With(peer), next
+		m.askSegment(now, peer)
 	}
 	return tried, err
 }
 
-func (m *Mender) askSegment(now time.Time) {
-	m.ask(now, m.peer, Query{Subject: Segments, Offset: uint64(len(m.buffer)), Segments: []string{m.id}}, 0)
+// next returns the first damaged segment after last that no peer is giving, or else the first that one is.
+func (m *Mender) next(damaged []string, last, mended string) (id string) {
+	from, _ := slices.BinarySearch(damaged, last+"\x00")
+	for i := range damaged {
+		switch candidate := damaged[(from+i)%len(damaged)]; {
+		case candidate == mended:
+		case !m.fetching(candidate):
+			return candidate
+		case id == "":
+			id = candidate
+		}
+	}
+	return id
+}
+
+func (m *Mender) fetching(id string) bool {
+	for peer := range m.busy.All() {
+		if m.peers[peer].query.Subject == Segments && m.fetches[peer].id == id {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Mender) askSegment(now time.Time, peer int) {
+	f := &m.fetches[peer]
+	m.ask(now, peer, Query{Subject: Segments, Offset: uint64(len(f.buffer)), Segments: []string{f.id}}, 0)
 }
 
 // take adds a chunk, and mends the segment if that was the last. The peer may be at another checkpoint,
 // so the segment's size is known only roughly.
-func (m *Mender) take(body []byte) (whole bool, err error) {
-	m.buffer = append(m.buffer, body...)
+func (m *Mender) take(f *segmentFetch, body []byte) (whole bool, err error) {
+	f.buffer = append(f.buffer, body...)
 	if len(body) < m.ChunkSize {
-		return true, checkpoint.Mend(m.disk, m.id, m.buffer)
+		return true, checkpoint.Mend(m.disk, f.id, f.buffer)
 	}
-	own, err := checkpoint.Listed(m.disk, m.id)
-	if err == nil && uint64(len(m.buffer)) > 2*own.Size+uint64(m.ChunkSize) {
+	own, err := checkpoint.Listed(m.disk, f.id)
+	if err == nil && uint64(len(f.buffer)) > 2*own.Size+uint64(m.ChunkSize) {
 		err = errUseless
 	}
 	return false, err

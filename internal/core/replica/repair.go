@@ -120,10 +120,12 @@ func (p *repairer) mend(now time.Time, peers order.Set) {
 		p.sendBulk(ask.Peer, ask.Query)
 	}
 	p.wake(now.Add(probeInterval / 2))
-	if !p.ok(err) || tried == "" {
+	if !p.ok(err) {
 		return
 	}
-	p.examine(tried) // even if the peer failed: the bad page may have been written anew
+	for _, id := range tried { // even if the peer failed: the bad page may have been written anew
+		p.examine(id)
+	}
 }
 
 // repair deals with all damage that has been met, by whomever.
