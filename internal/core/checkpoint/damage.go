@@ -240,3 +240,17 @@ func MendOwn(disk store.KV, key, certificate []byte) error {
 	}
 	return disk.Write(&batch)
 }
+
+// RestoreStatus makes the disk [Whole] with the given certificate, if its manifest has the given summary, and reports
+// whether it did. The lost status may have been [Installing], so it drops what a copy has staged.
+func RestoreStatus(disk store.KV, want Summary, certificate []byte) (bool, error) {
+	m := &lazyManifest{disk: disk}
+	if err := m.makeTable(); err != nil || m.Summary() != want {
+		return false, err
+	}
+	var batch store.Batch
+	discard(&batch)
+	setStatus(&batch, Whole, certificate)
+	err := disk.Write(&batch)
+	return err == nil, err
+}

@@ -194,7 +194,7 @@ func (x *executor) proveOutcome(r *request.Record) receipt.Proof {
 
 // proven returns the last epoch of which the signer can give a peer a certificate, and whether it can.
 func (x *executor) proven() (uint64, bool) {
-	if vouched := x.outcomes.Vouched(); vouched > 0 {
+	if vouched := x.outcomes.Vouched(); vouched > 0 && (vouched >= x.storage.stored.Epoch || !x.storage.stored.certified()) {
 		return vouched, true
 	}
 	return x.storage.stored.Epoch, x.storage.stored.certified()

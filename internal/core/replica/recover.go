@@ -24,6 +24,9 @@ func (r *Replica) Connected(now time.Time, peer int) {
 func (r *Replica) standing(now time.Time, peer int, ask bool, question uint64) Standing {
 	s := Standing{Ask: ask, Question: question, Life: r.cfg.Life, Trouble: r.lookout.trouble}
 	if r.state == nil {
+		if c, ok := r.repairer.certified(); ok {
+			s.Offers = c.Epoch + 1
+		}
 		return s
 	}
 	s.Witness, s.Frontier, s.Yours = r.recovery.witness, r.order.Frontier(), r.order.Latest(peer)
@@ -50,6 +53,7 @@ func (r *Replica) hear(now time.Time, from int, s Standing) {
 	r.transfer.offer(from, s.Offers)
 	if r.state != nil {
 		r.storage.absences.missed[from] = 0
+		r.transfer.certifier.hear(r.executor, from, s)
 	}
 }
 

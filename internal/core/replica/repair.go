@@ -16,9 +16,6 @@ import (
 	"quorate/internal/core/treasury"
 )
 
-// keyEpoch repeats the epoch of the last checkpoint that the signer stored, where no bad page can hide it.
-var keyEpoch = []byte("\x00replica/epoch")
-
 // lastUnrepairing is the version of the plan that the last release without repair knows.
 const lastUnrepairing = 2
 
@@ -28,7 +25,8 @@ var errDamaged = unknownOutcome(request.CodeUnavailable, "this signer is repairi
 //
 // The state stays in use meanwhile, since most pages are seldom read. If the plan needs a bad one, the signer
 // suspends: it drops what it has in memory, as in a restart, and loads that again once a segment is mended. It
-// still serves its other segments. If the peers have moved on and no longer have the page, it copies their state.
+// still serves its other segments, and its history, so that a peer with an older state can derive the page. If the
+// peers have moved on and no longer have the page, it copies their state.
 // Its logs are untouched and its state never goes back, so it stays a witness.
 type repairer struct {
 	*outbox
@@ -46,9 +44,19 @@ type repairer struct {
 	worthTrying bool      // a load may get further than the last one
 	retriedAt   time.Time // when it last suspended though no segment was to blame
 	floor       uint64    // the epoch of the disk's state while it is suspended
+
+	proof *catchup.StateProof // the last that it read from the disk while suspended, or nil
 }
 
 func (p *repairer) suspended() bool { return !p.suspendedAt.IsZero() }
+
+// certified returns the checkpoint up to which a suspended signer can prove its history, if any.
+func (p *repairer) certified() (c catchup.Certified, ok bool) {
+	if !p.suspended() || p.proof == nil || len(p.proof.Statements) == 0 {
+		return c, false
+	}
+	return catchup.Certified{Epoch: p.proof.Epoch, Certificate: p.proof.Certificate}, true
+}
 
 // noteLatest takes the latest accepted block of its author.
 func (p *repairer) noteLatest(b *order.Block) {
@@ -177,7 +185,13 @@ func (r *Replica) noteBadKey(key []byte) {
 	case r.state != nil && r.storage.stored.certified():
 		r.ok(checkpoint.MendOwn(r.disk.State, key, r.storage.stored.Append(nil)))
 	default:
-		r.ok(checkpoint.MendOwn(r.disk.State, key, nil))
+		_, _, err := checkpoint.ReadStatus(r.disk.State)
+		if store.IsBadValue(err) {
+			_, err = restoreProof(r.disk.State, r.repairer.proof)
+		}
+		if r.ok(err) {
+			r.ok(checkpoint.MendOwn(r.disk.State, key, nil))
+		}
 	}
 }
 
@@ -203,7 +217,7 @@ func (r *Replica) suspend(now time.Time) {
 // resume loads the disk's state, if that is whole. A [store.BadValue] is left for [Replica.repair].
 func (r *Replica) resume(now time.Time) {
 	p := &r.repairer
-	whole := r.prepareState()
+	whole := r.prepareState() && r.ok(repeatProof(r.disk.State))
 	p.refresh()
 	switch p.worthTrying = false; {
 	case r.err != nil:
@@ -215,7 +229,7 @@ func (r *Replica) resume(now time.Time) {
 		if r.load(now); r.err == nil {
 			p.suspendedAt = time.Time{}
 		}
-		if r.state != nil && r.err == nil && r.get(keyEpoch) == nil && r.set(keyEpoch, binary.AppendUvarint(nil, r.storage.stored.Epoch)) {
+		if r.state != nil && r.err == nil && r.get(keyEpoch) == nil && r.set(keyEpoch, withoutCertificate(r.storage.stored.StateProof)) {
 			r.ok(r.disk.State.Sync())
 		}
 	}
@@ -240,11 +254,9 @@ func (r *Replica) keepMark() {
 // storedEpoch returns the epoch that a copy must include for the signer to remain a witness: it has dropped
 // the blocks before that. If the disk no longer says, the signer stops being one.
 func (r *Replica) storedEpoch() uint64 {
-	_, stored, err := checkpoint.ReadStatus(r.disk.State)
-	if !signOfDamage(err) {
-		r.ok(err)
-	}
-	if proof, err := catchup.DecodeStateProof(stored); err == nil {
+	proof, err := storedProof(r.disk.State)
+	if r.ok(err); proof != nil {
+		r.repairer.proof = proof
 		return proof.Epoch
 	}
 	epoch, known := binary.Uvarint(r.get(keyEpoch))

@@ -54,6 +54,10 @@ func auditState(disk store.KV, p *Parser, batch *store.Batch) error {
 		if proof.Epoch < NeededHistory(disk) { // the state has gone back
 			certified = checkpoint.Summary{}
 		}
+	} else if proof, err = restoreProof(disk, nil); err != nil {
+		return err
+	} else if proof != nil {
+		certified = proof.State
 	}
 	batch.Delete([]byte(store.KeySuspect))
 	if err := checkpoint.Audit(disk, certified); err != nil || certified != (checkpoint.Summary{}) {

@@ -24,7 +24,8 @@ const (
 // at leisure, a checkpoint at a time, and is brought up to date from the logs at a restart.
 //
 // Invariant: a checkpoint in the chain reaches the disk only with its certificate. So whatever happens
-// to this signer and the others, it can give a peer a state that the peer can check.
+// to this signer and the others, it can give a peer a state that the peer can check. Only damage takes
+// the certificate away, until commit has another.
 type storage struct {
 	*outbox
 	disk    store.Disk
@@ -126,7 +127,12 @@ func (s *storage) commit(now time.Time, chain *attest.Chain[figures], mark uint6
 		last = s.pending[n-1]
 	}
 	last.Certificate, _ = chain.Certify(last.Epoch)
-	assert(last.certified() || last.alone(), "a checkpoint in the chain is stored with its certificate")
+	assert(last.certified() || last.alone() || n == 0, "a checkpoint in the chain is stored with its certificate")
+	s.write(n, last, mark)
+}
+
+// write stores the oldest n pending checkpoints, of which last is the last. With none, it stores last's certificate.
+func (s *storage) write(n int, last stop, mark uint64) {
 	var proof []byte
 	if last.certified() {
 		proof = last.Append(nil)
@@ -136,9 +142,17 @@ func (s *storage) commit(now time.Time, chain *attest.Chain[figures], mark uint6
 	}
 	s.batch.Reset()
 	s.batch.Set(keyMark, binary.AppendUvarint(nil, mark))
-	s.batch.Set(keyEpoch, binary.AppendUvarint(nil, last.Epoch))
+	s.batch.Set(keyEpoch, withoutCertificate(last.StateProof))
 	s.ok(s.states.Commit(n, proof, &s.batch))
 	s.stored, s.pending = last, slices.Delete(s.pending, 0, n)
+}
+
+// uncertified returns the checkpoint at an epoch if it lacks a certificate, and how many pending ones lead to it.
+func (s *storage) uncertified(epoch uint64) (at stop, n int, ok bool) {
+	if i := slices.IndexFunc(s.pending, func(p stop) bool { return p.Epoch == epoch }); i >= 0 {
+		return s.pending[i], i + 1, true
+	}
+	return s.stored, 0, s.stored.Epoch == epoch && !s.stored.certified()
 }
 
 func (s *storage) addRecord(r *catchup.Record) {
@@ -185,7 +199,7 @@ func (s *storage) syncDue(now time.Time, every time.Duration) bool {
 // damaged, the other then tells which blocks may be gone.
 func (s *storage) newSync(now time.Time, historyBytes int64) *Sync {
 	s.batch.Reset()
-	s.batch.Set(keyEpoch, binary.AppendUvarint(nil, s.stored.Epoch))
+	s.batch.Set(keyEpoch, withoutCertificate(s.stored.StateProof))
 	if s.err == nil {
 		s.ok(s.disk.State.Write(&s.batch))
 	}

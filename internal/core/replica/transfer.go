@@ -22,17 +22,21 @@ const (
 // transfer fetches history or a state from peers. One peer's word is enough to begin, since that costs
 // only a question, and nothing is believed without its certificate.
 type transfer struct {
-	replayer *catchup.Replayer
-	copier   *catchup.Copier
-	chase    catchup.Chase
-	active   bool            // it is looking for either
-	gapFrom  time.Time       // since when some peer has offered epochs that the signer lacks
-	fetched  catchup.History // to plan once the query for the next chunk has gone out
+	replayer  *catchup.Replayer
+	copier    *catchup.Copier
+	certifier certifier
+	chase     catchup.Chase
+	active    bool            // it is looking for either
+	gapFrom   time.Time       // since when some peer has offered epochs that the signer lacks
+	fetched   catchup.History // to plan once the query for the next chunk has gone out
 }
 
 func newTransfer(cfg catchup.Config, disk store.KV, life uint64) transfer {
 	cfg.Speeds = make([]catchup.Speed, len(cfg.Group.Keys))
-	return transfer{replayer: catchup.NewReplayer(cfg, life), copier: catchup.NewCopier(cfg, disk, life+1<<62)}
+	return transfer{
+		replayer: catchup.NewReplayer(cfg, life), copier: catchup.NewCopier(cfg, disk, life+1<<62),
+		certifier: certifier{id: life + 3<<61, replies: make([][]byte, len(cfg.Group.Keys))},
+	}
 }
 
 func (t *transfer) offer(peer int, next uint64) {
@@ -43,6 +47,7 @@ func (t *transfer) offer(peer int, next uint64) {
 func (t *transfer) receive(now time.Time, peer int, reply catchup.Reply) {
 	t.replayer.Receive(now, peer, reply)
 	t.copier.Receive(now, peer, reply)
+	t.certifier.receive(peer, reply)
 }
 
 // nearGap is fetchGap, or less in a group that keeps few rounds.
@@ -106,6 +111,7 @@ func (r *Replica) catchUp(now time.Time) {
 		if r.server.Pinning() { // a copy is of no use without the history that follows it
 			clear(r.storage.absences.missed)
 		}
+		t.certifier.store(r.executor, r.answerer.marks[r.self])
 		stored := r.storage.stored.Epoch
 		r.server.Stored(now, stored, r.outcomes.Unanimous()+r.nearGap() < stored)
 		r.copyState(now, r.worthCopying(now), r.replayLags(now) || t.replayer.Starved(now))
@@ -225,10 +231,15 @@ func (r *Replica) fetchSince(now time.Time) {
 
 // certified returns the signer's latest certificate, for a peer that asks for history.
 func (r *Replica) certified() (c catchup.Certified) {
-	if r.state != nil {
-		c.Epoch = r.outcomes.Vouched()
-		c.Certificate, _ = r.outcomes.Certify(c.Epoch)
+	if r.state == nil {
+		c, _ = r.repairer.certified()
+		return c
 	}
+	if stored := &r.storage.stored; stored.Epoch > r.outcomes.Vouched() && stored.certified() {
+		return catchup.Certified{Epoch: stored.Epoch, Certificate: stored.Certificate}
+	}
+	c.Epoch = r.outcomes.Vouched()
+	c.Certificate, _ = r.outcomes.Certify(c.Epoch)
 	return c
 }
 

@@ -21,7 +21,8 @@ func (w *world) startRot() {
 }
 
 // rot damages a value on one disk. Each segment can go bad at only one member, so that it is whole
-// somewhere however many disks are lost or out of reach. A disk's certificate and hints may go bad too.
+// somewhere however many disks are lost or out of reach. Any disk's certificate may go bad too, and one's hints and
+// staged segments.
 func (w *world) rot() {
 	n := w.anyMember()
 	if n.liar != nil || n.diverged || n.misreads { // its pages are like no other's
@@ -33,7 +34,8 @@ func (w *world) rot() {
 		own := int(crc32.ChecksumIEEE([]byte(id)))%w.size == n.member
 		same := func(held []byte) bool { return bytes.Equal(held, value) }
 		large := func(held []byte) bool { return len(held) > inlineValue }
-		if replicated && own && w.heldElsewhere(n, key, same) || !replicated && n.member == 0 && large(value) && w.heldElsewhere(n, key, large) {
+		if replicated && own && w.heldElsewhere(n, key, same) ||
+			!replicated && large(value) && (string(key) == keyStatus || n.member == 0 && w.heldElsewhere(n, key, large)) {
 			keys = append(keys, string(key))
 		}
 		return true
@@ -51,8 +53,8 @@ func (w *world) rot() {
 	}
 }
 
-// wholeAmong reports whether some signers can mend each other: one of them holds each value that is bad
-// at another, and a checkpoint that is no older than any whose certificate is lost.
+// wholeAmong reports whether some signers can mend each other: one of them holds each page that is bad
+// at another, and a checkpoint that is no older than any whose certificate is lost, for an empty disk to copy.
 func wholeAmong(signers []*process) bool {
 	whole := true
 	for _, p := range signers {
@@ -60,7 +62,7 @@ func wholeAmong(signers []*process) bool {
 			continue
 		}
 		healed := p.disk.Healed()
-		must(healed.State.Scan(nil, nil, func(key, value []byte) bool {
+		must(healed.State.Scan([]byte(checkpoint.FirstKey), nil, func(key, value []byte) bool {
 			holds := func(q *process) bool { return bytes.Equal(q.disk.Synced(key), value) }
 			whole = !p.disk.Rotten(key) || slices.ContainsFunc(signers, holds)
 			return whole
@@ -96,6 +98,9 @@ func (w *world) heldElsewhere(n *node, key []byte, serves func(value []byte) boo
 	}
 	return holders >= min(2, len(others))
 }
+
+// keyStatus holds a disk's certificate.
+const keyStatus = "\x00checkpoint/status"
 
 // inlineValue is the size up to which a real disk keeps a value in its index, where it can't go bad alone.
 const inlineValue = 255

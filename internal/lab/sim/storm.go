@@ -51,6 +51,8 @@ func (w *world) storm(epochs int) {
 	if w.rots() {
 		w.startRot()
 		defer w.scrubAll()
+	} else if w.losesNewPages() {
+		defer w.rotNewPages()
 	}
 	w.duringStorm(400, func() { pick(w, w.nodes...).checkMemory() })
 	w.playUntil(stormTime, func() bool { return len(w.check.epochs) >= epochs })
