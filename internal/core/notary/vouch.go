@@ -47,7 +47,7 @@ func (n *Notary) read(ctx context.Context, q query, spent *time.Duration) (facts
 			}
 			for i := range page.Records {
 				r := &page.Records[i]
-				if r.Status == request.Unknown || receipt.Chain(chain) == receipt.Confirmations && r.Status != request.Confirmed {
+				if !Vouches(receipt.Chain(chain), r) {
 					return facts, false
 				}
 				facts.add(receipt.Chain(chain), r)
@@ -55,4 +55,9 @@ func (n *Notary) read(ctx context.Context, q query, spent *time.Duration) (facts
 		}
 	}
 	return facts, true
+}
+
+// Vouches reports whether a notary signs a chain's fact of a record from [Host.Read].
+func Vouches(chain receipt.Chain, r *request.Record) bool {
+	return r.Status != request.Unknown && (chain != receipt.Confirmations || r.Status == request.Confirmed)
 }

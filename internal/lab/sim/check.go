@@ -94,6 +94,9 @@ func (w *world) bind(n *node, v *version, output bitcoin.Outpoint) {
 func (w *world) accepted(t *bitcoin.Template) {
 	paid := w.payees(t)
 	switch {
+	case isSweep(t):
+		w.count("succession: coins swept")
+		w.succession.swept += t.Outputs[0].Amount
 	case paid == nil && len(t.Inputs) > len(t.Outputs):
 		w.count("plan: coins consolidated")
 	case paid == nil:
@@ -125,6 +128,9 @@ func (w *world) answered(n *node, items []*version, answers []request.Answer, be
 		if a.Err != nil && !a.Err.Final() && a.ID == items[i].id && a.Status == request.Unknown {
 			w.count("status: left open, " + string(a.Err.Code))
 			items[i].awaitsClocks = 0
+			if a.Err.Code == request.CodeClosed {
+				items[i].late, items[i].abandoned = true, true
+			}
 			if forVolume(a.Err) {
 				items[i].awaitsClocks = w.now
 			}

@@ -38,6 +38,8 @@ type withdrawal struct {
 	awaitsClocks time.Duration // when its last answer left it undecided for volume; 0 if that didn't
 	signed       bool
 	paid         bool // the ledger holds a payment
+	late         bool // it was made, or turned away, after the group closed
+	abandoned    bool // see [world.abandoned]
 }
 
 type version struct {
@@ -56,6 +58,7 @@ func (w *world) newRequest() *version {
 	if rules := w.rules(); rules.Paused {
 		r.pause = rules.Version
 	}
+	r.late = w.rules().Closed
 	w.clients.requests = append(w.clients.requests, r)
 	return w.newVersion(r)
 }
@@ -113,7 +116,7 @@ func (w *world) startClients() {
 // open counts the requests that are not final.
 func (w *world) open() (n int) {
 	for _, r := range w.clients.requests {
-		if !r.status.Final() {
+		if !r.status.Final() && !w.abandoned(r) {
 			n++
 		}
 	}
@@ -190,9 +193,9 @@ func (w *world) await(p *process, answers []request.Answer) {
 	}
 	want := pick(w, request.Committed, request.Submitted, request.Confirmed, request.Confirmed)
 	p.after(w.upTo(w.rounds(10)), func(now time.Time) {
-		p.awaiting++
+		p.awaiting[&ids] = true
 		p.replica.Await(now, chartertest.RequesterName, ids, want, func(records []request.Record, err error) {
-			p.awaiting--
+			delete(p.awaiting, &ids)
 			if p.answers(err) {
 				w.count("status: awaited")
 				for _, record := range records {

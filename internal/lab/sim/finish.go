@@ -163,8 +163,10 @@ func (w *world) audit() {
 			w.fail("progress: %v is not signing\n%s", n, w.describe())
 			return
 		}
-		if n.process.awaiting > 0 {
-			w.fail("progress: %v leaves a client waiting for a request that is final", n)
+		for ids := range n.process.awaiting {
+			if !slices.ContainsFunc(*ids, w.heldForEver) {
+				w.fail("progress: %v leaves a client waiting for a request that is final", n)
+			}
 		}
 		p, r := n.process, n.process.replica
 		summary := r.Treasury().Summary()

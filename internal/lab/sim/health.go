@@ -8,7 +8,7 @@ func (w *world) checkHealth() {
 	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar == nil && n.process != nil }) {
 		r := n.process.replica
 		for _, s := range r.Stalls(n.clock()) {
-			if s.Cause != replica.Paused && s.Cause != replica.NoFunds {
+			if s.Cause != replica.Paused && s.Cause != replica.NoFunds && (s.Cause != replica.Closed || !w.closes()) {
 				w.fail("health: %v still gives %v\n%s", n, s, w.describe())
 			}
 		}

@@ -60,6 +60,9 @@ func (w *world) notePlanned(t *treasury.Treasury) {
 			return
 		}
 		amount, _ := w.leaves(template)
+		if isSweep(template) { // no limit applies
+			amount = 0
+		}
 		b.outflows = append(b.outflows, outflow{amount, w.now})
 	}
 }
@@ -198,7 +201,7 @@ func (w *world) checkBalances() {
 		if s.Held > 0 {
 			w.count("held: balance checked")
 		}
-		if balance != s.Balance || confirmed != s.Totals.Confirmed {
+		if swept := balance - s.Balance; swept < 0 || swept > w.succession.swept || confirmed != s.Totals.Confirmed {
 			w.fail("balance: it was %d with %d confirmed, and the events before its cursor give %d with %d", s.Balance, s.Totals.Confirmed, balance, confirmed)
 		}
 	}

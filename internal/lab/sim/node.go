@@ -64,11 +64,11 @@ type process struct {
 	cursor       uint64  // of its stream of events
 	position     uint64  // and of confirmations
 	phase        string
-	awaiting     int              // open calls of Await
-	twins        map[place]int    // see watchedBlocks
-	serving      order.Set        // the peers for which it is reading its disk
-	queued       [maxNodes][2]int // by sender and lane: bytes on their way to it
-	signingUntil time.Duration    // when it will have done the signing jobs that it has
+	awaiting     map[*[]string]bool // the ids of each open call of Await
+	twins        map[place]int      // see watchedBlocks
+	serving      order.Set          // the peers for which it is reading its disk
+	queued       [maxNodes][2]int   // by sender and lane: bytes on their way to it
+	signingUntil time.Duration      // when it will have done the signing jobs that it has
 }
 
 func (w *world) addNode(member int, disk *memstore.Disk) *node {
@@ -93,7 +93,7 @@ func (n *node) start() {
 		return
 	}
 	w.logf("%v starts", n)
-	p := &process{node: n, life: uint64(w.rng.Uint32()), twins: map[place]int{}}
+	p := &process{node: n, life: uint64(w.rng.Uint32()), twins: map[place]int{}, awaiting: map[*[]string]bool{}}
 	n.process, n.starts = p, n.starts+1
 	disk := n.disk.Disk
 	disk.History, disk.Blocks = watchedHistory{disk.History, n}, watchedBlocks{disk.Blocks, p}

@@ -101,6 +101,8 @@ func (w *world) reviewVigil() {
 		w.vigil = nil
 	} else if v != nil && w.rules().Paused {
 		v.owed = nil
+	} else if v != nil {
+		v.owed = slices.DeleteFunc(v.owed, w.abandoned)
 	}
 }
 

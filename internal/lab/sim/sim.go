@@ -56,16 +56,18 @@ type world struct {
 	shrink   int           // how often the limits on bytes are halved
 	nodes    []*node       // by member, and then the liars' second copies
 
-	net       network
-	ledger    *chain
-	clients   clients
-	check     checker
-	vigil     *vigil
-	outbreaks []*outbreak
-	rotten    bool // disks may have bad pages
-	stormy    bool // faults may strike, and clients make new requests
-	shares    bool // policies may share transactions
-	idles     bool // the run has an idle spell, and a second storm after it
+	net        network
+	ledger     *chain
+	clients    clients
+	check      checker
+	vigil      *vigil
+	succession succession
+	notarized  map[notarized]bool
+	outbreaks  []*outbreak
+	rotten     bool // disks may have bad pages
+	stormy     bool // faults may strike, and clients make new requests
+	shares     bool // policies may share transactions
+	idles      bool // the run has an idle spell, and a second storm after it
 }
 
 // Run plays the scenario that seed stands for. If trace is not nil, it gets a line for each event of note.
@@ -78,9 +80,9 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		result = w.Result
 	}()
 	w.leisure = []time.Duration{0, replica.MinLeisure, replica.MaxLeisure}[seed/3%3]
-	w.shares = seed%4 == 3
+	w.shares = seed%4 == 3 || w.closesOnThief()
 	w.build()
-	if w.oneIn(10) {
+	if w.oneIn(10) && !w.closes() {
 		pick(w, w.restoreWholeGroup, w.restoreLedger)()
 		return
 	}
@@ -93,10 +95,17 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		w.storm(stormEpochs / 4)
 		w.settle()
 	}
+	if w.closes() {
+		w.finishSuccession()
+	}
 	if w.oneIn(3) || w.check.clockError > 0 {
 		w.pauseAndResume()
 	}
 	w.fallSilent()
+	if w.closes() {
+		w.auditSuccession()
+		w.auditNotaries()
+	}
 	w.checkHealth()
 	w.audit()
 	return

@@ -48,6 +48,10 @@ func (w *world) storm(epochs int) {
 	if w.fearsTheft() {
 		w.duringStorm(20, w.followRunbook)
 	}
+	if w.closes() {
+		w.startSuccession(epochs)
+		w.duringStorm(3, func() { w.askNotary(pick(w, w.nodes...)) })
+	}
 	if w.rots() {
 		w.startRot()
 		defer w.scrubAll()

@@ -12,7 +12,7 @@ import (
 
 // fearsTheft reports whether the operators keep following the runbook for a stolen key. Random changes of
 // the rules seldom remove a key in a pause while its requests wait.
-func (w *world) fearsTheft() bool { return w.Seed%7 == 4 }
+func (w *world) fearsTheft() bool { return w.Seed%7 == 4 || w.closesOnThief() }
 
 // followRunbook takes the next step: pause, remove the charter's key, resume, and list it again.
 func (w *world) followRunbook() {
@@ -31,6 +31,8 @@ func (w *world) followRunbook() {
 	case rules.Paused:
 		w.changeRules(charter.Resume)
 		return
+	case w.closesOnThief() && w.held() > 0:
+		return
 	}
 	w.putToOperators(charter.Change{Action: charter.SetPolicy, Version: rules.Version, Policy: &policy})
 }
@@ -41,10 +43,10 @@ func (w *world) withBothKeys(policy charter.Policy) charter.Policy {
 	return policy
 }
 
-// held returns the most that an honest signer knows to be held.
+// held returns the most that an honest signer knows to be held, and that could still be released.
 func (w *world) held() (most bitcoin.Amount) {
 	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar == nil && n.process != nil }) {
-		if t := n.process.replica.Treasury(); t != nil {
+		if t := n.process.replica.Treasury(); t != nil && !t.Rules().Closed {
 			most = max(most, t.Summary().Held)
 		}
 	}

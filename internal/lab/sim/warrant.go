@@ -37,6 +37,8 @@ func warrants(rules *treasury.Rules, b *request.Batch, why *request.Error) bool 
 		return !listed
 	case request.CodePaused:
 		return listed && rules.Paused
+	case request.CodeClosed:
+		return listed && rules.Closed
 	case request.CodeUndecided:
 		return listed && (!forVolume(why) || rules.Policy.VolumeLimit > 0)
 	}
