@@ -29,24 +29,19 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 			if err != nil {
 				return err
 			}
-			if only == "" && len(c.Seats) > 1 {
-				return usageError("%s has %d groups: name the new one with --treasury", file, len(c.Seats))
+			seat, err := chooseSeat(c, file, only)
+			if err != nil {
+				return err
 			}
-			for _, seat := range c.Seats {
-				if only != "" && seat.Name != only {
-					continue
-				}
-				seat.Handover = handover
-				err := host.Found(cmd.Context(), c, seat, slog.New(slog.NewTextHandler(os.Stderr, nil)))
-				if errors.Is(err, host.ErrFounded) {
-					return fmt.Errorf("%w; just start the signer", err)
-				} else if err != nil {
-					return err
-				}
-				fmt.Printf("Founded %s in %s, with the charter %s.\nNext: quorate signer --config %s\n", seat.Name, c.Folder(seat), fingerprint(seat.Charter), file)
-				return nil
+			seat.Handover = handover
+			err = host.Found(cmd.Context(), c, seat, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+			if errors.Is(err, host.ErrFounded) {
+				return fmt.Errorf("%w; just start the signer", err)
+			} else if err != nil {
+				return err
 			}
-			return usageError("%s has no group for the treasury %q", file, only)
+			fmt.Printf("Founded %s in %s, with the charter %s.\nNext: quorate signer --config %s\n", seat.Name, c.Folder(seat), fingerprint(seat.Charter), file)
+			return nil
 		},
 	}
 	cmd.Flags().StringVar(&file, "config", "", "the signer's configuration `file`")
@@ -55,4 +50,17 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 	cmd.Flags().StringVar(&handover, "handover", "", "the predecessor's handover `file`, if the charter names one")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	root.AddCommand(cmd)
+}
+
+// chooseSeat returns the group that --treasury names in a signer's configuration, or its only one.
+func chooseSeat(c *config.Config, file, name string) (config.Seat, error) {
+	if name == "" && len(c.Seats) > 1 {
+		return config.Seat{}, usageError("%s has %d groups: name one with --treasury", file, len(c.Seats))
+	}
+	for _, seat := range c.Seats {
+		if name == "" || seat.Name == name {
+			return seat, nil
+		}
+	}
+	return config.Seat{}, usageError("%s has no group for the treasury %q", file, name)
 }

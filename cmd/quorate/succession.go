@@ -25,7 +25,7 @@ What was admitted is still paid, and known ids are still answered. A new id gets
 "closed", which records nothing. Requests that are being held for a removed key are never paid.`,
 			Args: cobra.NoArgs,
 		}, chooseAction(charter.Close)),
-		exportCommand(), sweepCommand())
+		exportCommand(), sweepCommand(), salvageCommand(), checkSalvageCommand())
 	root.AddCommand(cmd)
 }
 
@@ -53,10 +53,15 @@ Every operator gets the same file. Give it to 'charter create' and 'init' with -
 				"requests": sum.Requests, "confirmed": sum.Confirmed, "refused": sum.Refused, "unpaid": sum.Unpaid, "digest": fmt.Sprintf("%x", sum.Digest),
 			})
 		}
-		fmt.Printf("requests  %d: %d confirmed, %d refused, %d held and never to be paid\ndigest    %x\nWrote %s.\n",
-			sum.Requests, sum.Confirmed, sum.Refused, sum.Unpaid, sum.Digest, args[0])
+		printHandover(sum, "held")
+		fmt.Printf("Wrote %s.\n", args[0])
 		return nil
 	})
+}
+
+func printHandover(sum succession.Summary, unpaid string) {
+	fmt.Printf("requests  %d: %d confirmed, %d refused, %d %s and never to be paid\ndigest    %x\n",
+		sum.Requests, sum.Confirmed, sum.Refused, sum.Unpaid, unpaid, sum.Digest)
 }
 
 func sweepCommand() *cobra.Command {

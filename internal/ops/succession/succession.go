@@ -35,7 +35,19 @@ type Group interface {
 type Summary struct {
 	charter.Predecessor
 	Confirmed, Refused uint64
-	Unpaid             uint64 // held when the group closed, and so never paid
+	Unpaid             uint64 // held when the group closed, or open when it halted, and so never paid
+}
+
+// Count adds a request.
+func (s *Summary) Count(status request.Status) {
+	switch status {
+	case request.Confirmed:
+		s.Confirmed++
+	case request.Refused:
+		s.Refused++
+	default:
+		s.Unpaid++
+	}
 }
 
 // Export writes a closed group's handover. Enough signers vouch for every part of it to include an
@@ -52,12 +64,11 @@ func Export(ctx context.Context, g Group, to io.Writer, progress func(read int64
 		return s, fmt.Errorf("%d admitted requests are not confirmed yet; 'quorate health' says if something holds them up", told.Unsettled)
 	}
 	w := handover.NewWriter(to, handover.Header{Fingerprint: c.Fingerprint(), Address: c.Address(), Requests: told.Requests, Names: told.Names})
-	counts := map[request.Status]uint64{}
 	for page, err := range listing.Pages(ctx, g.List) {
 		for i := 0; i < len(page.Results) && err == nil; i++ {
 			var r request.Record
 			if r, err = recordOf(c.Network, &page.Results[i]); err == nil {
-				counts[r.Status]++
+				s.Count(r.Status)
 				err = w.Add(&r)
 			}
 		}
@@ -66,7 +77,6 @@ func Export(ctx context.Context, g Group, to io.Writer, progress func(read int64
 		}
 		progress(int64(page.Next))
 	}
-	s = Summary{Confirmed: counts[request.Confirmed], Refused: counts[request.Refused], Unpaid: counts[request.Received]}
 	s.Predecessor, err = w.Close()
 	return s, err
 }

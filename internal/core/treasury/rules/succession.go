@@ -44,7 +44,7 @@ func (b *Book) closureApplies(change charter.Change) bool {
 // advanceClosure carries out Close or Sweep.
 func (b *Book) advanceClosure(change charter.Change) {
 	if change.Action == charter.Close {
-		b.closure.names = b.appendNames(nil)
+		b.closure.names = b.AppendNames(nil)
 	} else {
 		b.setSuccessor(change.Successor)
 	}
@@ -74,8 +74,11 @@ func (b *Book) loadClosure() {
 
 func (b *Book) closureKey() paged.Key { return paged.Key{Space: b.space, Part: math.MaxUint16} }
 
-// appendNames appends all that says whose an id is.
-func (b *Book) appendNames(dst []byte) []byte {
+// AddName makes a requester known with no key, for a handover that is salvaged from an old state.
+func (b *Book) AddName(name string) { b.addName(name) }
+
+// AppendNames appends all that says whose an id is.
+func (b *Book) AppendNames(dst []byte) []byte {
 	dst = codec.AppendInt(dst, len(b.names))
 	for _, name := range b.names {
 		dst = codec.AppendBytes(dst, name)

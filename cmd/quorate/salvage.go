@@ -1,0 +1,152 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/remote"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+	"quorate/internal/ops/payouts"
+	"quorate/internal/ops/succession"
+	"quorate/internal/ops/succession/salvage"
+	"quorate/internal/server/config"
+	"quorate/internal/server/signer"
+)
+
+func salvageCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "salvage --config FILE HANDOVER",
+		Short: "Write a handover file for a group that has halted, from a stopped signer's data folder",
+		Long: `Write a handover file for a group that has halted, from a stopped signer's data folder.
+
+A request is confirmed in it if the ledger holds its payment, and is otherwise never paid.
+It fails, and lists them, while payments on the ledger have no id. Give the requesters' own records
+with --requests, and the addresses that no request paid, such as a thief's, with --foreign.`,
+	}
+	records := cmd.Flags().StringArray("requests", nil, "a requester's own records, as `NAME=FILE` with the columns id, address and amount")
+	return withRemains(cmd, func(path string, disk treasury.Remains, paid *salvage.Payments) (sum succession.Summary, err error) {
+		sent, err := readSent(*records, disk.Charter().Network)
+		if err != nil {
+			return sum, err
+		}
+		err = succession.File.Write(path, func(to io.Writer) (err error) {
+			sum, err = salvage.Write(to, disk, paid, sent)
+			return err
+		})
+		return sum, err
+	})
+}
+
+func checkSalvageCommand() *cobra.Command {
+	return withRemains(&cobra.Command{
+		Use:   "check --config FILE HANDOVER",
+		Short: "Check a salvaged handover file against a stopped signer's data folder and the ledger",
+		Long: `Check a salvaged handover file against a stopped signer's data folder and the ledger.
+It must hold every id that the folder does, and one for each payment on the ledger.`,
+	}, func(path string, disk treasury.Remains, paid *salvage.Payments) (succession.Summary, error) {
+		file, err := os.Open(path)
+		if err != nil {
+			return succession.Summary{}, err
+		}
+		defer func() { _ = file.Close() }()
+		return salvage.Check(file, disk, paid)
+	})
+}
+
+func readSent(records []string, network bitcoin.Network) (sent []salvage.Sent, err error) {
+	for _, record := range records {
+		name, path, ok := strings.Cut(record, "=")
+		if !ok {
+			return nil, usageError("--requests takes a requester's name and a file, as in shop=sent.csv")
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		rows, err := payouts.Read(file, network)
+		if err := errors.Join(err, file.Close()); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		for _, row := range rows {
+			sent = append(sent, salvage.Sent{Requester: name, Withdrawal: row.Withdrawal})
+		}
+	}
+	return sent, nil
+}
+
+// remainsFlags are those of the commands that read a stopped signer's data folder.
+type remainsFlags struct {
+	config, data, treasury string
+	foreign, requesters    []string
+}
+
+type remainsWork func(path string, disk treasury.Remains, paid *salvage.Payments) (succession.Summary, error)
+
+func withRemains(cmd *cobra.Command, work remainsWork) *cobra.Command {
+	var f remainsFlags
+	cmd.Args = cobra.ExactArgs(1)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error { return f.run(cmd.Context(), args[0], work) }
+	cmd.Flags().StringVar(&f.config, "config", "", "the signer's configuration `file`")
+	cmd.Flags().StringVar(&f.data, "data", "", "use this data `folder` instead of the file's")
+	cmd.Flags().StringVar(&f.treasury, "treasury", "", "`name` of the group, if the signer serves several")
+	cmd.Flags().StringSliceVar(&f.foreign, "foreign", nil, "`addresses` whose payments were for no request: a thief's, or the successor's")
+	cmd.Flags().StringSliceVar(&f.requesters, "new-requester", nil, "`names` of requesters that were first listed after the data folder's last epoch")
+	cobra.CheckErr(cmd.MarkFlagRequired("config"))
+	return cmd
+}
+
+func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) error {
+	for _, name := range f.requesters {
+		if err := charter.CheckName(name); err != nil {
+			return usageError("--new-requester: %v", err)
+		}
+	}
+	c, err := config.Load(f.config, f.data)
+	if err != nil {
+		return err
+	}
+	seat, err := chooseSeat(c, f.config, f.treasury)
+	if err != nil {
+		return err
+	}
+	keys, err := c.Unlock(seat, c.Lock())
+	if err != nil {
+		return err
+	}
+	return signer.ReadRemains(c.Folder(seat), seat.Charter, keys, func(disk treasury.Remains) error {
+		for _, name := range f.requesters {
+			disk.AddRequester(name)
+		}
+		node := remote.New(seat.Ledger.Address, seat.Ledger.Key)
+		defer node.Close()
+		show, finish := newProgress("transactions read", -1)
+		paid, err := salvage.ReadPayments(ctx, node, seat.Charter, f.foreign, show)
+		if finish(); err != nil {
+			return err
+		}
+		fmt.Printf("recorded  %d requests in %s\n", disk.Requests(), c.Folder(seat))
+		sum, err := work(path, disk, paid)
+		if unexplained, ok := errors.AsType[salvage.Unexplained](err); ok {
+			for _, p := range unexplained {
+				fmt.Printf("no id     %s  %s  %d\n", p.Text(), bitcoin.FormatAddress(seat.Charter.Network, p.Script), p.Amount)
+			}
+			return fmt.Errorf("%w; salvage a later data folder, or with the requesters' records in --requests, and name an address that no request paid with --foreign", err)
+		} else if err != nil {
+			return err
+		}
+		printHandover(sum, "unpaid")
+		fmt.Printf("unspent   %d satoshis at the old address\n", paid.Unspent)
+		if paid.Unspent > 0 {
+			fmt.Println("Those can still pay a request. Move them, and check the file before you resume the successor.")
+		}
+		return nil
+	})
+}

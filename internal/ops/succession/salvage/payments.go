@@ -1,0 +1,134 @@
+package salvage
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+	"quorate/internal/ops/audit"
+)
+
+// Payments is every transaction that has spent a group's coins, and which outputs a request has claimed.
+// It is all in memory.
+type Payments struct {
+	Unspent bitcoin.Amount // what the group's address still holds
+
+	order   []bitcoin.TxID
+	outputs map[bitcoin.TxID][]output
+	own     string          // the group's script
+	foreign map[string]bool // the scripts whose payments need no request
+}
+
+type output struct {
+	content
+	claimed bool
+}
+
+// content is all that the ledger shows of a request.
+type content struct {
+	script string
+	amount bitcoin.Amount
+}
+
+func contentOf(r *request.Record) content { return content{string(r.Script), r.Amount} }
+
+// ReadPayments reads a group's history from the ledger. Payments to the foreign addresses need no request.
+// It calls progress with the number of transactions read so far.
+func ReadPayments(ctx context.Context, record audit.Record, c *charter.Charter, foreign []string, progress func(read int64)) (*Payments, error) {
+	script := c.Wallet().Script()
+	p := &Payments{outputs: map[bitcoin.TxID][]output{}, own: string(script), foreign: map[string]bool{}}
+	for _, address := range foreign {
+		script, err := bitcoin.ParseAddress(c.Network, address)
+		if err != nil {
+			return nil, fmt.Errorf("the foreign address %q: %w", address, err)
+		}
+		p.foreign[string(script)] = true
+	}
+	totals, err := record.Totals(ctx, script)
+	if err == nil && totals.Mempool > 0 {
+		return nil, fmt.Errorf("%d of the group's transactions are unconfirmed; stop its signers, and wait for those", totals.Mempool)
+	}
+	if err == nil {
+		err = record.Transactions(ctx, script, c.Opening.Position, totals.Head, func(t ledger.Transaction) error {
+			tx, err := bitcoin.ParseTx(t.Raw)
+			if err != nil {
+				return fmt.Errorf("transaction at position %d: %w", t.Position, err)
+			}
+			outputs := make([]output, len(tx.Outputs))
+			for i, out := range tx.Outputs {
+				if outputs[i].content = (content{p.own, out.Amount}); !bytes.Equal(out.Script, script) { // change shares one string
+					outputs[i].script = string(out.Script)
+				}
+			}
+			p.order, p.outputs[tx.TxID] = append(p.order, tx.TxID), outputs
+			progress(int64(len(p.order)))
+			return nil
+		})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the ledger: %w", err)
+	}
+	p.Unspent = totals.Unspent
+	return p, nil
+}
+
+func (p *Payments) holds(id bitcoin.TxID) bool { return p.outputs[id] != nil }
+
+// claim reports whether r's output pays r, and no other request had it.
+func (p *Payments) claim(r *request.Record) bool {
+	outputs := p.outputs[r.TxID]
+	if int(r.Vout) >= len(outputs) || outputs[r.Vout] != (output{content: contentOf(r)}) {
+		return false
+	}
+	outputs[r.Vout].claimed = true
+	return true
+}
+
+// unclaimed yields the outputs that leave the treasury and have no request, in the ledger's order.
+func (p *Payments) unclaimed(yield func(bitcoin.Outpoint, content) bool) {
+	for _, id := range p.order {
+		for i, out := range p.outputs[id] {
+			if !out.claimed && out.script != p.own && !yield(bitcoin.Outpoint{TxID: id, Index: uint32(i)}, out.content) {
+				return
+			}
+		}
+	}
+}
+
+func (p *Payments) unclaimedByContent() map[content][]bitcoin.Outpoint {
+	open := map[content][]bitcoin.Outpoint{}
+	for at, c := range p.unclaimed {
+		open[c] = append(open[c], at)
+	}
+	return open
+}
+
+// Unexplained is the payments on the ledger that have no id.
+type Unexplained []Payment
+
+// Payment is one output.
+type Payment struct {
+	bitcoin.Outpoint
+	bitcoin.Output
+}
+
+func (u Unexplained) Error() string {
+	return fmt.Sprintf("%d payments on the ledger have no id, so a successor could make them again", len(u))
+}
+
+func (p *Payments) allExplained() error {
+	var left Unexplained
+	for at, c := range p.unclaimed {
+		if !p.foreign[c.script] {
+			left = append(left, Payment{at, bitcoin.Output{Script: []byte(c.script), Amount: c.amount}})
+		}
+	}
+	if left == nil {
+		return nil
+	}
+	return left
+}

@@ -1,0 +1,180 @@
+// Package salvage makes the handover of a group that can't close, because it has halted or lost too many disks.
+//
+// Such a group can certify nothing, and may have forgotten payments. So the ledger is the judge. A request
+// is handed over as confirmed only if the ledger holds its payment, and no file is written, or passes
+// [Check], while a payment on the ledger has no id. That is what keeps the successor from making one again.
+//
+// Start with [Write]. payments.go is the ledger's side.
+package salvage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"quorate/client"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/handover"
+	"quorate/internal/ops/succession"
+)
+
+// Sent is a withdrawal from a requester's own records.
+type Sent struct {
+	Requester string
+	client.Withdrawal
+}
+
+// Write writes a handover with every request that the signer recorded, and then those of sent that it has
+// forgotten and the ledger has paid. It uses up paid. The error is an [Unexplained] if a payment has no id.
+func Write(to io.Writer, disk treasury.Remains, paid *Payments, sent []Sent) (s succession.Summary, err error) {
+	header, err := disk.Header()
+	if err != nil {
+		return s, err
+	}
+	for number := uint64(1); number <= disk.Requests(); number++ {
+		r, err := outcome(disk, paid, number)
+		if err != nil {
+			return s, err
+		}
+		if r.Status == request.Confirmed && !inherited(disk, number) && !paid.claim(&r) {
+			return s, fmt.Errorf("transaction %v does not pay request %d as the data folder says", r.TxID, number)
+		}
+	}
+	matched, err := match(disk, paid, sent)
+	if err != nil {
+		return s, err
+	}
+	if err := paid.allExplained(); err != nil {
+		return s, err
+	}
+	for number := range matched {
+		header.Requests = max(header.Requests, number)
+	}
+	w := handover.NewWriter(to, header)
+	for number := uint64(1); number <= header.Requests; number++ {
+		r, found := matched[number]
+		if !found {
+			r, err = outcome(disk, paid, number)
+		}
+		if err == nil {
+			s.Count(r.Status)
+			err = w.Add(&r)
+		}
+		if err != nil {
+			return s, err
+		}
+	}
+	s.Predecessor, err = w.Close()
+	return s, err
+}
+
+func inherited(disk treasury.Remains, number uint64) bool {
+	return number <= disk.Charter().Predecessor.Requests
+}
+
+// outcome returns a recorded request, as confirmed if the ledger holds its template.
+func outcome(disk treasury.Remains, paid *Payments, number uint64) (request.Record, error) {
+	r, err := disk.Request(number)
+	if r.Status == request.Received && paid.holds(r.TxID) {
+		r.Status = request.Confirmed
+	}
+	return r, err
+}
+
+// match gives the payments that no template explains to the requests that were sent for the same address
+// and amount, and returns those by number. The ledger can't tell such requests apart, so they take its
+// payments in turn. If there are more of them than payments, any of the rest may be the one that was
+// paid, so those are recorded too, and never paid.
+func match(disk treasury.Remains, paid *Payments, sent []Sent) (map[uint64]request.Record, error) {
+	open, matched, seen, last := paid.unclaimedByContent(), map[uint64]request.Record{}, map[[2]string]bool{}, disk.Requests()
+	for _, w := range sent {
+		script, err := bitcoin.ParseAddress(disk.Charter().Network, w.Address)
+		if err != nil {
+			return nil, fmt.Errorf("%s's request %q: %w", w.Requester, w.ID, err)
+		}
+		if !disk.Knows(w.Requester) {
+			return nil, fmt.Errorf("the data folder knows no requester %q; if one of exactly that name was listed later, give it with --new-requester", w.Requester)
+		}
+		r := request.Record{Requester: w.Requester, ID: w.ID, Script: script, Amount: bitcoin.Amount(w.Amount), Status: request.Received}
+		key, id := contentOf(&r), [2]string{w.Requester, w.ID}
+		outputs, wanted := open[key]
+		if !wanted || seen[id] {
+			continue
+		}
+		seen[id] = true
+		number, err := disk.Number(w.Requester, w.ID)
+		if err == nil && number != 0 {
+			r, err = outcome(disk, paid, number)
+		} else {
+			last++
+			r.Number = last
+		}
+		if err != nil {
+			return nil, err
+		}
+		if _, again := matched[r.Number]; again || r.Status != request.Received || contentOf(&r) != key || inherited(disk, r.Number) {
+			continue
+		}
+		if len(outputs) > 0 {
+			r.Status, r.TxID, r.Vout, open[key] = request.Confirmed, outputs[0].TxID, outputs[0].Index, outputs[1:]
+			paid.claim(&r)
+		}
+		matched[r.Number] = r
+	}
+	return matched, nil
+}
+
+// Check fails unless a handover begins with every request that the signer recorded, and its confirmed
+// requests are exactly the ledger's payments. It uses up paid.
+func Check(file io.Reader, disk treasury.Remains, paid *Payments) (s succession.Summary, err error) {
+	in, err := handover.NewReader(file)
+	if err != nil {
+		return s, err
+	}
+	own, err := disk.Header()
+	switch {
+	case err != nil:
+		return s, err
+	case in.Fingerprint != own.Fingerprint || in.Address != own.Address:
+		return s, errors.New("the handover is another group's")
+	case in.Requests < own.Requests:
+		return s, fmt.Errorf("the handover has %d requests, and this data folder has %d: salvage this one", in.Requests, own.Requests)
+	case !slices.Equal(in.Names, own.Names):
+		return s, errors.New("the handover has other requesters or keys than this data folder; if they changed after one of the two, that one is too old")
+	}
+	s.Predecessor, err = in.Each(func(r *request.Record) error {
+		s.Count(r.Status)
+		if r.Number <= own.Requests {
+			if err := agrees(disk, paid, r); err != nil {
+				return err
+			}
+		}
+		if r.Status == request.Confirmed && !inherited(disk, r.Number) && !paid.claim(r) {
+			return fmt.Errorf("it is confirmed by %v, but the ledger has no such payment for it", r.TxID)
+		}
+		return nil
+	})
+	if err != nil {
+		return s, err
+	}
+	return s, paid.allExplained()
+}
+
+// agrees fails if r is not the request that the signer has under its number. It may have been paid since.
+func agrees(disk treasury.Remains, paid *Payments, r *request.Record) error {
+	own, err := outcome(disk, paid, r.Number)
+	same := own.Requester == r.Requester && own.ID == r.ID && bytes.Equal(own.Script, r.Script) && own.Amount == r.Amount && own.Refusal == r.Refusal
+	if own.Status == request.Confirmed {
+		same = same && r.Status == own.Status && r.TxID == own.TxID && r.Vout == own.Vout
+	} else if inherited(disk, r.Number) {
+		same = same && r.Status == own.Status
+	}
+	if err == nil && !same {
+		return fmt.Errorf("it has %s's %q as %v, which differs from this data folder's %q, %v", r.Requester, r.ID, r.Status, own.ID, own.Status)
+	}
+	return err
+}

@@ -1,0 +1,230 @@
+package salvage_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"quorate/client"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/handover"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/ops/succession/salvage"
+)
+
+var thief = append([]byte{0, 20}, bytes.Repeat([]byte{9}, 20)...)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// group is a treasury, and the ledger's record of it.
+type group struct {
+	*treasurytest.World
+	spends  []*bitcoin.Template
+	mempool int
+}
+
+func (g *group) Totals(context.Context, []byte) (ledger.Totals, error) {
+	return ledger.Totals{Mempool: g.mempool}, nil
+}
+
+func (g *group) Transactions(_ context.Context, _ []byte, _, _ uint64, each func(ledger.Transaction) error) (err error) {
+	for _, t := range g.spends {
+		err = errors.Join(err, each(ledger.Transaction{Raw: t.AppendUnsigned(nil)}))
+	}
+	return err
+}
+
+func newGroup(start func(*memstore.Disk) *treasurytest.World) *group {
+	g := &group{World: start(memstore.New())}
+	g.Planned = func(_ uint64, t *bitcoin.Template) {
+		g.spends = append(g.spends, &bitcoin.Template{Inputs: slices.Clone(t.Inputs), Outputs: slices.Clone(t.Outputs)})
+	}
+	return g
+}
+
+func latest(d *memstore.Disk) *treasurytest.World {
+	return treasurytest.New(d.State, treasurytest.Coins(100, 1e6), func(c *charter.Charter) { c.Policy.MaxAmount = 1e6 })
+}
+
+func (g *group) pay(id string, amount bitcoin.Amount) {
+	g.Withdraw(id, amount)
+	g.Step()
+	g.Settle(5000)
+}
+
+// spendElsewhere puts a payment on the ledger that the treasury knows nothing of.
+func (g *group) spendElsewhere(script []byte, amount bitcoin.Amount) {
+	coin := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}, Index: uint32(len(g.spends))}}
+	g.spends = append(g.spends, &bitcoin.Template{Inputs: []bitcoin.Coin{coin}, Outputs: []bitcoin.Output{{Script: script, Amount: amount}}})
+}
+
+func (g *group) payments(foreign ...string) *salvage.Payments {
+	return must(salvage.ReadPayments(context.Background(), g, g.Group.Charter, foreign, func(int64) {}))
+}
+
+func address(script []byte) string { return bitcoin.FormatAddress(bitcoin.Regtest, script) }
+
+func sent(amount int64, ids ...string) (all []salvage.Sent) {
+	for _, id := range ids {
+		all = append(all, salvage.Sent{Requester: chartertest.RequesterName, Withdrawal: client.Withdrawal{ID: id, Address: address(treasurytest.Payee), Amount: amount}})
+	}
+	return all
+}
+
+// succeed salvages and checks a handover, and returns the successor that begins with it, resumed.
+func (g *group) succeed(t *testing.T, disk treasury.Remains, records []salvage.Sent, foreign ...string) *group {
+	t.Helper()
+	var file bytes.Buffer
+	written, err := salvage.Write(&file, disk, g.payments(foreign...), records)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if checked, err := salvage.Check(bytes.NewReader(file.Bytes()), disk, g.payments(foreign...)); err != nil || checked != written {
+		t.Fatalf("wrote %+v, and the check gives %+v, %v", written, checked, err)
+	}
+	next := newGroup(func(d *memstore.Disk) *treasurytest.World {
+		return treasurytest.Successor(d.State, treasurytest.Coins(100, 1e6), &file, func(c *charter.Charter) {
+			c.Threshold, c.Predecessor = 9-g.Group.Charter.Threshold, written.Predecessor
+		})
+	})
+	for _, keys := range next.Group.Keys[:5] {
+		next.Approve(must(next.Group.Charter.Approve(keys.Identity, charter.Change{Action: charter.Resume, Version: next.Rules().Version}, next.Time().AddDate(0, 0, 1))))
+	}
+	next.Step()
+	return next
+}
+
+// resend sends ids again, and fails unless each then has the status, and the group has made so many payments.
+func (g *group) resend(t *testing.T, amount bitcoin.Amount, want map[string]request.Status, payments int) {
+	t.Helper()
+	for id, status := range want {
+		g.pay(id, amount)
+		if got := must(g.Lookup(chartertest.RequesterName, id)); got.Status != status {
+			t.Errorf("%s is %v, not %v", id, got.Status, status)
+		}
+	}
+	if made := g.Summary().Totals.Confirmed; made != uint64(payments) {
+		t.Errorf("the successor made %d payments, not %d", made, payments)
+	}
+}
+
+func TestStolenKeysLeaveEveryIDKnown(t *testing.T) {
+	for name, start := range map[string]func(*memstore.Disk) *treasurytest.World{
+		"the latest rules": latest,
+		"rules 1": func(d *memstore.Disk) *treasurytest.World {
+			return treasurytest.Founded(d.State, treasurytest.Coins(100, 1e6))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(start)
+			g.pay("paid", 5000)
+			g.Withdraw("paid before its vote was ordered", 5000)
+			g.Step()
+			g.Planned = nil
+			g.Withdraw("its coin was stolen", 5000)
+			g.Step()
+			g.spendElsewhere(thief, 900_000)
+			disk := g.Remains()
+			_, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), nil)
+			if left, _ := errors.AsType[salvage.Unexplained](err); len(left) != 1 || !left[0].Pays(thief) {
+				t.Fatalf("without the thief's address: %v", err)
+			}
+			want := map[string]request.Status{"paid": request.Confirmed, "paid before its vote was ordered": request.Confirmed, "its coin was stolen": request.Received, "new": request.Confirmed}
+			next := g.succeed(t, disk, nil, address(thief))
+			next.resend(t, 5000, want, 1)
+
+			// A successor that halts in turn hands on what it inherited.
+			next.succeed(t, next.Remains(), nil).resend(t, 5000, want, 0)
+		})
+	}
+}
+
+func TestAPaymentThatTheLedgerLostIsNeitherConfirmedNorMadeAgain(t *testing.T) {
+	g := newGroup(latest)
+	g.pay("kept", 5000)
+	kept := len(g.spends)
+	g.pay("undone", 5000)
+	g.spends = g.spends[:kept]
+	g.succeed(t, g.Remains(), nil).resend(t, 5000, map[string]request.Status{"kept": request.Confirmed, "undone": request.Received}, 0)
+}
+
+func TestForgottenIDsComeFromTheRequestersRecords(t *testing.T) {
+	g := newGroup(latest)
+	g.pay("known", 5000)
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	disk := g.Remains()
+	for _, records := range [][]salvage.Sent{nil, sent(5000, "known", "a"), sent(5000, "a", "a"), sent(5001, "a", "b")} {
+		_, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), records)
+		if _, ok := errors.AsType[salvage.Unexplained](err); !ok {
+			t.Errorf("%v explain two payments: %v", records, err)
+		}
+	}
+	// Any two of the three may have been paid, so none may be paid now.
+	next := g.succeed(t, disk, append(sent(5000, "known", "a", "b", "c"), sent(6000, "unpaid")...))
+	next.resend(t, 5000, map[string]request.Status{"known": request.Confirmed, "a": request.Confirmed, "b": request.Confirmed, "c": request.Received}, 0)
+	next.resend(t, 6000, map[string]request.Status{"unpaid": request.Confirmed}, 1)
+}
+
+func TestNothingIsSalvagedWhileATransactionIsUnconfirmed(t *testing.T) {
+	g := newGroup(latest)
+	g.mempool = 1
+	if _, err := salvage.ReadPayments(t.Context(), g, g.Group.Charter, nil, func(int64) {}); err == nil {
+		t.Error("the ledger was read")
+	}
+}
+
+func TestTheCheckRefusesAFalseHandover(t *testing.T) {
+	g := newGroup(latest)
+	g.pay("a", 5000)
+	g.pay("b", 5000)
+	g.pay("refused", 1e9)
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	disk := g.Remains()
+	var file bytes.Buffer
+	must(salvage.Write(&file, disk, g.payments(), sent(5000, "forgotten")))
+	for name, edit := range map[string]func(*handover.Header, []request.Record){
+		"":                     func(*handover.Header, []request.Record) {},
+		"another group":        func(h *handover.Header, _ []request.Record) { h.Fingerprint[0]++ },
+		"other keys":           func(h *handover.Header, _ []request.Record) { h.Names[len(h.Names)-1]++ },
+		"a known id left out":  func(h *handover.Header, _ []request.Record) { h.Requests = 2 },
+		"a payment left out":   func(h *handover.Header, _ []request.Record) { h.Requests = 3 },
+		"another id":           func(_ *handover.Header, r []request.Record) { r[0].ID = "z" },
+		"txids swapped":        func(_ *handover.Header, r []request.Record) { r[0].TxID, r[1].TxID = r[1].TxID, r[0].TxID },
+		"a refusal undone":     func(_ *handover.Header, r []request.Record) { r[2].Status = request.Received },
+		"a payment denied":     func(_ *handover.Header, r []request.Record) { r[3].Status = request.Received },
+		"a payment used twice": func(_ *handover.Header, r []request.Record) { r[3].TxID = r[0].TxID },
+		"another amount":       func(_ *handover.Header, r []request.Record) { r[3].Amount++ },
+	} {
+		in := must(handover.NewReader(bytes.NewReader(file.Bytes())))
+		var records []request.Record
+		must(in.Each(func(r *request.Record) error {
+			r.Script = slices.Clone(r.Script)
+			records = append(records, *r)
+			return nil
+		}))
+		edit(&in.Header, records)
+		var edited bytes.Buffer
+		out := handover.NewWriter(&edited, in.Header)
+		for i := range in.Requests {
+			_ = out.Add(&records[i]) // Close repeats it
+		}
+		must(out.Close())
+		if _, err := salvage.Check(&edited, disk, g.payments()); (err == nil) != (name == "") {
+			t.Errorf("%q: %v", name, err)
+		}
+	}
+}
