@@ -1,0 +1,38 @@
+# Handing over a group that has halted
+
+**Problem.** [Succession](succession.md) needs five working signers. For a halted group the runbook said to work out by hand which ids were paid, and to send the new group only the others. So any back end that replayed its queue was paid twice, which is the fault that succession had just mended for healthy groups.
+
+A group ends this way for four reasons, and they differ in what is left:
+
+| cause | the disks | the ledger |
+|---|---|---|
+| The keys were used elsewhere | know every id | has payments that were for no request |
+| The ledger has another history | know every id, and call some confirmed that aren't | lacks payments |
+| Too few disks are left | may each be behind | is whole |
+| All disks went back in time | have forgotten ids that were paid | has those payments, with no ids |
+
+## Options
+
+Only the chosen one was built. The others were set aside by argument.
+
+| option | why not, or why |
+|---|---|
+| Halted signers serve their list, and three must agree | Reads need a quorum and a ledger, so it takes a second read path. Three restored disks agree on a list that lacks paid ids. |
+| The latest certified checkpoint | It trails the payments by up to 512 epochs, and has the same hole. |
+| The successor holds any request with the address and amount of an unexplained payment | It needs no requester's help. But it puts a second index in the plan for ever, and holds honest repeats of a regular payment. |
+| **One stopped signer's folder, judged by the ledger** | It covers all four causes with no change to the plan, the protocol or the file's format. |
+
+The rule is that every payment on the ledger must have an id in the file, or go to an address that the operator names as foreign. A disk that is behind, restored or empty then fails the same test, and needs no case of its own. The requesters' records fill the gap. No vote is needed on outcomes, since the ledger shows them; only the ids rest on the disks, so the other operators run `check` against theirs.
+
+## What is uncertain
+
+- A request that the ledger has not paid is handed over as `received`, which a successor never pays. Paying it would be safe only once its coins are spent, and a signed transaction can be anywhere until then. That includes a request that was `confirmed` on a ledger that lost it: its status goes back, since the other answer is false.
+- The ledger shows no ids. Forgotten requests with one address and amount take its payments in turn, and any that are left over are never paid. The txids may be swapped among them, but the payee's total is right, also after the leftovers are sent under new ids.
+- A forgotten request that matches no payment is left out, so the successor pays it when it comes again. A forgotten refusal is lost in the same way. The last `check`, after the funds have moved, catches a payment that landed meanwhile.
+- A request that the disk knows without a template explains a payment only if a requester's file lists it too. Otherwise it could stand in for a forgotten id with the same content, and nobody would be asked.
+
+A misspelt requester's name would file the ids under a name that nobody uses, and explain the payments all the same. So an unknown name is refused, unless `--new-requester` repeats it.
+
+## Not done
+
+`check` can't tell a forgotten id from an invented one, so the runbook has the requesters read theirs back. The ledger's transactions are all held in memory, unlike in `audit`, which spills them. Neither that nor the speed was measured. Nothing makes the successor's `resume` wait for the last check.
