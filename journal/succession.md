@@ -2,7 +2,7 @@
 
 **Problem.** Members make the address, so replacing an operator means a new group. Release 0.2.0's runbook said to set one up, withdraw the funds to it, and "settle every open request first". But clients are told that sending an id again is always safe, and settled ids are sent again too: by a back end that replays its queue, or by someone who runs last week's payout file. [replace-by-0.2.0.txtar](../experiments/replace-by-0.2.0.txtar) follows that runbook with real processes. On `bf87e32` the id `paid` gets a second transaction, and the withdrawal of the funds is refused with `amount_limit`.
 
-Only the chosen design was built. The others were set aside by argument.
+Only the chosen design was built. The others were set aside by argument. A group that can't vote is [salvaged](salvage.md).
 
 ## How the ids travel
 
@@ -43,6 +43,16 @@ A removed key's requests can stay `received` for ever, so waiting for them would
 ## The votes' bytes
 
 0.2.0 refuses a block with an unknown action. If newer programs accepted one, a single faulty member could split a group during an upgrade, with an approval that nobody else need sign. A block's validity can't depend on the plan's version, since blocks are checked before they are ordered. So the two votes are encoded as a resume and a policy for a version of the rules above 2^62, which 0.2.0 verifies and ignores. Its own code decoded and verified both.
+
+## Under faults
+
+Seeds from 10^12 on close the simulated group at a random point of the storm. They have a range of their own so that no earlier seed changes: the table of paths for the fixed seeds was the same before and after.
+
+Of the first 800, 615 closed during the storm and 541 gave a handover in it. They found no fault in the close, the handover or the sweep. One failed on the known cap on events, with twins keeping an idle group's rounds running. An earlier pass, before the notaries were asked, had one stall with two liars' twins. Neither group had closed.
+
+None of the first 150 runs had a request held at the close. So four seeds in 13 now follow the stolen-key runbook with shared transactions, and close once something is held, which 71 of the 800 reached. Two checks were wrong for a closed group: a client's wait for a held request never ends, and a sweep needs the resume that ends a pause.
+
+The notary runs on goroutines, so only its rule for what to sign is simulated, against each signer's state.
 
 ## Wrong guesses
 
