@@ -113,7 +113,7 @@ func TestWhatIsSignedForATrialIsRefusedInProduction(t *testing.T) {
 				if _, err := fetch[wire.Results](t.Context(), &e, batch.message); err == nil || codeOf(err) != request.CodeBadSignature {
 					t.Errorf("a batch for version %d, under %d: %v", tried, version, err)
 				}
-				if max(tried, version) < 3 { // a credential has no body, and so no tag
+				if tried < 3 { // a credential has no body, and so no tag; the API's tests have other networks
 					continue
 				}
 				if _, err := fetch[wire.Balance](t.Context(), &e, message{path: "balance"}); err == nil || codeOf(err) != request.CodeBadCredential {

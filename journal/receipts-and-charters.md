@@ -41,6 +41,8 @@ At first every group also took the address alone, for the sake of earlier client
 
 **New charters** now have one audience, in blocks too. Release 0.1.0's Go client can't load such a charter. 0.2.0's can, and prints the signers' advice to upgrade. The advice is in every error for a bad signature, since finding out which mistake it was would take a second check, from a forger too.
 
+**Regtest is the exception.** With one audience everywhere (8bde1cb), 0.2.0's clients, its curl recipe, and a Python client that is given an address and no charter all stopped working with `quorate dev`. Nobody gains by that where coins are worth nothing, so a regtest group takes both. No 0.2.0 signer can serve it, so its blocks are valid for all or none. The price is that a trial on regtest doesn't show that a client is too old for production.
+
 **Charters of earlier releases** must keep their clients. Only the last option was built.
 
 | option | why not, or why |

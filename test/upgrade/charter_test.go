@@ -8,17 +8,13 @@ import (
 	"testing"
 )
 
-func TestAnOldClientIsToldWhyANewGroupRefusesIt(t *testing.T) {
+func TestAnOldClientPaysFromANewRegtestGroup(t *testing.T) {
 	t.Parallel()
 	old := v020.program(t)
 	c := start(t, setup{founder: present, signers: present})
-	for _, command := range []string{"balance", "withdraw --id a --amount 7000 --to " + payee("a")} {
-		if _, err := c.run(old, strings.Fields(command)...); err == nil || !strings.Contains(err.Error(), "upgrade a client of 0.2.0") {
-			t.Errorf("%s: %v", command, err)
-		}
-	}
-	if out, err := c.run(present, "list", "--json"); err != nil || len(out) > 0 {
-		t.Errorf("the group has %s, %v", out, err)
+	out, err := c.run(old, "withdraw", "--id", "a", "--amount", "7000", "--wait", "--to", payee("a"))
+	if err != nil || !bytes.Contains(out, []byte("confirmed")) {
+		t.Errorf("%s, %v", out, err)
 	}
 }
 

@@ -71,8 +71,6 @@ class CharterTest(ClusterCase):
         for charter, why in {
             Charter(bytes(32), 3): "doesn't match",
             Charter(bytes(32), 2): "signed for another charter",
-            Charter(own.charter.fingerprint, 2): "address alone",  # so its tag is the group's
-            None: "address alone",
         }.items():
             trial = Verifier(own.treasury, own.identities, own.quorum, charter)
             item = json.dumps({"id": "replayed", "address": PAYEE, "amount": 50_000})

@@ -48,15 +48,17 @@ func Sign(key ed25519.PrivateKey, audience string, body []byte) [64]byte {
 	return [64]byte(ed25519.Sign(key, appendMessage(nil, audience, body)))
 }
 
-// Verify checks that the batch's key signed its body for a group's audience. Whether that key
+// Verify checks that the batch's key signed its body for one of a group's audiences. Whether that key
 // belongs to a requester is for the caller to check.
-func (b *Batch) Verify(audience string) error {
+func (b *Batch) Verify(audiences ...string) error {
 	message := scratch.Get()
 	defer scratch.Put(message)
-	if *message = appendMessage((*message)[:0], audience, b.Body); !edsig.Verify(b.Key[:], *message, b.Signature[:]) {
-		return Errorf(CodeBadSignature, "signature", "the signature doesn't match this key, treasury, charter and body")
+	for _, audience := range audiences {
+		if *message = appendMessage((*message)[:0], audience, b.Body); edsig.Verify(b.Key[:], *message, b.Signature[:]) {
+			return nil
+		}
 	}
-	return nil
+	return Errorf(CodeBadSignature, "signature", "the signature doesn't match this key, treasury, charter and body")
 }
 
 func appendMessage(dst []byte, audience string, body []byte) []byte {

@@ -3,6 +3,7 @@ package treasury_test
 import (
 	"testing"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -35,14 +36,19 @@ func TestAnOrderedBatchForAnotherCharterIsPassedOver(t *testing.T) {
 }
 
 // Every program that can serve a charter must find the same blocks valid.
-func TestABlockHasOneFormOfSignatureForEachCharter(t *testing.T) {
-	bound := chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion = 3 })
-	for version := 1; version <= 3; version++ {
-		c := chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion = version }).Charter
-		for audience, valid := range map[string]bool{c.Address(): version < 3, bound.Charter.Audience(): version == 3} {
-			batch := &request.Batch{Key: [32]byte(bound.Requester[32:]), Signature: request.Sign(bound.Requester, audience, nil)}
-			if err := (&treasury.Payload{Batches: []*request.Batch{batch}}).Verify(c); (err == nil) != valid {
-				t.Errorf("version %d, signed for %s: %v", version, audience, err)
+func TestWhichSignaturesABlockMayHold(t *testing.T) {
+	for _, network := range []bitcoin.Network{bitcoin.Mainnet, bitcoin.Testnet, bitcoin.Signet, bitcoin.Regtest} {
+		under := func(version int) *chartertest.Group {
+			return chartertest.New(5, 7, func(c *charter.Charter) { c.Network, c.PlanVersion = network, version })
+		}
+		bound := under(3)
+		for version := 1; version <= 3; version++ {
+			c := under(version).Charter
+			for audience, valid := range map[string]bool{c.Address(): version < 3 || network == bitcoin.Regtest, bound.Charter.Audience(): version == 3} {
+				batch := &request.Batch{Key: [32]byte(bound.Requester[32:]), Signature: request.Sign(bound.Requester, audience, nil)}
+				if err := (&treasury.Payload{Batches: []*request.Batch{batch}}).Verify(c); (err == nil) != valid {
+					t.Errorf("%s, version %d, signed for %s: %v", network, version, audience, err)
+				}
 			}
 		}
 	}

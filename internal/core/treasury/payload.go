@@ -147,7 +147,7 @@ func (p *Payload) Footprint() int {
 // on it, and checks only that a batch's key belongs to a current requester.
 func (p *Payload) Verify(c *charter.Charter) error {
 	for i, b := range p.Batches {
-		if err := b.Verify(c.Audience()); err != nil {
+		if err := b.Verify(c.Audiences()...); err != nil {
 			return fmt.Errorf("batch %d: %w", i, err)
 		}
 	}

@@ -1,6 +1,11 @@
 package charter
 
-import "encoding/hex"
+import (
+	"encoding/hex"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+)
 
 // firstBound is the first version of the plan whose programs know an audience other than the address.
 const firstBound = 3
@@ -10,11 +15,20 @@ const firstBound = 3
 // A batch for such a group names the charter by a tag in its body instead.
 func (c *Charter) Bound() bool { return c.PlanVersion >= firstBound }
 
-// Audience returns the one text by which a requester's signature names the group.
+// Audience returns the text by which a requester's signature names the group.
 //
 // Charters with the same wallet keys have one address, so it has the fingerprint too: what was signed for a
 // trial is then worth nothing in production. It never changes, since a block's validity depends on it.
 func (c *Charter) Audience() string { return c.audience }
+
+// Audiences returns all that signers accept, [Charter.Audience] first. Regtest's coins are worth nothing, so
+// there the address alone will do too, which is what earlier releases' clients sign for.
+func (c *Charter) Audiences() []string {
+	if c.Bound() && c.Network == bitcoin.Regtest {
+		return []string{c.audience, c.address}
+	}
+	return []string{c.audience}
+}
 
 func (c *Charter) makeAudience() string {
 	if !c.Bound() {
@@ -25,7 +39,7 @@ func (c *Charter) makeAudience() string {
 
 // SigningAdvice returns what to add to the error for a requester's bad signature.
 func (c *Charter) SigningAdvice() string {
-	if !c.Bound() {
+	if slices.Contains(c.Audiences(), c.address) {
 		return ""
 	}
 	return "; this group takes no signature for its address alone: upgrade a client of 0.2.0 or earlier, " +

@@ -71,7 +71,7 @@ func (c *call) checkSigned(b *request.Batch) error {
 	if b.NamesAnother(c.charter.Fingerprint()) {
 		return request.ErrOtherCharter
 	}
-	if err := b.Verify(c.charter.Audience()); err != nil {
+	if err := b.Verify(c.charter.Audiences()...); err != nil {
 		e := explain(err)
 		return request.Errorf(e.Code, e.Field, "%s%s", e.Message, c.charter.SigningAdvice())
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,9 +28,11 @@ func NewCredential(key ed25519.PrivateKey, audience string, expires time.Time) C
 	return c
 }
 
-// Verify reports whether the credential's key signed it for a group's audience.
-func (c Credential) Verify(audience string) bool {
-	return ed25519.Verify(c.Key[:], c.message(audience), c.Signature[:])
+// Verify reports whether the credential's key signed it for one of a group's audiences.
+func (c Credential) Verify(audiences ...string) bool {
+	return slices.ContainsFunc(audiences, func(audience string) bool {
+		return ed25519.Verify(c.Key[:], c.message(audience), c.Signature[:])
+	})
 }
 
 func (c Credential) message(audience string) []byte {

@@ -1,0 +1,41 @@
+package api_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+	"quorate/internal/server/api"
+	"quorate/internal/server/api/apitest"
+	"quorate/internal/server/api/wire"
+)
+
+// That is how clients of 0.2.0 sign, for a trial and for production alike.
+func TestOnlyRegtestTakesTheAddressAloneUnderANewCharter(t *testing.T) {
+	for _, network := range []bitcoin.Network{bitcoin.Mainnet, bitcoin.Testnet, bitcoin.Signet, bitcoin.Regtest} {
+		g := apitest.New(30, func(c *charter.Charter) { c.Network, c.PlanVersion = network, 3 })
+		key, address := g.Secrets.Requester, g.Charter().Address()
+		body := []byte(`{"withdrawals":[{"id":"a","address":"nobody","amount":1000}]}`)
+		signature := request.Sign(key, address, body)
+		submit := httptest.NewRequest("POST", "/v1/treasuries/"+address+"/withdrawals", bytes.NewReader(body))
+		submit.Header.Set(wire.HeaderKey, hex.EncodeToString(key[32:]))
+		submit.Header.Set(wire.HeaderSignature, hex.EncodeToString(signature[:]))
+		read := httptest.NewRequest("GET", "/v1/treasuries/"+address+"/balance", nil)
+		read.Header.Set("Authorization", wire.NewCredential(key, address, time.Now().Add(time.Minute)).Header())
+		for _, r := range []*http.Request{submit, read} {
+			w := httptest.NewRecorder()
+			api.Handler(func(string) (api.Group, bool) { return g, true }).ServeHTTP(w, r)
+			refused := w.Code == http.StatusUnauthorized && strings.Contains(w.Body.String(), "upgrade a client of 0.2.0")
+			if network == bitcoin.Regtest && w.Code != http.StatusOK || network != bitcoin.Regtest && !refused {
+				t.Errorf("%s, %s: %d %s", network, r.Method, w.Code, w.Body)
+			}
+		}
+	}
+}
