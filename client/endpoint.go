@@ -134,6 +134,7 @@ func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
 		r.Header = m.header.Clone()
 	} else {
 		r.Header.Set("Authorization", e.credential.header())
+		r.Header.Set(wire.HeaderItemErrors, wire.WithItemErrors)
 	}
 	r.Header.Set("Content-Type", "application/json")
 	r.Header.Set(wire.HeaderReceiptFormat, wire.BoundReceipts)

@@ -142,9 +142,13 @@ type harness struct {
 
 func start(t *testing.T, edits ...func(*Config)) *harness {
 	t.Parallel()
-	h := &harness{T: t, group: apitest.New(3000, func(c *charter.Charter) {
+	return serve(t, apitest.New(3000, func(c *charter.Charter) {
 		c.Policy.Requesters = append(c.Policy.Requesters, charter.Requester{Name: "shop", Key: shop.Public().(ed25519.PublicKey)})
-	})}
+	}), edits...)
+}
+
+func serve(t *testing.T, group *apitest.Group, edits ...func(*Config)) *harness {
+	h := &harness{T: t, group: group}
 	h.config = Config{Charter: h.group.Charter(), Key: h.group.Secrets.Requester}
 	for _, keys := range h.group.Secrets.Keys {
 		f := &fake{Group: h.group}

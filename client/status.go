@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/url"
 	"slices"
 	"strconv"
@@ -18,6 +19,9 @@ const (
 
 // Status returns a result for each id, in order. An id that the group doesn't know has the status
 // Unknown, which is not final: a copy of it may still be on its way.
+//
+// If the group can't tell whether an id is this requester's, that result's Error has CodeAmbiguous. Status
+// then returns the first such error together with all the results.
 func (c *Client) Status(ctx context.Context, ids ...string) ([]Result, error) {
 	return inParts(ids, func(part []string) ([]word, error) { return c.lookUpWithReceipts(ctx, part) })
 }
@@ -64,6 +68,7 @@ func inParts(ids []string, lookUp func([]string) ([]word, error)) ([]Result, err
 			return nil, bad
 		}
 	}
+	var ambiguous error
 	results := make([]Result, 0, len(ids))
 	for part := range slices.Chunk(ids, maxBatch) {
 		words, err := lookUp(part)
@@ -72,9 +77,12 @@ func inParts(ids []string, lookUp func([]string) ([]word, error)) ([]Result, err
 		}
 		for i := range words {
 			results = append(results, words[i].result())
+			if ambiguous == nil && words[i].objection != nil {
+				ambiguous = fmt.Errorf("%q: %w", words[i].id, words[i].objection)
+			}
 		}
 	}
-	return results, nil
+	return results, ambiguous
 }
 
 // lookUp returns a believed word for each id. Unless wait is Unknown, signers hold the call briefly
@@ -127,12 +135,19 @@ func (c *Client) tryLookUp(ids []string, wait Status) try[[]word] {
 		if err != nil {
 			return nil, err
 		}
-		fits := func(r Result, id string) bool { return r.ID == id && (r.Status == Refused) == (r.Error != nil) }
-		if !slices.EqualFunc(got.Results, ids, fits) {
+		if !slices.EqualFunc(got.Results, ids, fitsRead) {
 			return nil, errMisfit
 		}
 		return c.statuses(ctx, e, &got), nil
 	}
+}
+
+// fitsRead reports whether an honest signer could answer a read of the id with r.
+func fitsRead(r Result, id string) bool {
+	if r.Status == Unknown && r.Error != nil {
+		return r.ID == id && r.Error.Code == CodeAmbiguous
+	}
+	return r.ID == id && (r.Status == Refused) == (r.Error != nil)
 }
 
 func (c *Client) statuses(ctx context.Context, from *endpoint, got *wire.Results) []word {

@@ -64,6 +64,7 @@ const (
 	CodePaused            = request.CodePaused
 	CodeUndecided         = request.CodeUndecided
 	CodeKeyNotListed      = request.CodeKeyNotListed
+	CodeAmbiguous         = request.CodeAmbiguous
 	CodeMalformed         = request.CodeMalformed
 	CodeTooLarge          = request.CodeTooLarge
 	CodeInvalidID         = request.CodeInvalidID

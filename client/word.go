@@ -20,7 +20,7 @@ type word struct {
 	status    Status
 	txid      string
 	vout      uint32
-	objection *Error // only with Unknown: why a submitted item was not recorded
+	objection *Error // only with Unknown: why a submitted item was not recorded, or that an id is ambiguous
 
 	waiting string
 	retry   bool // a hint, which no number of signers could bear out: the client's own tries make it true
@@ -98,7 +98,7 @@ func (w *word) contradicts(truth *word) bool {
 	case truth.status == Unknown:
 		return false
 	case w.status == Unknown:
-		return w.objection != nil
+		return w.objection != nil && w.reason() != CodeAmbiguous
 	}
 	return !w.supports(truth) && !truth.supports(w)
 }

@@ -21,7 +21,7 @@ func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status [--id] ID...",
 		Short: "Show how far a request has come, and why it waits",
-		Long:  "Show how far a request has come, and why it waits. The exit code is 1 if an id is unknown or was refused.",
+		Long:  "Show how far a request has come, and why it waits. The exit code is 1 if an id is unknown or was refused, and 3 if one is ambiguous.",
 	}
 	flagged := cmd.Flags().StringArray("id", nil, "the request's `id`; may be repeated")
 	via := cmd.Flags().String("via", "", "ask only this `member`'s signer, and take its word")
@@ -43,10 +43,10 @@ func statusCommand() *cobra.Command {
 		})
 		for _, r := range results {
 			err = errors.Join(err, printResult(s, r))
-			switch r.Status {
-			case client.Unknown:
+			switch {
+			case r.Status == client.Unknown && r.Error == nil:
 				err = errors.Join(err, fmt.Errorf("the treasury has no request with the id %q", r.ID))
-			case client.Refused:
+			case r.Status == client.Refused:
 				err = errors.Join(err, fmt.Errorf("the request %q was refused", r.ID))
 			}
 			err = errors.Join(err, requireReceipt(s, r))

@@ -18,6 +18,7 @@ type fileSummary struct {
 	Rows      int   `json:"rows"`
 	New       int   `json:"new"`
 	NewAmount int64 `json:"new_amount"`
+	Ambiguous int   `json:"ambiguous,omitzero"`
 	payouts.Tally
 	Results string `json:"results,omitempty"`
 }
@@ -32,9 +33,12 @@ func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.file, err)
 	}
-	summary := fileSummary{Rows: len(rows), New: plan.New, NewAmount: plan.NewAmount, Tally: plan.Tally()}
+	summary := fileSummary{Rows: len(rows), New: plan.New, NewAmount: plan.NewAmount, Ambiguous: plan.Ambiguous, Tally: plan.Tally()}
 	if !s.json {
 		fmt.Printf("%s: %d rows, %d sent before, %d new for %d satoshis\n", f.file, len(rows), len(rows)-plan.New, plan.New, plan.NewAmount)
+		if plan.Ambiguous > 0 {
+			fmt.Printf("%d of the new rows may have been sent before, under a name that has left the policy.\n", plan.Ambiguous)
+		}
 	}
 	if f.dryRun {
 		if s.json {

@@ -41,7 +41,7 @@ def believed_result(said: Collection[Result], vouchers: int) -> Result | None:
 def contradicts(r: Result, truth: Result) -> bool:
     """Whether r can't be an earlier or a later state of a recorded request."""
     if Status.UNKNOWN in (r.status, truth.status):
-        return truth.status != Status.UNKNOWN and r.error is not None
+        return truth.status != Status.UNKNOWN and r.error is not None and not r.ambiguous
     return not _supports(r, truth) and not _supports(truth, r)
 
 

@@ -123,7 +123,8 @@ class Client(_Base):
         return future
 
     def status(self, ids: Sequence[str], timeout: float = 60) -> list[Result]:
-        """Returns a result for each of up to 1,000 ids."""
+        """Returns a result for each of up to 1,000 ids. If one is `ambiguous`, it raises
+        `UnknownOutcome` with all the results."""
         return _run(partial(self._status, list(ids), timeout))
 
     def balance(self, timeout: float = 60) -> Balance:

@@ -104,7 +104,7 @@ class Follower:
         run = self.feed.run
         try:
             async with asyncio.timeout(self._group.vouchers * self._group.requester.patience):
-                results = await self._judge.status([item.asked.id for item in items])
+                results = await self._judge.look_up([item.asked.id for item in items])
         except TimeoutError:
             self._doubt(items)
             return []

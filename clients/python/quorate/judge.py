@@ -61,6 +61,16 @@ class Judge:
         return self._learning
 
     async def status(self, ids: Sequence[str]) -> list[Result]:
+        """Is `look_up` for callers, who might take an ambiguous id for one that was never sent."""
+        results = await self.look_up(ids)
+        for r in results:
+            if r.ambiguous:
+                unsettled = UnknownOutcome(f"{r.id!r}: {r.error}", r.error)
+                unsettled.results = results
+                raise unsettled
+        return results
+
+    async def look_up(self, ids: Sequence[str]) -> list[Result]:
         message = self._requester.read("status?receipts=true", json.dumps({"ids": ids}).encode())
         verifier = self._requester.verifier
         question = Question(message, lambda v: Testimony.of_status(v, ids, verifier))

@@ -119,6 +119,11 @@ class Result:
     #: With `txid`: which of its outputs pays the request.
     vout: int = 0
 
+    @property
+    def ambiguous(self) -> bool:
+        """Whether a read could not tell if the id is this requester's. Sending it settles that."""
+        return not self.status and self.error is not None and self.error.code == "ambiguous"
+
     @classmethod
     def from_json(cls, v: Any) -> Self:
         """Reads a result that either client or the command line stored. It checks no receipt."""
@@ -200,5 +205,5 @@ class UnknownOutcome(Exception):
         super().__init__(message)
         #: The reason that enough signers gave, such as `paused` or `key_not_listed`.
         self.error = error
-        #: From `withdraw`: how far each withdrawal is known to have come.
+        #: From `withdraw`, or `status` with an ambiguous id: how far each is known to have come.
         self.results: Sequence[Result] = ()

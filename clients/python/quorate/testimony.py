@@ -51,7 +51,7 @@ class Testimony:
     def of_status(cls, v: Any, ids: Sequence[str], verifier: Verifier) -> Self:
         t = cls._read(v, len(ids), verifier)
         for r, asked in zip(t.results, ids, strict=True):
-            if r.id != asked or (r.status == Status.REFUSED) != (r.error is not None):
+            if r.id != asked or (r.status == Status.REFUSED or r.ambiguous) != bool(r.error):
                 raise ValueError(_MISFIT)
             t.faulty |= r.status.final and not r.receipt
         return t

@@ -30,6 +30,10 @@ const (
 	CodeUndecided    Code = "undecided"      // a refusal waits for news of the ledger or the time
 )
 
+// CodeAmbiguous answers a read of an id that a retired name used, which may or may not have been the
+// reader. It is not final: the reader sends the same withdrawal again, and that settles it.
+const CodeAmbiguous Code = "ambiguous"
+
 // These refuse a call or an item as it was written. Nothing is recorded, and no id is used up.
 const (
 	CodeMalformed        Code = "malformed"

@@ -63,6 +63,7 @@ type Record struct {
 	Vout          uint32       // with TxID: which output pays it
 	Refusal       Code         // why it was Refused
 	Waiting       string       // why it hasn't moved on, for people
+	Ambiguous     *Error       // with Unknown, from a read: the id may be recorded after all
 	// Proof, if a signer has one, is of the confirmation of a request that is Confirmed, and of the
 	// outcome of one that is Received or Refused.
 	Proof receipt.Proof

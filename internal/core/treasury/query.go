@@ -22,16 +22,14 @@ const scanBudget = 4096
 // may be shown once [Treasury.Vote] is committed.
 func (t *Treasury) Lookup(requester, id string) (found request.Record, err error) {
 	defer paged.Catch(&err)
-	if n, known := t.rules.Number(requester); known {
-		r, ok := t.find(hashID(n, id), n, id)
-		if !ok {
-			r, ok = t.findRenamed(new(t.rules.Past(n, nil)), &request.Withdrawal{ID: id})
-		}
-		if ok {
-			return t.describe(r, id), nil
-		}
+	n, known := t.rules.Number(requester)
+	if !known {
+		return request.Record{Requester: requester, ID: id}, nil
 	}
-	return request.Record{Requester: requester, ID: id}, nil
+	if r, ok := t.find(hashID(n, id), n, id); ok {
+		return t.describe(r, id), nil
+	}
+	return t.lookUpRenamed(n, id), nil
 }
 
 // Requests returns how many requests are recorded. They are numbered from 1.

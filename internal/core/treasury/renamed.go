@@ -1,32 +1,74 @@
 package treasury
 
 import (
+	"slices"
+
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/rules"
 )
 
-// findRenamed returns the record that a requester's id got under another name, from rules 1.
+// Rules 1 let a key change its name, and recorded only the name. So a request under another name is,
+// for reads and submissions alike, one of three things:
 //
-// A retired name may have been another requester's, with the same ids. So its record counts only once
-// the requester has sent that very withdrawal. From then on the id is the requester's like any other:
-// reads find it, and other content is a conflict. A read passes the id alone, and so claims nothing.
-func (t *Treasury) findRenamed(past *rules.Past, w *request.Withdrawal) (same record, found bool) {
+//   - the requester's own, if the charter shows that or a retry has claimed it;
+//   - possibly its own, if that name had left the policy: it may as well have been another requester's,
+//     with the same ids;
+//   - another's.
+//
+// Only an address and an amount can settle the second case. A submission brings those. A read doesn't,
+// so it says that the id is ambiguous.
+
+const ambiguity = "release 0.1.0 recorded this id under a name that has left the policy, which may have been yours; " +
+	"never pay it under a new id, but send the same withdrawal again"
+
+var (
+	errAmbiguous = request.Errorf(request.CodeAmbiguous, "id", ambiguity)
+	// Rules 2 pay the retry of a key that was renamed and named back.
+	errAmbiguousForNow = request.Errorf(request.CodeAmbiguous, "id", ambiguity+" once the group plans by version 3")
+)
+
+// searchPast returns the requester's own record of an id under another name, or else those that may be.
+func (t *Treasury) searchPast(past *rules.Past, id string) (own record, found bool, possible []record) {
 	for _, name := range past.Names {
-		r, ok := t.find(hashID(name.Number, w.ID), name.Number, w.ID)
+		r, ok := t.find(hashID(name.Number, id), name.Number, id)
 		switch {
 		case !ok || r.number > past.Last:
 		case name.Certain || t.rules.Claimed(past.Requester, r.number):
-			return r, true
-		case !found && r.asks(w):
-			same, found = r, true
+			return r, true, nil
+		default:
+			possible = append(possible, r)
 		}
 	}
-	if t.rules.Closed() { // the handover is final, so the claim is for the successor to make
-		return record{}, false
+	return record{}, false, possible
+}
+
+// findRenamed returns the record that a withdrawal's id has under another name. A withdrawal that is the
+// same as a possible one claims that for good. Any other is new.
+func (t *Treasury) findRenamed(past *rules.Past, w *request.Withdrawal) (record, bool) {
+	own, found, possible := t.searchPast(past, w.ID)
+	i := slices.IndexFunc(possible, func(r record) bool { return r.asks(w) })
+	if i < 0 || t.rules.Closed() { // the handover is final, so the claim is for the successor to make
+		return own, found
 	}
-	if found && t.gate.version >= 3 {
-		t.rules.Claim(past.Requester, same.number)
-		t.transcript = appendNumbers(append(t.transcript, noteClaim), same.number, uint64(past.Requester))
+	if t.gate.version >= 3 {
+		t.rules.Claim(past.Requester, possible[i].number)
+		t.transcript = appendNumbers(append(t.transcript, noteClaim), possible[i].number, uint64(past.Requester))
 	}
-	return same, found
+	return possible[i], true
+}
+
+// lookUpRenamed is [Treasury.Lookup] for an id that has no record under the requester's name.
+func (t *Treasury) lookUpRenamed(requester int, id string) request.Record {
+	own, found, possible := t.searchPast(new(t.rules.LatestPast(requester)), id)
+	if found {
+		return t.describe(own, id)
+	}
+	unknown := request.Record{Requester: t.rules.Name(requester), ID: id}
+	if len(possible) > 0 {
+		unknown.Ambiguous = errAmbiguous
+		if t.gate.version < 3 {
+			unknown.Ambiguous = errAmbiguousForNow
+		}
+	}
+	return unknown
 }

@@ -1,9 +1,13 @@
 package treasury_test
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 )
 
 func TestAKeyThatRules1RenamedPaysNothingAgain(t *testing.T) {
@@ -44,12 +48,15 @@ func TestAKeyThatRules1RenamedAndNamedBackPaysNothingAgain(t *testing.T) {
 	}
 }
 
-func TestAKeyFirstListedUnderRules2HasNoPast(t *testing.T) {
+func TestANameFirstListedAfterTheUpgradeHasNoPast(t *testing.T) {
 	w := oldWorld()
 	answer(w, "invoice", 5000)
 	listKey(w, "successor", "second")
 	upgrade(w)
 	listKey(w, "newcomer", "third")
+	if found := must(w.Lookup("newcomer", "invoice")); found.Status != request.Unknown || found.Ambiguous != nil {
+		t.Errorf("the newcomer's look-up: %+v", found)
+	}
 	a := answer(w, "invoice", 5000)
 	if w.Settle(1000); a.Retry || a.Requester != "newcomer" || w.Summary().Totals.Paid != 10_000 {
 		t.Errorf("%d was paid, and the newcomer got %+v", w.Summary().Totals.Paid, a)
@@ -75,8 +82,8 @@ func TestARetiredNamesIDsAreFreeUntilARetryClaimsThem(t *testing.T) {
 	answer(w, "2", 5000)
 	listKey(w, "successor", "second")
 	upgrade(w)
-	if found := must(w.Lookup("successor", "1")); found.Status != request.Unknown {
-		t.Errorf("a look-up shows another's request: %+v", found)
+	if found := must(w.Lookup("successor", "1")); found.Status != request.Unknown || found.Ambiguous == nil {
+		t.Errorf("a look-up of what may be another's request: %+v", found)
 	}
 	if a := ask(w, "1", 6000); code(a) != "" || a.Retry || a.Conflict || must(w.Lookup("successor", "1")).Number != 3 {
 		t.Errorf("another payment under the id: %+v", a)
@@ -116,5 +123,54 @@ func TestTheChartersNameNeedsNoClaim(t *testing.T) {
 	}
 	if a := ask(w, "invoice", 6000); !a.Conflict {
 		t.Errorf("another payment before any retry: %+v", a)
+	}
+}
+
+// Rules 2 would pay this retry, so a read must not ask for it yet.
+func TestAnAmbiguousIDIsNeverUnknownOnTheWayToRules3(t *testing.T) {
+	w := oldWorld()
+	listKey(w, "interim", requester)
+	answer(w, "invoice", 5000)
+	listKey(w, requester, requester)
+	for w.Speaks = 1; w.Speaks <= treasury.Version; w.Speaks++ {
+		w.Settle(1000)
+		restart(w)
+		why := must(w.Lookup(requester, "invoice")).Ambiguous
+		if why == nil || why.Final() || strings.Contains(why.Message, "version 3") != (w.Version() < 3) {
+			t.Errorf("under rules %d: %v", w.Version(), why)
+		}
+		if never := must(w.Lookup(requester, "never sent")); never.Ambiguous != nil {
+			t.Errorf("under rules %d, an id that nobody used: %+v", w.Version(), never)
+		}
+	}
+}
+
+// Rules 1 pass one name after another among two keys. Every read must then foretell what a retry finds.
+func TestReadsAndRetriesFollowOneRule(t *testing.T) {
+	names, keys := []string{requester, "b", "c"}, []string{requester, "second"}
+	seen := map[string]int{}
+	for seed := range uint64(40) {
+		w, rng := oldWorld(), rand.New(rand.NewPCG(seed, 3))
+		const ids = 5
+		var name string
+		for id := range ids {
+			answer(w, fmt.Sprint(id), 5000)
+			name = names[rng.IntN(len(names))]
+			listKey(w, name, keys[rng.IntN(len(keys))])
+		}
+		upgrade(w)
+		for id := range ids + 1 {
+			read := must(w.Lookup(name, fmt.Sprint(id)))
+			a := answer(w, read.ID, 5000)
+			after, sent := must(w.Lookup(name, read.ID)), id < ids
+			found, ambiguous := read.Status != request.Unknown, read.Ambiguous != nil
+			if a.Retry != sent || (found || ambiguous) != sent || found && read.Number != a.Number || after.Number != a.Number || after.Ambiguous != nil {
+				t.Fatalf("seed %d: read %+v, was answered %+v, and read %+v", seed, read, a, after)
+			}
+			seen[fmt.Sprint(found, found && read.Requester != name, ambiguous)]++
+		}
+	}
+	if len(seen) != 4 {
+		t.Errorf("some kind of answer never came: %v", seen)
 	}
 }

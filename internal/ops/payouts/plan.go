@@ -2,6 +2,7 @@ package payouts
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,8 @@ type Plan struct {
 	// New counts the rows that the treasury had not seen, and NewAmount adds them up.
 	New       int
 	NewAmount int64
+	// Ambiguous counts those of the new rows that may turn out to have been sent under a retired name.
+	Ambiguous int
 
 	client Client
 }
@@ -52,6 +55,9 @@ func Prepare(ctx context.Context, c Client, rows []Row, progress func(read int64
 	for i, row := range rows {
 		if known := results[i]; known.Status == client.Unknown {
 			p.New++
+			if known.Error != nil {
+				p.Ambiguous++
+			}
 			p.NewAmount = min(p.NewAmount+row.Amount, int64(bitcoin.MaxAmount)+1)
 		} else if !p.same(row, known) {
 			problems.add(row.Line, "conflict: the id %q already stands for %d satoshis to %s", row.ID, known.Amount, known.Address)
@@ -88,6 +94,9 @@ func lookUp(ctx context.Context, c Client, ids []string, progress func(read int6
 		group.Go(func() error {
 			found, err := c.Status(ctx, chunk...)
 			copy(into, found)
+			if no, ok := errors.AsType[*client.Error](err); ok && no.Code == client.CodeAmbiguous && len(found) == len(chunk) {
+				return nil // sending the row settles it
+			}
 			return err
 		})
 		progress(int64(len(ids) - len(rest)))

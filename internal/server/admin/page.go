@@ -139,7 +139,11 @@ func (g *groupDetail) find(ctx context.Context, l *lookup) error {
 	if err != nil {
 		return err
 	}
-	if l.Record = records[0]; l.Record.Status == request.Unknown {
+	l.Record = records[0]
+	if l.Record.Ambiguous != nil {
+		return l.Record.Ambiguous
+	}
+	if l.Record.Status == request.Unknown {
 		return errors.New("that requester has made no request with this id")
 	}
 	l.Address = bitcoin.FormatAddress(g.Charter.Network, l.Record.Script)

@@ -85,6 +85,10 @@ paths:
       - $ref: "#/components/parameters/timeout_ms"
       - $ref: "#/components/parameters/receipts"
       - $ref: "#/components/parameters/receiptFormat"
+      - name: Quorate-Item-Errors
+        in: header
+        description: With true, an id that is `ambiguous` has that error in its own result. Otherwise the call is `forbidden`.
+        schema: { type: boolean, default: false }
     get:
       operationId: status
       summary: Read the status of a few ids
@@ -291,7 +295,8 @@ components:
         In hex, the Ed25519 signature of `quorate withdrawals v1`, a newline, the audience, a
         newline, and the exact bytes of the body. The audience is the treasury's address. If the
         charter's plan_version is 3 or more, add `/` and its fingerprint in hex, so that the
-        signature is good under no other charter.
+        signature is good under no other charter. Under an earlier charter, end the body with its
+        tag: see docs/api.md.
     credential:
       type: http
       scheme: bearer
@@ -427,7 +432,7 @@ components:
           type: string
           description: Later versions may add codes. Go by `final` for one that you don't know.
           enum: [
-            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, closed, undecided, key_not_listed,
+            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, closed, undecided, key_not_listed, ambiguous,
             malformed, too_large, invalid_id, invalid_address, invalid_amount, invalid_approval,
             bad_signature, bad_credential, unknown_requester, forbidden, not_found, cursor_expired, cursor_ahead, conflict,
             insufficient_funds, amount_limit, amount_too_small, volume_limit, address_denied,

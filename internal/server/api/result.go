@@ -93,6 +93,8 @@ func objection(a *request.Answer) *request.Error {
 	switch {
 	case a.Err != nil:
 		return a.Err
+	case a.Ambiguous != nil:
+		return a.Ambiguous
 	case a.Conflict:
 		return request.Refusal(request.CodeConflict)
 	case a.Status == request.Refused:

@@ -45,6 +45,10 @@ func (c *call) lookup(who reader, field string, ids []string) error {
 	}
 	answers := make([]request.Answer, len(ids))
 	for i, r := range records {
+		if r.Ambiguous != nil && c.r.Header.Get(wire.HeaderItemErrors) != wire.WithItemErrors {
+			// Earlier clients take an error beside unknown for a lie, and go on asking after a code that they don't know.
+			return request.Errorf(request.CodeForbidden, field, "%q is ambiguous: %s", ids[i], r.Ambiguous.Message)
+		}
 		r.ID = ids[i]
 		answers[i].Record = r
 	}
@@ -131,7 +135,7 @@ func (c *call) await(requester string, answers []request.Answer, w wish) {
 	for i, r := range records {
 		if late && w.receipts && r.Status == request.Confirmed && r.Proof.Source == nil {
 			behind[i].Waiting = "its confirmation waits for a receipt" // the earlier answer stands
-		} else {
+		} else if r.Ambiguous == nil { // under rules 2, a retry doesn't claim what it finds
 			behind[i].Record = r
 		}
 	}

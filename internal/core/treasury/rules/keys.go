@@ -29,8 +29,8 @@ type binding struct {
 	steady bool // the charter and the last policy of rules 1 both list the key under this name
 }
 
-// bindOldKeys begins rules 2. A key that was renamed keeps its present name: that has ids too.
-func (b *Book) bindOldKeys(requests uint64) {
+// oldKeys returns the keys with which rules 2 begin. One that was renamed keeps its present name: that has ids too.
+func (b *Book) oldKeys(requests uint64) keys {
 	k := keys{bound: map[[32]byte]binding{}, lastOld: requests, former: map[int][]int{}}
 	k.bind(&b.charter.Policy, b.numbers)
 	listed := map[int]bool{}
@@ -47,8 +47,7 @@ func (b *Book) bindOldKeys(requests uint64) {
 			k.retired = append(k.retired, name)
 		}
 	}
-	b.keys = k
-	b.indexKeys()
+	return k
 }
 
 // bind gives the policy's new keys their names.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"math"
 	"slices"
 
 	"quorate/internal/base/codec"
@@ -20,17 +21,32 @@ type PastName struct {
 	Certain bool // all its ids are the requester's; otherwise see [Book.Claim]
 }
 
-// Past returns a requester's past.
-//
-// Under rules 3 that belongs to the name, as ids do: any name that is older than those rules may have
-// had a key that once had a retired one. Rules 2 went by the key, and without one gave only the certain names.
+// Past returns the past in which the rules in force look for a key's retries. Rules 1 had none, and rules 2
+// left out the retired names for a key that seemed never to have been renamed.
 func (b *Book) Past(requester int, key *[32]byte) Past {
-	past := Past{Requester: requester, Last: b.keys.lastOld}
-	for _, name := range b.keys.former[requester] {
+	if b.oldNames == 0 {
+		return b.keys.past(requester, !b.keys.bound[*key].steady)
+	}
+	return b.LatestPast(requester)
+}
+
+// LatestPast returns a requester's past by rules 3, even before those begin. It belongs to the name, as
+// ids do: any name that is older than those rules may have had a key that once had a retired one.
+func (b *Book) LatestPast(requester int) Past {
+	k := &b.keys
+	if !b.upgraded && b.version > 0 {
+		k = new(b.oldKeys(math.MaxUint64))
+	}
+	return k.past(requester, b.oldNames == 0 || requester < b.oldNames)
+}
+
+func (k *keys) past(requester int, retired bool) Past {
+	past := Past{Requester: requester, Last: k.lastOld}
+	for _, name := range k.former[requester] {
 		past.Names = append(past.Names, PastName{name, true})
 	}
-	if requester < b.oldNames || b.oldNames == 0 && key != nil && !b.keys.bound[*key].steady {
-		for _, name := range b.keys.retired {
+	if retired {
+		for _, name := range k.retired {
 			past.Names = append(past.Names, PastName{name, false})
 		}
 	}

@@ -99,7 +99,8 @@ func (b *Book) Keep() {
 // Upgrade begins rules 2, when so many requests are recorded.
 func (b *Book) Upgrade(requests uint64) {
 	b.upgraded, b.dirty = true, true
-	b.bindOldKeys(requests)
+	b.keys = b.oldKeys(requests)
+	b.indexKeys()
 }
 
 // Advance tells the book of an epoch's time and commit point, under rules 2. No amount that is

@@ -29,6 +29,7 @@ type Group struct {
 	mu        sync.Mutex
 	treasury  *treasury.Treasury
 	epoch     uint64
+	speaks    int
 	changed   chan struct{} // closed and replaced at each change
 	held      bool
 	expired   uint64
@@ -39,8 +40,12 @@ type Group struct {
 // New returns a 5-of-7 group with one coin for each withdrawal that it is to pay. It confirms
 // every withdrawal as soon as it has acknowledged it.
 func New(coins int, edits ...func(*charter.Charter)) *Group {
+	return found(treasury.Version, coins, edits)
+}
+
+func found(speaks, coins int, edits []func(*charter.Charter)) *Group {
 	limit := func(c *charter.Charter) { c.Policy.MaxAmount = MaxAmount }
-	g := &Group{Secrets: chartertest.New(5, 7, append(edits, limit)...), changed: make(chan struct{})}
+	g := &Group{Secrets: chartertest.New(5, 7, append(edits, limit)...), speaks: speaks, changed: make(chan struct{})}
 	g.summaries = map[uint64]treasury.Summary{}
 	g.Forget()
 	disk := memstore.New()
@@ -71,12 +76,13 @@ func Address(n byte) string {
 // apply runs an epoch in which member 0 brings own and everyone brings reports, and then as many
 // as the treasury needs to settle. The caller holds the lock.
 func (g *Group) apply(own treasury.Payload, reports ...treasury.Report) (answers [][]request.Answer) {
-	for first := true; first || g.treasury.Busy(); first = false {
+	const enough = 10 // a treasury under earlier rules stays busy, since it waits for the latest
+	for n := 0; n == 0 || g.treasury.Busy() && (g.speaks == treasury.Version || n < enough); n++ {
 		in := make([]treasury.Input, g.Charter().Size())
 		for i := range in {
 			p := own
 			p.Clock, p.FeeRate, p.Vote, p.Reports = time.Now().UnixMilli(), 2, g.treasury.Vote(), reports
-			p.Speaks, p.View = treasury.Version, treasury.View{Epoch: g.treasury.WantsView(), Head: g.treasury.Position()}
+			p.Speaks, p.View = g.speaks, treasury.View{Epoch: g.treasury.WantsView(), Head: g.treasury.Position()}
 			in[i] = treasury.Input{Author: i, Payload: &p, Answer: true}
 			own = treasury.Payload{}
 		}
