@@ -28,6 +28,7 @@ type saga struct {
 	skew int64
 
 	undecided []*request.Batch
+	answers   []request.Answer // of the last step
 }
 
 const sagaEpochs = 1500
@@ -65,7 +66,8 @@ func (s *saga) step() {
 	if len(first) > 0 && slices.ContainsFunc(out.Answers[0], undecided) {
 		s.undecided = first
 	}
-	for _, a := range slices.Concat(out.Answers...) {
+	s.answers = slices.Concat(out.Answers...)
+	for _, a := range s.answers {
 		s.note(a.Number, a.Requester, a.ID, uint8(a.Status), a.TxID, a.Refusal, a.Retry, a.Conflict, a.Err != nil)
 	}
 	for n := out.Planned.From; n < out.Planned.To; n++ {
