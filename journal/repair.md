@@ -43,7 +43,7 @@ It gives up its disk when it meets damage, so a scrub that asked such peers coul
 ## The simulation
 900 seeds damaged 455,476 values and repaired 33,687 segments, counted in the processes that were running at the end of each storm. Earlier sweeps found the lost witnesses, and bad pages that were met after the repair's turn in `Advance`, or while it failed the open calls.
 
-They also found the limit of the promise. "Each page is whole somewhere" must hold for one checkpoint. Two signers at different checkpoints can each lose the only copy of a page that has changed between them, and then neither state can be completed. The one failure among the 900 looks like that kind: a 2-of-3 group with a liar lost the certificate of its first state. The fault now strikes only what other honest signers hold.
+They also found the limit of the promise. "Each page is whole somewhere" must hold for one checkpoint. Two signers at different checkpoints can each lose the only copy of a page that has changed between them, and then neither state can be completed. The one failure among the 900 looks like that kind: a 2-of-3 group with a liar lost the certificate of its first state. The fault then struck only what other honest signers held: see [below](#states-at-different-checkpoints).
 
 ## What a review found
 | fault | how it showed | mend |
@@ -70,9 +70,37 @@ Damaged logs of blocks remain open. Signers with gaps in different places would 
 
 The last had been taken for a need of the protocol, and the simulation's bound allowed for the longest turn, every replayed epoch and 16 more. But a start never reads those blocks, and peers get them from memory. The bound is now the depth and 64 rounds, with no allowance.
 
-Seed 1790155 is the limit described above, and still fails: four signers hold four checkpoints, two of them have a bad page that no other has, and the one whole state is too old for the rest to take.
+Three of about 3,800 further seeds still left damage: 1790155, 1810156 and 930634. The next section has their causes.
 
-Of 3,780 further seeds at 8f8dbfe's replica, 1,140 of them with bad pages throughout, two fail, as they do at 35e9c75. Seed 1810156 is that limit again. In 930634 two twin liars stall a 3-of-5 group that began under version 1, and a signer's bad pages stay though two honest peers hold them. Why they aren't fetched is not known.
+## States at different checkpoints
+**A wrong guess: that 1790155 and 1810156 were the limit described above.** A dump of each disk, with the holders of each bad page, showed something simpler. In both, the signer with the latest checkpoint had no bad page at all. It had lost its certificate, which made its state a partial copy that it could neither use nor offer. The others needed that state, and it needed one that was no older. The one failure among the first 900 had also lost a certificate.
+
+| option for a lost certificate | verdict |
+|---|---|
+| A second copy | On paper only. It is another large value, written next to the first, and both can be bad by the next start. |
+| **Repeat the proof without its signatures** | Chosen. It takes under 200 bytes, so it lies in the index, under the key that held the epoch. The signatures are for peers: a signer can trust a head that it stored itself, if the manifest still has that summary. It goes on, and attestations give it a new certificate. |
+
+The limit was real all the same: with six signers' pages all bad and one whole state two checkpoints back, the group stood still.
+
+| option for an older whole state | verdict |
+|---|---|
+| A stuck signer takes the older checkpoint and replays | On paper only. Its state would go back while its blocks are gone, so it must not count as a witness until it is forward again, across restarts. Every stuck signer would replay. |
+| Keep history until enough members hold a whole later checkpoint | Nobody knows that a checkpoint is whole until the scrub has read it. History is already kept for any member that hasn't attested the checkpoint. |
+| Serve blocks from a stuck signer's log | They reach only about 320 rounds behind a checkpoint, and checkpoints are up to 512 apart. |
+| **A stuck signer serves its history** | Chosen. The whole signer replays as any laggard does, and the others mend from it or copy it. No state goes back, and no message is new. |
+
+That was not enough in one of the first 100 seeds with the new fault (2000082). The whole signer replayed to the checkpoint and never stored it, since the certificate's statements were of later epochs, which nobody could serve. It now asks a stuck peer for that certificate, with the query that begins a copy. That also covers a signer that decided the epoch from blocks, and so asks for no history.
+
+**930634 was a liar that answered rightly.** The mender kept a peer while its answers were right, and its patience grew with each late one, up to 16 s. The liar took 15 s for each segment, and the honest peers were never asked. Now another peer joins in every 300 ms while damage is left. Progress doesn't put that off, or a liar could give one segment in each 299 ms. In the directed test, one of nine segments was mended after a second before, and all nine are now.
+
+With these changes and the faults as they were, all three seeds passed. The faults were then widened, so those seeds now play other histories, and `mend_test.go` keeps the cases. The certificate is struck at every signer, whoever else has one. Some storms end with a power loss and the loss of every page that has changed since the oldest checkpoint from which history leads on. Two further widenings were tried and taken back:
+
+- Striking every signer's staged segments. The check of promise 3 then can't read a state that waits for such a segment (seeds 1900005 and 1900107 at the time).
+- Watching a quorum in which no certificate can be read. With both sources' certificates struck every few milliseconds, an empty disk got no offer for 5 s (seed 1900001).
+
+Of 1,300 further seeds, 665 had bad pages throughout and 96 lost all new pages. None left damage. Seed 1910626 failed otherwise: a liar's twins kept the idle group running rounds until the run's events were used up.
+
+**What is left.** If the only whole state is on a disk that went back in time, or at a member that was away for so long that no history was kept for it, the epochs between may be on no disk. Signers at different checkpoints that each lose a page which changed between them have no whole state to start from. So the fault still strikes single pages only where peers hold them.
 
 ## The scrub
 `Replica.Scrub` is one step of a given size, with no pace of its own, so that whoever owns background work can drive it. The signer takes half a MiB four times a second, through the pool that serves copies. Its cost to payments has not been measured. It reads through the kernel's cache, so it may miss damage under a page that stays cached.
