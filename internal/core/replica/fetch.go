@@ -69,13 +69,25 @@ func (r *Replica) answerFetch(now time.Time, peer int, m Message) {
 			}
 		}
 	case FetchSince:
-		for _, b := range r.order.Since(uint64(m), fetchBytes) {
+		for _, b := range beforeGap(uint64(m), r.order.Since(uint64(m), fetchBytes)) {
 			if b, ok := r.whole(b); ok {
 				r.sendBulk(peer, b)
 				throttle.Spend(now, fetchCost(b))
 			}
 		}
 	}
+}
+
+// beforeGap returns the blocks that follow on from a round without a break. A peer could use later ones only
+// after a replay. Until then it would ask for them again and again, and its history would queue behind them.
+func beforeGap(round uint64, blocks []*order.Block) []*order.Block {
+	for i, b := range blocks {
+		if b.Round > round+1 {
+			return blocks[:i]
+		}
+		round = b.Round
+	}
+	return blocks
 }
 
 // showEvidence helps a peer whose next epoch is one that this signer planned under rules 1. No history
