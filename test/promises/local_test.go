@@ -2,11 +2,12 @@ package main
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"quorate/internal/lab/testbin"
 )
 
 // TestPromisesHoldUnderFaults is the whole check in small. A failure keeps its record and logs.
@@ -27,8 +28,8 @@ func buildProgram(t *testing.T) string {
 		t.Skip("it runs a group of real processes")
 	}
 	program := filepath.Join(t.TempDir(), "quorate")
-	if output, err := exec.Command("go", "build", "-o", program, "quorate/cmd/quorate").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
+	if err := testbin.Build(program); err != nil {
+		t.Fatal(err)
 	}
 	return program
 }

@@ -20,8 +20,17 @@ func Main(m *testing.M, path *string) {
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
 	*path = filepath.Join(dir, "quorate")
-	if out, err := exec.Command("go", "build", "-o", *path, "quorate/cmd/quorate").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v\n%s", err, out))
+	if err := Build(*path); err != nil {
+		panic(err)
 	}
 	m.Run()
+}
+
+// Build puts the program at path. Unlike "go build", "go run" caches what it links, so only the first
+// test to ask waits for the linker.
+func Build(path string) error {
+	if out, err := exec.Command("go", "run", "-exec", "cp", "quorate/cmd/quorate", path).CombinedOutput(); err != nil {
+		return fmt.Errorf("building the program: %w\n%s", err, out)
+	}
+	return nil
 }
