@@ -18,9 +18,14 @@ PKGS ?= ./...
 # every core, and never from the cache, which doesn't know that they depend on the whole program.
 CLUSTERS := quorate/cmd/quorate quorate/internal/server/host quorate/internal/lab/local quorate/test/%
 PACKAGES = $(or $(shell go list $(PKGS)),$(error no packages match $(PKGS)))
-go_test = $(if $2,go test $1 $2)
 
-.PHONY: build demo test test-race test-portable test-python test-release models lint release clean
+# With -trimpath the tests, and the programs that they build, share compiled packages with build. lint vets.
+go_test = $(if $2,GOFLAGS='$(GOFLAGS) -trimpath' $3 go test -vet=off $1 $2)
+
+# test leaves out the tests that this file lists, and test-long runs just those.
+LONG = '$(shell sed -e '/^\#/d' -e '/^$$/d' -e 's,/,$$/^,g' -e 's/.*/^&$$/' test/long.txt | paste -sd '|' -)'
+
+.PHONY: build demo test test-long test-race test-portable test-python test-release models lint release clean
 
 build:
 	$(GO_BUILD) -o bin/quorate ./cmd/quorate
@@ -28,15 +33,19 @@ build:
 demo: build
 	bin/quorate demo
 
-test:
-	@$(call go_test,,$(filter-out $(CLUSTERS),$(PACKAGES)))
-	@$(call go_test,-count=1,$(filter $(CLUSTERS),$(PACKAGES)))
+# Collecting garbage less often saves time. Real processes keep their own setting.
+test: WHICH = -skip $(LONG)
+test-long: WHICH = -run $(LONG)
+test test-long:
+	@$(call go_test,$(WHICH),$(filter-out $(CLUSTERS),$(PACKAGES)),GOGC=400)
+	@$(call go_test,-count=1 $(WHICH),$(filter $(CLUSTERS),$(PACKAGES)))
 
 # The packages that start goroutines. The host's tests build the program, which GOFLAGS reaches too.
 RACY := ./client/... $(addprefix ./internal/,$(addsuffix /...,server base/store base/openfiles chain/remote))
 
+# The detector makes the tests of client and store ten times as slow, and on two cores each gets one.
 test-race:
-	GOFLAGS='$(GOFLAGS) -race' GORACE=halt_on_error=1 go test -count=1 -p 2 $(RACY)
+	GOFLAGS='$(GOFLAGS) -race' GORACE=halt_on_error=1 go test -count=1 -timeout 30m -p 2 $(RACY)
 
 # What a processor without AVX-512 IFMA runs, whatever this one has.
 test-portable:
