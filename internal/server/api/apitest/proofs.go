@@ -4,8 +4,8 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"sync"
 	"slices"
+	"sync"
 
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
