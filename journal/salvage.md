@@ -27,8 +27,10 @@ The rule is that every payment on the ledger must have an id in the file, or go 
 ## What is uncertain
 
 - A request that the ledger has not paid is handed over as `received`, which a successor never pays. Paying it would be safe only once its coins are spent, and a signed transaction can be anywhere until then. That includes a request that was `confirmed` on a ledger that lost it: its status goes back, since the other answer is false.
-- The ledger shows no ids. Forgotten requests with one address and amount take its payments in turn, and any that are left over are never paid. The txids may be swapped among them, but the payee's total is right, also after the leftovers are sent under new ids.
-- A forgotten request that matches no payment is left out, so the successor pays it when it comes again. A forgotten refusal is lost in the same way. The last `check`, after the funds have moved, catches a payment that landed meanwhile.
+- The ledger shows no ids. Forgotten requests with one address and amount take its payments in turn, so the txids may be swapped among them.
+- At first any such requests that were left over were handed over as unpaid, on the argument that the payee's total is right once they are sent under new ids. That fails in an ordinary case: an id is refused, and the same payment is made under the next. The refused id was then called `confirmed`, and the paid one listed for sending again. Leaving the unpaid ones out is no better, since a replayed queue would pay the refused id. So more requests than payments is an error, until `--unpaid` names the surplus.
+- A forgotten request to the treasury's own address can't be told from change. It is never paid, since the successor would send real money to the old keys.
+- A forgotten request that matches no payment is left out, so the successor pays it when it comes again. A forgotten refusal is lost in the same way, unless `--unpaid` lists it. The last `check`, after the funds have moved, catches a payment that landed meanwhile.
 - A request that the disk knows without a template explains a payment only if a requester's file lists it too. Otherwise it could stand in for a forgotten id with the same content, and nobody would be asked.
 
 A misspelt requester's name would file the ids under a name that nobody uses, and explain the payments all the same. So an unknown name is refused, unless `--new-requester` repeats it.

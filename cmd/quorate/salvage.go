@@ -29,16 +29,19 @@ func salvageCommand() *cobra.Command {
 
 A request is confirmed in it if the ledger holds its payment, and is otherwise never paid.
 It fails, and lists them, while payments on the ledger have no id. Give the requesters' own records
-with --requests, and the addresses that no request paid, such as a thief's, with --foreign.`,
+with --requests, and the addresses that no request paid, such as a thief's, with --foreign.
+If several requests could have had one payment, give those that were not paid with --unpaid.`,
 	}
 	records := cmd.Flags().StringArray("requests", nil, "a requester's own records, as `NAME=FILE` with the columns id, address and amount")
+	unpaid := cmd.Flags().StringArray("unpaid", nil, "those of its requests that were refused or not paid, as `NAME=FILE` in the same form; they never will be")
 	return withRemains(cmd, func(path string, disk treasury.Remains, paid *salvage.Payments) (sum succession.Summary, err error) {
-		sent, err := readSent(*records, disk.Charter().Network)
-		if err != nil {
+		sent, sentErr := readSent(*records, false, disk.Charter().Network)
+		never, err := readSent(*unpaid, true, disk.Charter().Network)
+		if err := errors.Join(sentErr, err); err != nil {
 			return sum, err
 		}
 		err = succession.File.Write(path, func(to io.Writer) (err error) {
-			sum, err = salvage.Write(to, disk, paid, sent)
+			sum, err = salvage.Write(to, disk, paid, append(never, sent...))
 			return err
 		})
 		return sum, err
@@ -61,11 +64,11 @@ It must hold every id that the folder does, and one for each payment on the ledg
 	})
 }
 
-func readSent(records []string, network bitcoin.Network) (sent []salvage.Sent, err error) {
+func readSent(records []string, unpaid bool, network bitcoin.Network) (sent []salvage.Sent, err error) {
 	for _, record := range records {
 		name, path, ok := strings.Cut(record, "=")
 		if !ok {
-			return nil, usageError("--requests takes a requester's name and a file, as in shop=sent.csv")
+			return nil, usageError("--requests and --unpaid take a requester's name and a file, as in shop=sent.csv")
 		}
 		file, err := os.Open(path)
 		if err != nil {
@@ -76,7 +79,7 @@ func readSent(records []string, network bitcoin.Network) (sent []salvage.Sent, e
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		for _, row := range rows {
-			sent = append(sent, salvage.Sent{Requester: name, Withdrawal: row.Withdrawal})
+			sent = append(sent, salvage.Sent{Requester: name, Withdrawal: row.Withdrawal, Unpaid: unpaid})
 		}
 	}
 	return sent, nil
@@ -134,13 +137,8 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 		}
 		fmt.Printf("recorded  %d requests in %s\n", disk.Requests(), c.Folder(seat))
 		sum, err := work(path, disk, paid)
-		if unexplained, ok := errors.AsType[salvage.Unexplained](err); ok {
-			for _, p := range unexplained {
-				fmt.Printf("no id     %s  %s  %d\n", p.Text(), bitcoin.FormatAddress(seat.Charter.Network, p.Script), p.Amount)
-			}
-			return fmt.Errorf("%w; salvage a later data folder, or with the requesters' records in --requests, and name an address that no request paid with --foreign", err)
-		} else if err != nil {
-			return err
+		if err != nil {
+			return listObstacles(err, seat.Charter.Network)
 		}
 		printHandover(sum, "unpaid")
 		fmt.Printf("unspent   %d satoshis at the old address\n", paid.Unspent)
@@ -149,4 +147,21 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 		}
 		return nil
 	})
+}
+
+// listObstacles prints the payments or requests that an error is about, and adds what to do.
+func listObstacles(err error, network bitcoin.Network) error {
+	if unexplained, ok := errors.AsType[salvage.Unexplained](err); ok {
+		for _, p := range unexplained {
+			fmt.Printf("no id     %s  %s  %d\n", p.Text(), bitcoin.FormatAddress(network, p.Script), p.Amount)
+		}
+		return fmt.Errorf("%w; salvage a later data folder, or with the requesters' records in --requests, and name an address that no request paid with --foreign", err)
+	}
+	if contested, ok := errors.AsType[salvage.Contested](err); ok {
+		for _, r := range contested {
+			fmt.Printf("contested %s  %q  %s  %d\n", r.Requester, r.ID, bitcoin.FormatAddress(network, r.Script), r.Amount)
+		}
+		return fmt.Errorf("%w; ask their requesters, and give those that were not with --unpaid", err)
+	}
+	return err
 }

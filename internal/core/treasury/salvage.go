@@ -14,14 +14,7 @@ type Remains struct{ t *Treasury }
 
 // Remains ends a treasury's use: it must not be applied to or flushed again.
 func (t *Treasury) Remains() Remains {
-	if !t.charter.IsSuccessor() { // a handover's names are as rules 3 have them: see [Treasury.adoptRules]
-		if t.gate.version < 2 {
-			t.rules.Upgrade(t.records.count)
-		}
-		if t.gate.version < 3 {
-			t.rules.ClosePast()
-		}
-	}
+	t.upgradeNames(3) // as a handover has them
 	return Remains{t}
 }
 
@@ -65,8 +58,18 @@ func (r Remains) Request(number uint64) (found request.Record, err error) {
 	return found, nil
 }
 
-// Number returns that of a requester's id, or 0 if it is not recorded.
-func (r Remains) Number(requester, id string) (uint64, error) {
-	found, err := r.t.Lookup(requester, id)
-	return found.Number, err
+// Number returns that of the request which a retry of sent would find, or 0. Its requester must be known.
+func (r Remains) Number(sent *request.Record) (number uint64, err error) {
+	defer paged.Catch(&err)
+	requester, _ := r.t.rules.Number(sent.Requester)
+	if own, found := r.t.find(hashID(requester, sent.ID), requester, sent.ID); found {
+		return own.number, nil
+	}
+	own, _, possible := r.t.searchPast(new(r.t.rules.LatestPast(requester)), sent.ID)
+	for _, old := range possible {
+		if old.asks(&request.Withdrawal{Script: sent.Script, Amount: sent.Amount}) {
+			return old.number, nil
+		}
+	}
+	return own.number, nil
 }

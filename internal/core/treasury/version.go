@@ -105,17 +105,27 @@ func (t *Treasury) adoptRules() {
 	if g.version == g.agreed {
 		return
 	}
-	inherited := t.charter.IsSuccessor() // its names and keys were set up when it was founded
-	if g.version < 2 && !inherited {
+	if g.version < 2 && !t.charter.IsSuccessor() {
 		t.logOutcomes(t.chain.marks[0].requests, t.records.count)
-		t.rules.Upgrade(t.records.count)
 	}
-	if g.version < 3 && g.agreed >= 3 && !inherited {
-		t.rules.ClosePast()
-	}
+	t.upgradeNames(g.agreed)
 	g.version = g.agreed
 	t.transcript = codec.AppendInt(append(t.transcript, noteRules), g.version)
 	t.holdUnlisted()
+}
+
+// upgradeNames takes the requesters' names and keys from the rules in force to later ones. A successor's
+// were set up when it was founded.
+func (t *Treasury) upgradeNames(to int) {
+	if t.charter.IsSuccessor() {
+		return
+	}
+	if t.gate.version < 2 {
+		t.rules.Upgrade(t.records.count)
+	}
+	if t.gate.version < 3 && to >= 3 {
+		t.rules.ClosePast()
+	}
 }
 
 func (g *gate) append(dst []byte) []byte {

@@ -4,7 +4,7 @@
 // is handed over as confirmed only if the ledger holds its payment, and no file is written, or passes
 // [Check], while a payment on the ledger has no id. That is what keeps the successor from making one again.
 //
-// Start with [Write]. payments.go is the ledger's side.
+// Start with [Write]. payments.go is the ledger's side, and match.go the requesters'.
 package salvage
 
 import (
@@ -14,22 +14,15 @@ import (
 	"io"
 	"slices"
 
-	"quorate/client"
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/ops/succession"
 )
 
-// Sent is a withdrawal from a requester's own records.
-type Sent struct {
-	Requester string
-	client.Withdrawal
-}
-
 // Write writes a handover with every request that the signer recorded, and then those of sent that it has
-// forgotten and the ledger has paid. It uses up paid. The error is an [Unexplained] if a payment has no id.
+// forgotten and that must not be paid. It uses up paid. The error is an [Unexplained] if a payment has no id,
+// and a [Contested] if it could have several.
 func Write(to io.Writer, disk treasury.Remains, paid *Payments, sent []Sent) (s succession.Summary, err error) {
 	header, err := disk.Header()
 	if err != nil {
@@ -83,49 +76,6 @@ func outcome(disk treasury.Remains, paid *Payments, number uint64) (request.Reco
 		r.Status = request.Confirmed
 	}
 	return r, err
-}
-
-// match gives the payments that no template explains to the requests that were sent for the same address
-// and amount, and returns those by number. The ledger can't tell such requests apart, so they take its
-// payments in turn. If there are more of them than payments, any of the rest may be the one that was
-// paid, so those are recorded too, and never paid.
-func match(disk treasury.Remains, paid *Payments, sent []Sent) (map[uint64]request.Record, error) {
-	open, matched, seen, last := paid.unclaimedByContent(), map[uint64]request.Record{}, map[[2]string]bool{}, disk.Requests()
-	for _, w := range sent {
-		script, err := bitcoin.ParseAddress(disk.Charter().Network, w.Address)
-		if err != nil {
-			return nil, fmt.Errorf("%s's request %q: %w", w.Requester, w.ID, err)
-		}
-		if !disk.Knows(w.Requester) {
-			return nil, fmt.Errorf("the data folder knows no requester %q; if one of exactly that name was listed later, give it with --new-requester", w.Requester)
-		}
-		r := request.Record{Requester: w.Requester, ID: w.ID, Script: script, Amount: bitcoin.Amount(w.Amount), Status: request.Received}
-		key, id := contentOf(&r), [2]string{w.Requester, w.ID}
-		outputs, wanted := open[key]
-		if !wanted || seen[id] {
-			continue
-		}
-		seen[id] = true
-		number, err := disk.Number(w.Requester, w.ID)
-		if err == nil && number != 0 {
-			r, err = outcome(disk, paid, number)
-		} else {
-			last++
-			r.Number = last
-		}
-		if err != nil {
-			return nil, err
-		}
-		if _, again := matched[r.Number]; again || r.Status != request.Received || contentOf(&r) != key || inherited(disk, r.Number) {
-			continue
-		}
-		if len(outputs) > 0 {
-			r.Status, r.TxID, r.Vout, open[key] = request.Confirmed, outputs[0].TxID, outputs[0].Index, outputs[1:]
-			paid.claim(&r)
-		}
-		matched[r.Number] = r
-	}
-	return matched, nil
 }
 
 // Check fails unless a handover begins with every request that the signer recorded, and its confirmed

@@ -65,6 +65,14 @@ func (g *group) pay(id string, amount bitcoin.Amount) {
 	g.Settle(5000)
 }
 
+func (g *group) enact(change charter.Change) {
+	change.Version = g.Rules().Version
+	for _, keys := range g.Group.Keys[:5] {
+		g.Approve(must(g.Group.Charter.Approve(keys.Identity, change, g.Time().AddDate(0, 0, 1))))
+	}
+	g.Step()
+}
+
 // spendElsewhere puts a payment on the ledger that the treasury knows nothing of.
 func (g *group) spendElsewhere(script []byte, amount bitcoin.Amount) {
 	coin := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}, Index: uint32(len(g.spends))}}
@@ -84,6 +92,12 @@ func sent(amount int64, ids ...string) (all []salvage.Sent) {
 	return all
 }
 
+func unpaid(amount int64, id string) []salvage.Sent {
+	one := sent(amount, id)
+	one[0].Unpaid = true
+	return one
+}
+
 // succeed salvages and checks a handover, and returns the successor that begins with it, resumed.
 func (g *group) succeed(t *testing.T, disk treasury.Remains, records []salvage.Sent, foreign ...string) *group {
 	t.Helper()
@@ -100,10 +114,7 @@ func (g *group) succeed(t *testing.T, disk treasury.Remains, records []salvage.S
 			c.Threshold, c.Predecessor = 9-g.Group.Charter.Threshold, written.Predecessor
 		})
 	})
-	for _, keys := range next.Group.Keys[:5] {
-		next.Approve(must(next.Group.Charter.Approve(keys.Identity, charter.Change{Action: charter.Resume, Version: next.Rules().Version}, next.Time().AddDate(0, 0, 1))))
-	}
-	next.Step()
+	next.enact(charter.Change{Action: charter.Resume})
 	return next
 }
 
@@ -173,8 +184,7 @@ func TestForgottenIDsComeFromTheRequestersRecords(t *testing.T) {
 			t.Errorf("%v explain two payments: %v", records, err)
 		}
 	}
-	// Any two of the three may have been paid, so none may be paid now.
-	next := g.succeed(t, disk, append(sent(5000, "known", "a", "b", "c"), sent(6000, "unpaid")...))
+	next := g.succeed(t, disk, slices.Concat(sent(5000, "known", "a", "b", "c"), sent(6000, "unpaid"), unpaid(5000, "c")))
 	next.resend(t, 5000, map[string]request.Status{"known": request.Confirmed, "a": request.Confirmed, "b": request.Confirmed, "c": request.Received}, 0)
 	next.resend(t, 6000, map[string]request.Status{"unpaid": request.Confirmed}, 1)
 }
@@ -227,4 +237,53 @@ func TestTheCheckRefusesAFalseHandover(t *testing.T) {
 			t.Errorf("%q: %v", name, err)
 		}
 	}
+}
+
+// A refusal uses up its id, so the requester sends the same payment under another.
+func TestAForgottenRefusalIsNotConfirmedWithItsReplacementsPayment(t *testing.T) {
+	g := newGroup(latest)
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	disk, records := g.Remains(), sent(5000, "refused", "paid")
+	s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), records)
+	if rivals, _ := errors.AsType[salvage.Contested](err); len(rivals) != 2 {
+		t.Fatalf("it guesses which was paid: %+v, %v", s, err)
+	}
+	next := g.succeed(t, disk, slices.Concat(records, unpaid(5000, "refused"), unpaid(6000, "like no payment")))
+	next.resend(t, 5000, map[string]request.Status{"refused": request.Received, "paid": request.Confirmed}, 0)
+	next.resend(t, 6000, map[string]request.Status{"like no payment": request.Received}, 0)
+}
+
+func TestAForgottenPaymentToTheTreasuryItselfIsNotMadeAgain(t *testing.T) {
+	g := newGroup(latest)
+	own := g.Group.Charter.Wallet().Script()
+	g.spendElsewhere(own, 5000)
+	records := sent(5000, "home")
+	records[0].Address = address(own)
+	next := g.succeed(t, g.Remains(), records)
+	next.Send(request.Withdrawal{ID: "home", Script: own, Amount: 5000})
+	next.Step()
+	if next.Settle(5000); next.Summary().Totals.Paid != 0 {
+		t.Errorf("the successor paid %d to the old address", next.Summary().Totals.Paid)
+	}
+}
+
+func TestAnIDUnderARetiredNameExplainsNoSecondPayment(t *testing.T) {
+	g := newGroup(func(d *memstore.Disk) *treasurytest.World {
+		return treasurytest.Founded(d.State, treasurytest.Coins(100, 1e6))
+	})
+	rename := func(name string) {
+		policy := *g.Rules().Policy
+		policy.Requesters = []charter.Requester{{Name: name, Key: policy.Requesters[0].Key}}
+		g.enact(charter.Change{Action: charter.SetPolicy, Policy: &policy})
+	}
+	rename("interim")
+	g.pay("january", 5000)
+	rename(chartertest.RequesterName)
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	disk := g.Remains()
+	if s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), sent(5000, "january")); err == nil {
+		t.Errorf("one id explains two payments: %+v", s)
+	}
+	next := g.succeed(t, disk, sent(5000, "january", "february"))
+	next.resend(t, 5000, map[string]request.Status{"january": request.Confirmed, "february": request.Confirmed}, 0)
 }
