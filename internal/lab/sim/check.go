@@ -96,7 +96,6 @@ func (w *world) accepted(t *bitcoin.Template) {
 	switch {
 	case isSweep(t):
 		w.count("succession: coins swept")
-		w.succession.swept += t.Outputs[0].Amount
 	case paid == nil && len(t.Inputs) > len(t.Outputs):
 		w.count("plan: coins consolidated")
 	case paid == nil:

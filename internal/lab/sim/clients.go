@@ -26,9 +26,10 @@ type withdrawal struct {
 	requester string
 	id        string
 	madeAt    time.Duration
-	versions  []*version     // more than one is a conflict
-	deposited bitcoin.Amount // on the ledger, when it was made
-	pause     uint64         // the version of the rules, if payouts were paused then
+	versions  []*version        // more than one is a conflict
+	deposited bitcoin.Amount    // on the ledger, when it was made
+	keys      map[[32]byte]bool // that have signed it
+	pause     uint64            // the version of the rules, if payouts were paused then
 
 	status       request.Status   // the furthest that any honest signer has told
 	chosen       *version         // the one that was told or signed
@@ -40,6 +41,7 @@ type withdrawal struct {
 	paid         bool // the ledger holds a payment
 	late         bool // it was made, or turned away, after the group closed
 	abandoned    bool // see [world.abandoned]
+	mayBeHeld    bool // see [world.notePause]
 }
 
 type version struct {
@@ -141,6 +143,10 @@ func (w *world) makeRequests(n int) {
 func (w *world) signBatch(key ed25519.PrivateKey, items []*version) *request.Batch {
 	var body request.Body
 	for _, v := range items {
+		if v.keys == nil {
+			v.keys = map[[32]byte]bool{}
+		}
+		v.keys[[32]byte(key.Public().(ed25519.PublicKey))] = true
 		body.Add(v.id, bitcoin.FormatAddress(bitcoin.Regtest, v.script), v.amount)
 	}
 	return w.signBody(key, body.Bytes())

@@ -1,14 +1,23 @@
 package sim
 
-import "quorate/internal/core/replica"
+import (
+	"slices"
+
+	"quorate/internal/core/replica"
+)
 
 // checkHealth runs on a group that is whole and silent. Whatever was lost or late before, each honest
-// signer must be ready, name no peer, and give no stall but for a pause or a want of funds.
+// signer must be ready, name no peer, and give no stall but for a pause or a want of funds. If the group
+// has closed, it must say that.
 func (w *world) checkHealth() {
 	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar == nil && n.process != nil }) {
 		r := n.process.replica
-		for _, s := range r.Stalls(n.clock()) {
-			if s.Cause != replica.Paused && s.Cause != replica.NoFunds && (s.Cause != replica.Closed || !w.closes()) {
+		stalls := r.Stalls(n.clock())
+		if closed := slices.ContainsFunc(stalls, func(s replica.Stall) bool { return s.Cause == replica.Closed }); closed != w.closes() {
+			w.fail("health: %v gives %v, and the group is closed: %v", n, stalls, w.closes())
+		}
+		for _, s := range stalls {
+			if s.Cause != replica.Paused && s.Cause != replica.NoFunds && s.Cause != replica.Closed {
 				w.fail("health: %v still gives %v\n%s", n, s, w.describe())
 			}
 		}

@@ -20,7 +20,7 @@ const (
 // books is what the checks need to judge fees, limits, refusals and balances. They go by the ledger's
 // record and by real time, not by the treasury's own figures.
 type books struct {
-	outflows   []outflow      // by template, if the charter has a volume limit
+	outflows   []outflow      // by template, if the charter has a volume limit or the group closes
 	clockError time.Duration  // the most that an honest clock has been wrong
 	reports    map[int]report // by honest signer: its latest ordered block
 	events     []treasury.Event
@@ -29,7 +29,8 @@ type books struct {
 
 // outflow is what a template takes from the treasury, and when the first signer planned it.
 type outflow struct {
-	amount bitcoin.Amount
+	amount bitcoin.Amount // that counts towards the volume limit
+	swept  bitcoin.Amount // that goes to the successor
 	at     time.Duration
 }
 
@@ -54,16 +55,18 @@ func (w *world) leaves(t *bitcoin.Template) (all, fee bitcoin.Amount) {
 
 // notePlanned takes the templates that no signer has planned before.
 func (w *world) notePlanned(t *treasury.Treasury) {
-	for b := &w.check.books; w.group.Charter.Policy.VolumeLimit > 0; {
+	for b := &w.check.books; w.group.Charter.Policy.VolumeLimit > 0 || w.closes(); {
 		template, ok := t.Template(uint64(len(b.outflows)))
 		if !ok {
 			return
 		}
-		amount, _ := w.leaves(template)
-		if isSweep(template) { // no limit applies
-			amount = 0
+		out := outflow{at: w.now}
+		if isSweep(template) {
+			out.swept = template.Outputs[0].Amount
+		} else {
+			out.amount, _ = w.leaves(template)
 		}
-		b.outflows = append(b.outflows, outflow{amount, w.now})
+		b.outflows = append(b.outflows, out)
 	}
 }
 
@@ -197,11 +200,14 @@ func (w *world) checkBalances() {
 				confirmed++
 			}
 		}
+		for _, out := range b.outflows[:min(s.Totals.Templates, uint64(len(b.outflows)))] {
+			balance -= out.swept
+		}
 		w.count("money: balance checked")
 		if s.Held > 0 {
 			w.count("held: balance checked")
 		}
-		if swept := balance - s.Balance; swept < 0 || swept > w.succession.swept || confirmed != s.Totals.Confirmed {
+		if balance != s.Balance || confirmed != s.Totals.Confirmed {
 			w.fail("balance: it was %d with %d confirmed, and the events before its cursor give %d with %d", s.Balance, s.Totals.Confirmed, balance, confirmed)
 		}
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"strings"
 	"time"
@@ -24,7 +25,6 @@ var successorScript = append([]byte{0, 32}, bytes.Repeat([]byte{7}, 32)...)
 type succession struct {
 	file   []byte                    // the first handover that an honest signer gave
 	handed map[string]request.Record // its requests, by id
-	swept  bitcoin.Amount            // by the transactions that the ledger has ever accepted
 }
 
 func (w *world) closes() bool { return w.Seed >= firstClosing }
@@ -112,12 +112,34 @@ func (w *world) abandoned(r *withdrawal) bool {
 		if t := n.process.replica.Treasury(); t != nil && t.Rules().Closed {
 			record, _ := t.Lookup(r.requester, r.id) // a bad page says nothing
 			if r.abandoned = strings.HasPrefix(record.Waiting, treasury.HeldPrefix); r.abandoned {
-				w.count("succession: request held for ever")
+				if w.count("succession: request held for ever"); !r.mayBeHeld {
+					w.fail("succession: %s is held for ever, though no pause met it without its key", r.id)
+				}
 				break
 			}
 		}
 	}
 	return r.abandoned
+}
+
+// notePause marks the requests that a pause may hold. The checks excuse a closed group from paying only those.
+func (w *world) notePause(t *treasury.Treasury) {
+	if !w.closes() {
+		return
+	}
+	rules := t.Rules()
+	if !rules.Paused {
+		return
+	}
+	for _, key := range []ed25519.PrivateKey{w.group.Requester, lateKey} {
+		public := key.Public().(ed25519.PublicKey)
+		if _, listed := rules.Policy.Requester(public); listed {
+			continue
+		}
+		for _, r := range w.clients.requests { // earlier rules record no key, so any that the name has lost will do
+			r.mayBeHeld = r.mayBeHeld || r.keys[[32]byte(public)] || w.group.Charter.PlanVersion < treasury.Version
+		}
+	}
 }
 
 func (w *world) heldForEver(id string) bool {
