@@ -52,6 +52,8 @@ Of the first 800, 615 closed during the storm and 541 gave a handover in it. The
 
 None of the first 150 runs had a request held at the close. So four seeds in 13 now follow the stolen-key runbook with shared transactions, and close once something is held, which 71 of the 800 reached. Two checks were wrong for a closed group: a client's wait for a held request never ends, and a sweep needs the resume that ends a pause.
 
+Two others were first relaxed too far. A balance could be short by anything up to all that was ever swept, and a signer's word that a request was held excused it. A planted close that held every waiting request passed the first 60 seeds. Now a balance must be exact for the sweeps planned by then, and a hold needs a pause that lacked the request's key. Three of the 60 catch that bug, and the first 400 pass without it.
+
 The notary runs on goroutines, so only its rule for what to sign is simulated, against each signer's state.
 
 ## Wrong guesses
