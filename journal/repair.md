@@ -31,11 +31,9 @@ The signer stays a witness because its logs are untouched and it takes no copy o
 | Pebble's index | It is copied around the bad blocks, whose ends are found by bisecting the keys, and the latest unbroken run of volumes is replayed on top. Dropping the table would lose all of a small state. |
 | A synced batch at the start | Applied if it still parses, but only to keys that the certificate covers. Correcting one bit from the CRC would mend no sector, and could mend it wrongly. |
 | History | Only the epochs after the checkpoint matter, so damage before them costs nothing. |
-| The log of blocks | Emptied, and the signer is no witness until it is level. The lost record may be its own block. |
+| The log of blocks | At first it was emptied, since the lost record may be the signer's own block. Four such signers halted the group, so it now [keeps the rest](log-gaps.md). |
 
 After the first two, the whole state is compared with the certified manifest before anything reads it.
-
-**Still open:** if four signers find their logs of blocks damaged at once, no four witnesses are left. A signer could stay one when a later block of its own is sound, once it has fetched that block's history. But peers drop ordered blocks after 80 epochs, so this needs a way to serve them from the log.
 
 ## 0.2.0 as a source
 It gives up its disk when it meets damage, so a scrub that asked such peers could start the very cascade that it is there to prevent. They are asked only while the signer is suspended.
@@ -56,8 +54,6 @@ They also found the limit of the promise. "Each page is whole somewhere" must ho
 The rule "a replay never clears the flag" was tried on paper. The owner's deletion is replayed until the index is flushed, so every start would audit the whole state again.
 
 A header with several bad fields, as from a lost sector, still sets the disk aside. Searching for the next header could find one that a requester had put in a page.
-
-Damaged logs of blocks remain open. Signers with gaps in different places would each have to serve blocks beyond their own gap, and read their logs again after catching up. The scrub now reads that log, so that such damage is met at one signer at a time.
 
 ## What further seeds found
 | fault | how it showed | mend |

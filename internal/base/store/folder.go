@@ -40,6 +40,9 @@ type Options struct {
 	// Checked, if set, lets a start go on past a damaged batch, and set [KeySuspect]. If the batch's changes can
 	// still be told apart, it applies those to keys that the owner can check.
 	Checked func(key []byte) bool
+	// Genuine reports whether a record is one that the log of blocks could hold. [Salvage] asks that of those that
+	// it finds by searching past damage. If Genuine is nil, it drops them.
+	Genuine func(key uint64, record []byte) bool
 }
 
 // fillIn sets the defaults, and returns what frees them.

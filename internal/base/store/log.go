@@ -46,7 +46,8 @@ type segmentLog struct {
 	writing   sync.Mutex
 	file      vfs.File // of the last segment
 	allocated uint64   // its size with the zeros
-	mark      mark     // holds first and synced
+	mark      mark     // holds first, synced and marked
+	marked    *Bounds  // of the synced records; nil until there is a note
 	first     uint64   // the segments before this one may be deleted
 	synced    segment  // how much of last is durable
 	syncer    sched.Syncer
@@ -58,7 +59,9 @@ type segmentLog struct {
 	buffer    []byte
 	needed    int    // about the most that buffer has lately held
 	bufferKey uint64 // the highest key in buffer
-	err       error  // permanent
+	bounds    Bounds // of the records that were flushed
+	noted     bool
+	err       error // permanent
 }
 
 func (l *segmentLog) Append(key uint64, record []byte) error {
@@ -88,8 +91,14 @@ func (l *segmentLog) Append(key uint64, record []byte) error {
 
 func (l *segmentLog) Sync() error {
 	return l.write(func() error {
-		if err := l.flush(); err != nil || l.synced.size == l.last.size {
+		if err := l.flush(); err != nil {
 			return err
+		}
+		if l.synced.size == l.last.size {
+			if l.updateBounds() {
+				return l.writeMark()
+			}
+			return nil
 		}
 		if err := l.writeZeros(); err != nil {
 			return err
@@ -150,6 +159,7 @@ func (l *segmentLog) flush() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.last.size, l.last.maxKey = l.last.size+uint64(len(stored)), max(l.last.maxKey, maxKey)
+	l.bounds.Key = max(l.bounds.Key, maxKey)
 	l.dropBuffered(len(records))
 	if l.last.size >= l.segmentSize {
 		l.tidySoon()
@@ -189,7 +199,8 @@ func (l *segmentLog) syncLast() error {
 
 func (l *segmentLog) markSynced() error {
 	l.synced = l.last
-	return l.mark.set(l.first, l.synced.number, l.synced.size)
+	l.updateBounds()
+	return l.writeMark()
 }
 
 // spill flushes the buffer, and starts a new segment if the last one is full.
@@ -240,7 +251,7 @@ func (l *segmentLog) deleteDropped() error {
 	err := l.write(func() error {
 		from, to = l.first, l.oldest()
 		l.first = to
-		return l.mark.set(l.first, l.synced.number, l.synced.size)
+		return l.writeMark()
 	})
 	if err == nil && from < to {
 		err = l.mark.SyncData()

@@ -49,20 +49,27 @@ func openLog(files vfs.FS, dir string, segmentSize uint64) (*segmentLog, error) 
 	return l, nil
 }
 
+// listSegments returns the numbers of the segments in a folder.
+func listSegments(files vfs.FS, dir string) (numbers []uint64, err error) {
+	names, err := files.List(dir)
+	for _, name := range names {
+		if number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
+}
+
 // findSegments checks that every segment is there, and learns the extent of all but the last.
 func (l *segmentLog) findSegments() error {
-	names, err := l.files.List(l.dir)
+	numbers, err := listSegments(l.files, l.dir)
 	if err != nil {
 		return err
 	}
 	last := l.synced.number
-	for _, name := range names {
-		number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64)
-		if err != nil {
-			continue
-		}
+	for _, number := range numbers {
 		if last = max(last, number); number < l.first { // dropped just before a crash
-			if err := l.files.Remove(filepath.Join(l.dir, name)); err != nil {
+			if err := l.files.Remove(segmentPath(l.dir, number)); err != nil {
 				return err
 			}
 		}
@@ -80,7 +87,7 @@ func (l *segmentLog) findSegments() error {
 			if _, err := l.fileSize(before); err != nil {
 				return err
 			}
-			l.sealed = append(l.sealed, before)
+			l.sealed, l.bounds.Key = append(l.sealed, before), max(l.bounds.Key, before.maxKey)
 		}
 	}
 	if last != l.synced.number {
@@ -117,7 +124,7 @@ func (l *segmentLog) recoverLast() (err error) {
 	l.last = segment{number: l.synced.number}
 	records := content[segmentHeaderSize:]
 	sound, err := scanRecords(bytes.NewReader(records), uint64(len(records)), func(key uint64, _ []byte) bool {
-		l.last.maxKey = max(l.last.maxKey, key)
+		l.last.maxKey, l.bounds.Key = max(l.last.maxKey, key), max(l.bounds.Key, key)
 		return true
 	})
 	if err != nil {

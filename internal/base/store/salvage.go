@@ -21,6 +21,8 @@ const (
 	// KeyForgot means that a log has lost records which the state doesn't replace, or that the state may have
 	// gone back with nothing to show it.
 	KeyForgot = "\x00store/forgot"
+	// KeyGaps means that the log of blocks has lost records. Its value is [Bounds] that hold for all that it had.
+	KeyGaps = "\x00store/gaps"
 )
 
 const newStateDir, oldStateDir = "state.new", "state.old"
@@ -49,7 +51,7 @@ func Salvage(dir string, o Options, neededFrom func(state Reader) uint64) (parts
 	if err != nil {
 		return nil, err
 	}
-	logs, err := salvageLogs(o.FS, disk, state, neededFrom(state))
+	logs, err := salvageLogs(o, disk, state, neededFrom(state))
 	return append(parts, logs...), cmp.Or(err, state.Close())
 }
 
@@ -69,9 +71,9 @@ func openSoundKV(dir string, o Options) (*diskKV, error) {
 	return s, nil
 }
 
-func raise(state KV, key string) error {
+func raise(state KV, key string, value ...byte) error {
 	var b Batch
-	b.Set([]byte(key), nil)
+	b.Set([]byte(key), value)
 	if err := state.Write(&b); err != nil {
 		return err
 	}
@@ -112,13 +114,7 @@ func rebuildIndex(disk string, o Options) error {
 	if err := cmp.Or(raise(s, KeySuspect), s.Close()); err != nil {
 		return err
 	}
-	if err := files.Rename(path(stateDir), path(oldStateDir)); err != nil {
-		return err
-	}
-	if err := cmp.Or(files.Rename(path(newStateDir), path(stateDir)), syncDir(files, disk)); err != nil {
-		return err
-	}
-	return files.RemoveAll(path(oldStateDir))
+	return swapIn(files, path(newStateDir), path(stateDir), path(oldStateDir))
 }
 
 // survivors returns the sizes of the volumes in the folder, and where the latest unbroken run of them starts.

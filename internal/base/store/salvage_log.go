@@ -1,46 +1,75 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
-	"io"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// salvageLogs starts each damaged log afresh. That of history keeps its records from a key on, if the damage lies
-// before them. Otherwise [KeyForgot] is set first. A block's key says nothing of those before it.
-func salvageLogs(files vfs.FS, disk string, state KV, neededFrom uint64) (parts []string, err error) {
+// salvageLogs replaces each damaged log with one of the records that can be read, and says in the state what is lost.
+func salvageLogs(o Options, disk string, state KV, neededFrom uint64) (parts []string, err error) {
 	for _, name := range []string{blocksDir, historyDir} {
 		dir := filepath.Join(disk, name)
-		if err := checkLog(files, dir); err == nil {
+		if err := checkLog(o.FS, dir); err == nil {
 			continue
 		} else if !errors.Is(err, ErrCorrupt) {
 			return parts, err
 		}
-		var kept []byte
-		whole := false
-		if name == historyDir {
-			kept, whole = tailOf(files, dir, neededFrom)
-		}
-		// A crash while the log is replaced loses the kept records too, so the flag is set until they are synced.
-		forgot, err := state.Get([]byte(KeyForgot))
-		if err = cmp.Or(err, raise(state, KeyForgot)); err == nil {
-			err = replaceLog(files, dir, kept)
-		}
-		if err == nil && whole && forgot == nil {
-			var b Batch
-			b.Delete([]byte(KeyForgot))
-			err = state.Write(&b)
-		}
-		if parts = append(parts, name); err != nil {
+		parts = append(parts, name)
+		if err := replaceLog(o.FS, dir, func(to Log) error {
+			if name == historyDir {
+				return salvageHistory(readRemains(o.FS, dir), to, state, neededFrom)
+			}
+			return salvageBlocks(readRemains(o.FS, dir), to, state, o.Genuine)
+		}); err != nil {
 			return parts, err
 		}
 	}
 	return parts, nil
+}
+
+// salvageBlocks sets [KeyGaps] if the mark bounds all that is lost, and otherwise [KeyForgot].
+func salvageBlocks(from remains, to Log, state KV, genuine func(key uint64, record []byte) bool) error {
+	bounds, bounded := from.bounds, true
+	if err := from.walk(func(key uint64, data []byte, searched bool) error {
+		if searched && (key > from.bounds.Key || genuine == nil || !genuine(key, data)) {
+			return nil
+		}
+		bounds.Key = max(bounds.Key, key)
+		return to.Append(key, data)
+	}, func(inBounds bool) { bounded = bounded && inBounds }); err != nil {
+		return err
+	}
+	if !bounded || from.bounded == (extent{}) {
+		return raise(state, KeyForgot)
+	}
+	return RaiseGaps(state, bounds)
+}
+
+// RaiseGaps sets [KeyGaps], to bounds that also hold for any gaps that the owner has yet to hear of.
+func RaiseGaps(state KV, bounds Bounds) error {
+	earlier, err := state.Get([]byte(KeyGaps))
+	if err != nil {
+		return err
+	}
+	return raise(state, KeyGaps, bounds.Max(DecodeBounds(earlier)).Append(nil)...)
+}
+
+// salvageHistory keeps the records from a key on, and sets [KeyForgot] if one of those may be lost. The keys rise.
+func salvageHistory(from remains, to Log, state KV, neededFrom uint64) error {
+	whole := true
+	err := from.walk(func(key uint64, data []byte, _ bool) error {
+		if whole = whole || key <= neededFrom; key < neededFrom {
+			return nil
+		}
+		return to.Append(key, data)
+	}, func(bool) { whole = false })
+	if err != nil || whole {
+		return err
+	}
+	return raise(state, KeyForgot)
 }
 
 func checkLog(files vfs.FS, dir string) error {
@@ -51,64 +80,33 @@ func checkLog(files vfs.FS, dir string) error {
 	return cmp.Or(l.Read(0, func(uint64, []byte) bool { return true }), l.Close())
 }
 
-func replaceLog(files vfs.FS, dir string, records []byte) error {
-	if err := files.RemoveAll(dir); err != nil {
+// replaceLog has a log filled beside the one in dir, whose place it then takes. A crash leaves either one, or
+// between the renames none, which is damage.
+func replaceLog(files vfs.FS, dir string, fill func(Log) error) error {
+	fresh, old := dir+".new", dir+".old"
+	if err := cmp.Or(files.RemoveAll(fresh), files.RemoveAll(old), makeDir(files, dir)); err != nil {
 		return err
 	}
-	if err := createLog(files, dir); err != nil {
+	if err := createLog(files, fresh); err != nil {
 		return err
 	}
-	l, err := openLog(files, dir, segmentSize)
+	l, err := openLog(files, fresh, segmentSize)
 	if err != nil {
 		return err
 	}
-	var failed error
-	_, err = scanRecords(bytes.NewReader(records), uint64(len(records)), func(key uint64, data []byte) bool {
-		failed = l.Append(key, data)
-		return failed == nil
-	})
-	return cmp.Or(err, failed, l.Close())
+	if err := cmp.Or(fill(l), l.Close()); err != nil {
+		return err
+	}
+	return swapIn(files, fresh, dir, old)
 }
 
-// tailOf returns the sound records from a key on in a log whose keys rise, and whether no such record is lost.
-func tailOf(files vfs.FS, dir string, from uint64) (records []byte, whole bool) {
-	var first uint64
-	var last segment
-	if readStamp(files, filepath.Join(dir, markFile), &first, &last.number, &last.size) != nil {
-		return nil, false
+// swapIn puts the folder fresh in the place of dir, which goes by way of old.
+func swapIn(files vfs.FS, fresh, dir, old string) error {
+	if err := files.Rename(dir, old); err != nil {
+		return err
 	}
-	whole = true
-	for number := first; ; number++ {
-		content, err := readFile(files, segmentPath(dir, number))
-		if err != nil && number > last.number {
-			return records, whole
-		}
-		var named, synced, maxKey uint64
-		if readStamp(files, segmentPath(dir, number+1), &named, &synced, &maxKey) != nil && number == last.number {
-			synced = last.size
-		}
-		whole = whole && err == nil && (synced > 0 || number > last.number)
-		for at := segmentHeaderSize; at < max(synced, segmentHeaderSize+1); at++ {
-			rest := content[min(at, uint64(len(content))):]
-			if len(rest) >= recordHeaderSize && uint64(binary.LittleEndian.Uint32(rest[4:])&^packedBit) < uint64(len(rest)) {
-				sound, _ := scanRecords(bytes.NewReader(rest), uint64(len(rest)), func(key uint64, data []byte) bool {
-					if whole = whole || key <= from; key >= from {
-						records = appendRecord(records, key, data)
-					}
-					return true
-				})
-				at += sound
-			}
-			whole = whole && at >= synced
-		}
+	if err := cmp.Or(files.Rename(fresh, dir), syncDir(files, filepath.Dir(dir))); err != nil {
+		return err
 	}
-}
-
-func readFile(files vfs.FS, path string) ([]byte, error) {
-	file, err := files.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer release(file)
-	return io.ReadAll(file)
+	return files.RemoveAll(old)
 }

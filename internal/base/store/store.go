@@ -64,6 +64,9 @@ type Log interface {
 	Append(key uint64, record []byte) error
 	// Sync makes all earlier records durable. A crash loses only a suffix of the later ones.
 	Sync() error
+	// Note raises a number that describes the records: it must hold for all so far, and for those that are appended
+	// before the next call. Each sync stores it apart from them, so that it outlasts their damage: see [KeyGaps].
+	Note(value uint64)
 	// Read visits the records whose key is at least from, synced or not, in the order in which they
 	// were appended, until each returns false. The caller may keep a record. If Prune drops
 	// records that a Read has yet to reach, the Read starts later or ends early, but leaves no gap.

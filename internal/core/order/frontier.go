@@ -60,6 +60,10 @@ func (o *Orderer) Frontier() Frontier {
 // Reach returns the round from which this signer could use a peer's blocks.
 func (f Frontier) Reach() uint64 { return max(f.Top, f.Next) }
 
+// Level returns the round after the last that the signer holds a quorum of, or has decided. After a replay or a
+// copy, it has got further than the blocks that it holds.
+func (f Frontier) Level() uint64 { return max(f.Top+1, f.Next) }
+
 // Lacks reports whether a peer at frontier g holds blocks that would take f further.
 func (f Frontier) Lacks(g Frontier) bool {
 	return g.Top > f.Top || g.Top == f.Top && (g.Authors[0]&^f.Authors[0]|g.Authors[1]&^f.Authors[1]) != 0

@@ -55,6 +55,9 @@ func (o *Orderer) Abstain(r uint64) bool {
 	return r <= o.last
 }
 
+// Last returns the highest round in which the signer may have signed a block.
+func (o *Orderer) Last() uint64 { return o.last }
+
 // lag returns by how many rounds more than usual the order trails.
 func (o *Orderer) lag() uint64 {
 	usual := o.next + usualLag

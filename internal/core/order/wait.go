@@ -10,7 +10,8 @@ import (
 
 const (
 	// maxWait is how long a block may wait for its parents. One that is dropped and still matters
-	// comes back as an ancestor, or when frontiers are compared.
+	// comes back as an ancestor, or when frontiers are compared. One from the signer's own disk waits until their
+	// places are closed: it lies beyond a gap in the log, and may be the only copy.
 	maxWait = 10 * time.Second
 	// maxExpiries is how many blocks are given up in one turn.
 	maxExpiries = 64
@@ -47,7 +48,9 @@ func (o *Orderer) want(ref Ref) *want { return o.wanted[ref.place()][ref.Hash] }
 
 // beginWait makes v wait for the parents that it lacks.
 func (o *Orderer) beginWait(now time.Time, v *vertex) {
-	v.waiting = o.waiters.PushBack(v)
+	if !v.stored {
+		v.waiting = o.waiters.PushBack(v)
+	}
 	if w := o.want(v.Ref); w != nil {
 		o.unschedule(w)
 	}

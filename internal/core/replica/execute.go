@@ -18,6 +18,9 @@ const recentRounds = 3
 // storeAccepted appends the newly accepted blocks to the log. The signer's next block syncs them.
 func (r *Replica) storeAccepted() {
 	for _, b := range r.order.Accepted() {
+		if b.Author == r.self {
+			r.disk.Blocks.Note(b.Round)
+		}
 		b, ok := r.whole(b)
 		if ok && r.ok(r.disk.Blocks.Append(b.Round, b.Bytes)) {
 			r.note(b)

@@ -21,7 +21,7 @@ import (
 // The replica's keys in the state. Their formats are covered by the data folder's version.
 var (
 	keyOwner    = []byte("\x00replica/owner")   // the charter's fingerprint and the member's number
-	keyWitness  = []byte("\x00replica/witness") // a Witness; absent for NoWitness
+	keyWitness  = []byte("\x00replica/witness") // a Witness; absent for NoWitness. While there are gaps, their bounds follow.
 	keyMark     = []byte("\x00replica/mark")    // the signer's own Content.Mark
 	keyNoticed  = []byte("\x00replica/noticed") // the ledger's point at its last Notice
 	keyProgress = []byte(checkpoint.FirstKey + "progress")
@@ -88,9 +88,11 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 		Group: r.parser.Group, Verifier: r.parser.verifier, ChunkSize: cfg.Limits.ChunkSize, CheckpointEpochs: cfg.Limits.CheckpointEpochs,
 	}
 	r.server, r.transfer = catchup.NewServer(catching, disk, r.certified), newTransfer(catching, disk.State, cfg.Life)
-	r.ok(reviewSalvage(disk.State, r.parser))
+	if r.ok(reviewGaps(disk.State)) {
+		r.ok(reviewSalvage(disk.State, r.parser))
+	}
 	r.claimDisk()
-	r.recovery = newRecovery(cfg.Charter, self, r.storedWitness(), cfg.Life)
+	r.recovery = newRecovery(cfg.Charter, self, r.get(keyWitness), cfg.Life)
 	r.repairer = repairer{
 		outbox: r.outbox, disk: disk.State, log: cfg.Log, damaged: map[string]checkpoint.Harm{},
 		mender: catchup.NewMender(catching, disk.State, cfg.Life+1<<61),
@@ -123,13 +125,6 @@ func (r *Replica) claimDisk() {
 	} else if len(owner) < len(own) {
 		r.set(keyOwner, own)
 	}
-}
-
-func (r *Replica) storedWitness() Witness {
-	if stored := r.get(keyWitness); len(stored) == 1 {
-		return Witness(stored[0])
-	}
-	return NoWitness
 }
 
 // prepareState completes an interrupted installation, or migrates a folder of format 1. It reports
@@ -178,6 +173,9 @@ func (r *Replica) load(now time.Time) {
 	if r.emptyCellar() && r.ok(r.disk.Blocks.Sync()) && r.ok(r.disk.History.Sync()) {
 		r.restoreHistory(now)
 		r.restoreBlocks(now)
+	}
+	if r.err == nil {
+		r.disk.Blocks.Note(r.order.Last())
 	}
 }
 

@@ -65,10 +65,7 @@ func (qs *questions) answer(peer int, s Standing) {
 // match compares the answers with what the signer holds, and returns the most that match for one question.
 func (qs *questions) match(o *order.Orderer) int {
 	own := o.Frontier()
-	holds := func(s Standing) bool {
-		// After a replay or a copy, a witness has got further than the blocks that it holds.
-		return max(own.Top+1, own.Next) >= max(s.Frontier.Top+1, s.Frontier.Next) && o.Abstain(s.Yours)
-	}
+	holds := func(s Standing) bool { return own.Level() >= s.Frontier.Level() && o.Abstain(s.Yours) }
 	for _, q := range qs.open {
 		for peer := range (q.answered &^ q.matched).All() {
 			if slices.ContainsFunc(q.answers[peer][:], holds) {

@@ -97,6 +97,13 @@ func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Ti
 // recover moves on to the next stage of recovery, if the signer is ready for it.
 func (r *Replica) recover(now time.Time) {
 	rc := &r.recovery
+	if rc.gaps != nil && rc.gaps.madeUp(r.order) {
+		if r.storeWitness(rc.gaps.witness); r.err != nil {
+			return
+		}
+		rc.gaps = nil
+		r.cfg.Log.Info("made up for the gaps in the log of blocks")
+	}
 	switch {
 	case rc.stage == levelling && rc.level(r.order) && !r.behind():
 		if rc.witness == NoWitness {

@@ -12,7 +12,7 @@ type Witness uint8
 
 // The kinds of witness.
 const (
-	NoWitness   Witness = iota // its disk was emptied, and it is not level yet
+	NoWitness   Witness = iota // its disk was emptied, and it is not level yet; or it has [gaps]
 	Intact                     // for anyone
 	Provisional                // its disk was emptied, and it is still settling: only for those whose disk wasn't
 )
@@ -43,6 +43,7 @@ type recovery struct {
 	charter *charter.Charter
 	stage   stage
 	witness Witness
+	gaps    *gaps // nil unless the signer has yet to make up for some
 
 	standings []Standing // by peer: the latest
 	questions questions
@@ -57,8 +58,9 @@ type recovery struct {
 	fetchedTo uint64 // the signer's reach then
 }
 
-func newRecovery(c *charter.Charter, self int, w Witness, life uint64) recovery {
-	return recovery{charter: c, witness: w, standings: make([]Standing, c.Size()), questions: questions{first: life}, fetchPeer: self}
+func newRecovery(c *charter.Charter, self int, storedWitness []byte, life uint64) recovery {
+	w, g := readWitness(storedWitness)
+	return recovery{charter: c, witness: w, gaps: g, standings: make([]Standing, c.Size()), questions: questions{first: life}, fetchPeer: self}
 }
 
 // hear takes a peer's question, or its answer to one of this run's.
@@ -91,7 +93,7 @@ func (rc *recovery) vouched(claim func(*Standing) uint64) uint64 {
 // level reports whether the signer holds what enough witnesses hold.
 func (rc *recovery) level(o *order.Orderer) bool {
 	assert(rc.stage == levelling, "only a levelling signer matches witnesses")
-	return rc.questions.match(o) >= rc.charter.Quorum()-1
+	return rc.questions.match(o) >= rc.charter.Quorum()-1 && rc.gaps == nil
 }
 
 // settle begins the settling. The signer stays out of the rounds below the one that it has reached,

@@ -260,8 +260,10 @@ func (r *Replica) storedEpoch() uint64 {
 		return proof.Epoch
 	}
 	epoch, known := binary.Uvarint(r.get(keyEpoch))
-	if known <= 0 && r.recovery.witness != NoWitness && r.set(keyWitness, []byte{byte(NoWitness)}) && r.ok(r.disk.State.Sync()) {
-		r.recovery.witness = NoWitness
+	rc := &r.recovery
+	loses := known <= 0 && (rc.witness != NoWitness || rc.gaps != nil)
+	if loses && r.set(keyWitness, []byte{byte(NoWitness)}) && r.ok(r.disk.State.Sync()) {
+		rc.witness, rc.gaps = NoWitness, nil
 	}
 	return epoch
 }

@@ -64,8 +64,7 @@ func (s *Scrub) Run() (err error) {
 	if s.done, err = checkpoint.Scrub(frozen, s.from, s.bytes); err != nil || s.done.Next != "" {
 		return err
 	}
-	// Only a start reads these. Damage to them costs a signer its place as a witness for a moment, so it must not
-	// gather until a power loss starts all signers at once.
+	// Only a start reads these. Damage to them must not gather until a power loss starts all signers at once.
 	each := func(uint64, []byte) bool { return true }
 	return errors.Join(s.disk.Blocks.Read(0, each), s.disk.History.Read(s.epoch, each))
 }

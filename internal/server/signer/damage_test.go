@@ -168,11 +168,11 @@ func TestAGroupOutlivesDamageAtEverySigner(t *testing.T) {
 	}
 }
 
-func TestASignerWithADamagedLogOfBlocksKeepsItsState(t *testing.T) {
+func TestASignerWithoutItsLogOfBlocksKeepsItsState(t *testing.T) {
 	g := signertest.Start(t)
 	g.Pay(strings.Repeat("x", 40))
 	check(t, g.Signer(0).Stop())
-	check(t, os.Truncate(filepath.Join(g.Dirs[0], "current", "blocks", "0000000001.segment"), 100))
+	check(t, os.RemoveAll(filepath.Join(g.Dirs[0], "current", "blocks")))
 	for i := 4; i < signertest.Size; i++ {
 		check(t, g.Signer(i).Stop())
 	}
@@ -186,8 +186,7 @@ func TestASignerWithADamagedLogOfBlocksKeepsItsState(t *testing.T) {
 	g.Pay("afterwards")
 }
 
-// Without the scrub the restart would leave no witness.
-func TestDamagedLogsOfBlocksAreFoundBeforeAllRestart(t *testing.T) {
+func TestTheScrubFindsDamagedLogsOfBlocks(t *testing.T) {
 	g := signertest.Start(t)
 	g.Pay("first")
 	for i := range signertest.Size {

@@ -128,7 +128,7 @@ func untrustworthy(err error) bool {
 }
 
 func (s *Signer) storeOptions() store.Options {
-	return store.Options{Cache: s.cfg.Cache, Log: s.cfg.Log, Checked: checkpoint.Checked}
+	return store.Options{Cache: s.cfg.Cache, Log: s.cfg.Log, Checked: checkpoint.Checked, Genuine: s.parser.Genuine}
 }
 
 // open opens the data folder. If it proves damaged, or cause says that it did, the damaged files are

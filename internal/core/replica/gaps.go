@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"errors"
+
+	"quorate/internal/base/store"
+	"quorate/internal/core/order"
+)
+
+// keyGaps holds bounds for all the gaps that the log of blocks has had. They outlast the repair, because a signer
+// may get past a gap without the blocks that were in it, and the log's own bounds then say nothing of those.
+var keyGaps = []byte("\x00replica/gaps")
+
+// gaps bounds what damage has taken from the log of blocks. A key of that log is a round, and its note is the
+// last round in which the signer signed a block.
+//
+// Until the signer has made up for the loss, it is no witness and makes no block. After that it signs no round
+// again, and testifies to no less than its own blocks and its recoveries rested on. So it is never one of the
+// group's faults, and any number of signers can do this at once: they need no witness for it.
+type gaps struct {
+	store.Bounds
+	witness Witness // what the signer was, and will be again
+}
+
+// madeUp reports whether the signer holds a quorum of the round before the highest, as it did when it took a
+// block of that, and either has its own last block or is past that round.
+func (g *gaps) madeUp(o *order.Orderer) bool {
+	return o.Frontier().Level() >= g.Key && o.Abstain(g.Note)
+}
+
+// readWitness reads the value of keyWitness. Release 0.2.0 too takes one with bounds for NoWitness.
+func readWitness(stored []byte) (Witness, *gaps) {
+	switch len(stored) {
+	case 0:
+		return NoWitness, nil
+	case 1:
+		return Witness(stored[0]), nil
+	}
+	return NoWitness, &gaps{store.DecodeBounds(stored[1:]), Witness(stored[0])}
+}
+
+// reviewGaps takes over the gaps that the store has found. A signer that was no witness levels as before.
+func reviewGaps(disk store.KV) error {
+	found, err := disk.Get([]byte(store.KeyGaps))
+	if err != nil || found == nil {
+		return err
+	}
+	earlier, earlierErr := disk.Get(keyGaps)
+	witness, err := disk.Get(keyWitness)
+	if err := errors.Join(earlierErr, err); err != nil {
+		return err
+	}
+	var batch store.Batch
+	bounds := store.DecodeBounds(found).Max(store.DecodeBounds(earlier))
+	batch.Set(keyGaps, bounds.Append(nil))
+	if len(witness) > 0 && Witness(witness[0]) != NoWitness {
+		batch.Set(keyWitness, bounds.Append(witness[:1]))
+	}
+	batch.Delete([]byte(store.KeyGaps))
+	return disk.Write(&batch)
+}
+
+// Genuine reports whether a record is a block as a peer could have sent it, for [store.Options].
+func (p *Parser) Genuine(round uint64, record []byte) bool {
+	if !order.IsBlock(record) {
+		return false
+	}
+	m, err := p.Parse(record)
+	return err == nil && m.(*order.Block).Round == round
+}

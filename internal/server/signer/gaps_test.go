@@ -1,0 +1,95 @@
+package signer_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"quorate/client"
+	"quorate/internal/core/order"
+	"quorate/internal/server/signer"
+	"quorate/internal/server/signer/signertest"
+)
+
+func logOf(g *signertest.Group, member int, name ...string) string {
+	return filepath.Join(g.Dirs[member], "current", filepath.Join(name...))
+}
+
+// flipInRecord flips a bit in a record of a short log of blocks, counting from the last as 0.
+func flipInRecord(t *testing.T, g *signertest.Group, member, fromEnd, offset int) {
+	const segmentHeader, recordHeader = 29, 16
+	path := logOf(g, member, "blocks", "0000000001.segment")
+	content, err := os.ReadFile(path)
+	check(t, err)
+	var starts []int
+	for at := segmentHeader; at < len(content)-recordHeader && binary.LittleEndian.Uint64(content[at:]) != 0; {
+		starts = append(starts, at)
+		at += recordHeader + int(binary.LittleEndian.Uint32(content[at+4:])&^(1<<31))
+	}
+	content[starts[len(starts)-1-fromEnd]+offset] ^= 1
+	check(t, os.WriteFile(path, content, 0o600))
+}
+
+func signedTwins(p signer.PeerHealth) bool { return p.Twins }
+
+func TestAGroupOutlivesAFlippedBitInEachLogOfBlocks(t *testing.T) {
+	g := signertest.Start(t)
+	// History is not synced with each block. Without it, no signer can plan past its gap.
+	noHistory := t.TempDir()
+	restartAll(t, g, func(i int) {
+		check(t, os.CopyFS(filepath.Join(noHistory, fmt.Sprint(i)), os.DirFS(logOf(g, i, "history"))))
+	})
+	salvaged := make([]int, signertest.Size)
+	for _, c := range []struct {
+		name    string
+		victims int
+		fromEnd func(member int) int
+		offset  int
+	}{
+		{"early", 7, func(i int) int { return 2*i + 2 }, 40},
+		{"late", 7, func(i int) int { return i }, 5}, // in the record's length
+		{"last", 4, func(int) int { return 0 }, 40},
+	} {
+		for n := range 6 {
+			g.Pay(fmt.Sprint(c.name, n))
+		}
+		restartAll(t, g, func(i int) {
+			if i < c.victims {
+				flipInRecord(t, g, i, c.fromEnd(i), c.offset)
+				salvaged[i]++
+			}
+			check(t, os.RemoveAll(logOf(g, i, "history")))
+			check(t, os.CopyFS(logOf(g, i, "history"), os.DirFS(filepath.Join(noHistory, fmt.Sprint(i)))))
+		})
+		g.Await("all are witnesses after "+c.name, everyone, func(h signer.Health) bool { return h.Ready && h.Witness })
+		if again := g.Withdraw(c.name+"5", client.Confirmed); again.Status != client.Confirmed {
+			t.Errorf("sent again: %+v", again)
+		}
+		for i := range signertest.Size {
+			if h := g.Signer(i).Health(); slices.ContainsFunc(h.Peers, signedTwins) || g.Logged(i, "salvaged") != salvaged[i] || g.Logged(i, "setting the data aside") > 0 {
+				t.Fatalf("after %s, signer %d is %+v", c.name, i, h)
+			}
+		}
+	}
+	g.Pay("afterwards")
+}
+
+func TestASignerThatHasLostItsLastBlocksIsNoWitnessUntilItHasThem(t *testing.T) {
+	g := signertest.Start(t)
+	g.Pay("first")
+	for i := range signertest.Size {
+		check(t, g.Signer(i).Stop())
+	}
+	check(t, os.Truncate(logOf(g, 0, "blocks", "0000000001.segment"), 100))
+	for range 2 { // a restart changes nothing
+		g.Run(0)
+		g.Await("it has its state, and is no witness", order.Set(0).With(0), func(h signer.Health) bool { return h.Epoch > 0 && !h.Witness })
+		check(t, g.Signer(0).Stop())
+	}
+	g.Run(0)
+	g.Run(1)
+	g.Await("one peer has made it a witness", order.Set(0).With(0), func(h signer.Health) bool { return h.Witness })
+}

@@ -1,0 +1,42 @@
+# Gaps in the log of blocks
+
+## The problem
+One flipped bit anywhere in the log of blocks made a signer empty that log, and stop being a witness. With four such signers no four witnesses were left, and the group halted for good, though every block was whole on most disks. `TestAGroupOutlivesAFlippedBitInEachLogOfBlocks` showed all seven at "level with 0 of the 4 witnesses needed".
+
+## What a signer must know of what it lost
+| option | verdict |
+|---|---|
+| Correct the bit from the CRC | On paper. It mends no sector. |
+| Stay a witness if a later block of its own is sound, once that block's history is fetched | On paper. It needs no new format, but says nothing about the last record, which holds the signer's last block. An idle group keeps that record last for days. |
+| Testify to the most that it may have held | On paper. Nobody can deliver that, so after a restart of all nobody levels. |
+| Keep bounds in the state | On paper. That is one more write in each round, and its sync is not the log's. |
+| **Keep two bounds in the log's mark** | Chosen. The mark is another file, and was already written after each sync. So it costs 45 bytes in the same write, and covers the tail too. |
+
+The bounds are the highest round of any block in the log, K, and the signer's own last round, N. K alone is not enough: it leaves open whether the signer signed K−1 or K, and if all seven abstain from those rounds, they may never get a quorum.
+
+A signer with gaps makes no block and is no witness until its level, max(top+1, next), is at least K, and it either holds its block of round N or is past N. It doesn't ask for a quorum of round K itself, since the group may have stopped in the middle of that round.
+
+## Why it is safe
+The order needs two things of a signer that is not counted as a fault.
+
+1. **It signs no round twice.** The note is raised before a block of its own is appended, so a mark that covers the block has its round. Blocks beyond the mark are read, and count as at any start. If the signer has its block of round N back, it is in the log again. If it is past N instead, that level is synced before it is a witness, and at each later start it abstains below the level.
+2. **As a witness it claims no less than others rely on.** Levelling relies on two claims. A signer that signed round r holds a quorum of r−1: that block was in the log, so K ≥ r. A signer that became sound has executed the epoch e that it settled to. Either e came from history, which is another log, or blocks of round e+2 decided it, so K ≥ e+2.
+
+Its level may still end one lower than before, if round K had a quorum, and it may have lost a peer's last block. Levelling relies on neither: in `forget.pml` no witness ever has the asker's last block, and with `GAPS` a signer drops to the very least that (2) gives. While it waits it says and signs nothing, like a slow signer. The model holds, and finds too many equivocators if a signer testifies with its gaps (`testify-with-gaps`) or has no N (`gaps-without-note`).
+
+There is no way out through ordinary levelling. It would be quicker when a lost block is nowhere, but three signers could take it together and each sign a twin. The price: a signer whose last block was synced, never sent and then damaged stays out until five others have passed that round.
+
+| trap | what is done |
+|---|---|
+| After a power loss the mark is behind. Opening the log moves it to the end, before anybody has read the signer's blocks there, and damage is found only afterwards. | The bounds have a stamp of their own, with the extent that they hold for. It moves only in a run that has made a note. A gap beyond it makes the signer forget, as before. A run of 0.2.0 leaves it true in the same way. |
+| A second damage, after the signer has got past the first without those blocks, would give lower bounds. | The state keeps the highest bounds that gaps ever had. |
+| The search for the next record can find one that a liar or a requester put inside a block, and a start checks no signatures. | Such records must pass the checks of a block from a peer, and have a round of at most K. |
+| A flipped bit in the mark | The second stamp repeats the first. Without the first, nothing at the end passes for a torn write. |
+| An index that loses a key, or 0.2.0 on the same folder | The pending bounds are in the witness's own key, at a length that 0.2.0 reads as no witness. Whatever deletes that key ends the repair too. |
+
+Damage beyond a stale mark still passes for a torn write. Closing that would take a second fsync in each round.
+
+## Getting the blocks back
+**A wrong guess: that peers must serve blocks from their logs**, since they drop ordered ones after 80 epochs. They needn't. Take the lowest missing block. A peer that has it in its log has all before it, so it has accepted it. Either it still holds it, or it has planned that far and offers history or a checkpoint. So no message is new, and 0.2.0 can help.
+
+One thing was missing. Restored blocks beyond a gap waited for their parents like any others, and were given up after 10 s. They may be the only copies, so they now wait until their parents' places are closed.
