@@ -6,7 +6,9 @@
  *
  * A signer's level is the highest round of which it holds a quorum's blocks, or its last epoch if that
  * is higher. It rises only when a step needs it to: knowing more only holds a signer back. For the
- * same reason an old disk holds nothing, and no witness ever has the asker's last block. */
+ * same reason an old disk holds nothing, and no witness ever has the asker's last block.
+ *
+ * With GAPS, any signer may also lose blocks from its log at any time, which is no fault. */
 
 #include "common.pml"
 
@@ -49,6 +51,9 @@ typedef Signer {
 	byte blocks;    /* how many it has signed for round R, in all its lives, up to two */
 	byte remembers; /* its disk has its block of round R, or has executed that epoch */
 	byte abstains;  /* from round R, until it restarts */
+#ifdef GAPS
+	byte relied;    /* the level that its own blocks rest on, or that it had executed when it became sound */
+#endif
 	byte name
 }
 #include "signers.pml"
@@ -99,6 +104,28 @@ inline restart() {
 	d_step { ask() }
 }
 
+#ifdef GAPS
+#define RELY(on) me.relied = MAX(me.relied, on)
+
+/* Until it has made up for the gaps it neither testifies nor signs, like a slow signer. So this is the moment at
+ * which it has: it holds a quorum of the round below the highest that its log had. That covers the parents of its
+ * own blocks, and any epoch that it had decided. The rest may be gone, such as what it matched when it levelled.
+ * The restart that comes with it is a step of its own, since that is bounded and this is not. */
+inline lose_blocks() {
+	printf("%d has lost blocks from its log\n", me.name);
+	GOAL(me.level > me.relied && me.condition == INTACT, "goal: gaps lower an intact signer's level");
+#ifdef BUG_TESTIFY_WITH_GAPS
+	me.relied = 0;
+#endif
+#ifdef BUG_NO_NOTE
+	me.remembers = me.remembers && me.relied >= R;
+#endif
+	me.level = me.relied
+}
+#else
+#define RELY(on) skip
+#endif
+
 inline lose_disk() {
 	if
 #ifndef ONLY_EMPTIED
@@ -110,6 +137,9 @@ inline lose_disk() {
 	fi;
 	me.remembers = false;
 	me.level = 0;
+#ifdef GAPS
+	me.relied = 0;
+#endif
 	restart()
 }
 
@@ -172,6 +202,7 @@ inline end_levelling() {
 inline sign() {
 	printf("%d signs round %d\n", me.name, round);
 	me.level = MAX(me.level, round - 1);
+	RELY(round - 1);
 	me.begun = me.begun || round > top;
 	if
 	:: round == R ->
@@ -218,6 +249,9 @@ inline step() {
 	if
 	:: others_faulty < LIARS -> lose_disk()
 	:: restarting < RESTARTS -> printf("%d restarts\n", me.name); restart()
+#ifdef GAPS
+	:: lose_blocks()
+#endif
 	:: me.phase == LEVELLING -> printf("%d asks again\n", me.name); d_step { ask() }
 	:: me.question ->
 		pick(j, 0, N - 1);
@@ -226,7 +260,7 @@ inline step() {
 		:: else
 		fi
 	:: me.answers == QUORUM - 1 -> end_levelling()
-	:: me.phase == SETTLING && DECIDED(me.target) -> me.level = MAX(me.level, me.target); be_sound()
+	:: me.phase == SETTLING && DECIDED(me.target) -> me.level = MAX(me.level, me.target); RELY(me.target); be_sound()
 	:: SIGNS && top >= R - 1 && !me.remembers && !me.abstains -> d_step { round = R; sign() }
 	:: SIGNS && top + 1 != R && top < R + 2 -> d_step { round = top + 1; sign() }
 	:: else
