@@ -34,8 +34,13 @@ func (p *process) checkTurn(out replica.Effects) {
 	for _, m := range out.Send {
 		if order.IsBlock(m.Data) {
 			sent[m.Peer]++
-		} else if fetch, ok := w.parse(p.node, m.Data).(replica.Fetch); ok {
-			asked += len(fetch)
+			continue
+		}
+		switch m := w.parse(p.node, m.Data).(type) {
+		case replica.Fetch:
+			asked += len(m)
+		case replica.Standing:
+			p.checkTestimony(m)
 		}
 	}
 	if asked > w.size*(asksInATurn+2*w.size) {

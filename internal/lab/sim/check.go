@@ -244,12 +244,12 @@ type loseAll struct{}
 func (loseAll) IntN(int) int { return 0 }
 
 // checkDurable checks promise 3: were the power to fail now, a quorum's disks would hold r. A liar,
-// or a signer whose disk was replaced since, may have been one of that quorum.
+// or a signer whose disk was replaced since or has lost the block, may have been one of that quorum.
 func (w *world) checkDurable(r *withdrawal) {
 	w.count("disk: acknowledgement checked")
 	holders := 0
 	for _, n := range w.nodes[:w.size] {
-		if holders < w.quorum && (n.liar != nil || n.replacedAt >= r.madeAt || n.holds(r.id)) {
+		if holders < w.quorum && (n.liar != nil || n.replacedAt >= r.madeAt || n.holds(r.id) || w.lost[n.index].include(r.id)) {
 			holders++
 		}
 	}

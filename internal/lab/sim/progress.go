@@ -40,7 +40,7 @@ func (w *world) watchProgress() {
 		return
 	}
 	quorum := w.connectedQuorum()
-	if quorum == nil || w.rotten && !wholeAmong(quorum) {
+	if quorum == nil || w.rotten && !wholeAmong(quorum) || !blocksWholeAmong(quorum) {
 		return
 	}
 	v := &vigil{

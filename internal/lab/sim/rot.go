@@ -17,6 +17,7 @@ func (w *world) rots() bool { return w.Seed%16 == 10 || w.Seed/1e6 == 1 }
 func (w *world) startRot() {
 	w.rotten = true
 	w.duringStorm(pick(w, 3, 20), w.rot)
+	w.duringStorm(pick(w, 20, 60, 400), w.damageLogs)
 	w.duringStorm(pick(w, 5, 100), func() { w.anyMember().scrub() })
 }
 

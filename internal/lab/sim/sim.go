@@ -64,6 +64,7 @@ type world struct {
 	succession succession
 	notarized  map[notarized]bool
 	outbreaks  []*outbreak
+	lost       [maxNodes]losses
 	rotten     bool // disks may have bad pages
 	stormy     bool // faults may strike, and clients make new requests
 	shares     bool // policies may share transactions
