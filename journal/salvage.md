@@ -35,6 +35,8 @@ The rule is that every payment on the ledger must have an id in the file, or go 
 
 A misspelt requester's name would file the ids under a name that nobody uses, and explain the payments all the same. So an unknown name is refused, unless `--new-requester` repeats it.
 
+At first a folder with no state counted as one with no requests. So `check` passed after one flipped bit in a volume, or with a mistyped path, and its operator seemed to have vouched for the ids. Going without a folder now takes `--without-data`.
+
 ## Not done
 
 `check` can't tell a forgotten id from an invented one, so the runbook has the requesters read theirs back. The ledger's transactions are all held in memory, unlike in `audit`, which spills them. Neither that nor the speed was measured. Nothing makes the successor's `resume` wait for the last check.

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store/memstore"
 	"quorate/internal/chain/remote"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -89,6 +90,7 @@ func readSent(records []string, unpaid bool, network bitcoin.Network) (sent []sa
 type remainsFlags struct {
 	config, data, treasury string
 	foreign, requesters    []string
+	withoutData            bool
 }
 
 type remainsWork func(path string, disk treasury.Remains, paid *salvage.Payments) (succession.Summary, error)
@@ -102,6 +104,7 @@ func withRemains(cmd *cobra.Command, work remainsWork) *cobra.Command {
 	cmd.Flags().StringVar(&f.treasury, "treasury", "", "`name` of the group, if the signer serves several")
 	cmd.Flags().StringSliceVar(&f.foreign, "foreign", nil, "`addresses` whose payments were for no request: a thief's, or the successor's")
 	cmd.Flags().StringSliceVar(&f.requesters, "new-requester", nil, "`names` of requesters that were first listed after the data folder's last epoch")
+	cmd.Flags().BoolVar(&f.withoutData, "without-data", false, "read no data folder, and so know of no id that the ledger has not paid")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	return cmd
 }
@@ -120,11 +123,7 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 	if err != nil {
 		return err
 	}
-	keys, err := c.Unlock(seat, c.Lock())
-	if err != nil {
-		return err
-	}
-	return signer.ReadRemains(c.Folder(seat), seat.Charter, keys, func(disk treasury.Remains) error {
+	return f.readRemains(c, seat, func(disk treasury.Remains) error {
 		for _, name := range f.requesters {
 			disk.AddRequester(name)
 		}
@@ -135,7 +134,7 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 		if finish(); err != nil {
 			return err
 		}
-		fmt.Printf("recorded  %d requests in %s\n", disk.Requests(), c.Folder(seat))
+		fmt.Printf("recorded  %d requests\n", disk.Requests())
 		sum, err := work(path, disk, paid)
 		if err != nil {
 			return listObstacles(err, seat.Charter.Network)
@@ -147,6 +146,20 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 		}
 		return nil
 	})
+}
+
+func (f *remainsFlags) readRemains(c *config.Config, seat config.Seat, read func(treasury.Remains) error) error {
+	switch {
+	case f.withoutData && seat.Charter.IsSuccessor():
+		return errors.New("only a data folder has the ids of the group's predecessor")
+	case f.withoutData:
+		return read(treasury.NoRemains(memstore.New().State, seat.Charter))
+	}
+	keys, err := c.Unlock(seat, c.Lock())
+	if err != nil {
+		return err
+	}
+	return signer.ReadRemains(c.Folder(seat), seat.Charter, keys, read)
 }
 
 // listObstacles prints the payments or requests that an error is about, and adds what to do.

@@ -2,9 +2,10 @@ package signer
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
+	"os"
 
-	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/identity/charter"
@@ -14,17 +15,17 @@ import (
 // ReadRemains gives read what a stopped signer's data folder knows, with every epoch that its logs decide.
 // It joins no group, and never sets a damaged folder aside.
 func ReadRemains(dir string, c *charter.Charter, k *keys.Signer, read func(treasury.Remains) error) error {
+	if _, err := os.Stat(dir); err != nil { // opening would create it
+		return err
+	}
 	l, err := newLoop(&Signer{cfg: Config{Charter: c, Keys: k, Dir: dir, Filters: ids.NewBudget(ids.DefaultBudget), Log: slog.New(slog.DiscardHandler)}})
 	if err != nil {
 		return err
 	}
-	switch t := l.replica.Treasury(); {
-	case t != nil:
+	if t := l.replica.Treasury(); t != nil {
 		err = read(t.Remains())
-	case c.IsSuccessor():
-		err = errors.New("the data folder holds no whole state, and only such a one has the ids of the group's predecessor")
-	default:
-		err = read(treasury.NoRemains(memstore.New().State, c))
+	} else {
+		err = fmt.Errorf("%s holds no whole state: it is empty or damaged", dir)
 	}
 	return errors.Join(err, l.close())
 }
