@@ -218,11 +218,13 @@ To reproduce it, links got a speed limit, and a copy of the checker played that 
 | a trial: ask no peer for blocks while a query to it is open or overdue | 4.1, 3.3, 8.1, 3.6 |
 | 8f8dbfe: a peer drops the request while its last answer is queued | 3.1, 4.1, 10.9, 5.2, 3.1 |
 
-So the minute is gone, but one episode in five still passed 10 s, with what the clients had queued meanwhile. Peers of 0.2.0 still pile their answers up. **Wrong guesses:** that the budget for background work starved the serving, and that 0.2.0 was free of it.
+So the minute is gone, but one episode in five still passed 10 s, with what the clients had queued meanwhile. Peers of 0.2.0 still pile their answers up. [A later study](slow-links.md) found where that time goes. **Wrong guesses:** that the budget for background work starved the serving, and that 0.2.0 was free of it.
 
-**Found, seed 32: a signer that woke from a freeze said `ready`** for 130 ms, 460 epochs behind. Mended in 4c7b7e0. That rests on a missed alarm, so a signer that froze while idle can still say it.
+**Found, seed 32: a signer that woke from a freeze said `ready`** for 130 ms, 460 epochs behind. Mended in 4c7b7e0. That rests on a missed alarm, so a signer that froze while idle could still say it, until [81261b0](true-health.md#frozen-or-cut-off-while-idle).
 
 **A fault of the checker, seed 35.** The load's unpayable requests are decided last, and ten in a row raise `no-funds`, as the manual says. The check now sends a payable request, and the stall must end within the same limit. The stall's text overstates: it says that new requests are refused, and the treasury had 24 bitcoins. Commit c91c1cd rewords it, and changes nothing else.
+
+A review found that check looser than the one before. It paid at every poll that showed `no-funds`, so a false stall passed if any payment ended it, and so did one that took several. Since 7689f7f it pays only while the signer's list ends in ten refusals for funds. A test plays a stall that ends, one that outlasts a payment, one that was never true, and one during the load.
 
 ### The whole check on 4c7b7e0
 Seeds and flags were fixed beforehand, and each ran once, with the usual limits: 3 minutes at 2,000 a second unless given. Three or four ran at a time, on four cores each, and seeds 34 and 42 on eight. The machine's load average was 10 to 89. **Every check held in all ten.**
