@@ -40,3 +40,22 @@ Damage beyond a stale mark still passes for a torn write. Closing that would tak
 **A wrong guess: that peers must serve blocks from their logs**, since they drop ordered ones after 80 epochs. They needn't. Take the lowest missing block. A peer that has it in its log has all before it, so it has accepted it. Either it still holds it, or it has planned that far and offers history or a checkpoint. So no message is new, and 0.2.0 can help.
 
 One thing was missing. Restored blocks beyond a gap waited for their parents like any others, and were given up after 10 s. They may be the only copies, so they now wait until their parents' places are closed.
+
+A signer without a state serves no blocks, so a block that only such a signer has is out of reach until it has one again. Seed 1910028 halted that way, while a damaged certificate still made a signer wait for the group's next checkpoint.
+
+## The checks
+The simulation stops any number of signers, takes a run of blocks out of each log, and counts none of them as a fault. It leaves each block at two other signers. It models the salvage's result; the store's tests flip bits in real records, headers and marks.
+
+| seeds | gaps | at the log's end | failed |
+|---|---|---|---|
+| 1920000 to 1920999, just before 76b284d | 59,999 | 15,488 | 2 |
+| 1930000 to 1930399, at acc741b | 22,446 | 5,636 | 0 |
+
+Both failures pass the cap on events in an idle spell, with liars that make twins, as [seed 1780050](speed-review.md) did. 1920518 had no gap. 1920350 had 47, and was not traced further.
+
+| half of the rule left out | caught by |
+|---|---|
+| The level | 45 of 60 seeds |
+| The signer's own last round | None of 60: while peers hold the block, levelling fetches it anyway. `TestASignerDoesNotSignAgainARoundThatDamageHasTaken` was written for it, and sees the twin. |
+
+The model first tied each loss of blocks to a restart. Two at once then didn't finish in eight minutes. As separate steps, any number of signers can lose blocks while one at a time recovers from a restart, in 2,823,904 states at 3-of-4. Larger groups are not checked: without plain restarts, the 3-of-5 search never reaches a loss that lowers an intact signer's level.
