@@ -17,7 +17,11 @@ PKGS ?= ./...
 # These tests start real clusters. They run after the others, whose simulations take
 # every core, and never from the cache, which doesn't know that they depend on the whole program.
 CLUSTERS := quorate/cmd/quorate quorate/internal/server/host quorate/internal/lab/local quorate/test/%
-PACKAGES = $(or $(shell go list $(PKGS)),$(error no packages match $(PKGS)))
+LISTED = $(or $(shell go list $(PKGS)),$(error no packages match $(PKGS)))
+
+# The slowest packages start first, so that no core is left waiting for them at the end.
+SLOWEST := %/lab/sim %/server/signer %/server/peer %/test/promises
+PACKAGES = $(filter $(SLOWEST),$(LISTED)) $(filter-out $(SLOWEST),$(LISTED))
 
 # With -trimpath the tests, and the programs that they build, share compiled packages with build. lint vets.
 go_test = $(if $2,GOFLAGS='$(GOFLAGS) -trimpath' $3 go test -vet=off $1 $2)
