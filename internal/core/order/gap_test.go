@@ -1,6 +1,9 @@
 package order
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestBlocksBeyondAGapInTheLogWaitForAsLongAsItTakes(t *testing.T) {
 	g, keys := testGroup(4, 3, 8)
@@ -28,5 +31,43 @@ func TestBlocksBeyondAGapInTheLogWaitForAsLongAsItTakes(t *testing.T) {
 	o.Add(later, 1, lost)
 	if top, accepted := o.Frontier().Top, o.Accepted(); top != 3 || len(accepted) != 1 {
 		t.Errorf("its top is %d, and it stores %d blocks", top, len(accepted))
+	}
+}
+
+// What fills a gap is stored after the blocks beyond it. One of those may lack a parent in a place that only the
+// filling settles, and the next start must get as far as the run that filled it, with no help.
+func TestAStartGetsPastAGapThatWasFilled(t *testing.T) {
+	g, keys := testGroup(4, 3, 8)
+	const liar, rounds = 3, 6
+	var log, filling []*Block
+	var parents []Ref
+	for round := uint64(1); round <= rounds; round++ {
+		var refs []Ref
+		for author := range 4 {
+			b := &Block{Ref: at(round, author), Parents: parents}
+			if round == 3 && author == liar { // it names a twin that nobody has, and others build on it from round 5 on
+				b.Parents = append(slices.Clone(parents), Ref{Round: 1, Author: liar, Hash: [32]byte{1}})
+			} else if round == 4 && author != liar {
+				b.Parents = parents[:liar]
+			}
+			g.Seal(b, keys[author])
+			if refs = append(refs, b.Ref); round == 3 && author != liar {
+				filling = append(filling, b)
+			} else {
+				log = append(log, b)
+			}
+		}
+		parents = refs
+	}
+	o := New(g, 0, keys[0], Genesis())
+	o.Keep(1)
+	for _, b := range slices.Concat(log, filling) {
+		o.Restore(start, b)
+		for more := true; more; {
+			_, more = o.Decide(start)
+		}
+	}
+	if top := o.Frontier().Top; top != rounds {
+		t.Errorf("it has signed round %d, and its top is %d", o.Last(), top)
 	}
 }

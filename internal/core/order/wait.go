@@ -3,7 +3,6 @@ package order
 import (
 	"cmp"
 	"container/list"
-	"maps"
 	"slices"
 	"time"
 )
@@ -11,7 +10,7 @@ import (
 const (
 	// maxWait is how long a block may wait for its parents. One that is dropped and still matters
 	// comes back as an ancestor, or when frontiers are compared. One from the signer's own disk waits until their
-	// places are closed: it lies beyond a gap in the log, and may be the only copy.
+	// places are settled: it lies beyond a gap in the log, and may be the only copy.
 	maxWait = 10 * time.Second
 	// maxExpiries is how many blocks are given up in one turn.
 	maxExpiries = 64
@@ -41,6 +40,7 @@ type want struct {
 	waiters []*vertex // may still hold some that are gone
 	live    int       // how many are not; zero once the want is closed
 	backers Set       // the authors of waiting blocks that descend from it: the honest ones hold it
+	stored  bool      // a waiter is from the signer's own disk
 	asking
 }
 
@@ -60,7 +60,7 @@ func (o *Orderer) beginWait(now time.Time, v *vertex) {
 			continue
 		}
 		w := o.openWant(now, ref)
-		w.waiters, w.live = append(w.waiters, v), w.live+1
+		w.waiters, w.live, w.stored = append(w.waiters, v), w.live+1, w.stored || v.stored
 		v.wants, v.missing = append(v.wants, w), v.missing+1
 		o.back(now, w, backers, v.sender)
 	}
@@ -141,7 +141,8 @@ func (o *Orderer) resolve(w *want, ready []*vertex) []*vertex {
 }
 
 // releaseSettled takes in the blocks whose missing parents' places have been closed meanwhile, and
-// reports whether there were any.
+// reports whether there were any. As in [Orderer.present], a stored block needs them only settled: once a gap
+// is filled the log is out of order, and a start must still get as far as the signer had.
 func (o *Orderer) releaseSettled(now time.Time) bool {
 	if !o.moved {
 		return false
@@ -150,8 +151,14 @@ func (o *Orderer) releaseSettled(now time.Time) bool {
 	o.steps += len(o.wanted)
 	var settled []*want
 	for at, twins := range o.wanted {
-		if o.closed(Ref{Round: at.round, Author: at.author}) {
-			settled = slices.AppendSeq(settled, maps.Values(twins))
+		if !o.Settled(Ref{Round: at.round, Author: at.author}) {
+			continue
+		}
+		o.steps += len(twins)
+		for _, w := range twins {
+			if w.stored || o.closed(w.ref) {
+				settled = append(settled, w)
+			}
 		}
 	}
 	slices.SortFunc(settled, func(a, b *want) int { return cmp.Compare(a.serial, b.serial) })
