@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 
+	"quorate/internal/core/replica"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/identity/charter"
@@ -13,12 +14,13 @@ import (
 )
 
 // ReadRemains gives read what a stopped signer's data folder knows, with every epoch that its logs decide.
-// It joins no group, and never sets a damaged folder aside.
+// It joins no group. It rebuilds damaged files as a start does, but never sets the folder aside.
 func ReadRemains(dir string, c *charter.Charter, k *keys.Signer, read func(treasury.Remains) error) error {
 	if _, err := os.Stat(dir); err != nil { // opening would create it
 		return err
 	}
-	l, err := newLoop(&Signer{cfg: Config{Charter: c, Keys: k, Dir: dir, Filters: ids.NewBudget(ids.DefaultBudget), Log: slog.New(slog.DiscardHandler)}})
+	cfg := Config{Charter: c, Keys: k, Dir: dir, Filters: ids.NewBudget(ids.DefaultBudget), Log: slog.New(slog.DiscardHandler)}
+	l, err := (&Signer{cfg: cfg, parser: replica.NewParser(c)}).openSalvaged(nil)
 	if err != nil {
 		return err
 	}

@@ -131,28 +131,33 @@ func (s *Signer) storeOptions() store.Options {
 	return store.Options{Cache: s.cfg.Cache, Log: s.cfg.Log, Checked: checkpoint.Checked, Genuine: s.parser.Genuine}
 }
 
-// open opens the data folder. If it proves damaged, or cause says that it did, the damaged files are
-// rebuilt. If that fails, or the signer has diverged, the contents are set aside, and the signer
-// rebuilds from its peers like one with an empty disk.
-func (s *Signer) open(cause error) (*loop, error) {
+// openSalvaged opens the data folder. If it proves damaged, or cause says that it did, the damaged files are rebuilt.
+func (s *Signer) openSalvaged(cause error) (*loop, error) {
 	if cause == nil {
 		l, err := newLoop(s)
-		if cause = err; !untrustworthy(err) {
-			return l, err
+		if cause = err; err == nil {
+			return l, nil
 		}
 	}
-	if errors.Is(cause, store.ErrCorrupt) {
-		parts, err := store.Salvage(s.cfg.Dir, s.storeOptions(), replica.NeededHistory)
-		if err != nil && !untrustworthy(err) { // such as a full disk
-			return nil, fmt.Errorf("%w; salvaging it: %w", cause, err)
-		}
-		if err == nil && len(parts) > 0 {
-			s.cfg.Log.Warn("salvaged damaged files; fetching what was lost from peers", "parts", parts, "cause", cause)
-			l, err := newLoop(s)
-			if cause = err; !untrustworthy(err) {
-				return l, err
-			}
-		}
+	if !errors.Is(cause, store.ErrCorrupt) {
+		return nil, cause
+	}
+	parts, err := store.Salvage(s.cfg.Dir, s.storeOptions(), replica.NeededHistory)
+	if err != nil { // only this error is wrapped: a full disk, say, is no reason to set the data aside
+		return nil, fmt.Errorf("%s; salvaging it: %w", cause.Error(), err)
+	} else if len(parts) == 0 {
+		return nil, cause
+	}
+	s.cfg.Log.Warn("salvaged damaged files; fetching what was lost from peers", "parts", parts, "cause", cause)
+	return newLoop(s)
+}
+
+// open is like openSalvaged. If that fails, or the signer has diverged, the contents are set aside, and the signer
+// rebuilds from its peers like one with an empty disk.
+func (s *Signer) open(cause error) (*loop, error) {
+	l, cause := s.openSalvaged(cause)
+	if !untrustworthy(cause) {
+		return l, cause
 	}
 	s.cfg.Log.Error("setting the data aside, and rebuilding from peers", "dir", s.cfg.Dir, "cause", cause)
 	if err := store.SetAside(s.cfg.Dir); err != nil {
