@@ -39,7 +39,7 @@ Damage beyond a stale mark still passes for a torn write. Closing that would tak
 ## Getting the blocks back
 **A wrong guess: that peers must serve blocks from their logs**, since they drop ordered ones after 80 epochs. They needn't. Take the lowest missing block. A peer that has it in its log has all before it, so it has accepted it. Either it still holds it, or it has planned that far and offers history or a checkpoint. So no message is new, and 0.2.0 can help.
 
-One thing was missing. Restored blocks beyond a gap waited for their parents like any others, and were given up after 10 s. They may be the only copies, so they now wait until their parents' places are closed.
+One thing was missing. Restored blocks beyond a gap waited for their parents like any others, and were given up after 10 s. They may be the only copies, so they now wait until their parents' places are settled.
 
 A signer without a state serves no blocks, so a block that only such a signer has is out of reach until it has one again. Seed 1910028 halted that way, while a damaged certificate still made a signer wait for the group's next checkpoint.
 
@@ -59,3 +59,13 @@ Both failures pass the cap on events in an idle spell, with liars that make twin
 | The signer's own last round | None of 60: while peers hold the block, levelling fetches it anyway. `TestASignerDoesNotSignAgainARoundThatDamageHasTaken` was written for it, and sees the twin. |
 
 The model first tied each loss of blocks to a restart. Two at once then didn't finish in eight minutes. As separate steps, any number of signers can lose blocks while one at a time recovers from a restart, in 2,823,904 states at 3-of-4. Larger groups are not checked: without plain restarts, the 3-of-5 search never reaches a loss that lowers an intact signer's level.
+
+## What a review found
+| fault | how it showed | mend |
+|---|---|---|
+| What fills a gap is stored after the blocks beyond it. At the next start one of those lacked a liar's twin, in a place that only the filling settled. It waited for a certificate, with everything after it, while the signer was a witness. | Seed 1550297, of 600 new ones: a signer that had signed round 145 testified to level 139 | A stored block needed its parent's place only settled when it was restored. It now needs no more while it waits, so the order of the log doesn't matter. |
+| The salvage of history took a low key after a gap to show that nothing needed was lost. But a checkpoint's certificate has that key, and follows later epochs. So a signer could lose epochs that it had only replayed, and stay a witness. | By reading, and then a test of the store | History's mark has bounds too, and any damage there is a gap, up to the level after the last epoch. |
+| One flipped bit in each history's last record left no witness, though the blocks gave that epoch again. | `TestAGroupOutlivesAFlippedBitInEachHistory` halted | The same. |
+| Records that were found by searching history were believed, though a payload can hold one. A start checks no signature in them. | By reading | They are dropped. That is the rest of one 4 MiB file, which the blocks or a peer give again. |
+
+Telling certificates from epochs would have mended only the second. Seed 1920350 has nothing to do with gaps: all honest signers were ready when the idle spell began, and the two copies of each liar kept the rounds going.

@@ -30,7 +30,7 @@ The signer stays a witness because its logs are untouched and it takes no copy o
 |---|---|
 | Pebble's index | It is copied around the bad blocks, whose ends are found by bisecting the keys, and the latest unbroken run of volumes is replayed on top. Dropping the table would lose all of a small state. |
 | A synced batch at the start | Applied if it still parses, but only to keys that the certificate covers. Correcting one bit from the CRC would mend no sector, and could mend it wrongly. |
-| History | Only the epochs after the checkpoint matter, so damage before them costs nothing. |
+| History | Only the epochs after the checkpoint matter, and the signer [makes up for those](log-gaps.md#what-a-review-found) as for lost blocks. |
 | The log of blocks | At first it was emptied, since the lost record may be the signer's own block. Four such signers halted the group, so it now [keeps the rest](log-gaps.md). |
 
 After the first two, the whole state is compared with the certified manifest before anything reads it.

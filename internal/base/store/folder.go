@@ -106,8 +106,11 @@ func (f *Folder) open(dir string, o Options) error {
 	if f.Blocks, err = f.openLog(filepath.Join(disk, blocksDir), o); err != nil {
 		return err
 	}
-	f.History, err = f.openLog(filepath.Join(disk, historyDir), o)
-	return err
+	if f.History, err = f.openLog(filepath.Join(disk, historyDir), o); err != nil {
+		return err
+	}
+	f.History.Note(0) // so that its mark bounds its keys
+	return nil
 }
 
 func (f *Folder) openLog(dir string, o Options) (Log, error) {

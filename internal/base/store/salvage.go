@@ -18,10 +18,11 @@ const (
 	// KeySuspect means that any key may be missing or out of date, and that those for which
 	// [Options.Checked] holds may be wrong.
 	KeySuspect = "\x00store/suspect"
-	// KeyForgot means that a log has lost records which the state doesn't replace, or that the state may have
+	// KeyForgot means that a log has lost records which its mark doesn't bound, or that the state may have
 	// gone back with nothing to show it.
 	KeyForgot = "\x00store/forgot"
-	// KeyGaps means that the log of blocks has lost records. Its value is [Bounds] that hold for all that it had.
+	// KeyGaps means that a log has lost records. Its value is [Bounds] that hold for all that the log of blocks
+	// had, or whose key is beyond all that history had.
 	KeyGaps = "\x00store/gaps"
 )
 

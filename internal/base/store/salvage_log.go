@@ -30,11 +30,25 @@ func salvageLogs(o Options, disk string, state KV, neededFrom uint64) (parts []s
 	return parts, nil
 }
 
-// salvageBlocks sets [KeyGaps] if the mark bounds all that is lost, and otherwise [KeyForgot].
+// salvageBlocks keeps a record that was searched for only if it is genuine, and within the bounds.
 func salvageBlocks(from remains, to Log, state KV, genuine func(key uint64, record []byte) bool) error {
-	bounds, bounded := from.bounds, true
-	if err := from.walk(func(key uint64, data []byte, searched bool) error {
-		if searched && (key > from.bounds.Key || genuine == nil || !genuine(key, data)) {
+	return from.salvage(to, state, 0, func(key uint64, data []byte, searched bool) bool {
+		return !searched || key <= from.bounds.Key && genuine != nil && genuine(key, data)
+	})
+}
+
+// salvageHistory keeps the records from a key on, but none that was searched for: nothing shows that it is genuine.
+// Keys don't always rise, so those around a gap say nothing of what it held.
+func salvageHistory(from remains, to Log, state KV, neededFrom uint64) error {
+	return from.salvage(to, state, 1, func(key uint64, _ []byte, searched bool) bool { return !searched && key >= neededFrom })
+}
+
+// salvage copies the records to keep. If the mark bounds all that is lost it sets [KeyGaps], to a key that is
+// beyond the highest by so much. Otherwise it sets [KeyForgot].
+func (r remains) salvage(to Log, state KV, beyond uint64, keep func(key uint64, data []byte, searched bool) bool) error {
+	bounds, bounded := r.bounds, r.bounded != extent{}
+	if err := r.walk(func(key uint64, data []byte, searched bool) error {
+		if !keep(key, data, searched) {
 			return nil
 		}
 		bounds.Key = max(bounds.Key, key)
@@ -42,9 +56,10 @@ func salvageBlocks(from remains, to Log, state KV, genuine func(key uint64, reco
 	}, func(inBounds bool) { bounded = bounded && inBounds }); err != nil {
 		return err
 	}
-	if !bounded || from.bounded == (extent{}) {
+	if !bounded {
 		return raise(state, KeyForgot)
 	}
+	bounds.Key += beyond
 	return RaiseGaps(state, bounds)
 }
 
@@ -55,21 +70,6 @@ func RaiseGaps(state KV, bounds Bounds) error {
 		return err
 	}
 	return raise(state, KeyGaps, bounds.Max(DecodeBounds(earlier)).Append(nil)...)
-}
-
-// salvageHistory keeps the records from a key on, and sets [KeyForgot] if one of those may be lost. The keys rise.
-func salvageHistory(from remains, to Log, state KV, neededFrom uint64) error {
-	whole := true
-	err := from.walk(func(key uint64, data []byte, _ bool) error {
-		if whole = whole || key <= neededFrom; key < neededFrom {
-			return nil
-		}
-		return to.Append(key, data)
-	}, func(bool) { whole = false })
-	if err != nil || whole {
-		return err
-	}
-	return raise(state, KeyForgot)
 }
 
 func checkLog(files vfs.FS, dir string) error {

@@ -97,28 +97,31 @@ func TestSalvageLosesOnlyTheDamagedPartOfTheIndex(t *testing.T) {
 	check(t, f.Close())
 }
 
-func TestSalvagedHistoryForgetsOnlyIfANeededRecordIsLost(t *testing.T) {
+// A checkpoint's certificate has that epoch's key, and follows later epochs. A payload may look like a record.
+func TestSalvagedHistoryAsksForItsLastEpochWhateverWasLost(t *testing.T) {
 	t.Parallel()
 	const needed = 10
-	for bad, forgets := range map[uint64]bool{0: false, 3: false, 9: false, 11: true, 19: true} {
+	log := []uint64{8, 9, 10, 11, 12, needed, 13}
+	record := func(i int) []byte { return appendRecord(noise(uint64(i), maxPack), 11, []byte("made up")) }
+	for bad := range log {
 		disk := vfs.NewMem()
 		f, err := Open("/data", small(t, disk))
 		check(t, err)
-		for key := range uint64(20) {
-			check(t, errors.Join(f.History.Append(key, noise(key, 200)), f.History.Sync()))
+		for i, key := range log {
+			check(t, errors.Join(f.History.Append(key, record(i)), f.History.Sync()))
 		}
 		check(t, f.Close())
 		path := segmentPath("/data/current/history", 1)
-		flip(t, disk, path, bytes.Index(contentOf(t, disk, path), noise(bad, 200)))
+		flip(t, disk, path, bytes.Index(contentOf(t, disk, path), record(bad)))
 		_, err = Salvage("/data", small(t, disk), func(Reader) uint64 { return needed })
 		check(t, err)
 		f, err = Open("/data", small(t, disk))
 		check(t, err)
-		keys, err := keysIn(f.History)
-		check(t, err)
-		want := slices.DeleteFunc(upTo(20), func(key uint64) bool { return key < needed || key == bad || key >= 20 })
-		if !slices.Equal(keys, want) || has(t, f.State, KeyForgot) != forgets {
-			t.Errorf("with record %d bad, it kept %v", bad, keys)
+		keys, keysErr := keysIn(f.History)
+		gaps, err := f.State.Get([]byte(KeyGaps))
+		check(t, errors.Join(keysErr, err))
+		if !slices.Equal(keys, log[2:max(bad, 2)]) || DecodeBounds(gaps) != (Bounds{Key: 14}) || has(t, f.State, KeyForgot) {
+			t.Errorf("with record %d bad, it kept %v, and has the gaps %v", bad, keys, DecodeBounds(gaps))
 		}
 		check(t, f.Close())
 	}

@@ -7,12 +7,12 @@ import (
 	"quorate/internal/core/order"
 )
 
-// keyGaps holds bounds for all the gaps that the log of blocks has had. They outlast the repair, because a signer
+// keyGaps holds bounds for all the gaps that the logs have had. They outlast the repair, because a signer
 // may get past a gap without the blocks that were in it, and the log's own bounds then say nothing of those.
 var keyGaps = []byte("\x00replica/gaps")
 
-// gaps bounds what damage has taken from the log of blocks. A key of that log is a round, and its note is the
-// last round in which the signer signed a block.
+// gaps bounds what damage has taken from the logs. The key is a level that the signer had: the round of its highest
+// block, or the one after its last epoch. The note is the last round in which it signed a block.
 //
 // Until the signer has made up for the loss, it is no witness and makes no block. After that it signs no round
 // again, and testifies to no less than its own blocks and its recoveries rested on. So it is never one of the
@@ -22,8 +22,7 @@ type gaps struct {
 	witness Witness // what the signer was, and will be again
 }
 
-// madeUp reports whether the signer holds a quorum of the round before the highest, as it did when it took a
-// block of that, and either has its own last block or is past that round.
+// madeUp reports whether the signer is back at its level, and has its own last block or is past that round.
 func (g *gaps) madeUp(o *order.Orderer) bool {
 	return o.Frontier().Level() >= g.Key && o.Abstain(g.Note)
 }

@@ -102,7 +102,7 @@ func (r *Replica) recover(now time.Time) {
 			return
 		}
 		rc.gaps = nil
-		r.cfg.Log.Info("made up for the gaps in the log of blocks")
+		r.cfg.Log.Info("made up for the gaps in its logs")
 	}
 	switch {
 	case rc.stage == levelling && rc.level(r.order) && !r.behind():

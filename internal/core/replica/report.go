@@ -62,7 +62,7 @@ func (r *Replica) phase(now time.Time) (phase, detail string) {
 	case r.behind():
 		return "catching-up", fmt.Sprintf("at epoch %d of %d", r.order.Next()-1, rc.ahead()-1)
 	case rc.gaps != nil:
-		return "recovering", fmt.Sprintf("fetching what its damaged log of blocks held, up to round %d", rc.gaps.Key)
+		return "recovering", fmt.Sprintf("fetching what its damaged logs held, up to round %d", rc.gaps.Key)
 	case rc.stage == levelling:
 		return "recovering", fmt.Sprintf("level with %d of the %d witnesses needed", rc.questions.matched(), r.cfg.Charter.Quorum()-1)
 	case r.cutOff(now):

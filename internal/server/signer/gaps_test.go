@@ -10,6 +10,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/core/order"
+	"quorate/internal/core/treasury"
 	"quorate/internal/server/signer"
 	"quorate/internal/server/signer/signertest"
 )
@@ -18,10 +19,10 @@ func logOf(g *signertest.Group, member int, name ...string) string {
 	return filepath.Join(g.Dirs[member], "current", filepath.Join(name...))
 }
 
-// flipInRecord flips a bit in a record of a short log of blocks, counting from the last as 0.
-func flipInRecord(t *testing.T, g *signertest.Group, member, fromEnd, offset int) {
+// flipInRecord flips a bit in a record of a short log, counting from the last as 0.
+func flipInRecord(t *testing.T, g *signertest.Group, member int, log string, fromEnd, offset int) {
 	const segmentHeader, recordHeader = 29, 16
-	path := logOf(g, member, "blocks", "0000000001.segment")
+	path := logOf(g, member, log, "0000000001.segment")
 	content, err := os.ReadFile(path)
 	check(t, err)
 	var starts []int
@@ -58,7 +59,7 @@ func TestAGroupOutlivesAFlippedBitInEachLogOfBlocks(t *testing.T) {
 		}
 		restartAll(t, g, func(i int) {
 			if i < c.victims {
-				flipInRecord(t, g, i, c.fromEnd(i), c.offset)
+				flipInRecord(t, g, i, "blocks", c.fromEnd(i), c.offset)
 				salvaged[i]++
 			}
 			check(t, os.RemoveAll(logOf(g, i, "history")))
@@ -92,4 +93,54 @@ func TestASignerThatHasLostItsLastBlocksIsNoWitnessUntilItHasThem(t *testing.T) 
 	g.Run(0)
 	g.Run(1)
 	g.Await("one peer has made it a witness", order.Set(0).With(0), func(h signer.Health) bool { return h.Witness })
+}
+
+func TestAGroupOutlivesAFlippedBitInEachHistory(t *testing.T) {
+	g := signertest.Start(t)
+	g.Pay("first")
+	restartAll(t, g, func(i int) { flipInRecord(t, g, i, "history", 0, 40) })
+	g.Await("all are witnesses", everyone, func(h signer.Health) bool { return h.Ready && h.Witness })
+	for i := range signertest.Size {
+		if g.Logged(i, "salvaged") != 1 {
+			t.Errorf("signer %d salvaged nothing", i)
+		}
+	}
+	g.Pay("afterwards")
+}
+
+// A signer that has replayed epochs has them only in its history.
+func TestASignerThatHasLostReplayedEpochsIsNoWitnessUntilItHasThem(t *testing.T) {
+	g := signertest.Start(t)
+	g.Pay("first")
+	check(t, g.Signer(0).Stop())
+	blocks := filepath.Join(t.TempDir(), "blocks")
+	check(t, os.CopyFS(blocks, os.DirFS(logOf(g, 0, "blocks"))))
+	g.Run(0)
+	g.Pay("second")
+	g.Await("all are well", everyone, well)
+	for i := range signertest.Size {
+		check(t, g.Signer(i).Stop())
+	}
+	check(t, os.RemoveAll(logOf(g, 0, "blocks")))
+	check(t, os.CopyFS(logOf(g, 0, "blocks"), os.DirFS(blocks)))
+	check(t, os.Truncate(logOf(g, 0, "history", "0000000001.segment"), 100))
+	g.Run(0)
+	g.Await("it has its state, and is no witness", order.Set(0).With(0), func(h signer.Health) bool { return h.Epoch > 0 && !h.Witness })
+	g.Run(1)
+	g.Await("one peer has made it a witness", order.Set(0).With(0), func(h signer.Health) bool { return h.Witness })
+}
+
+func TestTheRemainsOfAFolderAreReadPastABadBlock(t *testing.T) {
+	g := signertest.Start(t)
+	g.Pay("first")
+	g.Await("all are well", everyone, well)
+	g.Pay("second")
+	check(t, g.Signer(0).Stop())
+	flipInRecord(t, g, 0, "blocks", 0, 40)
+	check(t, signer.ReadRemains(g.Dirs[0], g.Charter, g.Keys[0], func(r treasury.Remains) error {
+		if r.Requests() == 0 {
+			t.Error("it has no request")
+		}
+		return nil
+	}))
 }
