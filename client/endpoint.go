@@ -70,6 +70,7 @@ func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.C
 			MaxIdleConnsPerHost: maxCalls,
 			IdleConnTimeout:     time.Minute,
 			DisableCompression:  true,
+			WriteBufferSize:     16 << 10, // a record of TLS, which holds the usual batch
 		},
 	}, nil
 }

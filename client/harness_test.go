@@ -102,14 +102,14 @@ func (f *fake) Follow(ctx context.Context, after uint64, filter treasury.Filter,
 	})
 }
 
-func (f *fake) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record) error) error {
+func (f *fake) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record, bool) error) error {
 	f.streams.Add(1)
 	defer f.streams.Add(-1)
-	return f.Group.Confirmations(ctx, after, requester, func(position uint64, records []request.Record) error {
+	return f.Group.Confirmations(ctx, after, requester, func(position uint64, records []request.Record, more bool) error {
 		if now := f.stall(ctx); now.feed != nil {
 			position, records = now.feed(position, records)
 		}
-		return each(position, records)
+		return each(position, records, more)
 	})
 }
 

@@ -64,12 +64,12 @@ func (g *busy) View(ctx context.Context, read func(*treasury.Treasury) error) er
 	return g.Instant.View(ctx, read)
 }
 
-func (g *busy) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record) error) error {
-	return g.Instant.Confirmations(ctx, after, requester, func(position uint64, records []request.Record) error {
+func (g *busy) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record, bool) error) error {
+	return g.Instant.Confirmations(ctx, after, requester, func(position uint64, records []request.Record, more bool) error {
 		if len(records) == 0 {
 			sleep.For(ctx, g.slow)
 		}
-		return each(position, records)
+		return each(position, records, more)
 	})
 }
 

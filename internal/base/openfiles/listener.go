@@ -3,7 +3,6 @@ package openfiles
 import (
 	"container/list"
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
@@ -150,8 +149,8 @@ func Watch(server *http.Server) {
 }
 
 func underlying(c net.Conn) *conn {
-	if secure, ok := c.(*tls.Conn); ok {
-		c = secure.NetConn()
+	if wrapper, ok := c.(interface{ NetConn() net.Conn }); ok {
+		return underlying(wrapper.NetConn())
 	}
 	return c.(*conn)
 }

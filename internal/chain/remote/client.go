@@ -20,9 +20,13 @@ import (
 	"time"
 
 	"quorate/internal/base/codec"
+	"quorate/internal/base/cork"
 	"quorate/internal/chain/protocol"
 	"quorate/internal/identity/tlsid"
 )
+
+// oneRecord is what TLS sends in one write.
+const oneRecord = 16 << 10
 
 // ErrNotFound means that the node does not know the transaction.
 var ErrNotFound = errors.New("not found")
@@ -39,12 +43,12 @@ type Client struct {
 // key. With a nil key it speaks plain HTTP, and only to loopback.
 func New(endpoint string, key ed25519.PublicKey) *Client {
 	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: protocol.Silence}).DialContext,
+		DialContext:         cork.Dial(&net.Dialer{Timeout: protocol.Silence}),
 		TLSHandshakeTimeout: protocol.Silence,
 		MaxIdleConnsPerHost: 256,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
-		WriteBufferSize:     32 << 10, // the usual submission then takes one write
+		WriteBufferSize:     oneRecord,
 	}
 	if key != nil {
 		transport.TLSClientConfig = tlsid.Client(key)
@@ -84,6 +88,9 @@ func (c *Client) open(ctx context.Context, via *http.Transport, script []byte, c
 	}
 	if body != nil {
 		method = http.MethodPost
+	}
+	if len(body) > oneRecord {
+		ctx = cork.Request(ctx)
 	}
 	url := scheme + c.endpoint + protocol.Prefix + hex.EncodeToString(script) + call
 	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))

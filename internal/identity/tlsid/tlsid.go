@@ -21,6 +21,10 @@ import (
 // ErrWrongKey means that the server holds another key than the pinned one.
 var ErrWrongKey = errors.New("the server has another identity key than expected")
 
+// wholeRecords: crypto/tls would send a connection's first 128 KiB in small records, each with its own write, so that
+// a browser can begin early. Nothing here is of use before its end.
+const wholeRecords = true
+
 // Server returns a configuration that proves possession of key.
 func Server(key ed25519.PrivateKey) *tls.Config {
 	config := serverConfig()
@@ -30,7 +34,7 @@ func Server(key ed25519.PrivateKey) *tls.Config {
 
 func serverConfig() *tls.Config {
 	// Without tickets, every connection proves its keys afresh.
-	return &tls.Config{MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true}
+	return &tls.Config{MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: wholeRecords}
 }
 
 // Name returns the server name by which a client asks for a key.
@@ -43,6 +47,8 @@ func Client(pin ed25519.PublicKey) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		ServerName: Name(pin),
+
+		DynamicRecordSizingDisabled: wholeRecords,
 		// This turns off the checks of chain and name. The handshake signature is still checked.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {

@@ -33,7 +33,7 @@ type Group interface {
 	View(ctx context.Context, read func(*treasury.Treasury) error) error
 	ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error
 	Follow(ctx context.Context, after uint64, f treasury.Filter, each func(events []treasury.Event, cursor uint64) error) error
-	Confirmations(ctx context.Context, after uint64, requester string, each func(position uint64, records []request.Record) error) error
+	Confirmations(ctx context.Context, after uint64, requester string, each func(position uint64, records []request.Record, more bool) error) error
 	SummaryAt(ctx context.Context, epoch uint64) (treasury.Summary, error)
 	Approve(ctx context.Context, a *charter.Approval) error
 	Health() signer.Health

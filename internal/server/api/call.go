@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"quorate/internal/base/cork"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
@@ -159,10 +160,17 @@ func appendValue(dst []byte, v any) []byte {
 	return append(dst, text...)
 }
 
+// bufferedAnswer is the longest body that net/http holds until the handler returns, and then sends with its head.
+const bufferedAnswer = 3 << 10
+
 func (c *call) write(status int, contentType string, body []byte) {
 	c.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	c.begin(status, contentType)
-	_ = c.send(body) // if the client has gone, there is nobody left to tell
+	send := c.send
+	if len(body) > bufferedAnswer {
+		send = c.sendNow
+	}
+	_ = send(body) // if the client has gone, there is nobody left to tell
 }
 
 func (c *call) begin(status int, contentType string) {
@@ -177,6 +185,16 @@ func (c *call) send(p []byte) error {
 	_ = c.control.SetWriteDeadline(time.Now().Add(transferTimeout))
 	_, err := c.w.Write(p)
 	return err
+}
+
+// sendNow also flushes, and takes one write where net/http and TLS would make several.
+func (c *call) sendNow(p []byte) error {
+	return cork.Answer(c.r.Context(), func() error {
+		if err := c.send(p); err != nil {
+			return err
+		}
+		return c.control.Flush()
+	})
 }
 
 func (c *call) fail(err error) {

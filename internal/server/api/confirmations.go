@@ -11,6 +11,9 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
+// fullRun is the size from which lines are sent without waiting for the next.
+const fullRun = 128 << 10
+
 // confirmations streams lines of [wire.Confirmations].
 func confirmations(s *stream) error {
 	requester, err := s.scope(s.who)
@@ -35,39 +38,41 @@ func confirmations(s *stream) error {
 		if !checked || !held || s.begun || ctx.Err() != nil {
 			return err
 		}
-		return s.entry(after, nil)
+		return s.entry(after, nil, false)
 	})
 	work.Go(func() error {
-		return s.group.Confirmations(ctx, after, requester, func(position uint64, records []request.Record) error {
+		return s.group.Confirmations(ctx, after, requester, func(position uint64, records []request.Record, more bool) error {
 			writing.Lock()
 			defer writing.Unlock()
 			if !s.begun && !checked && position == after {
 				held = true
 				return nil
 			}
-			return s.entry(position, records)
+			return s.entry(position, records, more)
 		})
 	})
 	return work.Wait()
 }
 
-// entry sends one entry's confirmations, in lines of bounded length.
-func (s *stream) entry(position uint64, records []request.Record) error {
+// entry sends one entry's confirmations, in lines of bounded length. If more are at hand, they share a write.
+func (s *stream) entry(position uint64, records []request.Record, more bool) error {
 	for len(records) > wire.MaxPage {
-		if err := s.confirmed(position-1, records[:wire.MaxPage]); err != nil { // the entry is not yet whole
+		if err := s.confirmed(position-1, records[:wire.MaxPage], true); err != nil { // the entry is not yet whole
 			return err
 		}
 		records = records[wire.MaxPage:]
 	}
-	return s.confirmed(position, records)
+	return s.confirmed(position, records, more)
 }
 
-func (s *stream) confirmed(position uint64, records []request.Record) error {
+func (s *stream) confirmed(position uint64, records []request.Record, more bool) error {
 	s.answers = appendAnswers(s.answers[:0], records)
 	out := strconv.AppendUint(append(s.lines, `{"position":`...), position, 10)
 	if len(records) > 0 {
 		out = s.appendReceipts(appendResults(append(out, ','), s.charter.Network, s.answers), s.answers)
 	}
-	s.lines = append(out, "}\n"...)
+	if s.lines = append(out, "}\n"...); more && s.begun && len(s.lines) < fullRun {
+		return nil
+	}
 	return s.flush()
 }

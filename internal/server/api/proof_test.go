@@ -83,8 +83,8 @@ type eager struct {
 	given chan struct{}
 }
 
-func (g eager) Confirmations(ctx context.Context, after uint64, _ string, each func(uint64, []request.Record) error) error {
-	err := each(after, nil)
+func (g eager) Confirmations(ctx context.Context, after uint64, _ string, each func(uint64, []request.Record, bool) error) error {
+	err := each(after, nil, false)
 	close(g.given)
 	<-ctx.Done()
 	return err
@@ -115,8 +115,8 @@ type oneEntry struct {
 	records []request.Record
 }
 
-func (g oneEntry) Confirmations(_ context.Context, _ uint64, _ string, each func(uint64, []request.Record) error) error {
-	return each(7, g.records)
+func (g oneEntry) Confirmations(_ context.Context, _ uint64, _ string, each func(uint64, []request.Record, bool) error) error {
+	return each(7, g.records, false)
 }
 
 func TestALargeEntryComesInLinesThatAreProvedAlone(t *testing.T) {
@@ -195,5 +195,29 @@ func TestAWaitThatTimesOutGivesNoConfirmationWithoutItsReceipt(t *testing.T) {
 	b := ok[wire.Results](h, h.submission(exchange, "?wait=confirmed&timeout_ms=10", pay("b", 1000)))
 	if a.Results[0].Status != request.Received || b.Results[0].Status != request.Confirmed {
 		t.Errorf("with receipts it is %v, and without %v", a.Results[0].Status, b.Results[0].Status)
+	}
+}
+
+// burst is a group that has three entries at hand after its first, and then no more.
+type burst struct{ Group }
+
+func (burst) Confirmations(ctx context.Context, _ uint64, _ string, each func(uint64, []request.Record, bool) error) error {
+	for position := uint64(7); position <= 10; position++ {
+		if err := each(position, nil, position < 10); err != nil {
+			return err
+		}
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func TestEntriesThatShareAWriteAllArriveInOrder(t *testing.T) {
+	h := start(t)
+	h.served = burst{h.Group}
+	next := lines[wire.Confirmations](h, h.read(exchange, "confirmations?after=0", ""), "Confirmations")
+	for want := uint64(7); want <= 10; want++ {
+		if line := next(); line.Position != want {
+			t.Fatalf("got position %d for %d", line.Position, want)
+		}
 	}
 }

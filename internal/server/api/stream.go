@@ -57,11 +57,9 @@ func (s *stream) flush() error {
 		s.begun = true
 		s.begin(http.StatusOK, "application/x-ndjson")
 	}
-	if err := s.send(s.lines); err != nil {
-		return err
-	}
-	s.lines = s.lines[:0]
-	return s.control.Flush()
+	lines := s.lines
+	s.lines = lines[:0]
+	return s.sendNow(lines)
 }
 
 // start returns the point that the call gives, or else the present one.

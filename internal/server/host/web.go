@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/base/cork"
 	"quorate/internal/base/openfiles"
 	"quorate/internal/identity/tlsid"
 	"quorate/internal/server/admin"
@@ -59,7 +60,7 @@ func (h *host) addServer(w *web, c config.Listener, room openfiles.Room, server 
 		return nil, err
 	}
 	bounded := openfiles.Listen(tcp, room, h.log)
-	var listener net.Listener = bounded
+	listener := cork.Listen(bounded)
 	if c.TLS {
 		secure := h.serverTLS(c.Certificate)
 		secure.GetConfigForClient = turns.await
@@ -68,6 +69,7 @@ func (h *host) addServer(w *web, c config.Listener, room openfiles.Room, server 
 	server.ReadHeaderTimeout, server.IdleTimeout = 10*time.Second, 2*time.Minute
 	server.ErrorLog = log.New(serverLog{h.log}, "", 0)
 	openfiles.Watch(server)
+	cork.Watch(server)
 	w.listeners, w.servers = append(w.listeners, listener), append(w.servers, server)
 	return bounded, nil
 }

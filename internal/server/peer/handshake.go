@@ -69,7 +69,7 @@ func (n *Network) call(ctx context.Context, timeout time.Duration, t target, own
 		return nil, err
 	}
 	config := tlsid.Client(t.remote[:])
-	config.Certificates, config.DynamicRecordSizingDisabled = []tls.Certificate{*own}, true
+	config.Certificates = []tls.Certificate{*own}
 	l := &link{net: n, socket: newSocket(conn), pair: t.pair, lane: lane, endpoint: t.endpoint}
 	l.conn, l.control = tls.Client(l.socket, config), hello{Version: n.version, Instance: n.instance, Lane: lane}.encode()
 

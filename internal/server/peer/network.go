@@ -95,7 +95,7 @@ func listen(addr string, log *slog.Logger, version uint32) (*Network, error) {
 	}
 	_, _ = rand.Read(n.instance[:]) // it never fails
 	n.server = n.keys.Server()
-	n.server.ClientAuth, n.server.DynamicRecordSizingDisabled = tls.RequireAnyClientCert, true
+	n.server.ClientAuth = tls.RequireAnyClientCert
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.pulse.beat(time.Now())
 	n.running.Go(n.acceptAll)

@@ -184,6 +184,20 @@ func TestSignersThatDisagreeSayWhy(t *testing.T) {
 	}
 }
 
+// holdWrites makes writes to a socket wait until release is called.
+func holdWrites(s *socket) (release func()) {
+	held, done := make(chan struct{}), make(chan struct{})
+	go func() {
+		_ = s.raw.Write(func(uintptr) bool {
+			close(held)
+			<-done
+			return true
+		})
+	}()
+	<-held
+	return func() { close(done) }
+}
+
 func TestAFloodIsBoundedAndTakesTurns(t *testing.T) {
 	t.Parallel()
 	x, y := newHost(t), newHost(t)
@@ -193,9 +207,7 @@ func TestAFloodIsBoundedAndTakesTurns(t *testing.T) {
 	talk(t, flooder, flooded, "hello")
 
 	// With the writer held back, both queues fill before anything is sent.
-	socket := quiet.routes[1].queues[Live].link.socket
-	socket.mu.Lock()
-	defer socket.mu.Unlock()
+	defer holdWrites(quiet.routes[1].queues[Live].link.socket)()
 	for range 100 {
 		flooder.Send(1, Live, make([]byte, Live.MaxMessage()))
 	}

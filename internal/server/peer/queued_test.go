@@ -20,14 +20,14 @@ func TestALaneIsQueuedUntilItsMessagesAreWritten(t *testing.T) {
 		socket = a.routes[1].queues[Bulk].link.socket
 		return 0
 	})
-	socket.mu.Lock() // holds the writer back
+	release := holdWrites(socket)
 	for range 3 {
 		a.Send(1, Bulk, make([]byte, 1<<20))
 	}
 	if bulk, live := a.Queued(1, Bulk), a.Queued(1, Live); !bulk || live {
 		t.Errorf("queued: bulk %v, live %v", bulk, live)
 	}
-	socket.mu.Unlock()
+	release()
 	for range 3 {
 		awaitBulk()
 	}

@@ -6,35 +6,34 @@ import (
 	"errors"
 	"io"
 	"net"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"quorate/internal/base/cork"
 )
 
 var started = time.Now()
 
 // socket is the TCP connection under TLS.
 type socket struct {
-	net.Conn
+	*cork.Conn
 	raw       syscall.RawConn
 	heard     atomic.Bool  // bytes have arrived, even if they are not yet a whole frame
 	busySince atomic.Int64 // as a duration after started; zero while the reader waits for bytes
-
-	mu   sync.Mutex // TLS may also write while it reads, to answer a key update
-	held *[]byte    // collects TLS records during writeOnce
 }
 
 func newSocket(conn net.Conn) *socket {
-	raw, _ := conn.(syscall.Conn).SyscallConn() // it fails only for a nil connection
+	corked := cork.New(conn)
+	raw, _ := corked.SyscallConn() // it fails only for a nil connection
 	// A backlog should wait in the groups' queues, which take turns, and not in the kernel's.
 	// Without the option the link still works.
 	_ = raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxWrite)
 	})
-	return &socket{Conn: conn, raw: raw}
+	return &socket{Conn: corked, raw: raw}
 }
 
 // Read differs from the connection's own in that it notes when there is nothing to read.
@@ -66,30 +65,10 @@ func (s *socket) busyFor(now time.Time) time.Duration {
 	return 0
 }
 
-func (s *socket) Write(p []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.held == nil {
-		return s.Conn.Write(p)
-	}
-	*s.held = append(*s.held, p...)
-	return len(p), nil
-}
-
 // writeOnce sends data through conn in one system call, where TLS would make one for each 16 KiB.
 func (s *socket) writeOnce(conn *tls.Conn, data []byte) error {
-	held := buffers.Get().(*[]byte)
-	defer buffers.Put(held)
-	s.mu.Lock()
-	*held, s.held = (*held)[:0], held
-	s.mu.Unlock()
-
-	_, err := conn.Write(data)
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.held = nil; err == nil && len(*held) > 0 {
-		_, err = s.Conn.Write(*held)
-	}
-	return err
+	return s.During(func() error {
+		_, err := conn.Write(data)
+		return err
+	})
 }

@@ -14,6 +14,9 @@ import (
 const (
 	heartbeat   = 100 * time.Millisecond
 	pagesQueued = 8
+	// turnItems is after how many items a stream gets no further page in the same turn of the loop. Pages
+	// that come together share a write.
+	turnItems = 512
 )
 
 // subscriber is one stream, as the loop sees it.
@@ -45,21 +48,24 @@ func (s *Signer) Follow(ctx context.Context, after uint64, f treasury.Filter, ea
 	read := func(r *replica.Replica, after uint64) ([]treasury.Event, uint64, bool, error) {
 		return r.Events(after, f)
 	}
-	return (&stream[treasury.Event]{read: read, cursor: after}).run(ctx, s, each)
+	return (&stream[treasury.Event]{read: read, cursor: after}).run(ctx, s, func(events []treasury.Event, cursor uint64, _ bool) error {
+		return each(events, cursor)
+	})
 }
 
 // Confirmations is like Follow for the entries of the ledger after a position. It calls each with a
 // requester's payments in one entry, and their proofs, as soon as that is safe. The requester "" is any.
-func (s *Signer) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record) error) error {
+// Its last argument says that the next call follows at once, unless the stream ends.
+func (s *Signer) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record, bool) error) error {
 	read := func(r *replica.Replica, after uint64) ([]request.Record, uint64, bool, error) {
 		return r.Confirmations(after, requester)
 	}
-	return (&stream[request.Record]{read: read, cursor: after}).run(ctx, s, func(records []request.Record, position uint64) error {
-		return each(position, records)
+	return (&stream[request.Record]{read: read, cursor: after}).run(ctx, s, func(records []request.Record, position uint64, more bool) error {
+		return each(position, records, more)
 	})
 }
 
-func (st *stream[T]) run(ctx context.Context, s *Signer, each func([]T, uint64) error) error {
+func (st *stream[T]) run(ctx context.Context, s *Signer, each func(items []T, cursor uint64, more bool) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	st.pages, st.gone = make(chan page[T], pagesQueued), ctx.Done()
@@ -73,7 +79,7 @@ func (st *stream[T]) run(ctx context.Context, s *Signer, each func([]T, uint64) 
 			if len(st.pages) >= pagesQueued-1 {
 				s.inbox.poke()
 			}
-			if err := each(p.items, p.cursor); err != nil {
+			if err := each(p.items, p.cursor, len(st.pages) > 0); err != nil {
 				return err
 			}
 		case <-ctx.Done():
@@ -95,25 +101,27 @@ func (st *stream[T]) feed(now time.Time, r *replica.Replica) (again time.Time, o
 		return again, false
 	default:
 	}
-	if len(st.pages) == pagesQueued {
-		return now.Add(heartbeat), true
-	}
-	items, next, more, err := st.read(r, st.cursor)
-	if err != nil {
-		st.end(err)
-		return again, false
-	}
-	st.cursor = next
-	if len(items) > 0 || !now.Before(nextHeartbeat(st.sentAt)) {
-		st.sentAt = now
-		if len(items) > 0 || r.InStep(now) {
-			st.pages <- page[T]{items, next}
+	for fed := 0; len(st.pages) < pagesQueued; {
+		items, next, more, err := st.read(r, st.cursor)
+		if err != nil {
+			st.end(err)
+			return again, false
+		}
+		st.cursor = next
+		if len(items) > 0 || !now.Before(nextHeartbeat(st.sentAt)) {
+			st.sentAt = now
+			if len(items) > 0 || r.InStep(now) {
+				st.pages <- page[T]{items, next}
+			}
+		}
+		if !more {
+			return nextHeartbeat(st.sentAt), true
+		}
+		if fed += len(items); len(items) == 0 || fed >= turnItems {
+			return now, true
 		}
 	}
-	if more {
-		return now, true
-	}
-	return nextHeartbeat(st.sentAt), true
+	return now.Add(heartbeat), true
 }
 
 // nextHeartbeat is on a multiple of the interval, so that all streams of the process share a wake-up.

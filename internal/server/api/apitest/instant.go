@@ -75,7 +75,7 @@ func (g *Instant) Lookup(_ context.Context, _ string, ids []string) ([]request.R
 }
 
 // Confirmations streams from the present, whatever position is asked for.
-func (g *Instant) Confirmations(ctx context.Context, _ uint64, _ string, each func(uint64, []request.Record) error) error {
+func (g *Instant) Confirmations(ctx context.Context, _ uint64, _ string, each func(uint64, []request.Record, bool) error) error {
 	g.mu.Lock()
 	after := g.position
 	g.mu.Unlock()
@@ -87,7 +87,7 @@ func (g *Instant) Confirmations(ctx context.Context, _ uint64, _ string, each fu
 			records = g.ledger[after%entries]
 		}
 		g.mu.Unlock()
-		if err := each(after, records); err != nil {
+		if err := each(after, records, false); err != nil {
 			return err
 		}
 		if records == nil && !sleep.For(ctx, round) {

@@ -140,7 +140,7 @@ func (g *Group) attach(r *request.Record) {
 }
 
 // Confirmations streams a requester's payments, with a heartbeat.
-func (g *Group) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record) error) error {
+func (g *Group) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record, bool) error) error {
 	foreign := func(r request.Record) bool { return requester != "" && r.Requester != requester }
 	for ctx.Err() == nil {
 		g.mu.Lock()
@@ -154,7 +154,7 @@ func (g *Group) Confirmations(ctx context.Context, after uint64, requester strin
 			after++
 		}
 		if len(records) > 0 || after == present {
-			if err := each(after, records); err != nil {
+			if err := each(after, records, false); err != nil {
 				return err
 			}
 		}
