@@ -76,7 +76,7 @@ func (r *Replica) forecast() {
 	}
 	inputs := make([]treasury.Input, 0, len(e.Blocks))
 	for b := range e.Kept() {
-		inputs = append(inputs, inputOf(b, false))
+		inputs = append(inputs, inputOf(b, r.intake.find(b.Ref) >= 0))
 	}
 	vote, ok := r.treasury.Foresee(e.Round, inputs)
 	if r.ok(r.treasury.Err()) && ok {

@@ -56,13 +56,18 @@ func (in *intake) takeRiders(t *treasury.Treasury, p *proposal, payload *treasur
 
 // claim removes and returns the proposal of the block that ref names, if it is one of this run's.
 func (in *intake) claim(ref order.Ref) *proposal {
-	i := slices.IndexFunc(in.proposals, func(p *proposal) bool { return p.ref == ref })
+	i := in.find(ref)
 	if i < 0 {
 		return nil
 	}
 	p := in.proposals[i]
 	in.proposals = slices.Delete(in.proposals, i, i+1)
 	return p
+}
+
+// find returns where the proposal of a block is, or -1.
+func (in *intake) find(ref order.Ref) int {
+	return slices.IndexFunc(in.proposals, func(p *proposal) bool { return p.ref == ref })
 }
 
 // takeLost queues the open calls again whose block the order has passed by or left out, and returns their

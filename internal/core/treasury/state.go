@@ -148,8 +148,9 @@ func (t *Treasury) save() {
 // shrink frees what only a busy treasury needs, since a process may hold hundreds of quiet ones.
 func (t *Treasury) shrink() {
 	t.records.keepNewest()
+	t.store.Shrink()
 	t.scratch.taken, t.scratch.open = nil, nil
-	t.flights.byID, t.transcript = txidIndex{}, nil
+	t.flights.byID, t.transcript, t.foreseen = txidIndex{}, nil, foreseen{}
 }
 
 func (t *Treasury) load(head *codec.Reader, format uint64) {

@@ -83,6 +83,7 @@ type Treasury struct {
 	events  eventLog
 	totals  Totals
 
+	foreseen   foreseen
 	scratch    struct{ taken, open []record } // room for a pass
 	transcript []byte                         // what the present epoch adds to the hash chain
 	lastFound  uint64                         // the request that the last search for an id found, or 0
@@ -105,7 +106,10 @@ func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
 	if t.failed == nil {
 		func() {
 			defer paged.Catch(&t.failed)
-			out = t.apply(epoch, in)
+			var ok bool
+			if out, ok = t.redo(epoch, in); !ok {
+				out = t.apply(epoch, in)
+			}
 		}()
 	}
 	return out, t.failed

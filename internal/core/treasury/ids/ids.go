@@ -147,14 +147,15 @@ func (x *Index) Prefetch(hashes []uint64) {
 func (x *Index) Add(hash uint64) {
 	x.table.add(hash)
 	x.count++
-	if x.store.Trying() {
-		x.store.OnUndo(x.removeLast)
-	}
+	paged.KeepSwap(x.store, addition{x: x, hash: hash})
 	if x.count == x.tableStart() {
 		x.store.Abandon()
 		x.seal()
 	}
-	if x.count%idsPerStep != 0 || x.store.Trying() { // a merge changes no answer
+	if x.count%idsPerStep != 0 {
+		return
+	}
+	if x.store.Spoil(); x.store.Trying() { // a merge changes no answer
 		return
 	}
 	for level := 1; level < levels; level++ {
@@ -171,9 +172,22 @@ func (x *Index) refresh(urgent bool) {
 	x.cache.cover(x.geometry, x.finished(level)*x.runSize(level)/period*period, urgent)
 }
 
-func (x *Index) removeLast() {
-	x.table.removeLast()
-	x.count--
+// addition is an id that a trial has added.
+type addition struct {
+	x      *Index
+	hash   uint64
+	undone bool
+}
+
+// Swap implements [paged.Swap].
+func (a *addition) Swap() {
+	if a.undone = !a.undone; a.undone {
+		a.x.table.removeLast()
+		a.x.count--
+	} else {
+		a.x.table.add(a.hash)
+		a.x.count++
+	}
 }
 
 // Save hands the table's new hashes to the store.

@@ -153,6 +153,7 @@ type keeper interface{ Keep([]store.Op) error }
 
 // Flush writes b and the pending writes, all or none.
 func (s *Store) Flush(b *store.Batch) error {
+	s.Spoil()
 	ops := make([]store.Op, 0, len(s.dropped)+len(s.pending))
 	for _, span := range s.dropped {
 		ops = append(ops, store.Op{Kind: store.DeleteRange, Key: span[0].bytes(), Value: span[1].bytes()})
