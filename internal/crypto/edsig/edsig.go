@@ -14,7 +14,7 @@ import (
 const (
 	maxKeys    = 2048 // that are remembered
 	tableAfter = 200  // valid signatures, which cost several times what a table does
-	maxTables  = 24   // 15 MiB. They are never dropped, so later keys go without.
+	maxTables  = 24   // 11 MiB. They are never dropped, so later keys go without.
 )
 
 var (

@@ -121,9 +121,9 @@ func TestATableMultipliesAsTheLibraryDoes(t *testing.T) {
 		scalars = append(scalars, same, randomScalar(source))
 	}
 	for _, s := range scalars {
-		sum := edwards25519.NewIdentityPoint()
-		table.addProduct(sum, s)
-		if sum.Equal(new(edwards25519.Point).ScalarMult(s, point)) != 1 {
+		sum := newSum()
+		table.addProduct(&sum, s)
+		if sum.bytes() != [32]byte(new(edwards25519.Point).ScalarMult(s, point).Bytes()) {
 			t.Fatalf("wrong product for %x", s.Bytes())
 		}
 	}

@@ -1,7 +1,6 @@
 package edsig
 
 import (
-	"bytes"
 	"crypto/sha512"
 	"sync"
 
@@ -9,31 +8,32 @@ import (
 )
 
 // table holds multiples of a point, so that multiplying it takes an addition for each byte of the
-// scalar and no doubling. Row i has 1 to 128 times 256^i. It takes 640 KiB, and half a millisecond to make.
+// scalar and no doubling. Row i has 1 to 128 times 256^i. It takes 480 KiB, and a millisecond to make.
 //
 // Which entries are read depends on the scalar, so it is only for public values.
-type table [32][128]edwards25519.Point
+type table [32][128]term
 
 var generator = sync.OnceValue(func() *table { return newTable(edwards25519.NewGeneratorPoint()) })
 
 func newTable(p *edwards25519.Point) *table {
 	t, unit := new(table), *p
+	row := make([]edwards25519.Point, len(t[0]))
 	for i := range t {
-		row := &t[i]
 		row[0] = unit
 		for j := 1; j < len(row); j++ {
 			row[j].Add(&row[j-1], &unit)
 		}
 		unit.Double(&row[len(row)-1])
+		setTerms(t[i][:], row)
 	}
 	return t
 }
 
 // addProduct adds s times the table's point to sum.
-func (t *table) addProduct(sum *edwards25519.Point, s *edwards25519.Scalar) {
+func (t *table) addProduct(sum *sum, s *edwards25519.Scalar) {
 	// Digits run from -128 to 127. A scalar is below 2^253, so the last leaves no carry. The entries are
 	// copied out first, which lets the processor wait for all that are not in its cache at once.
-	var terms [len(t)]edwards25519.Point
+	var terms [len(t)]term
 	var digits [len(t)]int
 	carry := 0
 	for i, b := range s.Bytes() {
@@ -43,10 +43,8 @@ func (t *table) addProduct(sum *edwards25519.Point, s *edwards25519.Scalar) {
 		terms[i] = t[i][max(digits[i], -digits[i], 1)-1]
 	}
 	for i, digit := range digits {
-		if digit > 0 {
-			sum.Add(sum, &terms[i])
-		} else if digit < 0 {
-			sum.Subtract(sum, &terms[i])
+		if digit != 0 {
+			sum.add(&terms[i], digit < 0)
 		}
 	}
 }
@@ -67,8 +65,8 @@ func (t *table) confirms(key, message, signature []byte) bool {
 	h.Write(key)
 	h.Write(message)
 	k, _ := new(edwards25519.Scalar).SetUniformBytes(h.Sum(make([]byte, 0, sha512.Size))) // only a wrong length fails
-	sum := edwards25519.NewIdentityPoint()
-	generator().addProduct(sum, s)
-	t.addProduct(sum, k)
-	return bytes.Equal(sum.Bytes(), r)
+	sum := newSum()
+	generator().addProduct(&sum, s)
+	t.addProduct(&sum, k)
+	return sum.bytes() == [32]byte(r)
 }
