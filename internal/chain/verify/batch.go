@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"math/big"
 	"math/bits"
 
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
@@ -21,7 +22,6 @@ type batch struct {
 	witnesses []witness
 	checks    []check
 	tries     []*check // those of this round
-	divisors  []scalar // each check's s
 	lastKeys  uint32   // a bit for each key that signed the last accepted input
 }
 
@@ -50,7 +50,8 @@ type witness struct {
 // check is one signature.
 type check struct {
 	x          lanes.Words // r
-	u1, u2     scalar      // z and r; then z/s and r/s
+	s, before  scalar      // before is the product of the earlier checks' s
+	u1, u2     lanes.Words // z and r; then z/s and r/s
 	gSum, qSum int         // their numbers in an adder, or -1
 	key        int         // the one being tried; once matched, the signer
 	tried      uint32
@@ -80,37 +81,70 @@ func (b *batch) accept(tables *keyTables, m int, inputs []Input) {
 // load makes the checks.
 func (b *batch) load(m int, inputs []Input) {
 	b.reset()
-	b.witnesses, b.checks, b.divisors = b.witnesses[:0], b.checks[:0], b.divisors[:0]
+	b.witnesses, b.checks = b.witnesses[:0], b.checks[:0]
 	for i := range inputs {
 		in, first := &inputs[i], len(b.checks)
-		var z scalar
-		z.SetBytes(in.Hash[:])
+		z := lanes.WordsOf(&in.Hash)
+		if !less(&z, &order) {
+			z = new(scalar).SetBytes(in.Hash[:]).Bits()
+		}
 		ok := len(in.Signatures) == m
 		for j := 0; ok && j < m; j++ {
-			ok = b.addCheck(&z, &in.Signatures[j])
+			ok = b.addCheck(z, &in.Signatures[j])
 		}
 		if ok {
 			b.witnesses = append(b.witnesses, witness{Input: in, first: first})
 		} else {
-			b.checks, b.divisors = b.checks[:first], b.divisors[:first]
+			b.checks = b.checks[:first]
 		}
 	}
-	for i, inverse := range fr.BatchInvert(b.divisors) {
-		c := &b.checks[i]
-		c.u1.Mul(&c.u1, &inverse)
-		c.u2.Mul(&c.u2, &inverse)
-	}
+	b.divide()
 }
 
 // addCheck reports false unless r and s are in range, and s is low.
-func (b *batch) addCheck(z *scalar, sig *bitcoin.Signature) bool {
-	r, rErr := fr.BigEndian.Element((*[32]byte)(sig[:32]))
-	s, sErr := fr.BigEndian.Element((*[32]byte)(sig[32:]))
-	if rErr != nil || sErr != nil || r.IsZero() || s.IsZero() || s.LexicographicallyLargest() {
+func (b *batch) addCheck(z lanes.Words, sig *bitcoin.Signature) bool {
+	r, s := lanes.WordsOf((*[32]byte)(sig[:32])), lanes.WordsOf((*[32]byte)(sig[32:]))
+	if r == (lanes.Words{}) || s == (lanes.Words{}) || !less(&r, &order) || less(&halfOrder, &s) {
 		return false
 	}
-	b.checks, b.divisors = append(b.checks, check{x: lanes.WordsOf((*[32]byte)(sig[:32])), u1: *z, u2: r, gSum: -1, qSum: -1}), append(b.divisors, s)
+	b.checks = append(b.checks, check{x: r, s: s, u1: z, u2: r, gSum: -1, qSum: -1})
 	return true
+}
+
+// divide divides each check's u1 and u2 by its s, with one inversion (Montgomery's trick).
+//
+// gnark-crypto takes an element's words w to mean w/R, and converting either way costs a product. Nothing is
+// converted here: R cancels in each quotient, and one factor of 1/R in the inverse leaves the results as plain words.
+func (b *batch) divide() {
+	product := fr.One()
+	for i := range b.checks {
+		c := &b.checks[i]
+		c.before = product
+		product.Mul(&product, &c.s)
+	}
+	inverse := product.Inverse(&product).Mul(&product, &scalar{1})
+	for i := len(b.checks) - 1; i >= 0; i-- {
+		c := &b.checks[i]
+		own, u1, u2 := &c.before, (*scalar)(&c.u1), (*scalar)(&c.u2)
+		own.Mul(own, inverse)
+		inverse.Mul(inverse, &c.s)
+		u1.Mul(u1, own)
+		u2.Mul(u2, own)
+	}
+}
+
+var order, halfOrder = wordsOf(fr.Modulus()), wordsOf(new(big.Int).Rsh(fr.Modulus(), 1))
+
+func wordsOf(n *big.Int) lanes.Words {
+	return lanes.WordsOf((*[32]byte)(n.FillBytes(make([]byte, 32))))
+}
+
+func less(a, b *lanes.Words) bool {
+	var borrow uint64
+	for i := range a {
+		_, borrow = bits.Sub64(a[i], b[i], borrow)
+	}
+	return borrow == 1
 }
 
 // queueTries picks the next key for each unmatched signature, and reports whether there was any.

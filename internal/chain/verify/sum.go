@@ -55,10 +55,10 @@ func (a *adder) match(tables *keyTables, tries []*check) {
 }
 
 // add queues the sum that is k times t's point, and returns its number.
-func (a *adder) add(t *lanes.Table, k *scalar) int {
+func (a *adder) add(t *lanes.Table, k *lanes.Words) int {
 	before, digits := len(a.terms), t.Digits(k)
 	for row := range lanes.Rows(t.Width) {
-		entry, negate := t.Term(&digits, row)
+		entry, negate := t.Term(&digits, t.Row(row))
 		a.terms = append(a.terms, term{entry, negate})
 	}
 	a.lists = append(a.lists, list{len(a.points) + before, len(a.terms) - before})

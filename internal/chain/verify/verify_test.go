@@ -151,9 +151,9 @@ func TestSumsMatchScalarMultiplication(t *testing.T) {
 		var a adder
 		table := newTable(p, width)
 		for _, k := range scalars {
-			a.add(table, new(scalar).SetBigInt(k))
+			a.add(table, new(new(scalar).SetBigInt(k).Bits()))
 		}
-		zero := a.add(table, new(scalar))
+		zero := a.add(table, new(lanes.Words))
 		a.run()
 		for i, k := range scalars {
 			if got := a.sum(i); got == nil || *got != pointOf(new(curve.G1Affine).ScalarMultiplication(&p, k)) {

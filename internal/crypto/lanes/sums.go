@@ -64,9 +64,10 @@ func (s *Sums) Prove(claims []Claim) {
 
 // find looks up one row of one multiple. Spare lanes repeat the first sum.
 func (t *terms) find(claims []Claim, multiple, row int) {
+	at := claims[0].Multiples[multiple].Table.Row(row)
 	for i := range claims {
 		m := &claims[i].Multiples[multiple]
-		t.entries[i], t.negate[i] = m.Table.Term(&m.Digits, row)
+		t.entries[i], t.negate[i] = m.Table.Term(&m.Digits, at)
 	}
 	for i := len(claims); i%lanes != 0; i++ {
 		t.entries[i], t.negate[i] = t.entries[0], t.negate[0]

@@ -23,6 +23,8 @@ type Table struct {
 	Width  int
 	Bias   fr.Element
 	Points []Point
+
+	biasWords Words
 }
 
 // Rows returns how many digits a scalar has.
@@ -36,6 +38,7 @@ func NewTable(p curve.G1Affine, width int, pause func()) *Table {
 	entries, one := 1<<(width-1), fr.One()
 	t := &Table{Width: width, Points: make([]Point, 0, Rows(width)*entries)}
 	t.Bias.SetBigInt(new(big.Int).Lsh(big.NewInt(1), uint(Rows(width)*width))).Sub(&t.Bias, &one).Halve()
+	t.biasWords = t.Bias.Bits()
 
 	half := one
 	half.Halve()
@@ -64,19 +67,27 @@ func NewTable(p curve.G1Affine, width int, pause func()) *Table {
 // Digits is a scalar plus a table's bias, lowest word first. The last row may reach into the fifth word.
 type Digits [5]uint64
 
-// Digits prepares a public scalar for [Table.Term].
-func (t *Table) Digits(k *fr.Element) (d Digits) {
-	var biased fr.Element
-	*(*Words)(d[:]) = biased.Add(k, &t.Bias).Bits()
+// Digits prepares a public scalar below the order for [Table.Term].
+func (t *Table) Digits(k *Words) (d Digits) {
+	(*fr.Element)(d[:4]).Add((*fr.Element)(k), (*fr.Element)(&t.biasWords)) // a sum is the same in Montgomery's form
 	return d
 }
 
+// Row says where a row's digit and entries lie, in any table of one width.
+type Row struct {
+	word, shift    uint
+	first, entries uint64
+}
+
+// Row returns row i.
+func (t *Table) Row(i int) Row {
+	entries := uint64(1) << (t.Width - 1)
+	return Row{uint(i * t.Width / 64), uint(i * t.Width % 64), uint64(i) * entries, entries}
+}
+
 // Term returns the entry that a row adds to the sum, or subtracts from it. It is not constant-time.
-func (t *Table) Term(d *Digits, row int) (entry *Point, negate bool) {
-	width := uint(t.Width) % 64
-	word, shift := uint(row)*width/64, uint(row)*width%64
-	digit := d[word]>>shift | d[word+1]<<1<<(63-shift)
-	entries := uint64(1) << width >> 1
-	flip := (digit&entries - 1) >> 63 // 1 if the top bit is clear
-	return &t.Points[uint64(row)*entries+(digit^-flip)&(entries-1)], flip == 1
+func (t *Table) Term(d *Digits, r Row) (entry *Point, negate bool) {
+	digit := d[r.word%4]>>(r.shift%64) | d[r.word%4+1]<<1<<(^r.shift%64)
+	flip := (digit&r.entries - 1) >> 63 // 1 if the top bit is clear
+	return &t.Points[r.first+(digit^-flip)&(r.entries-1)], flip == 1
 }
