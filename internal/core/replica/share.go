@@ -33,17 +33,32 @@ const (
 // traffic is who has lately sent requests, by the blocks that were accepted.
 type traffic struct {
 	senderUntil [charter.MaxSize]uint64 // by signer: a round
+	carried     [charter.MaxSize]int    // by signer: the requests in its blocks, fading over about fillRounds of them
 	sharedUntil uint64
 	lastKey     [32]byte
 }
 
 func (t *traffic) note(b *order.Block) {
+	t.carried[b.Author] -= (t.carried[b.Author] + fillRounds - 1) / fillRounds
 	for _, batch := range content(b).Payload.Batches {
+		t.carried[b.Author] += len(batch.Items)
 		if batch.Key != t.lastKey && t.lastKey != [32]byte{} {
 			t.sharedUntil = b.Round + sharedRounds
 		}
 		t.senderUntil[b.Author], t.lastKey = b.Round+senderRounds, batch.Key
 	}
+}
+
+// portion returns a signer's part of n, at its round: in proportion to what it has lately carried, and at least
+// an even part among the senders. Clients may send nearly all to one signer, and only a hedge to each other.
+func (t *traffic) portion(n, self int, round uint64) int {
+	senders, carried := 1, t.carried[self]
+	for signer, until := range t.senderUntil {
+		if signer != self && round < until {
+			senders, carried = senders+1, carried+t.carried[signer]
+		}
+	}
+	return max(n/senders, n*t.carried[self]/max(carried, 1))
 }
 
 // throughput is how many requests have lately reached the ledger.
@@ -73,17 +88,6 @@ func (r *Replica) shared() bool { return r.order.Latest(r.self) < r.traffic.shar
 // transaction for each.
 func (r *Replica) gain() int { return min(r.treasury.ShareUpTo(), 4) }
 
-// senders counts this signer, and the peers whose blocks have lately carried requests.
-func (r *Replica) senders() int {
-	n := 1
-	for peer := range r.peers.All() {
-		if r.order.Latest(r.self) < r.traffic.senderUntil[peer] {
-			n++
-		}
-	}
-	return n
-}
-
 // spare returns how much more one requester may add to a queue. Nobody may hold more than is left free
 // of twice the limit. So one alone gets the limit, floods settle at equal shares, and there is always
 // room for a newcomer.
@@ -108,7 +112,7 @@ func (r *Replica) takesRequests() bool {
 func (r *Replica) allowance() func(requester string) int {
 	s, limits, cores := r.treasury.Summary(), &r.cfg.Limits, r.cfg.cores()*r.gain()
 	total := max(int(max(s.Totals.Received+s.Totals.Committed-s.HeldRequests, s.Waiting)-s.Waiting), r.cosigner.Unsettled())
-	parts, most := fillRounds*r.senders(), int(limits.Parked)
+	most := int(limits.Parked)
 	events := max(r.follower.events-feedBacklog, 0) // short rounds get the first try
 	if r.shared() {
 		events = r.follower.events
@@ -129,6 +133,6 @@ func (r *Replica) allowance() func(requester string) int {
 		if r.follower.connected() {
 			room = taper(room, int(r.treasury.Waiting()), shortLine*cores)
 		}
-		return max(room/parts, 1)
+		return max(r.traffic.portion(room, r.self, r.order.Latest(r.self))/fillRounds, 1)
 	}
 }

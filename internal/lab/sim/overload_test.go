@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -46,12 +47,13 @@ func TestAResendOfARequestInFlightDoesNotQueue(t *testing.T) {
 	c := newCrowd(t, 30_000)
 	s := c.send(loud, 500, 20*time.Millisecond, 5000)
 	c.play(2 * time.Second)
-	var latest *version
-	for _, v := range s.sent {
-		if v.status != request.Unknown {
-			latest = v
-		}
+	// The next to be acknowledged has the whole line before it. The last that was sent may be nearly paid.
+	acknowledged := func(v *version) bool { return v.status != request.Unknown }
+	open := slices.DeleteFunc(slices.Clone(s.sent), acknowledged)
+	for end := c.now + time.Second; c.now < end && !slices.ContainsFunc(open, acknowledged); {
+		c.play(10 * time.Millisecond)
 	}
+	latest := open[slices.IndexFunc(open, acknowledged)]
 	c.play(50 * time.Millisecond)
 	a := c.resend(0, latest)
 	if c.play(300 * time.Millisecond); !a.Retry || a.Status.Final() || c.report(0).Queued < 500 || c.Err != nil {
