@@ -16,7 +16,7 @@ type Chase struct {
 	beganAt time.Time // the lap
 	gap     uint64    // then
 	slow    bool      // the lap before was
-	stale   bool      // the lap began with what the peers had said before a copy was installed
+	fresh   bool      // it is not the first, which begins with what peers said before a freeze or a copy
 }
 
 // Slow takes the epochs that the signer still lacks, and reports whether the last lap fell short.
@@ -25,7 +25,7 @@ func (c *Chase) Slow(now time.Time, gap uint64) bool {
 	if c.beganAt.IsZero() {
 		c.beganAt, c.gap = now, gap
 	} else if now.Sub(c.beganAt) >= c.lap {
-		c.beganAt, c.gap, c.slow, c.stale = now, gap, !c.stale && gap > c.gap-c.gap/8, false
+		c.beganAt, c.gap, c.slow, c.fresh = now, gap, c.fresh && gap > c.gap-c.gap/8, true
 	}
 	return c.slow
 }
@@ -33,5 +33,5 @@ func (c *Chase) Slow(now time.Time, gap uint64) bool {
 // Copied begins anew with longer laps, after a copy that took the given time. A copy leaves a gap of its
 // own, which only a replay can close, and on a slow link that too is slow.
 func (c *Chase) Copied(took time.Duration) {
-	*c = Chase{lap: min(max(2*c.lap, took/4), maxLap), stale: true}
+	*c = Chase{lap: min(max(2*c.lap, took/4), maxLap)}
 }

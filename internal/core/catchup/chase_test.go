@@ -14,7 +14,8 @@ func TestAChaseMustCloseAnEighthOfTheGapInLapsThatEachCopyDoubles(t *testing.T) 
 			t.Errorf("with a gap of %d after %d laps, slow is %v", gap, laps, slow)
 		}
 	}
-	check(0, 1000, false)
+	check(-1, 70, false)
+	check(0, 1000, false) // the gap of 70 was from before a freeze
 	check(1, 875, false)
 	check(2, 767, true)
 	check(3, 100, false)

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
+	"quorate/internal/identity/charter"
 )
 
 const (
@@ -112,7 +113,7 @@ func (c *Copier) Advance(now time.Time, next uint64, wanted bool) (whole bool, a
 		c.stop()
 		return false, nil, err
 	}
-	if peer, ok := c.best(now, next); ok && wanted && !c.busy {
+	if peer, ok := c.best(now, c.worthAsking(next)); ok && wanted && !c.busy {
 		c.busy, c.chooser, c.source = true, peer, peer
 		c.ask(now, peer, Query{Subject: Offer}, 0)
 	}
@@ -121,6 +122,16 @@ func (c *Copier) Advance(now time.Time, next uint64, wanted bool) (whole bool, a
 		clear(c.parts)
 	}
 	return c.whole, c.takeAsks(), nil
+}
+
+// worthAsking returns the epoch that a source must offer: half way from next to where an honest peer is.
+// Signers that return together would otherwise copy each other's old states.
+func (c *Copier) worthAsking(next uint64) uint64 {
+	offers := make([]uint64, len(c.peers), charter.MaxSize)
+	for peer := range c.peers {
+		offers[peer] = c.peers[peer].offers
+	}
+	return next + (max(charter.NthHighest(offers, c.Verifier.Vouchers), next)-next)/2
 }
 
 // stop gives up the state. Queries for segments stay open, since most are the same in the next one.

@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"testing"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 func TestALiarThatTricklesALargeManifestIsSoonLeft(t *testing.T) {
 	const liar, chunkSize = 3, 2 << 20
 	began := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-	c := NewCopier(Config{Group: &order.Group{Keys: make([]ed25519.PublicKey, 7)}, ChunkSize: chunkSize}, nil, 0)
+	c := newIdleCopier()
 	for peer := range 6 {
 		c.Offer(peer, 100)
 	}
