@@ -38,6 +38,7 @@ type lookout struct {
 	lag        lag
 	shortfall  shortfall
 
+	rejoining bool  // it has been away, and has not been both level and able to sign since
 	unsigning spell // it can't sign
 	unshown   spell // the oldest template is signed, and the ledger says nothing of it
 	held      spell // requests wait for coins, and nothing is planned
@@ -122,6 +123,7 @@ func (r *Replica) lookOut(now time.Time) {
 		l.unsigning.note(now, r.settled() && !r.signing())
 		r.watchPlan(now)
 		doubted = r.watchPeers(now)
+		l.rejoining = l.lag.trailing || !r.follower.cleared || l.rejoining && !r.signing()
 	}
 	trouble := r.ownTrouble(now)
 	changed := trouble != l.trouble
