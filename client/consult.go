@@ -78,7 +78,7 @@ func consult[T any](ctx context.Context, c *Client, q question[T]) error {
 		if ctx.Err() != nil {
 			return interrupted(ctx.Err(), c.router.lastProblem())
 		}
-		frozen, freeze := c.router.frozenNow()
+		frozen, freeze := c.router.suspects.now()
 		timer.Reset(s.ask(need, frozen))
 		select {
 		case r := <-s.replies:

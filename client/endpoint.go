@@ -38,6 +38,7 @@ type endpoint struct {
 	name       string
 	root, base string // of its server, and of the treasury there
 	pinger     *pinger
+	suspects   *suspects
 	credential *credential
 	// HTTP/1.1 with a connection for each call in progress: it costs a signer less than HTTP/2,
 	// and one lost packet holds up one call.
@@ -62,6 +63,7 @@ func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.C
 		name:       member.Name,
 		root:       strings.TrimSuffix(rawURL, "/"),
 		base:       strings.TrimSuffix(rawURL, "/") + wire.Prefix + cred.charter.Address() + "/",
+		suspects:   r.suspects,
 		credential: cred,
 		transport: &http.Transport{
 			DialContext:         timedDial(signer, r),
@@ -149,6 +151,7 @@ func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
 	if answer.StatusCode != http.StatusOK {
 		return nil, failure(answer)
 	}
+	e.suspects.hear(time.Now(), e.signer, signerSet(wire.ParseSilent(answer.Header.Get(wire.HeaderSilent))))
 	return answer.Body, nil
 }
 

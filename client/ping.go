@@ -90,9 +90,9 @@ func (p *pinger) ping(allowance time.Duration) {
 	select {
 	case <-answered:
 	case <-time.After(allowance + max(3*p.router.distance(signer), 2*p.took)):
-		p.router.setFrozen(signer, true)
+		p.router.suspects.setUnpinged(signer, true)
 		<-answered
-		p.router.setFrozen(signer, false)
+		p.router.suspects.setUnpinged(signer, false)
 	}
 	p.took = max(min(time.Since(began), allowance), p.took*7/8)
 }

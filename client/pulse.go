@@ -72,8 +72,7 @@ func (p *pulse) check() {
 		return
 	}
 	silence, patience := time.Since(p.since), p.router.patience()
-	frozen, _ := p.router.frozenNow()
-	if silence >= max(quietLimit, patience) || frozen.has(p.signer) || patience < quietLimit && p.router.late(p.signer) {
+	if silence >= max(quietLimit, patience) || p.router.suspects.has(p.signer) || patience < quietLimit && p.router.late(p.signer) {
 		p.lost()
 		return
 	}

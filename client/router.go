@@ -58,6 +58,7 @@ const (
 type router struct {
 	probe    func(signer int) error // makes one harmless call that the group has to order
 	vouchers int
+	suspects *suspects
 
 	mu      sync.Mutex
 	signers []standing
@@ -65,8 +66,6 @@ type router struct {
 	budget  float64
 	earned  time.Time // when time was last added to the budget
 	problem error
-	frozen  signerSet     // see pinger
-	freeze  chan struct{} // closed and replaced when a signer joins those
 }
 
 // standing is what the router knows of one signer.
@@ -93,7 +92,7 @@ type room struct {
 
 func newRouter(group *Charter, probe func(int) error) *router {
 	now := time.Now()
-	r := &router{probe: probe, vouchers: group.Vouchers(), turn: rand.IntN(group.Size()), budget: hedgeBudget, earned: now, freeze: make(chan struct{})}
+	r := &router{probe: probe, vouchers: group.Vouchers(), turn: rand.IntN(group.Size()), budget: hedgeBudget, earned: now, suspects: newSuspects(group)}
 	for _, member := range group.Members {
 		// A client that asks one thing and closes shouldn't probe at all.
 		s := standing{name: member.Name, latency: firstGuess, distance: unmeasured, nextProbe: now.Add(2 * firstGuess)}
@@ -156,6 +155,7 @@ func (r *router) pick(k kind, skip signerSet, prefer preference) (int, bool) {
 	now := time.Now()
 	quick := r.usual(now)*5/4 + 2*time.Millisecond
 	near := slices.MinFunc(r.signers, func(a, b standing) int { return cmp.Compare(a.distance, b.distance) }).distance + nearEnough
+	suspects, _ := r.suspects.now()
 	best, bestDelay := -1, time.Duration(0)
 	for step := range r.signers {
 		i := (r.turn + step) % len(r.signers)
@@ -172,7 +172,7 @@ func (r *router) pick(k kind, skip signerSet, prefer preference) (int, bool) {
 		if s.distance > near {
 			delay++ // behind the near ones that are quick, and no further
 		}
-		if now.Before(s.shunUntil) || r.frozen.has(i) {
+		if now.Before(s.shunUntil) || suspects.has(i) {
 			delay += shunFor
 		}
 		if best < 0 || delay < bestDelay || delay == bestDelay && prefer(s, &r.signers[best]) {
@@ -198,22 +198,6 @@ func (r *router) distance(signer int) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return min(r.signers[signer].distance, dialTimeout)
-}
-
-func (r *router) setFrozen(signer int, frozen bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.frozen &^= 1 << signer; frozen {
-		close(r.freeze)
-		r.frozen, r.freeze = r.frozen.with(signer), make(chan struct{})
-	}
-}
-
-// frozenNow returns the signers that seem frozen, and a channel that is closed when there is another.
-func (r *router) frozenNow() (signerSet, <-chan struct{}) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.frozen, r.freeze
 }
 
 // begin notes a call, and returns the function that notes its end. The weight is what the call

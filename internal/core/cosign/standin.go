@@ -11,6 +11,9 @@ import (
 // freeze many rounds before the roster does, but also a mere hiccup, and signers may differ on it.
 func (c *Cosigner) SetSilent(peers order.Set) { c.silent = peers }
 
+// Gone returns the signers that had stand-ins at the last [Cosigner.Advance].
+func (c *Cosigner) Gone() order.Set { return c.gone }
+
 // whoIsGone returns the signers that need stand-ins. Silence counts only while this signer has time to
 // spare: where all are behind, the hiccups of each would add to the others' work.
 func (c *Cosigner) whoIsGone(now time.Time, roundTime time.Duration) order.Set {

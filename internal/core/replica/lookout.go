@@ -123,6 +123,7 @@ func (r *Replica) lookOut(now time.Time) {
 		l.unsigning.note(now, r.settled() && !r.signing())
 		r.watchPlan(now)
 		doubted = r.watchPeers(now)
+		r.out.Silent = r.cosigner.Gone()
 		l.rejoining = l.lag.trailing || !r.follower.cleared || l.rejoining && !r.signing()
 	}
 	trouble := r.ownTrouble(now)

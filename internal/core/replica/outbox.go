@@ -31,6 +31,7 @@ type Effects struct {
 	AskHead   uint64          // unless zero, ask the ledger for its head, and hand both to [Replica.LedgerHead]
 	EndStream bool            // end the present stream of the ledger's feed, if there is one
 	Rounds    int             // how many blocks the signer has made, for [Replica.SetLeisure]
+	Silent    order.Set       // the peers whose blocks it has had to go on without, as advice for clients
 	Wake      time.Time       // call Advance again by then
 }
 

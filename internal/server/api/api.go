@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -37,6 +38,7 @@ type Group interface {
 	SummaryAt(ctx context.Context, epoch uint64) (treasury.Summary, error)
 	Approve(ctx context.Context, a *charter.Approval) error
 	Health() signer.Health
+	Silent() order.Set
 }
 
 var _ Group = (*signer.Signer)(nil)

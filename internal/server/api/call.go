@@ -178,6 +178,11 @@ func (c *call) begin(status int, contentType string) {
 	h.Set("Content-Type", contentType)
 	h.Set("Cache-Control", "no-store")
 	h.Set("X-Content-Type-Options", "nosniff")
+	if c.group != nil {
+		if silent := c.group.Silent(); silent != 0 {
+			h.Set(wire.HeaderSilent, wire.FormatSilent(uint32(silent)))
+		}
+	}
 	c.w.WriteHeader(status)
 }
 

@@ -345,6 +345,12 @@ components:
   responses:
     Results:
       description: One result for each item or id, in order.
+      headers:
+        Quorate-Silent:
+          description: |
+            The signers that the group is going on without, as this one sees it, with a bit for each by
+            its place in the charter. Any answer may have it. It is only advice on where to send.
+          schema: { type: integer }
       content:
         application/json:
           schema:

@@ -93,6 +93,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		if err != nil {
 			return
 		}
+		l.silent.Store(uint32(out.Silent))
 		l.send(out.Send)
 		if out.Rounds > 0 {
 			l.replica.SetLeisure(rounds.add(now, out.Rounds, runtime.NumCPU()))

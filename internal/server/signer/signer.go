@@ -21,6 +21,7 @@ import (
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/notary"
+	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/crypto/ecdsa"
@@ -58,6 +59,7 @@ type Signer struct {
 
 	policy    atomic.Pointer[charter.Policy]
 	farBehind atomic.Bool
+	silent    atomic.Uint32
 	health    atomic.Pointer[Health] // the last one made, for when the loop is too busy to be asked
 
 	stop context.CancelFunc
@@ -207,6 +209,9 @@ func (s *Signer) Err() error {
 
 // Charter returns the group's charter.
 func (s *Signer) Charter() *charter.Charter { return s.cfg.Charter }
+
+// Silent returns the peers whose blocks the signer has lately had to go on without.
+func (s *Signer) Silent() order.Set { return order.Set(s.silent.Load()) }
 
 // SetEndpoints replaces the members' peer addresses.
 func (s *Signer) SetEndpoints(endpoints []string) { s.links.SetEndpoints(endpoints) }

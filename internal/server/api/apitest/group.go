@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/order"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -295,6 +296,9 @@ func awaitBeat(ctx context.Context, changed <-chan struct{}) {
 	case <-ctx.Done():
 	}
 }
+
+// Silent names nobody.
+func (g *Group) Silent() order.Set { return 0 }
 
 // Health says that all is well.
 func (g *Group) Health() signer.Health {
