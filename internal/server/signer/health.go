@@ -54,7 +54,10 @@ type PeerHealth struct {
 func (s *Signer) Health() Health {
 	ctx, cancel := context.WithTimeout(context.Background(), longestTurn)
 	defer cancel()
-	h, err := ask(ctx, s, func(l *loop, now time.Time, answer func(Health, error)) { answer(l.describe(now), nil) })
+	h, err := ask(ctx, s, func(l *loop, now time.Time, answer func(Health, error)) {
+		l.keepUp(now) // or the log would have what this shows only at the end of the turn
+		answer(l.describe(now), nil)
+	})
 	if err == nil {
 		s.health.Store(&h)
 		return h
