@@ -52,20 +52,17 @@ type recovery struct {
 	probedAt time.Time
 	outrun   bool // a block arrived that was too far ahead to keep
 
-	unused    order.Set // whose standing came after they were last fetched from
-	fetchPeer int
-	fetchedAt time.Time
-	fetchedTo uint64 // the signer's reach then
+	backfill backfill
 }
 
 func newRecovery(c *charter.Charter, self int, storedWitness []byte, life uint64) recovery {
 	w, g := readWitness(storedWitness)
-	return recovery{charter: c, witness: w, gaps: g, standings: make([]Standing, c.Size()), questions: questions{first: life}, fetchPeer: self}
+	return recovery{charter: c, witness: w, gaps: g, standings: make([]Standing, c.Size()), questions: questions{first: life}, backfill: backfill{peer: self}}
 }
 
 // hear takes a peer's question, or its answer to one of this run's.
 func (rc *recovery) hear(from int, s Standing) {
-	rc.standings[from], rc.unused = s, rc.unused.With(from)
+	rc.standings[from], rc.backfill.unused = s, rc.backfill.unused.With(from)
 	counts := s.Witness == Intact || s.Witness == Provisional && rc.witness != NoWitness
 	if counts && !s.Ask && rc.stage <= levelling {
 		rc.questions.answer(from, s)
@@ -104,26 +101,4 @@ func (rc *recovery) settle(o *order.Orderer) {
 	assert(abstains, "the group needs no block below the top")
 	rc.stage, rc.settledBy = settling, reach+2
 	rc.questions.open = nil
-}
-
-// nextFetch returns the next peer in turn that holds blocks which this signer lacks, and when to ask it.
-func (rc *recovery) nextFetch(o *order.Orderer, self int) (peer int, at time.Time, ok bool) {
-	own := o.Frontier()
-	for peer := range rc.unused.All() {
-		if s := rc.standings[peer]; !own.Lacks(s.Frontier) && s.Yours <= o.Latest(self) {
-			rc.unused = rc.unused.Without(peer)
-		}
-	}
-	if rc.unused == 0 {
-		return 0, at, false
-	}
-	pause := probeInterval
-	if own.Reach() > rc.fetchedTo { // the last fetch worked
-		pause /= 4
-	}
-	return rc.unused.After(rc.fetchPeer), rc.fetchedAt.Add(pause + o.Backlog()), true
-}
-
-func (rc *recovery) fetched(now time.Time, peer int, reach uint64) {
-	rc.unused, rc.fetchPeer, rc.fetchedAt, rc.fetchedTo = rc.unused.Without(peer), peer, now, reach
 }

@@ -84,6 +84,7 @@ func (r *Replica) Receive(now time.Time, from int, m Message) {
 		if !r.order.Add(now, from, m) {
 			r.recovery.outrun = true
 		}
+		r.recovery.backfill.hear(now, from, m)
 	case Shares:
 		r.cosigner.Receive(now, from, m)
 	case Notice:

@@ -220,11 +220,10 @@ func (r *Replica) copyState(now time.Time, next uint64, wanted bool) {
 
 // fetchSince asks the next peer in turn that holds blocks which this signer lacks.
 func (r *Replica) fetchSince(now time.Time) {
-	peer, at, ok := r.recovery.nextFetch(r.order, r.self)
+	peer, at, ok := r.recovery.backfill.next(r.order, r.self, r.recovery.standings)
 	if ok && r.reached(now, at) {
-		reach := r.order.Frontier().Reach()
-		r.recovery.fetched(now, peer, reach)
-		r.send(peer, FetchSince(reach))
+		r.recovery.backfill.asked(now, peer)
+		r.send(peer, FetchSince(r.order.Frontier().Reach()))
 		r.wake(now.Add(probeInterval))
 	}
 }
