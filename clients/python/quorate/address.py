@@ -7,6 +7,7 @@ import re
 import base58
 
 _MAX_ADDRESS = 90
+_REMEMBERED = 1 << 15
 
 # What comes before and after the hash in a script, by the version byte on the main network and off.
 _KEY_HASH, _SCRIPT_HASH = (b"\x76\xa9\x14", b"\x88\xac"), (b"\xa9\x14", b"\x87")
@@ -31,7 +32,20 @@ def spell(address: str) -> str:
     return address.lower() if address.startswith(("BC1", "TB1", "BCRT1")) else address
 
 
-@functools.lru_cache(maxsize=1 << 15)  # an acknowledgement's is needed again for the confirmation
+class Scripts(dict[str, bytes]):
+    """The scripts of recent addresses: an acknowledgement's is needed again for the confirmation.
+    Unlike `lru_cache`, it makes no object for each that the collector counts."""
+
+    def __init__(self, treasury: str) -> None:
+        self._treasury = treasury
+
+    def __missing__(self, address: str) -> bytes:
+        if len(self) >= _REMEMBERED:
+            self.clear()
+        script = self[address] = script_of(address, self._treasury)
+        return script
+
+
 def script_of(address: str, treasury: str) -> bytes:
     """Returns the script of an address on the treasury's network.
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from .call import Item
 from .group import Group, Question
-from .judge import Judge
+from .judge import Ballot, Judge
 from .model import Result, Status
 from .testimony import Testimony
 
@@ -23,6 +23,7 @@ class Batch:
         self._group, self._judge, self._settle = group, judge, settle
         self.items = items  # those still open; replaced and never changed, since tries share it
         self._question: Question[_Answer] | None = None
+        self._ballots: dict[Item, Ballot] = {}  # of those whose answers had no receipt
 
     async def deliver(self) -> None:
         self._judge.learn_name()
@@ -32,7 +33,7 @@ class Batch:
         now = time.monotonic()
         wanted = {call for call in {item.call for item in self.items} if call.wanted(now)}
         self._keep([item for item in self.items if item.open and item.call in wanted])
-        needs = (self._judge.need(item.ballot) for item in self.items if item.ballot)
+        needs = (self._judge.need(self._ballots[i]) for i in self.items if i in self._ballots)
         return max(needs, default=1) if self.items else 0
 
     def _keep(self, items: list[Item]) -> None:
@@ -57,8 +58,10 @@ class Batch:
         for item, r in zip(items, testimony.results, strict=True):
             if item not in unsettled or not item.open:
                 continue
-            if truth := self._judge.weigh(item.ballot, signer, r, Status.RECEIVED):
+            ballot = self._ballots.pop(item, {})
+            if truth := self._judge.weigh(ballot, signer, r, Status.RECEIVED):
                 unsettled.remove(item)
-                item.ballot.clear()
                 self._settle(item, truth, bool(truth.receipt) and r.id in testimony.fresh)
+            else:
+                self._ballots[item] = ballot
         self._keep([item for item in self.items if item in unsettled])

@@ -21,7 +21,8 @@ class Book:
         self.calls: dict[Call, float] = {}  # oldest first, with the tick of each one's deadline
         self._ticks: dict[float, tuple[asyncio.TimerHandle, set[Call]]] = {}
         self.pending = 0  # withdrawals in those calls
-        self.by_id: dict[str, list[Item]] = {}
+        self.by_id: dict[str, Item] = {}  # the oldest open one with each id
+        self._repeats: dict[str, list[Item]] = {}  # the others
         #: Acknowledged and still open, with when each was last checked, oldest first.
         self.waiting: OrderedDict[Item, float] = OrderedDict()
         self.usual = 0.5  # seconds from an acknowledgement to the confirmation
@@ -36,7 +37,11 @@ class Book:
         self.pending += len(call.items)
         if call.plain:
             for item in call.items:
-                self.by_id.setdefault(item.asked.id, []).append(item)
+                if self.by_id.setdefault(item.asked.id, item) is not item:
+                    self._repeats.setdefault(item.asked.id, []).append(item)
+
+    def with_id(self, id: str) -> tuple[Item, ...]:
+        return (self.by_id[id], *self._repeats.get(id, ())) if id in self.by_id else ()
 
     def finish(self, item: Item) -> None:
         call = item.call
@@ -80,8 +85,14 @@ class Book:
     def _close(self, item: Item) -> None:
         item.open = False
         self.waiting.pop(item, None)
-        if item.call.plain:
-            same = self.by_id[item.asked.id]
-            same.remove(item)
-            if not same:
-                del self.by_id[item.asked.id]
+        if not item.call.plain:
+            return
+        id = item.asked.id
+        if not (repeats := self._repeats.get(id)):
+            del self.by_id[id]
+        elif self.by_id[id] is item:
+            self.by_id[id] = repeats.pop(0)
+        else:
+            repeats.remove(item)
+        if repeats == []:
+            del self._repeats[id]

@@ -7,7 +7,6 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
 
-from .judge import Ballot
 from .model import Error, Result, Status, UnknownOutcome, Withdrawal
 from .reply import Reply
 from .testimony import conflicts
@@ -20,14 +19,13 @@ _json = json.JSONEncoder().encode
 class Item:
     """A withdrawal, and how far it is known to have come."""
 
-    __slots__ = ("asked", "ballot", "call", "open", "result", "rumoured", "since", "text")
+    __slots__ = ("asked", "call", "open", "result", "rumoured", "since", "text")
 
     def __init__(self, call: "Call", asked: Withdrawal) -> None:
         self.call, self.asked, self.open = call, asked, True
         amount = asked.amount if type(asked.amount) is int else _json(asked.amount)
         self.text = f'{{"id":{_json(asked.id)},"address":{_json(asked.address)},"amount":{amount}}}'
         self.result: Result | None = None
-        self.ballot: Ballot = {}
         self.rumoured = False  # a stream has called it confirmed, without proof
         self.since = 0.0  # when it was acknowledged
 
@@ -57,7 +55,7 @@ class Call:
         self.items = [Item(self, w) for w in withdrawals]
         self.open = len(self.items)
         #: It can share a batch, since none of it can make signers refuse the batch as a whole.
-        self.plain = all(_plain(item.asked) for item in self.items)
+        self.plain = all(map(_plain, self.items))
         self.reply = reply
         self.ended = self.sent = False
         self._pause = _FIRST_RETRY
@@ -97,5 +95,6 @@ class Call:
                 self.reply.set_result(self.results())
 
 
-def _plain(w: Withdrawal) -> bool:
+def _plain(item: Item) -> bool:
+    w = item.asked
     return isinstance(w.id, str) and isinstance(w.address, str) and type(w.amount) is int

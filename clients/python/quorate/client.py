@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from .call import Call
 from .charter import Charter, load_group
 from .engine import Engine
+from .future import LightFuture
 from .judge import Judge
 from .loop import Loop, process
 from .model import Balance, Result, Status, Withdrawal
@@ -118,7 +119,7 @@ class Client(_Base):
     ) -> Future[list[Result]]:
         """Does what `withdraw` does, without blocking. The future's callbacks run on the client's
         thread, so they must not block. Cancelling it takes back nothing that has been sent."""
-        future: Future[list[Result]] = Future()
+        future: Future[list[Result]] = LightFuture()
         self._offer(withdrawals, until, timeout, future)
         return future
 

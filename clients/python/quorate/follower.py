@@ -72,7 +72,7 @@ class Follower:
     def _confirm(self, results: list[Result]) -> None:
         book, now = self._book, time.monotonic()
         for r in results:
-            for item in tuple(book.by_id.get(r.id, ())):
+            for item in book.with_id(r.id):
                 if not self._judge.proves(r) or conflicts(r, item.asked):
                     item.rumoured = True
                     self._doubt([item])

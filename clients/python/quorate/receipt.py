@@ -16,7 +16,7 @@ from typing import Self
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from .address import script_of
+from .address import Scripts
 from .charter import Charter, load_group
 from .model import Result, Status
 
@@ -190,6 +190,7 @@ class Verifier:
         """`identities` are the members' identity keys, in the order of their names. Without
         `charter`, every receipt is unbound."""
         self.treasury, self.identities, self.charter = treasury, list(identities), charter
+        self._scripts = Scripts(treasury)
         n = len(identities)
         self.quorum = max(threshold, (n + 3) // 2)
         #: The fewest signers that include an honest one.
@@ -243,7 +244,7 @@ class Verifier:
             raise ValueError(f"this receipt can't show that a request is {r.status.name}")
         if r.txid != txid.hex():
             raise ValueError("the txid is not in plain lower-case hex")
-        name, id, script = r.requester.encode(), r.id.encode(), script_of(r.address, self.treasury)
+        name, id, script = r.requester.encode(), r.id.encode(), self._scripts[r.address]
         try:
             head = _LEAF.pack(0, chain, r.number, r.amount, len(name))
         except struct.error:
