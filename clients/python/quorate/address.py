@@ -70,7 +70,7 @@ def _witness_script(prefix: str, text: str) -> bytes:
     values = data.translate(_VALUES)
     version, (size, padding) = values[0], divmod(5 * (len(data) - 1 - _CHECKSUM), 8)
     program, spare = divmod(int(data[1:-_CHECKSUM].translate(_DIGITS), 32), 1 << padding)
-    if _remainder(_after(prefix), values) != (_BECH32M if version else _BECH32):
+    if _remainder(_expanded(prefix) + values) != (_BECH32M if version else _BECH32):
         raise ValueError("the address has a wrong checksum")
     sized = size <= 40 if version else size in (20, 32)
     if version > 16 or not sized or padding > 4 or spare:
@@ -79,12 +79,21 @@ def _witness_script(prefix: str, text: str) -> bytes:
 
 
 @functools.cache
-def _after(prefix: str) -> int:
+def _expanded(prefix: str) -> bytes:
     letters = prefix.encode()
-    return _remainder(1, bytes([*(c >> 5 for c in letters), 0, *(c & 31 for c in letters)]))
+    return bytes([1, *(c >> 5 for c in letters), 0, *(c & 31 for c in letters)])
 
 
-def _remainder(state: int, values: bytes) -> int:
-    for value in values:
-        state = (state & 0x1FFFFFF) << 5 ^ value ^ _FEEDBACK[state >> 25]
-    return state
+@functools.cache
+def _terms() -> list[tuple[int, ...]]:
+    """Returns what each value adds to the remainder, by its place from the end."""
+    terms = [tuple(range(32))]
+    while len(terms) < 2 * _MAX_ADDRESS:
+        terms.append(tuple((t & 0x1FFFFFF) << 5 ^ _FEEDBACK[t >> 25] for t in terms[-1]))
+    return terms
+
+
+def _remainder(values: bytes) -> int:
+    """It is linear, so the loop can be C's."""
+    remainder: int = functools.reduce(operator.xor, map(operator.getitem, _terms(), values[::-1]))
+    return remainder

@@ -8,6 +8,7 @@ import functools
 import hashlib
 import io
 import struct
+from binascii import b2a_base64
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -31,6 +32,14 @@ _MAX_LINKS = 1 << 18  # in all that one receipt is split into; a liar can add an
 Levels = list[dict[int, bytes]]
 
 _PATH, _LEAF = struct.Struct(">II"), struct.Struct(">BBQQI")
+_NO_TEXT = bytes(4)
+
+#: The status that a leaf shows, by its chain and by whether it has a refusal.
+_SHOWN = {
+    (_OUTCOMES, False): Status.RECEIVED,
+    (_OUTCOMES, True): Status.REFUSED,
+    (_CONFIRMATIONS, False): Status.CONFIRMED,
+}
 
 
 class UnboundReceipt(ValueError):
@@ -151,11 +160,12 @@ class _Receipt:
         tail += b"".join(map(_text, self.preimages or ()))
         # Base64 goes by threes, so the long tail is encoded once for each way that it can fall.
         tails = [base64.b64encode(tail[i:]).decode() for i in range(3)]
-        singles = []
+        ends, singles = [tail[:i] for i in range(3)], []
         for index in self.indexes:
-            own = head + _PATH.pack(index, len(paths[index]) // _HASH) + paths[index]
-            short = -len(own) % 3
-            singles.append(base64.b64encode(own + tail[:short]).decode() + tails[short])
+            path = paths[index]
+            short = -(len(head) + _PATH.size + len(path)) % 3
+            own = b"".join((head, _PATH.pack(index, len(path) // _HASH), path, ends[short]))
+            singles.append(b2a_base64(own, newline=False).decode() + tails[short])
         return singles
 
 
@@ -168,11 +178,14 @@ def _too_few() -> bytes:
     raise ValueError("the receipt has too few siblings")
 
 
+_public_key = functools.lru_cache(maxsize=1024)(Ed25519PublicKey.from_public_bytes)
+
+
 @functools.lru_cache(maxsize=1024)  # receipts of one round share their statements
 def _check_signature(key: bytes, treasury: str, statement: bytes) -> None:
     message = f"quorate block 2\n{treasury}\n".encode() + statement[1:-_SIGNATURE]
     try:
-        Ed25519PublicKey.from_public_bytes(key).verify(statement[-_SIGNATURE:], message)
+        _public_key(key).verify(statement[-_SIGNATURE:], message)
     except InvalidSignature:
         raise ValueError(f"the signature of member {statement[0]} is false") from None
 
@@ -234,22 +247,23 @@ class Verifier:
         return True
 
     def _leaf(self, chain: int, r: Result) -> bytes:
-        outcome = Status.REFUSED if r.refusal else Status.RECEIVED
-        txid = bytes.fromhex(r.txid)
-        if chain == _OUTCOMES and r.status == outcome and not r.txid and not r.vout:
-            last = _text(r.refusal.encode())
-        elif chain == _CONFIRMATIONS and r.status == Status.CONFIRMED and not r.refusal:
+        if _SHOWN.get((chain, bool(r.refusal))) != r.status or (
+            chain == _OUTCOMES and (r.txid or r.vout)
+        ):
+            raise ValueError(f"this receipt can't show that a request is {r.status.name}")
+        if chain == _OUTCOMES:
+            last = _text(r.refusal.encode()) if r.refusal else _NO_TEXT
+        elif (txid := bytes.fromhex(r.txid)).hex() == r.txid:
             last = txid[::-1] + _number(r.vout, 4)
         else:
-            raise ValueError(f"this receipt can't show that a request is {r.status.name}")
-        if r.txid != txid.hex():
             raise ValueError("the txid is not in plain lower-case hex")
         name, id, script = r.requester.encode(), r.id.encode(), self._scripts[r.address]
         try:
             head = _LEAF.pack(0, chain, r.number, r.amount, len(name))
         except struct.error:
             raise ValueError("a number is out of range") from None
-        return _hash(head, name, len(id).to_bytes(4), id, len(script).to_bytes(4), script, last)
+        parts = head, name, len(id).to_bytes(4), id, len(script).to_bytes(4), script, last
+        return hashlib.sha256(b"".join(parts)).digest()
 
     def _check_charter(self, receipt: _Receipt) -> None:
         if receipt.preimages is None:

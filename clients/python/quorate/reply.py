@@ -1,8 +1,8 @@
 """Where a call's outcome goes.
 
-A `Future` takes its lock in Python, so an interrupt can leave that lock held, and the client's
+A `Future` waits in Python, so an interrupt can leave its lock held, and the client's
 thread would then wait for it for ever. So a thread that blocks is given a `Waiter`, which the
-client's thread never waits for. A `Future` is also half of the collector's work on a call.
+client's thread never waits for. A `Future` is also more work for the collector.
 """
 
 import threading

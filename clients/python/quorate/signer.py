@@ -25,6 +25,7 @@ class Signer:
             raise ValueError(f"{self.url}: use https, or http on loopback")
 
 
+@functools.lru_cache(maxsize=1024)
 def server_name(identity: bytes) -> str:
     """Returns the name that asks a signer for the certificate of this identity."""
     return base64.b32encode(identity).decode().rstrip("=").lower() + ".quorate"

@@ -1,0 +1,53 @@
+"""The future that `submit` returns does all that a standard one does."""
+
+import asyncio
+import gc
+import threading
+import unittest
+from concurrent.futures import CancelledError, Future, ThreadPoolExecutor, as_completed, wait
+
+from quorate.future import LightFuture
+
+
+class Futures(unittest.TestCase):
+    def test_it_has_every_field_of_a_standard_one(self) -> None:
+        self.assertEqual(vars(LightFuture[int]()).keys(), vars(Future[int]()).keys())
+
+    def test_it_is_four_objects_and_leaves_no_cycle(self) -> None:
+        gc.collect()
+        before = len(gc.get_objects())
+        futures: list[Future[int]] = [LightFuture() for _ in range(10_000)]
+        self.assertLess(len(gc.get_objects()) - before, 4.5 * len(futures))
+        for future in futures:
+            self.assertRaises(TimeoutError, future.result, 0)
+            future.set_result(1)
+        futures.clear()
+        self.assertLess(gc.collect(), 5000)
+
+    def test_every_thread_that_waits_is_woken(self) -> None:
+        paid, failed, cancelled = (LightFuture[int]() for _ in range(3))
+        with ThreadPoolExecutor(9) as pool:
+            waits = [
+                [pool.submit(f.result, 60) for _ in range(3)] for f in (paid, failed, cancelled)
+            ]
+            self.assertRaises(TimeoutError, paid.result, 0.05)
+            paid.set_result(7)
+            failed.set_exception(KeyError())
+            self.assertTrue(cancelled.cancel())
+            self.assertEqual([w.result(30) for w in waits[0]], [7, 7, 7])
+            for same, kind in (waits[1], KeyError), (waits[2], CancelledError):
+                for w in same:
+                    self.assertIsInstance(w.exception(30), kind)
+
+    def test_the_standard_library_can_wait_for_it(self) -> None:
+        first, second, third = (LightFuture[int]() for _ in range(3))
+        threading.Timer(0.01, first.set_result, [1]).start()
+        self.assertEqual(next(as_completed([second, first], 30)), first)
+        threading.Timer(0.01, second.set_result, [2]).start()
+        self.assertEqual(wait([first, second], 30).done, {first, second})
+
+        async def wrapped() -> int:
+            threading.Timer(0.01, third.set_result, [3]).start()
+            return await asyncio.wrap_future(third)
+
+        self.assertEqual(asyncio.run(wrapped()), 3)
