@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-	"cmp"
 	"io"
 	"sync"
 
@@ -64,28 +62,6 @@ func (v *view) forget() {
 		release(v.seeker)
 		v.seeker = nil
 	}
-}
-
-func (v *view) Scan(from, to []byte, each func(key, value []byte) bool) error {
-	if to != nil && bytes.Compare(from, to) >= 0 {
-		return nil
-	}
-	return v.breaker.guard(func() error {
-		defer v.volumes.pins.remove(v.volumes.pins.add())
-		var room []byte
-		var failed error
-		err := v.entries(from, to, func(key, value []byte) bool {
-			if isReserved(key) {
-				return true
-			}
-			if p, ok := asPointer(value); ok {
-				room, failed = v.volumes.value(room, key, p)
-				value = room
-			}
-			return failed == nil && each(key, value)
-		})
-		return cmp.Or(err, failed)
-	})
 }
 
 // entries is like Scan for what the index itself holds.

@@ -139,8 +139,19 @@ func (vs *volumes) syncFiles() (err error) {
 }
 
 // read returns the value that p points to, in room if it fits.
-func (vs *volumes) read(room []byte, p pointer) (_ []byte, err error) {
-	number := uint64(p.volume)
+func (vs *volumes) read(room []byte, p pointer) ([]byte, error) {
+	value, err := vs.readAt(room, p.volume, p.offset, int(p.size))
+	if err == nil && !p.fits(value) {
+		return nil, damage("%s has a bad value at byte %d", vs.path(uint64(p.volume)), p.offset)
+	}
+	return value, err
+}
+
+func (p pointer) fits(value []byte) bool { return crc32.Checksum(value, castagnoli) == p.sum }
+
+// readAt is like read for any bytes of a volume, and checks nothing.
+func (vs *volumes) readAt(room []byte, volume, offset uint32, size int) (_ []byte, err error) {
+	number := uint64(volume)
 	r := vs.reader(number)
 	r.Lock()
 	defer r.Unlock()
@@ -151,12 +162,9 @@ func (vs *volumes) read(room []byte, p pointer) (_ []byte, err error) {
 		}
 		r.number = number
 	}
-	value := slices.Grow(room[:0], int(p.size))[:p.size]
-	if _, err := r.file.ReadAt(value, int64(p.offset)); err != nil {
+	value := slices.Grow(room[:0], size)[:size]
+	if _, err := r.file.ReadAt(value, int64(offset)); err != nil {
 		return nil, missingIsDamage(fmt.Errorf("%s: %w", vs.path(number), err))
-	}
-	if crc32.Checksum(value, castagnoli) != p.sum {
-		return nil, damage("%s has a bad value at byte %d", vs.path(number), p.offset)
 	}
 	return value, nil
 }
