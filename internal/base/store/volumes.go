@@ -150,7 +150,20 @@ func (vs *volumes) read(room []byte, p pointer) ([]byte, error) {
 func (p pointer) fits(value []byte) bool { return crc32.Checksum(value, castagnoli) == p.sum }
 
 // readAt is like read for any bytes of a volume, and checks nothing.
-func (vs *volumes) readAt(room []byte, volume, offset uint32, size int) (_ []byte, err error) {
+func (vs *volumes) readAt(room []byte, volume, offset uint32, size int) ([]byte, error) {
+	data := slices.Grow(room[:0], size)[:size]
+	err := vs.use(volume, func(file vfs.File) error {
+		_, err := file.ReadAt(data, int64(offset))
+		return err
+	})
+	if err != nil {
+		return nil, missingIsDamage(fmt.Errorf("%s: %w", vs.path(uint64(volume)), err))
+	}
+	return data, nil
+}
+
+// use lends a volume's file for reading.
+func (vs *volumes) use(volume uint32, read func(vfs.File) error) (err error) {
 	number := uint64(volume)
 	r := vs.reader(number)
 	r.Lock()
@@ -158,15 +171,11 @@ func (vs *volumes) readAt(room []byte, volume, offset uint32, size int) (_ []byt
 	if r.number != number {
 		r.close()
 		if r.file, err = vs.files.Open(vs.path(number)); err != nil {
-			return nil, missingIsDamage(err)
+			return err
 		}
 		r.number = number
 	}
-	value := slices.Grow(room[:0], size)[:size]
-	if _, err := r.file.ReadAt(value, int64(offset)); err != nil {
-		return nil, missingIsDamage(fmt.Errorf("%s: %w", vs.path(number), err))
-	}
-	return value, nil
+	return read(r.file)
 }
 
 func (vs *volumes) reader(number uint64) *volumeReader {

@@ -85,9 +85,11 @@ func (x *archive) expect(account uint32, coins []bitcoin.Coin) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.index.OnDisk() {
+		var hashes []uint64
 		for group := range byTxID(coins) {
-			x.index.Expect(archiveHash(account, group[0].TxID))
+			hashes = append(hashes, archiveHash(account, group[0].TxID))
 		}
+		x.index.Expect(hashes...)
 	}
 }
 

@@ -1,6 +1,10 @@
 package treasury
 
-import "quorate/internal/core/treasury/ids"
+import (
+	"slices"
+
+	"quorate/internal/core/treasury/ids"
+)
 
 // KeepFilters has the id index keep its filters in c. That changes no answer, and only c runs in the background.
 func (t *Treasury) KeepFilters(c *ids.Cache) { t.ids.Use(c) }
@@ -14,11 +18,17 @@ func (t *Treasury) Expect(p *Payload) {
 	if !t.ids.OnDisk() {
 		return
 	}
+	var all []uint64
 	for _, batch := range p.Batches {
 		name, known := t.rules.Policy().Requester(batch.Key[:])
 		requester, _ := t.rules.Number(name)
-		for i := 0; known && i < len(batch.Items); i++ {
-			t.ids.Expect(hashID(requester, batch.Items[i].ID))
+		if !known {
+			continue
+		}
+		for items := range slices.Chunk(batch.Items, admitGroup) {
+			hashes := hashIDs(requester, items)
+			all = append(all, hashes[:len(items)]...)
 		}
 	}
+	t.ids.Expect(all...)
 }

@@ -109,9 +109,10 @@ func benchmarkLookups(b *testing.B, x *Index, disk *mimic, overlap bool) {
 	hashes := make([]uint64, 100)
 	epoch := func() {
 		for i := range hashes {
-			if hashes[i] = rand.Uint64(); overlap {
-				x.Expect(hashes[i])
-			}
+			hashes[i] = rand.Uint64()
+		}
+		if overlap {
+			x.Expect(hashes...)
 		}
 		for group := range slices.Chunk(hashes, 32) {
 			x.Prefetch(group)

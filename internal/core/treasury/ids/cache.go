@@ -12,8 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/base/aio"
 	"quorate/internal/base/sleep"
 	"quorate/internal/base/store"
+	"quorate/internal/core/treasury/paged"
 )
 
 const (
@@ -35,6 +37,7 @@ type Cache struct {
 	owner  []byte
 	disk   store.KV
 	log    *slog.Logger
+	cached int64 // the size of the largest file that is read through the kernel's cache
 
 	share atomic.Int64 // of the budget
 	file  atomic.Pointer[file]
@@ -49,7 +52,7 @@ type Cache struct {
 // NewCache returns the cache for the index on a disk, with its file in dir. The owner names the history that the
 // ids are from. Close it before the disk.
 func (b *Budget) NewCache(dir string, owner []byte, disk store.KV, log *slog.Logger) *Cache {
-	return &Cache{budget: b, dir: dir, owner: owner, disk: disk, log: log}
+	return &Cache{budget: b, dir: dir, owner: owner, disk: disk, log: log, cached: aio.Memory() / 2}
 }
 
 func (c *Cache) path() string { return filepath.Join(c.dir, fileName) }
@@ -78,7 +81,13 @@ func (c *Cache) Drop() error {
 	return nil
 }
 
+// replace puts a file to use, which may be nil.
 func (c *Cache) replace(f *file) {
+	if f != nil && f.size() > c.cached {
+		if err := f.readAhead(c.path(), func(r *run, hash uint64) { paged.Expect(c.disk, r.blockKey(r.blockOf(hash))) }); err != nil {
+			c.log.Warn("reading the file of filters through the kernel's cache, which takes more CPU", "error", err)
+		}
+	}
 	var old *file
 	c.budget.divide(func() { old = c.file.Swap(f) })
 	if old != nil {

@@ -11,14 +11,19 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quorate/internal/base/aio"
 	"quorate/internal/base/codec"
 )
 
 const (
 	fileMagic  = "quorate filters 1\n"
 	headerSize = 4096
-	// absentSlots is how many new ids a file remembers. An epoch is planned on trial, and then again.
+
+	// A file remembers what it has read of the latest ids. An epoch is planned on trial, and then again.
 	absentSlots = 1 << 13
+	// With a lookahead it has to remember them from a block's arrival until its epoch, through any backlog.
+	absentSlotsAhead = 1 << 18
+	maxHeld          = 1 << 12
 )
 
 // file is a header, and then the rows of a layout. It never changes once it has its name.
@@ -29,7 +34,9 @@ type file struct {
 
 	// These are for the index's goroutine.
 	row    []byte
-	absent [absentSlots]uint64 // hashes that no column holds, by their last bits
+	absent []uint64          // hashes that no column holds, by their last bits
+	held   map[uint64][]*run // other hashes, with the columns that may hold them
+	ahead  *lookahead        // nil if the file is read through the kernel's cache
 }
 
 // newHeader lists the runs by how many each level has. Its digest covers the owner, and all else that says what
@@ -69,7 +76,31 @@ func openFile(path string, owner []byte, g geometry) (*file, error) {
 	if !bytes.Equal(stored, header) || len(l.columns) == 0 {
 		return nil, errors.Join(fmt.Errorf("%s has a bad header, or another owner's", path), opened.Close())
 	}
-	return &file{layout: l, File: opened, row: make([]byte, l.rowSize)}, nil
+	return &file{layout: l, File: opened, row: make([]byte, l.rowSize), absent: make([]uint64, absentSlots), held: map[uint64][]*run{}}, nil
+}
+
+// readAhead gives a file that nobody uses yet a lookahead. It calls alarm for each run that will have to be searched.
+func (f *file) readAhead(path string, alarm func(r *run, hash uint64)) error {
+	reader, err := aio.Open(path, f.rowSize)
+	if err != nil {
+		return err
+	}
+	f.absent = make([]uint64, absentSlotsAhead)
+	f.ahead = &lookahead{reader: reader, pending: map[uint64]struct{}{}, offset: f.offsetOf, arrived: func(hash uint64, row []byte) {
+		if row != nil && f.sound(row, f.rowOf(hash)) {
+			for _, r := range f.note(hash, row) {
+				alarm(r, hash)
+			}
+		}
+	}}
+	return nil
+}
+
+func (f *file) Close() (err error) {
+	if f.ahead != nil {
+		err = f.ahead.close()
+	}
+	return errors.Join(err, f.File.Close())
 }
 
 // end returns how many ids the file covers. It may be nil.
@@ -91,11 +122,54 @@ func (f *file) read(rows []byte, n uint64) bool {
 	return true
 }
 
-func (f *file) lacks(hash uint64) bool { return f.absent[hash%absentSlots] == hash && hash != 0 }
+func (f *file) offsetOf(hash uint64) int64 { return f.offset(f.rowOf(hash)) }
 
-func (f *file) expect(hash uint64) {
-	if f != nil && !f.lacks(hash) {
-		_ = f.Prefetch(f.offset(f.rowOf(hash)), int64(f.rowSize)) // the read will only take longer
+func (f *file) slot(hash uint64) *uint64 { return &f.absent[hash&uint64(len(f.absent)-1)] }
+
+// note returns the columns that may hold a hash, by its row, and remembers them.
+func (f *file) note(hash uint64, row []byte) (holders []*run) {
+	mask := maskOf(hash)
+	for i := range f.columns {
+		if c := &f.columns[i]; c.line(row, hash).mayHold(hash, mask) {
+			holders = append(holders, c.run)
+		}
+	}
+	if holders == nil {
+		*f.slot(hash) = hash
+		return nil
+	}
+	if len(f.held) == maxHeld {
+		clear(f.held)
+	}
+	f.held[hash] = holders
+	return holders
+}
+
+// recall returns what note did, if that is still remembered.
+func (f *file) recall(hash uint64) (holders []*run, known bool) {
+	if *f.slot(hash) == hash && hash != 0 {
+		return nil, true
+	}
+	holders, known = f.held[hash]
+	return holders, known
+}
+
+func (f *file) unknown(hash uint64) bool {
+	_, known := f.recall(hash)
+	return !known
+}
+
+func (f *file) expect(hashes []uint64) {
+	switch {
+	case f == nil:
+	case f.ahead != nil:
+		f.ahead.expect(hashes, f.unknown)
+	default:
+		for _, hash := range hashes {
+			if f.unknown(hash) {
+				_ = f.Prefetch(f.offsetOf(hash), int64(f.rowSize)) // the read will only take longer
+			}
+		}
 	}
 }
 
@@ -120,20 +194,15 @@ func (p *probe) mayHold(r *run) (maybe, known bool) {
 
 func (p *probe) readRow() {
 	f := p.file
-	if p.read = true; f.lacks(p.hash) {
+	if f.ahead != nil && f.unknown(p.hash) {
+		f.ahead.await(p.hash)
+	}
+	if p.holders, p.read = f.recall(p.hash); p.read {
 		return
 	}
-	if !f.read(f.row, f.rowOf(p.hash)) {
+	if p.read = true; f.read(f.row, f.rowOf(p.hash)) {
+		p.holders = f.note(p.hash, f.row)
+	} else {
 		p.file = nil
-		return
-	}
-	mask := maskOf(p.hash)
-	for i := range f.columns {
-		if c := &f.columns[i]; c.line(f.row, p.hash).mayHold(p.hash, mask) {
-			p.holders = append(p.holders, c.run)
-		}
-	}
-	if p.holders == nil {
-		f.absent[p.hash%absentSlots] = p.hash
 	}
 }

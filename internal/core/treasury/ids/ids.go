@@ -123,16 +123,14 @@ func (x *Index) Find(hash uint64, match func(number uint64) bool) bool {
 // OnDisk reports whether a look-up reads the file of filters, so that [Index.Expect] is worth calling.
 func (x *Index) OnDisk() bool { return x.cache.file.Load() != nil }
 
-// Expect starts the disk on what [Index.Find] will read for a hash, and doesn't wait. So many reads overlap.
-func (x *Index) Expect(hash uint64) { x.cache.file.Load().expect(hash) }
+// Expect starts the disk on what [Index.Find] will read for some hashes, and doesn't wait. So the reads overlap.
+func (x *Index) Expect(hashes ...uint64) { x.cache.file.Load().expect(hashes) }
 
 // Prefetch brings into the processor's cache what [Index.Find] will read for a few dozen hashes.
 // Nearly all of a look-up's time goes on cache misses, and in these tight loops they overlap.
 // So do any reads of rows that the kernel has dropped since [Index.Expect].
 func (x *Index) Prefetch(hashes []uint64) {
-	for _, hash := range hashes {
-		x.Expect(hash)
-	}
+	x.Expect(hashes...)
 	sum := x.table.prefetch(hashes)
 	for _, runs := range x.runs {
 		sum += merging(runs).prefetch(hashes)
