@@ -33,6 +33,9 @@ type Roster struct {
 	missed []uint8 // it held no recent block of the signer
 	late   []uint8 // the signer's own slot was skipped
 	claims []Claim
+	// SpareLaggards keeps signers that are behind from collecting. All must agree on it, so it waits for
+	// version 3 of the plan.
+	SpareLaggards bool
 }
 
 // NewRoster returns a roster on which every signer is present and idle.
@@ -96,7 +99,7 @@ func (r *Roster) pick(seed uint64, threshold int) crew {
 
 	// The collector is any that suits, so that claiming to be idle doesn't win the post.
 	suitable := r.near(order.Everyone(len(c)) &^ absent)
-	for _, preferred := range []order.Set{r.punctual(), c.first(threshold)} {
+	for _, preferred := range []order.Set{r.punctual(), c.first(threshold), r.keepingUp(c.first(threshold))} {
 		suitable = cmp.Or(suitable&preferred, suitable)
 	}
 	if choice := slices.Collect(suitable.All()); len(choice) > 0 {
@@ -104,6 +107,25 @@ func (r *Roster) pick(seed uint64, threshold int) crew {
 		c[0], c[at] = c[at], c[0]
 	}
 	return c
+}
+
+// keepingUp returns those of the signers that are not much further behind than their median. Where all of
+// them must sign, collecting is the one job that can move off the slowest, who sets the group's rate.
+func (r *Roster) keepingUp(signers order.Set) order.Set {
+	if !r.SpareLaggards {
+		return signers
+	}
+	backlogs := make([]time.Duration, 0, charter.MaxSize)
+	for signer := range signers.All() {
+		backlogs = append(backlogs, r.claims[signer].Backlog)
+	}
+	median := charter.NthHighest(backlogs, (len(backlogs)+1)/2)
+	for signer := range signers.All() {
+		if r.claims[signer].Backlog > median+rotation {
+			signers = signers.Without(signer)
+		}
+	}
+	return signers
 }
 
 // least returns the lowest of each figure that the signers claim.

@@ -38,3 +38,36 @@ func TestReachCountsOnlySignersThatArePresentAndMeasured(t *testing.T) {
 		t.Errorf("without signer 0, five lie within %v", five)
 	}
 }
+
+func TestWithTwoGoneTheFurthestBehindDoNotCollect(t *testing.T) {
+	five := order.Everyone(5)
+	for name, c := range map[string]struct {
+		spare    bool
+		backlogs [5]time.Duration // in ms
+		want     order.Set
+	}{
+		"before version 3": {false, [5]time.Duration{5, 900, 10, 400, 20}, five},
+		"two lag":          {true, [5]time.Duration{5, 900, 10, 400, 20}, five.Without(1).Without(3)},
+		"about level":      {true, [5]time.Duration{300, 330, 290, 340, 310}, five},
+		"two claim none":   {true, [5]time.Duration{0, 0, 300, 320, 500}, five.Without(4)},
+	} {
+		r := NewRoster(7)
+		r.SpareLaggards = c.spare
+		for range 8 {
+			r.Epoch(five, five)
+		}
+		for signer, ms := range c.backlogs {
+			r.Claim(signer, Claim{Backlog: ms * time.Millisecond})
+		}
+		var collectors order.Set
+		for seed := range uint64(200) {
+			crew := r.pick(seed, 5)
+			if collectors |= crew.first(1); crew.first(5) != five {
+				t.Fatalf("%s: %v sign", name, crew[:5])
+			}
+		}
+		if collectors != c.want {
+			t.Errorf("%s: %b collect, and not %b", name, collectors, c.want)
+		}
+	}
+}

@@ -169,6 +169,7 @@ func (r *Replica) inputs(e order.Epoch) (inputs []treasury.Input, own []*proposa
 	}
 	r.meter.requests += requestsIn(e)
 	r.roster.Epoch(present, e.Slots)
+	r.roster.SpareLaggards = r.treasury.Version() >= 3
 	return inputs, own
 }
 
