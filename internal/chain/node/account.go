@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/fading"
 	"quorate/internal/chain/verify"
 	"quorate/internal/core/ledger"
 )
@@ -44,8 +45,9 @@ func newAccount(number uint32, script []byte) *account {
 type tip struct {
 	at     time.Time // when it is shown
 	totals ledger.Totals
-	hash   [32]byte // of the entry at totals.Head
-	spends int      // how many of the mempool's are in blocks
+	hash   [32]byte     // of the entry at totals.Head
+	spends int          // how many of the mempool's are in blocks
+	recent fading.Count // spends
 }
 
 // holds reports whether a txid is known without asking the archive. One leaves memory only after

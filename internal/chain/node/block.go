@@ -16,6 +16,10 @@ const (
 	// maxDepositRide is how long a deposit waits for a block that has spends. An entry of its own
 	// would wake every signer, and take a report in each one's block.
 	maxDepositRide = 50 * time.Millisecond
+
+	// An address's blocks are intervalPerRate apart for each spend a second, which is about two thirds of a round.
+	intervalPerRate, maxBusyInterval = 800 * time.Nanosecond, 15 * time.Millisecond
+	rateSpan                         = 250 * time.Millisecond
 )
 
 // block is what one account confirms at one time.
@@ -39,7 +43,14 @@ func (a *account) nextBlock(interval time.Duration) (at time.Time) {
 	if at.IsZero() {
 		return at
 	}
-	return latest(at, a.tip.at.Add(interval))
+	return latest(at, a.tip.at.Add(a.tip.interval(interval)))
+}
+
+// interval returns the least time from the tip to the next block. Each block costs every signer a packet, a
+// report and a link of its chain. Their rounds lengthen with the load, and they report only once in a round.
+func (t *tip) interval(least time.Duration) time.Duration {
+	perSecond := time.Duration(t.recent.Sum()) * (time.Second / rateSpan)
+	return max(least, min(perSecond*intervalPerRate, maxBusyInterval))
 }
 
 // maker makes blocks, and adds them to a batch.
@@ -83,6 +94,7 @@ func (m *maker) make(a *account, now, horizon time.Time) *block {
 		m.batch.Set(accountKey(a.script), appendAccount(nil, a.number, a.tip.totals))
 	}
 	a.tip.at, a.tip.spends = b.at, a.tip.spends+b.spends
+	a.tip.recent.Add(b.at, rateSpan, b.spends)
 	b.totals, b.entries = a.tip.totals, m.entries
 	return b
 }

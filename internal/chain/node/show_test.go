@@ -174,3 +174,17 @@ func TestNothingOfAWrittenBlockShowsBeforeItsTime(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAHeavyLoadSpacesBlocksOut(t *testing.T) {
+	for perSecond, want := range map[int]time.Duration{
+		0: DefaultBlockInterval, 2000: DefaultBlockInterval, 10_000: 8 * time.Millisecond, 100_000: maxBusyInterval,
+	} {
+		var last tip
+		for ms := range 2000 {
+			last.recent.Add(time.UnixMilli(int64(ms)), rateSpan, perSecond/1000)
+		}
+		if got := last.interval(DefaultBlockInterval); (got - want).Abs() > want/20 || last.interval(time.Second) != time.Second {
+			t.Errorf("%d a second: %v, and not %v", perSecond, got, want)
+		}
+	}
+}
