@@ -136,6 +136,21 @@ func TestUnderLoadOnlyFiveSignAndAllShareTheWork(t *testing.T) {
 	}
 }
 
+func TestALighterEpochHasMoreSpareSigners(t *testing.T) {
+	for templates, signers := range map[uint64]uint64{1: 7, tinyInputs: 7, tinyInputs + 1: 6, lightInputs: 6, lightInputs + 1: 5} {
+		var signatures uint64
+		for _, c := range newGroup(templates).signers {
+			out, _ := c.Advance(time.Unix(1_800_000_000, 0), templates, time.Millisecond)
+			for _, job := range out.Sign {
+				signatures += uint64(len(job.Items))
+			}
+		}
+		if signatures != signers*templates {
+			t.Errorf("%d templates get %d signatures, want %d each", templates, signatures, signers)
+		}
+	}
+}
+
 func TestOnlyCommittedTemplatesAreSigned(t *testing.T) {
 	g := newGroup(300)
 	for _, g.committed = range []uint64{0, 70, 129, 300} {

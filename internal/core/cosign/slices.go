@@ -14,9 +14,9 @@ const (
 	sliceSize = 128
 	// heavyInputs is the size from which a template gets a slice to itself, and holds up no other.
 	heavyInputs = 16
-	// lightInputs is the size of an epoch, or of its quiet lanes, up to which every signer signs: the spare
-	// signatures then cost little, and the collector needn't wait for the slowest of a chosen few.
-	lightInputs = 48
+	// With spare signatures the collector needn't wait for the slowest of a chosen few. An epoch of up to
+	// lightInputs gets one spare signer. All sign one of up to tinyInputs, and the quiet lanes of a larger one.
+	tinyInputs, lightInputs = 8, 48
 	// window bounds the inputs being worked on, so that a timeout means trouble, not a long queue. It is
 	// for each worker, up to windowWorkers.
 	window, windowWorkers = 16384, 4
@@ -95,28 +95,33 @@ func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Temp
 	for _, s := range added {
 		s.lane.filling = nil
 	}
-	if !c.signByAll(added) {
-		c.signByAll(slices.DeleteFunc(added, func(s *slice) bool { return s.lane.unsettled > lightInputs }))
-	}
+	c.addSpares(added)
 	for from, p := range c.early {
 		c.early[from] = Parcel{}
 		c.Receive(now, from, p.Shares)
 	}
 }
 
-// signByAll has every signer sign some slices if they are light together, and reports whether they are.
-func (c *Cosigner) signByAll(some []*slice) bool {
-	inputs := 0
+// addSpares gives an epoch's slices more signers than they need, where that costs little.
+func (c *Cosigner) addSpares(added []*slice) {
+	signers := c.Size
+	if inputs := inputsOf(added); inputs > lightInputs {
+		added = slices.DeleteFunc(added, func(s *slice) bool { return s.lane.unsettled > lightInputs })
+	} else if inputs > tinyInputs {
+		signers = c.Threshold + 1
+	}
+	if inputsOf(added) <= lightInputs {
+		for _, s := range added {
+			s.signers = s.crew.first(signers)
+		}
+	}
+}
+
+func inputsOf(some []*slice) (inputs int) {
 	for _, s := range some {
 		inputs += s.inputs
 	}
-	if inputs > lightInputs {
-		return false
-	}
-	for _, s := range some {
-		s.signers = order.Everyone(c.Size)
-	}
-	return true
+	return inputs
 }
 
 // settle takes a finished entry off its slice's account.
