@@ -51,6 +51,10 @@ func (in *inbox) poke() {
 // take returns the waiting events, and reuses spare for the next ones.
 func (in *inbox) take(spare []event) []event {
 	clear(spare)
+	select {
+	case <-in.ready: // a second event has poked since the first woke the loop
+	default:
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	events := in.events
