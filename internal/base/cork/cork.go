@@ -12,6 +12,7 @@ import (
 	"sync"
 	"syscall"
 
+	"quorate/internal/base/sched"
 	"quorate/internal/base/scratch"
 )
 
@@ -36,7 +37,12 @@ type Conn struct {
 }
 
 // New wraps conn, which must be a [TCP]. It is not corked.
-func New(conn net.Conn) *Conn { return &Conn{TCP: conn.(TCP)} }
+func New(conn net.Conn) *Conn {
+	if bare, ok := conn.(*net.TCPConn); ok {
+		conn = sched.NewTCPConn(bare)
+	}
+	return &Conn{TCP: conn.(TCP)}
+}
 
 // NetConn returns the connection that c wraps.
 func (c *Conn) NetConn() net.Conn { return c.TCP }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"quorate/internal/base/sched"
 )
 
 // turnover is the least time, on average, between the drops of two strangers. Newcomers wait in
@@ -33,7 +35,7 @@ type Listener struct {
 
 // conn is an accepted connection. It is in a crowd until it is closed or released.
 type conn struct {
-	*net.TCPConn
+	*sched.TCPConn
 	listener *Listener
 	source   int
 	accepted time.Time
@@ -53,7 +55,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{TCPConn: accepted.(*net.TCPConn), listener: l, source: sourceOf(accepted.RemoteAddr().(*net.TCPAddr))}
+	c := &conn{TCPConn: sched.NewTCPConn(accepted.(*net.TCPConn)), listener: l, source: sourceOf(accepted.RemoteAddr().(*net.TCPAddr))}
 	for !l.admit(c) {
 		time.Sleep(time.Millisecond)
 	}

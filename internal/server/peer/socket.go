@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"quorate/internal/base/cork"
+	"quorate/internal/base/sched"
 )
 
 var started = time.Now()
@@ -39,7 +40,7 @@ func newSocket(conn net.Conn) *socket {
 // Read differs from the connection's own in that it notes when there is nothing to read.
 func (s *socket) Read(p []byte) (n int, err error) {
 	waitErr := s.raw.Read(func(fd uintptr) bool {
-		n, err = unix.Read(int(fd), p)
+		n, err = sched.ReadNow(fd, p)
 		if errors.Is(err, unix.EAGAIN) {
 			s.busySince.Store(0)
 			return false
