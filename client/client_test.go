@@ -129,14 +129,16 @@ func TestLargestBatchFits(t *testing.T) {
 }
 
 func TestLinger(t *testing.T) {
-	for rate, want := range map[int]int64{10: 1, 2000: 3, 20_000: 10, 80_000: 10} {
+	for _, c := range []struct{ rate, answerTime, want int }{
+		{10, 100, 1}, {2000, 100, 3}, {20_000, 100, 10}, {80_000, 1000, 10}, {2000, 4, 1}, {8000, 16, 2},
+	} {
 		var p pace
 		var got time.Duration
 		for i := range 50 {
-			got = p.linger(rate/10, time.Unix(0, 0).Add(time.Duration(i)*100*time.Millisecond))
+			got = p.linger(c.rate/10, time.Unix(0, 0).Add(time.Duration(i)*100*time.Millisecond), time.Duration(c.answerTime)*time.Millisecond)
 		}
-		if got.Round(time.Millisecond).Milliseconds() != want {
-			t.Errorf("%v at %d a second", got, rate)
+		if got.Round(time.Millisecond).Milliseconds() != int64(c.want) {
+			t.Errorf("%v for %+v", got, c)
 		}
 	}
 }

@@ -72,7 +72,7 @@ func (c *Client) runLane(l *lane, size int) {
 			defer b.ticket.wait(false)
 			b.deliver(l.signer)
 		}()
-		if linger := p.linger(arrivals, time.Now()); n < size {
+		if linger := p.linger(arrivals, time.Now(), c.router.usualDelay()); n < size {
 			time.Sleep(linger)
 		}
 	}
@@ -127,14 +127,16 @@ func (c *Client) take(l *lane, size int) (*batch, int) {
 // pace sets the gap between batches from the recent rate. Each batch costs every signer a
 // signature check, and one signer an HTTP call, so the busier they are, the longer it pays to
 // gather: 1 ms when quiet, 3 ms at 2,000 withdrawals a second, and 10 ms from 9,000.
+//
+// A group that answers quickly has CPU to spare, and short rounds. Then the gap is about half a round.
 type pace struct {
 	rate float64 // withdrawals a second
 	at   time.Time
 }
 
-func (p *pace) linger(arrivals int, now time.Time) time.Duration {
+func (p *pace) linger(arrivals int, now time.Time, answerTime time.Duration) time.Duration {
 	const memory = 0.1 // seconds
 	p.rate = (p.rate*memory + float64(arrivals)) / (memory + now.Sub(p.at).Seconds())
 	p.at = now
-	return min(time.Millisecond+time.Duration(p.rate*1000), 10*time.Millisecond)
+	return min(time.Millisecond+time.Duration(p.rate*1000), max(answerTime/8, time.Millisecond), 10*time.Millisecond)
 }

@@ -138,6 +138,13 @@ func (r *router) usual(now time.Time) time.Duration {
 	return delays[min(r.vouchers, len(delays))-1]
 }
 
+// usualDelay is usual for a caller without the lock.
+func (r *router) usualDelay() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.usual(time.Now())
+}
+
 // A preference reports whether a is to be asked before b, when both are about as quick as usual.
 type preference func(a, b *standing) bool
 

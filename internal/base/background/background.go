@@ -10,8 +10,9 @@ package background
 import (
 	"runtime"
 	"sync"
-	"syscall"
 	"time"
+
+	"quorate/internal/base/cpu"
 )
 
 // Kind is a kind of background work.
@@ -62,19 +63,13 @@ type budget struct {
 
 var process = budget{cores: float64(runtime.NumCPU())}
 
-func processCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // measure finds the share that payments have lately left.
-func (b *budget) measure(now time.Time, cpu func() time.Duration) {
+func (b *budget) measure(now time.Time, cpuTime func() time.Duration) {
 	elapsed := now.Sub(b.measuredAt)
 	if elapsed < window {
 		return
 	}
-	used := cpu()
+	used := cpuTime()
 	payments := float64(used-b.cpu-b.charged) / float64(elapsed) / b.cores
 	if b.spare = min(max(target-payments, 0), maxSpare); elapsed > 10*window { // too long ago to tell
 		b.spare = 0
@@ -83,12 +78,12 @@ func (b *budget) measure(now time.Time, cpu func() time.Duration) {
 }
 
 // charge books a step that has just ended, and returns when the next may begin.
-func (b *budget) charge(now time.Time, kind Kind, took time.Duration, cpu func() time.Duration) time.Time {
+func (b *budget) charge(now time.Time, kind Kind, took time.Duration, cpuTime func() time.Duration) time.Time {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	took = min(took, maxStep)
 	b.charged += took
-	b.measure(now, cpu)
+	b.measure(now, cpuTime)
 	if kind == Serving {
 		b.servedAt = now
 	}
@@ -122,7 +117,7 @@ func Begin(kind Kind, stop <-chan struct{}) *Pacer { return &Pacer{kind, stop, t
 // Rest ends a step, which should take about a millisecond, and waits until the next may begin.
 func (p *Pacer) Rest() {
 	now := time.Now()
-	if rest := process.charge(now, p.kind, now.Sub(p.began), processCPU).Sub(now); rest >= minRest {
+	if rest := process.charge(now, p.kind, now.Sub(p.began), cpu.Process).Sub(now); rest >= minRest {
 		select {
 		case <-time.After(rest):
 		case <-p.stop:

@@ -7,18 +7,8 @@ import (
 	"quorate/internal/core/treasury"
 )
 
-// A round costs about the same whatever it carries. So rounds lengthen, and leave the CPU to
-// signing, as the load rises, as signing falls behind, and where messages are dear.
 const (
-	minPace     = 4 * time.Millisecond
-	maxPace     = 30 * time.Millisecond
-	sharedPace  = 10 * time.Millisecond  // the most while one requester's load could slow another's rounds
-	pacePerRate = 1250 * time.Nanosecond // for each request a second and core
-	dearPace    = 7 * time.Millisecond   // a round that takes longer is slow because of distance, not work
-	rateWindow  = 200 * time.Millisecond
-	// feedBacklog is how many unapplied ledger events call for short rounds whatever the load. A
-	// round carries only blockEvents of them, and every confirmation waits behind the rest.
-	feedBacklog = 8 * blockEvents
+	rateWindow = 200 * time.Millisecond
 	// lagAfter is how long a signer may seem out of step before streams should move elsewhere.
 	lagAfter = 150 * time.Millisecond
 )
@@ -32,6 +22,7 @@ type meter struct {
 	countedAt time.Time
 	rate      int           // requests a second, before that
 	backlog   time.Duration // of signing, smoothed
+	speedup   float64       // see [Replica.SetSpeedup]
 
 	Waits   Waits
 	sample  uint64    // the template being timed
@@ -60,15 +51,10 @@ func (r *Replica) measure(now time.Time, planned treasury.Span) {
 		r.meter.requests, r.meter.countedAt = 0, now
 	}
 	r.meter.backlog += (r.cosigner.Backlog(now) - r.meter.backlog) / 16
-	pace := max(minPace, time.Duration(r.meter.rate/r.cfg.cores()/r.gain())*pacePerRate, min(r.order.QuorumTime()*3/2, dearPace))
-	pace += r.meter.backlog / 4
-	if r.follower.events > feedBacklog {
-		pace = minPace
-	}
-	if r.shared() || r.gain() > 1 { // long rounds can't carry the deposits that pay for shared transactions
-		pace = min(pace, sharedPace)
-	}
-	r.order.SetPace(min(pace, maxPace))
+	r.order.SetPace(workload{
+		rate: r.meter.rate / r.cfg.cores() / r.gain(), quorumTime: r.order.QuorumTime(), backlog: r.meter.backlog,
+		events: r.follower.events, shared: r.shared() || r.gain() > 1, absent: r.roster.Absent(), speedup: r.meter.speedup,
+	}.pace())
 	if r.meter.stage == 0 && planned.To > planned.From {
 		r.meter.sample, r.meter.stage, r.meter.stageAt = planned.From, 1, now
 	}

@@ -97,6 +97,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		l.send(out.Send)
 		if out.Rounds > 0 {
 			l.replica.SetLeisure(rounds.add(now, out.Rounds, runtime.NumCPU()))
+			l.replica.SetSpeedup(processGovernor().speedup(now))
 		}
 		l.startJobs(out)
 		if out.EndStream && l.dropFeed != nil {

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"quorate/internal/core/replica"
+)
+
+// roundsIn counts the rounds of a second of payments.
+func (c *calm) roundsIn() uint64 {
+	before := c.report(0).Epoch
+	c.payFor(time.Second)
+	return c.report(0).Epoch - before
+}
+
+func TestSpareCPUShortensRoundsUnlessASignerLags(t *testing.T) {
+	c := newCalm(t, 1, 1000)
+	usual := c.roundsIn()
+	for _, n := range c.nodes {
+		n.process.replica.SetSpeedup(replica.MaxSpeedup)
+	}
+	if quick := c.roundsIn(); quick < usual*3/2 {
+		t.Errorf("%d rounds with CPU to spare, and %d without", quick, usual)
+	}
+	// At the quickest pace, its blocks would arrive below the order's floor.
+	for peer := range c.nodes {
+		c.net.links[6][peer].extra, c.net.links[peer][6].extra = 250*time.Millisecond, 250*time.Millisecond
+	}
+	c.payFor(time.Second)
+	if rounds := c.roundsIn(); rounds > usual*5/4 || c.Err != nil {
+		t.Errorf("%d rounds beside a slow signer, and %d at the usual pace (%v)", rounds, usual, c.Err)
+	}
+}
