@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/order"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/apitest"
@@ -295,5 +296,21 @@ func BenchmarkResult(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		out = appendResult(out[:0], bitcoin.Regtest, &a)
+	}
+}
+
+// shorthanded is a group that goes on without its first and third signers.
+type shorthanded struct{ Group }
+
+func (shorthanded) Silent() order.Set { return 0b101 }
+
+func TestAnAnswerNamesTheSilentSigners(t *testing.T) {
+	h := start(t)
+	for want, group := range map[string]Group{"": h.Group, "5": shorthanded{h.Group}} {
+		h.served = group
+		_, header := do[wire.Results](h, h.submission(exchange, "", pay("w"+want, 5000)), http.StatusOK)
+		if got := header.Get(wire.HeaderSilent); got != want {
+			t.Errorf("the header is %q, not %q", got, want)
+		}
 	}
 }
