@@ -57,6 +57,10 @@ type follower struct {
 // connected reports whether a stream is delivering.
 func (f *follower) connected() bool { return f.state >= listing && f.state != halted }
 
+// leftBehind reports whether the signer has yet to vet a stream, or the order has applied entries that only its
+// peers have read.
+func (f *follower) leftBehind() bool { return !f.cleared || f.point.Position < f.treasury.Position() }
+
 func (f *follower) hasRoom() bool {
 	return len(f.reports)+len(f.entries) < maxFeedEntries && f.events < maxFeedEvents && len(f.strangers) < maxStrangers
 }

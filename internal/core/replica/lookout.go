@@ -38,7 +38,7 @@ type lookout struct {
 	lag        lag
 	shortfall  shortfall
 
-	rejoining bool  // it has been away, and has not been both level and able to sign since
+	rejoining bool  // it has been away from the group or the ledger, and not yet both level and able to sign
 	unsigning spell // it can't sign
 	unshown   spell // the oldest template is signed, and the ledger says nothing of it
 	held      spell // requests wait for coins, and nothing is planned
@@ -124,7 +124,7 @@ func (r *Replica) lookOut(now time.Time) {
 		r.watchPlan(now)
 		doubted = r.watchPeers(now)
 		r.out.Silent = r.cosigner.Gone()
-		l.rejoining = l.lag.trailing || !r.follower.cleared || l.rejoining && !r.signing()
+		l.rejoining = l.lag.trailing || !r.signing() && (l.rejoining || r.follower.leftBehind())
 	}
 	trouble := r.ownTrouble(now)
 	changed := trouble != l.trouble

@@ -56,8 +56,8 @@ func (r *Replica) fill(now time.Time) (*proposal, *Content) {
 	p.news = r.follower.takeNews(payload)
 	r.answerer.noteMark(r.self, r.heads()[receipt.Confirmations].Height)
 	claim := newClaim(r.cosigner.Backlog(now), r.distance)
-	// A signer that returns or wakes is back in the order before it has read the ledger, and can't sign until then.
-	// A lost connection changes no claim: signers plan again as each gets it back, and must pick the same crews.
+	// A signer can be in the order while it has yet to read the ledger, and can't sign. An outage of the ledger
+	// itself changes no claim: signers plan again as each gets it back, and must pick the same crews.
 	if !r.wantsFeed() || r.lookout.rejoining {
 		claim.Backlog = cosign.MaxClaim
 	}
