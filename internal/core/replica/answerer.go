@@ -152,9 +152,8 @@ func (a *answerer) release(now time.Time, ready, ledgerless bool) {
 
 // pass runs the views of g's calls if it has opened, and reports whether g is done with.
 func (a *answerer) pass(now time.Time, g *gate, ledgerless bool) bool {
-	covered := a.covered(g)
-	open := covered.Len() >= a.quorum && a.treasury.Committed().Epoch >= g.epoch
-	sure := open && ((covered&g.sure).Len() >= a.quorum || a.treasury.Summary().InFlight == 0)
+	a.takeMarks(g)
+	open, sure := a.opens(g, a.treasury.Position())
 	g.calls = slices.DeleteFunc(g.calls, func(c *call) bool {
 		switch {
 		case c.finished():
@@ -170,8 +169,21 @@ func (a *answerer) pass(now time.Time, g *gate, ledgerless bool) bool {
 	return len(g.calls) == 0
 }
 
-// covered returns the signers whose marks, from fresh blocks, the ordered position has reached.
-func (a *answerer) covered(g *gate) (covered order.Set) {
+// opens reports whether g is open to views that show the ledger up to a position, and whether also to
+// those that show statuses.
+func (a *answerer) opens(g *gate, position uint64) (open, sure bool) {
+	var covered order.Set
+	for signer := range g.fresh.All() {
+		if g.marks[signer] <= position {
+			covered = covered.With(signer)
+		}
+	}
+	open = covered.Len() >= a.quorum && a.treasury.Committed().Epoch >= g.epoch
+	return open, open && ((covered&g.sure).Len() >= a.quorum || a.treasury.Summary().InFlight == 0)
+}
+
+// takeMarks gives g the marks of the signers that have made fresh blocks.
+func (a *answerer) takeMarks(g *gate) {
 	for signer := range g.marks {
 		sure := a.sureIn[signer] >= g.round
 		if !g.fresh.Has(signer) && a.order.Latest(signer) >= g.round || sure && !g.sure.Has(signer) {
@@ -180,11 +192,7 @@ func (a *answerer) covered(g *gate) (covered order.Set) {
 		if sure {
 			g.sure = g.sure.With(signer)
 		}
-		if g.fresh.Has(signer) && g.marks[signer] <= a.treasury.Position() {
-			covered = covered.With(signer)
-		}
 	}
-	return covered
 }
 
 func (a *answerer) look(now time.Time, c *call) {

@@ -36,7 +36,7 @@ func unknownOutcome(code request.Code, message string) *request.Error {
 }
 
 // call is something that a client waits for. It rides in one of the signer's own blocks, with a
-// batch, an approval or nothing.
+// batch, an approval or nothing, unless the [readIndex] serves it.
 type call struct {
 	batch     *request.Batch
 	requester string // of the batch; empty if the policy doesn't list its key
@@ -46,6 +46,7 @@ type call struct {
 	done      func(error)                               // nil once it has been called
 	deadline  time.Time
 	statuses  bool // the view shows requests' present statuses
+	lookup    bool // and nothing else, through [confirmations.lookUp]
 	queued    bool
 	tried     bool      // it has been in a block
 	lookBy    time.Time // when its second looks end; zero before the first
@@ -146,7 +147,9 @@ func (r *Replica) hasRoom(now time.Time, c *call) bool {
 func (r *Replica) begin(now time.Time, c *call) {
 	c.deadline = now.Add(callLife)
 	r.calls = append(r.calls, c)
-	r.intake.enqueue(r.treasury, c)
+	if !c.lookup || !r.Ready(now) || !r.index.take(c) {
+		r.intake.enqueue(r.treasury, c)
+	}
 }
 
 // Unavailable says why the signer takes no calls now, or returns nil.

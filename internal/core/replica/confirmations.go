@@ -160,5 +160,25 @@ func (c *confirmations) find(number, after uint64) (request.Record, bool) {
 	return request.Record{}, false
 }
 
+// shown returns the position up to which [confirmations.lookUp] shows payments as confirmed.
+func (c *confirmations) shown() uint64 { return max(c.treasury.Position(), c.chain.Attested()) }
+
+// lookUp reads the records of ids, except those that are confirmed already. It also shows the payments that
+// a quorum has attested, and the order has yet to apply.
+func (c *confirmations) lookUp(requester string, ids []string, records []request.Record) error {
+	if err := lookUp(c.treasury, requester, ids, records); err != nil {
+		return err
+	}
+	for i, record := range records {
+		if record.Status == request.Unknown || record.Status.Final() {
+			continue
+		}
+		if paid, _ := c.find(record.Number, c.treasury.Position()); paid.Proof.Source != nil {
+			records[i] = paid
+		}
+	}
+	return c.err
+}
+
 // trim doesn't wait for attestations, which liars can withhold while the order goes on.
 func (c *confirmations) trim(now time.Time) { c.chain.Trim(now, c.treasury.Position()) }

@@ -36,7 +36,7 @@ func (r *Replica) wantsRound(now time.Time) bool {
 
 // pressed reports whether something that can't wait needs a round.
 func (r *Replica) pressed() bool {
-	return r.takesRequests() || r.order.Active() || r.intake.hasRiders() || r.answerer.awaitsBlocks() ||
+	return r.takesRequests() || r.order.Active() || r.intake.hasRiders() || r.answerer.awaitsBlocks() || r.index.awaitsRounds() ||
 		r.recovery.stage == settling || r.treasury.Speaks(r.self) < treasury.Version
 }
 

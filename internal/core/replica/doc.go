@@ -10,6 +10,8 @@
 //	follower       the ledger's feed shows it, and the signer reports that in a block
 //	confirmations  once a quorum has attested the ledger's entry, waiters and streams hear of it
 //
+// A lookup needs no block: the readIndex asks the peers how far the signer must have got.
+//
 // The executor's storage keeps the disk up to date. The recovery compares the signer with its peers
 // at every start, and transfer.go catches up whenever it has fallen behind. The repairer mends
 // what the disk has damaged, and scrub.go looks for that. The lookout watches

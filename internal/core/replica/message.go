@@ -14,7 +14,7 @@ import (
 )
 
 // Message is what signers send each other: an *order.Block, [Fetch], [FetchSince], [Evidence], [Shares],
-// [Forecast], [Notice], [Standing], catchup.Query or catchup.Reply.
+// [Forecast], [Notice], [Poll], [Index], [Standing], catchup.Query or catchup.Reply.
 type Message any
 
 // Fetch asks for blocks by name.
@@ -55,6 +55,8 @@ const (
 	tagReply
 	tagForecast
 	tagNotice
+	tagPoll
+	tagIndex
 )
 
 // Encode returns a message's bytes.
@@ -72,6 +74,11 @@ func Encode(m Message) []byte {
 		return cosign.AppendShares(append(make([]byte, 0, 16+72*len(m)), tagShares), m)
 	case Notice:
 		return (*receipt.Statement)(&m).Append([]byte{tagNotice})
+	case Poll:
+		return binary.AppendUvarint([]byte{tagPoll}, uint64(m))
+	case Index:
+		out := binary.AppendUvarint(binary.AppendUvarint([]byte{tagIndex}, uint64(m.Poll)), m.Epoch)
+		return codec.AppendBool(binary.AppendUvarint(out, m.Mark), m.Unsure)
 	case Forecast:
 		return append(binary.AppendUvarint([]byte{tagForecast}, m.Epoch), m.Digest[:]...)
 	case Standing:
@@ -158,6 +165,10 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 		m = Shares(cosign.ReadShares(r))
 	case tagNotice:
 		m = Notice(*p.readStatement(r))
+	case tagPoll:
+		m = Poll(r.Uvarint())
+	case tagIndex:
+		m = Index{Poll: Poll(r.Uvarint()), Epoch: order.ReadRound(r), Mark: r.Uvarint(), Unsure: r.Bool()}
 	case tagForecast:
 		f := Forecast{Epoch: order.ReadRound(r)}
 		r.Fill(f.Digest[:])

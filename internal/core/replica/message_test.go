@@ -59,7 +59,8 @@ func FuzzDecode(f *testing.F) {
 	record := catchup.Record{Epoch: order.Epoch{Round: 1, Blocks: []*order.Block{blockWith(f, "")}}}
 	record.Order = catchup.OrderHash(record.Epoch)
 	for _, m := range []Message{
-		blockWith(f, group.Charter.Address()), Fetch{{Round: 3, Author: 6}}, FetchSince(9), Notice{Member: 2}, Evidence{{Round: 4}}, Forecast{Epoch: 7, Digest: [32]byte{1}},
+		blockWith(f, group.Charter.Address()), Fetch{{Round: 3, Author: 6}}, FetchSince(9), Notice{Member: 2}, Poll(1 << 63),
+		Index{Poll: 5, Epoch: 300, Mark: 9, Unsure: true}, Evidence{{Round: 4}}, Forecast{Epoch: 7, Digest: [32]byte{1}},
 		Shares{{Number: 4, Signatures: make([]bitcoin.Signature, 2)}},
 		Standing{Ask: true, Life: 1 << 60, Frontier: order.Frontier{Next: 4, Top: 6}, Yours: 5, Offers: 8, Statement: &receipt.Statement{Member: 3}},
 		catchup.Query{ID: 1, Subject: catchup.Segments, Epoch: 3, Offset: 9, Segments: []string{"key"}},

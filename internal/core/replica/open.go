@@ -97,7 +97,7 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 		outbox: r.outbox, disk: disk.State, log: cfg.Log, damaged: map[string]checkpoint.Harm{},
 		mender: catchup.NewMender(catching, disk.State, cfg.Life+1<<61),
 	}
-	r.scrubber = readScrubber(r.get(keyScrub))
+	r.scrubber, r.lastPoll = readScrubber(r.get(keyScrub)), Poll(cfg.Life)
 	r.resume(now)
 	r.repair(now)
 	if r.err != nil {
@@ -160,6 +160,7 @@ func (r *Replica) load(now time.Time) {
 	s.confirmations = newConfirmations(r.outbox, r.parser.verifier, x.treasury)
 	s.follower = &follower{outbox: r.outbox, treasury: x.treasury, cosigner: s.cosigner, confirmations: s.confirmations}
 	s.answerer = &answerer{executor: x, quorum: c.Quorum(), marks: make([]uint64, c.Size()), sureIn: make([]uint64, c.Size())}
+	s.index = &readIndex{answerer: s.answerer, self: r.self, follower: s.follower, intake: s.intake, last: &r.lastPoll}
 	s.waiters = &waiters{executor: x, confirmations: s.confirmations}
 	s.answerer.marks[r.self], _ = binary.Uvarint(r.get(keyMark))
 	if stored := r.get(keyNoticed); len(stored) == 40 {

@@ -65,7 +65,7 @@ func (r *Replica) Lookup(now time.Time, requester string, ids []string, done fun
 	}
 	// Nothing follows confirmed, so that needs no barrier, and no quorum.
 	if r.OrderedState(now) != nil {
-		if err := lookUp(r.treasury, requester, ids, records); err != nil {
+		if err := r.confirmations.lookUp(requester, ids, records); err != nil {
 			finish(r.ReadFailed(err))
 			return
 		}
@@ -74,8 +74,8 @@ func (r *Replica) Lookup(now time.Time, requester string, ids []string, done fun
 			return
 		}
 	}
-	r.admit(now, &call{done: finish, statuses: true, view: func(now time.Time, t *treasury.Treasury) error {
-		err := lookUp(t, requester, ids, records)
+	r.admit(now, &call{done: finish, statuses: true, lookup: true, view: func(now time.Time, _ *treasury.Treasury) error {
+		err := r.confirmations.lookUp(requester, ids, records)
 		r.explain(now, records)
 		return err
 	}})

@@ -33,6 +33,7 @@ type Replica struct {
 	server   *catchup.Server
 	fetches  []catchup.Throttle // by peer
 	calls    calls
+	lastPoll Poll
 	lookout  lookout
 
 	counts   Counts
@@ -50,6 +51,7 @@ type state struct {
 	follower      *follower
 	confirmations *confirmations
 	answerer      *answerer
+	index         *readIndex
 	waiters       *waiters
 	meter         meter
 	traffic       traffic
@@ -93,6 +95,12 @@ func (r *Replica) Receive(now time.Time, from int, m Message) {
 		}
 	case Forecast:
 		r.hearForecast(from, m)
+	case Poll:
+		if r.recovery.stage == sound {
+			r.send(from, r.index.own(m))
+		}
+	case Index:
+		r.index.hear(from, m)
 	case Evidence:
 		r.followEvidence(now, from, m)
 	case Fetch, FetchSince:
@@ -182,6 +190,7 @@ func (r *Replica) cosign(now time.Time) {
 // release tells clients whatever has become safe to tell.
 func (r *Replica) release(now time.Time) {
 	err := r.Unavailable(now)
+	r.index.advance(now)
 	r.answerer.release(now, err == nil, r.follower.unreached.exceeds(now, ledgerGrace))
 	if err != nil {
 		r.waiters.fail(err)

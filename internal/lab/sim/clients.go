@@ -230,7 +230,7 @@ func (w *world) read(n *node, requests ...*withdrawal) {
 	})
 }
 
-// readBalance asks a signer for the treasury's figures.
+// readBalance asks a signer for the treasury's figures. Unlike a lookup, that always takes rounds.
 func (w *world) readBalance(n *node) {
 	var summary treasury.Summary
 	view := func(t *treasury.Treasury) error {

@@ -24,8 +24,7 @@ func TestALiarCannotHoldUpAnOldDiskByDrippingBlocks(t *testing.T) {
 				c.play(time.Second)
 				backup, from := c.nodes[old].disk.Clone(), c.report(old).Round
 				for c.report(old).Round < from+50 {
-					c.read(c.nodes[1], c.newRequest().withdrawal)
-					c.clients.requests = c.clients.requests[:1]
+					c.readBalance(c.nodes[1])
 					c.play(5 * time.Millisecond)
 				}
 				c.play(time.Second)

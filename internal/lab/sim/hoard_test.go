@@ -28,11 +28,11 @@ func TestAHoardShownToOneSignerReachesTheOthers(t *testing.T) {
 			c.pay()
 			from := c.report(0).Round + 1
 			for c.report(0).Round < from+s.rounds {
-				c.read(c.nodes[0], &withdrawal{id: "none"})
+				c.readBalance(c.nodes[0])
 				c.play(50 * time.Millisecond)
 			}
 			c.nodes[restarting].kill()
-			c.read(c.nodes[0], &withdrawal{id: "none"})
+			c.readBalance(c.nodes[0])
 			c.play(50 * time.Millisecond)
 			chain := func(life, until uint64, to ...int) {
 				var last []order.Ref

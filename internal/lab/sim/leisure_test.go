@@ -93,8 +93,9 @@ func TestReadsAreNotLeftToTheLeisure(t *testing.T) {
 	c.timeUntil(request.Confirmed, 50_000)
 	for i, n := range c.nodes {
 		c.read(n, c.clients.requests[1])
+		c.readBalance(n)
 		c.play(prompt / 5)
-		if c.Reached["status: read"] != i+1 || c.Err != nil {
+		if c.Reached["status: read"] != i+1 || len(c.check.summaries) != i+1 || c.Err != nil {
 			t.Fatalf("signer %d has not answered (%v)", i, c.Err)
 		}
 	}

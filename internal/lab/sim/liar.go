@@ -166,6 +166,8 @@ func (l *liar) send(out replica.Outgoing) {
 		if l.means(falseAttestations) {
 			out.Data = replica.Encode(replica.Notice(l.restate(receipt.Statement(m))))
 		}
+	case replica.Index:
+		out.Data = replica.Encode(l.index(m))
 	case replica.Shares:
 		out.Data = replica.Encode(l.shares(m))
 	case catchup.Reply:
@@ -196,6 +198,16 @@ func (l *liar) standing(s replica.Standing) replica.Standing {
 		s.Statement = pick(w, new(l.restate(*s.Statement)), nil)
 	}
 	return s
+}
+
+// index claims too little, so that a read is stale, or too much, so that it waits.
+func (l *liar) index(i replica.Index) replica.Index {
+	if w := l.w; l.means(falseStanding) || l.means(falseMarks) || l.means(selective) {
+		w.count("liar: false read index")
+		i.Epoch, i.Mark = pick(w, 0, 0, i.Epoch+1, 1<<40), pick(w, 0, 0, i.Mark+1, 1<<40)
+		i.Unsure = w.oneIn(8)
+	}
+	return i
 }
 
 func (l *liar) restate(s receipt.Statement) receipt.Statement {

@@ -26,7 +26,7 @@ func confirmAndLosePower(t *testing.T, notices bool) (*calm, *version, uint64) {
 		return m
 	})
 	for _, n := range c.nodes[:5] { // each makes a block, and with notices can make no other
-		c.read(n, v.withdrawal)
+		c.readBalance(n)
 	}
 	c.play(farHop)
 	c.ledger.mine()

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter/chartertest"
 )
 
@@ -142,13 +143,20 @@ func (v *vigil) probe(p *process) {
 		return
 	}
 	v.asking = v.asking.With(p.member)
+	// A lookup may need no round, so a read that is ordered must be answered too.
+	left, answered := 2, true
+	done := func(err error) {
+		left, answered = left-1, p.answers(err) && answered
+		if left > 0 {
+			return
+		}
+		if v.asking = v.asking.Without(p.member); answered {
+			v.served = v.served.With(p.member)
+		}
+	}
 	p.after(0, func(now time.Time) {
-		p.replica.Lookup(now, chartertest.RequesterName, []string{"probe"}, func(_ []request.Record, err error) {
-			v.asking = v.asking.Without(p.member)
-			if p.answers(err) {
-				v.served = v.served.With(p.member)
-			}
-		})
+		p.replica.Lookup(now, chartertest.RequesterName, []string{"probe"}, func(_ []request.Record, err error) { done(err) })
+		p.replica.Read(now, func(*treasury.Treasury) error { return nil }, done)
 	})
 }
 

@@ -117,11 +117,11 @@ func TestLiarsCannotMakeAnEpochTooLargeToStore(t *testing.T) {
 			c.pay()
 			from := c.report(0).Round + 1
 			for c.report(0).Round < from+100 {
-				c.read(c.nodes[0], &withdrawal{id: "none"})
+				c.readBalance(c.nodes[0])
 				c.play(50 * time.Millisecond)
 			}
 			c.keepDown(s.restarting...)
-			c.read(c.nodes[0], &withdrawal{id: "none"})
+			c.readBalance(c.nodes[0])
 			c.play(50 * time.Millisecond)
 			for _, l := range s.liars {
 				c.fillRounds(l, from, 0, 1, 2, 3)

@@ -63,7 +63,7 @@ func TestNoticesAloneProveAConfirmationBetweenRegions(t *testing.T) {
 		return m
 	})
 	for _, n := range c.nodes[:5] { // each makes a block, and can make no other
-		c.read(n, c.clients.requests[0])
+		c.readBalance(n)
 	}
 	c.play(farHop)
 	c.ledger.mine()

@@ -184,7 +184,7 @@ func TestALongReplayIsStoredAsItGoes(t *testing.T) {
 				return nil
 			})
 			s.bringUp(lateSigner)
-			s.read(s.nodes[1], &withdrawal{id: "none"})
+			s.readBalance(s.nodes[1])
 			var unstored uint64
 			level := s.playUntil(time.Minute, func() bool {
 				stored, _ := replicated(s.nodes[lateSigner].disk)

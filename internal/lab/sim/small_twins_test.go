@@ -55,10 +55,10 @@ func plotSmallTwins(t *testing.T, neededFan, junkFan int, backed bool) {
 	c.keepDown(5, 6)
 	c.pay()
 	for from := c.report(0).Round; c.report(0).Round < from+300; c.play(50 * time.Millisecond) {
-		c.read(c.nodes[0], &withdrawal{id: "none"})
+		c.readBalance(c.nodes[0])
 	}
 	c.nodes[restarting].kill()
-	c.read(c.nodes[0], &withdrawal{id: "none"})
+	c.readBalance(c.nodes[0])
 	c.play(time.Second)
 	top, life := c.report(shown).Latest[shown], new(uint64)
 	needed := c.twinTree(top, neededFan, life)
