@@ -115,11 +115,7 @@ func (r *Roster) keepingUp(signers order.Set) order.Set {
 	if !r.SpareLaggards {
 		return signers
 	}
-	backlogs := make([]time.Duration, 0, charter.MaxSize)
-	for signer := range signers.All() {
-		backlogs = append(backlogs, r.claims[signer].Backlog)
-	}
-	median := charter.NthHighest(backlogs, (len(backlogs)+1)/2)
+	median := r.backlogs(signers)[signers.Len()/2]
 	for signer := range signers.All() {
 		if r.claims[signer].Backlog > median+rotation {
 			signers = signers.Without(signer)
@@ -159,6 +155,26 @@ func (r *Roster) Reach(n int) time.Duration {
 		}
 	}
 	return charter.NthHighest(distances, len(distances)+1-n)
+}
+
+// Backlog returns the signing backlog that n of the signers that are present are within: that of the slowest
+// whom a transaction can't do without. A claim of [MaxClaim] is a returning signer's, and no sign of load.
+func (r *Roster) Backlog(n int) time.Duration {
+	backlogs := r.backlogs(order.Everyone(len(r.claims)) &^ r.Absent())
+	if backlogs = slices.DeleteFunc(backlogs, func(b time.Duration) bool { return b >= MaxClaim }); len(backlogs) < n {
+		return 0
+	}
+	return backlogs[n-1]
+}
+
+// backlogs returns what the signers claim, in ascending order.
+func (r *Roster) backlogs(signers order.Set) []time.Duration {
+	backlogs := make([]time.Duration, 0, signers.Len())
+	for signer := range signers.All() {
+		backlogs = append(backlogs, r.claims[signer].Backlog)
+	}
+	slices.Sort(backlogs)
+	return backlogs
 }
 
 // firstOutside returns the first signer that is not in s, if there is one.

@@ -71,3 +71,22 @@ func TestWithTwoGoneTheFurthestBehindDoNotCollect(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGroupsBacklogIsThatOfTheSlowestWhoMustSign(t *testing.T) {
+	r := NewRoster(7)
+	for signer, ms := range []time.Duration{900, 800, 0, 10, 20, 30, 300} {
+		r.Claim(signer, Claim{Backlog: ms * time.Millisecond})
+	}
+	want := func(ms time.Duration, when string) {
+		if got := r.Backlog(5); got != ms*time.Millisecond {
+			t.Errorf("%s: %v", when, got)
+		}
+	}
+	want(300, "with all present")
+	for range 8 {
+		r.Epoch(order.Everyone(7).Without(2).Without(3), 0)
+	}
+	want(900, "with two of the quick ones gone")
+	r.Claim(0, Claim{Backlog: MaxClaim})
+	want(0, "with the fifth just back")
+}

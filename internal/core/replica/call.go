@@ -141,7 +141,8 @@ func (r *Replica) hasRoom(now time.Time, c *call) bool {
 	}
 	// A lane holds what it has lately served, and what is about to go. The second gets it started.
 	beyond := l.queued - l.served.Add(now, limits.QueuedFor, 0)
-	return beyond < 0 || beyond < fillRounds*r.allowance()(c.requester)
+	rounds := min(fillRounds, int(limits.QueuedFor/2/max(r.meter.pace, 1)))
+	return beyond < 0 || beyond < rounds*r.allowance()(c.requester)
 }
 
 func (r *Replica) begin(now time.Time, c *call) {

@@ -22,6 +22,7 @@ type meter struct {
 	countedAt time.Time
 	rate      int           // requests a second, before that
 	backlog   time.Duration // of signing, smoothed
+	pace      time.Duration // as it was last set
 	speedup   float64       // see [Replica.SetSpeedup]
 
 	Waits   Waits
@@ -50,11 +51,14 @@ func (r *Replica) measure(now time.Time, planned treasury.Span) {
 		r.meter.rate = r.meter.requests * 1000 / int(elapsed.Milliseconds())
 		r.meter.requests, r.meter.countedAt = 0, now
 	}
-	r.meter.backlog += (r.cosigner.Backlog(now) - r.meter.backlog) / 16
-	r.order.SetPace(workload{
+	// The quickest signers begin each round, and it is the slowest of those that must sign who needs it long.
+	backlog := max(r.cosigner.Backlog(now), r.roster.Backlog(r.cosigner.Threshold))
+	r.meter.backlog += (backlog - r.meter.backlog) / 16
+	r.meter.pace = workload{
 		rate: r.meter.rate / r.cfg.cores() / r.gain(), quorumTime: r.order.QuorumTime(), backlog: r.meter.backlog,
 		events: r.follower.events, shared: r.shared() || r.gain() > 1, absent: r.roster.Absent(), speedup: r.meter.speedup,
-	}.pace())
+	}.pace()
+	r.order.SetPace(r.meter.pace)
 	if r.meter.stage == 0 && planned.To > planned.From {
 		r.meter.sample, r.meter.stage, r.meter.stageAt = planned.From, 1, now
 	}

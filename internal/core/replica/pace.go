@@ -12,7 +12,7 @@ import (
 // the load rises, as signing falls behind, and where messages are dear. They shorten where CPU is spare.
 const (
 	minPace     = 4 * time.Millisecond // without a speedup
-	maxPace     = 30 * time.Millisecond
+	maxPace     = 50 * time.Millisecond
 	sharedPace  = 10 * time.Millisecond  // the most while one requester's load could slow another's rounds
 	pacePerRate = 1250 * time.Nanosecond // for each request a second and core
 	dearPace    = 7 * time.Millisecond   // a round that takes longer is slow because of distance, not work
