@@ -3,7 +3,7 @@
 // It goes under TLS, which writes each record of 16 KiB by itself, after net/http has cut off the first 4 KiB.
 // On a small virtual machine a packet and its acknowledgement cost as much as several signatures.
 //
-// journal/packets.md has the figures.
+// journal/full-core.md has the figures.
 package cork
 
 import (

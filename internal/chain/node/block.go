@@ -49,8 +49,8 @@ func (a *account) nextBlock(interval time.Duration) (at time.Time) {
 // interval returns the least time from the tip to the next block. Each block costs every signer a packet, a
 // report and a link of its chain. Their rounds lengthen with the load, and they report only once in a round.
 func (t *tip) interval(least time.Duration) time.Duration {
-	perSecond := time.Duration(t.recent.Sum()) * (time.Second / rateSpan)
-	return max(least, min(perSecond*intervalPerRate, maxBusyInterval))
+	perSecond := t.recent.Sum() * int(time.Second/rateSpan)
+	return max(least, min(time.Duration(perSecond)*intervalPerRate, maxBusyInterval))
 }
 
 // maker makes blocks, and adds them to a batch.

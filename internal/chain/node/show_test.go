@@ -183,7 +183,7 @@ func TestOnlyAHeavyLoadSpacesBlocksOut(t *testing.T) {
 		for ms := range 2000 {
 			last.recent.Add(time.UnixMilli(int64(ms)), rateSpan, perSecond/1000)
 		}
-		if got := last.interval(DefaultBlockInterval); (got - want).Abs() > want/20 || last.interval(time.Second) != time.Second {
+		if got := last.interval(DefaultBlockInterval); (got-want).Abs() > want/20 || last.interval(time.Second) != time.Second {
 			t.Errorf("%d a second: %v, and not %v", perSecond, got, want)
 		}
 	}

@@ -43,13 +43,13 @@ func TestWithTwoGoneTheFurthestBehindDoNotCollect(t *testing.T) {
 	five := order.Everyone(5)
 	for name, c := range map[string]struct {
 		spare    bool
-		backlogs [5]time.Duration // in ms
+		backlogs [5]int // in ms
 		want     order.Set
 	}{
-		"before version 3": {false, [5]time.Duration{5, 900, 10, 400, 20}, five},
-		"two lag":          {true, [5]time.Duration{5, 900, 10, 400, 20}, five.Without(1).Without(3)},
-		"about level":      {true, [5]time.Duration{300, 330, 290, 340, 310}, five},
-		"two claim none":   {true, [5]time.Duration{0, 0, 300, 320, 500}, five.Without(4)},
+		"before version 3": {false, [5]int{5, 900, 10, 400, 20}, five},
+		"two lag":          {true, [5]int{5, 900, 10, 400, 20}, five.Without(1).Without(3)},
+		"about level":      {true, [5]int{300, 330, 290, 340, 310}, five},
+		"two claim none":   {true, [5]int{0, 0, 300, 320, 500}, five.Without(4)},
 	} {
 		r := NewRoster(7)
 		r.SpareLaggards = c.spare
@@ -57,7 +57,7 @@ func TestWithTwoGoneTheFurthestBehindDoNotCollect(t *testing.T) {
 			r.Epoch(five, five)
 		}
 		for signer, ms := range c.backlogs {
-			r.Claim(signer, Claim{Backlog: ms * time.Millisecond})
+			r.Claim(signer, Claim{Backlog: time.Duration(ms) * time.Millisecond})
 		}
 		var collectors order.Set
 		for seed := range uint64(200) {
@@ -74,11 +74,11 @@ func TestWithTwoGoneTheFurthestBehindDoNotCollect(t *testing.T) {
 
 func TestTheGroupsBacklogIsThatOfTheSlowestWhoMustSign(t *testing.T) {
 	r := NewRoster(7)
-	for signer, ms := range []time.Duration{900, 800, 0, 10, 20, 30, 300} {
-		r.Claim(signer, Claim{Backlog: ms * time.Millisecond})
+	for signer, ms := range []int{900, 800, 0, 10, 20, 30, 300} {
+		r.Claim(signer, Claim{Backlog: time.Duration(ms) * time.Millisecond})
 	}
-	want := func(ms time.Duration, when string) {
-		if got := r.Backlog(5); got != ms*time.Millisecond {
+	want := func(ms int, when string) {
+		if got := r.Backlog(5); got != time.Duration(ms)*time.Millisecond {
 			t.Errorf("%s: %v", when, got)
 		}
 	}
