@@ -10,7 +10,7 @@ import (
 // The bounds of [Replica.SetLeisure]. A replica starts with the lower.
 const (
 	MinLeisure = 20 * time.Millisecond
-	MaxLeisure = 500 * time.Millisecond
+	MaxLeisure = time.Second
 )
 
 // SetLeisure sets the time between rounds that nobody waits for. The longer it is, the more of their

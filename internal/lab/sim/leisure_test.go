@@ -11,7 +11,7 @@ import (
 )
 
 // prompt is far more than a few rounds and a block of the ledger take, and well short of one leisure.
-const prompt = replica.MaxLeisure / 2
+const prompt = replica.MaxLeisure / 4
 
 // newUnhurried is a calm group with the longest leisure.
 func newUnhurried(t *testing.T, coins int, edits ...func(*charter.Charter)) *calm {

@@ -8,7 +8,9 @@ import (
 )
 
 const (
-	leisurePerRound = 500 * time.Microsecond // for each round a second and core
+	// busyRounds a second, for each core, call for the longest leisure. It falls with the square of the
+	// rate, so that one group's own burst of rounds delays its events little.
+	busyRounds = 320
 	// countFor is short, or a process that was idle would be swamped by such rounds when load begins.
 	countFor = 100 * time.Millisecond
 )
@@ -31,7 +33,8 @@ func (c *roundCount) add(now time.Time, n, cores int) time.Duration {
 	defer c.mu.Unlock()
 	c.count += n
 	if elapsed := now.Sub(c.since); elapsed >= countFor {
-		c.leisure = time.Duration(float64(leisurePerRound) * float64(c.count) / elapsed.Seconds() / float64(cores))
+		busy := float64(c.count) / elapsed.Seconds() / float64(cores) / busyRounds
+		c.leisure = time.Duration(busy * busy * float64(replica.MaxLeisure))
 		c.count, c.since = 0, now
 	}
 	return min(max(c.leisure, replica.MinLeisure), replica.MaxLeisure)
