@@ -25,7 +25,7 @@ const (
 
 	// A probe costs a quiet group as many rounds as a withdrawal does, so a signer that is merely slow gets
 	// another only after this many calls.
-	picksPerProbe = 32
+	picksPerProbe = 128
 
 	// A hedge costs every signer the whole batch again, so hedges draw on a budget, counted in
 	// withdrawals. It covers what two frozen signers can swallow before they are noticed, and
