@@ -126,6 +126,22 @@ func TestCallersWithDeadlinesGetAllThatAnOverloadedGroupPays(t *testing.T) {
 	}
 }
 
+// A call that the group's last rate would make late can only be later for a stall.
+func TestRefusalsStayQuickThroughAStallInAnOverload(t *testing.T) {
+	calmly(t, nil, func(w *world) {
+		g := w.makeBusy(0)
+		time.AfterFunc(3*time.Second, func() {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.until = g.until.Add(1500 * time.Millisecond)
+		})
+		o := w.offer(5*capacity, 7, 5*time.Second)
+		if confirmed, other := o.confirmed.Load(), o.other.Load(); confirmed < 5*capacity || other > o.refusedAtOnce.Load()/50 {
+			w.Errorf("%d were confirmed, %d refused at once, and %d neither", confirmed, o.refusedAtOnce.Load(), other)
+		}
+	})
+}
+
 func TestCallersWithTimeEnoughAreNeverTurnedAway(t *testing.T) {
 	for _, limit := range []time.Duration{0, time.Minute} {
 		calmly(t, nil, func(w *world) {

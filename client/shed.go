@@ -9,11 +9,12 @@ import (
 // A lane is first come, first served. Offered more than the group can pay, it would grow until each call
 // used up its deadline there, and the group would pay only those whose callers had gone. So while a lane is
 // backed up, a call that would not finish in time is turned away, if possible before it joins. A call with no
-// deadline is never turned away, and nor is any during an outage, whose end nobody can foresee.
+// deadline is never turned away. Nor is any for an outage, whose end nobody can foresee: one that comes
+// during an overload leaves the rate as it was.
 const (
 	backedUpAfter = 50 * time.Millisecond  // the wait of a lane's oldest call, far beyond any linger
 	gaugeAfter    = 250 * time.Millisecond // of that, before the rate is believed
-	gaugeSpan     = time.Second            // the rate's memory; a spell ends after so long with no sign of it, or no answer
+	gaugeSpan     = time.Second            // the rate's memory; a spell ends after so long with no sign of it
 )
 
 var errNoTime = &Error{Code: CodeOverloaded, Message: "the group has more work than it can finish before this call's deadline"}
@@ -28,12 +29,12 @@ type gauge struct {
 // answered notes that the group has answered one of l's calls. The caller holds the book's lock.
 func (l *lane) answered(now time.Time) {
 	g := &l.gauge
-	if len(l.queue) > 0 && now.Sub(l.queue[0].queuedAt) >= backedUpAfter {
-		g.backedUp = now
-	}
-	switch {
-	case now.Sub(g.backedUp) > gaugeSpan, now.Sub(g.last) > gaugeSpan:
+	l.watch(now)
+	switch silent := now.Sub(g.last) > gaugeSpan; {
+	case silent && !g.known():
 		*g = gauge{backedUp: g.backedUp, since: now, last: now}
+	case silent: // which says nothing of the rate
+		g.last = now
 	default:
 		g.answers.Add(now, gaugeSpan, 1)
 		g.micros.Add(now, gaugeSpan, int(now.Sub(g.last).Microseconds()))
@@ -41,20 +42,32 @@ func (l *lane) answered(now time.Time) {
 	}
 }
 
+// watch notes whether l is backed up, and forgets an earlier spell.
+func (l *lane) watch(now time.Time) {
+	if now.Sub(l.gauge.backedUp) > gaugeSpan {
+		l.gauge = gauge{}
+	}
+	if len(l.queue) > 0 && now.Sub(l.queue[0].queuedAt) >= backedUpAfter {
+		l.gauge.backedUp = now
+	}
+}
+
+func (g *gauge) known() bool { return g.last.Sub(g.since) >= gaugeAfter }
+
 // timeFor returns how long the group takes to answer so many calls, and whether that is known.
-func (g *gauge) timeFor(now time.Time, calls int) (time.Duration, bool) {
-	if g.last.Sub(g.since) < gaugeAfter || now.Sub(g.last) > gaugeSpan {
+func (g *gauge) timeFor(calls int) (time.Duration, bool) {
+	if !g.known() {
 		return 0, false
 	}
 	return time.Duration(calls*g.micros.Sum()/max(g.answers.Sum(), 1)) * time.Microsecond, true
 }
 
 // foresee returns how long a call would take to finish behind so many others, if its lane is overloaded.
-func (b *book) foresee(now time.Time, c *call, ahead int) (wait time.Duration, overloaded bool) {
+func (b *book) foresee(c *call, ahead int) (wait time.Duration, overloaded bool) {
 	if c.deadline.IsZero() || len(c.lane.queue) < maxBatch { // with fewer the group could run out of work
 		return 0, false
 	}
-	wait, overloaded = c.lane.gauge.timeFor(now, ahead)
+	wait, overloaded = c.lane.gauge.timeFor(ahead)
 	if c.until == Confirmed {
 		wait += b.usual
 	}
@@ -66,7 +79,8 @@ func (b *book) unanswered() int { return b.pending - b.acked.Len() - len(b.postp
 // tooLateToJoin reports whether a new call is to be turned away. It must have half its time to spare, since
 // the rate wavers, and one that is found late only when its turn comes has waited for nothing.
 func (b *book) tooLateToJoin(now time.Time, c *call) bool {
-	wait, overloaded := b.foresee(now, c, b.unanswered())
+	c.lane.watch(now)
+	wait, overloaded := b.foresee(c, b.unanswered())
 	if !overloaded || wait <= c.deadline.Sub(now)/2 {
 		return false
 	}
@@ -75,12 +89,12 @@ func (b *book) tooLateToJoin(now time.Time, c *call) bool {
 }
 
 // worthSending reports whether a call whose turn has come can still finish. If not, the call ends, or the
-// reaper is about to end it.
+// reaper is about to end it. The rate has no say here: each dip in it would refuse calls that have waited.
 func (b *book) worthSending(now time.Time, c *call) bool {
 	if c.scope != nil && (c.scope.ctx.Err() != nil || !c.deadline.IsZero() && !now.Before(c.deadline)) {
 		return false
 	}
-	if wait, overloaded := b.foresee(now, c, b.unanswered()-len(c.lane.queue)); overloaded && wait > c.deadline.Sub(now) {
+	if wait, overloaded := b.foresee(c, 0); overloaded && wait > c.deadline.Sub(now) {
 		b.abandon(c, errNoTime)
 		return false
 	}
