@@ -25,7 +25,7 @@ _MAX_ITEMS, _MAX_BYTES = 1000, (256 << 10) - 192  # of a batch, less its frame, 
 _WINDOW, _FLOOR = 8192, 128  # withdrawals sent and not yet acknowledged; the least a batch counts
 
 # In seconds.
-_LEAST_GAP, _GAP_PER_RATE, _MOST_GAP = 0.001, 3e-6, 0.01  # 7 ms at 2,000 a second
+_LEAST_GAP, _GAP_PER_RATE, _MOST_GAP = 0.001, 5e-6, 0.011  # 11 ms from 2,000 a second
 _RATE_MEMORY = 0.1
 _BACKED_UP = 0.05  # the wait of the oldest call in the queue, far beyond any gap
 _OUTAGE = 1.0  # without an answer
