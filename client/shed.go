@@ -64,7 +64,7 @@ func (g *gauge) timeFor(calls int) (time.Duration, bool) {
 
 // foresee returns how long a call would take to finish behind so many others, if its lane is overloaded.
 func (b *book) foresee(c *call, ahead int) (wait time.Duration, overloaded bool) {
-	if c.deadline.IsZero() || len(c.lane.queue) < maxBatch { // with fewer the group could run out of work
+	if c.deadline.IsZero() || !b.plenty(c.lane) {
 		return 0, false
 	}
 	wait, overloaded = c.lane.gauge.timeFor(ahead)
@@ -72,6 +72,13 @@ func (b *book) foresee(c *call, ahead int) (wait time.Duration, overloaded bool)
 		wait += b.usual
 	}
 	return wait, overloaded
+}
+
+// plenty reports whether the group has so much work that it won't run out for a call that is turned away. A
+// slow group can have seconds of it in the batches that are out, with none in the lane.
+func (b *book) plenty(l *lane) bool {
+	takes, _ := l.gauge.timeFor(b.unanswered())
+	return len(l.queue) >= maxBatch || b.unanswered() >= 2*maxBatch && takes >= gaugeSpan
 }
 
 func (b *book) unanswered() int { return b.pending - b.acked.Len() - len(b.postponed) }
@@ -89,12 +96,12 @@ func (b *book) tooLateToJoin(now time.Time, c *call) bool {
 }
 
 // worthSending reports whether a call whose turn has come can still finish. If not, the call ends, or the
-// reaper is about to end it. The rate has no say here: each dip in it would refuse calls that have waited.
+// reaper is about to end it. It must be late even at twice the rate, or each dip would refuse calls that have waited.
 func (b *book) worthSending(now time.Time, c *call) bool {
 	if c.scope != nil && (c.scope.ctx.Err() != nil || !c.deadline.IsZero() && !now.Before(c.deadline)) {
 		return false
 	}
-	if wait, overloaded := b.foresee(c, 0); overloaded && wait > c.deadline.Sub(now) {
+	if wait, overloaded := b.foresee(c, (b.unanswered()-len(c.lane.queue))/2); overloaded && wait > c.deadline.Sub(now) {
 		b.abandon(c, errNoTime)
 		return false
 	}
