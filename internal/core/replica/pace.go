@@ -13,6 +13,7 @@ import (
 const (
 	minPace     = 4 * time.Millisecond // without a speedup
 	maxPace     = 50 * time.Millisecond
+	busyPace    = 30 * time.Millisecond  // the most without a backlog: in longer rounds, the limit on unsubmitted requests would cap the rate
 	sharedPace  = 10 * time.Millisecond  // the most while one requester's load could slow another's rounds
 	pacePerRate = 1250 * time.Nanosecond // for each request a second and core
 	dearPace    = 7 * time.Millisecond   // a round that takes longer is slow because of distance, not work
@@ -45,7 +46,7 @@ type workload struct {
 
 // pace returns the least time between two blocks.
 func (w workload) pace() time.Duration {
-	pace := max(minPace, time.Duration(w.rate)*pacePerRate)
+	pace := min(max(minPace, time.Duration(w.rate)*pacePerRate), busyPace)
 	// The order's patience with a signer that lags is counted in rounds, so those must not outrun it.
 	if w.absent == 0 {
 		pace = time.Duration(float64(pace) / max(w.speedup, 1))

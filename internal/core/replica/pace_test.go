@@ -15,6 +15,7 @@ func TestPace(t *testing.T) {
 	}{
 		"light load":         {workload{rate: 100}, 4 * ms, ms},
 		"more load":          {workload{rate: 16_000}, 20 * ms, 5 * ms},
+		"a fast machine":     {workload{rate: 50_000}, 30 * ms, 15 * ms / 2},
 		"overload":           {workload{rate: 50_000, backlog: 200 * ms}, 50 * ms, 50 * ms},
 		"slow peers":         {workload{rate: 100, quorumTime: 4 * ms}, 6 * ms, 6 * ms},
 		"distant peers":      {workload{rate: 100, quorumTime: 40 * ms}, 7 * ms, 7 * ms},
