@@ -76,3 +76,14 @@ retransmission back-off after the heal.
 - After a two-second outage, a ledger with two cores collapsed: at 2,000/s the p99 wait was 19 s, and
   a transaction cost it 1.7 ms. Several collectors sent the same transaction at once, and the ledger
   checked every copy. With copies waiting for the original, the same run had a p99 of 3.1 s and 0.3 ms.
+
+## Its own histogram
+
+`hdrhistogram-go` 1.4.0 was tried in its place, with two digits and a range of an hour, on one core of a busy machine. There is a histogram for each second, and two for each group in each stretch.
+
+| 2,000 waits, added and encoded | µs | allocated, KB | kept, KB |
+|---|---|---|---|
+| **this one** | 23, 24, 23 | 7 | under 7 |
+| the library | 142, 131, 106 | 839 | 21 |
+
+That cost would not matter. What decided it is that released reports hold these buckets, and `bench merge` must go on reading them. The library's are half as wide, so the decoder and the buckets' arithmetic would both stay, and they are most of the code.
