@@ -46,7 +46,7 @@ type call struct {
 	done      func(error)                               // nil once it has been called
 	deadline  time.Time
 	statuses  bool // the view shows requests' present statuses
-	lookup    bool // and nothing else, through [confirmations.lookUp]
+	lookup    bool // it shows only records, and reads unsettled ones through [confirmations.lookUp]
 	queued    bool
 	tried     bool      // it has been in a block
 	lookBy    time.Time // when its second looks end; zero before the first

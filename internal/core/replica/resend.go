@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"quorate/internal/core/request"
@@ -29,17 +30,8 @@ func repeats(t *treasury.Treasury, requester string, b *request.Batch) (answers 
 	return answers, nil
 }
 
-// final reports whether an answer stands for good, so that any signer may give it at any time.
-func (x *executor) final(a *request.Answer) bool {
-	if a.Status == request.Refused {
-		l := x.outcomes.At(x.agreed())
-		return l != nil && a.Number <= l.Data.requests
-	}
-	return a.Err != nil || a.Status == request.Confirmed
-}
-
-// answerRepeats takes charge of a call whose batch is all repeats, and reports whether it did. It answers
-// settled ones at once, and the others as it would a read of their statuses.
+// answerRepeats takes charge of a call whose batch is all repeats, and reports whether it did. It becomes a
+// read, even if they are all settled: the signer may have missed the removal of the batch's key.
 func (r *Replica) answerRepeats(now time.Time, c *call) bool {
 	t := r.OrderedState(now)
 	if t == nil || c.requester == "" {
@@ -53,13 +45,18 @@ func (r *Replica) answerRepeats(now time.Time, c *call) bool {
 	if answers == nil {
 		return false
 	}
-	c.batch, c.answers, c.view, c.statuses = nil, answers, c.refresh, true
-	for i := range answers {
-		if !r.final(&answers[i]) {
-			r.admit(now, c)
-			return true
+	key := c.batch.Key
+	c.batch, c.answers, c.statuses = nil, answers, slices.ContainsFunc(answers, mayBeStale)
+	c.lookup = !c.statuses
+	c.view = func(now time.Time, t *treasury.Treasury) error {
+		if _, listed := t.Rules().Policy.Requester(key[:]); listed {
+			return c.refresh(now, t)
 		}
+		for i, a := range c.answers {
+			c.answers[i] = request.Answer{Record: request.Record{ID: a.ID}, Err: treasury.ErrKeyNotListed}
+		}
+		return nil
 	}
-	c.finish(nil)
+	r.admit(now, c)
 	return true
 }

@@ -16,7 +16,8 @@ import (
 const admitGroup = 32
 
 var (
-	errKeyNotListed = request.Errorf(request.CodeKeyNotListed, "key",
+	// ErrKeyNotListed is the answer to each withdrawal of a batch whose key the policy lacks.
+	ErrKeyNotListed = request.Errorf(request.CodeKeyNotListed, "key",
 		"the policy in force names no requester with this key; the request can still be paid if the key is added")
 	errPaused = request.Errorf(request.CodePaused, "", "the operators have paused payouts; send the same id again once they resume")
 )
@@ -90,7 +91,7 @@ func (t *Treasury) sender(b *request.Batch) (string, *request.Error) {
 	}
 	name, known := t.rules.Policy().Requester(b.Key[:])
 	if !known {
-		return "", errKeyNotListed
+		return "", ErrKeyNotListed
 	}
 	return name, nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
 )
 
 // resend submits one request at a signer, and returns where its answer will be.
@@ -40,6 +41,28 @@ func TestAResendOfASettledRequestTakesNoRound(t *testing.T) {
 	}
 	if after := c.report(0).Round; after != before || c.Err != nil {
 		t.Errorf("%d rounds ran (%v)", after-before, c.Err)
+	}
+}
+
+func TestASignerThatMissedTheRemovalOfAKeyAnswersNoResendWithIt(t *testing.T) {
+	c := newCrowd(t, 100)
+	paid := c.newRequest()
+	paid.amount = 5000
+	c.resend(0, paid)
+	c.play(3 * time.Second)
+	repair := c.cut(func(from, to int) bool { return from == 0 || to == 0 })
+	policy := c.group.Charter.Policy
+	policy.Requesters = policy.Requesters[1:]
+	for member := 1; member <= c.quorum; member++ {
+		approval := c.approve(member, charter.Change{Action: charter.SetPolicy, Version: c.rules().Version, Policy: &policy})
+		c.nodes[member].call(func(p *process, now time.Time) { p.replica.Approve(now, approval, func(error) {}) })
+	}
+	c.play(500 * time.Millisecond)
+	a := c.resend(0, paid)
+	c.play(100 * time.Millisecond)
+	repair()
+	if c.play(3 * time.Second); a.Status != request.Unknown || a.Err == nil || a.Err.Code != request.CodeKeyNotListed || c.Err != nil {
+		t.Errorf("the answer is %+v (%v)", a, c.Err)
 	}
 }
 
