@@ -8,7 +8,7 @@ A confirmation that goes through the order waits for a block and three more roun
 | The same, with every read checking the ledger | Reads stop when the ledger does, and signers with different chain nodes still disagree. |
 | Answer once five signers' blocks have marked the ledger position | Chosen. |
 
-The cost falls on reads. A read of an unfinished request must wait until the ordered position has reached the marks of five signers, from blocks made after it began. I first planned a separate question to the peers for that. It isn't needed: every block two rounds after the epoch that ordered the read's own block must be younger than the read. A retry's answer shows a status too, so it waits at the same gate; that was easy to miss. The planted bug `no-gate.patch` shows that the simulation notices if the gate goes.
+The cost falls on reads. A read of an unfinished request must wait until the ordered position has reached the marks of five signers, from blocks made after it began. I first planned a separate question to the peers for that. It isn't needed: every block two rounds after the epoch that ordered the read's own block must be younger than the read. (Lookups have since got [that question](read-index.md) after all, to save rounds.) A retry's answer shows a status too, so it waits at the same gate; that was easy to miss. The planted bug `no-gate.patch` shows that the simulation notices if the gate goes.
 
 `experiments/variants/confirm-through-order.patch` is the other side. At 2,000/s on one busy machine, three runs each, in ms:
 

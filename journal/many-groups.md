@@ -105,6 +105,6 @@ With the fast commit, on machines that were slower than those above: 0.2.0 had a
 
 - A quarter of the epochs took four rounds or more, because a full host is late at random. So a request took 3.7 rounds to order, and the fast commit was rare. Four times the linger cut the rounds to 250 and the CPU by a tenth, but the waits rose, and so did the probes, from 300 messages a second to 700.
 - Confirmations outside rounds, which took a lone request from 12 rounds to 4 in a prototype, could save at most the 19 and some of the 101 here. They were not built.
-- The largest avoidable part is reads. A read could ask five signers for their latest round and mark, in one round trip with no signature or sync, and wait until it has planned that far. That changes the proof of promise 4, and has not been built.
+- The largest avoidable part is reads. A read could ask five signers for their latest round and mark, in one round trip with no signature or sync, and wait until it has planned that far. That changes the proof of promise 4, and was [built later](read-index.md).
 
 So 100 groups are missed, and nothing here was kept.
