@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -97,12 +98,16 @@ func BenchmarkNewID(b *testing.B) {
 	b.Run("no file", func(b *testing.B) { benchmarkLookups(b, x, disk, false) })
 	cache, cpu := NewBudget(DefaultBudget).NewCache(dir, nil, mimicSnapshot{newMimic(), x}, slog.Default()), processTime()
 	defer func() { _ = cache.Close() }()
+	cache.cached = math.MaxInt64
 	x.Use(cache)
 	x.refresh(true)
 	cache.Wait()
 	b.Logf("rows of %d bytes; writing the file took %v of CPU", cache.file.Load().rowSize, processTime()-cpu)
 	b.Run("in turn", func(b *testing.B) { benchmarkLookups(b, x, disk, false) })
 	b.Run("overlapped", func(b *testing.B) { benchmarkLookups(b, x, disk, true) })
+	_, cache.cached = cache.Close(), 0
+	x.Use(cache)
+	b.Run("direct", func(b *testing.B) { benchmarkLookups(b, x, disk, true) })
 }
 
 func benchmarkLookups(b *testing.B, x *Index, disk *mimic, overlap bool) {
