@@ -96,12 +96,12 @@ func (b *book) tooLateToJoin(now time.Time, c *call) bool {
 }
 
 // worthSending reports whether a call whose turn has come can still finish. If not, the call ends, or the
-// reaper is about to end it. It must be late even at twice the rate, or each dip would refuse calls that have waited.
+// reaper is about to end it.
 func (b *book) worthSending(now time.Time, c *call) bool {
 	if c.scope != nil && (c.scope.ctx.Err() != nil || !c.deadline.IsZero() && !now.Before(c.deadline)) {
 		return false
 	}
-	if wait, overloaded := b.foresee(c, (b.unanswered()-len(c.lane.queue))/2); overloaded && wait > c.deadline.Sub(now) {
+	if wait, overloaded := b.foresee(c, b.unanswered()-len(c.lane.queue)); overloaded && wait > c.deadline.Sub(now) {
 		b.abandon(c, errNoTime)
 		return false
 	}
