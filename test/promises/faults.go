@@ -138,9 +138,13 @@ func newFaults(ctx context.Context, s *session, c *cluster) *faults {
 func (f *faults) inject() error {
 	var deck []episode
 	for f.hold(); f.rec.now() < f.duration && f.err == nil && f.ctx.Err() == nil; deck = deck[1:] {
-		if len(deck) == 0 && f.absence > 0 {
+		switch {
+		case len(deck) > 0:
+		case f.absence > 0:
 			deck = heavyEpisodes
-		} else if len(deck) == 0 {
+		case f.logFlips > 0:
+			deck = logEpisodes
+		default:
 			minor := f.random.Perm(len(minorEpisodes))
 			for i, major := range f.random.Perm(len(majorEpisodes)) {
 				deck = append(deck, majorEpisodes[major], minorEpisodes[minor[i%len(minor)]])

@@ -80,7 +80,7 @@ func (j *judge) add(e entry) {
 		if j.Upgrades {
 			j.currentFrom = never
 		}
-		j.noQuorum, j.outages = j.noQuorum.since(j.Start), j.outages.since(j.Start)
+		j.noQuorum, j.outages, j.calms = j.noQuorum.since(j.Start), j.outages.since(j.Start), j.calms.since(j.Start)
 	case kindSubmit, kindForged, kindStatus, kindList, kindEvents, kindBalance, kindConfirmations, kindFuture:
 		j.addCall(&e)
 	case kindHistory:
@@ -127,6 +127,7 @@ func (j *judge) finish() *verdict {
 	j.checkSharing()
 	j.checkRestore()
 	j.checkHealth()
+	j.checkCalms()
 	if j.end == nil {
 		j.violate(incomplete, "the record stops before the ledger's transactions are all in it")
 	} else {

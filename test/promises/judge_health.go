@@ -10,16 +10,21 @@ import (
 
 // A healthLog is what the judge keeps of the signers' health, once they all run the present program.
 type healthLog struct {
-	answers []entry
-	blames  []time.Duration // until an idler was named
-	repairs int
-	slowest time.Duration // from a repair until all were well
-	stalest time.Duration // how long ago the group had passed a ready signer's epoch
+	answers  []entry
+	blames   []time.Duration // until an idler was named
+	repairs  int
+	slowest  time.Duration // from a repair until all were well
+	recovery time.Duration // from a repair in a timeline until all were ready
+	stalest  time.Duration // how long ago the group had passed a ready signer's epoch
 }
 
 func (l healthLog) String() string {
-	return fmt.Sprintf("%d answers; ready at most %.2fs behind; all well within %.2fs of %d repairs; idlers named in %v",
+	text := fmt.Sprintf("%d answers; ready at most %.2fs behind; all well within %.2fs of %d repairs; idlers named in %v",
 		len(l.answers), l.stalest.Seconds(), l.slowest.Seconds(), l.repairs, l.blames)
+	if l.recovery > 0 {
+		text += fmt.Sprintf("; all ready within %.2fs", l.recovery.Seconds())
+	}
+	return text
 }
 
 func (j *judge) addHealth(e *entry) {

@@ -25,7 +25,8 @@ const promisedWait = 10 * time.Second
 
 type options struct {
 	program, dir, treasury, out   string
-	upgradeFrom                   string
+	upgradeFrom, damage           string
+	logFlips, liars               int
 	rate, coins, shareUpTo, flips int
 	vectorSigners, linkMbits      int
 	seed                          uint64
@@ -47,7 +48,10 @@ func main() {
 	flag.DurationVar(&o.linkDelay, "link-delay", 0, "without --dir: how long bytes take from a signer to another, or to the ledger, each way")
 	flag.IntVar(&o.linkMbits, "link-mbits", 0, "without --dir: Mbit/s that each connection of a signer to another, or to the ledger, carries each way (default: no limit)")
 	flag.IntVar(&o.flips, "flips", 4, "without --dir: bits to flip each time that a disk is damaged")
-	flag.IntVar(&o.vectorSigners, "vector-signing", 0, "without --dir: how many signers use vector signing, once they run --quorate")
+	flag.IntVar(&o.logFlips, "log-flips", 0, "without --dir: in place of the usual faults, flip this many bits in each log of many signers at once")
+	flag.StringVar(&o.damage, "damage", "", "only apply --flips and --log-flips to this data `folder` of a test fleet's signer, and exit")
+	flag.IntVar(&o.liars, "liars", 0, "without --dir: in place of the usual faults, the last 1 or 2 members run twice, and give false answers")
+	flag.IntVar(&o.vectorSigners, "vector-signing", 0, "how many signers use vector signing, once they run --quorate; with --dir, the first so many must")
 	flag.DurationVar(&o.absence, "absence", 0, "without --dir: in place of the usual faults, flood the group, resend known requests, and keep two signers away this long")
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the requests")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "how long to send new withdrawals")
@@ -58,6 +62,13 @@ func main() {
 	flag.Var(&o.terms.noQuorum, "no-quorum", "`FROM-TO` in which there surely was no quorum, as times into the load (40s-55s) or Unix seconds; repeatable")
 	flag.Var(&o.terms.outages, "outage", "`FROM-TO` in which the quorum or the ledger may have been away; repeatable")
 	flag.Parse()
+	if o.damage != "" {
+		if err := damageFolder(o); err != nil {
+			fmt.Fprintln(os.Stderr, "promises:", err)
+			os.Exit(3)
+		}
+		return
+	}
 	if o.out == "" || flag.NArg() > 0 || o.program == "" && o.dir != "" || o.upgradeFrom != "" && (o.dir != "" || o.upgradeFrom == o.program) || o.rate < 1 || o.duration <= 0 || o.faultLength <= 0 {
 		fmt.Fprintln(os.Stderr, "give --out, --quorate if you give --dir, another program and no --dir with --upgrade-from, and a positive rate and durations")
 		flag.Usage()
@@ -93,6 +104,9 @@ func check(ctx context.Context, o options) (*verdict, error) {
 	}
 	if errors.Is(runErr, os.ErrExist) {
 		return nil, runErr
+	}
+	if err := o.terms.readTimeline(filepath.Join(o.out, timelineFile)); err != nil {
+		return nil, errors.Join(runErr, err)
 	}
 	j := newJudge(o.terms)
 	if err := readRecord(filepath.Join(o.out, recordFile), j.add); err != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"compress/gzip"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 const (
 	recordFile    = "record.jsonl.gz"
+	timelineFile  = "timeline.txt"
 	recordVersion = 2
 )
 
@@ -160,6 +162,7 @@ func (r *recorder) close() error {
 	return errors.Join(r.err, r.zip.Close(), r.buf.Flush(), r.file.Close())
 }
 
+// readRecord passes on the entries in order. It decodes them on all cores, since that is most of judging.
 func readRecord(path string, each func(entry)) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -170,17 +173,54 @@ func readRecord(path string, each func(entry)) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	lines := json.NewDecoder(zip)
-	for n := 1; ; n++ {
-		var e entry
-		if err := lines.Decode(&e); err == io.EOF && n > 1 {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("%s, line %d: %w", path, n, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	n := 0
+	for pending := range decodeLines(ctx, bufio.NewReaderSize(zip, 1<<20)) {
+		d := <-pending
+		if n++; d.err != nil {
+			return fmt.Errorf("%s, line %d: %w", path, n, d.err)
 		}
-		if n == 1 && (e.Header == nil || e.Header.Version != recordVersion) {
+		if n == 1 && (d.Header == nil || d.Header.Version != recordVersion) {
 			return fmt.Errorf("%s is not a record of version %d", path, recordVersion)
 		}
-		each(e)
+		each(d.entry)
 	}
+	if n == 0 {
+		return fmt.Errorf("%s is empty", path)
+	}
+	return nil
+}
+
+type decoded struct {
+	entry
+	err error
+}
+
+// decodeLines gives a channel for each line, on which its entry will come.
+func decodeLines(ctx context.Context, lines *bufio.Reader) <-chan chan decoded {
+	ahead := make(chan chan decoded, 256)
+	go func() {
+		defer close(ahead)
+		for {
+			line, err := lines.ReadBytes('\n')
+			if err == io.EOF && len(line) == 0 {
+				return
+			}
+			pending := make(chan decoded, 1)
+			go func() {
+				d := decoded{err: err}
+				if err == nil {
+					d.err = json.Unmarshal(line, &d.entry)
+				}
+				pending <- d
+			}()
+			select {
+			case ahead <- pending:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return ahead
 }

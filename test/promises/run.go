@@ -60,6 +60,11 @@ func run(ctx context.Context, o options, c *cluster) (err error) {
 	err = s.load(ctx, c)
 	if err == nil && c != nil {
 		err = newFaults(ctx, s, c).aftermath()
+	} else if err == nil {
+		f := newFaults(ctx, s, nil)
+		f.recorded = s.book.size()
+		f.readAllAges(true)
+		err = f.err
 	}
 	return errors.Join(err, s.rec.close())
 }

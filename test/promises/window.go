@@ -16,6 +16,7 @@ type terms struct {
 	noticeWithin        time.Duration
 	noQuorum            windows // there surely was none
 	outages             windows // the quorum or the ledger may have been away
+	calms               windows // nothing was wrong, after faults from outside
 }
 
 type window struct{ from, to time.Duration }
