@@ -10,6 +10,13 @@ import (
 // aftermath plays the acts that follow the load of a local run, in a calm group whose upgrade is over.
 func (f *faults) aftermath() error {
 	f.current, f.recorded = true, f.book.size()
+	if f.liars { // the other acts lose disks
+		f.kill(f.random.Perm(signers))
+		f.repair()
+		f.readAllAges(true)
+		f.rec.add(entry{Kind: kindLies, Count: f.cluster.lies.Load()})
+		return f.err
+	}
 	for _, act := range []func(){f.oldReceipts, f.stolenKey, f.rottenDisks} {
 		if act(); f.err != nil {
 			return f.err
@@ -35,7 +42,7 @@ func (f *faults) rottenDisks() {
 }
 
 func (f *faults) readAllAges(owed bool) {
-	for signer := range signers {
+	for signer := range f.api.signers {
 		var items []item
 		for range 200 {
 			items = append(items, item{N: f.random.IntN(f.recorded)})

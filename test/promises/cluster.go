@@ -7,18 +7,22 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 )
 
-// The nodes of a local run are the signers, then the ledger.
+// The nodes of a local run are the signers, then the ledger, and then any liars' twins.
 const (
 	signers    = 7
 	ledgerNode = signers
 	nodes      = signers + 1
+	allNodes   = nodes + liars
 
 	ledgerDelay = "100ms"
 )
@@ -32,20 +36,24 @@ api.listen = %[3]q
 
 [[group]]
 treasury = "main"
-keys = "hosts/n%[1]d/main.key"
+keys = "hosts/n%[4]d/main.key"
 `
 
 // A cluster is a 5-of-7 group and its ledger, as real processes on this machine.
 type cluster struct {
 	dir, logs string
-	programs  [nodes]string
+	programs  [allNodes]string
 	basePort  int
 	claim     net.Listener
 	net       *network
-	running   [nodes]*process
+	running   [allNodes]*process
 
 	program       string // under test
 	vectorSigners int    // the first so many, once they run it
+
+	liars  bool
+	fronts []*http.Server
+	lies   atomic.Int64 // that those have told
 }
 
 type process struct {
@@ -64,8 +72,8 @@ func runLocal(ctx context.Context, o options) error {
 // withCluster runs a new cluster until use returns. The logs stay, and the data doesn't.
 func withCluster(ctx context.Context, o options, use func(*cluster) error) (err error) {
 	c := &cluster{dir: filepath.Join(o.out, "cluster"), logs: filepath.Join(o.out, "logs"), net: newNetwork(o.linkDelay, o.linkMbits), vectorSigners: o.vectorSigners}
-	c.program = o.program
-	for node := range nodes {
+	c.program, c.liars = o.program, o.liars
+	for node := range allNodes {
 		c.programs[node] = cmp.Or(o.upgradeFrom, o.program)
 	}
 	if err := errors.Join(os.Mkdir(c.logs, 0o755), os.Mkdir(c.dir, 0o700)); err != nil {
@@ -75,8 +83,11 @@ func withCluster(ctx context.Context, o options, use func(*cluster) error) (err 
 		return err
 	}
 	defer func() {
-		for node := range nodes {
+		for node := range allNodes {
 			err = errors.Join(err, c.kill(node))
+		}
+		for _, front := range c.fronts {
+			err = errors.Join(err, front.Close())
 		}
 		c.net.close()
 		err = errors.Join(err, c.claim.Close(), os.RemoveAll(c.dir))
@@ -114,11 +125,24 @@ func (c *cluster) found(ctx context.Context, coins int) error {
 		if err := c.configure(signer); err != nil {
 			return err
 		}
-		if err := errors.Join(quorate(ctx, c.programs[signer], "init", "--config", c.config(signer)), c.start(signer)); err != nil {
+		if err := quorate(ctx, c.programs[signer], "init", "--config", c.config(signer)); err != nil {
 			return err
 		}
 	}
-	return nil
+	if c.liars {
+		err = c.foundTwins()
+	}
+	for node := range c.size() {
+		err = errors.Join(err, c.start(node))
+	}
+	return err
+}
+
+func (c *cluster) size() int {
+	if c.liars {
+		return allNodes
+	}
+	return nodes
 }
 
 func (c *cluster) place(ctx context.Context, coins int) error {
@@ -137,13 +161,13 @@ func (c *cluster) place(ctx context.Context, coins int) error {
 // lie below the ports of "quorate dev" and those that the system hands out. Listening on a block's
 // last port, which no node uses, claims it against other runs of this program.
 func (c *cluster) choosePorts() (err error) {
-	const firstPort, blockSize, blocks = 8000, 3*nodes + 1, 80
+	const firstPort, blockSize, blocks = 8000, 3*allNodes + 1, 64
 	for _, block := range rand.Perm(blocks) {
 		c.basePort = firstPort + block*blockSize
-		if c.claim, err = net.Listen("tcp", loopback(c.port(nodes))); err != nil {
+		if c.claim, err = net.Listen("tcp", loopback(c.port(allNodes))); err != nil {
 			continue
 		}
-		for port := c.basePort; port < c.port(nodes) && err == nil; port++ {
+		for port := c.basePort; port < c.port(allNodes) && err == nil; port++ {
 			var listener net.Listener
 			if listener, err = net.Listen("tcp", loopback(port)); err == nil {
 				err = listener.Close()
@@ -165,10 +189,10 @@ func (c *cluster) configure(signer int) error {
 	}
 	directory := string(shared)
 	for node := range nodes {
-		if node == signer {
+		target := loopback(c.port(node))
+		if node == memberOf(signer) {
 			continue
 		}
-		target := loopback(c.port(node))
 		proxy, err := c.net.link(signer, node, target)
 		if err != nil {
 			return err
@@ -179,7 +203,10 @@ func (c *cluster) configure(signer int) error {
 }
 
 func (c *cluster) writeConfig(signer int) error {
-	config := fmt.Sprintf(signerConfig, signer, loopback(c.port(signer)), loopback(c.port(signer)+1))
+	config := fmt.Sprintf(signerConfig, signer, loopback(c.port(signer)), loopback(c.port(signer)+1), memberOf(signer))
+	if c.liars {
+		config = fmt.Sprintf("admin.listen = %q\n", c.admin(signer)) + config
+	}
 	if signer < c.vectorSigners && c.programs[signer] == c.program {
 		config = "vector_signing = true\n" + config
 	}
@@ -189,6 +216,8 @@ func (c *cluster) writeConfig(signer int) error {
 func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 
 func (c *cluster) port(node int) int { return c.basePort + 3*node }
+
+func (c *cluster) admin(signer int) string { return loopback(c.port(signer) + 2) }
 
 func (c *cluster) data(node int) string { return filepath.Join(c.dir, fmt.Sprint("data-", node)) }
 
@@ -233,9 +262,15 @@ func (c *cluster) spawn(node int, args ...string) error {
 
 func (c *cluster) signal(node int, signal syscall.Signal) error {
 	p := c.running[node]
+	if p == nil {
+		return nil
+	}
 	if err := p.cmd.Process.Signal(signal); err != nil {
 		<-p.ended
 		c.running[node] = nil
+		if c.liars && slices.Contains(allFaces, node) {
+			return nil // a liar is promised nothing
+		}
 		return fmt.Errorf("node %d ended by itself (%v); see %s", node, p.cmd.ProcessState, c.logs)
 	}
 	return nil

@@ -152,7 +152,7 @@ func (f *faults) rot(action string, victims []int, do func(rot) error) {
 // checkNothingSetAside fails the run if a signer gave up its data. No fault of a run is a reason to, and
 // the signer's answers would not show that it has derived another state than its peers.
 func (f *faults) checkNothingSetAside() {
-	for signer := range signers {
+	for signer := range f.api.signers {
 		found, err := filepath.Glob(filepath.Join(f.cluster.data(signer), "*", "damaged"))
 		if f.must(err); len(found) > 0 {
 			f.must(fmt.Errorf("signer %d has set its data aside; see %s", signer, f.cluster.logs))

@@ -144,6 +144,8 @@ func (f *faults) inject() error {
 			deck = heavyEpisodes
 		case f.logFlips > 0:
 			deck = logEpisodes
+		case f.liars:
+			deck = liarEpisodes
 		default:
 			minor := f.random.Perm(len(minorEpisodes))
 			for i, major := range f.random.Perm(len(majorEpisodes)) {
@@ -151,7 +153,7 @@ func (f *faults) inject() error {
 			}
 		}
 		f.upgradeSome()
-		deck[0](f, f.random.Perm(signers))
+		deck[0](f, f.random.Perm(len(f.api.signers)))
 		f.repair()
 	}
 	for !f.current && f.err == nil && f.ctx.Err() == nil {
@@ -164,15 +166,18 @@ func (f *faults) inject() error {
 func (f *faults) repair() {
 	f.rec.note(kindFault, "repair")
 	f.cluster.net.heal()
-	for node := range nodes {
+	for node := range f.cluster.size() {
 		f.must(f.cluster.start(node))
 	}
 	f.over()
-	for signer := range signers {
+	for signer := range f.api.signers {
 		f.awaitReady(signer)
 	}
 	f.awaitHealth()
 	f.checkNothingSetAside()
+	if f.liars {
+		f.noteTwins()
+	}
 	f.hold()
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"regexp"
@@ -77,18 +76,10 @@ func TestASignerThatFrozeWhileIdleGivesNoStaleAnswer(t *testing.T) {
 
 // serveAdmin restarts a signer with an admin address, and returns that.
 func (c *cluster) serveAdmin(signer int) (url string, err error) {
-	address := loopback(c.port(signer) + 2)
+	address := c.admin(signer)
 	config, err := os.ReadFile(c.config(signer))
 	config = append(fmt.Appendf(nil, "admin.listen = %q\n", address), config...)
 	return "http://" + address, errors.Join(err, c.kill(signer), os.WriteFile(c.config(signer), config, 0o600), c.start(signer))
-}
-
-func readBody(resp *http.Response, err error) (string, error) {
-	if err != nil {
-		return "", err
-	}
-	data, err := io.ReadAll(resp.Body)
-	return string(data), errors.Join(err, resp.Body.Close())
 }
 
 func wantMatch(t *testing.T, url, pattern string) {

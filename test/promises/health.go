@@ -41,6 +41,7 @@ func (s *session) askHealth(ctx context.Context, signer int) health {
 	if err != nil {
 		return health{}
 	}
+	h.Peers = h.Peers[:min(len(h.Peers), len(s.api.signers))] // liars may be named
 	e.Return, e.Health = s.rec.now(), &h
 	s.rec.add(e)
 	return h
@@ -54,7 +55,7 @@ func (f *faults) awaitHealth() {
 	e := entry{Kind: kindWell, Call: f.rec.now()}
 	signer := 0
 	eventually(f.ctx, func() bool {
-		for ; signer < signers; signer++ {
+		for ; signer < len(f.api.signers); signer++ {
 			if h := f.askHealth(f.ctx, signer); !h.well() {
 				e.Note = fmt.Sprintf("signer %d said %+v", signer, h)
 				noFunds := slices.ContainsFunc(h.Stalls, func(s stall) bool { return s.Cause == "no-funds" })

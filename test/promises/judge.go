@@ -38,6 +38,7 @@ type judge struct {
 	rules    ruleLog
 	restore  restoreLog
 	health   healthLog
+	liars    liarLog
 
 	currentFrom time.Duration // when the last older program was gone
 
@@ -95,6 +96,8 @@ func (j *judge) add(e entry) {
 		j.addHeld(&e)
 	case kindHealth, kindWell, kindBlame:
 		j.addHealth(&e)
+	case kindHearsay, kindCommand, kindTwins, kindLies:
+		j.addLiars(&e)
 	case kindUpgraded:
 		j.currentFrom = e.Call
 	case kindHead:
@@ -128,6 +131,7 @@ func (j *judge) finish() *verdict {
 	j.checkRestore()
 	j.checkHealth()
 	j.checkCalms()
+	j.checkLiars()
 	if j.end == nil {
 		j.violate(incomplete, "the record stops before the ledger's transactions are all in it")
 	} else {
@@ -185,7 +189,7 @@ func (j *judge) describe(acknowledged, refusals, duringOutage int, waits []time.
 			j.receipts.count, j.receipts.bound, j.receipts.batches, j.receipts.fresh, j.receipts.announced, j.receipts.old),
 		"health": j.health.String(),
 		"rules":  j.rules.String(),
-		"run":    fmt.Sprintf("%d calls, %d of them failed, %d as overloaded; %d steps of faults", t.calls, t.unanswered, t.overloaded, t.faults),
+		"run":    fmt.Sprintf("%d calls, %d of them failed, %d as overloaded; %d steps of faults%v", t.calls, t.unanswered, t.overloaded, t.faults, j.liars),
 	}
 }
 

@@ -174,7 +174,7 @@ func (j *judge) observe(e *entry, res result) (*request, status) {
 	}
 	r := j.request(n)
 	r.firstReturn[st].keepEarliest(heard)
-	if e.streamed() { // an event tells of the past, so it can't be out of date
+	if e.streamed() || e.Kind == kindHearsay { // an event or a receipt tells of the past, so it can't be out of date
 		j.tally.events++
 	} else {
 		j.tally.reads++

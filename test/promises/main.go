@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -26,7 +27,8 @@ const promisedWait = 10 * time.Second
 type options struct {
 	program, dir, treasury, out   string
 	upgradeFrom, damage           string
-	logFlips, liars               int
+	liars                         bool
+	logFlips                      int
 	rate, coins, shareUpTo, flips int
 	vectorSigners, linkMbits      int
 	seed                          uint64
@@ -50,7 +52,7 @@ func main() {
 	flag.IntVar(&o.flips, "flips", 4, "without --dir: bits to flip each time that a disk is damaged")
 	flag.IntVar(&o.logFlips, "log-flips", 0, "without --dir: in place of the usual faults, flip this many bits in each log of many signers at once")
 	flag.StringVar(&o.damage, "damage", "", "only apply --flips and --log-flips to this data `folder` of a test fleet's signer, and exit")
-	flag.IntVar(&o.liars, "liars", 0, "without --dir: in place of the usual faults, the last 1 or 2 members run twice, and give false answers")
+	flag.BoolVar(&o.liars, "liars", false, "without --dir: in place of the usual faults, two members run twice, and give false answers")
 	flag.IntVar(&o.vectorSigners, "vector-signing", 0, "how many signers use vector signing, once they run --quorate; with --dir, the first so many must")
 	flag.DurationVar(&o.absence, "absence", 0, "without --dir: in place of the usual faults, flood the group, resend known requests, and keep two signers away this long")
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the requests")
@@ -72,6 +74,10 @@ func main() {
 	if o.out == "" || flag.NArg() > 0 || o.program == "" && o.dir != "" || o.upgradeFrom != "" && (o.dir != "" || o.upgradeFrom == o.program) || o.rate < 1 || o.duration <= 0 || o.faultLength <= 0 {
 		fmt.Fprintln(os.Stderr, "give --out, --quorate if you give --dir, another program and no --dir with --upgrade-from, and a positive rate and durations")
 		flag.Usage()
+		os.Exit(2)
+	}
+	if modes := []bool{o.dir != "", o.absence > 0, o.logFlips > 0, o.liars}; len(slices.DeleteFunc(modes, func(on bool) bool { return !on })) > 1 || o.liars && o.upgradeFrom != "" {
+		fmt.Fprintln(os.Stderr, "give at most one of --dir, --absence, --log-flips and --liars, and no --upgrade-from with --liars")
 		os.Exit(2)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

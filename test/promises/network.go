@@ -2,7 +2,9 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -14,8 +16,17 @@ type network struct {
 	byteTime  time.Duration // what a byte takes on each connection, each way
 	mu        sync.Mutex
 	changed   *sync.Cond
-	cuts      [nodes][nodes]bool // by sender, then receiver
+	cuts      [allNodes][allNodes]bool // by sender, then receiver
 	listeners []net.Listener
+
+	twins  map[int]string    // their addresses, by node
+	second []int             // the nodes on the twins' side; nil: there are no sides
+	calls  map[net.Conn]call // open ones
+}
+
+// A call is a connection from a node to a member, and the node that it came through to.
+type call struct {
+	from, to, reached int
 }
 
 // A chunk is bytes on their way.
@@ -25,7 +36,7 @@ type chunk struct {
 }
 
 func newNetwork(delay time.Duration, mbits int) *network {
-	n := &network{delay: delay}
+	n := &network{delay: delay, twins: map[int]string{}, calls: map[net.Conn]call{}}
 	if mbits > 0 {
 		n.byteTime = 8 * time.Microsecond / time.Duration(mbits)
 	}
@@ -53,18 +64,67 @@ func (n *network) link(from, to int, target string) (string, error) {
 }
 
 func (n *network) connect(from, to int, near net.Conn, target string) {
+	n.mu.Lock()
+	reached := n.route(from, to)
+	n.calls[near] = call{from, to, reached}
+	to, target = reached, cmp.Or(n.twins[reached], target)
+	n.mu.Unlock()
+	defer func() {
+		_ = near.Close()
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		delete(n.calls, near)
+	}()
+	if to == nobody {
+		return
+	}
 	n.await(from, to)
 	far, err := net.DialTimeout("tcp", target, time.Second)
 	if err != nil {
-		_ = near.Close()
 		return
 	}
 	go n.carry(from, to, near, far)
-	n.carry(to, from, far, near)
+	<-n.carry(to, from, far, near)
 }
 
-// carry copies one direction, and then its end.
-func (n *network) carry(from, to int, source, sink net.Conn) {
+const nobody = -1
+
+// route returns the node that answers when from calls the member to.
+func (n *network) route(from, to int) int {
+	second := slices.Contains(n.second, from)
+	switch liar := slices.Index(firstFaces, to); {
+	case n.second == nil || to == ledgerNode:
+		return to
+	case liar >= 0 && second:
+		return secondFaces[liar]
+	case slices.Contains(allFaces, from) && second != slices.Contains(n.second, to):
+		return nobody
+	default:
+		return to
+	}
+}
+
+// addTwin puts a node on the second side.
+func (n *network) addTwin(node int, address string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.twins[node], n.second = address, append(n.second, node)
+}
+
+// setSides ends the connections that would now go elsewhere.
+func (n *network) setSides(second []int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.second = second
+	for near, c := range n.calls {
+		if n.route(c.from, c.to) != c.reached {
+			_ = near.Close()
+		}
+	}
+}
+
+// carry copies one direction, and then its end. The channel closes once that has arrived.
+func (n *network) carry(from, to int, source, sink net.Conn) <-chan struct{} {
 	const chunksInMillisecond = 16
 	underway, ended := make(chan chunk, chunksInMillisecond*n.delay.Milliseconds()), make(chan struct{})
 	defer close(underway)
@@ -85,10 +145,10 @@ func (n *network) carry(from, to int, source, sink net.Conn) {
 		select {
 		case underway <- chunk{bytes.Clone(buf[:size]), time.Now().Add(n.delay)}:
 		case <-ended:
-			return
+			return ended
 		}
 		if err != nil {
-			return
+			return ended
 		}
 	}
 }
@@ -122,10 +182,22 @@ func (n *network) cut(senders, receivers []int) {
 	}
 }
 
+// mend undoes the cuts among some nodes.
+func (n *network) mend(some []int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, from := range some {
+		for _, to := range some {
+			n.cuts[from][to] = false
+		}
+	}
+	n.changed.Broadcast()
+}
+
 func (n *network) heal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.cuts = [nodes][nodes]bool{}
+	n.cuts = [allNodes][allNodes]bool{}
 	n.changed.Broadcast()
 }
 

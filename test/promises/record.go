@@ -48,6 +48,12 @@ const (
 	kindTx            = "transaction"
 	kindEnd           = "end" // the ledger's totals and each signer's balance, once all has settled
 
+	// These are in runs with liars.
+	kindHearsay = "hearsay" // a submission to a liar, and its answer
+	kindCommand = "command" // the program's own, named in Path
+	kindTwins   = "twins"   // Signer has caught Member signing twice
+	kindLies    = "lies"    // the Count of false answers that commands got
+
 	// These follow the end of a local run.
 	kindHeld     = "held"     // all that is shown of Items, whose key was removed in a pause
 	kindReleased = "released" // and once it is listed again
@@ -83,6 +89,10 @@ type entry struct {
 	After     uint64      `json:"after,omitempty"`  // the stream's sequence or position before this entry
 	Cursor    uint64      `json:"cursor,omitempty"` // or the position
 
+	Member int   `json:"member,omitempty"`
+	Exit   int   `json:"exit,omitempty"`
+	Count  int64 `json:"count,omitempty"`
+
 	Header    *header       `json:"header,omitempty"`
 	Totals    *totals       `json:"totals,omitempty"`
 	Minted    int64         `json:"minted,omitempty"`
@@ -109,6 +119,7 @@ type header struct {
 	Fingerprint []byte `json:"fingerprint"`        // the charter's
 	Upgrades    bool   `json:"upgrades,omitempty"` // the group begins with an older program
 
+	Liars         int `json:"liars,omitempty"`          // the last so many members, whom the clients leave out
 	VectorSigners int `json:"vector_signers,omitempty"` // the first so many were told to use vector signing
 }
 

@@ -43,6 +43,12 @@ func run(ctx context.Context, o options, c *cluster) (err error) {
 		return err
 	}
 	g.setAudience(fingerprint)
+	if o.liars { // one signer's word counts only if it is honest
+		g.signers = g.signers[:honest]
+		if err := c.serveLies(o.seed, g.listed.Name); err != nil {
+			return err
+		}
+	}
 	s := &session{options: o, api: newAPI(g), ledger: newLedger(g), tag: runTag(rand.Uint32()), slots: newSlots(len(g.signers))}
 	opening, err := s.prepare(ctx)
 	if err != nil {
@@ -51,7 +57,7 @@ func run(ctx context.Context, o options, c *cluster) (err error) {
 	s.rec, err = newRecorder(filepath.Join(o.out, recordFile), header{
 		Version: recordVersion, Start: time.Now(), Tag: s.tag, Script: g.script, Threshold: g.threshold,
 		Opening: opening, Cursor: s.startCursor, Address: g.address, Members: g.members, Requester: g.listed,
-		Fingerprint: fingerprint, Upgrades: o.upgradeFrom != "", VectorSigners: o.vectorSigners,
+		Fingerprint: fingerprint, Upgrades: o.upgradeFrom != "", VectorSigners: o.vectorSigners, Liars: len(g.members) - len(g.signers),
 	})
 	if err != nil {
 		return err
@@ -81,6 +87,12 @@ func (s *session) load(ctx context.Context, c *cluster) (err error) {
 	load.Go(func() { s.deposit(ctx) })
 	load.Go(func() { s.refill(ctx) })
 	load.Go(func() { s.operate(ctx) })
+	if s.liars {
+		load.Go(func() { s.feedTwins(ctx, c) })
+		for range 4 {
+			load.Go(func() { s.useCommands(ctx) })
+		}
+	}
 	if c != nil {
 		if err = newFaults(ctx, s, c).inject(); err != nil {
 			cancel()

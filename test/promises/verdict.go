@@ -37,6 +37,7 @@ const (
 	failed        rule = "5/failed"
 
 	wrongAnswer     rule = "api/wrong-answer"
+	wrongCommand    rule = "api/wrong-command"
 	wrongRefusal    rule = "api/wrong-refusal"
 	wrongRetry      rule = "api/wrong-retry-flag"
 	waitCutShort    rule = "api/wait-cut-short"
