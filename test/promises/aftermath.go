@@ -17,7 +17,7 @@ func (f *faults) aftermath() error {
 		f.rec.add(entry{Kind: kindLies, Count: f.cluster.lies.Load()})
 		return f.err
 	}
-	for _, act := range []func(){f.oldReceipts, f.stolenKey, f.rottenDisks} {
+	for _, act := range []func(){f.idleResends, f.oldReceipts, f.stolenKey, f.rottenDisks} {
 		if act(); f.err != nil {
 			return f.err
 		}
@@ -91,6 +91,7 @@ func (f *faults) stolenKey() {
 		return all(ans.Results, confirmed)
 	})
 	f.witness(entry{Kind: kindReleased, Items: thief}, from)
+	f.resendUnderRemovedKey(o, thief, key)
 }
 
 // send has items reach a status outside the record, and returns their results.

@@ -9,6 +9,7 @@ import (
 // A health is what one signer says of itself.
 type health struct {
 	Ready  bool    `json:"ready"`
+	Round  uint64  `json:"round"`
 	Epoch  uint64  `json:"epoch"`
 	Stalls []stall `json:"stalls,omitempty"`
 	Peers  []peer  `json:"peers"` // by member

@@ -81,7 +81,7 @@ func (f *faults) resendWithoutQuorum(s []int) {
 	body := f.tag.body(items)
 	for range 2 {
 		f.noQuorum()
-		f.exchange(f.ctx, entry{Kind: kindSubmit, Signer: s[3], Items: items, Settled: true}, "withdrawals", body, f.api.sign(f.api.requester, "withdrawals", body))
+		f.exchange(f.ctx, entry{Kind: kindSubmit, Signer: s[3], Items: items}, "withdrawals", body, f.api.sign(f.api.requester, "withdrawals", body))
 	}
 }
 

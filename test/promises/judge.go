@@ -98,6 +98,8 @@ func (j *judge) add(e entry) {
 		j.addHealth(&e)
 	case kindHearsay, kindCommand, kindTwins, kindLies:
 		j.addLiars(&e)
+	case kindResent, kindRemoved:
+		j.addResend(&e)
 	case kindUpgraded:
 		j.currentFrom = e.Call
 	case kindHead:

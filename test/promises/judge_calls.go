@@ -86,16 +86,12 @@ func (j *judge) checkEnvelope(e *entry) {
 	}
 }
 
-// checkOverload checks that a call that is turned away is told when to return, and that a resend of
-// settled requests is never turned away.
+// checkOverload checks that a call that is turned away is told when to return.
 func (j *judge) checkOverload(e *entry) {
 	if e.Error != nil && e.Error.Code == "overloaded" {
 		if j.tally.overloaded++; e.Error.RetryAfter <= 0 {
 			j.violate(wrongAnswer, "%s at signer %d, %v: overloaded, with no time to retry", e.Kind, e.Signer, e.Return)
 		}
-	}
-	if e.Settled && e.HTTP != http.StatusOK {
-		j.violate(resendQueued, "signer %d had called them settled, and at %v answered HTTP %d, %+v %s", e.Signer, e.Return, e.HTTP, e.Error, e.Note)
 	}
 }
 

@@ -44,24 +44,26 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		"no time to retry": {wrongAnswer, func(s story) {
 			s["full"] = &entry{Kind: kindSubmit, HTTP: 429, Error: &apiError{Code: "overloaded"}}
 		}},
-		"settled resend needs a quorum": {resendQueued, func(s story) {
-			s["again"] = &entry{Kind: kindSubmit, Settled: true, HTTP: 503, Error: &apiError{Code: "no_quorum"}}
+		"settled resend is unanswered": {resendQueued, func(s story) { s["again"] = &entry{Kind: kindResent, Items: []item{{}}} }},
+		"settled resend takes a round": {resendQueued, func(s story) {
+			s["again"] = &entry{Kind: kindResent, Items: []item{{}}, Results: []result{said(confirmed)}, After: 7, Cursor: 8}
 		}},
-		"undecided is final":   {wrongAnswer, func(s story) { s["undecided"].Results[0].Error.Final = true }},
-		"undecided after a no": {forgotten, func(s story) { s["undecided"].Call = 121 * ms }},
-		"undecided for ever":   {tooSlow, func(s story) { s["open"] = leftOpen(0, item{2, unpayable}, "undecided") }},
-		"payable is undecided": {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "undecided") }},
-		"paused by nobody":     {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "paused") }},
-		"listed key is not":    {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "key_not_listed") }},
-		"retry called new":     {wrongRetry, func(s story) { s["again"] = callOf(kindSubmit, 130*ms, 140*ms, item{}, said(received)) }},
-		"short wait":           {waitCutShort, func(s story) { s["submit"].Wait = true }},
-		"list lacks one":       {wrongList, func(s story) { s["list"].Results = s["list"].Results[:1] }},
-		"list out of order":    {wrongList, func(s story) { slices.Reverse(s["list"].Results) }},
-		"event lost":           {wrongStream, func(s story) { s["stream 2"].Results = nil }},
-		"deposit not shown":    {wrongStream, func(s story) { s["mint"] = &entry{Kind: kindMint, Minted: 1} }},
-		"money missing":        {wrongBalance, func(s story) { s["z end"].Totals.Unspent-- }},
-		"signer's balance":     {wrongBalance, func(s story) { s["z end"].Balances[0].Balance++ }},
-		"record is cut short":  {incomplete, func(s story) { delete(s, "z end") }},
+		"a removed key is served": {unlistedKey, func(s story) { s["again"] = &entry{Kind: kindRemoved, Results: []result{said(confirmed)}} }},
+		"undecided is final":      {wrongAnswer, func(s story) { s["undecided"].Results[0].Error.Final = true }},
+		"undecided after a no":    {forgotten, func(s story) { s["undecided"].Call = 121 * ms }},
+		"undecided for ever":      {tooSlow, func(s story) { s["open"] = leftOpen(0, item{2, unpayable}, "undecided") }},
+		"payable is undecided":    {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "undecided") }},
+		"paused by nobody":        {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "paused") }},
+		"listed key is not":       {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "key_not_listed") }},
+		"retry called new":        {wrongRetry, func(s story) { s["again"] = callOf(kindSubmit, 130*ms, 140*ms, item{}, said(received)) }},
+		"short wait":              {waitCutShort, func(s story) { s["submit"].Wait = true }},
+		"list lacks one":          {wrongList, func(s story) { s["list"].Results = s["list"].Results[:1] }},
+		"list out of order":       {wrongList, func(s story) { slices.Reverse(s["list"].Results) }},
+		"event lost":              {wrongStream, func(s story) { s["stream 2"].Results = nil }},
+		"deposit not shown":       {wrongStream, func(s story) { s["mint"] = &entry{Kind: kindMint, Minted: 1} }},
+		"money missing":           {wrongBalance, func(s story) { s["z end"].Totals.Unspent-- }},
+		"signer's balance":        {wrongBalance, func(s story) { s["z end"].Balances[0].Balance++ }},
+		"record is cut short":     {incomplete, func(s story) { delete(s, "z end") }},
 		"stale balance": {wrongBalance, func(s story) {
 			s["new"], s["old"] = balanceOf(0, balance{Epoch: 2, Cursor: 2}), balanceOf(2*ms, balance{Epoch: 1, Cursor: 1})
 		}},

@@ -12,15 +12,23 @@ import (
 
 // TestPromisesHoldUnderFaults is the whole check in small. A failure keeps its record and logs.
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	if v := checkLocally(t, 0, 25*time.Second); strings.Contains(v.evidence["receipts"], " 0 of them bound") {
+	if v := checkLocally(t, options{duration: 25 * time.Second}); strings.Contains(v.evidence["receipts"], " 0 of them bound") {
 		t.Error("no receipt named the charter")
 	}
 }
 
 func TestPromisesHoldWhileTransactionsAreShared(t *testing.T) {
-	if v := checkLocally(t, 5, 15*time.Second); strings.Contains(v.evidence["1"], " 0 of them shared") {
+	if v := checkLocally(t, options{shareUpTo: 5, duration: 15 * time.Second}); strings.Contains(v.evidence["1"], " 0 of them shared") {
 		t.Error("no transaction was shared")
 	}
+}
+
+func TestPromisesHoldBesideLiars(t *testing.T) {
+	checkLocally(t, options{liars: true, duration: 10 * time.Second})
+}
+
+func TestPromisesHoldWithDamagedLogs(t *testing.T) {
+	checkLocally(t, options{logFlips: 3, duration: 10 * time.Second})
 }
 
 func buildProgram(t *testing.T) string {
@@ -34,15 +42,15 @@ func buildProgram(t *testing.T) string {
 	return program
 }
 
-func checkLocally(t *testing.T, shareUpTo int, duration time.Duration) *verdict {
+func checkLocally(t *testing.T, o options) *verdict {
 	program := buildProgram(t)
 	out, err := os.MkdirTemp("", "promises")
 	if err != nil {
 		t.Fatal(err)
 	}
 	v, err := check(t.Context(), options{
-		program: program, out: out, seed: 1, rate: 100, coins: 5000, flips: 4, shareUpTo: shareUpTo,
-		duration: duration, faultLength: time.Second, terms: terms{within: promisedWait, pauseWithin: promisedWait, noticeWithin: promisedWait},
+		program: program, out: out, seed: 1, rate: 100, coins: 5000, flips: 4, shareUpTo: o.shareUpTo, liars: o.liars, logFlips: o.logFlips,
+		duration: o.duration, faultLength: time.Second, terms: terms{within: promisedWait, pauseWithin: promisedWait, noticeWithin: promisedWait},
 	})
 	if err != nil || !v.passed() {
 		t.Fatalf("see %s; error: %v\n%v", out, err, v)

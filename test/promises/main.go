@@ -5,7 +5,8 @@
 // that a mistake there can't hide itself here. The one exception is in ledger.go.
 //
 // Start with run.go, which makes a record (record.go), and judge.go, which reads one. faults.go
-// has the faults of a local run, and operators.go the changes of rules. docs/promises.md lists the checks.
+// has the faults of a local run, twins.go and lies.go its liars, timeline.go the faults of a fleet, and
+// operators.go the changes of rules. docs/promises.md lists the checks.
 package main
 
 import (

@@ -57,6 +57,8 @@ const (
 	// These follow the end of a local run.
 	kindHeld     = "held"     // all that is shown of Items, whose key was removed in a pause
 	kindReleased = "released" // and once it is listed again
+	kindResent   = "resent"   // settled Items, between the rounds After and Cursor of an idle group
+	kindRemoved  = "removed"  // settled requests under a removed key, at a signer that was cut off meanwhile
 	kindRestore  = "restore"  // the ledger is back on an old disk, which lacks the payments of Items
 	kindUndone   = "undone"   // a call about those
 )
@@ -69,14 +71,13 @@ type entry struct {
 	Call   time.Duration `json:"call"`
 	Return time.Duration `json:"return"`
 
-	Path    string `json:"path,omitempty"`
-	Items   []item `json:"items,omitempty"`   // sent, or asked about
-	Wait    bool   `json:"wait,omitempty"`    // wait=confirmed, for waitTimeout
-	Late    bool   `json:"late,omitempty"`    // signed with a key that the charter lacks
-	Owed    bool   `json:"owed,omitempty"`    // a receipt, for every settled request
-	Settled bool   `json:"settled,omitempty"` // Signer has called all the items confirmed or refused
-	HTTP    int    `json:"http,omitempty"`    // 0: no answer, and Note says why
-	Note    string `json:"note,omitempty"`
+	Path  string `json:"path,omitempty"`
+	Items []item `json:"items,omitempty"` // sent, or asked about
+	Wait  bool   `json:"wait,omitempty"`  // wait=confirmed, for waitTimeout
+	Late  bool   `json:"late,omitempty"`  // signed with a key that the charter lacks
+	Owed  bool   `json:"owed,omitempty"`  // a receipt, for every settled request
+	HTTP  int    `json:"http,omitempty"`  // 0: no answer, and Note says why
+	Note  string `json:"note,omitempty"`
 
 	Signature string      `json:"signature,omitempty"` // of a submission, in hex
 	Error     *apiError   `json:"error,omitempty"`

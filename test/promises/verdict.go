@@ -41,7 +41,7 @@ const (
 	wrongRefusal    rule = "api/wrong-refusal"
 	wrongRetry      rule = "api/wrong-retry-flag"
 	waitCutShort    rule = "api/wait-cut-short"
-	resendQueued    rule = "api/settled-resend-unanswered"
+	resendQueued    rule = "api/settled-resend"
 	wrongList       rule = "api/wrong-list"
 	wrongStream     rule = "api/wrong-stream"
 	wrongBalance    rule = "api/wrong-balance"
