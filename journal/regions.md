@@ -42,4 +42,4 @@ The spikes had simply stopped, for 0.2.0 too (374 twice), and one came back unde
 
 **Where the usual 335 ms go,** at a signer beside the client: 43 until its next block, 147 for the order, 63 to the ledger and 82 for the attestations. Rounds take 53 ms, not 40, since each waits for the slowest of seven. The fast commit took 47 ms off (`vouched-history.md`).
 
-**A freeze beside the client** cost 1.1 to 1.9 s. Its batches sat at the frozen signers for one and a half acknowledgements before the first hedge, which could go to the other frozen one. With the client's ping (`overload.md`) and stand-ins (`signing-crews.md`) it is 557 to 659 ms. The first seconds after the two wake are now the worst, at 608 to 973 ms against 570 to 614, and I have not traced that.
+**A freeze beside the client** cost 1.1 to 1.9 s. Its batches sat at the frozen signers for one and a half acknowledgements before the first hedge, which could go to the other frozen one. With the client's ping (`overload.md`) and stand-ins (`signing-crews.md`) it is 557 to 659 ms. The first seconds after the two wake are now the worst, at 608 to 973 ms against 570 to 614, which was [a throttle](through-failures.md#the-regression-across-regions-was-a-throttle).
