@@ -1,9 +1,9 @@
 # Spending spare CPU on the wait
 
-**Problem.** On one quiet machine at 2,000 a second the p99 was 32 ms, with signers 40% busy. The aim was half of 0.2.0's p99 at 100, 2,000 and 8,000 a second. **It was missed:** the p50 fell to 0.5 to 0.65 times, and the p99 to 0.65 to 0.8.
+**Problem.** On one quiet machine at 2,000 a second the p99 was 32 ms, with signers 40% busy. The aim was half of 0.2.0's p99 at 100, 2,000 and 8,000 a second. **It was missed:** the p50 fell to 0.5 to 0.65 times, and the p99 to 0.65 to 0.8. That is on one machine; separate ones gained nothing.
 
 ## Where a request waits
-Every process logged its steps, and a script joined them by id, template and txid (`experiments/variants/stages.patch`). Settings switch by the clock every 3 s, so the rows of one table are from one run. Unless it says otherwise, that is on the quiet machine, with one core a signer and a million coins.
+Every process logged its steps, and a script joined them by id, template and txid (`experiments/variants/stages.patch`). Settings switch by the clock every 3 s, so those that are compared meet the same host. Unless it says otherwise, that is on the quiet machine, with one core a signer and a million coins.
 
 Means in ms, before the change:
 
@@ -56,7 +56,14 @@ This change alone, three runs in turn:
 | from their waking | 62, 34, 32 | 29, 29, 27 |
 | from the death of two | 44, 35, 32 | 32, 32, 39 |
 
-**Separate machines gain nothing from it.** Six of the seven were already 60 to 75% busy at 2,000/s, and 50 to 70% at 100/s, so they got little or no speedup. Switched off and on, p50 / p99 were 33 / 58 and 34 / 62 at 100/s, 46 / 93 and 47 / 89 at 2,000/s, and 125 / 221 and 118 / 251 at 8,000/s. Their CPU was the same.
+**Separate machines gain nothing from it.** Six of the seven were already 60 to 75% busy at 2,000/s, and 50 to 70% at 100/s, so they got little or no speedup. Switched off and on, p50 / p99 were 33 / 58 and 34 / 62 at 100/s, 46 / 93 and 47 / 89 at 2,000/s, and 125 / 221 and 118 / 251 at 8,000/s. Their CPU was the same. Whole programs there, three runs in turn, with 3 million coins:
+
+| p99, ms | 100/s | 2,000/s | 8,000/s |
+|---|---|---|---|
+| 0.2.0 | 56, 70, 59 | 94, 93, 96 | 218, 269, 640 |
+| abfccf0 | 62, 70, 67 | 98, 104, 95 | 250, 240, 298 |
+
+Huge pages may cost some of the tail on those machines. In a further series at 2,000/s, abfccf0 had 94, 104 and 84; with `GODEBUG=disablethp=1` it had 73, 81 and 92; and 8373863, from before this work, had 86, 84 and 88. That is too few runs to be sure.
 
 The simulation's seeds run without a speedup. With a random one at each start of a signer, 1,299 of 1,300 passed. In seed 5190, with two liars flooding twins in a 7-of-10 group, one honest signer's blocks went unordered for 5 s. Its rounds took 11 ms, far above the pace, but the cause was not traced.
 
