@@ -64,9 +64,9 @@ Whole runs of 20 s in turn, p50 / p99 in ms. "Before" is commit df09a76, and the
 | 60 groups | 678 / 1,472; 1,075 / 2,227 | 486 / 1,510; 1,370 / 3,430; 1,446 / 2,790 | **154 / 480; 110 / 298; 218 / 909** |
 | 100 groups | | 6,349 / 13,312 | 2,842 / 6,758; 8,294 / 15,155 |
 
-At 60 groups the process took 0.39 to 0.50 cores, where it took 0.47 to 0.57 and the machines were full. Commit 8373863, before any of this round's work on speed, had 1,434 / 4,301 there. With 40 groups the p99 was still 275 to 406 ms.
+At 60 groups the process took 0.39 to 0.50 cores, where it took 0.47 to 0.57 and the machines were full. The earlier commit 8373863 had 1,434 / 4,301 there. With 40 groups the p99 was still 275 to 406 ms.
 
-At 2,000 a second in one group, two pairs of whole runs gave 61 / 120 and 61 / 115 before, and 62 / 126 and 63 / 130 after.
+At 2,000 a second in one group, two pairs of whole runs gave 61 / 120 and 61 / 115 before, and 62 / 126 and 63 / 130 after. That looked like a cost, and didn't repeat: three more of each gave 48 / 90, 50 / 118 and 50 / 95 before, and 52 / 97, 48 / 90 and 48 / 88 after.
 
 ## What limits it now
 A request still takes about seven rounds: 3.4 to order it on a full host, one for its receipt, one for its confirmation, and 1.5 that a signer joins before it knows why, or for chores. A round costs these machines about 1.4 ms in the process and nearly as much outside it, with all that a request brings, so 100 groups would need nearly two cores. No cut in reads or chores can close that. Not built: letting only five signers make a quiet group's blocks, which would spare each host two sevenths of its syncs, and one order for all groups on the same hosts.
