@@ -48,6 +48,29 @@ Three things failed on the way:
 
 What is left: until the lane has been backed up for 300 ms the client knows no rate, and takes everything. Some of those calls are refused seconds later. A pessimistic first guess would mend that, and would turn away a burst that a quick group could have paid.
 
+### Slow refusals
+
+Up to 4% of refusals took over 100 ms, and I put all of that down to the blind start. A trace of the estimate on a very slow group showed two more causes.
+
+- **A stall made the client forget the rate.** After a second without an answer it took every call. But a call that the last rate makes late can only be later for a stall, so the rate now stays.
+- **It never refused while the lane held under 500 calls**, so that the group would not run dry. A slow group has seconds of work in the batches that are out, with the lane empty. So calls were taken that were foreseen to be late, and were refused at their turn. A second's work outstanding now counts as enough.
+
+Five times the capacity, with three groups' signers on the same two busy cores, so 1,200 to 2,200 a second each. Runs of 8 s side by side, from three sittings.
+
+| | slow refusals | timed out | in time, % of paid |
+|---|---|---|---|
+| Before, nine runs | 1,869 to 11,603 | 406 to 2,294 | 80 to 98 |
+| The rate stays | 6,984, 2,363, 144 | 4,374, 3,755, 927 | 74, 74, 89 |
+| and the rate refuses no call at its turn | 0, 276, 0 | 4,433, 5,233, 2,742 | 77, 65, 81 |
+| **The rate stays, and batches that are out count** | 722, 0, 2,085 | 122, 387, 0 | 100, 97, 100 |
+| and a call at its turn must be late at twice the rate, six runs (commit 3623135) | 0 to 7,152 | 0 to 1,088 | 78 to 99 |
+
+Not refusing at the turn looks best in the first column, and is the worst choice. The same callers time out instead, and the group pays for them after they have gone. Keeping the rate shows its gain only in the test of a stall, on the simulated clock: 1,477 calls ended badly, against 5,557.
+
+With one group on two cores, for 12 s, the client before had 226, 4,295 and 1,394 slow refusals at twice the capacity, and 0, 25,490 and 0 at five times. Beside it, this one had none.
+
+**The blind start remains.** At eight times the capacity, up to a sixth of the refusals were slow before these changes and up to a tenth on commit 3623135, mostly of calls from the first second. Starting the gauge as soon as 1,000 calls are unanswered did not mend that, and nor did doubting a young gauge fourfold. I think that a burst's first answers come too late for any gauge.
+
 ### What it costs a patient caller
 
 Nothing that shows. A file of 300,000 rows, with a core for each signer, ran at 27,325, 25,947 and 28,913 a second just before these changes (commit 92b490d), and at 26,593, 26,788 and 28,176 just after (d7fa892), in turn. Beside `scripts/cases/neighbour --rate 90000`, the quiet p99 was 218, 307 and 298 ms at commit fe501f7, against 0.2.0's 301, 416 and 253, on the busy machine.

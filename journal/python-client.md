@@ -57,7 +57,7 @@ At 2,000 single calls a second the process uses about 0.8 of a core, so any paus
 
 The second row's three changes were not measured apart. The quiet figures for calls of 500 and for freezes are from the first version, and were not taken again. One busy run of the final one, at a load average of 60, confirmed 9,353 of 10,000 a second at 101 µs each.
 
-The wrong guess was that receipts would be the tail. Signatures were a tenth of the CPU (busy). The collector was about as much, but in lumps: a full pass over 2,000 calls in flight took 110 to 135 ms there, and all its passes together freed 114 objects. A third of a call's objects are gone, and about half of the rest are the standard `Future`'s. The threshold belongs to the program, so the library leaves it alone, and with the default the aim of 1.5 times Go's p99 is missed.
+The wrong guess was that receipts would be the tail. Signatures were a tenth of the CPU (busy). The collector was about as much, but in lumps: a full pass over 2,000 calls in flight took 110 to 135 ms there, and all its passes together freed 114 objects. A third of a call's objects are gone, and about half of the rest are the standard `Future`'s. The threshold belongs to the program, so the library leaves it alone, and with the default the aim of 1.5 times Go's p99 was missed [at first](#fewer-objects-did-close-it).
 
 `AsyncClient` first used `asyncio.wrap_future`, which wakes the caller's loop once for each future. With the raised threshold, its p99 was 138, 115 and 94 ms, at 478 to 488 µs. Now all the calls that one receipt settles share a wake-up. That has only one busy run, of 77 ms at 516 µs, so its gain is not shown.
 
@@ -89,7 +89,7 @@ The address decoder stays. It agrees with the library on 100,000 generated and d
 
 Seven more errors were planted under `test_withdraw` alone, and it caught six. The seventh took out the check that an unrecorded result fits its withdrawal, where three signers must agree anyway.
 
-### Fewer objects don't close the tail
+### Dropping the future alone didn't close the tail
 
 Three runs in turn of 8 s at 2,000 a second, busy, with the default collector. Its times are the thread's CPU, from `gc.callbacks`.
 
@@ -100,7 +100,43 @@ Three runs in turn of 8 s at 2,000 a second, busy, with the default collector. I
 | `AsyncClient` on a future | 839, 699, 773 | 109, 110, 84 | 197, 198, 171 |
 | **`AsyncClient` without one** | 459, 449, 544 | 41, 54, 85 | 86, 87, 158 |
 
-The future is about half of the collector's work, so `withdraw` now has none in either form. `submit` keeps it: `concurrent.futures.wait` needs the real thing, and a lighter subclass would depend on private fields. Even without it a full pass comes in every run, and is about as long as the whole p99 that is aimed for. The aim is still missed. None of this was run on the quiet machine.
+The future is about half of the collector's work, so `withdraw` now has none in either form. `submit` keeps it: `concurrent.futures.wait` needs the real thing, and a lighter subclass would depend on private fields. Even without it a full pass comes in every run, and is about as long as the whole p99 that is aimed for. None of this was run on the quiet machine.
+
+## Fewer objects did close it
+
+The bound above took out only the future, and its runs were of 8 s. But the gain is more than in proportion. A pass starts when 700 more objects have been made than freed, so in a steady flow only its unevenness starts one. With half the objects, a burst must be twice as large. Passes are then rarer as well as shorter, and the full ones, which come after so many others, all but stop.
+
+| object | what became of it |
+|---|---|
+| The future's `Condition`: eight | One lock, which makes a real `Condition` only for a thread that waits. It does set a future's private fields. A test compares them with the standard one's, and passes on 3.11 and 3.14. |
+| A ballot for each item | The batch has them, for answers without a receipt. |
+| A list for each id | Only for a repeated one. |
+| A key for each remembered address | A plain dictionary of strings, which the collector doesn't track. |
+
+Separate machines, 15 s at 2,000 a second, in turn, with the default collector. Go's p99 was 75 to 102 ms.
+
+| | passes | full ones after the first second | in all, ms | p99, ms | CPU each, µs |
+|---|---|---|---|---|---|
+| Before | about 380 | 2 in both traces | 1,326, 1,135, 1,011 | 190, 176, 141 | 469, 447, 392 | |
+| Half the objects, and quicker checks | about 160 | 0 | 656 | 112, 110 | 447, 446 |
+| **and batches 11 ms apart, not 7** | about 150 | 0 in four traces | 611, 573, 623, 582 | 109, 91, 102, 106, 102 | 375, 361, 394, 392, 379 | |
+
+An earlier pair of the first two rows, when Go had 97, gave 186 and 162. I have no trace of that run.
+
+The quicker checks are tables for an address's checksum, and fewer steps for a leaf and a receipt. In calls of 500 they showed no gain: 108 and 119 µs, against 112 and 117. For single calls they are lost in the cost of a batch and of a line of the stream, with 660 to 830 signatures a second to verify. So fewer batches were the only cut in CPU that showed, and the wait did not grow for them.
+
+A full pass still comes about every 20 s by my count, and takes 50 to 100 ms. That is under 1% of the time, so it sets the p99.9. No run was long enough to show it.
+
+These were the figures of the quiet machine before all this:
+
+| client | form and flags | a second | p99, ms | CPU each, µs |
+|---|---|---|---|---|
+| Go | `go` | 1,995, 1,995, 1,995 | 32, 37, 41 | 194, 201, 213 |
+| Python | `futures` | 1,989, 1,989, 1,986 | 58, 66, 125 | 393, 412, 432 |
+| Python | `-gc 50000 futures` | 1,988, 1,986, 1,990 | 46, 46, 42 | 379, 395, 363 |
+| Python, in calls of 500 | `-size 500 -rate 10000 futures` | 9,825, 9,936, 9,876 | 250, 243, 272 | 87, 92, 88 |
+
+Python's tail is its garbage collector, which walks the calls in flight. It is within 1.5 times Go's only if the program calls `gc.set_threshold(50_000)`, as `-gc` does. Both rates take most of a core, so a slower one falls behind. On the busy machine, with the default collector, `asyncio` held 1,990 a second with a p99 of 86, 87 and 158 ms, at 386 to 439 µs each.
 
 ## What is left
 
