@@ -125,6 +125,8 @@ An earlier pair of the first two rows, when Go had 97, gave 186 and 162. I have 
 
 The quicker checks are tables for an address's checksum, and fewer steps for a leaf and a receipt. In calls of 500 they showed no gain: 108 and 119 µs, against 112 and 117. For single calls they are lost in the cost of a batch and of a line of the stream, with 660 to 830 signatures a second to verify. So fewer batches were the only cut in CPU that showed, and the wait did not grow for them.
 
+`asyncio` still misses. Its one run had a p99 of 179 ms, with 1,052 ms in the collector. It never had the future, and each call has a task and its coroutines.
+
 A full pass still comes about every 20 s by my count, and takes 50 to 100 ms. That is under 1% of the time, so it sets the p99.9. No run was long enough to show it.
 
 These were the figures of the quiet machine before all this:
