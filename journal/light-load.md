@@ -39,7 +39,7 @@ The last two rows are from turns of 1.5 s. These were measured in other ways:
 
 | | result |
 |---|---|
-| Ed25519 tables with affine entries | 24 to 18.5 µs a check on a busy machine, of which the inversion is 1.8. In place, 4.8% of the machine fell to 3.3%. Kept. |
+| Ed25519 tables with affine entries | 24 to 18.5 µs a check on a busy machine, of which the inversion is 1.8. In place, 4.8% of the machine fell to 3.3%. The entries were kept, and the inversion was not. |
 | The loop sleeps 1 ms after a turn that sent nothing, so that messages gather | 814 turns for 1,424, and about −5% at equal rounds, but 2 to 6 ms more wait. It only lengthens the rounds, which the pace does better. |
 | Huge pages for the heap and for the program's code, in four runs with alternate signers | Nothing that showed on any of the seven. I had expected 5 to 10% from fewer walks of page tables. Both sides had touched their heap beforehand. |
 | Collecting garbage at twice the live heap | Half the page faults, and the same CPU. |
@@ -52,7 +52,7 @@ I had expected the second planning to go for nothing. But the trial must now log
 Leaving the trial applied until the epoch is decided would cost nothing. But the follower and clients read the treasury in between, and must not see an epoch that may never be.
 
 ## Ed25519
-The formula for an addition is ours, and its arithmetic is still the library's. The inversion is ours too, but only guesses: the library multiplies the guess back. Eight lanes of AVX-512 might leave a third of the cost. I left that out, because a wrong answer there would accept a forged block, and nothing checks it afterwards.
+The formula for an addition is ours, and its arithmetic is still the library's. It is complete, so no point is a special case, and a test compares it with the library on equal, opposite and small-order points. Commit 5addb26 also has an inversion of our own, whose guess the library multiplied back. No fault was found in it, but 1.8 µs a check is about 0.3% of a machine, and that does not pay for a hundred lines of signed arithmetic on limbs, with a loop that only their correctness ends. Eight lanes of AVX-512 might leave a third of the cost. I left that out, because a wrong answer there would accept a forged block, and nothing checks it afterwards.
 
 ## A second design: longer rounds
 Since savings turn into rounds, I held the rounds back. One run of 80 s with all the kept changes, switching as above. The wait is a signer's own.

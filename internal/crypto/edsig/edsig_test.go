@@ -69,9 +69,7 @@ func unreduced(signature []byte) []byte {
 	return slices.Concat(signature[:32], s)
 }
 
-func TestATableChangesNoAnswer(t *testing.T) {
-	source := rand.NewChaCha8([32]byte{2})
-	var small []*edwards25519.Point
+func smallOrderPoints(t *testing.T) (small []*edwards25519.Point) {
 	for _, p := range curve.EIGHT_TORSION {
 		encoded, _ := p.MarshalBinary()
 		point, err := new(edwards25519.Point).SetBytes(encoded)
@@ -80,6 +78,35 @@ func TestATableChangesNoAnswer(t *testing.T) {
 		}
 		small = append(small, point)
 	}
+	return small
+}
+
+// Random points never meet the cases in which a formula breaks down. A sum whose z was zero would confirm a forgery.
+func TestEqualOppositeAndSmallPointsAddAsInTheLibrary(t *testing.T) {
+	large := new(edwards25519.Point).ScalarBaseMult(randomScalar(rand.NewChaCha8([32]byte{4})))
+	var points []edwards25519.Point
+	for _, p := range smallOrderPoints(t) {
+		points = append(points, *p, *new(edwards25519.Point).Add(p, large), *new(edwards25519.Point).Subtract(p, large))
+	}
+	terms := make([]term, len(points))
+	setTerms(terms, points)
+	for i := range points {
+		for j := range points {
+			plus := newSum()
+			plus.add(&terms[i], false)
+			minus := plus
+			plus.add(&terms[j], false)
+			minus.add(&terms[j], true)
+			if plus.bytes() != [32]byte(new(edwards25519.Point).Add(&points[i], &points[j]).Bytes()) ||
+				minus.bytes() != [32]byte(new(edwards25519.Point).Subtract(&points[i], &points[j]).Bytes()) {
+				t.Errorf("wrong sum or difference of %x and %x", points[i].Bytes(), points[j].Bytes())
+			}
+		}
+	}
+}
+
+func TestATableChangesNoAnswer(t *testing.T) {
+	source, small := rand.NewChaCha8([32]byte{2}), smallOrderPoints(t)
 	f, confirmed := newFrequentKeys(), 0
 	for _, toKey := range small {
 		a := randomScalar(source)

@@ -72,8 +72,8 @@ func (s *sum) add(q *term, negate bool) {
 // bytes returns the point's canonical encoding.
 func (s *sum) bytes() [32]byte {
 	var x, y field.Element
-	scale := invert(&s.z)
-	encoded := [32]byte(y.Multiply(&s.y, &scale).Bytes())
-	encoded[31] |= byte(x.Multiply(&s.x, &scale).IsNegative() << 7)
+	scale := new(field.Element).Invert(&s.z)
+	encoded := [32]byte(y.Multiply(&s.y, scale).Bytes())
+	encoded[31] |= byte(x.Multiply(&s.x, scale).IsNegative() << 7)
 	return encoded
 }
