@@ -218,6 +218,7 @@ func (h *history) apply(in []treasury.Input) {
 }
 
 // foresee has the twin try the epoch that the main treasury has just applied, and a wrong guess of it.
+// Every other time the right one comes last, so that it is redone, after some reads.
 func (h *history) foresee(in []treasury.Input) {
 	check := h.epoch%16 == 0
 	if check {
@@ -238,6 +239,10 @@ func (h *history) foresee(in []treasury.Input) {
 	}
 	h.twin.Foresee(h.epoch, guess)
 	h.lastEpoch = in
+	if h.epoch%2 == 1 {
+		h.twin.Foresee(h.epoch, in)
+		readAround(h.T, h.twin, int(h.epoch/2))
+	}
 }
 
 func (h *history) compareStores() {

@@ -44,10 +44,10 @@ func TestARedoneEpochIsThePlannedOneWhateverIsReadMeanwhile(t *testing.T) {
 			if i == 1 {
 				w.Foresee(w.Epoch, in)
 			}
-			if seen[i] = readAround(t, w, epoch); epoch%23 == 0 {
+			if seen[i] = readAround(t, w.Treasury, epoch); epoch%23 == 0 {
 				check(w.Flush(nil))
 			}
-			seen[i] = append(seen[i], w.Run(in), w.Vote(), readAround(t, w, epoch+1))
+			seen[i] = append(seen[i], w.Run(in), w.Vote(), readAround(t, w.Treasury, epoch+1))
 		}
 		if !reflect.DeepEqual(seen[0], seen[1]) {
 			t.Fatalf("the twins differ at epoch %d", epoch)
@@ -59,7 +59,7 @@ func TestARedoneEpochIsThePlannedOneWhateverIsReadMeanwhile(t *testing.T) {
 	}
 }
 
-func readAround(t *testing.T, w *treasurytest.World, turn int) []any {
+func readAround(t *testing.T, w *treasury.Treasury, turn int) []any {
 	for n := range w.InFlight() {
 		txid, _ := w.TemplateID(n)
 		if n%7 != uint64(turn%7) {
