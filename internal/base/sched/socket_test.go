@@ -44,6 +44,38 @@ func TestAConnectionCarriesMoreThanItsBuffersHold(t *testing.T) {
 	}
 }
 
+func TestAWriteThatIsCutShortSaysHowMuchItSent(t *testing.T) {
+	for want, interrupt := range map[error]func(*net.TCPConn) error{
+		os.ErrDeadlineExceeded: func(c *net.TCPConn) error { return c.SetDeadline(time.Unix(1, 0)) },
+		net.ErrClosed:          (*net.TCPConn).Close,
+	} {
+		near, far := connected(t)
+		conn, sent, failures := NewTCPConn(near), 0, make(chan error, 2)
+		go func() {
+			_, err := conn.Read(make([]byte, 1))
+			failures <- err
+		}()
+		go func() {
+			var err error
+			sent, err = conn.Write(make([]byte, 64<<20))
+			failures <- err
+		}()
+		first, err := far.Read(make([]byte, 1))
+		if err := errors.Join(err, interrupt(near)); err != nil {
+			t.Fatal(err)
+		}
+		for range 2 {
+			if err := <-failures; !errors.Is(err, want) {
+				t.Fatalf("got %v, want %v", err, want)
+			}
+		}
+		_ = near.Close() // it may be closed already
+		if rest, err := io.Copy(io.Discard, far); err != nil || first+int(rest) != sent {
+			t.Errorf("%d bytes were sent, and %d arrived, with %v", sent, first+int(rest), err)
+		}
+	}
+}
+
 func TestAConnectionFailsAsPackageNetsDoes(t *testing.T) {
 	for want, spoil := range map[error]func(near, far *net.TCPConn) error{
 		os.ErrDeadlineExceeded: func(near, _ *net.TCPConn) error { return near.SetDeadline(time.Unix(1, 0)) },
