@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/base/rate"
 	"quorate/internal/base/store"
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/order"
@@ -32,7 +33,7 @@ type Server struct {
 
 type client struct {
 	pin    *pin
-	pins   Throttle
+	pins   rate.Limiter
 	usedAt time.Time
 	busy   bool
 	queued []Query // those that came while a task was running: its latest about history, and about the state

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"container/heap"
 	"time"
+
+	"quorate/internal/base/rate"
 )
 
 // A lane asks for about 2,000 blocks a second, after 256 at once.
@@ -17,12 +19,12 @@ const (
 type lane struct {
 	backer int
 	wants  []*want
-	paidAt time.Time // when the asking so far will have been earned
+	asks   rate.Limiter
 }
 
 // ready reports whether the lane's first want may be asked for.
 func (l *lane) ready(now time.Time) bool {
-	return len(l.wants) > 0 && !l.wants[0].askAt.After(now) && l.paidAt.Before(now.Add(askCredit))
+	return len(l.wants) > 0 && !l.wants[0].askAt.After(now) && l.asks.Open(now, askCredit)
 }
 
 // due returns when to look at the lane again, or the zero time if it is empty. One that has used up its
@@ -31,11 +33,11 @@ func (l *lane) due() time.Time {
 	if len(l.wants) == 0 {
 		return time.Time{}
 	}
-	return later(l.wants[0].askAt, l.paidAt.Add(-askCredit/2))
+	return later(l.wants[0].askAt, l.asks.OpensAfter(askCredit/2))
 }
 
 func (l *lane) spend(now time.Time, asks int) {
-	l.paidAt = later(l.paidAt, now).Add(time.Duration(asks) * askCost)
+	l.asks.Spend(now, time.Duration(asks)*askCost)
 }
 
 func (l *lane) Len() int { return len(l.wants) }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/base/codec"
+	"quorate/internal/base/rate"
 	"quorate/internal/base/store"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/checkpoint"
@@ -81,7 +82,7 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 	size := cfg.Charter.Size()
 	r := &Replica{
 		outbox: new(outbox), cfg: &cfg, self: self, peers: order.Everyone(size).Without(self),
-		parser: NewParser(cfg.Charter), disk: disk, fetches: make([]catchup.Throttle, size), lookout: lookout{trouble: unready},
+		parser: NewParser(cfg.Charter), disk: disk, fetches: make([]rate.Limiter, size), lookout: lookout{trouble: unready},
 		leisure: MinLeisure,
 	}
 	catching := catchup.Config{

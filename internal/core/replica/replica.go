@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"quorate/internal/base/rate"
 	"quorate/internal/base/store"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/cosign"
@@ -31,7 +32,7 @@ type Replica struct {
 	repairer repairer
 	scrubber scrubber
 	server   *catchup.Server
-	fetches  []catchup.Throttle // by peer
+	fetches  []rate.Limiter // by peer
 	calls    calls
 	lastPoll Poll
 	lookout  lookout
