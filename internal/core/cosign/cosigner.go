@@ -90,8 +90,8 @@ type Cosigner struct {
 type entry struct {
 	number     uint64
 	template   *bitcoin.Template
-	weight     int // in its lane's unsettled
-	slice      *slice
+	weight     int // in its queue's unsettled
+	batch      *signingBatch
 	own        Signatures
 	others     []Signatures // by signer; nil until a share arrives
 	have       order.Set
@@ -101,7 +101,7 @@ type entry struct {
 	done       bool
 }
 
-// New returns a Cosigner with nothing to do, which picks crews from roster.
+// New returns a Cosigner with nothing to do, which picks signing sets from roster.
 func New(cfg Config, roster *Roster) *Cosigner {
 	return &Cosigner{
 		Config: cfg, roster: roster,
@@ -117,21 +117,21 @@ func (c *Cosigner) Reset() {
 }
 
 // SetCutOff names the signers that may not hear all their peers. The order goes around cut links, so
-// the roster can't tell, but shares don't. A slice that one of them collects starts wide.
+// the roster can't tell, but shares don't. A batch that one of them collects starts wide.
 func (c *Cosigner) SetCutOff(signers order.Set) { c.cutOff = signers }
 
 // Unsettled returns how many planned templates the ledger has not shown yet. A shared one counts for each request.
 func (c *Cosigner) Unsettled() (n int) {
-	for _, l := range c.lanes {
-		n += l.unsettled
+	for _, q := range c.queues {
+		n += q.unsettled
 	}
 	return n
 }
 
 // UnsettledOf returns how many of those are one owner's.
 func (c *Cosigner) UnsettledOf(owner string) int {
-	if l := c.findLane(owner); l != nil {
-		return l.unsettled
+	if q := c.findQueue(owner); q != nil {
+		return q.unsettled
 	}
 	return 0
 }
@@ -191,9 +191,9 @@ func (c *Cosigner) offer(e *entry) {
 	}
 }
 
-// share sends the signer's own signatures on e to the slice's collectors.
+// share sends the signer's own signatures on e to the batch's collectors.
 func (c *Cosigner) share(e *entry) {
-	for peer := range e.slice.collectors.Without(c.Self).All() {
+	for peer := range e.batch.collectors.Without(c.Self).All() {
 		i := slices.IndexFunc(c.out.Send, func(p Parcel) bool {
 			return p.Peer == peer && p.inputs+len(e.own) <= maxShareSignatures
 		})
@@ -223,7 +223,7 @@ func (c *Cosigner) Submitted(now time.Time, job *Job, results []ledger.Result) {
 			e.result = results[i]
 		}
 		// A forged signature can draw any verdict, for instance by making the transaction longer.
-		if e.result.Verdict == ledger.BadSignature || e.result.Verdict != ledger.Accepted && e == oldest && e.slice.level >= stuckLevel {
+		if e.result.Verdict == ledger.BadSignature || e.result.Verdict != ledger.Accepted && e == oldest && e.batch.level >= stuckLevel {
 			suspect.Items = append(suspect.Items, item)
 		} else {
 			e.submitting = false
@@ -260,9 +260,9 @@ func (c *Cosigner) Checked(now time.Time, job *Job, bad []order.Set) {
 // may be signed. roundTime is how long a round of the order takes.
 func (c *Cosigner) Advance(now time.Time, committed uint64, roundTime time.Duration) (Effects, time.Time) {
 	c.retime(now, roundTime)
-	c.lanes = slices.DeleteFunc(c.lanes, func(l *lane) bool { return l.unsettled == 0 })
-	for _, l := range c.lanes {
-		c.openSlices(now, l, committed, roundTime)
+	c.queues = slices.DeleteFunc(c.queues, func(q *ownerQueue) bool { return q.unsettled == 0 })
+	for _, q := range c.queues {
+		c.openBatches(now, q, committed, roundTime)
 	}
 	c.startSigning(now, roundTime)
 	c.startSubmitting(now)

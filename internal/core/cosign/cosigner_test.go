@@ -219,13 +219,13 @@ func TestAFailingCollectorSoonStopsCostingTimeouts(t *testing.T) {
 	}
 }
 
-// After an outage of the ledger there is a long queue, and signers may disagree about its crews.
+// After an outage of the ledger there is a long queue, and signers may disagree about its signing sets.
 func TestNoFirstTimeoutIsLongerThanTheLaterOnes(t *testing.T) {
 	g := newGroup(6000)
 	c := g.signers[0]
 	c.inputTime = maxInputTime
 	c.Advance(g.now, g.committed, time.Millisecond)
 	if wait := c.open[len(c.open)-1].deadline.Sub(g.now); wait > maxPatience {
-		t.Errorf("the last slice times out after %v", wait)
+		t.Errorf("the last batch times out after %v", wait)
 	}
 }

@@ -4,10 +4,10 @@
 // disk because each signer can make its own again, and whoever holds enough of them submits the
 // transaction.
 //
-// Each requester has a lane (lane.go), whose templates are handled in slices. Lanes take turns at
-// signing (signing.go). Each slice has a crew (crew.go) that says who signs and who collects. One that
-// falls silent gets a stand-in (standin.go). Signers that disagree about a crew lose time, never safety:
-// until the ledger shows the transactions, timeouts bring in more signers and more collectors (slices.go).
+// Each requester has a queue (queue.go), whose templates are handled in signing batches. Queues take turns at
+// signing (signing.go). Each batch has a signing set (roster.go) that says who signs and who collects. One that
+// falls silent gets a stand-in (standin.go). Signers that disagree about a signing set lose time, never safety:
+// until the ledger shows the transactions, timeouts bring in more signers and more collectors (batch.go).
 // If that doesn't help, obstacle.go says why.
 //
 // Everything here is a pure state machine. Signing, checking and submitting are [Effects] that the

@@ -37,7 +37,7 @@ func (es *entries) add(e entry) *entry {
 	return &p.entries[i]
 }
 
-// remove marks an entry as done. It stays readable for the slices and queues that point to it.
+// remove marks an entry as done. It stays readable for the batches and queues that point to it.
 func (es *entries) remove(e *entry) {
 	p := es.pages[e.number/entriesInPage]
 	e.done, p.held = true, p.held&^(1<<(e.number%entriesInPage))

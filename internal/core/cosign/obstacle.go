@@ -8,13 +8,13 @@ import (
 	"quorate/internal/core/order"
 )
 
-// stuckAfter is how long a slice may be open before it counts as held up.
+// stuckAfter is how long a batch may be open before it counts as held up.
 const stuckAfter = 2 * time.Second
 
 // Obstacle is what keeps the oldest committed template from the ledger. If it has its signatures and no
 // rejection, the ledger has not answered, or has yet to show it.
 //
-// All of it is first-hand, because every signer collects a slice that has timed out twice.
+// All of it is first-hand, because every signer collects a batch that has timed out twice.
 type Obstacle struct {
 	TxID      bitcoin.TxID
 	Unsigned  order.Set      // if it has too few signatures: whose are missing, or were forged
@@ -24,10 +24,10 @@ type Obstacle struct {
 // Obstacle returns nil unless the oldest committed template is held up. It may then be by the time returned.
 func (c *Cosigner) Obstacle(now time.Time) (*Obstacle, time.Time) {
 	e := c.oldest()
-	if e == nil || e.slice.level < stuckLevel {
+	if e == nil || e.batch.level < stuckLevel {
 		return nil, time.Time{}
 	}
-	if at := e.slice.opened.Add(stuckAfter); now.Before(at) {
+	if at := e.batch.opened.Add(stuckAfter); now.Before(at) {
 		return nil, at
 	}
 	o := &Obstacle{TxID: e.template.ID()}

@@ -7,11 +7,11 @@ import (
 
 const (
 	// Jobs for a round's time, and at most stockTime, are handed out: the caller's longest turn is about that.
-	// The rest wait here, where lanes take turns and finished ones are dropped. An input is about 20 µs of work.
+	// The rest wait here, where queues take turns and finished ones are dropped. An input is about 20 µs of work.
 	stockTime             = 20 * time.Millisecond
 	leastStock, mostStock = 2 * leastJob, 2048 // inputs, for each worker
-	// Between these sizes a job ends with its slice, so that the slice's shares travel in one message.
-	leastJob, mostJob = sliceSize / 2, sliceSize * 5 / 4
+	// Between these sizes a job ends with its batch, so that the batch's shares travel in one message.
+	leastJob, mostJob = batchSize / 2, batchSize * 5 / 4
 	// The speed of signing is averaged over about timedInputs. An input that seems to take over maxInputTime
 	// has met a freeze, or a jump of the clock.
 	timedInputs  = 4096
@@ -34,8 +34,8 @@ func (c *Cosigner) Backlog(now time.Time) time.Duration {
 		return 0
 	}
 	inputs := c.atWork
-	for _, l := range c.lanes {
-		inputs += len(l.queue)
+	for _, q := range c.queues {
+		inputs += len(q.toSign)
 	}
 	return min(max(c.inputTime*time.Duration(inputs), now.Sub(c.timedAt)), MaxClaim)
 }
@@ -60,15 +60,15 @@ func (c *Cosigner) stock(roundTime time.Duration) int {
 	return min(max(int(min(roundTime, stockTime)/c.inputTime)/c.Workers, leastStock), mostStock)
 }
 
-// startSigning gives each lane a job in turn.
+// startSigning gives each queue a job in turn.
 func (c *Cosigner) startSigning(now time.Time, roundTime time.Duration) {
 	c.clock(now)
 	for stock := c.stock(roundTime); c.atWork < stock*c.Workers; {
-		l := c.nextToSign()
-		if l == nil {
+		q := c.nextToSign()
+		if q == nil {
 			return
 		}
-		job := l.takeJob(min(stock/2, mostJob))
+		job := q.takeJob(min(stock/2, mostJob))
 		if job.inputs > 0 {
 			c.jobs, c.atWork = append(c.jobs, job), c.atWork+job.inputs
 			c.out.Sign = append(c.out.Sign, job)
@@ -76,18 +76,18 @@ func (c *Cosigner) startSigning(now time.Time, roundTime time.Duration) {
 	}
 }
 
-func (l *lane) takeJob(inputs int) *Job {
-	job := &Job{Items: make([]Item, 0, min(len(l.queue), sliceSize))}
-	var last *slice
-	for ; len(l.queue) > 0 && job.inputs < inputs; l.queue = l.queue[1:] {
-		e := l.queue[0]
-		if e.slice != last && job.inputs >= leastJob {
+func (q *ownerQueue) takeJob(inputs int) *Job {
+	job := &Job{Items: make([]Item, 0, min(len(q.toSign), batchSize))}
+	var last *signingBatch
+	for ; len(q.toSign) > 0 && job.inputs < inputs; q.toSign = q.toSign[1:] {
+		e := q.toSign[0]
+		if e.batch != last && job.inputs >= leastJob {
 			break
 		}
 		if !e.done {
 			job.add(Item{Number: e.number, Template: e.template})
 		}
-		last = e.slice
+		last = e.batch
 	}
 	return job
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A signer that claimed a long backlog after each hiccup would be left out of every crew, and run dry.
+// A signer that claimed a long backlog after each hiccup would be left out of every signing set, and run dry.
 func TestTheBacklogFollowsTheSpeedOfSigningThroughAHiccup(t *testing.T) {
 	const each = 30 * time.Microsecond
 	g := newGroup(window)
@@ -23,7 +23,7 @@ func TestTheBacklogFollowsTheSpeedOfSigningThroughAHiccup(t *testing.T) {
 		jobs = jobs[1:]
 	}
 	c.Advance(g.now, window, time.Second)
-	want := each * time.Duration(c.atWork+len(c.lanes[0].queue))
+	want := each * time.Duration(c.atWork+len(c.queues[0].toSign))
 	if got := c.Backlog(g.now.Add(want / 4)); got != want {
 		t.Errorf("a backlog of %v is claimed as %v", want, got)
 	}

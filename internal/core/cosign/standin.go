@@ -23,13 +23,13 @@ func (c *Cosigner) whoIsGone(now time.Time, roundTime time.Duration) order.Set {
 	return c.roster.Absent()
 }
 
-// cover gives a slice the next of its crew in place of those who are gone, and reports whether that
+// cover gives a batch the next of its signing set in place of those who are gone, and reports whether that
 // added anyone. Nobody is taken off it.
-func (c *Cosigner) cover(s *slice) bool {
+func (c *Cosigner) cover(s *signingBatch) bool {
 	if (s.signers|s.collectors)&c.gone == 0 {
 		return false
 	}
-	present := slices.DeleteFunc(slices.Clone(s.crew), c.gone.Has)
+	present := slices.DeleteFunc(slices.Clone(s.set), c.gone.Has)
 	signers, collectors := s.signers|present.first(c.Threshold), s.collectors
 	if collectors&^c.gone == 0 {
 		collectors |= present.firstOutside(^c.roster.near(present.first(len(present))))

@@ -8,12 +8,12 @@ import (
 )
 
 func TestAnyTwoSilentSignersCostNoTimeoutAndNoSpareSignature(t *testing.T) {
-	const templates = 8 * sliceSize
+	const templates = 8 * batchSize
 	for a := range 7 {
 		for b := range a {
 			g := newGroup(templates)
 			g.dead = 1<<a | 1<<b
-			g.run(t, 3*time.Millisecond) // the slices are open before anyone notices
+			g.run(t, 3*time.Millisecond) // the batches are open before anyone notices
 			for _, c := range g.signers {
 				c.SetSilent(g.dead)
 			}
@@ -26,7 +26,7 @@ func TestAnyTwoSilentSignersCostNoTimeoutAndNoSpareSignature(t *testing.T) {
 }
 
 func TestASignerThatIsBehindStandsInForNobody(t *testing.T) {
-	g := newGroup(8 * sliceSize)
+	g := newGroup(8 * batchSize)
 	c := g.signers[0]
 	c.inputTime = maxInputTime
 	c.Advance(g.now, g.committed, time.Millisecond)
@@ -34,7 +34,7 @@ func TestASignerThatIsBehindStandsInForNobody(t *testing.T) {
 	c.Advance(g.now, g.committed, time.Millisecond)
 	for _, s := range c.open {
 		if s.signers.Len() != 5 || s.collectors.Len() != 1 {
-			t.Fatalf("a slice has the signers %07b and the collectors %07b", s.signers, s.collectors)
+			t.Fatalf("a batch has the signers %07b and the collectors %07b", s.signers, s.collectors)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestCollectorsThatAreCutOffCostNoTimeout(t *testing.T) {
-	g := newGroup(sliceSize)
+	g := newGroup(batchSize)
 	deaf := NewRoster(7).pick(0, 5).first(3)
 	for self, c := range g.signers {
 		if c.SetCutOff(deaf); deaf.Has(self) {
@@ -18,7 +18,7 @@ func TestCollectorsThatAreCutOffCostNoTimeout(t *testing.T) {
 		}
 	}
 	g.run(t, 5*time.Millisecond)
-	if len(g.accepted) != sliceSize || g.signers[0].Widened != 0 {
+	if len(g.accepted) != batchSize || g.signers[0].Widened != 0 {
 		t.Errorf("%d accepted, after %d timeouts", len(g.accepted), g.signers[0].Widened)
 	}
 }
@@ -61,9 +61,9 @@ func TestWithTwoGoneTheFurthestBehindDoNotCollect(t *testing.T) {
 		}
 		var collectors order.Set
 		for seed := range uint64(200) {
-			crew := r.pick(seed, 5)
-			if collectors |= crew.first(1); crew.first(5) != five {
-				t.Fatalf("%s: %v sign", name, crew[:5])
+			set := r.pick(seed, 5)
+			if collectors |= set.first(1); set.first(5) != five {
+				t.Fatalf("%s: %v sign", name, set[:5])
 			}
 		}
 		if collectors != c.want {

@@ -27,7 +27,7 @@ type Claim struct {
 }
 
 // Roster is what the order has lately shown of each signer. It depends on the order alone, so
-// signers pick the same crews without a word between them.
+// signers pick the same signing sets without a word between them.
 type Roster struct {
 	// These have one bit for each of the last eight epochs.
 	missed []uint8 // it held no recent block of the signer
@@ -76,17 +76,17 @@ func (r *Roster) Absent() order.Set {
 	return absent
 }
 
-// crew lists all signers in the order that a slice calls on them: the first few sign, and the
+// signingSet lists all signers in the order that a batch calls on them: the first few sign, and the
 // very first collects.
-type crew []int
+type signingSet []int
 
-// pick ranks the signers for the slice with the given seed. Slow and late ones get less work.
-func (r *Roster) pick(seed uint64, threshold int) crew {
+// pick ranks the signers for the batch with the given seed. Slow and late ones get less work.
+func (r *Roster) pick(seed uint64, threshold int) signingSet {
 	dice := rand.NewPCG(seed, 0)
 	absent := r.Absent()
-	// Where all have work in hand, nobody runs dry, and an even mix keeps each lane level among them.
+	// Where all have work in hand, nobody runs dry, and an even mix keeps each queue level among them.
 	turns := rotation + r.least(order.Everyone(len(r.missed))&^absent).Backlog/2
-	c, score := make(crew, len(r.missed)), make([]time.Duration, len(r.missed))
+	c, score := make(signingSet, len(r.missed)), make([]time.Duration, len(r.missed))
 	for signer := range c {
 		c[signer] = signer
 		score[signer] = r.claims[signer].Backlog + time.Duration(bits.OnesCount8(r.late[signer]))*missPenalty +
@@ -178,11 +178,11 @@ func (r *Roster) backlogs(signers order.Set) []time.Duration {
 }
 
 // firstOutside returns the first signer that is not in s, if there is one.
-func (c crew) firstOutside(s order.Set) order.Set {
+func (c signingSet) firstOutside(s order.Set) order.Set {
 	return slices.DeleteFunc(slices.Clone(c), s.Has).first(1)
 }
 
-func (c crew) first(n int) order.Set {
+func (c signingSet) first(n int) order.Set {
 	var s order.Set
 	for _, signer := range c[:min(n, len(c))] {
 		s = s.With(signer)

@@ -27,7 +27,7 @@ func TestAQuietOwnerPassesAFloodThatFillsTheWindow(t *testing.T) {
 			jobs = append(jobs[1:], out.Sign...)
 		}
 		// Nor may a dead collector cost it the flood's long timeout.
-		if patience := c.entries.get(flood).slice.deadline.Sub(g.now); patience > 150*time.Millisecond {
+		if patience := c.entries.get(flood).batch.deadline.Sub(g.now); patience > 150*time.Millisecond {
 			t.Errorf("signer %d gives the collector %v", self, patience)
 		}
 	}

@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	// sliceSize is how many consecutive template numbers share a crew.
-	sliceSize = 128
-	// heavyInputs is the size from which a template gets a slice to itself, and holds up no other.
+	// batchSize is how many consecutive template numbers share a signing set.
+	batchSize = 128
+	// heavyInputs is the size from which a template gets a batch to itself, and holds up no other.
 	heavyInputs = 16
 	// With spare signatures the collector needn't wait for the slowest of a chosen few. An epoch of up to
-	// lightInputs gets one spare signer. All sign one of up to tinyInputs, and the quiet lanes of a larger one.
+	// lightInputs gets one spare signer. All sign one of up to tinyInputs, and the quiet queues of a larger one.
 	tinyInputs, lightInputs = 8, 48
 	// window bounds the inputs being worked on, so that a timeout means trouble, not a long queue. It is
 	// for each worker, up to windowWorkers.
@@ -26,21 +26,21 @@ const (
 	slowerPeer    = 4
 	inputPatience = 100 * time.Microsecond
 	maxPatience   = 4 * time.Second
-	// stuckLevel is the number of timeouts after which a slice goes to every signer, and makes room
+	// stuckLevel is the number of timeouts after which a batch goes to every signer, and makes room
 	// in the window.
 	stuckLevel = 2
-	// A collector whose slices time out this often in a row has others beside it for doubtFor, while
+	// A collector whose batches time out this often in a row has others beside it for doubtFor, while
 	// load is light. Otherwise a liar would add a timeout to every link of a chain of payments.
 	maxStrikes = 3
 	doubtFor   = 20 * time.Second
 )
 
-// schedule tracks slices from planned, through open, to seen on the ledger.
+// schedule tracks batches from planned, through open, to seen on the ledger.
 type schedule struct {
-	lanes      []*lane // in the order of their next turns
-	open       []*slice
+	queues     []*ownerQueue // in the order of their next turns
+	open       []*signingBatch
 	inWindow   int           // inputs
-	due        time.Time     // no deadline of an open slice is earlier
+	due        time.Time     // no deadline of an open batch is earlier
 	gone       order.Set     // who has stand-ins, as of the last look at the deadlines
 	ledgerTime time.Duration // how long a submission has taken lately
 }
@@ -51,12 +51,12 @@ type doubt struct {
 	until   time.Time
 }
 
-// slice is a run of one lane's templates with one crew and one timer.
-type slice struct {
-	lane       *lane
+// signingBatch is a run of one queue's templates with one signing set and one timer.
+type signingBatch struct {
+	queue      *ownerQueue
 	entries    []*entry
 	inputs     int // of its entries that are not done
-	crew       crew
+	set        signingSet
 	signers    order.Set
 	collectors order.Set
 	covered    bool // it has stand-ins, which other signers may not have picked
@@ -68,32 +68,32 @@ type slice struct {
 
 // Plan adds templates, in ascending order. Nothing is signed until they are committed.
 func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Template]) {
-	var added []*slice
-	var l *lane
+	var added []*signingBatch
+	var q *ownerQueue
 	for number, t := range templates {
 		owner, requests := c.Owner(number)
-		if l == nil || l.owner != owner {
-			l = c.laneOf(owner)
+		if q == nil || q.owner != owner {
+			q = c.queueOf(owner)
 		}
-		s, heavy := l.filling, len(t.Inputs) >= heavyInputs
-		if s == nil || heavy || number/sliceSize != s.entries[0].number/sliceSize {
-			s = &slice{lane: l, crew: c.roster.pick(number/sliceSize, c.Threshold)}
-			s.signers, s.collectors = s.crew.first(c.Threshold), s.crew.first(1)
-			l.waiting, added = append(l.waiting, s), append(added, s)
+		s, heavy := q.filling, len(t.Inputs) >= heavyInputs
+		if s == nil || heavy || number/batchSize != s.entries[0].number/batchSize {
+			s = &signingBatch{queue: q, set: c.roster.pick(number/batchSize, c.Threshold)}
+			s.signers, s.collectors = s.set.first(c.Threshold), s.set.first(1)
+			q.waiting, added = append(q.waiting, s), append(added, s)
 		}
 		if c.entries.empty() {
 			c.first = number
 		}
-		e := c.entries.add(entry{number: number, template: t, weight: max(requests, 1), slice: s})
+		e := c.entries.add(entry{number: number, template: t, weight: max(requests, 1), batch: s})
 		c.planned = number + 1
 		s.entries, s.inputs = append(s.entries, e), s.inputs+len(t.Inputs)
-		l.filling, l.unsettled = s, l.unsettled+e.weight
+		q.filling, q.unsettled = s, q.unsettled+e.weight
 		if heavy {
-			l.filling = nil
+			q.filling = nil
 		}
 	}
 	for _, s := range added {
-		s.lane.filling = nil
+		s.queue.filling = nil
 	}
 	c.addSpares(added)
 	for from, p := range c.early {
@@ -102,80 +102,80 @@ func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Temp
 	}
 }
 
-// addSpares gives an epoch's slices more signers than they need, where that costs little.
-func (c *Cosigner) addSpares(added []*slice) {
+// addSpares gives an epoch's batches more signers than they need, where that costs little.
+func (c *Cosigner) addSpares(added []*signingBatch) {
 	signers := c.Size
 	if inputs := inputsOf(added); inputs > lightInputs {
-		added = slices.DeleteFunc(added, func(s *slice) bool { return s.lane.unsettled > lightInputs })
+		added = slices.DeleteFunc(added, func(s *signingBatch) bool { return s.queue.unsettled > lightInputs })
 	} else if inputs > tinyInputs {
 		signers = c.Threshold + 1
 	}
 	if inputsOf(added) <= lightInputs {
 		for _, s := range added {
-			s.signers = s.crew.first(signers)
+			s.signers = s.set.first(signers)
 		}
 	}
 }
 
-func inputsOf(some []*slice) (inputs int) {
+func inputsOf(some []*signingBatch) (inputs int) {
 	for _, s := range some {
 		inputs += s.inputs
 	}
 	return inputs
 }
 
-// settle takes a finished entry off its slice's account.
+// settle takes a finished entry off its batch's account.
 func (c *Cosigner) settle(e *entry) {
-	e.slice.lane.unsettled -= e.weight
-	e.slice.inputs -= len(e.template.Inputs)
-	if e.slice.inputs == 0 && !e.slice.covered {
-		c.countMisses(e.slice, e)
+	e.batch.queue.unsettled -= e.weight
+	e.batch.inputs -= len(e.template.Inputs)
+	if e.batch.inputs == 0 && !e.batch.covered {
+		c.countMisses(e.batch, e)
 	}
-	if e.slice.inputs == 0 && e.slice.level == 0 {
-		c.doubts[e.slice.crew[0]].strikes = 0
+	if e.batch.inputs == 0 && e.batch.level == 0 {
+		c.doubts[e.batch.set[0]].strikes = 0
 	}
-	if e.slice.counted {
-		c.count(e.slice.lane, -len(e.template.Inputs))
+	if e.batch.counted {
+		c.count(e.batch.queue, -len(e.template.Inputs))
 	}
 	e.template, e.own, e.others = nil, nil, nil
 }
 
-func (c *Cosigner) patience(l *lane, roundTime time.Duration) time.Duration {
+func (c *Cosigner) patience(q *ownerQueue, roundTime time.Duration) time.Duration {
 	each := max(slowerPeer*c.inputTime, inputPatience/time.Duration(c.Workers))
-	return min(max(minPatience, 5*roundTime)+2*c.ledgerTime+time.Duration(c.ahead(l))*each, maxPatience)
+	return min(max(minPatience, 5*roundTime)+2*c.ledgerTime+time.Duration(c.ahead(q))*each, maxPatience)
 }
 
-// openSlices starts the work on a lane's committed slices, oldest first, while the window has room for it.
-func (c *Cosigner) openSlices(now time.Time, l *lane, committed uint64, roundTime time.Duration) {
-	for ; len(l.waiting) > 0 && c.hasRoom(l); l.waiting = l.waiting[1:] {
-		s := l.waiting[0]
+// openBatches starts the work on a queue's committed batches, oldest first, while the window has room for it.
+func (c *Cosigner) openBatches(now time.Time, q *ownerQueue, committed uint64, roundTime time.Duration) {
+	for ; len(q.waiting) > 0 && c.hasRoom(q); q.waiting = q.waiting[1:] {
+		s := q.waiting[0]
 		if s.inputs == 0 {
 			continue
 		}
 		if s.entries[len(s.entries)-1].number >= committed {
-			if !l.splitFirst(committed) {
+			if !q.splitFirst(committed) {
 				return
 			}
-			s = l.waiting[0]
+			s = q.waiting[0]
 		}
 		s.opened, s.counted = now, true
-		c.count(l, s.inputs)
+		c.count(q, s.inputs)
 		c.open = append(c.open, s)
-		if s.inputs <= lightInputs && now.Before(c.doubts[s.crew[0]].until) {
+		if s.inputs <= lightInputs && now.Before(c.doubts[s.set[0]].until) {
 			s.collectors = c.fewCollectors(s)
 		}
-		if c.cutOff.Has(s.crew[0]) {
-			s.signers, s.collectors = order.Everyone(c.Size), c.fewCollectors(s)|s.crew.firstOutside(c.cutOff|c.gone)
+		if c.cutOff.Has(s.set[0]) {
+			s.signers, s.collectors = order.Everyone(c.Size), c.fewCollectors(s)|s.set.firstOutside(c.cutOff|c.gone)
 		}
 		c.cover(s)
-		c.work(s, now.Add(c.patience(l, roundTime)))
+		c.work(s, now.Add(c.patience(q, roundTime)))
 	}
 }
 
-// splitFirst cuts the first waiting slice at the commit point, if that lies inside it. Only a slice
+// splitFirst cuts the first waiting batch at the commit point, if that lies inside it. Only a batch
 // that was planned again after a [Cosigner.Reset] can span epochs.
-func (l *lane) splitFirst(committed uint64) bool {
-	s := l.waiting[0]
+func (q *ownerQueue) splitFirst(committed uint64) bool {
+	s := q.waiting[0]
 	n := slices.IndexFunc(s.entries, func(e *entry) bool { return e.number >= committed })
 	if n == 0 {
 		return false
@@ -183,16 +183,16 @@ func (l *lane) splitFirst(committed uint64) bool {
 	rest := *s
 	s.entries, rest.entries, rest.inputs = s.entries[:n], s.entries[n:], 0
 	for _, e := range rest.entries {
-		if e.slice = &rest; !e.done {
+		if e.batch = &rest; !e.done {
 			rest.inputs += len(e.template.Inputs)
 		}
 	}
 	s.inputs -= rest.inputs
-	l.waiting = slices.Insert(l.waiting, 1, &rest)
+	q.waiting = slices.Insert(q.waiting, 1, &rest)
 	return true
 }
 
-// retime covers for signers that have gone, widens the slices that are late, and drops the finished ones.
+// retime covers for signers that have gone, widens the batches that are late, and drops the finished ones.
 func (c *Cosigner) retime(now time.Time, roundTime time.Duration) {
 	before := c.gone
 	c.gone = c.whoIsGone(now, roundTime)
@@ -200,7 +200,7 @@ func (c *Cosigner) retime(now time.Time, roundTime time.Duration) {
 		return
 	}
 	c.due = time.Time{}
-	c.open = slices.DeleteFunc(c.open, func(s *slice) bool { return s.inputs == 0 })
+	c.open = slices.DeleteFunc(c.open, func(s *signingBatch) bool { return s.inputs == 0 })
 	for _, s := range c.open {
 		if now.Before(s.deadline) {
 			if c.cover(s) {
@@ -209,19 +209,19 @@ func (c *Cosigner) retime(now time.Time, roundTime time.Duration) {
 			c.due = order.Earliest(c.due, s.deadline)
 			continue
 		}
-		if d := &c.doubts[s.crew[0]]; s.level == 0 {
+		if d := &c.doubts[s.set[0]]; s.level == 0 {
 			if d.strikes++; d.strikes >= maxStrikes {
 				*d = doubt{until: now.Add(doubtFor)}
 			}
 		}
 		c.widen(s)
-		c.work(s, now.Add(min(c.patience(s.lane, roundTime)<<min(s.level-1, 8), maxPatience)))
+		c.work(s, now.Add(min(c.patience(s.queue, roundTime)<<min(s.level-1, 8), maxPatience)))
 	}
 }
 
 // widen has everyone sign. At first the collectors are just enough to hold an honest one; if that
 // fails too, everyone collects.
-func (c *Cosigner) widen(s *slice) {
+func (c *Cosigner) widen(s *signingBatch) {
 	c.Widened++
 	s.level++
 	s.signers, s.collectors = order.Everyone(c.Size), c.fewCollectors(s)
@@ -229,17 +229,17 @@ func (c *Cosigner) widen(s *slice) {
 		s.collectors = s.signers
 		if s.counted {
 			s.counted = false
-			c.count(s.lane, -s.inputs)
+			c.count(s.queue, -s.inputs)
 		}
 	}
 }
 
-func (c *Cosigner) fewCollectors(s *slice) order.Set {
-	return s.crew.first(max(c.Liars, c.Size-c.Threshold) + 1)
+func (c *Cosigner) fewCollectors(s *signingBatch) order.Set {
+	return s.set.first(max(c.Liars, c.Size-c.Threshold) + 1)
 }
 
 // work does this signer's part of s, again if need be, and sets its deadline.
-func (c *Cosigner) work(s *slice, deadline time.Time) {
+func (c *Cosigner) work(s *signingBatch, deadline time.Time) {
 	s.deadline, c.due = deadline, order.Earliest(c.due, deadline)
 	for _, e := range s.entries {
 		switch {
@@ -248,7 +248,7 @@ func (c *Cosigner) work(s *slice, deadline time.Time) {
 			c.share(e)
 		case s.signers.Has(c.Self) && !e.signing:
 			e.signing = true
-			s.lane.queue = append(s.lane.queue, e)
+			s.queue.toSign = append(s.queue.toSign, e)
 		}
 		if s.level > 0 {
 			c.offer(e)
