@@ -72,3 +72,31 @@ With those reductions the forgetting model also finishes at 5-of-7, in 56 millio
 - **Goals were never checked at first.** I marked each with a `printf`, and looked for it in Spin's list of unreached statements. Spin merges statements and lists only the first, so every model passed. A check that must come out vacuous (`goal-missed`) showed it. Goals now print when they are reached.
 - **Merging the rounds below the watched one gave a false alarm.** It let a signer at the lowest level be sound at once, with the round before forgotten. The model now counts from round 1, so it covers rounds 3 and 4, not every round.
 - **Depth-first traces run to thousands of steps.** Breadth first gave the traces above, but ran out of 8 GB on two of nine checks. The runner halves the depth repeatedly instead, which leaves some idle steps in.
+
+## The vouched rule and the fast commit
+The program's order is the *deep* rule, where a block needs its whole history. Under the *vouched* rule a block needs only its parents' and grandparents' headers, and the blocks that three of its parents reference. With the *fast commit* a slot also commits as soon as every signer supports its block. Both are [a patch with open faults](vouched-history.md). These checks say nothing about the program.
+
+| model | property | group | states |
+|---|---|---|---|
+| `vouch.pml` | A signer that takes a block for complete reads the same from it as any other, whatever it has excused, and also where the deep rule accepted it. It holds what it orders. An honest signer holds whatever is vouched for. | 3-of-4 | 458,497 |
+| | | 3-of-5 | 1,676,305 |
+| | | 5-of-7 (long) | 9,426,601 |
+| `slot.pml` with `FAST` | A slot has one verdict. | 2-of-3 | 9,229 |
+| | | 3-of-4 | 502,473 |
+| | | 5-of-7 (long) | 753,718 |
+| `anchors.pml` with `VOUCHED` | Two signers never decide a slot differently. | 3-of-4 | 801 |
+| `forget.pml` with `FAST` | As above, if a signer settles for three rounds | 3-of-4 | 1,619,907 |
+| | | 5-of-7, old disks (long) | 87,753,584 |
+
+| model | planted error | caught as |
+|---|---|---|
+| `vouch.pml` | Excusing a header because its place is closed, or an epoch early; accepting by the deep rule for one epoch more | Two readings: a fork |
+| | Not waiting for a payload that is vouched for | An ordered block that isn't held |
+| | Vouching by as few as the liars; referencing a block that isn't complete | A block that no honest signer holds |
+| `slot.pml` | Leaving out any part of the fast commit's skip or anchor rule; keeping a verdict of the deep rule; 3-of-5 | Two verdicts |
+| `anchors.pml` | A fallback anchor from the signer's own view; one signer under each rule | Two verdicts |
+| `forget.pml` | Settling for only two rounds | Too many equivocators |
+
+| model | bounds | abstractions |
+|---|---|---|
+| `vouch.pml` | One block, its parents, and three twins in one earlier place | The order of several late blocks is left out. A parent that is complete stands for the headers that it brings. |
