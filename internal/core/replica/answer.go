@@ -20,41 +20,41 @@ const (
 const lookPause = lookTime / 2
 
 // ordered moves on the calls of one of the signer's own blocks, which an epoch has ordered.
-func (r *Replica) ordered(now time.Time, p *proposal, epoch uint64, answers [][]request.Answer) {
+func (a *answerer) ordered(now time.Time, p *proposal, epoch uint64, answers [][]request.Answer) {
 	var ready []*call
 	for i, c := range p.batches {
 		c.merge(answers[i])
 		again := now.Add(lookPause)
 		if c.lookBy.IsZero() { // counted from here, or a long queue would leave no time for a second look
-			c.lookBy = order.Earliest(now.Add(max(lookTime, lookRounds*r.order.RoundTime())), c.deadline.Add(-lookTime/2))
+			c.lookBy = order.Earliest(now.Add(max(lookTime, lookRounds*a.order.RoundTime())), c.deadline.Add(-lookTime/2))
 			again = now
 		}
 		if slices.ContainsFunc(c.answers, undecided) && now.Before(c.lookBy) {
-			r.answerer.undecided = append(r.answerer.undecided, secondLook{c, epoch, again})
+			a.undecided = append(a.undecided, secondLook{c, epoch, again})
 		} else {
 			ready = append(ready, c)
 		}
 	}
 	for _, c := range p.riders {
-		if c.approval != nil && !c.carried && !c.finished() && r.treasury.Wants(c.approval) {
-			r.intake.enqueue(r.treasury, c) // the signer was behind
+		if c.approval != nil && !c.carried && !c.finished() && a.treasury.Wants(c.approval) {
+			a.intake.enqueue(a.treasury, c) // the signer was behind
 		} else {
 			ready = append(ready, c)
 		}
 	}
-	r.answerer.take(ready, epoch)
+	a.take(ready, epoch)
 }
 
 // lookAgain orders a batch again once its undecided requests can be decided, so that its client sees
 // only the outcome.
-func (r *Replica) lookAgain(now time.Time) {
-	r.answerer.undecided = slices.DeleteFunc(r.answerer.undecided, func(l secondLook) bool {
+func (a *answerer) lookAgain(now time.Time) {
+	a.undecided = slices.DeleteFunc(a.undecided, func(l secondLook) bool {
 		switch {
 		case l.finished():
-		case r.treasury.Decidable(l.epoch, l.answers) && r.reached(now, l.notBefore):
-			r.intake.enqueue(r.treasury, l.call)
-		case r.reached(now, l.lookBy):
-			r.answerer.take([]*call{l.call}, l.epoch)
+		case a.treasury.Decidable(l.epoch, l.answers) && a.reached(now, l.notBefore):
+			a.intake.enqueue(a.treasury, l.call)
+		case a.reached(now, l.lookBy):
+			a.take([]*call{l.call}, l.epoch)
 		default:
 			return false
 		}

@@ -28,6 +28,7 @@ import (
 // it has a proof.
 type answerer struct {
 	*executor
+	intake    *intake
 	quorum    int
 	marks     []uint64 // by signer: the highest Content.Mark in its accepted blocks
 	sureIn    []uint64 // by signer: the round of its latest block that is not Content.Unsure

@@ -30,9 +30,9 @@ func TestOnePeerAtATimeIsAskedForBlocks(t *testing.T) {
 				if at > 0 && at <= c.lasts && at%(10*ms) == 0 { // too far ahead to be kept
 					r.Receive(start.Add(at), c.sender, &order.Block{Ref: order.Ref{Round: 1000, Author: c.author}})
 				}
-				r.fetchSince(start.Add(at))
+				r.running.catchUp.fetchSince(start.Add(at))
 				for _, m := range r.out.Send {
-					if slices.Equal(m.Data, Encode(FetchSince(r.order.Frontier().Reach()))) {
+					if slices.Equal(m.Data, Encode(FetchSince(r.running.order.Frontier().Reach()))) {
 						asked[m.Peer] = at
 					}
 				}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"quorate/internal/core/request"
@@ -63,22 +62,19 @@ func (c *call) finish(err error) {
 	}
 }
 
-// calls is every call that may still be open, oldest first.
-type calls []*call
-
 // Submit orders a batch whose signature the caller has checked. done gets an answer for each item
 // once a quorum has derived them, or a *request.Error after which the outcome is unknown.
 func (r *Replica) Submit(now time.Time, b *request.Batch, done func([]request.Answer, error)) {
 	c := &call{batch: b}
-	if r.state != nil {
-		c.requester, _ = r.treasury.Rules().Policy.Requester(b.Key[:])
+	if t := r.Treasury(); t != nil {
+		c.requester, _ = t.Rules().Policy.Requester(b.Key[:])
 	}
 	c.done = func(err error) {
 		if err != nil {
 			c.answers = nil
 		}
 		for i := range c.answers {
-			r.prove(&c.answers[i].Record)
+			r.running.prove(&c.answers[i].Record)
 		}
 		done(c.answers, err)
 	}
@@ -104,107 +100,7 @@ func (r *Replica) ReadStatuses(now time.Time, view func(*treasury.Treasury) erro
 	r.admit(now, &call{view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, statuses: true, done: done})
 }
 
-// admit takes reads and approvals before the signer is ready. They ride on the rounds that it needs to
-// settle, and only their answers wait. A batch could be planned by a group that was restored from a backup.
-func (r *Replica) admit(now time.Time, c *call) {
-	err := r.Unavailable(now)
-	c.early = err == errRecovering && c.batch == nil && r.state != nil && !r.behind()
-	switch {
-	case err != nil && !c.early:
-		c.finish(err)
-	case r.hasRoom(now, c):
-		r.begin(now, c)
-	case c.batch == nil:
-		c.finish(r.overloaded(now))
-	default:
-		refusal := *r.overloaded(now)
-		refusal.RetryAfter = r.intake.batches.find(c.requester).turnAway(now)
-		c.finish(&refusal)
-	}
-}
-
-// hasRoom judges each kind of call apart, so that no flood keeps operators from pausing, or another
-// requester from asking.
-func (r *Replica) hasRoom(now time.Time, c *call) bool {
-	switch {
-	case c.approval != nil:
-		return r.intake.approvals.hasRoom(r.treasury, c.approval)
-	case c.batch == nil:
-		return len(r.calls) < maxCalls
-	}
-	l, limits := r.intake.batches.find(c.requester), &r.cfg.Limits
-	if l == nil || l.queued == 0 {
-		return true
-	}
-	if len(r.calls) >= maxCalls || spare(limits.Queued, r.intake.batches.queued, l.queued) == 0 {
-		return false
-	}
-	// A lane holds what it has lately served, and what is about to go. The second gets it started.
-	beyond := l.queued - l.served.Add(now, limits.QueuedFor, 0)
-	rounds := min(fillRounds, int(limits.QueuedFor/2/max(r.meter.pace, 1)))
-	return beyond < 0 || beyond < rounds*r.allowance()(c.requester)
-}
-
-func (r *Replica) begin(now time.Time, c *call) {
-	c.deadline = now.Add(callLife)
-	r.calls = append(r.calls, c)
-	if !c.lookup || !r.Ready(now) || !r.index.take(c) {
-		r.intake.enqueue(r.treasury, c)
-	}
-}
-
 // Unavailable says why the signer takes no calls now, or returns nil.
-func (r *Replica) Unavailable(now time.Time) *request.Error {
-	switch {
-	case r.state != nil && r.follower.state == halted:
-		return unknownOutcome(request.CodeHalted, r.follower.reason)
-	case r.recovery.stage < settling || r.behind():
-		return errRecovering
-	case r.stalledFor(now) >= noQuorumAfter:
-		return errNoQuorum
-	case r.recovery.stage < sound || !r.mayServe(now):
-		return errRecovering
-	}
-	return nil
-}
+func (r *Replica) Unavailable(now time.Time) *request.Error { return r.mode().unavailable(now) }
 
-func (r *Replica) expireCalls(now time.Time) {
-	for len(r.calls) > 0 {
-		c := r.calls[0]
-		deadline, unlevel := c.deadline, c.early && (r.recovery.stage < settling || r.behind())
-		if unlevel {
-			deadline = deadline.Add(levelWait - callLife)
-		}
-		if !c.finished() && !r.reached(now, deadline) {
-			break
-		}
-		switch {
-		case c.finished():
-		case unlevel:
-			c.finish(errRecovering)
-		case r.stalledFor(now) >= noQuorumAfter:
-			c.finish(errNoQuorum)
-		case c.queued:
-			c.finish(r.overloaded(now))
-		default:
-			c.finish(errTimeout)
-		}
-		r.calls[0], r.calls = nil, r.calls[1:]
-	}
-	if r.state != nil {
-		r.intake.dropEndedReads()
-	}
-	if len(r.calls) >= maxCalls { // one slow call must not make the finished ones count
-		r.calls = slices.DeleteFunc(r.calls, (*call).finished)
-	}
-}
-
-func (r *Replica) failCalls(err error) {
-	for _, c := range r.calls {
-		c.finish(err)
-	}
-	r.calls = nil
-	if r.state != nil {
-		r.waiters.fail(err)
-	}
-}
+func (r *Replica) admit(now time.Time, c *call) { r.mode().admit(now, c) }

@@ -13,38 +13,44 @@ const cellarPrefix, cellarEnd = "\x00replica/cellar/", "\x00replica/cellar0"
 
 func cellarKey(key uint64) []byte { return binary.BigEndian.AppendUint64([]byte(cellarPrefix), key) }
 
-func (r *Replica) emptyCellar() bool {
+// stowedBlocks keeps on the disk the blocks that the order has no memory for.
+type stowedBlocks struct {
+	*env
+	order *order.Orderer
+}
+
+func (s *stowedBlocks) clear() bool {
 	var batch store.Batch
 	batch.DeleteRange([]byte(cellarPrefix), []byte(cellarEnd))
-	return r.ok(r.disk.State.Write(&batch))
+	return s.ok(s.disk.State.Write(&batch))
 }
 
-func (r *Replica) stow() {
-	for _, s := range r.order.Stowing() {
-		r.set(cellarKey(s.Key), s.Bytes)
+func (s *stowedBlocks) stow() {
+	for _, b := range s.order.Stowing() {
+		s.set(cellarKey(b.Key), b.Bytes)
 	}
 }
 
-// tidyCellar removes the blocks that the order has forgotten. The caller must hold no stowed block.
-func (r *Replica) tidyCellar() {
-	r.stow()
+// tidy removes the blocks that the order has forgotten. The caller must hold no stowed block.
+func (s *stowedBlocks) tidy() {
+	s.stow()
 	var batch store.Batch
-	for _, key := range r.order.Unstowed() {
+	for _, key := range s.order.Unstowed() {
 		batch.Delete(cellarKey(key))
 	}
-	if batch.Len() > 0 && r.err == nil {
-		r.ok(r.disk.State.Write(&batch))
+	if batch.Len() > 0 && s.err == nil {
+		s.ok(s.disk.State.Write(&batch))
 	}
 }
 
 // whole returns b with all that it holds. It reports false if the replica has failed.
-func (r *Replica) whole(b *order.Block) (*order.Block, bool) {
-	if b.Stowed == 0 || r.err != nil {
-		return b, r.err == nil
+func (s *stowedBlocks) whole(b *order.Block) (*order.Block, bool) {
+	if b.Stowed == 0 || s.err != nil {
+		return b, s.err == nil
 	}
-	r.stow()
-	whole, err := r.parser.decodeBlock(r.get(cellarKey(b.Stowed)))
-	if !r.ok(corrupt("a stowed block", err)) {
+	s.stow()
+	whole, err := s.parser.decodeBlock(s.get(cellarKey(b.Stowed)))
+	if !s.ok(corrupt("a stowed block", err)) {
 		return nil, false
 	}
 	assert(whole.Ref == b.Ref, "a key of the cellar is used once")
@@ -52,9 +58,9 @@ func (r *Replica) whole(b *order.Block) (*order.Block, bool) {
 }
 
 // fillIn makes all of an epoch's blocks whole, and reports whether it could.
-func (r *Replica) fillIn(e order.Epoch) bool {
+func (s *stowedBlocks) fillIn(e order.Epoch) bool {
 	for i, b := range e.Blocks {
-		e.Blocks[i], _ = r.whole(b)
+		e.Blocks[i], _ = s.whole(b)
 	}
-	return r.err == nil
+	return s.err == nil
 }

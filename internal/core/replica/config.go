@@ -51,7 +51,7 @@ type Limits struct {
 	// limit is for one requester and each core, up to four. It is kept short because signers are chosen
 	// when a template is planned, by their backlog then. The second is for all, and applies while the
 	// ledger is out of reach, and to requests that wait for coins or a resume. See also [spare].
-	// A slow group has a lower limit than the first: see [Replica.unsubmittedLimit].
+	// A slow group has a lower limit than the first: see [admission.unsubmittedLimit].
 	Unsubmitted, Parked uint64
 }
 

@@ -15,47 +15,62 @@ const (
 
 // SetLeisure sets the time between rounds that nobody waits for. The longer it is, the more of their
 // work rides on other rounds, and the later events show it.
-func (r *Replica) SetLeisure(d time.Duration) { r.leisure = d }
+func (r *Replica) SetLeisure(d time.Duration) { r.timing.leisure = d }
 
 // SetBacklog is [order.Orderer.SetBacklog].
 func (r *Replica) SetBacklog(d time.Duration) {
-	if r.state != nil {
-		r.order.SetBacklog(d)
+	if r.running != nil {
+		r.running.order.SetBacklog(d)
 	}
+}
+
+// demand says whether anything needs a round.
+type demand struct {
+	*executor
+	recovery      *recovery
+	meter         *meter
+	timing        *timing
+	admission     *admission
+	intake        *intake
+	answerer      *answerer
+	index         *readIndex
+	waiters       *waiters
+	follower      *follower
+	confirmations *confirmations
 }
 
 // wantsRound reports whether the signer should make a block. When nothing is pending, the group falls silent.
-func (r *Replica) wantsRound(now time.Time) bool {
-	if r.pressed() || r.endsGathering(now) || r.awaitsSightings(now) {
+func (d *demand) wantsRound(now time.Time) bool {
+	if d.pressed() || d.endsGathering(now) || d.awaitsSightings(now) {
 		return true
 	}
-	r.meter.chores.note(now, r.hasChores())
-	since := r.meter.chores.since
-	return !since.IsZero() && (r.awaited() || r.reached(now, since.Add(r.leisure)))
+	d.meter.chores.note(now, d.hasChores())
+	since := d.meter.chores.since
+	return !since.IsZero() && (d.awaited() || d.reached(now, since.Add(d.timing.leisure)))
 }
 
 // pressed reports whether something that can't wait needs a round.
-func (r *Replica) pressed() bool {
-	return r.takesRequests() || r.order.Active() || r.intake.hasRiders() || r.answerer.awaitsBlocks() || r.index.awaitsRounds() ||
-		r.recovery.stage == settling || r.treasury.Speaks(r.self) < treasury.Version
+func (d *demand) pressed() bool {
+	return d.admission.takesRequests() || d.order.Active() || d.intake.hasRiders() || d.answerer.awaitsBlocks() || d.index.awaitsRounds() ||
+		d.recovery.stage == settling || d.treasury.Speaks(d.self) < treasury.Version
 }
 
 // endsGathering reports whether requests have waited long enough to share a transaction, by this
 // signer's clock, and the order has yet to hear that.
-func (r *Replica) endsGathering(now time.Time) bool {
-	at, awaited := r.treasury.GatherEnds(r.self, now)
-	return awaited && r.reached(now, at)
+func (d *demand) endsGathering(now time.Time) bool {
+	at, awaited := d.treasury.GatherEnds(d.self, now)
+	return awaited && d.reached(now, at)
 }
 
 // awaitsSightings reports whether it is time to fetch the peers' news for a waiter. They have none, and
 // would bring it only at their leisure.
-func (r *Replica) awaitsSightings(now time.Time) bool {
-	return r.waiters.awaitEvents() && r.treasury.Summary().Totals.Committed > 0 && r.reached(now, r.meter.movedAt.Add(MinLeisure))
+func (d *demand) awaitsSightings(now time.Time) bool {
+	return d.waiters.awaitEvents() && d.treasury.Summary().Totals.Committed > 0 && d.reached(now, d.meter.movedAt.Add(MinLeisure))
 }
 
 // hasChores reports whether votes, or what the ledger has shown, have yet to be ordered or attested.
-func (r *Replica) hasChores() bool {
-	return r.treasury.Busy() || r.follower.hasNews() || r.order.Unordered(carriesNews) || r.confirmations.unattested()
+func (d *demand) hasChores() bool {
+	return d.treasury.Busy() || d.follower.hasNews() || d.order.Unordered(carriesNews) || d.confirmations.unattested()
 }
 
 func carriesNews(b *order.Block) bool {
@@ -64,8 +79,8 @@ func carriesNews(b *order.Block) bool {
 }
 
 // awaited reports whether a payment or a client may be waiting for the chores.
-func (r *Replica) awaited() bool {
-	return r.treasury.Vote().Epoch > r.agreed() || r.confirmations.owesProofs(0) ||
-		r.treasury.Waiting() > 0 || r.treasury.AwaitsViews() || r.follower.events > blockEvents || !r.follower.connected() ||
-		r.intake.batches.queued > 0 || len(r.answerer.gates)+len(r.answerer.undecided) > 0 || r.waiters.awaitEvents()
+func (d *demand) awaited() bool {
+	return d.treasury.Vote().Epoch > d.agreed() || d.confirmations.owesProofs(0) ||
+		d.treasury.Waiting() > 0 || d.treasury.AwaitsViews() || d.follower.events > blockEvents || !d.follower.connected() ||
+		d.intake.batches.queued > 0 || len(d.answerer.gates)+len(d.answerer.undecided) > 0 || d.waiters.awaitEvents()
 }

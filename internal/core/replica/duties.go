@@ -138,7 +138,7 @@ func (p *conduct) needsRounds(now time.Time) bool {
 }
 
 // judge brings the debts of the linked peers up to date. stalled says that the order stands still.
-func (a *attendance) judge(now time.Time, s *state, linked order.Set, stalled bool) {
+func (a *attendance) judge(now time.Time, h *healthCheck, linked order.Set, stalled bool) {
 	debtors, frozen := a.debtors, now.Sub(a.judgedAt) > 2*repeatEvery // the peers' messages may still be unread
 	a.debtors, a.judgedAt = 0, now
 	for peer := range debtors.All() {
@@ -150,41 +150,41 @@ func (a *attendance) judge(now time.Time, s *state, linked order.Set, stalled bo
 	a.excused = ^linked
 	for peer := range linked.All() {
 		if excused.Has(peer) {
-			s.cosigner.Forgive(peer)
+			h.cosigner.Forgive(peer)
 		}
 		p := &a.peers[peer]
-		if p.judge(now, s, peer, stalled); p.debts != [len(Duties)]debt{} {
+		if p.judge(now, h, peer, stalled); p.debts != [len(Duties)]debt{} {
 			a.debtors = a.debtors.With(peer)
 		}
 	}
 }
 
-func (p *conduct) judge(now time.Time, s *state, peer int, stalled bool) {
-	top, position := s.order.Frontier().Top, s.treasury.Position()
+func (p *conduct) judge(now time.Time, h *healthCheck, peer int, stalled bool) {
+	top, position := h.order.Frontier().Top, h.treasury.Position()
 	if stalled {
 		top += recentRounds + 1 // every signer is needed for the next round
 	}
-	if !p.unfed || s.follower.feeRate == 0 {
+	if !p.unfed || h.follower.feeRate == 0 {
 		p.fedTo = position
 	}
 	p.debts[answering].noteOwing(now, p.unanswered)
-	p.debts[proposing].note(now, s.order.Latest(peer)+recentRounds, top)
+	p.debts[proposing].note(now, h.order.Latest(peer)+recentRounds, top)
 	p.debts[reporting].note(now, p.fedTo, position)
-	if s.chained() {
-		p.debts[attesting].note(now, s.outcomes.Matched(peer)+recentRounds, s.outcomes.Attested())
+	if h.chained() {
+		p.debts[attesting].note(now, h.outcomes.Matched(peer)+recentRounds, h.outcomes.Attested())
 	}
 
-	misses := s.cosigner.Misses(peer)
+	misses := h.cosigner.Misses(peer)
 	if misses > p.misses {
 		p.missedAt = now
 	}
 	// Where all are overloaded, any may be too late to be of use. And misses that another duty explains
 	// must not outlast that.
-	overloaded := max(s.meter.Waits.Sign, s.meter.backlog) >= slowSigning
+	overloaded := max(h.meter.Waits.Sign, h.meter.backlog) >= slowSigning
 	if overloaded || p.unfed || p.debts[proposing].doubtful(now) || misses > 0 && now.Sub(p.missedAt) >= missLife {
-		s.cosigner.Forgive(peer)
+		h.cosigner.Forgive(peer)
 	}
-	p.misses = s.cosigner.Misses(peer)
+	p.misses = h.cosigner.Misses(peer)
 	p.debts[cosigning].noteOwing(now, p.swamped && !overloaded || p.misses >= maxMisses)
 	if !p.needsRounds(now) {
 		p.chance = 0

@@ -16,12 +16,12 @@ import (
 const recentRounds = 3
 
 // storeAccepted appends the newly accepted blocks to the log. The signer's next block syncs them.
-func (r *Replica) storeAccepted() {
+func (r *running) storeAccepted() {
 	for _, b := range r.order.Accepted() {
 		if b.Author == r.self {
 			r.disk.Blocks.Note(b.Round)
 		}
-		b, ok := r.whole(b)
+		b, ok := r.stowed.whole(b)
 		if ok && r.ok(r.disk.Blocks.Append(b.Round, b.Bytes)) {
 			r.note(b)
 		}
@@ -32,7 +32,7 @@ func (r *Replica) storeAccepted() {
 }
 
 // note takes from an accepted block what counts before it is ordered.
-func (r *Replica) note(b *order.Block) {
+func (r *running) note(b *order.Block) {
 	r.answerer.noteBlock(b)
 	r.traffic.note(b)
 	r.treasury.Expect(content(b).Payload)
@@ -47,7 +47,7 @@ func (r *Replica) note(b *order.Block) {
 }
 
 // execute plans every epoch that can be decided, and stores the checkpoints that are certified.
-func (r *Replica) execute(now time.Time) {
+func (r *running) execute(now time.Time) {
 	for r.err == nil {
 		e, ok := r.order.Decide(now)
 		r.storeAccepted()
@@ -58,7 +58,7 @@ func (r *Replica) execute(now time.Time) {
 		if chained {
 			e = e.Bound(r.cfg.Limits.EpochBytes)
 		}
-		if !r.fillIn(e) {
+		if !r.stowed.fillIn(e) {
 			break
 		}
 		step := r.apply(now, e)
@@ -80,7 +80,7 @@ func (r *Replica) execute(now time.Time) {
 }
 
 // adopt plans an epoch that was not decided in this run: a certified one, or one from the disk.
-func (r *Replica) adopt(now time.Time, record *catchup.Record) {
+func (r *running) adopt(now time.Time, record *catchup.Record) {
 	for _, b := range record.Blocks {
 		if !b.LeftOut() && !r.ok(corrupt("a block in history", r.parser.decodeContent(b))) {
 			return
@@ -96,7 +96,7 @@ func (r *Replica) adopt(now time.Time, record *catchup.Record) {
 }
 
 // apply plans one epoch, and tells the other parts what it did.
-func (r *Replica) apply(now time.Time, e order.Epoch) catchup.Step {
+func (r *running) apply(now time.Time, e order.Epoch) catchup.Step {
 	inputs, own := r.inputs(e)
 	if r.leavesRules1(inputs) {
 		passOver(inputs)
@@ -105,21 +105,21 @@ func (r *Replica) apply(now time.Time, e order.Epoch) catchup.Step {
 	if r.err != nil {
 		return step
 	}
-	r.confirmations.applied(now, outcome.Entries, !r.behind() || r.recovery.stage == sound)
+	r.confirmations.applied(now, outcome.Entries, !r.readiness.behind() || r.recovery.stage == sound)
 	if r.err != nil {
 		return step
 	}
 	r.follower.planned(now, outcome)
 	for _, p := range own {
 		r.meter.Waits.Order = smooth(r.meter.Waits.Order, now.Sub(p.at))
-		r.ordered(now, p, e.Round, outcome.Answers[:len(p.batches)])
+		r.answerer.ordered(now, p, e.Round, outcome.Answers[:len(p.batches)])
 		outcome.Answers = outcome.Answers[len(p.batches):]
 	}
 	for _, p := range r.intake.takeLost(r.executor) {
 		r.counts.Reproposed++
 		r.follower.repeatNews(p.news)
 	}
-	r.measure(now, outcome.Planned)
+	r.meter.measure(now, outcome.Planned)
 	r.awaitLaggards()
 	return step
 }
@@ -127,7 +127,7 @@ func (r *Replica) apply(now time.Time, e order.Epoch) catchup.Step {
 // leavesRules1 reports whether an epoch is under rules 1, though no program of theirs can have planned it:
 // it holds or follows a block that they can't read. Its requests and changes of policy are passed over,
 // and are sent again. Otherwise a liar could have one judged by those rules in the first epochs of any group.
-func (r *Replica) leavesRules1(inputs []treasury.Input) bool {
+func (r *running) leavesRules1(inputs []treasury.Input) bool {
 	if r.chained() {
 		return false
 	}
@@ -150,7 +150,7 @@ func passOver(inputs []treasury.Input) {
 
 // inputs returns an epoch's payloads, and the signer's own proposals among them. It also tells the
 // roster and the meter what the epoch holds.
-func (r *Replica) inputs(e order.Epoch) (inputs []treasury.Input, own []*proposal) {
+func (r *running) inputs(e order.Epoch) (inputs []treasury.Input, own []*proposal) {
 	var present order.Set
 	inputs = make([]treasury.Input, 0, len(e.Blocks))
 	for b := range e.Kept() {

@@ -1,13 +1,11 @@
 package replica
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"sort"
 	"time"
 
 	"quorate/internal/base/codec"
-	"quorate/internal/base/store"
 	"quorate/internal/core/attest"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/checkpoint"
@@ -29,7 +27,7 @@ const firstWithBatches = 3
 //
 // Invariant: the order, the treasury and the chain are all at the same epoch.
 type executor struct {
-	*outbox
+	*env
 	group     *order.Group
 	verifier  *receipt.Verifier
 	limits    *Limits
@@ -53,8 +51,9 @@ type figures struct {
 	digest   [32]byte // that of a true [Forecast] of the epoch; zero at the start of a chain
 }
 
-func openExecutor(now time.Time, o *outbox, cfg *Config, p *Parser, self int, disk store.Disk) (*executor, error) {
-	states, err := checkpoint.Open(disk.State)
+func openExecutor(now time.Time, e *env) (*executor, error) {
+	cfg, p := e.cfg, e.parser
+	states, err := checkpoint.Open(e.disk.State)
 	if err != nil {
 		return nil, err
 	}
@@ -71,10 +70,10 @@ func openExecutor(now time.Time, o *outbox, cfg *Config, p *Parser, self int, di
 	if err := reader.Close(); err != nil {
 		return nil, corrupt("the order's progress", err)
 	}
-	x := &executor{outbox: o, group: p.Group, verifier: p.verifier, limits: &cfg.Limits, treasury: t, order: order.New(p.Group, self, cfg.Identity, progress)}
+	x := &executor{env: e, group: p.Group, verifier: p.verifier, limits: &cfg.Limits, treasury: t, order: order.New(p.Group, e.self, cfg.Identity, progress)}
 	x.horizon, x.forecasts.heard = progress.Next, make([][keptForecasts]Forecast, cfg.Charter.Size())
 	x.order.Keep(x.horizon)
-	x.storage, err = openStorage(now, o, disk, states, x.order, self)
+	x.storage, err = openStorage(now, e.outbox, e.disk, states, x.order, e.self)
 	if err != nil {
 		return nil, err
 	}
@@ -202,29 +201,46 @@ func (x *executor) proven() (uint64, bool) {
 
 // attestation returns the signer's statement of a recent epoch, outside any block. Like a block it
 // stands for all that came before being on the disk, so it costs a sync, and is seldom renewed.
-func (x *executor) attestation(now time.Time, self int, key ed25519.PrivateKey) *receipt.Statement {
+func (x *executor) attestation(now time.Time) *receipt.Statement {
 	head := x.outcomes.Head()
 	if x.statement != nil && (x.statement.Heads[receipt.Outcomes] == head || now.Sub(x.statedAt) < probeInterval/2) {
 		return x.statement
 	}
 	if x.storage.syncLogs() {
-		s := x.attest(self, key, receipt.Heads{receipt.Outcomes: head})
+		s := x.attest(receipt.Heads{receipt.Outcomes: head})
 		x.statement, x.statedAt = s, now
 		x.outcomes.Hear(s)
 	}
 	return x.statement
 }
 
-func (x *executor) attest(self int, key ed25519.PrivateKey, heads receipt.Heads) *receipt.Statement {
-	return x.verifier.Sign(self, key, heads)
+func (x *executor) attest(heads receipt.Heads) *receipt.Statement {
+	return x.verifier.Sign(x.self, x.cfg.Identity, heads)
 }
 
 // trim drops old links, and the blocks that no peer needs: it can have history up to the last epoch
 // that has a certificate, and must decide the rest for itself. An epoch that stands alone counts without
-// a certificate, since a peer can have its evidence: see [Replica.showEvidence].
+// a certificate, since a peer can have its evidence: see [fetcher.showEvidence].
 func (x *executor) trim(now time.Time) {
 	proven, _ := x.proven()
 	x.horizon = max(x.horizon, proven+1)
 	x.order.Keep(x.horizon)
 	x.outcomes.Trim(now, min(proven, x.storage.oldestPending()))
+}
+
+// certified returns the signer's latest certificate, for a peer that asks for history.
+func (x *executor) certified() (c catchup.Certified) {
+	if stored := &x.storage.stored; stored.Epoch > x.outcomes.Vouched() && stored.certified() {
+		return catchup.Certified{Epoch: stored.Epoch, Certificate: stored.Certificate}
+	}
+	c.Epoch = x.outcomes.Vouched()
+	c.Certificate, _ = x.outcomes.Certify(c.Epoch)
+	return c
+}
+
+// storeCertificate adds the latest certificate to the history. The signer's next block syncs it.
+func (x *executor) storeCertificate() {
+	if c := x.certified(); len(c.Statements) > 0 && x.err == nil {
+		x.storage.adopted = x.ok(c.Store(x.disk.History))
+	}
 }

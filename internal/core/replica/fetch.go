@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"quorate/internal/base/rate"
+	"quorate/internal/core/cosign"
 	"quorate/internal/core/order"
 )
 
@@ -17,30 +19,38 @@ const (
 	evidenceCost   = 20 * time.Millisecond
 )
 
+// fetcher asks peers for single blocks, and answers them within a budget for each.
+type fetcher struct {
+	*executor
+	stowed    *stowedBlocks
+	cosigner  *cosign.Cosigner
+	throttles []rate.Limiter // by peer; they outlive the state
+}
+
 // fetch asks for the blocks that are missing, and passes on those that peers have taken leases for.
-func (r *Replica) fetch(now time.Time) {
-	fetches, again := r.order.Missing(now)
-	r.wake(again)
-	for _, f := range fetches {
-		r.send(f.Peer, Fetch(f.Refs))
+func (f *fetcher) fetch(now time.Time) {
+	fetches, again := f.order.Missing(now)
+	f.wake(again)
+	for _, ask := range fetches {
+		f.send(ask.Peer, Fetch(ask.Refs))
 	}
-	for _, relay := range r.order.Relays() {
-		if r.fetches[relay.Peer].Open(now, fetchCredit) {
-			r.send(relay.Peer, relay.Block)
-			r.fetches[relay.Peer].Spend(now, fetchCost(relay.Block))
+	for _, relay := range f.order.Relays() {
+		if f.throttles[relay.Peer].Open(now, fetchCredit) {
+			f.send(relay.Peer, relay.Block)
+			f.throttles[relay.Peer].Spend(now, fetchCost(relay.Block))
 		}
 	}
-	r.cosigner.SetCutOff(r.order.CutOff())
-	r.tidyCellar()
+	f.cosigner.SetCutOff(f.order.CutOff())
+	f.stowed.tidy()
 }
 
 func fetchCost(b *order.Block) time.Duration {
 	return fetchBlockCost + time.Duration(len(b.Bytes))*fetchByteCost
 }
 
-// answerFetch answers a Fetch or a FetchSince, if the peer has credit left.
-func (r *Replica) answerFetch(now time.Time, peer int, m Message) {
-	throttle := &r.fetches[peer]
+// answer answers a Fetch or a FetchSince, if the peer has credit left.
+func (f *fetcher) answer(now time.Time, peer int, m Message) {
+	throttle := &f.throttles[peer]
 	if !throttle.Open(now, fetchCredit) {
 		return
 	}
@@ -51,27 +61,27 @@ func (r *Replica) answerFetch(now time.Time, peer int, m Message) {
 			if bytes >= fetchBytes {
 				return
 			}
-			if b, ok := r.whole(b); ok {
-				r.send(peer, b)
+			if b, ok := f.stowed.whole(b); ok {
+				f.send(peer, b)
 				throttle.Spend(now, fetchCost(b))
 				bytes += len(b.Bytes)
 			}
 		}
 		for _, ref := range m {
-			r.order.Lease(peer, ref)
-			if b := r.order.Block(ref); b != nil {
+			f.order.Lease(peer, ref)
+			if b := f.order.Block(ref); b != nil {
 				answer(b)
 			}
 		}
 		if len(m) > 0 {
-			for _, b := range r.order.Trail(m[0]) {
+			for _, b := range f.order.Trail(m[0]) {
 				answer(b)
 			}
 		}
 	case FetchSince:
-		for _, b := range beforeGap(uint64(m), r.order.Since(uint64(m), fetchBytes)) {
-			if b, ok := r.whole(b); ok {
-				r.sendBulk(peer, b)
+		for _, b := range beforeGap(uint64(m), f.order.Since(uint64(m), fetchBytes)) {
+			if b, ok := f.stowed.whole(b); ok {
+				f.sendBulk(peer, b)
 				throttle.Spend(now, fetchCost(b))
 			}
 		}
@@ -92,21 +102,21 @@ func beforeGap(round uint64, blocks []*order.Block) []*order.Block {
 
 // showEvidence helps a peer whose next epoch is one that this signer planned under rules 1. No history
 // holds it, and nobody else may have got far enough to certify the state.
-func (r *Replica) showEvidence(now time.Time, peer int, next uint64) {
-	if r.state == nil || !r.storage.stored.alone() || next > r.storage.stored.Epoch || next < r.order.Oldest() {
+func (f *fetcher) showEvidence(now time.Time, peer int, next uint64) {
+	if !f.storage.stored.alone() || next > f.storage.stored.Epoch || next < f.order.Oldest() {
 		return
 	}
-	if throttle := &r.fetches[peer]; throttle.Open(now, fetchCredit) {
-		r.sendBulk(peer, Evidence(r.order.Evidence(next)))
+	if throttle := &f.throttles[peer]; throttle.Open(now, fetchCredit) {
+		f.sendBulk(peer, Evidence(f.order.Evidence(next)))
 		throttle.Spend(now, evidenceCost)
 	}
 }
 
-func (r *Replica) followEvidence(now time.Time, peer int, evidence Evidence) {
-	if r.chained() {
+func (f *fetcher) followEvidence(now time.Time, peer int, evidence Evidence) {
+	if f.chained() {
 		return
 	}
-	if lacking := r.order.Follow(now, peer, evidence); len(lacking) > 0 {
-		r.send(peer, Fetch(lacking))
+	if lacking := f.order.Follow(now, peer, evidence); len(lacking) > 0 {
+		f.send(peer, Fetch(lacking))
 	}
 }

@@ -25,7 +25,7 @@ func TestAWrongPageOfTheIDIndexTakesTheFileOfFiltersWithIt(t *testing.T) {
 		}
 		r.noteBadKey(key)
 		r.repair(start)
-		if _, err := os.Stat(path); r.err != nil || r.state != nil || errors.Is(err, fs.ErrNotExist) != dropped {
+		if _, err := os.Stat(path); r.err != nil || r.running != nil || errors.Is(err, fs.ErrNotExist) != dropped {
 			t.Errorf("after a wrong page in %q: %v; the file: %v", space, r.err, err)
 		}
 	}

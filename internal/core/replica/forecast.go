@@ -61,26 +61,26 @@ func (x *executor) countForecasts(epoch uint64) {
 }
 
 // forecast tells the peers what the next epoch is likely to give, if that may be templates.
-func (r *Replica) forecast() {
-	if r.forecasts.made == r.order.Next() || r.treasury.Version() < firstChained || r.meter.rate > forecastRate*r.cfg.cores() {
+func (pr *proposer) forecast() {
+	if pr.forecasts.made == pr.order.Next() || pr.treasury.Version() < firstChained || pr.meter.rate > forecastRate*pr.cfg.cores() {
 		return
 	}
-	e, ok := r.order.Foresee()
+	e, ok := pr.order.Foresee()
 	if !ok {
 		return
 	}
-	r.forecasts.made, e = e.Round, e.Bound(r.cfg.Limits.EpochBytes)
+	pr.forecasts.made, e = e.Round, e.Bound(pr.cfg.Limits.EpochBytes)
 	requests := requestsIn(e)
-	if requests > forecastRequests || requests == 0 && r.treasury.Waiting() == 0 {
+	if requests > forecastRequests || requests == 0 && pr.treasury.Waiting() == 0 {
 		return
 	}
 	inputs := make([]treasury.Input, 0, len(e.Blocks))
 	for b := range e.Kept() {
-		inputs = append(inputs, inputOf(b, r.intake.find(b.Ref) >= 0))
+		inputs = append(inputs, inputOf(b, pr.intake.find(b.Ref) >= 0))
 	}
-	vote, ok := r.treasury.Foresee(e.Round, inputs)
-	if r.ok(r.treasury.Err()) && ok {
-		r.broadcast(Forecast{e.Round, forecastDigest(r.outcomes.Head(), catchup.OrderHash(e), vote)})
+	vote, ok := pr.treasury.Foresee(e.Round, inputs)
+	if pr.ok(pr.treasury.Err()) && ok {
+		pr.broadcast(Forecast{e.Round, forecastDigest(pr.outcomes.Head(), catchup.OrderHash(e), vote)})
 	}
 }
 

@@ -30,7 +30,7 @@ const AwayAfter = time.Second
 // The replica can't tell by itself: while idle, it expects neither messages nor alarms.
 func (r *Replica) Thawed() {
 	if r.recovery.stage == sound {
-		r.lookout.lag.doubt(r.order.Latest(r.self))
+		r.lookout.lag.doubt(r.running.order.Latest(r.self))
 	}
 }
 

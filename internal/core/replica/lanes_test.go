@@ -70,7 +70,7 @@ func TestAFloodLeavesRoomInTheQueue(t *testing.T) {
 		if queued := r.Report(start).Queued; queued != want {
 			t.Errorf("the flood has %d requests queued, and not %d", queued, want)
 		}
-		r.intake.batches.all[0].served.Add(start, time.Second, 1_000_000)
+		r.running.intake.batches.all[0].served.Add(start, time.Second, 1_000_000)
 	}
 	if submit(quiet) {
 		t.Error("another requester is turned away")

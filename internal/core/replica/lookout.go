@@ -6,7 +6,6 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/order"
-	"quorate/internal/core/treasury"
 )
 
 const (
@@ -28,6 +27,7 @@ const (
 // leave less than a quorum, the signer therefore tests the group with a read. Only that decides: the
 // order goes around cut links.
 type lookout struct {
+	*env
 	unlinked order.Set // who can't be heard directly
 	trouble  Trouble   // the signer's own
 	board    troubleBoard
@@ -76,31 +76,19 @@ func (r *Replica) Unlinked(peers order.Set) {
 }
 
 // isolated reports whether the signer has links to less than a quorum.
-func (r *Replica) isolated() bool { return !r.leavesQuorum(r.lookout.unlinked) }
-
-// cutOff reports whether the group may be going on without the signer. Silent links show that sooner.
-func (r *Replica) cutOff(now time.Time) bool {
-	stalled := r.stalledFor(now)
-	return stalled >= noQuorumAfter || stalled >= AwayAfter && r.isolated()
-}
-
-func (r *Replica) leavesQuorum(out order.Set) bool {
-	return r.cfg.Charter.Size()-out.Len() >= r.cfg.Charter.Quorum()
-}
+func (l *lookout) isolated() bool { return !l.leavesQuorum(l.unlinked) }
 
 // troubled returns the signers, this one included, whose last word was t.
-func (r *Replica) troubled(t Trouble) order.Set { return r.lookout.board.signers[t] }
+func (l *lookout) troubled(t Trouble) order.Set { return l.board.signers[t] }
 
-// hear takes what a peer's message shows of it. s is nil while the signer has no state.
-func (l *lookout) hear(now time.Time, from int, m Message, s *state) {
+// hear takes what a peer's message shows of it.
+func (l *lookout) hear(now time.Time, from int, m Message) {
 	l.attendance.peers[from].unanswered = false
 	switch m := m.(type) {
 	case *order.Block:
 		l.lag.hearBlock(m)
 	case Standing:
-		if l.board.post(now, from, m.Trouble); s != nil {
-			l.attendance.hearStanding(now, from, m, s.order.Frontier())
-		}
+		l.board.post(now, from, m.Trouble)
 	}
 }
 
@@ -116,85 +104,32 @@ func (l *lookout) missing(o *order.Orderer) (peers order.Set) {
 
 // lookOut brings the facts up to date, and has the peers repeat those that rest on their word.
 func (r *Replica) lookOut(now time.Time) {
-	l := &r.lookout
-	l.board.expire(now)
-	var doubted order.Set
-	if r.state != nil {
-		l.unsigning.note(now, r.settled() && !r.signing())
-		r.watchPlan(now)
-		doubted = r.watchPeers(now)
-		r.out.Silent = r.cosigner.Gone()
-		l.rejoining = l.lag.trailing || !r.signing() && (l.rejoining || r.follower.leftBehind())
-	}
-	trouble := r.ownTrouble(now)
-	changed := trouble != l.trouble
-	l.trouble = trouble
-	l.board.post(now, r.self, trouble)
-	if doubted |= l.board.troubled(); changed || trouble != untroubled {
-		doubted = r.peers
-	}
-	// On whole seconds, so that the groups of one process share their wake-ups and writes.
-	due := func() time.Time { return l.askedAt.Add(repeatEvery).Truncate(time.Second) }
-	if doubted == 0 || !changed && !r.reached(now, due()) {
-		return
-	}
-	l.askedAt = now
-	r.wake(due())
-	if !changed {
-		doubted &^= l.unlinked // a link announces itself
-	}
-	for peer := range doubted.All() {
+	r.lookout.board.expire(now)
+	trouble, doubted := r.mode().checkHealth(now)
+	for peer := range r.lookout.announce(now, trouble, doubted).All() {
 		r.Connected(now, peer)
 	}
 }
 
-// watchPeers compares the signer and its peers with each other, and returns those in doubt.
-func (r *Replica) watchPeers(now time.Time) order.Set {
-	l, epoch := &r.lookout, r.order.Next()-1
-	stalled, judged := r.stalledFor(now) >= noQuorumAfter, r.peers&^l.unlinked
-	if r.recovery.stage < sound {
-		l.lag.ordered, l.lag.needs, judged = epoch, 0, 0 // recovery has its own proof of being level
-	} else if r.cutOff(now) {
-		l.lag.doubt(r.order.Latest(r.self))
+// announce takes the signer's own trouble and the peers in doubt, and returns whom to ask for a standing now.
+func (l *lookout) announce(now time.Time, trouble Trouble, doubted order.Set) order.Set {
+	changed := trouble != l.trouble
+	l.trouble = trouble
+	l.board.post(now, l.self, trouble)
+	if doubted |= l.board.troubled(); changed || trouble != untroubled {
+		doubted = l.peers
 	}
-	l.lag.judge(epoch, r.nearGap(), r.cfg.Charter)
-	if r.behind() || r.follower.state == halted || l.lag.trailing && !stalled {
-		judged = 0
+	// On whole seconds, so that the groups of one process share their wake-ups and writes.
+	due := func() time.Time { return l.askedAt.Add(repeatEvery).Truncate(time.Second) }
+	if doubted == 0 || !changed && !l.reached(now, due()) {
+		return 0
 	}
-	if l.probedAt != r.recovery.probedAt {
-		l.probedAt = r.recovery.probedAt
-		for peer := range judged.All() {
-			l.attendance.peers[peer].unanswered = true
-		}
+	l.askedAt = now
+	l.wake(due())
+	if !changed {
+		doubted &^= l.unlinked // a link announces itself
 	}
-	l.attendance.judge(now, r.state, judged, stalled)
-	doubted, awaitsRounds, again := l.attendance.review(now, r.order.Frontier().Top)
-	r.wake(again)
-	r.testQuorum(now, awaitsRounds || l.lag.trailing)
 	return doubted
-}
-
-func (r *Replica) ownTrouble(now time.Time) Trouble {
-	since := r.lookout.unsigning.since
-	switch {
-	case r.state != nil && r.follower.state == halted:
-		return stopped
-	case r.recovery.stage < settling || r.behind():
-		return unready
-	case !since.IsZero() && r.reached(now, since.Add(ledgerGrace)):
-		// A signer that dropped its stream for want of room has not lost the ledger while it opens the next.
-		if lost := r.follower.unreached.since; !lost.IsZero() && r.reached(now, lost.Add(ledgerGrace)) {
-			return ledgerless
-		}
-		return unready
-	}
-	obstacle, again := r.cosigner.Obstacle(now)
-	r.wake(again)
-	r.wake(r.lookout.noteObstacle(now, obstacle))
-	if obstacle != nil && obstacle.Rejection != nil {
-		return rebuffed
-	}
-	return untroubled
 }
 
 // noteObstacle times what holds up the oldest template, and returns when that may next become a stall.
@@ -219,54 +154,4 @@ func (l *lookout) noteObstacle(now time.Time, o *cosign.Obstacle) (again time.Ti
 // paying reports whether payments are reaching the ledger. If so they may be slow, but are not stalled.
 func (l *lookout) paying(now time.Time) bool {
 	return now.Sub(l.paidAt) < stillAfter && !l.blocked.exceeds(now, strandedAfter)
-}
-
-func (r *Replica) watchPlan(now time.Time) {
-	l := &r.lookout
-	if head := r.outcomes.Head().Height; head != l.epoch {
-		s := &r.outcomes.At(head).Data.Summary
-		if s.Totals.Templates != l.templates {
-			l.templates, l.held = s.Totals.Templates, spell{}
-		}
-		if paid := s.Totals.Submitted + s.Totals.Confirmed; paid > l.paid {
-			l.paid, l.paidAt = paid, now
-		}
-		l.epoch = head
-		r.ok(l.shortfall.judge(r.treasury, s, bitcoin.Dust(r.cfg.Charter.Wallet().Script())))
-	}
-	l.held.note(now, r.treasury.Holdup() != "")
-	if !l.held.since.IsZero() {
-		r.reached(now, l.held.since.Add(heldAfter))
-	}
-	if l.unlinked|l.board.troubled() != 0 || !l.held.since.IsZero() {
-		r.reached(now, l.paidAt.Add(stillAfter))
-	}
-}
-
-// testQuorum starts a read if the quorum is in doubt, or if only rounds can clear a signer. If the read is
-// not ordered, the signer is stalled.
-func (r *Replica) testQuorum(now time.Time, wantsRounds bool) {
-	l := &r.lookout
-	silent := l.unlinked | r.troubled(unready)
-	doubted := silent | r.troubled(stopped) | r.troubled(ledgerless)
-	if silent == 0 || r.leavesQuorum(doubted) {
-		l.tested, doubted = 0, 0
-	}
-	if l.testing || r.Unavailable(now) != nil {
-		return
-	}
-	retest := wantsRounds && r.reached(now, l.testedAt.Add(probeInterval)) || r.isolated() && r.reached(now, l.testedAt.Add(retestAfter))
-	if doubted == l.tested && !retest {
-		return
-	}
-	l.testing = true
-	top := r.order.Frontier().Top + 1 // a peer may have begun that one before it was lost
-	r.begin(now, &call{
-		view: func(now time.Time, _ *treasury.Treasury) error {
-			l.tested, l.testedAt, l.testedTop = doubted, now, top
-			return nil
-		},
-		done: func(error) { l.testing = false },
-	})
-	r.wake(now)
 }

@@ -15,6 +15,12 @@ const (
 
 // meter measures the signer's own progress. Only the pace feeds back into the protocol.
 type meter struct {
+	*executor
+	cosigner *cosign.Cosigner
+	roster   *cosign.Roster
+	follower *follower
+	traffic  *traffic
+
 	movedAt   time.Time // when the last epoch was planned
 	wanted    spell     // rounds are
 	chores    spell     // there are some, and the signer has made no block
@@ -31,6 +37,12 @@ type meter struct {
 	stageAt time.Time // since when
 }
 
+// timing is what the caller has measured or set. It outlasts a state.
+type timing struct {
+	distance time.Duration // to the ledger and back
+	leisure  time.Duration
+}
+
 // Waits holds the recent wait of each stage.
 type Waits struct{ Order, Vote, Sign, Confirm time.Duration }
 
@@ -45,58 +57,58 @@ func smooth(mean, sample time.Duration) time.Duration {
 }
 
 // measure runs after each epoch.
-func (r *Replica) measure(now time.Time, planned treasury.Span) {
-	r.meter.movedAt = now
-	if elapsed := now.Sub(r.meter.countedAt); elapsed >= rateWindow {
-		r.meter.rate = r.meter.requests * 1000 / int(elapsed.Milliseconds())
-		r.meter.requests, r.meter.countedAt = 0, now
+func (m *meter) measure(now time.Time, planned treasury.Span) {
+	m.movedAt = now
+	if elapsed := now.Sub(m.countedAt); elapsed >= rateWindow {
+		m.rate = m.requests * 1000 / int(elapsed.Milliseconds())
+		m.requests, m.countedAt = 0, now
 	}
 	// The quickest signers begin each round, and it is the slowest of those that must sign who needs it long.
-	backlog := max(r.cosigner.Backlog(now), r.roster.Backlog(r.cosigner.Threshold))
-	r.meter.backlog += (backlog - r.meter.backlog) / 16
-	r.meter.pace = workload{
-		rate: r.meter.rate / r.cfg.cores() / r.gain(), quorumTime: r.order.QuorumTime(), backlog: r.meter.backlog,
-		events: r.follower.events, shared: r.shared() || r.gain() > 1, absent: r.roster.Absent(), speedup: r.meter.speedup,
+	backlog := max(m.cosigner.Backlog(now), m.roster.Backlog(m.cosigner.Threshold))
+	m.backlog += (backlog - m.backlog) / 16
+	m.pace = workload{
+		rate: m.rate / m.cfg.cores() / gain(m.treasury), quorumTime: m.order.QuorumTime(), backlog: m.backlog,
+		events: m.follower.events, shared: m.traffic.shared(m.order.Latest(m.self)) || gain(m.treasury) > 1, absent: m.roster.Absent(), speedup: m.speedup,
 	}.pace()
-	r.order.SetPace(r.meter.pace)
-	if r.meter.stage == 0 && planned.To > planned.From {
-		r.meter.sample, r.meter.stage, r.meter.stageAt = planned.From, 1, now
+	m.order.SetPace(m.pace)
+	if m.stage == 0 && planned.To > planned.From {
+		m.sample, m.stage, m.stageAt = planned.From, 1, now
 	}
 }
 
 // LedgerRoundTrip takes the time that a trivial call to the ledger took. Signers near the ledger
 // collect the signatures. One slow call changes little, since it may be the signer that was busy.
 func (r *Replica) LedgerRoundTrip(d time.Duration) {
-	if r.distance > 0 {
-		d = min(d, r.distance+r.distance/4+time.Millisecond)
+	if r.timing.distance > 0 {
+		d = min(d, r.timing.distance+r.timing.distance/4+time.Millisecond)
 	}
-	r.distance = min(max(d, time.Millisecond), cosign.MaxClaim) // a claim of less would say that it is unknown
+	r.timing.distance = min(max(d, time.Millisecond), cosign.MaxClaim) // a claim of less would say that it is unknown
 }
 
 // watch times one template at a time through the stages after the order.
-func (r *Replica) watch(now time.Time) {
-	_, inFlight := r.treasury.Template(r.meter.sample)
+func (m *meter) watch(now time.Time) {
+	_, inFlight := m.treasury.Template(m.sample)
 	stages := [...]struct {
 		over bool
 		wait *time.Duration
 	}{
-		{r.meter.sample < r.signable(), &r.meter.Waits.Vote},
-		{!r.cosigner.Holds(r.meter.sample), &r.meter.Waits.Sign},
-		{!inFlight, &r.meter.Waits.Confirm},
+		{m.sample < m.signable(), &m.Waits.Vote},
+		{!m.cosigner.Holds(m.sample), &m.Waits.Sign},
+		{!inFlight, &m.Waits.Confirm},
 	}
-	for r.meter.stage > 0 && stages[r.meter.stage-1].over {
-		wait := stages[r.meter.stage-1].wait
-		*wait, r.meter.stageAt = smooth(*wait, now.Sub(r.meter.stageAt)), now
-		r.meter.stage = (r.meter.stage + 1) % (len(stages) + 1)
+	for m.stage > 0 && stages[m.stage-1].over {
+		wait := stages[m.stage-1].wait
+		*wait, m.stageAt = smooth(*wait, now.Sub(m.stageAt)), now
+		m.stage = (m.stage + 1) % (len(stages) + 1)
 	}
 }
 
 // stalledFor returns how long the signer has wanted an epoch without getting one.
-func (r *Replica) stalledFor(now time.Time) time.Duration {
-	if r.state == nil || r.meter.wanted.since.IsZero() {
+func (m *meter) stalledFor(now time.Time) time.Duration {
+	if m.wanted.since.IsZero() {
 		return 0
 	}
-	return now.Sub(latest(r.meter.wanted.since, r.meter.movedAt))
+	return now.Sub(latest(m.wanted.since, m.movedAt))
 }
 
 // InStep reports whether the signer, as far as it can tell, is seeing events as they happen.
@@ -104,6 +116,7 @@ func (r *Replica) InStep(now time.Time) bool {
 	if !r.Ready(now) {
 		return false
 	}
-	limit := max(lagAfter, 6*r.order.RoundTime())
-	return r.stalledFor(now) < limit && (r.follower.suspicious.IsZero() || now.Sub(latest(r.follower.suspicious, r.meter.movedAt)) < limit)
+	s := r.running
+	limit := max(lagAfter, 6*s.order.RoundTime())
+	return s.meter.stalledFor(now) < limit && (s.follower.suspicious.IsZero() || now.Sub(latest(s.follower.suspicious, s.meter.movedAt)) < limit)
 }

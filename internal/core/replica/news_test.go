@@ -26,10 +26,10 @@ func TestABlockTakesAsManyReportsAsItsPeersAccept(t *testing.T) {
 		}
 		r := founded(t, group)
 		for position := range uint64(30) {
-			r.follower.reports = append(r.follower.reports, treasury.Report{Position: position + 1, Deposits: bitcoin.PackCoins(deposits...)})
+			r.running.follower.reports = append(r.running.follower.reports, treasury.Report{Position: position + 1, Deposits: bitcoin.PackCoins(deposits...)})
 		}
 		own := &Content{Payload: &treasury.Payload{Speaks: treasury.Version}}
-		r.follower.takeNews(own.Payload)
+		r.running.follower.takeNews(own.Payload)
 		b := &order.Block{Format: order.BlockFormat, Payload: own.Append(nil)}
 		err := r.parser.decodeContent(b)
 		if err != nil || len(own.Payload.Reports) != c.reports || len(b.Payload) > order.MaxPayload*3/10 {

@@ -20,26 +20,26 @@ const (
 type Notice receipt.Statement
 
 // notify attests the payments that the signer has read since its last block, if the next can report them.
-func (r *Replica) notify(now time.Time) {
-	if r.meter.backlog >= noticeFrom { // then messages are slow for want of CPU, and more would only take it
+func (pr *proposer) notify(now time.Time) {
+	if pr.meter.backlog >= noticeFrom { // then messages are slow for want of CPU, and more would only take it
 		return
 	}
-	transit, mark := r.order.TransitTime(), r.answerer.marks[r.self]
-	if transit < noticeFrom || r.recovery.stage < sound || r.follower.events > blockEvents || len(r.follower.reports) == 0 ||
-		!r.confirmations.owesProofs(mark) || !r.reached(now, r.confirmations.noticedAt.Add(transit/noticesInRound)) {
+	transit, mark := pr.order.TransitTime(), pr.answerer.marks[pr.self]
+	if transit < noticeFrom || pr.recovery.stage < sound || pr.follower.events > blockEvents || len(pr.follower.reports) == 0 ||
+		!pr.confirmations.owesProofs(mark) || !pr.reached(now, pr.confirmations.noticedAt.Add(transit/noticesInRound)) {
 		return
 	}
 	// Signers that are all near the ledger are near each other. Then a quorum is slow because one of them is short of CPU.
-	if r.roster.Reach(r.group.Quorum) < 2*noticeFrom {
+	if pr.roster.Reach(pr.group.Quorum) < 2*noticeFrom {
 		return
 	}
-	last := r.follower.reports[len(r.follower.reports)-1]
-	if !r.set(keyNoticed, append(binary.BigEndian.AppendUint64(nil, last.Position), last.Hash[:]...)) || !r.ok(r.disk.State.Sync()) {
+	last := pr.follower.reports[len(pr.follower.reports)-1]
+	if !pr.set(keyNoticed, append(binary.BigEndian.AppendUint64(nil, last.Position), last.Hash[:]...)) || !pr.ok(pr.disk.State.Sync()) {
 		return
 	}
-	s := r.attest(r.self, r.cfg.Identity, receipt.Heads{receipt.Confirmations: r.confirmations.chain.Head()})
-	r.answerer.noteMark(r.self, s.Heads[receipt.Confirmations].Height)
-	r.confirmations.chain.Hear(s)
-	r.confirmations.noticedAt = now
-	r.broadcast(Notice(*s))
+	s := pr.attest(receipt.Heads{receipt.Confirmations: pr.confirmations.chain.Head()})
+	pr.answerer.noteMark(pr.self, s.Heads[receipt.Confirmations].Height)
+	pr.confirmations.chain.Hear(s)
+	pr.confirmations.noticedAt = now
+	pr.broadcast(Notice(*s))
 }

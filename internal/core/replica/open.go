@@ -12,7 +12,6 @@ import (
 	"quorate/internal/base/store"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/checkpoint"
-	"quorate/internal/core/cosign"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/order"
 	"quorate/internal/core/treasury"
@@ -80,22 +79,21 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 		return nil, err
 	}
 	size := cfg.Charter.Size()
-	r := &Replica{
-		outbox: new(outbox), cfg: &cfg, self: self, peers: order.Everyone(size).Without(self),
-		parser: NewParser(cfg.Charter), disk: disk, fetches: make([]rate.Limiter, size), lookout: lookout{trouble: unready},
-		leisure: MinLeisure,
-	}
+	e := &env{outbox: new(outbox), cfg: &cfg, self: self, peers: order.Everyone(size).Without(self), parser: NewParser(cfg.Charter), disk: disk}
+	r := &Replica{env: e, fetches: make([]rate.Limiter, size), lookout: lookout{env: e, trouble: unready}, timing: timing{leisure: MinLeisure}}
+	r.stateless = stateless{recovery: &r.recovery, transfer: &r.transfer, repairer: &r.repairer}
+	r.prober = prober{env: e, recovery: &r.recovery, transfer: &r.transfer, lookout: &r.lookout}
 	catching := catchup.Config{
 		Group: r.parser.Group, Verifier: r.parser.verifier, ChunkSize: cfg.Limits.ChunkSize, CheckpointEpochs: cfg.Limits.CheckpointEpochs,
 	}
-	r.server, r.transfer = catchup.NewServer(catching, disk, r.certified), newTransfer(catching, disk.State, cfg.Life)
+	r.transfer = newTransfer(e, catching, func() catchup.Certified { return r.mode().certified() })
 	if r.ok(reviewGaps(disk.State)) {
 		r.ok(reviewSalvage(disk.State, r.parser))
 	}
 	r.claimDisk()
 	r.recovery = newRecovery(cfg.Charter, self, r.get(keyWitness), cfg.Life)
 	r.repairer = repairer{
-		outbox: r.outbox, disk: disk.State, log: cfg.Log, damaged: map[string]checkpoint.Harm{},
+		env: e, recovery: &r.recovery, damaged: map[string]checkpoint.Harm{},
 		mender: catchup.NewMender(catching, disk.State, cfg.Life+1<<61),
 	}
 	r.scrubber, r.lastPoll = readScrubber(r.get(keyScrub)), Poll(cfg.Life)
@@ -107,82 +105,62 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 	return r, nil
 }
 
-func (r *Replica) get(key []byte) []byte {
-	value, err := r.disk.State.Get(key)
-	r.ok(err)
-	return value
-}
-
-func (r *Replica) set(key, value []byte) bool {
-	var batch store.Batch
-	batch.Set(key, value)
-	return r.err == nil && r.ok(r.disk.State.Write(&batch))
-}
-
-func (r *Replica) claimDisk() {
-	owner, own := r.get(keyOwner), codec.AppendInt(bytes.Clone(r.parser.Group.ID[:]), r.self)
+func (e *env) claimDisk() {
+	owner, own := e.get(keyOwner), codec.AppendInt(bytes.Clone(e.parser.Group.ID[:]), e.self)
 	if !bytes.HasPrefix(own, owner) {
-		r.ok(errors.New("the data folder belongs to another member, or to a group with another charter"))
+		e.ok(errors.New("the data folder belongs to another member, or to a group with another charter"))
 	} else if len(owner) < len(own) {
-		r.set(keyOwner, own)
+		e.set(keyOwner, own)
 	}
 }
 
 // prepareState completes an interrupted installation, or migrates a folder of format 1. It reports
 // whether the disk then holds a whole state.
-func (r *Replica) prepareState() bool {
-	status, _, err := checkpoint.ReadStatus(r.disk.State)
+func (e *env) prepareState() bool {
+	status, _, err := checkpoint.ReadStatus(e.disk.State)
 	switch {
-	case !r.ok(err):
+	case !e.ok(err):
 		return false
 	case status == checkpoint.Installing:
-		return r.ok(checkpoint.Resume(r.disk.State))
+		return e.ok(checkpoint.Resume(e.disk.State))
 	case status != checkpoint.Unindexed:
 		return status == checkpoint.Whole
-	case r.get(keyProgress) == nil || r.get(keyTransfer) != nil || r.err != nil:
+	case e.get(keyProgress) == nil || e.get(keyTransfer) != nil || e.err != nil:
 		return false
 	}
 	// The flush rewrites the pages whose format has changed, so that all signers index the same bytes.
-	t, err := treasury.Open(r.disk.State, r.cfg.Charter)
-	return r.ok(err) && r.ok(t.Flush(nil)) && r.ok(checkpoint.Index(r.disk.State))
+	t, err := treasury.Open(e.disk.State, e.cfg.Charter)
+	return e.ok(err) && e.ok(t.Flush(nil)) && e.ok(checkpoint.Index(e.disk.State))
 }
 
 // load opens the whole state on the disk, and brings it up to the stored history and blocks.
 func (r *Replica) load(now time.Time) {
-	c := r.cfg.Charter
-	x, err := openExecutor(now, r.outbox, r.cfg, r.parser, r.self, r.disk)
+	assert(r.running == nil, "one state at a time is loaded")
+	x, err := openExecutor(now, r.env)
 	if !r.ok(err) {
 		return
 	}
-	s := &state{executor: x, roster: cosign.NewRoster(c.Size()), intake: newIntake(c.Size()), meter: meter{movedAt: now, countedAt: now}}
-	s.cosigner = cosign.New(cosign.Config{
-		Self: r.self, Size: c.Size(), Threshold: c.Threshold, Liars: c.Liars(), Workers: r.cfg.Workers, Owner: x.treasury.Payer,
-	}, s.roster)
-	s.confirmations = newConfirmations(r.outbox, r.parser.verifier, x.treasury)
-	s.follower = &follower{outbox: r.outbox, treasury: x.treasury, cosigner: s.cosigner, confirmations: s.confirmations}
-	s.answerer = &answerer{executor: x, quorum: c.Quorum(), marks: make([]uint64, c.Size()), sureIn: make([]uint64, c.Size())}
-	s.index = &readIndex{answerer: s.answerer, self: r.self, follower: s.follower, intake: s.intake, last: &r.lastPoll}
-	s.waiters = &waiters{executor: x, confirmations: s.confirmations}
+	s := r.assemble(now, x)
 	s.answerer.marks[r.self], _ = binary.Uvarint(r.get(keyMark))
 	if stored := r.get(keyNoticed); len(stored) == 40 {
 		s.follower.noticed = ledger.Point{Position: binary.BigEndian.Uint64(stored), Hash: [32]byte(stored[8:])}
 	}
-	r.state, r.recovery.stage, r.recovery.questions.open = s, levelling, nil
-	r.order.SetPace(minPace)
+	r.running, r.recovery.stage, r.recovery.questions.open = s, levelling, nil
+	s.order.SetPace(minPace)
 
 	// After a crash, as opposed to a power loss, the disk may show records that were never synced.
 	// They are about to be counted, and served to peers.
-	if r.emptyCellar() && r.ok(r.disk.Blocks.Sync()) && r.ok(r.disk.History.Sync()) {
-		r.restoreHistory(now)
-		r.restoreBlocks(now)
+	if s.stowed.clear() && r.ok(r.disk.Blocks.Sync()) && r.ok(r.disk.History.Sync()) {
+		s.restoreHistory(now)
+		s.restoreBlocks(now)
 	}
 	if r.err == nil {
-		r.disk.Blocks.Note(r.order.Last())
+		r.disk.Blocks.Note(s.order.Last())
 	}
 }
 
 // restoreHistory plans the stored epochs again. Those that came from peers are in no stored block.
-func (r *Replica) restoreHistory(now time.Time) {
+func (r *running) restoreHistory(now time.Time) {
 	r.ok(r.disk.History.Read(r.order.Next()-1, func(epoch uint64, data []byte) bool {
 		if certificate, ok := catchup.StoredCertificate(data); ok {
 			r.hearAll(&certificate)
@@ -198,7 +176,7 @@ func (r *Replica) restoreHistory(now time.Time) {
 	}))
 }
 
-func (r *Replica) restoreBlocks(now time.Time) {
+func (r *running) restoreBlocks(now time.Time) {
 	if r.err != nil {
 		return
 	}
@@ -208,7 +186,7 @@ func (r *Replica) restoreBlocks(now time.Time) {
 			r.order.Restore(now, b)
 			r.note(b)
 			r.execute(now)
-			r.tidyCellar()
+			r.stowed.tidy()
 		}
 		return r.err == nil
 	}))

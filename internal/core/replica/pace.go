@@ -28,8 +28,8 @@ const MaxSpeedup = 4
 // SetSpeedup sets how many times more rounds the signer can afford than its load alone would allow.
 // It holds from the next epoch on.
 func (r *Replica) SetSpeedup(times float64) {
-	if r.state != nil {
-		r.meter.speedup = times
+	if r.running != nil {
+		r.running.meter.speedup = times
 	}
 }
 

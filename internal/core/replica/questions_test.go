@@ -11,10 +11,10 @@ func TestAnswersFromDisksThatWereOldInTurnDoNotAddUp(t *testing.T) {
 	r := founded(t, group)
 	answer := func(peer int, life uint64, frontier order.Frontier) {
 		r.Receive(start, peer, Standing{Question: r.recovery.questions.latest(), Life: life, Witness: Intact, Frontier: frontier})
-		r.recover(start)
+		r.running.recover(start)
 	}
 	ask := func() { r.recovery.questions.renew(r.recovery.standings) }
-	behind, ahead := r.order.Frontier(), order.Frontier{Next: 4, Top: 5}
+	behind, ahead := r.running.order.Frontier(), order.Frontier{Next: 4, Top: 5}
 	for peer := 1; peer <= 3; peer++ {
 		answer(peer, 1, behind)
 	}
@@ -46,11 +46,11 @@ func TestAnswersFromDisksThatWereOldInTurnDoNotAddUp(t *testing.T) {
 func TestALaterAnswerCountsIfTheFirstCannotBeMatched(t *testing.T) {
 	r := founded(t, group)
 	r.recovery.questions.renew(r.recovery.standings)
-	for _, frontier := range []order.Frontier{{Next: 50, Top: 52}, r.order.Frontier()} {
+	for _, frontier := range []order.Frontier{{Next: 50, Top: 52}, r.running.order.Frontier()} {
 		for peer := 1; peer <= 4; peer++ {
 			r.Receive(start, peer, Standing{Question: r.recovery.questions.latest(), Witness: Intact, Frontier: frontier})
 		}
-		r.recover(start)
+		r.running.recover(start)
 	}
 	if r.recovery.stage != settling {
 		t.Error("the signer is not level")

@@ -13,23 +13,25 @@ var errEpochGone = unknownOutcome(request.CodeUnavailable, "this signer has no f
 // Treasury returns the planned state as it is here and now, or nil while there is none. That may
 // trail other signers, and a quorum may not have derived its latest outcomes: it is not for clients.
 func (r *Replica) Treasury() *treasury.Treasury {
-	if r.state == nil {
+	if r.running == nil {
 		return nil
 	}
-	return r.treasury
+	return r.running.treasury
 }
 
 // OrderedState returns the planned state if what it shows as past may be told without a round, and
 // otherwise nil. It may trail other signers.
-func (r *Replica) OrderedState(now time.Time) *treasury.Treasury {
-	if r.state == nil || r.recovery.stage < settling || r.follower.state == halted || !r.mayServe(now) {
+func (r *Replica) OrderedState(now time.Time) *treasury.Treasury { return r.mode().orderedState(now) }
+
+func (r *running) orderedState(now time.Time) *treasury.Treasury {
+	if r.recovery.stage < settling || r.follower.state == halted || !r.readiness.mayServe(now) {
 		return nil
 	}
 	return r.treasury
 }
 
 // prove adds the proof of a record's status, if there is one.
-func (r *Replica) prove(record *request.Record) {
+func (r *running) prove(record *request.Record) {
 	switch record.Status {
 	case request.Received, request.Refused:
 		record.Proof = r.proveOutcome(record)
@@ -59,13 +61,13 @@ func (r *Replica) Lookup(now time.Time, requester string, ids []string, done fun
 			records = nil
 		}
 		for i := range records {
-			r.prove(&records[i])
+			r.running.prove(&records[i])
 		}
 		done(records, err)
 	}
 	// Nothing follows confirmed, so that needs no barrier, and no quorum.
 	if r.OrderedState(now) != nil {
-		if err := r.confirmations.lookUp(requester, ids, records); err != nil {
+		if err := r.running.confirmations.lookUp(requester, ids, records); err != nil {
 			finish(r.ReadFailed(err))
 			return
 		}
@@ -75,8 +77,8 @@ func (r *Replica) Lookup(now time.Time, requester string, ids []string, done fun
 		}
 	}
 	r.admit(now, &call{done: finish, statuses: true, lookup: true, view: func(now time.Time, _ *treasury.Treasury) error {
-		err := r.confirmations.lookUp(requester, ids, records)
-		r.explain(now, records)
+		err := r.running.confirmations.lookUp(requester, ids, records)
+		r.running.diagnosis.explain(now, records)
 		return err
 	}})
 }
@@ -89,14 +91,14 @@ func (r *Replica) Await(now time.Time, requester string, ids []string, want requ
 		return func() {}
 	}
 	w := &waiter{want: want, records: make([]request.Record, len(ids)), done: done}
-	if err := lookUp(r.treasury, requester, ids, w.records); err != nil {
+	if err := lookUp(r.running.treasury, requester, ids, w.records); err != nil {
 		done(nil, r.ReadFailed(err))
 		return func() {}
 	}
 	for i := range w.records {
-		r.prove(&w.records[i])
+		r.running.prove(&w.records[i])
 	}
-	ws := r.waiters
+	ws := r.running.waiters
 	ws.add(w)
 	return func() { ws.remove(w) }
 }
@@ -106,7 +108,7 @@ func (r *Replica) SummaryAt(now time.Time, epoch uint64, done func(treasury.Summ
 	var summary treasury.Summary
 	// After a barrier the signer has every epoch that an honest one had when the call began.
 	r.Read(now, func(*treasury.Treasury) error {
-		l := r.outcomes.At(epoch)
+		l := r.running.outcomes.At(epoch)
 		if l == nil {
 			return errEpochGone
 		}
@@ -118,11 +120,11 @@ func (r *Replica) SummaryAt(now time.Time, epoch uint64, done func(treasury.Summ
 // Events returns a page of the events after a cursor that a quorum has derived, and the cursor to go on
 // from. more says that there are further ones already. The signer must be available.
 func (r *Replica) Events(after uint64, f treasury.Filter) (events []treasury.Event, next uint64, more bool, err error) {
-	until := r.cursor()
+	until := r.running.cursor()
 	if after >= until {
 		return nil, after, false, nil
 	}
-	events, next, err = r.treasury.Events(after, until, f, pageEvents)
+	events, next, err = r.running.treasury.Events(after, until, f, pageEvents)
 	if err != nil {
 		return nil, after, false, r.ReadFailed(err)
 	}
@@ -132,9 +134,9 @@ func (r *Replica) Events(after uint64, f treasury.Filter) (events []treasury.Eve
 // Confirmations is like Events for the requests of one ledger entry, by position, each with its proof.
 // It shows them as soon as that is safe. The requester "" is any.
 func (r *Replica) Confirmations(after uint64, requester string) (records []request.Record, next uint64, more bool, err error) {
-	next, records, err = r.confirmations.after(after, requester)
+	next, records, err = r.running.confirmations.after(after, requester)
 	if err != nil {
 		return nil, after, false, r.ReadFailed(err)
 	}
-	return records, next, next < r.confirmations.chain.Attested(), nil
+	return records, next, next < r.running.confirmations.chain.Attested(), nil
 }

@@ -42,9 +42,7 @@ type Index struct {
 // A poll that doesn't end soon hands its reads to the order, so it needs no retries, and runs few rounds.
 type readIndex struct {
 	*answerer
-	self     int
 	follower *follower
-	intake   *intake
 	last     *Poll // outlives the state, so that no late answer counts for another poll
 
 	queued []*call // came after the last poll began

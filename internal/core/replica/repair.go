@@ -3,7 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"errors"
-	"log/slog"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -29,10 +29,9 @@ var errDamaged = unknownOutcome(request.CodeUnavailable, "this signer is repairi
 // peers have moved on and no longer have the page, it copies their state.
 // Its logs are untouched and its state never goes back, so it stays a witness.
 type repairer struct {
-	*outbox
-	disk   store.KV
-	log    *slog.Logger
-	mender *catchup.Mender
+	*env
+	recovery *recovery
+	mender   *catchup.Mender
 
 	damaged map[string]checkpoint.Harm // as on the disk
 	mended  uint64
@@ -49,6 +48,10 @@ type repairer struct {
 }
 
 func (p *repairer) suspended() bool { return !p.suspendedAt.IsZero() }
+
+func (p *repairer) detail() string {
+	return fmt.Sprintf("fetching %d damaged segments of the state from peers", len(p.damaged))
+}
 
 // certified returns the checkpoint up to which a suspended signer can prove its history, if any.
 func (p *repairer) certified() (c catchup.Certified, ok bool) {
@@ -67,7 +70,7 @@ func (p *repairer) noteLatest(b *order.Block) {
 
 // refresh reads the list from the disk.
 func (p *repairer) refresh() {
-	damaged, err := checkpoint.Damaged(p.disk)
+	damaged, err := checkpoint.Damaged(p.disk.State)
 	if p.ok(err); err != nil { // an earlier error may be one that the replica outlives
 		return
 	}
@@ -80,7 +83,7 @@ func (p *repairer) refresh() {
 }
 
 func (p *repairer) noteMended(id string) {
-	p.log.Info("a damaged segment is whole again", "segment", []byte(id))
+	p.cfg.Log.Info("a damaged segment is whole again", "segment", []byte(id))
 	p.mended++
 }
 
@@ -101,7 +104,7 @@ func (p *repairer) misleadingIDs() bool {
 
 // examine brings the list up to date for one segment.
 func (p *repairer) examine(id string) {
-	harm, err := checkpoint.Examine(p.disk, id)
+	harm, err := checkpoint.Examine(p.disk.State, id)
 	listed := p.damaged[id] != checkpoint.Unharmed
 	switch {
 	case !p.ok(err):
@@ -111,7 +114,7 @@ func (p *repairer) examine(id string) {
 		p.worthTrying = true
 	case harm == checkpoint.Unharmed:
 	case !listed:
-		p.log.Warn("a segment of the state is damaged; fetching it from a peer", "segment", []byte(id))
+		p.cfg.Log.Warn("a segment of the state is damaged; fetching it from a peer", "segment", []byte(id))
 		fallthrough
 	default:
 		p.damaged[id] = max(p.damaged[id], harm)
@@ -124,9 +127,7 @@ func (p *repairer) mend(now time.Time, peers order.Set) {
 		return
 	}
 	tried, asks, err := p.mender.Advance(now, slices.Sorted(maps.Keys(p.damaged)), peers)
-	for _, ask := range asks {
-		p.sendBulk(ask.Peer, ask.Query)
-	}
+	p.ask(asks)
 	p.wake(now.Add(probeInterval / 2))
 	if !p.ok(err) {
 		return
@@ -159,13 +160,13 @@ func (r *Replica) repair(now time.Time) {
 	}
 	for peer := range (peers &^ p.upgraded).All() {
 		// A peer that runs 0.2.0 gives up its disk if the segment is damaged there too, so it is asked only in need.
-		if len(p.damaged) > 0 && r.state != nil && r.treasury.Speaks(peer) == lastUnrepairing {
+		if len(p.damaged) > 0 && r.running != nil && r.running.treasury.Speaks(peer) == lastUnrepairing {
 			peers = peers.Without(peer)
 		}
 	}
 	p.mend(now, peers)
 	switch {
-	case r.state != nil && p.misleading():
+	case r.running != nil && p.misleading():
 		r.suspend(now)
 	case p.suspended() && p.worthTrying && r.reached(now, p.retriedAt.Add(probeInterval)):
 		r.resume(now)
@@ -182,8 +183,8 @@ func (r *Replica) noteBadKey(key []byte) {
 	case r.err != nil:
 	case replicated:
 		r.repairer.examine(id)
-	case r.state != nil && r.storage.stored.certified():
-		r.ok(checkpoint.MendOwn(r.disk.State, key, r.storage.stored.Append(nil)))
+	case r.running != nil && r.running.storage.stored.certified():
+		r.ok(checkpoint.MendOwn(r.disk.State, key, r.running.storage.stored.Append(nil)))
 	default:
 		_, _, err := checkpoint.ReadStatus(r.disk.State)
 		if store.IsBadValue(err) {
@@ -198,20 +199,25 @@ func (r *Replica) noteBadKey(key []byte) {
 // suspend drops the state in memory, with all that it was about to send but for catch-up traffic. That rests on the
 // disk alone, and each lost query or reply would cost a repair a timeout.
 func (r *Replica) suspend(now time.Time) {
-	if r.failCalls(errRecovering); store.IsBadValue(r.err) {
+	var mark, from uint64
+	if s := r.running; s != nil {
+		s.calls.fail(errRecovering)
+		mark, from = s.answerer.marks[r.self], s.storage.stored.oldest
+	}
+	if store.IsBadValue(r.err) {
 		r.err = nil
 	}
 	bulk := slices.DeleteFunc(r.out.Send, func(o Outgoing) bool { return !o.Bulk })
 	r.out = Effects{Send: bulk, Serve: r.out.Serve, Sync: r.out.Sync, EndStream: true, Wake: now}
-	r.keepMark()
+	r.repairer.keepMark(mark, from)
 	if r.cfg.Filters != nil && r.repairer.misleadingIDs() {
 		r.ok(r.cfg.Filters.Drop())
 	}
 	if !r.repairer.suspended() {
 		r.repairer.suspendedAt = now
 	}
-	r.state, r.recovery.stage, r.transfer.fetched = nil, empty, catchup.History{}
-	r.repairer.floor = r.storedEpoch()
+	r.dropState()
+	r.repairer.floor = r.repairer.storedEpoch()
 }
 
 // resume loads the disk's state, if that is whole. A [store.BadValue] is left for [Replica.repair].
@@ -222,47 +228,45 @@ func (r *Replica) resume(now time.Time) {
 	switch p.worthTrying = false; {
 	case r.err != nil:
 	case !whole:
-		p.suspendedAt, p.floor = time.Time{}, r.storedEpoch()
+		p.suspendedAt, p.floor = time.Time{}, r.repairer.storedEpoch()
 	case p.misleading():
 		r.suspend(now)
 	default:
 		if r.load(now); r.err == nil {
 			p.suspendedAt = time.Time{}
 		}
-		if r.state != nil && r.err == nil && r.get(keyEpoch) == nil && r.set(keyEpoch, withoutCertificate(r.storage.stored.StateProof)) {
+		if r.err == nil && r.get(keyEpoch) == nil && r.set(keyEpoch, withoutCertificate(r.running.storage.stored.StateProof)) {
 			r.ok(r.disk.State.Sync())
 		}
 	}
 }
 
 // keepMark stores the signer's own mark, since a copy may take it past the blocks that hold it.
-func (r *Replica) keepMark() {
-	mark, _ := binary.Uvarint(r.get(keyMark))
-	var from uint64
-	if r.state != nil {
-		mark, from = max(mark, r.answerer.marks[r.self]), r.storage.stored.oldest
-	}
-	r.ok(r.disk.Blocks.Read(from, func(_ uint64, data []byte) bool {
-		if b, err := r.parser.decodeBlock(data); err == nil && b.Author == r.self {
+// It takes the mark that is known, and the first round of the log that may hold a higher one.
+func (p *repairer) keepMark(mark, from uint64) {
+	stored, _ := binary.Uvarint(p.get(keyMark))
+	mark = max(mark, stored)
+	p.ok(p.disk.Blocks.Read(from, func(_ uint64, data []byte) bool {
+		if b, err := p.parser.decodeBlock(data); err == nil && b.Author == p.self {
 			mark = max(mark, content(b).Mark)
 		}
 		return true
 	}))
-	r.set(keyMark, binary.AppendUvarint(nil, mark))
+	p.set(keyMark, binary.AppendUvarint(nil, mark))
 }
 
 // storedEpoch returns the epoch that a copy must include for the signer to remain a witness: it has dropped
 // the blocks before that. If the disk no longer says, the signer stops being one.
-func (r *Replica) storedEpoch() uint64 {
-	proof, err := storedProof(r.disk.State)
-	if r.ok(err); proof != nil {
-		r.repairer.proof = proof
+func (p *repairer) storedEpoch() uint64 {
+	proof, err := storedProof(p.disk.State)
+	if p.ok(err); proof != nil {
+		p.proof = proof
 		return proof.Epoch
 	}
-	epoch, known := binary.Uvarint(r.get(keyEpoch))
-	rc := &r.recovery
+	epoch, known := binary.Uvarint(p.get(keyEpoch))
+	rc := p.recovery
 	loses := known <= 0 && (rc.witness != NoWitness || rc.gaps != nil)
-	if loses && r.set(keyWitness, []byte{byte(NoWitness)}) && r.ok(r.disk.State.Sync()) {
+	if loses && p.set(keyWitness, []byte{byte(NoWitness)}) && p.ok(p.disk.State.Sync()) {
 		rc.witness, rc.gaps = NoWitness, nil
 	}
 	return epoch

@@ -59,13 +59,13 @@ func TestHistoryOutlastsASnapshot(t *testing.T) {
 	r := founded(t, group)
 	usual := r.cfg.Limits.HistoryBytes
 	r.Receive(start, 1, catchup.Query{Subject: catchup.Offer})
-	if kept := r.historyBytes(); kept != usual+pinnedHistory {
+	if kept := r.transfer.historyBytes(); kept != usual+pinnedHistory {
 		t.Errorf("%d bytes are kept during the snapshot", kept)
 	}
 	if _, err := r.Advance(start.Add(time.Hour)); err != nil {
 		t.Fatal(err)
 	}
-	if kept := r.historyBytes(); kept != usual {
+	if kept := r.transfer.historyBytes(); kept != usual {
 		t.Errorf("%d bytes are kept after it", kept)
 	}
 }
@@ -91,7 +91,7 @@ func TestAReadWaitsForWhatADivergedSignerMayHaveCommitted(t *testing.T) {
 		for _, author := range authors {
 			in = append(in, treasury.Input{Author: author, Payload: p})
 		}
-		if _, err := r.treasury.Apply(epoch, in); err != nil {
+		if _, err := r.running.treasury.Apply(epoch, in); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -100,16 +100,16 @@ func TestAReadWaitsForWhatADivergedSignerMayHaveCommitted(t *testing.T) {
 		t.Fatal(err)
 	}
 	apply(1, content(b).Payload, 2)
-	vote := &treasury.Payload{Vote: r.treasury.Vote()}
+	vote := &treasury.Payload{Vote: r.running.treasury.Vote()}
 	apply(2, vote, 0, 1, 2)
 
 	read := &call{view: func(time.Time, *treasury.Treasury) error { return nil }, done: func(error) {}}
-	r.ordered(start, &proposal{riders: []*call{read}}, 2, nil)
-	g := r.answerer.gates[0]
-	if g.fresh = order.Everyone(7); r.answerer.pass(start, g, false) {
+	r.running.answerer.ordered(start, &proposal{riders: []*call{read}}, 2, nil)
+	g := r.running.answerer.gates[0]
+	if g.fresh = order.Everyone(7); r.running.answerer.pass(start, g, false) {
 		t.Fatal("the read ran with three votes")
 	}
-	if apply(3, vote, 3, 4); !r.answerer.pass(start, g, false) {
+	if apply(3, vote, 3, 4); !r.running.answerer.pass(start, g, false) {
 		t.Fatal("the read still waits with five votes")
 	}
 }
@@ -131,11 +131,11 @@ func TestAnUnknownSpendCannotSlipPastTheBarrier(t *testing.T) {
 		r := founded(t, group)
 		r.recovery.stage = sound
 		connect(r)
-		r.follow(start)
+		r.running.follow(start)
 		meanwhile(r)
-		r.follow(start)
-		if err := r.intake.reads[0].view(start, r.treasury); err != nil || r.signing() {
-			t.Errorf("%s: signing is %v (error: %v)", name, r.signing(), err)
+		r.running.follow(start)
+		if err := r.running.intake.reads[0].view(start, r.running.treasury); err != nil || r.running.readiness.signing() {
+			t.Errorf("%s: signing is %v (error: %v)", name, r.running.readiness.signing(), err)
 		}
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"quorate/internal/base/fading"
+	"quorate/internal/core/cosign"
 	"quorate/internal/core/order"
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 )
 
@@ -67,26 +69,58 @@ type throughput struct {
 	total uint64
 }
 
+// admission decides how much may wait for a block, and how much of that the next block carries.
+type admission struct {
+	*executor
+	intake   *intake
+	cosigner *cosign.Cosigner
+	follower *follower
+	meter    *meter
+	traffic  *traffic
+}
+
+// hasRoom judges each kind of call apart, so that no flood keeps operators from pausing, or another
+// requester from asking. open is how many calls may be open.
+func (a *admission) hasRoom(now time.Time, c *call, open int) bool {
+	switch {
+	case c.approval != nil:
+		return a.intake.approvals.hasRoom(a.treasury, c.approval)
+	case c.batch == nil:
+		return open < maxCalls
+	}
+	l, limits := a.intake.batches.find(c.requester), &a.cfg.Limits
+	if l == nil || l.queued == 0 {
+		return true
+	}
+	if open >= maxCalls || spare(limits.Queued, a.intake.batches.queued, l.queued) == 0 {
+		return false
+	}
+	// A lane holds what it has lately served, and what is about to go. The second gets it started.
+	beyond := l.queued - l.served.Add(now, limits.QueuedFor, 0)
+	rounds := min(fillRounds, int(limits.QueuedFor/2/max(a.meter.pace, 1)))
+	return beyond < 0 || beyond < rounds*a.allowance()(c.requester)
+}
+
 // takeBatches returns the batches for the signer's next block.
-func (r *Replica) takeBatches(now time.Time) []*call {
-	totals, t := r.treasury.Summary().Totals, &r.intake.throughput
+func (a *admission) takeBatches(now time.Time) []*call {
+	totals, t := a.treasury.Summary().Totals, &a.intake.throughput
 	total := totals.Submitted + totals.Confirmed
-	t.Add(now, max(unsubmittedFor, unsubmittedRounds*r.order.RoundTime()), int(total-min(cmp.Or(t.total, total), total)))
+	t.Add(now, max(unsubmittedFor, unsubmittedRounds*a.order.RoundTime()), int(total-min(cmp.Or(t.total, total), total)))
 	t.total = total
-	return r.intake.batches.take(now, r.cfg.Limits.QueuedFor, r.allowance())
+	return a.intake.batches.take(now, a.cfg.Limits.QueuedFor, a.allowance())
 }
 
 // unsubmittedLimit bounds by time what a slow group would take too long to pay at the limit by count.
-func (r *Replica) unsubmittedLimit(byCount int) int {
-	return min(byCount, max(r.intake.throughput.Sum(), leastUnsubmitted))
+func (a *admission) unsubmittedLimit(byCount int) int {
+	return min(byCount, max(a.intake.throughput.Sum(), leastUnsubmitted))
 }
 
-// shared reports whether more than one key has lately sent requests.
-func (r *Replica) shared() bool { return r.order.Latest(r.self) < r.traffic.sharedUntil }
+// shared reports whether, at a round, more than one key has lately sent requests.
+func (t *traffic) shared(round uint64) bool { return round < t.sharedUntil }
 
 // gain returns about how many times more requests a core serves under the policy than with a
 // transaction for each.
-func (r *Replica) gain() int { return min(r.treasury.ShareUpTo(), 4) }
+func gain(t *treasury.Treasury) int { return min(t.ShareUpTo(), 4) }
 
 // spare returns how much more one requester may add to a queue. Nobody may hold more than is left free
 // of twice the limit. So one alone gets the limit, floods settle at equal shares, and there is always
@@ -96,33 +130,33 @@ func spare(limit, total, own int) int { return max(2*limit-total-own, 0) }
 // taper scales n down, to nothing once a queue has reached its limit.
 func taper(n, length, limit int) int { return n * max(limit-length, 0) / limit }
 
-func (r *Replica) perRound(perSecond int) int {
-	return perSecond * int(r.order.RoundTime()) / int(time.Second)
+func (a *admission) perRound(perSecond int) int {
+	return perSecond * int(a.order.RoundTime()) / int(time.Second)
 }
 
 // takesRequests reports whether a batch is waiting, and the stages after the order have room for it.
-func (r *Replica) takesRequests() bool {
-	return r.intake.batches.queued > 0 && r.intake.batches.any(r.allowance())
+func (a *admission) takesRequests() bool {
+	return a.intake.batches.queued > 0 && a.intake.batches.any(a.allowance())
 }
 
 // allowance returns a function that gives how many of a requester's requests the next block may carry.
 //
 // It shrinks as the stages after the order fill. So a flood enters in a steady stream, and not in bursts
 // whose blocks and epochs would hold up everyone.
-func (r *Replica) allowance() func(requester string) int {
-	s, limits, cores := r.treasury.Summary(), &r.cfg.Limits, r.cfg.cores()*r.gain()
-	total := max(int(max(s.Totals.Received+s.Totals.Committed-s.HeldRequests, s.Waiting)-s.Waiting), r.cosigner.Unsettled())
+func (a *admission) allowance() func(requester string) int {
+	s, limits, cores := a.treasury.Summary(), &a.cfg.Limits, a.cfg.cores()*gain(a.treasury)
+	total := max(int(max(s.Totals.Received+s.Totals.Committed-s.HeldRequests, s.Waiting)-s.Waiting), a.cosigner.Unsettled())
 	most := int(limits.Parked)
-	events := max(r.follower.events-feedBacklog, 0) // short rounds get the first try
-	if r.shared() {
-		events = r.follower.events
-		most = fillRounds * max(r.perRound(sharedRate), min(r.perRound(r.meter.rate*3/2), sharedRound))
+	events := max(a.follower.events-feedBacklog, 0) // short rounds get the first try
+	if a.traffic.shared(a.order.Latest(a.self)) {
+		events = a.follower.events
+		most = fillRounds * max(a.perRound(sharedRate), min(a.perRound(a.meter.rate*3/2), sharedRound))
 	}
 	return func(requester string) int {
 		room := spare(int(limits.Parked), total, total)
-		if r.follower.connected() {
-			limit, own := int(limits.Unsubmitted)*cores, r.cosigner.UnsettledOf(requester)
-			room = max(spare(r.unsubmittedLimit(limit), total, own), min(room, limit/leastShare-own))
+		if a.follower.connected() {
+			limit, own := int(limits.Unsubmitted)*cores, a.cosigner.UnsettledOf(requester)
+			room = max(spare(a.unsubmittedLimit(limit), total, own), min(room, limit/leastShare-own))
 		}
 		if room == 0 || s.Waiting >= limits.Parked {
 			return 0
@@ -130,9 +164,9 @@ func (r *Replica) allowance() func(requester string) int {
 		// The ledger's feed and the plan's lines are first come, first served. Only being short keeps
 		// them fair, so as they grow each requester is slowed to a trickle.
 		room = taper(min(room, most), events, feedBacklog)
-		if r.follower.connected() {
-			room = taper(room, int(r.treasury.Waiting()), shortLine*cores)
+		if a.follower.connected() {
+			room = taper(room, int(a.treasury.Waiting()), shortLine*cores)
 		}
-		return max(r.traffic.portion(room, r.self, r.order.Latest(r.self))/fillRounds, 1)
+		return max(a.traffic.portion(room, a.self, a.order.Latest(a.self))/fillRounds, 1)
 	}
 }

@@ -3,9 +3,9 @@ package replica
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
+	"quorate/internal/core/cosign"
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
 )
@@ -41,32 +41,40 @@ type Stall struct {
 var noLedgerHere = Stall{NoLedgerHere, "the ledger is out of this signer's reach, so it signs nothing"}
 
 // Ready reports whether the signer takes clients' calls, and is level with its group.
-func (r *Replica) Ready(now time.Time) bool {
-	return r.Unavailable(now) == nil && !r.lookout.lag.trailing && !r.cutOff(now)
-}
+func (r *Replica) Ready(now time.Time) bool { return r.mode().ready(now) }
 
 // Stalls returns all that keeps payments from going through, as far as this signer can tell. Requests'
 // statuses, health, the metrics and the log all take their reasons from here.
-func (r *Replica) Stalls(now time.Time) (stalls []Stall) {
-	if !r.Ready(now) {
-		phase, detail := r.phase(now)
+func (r *Replica) Stalls(now time.Time) []Stall { return r.mode().stalls(now) }
+
+// diagnosis puts into words why a running signer is not ready, or why payments stand still.
+type diagnosis struct {
+	*readiness
+	cosigner *cosign.Cosigner
+	transfer *transfer
+	repairer *repairer
+}
+
+func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
+	if !d.ready(now) {
+		phase, detail := d.phase(now)
 		if cause := Cause(phase); cause == Halted || cause == NoQuorum {
 			return []Stall{{cause, detail}}
 		}
 		return []Stall{{Recovering, detail}}
 	}
-	if s := r.ledgerStall(now); s.Cause != "" {
+	if s := d.ledgerStall(now); s.Cause != "" {
 		stalls = append(stalls, s)
 	}
 	switch {
-	case r.treasury.Rules().Paused:
+	case d.treasury.Rules().Paused:
 		stalls = append(stalls, Stall{Paused, "the operators have paused payouts"})
-	case len(stalls) == 0 && !r.lookout.paying(now) && r.lookout.held.exceeds(now, heldAfter): // coins come back by way of the ledger
-		stalls = append(stalls, Stall{NoCoins, "the next request has to wait: " + r.treasury.Holdup()})
+	case len(stalls) == 0 && !d.lookout.paying(now) && d.lookout.held.exceeds(now, heldAfter): // coins come back by way of the ledger
+		stalls = append(stalls, Stall{NoCoins, "the next request has to wait: " + d.treasury.Holdup()})
 	}
-	if r.treasury.Rules().Closed { // it then refuses nothing, however little it holds
+	if d.treasury.Rules().Closed { // it then refuses nothing, however little it holds
 		stalls = append(stalls, Stall{Closed, "the group is closed for good, and admits no new request"})
-	} else if reason := r.lookout.shortfall.reason; reason != "" {
+	} else if reason := d.lookout.shortfall.reason; reason != "" {
 		stalls = append(stalls, Stall{NoFunds, reason})
 	}
 	return stalls
@@ -74,65 +82,57 @@ func (r *Replica) Stalls(now time.Time) (stalls []Stall) {
 
 // ledgerStall returns what keeps committed templates from the ledger. It believes its own eyes, and
 // otherwise only more signers than may lie or be absent.
-func (r *Replica) ledgerStall(now time.Time) Stall {
-	c := r.cfg.Charter
-	obstacle, _ := r.cosigner.Obstacle(now)
-	unreached, rejecting := r.troubled(ledgerless), r.troubled(rebuffed)
-	unable := unreached | r.troubled(unready) | r.troubled(stopped) | r.lookout.missing(r.order)
+func (d *diagnosis) ledgerStall(now time.Time) Stall {
+	c := d.cfg.Charter
+	obstacle, _ := d.cosigner.Obstacle(now)
+	unreached, rejecting := d.lookout.troubled(ledgerless), d.lookout.troubled(rebuffed)
+	unable := unreached | d.lookout.troubled(unready) | d.lookout.troubled(stopped) | d.lookout.missing(d.order)
 	switch {
 	case obstacle != nil && obstacle.Rejection != nil:
 		return Stall{Rejected, fmt.Sprintf("the ledger rejects transaction %s: %s", obstacle.TxID, obstacle.Rejection.Reason)}
 	case rejecting.Len() >= c.Vouchers():
-		return Stall{Rejected, "the ledger rejects the transactions that these signers submit: " + r.names(rejecting)}
-	case r.lookout.paying(now) && unreached.Has(r.self):
+		return Stall{Rejected, "the ledger rejects the transactions that these signers submit: " + d.names(rejecting)}
+	case d.lookout.paying(now) && unreached.Has(d.self):
 		return noLedgerHere
-	case r.lookout.paying(now):
+	case d.lookout.paying(now):
 	case unreached.Len() > max(c.Size()-c.Threshold, c.Liars()):
-		return Stall{NoLedger, "the ledger is out of reach of " + r.names(unreached)}
+		return Stall{NoLedger, "the ledger is out of reach of " + d.names(unreached)}
 	case unable.Len() > max(c.Size()-c.Threshold, c.Liars()):
-		return Stall{TooFewSigners, fmt.Sprintf("a payment needs %d signers%s", c.Threshold, r.absentees(unable))}
-	case unreached.Has(r.self):
+		return Stall{TooFewSigners, fmt.Sprintf("a payment needs %d signers%s", c.Threshold, d.absentees(unable))}
+	case unreached.Has(d.self):
 		return noLedgerHere
 	case obstacle != nil && obstacle.Unsigned != 0:
 		return Stall{TooFewSigners, fmt.Sprintf("transaction %s needs %d signatures, and has no valid one from %s",
-			obstacle.TxID, c.Threshold, r.names(obstacle.Unsigned))}
-	case obstacle != nil && r.lookout.unshown.exceeds(now, unshownAfter):
+			obstacle.TxID, c.Threshold, d.names(obstacle.Unsigned))}
+	case obstacle != nil && d.lookout.unshown.exceeds(now, unshownAfter):
 		return Stall{NoLedger, fmt.Sprintf("transaction %s is signed, and the ledger has neither shown nor rejected it", obstacle.TxID)}
 	}
 	return Stall{}
 }
 
 // noQuorumReason is for a signer whose rounds stand still.
-func (r *Replica) noQuorumReason(now time.Time) string {
-	return fmt.Sprintf("nothing has been ordered for %s, which takes %d signers%s", r.stalledFor(now).Round(time.Second),
-		r.cfg.Charter.Quorum(), r.absentees(r.lookout.unlinked|r.troubled(unready)|r.lookout.attendance.overdue(answering)))
+func (d *diagnosis) noQuorumReason(now time.Time) string {
+	return fmt.Sprintf("nothing has been ordered for %s, which takes %d signers%s", d.meter.stalledFor(now).Round(time.Second),
+		d.cfg.Charter.Quorum(), d.absentees(d.lookout.unlinked|d.lookout.troubled(unready)|d.lookout.attendance.overdue(answering)))
 }
 
 // absentees says what is known to be wrong with each of some signers.
-func (r *Replica) absentees(signers order.Set) (text string) {
+func (d *diagnosis) absentees(signers order.Set) (text string) {
 	for _, kind := range []struct {
 		who  order.Set
 		what string
 	}{
-		{r.lookout.unlinked, "not heard from"},
-		{r.lookout.attendance.overdue(answering), "not answering"},
-		{r.troubled(stopped), "halted"},
-		{r.troubled(unready), "recovering"},
-		{r.troubled(ledgerless), "without the ledger"},
+		{d.lookout.unlinked, "not heard from"},
+		{d.lookout.attendance.overdue(answering), "not answering"},
+		{d.lookout.troubled(stopped), "halted"},
+		{d.lookout.troubled(unready), "recovering"},
+		{d.lookout.troubled(ledgerless), "without the ledger"},
 	} {
 		if who := signers & kind.who; who != 0 {
-			text, signers = text+"; "+kind.what+": "+r.names(who), signers&^who
+			text, signers = text+"; "+kind.what+": "+d.names(who), signers&^who
 		}
 	}
 	return text
-}
-
-func (r *Replica) names(signers order.Set) string {
-	var names []string
-	for signer := range signers.All() {
-		names = append(names, r.cfg.Charter.Members[signer].Name)
-	}
-	return strings.Join(names, ", ")
 }
 
 // nextStep is what a request waits for when nothing is amiss.
@@ -143,8 +143,8 @@ var nextStep = map[request.Status]string{
 }
 
 // explain says in each unfinished record why it waits. The treasury has said so for those without a template.
-func (r *Replica) explain(now time.Time, records []request.Record) {
-	stall, paused := r.ledgerStall(now), r.treasury.Rules().Paused
+func (d *diagnosis) explain(now time.Time, records []request.Record) {
+	stall, paused := d.ledgerStall(now), d.treasury.Rules().Paused
 	for i := range records {
 		record := &records[i]
 		holdsUp := stall.Cause == NoLedger ||
@@ -162,8 +162,8 @@ func (r *Replica) explain(now time.Time, records []request.Record) {
 }
 
 // overloaded is the error for a call that found no room. Queues also fill because nothing leaves them.
-func (r *Replica) overloaded(now time.Time) *request.Error {
-	for _, s := range r.Stalls(now) {
+func (d *diagnosis) overloaded(now time.Time) *request.Error {
+	for _, s := range d.stalls(now) {
 		if s.Cause != NoLedgerHere && s.Cause != NoFunds {
 			return unknownOutcome(request.CodeOverloaded, "the group's queues are full, and payments are stalled: "+s.Reason)
 		}

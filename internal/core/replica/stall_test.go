@@ -17,7 +17,7 @@ func serving(t *testing.T, g *chartertest.Group) *Replica {
 	r.recovery.stage = sound
 	r.FollowFrom()
 	r.Observe(start, ledger.Update{Current: true})
-	r.follow(start)
+	r.running.follow(start)
 	r.lookOut(start)
 	if stalls := r.Stalls(start); stalls != nil {
 		t.Fatal(stalls)
@@ -32,7 +32,7 @@ func TestTwoLiarsCannotPlantAStall(t *testing.T) {
 			r.Receive(start, 1, Standing{Ask: true, Trouble: first})
 			r.Receive(start, 2, Standing{Ask: true, Trouble: second})
 			r.lookOut(start)
-			if stalls := r.Stalls(start.Add(time.Minute)); stalls != nil || r.intake.hasRiders() {
+			if stalls := r.Stalls(start.Add(time.Minute)); stalls != nil || r.running.intake.hasRiders() {
 				t.Errorf("troubles %d and %d give %v", first, second, stalls)
 			}
 		}
@@ -62,7 +62,7 @@ func TestAPlanThatWaitsForCoinsIsAStallOnlyIfItLasts(t *testing.T) {
 	for author := range 3 {
 		in = append(in, treasury.Input{Author: author, Payload: &treasury.Payload{Reports: []treasury.Report{deposit}, Batches: []*request.Batch{batch}}})
 	}
-	if _, err := r.treasury.Apply(1, in); err != nil {
+	if _, err := r.running.treasury.Apply(1, in); err != nil {
 		t.Fatal(err)
 	}
 	r.lookOut(start)

@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"slices"
+	"time"
+)
+
+// calls lets clients' calls in, and ends those that take too long.
+type calls struct {
+	*readiness
+	diagnosis *diagnosis
+	admission *admission
+	intake    *intake
+	index     *readIndex
+	waiters   *waiters
+
+	open []*call // every one that may still be open, oldest first
+}
+
+// admit takes reads and approvals before the signer is ready. They ride on the rounds that it needs to
+// settle, and only their answers wait. A batch could be planned by a group that was restored from a backup.
+func (cs *calls) admit(now time.Time, c *call) {
+	err := cs.unavailable(now)
+	c.early = err == errRecovering && c.batch == nil && !cs.behind()
+	switch {
+	case err != nil && !c.early:
+		c.finish(err)
+	case cs.admission.hasRoom(now, c, len(cs.open)):
+		cs.begin(now, c)
+	case c.batch == nil:
+		c.finish(cs.diagnosis.overloaded(now))
+	default:
+		refusal := *cs.diagnosis.overloaded(now)
+		refusal.RetryAfter = cs.intake.batches.find(c.requester).turnAway(now)
+		c.finish(&refusal)
+	}
+}
+
+func (cs *calls) begin(now time.Time, c *call) {
+	c.deadline = now.Add(callLife)
+	cs.open = append(cs.open, c)
+	if !c.lookup || !cs.ready(now) || !cs.index.take(c) {
+		cs.intake.enqueue(cs.treasury, c)
+	}
+}
+
+func (cs *calls) expire(now time.Time) {
+	for len(cs.open) > 0 {
+		c := cs.open[0]
+		deadline, unlevel := c.deadline, c.early && (cs.recovery.stage < settling || cs.behind())
+		if unlevel {
+			deadline = deadline.Add(levelWait - callLife)
+		}
+		if !c.finished() && !cs.reached(now, deadline) {
+			break
+		}
+		switch {
+		case c.finished():
+		case unlevel:
+			c.finish(errRecovering)
+		case cs.meter.stalledFor(now) >= noQuorumAfter:
+			c.finish(errNoQuorum)
+		case c.queued:
+			c.finish(cs.diagnosis.overloaded(now))
+		default:
+			c.finish(errTimeout)
+		}
+		cs.open[0], cs.open = nil, cs.open[1:]
+	}
+	cs.intake.dropEndedReads()
+	if len(cs.open) >= maxCalls { // one slow call must not make the finished ones count
+		cs.open = slices.DeleteFunc(cs.open, (*call).finished)
+	}
+}
+
+func (cs *calls) fail(err error) {
+	for _, c := range cs.open {
+		c.finish(err)
+	}
+	cs.open = nil
+	cs.waiters.fail(err)
+}

@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/cosign"
+	"quorate/internal/core/order"
+	"quorate/internal/core/treasury"
+)
+
+// healthCheck gives the lookout those facts that take a state.
+type healthCheck struct {
+	*readiness
+	cosigner *cosign.Cosigner
+	calls    *calls
+}
+
+// check returns the signer's own trouble, and the peers in doubt.
+func (h *healthCheck) check(now time.Time) (own Trouble, doubted order.Set) {
+	l := h.lookout
+	l.unsigning.note(now, h.settled() && !h.signing())
+	h.watchPlan(now)
+	doubted = h.watchPeers(now)
+	h.out.Silent = h.cosigner.Gone()
+	l.rejoining = l.lag.trailing || !h.signing() && (l.rejoining || h.follower.leftBehind())
+	return h.ownTrouble(now), doubted
+}
+
+// watchPeers compares the signer and its peers with each other, and returns those in doubt.
+func (h *healthCheck) watchPeers(now time.Time) order.Set {
+	l, epoch := h.lookout, h.order.Next()-1
+	stalled, judged := h.meter.stalledFor(now) >= noQuorumAfter, h.peers&^l.unlinked
+	if h.recovery.stage < sound {
+		l.lag.ordered, l.lag.needs, judged = epoch, 0, 0 // recovery has its own proof of being level
+	} else if h.cutOff(now) {
+		l.lag.doubt(h.order.Latest(h.self))
+	}
+	l.lag.judge(epoch, h.nearGap(), h.cfg.Charter)
+	if h.behind() || h.follower.state == halted || l.lag.trailing && !stalled {
+		judged = 0
+	}
+	if l.probedAt != h.recovery.probedAt {
+		l.probedAt = h.recovery.probedAt
+		for peer := range judged.All() {
+			l.attendance.peers[peer].unanswered = true
+		}
+	}
+	l.attendance.judge(now, h, judged, stalled)
+	doubted, awaitsRounds, again := l.attendance.review(now, h.order.Frontier().Top)
+	h.wake(again)
+	h.testQuorum(now, awaitsRounds || l.lag.trailing)
+	return doubted
+}
+
+func (h *healthCheck) ownTrouble(now time.Time) Trouble {
+	since := h.lookout.unsigning.since
+	switch {
+	case h.follower.state == halted:
+		return stopped
+	case h.recovery.stage < settling || h.behind():
+		return unready
+	case !since.IsZero() && h.reached(now, since.Add(ledgerGrace)):
+		// A signer that dropped its stream for want of room has not lost the ledger while it opens the next.
+		if lost := h.follower.unreached.since; !lost.IsZero() && h.reached(now, lost.Add(ledgerGrace)) {
+			return ledgerless
+		}
+		return unready
+	}
+	obstacle, again := h.cosigner.Obstacle(now)
+	h.wake(again)
+	h.wake(h.lookout.noteObstacle(now, obstacle))
+	if obstacle != nil && obstacle.Rejection != nil {
+		return rebuffed
+	}
+	return untroubled
+}
+
+func (h *healthCheck) watchPlan(now time.Time) {
+	l := h.lookout
+	if head := h.outcomes.Head().Height; head != l.epoch {
+		s := &h.outcomes.At(head).Data.Summary
+		if s.Totals.Templates != l.templates {
+			l.templates, l.held = s.Totals.Templates, spell{}
+		}
+		if paid := s.Totals.Submitted + s.Totals.Confirmed; paid > l.paid {
+			l.paid, l.paidAt = paid, now
+		}
+		l.epoch = head
+		h.ok(l.shortfall.judge(h.treasury, s, bitcoin.Dust(h.cfg.Charter.Wallet().Script())))
+	}
+	l.held.note(now, h.treasury.Holdup() != "")
+	if !l.held.since.IsZero() {
+		h.reached(now, l.held.since.Add(heldAfter))
+	}
+	if l.unlinked|l.board.troubled() != 0 || !l.held.since.IsZero() {
+		h.reached(now, l.paidAt.Add(stillAfter))
+	}
+}
+
+// testQuorum starts a read if the quorum is in doubt, or if only rounds can clear a signer. If the read is
+// not ordered, the signer is stalled.
+func (h *healthCheck) testQuorum(now time.Time, wantsRounds bool) {
+	l := h.lookout
+	silent := l.unlinked | h.lookout.troubled(unready)
+	doubted := silent | h.lookout.troubled(stopped) | h.lookout.troubled(ledgerless)
+	if silent == 0 || h.leavesQuorum(doubted) {
+		l.tested, doubted = 0, 0
+	}
+	if l.testing || h.unavailable(now) != nil {
+		return
+	}
+	retest := wantsRounds && h.reached(now, l.testedAt.Add(probeInterval)) || h.lookout.isolated() && h.reached(now, l.testedAt.Add(retestAfter))
+	if doubted == l.tested && !retest {
+		return
+	}
+	l.testing = true
+	top := h.order.Frontier().Top + 1 // a peer may have begun that one before it was lost
+	h.calls.begin(now, &call{
+		view: func(now time.Time, _ *treasury.Treasury) error {
+			l.tested, l.testedAt, l.testedTop = doubted, now, top
+			return nil
+		},
+		done: func(error) { l.testing = false },
+	})
+	h.wake(now)
+}
