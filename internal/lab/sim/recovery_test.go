@@ -197,7 +197,7 @@ func TestABackdatedRequestDoesNotDoubleTheVolumeLimit(t *testing.T) {
 	first.amount = limit
 	backdated := &treasury.Payload{Batches: []*request.Batch{c.signBatch(c.group.Requester, []*version{first})}}
 	c.show(c.seal(liar, r, 1, c.refs(r-1, 0, 1, 2, 3, 4, 5), backdated), 0, 1, 2, 3, 4, 5)
-	c.read(c.nodes[0], first.withdrawal)
+	c.readBalance(c.nodes[0])
 	c.play(200 * time.Millisecond)
 	second := c.newRequest()
 	second.amount = limit
