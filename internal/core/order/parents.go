@@ -112,6 +112,11 @@ func (c *choice) addQuorum() {
 	for _, v := range left[:short] {
 		c.add(v, true)
 	}
+	// What kept the rest out may have come with those. If it left them out even so, it would be short of the
+	// next round's history in turn, and signers that each support only a quorum may decide nothing for ever.
+	for _, v := range left[short:] {
+		c.add(v, false)
+	}
 	c.strained = true
 }
 
