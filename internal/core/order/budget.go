@@ -29,9 +29,11 @@ func (o *Orderer) stuck(now time.Time, v *vertex) bool {
 // need all that too. The liars may have filled their own budgets there. So while the rounds stand still,
 // the room grows with the backers, since the honest signer adds one. Two backers each get the plain budgets
 // of all liars on top of their own. More than liars can muster share a common budget as large as all of theirs.
+// The first block of a place needs no second backer: an honest signer's own has none, and shares the budget
+// that its history has filled.
 //
 // That is not always enough. A backer may be shown to one signer alone, and each signer other history.
-func (o *Orderer) charge(now time.Time, v *vertex) bool {
+func (o *Orderer) charge(now time.Time, v *vertex, twin bool) bool {
 	o.relieve(now)
 	payer, backers, liars := v.Author, o.backers(v), o.group.size()-o.group.Quorum
 	if o.charged[payer]+v.toll() > budget {
@@ -41,7 +43,7 @@ func (o *Orderer) charge(now time.Time, v *vertex) bool {
 			}
 		}
 	}
-	if backers.Len() < 2 || !o.stuck(now, v) {
+	if twin && backers.Len() < 2 || !o.stuck(now, v) {
 		return o.chargeWithin(payer, v, budget, 0)
 	}
 	room, places := (1+liars)*budget, int(o.top+2-min(o.Floor(), o.top))*liars

@@ -94,7 +94,7 @@ func (o *Orderer) Add(now time.Time, sender int, b *Block) bool {
 	case !o.peek(b.Round).authors.Has(b.Author) && o.hasParents(v): // even if a twin waits there
 		o.insert(now, v)
 	case twin && o.want(b.Ref) == nil && o.namers(b.Ref) == 0: // nobody needs this twin
-	case o.charge(now, v):
+	case o.charge(now, v, twin):
 		o.insert(now, v)
 	default:
 		o.postpone(now, b.Ref)

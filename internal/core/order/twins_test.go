@@ -194,3 +194,45 @@ func TestFullBudgetsAreFreedWhenTheRoundsStandStill(t *testing.T) {
 		f.run(crowdedWait)
 	}
 }
+
+// Signer 5 needed a liar's block for its quorum, and the twins behind that took more than its plain budget here.
+// Its next block names one more twin. Nobody else builds on that block, and the round can't do without it.
+func TestAnHonestBlockMayWaitThoughItsHistoryHasFilledItsBudget(t *testing.T) {
+	const honest = 5
+	f := newForger()
+	for _, silent := range []Set{Set(0).With(honest).With(6), Everyone(7)} {
+		f.delay = func(from, _ int) time.Duration {
+			if silent.Has(from) {
+				return -1
+			}
+			return time.Millisecond
+		}
+		f.run(crowdedWait + 100*time.Millisecond)
+	}
+	top := f.victim.top
+	twin := func(round uint64, decoded int, older ...Ref) *Block {
+		f.show(f.seal(round, 0))
+		return f.seal(round, decoded, older...)
+	}
+	build := func(round uint64, older ...Ref) *Block {
+		b := &Block{Ref: at(round, honest), Parents: f.seal(round, 0, older...).Parents}
+		f.group.Seal(b, f.nodes[honest].key)
+		return b
+	}
+	history := []*Block{twin(top-5, budget*2/3)}
+	for round := top - 4; round < top-1; round++ {
+		history = slices.Insert(history, 0, twin(round, budget*2/3, history[0].Ref))
+	}
+	first := build(top-1, history[0].Ref)
+	f.show(slices.Insert(history, 0, first)...)
+	if f.victim.Block(first.Ref) == nil || f.victim.charged[honest] <= budget {
+		t.Fatalf("its first block is held: %v, with %d bytes on its budget", f.victim.Block(first.Ref) != nil, f.victim.charged[honest])
+	}
+
+	another := twin(top-1, 0)
+	second := build(top, first.Ref, another.Ref)
+	third := build(top+1, second.Ref)
+	if f.show(third, second, another); f.victim.Block(third.Ref) == nil {
+		t.Error("its later blocks are refused")
+	}
+}
