@@ -203,8 +203,13 @@ func (j *judge) observe(e *entry, res result) (*request, status) {
 
 // formOf returns the form that a result describes, or forms if there is none.
 func (j *judge) formOf(n int, res result) form {
+	r := j.request(n)
+	if r.spelling.address == res.Address && res.Address != "" && (item{n, r.spelling.form}).amount() == res.Amount {
+		return r.spelling.form
+	}
 	for _, f := range contents {
 		if it := (item{n, f}); it.amount() == res.Amount && j.Tag.address(it) == res.Address {
+			r.spelling.form, r.spelling.address = f, res.Address
 			return f
 		}
 	}

@@ -82,6 +82,11 @@ type request struct {
 	vout      uint32
 	refusal   string // its code
 
+	spelling struct { // the last form that was recognised, since encoding an address is slow
+		form    form
+		address string
+	}
+
 	admittedAt uint64 // the sequence of its first event
 	provedAt   uint64 // the ledger position in its confirmation's receipt
 	announced  bool   // by the stream of confirmations
