@@ -40,6 +40,7 @@ type judge struct {
 	health   healthLog
 	liars    liarLog
 
+	longestOwed time.Duration // from an acknowledgement to the end, outside outages
 	currentFrom time.Duration // when the last older program was gone
 
 	tally struct{ calls, unanswered, overloaded, reads, events, transactions, executed, conflicts, invalid, open, futures, refills, faults int }
@@ -183,8 +184,8 @@ func (j *judge) describe(acknowledged, refusals, duringOutage int, waits []time.
 		"2": fmt.Sprintf("%d coins spent", len(j.spent)),
 		"3": fmt.Sprintf("%d acknowledged", acknowledged),
 		"4": fmt.Sprintf("%d statuses read, %d events, %d readings of the ledger%v", t.reads, t.events, len(j.heads), j.restore),
-		"5": fmt.Sprintf("%d sent in %d windows without a quorum; waits outside outages: median %.2fs, longest %.2fs, limit %v",
-			duringOutage, len(j.noQuorum), waits[len(waits)/2].Seconds(), waits[len(waits)-1].Seconds(), j.within),
+		"5": fmt.Sprintf("%d sent in %d windows without a quorum; waits outside outages: median %.2fs, longest %.2fs (%.2fs once acknowledged), limit %v",
+			duringOutage, len(j.noQuorum), waits[len(waits)/2].Seconds(), waits[len(waits)-1].Seconds(), j.longestOwed.Seconds(), j.within),
 		"api": fmt.Sprintf("%d refusals, %d open answers, %d conflicts, %d bad items, %d refills paid, %d future cursors, %d balances (%d exact against the events)",
 			refusals, t.open, t.conflicts, t.invalid, t.refills, t.futures, len(j.balances), j.events.exact),
 		"receipts": fmt.Sprintf("%d receipts, %d of them bound to the charter and %d to their batch; %d fresh answers, %d streamed confirmations, %d old requests",
@@ -283,6 +284,7 @@ func (j *judge) checkWait(n int, r *request) time.Duration {
 		return j.rules.excused.outside(r.sent.at, j.end.Return)
 	}
 	wait := j.rules.excused.outside(r.sent.at, done.at)
+	j.longestOwed = max(j.longestOwed, j.rules.excused.outside(r.first(received, refused).at, done.at))
 	if wait > j.within {
 		j.violate(tooSlow, "%s took %.2fs outside outages: sent %v, known %v, committed %v, finished %v",
 			j.Tag.id(n), wait.Seconds(), r.sent, r.first(received, refused), r.first(committed, confirmed), done)

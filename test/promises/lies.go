@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -42,6 +43,7 @@ func (c *cluster) serveLies(seed uint64, requester string) error {
 		api := loopback(c.port(liar) + 1)
 		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: api})
 		proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+		proxy.ErrorLog = log.New(io.Discard, "", 0) // liars are killed too
 		front := &falseFront{seed, requester, proxy, &c.lies}
 		proxy.ModifyResponse = front.alter
 		server := &http.Server{Handler: front, ReadHeaderTimeout: callTimeout}

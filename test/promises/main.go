@@ -115,6 +115,7 @@ func check(ctx context.Context, o options) (*verdict, error) {
 	if err := o.terms.readTimeline(filepath.Join(o.out, timelineFile)); err != nil {
 		return nil, errors.Join(runErr, err)
 	}
+	fmt.Fprintln(os.Stderr, "judging the record")
 	j := newJudge(o.terms)
 	if err := readRecord(filepath.Join(o.out, recordFile), j.add); err != nil {
 		return nil, errors.Join(runErr, err)
