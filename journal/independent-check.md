@@ -245,3 +245,30 @@ Seeds and flags were fixed beforehand, and each ran once, with the usual limits:
 In seed 34, the five signers that had stalled paid again after 4.1 s. Real processes don't repeat a schedule, so that proves less than the trials with slow links. No power was lost, and no run had separate machines.
 
 After that rewording the same checker ran twice more on c91c1cd, for 3 minutes: seed 1, and seed 51 with `--vector-signing 7`. Every check held, and the longest waits were 3.57 and 2.93 s.
+
+## Liars, damaged logs and a fleet's timeline
+The check had never met a liar, had flipped bits only in the state, and took a fleet's faults as windows typed in afterwards, with no check of recovery. The new episodes are options, so the earlier seeds keep their order of faults.
+
+### Choices
+- **A liar is two true processes with one member's keys.** A liar that forges messages would need the peers' wire format or a hook in the product, and the simulation has those. Two processes make twins, votes for different histories and forgotten blocks with no knowledge of either. The price: they never send a malformed message or a flood.
+- **The clients of the record leave the liars out,** since one signer's answer is only its word. A liar's answer is judged only where a receipt proves it. The product's own client is judged through its commands, behind proxies that lie.
+- **A fleet's faults are applied by others, and told to the judge in a file.** The checker then needs no access to the machines, and power loss is whatever they offer. The price: the schedule can't wait for a recovery, so a calm that is too short makes the run incomplete.
+- **Flips in a log lean to its end.** Most of a log is never read again, so even flips would mostly show nothing.
+- **"Without a round" is now counted in an idle group.** The earlier check took the quorum away and wanted an answer. That was wrong: a signer with no quorum can't know that the key was removed, and a usual run caught one that served it. So one check demanded what another forbade. A second new act plays that case on purpose. It fails on abfccf0 and passes on 3c2d0d0.
+
+**Can the liars' checks fail?** With a client that believes two signers, 15 s at 200 a second broke all five promises as the commands showed them: 61 second txids, 55 statuses that went back, and 12 false answers or exit codes.
+
+### First runs
+Locally on six busy cores, at 2,000 a second unless given. The program was abfccf0 for seeds 61 and 71, and 3c2d0d0 or just after for the rest.
+
+| seed | flags | requests | longest wait | result |
+|---|---|---|---|---|
+| 61 | `--log-flips 3 --fault-length 2s`, 100 s | 200,124 | 3.35 s | All held; signers salvaged their logs 89 times |
+| 71 | `--liars --fault-length 2s --rate 1000`, 60 s | 61,443 | 3.68 s | All held; commands met 1,143 lies |
+| 72 | `--liars --share-up-to 50 --vector-signing 7 --fault-length 2s`, 100 s | 202,690 | 2.25 s | All held |
+| 73 | `--liars --link-delay 15ms --rate 1000`, 100 s | 102,444 | 4.42 s | All held |
+| 62 | `--log-flips 8 --share-up-to 50 --link-delay 15ms --fault-length 1s --rate 1000`, 120 s | 36,533 | for ever | **The group halted** |
+
+**Found, seed 62: damage, a crash and more damage stopped the group for good.** All seven had flipped bits in their logs, and five were killed again after they had rebuilt those, but before they served. After more flips, those five were no witnesses, and no signer could find four. The rebuilt log's mark had no bounds until the signer had started. The two that had got that far made up their gaps as promised.
+
+**Found on separate machines: 8,000 a second is more than the group carries under this check.** On abfccf0, with one core for each signer, promises 1 to 4 held for 1,065,051 requests. But 107,523 took over 10 s, the longest 40 s, and three pauses of nine took 1.00 to 1.25 s. The record shows no stall. The check reads about ten statuses and ten events for each request, and under that the group admitted 8,000 to 12,000 a second. Pauses and outages took about a quarter of the time, so the backlog never drained. The checker's clients then resend 12,500 requests a second in turn, whatever their age, so one that is turned away a few times waits long. That is a weakness of the clients too, but they were left as they are, since the run had failed. The verdict now also gives the longest wait after an acknowledgement.
