@@ -46,6 +46,8 @@ The first run of the first row had rounds of up to 60 ms, and its better half me
 
 **Huge pages.** Three earlier trials found nothing in them, so I nearly didn't try. The risk is a stall while the kernel finds 2 MiB: the benchmark's longest epoch was 124 and 136 ms against 47 and 58, on a core that it shared, while its p99 fell. Peak memory rose by up to 50 MiB on separate machines, and by less on the quiet one. Go maps each step of its heap afresh, which drops any earlier advice, so the advice is given in the linker's wrapper around `mmap`.
 
+They also undo the runtime's release of memory. After a burst of 100,000 and then 20 requests a second, signers fell to about 200 MiB either way. With huge pages, the kernel's `khugepaged` then took three of the seven back up, to 295, 381 and 298 MiB within five minutes, the last still rising; it visits one process at a time. Without them all stayed below 220. The heap's limit held: under `GOMEMLIMIT=300MiB` and overload, signers peaked at 322 MiB against 319. With 100 nearly idle groups they had 493 to 616 MiB against 432 to 543, in the last sample of a short run. Each figure is from one run on a busy machine. They were kept, since a host must have room for the peak anyway. No machine here was short of free pages, so the waits for compaction on one whose memory is all cache are unmeasured.
+
 **Writes.** A call of 14 KB took five or six packets each way. crypto/tls begins a connection with small records, and a client keeps about thirty connections to a signer, so most were young. The kernel's `TCP_CORK` would have been shorter than our own, but is Linux's alone, and saves nothing where packets are 1,500 bytes.
 
 **The ledger node** took 46 to 52 µs a transaction in the process and 20 to 23 outside it, at 11,000 to 13,000 a second. With all of this page it took 36 and 13, at 15,500. Those runs were not in turn. In turn, on one quiet machine without AVX-512, its process took 72, 71 and 68 µs before and 62, 59 and 59 after.

@@ -12,7 +12,8 @@ enum { heapStep = 4 << 20 };
 // Many distributions give transparent huge pages only to memory that asks for them, and Go's heap doesn't.
 // On a virtual machine both a page fault and a miss of the TLB are dear, and the plan and the ledger's tables
 // miss it all the time. So the linker sends the runtime's calls here, and each step by which the heap grows asks.
-// The process then runs as it would where the kernel's setting is "always". A kernel that refuses costs only speed.
+// A kernel that refuses costs only speed. One that agrees may compact memory during a fault, and slowly refills
+// what the runtime has given back.
 //
 // GODEBUG=disablethp=1 undoes it. journal/full-core.md has the figures.
 void *__wrap_mmap(void *at, size_t size, int access, int flags, int fd, off_t offset) {
