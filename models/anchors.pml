@@ -1,4 +1,4 @@
-/* The choice of anchors: judge and anchor in internal/core/order/decide.go, at two honest signers.
+/* The choice of anchors: judge and anchor in internal/core/order/commit.go, at two honest signers.
  *
  * A slot's verdict rests on later slots, so a run goes from the newest round down, without end. Each
  * signer holds any part of the direct evidence. All that is assumed is what slot.pml shows: a slot

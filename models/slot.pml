@@ -1,4 +1,4 @@
-/* The verdict on one slot of round r: weigh, judge and certifiedBelow in internal/core/order/decide.go.
+/* The verdict on one slot of round r: weigh, judge and certifiedBelow in internal/core/order/commit.go.
  *
  * A run builds rounds r+1 and r+2 of a DAG, and the history of one anchor. Evidence only adds up as
  * blocks arrive, so a signer can reach a direct verdict, in some order of delivery, exactly if the

@@ -37,6 +37,12 @@ type Group struct {
 
 func (g *Group) size() int { return len(g.Keys) }
 
+// absentees returns how many signers a quorum can do without.
+func (g *Group) absentees() int { return g.size() - g.Quorum }
+
+// nobody is the place after the last signer's, in tables of what is held for no one signer's sake.
+func (g *Group) nobody() int { return g.size() }
+
 // Ref names a block.
 type Ref struct {
 	Round  uint64

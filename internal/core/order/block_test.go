@@ -60,8 +60,8 @@ func TestWaitingBlocksAreBoundedAndExpire(t *testing.T) {
 	if held := len(o.blocks); held == 0 || held*MaxPayload > budget {
 		t.Fatalf("%d blocks are waiting", held)
 	}
-	if _, again := o.Missing(start.Add(2 * maxWait)); !again.IsZero() || len(o.blocks)+len(o.wanted)+o.charged[3] != 0 {
-		t.Errorf("left over: %d blocks, %d wants, %d bytes", len(o.blocks), len(o.wanted), o.charged[3])
+	if _, again := o.Missing(start.Add(2 * maxWait)); !again.IsZero() || len(o.blocks)+len(o.fetcher.wanted)+o.budgets.charged[3] != 0 {
+		t.Errorf("left over: %d blocks, %d wants, %d bytes", len(o.blocks), len(o.fetcher.wanted), o.budgets.charged[3])
 	}
 }
 

@@ -27,12 +27,12 @@ func TestABoundedEpochLeavesOutTheFloodAndKeepsItsPlaces(t *testing.T) {
 
 // Each signer stows other blocks, and all must plan the same epoch.
 func TestStowingChangesNothingAboutWhatAnEpochLeavesOut(t *testing.T) {
-	o, whole, stowed := new(Orderer), Epoch{Round: 100}, Epoch{Round: 100}
+	s, whole, stowed := new(stowage), Epoch{Round: 100}, Epoch{Round: 100}
 	for i := range 60 {
 		v := &vertex{Block: &Block{Ref: at(uint64(i/3+1), i%3), Format: BlockFormat, Payload: make([]byte, i*37%100)}}
 		whole.Blocks = append(whole.Blocks, v.Block)
 		if i%2 == 0 {
-			o.stow(v)
+			s.stow(v)
 		}
 		stowed.Blocks = append(stowed.Blocks, v.Block)
 	}

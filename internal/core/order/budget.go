@@ -1,7 +1,5 @@
 package order
 
-import "time"
-
 // Liars can sign any number of twins, and of blocks whose parents never come. A signer holds such a
 // block only on the budget of its author, or of the author of a waiting block that descends from it.
 // Who delivered it doesn't matter. So an honest signer's budget pays only for the history of its own
@@ -17,13 +15,19 @@ func (b *Block) weight() int { return len(b.Bytes) + b.Decoded }
 // toll returns what b takes of a budget.
 func (b *Block) toll() int { return max(b.weight(), minCharge) }
 
-// stuck reports whether v may be what the rounds stand still for. Liars can't stop them while a quorum is connected.
-func (o *Orderer) stuck(now time.Time, v *vertex) bool {
-	return (o.last > o.top || o.lastAt.IsZero()) && o.top > 0 && now.Sub(o.peek(o.top).quorumAt) >= crowdedWait && v.Round <= o.top+1
+// budgets counts what is held on each signer's budget.
+//
+// Invariant: a budget's count is the sum of the charges of the blocks on it, and a block is on one at most.
+type budgets struct {
+	group   *Group
+	charged []int // by signer, and then for nobody: bytes
 }
 
+func newBudgets(g *Group) *budgets { return &budgets{group: g, charged: make([]int, g.size()+1)} }
+
 // charge finds a budget with room for v, and reports whether there is one: its author's, or else the
-// emptiest of its backers'.
+// emptiest of its backers'. stuck says that the rounds may stand still for v, and open in how many rounds
+// a block can still be ordered.
 //
 // A signer that needs a liar's block for its quorum builds on it, whatever lies behind it, and its peers then
 // need all that too. The liars may have filled their own budgets there. So while the rounds stand still,
@@ -33,43 +37,44 @@ func (o *Orderer) stuck(now time.Time, v *vertex) bool {
 // that its history has filled.
 //
 // That is not always enough. A backer may be shown to one signer alone, and each signer other history.
-func (o *Orderer) charge(now time.Time, v *vertex, twin bool) bool {
-	o.relieve(now)
-	payer, backers, liars := v.Author, o.backers(v), o.group.size()-o.group.Quorum
-	if o.charged[payer]+v.toll() > budget {
+func (bs *budgets) charge(v *vertex, backers Set, twin, stuck bool, open int) bool {
+	payer, liars := v.Author, bs.group.absentees()
+	if bs.charged[payer]+v.toll() > budget {
 		for backer := range backers.All() {
-			if o.charged[backer] < o.charged[payer] {
+			if bs.charged[backer] < bs.charged[payer] {
 				payer = backer
 			}
 		}
 	}
-	if twin && backers.Len() < 2 || !o.stuck(now, v) {
-		return o.chargeWithin(payer, v, budget, 0)
+	if twin && backers.Len() < 2 || !stuck {
+		return bs.chargeWithin(payer, v, budget, 0)
 	}
-	room, places := (1+liars)*budget, int(o.top+2-min(o.Floor(), o.top))*liars
-	return backers.Len() > liars && o.chargeWithin(o.nobody(), v, liars*room, liars*places) || o.chargeWithin(payer, v, room, places)
+	room, places := (1+liars)*budget, open*liars
+	return backers.Len() > liars && bs.chargeWithin(bs.group.nobody(), v, liars*room, liars*places) || bs.chargeWithin(payer, v, room, places)
 }
 
 // chargeWithin charges v if it fits the room, or is one of so many blocks beyond that: the liars may have
 // filled each place that they skipped with one of the largest. stow.go bounds their memory.
-func (o *Orderer) chargeWithin(payer int, v *vertex, room, beyond int) bool {
+func (bs *budgets) chargeWithin(payer int, v *vertex, room, beyond int) bool {
 	charge := v.toll()
-	if o.charged[payer]+charge > room {
+	if bs.charged[payer]+charge > room {
 		charge = max(charge, allowance)
 	}
-	if o.charged[payer]+charge > room+beyond*allowance {
+	if bs.charged[payer]+charge > room+beyond*allowance {
 		return false
 	}
-	o.chargeTo(payer, v, charge)
+	bs.chargeTo(payer, v, charge)
 	return true
 }
 
-func (o *Orderer) chargeTo(payer int, v *vertex, charge int) {
+func (bs *budgets) chargeTo(payer int, v *vertex, charge int) {
+	assert(v.charge == 0, "a block is on one budget at most")
 	v.payer, v.charge = payer, charge
-	o.charged[payer] += v.charge
+	bs.charged[payer] += v.charge
 }
 
-func (o *Orderer) refund(v *vertex) {
-	o.charged[v.payer] -= v.charge
+func (bs *budgets) refund(v *vertex) {
+	bs.charged[v.payer] -= v.charge
 	v.charge = 0
+	assert(bs.charged[v.payer] >= 0, "a budget gets back only what it was charged")
 }

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 	"time"
@@ -13,6 +14,40 @@ const (
 	// lower floor, and may need them to accept the very blocks that would take it further.
 	keptRounds = 64
 )
+
+// dag holds the blocks, and what the order has made of them so far.
+//
+// Invariants:
+//   - Rounds below next are decided. A place (an author and a round) is settled once a block in it
+//     is ordered, or it lies below the floor. Nothing is ever ordered from a settled place, and no
+//     decision looks at one.
+//   - A block is accepted once, when it is complete, and is handed to the caller after its parents.
+//   - Every parent of an accepted block is accepted or in a closed place, which is a settled one.
+//     So the only history that a signer needs, to join in, is a [Progress].
+//   - A block that is forgotten takes nothing of a budget, or of its author's memory.
+type dag struct {
+	group   *Group
+	self    int
+	budgets *budgets
+	stowage *stowage
+
+	next    uint64 // the first undecided round
+	top     uint64 // the highest round with accepted blocks of a quorum
+	keep    uint64 // see [Orderer.Keep]
+	lowest  uint64 // no lower round is in rounds
+	pruned  uint64 // the blocks of lower rounds were dropped
+	rounds  map[uint64]*round
+	blocks  map[Ref]*vertex // accepted and waiting
+	loose   []*vertex       // accepted and not yet settled
+	fresh   []*Block        // accepted and not yet handed to the caller
+	excused bool            // see [Orderer.Excused]
+	moved   bool            // places were closed since the waiting blocks were last checked
+	latest  []uint64        // by author: the highest round accepted
+	twins   [][2]*Block     // by author: one pair of blocks for the same round
+	accepts uint64          // blocks accepted so far
+	visit   uint64          // stamps vertices and slots during one walk
+	steps   int             // see [Orderer.Steps]
+}
 
 // round holds what is known of one round.
 type round struct {
@@ -59,191 +94,233 @@ type vertex struct {
 	tally      int // scratch, valid while visit is current
 }
 
+type place struct {
+	round  uint64
+	author int
+}
+
+func (r Ref) place() place { return place{r.Round, r.Author} }
+
+func newDAG(g *Group, self int, p Progress) *dag {
+	d := &dag{
+		group: g, self: self, budgets: newBudgets(g), stowage: newStowage(g, self), next: p.Next, lowest: p.Next,
+		rounds: map[uint64]*round{}, blocks: map[Ref]*vertex{}, latest: make([]uint64, g.size()), twins: make([][2]*Block, g.size()),
+	}
+	for i, authors := range p.Ordered {
+		row := d.round(p.Next - uint64(len(p.Ordered)-i))
+		row.ordered = authors
+		for author := range authors.All() {
+			row.orderedIn[author] = p.Next - 1
+		}
+	}
+	return d
+}
+
 var emptyRound round
 
 // peek returns round r for reading.
-func (o *Orderer) peek(r uint64) *round {
-	if row := o.rounds[r]; row != nil {
+func (d *dag) peek(r uint64) *round {
+	if row := d.rounds[r]; row != nil {
 		return row
 	}
 	return &emptyRound
 }
 
-func (o *Orderer) round(r uint64) *round {
-	row := o.rounds[r]
+func (d *dag) round(r uint64) *round {
+	row := d.rounds[r]
 	if row == nil {
-		row = &round{slots: make([]slot, o.group.size()), holders: make([]*vertex, o.group.size()), orderedIn: make([]uint64, o.group.size())}
-		o.rounds[r], o.lowest = row, min(o.lowest, r)
+		row = &round{slots: make([]slot, d.group.size()), holders: make([]*vertex, d.group.size()), orderedIn: make([]uint64, d.group.size())}
+		d.rounds[r], d.lowest = row, min(d.lowest, r)
 	}
 	return row
 }
 
-// Add takes a verified block from a peer. It is accepted once its ancestors are.
-// Add reports false if the block is too far ahead to keep: the signer may have to catch up.
-func (o *Orderer) Add(now time.Time, sender int, b *Block) bool {
-	if b.Round > max(o.top, o.next)+max(o.group.Depth, minWindow) {
-		return false
-	}
-	o.noteRoute(now, sender, b)
-	if o.blocks[b.Ref] != nil || b.Round < o.closedBelow() {
-		return true
-	}
-	v, twin := &vertex{Block: b, sender: sender, since: now}, o.noteTwin(b)
-	switch {
-	case o.closed(b.Ref), o.Settled(b.Ref) && o.want(b.Ref) == nil:
-	case !o.peek(b.Round).authors.Has(b.Author) && o.hasParents(v): // even if a twin waits there
-		o.insert(now, v)
-	case twin && o.want(b.Ref) == nil && o.namers(b.Ref) == 0: // nobody needs this twin
-	case o.charge(now, v, twin):
-		o.insert(now, v)
-	default:
-		o.postpone(now, b.Ref)
-	}
-	return true
+// Next returns the first undecided round, which is the number of the next epoch.
+func (d *dag) Next() uint64 { return d.next }
+
+// Floor returns the lowest round from which a block can still be ordered.
+func (d *dag) Floor() uint64 { return d.floorAt(d.next) }
+
+func (d *dag) floorAt(next uint64) uint64 { return max(next, d.group.Depth+1) - d.group.Depth }
+
+// Oldest returns the lowest round whose blocks the signer must keep, for its peers' sake.
+func (d *dag) Oldest() uint64 {
+	return max(d.floorAt(d.horizon()), d.pruned+keptRounds, keptRounds+1) - keptRounds
 }
 
-// Restore takes back a block from the signer's own disk. Blocks come in the order they were stored.
-// Ordered ones are kept too, because a peer that lags may ask for them. Take every epoch that
-// [Orderer.Decide] gives between one block and the next: that is what frees the memory of twins.
-func (o *Orderer) Restore(now time.Time, b *Block) {
-	if b.Author == o.self {
-		o.last = max(o.last, b.Round)
+// Keep holds on to the blocks that a peer would need whose next undecided round is round, however
+// far this signer gets. Peers must be able to get the epochs before that, whose places then count as
+// closed. Zero ends the wish. Blocks that are gone already don't come back, so after a restart call it
+// before [Orderer.Oldest] and [Orderer.Restore]. The caller bounds the memory.
+func (d *dag) Keep(round uint64) { d.keep, d.moved = round, d.moved || round != d.keep }
+
+// horizon returns the next undecided round of the slowest peer that blocks are kept for.
+func (d *dag) horizon() uint64 { return min(d.next, cmp.Or(d.keep, d.next)) }
+
+// Settled reports whether the order is done with ref's place. If no epoch held ref by then, it is lost.
+func (d *dag) Settled(ref Ref) bool {
+	return ref.Round < d.Floor() || d.peek(ref.Round).ordered.Has(ref.Author)
+}
+
+// closed reports whether ref's place is settled for every peer, or can be from history or evidence: by an epoch before
+// the horizon. Only then may a block do without a parent there. Otherwise liars could have a few signers
+// decide an epoch, and build on a block that is whole only after it. The rest would need those signers'
+// blocks to decide that epoch, and could never accept them.
+func (d *dag) closed(ref Ref) bool {
+	row := d.peek(ref.Round)
+	return ref.Round < d.closedBelow() || row.ordered.Has(ref.Author) && row.orderedIn[ref.Author] < d.horizon()
+}
+
+func (d *dag) closedBelow() uint64 { return max(d.floorAt(d.horizon()), d.pruned) }
+
+// Accepted returns the blocks accepted since the last call, parents first, for the caller to store.
+func (d *dag) Accepted() []*Block {
+	fresh := d.fresh
+	d.fresh = nil
+	return fresh
+}
+
+// Excused reports whether a block was accepted without one of its parents since the last call.
+func (d *dag) Excused() bool {
+	excused := d.excused
+	d.excused = false
+	return excused
+}
+
+// Latest returns the highest round in which a block by author was accepted.
+func (d *dag) Latest(author int) uint64 { return d.latest[author] }
+
+// Twins returns two blocks that author signed for one round, if any were seen. They are evidence
+// of a lie or of an old disk; either way the author stays a full member.
+func (d *dag) Twins(author int) (pair [2]*Block, ok bool) {
+	return d.twins[author], d.twins[author][0] != nil
+}
+
+// Steps counts the references and blocks visited so far, in the loops whose length peers can influence.
+func (d *dag) Steps() int { return d.steps }
+
+// count adds one to v's tally in the present visit, and returns it.
+func (d *dag) count(v *vertex) int {
+	if v.visit != d.visit {
+		v.visit, v.tally = d.visit, 0
 	}
-	if o.blocks[b.Ref] == nil && b.Round >= o.Oldest() {
-		v := &vertex{Block: b, sender: o.self, since: now, stored: true}
-		if o.noteTwin(b) {
-			o.chargeTo(b.Author, v, v.toll())
-		}
-		o.insert(now, v)
-	}
+	v.tally++
+	return v.tally
 }
 
 // noteTwin reports whether another block holds b's place, and keeps the latest such pair.
-func (o *Orderer) noteTwin(b *Block) bool {
-	holder := o.round(b.Round).holders[b.Author]
+func (d *dag) noteTwin(b *Block) bool {
+	holder := d.round(b.Round).holders[b.Author]
 	if holder == nil || holder.gone {
 		return false
 	}
-	if old := o.twins[b.Author][0]; old == nil || old.Round < b.Round {
-		o.twins[b.Author] = [2]*Block{holder.Block, b}
+	if old := d.twins[b.Author][0]; old == nil || old.Round < b.Round {
+		d.twins[b.Author] = [2]*Block{holder.Block, b}
 	}
 	return true
 }
 
+// suspect reports whether author has made twins lately.
+func (d *dag) suspect(author int) bool {
+	b := d.twins[author][0]
+	return b != nil && b.Round >= d.Floor()
+}
+
+func (d *dag) suspects() (s Set) {
+	for author := range d.twins {
+		if d.suspect(author) {
+			s = s.With(author)
+		}
+	}
+	return s
+}
+
 // present reports whether v needn't wait for one of its parents. A stored block was accepted before.
-func (o *Orderer) present(v *vertex, parent Ref) bool {
-	p := o.blocks[parent]
-	return p != nil && p.complete || o.closed(parent) || v.stored && o.Settled(parent)
+func (d *dag) present(v *vertex, parent Ref) bool {
+	p := d.blocks[parent]
+	return p != nil && p.complete || d.closed(parent) || v.stored && d.Settled(parent)
 }
 
-func (o *Orderer) hasParents(v *vertex) bool {
-	return !slices.ContainsFunc(v.Parents, func(p Ref) bool { return !o.present(v, p) })
+func (d *dag) hasParents(v *vertex) bool {
+	return !slices.ContainsFunc(v.Parents, func(p Ref) bool { return !d.present(v, p) })
 }
 
-func (o *Orderer) insert(now time.Time, v *vertex) {
-	o.house(v)
-	if row := o.round(v.Round); row.holders[v.Author] == nil || row.holders[v.Author].gone {
+// hold enters a new block in the index, complete or not.
+func (d *dag) hold(v *vertex) {
+	d.stowage.house(v, d.Settled(v.Ref))
+	if row := d.round(v.Round); row.holders[v.Author] == nil || row.holders[v.Author].gone {
 		row.holders[v.Author] = v
 	}
-	o.blocks[v.Ref] = v
-	if o.hasParents(v) {
-		o.completeAll(now, []*vertex{v})
-	} else {
-		o.beginWait(now, v)
-	}
+	d.blocks[v.Ref] = v
 }
 
-// completeAll takes in the ready vertices, and every waiting one that this completes.
-func (o *Orderer) completeAll(now time.Time, ready []*vertex) {
-	for i := 0; i < len(ready); i++ {
-		v := ready[i]
-		o.endWait(v)
-		v.complete, v.twin = true, o.peek(v.Round).authors.Has(v.Author)
-		switch {
-		case v.Round < o.pruned:
-			o.drop(v)
-		case v.twin:
-			o.holdTwin(v)
-		default:
-			o.acceptFirst(now, v)
-		}
-		ready = o.resolve(o.want(v.Ref), ready)
-	}
-}
-
-// acceptFirst accepts the first complete block of a place.
-func (o *Orderer) acceptFirst(now time.Time, v *vertex) {
-	row := o.round(v.Round)
+// takePlace makes v the first complete block of its place, which is on no budget.
+func (d *dag) takePlace(v *vertex) *round {
+	row := d.round(v.Round)
+	assert(!row.authors.Has(v.Author), "a place has one first block")
 	row.vertices, row.holders[v.Author], row.authors = append(row.vertices, v), v, row.authors.With(v.Author)
-	o.refund(v)
-	o.accept(v)
-	o.sponsor(v, v.Author)
-	o.latest[v.Author] = max(o.latest[v.Author], v.Round)
-	if v.Author == o.self {
-		o.last = max(o.last, v.Round) // also a block that an old disk has forgotten
-	}
-	o.noteArrival(now, v, row)
+	d.latest[v.Author] = max(d.latest[v.Author], v.Round)
+	d.budgets.refund(v)
+	return row
 }
 
-// accept adds v to the DAG, after the twins in its history that aren't there yet.
-func (o *Orderer) accept(v *vertex) {
-	var parents []*vertex
-	o.steps += len(v.Parents)
-	for _, ref := range v.Parents {
-		p, settled := o.blocks[ref], o.Settled(ref)
-		if settled && (p == nil || !p.complete || o.closed(ref)) {
-			o.excused = o.excused || !v.stored && (p == nil || !p.accepted)
-			continue
-		}
-		if !p.accepted {
-			o.accept(p)
-		}
-		if !settled {
-			parents = append(parents, p)
-		}
-	}
-	v.accepted, v.sponsor, v.serial = true, o.nobody(), o.accepts
-	o.accepts++
+// join accepts v, whose parents in unsettled places are given.
+func (d *dag) join(v *vertex, parents []*vertex) {
+	assert(v.complete && !v.accepted, "a block is accepted once, when it is complete")
+	v.accepted, v.sponsor, v.serial = true, d.group.nobody(), d.accepts
+	d.accepts++
 	if !v.stored {
-		o.fresh = append(o.fresh, v.Block)
+		d.fresh = append(d.fresh, v.Block)
 	}
-	if !o.Settled(v.Ref) {
-		v.parents, o.loose = parents, append(o.loose, v)
-		o.weigh(v)
+	if !d.Settled(v.Ref) {
+		v.parents, d.loose = parents, append(d.loose, v)
 	}
 }
+
+// noteAuthors times a round that has gained an author, and makes it the top once it has a quorum.
+func (d *dag) noteAuthors(now time.Time, r uint64) {
+	row := d.round(r)
+	if row.authors.Len() == d.group.absentees()+1 {
+		row.begunAt = now
+	}
+	if row.gainsQuorum(d.group) {
+		row.quorumAt, d.top = now, max(d.top, r)
+	}
+}
+
+// gainsQuorum reports whether the round has a quorum that is not noted yet.
+func (r *round) gainsQuorum(g *Group) bool { return r.quorumAt.IsZero() && r.authors.Len() >= g.Quorum }
 
 // forget removes v from the index.
-func (o *Orderer) forget(v *vertex) {
-	o.refund(v)
-	delete(o.blocks, v.Ref)
+func (d *dag) forget(v *vertex) {
+	d.budgets.refund(v)
+	delete(d.blocks, v.Ref)
 	v.gone, v.parents, v.certifies = true, nil, nil
-	o.vacate(v)
+	d.stowage.vacate(v)
 }
 
 // drop forgets v before its round is over. Others may still point to v, but not to its bytes.
-func (o *Orderer) drop(v *vertex) {
-	o.forget(v)
+func (d *dag) drop(v *vertex) {
+	d.forget(v)
 	v.Block = &Block{Ref: v.Ref}
 }
 
 // finish moves past the decided round, and drops the oldest.
-func (o *Orderer) finish() {
-	o.next++
-	for o.pruned = o.Oldest(); o.lowest < o.pruned; o.lowest++ {
-		for _, v := range o.peek(o.lowest).vertices {
-			o.forget(v)
+func (d *dag) finish() {
+	d.next++
+	for d.pruned = d.Oldest(); d.lowest < d.pruned; d.lowest++ {
+		for _, v := range d.peek(d.lowest).vertices {
+			d.forget(v)
 		}
-		delete(o.rounds, o.lowest)
+		delete(d.rounds, d.lowest)
 	}
-	o.steps += len(o.loose)
-	o.loose = slices.DeleteFunc(o.loose, func(v *vertex) bool {
-		if o.Settled(v.Ref) {
-			v.settledIn = o.next
-			o.vacate(v)
+	d.steps += len(d.loose)
+	d.loose = slices.DeleteFunc(d.loose, func(v *vertex) bool {
+		if d.Settled(v.Ref) {
+			v.settledIn = d.next
+			d.stowage.vacate(v)
 		}
 		return v.settledIn != 0
 	})
-	o.shedTwins(keptEpochs)
-	o.moved = true
+	d.moved = true
 }

@@ -4,11 +4,14 @@
 // blocks form a DAG, and each signer reads the same sequence of epochs out of its own copy, with no
 // further messages. The rule is Mysticeti's, with every signer's block a slot in every round.
 //
-// An [Orderer] is a pure state machine: it has no disk, socket or clock. Start with orderer.go.
-// Then dag.go takes blocks in, decide.go orders them, pace.go makes the signer's own, parents.go
-// picks their references, wait.go tracks what is missing, fetch.go asks for it, and relay.go goes
-// around cut links. evidence.go lets a peer decide what only this signer has. budget.go, twins.go,
-// stow.go and lane.go bound what liars can make a signer hold, store and ask for.
+// An [Orderer] is a pure state machine: it has no disk, socket or clock. Start with orderer.go, which
+// takes blocks in and joins these parts:
+//   - dag (dag.go) holds the blocks, and shed.go drops the old ones;
+//   - committer (commit.go) orders them, and evidence.go lets a peer decide what only this signer has;
+//   - pacer (pace.go) times the signer's own blocks, and proposer (parents.go) picks their references;
+//   - waitlist (wait.go) holds blocks that lack parents, and fetcher (fetch.go, want.go, queue.go) asks for those;
+//   - relays (relay.go) goes around cut links;
+//   - budgets (budget.go), twinStore (twins.go) and stowage (stow.go) bound what liars can make a signer hold.
 //
 // The caller must:
 //   - pass only blocks whose signature it has checked;

@@ -17,10 +17,10 @@ const MaxEvidence = 4096
 
 // Evidence names the blocks that can have decided the epochs from next on, in the order in which they were
 // accepted. So a peer that has accepted some can accept the one after, and has the epochs that it rests on.
-func (o *Orderer) Evidence(next uint64) []Ref {
+func (d *dag) Evidence(next uint64) []Ref {
 	var accepted []*vertex
-	o.steps += len(o.blocks)
-	for _, v := range o.blocks {
+	d.steps += len(d.blocks)
+	for _, v := range d.blocks {
 		if v.accepted && v.Round > next {
 			accepted = append(accepted, v)
 		}
@@ -36,7 +36,7 @@ func (o *Orderer) Evidence(next uint64) []Ref {
 // Follow takes a peer's [Orderer.Evidence], and returns the blocks to fetch from it. The peer backs the
 // first few that are not accepted yet, as if a block of its own named them, until its next list.
 func (o *Orderer) Follow(now time.Time, peer int, evidence []Ref) (lacking []Ref) {
-	named := o.named[peer][:0]
+	named := o.waitlist.named[peer][:0]
 	o.steps += len(evidence)
 	for _, ref := range evidence {
 		v := o.blocks[ref]
@@ -44,38 +44,38 @@ func (o *Orderer) Follow(now time.Time, peer int, evidence []Ref) (lacking []Ref
 		case len(named) == MaxFetch || o.Settled(ref) || v != nil && v.accepted:
 		case v == nil:
 			named, lacking = append(named, ref), append(lacking, ref)
-		case v.complete && o.tells(v):
+		case v.complete && o.committer.tells(v):
 			o.accept(v)
 		case v.complete:
 		default:
 			named = append(named, ref)
 			for _, parent := range v.wants {
-				o.back(now, parent, Set(0).With(peer), peer)
+				o.fetcher.back(now, parent, Set(0).With(peer), peer)
 			}
 		}
 	}
-	o.named[peer] = named
+	o.waitlist.named[peer] = named
 	return lacking
 }
 
 // tells reports whether a complete block would add its author to those that shun an undecided slot, or
 // certify a block in one. Few in each place can, so liars can't fill a signer's evidence by naming twins.
-func (o *Orderer) tells(v *vertex) bool {
-	if v.Round <= o.next {
+func (c *committer) tells(v *vertex) bool {
+	if v.Round <= c.next {
 		return false
 	}
 	var supported Set
-	o.visit++
-	for p := range o.justBefore(v) {
+	c.visit++
+	for p := range c.justBefore(v) {
 		supported = supported.With(p.Author)
-		for g := range o.justBefore(p) {
-			if g.Round >= o.next && o.count(g) == o.group.Quorum && !g.certifiers.Has(v.Author) {
+		for g := range c.justBefore(p) {
+			if g.Round >= c.next && c.count(g) == c.group.Quorum && !g.certifiers.Has(v.Author) {
 				return true
 			}
 		}
 	}
-	for author := range (Everyone(o.group.size()) &^ supported).All() {
-		if !o.round(v.Round - 1).slots[author].shunned.Has(v.Author) {
+	for author := range (Everyone(c.group.size()) &^ supported).All() {
+		if !c.round(v.Round - 1).slots[author].shunned.Has(v.Author) {
 			return true
 		}
 	}
@@ -83,11 +83,11 @@ func (o *Orderer) tells(v *vertex) bool {
 }
 
 // justBefore yields the blocks at hand that v references in the round before its own.
-func (o *Orderer) justBefore(v *vertex) iter.Seq[*vertex] {
+func (c *committer) justBefore(v *vertex) iter.Seq[*vertex] {
 	return func(yield func(*vertex) bool) {
-		o.steps += len(v.Parents)
+		c.steps += len(v.Parents)
 		for _, ref := range v.Parents {
-			if p := o.blocks[ref]; ref.Round == v.Round-1 && p != nil && !yield(p) {
+			if p := c.blocks[ref]; ref.Round == v.Round-1 && p != nil && !yield(p) {
 				return
 			}
 		}
@@ -95,8 +95,8 @@ func (o *Orderer) justBefore(v *vertex) iter.Seq[*vertex] {
 }
 
 // namers returns the peers that back a block as evidence.
-func (o *Orderer) namers(ref Ref) (peers Set) {
-	for peer, named := range o.named {
+func (l *waitlist) namers(ref Ref) (peers Set) {
+	for peer, named := range l.named {
 		if slices.Contains(named, ref) {
 			peers = peers.With(peer)
 		}

@@ -12,18 +12,27 @@ const (
 	fullRetry = time.Second
 )
 
-// fetcher decides when to ask for each want, and whom.
+// fetcher knows what is wanted, and decides when to ask for it, and whom.
+//
+// Invariants:
+//   - A want is open while a block waits for it, and only an open one is scheduled.
+//   - A scheduled want is in the queue of each of its backers. One whose block is here, waiting, is in none.
 type fetcher struct {
-	lanes []lane // by backer
+	*dag
+	pacer *pacer
+
+	wanted map[place]map[[32]byte]*want // by hash
+	serial uint64                       // of the latest want
+	queues []fetchQueue                 // by backer
 }
 
 // asking is the state of the search for one block.
 type asking struct {
-	peer  int // whom to ask next
-	tries int
-	askAt time.Time
-	lanes Set   // where it is scheduled; nowhere while the block is here
-	index []int // by lane
+	peer   int // whom to ask next
+	tries  int
+	askAt  time.Time
+	queues Set   // where it is scheduled; nowhere while the block is here
+	index  []int // by queue
 }
 
 // Fetch asks one peer for blocks.
@@ -32,83 +41,81 @@ type Fetch struct {
 	Refs []Ref
 }
 
-func newFetcher(size int) fetcher {
-	f := fetcher{lanes: make([]lane, size)}
-	for backer := range f.lanes {
-		f.lanes[backer].backer = backer
+func newFetcher(d *dag, p *pacer) *fetcher {
+	f := &fetcher{dag: d, pacer: p, wanted: map[place]map[[32]byte]*want{}, queues: make([]fetchQueue, d.group.size())}
+	for backer := range f.queues {
+		f.queues[backer].backer = backer
 	}
 	return f
 }
 
 // hasten schedules w for a new backer, whose block came from sender. Whatever liars have made of
 // the search so far, that peer is asked within one retry.
-func (o *Orderer) hasten(now time.Time, w *want, sender int) {
+func (f *fetcher) hasten(now time.Time, w *want, sender int) {
 	at := w.askAt
-	if w.lanes == 0 || at.After(now.Add(o.fetchRetry())) || o.holdsUp(now, w) {
-		at = now.Add(fetchDelay + o.backlog)
+	if w.queues == 0 || at.After(now.Add(f.fetchRetry())) || f.holdsUp(now, w) {
+		at = now.Add(fetchDelay + f.pacer.backlog)
 	}
 	w.peer, w.tries = sender, 0
-	o.schedule(w, at)
+	f.schedule(w, at)
 }
 
 // postpone stops asking, for a while, for a block that there was no room for. Otherwise liars could
 // have this signer spend its credit at honest peers on the same large twins, again and again.
-func (o *Orderer) postpone(now time.Time, ref Ref) {
-	if w := o.want(ref); w != nil && w.tries > 0 {
-		o.schedule(w, now.Add(fullRetry))
+func (f *fetcher) postpone(now time.Time, ref Ref) {
+	if w := f.want(ref); w != nil && w.tries > 0 {
+		f.schedule(w, now.Add(fullRetry))
 	}
 }
 
-// Missing returns the fetches that are due, and when to call again. It asks the peer that sent the
-// waiting block first and then each other in turn.
-func (o *Orderer) Missing(now time.Time) (fetches []Fetch, again time.Time) {
-	fetches, again = o.leases(), o.expire(now)
-	for backer := range o.lanes {
-		for l := &o.lanes[backer]; l.ready(now); {
-			w := l.wants[0]
-			peers := o.ask(now, w)
+// asks adds the fetches that are due, and returns when to call again.
+func (f *fetcher) asks(now time.Time, fetches []Fetch) (_ []Fetch, again time.Time) {
+	for backer := range f.queues {
+		for q := &f.queues[backer]; q.ready(now); {
+			w := q.wants[0]
+			peers := f.ask(now, w)
 			for peer := range peers.All() {
 				fetches = addFetch(fetches, peer, w.ref)
 			}
-			l.spend(now, peers.Len())
+			q.spend(now, peers.Len())
 		}
 	}
-	for backer := range o.lanes {
-		again = Earliest(again, o.lanes[backer].due())
+	for backer := range f.queues {
+		again = Earliest(again, f.queues[backer].due())
 	}
 	return fetches, again
 }
 
 // ask returns whom to ask for w now, and schedules the next try.
-func (o *Orderer) ask(now time.Time, w *want) Set {
-	peers := Everyone(o.group.size()).Without(o.self)
-	if w.peer == o.self {
+func (f *fetcher) ask(now time.Time, w *want) Set {
+	peers := Everyone(f.group.size()).Without(f.self)
+	if w.peer == f.self {
 		w.peer = peers.After(w.peer)
 	}
-	asked := o.whomToAsk(now, w)
+	asked := f.whomToAsk(now, w)
 	w.peer = peers.After(w.peer)
 	w.tries++
-	o.schedule(w, now.Add(o.fetchRetry()<<min(w.tries/o.group.size(), 5)))
+	f.schedule(w, now.Add(f.fetchRetry()<<min(w.tries/f.group.size(), 5)))
 	return asked
 }
 
-func (o *Orderer) fetchRetry() time.Duration { return max(3*o.RoundTime(), minFetchRetry) }
+func (f *fetcher) fetchRetry() time.Duration { return max(3*f.pacer.RoundTime(), minFetchRetry) }
 
 // holdsUp reports whether the rounds stand still, and w is for a block of one that is over.
-func (o *Orderer) holdsUp(now time.Time, w *want) bool {
-	return w.ref.Round <= o.top && now.Sub(o.peek(o.top).quorumAt) >= o.fetchRetry()
+func (f *fetcher) holdsUp(now time.Time, w *want) bool {
+	return w.ref.Round <= f.top && now.Sub(f.peek(f.top).quorumAt) >= f.fetchRetry()
 }
 
 // whomToAsk returns the peer whose turn it is. If an old block is holding up the rounds, it adds enough
 // backers to include one that answers. Otherwise a liar could show one honest signer a long chain, and
 // make the others sit out a turn of all peers for each link.
-func (o *Orderer) whomToAsk(now time.Time, w *want) Set {
+func (f *fetcher) whomToAsk(now time.Time, w *want) Set {
 	asked := Set(0).With(w.peer)
-	if !o.holdsUp(now, w) {
+	if !f.holdsUp(now, w) {
 		return asked
 	}
-	backers := w.backers.Without(o.self)
-	for range min(backers.Len(), o.group.size()-o.group.Quorum+1) {
+	backers := w.backers.Without(f.self)
+	for range min(backers.Len(), f.group.absentees()+1) {
 		peer := backers.After(w.peer)
 		asked, backers = asked.With(peer), backers.Without(peer)
 	}

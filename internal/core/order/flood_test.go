@@ -70,8 +70,8 @@ func checkBudgets(t *testing.T, i int, o *Orderer) {
 		}
 	}
 	for payer, bytes := range held {
-		if bytes != o.charged[payer] || bytes > budget {
-			t.Fatalf("node %d holds %d bytes for signer %d, and counts %d", i, bytes, payer, o.charged[payer])
+		if bytes != o.budgets.charged[payer] || bytes > budget {
+			t.Fatalf("node %d holds %d bytes for signer %d, and counts %d", i, bytes, payer, o.budgets.charged[payer])
 		}
 	}
 }
@@ -131,7 +131,7 @@ func TestAChainThatOneHonestSignerHoldsIsFetchedFromIt(t *testing.T) {
 		w.run(time.Millisecond)
 		for _, n := range w.nodes[:4] {
 			for _, b := range chain {
-				if b.Round%2 == 0 && n.want(b.Ref) != nil {
+				if b.Round%2 == 0 && n.fetcher.want(b.Ref) != nil {
 					n.Add(w.now, 6, b)
 				}
 			}
@@ -162,10 +162,10 @@ func TestAWaitingTwinDoesNotKeepOutACompleteBlock(t *testing.T) {
 func TestAStuckOrderDoesNotLingerForTheDead(t *testing.T) {
 	g, keys := testGroup(7, 5, 64)
 	o := New(g, 0, keys[0], Genesis())
-	o.top, o.timely = 2*usualLag, 0
+	o.top, o.pacer.timely = 2*usualLag, 0
 	o.round(o.top).quorumAt = start
-	o.heardAt[5], o.heardAt[6] = start.Add(-maxLinger/2), start.Add(-2*maxLinger)
-	if awaited := o.awaited(); awaited != Set(0).With(5) {
+	o.pacer.heardAt[5], o.pacer.heardAt[6] = start.Add(-maxLinger/2), start.Add(-2*maxLinger)
+	if awaited := o.pacer.awaited(); awaited != Set(0).With(5) {
 		t.Fatalf("it waits for %07b", awaited)
 	}
 }

@@ -7,8 +7,8 @@ import (
 )
 
 // Block returns the block that ref names, or nil unless the signer holds it with its history.
-func (o *Orderer) Block(ref Ref) *Block {
-	if v := o.blocks[ref]; v != nil && v.complete {
+func (d *dag) Block(ref Ref) *Block {
+	if v := d.blocks[ref]; v != nil && v.complete {
 		return v.Block
 	}
 	return nil
@@ -16,13 +16,13 @@ func (o *Orderer) Block(ref Ref) *Block {
 
 // Trail returns some of the history of an old block that no quorum supported, children first. Liars can have
 // one honest signer build on hundreds of such blocks in a row, and its peers would fetch them one by one.
-func (o *Orderer) Trail(ref Ref) (trail []*Block) {
-	unsupported := func(v *vertex) bool { return v != nil && v.complete && v.certifiers == 0 && v.Round+usualLag < o.top }
-	o.visit++
-	for queue := []*vertex{o.blocks[ref]}; len(queue) > 0 && unsupported(queue[0]) && len(trail) < MaxFetch; queue = queue[1:] {
+func (d *dag) Trail(ref Ref) (trail []*Block) {
+	unsupported := func(v *vertex) bool { return v != nil && v.complete && v.certifiers == 0 && v.Round+usualLag < d.top }
+	d.visit++
+	for queue := []*vertex{d.blocks[ref]}; len(queue) > 0 && unsupported(queue[0]) && len(trail) < MaxFetch; queue = queue[1:] {
 		for _, parent := range queue[0].Parents {
-			if p := o.blocks[parent]; unsupported(p) && p.visit != o.visit {
-				p.visit, queue, trail = o.visit, append(queue, p), append(trail, p.Block)
+			if p := d.blocks[parent]; unsupported(p) && p.visit != d.visit {
+				p.visit, queue, trail = d.visit, append(queue, p), append(trail, p.Block)
 			}
 		}
 	}
@@ -31,13 +31,13 @@ func (o *Orderer) Trail(ref Ref) (trail []*Block) {
 
 // Since returns the first block of each place from round from on, in whole rounds. It stops past
 // maxBytes, but not before two rounds, so that a peer whose top is from always gets further.
-func (o *Orderer) Since(from uint64, maxBytes int) []*Block {
+func (d *dag) Since(from uint64, maxBytes int) []*Block {
 	var blocks []*Block
-	if from < o.Oldest() {
+	if from < d.Oldest() {
 		return nil
 	}
-	for r := from; r <= o.top+1 && (maxBytes > 0 || r < from+2); r++ {
-		for _, v := range o.peek(r).vertices {
+	for r := from; r <= d.top+1 && (maxBytes > 0 || r < from+2); r++ {
+		for _, v := range d.peek(r).vertices {
 			blocks = append(blocks, v.Block)
 			maxBytes -= len(v.Bytes) + v.stowedSize
 		}
@@ -53,8 +53,8 @@ type Frontier struct {
 }
 
 // Frontier returns this signer's frontier.
-func (o *Orderer) Frontier() Frontier {
-	return Frontier{Next: o.next, Top: o.top, Authors: [2]Set{o.peek(o.top).authors, o.peek(o.top + 1).authors}}
+func (d *dag) Frontier() Frontier {
+	return Frontier{Next: d.next, Top: d.top, Authors: [2]Set{d.peek(d.top).authors, d.peek(d.top + 1).authors}}
 }
 
 // Reach returns the round from which this signer could use a peer's blocks.

@@ -1,182 +1,215 @@
 package order
 
 import (
-	"cmp"
 	"crypto/ed25519"
-	"encoding/binary"
+	"fmt"
 	"time"
-
-	"quorate/internal/base/codec"
 )
 
-// Orderer is one signer's view of the DAG.
-//
-// Invariants:
-//   - Rounds below next are decided. A place (an author and a round) is settled once a block in it
-//     is ordered, or it lies below the floor. Nothing is ever ordered from a settled place, and no
-//     decision looks at one.
-//   - Every parent of an accepted block is accepted or in a closed place, which is a settled one.
-//     So the only history that a signer needs, to join in, is a [Progress].
+// Orderer is one signer's view of the DAG. It moves blocks between its parts, each of which states its own
+// invariants. A part knows only the DAG and some of those before it here. Only the Orderer accepts a block, or
+// ends an epoch.
 type Orderer struct {
-	group *Group
-	self  int
-	key   ed25519.PrivateKey
-
-	next    uint64 // the first undecided round
-	top     uint64 // the highest round with accepted blocks of a quorum
-	keep    uint64 // see [Orderer.Keep]
-	lowest  uint64 // no lower round is in rounds
-	pruned  uint64 // the blocks of lower rounds were dropped
-	rounds  map[uint64]*round
-	blocks  map[Ref]*vertex // accepted and waiting
-	loose   []*vertex       // accepted and not yet settled
-	fresh   []*Block        // accepted and not yet handed to the caller
-	excused bool            // see [Orderer.Excused]
-	latest  []uint64        // by author: the highest round accepted
-	twins   [][2]*Block     // by author: one pair of blocks for the same round
-	charged []int           // by signer, and then for nobody: bytes held on its budget
-	named   [][]Ref         // by peer: see [Orderer.Follow]
-	accepts uint64          // blocks accepted so far
-	visit   uint64          // stamps vertices and slots during one walk
-	steps   int             // see [Orderer.Steps]
-
-	waits
-	twinStore
-	stowage
-	fetcher
-	relays
-	pacer
-}
-
-// Progress is the state of the order between two epochs. It is the same at every signer.
-type Progress struct {
-	Next    uint64 // the first undecided round
-	Ordered []Set  // the authors ordered in each round just before Next, down to the floor
-}
-
-// Genesis is the progress of a new group.
-func Genesis() Progress { return Progress{Next: 1} }
-
-// Oldest returns the lowest round whose blocks a signer needs on its disk, to start from p.
-func (p Progress) Oldest() uint64 {
-	floor := p.Next - uint64(len(p.Ordered))
-	return max(floor, keptRounds+1) - keptRounds
-}
-
-// Append appends the encoding of p.
-func (p Progress) Append(dst []byte) []byte {
-	dst = codec.AppendInt(binary.AppendUvarint(dst, p.Next), len(p.Ordered))
-	for _, s := range p.Ordered {
-		dst = codec.AppendInt(dst, int(s))
-	}
-	return dst
-}
-
-// ReadSet reads a set that was written with codec.AppendInt.
-func (g *Group) ReadSet(r *codec.Reader) Set { return Set(r.Int(int(Everyone(g.size())))) }
-
-// ReadProgress reads what [Progress.Append] wrote.
-func (g *Group) ReadProgress(r *codec.Reader) Progress {
-	p := Progress{Next: ReadRound(r)}
-	p.Ordered = make([]Set, r.Count(int(min(g.Depth, p.Next)), 1))
-	for i := range p.Ordered {
-		p.Ordered[i] = g.ReadSet(r)
-	}
-	return p
+	*dag
+	committer committer
+	twinStore *twinStore
+	proposer  *proposer
+	pacer     *pacer
+	fetcher   *fetcher
+	waitlist  *waitlist
+	relays    *relays
 }
 
 // New returns the orderer of signer self, which continues from p.
 func New(g *Group, self int, key ed25519.PrivateKey, p Progress) *Orderer {
-	o := &Orderer{
-		group: g, self: self, key: key, next: p.Next, lowest: p.Next,
-		rounds: map[uint64]*round{}, blocks: map[Ref]*vertex{},
-		latest: make([]uint64, g.size()), twins: make([][2]*Block, g.size()), charged: make([]int, g.size()+1),
-		stowage: stowage{resident: make([]int, g.size())}, named: make([][]Ref, g.size()), twinStore: twinStore{shelves: make([]shelf, g.size()+1)},
-		waits: waits{wanted: map[place]map[[32]byte]*want{}}, fetcher: newFetcher(g.size()), relays: newRelays(g.size()),
-		pacer: pacer{timely: Everyone(g.size()), heardAt: make([]time.Time, g.size())},
+	d := newDAG(g, self, p)
+	pace := newPacer(d)
+	fetch := newFetcher(d, pace)
+	return &Orderer{
+		dag: d, committer: committer{d}, twinStore: newTwinStore(d), proposer: &proposer{dag: d, key: key},
+		pacer: pace, fetcher: fetch, waitlist: newWaitlist(d, fetch), relays: newRelays(d, fetch, pace),
 	}
-	for i, authors := range p.Ordered {
-		row := o.round(p.Next - uint64(len(p.Ordered)-i))
-		row.ordered = authors
-		for author := range authors.All() {
-			row.orderedIn[author] = p.Next - 1
+}
+
+// Add takes a verified block from a peer. It is accepted once its ancestors are.
+// Add reports false if the block is too far ahead to keep: the signer may have to catch up.
+func (o *Orderer) Add(now time.Time, sender int, b *Block) bool {
+	if b.Round > max(o.top, o.next)+max(o.group.Depth, minWindow) {
+		return false
+	}
+	o.relays.noteRoute(now, sender, b)
+	if o.blocks[b.Ref] != nil || b.Round < o.closedBelow() {
+		return true
+	}
+	v, twin := &vertex{Block: b, sender: sender, since: now}, o.noteTwin(b)
+	switch {
+	case o.closed(b.Ref), o.Settled(b.Ref) && o.fetcher.want(b.Ref) == nil:
+	case !o.peek(b.Round).authors.Has(b.Author) && o.hasParents(v): // even if a twin waits there
+		o.insert(now, v)
+	case twin && o.fetcher.want(b.Ref) == nil && o.waitlist.namers(b.Ref) == 0: // nobody needs this twin
+	case o.charge(now, v, twin):
+		o.insert(now, v)
+	default:
+		o.fetcher.postpone(now, b.Ref)
+	}
+	return true
+}
+
+// charge reports whether a budget has room for v, and holds v on it if so.
+func (o *Orderer) charge(now time.Time, v *vertex, twin bool) bool {
+	// The twins on the budgets may be what keeps an honest block out, and then no epoch would come to free them.
+	if o.pacer.stalled(now) {
+		o.twinStore.relieve()
+	}
+	open := int(o.top + 2 - min(o.Floor(), o.top))
+	return o.budgets.charge(v, o.waitlist.backers(v), twin, o.pacer.stuck(now, v), open)
+}
+
+// Restore takes back a block from the signer's own disk. Blocks come in the order they were stored.
+// Ordered ones are kept too, because a peer that lags may ask for them. Take every epoch that
+// [Orderer.Decide] gives between one block and the next: that is what frees the memory of twins.
+func (o *Orderer) Restore(now time.Time, b *Block) {
+	o.pacer.noteSigned(b.Ref)
+	if o.blocks[b.Ref] == nil && b.Round >= o.Oldest() {
+		v := &vertex{Block: b, sender: o.self, since: now, stored: true}
+		if o.noteTwin(b) {
+			o.budgets.chargeTo(b.Author, v, v.toll())
+		}
+		o.insert(now, v)
+	}
+}
+
+func (o *Orderer) insert(now time.Time, v *vertex) {
+	o.hold(v)
+	if o.hasParents(v) {
+		o.completeAll(now, []*vertex{v})
+	} else {
+		o.waitlist.beginWait(now, v)
+	}
+}
+
+// completeAll takes in the ready vertices, and every waiting one that this completes.
+func (o *Orderer) completeAll(now time.Time, ready []*vertex) {
+	for i := 0; i < len(ready); i++ {
+		v := ready[i]
+		o.waitlist.endWait(v)
+		v.complete, v.twin = true, o.peek(v.Round).authors.Has(v.Author)
+		switch {
+		case v.Round < o.pruned:
+			o.drop(v)
+		case v.twin:
+			o.holdTwin(v)
+		default:
+			o.acceptFirst(now, v)
+		}
+		ready = o.waitlist.resolve(o.fetcher.want(v.Ref), ready)
+	}
+}
+
+// acceptFirst accepts the first complete block of a place.
+func (o *Orderer) acceptFirst(now time.Time, v *vertex) {
+	row := o.takePlace(v)
+	o.accept(v)
+	o.twinStore.sponsor(v, v.Author)
+	o.pacer.noteArrival(now, v, row)
+	o.noteAuthors(now, v.Round)
+}
+
+// holdTwin takes a twin that has become complete. A stored one was accepted before, and may have
+// decided an epoch, so it counts again at once.
+func (o *Orderer) holdTwin(v *vertex) {
+	if v.stored || o.waitlist.namers(v.Ref) != 0 && o.committer.tells(v) {
+		o.accept(v)
+	}
+	o.twinStore.add(v)
+}
+
+// accept adds v to the DAG, after the twins in its history that aren't there yet.
+func (o *Orderer) accept(v *vertex) {
+	var parents []*vertex
+	o.steps += len(v.Parents)
+	for _, ref := range v.Parents {
+		p, settled := o.blocks[ref], o.Settled(ref)
+		if settled && (p == nil || !p.complete || o.closed(ref)) {
+			o.excused = o.excused || !v.stored && (p == nil || !p.accepted)
+			continue
+		}
+		if !p.accepted {
+			o.accept(p)
+		}
+		if !settled {
+			parents = append(parents, p)
 		}
 	}
-	return o
-}
-
-// Progress returns where the order stands.
-func (o *Orderer) Progress() Progress {
-	p := Progress{Next: o.next}
-	for r := o.Floor(); r < o.next; r++ {
-		p.Ordered = append(p.Ordered, o.peek(r).ordered)
+	o.join(v, parents)
+	if !o.Settled(v.Ref) {
+		o.committer.weigh(v)
 	}
-	return p
 }
 
-// Next returns the first undecided round, which is the number of the next epoch.
-func (o *Orderer) Next() uint64 { return o.next }
-
-// Floor returns the lowest round from which a block can still be ordered.
-func (o *Orderer) Floor() uint64 { return o.floorAt(o.next) }
-
-func (o *Orderer) floorAt(next uint64) uint64 { return max(next, o.group.Depth+1) - o.group.Depth }
-
-// Oldest returns the lowest round whose blocks the signer must keep, for its peers' sake.
-func (o *Orderer) Oldest() uint64 {
-	return max(o.floorAt(o.horizon()), o.pruned+keptRounds, keptRounds+1) - keptRounds
+// Decide returns the next epoch, if all the slots of its round are decided.
+func (o *Orderer) Decide(now time.Time) (Epoch, bool) {
+	if !o.committer.decideRound() && (!o.releaseSettled(now) || !o.committer.decideRound()) {
+		return Epoch{}, false
+	}
+	e := o.committer.decided()
+	o.endEpoch()
+	o.dropContent(e)
+	o.shed()
+	return e, true
 }
 
-// Keep holds on to the blocks that a peer would need whose next undecided round is round, however
-// far this signer gets. Peers must be able to get the epochs before that, whose places then count as
-// closed. Zero ends the wish. Blocks that are gone already don't come back, so after a restart call it
-// before [Orderer.Oldest] and [Orderer.Restore]. The caller bounds the memory.
-func (o *Orderer) Keep(round uint64) { o.keep, o.moved = round, o.moved || round != o.keep }
-
-// horizon returns the next undecided round of the slowest peer that blocks are kept for.
-func (o *Orderer) horizon() uint64 { return min(o.next, cmp.Or(o.keep, o.next)) }
-
-// Settled reports whether the order is done with ref's place. If no epoch held ref by then, it is lost.
-func (o *Orderer) Settled(ref Ref) bool {
-	return ref.Round < o.Floor() || o.peek(ref.Round).ordered.Has(ref.Author)
+// releaseSettled takes in the blocks whose missing parents' places have been closed meanwhile, and
+// reports whether there were any.
+func (o *Orderer) releaseSettled(now time.Time) bool {
+	ready := o.waitlist.excusable()
+	o.completeAll(now, ready)
+	return len(ready) > 0
 }
 
-// closed reports whether ref's place is settled for every peer, or can be from history or evidence: by an epoch before
-// the horizon. Only then may a block do without a parent there. Otherwise liars could have a few signers
-// decide an epoch, and build on a block that is whole only after it. The rest would need those signers'
-// blocks to decide that epoch, and could never accept them.
-func (o *Orderer) closed(ref Ref) bool {
-	row := o.peek(ref.Round)
-	return ref.Round < o.closedBelow() || row.ordered.Has(ref.Author) && row.orderedIn[ref.Author] < o.horizon()
+// Adopt moves past an epoch that was learnt from peers, not decided here. It needs only the
+// authors and rounds of the epoch's blocks.
+func (o *Orderer) Adopt(e Epoch) {
+	if e.Round != o.next {
+		panic(fmt.Sprintf("order: adopting epoch %d in place of %d", e.Round, o.next))
+	}
+	for _, b := range e.Blocks {
+		o.committer.settle(b.Ref)
+	}
+	o.endEpoch()
 }
 
-func (o *Orderer) closedBelow() uint64 { return max(o.floorAt(o.horizon()), o.pruned) }
-
-// Accepted returns the blocks accepted since the last call, parents first, for the caller to store.
-func (o *Orderer) Accepted() []*Block {
-	fresh := o.fresh
-	o.fresh = nil
-	return fresh
+func (o *Orderer) endEpoch() {
+	o.finish()
+	o.twinStore.shedTwins(keptEpochs)
 }
 
-// Excused reports whether a block was accepted without one of its parents since the last call.
-func (o *Orderer) Excused() bool {
-	excused := o.excused
-	o.excused = false
-	return excused
+// Due returns when the signer may make its next block, or false while it lacks a quorum to build on.
+func (o *Orderer) Due(now time.Time) (time.Time, bool) {
+	if o.top < o.pacer.last || o.top+1 < o.next {
+		return time.Time{}, false
+	}
+	return o.pacer.delay(o.proposer.parentsDue(now, o.pacer.ownRound())), true
 }
 
-// Latest returns the highest round in which a block by author was accepted.
-func (o *Orderer) Latest(author int) uint64 { return o.latest[author] }
-
-// Twins returns two blocks that author signed for one round, if any were seen. They are evidence
-// of a lie or of an old disk; either way the author stays a full member.
-func (o *Orderer) Twins(author int) (pair [2]*Block, ok bool) {
-	return o.twins[author], o.twins[author][0] != nil
+// Propose makes, signs and accepts the signer's next block. Call it only when [Orderer.Due] allows.
+func (o *Orderer) Propose(now time.Time, attested, payload []byte, content any, urgent bool) *Block {
+	b := &Block{Ref: Ref{Round: o.pacer.ownRound(), Author: o.self}, Urgent: urgent, Attested: attested, Payload: payload, Content: content}
+	o.pacer.noteProposal(now, b.Round)
+	o.proposer.sign(b)
+	v := &vertex{Block: b, sender: o.self, since: now, linked: true, free: true}
+	o.insert(now, v)
+	assert(v.complete, "a signer's own block is complete")
+	return b
 }
 
-// Steps counts the references and blocks visited so far, in the loops whose length peers can influence.
-func (o *Orderer) Steps() int { return o.steps }
+// Missing returns the fetches that are due, and when to call again. It asks the peer that sent the
+// waiting block first and then each other in turn.
+func (o *Orderer) Missing(now time.Time) (fetches []Fetch, again time.Time) {
+	fetches, expiry := o.relays.leases(), o.waitlist.expire(now)
+	fetches, again = o.fetcher.asks(now, fetches)
+	return fetches, Earliest(expiry, again)
+}
 
 // Earliest returns the earlier of two deadlines, where the zero time means none.
 func Earliest(a, b time.Time) time.Time {
@@ -184,4 +217,11 @@ func Earliest(a, b time.Time) time.Time {
 		return b
 	}
 	return a
+}
+
+// assert stops the program at a broken invariant. Nothing that a peer sends may break one.
+func assert(holds bool, invariant string) {
+	if !holds {
+		panic("order: broken invariant: " + invariant)
+	}
 }

@@ -43,7 +43,7 @@ func flooded() *Orderer {
 }
 
 func (o *Orderer) countWants() (n int) {
-	for _, twins := range o.wanted {
+	for _, twins := range o.fetcher.wanted {
 		n += len(twins)
 	}
 	return n
@@ -71,7 +71,7 @@ func TestOrphansCostBoundedWantsFetchesAndWork(t *testing.T) {
 	if asked > 42_000 || turns > 500 || most > 5000 {
 		t.Error("that is too much")
 	}
-	if o.countWants()+len(o.blocks)+o.charged[5]+o.charged[6]+o.lanes[5].Len()+o.lanes[6].Len() != 0 {
+	if o.countWants()+len(o.blocks)+o.budgets.charged[5]+o.budgets.charged[6]+o.fetcher.queues[5].Len()+o.fetcher.queues[6].Len() != 0 {
 		t.Error("something is left over")
 	}
 }
@@ -82,9 +82,9 @@ func TestAnHonestBlocksParentsAreFetchedAtOnceAmongOrphans(t *testing.T) {
 	o.Missing(now)
 	// One parent is new, and the liars have had their say about the other.
 	var known Ref
-	for _, w := range o.wanted[place{199, 3}] {
+	for _, w := range o.fetcher.wanted[place{199, 3}] {
 		known = w.ref
-		o.schedule(w, now.Add(maxWait))
+		o.fetcher.schedule(w, now.Add(maxWait))
 	}
 	b := &Block{Ref: at(200, 2), Parents: []Ref{at(199, 1), known}}
 	o.Add(now, 2, b)

@@ -12,12 +12,13 @@ const (
 	maxBacklog   = 2 * time.Second
 	// usualLag is how far the decided rounds may trail the top before the order counts as stuck.
 	usualLag = 9
-	// absentRounds is how many rounds a peer may have missed, and still be worth a long wait.
-	absentRounds = 3
 )
 
-// pacer holds what decides when the signer makes its next block.
+// pacer decides when the signer makes its next block, and in which round.
+//
+// Invariant: last never falls, and the next block lies above it. Nothing else here bears on safety.
 type pacer struct {
+	*dag
 	last        uint64           // the highest round in which this signer may have signed a block
 	lastAt      time.Time        // when it made its last block
 	pace        time.Duration    // the least time between its blocks
@@ -26,197 +27,173 @@ type pacer struct {
 	samples     int              // how many there have been
 	backlog     time.Duration    // see [Orderer.SetBacklog]
 	timely      Set              // the peers worth lingering for
+	relayed     uint64           // up to which round some peers' blocks come through others
 	resumed     uint64           // the last round whose quorum ended an outage
 	heardAt     []time.Time      // by author: when a block of its was last accepted
 }
 
-// SetPace sets the least time between the signer's own blocks. Longer rounds cost less CPU.
-func (o *Orderer) SetPace(pace time.Duration) { o.pace = pace }
-
-// SetBacklog says how long peers' messages may be waiting, on their way or unread, because the caller is
-// busy. Whatever seems to be missing may be among them, and asking again would only add to them.
-func (o *Orderer) SetBacklog(d time.Duration) { o.backlog = min(d, maxBacklog) }
-
-// Backlog returns what [Orderer.SetBacklog] set, up to a limit.
-func (o *Orderer) Backlog() time.Duration { return o.backlog }
-
-// RoundTime returns how long a round has taken lately, or may take. Timeouts rest on it.
-func (o *Orderer) RoundTime() time.Duration { return max(o.roundTime, o.pace, o.backlog) }
-
-// QuorumTime returns how long it has lately taken from the signer's own block to its round's quorum.
-func (o *Orderer) QuorumTime() time.Duration { return o.roundTime }
-
-// Abstain keeps the signer from making blocks up to round r, where an earlier life of it may have
-// made some. It is refused, and reports false, where the group may need the signer's block.
-func (o *Orderer) Abstain(r uint64) bool {
-	if r < max(o.top, o.next) {
-		o.last = max(o.last, r)
-	}
-	return r <= o.last
+func newPacer(d *dag) *pacer {
+	return &pacer{dag: d, timely: Everyone(d.group.size()), heardAt: make([]time.Time, d.group.size())}
 }
 
-// Last returns the highest round in which the signer may have signed a block.
-func (o *Orderer) Last() uint64 { return o.last }
+func (p *pacer) SetPace(pace time.Duration) { p.pace = pace }
+
+func (p *pacer) SetBacklog(d time.Duration) { p.backlog = min(d, maxBacklog) }
+
+func (p *pacer) RoundTime() time.Duration { return max(p.roundTime, p.pace, p.backlog) }
+
+func (p *pacer) Abstain(r uint64) bool {
+	if r < max(p.top, p.next) {
+		p.last = max(p.last, r)
+	}
+	return r <= p.last
+}
 
 // lag returns by how many rounds more than usual the order trails.
-func (o *Orderer) lag() uint64 {
-	usual := o.next + usualLag
-	if o.top > usual && o.sound(o.top-3) {
+func (p *pacer) lag() uint64 {
+	usual := p.next + usualLag
+	if p.top > usual && p.sound(p.top-3) {
 		// Each slot left over can add one anchor to the wait. Waiting longer would not decide it, and
 		// would let a liar, who can always keep its own slot open, slow every round.
-		usual += 3 * uint64(o.group.size()-o.group.Quorum)
+		usual += 3 * uint64(p.group.absentees())
 	}
-	usual = max(usual, o.resumed) // what failed before an outage says nothing of those who are back
-	return max(o.top, usual) - usual
+	usual = max(usual, p.resumed) // what failed before an outage says nothing of those who are back
+	return max(p.top, usual) - usual
 }
 
 // sound reports whether a quorum of round r's slots committed directly.
-func (o *Orderer) sound(r uint64) bool {
+func (p *pacer) sound(r uint64) bool {
 	committed := 0
-	for _, s := range o.peek(r).slots {
+	for _, s := range p.peek(r).slots {
 		if s.certified != nil {
 			committed++
 		}
 	}
-	return committed >= o.group.Quorum
+	return committed >= p.group.Quorum
 }
 
 // linger is how long to wait for more blocks of a round that has its quorum. It grows while the
 // order is stuck: on an uneven network, quorums that keep missing each other decide nothing. It doubles
 // only every other round, since a linger that is long enough takes several rounds to show it.
-func (o *Orderer) linger() time.Duration {
-	base := max(o.roundTime, o.pace)
+func (p *pacer) linger() time.Duration {
+	base := max(p.roundTime, p.pace)
 	// A relayed block takes a hop more, and its author may have waited a hop for one. Twice would
 	// just miss it.
-	if o.top < o.cut[o.self] {
+	if p.top < p.relayed {
 		base = base * 5 / 2
 	}
-	return min(base<<min((o.lag()+1)/2, 12), maxLinger)
+	return min(base<<min((p.lag()+1)/2, 12), maxLinger)
 }
 
-func (o *Orderer) noteArrival(now time.Time, v *vertex, row *round) {
-	o.heardAt[v.Author] = now
-	if row.authors.Len() == o.group.size()-o.group.Quorum+1 {
-		row.begunAt = now
+// noteRelayed learns that some peers' blocks come through others, up to a round.
+func (p *pacer) noteRelayed(until uint64) { p.relayed = until }
+
+// noteSigned learns of a block that the signer may have made, also one that an old disk has forgotten.
+func (p *pacer) noteSigned(ref Ref) {
+	if ref.Author == p.self {
+		p.last = max(p.last, ref.Round)
 	}
-	if row.quorumAt.IsZero() || now.Sub(row.quorumAt) <= o.linger() {
-		o.timely = o.timely.With(v.Author)
+}
+
+// noteArrival learns from the first block of a place, before [dag.noteAuthors] moves the top for it.
+func (p *pacer) noteArrival(now time.Time, v *vertex, row *round) {
+	p.noteSigned(v.Ref)
+	p.heardAt[v.Author] = now
+	if row.quorumAt.IsZero() || now.Sub(row.quorumAt) <= p.linger() {
+		p.timely = p.timely.With(v.Author)
 	}
-	if !row.quorumAt.IsZero() || row.authors.Len() < o.group.Quorum {
+	if !row.gainsQuorum(p.group) {
 		return
 	}
-	if v.Round > o.top && now.Sub(o.peek(o.top).quorumAt) > 2*maxLinger {
-		o.resumed = v.Round
+	if v.Round > p.top && now.Sub(p.peek(p.top).quorumAt) > 2*maxLinger {
+		p.resumed = v.Round
 	}
-	row.quorumAt = now
-	o.top = max(o.top, v.Round)
-	if v.Round == o.last && !o.lastAt.IsZero() {
-		wait := min(now.Sub(o.lastAt), maxRoundTime)
-		o.roundTime += (wait - o.roundTime) / 8
-		o.quorumWaits[o.samples%len(o.quorumWaits)] = wait
-		o.samples++
+	if v.Round == p.last && !p.lastAt.IsZero() {
+		wait := min(now.Sub(p.lastAt), maxRoundTime)
+		p.roundTime += (wait - p.roundTime) / 8
+		p.quorumWaits[p.samples%len(p.quorumWaits)] = wait
+		p.samples++
 	}
 }
 
-// TransitTime returns about how long a block takes to reach a quorum: the least that two rounds in a row
-// have lately waited on average.
-func (o *Orderer) TransitTime() time.Duration {
+func (p *pacer) TransitTime() time.Duration {
 	least := maxRoundTime
-	for i, wait := range o.quorumWaits {
-		least = min(least, (wait+o.quorumWaits[(i+1)%len(o.quorumWaits)])/2)
+	for i, wait := range p.quorumWaits {
+		least = min(least, (wait+p.quorumWaits[(i+1)%len(p.quorumWaits)])/2)
 	}
 	return least
 }
 
-// Active reports whether the DAG itself needs more rounds: an urgent block is unordered, or a peer
-// has begun a round that this signer has not joined.
-func (o *Orderer) Active() bool {
+func (p *pacer) Active() bool {
 	// Having missed a round is no reason to begin the next: somebody would miss that one in turn.
-	joinable := o.top >= o.last && o.peek(o.ownRound()).authors != 0
-	return joinable || slices.ContainsFunc(o.loose, func(v *vertex) bool { return v.Urgent })
+	joinable := p.top >= p.last && p.peek(p.ownRound()).authors != 0
+	return joinable || slices.ContainsFunc(p.loose, func(v *vertex) bool { return v.Urgent })
 }
 
-// Unordered reports whether a block of a kind has yet to be ordered. A stowed one may be of any. One that
-// the signer's own blocks have passed over doesn't count, since it may never be ordered.
-func (o *Orderer) Unordered(kind func(*Block) bool) bool {
-	return slices.ContainsFunc(o.loose, func(v *vertex) bool { return (v.linked || v.Round >= o.last) && (v.stowed() || kind(v.Block)) })
+func (p *pacer) Unordered(kind func(*Block) bool) bool {
+	return slices.ContainsFunc(p.loose, func(v *vertex) bool { return (v.linked || v.Round >= p.last) && (v.stowed() || kind(v.Block)) })
 }
 
 // ownRound is the round of the signer's next block. It jumps over round r only if r-2 is decided:
 // if honest signers skipped rounds freely, liars could keep every slot short of certifiers.
-func (o *Orderer) ownRound() uint64 { return min(max(o.last+1, o.next+2), o.top+1) }
+func (p *pacer) ownRound() uint64 { return min(max(p.last+1, p.next+2), p.top+1) }
 
-// Due returns when the signer may make its next block, or false while it lacks a quorum to build on.
-func (o *Orderer) Due(now time.Time) (time.Time, bool) {
-	if o.top < o.last || o.top+1 < o.next {
-		return time.Time{}, false
-	}
-	due := now
-	// Rather than go beyond an allowance, wait for the round's other blocks. But not for suspects', which
-	// it would pick last: they could cost every round that wait by keeping silent. So would a dead peer.
-	if row := o.peek(o.ownRound() - 1); (row.authors|o.suspects()|o.absent()).Len() < o.group.size() && o.crowded() {
-		if at := row.quorumAt.Add(crowdedWait); at.After(due) && o.chooseParents(o.ownRound()).strained {
-			due = at
-		}
-	}
-	if o.ownRound() <= o.top {
-		return due, true
+// delay returns when the pace and the linger allow a block whose parents are ready at due.
+func (p *pacer) delay(due time.Time) time.Time {
+	if p.ownRound() <= p.top {
+		return due
 	}
 	// A signer whose pace leaves it outside the quorum of a round follows the others.
-	if at := o.paced(); at.After(due) && o.peek(o.top+1).begunAt.IsZero() {
+	if at := p.paced(); at.After(due) && p.peek(p.top+1).begunAt.IsZero() {
 		due = at
 	}
 	// One that missed the last round doesn't linger: two such would wait for each other for ever.
-	if at := o.peek(o.top).quorumAt.Add(o.linger()); at.After(due) && o.last == o.top && o.awaited() != 0 {
+	if at := p.peek(p.top).quorumAt.Add(p.linger()); at.After(due) && p.last == p.top && p.awaited() != 0 {
 		due = at
 	}
-	return due, true
+	return due
 }
 
 // paced returns when the pace allows the block after the top round.
-func (o *Orderer) paced() time.Time {
-	pace := o.pace
-	if o.top > o.next+1 { // a slot waits for its anchor, and every later epoch for that
+func (p *pacer) paced() time.Time {
+	pace := p.pace
+	if p.top > p.next+1 { // a slot waits for its anchor, and every later epoch for that
 		pace /= 2
 	}
 	// A signer that counted from its own late block would stay late, and its slots be the ones in dispute.
-	at := Earliest(o.lastAt, o.peek(o.top).begunAt).Add(pace)
+	at := Earliest(p.lastAt, p.peek(p.top).begunAt).Add(pace)
 	// Two sites would otherwise take turns, each making two blocks at once and then none for a round trip.
-	return later(at, o.lastAt.Add(o.TransitTime()*7/8))
-}
-
-// absent returns the signers that have no block in the last few rounds.
-func (o *Orderer) absent() (s Set) {
-	for signer, round := range o.latest {
-		if round+absentRounds < o.top {
-			s = s.With(signer)
-		}
-	}
-	return s
+	return later(at, p.lastAt.Add(p.TransitTime()*7/8))
 }
 
 // awaited returns the peers whose block of the top round is still worth waiting for.
-func (o *Orderer) awaited() Set {
-	expected := o.timely
-	if o.lag() > 0 {
-		for peer, at := range o.heardAt { // but a dead one would cost the whole linger
-			if o.peek(o.top).quorumAt.Sub(at) < maxLinger {
+func (p *pacer) awaited() Set {
+	expected := p.timely
+	if p.lag() > 0 {
+		for peer, at := range p.heardAt { // but a dead one would cost the whole linger
+			if p.peek(p.top).quorumAt.Sub(at) < maxLinger {
 				expected = expected.With(peer)
 			}
 		}
 	}
-	return expected.Without(o.self) &^ o.peek(o.top).authors
+	return expected.Without(p.self) &^ p.peek(p.top).authors
 }
 
-// Propose makes, signs and accepts the signer's next block. Call it only when [Orderer.Due] allows.
-func (o *Orderer) Propose(now time.Time, attested, payload []byte, content any, urgent bool) *Block {
-	b := &Block{Ref: Ref{Round: o.ownRound(), Author: o.self}, Urgent: urgent, Attested: attested, Payload: payload, Content: content}
-	if b.Round > o.top && o.top > 0 {
-		o.timely &^= o.awaited()
+// stuck reports whether v may be what the rounds stand still for. Liars can't stop them while a quorum is connected.
+func (p *pacer) stuck(now time.Time, v *vertex) bool {
+	return (p.last > p.top || p.lastAt.IsZero()) && p.top > 0 && now.Sub(p.peek(p.top).quorumAt) >= crowdedWait && v.Round <= p.top+1
+}
+
+// stalled reports whether the signer's own round has long lacked a quorum.
+func (p *pacer) stalled(now time.Time) bool {
+	return p.last > p.top && now.Sub(p.lastAt) >= crowdedWait
+}
+
+// noteProposal learns that the signer makes its block of round r.
+func (p *pacer) noteProposal(now time.Time, r uint64) {
+	assert(r > p.last, "a signer makes one block in a round")
+	if r > p.top && p.top > 0 {
+		p.timely &^= p.awaited()
 	}
-	b.Parents = o.chooseParents(b.Round).link()
-	o.group.Seal(b, o.key)
-	o.lastAt = now
-	o.insert(now, &vertex{Block: b, sender: o.self, since: now, linked: true, free: true})
-	return b
+	p.lastAt = now
 }

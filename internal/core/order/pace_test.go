@@ -14,8 +14,9 @@ func TestOnlyAnOutageResetsTheLinger(t *testing.T) {
 		o.round(o.top).quorumAt = start
 		row := o.round(o.top + 1)
 		row.authors = Everyone(5)
-		o.noteArrival(start.Add(gap), &vertex{Block: &Block{Ref: Ref{Round: o.top + 1, Author: 4}}}, row)
-		if got := o.linger(); got != want {
+		o.pacer.noteArrival(start.Add(gap), &vertex{Block: &Block{Ref: Ref{Round: o.top + 1, Author: 4}}}, row)
+		o.noteAuthors(start.Add(gap), o.top+1)
+		if got := o.pacer.linger(); got != want {
 			t.Errorf("after a round of %v a stuck order lingers %v, not %v", gap, got, want)
 		}
 	}

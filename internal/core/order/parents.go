@@ -2,6 +2,7 @@ package order
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"slices"
 	"time"
 )
@@ -16,11 +17,49 @@ const (
 	allowance = budget / 24
 	// crowdedWait is how long a signer waits for a quorum of blocks that fit the allowances.
 	crowdedWait = 500 * time.Millisecond
+	// absentRounds is how many rounds a peer may have missed, and still be worth a long wait.
+	absentRounds = 3
 )
+
+// proposer picks the references of the signer's own blocks, and signs them.
+//
+// Invariant: it references only accepted blocks, and only the first of each place. So its blocks are complete.
+type proposer struct {
+	*dag
+	key ed25519.PrivateKey
+}
+
+// sign gives b its references, and seals it.
+func (p *proposer) sign(b *Block) {
+	b.Parents = p.chooseParents(b.Round).link()
+	p.group.Seal(b, p.key)
+}
+
+// parentsDue returns when to pick the parents of a block of round r. Rather than go beyond an allowance, it
+// waits for the other blocks of the round before. But not for suspects', which it would pick last: they could
+// cost every round that wait by keeping silent. So would a dead peer.
+func (p *proposer) parentsDue(now time.Time, r uint64) time.Time {
+	if row := p.peek(r - 1); (row.authors|p.suspects()|p.absent()).Len() < p.group.size() && p.crowded() {
+		if at := row.quorumAt.Add(crowdedWait); at.After(now) && p.chooseParents(r).strained {
+			return at
+		}
+	}
+	return now
+}
+
+// absent returns the signers that have no block in the last few rounds.
+func (p *proposer) absent() (s Set) {
+	for signer, round := range p.latest {
+		if round+absentRounds < p.top {
+			s = s.With(signer)
+		}
+	}
+	return s
+}
 
 // choice is the references of a block in the making.
 type choice struct {
-	*Orderer
+	*proposer
 	round    uint64
 	parents  []*vertex
 	reached  []*vertex // their history, as far as it is not linked yet
@@ -29,37 +68,22 @@ type choice struct {
 	strained bool      // the quorum took more than an allowance
 }
 
-// suspect reports whether author has made twins lately.
-func (o *Orderer) suspect(author int) bool {
-	b := o.twins[author][0]
-	return b != nil && b.Round >= o.Floor()
-}
-
-func (o *Orderer) suspects() (s Set) {
-	for author := range o.twins {
-		if o.suspect(author) {
-			s = s.With(author)
-		}
-	}
-	return s
-}
-
 // burden returns what v takes of its author's allowance, unless it is free. To a peer a suspect's
 // block may well be a twin, so it counts for as much as it would take of a budget.
-func (o *Orderer) burden(v *vertex) int {
-	if o.suspect(v.Author) {
+func (p *proposer) burden(v *vertex) int {
+	if p.suspect(v.Author) {
 		return v.toll()
 	}
 	return v.weight()
 }
 
 // crowded reports whether the allowances could matter.
-func (o *Orderer) crowded() bool {
+func (p *proposer) crowded() bool {
 	total := 0
-	o.steps += len(o.loose)
-	for _, v := range o.loose {
+	p.steps += len(p.loose)
+	for _, v := range p.loose {
 		if !v.free {
-			total += o.burden(v)
+			total += p.burden(v)
 		}
 	}
 	return total > allowance
@@ -68,16 +92,16 @@ func (o *Orderer) crowded() bool {
 // chooseParents picks one block of each author in the round before r, and then the late blocks that
 // no block of this signer reaches yet, as far as the allowances go. It names only the first block of a
 // place, and walks in vain a few times for each author at most.
-func (o *Orderer) chooseParents(r uint64) *choice {
-	o.visit++
-	c := &choice{Orderer: o, round: r, stamp: o.visit, used: make([]int, o.group.size())}
+func (p *proposer) chooseParents(r uint64) *choice {
+	p.visit++
+	c := &choice{proposer: p, round: r, stamp: p.visit, used: make([]int, p.group.size())}
 	var late []*vertex
-	o.steps += len(o.loose)
-	for _, v := range o.loose {
+	p.steps += len(p.loose)
+	for _, v := range p.loose {
 		if v.linked && !v.free {
-			c.used[v.Author] += o.burden(v)
+			c.used[v.Author] += p.burden(v)
 		}
-		previous := v.Author == o.self && v.Round == o.latest[o.self] // it may have reached nobody
+		previous := v.Author == p.self && v.Round == p.latest[p.self] // it may have reached nobody
 		if (!v.linked || previous) && !v.twin && v.Round < r-1 {
 			late = append(late, v)
 		}
@@ -85,7 +109,7 @@ func (o *Orderer) chooseParents(r uint64) *choice {
 	c.addQuorum()
 	slices.SortStableFunc(late, func(a, b *vertex) int { return cmp.Compare(b.Round, a.Round) })
 	// An author's newest block usually brings all its others. If it doesn't fit, the oldest may.
-	heavy := c.addLate(late, Everyone(o.group.size()))
+	heavy := c.addLate(late, Everyone(p.group.size()))
 	slices.Reverse(late)
 	c.addLate(late, heavy)
 	return c
@@ -194,6 +218,7 @@ func (c *choice) link() []Ref {
 	}
 	var refs []Ref
 	for _, v := range c.parents {
+		assert(v.accepted && !v.twin, "a signer references only the first accepted block of a place")
 		refs = append(refs, v.Ref)
 	}
 	slices.SortFunc(refs, compareRefs)

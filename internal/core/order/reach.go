@@ -7,5 +7,5 @@ const decidingRounds = 2
 // Decidable returns the last epoch that this signer has decided, or that its blocks can have helped
 // another to decide. Once anybody has decided an epoch, a quorum returns at least that. Reads rest on this.
 func (o *Orderer) Decidable() uint64 {
-	return max(o.next-1, max(o.last, decidingRounds)-decidingRounds)
+	return max(o.next-1, max(o.pacer.last, decidingRounds)-decidingRounds)
 }

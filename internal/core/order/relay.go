@@ -22,8 +22,13 @@ const (
 	staleRounds = 2
 )
 
-// relays holds the leases that this signer has taken and given.
+// relays holds the leases that this signer has taken and given. It passes on at most one block of an author in
+// each round to each peer, and takes at most one lease for an author in each round.
 type relays struct {
+	*dag
+	fetcher *fetcher
+	pacer   *pacer
+
 	routes  []route  // by author
 	cut     []uint64 // by signer: up to which round it counts as cut off
 	renew   Set      // the authors for which a lease is to be sent
@@ -51,86 +56,93 @@ type Relay struct {
 	Block *Block
 }
 
-func newRelays(size int) relays {
-	r := relays{routes: make([]route, size), cut: make([]uint64, size)}
-	for author := range r.routes {
-		r.routes[author].given = make([]grant, size)
+func newRelays(d *dag, f *fetcher, p *pacer) *relays {
+	size := d.group.size()
+	rs := &relays{dag: d, fetcher: f, pacer: p, routes: make([]route, size), cut: make([]uint64, size)}
+	for author := range rs.routes {
+		rs.routes[author].given = make([]grant, size)
 	}
-	return r
+	return rs
+}
+
+// noteCut counts signer as cut off for the length of a lease.
+func (rs *relays) noteCut(signer int) {
+	rs.cut[signer] = rs.top + leaseRounds
+	if signer == rs.self {
+		rs.pacer.noteRelayed(rs.cut[signer])
+	}
 }
 
 // noteRoute learns from the way that b came.
-func (o *Orderer) noteRoute(now time.Time, sender int, b *Block) {
-	r := &o.routes[b.Author]
+func (rs *relays) noteRoute(now time.Time, sender int, b *Block) {
+	r := &rs.routes[b.Author]
 	switch {
 	case sender == b.Author:
-		o.passOn(now, r, b)
-	case o.callsForLease(now, sender, b):
-		r.via, r.until = sender, o.top+leaseRounds
-		o.renew, o.cut[b.Author], o.cut[o.self] = o.renew.With(b.Author), r.until, r.until
+		rs.passOn(now, r, b)
+	case rs.callsForLease(now, sender, b):
+		r.via, r.until = sender, rs.top+leaseRounds
+		rs.renew = rs.renew.With(b.Author)
+		rs.noteCut(b.Author)
+		rs.noteCut(rs.self)
 	}
 }
 
 // callsForLease reports whether b, which came from another than its author, shows that a lease
 // from that sender is worth taking or renewing.
-func (o *Orderer) callsForLease(now time.Time, sender int, b *Block) bool {
-	r := &o.routes[b.Author]
+func (rs *relays) callsForLease(now time.Time, sender int, b *Block) bool {
+	r := &rs.routes[b.Author]
 	switch {
-	case b.Author == o.self, o.blocks[b.Ref] != nil, b.Round <= r.direct, b.Round+staleRounds < o.top:
+	case b.Author == rs.self, rs.blocks[b.Ref] != nil, b.Round <= r.direct, b.Round+staleRounds < rs.top:
 		return false
 	case now.Sub(r.heard) < silence:
 		return false
-	case r.until == o.top+leaseRounds: // one lease a round, whatever liars deliver
+	case r.until == rs.top+leaseRounds: // one lease a round, whatever liars deliver
 		return false
-	case sender == r.via && o.top < r.until:
-		return o.top+leaseRounds/2 >= r.until
+	case sender == r.via && rs.top < r.until:
+		return rs.top+leaseRounds/2 >= r.until
 	}
-	w := o.want(b.Ref)
+	w := rs.fetcher.want(b.Ref)
 	return w != nil && (now.Sub(w.since) >= overdue || b.Round > r.direct+1)
 }
 
 // passOn relays a block that came from its author, at most one for each round.
-func (o *Orderer) passOn(now time.Time, r *route, b *Block) {
+func (rs *relays) passOn(now time.Time, r *route, b *Block) {
 	if b.Round <= r.direct {
 		return
 	}
 	r.direct, r.latest, r.heard = b.Round, b, now
 	for peer := range r.given {
-		o.passTo(peer, r)
+		rs.passTo(peer, r)
 	}
 }
 
-func (o *Orderer) passTo(peer int, r *route) {
+func (rs *relays) passTo(peer int, r *route) {
 	if g := &r.given[peer]; g.passed < r.direct && r.direct <= g.until {
-		g.passed, o.passing = r.direct, append(o.passing, Relay{peer, r.latest})
+		g.passed, rs.passing = r.direct, append(rs.passing, Relay{peer, r.latest})
 	}
 }
 
-// Lease takes each reference in a peer's fetch, and notes those that are leases.
-func (o *Orderer) Lease(peer int, ref Ref) {
+func (rs *relays) Lease(peer int, ref Ref) {
 	if ref.Hash != [32]byte{} {
 		return
 	}
-	o.cut[peer] = o.top + leaseRounds
+	rs.noteCut(peer)
 	if peer != ref.Author {
-		r := &o.routes[ref.Author]
-		r.given[peer].until = min(ref.Round, o.top+2*leaseRounds)
-		o.passTo(peer, r) // what came while the lease was on its way
+		r := &rs.routes[ref.Author]
+		r.given[peer].until = min(ref.Round, rs.top+2*leaseRounds)
+		rs.passTo(peer, r) // what came while the lease was on its way
 	}
 }
 
-// Relays returns the blocks that peers' leases have called for since the last call.
-func (o *Orderer) Relays() []Relay {
-	passing := o.passing
-	o.passing = nil
+func (rs *relays) Relays() []Relay {
+	passing := rs.passing
+	rs.passing = nil
 	return passing
 }
 
-// CutOff returns the signers that may not hear all their peers: those that have lately taken a lease,
-// and those that this signer doesn't hear itself, and so can't learn that from.
-func (o *Orderer) CutOff() (s Set) {
-	for signer, until := range o.cut {
-		if o.top < until {
+func (rs *relays) CutOff() (s Set) {
+	for signer, until := range rs.cut {
+		if rs.top < until {
 			s = s.With(signer)
 		}
 	}
@@ -138,16 +150,16 @@ func (o *Orderer) CutOff() (s Set) {
 }
 
 // leases returns the fetches that carry the leases which are due.
-func (o *Orderer) leases() (fetches []Fetch) {
-	for author := range o.renew.All() {
-		for peer := range Everyone(o.group.size()).Without(o.self).All() {
+func (rs *relays) leases() (fetches []Fetch) {
+	for author := range rs.renew.All() {
+		for peer := range Everyone(rs.group.size()).Without(rs.self).All() {
 			lease := Ref{Author: author}
-			if peer == o.routes[author].via {
-				lease.Round = o.routes[author].until
+			if peer == rs.routes[author].via {
+				lease.Round = rs.routes[author].until
 			}
 			fetches = addFetch(fetches, peer, lease)
 		}
 	}
-	o.renew = 0
+	rs.renew = 0
 	return fetches
 }

@@ -15,13 +15,13 @@ func TestALeaseMovesOnWhenItsRelayFails(t *testing.T) {
 	})
 	w.run(500 * time.Millisecond)
 	n := w.nodes[1]
-	if r := n.routes[0]; r.until <= n.top || n.CutOff() != Everyone(2) || w.nodes[4].CutOff() != Set(0).With(1) {
+	if r := n.relays.routes[0]; r.until <= n.top || n.CutOff() != Everyone(2) || w.nodes[4].CutOff() != Set(0).With(1) {
 		t.Fatalf("at round %d the lease runs until %d; cut off: %07b, and to others %07b", n.top, r.until, n.CutOff(), w.nodes[4].CutOff())
 	}
-	dead = n.routes[0].via
+	dead = n.relays.routes[0].via
 	before := n.next
 	w.run(200 * time.Millisecond)
-	if r := n.routes[0]; r.via == dead || r.until <= n.top {
+	if r := n.relays.routes[0]; r.via == dead || r.until <= n.top {
 		t.Errorf("at round %d the lease is with signer %d, until %d", n.top, r.via, r.until)
 	}
 	w.check(t, Set(0).With(1), before+4)

@@ -7,17 +7,17 @@ import "slices"
 //
 // A peer can replay any epoch before the horizon, and then needs no block in its places. But one that is
 // only a little behind fetches blocks first, so those stay until every peer has made a later one.
-func (o *Orderer) shedBefore() uint64 {
-	horizon := o.horizon()
+func (d *dag) shedBefore() uint64 {
+	horizon := d.horizon()
 	near := horizon - min(horizon, keptRounds)
-	return max(min(horizon, max(slices.Min(o.latest), near)), keptEpochs) - keptEpochs
+	return max(min(horizon, max(slices.Min(d.latest), near)), keptEpochs) - keptEpochs
 }
 
 // shed drops the blocks that were ordered long ago. Those ordered late, or never, go with their round.
-func (o *Orderer) shed() {
-	before := o.shedBefore()
-	for r := max(before, usualLag) - usualLag; r >= max(o.lowest, 1); r-- {
-		row := o.rounds[r]
+func (d *dag) shed() {
+	before := d.shedBefore()
+	for r := max(before, usualLag) - usualLag; r >= max(d.lowest, 1); r-- {
+		row := d.rounds[r]
 		if row == nil {
 			continue
 		}
@@ -29,9 +29,20 @@ func (o *Orderer) shed() {
 			if !row.ordered.Has(v.Author) || row.orderedIn[v.Author] >= before {
 				return false
 			}
-			o.forget(v)
+			d.forget(v)
 			row.holders[v.Author] = nil
 			return true
 		})
+	}
+}
+
+// dropContent leaves the decoded payloads to the epoch alone. Its blocks stay for dozens of rounds
+// more, when only their bytes are of use.
+func (d *dag) dropContent(e Epoch) {
+	for _, b := range e.Blocks {
+		if v := d.blocks[b.Ref]; v != nil {
+			v.Block = new(*b)
+			v.Content = nil
+		}
 	}
 }

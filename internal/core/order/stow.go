@@ -6,11 +6,18 @@ package order
 // memory, whoever's budgets they are on.
 
 // stowage is the blocks that the caller must put on its disk, and remove from there.
+//
+// Invariant: an author's resident memory is the sum of its blocks'. The signer's own are never stowed.
 type stowage struct {
+	self     int
 	resident []int  // by author: the memory that its unordered blocks take
 	stows    uint64 // so far
 	stowing  []Stow
 	unstowed []uint64
+}
+
+func newStowage(g *Group, self int) *stowage {
+	return &stowage{self: self, resident: make([]int, g.size())}
 }
 
 // Stow is a whole block, and the key under which to keep it. No key is used twice.
@@ -19,44 +26,42 @@ type Stow struct {
 	*Block
 }
 
-// Stowing returns the blocks that were stowed since the last call.
-func (o *Orderer) Stowing() (stowing []Stow) {
-	stowing, o.stowing = o.stowing, nil
+func (s *stowage) Stowing() (stowing []Stow) {
+	stowing, s.stowing = s.stowing, nil
 	return stowing
 }
 
-// Unstowed returns the keys that the orderer has forgotten since the last call. Blocks that it has
-// handed out before may still have them.
-func (o *Orderer) Unstowed() (keys []uint64) {
-	keys, o.unstowed = o.unstowed, nil
+func (s *stowage) Unstowed() (keys []uint64) {
+	keys, s.unstowed = s.unstowed, nil
 	return keys
 }
 
 // house keeps a new block in memory, or stows it. Small ones are bounded by their number.
-func (o *Orderer) house(v *vertex) {
-	if v.Author != o.self && v.weight() > minCharge/8 && o.resident[v.Author]+v.weight() > budget {
-		o.stow(v)
-	} else if !o.Settled(v.Ref) || v.charge > 0 { // a place that is not closed still takes twins
+func (s *stowage) house(v *vertex, settled bool) {
+	if v.Author != s.self && v.weight() > minCharge/8 && s.resident[v.Author]+v.weight() > budget {
+		s.stow(v)
+	} else if !settled || v.charge > 0 { // a place that is not closed still takes twins
 		v.resident = v.weight()
-		o.resident[v.Author] += v.resident
+		s.resident[v.Author] += v.resident
 	}
 }
 
 // vacate stops counting a block that is settled or forgotten.
-func (o *Orderer) vacate(v *vertex) {
-	o.resident[v.Author] -= v.resident
+func (s *stowage) vacate(v *vertex) {
+	s.resident[v.Author] -= v.resident
 	v.resident = 0
+	assert(s.resident[v.Author] >= 0, "an author gets back only the memory that its blocks took")
 	if v.gone && v.stowed() {
-		o.unstowed = append(o.unstowed, v.Stowed)
+		s.unstowed = append(s.unstowed, v.Stowed)
 	}
 }
 
 // stow leaves v with a block that weighs as much, and holds nothing.
-func (o *Orderer) stow(v *vertex) {
-	o.stows++
-	o.stowing = append(o.stowing, Stow{o.stows, v.Block})
+func (s *stowage) stow(v *vertex) {
+	s.stows++
+	s.stowing = append(s.stowing, Stow{s.stows, v.Block})
 	v.Block = &Block{
-		Ref: v.Ref, Format: v.Format, Parents: v.Parents, Urgent: v.Urgent, Decoded: v.weight(), Stowed: o.stows, stowedSize: len(v.Payload),
+		Ref: v.Ref, Format: v.Format, Parents: v.Parents, Urgent: v.Urgent, Decoded: v.weight(), Stowed: s.stows, stowedSize: len(v.Payload),
 	}
 }
 

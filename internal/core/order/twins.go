@@ -3,7 +3,6 @@ package order
 import (
 	"container/list"
 	"slices"
-	"time"
 )
 
 // A twin that is accepted goes to the disk, and comes back at every start until its round is pruned.
@@ -24,10 +23,18 @@ const (
 )
 
 // twinStore holds the complete twins.
+//
+// Invariant: each is either among the spare ones, on a budget, or on one shelf. Only an accepted twin in a
+// settled place is on a shelf.
 type twinStore struct {
+	*dag
 	spare      []*vertex // those on a budget, oldest first
-	shelves    []shelf   // by sponsor, and then for nobody
+	shelves    []shelf   // by sponsor, and then for those that no first block descends from
 	relievedIn uint64    // the epoch in which the budgets were last freed early
+}
+
+func newTwinStore(d *dag) *twinStore {
+	return &twinStore{dag: d, shelves: make([]shelf, d.group.size()+1)}
 }
 
 // shelf holds twins that the order is done with, oldest first.
@@ -36,92 +43,85 @@ type shelf struct {
 	bytes int
 }
 
-// nobody is the sponsor of a stored twin that no first block descends from.
-func (o *Orderer) nobody() int { return o.group.size() }
-
-// holdTwin takes a twin that has become complete. A stored one was accepted before, and may have
-// decided an epoch, so it counts again at once.
-func (o *Orderer) holdTwin(v *vertex) {
-	if v.stored || o.namers(v.Ref) != 0 && o.tells(v) {
-		o.accept(v)
-	}
-	if v.stored && o.Settled(v.Ref) {
-		o.shelve(v)
+// add takes a twin that has become complete.
+func (t *twinStore) add(v *vertex) {
+	if v.stored && t.Settled(v.Ref) {
+		t.shelve(v)
 	} else {
-		o.spare = append(o.spare, v)
+		t.spare = append(t.spare, v)
 	}
 }
 
 // sponsor notes that v and its history are kept for signer's sake, as far as they weren't for
 // another's. This signer's own claim comes before all others.
-func (o *Orderer) sponsor(v *vertex, signer int) {
+func (t *twinStore) sponsor(v *vertex, signer int) {
 	shelved := v.shelved != nil
 	if shelved {
-		o.unshelve(v)
+		t.unshelve(v)
 	}
 	v.sponsor = signer
-	o.steps += len(v.Parents)
+	t.steps += len(v.Parents)
 	for _, ref := range v.Parents {
-		p := o.blocks[ref]
-		if p != nil && p.accepted && p.sponsor != signer && (p.sponsor == o.nobody() || signer == o.self) {
-			o.sponsor(p, signer)
+		p := t.blocks[ref]
+		if p != nil && p.accepted && p.sponsor != signer && (p.sponsor == t.group.nobody() || signer == t.self) {
+			t.sponsor(p, signer)
 		}
 	}
 	if shelved {
-		o.shelve(v)
+		t.shelve(v)
 	}
 }
 
-// relieve frees the budgets early if the signer's own round has long lacked a quorum. They may be what
-// keeps an honest block out, and then no epoch would come to free them.
-func (o *Orderer) relieve(now time.Time) {
-	if o.last > o.top && now.Sub(o.lastAt) >= crowdedWait && o.relievedIn != o.next {
-		o.relievedIn = o.next
-		o.shedTwins(0)
+// relieve frees the budgets early, once in an epoch.
+func (t *twinStore) relieve() {
+	if t.relievedIn != t.next {
+		t.relievedIn = t.next
+		t.shedTwins(0)
 	}
 }
 
 // shedTwins takes twins in closed places off their budgets, accepted ones only after so many epochs.
-func (o *Orderer) shedTwins(epochs uint64) {
-	o.steps += len(o.spare)
-	o.spare = slices.DeleteFunc(o.spare, func(v *vertex) bool {
+func (t *twinStore) shedTwins(epochs uint64) {
+	t.steps += len(t.spare)
+	t.spare = slices.DeleteFunc(t.spare, func(v *vertex) bool {
 		switch {
-		case !o.closed(v.Ref), v.accepted && o.next < v.settledIn+epochs:
+		case !t.closed(v.Ref), v.accepted && t.next < v.settledIn+epochs:
 			return false
 		case v.accepted:
-			o.shelve(v)
+			t.shelve(v)
 		default:
-			o.drop(v)
+			t.drop(v)
 		}
 		return true
 	})
-	for i := range o.shelves {
-		o.trim(&o.shelves[i])
+	for i := range t.shelves {
+		t.trim(&t.shelves[i])
 	}
 }
 
-func (o *Orderer) shelve(v *vertex) {
-	o.refund(v)
-	s := &o.shelves[v.sponsor]
+func (t *twinStore) shelve(v *vertex) {
+	assert(v.accepted && v.shelved == nil && t.Settled(v.Ref), "only an accepted twin in a settled place is shelved, and once")
+	t.budgets.refund(v)
+	s := &t.shelves[v.sponsor]
 	v.shelved, s.bytes = s.PushBack(v), s.bytes+v.toll()
-	o.trim(s)
+	t.trim(s)
 }
 
-func (o *Orderer) unshelve(v *vertex) {
-	s := &o.shelves[v.sponsor]
+func (t *twinStore) unshelve(v *vertex) {
+	s := &t.shelves[v.sponsor]
 	s.Remove(v.shelved)
 	v.shelved, s.bytes = nil, s.bytes-v.toll()
 }
 
 // trim drops a shelf's oldest twins, while it is too full or their rounds are gone. A peer that
 // still lacks one is far enough behind to replay the epoch.
-func (o *Orderer) trim(s *shelf) {
+func (t *twinStore) trim(s *shelf) {
 	for s.Len() > 0 {
 		v := s.Front().Value.(*vertex)
-		if s.bytes <= shelfSize && v.Round >= o.pruned {
+		if s.bytes <= shelfSize && v.Round >= t.pruned {
 			return
 		}
-		o.unshelve(v)
-		o.drop(v)
+		t.unshelve(v)
+		t.drop(v)
 	}
 }

@@ -39,7 +39,7 @@ func (f *forger) seal(round uint64, decoded int, older ...Ref) *Block {
 		b.Parents = append(b.Parents, parent)
 	}
 	slices.SortFunc(b.Parents, compareRefs)
-	f.group.Seal(b, f.nodes[6].key)
+	f.group.Seal(b, f.nodes[6].proposer.key)
 	return b
 }
 
@@ -76,7 +76,7 @@ func (f *forger) stored() (bytes int) {
 // restart returns the victim after a start from p and its log, and the most that it held meanwhile.
 func (f *forger) restart(p Progress) (n *node, peak int) {
 	f.stored()
-	n = &node{Orderer: New(f.group, 0, f.victim.key, p)}
+	n = &node{Orderer: New(f.group, 0, f.victim.proposer.key, p)}
 	for _, b := range f.log {
 		n.Restore(f.now, b)
 		n.decide(f.now)
@@ -179,9 +179,9 @@ func TestFullBudgetsAreFreedWhenTheRoundsStandStill(t *testing.T) {
 	f := newForger()
 	f.bringTwins(1, budget-1<<20)
 	f.show(f.seal(f.victim.top-1, 0))
-	for _, v := range f.victim.spare { // as if an honest block had brought it
-		f.victim.refund(v)
-		f.victim.chargeTo(1, v, v.toll())
+	for _, v := range f.victim.twinStore.spare { // as if an honest block had brought it
+		f.victim.budgets.refund(v)
+		f.victim.budgets.chargeTo(1, v, v.toll())
 		f.victim.peek(v.Round).ordered = f.victim.peek(v.Round).ordered.With(6)
 	}
 	f.delay = func(int, int) time.Duration { return -1 }
@@ -189,7 +189,7 @@ func TestFullBudgetsAreFreedWhenTheRoundsStandStill(t *testing.T) {
 	b := &Block{Ref: at(f.victim.top+3, 1), Parents: f.seal(f.victim.top+3, 0).Parents, Decoded: 2 << 20}
 	for _, held := range []bool{false, true} {
 		if f.show(b); (f.victim.blocks[b.Ref] != nil) != held {
-			t.Fatalf("after %v without a quorum, the block is held: %v", f.now.Sub(f.victim.lastAt), !held)
+			t.Fatalf("after %v without a quorum, the block is held: %v", f.now.Sub(f.victim.pacer.lastAt), !held)
 		}
 		f.run(crowdedWait)
 	}
@@ -216,7 +216,7 @@ func TestAnHonestBlockMayWaitThoughItsHistoryHasFilledItsBudget(t *testing.T) {
 	}
 	build := func(round uint64, older ...Ref) *Block {
 		b := &Block{Ref: at(round, honest), Parents: f.seal(round, 0, older...).Parents}
-		f.group.Seal(b, f.nodes[honest].key)
+		f.group.Seal(b, f.nodes[honest].proposer.key)
 		return b
 	}
 	history := []*Block{twin(top-5, budget*2/3)}
@@ -225,8 +225,8 @@ func TestAnHonestBlockMayWaitThoughItsHistoryHasFilledItsBudget(t *testing.T) {
 	}
 	first := build(top-1, history[0].Ref)
 	f.show(slices.Insert(history, 0, first)...)
-	if f.victim.Block(first.Ref) == nil || f.victim.charged[honest] <= budget {
-		t.Fatalf("its first block is held: %v, with %d bytes on its budget", f.victim.Block(first.Ref) != nil, f.victim.charged[honest])
+	if f.victim.Block(first.Ref) == nil || f.victim.budgets.charged[honest] <= budget {
+		t.Fatalf("its first block is held: %v, with %d bytes on its budget", f.victim.Block(first.Ref) != nil, f.victim.budgets.charged[honest])
 	}
 
 	another := twin(top-1, 0)

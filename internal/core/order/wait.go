@@ -1,7 +1,6 @@
 package order
 
 import (
-	"cmp"
 	"container/list"
 	"slices"
 	"time"
@@ -16,183 +15,116 @@ const (
 	maxExpiries = 64
 )
 
-// waits tracks the blocks that lack parents, and the parents that they lack. The budgets bound both.
-// Nothing here visits them all in one turn.
-type waits struct {
-	waiters list.List                    // of *vertex, oldest first
-	wanted  map[place]map[[32]byte]*want // by hash
-	serial  uint64                       // of the latest want
-	moved   bool                         // places were closed since wanted was last checked
+// waitlist tracks the blocks that lack parents. The budgets bound them, and with them the wants. Nothing
+// here visits them all in one turn.
+//
+// Invariants:
+//   - A waiting block has a want for each parent that it lacked, and counts those that are still open.
+//   - It waits until that count is zero, or it is given up. A complete block is never given up.
+type waitlist struct {
+	*dag
+	fetcher *fetcher
+
+	waiters list.List // of *vertex, oldest first
+	named   [][]Ref   // by peer: see [Orderer.Follow]
 }
 
-type place struct {
-	round  uint64
-	author int
+func newWaitlist(d *dag, f *fetcher) *waitlist {
+	return &waitlist{dag: d, fetcher: f, named: make([][]Ref, d.group.size())}
 }
-
-func (r Ref) place() place { return place{r.Round, r.Author} }
-
-// want is a parent that isn't complete. It may be here, and wait for parents of its own.
-type want struct {
-	ref     Ref
-	serial  uint64 // orders wants where nothing else does
-	since   time.Time
-	waiters []*vertex // may still hold some that are gone
-	live    int       // how many are not; zero once the want is closed
-	backers Set       // the authors of waiting blocks that descend from it: the honest ones hold it
-	stored  bool      // a waiter is from the signer's own disk
-	asking
-}
-
-func (o *Orderer) want(ref Ref) *want { return o.wanted[ref.place()][ref.Hash] }
 
 // beginWait makes v wait for the parents that it lacks.
-func (o *Orderer) beginWait(now time.Time, v *vertex) {
+func (l *waitlist) beginWait(now time.Time, v *vertex) {
 	if !v.stored {
-		v.waiting = o.waiters.PushBack(v)
+		v.waiting = l.waiters.PushBack(v)
 	}
-	if w := o.want(v.Ref); w != nil {
-		o.unschedule(w)
+	if w := l.fetcher.want(v.Ref); w != nil {
+		l.fetcher.unschedule(w)
 	}
-	backers := o.backers(v)
+	backers := l.backers(v)
 	for _, ref := range v.Parents {
-		if o.present(v, ref) {
+		if l.present(v, ref) {
 			continue
 		}
-		w := o.openWant(now, ref)
+		w := l.fetcher.openWant(now, ref)
 		w.waiters, w.live, w.stored = append(w.waiters, v), w.live+1, w.stored || v.stored
 		v.wants, v.missing = append(v.wants, w), v.missing+1
-		o.back(now, w, backers, v.sender)
+		l.fetcher.back(now, w, backers, v.sender)
 	}
+	assert(v.missing > 0, "a waiting block lacks a parent")
 }
 
 // endWait takes v, complete or given up, from among the waiting blocks.
-func (o *Orderer) endWait(v *vertex) {
+func (l *waitlist) endWait(v *vertex) {
 	if v.waiting != nil {
-		o.waiters.Remove(v.waiting)
+		l.waiters.Remove(v.waiting)
 	}
 	v.waiting, v.wants = nil, nil
 }
 
-func (o *Orderer) openWant(now time.Time, ref Ref) *want {
-	w := o.want(ref)
-	if w != nil {
-		return w
-	}
-	o.serial++
-	w = &want{ref: ref, serial: o.serial, since: now, asking: asking{index: make([]int, o.group.size())}}
-	if o.wanted[ref.place()] == nil {
-		o.wanted[ref.place()] = map[[32]byte]*want{}
-	}
-	o.wanted[ref.place()][ref.Hash] = w
-	return w
-}
-
-func (o *Orderer) closeWant(w *want) {
-	o.unschedule(w)
-	w.waiters, w.live = nil, 0
-	twins := o.wanted[w.ref.place()]
-	delete(twins, w.ref.Hash)
-	if len(twins) == 0 {
-		delete(o.wanted, w.ref.place())
-	}
-}
-
 // backers returns v's author, those of the waiting blocks that descend from v, and those who name it.
-func (o *Orderer) backers(v *vertex) Set {
-	backers := o.namers(v.Ref).With(v.Author)
-	if w := o.want(v.Ref); w != nil {
+func (l *waitlist) backers(v *vertex) Set {
+	backers := l.namers(v.Ref).With(v.Author)
+	if w := l.fetcher.want(v.Ref); w != nil {
 		backers |= w.backers
 	}
 	return backers
 }
 
-// back adds backers to w, and to whatever its block waits for in turn. sender brought the news.
-func (o *Orderer) back(now time.Time, w *want, backers Set, sender int) {
-	o.steps++
-	if w.live == 0 || backers&^w.backers == 0 {
-		return
-	}
-	w.backers |= backers
-	v := o.blocks[w.ref]
-	if v == nil {
-		o.hasten(now, w, sender)
-		return
-	}
-	for _, parent := range v.wants {
-		o.back(now, parent, backers, sender)
-	}
-}
-
 // resolve closes w, if there is one, and adds to ready the blocks that lacked nothing else.
-func (o *Orderer) resolve(w *want, ready []*vertex) []*vertex {
+func (l *waitlist) resolve(w *want, ready []*vertex) []*vertex {
 	if w == nil {
 		return ready
 	}
-	o.steps += len(w.waiters)
+	l.steps += len(w.waiters)
 	for _, v := range w.waiters {
 		v.missing--
+		assert(v.missing >= 0, "a block counts each of its open wants")
 		if v.missing == 0 && !v.gone {
 			ready = append(ready, v)
 		}
 	}
-	o.closeWant(w)
+	l.fetcher.closeWant(w)
 	return ready
 }
 
-// releaseSettled takes in the blocks whose missing parents' places have been closed meanwhile, and
-// reports whether there were any. As in [Orderer.present], a stored block needs them only settled: once a gap
-// is filled the log is out of order, and a start must still get as far as the signer had.
-func (o *Orderer) releaseSettled(now time.Time) bool {
-	if !o.moved {
-		return false
+// excusable ends the wait for parents whose places have been closed meanwhile, and returns the blocks that
+// lacked nothing else.
+func (l *waitlist) excusable() (ready []*vertex) {
+	if !l.moved {
+		return nil
 	}
-	o.moved = false
-	o.steps += len(o.wanted)
-	var settled []*want
-	for at, twins := range o.wanted {
-		if !o.Settled(Ref{Round: at.round, Author: at.author}) {
-			continue
-		}
-		o.steps += len(twins)
-		for _, w := range twins {
-			if w.stored || o.closed(w.ref) {
-				settled = append(settled, w)
-			}
-		}
+	l.moved = false
+	for _, w := range l.fetcher.excusable() {
+		ready = l.resolve(w, ready)
 	}
-	slices.SortFunc(settled, func(a, b *want) int { return cmp.Compare(a.serial, b.serial) })
-	var ready []*vertex
-	for _, w := range settled {
-		ready = o.resolve(w, ready)
-	}
-	o.completeAll(now, ready)
-	return len(ready) > 0
+	return ready
 }
 
 // expire gives up the blocks that have waited too long, and returns when to call again.
-func (o *Orderer) expire(now time.Time) time.Time {
-	for n := 0; o.waiters.Len() > 0; n++ {
-		v := o.waiters.Front().Value.(*vertex)
+func (l *waitlist) expire(now time.Time) time.Time {
+	for n := 0; l.waiters.Len() > 0; n++ {
+		v := l.waiters.Front().Value.(*vertex)
 		if n == maxExpiries {
 			return now.Add(time.Millisecond)
 		}
 		if end := v.since.Add(maxWait); end.After(now) {
 			return end
 		}
-		o.giveUp(now, v)
+		l.giveUp(now, v)
 	}
 	return time.Time{}
 }
 
-func (o *Orderer) giveUp(now time.Time, v *vertex) {
-	o.drop(v)
-	o.steps += len(v.wants)
+func (l *waitlist) giveUp(now time.Time, v *vertex) {
+	assert(!v.complete, "a complete block is never given up")
+	l.drop(v)
+	l.steps += len(v.wants)
 	for _, w := range v.wants {
 		switch w.live {
 		case 0:
 		case 1:
-			o.closeWant(w)
+			l.fetcher.closeWant(w)
 		default:
 			w.live--
 			if len(w.waiters) > 2*w.live {
@@ -200,8 +132,8 @@ func (o *Orderer) giveUp(now time.Time, v *vertex) {
 			}
 		}
 	}
-	o.endWait(v)
-	if w := o.want(v.Ref); w != nil { // a later block still needs it
-		o.hasten(now, w, v.sender)
+	l.endWait(v)
+	if w := l.fetcher.want(v.Ref); w != nil { // a later block still needs it
+		l.fetcher.hasten(now, w, v.sender)
 	}
 }

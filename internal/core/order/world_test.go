@@ -217,7 +217,7 @@ func TestAnchorsRotateAtEverySize(t *testing.T) {
 		o := New(g, 0, keys[0], Genesis())
 		var first Set
 		for i := range uint64(size) {
-			first = first.With(o.slotAuthor(5+3*i, 0))
+			first = first.With(o.committer.slotAuthor(5+3*i, 0))
 		}
 		if first != Everyone(size) {
 			t.Errorf("with %d signers, a chain of anchors visits only %b", size, first)
