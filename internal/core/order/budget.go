@@ -12,8 +12,8 @@ const (
 
 func (b *Block) weight() int { return len(b.Bytes) + b.Decoded }
 
-// toll returns what b takes of a budget.
-func (b *Block) toll() int { return max(b.weight(), minCharge) }
+// budgetCost returns what b takes of a budget.
+func (b *Block) budgetCost() int { return max(b.weight(), minCharge) }
 
 // budgets counts what is held on each signer's budget.
 //
@@ -39,7 +39,7 @@ func newBudgets(g *Group) *budgets { return &budgets{group: g, charged: make([]i
 // That is not always enough. A backer may be shown to one signer alone, and each signer other history.
 func (bs *budgets) charge(v *vertex, backers Set, twin, stuck bool, open int) bool {
 	payer, liars := v.Author, bs.group.absentees()
-	if bs.charged[payer]+v.toll() > budget {
+	if bs.charged[payer]+v.budgetCost() > budget {
 		for backer := range backers.All() {
 			if bs.charged[backer] < bs.charged[payer] {
 				payer = backer
@@ -56,7 +56,7 @@ func (bs *budgets) charge(v *vertex, backers Set, twin, stuck bool, open int) bo
 // chargeWithin charges v if it fits the room, or is one of so many blocks beyond that: the liars may have
 // filled each place that they skipped with one of the largest. stow.go bounds their memory.
 func (bs *budgets) chargeWithin(payer int, v *vertex, room, beyond int) bool {
-	charge := v.toll()
+	charge := v.budgetCost()
 	if bs.charged[payer]+charge > room {
 		charge = max(charge, allowance)
 	}

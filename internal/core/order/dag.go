@@ -61,7 +61,7 @@ type round struct {
 	quorumAt  time.Time // when authors became a quorum
 }
 
-// vertex is a block and its standing in the DAG. It waits until it is complete: every parent is
+// vertex is a block and its state in the DAG. It waits until it is complete: every parent is
 // complete or in a closed place. The first complete block of a place is accepted at once. A twin is
 // accepted only as the ancestor of such a block or as a peer's evidence, and until then is neither stored
 // nor counted.
@@ -82,8 +82,8 @@ type vertex struct {
 	complete   bool
 	accepted   bool
 	serial     uint64        // once accepted: how many were before it
-	sponsor    int           // once accepted: whose block it is kept for
-	shelved    *list.Element // its place on that signer's shelf
+	keptFor    int           // once accepted: whose block it is kept for
+	inBucket   *list.Element // its place in that signer's bucket
 	linked     bool          // in the history of one of this signer's own blocks
 	free       bool          // and linking it took none of its author's allowance
 	settledIn  uint64        // the epoch by which its place was settled, if it was accepted before
@@ -150,7 +150,7 @@ func (d *dag) Oldest() uint64 {
 
 // Keep holds on to the blocks that a peer would need whose next undecided round is round, however
 // far this signer gets. Peers must be able to get the epochs before that, whose places then count as
-// closed. Zero ends the wish. Blocks that are gone already don't come back, so after a restart call it
+// closed. Zero lets them go. Blocks that are gone already don't come back, so after a restart call it
 // before [Orderer.Oldest] and [Orderer.Restore]. The caller bounds the memory.
 func (d *dag) Keep(round uint64) { d.keep, d.moved = round, d.moved || round != d.keep }
 
@@ -267,7 +267,7 @@ func (d *dag) takePlace(v *vertex) *round {
 // join accepts v, whose parents in unsettled places are given.
 func (d *dag) join(v *vertex, parents []*vertex) {
 	assert(v.complete && !v.accepted, "a block is accepted once, when it is complete")
-	v.accepted, v.sponsor, v.serial = true, d.group.nobody(), d.accepts
+	v.accepted, v.keptFor, v.serial = true, d.group.nobody(), d.accepts
 	d.accepts++
 	if !v.stored {
 		d.fresh = append(d.fresh, v.Block)

@@ -65,7 +65,7 @@ func checkBudgets(t *testing.T, i int, o *Orderer) {
 	t.Helper()
 	held := make([]int, o.group.size())
 	for _, v := range o.blocks {
-		if v.twin && v.shelved == nil || !v.complete {
+		if v.twin && v.inBucket == nil || !v.complete {
 			held[v.payer] += max(v.weight(), minCharge)
 		}
 	}

@@ -24,7 +24,7 @@ func (o *Orderer) QuorumTime() time.Duration { return o.pacer.roundTime }
 // have lately waited on average.
 func (o *Orderer) TransitTime() time.Duration { return o.pacer.TransitTime() }
 
-// Abstain keeps the signer from making blocks up to round r, where an earlier life of it may have
+// Abstain keeps the signer from making blocks up to round r, where an earlier incarnation of it may have
 // made some. It is refused, and reports false, where the group may need the signer's block.
 func (o *Orderer) Abstain(r uint64) bool { return o.pacer.Abstain(r) }
 

@@ -73,7 +73,7 @@ func (o *Orderer) Restore(now time.Time, b *Block) {
 	if o.blocks[b.Ref] == nil && b.Round >= o.Oldest() {
 		v := &vertex{Block: b, sender: o.self, since: now, stored: true}
 		if o.noteTwin(b) {
-			o.budgets.chargeTo(b.Author, v, v.toll())
+			o.budgets.chargeTo(b.Author, v, v.budgetCost())
 		}
 		o.insert(now, v)
 	}
@@ -110,7 +110,7 @@ func (o *Orderer) completeAll(now time.Time, ready []*vertex) {
 func (o *Orderer) acceptFirst(now time.Time, v *vertex) {
 	row := o.takePlace(v)
 	o.accept(v)
-	o.twinStore.sponsor(v, v.Author)
+	o.twinStore.keepFor(v, v.Author)
 	o.pacer.noteArrival(now, v, row)
 	o.noteAuthors(now, v.Round)
 }

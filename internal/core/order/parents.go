@@ -72,7 +72,7 @@ type choice struct {
 // block may well be a twin, so it counts for as much as it would take of a budget.
 func (p *proposer) burden(v *vertex) int {
 	if p.suspect(v.Author) {
-		return v.toll()
+		return v.budgetCost()
 	}
 	return v.weight()
 }

@@ -119,7 +119,7 @@ func TestTwinsReachTheDiskAtABoundedRateAndComeBackWithinBounds(t *testing.T) {
 	}
 	for name, p := range map[string]Progress{"an early state": early, "the latest state": f.victim.Progress()} {
 		n, peak := f.restart(p)
-		if limit := budget + 3*shelfSize; peak > limit {
+		if limit := budget + 3*bucketSize; peak > limit {
 			t.Errorf("a start from %s holds %d MiB, and the limit is %d", name, peak>>20, limit>>20)
 		}
 		if n.next != f.victim.next || !slices.Equal(n.ordered, f.victim.ordered[len(f.victim.ordered)-len(n.ordered):]) {
@@ -141,7 +141,7 @@ func TestARestartedSignerServesItsOwnHistoryAmongAnyNumberOfStoredTwins(t *testi
 		f.log = append(f.log, f.seal(own.Round, 1<<20))
 	}
 	n, peak := f.restart(f.victim.Progress())
-	if peak > shelfSize+own.Decoded || n.Block(own.Ref) != own {
+	if peak > bucketSize+own.Decoded || n.Block(own.Ref) != own {
 		t.Errorf("it held %d MiB, and has its own history: %v", peak>>20, n.Block(own.Ref) != nil)
 	}
 }
@@ -181,7 +181,7 @@ func TestFullBudgetsAreFreedWhenTheRoundsStandStill(t *testing.T) {
 	f.show(f.seal(f.victim.top-1, 0))
 	for _, v := range f.victim.twinStore.spare { // as if an honest block had brought it
 		f.victim.budgets.refund(v)
-		f.victim.budgets.chargeTo(1, v, v.toll())
+		f.victim.budgets.chargeTo(1, v, v.budgetCost())
 		f.victim.peek(v.Round).ordered = f.victim.peek(v.Round).ordered.With(6)
 	}
 	f.delay = func(int, int) time.Duration { return -1 }
