@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -43,6 +44,9 @@ type Options struct {
 	// Genuine reports whether a record is one that the log of blocks could hold. [Salvage] asks that of those that
 	// it finds by searching past damage. If Genuine is nil, it drops them.
 	Genuine func(key uint64, record []byte) bool
+	// Own reports whether the note of the log of blocks must be at least a record's key. [Salvage] asks that of
+	// those whose keys are above the note in the log's mark. If Own is nil, it holds for all.
+	Own func(record []byte) bool
 }
 
 // fillIn sets the defaults, and returns what frees them.
@@ -94,8 +98,8 @@ func (f *Folder) open(dir string, o Options) error {
 	if err := checkFormat(o.FS, filepath.Join(disk, formatFile)); err != nil {
 		return err
 	}
-	// The run that made or set aside the disk may have died before it synced the rename.
-	if err := syncDir(o.FS, dir); err != nil {
+	// The run that made, salvaged or set aside the disk may have died before it synced the rename.
+	if err := cmp.Or(syncDir(o.FS, dir), syncDir(o.FS, disk)); err != nil {
 		return err
 	}
 	state, err := openKV(filepath.Join(disk, stateDir), o)

@@ -26,7 +26,7 @@ const (
 	KeyGaps = "\x00store/gaps"
 )
 
-const newStateDir, oldStateDir = "state.new", "state.old"
+const newStateDir = stateDir + freshSuffix
 
 // Salvage rebuilds the damaged parts of a closed folder from what can be read, and names them. It is for damage
 // that no [BadValue] confines. neededFrom returns the key from which the owner needs the log of history.
@@ -40,6 +40,11 @@ func Salvage(dir string, o Options, neededFrom func(state Reader) uint64) (parts
 	disk := filepath.Join(dir, currentDir)
 	if err := checkFormat(o.FS, filepath.Join(disk, formatFile)); err != nil {
 		return nil, err
+	}
+	for _, name := range []string{stateDir, blocksDir, historyDir} {
+		if err := settleSwap(o.FS, filepath.Join(disk, name)); err != nil {
+			return nil, err
+		}
 	}
 	state, err := openSoundKV(filepath.Join(disk, stateDir), o)
 	if errors.Is(err, ErrCorrupt) {
@@ -85,9 +90,6 @@ func raise(state KV, key string, value ...byte) error {
 // unbroken run of volumes. It is built in a folder of its own, which then takes the old one's place.
 func rebuildIndex(disk string, o Options) error {
 	files, path := o.FS, func(name string) string { return filepath.Join(disk, name) }
-	if err := cmp.Or(files.RemoveAll(path(newStateDir)), files.RemoveAll(path(oldStateDir))); err != nil {
-		return err
-	}
 	sizes, start, err := (&volumes{files: files, dir: path(stateDir)}).survivors()
 	if err != nil {
 		return err
@@ -115,7 +117,7 @@ func rebuildIndex(disk string, o Options) error {
 	if err := cmp.Or(raise(s, KeySuspect), s.Close()); err != nil {
 		return err
 	}
-	return swapIn(files, path(newStateDir), path(stateDir), path(oldStateDir))
+	return swapIn(files, path(stateDir))
 }
 
 // survivors returns the sizes of the volumes in the folder, and where the latest unbroken run of them starts.

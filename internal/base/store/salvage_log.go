@@ -9,7 +9,7 @@ import (
 )
 
 // salvageLogs replaces each damaged log with one of the records that can be read, and says in the state what is lost.
-func salvageLogs(o Options, disk string, state KV, neededFrom uint64) (parts []string, err error) {
+func salvageLogs(o Options, disk string, state *diskKV, neededFrom uint64) (parts []string, err error) {
 	for _, name := range []string{blocksDir, historyDir} {
 		dir := filepath.Join(disk, name)
 		if err := checkLog(o.FS, dir); err == nil {
@@ -18,11 +18,14 @@ func salvageLogs(o Options, disk string, state KV, neededFrom uint64) (parts []s
 			return parts, err
 		}
 		parts = append(parts, name)
-		if err := replaceLog(o.FS, dir, func(to Log) error {
+		if err := replaceLog(o.FS, dir, func(to Log) (err error) {
 			if name == historyDir {
-				return salvageHistory(readRemains(o.FS, dir), to, state, neededFrom)
+				err = salvageHistory(readRemains(o.FS, dir), to, state, neededFrom)
+			} else {
+				err = salvageBlocks(readRemains(o.FS, dir), to, state, o)
 			}
-			return salvageBlocks(readRemains(o.FS, dir), to, state, o.Genuine)
+			// After the swap only the state tells of the loss. So it does that twice: in a volume and in the index.
+			return cmp.Or(err, state.guard(state.flushIndex))
 		}); err != nil {
 			return parts, err
 		}
@@ -31,27 +34,36 @@ func salvageLogs(o Options, disk string, state KV, neededFrom uint64) (parts []s
 }
 
 // salvageBlocks keeps a record that was searched for only if it is genuine, and within the bounds.
-func salvageBlocks(from remains, to Log, state KV, genuine func(key uint64, record []byte) bool) error {
-	return from.salvage(to, state, 0, func(key uint64, data []byte, searched bool) bool {
-		return !searched || key <= from.bounds.Key && genuine != nil && genuine(key, data)
+func salvageBlocks(from remains, to Log, state KV, o Options) error {
+	own := func(data []byte) bool { return o.Own == nil || o.Own(data) }
+	return from.salvage(to, state, 0, own, func(key uint64, data []byte, searched bool) bool {
+		return !searched || key <= from.bounds.Key && o.Genuine != nil && o.Genuine(key, data)
 	})
 }
 
 // salvageHistory keeps the records from a key on, but none that was searched for: nothing shows that it is genuine.
 // Keys don't always rise, so those around a gap say nothing of what it held.
 func salvageHistory(from remains, to Log, state KV, neededFrom uint64) error {
-	return from.salvage(to, state, 1, func(key uint64, _ []byte, searched bool) bool { return !searched && key >= neededFrom })
+	own := func([]byte) bool { return false }
+	return from.salvage(to, state, 1, own, func(key uint64, _ []byte, searched bool) bool { return !searched && key >= neededFrom })
 }
 
 // salvage copies the records to keep. If the mark bounds all that is lost it sets [KeyGaps], to a key that is
 // beyond the highest by so much. Otherwise it sets [KeyForgot].
-func (r remains) salvage(to Log, state KV, beyond uint64, keep func(key uint64, data []byte, searched bool) bool) error {
+//
+// The copy gets a note too, since it may be damaged in turn before the owner has made one. The old note may not hold
+// for the owner's records beyond the old mark.
+func (r remains) salvage(
+	to Log, state KV, beyond uint64, own func(data []byte) bool, keep func(key uint64, data []byte, searched bool) bool,
+) error {
 	bounds, bounded := r.bounds, r.bounded != extent{}
 	if err := r.walk(func(key uint64, data []byte, searched bool) error {
 		if !keep(key, data, searched) {
 			return nil
 		}
-		bounds.Key = max(bounds.Key, key)
+		if bounds.Key = max(bounds.Key, key); key > bounds.Note && own(data) {
+			bounds.Note = key
+		}
 		return to.Append(key, data)
 	}, func(inBounds bool) { bounded = bounded && inBounds }); err != nil {
 		return err
@@ -59,6 +71,7 @@ func (r remains) salvage(to Log, state KV, beyond uint64, keep func(key uint64, 
 	if !bounded {
 		return raise(state, KeyForgot)
 	}
+	to.Note(bounds.Note)
 	bounds.Key += beyond
 	return RaiseGaps(state, bounds)
 }
@@ -80,11 +93,10 @@ func checkLog(files vfs.FS, dir string) error {
 	return cmp.Or(l.Read(0, func(uint64, []byte) bool { return true }), l.Close())
 }
 
-// replaceLog has a log filled beside the one in dir, whose place it then takes. A crash leaves either one, or
-// between the renames none, which is damage.
+// replaceLog has a log filled beside the one in dir, whose place it then takes.
 func replaceLog(files vfs.FS, dir string, fill func(Log) error) error {
-	fresh, old := dir+".new", dir+".old"
-	if err := cmp.Or(files.RemoveAll(fresh), files.RemoveAll(old), makeDir(files, dir)); err != nil {
+	fresh := dir + freshSuffix
+	if err := makeDir(files, dir); err != nil {
 		return err
 	}
 	if err := createLog(files, fresh); err != nil {
@@ -94,19 +106,9 @@ func replaceLog(files vfs.FS, dir string, fill func(Log) error) error {
 	if err != nil {
 		return err
 	}
+	l.packer.off = true // a pack would hold many rounds, and one flipped bit take them all
 	if err := cmp.Or(fill(l), l.Close()); err != nil {
 		return err
 	}
-	return swapIn(files, fresh, dir, old)
-}
-
-// swapIn puts the folder fresh in the place of dir, which goes by way of old.
-func swapIn(files vfs.FS, fresh, dir, old string) error {
-	if err := files.Rename(dir, old); err != nil {
-		return err
-	}
-	if err := cmp.Or(files.Rename(fresh, dir), syncDir(files, filepath.Dir(dir))); err != nil {
-		return err
-	}
-	return files.RemoveAll(old)
+	return swapIn(files, dir)
 }

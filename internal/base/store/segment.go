@@ -46,11 +46,14 @@ func setHeader(record []byte, flags uint32, key uint64) {
 }
 
 // packer compresses records, for one goroutine at a time.
-type packer struct{ room []byte }
+type packer struct {
+	room []byte
+	off  bool
+}
 
 // pack returns the records as they are, or as a pack if that is shorter. It is valid until the next call.
 func (p *packer) pack(records []byte) []byte {
-	if len(records) > maxPack {
+	if p.off || len(records) > maxPack {
 		return records
 	}
 	p.room = slices.Grow(p.room[:0], recordHeaderSize+s2.MaxEncodedLen(len(records)))

@@ -51,6 +51,9 @@ func reviewGaps(disk store.KV) error {
 	}
 	var batch store.Batch
 	bounds := store.DecodeBounds(found).Max(store.DecodeBounds(earlier))
+	if _, pending := readWitness(witness); pending != nil { // a damaged index may have lost the other key
+		bounds = bounds.Max(pending.Bounds)
+	}
 	batch.Set(keyGaps, bounds.Append(nil))
 	if len(witness) > 0 && Witness(witness[0]) != NoWitness {
 		batch.Set(keyWitness, bounds.Append(witness[:1]))
@@ -66,4 +69,12 @@ func (p *Parser) Genuine(round uint64, record []byte) bool {
 	}
 	m, err := p.Parse(record)
 	return err == nil && m.(*order.Block).Round == round
+}
+
+// BlocksOf returns a test of whether a stored block is a member's own, for [store.Options].
+func (p *Parser) BlocksOf(member int) func(record []byte) bool {
+	return func(record []byte) bool {
+		b, err := p.Group.Decode(record)
+		return err == nil && b.Author == member
+	}
 }

@@ -9,7 +9,9 @@ import (
 	"testing"
 
 	"quorate/client"
+	"quorate/internal/base/store"
 	"quorate/internal/core/order"
+	"quorate/internal/core/replica"
 	"quorate/internal/core/treasury"
 	"quorate/internal/server/signer"
 	"quorate/internal/server/signer/signertest"
@@ -75,6 +77,23 @@ func TestAGroupOutlivesAFlippedBitInEachLogOfBlocks(t *testing.T) {
 			}
 		}
 	}
+	g.Pay("afterwards")
+}
+
+// Each signer dies as soon as it has salvaged its log of blocks, which is damaged again before its next start.
+func TestAGroupOutlivesDamageToLogsThatWereJustSalvaged(t *testing.T) {
+	g := signertest.Start(t)
+	for n := range 6 {
+		g.Pay(fmt.Sprint("before", n))
+	}
+	parser := replica.NewParser(g.Charter)
+	restartAll(t, g, func(i int) {
+		flipInRecord(t, g, i, "blocks", 2*i+2, 40)
+		_, err := store.Salvage(g.Dirs[i], store.Options{Genuine: parser.Genuine, Own: parser.BlocksOf(i)}, replica.NeededHistory)
+		check(t, err)
+		flipInRecord(t, g, i, "blocks", i, 40)
+	})
+	g.Await("all are witnesses", everyone, func(h signer.Health) bool { return h.Ready && h.Witness })
 	g.Pay("afterwards")
 }
 

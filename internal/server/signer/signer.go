@@ -130,7 +130,9 @@ func untrustworthy(err error) bool {
 }
 
 func (s *Signer) storeOptions() store.Options {
-	return store.Options{Cache: s.cfg.Cache, Log: s.cfg.Log, Checked: checkpoint.Checked, Genuine: s.parser.Genuine}
+	return store.Options{
+		Cache: s.cfg.Cache, Log: s.cfg.Log, Checked: checkpoint.Checked, Genuine: s.parser.Genuine, Own: s.parser.BlocksOf(s.self),
+	}
 }
 
 // openSalvaged opens the data folder. If it proves damaged, or cause says that it did, the damaged files are rebuilt.
