@@ -108,6 +108,9 @@ func (n *node) start() {
 			return
 		}
 		p.replica.SetLeisure(w.leisure)
+		if w.speedsUp() {
+			p.replica.SetSpeedup(float64(1 + p.life%replica.MaxSpeedup))
+		}
 	})
 	for _, peer := range w.nodes {
 		w.connect(n, peer)

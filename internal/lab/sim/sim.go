@@ -112,6 +112,10 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	return
 }
 
+// speedsUp reports whether signers have CPU to spare, each another amount after each start. They do in
+// half of the seeds after those that look for the planted bugs.
+func (w *world) speedsUp() bool { return w.Seed >= 3000 && w.Seed/9%2 == 1 }
+
 // build founds the group, and starts its signers.
 func (w *world) build() {
 	w.shape, w.check = pick(w, shapes...), newChecker()
