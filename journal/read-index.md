@@ -74,4 +74,4 @@ A request still takes about seven rounds: 3.4 to order it on a full host, one fo
 ## Checks
 Three bugs are planted. The seeds catch a poll that ignores epochs (seed 6) and one that hides attested payments (seed 0), and still catch `no-gate` (seed 1) and `no-read-barrier` (seed 0). A mark that is always sure takes `lost_marks_test.go`. Seven directed tests had used a lookup just to start rounds, and now read the balance. The check of progress would have passed without any round, so it asks for both kinds of read. No model covers reads.
 
-Seeds 2,310,000 to 2,310,999 pass on the three changes together. Of the thousand from 2,300,000, without the change to the client, one ran out of events: two copies of each twin liar kept an idle group running. Seed 108 once stalled for 5 s, after all seven restarted among twin liars and before any was sound. Both look like the [known effects of twins](../docs/protocol.md#what-may-go-wrong), and I traced neither further.
+Seeds 2,310,000 to 2,310,999 pass on the three changes together. Of the thousand from 2,300,000, without the change to the client, one ran out of events: two copies of each twin liar kept an idle group running. Seed 108 once stalled for 5 s, after all seven restarted among twin liars and before any was sound. Both looked like the [known effects of twins](../docs/protocol.md#what-may-go-wrong). The second was [a fault of the budgets](two-stalls.md#a-block-with-one-backer).

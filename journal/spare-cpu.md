@@ -65,7 +65,7 @@ This change alone, three runs in turn:
 
 Huge pages may cost some of the tail on those machines. In a further series at 2,000/s, abfccf0 had 94, 104 and 84; with `GODEBUG=disablethp=1` it had 73, 81 and 92; and 8373863, from before this work, had 86, 84 and 88. That is too few runs to be sure.
 
-The simulation's seeds run without a speedup. With a random one at each start of a signer, 1,299 of 1,300 passed. In seed 5190, with two liars flooding twins in a 7-of-10 group, one honest signer's blocks went unordered for 5 s. Its rounds took 11 ms, far above the pace, but the cause was not traced.
+The simulation's seeds ran without a speedup; [half of the later ones](two-stalls.md#seeds-afterwards) now have one. With a random one at each start of a signer, 1,299 of 1,300 passed. In seed 5190, with two liars flooding twins in a 7-of-10 group, one honest signer's blocks went unordered for 5 s. Its rounds took 11 ms, far above the pace, but the cause was not traced.
 
 ## What lost
 Each pair is from one run: p50 / p99 in ms, without and with.
