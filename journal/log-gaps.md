@@ -69,3 +69,29 @@ The model first tied each loss of blocks to a restart. Two at once then didn't f
 | Records that were found by searching history were believed, though a payload can hold one. A start checks no signature in them. | By reading | They are dropped. That is the rest of one 4 MiB file, which the blocks or a peer give again. |
 
 Telling certificates from epochs would have mended only the second. Seed 1920350 has nothing to do with gaps: all honest signers were ready when the idle spell began, and the two copies of each liar kept the rounds going.
+
+## A crash in the salvage
+The outside check killed all seven, flipped bits in their logs, and did both again half a second later (seeds 62 and 63, with `--fault-length 1s`). Those that died between the salvage and their first note were no witnesses afterwards, and the group halted. The simulation models only a salvage's result, and no test of the store had crashed one.
+
+`salvage_crash_test.go` now ends a start at each of its writes, with and without a power loss, damages the folder again, and starts it. That and a reading of the path gave these, all mended in d72dff9:
+
+| fault | cost | mend | crashes that fail without it |
+|---|---|---|---|
+| The rebuilt log had no note, and so no bounds | The halt | The salvage makes the note. | 169 |
+| The bounds were in one batch of the state, and nothing else showed the loss after the swap | **A witness that may have forgotten its block**, if that batch is damaged next | The index is flushed before the swap, so two files have them. | 137 |
+| Between the swap's renames the part is missing, and the next salvage began by deleting both copies | A whole log, or the state, with no further damage | The old folder is put back, but only if the fresh one is beside it. Alone, it may be long out of date. | 3 |
+| The last 64 KiB of a rebuilt log could be one pack | One bit took many rounds, or all of a short log | A rebuilt log has no packs. | 169 |
+| A start didn't sync the swap of a run that had died | Later blocks, at a power loss | It syncs that folder. | None: opening Pebble probably syncs it too, which is no promise |
+| New gaps took their earlier bounds from one key, which a damaged index can lose | Lower bounds | The pending ones count too. | It has its own test |
+
+**A wrong guess: that copying the old mark's bounds would do.** After a power loss the signer's last block may lie beyond the old mark, and the new mark covers it. With the old note, losing that block next would let the signer sign its round again.
+
+| the note for records beyond the old mark | verdict |
+|---|---|
+| Leave them outside the bounds | On paper. Damage there makes the signer forget, and that is all it wrote in the write-back delay. |
+| Take every block for its own | On paper. All seven could then abstain from the last round. |
+| **Ask the owner which are its own** | Chosen. It is exact, and only blocks above the old note are decoded. |
+
+One more signer of seed 63 kept its gaps. Its folder had the note 1599, and no folder had its block of that round. That is the price named above, and it ends when the others pass the round.
+
+**What is left.** If three signers lose a last block that no peer had stored, nobody passes that round, and the group waits for an operator. And a start after a power loss moves the mark's first stamp before it has made a note. If it dies in between, and a record beyond the second stamp is damaged next, the signer is no witness.

@@ -171,3 +171,16 @@ func TestASalvagedLogBoundsEveryRecordThatItKept(t *testing.T) {
 		t.Errorf("the mark is at %v, and has the bounds %v for %v", synced, b, bounded)
 	}
 }
+
+// A crash may leave the replaced log behind. Its bounds say nothing of what was signed since.
+func TestAReplacedLogNeverComesBack(t *testing.T) {
+	t.Parallel()
+	disk := folderWithStaleMark(t)
+	check(t, disk.Rename(blocksPath, blocksPath+oldSuffix)) // and its successor is lost
+	f, err := startSalvaged(t, disk)
+	check(t, err)
+	if keys, err := keysIn(f.Blocks); err != nil || len(keys) > 0 || !has(t, f.State, KeyForgot) {
+		t.Errorf("it has the blocks %v, or has not forgotten: %v", keys, err)
+	}
+	check(t, f.Close())
+}
