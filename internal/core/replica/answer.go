@@ -35,7 +35,7 @@ func (a *answerer) ordered(now time.Time, p *proposal, epoch uint64, answers [][
 			ready = append(ready, c)
 		}
 	}
-	for _, c := range p.riders {
+	for _, c := range p.controlCalls {
 		if c.approval != nil && !c.carried && !c.finished() && a.treasury.Wants(c.approval) {
 			a.intake.enqueue(a.treasury, c) // the signer was behind
 		} else {

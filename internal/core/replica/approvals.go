@@ -56,25 +56,25 @@ func (as *approvals) any() bool {
 
 // take puts pauses in the payload, and then one other approval, since those can be large. It returns
 // the calls that ride on the block. None does under rules 1, which let a policy rename a key.
-func (as *approvals) take(t *treasury.Treasury, payload *treasury.Payload) (riders []*call) {
+func (as *approvals) take(t *treasury.Treasury, payload *treasury.Payload) (controlCalls []*call) {
 	if t.NextVersion() < firstChained {
 		return nil
 	}
-	riders, as.idle = as.idle, nil
+	controlCalls, as.idle = as.idle, nil
 	members := len(as.pauses)
 	as.turn = (as.turn + 1) % members
 	for i := 0; i < members && len(payload.Approvals) < treasury.MaxApprovals-1; i++ {
-		riders = takeFirst(t, &as.pauses[(as.turn+i)%members], payload, riders)
+		controlCalls = takeFirst(t, &as.pauses[(as.turn+i)%members], payload, controlCalls)
 	}
 	for i, pauses := 0, len(payload.Approvals); i < members && len(payload.Approvals) == pauses; i++ {
-		riders = takeFirst(t, &as.others[(as.turn+i)%members], payload, riders)
+		controlCalls = takeFirst(t, &as.others[(as.turn+i)%members], payload, controlCalls)
 	}
-	return riders
+	return controlCalls
 }
 
 // takeFirst moves a queue's first approval that is still wanted into the payload. Its copies, and
 // those that are no longer wanted, ride along.
-func takeFirst(t *treasury.Treasury, queue *[]*call, payload *treasury.Payload, riders []*call) []*call {
+func takeFirst(t *treasury.Treasury, queue *[]*call, payload *treasury.Payload, controlCalls []*call) []*call {
 	var taken *charter.Approval
 	*queue = slices.DeleteFunc(*queue, func(c *call) bool {
 		wanted := !c.finished() && t.Wants(c.approval)
@@ -85,8 +85,8 @@ func takeFirst(t *treasury.Treasury, queue *[]*call, payload *treasury.Payload, 
 		if wanted && !c.carried {
 			return false
 		}
-		riders = append(riders, c)
+		controlCalls = append(controlCalls, c)
 		return true
 	})
-	return riders
+	return controlCalls
 }

@@ -15,7 +15,7 @@ const answerGap = probeInterval / 4
 // An answer has no last message. It is over after a silence half as long as it has taken so far, which suits
 // any link. A liar can trickle blocks, so a peer's turn ends after [replayAfter] in any case.
 type backfill struct {
-	unused  order.Set // whose standing came after they were last asked
+	unused  order.Set // whose status came after they were last asked
 	peer    int       // the last that was asked
 	askedAt time.Time
 	heardAt time.Time // when the latest block of its answer came; zero before the first
@@ -28,10 +28,10 @@ func (b *backfill) hear(now time.Time, from int, block *order.Block) {
 }
 
 // next returns the next peer in turn that holds blocks which this signer lacks, and when to ask it.
-func (b *backfill) next(o *order.Orderer, self int, standings []Standing) (peer int, at time.Time, ok bool) {
+func (b *backfill) next(o *order.Orderer, self int, peerStatuses []PeerStatus) (peer int, at time.Time, ok bool) {
 	own := o.Frontier()
 	for peer := range b.unused.All() {
-		if s := &standings[peer]; !own.Lacks(s.Frontier) && s.Yours <= o.Latest(self) {
+		if s := &peerStatuses[peer]; !own.Lacks(s.Frontier) && s.Yours <= o.Latest(self) {
 			b.unused = b.unused.Without(peer)
 		}
 	}

@@ -23,7 +23,7 @@ func TestOnePeerAtATimeIsAskedForBlocks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := founded(t, group)
 			for peer := range r.peers.All() {
-				r.recovery.hear(peer, Standing{Frontier: order.Frontier{Top: 50}})
+				r.recovery.hear(peer, PeerStatus{Frontier: order.Frontier{Top: 50}})
 			}
 			asked := map[int]time.Duration{}
 			for at := time.Duration(0); at <= replayAfter; at += ms {

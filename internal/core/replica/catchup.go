@@ -73,7 +73,7 @@ func (c *catchUp) fetchHistory(now time.Time) {
 
 // fetchSince asks the next peer in turn that holds blocks which this signer lacks.
 func (c *catchUp) fetchSince(now time.Time) {
-	peer, at, ok := c.recovery.backfill.next(c.order, c.self, c.recovery.standings)
+	peer, at, ok := c.recovery.backfill.next(c.order, c.self, c.recovery.peerStatuses)
 	if ok && c.reached(now, at) {
 		c.recovery.backfill.asked(now, peer)
 		c.send(peer, FetchSince(c.order.Frontier().Reach()))

@@ -14,13 +14,13 @@ import (
 type Config struct {
 	Charter  *charter.Charter
 	Identity ed25519.PrivateKey // a member's
-	// Life must be random at every start. It tells this run's blocks and questions from those of
+	// Incarnation must be random at every start. It tells this run's blocks and questions from those of
 	// an earlier run, which an old disk may have forgotten.
-	Life    uint64
-	Workers int // signing jobs that the caller can run at once
-	Limits  Limits
-	Filters *ids.Cache // nil keeps the id index's filters in memory only
-	Log     *slog.Logger
+	Incarnation uint64
+	Workers     int // signing jobs that the caller can run at once
+	Limits      Limits
+	Filters     *ids.Cache // nil keeps the id index's filters in memory only
+	Log         *slog.Logger
 }
 
 func (c *Config) member() (int, error) {

@@ -15,8 +15,8 @@ import (
 
 // Content is a block's payload.
 type Content struct {
-	Life uint64 // the author's; it makes the block unlike any that the author made before
-	Mark uint64 // the highest ledger position that the author has ever reported
+	Incarnation uint64 // the author's; it makes the block unlike any that the author made before
+	Mark        uint64 // the highest ledger position that the author has ever reported
 	// Unsure says that the author has yet to catch up with the ledger since its start. An old or empty disk
 	// may have forgotten a higher mark.
 	Unsure bool
@@ -39,7 +39,7 @@ func (c *Content) Append(dst []byte) []byte {
 	if c.Unsure {
 		mark |= unsureBit
 	}
-	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, uint32(c.Life)), mark)
+	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, uint32(c.Incarnation)), mark)
 	dst = codec.AppendInt(codec.AppendInt(dst, int(c.Backlog.Milliseconds())), int(c.Distance.Milliseconds()))
 	return c.Payload.Append(dst)
 }
@@ -68,14 +68,14 @@ func statementOf(g *order.Group, b *order.Block) *receipt.Statement {
 
 func (p *Parser) decodeContent(b *order.Block) error {
 	r := codec.NewReader(b.Payload)
-	var life [4]byte
-	r.Fill(life[:])
+	var incarnation [4]byte
+	r.Fill(incarnation[:])
 	claimed := func() time.Duration {
 		return time.Duration(r.Int(int(cosign.MaxClaim.Milliseconds()))) * time.Millisecond
 	}
 	mark := r.Uvarint()
 	b.Content = &Content{
-		Life: uint64(binary.LittleEndian.Uint32(life[:])), Mark: mark &^ unsureBit, Unsure: mark&unsureBit != 0,
+		Incarnation: uint64(binary.LittleEndian.Uint32(incarnation[:])), Mark: mark &^ unsureBit, Unsure: mark&unsureBit != 0,
 		Claim:   cosign.Claim{Backlog: claimed(), Distance: claimed()},
 		Payload: treasury.ReadPayload(r, p.charter, b.Format),
 	}

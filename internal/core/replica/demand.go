@@ -7,15 +7,15 @@ import (
 	"quorate/internal/core/treasury"
 )
 
-// The bounds of [Replica.SetLeisure]. A replica starts with the lower.
+// The bounds of [Replica.SetIdleDelay]. A replica starts with the lower.
 const (
-	MinLeisure = 20 * time.Millisecond
-	MaxLeisure = time.Second
+	MinIdleDelay = 20 * time.Millisecond
+	MaxIdleDelay = time.Second
 )
 
-// SetLeisure sets the time between rounds that nobody waits for. The longer it is, the more of their
+// SetIdleDelay sets the time between rounds that nobody waits for. The longer it is, the more of their
 // work rides on other rounds, and the later events show it.
-func (r *Replica) SetLeisure(d time.Duration) { r.timing.leisure = d }
+func (r *Replica) SetIdleDelay(d time.Duration) { r.timing.idleDelay = d }
 
 // SetBacklog is [order.Orderer.SetBacklog].
 func (r *Replica) SetBacklog(d time.Duration) {
@@ -44,14 +44,14 @@ func (d *demand) wantsRound(now time.Time) bool {
 	if d.pressed() || d.endsGathering(now) || d.awaitsSightings(now) {
 		return true
 	}
-	d.meter.chores.note(now, d.hasChores())
-	since := d.meter.chores.since
-	return !since.IsZero() && (d.awaited() || d.reached(now, since.Add(d.timing.leisure)))
+	d.meter.background.note(now, d.hasBackgroundWork())
+	since := d.meter.background.since
+	return !since.IsZero() && (d.awaited() || d.reached(now, since.Add(d.timing.idleDelay)))
 }
 
 // pressed reports whether something that can't wait needs a round.
 func (d *demand) pressed() bool {
-	return d.admission.takesRequests() || d.order.Active() || d.intake.hasRiders() || d.answerer.awaitsBlocks() || d.index.awaitsRounds() ||
+	return d.admission.takesRequests() || d.order.Active() || d.intake.hasControlCalls() || d.answerer.awaitsBlocks() || d.index.awaitsRounds() ||
 		d.recovery.stage == settling || d.treasury.Speaks(d.self) < treasury.Version
 }
 
@@ -63,13 +63,13 @@ func (d *demand) endsGathering(now time.Time) bool {
 }
 
 // awaitsSightings reports whether it is time to fetch the peers' news for a waiter. They have none, and
-// would bring it only at their leisure.
+// would bring it only after their idle delay.
 func (d *demand) awaitsSightings(now time.Time) bool {
-	return d.waiters.awaitEvents() && d.treasury.Summary().Totals.Committed > 0 && d.reached(now, d.meter.movedAt.Add(MinLeisure))
+	return d.waiters.awaitEvents() && d.treasury.Summary().Totals.Committed > 0 && d.reached(now, d.meter.movedAt.Add(MinIdleDelay))
 }
 
-// hasChores reports whether votes, or what the ledger has shown, have yet to be ordered or attested.
-func (d *demand) hasChores() bool {
+// hasBackgroundWork reports whether votes, or what the ledger has shown, have yet to be ordered or attested.
+func (d *demand) hasBackgroundWork() bool {
 	return d.treasury.Busy() || d.follower.hasNews() || d.order.Unordered(carriesNews) || d.confirmations.unattested()
 }
 
@@ -78,7 +78,7 @@ func carriesNews(b *order.Block) bool {
 	return len(p.Reports)+len(p.Submitted) > 0
 }
 
-// awaited reports whether a payment or a client may be waiting for the chores.
+// awaited reports whether a payment or a client may be waiting for the background work.
 func (d *demand) awaited() bool {
 	return d.treasury.Vote().Epoch > d.agreed() || d.confirmations.owesProofs(0) ||
 		d.treasury.Waiting() > 0 || d.treasury.AwaitsViews() || d.follower.events > blockEvents || !d.follower.connected() ||

@@ -84,7 +84,7 @@ func (d *debt) doubtful(now time.Time) bool {
 type conduct struct {
 	debts [len(Duties)]debt
 
-	unanswered bool   // it was asked for its standing, and has sent nothing since
+	unanswered bool   // it was asked for its status, and has sent nothing since
 	round      uint64 // of its latest block
 	unfed      bool   // that block has nothing from the ledger
 	swamped    bool   // or it has, and claims the longest backlog of signing
@@ -115,9 +115,9 @@ func (a *attendance) noteBlock(b *order.Block) {
 	}
 }
 
-// hearStanding gives a peer in doubt a chance. An idle group makes no blocks that could clear it. The peer may
+// hearPeerStatus gives a peer in doubt a chance. An idle group makes no blocks that could clear it. The peer may
 // say that it is untroubled before it has reached the ledger, so it gets further chances, ever more seldom.
-func (a *attendance) hearStanding(now time.Time, peer int, s Standing, own order.Frontier) {
+func (a *attendance) hearPeerStatus(now time.Time, peer int, s PeerStatus, own order.Frontier) {
 	p := &a.peers[peer]
 	if s.Trouble != untroubled {
 		p.chance, a.excused = 0, a.excused.With(peer)
@@ -210,7 +210,7 @@ func (a *attendance) review(now time.Time, top uint64) (doubted order.Set, await
 
 // Neglected returns the duties with which a peer is overdue, though its link is up.
 func (r *Replica) Neglected(peer int) (duties []Duty) {
-	a := &r.lookout.attendance
+	a := &r.monitor.attendance
 	for i, d := range a.peers[peer].debts {
 		if d.overdue {
 			duties = append(duties, Duties[i])

@@ -36,7 +36,7 @@ func (r *running) note(b *order.Block) {
 	r.answerer.noteBlock(b)
 	r.traffic.note(b)
 	r.treasury.Expect(content(b).Payload)
-	r.lookout.attendance.noteBlock(b)
+	r.monitor.attendance.noteBlock(b)
 	if b.Round >= r.order.Latest(b.Author) {
 		r.repairer.noteLatest(b)
 	}
@@ -160,7 +160,7 @@ func (r *running) inputs(e order.Epoch) (inputs []treasury.Input, own []*proposa
 			own = append(own, p)
 		}
 		if b.Author == r.self {
-			r.lookout.lag.ordered = max(r.lookout.lag.ordered, b.Round)
+			r.monitor.lag.ordered = max(r.monitor.lag.ordered, b.Round)
 		}
 		if b.Round+recentRounds >= e.Round {
 			present = present.With(b.Author)

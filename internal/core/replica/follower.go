@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	maxFeedEntries = treasury.ReportWindow // read and not yet applied; at this many the stream is dropped
-	maxFeedEvents  = 500_000
-	maxStrangers   = 500_000
+	maxFeedEntries   = treasury.ReportWindow // read and not yet applied; at this many the stream is dropped
+	maxFeedEvents    = 500_000
+	maxUnknownSpends = 500_000
 )
 
 // feedState is how far the follower has got with the ledger. Each stream passes through the states in
@@ -62,7 +62,7 @@ func (f *follower) connected() bool { return f.state >= listing && f.state != ha
 func (f *follower) leftBehind() bool { return !f.cleared || f.point.Position < f.treasury.Position() }
 
 func (f *follower) hasRoom() bool {
-	return len(f.reports)+len(f.entries) < maxFeedEntries && f.events < maxFeedEvents && len(f.strangers) < maxStrangers
+	return len(f.reports)+len(f.entries) < maxFeedEntries && f.events < maxFeedEvents && len(f.unknownSpends) < maxUnknownSpends
 }
 
 func (f *follower) appliedPoint() ledger.Point {
@@ -87,7 +87,7 @@ func (f *follower) close() {
 	if f.state != halted {
 		f.state = closed
 	}
-	f.strangers = nil
+	f.unknownSpends = nil
 	if f.barrier != nil {
 		f.barrier.vets = false
 	}
@@ -101,7 +101,7 @@ func (f *follower) observe(now time.Time, u ledger.Update) bool {
 	}
 	if f.state == opening {
 		// The mempool may be gone, so every template in flight is owed to the ledger until shown.
-		f.state, f.strangers = listing, map[bitcoin.TxID]uint64{}
+		f.state, f.unknownSpends = listing, map[bitcoin.TxID]uint64{}
 		f.cosigner.Plan(now, inFlight(f.treasury, f.treasury.InFlight()))
 		for _, report := range f.reports {
 			f.settle(report.Confirmed)
@@ -111,7 +111,7 @@ func (f *follower) observe(now time.Time, u ledger.Update) bool {
 	f.submitted = slices.Grow(f.submitted, len(u.Mempool))
 	for _, id := range u.Mempool {
 		if !f.sight(id) {
-			f.strangers[id] = f.barriers
+			f.unknownSpends[id] = f.barriers
 		}
 	}
 	for _, e := range u.Entries {
@@ -177,25 +177,25 @@ func (f *follower) dropApplied() {
 	}
 }
 
-// dropEntry ends the first entry's wait. Only then does a stranger that it confirms stop being one,
+// dropEntry ends the first entry's wait. Only then does an unknown spend that it confirms stop being one,
 // or that could slip past a barrier which is under way.
 func (f *follower) dropEntry() {
 	for _, id := range f.entries[0].Spends {
-		delete(f.strangers, id)
+		delete(f.unknownSpends, id)
 	}
 	f.entries[0], f.entries = ledger.Entry{}, f.entries[1:]
 }
 
-// match works off the entries up to the first with an unknown spend, and the strangers that are known by now.
+// match works off the entries up to the first with an unknown spend, and those in the mempool that are known by now.
 func (f *follower) match(now time.Time) {
 	f.dropApplied()
 	for len(f.entries) > 0 && f.state != halted && f.err == nil && f.translate(now, &f.entries[0]) {
 		f.dropEntry()
 	}
 	if f.replanned {
-		for id := range f.strangers { // in any order: takeNews sorts
+		for id := range f.unknownSpends { // in any order: takeNews sorts
 			if f.sight(id) {
-				delete(f.strangers, id)
+				delete(f.unknownSpends, id)
 			}
 		}
 		f.replanned = false

@@ -14,12 +14,12 @@ var keyGaps = []byte("\x00replica/gaps")
 // gaps bounds what damage has taken from the logs. The key is a level that the signer had: the round of its highest
 // block, or the one after its last epoch. The note is the last round in which it signed a block.
 //
-// Until the signer has made up for the loss, it is no witness and makes no block. After that it signs no round
+// Until the signer has made up for the loss, it is not intact and makes no block. After that it signs no round
 // again, and testifies to no less than its own blocks and its recoveries rested on. So it is never one of the
-// group's faults, and any number of signers can do this at once: they need no witness for it.
+// group's faults, and any number of signers can do this at once: they need no intact peer for it.
 type gaps struct {
 	store.Bounds
-	witness Witness // what the signer was, and will be again
+	integrity Integrity // what the signer was, and will be again
 }
 
 // madeUp reports whether the signer is back at its level, and has its own last block or is past that round.
@@ -27,36 +27,36 @@ func (g *gaps) madeUp(o *order.Orderer) bool {
 	return o.Frontier().Level() >= g.Key && o.Abstain(g.Note)
 }
 
-// readWitness reads the value of keyWitness. Release 0.2.0 too takes one with bounds for NoWitness.
-func readWitness(stored []byte) (Witness, *gaps) {
+// readIntegrity reads the value of keyIntegrity. Release 0.2.0 too takes one with bounds for NotIntact.
+func readIntegrity(stored []byte) (Integrity, *gaps) {
 	switch len(stored) {
 	case 0:
-		return NoWitness, nil
+		return NotIntact, nil
 	case 1:
-		return Witness(stored[0]), nil
+		return Integrity(stored[0]), nil
 	}
-	return NoWitness, &gaps{store.DecodeBounds(stored[1:]), Witness(stored[0])}
+	return NotIntact, &gaps{store.DecodeBounds(stored[1:]), Integrity(stored[0])}
 }
 
-// reviewGaps takes over the gaps that the store has found. A signer that was no witness levels as before.
+// reviewGaps takes over the gaps that the store has found. A signer that was not intact levels as before.
 func reviewGaps(disk store.KV) error {
 	found, err := disk.Get([]byte(store.KeyGaps))
 	if err != nil || found == nil {
 		return err
 	}
 	earlier, earlierErr := disk.Get(keyGaps)
-	witness, err := disk.Get(keyWitness)
+	integrity, err := disk.Get(keyIntegrity)
 	if err := errors.Join(earlierErr, err); err != nil {
 		return err
 	}
 	var batch store.Batch
 	bounds := store.DecodeBounds(found).Max(store.DecodeBounds(earlier))
-	if _, pending := readWitness(witness); pending != nil { // a damaged index may have lost the other key
+	if _, pending := readIntegrity(integrity); pending != nil { // a damaged index may have lost the other key
 		bounds = bounds.Max(pending.Bounds)
 	}
 	batch.Set(keyGaps, bounds.Append(nil))
-	if len(witness) > 0 && Witness(witness[0]) != NoWitness {
-		batch.Set(keyWitness, bounds.Append(witness[:1]))
+	if len(integrity) > 0 && Integrity(integrity[0]) != NotIntact {
+		batch.Set(keyIntegrity, bounds.Append(integrity[:1]))
 	}
 	batch.Delete([]byte(store.KeyGaps))
 	return disk.Write(&batch)

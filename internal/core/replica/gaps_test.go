@@ -12,11 +12,11 @@ import (
 func TestNewGapsNeverLowerTheBoundsOfPendingOnes(t *testing.T) {
 	state := memstore.New().State
 	var batch store.Batch
-	batch.Set(keyWitness, store.Bounds{Key: 9, Note: 9}.Append([]byte{byte(Intact)})) // and keyGaps is lost
+	batch.Set(keyIntegrity, store.Bounds{Key: 9, Note: 9}.Append([]byte{byte(Intact)})) // and keyGaps is lost
 	if err := errors.Join(state.Write(&batch), store.RaiseGaps(state, store.Bounds{Key: 10, Note: 8}), reviewGaps(state)); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := state.Get(keyWitness); err != nil || !bytes.Equal(got, store.Bounds{Key: 10, Note: 9}.Append([]byte{byte(Intact)})) {
+	if got, err := state.Get(keyIntegrity); err != nil || !bytes.Equal(got, store.Bounds{Key: 10, Note: 9}.Append([]byte{byte(Intact)})) {
 		t.Errorf("got %v, %v", got, err)
 	}
 }

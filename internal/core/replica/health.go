@@ -9,7 +9,7 @@ import (
 	"quorate/internal/core/treasury"
 )
 
-// healthCheck gives the lookout those facts that take a state.
+// healthCheck gives the monitor those facts that take a state.
 type healthCheck struct {
 	*readiness
 	cosigner *cosign.Cosigner
@@ -18,7 +18,7 @@ type healthCheck struct {
 
 // check returns the signer's own trouble, and the peers in doubt.
 func (h *healthCheck) check(now time.Time) (own Trouble, doubted order.Set) {
-	l := h.lookout
+	l := h.monitor
 	l.unsigning.note(now, h.settled() && !h.signing())
 	h.watchPlan(now)
 	doubted = h.watchPeers(now)
@@ -29,7 +29,7 @@ func (h *healthCheck) check(now time.Time) (own Trouble, doubted order.Set) {
 
 // watchPeers compares the signer and its peers with each other, and returns those in doubt.
 func (h *healthCheck) watchPeers(now time.Time) order.Set {
-	l, epoch := h.lookout, h.order.Next()-1
+	l, epoch := h.monitor, h.order.Next()-1
 	stalled, judged := h.meter.stalledFor(now) >= noQuorumAfter, h.peers&^l.unlinked
 	if h.recovery.stage < sound {
 		l.lag.ordered, l.lag.needs, judged = epoch, 0, 0 // recovery has its own proof of being level
@@ -54,7 +54,7 @@ func (h *healthCheck) watchPeers(now time.Time) order.Set {
 }
 
 func (h *healthCheck) ownTrouble(now time.Time) Trouble {
-	since := h.lookout.unsigning.since
+	since := h.monitor.unsigning.since
 	switch {
 	case h.follower.state == halted:
 		return stopped
@@ -69,7 +69,7 @@ func (h *healthCheck) ownTrouble(now time.Time) Trouble {
 	}
 	obstacle, again := h.cosigner.Obstacle(now)
 	h.wake(again)
-	h.wake(h.lookout.noteObstacle(now, obstacle))
+	h.wake(h.monitor.noteObstacle(now, obstacle))
 	if obstacle != nil && obstacle.Rejection != nil {
 		return rebuffed
 	}
@@ -77,7 +77,7 @@ func (h *healthCheck) ownTrouble(now time.Time) Trouble {
 }
 
 func (h *healthCheck) watchPlan(now time.Time) {
-	l := h.lookout
+	l := h.monitor
 	if head := h.outcomes.Head().Height; head != l.epoch {
 		s := &h.outcomes.At(head).Data.Summary
 		if s.Totals.Templates != l.templates {
@@ -101,16 +101,16 @@ func (h *healthCheck) watchPlan(now time.Time) {
 // testQuorum starts a read if the quorum is in doubt, or if only rounds can clear a signer. If the read is
 // not ordered, the signer is stalled.
 func (h *healthCheck) testQuorum(now time.Time, wantsRounds bool) {
-	l := h.lookout
-	silent := l.unlinked | h.lookout.troubled(unready)
-	doubted := silent | h.lookout.troubled(stopped) | h.lookout.troubled(ledgerless)
+	l := h.monitor
+	silent := l.unlinked | h.monitor.troubled(unready)
+	doubted := silent | h.monitor.troubled(stopped) | h.monitor.troubled(ledgerless)
 	if silent == 0 || h.leavesQuorum(doubted) {
 		l.tested, doubted = 0, 0
 	}
 	if l.testing || h.unavailable(now) != nil {
 		return
 	}
-	retest := wantsRounds && h.reached(now, l.testedAt.Add(probeInterval)) || h.lookout.isolated() && h.reached(now, l.testedAt.Add(retestAfter))
+	retest := wantsRounds && h.reached(now, l.testedAt.Add(probeInterval)) || h.monitor.isolated() && h.reached(now, l.testedAt.Add(retestAfter))
 	if doubted == l.tested && !retest {
 		return
 	}

@@ -19,11 +19,11 @@ type intake struct {
 
 // proposal is what rides on one of the signer's own blocks.
 type proposal struct {
-	ref     order.Ref
-	at      time.Time
-	batches []*call
-	riders  []*call // reads and approvals
-	news    carried
+	ref          order.Ref
+	at           time.Time
+	batches      []*call
+	controlCalls []*call // reads and approvals
+	news         carried
 }
 
 func newIntake(members int) *intake { return &intake{approvals: newApprovals(members)} }
@@ -39,7 +39,7 @@ func (in *intake) enqueue(t *treasury.Treasury, c *call) {
 	}
 }
 
-func (in *intake) hasRiders() bool { return len(in.reads) > 0 || in.approvals.any() }
+func (in *intake) hasControlCalls() bool { return len(in.reads) > 0 || in.approvals.any() }
 
 // dropEndedReads is for a signer that makes no blocks. Reads end in the order in which they came.
 func (in *intake) dropEndedReads() {
@@ -48,9 +48,9 @@ func (in *intake) dropEndedReads() {
 	}
 }
 
-// takeRiders adds all reads, and as many approvals as fit.
-func (in *intake) takeRiders(t *treasury.Treasury, p *proposal, payload *treasury.Payload) {
-	p.riders = append(slices.DeleteFunc(in.reads, (*call).finished), in.approvals.take(t, payload)...)
+// takeControlCalls adds all reads, and as many approvals as fit.
+func (in *intake) takeControlCalls(t *treasury.Treasury, p *proposal, payload *treasury.Payload) {
+	p.controlCalls = append(slices.DeleteFunc(in.reads, (*call).finished), in.approvals.take(t, payload)...)
 	in.reads = nil
 }
 
@@ -78,7 +78,7 @@ func (in *intake) takeLost(x *executor) (lost []*proposal) {
 		if !x.order.Settled(p.ref) {
 			return false
 		}
-		for _, c := range slices.DeleteFunc(slices.Concat(p.batches, p.riders), (*call).finished) {
+		for _, c := range slices.DeleteFunc(slices.Concat(p.batches, p.controlCalls), (*call).finished) {
 			in.enqueue(x.treasury, c)
 		}
 		lost = append(lost, p)

@@ -10,7 +10,7 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// lag tells whether a signer whose order moves is also level with its group. Standings can't: a signer
+// lag tells whether a signer whose order moves is also level with its group. Peer statuses can't: a signer
 // that makes progress asks for none, and after a cut the answer would queue behind all that it missed.
 //
 // Two things can. Peers' blocks attest the epochs that they have run. And a signer's own blocks are
@@ -30,7 +30,7 @@ const AwayAfter = time.Second
 // The replica can't tell by itself: while idle, it expects neither messages nor alarms.
 func (r *Replica) Thawed() {
 	if r.recovery.stage == sound {
-		r.lookout.lag.doubt(r.running.order.Latest(r.self))
+		r.monitor.lag.doubt(r.running.order.Latest(r.self))
 	}
 }
 

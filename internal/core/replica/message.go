@@ -14,7 +14,7 @@ import (
 )
 
 // Message is what signers send each other: an *order.Block, [Fetch], [FetchSince], [Evidence], [Shares],
-// [Forecast], [Notice], [Poll], [Index], [Standing], catchup.Query or catchup.Reply.
+// [Forecast], [Notice], [Poll], [Index], [PeerStatus], catchup.Query or catchup.Reply.
 type Message any
 
 // Fetch asks for blocks by name.
@@ -29,16 +29,16 @@ type Evidence []order.Ref
 // Shares carries the sender's own signatures.
 type Shares []cosign.Share
 
-// Standing tells a peer how far the sender has got.
-type Standing struct {
-	Ask      bool   // the sender wants the peer's standing in return
-	Question uint64 // chosen by the signer that asks
-	Life     uint64 // the sender's
-	Witness  Witness
-	Trouble  Trouble
-	Frontier order.Frontier
-	Yours    uint64 // the round of the peer's latest block that the sender holds
-	Offers   uint64 // the sender can prove every epoch before this one
+// PeerStatus tells a peer how far the sender has got.
+type PeerStatus struct {
+	Ask         bool   // the sender wants the peer's status in return
+	Question    uint64 // chosen by the signer that asks
+	Incarnation uint64 // the sender's
+	Integrity   Integrity
+	Trouble     Trouble
+	Frontier    order.Frontier
+	Yours       uint64 // the round of the peer's latest block that the sender holds
+	Offers      uint64 // the sender can prove every epoch before this one
 	// Statement attests a recent epoch. It certifies what no block does, in a group that stands still.
 	Statement *receipt.Statement
 }
@@ -50,7 +50,7 @@ const (
 	tagFetchSince
 	tagEvidence
 	tagShares
-	tagStanding
+	tagPeerStatus
 	tagQuery
 	tagReply
 	tagForecast
@@ -81,9 +81,9 @@ func Encode(m Message) []byte {
 		return codec.AppendBool(binary.AppendUvarint(out, m.Mark), m.Unsure)
 	case Forecast:
 		return append(binary.AppendUvarint([]byte{tagForecast}, m.Epoch), m.Digest[:]...)
-	case Standing:
-		out := m.Frontier.Append(codec.AppendInt(codec.AppendBool([]byte{tagStanding}, m.Ask), int(m.Witness)))
-		for _, n := range []uint64{m.Question, m.Life, m.Yours, m.Offers, uint64(m.Trouble)} {
+	case PeerStatus:
+		out := m.Frontier.Append(codec.AppendInt(codec.AppendBool([]byte{tagPeerStatus}, m.Ask), int(m.Integrity)))
+		for _, n := range []uint64{m.Question, m.Incarnation, m.Yours, m.Offers, uint64(m.Trouble)} {
 			out = binary.AppendUvarint(out, n)
 		}
 		if m.Statement != nil {
@@ -132,7 +132,7 @@ func (p *Parser) Parse(data []byte) (Message, error) {
 		}
 	case Notice:
 		err = p.verifier.CheckStatement((*receipt.Statement)(&m))
-	case Standing:
+	case PeerStatus:
 		if m.Statement != nil {
 			err = p.verifier.CheckStatement(m.Statement)
 		}
@@ -173,8 +173,8 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 		f := Forecast{Epoch: order.ReadRound(r)}
 		r.Fill(f.Digest[:])
 		m = f
-	case tagStanding:
-		m = p.readStanding(r)
+	case tagPeerStatus:
+		m = p.readPeerStatus(r)
 	case tagQuery:
 		m = catchup.ReadQuery(r)
 	case tagReply:
@@ -202,10 +202,10 @@ func (p *Parser) readStatement(r *codec.Reader) *receipt.Statement {
 	return s
 }
 
-func (p *Parser) readStanding(r *codec.Reader) Standing {
-	s := Standing{
-		Ask: r.Bool(), Witness: Witness(r.Int(int(Provisional))), Frontier: p.Group.ReadFrontier(r),
-		Question: r.Uvarint(), Life: r.Uvarint(), Yours: order.ReadRound(r), Offers: order.ReadRound(r), Trouble: Trouble(r.Int(int(troubles - 1))),
+func (p *Parser) readPeerStatus(r *codec.Reader) PeerStatus {
+	s := PeerStatus{
+		Ask: r.Bool(), Integrity: Integrity(r.Int(int(Provisional))), Frontier: p.Group.ReadFrontier(r),
+		Question: r.Uvarint(), Incarnation: r.Uvarint(), Yours: order.ReadRound(r), Offers: order.ReadRound(r), Trouble: Trouble(r.Int(int(troubles - 1))),
 	}
 	if r.Len() > 0 {
 		s.Statement = p.readStatement(r)

@@ -27,7 +27,7 @@ func blockWith(t testing.TB, treasuryAddress string) *order.Block {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &Content{Life: 7, Mark: 3, Payload: &treasury.Payload{Speaks: treasury.Version, Batches: []*request.Batch{batch}}}
+	c := &Content{Incarnation: 7, Mark: 3, Payload: &treasury.Payload{Speaks: treasury.Version, Batches: []*request.Batch{batch}}}
 	b := &order.Block{Ref: order.Ref{Round: 1, Author: 2}, Attested: receipt.Heads{}.Append(nil), Payload: c.Append(nil)}
 	NewParser(group.Charter).Group.Seal(b, group.Keys[2].Identity)
 	return b
@@ -62,7 +62,7 @@ func FuzzDecode(f *testing.F) {
 		blockWith(f, group.Charter.Address()), Fetch{{Round: 3, Author: 6}}, FetchSince(9), Notice{Member: 2}, Poll(1 << 63),
 		Index{Poll: 5, Epoch: 300, Mark: 9, Unsure: true}, Evidence{{Round: 4}}, Forecast{Epoch: 7, Digest: [32]byte{1}},
 		Shares{{Number: 4, Signatures: make([]bitcoin.Signature, 2)}},
-		Standing{Ask: true, Life: 1 << 60, Frontier: order.Frontier{Next: 4, Top: 6}, Yours: 5, Offers: 8, Statement: &receipt.Statement{Member: 3}},
+		PeerStatus{Ask: true, Incarnation: 1 << 60, Frontier: order.Frontier{Next: 4, Top: 6}, Yours: 5, Offers: 8, Statement: &receipt.Statement{Member: 3}},
 		catchup.Query{ID: 1, Subject: catchup.Segments, Epoch: 3, Offset: 9, Segments: []string{"key"}},
 		catchup.Reply{ID: 1, Body: record.Append(nil)},
 	} {

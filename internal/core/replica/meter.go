@@ -21,15 +21,15 @@ type meter struct {
 	follower *follower
 	traffic  *traffic
 
-	movedAt   time.Time // when the last epoch was planned
-	wanted    spell     // rounds are
-	chores    spell     // there are some, and the signer has made no block
-	requests  int       // ordered since countedAt
-	countedAt time.Time
-	rate      int           // requests a second, before that
-	backlog   time.Duration // of signing, smoothed
-	pace      time.Duration // as it was last set
-	speedup   float64       // see [Replica.SetSpeedup]
+	movedAt    time.Time // when the last epoch was planned
+	wanted     spell     // rounds are
+	background spell     // there is such work, and the signer has made no block
+	requests   int       // ordered since countedAt
+	countedAt  time.Time
+	rate       int           // requests a second, before that
+	backlog    time.Duration // of signing, smoothed
+	pace       time.Duration // as it was last set
+	speedup    float64       // see [Replica.SetSpeedup]
 
 	Waits   Waits
 	sample  uint64    // the template being timed
@@ -39,8 +39,8 @@ type meter struct {
 
 // timing is what the caller has measured or set. It outlasts a state.
 type timing struct {
-	distance time.Duration // to the ledger and back
-	leisure  time.Duration
+	distance  time.Duration // to the ledger and back
+	idleDelay time.Duration
 }
 
 // Waits holds the recent wait of each stage.

@@ -21,9 +21,9 @@ type mode interface {
 
 	// Towards peers.
 	receive(now time.Time, from int, m Message)
-	describe(now time.Time, peer int, s *Standing)
-	noteStanding(now time.Time, from int, s Standing)   // any, before it is answered
-	followStanding(now time.Time, from int, s Standing) // a question, or an answer to one of this run's
+	describe(now time.Time, peer int, s *PeerStatus)
+	notePeerStatus(now time.Time, from int, s PeerStatus)   // any, before it is answered
+	followPeerStatus(now time.Time, from int, s PeerStatus) // a question, or an answer to one of this run's
 	nextProbe(now time.Time) time.Time
 	checkHealth(now time.Time) (own Trouble, doubted order.Set)
 	certified() catchup.Certified

@@ -20,12 +20,12 @@ import (
 
 // The replica's keys in the state. Their formats are covered by the data folder's version.
 var (
-	keyOwner    = []byte("\x00replica/owner")   // the charter's fingerprint and the member's number
-	keyWitness  = []byte("\x00replica/witness") // a Witness; absent for NoWitness. While there are gaps, their bounds follow.
-	keyMark     = []byte("\x00replica/mark")    // the signer's own Content.Mark
-	keyNoticed  = []byte("\x00replica/noticed") // the ledger's point at its last Notice
-	keyProgress = []byte(checkpoint.FirstKey + "progress")
-	keyEnd      = []byte("\xff\xff")
+	keyOwner     = []byte("\x00replica/owner")   // the charter's fingerprint and the member's number
+	keyIntegrity = []byte("\x00replica/witness") // an Integrity; absent for NotIntact. While there are gaps, their bounds follow.
+	keyMark      = []byte("\x00replica/mark")    // the signer's own Content.Mark
+	keyNoticed   = []byte("\x00replica/noticed") // the ledger's point at its last Notice
+	keyProgress  = []byte(checkpoint.FirstKey + "progress")
+	keyEnd       = []byte("\xff\xff")
 	// keyTransfer is present in a folder of format 1 whose state is only part of a peer's.
 	keyTransfer = []byte("\x00replica/transfer")
 )
@@ -61,7 +61,7 @@ func FoundFrom(disk store.Disk, c *charter.Charter, coins treasury.Coins, handov
 	fingerprint := c.Fingerprint()
 	batch.Reset()
 	batch.Set(keyOwner, fingerprint[:])
-	batch.Set(keyWitness, []byte{byte(Intact)})
+	batch.Set(keyIntegrity, []byte{byte(Intact)})
 	batch.Set(keyProgress, order.Genesis().Append(nil))
 	if err := disk.State.Write(&batch); err != nil {
 		return err
@@ -80,9 +80,9 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 	}
 	size := cfg.Charter.Size()
 	e := &env{outbox: new(outbox), cfg: &cfg, self: self, peers: order.Everyone(size).Without(self), parser: NewParser(cfg.Charter), disk: disk}
-	r := &Replica{env: e, fetches: make([]rate.Limiter, size), lookout: lookout{env: e, trouble: unready}, timing: timing{leisure: MinLeisure}}
+	r := &Replica{env: e, fetches: make([]rate.Limiter, size), monitor: monitor{env: e, trouble: unready}, timing: timing{idleDelay: MinIdleDelay}}
 	r.stateless = stateless{recovery: &r.recovery, transfer: &r.transfer, repairer: &r.repairer}
-	r.prober = prober{env: e, recovery: &r.recovery, transfer: &r.transfer, lookout: &r.lookout}
+	r.prober = prober{env: e, recovery: &r.recovery, transfer: &r.transfer, monitor: &r.monitor}
 	catching := catchup.Config{
 		Group: r.parser.Group, Verifier: r.parser.verifier, ChunkSize: cfg.Limits.ChunkSize, CheckpointEpochs: cfg.Limits.CheckpointEpochs,
 	}
@@ -91,12 +91,12 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 		r.ok(reviewSalvage(disk.State, r.parser))
 	}
 	r.claimDisk()
-	r.recovery = newRecovery(cfg.Charter, self, r.get(keyWitness), cfg.Life)
+	r.recovery = newRecovery(cfg.Charter, self, r.get(keyIntegrity), cfg.Incarnation)
 	r.repairer = repairer{
 		env: e, recovery: &r.recovery, damaged: map[string]checkpoint.Harm{},
-		mender: catchup.NewMender(catching, disk.State, cfg.Life+1<<61),
+		mender: catchup.NewMender(catching, disk.State, cfg.Incarnation+1<<61),
 	}
-	r.scrubber, r.lastPoll = readScrubber(r.get(keyScrub)), Poll(cfg.Life)
+	r.scrubber, r.lastPoll = readScrubber(r.get(keyScrub)), Poll(cfg.Incarnation)
 	r.resume(now)
 	r.repair(now)
 	if r.err != nil {

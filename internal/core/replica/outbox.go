@@ -30,7 +30,7 @@ type Effects struct {
 	Sync      *Sync           // disk work that would hold up a round; hand its result to [Replica.Synced]
 	AskHead   uint64          // unless zero, ask the ledger for its head, and hand both to [Replica.LedgerHead]
 	EndStream bool            // end the present stream of the ledger's feed, if there is one
-	Rounds    int             // how many blocks the signer has made, for [Replica.SetLeisure]
+	Rounds    int             // how many blocks the signer has made, for [Replica.SetIdleDelay]
 	Silent    order.Set       // the peers whose blocks it has had to go on without, as advice for clients
 	Wake      time.Time       // call Advance again by then
 }

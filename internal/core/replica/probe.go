@@ -10,12 +10,12 @@ const (
 	idleInterval  = 15 * time.Second
 )
 
-// prober exchanges standings with the peers.
+// prober exchanges statuses with the peers.
 type prober struct {
 	*env
 	recovery *recovery
 	transfer *transfer
-	lookout  *lookout
+	monitor  *monitor
 }
 
 // Connected notes that a link to peer has come up. Messages may have been lost meanwhile.
@@ -28,15 +28,15 @@ func (p *prober) query(now time.Time, m mode, peer int) {
 }
 
 func (p *prober) tell(now time.Time, m mode, peer int, ask bool, question uint64) {
-	s := Standing{Ask: ask, Question: question, Life: p.cfg.Life, Trouble: p.lookout.trouble}
+	s := PeerStatus{Ask: ask, Question: question, Incarnation: p.cfg.Incarnation, Trouble: p.monitor.trouble}
 	m.describe(now, peer, &s)
 	p.send(peer, s)
 }
 
-// hear takes a peer's standing. It answers at once, even during its own recovery: after a power
+// hear takes a peer's status. It answers at once, even during its own recovery: after a power
 // loss every signer is recovering.
-func (p *prober) hear(now time.Time, m mode, from int, s Standing) {
-	m.noteStanding(now, from, s)
+func (p *prober) hear(now time.Time, m mode, from int, s PeerStatus) {
+	m.notePeerStatus(now, from, s)
 	if s.Ask {
 		p.tell(now, m, from, false, s.Question)
 	} else if !p.recovery.questions.own(s.Question) {
@@ -44,14 +44,14 @@ func (p *prober) hear(now time.Time, m mode, from int, s Standing) {
 	}
 	p.recovery.hear(from, s)
 	p.transfer.offer(from, s.Offers)
-	m.followStanding(now, from, s)
+	m.followPeerStatus(now, from, s)
 }
 
-// advance asks the peers for their standing: often if something is amiss, and otherwise just often
+// advance asks the peers for their status: often if something is amiss, and otherwise just often
 // enough that a lost last block is noticed.
 func (p *prober) advance(now time.Time, m mode) {
 	rc := p.recovery
-	at, renew := m.nextProbe(now), rc.stage == levelling && rc.questions.outdated(rc.standings)
+	at, renew := m.nextProbe(now), rc.stage == levelling && rc.questions.outdated(rc.peerStatuses)
 	if renew { // soon, unless a liar keeps it up
 		at = rc.probedAt.Add(min(time.Duration(rc.questions.asked)*probeInterval/16, probeInterval))
 	}
@@ -60,7 +60,7 @@ func (p *prober) advance(now time.Time, m mode) {
 	}
 	rc.probedAt, rc.outrun = now, false
 	if renew {
-		rc.questions.renew(rc.standings)
+		rc.questions.renew(rc.peerStatuses)
 	}
 	for peer := range p.peers.All() {
 		p.query(now, m, peer)
@@ -68,22 +68,22 @@ func (p *prober) advance(now time.Time, m mode) {
 	p.advance(now, m) // for the next alarm
 }
 
-func (r *running) describe(now time.Time, peer int, s *Standing) {
-	s.Witness, s.Frontier, s.Yours = r.recovery.witness, r.order.Frontier(), r.order.Latest(peer)
+func (r *running) describe(now time.Time, peer int, s *PeerStatus) {
+	s.Integrity, s.Frontier, s.Yours = r.recovery.integrity, r.order.Frontier(), r.order.Latest(peer)
 	s.Statement = r.attestation(now)
 	if epoch, ok := r.proven(); ok {
 		s.Offers = epoch + 1
 	}
 }
 
-func (r *running) noteStanding(now time.Time, from int, s Standing) {
-	r.lookout.attendance.hearStanding(now, from, s, r.order.Frontier())
+func (r *running) notePeerStatus(now time.Time, from int, s PeerStatus) {
+	r.monitor.attendance.hearPeerStatus(now, from, s, r.order.Frontier())
 	if s.Statement != nil && s.Statement.Member == from { // another's may be from another charter
 		r.outcomes.Hear(s.Statement)
 	}
 }
 
-func (r *running) followStanding(now time.Time, from int, s Standing) {
+func (r *running) followPeerStatus(now time.Time, from int, s PeerStatus) {
 	if s.Ask {
 		r.fetcher.showEvidence(now, from, s.Frontier.Next)
 	}
@@ -95,7 +95,7 @@ func (r *running) nextProbe(now time.Time) time.Time {
 	switch rc := r.recovery; {
 	case rc.stage < settling || !r.chained() || rc.outrun || r.transfer.active || r.answerer.awaitsProof():
 		return rc.probedAt.Add(probeInterval)
-	case r.lookout.isolated() && r.meter.stalledFor(now) >= noQuorumAfter:
+	case r.monitor.isolated() && r.meter.stalledFor(now) >= noQuorumAfter:
 		return rc.probedAt.Add(time.Second).Truncate(time.Second) // what it waits for is a link
 	case !r.meter.wanted.since.IsZero():
 		pause := max(probeInterval, 4*r.order.RoundTime())

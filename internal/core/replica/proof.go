@@ -76,8 +76,8 @@ type certifier struct {
 	replies [][]byte // by peer
 }
 
-// hear takes a peer's standing.
-func (c *certifier) hear(x *executor, peer int, s Standing) {
+// hear takes a peer's status.
+func (c *certifier) hear(x *executor, peer int, s PeerStatus) {
 	if suspended := s.Frontier.Next == 0 && s.Offers > 0; !suspended {
 		return
 	}

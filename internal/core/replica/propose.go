@@ -34,14 +34,14 @@ func (r *running) propose(now time.Time) bool {
 		return false
 	}
 	p, c := r.proposer.fill(now)
-	urgent := len(p.batches)+len(p.riders) > 0 || p.news.view || r.demand.endsGathering(now)
+	urgent := len(p.batches)+len(p.controlCalls) > 0 || p.news.view || r.demand.endsGathering(now)
 	b := r.order.Propose(now, r.proposer.heads().Append(nil), c.Append(nil), c, urgent)
 	r.storeAccepted()
 	// A block stands for its whole history being on this disk.
 	if !r.storage.syncLogs() {
 		return false
 	}
-	p.ref, r.meter.chores, r.out.Rounds = b.Ref, spell{}, r.out.Rounds+1
+	p.ref, r.meter.background, r.out.Rounds = b.Ref, spell{}, r.out.Rounds+1
 	if urgent || p.news.any() {
 		r.intake.proposals = append(r.intake.proposals, p)
 	}
@@ -57,17 +57,17 @@ func (pr *proposer) fill(now time.Time) (*proposal, *Content) {
 	for _, c := range p.batches {
 		payload.Batches = append(payload.Batches, c.batch)
 	}
-	pr.intake.takeRiders(pr.treasury, p, payload)
+	pr.intake.takeControlCalls(pr.treasury, p, payload)
 	p.news = pr.follower.takeNews(payload)
 	pr.answerer.noteMark(pr.self, pr.heads()[receipt.Confirmations].Height)
 	claim := newClaim(pr.cosigner.Backlog(now), pr.timing.distance)
 	// A signer can be in the order while it has yet to read the ledger, and can't sign. An outage of the ledger
 	// itself changes no claim: signers plan again as each gets it back, and must pick the same crews.
-	if !pr.wantsFeed() || pr.lookout.rejoining {
+	if !pr.wantsFeed() || pr.monitor.rejoining {
 		claim.Backlog = cosign.MaxClaim
 	}
 	mark := pr.answerer.marks[pr.self]
-	return p, &Content{Life: pr.cfg.Life, Mark: mark, Unsure: pr.follower.unsure(mark), Claim: claim, Payload: payload}
+	return p, &Content{Incarnation: pr.cfg.Incarnation, Mark: mark, Unsure: pr.follower.unsure(mark), Claim: claim, Payload: payload}
 }
 
 // heads returns what the signer's next block attests. That is no entry of the ledger that it has yet to

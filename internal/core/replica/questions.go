@@ -6,7 +6,7 @@ import (
 	"quorate/internal/core/order"
 )
 
-// maxQuestions bounds the open questions, since a liar can claim a new life as often as it likes.
+// maxQuestions bounds the open questions, since a liar can claim a new incarnation as often as it likes.
 const maxQuestions = 32
 
 // questions are what a signer that is levelling has asked its peers.
@@ -21,11 +21,11 @@ type questions struct {
 }
 
 type question struct {
-	number   uint64
-	lives    []uint64      // by peer: its Life when the question was first asked
-	answers  [][2]Standing // by peer: its first answer, which can't run away, and its last, in case that was false
-	answered order.Set
-	matched  order.Set // whose blocks the signer now holds
+	number       uint64
+	incarnations []uint64        // by peer: its Incarnation when the question was first asked
+	answers      [][2]PeerStatus // by peer: its first answer, which can't run away, and its last, in case that was false
+	answered     order.Set
+	matched      order.Set // whose blocks the signer now holds
 }
 
 // own reports whether a question was asked in this run.
@@ -34,25 +34,25 @@ func (qs *questions) own(number uint64) bool { return number-qs.first <= qs.aske
 // latest returns the number of the question to ask.
 func (qs *questions) latest() uint64 { return qs.first + qs.asked }
 
-// outdated reports whether a peer has shown a life that the latest question doesn't know.
-func (qs *questions) outdated(standings []Standing) bool {
+// outdated reports whether a peer has shown an incarnation that the latest question doesn't know.
+func (qs *questions) outdated(peerStatuses []PeerStatus) bool {
 	return len(qs.open) == 0 ||
-		!slices.EqualFunc(qs.open[len(qs.open)-1].lives, standings, func(life uint64, s Standing) bool { return life == s.Life })
+		!slices.EqualFunc(qs.open[len(qs.open)-1].incarnations, peerStatuses, func(incarnation uint64, s PeerStatus) bool { return incarnation == s.Incarnation })
 }
 
 // renew opens a new question. The earlier ones stay open.
-func (qs *questions) renew(standings []Standing) {
+func (qs *questions) renew(peerStatuses []PeerStatus) {
 	qs.asked++
-	q := &question{number: qs.latest(), answers: make([][2]Standing, len(standings))}
-	for _, s := range standings {
-		q.lives = append(q.lives, s.Life)
+	q := &question{number: qs.latest(), answers: make([][2]PeerStatus, len(peerStatuses))}
+	for _, s := range peerStatuses {
+		q.incarnations = append(q.incarnations, s.Incarnation)
 	}
 	qs.open = append(qs.open[max(len(qs.open)+1-maxQuestions, 0):], q)
 }
 
-func (qs *questions) answer(peer int, s Standing) {
+func (qs *questions) answer(peer int, s PeerStatus) {
 	for _, q := range qs.open {
-		if q.number != s.Question || q.lives[peer] != s.Life {
+		if q.number != s.Question || q.incarnations[peer] != s.Incarnation {
 			continue
 		}
 		if !q.answered.Has(peer) {
@@ -65,7 +65,7 @@ func (qs *questions) answer(peer int, s Standing) {
 // match compares the answers with what the signer holds, and returns the most that match for one question.
 func (qs *questions) match(o *order.Orderer) int {
 	own := o.Frontier()
-	holds := func(s Standing) bool { return own.Level() >= s.Frontier.Level() && o.Abstain(s.Yours) }
+	holds := func(s PeerStatus) bool { return own.Level() >= s.Frontier.Level() && o.Abstain(s.Yours) }
 	for _, q := range qs.open {
 		for peer := range (q.answered &^ q.matched).All() {
 			if slices.ContainsFunc(q.answers[peer][:], holds) {

@@ -12,7 +12,7 @@ type readiness struct {
 	recovery *recovery
 	follower *follower
 	meter    *meter
-	lookout  *lookout
+	monitor  *monitor
 }
 
 // behind reports whether enough peers to include an honest one are more than fetchGap ahead.
@@ -43,7 +43,7 @@ func (r *readiness) mayServe(now time.Time) bool {
 // cutOff reports whether the group may be going on without the signer. Silent links show that sooner.
 func (r *readiness) cutOff(now time.Time) bool {
 	stalled := r.meter.stalledFor(now)
-	return stalled >= noQuorumAfter || stalled >= AwayAfter && r.lookout.isolated()
+	return stalled >= noQuorumAfter || stalled >= AwayAfter && r.monitor.isolated()
 }
 
 // unavailable says why the signer takes no calls now, or returns nil.
@@ -63,5 +63,5 @@ func (r *readiness) unavailable(now time.Time) *request.Error {
 
 // ready reports whether the signer takes clients' calls, and is level with its group.
 func (r *readiness) ready(now time.Time) bool {
-	return r.unavailable(now) == nil && !r.lookout.lag.trailing && !r.cutOff(now)
+	return r.unavailable(now) == nil && !r.monitor.lag.trailing && !r.cutOff(now)
 }

@@ -16,7 +16,7 @@ const (
 func (r *running) recover(now time.Time) {
 	rc := r.recovery
 	if rc.gaps != nil && rc.gaps.madeUp(r.order) {
-		if r.storeWitness(rc.gaps.witness); r.err != nil {
+		if r.storeIntegrity(rc.gaps.integrity); r.err != nil {
 			return
 		}
 		rc.gaps = nil
@@ -24,13 +24,13 @@ func (r *running) recover(now time.Time) {
 	}
 	switch {
 	case rc.stage == levelling && rc.level(r.order) && !r.readiness.behind():
-		if rc.witness == NoWitness {
-			r.storeWitness(Provisional)
+		if rc.integrity == NotIntact {
+			r.storeIntegrity(Provisional)
 		}
 		rc.settle(r.order)
 		r.wake(now)
 	case rc.stage == settling && r.outcomes.Attested() >= rc.settledBy && r.treasury.Version() >= firstChained:
-		r.storeWitness(Intact)
+		r.storeIntegrity(Intact)
 		rc.stage = sound
 		r.wake(now)
 		if !r.transfer.copier.Busy() {
@@ -48,10 +48,10 @@ func (r *running) awaitLaggards() {
 	}
 }
 
-// storeWitness first syncs all that the signer is to be a witness of.
-func (r *running) storeWitness(w Witness) {
+// storeIntegrity first syncs all that the signer is to answer for.
+func (r *running) storeIntegrity(w Integrity) {
 	r.storeAccepted()
-	if r.storage.syncLogs() && w != r.recovery.witness && r.set(keyWitness, []byte{byte(w)}) && r.ok(r.disk.State.Sync()) {
-		r.recovery.witness = w
+	if r.storage.syncLogs() && w != r.recovery.integrity && r.set(keyIntegrity, []byte{byte(w)}) && r.ok(r.disk.State.Sync()) {
+		r.recovery.integrity = w
 	}
 }

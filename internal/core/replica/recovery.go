@@ -7,14 +7,15 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// Witness says for whom a signer's disk can testify. The values are stored.
-type Witness uint8
+// Integrity says for whom a signer counts as an intact peer: one whose disk was not emptied, or has been sound
+// since. The values are stored.
+type Integrity uint8
 
-// The kinds of witness.
+// The degrees of integrity.
 const (
-	NoWitness   Witness = iota // its disk was emptied, and it is not level yet; or it has [gaps]
-	Intact                     // for anyone
-	Provisional                // its disk was emptied, and it is still settling: only for those whose disk wasn't
+	NotIntact   Integrity = iota // its disk was emptied, and it is not level yet; or it has [gaps]
+	Intact                       // for anyone
+	Provisional                  // its disk was emptied, and it is still settling: only for those whose disk wasn't
 )
 
 // stage is how far a signer has recovered since its start, or since it copied a state.
@@ -25,12 +26,12 @@ type stage uint8
 const (
 	// empty: it has no state.
 	empty stage = iota
-	// levelling: it makes no block until it holds what enough witnesses hold. With itself they make a
+	// levelling: it makes no block until it holds what enough intact peers hold. With itself they make a
 	// quorum, which shares an honest signer with every quorum that it has been part of. A liar that claims
 	// more than it can deliver merely fails to count.
 	levelling
 	// settling: it makes blocks, but serves no client. It may have forgotten blocks that reached none
-	// of its witnesses, and be signing their twins. Those lie at most two rounds above the top that it
+	// of those peers, and be signing their twins. Those lie at most two rounds above the top that it
 	// matched. Until a quorum has decided that far it is still one of the group's faults: if disks lost
 	// in turn did not count together, their twins could outnumber the liars in one round.
 	settling
@@ -40,14 +41,14 @@ const (
 
 // recovery compares the signer with its peers.
 type recovery struct {
-	charter *charter.Charter
-	stage   stage
-	witness Witness
-	gaps    *gaps // nil unless the signer has yet to make up for some
+	charter   *charter.Charter
+	stage     stage
+	integrity Integrity
+	gaps      *gaps // nil unless the signer has yet to make up for some
 
-	standings []Standing // by peer: the latest
-	questions questions
-	settledBy uint64 // the epoch that a quorum must attest
+	peerStatuses []PeerStatus // by peer: the latest
+	questions    questions
+	settledBy    uint64 // the epoch that a quorum must attest
 
 	probedAt time.Time
 	outrun   bool // a block arrived that was too far ahead to keep
@@ -55,15 +56,15 @@ type recovery struct {
 	backfill backfill
 }
 
-func newRecovery(c *charter.Charter, self int, storedWitness []byte, life uint64) recovery {
-	w, g := readWitness(storedWitness)
-	return recovery{charter: c, witness: w, gaps: g, standings: make([]Standing, c.Size()), questions: questions{first: life}, backfill: backfill{peer: self}}
+func newRecovery(c *charter.Charter, self int, storedIntegrity []byte, incarnation uint64) recovery {
+	w, g := readIntegrity(storedIntegrity)
+	return recovery{charter: c, integrity: w, gaps: g, peerStatuses: make([]PeerStatus, c.Size()), questions: questions{first: incarnation}, backfill: backfill{peer: self}}
 }
 
 // hear takes a peer's question, or its answer to one of this run's.
-func (rc *recovery) hear(from int, s Standing) {
-	rc.standings[from], rc.backfill.unused = s, rc.backfill.unused.With(from)
-	counts := s.Witness == Intact || s.Witness == Provisional && rc.witness != NoWitness
+func (rc *recovery) hear(from int, s PeerStatus) {
+	rc.peerStatuses[from], rc.backfill.unused = s, rc.backfill.unused.With(from)
+	counts := s.Integrity == Intact || s.Integrity == Provisional && rc.integrity != NotIntact
 	if counts && !s.Ask && rc.stage <= levelling {
 		rc.questions.answer(from, s)
 	}
@@ -71,25 +72,25 @@ func (rc *recovery) hear(from int, s Standing) {
 
 // ahead returns an epoch that enough peers have reached to include an honest one.
 func (rc *recovery) ahead() uint64 {
-	return rc.vouched(func(s *Standing) uint64 { return s.Frontier.Next })
+	return rc.vouched(func(s *PeerStatus) uint64 { return s.Frontier.Next })
 }
 
 // offered likewise returns an epoch such that an honest peer can prove all before it.
 func (rc *recovery) offered() uint64 {
-	return rc.vouched(func(s *Standing) uint64 { return s.Offers })
+	return rc.vouched(func(s *PeerStatus) uint64 { return s.Offers })
 }
 
-func (rc *recovery) vouched(claim func(*Standing) uint64) uint64 {
-	claims := make([]uint64, len(rc.standings), charter.MaxSize)
-	for peer := range rc.standings {
-		claims[peer] = claim(&rc.standings[peer])
+func (rc *recovery) vouched(claim func(*PeerStatus) uint64) uint64 {
+	claims := make([]uint64, len(rc.peerStatuses), charter.MaxSize)
+	for peer := range rc.peerStatuses {
+		claims[peer] = claim(&rc.peerStatuses[peer])
 	}
 	return charter.NthHighest(claims, rc.charter.Vouchers())
 }
 
-// level reports whether the signer holds what enough witnesses hold.
+// level reports whether the signer holds what enough intact peers hold.
 func (rc *recovery) level(o *order.Orderer) bool {
-	assert(rc.stage == levelling, "only a levelling signer matches witnesses")
+	assert(rc.stage == levelling, "only a levelling signer matches intact peers")
 	return rc.questions.match(o) >= rc.charter.Quorum()-1 && rc.gaps == nil
 }
 

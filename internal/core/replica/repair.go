@@ -27,7 +27,7 @@ var errDamaged = unknownOutcome(request.CodeUnavailable, "this signer is repairi
 // suspends: it drops what it has in memory, as in a restart, and loads that again once a segment is mended. It
 // still serves its other segments, and its history, so that a peer with an older state can derive the page. If the
 // peers have moved on and no longer have the page, it copies their state.
-// Its logs are untouched and its state never goes back, so it stays a witness.
+// Its logs are untouched and its state never goes back, so it stays intact.
 type repairer struct {
 	*env
 	recovery *recovery
@@ -154,7 +154,7 @@ func (r *Replica) repair(now time.Time) {
 	if r.err != nil {
 		return
 	}
-	peers := r.peers &^ r.lookout.unlinked
+	peers := r.peers &^ r.monitor.unlinked
 	if source, busy := r.transfer.copier.Source(); busy { // it freezes one state for this signer at a time
 		peers = peers.Without(source)
 	}
@@ -255,8 +255,8 @@ func (p *repairer) keepMark(mark, from uint64) {
 	p.set(keyMark, binary.AppendUvarint(nil, mark))
 }
 
-// storedEpoch returns the epoch that a copy must include for the signer to remain a witness: it has dropped
-// the blocks before that. If the disk no longer says, the signer stops being one.
+// storedEpoch returns the epoch that a copy must include for the signer to remain intact: it has dropped
+// the blocks before that. If the disk no longer says, the signer is no longer intact.
 func (p *repairer) storedEpoch() uint64 {
 	proof, err := storedProof(p.disk.State)
 	if p.ok(err); proof != nil {
@@ -265,9 +265,9 @@ func (p *repairer) storedEpoch() uint64 {
 	}
 	epoch, known := binary.Uvarint(p.get(keyEpoch))
 	rc := p.recovery
-	loses := known <= 0 && (rc.witness != NoWitness || rc.gaps != nil)
-	if loses && p.set(keyWitness, []byte{byte(NoWitness)}) && p.ok(p.disk.State.Sync()) {
-		rc.witness, rc.gaps = NoWitness, nil
+	loses := known <= 0 && (rc.integrity != NotIntact || rc.gaps != nil)
+	if loses && p.set(keyIntegrity, []byte{byte(NotIntact)}) && p.ok(p.disk.State.Sync()) {
+		rc.integrity, rc.gaps = NotIntact, nil
 	}
 	return epoch
 }

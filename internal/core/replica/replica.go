@@ -30,7 +30,7 @@ type Replica struct {
 	transfer transfer
 	repairer repairer
 	scrubber scrubber
-	lookout  lookout
+	monitor  monitor
 
 	timing   timing
 	fetches  []rate.Limiter // by peer
@@ -63,9 +63,9 @@ func (r *Replica) Close() error {
 
 // Receive takes a message from [Parser.Parse].
 func (r *Replica) Receive(now time.Time, from int, m Message) {
-	r.lookout.hear(now, from, m)
+	r.monitor.hear(now, from, m)
 	switch m := m.(type) {
-	case Standing:
+	case PeerStatus:
 		r.prober.hear(now, r.mode(), from, m)
 	case catchup.Query:
 		r.transfer.serve(r.transfer.server.Ask(now, from, m))
@@ -115,7 +115,7 @@ func (r *Replica) Advance(now time.Time) (Effects, error) {
 	if s := r.running; s != nil {
 		r.run(now, s.follow, s.answerer.lookAgain, s.makeRounds, s.proposer.notify, s.recover, s.release, s.cosign, s.fetcher.fetch, s.tidy, s.calls.expire)
 	}
-	r.run(now, r.lookOut, r.probe)
+	r.run(now, r.checkHealth, r.probe)
 	r.repair(now) // last, since any of the above may meet a bad page
 	again, err := r.transfer.server.Expire(now)
 	r.wake(again)

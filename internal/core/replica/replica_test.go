@@ -104,7 +104,7 @@ func TestAReadWaitsForWhatADivergedSignerMayHaveCommitted(t *testing.T) {
 	apply(2, vote, 0, 1, 2)
 
 	read := &call{view: func(time.Time, *treasury.Treasury) error { return nil }, done: func(error) {}}
-	r.running.answerer.ordered(start, &proposal{riders: []*call{read}}, 2, nil)
+	r.running.answerer.ordered(start, &proposal{controlCalls: []*call{read}}, 2, nil)
 	g := r.running.answerer.gates[0]
 	if g.fresh = order.Everyone(7); r.running.answerer.pass(start, g, false) {
 		t.Fatal("the read ran with three votes")

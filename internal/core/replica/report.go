@@ -14,7 +14,7 @@ type Report struct {
 	Stalls                   []Stall
 	Ready                    bool // see [Replica.Ready]
 	Signing, LedgerConnected bool
-	Witness                  bool
+	Intact                   bool
 	Round, Epoch             uint64
 	Latest                   []uint64  // by signer: the round of its latest block
 	Absent, Twins            order.Set // who is not keeping up; who signed two blocks in one round
@@ -26,7 +26,7 @@ type Report struct {
 
 // Report describes the replica as it is now.
 func (r *Replica) Report(now time.Time) Report {
-	report := Report{Latest: make([]uint64, r.cfg.Charter.Size()), Counts: r.counts, Witness: r.recovery.witness == Intact}
+	report := Report{Latest: make([]uint64, r.cfg.Charter.Size()), Counts: r.counts, Intact: r.recovery.integrity == Intact}
 	report.Stalls = r.mode().stalls(now)
 	r.mode().report(now, &report)
 	return report
@@ -66,8 +66,8 @@ func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 		return "recovering", fmt.Sprintf("waiting for the group to pass epoch %d", rc.settledBy)
 	case !d.mayServe(now):
 		return "recovering", "reading the ledger"
-	case d.lookout.lag.trailing:
-		return "catching-up", d.lookout.lag.detail(d.order.Next() - 1)
+	case d.monitor.lag.trailing:
+		return "catching-up", d.monitor.lag.detail(d.order.Next() - 1)
 	}
 	return "ready", ""
 }

@@ -39,7 +39,7 @@ type running struct {
 	recovery *recovery
 	transfer *transfer
 	repairer *repairer
-	lookout  *lookout
+	monitor  *monitor
 	syncing  *bool
 }
 
@@ -48,7 +48,7 @@ func (r *Replica) assemble(now time.Time, x *executor) *running {
 	c := r.cfg.Charter
 	s := &running{
 		executor: x, roster: cosign.NewRoster(c.Size()), intake: newIntake(c.Size()), traffic: new(traffic),
-		recovery: &r.recovery, transfer: &r.transfer, repairer: &r.repairer, lookout: &r.lookout, syncing: &r.syncing,
+		recovery: &r.recovery, transfer: &r.transfer, repairer: &r.repairer, monitor: &r.monitor, syncing: &r.syncing,
 	}
 	s.cosigner = cosign.New(cosign.Config{
 		Self: r.self, Size: c.Size(), Threshold: c.Threshold, Liars: c.Liars(), Workers: r.cfg.Workers, Owner: x.treasury.Payer,
@@ -58,7 +58,7 @@ func (r *Replica) assemble(now time.Time, x *executor) *running {
 	s.meter = &meter{
 		executor: x, cosigner: s.cosigner, roster: s.roster, follower: s.follower, traffic: s.traffic, movedAt: now, countedAt: now,
 	}
-	s.readiness = &readiness{executor: x, recovery: s.recovery, follower: s.follower, meter: s.meter, lookout: s.lookout}
+	s.readiness = &readiness{executor: x, recovery: s.recovery, follower: s.follower, meter: s.meter, monitor: s.monitor}
 	s.diagnosis = &diagnosis{readiness: s.readiness, cosigner: s.cosigner, transfer: s.transfer, repairer: s.repairer}
 
 	s.answerer = &answerer{executor: x, intake: s.intake, quorum: c.Quorum(), marks: make([]uint64, c.Size()), sureIn: make([]uint64, c.Size())}

@@ -20,7 +20,7 @@ func NeededHistory(state store.Reader) uint64 {
 // reviewSalvage settles what the store has left in doubt after damage, before anything else reads the disk.
 //
 // A suspect state is checked whole against its certificate. A signer whose logs have lost records may have
-// forgotten what it signed, so it is no witness until it is level again, like one that has just copied a state.
+// forgotten what it signed, so it is not intact until it is level again, like one that has just copied a state.
 func reviewSalvage(disk store.KV, p *Parser) error {
 	var batch store.Batch
 	forgot, err := disk.Get([]byte(store.KeyForgot))
@@ -28,7 +28,7 @@ func reviewSalvage(disk store.KV, p *Parser) error {
 		return err
 	}
 	if forgot != nil {
-		batch.Delete(keyWitness)
+		batch.Delete(keyIntegrity)
 		batch.Delete([]byte(store.KeyForgot))
 	}
 	suspect, err := disk.Get([]byte(store.KeySuspect))
@@ -67,7 +67,7 @@ func auditState(disk store.KV, p *Parser, batch *store.Batch) error {
 	id, _ := checkpoint.SegmentID(keyProgress)
 	damaged, err := checkpoint.Damaged(disk)
 	if stored, _ = disk.Get(keyProgress); stored == nil || damaged[id] != checkpoint.Unharmed {
-		batch.Delete(keyWitness)
+		batch.Delete(keyIntegrity)
 		return err
 	}
 	next := p.Group.ReadProgress(codec.NewReader(stored)).Next

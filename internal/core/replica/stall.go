@@ -69,12 +69,12 @@ func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 	switch {
 	case d.treasury.Rules().Paused:
 		stalls = append(stalls, Stall{Paused, "the operators have paused payouts"})
-	case len(stalls) == 0 && !d.lookout.paying(now) && d.lookout.held.exceeds(now, heldAfter): // coins come back by way of the ledger
+	case len(stalls) == 0 && !d.monitor.paying(now) && d.monitor.held.exceeds(now, heldAfter): // coins come back by way of the ledger
 		stalls = append(stalls, Stall{NoCoins, "the next request has to wait: " + d.treasury.Holdup()})
 	}
 	if d.treasury.Rules().Closed { // it then refuses nothing, however little it holds
 		stalls = append(stalls, Stall{Closed, "the group is closed for good, and admits no new request"})
-	} else if reason := d.lookout.shortfall.reason; reason != "" {
+	} else if reason := d.monitor.shortfall.reason; reason != "" {
 		stalls = append(stalls, Stall{NoFunds, reason})
 	}
 	return stalls
@@ -85,16 +85,16 @@ func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 func (d *diagnosis) ledgerStall(now time.Time) Stall {
 	c := d.cfg.Charter
 	obstacle, _ := d.cosigner.Obstacle(now)
-	unreached, rejecting := d.lookout.troubled(ledgerless), d.lookout.troubled(rebuffed)
-	unable := unreached | d.lookout.troubled(unready) | d.lookout.troubled(stopped) | d.lookout.missing(d.order)
+	unreached, rejecting := d.monitor.troubled(ledgerless), d.monitor.troubled(rebuffed)
+	unable := unreached | d.monitor.troubled(unready) | d.monitor.troubled(stopped) | d.monitor.missing(d.order)
 	switch {
 	case obstacle != nil && obstacle.Rejection != nil:
 		return Stall{Rejected, fmt.Sprintf("the ledger rejects transaction %s: %s", obstacle.TxID, obstacle.Rejection.Reason)}
 	case rejecting.Len() >= c.Vouchers():
 		return Stall{Rejected, "the ledger rejects the transactions that these signers submit: " + d.names(rejecting)}
-	case d.lookout.paying(now) && unreached.Has(d.self):
+	case d.monitor.paying(now) && unreached.Has(d.self):
 		return noLedgerHere
-	case d.lookout.paying(now):
+	case d.monitor.paying(now):
 	case unreached.Len() > max(c.Size()-c.Threshold, c.Liars()):
 		return Stall{NoLedger, "the ledger is out of reach of " + d.names(unreached)}
 	case unable.Len() > max(c.Size()-c.Threshold, c.Liars()):
@@ -104,7 +104,7 @@ func (d *diagnosis) ledgerStall(now time.Time) Stall {
 	case obstacle != nil && obstacle.Unsigned != 0:
 		return Stall{TooFewSigners, fmt.Sprintf("transaction %s needs %d signatures, and has no valid one from %s",
 			obstacle.TxID, c.Threshold, d.names(obstacle.Unsigned))}
-	case obstacle != nil && d.lookout.unshown.exceeds(now, unshownAfter):
+	case obstacle != nil && d.monitor.unshown.exceeds(now, unshownAfter):
 		return Stall{NoLedger, fmt.Sprintf("transaction %s is signed, and the ledger has neither shown nor rejected it", obstacle.TxID)}
 	}
 	return Stall{}
@@ -113,7 +113,7 @@ func (d *diagnosis) ledgerStall(now time.Time) Stall {
 // noQuorumReason is for a signer whose rounds stand still.
 func (d *diagnosis) noQuorumReason(now time.Time) string {
 	return fmt.Sprintf("nothing has been ordered for %s, which takes %d signers%s", d.meter.stalledFor(now).Round(time.Second),
-		d.cfg.Charter.Quorum(), d.absentees(d.lookout.unlinked|d.lookout.troubled(unready)|d.lookout.attendance.overdue(answering)))
+		d.cfg.Charter.Quorum(), d.absentees(d.monitor.unlinked|d.monitor.troubled(unready)|d.monitor.attendance.overdue(answering)))
 }
 
 // absentees says what is known to be wrong with each of some signers.
@@ -122,11 +122,11 @@ func (d *diagnosis) absentees(signers order.Set) (text string) {
 		who  order.Set
 		what string
 	}{
-		{d.lookout.unlinked, "not heard from"},
-		{d.lookout.attendance.overdue(answering), "not answering"},
-		{d.lookout.troubled(stopped), "halted"},
-		{d.lookout.troubled(unready), "recovering"},
-		{d.lookout.troubled(ledgerless), "without the ledger"},
+		{d.monitor.unlinked, "not heard from"},
+		{d.monitor.attendance.overdue(answering), "not answering"},
+		{d.monitor.troubled(stopped), "halted"},
+		{d.monitor.troubled(unready), "recovering"},
+		{d.monitor.troubled(ledgerless), "without the ledger"},
 	} {
 		if who := signers & kind.who; who != 0 {
 			text, signers = text+"; "+kind.what+": "+d.names(who), signers&^who

@@ -18,7 +18,7 @@ func serving(t *testing.T, g *chartertest.Group) *Replica {
 	r.FollowFrom()
 	r.Observe(start, ledger.Update{Current: true})
 	r.running.follow(start)
-	r.lookOut(start)
+	r.checkHealth(start)
 	if stalls := r.Stalls(start); stalls != nil {
 		t.Fatal(stalls)
 	}
@@ -29,10 +29,10 @@ func TestTwoLiarsCannotPlantAStall(t *testing.T) {
 	for first := range troubles {
 		for second := range troubles {
 			r := serving(t, group)
-			r.Receive(start, 1, Standing{Ask: true, Trouble: first})
-			r.Receive(start, 2, Standing{Ask: true, Trouble: second})
-			r.lookOut(start)
-			if stalls := r.Stalls(start.Add(time.Minute)); stalls != nil || r.running.intake.hasRiders() {
+			r.Receive(start, 1, PeerStatus{Ask: true, Trouble: first})
+			r.Receive(start, 2, PeerStatus{Ask: true, Trouble: second})
+			r.checkHealth(start)
+			if stalls := r.Stalls(start.Add(time.Minute)); stalls != nil || r.running.intake.hasControlCalls() {
 				t.Errorf("troubles %d and %d give %v", first, second, stalls)
 			}
 		}
@@ -43,7 +43,7 @@ func TestThreeSignersAreBelieved(t *testing.T) {
 	for trouble, want := range map[Trouble]Cause{unready: TooFewSigners, stopped: TooFewSigners, ledgerless: NoLedger, rebuffed: Rejected} {
 		r := serving(t, group)
 		for peer := 1; peer <= 3; peer++ {
-			r.Receive(start, peer, Standing{Ask: true, Trouble: trouble})
+			r.Receive(start, peer, PeerStatus{Ask: true, Trouble: trouble})
 		}
 		if stalls := r.Stalls(start); len(stalls) != 1 || stalls[0].Cause != want {
 			t.Errorf("trouble %d gives %v", trouble, stalls)
@@ -65,7 +65,7 @@ func TestAPlanThatWaitsForCoinsIsAStallOnlyIfItLasts(t *testing.T) {
 	if _, err := r.running.treasury.Apply(1, in); err != nil {
 		t.Fatal(err)
 	}
-	r.lookOut(start)
+	r.checkHealth(start)
 	early, late := r.Stalls(start.Add(heldAfter/2)), r.Stalls(start.Add(heldAfter))
 	if early != nil || len(late) != 1 || late[0].Cause != NoCoins {
 		t.Errorf("first %v, and then %v", early, late)

@@ -17,16 +17,16 @@ type stateless struct {
 	repairer *repairer
 }
 
-func (*stateless) admit(_ time.Time, c *call)                 { c.finish(errRecovering) }
-func (*stateless) unavailable(time.Time) *request.Error       { return errRecovering }
-func (*stateless) ready(time.Time) bool                       { return false }
-func (*stateless) orderedState(time.Time) *treasury.Treasury  { return nil }
-func (*stateless) receive(time.Time, int, Message)            {}
-func (*stateless) noteStanding(time.Time, int, Standing)      {}
-func (*stateless) followStanding(time.Time, int, Standing)    {}
-func (*stateless) checkHealth(time.Time) (Trouble, order.Set) { return unready, 0 }
-func (*stateless) farBehind() bool                            { return true }
-func (*stateless) wantsFeed() bool                            { return false }
+func (*stateless) admit(_ time.Time, c *call)                  { c.finish(errRecovering) }
+func (*stateless) unavailable(time.Time) *request.Error        { return errRecovering }
+func (*stateless) ready(time.Time) bool                        { return false }
+func (*stateless) orderedState(time.Time) *treasury.Treasury   { return nil }
+func (*stateless) receive(time.Time, int, Message)             {}
+func (*stateless) notePeerStatus(time.Time, int, PeerStatus)   {}
+func (*stateless) followPeerStatus(time.Time, int, PeerStatus) {}
+func (*stateless) checkHealth(time.Time) (Trouble, order.Set)  { return unready, 0 }
+func (*stateless) farBehind() bool                             { return true }
+func (*stateless) wantsFeed() bool                             { return false }
 
 func (s *stateless) stalls(time.Time) []Stall {
 	_, detail := s.phase()
@@ -47,7 +47,7 @@ func (s *stateless) phase() (phase, detail string) {
 	return "snapshot", "the disk is empty; waiting for a peer to offer its state"
 }
 
-func (s *stateless) describe(_ time.Time, _ int, own *Standing) {
+func (s *stateless) describe(_ time.Time, _ int, own *PeerStatus) {
 	if c, ok := s.repairer.certified(); ok {
 		own.Offers = c.Epoch + 1
 	}

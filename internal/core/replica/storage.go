@@ -21,7 +21,7 @@ const (
 )
 
 // storage keeps the disk up to date. The two logs are what makes an epoch durable. The state follows
-// at leisure, a checkpoint at a time, and is brought up to date from the logs at a restart.
+// in the background, a checkpoint at a time, and is brought up to date from the logs at a restart.
 //
 // Invariant: a checkpoint in the chain reaches the disk only with its certificate. So whatever happens
 // to this signer and the others, it can give a peer a state that the peer can check. Only damage takes

@@ -34,11 +34,11 @@ type transfer struct {
 }
 
 func newTransfer(e *env, cfg catchup.Config, certified func() catchup.Certified) transfer {
-	server, life := catchup.NewServer(cfg, e.disk, certified), e.cfg.Life
+	server, incarnation := catchup.NewServer(cfg, e.disk, certified), e.cfg.Incarnation
 	cfg.Speeds = make([]catchup.Speed, len(cfg.Group.Keys))
 	return transfer{
-		env: e, server: server, replayer: catchup.NewReplayer(cfg, life), copier: catchup.NewCopier(cfg, e.disk.State, life+1<<62),
-		certifier: certifier{id: life + 3<<61, replies: make([][]byte, len(cfg.Group.Keys))},
+		env: e, server: server, replayer: catchup.NewReplayer(cfg, incarnation), copier: catchup.NewCopier(cfg, e.disk.State, incarnation+1<<62),
+		certifier: certifier{id: incarnation + 3<<61, replies: make([][]byte, len(cfg.Group.Keys))},
 	}
 }
 
@@ -90,7 +90,7 @@ func (r *Replica) catchUp(now time.Time) {
 }
 
 // copyState works on a copy of a state that includes epoch next. The signer's own stays in use until
-// the copy is whole. A witness stays one: it keeps its blocks, and its state only moves forward.
+// the copy is whole. An intact signer stays so: it keeps its blocks, and its state only moves forward.
 func (r *Replica) copyState(now time.Time, next uint64, wanted bool) {
 	if r.err != nil {
 		return

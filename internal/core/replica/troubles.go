@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// repeatEvery is how often a signer exchanges standings with a peer while either seems to be in trouble.
+	// repeatEvery is how often a signer exchanges statuses with a peer while either seems to be in trouble.
 	repeatEvery = 2 * time.Second
 	// troubleLife is how long a peer's word of trouble counts without being repeated.
 	troubleLife = 3 * repeatEvery

@@ -22,13 +22,13 @@ const suspectAfter = time.Second
 // And if the ledger's hash at an applied position is not the one that was applied, the ledger has lost
 // its memory, and what was called confirmed may be undone.
 type vetter struct {
-	strangers  map[bitcoin.TxID]uint64 // unknown transactions seen in the mempool, and the barriers begun before
-	replanned  bool                    // templates were planned since strangers were last looked up
-	barriers   uint64                  // begun so far
-	barrier    *barrier                // the one under way
-	suspicious time.Time               // since when some spend has been unknown without a break
-	cleared    bool                    // some stream was vetted
-	unreached  spell                   // a stream is wanted, and none delivers
+	unknownSpends map[bitcoin.TxID]uint64 // seen in the mempool, and the barriers begun before
+	replanned     bool                    // templates were planned since these were last looked up
+	barriers      uint64                  // begun so far
+	barrier       *barrier                // the one under way
+	suspicious    time.Time               // since when some spend has been unknown without a break
+	cleared       bool                    // some stream was vetted
+	unreached     spell                   // a stream is wanted, and none delivers
 
 	awaited  ledger.Point // an applied point that the feed has yet to pass
 	compared uint64       // the last position that it did
@@ -82,7 +82,7 @@ func (f *follower) recheck(now time.Time) {
 // vet allows signing once no spend is unknown. It reports true if some stay so, and the caller must
 // then run a read barrier: see judge.
 func (f *follower) vet(now time.Time) bool {
-	if len(f.entries)+len(f.strangers) == 0 {
+	if len(f.entries)+len(f.unknownSpends) == 0 {
 		f.suspicious = time.Time{}
 		f.clear()
 		return false
@@ -114,9 +114,9 @@ func (f *follower) judge(now time.Time) {
 			unknown = append(unknown, e.Spends...)
 		}
 	}
-	// A stranger may have been confirmed, and forgotten, in an entry that has yet to come in here.
+	// An unknown spend may have been confirmed, and forgotten, in an entry that has yet to come in here.
 	caughtUp := f.point.Position >= f.treasury.Position()
-	for id, barriers := range f.strangers {
+	for id, barriers := range f.unknownSpends {
 		if barriers < f.barriers && caughtUp {
 			unknown = append(unknown, id)
 		}

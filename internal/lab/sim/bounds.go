@@ -39,7 +39,7 @@ func (p *process) checkTurn(out replica.Effects) {
 		switch m := w.parse(p.node, m.Data).(type) {
 		case replica.Fetch:
 			asked += len(m)
-		case replica.Standing:
+		case replica.PeerStatus:
 			p.checkTestimony(m)
 		}
 	}

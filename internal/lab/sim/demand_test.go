@@ -9,10 +9,10 @@ import (
 	"quorate/internal/core/request"
 )
 
-func newLeisurely(t *testing.T, dead int) *calm {
+func newWithLongIdleDelay(t *testing.T, dead int) *calm {
 	c := newCalm(t, 1, 100)
 	for i, n := range c.nodes {
-		n.process.replica.SetLeisure(replica.MaxLeisure)
+		n.process.replica.SetIdleDelay(replica.MaxIdleDelay)
 		if i >= len(c.nodes)-dead {
 			n.keptDown = true
 			n.kill()
@@ -24,9 +24,9 @@ func newLeisurely(t *testing.T, dead int) *calm {
 }
 
 // Three rounds order and sign a request, one gives its receipt, and one proves its confirmation.
-func TestALoneRequestWaitsForFiveRoundsAndTheRestFollowAtLeisure(t *testing.T) {
+func TestALoneRequestWaitsForFiveRoundsAndTheRestFollowAfterTheIdleDelay(t *testing.T) {
 	for _, dead := range []int{0, 2} {
-		c := newLeisurely(t, dead)
+		c := newWithLongIdleDelay(t, dead)
 		v, before := c.newRequest(), c.report(0).Round
 		v.amount = 50_000
 		c.submit([]*version{v}, slices.Values([]int{0}))
@@ -37,11 +37,11 @@ func TestALoneRequestWaitsForFiveRoundsAndTheRestFollowAtLeisure(t *testing.T) {
 				confirmed = err == nil && r[0].Proof.Source != nil
 			})
 		})
-		c.play(replica.MaxLeisure / 2)
+		c.play(replica.MaxIdleDelay / 2)
 		if rounds := c.report(0).Round - before; !confirmed || rounds != 5 {
 			t.Errorf("%d dead: confirmed %v after %d rounds (%v)", dead, confirmed, rounds, c.Err)
 		}
-		c.play(3 * replica.MaxLeisure)
+		c.play(3 * replica.MaxIdleDelay)
 		if s := c.nodes[0].process.replica.Treasury().Summary(); s.InFlight != 0 || s.Totals.Confirmed != 2 {
 			t.Errorf("%d dead: the order never caught up: %+v", dead, s)
 		}

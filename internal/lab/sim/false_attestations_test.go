@@ -21,7 +21,7 @@ func TestAnAcknowledgementWaitsForItsProof(t *testing.T) {
 		if b, ok := m.(*order.Block); ok && b.Author == unheard {
 			return nil
 		}
-		if s, ok := m.(replica.Standing); ok && s.Ask && from.member == unheard {
+		if s, ok := m.(replica.PeerStatus); ok && s.Ask && from.member == unheard {
 			return nil
 		}
 		return m

@@ -18,7 +18,7 @@ func TestSlicesThatAPeerCouldNotSignAreNotHeldAgainstIt(t *testing.T) {
 		},
 		"recovering": func(p *process, now time.Time, away bool) {
 			if away {
-				p.replica.Receive(now, idler, replica.Standing{Ask: true, Trouble: 1}) // not ready
+				p.replica.Receive(now, idler, replica.PeerStatus{Ask: true, Trouble: 1}) // not ready
 			}
 		},
 	} {

@@ -234,7 +234,7 @@ func (w *world) describe() string {
 		}
 		r := n.process.replica.Report(n.clock())
 		fmt.Fprintf(&b, "  %v: %s (%s), epoch %d, round %d, holds %v, witness %v, signing %v, %d unsigned", n, r.Phase, r.Detail,
-			r.Epoch, r.Round, r.Latest, r.Witness, r.Signing, r.Unsigned)
+			r.Epoch, r.Round, r.Latest, r.Intact, r.Signing, r.Unsigned)
 		if t := n.process.replica.Treasury(); t != nil {
 			s := t.Summary()
 			fmt.Fprintf(&b, ", position %d, %d waiting, %d in flight, busy %v", s.Position, s.Waiting, s.InFlight, t.Busy())

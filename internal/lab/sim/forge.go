@@ -53,7 +53,7 @@ func (l *liar) version(b *order.Block, favoured bool, size int) *order.Block {
 func (l *liar) forge(genuine *order.Block, camp, size int) *order.Block {
 	w := l.w
 	c, p := *genuine.Content.(*replica.Content), *payload(genuine)
-	c.Life, c.Payload = c.Life+uint64(camp), &p
+	c.Incarnation, c.Payload = c.Incarnation+uint64(camp), &p
 	l.falsify(&c)
 	stolen := w.oneIn(8) && l.tells(forgeries)
 	if stolen {

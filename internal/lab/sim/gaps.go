@@ -100,9 +100,9 @@ func blocksWholeAmong(signers []*process) bool {
 }
 
 // checkTestimony checks that a witness which has lost blocks claims no less than its own blocks rest on.
-func (p *process) checkTestimony(s replica.Standing) {
+func (p *process) checkTestimony(s replica.PeerStatus) {
 	w := p.w
-	if len(w.lost[p.index].all) == 0 || s.Witness == replica.NoWitness || w.check.restored {
+	if len(w.lost[p.index].all) == 0 || s.Integrity == replica.NotIntact || w.check.restored {
 		return
 	}
 	for round := s.Frontier.Level() + 1; round <= w.check.top; round++ {

@@ -44,7 +44,7 @@ func TestALostWordOfRecoveryLeavesNoStall(t *testing.T) {
 	for _, load := range []time.Duration{0, 500 * time.Millisecond} {
 		c := newCalm(t, 1, 100)
 		c.setScript(func(from *node, to int, m replica.Message) replica.Message {
-			if s, ok := m.(replica.Standing); ok && to == 0 && from.member >= 4 && s.Trouble == 0 {
+			if s, ok := m.(replica.PeerStatus); ok && to == 0 && from.member >= 4 && s.Trouble == 0 {
 				return nil
 			}
 			return m

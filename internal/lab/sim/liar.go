@@ -160,7 +160,7 @@ func (l *liar) send(out replica.Outgoing) {
 			return
 		}
 		out.Data = l.version(m, l.favoured.Has(out.Peer), 0).Bytes
-	case replica.Standing:
+	case replica.PeerStatus:
 		out.Data = replica.Encode(l.standing(m))
 	case replica.Notice:
 		if l.means(falseAttestations) {
@@ -183,13 +183,13 @@ func (l *liar) send(out replica.Outgoing) {
 	w.post(l.node, out)
 }
 
-func (l *liar) standing(s replica.Standing) replica.Standing {
+func (l *liar) standing(s replica.PeerStatus) replica.PeerStatus {
 	w := l.w
 	if l.tells(falseStanding) {
 		far := s.Frontier.Top + pick[uint64](w, 1, 3, 100, 1<<40)
-		s.Witness, s.Yours = pick(w, replica.Intact, replica.Intact, replica.Provisional, replica.NoWitness), pick(w, 0, far)
+		s.Integrity, s.Yours = pick(w, replica.Intact, replica.Intact, replica.Provisional, replica.NotIntact), pick(w, 0, far)
 		s.Frontier = pick(w, order.Frontier{}, order.Frontier{Next: far, Top: far}, s.Frontier)
-		s.Offers, s.Life = pick(w, s.Offers, 0, far), pick(w, s.Life, s.Life, w.rng.Uint64())
+		s.Offers, s.Incarnation = pick(w, s.Offers, 0, far), pick(w, s.Incarnation, s.Incarnation, w.rng.Uint64())
 	}
 	if l.means(stonewalls) {
 		s.Offers += l.lure

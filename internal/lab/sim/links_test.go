@@ -41,7 +41,7 @@ func TestAnIdleGroupTestsItsQuorumOnlyWhenLinksLeaveNone(t *testing.T) {
 	}
 	questions := 0
 	c.setScript(func(from *node, member int, m replica.Message) replica.Message {
-		if s, ok := m.(replica.Standing); ok && s.Ask && from.member == 0 && member == 1 {
+		if s, ok := m.(replica.PeerStatus); ok && s.Ask && from.member == 0 && member == 1 {
 			questions++
 		}
 		return m

@@ -28,13 +28,13 @@ func TestASignerDoesNotSignAgainARoundThatDamageHasTaken(t *testing.T) {
 	heal()
 	n.start()
 	c.play(2 * time.Second)
-	if r := c.report(0); r.Witness || r.Phase != "recovering" || c.Err != nil {
-		t.Fatalf("it is %s (%s), and a witness: %v (error: %v)", r.Phase, r.Detail, r.Witness, c.Err)
+	if r := c.report(0); r.Intact || r.Phase != "recovering" || c.Err != nil {
+		t.Fatalf("it is %s (%s), and a witness: %v (error: %v)", r.Phase, r.Detail, r.Intact, c.Err)
 	}
 	c.nodes[5].start()
 	c.payEverything()
 	c.play(time.Second)
-	if r := c.report(0); !r.Witness || !r.Ready || c.Err != nil {
+	if r := c.report(0); !r.Intact || !r.Ready || c.Err != nil {
 		t.Errorf("with a sixth signer it is %s (%s) (error: %v)", r.Phase, r.Detail, c.Err)
 	}
 }

@@ -30,13 +30,13 @@ func (s *lostDisks) arrives(from, to int, m replica.Message) bool {
 	b, isBlock := m.(*order.Block)
 	switch {
 	case !isBlock:
-		_, isStanding := m.(replica.Standing)
-		return from >= 2 || s.near(to) || !isStanding && !s.rest.Has(to)
+		_, isStatus := m.(replica.PeerStatus)
+		return from >= 2 || s.near(to) || !isStatus && !s.rest.Has(to)
 	case b.Round == s.round && b.Author == 0: // too late for 5 and 6 to support it
 		return to < 5 || s.rounds[s.round+1][to] != nil
 	case b.Round <= s.round:
 		return true
-	case s.rest.Has(b.Author) && b.Content.(*replica.Content).Life == s.nodes[b.Author].process.life:
+	case s.rest.Has(b.Author) && b.Content.(*replica.Content).Incarnation == s.nodes[b.Author].process.life:
 		return s.rest.Has(to)
 	case b.Round == s.round+1:
 		return b.Author >= 2 || s.near(to) || s.early && !s.rest.Has(to)

@@ -100,14 +100,14 @@ func (n *node) start() {
 	p.handle(func(now time.Time) {
 		var err error
 		p.replica, err = replica.Open(now, replica.Config{
-			Charter: w.group.Charter, Identity: w.group.Keys[n.member].Identity, Life: p.life,
+			Charter: w.group.Charter, Identity: w.group.Keys[n.member].Identity, Incarnation: p.life,
 			Workers: 1, Limits: w.limits, Log: slog.New(slog.DiscardHandler),
 		}, disk)
 		if err != nil {
 			p.stopped(err)
 			return
 		}
-		p.replica.SetLeisure(w.leisure)
+		p.replica.SetIdleDelay(w.idleDelay)
 		if w.speedsUp() {
 			p.replica.SetSpeedup(float64(1 + p.life%replica.MaxSpeedup))
 		}
@@ -287,7 +287,7 @@ func (p *process) sendAll(messages []replica.Outgoing) {
 			p.liar.send(m)
 			continue
 		}
-		if b, ok := p.w.post(p.node, m).(*order.Block); ok && b.Content.(*replica.Content).Life == p.life {
+		if b, ok := p.w.post(p.node, m).(*order.Block); ok && b.Content.(*replica.Content).Incarnation == p.life {
 			p.w.madeBlock(p.node, b)
 		}
 	}

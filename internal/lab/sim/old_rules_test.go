@@ -63,9 +63,9 @@ func TestLiarsCannotKeepLaggardsOutUnderRules1(t *testing.T) {
 		}
 	}
 	c.setScript(func(from *node, _ int, m replica.Message) replica.Message {
-		standing, isStanding := m.(replica.Standing)
-		if from.liar != nil && isStanding {
-			return replica.Standing{Question: standing.Question, Life: standing.Life, Witness: replica.Intact}
+		standing, isStatus := m.(replica.PeerStatus)
+		if from.liar != nil && isStatus {
+			return replica.PeerStatus{Question: standing.Question, Incarnation: standing.Incarnation, Integrity: replica.Intact}
 		} else if from.liar != nil {
 			return nil
 		}

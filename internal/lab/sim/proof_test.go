@@ -51,7 +51,7 @@ func TestReplayedHistoryCanBeProvedAfterARestart(t *testing.T) {
 	c.play(time.Second)
 	var offers uint64
 	c.setScript(func(from *node, to int, m replica.Message) replica.Message {
-		if s, ok := m.(replica.Standing); ok && from.member == 0 {
+		if s, ok := m.(replica.PeerStatus); ok && from.member == 0 {
 			offers = s.Offers
 		}
 		if _, block := m.(*order.Block); block && to == 0 {

@@ -90,7 +90,7 @@ func (l *liar) flood(victims order.Set) {
 	w, last := l.w, l.latest
 	seal := func(round uint64, life int, parents []order.Ref, baits *place) *order.Block {
 		c, p := *last.Content.(*replica.Content), *payload(last)
-		c.Life, c.Payload, p.Batches = c.Life+uint64(life), &p, nil
+		c.Incarnation, c.Payload, p.Batches = c.Incarnation+uint64(life), &p, nil
 		l.pad(&c, l.largest())
 		b := &order.Block{Ref: order.Ref{Round: round, Author: l.member}, Parents: parents, Attested: last.Attested, Payload: c.Append(nil)}
 		w.parser.Group.Seal(b, l.key())
@@ -147,5 +147,5 @@ func (l *liar) question(kind int) replica.Message {
 	case 4:
 		return replica.Evidence(append(slices.Clone(l.latest.Parents), order.Ref{Round: round, Author: l.member}))
 	}
-	return replica.Standing{Ask: true, Life: w.rng.Uint64(), Witness: replica.Intact, Yours: round, Offers: round}
+	return replica.PeerStatus{Ask: true, Incarnation: w.rng.Uint64(), Integrity: replica.Intact, Yours: round, Offers: round}
 }

@@ -47,14 +47,14 @@ type world struct {
 	agenda agenda
 	events int
 
-	group    *chartertest.Group
-	parser   *replica.Parser
-	verifier *receipt.Verifier
-	limits   replica.Limits
-	signTime time.Duration // what a template costs a signer; zero in the seeded runs
-	leisure  time.Duration // zero outside the seeded runs, whose scripts count on a load making many epochs
-	shrink   int           // how often the limits on bytes are halved
-	nodes    []*node       // by member, and then the liars' second copies
+	group     *chartertest.Group
+	parser    *replica.Parser
+	verifier  *receipt.Verifier
+	limits    replica.Limits
+	signTime  time.Duration // what a template costs a signer; zero in the seeded runs
+	idleDelay time.Duration // zero outside the seeded runs, whose scripts count on a load making many epochs
+	shrink    int           // how often the limits on bytes are halved
+	nodes     []*node       // by member, and then the liars' second copies
 
 	net        network
 	ledger     *chain
@@ -80,7 +80,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		}
 		result = w.Result
 	}()
-	w.leisure = []time.Duration{0, replica.MinLeisure, replica.MaxLeisure}[seed/3%3]
+	w.idleDelay = []time.Duration{0, replica.MinIdleDelay, replica.MaxIdleDelay}[seed/3%3]
 	w.shares = seed%4 == 3 || w.closesOnThief()
 	w.build()
 	if w.oneIn(10) && !w.closes() {

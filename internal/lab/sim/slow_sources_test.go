@@ -215,7 +215,7 @@ func TestALiarCannotMakeASignerThatKeepsUpCopyTheState(t *testing.T) {
 			return m
 		}
 		switch m := m.(type) {
-		case replica.Standing:
+		case replica.PeerStatus:
 			m.Offers = 1 << 40
 			return m
 		case catchup.Reply:

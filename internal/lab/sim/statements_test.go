@@ -21,7 +21,7 @@ func TestStatementsFromAnotherCharterContradictNobody(t *testing.T) {
 		for member := range 4 {
 			s := &receipt.Statement{Member: member, Heads: receipt.Heads{{Height: epoch, Hash: receipt.Hash{1}}}}
 			copy(s.Signature[:], ed25519.Sign(c.group.Keys[member].Identity, s.Message(c.group.Charter.Address())))
-			m, err := c.parser.Parse(replica.Encode(replica.Standing{Statement: s}))
+			m, err := c.parser.Parse(replica.Encode(replica.PeerStatus{Statement: s}))
 			must(err)
 			p.handle(func(now time.Time) { p.replica.Receive(now, liar, m) })
 		}

@@ -13,15 +13,15 @@ import (
 // Two of five have diverged, so the order goes on with too few sound signers for a certificate. The
 // laggard can get no history, and until it attests, nothing tells the two that they are wrong.
 func TestALaggardFetchesALongGapThatHasNoCertificate(t *testing.T) {
-	fetchUncertifiedGap(t, func(*replica.Standing) {})
+	fetchUncertifiedGap(t, func(*replica.PeerStatus) {})
 }
 
 func TestAFalseOfferOfHistoryKeepsNoLaggardFromFetchingBlocks(t *testing.T) {
-	fetchUncertifiedGap(t, func(s *replica.Standing) { s.Offers = 1 << 30 })
+	fetchUncertifiedGap(t, func(s *replica.PeerStatus) { s.Offers = 1 << 30 })
 }
 
 // fetchUncertifiedGap edits the standings of one of the two.
-func fetchUncertifiedGap(t *testing.T, edit func(*replica.Standing)) {
+func fetchUncertifiedGap(t *testing.T, edit func(*replica.PeerStatus)) {
 	w := newThreeOfFive()
 	laggard := w.nodes[0]
 	laggard.keptDown = true
@@ -37,7 +37,7 @@ func fetchUncertifiedGap(t *testing.T, edit func(*replica.Standing)) {
 	laggard.start()
 	learnt := w.now + time.Second
 	w.net.script = func(from *node, to int, m replica.Message) replica.Message {
-		if s, ok := m.(replica.Standing); ok && from.member == 1 && from.diverged {
+		if s, ok := m.(replica.PeerStatus); ok && from.member == 1 && from.diverged {
 			edit(&s)
 			return s
 		}

@@ -78,7 +78,7 @@ func (l *loop) describe(now time.Time) Health {
 	r := l.replica.Report(now)
 	h := Health{
 		Member: l.self, Phase: r.Phase, Detail: r.Detail, Stalls: r.Stalls,
-		Ready: r.Ready, Signing: r.Signing, LedgerConnected: r.LedgerConnected, Witness: r.Witness,
+		Ready: r.Ready, Signing: r.Signing, LedgerConnected: r.LedgerConnected, Witness: r.Intact,
 		Round: r.Round, Epoch: r.Epoch, Queued: r.Queued, Unsigned: r.Unsigned,
 		Signatures: r.Signatures, Widened: r.Widened, Disk: l.replica.Upkeep(),
 		Waits: map[string]time.Duration{

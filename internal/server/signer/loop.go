@@ -42,7 +42,7 @@ func newLoop(s *Signer) (*loop, error) {
 	fingerprint := s.cfg.Charter.Fingerprint()
 	filters := s.cfg.Filters.NewCache(store.DiskDir(s.cfg.Dir), fingerprint[:], folder.State, s.cfg.Log)
 	r, err := replica.Open(time.Now(), replica.Config{
-		Charter: s.cfg.Charter, Identity: s.cfg.Keys.Identity, Life: rand.Uint64(),
+		Charter: s.cfg.Charter, Identity: s.cfg.Keys.Identity, Incarnation: rand.Uint64(),
 		Workers: runtime.NumCPU(), Limits: replica.DefaultLimits(), Filters: filters, Log: s.cfg.Log,
 	}, folder.Disk)
 	if err != nil {
@@ -96,7 +96,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		l.silent.Store(uint32(out.Silent))
 		l.send(out.Send)
 		if out.Rounds > 0 {
-			l.replica.SetLeisure(rounds.add(now, out.Rounds, runtime.NumCPU()))
+			l.replica.SetIdleDelay(rounds.add(now, out.Rounds, runtime.NumCPU()))
 			l.replica.SetSpeedup(processGovernor().speedup(now))
 		}
 		l.startJobs(out)

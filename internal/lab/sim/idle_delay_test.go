@@ -10,14 +10,14 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// prompt is far more than a few rounds and a block of the ledger take, and well short of one leisure.
-const prompt = replica.MaxLeisure / 4
+// prompt is far more than a few rounds and a block of the ledger take, and well short of one idle delay.
+const prompt = replica.MaxIdleDelay / 4
 
-// newUnhurried is a calm group with the longest leisure.
+// newUnhurried is a calm group with the longest idle delay.
 func newUnhurried(t *testing.T, coins int, edits ...func(*charter.Charter)) *calm {
 	c := newCalm(t, 1, coins, edits...)
 	for _, n := range c.nodes {
-		n.process.replica.SetLeisure(replica.MaxLeisure)
+		n.process.replica.SetIdleDelay(replica.MaxIdleDelay)
 	}
 	c.pay()
 	c.play(5 * time.Second)
@@ -54,7 +54,7 @@ func (c *calm) checkPrompt(what string, took time.Duration) {
 	}
 }
 
-func TestNoWaitIsLeftToTheLeisure(t *testing.T) {
+func TestNoWaitIsLeftToTheIdleDelay(t *testing.T) {
 	for _, down := range [][]int{nil, {5, 6}} {
 		for _, want := range []request.Status{request.Committed, request.Submitted, request.Confirmed} {
 			c := newUnhurried(t, 100)
@@ -69,7 +69,7 @@ func TestNoWaitIsLeftToTheLeisure(t *testing.T) {
 	}
 }
 
-func TestAChainOfPaymentsFromOneCoinIsNotLeftToTheLeisure(t *testing.T) {
+func TestAChainOfPaymentsFromOneCoinIsNotLeftToTheIdleDelay(t *testing.T) {
 	c := newUnhurried(t, 1)
 	c.ledger.interval = time.Hour
 	for amount := bitcoin.Amount(5e7); amount > 1e6; amount /= 2 {
@@ -77,7 +77,7 @@ func TestAChainOfPaymentsFromOneCoinIsNotLeftToTheLeisure(t *testing.T) {
 	}
 }
 
-func TestRefusalsAndNewFundsAreNotLeftToTheLeisure(t *testing.T) {
+func TestRefusalsAndNewFundsAreNotLeftToTheIdleDelay(t *testing.T) {
 	c := newUnhurried(t, 1)
 	c.checkPrompt("a refusal", c.timeUntil(request.Refused, 5e8))
 	c.ledger.deposit(c.mint(1, 1e9, 1e9))
@@ -88,7 +88,7 @@ func TestRefusalsAndNewFundsAreNotLeftToTheLeisure(t *testing.T) {
 	}
 }
 
-func TestReadsAreNotLeftToTheLeisure(t *testing.T) {
+func TestReadsAreNotLeftToTheIdleDelay(t *testing.T) {
 	c := newUnhurried(t, 100)
 	c.timeUntil(request.Confirmed, 50_000)
 	for i, n := range c.nodes {
@@ -101,19 +101,19 @@ func TestReadsAreNotLeftToTheLeisure(t *testing.T) {
 	}
 }
 
-func TestSharedPaymentsAreNotLeftToTheLeisure(t *testing.T) {
+func TestSharedPaymentsAreNotLeftToTheIdleDelay(t *testing.T) {
 	const wait = 100 * time.Millisecond
 	c := newCalm(t, 1, 100, func(c *charter.Charter) { c.Policy.ShareUpTo, c.Policy.ShareWait = 5, wait })
 	c.check.shareUpTo = 5
 	for _, n := range c.nodes {
-		n.process.replica.SetLeisure(replica.MaxLeisure)
+		n.process.replica.SetIdleDelay(replica.MaxIdleDelay)
 	}
 	for range 3 {
 		c.checkPrompt("a lone request, beyond its wait", c.timeUntil(request.Confirmed, 50_000)-wait)
 	}
 }
 
-func TestAPauseIsNotLeftToTheLeisure(t *testing.T) {
+func TestAPauseIsNotLeftToTheIdleDelay(t *testing.T) {
 	c := newUnhurried(t, 100)
 	start := c.now
 	c.changeRules(charter.Pause)

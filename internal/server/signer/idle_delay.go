@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// busyRounds a second, for each core, call for the longest leisure. It falls with the square of the
+	// busyRounds a second, for each core, call for the longest idle delay. It falls with the square of the
 	// rate, so that one group's own burst of rounds delays its events little.
 	busyRounds = 320
 	// countFor is short, or a process that was idle would be swamped by such rounds when load begins.
@@ -21,21 +21,21 @@ var rounds roundCount
 // roundCount spaces out the rounds that nobody waits for, the more the busier the process is. Hundreds
 // of quiet groups would otherwise spend most of a core on them.
 type roundCount struct {
-	mu      sync.Mutex
-	count   int
-	since   time.Time
-	leisure time.Duration
+	mu        sync.Mutex
+	count     int
+	since     time.Time
+	idleDelay time.Duration
 }
 
-// add counts rounds, and returns the leisure that the latest rate calls for.
+// add counts rounds, and returns the idle delay that the latest rate calls for.
 func (c *roundCount) add(now time.Time, n, cores int) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.count += n
 	if elapsed := now.Sub(c.since); elapsed >= countFor {
 		busy := float64(c.count) / elapsed.Seconds() / float64(cores) / busyRounds
-		c.leisure = time.Duration(busy * busy * float64(replica.MaxLeisure))
+		c.idleDelay = time.Duration(busy * busy * float64(replica.MaxIdleDelay))
 		c.count, c.since = 0, now
 	}
-	return min(max(c.leisure, replica.MinLeisure), replica.MaxLeisure)
+	return min(max(c.idleDelay, replica.MinIdleDelay), replica.MaxIdleDelay)
 }

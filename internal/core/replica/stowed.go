@@ -7,11 +7,11 @@ import (
 	"quorate/internal/core/order"
 )
 
-// The cellar holds the blocks that the order has stowed, under these keys. Nothing in it outlasts a start:
+// The blocks that the order has stowed are under these keys. None of them outlasts a start:
 // the accepted ones are in the log as well.
-const cellarPrefix, cellarEnd = "\x00replica/cellar/", "\x00replica/cellar0"
+const stowedPrefix, stowedEnd = "\x00replica/cellar/", "\x00replica/cellar0"
 
-func cellarKey(key uint64) []byte { return binary.BigEndian.AppendUint64([]byte(cellarPrefix), key) }
+func stowedKey(key uint64) []byte { return binary.BigEndian.AppendUint64([]byte(stowedPrefix), key) }
 
 // stowedBlocks keeps on the disk the blocks that the order has no memory for.
 type stowedBlocks struct {
@@ -21,13 +21,13 @@ type stowedBlocks struct {
 
 func (s *stowedBlocks) clear() bool {
 	var batch store.Batch
-	batch.DeleteRange([]byte(cellarPrefix), []byte(cellarEnd))
+	batch.DeleteRange([]byte(stowedPrefix), []byte(stowedEnd))
 	return s.ok(s.disk.State.Write(&batch))
 }
 
 func (s *stowedBlocks) stow() {
 	for _, b := range s.order.Stowing() {
-		s.set(cellarKey(b.Key), b.Bytes)
+		s.set(stowedKey(b.Key), b.Bytes)
 	}
 }
 
@@ -36,7 +36,7 @@ func (s *stowedBlocks) tidy() {
 	s.stow()
 	var batch store.Batch
 	for _, key := range s.order.Unstowed() {
-		batch.Delete(cellarKey(key))
+		batch.Delete(stowedKey(key))
 	}
 	if batch.Len() > 0 && s.err == nil {
 		s.ok(s.disk.State.Write(&batch))
@@ -49,11 +49,11 @@ func (s *stowedBlocks) whole(b *order.Block) (*order.Block, bool) {
 		return b, s.err == nil
 	}
 	s.stow()
-	whole, err := s.parser.decodeBlock(s.get(cellarKey(b.Stowed)))
+	whole, err := s.parser.decodeBlock(s.get(stowedKey(b.Stowed)))
 	if !s.ok(corrupt("a stowed block", err)) {
 		return nil, false
 	}
-	assert(whole.Ref == b.Ref, "a key of the cellar is used once")
+	assert(whole.Ref == b.Ref, "a stowed block's key is used once")
 	return whole, true
 }
 

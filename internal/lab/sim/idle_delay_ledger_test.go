@@ -8,7 +8,7 @@ import (
 )
 
 // Only the peers see the ledger, and nobody waits at those.
-func TestAWaitAtASignerWithoutTheLedgerIsNotLeftToTheLeisure(t *testing.T) {
+func TestAWaitAtASignerWithoutTheLedgerIsNotLeftToTheIdleDelay(t *testing.T) {
 	for _, want := range []request.Status{request.Submitted, request.Confirmed} {
 		c := newUnhurried(t, 100)
 		c.nodes[0].process.replica.LedgerLost(errLedger)
@@ -22,7 +22,7 @@ func TestAWaitAtASignerWithoutTheLedgerIsNotLeftToTheLeisure(t *testing.T) {
 }
 
 // The signer that is asked sees the transaction a few rounds before its peers do.
-func TestAWaitAtTheSignerNearestTheLedgerIsNotLeftToTheLeisure(t *testing.T) {
+func TestAWaitAtTheSignerNearestTheLedgerIsNotLeftToTheIdleDelay(t *testing.T) {
 	c := newUnhurried(t, 100)
 	c.ledger.interval = time.Hour
 	for _, n := range c.nodes[1:] {

@@ -21,17 +21,17 @@ const (
 	strandedAfter = 30 * time.Second
 )
 
-// lookout gathers the facts from which stall.go gives reasons.
+// monitor gathers the facts from which stall.go gives reasons.
 //
-// An idle group runs no rounds, so it would never find out that it can't. When links and standings
+// An idle group runs no rounds, so it would never find out that it can't. When links and peer statuses
 // leave less than a quorum, the signer therefore tests the group with a read. Only that decides: the
 // order goes around cut links.
-type lookout struct {
+type monitor struct {
 	*env
 	unlinked order.Set // who can't be heard directly
 	trouble  Trouble   // the signer's own
 	board    troubleBoard
-	askedAt  time.Time // when standings were last repeated
+	askedAt  time.Time // when peer statuses were last repeated
 	probedAt time.Time // the last probe that attendance knows of
 
 	attendance attendance
@@ -72,28 +72,28 @@ func (s spell) exceeds(now time.Time, d time.Duration) bool {
 
 // Unlinked takes the peers whose links are down or silent, whenever that changes.
 func (r *Replica) Unlinked(peers order.Set) {
-	r.lookout.unlinked = peers & r.peers
+	r.monitor.unlinked = peers & r.peers
 }
 
 // isolated reports whether the signer has links to less than a quorum.
-func (l *lookout) isolated() bool { return !l.leavesQuorum(l.unlinked) }
+func (l *monitor) isolated() bool { return !l.leavesQuorum(l.unlinked) }
 
 // troubled returns the signers, this one included, whose last word was t.
-func (l *lookout) troubled(t Trouble) order.Set { return l.board.signers[t] }
+func (l *monitor) troubled(t Trouble) order.Set { return l.board.signers[t] }
 
 // hear takes what a peer's message shows of it.
-func (l *lookout) hear(now time.Time, from int, m Message) {
+func (l *monitor) hear(now time.Time, from int, m Message) {
 	l.attendance.peers[from].unanswered = false
 	switch m := m.(type) {
 	case *order.Block:
 		l.lag.hearBlock(m)
-	case Standing:
+	case PeerStatus:
 		l.board.post(now, from, m.Trouble)
 	}
 }
 
 // missing returns the unlinked peers that have made no block since the last test of the quorum began.
-func (l *lookout) missing(o *order.Orderer) (peers order.Set) {
+func (l *monitor) missing(o *order.Orderer) (peers order.Set) {
 	for peer := range (l.unlinked & l.tested).All() {
 		if o.Latest(peer) <= l.testedTop {
 			peers = peers.With(peer)
@@ -102,17 +102,17 @@ func (l *lookout) missing(o *order.Orderer) (peers order.Set) {
 	return peers
 }
 
-// lookOut brings the facts up to date, and has the peers repeat those that rest on their word.
-func (r *Replica) lookOut(now time.Time) {
-	r.lookout.board.expire(now)
+// checkHealth brings the facts up to date, and has the peers repeat those that rest on their word.
+func (r *Replica) checkHealth(now time.Time) {
+	r.monitor.board.expire(now)
 	trouble, doubted := r.mode().checkHealth(now)
-	for peer := range r.lookout.announce(now, trouble, doubted).All() {
+	for peer := range r.monitor.announce(now, trouble, doubted).All() {
 		r.Connected(now, peer)
 	}
 }
 
-// announce takes the signer's own trouble and the peers in doubt, and returns whom to ask for a standing now.
-func (l *lookout) announce(now time.Time, trouble Trouble, doubted order.Set) order.Set {
+// announce takes the signer's own trouble and the peers in doubt, and returns whom to ask for a status now.
+func (l *monitor) announce(now time.Time, trouble Trouble, doubted order.Set) order.Set {
 	changed := trouble != l.trouble
 	l.trouble = trouble
 	l.board.post(now, l.self, trouble)
@@ -133,7 +133,7 @@ func (l *lookout) announce(now time.Time, trouble Trouble, doubted order.Set) or
 }
 
 // noteObstacle times what holds up the oldest template, and returns when that may next become a stall.
-func (l *lookout) noteObstacle(now time.Time, o *cosign.Obstacle) (again time.Time) {
+func (l *monitor) noteObstacle(now time.Time, o *cosign.Obstacle) (again time.Time) {
 	if o == nil || o.TxID != l.blocker {
 		l.blocked, l.unshown = spell{}, spell{}
 	}
@@ -152,6 +152,6 @@ func (l *lookout) noteObstacle(now time.Time, o *cosign.Obstacle) (again time.Ti
 }
 
 // paying reports whether payments are reaching the ledger. If so they may be slow, but are not stalled.
-func (l *lookout) paying(now time.Time) bool {
+func (l *monitor) paying(now time.Time) bool {
 	return now.Sub(l.paidAt) < stillAfter && !l.blocked.exceeds(now, strandedAfter)
 }
