@@ -114,7 +114,11 @@ func (a *answerer) take(calls []*call, epoch uint64) {
 	}
 }
 
-func (a *answerer) hold(c *call) { a.held = append(a.held, heldCall{c, a.treasury.Vote().Epoch}) }
+func (a *answerer) hold(c *call) {
+	epoch := a.treasury.Vote().Epoch
+	assert(len(a.held) == 0 || a.held[len(a.held)-1].epoch <= epoch, "calls are held by ascending epoch")
+	a.held = append(a.held, heldCall{c, epoch})
+}
 
 // awaitsBlocks reports whether a gate could use further blocks.
 func (a *answerer) awaitsBlocks() bool {

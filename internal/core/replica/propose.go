@@ -33,6 +33,7 @@ func (r *running) propose(now time.Time) bool {
 	if r.proposer.forecast(); r.err != nil {
 		return false
 	}
+	assert(r.recovery.gaps == nil && r.recovery.integrity != NotIntact, "a signer makes no block until it has made up for what it lost")
 	p, c := r.proposer.fill(now)
 	urgent := len(p.batches)+len(p.controlCalls) > 0 || p.news.view || r.demand.endsGathering(now)
 	b := r.order.Propose(now, r.proposer.heads().Append(nil), c.Append(nil), c, urgent)

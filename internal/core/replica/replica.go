@@ -48,6 +48,7 @@ func (r *Replica) mode() mode {
 
 // dropState lets go of all that rests on the state in memory. The open calls must have been failed.
 func (r *Replica) dropState() {
+	assert(r.running == nil || len(r.running.calls.open) == 0, "no call outlives its state")
 	r.running, r.recovery.stage, r.transfer.fetched = nil, empty, catchup.History{}
 }
 
