@@ -16,12 +16,12 @@ const (
 	rotation    = 40 * time.Millisecond // signers whose scores are closer than this take turns
 	// nearEnough is how much further from the ledger than the nearest signer a collector may be.
 	nearEnough = 15 * time.Millisecond
-	// MaxClaim is the longest time that a [Claim] can hold.
-	MaxClaim = 10 * time.Second
+	// MaxReported is the longest time that a [LoadReport] can hold.
+	MaxReported = 10 * time.Second
 )
 
-// Claim is what a signer says of itself in its blocks. A false one wins it work, or spares it some.
-type Claim struct {
+// LoadReport is what a signer says of itself in its blocks. A false one wins it work, or spares it some.
+type LoadReport struct {
 	Backlog  time.Duration // how far behind it is with signing
 	Distance time.Duration // its round trip to the ledger; zero if unknown
 }
@@ -30,9 +30,9 @@ type Claim struct {
 // signers pick the same signing sets without a word between them.
 type Roster struct {
 	// These have one bit for each of the last eight epochs.
-	missed []uint8 // it held no recent block of the signer
-	late   []uint8 // the signer's own slot was skipped
-	claims []Claim
+	missed  []uint8 // it held no recent block of the signer
+	late    []uint8 // the signer's own slot was skipped
+	reports []LoadReport
 	// SpareLaggards keeps signers that are behind from collecting. All must agree on it, so it waits for
 	// version 3 of the plan.
 	SpareLaggards bool
@@ -40,7 +40,7 @@ type Roster struct {
 
 // NewRoster returns a roster on which every signer is present and idle.
 func NewRoster(size int) *Roster {
-	return &Roster{missed: make([]uint8, size), late: make([]uint8, size), claims: make([]Claim, size)}
+	return &Roster{missed: make([]uint8, size), late: make([]uint8, size), reports: make([]LoadReport, size)}
 }
 
 // Epoch records who had a recent block in an epoch, and whose own slot committed.
@@ -62,8 +62,8 @@ func (r *Roster) punctual() order.Set {
 	return punctual
 }
 
-// Claim records what a signer said in an ordered block.
-func (r *Roster) Claim(signer int, c Claim) { r.claims[signer] = c }
+// Report records what a signer said in an ordered block.
+func (r *Roster) Report(signer int, c LoadReport) { r.reports[signer] = c }
 
 // Absent returns the signers that had no recent block in any of the last eight epochs.
 func (r *Roster) Absent() order.Set {
@@ -89,10 +89,10 @@ func (r *Roster) pick(seed uint64, threshold int) signingSet {
 	c, score := make(signingSet, len(r.missed)), make([]time.Duration, len(r.missed))
 	for signer := range c {
 		c[signer] = signer
-		score[signer] = r.claims[signer].Backlog + time.Duration(bits.OnesCount8(r.late[signer]))*missPenalty +
+		score[signer] = r.reports[signer].Backlog + time.Duration(bits.OnesCount8(r.late[signer]))*missPenalty +
 			time.Duration(dice.Uint64()%uint64(turns))
 		if absent.Has(signer) {
-			score[signer] += 2 * MaxClaim
+			score[signer] += 2 * MaxReported
 		}
 	}
 	slices.SortStableFunc(c, func(a, b int) int { return cmp.Compare(score[a], score[b]) })
@@ -117,19 +117,19 @@ func (r *Roster) keepingUp(signers order.Set) order.Set {
 	}
 	median := r.backlogs(signers)[signers.Len()/2]
 	for signer := range signers.All() {
-		if r.claims[signer].Backlog > median+rotation {
+		if r.reports[signer].Backlog > median+rotation {
 			signers = signers.Without(signer)
 		}
 	}
 	return signers
 }
 
-// least returns the lowest of each figure that the signers claim.
-func (r *Roster) least(signers order.Set) Claim {
-	least := Claim{MaxClaim, MaxClaim}
+// least returns the lowest of each figure that the signers report.
+func (r *Roster) least(signers order.Set) LoadReport {
+	least := LoadReport{MaxReported, MaxReported}
 	for signer := range signers.All() {
-		c := r.claims[signer]
-		least = Claim{min(least.Backlog, c.Backlog), min(least.Distance, c.Distance)}
+		c := r.reports[signer]
+		least = LoadReport{min(least.Backlog, c.Backlog), min(least.Distance, c.Distance)}
 	}
 	return least
 }
@@ -139,7 +139,7 @@ func (r *Roster) least(signers order.Set) Claim {
 func (r *Roster) near(signers order.Set) order.Set {
 	nearest := r.least(signers).Distance
 	for signer := range signers.All() {
-		if r.claims[signer].Distance > nearest+nearest/4+nearEnough {
+		if r.reports[signer].Distance > nearest+nearest/4+nearEnough {
 			signers = signers.Without(signer)
 		}
 	}
@@ -148,30 +148,30 @@ func (r *Roster) near(signers order.Set) order.Set {
 
 // Reach returns the round trip to the ledger within which n of the signers that are present are known to lie.
 func (r *Roster) Reach(n int) time.Duration {
-	distances, absent := make([]time.Duration, len(r.claims), charter.MaxSize), r.Absent()
-	for signer, c := range r.claims {
+	distances, absent := make([]time.Duration, len(r.reports), charter.MaxSize), r.Absent()
+	for signer, c := range r.reports {
 		if distances[signer] = c.Distance; c.Distance == 0 || absent.Has(signer) {
-			distances[signer] = MaxClaim
+			distances[signer] = MaxReported
 		}
 	}
 	return charter.NthHighest(distances, len(distances)+1-n)
 }
 
 // Backlog returns the signing backlog that n of the signers that are present are within: that of the slowest
-// whom a transaction can't do without. A claim of [MaxClaim] is a returning signer's, and no sign of load.
+// whom a transaction can't do without. A report of [MaxReported] is a returning signer's, and no sign of load.
 func (r *Roster) Backlog(n int) time.Duration {
-	backlogs := r.backlogs(order.Everyone(len(r.claims)) &^ r.Absent())
-	if backlogs = slices.DeleteFunc(backlogs, func(b time.Duration) bool { return b >= MaxClaim }); len(backlogs) < n {
+	backlogs := r.backlogs(order.Everyone(len(r.reports)) &^ r.Absent())
+	if backlogs = slices.DeleteFunc(backlogs, func(b time.Duration) bool { return b >= MaxReported }); len(backlogs) < n {
 		return 0
 	}
 	return backlogs[n-1]
 }
 
-// backlogs returns what the signers claim, in ascending order.
+// backlogs returns what the signers report, in ascending order.
 func (r *Roster) backlogs(signers order.Set) []time.Duration {
 	backlogs := make([]time.Duration, 0, signers.Len())
 	for signer := range signers.All() {
-		backlogs = append(backlogs, r.claims[signer].Backlog)
+		backlogs = append(backlogs, r.reports[signer].Backlog)
 	}
 	slices.Sort(backlogs)
 	return backlogs

@@ -26,7 +26,7 @@ func TestCollectorsThatAreCutOffCostNoTimeout(t *testing.T) {
 func TestReachCountsOnlySignersThatArePresentAndMeasured(t *testing.T) {
 	r := NewRoster(7)
 	for signer, ms := range []int{2, 0, 3, 80, 1, 4, 90} {
-		r.Claim(signer, Claim{Distance: time.Duration(ms) * time.Millisecond})
+		r.Report(signer, LoadReport{Distance: time.Duration(ms) * time.Millisecond})
 	}
 	if four, five := r.Reach(4), r.Reach(5); four != 4*time.Millisecond || five != 80*time.Millisecond {
 		t.Errorf("four lie within %v, and five within %v", four, five)
@@ -49,7 +49,7 @@ func TestWithTwoGoneTheFurthestBehindDoNotCollect(t *testing.T) {
 		"before version 3": {false, [5]int{5, 900, 10, 400, 20}, five},
 		"two lag":          {true, [5]int{5, 900, 10, 400, 20}, five.Without(1).Without(3)},
 		"about level":      {true, [5]int{300, 330, 290, 340, 310}, five},
-		"two claim none":   {true, [5]int{0, 0, 300, 320, 500}, five.Without(4)},
+		"two report none":  {true, [5]int{0, 0, 300, 320, 500}, five.Without(4)},
 	} {
 		r := NewRoster(7)
 		r.SpareLaggards = c.spare
@@ -57,7 +57,7 @@ func TestWithTwoGoneTheFurthestBehindDoNotCollect(t *testing.T) {
 			r.Epoch(five, five)
 		}
 		for signer, ms := range c.backlogs {
-			r.Claim(signer, Claim{Backlog: time.Duration(ms) * time.Millisecond})
+			r.Report(signer, LoadReport{Backlog: time.Duration(ms) * time.Millisecond})
 		}
 		var collectors order.Set
 		for seed := range uint64(200) {
@@ -75,7 +75,7 @@ func TestWithTwoGoneTheFurthestBehindDoNotCollect(t *testing.T) {
 func TestTheGroupsBacklogIsThatOfTheSlowestWhoMustSign(t *testing.T) {
 	r := NewRoster(7)
 	for signer, ms := range []int{900, 800, 0, 10, 20, 30, 300} {
-		r.Claim(signer, Claim{Backlog: time.Duration(ms) * time.Millisecond})
+		r.Report(signer, LoadReport{Backlog: time.Duration(ms) * time.Millisecond})
 	}
 	want := func(ms int, when string) {
 		if got := r.Backlog(5); got != time.Duration(ms)*time.Millisecond {
@@ -87,6 +87,6 @@ func TestTheGroupsBacklogIsThatOfTheSlowestWhoMustSign(t *testing.T) {
 		r.Epoch(order.Everyone(7).Without(2).Without(3), 0)
 	}
 	want(900, "with two of the quick ones gone")
-	r.Claim(0, Claim{Backlog: MaxClaim})
+	r.Report(0, LoadReport{Backlog: MaxReported})
 	want(0, "with the fifth just back")
 }

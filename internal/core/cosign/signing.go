@@ -37,7 +37,7 @@ func (c *Cosigner) Backlog(now time.Time) time.Duration {
 	for _, q := range c.queues {
 		inputs += len(q.toSign)
 	}
-	return min(max(c.inputTime*time.Duration(inputs), now.Sub(c.timedAt)), MaxClaim)
+	return min(max(c.inputTime*time.Duration(inputs), now.Sub(c.timedAt)), MaxReported)
 }
 
 // clock takes account of the time that the jobs finished since the last call took.

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A signer that claimed a long backlog after each hiccup would be left out of every signing set, and run dry.
+// A signer that reported a long backlog after each hiccup would be left out of every signing set, and run dry.
 func TestTheBacklogFollowsTheSpeedOfSigningThroughAHiccup(t *testing.T) {
 	const each = 30 * time.Microsecond
 	g := newGroup(window)
@@ -25,9 +25,9 @@ func TestTheBacklogFollowsTheSpeedOfSigningThroughAHiccup(t *testing.T) {
 	c.Advance(g.now, window, time.Second)
 	want := each * time.Duration(c.atWork+len(c.queues[0].toSign))
 	if got := c.Backlog(g.now.Add(want / 4)); got != want {
-		t.Errorf("a backlog of %v is claimed as %v", want, got)
+		t.Errorf("a backlog of %v is reported as %v", want, got)
 	}
 	if got := c.Backlog(g.now.Add(time.Second)); got != time.Second {
-		t.Errorf("after a second with no progress the claim is %v", got)
+		t.Errorf("after a second with no progress the report is %v", got)
 	}
 }

@@ -20,17 +20,17 @@ type Content struct {
 	// Unsure says that the author has yet to catch up with the ledger since its start. An old or empty disk
 	// may have forgotten a higher mark.
 	Unsure bool
-	cosign.Claim
+	cosign.LoadReport
 	Payload *treasury.Payload
 }
 
 // unsureBit is set in the encoded mark. No ledger gets that far.
 const unsureBit = 1 << 62
 
-// newClaim rounds as the encoding does. An author doesn't decode its own block, and if it read more
-// from it than its peers can, it would pick other crews, and their slices would wait for a timeout.
-func newClaim(backlog, distance time.Duration) cosign.Claim {
-	return cosign.Claim{Backlog: backlog.Truncate(time.Millisecond), Distance: distance.Truncate(time.Millisecond)}
+// newLoadReport rounds as the encoding does. An author doesn't decode its own block, and if it read more
+// from it than its peers can, it would pick other signing sets, and their batches would wait for a timeout.
+func newLoadReport(backlog, distance time.Duration) cosign.LoadReport {
+	return cosign.LoadReport{Backlog: backlog.Truncate(time.Millisecond), Distance: distance.Truncate(time.Millisecond)}
 }
 
 // Append appends the encoding of c.
@@ -70,14 +70,14 @@ func (p *Parser) decodeContent(b *order.Block) error {
 	r := codec.NewReader(b.Payload)
 	var incarnation [4]byte
 	r.Fill(incarnation[:])
-	claimed := func() time.Duration {
-		return time.Duration(r.Int(int(cosign.MaxClaim.Milliseconds()))) * time.Millisecond
+	reported := func() time.Duration {
+		return time.Duration(r.Int(int(cosign.MaxReported.Milliseconds()))) * time.Millisecond
 	}
 	mark := r.Uvarint()
 	b.Content = &Content{
 		Incarnation: uint64(binary.LittleEndian.Uint32(incarnation[:])), Mark: mark &^ unsureBit, Unsure: mark&unsureBit != 0,
-		Claim:   cosign.Claim{Backlog: claimed(), Distance: claimed()},
-		Payload: treasury.ReadPayload(r, p.charter, b.Format),
+		LoadReport: cosign.LoadReport{Backlog: reported(), Distance: reported()},
+		Payload:    treasury.ReadPayload(r, p.charter, b.Format),
 	}
 	if err := r.Close(); err != nil {
 		return err

@@ -35,10 +35,10 @@ const (
 const (
 	// overdueAfter is how long a peer may owe something before it is named. It is asked twice before that.
 	overdueAfter = 5 * repeatEvery / 2
-	// maxMisses is how many slices in a row a peer may leave unsigned. The slowest signer often finds that
+	// maxMisses is how many signing batches in a row a peer may leave unsigned. The slowest signer often finds that
 	// the ledger has a transaction before its turn has come.
 	maxMisses = 16
-	// missLife is how long such a run counts once no further slice adds to it.
+	// missLife is how long such a run counts once no further batch adds to it.
 	missLife = time.Minute
 	// maxDoublings bounds the wait between a peer's chances, at about an hour.
 	maxDoublings = 12
@@ -87,7 +87,7 @@ type conduct struct {
 	unanswered bool   // it was asked for its status, and has sent nothing since
 	round      uint64 // of its latest block
 	unfed      bool   // that block has nothing from the ledger
-	swamped    bool   // or it has, and claims the longest backlog of signing
+	swamped    bool   // or it has, and reports the longest backlog of signing
 	fedTo      uint64 // the applied position when its blocks last had something from the ledger
 	misses     int
 	missedAt   time.Time
@@ -111,7 +111,7 @@ type attendance struct {
 func (a *attendance) noteBlock(b *order.Block) {
 	if p, c := &a.peers[b.Author], content(b); b.Round >= p.round {
 		p.round, p.unfed = b.Round, c.Payload.FeeRate == 0 && len(c.Payload.Reports) == 0
-		p.swamped = !p.unfed && c.Backlog >= cosign.MaxClaim
+		p.swamped = !p.unfed && c.Backlog >= cosign.MaxReported
 	}
 }
 

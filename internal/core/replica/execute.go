@@ -164,7 +164,7 @@ func (r *running) inputs(e order.Epoch) (inputs []treasury.Input, own []*proposa
 		}
 		if b.Round+recentRounds >= e.Round {
 			present = present.With(b.Author)
-			r.roster.Claim(b.Author, content(b).Claim)
+			r.roster.Report(b.Author, content(b).LoadReport)
 		}
 	}
 	r.meter.requests += requestsIn(e)

@@ -44,13 +44,13 @@ func TestABlockWithAForgedRequestIsRefused(t *testing.T) {
 }
 
 func TestPeersReadTheSameClaimAsItsAuthor(t *testing.T) {
-	own := &Content{Claim: newClaim(7654321*time.Nanosecond, 1500*time.Microsecond), Payload: &treasury.Payload{}}
+	own := &Content{LoadReport: newLoadReport(7654321*time.Nanosecond, 1500*time.Microsecond), Payload: &treasury.Payload{}}
 	b := &order.Block{Format: 1, Payload: own.Append(nil)}
 	if err := NewParser(group.Charter).decodeContent(b); err != nil {
 		t.Fatal(err)
 	}
-	if read := content(b).Claim; read != own.Claim || read.Backlog != 7*time.Millisecond {
-		t.Fatalf("the author claims %+v, and its peers read %+v", own.Claim, read)
+	if read := content(b).LoadReport; read != own.LoadReport || read.Backlog != 7*time.Millisecond {
+		t.Fatalf("the author reports %+v, and its peers read %+v", own.LoadReport, read)
 	}
 }
 

@@ -82,7 +82,7 @@ func (r *Replica) LedgerRoundTrip(d time.Duration) {
 	if r.timing.distance > 0 {
 		d = min(d, r.timing.distance+r.timing.distance/4+time.Millisecond)
 	}
-	r.timing.distance = min(max(d, time.Millisecond), cosign.MaxClaim) // a claim of less would say that it is unknown
+	r.timing.distance = min(max(d, time.Millisecond), cosign.MaxReported) // a report of less would say that it is unknown
 }
 
 // watch times one template at a time through the stages after the order.

@@ -61,14 +61,14 @@ func (pr *proposer) fill(now time.Time) (*proposal, *Content) {
 	pr.intake.takeControlCalls(pr.treasury, p, payload)
 	p.news = pr.follower.takeNews(payload)
 	pr.answerer.noteMark(pr.self, pr.heads()[receipt.Confirmations].Height)
-	claim := newClaim(pr.cosigner.Backlog(now), pr.timing.distance)
+	load := newLoadReport(pr.cosigner.Backlog(now), pr.timing.distance)
 	// A signer can be in the order while it has yet to read the ledger, and can't sign. An outage of the ledger
-	// itself changes no claim: signers plan again as each gets it back, and must pick the same crews.
+	// itself changes no report: signers plan again as each gets it back, and must pick the same signing sets.
 	if !pr.wantsFeed() || pr.monitor.rejoining {
-		claim.Backlog = cosign.MaxClaim
+		load.Backlog = cosign.MaxReported
 	}
 	mark := pr.answerer.marks[pr.self]
-	return p, &Content{Incarnation: pr.cfg.Incarnation, Mark: mark, Unsure: pr.follower.unsure(mark), Claim: claim, Payload: payload}
+	return p, &Content{Incarnation: pr.cfg.Incarnation, Mark: mark, Unsure: pr.follower.unsure(mark), LoadReport: load, Payload: payload}
 }
 
 // heads returns what the signer's next block attests. That is no entry of the ledger that it has yet to

@@ -175,7 +175,7 @@ func (l *liar) falsify(c *replica.Content) {
 	}
 	if l.tells(falseClocks) {
 		p.Clock, p.FeeRate = pick(w, 0, -1, 1<<62, p.Clock+1e9), pick(w, 0, bitcoin.MaxAmount)
-		c.Backlog = pick(w, 0, cosign.MaxClaim)
+		c.Backlog = pick(w, 0, cosign.MaxReported)
 	}
 	if l.tells(steadyLies) {
 		p.Clock, p.FeeRate = pick(w, p.Clock, firstDay.UnixMilli()), spikeRate

@@ -8,8 +8,8 @@ import (
 	"quorate/internal/base/bitcoin"
 )
 
-// Such a signer makes its blocks on time, and has no backlog, which would put it first in every crew.
-func TestSignersThatHaveLostTheLedgerAreLeftOutOfTheCrews(t *testing.T) {
+// Such a signer makes its blocks on time, and has no backlog, which would put it first in every signing set.
+func TestSignersThatHaveLostTheLedgerAreLeftOutOfTheSigningSets(t *testing.T) {
 	t.Parallel()
 	c := newCalm(t, 1, 20_000)
 	load := func(d time.Duration) (timeouts, signatures uint64) {
@@ -30,7 +30,7 @@ func TestSignersThatHaveLostTheLedgerAreLeftOutOfTheCrews(t *testing.T) {
 	}
 	_, signed := load(time.Second)
 	if timeouts, _ := load(time.Second); timeouts > 0 || c.Err != nil {
-		t.Errorf("%d slices timed out (%v)", timeouts, c.Err)
+		t.Errorf("%d signing batches timed out (%v)", timeouts, c.Err)
 	}
 	for _, n := range c.nodes[5:] {
 		p := n.process
