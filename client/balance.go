@@ -15,7 +15,7 @@ func (c *Client) Balance(ctx context.Context) (Balance, error) {
 			return Balance{}, err
 		}
 		b, n := said.most()
-		if n >= c.charter.Vouchers() {
+		if n >= c.charter.WeakQuorum() {
 			return b, nil
 		}
 		// Signers soon forget an epoch's figures, so after a while it takes a later one.
@@ -38,19 +38,19 @@ func (c *Client) position(ctx context.Context) (uint64, error) {
 // present returns a value of a figure that only rises, and the balances that it was found from.
 // During the call, one honest signer showed no more than that, and one no less.
 func (c *Client) present(ctx context.Context, figure func(Balance) uint64) (value uint64, said tally[Balance], err error) {
-	vouchers := c.charter.Vouchers()
+	weakQuorum := c.charter.WeakQuorum()
 	seen, found := spans{}, false
 	q := asking[Balance](message{path: "balance"})
 	q.heard = func(signer int, b Balance) {
 		said.add(signer, b)
 		seen.add(signer, figure(b))
-		value, found = seen.middle(vouchers)
+		value, found = seen.middle(weakQuorum)
 	}
 	q.need = func() int {
 		if found {
 			return 0
 		}
-		return max(1, 2*vouchers-1-len(seen)) // the middle one of so many always does
+		return max(1, 2*weakQuorum-1-len(seen)) // the middle one of so many always does
 	}
 	err = consult(ctx, c, q)
 	return value, said, err
@@ -68,8 +68,8 @@ func (s spans) add(signer int, value uint64) {
 	s[signer] = span
 }
 
-// middle returns a value that vouchers have been at or below, and vouchers at or above.
-func (s spans) middle(vouchers int) (uint64, bool) {
+// middle returns a value that a weak quorum has been at or below, and one at or above.
+func (s spans) middle(weakQuorum int) (uint64, bool) {
 	for _, candidate := range s {
 		below, above := 0, 0
 		for _, other := range s {
@@ -80,7 +80,7 @@ func (s spans) middle(vouchers int) (uint64, bool) {
 				above++
 			}
 		}
-		if min(below, above) >= vouchers {
+		if min(below, above) >= weakQuorum {
 			return candidate.least, true
 		}
 	}

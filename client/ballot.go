@@ -34,48 +34,48 @@ func (b ballot) support(w *word) int {
 }
 
 // need returns how many more signers must speak, at the least, if nothing is believed yet.
-func (b ballot) need(vouchers int) int {
+func (b ballot) need(weakQuorum int) int {
 	most := 0
 	for i := range b {
 		most = max(most, b.support(&b[i].word))
 	}
-	return max(1, vouchers-most)
+	return max(1, weakQuorum-most)
 }
 
 // believed returns a word that an honest signer could have given.
 //
-// That takes a receipt, or else vouchers who say that the request has come at least so far. Unless the
+// That takes a receipt, or else a weak quorum that says that the request has come at least so far. Unless the
 // status is final, as many must say that it has come no further, or liars could show an old one. Honest
-// signers may differ while a request moves, but the middle one of 2*vouchers-1 always passes.
-func (b ballot) believed(vouchers int) (best word, ok bool) {
+// signers may differ while a request moves, but the middle one of 2*weakQuorum-1 always passes.
+func (b ballot) believed(weakQuorum int) (best word, ok bool) {
 	for i := range b {
 		w := &b[i].word
 		if w.proved {
 			return *w, true
 		}
-		latest := w.status.Final() || b.count(func(other *word) bool { return other.status <= w.status }) >= vouchers
-		if latest && b.support(w) >= vouchers && (!ok || w.status > best.status) {
+		latest := w.status.Final() || b.count(func(other *word) bool { return other.status <= w.status }) >= weakQuorum
+		if latest && b.support(w) >= weakQuorum && (!ok || w.status > best.status) {
 			best, ok = *w, true
 		}
 	}
 	if ok {
-		b.vouchForWording(&best, vouchers)
+		b.vouchForWording(&best, weakQuorum)
 	}
 	return best, ok
 }
 
 // vouchForWording leaves in w only such text for people as enough signers gave.
-func (b ballot) vouchForWording(w *word, vouchers int) {
+func (b ballot) vouchForWording(w *word, weakQuorum int) {
 	var noes objections
 	w.waiting = ""
 	for i := range b {
 		v := &b[i]
 		same := func(other *word) bool { return other.status == w.status && other.waiting == v.waiting }
-		if v.waiting != "" && b.count(same) >= vouchers {
+		if v.waiting != "" && b.count(same) >= weakQuorum {
 			w.waiting = v.waiting
 		}
 		if w.objection != nil && v.reason() == w.reason() {
-			w.objection = cmp.Or(noes.add(v.signer, v.objection, vouchers), w.objection)
+			w.objection = cmp.Or(noes.add(v.signer, v.objection, weakQuorum), w.objection)
 		}
 	}
 }
@@ -128,13 +128,13 @@ type objections struct {
 }
 
 // add returns the error once enough signers have given its code, and otherwise nil.
-func (o *objections) add(signer int, e *Error, vouchers int) *Error {
+func (o *objections) add(signer int, e *Error, weakQuorum int) *Error {
 	o.texts.add(signer, Error{Code: e.Code, Field: e.Field, Message: e.Message})
-	if o.codes.add(signer, e.Code) < vouchers {
+	if o.codes.add(signer, e.Code) < weakQuorum {
 		return nil
 	}
 	text, n := o.texts.most()
-	if n < vouchers || text.Code != e.Code {
+	if n < weakQuorum || text.Code != e.Code {
 		return request.Errorf(e.Code, "", "signers agree on the code, and explain it differently")
 	}
 	return &text

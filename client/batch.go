@@ -55,7 +55,7 @@ func (b *batch) deliver(signer int) {
 			try:    b.try,
 			need:   b.need,
 			ticket: &b.ticket,
-			heard:  func(signer int, a answers) { b.hear(signer, a, b.c.charter.Vouchers()) },
+			heard:  func(signer int, a answers) { b.hear(signer, a, b.c.charter.WeakQuorum()) },
 		})
 	} else {
 		err = b.deliverVia(signer)
@@ -97,7 +97,7 @@ func (b *batch) need() (need int) {
 		}
 		open, need = append(open, c), max(need, 1) // one with a receipt is enough
 		if c.ballot != nil {
-			need = max(need, c.ballot.need(b.c.charter.Vouchers()))
+			need = max(need, c.ballot.need(b.c.charter.WeakQuorum()))
 		}
 	}
 	if len(open) < len(b.calls) {
@@ -182,7 +182,7 @@ func (t *testimony) lacksProof(calls []*call) bool {
 	return false
 }
 
-func (b *batch) hear(signer int, a answers, vouchers int) {
+func (b *batch) hear(signer int, a answers, weakQuorum int) {
 	book, now := b.c.book, time.Now()
 	var dissenters signerSet
 	var acks []acknowledgement
@@ -194,7 +194,7 @@ func (b *batch) hear(signer int, a answers, vouchers int) {
 		}
 		if !w.proved {
 			c.ballot.add(signer, w)
-			believed, ok := c.ballot.believed(vouchers)
+			believed, ok := c.ballot.believed(weakQuorum)
 			if !ok {
 				continue
 			}

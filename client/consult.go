@@ -175,5 +175,5 @@ func (s *consultation[T]) hear(r reply[T]) *Error {
 		return nil
 	}
 	s.answered = s.answered.with(r.signer)
-	return s.noes.add(r.signer, no, s.c.charter.Vouchers())
+	return s.noes.add(r.signer, no, s.c.charter.WeakQuorum())
 }

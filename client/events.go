@@ -25,7 +25,7 @@ func (c *Client) Events(ctx context.Context, after uint64, f Filter, each func(E
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	m := &matcher{
-		c: c, ctx: ctx, filter: f, each: each, vouchers: c.charter.Vouchers(), wanted: c.charter.Vouchers(),
+		c: c, ctx: ctx, filter: f, each: each, weakQuorum: c.charter.WeakQuorum(), wanted: c.charter.WeakQuorum(),
 		cursor: after, told: after, news: make(chan struct{}, 1),
 	}
 	ticker := time.NewTicker(tendEvery)
@@ -49,13 +49,13 @@ func (c *Client) Events(ctx context.Context, after uint64, f Filter, each func(E
 
 // matcher merges several signers' streams. Every event has a number, which is the same at every
 // signer. So each stream says one thing at a time: there is nothing up to this number, and then this
-// event. The cursor moves as far as vouchers say the same.
+// event. The cursor moves as far as a weak quorum says the same.
 type matcher struct {
-	c        *Client
-	ctx      context.Context
-	filter   Filter
-	each     func(Event) error
-	vouchers int
+	c          *Client
+	ctx        context.Context
+	filter     Filter
+	each       func(Event) error
+	weakQuorum int
 
 	cursor uint64 // every event up to here has been passed on
 	told   uint64 // the last cursor that was
@@ -110,7 +110,7 @@ func (m *matcher) match() error {
 		}
 	}
 	alive := m.count(func(s *source) bool { return s.spoke && s.clear(m.cursor) >= m.cursor })
-	if m.cursor == m.told && alive < m.vouchers {
+	if m.cursor == m.told && alive < m.weakQuorum {
 		return nil
 	}
 	return m.tell()
@@ -125,7 +125,7 @@ func (m *matcher) read() error {
 		m.drop(s)
 		no := objection(s.err)
 		if no != nil {
-			no = m.noes.add(s.signer, no, m.vouchers)
+			no = m.noes.add(s.signer, no, m.weakQuorum)
 		}
 		if no != nil {
 			return no
@@ -145,7 +145,7 @@ func (m *matcher) count(holds func(*source) bool) (n int) {
 
 func (m *matcher) agreedEvent() *item {
 	for _, s := range m.sources {
-		if s.last.pending(m.cursor) && m.count(func(other *source) bool { return other.last.same(s.last) }) >= m.vouchers {
+		if s.last.pending(m.cursor) && m.count(func(other *source) bool { return other.last.same(s.last) }) >= m.weakQuorum {
 			return &s.last
 		}
 	}
@@ -154,7 +154,7 @@ func (m *matcher) agreedEvent() *item {
 
 // skip moves the cursor over what enough sources say is empty, and reports whether there was any.
 func (m *matcher) skip() bool {
-	if len(m.sources) < m.vouchers {
+	if len(m.sources) < m.weakQuorum {
 		return false
 	}
 	empty := make([]uint64, len(m.sources))
@@ -162,7 +162,7 @@ func (m *matcher) skip() bool {
 		empty[i] = s.clear(m.cursor)
 	}
 	before := m.cursor
-	m.cursor = max(before, charter.NthHighest(empty, m.vouchers))
+	m.cursor = max(before, charter.NthHighest(empty, m.weakQuorum))
 	return m.cursor > before
 }
 
@@ -172,7 +172,7 @@ func (m *matcher) pass(next item) error {
 		if s.last.at >= next.at && !s.last.same(next) {
 			m.c.router.shun(s.signer)
 			m.drop(s)
-			m.wanted = max(m.vouchers, m.wanted-1)
+			m.wanted = max(m.weakQuorum, m.wanted-1)
 		}
 	}
 	m.cursor = next.at
@@ -193,7 +193,7 @@ func (m *matcher) tell() error {
 }
 
 // tend opens one more stream if a source has long said more than the others bear out. It can't know
-// who is wrong, but among 2*vouchers-1 there are enough honest ones. In calm times it closes spares.
+// who is wrong, but among 2*weakQuorum-1 there are enough honest ones. In calm times it closes spares.
 func (m *matcher) tend() {
 	if len(m.sources) < m.wanted {
 		m.tried = 0
@@ -202,9 +202,9 @@ func (m *matcher) tend() {
 	limit := quietLimit + m.c.router.patience()
 	stuck := m.count(func(s *source) bool { return s.claim.at > m.cursor && time.Since(s.claim.arrived) > limit }) > 0
 	switch since := time.Since(m.resized); {
-	case stuck && m.wanted < 2*m.vouchers-1 && since > limit/2:
+	case stuck && m.wanted < 2*m.weakQuorum-1 && since > limit/2:
 		m.wanted, m.resized = m.wanted+1, time.Now()
-	case m.wanted > m.vouchers && since > narrowTime:
+	case m.wanted > m.weakQuorum && since > narrowTime:
 		m.wanted, m.resized = m.wanted-1, time.Now()
 		m.drop(slices.MinFunc(m.sources, func(a, b *source) int { return cmp.Compare(a.last.at, b.last.at) }))
 	}

@@ -328,7 +328,7 @@ func TestRouterChoosesAmongQuickSigners(t *testing.T) {
 func TestAQuietClientSeldomProbesASlowSigner(t *testing.T) {
 	over := make(chan struct{})
 	defer close(over)
-	r := &router{probe: func(int) error { <-over; return nil }, vouchers: 1, suspects: new(suspects), signers: make([]standing, 2)}
+	r := &router{probe: func(int) error { <-over; return nil }, weakQuorum: 1, suspects: new(suspects), signers: make([]standing, 2)}
 	probes := 0
 	for range 3 * picksPerProbe {
 		r.mu.Lock()

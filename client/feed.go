@@ -72,7 +72,7 @@ func (f *feed) follow() {
 		}
 		tried = tried.with(signer)
 		no := objection(err)
-		if err == errWithheld || no != nil && noes.add(signer, no, c.charter.Vouchers()) != nil {
+		if err == errWithheld || no != nil && noes.add(signer, no, c.charter.WeakQuorum()) != nil {
 			return
 		}
 	}

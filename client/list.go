@@ -15,7 +15,7 @@ import (
 // each that it leaves out, and for where the list ends.
 func (c *Client) List(ctx context.Context, q Query) (Page, error) {
 	q.Limit = cmp.Or(q.Limit, wire.DefaultPage)
-	vouchers, m := c.charter.Vouchers(), message{path: "withdrawals", query: q.values()}
+	weakQuorum, m := c.charter.WeakQuorum(), message{path: "withdrawals", query: q.values()}
 	var page Page
 	said, found := pages{}, false
 	err := consult(ctx, c, question[Page]{
@@ -31,13 +31,13 @@ func (c *Client) List(ctx context.Context, q Query) (Page, error) {
 		},
 		heard: func(signer int, p Page) {
 			said[signer] = p
-			page, found = said.merge(q, vouchers)
+			page, found = said.merge(q, weakQuorum)
 		},
 		need: func() int {
 			if found {
 				return 0
 			}
-			return max(1, vouchers-len(said))
+			return max(1, weakQuorum-len(said))
 		},
 	})
 	if err != nil {
@@ -75,11 +75,11 @@ func (q Query) fits(p Page) bool {
 type pages map[int]Page
 
 // merge returns what the pages agree on, and whether that is enough to return.
-func (ps pages) merge(q Query, vouchers int) (Page, bool) {
-	if len(ps) < vouchers {
+func (ps pages) merge(q Query, weakQuorum int) (Page, bool) {
+	if len(ps) < weakQuorum {
 		return Page{}, false
 	}
-	page := ps.agreedStart(q, vouchers)
+	page := ps.agreedStart(q, weakQuorum)
 	var within, ended int // pages that reach no further, and those of them that end the list
 	for _, p := range ps {
 		if p.Next <= page.Next {
@@ -89,34 +89,34 @@ func (ps pages) merge(q Query, vouchers int) (Page, bool) {
 			ended++
 		}
 	}
-	if ended >= vouchers {
+	if ended >= weakQuorum {
 		return page, true
 	}
 	page.More = true
 	// Liars mustn't make a page short. But where requests keep passing through the status asked for,
 	// honest pages may never agree on a whole one.
-	long := len(page.Results) == q.Limit || within >= vouchers || len(ps) >= 2*vouchers-1 && page.Next > q.After
-	return page, long && len(ps)-ended >= vouchers
+	long := len(page.Results) == q.Limit || within >= weakQuorum || len(ps) >= 2*weakQuorum-1 && page.Next > q.After
+	return page, long && len(ps)-ended >= weakQuorum
 }
 
 // agreedStart returns the page up to the first number on which too few agree.
-func (ps pages) agreedStart(q Query, vouchers int) Page {
+func (ps pages) agreedStart(q Query, weakQuorum int) Page {
 	var nexts []uint64
 	unread := make(map[int][]Result)
 	for signer, p := range ps {
 		nexts, unread[signer] = append(nexts, p.Next), p.Results
 	}
-	page := Page{Results: []Result{}, Next: charter.NthHighest(nexts, vouchers)}
+	page := Page{Results: []Result{}, Next: charter.NthHighest(nexts, weakQuorum)}
 	for {
 		number, found := lowestNumber(unread)
 		if !found || number > page.Next {
 			return page
 		}
 		b, omitted := ps.poll(number, unread)
-		if omitted >= vouchers {
+		if omitted >= weakQuorum {
 			continue
 		}
-		w, ok := b.believed(vouchers)
+		w, ok := b.believed(weakQuorum)
 		if !ok || w.status == Unknown {
 			page.Next = number - 1
 			return page

@@ -31,13 +31,13 @@ func agreedPart[T any](ctx context.Context, c *Client, m message, part func(T) T
 	q.heard = func(signer int, told T) {
 		told = part(told)
 		text, err := json.Marshal(told)
-		if err == nil && said.add(signer, string(text)) >= c.charter.Vouchers() {
+		if err == nil && said.add(signer, string(text)) >= c.charter.WeakQuorum() {
 			answer = told
 		}
 	}
 	q.need = func() int {
 		_, n := said.most()
-		return c.charter.Vouchers() - n
+		return c.charter.WeakQuorum() - n
 	}
 	err = consult(ctx, c, q)
 	return answer, err

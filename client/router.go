@@ -56,9 +56,9 @@ const (
 // A signer that falls behind gets no more real calls. It gets a probe now and then instead, and
 // returns when a probe is quick, so no withdrawal waits to find out that it is still slow.
 type router struct {
-	probe    func(signer int) error // makes one harmless call that the group has to order
-	vouchers int
-	suspects *suspects
+	probe      func(signer int) error // makes one harmless call that the group has to order
+	weakQuorum int
+	suspects   *suspects
 
 	mu      sync.Mutex
 	signers []standing
@@ -92,7 +92,7 @@ type room struct {
 
 func newRouter(group *Charter, probe func(int) error) *router {
 	now := time.Now()
-	r := &router{probe: probe, vouchers: group.Vouchers(), turn: rand.IntN(group.Size()), budget: hedgeBudget, earned: now, suspects: newSuspects(group)}
+	r := &router{probe: probe, weakQuorum: group.WeakQuorum(), turn: rand.IntN(group.Size()), budget: hedgeBudget, earned: now, suspects: newSuspects(group)}
 	for _, member := range group.Members {
 		// A client that asks one thing and closes shouldn't probe at all.
 		s := standing{name: member.Name, latency: firstGuess, distance: unmeasured, nextProbe: now.Add(2 * firstGuess)}
@@ -135,7 +135,7 @@ func (r *router) usual(now time.Time) time.Duration {
 		return firstGuess
 	}
 	slices.Sort(delays)
-	return delays[min(r.vouchers, len(delays))-1]
+	return delays[min(r.weakQuorum, len(delays))-1]
 }
 
 // usualDelay is usual for a caller without the lock.
@@ -301,7 +301,7 @@ func (r *router) patience() time.Duration {
 			down++
 		}
 	}
-	if down >= r.vouchers {
+	if down >= r.weakQuorum {
 		usual = min(usual, defaultRest)
 	}
 	return usual*3/2 + 15*time.Millisecond

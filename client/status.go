@@ -88,8 +88,8 @@ func inParts(ids []string, lookUp func([]string) ([]word, error)) ([]Result, err
 // lookUp returns a believed word for each id. Unless wait is Unknown, signers hold the call briefly
 // for that status.
 func (c *Client) lookUp(ctx context.Context, ids []string, wait Status) ([]word, error) {
-	vouchers := c.charter.Vouchers()
-	believed, ballots, need := make([]word, len(ids)), make([]ballot, len(ids)), vouchers
+	weakQuorum := c.charter.WeakQuorum()
+	believed, ballots, need := make([]word, len(ids)), make([]ballot, len(ids)), weakQuorum
 	t := c.tryLookUp(ids, wait)
 	q := question[[]word]{weight: 1 + len(ids)/8, try: func() try[[]word] { return t }, need: func() int { return need }}
 	q.heard = func(signer int, words []word) {
@@ -100,11 +100,11 @@ func (c *Client) lookUp(ctx context.Context, ids []string, wait Status) ([]word,
 				continue
 			}
 			ballots[i].add(signer, &words[i])
-			w, ok := ballots[i].believed(vouchers)
+			w, ok := ballots[i].believed(weakQuorum)
 			if ok {
 				believed[i], dissenters = w, dissenters|ballots[i].dissenters(&w)
 			} else {
-				need = max(need, ballots[i].need(vouchers))
+				need = max(need, ballots[i].need(weakQuorum))
 			}
 		}
 		c.router.shunAll(dissenters)

@@ -13,8 +13,8 @@ const reportLife = time.Second
 // is one while its ping is overdue, or while enough others to include an honest one say that the group is
 // going on without it. The group knows that within two rounds, and also of one that still answers pings.
 type suspects struct {
-	vouchers int
-	spare    int // how many signers the group can do without
+	weakQuorum int
+	spare      int // how many signers the group can do without
 
 	mu       sync.Mutex
 	reports  []report // by signer: its latest
@@ -30,7 +30,7 @@ type report struct {
 
 func newSuspects(group *Charter) *suspects {
 	return &suspects{
-		vouchers: group.Vouchers(), spare: group.Size() - group.Quorum(),
+		weakQuorum: group.WeakQuorum(), spare: group.Size() - group.Quorum(),
 		reports: make([]report, group.Size()), grown: make(chan struct{}),
 	}
 }
@@ -74,7 +74,7 @@ func (s *suspects) hear(now time.Time, from int, silent signerSet) {
 				accusers++
 			}
 		}
-		if accusers >= s.vouchers {
+		if accusers >= s.weakQuorum {
 			reported = reported.with(signer)
 		}
 	}

@@ -161,7 +161,7 @@ func healthVerdict(c *client.Charter, reports []healthReport) error {
 			votes[cause]++
 		}
 	}
-	maps.DeleteFunc(votes, func(_ string, n int) bool { return n < c.Vouchers() })
+	maps.DeleteFunc(votes, func(_ string, n int) bool { return n < c.WeakQuorum() })
 	switch idle := neglectful(c, reports); {
 	case len(votes) > 0:
 		return fmt.Errorf("payments are stalled: %s", strings.Join(slices.Sorted(maps.Keys(votes)), ", "))
@@ -186,7 +186,7 @@ func neglectful(c *client.Charter, reports []healthReport) (names []string) {
 				observers++
 			}
 		}
-		if observers >= c.Vouchers() {
+		if observers >= c.WeakQuorum() {
 			names = append(names, member.Name)
 		}
 	}

@@ -57,7 +57,7 @@ func isHolding(ctx context.Context, s session) bool {
 			holding++
 		}
 	}
-	return holding >= s.Charter().Vouchers()
+	return holding >= s.Charter().WeakQuorum()
 }
 
 // showDue reads what a resume would pay, and prints that unless the output is JSON.

@@ -172,7 +172,7 @@ func (c *Chain[T]) count() {
 	}
 	sealed := c.sealed()
 	c.unanimous = slices.Min(heights)
-	c.vouched, c.attested = charter.NthHighest(heights, c.verifier.Vouchers), charter.NthHighest(heights, c.verifier.Quorum)
+	c.vouched, c.attested = charter.NthHighest(heights, c.verifier.WeakQuorum), charter.NthHighest(heights, c.verifier.Quorum)
 	for height := max(sealed, c.links[0].Height) + 1; height <= c.sealed(); height++ {
 		if l := c.At(height); l.tree != nil {
 			certificate, _ := c.Certify(height)
@@ -185,7 +185,7 @@ func (c *Chain[T]) count() {
 
 // sealed returns the greatest height that has a certificate.
 func (c *Chain[T]) sealed() uint64 {
-	if c.verifier.Needs(c.kind) == c.verifier.Vouchers {
+	if c.verifier.Needs(c.kind) == c.verifier.WeakQuorum {
 		return c.vouched
 	}
 	return c.attested
@@ -220,7 +220,7 @@ func (c *Chain[T]) Certify(height uint64) (receipt.Certificate, bool) {
 func (c *Chain[T]) Contradicted() bool {
 	for _, m := range c.members {
 		for _, head := range m.differs {
-			if head.Height > c.attested && c.dissenters(head) >= max(c.verifier.Quorum-1, c.verifier.Vouchers) {
+			if head.Height > c.attested && c.dissenters(head) >= max(c.verifier.Quorum-1, c.verifier.WeakQuorum) {
 				return true
 			}
 		}

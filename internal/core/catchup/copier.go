@@ -77,7 +77,7 @@ func (c *Copier) BeganAt() time.Time { return c.beganAt }
 func (c *Copier) Busy() bool { return c.busy }
 
 // Flowing reports whether segments are being fetched from peers that include an honest one.
-func (c *Copier) Flowing() bool { return c.copy != nil && c.holders.Len() >= c.Verifier.Vouchers }
+func (c *Copier) Flowing() bool { return c.copy != nil && c.holders.Len() >= c.Verifier.WeakQuorum }
 
 // Source returns a peer that a copy relies on, if one is under way.
 func (c *Copier) Source() (peer int, busy bool) { return c.source, c.busy }
@@ -131,7 +131,7 @@ func (c *Copier) worthAsking(next uint64) uint64 {
 	for peer := range c.peers {
 		offers[peer] = c.peers[peer].offers
 	}
-	return next + (max(charter.NthHighest(offers, c.Verifier.Vouchers), next)-next)/2
+	return next + (max(charter.NthHighest(offers, c.Verifier.WeakQuorum), next)-next)/2
 }
 
 // stop gives up the state. Queries for segments stay open, since most are the same in the next one.

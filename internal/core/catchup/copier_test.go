@@ -11,7 +11,7 @@ import (
 
 func newIdleCopier() *Copier {
 	group := &order.Group{Keys: make([]ed25519.PublicKey, 7)}
-	return NewCopier(Config{Group: group, Verifier: &receipt.Verifier{Vouchers: 3}, ChunkSize: 2 << 20}, nil, 0)
+	return NewCopier(Config{Group: group, Verifier: &receipt.Verifier{WeakQuorum: 3}, ChunkSize: 2 << 20}, nil, 0)
 }
 
 func TestACopyComesFromAPeerThatIsAtLeastHalfWayToAnHonestOne(t *testing.T) {

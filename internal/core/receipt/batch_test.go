@@ -16,7 +16,7 @@ func TestABatchPathFitsOnlyItsOwnBatchAndEpoch(t *testing.T) {
 			leaves = append(leaves, BatchLeaf(b))
 		}
 		s = &Source{Seal: Seal{Chain: Outcomes, Height: 10}, Tree: NewTree(leaves)}
-		for member := range v.Vouchers {
+		for member := range v.WeakQuorum {
 			s.Statements = append(s.Statements, *v.Sign(member, key(member), Heads{Outcomes: s.Head(s.Tree.Root())}))
 		}
 		r, shown := prove(s, all, 0)

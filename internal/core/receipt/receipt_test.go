@@ -20,7 +20,7 @@ func key(member int) ed25519.PrivateKey {
 }
 
 func verifier() *Verifier {
-	v := &Verifier{Treasury: treasury, Charter: production, Vouchers: 3, Quorum: 5}
+	v := &Verifier{Treasury: treasury, Charter: production, WeakQuorum: 3, Quorum: 5}
 	for member := range 7 {
 		v.Keys = append(v.Keys, key(member).Public().(ed25519.PublicKey))
 	}

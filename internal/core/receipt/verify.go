@@ -19,11 +19,11 @@ var ErrUnbound = errors.New("receipt: the members' keys signed it, but its forma
 
 // Verifier checks one group's receipts. It is safe for concurrent use.
 type Verifier struct {
-	Treasury string              // its address
-	Charter  Hash                // its fingerprint
-	Keys     []ed25519.PublicKey // the members' identities, in the charter's order
-	Vouchers int                 // the fewest members that include an honest one
-	Quorum   int
+	Treasury   string              // its address
+	Charter    Hash                // its fingerprint
+	Keys       []ed25519.PublicKey // the members' identities, in the charter's order
+	WeakQuorum int                 // the fewest members that include an honest one
+	Quorum     int
 
 	mu    sync.Mutex
 	sound map[Statement]bool
@@ -37,7 +37,7 @@ func (v *Verifier) Needs(c Chain) int {
 	if c == Confirmations {
 		return v.Quorum
 	}
-	return v.Vouchers
+	return v.WeakQuorum
 }
 
 // NeedsOnDemand is [Verifier.Needs] for a link that is made on demand. An honest signer signs that only
@@ -47,7 +47,7 @@ func (v *Verifier) NeedsOnDemand(c Chain, f Format) int {
 	if f == Unbound {
 		return v.Needs(c)
 	}
-	return v.Vouchers
+	return v.WeakQuorum
 }
 
 // Check returns nil if r proves the facts, which are in the order of its indexes, under v's charter.

@@ -45,7 +45,7 @@ func (l *lag) hearBlock(b *order.Block) {
 
 // judge takes the signer's epoch, and by how many epochs it may trail.
 func (l *lag) judge(epoch, gap uint64, c *charter.Charter) {
-	l.ahead = charter.NthHighest(l.attested[:c.Size()], c.Vouchers())
+	l.ahead = charter.NthHighest(l.attested[:c.Size()], c.WeakQuorum())
 	l.trailing = l.ahead > epoch+gap || epoch > l.ordered+gap || l.ordered < l.needs
 }
 

@@ -85,7 +85,7 @@ func (rc *recovery) vouched(claim func(*PeerStatus) uint64) uint64 {
 	for peer := range rc.peerStatuses {
 		claims[peer] = claim(&rc.peerStatuses[peer])
 	}
-	return charter.NthHighest(claims, rc.charter.Vouchers())
+	return charter.NthHighest(claims, rc.charter.WeakQuorum())
 }
 
 // level reports whether the signer holds what enough intact peers hold.

@@ -90,7 +90,7 @@ func (d *diagnosis) ledgerStall(now time.Time) Stall {
 	switch {
 	case obstacle != nil && obstacle.Rejection != nil:
 		return Stall{Rejected, fmt.Sprintf("the ledger rejects transaction %s: %s", obstacle.TxID, obstacle.Rejection.Reason)}
-	case rejecting.Len() >= c.Vouchers():
+	case rejecting.Len() >= c.WeakQuorum():
 		return Stall{Rejected, "the ledger rejects the transactions that these signers submit: " + d.names(rejecting)}
 	case d.monitor.paying(now) && unreached.Has(d.self):
 		return noLedgerHere

@@ -37,7 +37,7 @@ func (t *Treasury) observe(in []Input) {
 	}
 	if t.gate.version < 2 {
 		m.now = max(m.now, charter.NthHighest(m.clocks, c.Quorum()))
-		m.advice = charter.NthHighest(m.rates, max(countKnown(m.rates)/2+1, c.Vouchers()))
+		m.advice = charter.NthHighest(m.rates, max(countKnown(m.rates)/2+1, c.WeakQuorum()))
 		return
 	}
 	clocks := make([]int64, 0, charter.MaxSize)
@@ -72,7 +72,7 @@ func (m *market) advise(c *charter.Charter) {
 	case known > 2*c.Liars():
 		m.advice = charter.NthHighest(m.rates, known/2+1)
 	case known > c.Liars():
-		m.advice = max(m.advice, charter.NthHighest(m.rates, c.Vouchers()))
+		m.advice = max(m.advice, charter.NthHighest(m.rates, c.WeakQuorum()))
 		m.advice = min(m.advice, charter.NthHighest(m.rates, known-c.Liars()))
 	}
 }

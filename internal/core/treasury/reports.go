@@ -78,7 +78,7 @@ func (t *Treasury) noteReport(author int, r *Report) {
 	paged.Keep(t.store, tl)
 	paged.KeepElements(t.store, &tl.claims)
 	f.scratch = r.appendStored(f.scratch[:0])
-	if tl.add(claim{author, sha256.Sum256(f.scratch)}) >= t.charter.Vouchers() {
+	if tl.add(claim{author, sha256.Sum256(f.scratch)}) >= t.charter.WeakQuorum() {
 		*tl = tally{vouched: true}
 		t.store.Set(entryKey(r.Position), slices.Clone(f.scratch))
 	}
@@ -236,7 +236,7 @@ func (t *Treasury) checkSubmitted(s Span) {
 
 // submitVouched marks as submitted those of a page's members that are committed and vouched for.
 func (t *Treasury) submitVouched(p *flightPage, members uint64) {
-	members &= p.members(Span{0, t.Committed().Templates}) & p.seenBy(t.charter.Vouchers())
+	members &= p.members(Span{0, t.Committed().Templates}) & p.seenBy(t.charter.WeakQuorum())
 	for ; members != 0; members &= members - 1 {
 		i := bits.TrailingZeros64(members)
 		f := &p.flights[i]

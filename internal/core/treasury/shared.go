@@ -124,7 +124,7 @@ type timer struct {
 	since         [charter.MaxSize]int64
 }
 
-func (w *timer) expired(c *charter.Charter) bool { return bits.OnesCount32(w.over) >= c.Vouchers() }
+func (w *timer) expired(c *charter.Charter) bool { return bits.OnesCount32(w.over) >= c.WeakQuorum() }
 
 // waited reports whether a member's wait is over at a reading of its clock. Setting that back ends it.
 func (w *timer) waited(member int, clock int64, wait time.Duration) bool {

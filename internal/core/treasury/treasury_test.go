@@ -90,7 +90,7 @@ func TestCommitTakesAQuorumOfMatchingVotes(t *testing.T) {
 	}
 }
 
-func TestReportsWaitForVouchersAndVotes(t *testing.T) {
+func TestReportsWaitForAWeakQuorumAndVotes(t *testing.T) {
 	w := newWorld()
 	answer(w, "a", 5000)
 	all := []treasury.Span{{From: 0, To: 1}}

@@ -47,7 +47,7 @@ func (a Action) String() string {
 // include one honest operator. Anything that lets money move takes a quorum.
 func (c *Charter) Needs(a Action) int {
 	if a == Pause {
-		return c.Vouchers()
+		return c.WeakQuorum()
 	}
 	return c.Quorum()
 }

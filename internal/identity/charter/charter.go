@@ -201,8 +201,13 @@ func (c *Charter) Quorum() int { return max(c.Threshold, (c.Size()+3)/2) }
 // must share an honest signer, and the liars must be too few to sign by themselves.
 func (c *Charter) Liars() int { return min(2*c.Quorum()-c.Size()-1, c.Threshold-1) }
 
-// Vouchers returns the fewest signers that include an honest one.
-func (c *Charter) Vouchers() int { return c.Liars() + 1 }
+// WeakQuorum returns the fewest signers that include an honest one.
+func (c *Charter) WeakQuorum() int { return c.Liars() + 1 }
+
+// Vouchers is the name that programs written for the Go client of 0.2.0 know.
+//
+// Deprecated: Use [Charter.WeakQuorum].
+func (c *Charter) Vouchers() int { return c.WeakQuorum() }
 
 // Absentees returns how many signers may be down while payments go on.
 func (c *Charter) Absentees() int { return c.Size() - c.Quorum() }
@@ -227,7 +232,7 @@ func (c *Charter) Identities() []ed25519.PublicKey {
 
 // NewVerifier returns a checker of the group's receipts.
 func (c *Charter) NewVerifier() *receipt.Verifier {
-	return &receipt.Verifier{Treasury: c.address, Charter: c.fingerprint, Keys: c.Identities(), Vouchers: c.Vouchers(), Quorum: c.Quorum()}
+	return &receipt.Verifier{Treasury: c.address, Charter: c.fingerprint, Keys: c.Identities(), WeakQuorum: c.WeakQuorum(), Quorum: c.Quorum()}
 }
 
 // Member returns the index of the member with this identity.

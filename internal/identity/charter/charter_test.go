@@ -55,7 +55,7 @@ func TestQuorumOfEveryGroup(t *testing.T) {
 			if c.Quorum() != q || q > n {
 				t.Errorf("%d-of-%d: quorum %d, want %d", m, n, c.Quorum(), q)
 			}
-			if shared := 2*q - n; c.Liars() < 0 || c.Liars() >= shared || c.Liars() >= m || c.Vouchers() > q {
+			if shared := 2*q - n; c.Liars() < 0 || c.Liars() >= shared || c.Liars() >= m || c.WeakQuorum() > q {
 				t.Errorf("%d-of-%d: %d liars could fill the overlap of two quorums or sign alone", m, n, c.Liars())
 			}
 		}

@@ -86,7 +86,7 @@ func (c *calm) statementsAfter(epoch uint64) (later receipt.Certificate) {
 		}
 		return err != nil
 	}))
-	for member := range c.verifier.Vouchers {
+	for member := range c.verifier.WeakQuorum {
 		heads := receipt.Heads{receipt.Outcomes: head.Next(later.Links[0])}
 		later.Statements = append(later.Statements, *c.verifier.Sign(member, c.group.Keys[member].Identity, heads))
 	}

@@ -202,7 +202,7 @@ func (g *Group) Backlog(now time.Time) time.Duration {
 		}
 	})
 	slices.Sort(waits)
-	return waits[len(waits)-g.charter.Vouchers()]
+	return waits[len(waits)-g.charter.WeakQuorum()]
 }
 
 // Changed gets a value within a tick of any change to a member's [PeerState.Heard].
