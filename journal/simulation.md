@@ -201,3 +201,51 @@ Reading the fixes found three more faults, each with a directed test.
 
 ## A linger that outlived its cause
 Seed 311869 at commit ff3d41c: two signers were down, so every quorum needed both liars, whose twins kept the order stuck. The linger doubled up to its 2 s, and then the rounds stopped. When the two came back 17 s later, the others still lingered for the liars, and two rounds took 2.4 s. A quorum that comes over 4 s after the last now starts the linger afresh. Five connected honest signers never take that long, so liars can't use it to keep the linger short. The seed takes the same course until the return, and the two are ready after 2.6 s, not 4.0.
+
+## Three seeds past the 30 s
+A sweep at fe0bb68 found three histories with requests open 30 s after the faults. I expected the [two stalls](two-stalls.md), but
+fe0bb68 already has both mends. Each has another cause, and each ends once that is taken away. **None is mended**, and the check is
+unchanged, so the first two seeds still fail at c634dd2. The third plays differently there and passes, but its cause remains.
+`experiments/open/late-payments.patch` has a failing test of the first and of the third.
+
+| seed | cause | needs liars | what ends it |
+|---|---|---|---|
+| 3002969, 5-of-7 | The backlog claims all the funds, so coins can't be split | Only to pass the 30 s | Time: all is paid after 38.1 s |
+| 3005018, 7-of-10 | Lost blocks are whole only at signers that stay down | No | Two of those return: 0.4 s |
+| 3015898, 3-of-4 | A slow clock in a bare quorum keeps a request held | No | The clocks are mended, or the fourth signer returns: 0.1 s |
+
+### A backlog that claims all the funds
+Nothing stands still. The pool is two coins, and 164 admitted requests claim all but about 100 satoshis of its 118 million. A fan-out
+is paid from the slack, and the smallest costs about 2,000. Each payment frees 154. So the first ten payments go one or two at a
+time, each waiting for the change of the one before, and the stock then grows only as they pay for it. The last 20 go that way
+again, since the coin that is left is too small to split. On its 26 ms links, the liars leave about 6 epochs a second.
+If they turn honest when the faults end, there are 13, and the 141 requests that are then admitted are paid within 14 s.
+
+The directed test has one coin, 160 requests and no signers:
+
+| satoshis to spare | epochs | with one more input's cost in each reserve |
+|---|---|---|
+| 0 | 107 | 63 |
+| 10,000 | 37 | 32 |
+| 100,000 | 27 | 28 |
+| 1,000,000 | 27 | 27 |
+
+The larger reserve is half a mend. The seed passes with it, in 18.8 s, but partly because 29 more requests are refused. It also changes
+what version 3 admits, and every figure that rests on the reserve, so I left it out. Spending change that is only planned would remove
+the wait itself. That is not built: a planned output has no txid until its epoch ends, and is not on the ledger when its child is signed.
+
+### Blocks that only absent signers hold
+The storm made 267 gaps in the logs, each of blocks that two other signers held then. At its end one disk was emptied, and signers 1, 3
+and 5 were kept down. Five of the seven blocks of round 11 were then only at signer 3, and the three of round 12 only at signer 1. The six
+running signers with gaps all needed round 11, and three of them also their own block of round 12. With signer 3 alone back, four are intact,
+which is too few. With signer 1 alone back nothing is paid either.
+
+To go on without those blocks, a signer would have to sign a round twice, so waiting is right. The history is outside the conditions for
+[damage](../docs/protocol.md#damage), which now say that the holder must be in touch. The 5 s check knows that (`blocksWholeAmong`), and
+`leaveAQuorum` doesn't. It should keep such holders up, which would change what seeds play. I didn't try emptying the stuck disks.
+
+### A held request under a slow clock
+One request of 3,741 satoshis was held, its key was listed again, and 197,936 of the limit's 200,000 were used. The window is 4 s. With one
+signer down the group's time takes all three other clocks, and one was over two hours slow. So the time stayed at 3.38 s, and the window never
+passed. This is [the request that stays undecided](#a-request-that-stays-undecided) in another form, and has the same reason not to be
+mended: two clocks can't be trusted to open the limit. `awaitsClocks` excuses only requests that are not admitted yet.
