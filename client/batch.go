@@ -218,13 +218,13 @@ func (b *batch) hear(signer int, a answers, weakQuorum int) {
 func (b *batch) act(c *call, w *word, now time.Time) {
 	book := b.c.book
 	c.batch, c.ballot = nil, nil
-	if w.objection != nil && !w.objection.Final() && w.reason() != CodeClosed && c.lane == b.c.anyLane {
+	if w.objection != nil && !w.objection.Final() && w.reason() != CodeClosed && c.batcher == b.c.anyBatcher {
 		b.postponed++
 		book.postpone(c, w.objection)
 		return
 	}
 	b.settled++
-	c.lane.answered(now)
+	c.batcher.answered(now)
 	book.settle(c, w.answer(c.Withdrawal), now)
 	// The stream is sure to bring the confirmation only of a request that is younger than both the
 	// call and the stream.

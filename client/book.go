@@ -14,7 +14,7 @@ import (
 // answer that fits its own content.
 type call struct {
 	Withdrawal
-	lane     *lane
+	batcher  *batcher
 	until    Status    // Received or Confirmed
 	quiet    bool      // the caller doesn't see the acknowledgement
 	deadline time.Time // zero if it has none
@@ -47,7 +47,7 @@ type notice struct {
 	last   bool
 }
 
-// book holds every call until its last answer. One lock guards it, its calls and the lanes'
+// book holds every call until its last answer. One lock guards it, its calls and the batchers'
 // queues. Progress functions run outside that lock, in the order of their notices.
 type book struct {
 	maxPending   int
@@ -95,7 +95,7 @@ func wake(c chan<- struct{}) {
 	}
 }
 
-// add enters a call and queues it in its lane. The call ends when ctx does.
+// add enters a call and queues it with its batcher. The call ends when ctx does.
 func (b *book) add(ctx context.Context, c *call) error {
 	now := time.Now()
 	c.deadline, _ = ctx.Deadline()
@@ -104,8 +104,8 @@ func (b *book) add(ctx context.Context, c *call) error {
 	if b.closed {
 		return errClosed
 	}
-	// Cancelled calls stay in the queue until the lane reaches them, so it is bounded too.
-	if b.pending >= b.maxPending || len(c.lane.queue) >= b.maxPending {
+	// Cancelled calls stay in the queue until the batcher reaches them, so it is bounded too.
+	if b.pending >= b.maxPending || len(c.batcher.queue) >= b.maxPending {
 		return request.Errorf(CodeOverloaded, "", "the client already has %d withdrawals pending, and didn't send this one", b.maxPending)
 	}
 	if b.tooLateToJoin(now, c) {
@@ -116,7 +116,7 @@ func (b *book) add(ctx context.Context, c *call) error {
 	if ctx.Done() != nil {
 		b.join(ctx, c)
 	}
-	c.lane.push(now, c)
+	c.batcher.push(now, c)
 	return nil
 }
 

@@ -9,8 +9,8 @@
 // An error that is a [*Error] and Final is a definite no. After any other error the withdrawal may
 // still be paid: send it again under the same id, and never under a new one.
 //
-// Inside, a withdrawal is a call in the book (book.go). A lane gathers calls into batches
-// (lane.go), and each batch (batch.go) consults signers (consult.go) that the router picks
+// Inside, a withdrawal is a call in the book (book.go). A batcher gathers calls into batches
+// (batcher.go), and each batch (batch.go) consults signers (consult.go) that the router picks
 // (router.go), in turn if none has room (line.go). Under overload, calls that can't meet their deadlines
 // are shed (shed.go). What a signer says is a word (word.go), which a receipt proves (proof.go) or a ballot
 // bears out (ballot.go). An acknowledgement must also be fresh (freshness.go). One stream brings every
@@ -93,11 +93,11 @@ type Client struct {
 	checker      checker
 	keepReceipts bool
 
-	signers []*endpoint
-	router  *router
-	book    *book
-	anyLane *lane   // for Send
-	viaLane []*lane // for SendVia, by signer
+	signers    []*endpoint
+	router     *router
+	book       *book
+	anyBatcher *batcher   // for Send
+	viaBatcher []*batcher // for SendVia, by signer
 
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
@@ -136,9 +136,9 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Unbatched {
 		size = 1
 	}
-	c.anyLane = c.startLane(anySigner, size)
+	c.anyBatcher = c.startBatcher(anySigner, size)
 	for i := range c.signers {
-		c.viaLane = append(c.viaLane, c.startLane(i, size))
+		c.viaBatcher = append(c.viaBatcher, c.startBatcher(i, size))
 	}
 	c.workers.Go(c.book.notify)
 	c.workers.Go(func() { c.book.reap(c.router.lastProblem) })

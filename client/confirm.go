@@ -180,9 +180,9 @@ func (c *Client) check(calls []*call, overdue bool) (surprised bool) {
 func (c *Client) retract(call *call) {
 	c.resent.Add(1)
 	c.book.unlist(call)
-	if call.lane == c.anyLane {
-		call.lane.push(time.Now(), call)
+	if call.batcher == c.anyBatcher {
+		call.batcher.push(time.Now(), call)
 		return
 	}
-	c.book.abandon(call, request.Errorf(CodeUnavailable, "", "signer %s acknowledged the withdrawal, and others contradict it", c.signers[call.lane.signer].name))
+	c.book.abandon(call, request.Errorf(CodeUnavailable, "", "signer %s acknowledged the withdrawal, and others contradict it", c.signers[call.batcher.signer].name))
 }

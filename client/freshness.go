@@ -17,7 +17,7 @@ type acknowledgement struct {
 
 // mayBeOld reports whether w is such an acknowledgement of c, and is not known to be fresh.
 func (b *batch) mayBeOld(c *call, w *word) bool {
-	return w.proved && !w.fresh && w.status == Received && c.lane == b.c.anyLane && (!c.quiet || w.conflicts(c.Withdrawal))
+	return w.proved && !w.fresh && w.status == Received && c.batcher == b.c.anyBatcher && (!c.quiet || w.conflicts(c.Withdrawal))
 }
 
 // actOnPresent reads the statuses of acknowledged requests, and acts on those. If they can't be read,

@@ -145,7 +145,7 @@ func (w *world) expectError(err error, code Code, words string) {
 // sendTogether sends one batch, and returns all that each withdrawal heard.
 func (w *world) sendTogether(ctx context.Context, ws ...Withdrawal) [][]notice {
 	c, heard := w.client, make([][]notice, len(ws))
-	c.anyLane = &lane{signer: anySigner, filled: make(chan struct{}, 1)}
+	c.anyBatcher = &batcher{signer: anySigner, filled: make(chan struct{}, 1)}
 	var done sync.WaitGroup
 	done.Add(len(ws))
 	for i, item := range ws {
@@ -155,7 +155,7 @@ func (w *world) sendTogether(ctx context.Context, ws ...Withdrawal) [][]notice {
 			}
 		})
 	}
-	c.workers.Go(func() { c.runLane(c.anyLane, maxBatch) })
+	c.workers.Go(func() { c.runBatcher(c.anyBatcher, maxBatch) })
 	done.Wait()
 	return heard
 }

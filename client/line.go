@@ -6,11 +6,11 @@ import (
 	"sync"
 )
 
-// line is a lane's batches that have yet to find a signer with room. The oldest has the first try, and the
-// lane makes no more meanwhile. So calls wait in one queue, in order, where their wait can be foreseen.
+// line is a batcher's batches that have yet to find a signer with room. The oldest has the first try, and the
+// batcher makes no more meanwhile. So calls wait in one queue, in order, where their wait can be foreseen.
 type line struct {
 	emptied chan struct{}
-	issued  uint64 // only the lane's goroutine uses it
+	issued  uint64 // only the batcher's goroutine uses it
 
 	mu      sync.Mutex
 	waiting []uint64 // ascending

@@ -177,7 +177,7 @@ func TestAStreamStaysWhenTheWholeGroupIsSlow(t *testing.T) {
 
 // However many contexts end at once, only the reaper asks for the lock that Send needs.
 func TestContextsThatEndDoNotQueueForTheLock(t *testing.T) {
-	b, l := newBook(DefaultMaxPending), &lane{}
+	b, l := newBook(DefaultMaxPending), &batcher{}
 	b.ended = make(chan *scope) // so that each watch is seen to get as far as handing over
 	defer b.close()
 	ctx, cancel := context.WithCancel(t.Context())
@@ -185,7 +185,7 @@ func TestContextsThatEndDoNotQueueForTheLock(t *testing.T) {
 	for n := range calls {
 		own, end := context.WithCancel(ctx)
 		defer end()
-		if err := b.add(own, &call{Withdrawal: withdrawal(fmt.Sprint(n), 1000), lane: l}); err != nil {
+		if err := b.add(own, &call{Withdrawal: withdrawal(fmt.Sprint(n), 1000), batcher: l}); err != nil {
 			t.Fatal(err)
 		}
 	}

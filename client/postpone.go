@@ -68,7 +68,7 @@ func (b *book) resume() {
 	defer b.mu.Unlock()
 	now := time.Now()
 	for _, c := range b.postponed {
-		c.lane.push(now, c)
+		c.batcher.push(now, c)
 	}
 	b.postponed = nil
 }

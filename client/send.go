@@ -36,7 +36,7 @@ func (c *Client) canonical(w Withdrawal) (Withdrawal, error) {
 // withdrawal that is invalid, or finds the client full (CodeOverloaded) or closed, gets its one
 // call before Send returns. So does one that an overloaded group could not finish by ctx's deadline.
 func (c *Client) Send(ctx context.Context, w Withdrawal, progress func(Result, error)) {
-	c.send(ctx, &call{Withdrawal: w, lane: c.anyLane, until: Confirmed, progress: progress})
+	c.send(ctx, &call{Withdrawal: w, batcher: c.anyBatcher, until: Confirmed, progress: progress})
 }
 
 // SendVia is Send with one try at one signer, whose answer it believes. The confirmation may come
@@ -46,7 +46,7 @@ func (c *Client) SendVia(ctx context.Context, signer int, w Withdrawal, progress
 		progress(unsent(w, err), err)
 		return
 	}
-	c.send(ctx, &call{Withdrawal: w, lane: c.viaLane[signer], until: Confirmed, progress: progress})
+	c.send(ctx, &call{Withdrawal: w, batcher: c.viaBatcher[signer], until: Confirmed, progress: progress})
 }
 
 func (c *Client) checkSigner(signer int) error {
@@ -105,7 +105,7 @@ func (c *Client) sendAndWait(ctx context.Context, w Withdrawal, until Status) (R
 			last <- notice{result: r, err: err}
 		}
 	}
-	c.send(ctx, &call{Withdrawal: w, lane: c.anyLane, until: until, quiet: until == Confirmed, progress: progress})
+	c.send(ctx, &call{Withdrawal: w, batcher: c.anyBatcher, until: until, quiet: until == Confirmed, progress: progress})
 	n := <-last
 	return n.result, n.err
 }

@@ -6,20 +6,20 @@ import (
 	"quorate/internal/base/fading"
 )
 
-// A lane is first come, first served. Offered more than the group can pay, it would grow until each call
-// used up its deadline there, and the group would pay only those whose callers had gone. So while a lane is
+// A batcher is first come, first served. Offered more than the group can pay, its queue would grow until each call
+// used up its deadline there, and the group would pay only those whose callers had gone. So while a batcher is
 // backed up, a call that would not finish in time is turned away, if possible before it joins. A call with no
 // deadline is never turned away. Nor is any for an outage, whose end nobody can foresee: one that comes
 // during an overload leaves the rate as it was.
 const (
-	backedUpAfter = 50 * time.Millisecond  // the wait of a lane's oldest call, far beyond any linger
+	backedUpAfter = 50 * time.Millisecond  // the wait of a batcher's oldest call, far beyond any linger
 	gaugeAfter    = 250 * time.Millisecond // of that, before the rate is believed
 	gaugeSpan     = time.Second            // the rate's memory; a spell ends after so long with no sign of it
 )
 
 var errNoTime = &Error{Code: CodeOverloaded, Message: "the group has more work than it can finish before this call's deadline"}
 
-// gauge measures how fast the group takes a lane's calls while the lane is backed up.
+// gauge measures how fast the group takes a batcher's calls while the batcher is backed up.
 type gauge struct {
 	backedUp        time.Time // the latest sign of that
 	since, last     time.Time // the first and the latest answer of this spell
@@ -27,7 +27,7 @@ type gauge struct {
 }
 
 // answered notes that the group has answered one of l's calls. The caller holds the book's lock.
-func (l *lane) answered(now time.Time) {
+func (l *batcher) answered(now time.Time) {
 	g := &l.gauge
 	l.watch(now)
 	switch silent := now.Sub(g.last) > gaugeSpan; {
@@ -43,7 +43,7 @@ func (l *lane) answered(now time.Time) {
 }
 
 // watch notes whether l is backed up, and forgets an earlier spell.
-func (l *lane) watch(now time.Time) {
+func (l *batcher) watch(now time.Time) {
 	if now.Sub(l.gauge.backedUp) > gaugeSpan {
 		l.gauge = gauge{}
 	}
@@ -62,12 +62,12 @@ func (g *gauge) timeFor(calls int) (time.Duration, bool) {
 	return time.Duration(calls*g.micros.Sum()/max(g.answers.Sum(), 1)) * time.Microsecond, true
 }
 
-// foresee returns how long a call would take to finish behind so many others, if its lane is overloaded.
+// foresee returns how long a call would take to finish behind so many others, if its batcher is overloaded.
 func (b *book) foresee(c *call, ahead int) (wait time.Duration, overloaded bool) {
-	if c.deadline.IsZero() || !b.plenty(c.lane) {
+	if c.deadline.IsZero() || !b.plenty(c.batcher) {
 		return 0, false
 	}
-	wait, overloaded = c.lane.gauge.timeFor(ahead)
+	wait, overloaded = c.batcher.gauge.timeFor(ahead)
 	if c.until == Confirmed {
 		wait += b.usual
 	}
@@ -75,8 +75,8 @@ func (b *book) foresee(c *call, ahead int) (wait time.Duration, overloaded bool)
 }
 
 // plenty reports whether the group has so much work that it won't run out for a call that is turned away. A
-// slow group can have seconds of it in the batches that are out, with none in the lane.
-func (b *book) plenty(l *lane) bool {
+// slow group can have seconds of it in the batches that are out, with none in its queue.
+func (b *book) plenty(l *batcher) bool {
 	takes, _ := l.gauge.timeFor(b.unanswered())
 	return len(l.queue) >= maxBatch || b.unanswered() >= 2*maxBatch && takes >= gaugeSpan
 }
@@ -86,12 +86,12 @@ func (b *book) unanswered() int { return b.pending - b.acked.Len() - len(b.postp
 // tooLateToJoin reports whether a new call is to be turned away. It must have half its time to spare, since
 // the rate wavers, and one that is found late only when its turn comes has waited for nothing.
 func (b *book) tooLateToJoin(now time.Time, c *call) bool {
-	c.lane.watch(now)
+	c.batcher.watch(now)
 	wait, overloaded := b.foresee(c, b.unanswered())
 	if !overloaded || wait <= c.deadline.Sub(now)/2 {
 		return false
 	}
-	c.lane.gauge.backedUp = now // shedding keeps the lane short, and must not end itself
+	c.batcher.gauge.backedUp = now // shedding keeps the queue short, and must not end itself
 	return true
 }
 
@@ -101,7 +101,7 @@ func (b *book) worthSending(now time.Time, c *call) bool {
 	if c.scope != nil && (c.scope.ctx.Err() != nil || !c.deadline.IsZero() && !now.Before(c.deadline)) {
 		return false
 	}
-	if wait, overloaded := b.foresee(c, b.unanswered()-len(c.lane.queue)); overloaded && wait > c.deadline.Sub(now) {
+	if wait, overloaded := b.foresee(c, b.unanswered()-len(c.batcher.queue)); overloaded && wait > c.deadline.Sub(now) {
 		b.abandon(c, errNoTime)
 		return false
 	}

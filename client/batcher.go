@@ -12,15 +12,15 @@ const (
 	// With the longest id and address, this many withdrawals still fit in request.MaxBody.
 	maxBatch = 500
 
-	// window bounds a lane's withdrawals that are sent and not yet acknowledged. A batch counts
+	// window bounds a batcher's withdrawals that are sent and not yet acknowledged. A batch counts
 	// as no less than a floor, which bounds the batches too: to 384, or 3,072 if unbatched.
 	window         = 49152
 	batchedFloor   = 128
 	unbatchedFloor = 16
 )
 
-// lane gathers the calls for one destination into batches.
-type lane struct {
+// batcher gathers the calls for one destination into batches.
+type batcher struct {
 	signer int // or anySigner
 	filled chan struct{}
 	queue  []*call // guarded by the book's lock
@@ -29,13 +29,13 @@ type lane struct {
 	line   line
 }
 
-func (c *Client) startLane(signer, size int) *lane {
-	l := &lane{signer: signer, filled: make(chan struct{}, 1), line: line{emptied: make(chan struct{}, 1)}}
-	c.workers.Go(func() { c.runLane(l, size) })
+func (c *Client) startBatcher(signer, size int) *batcher {
+	l := &batcher{signer: signer, filled: make(chan struct{}, 1), line: line{emptied: make(chan struct{}, 1)}}
+	c.workers.Go(func() { c.runBatcher(l, size) })
 	return l
 }
 
-func (l *lane) push(now time.Time, c *call) {
+func (l *batcher) push(now time.Time, c *call) {
 	c.queuedAt = now
 	l.pushed++
 	if l.queue = append(l.queue, c); len(l.queue) == 1 {
@@ -43,8 +43,8 @@ func (l *lane) push(now time.Time, c *call) {
 	}
 }
 
-// runLane sends what is queued at once, and then lets the next batch gather for a moment.
-func (c *Client) runLane(l *lane, size int) {
+// runBatcher sends what is queued at once, and then lets the next batch gather for a moment.
+func (c *Client) runBatcher(l *batcher, size int) {
 	floor := batchedFloor
 	if size == 1 {
 		floor = unbatchedFloor
@@ -78,9 +78,9 @@ func (c *Client) runLane(l *lane, size int) {
 	}
 }
 
-// place is what one batch holds of its lane's window.
+// place is what one batch holds of its batcher's window.
 type place struct {
-	window      *semaphore.Weighted // nil for a batch outside the lanes
+	window      *semaphore.Weighted // nil for a batch outside the batchers
 	held, floor int64
 }
 
@@ -99,7 +99,7 @@ func (p *place) keep(n int64) {
 
 // take waits for calls, and returns the oldest as a batch, with the number that arrived since the
 // last one. The batch is nil once the client is closed.
-func (c *Client) take(l *lane, size int) (*batch, int) {
+func (c *Client) take(l *batcher, size int) (*batch, int) {
 	b := &batch{c: c}
 	for {
 		now := time.Now()
