@@ -121,6 +121,7 @@ func (w *world) reform() {
 		n.kill()
 		if n.keptDown = true; further {
 			first.replaceDisk(n.disk)
+			n.disk = n.disk.Clone() // faults still strike its machine
 			first.start()
 		}
 	}
