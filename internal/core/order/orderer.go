@@ -197,7 +197,7 @@ func (o *Orderer) Propose(now time.Time, attested, payload []byte, content any, 
 	b := &Block{Ref: Ref{Round: o.pacer.ownRound(), Author: o.self}, Urgent: urgent, Attested: attested, Payload: payload, Content: content}
 	o.pacer.noteProposal(now, b.Round)
 	o.proposer.sign(b)
-	v := &vertex{Block: b, sender: o.self, since: now, linked: true, free: true}
+	v := &vertex{Block: b, sender: o.self, since: now, linked: true, free: true, linkedIn: b.Round}
 	o.insert(now, v)
 	assert(v.complete, "a signer's own block is complete")
 	return b

@@ -131,7 +131,16 @@ func (p *pacer) Active() bool {
 }
 
 func (p *pacer) Unordered(kind func(*Block) bool) bool {
-	return slices.ContainsFunc(p.loose, func(v *vertex) bool { return (v.linked || v.Round >= p.last) && (v.stowed() || kind(v.Block)) })
+	return slices.ContainsFunc(p.loose, func(v *vertex) bool { return !p.passedOver(v) && (v.stowed() || kind(v.Block)) })
+}
+
+// passedOver reports whether the signer's own blocks won't get v ordered. One that outlasts the block that
+// linked it lies behind a place that a twin has settled. That is never so of a block that this run made.
+func (p *pacer) passedOver(v *vertex) bool {
+	if v.linked {
+		return p.Settled(Ref{Round: v.linkedIn, Author: p.self})
+	}
+	return v.Round < p.last
 }
 
 // ownRound is the round of the signer's next block. It jumps over round r only if r-2 is decided:

@@ -214,7 +214,7 @@ func (c *choice) price(v *vertex) int {
 // link makes the choice final, and returns the references.
 func (c *choice) link() []Ref {
 	for _, v := range c.reached {
-		v.linked, v.free = true, c.cost(v) == 0
+		v.linked, v.free, v.linkedIn = true, c.cost(v) == 0, c.round
 	}
 	var refs []Ref
 	for _, v := range c.parents {
