@@ -98,5 +98,21 @@ Of 1,300 further seeds, 665 had bad pages throughout and 96 lost all new pages. 
 
 **What is left.** If the only whole state is on a disk that went back in time, or at a member that was away for so long that no history was kept for it, the epochs between may be on no disk. Signers at different checkpoints that each lose a page which changed between them have no whole state to start from. So the fault still strikes single pages only where peers hold them.
 
+## Four seeds of the last sweeps
+| seed | needs liars | cause | outcome |
+|---|---|---|---|
+| 3015024 at fe0bb68: a page had 29 items, not 30 | Yes | The simulation. A reformed liar took its second copy's disk, and that machine kept it too. A power loss there took unsynced writes from under the running process. | The copy keeps a clone. No honest signer ever shared a disk. |
+| 3006170 at fe0bb68: never silent | Twins, which an old disk can make too | A block with news lay behind a place that a twin had settled. Every signer had linked it, so none referenced it again, and each waited for it: one round in each idle delay until the floor passed it, 256 rounds on. | A block no longer counts once the signer's block that linked it is settled. |
+| 3019528 at fe0bb68: a read missed promise 5 | Yes, and two signers down | A chain of anchors | Left |
+| 2500378 at c634dd2: no progress in 30 s | No | Pages went bad faster than they were found | Left |
+
+**Wrong guesses for 3015024: the redone forecast, and the repair across checkpoints.** The error did come in a forecast, but the seed damages no page. A trace showed the right page at the start and its previous version 97 ms later, with a power loss at the other machine in between.
+
+**3006170.** The other mend, on paper only, was to reference such a block again. That changes what the allowances bound, and fails for a twin, which no signer references. An urgent block behind a twin still keeps rounds going until the floor passes it. So does a signer's own block of its present run, whose news it must then propose again.
+
+**3019528 had little to do with the copy.** Signers 5 and 6 were down, and liar 7's twins kept its slot open in nearly every round. Slots are tried in the members' order, so the liar's came first among those not skipped in three rounds of ten, and such rounds follow each other at the anchors' step of three. Epochs then waited for up to 14 rounds of 130 ms, where 3 is usual. One such wait fell in the settling, one in the first read, which timed out at three signers, and one in their second. Payments went on. The seed plays otherwise on later commits, but the rule is the same. Another order of slots would change what is decided, so it needs all signers to switch together.
+
+**2500378.** A 2-of-3 group needs all three. For 28 s, two of them were each struck about 175 times in some 40 values, and each suspended about 70 times. A load stops at its first bad page, so each suspension finds one, and mending it took about 0.3 s. The next epoch read many of the pool's pages, and the three never all got through it together. No wrong state was seen, and the stall needs the damage to go on. The mend would be to look for more damage while suspended, and fetch it together. That costs reads of a state of any size, and wasn't built. The seed still fails.
+
 ## The scrub
 `Replica.Scrub` is one step of a given size, with no pace of its own, so that whoever owns background work can drive it. The signer takes half a MiB four times a second, through the pool that serves copies. Its cost to payments has not been measured. It reads through the kernel's cache, so it may miss damage under a page that stays cached.
