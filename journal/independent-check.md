@@ -256,7 +256,7 @@ The check had never met a liar, had flipped bits only in the state, and took a f
 - **Flips in a log lean to its end.** Most of a log is never read again, so even flips would mostly show nothing.
 - **"Without a round" is now counted in an idle group.** The earlier check took the quorum away and wanted an answer. That was wrong: a signer with no quorum can't know that the key was removed, and a usual run caught one that served it. So one check demanded what another forbade. A second new act plays that case on purpose. It fails on abfccf0 and passes on 3c2d0d0.
 
-**Can the liars' checks fail?** With a client that believes two signers, 15 s at 200 a second broke all five promises as the commands showed them: 61 second txids, 55 statuses that went back, and 12 false answers or exit codes.
+**Can the liars' checks fail?** With a client that believes two signers, 15 s at 200 a second broke all five promises as the commands showed them: 61 second txids, 55 statuses that went back, and 12 false answers or exit codes. With the planted quorum of four, the honest signers diverged in the second episode, and all five set their data aside.
 
 ### First runs
 Locally on six busy cores, at 2,000 a second unless given. The program was abfccf0 for seeds 61 and 71, and 3c2d0d0 or just after for the rest.
@@ -268,7 +268,21 @@ Locally on six busy cores, at 2,000 a second unless given. The program was abfcc
 | 72 | `--liars --share-up-to 50 --vector-signing 7 --fault-length 2s`, 100 s | 202,690 | 2.25 s | All held |
 | 73 | `--liars --link-delay 15ms --rate 1000`, 100 s | 102,444 | 4.42 s | All held |
 | 62 | `--log-flips 8 --share-up-to 50 --link-delay 15ms --fault-length 1s --rate 1000`, 120 s | 36,533 | for ever | **The group halted** |
+| 63 | `--log-flips 3 --coins 0 --fault-length 1s --rate 1000`, 120 s | | for ever | **The same** |
+| 64 | `--log-flips 3 --fault-length 500ms --rate 500`, 150 s, on efb7654 | 75,275 | 3.27 s | All held |
+| 65 | `--log-flips 6 --fault-length 500ms --rate 500`, 150 s, on efb7654 | | 60 s | **Five signers paid nothing** until the others returned |
 
-**Found, seed 62: damage, a crash and more damage stopped the group for good.** All seven had flipped bits in their logs, and five were killed again after they had rebuilt those, but before they served. After more flips, those five were no witnesses, and no signer could find four. The rebuilt log's mark had no bounds until the signer had started. The two that had got that far made up their gaps as promised.
+**Found, seed 62: damage, a crash and more damage stopped the group for good.** All seven had flipped bits in their logs, and five were killed again after they had rebuilt those, but before they served. After more flips, those five were no witnesses, and no signer could find four. The rebuilt log's mark had no bounds until the signer had started. The two that had got that far made up their gaps as promised. Mended in d72dff9.
+
+**Seed 65 met what seems to be the manual's limit.** Only five signers were up, and one of them stayed at "fetching what its damaged logs held". A block that no running peer has does that, and flips near a log's end can hit one. It was not traced further, and is not mended. The episode stays as it is, so such a run can fail.
 
 **Found on separate machines: 8,000 a second is more than the group carries under this check.** On abfccf0, with one core for each signer, promises 1 to 4 held for 1,065,051 requests. But 107,523 took over 10 s, the longest 40 s, and three pauses of nine took 1.00 to 1.25 s. The record shows no stall. The check reads about ten statuses and ten events for each request, and under that the group admitted 8,000 to 12,000 a second. Pauses and outages took about a quarter of the time, so the backlog never drained. The checker's clients then resend 12,500 requests a second in turn, whatever their age, so one that is turned away a few times waits long. That is a weakness of the clients too, but they were left as they are, since the run had failed. The verdict now also gives the longest wait after an acknowledgement.
+
+| separate machines | commit | rate | requests | longest wait | once acknowledged | result |
+|---|---|---|---|---|---|---|
+| default | abfccf0 | 8,000 | 1,065,051 | 39.96 s | | **107,523 too slow, 3 slow pauses** |
+| vector signing, shared transactions | b5926a4 | 10,000 | 1,363,207 | 11.14 s | 1.57 s | **5,453 too slow** |
+| default | fe0bb68 | 4,000 | 636,193 | 9.59 s | 2.36 s | All held |
+| a trial of the second, with the oldest resent first | efb7654 | 10,000 | 763,359 | 39.72 s | 1.77 s | **118,096 too slow** |
+
+In the second run the slow requests that the verdict shows were sent around the power loss of all, which leaves 100,000 to resend. Only 565 calls of 95,812 were turned away, so the clients' 12,500 a second look like the limit. **Wrong guess:** that resending the oldest first would show that. With the same cap it was worse, though its outage was also 5 s longer. Clients without the cap were not tried.
