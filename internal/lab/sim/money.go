@@ -36,6 +36,7 @@ type outflow struct {
 
 type report struct {
 	epoch uint64
+	vote  uint64 // the epoch that its block voted for
 	rate  bitcoin.Amount
 }
 
@@ -101,14 +102,14 @@ func (w *world) checkFee(t *bitcoin.Template) {
 	}
 }
 
-// rateIn reads the fee rate in an ordered block. Its author may have crashed before it could send it.
-func (w *world) rateIn(b *order.Block) bitcoin.Amount {
+// payloadIn reads the payload of an ordered block. Its author may have crashed before it could send it.
+func (w *world) payloadIn(b *order.Block) *treasury.Payload {
 	r := codec.NewReader(b.Payload)
 	r.Take(4)     // the life
 	for range 3 { // the mark and the claim
 		r.Uvarint()
 	}
-	return treasury.ReadPayload(r, w.group.Charter, b.Format).FeeRate
+	return treasury.ReadPayload(r, w.group.Charter, b.Format)
 }
 
 // checkRate checks the fee rate after an epoch, if enough honest signers have reported one lately: liars
@@ -116,8 +117,12 @@ func (w *world) rateIn(b *order.Block) bitcoin.Amount {
 func (w *world) checkRate(n *node, e order.Epoch) {
 	b := &w.check.books
 	for _, block := range e.Blocks {
-		if w.nodes[block.Author].liar == nil && !block.LeftOut() {
-			b.reports[block.Author] = report{e.Round, w.rateIn(block)}
+		if w.nodes[block.Author].liar != nil || block.LeftOut() {
+			continue
+		}
+		// A late block may be ordered after a later one, whose word then stands.
+		if p := w.payloadIn(block); p.Vote.Epoch >= b.reports[block.Author].vote {
+			b.reports[block.Author] = report{e.Round, p.Vote.Epoch, p.FeeRate}
 		}
 	}
 	reporters, highest := 0, bitcoin.Amount(highestMinRate)
