@@ -38,10 +38,10 @@ type withdrawal struct {
 	refusal      request.Code
 	awaitsClocks time.Duration // when its last answer left it undecided for volume; 0 if that didn't
 	signed       bool
-	paid         bool // the ledger holds a payment
-	late         bool // it was made, or turned away, after the group closed
-	abandoned    bool // see [world.abandoned]
-	mayBeHeld    bool // see [world.notePause]
+	paid         bool     // the ledger holds a payment
+	late         bool     // it was made, or turned away, after the group closed
+	abandoned    bool     // see [world.abandoned]
+	pauses       []uint64 // how many requests were on record, at each that may have held it: see [world.notePause]
 }
 
 type version struct {

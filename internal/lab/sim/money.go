@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -159,7 +160,7 @@ func (w *world) checkRefusals() {
 		}
 		funds := r.deposited - costs
 		for _, earlier := range w.clients.requests {
-			if earlier.number < r.number && earlier.paid {
+			if earlier.claimsFundsAt(r.number) {
 				funds -= earlier.chosen.amount
 			}
 		}
@@ -167,6 +168,13 @@ func (w *world) checkRefusals() {
 			w.fail("funds: %s, of %d, was refused although the ledger had confirmed %d to spare", r.id, r.chosen.amount, funds)
 		}
 	}
+}
+
+// claimsFundsAt reports whether r was admitted before the request of that number, and its funds were taken then.
+// One that is held for ever had a claim on them until a pause met it.
+func (r *withdrawal) claimsFundsAt(number uint64) bool {
+	between := func(recorded uint64) bool { return r.number <= recorded && recorded < number }
+	return r.number < number && (r.paid || r.status == request.Received && !slices.ContainsFunc(r.pauses, between))
 }
 
 // noteEvent checks that every signer tells the same event at a cursor.

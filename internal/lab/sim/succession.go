@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -112,7 +113,7 @@ func (w *world) abandoned(r *withdrawal) bool {
 		if t := n.process.replica.Treasury(); t != nil && t.Rules().Closed {
 			record, _ := t.Lookup(r.requester, r.id) // a bad page says nothing
 			if r.abandoned = strings.HasPrefix(record.Waiting, treasury.HeldPrefix); r.abandoned {
-				if w.count("succession: request held for ever"); !r.mayBeHeld {
+				if w.count("succession: request held for ever"); len(r.pauses) == 0 {
 					w.fail("succession: %s is held for ever, though no pause met it without its key", r.id)
 				}
 				break
@@ -137,7 +138,9 @@ func (w *world) notePause(t *treasury.Treasury) {
 			continue
 		}
 		for _, r := range w.clients.requests { // earlier rules record no key, so any that the name has lost will do
-			r.mayBeHeld = r.mayBeHeld || r.keys[[32]byte(public)] || w.group.Charter.PlanVersion < treasury.Version
+			if (r.keys[[32]byte(public)] || w.group.Charter.PlanVersion < treasury.Version) && !slices.Contains(r.pauses, t.Requests()) {
+				r.pauses = append(r.pauses, t.Requests())
+			}
 		}
 	}
 }
