@@ -44,7 +44,7 @@ The first run of the first row had rounds of up to 60 ms, and its better half me
 
 **Collecting.** Where five must all sign, assembling and submitting is the only work that can move, and is about 5% of a machine. The second pair of runs shows no gain: one machine was then so starved that the rate fell by a third. The test is against the median, and not the least, so that claiming to be idle still doesn't win the post. Signers must agree on crews, so it waits for version 3 of the plan.
 
-**Huge pages.** Three earlier trials found nothing in them, so I nearly didn't try. The risk is a stall while the kernel finds 2 MiB: the benchmark's longest epoch was 124 and 136 ms against 47 and 58, on a core that it shared, while its p99 fell. Peak memory rose by up to 50 MiB on separate machines, and by less on the quiet one. Go maps each step of its heap afresh, which drops any earlier advice, so the advice is given in the linker's wrapper around `mmap`.
+**Huge pages.** Three earlier trials found nothing in them, so I nearly didn't try. The risk is a stall while the kernel finds 2 MiB: the benchmark's longest epoch was 124 and 136 ms against 47 and 58, on a core that it shared, while its p99 fell. Peak memory rose by up to 50 MiB on separate machines, and by less on the quiet one. Twelve later pairs in turn, at 2,000 a second on two sets of separate machines, had a mean p99 of 95 ms with them and 91 without, and nine of the pairs were better without. So they may cost 4% of the tail, for 8 to 11% of the rate. Go maps each step of its heap afresh, which drops any earlier advice, so the advice is given in the linker's wrapper around `mmap`.
 
 They also undo the runtime's release of memory. After a burst of 100,000 and then 20 requests a second, signers fell to about 200 MiB either way. With huge pages, the kernel's `khugepaged` then took three of the seven back up, to 295, 381 and 298 MiB within five minutes, the last still rising; it visits one process at a time. Without them all stayed below 220. The heap's limit held: under `GOMEMLIMIT=300MiB` and overload, signers peaked at 322 MiB against 319. With 100 nearly idle groups they had 493 to 616 MiB against 432 to 543, in the last sample of a short run. Each figure is from one run on a busy machine. They were kept, since a host must have room for the peak anyway. No machine here was short of free pages, so the waits for compaction on one whose memory is all cache are unmeasured.
 
