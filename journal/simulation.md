@@ -249,3 +249,34 @@ One request of 3,741 satoshis was held, its key was listed again, and 197,936 of
 signer down the group's time takes all three other clocks, and one was over two hours slow. So the time stayed at 3.38 s, and the window never
 passed. This is [the request that stays undecided](#a-request-that-stays-undecided) in another form, and has the same reason not to be
 mended: two clocks can't be trusted to open the limit. `awaitsClocks` excuses only requests that are not admitted yet.
+
+## Eleven seeds of 28,000
+These failed at c634dd2, and again at 56fdc9e. None is mended. [The speedup](spare-cpu.md#does-it-slow-recovery) was suspected, and is not why any quorum was late. To see how each ends, I lifted its check in a scratch copy. All but 3113306 then pass every other check.
+
+### Liars that fill skipped rounds
+Five have liars that had just filled their skipped rounds with the largest blocks, on links of about 40 ms. The limit there is 5 to 6 s. These are real delays, of the kind in [floods](floods.md#what-two-budgets-take-one-must-hold).
+
+| seed | group | resumed after | where the time went |
+|---|---|---|---|
+| 3102806 | 5-of-7 | 13.0 s | Both liars run twice, and filled about 115 rounds from each copy. Signer 1 built on a chain that signers 0 and 2 had no room for: each refused about 220 blocks. The others went on and paid, so the rounds were not stuck, and the budgets didn't grow. Signer 1's blocks stayed unordered, and it answered no read. |
+| 3115077 | 5-of-7 | 8.9 s | No budget was full. After a restart, five rounds in a row waited 500 ms for a lighter quorum. Then epochs came in bursts, up to 11 rounds late, and one round took 1.2 s. |
+| 3108301 | 5-of-7 | 7.0 s | No budget was full. One round took 2 s as a fifth signer returned, single signers waited 500 ms up to five times, and epochs came up to eight rounds late. |
+| 3116503 | 3-of-4 | 5.9 s | Two restarted signers made no block for about 3 s, just after 46 rounds were filled. |
+| 3114223 | 7-of-10 | 5.3 s | Two of three liars had each filled 64 rounds. One honest signer's blocks went unordered, though no budget was full. |
+
+Only the first has a single cause. More room while one honest signer is left out would need a sign of that which liars can't give, so it is no small change.
+
+### Damage that never stops
+Pages go on going bad while the 5 s run. A signer that meets one drops its state, mends it, and recovers as after a restart.
+
+| seed | group | bad pages during the check | suspensions |
+|---|---|---|---|
+| 3119306 | 5-of-7, two liars | 97 in 5.4 s | 26, at the five of the quorum. Each of them is ready at times, and payments go on. |
+| 3105418 | 2-of-3 | 1,207 in 12 s | 227. Nothing is ordered until the damage stops, and all are ready 0.2 s later. |
+
+### Checks that ask too much
+- **3106807 (3-of-4).** The only two open requests are held, and wait for room under a volume limit with a window of a minute. They are paid once that has passed. `settle` knows of that wait, but the 5 s check counts them as owed. It should leave out what is held for volume.
+- **3116608 and 3113093.** The misses were real: one signer was paused for 1.5 s and missed over 50 batches, and the other lied until the end. The group then fell idle, so no share cleared them. A collector forgets such a run after a minute, as `docs/monitoring.md` says, and the check looks after 20 s. With 45 s more, both pass. Both also pass without the speedup, which gives them another course.
+
+### Two lost certificates and an empty disk
+In 3113306 (2-of-3), the certificates of signers 1 and 2 went bad within 0.1 s, and then signer 0's disk was emptied. Signer 2 has a whole state at epoch 184, and makes no new certificate from its logs, so it offers nothing. Signer 1 is at epoch 158, and can't load that for a damaged segment which signer 2's later state doesn't mend. Nobody else can attest epoch 184, so the group stays stopped. To go on, the two would have to take one signer's word for a state. The 5 s check excludes this (`wholeAmong`), and the storm and `scrubAll` don't.

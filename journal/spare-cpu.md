@@ -67,6 +67,18 @@ Huge pages may cost some of the tail on those machines. In a further series at 2
 
 The simulation's seeds ran without a speedup; [half of the later ones](two-stalls.md#seeds-afterwards) now have one. With a random one at each start of a signer, 1,299 of 1,300 passed. In seed 5190, with two liars flooding twins in a 7-of-10 group, one honest signer's blocks went unordered for 5 s. Its rounds took 11 ms, far above the pace, but the cause was not traced.
 
+## Does it slow recovery?
+In 28,000 seeds at c634dd2, eight quorums took too long to resume. An earlier 20,000, without a speedup, had one. The guess was that short rounds make more epochs to catch up on, and use up patience that is counted in rounds. **That is not what happened in these eight.** Six have no speedup, and the other two, 3115077 and 3119306, fail at the same instant with it switched off. In 3115077 the rounds take 0.1 to 0.9 s, and the wait for a quorum keeps the pace at 7 ms however much CPU is spare. [Their causes](simulation.md#eleven-seeds-of-28000) are liars, damage and a wrong check. Why the earlier sweep had fewer is not known.
+
+Seeds 3200000 to 3200399 all passed with the speedup forced off, and forced on:
+
+| p50; p99; longest, s | off | on |
+|---|---|---|
+| a connected quorum resumed | 0.3; 2.1; 2.65 | 0.3; 2.4; 2.85 |
+| all was paid after the faults | 0.56; 5.2; 18 | 0.6; 10.1; 18 |
+
+A speedup changes which faults a seed draws, and each p99 rests on four seeds. So this rules out only a large effect. Of those that paid late only with it, 3200240 (14 s) follows a clock set back by 13.8 s, and 3200015 (9.2 s) follows slowed signers. 3200178 (9.3 s, 3-of-5 with two liars) is not traced.
+
 ## What lost
 Each pair is from one run: p50 / p99 in ms, without and with.
 
