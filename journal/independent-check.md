@@ -274,7 +274,7 @@ Locally on six busy cores, at 2,000 a second unless given. The program was abfcc
 
 **Found, seed 62: damage, a crash and more damage stopped the group for good.** All seven had flipped bits in their logs, and five were killed again after they had rebuilt those, but before they served. After more flips, those five were no witnesses, and no signer could find four. The rebuilt log's mark had no bounds until the signer had started. The two that had got that far made up their gaps as promised. Mended in d72dff9.
 
-**Seed 65 met what seems to be the manual's limit.** Only five signers were up, and one of them stayed at "fetching what its damaged logs held". A block that no running peer has does that, and flips near a log's end can hit one. It was not traced further, and is not mended. The episode stays as it is, so such a run can fail.
+**Seed 65 met what seems to be the manual's limit.** Only five signers were up, and one of them stayed at "fetching what its damaged logs held". A block that no running peer has does that, and flips near a log's end can hit one. It is [now mended](log-gaps.md#giving-up-on-gaps) for one such signer. The episode stays as it is, so a run with two can fail.
 
 **Found on separate machines: 8,000 a second is more than the group carries under this check.** On abfccf0, with one core for each signer, promises 1 to 4 held for 1,065,051 requests. But 107,523 took over 10 s, the longest 40 s, and three pauses of nine took 1.00 to 1.25 s. The record shows no stall. The check reads about ten statuses and ten events for each request, and under that the group admitted 8,000 to 12,000 a second. Pauses and outages took about a quarter of the time, so the backlog never drained. The checker's clients then resend 12,500 requests a second in turn, whatever their age, so one that is turned away a few times waits long. That is a weakness of the clients too, but they were left as they are, since the run had failed. The verdict now also gives the longest wait after an acknowledgement.
 

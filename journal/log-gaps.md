@@ -24,7 +24,7 @@ The order needs two things of a signer that is not counted as a fault.
 
 Its level may still end one lower than before, if round K had a quorum, and it may have lost a peer's last block. Levelling relies on neither: in `forget.pml` no witness ever has the asker's last block, and with `GAPS` a signer drops to the very least that (2) gives. While it waits it says and signs nothing, like a slow signer. The model holds, and finds too many equivocators if a signer testifies with its gaps (`testify-with-gaps`) or has no N (`gaps-without-note`).
 
-There is no way out through ordinary levelling. It would be quicker when a lost block is nowhere, but three signers could take it together and each sign a twin. The price: a signer whose last block was synced, never sent and then damaged stays out until five others have passed that round.
+At first there was no way out through ordinary levelling, since three signers could take it together and each sign a twin. The price was that a signer whose last block was synced, never sent and then damaged stayed out until five others had passed that round. That was [too high](#giving-up-on-gaps).
 
 | trap | what is done |
 |---|---|
@@ -94,4 +94,27 @@ The outside check killed all seven, flipped bits in their logs, and did both aga
 
 One more signer of seed 63 kept its gaps. Its folder had the note 1599, and no folder had its block of that round. That is the price named above, and it ends when the others pass the round.
 
-**What is left.** If three signers lose a last block that no peer had stored, nobody passes that round, and the group waits for an operator. And a start after a power loss moves the mark's first stamp before it has made a note. If it dies in between, and a record beyond the second stamp is damaged next, the signer is no witness.
+**What is left.** A start after a power loss moves the mark's first stamp before it has made a note. If it dies in between, and a record beyond the second stamp is damaged next, the signer is no witness.
+
+## Giving up on gaps
+In seed 65 of the outside check, five signers were up, and one kept its gaps for 60 s, until a sixth came. An emptied disk would have done better. Its logs show the bound 2299, and a peer with the same bound made up for its gaps at once. So the level was within reach, and what it lacked was its own last block. `TestFiveSignersPayThoughOneHasLostItsLastBlock` stalled in the same way. The five need that signer's block in that round, so no mend can avoid the twin.
+
+| when to level as an emptied disk | verdict |
+|---|---|
+| Never | The stall. The manual's remedy, to empty the disk, signs the same twin. |
+| As soon as four intact peers match | On paper. It races the repair, and makes faults of signers that a fifth peer was about to help. |
+| After 3 s at one frontier | On paper. An idle group of seven stands still too, and its next request would have passed the round. |
+| **The same, and only while a round has begun or too few peers can run one** | Chosen. The second half is for peers that have restarted: they can't level without this signer, and so begin no round. |
+
+Giving up is one write, of `Provisional` over the bounds, after the logs are synced. From there the signer is in the state that a salvage without bounds leads to, so `forget.pml` has it as a lost disk, and is unchanged.
+
+**What it costs.** Damage alone could never make a signer equivocate, and now it can. Two liars and one such signer are three faults, and so are three such signers. The wait is no defence against someone who controls the network, and peers' word on whether they are able is not checked. Both only keep it rare.
+
+The simulation's progress check used to skip any quorum that lacked a lost block. It now allows one member that lacks one or is unsound.
+
+| seeds | gave up | failed |
+|---|---|---|
+| 1940000 to 1940199 | 0 | 1940113, a storm of bad pages that fails alike without this change. Not traced. |
+| 1941000 to 1941249, with `loseBlocks` changed for the run to take any block from a signer that the fault model had room for | 1 | None |
+
+So seeds hardly reach this path, and it rests on the four tests in `lost_block_test.go`.

@@ -2,15 +2,19 @@ package sim
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"fmt"
+	"log/slog"
+	"maps"
 	"slices"
+	"strings"
 
 	"quorate/internal/core/replica"
 )
 
 // damageLogs stops any number of signers, and takes a few blocks out of the log of each, often the last. None of
-// them counts as a fault. It strikes only blocks that other honest signers hold.
+// them counts as a fault, unless it gives up on its gaps. It strikes only blocks that other honest signers hold.
 func (w *world) damageLogs() {
 	if w.holding() {
 		return
@@ -86,17 +90,40 @@ func (n *node) loseBlocks(held []map[blockName]bool) {
 	must(n.disk.LoseBlocks(from, to))
 }
 
-// blocksWholeAmong reports whether some signers hold all the blocks that one of them has lost, and may still need.
-func blocksWholeAmong(signers []*process) bool {
-	var lost []blockName
+// gapsAllowProgress reports whether at most one of some signers may have to recover as a fault: it is unsound, or
+// may still need a lost block that none of them holds.
+func gapsAllowProgress(signers []*process) bool {
+	if !slices.ContainsFunc(signers, func(p *process) bool { return len(p.w.lost[p.index].pending) > 0 }) {
+		return true
+	}
+	held, faults := map[blockName]bool{}, 0
 	for _, p := range signers {
-		lost = append(lost, p.w.lost[p.index].pending...)
+		maps.Copy(held, p.syncedBlocks())
 	}
-	for i := 0; i < len(signers) && len(lost) > 0; i++ {
-		held := signers[i].syncedBlocks()
-		lost = slices.DeleteFunc(lost, func(name blockName) bool { return held[name] })
+	for _, p := range signers {
+		if p.unsound || slices.ContainsFunc(p.w.lost[p.index].pending, func(name blockName) bool { return !held[name] }) {
+			faults++
+		}
 	}
-	return len(lost) == 0
+	return faults <= 1
+}
+
+// gapWatch reads a signer's log, and counts it as a fault from the moment when it gives up on its gaps. The line
+// precedes the write, so a power loss can't hide that.
+type gapWatch struct {
+	slog.Handler
+	n *node
+}
+
+func (gapWatch) Enabled(_ context.Context, level slog.Level) bool { return level == slog.LevelWarn }
+
+func (g gapWatch) Handle(_ context.Context, r slog.Record) error {
+	if n := g.n; strings.HasPrefix(r.Message, "gave up on the gaps") {
+		n.w.logf("%v gives up on its gaps", n)
+		n.w.count("recovery: gave up on gaps")
+		n.unsound, n.replacedAt = true, n.w.now
+	}
+	return nil
 }
 
 // checkTestimony checks that a witness which has lost blocks claims no less than its own blocks rest on.

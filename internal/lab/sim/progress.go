@@ -41,7 +41,7 @@ func (w *world) watchProgress() {
 		return
 	}
 	quorum := w.connectedQuorum()
-	if quorum == nil || w.rotten && !wholeAmong(quorum) || !blocksWholeAmong(quorum) {
+	if quorum == nil || w.rotten && !wholeAmong(quorum) || !gapsAllowProgress(quorum) {
 		return
 	}
 	v := &vigil{
