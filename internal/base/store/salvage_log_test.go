@@ -115,7 +115,7 @@ func TestRecordsBeyondTheMarkRaiseTheBounds(t *testing.T) {
 	path := segmentPath("/log", 1)
 	content := appendRecord(appendRecord(contentOf(t, disk, path)[:last.size], 6, recordFor(6)), 7, recordFor(7))
 	check(t, writeFile(disk, path, content[:len(content)-1]))
-	flip(t, disk, path, bytes.Index(content, recordFor(3)))
+	flip(t, disk, path, bytes.Index(contentOf(t, disk, path), recordFor(3)))
 	if s := salvage(t, disk, anyRecord); s.forgot || s.gaps != (Bounds{6, 50}) || !slices.Equal(s.keys, []uint64{0, 1, 2, 4, 5, 6}) {
 		t.Errorf("got %+v", s)
 	}
