@@ -62,3 +62,145 @@ Release 0.1.0 on separate machines, [placed and loaded as a fleet](../docs/bench
 | load | 0.56 | about 29,000 |
 
 The tunnels take up to a quarter of a core more. Signers fill first.
+
+## Between 0.2.0 and the next release
+
+These stood in `docs/performance.md` at commit 427d80c. Each names the commit that it is from. Several cases were measured only here, on 0.1.0 or 0.2.0.
+
+### One group, one machine
+
+```sh
+bin/quorate bench --signer-cores 1 --rate 2000 --duration 12s --coins 1000000 --answers=false
+```
+
+Quiet machine, without AVX-512. Three runs of each in turn, each with its own release's ledger and client.
+
+| | 0.2.0 | commit 35e9c75 |
+|---|---|---|
+| 2,000/s: p50, ms | 22.7, 23.1, 22.7 | 22.3, 22.5, 22.7 |
+| p99, ms | 33.9, 34.3, 35.5 | **31.9, 33.1, 32.3** |
+| cores in use for each signer | 0.41, 0.43, 0.41 | 0.39, 0.41, 0.42 |
+| a signer's peak memory, MiB | 164, 161, 159 | 182, 188, 171 |
+| bytes that it writes for each request | 1,494, 1,477, 1,482 | 1,500, 1,502, 1,504 |
+| 45,000/s offered: confirmed a second | 23,056, 25,652, 24,607 | **30,043, 29,948, 29,140** |
+| a signer's peak memory, MiB | 556, 540, 522 | 545, 575, 545 |
+| bytes that it writes for each request | 608, 605, 604 | 575, 576, 573 |
+
+With `--vector-signing --rate 75000`, on a quiet machine with AVX-512 IFMA, commit 4c7b7e0 confirmed **47,378, 52,098 and 51,524** a second. In turn with it, 0.2.0 confirmed 24,952, 23,903 and 23,269 of 45,000.
+
+[Shared transactions](../docs/treasury.md#shared-transactions) need far fewer signatures. On 0.2.0, with `--rate 100000 --share-up-to 100` and 10 or 30 million coins, runs of 10 to 15 s on the busy machine confirmed 97,300 to 98,900 a second with a p99 of 301 to 659 ms. When it was busier still, they confirmed 64,700 to 83,200.
+
+The rest of this section was measured on 0.1.0.
+
+| case | machine | result |
+|---|---|---|
+| 2,000/s, 30 million coins, just after their import | quiet | p50 31, p99 65 ms |
+| 16,000/s, 3 million coins, three runs | quiet | p99 2,458, 787 and 602 ms |
+| 16,000/s, 30 million coins | quiet | not held: 13,787/s |
+| **ten minutes at 12,000/s, 30 million coins** | busy | p50 256, p99 602 ms; 921 MiB. No higher rate was tried for that long. |
+| three cores a signer, 32,000/s, three runs | quiet | held, p99 253, 378 and 304 ms |
+| three cores a signer, 45,000/s offered | quiet | 36,682 and 36,956/s, or 2.2 times one core. Four cores are not measured. |
+
+![Wait against load](wait-load.svg)
+
+Each point is one 12 s run with 3 million coins on the busy machine, which flatters the highest rates.
+
+### Faults and hard cases
+
+`scripts/cases/run.py CASE`, at 2,000/s with a million coins, on the quiet machine with three cases side by side. These are three runs of each in turn, beside an import of 30 million coins. That took the p99 without faults to between 80 and 320 ms.
+
+| case | 0.1.0 | commit b5ccc18 |
+|---|---|---|
+| `two-down`: two killed, or frozen; longest pause, ms | 63, 86, 74 | 66, 108, 58 |
+| `cuts`: six one-way cuts; p99, ms | 166, 365, 147 | 86, 82, 114 |
+| `far-cuts`: six such cuts, and 40 ms on every link; p99, ms | 3,251, 2,330, 2,509 | 845, 832, 858 |
+| `five-left`: two lag, two die and one loses its disk; longest pause, s | until a sixth returns | 1.0, 0.9, 1.0 |
+| `ledger-outage`: 2 s; longest wait, s | 3.3, 3.3, 3.4 | 3.2, 3.3, 3.2 |
+| `burst`: 200,000 at once; longest wait, s | 13.3, 14.8, 11.8 | 11.2, 13.2, 11.8 |
+| `overload --rate 34000 --duration 20s`: confirmed a second | 9,046, 15,342, 15,538 | 14,844, 17,330, 15,651 |
+| the same: peak memory, MiB | 755, 754, 758 | 754, 754, 749 |
+
+Signers that come back, by `scripts/cases/comeback.py` on one machine, and by hand on separate ones:
+
+| seconds until the last is back | 0.2.0 | now | the group's p50 meanwhile, now |
+|---|---|---|---|
+| one quiet machine: two missed 50 s at 12,000/s, 3 million coins (commit cf63594) | 3.8, 4.7, 4.9 | 2.8, 2.6, 2.8 | 0.9 to 1.1 times |
+| separate: two missed 40 s at 7,000/s, 30 million coins (35e9c75) | 9.4 | 4.3 | 0.8 times |
+| the same at 13,500/s, with vector signing | | 5.2, 5.3, 4.9 | 1.0, 1.0 and 1.4 times |
+| separate: an empty disk at 2,000/s, a folder of about 1.1 GB (c5dbf77) | 30.8 | 18.1 | the p99 was unchanged |
+
+The rest of this section was measured only on 0.1.0, at commit 7202f01.
+
+| case | result |
+|---|---|
+| `two-slow`: two 200 ms slow | p99 72 and 56 ms |
+| `backlog`: a 4-3 split of 100 s | payments resume within 0.74 s; the 200,000 are paid in about 15 s |
+| `in-flight`: a ledger delay of 100 s | p99 47 ms against 44; the same CPU, and 2% more traffic |
+| `unbatched`: a signed call for each request | p99 56 ms |
+
+![Wait through failures](wait-failure.svg)
+
+| for each request | |
+|---|---|
+| sent by a signer at 2,000/s | 782 bytes; 972 at the busiest, and 1,154 there when unbatched |
+| sent by a signer at capacity | 380 bytes; at most 460 |
+| kept for good | 210 to 243 bytes, besides at most 768 MiB of history |
+
+Reads, by `scripts/cases/reads.sh` on the busy machine, near commit 1eae5ca:
+
+| | 10,000 requests | a million |
+|---|---|---|
+| start the cluster | 0.2 s | 0.3 s |
+| status of 1,000 ids | 0.04 s | 0.14 s |
+| list all | 0.2 s | 21 s |
+| all events | 0.3 s | 34 s |
+| `quorate audit` | 0.4 s | 7.6 s |
+
+The cost of 50 million past ids is measured only for [the plan alone](../docs/treasury.md#speed), where it adds 6 µs a request.
+
+### One group, separate machines
+
+`quorate bench --dir`, with 30 million coins, while the hosts were busy. Three runs of each in turn, of 20 to 30 s, each just after the group's founding, at commit 35e9c75. Each table is from other machines.
+
+| two dead | offered | confirmed a second | times 0.2.0 |
+|---|---|---|---|
+| 0.2.0 | 15,000 | 10,742, 9,253, 10,905 | |
+| default | 15,000 | **11,219, 11,963, 13,247** | 1.2 |
+| [vector signing](../docs/signing.md#vector-signing) | 27,000 | **21,471, 22,429, 24,435** | 2.2 |
+
+| all up | offered | confirmed a second | times 0.2.0 |
+|---|---|---|---|
+| 0.2.0 | 20,000 | 12,299, 13,955, 14,350 | |
+| default | 20,000 | **14,002, 15,358, 16,253** | 1.1 |
+| vector signing at four operators | 27,000 | 21,044, 19,606, 22,032 | 1.5 |
+| vector signing at all | 33,000 | **22,379, 23,383, 23,761** | 1.7 |
+
+With vector signing, five carry about as much as seven, because the rest of the work is the same at every signer. A signer's memory peaked at 670 MiB.
+
+Over ten minutes with all up, a group holds less than those bursts. These are single runs, with no 0.2.0 beside them. Every request was paid.
+
+| offered a second | signing | commit | p99, ms | a signer's peak memory, MiB |
+|---|---|---|---|---|
+| 12,000 | default | 4c7b7e0 | **570** | 584 |
+| 14,000 | default | 35e9c75 | 5,100 | 636 |
+| 20,000 | vector | 4c7b7e0 | **800** | 727 |
+| 24,000 | vector | 35e9c75 | 11,900 | 780 |
+
+| 2,000/s | 0.2.0 | default |
+|---|---|---|
+| p50, ms | 60, 59, 61 | 60, 54, 51 |
+| p99, ms | 114, 112, 120 | **114, 99, 97** |
+| p99 from the death of two | 166, 138, 166 | 171, 136, 123 |
+| p99 from a freeze of two | 208, 120, 109 | 194, 181, 130 |
+| cores in use for each signer | 0.40, 0.41, 0.41 | 0.42, 0.39, 0.40 |
+
+In three regions with round trips of 80 ms, three signers, the ledger and the client are in one, and two signers in each of the others. These runs have 3 million coins, and a freeze lasts 8 s.
+
+| 2,000/s: p99, ms | 0.2.0 | default |
+|---|---|---|
+| no fault, six runs | 378 to 512 | **365 to 390** |
+| a far region freezes | 717, 678, 787 | 387, 429, 557 |
+| two signers beside the client freeze | 1,434, 1,920, 1,126 | 595, 659, 557 |
+| the 8 s after those two wake | 614, 614, 570 | 717, 973, 608 |
+
+[Many quiet groups](../docs/fleet.md#costs-of-sharing-a-process) cost far more than one with their total load.
