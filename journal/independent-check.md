@@ -286,3 +286,54 @@ Locally on six busy cores, at 2,000 a second unless given. The program was abfcc
 | a trial of the second, with the oldest resent first | efb7654 | 10,000 | 763,359 | 39.72 s | 1.77 s | **118,096 too slow** |
 
 In the second run the slow requests that the verdict shows were sent around the power loss of all, which leaves 100,000 to resend. Only 565 calls of 95,812 were turned away, so the clients' 12,500 a second look like the limit. **Wrong guess:** that resending the oldest first would show that. With the same cap it was worse, though its outage was also 5 s longer. Clients without the cap were not tried.
+
+## The whole check on 427d80c
+The list was fixed beforehand, and each run was made once, with the usual limits. It has every configuration that had failed in the section above. **Promises 1 to 4 held in all 20 runs, for 8.6 million requests. Three runs broke promise 5's limit of 10 s, and two of those the pause's 1 s too.** No acknowledged request waited over 4.4 s more.
+
+Each of these had an eight-core virtual machine to itself, for 3 minutes at 2,000 a second unless given.
+
+| seed | flags | requests | longest wait | once acknowledged | slowest pause |
+|---|---|---|---|---|---|
+| 1 | | 360,136 | 2.80 s | 0.63 s | 0.29 s |
+| 21 | | 360,157 | 3.50 s | 1.09 s | 0.30 s |
+| 22 | `--coins 0 --fault-length 2s` | 360,197 | 2.76 s | 0.58 s | 0.25 s |
+| 23 | `--share-up-to 50` | 360,146 | 2.91 s | 0.72 s | 0.39 s |
+| 25 | `--link-delay 15ms` | 360,118 | 4.41 s | 4.32 s | 0.68 s |
+| 32 | `--upgrade-from` 0.2.0, 120 s | 240,091 | 3.00 s | 0.69 s | 0.22 s |
+| 34 | `--vector-signing 7 --rate 8000`, 100 s | 800,088 | 5.63 s | 4.39 s | 0.81 s |
+| 41 | `--vector-signing 4 --link-mbits 100 --fault-length 2s`, 120 s | 240,135 | 2.73 s | 1.17 s | 0.21 s |
+| 42 | `--vector-signing 4 --absence 30s --rate 4000`, 100 s | 486,935 | 3.91 s | 0.38 s | 0.32 s |
+| 62 | `--log-flips 8 --share-up-to 50 --link-delay 15ms --fault-length 1s --rate 1000`, 120 s | 120,151 | 4.07 s | 1.72 s | 0.53 s |
+| 63 | `--log-flips 3 --coins 0 --fault-length 1s --rate 1000`, 120 s | 120,203 | 3.55 s | 1.09 s | 0.23 s |
+| 65 | `--log-flips 6 --fault-length 500ms --rate 500`, 150 s | 75,323 | 2.89 s | 1.17 s | 0.30 s |
+| 72 | `--liars --share-up-to 50 --vector-signing 7 --fault-length 2s`, 100 s | 202,755 | 1.15 s | 0.47 s | 0.39 s |
+| 73 | `--liars --link-delay 15ms --rate 1000`, 100 s | 102,453 | 3.19 s | 1.22 s | 0.86 s |
+| 4 | `--flips 0 --rate 6000 --link-mbits 50 --fault-length 1s`, 60 s | 360,112 | 2.97 s | 0.47 s | 0.46 s |
+| 4 | the same | 360,132 | 5.02 s | 1.69 s | 0.67 s |
+| 4 | the same | 228,965 | **41.54 s** | 2.41 s | **2.11 s** |
+
+**The third run of seed 4 failed:** 72,897 requests and three pauses of five were too slow. From its first seconds the group seldom admitted over 4,500 a second, and answered `overloaded` to the rest. Its machine had lost 1,297 s to its host's other guests since it started, and the three beside it 51 to 157 s. That was not measured for the run alone, so a shortage of CPU is likely and not proved.
+
+Seed 65's stall had been mended in 7b7bbe3, where a signer gives up on its gaps. No signer did so in this run, so it shows nothing about that mend. Ten of these runs had been rehearsed on efb7654, and all held there.
+
+The other three had seven one-core signers, and four cores each for the checker and for a ledger with a delay of 1 s. Their network used the same cores. Each had these faults in 160 s, with a repair after each:
+
+1. Two signers lose power.
+2. Two are frozen for 4 s.
+3. All seven and the ledger are frozen at once and then lose power. Five return after about 9 s, and the other two 6 s later.
+4. A split of four from three.
+5. One signer can't send, and another can't receive.
+6. Three can't send to the other four.
+7. One returns on a disk that is two minutes old, and one on an empty disk.
+8. One loses its disk while five have flipped bits in their state.
+9. All are killed, with flipped bits in both logs.
+
+| signing | rate | requests | over 10 s | longest wait | once acknowledged | slowest pause | all ready after a repair |
+|---|---|---|---|---|---|---|---|
+| default | 4,000 | 636,617 | 0 | 9.75 s | 1.91 s | just under 1 s | 3.44 s |
+| default | 8,000 | 1,240,319 | **49,888** | **19.45 s** | 4.06 s | **1.06 s** | 5.80 s |
+| vector, with `--share-up-to 50` | 10,000 | 1,574,146 | **39,983** | **16.88 s** | 3.78 s | 0.91 s | 7.43 s |
+
+No process ended by itself or set its data aside. The run at 4,000 was added after the one at 8,000 had first failed, and is no substitute for it.
+
+**Open: whose the long waits are.** They pass before the acknowledgement. An outage leaves up to 10 s of load to send again, while new load goes on at a rate near what the group carries under this check, and the clients resend at most 12,500 a second. So the limit of 10 s needs much spare capacity: even at 4,000 a second it was nearly reached. The next step is a run with clients that resend as the Go client does, to tell their share from the group's.
