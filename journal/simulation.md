@@ -280,3 +280,17 @@ Pages go on going bad while the 5 s run. A signer that meets one drops its state
 
 ### Two lost certificates and an empty disk
 In 3113306 (2-of-3), the certificates of signers 1 and 2 went bad within 0.1 s, and then signer 0's disk was emptied. Signer 2 has a whole state at epoch 184, and makes no new certificate from its logs, so it offers nothing. Signer 1 is at epoch 158, and can't load that for a damaged segment which signer 2's later state doesn't mend. Nobody else can attest epoch 184, so the group stays stopped. To go on, the two would have to take one signer's word for a state. The 5 s check excludes this (`wholeAmong`), and the storm and `scrubAll` don't.
+
+## A hundred thousand seeds
+
+At commit 427d80c, 68 of 100,800 fresh seeds failed, and none of them on promises 1 to 4. **They are not traced.** A star marks 5-of-7. The slowest to resume was 4074755, which the check stopped after 18 s.
+
+| check | seeds |
+|---|---|
+| open after 30 s | 4001744\*, 4005034, 4013744, 4016072, 4051618, 4052708\*, 4081530, 4090170\*, 4110394\*, 4113194, 4116557 |
+| health | 4002952, 4017087, 4022676\*, 4024251, 4031511\*, 4032317\*, 4042101, 4055325, 4072782, 4110212, 4121192 |
+| slow to resume | 4003380\*, 4015113, 4033327\*, 4046676\*, 4047045, 4061728\*, 4066831, 4074755, 4082416, 4084490, 4085587, 4100026, 4114125, 4120975, 4123589 |
+| cap on events | 4004778, 4007142, 4014762, 4022946\*, 4025538, 4026670\*, 4033962\*, 4035882\*, 4036742, 4043958, 4046852\*, 4054110, 4054478, 4063266\*, 4066294, 4073934, 4084706\*, 4085597, 4090286, 4102698, 4104886, 4105106\*, 4106887, 4111446\*, 4115279, 4115481, 4116722, 1000000100878, 1000000102762\*, 1000000103102\* |
+| damage left | 4093594 |
+
+Sweeps of one or two thousand seeds had passed again and again, at a rate of failure of one in 1,500. The seeds that were traced in two sweeps of 20,000 and 28,000 just before were liars, stated limits, or checks that are too strict; see above.
