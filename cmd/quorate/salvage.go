@@ -90,7 +90,9 @@ func readSent(records []string, unpaid bool, network bitcoin.Network) (sent []sa
 type remainsFlags struct {
 	config, data, treasury string
 	foreign, requesters    []string
-	withoutData            bool
+	// withoutData lets an operator who has no folder take part. It is off because its check then vouches for no
+	// id that the ledger has not paid. Turn it on only if the folder is lost. See journal/salvage.md.
+	withoutData bool
 }
 
 type remainsWork func(path string, disk treasury.Remains, paid *salvage.Payments) (succession.Summary, error)

@@ -56,6 +56,8 @@ type Policy struct {
 	// MinFeeRate and MaxFeeRate bound the fee rate, in satoshis a vbyte.
 	MinFeeRate, MaxFeeRate bitcoin.Amount
 	// ShareUpTo is the most requests that one transaction pays. With zero, each has its own.
+	// Sharing saves most of the fees and the signing. It is off by default because payees then see each other's
+	// payments, and wait together. Turn it on when fees or signing limit the group. See journal/shared-transactions.md.
 	ShareUpTo int
 	// ShareWait is how long requests wait for that many to gather.
 	ShareWait time.Duration
