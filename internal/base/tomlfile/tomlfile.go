@@ -44,7 +44,7 @@ func Read(path string, version int, v any) (*File, error) {
 	var header struct {
 		Version *int `toml:"version"`
 	}
-	unknown, known := findUnknownKey(f.data, structIn(reflect.TypeOf(v)))
+	bad, known := findBadKey(f.data, structIn(reflect.TypeOf(v)))
 	if err := toml.Unmarshal(known, &header); err != nil {
 		return nil, f.locate(err)
 	}
@@ -54,8 +54,8 @@ func Read(path string, version int, v any) (*File, error) {
 	if *header.Version != version {
 		return nil, f.Errorf("version", "%d is unknown to this release, which reads version %d", *header.Version, version)
 	}
-	if unknown != nil {
-		return nil, f.unknown(1+bytes.Count(f.data[:unknown.offset], []byte("\n")), unknown.path)
+	if bad != nil {
+		return nil, f.at(1+bytes.Count(f.data[:bad.offset], []byte("\n")), bad.problem)
 	}
 	if err := decodeStrictly(f.data, v); err != nil {
 		return nil, f.locate(err)
@@ -69,19 +69,19 @@ func decodeStrictly(data []byte, v any) error {
 	return toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(v)
 }
 
-func (f *File) unknown(line int, key string) error {
-	return fmt.Errorf("%s:%d: unknown key %.200q", f.path, line, key)
+func (f *File) at(line int, problem string) error {
+	return fmt.Errorf("%s:%d: %s", f.path, line, problem)
 }
 
 func (f *File) locate(err error) error {
 	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := strict.Errors[0]
 		line, _ := first.Position()
-		return f.unknown(line, strings.Join(first.Key(), "."))
+		return f.at(line, unknownKey(strings.Join(first.Key(), ".")))
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()
-		return fmt.Errorf("%s:%d: %s", f.path, line, strings.TrimPrefix(bad.Error(), "toml: "))
+		return f.at(line, strings.TrimPrefix(bad.Error(), "toml: "))
 	}
 	return fmt.Errorf("%s: %w", f.path, err)
 }
@@ -91,7 +91,7 @@ func (f *File) locate(err error) error {
 func (f *File) Errorf(key, format string, args ...any) error {
 	err := fmt.Errorf(format, args...)
 	lines := f.lines()
-	for k := key; k != ""; k = k[:max(0, strings.LastIndexAny(k, ".["))] {
+	for k := strings.ToLower(key); k != ""; k = k[:max(0, strings.LastIndexAny(k, ".["))] {
 		if line, ok := lines[k]; ok {
 			return fmt.Errorf("%s:%d: %s: %w", f.path, line, key, err)
 		}
@@ -105,7 +105,7 @@ func (f *File) Has(key string) bool {
 	return ok
 }
 
-// lines maps each key and table to its line.
+// lines maps each key and table, in lower case, to its line.
 func (f *File) lines() map[string]int {
 	lines, counts := map[string]int{}, map[string]int{}
 	var p unstable.Parser
@@ -116,7 +116,7 @@ func (f *File) lines() map[string]int {
 			path = table
 		}
 		for parts := e.Key(); parts.Next(); {
-			path = strings.TrimPrefix(path+"."+string(parts.Node().Data), ".")
+			path = strings.TrimPrefix(path+"."+strings.ToLower(string(parts.Node().Data)), ".")
 			at := parts.Node().Raw.Offset // Parser.Shape would count from the start each time
 			line, counted = line+bytes.Count(f.data[counted:at], []byte("\n")), at
 			if e.Kind == unstable.ArrayTable && parts.IsLast() {
@@ -154,8 +154,8 @@ func Write[T any](path string, v T) error {
 		if err != nil || len(old) > infile.MaxFile {
 			return false
 		}
-		unknown, known := findUnknownKey(bytes.TrimPrefix(old, byteOrderMark), reflect.TypeFor[T]())
-		return unknown == nil && decodeStrictly(known, new(T)) == nil
+		bad, known := findBadKey(bytes.TrimPrefix(old, byteOrderMark), reflect.TypeFor[T]())
+		return bad == nil && decodeStrictly(known, new(T)) == nil
 	}}
 	return kind.WriteBytes(path, data)
 }

@@ -53,3 +53,29 @@ func TestErrorfFindsTheKeyOrItsTable(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysThatDifferOnlyInCaseAreRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		"Version = 1":                                     `:2: "Version" would replace "version"`,
+		"[[group]]\nname = 'a'\nName = 'b'":               `:4: "Name" would replace "name"`,
+		"[[group]]\nname = 'a'\n[[Group]]\nname = 'b'":    `:4: "Group" would replace "group"`,
+		"[[group]]\n[[group.seat]]\n[[group.SEAT]]":       `:4: "SEAT" would replace "seat"`,
+		"[[group]]\nseat = [{port = 1}]\n[[group.Seat]]":  `:4: "Seat" would replace "seat"`,
+		"group = [{seat = [{port = 1, 'PORT' = 2}]}]":     `:2: "PORT" would replace "port"`,
+		"group = [{name = 'a', seat = [{}], Name = 'b'}]": `:2: "Name" would replace "name"`,
+	} {
+		if _, err := readText(t, "version = 1\n"+text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %q", text, err, want)
+		}
+	}
+}
+
+func TestALoneKeyIsReadInAnyCase(t *testing.T) {
+	if _, err := readText(t, "version = 1\ngroup = [{name = 'a'}, {Name = 'b'}]"); err != nil {
+		t.Error(err)
+	}
+	f, err := readText(t, "VERSION = 1\n[[Group]]\nname = 'a'\n[[Group]]\nName = 'b'")
+	if err != nil || !f.Has("version") || !f.Has("group[1].name") {
+		t.Errorf("%v", err)
+	}
+}
