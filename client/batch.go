@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -77,22 +78,27 @@ func (b *batch) deliver(signer int) {
 }
 
 func (b *batch) deliverVia(signer int) error {
-	a, err := readVia(b.c.ctx, b.c, signer, b.try())
-	if err == nil {
-		b.hear(signer, a, 1)
+	for b.need() > 0 {
+		a, err := readVia(b.c.ctx, b.c, signer, b.try())
+		if err == nil {
+			b.hear(signer, a, 1)
+		}
+		if !errors.Is(err, errWithdrawn) {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
-// need drops the calls that are settled, so that a dispute over one item doesn't make the signers
-// order the whole batch again.
+// need drops the calls that are withdrawn, and those that are settled, so that a dispute over one item
+// doesn't make the signers order the whole batch again.
 func (b *batch) need() (need int) {
 	b.c.book.mu.Lock()
 	defer b.c.book.mu.Unlock()
 	var open []*call
 	now := time.Now()
 	for _, c := range b.calls {
-		if !b.holds(c) || b.ticket.waiting && !b.c.book.worthSending(now, c) {
+		if !b.holds(c) || c.withdrawn(now) || b.ticket.waiting && !b.c.book.worthSending(now, c) {
 			continue
 		}
 		open, need = append(open, c), max(need, 1) // one with a receipt is enough
@@ -112,6 +118,10 @@ func (b *batch) try() try[answers] {
 		b.signed = b.sign()
 	}
 	c, calls, m := b.c, b.calls, *b.signed
+	m.withdrawn = func() bool {
+		now := time.Now()
+		return slices.ContainsFunc(calls, func(c *call) bool { return c.withdrawn(now) })
+	}
 	return func(ctx context.Context, e *endpoint) (answers, error) {
 		var got wire.Results
 		defer borrowResults(&got)()

@@ -39,6 +39,10 @@ type call struct {
 
 func (c *call) open() bool { return !c.done && c.place == nil }
 
+// withdrawn reports whether the call's context has ended, though the reaper may not have seen that yet.
+// It needs no lock once the call is in the book.
+func (c *call) withdrawn(now time.Time) bool { return c.scope != nil && expired(c.scope.ctx, now) }
+
 // notice is a progress call that is due.
 type notice struct {
 	call   *call

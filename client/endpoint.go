@@ -116,6 +116,8 @@ type message struct {
 	query  url.Values
 	body   []byte      // nil for a GET
 	header http.Header // nil to send the read credential
+	// withdrawn is set if the body has an effect. It reports that a caller has stopped wanting that.
+	withdrawn func() bool
 
 	instant bool // see question.instant
 }
@@ -142,10 +144,13 @@ func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
 	r.Header.Set("Content-Type", "application/json")
 	r.Header.Set(wire.HeaderReceiptFormat, wire.BoundReceipts)
 	r.Header["Idempotency-Key"] = nil // not sent; lets net/http retry on a connection that had gone stale
+	gate := gateBody(r, m)
 	e.pinger.begin()
 	answer, err := e.transport.RoundTrip(r)
 	e.pinger.end()
-	if err != nil {
+	if err != nil && gate.shut.Load() {
+		return nil, errWithdrawn
+	} else if err != nil {
 		return nil, broken(err)
 	}
 	if answer.StatusCode != http.StatusOK {

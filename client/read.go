@@ -91,6 +91,7 @@ func (c *Client) Approve(ctx context.Context, a *Approval) error {
 	if err != nil {
 		return err
 	}
-	_, err = agreed[struct{}](ctx, c, message{path: "approvals", body: body, header: http.Header{}})
+	withdrawn := func() bool { return expired(ctx, time.Now()) }
+	_, err = agreed[struct{}](ctx, c, message{path: "approvals", body: body, header: http.Header{}, withdrawn: withdrawn})
 	return err
 }

@@ -242,6 +242,9 @@ func (r *router) failed(signer int, err error) {
 }
 
 func (r *router) note(s *standing, k kind, now time.Time, err error) {
+	if errors.Is(err, errWithdrawn) {
+		return
+	}
 	r.problem = fmt.Errorf("signer %s: %w", s.name, err)
 	if errors.Is(err, errMisfit) {
 		s.shunUntil = now.Add(shunFor)

@@ -98,7 +98,7 @@ func (b *book) tooLateToJoin(now time.Time, c *call) bool {
 // worthSending reports whether a call whose turn has come can still finish. If not, the call ends, or the
 // reaper is about to end it.
 func (b *book) worthSending(now time.Time, c *call) bool {
-	if c.scope != nil && (c.scope.ctx.Err() != nil || !c.deadline.IsZero() && !now.Before(c.deadline)) {
+	if c.withdrawn(now) {
 		return false
 	}
 	if wait, overloaded := b.foresee(c, b.unanswered()-len(c.batcher.queue)); overloaded && wait > c.deadline.Sub(now) {
