@@ -43,8 +43,13 @@ class Batch:
     def _ask(self) -> Question[_Answer]:
         if not self._question:
             items, requester = self.items, self._group.requester
-            expires = min(item.call.deadline for item in items)
-            message, signature = requester.batch((item.text for item in items), expires)
+            calls = {item.call for item in items}
+
+            def withdrawn() -> bool:
+                now = time.monotonic()
+                return any(call.withdrawn(now) for call in calls)
+
+            message, signature = requester.batch((item.text for item in items), withdrawn)
             asked, verifier = [item.asked for item in items], requester.verifier
             self._question = Question(
                 message, lambda v: (items, Testimony.of_submission(v, asked, signature, verifier))

@@ -57,12 +57,16 @@ class Call:
         #: It can share a batch, since none of it can make signers refuse the batch as a whole.
         self.plain = all(map(_plain, self.items))
         self.reply = reply
-        self.ended = self.sent = False
+        self.ended = self.sent = self._failed = False
         self._pause = _FIRST_RETRY
         self._client = client  # which closes once nothing refers to it
 
+    def withdrawn(self, now: float) -> bool:
+        """Whether the caller has given up, or has been told that the call failed."""
+        return self._failed or now >= self.deadline or self.reply.cancelled()
+
     def wanted(self, now: float) -> bool:
-        return not self.ended and now < self.deadline and not self.reply.cancelled()
+        return not self.ended and not self.withdrawn(now)
 
     def pause(self) -> float:
         """Returns the seconds to wait before asking again, which grow."""
@@ -85,7 +89,7 @@ class Call:
         return unknown
 
     def answer(self, failure: Exception | None) -> None:
-        self._client = None
+        self._client, self._failed = None, failure is not None
         if not self.reply.set_running_or_notify_cancel():
             return
         with suppress(BaseException):  # from a callback, which must not end every client's thread

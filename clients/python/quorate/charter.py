@@ -32,20 +32,31 @@ class Charter:
 
 
 def load_group(directory: str | Path, name: str | None) -> tuple[list[Signer], int, Charter]:
-    """Returns a treasury's signers, in the order of their names, its threshold and its charter."""
+    """Returns a treasury's signers, in the charter's order, its threshold and its charter."""
     entries = [t for t in _load(Path(directory))["treasury"] if name in (None, t["name"])]
     if len(entries) != 1:
         raise ValueError(f"{directory}: {len(entries)} treasuries match the name {name!r}")
     charter = _load(Path(directory).parent / entries[0]["charter"])
     urls = {s["member"]: s["api"] for s in entries[0]["signers"]}
-    members = sorted(charter["member"], key=lambda m: m["name"])
-    signers = [Signer(urls[m["name"]], bytes.fromhex(m["identity"])) for m in members]
+    signers = [Signer(urls[m["name"]], bytes.fromhex(m["identity"])) for m in charter["member"]]
     identity = Charter(fingerprint_of(charter), charter.get("plan_version", 1))
     return signers, charter["threshold"], identity
 
 
 def _load(path: Path) -> dict[str, Any]:
-    v = tomllib.loads(path.read_text())
+    v: dict[str, Any] = _folded(tomllib.loads(path.read_text("utf-8-sig")), path)
     if v.get("version") != 1:
         raise ValueError(f"{path}: this client reads only version 1")
     return v
+
+
+def _folded(v: Any, path: Path) -> Any:
+    """Signers read a key in any case, and refuse two that differ only in that."""
+    if isinstance(v, list):
+        return [_folded(item, path) for item in v]
+    if not isinstance(v, dict):
+        return v
+    table = {key.lower(): _folded(value, path) for key, value in v.items()}
+    if len(table) < len(v):
+        raise ValueError(f"{path}: two keys differ only in case, among {', '.join(v)}")
+    return table

@@ -45,7 +45,7 @@ class _Base:
         patience: float = 2.0,
         charter: Charter | None = None,
     ) -> None:
-        """`signers` are all the charter's members, in the order of their names. `patience` is the
+        """`signers` are all the charter's members, in the order of its file. `patience` is the
         most seconds given to each, though another is asked as soon as one is late. Without
         `charter` no receipt can be checked, so every answer takes several signers."""
         self.treasury = treasury

@@ -89,7 +89,7 @@ class Group:
                 async with asyncio.timeout(self.requester.patience):
                     v = await self.transport.call(self.requester.signers[signer], m)
             except BROKEN as e:
-                if time.monotonic() < m.expires:
+                if not m.withdrawn():
                     self.router.failed(signer)
                 if time.monotonic() - began >= self.requester.patience:
                     self.router.answered(signer, began)  # it takes at least so long

@@ -200,7 +200,7 @@ class Verifier:
         threshold: int,
         charter: Charter | None = None,
     ) -> None:
-        """`identities` are the members' identity keys, in the order of their names. Without
+        """`identities` are the members' identity keys, in the order of the charter's file. Without
         `charter`, every receipt is unbound."""
         self.treasury, self.identities, self.charter = treasury, list(identities), charter
         self._scripts = Scripts(treasury)

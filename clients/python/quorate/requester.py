@@ -3,7 +3,7 @@
 import random
 import secrets
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -38,14 +38,14 @@ class Requester:
             self._credential = now, f"Bearer {self._public}.{expires}.{signature}"
         return Message(path, {"Authorization": self._credential[1]}, body)
 
-    def batch(self, items: Iterable[str], expires: float) -> tuple[Message, bytes]:
+    def batch(self, items: Iterable[str], withdrawn: Callable[[], bool]) -> tuple[Message, bytes]:
         """Returns a batch of withdrawals that are in JSON, and its signature. The salt makes it one
         that no earlier epoch can have ordered."""
         salt = secrets.token_bytes(64).translate(_WHITE_SPACE)
         body = ('{"withdrawals":[' + ",".join(items) + "]}").encode() + salt + self._tag
         signature = self._sign("withdrawals", body)
         headers = {"Quorate-Key": self._public, "Quorate-Signature": signature.hex()}
-        return Message("withdrawals?receipts=true", headers, body, expires), signature
+        return Message("withdrawals?receipts=true", headers, body, withdrawn), signature
 
     def _sign(self, purpose: str, text: bytes) -> bytes:
         return self._key.sign(f"quorate {purpose} v1\n{self._audience}\n".encode() + text)

@@ -1,9 +1,7 @@
 """HTTP calls to single signers, over connections that are kept."""
 
 import json
-import math
-import time
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
 from typing import Any
@@ -11,7 +9,8 @@ from typing import Any
 import aiohttp
 
 from .loop import Loop
-from .signer import Signer, pinned_to, server_name
+from .pinning import PinnedConnector
+from .signer import Signer, server_name
 
 MAX_ANSWER = 8 << 20
 MAX_VALUES = 1 << 18  # a list of tiny ones takes many times its size once decoded
@@ -33,8 +32,8 @@ class Message:
     path: str
     headers: dict[str, str]
     body: bytes | None = None
-    #: The monotonic time from which the body must not leave, however long connecting took.
-    expires: float = math.inf
+    #: Whether a caller has given up, so that the body must not leave, however long connecting took.
+    withdrawn: Callable[[], bool] = lambda: False
 
 
 class Transport:
@@ -74,7 +73,7 @@ class Transport:
         self, signer: Signer, m: Message
     ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
         self._session = self._session or aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, socket_factory=self._loop.open_socket),
+            connector=PinnedConnector(limit=0, socket_factory=self._loop.open_socket),
             headers={
                 "Quorate-Receipt-Format": "2",
                 "Quorate-Item-Errors": "true",
@@ -92,16 +91,15 @@ class Transport:
             "POST" if m.body else "GET",
             signer.url.rstrip("/") + self._prefix + m.path,
             headers=m.headers | length,
-            data=_in_time(m.body, m.expires) if m.body else None,
+            data=_while_wanted(m.body, m.withdrawn) if m.body else None,
             allow_redirects=False,
-            ssl=pinned_to(signer.identity),
             server_hostname=server_name(signer.identity) if secure else None,
         )
 
 
-async def _in_time(body: bytes, expires: float) -> AsyncIterator[bytes]:
-    if time.monotonic() >= expires:
-        raise TimeoutError("a deadline passed before the batch could leave")
+async def _while_wanted(body: bytes, withdrawn: Callable[[], bool]) -> AsyncIterator[bytes]:
+    if withdrawn():
+        raise TimeoutError("a caller gave up before the batch could leave")
     yield body
 
 

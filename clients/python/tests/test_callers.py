@@ -147,6 +147,19 @@ class CallersTest(ClusterCase):
         self.assertEqual(batches[-1], ["patient"])
         self.assertEqual(client.status(["brief"])[0].status, Status.UNKNOWN)
 
+    def test_what_is_cancelled_while_connecting_is_not_sent(self) -> None:
+        client, release = self.client(), self.hold_the_loop()
+        dropped, kept = client.submit(one("dropped")), client.submit(one("kept"))
+
+        async def connect() -> None:
+            dropped.cancel()
+
+        batches = self.watch(connect)
+        release()
+        self.assertEqual(kept.result()[0].status, Status.CONFIRMED)
+        self.assertEqual((batches[0], batches[-1]), (["dropped", "kept"], ["kept"]))
+        self.assertEqual(client.status(["dropped"])[0].status, Status.UNKNOWN)
+
     def test_a_full_client_turns_calls_away(self) -> None:
         client, release = self.client(), self.hold_the_loop()
         with mock.patch("quorate.batcher.MAX_PENDING", 3):

@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 from cluster import PAYEE, ClusterCase
 
 from quorate import Charter, Signer, Status, UnboundReceipt, Verifier, Withdrawal
+from quorate.charter import load_group
 from quorate.fingerprint import fingerprint_of
 from quorate.requester import Requester
 from quorate.transport import Message, Transport
@@ -53,6 +54,24 @@ class CharterTest(ClusterCase):
             shown = json.loads(subprocess.check_output(command))["fingerprint"]
             self.assertEqual(fingerprint_of(tomllib.loads(text)).hex(), shown.replace(" ", ""))
 
+    def test_an_edited_file_is_read_as_the_program_reads_it(self) -> None:
+        listing = (self.folder / "dev" / "directory.toml").read_text()
+        name = tomllib.loads(listing)["treasury"][0]["charter"]
+        members, _, policy = (self.folder / "dev" / name).read_text().partition("[policy]")
+        head, *tables = members.split("[[member]]")
+        text = "[[Member]]".join([head, *reversed(tables)]) + "[policy]" + policy
+        directory, charter = self.folder / "edited-directory.toml", self.folder / "edited.toml"
+        directory.write_text(listing.replace(name, charter.name), "utf-8-sig")
+        charter.write_text(text, "utf-8-sig")
+        signers, _, identity = load_group(directory, None)
+        command = [os.environ["QUORATE"], "charter", "show", str(charter), "--json"]
+        shown = json.loads(subprocess.check_output(command))
+        self.assertEqual(identity.fingerprint.hex(), shown["fingerprint"].replace(" ", ""))
+        self.assertEqual(signers, self.client().signers[::-1])
+        charter.write_text(text.replace("deny =", "Deny = []\ndeny ="))
+        with self.assertRaisesRegex(ValueError, "differ only in case"):
+            load_group(directory, None)
+
     def test_a_receipt_proves_nothing_under_another_charter(self) -> None:
         client = self.client()
         [paid] = client.withdraw([Withdrawal("trial", PAYEE, 50_000)])
@@ -74,7 +93,7 @@ class CharterTest(ClusterCase):
         }.items():
             trial = Verifier(own.treasury, own.identities, own.quorum, charter)
             item = json.dumps({"id": "replayed", "address": PAYEE, "amount": 50_000})
-            m, _ = Requester(trial, client.signers, client._requester._key, 1).batch([item], 0)
+            m, _ = Requester(trial, client.signers, client._requester._key, 1).batch([item], bool)
             signer = HTTPConnection(urlsplit(client.signers[0].url).netloc)
             self.addCleanup(signer.close)
             signer.request("POST", f"/v1/treasuries/{own.treasury}/{m.path}", m.body, m.headers)
