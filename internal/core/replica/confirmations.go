@@ -22,6 +22,7 @@ type confirmations struct {
 	*outbox
 	treasury  *treasury.Treasury
 	chain     *attest.Chain[[]payment]
+	paid      paidIndex
 	noticedAt time.Time // when the signer last sent a [Notice]
 }
 
@@ -73,6 +74,7 @@ func (c *confirmations) extend(now time.Time, payments []payment) receipt.Hash {
 	})
 	tree := receipt.NewTree(leaves)
 	c.chain.Extend(now, tree, receipt.Hash{}, payments)
+	c.paid.add(c.chain.Head().Height, payments)
 	return receipt.Node(tree.Root(), receipt.Hash{})
 }
 
@@ -144,20 +146,14 @@ func (c *confirmations) after(position uint64, requester string) (uint64, []requ
 // find returns a request as confirmed if an entry after a position paid it. It has a proof only if that
 // entry is attested.
 func (c *confirmations) find(number, after uint64) (request.Record, bool) {
-	for _, l := range slices.Backward(c.chain.Links()) {
-		if l.Height <= max(after, c.chain.Links()[0].Height) {
-			break
-		}
-		if len(l.Data) == 0 || number < l.Data[0].request || number > l.Data[len(l.Data)-1].request {
-			continue
-		}
-		if i, ok := slices.BinarySearchFunc(l.Data, number, func(p payment, n uint64) int { return cmp.Compare(p.request, n) }); ok {
-			record := c.record(l.Data[i])
-			record.Proof = receipt.Proof{Source: l.Source, Index: i}
-			return record, true
-		}
+	at := c.paid.byRequest[number]
+	if at.height <= max(after, c.chain.Links()[0].Height) {
+		return request.Record{}, false
 	}
-	return request.Record{}, false
+	l := c.chain.At(at.height)
+	record := c.record(l.Data[at.index])
+	record.Proof = receipt.Proof{Source: l.Source, Index: at.index}
+	return record, true
 }
 
 // shown returns the position up to which [confirmations.lookUp] shows payments as confirmed.
@@ -181,4 +177,7 @@ func (c *confirmations) lookUp(requester string, ids []string, records []request
 }
 
 // trim doesn't wait for attestations, which liars can withhold while the order goes on.
-func (c *confirmations) trim(now time.Time) { c.chain.Trim(now, c.treasury.Position()) }
+func (c *confirmations) trim(now time.Time) {
+	c.chain.Trim(now, c.treasury.Position())
+	c.paid.forget(c.chain.Links()[0].Height)
+}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"container/list"
+	"iter"
 	"maps"
 	"slices"
 
@@ -17,10 +19,10 @@ type waiters struct {
 	*executor
 	confirmations *confirmations
 
-	waiting  map[uint64][]place // by request
-	cursor   uint64             // of the events that they have been told of
-	position uint64             // and of the confirmations
-	eager    int                // waiters that want a status before confirmed
+	waiting  map[uint64]*list.List // of place, by request; none is empty
+	cursor   uint64                // of the events that they have been told of
+	position uint64                // and of the confirmations
+	eager    int                   // waiters that want a status before confirmed
 }
 
 // place is one request of one waiter.
@@ -32,6 +34,7 @@ type place struct {
 type waiter struct {
 	want    request.Status
 	records []request.Record
+	places  []*list.Element // by record; nil once it waits no more
 	left    int
 	done    func([]request.Record, error) // nil once called
 }
@@ -57,8 +60,9 @@ func (ws *waiters) add(w *waiter) {
 	}
 	if len(ws.waiting) == 0 {
 		chain := ws.confirmations.chain
-		ws.waiting, ws.cursor, ws.position = map[uint64][]place{}, ws.treasury.Cursor(), max(chain.Attested(), chain.Links()[0].Height)
+		ws.waiting, ws.cursor, ws.position = map[uint64]*list.List{}, ws.treasury.Cursor(), max(chain.Attested(), chain.Links()[0].Height)
 	}
+	w.places = make([]*list.Element, len(w.records))
 	for i := range w.records {
 		record := &w.records[i]
 		paid, found := ws.confirmations.find(record.Number, min(ws.position, ws.treasury.Position()))
@@ -67,7 +71,10 @@ func (ws *waiters) add(w *waiter) {
 		}
 		unproved := found && paid.Proof.Source == nil && w.want == request.Confirmed // for a moment
 		if record.Status < w.want || unproved {
-			ws.waiting[record.Number] = append(ws.waiting[record.Number], place{w, i})
+			if ws.waiting[record.Number] == nil {
+				ws.waiting[record.Number] = list.New()
+			}
+			w.places[i] = ws.waiting[record.Number].PushBack(place{w, i})
 			w.left++
 		}
 	}
@@ -79,18 +86,41 @@ func (ws *waiters) add(w *waiter) {
 // awaitEvents reports whether some waiter wants a status that only the order's events show.
 func (ws *waiters) awaitEvents() bool { return ws.eager > 0 }
 
+// remove takes no longer for the other waiters that want the same requests.
 func (ws *waiters) remove(w *waiter) {
+	if w.done == nil {
+		return
+	}
 	ws.end(w)
-	for _, record := range w.records {
-		ws.drop(record.Number, func(p place) bool { return p.waiter == w })
+	for i, at := range w.places {
+		if at != nil {
+			ws.drop(place{w, i})
+		}
 	}
 }
 
-func (ws *waiters) drop(number uint64, drop func(place) bool) {
-	if places := slices.DeleteFunc(ws.waiting[number], drop); len(places) > 0 {
-		ws.waiting[number] = places
-	} else {
+func (ws *waiters) drop(p place) {
+	number := p.records[p.index].Number
+	places := ws.waiting[number]
+	places.Remove(p.places[p.index])
+	if p.places[p.index] = nil; places.Len() == 0 {
 		delete(ws.waiting, number)
+	}
+}
+
+// placesOf yields a request's places, oldest first. The one in hand may be dropped.
+func (ws *waiters) placesOf(number uint64) iter.Seq[place] {
+	return func(yield func(place) bool) {
+		var at *list.Element
+		if places := ws.waiting[number]; places != nil {
+			at = places.Front()
+		}
+		for at != nil {
+			p := at.Value.(place)
+			if at = at.Next(); !yield(p) {
+				return
+			}
+		}
 	}
 }
 
@@ -157,22 +187,21 @@ func (ws *waiters) lookUp() error {
 }
 
 func (ws *waiters) tell(record request.Record) {
-	ws.drop(record.Number, func(p place) bool {
+	for p := range ws.placesOf(record.Number) {
 		if record.Status < p.want {
-			return false
+			continue
 		}
+		ws.drop(p)
 		p.records[p.index] = record
-		p.left--
-		if p.left == 0 {
+		if p.left--; p.left == 0 {
 			ws.finish(p.waiter, p.records, nil)
 		}
-		return true
-	})
+	}
 }
 
 func (ws *waiters) fail(err error) {
 	for _, number := range slices.Sorted(maps.Keys(ws.waiting)) {
-		for _, p := range ws.waiting[number] {
+		for p := range ws.placesOf(number) {
 			ws.finish(p.waiter, nil, err)
 		}
 	}

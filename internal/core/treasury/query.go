@@ -316,6 +316,9 @@ func (t *Treasury) Rules() Rules {
 	return Rules{t.rules.Version(), t.rules.Paused(), t.rules.Policy(), t.rules.Pending(t.market.now), t.rules.Closed(), successor}
 }
 
+// Policy returns the policy in force, for less work than [Treasury.Rules].
+func (t *Treasury) Policy() *charter.Policy { return t.rules.Policy() }
+
 // Wants reports whether ordering an approval could change anything. It could not if the approval is
 // for an earlier version, has expired, is pointless, renames a key or is counted already.
 func (t *Treasury) Wants(a *charter.Approval) bool {

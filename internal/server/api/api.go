@@ -65,6 +65,8 @@ var routes = []route{
 	{http.MethodGet, "health", nil, reading(health)},
 }
 
+var errNoRoute = request.Errorf(request.CodeNotFound, "path", "no such method and path: GET /v1/openapi.yaml lists them")
+
 //go:embed openapi.yaml
 var description []byte
 
@@ -87,7 +89,7 @@ func Handler(find func(treasuryAddress string) (Group, bool)) http.Handler {
 		newCall(w, r).write(http.StatusOK, "application/yaml", description)
 	})
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		newCall(w, r).fail(request.Errorf(request.CodeNotFound, "path", "no such method and path: GET /v1/openapi.yaml lists them"))
+		newCall(w, r).fail(errNoRoute)
 	})
 	return mux
 }

@@ -31,8 +31,12 @@ type call struct {
 	gate    *gate
 	room    *room // where its weight was taken, for holder
 	holder  string
+	taken   int64
 	lobby   *lobby
 	seat    seat
+
+	credential wire.Credential // of a read
+	who        reader
 
 	submitted *request.Batch // nil unless it is a submission
 	misworded bool           // its signed body is no batch
@@ -144,8 +148,21 @@ func (c *call) ordering() (context.Context, context.CancelFunc) {
 
 const contentJSON = "application/json"
 
-func (c *call) answer(v any) error {
+func (c *call) answer(v any) error { return c.succeed(appendLine(nil, v)) }
+
+// answerAlone is for an answer that reads nothing of the group's state.
+func (c *call) answerAlone(v any) error {
 	c.write(http.StatusOK, contentJSON, appendLine(nil, v))
+	return nil
+}
+
+func (c *call) succeed(body []byte) error {
+	if c.who.requester != "" && c.who.operator == "" {
+		if err := c.checkStillListed(); err != nil {
+			return err
+		}
+	}
+	c.write(http.StatusOK, contentJSON, body)
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -47,6 +48,10 @@ func (g *jammed) View(ctx context.Context, _ func(*treasury.Treasury) error) err
 
 func (g *jammed) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
 	return g.View(ctx, read)
+}
+
+func (g *jammed) Lookup(ctx context.Context, _ string, ids []string) ([]request.Record, error) {
+	return make([]request.Record, len(ids)), g.keep(ctx)
 }
 
 func (g *jammed) Follow(ctx context.Context, _ uint64, _ treasury.Filter, _ func([]treasury.Event, uint64) error) error {
@@ -129,6 +134,45 @@ func TestOneRequestersFloodShutsOutNoOther(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheAnswersThatOneRequesterAwaitsFitItsShare(t *testing.T) {
+	batches, short := 0, strings.Repeat(`,"a"`, wire.MaxIDs)[1:]
+	for name, c := range map[string]struct {
+		call func(*harness) *http.Request
+		room int
+	}{
+		"pages":    {func(h *harness) *http.Request { return h.read(exchange, "withdrawals?limit=1000", "") }, readRoom},
+		"look-ups": {func(h *harness) *http.Request { return h.read(exchange, "status", `{"ids":[`+short+`]}`) }, readRoom},
+		"batches": {func(h *harness) *http.Request {
+			batches++
+			return h.submission(exchange, "", pay(slices.Repeat([]any{fmt.Sprint(batches), 1000}, wire.MaxIDs)...))
+		}, submissionRoom},
+	} {
+		t.Run(name, func(t *testing.T) {
+			jam(t, func(h *harness, g *jammed) {
+				defer close(g.open)
+				most := c.room / 2 / (wire.MaxIDs * resultSize)
+				h.postEach(func() *http.Request { return c.call(h) }, most+10, false)
+				if n := g.calls.Load(); n > int64(most) || n < int64(most)/3 {
+					h.Errorf("%d calls reached the group, and the answers of %d fill half the room", n, most)
+				}
+			})
+		})
+	}
+}
+
+func TestAHeadTakesNoPlaceAmongTheStreams(t *testing.T) {
+	jam(t, func(h *harness, g *jammed) {
+		defer close(g.open)
+		for _, path := range []string{"events?after=0", "confirmations"} {
+			head := h.read(exchange, path, "")
+			head.Method = http.MethodHead
+			if w := h.post(head, 1, false); w.Code != http.StatusNotFound || g.calls.Load() > 0 {
+				h.Errorf("%s: got %d, and %d calls are open", path, w.Code, g.calls.Load())
+			}
+		}
+	})
 }
 
 func TestAnyNumberOfFloodsLeaveRoomForOneMore(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"net/http"
 
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -57,7 +56,7 @@ func (c *call) summary() (treasury.Summary, error) {
 }
 
 // requesterName needs no quorum, because a key never changes its name.
-func requesterName(c *call, who reader) error { return c.answer(wire.Name{Name: who.requester}) }
+func requesterName(c *call, who reader) error { return c.answerAlone(wire.Name{Name: who.requester}) }
 
 func listRequests(c *call, who reader) error {
 	requester, err := c.scope(who)
@@ -76,6 +75,10 @@ func listRequests(c *call, who reader) error {
 	if err != nil {
 		return err
 	}
+	// A short page may take as long to find as a full one, and its ids may take as much room as the rest.
+	if err := c.expect(2 * wire.MaxPage); err != nil {
+		return err
+	}
 	type page struct {
 		records []request.Record
 		next    uint64
@@ -89,8 +92,7 @@ func listRequests(c *call, who reader) error {
 		return err
 	}
 	out := c.openResults(appendAnswers(nil, p.records))
-	c.write(http.StatusOK, contentJSON, fmt.Appendf(out, `,"next":%d,"more":%t}`+"\n", p.next, p.more))
-	return nil
+	return c.succeed(fmt.Appendf(out, `,"next":%d,"more":%t}`+"\n", p.next, p.more))
 }
 
 func health(c *call, _ reader) error {
@@ -112,5 +114,5 @@ func health(c *call, _ reader) error {
 	for _, s := range h.Stalls {
 		out.Stalls = append(out.Stalls, wire.Stall{Cause: string(s.Cause), Reason: s.Reason})
 	}
-	return c.answer(out)
+	return c.answerAlone(out)
 }

@@ -30,27 +30,38 @@ var (
 // reading wraps an operation that needs a credential.
 func reading(serve func(*call, reader) error) func(*call) error {
 	return func(c *call) error {
-		_, who, err := c.admit(&c.gate.reads)
-		if err != nil {
+		if err := c.admit(&c.gate.reads); err != nil {
 			return err
 		}
-		return serve(c, who)
+		return serve(c, c.who)
 	}
 }
 
 // admit checks the call's credential, and takes room for it.
-func (c *call) admit(r *room) (wire.Credential, reader, error) {
-	credential, who, err := c.authenticate()
-	if err == nil {
-		err = c.enter(r, who.holder())
+func (c *call) admit(r *room) (err error) {
+	if c.credential, c.who, err = c.authenticate(); err != nil {
+		return err
 	}
-	return credential, who, err
+	return c.enter(r, c.who.holder())
+}
+
+// checkStillListed comes after the state is read, and before the answer leaves. The signer may have
+// admitted the call by an older policy than that state's.
+func (c *call) checkStillListed() error {
+	now, err := c.identify(c.credential)
+	if err == nil && now != c.who {
+		return errUnknownKey
+	}
+	return err
 }
 
 func (c *call) authenticate() (wire.Credential, reader, error) {
 	credential, ok := wire.ParseCredential(c.r.Header.Get("Authorization"))
 	if !ok {
 		return credential, reader{}, badCredential(`reads need the header "Authorization: Bearer KEY.EXPIRES.SIGNATURE"`)
+	}
+	if err := checkExpiry(credential); err != nil {
+		return credential, reader{}, err
 	}
 	who, err := c.identify(credential)
 	if err == nil && !c.gate.verify(credential, c.charter) {
@@ -62,12 +73,8 @@ func (c *call) authenticate() (wire.Credential, reader, error) {
 	return credential, who, err
 }
 
-// identify does the checks whose result can change during a credential's life.
+// identify returns who holds the credential's key now.
 func (c *call) identify(credential wire.Credential) (who reader, err error) {
-	err = checkExpiry(credential)
-	if err != nil {
-		return who, err
-	}
 	member, isMember := c.charter.Member(credential.Key[:])
 	if isMember { // an operator must be served without a quorum too
 		who.requester, _ = c.group.Requester(credential.Key[:])

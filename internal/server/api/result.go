@@ -1,7 +1,6 @@
 package api
 
 import (
-	"net/http"
 	"slices"
 	"strconv"
 
@@ -25,8 +24,7 @@ func (c *call) results(answers []request.Answer, receipts bool) error {
 		out = c.appendReceipts(out, answers)
 	}
 	*room = append(out, "}\n"...)
-	c.write(http.StatusOK, contentJSON, *room)
-	return nil
+	return c.succeed(*room)
 }
 
 // openResults returns an object with the field "results", and leaves it open.

@@ -7,7 +7,7 @@ import (
 	"quorate/internal/core/request"
 )
 
-// Limits on concurrency, for each group. A call weighs callWeight plus its body.
+// Limits on concurrency, for each group. A call weighs callWeight, its body and its results.
 const (
 	callWeight     = 16 << 10
 	submissionRoom = 8192 * callWeight
@@ -48,26 +48,28 @@ func (r *room) admits(holder string, weight int64) bool {
 	return r.fits(holder, weight)
 }
 
-func (r *room) take(holder string, weight int64) bool {
+func (r *room) take(holder string, weight int64) bool { return r.exchange(holder, 0, weight) }
+
+// exchange gives back what a call has, and takes a new weight. If that doesn't fit, the call has nothing.
+func (r *room) exchange(holder string, has, weight int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.add(holder, -has)
 	if !r.fits(holder, weight) {
 		return false
 	}
+	r.add(holder, weight)
+	return true
+}
+
+func (r *room) release(holder string, weight int64) { r.exchange(holder, weight, 0) }
+
+func (r *room) add(holder string, weight int64) {
 	if r.held == nil {
 		r.held = make(map[string]int64)
 	}
 	r.used += weight
-	r.held[holder] += weight
-	return true
-}
-
-func (r *room) release(holder string, weight int64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.used -= weight
-	r.held[holder] -= weight
-	if r.held[holder] == 0 {
+	if r.held[holder] += weight; r.held[holder] == 0 {
 		delete(r.held, holder)
 	}
 }
@@ -78,7 +80,18 @@ func (c *call) enter(r *room, holder string) error {
 	if !r.take(holder, c.weight()) {
 		return errNoRoom
 	}
-	c.room, c.holder = r, holder
+	c.room, c.holder, c.taken = r, holder, c.weight()
+	return nil
+}
+
+// expect takes room for the results too, before they are read. A small call can ask for a large answer, and
+// then be slow to take it.
+func (c *call) expect(results int) error {
+	has := c.taken
+	if c.taken += int64(results) * resultSize; !c.room.exchange(c.holder, has, c.taken) {
+		c.room = nil
+		return errNoRoom
+	}
 	return nil
 }
 
@@ -92,6 +105,6 @@ func (c *call) weight() int64 {
 
 func (c *call) leave() {
 	if c.room != nil {
-		c.room.release(c.holder, c.weight())
+		c.room.release(c.holder, c.taken)
 	}
 }

@@ -39,6 +39,9 @@ func (c *call) lookup(who reader, field string, ids []string) error {
 	if err != nil {
 		return err
 	}
+	if err := c.expect(len(ids)); err != nil {
+		return err
+	}
 	records, err := c.records(requester, ids)
 	if err != nil {
 		return err

@@ -15,27 +15,28 @@ import (
 // stream is an answer of endless lines.
 type stream struct {
 	*call
-	ctx        context.Context // ends when the client leaves or its credential expires
-	credential wire.Credential
-	who        reader
-	begun      bool             // the status line waits for the first run, so that a bad cursor gets its own status
-	lines      []byte           // the run being written
-	answers    []request.Answer // room for a run of confirmations
+	ctx     context.Context  // ends when the client leaves or its credential expires
+	begun   bool             // the status line waits for the first run, so that a bad cursor gets its own status
+	lines   []byte           // the run being written
+	answers []request.Answer // room for a run of confirmations
 }
 
 // streaming wraps an operation that writes lines until the client leaves, its credential stops being
 // good, or the signer can't go on.
 func streaming(serve func(*stream) error) func(*call) error {
 	return func(c *call) error {
-		credential, who, err := c.admit(&c.gate.streams)
+		if c.r.Method == http.MethodHead { // net/http would drop every line, so nothing would show that the caller has gone
+			return errNoRoute
+		}
+		err := c.admit(&c.gate.streams)
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithDeadline(c.r.Context(), time.Unix(credential.Expires, 0))
+		ctx, cancel := context.WithDeadline(c.r.Context(), time.Unix(c.credential.Expires, 0))
 		defer cancel()
-		s := &stream{call: c, ctx: ctx, credential: credential, who: who}
+		s := &stream{call: c, ctx: ctx}
 		err = serve(s)
-		err = cmp.Or(checkExpiry(credential), err)
+		err = cmp.Or(checkExpiry(c.credential), err)
 		if !s.begun {
 			return explain(err)
 		}
@@ -46,12 +47,8 @@ func streaming(serve func(*stream) error) func(*call) error {
 
 // flush sends the lines, if the reader may still have them.
 func (s *stream) flush() error {
-	now, err := s.identify(s.credential)
-	if err != nil {
+	if err := cmp.Or(checkExpiry(s.credential), s.checkStillListed()); err != nil {
 		return err
-	}
-	if now != s.who {
-		return errUnknownKey
 	}
 	if !s.begun {
 		s.begun = true

@@ -31,6 +31,9 @@ func submit(c *call) error {
 	if err != nil {
 		return err
 	}
+	if err := c.expect(len(batch.Items)); err != nil {
+		return err
+	}
 	c.submitted = batch
 	answers, err := c.order(batch)
 	if err != nil {

@@ -14,6 +14,22 @@ var errStopped = &request.Error{Code: request.CodeUnavailable, Message: "this si
 
 // ask runs start on the loop, and waits for it to call answer, then or later.
 func ask[T any](ctx context.Context, s *Signer, start func(l *loop, now time.Time, answer func(T, error))) (T, error) {
+	return askBy(ctx, s, s.inbox.post, start)
+}
+
+// askInTurn is like ask, but waits in the [callQueue].
+func askInTurn[T any](ctx context.Context, s *Signer, caller string, start func(l *loop, now time.Time, answer func(T, error))) (T, error) {
+	return askBy(ctx, s, func(e event) {
+		s.inbox.calls.post(caller, func(l *loop, now time.Time) {
+			if ctx.Err() == nil {
+				e(l, now)
+			}
+		})
+		s.inbox.poke()
+	}, start)
+}
+
+func askBy[T any](ctx context.Context, s *Signer, post func(event), start func(l *loop, now time.Time, answer func(T, error))) (T, error) {
 	type result struct {
 		value T
 		err   error
@@ -25,8 +41,11 @@ func ask[T any](ctx context.Context, s *Signer, start func(l *loop, now time.Tim
 		return none, errStopped
 	default:
 	}
-	s.inbox.post(func(l *loop, now time.Time) {
-		start(l, now, func(value T, err error) { results <- result{value, err} })
+	post(func(l *loop, now time.Time) {
+		start(l, now, func(value T, err error) {
+			l.publishPolicy()
+			results <- result{value, err}
+		})
 	})
 	select {
 	case r := <-results:
@@ -38,15 +57,27 @@ func ask[T any](ctx context.Context, s *Signer, start func(l *loop, now time.Tim
 	}
 }
 
-// Requester returns the name that the present policy gives a key.
+// Requester returns the name that the policy gives a key. That policy may trail the group's, but not any
+// answer that this signer has given. It lists nobody while a signer that began empty catches up.
 func (s *Signer) Requester(key ed25519.PublicKey) (string, bool) {
-	return s.policy.Load().Requester(key)
+	if policy := s.policy.Load(); policy != nil {
+		return policy.Requester(key)
+	}
+	return "", false
+}
+
+// publishPolicy comes before anything that was read from the state leaves the loop.
+func (l *loop) publishPolicy() {
+	l.beganEmpty = l.beganEmpty && l.replica.OrderedState(time.Now()) == nil
+	if t := l.replica.Treasury(); t != nil && !l.beganEmpty {
+		l.policy.Store(t.Policy())
+	}
 }
 
 // Submit orders a batch whose signature the caller has checked. It returns an answer for each item
 // once a quorum has stored and derived them. After an error the outcome is unknown.
 func (s *Signer) Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error) {
-	return ask(ctx, s, func(l *loop, now time.Time, answer func([]request.Answer, error)) {
+	return askInTurn(ctx, s, string(b.Key[:]), func(l *loop, now time.Time, answer func([]request.Answer, error)) {
 		l.replica.Submit(now, b, answer)
 	})
 }
@@ -78,7 +109,7 @@ func (s *Signer) ViewStatuses(ctx context.Context, read func(*treasury.Treasury)
 
 // Lookup returns the records of a requester's ids, never older than any signer has shown before.
 func (s *Signer) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
-	return ask(ctx, s, func(l *loop, now time.Time, answer func([]request.Record, error)) {
+	return askInTurn(ctx, s, requester, func(l *loop, now time.Time, answer func([]request.Record, error)) {
 		l.replica.Lookup(now, requester, ids, answer)
 	})
 }
@@ -87,7 +118,7 @@ func (s *Signer) Lookup(ctx context.Context, requester string, ids []string) ([]
 // learnt from Submit or Lookup, at this signer, that they exist.
 func (s *Signer) Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error) {
 	cancel := func() {} // only the loop touches it
-	records, err := ask(ctx, s, func(l *loop, now time.Time, answer func([]request.Record, error)) {
+	records, err := askInTurn(ctx, s, requester, func(l *loop, now time.Time, answer func([]request.Record, error)) {
 		cancel = l.replica.Await(now, requester, ids, want, answer)
 	})
 	if ctx.Err() != nil {

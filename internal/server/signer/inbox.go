@@ -25,6 +25,7 @@ type event func(l *loop, now time.Time)
 type inbox struct {
 	mu      sync.Mutex
 	events  []event
+	calls   callQueue
 	ready   chan struct{}
 	waiting []atomic.Int64 // by peer: bytes
 }

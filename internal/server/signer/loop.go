@@ -28,8 +28,10 @@ type loop struct {
 	subscribers  []subscriber
 	diary        diary
 	watchdog     watchdog
-	freezes      int  // of the process, as far as the replica knows
-	feedLost     bool // the log has the error with which the last stream failed
+	share        time.Duration // of a turn, for calls and for streams
+	beganEmpty   bool          // and is not yet level, so its policy may be one that it has seen replaced
+	freezes      int           // of the process, as far as the replica knows
+	feedLost     bool          // the log has the error with which the last stream failed
 	pingedAt     time.Time
 	complainedAt time.Time
 }
@@ -48,7 +50,12 @@ func newLoop(s *Signer) (*loop, error) {
 	if err != nil {
 		return nil, errors.Join(err, filters.Close(), folder.Close())
 	}
-	return &loop{Signer: s, folder: folder, filters: filters, replica: r, diary: diary{log: s.cfg.Log}, watchdog: watchdog{log: s.cfg.Log}}, nil
+	l := &loop{
+		Signer: s, folder: folder, filters: filters, replica: r, diary: diary{log: s.cfg.Log}, watchdog: watchdog{log: s.cfg.Log},
+		share: minShare, beganEmpty: r.Treasury() == nil,
+	}
+	l.publishPolicy()
+	return l, nil
 }
 
 // close returns the error that ended this life, if any.
@@ -89,7 +96,9 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		for _, e := range events {
 			e(l, now)
 		}
-		out, err := l.replica.Advance(time.Now())
+		l.takeCalls(now)
+		advanced := time.Now()
+		out, err := l.replica.Advance(advanced)
 		if err != nil {
 			return
 		}
@@ -105,6 +114,8 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		}
 		l.startFollowing()
 		now = time.Now()
+		l.share = max(minShare, now.Sub(advanced))
+		l.publishPolicy()
 		wake := order.Earliest(out.Wake, l.publish(now))
 		l.keepUp(now)
 		// An alarm that proves needless costs less than setting the timer on every turn.
@@ -156,10 +167,9 @@ func (l *loop) noteLinks() {
 	l.replica.Unlinked(unheard)
 }
 
-// keepUp publishes the policy, and keeps the log.
+// keepUp keeps the log.
 func (l *loop) keepUp(now time.Time) {
 	if t := l.replica.Treasury(); t != nil {
-		l.policy.Store(t.Rules().Policy)
 		l.diary.noteRefusals(now, t.Refusals())
 	}
 	l.farBehind.Store(l.replica.FarBehind())

@@ -108,7 +108,6 @@ func Start(cfg Config) (*Signer, error) {
 	s.wallet = ecdsa.NewSigner(cfg.Keys.Wallet, cfg.VectorSigning, cfg.SigningAlarm)
 	s.inbox.init(cfg.Charter.Size())
 	s.notary = notary.New(cfg.Charter.NewVerifier(), self, cfg.Keys.Identity, notaryHost{s})
-	s.policy.Store(&cfg.Charter.Policy)
 	s.health.Store(&Health{Member: self, Phase: "recovering"})
 
 	l, err := s.open(nil)

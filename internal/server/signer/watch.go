@@ -3,6 +3,7 @@ package signer
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/core/order"
@@ -14,6 +15,7 @@ import (
 const (
 	heartbeat   = 100 * time.Millisecond
 	pagesQueued = 8
+	itemsQueued = 2000 // after which a stream gets no further page until its reader has taken some
 	// turnItems is after how many items a stream gets no further page in the same turn of the loop. Pages
 	// that come together share a write.
 	turnItems = 512
@@ -33,7 +35,8 @@ type stream[T any] struct {
 	cursor uint64
 	sentAt time.Time
 	pages  chan page[T]
-	err    error // why pages was closed
+	queued atomic.Int64 // items in pages
+	err    error        // why pages was closed
 	gone   <-chan struct{}
 }
 
@@ -76,7 +79,7 @@ func (st *stream[T]) run(ctx context.Context, s *Signer, each func(items []T, cu
 			if !ok {
 				return st.err
 			}
-			if len(st.pages) >= pagesQueued-1 {
+			if n := int64(len(p.items)); st.queued.Add(-n)+n >= itemsQueued || len(st.pages) >= pagesQueued-1 {
 				s.inbox.poke()
 			}
 			if err := each(p.items, p.cursor, len(st.pages) > 0); err != nil {
@@ -101,7 +104,7 @@ func (st *stream[T]) feed(now time.Time, r *replica.Replica) (again time.Time, o
 		return again, false
 	default:
 	}
-	for fed := 0; len(st.pages) < pagesQueued; {
+	for fed := 0; len(st.pages) < pagesQueued && st.queued.Load() < itemsQueued; {
 		items, next, more, err := st.read(r, st.cursor)
 		if err != nil {
 			st.end(err)
@@ -111,6 +114,7 @@ func (st *stream[T]) feed(now time.Time, r *replica.Replica) (again time.Time, o
 		if len(items) > 0 || !now.Before(nextHeartbeat(st.sentAt)) {
 			st.sentAt = now
 			if len(items) > 0 || r.InStep(now) {
+				st.queued.Add(int64(len(items)))
 				st.pages <- page[T]{items, next}
 			}
 		}
@@ -131,7 +135,7 @@ func nextHeartbeat(sentAt time.Time) time.Time {
 	return earliest.Add(heartbeat - time.Duration(earliest.UnixNano())%heartbeat)
 }
 
-// publish feeds the streams, and returns when it is next needed.
+// publish feeds the streams for a share of the turn, and returns when it is next needed.
 func (l *loop) publish(now time.Time) (again time.Time) {
 	if len(l.subscribers) == 0 {
 		return again
@@ -139,11 +143,17 @@ func (l *loop) publish(now time.Time) (again time.Time) {
 	if err := l.replica.Unavailable(now); err != nil {
 		l.endStreams(err)
 	}
+	var unfed []subscriber
 	l.subscribers = slices.DeleteFunc(l.subscribers, func(sub subscriber) bool {
+		if time.Since(now) > l.share && !again.IsZero() {
+			unfed, again = append(unfed, sub), now
+			return true
+		}
 		due, open := sub.feed(now, l.replica)
 		again = order.Earliest(again, due)
 		return !open
 	})
+	l.subscribers = slices.Insert(l.subscribers, 0, unfed...)
 	return again
 }
 

@@ -1,0 +1,46 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+)
+
+// trailing is a signer that learns of a change only while it serves a read.
+type trailing struct {
+	Group
+	catchUp func()
+}
+
+func (g *trailing) View(ctx context.Context, read func(*treasury.Treasury) error) error {
+	g.catchUp()
+	return g.Group.View(ctx, read)
+}
+
+func (g *trailing) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
+	return g.View(ctx, read)
+}
+
+func (g *trailing) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
+	g.catchUp()
+	return g.Group.Lookup(ctx, requester, ids)
+}
+
+func TestAKeyIsCheckedAgainstTheStateThatAnswers(t *testing.T) {
+	for _, path := range []string{"status?id=a", "status?id=a&wait=confirmed", "withdrawals", "balance", "rules", "events"} {
+		h := start(t)
+		h.expect(h.submission(shop, "?wait=confirmed", pay("a", 1000)), "a confirmed")
+		policy := h.Charter().Policy
+		policy.Requesters = slices.DeleteFunc(slices.Clone(policy.Requesters), func(r charter.Requester) bool {
+			return r.Key.Equal(shop.Public())
+		})
+		h.served = &trailing{h.Group, sync.OnceFunc(func() { h.Change(charter.Change{Action: charter.SetPolicy, Policy: &policy}) })}
+		h.refused(h.read(shop, path, ""), http.StatusForbidden, request.CodeUnknownRequester, "key")
+	}
+}
