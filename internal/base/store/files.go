@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/base/durable"
+	"quorate/internal/base/sched"
 )
 
 var (
@@ -120,10 +121,13 @@ func parseStamp(b []byte, path string, numbers ...*uint64) error {
 // A mark is a file with one stamp, which says how much its folder has synced. Without it, damage
 // to the newest data would look like a write that a crash cut short, and be dropped in silence.
 //
-// It is overwritten after each sync, within one sector, and left for the kernel to write back.
-// So it costs no fsync, and never claims too much. It is exact after a process dies, and behind by
-// the kernel's write-back delay after a power loss.
-type mark struct{ vfs.File }
+// It is overwritten within one sector, and synced, after the data and before the owner hears that the data
+// is durable. So nobody relies on anything beyond it. The two fsyncs can't overlap: a mark that got ahead
+// would turn a torn write, which no peer holds, into damage.
+type mark struct {
+	vfs.File
+	syncer sched.Syncer
+}
 
 const markFile = "SYNCED"
 
@@ -137,10 +141,12 @@ func openMark(files vfs.FS, dir string, numbers ...*uint64) (mark, error) {
 		return mark{}, err
 	}
 	file, err := files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	return mark{file}, err
+	return mark{File: file}, err
 }
 
-func (m mark) set(numbers ...uint64) error {
-	_, err := m.WriteAt(stamp(numbers...), 0)
-	return err
+func (m *mark) set(stamps []byte) error {
+	if _, err := m.WriteAt(stamps, 0); err != nil {
+		return err
+	}
+	return m.syncer.SyncData(m.File)
 }

@@ -115,7 +115,6 @@ func TestDamageToAnyFileIsReportedOrHarmless(t *testing.T) {
 		}
 		check(t, step(kv, n))
 	}
-	check(t, kv.volumes.mark.Sync())
 	sound := live.CrashClone(vfs.CrashCloneCfg{})
 	holding.Unlock()
 	check(t, f.Close())

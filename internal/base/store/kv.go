@@ -169,10 +169,10 @@ func (s *diskKV) Close() error {
 	return s.closed
 }
 
-// syncAll syncs the volumes and their mark, unless the store has failed.
+// syncAll syncs the volumes, unless the store has failed.
 func (s *diskKV) syncAll() error {
 	if err := s.err(); err != nil {
 		return err
 	}
-	return cmp.Or(s.volumes.sync(), s.volumes.mark.SyncData())
+	return s.volumes.sync()
 }

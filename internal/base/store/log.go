@@ -245,17 +245,16 @@ func (l *segmentLog) oldest() uint64 {
 	return l.last.number - uint64(len(l.sealed))
 }
 
-// deleteDropped first syncs the mark, or the next start would take the deletion for damage.
+// deleteDropped first moves the mark, or the next start would take the deletion for damage.
 func (l *segmentLog) deleteDropped() error {
 	var from, to uint64
 	err := l.write(func() error {
-		from, to = l.first, l.oldest()
+		if from, to = l.first, l.oldest(); from == to {
+			return nil
+		}
 		l.first = to
 		return l.writeMark()
 	})
-	if err == nil && from < to {
-		err = l.mark.SyncData()
-	}
 	for ; err == nil && from < to; from++ {
 		err = l.files.Remove(segmentPath(l.dir, from))
 	}
@@ -326,7 +325,7 @@ func (l *segmentLog) scan(s segment, each func(key uint64, data []byte) bool) (u
 func (l *segmentLog) Close() error {
 	err := l.Sync()
 	l.background.Wait()
-	err = cmp.Or(err, l.write(l.mark.SyncData))
+	err = cmp.Or(err, l.fail(nil))
 	_ = l.fail(errClosed)
 	l.release()
 	return err

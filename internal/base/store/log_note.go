@@ -39,8 +39,7 @@ func (l *segmentLog) writeMark() error {
 	if b := l.marked; b != nil {
 		stamps = append(stamps, stamp(l.first, l.synced.number, l.synced.size, b.Key, b.Note)...)
 	}
-	_, err := l.mark.WriteAt(stamps, 0)
-	return err
+	return l.mark.set(stamps)
 }
 
 // readMark returns what can be read of a log's mark. A stamp that is missing or damaged gives zeros.

@@ -297,8 +297,8 @@ func TestLogSparesTheDisk(t *testing.T) {
 		check(t, l.Sync())
 		check(t, l.Sync())
 	}
-	// One write of records and one of the mark for each sync, and zeros once, in five pages.
-	if len(counts) != 2 || counts[errorfs.OpFileSyncData] != 100 || counts[errorfs.OpFileWriteAt] != 205 {
+	// The records and then the mark are written and synced once in each round, and zeros once, in five pages.
+	if len(counts) != 2 || counts[errorfs.OpFileSyncData] != 200 || counts[errorfs.OpFileWriteAt] != 205 {
 		t.Errorf("100 rounds took %v", counts)
 	}
 	fill(t, l, upTo(300)...)

@@ -46,7 +46,16 @@ func (s *diskKV) restore() error {
 	if err := vs.eraseTail(); err != nil {
 		return err
 	}
-	return cmp.Or(vs.removeOthers(sizes), vs.sync())
+	if err := vs.removeOthers(sizes); err != nil {
+		return err
+	}
+	// Even if nothing is new: the last run may have died with its mark only in the kernel's cache.
+	vs.syncing.Lock()
+	defer vs.syncing.Unlock()
+	if vs.failure == nil {
+		vs.failure = vs.syncFiles()
+	}
+	return vs.failure
 }
 
 // indexEnd returns the position that the index has reached. A new folder has none, nor has one of format 1.

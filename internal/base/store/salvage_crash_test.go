@@ -22,7 +22,7 @@ const lastMarked, lastOwn, lastKey = 4, 6, 7
 // longRecord can be packed, and still be found by its start.
 func longRecord(key uint64) []byte { return append(noise(key, 20), make([]byte, 200)...) }
 
-// folderWithStaleMark returns a closed folder, whose log of blocks is as a power loss leaves it.
+// folderWithStaleMark returns a closed folder, whose log of blocks is as a crash before the mark's write leaves it.
 func folderWithStaleMark(t *testing.T) *vfs.MemFS {
 	disk := vfs.NewCrashableMem()
 	f, err := Open("/data", small(t, disk))

@@ -108,7 +108,7 @@ func TestTheBoundsHoldOnlyForRecordsBeforeTheLastNote(t *testing.T) {
 	}
 }
 
-// After a power loss the mark is behind. The records beyond it count, and a torn one at the end is no damage.
+// After a crash between a sync and its mark, the mark is behind. The records beyond it count, and a torn one at the end is no damage.
 func TestRecordsBeyondTheMarkRaiseTheBounds(t *testing.T) {
 	t.Parallel()
 	disk, last := notedLog(t, 6)

@@ -39,7 +39,7 @@ type KV interface {
 	// Write applies a batch atomically. A crash may lose the last batches that were not synced,
 	// but never an earlier one while keeping a later. The batch may be reused at once.
 	Write(*Batch) error
-	// Sync makes all earlier writes durable.
+	// Sync makes all earlier writes durable. Later damage to them never passes for a torn write.
 	Sync() error
 	// Snapshot freezes the present contents. Close it before the store.
 	Snapshot() Snapshot
@@ -62,7 +62,8 @@ const MaxRecord = 64 << 20
 type Log interface {
 	// Append copies a record into a buffer. It touches the disk only when the buffer is full.
 	Append(key uint64, record []byte) error
-	// Sync makes all earlier records durable. A crash loses only a suffix of the later ones.
+	// Sync makes all earlier records durable, and later damage to them never passes for a torn write.
+	// A crash loses only a suffix of the later ones.
 	Sync() error
 	// Note raises a number that describes the records: it must hold for all so far, and for those that are appended
 	// before the next call. Each sync stores it apart from them, so that it outlasts their damage: see [KeyGaps].

@@ -135,7 +135,7 @@ func (vs *volumes) syncFiles() (err error) {
 		return err
 	}
 	vs.synced = last.batch
-	return vs.mark.set(last.batch)
+	return vs.mark.set(stamp(last.batch))
 }
 
 // read returns the value that p points to, in room if it fits.

@@ -9,8 +9,8 @@
 // history is only on disk (disk.go), where archive.go finds any txid in it.
 //
 // Invariants:
-//   - Only the writer's goroutine makes blocks, with one write and one fsync for all accounts.
-//   - Nothing is shown as confirmed, or sent to another node, before that fsync has returned and
+//   - Only the writer's goroutine makes blocks, with one write and one sync for all accounts.
+//   - Nothing is shown as confirmed, or sent to another node, before that sync has returned and
 //     its delay is over.
 //   - An account's lock may be held while the node's is taken, never the other way round.
 //   - Any disk error stops the node. A restart loses the mempool and nothing else.

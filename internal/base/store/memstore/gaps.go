@@ -1,21 +1,37 @@
 package memstore
 
 import (
-	"slices"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/base/store"
 )
 
-// LoseBlocks leaves the disk as [store.Salvage] does after damage to a run of the [Disk.BoundedBlocks].
+// LoseBlocks damages a run of the [Disk.BoundedBlocks] after a power loss: one record gets a flipped bit, and several
+// read as zeros. The real store decides what is left, and what the state is told. So its log, its mark and its
+// salvage are under test wherever this is used.
 func (d *Disk) LoseBlocks(from, to int) error {
 	l := d.blocks
 	d.mu.Lock()
-	bounds := l.marked.Max(store.Bounds{Key: l.bounds.Key})
-	l.size -= size(l.records[from:to])
-	l.records, l.unsynced, l.markedRecords = slices.Concat(l.records[:from], l.records[to:]), 0, 0
-	l.reopen()
+	files, err := l.damagedCopy(from, to)
+	var flags store.Batch
+	var gaps []byte
+	if err == nil {
+		gaps, err = l.keepSalvaged(files, &flags)
+	}
 	d.mu.Unlock()
-	return store.RaiseGaps(d.State, bounds)
+	if err == nil && flags.Len() > 0 {
+		err = errors.Join(d.State.Write(&flags), d.State.Sync())
+	}
+	if err != nil || gaps == nil {
+		return err
+	}
+	return store.RaiseGaps(d.State, store.DecodeBounds(gaps))
 }
 
 // BoundedBlocks returns the records of the log of blocks that its bounds hold for.
@@ -26,4 +42,87 @@ func (d *Disk) BoundedBlocks() (records [][]byte) {
 		records = append(records, r.data)
 	}
 	return records
+}
+
+const copyDir = "/data"
+
+var copiedSegment = filepath.Join(store.DiskDir(copyDir), "blocks", "0000000001.segment")
+
+// damagedCopy writes the log to a real folder, with each record's place as its data. The power goes after the bounded
+// records are synced. The mark trails the later ones, as when it goes in the middle of their sync.
+func (l *log) damagedCopy(from, to int) (*vfs.MemFS, error) {
+	live := vfs.NewCrashableMem()
+	f, err := store.Open(copyDir, store.Options{FS: live})
+	if err != nil {
+		return nil, err
+	}
+	f.Blocks.Note(l.marked.Note)
+	next := 0
+	syncUpTo := func(end int) []byte {
+		for ; next < end; next++ {
+			err = errors.Join(err, f.Blocks.Append(l.records[next].key, append(binary.AppendUvarint(nil, uint64(next)), 1)))
+		}
+		err = errors.Join(err, f.Blocks.Sync())
+		content, readErr := readFile(live, copiedSegment)
+		err = errors.Join(err, readErr)
+		return content
+	}
+	before, after := syncUpTo(from), syncUpTo(to)
+	syncUpTo(l.markedRecords)
+	files := live.CrashClone(vfs.CrashCloneCfg{})
+	content := syncUpTo(len(l.records))
+	if err := errors.Join(err, f.Close()); err != nil {
+		return nil, err
+	}
+	before = append(before, make([]byte, len(after)-len(before))...)
+	start := 0
+	for before[start] == after[start] {
+		start++
+	}
+	if run := content[start:len(bytes.TrimRight(after, "\x00"))]; to-from == 1 {
+		run[0] ^= 1
+	} else {
+		clear(run)
+	}
+	file, err := files.Create(copiedSegment, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	_, err = file.Write(content)
+	return files, errors.Join(err, file.Close())
+}
+
+// keepSalvaged opens a damaged copy as a signer does, and keeps the records that it still has.
+func (l *log) keepSalvaged(files vfs.FS, flags *store.Batch) (gaps []byte, err error) {
+	o := store.Options{FS: files, Genuine: func(uint64, []byte) bool { return true }, Own: func([]byte) bool { return false }}
+	if _, err := store.Salvage(copyDir, o, func(store.Reader) uint64 { return 0 }); err != nil {
+		return nil, err
+	}
+	f, err := store.Open(copyDir, o)
+	if err != nil {
+		return nil, err
+	}
+	var kept []record
+	readErr := f.Blocks.Read(0, func(_ uint64, data []byte) bool {
+		place, _ := binary.Uvarint(data)
+		kept = append(kept, l.records[place])
+		return true
+	})
+	l.records, l.size, l.unsynced, l.markedRecords = kept, size(kept), 0, 0
+	l.reopen()
+	forgot, forgotErr := f.State.Get([]byte(store.KeyForgot))
+	if forgot != nil {
+		flags.Set([]byte(store.KeyForgot), nil)
+	}
+	gaps, err = f.State.Get([]byte(store.KeyGaps))
+	return gaps, errors.Join(readErr, forgotErr, err, f.Close())
+}
+
+func readFile(files vfs.FS, path string) ([]byte, error) {
+	file, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	return content, errors.Join(err, file.Close())
 }
