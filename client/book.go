@@ -65,6 +65,7 @@ type book struct {
 	mu        sync.Mutex
 	closed    bool
 	pending   int // calls whose last notice is still to be delivered
+	polling   int // and those that wait in [polls]
 	byID      map[string][]*call
 	scopes    map[<-chan struct{}]*scope
 	notices   []notice
@@ -76,11 +77,14 @@ type book struct {
 	anchors int           // how many times the stream has started afresh
 	usual   time.Duration // from acknowledgement to confirmation, lately
 	missed  miss
+
+	longestTrust time.Duration
 }
 
 func newBook(maxPending int) *book {
 	return &book{
 		maxPending:   maxPending,
+		longestTrust: longestTrust,
 		noticed:      make(chan struct{}, 1),
 		doubt:        make(chan struct{}, 1),
 		postponement: make(chan struct{}, 1),
@@ -109,7 +113,7 @@ func (b *book) add(ctx context.Context, c *call) error {
 		return errClosed
 	}
 	// Cancelled calls stay in the queue until the batcher reaches them, so it is bounded too.
-	if b.pending >= b.maxPending || len(c.batcher.queue) >= b.maxPending {
+	if b.pending+b.polling >= b.maxPending || len(c.batcher.queue) >= b.maxPending {
 		return request.Errorf(CodeOverloaded, "", "the client already has %d withdrawals pending, and didn't send this one", b.maxPending)
 	}
 	if b.tooLateToJoin(now, c) {

@@ -27,6 +27,7 @@ import (
 	"sync/atomic"
 
 	"quorate/internal/identity/directory"
+	"quorate/internal/identity/keys"
 	"quorate/internal/server/api/wire"
 )
 
@@ -74,6 +75,10 @@ func Load(directoryFile, treasury string) (Config, error) {
 	return cfg, nil
 }
 
+// LoadKey reads a key file, such as "quorate keygen" writes. If that is encrypted, the passphrase or age
+// identity comes from $QUORATE_PASSPHRASE, or else from a prompt at the terminal.
+func LoadKey(file string) (ed25519.PrivateKey, error) { return keys.LoadKey(file, new(keys.Lock)) }
+
 // Open is [Load] and [New] in one.
 func Open(directoryFile, treasury string, key ed25519.PrivateKey) (*Client, error) {
 	cfg, err := Load(directoryFile, treasury)
@@ -95,7 +100,9 @@ type Client struct {
 
 	signers    []*endpoint
 	router     *router
+	opening    opening
 	book       *book
+	polls      polls
 	anyBatcher *batcher   // for Send
 	viaBatcher []*batcher // for SendVia, by signer
 

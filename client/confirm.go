@@ -21,6 +21,8 @@ import (
 const (
 	sweepEvery  = 250 * time.Millisecond
 	overdueSize = 64 // overdue calls in a look-up
+	// longestTrust bounds the wait for the stream, however long an outage has made the usual one.
+	longestTrust = 5 * time.Second
 )
 
 // miss is a confirmation that a look-up found before the stream brought it.
@@ -129,17 +131,34 @@ func (b *book) takeDoubts() (calls []*call) {
 func (b *book) takeOverdue() (calls []*call) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	now := time.Now()
-	for e := b.acked.Front(); e != nil && len(calls) < overdueSize; e = b.acked.Front() {
+	now, e := time.Now(), b.acked.Front()
+	for range min(overdueSize, b.acked.Len()) {
 		c := e.Value.(*call)
-		if now.Sub(c.checked) < 2*b.usual+time.Second {
-			break
+		if e = e.Next(); now.Sub(c.checked) >= b.trust(c) {
+			c.checked = now
+			b.acked.MoveToBack(c.place)
+			calls = append(calls, c)
 		}
-		c.checked = now
-		b.acked.MoveToBack(e)
-		calls = append(calls, c)
 	}
 	return calls
+}
+
+// trust is how long a call is left to the stream. One that ran out of time first would never show a liar up.
+func (b *book) trust(c *call) time.Duration {
+	wait := min(2*b.usual+time.Second, b.longestTrust)
+	if !c.deadline.IsZero() {
+		wait = min(wait, c.deadline.Sub(c.ackedAt)/2)
+	}
+	return wait
+}
+
+// confirmationTime is what a new call can expect. The usual wait may be an outage's, which is over unless
+// some call has waited so long now.
+func (b *book) confirmationTime(now time.Time) time.Duration {
+	if b.acked.Len() == 0 {
+		return 0
+	}
+	return min(b.usual, now.Sub(b.acked.Front().Value.(*call).ackedAt))
 }
 
 // check looks calls up, and reports whether any had stopped waiting.

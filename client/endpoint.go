@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -65,49 +63,8 @@ func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.C
 		base:       strings.TrimSuffix(rawURL, "/") + wire.Prefix + cred.charter.Address() + "/",
 		suspects:   r.suspects,
 		credential: cred,
-		transport: &http.Transport{
-			DialContext:         timedDial(signer, r),
-			TLSClientConfig:     trust(member.Identity, roots, u.Hostname()),
-			TLSHandshakeTimeout: dialTimeout,
-			MaxIdleConnsPerHost: maxCalls,
-			IdleConnTimeout:     time.Minute,
-			DisableCompression:  true,
-			WriteBufferSize:     16 << 10, // a record of TLS, which holds the usual batch
-		},
+		transport:  newTransport(timedDial(signer, r), member.Identity, roots, u.Hostname()),
 	}, nil
-}
-
-func timedDial(signer int, r *router) func(context.Context, string, string) (net.Conn, error) {
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		began := time.Now()
-		conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
-		if err == nil {
-			r.dialled(signer, time.Since(began))
-		}
-		return conn, err
-	}
-}
-
-// trust accepts the signer's identity key, or else a certificate for host from roots.
-func trust(identity ed25519.PublicKey, roots *x509.CertPool, host string) *tls.Config {
-	config := tlsid.Client(identity)
-	if roots == nil {
-		return config
-	}
-	config.ServerName = host // which is how a signer or a proxy knows to present that certificate
-	pinned := config.VerifyConnection
-	config.VerifyConnection = func(s tls.ConnectionState) error {
-		if pinned(s) == nil {
-			return nil
-		}
-		options := x509.VerifyOptions{Roots: roots, DNSName: host, Intermediates: x509.NewCertPool()}
-		for _, c := range s.PeerCertificates[1:] {
-			options.Intermediates.AddCert(c)
-		}
-		_, err := s.PeerCertificates[0].Verify(options)
-		return err
-	}
-	return config
 }
 
 // message is an HTTP call that any signer can be sent.

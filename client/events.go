@@ -124,6 +124,9 @@ func (m *matcher) read() error {
 		}
 		m.drop(s)
 		no := objection(s.err)
+		if no != nil && no.Code == CodeBadCredential && !s.last.arrived.IsZero() {
+			continue // the stream outlived its credential, and the next gets a new one
+		}
 		if no != nil {
 			no = m.noes.add(s.signer, no, m.weakQuorum)
 		}
@@ -202,7 +205,7 @@ func (m *matcher) tend() {
 	limit := quietLimit + m.c.router.patience()
 	stuck := m.count(func(s *source) bool { return s.claim.at > m.cursor && time.Since(s.claim.arrived) > limit }) > 0
 	switch since := time.Since(m.resized); {
-	case stuck && m.wanted < 2*m.weakQuorum-1 && since > limit/2:
+	case stuck && m.wanted < min(2*m.weakQuorum-1, m.c.charter.Size()) && since > limit/2:
 		m.wanted, m.resized = m.wanted+1, time.Now()
 	case m.wanted > m.weakQuorum && since > narrowTime:
 		m.wanted, m.resized = m.wanted-1, time.Now()

@@ -126,12 +126,10 @@ func TestQuorumLostAndRegained(t *testing.T) {
 func TestExpiredCursor(t *testing.T) {
 	h := start(t)
 	h.streamer()
+	h.neverOverdue() // so only a fresh anchor can find them
 	h.group.Hold(true)
 	pending := h.launch(700)
 	h.acknowledged(pending)
-	h.book.mu.Lock()
-	h.book.usual = time.Hour // nothing is ever overdue, so only a fresh anchor can find them
-	h.book.mu.Unlock()
 	for _, f := range h.fakes {
 		f.fault.Store(&fault{feed: func(uint64, []request.Record) (uint64, []request.Record) { return 0, nil }})
 	}
@@ -145,9 +143,7 @@ func TestRetryOfAnOldID(t *testing.T) {
 	h := start(t)
 	h.streamer()
 	h.paid(h.launch(1))
-	h.book.mu.Lock()
-	h.book.usual = time.Hour
-	h.book.mu.Unlock()
+	h.neverOverdue()
 	for _, f := range h.fakes {
 		f.fault.Store(&fault{submit: answering(func(a *request.Answer) { a.Retry = true })})
 	}

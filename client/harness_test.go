@@ -223,6 +223,16 @@ func (h *harness) prefer(signers ...int) {
 	}
 }
 
+// neverOverdue keeps later calls from being looked up for their age. They still end with the test's time.
+func (h *harness) neverOverdue() {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(h.ctx))
+	context.AfterFunc(h.ctx, cancel)
+	h.ctx = ctx
+	h.book.mu.Lock()
+	defer h.book.mu.Unlock()
+	h.book.usual, h.book.longestTrust = time.Hour, time.Hour
+}
+
 func (h *harness) total(count func(*fake) int64) (n int64) {
 	for _, f := range h.fakes {
 		n += count(f)

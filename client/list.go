@@ -31,7 +31,7 @@ func (c *Client) List(ctx context.Context, q Query) (Page, error) {
 		},
 		heard: func(signer int, p Page) {
 			said[signer] = p
-			page, found = said.merge(q, weakQuorum)
+			page, found = said.merge(q, weakQuorum, c.charter.Quorum())
 		},
 		need: func() int {
 			if found {
@@ -75,7 +75,7 @@ func (q Query) fits(p Page) bool {
 type pages map[int]Page
 
 // merge returns what the pages agree on, and whether that is enough to return.
-func (ps pages) merge(q Query, weakQuorum int) (Page, bool) {
+func (ps pages) merge(q Query, weakQuorum, quorum int) (Page, bool) {
 	if len(ps) < weakQuorum {
 		return Page{}, false
 	}
@@ -94,8 +94,8 @@ func (ps pages) merge(q Query, weakQuorum int) (Page, bool) {
 	}
 	page.More = true
 	// Liars mustn't make a page short. But where requests keep passing through the status asked for,
-	// honest pages may never agree on a whole one.
-	long := len(page.Results) == q.Limit || within >= weakQuorum || len(ps) >= 2*weakQuorum-1 && page.Next > q.After
+	// honest pages may never agree on a whole one, and no more than a quorum need answer.
+	long := len(page.Results) == q.Limit || within >= weakQuorum || len(ps) >= min(2*weakQuorum-1, quorum) && page.Next > q.After
 	return page, long && len(ps)-ended >= weakQuorum
 }
 

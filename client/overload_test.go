@@ -136,7 +136,7 @@ func TestRefusalsStayQuickThroughAStallInAnOverload(t *testing.T) {
 			g.until = g.until.Add(1500 * time.Millisecond)
 		})
 		o := w.offer(5*capacity, 7, 5*time.Second)
-		if confirmed, other := o.confirmed.Load(), o.other.Load(); confirmed < 5*capacity || other > o.refusedAtOnce.Load()/20 {
+		if confirmed, other := o.confirmed.Load(), o.other.Load(); confirmed < 5*capacity || other > o.refusedAtOnce.Load()/50 {
 			w.Errorf("%d were confirmed, %d refused at once, and %d neither", confirmed, o.refusedAtOnce.Load(), other)
 		}
 	})

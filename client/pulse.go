@@ -29,13 +29,35 @@ type pulse struct {
 	streak int       // of runs of events
 	heard  time.Time
 	probed bool // in this silence
+
+	began   time.Time
+	opening *opening
 }
 
-func startPulse(r *router, signer int, lost func()) *pulse {
-	p := &pulse{router: r, signer: signer, lost: lost}
+// opening is how long a stream's first line may take beyond a quiet spell. It needs a connection and an ordered
+// read, and a client that only follows events makes no other call to measure those by.
+type opening struct {
+	mu    sync.Mutex
+	takes time.Duration
+}
+
+func (o *opening) get() time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.takes
+}
+
+func (o *opening) set(takes time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.takes = min(takes, callTimeout)
+}
+
+func startPulse(r *router, o *opening, signer int, lost func()) *pulse {
+	p := &pulse{router: r, signer: signer, lost: lost, began: time.Now(), opening: o}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	connecting := r.patience()
+	connecting := max(r.patience(), o.get())
 	p.since, p.timer = time.Now().Add(connecting), time.AfterFunc(connecting+quietLimit, p.check)
 	return p
 }
@@ -53,6 +75,9 @@ func (p *pulse) beat(events bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
+	if p.heard.IsZero() {
+		p.opening.set(now.Sub(p.began))
+	}
 	p.streak++
 	if !events || now.Sub(p.heard) > busyGap {
 		p.streak = 0
@@ -73,6 +98,9 @@ func (p *pulse) check() {
 	}
 	silence, patience := time.Since(p.since), p.router.patience()
 	if silence >= max(quietLimit, patience) || p.router.suspects.has(p.signer) || patience < quietLimit && p.router.late(p.signer) {
+		if p.heard.IsZero() {
+			p.opening.set(2 * time.Since(p.began))
+		}
 		p.lost()
 		return
 	}

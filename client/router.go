@@ -172,7 +172,7 @@ func (r *router) pick(k kind, skip signerSet, prefer preference) (int, bool) {
 		if (s.down || slow || s.distance == unmeasured && s.distance > near) && now.After(s.nextProbe) {
 			r.startProbe(i, now)
 		}
-		if skip.has(i) || s.down || now.Before(s.room[k].restUntil) || len(s.calls) >= s.room[k].limit {
+		if skip.has(i) || s.down && k != reading || now.Before(s.room[k].restUntil) || len(s.calls) >= s.room[k].limit {
 			continue
 		}
 		delay := max(s.prospect(now), quick)
@@ -181,6 +181,9 @@ func (r *router) pick(k kind, skip signerSet, prefer preference) (int, bool) {
 		}
 		if now.Before(s.shunUntil) || suspects.has(i) {
 			delay += shunFor
+		}
+		if s.down { // a probe needs a quorum, and some reads don't
+			delay += 2 * shunFor
 		}
 		if best < 0 || delay < bestDelay || delay == bestDelay && prefer(s, &r.signers[best]) {
 			best, bestDelay = i, delay

@@ -115,12 +115,12 @@ func (c *Client) sendAndPoll(ctx context.Context, w Withdrawal, until Status) (R
 	r, err := c.sendAndWait(ctx, w, Received)
 	acknowledged := err == nil
 	for err == nil && r.Status < until {
-		var now []word
-		if now, err = c.lookUp(ctx, []string{w.ID}, until); err != nil {
+		var now word
+		if now, err = c.poll(ctx, w.ID, until); err != nil {
 			break
 		}
-		if now[0].accepts(Withdrawal{r.ID, r.Address, r.Amount}) {
-			r = now[0].result()
+		if now.accepts(Withdrawal{r.ID, r.Address, r.Amount}) {
+			r = now.result()
 		} else {
 			c.resent.Add(1)
 			r, err = c.sendAndWait(ctx, w, Received)

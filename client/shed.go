@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"quorate/internal/base/fading"
@@ -15,6 +16,7 @@ const (
 	backedUpAfter = 50 * time.Millisecond  // the wait of a batcher's oldest call, far beyond any linger
 	gaugeAfter    = 250 * time.Millisecond // of that, before the rate is believed
 	gaugeSpan     = time.Second            // the rate's memory; a spell ends after so long with no sign of it
+	gaugeUnit     = 1000                   // calls
 )
 
 var errNoTime = &Error{Code: CodeOverloaded, Message: "the group has more work than it can finish before this call's deadline"}
@@ -24,6 +26,11 @@ type gauge struct {
 	backedUp        time.Time // the latest sign of that
 	since, last     time.Time // the first and the latest answer of this spell
 	answers, micros fading.Count
+
+	// Batches answered together make the rate look higher for a moment, and a call that is let in on that
+	// is refused only at its turn. So new calls go by the slowest rate of the last span or two.
+	slowest   [2]time.Duration // for gaugeUnit calls: in this span, and in the one before
+	spanBegan time.Time
 }
 
 // answered notes that the group has answered one of l's calls. The caller holds the book's lock.
@@ -34,11 +41,16 @@ func (l *batcher) answered(now time.Time) {
 	case silent && !g.known():
 		*g = gauge{backedUp: g.backedUp, since: now, last: now}
 	case silent: // which says nothing of the rate
-		g.last = now
+		g.last, g.spanBegan = now, now
 	default:
 		g.answers.Add(now, gaugeSpan, 1)
 		g.micros.Add(now, gaugeSpan, int(now.Sub(g.last).Microseconds()))
 		g.last = now
+		if now.Sub(g.spanBegan) > gaugeSpan {
+			g.slowest, g.spanBegan = [2]time.Duration{0, g.slowest[0]}, now
+		}
+		takes, _ := g.timeFor(gaugeUnit)
+		g.slowest[0] = max(g.slowest[0], takes)
 	}
 }
 
@@ -63,13 +75,13 @@ func (g *gauge) timeFor(calls int) (time.Duration, bool) {
 }
 
 // foresee returns how long a call would take to finish behind so many others, if its batcher is overloaded.
-func (b *book) foresee(c *call, ahead int) (wait time.Duration, overloaded bool) {
+func (b *book) foresee(now time.Time, c *call, ahead int) (wait time.Duration, overloaded bool) {
 	if c.deadline.IsZero() || !b.plenty(c.batcher) {
 		return 0, false
 	}
 	wait, overloaded = c.batcher.gauge.timeFor(ahead)
 	if c.until == Confirmed {
-		wait += b.usual
+		wait += b.confirmationTime(now)
 	}
 	return wait, overloaded
 }
@@ -87,7 +99,8 @@ func (b *book) unanswered() int { return b.pending - b.acked.Len() - len(b.postp
 // the rate wavers, and one that is found late only when its turn comes has waited for nothing.
 func (b *book) tooLateToJoin(now time.Time, c *call) bool {
 	c.batcher.watch(now)
-	wait, overloaded := b.foresee(c, b.unanswered())
+	wait, overloaded := b.foresee(now, c, b.unanswered())
+	wait = max(wait, slices.Max(c.batcher.gauge.slowest[:])*time.Duration(b.unanswered())/gaugeUnit)
 	if !overloaded || wait <= c.deadline.Sub(now)/2 {
 		return false
 	}
@@ -101,7 +114,7 @@ func (b *book) worthSending(now time.Time, c *call) bool {
 	if c.withdrawn(now) {
 		return false
 	}
-	if wait, overloaded := b.foresee(c, b.unanswered()-len(c.batcher.queue)); overloaded && wait > c.deadline.Sub(now) {
+	if wait, overloaded := b.foresee(now, c, b.unanswered()-len(c.batcher.queue)); overloaded && wait > c.deadline.Sub(now) {
 		b.abandon(c, errNoTime)
 		return false
 	}

@@ -17,7 +17,7 @@ func listen(ctx context.Context, c *Client, signer int, m message, maxLine int, 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.ctx, func() { cancel(errClosed) })()
-	p := startPulse(c.router, signer, func() { cancel(errQuiet) })
+	p := startPulse(c.router, &c.opening, signer, func() { cancel(errQuiet) })
 	defer p.stop()
 	body, err := c.signers[signer].open(ctx, m)
 	if err == nil {

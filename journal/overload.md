@@ -67,7 +67,7 @@ Five times the capacity, with three groups' signers on the same two busy cores, 
 
 Not refusing at the turn looks best in the first column, and is the worst choice. The same callers time out instead, and the group pays for them after they have gone. Keeping the rate shows its gain only in the test of a stall, on the simulated clock: 1,477 calls ended badly, against 5,557.
 
-**That test was loosened, and should not have been.** `TestRefusalsStayQuickThroughAStallInAnOverload` allowed calls that end badly up to 2% of those refused at once. Commit 1bea5ee raised that to 5%, to let in the refusal at a call's turn. The client has 2.6% (1,385 beside 52,335), so it fails the first bound. It has yet to be mended, and the bound put back.
+**That test was loosened, and should not have been.** `TestRefusalsStayQuickThroughAStallInAnOverload` allowed calls that end badly up to 2% of those refused at once. Commit 1bea5ee raised that to 5%, to let in the refusal at a call's turn. The client has 2.6% (1,385 beside 52,335), so it fails the first bound. [It was mended later](late-refusals.md), and the bound put back.
 
 With one group on two cores, for 12 s, the client before had 226, 4,295 and 1,394 slow refusals at twice the capacity, and 0, 25,490 and 0 at five times. Beside it, this one had none.
 

@@ -14,11 +14,14 @@ import (
 	"regexp"
 	"testing"
 
+	"filippo.io/age"
+
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/remote"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
+	"quorate/internal/identity/keys"
 	"quorate/internal/lab/local"
 	"quorate/internal/server/api"
 	"quorate/internal/server/api/apitest"
@@ -99,14 +102,24 @@ func TestCurlRecipe(t *testing.T) {
 	defer func() { must(cluster.Stop()) }()
 
 	group := cluster.Directory().Treasuries[0]
-	run := func(pinned int) ([]byte, error) {
-		return runRecipe(t, pin+recipe, group.Charter, "URL="+group.Signers[0].API, "KEY="+filepath.Join(dir, directory.RequesterFile),
+	identity, err := age.GenerateX25519Identity()
+	must(err)
+	key, lock := filepath.Join(dir, "encrypted.pem"), &keys.Lock{File: filepath.Join(dir, "identity.txt")}
+	must(os.WriteFile(lock.File, []byte(identity.String()), 0o600))
+	plain, err := keys.LoadKey(filepath.Join(dir, directory.RequesterFile), lock)
+	must(err)
+	must(keys.SaveKey(key, plain, lock))
+	run := func(pinned int, passphrase string) ([]byte, error) {
+		return runRecipe(t, pin+recipe, group.Charter, "URL="+group.Signers[0].API, "KEY="+key, passphrase,
 			"IDENTITY="+hex.EncodeToString(group.Charter.Members[pinned].Identity))
 	}
-	if out, err := run(1); err == nil {
+	if out, err := run(1, "QUORATE_PASSPHRASE="+identity.String()); err == nil {
 		t.Fatalf("curl accepted another member's key:\n%s", out)
 	}
-	out, err := run(0)
+	if out, err := run(0, "QUORATE_PASSPHRASE=another passphrase"); err == nil {
+		t.Fatalf("the key opened with a wrong passphrase:\n%s", out)
+	}
+	out, err := run(0, "QUORATE_PASSPHRASE="+identity.String())
 	var paid, read struct{ Results []client.Result }
 	var balance client.Balance
 	answers := json.NewDecoder(bytes.NewReader(out))

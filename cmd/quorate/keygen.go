@@ -17,7 +17,8 @@ func init() {
 	cmd := &cobra.Command{Use: "keygen", Short: "Make secret keys, and the public card to hand out"}
 	cmd.AddCommand(
 		keygenCommand("signer", "Make an operator's keys", signerKeyFile, signerCard),
-		keygenCommand("requester", "Make a key that may ask for withdrawals", directory.RequesterFile, requesterCard))
+		keygenCommand("requester", "Make a key that may ask for withdrawals", directory.RequesterFile, requesterCard),
+		revealRequesterCommand())
 	root.AddCommand(cmd)
 }
 

@@ -1,7 +1,8 @@
 """A client for a Quorate group of signers. Start at `Client.from_directory`."""
 
 from .charter import Charter
-from .client import AsyncClient, Client, load_key
+from .client import AsyncClient, Client
+from .keys import load_key
 from .model import Balance, Error, Rejected, Result, Status, UnknownOutcome, Withdrawal
 from .receipt import UnboundReceipt, Verifier
 from .signer import Signer

@@ -34,7 +34,8 @@ def believed_result(said: Collection[Result], vouchers: int) -> Result | None:
             return replace(r, error=believed_error([s.error for s in support if s.error], vouchers))
         reasons = [other.waiting for other in support if other.status == r.status]
         waiting = next((text for text in reasons if reasons.count(text) >= vouchers), "")
-        return replace(r, waiting=waiting)
+        receipts = (s.receipt for s in support if s.status == r.status and s.receipt)
+        return replace(r, waiting=waiting, receipt=next(receipts, ""))
     return None
 
 

@@ -47,6 +47,7 @@ class Batcher:
         self._room = _WINDOW
         self._rate = self._paced = 0.0
         self._answered = self._delay = 0.0  # when the last batch ended, and how long they take
+        self._resumed = 0.0  # when the last outage ended
         self._closed: Exception | None = None
 
     def offer(self, call: Call) -> None:
@@ -106,7 +107,9 @@ class Batcher:
         waited = now - next(iter(self._queue.values()))[0] if self._queue else 0
         if waited < _BACKED_UP or now - self._answered > _OUTAGE:
             return False
-        takes = self._delay + (self._book.usual if call.until == Status.CONFIRMED else 0)
+        takes = self._delay
+        if call.until == Status.CONFIRMED:
+            takes += self._book.confirmation_time(now)
         return (takes if queued else (waited + takes) * 4 / 3) > call.deadline - now
 
     def _take(self, now: float) -> list[Item]:
@@ -143,8 +146,7 @@ class Batcher:
         try:
             await batch.deliver()
             if any(item.result for item in items):
-                self._answered = time.monotonic()
-                self._delay += (self._answered - began - self._delay) / 4
+                self._measure(began)
         except Exception as e:
             for call in {item.call for item in batch.items}:
                 if whole and isinstance(e, Rejected):
@@ -155,6 +157,15 @@ class Batcher:
             self._room += max(len(items), _FLOOR)
             for call in calls:
                 self._book.drop_if_cancelled(call)
+
+    def _measure(self, began: float) -> None:
+        """A batch that waited through an outage says nothing of how long the next will take."""
+        now = time.monotonic()
+        if now - max(self._answered, began) > _OUTAGE:
+            self._resumed = now
+        if began >= self._resumed:
+            self._delay += (now - began - self._delay) / 4
+        self._answered = now
 
     def _settle(self, run: int, item: Item, r: Result, fresh: bool) -> None:
         item.learn(r)

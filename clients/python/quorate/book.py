@@ -40,6 +40,11 @@ class Book:
                 if self.by_id.setdefault(item.asked.id, item) is not item:
                     self._repeats.setdefault(item.asked.id, []).append(item)
 
+    def confirmation_time(self, now: float) -> float:
+        """Returns what a new call can expect. The usual wait may be an outage's, which is over
+        unless some call has waited so long now."""
+        return min(self.usual, now - next(iter(self.waiting)).since) if self.waiting else 0
+
     def with_id(self, id: str) -> tuple[Item, ...]:
         return (self.by_id[id], *self._repeats.get(id, ())) if id in self.by_id else ()
 

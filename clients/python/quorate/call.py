@@ -4,7 +4,6 @@ import json
 import math
 import time
 from collections.abc import Sequence
-from contextlib import suppress
 from dataclasses import replace
 
 from .model import Error, Result, Status, UnknownOutcome, Withdrawal
@@ -90,13 +89,7 @@ class Call:
 
     def answer(self, failure: Exception | None) -> None:
         self._client, self._failed = None, failure is not None
-        if not self.reply.set_running_or_notify_cancel():
-            return
-        with suppress(BaseException):  # from a callback, which must not end every client's thread
-            if failure:
-                self.reply.set_exception(failure)
-            else:
-                self.reply.set_result(self.results())
+        self.reply.finish(failure or self.results())
 
 
 def _plain(item: Item) -> bool:

@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import Self, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from .call import Call
 from .charter import Charter, load_group
@@ -25,14 +24,6 @@ from .requester import Requester
 from .signer import Signer
 
 T = TypeVar("T")
-
-
-def load_key(path: str | Path, passphrase: bytes | None = None) -> Ed25519PrivateKey:
-    """Reads a requester's key from a PKCS#8 PEM file."""
-    key = load_pem_private_key(Path(path).read_bytes(), passphrase)
-    if not isinstance(key, Ed25519PrivateKey):
-        raise ValueError(f"{path} holds no Ed25519 key")
-    return key
 
 
 class _Base:
@@ -119,7 +110,7 @@ class Client(_Base):
     ) -> Future[list[Result]]:
         """Does what `withdraw` does, without blocking. The future's callbacks run on the client's
         thread, so they must not block. Cancelling it takes back nothing that has been sent."""
-        future: Future[list[Result]] = LightFuture()
+        future: LightFuture[list[Result]] = LightFuture()
         self._offer(withdrawals, until, timeout, future)
         return future
 
@@ -198,7 +189,7 @@ def _run(start: Callable[[], Future[T]]) -> T:
         try:
             start().add_done_callback(waiter.copy)
         except Exception as e:
-            waiter.set_exception(e)
+            waiter.finish(e)
 
     return _wait(lambda waiter: process.current().call_soon_threadsafe(begin, waiter))
 

@@ -4,14 +4,17 @@ Python's collector walks every object of every call in flight, and stops the pro
 standard future has eleven, of which eight are its `Condition`. This one has four.
 """
 
+import asyncio
 import threading
 from _thread import RLock
 from concurrent.futures import Future
+from contextlib import suppress
 from typing import TypeVar
 
 T = TypeVar("T")
 
 _PENDING = Future[None]()._state
+_FIRST_RETRY, _LAST_RETRY = 0.001, 5.0  # seconds
 
 
 class _Condition(RLock):  # type: ignore[misc]
@@ -41,3 +44,27 @@ class LightFuture(Future[T]):
         self._result = self._exception = None
         self._waiters = []
         self._done_callbacks: list[object] = []
+
+    def cancelled(self) -> bool:
+        return self._state.startswith("CANCELLED")
+
+    def finish(self, outcome: T | Exception, retry: float = _FIRST_RETRY) -> None:
+        """Comes back later if the lock is held. An interrupt in `concurrent.futures.wait` can leave
+        it so for good, and that must not stop the thread of all clients."""
+        if not self._condition.acquire(blocking=False):
+            again = min(2 * retry, _LAST_RETRY)
+            asyncio.get_running_loop().call_later(retry, self.finish, outcome, again)
+            return
+        try:
+            if not self.set_running_or_notify_cancel():
+                return
+            callbacks, self._done_callbacks = self._done_callbacks, []  # they run without the lock
+            if isinstance(outcome, Exception):
+                self.set_exception(outcome)
+            else:
+                self.set_result(outcome)
+            self._done_callbacks = callbacks
+        finally:
+            self._condition.release()
+        with suppress(BaseException):  # from a callback, which must not end every client's thread
+            self._invoke_callbacks()  # type: ignore[attr-defined]

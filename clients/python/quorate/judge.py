@@ -30,7 +30,7 @@ class Judge:
         """Returns the truth, if r has a receipt for `provable` or more, or completes the ballot."""
         truth: Result | None = r
         if not (r.status >= provable and self.proves(r)):
-            ballot[signer] = replace(r, receipt="")
+            ballot[signer] = r if self.proves(r) else replace(r, receipt="")
             truth = believed_result(ballot.values(), self._vouchers)
         for other, word in ballot.items():
             if truth and contradicts(word, truth):

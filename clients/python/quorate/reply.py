@@ -1,8 +1,7 @@
 """Where a call's outcome goes.
 
-A `Future` waits in Python, so an interrupt can leave its lock held, and the client's
-thread would then wait for it for ever. So a thread that blocks is given a `Waiter`, which the
-client's thread never waits for. A `Future` is also more work for the collector.
+A `Future` waits in Python, so an interrupt can leave its lock held, and it then never ends. So a
+thread that blocks is given a `Waiter`. A `Future` is also more work for the collector.
 """
 
 import threading
@@ -15,12 +14,10 @@ Taken = TypeVar("Taken", contravariant=True)
 
 
 class Reply(Protocol[Taken]):
-    """The part of a `Future` that the client's thread uses."""
+    """What the client's thread uses. Neither method waits for a lock."""
 
     def cancelled(self) -> bool: ...
-    def set_running_or_notify_cancel(self) -> bool: ...
-    def set_result(self, result: Taken, /) -> None: ...
-    def set_exception(self, failure: BaseException, /) -> None: ...
+    def finish(self, outcome: Taken | Exception, /) -> None: ...
 
 
 class Slot(ABC, Generic[T]):
@@ -40,15 +37,11 @@ class Slot(ABC, Generic[T]):
     def cancelled(self) -> bool:
         return self._cancelled
 
-    def set_running_or_notify_cancel(self) -> bool:
-        return not self._cancelled
-
-    def set_result(self, result: T) -> None:
-        self._result = result
-        self._wake()
-
-    def set_exception(self, failure: BaseException) -> None:
-        self._failure = failure
+    def finish(self, outcome: T | Exception) -> None:
+        if isinstance(outcome, Exception):
+            self._failure = outcome
+        else:
+            self._result = outcome
         self._wake()
 
     def _take(self) -> T:
@@ -74,9 +67,9 @@ class Waiter(Slot[T]):
 
     def copy(self, done: Future[T]) -> None:
         try:
-            self.set_result(done.result())
+            self.finish(done.result())
         except Exception as e:
-            self.set_exception(e)
+            self.finish(e)
 
     def _wake(self) -> None:
         self._pending.release()

@@ -160,6 +160,29 @@ class CallersTest(ClusterCase):
         self.assertEqual((batches[0], batches[-1]), (["dropped", "kept"], ["kept"]))
         self.assertEqual(client.status(["dropped"])[0].status, Status.UNKNOWN)
 
+    def test_a_future_whose_lock_is_left_held_stops_no_other_call(self) -> None:
+        client, release = self.client(), self.hold_the_loop()
+        stuck = client.submit(one("stuck"))
+        with stuck._condition:  # as an interrupt in concurrent.futures.wait leaves it
+            release()
+            other = client.submit(one("other"))
+            self.assertEqual(other.result(20)[0].status, Status.CONFIRMED)
+        self.assertEqual(stuck.result(20)[0].status, Status.CONFIRMED)
+
+    def test_no_call_is_turned_away_for_an_outage_that_is_over(self) -> None:
+        client = self.client()
+        client.withdraw(one("first"))
+        batcher, release = client._engine().batcher, self.hold_the_loop()
+        batcher._book.usual = 1e9
+        batcher._answered -= 1000
+        batcher._measure(time.monotonic() - 1000)
+        batches = self.watch(lambda: asyncio.sleep(0.1))
+        with mock.patch.object(batcher, "_room", 1):  # so the second queues behind the first
+            futures = [client.submit(one(f"after-{i}") * 1000, timeout=30) for i in range(2)]
+            release()
+            self.assertEqual([f.result()[0].status for f in futures], [Status.CONFIRMED] * 2)
+        self.assertGreaterEqual(len(batches), 2)
+
     def test_a_full_client_turns_calls_away(self) -> None:
         client, release = self.client(), self.hold_the_loop()
         with mock.patch("quorate.batcher.MAX_PENDING", 3):

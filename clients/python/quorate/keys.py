@@ -1,0 +1,38 @@
+"""A requester's key file."""
+
+import os
+from pathlib import Path
+
+import pyrage  # type: ignore[import-untyped]
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
+
+_AGE = b"age-encryption.org/", b"-----BEGIN AGE ENCRYPTED FILE-----"
+_IDENTITY = "AGE-SECRET-KEY-"
+
+
+def load_key(path: str | Path, passphrase: bytes | None = None) -> Ed25519PrivateKey:
+    """Reads what `quorate keygen requester` wrote, or any PKCS#8 PEM file. For the first, the
+    passphrase may be an age identity, and is $QUORATE_PASSPHRASE by default."""
+    data = Path(path).read_bytes()
+    if data.startswith(_AGE):
+        secret = passphrase.decode() if passphrase else os.environ.get("QUORATE_PASSPHRASE", "")
+        data, passphrase = _decrypt(path, data, secret), None
+    key = load_pem_private_key(data, passphrase)
+    if not isinstance(key, Ed25519PrivateKey):
+        raise ValueError(f"{path} holds no Ed25519 key")
+    return key
+
+
+def _decrypt(path: str | Path, data: bytes, secret: str) -> bytes:
+    if not secret:
+        raise ValueError(f"{path} is encrypted: give its passphrase, or set QUORATE_PASSPHRASE")
+    identities = [word for word in secret.split() if word.startswith(_IDENTITY)]
+    try:
+        if not identities:
+            return bytes(pyrage.passphrase.decrypt(data, secret))
+        return bytes(pyrage.decrypt(data, list(map(pyrage.x25519.Identity.from_str, identities))))
+    except pyrage.DecryptError:
+        raise ValueError(f"{path}: wrong passphrase, or the file is damaged") from None
+    except pyrage.IdentityError:
+        raise ValueError(f"{path}: only a sound X25519 identity works here") from None
