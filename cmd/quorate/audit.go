@@ -3,13 +3,13 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
 
 	"github.com/spf13/cobra"
 
+	"quorate/internal/chain/remote"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 	"quorate/internal/ops/audit/live"
@@ -22,7 +22,8 @@ func init() {
 		Long: `Reconcile a running treasury's requests with the ledger, and export them.
 
 Every transaction must be the one payment of one request, or pay only the treasury. Every confirmed
-request must have its transaction, and the money must add up. The exit code is 1 if not.`,
+request must have its transaction, what was sent to another treasury must have arrived, and the money
+must add up. The exit code is 1 if not.`,
 		Args: cobra.NoArgs,
 	}
 	export := cmd.Flags().String("export", "", "write every request to this CSV `file`")
@@ -48,7 +49,7 @@ request must have its transaction, and the money must add up. The exit code is 1
 	}))
 }
 
-// checkSeesAll refuses a requester's key if there are other requesters, whose payments it can't list.
+// checkSeesAll refuses a requester's key early, if the rules show other requesters, whose payments it can't list.
 func checkSeesAll(ctx context.Context, s session) error {
 	key := s.config.Key.Public().(ed25519.PublicKey)
 	if _, operator := s.Charter().Member(key); operator {
@@ -61,26 +62,34 @@ func checkSeesAll(ctx context.Context, s session) error {
 	own, _ := now.Policy.Requester(key)
 	everyone := slices.Concat(now.Policy.Requesters, s.Charter().Policy.Requesters)
 	if slices.ContainsFunc(everyone, func(r charter.Requester) bool { return r.Name != own }) {
-		return errors.New("this treasury has had several requesters, so the audit needs an operator's key")
+		return live.ErrPartial
 	}
 	return nil
 }
 
 func reconcileLive(ctx context.Context, s session, export io.Writer) (live.Report, error) {
-	_, rules, err := readRules(ctx, s, s.RulesInForce)
+	all, own, err := s.loadDirectory()
 	if err != nil {
 		return live.Report{}, err
 	}
-	node, _, err := s.openLedger()
-	if err != nil {
-		return live.Report{}, err
+	sources := live.Sources{Charter: s.Charter(), List: s.List, Others: map[string]live.Node{}}
+	for _, t := range all.Treasuries {
+		node := remote.New(t.Ledger.Address, t.Ledger.Key)
+		defer node.Close()
+		if t == own {
+			sources.Ledger = node
+		} else {
+			sources.Others[string(t.Charter.Wallet().Script())] = node
+		}
 	}
-	defer node.Close()
+	sources.Successor = func(ctx context.Context) (string, error) {
+		_, rules, err := readRules(ctx, s, s.RulesInForce)
+		return rules.Successor, err
+	}
 	ctx, alive, stop := s.patient(ctx)
 	defer stop()
 	show, finish := newProgress("transactions and requests read", -1)
 	defer finish()
-	sources := live.Sources{Charter: s.Charter(), List: s.List, Ledger: node, Successor: rules.Successor}
 	return live.Run(ctx, sources, export, func(read int64) { alive(); show(read) })
 }
 

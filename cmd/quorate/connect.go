@@ -53,8 +53,8 @@ func (f *treasuryFlags) load() (client.Config, error) {
 	return client.Load(path, f.treasury)
 }
 
-// openLedger returns a client of the treasury's ledger node, and the treasury's charter.
-func (f *treasuryFlags) openLedger() (*remote.Client, *charter.Charter, error) {
+// loadDirectory returns the directory, and the treasury's part of it.
+func (f *treasuryFlags) loadDirectory() (*directory.Directory, *directory.Treasury, error) {
 	path, err := f.directoryFile()
 	if err != nil {
 		return nil, nil, err
@@ -64,6 +64,12 @@ func (f *treasuryFlags) openLedger() (*remote.Client, *charter.Charter, error) {
 		return nil, nil, err
 	}
 	t, err := all.Find(f.treasury)
+	return all, t, err
+}
+
+// openLedger returns a client of the treasury's ledger node, and the treasury's charter.
+func (f *treasuryFlags) openLedger() (*remote.Client, *charter.Charter, error) {
+	_, t, err := f.loadDirectory()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -164,7 +170,7 @@ func ask[T any](ctx context.Context, s session, call func(context.Context) (T, e
 
 func classify(err error) error {
 	no, answered := errors.AsType[*client.Error](err)
-	if answered && !no.Final() || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+	if answered && !no.Final() || errors.Is(err, remote.ErrNoAnswer) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return exitError{err, exitUnknown}
 	}
 	return err

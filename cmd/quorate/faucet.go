@@ -29,7 +29,7 @@ func init() {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := f.mint(cmd.Context()); err != nil {
-				return err
+				return classify(err)
 			}
 			_, err := fmt.Fprintf(cmd.OutOrStdout(), "confirmed: %d x %d satoshis to %s\n", f.count, f.amount, f.to)
 			return err

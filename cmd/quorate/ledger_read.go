@@ -111,7 +111,7 @@ func depositsCommand() *cobra.Command {
 				return err
 			}
 			defer node.Close()
-			return printDeposits(cmd.Context(), node.Treasury(c.Wallet().Script()), after, f.json)
+			return classify(printDeposits(cmd.Context(), node.Treasury(c.Wallet().Script()), after, f.json))
 		},
 	}
 	f.bind(cmd)

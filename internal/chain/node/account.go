@@ -14,9 +14,14 @@ import (
 
 // account is all that the node holds for one address.
 type account struct {
-	number uint32 // stands for the script in keys; 0 if the address is not registered, and so is empty
+	number uint32 // stands for the script in keys
 	script []byte
 	wallet atomic.Pointer[verify.Wallet] // known from the first witness
+
+	holders    int // the node's lock guards it
+	loading    sync.Once
+	unreadable error
+	claimed    atomic.Bool // what the outbox had for it when it came into memory has arrived
 
 	depositing sync.Mutex // held from asking whether a deposit is new until it is queued
 

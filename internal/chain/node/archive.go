@@ -165,7 +165,7 @@ func (x *archive) entryOf(number uint64) (e filed, err error) {
 		return false
 	})
 	r := codec.NewReader(found)
-	e.account, e.position = uint32(r.Int(maxAccounts)), r.Uvarint()
+	e.account, e.position = uint32(r.Int(math.MaxUint32)), r.Uvarint()
 	if err == nil && r.Close() != nil {
 		err = fmt.Errorf("%w: txid %d has no entry", store.ErrCorrupt, number)
 	}

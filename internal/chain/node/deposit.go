@@ -25,9 +25,13 @@ type deposit struct {
 // deposit creates coins at script, and returns once they are confirmed. It leaves out those
 // whose txid the account knows, which makes both the faucet and transfers safe to repeat.
 func (n *Node) deposit(ctx context.Context, script []byte, source protocol.Source, coins []bitcoin.Coin) error {
-	a, err := n.registered(script)
-	if err != nil || len(coins) == 0 {
+	a, err := n.enter(script)
+	if err != nil {
 		return err
+	}
+	defer n.letGo(a)
+	if len(coins) == 0 {
+		return nil
 	}
 	if err := checkDeposit(coins, a.state().Minted); err != nil {
 		return err

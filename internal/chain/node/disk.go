@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
@@ -20,7 +21,11 @@ const (
 	entrySpace   = 'e' // number, position: the entry, as the feed sends it
 	hashSpace    = 'h' // number, position: the entry's hash
 	bodySpace    = 'b' // number, position: the entry's spends, as the audit stream sends them
-	outboxSpace  = 'o' // script, sequence: coins on their way to that script
+
+	outboxSpace   = 't' // script, sequence: coins on their way to that script
+	sequenceSpace = 'q' // nothing: the outbox's next sequence
+	placedSpace   = 'd' // script: nothing; a directory has placed the address on this node
+	retiredSpace  = 'x' // nothing: no less than the number of any account that has left the node
 
 	pageSpace  = 'p' // number, page and part: coins
 	spendSpace = 's' // number, position: the places of the coins that the write up to there spent
@@ -32,6 +37,8 @@ const (
 )
 
 func accountKey(script []byte) []byte { return append([]byte{accountSpace}, script...) }
+
+func placedKey(script string) []byte { return append([]byte{placedSpace}, script...) }
 
 func positionKey(space byte, account uint32, position uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{space}, account), position)
@@ -59,18 +66,25 @@ func appendAccount(dst []byte, number uint32, t ledger.Totals) []byte {
 	return dst
 }
 
-func loadAccounts(kv store.Reader) (map[string]*account, error) {
-	accounts := map[string]*account{}
-	return accounts, scan(kv, []byte{accountSpace}, []byte{accountSpace + 1}, func(key, value []byte) error {
-		r := codec.NewReader(value)
-		a := newAccount(uint32(r.Int(maxAccounts)), key[1:])
-		t := &a.totals
-		t.Head, t.Coins, t.Spends = r.Uvarint(), r.Uvarint(), r.Uvarint()
-		for _, amount := range []*bitcoin.Amount{&t.Minted, &t.Received, &t.Unspent, &t.Paid, &t.Fees} {
-			*amount = bitcoin.Amount(r.Uvarint())
+// decode reads what appendAccount wrote.
+func (a *account) decode(value []byte) error {
+	r, t := codec.NewReader(value), &a.totals
+	a.number = uint32(r.Int(math.MaxUint32))
+	t.Head, t.Coins, t.Spends = r.Uvarint(), r.Uvarint(), r.Uvarint()
+	for _, amount := range []*bitcoin.Amount{&t.Minted, &t.Received, &t.Unspent, &t.Paid, &t.Fees} {
+		*amount = bitcoin.Amount(r.Uvarint())
+	}
+	return r.Close()
+}
+
+// eachAccount visits the stored accounts, with only their numbers and totals.
+func eachAccount(kv store.Reader, each func(*account) error) error {
+	return scan(kv, []byte{accountSpace}, []byte{accountSpace + 1}, func(key, value []byte) error {
+		a := newAccount(0, key[1:])
+		if err := a.decode(value); err != nil {
+			return err
 		}
-		accounts[string(a.script)] = a
-		return r.Close()
+		return each(a)
 	})
 }
 

@@ -100,6 +100,9 @@ func (n *Node) relay(ctx context.Context, a *account, f *follower, send func([]b
 				return fmt.Errorf("the follower is more than %d bytes behind", maxBacklog)
 			}
 		}
+		if err := n.routes.Load().checkHere(a.script); err != nil {
+			return err
+		}
 		if err := send(frames); err != nil {
 			return err
 		}

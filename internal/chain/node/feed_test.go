@@ -72,7 +72,7 @@ func TestMempoolIsShownLiveAndOnJoining(t *testing.T) {
 
 func TestAStuckFollowerIsDroppedAndHoldsUpNobody(t *testing.T) {
 	r, tr := run(t, Config{}), newTreasury(t, 1)
-	a, err := r.registered(tr.Script())
+	a, err := r.hold(tr.Script())
 	must(t, err)
 	stuck, resume, ended := make(chan struct{}), make(chan struct{}), make(chan error)
 	block := sync.OnceFunc(func() { close(stuck); <-resume })

@@ -4,16 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 
-	"golang.org/x/sync/errgroup"
-
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
+	"quorate/internal/chain/protocol"
 )
 
 const (
-	format = "quorate ledger, format 2"
-	// formatWithoutHashes is release 0.1.0's. It lacks derivedSpaces, and has each transaction's
+	format = "quorate ledger, format 3"
+	// formatWithoutPayees is that of releases 0.2.0 and 0.3.0. Its outbox, in oldOutboxSpace, took only
+	// payments to addresses that the node knew. It has an account for each address that was followed.
+	formatWithoutPayees = "quorate ledger, format 2"
+	oldOutboxSpace      = 'o'
+	// formatWithoutHashes is release 0.1.0's. It also lacks derivedSpaces, and has each transaction's
 	// unspent coins in oldCoinSpace.
 	formatWithoutHashes = "quorate ledger, format 1"
 	oldCoinSpace        = 'r'
@@ -22,49 +26,46 @@ const (
 // derivedSpaces hold what can be worked out from the entries and their spends.
 var derivedSpaces = []byte{hashSpace, pageSpace, spendSpace, sweepSpace, indexSpace, countSpace, numberSpace}
 
-// openAccounts returns a store's accounts. It marks an empty store as a ledger's, brings an older
-// one to today's format, and refuses one that holds anything else.
-func openAccounts(kv store.KV, log *slog.Logger) (map[string]*account, error) {
+// upgrade marks an empty store as a ledger's, brings an older one to today's format, and refuses
+// one that holds anything else.
+func upgrade(kv store.KV, log *slog.Logger) error {
 	found, err := readFormat(kv)
-	if err != nil {
-		return nil, err
+	if err != nil || found == format {
+		return err
 	}
-	accounts, err := loadAccounts(kv)
-	if err != nil {
-		return nil, err
+	if found != "" {
+		log.Info("converting the ledger's history; afterwards earlier releases can't open this folder")
 	}
-	if found == formatWithoutHashes {
-		log.Info("converting the ledger's history; afterwards release 0.1.0 can't open this folder")
-		if err := migrate(kv, accounts); err != nil {
-			return nil, err
+	var accounts []*account
+	var last store.Batch
+	err = eachAccount(kv, func(a *account) error {
+		if a.totals.Head == 0 {
+			last.Delete(accountKey(a.script))
+		} else {
+			accounts = append(accounts, a)
 		}
+		return nil
+	})
+	if err == nil && found == formatWithoutHashes {
+		err = deriveFromEntries(kv, accounts)
 	}
-	var opening errgroup.Group
-	opening.SetLimit(runtime.GOMAXPROCS(0))
-	for _, a := range accounts {
-		opening.Go(func() error { return openAccount(kv, a) })
+	if err == nil {
+		err = refillOutbox(kv, accounts, &last)
 	}
-	if err := opening.Wait(); err != nil {
-		return nil, err
+	if err != nil {
+		return err
 	}
 	// The mark comes last, and a crash keeps no write without those before it. So a migration that
 	// is cut short leaves a sound folder of the old format, and the next one starts afresh.
-	if found != format {
-		var batch store.Batch
-		batch.DeleteRange([]byte{oldCoinSpace}, []byte{oldCoinSpace + 1})
-		batch.Set([]byte{formatSpace}, []byte(format))
-		err = kv.Write(&batch)
-	}
-	return accounts, err
+	clearSpaces(&last, oldCoinSpace, oldOutboxSpace)
+	last.Set([]byte{formatSpace}, []byte(format))
+	return kv.Write(&last)
 }
 
-// openAccount reads the rest of an account whose totals are loaded.
-func openAccount(kv store.Reader, a *account) (err error) {
-	a.tip.totals = a.totals
-	if a.tip.hash, err = loadHash(kv, a.number, a.totals.Head); err != nil {
-		return err
+func clearSpaces(batch *store.Batch, spaces ...byte) {
+	for _, space := range spaces {
+		batch.DeleteRange([]byte{space}, []byte{space + 1})
 	}
-	return loadCoins(kv, a)
 }
 
 // readFormat returns a format that this program knows, or "" for an empty store.
@@ -72,20 +73,18 @@ func readFormat(kv store.Reader) (string, error) {
 	mark, err := kv.Get([]byte{formatSpace})
 	found := string(mark)
 	switch {
-	case err != nil || found == format || found == formatWithoutHashes:
+	case err != nil || found == format || found == formatWithoutPayees || found == formatWithoutHashes:
 		return found, err
 	case mark != nil:
-		return "", fmt.Errorf("it holds %.40q, and this program reads only %q and the one before", found, format)
+		return "", fmt.Errorf("it holds %.40q, and this program reads only %q and those before", found, format)
 	}
 	return "", scan(kv, nil, nil, func(_, _ []byte) error { return errors.New("it is not a ledger's folder") })
 }
 
-// migrate adds what format 1 lacks, in place of whatever an earlier attempt left.
-func migrate(kv store.KV, accounts map[string]*account) error {
+// deriveFromEntries adds what format 1 lacks, in place of whatever an earlier attempt left.
+func deriveFromEntries(kv store.KV, accounts []*account) error {
 	var batch store.Batch
-	for _, space := range derivedSpaces {
-		batch.DeleteRange([]byte{space}, []byte{space + 1})
-	}
+	clearSpaces(&batch, derivedSpaces...)
 	if err := kv.Write(&batch); err != nil {
 		return err
 	}
@@ -98,5 +97,43 @@ func migrate(kv store.KV, accounts map[string]*account) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// refillOutbox stages every transfer in the history, and leaves the end of that work in last. That
+// brings back the payments that older formats dropped. Their receivers ignore the rest.
+func refillOutbox(kv store.KV, accounts []*account, last *store.Batch) error {
+	var batch store.Batch
+	clearSpaces(&batch, outboxSpace, sequenceSpace)
+	s := staging{staged: map[string]int{}}
+	for _, a := range accounts {
+		spends := uint64(0)
+		err := scan(kv, positionKey(bodySpace, a.number, 0), positionKey(bodySpace, a.number+1, 0), func(key, bodies []byte) error {
+			for in := codec.NewReader(bodies); in.Len() > 0; spends++ {
+				tx, err := bitcoin.ParseTx(protocol.ReadTransaction(in).Raw)
+				if err != nil {
+					return fmt.Errorf("%w: entry %d: %w", store.ErrCorrupt, sequenceOf(key), err)
+				}
+				for _, t := range transfersOf(tx, a.script) {
+					s.stage(&batch, t)
+				}
+			}
+			if batch.Len() < maxWriteBytes {
+				return nil
+			}
+			s.seal(&batch)
+			clear(s.staged)
+			defer batch.Reset()
+			return kv.Write(&batch)
+		})
+		if err == nil && spends != a.totals.Spends {
+			err = fmt.Errorf("%w: an account has %d spends, but its totals have %d", store.ErrCorrupt, spends, a.totals.Spends)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.seal(&batch)
+	last.Append(&batch)
 	return nil
 }

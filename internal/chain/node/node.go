@@ -2,8 +2,8 @@
 //
 // All state is divided by address, into accounts. A transaction enters an account's mempool in
 // submit.go, is put in a block in block.go, made durable in writer.go, and confirmed in show.go.
-// Followers get the news through feed.go, and a payment to another treasury leaves through
-// outbox.go. server.go is the HTTP face of it all.
+// Followers get the news through feed.go, and a payment to another address leaves through
+// outbox.go, for the node that routes.go names. server.go is the HTTP face of it all.
 //
 // The unspent coins are in memory (coins.go), and a start reads them from disk (load.go). The
 // history is only on disk (disk.go), where archive.go finds any txid in it.
@@ -12,6 +12,7 @@
 //   - Only the writer's goroutine makes blocks, with one write and one sync for all accounts.
 //   - Nothing is shown as confirmed, or sent to another node, before that sync has returned and
 //     its delay is over.
+//   - Each confirmed P2WSH output is in an outbox or an account, and can be spent on one node only.
 //   - An account's lock may be held while the node's is taken, never the other way round.
 //   - Any disk error stops the node. A restart loses the mempool and nothing else.
 package node
@@ -43,7 +44,6 @@ const (
 	// MinFeeRate is the lowest fee that the node accepts, in satoshis for each vbyte.
 	MinFeeRate = 1
 
-	maxAccounts     = 100_000
 	maxMempoolBytes = 512 << 20
 	cacheBytes      = 32 << 20
 )
@@ -78,12 +78,14 @@ type Node struct {
 	routes       atomic.Pointer[routes]
 	mempoolBytes atomic.Int64
 
-	registering sync.Mutex // held across the fsync that adds accounts
+	// placing is held to change where an address lives. It is read-held to admit spends, and by the
+	// writer for each write. It is taken before any other lock.
+	placing sync.RWMutex
 
-	mu       sync.RWMutex
-	accounts map[string]*account // by script
-	busy     map[*account]bool   // those that may have something to put in a block
-	wake     bell
+	mu sync.RWMutex
+	roster
+	busy map[*account]bool // those that may have something to put in a block
+	wake bell
 }
 
 var errClosed = errors.New("the node is shutting down")
@@ -112,8 +114,11 @@ func start(c Config, kv store.KV) (*Node, error) {
 	n := &Node{Config: c, kv: kv, closeDisk: kv.Sync, tables: verify.NewTables(), busy: map[*account]bool{}, wake: newBell()}
 	n.cores = make(chan struct{}, runtime.GOMAXPROCS(0))
 	n.routes.Store(&routes{})
-	var err error
-	if n.accounts, err = openAccounts(kv, c.Log); err != nil {
+	err := upgrade(kv, c.Log)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.loadRoster(); err != nil {
 		return nil, err
 	}
 	if n.archive, err = openArchive(kv); err != nil {
@@ -137,7 +142,9 @@ func start(c Config, kv store.KV) (*Node, error) {
 
 // Close stops the node and releases its folder.
 func (n *Node) Close() error {
+	n.outbox.mu.Lock() // no courier is hired from here on
 	n.stop(errClosed)
+	n.outbox.mu.Unlock()
 	n.workers.Wait()
 	n.routes.Load().close()
 	return errors.Join(n.archive.closeFilters(), n.closeDisk())
@@ -151,58 +158,17 @@ func (n *Node) fatal(err error) error {
 	return err
 }
 
-// find returns the account of script, or nil.
-func (n *Node) find(script []byte) *account {
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	return n.accounts[string(script)]
-}
-
-// register gives each script an account, durably. From then on payments to it become its coins.
-func (n *Node) register(scripts ...[]byte) error {
-	n.registering.Lock()
-	defer n.registering.Unlock()
-	var batch store.Batch
-	added := map[string]*account{}
-	for _, script := range scripts {
-		if n.find(script) == nil && added[string(script)] == nil {
-			a := newAccount(uint32(len(n.accounts)+len(added)+1), script)
-			if a.number > maxAccounts {
-				return refusal(fmt.Sprintf("the node already serves %d addresses", maxAccounts))
-			}
-			added[string(script)] = a
-			batch.Set(accountKey(script), appendAccount(nil, a.number, a.totals))
-		}
-	}
-	if len(added) == 0 {
-		return nil
-	}
-	if err := n.commit(&batch, new(filing)); err != nil {
-		return err
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for script, a := range added {
-		n.accounts[script] = a
-	}
-	return nil
-}
-
-// registered returns the account of script, which it registers if need be.
-func (n *Node) registered(script []byte) (*account, error) {
-	if a := n.find(script); a != nil {
-		return a, nil
-	}
-	err := n.register(script)
-	return n.find(script), err
-}
-
-// commit makes a batch durable, and files the txids of its entries.
+// commit makes a batch durable, files the txids of its entries, and sends off its transfers.
 func (n *Node) commit(batch *store.Batch, f *filing) error {
+	n.outbox.seal(batch)
 	if err := n.archive.write(batch, f); err != nil {
 		return n.fatal(err)
 	}
-	return n.fatal(n.kv.Sync())
+	if err := n.kv.Sync(); err != nil {
+		return n.fatal(err)
+	}
+	n.outbox.release()
+	return nil
 }
 
 // bell wakes one goroutine. Ringing it twice is the same as once.

@@ -1,162 +1,171 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
-	"slices"
-	"sync/atomic"
-	"time"
+	"math"
+	"sync"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/base/codec"
-	"quorate/internal/base/sleep"
 	"quorate/internal/base/store"
-	"quorate/internal/chain/protocol"
-	"quorate/internal/core/ledger"
 )
 
-const (
-	deliveryTimeout = 5 * time.Second
-	deliveryPause   = 100 * time.Millisecond // after a failure
-)
-
-// transfer is the outputs of one transaction that pay one other treasury.
+// transfer is the outputs of one transaction that pay one other P2WSH address.
 type transfer struct {
 	script string
 	coins  []bitcoin.Coin
 }
 
-// addTransfer adds output i of tx to its transfers.
-func addTransfer(transfers []transfer, tx *bitcoin.Tx, i int) []transfer {
-	out := tx.Outputs[i]
-	j := slices.IndexFunc(transfers, func(t transfer) bool { return t.script == string(out.Script) })
-	if j < 0 {
-		j, transfers = len(transfers), append(transfers, transfer{script: string(out.Script)})
+// transfersOf returns what tx pays to P2WSH addresses but its own. No other kind can spend here.
+func transfersOf(tx *bitcoin.Tx, own []byte) (transfers []transfer) {
+	var places map[string]int
+	for i, out := range tx.Outputs {
+		if !bitcoin.IsP2WSH(out.Script) || out.Pays(own) {
+			continue
+		}
+		j, known := places[string(out.Script)]
+		if !known {
+			if places == nil {
+				places = map[string]int{}
+			}
+			j, transfers = len(transfers), append(transfers, transfer{script: string(out.Script)})
+			places[transfers[j].script] = j
+		}
+		transfers[j].coins = append(transfers[j].coins, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}, Amount: out.Amount})
 	}
-	transfers[j].coins = append(transfers[j].coins, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}, Amount: out.Amount})
 	return transfers
 }
 
 // outbox delivers transfers exactly once. The block that confirms a spend stores its transfers
 // in the same write. A courier sends each until the receiver says that it is durable, and only
-// then deletes it. The receiver ignores a txid that it knows. A treasury on this same node is
+// then deletes it. The receiver ignores a txid that it knows. An address on this same node is
 // paid the same way, without the network.
 //
-// Only the writer's goroutine calls its methods.
+// Most payees are never heard of again. So a transfer gets a courier only once the directory lists
+// its address, or a call names it. Until then it stays on disk, for any length of time.
 type outbox struct {
-	node     *Node
-	next     uint64              // the sequence number of the next transfer
-	staged   map[string]bool     // the scripts that the open block pays
+	node *Node
+	staging
+
+	mu       sync.Mutex
+	durable  uint64              // transfers below this may be sent
 	couriers map[string]*courier // by script
-	waiting  atomic.Int64
+}
+
+// staging adds transfers to a batch. It belongs to whoever is writing: see [Node.placing].
+type staging struct {
+	next   uint64         // the sequence number of the next transfer
+	staged map[string]int // how many the open batch has for each script
 }
 
 func loadOutbox(n *Node) (*outbox, error) {
-	o := &outbox{node: n, staged: map[string]bool{}, couriers: map[string]*courier{}}
-	return o, scan(n.kv, []byte{outboxSpace}, []byte{outboxSpace + 1}, func(key, _ []byte) error {
-		o.next = max(o.next, sequenceOf(key)+1)
-		o.staged[string(key[1:len(key)-8])] = true
-		o.waiting.Add(1)
-		return nil
-	})
+	value, err := n.kv.Get([]byte{sequenceSpace})
+	next, _ := binary.Uvarint(value)
+	return &outbox{node: n, staging: staging{next, map[string]int{}}, durable: next, couriers: map[string]*courier{}}, err
 }
 
 func sequenceOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
-// stage adds a transfer to a block.
-func (o *outbox) stage(batch *store.Batch, t transfer) {
-	batch.Set(outboxKey(t.script, o.next), bitcoin.AppendCoins(nil, t.coins))
-	o.next++
-	o.staged[t.script] = true
-	o.waiting.Add(1)
+func (s *staging) stage(batch *store.Batch, t transfer) {
+	batch.Set(outboxKey(t.script, s.next), bitcoin.AppendCoins(nil, t.coins))
+	s.next++
+	s.staged[t.script]++
+}
+
+// seal ends a batch that may have transfers.
+func (s *staging) seal(batch *store.Batch) {
+	if len(s.staged) > 0 {
+		batch.Set([]byte{sequenceSpace}, binary.AppendUvarint(nil, s.next))
+	}
 }
 
 // release hands the staged transfers, which are now durable, to their couriers.
 func (o *outbox) release() {
-	for script := range o.staged {
-		c := o.couriers[script]
-		if c == nil {
-			c = &courier{node: o.node, script: script, wake: newBell()}
-			o.couriers[script] = c
-			o.node.workers.Go(c.run)
+	if len(o.staged) == 0 {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.durable = o.next
+	for script, count := range o.staged {
+		if c := o.couriers[script]; c != nil {
+			c.queued += count
+			c.wake.ring()
+		} else if o.node.routes.Load().lists(script) || o.node.find([]byte(script)) != nil {
+			o.hire(script)
 		}
-		c.durable.Store(o.next)
-		c.wake.ring()
 	}
 	clear(o.staged)
 }
 
-// courier delivers to one treasury, so that a node that is down delays no other.
-type courier struct {
-	node    *Node
-	script  string
-	next    uint64        // transfers below this are delivered
-	durable atomic.Uint64 // transfers below this may be sent
-	wake    bell
-}
-
-func (c *courier) run() {
-	n := c.node
-	for failing := false; n.ctx.Err() == nil; {
-		keys, coins, err := c.load()
-		if n.fatal(err) != nil {
-			return
-		}
-		if len(keys) == 0 {
-			select {
-			case <-c.wake:
-			case <-n.ctx.Done():
-			}
-			continue
-		}
-		if !sleep.For(n.ctx, n.lead()) { // their blocks are durable, and may not be due yet
-			return
-		}
-		err = c.deliver(coins)
-		if err != nil && !failing && n.ctx.Err() == nil {
-			n.Log.Warn("payments to another treasury are waiting", "error", err)
-		}
-		if failing = err != nil; failing {
-			sleep.For(n.ctx, deliveryPause)
-		} else if n.fatal(c.forget(keys)) != nil {
-			return
-		}
-	}
-}
-
-// load returns the oldest transfers that may be sent: about half as many as one call can take.
-func (c *courier) load() (keys [][]byte, coins []bitcoin.Coin, err error) {
-	var malformed error
-	err = c.node.kv.Scan(outboxKey(c.script, c.next), outboxKey(c.script, c.durable.Load()), func(key, value []byte) bool {
-		r := codec.NewReader(value)
-		keys, coins = append(keys, slices.Clone(key)), append(coins, bitcoin.ReadCoins(r, ledger.MaxDeposit/2)...)
-		malformed = r.Close()
-		return malformed == nil && len(coins) < ledger.MaxDeposit/2
+// hire starts the courier of a script that has none, if anything waits for it. The caller holds o.mu.
+func (o *outbox) hire(script string) {
+	n, c := o.node, &courier{outbox: o, script: script, wake: newBell(), tried: make(chan struct{})}
+	err := n.kv.Scan(outboxKey(script, 0), outboxKey(script, o.durable), func(_, _ []byte) bool {
+		c.queued++
+		return true
 	})
-	return keys, coins, errors.Join(err, malformed)
+	if n.fatal(err) == nil && c.queued > 0 && n.ctx.Err() == nil {
+		o.couriers[script] = c
+		n.workers.Go(c.run)
+	}
 }
 
-func (c *courier) deliver(coins []bitcoin.Coin) error {
-	n, script := c.node, []byte(c.script)
-	ctx, cancel := context.WithTimeout(n.ctx, deliveryTimeout)
-	defer cancel()
-	if other := n.routes.Load().elsewhere[c.script]; other != nil {
-		return other.client.Deposit(ctx, script, protocol.Transfer, coins)
+// dispatch sees to it that what waits for script is on its way. It returns the courier, if there is one.
+func (o *outbox) dispatch(script string) *courier {
+	o.mu.Lock()
+	c := o.couriers[script]
+	o.mu.Unlock()
+	if c != nil {
+		return c
 	}
-	if n.find(script) == nil {
-		return errors.New("the directory does not say where their treasury lives")
+	waits := false // asked without the lock, so that calls about empty addresses hold up no block
+	err := o.node.kv.Scan(outboxKey(script, 0), outboxKey(script, math.MaxUint64), func(_, _ []byte) bool {
+		waits = true
+		return false
+	})
+	if o.node.fatal(err) != nil || !waits {
+		return nil
 	}
-	return n.deposit(ctx, script, protocol.Transfer, coins)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.couriers[script] == nil {
+		o.hire(script)
+	}
+	return o.couriers[script]
 }
 
-// forget deletes delivered transfers. It need not sync: after a crash they are sent again, and ignored.
-func (c *courier) forget(keys [][]byte) error {
-	var batch store.Batch
-	for _, key := range keys {
-		batch.Delete(key)
+// flush returns once every payment to script that this node has confirmed is in its account,
+// here or on another node. It gives up if a delivery fails.
+func (o *outbox) flush(ctx context.Context, script []byte) error {
+	c := o.dispatch(string(script))
+	if c == nil {
+		return context.Cause(o.node.ctx)
 	}
-	c.next = sequenceOf(keys[len(keys)-1]) + 1
-	c.node.outbox.waiting.Add(-int64(len(keys)))
-	return c.node.kv.Write(&batch)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for due := c.queued; c.delivered < due; {
+		tried := c.tried
+		o.mu.Unlock()
+		select {
+		case <-tried:
+		case <-ctx.Done():
+		}
+		o.mu.Lock()
+		if err := cmp.Or(context.Cause(ctx), c.failure); err != nil && c.delivered < due {
+			return err
+		}
+	}
+	return nil
+}
+
+// waiting counts the transfers that couriers have yet to deliver.
+func (o *outbox) waiting() (count int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, c := range o.couriers {
+		count += c.queued - c.delivered
+	}
+	return count
 }

@@ -86,6 +86,16 @@ func (p *page) unspent(yield func(*record, uint16) bool) {
 	}
 }
 
+// appendUnspent appends the unspent coins that entries up to upTo made.
+func (p *page) appendUnspent(coins []bitcoin.Coin, upTo uint64) []bitcoin.Coin {
+	for r, i := range p.unspent {
+		if c := p.coins[i]; r.position <= upTo {
+			coins = append(coins, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: r.id, Index: r.high<<indexBits | c.index()}, Amount: c.amount()})
+		}
+	}
+	return coins
+}
+
 // measure returns how many of the page's coins are unspent, and how many records they are in.
 func (p *page) measure() (records, coins int) {
 	var last *record

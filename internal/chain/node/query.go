@@ -28,12 +28,7 @@ func (n *Node) listCoins(a *account, upTo uint64, send func([]byte) error) error
 		coins  []bitcoin.Coin
 	)
 	for _, p := range pages {
-		frames, coins = frames[:0], coins[:0]
-		for r, i := range p.unspent {
-			if c := p.coins[i]; r.position <= upTo {
-				coins = append(coins, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: r.id, Index: r.high<<indexBits | c.index()}, Amount: c.amount()})
-			}
-		}
+		frames, coins = frames[:0], p.appendUnspent(coins[:0], upTo)
 		for chunk := range slices.Chunk(coins, ledger.MaxEntryEvents) {
 			frames = protocol.AppendFrame(frames, func(b []byte) []byte { return bitcoin.AppendCoins(b, chunk) })
 		}

@@ -1,17 +1,21 @@
 package node
 
 import (
+	"context"
 	"crypto/ed25519"
 	"slices"
 
-	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store"
 	"quorate/internal/chain/remote"
+	"quorate/internal/core/ledger"
 	"quorate/internal/identity/directory"
 )
 
-// routes says which treasuries live on other nodes. It never changes; a new one replaces it.
+// routes says where the directory's treasuries live. It never changes; a new one replaces it.
 type routes struct {
+	here      map[string]bool       // by script
 	elsewhere map[string]*neighbour // by script
+	nodes     map[string]*neighbour // by address
 }
 
 // neighbour is another node.
@@ -20,47 +24,116 @@ type neighbour struct {
 	client *remote.Client
 }
 
-// UseDirectory tells the node where the treasuries live: those whose ledger is at address here,
-// the others on other nodes. Call it again when a treasury is added. A treasury can't move.
-func (n *Node) UseDirectory(d *directory.Directory, address string) error {
-	var here [][]byte
-	next, neighbours := &routes{elsewhere: map[string]*neighbour{}}, map[string]*neighbour{}
-	for _, t := range d.Treasuries {
-		script := t.Charter.Wallet().Script()
-		if t.Ledger.Address == address {
-			here = append(here, script)
-			continue
-		}
-		if a := n.find(script); a != nil && a.state().Head > 0 {
-			return refusal("treasury " + t.Name + " has its coins on this node, " + address + ", but the directory places it at " + t.Ledger.Address)
-		}
-		if neighbours[t.Ledger.Address] == nil {
-			neighbours[t.Ledger.Address] = &neighbour{t.Ledger, remote.New(t.Ledger.Address, t.Ledger.Key).WithCredential(n.Key)}
-		}
-		next.elsewhere[string(script)] = neighbours[t.Ledger.Address]
+func (r *routes) lists(script string) bool { return r.here[script] || r.elsewhere[script] != nil }
+
+// checkHere refuses an address that lives on another node.
+func (r *routes) checkHere(script []byte) error {
+	if other := r.elsewhere[string(script)]; other != nil {
+		return refusal("script: this address lives on the node at " + other.Address)
 	}
-	if err := n.register(here...); err != nil {
-		return err
-	}
-	n.routes.Swap(next).close()
 	return nil
 }
 
 func (r *routes) close() {
-	for _, other := range r.elsewhere {
+	for _, other := range r.nodes {
 		other.client.Close()
 	}
 }
 
-// isTreasury reports whether a payment to script must arrive as a deposit, here or on another
-// node. The ledger keeps no coins for other addresses, since nobody asks for them.
-func (n *Node) isTreasury(script []byte) bool {
-	return bitcoin.IsP2WSH(script) && (n.routes.Load().elsewhere[string(script)] != nil || n.find(script) != nil)
+// enter holds the account of an address that doesn't live on another node.
+func (n *Node) enter(script []byte) (*account, error) {
+	if err := n.routes.Load().checkHere(script); err != nil {
+		return nil, err
+	}
+	a, err := n.hold(script)
+	if err == nil {
+		err = n.routes.Load().checkHere(script) // again, now that a new directory can't overlook the account
+	}
+	if err != nil {
+		n.letGo(a)
+	}
+	return a, err
+}
+
+// UseDirectory tells the node where the treasuries live: those whose ledger is at address here,
+// the others on other nodes. Call it again when a treasury is added. A treasury can't move once it
+// has spent here, or has coins here and was placed here. Any other coins of it are sent after it.
+func (n *Node) UseDirectory(d *directory.Directory, address string) error {
+	next := &routes{here: map[string]bool{}, elsewhere: map[string]*neighbour{}, nodes: map[string]*neighbour{}}
+	n.placing.Lock()
+	defer n.placing.Unlock()
+	var marks store.Batch
+	for _, t := range d.Treasuries {
+		script, at := string(t.Charter.Wallet().Script()), t.Ledger.Address
+		mark, err := n.kv.Get(placedKey(script))
+		if err != nil {
+			return n.fatal(err)
+		}
+		if at == address {
+			if next.here[script] = true; mark == nil {
+				marks.Set(placedKey(script), []byte{})
+			}
+			continue
+		}
+		held, err := n.totalsOf([]byte(script))
+		if err != nil {
+			return err
+		}
+		if held.Spends > 0 || held.Mempool > 0 || held.Head > 0 && mark != nil {
+			return refusal("treasury " + t.Name + " has its coins on this node, " + address + ", but the directory places it at " + at)
+		}
+		if mark != nil {
+			marks.Delete(placedKey(script))
+		}
+		if next.nodes[at] == nil {
+			next.nodes[at] = &neighbour{t.Ledger, remote.New(at, t.Ledger.Key).WithCredential(n.Key)}
+		}
+		next.elsewhere[script] = next.nodes[at]
+	}
+	if marks.Len() > 0 {
+		if err := n.commit(&marks, new(filing)); err != nil {
+			return err
+		}
+	}
+	n.routes.Swap(next).close()
+	for script := range next.here {
+		n.outbox.dispatch(script)
+	}
+	for script := range next.elsewhere {
+		n.outbox.dispatch(script)
+	}
+	n.workers.Go(func() { n.forwardStrays(next) })
+	return nil
+}
+
+// totalsOf returns the totals that this node has for script, wherever that lives.
+func (n *Node) totalsOf(script []byte) (ledger.Totals, error) {
+	a, err := n.hold(script)
+	defer n.letGo(a)
+	return a.state(), err
+}
+
+// deliverTo waits until the payments to script that this node has confirmed have arrived.
+func (n *Node) deliverTo(ctx context.Context, script []byte) (d ledger.Delivery, err error) {
+	// A stray account's coins go to the outbox, and the outbox's may go to the account. So it looks twice.
+	before, err := n.totalsOf(script)
+	if err != nil {
+		return d, err
+	}
+	if err := n.outbox.flush(ctx, script); err != nil {
+		return d, err
+	}
+	after, err := n.totalsOf(script)
+	if other := n.routes.Load().elsewhere[string(script)]; other != nil {
+		d.Node = other.Address
+	}
+	d.Kept = before.Received > 0 || after.Received > 0
+	return d, err
 }
 
 // mayDeposit reports whether the holder of key may create coins: a ledger node, or a faucet key.
 func (n *Node) mayDeposit(key ed25519.PublicKey) bool {
-	for _, other := range n.routes.Load().elsewhere {
+	for _, other := range n.routes.Load().nodes {
 		if key.Equal(other.Key) {
 			return true
 		}

@@ -24,7 +24,7 @@ func Run(ctx context.Context, c Config, listen, directoryFile, address string) (
 		return err
 	}
 	defer func() { err = errors.Join(err, n.Close()) }()
-	// Before the first transaction, or a payment to another node's treasury would not be known as one.
+	// Before the first call, which would otherwise be served for another node's treasury too.
 	if err := n.readDirectory(directoryFile, address); err != nil {
 		return err
 	}

@@ -78,20 +78,23 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) error {
 
 func (n *Node) handler(loopback bool) http.Handler {
 	mux := http.NewServeMux()
-	handle := func(method, path string, serve func(*call) error) {
+	route := func(method, path string, serve func(*call) error) {
 		mux.HandleFunc(method+" "+protocol.Prefix+"{script}"+path, func(w http.ResponseWriter, r *http.Request) {
 			c := &call{Request: r, writer: w, control: http.NewResponseController(w)}
-			err := n.address(c)
-			if err == nil {
-				// A ledger is public, so a whole call is all that a client can show. decode trusts the rest.
-				if r.ContentLength == 0 {
-					openfiles.Trust(r.Context())
-				}
-				err = serve(c)
+			var err error
+			if c.script, err = hex.DecodeString(c.PathValue("script")); err != nil || !bitcoin.IsP2WSH(c.script) {
+				c.finish(refusal("script: not a P2WSH script in hexadecimal"))
+				return
 			}
-			c.finish(err)
+			// A ledger is public, so a whole call is all that a client can show. decode trusts the rest.
+			if r.ContentLength == 0 {
+				openfiles.Trust(r.Context())
+			}
+			c.finish(serve(c))
 		})
 	}
+	handle := func(method, path string, serve func(*call) error) { route(method, path, n.withAccount(serve)) }
+	route(http.MethodGet, protocol.Delivered, n.serveDelivered)
 	handle(http.MethodPost, protocol.Submit, n.serveSubmit)
 	handle(http.MethodGet, protocol.Feed, n.serveFeed)
 	handle(http.MethodGet, protocol.Coins, n.serveCoins)
@@ -109,19 +112,27 @@ func (n *Node) handler(loopback bool) http.Handler {
 	return mux
 }
 
-// address finds the account that a call is about.
-func (n *Node) address(c *call) error {
-	script, err := hex.DecodeString(c.PathValue("script"))
-	if err != nil || !bitcoin.IsP2WSH(script) {
-		return refusal("script: not a P2WSH script in hexadecimal")
+// withAccount gives a call the account that it is about, with whatever the outbox has kept for it.
+func (n *Node) withAccount(serve func(*call) error) func(*call) error {
+	return func(c *call) (err error) {
+		if c.account, err = n.enter(c.script); err != nil {
+			return err
+		}
+		defer n.letGo(c.account)
+		// If that fails the courier tries again, and the coins that the account has are still of use.
+		if !c.account.claimed.Load() && n.outbox.flush(c.Context(), c.script) == nil {
+			c.account.claimed.Store(true)
+		}
+		return serve(c)
 	}
-	if other := n.routes.Load().elsewhere[string(script)]; other != nil {
-		return refusal("script: this address lives on the node at " + other.Address)
+}
+
+func (n *Node) serveDelivered(c *call) error {
+	delivery, err := n.deliverTo(c.Context(), c.script)
+	if err != nil {
+		return err
 	}
-	if c.account = n.find(script); c.account == nil {
-		c.account = newAccount(0, script)
-	}
-	return nil
+	return c.answerJSON(delivery)
 }
 
 func (n *Node) serveSubmit(c *call) error {
@@ -144,7 +155,7 @@ func (n *Node) serveDeposit(c *call) error {
 	if err := c.decode(func(r *codec.Reader) { source, coins = protocol.ReadDeposit(r) }); err != nil {
 		return err
 	}
-	return n.deposit(c.Context(), c.account.script, source, coins)
+	return n.deposit(c.Context(), c.script, source, coins)
 }
 
 func (n *Node) serveFeed(c *call) error {
@@ -152,11 +163,7 @@ func (n *Node) serveFeed(c *call) error {
 	if err != nil {
 		return err
 	}
-	a, err := n.registered(c.account.script)
-	if err != nil {
-		return err
-	}
-	found, err := n.pointAt(a, after)
+	found, err := n.pointAt(c.account, after)
 	if err != nil {
 		return err
 	}
@@ -166,7 +173,7 @@ func (n *Node) serveFeed(c *call) error {
 	}
 	// The feed has no orderly end to mark, and without chunks an update takes one write.
 	c.writer.Header().Set("Transfer-Encoding", "identity")
-	return n.follow(c.Context(), a, after, c.send)
+	return n.follow(c.Context(), c.account, after, c.send)
 }
 
 func (n *Node) serveCoins(c *call) error {
@@ -179,9 +186,8 @@ func (n *Node) serveCoins(c *call) error {
 
 func (n *Node) serveTotals(c *call) error {
 	totals := c.account.state()
-	totals.Outbox = int(n.outbox.waiting.Load())
-	c.writer.Header().Set("Content-Type", "application/json")
-	return json.NewEncoder(c.writer).Encode(totals)
+	totals.Outbox = n.outbox.waiting()
+	return c.answerJSON(totals)
 }
 
 func (n *Node) serveTransactions(c *call) error {
@@ -208,6 +214,7 @@ func (n *Node) serveTransaction(c *call) error {
 // call is one request, and the means to answer it.
 type call struct {
 	*http.Request
+	script    []byte
 	account   *account
 	writer    http.ResponseWriter
 	control   *http.ResponseController
@@ -245,6 +252,11 @@ func (c *call) decode(read func(*codec.Reader)) error {
 func (c *call) answer(body []byte) error {
 	c.writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	return c.send(body)
+}
+
+func (c *call) answerJSON(v any) error {
+	c.writer.Header().Set("Content-Type", "application/json")
+	return json.NewEncoder(c.writer).Encode(v)
 }
 
 // send sends the next part of a body at once.

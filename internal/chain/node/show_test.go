@@ -144,7 +144,7 @@ func TestNothingOfAWrittenBlockShowsBeforeItsTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := memstore.New()
 		r := runTimed(t, disk)
-		neighbour, err := r.registered(newTreasury(t, 2).Script())
+		neighbour, err := r.hold(newTreasury(t, 2).Script())
 		must(t, err)
 		a, deposited, transfer := r.find(r.tr.Script()), r.mint(0), r.tr.pay(neighbour.script, 5000, r.coins[0])
 		_, err = r.submit(t.Context(), a, [][]byte{r.tr.sign(transfer)})

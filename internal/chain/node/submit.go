@@ -26,8 +26,8 @@ type spend struct {
 
 // cost estimates the memory that the spend holds, in bytes.
 func (s *spend) cost() int64 {
-	const perSpend, perCoin = 256, 24
-	return int64(len(s.raw) + perSpend + perCoin*(len(s.inputs)+len(s.change)))
+	const perSpend, perCoin, perTransfer = 256, 24, 136
+	return int64(len(s.raw) + perSpend + perCoin*(len(s.inputs)+len(s.change)) + perTransfer*len(s.transfers))
 }
 
 // candidate is a transaction on its way through submit.
@@ -70,6 +70,11 @@ func (n *Node) judge(a *account, candidates []candidate) error {
 		return err
 	}
 	n.checkSignatures(a, candidates)
+	n.placing.RLock()
+	defer n.placing.RUnlock()
+	if err := n.routes.Load().checkHere(a.script); err != nil { // the directory has changed during the call
+		return err
+	}
 	n.admit(a, candidates)
 	return nil
 }
@@ -96,16 +101,13 @@ func (n *Node) inspect(a *account, c *candidate, raw []byte) {
 			c.decide(ledger.Rejected, "the outputs add up to more than %d", bitcoin.MaxAmount)
 		case !out.Pays(a.script):
 			c.paid += out.Amount
-			if n.isTreasury(out.Script) {
-				c.transfers = addTransfer(c.transfers, tx, i)
-			}
 		}
 		if c.decided {
 			return
 		}
 	}
 	c.tx, c.id, c.fee = tx, tx.TxID, -total
-	c.inputs, c.change = make([]input, len(tx.Inputs)), changeOf(tx, a.script)
+	c.inputs, c.change, c.transfers = make([]input, len(tx.Inputs)), changeOf(tx, a.script), transfersOf(tx, a.script)
 	if n.KeepWitnesses {
 		c.raw = bytes.Clone(raw)
 	} else {

@@ -72,7 +72,7 @@ func (m *traffic) next(spends int) step {
 // play reports whether the node lived to confirm all of a step.
 func (m *traffic) play(t *testing.T, r *running, s step) bool {
 	t.Helper()
-	a, err := r.registered(m.Script())
+	a, err := r.hold(m.Script())
 	if err != nil {
 		return false
 	}

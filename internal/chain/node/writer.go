@@ -37,7 +37,6 @@ func (n *Node) schedule(a *account) {
 // it. With nothing in any mempool it sets no timer.
 func (n *Node) writeBlocks() {
 	var batch store.Batch
-	n.outbox.release()
 	for n.ctx.Err() == nil {
 		accounts, first := n.waiting()
 		now := time.Now()
@@ -84,6 +83,8 @@ func (n *Node) waiting() (accounts []*account, first time.Time) {
 
 // write makes the accounts' blocks up to the lead durable, and has them shown at their times.
 func (n *Node) write(batch *store.Batch, accounts []*account, now time.Time) error {
+	n.placing.RLock()
+	defer n.placing.RUnlock()
 	horizon, m := now.Add(n.lead()), maker{node: n, batch: batch}
 	made := make([][]*block, len(accounts))
 	for i, a := range accounts {
@@ -100,7 +101,6 @@ func (n *Node) write(batch *store.Batch, accounts []*account, now time.Time) err
 		if err := n.commit(batch, &m.filing); err != nil {
 			return err
 		}
-		n.outbox.release()
 	}
 	for i, a := range accounts {
 		a.mu.Lock()

@@ -28,6 +28,7 @@ const (
 	Totals       = "/totals"
 	Transactions = "/transactions"
 	Deposit      = "/deposit"
+	Delivered    = "/delivered"
 )
 
 const (

@@ -13,14 +13,24 @@ import (
 )
 
 // Totals returns what the address of script has received, paid and still holds.
-func (c *Client) Totals(ctx context.Context, script []byte) (ledger.Totals, error) {
-	var totals ledger.Totals
-	answer, err := c.call(ctx, script, protocol.Totals, nil)
+func (c *Client) Totals(ctx context.Context, script []byte) (totals ledger.Totals, err error) {
+	err = c.callJSON(ctx, script, protocol.Totals, &totals)
+	return totals, err
+}
+
+// Delivered returns once the payments to script that this node has confirmed are in that address's
+// feed, on whichever node. It fails if they can't be delivered now.
+func (c *Client) Delivered(ctx context.Context, script []byte) (d ledger.Delivery, err error) {
+	err = c.callJSON(ctx, script, protocol.Delivered, &d)
+	return d, err
+}
+
+func (c *Client) callJSON(ctx context.Context, script []byte, call string, into any) error {
+	answer, err := c.call(ctx, script, call, nil)
 	if err != nil {
-		return totals, err
+		return err
 	}
-	err = json.Unmarshal(answer, &totals)
-	return totals, c.wrap(err)
+	return c.wrap(json.Unmarshal(answer, into))
 }
 
 // Transaction looks up a transaction that spends script's coins, confirmed or in the mempool.

@@ -22,14 +22,28 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/base/cork"
 	"quorate/internal/chain/protocol"
+	"quorate/internal/core/ledger"
 	"quorate/internal/identity/tlsid"
 )
 
 // oneRecord is what TLS sends in one write.
 const oneRecord = 16 << 10
 
-// ErrNotFound means that the node does not know the transaction.
-var ErrNotFound = errors.New("not found")
+var (
+	// ErrNotFound means that the node does not know the transaction.
+	ErrNotFound = errors.New("not found")
+	// ErrNoAnswer is in every error but a definite no. The call may have had its effect, and says
+	// nothing of what the ledger holds.
+	ErrNoAnswer = errors.New("the ledger gave no answer")
+)
+
+// refusal is a no that waiting doesn't change.
+type refusal struct{ error }
+
+// unanswered adds [ErrNoAnswer] to an error, and nothing to its text.
+type unanswered struct{ error }
+
+func (u unanswered) Unwrap() []error { return []error{u.error, ErrNoAnswer} }
 
 // Client talks to one node. It is safe for concurrent use, and keeps a connection for each call under way.
 type Client struct {
@@ -82,7 +96,7 @@ func (c *Client) open(ctx context.Context, via *http.Transport, script []byte, c
 	scheme, method := "https://", http.MethodGet
 	if c.key == nil {
 		if !tlsid.IsLoopback(c.endpoint) {
-			return nil, errors.New("the node's key is needed to reach it beyond loopback")
+			return nil, refusal{errors.New("the node's key is needed to reach it beyond loopback")}
 		}
 		scheme = "http://"
 	}
@@ -110,7 +124,11 @@ func succeeded(answer *http.Response) error {
 		return ErrNotFound
 	}
 	reason, _ := io.ReadAll(io.LimitReader(answer.Body, 1024))
-	return fmt.Errorf("%s: %s", answer.Status, strings.TrimSpace(string(reason)))
+	err := fmt.Errorf("%s: %s", answer.Status, strings.TrimSpace(string(reason)))
+	if answer.StatusCode < http.StatusInternalServerError {
+		return refusal{err}
+	}
+	return err
 }
 
 // call makes a call and returns its whole answer.
@@ -163,6 +181,9 @@ func (c *Client) stream(
 func (c *Client) wrap(err error) error {
 	if err == nil {
 		return nil
+	}
+	if _, refused := errors.AsType[refusal](err); !refused && !errors.Is(err, ErrNotFound) && !errors.Is(err, ledger.ErrForked) && !errors.Is(err, tlsid.ErrWrongKey) {
+		err = unanswered{err}
 	}
 	return fmt.Errorf("ledger %s: %w", c.endpoint, err)
 }

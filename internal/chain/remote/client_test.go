@@ -73,3 +73,18 @@ func TestCallsToAHungNodeShareAFewConnections(t *testing.T) {
 		t.Errorf("%d connections, %v", connections.Load(), err)
 	}
 }
+
+func TestOnlyADefiniteNoIsAnAnswer(t *testing.T) {
+	for status, silent := range map[int]bool{0: true, http.StatusServiceUnavailable: true, http.StatusBadRequest: false, http.StatusNotFound: false} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if status == 0 {
+				panic(http.ErrAbortHandler)
+			}
+			w.WriteHeader(status)
+		}))
+		if _, err := New(server.Listener.Addr().String(), nil).Totals(t.Context(), nil); err == nil || errors.Is(err, ErrNoAnswer) != silent {
+			t.Errorf("status %d: %v", status, err)
+		}
+		server.Close()
+	}
+}

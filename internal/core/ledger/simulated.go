@@ -70,8 +70,16 @@ type Totals struct {
 	Spends   uint64         `json:"spends"` // confirmed transactions
 
 	Mempool int `json:"mempool"` // transactions that wait to confirm
-	// Outbox counts the whole node's confirmed payments that have yet to arrive at another treasury.
+	// Outbox counts the whole node's confirmed payments that are on their way to another treasury.
 	Outbox int `json:"outbox"`
+}
+
+// Delivery is a node's word that all its confirmed payments to an address are in that address's feed.
+type Delivery struct {
+	// Node is the other node that has the feed, or "" if it is this one.
+	Node string `json:"node"`
+	// Kept says that this node holds payments that it has made to the address, or been sent for it.
+	Kept bool `json:"kept"`
 }
 
 // Transaction is one that spends an address's coins.

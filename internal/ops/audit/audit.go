@@ -73,6 +73,7 @@ const (
 	WrongPayment   Kind = "wrong_payment"    // an output is not what its request asked
 	Contradiction  Kind = "contradiction"    // the answers to one id cannot all be true
 	MoneyMismatch  Kind = "money_mismatch"   // the treasury holds more or less than it should
+	LostFunds      Kind = "lost_funds"       // an output to another treasury never reached it
 	StatusWentBack Kind = "status_went_back" // see Watch
 	Unanswered     Kind = "unanswered"       // a group with a quorum gave no final answer
 )

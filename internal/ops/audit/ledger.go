@@ -22,10 +22,14 @@ type Account struct {
 	// Since is the ledger's totals before the first claim was sent. It is zero
 	// if the claims are all that the treasury has ever had.
 	Since ledger.Totals
+	// Opening is the position at which the group took the address over. Earlier spends are not its own.
+	Opening uint64
 	// ShareUpTo is the most payments that one transaction may make. Zero means one.
 	ShareUpTo int
 	// Successor is the script that a closed treasury's funds go to, if it has one.
 	Successor []byte
+	// Seen, if set, is shown each of the group's transactions.
+	Seen func(*bitcoin.Tx)
 	// Keep, if set, is given each transaction that is read.
 	Keep func(ledger.Transaction) error
 }
@@ -41,22 +45,33 @@ func (a *Audit) ReadLedger(ctx context.Context, record Record, account Account) 
 	if err != nil {
 		return now, err
 	}
+	return now, a.ReadLedgerUpTo(ctx, record, account, now)
+}
+
+// ReadLedgerUpTo is ReadLedger for totals that the caller has read.
+func (a *Audit) ReadLedgerUpTo(ctx context.Context, record Record, account Account, now ledger.Totals) error {
 	since, reader := account.Since, auditor{Audit: a}
-	err = record.Transactions(ctx, account.Script, since.Head, now.Head, func(t ledger.Transaction) error {
+	var before bitcoin.Amount // what left before the opening
+	err := record.Transactions(ctx, account.Script, since.Head, now.Head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
 		if err != nil {
 			return fmt.Errorf("transaction at position %d: %w", t.Position, err)
 		}
-		if reader.spend(account, tx, t.Fee); account.Keep != nil {
+		if account.Opening > 0 && t.Position <= account.Opening {
+			before += t.Fee + paidOut(tx, account.Script)
+		} else if reader.spend(account, tx, t.Fee); account.Seen != nil {
+			account.Seen(tx)
+		}
+		if account.Keep != nil {
 			return account.Keep(t)
 		}
 		return nil
 	})
 	if err != nil {
-		return now, err
+		return err
 	}
 	deposited := now.Minted - since.Minted + now.Received - since.Received
-	paid, fees := reader.report.Paid+reader.report.Swept, reader.report.Fees
+	paid, fees := before+reader.report.Paid+reader.report.Swept, reader.report.Fees
 	if want := since.Unspent + deposited - paid - fees; want != now.Unspent {
 		reader.report.Fail(MoneyMismatch, "treasury %d holds %d satoshis, not %d: it had %d, received %d, and paid %d with %d in fees",
 			account.Treasury, now.Unspent, want, since.Unspent, deposited, paid, fees)
@@ -64,7 +79,16 @@ func (a *Audit) ReadLedger(ctx context.Context, record Record, account Account) 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.report.Add(reader.report)
-	return now, nil
+	return nil
+}
+
+func paidOut(tx *bitcoin.Tx, own []byte) (paid bitcoin.Amount) {
+	for _, out := range tx.Outputs {
+		if !out.Pays(own) {
+			paid += out.Amount
+		}
+	}
+	return paid
 }
 
 // spend notes a transaction's outputs, up to the last that leaves the treasury. The first is always

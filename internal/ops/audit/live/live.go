@@ -9,8 +9,10 @@ package live
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"strconv"
 
 	"quorate/client"
@@ -29,10 +31,16 @@ type Sources struct {
 	// List must cover every requester, or the others' payments will look like strays.
 	// It is called from several goroutines at once.
 	List   func(context.Context, client.Query) (client.Page, error)
-	Ledger audit.Record
-	// Successor is the address that the operators have sent a closed treasury's funds to, or "".
-	Successor string
+	Ledger Node
+	// Others has the ledger node of each other treasury that the auditor knows, by its script.
+	Others map[string]Node
+	// Successor returns the address that the operators have sent a closed treasury's funds to, or "".
+	// It must be a fresh read.
+	Successor func(context.Context) (string, error)
 }
+
+// ErrPartial means that the list leaves out requests, as it does other requesters' for a requester's key.
+var ErrPartial = errors.New("this treasury has had several requesters, so the audit needs an operator's key")
 
 // Report is the outcome of a reconciliation, as of one ledger position.
 type Report struct {
@@ -57,28 +65,19 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 	r := &run{Sources: from, audit: audit.New(""), late: map[bitcoin.TxID]bool{}}
 	defer r.audit.Close()
 	var read int64
-	var successor []byte
-	if from.Successor != "" {
-		var err error
-		if successor, err = bitcoin.ParseAddress(from.Charter.Network, from.Successor); err != nil {
-			return Report{}, fmt.Errorf("the successor's address: %w", err)
-		}
-	}
-	totals, err := r.audit.ReadLedger(ctx, from.Ledger, audit.Account{
-		Script:    from.Charter.Wallet().Script(),
-		Successor: successor,
-		ShareUpTo: charter.MaxShare, // past policies are not kept
-		Keep:      func(ledger.Transaction) error { read++; progress(read); return nil },
-	})
+	sent, err := r.readLedger(ctx, func() { read++; progress(read) })
 	if err != nil {
-		return Report{}, fmt.Errorf("reading the ledger: %w", err)
+		return Report{}, err
 	}
-	r.report.Position, r.report.Unspent, r.lateUpTo = totals.Head, totals.Unspent, totals.Head
 
+	var listed uint64
 	rows := payouts.NewSheet(cmp.Or(export, io.Discard), exportColumns)
 	for page, err := range listing.Pages(ctx, from.List) {
 		if err != nil {
 			return Report{}, fmt.Errorf("listing requests: %w", err)
+		}
+		if listed += uint64(len(page.Results)); listed < page.Next { // requests are numbered without gaps
+			return Report{}, ErrPartial
 		}
 		if err := r.readLate(ctx); err != nil {
 			return Report{}, fmt.Errorf("reading the ledger: %w", err)
@@ -97,7 +96,10 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 	if err := rows.Flush(); err != nil {
 		return Report{}, err
 	}
-	r.report.Report, err = r.audit.Finish()
+	if r.report.Report, err = r.audit.Finish(); err != nil {
+		return Report{}, err
+	}
+	err = sent.check(ctx, from.Charter.Network, &r.report.Report, func() { progress(read) })
 	return r.report, err
 }
 
@@ -108,6 +110,38 @@ type run struct {
 	// late holds the transactions that confirmed during the run, up to the position lateUpTo.
 	late     map[bitcoin.TxID]bool
 	lateUpTo uint64
+}
+
+// readLedger reads the treasury's transactions, and returns what they send to other treasuries.
+func (r *run) readLedger(ctx context.Context, each func()) (*arrivals, error) {
+	sent := &arrivals{from: r.Ledger, nodes: map[string]Node{}, sent: map[string]map[bitcoin.Coin]bool{}}
+	account := audit.Account{
+		Script:    r.Charter.Wallet().Script(),
+		Opening:   r.Charter.Opening.Position,
+		ShareUpTo: charter.MaxShare, // past policies are not kept
+		Seen:      sent.note,
+		Keep:      func(ledger.Transaction) error { each(); return nil },
+	}
+	totals, err := r.Ledger.Totals(ctx, account.Script)
+	if err != nil {
+		return nil, fmt.Errorf("reading the ledger: %w", err)
+	}
+	r.report.Position, r.report.Unspent, r.lateUpTo = totals.Head, totals.Unspent, totals.Head
+	successor, err := r.Successor(ctx) // only now, since a sweep follows its approval
+	if err != nil {
+		return nil, err
+	}
+	if successor != "" {
+		if account.Successor, err = bitcoin.ParseAddress(r.Charter.Network, successor); err != nil {
+			return nil, fmt.Errorf("the successor's address: %w", err)
+		}
+		sent.nodes[string(account.Successor)] = nil
+	}
+	maps.Copy(sent.nodes, r.Others)
+	if err := r.audit.ReadLedgerUpTo(ctx, r.Ledger, account, totals); err != nil {
+		return nil, fmt.Errorf("reading the ledger: %w", err)
+	}
+	return sent, nil
 }
 
 func (r *run) readLate(ctx context.Context) error {

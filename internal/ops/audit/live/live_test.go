@@ -2,6 +2,7 @@ package live
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -20,6 +21,11 @@ type world struct {
 	paid      []ledger.Transaction
 	requests  []client.Result
 	meanwhile func() // runs before each page is listed
+	opening   uint64
+	successor func() string // asked for the rules
+	arrived   []bitcoin.Coin
+	hidden    int // how many requests at the list's end belong to another requester
+	ledger.Ledger
 }
 
 const amount, fee, funds = 1000, 10, 1_000_000
@@ -52,21 +58,102 @@ func (w *world) Transactions(_ context.Context, _ []byte, after, upTo uint64, ea
 	return nil
 }
 
+func (w *world) Delivered(context.Context, []byte) (ledger.Delivery, error) {
+	return ledger.Delivery{}, nil
+}
+
+func (w *world) Treasury([]byte) ledger.Ledger { return w }
+
+func (w *world) Follow(_ context.Context, _ ledger.Point, each func(ledger.Update) error) error {
+	return each(ledger.Update{Entries: []ledger.Entry{{Deposits: w.arrived}}, Current: true})
+}
+
+func (w *world) arrive(txid string) {
+	id, _ := bitcoin.ParseTxID(txid)
+	w.arrived = append(w.arrived, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: id}, Amount: amount})
+}
+
+func (w *world) sources() Sources {
+	c := *group
+	c.Opening.Position = w.opening
+	return Sources{
+		Charter: &c, Ledger: w,
+		List: func(_ context.Context, q client.Query) (client.Page, error) {
+			if w.meanwhile != nil {
+				w.meanwhile()
+			}
+			end := min(int(q.After)+2, len(w.requests))
+			page := client.Page{Results: w.requests[q.After:end], Next: uint64(end), More: end < len(w.requests)}
+			if !page.More {
+				page.Next += uint64(w.hidden)
+			}
+			return page, nil
+		},
+		Successor: func(context.Context) (string, error) {
+			if w.successor == nil {
+				return "", nil
+			}
+			return w.successor(), nil
+		},
+	}
+}
+
 func (w *world) reconcile(t *testing.T) (Report, string) {
 	t.Helper()
-	list := func(_ context.Context, q client.Query) (client.Page, error) {
-		if w.meanwhile != nil {
-			w.meanwhile()
-		}
-		end := min(int(q.After)+2, len(w.requests))
-		return client.Page{Results: w.requests[q.After:end], Next: uint64(end), More: end < len(w.requests)}, nil
-	}
 	var export strings.Builder
-	report, err := Run(t.Context(), Sources{group, list, w, ""}, &export, func(int64) {})
+	report, err := Run(t.Context(), w.sources(), &export, func(int64) {})
 	if err != nil {
 		t.Fatal(err)
 	}
 	return report, export.String()
+}
+
+func TestWhatLeftForATreasuryMustHaveArrived(t *testing.T) {
+	for _, swept := range []bool{false, true} {
+		w := new(world)
+		from, first, second := w.sources(), w.pay(), w.pay()
+		if w.arrive(first); swept {
+			w.successor = payee.Address
+		} else {
+			from.Others = map[string]Node{string(payee.Wallet().Script()): w}
+			w.list(client.Confirmed, first)
+			w.list(client.Confirmed, second)
+		}
+		report, err := Run(t.Context(), from, nil, func(int64) {})
+		if err != nil || len(report.Examples) != 1 || report.Violations[audit.LostFunds] != 1 || !strings.Contains(report.Examples[0], second) {
+			t.Errorf("%+v, %v", report, err)
+		}
+		w.arrive(second)
+		if report, err = Run(t.Context(), from, nil, func(int64) {}); err != nil || !report.Passed() {
+			t.Errorf("%+v, %v", report, err)
+		}
+	}
+}
+
+func TestSpendsBeforeTheOpeningAreNotTheGroups(t *testing.T) {
+	w := &world{opening: 1}
+	w.pay()
+	w.list(client.Confirmed, w.pay())
+	if report, _ := w.reconcile(t); !report.Passed() || report.Paid != amount {
+		t.Errorf("%+v", report)
+	}
+}
+
+func TestASweepThatIsApprovedDuringTheRunIsNoViolation(t *testing.T) {
+	w := new(world)
+	w.successor = func() string { w.pay(); return "" } // just after the rules were read
+	if report, _ := w.reconcile(t); !report.Passed() {
+		t.Errorf("%+v", report)
+	}
+}
+
+func TestAListThatLeavesOutRequestsGivesNoVerdict(t *testing.T) {
+	w := &world{hidden: 1}
+	w.list(client.Confirmed, w.pay())
+	w.pay()
+	if report, err := Run(t.Context(), w.sources(), nil, func(int64) {}); !errors.Is(err, ErrPartial) {
+		t.Errorf("%+v, %v", report, err)
+	}
 }
 
 func TestPaymentsDuringTheRunAreNoViolation(t *testing.T) {

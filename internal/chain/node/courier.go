@@ -1,0 +1,128 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/base/sleep"
+	"quorate/internal/base/store"
+	"quorate/internal/chain/protocol"
+	"quorate/internal/core/ledger"
+)
+
+const (
+	deliveryTimeout = 5 * time.Second
+	deliveryPause   = 100 * time.Millisecond // after a failure
+	// courierIdle is how long a courier stays without work. A new one reads past all that was deleted.
+	courierIdle = 10 * time.Second
+)
+
+// courier delivers to one address, so that a node that is down delays no other.
+type courier struct {
+	*outbox
+	script string
+	from   uint64 // transfers below this are delivered
+	wake   bell
+
+	// The outbox's lock guards the rest.
+	queued, delivered int
+	failure           error         // of the last attempt
+	tried             chan struct{} // closed after each attempt
+}
+
+func (c *courier) run() {
+	n := c.node
+	for failing := false; ; {
+		upTo, ok := c.awaitWork()
+		if !ok {
+			return
+		}
+		keys, coins, err := c.load(upTo)
+		if n.fatal(err) != nil || !sleep.For(n.ctx, n.lead()) { // their blocks are durable, and may not be due yet
+			return
+		}
+		err = c.deliver(coins)
+		if err != nil && !failing && n.ctx.Err() == nil {
+			n.Log.Warn("payments to another treasury are waiting", "error", err)
+		}
+		if failing = err != nil; failing {
+			c.report(0, err)
+			sleep.For(n.ctx, deliveryPause)
+		} else if n.fatal(c.forget(keys)) == nil {
+			c.report(len(keys), nil)
+		}
+	}
+}
+
+// awaitWork returns the sequence below which transfers may be sent, or false if the courier is done.
+func (c *courier) awaitWork() (upTo uint64, ok bool) {
+	for idle := false; c.node.ctx.Err() == nil; {
+		c.mu.Lock()
+		upTo, ok = c.durable, c.delivered < c.queued
+		if idle && !ok {
+			delete(c.couriers, c.script)
+		}
+		if c.mu.Unlock(); idle || ok {
+			return upTo, ok
+		}
+		select {
+		case <-c.wake:
+		case <-time.After(courierIdle):
+			idle = true
+		case <-c.node.ctx.Done():
+		}
+	}
+	return 0, false
+}
+
+func (c *courier) report(delivered int, failure error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	close(c.tried)
+	c.delivered, c.failure, c.tried = c.delivered+delivered, failure, make(chan struct{})
+}
+
+// load returns the oldest transfers, as many as one call can take. The outbox can have one twice.
+func (c *courier) load(upTo uint64) (keys [][]byte, coins []bitcoin.Coin, err error) {
+	var malformed error
+	seen := map[bitcoin.TxID]bool{}
+	err = c.node.kv.Scan(outboxKey(c.script, c.from), outboxKey(c.script, upTo), func(key, value []byte) bool {
+		r := codec.NewReader(value)
+		next := bitcoin.ReadCoins(r, ledger.MaxDeposit)
+		if malformed = r.Close(); malformed != nil || len(next) == 0 || len(coins)+len(next) > ledger.MaxDeposit {
+			return false
+		}
+		if keys = append(keys, slices.Clone(key)); !seen[next[0].TxID] {
+			seen[next[0].TxID], coins = true, append(coins, next...)
+		}
+		return len(coins) < ledger.MaxDeposit/2
+	})
+	if err = errors.Join(err, malformed); err == nil && len(keys) == 0 {
+		err = errors.Join(store.ErrCorrupt, errors.New("the outbox lacks a transfer"))
+	}
+	return keys, coins, err
+}
+
+func (c *courier) deliver(coins []bitcoin.Coin) error {
+	n, script := c.node, []byte(c.script)
+	ctx, cancel := context.WithTimeout(n.ctx, deliveryTimeout)
+	defer cancel()
+	if other := n.routes.Load().elsewhere[c.script]; other != nil {
+		return other.client.Deposit(ctx, script, protocol.Transfer, coins)
+	}
+	return n.deposit(ctx, script, protocol.Transfer, coins)
+}
+
+// forget deletes delivered transfers. It need not sync: after a crash they are sent again, and ignored.
+func (c *courier) forget(keys [][]byte) error {
+	var batch store.Batch
+	for _, key := range keys {
+		batch.Delete(key)
+	}
+	c.from = sequenceOf(keys[len(keys)-1]) + 1
+	return c.node.kv.Write(&batch)
+}

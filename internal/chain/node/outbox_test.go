@@ -1,0 +1,192 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/chain/protocol"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/directory"
+)
+
+// send has from pay to with a coin, and returns the confirmed output.
+func (r *running) send(t *testing.T, from *treasury, coin bitcoin.Coin, to []byte) bitcoin.Coin {
+	t.Helper()
+	template := from.pay(to, 50_000, coin)
+	r.expect(t, from, ledger.Accepted, from.sign(template))
+	_, err := watch(t.Context(), r.client.Treasury(from.Script()), 0, func(v *view) bool { return v.confirmed[template.ID()] })
+	must(t, err)
+	return bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: template.ID()}, Amount: 50_000}
+}
+
+// spendsOnce waits until the treasury has been given just these coins, and spends them.
+func (r *running) spendsOnce(t *testing.T, tr *treasury, coins ...bitcoin.Coin) {
+	t.Helper()
+	v, err := watch(t.Context(), r.client.Treasury(tr.Script()), 0, func(v *view) bool { return v.current && len(deposits(v)) >= len(coins) })
+	if got := deposits(v); err != nil || len(got) != len(coins) || slices.ContainsFunc(coins, func(c bitcoin.Coin) bool { return !slices.Contains(got, c) }) {
+		t.Fatalf("deposits: %+v, want %+v: %v", got, coins, err)
+	}
+	r.expect(t, tr, ledger.Accepted, tr.sign(tr.pay(payee, 5000, coins...)))
+}
+
+func madeUp(i int) []byte { return bitcoin.P2WSH(fmt.Append(nil, i)) }
+
+func storedKeys(t *testing.T, kv store.Reader) (keys int) {
+	must(t, kv.Scan(nil, nil, func(_, _ []byte) bool { keys++; return true }))
+	return keys
+}
+
+func TestAnAddressThatWasPaidBeforeAnyoneKnewItCanSpend(t *testing.T) {
+	m, rng := newMachine(t), rand.New(rand.NewPCG(1, 1))
+	payer, late := newTreasury(t, 1), newTreasury(t, 2)
+	m.boot(t, rng, new(directory.Directory))
+	coins := m.fund(t, payer, 2)
+	first := m.send(t, payer, coins[0], late.Script())
+	m.boot(t, rng, new(directory.Directory))
+	second := m.send(t, payer, coins[1], late.Script())
+	m.expect(t, late, ledger.Accepted, late.sign(late.pay(payee, 5000, first, second))) // the first call that names it
+	if totals := m.settle(t, late); totals.Received != 100_000 || totals.Spends != 1 {
+		t.Errorf("totals: %+v", totals)
+	}
+}
+
+func TestCoinsFollowAnAddressToTheNodeThatItJoins(t *testing.T) {
+	for name, meanwhile := range map[string]func(*testing.T, *machine, *treasury) []bitcoin.Coin{
+		"unknown": func(*testing.T, *machine, *treasury) []bitcoin.Coin { return nil },
+		"read at the wrong node": func(t *testing.T, m *machine, tr *treasury) []bitcoin.Coin {
+			l := m.client.Treasury(tr.Script())
+			go func() { _, _ = watch(t.Context(), l, 0, func(*view) bool { return false }) }()
+			m.now(t, tr)
+			return nil
+		},
+		"minted to at the wrong node": func(t *testing.T, m *machine, tr *treasury) []bitcoin.Coin { return m.fund(t, tr, 60) },
+	} {
+		for cut := range int64(6) {
+			t.Run(fmt.Sprint(name, " ", cut), func(t *testing.T) {
+				t.Parallel()
+				rng, one, two := rand.New(rand.NewPCG(1, uint64(cut))), newMachine(t), newMachine(t)
+				trs := []*treasury{newTreasury(t, 1), newTreasury(t, 2)}
+				before, after := place(t, trs[:1], one.address()), place(t, trs, one.address(), two.address())
+				one.boot(t, rng, before)
+				two.boot(t, rng, after)
+				funds := one.fund(t, trs[0], 2)
+				want := []bitcoin.Coin{one.send(t, trs[0], funds[0], trs[1].Script())}
+				want = append(want, meanwhile(t, one, trs[1])...)
+				must(t, one.UseDirectory(after, one.address()))
+				if cut > 0 {
+					one.fuse.Store(cut)
+					time.Sleep(20 * time.Millisecond)
+					one.boot(t, rng, after)
+				}
+				want = append(want, one.send(t, trs[0], funds[1], trs[1].Script()))
+				two.spendsOnce(t, trs[1], want...)
+				one.settle(t, trs[0])
+
+				one.boot(t, rng, after)
+				one.settle(t, trs[0])
+				must(t, one.UseDirectory(before, one.address()))
+				if left := one.settle(t, trs[1]); left.Unspent > 0 {
+					t.Errorf("the first node still has %+v", left)
+				}
+			})
+		}
+	}
+}
+
+func TestAMistakeInTheDirectoryMovesNoCoins(t *testing.T) {
+	r, other, trs := run(t, Config{}), run(t, Config{}), []*treasury{newTreasury(t, 1)}
+	coins := r.fund(t, trs[0], 1)
+	d := place(t, trs, r.addr)
+	must(t, r.UseDirectory(d, "another name:7400"))
+	if r.forward(r.routes.Load(), trs[0].Script()) {
+		t.Error("the node sent coins to itself")
+	}
+	must(t, r.UseDirectory(d, r.addr))
+	if err := r.UseDirectory(place(t, trs, other.addr), r.addr); err == nil {
+		t.Error("a treasury that was placed here was moved away from its coins")
+	}
+	r.spendsOnce(t, trs[0], coins...)
+}
+
+func TestReadsStoreNothing(t *testing.T) {
+	disk := memstore.New()
+	r := runOn(t, Config{}, disk.State)
+	before := storedKeys(t, disk.State)
+	for i := range 50 {
+		l := r.client.Treasury(madeUp(i))
+		if _, err := watch(t.Context(), l, uint64(i%2), func(v *view) bool { return v.current }); (err != nil) != (i%2 == 1) {
+			t.Fatal(i, err)
+		}
+		must(t, r.client.Deposit(t.Context(), madeUp(i), protocol.Faucet, nil))
+	}
+	if after := storedKeys(t, disk.State); after != before {
+		t.Errorf("%d keys, from %d", after, before)
+	}
+}
+
+func TestPayeesTakeBoundedMemory(t *testing.T) {
+	const payees = 3 * maxIdleAccounts
+	disk, tr := memstore.New(), newTreasury(t, 1)
+	r := runOn(t, Config{BlockInterval: time.Nanosecond}, disk.State)
+	inMemory := func() int {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return len(r.accounts)
+	}
+	first := r.send(t, tr, r.fund(t, tr, 1)[0], madeUp(0))
+	if totals := r.settle(t, tr); inMemory() != 1 || totals.Outbox != 0 {
+		t.Errorf("%d accounts for a payee that nobody asked about", inMemory())
+	}
+	for i := range payees {
+		must(t, r.deposit(t.Context(), madeUp(i), protocol.Transfer, []bitcoin.Coin{first}))
+	}
+	for range 2 {
+		for i := range payees {
+			if totals, err := r.totalsOf(madeUp(i)); err != nil || totals.Unspent != first.Amount || inMemory() > 2*maxIdleAccounts {
+				t.Fatalf("payee %d, with %d in memory: %+v, %v", i, inMemory(), totals, err)
+			}
+		}
+		r.halt()
+		r = runOn(t, Config{}, disk.State)
+	}
+	r.expect(t, tr, ledger.Accepted, tr.sign(tr.pay(payee, 5000, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: first.TxID, Index: 1}, Amount: testCoin - first.Amount - testFee})))
+}
+
+// Older formats dropped a payment to an unknown address, and could put one in an account at the wrong node.
+func TestAnOldFolderGivesBackWhatItLost(t *testing.T) {
+	for _, old := range []string{formatWithoutHashes, formatWithoutPayees} {
+		rng, one, two := rand.New(rand.NewPCG(1, 1)), newMachine(t), newMachine(t)
+		trs := []*treasury{newTreasury(t, 1), newTreasury(t, 2), newTreasury(t, 3), newTreasury(t, 4)}
+		payer, dropped, astray, paid := trs[0], trs[1], trs[2], trs[3]
+		one.boot(t, rng, new(directory.Directory))
+		funds := one.fund(t, payer, 3)
+		coins := []bitcoin.Coin{
+			one.send(t, payer, funds[0], dropped.Script()), one.send(t, payer, funds[1], astray.Script()), one.send(t, payer, funds[2], paid.Script()),
+		}
+		one.settle(t, astray)
+		one.spendsOnce(t, paid, coins[2])
+		one.settle(t, paid)
+		one.halt()
+		var batch store.Batch
+		clearSpaces(&batch, outboxSpace, sequenceSpace)
+		batch.Set(accountKey(madeUp(0)), appendAccount(nil, 100_000, ledger.Totals{}))
+		batch.Set([]byte{formatSpace}, []byte(old))
+		must(t, errors.Join(one.disk.State.Write(&batch), one.disk.State.Sync()))
+
+		d := place(t, trs, one.address(), one.address(), two.address(), one.address())
+		one.boot(t, rng, d)
+		two.boot(t, rng, d)
+		one.spendsOnce(t, dropped, coins[0])
+		two.spendsOnce(t, astray, coins[1])
+		if totals := one.settle(t, paid); totals.Received != coins[2].Amount || one.find(madeUp(0)) != nil {
+			t.Errorf("%s: %+v", old, totals)
+		}
+	}
+}

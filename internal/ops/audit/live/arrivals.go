@@ -1,0 +1,87 @@
+package live
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/remote"
+	"quorate/internal/core/ledger"
+	"quorate/internal/ops/audit"
+)
+
+// Node is a ledger node. A *remote.Client is one.
+type Node interface {
+	audit.Record
+	Delivered(ctx context.Context, script []byte) (ledger.Delivery, error)
+	Treasury(script []byte) ledger.Ledger
+}
+
+// arrivals holds what left for the successor and other treasuries against those addresses' own feeds.
+type arrivals struct {
+	from  Node
+	nodes map[string]Node // of the treasuries, by script; nil where only the payer's node knows
+	sent  map[string]map[bitcoin.Coin]bool
+}
+
+// note takes one of the payer's confirmed transactions.
+func (a *arrivals) note(tx *bitcoin.Tx) {
+	for i, out := range tx.Outputs {
+		if _, known := a.nodes[string(out.Script)]; !known {
+			continue
+		}
+		if a.sent[string(out.Script)] == nil {
+			a.sent[string(out.Script)] = map[bitcoin.Coin]bool{}
+		}
+		a.sent[string(out.Script)][bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}, Amount: out.Amount}] = true
+	}
+}
+
+// check reports each output that its payee was never given.
+func (a *arrivals) check(ctx context.Context, network bitcoin.Network, report *audit.Report, alive func()) error {
+	for _, script := range slices.Sorted(maps.Keys(a.sent)) {
+		address := bitcoin.FormatAddress(network, []byte(script))
+		if err := a.tickOff(ctx, []byte(script), alive); err != nil {
+			return fmt.Errorf("reading what arrived at %s: %w", address, err)
+		}
+		for coin := range a.sent[script] {
+			report.Fail(audit.LostFunds, "output %s pays %d satoshis to %s, whose ledger node has no such deposit", coin.Text(), coin.Amount, address)
+		}
+	}
+	return nil
+}
+
+// tickOff removes from what was sent to script all that its feed shows.
+func (a *arrivals) tickOff(ctx context.Context, script []byte, alive func()) error {
+	delivery, err := a.from.Delivered(ctx, script)
+	if err != nil && !errors.Is(err, remote.ErrNotFound) { // a node of 0.3.0 lacks the call
+		return err
+	}
+	node, missing := a.nodes[string(script)], a.sent[string(script)]
+	switch {
+	case node == nil && delivery.Node != "": // out of the auditor's reach, and it has acknowledged them all
+		clear(missing)
+		return nil
+	case node == nil:
+		node = a.from
+	}
+	done := errors.New("done")
+	err = node.Treasury(script).Follow(ctx, ledger.Point{}, func(u ledger.Update) error {
+		for _, entry := range u.Entries {
+			for _, coin := range entry.Deposits {
+				delete(missing, coin)
+			}
+		}
+		if alive(); u.Current || len(missing) == 0 {
+			return done
+		}
+		return nil
+	})
+	if errors.Is(err, done) {
+		return nil
+	}
+	return err
+}
