@@ -251,6 +251,9 @@ inline step() {
 	:: restarting < RESTARTS -> printf("%d restarts\n", me.name); restart()
 #ifdef GAPS
 	:: lose_blocks()
+#ifdef BUG_GIVE_UP_ON_GAPS
+	:: restarting < RESTARTS -> printf("%d gives up on its gaps\n", me.name); lose_disk() /* with no room for a fault */
+#endif
 #endif
 	:: me.phase == LEVELLING -> printf("%d asks again\n", me.name); d_step { ask() }
 	:: me.question ->

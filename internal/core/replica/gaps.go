@@ -2,15 +2,10 @@ package replica
 
 import (
 	"errors"
-	"time"
 
 	"quorate/internal/base/store"
 	"quorate/internal/core/order"
 )
-
-// gapPatience is how long the order must stand still before a signer gives up on its gaps. Meanwhile any peer can
-// bring what it lost, or the others can pass that round.
-const gapPatience = 3 * time.Second
 
 // keyGaps holds bounds for all the gaps that the logs have had. They outlast the repair, because a signer
 // may get past a gap without the blocks that were in it, and the log's own bounds then say nothing of those.
@@ -20,41 +15,16 @@ var keyGaps = []byte("\x00replica/gaps")
 // block, or the one after its last epoch. The note is the last round in which it signed a block.
 //
 // Until the signer has made up for the loss, it is not intact and makes no block. After that it signs no round
-// again, and testifies to no less than its own blocks and its recoveries rested on. So it is none of the
+// again, and testifies to no less than its own blocks and its recoveries rested on. So it is never one of the
 // group's faults, and any number of signers can do this at once: they need no intact peer for it.
-//
-// If what it lost is out of reach, and the group can't go on without it, it gives up and recovers as one that has
-// lost its log. It may then sign a twin of its lost block, and is a fault until it is sound.
 type gaps struct {
 	store.Bounds
 	integrity Integrity // what the signer was, and will be again
-
-	frontier order.Frontier // as last seen
-	stuck    spell          // at that frontier, level with enough intact peers, and needed
 }
 
 // madeUp reports whether the signer is back at its level, and has its own last block or is past that round.
 func (g *gaps) madeUp(o *order.Orderer) bool {
 	return o.Frontier().Level() >= g.Key && o.Abstain(g.Note)
-}
-
-// hopeless reports whether the signer should give up on its gaps.
-func (g *gaps) hopeless(now time.Time, rc *recovery, o *order.Orderer) bool {
-	f := o.Frontier()
-	g.stuck.note(now, f == g.frontier && rc.stage == levelling && rc.level(o) && rc.needed(f))
-	g.frontier = f
-	return g.stuck.exceeds(now, gapPatience)
-}
-
-// needed reports whether the group may be waiting for this signer: a round has begun, or too few peers can run one.
-func (rc *recovery) needed(f order.Frontier) bool {
-	able := 0
-	for i := range rc.peerStatuses {
-		if s := &rc.peerStatuses[i]; s.Integrity != NotIntact && s.Trouble != unready {
-			able++
-		}
-	}
-	return f.Authors[1] != 0 || able < rc.charter.Quorum()
 }
 
 // readIntegrity reads the value of keyIntegrity. Release 0.2.0 too takes one with bounds for NotIntact.
@@ -65,7 +35,7 @@ func readIntegrity(stored []byte) (Integrity, *gaps) {
 	case 1:
 		return Integrity(stored[0]), nil
 	}
-	return NotIntact, &gaps{Bounds: store.DecodeBounds(stored[1:]), integrity: Integrity(stored[0])}
+	return NotIntact, &gaps{store.DecodeBounds(stored[1:]), Integrity(stored[0])}
 }
 
 // reviewGaps takes over the gaps that the store has found. A signer that was not intact levels as before.

@@ -22,12 +22,8 @@ func (r *running) recover(now time.Time) {
 		rc.gaps = nil
 		r.cfg.Log.Info("made up for the gaps in its logs")
 	}
-	if rc.gaps != nil && rc.gaps.hopeless(now, rc, r.order) && !r.readiness.behind() {
-		r.cfg.Log.Warn("gave up on the gaps in its logs, and counts as a fault until it has recovered", "round", rc.gaps.Key)
-		rc.gaps = nil // it is level, so storeIntegrity below replaces their bounds
-	}
 	switch {
-	case rc.stage == levelling && rc.gaps == nil && rc.level(r.order) && !r.readiness.behind():
+	case rc.stage == levelling && rc.level(r.order) && !r.readiness.behind():
 		if rc.integrity == NotIntact {
 			r.storeIntegrity(Provisional)
 		}

@@ -91,7 +91,7 @@ func (rc *recovery) vouched(claim func(*PeerStatus) uint64) uint64 {
 // level reports whether the signer holds what enough intact peers hold.
 func (rc *recovery) level(o *order.Orderer) bool {
 	assert(rc.stage == levelling, "only a levelling signer matches intact peers")
-	return rc.questions.match(o) >= rc.charter.Quorum()-1
+	return rc.questions.match(o) >= rc.charter.Quorum()-1 && rc.gaps == nil
 }
 
 // settle begins the settling. The signer stays out of the rounds below the one that it has reached,

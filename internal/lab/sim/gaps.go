@@ -2,19 +2,16 @@ package sim
 
 import (
 	"bytes"
-	"context"
 	"crypto/ed25519"
 	"fmt"
-	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 
 	"quorate/internal/core/replica"
 )
 
 // damageLogs stops any number of signers, and takes a few blocks out of the log of each, often the last. None of
-// them counts as a fault, unless it gives up on its gaps. It strikes only blocks that other honest signers hold.
+// them counts as a fault. It strikes only blocks that other honest signers hold.
 func (w *world) damageLogs() {
 	if w.holding() {
 		return
@@ -90,8 +87,8 @@ func (n *node) loseBlocks(held []map[blockName]bool) {
 	must(n.disk.LoseBlocks(from, to))
 }
 
-// gapsAllowProgress reports whether at most one of some signers may have to recover as a fault: it is unsound, or
-// may still need a lost block that none of them holds.
+// gapsAllowProgress reports whether at most one of some signers is unsound, or may still need a lost block that
+// none of them holds.
 func gapsAllowProgress(signers []*process) bool {
 	if !slices.ContainsFunc(signers, func(p *process) bool { return len(p.w.lost[p.index].pending) > 0 }) {
 		return true
@@ -106,24 +103,6 @@ func gapsAllowProgress(signers []*process) bool {
 		}
 	}
 	return faults <= 1
-}
-
-// gapWatch reads a signer's log, and counts it as a fault from the moment when it gives up on its gaps. The line
-// precedes the write, so a power loss can't hide that.
-type gapWatch struct {
-	slog.Handler
-	n *node
-}
-
-func (gapWatch) Enabled(_ context.Context, level slog.Level) bool { return level == slog.LevelWarn }
-
-func (g gapWatch) Handle(_ context.Context, r slog.Record) error {
-	if n := g.n; strings.HasPrefix(r.Message, "gave up on the gaps") {
-		n.w.logf("%v gives up on its gaps", n)
-		n.w.count("recovery: gave up on gaps")
-		n.unsound, n.replacedAt = true, n.w.now
-	}
-	return nil
 }
 
 // checkTestimony checks that a witness which has lost blocks claims no less than its own blocks rest on.

@@ -43,7 +43,7 @@ type node struct {
 	unsound    bool          // its disk is old or empty, and it has not recovered since
 	misreads   bool          // it will misread the next batch, as another version of the program might
 	diverged   bool          // it has, and still has that disk
-	replacedAt time.Duration // when its disk was last replaced, or it gave up on its gaps; 0 if never
+	replacedAt time.Duration // when its disk was last replaced; 0 if never
 	hasState   bool          // this disk has held a whole state
 	badPages   bool          // some went bad in this storm
 	badStatus  bool          // and so did a certificate or a hint
@@ -101,7 +101,7 @@ func (n *node) start() {
 		var err error
 		p.replica, err = replica.Open(now, replica.Config{
 			Charter: w.group.Charter, Identity: w.group.Keys[n.member].Identity, Incarnation: p.life,
-			Workers: 1, Limits: w.limits, Log: slog.New(gapWatch{slog.DiscardHandler, n}),
+			Workers: 1, Limits: w.limits, Log: slog.New(slog.DiscardHandler),
 		}, disk)
 		if err != nil {
 			p.stopped(err)
