@@ -24,7 +24,7 @@ var (
 		`-?\d+[.,]\d+|\d{1,3}([., ']\d{3})+([.,]\d+)?|` + // 1001.0 and 1,001
 		`\d{1,2}[/.]\d{1,2}[/.]\d{2,4}( [\d:]+( ?[ap]m)?)?|\d\d/\d\d/\d|` + // 1/2/2024
 		`\d{1,2}[-. ]+` + month + `([- ]\d{2,4})?|` + month + `[- ]\d{2}|` + // 2-Jan and Mar-24
-		`#+|#[a-z/0]+[!?]|#n/a|err:\d+)$`)
+		`#+|#[a-z/0]+[!?]|#n/a|#fmt|err:\d+)$`)
 
 	// reference matches a formula that may turn into any text at all, such as another row's id.
 	reference = regexp.MustCompile(`(?i)^=.*[a-z]|^\+\$?[a-z]{1,3}\$?\d+$`)
@@ -70,7 +70,7 @@ func keepDigit(r rune) rune {
 // that looks like a spreadsheet's work.
 func parseID(cell string) (string, error) {
 	cell = strings.ReplaceAll(cell, wideSemicolon, ";")
-	if id, marked := strings.CutPrefix(cell, "'"); marked {
+	if id, marked := strings.CutPrefix(strings.TrimLeft(cell, " "), "'"); marked {
 		return id, nil
 	}
 	cell = strings.TrimSpace(cell)
@@ -84,13 +84,6 @@ func parseID(cell string) (string, error) {
 		return "", fmt.Errorf("%q is a formula, which a spreadsheet would replace with another id; write '%s if it is right", cell, cell)
 	}
 	return cell, nil
-}
-
-// unquoteFormula returns the text of a cell such as ="007".
-func unquoteFormula(cell string) (text string, ok bool) {
-	text, opened := strings.CutPrefix(cell, `="`)
-	text, closed := strings.CutSuffix(text, `"`)
-	return strings.ReplaceAll(text, `""`, `"`), opened && closed
 }
 
 // spreadsheetDigits is how many digits of a number a spreadsheet keeps. The rest become zeros.

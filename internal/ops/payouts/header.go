@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/infile"
 )
 
@@ -18,12 +18,14 @@ const maxTitleLines = 50 // lines that may stand above the header
 type header struct {
 	line                int
 	separator           rune
+	padded              bool     // a space follows each separator
 	names               []string // of all columns, in lower-case words
 	units               []bool   // whether each is named for units
-	id, address, amount int      // columns
+	statuses            []statusTest
+	id, address, amount int // columns
 }
 
-func findHeader(data []byte, network bitcoin.Network) (h header, body []byte, err error) {
+func findHeader(data []byte) (h header, body []byte, err error) {
 	var titles []string
 	for line := 1; line <= maxTitleLines && len(data) > 0; line++ {
 		var text []byte
@@ -35,17 +37,13 @@ func findHeader(data []byte, network bitcoin.Network) (h header, body []byte, er
 			cells, _ := newReader(text, separator).Read() // a title need not be CSV
 			h, ok, err := parseHeader(cells)
 			if err != nil {
-				return h, nil, fmt.Errorf("row %d: %w", line, err)
+				return h, nil, fmt.Errorf("row %d: %w", line, explain(err))
 			} else if ok {
 				h.line, h.separator = line, separator
 				return h, data, h.checkTitles(titles)
 			}
 		}
-		// A payout above the header must not be passed over as a title.
-		if slices.ContainsFunc(splitLoosely(string(text)), func(cell string) bool {
-			_, err := bitcoin.ParseAddress(network, cell)
-			return err == nil
-		}) {
+		if addressLike.Match(text) {
 			return h, nil, fmt.Errorf("row %d: an address comes before any header with the columns id, address and amount (in satoshis)", line)
 		}
 		titles = append(titles, string(text))
@@ -57,8 +55,8 @@ func findHeader(data []byte, network bitcoin.Network) (h header, body []byte, er
 func parseHeader(cells []string) (h header, ok bool, err error) {
 	columns, otherAmount := map[string]int{}, ""
 	for i, cell := range cells {
-		name := strings.Join(words(cell), " ")
-		h.names, h.units = append(h.names, name), append(h.units, isUnitColumn.MatchString(name))
+		name := strings.Join(words(shown(cell)), " ")
+		h.names = append(h.names, name)
 		if satoshiAmount.MatchString(name) {
 			name = "amount"
 		} else if name != "id" && name != "address" && name != "amount" {
@@ -72,28 +70,51 @@ func parseHeader(cells []string) (h header, ok bool, err error) {
 		}
 		columns[name] = i
 	}
-	h.id, h.address, h.amount = columns["id"], columns["address"], columns["amount"]
-	switch _, hasAmount := columns["amount"]; {
-	case len(columns) == 3:
-		return h, true, err
-	case len(columns) == 2 && !hasAmount && otherAmount != "":
+	if _, hasAmount := columns["amount"]; len(columns) == 2 && !hasAmount && otherAmount != "" {
 		return h, false, fmt.Errorf("the column %q may not be in satoshis; %s", otherAmount, convertAdvice)
+	} else if len(columns) < 3 {
+		return h, false, nil
 	}
-	return h, false, nil
+	h.id, h.address, h.amount = columns["id"], columns["address"], columns["amount"]
+	h.padded = !slices.ContainsFunc(cells[1:], func(cell string) bool { return cell != "" && cell[0] != ' ' })
+	for _, name := range h.names {
+		h.units, h.statuses = append(h.units, h.isUnitColumn(name)), append(h.statuses, statusTestFor(name))
+	}
+	return h, true, err
 }
 
-// words keeps digits and currency signs, so that "amount ($)" and "amount ('000)" are not taken for satoshis.
+// words drops only the marks that are known to mean nothing. So "amount ($)" is not taken for
+// satoshis, and nor is "amount (?)", which a code page makes of a sign that it lacks.
 func words(text string) []string {
-	return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.In(r, unicode.Letter, unicode.Digit, unicode.Sc) })
+	return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool {
+		return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) || strings.ContainsRune(`()[]{}<>_-–/.:*#'"`+separators, r)
+	})
 }
 
-// splitLoosely returns what would be the cells of some lines under any separator, whatever their quotes.
-func splitLoosely(text string) []string {
-	cells := strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(separators+"\n", r) })
-	for i, cell := range cells {
-		cells[i] = strings.Trim(cell, `" `)
+func (h header) checkTitles(titles []string) error {
+	for i, title := range titles {
+		err := h.checkTitleUnit(title)
+		if h.looksLikeARow(title) || h.looksLikeARow(strings.Join(titles[i:], "\n")) { // a cell may have line breaks
+			err = errors.New("it has a figure in the amount's column, like a payout, but stands above the header; move it or remove it")
+		}
+		if err != nil {
+			return fmt.Errorf("row %d: %w", i+1, explain(err))
+		}
 	}
-	return cells
+	return nil
+}
+
+var total = regexp.MustCompile(`(?i)\b(?:total|sum)\b`)
+
+// looksLikeARow knows a payout by its shape, since its address may be missing or broken.
+func (h header) looksLikeARow(title string) bool {
+	r := newReader([]byte(title), h.separator)
+	r.LazyQuotes = true
+	cells, _ := r.Read()
+	if len(cells) <= h.last() || !figure.MatchString(cells[h.amount]) {
+		return false
+	}
+	return shown(cells[h.address]) != "" || shown(cells[h.id]) != "" && !total.MatchString(cells[h.id])
 }
 
 // ignores reports whether a column is none of the three.

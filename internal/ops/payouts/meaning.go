@@ -13,8 +13,8 @@ import (
 // spreadsheet saved it, if one is what the other is or may become.
 type meaning struct {
 	is, becomes []string
-	// layout is set for a date. Two dates of one layout are the same only if their parts stand in
-	// the same order, so that 1-12 is not taken for 12-1.
+	// layout is how a date or an odd figure is written. A spreadsheet that changes one changes its
+	// layout too, so 1-12 is not taken for 12-1.
 	layout string
 }
 
@@ -33,14 +33,13 @@ var (
 	decimal   = regexp.MustCompile(`^(\d*)(?:[.,](\d*))?$`)
 	dateID    = regexp.MustCompile(`^(?:(?:` + datePart + `(?:[-/., ]+` + datePart + `){1,2}|` + month + `\d{1,4}|\d{1,2}` + month + `\d{0,4})[t ]?)?` + timeOfDay + `$`)
 	dateToken = regexp.MustCompile(`\d+|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec`)
-	// A spreadsheet makes a figure of far more than anyone would write one as, such as 7+ and 0007am.
-	oddFigure = regexp.MustCompile(`^[-+=@]|^[^a-z]*(?:[:+$%(,]|\d\.?e|[ap]m)(?:[^a-z]|e|[ap]m)*$`)
+	// A time that runs over, such as 24:00 or 10:75, is saved as another, and so are 1 3/2 and 7 21:18.
+	runsOver = regexp.MustCompile(`(?:^|[^:\d])(?:2[4-9]|[3-9]\d):|:[6-9]\d|\d +\d+ */ *\d|^\d+ +\d+:`)
 	// Money and percentages are saved with two decimals.
-	roundedForShow = regexp.MustCompile(`\$.*\.\d{3}|\.\d{3}.*[$%]`)
-	savedTime      = regexp.MustCompile(`^-?\d\d+:\d\d(?::\d\d(?:\.\d+)?|\.\d+)(?: [ap]m)?$`)
+	roundedForShow = regexp.MustCompile(`\$.*[.,]\d{3}|[.,]\d{3}.*[$%]`)
 )
 
-const timeOfDay = `(?:\d{1,2}(?::\d{1,2}){1,2}(?:\.\d+)?z? ?(?:[ap]m)?|\d{1,2} ?[ap]m)?`
+const timeOfDay = `(?:\d{1,2}(?::\d{1,2}){1,2}z? ?(?:[ap]m)?|\d{1,2} ?[ap]m)?`
 
 // meaningOf returns an id's meaning, and whether a spreadsheet may change the id or have made it.
 func meaningOf(id string) (m meaning, fragile bool) {
@@ -52,21 +51,36 @@ func meaningOf(id string) (m meaning, fragile bool) {
 	if number := numberID.FindStringSubmatch(lower); number != nil {
 		m.addNumber(number[1], number[2], strings.Contains(number[3], "%"))
 	}
-	if lower == "true" || lower == "false" || savedTime.MatchString(lower) {
-		m.is = append(m.is, lower)
+	if truth, ok := truthValues[lower]; ok {
+		m.is = append(m.is, truth)
 	}
-	if lower != "" && dateID.MatchString(lower) {
+	if lower != "" && dateID.MatchString(lower) && !runsOver.MatchString(lower) {
 		m.addDate(lower)
 	}
-	if len(m.is) == 0 && oddFigure.MatchString(lower) || len(m.is) > 0 && roundedForShow.MatchString(lower) {
-		m.becomes = append(m.becomes, anyValue)
+	switch modelled := len(m.is) > 0; {
+	case modelled && !roundedForShow.MatchString(lower):
+	case modelled || mayBeValue(lower):
+		m.addOddFigure(lower)
+	default:
+		return meaning{is: []string{"text " + text}}, text != id
 	}
-	if len(m.is) > 0 {
-		m.is = append(m.is, anyValue)
-		return m, true
+	m.is = append(m.is, anyValue)
+	return m, true
+}
+
+// addOddFigure adds an id of which there is no telling what a spreadsheet makes.
+func (m *meaning) addOddFigure(text string) {
+	m.becomes = append(m.becomes, anyValue)
+	unpadded := digitRun.ReplaceAllStringFunc(text, func(run string) string { return "0" + strings.TrimLeft(run, "0") })
+	m.is = append(m.is, "figures "+longWord.ReplaceAllString(unpadded, "$1"))
+	switch layout := longWord.ReplaceAllString(text, "M"); {
+	case runsOver.MatchString(text):
+		m.layout = text
+	case strings.ContainsAny(text, ":$%.,"): // it may lose decimals
+		m.layout = digitRun.ReplaceAllStringFunc(layout, func(run string) string { return "9999"[:min(len(run), 4)] })
+	default: // it may gain or lose zeros, and those are in its value
+		m.layout = digitRun.ReplaceAllString(layout, "9")
 	}
-	m.is = []string{"text " + text}
-	return m, len(m.becomes) > 0 || text != id
 }
 
 // addNumber adds each reading of a number: 1.001 is a thousand and one in some places.
@@ -105,15 +119,20 @@ func (m *meaning) addNumber(mantissa, exponent string, percent bool) {
 // day that it lacked, a month's name, or a shorter year.
 func (m *meaning) addDate(text string) {
 	var parts []int
-	hour := true
+	untilHour := -1 // how many tokens come before the hour
+	if before, _, timed := strings.Cut(text, ":"); timed || strings.HasSuffix(text, "m") {
+		untilHour = len(dateToken.FindAllString(before, -1)) - 1
+	}
 	m.layout = dateToken.ReplaceAllStringFunc(text, func(token string) string {
+		hour := untilHour == 0
+		untilHour--
 		n, err := strconv.Atoi(token)
 		if err != nil {
 			parts = append(parts, 1+strings.Index("jan feb mar apr may jun jul aug sep oct nov dec", token)/4)
 			return "M"
 		}
-		if hour && (strings.Contains(text, token+":") || !strings.Contains(text, ":") && strings.HasSuffix(text, "m")) {
-			n, hour = n%12, false
+		if hour {
+			n %= 12
 		}
 		if n%100 != 0 {
 			parts = append(parts, n%100)

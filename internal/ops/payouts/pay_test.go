@@ -17,7 +17,8 @@ import (
 type fakeGroup struct {
 	known     map[string]client.Result
 	recorded  []client.Result // in order
-	listed    atomic.Bool
+	listed    atomic.Bool     // from the start
+	long      bool            // the list has no end
 	sends     int
 	silentAt  int
 	interrupt func()
@@ -74,7 +75,11 @@ func (g *fakeGroup) Send(_ context.Context, w client.Withdrawal, progress func(c
 }
 
 func (g *fakeGroup) List(_ context.Context, q client.Query) (client.Page, error) {
-	g.listed.Store(true)
+	if q.After == 0 {
+		g.listed.Store(true)
+	} else if g.long {
+		return client.Page{Next: q.After + 1, More: true}, nil
+	}
 	total := uint64(len(g.recorded))
 	from, to := min(q.After, total), min(q.After+uint64(q.Limit), total)
 	return client.Page{Results: g.recorded[from:to], Next: to, More: to < total}, nil
@@ -204,5 +209,27 @@ func TestRowsGoFromTheLargestDownAndStopAtARefusal(t *testing.T) {
 	plan, err := newFakeGroup().pay(t, file.String()+"big,$A,2000000")
 	if want := (Tally{Refused: 1, Confirmed: window - 1, Unknown: window + 1}); err != nil || plan.Tally() != want {
 		t.Errorf("got %+v, %v; want %+v", plan.Tally(), err, want)
+	}
+}
+
+func TestARowThatTheFileCallsSettledIsNotPaid(t *testing.T) {
+	const export = "number,requester,id,address,amount,status,txid,error,vout\n"
+	for text, want := range map[string]string{
+		"id,address,amount,Status\na,$A,1000,\nb,$B,1000,Paid":           `row 3: it has "Paid" under "status"`,
+		"id,address,amount,payment_status\na,$A,1000,abgelehnt":          `row 2: it has "abgelehnt"`,
+		"id,address,amount,state\na,$A,1000,rejected":                    `row 2: it has "rejected"`,
+		"id,address,amount,paid\na,$A,1000,no\nb,$A,1000,yes":            `row 3: it has "yes"`,
+		"id,address,amount,txid\na,$A,1000,3f1c":                         `row 2: it has "3f1c"`,
+		export + "1,another,a,$A,1000,confirmed,3f1c,,0":                 `row 2: it has "confirmed"`,
+		export + "1,another,a,$A,1000,received,,,":                       `row 2: it has "received"`,
+		"id,address,amount,status\na,$A,1000,Approved\nb,$A,1000,to pay": "",
+		"id,address,amount,state,KYC status\na,$A,1000,Ohio,verified":    "",
+		"row,id,address,amount,status,txid\n2,a,$A,1000,unknown,":        "",
+	} {
+		g := newFakeGroup()
+		_, err := g.pay(t, text)
+		if (err == nil) != (want == "") || err != nil && (g.sends > 0 || !strings.Contains(err.Error(), want)) {
+			t.Errorf("%q: %v after %d sends, want %q", text, err, g.sends, want)
+		}
 	}
 }

@@ -54,6 +54,9 @@ func Prepare(ctx context.Context, c Client, rows []Row, progress func(read int64
 	var problems Problems
 	for i, row := range rows {
 		if known := results[i]; known.Status == client.Unknown {
+			if row.settled != "" {
+				problems.add(row.Line, "it has %s, but the treasury has no request %q from this requester; remove the row, or clear that cell to pay it", row.settled, row.ID)
+			}
 			p.New++
 			if known.Error != nil {
 				p.Ambiguous++

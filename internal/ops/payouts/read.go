@@ -1,5 +1,6 @@
 // Package payouts pays the rows of a CSV file, as a program or a spreadsheet saved it.
 //
+// It pays only what it is sure of, and otherwise sends nothing and names the row and the cause.
 // [Read] checks the whole file, [Prepare] compares it with what the treasury already knows, and
 // only then does [Plan.Pay] send anything. No state is kept between runs: the group remembers ids,
 // so a second run pays nothing twice as long as the ids are the same. Keeping them the same through
@@ -12,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 
 	textunicode "golang.org/x/text/encoding/unicode"
@@ -30,13 +32,19 @@ const (
 	maxFileSize = 256 << 20
 	maxShown    = 20 // problems in an error's text
 	separators  = ",;\t|"
+
+	// unreadable takes the place of bytes that are not UTF-8. No id, address or amount can hold it.
+	unreadable = '\ufffd'
+	// diskBlock divides the size of a file that a full disk, or the death of its writer, has cut off.
+	diskBlock = 512
 )
 
 // Row is one payout, and the line of the file on which it begins.
 type Row struct {
 	Line int
 	client.Withdrawal
-	altered bool // the id is not its cell, letter for letter
+	altered bool   // the id is not its cell, letter for letter
+	settled string // the cell that says that the row is not to be paid, if any
 }
 
 // Problems is the error of a file that must be mended before any of it is paid.
@@ -66,20 +74,34 @@ func (p *Problems) Error() string {
 	return text
 }
 
+// explain adds the cause to an error that quotes unreadable text.
+func explain(err error) error {
+	if strings.ContainsRune(err.Error(), unreadable) {
+		return fmt.Errorf("%w; the file is not UTF-8, so save it as \"CSV UTF-8\"", err)
+	}
+	return err
+}
+
 // Read returns the payouts of a file with the columns id, address and amount, or an error if any
-// row is bad. The file is UTF-8, or UTF-16 with a byte-order mark. Other columns are ignored,
-// unless they give a unit other than satoshis.
+// row is bad. The file is UTF-8, or UTF-16 with a byte-order mark; other bytes may stand where they
+// can't change what is paid. Other columns are ignored, unless they give a unit or a status.
 func Read(r io.Reader, network bitcoin.Network) ([]Row, error) {
-	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, textunicode.BOMOverride(transform.Nop)), maxFileSize+1))
+	source := &io.LimitedReader{R: r, N: math.MaxInt64} // it only counts
+	data, err := io.ReadAll(io.LimitReader(transform.NewReader(source, textunicode.BOMOverride(textunicode.UTF8.NewDecoder())), maxFileSize+1))
 	if err != nil {
 		return nil, err
 	}
 	if len(data) > maxFileSize {
 		return nil, fmt.Errorf("the file is larger than %d MiB; split it", maxFileSize>>20)
 	}
-	h, body, err := findHeader(unifyLineEnds(data), network)
+	h, body, err := findHeader(unifyLineEnds(data))
 	if err != nil {
 		return nil, err
+	}
+	// Many programs end a whole file without a line end, so that alone shows nothing.
+	if size := math.MaxInt64 - source.N; size%diskBlock == 0 && len(body) > 0 && !bytes.HasSuffix(body, []byte("\n")) {
+		return nil, fmt.Errorf("row %d: the file may be cut off, since it stops in this row after exactly %d bytes; if the row is whole, add a line end",
+			h.line+1+bytes.Count(body, []byte("\n")), size)
 	}
 	return h.readRows(body, network)
 }
@@ -97,9 +119,8 @@ func unifyLineEnds(data []byte) []byte {
 }
 
 func newReader(data []byte, separator rune) infile.CSV {
-	r := infile.NewCSV(bytes.NewReader(data))
+	r := infile.NewCSV(bytes.NewReader(strictQuotes(data, separator)))
 	r.Comma, r.FieldsPerRecord, r.ReuseRecord = separator, -1, true
-	r.TrimLeadingSpace = separator != '\t' // it would swallow the tab of an empty cell
 	return r
 }
 
@@ -107,6 +128,7 @@ func (h header) readRows(body []byte, network bitcoin.Network) ([]Row, error) {
 	var rows []Row
 	var problems Problems
 	var long longIDs
+	var widths widths
 	lineOf := map[string]int{}
 	for r := newReader(body, h.separator); problems.count < MaxRows; {
 		cells, err := r.Read()
@@ -125,18 +147,20 @@ func (h header) readRows(body []byte, network bitcoin.Network) ([]Row, error) {
 			continue
 		}
 		if w, err := h.parseRow(cells, network); err != nil {
-			problems.add(line, "%v", err)
+			problems.add(line, "%v", explain(err))
 		} else if first, twice := lineOf[w.ID]; twice {
 			problems.add(line, "the id %q is also in row %d", w.ID, first)
 		} else if len(rows) == MaxRows {
 			return nil, fmt.Errorf("the file has more than %d payouts; split it", MaxRows)
 		} else {
-			row := Row{line, w, w.ID != cells[h.id]}
+			row := Row{line, w, w.ID != cells[h.id], h.settled(cells)}
 			lineOf[w.ID], rows = line, append(rows, row)
 			long.see(row, cells[h.id])
+			widths.see(h, line, cells)
 		}
 	}
 	long.report(&problems)
+	widths.report(&problems)
 	if err := problems.err(); err != nil {
 		return nil, err
 	}
@@ -153,13 +177,18 @@ func (h header) parseRow(cells []string, network bitcoin.Network) (w client.With
 	if err := h.checkUnit(cells); err != nil {
 		return w, err
 	}
+	for _, column := range []int{h.id, h.address} {
+		if strings.ContainsRune(cells[column], unreadable) {
+			return w, fmt.Errorf("%s: %q has a character that can't be read", h.names[column], cells[column])
+		}
+	}
 	if w.ID, err = parseID(cells[h.id]); err != nil {
 		return w, fmt.Errorf("id: %w", err)
 	}
-	if w.Amount, err = ParseAmount(cells[h.amount]); err != nil {
+	if w.Amount, err = ParseAmount(shown(cells[h.amount])); err != nil {
 		return w, fmt.Errorf("amount: %w", err)
 	}
-	w.Address = strings.TrimSpace(cells[h.address])
+	w.Address = shown(cells[h.address])
 	if invalid := request.NewWithdrawal(network, w.ID, w.Address, bitcoin.Amount(w.Amount)).Invalid; invalid != nil {
 		return w, invalid
 	}

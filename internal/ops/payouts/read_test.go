@@ -11,6 +11,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 )
 
 var addressA, addressB = chartertest.New(2, 2).Charter.Address(), chartertest.New(2, 3).Charter.Address()
@@ -40,6 +41,8 @@ func TestSpreadsheetFormsReadAlike(t *testing.T) {
 		"empty rows":      "\n,,\nid,address,amount\n\n007,$A,1500000\n,,\n , ,\nB 2,$B,600\n,,\n",
 		"title":           "Payouts for \"May\",,\n\n" + clean,
 		"padding":         " id , address , amount \n 007 , $A , 1500000 \nB 2, \"$B\",600,,\n",
+		"formulas":        "id;address;amount\n=\"007\";=\"$A\";=\"1500000\"\n =\"B 2\" ;\"$B\" ;600\n",
+		"Windows-1252":    "Zahlungen f\xfcr Mai\nid,address,amount,Empf\xe4nger\n007,$A,1500000,Zo\xeb\nB 2,$B,600,Caf\xe9 \xe0 5\x80\n",
 		"other columns":   "Note,Amount (sats),Address,Id\n\"x,\ny\",\"1,500,000\",$A,'007\n,600,$B,\"=\"\"B 2\"\"\"\n",
 	} {
 		rows, err := read(text)
@@ -139,12 +142,28 @@ func TestUnitsOtherThanSatoshisAreRefused(t *testing.T) {
 		"Payouts (thousands)\n" + plain + "\na,$A,700": "in thousands",
 		"id,address,USD amount\na,$A,700":              `the column "USD amount" may not be in satoshis`,
 
-		plain + "unit\na,$A,700,Satoshis\nb,$A,700,":         "",
-		plain + "name,USD value\na,$A,700,Bob,0.42":          "",
-		named + "asset\na,$A,700,BTC":                        "",
-		named + "invoiced in\na,$A,700,USD":                  "",
-		"Bitcoin payouts in Europe\n" + plain + "\na,$A,700": "",
-		"Invoices in USD\n" + named + "\na,$A,700":           "",
+		"id,address,amount (\x80)\na,$A,700":                "not UTF-8",
+		"id,address,amount (?)\na,$A,700":                   "may not be in satoshis",
+		"Payouts, \xa3\n" + plain + "\na,$A,700":            "not UTF-8",
+		plain + "sign\na,$A,700,\xa5":                       "not UTF-8",
+		plain + "W\xe4hrung\na,$A,700,Taler":                `as "Taler"`,
+		plain + "kind\na,$A,700,=\"USD\"":                   "gives the unit",
+		plain + "Settlement currency\na,$A,700,Swiss Franc": `as "Swiss Franc"`,
+		plain + "currencyCode\na,$A,700,sek":                `as "sek"`,
+		"USD payouts for May\n" + plain + "\na,$A,700":      "in USD",
+		"Payouts (pln)\n" + plain + "\na,$A,700":            "in pln",
+		",,EUR\n" + plain + "\na,$A,700":                    "in EUR",
+		"Amounts in cowries\n" + plain + "\na,$A,700":       "row 1: the title speaks of a unit",
+		"Currency: Baht\n" + plain + "\na,$A,700":           "row 1: the title speaks of a unit",
+
+		"All amounts are in satoshis\n" + plain + "\na,$A,700": "",
+		named + "business unit\na,$A,700,Sales":                "",
+		plain + "unit\na,$A,700,Satoshis\nb,$A,700,":           "",
+		plain + "name,USD value\na,$A,700,Bob,0.42":            "",
+		named + "asset\na,$A,700,BTC":                          "",
+		named + "invoiced in\na,$A,700,USD":                    "",
+		"Bitcoin payouts in Europe\n" + plain + "\na,$A,700":   "",
+		"Invoices in USD\n" + named + "\na,$A,700":             "",
 	} {
 		expectRead(t, text, want)
 	}
@@ -171,10 +190,44 @@ func TestStrayQuotesAndSeparatorsLoseNoRowAndMoveNoAmount(t *testing.T) {
 		"id,address,note,amount,ref\na,$A,flat,1200,70000,":                  "row 2: has 6 cells, and the header has 5, so a stray",
 		"5\" pipe,$A,700\nid,address,amount\nb,$A,800":                       "row 1: an address comes before",
 		"id,address,amount,note\na,$A,700,\"1 High St, Bath,\nEngland, UK\"": "",
-		"id,address,note,amount,ref\na,$A,flat,70000\nb,$A,flat,70000,,":     "",
+		"id,address,amount,note,ref\na,$A,70000\nb,$A,70000,flat,,":          "",
+
+		"id,address,note,amount,ref\na,$A,flat,70000":                            "row 2: has 4 cells, and the header has 5, so a stray",
+		"id,address,name,date,amount,ref,note\na,$A,Smith,John,20240117,50000,,": "row 2: has 8 cells",
+		"id,address,name,date,amount,note\na,$A,Smith, John,20240117,50000":      `row 2: "Smith, John" could be one cell or two`,
+		"address,amount,id,note\n$A,700,a,b,":                                    "row 2: has 5 cells",
+		"address,amount,id,note\n$A,600,000,a":                                   "row 2: amount: 600,000 could be",
+		"id,address,amount,note\na,$A,600,000 ":                                  "row 2: amount: 600,000 could be",
+		"id,address,amount,note\na,$A,600,000 sats":                              "row 2: amount: 600,000 sats could be",
+		"id,address,amount,note\na,$A,1500,95,":                                  "row 2: amount: 1500,95 could be",
+		"id,address,amount,note\na,$A,1500,95\nb,$A,700":                         "row 2: amount: 1500,95 could be",
+		"id,address,amount,fee\na,$A,1500,95":                                    "",
+		"id,address,amount,note\na,$A,700,\"\nb,$A\u00a0,800,\"":                 swallowed,
+		"id,address,amount,note\na,$A,700,\"\nb,to follow,800,\"":                swallowed,
+		"a,$A\u00a0,700\nid,address,amount\nb,$A,800":                            "row 1: an address comes before",
+		"a,to follow,700\nid,address,amount\nb,$A,800":                           "row 1: it has a figure in the amount's column",
+		"a,,700\nid,address,amount\nb,$A,800":                                    "row 1: it has a figure in the amount's column",
+		"a,\"two\nlines\",to follow,700\nid,note,address,amount\nb,,$A,800":      "row 1: it has a figure in the amount's column",
+		"Total,,800\nid,address,amount\nb,$A,800":                                "",
 	} {
 		expectRead(t, text, want)
 	}
+}
+
+// cutOff returns a file of this size that stops within its last amount.
+func cutOff(size int) string {
+	rows := withAddresses("id,address,amount\na,$A,1500")
+	return strings.Repeat(" ", size-len(rows)) + rows
+}
+
+func TestAFileThatStopsInARowAtTheEndOfADiskBlockIsRefused(t *testing.T) {
+	expectRead(t, cutOff(4096), "row 2: the file may be cut off")
+	expectRead(t, cutOff(4095)+"\n", "")
+}
+
+func TestAFileThatIsCutOffElsewhereIsRefused(t *testing.T) {
+	knownbug.Expect(t, `want "cut off"`)
+	expectRead(t, cutOff(4000), "cut off")
 }
 
 func FuzzRead(f *testing.F) {

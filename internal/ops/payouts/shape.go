@@ -8,49 +8,111 @@ import (
 	"strings"
 )
 
+// A stray separator or quote leaves sound CSV, with cells that its author never meant. Two things
+// show that a row's cells are in their places: that it is as wide as the header, and its address,
+// which has a checksum.
+
 var (
-	splitAmount = regexp.MustCompile(`^\d{1,3},\d{3}(\.\d+)?$`)
-	// addressLike takes in mistyped addresses too.
-	addressLike = regexp.MustCompile(`^[a-zA-Z0-9]{26,90}$`)
+	splitAmount = regexp.MustCompile(`^\d{1,3},\d{3}(\D|$)`)
+	// addressLike finds an address in text, even a mistyped one.
+	addressLike = regexp.MustCompile(`(?i:\b(?:bc|tb|bcrt)1[a-z\d]{8})|\b[123mn][a-km-zA-HJ-NP-Z1-9]{25,34}\b`)
+	// figure is a cell that may be meant as an amount, whether or not it could be paid.
+	figure = regexp.MustCompile(`^[^\pL\d]*\d[\d.,'’_\pZ]*\pL*[^\pL\d]*$`)
 
 	errSwallowed = errors.New(`a quote (") opens a cell that runs on over the rows below, which would not be paid; remove stray quotes and ditto marks`)
 )
 
-// checkShape refuses a row that is sound CSV, but probably not the cells that its author saw.
+// checkShape refuses a row whose id or amount may not be the cell that its author saw.
 func (h header) checkShape(cells []string) error {
 	width := len(h.names)
 	switch {
 	case slices.ContainsFunc(cells, h.holdsARow):
 		return errSwallowed
-	case len(cells) <= max(h.id, h.address, h.amount), len(cells) > width && !blank(cells[width:]):
+	case len(cells) <= h.last(), len(cells) > width && !blank(cells[width:]):
 		return fmt.Errorf("has %d cells, and the header has %d", len(cells), width)
-	case h.mayBeShifted(cells):
+	case len(cells) != width && !h.anchored():
 		return fmt.Errorf("has %d cells, and the header has %d, so a stray quote or separator may have moved its columns", len(cells), width)
+	case h.separator != ',':
+		return nil
 	}
-	// Unquoted, 600,000 is two cells, and the second may land in a column that is ignored.
-	if next := cells[h.amount+1:]; h.separator == ',' && len(next) > 0 && h.amount+1 != h.id {
-		if joined := cells[h.amount] + "," + next[0]; splitAmount.MatchString(joined) {
-			return fmt.Errorf("amount: %s could be one amount or two cells; move the next column away from it", joined)
-		}
+	// The rest is for a row that has gained a comma and leaves out its empty last cell, and so is as wide as the header.
+	if joined, ok := h.amountWithNext(cells); ok && splitAmount.MatchString(joined) {
+		return fmt.Errorf("amount: %s could be one amount or two cells; move the next column away from it", joined)
+	}
+	if i := h.splitText(cells); i > 0 {
+		return fmt.Errorf("%q could be one cell or two, which would move the columns after it; put it in quotes, or remove the space", cells[i-1]+","+cells[i])
 	}
 	return nil
 }
 
-// holdsARow reports whether a cell has a line break and an address between separators. Whichever
-// columns two stray quotes stand in, the rows that they join put an address between them.
-func (h header) holdsARow(cell string) bool {
-	return strings.Contains(cell, "\n") && strings.ContainsRune(cell, h.separator) && slices.ContainsFunc(splitLoosely(cell), addressLike.MatchString)
+// last is the last of the three columns.
+func (h header) last() int { return max(h.id, h.address, h.amount) }
+
+// anchored reports whether an address in its place shows that the id is in its own, and where the amount begins.
+func (h header) anchored() bool { return h.id < h.address && h.amount <= h.address+1 }
+
+// amountWithNext returns the amount's cell and the next as one, if that begins with a digit too.
+func (h header) amountWithNext(cells []string) (joined string, ok bool) {
+	if h.amount+1 == len(cells) || h.amount+1 == h.address {
+		return "", false
+	}
+	next := strings.TrimSpace(cells[h.amount+1])
+	return strings.TrimSpace(cells[h.amount]) + string(h.separator) + next, next != "" && isDigits(next[:1])
 }
 
-// mayBeShifted reports whether a row of the wrong width could have its id or amount in the wrong
-// place: two quotes joined cells before them, or a separator split one.
-func (h header) mayBeShifted(cells []string) bool {
-	before, width := cells[:max(h.id, h.amount)], len(h.names)
-	if len(cells) < width {
-		return slices.ContainsFunc(before, func(cell string) bool { return strings.ContainsRune(cell, h.separator) })
+// splitText returns the column of a cell that reads like the rest of the one before, as in Smith, John,
+// where the address doesn't rule that out. It returns 0 if there is none.
+func (h header) splitText(cells []string) int {
+	continues := func(cell string) bool { return strings.HasPrefix(cell, " ") && !strings.HasSuffix(cell, " ") }
+	if h.last() == len(cells)-1 || h.padded {
+		return 0
 	}
-	// An address that is in its place shows that all before it are.
-	return len(cells) > width && len(before) > h.address+1 && h.ignores(width-1) && !blank(cells[width-1:])
+	for i := h.address + 2; i <= max(h.id+1, h.amount); i++ {
+		if continues(cells[i]) {
+			return i
+		}
+	}
+	return 0
+}
+
+// holdsARow reports whether a cell has a line break, separators, and what two rows that stray quotes
+// have joined must leave in it: an address, or else an amount among a row's worth of cells.
+func (h header) holdsARow(cell string) bool {
+	if !strings.Contains(cell, "\n") {
+		return false
+	}
+	count := strings.Count(cell, string(h.separator))
+	pieces := strings.FieldsFunc(cell, func(r rune) bool { return r == h.separator || r == '\n' })
+	return count > 0 && addressLike.MatchString(cell) || count >= h.last() && slices.ContainsFunc(pieces, isAmount)
+}
+
+func isAmount(cell string) bool {
+	_, err := ParseAmount(cell)
+	return err == nil && len(strings.TrimSpace(cell)) >= 3 // less is dust
+}
+
+// widths watches a file whose rows are not all as wide as the header. There no row's width says
+// anything, so a figure after an amount may be the rest of it, as in 1500,95.
+type widths struct {
+	uneven, doubtful int // the first row of each kind
+	joined           string
+}
+
+func (w *widths) see(h header, line int, cells []string) {
+	if w.uneven == 0 && len(cells) != len(h.names) {
+		w.uneven = line
+	}
+	if w.doubtful == 0 && h.separator == ',' {
+		if joined, ok := h.amountWithNext(cells); ok {
+			w.doubtful, w.joined = line, joined
+		}
+	}
+}
+
+func (w *widths) report(problems *Problems) {
+	if w.uneven > 0 && w.doubtful > 0 {
+		problems.add(w.doubtful, "amount: %s could be one amount or two cells, since row %d has another number of cells than the header", w.joined, w.uneven)
+	}
 }
 
 func blank(cells []string) bool {

@@ -24,7 +24,7 @@ func TextCell(id string) string {
 		}
 		return found
 	})
-	if !shortNumber.MatchString(id) && (fragileID.MatchString(id) || damagedID.MatchString(id)) {
+	if !shortNumber.MatchString(id) && (fragileID.MatchString(id) || damagedID.MatchString(id) || mayBeValue(strings.ToLower(id))) {
 		return "'" + cell
 	}
 	return cell
@@ -49,7 +49,7 @@ func (s Sheet) Row(cells ...string) {
 			line = append(line, ',')
 		}
 		if strings.ContainsAny(cell, separators+"\" \r\n") {
-			cell = `"` + strings.ReplaceAll(cell, `"`, `""`) + `"`
+			cell = quote(cell)
 		}
 		line = append(line, cell...)
 	}

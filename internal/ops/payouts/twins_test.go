@@ -42,10 +42,13 @@ func TestAnIDThatASpreadsheetChangedIsNotPaidAgainEitherWay(t *testing.T) {
 		{"true", "TRUE"}, {"=1+1", "2"}, {"-1+3", "2"}, {"=1=1", "TRUE"}, {`="abc"`, "abc"}, {"'abc", "abc"},
 		{"2024-1-2", "2024-01-02"}, {"2024-01-02", "1/2/24"}, {"1-2", "2-Jan"}, {"1/2", "2027-01-02"}, {"MARCH1", "1-Mar"},
 		{"2024-03", "Mar-24"}, {"2024-01-02", "45293"}, {"13:30", "01:30:00 PM"}, {"2024-01-02T10:30:00", "2024-01-02 10:30"},
+		{"2024-01-17T10:30:00.123456", "2024-01-17T10:30:00.123"}, {"2024-01-19T10:30:00,123", "2024-01-19T10:30:00.123"}, {"1:2.5", "01:02.50"},
+		{"2024-01-17T24:00:00", "2024-01-18T00:00:00"}, {"10:75:00", "11:15:00"}, {"1042-11-5", "1042-11-05"}, {"Wed 2024-01-17", "2024-01-17"},
+		{"1990-07-08 14:08", "1990-07-08 14:08:00"}, {"15 79/42", "16 7/8"}, {"wahr", "TRUE"}, {"2024-10", "Okt 24"}, {" abc", "abc"}, {"abc   ", "abc"},
 	} {
 		for _, ids := range [][2]string{pair, {pair[1], pair[0]}} {
-			if ids[1] == "abc" {
-				continue // a plain word is looked for only if its cell was marked or padded, as below
+			if _, err := newFakeGroup().pay(t, fileOf(ids[:]...)); err == nil {
+				t.Errorf("%q were both paid from one file", ids)
 			}
 			err := payInTurn(t, fileOf(ids[0]), fileOf("other", ids[1]))
 			if want := fmt.Sprintf("row 3: the id %q may be %q", ids[1], ids[0]); err == nil || !strings.Contains(err.Error(), want) {
@@ -53,9 +56,15 @@ func TestAnIDThatASpreadsheetChangedIsNotPaidAgainEitherWay(t *testing.T) {
 			}
 		}
 	}
-	for id, cell := range map[string]string{"abc ": "abc ", "'abc": "'abc"} {
-		if payInTurn(t, fileOf(id), "id,address,amount\n"+cell+",$A,1000") == nil {
-			t.Errorf("%q was paid again, without its first or last character", id)
+}
+
+func TestAnIDThatLostItsMarkOrPaddingIsFoundAfterALongHistory(t *testing.T) {
+	for _, pair := range [][2]string{{"abc ", "abc"}, {" abc", "abc"}, {"'abc", "abc"}, {"  abc", "  abc"}, {"abc  ", "abc  "}, {"'abc", "'abc"}} {
+		g := newFakeGroup()
+		g.long = true
+		_, first := g.pay(t, fileOf(pair[0]))
+		if _, err := g.pay(t, "id,address,amount\n"+pair[1]+",$A,1000"); first != nil || err == nil || g.sends != 1 {
+			t.Errorf("%q: %v, then %v", pair, first, err)
 		}
 	}
 }
@@ -66,6 +75,7 @@ func TestOnePaymentMayRecurUnderIDsThatDiffer(t *testing.T) {
 		{"1234567890123456781", "1234567890123456782"}, {"123456789012", "123456789013"},
 		{"2024-01", "2024-02"}, {"2024-01-02", "2024-02-01"}, {"1-12", "12-1"}, {"2024-001", "2024-002"}, {"may-001", "jun-001"}, {"=1+1", "=1+2"},
 		{"10:30", "11:30"}, {"10:30:00", "10:31:00"}, {"2024-01-02T10:30:00Z", "2024-01-03T10:30:00Z"}, {"2024-12", "2024-100"}, {"7:1001", "7:1002"},
+		{"2024-01-02T10:30:00.123456", "2024-02-02T10:30:00.654321"}, {"out-9", "out-10"}, {"Wed 2024-01-17", "Thu 2024-01-18"}, {"12-345-678", "1001"},
 	} {
 		if err := payInTurn(t, fileOf(pair[0]), fileOf(pair[1])); err != nil {
 			t.Error(err)
@@ -98,8 +108,9 @@ func TestTwinsInOneFileAreRefused(t *testing.T) {
 	}
 }
 
-func TestIDsWithAWordNeedNoReadingOfTheHistory(t *testing.T) {
+func TestIDsWithAWordNeedNoReadingOfALongHistory(t *testing.T) {
 	g := newFakeGroup()
+	g.long = true
 	if _, err := g.pay(t, "id,address,amount\npayout-001,$A,1000\nmay-001,$A,1000\n550e8400-e29b-41d4-a716-446655440000,$A,1000"); err != nil || g.listed.Load() {
 		t.Errorf("%v; listed: %v", err, g.listed.Load())
 	}
