@@ -143,7 +143,7 @@ func (f *benchFlags) run(ctx context.Context) error {
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	fmt.Printf("results in %s\n\n", o.Out)
+	fmt.Fprintf(stdout, "results in %s\n\n", o.Out)
 	return printVerdict(r)
 }
 
@@ -173,7 +173,7 @@ func benchLog() *slog.Logger {
 }
 
 func printVerdict(r *report.Report) error {
-	if fmt.Print(r.Summary()); !r.Passed {
+	if fmt.Fprint(stdout, r.Summary()); !r.Passed {
 		return errors.New("the run failed")
 	}
 	return nil

@@ -179,7 +179,7 @@ func benchReadyCommand() *cobra.Command {
 				err = bench.AwaitReady(cmd.Context(), bench.Running{Treasuries: d.Treasuries, Requester: key}, patience)
 			}
 			if err == nil {
-				fmt.Printf("%d treasuries are ready\n", len(d.Treasuries))
+				fmt.Fprintf(stdout, "%d treasuries are ready\n", len(d.Treasuries))
 			}
 			return err
 		},
@@ -208,7 +208,7 @@ func benchUsageCommand() *cobra.Command {
 			}
 			r, err := bench.Measure(cmd.Context(), from, duration, role, out)
 			if err == nil {
-				fmt.Print(r.Summary())
+				fmt.Fprint(stdout, r.Summary())
 			}
 			return err
 		},
@@ -235,7 +235,7 @@ func benchMergeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Printf("%d reports, %d treasuries\n\n", r.Hosts, len(r.Treasuries))
+			fmt.Fprintf(stdout, "%d reports, %d treasuries\n\n", r.Hosts, len(r.Treasuries))
 			return printVerdict(r)
 		},
 	}

@@ -112,7 +112,7 @@ func withSession(cmd *cobra.Command, keyFiles []string, work func(ctx context.Co
 			return err
 		}
 		defer s.Close()
-		return work(cmd.Context(), s, args)
+		return work(untilHangup(cmd.Context()), s, args)
 	}
 	return cmd
 }

@@ -36,7 +36,7 @@ func demo(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Starting a ledger and seven signers, any five of which can pay.\n"+
+	fmt.Fprintf(stdout, "Starting a ledger and seven signers, any five of which can pay.\n"+
 		"Then %d withdrawals a second for %v, some sent twice. Halfway, kill -9 of two signers.\n\n", rate, duration)
 	options := bench.Options{Workload: w, Out: dir, Patience: time.Minute, Log: slog.New(slog.DiscardHandler)}
 	r, err := bench.Run(ctx, options, bench.Cluster{LedgerNodes: 1})
@@ -54,7 +54,7 @@ func demo(ctx context.Context) (err error) {
 
 func printDemoOutcome(r *report.Report) {
 	before, after := r.Stretches[0].Confirmed, r.Stretches[1].Confirmed
-	fmt.Printf("\n%d withdrawals were confirmed: %d by seven signers, and %d by the five that were left.\n", before+after, before, after)
-	fmt.Printf("The ledger holds %d payments, exactly one for each. %d repeats and %d conflicting ids paid nothing more.\n",
+	fmt.Fprintf(stdout, "\n%d withdrawals were confirmed: %d by seven signers, and %d by the five that were left.\n", before+after, before, after)
+	fmt.Fprintf(stdout, "The ledger holds %d payments, exactly one for each. %d repeats and %d conflicting ids paid nothing more.\n",
 		r.Audit.Payments, r.Outcomes["confirmed"]-before-after, r.Outcomes["conflict"])
 }

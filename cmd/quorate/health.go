@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -124,7 +123,7 @@ func (r healthReport) versions() string {
 }
 
 func printHealth(s session, reports []healthReport) error {
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	table := tabwriter.NewWriter(stdout, 0, 0, 2, ' ', 0)
 	for _, r := range reports {
 		if !s.json {
 			fmt.Fprintf(table, "%s\t%s\t%s\n", r.Name, printable(r.Phase), printable(strings.Join(r.notes(), "; ")))

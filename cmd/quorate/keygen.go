@@ -54,8 +54,8 @@ func keygenCommand(kind, short, keyFile string, makeCard cardMaker) *cobra.Comma
 			if err := card.Save(cardPath); err != nil {
 				return err
 			}
-			fmt.Printf("%s is secret. Back it up with its passphrase: nobody else has a copy.\n", keyPath)
-			fmt.Printf("%s is public. Send it to whoever assembles the charter.\n", cardPath)
+			fmt.Fprintf(stdout, "%s is secret. Back it up with its passphrase: nobody else has a copy.\n", keyPath)
+			fmt.Fprintf(stdout, "%s is public. Send it to whoever assembles the charter.\n", cardPath)
 			return nil
 		},
 	}

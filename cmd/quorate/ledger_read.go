@@ -85,17 +85,17 @@ func findTransaction(ctx context.Context, f *treasuryFlags, id bitcoin.TxID) (*s
 
 func (tx *shownTransaction) print() {
 	if tx.Confirmed {
-		fmt.Printf("%s: confirmed at position %d\n", tx.TxID, tx.Position)
+		fmt.Fprintf(stdout, "%s: confirmed at position %d\n", tx.TxID, tx.Position)
 	} else {
-		fmt.Printf("%s: in the mempool\n", tx.TxID)
+		fmt.Fprintf(stdout, "%s: in the mempool\n", tx.TxID)
 	}
 	for _, in := range tx.Inputs {
-		fmt.Printf("  spends  %s\n", in)
+		fmt.Fprintf(stdout, "  spends  %s\n", in)
 	}
 	for _, out := range tx.Outputs {
-		fmt.Printf("  pays    %d satoshis to %s\n", out.Amount, out.Address)
+		fmt.Fprintf(stdout, "  pays    %d satoshis to %s\n", out.Amount, out.Address)
 	}
-	fmt.Printf("  fee     %d satoshis\n", tx.Fee)
+	fmt.Fprintf(stdout, "  fee     %d satoshis\n", tx.Fee)
 }
 
 func depositsCommand() *cobra.Command {
@@ -145,6 +145,6 @@ func printDeposit(position uint64, coin bitcoin.Coin, asJSON bool) error {
 	if asJSON {
 		return printJSON(map[string]any{"position": position, "txid": coin.TxID, "index": coin.Index, "amount": coin.Amount})
 	}
-	_, err := fmt.Printf("position %d: %d satoshis in %s:%d\n", position, coin.Amount, coin.TxID, coin.Index)
+	_, err := fmt.Fprintf(stdout, "position %d: %d satoshis in %s:%d\n", position, coin.Amount, coin.TxID, coin.Index)
 	return err
 }

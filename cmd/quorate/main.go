@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,16 +45,22 @@ func execute() int {
 	defer stop()
 	// The first signal asks for a clean stop. Restoring the default lets a second one kill.
 	context.AfterFunc(ctx, stop)
+	// A reader that goes away must not end a command before it has written its files.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 
 	root.Version = describeVersion()
+	root.SetOut(stdout)
 	started := false
 	markStart(root, &started)
 	cmd, err := root.ExecuteContextC(ctx)
 	if sink, ok := cmd.ErrOrStderr().(*logsink.Sink); ok {
 		defer sink.Flush()
 	}
-	if err == nil {
+	if err = cmp.Or(err, stdout.err()); err == nil {
 		return 0
+	}
+	if _, outcome := errors.AsType[exitError](err); !outcome && errors.Is(stdout.err(), syscall.EPIPE) && errors.Is(err, stdout.err()) {
+		return exitFailed // the reader has seen enough, as head has
 	}
 	cmd.PrintErrln("quorate:", err)
 	if !started {
@@ -79,11 +86,27 @@ func serverLog(cmd *cobra.Command) *logsink.Sink {
 	return sink
 }
 
-// markStart makes every command set started when it begins its work. Cobra's own complaints about
-// flags and arguments have no type, and this is what tells them from a command's failure.
+// untilHangup returns a context that also ends when the terminal closes, unless nohup says otherwise.
+// A server has another use for that signal.
+func untilHangup(ctx context.Context) context.Context {
+	if signal.Ignored(syscall.SIGHUP) {
+		return ctx
+	}
+	// The shell and the kernel each send one, so the second must not kill.
+	ctx, _ = signal.NotifyContext(ctx, syscall.SIGHUP)
+	return ctx
+}
+
+// markStart makes every command check its flags, and set started when it begins its work.
+// Cobra's own complaints about flags and arguments have no type, and this is what tells them from a
+// command's failure.
 func markStart(cmd *cobra.Command, started *bool) {
 	if work := cmd.RunE; work != nil {
+		readDecimals(cmd)
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			if err := checkFlags(cmd, os.Args[1:]); err != nil {
+				return err
+			}
 			*started = true
 			return work(cmd, args)
 		}

@@ -68,7 +68,7 @@ func balanceCommand() *cobra.Command {
 				client.Balance
 			}{s.Charter().Address(), b})
 		}
-		_, err = fmt.Printf(`address    %s
+		_, err = fmt.Fprintf(stdout, `address    %s
 balance    %d satoshis
 available  %d satoshis
 pending    %d satoshis
@@ -152,10 +152,13 @@ func eventsCommand() *cobra.Command {
 			if *after = *e.Cursor; !*follow && *after >= now.Cursor {
 				return errCaughtUp
 			}
-			return nil
+			return parent.Err()
 		})
-		if errors.Is(err, errCaughtUp) || parent.Err() != nil {
+		switch {
+		case errors.Is(err, errCaughtUp), *follow && parent.Err() != nil:
 			return nil
+		case parent.Err() != nil:
+			return exitError{fmt.Errorf("stopped before the present; the last whole run of events ended at cursor %d", *after), exitUnknown}
 		}
 		return classify(err)
 	})
@@ -163,14 +166,16 @@ func eventsCommand() *cobra.Command {
 
 func printEvent(s session, e client.Event) (err error) {
 	switch {
+	case s.json && e.Request != nil:
+		return printJSON(map[string]jsonResult{"request": newJSONResult(*e.Request)})
 	case s.json:
 		return printJSON(e)
 	case e.Request != nil:
 		return printResult(s, *e.Request)
 	case e.Deposit != nil:
-		_, err = fmt.Printf("deposit of %d satoshis in %s:%d\n", e.Deposit.Amount, e.Deposit.TxID, e.Deposit.Index)
+		_, err = fmt.Fprintf(stdout, "deposit of %d satoshis in %s:%d\n", e.Deposit.Amount, e.Deposit.TxID, e.Deposit.Index)
 	case e.Cursor != nil:
-		_, err = fmt.Printf("cursor %d\n", *e.Cursor)
+		_, err = fmt.Fprintf(stdout, "cursor %d\n", *e.Cursor)
 	}
 	return err
 }

@@ -131,9 +131,9 @@ func printProved(s session, r client.Result) error {
 	case conflict && s.json:
 		r.Error, r.Refusal = wire.NewError(request.Refusal(client.CodeConflict)), refusal
 	case conflict:
-		fmt.Printf("Conflict for %s, and NOT paid as asked. The id stands for an earlier request: ", r.Requester)
+		fmt.Fprintf(stdout, "Conflict for %s, and NOT paid as asked. The id stands for an earlier request: ", r.Requester)
 	case !s.json:
-		fmt.Printf("Proved for %s: ", r.Requester)
+		fmt.Fprintf(stdout, "Proved for %s: ", r.Requester)
 	}
 	return printResult(s, r)
 }

@@ -76,22 +76,22 @@ func showDue(ctx context.Context, s session) (*review.Due, error) {
 	if s.json {
 		return due, nil
 	}
-	fmt.Printf("  pays %d satoshis, for %d waiting requests\n", due.Amount, due.Requests)
+	fmt.Fprintf(stdout, "  pays %d satoshis, for %d waiting requests\n", due.Amount, due.Requests)
 	printDue(due.Largest)
 	if rest := due.Unnamed(); rest > 0 {
-		fmt.Printf("    %d satoshis for others; see 'quorate list --status received'\n", rest)
+		fmt.Fprintf(stdout, "    %d satoshis for others; see 'quorate list --status received'\n", rest)
 	}
 	if len(due.Returning) > 0 {
-		fmt.Printf("  holds %d satoshis, for %d requests, but will pay these as soon as the funds and the volume limit allow:\n", due.Held, due.HeldRequests)
+		fmt.Fprintf(stdout, "  holds %d satoshis, for %d requests, but will pay these as soon as the funds and the volume limit allow:\n", due.Held, due.HeldRequests)
 		printDue(due.Returning)
 	} else if due.HeldRequests > 0 {
-		fmt.Printf("  does not pay %d satoshis, for %d held requests\n", due.Held, due.HeldRequests)
+		fmt.Fprintf(stdout, "  does not pay %d satoshis, for %d held requests\n", due.Held, due.HeldRequests)
 	}
 	return due, nil
 }
 
 func printDue(requests []client.Result) {
 	for _, r := range requests {
-		fmt.Printf("    %d satoshis to %s, for %s's %q\n", r.Amount, r.Address, r.Requester, r.ID)
+		fmt.Fprintf(stdout, "    %d satoshis to %s, for %s's %q\n", r.Amount, r.Address, r.Requester, r.ID)
 	}
 }

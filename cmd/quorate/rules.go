@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -49,13 +48,13 @@ func rulesShowCommand() *cobra.Command {
 		case *asTOML:
 			text, err := state.Policy.TOML()
 			if err == nil {
-				_, err = os.Stdout.Write(text)
+				_, err = stdout.Write(text)
 			}
 			return err
 		}
-		fmt.Printf("%s\n  %s\n", headline(state), strings.Join(review.Describe(state.Policy), "\n  "))
+		fmt.Fprintf(stdout, "%s\n  %s\n", headline(state), strings.Join(review.Describe(state.Policy), "\n  "))
 		for _, pending := range state.Pending {
-			fmt.Println()
+			fmt.Fprintln(stdout)
 			printChange(state, pending.Change)
 			printApprovals(s, pending)
 		}
@@ -182,9 +181,9 @@ func reportChange(s session, now review.Rules, change charter.Change, due *revie
 		}
 		return printJSON(report)
 	case now.Satisfies(change):
-		fmt.Println("In force.", headline(now))
+		fmt.Fprintln(stdout, "In force.", headline(now))
 	case dryRun:
-		fmt.Println("Dry run: nothing was approved.")
+		fmt.Fprintln(stdout, "Dry run: nothing was approved.")
 	default:
 		printApprovals(s, pending)
 	}
@@ -199,18 +198,18 @@ func headline(s review.Rules) string {
 }
 
 func printChange(now review.Rules, change charter.Change) {
-	fmt.Println(change.Action, review.Digest(change))
+	fmt.Fprintln(stdout, change.Action, review.Digest(change))
 	switch change.Action {
 	case charter.SetPolicy:
-		fmt.Println("  " + strings.Join(review.Diff(now.Policy, change.Policy), "\n  "))
+		fmt.Fprintln(stdout, "  "+strings.Join(review.Diff(now.Policy, change.Policy), "\n  "))
 	case charter.Resume:
 		if now.Successor != "" {
-			fmt.Println("  sends all funds to", now.Successor)
+			fmt.Fprintln(stdout, "  sends all funds to", now.Successor)
 		}
 	case charter.Close:
-		fmt.Println("  admit no request ever again, and never pay those that are held")
+		fmt.Fprintln(stdout, "  admit no request ever again, and never pay those that are held")
 	case charter.Sweep:
-		fmt.Println("  send all funds, now and later, to", change.Successor)
+		fmt.Fprintln(stdout, "  send all funds, now and later, to", change.Successor)
 	}
 }
 
@@ -224,5 +223,5 @@ func printApprovals(s session, p review.Pending) {
 	case charter.Sweep:
 		next = "succession sweep SUCCESSOR_CHARTER"
 	}
-	fmt.Printf("%d of %d approvals: %s. Others add theirs with: quorate %s\n", len(p.ApprovedBy), s.Charter().Needs(p.Action), strings.Join(p.ApprovedBy, ", "), next)
+	fmt.Fprintf(stdout, "%d of %d approvals: %s. Others add theirs with: quorate %s\n", len(p.ApprovedBy), s.Charter().Needs(p.Action), strings.Join(p.ApprovedBy, ", "), next)
 }

@@ -136,15 +136,15 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 		if finish(); err != nil {
 			return err
 		}
-		fmt.Printf("recorded  %d requests\n", disk.Requests())
+		fmt.Fprintf(stdout, "recorded  %d requests\n", disk.Requests())
 		sum, err := work(path, disk, paid)
 		if err != nil {
 			return listObstacles(err, seat.Charter.Network)
 		}
 		printHandover(sum, "unpaid")
-		fmt.Printf("unspent   %d satoshis at the old address\n", paid.Unspent)
+		fmt.Fprintf(stdout, "unspent   %d satoshis at the old address\n", paid.Unspent)
 		if paid.Unspent > 0 {
-			fmt.Println("Those can still pay a request. Move them, and check the file before you resume the successor.")
+			fmt.Fprintln(stdout, "Those can still pay a request. Move them, and check the file before you resume the successor.")
 		}
 		return nil
 	})
@@ -168,13 +168,13 @@ func (f *remainsFlags) readRemains(c *config.Config, seat config.Seat, read func
 func listObstacles(err error, network bitcoin.Network) error {
 	if unexplained, ok := errors.AsType[salvage.Unexplained](err); ok {
 		for _, p := range unexplained {
-			fmt.Printf("no id     %s  %s  %d\n", p.Text(), bitcoin.FormatAddress(network, p.Script), p.Amount)
+			fmt.Fprintf(stdout, "no id     %s  %s  %d\n", p.Text(), bitcoin.FormatAddress(network, p.Script), p.Amount)
 		}
 		return fmt.Errorf("%w; salvage a later data folder, or with the requesters' records in --requests, and name an address that no request paid with --foreign", err)
 	}
 	if contested, ok := errors.AsType[salvage.Contested](err); ok {
 		for _, r := range contested {
-			fmt.Printf("contested %s  %q  %s  %d\n", r.Requester, r.ID, bitcoin.FormatAddress(network, r.Script), r.Amount)
+			fmt.Fprintf(stdout, "contested %s  %q  %s  %d\n", r.Requester, r.ID, bitcoin.FormatAddress(network, r.Script), r.Amount)
 		}
 		return fmt.Errorf("%w; ask their requesters, and give those that were not with --unpaid", err)
 	}

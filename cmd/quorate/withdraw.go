@@ -42,8 +42,11 @@ A file has the columns id, address and amount. All of it is checked before anyth
 	flags.StringVar(&f.via, "via", "", "try once at this `member`'s signer, and have the group bear its answer out")
 	flags.BoolVar(&f.wait, "wait", false, "wait until confirmed, not only acknowledged (the default with --file)")
 	flags.StringVar(&f.file, "file", "", "pay every row of this `CSV` file")
-	flags.StringVar(&f.results, "results", "", "write each row's outcome to this `file` (default: NAME.results.csv beside --file)")
+	flags.StringVar(&f.results, "results", "", "write each row's outcome to this `file` (default: NAME.results.csv beside NAME.csv)")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and say what would be paid, but send nothing")
+	for _, name := range []string{"id", "to", "amount"} {
+		cobra.CheckErr(flags.SetAnnotation(name, checksEmpty, []string{"true"}))
+	}
 	offerReceipts(cmd)
 	cmd.MarkFlagsMutuallyExclusive("file", receiptFlag)
 	cmd.MarkFlagsOneRequired("id", "file")
@@ -125,14 +128,21 @@ func withdrawVia(ctx context.Context, s session, member string, w client.Withdra
 	}
 }
 
-// printResult writes one request as a line for people, or as JSON that always has a txid, and with it a vout.
+// jsonResult always has a txid, and with it a vout.
+type jsonResult struct {
+	client.Result
+	TxID string      `json:"txid"`
+	Vout json.Number `json:"vout,omitempty"`
+}
+
+func newJSONResult(r client.Result) jsonResult {
+	return jsonResult{r, r.TxID, json.Number(payouts.VoutCell(r))}
+}
+
+// printResult writes one request as a line for people, or as JSON.
 func printResult(s session, r client.Result) error {
 	if s.json {
-		return printJSON(struct {
-			client.Result
-			TxID string      `json:"txid"`
-			Vout json.Number `json:"vout,omitempty"`
-		}{r, r.TxID, json.Number(payouts.VoutCell(r))})
+		return printJSON(newJSONResult(r))
 	}
 	line := fmt.Sprintf("%s: %v", r.ID, r.Status)
 	if r.Address != "" {
@@ -147,6 +157,6 @@ func printResult(s session, r client.Result) error {
 	if r.Error != nil {
 		line += ": " + r.Error.Err().Error()
 	}
-	_, err := fmt.Println(line)
+	_, err := fmt.Fprintln(stdout, line)
 	return err
 }

@@ -3,11 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
-	"strings"
+	"regexp"
 
 	"quorate/client"
 	"quorate/internal/ops/payouts"
@@ -23,8 +23,11 @@ type fileSummary struct {
 	Results string `json:"results,omitempty"`
 }
 
+// tableExtension is no part of a file's name. Any other may be all that tells two files apart, as in payouts.jan.
+var tableExtension = regexp.MustCompile(`(?i)\.(?:csv|tsv|txt)$`)
+
 func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.Status) error {
-	results := cmp.Or(f.results, strings.TrimSuffix(f.file, filepath.Ext(f.file))+".results.csv")
+	results := cmp.Or(f.results, tableExtension.ReplaceAllString(f.file, "")+".results.csv")
 	rows, err := readPayouts(s, f.file, results)
 	if err != nil {
 		return err
@@ -35,17 +38,13 @@ func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.
 	}
 	summary := fileSummary{Rows: len(rows), New: plan.New, NewAmount: plan.NewAmount, Ambiguous: plan.Ambiguous, Tally: plan.Tally()}
 	if !s.json {
-		fmt.Printf("%s: %d rows, %d sent before, %d new for %d satoshis\n", f.file, len(rows), len(rows)-plan.New, plan.New, plan.NewAmount)
+		fmt.Fprintf(stdout, "%s: %d rows, %d sent before, %d new for %d satoshis\n", f.file, len(rows), len(rows)-plan.New, plan.New, plan.NewAmount)
 		if plan.Ambiguous > 0 {
-			fmt.Printf("%d of the new rows may have been sent before, under a name that has left the policy.\n", plan.Ambiguous)
+			fmt.Fprintf(stdout, "%d of the new rows may have been sent before, under a name that has left the policy.\n", plan.Ambiguous)
 		}
 	}
 	if f.dryRun {
-		if s.json {
-			return printJSON(summary)
-		}
-		fmt.Println("Dry run: nothing was sent.")
-		return nil
+		return summary.reportDryRun(s.json)
 	}
 	if err := payAndRecord(ctx, s, plan, until, results); err != nil {
 		return err
@@ -80,6 +79,12 @@ func prepare(ctx context.Context, s session, rows []payouts.Row) (*payouts.Plan,
 	show, finish := newProgress("rows and earlier requests checked", -1)
 	defer finish()
 	plan, err := payouts.Prepare(ctx, s, rows, func(read int64) { alive(); show(read) })
+	// Nothing was sent now, but an error must not read as a no for rows that were sent before.
+	if _, unseen := errors.AsType[*client.Error](err); unseen {
+		return nil, exitError{fmt.Errorf("%w\nRows that were sent before may still be paid. Run this again with the same ids, never new ones, and a key that the policy lists", err), exitUnknown}
+	} else if errors.Is(err, payouts.ErrOnTheirWay) {
+		return nil, exitError{err, exitUnknown}
+	}
 	return plan, classify(err)
 }
 
@@ -105,14 +110,32 @@ func payAndRecord(ctx context.Context, s session, plan *payouts.Plan, until clie
 
 func (f fileSummary) report(asJSON bool, until client.Status) error {
 	if !asJSON {
-		fmt.Printf("%d confirmed, %d pending, %d refused, %d unknown. Each row is in %s\n", f.Confirmed, f.Pending, f.Refused, f.Unknown, f.Results)
-	} else if err := printJSON(f); err != nil {
-		return exitError{err, exitUnknown}
+		fmt.Fprintf(stdout, "%d confirmed, %d pending, %d refused, %d unknown. Each row is in %s\n", f.Confirmed, f.Pending, f.Refused, f.Unknown, f.Results)
+	} else {
+		_ = printJSON(f) // stdout keeps the error
 	}
 	switch {
+	case stdout.err() != nil: // a payment must never look like a no
+		return exitError{fmt.Errorf("each row's outcome is in %s, but: %w", f.Results, stdout.err()), exitUnknown}
 	case f.Unknown > 0 || f.Pending > 0 && until == client.Confirmed:
 		return exitError{fmt.Errorf("stopped with %d rows unfinished; run the same file again, which pays nothing twice", f.Unknown+f.Pending), exitUnknown}
-	case f.Refused > 0:
+	}
+	return f.refusals()
+}
+
+func (f fileSummary) reportDryRun(asJSON bool) error {
+	if asJSON {
+		return errors.Join(printJSON(f), f.refusals())
+	}
+	if f.New < f.Rows {
+		fmt.Fprintf(stdout, "Of those sent before, %d are confirmed, %d pending and %d refused.\n", f.Confirmed, f.Pending, f.Refused)
+	}
+	fmt.Fprintln(stdout, "Dry run: nothing was sent.")
+	return f.refusals()
+}
+
+func (f fileSummary) refusals() error {
+	if f.Refused > 0 {
 		return fmt.Errorf("%d of %d rows were refused", f.Refused, f.Rows)
 	}
 	return nil

@@ -2,6 +2,7 @@ package payouts
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -230,6 +231,16 @@ func TestARowThatTheFileCallsSettledIsNotPaid(t *testing.T) {
 		_, err := g.pay(t, text)
 		if (err == nil) != (want == "") || err != nil && (g.sends > 0 || !strings.Contains(err.Error(), want)) {
 			t.Errorf("%q: %v after %d sends, want %q", text, err, g.sends, want)
+		}
+	}
+}
+
+func TestAPauseIsNoAnswerForRowsOnTheirWay(t *testing.T) {
+	for status, want := range map[client.Status]bool{client.Received: true, client.Confirmed: false} {
+		g := newFakeGroup()
+		g.known["a"], g.rules.Paused = client.Result{Status: status, Address: addressA, Amount: 1000}, true
+		if _, err := g.pay(t, "id,address,amount\na,$A,1000\nb,$A,1000\n"); err == nil || errors.Is(err, ErrOnTheirWay) != want {
+			t.Errorf("with a row %v: %v", status, err)
 		}
 	}
 }

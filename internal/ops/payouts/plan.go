@@ -3,6 +3,7 @@ package payouts
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +14,9 @@ import (
 )
 
 const lookupsAtOnce = 4
+
+// ErrOnTheirWay marks the error of a sound file whose new rows must wait, while others are being paid.
+var ErrOnTheirWay = errors.New("rows that were sent before are still on their way; run the same file again, with the same ids")
 
 // Client is the part of [client.Client] that a payout needs. None of these believes one signer.
 type Client interface {
@@ -74,6 +78,9 @@ func Prepare(ctx context.Context, c Client, rows []Row, progress func(read int64
 	}
 	if p.New > 0 {
 		err = p.checkAdmission(ctx)
+	}
+	if _, mend := errors.AsType[*Problems](err); err != nil && !mend && p.Tally().Pending > 0 {
+		err = fmt.Errorf("%w\n%d %w", err, p.Tally().Pending, ErrOnTheirWay)
 	}
 	if err != nil {
 		return nil, err
