@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -113,13 +114,34 @@ func TestWhatIsSignedForATrialIsRefusedInProduction(t *testing.T) {
 				if _, err := fetch[wire.Results](t.Context(), &e, batch.message); err == nil || codeOf(err) != request.CodeBadSignature {
 					t.Errorf("a batch for version %d, under %d: %v", tried, version, err)
 				}
-				if tried < 3 { // a credential has no body, and so no tag; the API's tests have other networks
-					continue
-				}
 				if _, err := fetch[wire.Balance](t.Context(), &e, message{path: "balance"}); err == nil || codeOf(err) != request.CodeBadCredential {
 					t.Errorf("a credential for version %d, under %d: %v", tried, version, err)
 				}
 			}
 		})
 	}
+}
+
+// Signers of 0.3.0 read only Authorization, and take only the address there under such a charter.
+func TestACredentialNamesAnEarlyCharterAndStillSuitsEarlierSigners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		under := func(depth uint64) *world {
+			return (&world{T: t}).beside(apitest.New(1, func(c *charter.Charter) { c.Network, c.PlanVersion, c.Depth = bitcoin.Testnet, 2, depth }))
+		}
+		trial, production := under(100), under(200)
+		e := *trial.connect(Config{Key: trial.group.Secrets.Requester}).signers[0]
+		_, err := fetch[wire.Balance](t.Context(), &e, message{path: "balance"})
+		trial.must(err)
+		serve := production.handler
+		production.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if old, _ := wire.ParseCredential(r.Header.Get("Authorization")); !old.Verify(trial.group.Charter().Address()) {
+				t.Error("Authorization is not for the address")
+			}
+			serve.ServeHTTP(w, r)
+		})
+		e.transport = wireTo{production, 0}
+		if _, err := fetch[wire.Balance](t.Context(), &e, message{path: "balance"}); err == nil || codeOf(err) != request.CodeBadCredential {
+			t.Errorf("the trial's credential, in production: %v", err)
+		}
+	})
 }

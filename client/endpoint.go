@@ -95,7 +95,7 @@ func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
 	if m.header != nil {
 		r.Header = m.header.Clone()
 	} else {
-		r.Header.Set("Authorization", e.credential.header())
+		e.credential.addTo(r.Header)
 		r.Header.Set(wire.HeaderItemErrors, wire.WithItemErrors)
 	}
 	r.Header.Set("Content-Type", "application/json")
@@ -208,15 +208,21 @@ type credential struct {
 
 	mu      sync.Mutex
 	value   string
+	named   string // with the fingerprint, if value has only the address, as earlier signers need
 	renewal time.Time
 }
 
-func (c *credential) header() string {
+func (c *credential) addTo(h http.Header) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if now := time.Now().Round(0); now.After(c.renewal) { // by the wall clock, which signers use
 		c.value = wire.NewCredential(c.key, c.charter.Audience(), now.Add(wire.MaxLifetime/2)).Header()
+		if !c.charter.Bound() {
+			c.named = wire.NewCredential(c.key, c.charter.ReadAudience(), now.Add(wire.MaxLifetime/2)).Header()
+		}
 		c.renewal = now.Add(wire.MaxLifetime / 4)
 	}
-	return c.value
+	if h.Set("Authorization", c.value); c.named != "" {
+		h.Set(wire.HeaderCredential, c.named)
+	}
 }

@@ -36,6 +36,7 @@ type cluster struct {
 	down     map[int]bool
 	receipts int               // that were kept
 	txids    map[string]string // by id: what any signer said
+	refused  map[string]bool   // the ids that ask for too much
 
 	stop    context.CancelFunc
 	load    sync.WaitGroup
@@ -49,7 +50,7 @@ func start(t *testing.T, s setup) *cluster {
 	t.Cleanup(cancel)
 	c := &cluster{
 		setup: s, t: t, ctx: ctx, dir: filepath.Join(t.TempDir(), "cluster"), program: filepath.Join(t.TempDir(), "quorate"),
-		upgraded: map[int]bool{}, down: map[int]bool{}, txids: map[string]string{},
+		upgraded: map[int]bool{}, down: map[int]bool{}, txids: map[string]string{}, refused: map[string]bool{},
 		files: make([]int, len(s.clients)), amounts: map[string]int64{},
 	}
 	c.found()
@@ -192,12 +193,15 @@ func (c *cluster) finish() {
 	c.must(c.WaitReady(c.ctx))
 	results := c.noteTemplates()
 	for _, r := range results {
+		if c.refused[r.ID] && r.Status == client.Refused {
+			continue
+		}
 		if r.Status != client.Confirmed || r.Amount != c.amounts[r.ID] {
 			c.t.Errorf("%+v, for a request of %d", r, c.amounts[r.ID])
 		}
 	}
-	if len(results) != len(c.amounts) {
-		c.t.Errorf("the group has %d requests, and the files %d", len(results), len(c.amounts))
+	if sent := len(c.amounts) + len(c.refused); len(results) != sent {
+		c.t.Errorf("the group has %d requests of %d", len(results), sent)
 	}
 	_, err := c.run(present, "audit")
 	c.must(err)

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"quorate/internal/core/treasury"
 )
 
 // Release 0.1.0 renames the requester, pays, and names it back. No release's command line may then call
@@ -47,7 +49,7 @@ func TestWhat010PaidUnderARetiredNameIsNeverUnknown(t *testing.T) {
 	c.kill(0, 1, 2, 3, 4, 5, 6)
 	c.upgrade(0, 1, 2, 3, 4, 5, 6)
 	c.must(c.WaitReady(c.ctx))
-	c.awaitPlanVersion(3)
+	c.awaitPlanVersion(treasury.Version)
 
 	for id, program := range programs {
 		_, err := c.run(program, "status", id)

@@ -26,6 +26,7 @@ type release struct {
 var (
 	v010 = &release{commit: "d9c197f"}
 	v020 = &release{commit: "bf87e32"}
+	v030 = &release{commit: "36f56d3"}
 )
 
 func (r *release) program(t *testing.T) string {

@@ -28,24 +28,30 @@ class Requester:
         self._audience = charter.audience(treasury) if charter else treasury
         self._tag = charter.tag() if charter else b""
         self._key, self._public = key, key.public_key().public_bytes_raw().hex()
-        self._credential = 0, ""
+        self._credentials: tuple[int, dict[str, str]] = 0, {}
+        # Under an early charter, signers of 0.3.0 take only the address, and later ones need more.
+        self._read_audiences = {"Authorization": self._audience}
+        if charter and self._tag:
+            self._read_audiences["Quorate-Credential"] = f"{treasury}/{charter.fingerprint.hex()}"
 
     def read(self, path: str, body: bytes | None = None) -> Message:
         now = int(time.time())
-        if abs(now - self._credential[0]) > _CREDENTIAL_USE:
-            expires = str(now + _CREDENTIAL_LIFE)
-            signature = self._sign("read", expires.encode()).hex()
-            self._credential = now, f"Bearer {self._public}.{expires}.{signature}"
-        return Message(path, {"Authorization": self._credential[1]}, body)
+        if abs(now - self._credentials[0]) > _CREDENTIAL_USE:
+            expires, headers = str(now + _CREDENTIAL_LIFE), {}
+            for header, audience in self._read_audiences.items():
+                signature = self._sign("read", audience, expires.encode()).hex()
+                headers[header] = f"Bearer {self._public}.{expires}.{signature}"
+            self._credentials = now, headers
+        return Message(path, dict(self._credentials[1]), body)
 
     def batch(self, items: Iterable[str], withdrawn: Callable[[], bool]) -> tuple[Message, bytes]:
         """Returns a batch of withdrawals that are in JSON, and its signature. The salt makes it one
         that no earlier epoch can have ordered."""
         salt = secrets.token_bytes(64).translate(_WHITE_SPACE)
         body = ('{"withdrawals":[' + ",".join(items) + "]}").encode() + salt + self._tag
-        signature = self._sign("withdrawals", body)
+        signature = self._sign("withdrawals", self._audience, body)
         headers = {"Quorate-Key": self._public, "Quorate-Signature": signature.hex()}
         return Message("withdrawals?receipts=true", headers, body, withdrawn), signature
 
-    def _sign(self, purpose: str, text: bytes) -> bytes:
-        return self._key.sign(f"quorate {purpose} v1\n{self._audience}\n".encode() + text)
+    def _sign(self, purpose: str, audience: str, text: bytes) -> bytes:
+        return self._key.sign(f"quorate {purpose} v1\n{audience}\n".encode() + text)

@@ -78,9 +78,24 @@ func (r *Replica) Submit(now time.Time, b *request.Batch, done func([]request.An
 		}
 		done(c.answers, err)
 	}
-	if !r.answerRepeats(now, c) {
+	if !r.answerRepeats(now, c) && r.screen(now, c) {
 		r.admit(now, c)
 	}
+}
+
+// screen ends a call whose batch an older version of the plan could pay again, and reports whether it goes on.
+func (r *Replica) screen(now time.Time, c *call) bool {
+	t := r.OrderedState(now)
+	if t == nil {
+		return true // it takes no batch
+	}
+	switch why, err := t.Screen(c.batch); {
+	case err != nil:
+		c.finish(r.ReadFailed(err))
+	case why != nil:
+		c.finish(why)
+	}
+	return !c.finished()
 }
 
 // Approve orders an approval whose signature the caller has checked.

@@ -31,7 +31,8 @@ const (
 )
 
 // CodeAmbiguous answers a read of an id that a retired name used, which may or may not have been the
-// reader. It is not final: the reader sends the same withdrawal again, and that settles it.
+// reader. It is not final: the reader sends the same withdrawal again. That settles it, or else gets this
+// code too, which records nothing.
 const CodeAmbiguous Code = "ambiguous"
 
 // These refuse a call or an item as it was written. Nothing is recorded, and no id is used up.

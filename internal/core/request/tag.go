@@ -19,6 +19,11 @@ const (
 var ErrOtherCharter = Errorf(CodeBadSignature, "signature",
 	"the batch was signed for another charter with this address; compare the client's charter with the group's")
 
+// ErrNoTag is the answer to a batch that needs a tag, and has none.
+var ErrNoTag = Errorf(CodeBadSignature, "signature",
+	"the batch names no charter, so it may be meant for another group with this address; "+
+		"upgrade a client of 0.2.0 or earlier and give it the charter, or end the body with the charter's tag")
+
 // AppendTag ends a body with the tag of the charter that has this fingerprint.
 func AppendTag(body []byte, fingerprint [32]byte) []byte {
 	body = append(body, tagStart...)
@@ -32,9 +37,11 @@ func AppendTag(body []byte, fingerprint [32]byte) []byte {
 func (b *Batch) NamesAnother(fingerprint [32]byte) bool {
 	tag := b.Body[max(0, len(b.Body)-tagSize):]
 	bits, started := bytes.CutPrefix(tag, []byte(tagStart))
-	if !started || len(bits) != tagBits || len(bytes.Trim(bits, " \t")) > 0 {
-		return false
-	}
+	return started && len(bits) == tagBits && len(bytes.Trim(bits, " \t")) == 0 && !b.Names(fingerprint)
+}
+
+// Names reports whether the body ends in the tag of this charter.
+func (b *Batch) Names(fingerprint [32]byte) bool {
 	var own [tagSize]byte
-	return !bytes.Equal(tag, AppendTag(own[:0], fingerprint))
+	return bytes.HasSuffix(b.Body, AppendTag(own[:0], fingerprint))
 }

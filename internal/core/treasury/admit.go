@@ -27,6 +27,7 @@ type look struct {
 	Input
 	batch *request.Batch
 	past  rules.Past
+	open  map[string]*request.Error // the ids that it has left open so far
 
 	taken          bool // see [Treasury.doubt]; the next two are set
 	ledger, clocks bool // the treasury knows these as of after the batch was first seen
@@ -84,10 +85,13 @@ func (t *Treasury) admitBatch(l *look) (answers []request.Answer) {
 }
 
 // sender returns the requester whose batch it is, or why the batch is passed over. Signers turn away one
-// for another charter when it arrives, but a faulty one may put it in a block.
+// that is not for this charter when it arrives, but a faulty one may put it in a block.
 func (t *Treasury) sender(b *request.Batch) (string, *request.Error) {
 	if t.gate.version >= 3 && b.NamesAnother(t.charter.Fingerprint()) {
 		return "", request.ErrOtherCharter
+	}
+	if t.gate.version >= 4 && t.charter.NeedsTag() && !b.Names(t.charter.Fingerprint()) {
+		return "", request.ErrNoTag
 	}
 	name, known := t.rules.Policy().Requester(b.Key[:])
 	if !known {
@@ -116,11 +120,7 @@ func (t *Treasury) answer(a *request.Answer, l *look, hash uint64, requester int
 	case t.rules.Paused() && t.gate.version >= 2:
 		a.Err = errPaused
 	default:
-		refusal := t.refuses(w)
-		a.Err = t.doubt(l, refusal, w)
-		if a.Err == nil {
-			t.record(hash, requester, l.batch.Key, w, refusal)
-		}
+		a.Err = t.decide(l, hash, requester, w)
 		if a.Err == nil && l.Answer {
 			r = t.records.get(t.records.count)
 		}
@@ -128,6 +128,29 @@ func (t *Treasury) answer(a *request.Answer, l *look, hash uint64, requester int
 	if l.Answer && a.Err == nil {
 		a.Record = t.describe(r, w.ID)
 	}
+}
+
+// decide records a new id, or returns why it is left open.
+func (t *Treasury) decide(l *look, hash uint64, requester int, w *request.Withdrawal) *request.Error {
+	if why := l.open[w.ID]; why != nil { // of one id twice in a batch, the first stands
+		return why
+	}
+	var refusal request.Code
+	why := t.guardRetry(requester, w)
+	if why == nil {
+		refusal = t.refuses(w)
+		why = t.doubt(l, refusal, w)
+	}
+	switch {
+	case why == nil:
+		t.record(hash, requester, l.batch.Key, w, refusal)
+	case t.gate.version < 4:
+	case l.open == nil:
+		l.open = map[string]*request.Error{w.ID: why}
+	default:
+		l.open[w.ID] = why
+	}
+	return why
 }
 
 // refuses returns why a new request can't be admitted, or "" if it can.

@@ -53,3 +53,18 @@ func TestWhichSignaturesABlockMayHold(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrderedBatchThatNamesNoCharterIsPassedOver(t *testing.T) {
+	for version := 3; version <= treasury.Version; version++ {
+		w := oldWorld(func(c *charter.Charter) { c.Network = bitcoin.Testnet })
+		upgradeTo(w, version)
+		for id, body := range map[string][]byte{"own": request.AppendTag([]byte("{}"), w.Group.Charter.Fingerprint()), "untagged": []byte("{}")} {
+			w.Withdraw(id, 5000)
+			in := w.Next()
+			in[0].Payload.Batches[0].Body = body
+			if a := w.Run(in).Answers[0][0]; (code(a) == request.CodeBadSignature) != (id == "untagged" && version >= 4) {
+				t.Errorf("version %d, %s: %+v", version, id, a)
+			}
+		}
+	}
+}

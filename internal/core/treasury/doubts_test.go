@@ -128,3 +128,16 @@ func TestAFloodWithoutFundsGetsFinalAnswers(t *testing.T) {
 		t.Errorf("the sightings take %d bytes", size)
 	}
 }
+
+func TestOfOneIDTwiceInABatchTheFirstStands(t *testing.T) {
+	w := poorWorld()
+	var answers []request.Answer
+	for len(answers) == 0 || slices.ContainsFunc(answers, undecided) {
+		w.Withdraw("a", 1e12)
+		w.Withdraw("a", 1000)
+		answers = w.Step().Answers[0]
+	}
+	if answers[0].Refusal != request.CodeInsufficientFunds || answers[0].Conflict || !answers[1].Conflict {
+		t.Errorf("%+v", answers)
+	}
+}

@@ -12,12 +12,10 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-const rules3File = "testdata/rules3.golden"
+// Until a release has rules 4, they may change on purpose. Take the flag away at that release.
+var update = flag.Bool("update", false, "rewrite testdata/rules4.golden")
 
-// Until a release has rules 3, they may change on purpose. Take the flag away at that release.
-var update = flag.Bool("update", false, "rewrite "+rules3File)
-
-// saga3 goes through a group's life and into its successor's, and counts what only rules 3 do.
+// saga3 goes through a group's life and into its successor's, and counts what only rules 3 and later do.
 type saga3 struct {
 	*saga
 	t      *testing.T
@@ -78,7 +76,7 @@ func (s *saga3) steal() {
 	setPolicy(s.World, func(p *charter.Policy) { was.Requesters = p.Requesters; *p = was })
 }
 
-func (s *saga3) live(seed int) {
+func (s *saga3) live(seed, version int) {
 	listKey(s.World, "retired", requester)
 	for range 100 {
 		s.request()
@@ -90,7 +88,7 @@ func (s *saga3) live(seed int) {
 		s.request()
 		s.Step()
 	}
-	upgrade(s.World)
+	upgradeTo(s.World, version)
 	setPolicy(s.World, func(p *charter.Policy) {
 		p.ShareUpTo, p.ShareWait = seed/2*20, time.Duration(seed/2)*40*time.Millisecond
 	})
@@ -120,20 +118,31 @@ func (s *saga3) live(seed int) {
 }
 
 // If this fails, signers would derive or store different things from one order. See [treasury.Version].
-func TestRules3DeriveAndStoreWhatTheyAlwaysDid(t *testing.T) {
-	got := ""
+func TestRules3DeriveAndStoreWhatTheThirdReleaseDid(t *testing.T) {
+	if got, want := liveSagas(t, 3), string(must(os.ReadFile("testdata/rules3.golden"))); got != want {
+		t.Errorf("got\n%swant\n%s", got, want)
+	}
+}
+
+func TestRules4DeriveAndStoreWhatTheyAlwaysDid(t *testing.T) {
+	const file = "testdata/rules4.golden"
+	got := liveSagas(t, 4)
+	if *update {
+		check(os.WriteFile(file, []byte(got), 0o600))
+	}
+	if want := string(must(os.ReadFile(file))); got != want {
+		t.Errorf("got\n%swant\n%sIf rules 4 were meant to change, run: go test ./internal/core/treasury -run Rules4Derive -update", got, want)
+	}
+}
+
+func liveSagas(t *testing.T, version int) (report string) {
 	for seed := range 4 {
 		s := saga3{saga: newSaga(uint64(seed)), t: t}
-		s.live(seed)
-		got += fmt.Sprintf("saga %d\n%s", seed, &s.report)
+		s.live(seed, version)
+		report += fmt.Sprintf("saga %d\n%s", seed, &s.report)
 		if c := s.counts; min(c.Held, c.Released, c.Claimed, c.Closed, c.Sweeps, c.Inherited) == 0 {
 			t.Errorf("saga %d leaves a rule out: %+v", seed, c)
 		}
 	}
-	if *update {
-		check(os.WriteFile(rules3File, []byte(got), 0o600))
-	}
-	if want := string(must(os.ReadFile(rules3File))); got != want {
-		t.Errorf("got\n%swant\n%sIf rules 3 were meant to change, run: go test ./internal/core/treasury -run Rules3Derive -update", got, want)
-	}
+	return report
 }

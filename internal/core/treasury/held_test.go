@@ -240,3 +240,29 @@ func BenchmarkHoldingAFullBacklog(b *testing.B) {
 		b.ReportMetric(float64(w.Summary().HeldRequests), "requests")
 	}
 }
+
+// The votes may come in the blocks of the two signers that have yet to upgrade.
+func TestAResumeUnderRules2PaysNoRemovedKeyOnceAQuorumIsUpgraded(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		w := robbedWorld(2)
+		decide(w, charter.Pause)
+		if removed {
+			listKeys(w, spare)
+		}
+		vote := charter.Approval{Change: charter.Change{Action: charter.Resume, Version: w.Rules().Version}, Expires: w.Time().Add(time.Hour)}
+		early := vote
+		early.Change.Version++
+		if w.Withholds(&vote) != removed || w.Wants(&vote) == removed || w.Wants(&early) {
+			t.Errorf("removed %v: a signer withholds the vote: %v", removed, w.Withholds(&vote))
+		}
+		for vote.Member = 0; vote.Member < 5; vote.Member++ {
+			w.Approve(new(vote))
+		}
+		for range 1000 {
+			awaitOlder(w, 2)
+		}
+		if s := w.Summary(); w.Rules().Paused || (s.HeldRequests == 1) != removed || (s.Totals.Paid == 0) != removed || (s.Version == 4) != removed {
+			t.Errorf("removed %v: %+v", removed, s)
+		}
+	}
+}

@@ -321,6 +321,10 @@ func (t *Treasury) Policy() *charter.Policy { return t.rules.Policy() }
 
 // Wants reports whether ordering an approval could change anything. It could not if the approval is
 // for an earlier version, has expired, is pointless, renames a key or is counted already.
+// Before rules 3, a vote to resume is wanted only once [Treasury.Withholds] can judge it, and lets it pass.
 func (t *Treasury) Wants(a *charter.Approval) bool {
+	if t.gate.version < 3 && a.Change.Action == charter.Resume && (a.Change.Version > t.rules.Version() || t.Withholds(a)) {
+		return false
+	}
 	return t.mayApprove(a) && t.rules.Wants(a, t.market.now)
 }

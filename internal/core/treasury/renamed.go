@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/rules"
 )
 
@@ -17,6 +18,9 @@ import (
 //
 // Only an address and an amount can settle the second case. A submission brings those. A read doesn't,
 // so it says that the id is ambiguous.
+//
+// What seems another's may still be the key's, since rules 1 could move a key without a trace. So from rules 4
+// on, a withdrawal that is the same as any request of theirs is neither paid nor called paid: a person decides.
 
 const ambiguity = "release 0.1.0 recorded this id under a name that has left the policy, which may have been yours; " +
 	"never pay it under a new id, but send the same withdrawal again"
@@ -57,9 +61,63 @@ func (t *Treasury) findRenamed(past *rules.Past, w *request.Withdrawal) (record,
 	return possible[i], true
 }
 
+// errMayBePaid returns an error if rules 1 recorded the very same withdrawal under another name.
+func (t *Treasury) errMayBePaid(requester int, w *request.Withdrawal) *request.Error {
+	names, last := t.rules.OldNames()
+	for name := range names {
+		if name == requester {
+			continue
+		}
+		r, found := t.find(hashID(name, w.ID), name, w.ID)
+		switch {
+		case !found || r.number > last || !r.asks(w):
+		case t.gate.version < 3:
+			return errAmbiguousForNow
+		default:
+			return request.Errorf(request.CodeAmbiguous, "id", "release 0.1.0 recorded %q with this address and amount as request %d, under "+
+				"another name that may have been yours, so it is not paid again; have an operator read that request, "+
+				"and use a new id only if it was another's", w.ID, r.number)
+		}
+	}
+	return nil
+}
+
+// guardRetry returns why a withdrawal that seems new is left open, or nil.
+func (t *Treasury) guardRetry(requester int, w *request.Withdrawal) *request.Error {
+	if t.gate.version < 2 || t.gate.version < 4 && !t.gate.mayOverrule(t.charter) {
+		return nil
+	}
+	why := t.errMayBePaid(requester, w)
+	if why != nil && t.gate.version < 4 {
+		t.gate.overrule()
+	}
+	return why
+}
+
+// Screen returns why a signer must keep a batch out of the order, or nil: the rules in force are older
+// than 4, and could pay one of its ids again.
+func (t *Treasury) Screen(b *request.Batch) (why *request.Error, err error) {
+	defer paged.Catch(&err)
+	name, listed := t.rules.Policy().Requester(b.Key[:])
+	if names, _ := t.rules.OldNames(); t.gate.agreed >= 4 || names == 0 || !listed {
+		return nil, nil
+	}
+	requester, _ := t.rules.Number(name)
+	past := t.rules.Past(requester, &b.Key)
+	for i := 0; i < len(b.Items) && why == nil; i++ {
+		w := &b.Items[i]
+		_, known := t.find(hashID(requester, w.ID), requester, w.ID)
+		_, renamed, possible := t.searchPast(&past, w.ID)
+		if w.Invalid == nil && !known && !renamed && !slices.ContainsFunc(possible, func(r record) bool { return r.asks(w) }) {
+			why = t.errMayBePaid(requester, w)
+		}
+	}
+	return why, nil
+}
+
 // lookUpRenamed is [Treasury.Lookup] for an id that has no record under the requester's name.
 func (t *Treasury) lookUpRenamed(requester int, id string) request.Record {
-	own, found, possible := t.searchPast(new(t.rules.LatestPast(requester)), id)
+	own, found, possible := t.searchPast(new(t.rules.WidestPast(requester)), id)
 	if found {
 		return t.describe(own, id)
 	}

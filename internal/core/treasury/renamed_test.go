@@ -8,6 +8,9 @@ import (
 
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
 )
 
 func TestAKeyThatRules1RenamedPaysNothingAgain(t *testing.T) {
@@ -48,18 +51,72 @@ func TestAKeyThatRules1RenamedAndNamedBackPaysNothingAgain(t *testing.T) {
 	}
 }
 
-func TestANameFirstListedAfterTheUpgradeHasNoPast(t *testing.T) {
+// The newcomer may be a stranger, or have the key that rules 1 listed as payroll. Nothing tells which.
+func TestANewNameIsNeitherPaidNorToldPaidWhatARetiredOneWas(t *testing.T) {
 	w := oldWorld()
+	listKey(w, "payroll", "third")
 	answer(w, "invoice", 5000)
 	listKey(w, "successor", "second")
 	upgrade(w)
 	listKey(w, "newcomer", "third")
-	if found := must(w.Lookup("newcomer", "invoice")); found.Status != request.Unknown || found.Ambiguous != nil {
+	if found := must(w.Lookup("newcomer", "invoice")); found.Status != request.Unknown || found.Ambiguous == nil {
 		t.Errorf("the newcomer's look-up: %+v", found)
 	}
-	a := answer(w, "invoice", 5000)
-	if w.Settle(1000); a.Retry || a.Requester != "newcomer" || w.Summary().Totals.Paid != 10_000 {
-		t.Errorf("%d was paid, and the newcomer got %+v", w.Summary().Totals.Paid, a)
+	w.Withdraw("invoice", 5000)
+	w.Withdraw("invoice", 7000)
+	for _, a := range w.Step().Answers[0] {
+		if code(a) != request.CodeAmbiguous || a.Err.Final() || w.Requests() != 1 {
+			t.Errorf("with %d requests, the newcomer got %+v", w.Requests(), a)
+		}
+	}
+	a := answer(w, "invoice", 6000)
+	if w.Settle(1000); a.Retry || a.Requester != "newcomer" || w.Summary().Totals.Paid != 11_000 {
+		t.Errorf("%d was paid, and another payment under the id got %+v", w.Summary().Totals.Paid, a)
+	}
+}
+
+func TestAKeyThatRules1MovedBetweenListedNamesPaysNothingAgain(t *testing.T) {
+	w := oldWorld()
+	list := func(a, b string) {
+		setPolicy(w, func(p *charter.Policy) {
+			p.Requesters = keysOf("moved", "other")
+			p.Requesters[0].Name, p.Requesters[1].Name = a, b
+		})
+	}
+	list("a", "b")
+	w.Group.Requester = chartertest.Key("moved")
+	answer(w, "invoice", 5000)
+	list("b", "a")
+	upgrade(w)
+	if a := answer(w, "invoice", 5000); code(a) != request.CodeAmbiguous || w.Requests() != 1 {
+		t.Errorf("with %d requests, the retry got %+v", w.Requests(), a)
+	}
+}
+
+// Member 6 has an older program, and has put the retry in its block.
+func TestNoRetryIsPaidWhileAQuorumWaitsForAnOlderProgram(t *testing.T) {
+	for version, name := range map[int]string{2: requester, 3: "newcomer"} {
+		w := oldWorld()
+		label := map[int]string{2: requester, 3: "third"}[version]
+		listKey(w, "interim", label)
+		answer(w, "invoice", 5000)
+		listKey(w, requester, requester)
+		upgradeTo(w, version)
+		listKey(w, name, label)
+		batch := func(id string) *request.Batch {
+			return &request.Batch{Key: [32]byte(w.Group.Requester[32:]), Items: []request.Withdrawal{{ID: id, Script: treasurytest.Payee, Amount: 5000}}}
+		}
+		if retry, other := must(w.Screen(batch("invoice"))), must(w.Screen(batch("other"))); retry == nil || retry.Final() || other != nil {
+			t.Errorf("rules %d: a signer says %v to the retry, and %v to another id", version, retry, other)
+		}
+		w.Withdraw("other", 5000)
+		if awaitOlder(w, version); w.Requests() != 2 || w.NextVersion() != version {
+			t.Fatalf("rules %d: another id leaves %d requests, and rules %d next", version, w.Requests(), w.NextVersion())
+		}
+		w.Withdraw("invoice", 5000)
+		if a := awaitOlder(w, version).Answers[0][0]; code(a) != request.CodeAmbiguous || w.Requests() != 2 || w.NextVersion() != 4 {
+			t.Errorf("rules %d: %+v leaves %d requests, and rules %d next", version, a, w.Requests(), w.NextVersion())
+		}
 	}
 }
 

@@ -50,7 +50,7 @@ func succeed(t *testing.T, w *treasurytest.World, threshold int, edits ...func(*
 	t.Helper()
 	file, predecessor := closeAndExport(t, w)
 	next := treasurytest.Successor(memstore.New().State, treasurytest.Coins(10, 1e8), bytes.NewReader(file), append(edits, func(c *charter.Charter) {
-		c.Threshold, c.Predecessor = threshold, predecessor
+		c.Threshold, c.Predecessor, c.PlanVersion = threshold, predecessor, w.Speaks
 	})...)
 	if a := answer(next, "too early", 5000); code(a) != request.CodePaused {
 		t.Fatalf("before the successor is resumed: %+v", a)

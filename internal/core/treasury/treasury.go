@@ -83,12 +83,13 @@ type Treasury struct {
 	events  eventLog
 	totals  Totals
 
-	foreseen   foreseen
-	scratch    struct{ taken, open []record } // room for a pass
-	transcript []byte                         // what the present epoch adds to the hash chain
-	lastFound  uint64                         // the request that the last search for an id found, or 0
-	dirty      bool                           // an epoch was applied since the last flush
-	failed     error                          // a disk error left an epoch half applied
+	foreseen    foreseen
+	resumeCheck resumeCheck
+	scratch     struct{ taken, open []record } // room for a pass
+	transcript  []byte                         // what the present epoch adds to the hash chain
+	lastFound   uint64                         // the request that the last search for an id found, or 0
+	dirty       bool                           // an epoch was applied since the last flush
+	failed      error                          // a disk error left an epoch half applied
 }
 
 // Apply runs an epoch. Epochs rise from 1, and every signer must apply the same ones.
@@ -133,6 +134,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 				digest := a.Change.Digest()
 				t.transcript = append(append(t.transcript, noteChange), digest[:]...)
 				t.holdUnlisted()
+				t.guardResume(a.Change.Action)
 			}
 		}
 	}

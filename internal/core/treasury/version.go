@@ -16,7 +16,7 @@ import (
 // rules change only at an epoch that the order names, from those that the charter names on.
 // To change what an epoch derives: raise Version, keep the old behaviour under the old number, set
 // up new state in [Treasury.adoptRules], and record the new rules' golden history.
-const Version = 3
+const Version = 4
 
 const (
 	maxVersion = charter.MaxPlanVersion
@@ -85,11 +85,21 @@ func (g *gate) agree(c *charter.Charter, epoch uint64, now int64) {
 	if !g.held || g.since > now {
 		g.since = now
 	}
-	g.held = int(known) > g.version && awaited && now-g.since < maxHold.Milliseconds()
+	g.held = int(known) > g.version && !g.overruled() && awaited && now-g.since < maxHold.Milliseconds()
 	if !g.held {
 		g.agreed, g.since = max(g.version, int(known)), 0
 	}
 }
+
+// mayOverrule reports whether a quorum knows rules 4, and only waits for members with older programs.
+// An epoch that would then pay an id twice, or pay a removed key's request, does not, and ends the wait.
+// Those members derive another outcome. They are too few to commit it, even with the liars.
+func (g *gate) mayOverrule(c *charter.Charter) bool {
+	return g.version < 4 && charter.NthHighest(g.speaks, c.Quorum()) >= 4
+}
+
+func (g *gate) overrule()       { g.agreed = 4 }
+func (g *gate) overruled() bool { return g.agreed > g.version }
 
 // check fails if the next epoch's rules are unknown.
 func (g *gate) check() error {

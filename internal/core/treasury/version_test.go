@@ -20,8 +20,10 @@ func oldWorld(edits ...func(*charter.Charter)) *treasurytest.World {
 	return treasurytest.Founded(memstore.New().State, treasurytest.Coins(10, 1e8), edits...)
 }
 
-func upgrade(w *treasurytest.World) {
-	w.Speaks = treasury.Version
+func upgrade(w *treasurytest.World) { upgradeTo(w, treasury.Version) }
+
+func upgradeTo(w *treasurytest.World, version int) {
+	w.Speaks = version
 	w.Step()
 	w.Step()
 	restart(w)
@@ -42,6 +44,16 @@ func step(w *treasurytest.World, edit func(member int, p *treasury.Payload) bool
 		}
 	}
 	return w.Try(in)
+}
+
+// awaitOlder runs an epoch in which the last two members know only an older version.
+func awaitOlder(w *treasurytest.World, version int) treasury.Outcome {
+	return must(step(w, func(member int, p *treasury.Payload) bool {
+		if p.Speaks = treasury.Version; member >= 5 {
+			p.Speaks = version
+		}
+		return true
+	}))
 }
 
 func TestRulesChangeInTheEpochAfterAQuorumKnowsThem(t *testing.T) {

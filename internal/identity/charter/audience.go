@@ -34,7 +34,33 @@ func (c *Charter) makeAudience() string {
 	if !c.Bound() {
 		return c.address
 	}
+	return c.ReadAudience()
+}
+
+// NeedsTag reports whether a batch must name the charter by a tag.
+func (c *Charter) NeedsTag() bool { return !c.Bound() && c.Network != bitcoin.Regtest }
+
+// ReadAudience returns the text by which a read credential names the group. No block holds a credential,
+// so it has the fingerprint under any charter.
+func (c *Charter) ReadAudience() string {
 	return c.address + "/" + hex.EncodeToString(c.fingerprint[:])
+}
+
+// ReadAudiences is [Charter.Audiences] for read credentials.
+func (c *Charter) ReadAudiences() []string {
+	if c.Network == bitcoin.Regtest {
+		return []string{c.ReadAudience(), c.address}
+	}
+	return []string{c.ReadAudience()}
+}
+
+// ReadingAdvice returns what to add to the error for a credential's bad signature.
+func (c *Charter) ReadingAdvice() string {
+	if !c.NeedsTag() {
+		return c.SigningAdvice()
+	}
+	return "; this group takes no credential for its address alone: upgrade a client or command line of 0.3.0 or earlier, " +
+		"or sign for ADDRESS/FINGERPRINT"
 }
 
 // SigningAdvice returns what to add to the error for a requester's bad signature.

@@ -124,9 +124,10 @@ func TestBlocksGoThoughTheirCheckpointWasTakenInAReplay(t *testing.T) {
 	}
 }
 
-// Only the last release's blocks are ordered. The peers' later ones show that they can be asked.
+// Only blocks of 0.2.0 are ordered. The peers' later ones show that they can be asked.
 func TestDamageIsMendedWhileTheOrderStandsStillAfterAnUpgrade(t *testing.T) {
 	t.Parallel()
+	const previousRules = 2
 	c, genesis := foundCalm(t, 1, 20_000, func(ch *charter.Charter) { ch.PlanVersion = previousRules })
 	c.setScript(func(_ *node, _ int, m replica.Message) replica.Message {
 		if b, ok := m.(*order.Block); ok && b.Round > 3 {

@@ -149,7 +149,7 @@ func (w *world) build() {
 
 	genesis := w.newDisk()
 	must(replica.Found(genesis.Disk, w.group.Charter, coins))
-	if w.group.Charter.PlanVersion == previousRules {
+	if rules := w.group.Charter.PlanVersion; rules > 1 && rules < treasury.Version {
 		w.addUpgradingNodes(genesis)
 		return
 	}

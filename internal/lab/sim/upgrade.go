@@ -8,27 +8,26 @@ import (
 	"quorate/internal/core/treasury"
 )
 
-// previousRules are the latest that the last release knows.
-const previousRules = treasury.Version - 1
-
 // foundingRules has a third of the groups begin under rules 1, as those of release 0.1.0 do, and
-// two in eleven under the previous rules.
+// two in eleven under those of a later release.
 func (w *world) foundingRules() int {
 	switch part := w.Seed % 11; {
 	case w.Seed%3 == 1:
 		return 1
-	case part == 4 || part == 7 || part == 9:
-		return previousRules
+	case part == 9:
+		return 2
+	case part == 4 || part == 7:
+		return treasury.Version - 1
 	}
 	return treasury.Version
 }
 
-// addUpgradingNodes starts a group whose first round was made by the last release. One operator is
+// addUpgradingNodes starts a group whose first round was made by the release that founded it. One operator is
 // still upgrading, and the group waits for that one's word, so the rules change in the middle of
 // the storm: when it is back, or has been silent for long enough.
 func (w *world) addUpgradingNodes(genesis *memstore.Disk) {
 	for member := range w.size {
-		content := &replica.Content{Payload: &treasury.Payload{Speaks: previousRules, Clock: firstDay.UnixMilli()}}
+		content := &replica.Content{Payload: &treasury.Payload{Speaks: w.group.Charter.PlanVersion, Clock: firstDay.UnixMilli()}}
 		b := &order.Block{Ref: order.Ref{Round: 1, Author: member}, Attested: receipt.Heads{}.Append(nil), Payload: content.Append(nil)}
 		w.parser.Group.Seal(b, w.group.Keys[member].Identity)
 		must(genesis.Blocks.Append(b.Round, b.Bytes))
@@ -59,7 +58,7 @@ func (w *world) watchUpgrade() {
 				continue
 			}
 			t := n.process.replica.Treasury()
-			if t.Version() > previousRules {
+			if t.Version() > w.group.Charter.PlanVersion {
 				if busy {
 					w.count("plan: previous rules left with payments in flight")
 				}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,9 +19,10 @@ import (
 )
 
 // That is how clients of 0.2.0 sign, for a trial and for production alike.
-func TestOnlyRegtestTakesTheAddressAloneUnderANewCharter(t *testing.T) {
-	for _, network := range []bitcoin.Network{bitcoin.Mainnet, bitcoin.Testnet, bitcoin.Signet, bitcoin.Regtest} {
-		g := apitest.New(30, func(c *charter.Charter) { c.Network, c.PlanVersion = network, 3 })
+func TestOnlyRegtestTakesTheAddressAlone(t *testing.T) {
+	networks := []bitcoin.Network{bitcoin.Mainnet, bitcoin.Testnet, bitcoin.Signet, bitcoin.Regtest}
+	for i, network := range slices.Repeat(networks, 3) {
+		g := apitest.New(30, func(c *charter.Charter) { c.Network, c.PlanVersion = network, 1+i/len(networks) })
 		key, address := g.Secrets.Requester, g.Charter().Address()
 		body := []byte(`{"withdrawals":[{"id":"a","address":"nobody","amount":1000}]}`)
 		signature := request.Sign(key, address, body)
@@ -32,7 +34,7 @@ func TestOnlyRegtestTakesTheAddressAloneUnderANewCharter(t *testing.T) {
 		for _, r := range []*http.Request{submit, read} {
 			w := httptest.NewRecorder()
 			api.Handler(func(string) (api.Group, bool) { return g, true }).ServeHTTP(w, r)
-			refused := w.Code == http.StatusUnauthorized && strings.Contains(w.Body.String(), "upgrade a client of 0.2.0")
+			refused := w.Code == http.StatusUnauthorized && strings.Contains(w.Body.String(), "upgrade a client")
 			if network == bitcoin.Regtest && w.Code != http.StatusOK || network != bitcoin.Regtest && !refused {
 				t.Errorf("%s, %s: %d %s", network, r.Method, w.Code, w.Body)
 			}

@@ -38,7 +38,7 @@ func (g *gate) verify(c wire.Credential, group *charter.Charter) bool {
 	if known {
 		return true
 	}
-	if !c.Verify(group.Audiences()...) {
+	if !c.Verify(group.ReadAudiences()...) {
 		return false
 	}
 	g.mu.Lock()

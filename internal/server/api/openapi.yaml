@@ -303,7 +303,8 @@ components:
       description: |
         `KEY.EXPIRES.SIGNATURE`. KEY is a requester's key or an operator's identity key, in hex.
         EXPIRES is in Unix seconds, at most 24 hours ahead. SIGNATURE is, in hex, the Ed25519
-        signature of `quorate read v1`, a newline, the audience, a newline, and EXPIRES.
+        signature of `quorate read v1`, a newline, `ADDRESS/FINGERPRINT`, a newline, and EXPIRES.
+        The header `Quorate-Credential`, in the same form, takes this one's place: see docs/api.md.
   parameters:
     treasury:
       name: treasury

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"time"
 
 	"quorate/internal/base/openfiles"
@@ -56,7 +57,7 @@ func (c *call) checkStillListed() error {
 }
 
 func (c *call) authenticate() (wire.Credential, reader, error) {
-	credential, ok := wire.ParseCredential(c.r.Header.Get("Authorization"))
+	credential, ok := wire.ParseCredential(cmp.Or(c.r.Header.Get(wire.HeaderCredential), c.r.Header.Get("Authorization")))
 	if !ok {
 		return credential, reader{}, badCredential(`reads need the header "Authorization: Bearer KEY.EXPIRES.SIGNATURE"`)
 	}
@@ -65,7 +66,7 @@ func (c *call) authenticate() (wire.Credential, reader, error) {
 	}
 	who, err := c.identify(credential)
 	if err == nil && !c.gate.verify(credential, c.charter) {
-		err = badCredential("the signature doesn't match this key, treasury, charter and expiry" + c.charter.SigningAdvice())
+		err = badCredential("the signature doesn't match this key, treasury, charter and expiry" + c.charter.ReadingAdvice())
 	}
 	if err == nil {
 		openfiles.Trust(c.r.Context())

@@ -78,6 +78,9 @@ func (c *call) checkSigned(b *request.Batch) error {
 		e := explain(err)
 		return request.Errorf(e.Code, e.Field, "%s%s", e.Message, c.charter.SigningAdvice())
 	}
+	if c.charter.NeedsTag() && !b.Names(c.charter.Fingerprint()) {
+		return request.ErrNoTag
+	}
 	return nil
 }
 

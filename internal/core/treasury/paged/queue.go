@@ -2,6 +2,7 @@ package paged
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"quorate/internal/base/codec"
@@ -123,6 +124,18 @@ func (q *Queue[T]) Pop() T {
 	}
 	q.head++
 	return item
+}
+
+// All yields the items in order, and leaves them in the queue.
+func (q *Queue[T]) All() iter.Seq[T] {
+	return func(yield func(T) bool) {
+		rest := *q
+		for rest.ahead = nil; rest.Len() > 0 && yield(rest.Peek()); rest.head++ {
+			if rest.head%PageItems == PageItems-1 {
+				rest.front = nil
+			}
+		}
+	}
 }
 
 // Save writes the last page if it has changed, and appends what [Queue.Load] needs to dst.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -53,7 +54,24 @@ func (k *keys) past(requester int, retired bool) Past {
 	return past
 }
 
-// ClosePast begins rules 3. Names that are first listed from now on have no past.
+// WidestPast is [Book.LatestPast], with the retired names even for a name that is newer than rules 3.
+func (b *Book) WidestPast(requester int) Past {
+	if b.oldNames == 0 {
+		return b.LatestPast(requester)
+	}
+	return b.keys.past(requester, true)
+}
+
+// OldNames returns a bound on the numbers of the names that rules 1 may have passed a key between, and the
+// last request that those rules recorded.
+func (b *Book) OldNames() (names int, last uint64) {
+	if b.keys.lastOld == 0 || b.version == 0 {
+		return 0, 0
+	}
+	return cmp.Or(b.oldNames, len(b.names)), b.keys.lastOld
+}
+
+// ClosePast begins rules 3. Names that are first listed from now on claim nothing of the past.
 func (b *Book) ClosePast() {
 	b.oldNames = len(b.names)
 	b.store.Set(b.oldNamesKey(), codec.AppendInt(nil, b.oldNames))

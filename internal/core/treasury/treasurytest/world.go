@@ -3,6 +3,7 @@
 package treasurytest
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"io"
@@ -49,16 +50,17 @@ type World struct {
 
 // New founds a treasury in kv with the given opening coins, and brings it to the latest rules.
 func New(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*charter.Charter)) *World {
-	return Founded(kv, opening, edits...).upgraded()
+	return Founded(kv, opening, edits...).upgraded(treasury.Version)
 }
 
 // Successor is like [New] for a group that begins with a handover file, which the edits must name.
 func Successor(kv store.KV, opening iter.Seq[bitcoin.Amount], handover io.Reader, edits ...func(*charter.Charter)) *World {
-	return found(kv, opening, handover, append(edits, func(c *charter.Charter) { c.PlanVersion = treasury.Version })).upgraded()
+	w := found(kv, opening, handover, append(edits, func(c *charter.Charter) { c.PlanVersion = cmp.Or(c.PlanVersion, treasury.Version) }))
+	return w.upgraded(w.Group.Charter.PlanVersion)
 }
 
-func (w *World) upgraded() *World {
-	w.Speaks = treasury.Version
+func (w *World) upgraded(version int) *World {
+	w.Speaks = version
 	for w.Busy() {
 		w.Step()
 	}

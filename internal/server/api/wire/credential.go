@@ -13,6 +13,10 @@ import (
 // MaxLifetime is how far ahead a credential may expire.
 const MaxLifetime = 24 * time.Hour
 
+// HeaderCredential takes the place of Authorization, if a call has both. A client of a charter from before
+// version 3 of the plan needs two credentials: signers of 0.3.0 and earlier take only one for the address alone.
+const HeaderCredential = "Quorate-Credential" //nolint:gosec // it is a header's name
+
 // Credential lets whoever holds it read one treasury as its key's owner, until it expires. It
 // can't submit or approve anything.
 type Credential struct {
