@@ -11,6 +11,7 @@ import (
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 )
 
 func TestAKeyThatRules1RenamedPaysNothingAgain(t *testing.T) {
@@ -229,5 +230,25 @@ func TestReadsAndRetriesFollowOneRule(t *testing.T) {
 	}
 	if len(seen) != 4 {
 		t.Errorf("some kind of answer never came: %v", seen)
+	}
+}
+
+// Three signers of 0.2.0 and two liars would be a quorum for paying it, so the other four can't decide otherwise.
+func TestNoRetryIsPaidWhileOnlyFourAreUpgraded(t *testing.T) {
+	knownbug.Expect(t, "the retry is a new request")
+	w := oldWorld()
+	listKey(w, "interim", requester)
+	answer(w, "invoice", 5000)
+	listKey(w, requester, requester)
+	upgradeTo(w, 2)
+	w.Withdraw("invoice", 5000)
+	must(step(w, func(member int, p *treasury.Payload) bool {
+		if member >= 3 {
+			p.Speaks = treasury.Version
+		}
+		return true
+	}))
+	if w.Requests() != 1 {
+		t.Error("the retry is a new request")
 	}
 }
