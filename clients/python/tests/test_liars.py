@@ -71,7 +71,7 @@ class LiarsTest(ClusterCase):
         requester = self.real._requester
         headers = requester.read(path).headers
         if path.startswith("withdrawals") and body:
-            signature = requester._sign("withdrawals", body).hex()
+            signature = requester._sign("withdrawals", requester._audience, body).hex()
             headers = {"Quorate-Key": requester._public, "Quorate-Signature": signature}
         target = f"/v1/treasuries/{self.treasury}/{path}"
         with closing(http.client.HTTPConnection(urlsplit(self.real.signers[0].url).netloc)) as link:
