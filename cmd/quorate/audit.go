@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/chain/remote"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 	"quorate/internal/ops/audit/live"
@@ -68,19 +67,14 @@ func checkSeesAll(ctx context.Context, s session) error {
 }
 
 func reconcileLive(ctx context.Context, s session, export io.Writer) (live.Report, error) {
-	all, own, err := s.loadDirectory()
+	nodes, err := s.openLedgers()
 	if err != nil {
 		return live.Report{}, err
 	}
-	sources := live.Sources{Charter: s.Charter(), List: s.List, Others: map[string]live.Node{}}
-	for _, t := range all.Treasuries {
-		node := remote.New(t.Ledger.Address, t.Ledger.Key)
-		defer node.Close()
-		if t == own {
-			sources.Ledger = node
-		} else {
-			sources.Others[string(t.Charter.Wallet().Script())] = node
-		}
+	defer nodes.close()
+	sources := live.Sources{Charter: s.Charter(), List: s.List, Ledger: nodes.own, Others: map[string]live.Node{}}
+	for script, node := range nodes.others {
+		sources.Others[script] = node
 	}
 	sources.Successor = func(ctx context.Context) (string, error) {
 		_, rules, err := readRules(ctx, s, s.RulesInForce)

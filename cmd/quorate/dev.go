@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -37,13 +38,17 @@ All keys are kept in DIR, unencrypted. Run again, the cluster resumes from DIR.`
 				_, err := ledger.Fund(ctx, script, devCoins)
 				return err
 			}
-			return runCluster(ctx, dir, o, func(c *local.Cluster) {
+			err := runCluster(ctx, dir, o, func(c *local.Cluster) {
 				greet(cmd.OutOrStdout(), dir, c)
 				for _, p := range slices.Concat(c.Signers(), c.Ledgers()) {
 					go reportExit(ctx, cmd.ErrOrStderr(), p)
 				}
 				<-ctx.Done()
 			})
+			if errors.Is(err, context.Canceled) { // a quorum may have served for a while, with the last signer not yet ready
+				return nil
+			}
+			return err
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the `folder` for keys, data and logs")

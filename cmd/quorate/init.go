@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quorate/internal/base/store"
 	"quorate/internal/server/config"
 	"quorate/internal/server/host"
 )
@@ -19,7 +20,8 @@ func init() {
 		Short: "Prepare a signer's data folder for a NEW group",
 		Long: `Prepare a signer's data folder for a NEW group, importing the charter's opening coins,
 and its predecessor's ids from the --handover file.
-Every operator runs it once, before the group's first start. It refuses a folder that has data.
+Every operator runs it once, before the group's first start. It refuses a folder that has
+held a history, and waits until the ledger has shown that the treasury has spent nothing.
 
 NEVER run it to replace a lost or damaged disk. Just start the signer on the empty folder, and it
 recovers from its peers. After init it would instead vouch to them that nothing has ever happened.`,
@@ -35,7 +37,9 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 			}
 			seat.Handover = handover
 			err = host.Found(cmd.Context(), c, seat, slog.New(slog.NewTextHandler(os.Stderr, nil)))
-			if errors.Is(err, host.ErrFounded) {
+			if errors.Is(err, store.ErrLocked) {
+				return fmt.Errorf("%w; if the group is new and has never been ready, stop that signer and run init again", err)
+			} else if errors.Is(err, host.ErrFounded) {
 				return fmt.Errorf("%w; just start the signer", err)
 			} else if err != nil {
 				return err

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/identity/charter"
+	"quorate/internal/ops/audit"
 	"quorate/internal/ops/review"
 	"quorate/internal/ops/succession"
 )
@@ -70,8 +71,9 @@ func sweepCommand() *cobra.Command {
 		Short: "Vote to send all of a closed group's funds to its successor",
 		Long: `Vote to send all of a closed group's funds to its successor. It can't be undone.
 
-It first reads every request again, to check that the charter begins with them all. Compare the
-fingerprint with the successor's operators, and see that their signers run, before you vote.`,
+It first reads every request again, to check that the charter begins with them all, and asks the
+ledger whether the address is an earlier group's. Compare the fingerprint with the successor's
+operators, and see that their signers run, before you vote.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return approvalCommand(cmd, func(s session, now review.Rules, args []string) (charter.Change, error) {
@@ -83,7 +85,15 @@ fingerprint with the successor's operators, and see that their signers run, befo
 			return charter.Change{}, fmt.Errorf("the funds already go to %s, and that can't be changed", now.Successor)
 		}
 		err = readingRequests(cmd.Context(), s, func(ctx context.Context, progress func(int64)) error {
-			return succession.Check(ctx, s, successor, progress)
+			if err := succession.Check(ctx, s, successor, progress); err != nil {
+				return err
+			}
+			nodes, err := s.openLedgers()
+			if err != nil {
+				return err
+			}
+			defer nodes.close()
+			return succession.CheckNoCircle(ctx, s.Charter(), successor, func(script []byte) audit.Record { return nodes.of(script) })
 		})
 		if err == nil && !s.json {
 			printCharter(successor)

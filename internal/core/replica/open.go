@@ -39,15 +39,25 @@ func Found(disk store.Disk, c *charter.Charter, coins treasury.Coins) error {
 	return FoundFrom(disk, c, coins, nil)
 }
 
-// FoundFrom is [Found] for a charter that may name a predecessor, with that group's handover file.
-func FoundFrom(disk store.Disk, c *charter.Charter, coins treasury.Coins, handover io.Reader) error {
+// Used reports whether disk holds a history, or a part of one.
+func Used(disk store.Disk) (bool, error) {
 	status, _, statusErr := checkpoint.ReadStatus(disk.State)
 	progress, progressErr := disk.State.Get(keyProgress)
 	transfer, err := disk.State.Get(keyTransfer)
-	if err := errors.Join(treasury.CheckCharter(c), statusErr, progressErr, err); err != nil {
+	used := status != checkpoint.Unindexed || progress != nil || transfer != nil
+	for _, log := range []store.Log{disk.Blocks, disk.History} {
+		err = errors.Join(err, log.Read(0, func(uint64, []byte) bool { used = true; return false }))
+	}
+	return used, errors.Join(statusErr, progressErr, err)
+}
+
+// FoundFrom is [Found] for a charter that may name a predecessor, with that group's handover file.
+func FoundFrom(disk store.Disk, c *charter.Charter, coins treasury.Coins, handover io.Reader) error {
+	used, err := Used(disk)
+	if err := errors.Join(treasury.CheckCharter(c), err); err != nil {
 		return err
 	}
-	if status != checkpoint.Unindexed || progress != nil || transfer != nil {
+	if used {
 		return ErrFounded
 	}
 	var batch store.Batch

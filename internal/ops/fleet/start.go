@@ -3,7 +3,6 @@ package fleet
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -19,7 +18,6 @@ import (
 	"quorate/internal/chain/remote"
 	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
-	"quorate/internal/server/config"
 	"quorate/internal/server/host"
 	"quorate/internal/server/logsink"
 )
@@ -63,18 +61,7 @@ func Start(ctx context.Context, s Share, sink *logsink.Sink) error {
 func (s Share) runSigner(ctx context.Context, sink *logsink.Sink) error {
 	file := ConfigFile(s.Dir, s.Host)
 	if s.Found {
-		c, err := config.Load(file, s.Data)
-		if err != nil {
-			return err
-		}
-		for _, seat := range c.Seats {
-			switch err := host.Found(ctx, c, seat, s.log); {
-			case errors.Is(err, host.ErrUnderWay):
-				s.log.Warn("starting empty", "treasury", seat.Name, "reason", err)
-			case err != nil && !errors.Is(err, host.ErrFounded):
-				return err
-			}
-		}
+		return host.RunFounding(ctx, file, s.Data, sink)
 	}
 	return host.Run(ctx, file, s.Data, sink)
 }

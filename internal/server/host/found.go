@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"quorate/internal/base/durable"
@@ -28,18 +30,21 @@ var (
 )
 
 // Found writes the start of a new group's history to the seat's data folder,
-// with the charter's opening coins, for which it waits on the ledger. An
-// interrupted call leaves nothing behind that a signer would use.
+// with the charter's opening coins. It waits for the ledger, however long that
+// takes. An interrupted call leaves nothing behind that a signer would use.
 //
 // It is for set-up only. A signer that lost its disk must start empty instead:
 // founded again, it would vouch to its peers that nothing has happened. Found
 // refuses if it can see that mistake on the ledger, but it can't always.
 func Found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Logger) error {
+	return found(ctx, c, seat, log, new(sync.Mutex))
+}
+
+// found holds importing for the part that takes memory, and not while it waits for the ledger.
+func found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Logger, importing *sync.Mutex) error {
 	log = log.With("treasury", seat.Name)
 	folder := c.Folder(seat)
-	if entries, err := os.ReadDir(folder); len(entries) > 0 {
-		return fmt.Errorf("%s: %w", folder, ErrFounded)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := checkBlank(c, seat); err != nil {
 		return err
 	}
 	var handover io.Reader
@@ -59,8 +64,8 @@ func Found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Lo
 			return err
 		}
 	}
-	if spentAfter(ctx, pool, position) {
-		return ErrUnderWay
+	if err := checkUnspent(ctx, pool, position, log); err != nil {
+		return err
 	}
 	// No treasury's name starts with a dot.
 	draft := filepath.Join(c.Data, ".founding-"+seat.Name)
@@ -68,33 +73,71 @@ func Found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Lo
 		return err
 	}
 	due := every(progressInterval)
+	importing.Lock()
 	err := signer.Found(ctx, draft, seat.Charter, pool, handover, func(coins uint64) {
 		if due() {
 			log.Info("importing the opening coins", "coins", coins)
 		}
 	})
+	importing.Unlock()
 	if err != nil {
-		if spentAfter(ctx, pool, position) {
+		if errors.Is(checkUnspent(ctx, pool, position, log), ErrUnderWay) {
 			err = ErrUnderWay // just now, which is why the coins lacked the opening's digest
 		}
 		return errors.Join(fmt.Errorf("found treasury %s: %w", seat.Name, err), os.RemoveAll(draft))
 	}
+	// Again, since a signer may have been started during the wait.
+	if err := errors.Join(label(draft, seat), checkBlank(c, seat)); err != nil {
+		return errors.Join(err, os.RemoveAll(draft))
+	}
+	if err := os.RemoveAll(folder); err != nil {
+		return err
+	}
 	return publish(draft, folder)
 }
 
-// spentAfter reports whether the ledger shows a spend after position. One that
-// can't be reached shows none: a group without an opening may be founded first.
-func spentAfter(ctx context.Context, l ledger.Ledger, position uint64) (spent bool) {
-	ctx, stop := context.WithTimeout(ctx, 5*time.Second)
-	defer stop()
-	_ = l.Follow(ctx, ledger.Point{Position: position}, func(u ledger.Update) error {
-		spent = spent || len(u.Mempool) > 0 || slices.ContainsFunc(u.Entries, func(e ledger.Entry) bool { return len(e.Spends) > 0 })
-		if spent || u.Current {
-			stop()
+// checkBlank returns an error unless the seat has no history on this disk, under any name.
+func checkBlank(c *config.Config, seat config.Seat) error {
+	former, err := formerFolder(c, seat)
+	if err != nil {
+		return err
+	}
+	folder := cmp.Or(former, c.Folder(seat))
+	switch blank, err := signer.Blank(folder); {
+	case err != nil: // then it may hold anything
+		return fmt.Errorf("%w: %w", ErrFounded, err)
+	case !blank:
+		return fmt.Errorf("%s: %w", folder, ErrFounded)
+	}
+	return nil
+}
+
+// checkUnspent returns [ErrUnderWay] if the ledger shows a spend after position. Only a feed that was
+// read to its end shows that there is none.
+func checkUnspent(ctx context.Context, l ledger.Ledger, position uint64, log *slog.Logger) error {
+	at, none := ledger.Point{Position: position}, errors.New("no spend")
+	for due := every(progressInterval); ; {
+		err := l.Follow(ctx, at, func(u ledger.Update) error {
+			if len(u.Mempool) > 0 || slices.ContainsFunc(u.Entries, func(e ledger.Entry) bool { return len(e.Spends) > 0 }) {
+				return ErrUnderWay
+			}
+			if u.Current {
+				return none
+			}
+			return nil
+		})
+		switch {
+		case errors.Is(err, none):
+			return nil
+		case errors.Is(err, ErrUnderWay):
+			return err
+		case due():
+			log.Info("waiting for the ledger", "error", err)
 		}
-		return ctx.Err()
-	})
-	return spent
+		if !sleep.For(ctx, ledgerRetry) {
+			return fmt.Errorf("%w: %w", ctx.Err(), err)
+		}
+	}
 }
 
 // publish renames a finished folder, durably.
@@ -120,13 +163,13 @@ func awaitPosition(ctx context.Context, l ledger.Ledger, position uint64, log *s
 		} else if report {
 			log.Info("waiting for the opening coins", "position", head, "want", position)
 		}
-		if !sleep.For(ctx, 250*time.Millisecond) {
+		if !sleep.For(ctx, ledgerRetry) {
 			return ctx.Err()
 		}
 	}
 }
 
-const progressInterval = 3 * time.Second
+const progressInterval, ledgerRetry = 3 * time.Second, 250 * time.Millisecond
 
 // every returns a function that reports true at most once an interval.
 func every(interval time.Duration) func() bool {

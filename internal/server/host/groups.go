@@ -19,8 +19,10 @@ const parallelGroups = 8
 type group struct {
 	seat   config.Seat
 	keys   *keys.Signer
-	signer *signer.Signer // nil if the group has failed
-	err    error          // why it failed
+	signer *signer.Signer // nil if the group has failed, or is being founded
+	err    error          // why it is nil
+
+	founding *founding
 }
 
 func (h *host) unlock(c *config.Config, seats []config.Seat) ([]group, error) {
@@ -35,11 +37,13 @@ func (h *host) unlock(c *config.Config, seats []config.Seat) ([]group, error) {
 	return groups, nil
 }
 
-// start enters some of a configuration's groups in the table, running or failed.
-func (h *host) start(all *config.Config, groups []group) {
-	calls := h.ledgerCalls(all)
+// start enters groups in the table, running or failed. If asked, it first founds those that have no history.
+func (h *host) start(groups []group, found bool) {
 	var starting errgroup.Group
 	starting.SetLimit(parallelGroups)
+	for i := range groups { // all first, since one group may take the name that another had
+		groups[i].err = h.followName(groups[i].seat)
+	}
 	for _, g := range groups {
 		h.identities.Add(g.keys.Identity)
 		c := signer.Config{
@@ -48,7 +52,7 @@ func (h *host) start(all *config.Config, groups []group) {
 			Dir:       h.config.Folder(g.seat),
 			Network:   h.network,
 			Endpoints: g.seat.Endpoints,
-			Ledger:    h.ledger(g.seat.Ledger, calls).Treasury(g.seat.Charter.Wallet().Script()),
+			Ledger:    h.ledger(g.seat.Ledger, h.calls).Treasury(g.seat.Charter.Wallet().Script()),
 			Cache:     h.cache,
 			Filters:   h.filters,
 			Log:       h.log.With("treasury", g.seat.Name),
@@ -57,10 +61,21 @@ func (h *host) start(all *config.Config, groups []group) {
 			SigningAlarm:  h.alarm,
 		}
 		starting.Go(func() error {
-			if g.signer, g.err = signer.Start(c); g.err != nil {
+			if g.err == nil && found && checkBlank(h.config, g.seat) == nil {
+				g.founding, g.err = h.beginFounding(g.seat, c.Log), errFounding
+				h.groups.put(g)
+				return nil
+			}
+			if g.err == nil {
+				g.signer, g.err = signer.Start(c)
+			}
+			if g.err != nil {
 				c.Log.Error("the group could not start", "error", g.err)
 			} else {
 				go h.watch(g.signer)
+				if err := label(c.Dir, g.seat); err != nil {
+					c.Log.Warn("the folder has no label, and won't follow a new name", "error", err)
+				}
 			}
 			h.groups.put(g)
 			return nil
@@ -71,6 +86,10 @@ func (h *host) start(all *config.Config, groups []group) {
 
 func (h *host) watch(s *signer.Signer) {
 	<-s.Done()
+	h.reapSoon()
+}
+
+func (h *host) reapSoon() {
 	select {
 	case h.ended <- struct{}{}:
 	default: // a reap is due anyway, and it looks at every group
@@ -100,6 +119,10 @@ func (h *host) stop(groups []group) error {
 	stopping.SetLimit(parallelGroups)
 	for i, g := range groups {
 		h.groups.remove(g)
+		if g.founding != nil {
+			g.founding.cancel()
+			stopping.Go(func() error { g.founding.stop(); return nil })
+		}
 		if g.signer == nil {
 			continue
 		}
@@ -147,19 +170,22 @@ func (h *host) reload(configFile, data string) error {
 		h.log.Error("a group did not stop cleanly", "error", err)
 	}
 	for _, g := range kept {
-		g.signer.SetEndpoints(g.seat.Endpoints)
+		if g.signer != nil {
+			g.signer.SetEndpoints(g.seat.Endpoints)
+		}
 		h.groups.put(g)
 	}
 	h.files = files
 	h.web.api.Resize(files.API)
-	h.start(c, fresh)
+	h.calls = h.ledgerCalls(c)
+	h.start(fresh, false)
 	h.log.Info("reloaded", "kept", len(kept), "started", len(fresh), "stopped", len(dropped))
 	return nil
 }
 
 // continuesAs reports whether the running signer can serve seat without a restart.
 func (g group) continuesAs(seat config.Seat) bool {
-	return g.signer != nil && g.seat.Name == seat.Name &&
+	return (g.signer != nil || g.founding != nil) && g.seat.Name == seat.Name &&
 		g.seat.Charter.Fingerprint() == seat.Charter.Fingerprint() &&
 		g.seat.Ledger.Address == seat.Ledger.Address && g.seat.Ledger.Key.Equal(seat.Ledger.Key)
 }

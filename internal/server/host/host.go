@@ -15,6 +15,7 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"syscall"
 
 	"quorate/internal/base/openfiles"
@@ -45,13 +46,25 @@ type host struct {
 	ledgers    map[string]*remote.Client
 	groups     table
 	identities tlsid.Keyring
-	ended      chan struct{} // a group has stopped
+	calls      int           // connections for each ledger node
+	importing  sync.Mutex    // one founding at a time takes that memory
+	ended      chan struct{} // a group has stopped, or its founding has
 }
 
 // Run serves the groups of a configuration file until ctx ends. A data folder
 // that is not empty replaces the file's. SIGHUP reads the file and the
 // directory again. Run fails if every group has stopped by itself.
-func Run(ctx context.Context, configFile, data string, sink *logsink.Sink) (err error) {
+func Run(ctx context.Context, configFile, data string, sink *logsink.Sink) error {
+	return run(ctx, configFile, data, sink, false)
+}
+
+// RunFounding is Run, but first founds each group that has no history, while the others serve. See
+// [Found] for why that must be asked for.
+func RunFounding(ctx context.Context, configFile, data string, sink *logsink.Sink) error {
+	return run(ctx, configFile, data, sink, true)
+}
+
+func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found bool) (err error) {
 	hangup := make(chan os.Signal, 1)
 	signal.Notify(hangup, syscall.SIGHUP)
 	defer signal.Stop(hangup)
@@ -86,7 +99,8 @@ func Run(ctx context.Context, configFile, data string, sink *logsink.Sink) (err 
 		h.cache.Close()
 		h.log.Info("stopped")
 	}()
-	h.start(c, first)
+	h.calls = h.ledgerCalls(c)
+	h.start(first, found)
 	h.web.serve()
 	h.log.Info("serving", "groups", len(first), "peer", c.PeerListen, "api", c.API.Address, "admin", c.Admin.Address)
 
@@ -101,6 +115,7 @@ func Run(ctx context.Context, configFile, data string, sink *logsink.Sink) (err 
 			return err
 		case <-h.ended:
 			h.reap()
+			h.startFounded()
 		case <-hangup:
 			if err := h.reload(configFile, data); err != nil {
 				h.log.Error("reload refused; nothing changed", "error", err)

@@ -3,7 +3,6 @@ package host_test
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -14,7 +13,6 @@ import (
 
 	"quorate/internal/lab/local"
 	"quorate/internal/ops/fleet"
-	"quorate/internal/server/config"
 	"quorate/internal/server/host"
 	"quorate/internal/server/logsink"
 )
@@ -111,15 +109,10 @@ func TestAPortInUseStopsTheStartAndFreesTheOthers(t *testing.T) {
 	}
 }
 
-func TestAGroupIsFoundedOnlyOnce(t *testing.T) {
-	c := start(t, local.Options{Binary: binary})
-	c.pay("t0", "history")
-	file := c.takeOver()
-	for data, want := range map[string]error{"": host.ErrFounded, t.TempDir(): host.ErrUnderWay} {
-		loaded, err := config.Load(file, data)
-		must(t, err)
-		if err := host.Found(c.ctx, loaded, loaded.Seats[0], slog.New(slog.DiscardHandler)); !errors.Is(err, want) {
-			t.Errorf("got %v, want %v", err, want)
-		}
+// Until Run takes the signal, SIGHUP ends the process, and systemd counts that as a clean exit.
+func TestTheUnitOutlivesAnEarlyReload(t *testing.T) {
+	unit, err := os.ReadFile("../../../packaging/quorate.service")
+	if must(t, err); !strings.Contains(string(unit), "\nRestartForceExitStatus=SIGHUP\n") {
+		t.Error("the unit doesn't restart a signer that SIGHUP has ended")
 	}
 }

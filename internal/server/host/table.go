@@ -49,7 +49,7 @@ func (t *table) all() []group {
 func (t *table) allFailed() error {
 	var causes []error
 	for _, g := range t.all() {
-		if g.signer != nil {
+		if g.signer != nil || g.founding != nil {
 			return nil
 		}
 		causes = append(causes, fmt.Errorf("treasury %s: %w", g.seat.Name, g.err))

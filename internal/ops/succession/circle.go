@@ -1,0 +1,43 @@
+package succession
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
+	"quorate/internal/ops/audit"
+)
+
+// CheckNoCircle fails if the successor has the address of a group that old descends from. That
+// group's signers may still run, and would sweep the funds on to old again, for ever.
+//
+// A charter names only one predecessor, so it follows the sweeps on the ledger, from the successor's
+// address on. recordOf returns the node that has an address.
+func CheckNoCircle(ctx context.Context, old, successor *charter.Charter, recordOf func(script []byte) audit.Record) error {
+	start := successor.Wallet().Script()
+	seen := map[string]bool{string(start): true}
+	for next := [][]byte{start}; len(next) > 0; next = next[1:] {
+		script := next[0]
+		address := bitcoin.FormatAddress(old.Network, script)
+		if address == old.Address() || address == old.Predecessor.Address {
+			return fmt.Errorf("%s is the address of an earlier group, which sweeps what it is paid back to this one; the successor needs new keys", successor.Address())
+		}
+		err := recordOf(script).Transactions(ctx, script, 0, math.MaxUint64, func(t ledger.Transaction) error {
+			tx, err := bitcoin.ParseTx(t.Raw)
+			if err != nil || len(tx.Outputs) != 1 {
+				return err
+			}
+			if to := tx.Outputs[0].Script; bitcoin.IsP2WSH(to) && !seen[string(to)] {
+				seen[string(to)], next = true, append(next, to)
+			}
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("reading the history of %s: %w", address, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package succession
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/ops/audit"
+)
+
+// history has the outputs of one transaction for each address.
+type history struct {
+	audit.Record
+	spends  map[*charter.Charter][]*charter.Charter
+	failure error
+}
+
+func (h history) Transactions(_ context.Context, script []byte, _, _ uint64, each func(ledger.Transaction) error) error {
+	for from, payees := range h.spends {
+		if string(from.Wallet().Script()) == string(script) {
+			t := bitcoin.Template{Inputs: make([]bitcoin.Coin, 1)}
+			for _, to := range payees {
+				t.Outputs = append(t.Outputs, bitcoin.Output{Script: to.Wallet().Script(), Amount: 1000})
+			}
+			return each(ledger.Transaction{Raw: t.AppendUnsigned(nil)})
+		}
+	}
+	return h.failure
+}
+
+func TestFundsAreNotSweptInACircle(t *testing.T) {
+	group := func(size int) *charter.Charter { return chartertest.New(size, size).Charter }
+	first, second, third, closing, fresh := group(2), group(3), group(4), *group(5), group(6)
+	closing.Predecessor.Address = third.Address()
+	type spends = map[*charter.Charter][]*charter.Charter
+	for name, c := range map[string]struct {
+		successor *charter.Charter
+		history
+		want string
+	}{
+		"new keys":                       {fresh, history{spends: spends{first: {second}, second: {third}}}, ""},
+		"one that has paid already":      {fresh, history{spends: spends{fresh: {third, fresh}}}, ""},
+		"one that has merged its coins":  {fresh, history{spends: spends{fresh: {fresh}}}, ""},
+		"a predecessor that never spent": {third, history{}, "earlier group"},
+		"the first of four groups":       {first, history{spends: spends{first: {second}, second: {third}}}, "earlier group"},
+		"no answer":                      {fresh, history{failure: errors.New("silence")}, "silence"},
+	} {
+		err := CheckNoCircle(t.Context(), &closing, c.successor, func([]byte) audit.Record { return c.history })
+		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

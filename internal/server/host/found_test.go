@@ -1,0 +1,142 @@
+package host_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"quorate/internal/base/store"
+	"quorate/internal/identity/directory"
+	"quorate/internal/lab/local"
+	"quorate/internal/server/config"
+	"quorate/internal/server/host"
+	"quorate/internal/server/logsink"
+)
+
+func (c *cluster) found(ctx context.Context, configFile, data string) error {
+	loaded, err := config.Load(configFile, data)
+	must(c.t, err)
+	return host.Found(ctx, loaded, loaded.Seats[0], slog.New(slog.DiscardHandler))
+}
+
+func TestAGroupIsFoundedOnlyOnce(t *testing.T) {
+	c := start(t, local.Options{Binary: binary})
+	c.pay("t0", "history")
+	file := c.takeOver()
+	for data, want := range map[string]error{"": host.ErrFounded, t.TempDir(): host.ErrUnderWay} {
+		if err := c.found(c.ctx, file, data); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+
+	// Without an opening, the only thing that founding asks the ledger is whether it is too late.
+	loaded, err := config.Load(file, t.TempDir())
+	must(t, err)
+	unopened := *loaded.Seats[0].Charter
+	unopened.Opening.Position, unopened.Opening.Digest, loaded.Seats[0].Charter = 0, [32]byte{}, &unopened
+	must(t, c.Ledger(0).Kill())
+	verdict := make(chan error, 1)
+	go func() { verdict <- host.Found(c.ctx, loaded, loaded.Seats[0], slog.New(slog.DiscardHandler)) }()
+	time.Sleep(300 * time.Millisecond)
+	must(t, c.Ledger(0).Restart())
+	if err := <-verdict; !errors.Is(err, host.ErrUnderWay) {
+		t.Errorf("with the ledger down at first: %v", err)
+	}
+}
+
+func TestAFolderThatNeverHeldAHistoryCanBeFounded(t *testing.T) {
+	c := start(t, local.Options{Binary: binary})
+	for i := range 4 {
+		must(t, c.Signer(i).Kill())
+	}
+	file := c.takeOver()
+	loaded, err := config.Load(file, "")
+	must(t, err)
+	folder := loaded.Folder(loaded.Seats[0])
+	must(t, os.RemoveAll(folder))
+	stop := c.run(file)
+	if err := c.found(c.ctx, file, ""); !errors.Is(err, store.ErrLocked) {
+		t.Errorf("beside a running signer: %v", err)
+	}
+	must(t, stop())
+	must(t, c.found(c.ctx, file, ""))
+
+	must(t, store.SetAside(folder))
+	must(t, c.run(file)())
+	if err := c.found(c.ctx, file, ""); !errors.Is(err, host.ErrFounded) {
+		t.Errorf("after a history was set aside: %v", err)
+	}
+}
+
+func TestAFolderFollowsItsTreasurysName(t *testing.T) {
+	c := start(t, local.Options{Binary: binary})
+	c.pay("t0", "before")
+	file, shared := c.takeOver(), filepath.Join(c.dir, directory.FileName)
+	loaded, err := config.Load(file, "")
+	must(t, err)
+	edit := func(path, from, to string) string {
+		text, err := os.ReadFile(path)
+		must(t, err)
+		edited := strings.Replace(string(text), "'"+from+"'", "'"+to+"'", 1)
+		must(t, os.WriteFile(path, []byte(edited), 0o644))
+		return edited
+	}
+	folders := func(want string) bool {
+		names, err := filepath.Glob(filepath.Join(loaded.Data, "*"))
+		must(t, err)
+		return strings.ReplaceAll(strings.Join(names, " "), loaded.Data+"/", "") == want
+	}
+	must(t, os.CopyFS(filepath.Join(loaded.Data, "copy"), os.DirFS(filepath.Join(loaded.Data, "t0"))))
+	text := edit(file, "t0", loaded.Seats[0].Charter.Address())
+	stop := c.run(file)
+	edit(shared, "t0", "hot")
+	c.reload(file, text)
+	c.eventually("the reload has a folder", func() bool { return folders("copy hot") || folders("copy hot t0") })
+	c.pay("hot", "after a reload")
+	must(t, stop())
+
+	edit(shared, "hot", "warm")
+	if err := c.found(c.ctx, file, ""); !errors.Is(err, host.ErrFounded) {
+		t.Errorf("founding under the new name: %v", err)
+	}
+	stop = c.run(file)
+	c.pay("warm", "after a restart")
+	if must(t, stop()); !folders("copy warm") {
+		t.Error("the group has not kept its one folder")
+	}
+}
+
+func TestAGroupThatWaitsToBeFoundedHoldsUpNoOther(t *testing.T) {
+	c := start(t, local.Options{Binary: binary, Treasuries: 2})
+	file, shared := c.takeOver(), filepath.Join(c.dir, directory.FileName)
+	loaded, err := config.Load(file, "")
+	must(t, err)
+	must(t, os.RemoveAll(loaded.Folder(loaded.Seats[0])))
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	d, err := directory.Load(shared)
+	must(t, err)
+	node := d.Treasuries[0].Ledger.Address
+	d.Treasuries[0].Ledger.Address = silent.Addr().String()
+	must(t, d.Save(shared))
+	ctx, stop := context.WithCancel(c.ctx)
+	ended := make(chan error, 1)
+	go func() { ended <- host.RunFounding(ctx, file, "", logsink.New(os.Stderr)) }()
+	c.pay("t1", "meanwhile")
+
+	go func() {
+		_ = http.Serve(silent, httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node}))
+	}()
+	c.pay("t0", "once its node answers")
+	stop()
+	must(t, errors.Join(<-ended, silent.Close()))
+}

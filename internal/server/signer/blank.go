@@ -1,0 +1,39 @@
+package signer
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"quorate/internal/base/store"
+	"quorate/internal/core/replica"
+)
+
+// Blank reports whether a data folder has never held a history. A signer that was started on an
+// empty one, and was given nothing by its peers, leaves it so.
+func Blank(dir string) (bool, error) {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	hasDisk := false
+	for _, entry := range entries {
+		if filepath.Join(dir, entry.Name()) == store.DiskDir(dir) {
+			hasDisk = true
+		} else if entry.IsDir() { // such as a disk that was set aside
+			return false, nil
+		}
+	}
+	if !hasDisk {
+		return false, nil
+	}
+	folder, err := store.Open(dir, store.Options{})
+	if err != nil {
+		return false, err
+	}
+	used, err := replica.Used(folder.Disk)
+	return !used, errors.Join(err, folder.Close())
+}

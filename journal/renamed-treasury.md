@@ -1,0 +1,15 @@
+# A new name in the directory moved every signer to an empty folder
+
+**Found by** an independent tester of the operator's tools, at 36f56d3.
+
+**How it showed.** The configurations named the treasury by address, and the directory gave it a new name. After SIGHUP all seven waited for a snapshot, each on a new folder beside the old one.
+
+**Cause.** The folder goes by the name, and nothing tied it to the charter.
+
+**Fix.** Each folder has a label with its charter and the name that it was last used under. A group whose folder is empty takes over the one with its charter, at a reload and at a start.
+
+Looking for the charter alone would be wrong: an operator who moves a folder aside, to rebuild from peers, would get it back. So a folder counts only if it still has the name on its label.
+
+**Test.** `TestAFolderFollowsItsTreasurysName`. The tester's case passes on real processes.
+
+**Left.** A folder of an earlier release gets its label at its first start, so a name must not change in the same step as the upgrade.
