@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	submitInputs = 1024 // in one call to the ledger
-	maxEarly     = 1 << 15
-	distrustFor  = time.Minute
+	maxEarly    = 1 << 15
+	distrustFor = time.Minute
 )
 
 // Config describes the signer and its group.
@@ -72,7 +71,6 @@ type Cosigner struct {
 	planned uint64      // templates below this have been offered to Plan
 	early   []Parcel    // by sender: shares of templates that are not planned here yet
 	first   uint64      // those below this are settled
-	ready   []*entry    // to submit
 	shunned []time.Time // by signer: until when its shares are ignored
 	doubts  []doubt     // by signer
 	misses  []int       // by signer: see [Cosigner.Misses]
@@ -83,6 +81,7 @@ type Cosigner struct {
 
 	schedule
 	workload
+	uplink
 	out Effects
 }
 
@@ -98,6 +97,8 @@ type entry struct {
 	result     ledger.Result // of its last submission; zero if there was no answer
 	signing    bool          // queued or at work
 	submitting bool          // from when it is ready until the ledger's verdict, and any check, is in
+	repeat     bool          // it is in toRepeat, or left from there
+	sent       bool          // by this signer, at least once
 	done       bool
 }
 
@@ -112,7 +113,7 @@ func New(cfg Config, roster *Roster) *Cosigner {
 
 // Reset forgets all templates, because the ledger's mempool may be gone. Plan those in flight again.
 func (c *Cosigner) Reset() {
-	c.entries, c.planned, c.ready = entries{}, 0, nil
+	c.entries, c.planned, c.uplink = entries{}, 0, uplink{}
 	c.schedule = schedule{ledgerTime: c.ledgerTime}
 }
 
@@ -143,6 +144,7 @@ func (c *Cosigner) Holds(number uint64) bool { return c.entries.get(number) != n
 func (c *Cosigner) Seen(number uint64) {
 	if e := c.entries.get(number); e != nil {
 		c.entries.remove(e)
+		c.shown(e)
 		c.settle(e)
 	}
 }
@@ -183,14 +185,6 @@ func (c *Cosigner) merge(e *entry, from int, signatures Signatures) {
 	}
 }
 
-// offer queues e for the ledger if it has enough signatures.
-func (c *Cosigner) offer(e *entry) {
-	if !e.submitting && !e.done && e.have.Len() >= c.Threshold {
-		e.submitting = true
-		c.ready = append(c.ready, e)
-	}
-}
-
 // share sends the signer's own signatures on e to the batch's collectors.
 func (c *Cosigner) share(e *entry) {
 	for peer := range e.batch.collectors.Without(c.Self).All() {
@@ -202,57 +196,6 @@ func (c *Cosigner) share(e *entry) {
 		}
 		p := &c.out.Send[i]
 		p.Shares, p.inputs = append(p.Shares, Share{Number: e.number, Signatures: e.own}), p.inputs+len(e.own)
-	}
-}
-
-// Submitted takes the ledger's results for a job, or nil if there was no answer. Whatever they
-// say, only the ledger's feed ends the work on a template; a timeout submits it again.
-func (c *Cosigner) Submitted(now time.Time, job *Job, results []ledger.Result) {
-	if results != nil {
-		c.ledgerTime += (now.Sub(job.started) - c.ledgerTime) / 4
-	}
-	var suspect Job
-	oldest := c.oldest()
-	for i, item := range job.Items {
-		e := c.entries.get(item.Number)
-		if e == nil {
-			continue
-		}
-		e.result = ledger.Result{}
-		if results != nil {
-			e.result = results[i]
-		}
-		// A forged signature can draw any verdict, for instance by making the transaction longer.
-		if e.result.Verdict == ledger.BadSignature || e.result.Verdict != ledger.Accepted && e == oldest && e.batch.level >= stuckLevel {
-			suspect.Items = append(suspect.Items, item)
-		} else {
-			e.submitting = false
-		}
-	}
-	if suspect.Items != nil {
-		c.out.Check = append(c.out.Check, &suspect)
-	}
-}
-
-// Checked takes, for each item of a job, the signers whose signatures are bad. It drops those,
-// and for a while ignores their senders.
-func (c *Cosigner) Checked(now time.Time, job *Job, bad []order.Set) {
-	for i, item := range job.Items {
-		for signer := range bad[i].Without(c.Self).All() {
-			c.shunned[signer] = now.Add(distrustFor)
-			c.Forged++
-		}
-		if e := c.entries.get(item.Number); e != nil {
-			e.submitting = false
-			if bad[i] == 0 {
-				c.rejection = new(e.result)
-			} else {
-				e.result = ledger.Result{}
-			}
-			if e.have &^= bad[i]; bad[i].Without(c.Self) != 0 {
-				c.offer(e)
-			}
-		}
 	}
 }
 
@@ -268,44 +211,7 @@ func (c *Cosigner) Advance(now time.Time, committed uint64, roundTime time.Durat
 	c.startSubmitting(now)
 	out := c.out
 	c.out = Effects{}
-	return out, c.due
-}
-
-func (c *Cosigner) startSubmitting(now time.Time) {
-	var job *Job
-	for _, e := range c.ready {
-		if e.done || e.have.Len() < c.Threshold {
-			e.submitting = false
-			continue
-		}
-		if job == nil || job.inputs >= submitInputs {
-			job = &Job{started: now}
-			c.out.Submit = append(c.out.Submit, job)
-		}
-		job.add(Item{Number: e.number, Template: e.template, Signatures: c.choose(now, e)})
-	}
-	clear(c.ready)
-	c.ready = c.ready[:0]
-}
-
-// choose picks exactly Threshold of e's signatures, leaving out shunned signers' where it can.
-func (c *Cosigner) choose(now time.Time, e *entry) []Signatures {
-	chosen := e.have
-	for signer := range chosen.All() {
-		if chosen.Len() > c.Threshold && now.Before(c.shunned[signer]) {
-			chosen = chosen.Without(signer)
-		}
-	}
-	for chosen.Len() > c.Threshold {
-		chosen = chosen.Without(chosen.After(c.Self))
-	}
-	signatures := make([]Signatures, c.Size)
-	for signer := range chosen.All() {
-		if signatures[signer] = e.own; signer != c.Self {
-			signatures[signer] = e.others[signer]
-		}
-	}
-	return signatures
+	return out, order.Earliest(c.due, c.roomAt())
 }
 
 func (j *Job) add(item Item) {

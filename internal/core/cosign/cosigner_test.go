@@ -20,9 +20,10 @@ type group struct {
 	forgers   order.Set
 	accepted  map[uint64]bool
 
-	owners    map[uint64]string // of the templates that are not the flood's
-	rejection string            // the ledger's answer to every transaction, unless empty
-	oversized bool              // it rejects a forged signature for its length, before checking it
+	owners    map[uint64]string        // of the templates that are not the flood's
+	rejection string                   // the ledger's answer to every transaction, unless empty
+	carry     func(from int, job *Job) // takes calls to the ledger, unless nil; then they take no time
+	oversized bool                     // it rejects a forged signature for its length, before checking it
 }
 
 func newGroup(templates uint64) *group {
@@ -69,7 +70,11 @@ func (g *group) step(t *testing.T, self int) {
 		g.signers[p.Peer].Receive(g.now, self, p.Shares)
 	}
 	for _, job := range out.Submit {
-		c.Submitted(g.now, job, g.submit(t, job))
+		if g.carry != nil {
+			g.carry(self, job)
+		} else {
+			c.Submitted(g.now, job, g.submit(t, job))
+		}
 	}
 	for _, job := range out.Check {
 		var bad []order.Set

@@ -8,7 +8,8 @@
 // signing (signing.go). Each batch has a signing set (roster.go) that says who signs and who collects. One that
 // falls silent gets a stand-in (standin.go). Signers that disagree about a signing set lose time, never safety:
 // until the ledger shows the transactions, timeouts bring in more signers and more collectors (batch.go).
-// If that doesn't help, obstacle.go says why.
+// Calls to the ledger are paced (submit.go), and its verdicts may call for another (verdicts.go).
+// If nothing helps, obstacle.go says why.
 //
 // Everything here is a pure state machine. Signing, checking and submitting are [Effects] that the
 // caller carries out and reports back.

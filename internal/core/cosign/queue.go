@@ -3,8 +3,8 @@ package cosign
 import "slices"
 
 // ownerQueue holds one owner's templates. Queues share the window and take turns at signing, so a flood
-// waits only behind itself. No template has to wait for another queue's, since the plan spends only
-// what the ledger has shown.
+// waits only behind itself. The plan spends only what the ledger has shown, so no template waits for
+// another queue's unless the mempool was lost: see [Cosigner.awaitParents].
 type ownerQueue struct {
 	owner     string
 	unsettled int             // templates, or requests where they share one
@@ -12,6 +12,8 @@ type ownerQueue struct {
 	waiting   []*signingBatch // not yet committed, or not yet in the window
 	inWindow  int             // inputs
 	toSign    []*entry
+	toSubmit  []*entry // signed, and this signer's to send first
+	toRepeat  []*entry // signed, and sent before or late from another collector
 }
 
 func (s *schedule) findQueue(owner string) *ownerQueue {

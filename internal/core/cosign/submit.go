@@ -1,0 +1,171 @@
+package cosign
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+)
+
+const (
+	submitInputs = 1024 // in one call to the ledger
+
+	// The inputs on their way to the ledger are bounded, so that a backlog waits here and not on the link, where
+	// it would time out. The bound doubles after a prompt call that used it, and falls after a slow one.
+	leastUnderWay, firstUnderWay, mostUnderWay = 64, 256, 16 * submitInputs
+
+	promptCall = time.Second
+	slowCall   = maxPatience // it then counts no longer, since it may never end
+
+	// In a backlog every batch times out, and each signer would send them all. So unless its calls have been
+	// prompt for as long as a slow one takes, repeats get only one part in so many.
+	repeatShare = 16
+)
+
+// uplink is the signer's calls to the ledger. The zero value is ready for use.
+type uplink struct {
+	calls   []call                    // oldest first
+	bound   int                       // on their inputs; 0 is firstUnderWay
+	prompt  bool                      // some call has been
+	lateAt  time.Time                 // when the last one that was not ended
+	turn    int                       // which queue goes first
+	orphans map[bitcoin.TxID][]*entry // by the transactions whose outputs they spend
+}
+
+type call struct {
+	*Job
+	bound, load int  // the uplink's bound and inputs, once it had left
+	repeats     int  // inputs
+	overtaken   bool // the ledger has since shown a template that one of its own may spend
+}
+
+// offer queues e for the ledger if it has enough signatures.
+func (c *Cosigner) offer(e *entry) {
+	if e.submitting || e.done || e.have.Len() < c.Threshold {
+		return
+	}
+	s, q := e.batch, e.batch.queue
+	if e.submitting, e.repeat = true, e.sent || s.level > 0 && s.set[0] != c.Self; e.repeat {
+		q.toRepeat = append(q.toRepeat, e)
+	} else {
+		q.toSubmit = append(q.toSubmit, e)
+	}
+}
+
+func (c *Cosigner) startSubmitting(now time.Time) {
+	for len(c.calls) > 0 && now.Sub(c.calls[0].started) >= slowCall {
+		c.endCall(now, c.calls[0].Job)
+	}
+	bound := cmp.Or(c.bound, firstUnderWay)
+	picked, load := c.pickToSubmit(now, bound)
+	if load == 0 && bound > firstUnderWay { // the link may be another when it is next needed
+		c.bound = 0
+	}
+	slices.SortFunc(picked, func(a, b *entry) int { return cmp.Compare(a.number, b.number) }) // parents first
+	var last *call
+	for _, e := range picked {
+		if last == nil || last.inputs >= submitInputs {
+			c.calls, c.turn = append(c.calls, call{Job: &Job{started: now}, bound: bound, load: load}), c.turn+1
+			last = &c.calls[len(c.calls)-1]
+			c.out.Submit = append(c.out.Submit, last.Job)
+		}
+		if e.sent = true; e.repeat {
+			last.repeats += len(e.template.Inputs)
+		}
+		last.add(Item{Number: e.number, Template: e.template, Signatures: c.choose(now, e)})
+	}
+}
+
+// pickToSubmit fills the uplink from one queue after another, and returns its inputs with those.
+func (c *Cosigner) pickToSubmit(now time.Time, bound int) (picked []*entry, load int) {
+	forRepeats := bound
+	if c.crowded(now) {
+		forRepeats /= repeatShare
+	}
+	for _, call := range c.calls {
+		load, forRepeats = load+call.inputs, forRepeats-call.repeats
+	}
+	for more := true; more; {
+		more = false
+		for i := 0; i < len(c.queues) && load < bound; i++ {
+			if e := c.nextToSubmit(c.queues[(c.turn+i)%len(c.queues)], forRepeats > 0); e != nil {
+				picked, load, more = append(picked, e), load+len(e.template.Inputs), true
+				if e.repeat {
+					forRepeats -= len(e.template.Inputs)
+				}
+			}
+		}
+	}
+	return picked, load
+}
+
+// nextToSubmit returns nil if the queue has nothing for the ledger.
+func (c *Cosigner) nextToSubmit(q *ownerQueue, mayRepeat bool) *entry {
+	for {
+		from := &q.toSubmit
+		if mayRepeat && len(q.toRepeat) > 0 {
+			from = &q.toRepeat
+		}
+		if len(*from) == 0 {
+			return nil
+		}
+		e := (*from)[0]
+		(*from)[0], *from = nil, (*from)[1:]
+		if !e.done && e.have.Len() >= c.Threshold {
+			return e
+		}
+		e.submitting = false
+	}
+}
+
+func (u *uplink) crowded(now time.Time) bool {
+	return !u.prompt || now.Sub(u.lateAt) < slowCall || len(u.calls) > 0 && now.Sub(u.calls[0].started) >= promptCall
+}
+
+// endCall makes room, and returns what was known of the job's call, if it still counted.
+func (u *uplink) endCall(now time.Time, job *Job) (ended call) {
+	i := slices.IndexFunc(u.calls, func(c call) bool { return c.Job == job })
+	if i < 0 {
+		return ended
+	}
+	ended = u.calls[i]
+	u.calls = slices.Delete(u.calls, i, i+1)
+	took, bound := now.Sub(job.started), cmp.Or(u.bound, firstUnderWay)
+	if took < promptCall {
+		u.prompt, u.bound = true, max(bound, min(2*ended.load, mostUnderWay))
+		return ended
+	}
+	if u.lateAt = now; took >= slowCall {
+		u.bound = min(bound, max(ended.bound/4, leastUnderWay))
+	}
+	return ended
+}
+
+// roomAt returns when the oldest call will count no longer, or zero.
+func (u *uplink) roomAt() time.Time {
+	if len(u.calls) == 0 {
+		return time.Time{}
+	}
+	return u.calls[0].started.Add(slowCall)
+}
+
+// choose picks exactly Threshold of e's signatures, leaving out shunned signers' where it can.
+func (c *Cosigner) choose(now time.Time, e *entry) []Signatures {
+	chosen := e.have
+	for signer := range chosen.All() {
+		if chosen.Len() > c.Threshold && now.Before(c.shunned[signer]) {
+			chosen = chosen.Without(signer)
+		}
+	}
+	for chosen.Len() > c.Threshold {
+		chosen = chosen.Without(chosen.After(c.Self))
+	}
+	signatures := make([]Signatures, c.Size)
+	for signer := range chosen.All() {
+		if signatures[signer] = e.own; signer != c.Self {
+			signatures[signer] = e.others[signer]
+		}
+	}
+	return signatures
+}
