@@ -37,8 +37,9 @@ class _Base:
         charter: Charter | None = None,
     ) -> None:
         """`signers` are all the charter's members, in the order of its file. `patience` is the
-        most seconds given to each, though another is asked as soon as one is late. Without
-        `charter` no receipt can be checked, so every answer takes several signers."""
+        most seconds given to each, and a batch gets five more. Another is asked as soon as one is
+        late. Without `charter` no receipt can be checked, so every answer takes several signers.
+        """
         self.treasury = treasury
         self.verifier = Verifier(treasury, [s.identity for s in signers], threshold, charter)
         self.vouchers = self.verifier.vouchers

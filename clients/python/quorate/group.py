@@ -15,6 +15,7 @@ from .transport import BROKEN, Message, Transport
 
 T = TypeVar("T")
 
+_HOLD = 5.0  # seconds for which a signer may keep a batch, as when a refusal awaits the ledger
 _REST = 0.2  # seconds before a signer is asked the same thing again
 
 # Every honest signer would give these for a batch, though they are not final.
@@ -61,8 +62,11 @@ class Group:
         while wanted := need():
             now, hedge_after = time.monotonic(), self.router.hedge_after()
             for t in tries.values():
-                if t.signer not in late and now >= t.began + hedge_after:
-                    late.update([t.signer] if self.router.may_hedge() else ())
+                age = 0 if t.signer in late else now - t.began
+                if age >= self.requester.patience or (
+                    age >= hedge_after and self.router.may_hedge()
+                ):
+                    late.add(t.signer)
             if len(tries) - len(late) < wanted:
                 question = ask()
                 free = self._free(question.message, resting, {t.signer for t in tries.values()})
@@ -86,7 +90,9 @@ class Group:
         """Returns a signer's JSON, or the exception that came in its place."""
         with self.router.calling(signer) as began:
             try:
-                async with asyncio.timeout(self.requester.patience):
+                async with asyncio.timeout(
+                    self.requester.patience + (_HOLD if _is_batch(m) else 0)
+                ):
                     v = await self.transport.call(self.requester.signers[signer], m)
             except BROKEN as e:
                 if not m.withdrawn():

@@ -183,6 +183,12 @@ class CallersTest(ClusterCase):
             self.assertEqual([f.result()[0].status for f in futures], [Status.CONFIRMED] * 2)
         self.assertGreaterEqual(len(batches), 2)
 
+    def test_a_batch_that_every_signer_holds_for_a_while_is_answered(self) -> None:
+        client = self.client()
+        client.patience = 0.5
+        self.watch(lambda: asyncio.sleep(1))
+        self.assertIsNone(client.withdraw(one("kept-waiting"), timeout=20)[0].error)
+
     def test_a_full_client_turns_calls_away(self) -> None:
         client, release = self.client(), self.hold_the_loop()
         with mock.patch("quorate.batcher.MAX_PENDING", 3):
