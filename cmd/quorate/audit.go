@@ -96,22 +96,22 @@ func printReconciliation(s session, r live.Report) error {
 			return err
 		}
 	} else {
-		fmt.Printf(`requests      %d: %d confirmed, %d open, %d refused
+		fmt.Fprintf(stdout, `requests      %d: %d confirmed, %d open, %d refused
 transactions  %d payments in %d, and %d internal, up to ledger position %d
 paid          %d satoshis, and %d in fees
 unspent       %d satoshis
 `, r.Requests, r.Confirmed, r.Open, r.Refused, r.Payments, r.Transactions-r.Internal-r.Sweeps, r.Internal, r.Position, r.Paid, r.Fees, r.Unspent)
 		if r.Inherited > 0 {
-			fmt.Printf("inherited     %d requests besides, which the predecessor's audit covers\n", r.Inherited)
+			fmt.Fprintf(stdout, "inherited     %d requests besides, which the predecessor's audit covers\n", r.Inherited)
 		}
 		if r.Sweeps > 0 {
-			fmt.Printf("swept         %d satoshis to the successor, in %d transactions\n", r.Swept, r.Sweeps)
+			fmt.Fprintf(stdout, "swept         %d satoshis to the successor, in %d transactions\n", r.Swept, r.Sweeps)
 		}
 		for _, example := range r.Examples {
-			fmt.Println(example)
+			fmt.Fprintln(stdout, example)
 		}
 		if r.Passed() {
-			fmt.Println("The audit passed.")
+			fmt.Fprintln(stdout, "The audit passed.")
 		}
 	}
 	if !r.Passed() {

@@ -61,7 +61,7 @@ With --handover, the group begins with a closed group's ids and outcomes, and pa
 				return err
 			}
 			printCharter(c)
-			fmt.Printf("\nWrote %s. Each operator checks it with 'quorate charter show --key %s',\nand all compare the fingerprint by a channel that they trust.\n", f.out, signerKeyFile)
+			fmt.Fprintf(stdout, "\nWrote %s. Each operator checks it with 'quorate charter show --key %s',\nand all compare the fingerprint by a channel that they trust.\n", f.out, signerKeyFile)
 			return nil
 		},
 	}
@@ -164,7 +164,7 @@ func charterShowCommand() *cobra.Command {
 			}
 			printCharter(c)
 			if you != "" {
-				fmt.Printf("\nBoth of your keys are in this charter, as %s.\n", you)
+				fmt.Fprintf(stdout, "\nBoth of your keys are in this charter, as %s.\n", you)
 			}
 			return nil
 		},
@@ -194,7 +194,7 @@ It stands for your public key in the charter's descriptor. A spend made elsewher
 				return err
 			}
 			public := secrets.Wallet.Public()
-			_, err = fmt.Printf("public  %x\nsecret  %s\n", public[:], secrets.WIF(c.Network))
+			_, err = fmt.Fprintf(stdout, "public  %x\nsecret  %s\n", public[:], secrets.WIF(c.Network))
 			return err
 		},
 	}
@@ -230,7 +230,7 @@ func printCharter(c *charter.Charter) {
 	if c.Opening.Position > 0 {
 		opening = fmt.Sprintf("the coins at ledger position %d, with digest %x", c.Opening.Position, c.Opening.Digest)
 	}
-	fmt.Printf(`fingerprint  %s
+	fmt.Fprintf(stdout, `fingerprint  %s
 address      %s (%s)
 audience     %s
 descriptor   %s
@@ -246,9 +246,9 @@ policy       %s
 		c.Absentees(), c.Liars(), c.Needs(charter.Pause), c.Quorum(), c.PlanVersion, opening, describePredecessor(c),
 		strings.Join(review.Describe(&c.Policy), "\n             "))
 	if c.Absentees() == 0 {
-		fmt.Println("\nWarning: payments stop whenever any one signer is down.")
+		fmt.Fprintln(stdout, "\nWarning: payments stop whenever any one signer is down.")
 	}
 	if c.Threshold == 1 {
-		fmt.Println("\nWarning: any one operator can spend the whole treasury.")
+		fmt.Fprintln(stdout, "\nWarning: any one operator can spend the whole treasury.")
 	}
 }

@@ -44,7 +44,7 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 			} else if err != nil {
 				return err
 			}
-			fmt.Printf("Founded %s in %s, with the charter %s.\nNext: quorate signer --config %s\n", seat.Name, c.Folder(seat), fingerprint(seat.Charter), file)
+			fmt.Fprintf(stdout, "Founded %s in %s, with the charter %s.\nNext: quorate signer --config %s\n", seat.Name, c.Folder(seat), fingerprint(seat.Charter), file)
 			return nil
 		},
 	}

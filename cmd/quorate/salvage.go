@@ -1,12 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +15,6 @@ import (
 	"quorate/internal/chain/remote"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
-	"quorate/internal/ops/payouts"
 	"quorate/internal/ops/succession"
 	"quorate/internal/ops/succession/salvage"
 	"quorate/internal/server/config"
@@ -29,20 +28,13 @@ func salvageCommand() *cobra.Command {
 		Long: `Write a handover file for a group that has halted, from a stopped signer's data folder.
 
 A request is confirmed in it if the ledger holds its payment, and is otherwise never paid.
-It fails, and lists them, while payments on the ledger have no id. Give the requesters' own records
+It fails, and lists them, while payments on the ledger have no id. Give every requester's own records
 with --requests, and the addresses that no request paid, such as a thief's, with --foreign.
 If several requests could have had one payment, give those that were not paid with --unpaid.`,
 	}
-	records := cmd.Flags().StringArray("requests", nil, "a requester's own records, as `NAME=FILE` with the columns id, address and amount")
-	unpaid := cmd.Flags().StringArray("unpaid", nil, "those of its requests that were refused or not paid, as `NAME=FILE` in the same form; they never will be")
-	return withRemains(cmd, func(path string, disk treasury.Remains, paid *salvage.Payments) (sum succession.Summary, err error) {
-		sent, sentErr := readSent(*records, false, disk.Charter().Network)
-		never, err := readSent(*unpaid, true, disk.Charter().Network)
-		if err := errors.Join(sentErr, err); err != nil {
-			return sum, err
-		}
+	return withRemains(cmd, func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (sum succession.Summary, err error) {
 		err = succession.File.Write(path, func(to io.Writer) (err error) {
-			sum, err = salvage.Write(to, disk, paid, append(never, sent...))
+			sum, err = salvage.Write(to, disk, paid, records)
 			return err
 		})
 		return sum, err
@@ -54,48 +46,30 @@ func checkSalvageCommand() *cobra.Command {
 		Use:   "check --config FILE HANDOVER",
 		Short: "Check a salvaged handover file against a stopped signer's data folder and the ledger",
 		Long: `Check a salvaged handover file against a stopped signer's data folder and the ledger.
-It must hold every id that the folder does, and one for each payment on the ledger.`,
-	}, func(path string, disk treasury.Remains, paid *salvage.Payments) (succession.Summary, error) {
+It must hold every id that the folder and the given records do, and one for each payment on the ledger.
+The exit code is 3 while it has unpaid ids and the old address has coins, which could still pay them.`,
+	}, func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (succession.Summary, error) {
 		file, err := os.Open(path)
 		if err != nil {
 			return succession.Summary{}, err
 		}
 		defer func() { _ = file.Close() }()
-		return salvage.Check(file, disk, paid)
+		return salvage.Check(file, disk, paid, records)
 	})
-}
-
-func readSent(records []string, unpaid bool, network bitcoin.Network) (sent []salvage.Sent, err error) {
-	for _, record := range records {
-		name, path, ok := strings.Cut(record, "=")
-		if !ok {
-			return nil, usageError("--requests and --unpaid take a requester's name and a file, as in shop=sent.csv")
-		}
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		rows, err := payouts.Read(file, network)
-		if err := errors.Join(err, file.Close()); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		for _, row := range rows {
-			sent = append(sent, salvage.Sent{Requester: name, Withdrawal: row.Withdrawal, Unpaid: unpaid})
-		}
-	}
-	return sent, nil
 }
 
 // remainsFlags are those of the commands that read a stopped signer's data folder.
 type remainsFlags struct {
 	config, data, treasury string
 	foreign, requesters    []string
+	records                recordFlags
+	passphraseFile         string
 	// withoutData lets an operator who has no folder take part. It is off because its check then vouches for no
 	// id that the ledger has not paid. Turn it on only if the folder is lost. See journal/salvage.md.
 	withoutData bool
 }
 
-type remainsWork func(path string, disk treasury.Remains, paid *salvage.Payments) (succession.Summary, error)
+type remainsWork func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (succession.Summary, error)
 
 func withRemains(cmd *cobra.Command, work remainsWork) *cobra.Command {
 	var f remainsFlags
@@ -107,6 +81,8 @@ func withRemains(cmd *cobra.Command, work remainsWork) *cobra.Command {
 	cmd.Flags().StringSliceVar(&f.foreign, "foreign", nil, "`addresses` whose payments were for no request: a thief's, or the successor's")
 	cmd.Flags().StringSliceVar(&f.requesters, "new-requester", nil, "`names` of requesters that were first listed after the data folder's last epoch")
 	cmd.Flags().BoolVar(&f.withoutData, "without-data", false, "read no data folder, and so know of no id that the ledger has not paid")
+	f.records.bind(cmd)
+	cmd.Flags().StringVar(&f.passphraseFile, "passphrase-file", "", "use this `file` instead of the configuration's passphrase_file")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	return cmd
 }
@@ -125,6 +101,10 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 	if err != nil {
 		return err
 	}
+	records, err := f.records.read(seat.Charter.Network)
+	if err != nil {
+		return err
+	}
 	return f.readRemains(c, seat, func(disk treasury.Remains) error {
 		for _, name := range f.requesters {
 			disk.AddRequester(name)
@@ -137,13 +117,15 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 			return err
 		}
 		fmt.Fprintf(stdout, "recorded  %d requests\n", disk.Requests())
-		sum, err := work(path, disk, paid)
-		if err != nil {
+		sum, err := work(path, disk, paid, records)
+		if err != nil && !errors.Is(err, salvage.ErrUnsettled) {
 			return listObstacles(err, seat.Charter.Network)
 		}
 		printHandover(sum, "unpaid")
 		fmt.Fprintf(stdout, "unspent   %d satoshis at the old address\n", paid.Unspent)
-		if paid.Unspent > 0 {
+		if err != nil {
+			return exitError{fmt.Errorf("%w; move them, and check again before any of those is sent under a new id", err), exitUnknown}
+		} else if paid.Unspent > 0 {
 			fmt.Fprintln(stdout, "Those can still pay a request. Move them, and check the file before you resume the successor.")
 		}
 		return nil
@@ -157,7 +139,9 @@ func (f *remainsFlags) readRemains(c *config.Config, seat config.Seat, read func
 	case f.withoutData:
 		return read(treasury.NoRemains(memstore.New().State, seat.Charter))
 	}
-	keys, err := c.Unlock(seat, c.Lock())
+	lock := c.Lock()
+	lock.File = cmp.Or(f.passphraseFile, lock.File)
+	keys, err := c.Unlock(seat, lock)
 	if err != nil {
 		return err
 	}
@@ -177,6 +161,9 @@ func listObstacles(err error, network bitcoin.Network) error {
 			fmt.Fprintf(stdout, "contested %s  %q  %s  %d\n", r.Requester, r.ID, bitcoin.FormatAddress(network, r.Script), r.Amount)
 		}
 		return fmt.Errorf("%w; ask their requesters, and give those that were not with --unpaid", err)
+	}
+	if _, ok := errors.AsType[salvage.Unheard](err); ok {
+		return fmt.Errorf("%w; give each one's records with --requests, as a header alone if it sent nothing", err)
 	}
 	return err
 }

@@ -55,13 +55,13 @@ Every operator gets the same file. Give it to 'charter create' and 'init' with -
 			})
 		}
 		printHandover(sum, "held")
-		fmt.Printf("Wrote %s.\n", args[0])
+		fmt.Fprintf(stdout, "Wrote %s.\n", args[0])
 		return nil
 	})
 }
 
 func printHandover(sum succession.Summary, unpaid string) {
-	fmt.Printf("requests  %d: %d confirmed, %d refused, %d %s and never to be paid\ndigest    %x\n",
+	fmt.Fprintf(stdout, "requests  %d: %d confirmed, %d refused, %d %s and never to be paid\ndigest    %x\n",
 		sum.Requests, sum.Confirmed, sum.Refused, sum.Unpaid, unpaid, sum.Digest)
 }
 
@@ -97,7 +97,7 @@ operators, and see that their signers run, before you vote.`,
 		})
 		if err == nil && !s.json {
 			printCharter(successor)
-			fmt.Println()
+			fmt.Fprintln(stdout)
 		}
 		return charter.Change{Action: charter.Sweep, Version: now.Version, Successor: successor.Address()}, err
 	})

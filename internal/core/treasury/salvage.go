@@ -33,6 +33,9 @@ func (r Remains) Knows(requester string) bool {
 	return known
 }
 
+// Requesters returns the names that it knows.
+func (r Remains) Requesters() []string { return r.t.rules.Requesters() }
+
 // AddRequester makes known one that the group listed after this state.
 func (r Remains) AddRequester(name string) { r.t.rules.AddName(name) }
 

@@ -19,6 +19,7 @@ type header struct {
 	line                int
 	separator           rune
 	padded              bool     // a space follows each separator
+	exactIDs            bool     // no spreadsheet has had them
 	names               []string // of all columns, in lower-case words
 	units               []bool   // whether each is named for units
 	statuses            []statusTest

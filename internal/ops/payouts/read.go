@@ -43,7 +43,7 @@ const (
 type Row struct {
 	Line int
 	client.Withdrawal
-	altered bool   // the id is not its cell, letter for letter
+	Altered bool   // the id is not its cell, letter for letter
 	settled string // the cell that says that the row is not to be paid, if any
 }
 
@@ -85,7 +85,17 @@ func explain(err error) error {
 // Read returns the payouts of a file with the columns id, address and amount, or an error if any
 // row is bad. The file is UTF-8, or UTF-16 with a byte-order mark; other bytes may stand where they
 // can't change what is paid. Other columns are ignored, unless they give a unit or a status.
-func Read(r io.Reader, network bitcoin.Network) ([]Row, error) {
+func Read(r io.Reader, network bitcoin.Network) ([]Row, error) { return readFile(r, network, false) }
+
+// ReadExact is [Read] for a program's own records, in which each id is its cell, letter for letter.
+func ReadExact(r io.Reader, network bitcoin.Network) ([]Row, error) {
+	return readFile(r, network, true)
+}
+
+// ErrEmpty is the error of a file that has a header and no rows.
+var ErrEmpty = errors.New("the file has no payouts")
+
+func readFile(r io.Reader, network bitcoin.Network, exactIDs bool) ([]Row, error) {
 	source := &io.LimitedReader{R: r, N: math.MaxInt64} // it only counts
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(source, textunicode.BOMOverride(textunicode.UTF8.NewDecoder())), maxFileSize+1))
 	if err != nil {
@@ -98,6 +108,7 @@ func Read(r io.Reader, network bitcoin.Network) ([]Row, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.exactIDs = exactIDs
 	// Many programs end a whole file without a line end, so that alone shows nothing.
 	if size := math.MaxInt64 - source.N; size%diskBlock == 0 && len(body) > 0 && !bytes.HasSuffix(body, []byte("\n")) {
 		return nil, fmt.Errorf("row %d: the file may be cut off, since it stops in this row after exactly %d bytes; if the row is whole, add a line end",
@@ -159,13 +170,15 @@ func (h header) readRows(body []byte, network bitcoin.Network) ([]Row, error) {
 			widths.see(h, line, cells)
 		}
 	}
-	long.report(&problems)
+	if !h.exactIDs {
+		long.report(&problems)
+	}
 	widths.report(&problems)
 	if err := problems.err(); err != nil {
 		return nil, err
 	}
 	if len(rows) == 0 {
-		return nil, errors.New("the file has no payouts")
+		return nil, ErrEmpty
 	}
 	return rows, nil
 }
@@ -182,7 +195,9 @@ func (h header) parseRow(cells []string, network bitcoin.Network) (w client.With
 			return w, fmt.Errorf("%s: %q has a character that can't be read", h.names[column], cells[column])
 		}
 	}
-	if w.ID, err = parseID(cells[h.id]); err != nil {
+	if h.exactIDs {
+		w.ID = cells[h.id]
+	} else if w.ID, err = parseID(cells[h.id]); err != nil {
 		return w, fmt.Errorf("id: %w", err)
 	}
 	if w.Amount, err = ParseAmount(shown(cells[h.amount])); err != nil {

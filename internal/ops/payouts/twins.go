@@ -56,7 +56,7 @@ func (p *Plan) findTwins(ctx context.Context, problems *Problems, progress func(
 	listAll := false
 	for row := range p.newRows {
 		m, fragile := meaningOf(row.ID)
-		listAll = listAll || fragile || row.altered
+		listAll = listAll || fragile || row.Altered
 		if other := t.add(row, m); other != nil {
 			problems.add(row.Line, "the id %q may be %q of row %d, changed by a spreadsheet: both ask for the same payment%s", row.ID, other.ID, other.Line, twinAdvice)
 		}

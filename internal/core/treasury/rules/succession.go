@@ -74,6 +74,9 @@ func (b *Book) loadClosure() {
 
 func (b *Book) closureKey() paged.Key { return paged.Key{Space: b.space, Part: math.MaxUint16} }
 
+// Requesters returns every name that a policy has listed.
+func (b *Book) Requesters() []string { return append([]string(nil), b.names...) }
+
 // AddName makes a requester known with no key, for a handover that is salvaged from an old state.
 func (b *Book) AddName(name string) { b.addName(name) }
 

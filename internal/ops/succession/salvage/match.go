@@ -1,23 +1,14 @@
 package salvage
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
-	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
-
-// Sent is a withdrawal from a requester's own records.
-type Sent struct {
-	Requester string
-	client.Withdrawal
-	Unpaid bool // the requester says that the group did not pay this id, whatever its other records list
-}
-
-type name struct{ requester, id string }
 
 // Contested is the requests that outnumber the ledger's payments of their address and amount.
 type Contested []request.Record
@@ -26,69 +17,110 @@ func (c Contested) Error() string {
 	return fmt.Sprintf("%d requests share their address and amount with fewer payments, and the ledger can't tell which were paid", len(c))
 }
 
+// rivals are the sent requests for one address and amount.
+type rivals struct {
+	takers   []request.Record // may have been paid, though no template says so
+	disowned []request.Record // have a template on the ledger, but their requester calls them unpaid
+}
+
 // match gives the payments that no template explains to the requests that were sent for the same address
-// and amount, in turn. It returns by number what the handover has in place of the signer's records, and after them.
+// and amount, in turn. It returns by number what the handover has in place of the signer's records, and after
+// them. That includes every id that the signer has forgotten, so that the successor pays none.
 //
 // It makes no guess where there are more such requests than payments. One may have been refused, and the
 // payment made under the next id: were that handed over as unpaid, it would be sent under yet another.
-func match(disk treasury.Remains, paid *Payments, sent []Sent) (map[uint64]request.Record, error) {
-	unpaid := map[name]bool{}
-	for _, w := range sent {
-		if w.Unpaid {
-			unpaid[name{w.Requester, w.ID}] = true
+// Nor does a template settle it. A restored signer may plan, for a new request, the very transaction that
+// has paid a forgotten one.
+func match(disk treasury.Remains, paid *Payments, records Records) (map[uint64]request.Record, error) {
+	open := paid.unclaimedByContent()
+	matched, groups, err := place(disk, paid, records, open)
+	if err != nil {
+		return nil, err
+	}
+	surplus := map[content]int{}
+	var contested Contested
+	for key, g := range groups {
+		payments := open[key]
+		for _, r := range slices.Backward(g.disowned) {
+			if len(payments) < len(g.takers) {
+				payments = append(payments, paid.release(&r))
+				r.Status = request.Received
+				matched[r.Number] = r
+			}
+		}
+		if len(g.takers) > len(payments) {
+			if surplus[key] = len(g.takers) - len(payments); len(payments) > 0 {
+				contested = append(contested, g.takers...)
+			}
+			continue
+		}
+		for turn, r := range g.takers {
+			r.Status, r.TxID, r.Vout = request.Confirmed, payments[turn].TxID, payments[turn].Index
+			paid.claim(&r)
+			matched[r.Number] = r
 		}
 	}
-	open, takers := paid.unclaimedByContent(), map[content]int{}
-	matched, seen, last := map[uint64]request.Record{}, map[name]bool{}, disk.Requests()
-	var rivals []request.Record
-	for _, w := range sent {
-		r, err := w.record(disk)
+	for _, number := range paid.latestClaims(surplus) {
+		r, err := outcome(disk, paid, number)
 		if err != nil {
 			return nil, err
 		}
-		key, id := contentOf(&r), name{w.Requester, w.ID}
-		never := unpaid[id] || key.script == paid.own // a payment to the treasury itself looks like change
-		if seen[id] || !never && open[key] == nil {
+		contested = append(append(contested, r), groups[contentOf(&r)].takers...)
+		groups[contentOf(&r)].takers = nil
+	}
+	if len(contested) > 0 {
+		slices.SortFunc(contested, func(a, b request.Record) int { return cmp.Compare(a.Number, b.Number) })
+		return nil, slices.CompactFunc(contested, func(a, b request.Record) bool { return a.Number == b.Number })
+	}
+	return matched, nil
+}
+
+// place finds each sent request in the signer's records, or numbers it after them as unpaid.
+func place(disk treasury.Remains, paid *Payments, records Records, open map[content][]bitcoin.Outpoint) (map[uint64]request.Record, map[content]*rivals, error) {
+	// An id that was sent for two payments stands for one that the ledger has.
+	var first, rest []request.Record
+	for _, w := range records.Sent {
+		r, err := w.record(disk)
+		if err != nil {
+			return nil, nil, err
+		} else if open[contentOf(&r)] != nil {
+			first = append(first, r)
+		} else {
+			rest = append(rest, r)
+		}
+	}
+	unpaid, seen, last := records.unpaid(), map[name]bool{}, disk.Requests()
+	placed, groups := map[uint64]request.Record{}, map[content]*rivals{}
+	for _, r := range append(first, rest...) {
+		key, id := contentOf(&r), name{r.Requester, r.ID}
+		if seen[id] {
 			continue
 		}
 		seen[id] = true
-		if r.Number, err = disk.Number(&r); r.Number != 0 {
-			r, err = outcome(disk, paid, r.Number)
+		number, err := disk.Number(&r)
+		if number != 0 {
+			r, err = outcome(disk, paid, number)
 		} else {
 			last++
 			r.Number = last
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		if _, again := matched[r.Number]; again || r.Status != request.Received || contentOf(&r) != key || inherited(disk, r.Number) {
+		if _, again := placed[r.Number]; again || r.Status == request.Refused || contentOf(&r) != key || inherited(disk, r.Number) {
 			continue
 		}
-		if !never {
-			if turn := takers[key]; turn < len(open[key]) {
-				r.Status, r.TxID, r.Vout = request.Confirmed, open[key][turn].TxID, open[key][turn].Index
-				paid.claim(&r)
-			}
-			takers[key]++
-			rivals = append(rivals, r)
+		placed[r.Number] = r
+		g := cmp.Or(groups[key], new(rivals))
+		switch {
+		case r.Status == request.Confirmed && unpaid[id]:
+			g.disowned = append(g.disowned, r)
+		case r.Status == request.Confirmed || unpaid[id] || key.script == paid.own: // a payment to the treasury itself looks like change
+			continue
+		case number == 0 || open[key] != nil:
+			g.takers = append(g.takers, r)
 		}
-		matched[r.Number] = r
+		groups[key] = g
 	}
-	rivals = slices.DeleteFunc(rivals, func(r request.Record) bool { return takers[contentOf(&r)] <= len(open[contentOf(&r)]) })
-	if len(rivals) > 0 {
-		return nil, Contested(rivals)
-	}
-	return matched, nil
-}
-
-// record returns the withdrawal as an unpaid request with no number.
-func (w Sent) record(disk treasury.Remains) (r request.Record, err error) {
-	script, err := bitcoin.ParseAddress(disk.Charter().Network, w.Address)
-	if err != nil {
-		return r, fmt.Errorf("%s's request %q: %w", w.Requester, w.ID, err)
-	}
-	if !disk.Knows(w.Requester) {
-		return r, fmt.Errorf("the data folder knows no requester %q; if one of exactly that name was listed later, give it with --new-requester", w.Requester)
-	}
-	return request.Record{Requester: w.Requester, ID: w.ID, Script: script, Amount: bitcoin.Amount(w.Amount), Status: request.Received}, nil
+	return placed, groups, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
@@ -25,7 +26,7 @@ type Payments struct {
 
 type output struct {
 	content
-	claimed bool
+	claimant uint64 // the number of its request, or 0
 }
 
 // content is all that the ledger shows of a request.
@@ -84,15 +85,34 @@ func (p *Payments) claim(r *request.Record) bool {
 	if int(r.Vout) >= len(outputs) || outputs[r.Vout] != (output{content: contentOf(r)}) {
 		return false
 	}
-	outputs[r.Vout].claimed = true
+	outputs[r.Vout].claimant = r.Number
 	return true
+}
+
+// release undoes claim, and returns the output.
+func (p *Payments) release(r *request.Record) bitcoin.Outpoint {
+	p.outputs[r.TxID][r.Vout].claimant = 0
+	return bitcoin.Outpoint{TxID: r.TxID, Index: r.Vout}
+}
+
+// latestClaims returns the requests that have the last payments of each content, up to so many.
+func (p *Payments) latestClaims(most map[content]int) (numbers []uint64) {
+	for _, id := range slices.Backward(p.order) {
+		for _, out := range p.outputs[id] {
+			if out.claimant != 0 && most[out.content] > 0 {
+				most[out.content]--
+				numbers = append(numbers, out.claimant)
+			}
+		}
+	}
+	return numbers
 }
 
 // unclaimed yields the outputs that leave the treasury and have no request, in the ledger's order.
 func (p *Payments) unclaimed(yield func(bitcoin.Outpoint, content) bool) {
 	for _, id := range p.order {
 		for i, out := range p.outputs[id] {
-			if !out.claimed && out.script != p.own && !yield(bitcoin.Outpoint{TxID: id, Index: uint32(i)}, out.content) {
+			if out.claimant == 0 && out.script != p.own && !yield(bitcoin.Outpoint{TxID: id, Index: uint32(i)}, out.content) {
 				return
 			}
 		}

@@ -4,7 +4,7 @@
 // is handed over as confirmed only if the ledger holds its payment, and no file is written, or passes
 // [Check], while a payment on the ledger has no id. That is what keeps the successor from making one again.
 //
-// Start with [Write]. payments.go is the ledger's side, and match.go the requesters'.
+// Start with [Write]. payments.go is the ledger's side, records.go the requesters', and match.go joins them.
 package salvage
 
 import (
@@ -20,10 +20,10 @@ import (
 	"quorate/internal/ops/succession"
 )
 
-// Write writes a handover with every request that the signer recorded, and then those of sent that it has
-// forgotten and that must not be paid. It uses up paid. The error is an [Unexplained] if a payment has no id,
-// and a [Contested] if it could have several.
-func Write(to io.Writer, disk treasury.Remains, paid *Payments, sent []Sent) (s succession.Summary, err error) {
+// Write writes a handover with every request that the signer recorded, and then all that were sent and that
+// it has forgotten. It uses up paid. The error is an [Unexplained] if a payment has no id, a [Contested] if
+// it could have several, and an [Unheard] if the signer is behind and some requester's records are missing.
+func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records) (s succession.Summary, err error) {
 	header, err := disk.Header()
 	if err != nil {
 		return s, err
@@ -37,7 +37,8 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, sent []Sent) (s 
 			return s, fmt.Errorf("transaction %v does not pay request %d as the data folder says", r.TxID, number)
 		}
 	}
-	matched, err := match(disk, paid, sent)
+	behind := paid.allExplained() != nil
+	matched, err := match(disk, paid, records)
 	if err != nil {
 		return s, err
 	}
@@ -46,6 +47,11 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, sent []Sent) (s 
 	}
 	for number := range matched {
 		header.Requests = max(header.Requests, number)
+	}
+	if behind || header.Requests > disk.Requests() {
+		if err := records.allHeard(disk); err != nil {
+			return s, err
+		}
 	}
 	w := handover.NewWriter(to, header)
 	for number := uint64(1); number <= header.Requests; number++ {
@@ -78,9 +84,17 @@ func outcome(disk treasury.Remains, paid *Payments, number uint64) (request.Reco
 	return r, err
 }
 
-// Check fails unless a handover begins with every request that the signer recorded, and its confirmed
-// requests are exactly the ledger's payments. It uses up paid.
-func Check(file io.Reader, disk treasury.Remains, paid *Payments) (s succession.Summary, err error) {
+// ErrUnsettled is the error of a handover that is right so far, and may not stay so.
+var ErrUnsettled = errors.New("the handover agrees with this data folder and the ledger, but the old address has coins with which its unpaid ids can still be paid")
+
+// Check fails unless a handover begins with every request that the signer recorded, has every id of the
+// records, and its confirmed requests are exactly the ledger's payments. It uses up paid.
+func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Records) (s succession.Summary, err error) {
+	missing, err := records.forgotten(disk)
+	if err != nil {
+		return s, err
+	}
+	unpaid, open := records.unpaid(), false
 	in, err := handover.NewReader(file)
 	if err != nil {
 		return s, err
@@ -98,8 +112,10 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments) (s succession.
 	}
 	s.Predecessor, err = in.Each(func(r *request.Record) error {
 		s.Count(r.Status)
+		delete(missing, name{r.Requester, r.ID})
+		open = open || r.Status == request.Received && !inherited(disk, r.Number)
 		if r.Number <= own.Requests {
-			if err := agrees(disk, paid, r); err != nil {
+			if err := agrees(disk, paid, r, unpaid); err != nil {
 				return err
 			}
 		}
@@ -111,14 +127,22 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments) (s succession.
 	if err != nil {
 		return s, err
 	}
-	return s, paid.allExplained()
+	for id := range missing {
+		return s, fmt.Errorf("the handover lacks %d ids of the records, such as %s's %q", len(missing), id.requester, id.id)
+	}
+	if err := paid.allExplained(); err != nil || !open || paid.Unspent == 0 {
+		return s, err
+	}
+	return s, ErrUnsettled
 }
 
-// agrees fails if r is not the request that the signer has under its number. It may have been paid since.
-func agrees(disk treasury.Remains, paid *Payments, r *request.Record) error {
+// agrees fails if r is not the request that the signer has under its number. It may have been paid since,
+// and its payment may be another's if its requester calls it unpaid.
+func agrees(disk treasury.Remains, paid *Payments, r *request.Record, unpaid map[name]bool) error {
 	own, err := outcome(disk, paid, r.Number)
 	same := own.Requester == r.Requester && own.ID == r.ID && bytes.Equal(own.Script, r.Script) && own.Amount == r.Amount && own.Refusal == r.Refusal
-	if own.Status == request.Confirmed {
+	disowned := r.Status == request.Received && unpaid[name{r.Requester, r.ID}] && !inherited(disk, r.Number)
+	if own.Status == request.Confirmed && !disowned {
 		same = same && r.Status == own.Status && r.TxID == own.TxID && r.Vout == own.Vout
 	} else if inherited(disk, r.Number) {
 		same = same && r.Status == own.Status

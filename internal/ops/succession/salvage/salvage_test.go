@@ -17,6 +17,7 @@ import (
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/succession/salvage"
 )
 
@@ -34,10 +35,11 @@ type group struct {
 	*treasurytest.World
 	spends  []*bitcoin.Template
 	mempool int
+	unspent bitcoin.Amount
 }
 
 func (g *group) Totals(context.Context, []byte) (ledger.Totals, error) {
-	return ledger.Totals{Mempool: g.mempool}, nil
+	return ledger.Totals{Mempool: g.mempool, Unspent: g.unspent}, nil
 }
 
 func (g *group) Transactions(_ context.Context, _ []byte, _, _ uint64, each func(ledger.Transaction) error) (err error) {
@@ -92,6 +94,11 @@ func sent(amount int64, ids ...string) (all []salvage.Sent) {
 	return all
 }
 
+// from returns the records of the group's requester, under each name that it has had.
+func from(all []salvage.Sent) salvage.Records {
+	return salvage.Records{Sent: all, From: []string{chartertest.RequesterName, "interim"}}
+}
+
 func unpaid(amount int64, id string) []salvage.Sent {
 	one := sent(amount, id)
 	one[0].Unpaid = true
@@ -102,11 +109,11 @@ func unpaid(amount int64, id string) []salvage.Sent {
 func (g *group) succeed(t *testing.T, disk treasury.Remains, records []salvage.Sent, foreign ...string) *group {
 	t.Helper()
 	var file bytes.Buffer
-	written, err := salvage.Write(&file, disk, g.payments(foreign...), records)
+	written, err := salvage.Write(&file, disk, g.payments(foreign...), from(records))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if checked, err := salvage.Check(bytes.NewReader(file.Bytes()), disk, g.payments(foreign...)); err != nil || checked != written {
+	if checked, err := salvage.Check(bytes.NewReader(file.Bytes()), disk, g.payments(foreign...), from(records)); err != nil || checked != written {
 		t.Fatalf("wrote %+v, and the check gives %+v, %v", written, checked, err)
 	}
 	next := newGroup(func(d *memstore.Disk) *treasurytest.World {
@@ -149,7 +156,7 @@ func TestStolenKeysLeaveEveryIDKnown(t *testing.T) {
 			g.Step()
 			g.spendElsewhere(thief, 900_000)
 			disk := g.Remains()
-			_, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), nil)
+			_, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(nil))
 			if left, _ := errors.AsType[salvage.Unexplained](err); len(left) != 1 || !left[0].Pays(thief) {
 				t.Fatalf("without the thief's address: %v", err)
 			}
@@ -179,14 +186,14 @@ func TestForgottenIDsComeFromTheRequestersRecords(t *testing.T) {
 	g.spendElsewhere(treasurytest.Payee, 5000)
 	disk := g.Remains()
 	for _, records := range [][]salvage.Sent{nil, sent(5000, "known", "a"), sent(5000, "a", "a"), sent(5001, "a", "b")} {
-		_, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), records)
+		_, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(records))
 		if _, ok := errors.AsType[salvage.Unexplained](err); !ok {
 			t.Errorf("%v explain two payments: %v", records, err)
 		}
 	}
 	next := g.succeed(t, disk, slices.Concat(sent(5000, "known", "a", "b", "c"), sent(6000, "unpaid"), unpaid(5000, "c")))
 	next.resend(t, 5000, map[string]request.Status{"known": request.Confirmed, "a": request.Confirmed, "b": request.Confirmed, "c": request.Received}, 0)
-	next.resend(t, 6000, map[string]request.Status{"unpaid": request.Confirmed}, 1)
+	next.resend(t, 6000, map[string]request.Status{"unpaid": request.Received}, 0)
 }
 
 func TestNothingIsSalvagedWhileATransactionIsUnconfirmed(t *testing.T) {
@@ -205,7 +212,7 @@ func TestTheCheckRefusesAFalseHandover(t *testing.T) {
 	g.spendElsewhere(treasurytest.Payee, 5000)
 	disk := g.Remains()
 	var file bytes.Buffer
-	must(salvage.Write(&file, disk, g.payments(), sent(5000, "forgotten")))
+	must(salvage.Write(&file, disk, g.payments(), from(sent(5000, "forgotten"))))
 	for name, edit := range map[string]func(*handover.Header, []request.Record){
 		"":                     func(*handover.Header, []request.Record) {},
 		"another group":        func(h *handover.Header, _ []request.Record) { h.Fingerprint[0]++ },
@@ -233,7 +240,7 @@ func TestTheCheckRefusesAFalseHandover(t *testing.T) {
 			_ = out.Add(&records[i]) // Close repeats it
 		}
 		must(out.Close())
-		if _, err := salvage.Check(&edited, disk, g.payments()); (err == nil) != (name == "") {
+		if _, err := salvage.Check(&edited, disk, g.payments(), from(nil)); (err == nil) != (name == "") {
 			t.Errorf("%q: %v", name, err)
 		}
 	}
@@ -244,7 +251,7 @@ func TestAForgottenRefusalIsNotConfirmedWithItsReplacementsPayment(t *testing.T)
 	g := newGroup(latest)
 	g.spendElsewhere(treasurytest.Payee, 5000)
 	disk, records := g.Remains(), sent(5000, "refused", "paid")
-	s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), records)
+	s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(records))
 	if rivals, _ := errors.AsType[salvage.Contested](err); len(rivals) != 2 {
 		t.Fatalf("it guesses which was paid: %+v, %v", s, err)
 	}
@@ -281,9 +288,72 @@ func TestAnIDUnderARetiredNameExplainsNoSecondPayment(t *testing.T) {
 	rename(chartertest.RequesterName)
 	g.spendElsewhere(treasurytest.Payee, 5000)
 	disk := g.Remains()
-	if s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), sent(5000, "january")); err == nil {
+	if s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(sent(5000, "january"))); err == nil {
 		t.Errorf("one id explains two payments: %+v", s)
 	}
 	next := g.succeed(t, disk, sent(5000, "january", "february"))
 	next.resend(t, 5000, map[string]request.Status{"january": request.Confirmed, "february": request.Confirmed}, 0)
+}
+
+// A restored group can plan, for a new id, the very transaction that paid a forgotten one.
+func TestATemplateDoesNotTakeAForgottenIDsPayment(t *testing.T) {
+	g := newGroup(latest)
+	g.pay("rent-2", 5000)
+	disk, records := g.Remains(), sent(5000, "rent-1", "rent-2")
+	s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(records))
+	if rivals, _ := errors.AsType[salvage.Contested](err); len(rivals) != 2 {
+		t.Fatalf("it guesses which was paid: %+v, %v", s, err)
+	}
+	for _, ids := range [][2]string{{"rent-1", "rent-2"}, {"rent-2", "rent-1"}} {
+		next := g.succeed(t, disk, slices.Concat(records, unpaid(5000, ids[1])))
+		next.resend(t, 5000, map[string]request.Status{ids[0]: request.Confirmed, ids[1]: request.Received}, 0)
+	}
+	// Books that merely trail the ledger undo no payment.
+	next := g.succeed(t, disk, slices.Concat(sent(5000, "rent-2"), unpaid(5000, "rent-2")))
+	next.resend(t, 5000, map[string]request.Status{"rent-2": request.Confirmed}, 0)
+}
+
+func TestAFolderThatIsBehindNeedsEveryRequestersRecords(t *testing.T) {
+	g := newGroup(latest)
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	disk, records := g.Remains(), from(sent(5000, "unpaid, and like the bank's"))
+	disk.AddRequester("bank")
+	s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), records)
+	if missing, _ := errors.AsType[salvage.Unheard](err); !slices.Equal(missing, salvage.Unheard{"bank"}) {
+		t.Fatalf("without the bank's records: %+v, %v", s, err)
+	}
+	records.From = append(records.From, "bank")
+	must(salvage.Write(new(bytes.Buffer), disk, g.payments(), records))
+}
+
+func TestTheCheckNeedsEverySentIDAndWaitsForTheOldCoins(t *testing.T) {
+	g := newGroup(latest)
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	disk, records := g.Remains(), slices.Concat(sent(5000, "paid"), sent(6000, "open"))
+	var file bytes.Buffer
+	must(salvage.Write(&file, disk, g.payments(), from(records)))
+	check := func(records []salvage.Sent) error {
+		_, err := salvage.Check(bytes.NewReader(file.Bytes()), disk, g.payments(), from(records))
+		return err
+	}
+	if err := check(sent(5000, "the true id")); err == nil {
+		t.Error("an invented id passed for a forgotten one")
+	}
+	if g.unspent = 1e6; !errors.Is(check(records), salvage.ErrUnsettled) {
+		t.Errorf("with coins left: %v", check(records))
+	}
+	if g.unspent = 0; check(records) != nil {
+		t.Errorf("with none: %v", check(records))
+	}
+}
+
+func TestForgottenRequestsForOnePaymentKeepTheirTxids(t *testing.T) {
+	knownbug.Expect(t, "has another's txid")
+	g := newGroup(latest)
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	next := g.succeed(t, g.Remains(), sent(5000, "paid second", "paid first"))
+	if got := must(next.Lookup(chartertest.RequesterName, "paid first")); got.TxID != must(bitcoin.ParseTx(g.spends[0].AppendUnsigned(nil))).TxID {
+		t.Errorf("%s has another's txid", got.ID)
+	}
 }

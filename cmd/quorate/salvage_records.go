@@ -1,0 +1,78 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/ops/payouts"
+	"quorate/internal/ops/succession/salvage"
+)
+
+// recordFlags name the requesters' own records. Each value is NAME=something.
+type recordFlags struct{ requests, unpaid, ids []string }
+
+func (f *recordFlags) bind(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringArrayVar(&f.requests, "requests", nil, "a requester's own records, as `NAME=FILE` with the columns id, address and amount")
+	flags.StringArrayVar(&f.unpaid, "unpaid", nil, "those of its requests that were refused or not paid, as `NAME=FILE` in the same form; they never will be")
+	flags.StringArrayVar(&f.ids, "ids", nil, "`NAME=FORM`: whether its ids are \"exact\", or marked and padded as in a \"payout\" file; needed only where the two differ")
+}
+
+func (f *recordFlags) read(network bitcoin.Network) (records salvage.Records, err error) {
+	forms := map[string]string{}
+	for _, value := range f.ids {
+		name, form, _ := strings.Cut(value, "=")
+		if form != "exact" && form != "payout" || forms[name] != "" {
+			return records, usageError("--ids takes one form for a requester, as in shop=exact or shop=payout")
+		}
+		forms[name] = form
+	}
+	for i, value := range slices.Concat(f.unpaid, f.requests) {
+		name, path, ok := strings.Cut(value, "=")
+		if !ok {
+			return records, usageError("--requests and --unpaid take a requester's name and a file, as in shop=sent.csv")
+		}
+		rows, err := readRecords(path, name, forms[name], network)
+		if err != nil {
+			return records, fmt.Errorf("%s: %w", path, err)
+		}
+		unpaid := i < len(f.unpaid)
+		if !unpaid {
+			records.From = append(records.From, name)
+		}
+		for _, row := range rows {
+			records.Sent = append(records.Sent, salvage.Sent{Requester: name, Withdrawal: row.Withdrawal, Unpaid: unpaid})
+		}
+	}
+	return records, nil
+}
+
+// readRecords doesn't guess whether '7 is the id 7 or '7. The wrong one would leave the right one free to be paid again.
+func readRecords(path, name, form string, network bitcoin.Network) ([]payouts.Row, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	read := payouts.Read
+	if form == "exact" {
+		read = payouts.ReadExact
+	}
+	rows, err := read(file, network)
+	advice := fmt.Sprintf("Give --ids %s=exact if each cell is the id that was sent, letter for letter, and --ids %[1]s=payout for a file that 'quorate withdraw' read or wrote", name)
+	if errors.Is(err, payouts.ErrEmpty) {
+		return nil, nil
+	} else if _, inRows := errors.AsType[*payouts.Problems](err); inRows && form == "" {
+		return nil, fmt.Errorf("%w\n%s", err, advice)
+	}
+	if i := slices.IndexFunc(rows, func(row payouts.Row) bool { return row.Altered }); i >= 0 && form == "" {
+		return nil, fmt.Errorf("row %d: the marks or spaces around %q may be part of the id\n%s", rows[i].Line, rows[i].ID, advice)
+	}
+	return rows, err
+}

@@ -1,0 +1,83 @@
+package salvage
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"quorate/client"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+)
+
+// Records is what the requesters say that they sent.
+type Records struct {
+	Sent []Sent
+	// From names those who have given all that they sent, even if that is nothing.
+	From []string
+}
+
+// Sent is a withdrawal from a requester's own records.
+type Sent struct {
+	Requester string
+	client.Withdrawal
+	Unpaid bool // the requester says that the group did not pay this id, whatever its other records list
+}
+
+type name struct{ requester, id string }
+
+func (rs Records) unpaid() map[name]bool {
+	unpaid := map[name]bool{}
+	for _, w := range rs.Sent {
+		if w.Unpaid {
+			unpaid[name{w.Requester, w.ID}] = true
+		}
+	}
+	return unpaid
+}
+
+// Unheard is the requesters whose records are needed, and missing.
+type Unheard []string
+
+func (u Unheard) Error() string {
+	return fmt.Sprintf("the data folder is behind, so it may have forgotten requests of %s too", strings.Join(u, ", "))
+}
+
+// allHeard fails unless every requester has given its records. One's unpaid id could otherwise take
+// another's payment, and that one's id would be paid again.
+func (rs Records) allHeard(disk treasury.Remains) error {
+	if missing := slices.DeleteFunc(disk.Requesters(), func(name string) bool { return slices.Contains(rs.From, name) }); len(missing) > 0 {
+		return Unheard(missing)
+	}
+	return nil
+}
+
+// record returns the withdrawal as an unpaid request with no number.
+func (w Sent) record(disk treasury.Remains) (r request.Record, err error) {
+	script, err := bitcoin.ParseAddress(disk.Charter().Network, w.Address)
+	if err != nil {
+		return r, fmt.Errorf("%s's request %q: %w", w.Requester, w.ID, err)
+	}
+	if !disk.Knows(w.Requester) {
+		return r, fmt.Errorf("the data folder knows no requester %q; if one of exactly that name was listed later, give it with --new-requester", w.Requester)
+	}
+	return request.Record{Requester: w.Requester, ID: w.ID, Script: script, Amount: bitcoin.Amount(w.Amount), Status: request.Received}, nil
+}
+
+// forgotten returns the sent ids that the signer lacks.
+func (rs Records) forgotten(disk treasury.Remains) (map[name]bool, error) {
+	lacking := map[name]bool{}
+	for _, w := range rs.Sent {
+		r, err := w.record(disk)
+		if err == nil {
+			r.Number, err = disk.Number(&r)
+		}
+		if err != nil {
+			return nil, err
+		} else if r.Number == 0 {
+			lacking[name{r.Requester, r.ID}] = true
+		}
+	}
+	return lacking, nil
+}
