@@ -17,7 +17,7 @@ type BadValue struct {
 
 func (e *BadValue) Error() string { return fmt.Sprintf("the value of key %x: %v", e.Key, e.Cause) }
 
-func (e *BadValue) Unwrap() error { return ErrCorrupt }
+func (e *BadValue) Unwrap() []error { return []error{ErrCorrupt, e.Cause} }
 
 // IsBadValue reports whether err is a [BadValue].
 func IsBadValue(err error) bool {

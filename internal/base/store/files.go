@@ -44,12 +44,21 @@ func syncDir(files vfs.FS, dir string) error {
 	return d.Sync()
 }
 
+func syncFile(files vfs.FS, path string) error {
+	file, err := files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer release(file)
+	return file.SyncData()
+}
+
 // makeDir creates dir and its parents, and makes their names durable even if they were there already.
 func makeDir(files vfs.FS, dir string) error {
 	if err := files.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if files == vfs.Default {
+	if isSystem(files) {
 		return durable.SyncName(dir)
 	}
 	return durable.SyncAbove(dir, func(above string) error { return syncDir(files, above) })

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A data folder holds a lock file and up to three disks, each a folder. A disk is built as "new",
+// A data folder holds a lock file and some disks, each a folder. A disk is built as "new",
 // used as "current" and set aside as "damaged". Each step is one rename, so a crash never leaves
 // half a disk, and a part that is missing from "current" is damage.
 const (
@@ -54,6 +54,7 @@ func (o *Options) fillIn() (free func()) {
 	if o.FS == nil {
 		o.FS = vfs.Default
 	}
+	o.FS = sectorAware{o.FS}
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
@@ -68,12 +69,15 @@ func (o *Options) fillIn() (free func()) {
 type Folder struct {
 	Disk
 	parts []io.Closer // in the order opened
+
+	files    vfs.FS
+	replaced string
 }
 
 // Open locks dir and opens the disk in it, or creates an empty one if there is none.
 func Open(dir string, o Options) (*Folder, error) {
 	defer o.fillIn()()
-	f := new(Folder)
+	f := &Folder{files: o.FS, replaced: filepath.Join(dir, currentDir, replacedDir)}
 	if err := f.open(dir, o); err != nil {
 		_ = f.Close()
 		return nil, fmt.Errorf("open %s: %w", dir, err)
@@ -99,7 +103,7 @@ func (f *Folder) open(dir string, o Options) error {
 		return err
 	}
 	// The run that made, salvaged or set aside the disk may have died before it synced the rename.
-	if err := cmp.Or(syncDir(o.FS, dir), syncDir(o.FS, disk)); err != nil {
+	if err := cmp.Or(syncDir(o.FS, dir), syncDir(o.FS, disk), settleSwaps(o.FS, disk)); err != nil {
 		return err
 	}
 	state, err := openKV(filepath.Join(disk, stateDir), o)
@@ -134,8 +138,8 @@ func (f *Folder) Close() (err error) {
 	return err
 }
 
-// SetAside moves the disk of a closed folder to dir/damaged, in place of any earlier one.
-// The next [Open] finds an empty disk.
+// SetAside moves the disk of a closed folder to dir/damaged, or to damaged.2 and so on if that is taken.
+// Only an operator deletes those. The next [Open] finds an empty disk.
 func SetAside(dir string) error { return setAside(vfs.Default, dir) }
 
 func setAside(files vfs.FS, dir string) error {
@@ -144,17 +148,11 @@ func setAside(files vfs.FS, dir string) error {
 		return err
 	}
 	defer release(held)
-	disk, damaged := filepath.Join(dir, currentDir), filepath.Join(dir, damagedDir)
+	disk := filepath.Join(dir, currentDir)
 	if _, err := files.Stat(disk); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err := files.RemoveAll(damaged); err != nil {
-		return err
-	}
-	if err := files.Rename(disk, damaged); err != nil {
-		return err
-	}
-	return syncDir(files, dir)
+	return putAway(files, disk, filepath.Join(dir, damagedDir))
 }
 
 func lock(files vfs.FS, dir string) (io.Closer, error) {
@@ -162,7 +160,7 @@ func lock(files vfs.FS, dir string) (io.Closer, error) {
 		return nil, err
 	}
 	path := filepath.Join(dir, lockFile)
-	if files == vfs.Default {
+	if isSystem(files) {
 		// Within one process the lock goes by name, so every spelling must give the same one.
 		resolved, err := filepath.EvalSymlinks(dir)
 		if err != nil {
@@ -230,11 +228,11 @@ func checkFormat(files vfs.FS, path string) error {
 		return err
 	}
 	var version int
-	if _, err := fmt.Sscanf(string(text), formatText, &version); err != nil {
+	if _, err := fmt.Sscanf(string(text), formatText, &version); err != nil || version < 1 {
 		return damage("%s names no format", path)
 	}
 	switch {
-	case version < 1 || version > formatVersion:
+	case version > formatVersion:
 		// Not ErrCorrupt: the data is probably sound, and must not be set aside.
 		return fmt.Errorf("the folder has format %d, and this version of the program reads only formats 1 to %d", version, formatVersion)
 	case version < formatVersion:

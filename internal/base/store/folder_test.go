@@ -183,7 +183,9 @@ func TestAMissingPartIsDamageAndCanBeSetAside(t *testing.T) {
 			t.Fatalf("without %s: got %v", part, err)
 		}
 		check(t, SetAside(dir))
-		_, err = os.Stat(filepath.Join(dir, damagedDir, formatFile))
+	}
+	for _, name := range []string{"damaged", "damaged.2", "damaged.3"} { // none takes another's place
+		_, err := os.Stat(filepath.Join(dir, name, formatFile))
 		check(t, err)
 	}
 }

@@ -64,9 +64,27 @@ func (s *diskKV) index(b *Batch, from, to position) error {
 
 // indexSome is like index. Given checked, it takes a damaged batch: see [Options]. Without movesEnd,
 // the next start replays the batch again.
-func (s *diskKV) indexSome(b *Batch, from, to position, checked func(key []byte) bool, movesEnd bool) (err error) {
+func (s *diskKV) indexSome(b *Batch, from, to position, checked func(key []byte) bool, movesEnd bool) error {
 	changes := s.db.NewBatch()
 	defer release(changes)
+	err := addChanges(changes, b, to, checked)
+	if from.volume != to.volume && from.volume > 0 && err == nil {
+		err = changes.Set(volumeKey(from.volume), stamp(from.offset), nil)
+	}
+	if movesEnd && err == nil {
+		err = changes.Set([]byte(keyEnd), to.stamp(), nil)
+	}
+	if err != nil {
+		return err
+	}
+	err = changes.Commit(pebble.NoSync)
+	s.forget()
+	s.volumes.pins.indexed.Store(to.batch)
+	return err
+}
+
+// addChanges adds the index's entries for the batch that ends at a position.
+func addChanges(changes *pebble.Batch, b *Batch, to position, checked func(key []byte) bool) (err error) {
 	var room [pointerSize]byte
 	start := int(to.offset) - b.Len()
 	for offset, op := range b.placedOps {
@@ -86,19 +104,7 @@ func (s *diskKV) indexSome(b *Batch, from, to position, checked func(key []byte)
 			return err
 		}
 	}
-	if from.volume != to.volume && from.volume > 0 {
-		err = changes.Set(volumeKey(from.volume), stamp(from.offset), nil)
-	}
-	if movesEnd && err == nil {
-		err = changes.Set([]byte(keyEnd), to.stamp(), nil)
-	}
-	if err != nil {
-		return err
-	}
-	err = changes.Commit(pebble.NoSync)
-	s.forget()
-	s.volumes.pins.indexed.Store(to.batch)
-	return err
+	return nil
 }
 
 func deleteRange(changes *pebble.Batch, from, to string) (err error) {
@@ -111,10 +117,10 @@ func deleteRange(changes *pebble.Batch, from, to string) (err error) {
 }
 
 // fullVolumes returns the size of each volume that the index lists, by number. That is all but the last.
-func (s *diskKV) fullVolumes() (map[uint64]uint64, error) {
+func (v *view) fullVolumes() (map[uint64]uint64, error) {
 	sizes := map[uint64]uint64{}
 	var failed error
-	err := s.entries([]byte(prefixVolume), []byte(endVolumes), func(key, entry []byte) bool {
+	err := v.entries([]byte(prefixVolume), []byte(endVolumes), func(key, entry []byte) bool {
 		var size uint64
 		failed = parseStamp(entry, "the list of volumes", &size)
 		sizes[binary.BigEndian.Uint64(key[len(key)-8:])] = size

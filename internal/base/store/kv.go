@@ -46,12 +46,7 @@ func createKV(dir string, o Options) error {
 	if err := makeDir(o.FS, dir); err != nil {
 		return err
 	}
-	b := newBreaker()
-	db, err := pebble.Open(dir, pebbleOptions(o, b, func() error { return nil }))
-	if err == nil {
-		err = db.Close()
-	}
-	if err := cmp.Or(b.err(), err); err != nil {
+	if err := fillIndex(dir, o, func(*pebble.DB) error { return nil }); err != nil {
 		return err
 	}
 	return createMark(o.FS, dir, 0)
@@ -60,6 +55,10 @@ func createKV(dir string, o Options) error {
 func openKV(dir string, o Options) (*diskKV, error) {
 	vs, err := openVolumes(o.FS, dir, o.Cache.volumeSize())
 	if err != nil {
+		return nil, err
+	}
+	if err := vs.checkBeforeOpening(o); err != nil {
+		vs.release()
 		return nil, err
 	}
 	s := &diskKV{breaker: newBreaker(), checked: o.Checked, reclaimer: reclaimer{chooser: chooser{tight: o.Tight}, emptied: map[uint64]uint64{}}}

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,10 +35,12 @@ type extent struct{ first, last, size uint64 }
 
 // A log's mark has a stamp of its extent. Once the owner has made a note, a second stamp follows, with an extent
 // and its bounds. A run without a note, such as one of release 0.2.0, leaves that as it was, and so true.
+// The second stamp is repeated in the next sector, since a disk loses whole ones.
 func (l *segmentLog) writeMark() error {
 	stamps := stamp(l.first, l.synced.number, l.synced.size)
 	if b := l.marked; b != nil {
-		stamps = append(stamps, stamp(l.first, l.synced.number, l.synced.size, b.Key, b.Note)...)
+		bounded := stamp(l.first, l.synced.number, l.synced.size, b.Key, b.Note)
+		stamps = slices.Concat(stamps, bounded, zeros[len(stamps)+len(bounded):], bounded)
 	}
 	return l.mark.set(stamps)
 }
@@ -45,9 +48,16 @@ func (l *segmentLog) writeMark() error {
 // readMark returns what can be read of a log's mark. A stamp that is missing or damaged gives zeros.
 func readMark(files vfs.FS, dir string) (synced, bounded extent, b Bounds) {
 	content, _ := readFile(files, filepath.Join(dir, markFile))
-	split := min(stampSize(3), len(content))
-	_ = parseStamp(content[:split], markFile, &synced.first, &synced.last, &synced.size)
-	_ = parseStamp(content[split:], markFile, &bounded.first, &bounded.last, &bounded.size, &b.Key, &b.Note)
+	read := func(at int, numbers ...*uint64) bool {
+		rest := content[min(at, len(content)):]
+		return parseStamp(rest[:min(stampSize(len(numbers)), len(rest))], markFile, numbers...) == nil
+	}
+	read(0, &synced.first, &synced.last, &synced.size)
+	for _, at := range []int{stampSize(3), pageSize} {
+		if read(at, &bounded.first, &bounded.last, &bounded.size, &b.Key, &b.Note) {
+			break
+		}
+	}
 	return synced, bounded, b
 }
 

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"slices"
 
@@ -126,13 +125,4 @@ func startsWithRecord(b []byte) bool {
 	}
 	size := recordHeaderSize + uint64(binary.LittleEndian.Uint32(b[4:])&^packedBit)
 	return size <= uint64(len(b)) && crc32.Checksum(b[4:size], castagnoli) == binary.LittleEndian.Uint32(b)
-}
-
-func readFile(files vfs.FS, path string) ([]byte, error) {
-	file, err := files.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer release(file)
-	return io.ReadAll(file)
 }

@@ -15,6 +15,16 @@ import (
 // One read fails, in a start or in the work after it. A sound folder must not be set aside for that.
 func TestAFailedReadIsNotDamageAndLosesNothing(t *testing.T) {
 	t.Parallel()
+	failEachRead(t, syscall.ENOMEM)
+}
+
+// That may be a bad sector, so it counts as damage. The owner can still tell it apart, and sets nothing aside for it.
+func TestAReadThatFailsOnceWithEIOLosesNothing(t *testing.T) {
+	t.Parallel()
+	failEachRead(t, syscall.EIO)
+}
+
+func failEachRead(t *testing.T, errno syscall.Errno) {
 	const batches = 60
 	fresh := vfs.NewCrashableMem()
 	f, c := openChurn(t, fresh)
@@ -28,11 +38,11 @@ func TestAFailedReadIsNotDamageAndLosesNothing(t *testing.T) {
 			written, err := churnOn(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind.ReadOrWrite() == errorfs.OpIsRead && reads.Add(1) == failAt {
 					what.Store(fmt.Sprint(op))
-					return syscall.EIO
+					return errno
 				}
 				return nil
 			})))
-			if failed = reads.Load() >= failAt; errors.Is(err, ErrCorrupt) || err != nil && !errors.Is(err, syscall.EIO) {
+			if failed = reads.Load() >= failAt; errors.Is(err, ErrCorrupt) && errno != syscall.EIO || err != nil && !errors.Is(err, errno) {
 				t.Errorf("format %d, read %d, %v: %v", format+1, failAt, what.Load(), err)
 			}
 			f, err := Open("/data", small(t, disk))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"slices"
 	"strconv"
@@ -33,14 +34,8 @@ func (s *diskKV) restore() error {
 	if err := s.recordHarm(harm); err != nil {
 		return err
 	}
-	sizes, err := s.fullVolumes()
+	sizes, err := vs.checkSizes(&s.view, vs.last)
 	if err != nil {
-		return err
-	}
-	if vs.last.volume > 0 {
-		sizes[vs.last.volume] = vs.last.offset
-	}
-	if err := vs.checkSizes(sizes); err != nil {
 		return err
 	}
 	if err := vs.eraseTail(); err != nil {
@@ -58,18 +53,22 @@ func (s *diskKV) restore() error {
 	return vs.failure
 }
 
-// indexEnd returns the position that the index has reached. A new folder has none, nor has one of format 1.
-// That keeps its values in the index, until they change.
-func (s *diskKV) indexEnd(synced uint64) (end position, err error) {
-	stored, err := s.entry([]byte(keyEnd))
-	if err != nil {
-		return end, err
+// end returns the position that the index has reached, and whether that is stored. A new folder has none, nor has
+// one of format 1. That keeps its values in the index, until they change.
+func (v *view) end(synced uint64) (end position, stored bool, err error) {
+	entry, err := v.entry([]byte(keyEnd))
+	if entry != nil {
+		err = parseStamp(entry, "the index", &end.batch, &end.volume, &end.offset)
+	} else if err == nil {
+		end.batch, err = countBatches(v, synced)
 	}
-	if stored != nil {
-		err = parseStamp(stored, "the index", &end.batch, &end.volume, &end.offset)
-		return end, err
-	}
-	if end.batch, err = countBatches(s, synced); err != nil {
+	return end, entry != nil, err
+}
+
+// indexEnd returns the position that the index has reached, and stores it if need be.
+func (s *diskKV) indexEnd(synced uint64) (position, error) {
+	end, stored, err := s.end(synced)
+	if err != nil || stored {
 		return end, err
 	}
 	s.forget()
@@ -106,11 +105,7 @@ func (s *diskKV) replayVolume(file vfs.File, size uint64, at position, synced ui
 	var b Batch
 	for {
 		wasSynced := at.batch < synced // so it is no torn write
-		found, sound, err := readBatch(file, size, at, &b)
-		if err == nil && !found && wasSynced {
-			found, err = reframe(file, size, at, &b)
-			sound = found
-		}
+		found, sound, err := nextBatch(file, size, at, wasSynced, &b)
 		if err != nil || !found || !sound && (!wasSynced || s.checked == nil) {
 			return err
 		}
@@ -134,8 +129,16 @@ func (s *diskKV) replayVolume(file vfs.File, size uint64, at position, synced ui
 	}
 }
 
-// readBatch reads the batch that follows a position, and reports whether it is there, and whether it is sound.
-func readBatch(file vfs.File, size uint64, at position, b *Batch) (found, sound bool, err error) {
+// nextBatch reads the batch that follows a position, and reports whether it is there, and whether it is sound.
+func nextBatch(file io.ReaderAt, size uint64, at position, wasSynced bool, b *Batch) (found, sound bool, err error) {
+	if found, sound, err = readBatch(file, size, at, b); err != nil || found || !wasSynced {
+		return found, sound, err
+	}
+	return reframe(file, size, at, b)
+}
+
+// readBatch is like nextBatch for a sound header.
+func readBatch(file io.ReaderAt, size uint64, at position, b *Batch) (found, sound bool, err error) {
 	start := at.offset + batchHeaderSize
 	if start > size {
 		return false, false, nil
@@ -144,8 +147,7 @@ func readBatch(file vfs.File, size uint64, at position, b *Batch) (found, sound 
 	if _, err := file.ReadAt(header, int64(at.offset)); err != nil {
 		return false, false, err
 	}
-	var number, length, sum uint64
-	sound = parseStamp(header, "", &number, &length, &sum) == nil
+	number, length, sum, sound := parseBatchHeader(header)
 	if !sound || number != at.batch+1 || length > size-start {
 		return false, false, nil
 	}
@@ -166,23 +168,35 @@ func (vs *volumes) reopen(number uint64) (vfs.File, uint64, error) {
 	return file, uint64(info.Size()), err
 }
 
-func (vs *volumes) checkSizes(sizes map[uint64]uint64) error {
+// checkSizes checks that the volumes reach as far as an index that ends at a position says, and returns those sizes.
+func (vs *volumes) checkSizes(index *view, end position) (map[uint64]uint64, error) {
+	sizes, err := index.fullVolumes()
+	if err != nil {
+		return nil, err
+	}
+	if end.volume > 0 {
+		sizes[end.volume] = end.offset
+	}
 	for number, size := range sizes {
 		info, err := vs.files.Stat(vs.path(number))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if uint64(info.Size()) < size {
-			return damage("%s has %d of its %d bytes", vs.path(number), info.Size(), size)
+			return nil, damage("%s has %d of its %d bytes", vs.path(number), info.Size(), size)
 		}
 	}
-	return nil
+	return sizes, nil
 }
 
 // eraseTail clears what follows a torn write, or a part of that could later come back to life.
 func (vs *volumes) eraseTail() error {
 	if vs.head == nil {
 		return nil
+	}
+	// The kernel has to read the last sector in order to append to it.
+	if _, err := vs.head.ReadAt(make([]byte, 1), int64(vs.last.offset)-1); err != nil {
+		return err
 	}
 	info, err := vs.head.Stat()
 	if err != nil || uint64(info.Size()) == vs.last.offset {

@@ -136,3 +136,14 @@ func TestRecordsInsideADamagedOneAreNotBelieved(t *testing.T) {
 		t.Errorf("got %+v", s)
 	}
 }
+
+func TestALostSectorOfTheMarkCostsNothing(t *testing.T) {
+	t.Parallel()
+	disk, _ := notedLog(t, 43)
+	content := contentOf(t, disk, "/log/"+markFile)
+	clear(content[:min(pageSize, len(content))])
+	check(t, writeFile(disk, "/log/"+markFile, content))
+	if s := salvage(t, disk, anyRecord); s.forgot || s.gaps != (Bounds{42, 420}) || len(s.keys) != 43 {
+		t.Errorf("got %+v", s)
+	}
+}

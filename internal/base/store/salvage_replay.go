@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"hash/crc32"
+	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/base/codec"
 )
@@ -17,7 +17,7 @@ import (
 // From the first one on, the index's end stays where it is. So a start that is interrupted meets the damage again,
 // and the flags are set only after the last batch, which may be the owner's deletion of earlier flags.
 type replayHarm struct {
-	batches int
+	batches uint64
 	lost    bool // none of one batch's changes could be read
 }
 
@@ -29,18 +29,24 @@ func (h *replayHarm) take(b *Batch) {
 	}
 }
 
-// recordHarm sets the flags, and durably moves the index past the damage. The owner notices one lost batch by
-// writing what it must not forget in two, so it is told when both may be gone.
+// flags returns the changes that tell the owner. It notices one lost batch by writing what it must not forget in two,
+// so it is told when both may be gone.
+func (h replayHarm) flags() *Batch {
+	b := new(Batch)
+	if b.Set([]byte(KeySuspect), nil); h.lost && h.batches > 1 {
+		b.Set([]byte(KeyForgot), nil)
+	}
+	return b
+}
+
+// recordHarm sets the flags, and durably moves the index past the damage.
 func (s *diskKV) recordHarm(h replayHarm) error {
 	if h.batches == 0 {
 		return nil
 	}
 	changes := s.db.NewBatch()
 	defer release(changes)
-	err := cmp.Or(changes.Set([]byte(KeySuspect), nil, nil), changes.Set([]byte(keyEnd), s.volumes.last.stamp(), nil))
-	if h.lost && h.batches > 1 && err == nil {
-		err = changes.Set([]byte(KeyForgot), nil, nil)
-	}
+	err := cmp.Or(addChanges(changes, h.flags(), position{}, nil), changes.Set([]byte(keyEnd), s.volumes.last.stamp(), nil))
 	if err == nil {
 		err = changes.Commit(pebble.NoSync)
 	}
@@ -50,41 +56,34 @@ func (s *diskKV) recordHarm(h replayHarm) error {
 	return s.flushIndex()
 }
 
-// reframe reads the batch that follows a position, if one field of its header is damaged. It tries the end of each
-// change as the end of the batch, until the header that this would have agrees in all other fields.
-func reframe(file vfs.File, size uint64, at position, b *Batch) (found bool, err error) {
+// reframe reads the batch that follows a position, if its header is damaged. It tries the end of each change as the
+// end of the batch. The batch is sound if either checksum in the header then agrees. Failing that, it ends where the
+// next one begins, or the volume ends.
+func reframe(file io.ReaderAt, size uint64, at position, b *Batch) (found, sound bool, err error) {
 	if at.offset+batchHeaderSize > size {
-		return false, nil
+		return false, false, nil
 	}
 	rest := make([]byte, size-at.offset)
 	if _, err := file.ReadAt(rest, int64(at.offset)); err != nil {
-		return false, err
+		return false, false, err
+	}
+	// A torn write was erased here, or the header is sound, and it is another batch's or the batch is cut short.
+	if _, _, _, intact := parseBatchHeader(rest); intact || !slices.ContainsFunc(rest, func(b byte) bool { return b != 0 }) {
+		return false, false, nil
 	}
 	header, body := rest[:batchHeaderSize], rest[batchHeaderSize:]
-	if !slices.ContainsFunc(header, func(b byte) bool { return b != 0 }) { // a torn write was erased here
-		return false, nil
-	}
 	var length int
 	var sum uint32
-	for r := codec.NewReader(body); r.Err() == nil; {
+	for r := codec.NewReader(body); r.Err() == nil; skipChange(r) {
 		end := len(body) - r.Len()
 		sum, length = crc32.Update(sum, castagnoli, body[length:end]), end
-		if fieldsApart(header, stamp(at.batch+1, uint64(length), uint64(sum))) == 1 {
+		want := stamp(at.batch+1, uint64(length), uint64(sum))
+		const sumAt, checksumAt = 1 + 8 + 8, 1 + 8 + 8 + 8
+		sound = length > 0 && bytes.Equal(header[sumAt:checksumAt], want[sumAt:checksumAt]) || bytes.Equal(header[checksumAt:], want[checksumAt:])
+		if next, _, _, _ := parseBatchHeader(body[end:]); sound || next == at.batch+2 || r.Len() == 0 {
 			b.data = body[:length]
-			return true, nil
+			return true, sound || length == 0, nil
 		}
-		skipChange(r)
 	}
-	return false, nil
-}
-
-// fieldsApart counts the fields in which two batches' headers differ: the version, three numbers and the checksum.
-func fieldsApart(a, b []byte) (n int) {
-	for _, size := range [...]int{1, 8, 8, 8, 4} {
-		if !bytes.Equal(a[:size], b[:size]) {
-			n++
-		}
-		a, b = a[size:], b[size:]
-	}
-	return n
+	return false, false, nil
 }

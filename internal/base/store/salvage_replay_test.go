@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -78,6 +79,49 @@ func TestALostBatchBesideADamagedOneMayHideThatTheStateWentBack(t *testing.T) {
 	check(t, err)
 	if !has(t, f.State, KeySuspect) || !has(t, f.State, KeyForgot) {
 		t.Error("a flag is missing")
+	}
+	check(t, f.Close())
+}
+
+func TestAHeaderWithManyBadFieldsCostsAtMostItsOwnBatch(t *testing.T) {
+	t.Parallel()
+	for _, length := range []int{17, 21, int(batchHeaderSize)} { // both checksums are left, or one, or none
+		for _, filler := range []byte{0, 0xa5} {
+			disk, volume, _ := replayedDisk(t)
+			content := contentOf(t, disk, volume)
+			copy(content, bytes.Repeat([]byte{filler}, length))
+			check(t, writeFile(disk, volume, content))
+			f, err := Open("/data", checking(t, disk))
+			if err != nil {
+				t.Fatalf("%d bytes of %x: %v", length, filler, err)
+			}
+			if found := contents(t, f.State); len(found) != 2 || has(t, f.State, KeyForgot) || has(t, f.State, KeySuspect) != (length > 21) {
+				t.Errorf("%d bytes of %x: %d keys, or the wrong flags", length, filler, len(found))
+			}
+			check(t, f.Close())
+		}
+	}
+}
+
+func TestABatchInsideADamagedOneSetsNoUncheckedKey(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	f, err := Open("/data", checking(t, disk))
+	check(t, err)
+	var forged Batch
+	forged.Set([]byte("\x01forged"), nil)
+	check(t, raise(f.State, "\x10a", slices.Concat(replayedPage, batchHeader(2, forged.data), forged.data)...))
+	check(t, errors.Join(raise(f.State, "\x10b"), raise(f.State, "\x10c"), f.Close()))
+	volume := lastFile(t, disk, volumeSuffix)
+	content := contentOf(t, disk, volume)
+	copy(content, bytes.Repeat([]byte{0xff}, 100))
+	check(t, writeFile(disk, volume, content))
+	_, err = Salvage("/data", checking(t, disk), func(Reader) uint64 { return 0 })
+	check(t, err)
+	f, err = Open("/data", checking(t, disk))
+	check(t, err)
+	if has(t, f.State, "\x01forged") || !has(t, f.State, KeyForgot) {
+		t.Errorf("it has %q", contents(t, f.State))
 	}
 	check(t, f.Close())
 }

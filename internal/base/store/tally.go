@@ -39,9 +39,9 @@ func (t *tally) MergeOlder(value []byte) error          { return t.MergeNewer(va
 func (t *tally) Finish(bool) ([]byte, io.Closer, error) { return t.encode(), nil, nil }
 
 // countBatches returns how many batches the store holds, if none is lost.
-func countBatches(r Reader, synced uint64) (uint64, error) {
+func countBatches(index *view, synced uint64) (uint64, error) {
 	var t tally
-	value, err := r.Get([]byte(keyTally))
+	value, err := index.entry([]byte(keyTally))
 	if value != nil {
 		err = classify(t.MergeNewer(value))
 	}

@@ -87,9 +87,18 @@ func (vs *volumes) append(batch []byte) (at position, err error) {
 	return at, err
 }
 
+func batchHeader(number uint64, batch []byte) []byte {
+	return stamp(number, uint64(len(batch)), uint64(crc32.Checksum(batch, castagnoli)))
+}
+
+// parseBatchHeader reads the header with which b begins, if it does.
+func parseBatchHeader(b []byte) (number, length, sum uint64, ok bool) {
+	err := parseStamp(b[:min(uint64(len(b)), batchHeaderSize)], "", &number, &length, &sum)
+	return number, length, sum, err == nil
+}
+
 func writeBatch(file vfs.File, at position, batch []byte) error {
-	header := stamp(at.batch+1, uint64(len(batch)), uint64(crc32.Checksum(batch, castagnoli)))
-	if _, err := file.WriteAt(header, int64(at.offset)); err != nil {
+	if _, err := file.WriteAt(batchHeader(at.batch+1, batch), int64(at.offset)); err != nil {
 		return err
 	}
 	_, err := file.WriteAt(batch, int64(at.offset+batchHeaderSize))

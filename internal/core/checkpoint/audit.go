@@ -17,23 +17,16 @@ func Checked(key []byte) bool {
 }
 
 // Audit reads all of a state in which anything may be wrong, and lists the segments that don't match the manifest.
-// Unless the manifest has the certified summary, the state becomes [Partial], for a copy to complete.
+// Unless the manifest has the certified summary, the state becomes [Partial], for a copy to complete. It then
+// keeps even the pages that the manifest doesn't list.
 func Audit(disk store.KV, certified Summary) error {
 	var batch store.Batch
-	manifest, ids := new(Manifest), map[string]bool{}
-	err := scanPrefix(disk, prefixManifest, func(id string, entry []byte) {
-		r := codec.NewReader(entry)
-		if s := readEntry(r); r.Close() == nil && s.ID == id && wellFormed(id) && s.Size > 0 {
-			manifest.set(s)
-			ids[id] = true
-		} else {
-			batch.Delete([]byte(prefixManifest + id))
-		}
-	})
+	manifest, ids, err := listedSegments(disk, &batch)
 	if err != nil {
 		return err
 	}
-	if certified == (Summary{}) || manifest.Summary() != certified {
+	whole := certified != (Summary{}) && manifest.Summary() == certified
+	if !whole {
 		setStatus(&batch, Partial, nil)
 	}
 	discard(&batch)
@@ -44,6 +37,12 @@ func Audit(disk store.KV, certified Summary) error {
 	for _, id := range slices.Sorted(maps.Keys(ids)) {
 		listed := manifest.get(id)
 		harm, err := inspect(disk, listed)
+		if err == nil && listed.Size == 0 && !whole {
+			listed, _, err = foundSegment(disk, id)
+			if storeEntry(&batch, prefixManifest, listed); harm == Wrong {
+				harm = Unharmed
+			}
+		}
 		if err == nil && listed.Size == 0 {
 			err = replace(disk, &batch, listed, nil)
 		} else if harm != Unharmed {
@@ -54,6 +53,52 @@ func Audit(disk store.KV, certified Summary) error {
 		}
 	}
 	return disk.Write(&batch)
+}
+
+// Relist mends the manifest from the pages, if that gives it the wanted summary. It first adds the segments that
+// are not listed, and then tries all as they are found.
+func Relist(disk store.KV, want Summary) error {
+	var batch store.Batch
+	manifest, ids, err := listedSegments(disk, &batch)
+	if err != nil || manifest.Summary() == want {
+		return err
+	}
+	if err := heldSegments(disk, ids); err != nil {
+		return err
+	}
+	for _, unlisted := range []bool{true, false} {
+		for _, id := range slices.Sorted(maps.Keys(ids)) {
+			listed := manifest.get(id)
+			if unlisted != (listed.Size == 0) {
+				continue
+			}
+			if found, readable, err := foundSegment(disk, id); err != nil {
+				return err
+			} else if readable && found != listed {
+				manifest.set(found)
+				storeEntry(&batch, prefixManifest, found)
+			}
+		}
+		if manifest.Summary() == want {
+			return disk.Write(&batch)
+		}
+	}
+	return nil
+}
+
+// listedSegments reads the manifest and its ids, and adds to b the deletion of malformed entries.
+func listedSegments(disk store.Reader, b *store.Batch) (*Manifest, map[string]bool, error) {
+	manifest, ids := new(Manifest), map[string]bool{}
+	err := scanPrefix(disk, prefixManifest, func(id string, entry []byte) {
+		r := codec.NewReader(entry)
+		if s := readEntry(r); r.Close() == nil && s.ID == id && wellFormed(id) && s.Size > 0 {
+			manifest.set(s)
+			ids[id] = true
+		} else {
+			b.Delete([]byte(prefixManifest + id))
+		}
+	})
+	return manifest, ids, err
 }
 
 func wellFormed(id string) bool {

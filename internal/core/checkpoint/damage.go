@@ -60,14 +60,23 @@ func Listed(disk store.Reader, id string) (Segment, error) {
 	return s, nil
 }
 
+// foundSegment returns the entry for those of a segment's pages that can be read, and whether that is all.
+func foundSegment(disk store.Reader, id string) (s Segment, readable bool, err error) {
+	var found pages
+	bad, err := salvageSegment(disk, id, func(slot byte, value []byte) { found = append(found, newPage(slot, value)) })
+	if len(found) == 0 {
+		return Segment{ID: id}, len(bad) == 0, err
+	}
+	return found.segment(id), len(bad) == 0, err
+}
+
 // inspect reads a segment, and compares it with its entry.
 func inspect(disk store.Reader, s Segment) (Harm, error) {
-	var found pages
-	bad, err := salvageSegment(disk, s.ID, func(slot byte, value []byte) { found = append(found, newPage(slot, value)) })
+	found, readable, err := foundSegment(disk, s.ID)
 	switch {
-	case len(bad) > 0:
+	case !readable:
 		return Unreadable, err
-	case found.segment(s.ID) == s || len(found) == 0 && s.Size == 0:
+	case found == s || found.Size == 0 && s.Size == 0:
 		return Unharmed, err
 	}
 	return Wrong, err

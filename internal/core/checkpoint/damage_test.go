@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"testing"
 
 	"quorate/internal/base/store"
@@ -80,5 +81,33 @@ func TestAnAuditTrustsOnlyTheCertifiedManifest(t *testing.T) {
 	check(Audit(other.State, certified))
 	if status, _, err := ReadStatus(other.State); status != Partial || err != nil {
 		t.Errorf("another manifest leaves status %d, %v", status, err)
+	}
+}
+
+func TestAManifestIsMendedFromThePages(t *testing.T) {
+	for name, harm := range map[string]func(b *store.Batch){
+		"lost entries": func(b *store.Batch) { b.DeleteRange([]byte(prefixManifest), []byte(prefixManifest+"\x02")) },
+		"an old entry": func(b *store.Batch) { storeEntry(b, prefixManifest, Segment{ID: "\x01\x00\x00", Size: 5}) },
+		"a junk entry": func(b *store.Batch) { storeEntry(b, prefixManifest, Segment{ID: "\x09\x00", Size: 5}) },
+	} {
+		disk := randomDisk(rand.New(rand.NewPCG(1, 1))).State
+		certified, pages := must(Open(disk)).Summary(), contents(disk)
+		var b store.Batch
+		harm(&b)
+		check(errors.Join(disk.Write(&b), Relist(disk, certified), Audit(disk, certified)))
+		if status, _, err := ReadStatus(disk); status != Whole || err != nil || len(must(Damaged(disk))) > 0 || !maps.Equal(contents(disk), pages) {
+			t.Errorf("%s: status %d, damage %v, %v", name, status, must(Damaged(disk)), err)
+		}
+	}
+}
+
+func TestAnAuditDeletesNoPageOnTheWordOfAnUncertifiedManifest(t *testing.T) {
+	disk := randomDisk(rand.New(rand.NewPCG(1, 1))).State
+	summary, pages := must(Open(disk)).Summary(), contents(disk)
+	var b store.Batch
+	b.DeleteRange([]byte(prefixManifest), endOf(prefixManifest))
+	check(errors.Join(disk.Write(&b), Audit(disk, Summary{})))
+	if left := contents(disk); !maps.Equal(left, pages) || must(openManifest(disk)).Summary() != summary {
+		t.Errorf("%d of %d pages are left, or they are not listed", len(left), len(pages))
 	}
 }

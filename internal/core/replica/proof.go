@@ -52,12 +52,21 @@ func repeatProof(disk store.KV) error {
 	return disk.Sync()
 }
 
-// restoreProof replaces a lost proof by its repetition, and returns that, or nil if it is not of the disk's state.
-// It adds the certificate of known, if that is a proof of the same state.
-func restoreProof(disk store.KV, known *catchup.StateProof) (*catchup.StateProof, error) {
+// repeatedProof returns the proof in keyEpoch, or nil if that has none.
+func repeatedProof(disk store.Reader) (*catchup.StateProof, error) {
 	repeated, err := disk.Get(keyEpoch)
 	proof, malformed := catchup.DecodeStateProof(repeated)
 	if err != nil || malformed != nil {
+		return nil, err
+	}
+	return proof, nil
+}
+
+// restoreProof replaces a lost proof by its repetition, and returns that, or nil if it is not of the disk's state.
+// It adds the certificate of known, if that is a proof of the same state.
+func restoreProof(disk store.KV, known *catchup.StateProof) (*catchup.StateProof, error) {
+	proof, err := repeatedProof(disk)
+	if proof == nil {
 		return nil, err
 	}
 	if known != nil && known.State == proof.State {

@@ -44,8 +44,29 @@ func reviewSalvage(disk store.KV, p *Parser) error {
 	return disk.Sync()
 }
 
+// mendManifest makes the most of what the disk holds, before the audit judges it. It finishes a copy that was being
+// installed, and lists the pages again if the index has lost some of the manifest.
+func mendManifest(disk store.KV) error {
+	if status, _, _ := checkpoint.ReadStatus(disk); status == checkpoint.Installing {
+		if err := checkpoint.Resume(disk); err != nil && !signOfDamage(err) {
+			return err
+		}
+	}
+	proof, err := storedProof(disk)
+	if proof == nil && err == nil {
+		proof, err = repeatedProof(disk)
+	}
+	if proof == nil {
+		return err
+	}
+	return checkpoint.Relist(disk, proof.State)
+}
+
 func auditState(disk store.KV, p *Parser, batch *store.Batch) error {
 	var certified checkpoint.Summary
+	if err := mendManifest(disk); err != nil {
+		return err
+	}
 	status, stored, _ := checkpoint.ReadStatus(disk)
 	proof, err := catchup.DecodeStateProof(stored)
 	if err == nil && status == checkpoint.Whole && p.verifier.CheckCertificate(receipt.Outcomes, proof.Head(p.Group.ID), &proof.Certificate) == nil {

@@ -166,6 +166,17 @@ func TestAGroupOutlivesDamageAtEverySigner(t *testing.T) {
 			t.Errorf("signer %d salvaged nothing", i)
 		}
 	}
+
+	t.Log("the old files go only once all is whole")
+	replaced := filepath.Join(g.Dirs[0], "current", "replaced")
+	_, err = os.Stat(filepath.Join(replaced, "state"))
+	check(t, err)
+	g.Await("they are gone", order.Set(0).With(0), func(signer.Health) bool {
+		_, err := g.Signer(0).Scrub(g.Context())
+		check(t, err)
+		_, err = os.Stat(replaced)
+		return errors.Is(err, os.ErrNotExist)
+	})
 }
 
 func TestASignerWithoutItsLogOfBlocksKeepsItsState(t *testing.T) {

@@ -18,13 +18,19 @@ const (
 )
 
 // Scrub checks the next half MiB of the state on the disk, and has whatever is damaged there fetched
-// from the peers. It rests as long as the process needs.
+// from the peers. It rests as long as the process needs. Once all is whole, it deletes what a salvage has replaced.
 func (s *Signer) Scrub(ctx context.Context) (replica.Upkeep, error) {
-	return ask(ctx, s, func(l *loop, _ time.Time, answer func(replica.Upkeep, error)) {
-		step := l.replica.Scrub(scrubStep)
+	return ask(ctx, s, func(l *loop, now time.Time, answer func(replica.Upkeep, error)) {
+		step, report := l.replica.Scrub(scrubStep), l.replica.Report(now)
+		whole := report.Ready && report.Intact && l.replica.Upkeep().Damaged == 0
 		l.work.Go(func() {
 			pacer := background.Begin(background.Scrub, l.ctx.Done())
 			err := step.Run()
+			if whole && err == nil {
+				if err := l.folder.DropReplaced(); err != nil {
+					l.cfg.Log.Warn("can't delete the files that a salvage has replaced", "error", err)
+				}
+			}
 			pacer.Rest()
 			l.postBack(func(now time.Time) {
 				l.replica.Scrubbed(now, step, err)

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
@@ -159,7 +160,8 @@ func (s *Signer) openSalvaged(cause error) (*loop, error) {
 // rebuilds from its peers like one with an empty disk.
 func (s *Signer) open(cause error) (*loop, error) {
 	l, cause := s.openSalvaged(cause)
-	if !untrustworthy(cause) {
+	// An unreadable sector is salvaged. If reads fail all the same, or only now and then, the data may well be sound.
+	if !untrustworthy(cause) || errors.Is(cause, syscall.EIO) {
 		return l, cause
 	}
 	s.cfg.Log.Error("setting the data aside, and rebuilding from peers", "dir", s.cfg.Dir, "cause", cause)

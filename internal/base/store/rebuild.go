@@ -1,0 +1,187 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// rebuilder makes a new index from the tables of a damaged state, and the volumes on top of those. It only reads
+// the old folder. The new one shares its volumes, and appends to none of them.
+type rebuilder struct {
+	Options
+	old    *volumes
+	sizes  map[uint64]uint64 // of the volumes
+	run    position          // where the latest unbroken run of them starts; zero if no header says
+	tables []*table
+}
+
+// rebuildState builds a state beside the one in dir, whose place it then takes.
+func rebuildState(dir string, o Options) (err error) {
+	r := rebuilder{Options: o, old: &volumes{files: o.FS, dir: dir}}
+	if r.sizes, r.run, err = r.old.survivors(); err != nil {
+		return err
+	} else if len(r.sizes) == 0 {
+		return damage("%s has no volume", dir)
+	}
+	markErr := readStamp(o.FS, filepath.Join(dir, markFile), &r.old.synced)
+	if markErr != nil && !errors.Is(markErr, ErrCorrupt) {
+		return markErr
+	}
+	if err := r.chooseTables(); err != nil {
+		return err
+	}
+	fresh := &volumes{files: o.FS, dir: dir + freshSuffix}
+	if err := createKV(fresh.dir, o); err != nil {
+		return err
+	}
+	w := volumeWalk{volumes: r.old, marked: markErr == nil}
+	if err := fillIndex(fresh.dir, o, func(db *pebble.DB) error { return r.fill(db, &w) }); err != nil {
+		return err
+	}
+	if err := r.addVolumes(fresh, w.at, w.harm); err != nil {
+		return err
+	}
+	s, err := openKV(fresh.dir, o)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(s.guard(s.flushIndex), s.Close()); err != nil {
+		return err
+	}
+	return swapIn(o.FS, dir)
+}
+
+// chooseTables surveys the tables that the manifest lists. If the manifest may have lost some that the volumes can't
+// make up for, it takes all that are there.
+func (r *rebuilder) chooseTables() error {
+	var listed map[string]keyRange
+	peekErr := peekIndex(r.old.dir, r.Options, func(_ *view, tables map[string]keyRange) error {
+		listed = tables
+		return nil
+	})
+	whole, wholeErr := manifestIsWhole(r.FS, r.old.dir)
+	present, err := listFiles(r.FS, r.old.dir, isTable)
+	if err := cmp.Or(unlessDamage(peekErr), wholeErr, err); err != nil {
+		return err
+	}
+	var known []*table
+	for _, name := range present {
+		bounds, isListed := listed[name]
+		t := &table{path: filepath.Join(r.old.dir, name), bounds: bounds}
+		if err := t.survey(r.Options); err != nil {
+			return err
+		}
+		if r.tables = append(r.tables, t); isListed {
+			known = append(known, t)
+		}
+	}
+	if len(known) > 0 && (endOf(known).batch >= r.run.batch || endOf(known) == endOf(r.tables)) {
+		r.tables = known // the others are unfinished, or were replaced just before a crash
+	}
+	// A part of a manifest may list tables that were replaced long ago. A whole one doesn't.
+	if whole && errors.Is(peekErr, errTableGone) {
+		r.tables = append(r.tables, &table{lost: []keyRange{{}}})
+	}
+	return nil
+}
+
+// endOf returns the furthest position that some tables are known to reach.
+func endOf(tables []*table) (end position) {
+	for _, t := range tables {
+		if t.end.batch > end.batch {
+			end = t.end
+		}
+	}
+	return end
+}
+
+// lostAt reports whether the tables may have had a later entry for a key than they show.
+func (r *rebuilder) lostAt(key []byte) bool {
+	return slices.ContainsFunc(r.tables, func(t *table) bool {
+		return slices.ContainsFunc(t.lost, func(lost keyRange) bool { return lost.has(key) })
+	})
+}
+
+// replayFrom returns the tables' end if they are whole. Otherwise earlier batches may restore what they lost.
+func (r *rebuilder) replayFrom() position {
+	end := endOf(r.tables)
+	lost := slices.ContainsFunc(r.tables, func(t *table) bool { return len(t.lost) > 0 })
+	if lost && r.run.volume > 0 && (r.run.batch < end.batch || r.lostAt([]byte(keyEnd))) {
+		return r.run
+	}
+	return end
+}
+
+// fill leaves the walk at the start of a new volume.
+func (r *rebuilder) fill(db *pebble.DB, w *volumeWalk) error {
+	checked := r.Checked
+	if checked == nil {
+		checked = func([]byte) bool { return false }
+	}
+	// Nobody would notice that a key which is not checked has an old entry, so then it gets none.
+	if err := mergeTables(r.Options, r.tables, func(key, entry []byte) error {
+		if isReserved(key) || !checked(key) && r.lostAt(key) {
+			return nil
+		}
+		return db.Set(key, entry, pebble.NoSync)
+	}); err != nil {
+		return err
+	}
+	w.at = r.replayFrom()
+	if err := w.run(func(b *Batch, to position, sound bool) error {
+		changes, only := db.NewBatch(), checked
+		defer release(changes)
+		if sound {
+			only = nil
+		}
+		return cmp.Or(addChanges(changes, b, to, only), changes.Commit(pebble.NoSync))
+	}); err != nil {
+		return err
+	}
+	end := endOf(r.tables)
+	w.skipTo(end.batch)
+	w.at.volume, w.at.offset = max(end.volume, slices.Max(slices.Collect(maps.Keys(r.sizes))))+1, 0
+	maps.DeleteFunc(r.sizes, func(_, size uint64) bool { return size == 0 })
+	for number, size := range r.sizes {
+		if err := db.Set(volumeKey(number), stamp(size), pebble.NoSync); err != nil {
+			return err
+		}
+	}
+	return db.Set([]byte(keyEnd), w.at.stamp(), pebble.NoSync)
+}
+
+// addVolumes gives a new folder the old volumes, and after them one whose only batch sets the flags.
+func (r *rebuilder) addVolumes(fresh *volumes, at position, harm replayHarm) error {
+	for number := range r.sizes {
+		if err := vfs.LinkOrCopy(r.FS, r.old.path(number), fresh.path(number)); err != nil {
+			return err
+		}
+		if err := syncFile(r.FS, fresh.path(number)); err != nil { // the new mark covers all that was found
+			return err
+		}
+	}
+	flags := harm.flags()
+	if err := writeFile(r.FS, fresh.path(at.volume), append(batchHeader(at.batch+1, flags.data), flags.data...)); err != nil {
+		return err
+	}
+	return createMark(r.FS, fresh.dir, at.batch+1)
+}
+
+// fillIndex lends a new index, and then makes it durable.
+func fillIndex(dir string, o Options, fill func(*pebble.DB) error) error {
+	b := newBreaker()
+	db, err := pebble.Open(dir, pebbleOptions(o, b, func() error { return nil }))
+	if err != nil {
+		return cmp.Or(b.err(), err)
+	}
+	if err = fill(db); err == nil {
+		err = (&diskKV{db: db, breaker: b}).flushIndex()
+	}
+	return cmp.Or(b.err(), err, db.Close(), b.err())
+}

@@ -1,0 +1,13 @@
+# A sector that returns EIO was a crash loop
+
+**Found by** an independent tester of the disks. The signer exited at every start, until its folder was emptied.
+
+**Cause.** Any errno counted as a failure of the system. But EIO on a read is how a real disk reports damage.
+
+**Fix.** The store's files turn EIO on a read into damage. A page is then fetched from a peer, and anything else is salvaged, which reads sector by sector. A start also reads the last sector of the newest volume, which the kernel would need in order to append.
+
+We didn't give zeros for such a sector everywhere. Zeros look unwritten, so a bad sector just ahead of a log's end would pass, and then fail the next write at every start.
+
+An EIO that comes only once must not cost a sound disk. The error still wraps the errno, and the signer never sets its data aside for it: it exits, as before.
+
+**Tests.** `TestAnUnreadableSectorIsSalvagedLikeOtherDamage` spoils each sector of each file in turn. `TestAFailedReadIsNotDamageAndLosesNothing` used EIO to say the opposite, and now uses ENOMEM; `TestAReadThatFailsOnceWithEIOLosesNothing` keeps the rest of its demands for EIO. The tester's script passes for all four parts. It costs nothing.
