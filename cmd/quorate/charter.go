@@ -182,7 +182,8 @@ func revealKeyCommand() *cobra.Command {
 		Use:   "reveal-key [FILE] --key KEYS",
 		Short: "Print your SECRET wallet key as WIF, to recover the funds with another wallet",
 		Long: `Print your SECRET wallet key as WIF, to recover the funds with another wallet.
-It stands for your public key in the charter's descriptor. A spend made elsewhere halts the group.`,
+It also prints the charter's descriptor with that key in it, for that wallet to import.
+A spend made elsewhere halts the group.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			c, err := charter.Load(append(args, charterFile)[0])
@@ -193,8 +194,8 @@ It stands for your public key in the charter's descriptor. A spend made elsewher
 			if err != nil {
 				return err
 			}
-			public := secrets.Wallet.Public()
-			_, err = fmt.Fprintf(stdout, "public  %x\nsecret  %s\n", public[:], secrets.WIF(c.Network))
+			public, wif := secrets.Wallet.Public(), secrets.WIF(c.Network)
+			_, err = fmt.Fprintf(stdout, "public  %x\nsecret  %s\nimport  %s\n", public[:], wif, c.Wallet().SecretDescriptor(public, wif))
 			return err
 		},
 	}

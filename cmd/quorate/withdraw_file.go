@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 
 	"quorate/client"
 	"quorate/internal/ops/payouts"
@@ -50,7 +51,12 @@ func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.
 		return err
 	}
 	summary.Tally, summary.Results = plan.Tally(), results
-	return summary.report(s.json, until)
+	err = summary.report(s.json, until)
+	// A row that a predecessor left unpaid, for one, waits for ever.
+	if i := slices.IndexFunc(plan.Results, func(r client.Result) bool { return r.Waiting != "" }); i >= 0 && err != nil {
+		return fmt.Errorf("%w\nRow %d waits: %s", err, rows[i].Line, plan.Results[i].Waiting)
+	}
+	return err
 }
 
 func readPayouts(s session, path, results string) ([]payouts.Row, error) {

@@ -15,6 +15,12 @@ func (w *Wallet) Descriptor() string {
 	return withChecksum(fmt.Sprintf("wsh(sortedmulti(%d,%s))", w.threshold, strings.Join(keys, ",")))
 }
 
+// SecretDescriptor returns the descriptor with one secret key, as WIF, in place of its public key.
+func (w *Wallet) SecretDescriptor(public PublicKey, wif string) string {
+	descriptor, _, _ := strings.Cut(w.Descriptor(), "#")
+	return withChecksum(strings.Replace(descriptor, public.String(), wif, 1))
+}
+
 // withChecksum appends the checksum of BIP 380.
 func withChecksum(descriptor string) string {
 	const alphabet = "0123456789()[],'/*abcdefgh@:$%{}IJKLMNOPQRSTUVWXYZ&+-.;<=>?!^_|~ijklmnopqrstuvwxyzABCDEFGH`#\"\\ "

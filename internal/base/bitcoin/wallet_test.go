@@ -158,6 +158,10 @@ func TestAddressDoesNotDependOnMemberOrder(t *testing.T) {
 	if reversed.Address() != w.Address() || reversed.Descriptor() != w.Descriptor() || !strings.HasPrefix(w.Descriptor(), "wsh(sortedmulti(5,0") {
 		t.Errorf("%s and %s", w.Descriptor(), reversed.Descriptor())
 	}
+	secret := w.SecretDescriptor(keys[0], "cWIF")
+	if body, _, _ := strings.Cut(secret, "#"); secret != withChecksum(body) || !strings.Contains(body, ",cWIF") || strings.Contains(body, keys[0].String()) {
+		t.Errorf("with a secret key: %s", secret)
+	}
 	for _, bad := range [][]PublicKey{keys[:4], append(keys[:6:6], keys[0]), append(keys[:6:6], PublicKey{}), slices.Repeat(keys, 3)} {
 		if _, err := NewWallet(Regtest, 5, bad); err == nil {
 			t.Errorf("accepted 5 of %v", bad)

@@ -9,6 +9,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // MaxFile is the size of the largest file that [Read] takes.
@@ -27,6 +30,26 @@ func Read(path string) ([]byte, error) {
 	}
 	return data, err
 }
+
+// Decode reads UTF-8, or UTF-8 and UTF-16 with a byte-order mark. Any other bytes become U+FFFD.
+func Decode(r io.Reader) io.Reader {
+	return transform.NewReader(r, unicode.BOMOverride(unicode.UTF8.NewDecoder()))
+}
+
+// UnifyLineEnds turns CRLF and CR into LF, in place.
+func UnifyLineEnds(data []byte) []byte {
+	out := data[:0]
+	for {
+		line, rest, found := bytes.Cut(data, []byte("\r"))
+		if out = append(out, line...); !found {
+			return out
+		}
+		out, data = append(out, '\n'), bytes.TrimPrefix(rest, []byte("\n"))
+	}
+}
+
+// Separators are those with which spreadsheets save CSV.
+const Separators = ",;\t|"
 
 // MaxRow bounds a row of a CSV file, with its line end and any empty lines before it. Package csv
 // takes about 100 bytes of memory for each separator in a row.

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 
@@ -78,6 +79,7 @@ func (k Kind) Write(path string, write func(io.Writer) error) error {
 		return fmt.Errorf("can't write %s: %w", path, err)
 	}
 	defer func() { _ = file.Cleanup() }()
+	keepOwner(file.File, path)
 	out := bufio.NewWriterSize(file, 1<<18)
 	if err := write(out); err != nil {
 		return err
@@ -90,6 +92,17 @@ func (k Kind) Write(path string, write func(io.Writer) error) error {
 		return err
 	}
 	return durable.SyncName(path)
+}
+
+// keepOwner gives a file the owner and group of the one that it will replace, so that a command
+// under sudo doesn't lock a service out. Others may be allowed only the group, or neither.
+func keepOwner(file *os.File, path string) {
+	if info, err := os.Lstat(path); err == nil {
+		old := info.Sys().(*syscall.Stat_t)
+		if file.Chown(int(old.Uid), int(old.Gid)) != nil {
+			_ = file.Chown(-1, int(old.Gid))
+		}
+	}
 }
 
 // WriteBytes is Write for contents that are at hand.

@@ -115,7 +115,7 @@ func Assemble(network bitcoin.Network, threshold, planVersion int, policy Policy
 	for _, card := range cards {
 		if card.Member != nil {
 			c.Members = append(c.Members, *card.Member)
-		} else {
+		} else if name, listed := policy.Requester(card.Requester.Key); !listed || name != card.Requester.Name {
 			c.Policy.Requesters = append(c.Policy.Requesters, *card.Requester)
 		}
 	}

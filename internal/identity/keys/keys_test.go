@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"filippo.io/age"
+	"filippo.io/age/armor"
 
 	"quorate/internal/base/bitcoin"
 )
@@ -158,4 +159,30 @@ func TestAWalletKeyOutOfRangeIsRefused(t *testing.T) {
 	if _, err := decodeSigner("k", &pem.Block{Type: signerType, Bytes: make([]byte, 64)}); err == nil {
 		t.Error("a wallet key of zero was accepted")
 	}
+}
+
+func TestWhatAgeOpensIsOpened(t *testing.T) {
+	secret := newIdentity(t)
+	s, path := saved(t, lockWith(t, secret))
+	sealed, err := os.ReadFile(path)
+	must(t, err)
+	var text bytes.Buffer
+	w := armor.NewWriter(&text)
+	_, err = w.Write(sealed)
+	must(t, err)
+	must(t, w.Close())
+	must(t, os.WriteFile(path+".armored", text.Bytes(), 0o600))
+	for _, path := range []string{path, path + ".armored"} {
+		if got, err := Load(path, lockWith(t, newIdentity(t)+secret)); err != nil || !reflect.DeepEqual(got, s) {
+			t.Errorf("%s, by the second of two identities: %v", filepath.Base(path), err)
+		}
+	}
+}
+
+func TestAPublicKeyLocksNothing(t *testing.T) {
+	identity, err := age.GenerateX25519Identity()
+	must(t, err)
+	s, err := NewSigner()
+	must(t, err)
+	wantError(t, s.Save(filepath.Join(t.TempDir(), "key"), lockWith(t, "Public key: "+identity.Recipient().String())), "no secret")
 }

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"runtime/debug"
 	"strings"
 	"sync"
 
 	"filippo.io/age"
+	"filippo.io/age/armor"
 	"golang.org/x/term"
 
 	"quorate/internal/base/durable"
@@ -27,6 +29,16 @@ const (
 	minPassphrase = 8
 	maxWorkFactor = 20 // a damaged or foreign file may ask scrypt for no more than 1 GiB
 )
+
+// notASecret finds what age takes for a recipient, or hands to a plugin. Others may know that text.
+var notASecret = regexp.MustCompile(`\bage1[a-z0-9]{50}|\bssh-(?:ed25519|rsa) AAAA|AGE-PLUGIN-`)
+
+// IsEncrypted reports whether the contents of a key file are in one of age's two forms.
+func IsEncrypted(data []byte) bool {
+	return bytes.HasPrefix(data, []byte(ageHeader)) || isArmored(data)
+}
+
+func isArmored(data []byte) bool { return bytes.HasPrefix(bytes.TrimSpace(data), []byte(armor.Header)) }
 
 // Lock holds the secret of key files. It takes it from File, or else from the environment, or else
 // from a prompt, once and only when it meets an encrypted file. The zero value is ready for use.
@@ -82,7 +94,7 @@ func (l *Lock) read(path string) (*pem.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	if bytes.HasPrefix(data, []byte(ageHeader)) {
+	if IsEncrypted(data) {
 		if data, err = l.decrypt(path, data); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -115,14 +127,18 @@ func (l *Lock) decrypt(path string, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	identity, err := identityOf(secret)
+	identities, err := identitiesOf(secret)
 	if err != nil {
 		return nil, err
 	}
-	if _, stretched := identity.(*age.ScryptIdentity); stretched {
+	if _, stretched := identities[0].(*age.ScryptIdentity); stretched {
 		defer debug.FreeOSMemory() // or scrypt's 256 MiB would set the signer's heap target
 	}
-	opened, err := age.Decrypt(bytes.NewReader(data), identity)
+	var sealed io.Reader = bytes.NewReader(data)
+	if isArmored(data) {
+		sealed = armor.NewReader(sealed)
+	}
+	opened, err := age.Decrypt(sealed, identities...)
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
 		return nil, errors.New("wrong passphrase")
 	} else if err != nil {
@@ -131,32 +147,36 @@ func (l *Lock) decrypt(path string, data []byte) ([]byte, error) {
 	return io.ReadAll(opened)
 }
 
-func identityOf(secret string) (age.Identity, error) {
+// identitiesOf returns at least one. Any of them opens a file, and new files are for the first.
+func identitiesOf(secret string) ([]age.Identity, error) {
 	if strings.Contains(secret, ageSecretKey) {
 		identities, err := age.ParseIdentities(strings.NewReader(secret))
 		if err != nil {
 			return nil, errors.New("the age identity is damaged") // age's own message may quote it
 		}
-		return identities[0], nil
+		return identities, nil
 	}
 	identity, err := age.NewScryptIdentity(secret)
 	if err != nil {
 		return nil, err
 	}
 	identity.SetMaxWorkFactor(maxWorkFactor)
-	return identity, nil
+	return []age.Identity{identity}, nil
 }
 
 func recipientOf(secret string) (age.Recipient, error) {
-	identity, err := identityOf(secret)
+	identities, err := identitiesOf(secret)
 	if err != nil {
 		return nil, err
 	}
-	switch identity := identity.(type) {
+	switch identity := identities[0].(type) {
 	case *age.X25519Identity:
 		return identity.Recipient(), nil
 	case *age.HybridIdentity:
 		return identity.Recipient(), nil
+	}
+	if notASecret.MatchString(secret) {
+		return nil, errors.New("that is a public key or a plugin's identity, and no secret; give a passphrase, or the file that age-keygen wrote")
 	}
 	if len(secret) < minPassphrase {
 		return nil, fmt.Errorf("a passphrase needs at least %d characters", minPassphrase)

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -126,18 +127,31 @@ func readRows(path string, known []string, each func(*row)) error {
 	if err != nil {
 		return err
 	}
-	in := infile.NewCSV(strings.NewReader(strings.TrimPrefix(string(text), "\ufeff")))
+	if text, err = io.ReadAll(infile.Decode(bytes.NewReader(text))); err != nil {
+		return err
+	}
+	text = infile.UnifyLineEnds(text)
+	in := infile.NewCSV(bytes.NewReader(text))
+	in.FieldsPerRecord = -1 // an empty row may have any width
+	// No column's name holds a separator, so the first is the header's.
+	if first := bytes.IndexAny(text, infile.Separators); first >= 0 {
+		in.Comma = rune(text[first])
+	}
 	header, err := readHeader(in, known)
 	if err != nil {
 		return fmt.Errorf("%s:1: %w", path, err)
 	}
 	names := map[string]bool{}
 	for {
-		record, err := in.Read()
+		record, err := nextRow(in)
 		if err == io.EOF {
 			break
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
+		}
+		line, _ := in.FieldPos(0)
+		if len(record) != len(header) {
+			return fmt.Errorf("%s: line %d has %d cells, and the header has %d", path, line, len(record), len(header))
 		}
 		r := &row{cells: map[string]string{}}
 		for i, cell := range record {
@@ -148,7 +162,6 @@ func readRows(path string, known []string, each func(*row)) error {
 		}
 		names[r.cells["name"]] = true
 		if each(r); r.err != nil {
-			line, _ := in.FieldPos(0)
 			return fmt.Errorf("%s:%d: %w", path, line, r.err)
 		}
 	}
@@ -158,8 +171,18 @@ func readRows(path string, known []string, each func(*row)) error {
 	return nil
 }
 
+// nextRow passes over empty rows.
+func nextRow(in infile.CSV) ([]string, error) {
+	for {
+		record, err := in.Read()
+		if err != nil || strings.TrimSpace(strings.Join(record, "")) != "" {
+			return record, err
+		}
+	}
+}
+
 func readHeader(in infile.CSV, known []string) ([]string, error) {
-	header, err := in.Read()
+	header, err := nextRow(in)
 	if err != nil {
 		return nil, fmt.Errorf("no header: %w", err)
 	}

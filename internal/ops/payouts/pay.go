@@ -78,6 +78,9 @@ func (p *Plan) due(until client.Status) (rows []int) {
 
 func (p *Plan) record(a answer) {
 	if a.err == nil {
+		if known := p.Results[a.row]; known.Status == a.result.Status {
+			a.result.Waiting = cmp.Or(a.result.Waiting, known.Waiting)
+		}
 		p.Results[a.row] = a.result
 	} else if no, ok := errors.AsType[*client.Error](a.err); ok && (a.result.Status == client.Refused || no.Code == client.CodeConflict) {
 		p.Results[a.row] = client.Result{Status: client.Refused, Error: wire.NewError(no)}

@@ -16,9 +16,6 @@ import (
 	"math"
 	"strings"
 
-	textunicode "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/infile"
@@ -31,7 +28,7 @@ const (
 
 	maxFileSize = 256 << 20
 	maxShown    = 20 // problems in an error's text
-	separators  = ",;\t|"
+	separators  = infile.Separators
 
 	// unreadable takes the place of bytes that are not UTF-8. No id, address or amount can hold it.
 	unreadable = '\ufffd'
@@ -97,14 +94,14 @@ var ErrEmpty = errors.New("the file has no payouts")
 
 func readFile(r io.Reader, network bitcoin.Network, exactIDs bool) ([]Row, error) {
 	source := &io.LimitedReader{R: r, N: math.MaxInt64} // it only counts
-	data, err := io.ReadAll(io.LimitReader(transform.NewReader(source, textunicode.BOMOverride(textunicode.UTF8.NewDecoder())), maxFileSize+1))
+	data, err := io.ReadAll(io.LimitReader(infile.Decode(source), maxFileSize+1))
 	if err != nil {
 		return nil, err
 	}
 	if len(data) > maxFileSize {
 		return nil, fmt.Errorf("the file is larger than %d MiB; split it", maxFileSize>>20)
 	}
-	h, body, err := findHeader(unifyLineEnds(data))
+	h, body, err := findHeader(infile.UnifyLineEnds(data))
 	if err != nil {
 		return nil, err
 	}
@@ -115,18 +112,6 @@ func readFile(r io.Reader, network bitcoin.Network, exactIDs bool) ([]Row, error
 			h.line+1+bytes.Count(body, []byte("\n")), size)
 	}
 	return h.readRows(body, network)
-}
-
-// unifyLineEnds turns CRLF and CR into LF, in place.
-func unifyLineEnds(data []byte) []byte {
-	out := data[:0]
-	for {
-		line, rest, found := bytes.Cut(data, []byte("\r"))
-		if out = append(out, line...); !found {
-			return out
-		}
-		out, data = append(out, '\n'), bytes.TrimPrefix(rest, []byte("\n"))
-	}
 }
 
 func newReader(data []byte, separator rune) infile.CSV {

@@ -17,7 +17,7 @@ func (c *Config) Unlock(s Seat, lock *keys.Lock) (*keys.Signer, error) {
 	if err != nil {
 		return nil, c.file.Errorf(s.setting, "%w", err)
 	}
-	if block, _ := pem.Decode(text); block != nil && !c.plainKeys {
+	if block, _ := pem.Decode(text); block != nil && !keys.IsEncrypted(text) && !c.plainKeys {
 		return nil, c.file.Errorf(s.setting, "%s is not encrypted; only a throwaway cluster should set plain_keys = true", s.KeyFile)
 	}
 	k, err := keys.Load(s.KeyFile, lock)
