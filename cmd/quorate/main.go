@@ -80,7 +80,7 @@ func execute() int {
 // process, or end it by going away.
 func serverLog(cmd *cobra.Command) *logsink.Sink {
 	signal.Ignore(syscall.SIGPIPE)
-	sink := logsink.New(os.Stderr)
+	sink := logsink.OnStderr()
 	cmd.SetErr(sink)
 	log.SetOutput(sink) // where libraries complain
 	return sink

@@ -15,25 +15,32 @@ import (
 // askAgain is the first wait for a peer that lost the query, or was a round behind. It doubles.
 const askAgain = 50 * time.Millisecond
 
-// call is one of [Notary.Prove].
+// call is one of [Notary.Prove], or a part of one.
 type call struct {
 	ended    <-chan struct{}
 	records  []request.Record
-	needs    int // statements
+	places   []int // of the records, among all
+	needs    int   // statements
 	notaries order.Set
 	proofs   chan []receipt.Proof // has room for the one answer
 }
 
-func newCall(ctx context.Context, v *receipt.Verifier, records []request.Record, f receipt.Format) *call {
-	c := &call{ended: ctx.Done(), records: records, proofs: make(chan []receipt.Proof, 1)}
+// newCalls divides records by how many statements they need, fewest first, so that none waits for another's.
+func newCalls(ctx context.Context, v *receipt.Verifier, records []request.Record, f receipt.Format) (calls []*call) {
 	for i := range records {
 		chain, ok := records[i].Status.Chain()
 		if !ok || i >= MaxRecords {
 			panic("notary: a call has too many records, or a status that no receipt shows")
 		}
-		c.needs = max(c.needs, v.NeedsOnDemand(chain, f))
+		needs := v.NeedsOnDemand(chain, f)
+		at, found := slices.BinarySearchFunc(calls, needs, func(c *call, needs int) int { return c.needs - needs })
+		if !found {
+			calls = slices.Insert(calls, at, &call{ended: ctx.Done(), needs: needs, proofs: make(chan []receipt.Proof, 1)})
+		}
+		c := calls[at]
+		c.records, c.places = append(c.records, records[i]), append(c.places, i)
 	}
-	return c
+	return calls
 }
 
 func (c *call) abandoned() bool {

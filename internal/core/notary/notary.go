@@ -10,9 +10,11 @@
 package notary
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -89,28 +91,43 @@ func (n *Notary) Start() (stop func()) {
 }
 
 // Prove returns a proof of each record's status that makes a receipt of the format. The statuses must be
-// ones that have a chain, and the records at most [MaxRecords].
+// ones that have a chain, and the records at most [MaxRecords]. With an error, some proofs are zero.
 func (n *Notary) Prove(ctx context.Context, records []request.Record, f receipt.Format) ([]receipt.Proof, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	c := newCall(ctx, n.verifier, records, f)
+	calls := newCalls(ctx, n.verifier, records, f)
 	notaries, err := n.host.Notaries(ctx)
 	if err != nil {
 		return nil, err
 	}
+	calls = slices.DeleteFunc(calls, func(c *call) bool {
+		failed := n.start(c, notaries)
+		err = cmp.Or(err, failed)
+		return failed != nil
+	})
+	proofs := make([]receipt.Proof, len(records))
+	for _, c := range calls { // the one that needs fewer is never the later
+		select {
+		case some := <-c.proofs:
+			for i, at := range c.places {
+				proofs[at] = some[i]
+			}
+		case <-ctx.Done():
+			return proofs, ctx.Err()
+		}
+	}
+	return proofs, err
+}
+
+func (n *Notary) start(c *call, notaries order.Set) error {
 	if c.notaries = notaries; notaries.Len() < c.needs {
-		return nil, errTooFew
+		return errTooFew
 	}
 	select {
 	case n.calls <- c:
+		return nil
 	default:
-		return nil, errBusy
-	}
-	select {
-	case proofs := <-c.proofs:
-		return proofs, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
+		return errBusy
 	}
 }
 

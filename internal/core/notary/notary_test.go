@@ -142,6 +142,17 @@ func TestThreeSignersProveAnyRecordAndFiveDoInTheOldFormat(t *testing.T) {
 	}
 }
 
+func TestARefusalHasItsReceiptBesideAConfirmationThatNeedsMoreSigners(t *testing.T) {
+	for notaries, mute := range map[order.Set]order.Set{order.Everyone(4): 0, order.Everyone(7): 0b1110000} {
+		run(t, notaries, mute, func(g *group) {
+			proofs, err := g.members[0].Prove(g.Context(), []request.Record{record(1), record(3)}, receipt.Unbound)
+			if err == nil || len(proofs) != 2 || proofs[0].Source != nil || !proofs[1].Gives(receipt.Unbound) {
+				g.Errorf("%07b: %v, %v", notaries, proofs, err)
+			}
+		})
+	}
+}
+
 func TestNoHonestSignerVouchesForAFalsehood(t *testing.T) {
 	for name, lie := range map[string]func(*request.Record){
 		"confirmed": func(r *request.Record) { r.Status = request.Confirmed },
