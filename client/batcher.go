@@ -65,7 +65,7 @@ func (c *Client) runBatcher(l *batcher, size int) {
 		b.place = place{room, reserved, int64(floor)}
 		b.place.shrink(n)
 		if l.signer == anySigner {
-			b.ticket = l.line.issue()
+			l.line.issue(&b.ticket)
 		}
 		go func() {
 			defer b.place.leave()

@@ -74,6 +74,10 @@ func consult[T any](ctx context.Context, c *Client, q question[T]) error {
 	s := consultation[T]{question: q, c: c, replies: make(chan reply[T], len(c.signers)), answered: q.avoid, asked: time.Now()}
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
+	var first <-chan struct{}
+	if q.ticket != nil {
+		first = q.ticket.first
+	}
 	for need := q.need(); need > 0; need = q.need() {
 		if ctx.Err() != nil {
 			return interrupted(ctx.Err(), c.router.lastProblem())
@@ -86,6 +90,7 @@ func consult[T any](ctx context.Context, c *Client, q question[T]) error {
 				return err
 			}
 		case <-timer.C:
+		case <-first:
 		case <-freeze:
 		case <-ctx.Done():
 		case <-c.ctx.Done():

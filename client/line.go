@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -13,7 +14,7 @@ type line struct {
 	issued  uint64 // only the batcher's goroutine uses it
 
 	mu      sync.Mutex
-	waiting []uint64 // ascending
+	waiting []*ticket // by ascending number
 }
 
 // ticket is one batch's claim on a line. The zero value belongs to none, and never waits.
@@ -21,14 +22,14 @@ type ticket struct {
 	line    *line
 	number  uint64
 	waiting bool
+	first   chan struct{} // wakes the batch when it has come to the front
 }
 
-// issue returns a ticket that is waiting.
-func (l *line) issue() ticket {
+// issue makes t a ticket that is waiting.
+func (l *line) issue(t *ticket) {
 	l.issued++
-	t := ticket{line: l, number: l.issued}
+	*t = ticket{line: l, number: l.issued, first: make(chan struct{}, 1)}
 	t.wait(true)
-	return t
 }
 
 // awaitEmpty reports false if ctx ends first.
@@ -46,7 +47,7 @@ func (l *line) awaitEmpty(ctx context.Context) bool {
 func (l *line) hasBefore(number uint64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.waiting) > 0 && l.waiting[0] < number
+	return len(l.waiting) > 0 && l.waiting[0].number < number
 }
 
 // behind reports whether an older batch waits.
@@ -60,10 +61,12 @@ func (t *ticket) wait(waiting bool) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	i, _ := slices.BinarySearch(l.waiting, t.number)
+	i, _ := slices.BinarySearchFunc(l.waiting, t, func(a, b *ticket) int { return cmp.Compare(a.number, b.number) })
 	if t.waiting = waiting; waiting {
-		l.waiting = slices.Insert(l.waiting, i, t.number)
+		l.waiting = slices.Insert(l.waiting, i, t)
 	} else if l.waiting = slices.Delete(l.waiting, i, i+1); len(l.waiting) == 0 {
 		wake(l.emptied)
+	} else if i == 0 {
+		wake(l.waiting[0].first)
 	}
 }

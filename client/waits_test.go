@@ -180,3 +180,30 @@ func TestAMovingListEndsInEveryGroupOnceAQuorumHasAnswered(t *testing.T) {
 		}
 	}
 }
+
+// outage is a group that has no quorum for a while, and is otherwise instant.
+type outage struct {
+	*apitest.Instant
+	until time.Time
+}
+
+func (g outage) Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error) {
+	if time.Now().Before(g.until) {
+		time.Sleep(2 * time.Second)
+		return nil, &Error{Code: CodeNoQuorum, RetryAfter: 200 * time.Millisecond}
+	}
+	return g.Instant.Submit(ctx, b)
+}
+
+func TestBatchesThatWaitedOutAnOutageLeaveTogether(t *testing.T) {
+	calmly(t, nil, func(w *world) {
+		g := outage{apitest.NewInstant(), time.Now().Add(6 * time.Second)}
+		w.handler = api.Handler(func(string) (api.Group, bool) { return g, true })
+		w.Cleanup(func() { time.Sleep(callTimeout) })
+		w.client = w.connect(Config{Key: g.Secrets.Requester, Unbatched: true})
+		o := w.offer(500, 2, time.Minute)
+		if late := time.Since(g.until); o.confirmed.Load() != 1000 || late > 3*time.Second {
+			w.Errorf("%d were confirmed, the last %v after the outage", o.confirmed.Load(), late)
+		}
+	})
+}
