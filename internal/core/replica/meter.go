@@ -35,6 +35,9 @@ type meter struct {
 	sample  uint64    // the template being timed
 	stage   int       // which of its waits is running; 0 for none
 	stageAt time.Time // since when
+	// Signing needn't wait for the vote, so that has a sample of its own.
+	unvoted   uint64
+	plannedAt time.Time // zero while there is none
 }
 
 // timing is what the caller has measured or set. It outlasts a state.
@@ -74,6 +77,9 @@ func (m *meter) measure(now time.Time, planned treasury.Span) {
 	if m.stage == 0 && planned.To > planned.From {
 		m.sample, m.stage, m.stageAt = planned.From, 1, now
 	}
+	if m.plannedAt.IsZero() && planned.To > planned.From {
+		m.unvoted, m.plannedAt = planned.From, now
+	}
 }
 
 // LedgerRoundTrip takes the time that a trivial call to the ledger took. Signers near the ledger
@@ -87,12 +93,15 @@ func (r *Replica) LedgerRoundTrip(d time.Duration) {
 
 // watch times one template at a time through the stages after the order.
 func (m *meter) watch(now time.Time) {
+	if !m.plannedAt.IsZero() && m.unvoted < m.treasury.Committed().Templates {
+		m.Waits.Vote, m.plannedAt = smooth(m.Waits.Vote, now.Sub(m.plannedAt)), time.Time{}
+	}
 	_, inFlight := m.treasury.Template(m.sample)
 	stages := [...]struct {
 		over bool
 		wait *time.Duration
 	}{
-		{m.sample < m.signable(), &m.Waits.Vote},
+		{m.sample < m.signable(), new(time.Duration)},
 		{!m.cosigner.Holds(m.sample), &m.Waits.Sign},
 		{!inFlight, &m.Waits.Confirm},
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -86,10 +87,19 @@ func (s status) Connected() (n int) {
 	return n
 }
 
+// Outnumbered reports whether the signer hears fewer than a quorum. It may still be ready, for a moment or
+// by way of its peers.
+func (s status) Outnumbered() bool {
+	return s.Signer != nil && len(s.Peers) > 0 && s.Connected() < s.Signer.Charter().Quorum()
+}
+
 // Reasons says in words what is amiss.
 func (s status) Reasons() (reasons []string) {
 	if s.Detail != "" {
 		reasons = append(reasons, s.Detail)
+	}
+	if s.Outnumbered() && s.Phase != string(replica.NoQuorum) {
+		reasons = append(reasons, fmt.Sprintf("this signer hears only %d members, itself included, and a quorum is %d", s.Connected(), s.Signer.Charter().Quorum()))
 	}
 	if s.SigningAlarm != "" {
 		reasons = append(reasons, "signing alarm: "+s.SigningAlarm)

@@ -32,25 +32,27 @@ func newBrowser(t *testing.T) context.Context {
 	return nil
 }
 
+// shows waits until the page has a text.
+func shows(t *testing.T, browser context.Context, selector, want string) {
+	t.Helper()
+	for text := ""; !strings.Contains(text, want); time.Sleep(20 * time.Millisecond) {
+		if browser.Err() != nil {
+			t.Fatalf("%s shows %q, not %q", selector, text, want)
+		}
+		// This fails while a page is loading.
+		if now, err := chromedp.Run(browser, chromedp.Evaluate[string](`document.querySelector("`+selector+`").innerText`)); err == nil {
+			text = now
+		}
+	}
+}
+
 func TestPageInABrowser(t *testing.T) {
 	browser, f := newBrowser(t), newFake("ready")
 	server := httptest.NewServer(Handler(only(Group{Name: "hot & cold", Signer: f}, Group{Name: "other"}), ""))
 	defer server.Close()
-	shows := func(selector, want string) {
-		t.Helper()
-		for text := ""; !strings.Contains(text, want); time.Sleep(20 * time.Millisecond) {
-			if browser.Err() != nil {
-				t.Fatalf("%s shows %q, not %q", selector, text, want)
-			}
-			// This fails while a page is loading.
-			if now, err := chromedp.Run(browser, chromedp.Evaluate[string](`document.querySelector("`+selector+`").innerText`)); err == nil {
-				text = now
-			}
-		}
-	}
 
 	check(t, chromedp.Do(browser, chromedp.Navigate(server.URL), chromedp.Click(chromedp.CSS("#groups a"))))
-	shows("#signers", "its charter <differs>")
+	shows(t, browser, "#signers", "its charter <differs>")
 	// The style sheet gets past the content policy, which stops a script in the page itself.
 	guarded, err := chromedp.Run(browser, chromedp.Evaluate[bool](`
 		document.body.append(Object.assign(document.createElement("script"), {text: "window.ran = true"}));
@@ -63,13 +65,13 @@ func TestPageInABrowser(t *testing.T) {
 	f.Hold(true)
 	f.withdraw(t, id, 5000)
 	check(t, chromedp.Do(browser, chromedp.SendKeys(chromedp.CSS("[name=id]"), id), chromedp.Click(chromedp.CSS("button"))))
-	shows("#answer dl", id)
-	shows("#answer dl", "committed")
+	shows(t, browser, "#answer dl", id)
+	shows(t, browser, "#answer dl", "committed")
 
 	f.Hold(false)
-	shows("#answer dl", "confirmed")
-	shows("#funds", "1 / 0")
+	shows(t, browser, "#answer dl", "confirmed")
+	shows(t, browser, "#funds", "1 / 0")
 
 	server.Close()
-	shows("header", "these figures are old")
+	shows(t, browser, "header", "these figures are old")
 }

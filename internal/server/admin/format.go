@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"html/template"
 	"strings"
@@ -15,7 +17,18 @@ var formats = template.FuncMap{
 	"count": count, "btc": btc, "rate": rate, "wait": wait, "size": size,
 	"first":    func(n int, list []string) []string { return list[:min(n, len(list))] },
 	"hasTx":    func(r request.Record) bool { return r.TxID != bitcoin.TxID{} },
-	"progress": progress,
+	"progress": progress, "why": why, "refusal": request.Refusal,
+}
+
+// why puts an error into words for a person.
+func why(err error) string {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Sprintf("the group didn't answer within %v", readTimeout)
+	}
+	if e, ok := errors.AsType[*request.Error](err); ok {
+		return e.Message
+	}
+	return err.Error()
 }
 
 const unknown = "–"

@@ -5,8 +5,10 @@ import (
 	"context"
 	"embed"
 	"errors"
+	"fmt"
 	"html/template"
 	"net/http"
+	"slices"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -122,6 +124,8 @@ func (g *groupDetail) ask(ctx context.Context) {
 	})
 	if g.RulesError == nil {
 		g.Rules = <-rules
+	} else {
+		g.Health = g.Signer.Health() // the first reading is older than whatever went wrong
 	}
 	if g.Lookup.ID != "" {
 		g.Lookup.Error = g.find(ctx, &g.Lookup)
@@ -144,8 +148,17 @@ func (g *groupDetail) find(ctx context.Context, l *lookup) error {
 		return l.Record.Ambiguous
 	}
 	if l.Record.Status == request.Unknown {
-		return errors.New("that requester has made no request with this id")
+		return g.notFound(l)
 	}
 	l.Address = bitcoin.FormatAddress(g.Charter.Network, l.Record.Script)
 	return nil
+}
+
+// notFound quotes both, so that a stray space shows. A requester that has left the policy still has its requests.
+func (g *groupDetail) notFound(l *lookup) error {
+	named := func(r charter.Requester) bool { return r.Name == l.Requester }
+	if g.RulesError == nil && !slices.ContainsFunc(g.Rules.Policy.Requesters, named) {
+		return fmt.Errorf("the policy lists no requester named %q, and that name has no request with the id %q", l.Requester, l.ID)
+	}
+	return fmt.Errorf("%q has made no request with this id, %q", l.Requester, l.ID)
 }

@@ -2,6 +2,7 @@
 "use strict";
 
 const period = 2000;
+let freshAt = Date.now(), failed = false;
 
 async function refresh() {
   const response = await fetch(location.origin + location.pathname + location.search, {
@@ -9,23 +10,38 @@ async function refresh() {
   });
   if (!response.ok) throw new Error(response.statusText);
   const fresh = new DOMParser().parseFromString(await response.text(), "text/html");
-  for (const id of ["live", "answer"]) {
-    const old = document.getElementById(id), next = fresh.getElementById(id);
-    if (old && next && !inUse(old)) old.replaceWith(next);
+  for (const part of ["nav", "main"]) update(document.querySelector(part), fresh.querySelector(part));
+  freshAt = Date.now();
+}
+
+// Changes only what differs, so the reader keeps their selection, focus, scrolling and typing.
+function update(old, next) {
+  if (old.nodeName !== next.nodeName || old.getAttribute?.("id") !== next.getAttribute?.("id")) {
+    old.replaceWith(next);
+  } else if (old.nodeType !== Node.ELEMENT_NODE) {
+    if (old.data !== next.data) old.data = next.data;
+  } else {
+    for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
+    for (const {name, value} of next.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+    const has = [...old.childNodes], wants = [...next.childNodes];
+    wants.forEach((child, i) => i < has.length ? update(has[i], child) : old.append(child));
+    has.slice(wants.length).forEach(child => child.remove());
   }
 }
 
-// Replacing a part would lose the reader's selection, or their place on the keyboard.
-function inUse(part) {
-  const selection = getSelection();
-  return part.contains(document.activeElement) || !selection.isCollapsed && selection.containsNode(part, true);
+// A frozen signer leaves the fetch open, so the figures' age counts too.
+function showAge() {
+  const age = Date.now() - freshAt, notice = document.getElementById("stale");
+  notice.hidden = !failed && age < 2 * period;
+  notice.textContent = `No answer for ${Math.round(age / 1000)} s: these figures are old`;
 }
 
 async function keepFresh() {
-  if (!document.hidden) {
-    document.getElementById("stale").hidden = await refresh().then(() => true, () => false);
-  }
+  if (!document.hidden) failed = await refresh().then(() => false, () => true);
+  showAge();
   setTimeout(keepFresh, period);
 }
 
 setTimeout(keepFresh, period);
+setInterval(showAge, period / 4);
+document.addEventListener("visibilitychange", showAge);
