@@ -54,9 +54,14 @@ type Chain[T any] struct {
 }
 
 type member struct {
-	matched *receipt.Statement   // its highest that agrees
-	early   []*receipt.Statement // by height
-	differs []receipt.Head       // its latest statements that disagree, since the last that agreed
+	matched *receipt.Statement // its highest that agrees
+	early   []heard            // by height
+	differs []receipt.Head     // the latest of its present word that disagrees, since the last that agreed
+}
+
+type heard struct {
+	*receipt.Statement
+	present bool
 }
 
 // NewChain returns a chain that begins at base. It checks no signature.
@@ -124,21 +129,25 @@ func (c *Chain[T]) hearEarly() {
 		early := c.members[i].early
 		c.members[i].early = early[:0]
 		for _, s := range early {
-			c.Hear(s)
+			c.Weigh(s.Statement, s.present)
 		}
 	}
 }
 
-// Hear takes a statement whose signature the caller has checked.
-func (c *Chain[T]) Hear(s *receipt.Statement) {
+// Hear takes a statement whose signature the caller has checked. It counts only if it agrees.
+func (c *Chain[T]) Hear(s *receipt.Statement) { c.Weigh(s, false) }
+
+// Weigh is like Hear, but if the statement is the member's present word, it also counts as dissent. A signature
+// doesn't show that: it may be from a history that its member has since abandoned.
+func (c *Chain[T]) Weigh(s *receipt.Statement, present bool) {
 	m, head := &c.members[s.Member], s.Heads[c.kind]
 	own := c.At(head.Height)
 	switch {
 	case head.Height > c.Head().Height:
-		c.keepEarly(m, s)
+		c.keepEarly(m, heard{s, present})
 	case own == nil:
 	case own.Head != head:
-		if !slices.Contains(m.differs, head) {
+		if present && !slices.Contains(m.differs, head) {
 			m.differs = append(m.differs[max(len(m.differs)+1-maxDissent, 0):], head)
 		}
 	case m.matched == nil || head.Height > c.height(m.matched):
@@ -148,8 +157,8 @@ func (c *Chain[T]) Hear(s *receipt.Statement) {
 }
 
 // keepEarly keeps the lowest statements, which are the next to be reached, and the highest, which cover most.
-func (c *Chain[T]) keepEarly(m *member, s *receipt.Statement) {
-	i, found := slices.BinarySearchFunc(m.early, s, c.compare)
+func (c *Chain[T]) keepEarly(m *member, s heard) {
+	i, found := slices.BinarySearchFunc(m.early, s, func(a, b heard) int { return c.compare(a.Statement, b.Statement) })
 	if found {
 		m.early[i] = s
 		return

@@ -34,7 +34,7 @@ func say(c *Chain[int], head receipt.Head, members ...int) {
 	for _, member := range members {
 		var heads receipt.Heads
 		heads[c.kind] = head
-		c.Hear(verifier.Sign(member, group.Keys[member].Identity, heads))
+		c.Weigh(verifier.Sign(member, group.Keys[member].Identity, heads), true)
 	}
 }
 
@@ -76,6 +76,19 @@ func TestOnlyFourWhoAgreeContradict(t *testing.T) {
 	say(c, other(1), 1, 2, 3, 4)
 	if c.Contradicted() {
 		t.Error("dissent on an attested height counts")
+	}
+}
+
+func TestOnlyMembersPresentWordContradicts(t *testing.T) {
+	other := grown(receipt.Outcomes, 12, receipt.Hash{1}).Head()
+	for _, reached := range []uint64{11, 12} {
+		c := grown(receipt.Outcomes, reached, receipt.Hash{})
+		for member := range 7 {
+			c.Hear(verifier.Sign(member, group.Keys[member].Identity, receipt.Heads{receipt.Outcomes: other}))
+		}
+		if grow(c, 12, receipt.Hash{}); c.Contradicted() {
+			t.Errorf("old statements that came at height %d contradict", reached)
+		}
 	}
 }
 

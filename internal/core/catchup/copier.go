@@ -103,7 +103,7 @@ func (c *Copier) Receive(now time.Time, peer int, reply Reply) {
 
 // Advance works towards a state that includes epoch next, and begins a copy only if wanted. While it
 // is busy or wanted, call it again every few tens of milliseconds, and at once if it is backlogged. If
-// it reports that the copy is whole, the caller must drop its own state, and call [Copier.Install] before
+// it reports that the copy is whole, the caller must refuse it, or drop its own state and call [Copier.Install] before
 // it writes anything else. An error is the disk's.
 func (c *Copier) Advance(now time.Time, next uint64, wanted bool) (whole bool, asks []Ask, err error) {
 	if c.proof != nil && (c.proof.Epoch < next || c.whole) { // whole: the caller has failed to install it
@@ -305,6 +305,16 @@ func (c *Copier) employ(now time.Time, peer int) {
 		q.Epoch = c.proof.Epoch
 		c.ask(now, peer, q, int(min(size-q.Offset, uint64(c.ChunkSize))))
 	}
+}
+
+// Peek is [checkpoint.Copy.Peek], for a copy that is whole.
+func (c *Copier) Peek() store.KV { return c.copy.Peek() }
+
+// Refuse drops the whole copy instead of installing it, and returns the peer that offered it.
+func (c *Copier) Refuse(now time.Time) int {
+	c.peers[c.chooser].failed(now, lieRest)
+	c.stop()
+	return c.chooser
 }
 
 // Install makes the whole copy the disk's state. If that is not recent enough, the next copy has

@@ -28,7 +28,7 @@ func TestOnePeerAtATimeIsAskedForBlocks(t *testing.T) {
 			asked := map[int]time.Duration{}
 			for at := time.Duration(0); at <= replayAfter; at += ms {
 				if at > 0 && at <= c.lasts && at%(10*ms) == 0 { // too far ahead to be kept
-					r.Receive(start.Add(at), c.sender, &order.Block{Ref: order.Ref{Round: 1000, Author: c.author}})
+					r.Receive(start.Add(at), c.sender, &order.Block{Ref: order.Ref{Round: 1000, Author: c.author}, Content: new(Content)})
 				}
 				r.running.catchUp.fetchSince(start.Add(at))
 				for _, m := range r.out.Send {

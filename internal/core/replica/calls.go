@@ -3,7 +3,13 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 )
+
+var errUnvetted = unknownOutcome(request.CodeUnavailable,
+	"the ledger is out of reach, and too few signers have checked it since they started for the group to take new requests")
 
 // calls lets clients' calls in, and ends those that take too long.
 type calls struct {
@@ -14,7 +20,8 @@ type calls struct {
 	index     *readIndex
 	waiters   *waiters
 
-	open []*call // every one that may still be open, oldest first
+	open   []*call // every one that may still be open, oldest first
+	asking bool    // see askPeers
 }
 
 // admit takes reads and approvals before the signer is ready. They ride on the rounds that it needs to
@@ -25,6 +32,9 @@ func (cs *calls) admit(now time.Time, c *call) {
 	switch {
 	case err != nil && !c.early:
 		c.finish(err)
+	case c.batch != nil && !cs.mayAdmit():
+		c.finish(errUnvetted)
+		cs.askPeers(now)
 	case cs.admission.hasRoom(now, c, len(cs.open)):
 		cs.begin(now, c)
 	case c.batch == nil:
@@ -33,6 +43,14 @@ func (cs *calls) admit(now time.Time, c *call) {
 		refusal := *cs.diagnosis.overloaded(now)
 		refusal.RetryAfter = cs.intake.batches.find(c.requester).turnAway(now)
 		c.finish(&refusal)
+	}
+}
+
+// askPeers runs a read, whose blocks show which peers have vetted the ledger since their last.
+func (cs *calls) askPeers(now time.Time) {
+	if !cs.asking {
+		cs.asking = true
+		cs.begin(now, &call{view: func(time.Time, *treasury.Treasury) error { return nil }, done: func(error) { cs.asking = false }})
 	}
 }
 

@@ -21,6 +21,7 @@ type Config struct {
 	Limits      Limits
 	Filters     *ids.Cache // nil keeps the id index's filters in memory only
 	Log         *slog.Logger
+	LiftHalt    string // the id of a transaction: a stored halt on it is dropped
 }
 
 func (c *Config) member() (int, error) {

@@ -17,6 +17,8 @@ type env struct {
 	parser *Parser
 	disk   store.Disk
 	counts Counts
+
+	quarantine quarantine
 }
 
 func (e *env) get(key []byte) []byte {

@@ -40,8 +40,9 @@ func (r *running) note(b *order.Block) {
 	if b.Round >= r.order.Latest(b.Author) {
 		r.repairer.noteLatest(b)
 	}
+	present := r.recovery.hearBlock(b)
 	if s := statementOf(r.parser.Group, b); s != nil {
-		r.outcomes.Hear(s)
+		r.outcomes.Weigh(s, present)
 		r.confirmations.chain.Hear(s)
 	}
 }

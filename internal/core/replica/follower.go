@@ -76,6 +76,9 @@ func (f *follower) open() ledger.Point {
 	f.dropApplied()
 	if applied := f.appliedPoint(); applied.Position >= f.point.Position {
 		f.point, f.awaited = applied, applied
+		if f.starved > 0 && f.starved%2 == 0 { // see recheck
+			f.point = ledger.Point{Position: applied.Position - 1}
+		}
 	}
 	if f.state == closed {
 		f.state = opening
@@ -87,7 +90,7 @@ func (f *follower) close() {
 	if f.state != halted {
 		f.state = closed
 	}
-	f.unknownSpends = nil
+	f.unknownSpends, f.passed = nil, nil
 	if f.barrier != nil {
 		f.barrier.vets = false
 	}
@@ -107,7 +110,9 @@ func (f *follower) observe(now time.Time, u ledger.Update) bool {
 			f.settle(report.Confirmed)
 		}
 	}
-	f.feeRate = u.FeeRate
+	if f.feeRate = u.FeeRate; f.stuck() && len(u.Entries) == 0 {
+		f.feeRate = 0 // peers judge a feed by it
+	}
 	f.submitted = slices.Grow(f.submitted, len(u.Mempool))
 	for _, id := range u.Mempool {
 		if !f.sight(id) {
@@ -115,13 +120,13 @@ func (f *follower) observe(now time.Time, u ledger.Update) bool {
 		}
 	}
 	for _, e := range u.Entries {
-		f.entries, f.point = append(f.entries, e), e.Point()
+		f.entries, f.point, f.starved = append(f.entries, e), e.Point(), 0
 		f.events += len(e.Spends) + len(e.Deposits)
 		if e.Position == f.noticed.Position && e.Hash != f.noticed.Hash {
 			f.haltForked(f.noticed.CheckAgainst(f.point))
 		}
 	}
-	if u.Current && f.point.Position < f.noticed.Position {
+	if u.Current && f.point.Position < f.noticed.Position && f.starved == 0 {
 		f.haltForked(f.noticed.CheckAgainst(f.point))
 	}
 	if f.state == listing && u.Current {
@@ -130,8 +135,8 @@ func (f *follower) observe(now time.Time, u ledger.Update) bool {
 	return true
 }
 
-// unsure reports whether the signer may have attested more than its mark, before its start.
-func (f *follower) unsure(mark uint64) bool { return f.firstHead == nil || mark < *f.firstHead }
+// unsure reports whether the signer has yet to vet the ledger, or may have attested more than its mark before its start.
+func (f *follower) unsure(mark uint64) bool { return !f.cleared || mark < *f.firstHead }
 
 // sight notes a transaction in the mempool, and reports whether it is a template in flight.
 func (f *follower) sight(id bitcoin.TxID) bool {

@@ -60,6 +60,8 @@ func (h *healthCheck) ownTrouble(now time.Time) Trouble {
 		return stopped
 	case h.recovery.stage < settling || h.behind():
 		return unready
+	case h.follower.stuck():
+		return ledgerless
 	case !since.IsZero() && h.reached(now, since.Add(ledgerGrace)):
 		// A signer that dropped its stream for want of room has not lost the ledger while it opens the next.
 		if lost := h.follower.unreached.since; !lost.IsZero() && h.reached(now, lost.Add(ledgerGrace)) {

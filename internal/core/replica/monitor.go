@@ -119,8 +119,7 @@ func (l *monitor) announce(now time.Time, trouble Trouble, doubted order.Set) or
 	if doubted |= l.board.troubled(); changed || trouble != untroubled {
 		doubted = l.peers
 	}
-	// On whole seconds, so that the groups of one process share their wake-ups and writes.
-	due := func() time.Time { return l.askedAt.Add(repeatEvery).Truncate(time.Second) }
+	due := func() time.Time { return onSecond(l.askedAt.Add(repeatEvery)) }
 	if doubted == 0 || !changed && !l.reached(now, due()) {
 		return 0
 	}

@@ -101,6 +101,7 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 		r.ok(reviewSalvage(disk.State, r.parser))
 	}
 	r.claimDisk()
+	e.quarantine = e.readQuarantine()
 	r.recovery = newRecovery(cfg.Charter, self, r.get(keyIntegrity), cfg.Incarnation)
 	r.repairer = repairer{
 		env: e, recovery: &r.recovery, damaged: map[string]checkpoint.Harm{},

@@ -29,13 +29,21 @@ func (p *prober) query(now time.Time, m mode, peer int) {
 
 func (p *prober) tell(now time.Time, m mode, peer int, ask bool, question uint64) {
 	s := PeerStatus{Ask: ask, Question: question, Incarnation: p.cfg.Incarnation, Trouble: p.monitor.trouble}
-	m.describe(now, peer, &s)
+	if !p.quarantine.shuns(peer) {
+		m.describe(now, peer, &s)
+	}
 	p.send(peer, s)
 }
 
 // hear takes a peer's status. It answers at once, even during its own recovery: after a power
 // loss every signer is recovering.
 func (p *prober) hear(now time.Time, m mode, from int, s PeerStatus) {
+	if p.quarantine.hear(from, s); p.quarantine.shuns(from) {
+		if s.Ask {
+			p.tell(now, m, from, false, s.Question)
+		}
+		return
+	}
 	m.notePeerStatus(now, from, s)
 	if s.Ask {
 		p.tell(now, m, from, false, s.Question)
@@ -79,7 +87,7 @@ func (r *running) describe(now time.Time, peer int, s *PeerStatus) {
 func (r *running) notePeerStatus(now time.Time, from int, s PeerStatus) {
 	r.monitor.attendance.hearPeerStatus(now, from, s, r.order.Frontier())
 	if s.Statement != nil && s.Statement.Member == from { // another's may be from another charter
-		r.outcomes.Hear(s.Statement)
+		r.outcomes.Weigh(s.Statement, r.recovery.vetted.Has(from) && r.recovery.peerStatuses[from].Incarnation == s.Incarnation)
 	}
 }
 
@@ -93,17 +101,22 @@ func (r *running) followPeerStatus(now time.Time, from int, s PeerStatus) {
 
 func (r *running) nextProbe(now time.Time) time.Time {
 	switch rc := r.recovery; {
+	case r.quarantine.spend != nil && r.quarantine.company == 0:
+		return rc.probedAt.Add(idleInterval)
 	case rc.stage < settling || !r.chained() || rc.outrun || r.transfer.active || r.answerer.awaitsProof():
 		return rc.probedAt.Add(probeInterval)
 	case r.monitor.isolated() && r.meter.stalledFor(now) >= noQuorumAfter:
-		return rc.probedAt.Add(time.Second).Truncate(time.Second) // what it waits for is a link
+		return onSecond(rc.probedAt.Add(time.Second)) // what it waits for is a link
 	case !r.meter.wanted.since.IsZero():
 		pause := max(probeInterval, 4*r.order.RoundTime())
 		return latest(rc.probedAt, r.meter.wanted.since, r.meter.movedAt).Add(pause)
 	default:
-		// On whole seconds, so that the idle groups of one process share their wake-ups and writes.
-		return latest(rc.probedAt, r.meter.movedAt).Add(idleInterval).Truncate(time.Second)
+		return onSecond(latest(rc.probedAt, r.meter.movedAt).Add(idleInterval))
 	}
 }
+
+// onSecond moves t back to a whole second, so that the idle groups of one process share their wake-ups and writes.
+// Truncate alone would drop the monotonic reading, and a step of the wall clock would then move the alarm.
+func onSecond(t time.Time) time.Time { return t.Add(-time.Duration(t.Nanosecond())) }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

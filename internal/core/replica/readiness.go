@@ -34,8 +34,15 @@ func (r *readiness) wantsFeed() bool {
 	return r.settled() && !r.behind() && r.follower.state != halted && r.follower.hasRoom()
 }
 
+// mayAdmit reports whether the ledger is known to hold no spend that the group has forgotten. A group that was
+// restored from backups could otherwise plan a forgotten transaction again for a new request, and take the old
+// payment for that one's. Without the ledger, the signer goes by the word of peers that include an honest one.
+func (r *readiness) mayAdmit() bool {
+	return r.follower.cleared || (r.recovery.vetted&r.peers).Len() >= min(r.cfg.Charter.WeakQuorum(), r.peers.Len())
+}
+
 // mayServe keeps a group that was restored from a backup, or whose ledger was, from answering before
-// it has found out.
+// it has found out. If the ledger is out of reach, it answers with what it has.
 func (r *readiness) mayServe(now time.Time) bool {
 	return r.follower.cleared || r.follower.unreached.exceeds(now, ledgerGrace)
 }
@@ -46,11 +53,23 @@ func (r *readiness) cutOff(now time.Time) bool {
 	return stalled >= noQuorumAfter || stalled >= AwayAfter && r.monitor.isolated()
 }
 
+// halted says why the signer has halted, or why it waits for a group that has. Otherwise it returns "".
+func (r *readiness) halted() string {
+	c, peers := r.cfg.Charter, r.monitor.troubled(stopped)&r.peers
+	switch {
+	case r.follower.state == halted:
+		return r.follower.reason
+	case r.recovery.stage == levelling && peers.Len() > max(c.Size()-c.Quorum(), c.Liars()):
+		return "the group had halted before this signer could join it; these signers say why: " + r.names(peers)
+	}
+	return ""
+}
+
 // unavailable says why the signer takes no calls now, or returns nil.
 func (r *readiness) unavailable(now time.Time) *request.Error {
 	switch {
-	case r.follower.state == halted:
-		return unknownOutcome(request.CodeHalted, r.follower.reason)
+	case r.halted() != "":
+		return unknownOutcome(request.CodeHalted, r.halted())
 	case r.recovery.stage < settling || r.behind():
 		return errRecovering
 	case r.meter.stalledFor(now) >= noQuorumAfter:

@@ -47,6 +47,7 @@ type recovery struct {
 	gaps      *gaps // nil unless the signer has yet to make up for some
 
 	peerStatuses []PeerStatus // by peer: the latest
+	vetted       order.Set    // the peers that have found the ledger to fit their history, in their present runs
 	questions    questions
 	settledBy    uint64 // the epoch that a quorum must attest
 
@@ -63,11 +64,24 @@ func newRecovery(c *charter.Charter, self int, storedIntegrity []byte, incarnati
 
 // hear takes a peer's question, or its answer to one of this run's.
 func (rc *recovery) hear(from int, s PeerStatus) {
+	if rc.peerStatuses[from].Incarnation != s.Incarnation {
+		rc.vetted = rc.vetted.Without(from)
+	}
 	rc.peerStatuses[from], rc.backfill.unused = s, rc.backfill.unused.With(from)
 	counts := s.Integrity == Intact || s.Integrity == Provisional && rc.integrity != NotIntact
 	if counts && !s.Ask && rc.stage <= levelling {
 		rc.questions.answer(from, s)
 	}
+}
+
+// hearBlock reports whether a block is the present word of a peer that has vetted the ledger.
+func (rc *recovery) hearBlock(b *order.Block) bool {
+	c := content(b)
+	present := !c.Unsure && uint32(c.Incarnation) == uint32(rc.peerStatuses[b.Author].Incarnation)
+	if present {
+		rc.vetted = rc.vetted.With(b.Author)
+	}
+	return present
 }
 
 // ahead returns an epoch that enough peers have reached to include an honest one.

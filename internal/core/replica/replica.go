@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"quorate/internal/base/rate"
@@ -65,6 +66,9 @@ func (r *Replica) Close() error {
 // Receive takes a message from [Parser.Parse].
 func (r *Replica) Receive(now time.Time, from int, m Message) {
 	r.monitor.hear(now, from, m)
+	if _, status := m.(PeerStatus); !status && r.quarantine.shuns(from) {
+		return
+	}
 	switch m := m.(type) {
 	case PeerStatus:
 		r.prober.hear(now, r.mode(), from, m)
@@ -114,7 +118,7 @@ func (r *Replica) Advance(now time.Time) (Effects, error) {
 	}
 	r.run(now, r.catchUp) // which may replace the state
 	if s := r.running; s != nil {
-		r.run(now, s.follow, s.answerer.lookAgain, s.makeRounds, s.proposer.notify, s.recover, s.release, s.cosign, s.fetcher.fetch, s.tidy, s.calls.expire)
+		r.run(now, s.follow, s.answerer.lookAgain, s.makeRounds, s.proposer.notify, s.recover, s.release, s.storeHalt, s.cosign, s.fetcher.fetch, s.tidy, s.calls.expire)
 	}
 	r.run(now, r.checkHealth, r.probe)
 	r.repair(now) // last, since any of the above may meet a bad page
@@ -124,6 +128,7 @@ func (r *Replica) Advance(now time.Time) (Effects, error) {
 		return Effects{}, r.err
 	}
 	out := r.out
+	out.Send = slices.DeleteFunc(out.Send, r.quarantine.stops)
 	r.out = Effects{}
 	return out, nil
 }

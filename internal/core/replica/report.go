@@ -34,7 +34,7 @@ func (r *Replica) Report(now time.Time) Report {
 
 func (r *running) report(now time.Time, report *Report) {
 	report.Phase, report.Detail = r.diagnosis.phase(now)
-	report.Ready, report.Signing, report.LedgerConnected = r.readiness.ready(now), r.readiness.signing(), r.follower.connected()
+	report.Ready, report.Signing, report.LedgerConnected = r.readiness.ready(now), r.readiness.signing(), r.follower.connected() && !r.follower.stuck()
 	report.Round, report.Epoch, report.Absent = r.order.Frontier().Top, r.order.Next()-1, r.roster.Absent()
 	report.Queued, report.Unsigned = r.intake.batches.queued, r.cosigner.Unsettled()
 	report.Waits, report.Stats = r.meter.Waits, r.cosigner.Stats
@@ -48,8 +48,8 @@ func (r *running) report(now time.Time, report *Report) {
 
 func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 	switch rc := d.recovery; {
-	case d.follower.state == halted:
-		return "halted", d.follower.reason
+	case d.halted() != "":
+		return "halted", d.halted()
 	case d.transfer.copying() && d.unavailable(now) != nil:
 		return "snapshot", d.transfer.detail()
 	case d.repairer.suspended():
@@ -59,7 +59,8 @@ func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 	case rc.gaps != nil:
 		return "recovering", fmt.Sprintf("fetching what its damaged logs held, up to round %d", rc.gaps.Key)
 	case rc.stage == levelling:
-		return "recovering", fmt.Sprintf("level with %d of the %d witnesses needed", rc.questions.matched(), d.cfg.Charter.Quorum()-1)
+		return "recovering", fmt.Sprintf("level with %d of the %d witnesses needed%s",
+			rc.questions.matched(), d.cfg.Charter.Quorum()-1, d.absentees(d.monitor.troubled(stopped)))
 	case d.cutOff(now):
 		return "no-quorum", d.noQuorumReason(now)
 	case rc.stage == settling:

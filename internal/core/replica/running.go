@@ -55,6 +55,9 @@ func (r *Replica) assemble(now time.Time, x *executor) *running {
 	}, s.roster)
 	s.confirmations = newConfirmations(r.outbox, r.parser.verifier, x.treasury)
 	s.follower = &follower{outbox: r.outbox, treasury: x.treasury, cosigner: s.cosigner, confirmations: s.confirmations}
+	if spend := r.quarantine.spend; spend != nil {
+		s.follower.haltUnknown(*spend)
+	}
 	s.meter = &meter{
 		executor: x, cosigner: s.cosigner, roster: s.roster, follower: s.follower, traffic: s.traffic, movedAt: now, countedAt: now,
 	}
@@ -91,6 +94,7 @@ func (r *running) receive(now time.Time, from int, m Message) {
 		if !r.order.Add(now, from, m) {
 			r.recovery.outrun = true
 		}
+		r.recovery.hearBlock(m) // even if it is of another history, and never accepted
 		r.recovery.backfill.hear(now, from, m)
 	case Shares:
 		r.cosigner.Receive(now, from, m)

@@ -38,7 +38,12 @@ type Stall struct {
 	Reason string
 }
 
-var noLedgerHere = Stall{NoLedgerHere, "the ledger is out of this signer's reach, so it signs nothing"}
+func (d *diagnosis) noLedgerHere() Stall {
+	if d.follower.stuck() {
+		return Stall{NoLedgerHere, "this signer's feed from the ledger shows none of the entries that its peers report"}
+	}
+	return Stall{NoLedgerHere, "the ledger is out of this signer's reach, so it signs nothing"}
+}
 
 // Ready reports whether the signer takes clients' calls, and is level with its group.
 func (r *Replica) Ready(now time.Time) bool { return r.mode().ready(now) }
@@ -93,14 +98,14 @@ func (d *diagnosis) ledgerStall(now time.Time) Stall {
 	case rejecting.Len() >= c.WeakQuorum():
 		return Stall{Rejected, "the ledger rejects the transactions that these signers submit: " + d.names(rejecting)}
 	case d.monitor.paying(now) && unreached.Has(d.self):
-		return noLedgerHere
+		return d.noLedgerHere()
 	case d.monitor.paying(now):
 	case unreached.Len() > max(c.Size()-c.Threshold, c.Liars()):
 		return Stall{NoLedger, "the ledger is out of reach of " + d.names(unreached)}
 	case unable.Len() > max(c.Size()-c.Threshold, c.Liars()):
 		return Stall{TooFewSigners, fmt.Sprintf("a payment needs %d signers%s", c.Threshold, d.absentees(unable))}
 	case unreached.Has(d.self):
-		return noLedgerHere
+		return d.noLedgerHere()
 	case obstacle != nil && obstacle.Unsigned != 0:
 		return Stall{TooFewSigners, fmt.Sprintf("transaction %s needs %d signatures, and has no valid one from %s",
 			obstacle.TxID, c.Threshold, d.names(obstacle.Unsigned))}

@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"time"
 
+	"quorate/internal/base/store"
 	"quorate/internal/core/catchup"
+	"quorate/internal/core/treasury"
 )
 
 const (
@@ -103,6 +106,12 @@ func (r *Replica) copyState(now time.Time, next uint64, wanted bool) {
 	epoch, received, _ := r.transfer.copier.Progress()
 	assert(epoch >= next, "a copy only takes the state forward")
 	if s := r.running; s != nil {
+		if !s.keptBy(r.transfer.copier.Peek()) {
+			peer := r.transfer.copier.Refuse(now)
+			r.cfg.Log.Error("refused a peer's state, which lacks requests or payments that a quorum has agreed on; was it restored from a backup?",
+				"peer", r.cfg.Charter.Members[peer].Name, "epoch", epoch)
+			return
+		}
 		s.calls.fail(errRecovering)
 		r.set(keyMark, binary.AppendUvarint(nil, s.answerer.marks[r.self]))
 	}
@@ -116,6 +125,17 @@ func (r *Replica) copyState(now time.Time, next uint64, wanted bool) {
 		r.resume(now)
 		r.wake(now)
 	}
+}
+
+// keptBy reports whether a later state has as much on record as a quorum has derived with this signer. A certificate
+// doesn't show that: it may be from a history that the whole group began on backups, and then abandoned.
+func (x *executor) keptBy(later store.KV) bool {
+	extent, err := treasury.ReadExtent(later)
+	if store.IsBadValue(err) { // the installation leaves it to be mended
+		return true
+	}
+	own := cmp.Or(x.outcomes.At(x.agreed()), x.outcomes.Links()[0]).Data
+	return x.ok(err) && extent.Covers(own.Totals.Extent(own.requests))
 }
 
 func (t *transfer) historyBytes() int64 {

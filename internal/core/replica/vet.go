@@ -13,6 +13,9 @@ import (
 // suspectAfter is how long a spend may stay unknown before the signer asks whether it lags.
 const suspectAfter = time.Second
 
+// stuckAfter is how many streams in a row must stand still, for the signer to count as without the ledger.
+const stuckAfter = 3
+
 // vetter checks the ledger against the group's records, in both directions.
 //
 // A transaction that matches no template usually means that this signer lags. But whatever is on the
@@ -26,6 +29,7 @@ type vetter struct {
 	replanned     bool                    // templates were planned since these were last looked up
 	barriers      uint64                  // begun so far
 	barrier       *barrier                // the one under way
+	passed        *barrier                // the last one, until the feed has got as far as the order had then
 	suspicious    time.Time               // since when some spend has been unknown without a break
 	cleared       bool                    // some stream was vetted
 	unreached     spell                   // a stream is wanted, and none delivers
@@ -34,12 +38,22 @@ type vetter struct {
 	compared uint64       // the last position that it did
 	trailing time.Time    // since when the feed has stood still short of the applied position
 	trailsAt uint64       // and where
+	starved  int          // the streams that recheck has ended since one delivered an entry
 	reason   string       // why the state is halted
+
+	unexplained *unexplained // if that is why
+}
+
+// unexplained is a spend that the state after an epoch doesn't know, though it was on the ledger before.
+type unexplained struct {
+	id    bitcoin.TxID
+	epoch uint64
 }
 
 type barrier struct {
 	position uint64 // how far the feed was read when it began
 	vets     bool   // it began after the present stream had listed the whole mempool
+	applied  uint64 // the order's position when it passed
 }
 
 func (f *follower) halt(reason string) {
@@ -47,6 +61,14 @@ func (f *follower) halt(reason string) {
 		f.state, f.reason, f.out.EndStream = halted, reason, true
 		f.close()
 	}
+}
+
+func (f *follower) haltUnknown(id bitcoin.TxID) {
+	if f.state != halted {
+		f.unexplained = &unexplained{id, f.treasury.Vote().Epoch}
+	}
+	f.halt(fmt.Sprintf("the ledger holds transaction %s, which spends this treasury's coins, but the group has no "+
+		"record of it: either the whole group was restored from a backup, or its keys were used elsewhere", id))
 }
 
 func (f *follower) haltForked(err error) {
@@ -65,23 +87,28 @@ func (f *follower) compare(read, applied ledger.Point) {
 }
 
 // recheck ends a stream that stands still short of what the order has applied from the peers' reports.
-// Its ledger may have lost those entries, and the next stream starts after them, which shows that.
+// Its ledger may have lost those entries, and the next stream starts after them, which shows that. If the ledger has
+// them, the feed may be stuck. So every other stream starts one entry earlier, until one delivers.
 func (f *follower) recheck(now time.Time) {
 	switch {
-	case f.state < vetting || f.state == halted || f.point.Position >= f.treasury.Position():
+	case f.state < vetting || f.state == halted || f.point.Position >= f.treasury.Position() && f.starved == 0:
 		f.trailing = time.Time{}
 	case f.trailing.IsZero() || f.trailsAt != f.point.Position:
 		f.trailing, f.trailsAt = now, f.point.Position
 		f.wake(now.Add(suspectAfter))
 	case f.reached(now, f.trailing.Add(suspectAfter)):
-		f.out.EndStream = true
+		f.out.EndStream, f.starved = true, f.starved+1
 		f.close()
 	}
 }
 
+// stuck reports whether the ledger answers, but withholds entries that it admits to having.
+func (f *follower) stuck() bool { return f.starved >= stuckAfter }
+
 // vet allows signing once no spend is unknown. It reports true if some stay so, and the caller must
 // then run a read barrier: see judge.
 func (f *follower) vet(now time.Time) bool {
+	f.judgeMempool()
 	if len(f.entries)+len(f.unknownSpends) == 0 {
 		f.suspicious = time.Time{}
 		f.clear()
@@ -90,11 +117,11 @@ func (f *follower) vet(now time.Time) bool {
 	if f.suspicious.IsZero() {
 		f.suspicious = now
 	}
-	if f.barrier != nil || f.state == halted || f.state == vetted && !f.reached(now, f.suspicious.Add(suspectAfter)) {
+	if f.barrier != nil || f.passed != nil || f.state == halted || f.state == vetted && !f.reached(now, f.suspicious.Add(suspectAfter)) {
 		return false
 	}
 	f.barriers++
-	f.barrier = &barrier{f.point.Position, f.state >= vetting}
+	f.barrier = &barrier{position: f.point.Position, vets: f.state >= vetting}
 	return true
 }
 
@@ -114,22 +141,39 @@ func (f *follower) judge(now time.Time) {
 			unknown = append(unknown, e.Spends...)
 		}
 	}
-	// An unknown spend may have been confirmed, and forgotten, in an entry that has yet to come in here.
-	caughtUp := f.point.Position >= f.treasury.Position()
+	if f.accountFor(unknown) {
+		f.passed, f.barrier.applied = f.barrier, f.treasury.Position()
+		f.judgeMempool()
+	}
+}
+
+// judgeMempool does the same for the mempool. A spend in that may have been confirmed, and forgotten, in an entry that
+// had yet to come in here when the barrier passed. Later entries don't matter, so the feed may always trail the order.
+func (f *follower) judgeMempool() {
+	b := f.passed
+	if b == nil || f.point.Position < b.applied {
+		return
+	}
+	f.passed = nil
+	var unknown []bitcoin.TxID
 	for id, barriers := range f.unknownSpends {
-		if barriers < f.barriers && caughtUp {
+		if barriers < f.barriers {
 			unknown = append(unknown, id)
 		}
 	}
-	unknown = slices.DeleteFunc(unknown, func(id bitcoin.TxID) bool {
+	if f.accountFor(unknown) && b.vets {
+		f.clear()
+	}
+}
+
+// accountFor reports whether the spends are all templates in flight, and otherwise halts the signer.
+func (f *follower) accountFor(spends []bitcoin.TxID) bool {
+	spends = slices.DeleteFunc(spends, func(id bitcoin.TxID) bool {
 		_, known := f.treasury.TemplateByID(id)
 		return known
 	})
-	if len(unknown) > 0 {
-		first := slices.MinFunc(unknown, func(a, b bitcoin.TxID) int { return bytes.Compare(a[:], b[:]) })
-		f.halt(fmt.Sprintf("the ledger holds transaction %s, which spends this treasury's coins, but the group has no "+
-			"record of it: either the whole group was restored from a backup, or its keys were used elsewhere", first))
-	} else if caughtUp && f.barrier.vets {
-		f.clear()
+	if len(spends) > 0 {
+		f.haltUnknown(slices.MinFunc(spends, func(a, b bitcoin.TxID) int { return bytes.Compare(a[:], b[:]) }))
 	}
+	return len(spends) == 0
 }

@@ -153,7 +153,7 @@ func (t *Treasury) shrink() {
 	t.flights.byID, t.transcript, t.foreseen = txidIndex{}, nil, foreseen{}
 }
 
-func (t *Treasury) load(head *codec.Reader, format uint64) {
+func (t *Treasury) loadFigures(head *codec.Reader) {
 	t.epoch, t.records.count = head.Uvarint(), head.Uvarint()
 	counts, amounts := t.totals.fields()
 	for _, count := range counts {
@@ -162,6 +162,10 @@ func (t *Treasury) load(head *codec.Reader, format uint64) {
 	for _, amount := range amounts {
 		*amount = bitcoin.Amount(head.Uvarint())
 	}
+}
+
+func (t *Treasury) load(head *codec.Reader, format uint64) {
+	t.loadFigures(head)
 	t.market.read(head)
 	t.chain.read(head)
 	t.rules.Load(head)

@@ -40,6 +40,8 @@ func verify(item cosign.Item) (good, bad order.Set) {
 
 // chain models the ledger for one address. It shares no logic with the ledger that the product ships.
 type chain struct {
+	keptBack int // of the newest transactions in the mempool, while there are older ones
+
 	w         *world
 	unspent   map[bitcoin.Outpoint]bitcoin.Amount // as of the mempool
 	mempool   []*bitcoin.Template
@@ -222,7 +224,7 @@ func (c *chain) mineSoon() {
 
 // mine confirms what is waiting, as far as one entry holds it.
 func (c *chain) mine() {
-	spends := min(len(c.mempool), ledger.MaxEntryEvents)
+	spends := min(len(c.mempool), max(len(c.mempool)-c.keptBack, 1), ledger.MaxEntryEvents)
 	deposits := min(len(c.deposits), ledger.MaxEntryEvents-spends)
 	e := ledger.Entry{Position: uint64(len(c.feed) + 1), Deposits: c.deposits[:deposits:deposits]}
 	for _, t := range c.mempool[:spends] {
@@ -323,7 +325,9 @@ func (c *chain) publish(u ledger.Update) {
 }
 
 func (c *chain) update(s *stream, u ledger.Update) {
-	u.FeeRate = c.feeRate
+	if u.FeeRate = c.feeRate; s.feedStuck {
+		u.Entries = nil
+	}
 	c.deliver(s, func(now time.Time) {
 		if !s.replica.Observe(now, u) {
 			c.end(s, nil)
@@ -332,7 +336,7 @@ func (c *chain) update(s *stream, u ledger.Update) {
 }
 
 func (c *chain) deliver(s *stream, event func(time.Time)) {
-	s.busyUntil = max(s.busyUntil, c.w.now+c.delay())
+	s.busyUntil = max(s.busyUntil, c.w.now+c.delay()+s.feedLag)
 	s.after(s.busyUntil-c.w.now, func(now time.Time) {
 		if !s.ended {
 			event(now)

@@ -37,6 +37,8 @@ type node struct {
 	process       *process // nil while it is down
 	liar          *liar    // nil if it is honest
 	skew          time.Duration
+	feedLag       time.Duration // what the ledger's feed takes to reach it, on top of the usual
+	feedStuck     bool          // its streams show no entry
 	keptDown      bool
 	starts        int
 

@@ -83,6 +83,10 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	w.idleDelay = []time.Duration{0, replica.MinIdleDelay, replica.MaxIdleDelay}[seed/3%3]
 	w.shares = seed%4 == 3 || w.closesOnThief()
 	w.build()
+	if seed >= firstRestored && !w.closes() {
+		w.restoreAndUndo()
+		return
+	}
 	if w.oneIn(10) && !w.closes() {
 		pick(w, w.restoreWholeGroup, w.restoreLedger)()
 		return

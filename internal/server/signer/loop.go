@@ -3,8 +3,12 @@ package signer
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +18,9 @@ import (
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/server/peer"
 )
+
+// liftHalt is the file in the data folder with which an operator lifts a stored halt, once. It holds the transaction's id.
+const liftHalt = "LIFT_HALT"
 
 // loop is one life of a signer: one open data folder, and its replica. Only run's goroutine touches it.
 type loop struct {
@@ -37,6 +44,11 @@ type loop struct {
 }
 
 func newLoop(s *Signer) (*loop, error) {
+	liftFile := filepath.Join(s.cfg.Dir, liftHalt)
+	lifted, err := os.ReadFile(liftFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	folder, err := store.Open(s.cfg.Dir, s.storeOptions())
 	if err != nil {
 		return nil, err
@@ -46,7 +58,11 @@ func newLoop(s *Signer) (*loop, error) {
 	r, err := replica.Open(time.Now(), replica.Config{
 		Charter: s.cfg.Charter, Identity: s.cfg.Keys.Identity, Incarnation: rand.Uint64(),
 		Workers: runtime.NumCPU(), Limits: replica.DefaultLimits(), Filters: filters, Log: s.cfg.Log,
+		LiftHalt: strings.TrimSpace(string(lifted)),
 	}, folder.Disk)
+	if err == nil && lifted != nil {
+		err = os.Remove(liftFile)
+	}
 	if err != nil {
 		return nil, errors.Join(err, filters.Close(), folder.Close())
 	}
