@@ -10,6 +10,7 @@ linters:
     - bodyclose
     - copyloopvar
     - durationcheck
+    - forbidigo
     - misspell
     - nolintlint
     - unconvert
@@ -21,9 +22,18 @@ linters:
         - fmt.Fprint
         - fmt.Fprintf
         - fmt.Fprintln
+    forbidigo:
+      forbid:
+        - pattern: ^fmt\.Print(f|ln)?$
+          msg: print to stdout, whose failure fails the command
     nolintlint:
       require-explanation: true
       require-specific: true
+
+  exclusions:
+    rules:
+      - linters: [forbidigo]
+        path-except: ^cmd/quorate/
 
 formatters:
   enable:
