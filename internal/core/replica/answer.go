@@ -28,7 +28,7 @@ func (a *answerer) ordered(now time.Time, p *proposal, epoch uint64, answers [][
 		again := now.Add(lookPause)
 		if c.lookBy.IsZero() { // counted from here, or a long queue would leave no time for a second look
 			c.lookBy = order.Earliest(now.Add(max(lookTime, lookRounds*a.order.RoundTime())), c.deadline.Add(-lookTime/2))
-			again = now
+			c.firstLook, again = epoch, now
 		}
 		if slices.ContainsFunc(c.answers, undecided) && now.Before(c.lookBy) {
 			a.undecided = append(a.undecided, secondLook{c, epoch, again})
@@ -57,11 +57,20 @@ func (a *answerer) lookAgain(now time.Time) {
 		case l.finished():
 		case a.treasury.Decidable(l.epoch, l.answers) && a.reached(now, l.notBefore):
 			a.intake.enqueue(a.treasury, l.call)
-		case a.reached(now, l.lookBy):
+		case a.reached(now, a.lookEnds(l)):
 			a.take([]*call{l.call}, l.epoch)
 		default:
 			return false
 		}
 		return true
 	})
+}
+
+// lookEnds returns when a call stops waiting for its second look. A later call would begin afresh, so
+// one that lacks only the answers of a slow ledger waits for as long as it can.
+func (a *answerer) lookEnds(l secondLook) time.Time {
+	if a.follower.connected() && a.treasury.AwaitsViews() {
+		return l.deadline.Add(-lookTime / 2)
+	}
+	return l.lookBy
 }

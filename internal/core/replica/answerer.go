@@ -29,6 +29,7 @@ import (
 type answerer struct {
 	*executor
 	intake    *intake
+	follower  *follower
 	quorum    int
 	marks     []uint64 // by signer: the highest Content.Mark in its accepted blocks
 	sureIn    []uint64 // by signer: the round of its latest block that is not Content.Unsure

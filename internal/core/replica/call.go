@@ -48,6 +48,7 @@ type call struct {
 	lookup    bool // it shows only records, and reads unsettled ones through [confirmations.lookUp]
 	queued    bool
 	tried     bool      // it has been in a block
+	firstLook uint64    // the epoch that first ordered its batch
 	lookBy    time.Time // when its second looks end; zero before the first
 	early     bool      // it was taken before the signer was ready
 	carried   bool      // its approval is in the block, and not only its place

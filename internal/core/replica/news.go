@@ -11,6 +11,7 @@ import (
 const (
 	// A block takes no further report once it has this many events, or this many bytes of reports.
 	blockEvents, blockReportBytes = treasury.MaxReportEvents - ledger.MaxEntryEvents, 176 << 10
+	maxSubmittedSpans             = treasury.MaxSpans - treasury.MaxBatches // the rest are for second looks
 	headRetry                     = 100 * time.Millisecond
 )
 
@@ -48,7 +49,7 @@ func (f *follower) hasNews() bool {
 // takeNews puts what the ledger has shown into the signer's next block.
 func (f *follower) takeNews(payload *treasury.Payload) (c carried) {
 	slices.Sort(f.submitted)
-	for ; len(f.submitted) > 0 && len(c.submitted) < treasury.MaxSpans; f.submitted = f.submitted[1:] {
+	for ; len(f.submitted) > 0 && len(c.submitted) < maxSubmittedSpans; f.submitted = f.submitted[1:] {
 		c.submitted = treasury.AddToSpans(c.submitted, f.submitted[0])
 	}
 	payload.Submitted, payload.FeeRate, payload.View = c.submitted, 0, f.view

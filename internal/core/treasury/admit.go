@@ -26,6 +26,7 @@ var (
 type look struct {
 	Input
 	batch *request.Batch
+	place int // among its block's
 	past  rules.Past
 	open  map[string]*request.Error // the ids that it has left open so far
 
@@ -41,8 +42,8 @@ func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer) {
 		t.doubts.observe(t.store, in, t.epoch, t.feed.position)
 	}
 	for _, block := range in {
-		for _, batch := range block.Payload.Batches {
-			answers := t.admitBatch(&look{Input: block, batch: batch})
+		for place, batch := range block.Payload.Batches {
+			answers := t.admitBatch(&look{Input: block, batch: batch, place: place})
 			if block.Answer {
 				wanted = append(wanted, answers)
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
@@ -16,6 +17,9 @@ import (
 // epoch in which its batch was seen. When the same author orders the batch again, it is refused if
 // the treasury has since caught up with that epoch.
 //
+// A batch may also come again in a new call, after a top-up. So under rules 4 a look counts as a second one
+// only if its block says so, and no earlier than the first look that the block names.
+//
 // Each author has its own notes, which expire by its own clock, so none can spoil another's.
 
 const (
@@ -24,11 +28,16 @@ const (
 	// push out every batch before its second look.
 	sightingEpochs = 32
 	sightingLife   = time.Minute
+
+	// A second look is noted in [Payload.Submitted], as a span of templates that will never be: every
+	// program that can serve a charter must be able to read every block. The span begins at
+	// secondLookBase and the batch's place, and its length is the epoch of the first look.
+	secondLookBase = 1 << 62
 )
 
 var (
 	errAwaitsLedger = request.Errorf(request.CodeUndecided, "amount",
-		"the funds seem too small, and the group has yet to check them with the ledger; send the same id again")
+		"the funds seem too small or too dear to spend, and the group has yet to check them with the ledger; send the same id again")
 	errAwaitsClocks = request.Errorf(request.CodeUndecided, "amount",
 		"the volume limit seems used up, and the group has yet to check the time; send the same id again")
 )
@@ -58,6 +67,22 @@ type sighting struct {
 	batch batchID
 	epoch uint64
 	clock int64
+}
+
+// MarkSecondLook says that the call which brought one of the batches had it ordered before, first in that epoch.
+func (p *Payload) MarkSecondLook(batch int, first uint64) {
+	from := secondLookBase + uint64(batch)
+	p.Submitted = append(slices.Clip(p.Submitted), Span{from, from + first})
+}
+
+// firstLook returns the epoch that [Payload.MarkSecondLook] gave a batch, or else the present one.
+func (p *Payload) firstLook(batch int, present uint64) uint64 {
+	for _, s := range p.Submitted[max(len(p.Submitted)-MaxBatches, 0):] {
+		if s.From == secondLookBase+uint64(batch) {
+			return s.To - s.From
+		}
+	}
+	return present
 }
 
 // WantsView returns the last epoch that needs a [View], or 0.
@@ -121,10 +146,13 @@ func (t *Treasury) doubt(l *look, refusal request.Code, w *request.Withdrawal) (
 	if !l.taken {
 		t.store.Abandon()
 		first := t.doubts.authors[l.Author].see(sighting{identify(l.batch), t.epoch, l.Payload.Clock})
+		if t.gate.version >= 4 {
+			first = max(first, l.Payload.firstLook(l.place, t.epoch))
+		}
 		l.taken, l.ledger, l.clocks = true, t.viewed() >= first, t.Committed().Epoch >= first
 	}
 	switch {
-	case refusal == request.CodeInsufficientFunds && !l.ledger:
+	case !l.ledger && t.restsOnCoins(refusal, w.Amount):
 		why, t.doubts.wanted = errAwaitsLedger, t.epoch
 	case refusal == request.CodeVolumeLimit && (!l.clocks || t.lacks(w.Amount, t.latest()) != refusal):
 		why = errAwaitsClocks
@@ -135,6 +163,12 @@ func (t *Treasury) doubt(l *look, refusal request.Code, w *request.Withdrawal) (
 		l.noted, t.transcript = true, append(t.transcript, noteDoubt)
 	}
 	return why
+}
+
+// restsOnCoins reports whether a deposit could overturn a refusal. The fees count towards the volume, and a
+// larger coin saves some.
+func (t *Treasury) restsOnCoins(refusal request.Code, amount bitcoin.Amount) bool {
+	return refusal == request.CodeInsufficientFunds || t.gate.version >= 4 && amount <= t.rules.Room(t.latest())
 }
 
 func identify(b *request.Batch) batchID {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
@@ -102,6 +103,9 @@ func TestAFloodWithoutFundsGetsFinalAnswers(t *testing.T) {
 		out := must(step(w, func(member int, p *treasury.Payload) bool {
 			if member == 0 {
 				p.Batches = sent
+				for i := range len(sent) - n {
+					p.MarkSecondLook(i, 0)
+				}
 			}
 			for i := 0; member == 6 && i < treasury.MaxBatches; i++ {
 				p.Batches = append(p.Batches, batch(fmt.Sprint("liar", turn, " ", i)))
@@ -139,5 +143,52 @@ func TestOfOneIDTwiceInABatchTheFirstStands(t *testing.T) {
 	}
 	if answers[0].Refusal != request.CodeInsufficientFunds || answers[0].Conflict || !answers[1].Conflict {
 		t.Errorf("%+v", answers)
+	}
+}
+
+// The first call gave up while the ledger was out of reach. The views that it asked for came later.
+func TestANewCallIsNotJudgedByTheViewsOfAnOldOne(t *testing.T) {
+	w := poorWorld()
+	w.NewCalls = true
+	ask(w, "a", 500_000)
+	w.Step()
+	w.Step()
+	w.Deposit(1e6)
+	w.LedgerDown = true
+	first := w.Epoch + 1
+	look := func() request.Answer {
+		w.Withdraw("a", 500_000)
+		in := w.Next()
+		if w.Epoch > first {
+			in[0].Payload.MarkSecondLook(0, first)
+		}
+		return w.Run(in).Answers[0][0]
+	}
+	for range 3 {
+		if a := look(); !undecided(a) {
+			t.Fatalf("after a top-up that the signers have yet to see: %+v", a)
+		}
+	}
+	w.LedgerDown = false
+	if a := look(); a.Status != request.Received {
+		t.Errorf("%+v", a)
+	}
+}
+
+func TestNoRefusalForVolumeRestsOnOldCoins(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(200, 10_000), limitTo(1e6, time.Hour))
+	w.Deposit(5e6)
+	w.LedgerDown = true
+	for range 10 {
+		if a := ask(w, "a", 990_000); !undecided(a) || w.Decidable(w.Epoch-1, []request.Answer{a}) {
+			t.Fatalf("with a large coin that the signers have yet to see: %+v", a)
+		}
+	}
+	if a := answer(w, "over the limit with any coin", 1_000_001); a.Refusal != request.CodeVolumeLimit {
+		t.Errorf("%+v", a)
+	}
+	w.LedgerDown = false
+	if a := ask(w, "a", 990_000); a.Status != request.Received {
+		t.Errorf("%+v", a)
 	}
 }

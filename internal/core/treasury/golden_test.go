@@ -62,6 +62,9 @@ func (s *saga) step() {
 	in[1].Payload.Clock += s.skew
 	first := in[0].Payload.Batches
 	in[0].Payload.Batches, s.undecided = slices.Concat(first, s.undecided), nil
+	if s.Speaks >= 4 && len(in[0].Payload.Batches) > len(first) {
+		in[0].Payload.MarkSecondLook(len(first), s.Epoch-1)
+	}
 	out := s.Run(in[:len(in)-s.rng.IntN(4)])
 	if len(first) > 0 && slices.ContainsFunc(out.Answers[0], undecided) {
 		s.undecided = first

@@ -51,7 +51,7 @@ type Payload struct {
 	FeeRate   bitcoin.Amount // the ledger's advice, for each vbyte; 0 if unknown
 	Vote      Vote
 	Batches   []*request.Batch
-	Submitted []Span // templates that the author saw in the ledger's mempool
+	Submitted []Span // templates that the author saw in the ledger's mempool; then see [Payload.MarkSecondLook]
 	Reports   []Report
 	Approvals []*charter.Approval
 	View      View // format 1 has none

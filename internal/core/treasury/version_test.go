@@ -137,3 +137,24 @@ func TestEntriesCarryTheLedgersHashAndFacts(t *testing.T) {
 		t.Errorf("%+v and %+v", b, none)
 	}
 }
+
+// Five are upgraded, and then the group is idle for two days. Member 4 may have gone down meanwhile.
+func TestTheWaitForOlderProgramsEndsOnlyWithAQuorumToGoOn(t *testing.T) {
+	for _, down := range []bool{false, true} {
+		w := oldWorld()
+		upgradeTo(w, treasury.Version-1)
+		awaitOlder(w, treasury.Version-1)
+		reachable := func(member int) bool { return !down || member != 4 }
+		for range 10 {
+			must(step(w, func(member int, p *treasury.Payload) bool {
+				if p.Clock += 2 * 24 * time.Hour.Milliseconds(); member < 5 {
+					p.Speaks = w.Says(time.UnixMilli(p.Clock), reachable)
+				}
+				return reachable(member)
+			}))
+		}
+		if (w.Version() == treasury.Version) == down || w.Treasury.Speaks(0) != treasury.Version {
+			t.Errorf("down %v: rules %d, and member 0 says %d", down, w.Version(), w.Treasury.Speaks(0))
+		}
+	}
+}

@@ -24,6 +24,9 @@ func approve(c *call) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkInDate(approval); err != nil {
+		return err
+	}
 	openfiles.Trust(c.r.Context())
 	if err := c.gate.approvals.deliver(c.r.Context(), c.group, approval); err != nil {
 		return err
@@ -45,12 +48,23 @@ func readApproval(group *charter.Charter, text []byte) (*charter.Approval, error
 	if err != nil {
 		return nil, request.Errorf(request.CodeInvalidApproval, "approval", "%.200v", err)
 	}
-	// The treasury would ignore it too, but in silence and after every signer had checked it.
-	// A pause must work whatever the clocks say.
-	if approval.Change.Action != charter.Pause && approval.Expires.Before(time.Now()) {
-		return nil, request.Errorf(request.CodeInvalidApproval, "approval", "the approval has expired, by this signer's clock")
-	}
 	return approval, nil
+}
+
+// checkInDate fails if an approval has expired. The treasury would ignore it too, but in silence, or else
+// judge it by the time before an idle spell. This signer's clock may be wrong, so it only raises the doubt.
+// A pause must work whatever the clocks say.
+func (c *call) checkInDate(a *charter.Approval) error {
+	if a.Change.Action == charter.Pause || a.Expires.After(time.Now()) {
+		return nil
+	}
+	switch fresh, err := c.gate.barriers.await(c.r.Context(), c.group); {
+	case err != nil:
+		return request.Errorf(request.CodeUnavailable, "approval", "the approval has expired by this signer's clock, and it can't check the group's time now")
+	case a.Expires.After(fresh.time):
+		return nil
+	}
+	return request.Errorf(request.CodeInvalidApproval, "approval", "the approval has expired, by the group's time")
 }
 
 // maxQueued is how many different approvals a queue holds, counting the one being ordered.

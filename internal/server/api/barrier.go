@@ -29,11 +29,11 @@ func (c *call) requester(key ed25519.PublicKey) (string, error) {
 	if ok {
 		return name, nil
 	}
-	policy, err := c.gate.barriers.await(c.r.Context(), c.group)
+	fresh, err := c.gate.barriers.await(c.r.Context(), c.group)
 	if err != nil {
 		return "", err
 	}
-	name, _ = policy.Requester(key) // not the group's copy, which may follow a moment later
+	name, _ = fresh.policy.Requester(key) // not the group's copy, which may follow a moment later
 	return name, nil
 }
 
@@ -49,10 +49,11 @@ type barriers struct {
 type barrier struct {
 	done   chan struct{}
 	policy *charter.Policy // set before done closes; nil if the read failed
+	time   time.Time       // the group's
 }
 
-// await returns a policy that holds every change that any signer had shown before the call.
-func (s *barriers) await(ctx context.Context, g Group) (*charter.Policy, error) {
+// await returns a barrier whose policy holds every change that any signer had shown before the call.
+func (s *barriers) await(ctx context.Context, g Group) (*barrier, error) {
 	b := s.join(g)
 	if b == nil {
 		return nil, errNoRoom
@@ -66,7 +67,7 @@ func (s *barriers) await(ctx context.Context, g Group) (*charter.Policy, error) 
 	if b.policy == nil {
 		return nil, errUnsure
 	}
-	return b.policy, nil
+	return b, nil
 }
 
 // join returns the next barrier, or nil if too many calls wait.
@@ -104,11 +105,12 @@ func (b *barrier) read(g Group) {
 	ctx, cancel := context.WithTimeout(context.Background(), barrierTimeout)
 	defer cancel()
 	var policy *charter.Policy
+	var now time.Time
 	err := g.View(ctx, func(t *treasury.Treasury) error {
-		policy = t.Rules().Policy
+		policy, now = t.Rules().Policy, t.Time()
 		return nil
 	})
 	if err == nil {
-		b.policy = policy
+		b.policy, b.time = policy, now
 	}
 }

@@ -37,6 +37,8 @@ type World struct {
 	SubmitAfter, ConfirmAfter uint64
 	// While LedgerDown is set, the signers report no entry and give no view.
 	LedgerDown bool
+	// Withdrawals that are sent again belong to their first call, unless NewCalls is set.
+	NewCalls bool
 	// Planned, if set, is shown each new template.
 	Planned func(n uint64, t *bitcoin.Template)
 
@@ -153,6 +155,9 @@ func (w *World) Next() []treasury.Input {
 	first.Approvals = w.approvals
 	if len(w.items) > 0 {
 		first.Batches = []*request.Batch{{Key: [32]byte(w.Group.Requester[32:]), Items: w.items}}
+		if w.Speaks >= 4 && !w.NewCalls {
+			first.MarkSecondLook(0, 0)
+		}
 	}
 	in[0] = treasury.Input{Payload: &first, Answer: true}
 	w.items, w.approvals = nil, nil

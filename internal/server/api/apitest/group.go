@@ -186,6 +186,7 @@ func (g *Group) Submit(_ context.Context, b *request.Batch) ([]request.Answer, e
 	answers := g.apply(own)[0]
 	undecided := func(a request.Answer) bool { return a.Err != nil && a.Err.Code == request.CodeUndecided }
 	if slices.ContainsFunc(answers, undecided) {
+		own.MarkSecondLook(0, 0)
 		for i, second := range g.apply(own)[0] {
 			if undecided(answers[i]) {
 				answers[i] = second
