@@ -161,7 +161,7 @@ func (t *Treasury) refuses(w *request.Withdrawal) request.Code {
 		return refusal
 	}
 	t.rules.Expire(t.market.now)
-	return t.lacks(w.Amount, t.market.now)
+	return t.lacksForNew(w.Amount, t.market.now)
 }
 
 // record uses up an id.

@@ -154,7 +154,7 @@ func (t *Treasury) doubt(l *look, refusal request.Code, w *request.Withdrawal) (
 	switch {
 	case !l.ledger && t.restsOnCoins(refusal, w.Amount):
 		why, t.doubts.wanted = errAwaitsLedger, t.epoch
-	case refusal == request.CodeVolumeLimit && (!l.clocks || t.lacks(w.Amount, t.latest()) != refusal):
+	case refusal == request.CodeVolumeLimit && (!l.clocks || t.lacksForNew(w.Amount, t.latest()) != refusal):
 		why = errAwaitsClocks
 	default:
 		return nil

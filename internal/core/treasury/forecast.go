@@ -24,7 +24,7 @@ func (t *Treasury) admissible() bitcoin.Amount {
 		return most
 	}
 	most = max(min(most, t.rules.Room(t.market.now)), 0)
-	return bitcoin.Amount(sort.Search(int(most), func(below int) bool { return t.lacks(bitcoin.Amount(below+1), t.market.now) != "" }))
+	return bitcoin.Amount(sort.Search(int(most), func(below int) bool { return t.lacksForNew(bitcoin.Amount(below+1), t.market.now) != "" }))
 }
 
 // Overhead returns what n new requests need besides their amounts, of which least is the smallest.
@@ -46,7 +46,7 @@ func Overhead(w *bitcoin.Wallet, s Summary, n int, least bitcoin.Amount) (funds,
 	gained := min(2*demand+minPieces+earlier, (s.Available+s.Pending)/((piecePayments-1)*(least+price.Fee)))
 	pieces := gained * minPieces / (minPieces - 1)
 	fanOuts := pieces*(s.FeeRate*sizes.own+price.Cost) + pieces/minPieces*s.FeeRate*sizes.frame
-	funds = later*sizes.reserve(s.FeeRate) + fanOuts
+	funds = later*sizes.reserve(s.FeeRate) + fanOuts + min(earlier, maxOutputs)*sizes.piece(s.FeeRate) // see [Treasury.cushion]
 
 	// A payment takes many small coins sooner than wait for a large one. Each coin is spent once.
 	inputs := min(earlier*maxInputs, bitcoin.Amount(s.Coins+s.InFlight*maxOutputs))

@@ -41,6 +41,9 @@ func (s sizes) price(rate bitcoin.Amount) pool.Price {
 	return pool.Price{Fee: rate * s.input, Cost: rate * (s.input + s.merging), Dust: s.dust}
 }
 
+// piece returns what each coin of a fan-out costs: an output now, and an input later.
+func (s sizes) piece(rate bitcoin.Amount) bitcoin.Amount { return rate*s.own + s.price(rate).Cost }
+
 // reserve is set aside for each waiting request, on top of its amount. It covers the most that
 // paying it can take from the pool's worth: the fee for all but the inputs, and change that is
 // either given up or has to be spent in its turn.
@@ -102,5 +105,18 @@ func (t *Treasury) spendable() bitcoin.Amount {
 	if t.market.rate != t.wantedRate() {
 		return 0
 	}
-	return max(t.slack()-t.sizes.reserve(t.market.rate), 0)
+	return max(t.slack()-t.sizes.reserve(t.market.rate)-t.cushion(), 0)
+}
+
+// cushion is the slack that admission leaves for a fan-out, while fewer coins can pay a request than
+// payments wait. With none, each payment would wait for the change of the one before.
+func (t *Treasury) cushion() bitcoin.Amount {
+	b := &t.backlog
+	if t.gate.version < 4 || b.waiting == 0 {
+		return 0
+	}
+	payments := t.paymentsWaiting()
+	wanted := min(payments, maxOutputs)
+	stock := t.pool.Count(b.owed/bitcoin.Amount(payments), pool.Planned, wanted)
+	return bitcoin.Amount(wanted-stock) * t.sizes.piece(t.market.rate)
 }

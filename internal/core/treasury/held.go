@@ -1,6 +1,7 @@
 package treasury
 
 import (
+	"cmp"
 	"math"
 
 	"quorate/internal/base/bitcoin"
@@ -15,7 +16,8 @@ import (
 // stay received, but have no claim on the funds or the volume limit.
 //
 // A held request returns to the backlog once the rules would admit it as a new one, key and all. It is
-// never refused, since it was acknowledged.
+// never refused, since it was acknowledged. Under rules 4, the largest that lacks only volume has a claim on
+// that, or later and smaller requests could use it up for ever.
 
 const (
 	// HeldPrefix begins the reason why a held request waits.
@@ -37,6 +39,7 @@ type held struct {
 
 	unseen uint64         // how many at the front are due for a review
 	least  bitcoin.Amount // the smallest of the others that lacks only funds or volume, or 0
+	claim  bitcoin.Amount // the largest of them that [Treasury.awaitsWindow], or 0
 	floor  uint64         // unless it is 0, lineLarge is out of order, and has no lower number
 }
 
@@ -51,7 +54,7 @@ func (t *Treasury) holdUnlisted() {
 		return
 	}
 	h := &t.held
-	h.unseen, h.least = h.queue.Len(), 0
+	h.unseen, h.least, h.claim = h.queue.Len(), 0, 0
 	if t.rules.Paused() {
 		t.sortOutBacklog()
 	}
@@ -144,7 +147,7 @@ func (t *Treasury) reviewHeld() {
 		h.floor = 0
 	}
 	if h.unseen == 0 && h.least > 0 && t.lacks(h.least, t.market.now) == "" {
-		h.unseen, h.least = h.queue.Len(), 0
+		h.unseen, h.least, h.claim = h.queue.Len(), 0, 0
 	}
 	for range min(h.unseen, planBudget) {
 		h.unseen--
@@ -157,9 +160,27 @@ func (t *Treasury) reviewHeld() {
 			if h.least == 0 || r.amount < h.least {
 				h.least = r.amount
 			}
+			if r.amount > h.claim && t.awaitsWindow(r.amount) {
+				h.claim = r.amount
+			}
 		}
 		h.queue.Push(r.number)
 	}
+}
+
+// awaitsWindow reports whether a held request needs only time: the funds cover it, and so would an unused limit.
+func (t *Treasury) awaitsWindow(amount bitcoin.Amount) bool {
+	return t.gate.version >= 4 && t.limited() && amount <= t.spendable() && t.addedExposure(amount) <= t.rules.Policy().VolumeLimit
+}
+
+// lacksForNew is [Treasury.lacks], after the volume that a held request has a claim on.
+func (t *Treasury) lacksForNew(amount bitcoin.Amount, at int64) request.Code {
+	why, claim := t.lacks(amount, at), cmp.Or(t.held.claim, t.held.least) // the funds may have come since the review
+	if why == "" && claim > 0 && t.awaitsWindow(claim) &&
+		t.exposure(load{amount: amount, requests: 1}, t.market.rate)+t.addedExposure(claim) > t.rules.Room(at) {
+		return request.CodeVolumeLimit
+	}
+	return why
 }
 
 // holds returns why the rules would not admit a held request now, or "".
@@ -210,9 +231,14 @@ func (t *Treasury) whyHeld(r *record) string {
 
 // save writes nothing until a request has been held, so earlier rules store what they always did.
 func (h *held) save(s *paged.Store) {
-	if h.queue.Used() {
-		s.Set(heldKey, appendNumbers(h.queue.Save(nil), uint64(h.amount), h.first, h.last, h.unseen, uint64(h.least), h.floor))
+	if !h.queue.Used() {
+		return
 	}
+	page := appendNumbers(h.queue.Save(nil), uint64(h.amount), h.first, h.last, h.unseen, uint64(h.least), h.floor)
+	if h.claim > 0 {
+		page = appendNumbers(page, uint64(h.claim))
+	}
+	s.Set(heldKey, page)
 }
 
 func (h *held) load(s *paged.Store) {
@@ -221,6 +247,9 @@ func (h *held) load(s *paged.Store) {
 			h.queue.Load(r)
 			h.amount, h.first, h.last = bitcoin.Amount(r.Uvarint()), r.Uvarint(), r.Uvarint()
 			h.unseen, h.least, h.floor = uint64(r.Int(int(h.queue.Len()))), bitcoin.ReadAmount(r), r.Uvarint()
+			if r.Len() > 0 {
+				h.claim = bitcoin.ReadAmount(r)
+			}
 		})
 	}
 }

@@ -37,6 +37,11 @@ func (t *Treasury) exposure(more load, rate bitcoin.Amount) bitcoin.Amount {
 	return claim + bitcoin.Amount(coins+requests-1)*price.Cost
 }
 
+// addedExposure returns by how much one more request raises the exposure. The funds must suffice.
+func (t *Treasury) addedExposure(amount bitcoin.Amount) bitcoin.Amount {
+	return t.exposure(load{amount: amount, requests: 1}, t.market.rate) - t.exposure(load{}, t.market.rate)
+}
+
 // limited reports whether the volume limit counts fees.
 func (t *Treasury) limited() bool { return t.gate.version >= 2 && t.rules.Policy().VolumeLimit > 0 }
 

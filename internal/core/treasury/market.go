@@ -2,10 +2,12 @@ package treasury
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/core/treasury/rules"
 	"quorate/internal/identity/charter"
 )
 
@@ -29,6 +31,9 @@ func (t *Treasury) observe(in []Input) {
 		// Liars can have an honest block ordered after a later one. See [Treasury.latest].
 		if t.gate.version >= 2 && block.Payload.Vote.Epoch < votes[block.Author] {
 			continue
+		}
+		if t.gate.version >= 4 {
+			t.rules.ClockMoved(block.Author, m.clocks[block.Author], block.Payload.Clock)
 		}
 		votes[block.Author], m.clocks[block.Author] = block.Payload.Vote.Epoch, block.Payload.Clock
 		if block.Payload.FeeRate > 0 || t.gate.version >= 2 {
@@ -97,6 +102,27 @@ func (t *Treasury) latest() int64 {
 		}
 	}
 	return max(t.market.now, charter.NthHighest(clocks, len(clocks)-t.charter.Liars()))
+}
+
+// advanceRules tells the rules of the epoch's time.
+func (t *Treasury) advanceRules() {
+	latest, committed := t.latest(), t.Committed().Epoch
+	if t.gate.version < 4 || !t.limited() {
+		t.rules.Advance(t.market.now, latest, committed, nil)
+		return
+	}
+	t.rules.Advance(t.market.now, latest, committed, t.clocksOf(func(member int) bool { return t.chain.votes[member] >= committed }))
+	t.rules.ExpireBy(t.clocksOf(func(member int) bool { return !t.gate.silent(member, t.epoch) }), latest)
+}
+
+func (t *Treasury) clocksOf(counts func(member int) bool) rules.Clocks {
+	clocks := slices.Clone(t.market.clocks)
+	for member := range clocks {
+		if !counts(member) {
+			clocks[member] = rules.Unread
+		}
+	}
+	return clocks
 }
 
 // Time returns the group's time.

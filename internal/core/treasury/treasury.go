@@ -139,7 +139,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 		}
 	}
 	if t.gate.version >= 2 {
-		t.rules.Advance(t.market.now, t.latest(), t.Committed().Epoch)
+		t.advanceRules()
 	}
 	t.followFeed(&out)
 	t.setRate()

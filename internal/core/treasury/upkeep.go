@@ -22,6 +22,9 @@ const (
 	// maxMerging is how many consolidations may be on their way to the ledger while no payment is
 	// being signed. Otherwise there is one at a time.
 	maxMerging = 8
+	// maxMerging4 takes its place from rules 4 on, and one epoch may plan them all. A payment of many coins
+	// would otherwise spend its time on trips to the ledger.
+	maxMerging4 = 64
 )
 
 // fanOut splits a large coin if coins that can pay this need are running short.
@@ -34,9 +37,14 @@ func (t *Treasury) fanOut(need bitcoin.Amount, p *pass) {
 	// Each piece costs an output now and an input later, and only the slack may pay for that.
 	frameFee, outputFee := t.market.rate*t.sizes.frame, t.market.rate*t.sizes.own
 	n = min(n, (t.slack()-frameFee)/(outputFee+price.Cost))
-	cost := load{amount: frameFee + n*(outputFee+price.Cost), coins: int(n)}
-	if n < minPieces || t.limited() && t.headroom(cost, t.market.rate) < 0 {
+	exceeds := func(n bitcoin.Amount) bool {
+		return t.limited() && t.headroom(load{amount: frameFee + n*(outputFee+price.Cost), coins: int(n)}, t.market.rate) < 0
+	}
+	if n < minPieces || exceeds(n) && (t.gate.version < 4 || exceeds(minPieces)) {
 		return
+	}
+	for exceeds(n) {
+		n = max(n/2, minPieces)
 	}
 	inputs := []bitcoin.Coin{t.pool.TakeLargest(upTo)}
 	left := netValue(inputs, price) - frameFee - n*outputFee
@@ -106,9 +114,27 @@ func (t *Treasury) piecesWanted(largest, value, awaited bitcoin.Amount) bitcoin.
 // consolidate merges coins for a payment that needs more than maxInputs. It reports false if the
 // coins for that are in flight.
 func (t *Treasury) consolidate(need bitcoin.Amount) bool {
-	if t.backlog.merging == maxMerging || t.backlog.merging > 0 && t.totals.Committed > 0 {
+	if !t.mayMerge() {
 		return true
 	}
+	if !t.merge(need) {
+		return false
+	}
+	for t.gate.version >= 4 && t.mayMerge() && !t.flightsFull() && t.pool.Inputs(need, pool.Planned) > maxInputs && t.merge(need) {
+	}
+	return true
+}
+
+func (t *Treasury) mayMerge() bool {
+	most := maxMerging
+	if t.gate.version >= 4 {
+		most = maxMerging4
+	}
+	return t.backlog.merging == 0 || t.backlog.merging < most && t.totals.Committed == 0
+}
+
+// merge plans one consolidation, if it has the coins.
+func (t *Treasury) merge(need bitcoin.Amount) bool {
 	var inputs []bitcoin.Coin
 	least := 0
 	if t.gate.version >= 2 {

@@ -104,14 +104,14 @@ func (b *Book) Upgrade(requests uint64) {
 }
 
 // Advance tells the book of an epoch's time and commit point, under rules 2. No amount that is
-// committed can be later than latest.
-func (b *Book) Advance(now, latest int64, committed uint64) {
+// committed can be later than latest. Under rules 4, voters has the clocks that were read after the commit point.
+func (b *Book) Advance(now, latest int64, committed uint64, voters Clocks) {
 	for i := range b.members {
 		if m := &b.members[i]; m.grace > now+pauseGrace {
 			m.grace, m.dirty = now+pauseGrace, true
 		}
 	}
-	b.volume.date(latest, committed, b.window())
+	b.volume.date(latest, committed, b.window(), voters.ifAnySlow(latest))
 	b.Expire(now)
 }
 
@@ -164,6 +164,7 @@ func (b *Book) Save(dst []byte) []byte {
 			m.dirty = false
 		}
 	}
+	b.saveClocks()
 	dst = b.volume.append(dst)
 	if b.upgraded {
 		dst = b.volume.appendUndated(dst)
@@ -193,6 +194,7 @@ func (b *Book) Load(r *codec.Reader) {
 		b.store.Read(b.memberKey(i), b.members[i].read)
 	}
 	b.volume.read(r)
+	b.loadClocks()
 	if b.upgraded {
 		b.volume.readUndated(r)
 	}

@@ -21,11 +21,13 @@ type volume struct {
 	slices  []slice // oldest first
 	undated []undated
 	sum     bitcoin.Amount // of both
+	timed   bool           // the slices' clocks have a page
 }
 
 type slice struct {
 	last   int64 // the time of its last amount
 	amount bitcoin.Amount
+	clocks Clocks // at that time, or nil
 }
 
 // undated is what an epoch spent. The time of that epoch can be long past, since time stands still
@@ -55,7 +57,7 @@ func (b *Book) Expire(now int64) {
 func (b *Book) Admit(amount bitcoin.Amount, now int64) {
 	if b.policy.VolumeLimit > 0 {
 		b.volume.sum += amount
-		b.volume.add(amount, now, b.window())
+		b.volume.add(amount, now, b.window(), nil)
 	}
 }
 
@@ -78,23 +80,23 @@ func (v *volume) expired(at, window int64) (n int, sum bitcoin.Amount) {
 }
 
 // date starts the expiry of what is committed, and brings back what wrong clocks dated later.
-func (v *volume) date(latest int64, committed uint64, window int64) {
+func (v *volume) date(latest int64, committed uint64, window int64, clocks Clocks) {
 	for n := len(v.slices); n > 0 && v.slices[n-1].last > latest; n-- {
 		v.slices[n-1].last = latest
 	}
 	for len(v.undated) > 0 && v.undated[0].epoch <= committed {
-		v.add(v.undated[0].amount, latest, window)
+		v.add(v.undated[0].amount, latest, window, clocks)
 		v.undated = v.undated[1:]
 	}
 }
 
-func (v *volume) add(amount bitcoin.Amount, at, window int64) {
+func (v *volume) add(amount bitcoin.Amount, at, window int64, clocks Clocks) {
 	width, n := window/windowSlices+1, len(v.slices)
 	if n == 0 || n < maxSlices && v.slices[n-1].last/width != at/width {
 		v.slices = append(v.slices, slice{})
 	}
 	s := &v.slices[len(v.slices)-1]
-	s.last, s.amount = at, s.amount+amount
+	s.last, s.amount, s.clocks = at, s.amount+amount, clocks
 }
 
 func (v *volume) append(dst []byte) []byte {
@@ -107,7 +109,7 @@ func (v *volume) append(dst []byte) []byte {
 
 func (v *volume) read(r *codec.Reader) {
 	for range r.Count(maxSlices, 2) {
-		s := slice{int64(r.Uvarint()), bitcoin.ReadAmount(r)}
+		s := slice{last: int64(r.Uvarint()), amount: bitcoin.ReadAmount(r)}
 		v.slices, v.sum = append(v.slices, s), v.sum+s.amount
 	}
 }

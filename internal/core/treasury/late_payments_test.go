@@ -1,0 +1,178 @@
+package treasury_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/lab/knownbug"
+)
+
+// epochsToDrain has one coin pay 160 requests, with this much left after all that admission sets aside.
+func epochsToDrain(t *testing.T, spare bitcoin.Amount) uint64 {
+	const requests, funds, reserve = 160, 1e8, 718 // the reserve is a request's, at 2 satoshis a vbyte
+	const cushion = 63 * 482
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, funds))
+	rng := rand.New(rand.NewPCG(1, 0))
+	left, start := w.Summary().Admissible-cushion-spare, w.Epoch
+	w.SubmitAfter, w.ConfirmAfter = 4, 5
+	for i := range requests - 1 {
+		amount := bitcoin.Amount(1000 + rng.IntN(99_000))
+		w.Withdraw(fmt.Sprint(i), amount)
+		left -= amount + reserve
+	}
+	w.Withdraw("the rest", left)
+	wantAllPaid(t, w)
+	if paid := w.Summary().Totals.Confirmed; paid != requests {
+		t.Fatalf("only %d were admitted", paid)
+	}
+	return w.Epoch - start
+}
+
+func TestABacklogThatClaimsAllTheFundsIsPaidAsQuickly(t *testing.T) {
+	roomy := epochsToDrain(t, 1e6)
+	for _, spare := range []bitcoin.Amount{0, 10_000, 100_000} {
+		if tight := epochsToDrain(t, spare); tight > 2*roomy {
+			t.Errorf("it takes %d epochs with %d satoshis to spare, and %d with a million", tight, spare, roomy)
+		}
+	}
+}
+
+func TestOneSlowClockInABareQuorumDoesNotKeepARequestHeld(t *testing.T) {
+	for _, lag := range []time.Duration{0, time.Hour} {
+		w := robbedWorld(treasury.Version, limitTo(2e8, time.Second))
+		followRunbook(w)
+		answer(w, "honest", 1e8)
+		listKeys(w, stolen, spare)
+		if got := must(w.Lookup(requester, "loot")); !strings.Contains(got.Waiting, string(request.CodeVolumeLimit)) {
+			t.Fatalf("it doesn't wait for volume: %+v", got)
+		}
+		for range 30 * perSecond {
+			must(step(w, func(member int, p *treasury.Payload) bool {
+				if member == 0 {
+					p.Clock -= lag.Milliseconds()
+				}
+				return member < 5
+			}))
+		}
+		if got := must(w.Lookup(requester, "loot")); got.Status == request.Received {
+			t.Errorf("with one clock %v slow, after 30 windows: %s", lag, got.Waiting)
+		}
+	}
+}
+
+// The clock is slow all along, and so when the amount is dated too.
+func TestASlowClockNeitherShutsNorOpensTheWindow(t *testing.T) {
+	w := newWorld(limitTo(550_000, 2*time.Second))
+	run := func(epochs int, id string) (a request.Answer) {
+		for range epochs {
+			w.Withdraw(id, 500_000)
+			a = must(step(w, func(member int, p *treasury.Payload) bool {
+				if member > 0 {
+					p.Clock += time.Hour.Milliseconds()
+				}
+				return member < 5
+			})).Answers[0][0]
+			restart(w)
+		}
+		return a
+	}
+	run(2*perSecond-10, "first")
+	if a := run(5, "too soon"); a.Refusal != request.CodeVolumeLimit {
+		t.Errorf("within the window: %+v", a)
+	}
+	run(15, "first")
+	if a := run(1, "second"); a.Status != request.Received {
+		t.Errorf("after the window: %+v", a)
+	}
+}
+
+// Two liars and two honest clocks leap a window ahead. The fifth has seen no time pass.
+func TestFourClocksCannotOpenTheWindow(t *testing.T) {
+	w := newWorld(limitTo(550_000, time.Minute))
+	for turn := range 200 {
+		w.Withdraw(fmt.Sprint(turn), 500_000)
+		must(step(w, func(member int, p *treasury.Payload) bool {
+			if member > 0 {
+				p.Clock += int64(1+turn/20+turn%2) * time.Hour.Milliseconds()
+			}
+			return member < 5
+		}))
+	}
+	if paid := w.Summary().Totals.Paid; paid != 500_000 {
+		t.Errorf("%d was paid", paid)
+	}
+}
+
+func TestABacklogThatClaimsAllTheVolumeIsPaidAsQuickly(t *testing.T) {
+	epochs := func(spare bitcoin.Amount) uint64 {
+		w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e10), limitTo(120*11_100+spare, time.Hour))
+		w.SubmitAfter, w.ConfirmAfter = 4, 5
+		for i := range 120 {
+			w.Withdraw(fmt.Sprint(i), 10_000)
+		}
+		start := w.Epoch
+		w.Step()
+		wantAllPaid(t, w)
+		if limit := w.Rules().Policy.VolumeLimit; outflow(w) > limit {
+			t.Errorf("%d left, under a limit of %d", outflow(w), limit)
+		}
+		return w.Epoch - start
+	}
+	for spare := bitcoin.Amount(0); spare < 11_100; spare += 1000 {
+		if trips := epochs(spare) / 5; trips > 15 {
+			t.Errorf("with %d satoshis to spare, it takes %d trips to the ledger", spare, trips)
+		}
+	}
+}
+
+func TestLaterRequestsCannotStarveAHeldOneOfVolume(t *testing.T) {
+	w := robbedWorld(treasury.Version, limitTo(2e8, time.Second))
+	followRunbook(w)
+	w.Deposit(1e10)
+	for i := range 3 * perSecond {
+		if i == perSecond {
+			listKeys(w, stolen, spare)
+		}
+		ask(w, fmt.Sprint(i), 500_000)
+		restart(w)
+	}
+	if s := w.Summary(); s.HeldRequests > 0 {
+		t.Errorf("two windows after its key was listed again: %s", must(w.Lookup(requester, "loot")).Waiting)
+	}
+}
+
+// tripsToPay returns how many trips to the ledger it takes to plan the last of some payments, which need so many coins each.
+func tripsToPay(coins ...int) uint64 {
+	const coin = 10_000
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(coins[0]+2000, coin))
+	w.SubmitAfter, w.ConfirmAfter = 30, 40
+	start := w.Epoch
+	for i, n := range coins {
+		w.Withdraw(fmt.Sprint(i), bitcoin.Amount(n*(coin-400)))
+	}
+	for w.Step(); must(w.Request(uint64(len(coins)))).Status == request.Received; {
+		w.Step()
+	}
+	return (w.Epoch - start) / w.SubmitAfter
+}
+
+func TestAPaymentOfManyCoinsTakesFewTripsToTheLedger(t *testing.T) {
+	if trips := tripsToPay(40_000); trips > 15 {
+		t.Errorf("it takes %d", trips)
+	}
+}
+
+func TestAPaymentOfVeryManyCoinsHoldsUpNoOther(t *testing.T) {
+	knownbug.Expect(t, "the later payment waits")
+	if trips := tripsToPay(200_000, 200); trips > 15 {
+		t.Errorf("the later payment waits for %d trips to the ledger", trips)
+	}
+}
