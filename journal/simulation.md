@@ -206,7 +206,7 @@ Seed 311869 at commit ff3d41c: two signers were down, so every quorum needed bot
 A sweep at fe0bb68 found three histories with requests open 30 s after the faults. I expected the [two stalls](two-stalls.md), but
 fe0bb68 already has both mends. Each has another cause, and each ends once that is taken away. **None is mended**, and the check is
 unchanged, so the first two seeds still fail at c634dd2. The third plays differently there and passes, but its cause remains.
-`experiments/open/late-payments.patch` has a failing test of the first and of the third.
+The first and the third were mended later: see [tight backlogs](tight-backlogs.md) and [a slow clock](slow-clock.md).
 
 | seed | cause | needs liars | what ends it |
 |---|---|---|---|
