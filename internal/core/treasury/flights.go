@@ -3,6 +3,7 @@ package treasury
 import (
 	"iter"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -259,6 +260,16 @@ func (fs *flights) pagesOf(s Span) iter.Seq2[*flightPage, uint64] {
 			}
 		}
 	}
+}
+
+// firstUnsubmitted returns the number of the first template that the ledger is not known to hold.
+func (fs *flights) firstUnsubmitted() uint64 {
+	for p, members := range fs.pagesOf(Span{0, fs.next}) {
+		if open := members &^ (p.submitted | p.confirmed); open != 0 {
+			return p.first + uint64(bits.TrailingZeros64(open))
+		}
+	}
+	return fs.next
 }
 
 // firstOwn returns the first output that can be the treasury's. That of a request can, if it is alone.

@@ -8,7 +8,6 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
-	"quorate/internal/identity/charter"
 )
 
 // A stolen key may have had requests admitted that have no template yet. So under rules 3, whenever
@@ -60,57 +59,7 @@ func (t *Treasury) holdUnlisted() {
 	}
 }
 
-// guardResume holds what a resume would otherwise pay under rules 2, if that takes no older program's consent.
-func (t *Treasury) guardResume(action charter.Action) {
-	if action != charter.Resume || t.gate.version != 2 || !t.gate.mayOverrule(t.charter) {
-		return
-	}
-	// The search comes first, since sorting out changes the stored lines even if it holds nothing.
-	if t.owesUnlisted() {
-		t.sortOutBacklog()
-		t.gate.overrule()
-	}
-}
-
-// owesUnlisted reports whether the backlog has a request whose key the policy lacks.
-func (t *Treasury) owesUnlisted() bool {
-	for l := range lines {
-		for number := range t.backlog.lines[l].All() {
-			if r := t.records.get(number); !t.rules.Lists(r.requester, r.key()) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// ErrWouldPayRemovedKey is why a signer keeps a vote to resume out of the order. The code is one that
-// makes the command lines of earlier releases stop, and not try another signer.
-var ErrWouldPayRemovedKey = request.Errorf(request.CodeForbidden, "approval",
-	"a waiting request may be a removed key's, and before version 3 of the plan a resume would pay it; "+
-		"tell every operator to stay paused until all signers are upgraded, or list the key again if it was not stolen")
-
-// resumeCheck is the last result of [Treasury.owesUnlisted]. In a pause, only a change of the rules alters that.
-type resumeCheck struct {
-	version uint64
-	owes    bool
-}
-
-// Withholds reports whether an approval is a vote to resume that would pay a removed key's request.
-func (t *Treasury) Withholds(a *charter.Approval) bool {
-	if t.gate.version >= 3 || a.Change.Action != charter.Resume || a.Change.Version != t.rules.Version() || !t.rules.Paused() {
-		return false
-	}
-	if t.resumeCheck.version != a.Change.Version {
-		t.resumeCheck.owes = true // if the disk fails
-		func() {
-			defer paged.Catch(&t.failed)
-			t.resumeCheck = resumeCheck{a.Change.Version, t.owesUnlisted()}
-		}()
-	}
-	return t.resumeCheck.owes
-}
-
+// sortOutBacklog holds each waiting request whose key the policy lacks.
 func (t *Treasury) sortOutBacklog() {
 	b := &t.backlog
 	for l := range lines {

@@ -42,6 +42,17 @@ func (t *Treasury) addedExposure(amount bitcoin.Amount) bitcoin.Amount {
 	return t.exposure(load{amount: amount, requests: 1}, t.market.rate) - t.exposure(load{}, t.market.rate)
 }
 
+// followOutflow ends an epoch's planning. What it spent counts for a window from when the ledger has it.
+func (t *Treasury) followOutflow() {
+	if t.gate.version < 4 {
+		return
+	}
+	t.rules.AwaitLedger(t.epoch, t.flights.next)
+	if t.rules.AwaitsLedger() && t.rules.InLedger(t.epoch, t.flights.firstUnsubmitted()) {
+		t.transcript = append(t.transcript, noteOutflow)
+	}
+}
+
 // limited reports whether the volume limit counts fees.
 func (t *Treasury) limited() bool { return t.gate.version >= 2 && t.rules.Policy().VolumeLimit > 0 }
 

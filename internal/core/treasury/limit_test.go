@@ -188,3 +188,23 @@ func TestNothingGetsPastTheVolumeLimit(t *testing.T) {
 		}
 	}
 }
+
+// The first payment is committed, and reaches the ledger only after an outage of two windows.
+func TestWhatAnOutageHeldBackCountsFromWhenItLeaves(t *testing.T) {
+	w := newWorld(limitTo(550_000, time.Second))
+	w.SubmitAfter, w.ConfirmAfter = 2*perSecond, 3*perSecond
+	answer(w, "first", 500_000)
+	for i := 0; i < 3*perSecond/10-1; i++ {
+		for end := w.Epoch + 10; w.Epoch < end; restart(w) {
+			if a := ask(w, fmt.Sprint(i), 500_000); a.Status == request.Received {
+				t.Fatalf("a second payment is admitted %d epochs on", 10*i)
+			}
+		}
+	}
+	for range 30 {
+		w.Step()
+	}
+	if a := answer(w, "second", 500_000); a.Status != request.Received {
+		t.Errorf("a window after the first has left: %+v", a)
+	}
+}

@@ -148,6 +148,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	out.Planned.From = t.flights.next
 	t.plan()
 	out.Planned.To = t.flights.next
+	t.followOutflow()
 	t.extendChain()
 	t.gate.agree(t.charter, epoch, t.market.now)
 	return out
@@ -174,6 +175,7 @@ const (
 	noteClaim
 	noteHeld
 	noteReleased
+	noteOutflow
 )
 
 // extendChain hashes the epoch's transcript, unless it is empty: such an epoch needs no vote.

@@ -13,6 +13,8 @@ const (
 	maxSlices    = 2 * windowSlices
 	// Past this many uncommitted epochs, the last takes in the later ones.
 	maxUndated = 64
+	// awaitsLedger is above every epoch and every template's number.
+	awaitsLedger = 1 << 63
 )
 
 // volume is the amounts that count towards the limit. An amount counts until the last one of its
@@ -32,8 +34,11 @@ type slice struct {
 
 // undated is what an epoch spent. The time of that epoch can be long past, since time stands still
 // while the group is idle. The votes that commit it were cast later, so their clocks will date it.
+//
+// After an outage, the money leaves long after those votes. So under rules 4 it first waits for the ledger
+// to hold its templates, and then for the votes on the epoch that shows that.
 type undated struct {
-	epoch  uint64
+	epoch  uint64 // or awaitsLedger, and the number after that of its last template
 	amount bitcoin.Amount
 }
 
@@ -69,6 +74,30 @@ func (b *Book) Spend(amount bitcoin.Amount, epoch uint64) {
 	}
 	u := &v.undated[len(v.undated)-1]
 	u.epoch, u.amount, v.sum = epoch, u.amount+amount, v.sum+amount
+}
+
+// AwaitLedger keeps what this epoch spent from being dated, until the ledger has so many templates.
+func (b *Book) AwaitLedger(epoch, templates uint64) {
+	if u := b.volume.undated; len(u) > 0 && u[len(u)-1].epoch == epoch {
+		u[len(u)-1].epoch = awaitsLedger | templates
+	}
+}
+
+// AwaitsLedger reports whether any amount waits for [Book.InLedger].
+func (b *Book) AwaitsLedger() bool {
+	u := b.volume.undated
+	return len(u) > 0 && u[len(u)-1].epoch >= awaitsLedger
+}
+
+// InLedger says that, by this epoch, the ledger has the first so many templates. It reports whether an
+// amount now needs the epoch's votes.
+func (b *Book) InLedger(epoch, templates uint64) (needsVotes bool) {
+	for i := range b.volume.undated {
+		if u := &b.volume.undated[i]; u.epoch >= awaitsLedger && u.epoch-awaitsLedger <= templates {
+			u.epoch, needsVotes = epoch, true
+		}
+	}
+	return needsVotes
 }
 
 // expired returns how many slices have left the window that ends at a time, and their sum.
