@@ -11,6 +11,6 @@
 
 Pieces cut to each request's size would need no more than the reserves. But they must be bound to their requests, which amounts to spending planned outputs, and that is not built.
 
-**Tests.** `TestABacklogThatClaimsAllTheVolumeIsPaidAsQuickly` and `TestABacklogThatClaimsAllTheFundsIsPaidAsQuickly`. The second's last request is smaller than it was, by what admission now leaves.
+**Tests.** `TestABacklogThatClaimsAllTheVolumeIsPaidAsQuickly` and `TestABacklogThatClaimsAllTheFundsIsPaidAsQuickly`. The second now searches for the largest last request that is admitted, where it worked that out from the reserve. Subtracting a constant, as I did at first, made it pass without the fix.
 
 **Cost.** A backlog on few coins may claim up to about 31,000 satoshis less, at 2 a vbyte. A request that version 3 would just have admitted is then refused. `spendable` and the dry run allow for that.

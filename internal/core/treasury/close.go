@@ -30,14 +30,14 @@ func (t *Treasury) errClosed() *request.Error {
 // to be confirmed. The list of requests is final once the group is closed and there are none.
 func (t *Treasury) Handover() (h handover.Header, unsettled uint64) {
 	h = handover.Header{Fingerprint: t.charter.Fingerprint(), Address: t.charter.Address(), Requests: t.records.count, Names: t.rules.Names()}
-	return h, t.backlog.waiting + t.flights.requests
+	return h, t.backlog.waiting + t.flights.requests + t.held.revocable
 }
 
 // sweep sends the confirmed coins to the successor, largest first, once no request needs them. No limit
 // of the policy applies, since a quorum chose the address. It goes at the pace of consolidations.
 func (t *Treasury) sweep() {
 	_, script := t.rules.Successor()
-	if script == nil || t.backlog.waiting > 0 {
+	if script == nil || t.backlog.waiting+t.held.revocable > 0 {
 		return
 	}
 	t.flights.successor = script

@@ -23,10 +23,17 @@ const (
 	HeldPrefix = "it is held: "
 	// ReturningPrefix begins that of one which will be paid with no further change of the rules.
 	ReturningPrefix = HeldPrefix + "its key is listed again, and it will be paid "
+	// HeldForEver is that of one which a closed group has given up.
+	HeldForEver = HeldPrefix + "the group that admitted it has closed, so it will never be paid"
 )
 
-// lineHeld is in the record of a held request.
-const lineHeld = lineNone + 1
+// One of these is in the record of a held request.
+const (
+	lineHeld = lineNone + 1 + iota
+	// A closed group never pays a held request. So under rules 4, one that it holds after the close can
+	// still be released until the resume, at which a quorum has seen what it gives up.
+	lineRevocable
+)
 
 var heldKey = paged.Key{Space: spaceBacklog, Part: uint16(lineHeld + 1)}
 
@@ -35,6 +42,7 @@ type held struct {
 	queue       paged.Queue[uint64] // request numbers, in no order
 	amount      bitcoin.Amount      // the sum of theirs
 	first, last uint64              // no number in the queue is outside these
+	revocable   uint64              // how many are in lineRevocable
 
 	unseen uint64         // how many at the front are due for a review
 	least  bitcoin.Amount // the smallest of the others that lacks only funds or volume, or 0
@@ -84,7 +92,12 @@ func (t *Treasury) hold(r *record) {
 	h.queue.Push(r.number)
 	h.first, h.last, h.amount = min(h.first, r.number), max(h.last, r.number), h.amount+r.amount
 	b.waiting, b.owed = b.waiting-1, b.owed-r.amount
-	t.records.setLine(r, lineHeld)
+	if t.gate.version >= 4 && t.rules.Closed() {
+		t.records.setLine(r, lineRevocable)
+		h.revocable++
+	} else {
+		t.records.setLine(r, lineHeld)
+	}
 	t.transcript = appendNumbers(append(t.transcript, noteHeld), r.number)
 }
 
@@ -101,7 +114,13 @@ func (t *Treasury) reviewHeld() {
 	for range min(h.unseen, planBudget) {
 		h.unseen--
 		r := t.records.get(h.queue.Pop())
-		switch t.holds(&r) {
+		why := t.holds(&r)
+		if r.line() == lineRevocable && (why == "" || !t.rules.Paused()) {
+			t.records.setLine(&r, lineHeld)
+			h.revocable--
+			t.transcript = appendNumbers(append(t.transcript, noteHeld), r.number)
+		}
+		switch why {
 		case "":
 			t.release(&r)
 			continue
@@ -134,7 +153,7 @@ func (t *Treasury) lacksForNew(amount bitcoin.Amount, at int64) request.Code {
 
 // holds returns why the rules would not admit a held request now, or "".
 func (t *Treasury) holds(r *record) request.Code {
-	if t.rules.Closed() || t.inherited(*r) { // the handover says that it is unpaid, and is final
+	if t.rules.Closed() && r.line() != lineRevocable || t.inherited(*r) { // the handover says that it is unpaid, and is final
 		return request.CodeClosed
 	}
 	if !t.rules.Lists(r.requester, r.key()) {
@@ -161,9 +180,12 @@ func (t *Treasury) release(r *record) {
 
 // whyHeld says why a held request waits.
 func (t *Treasury) whyHeld(r *record) string {
+	if r.line() == lineRevocable {
+		return HeldPrefix + "the group has closed, so it is never paid unless the operators list its key again, and allow it, before they resume"
+	}
 	switch why := t.holds(r); why {
 	case request.CodeClosed:
-		return HeldPrefix + "the group that admitted it has closed, so it will never be paid"
+		return HeldForEver
 	case request.CodeKeyNotListed:
 		if r.key() == [32]byte{} {
 			return HeldPrefix + "it is older than the record of keys, and is not paid unless the operators list all its requester's keys again"
@@ -184,8 +206,8 @@ func (h *held) save(s *paged.Store) {
 		return
 	}
 	page := appendNumbers(h.queue.Save(nil), uint64(h.amount), h.first, h.last, h.unseen, uint64(h.least), h.floor)
-	if h.claim > 0 {
-		page = appendNumbers(page, uint64(h.claim))
+	if h.claim > 0 || h.revocable > 0 {
+		page = appendNumbers(page, uint64(h.claim), h.revocable)
 	}
 	s.Set(heldKey, page)
 }
@@ -197,7 +219,7 @@ func (h *held) load(s *paged.Store) {
 			h.amount, h.first, h.last = bitcoin.Amount(r.Uvarint()), r.Uvarint(), r.Uvarint()
 			h.unseen, h.least, h.floor = uint64(r.Int(int(h.queue.Len()))), bitcoin.ReadAmount(r), r.Uvarint()
 			if r.Len() > 0 {
-				h.claim = bitcoin.ReadAmount(r)
+				h.claim, h.revocable = bitcoin.ReadAmount(r), r.Uvarint()
 			}
 		})
 	}

@@ -266,3 +266,28 @@ func TestAResumeUnderRules2PaysNoRemovedKeyOnceAQuorumIsUpgraded(t *testing.T) {
 		}
 	}
 }
+
+// The key was only replaced, and the pause has another cause.
+func TestAPauseAfterTheCloseGivesUpNoRequestBeforeTheResume(t *testing.T) {
+	for _, listedAgain := range []bool{false, true} {
+		w := robbedWorld(treasury.Version)
+		listKeys(w, spare)
+		decide(w, charter.Close)
+		decide(w, charter.Pause)
+		w.Settle(1000)
+		restart(w)
+		if _, unsettled := w.Handover(); unsettled != 1 || w.Summary().HeldRequests != 1 {
+			t.Fatalf("in the pause, %d are unsettled: %+v", unsettled, w.Summary())
+		}
+		if listedAgain {
+			listKeys(w, stolen, spare)
+		}
+		decide(w, charter.Resume)
+		listKeys(w, stolen, spare)
+		w.Settle(10_000)
+		got := must(w.Lookup(requester, "loot"))
+		if _, unsettled := w.Handover(); unsettled != 0 || (got.Status == request.Confirmed) != listedAgain || (got.Waiting == treasury.HeldForEver) == listedAgain {
+			t.Errorf("listed again %v: %d are unsettled, and the request is %+v", listedAgain, unsettled, got)
+		}
+	}
+}

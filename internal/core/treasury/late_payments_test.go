@@ -3,6 +3,7 @@ package treasury_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"sort"
 	"strings"
 	"testing"
 	"time"
@@ -15,20 +16,24 @@ import (
 	"quorate/internal/lab/knownbug"
 )
 
-// epochsToDrain has one coin pay 160 requests, with this much left after all that admission sets aside.
+// epochsToDrain has one coin pay 160 requests. The last asks for this much less than the most that is admitted.
 func epochsToDrain(t *testing.T, spare bitcoin.Amount) uint64 {
-	const requests, funds, reserve = 160, 1e8, 718 // the reserve is a request's, at 2 satoshis a vbyte
-	const cushion = 63 * 482
-	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, funds))
-	rng := rand.New(rand.NewPCG(1, 0))
-	left, start := w.Summary().Admissible-cushion-spare, w.Epoch
-	w.SubmitAfter, w.ConfirmAfter = 4, 5
-	for i := range requests - 1 {
-		amount := bitcoin.Amount(1000 + rng.IntN(99_000))
-		w.Withdraw(fmt.Sprint(i), amount)
-		left -= amount + reserve
+	const requests, funds = 160, 1e8
+	send := func(rest bitcoin.Amount) (w *treasurytest.World, start uint64, admitted bool) {
+		w = treasurytest.New(memstore.New().State, treasurytest.Coins(1, funds))
+		rng := rand.New(rand.NewPCG(1, 0))
+		w.SubmitAfter, w.ConfirmAfter, start = 4, 5, w.Epoch
+		for i := range requests - 1 {
+			w.Withdraw(fmt.Sprint(i), bitcoin.Amount(1000+rng.IntN(99_000)))
+		}
+		w.Withdraw("the rest", rest)
+		return w, start, w.Step().Answers[0][requests-1].Status == request.Received
 	}
-	w.Withdraw("the rest", left)
+	most := sort.Search(funds, func(below int) bool {
+		_, _, admitted := send(bitcoin.Amount(below + 1))
+		return !admitted
+	})
+	w, start, _ := send(bitcoin.Amount(most) - spare)
 	wantAllPaid(t, w)
 	if paid := w.Summary().Totals.Confirmed; paid != requests {
 		t.Fatalf("only %d were admitted", paid)

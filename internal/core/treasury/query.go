@@ -179,7 +179,7 @@ func (t *Treasury) templateStatus(n uint64) request.Status {
 // describe returns a record as it stands. Most callers have its id as a string already.
 func (t *Treasury) describe(r record, id string) request.Record {
 	d := t.describeAt(r, id, t.status(r))
-	if d.Status == request.Received && r.line() == lineHeld {
+	if d.Status == request.Received && r.line() >= lineHeld {
 		d.Waiting = t.whyHeld(&r)
 	} else if d.Status == request.Received && r.line() != lineNone {
 		d.Waiting = t.reason(r.line())

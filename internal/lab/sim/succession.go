@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -112,7 +111,7 @@ func (w *world) abandoned(r *withdrawal) bool {
 	for _, n := range w.nodesWhere(func(n *node) bool { return n.process != nil && n.liar == nil && !n.diverged }) {
 		if t := n.process.replica.Treasury(); t != nil && t.Rules().Closed {
 			record, _ := t.Lookup(r.requester, r.id) // a bad page says nothing
-			if r.abandoned = strings.HasPrefix(record.Waiting, treasury.HeldPrefix); r.abandoned {
+			if r.abandoned = record.Waiting == treasury.HeldForEver; r.abandoned {
 				if w.count("succession: request held for ever"); len(r.pauses) == 0 {
 					w.fail("succession: %s is held for ever, though no pause met it without its key", r.id)
 				}
@@ -138,7 +137,7 @@ func (w *world) notePause(t *treasury.Treasury) {
 			continue
 		}
 		for _, r := range w.clients.requests { // earlier rules record no key, so any that the name has lost will do
-			if (r.keys[[32]byte(public)] || w.group.Charter.PlanVersion < treasury.Version) && !slices.Contains(r.pauses, t.Requests()) {
+			if (r.keys[[32]byte(public)] || w.group.Charter.PlanVersion < 3) && !slices.Contains(r.pauses, t.Requests()) {
 				r.pauses = append(r.pauses, t.Requests())
 			}
 		}
