@@ -53,13 +53,19 @@ func (r *running) propose(now time.Time) bool {
 // fill takes the contents of the signer's next block.
 func (pr *proposer) fill(now time.Time) (*proposal, *Content) {
 	p := &proposal{at: now}
-	payload := &treasury.Payload{Speaks: treasury.Version, Clock: max(now.UnixMilli(), 0), Vote: pr.treasury.Vote()}
+	reachable := func(member int) bool { return !pr.monitor.unlinked.Has(member) }
+	payload := &treasury.Payload{Speaks: pr.treasury.Says(now, reachable), Clock: max(now.UnixMilli(), 0), Vote: pr.treasury.Vote()}
 	p.batches = pr.admission.takeBatches(now)
 	for _, c := range p.batches {
 		payload.Batches = append(payload.Batches, c.batch)
 	}
 	pr.intake.takeControlCalls(pr.treasury, p, payload)
 	p.news = pr.follower.takeNews(payload)
+	for place, c := range p.batches {
+		if c.firstLook != 0 {
+			payload.MarkSecondLook(place, c.firstLook)
+		}
+	}
 	pr.answerer.noteMark(pr.self, pr.heads()[receipt.Confirmations].Height)
 	load := newLoadReport(pr.cosigner.Backlog(now), pr.timing.distance)
 	// A signer can be in the order while it has yet to read the ledger, and can't sign. An outage of the ledger

@@ -64,7 +64,10 @@ func (r *Replica) assemble(now time.Time, x *executor) *running {
 	s.readiness = &readiness{executor: x, recovery: s.recovery, follower: s.follower, meter: s.meter, monitor: s.monitor}
 	s.diagnosis = &diagnosis{readiness: s.readiness, cosigner: s.cosigner, transfer: s.transfer, repairer: s.repairer}
 
-	s.answerer = &answerer{executor: x, intake: s.intake, quorum: c.Quorum(), marks: make([]uint64, c.Size()), sureIn: make([]uint64, c.Size())}
+	s.answerer = &answerer{
+		executor: x, intake: s.intake, follower: s.follower, quorum: c.Quorum(),
+		marks: make([]uint64, c.Size()), sureIn: make([]uint64, c.Size()),
+	}
 	s.index = &readIndex{answerer: s.answerer, follower: s.follower, last: &r.lastPoll}
 	s.waiters = &waiters{executor: x, confirmations: s.confirmations}
 	s.admission = &admission{executor: x, intake: s.intake, cosigner: s.cosigner, follower: s.follower, meter: s.meter, traffic: s.traffic}
