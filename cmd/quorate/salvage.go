@@ -67,6 +67,7 @@ type remainsFlags struct {
 	// withoutData lets an operator who has no folder take part. It is off because its check then vouches for no
 	// id that the ledger has not paid. Turn it on only if the folder is lost. See journal/salvage.md.
 	withoutData bool
+	ledgerLost  bool
 }
 
 type remainsWork func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (succession.Summary, error)
@@ -81,6 +82,7 @@ func withRemains(cmd *cobra.Command, work remainsWork) *cobra.Command {
 	cmd.Flags().StringSliceVar(&f.foreign, "foreign", nil, "`addresses` whose payments were for no request: a thief's, or the successor's")
 	cmd.Flags().StringSliceVar(&f.requesters, "new-requester", nil, "`names` of requesters that were first listed after the data folder's last epoch")
 	cmd.Flags().BoolVar(&f.withoutData, "without-data", false, "read no data folder, and so know of no id that the ledger has not paid")
+	cmd.Flags().BoolVar(&f.ledgerLost, "ledger-lost-history", false, "the ledger is the right one, and what it lacks was undone for good")
 	f.records.bind(cmd)
 	cmd.Flags().StringVar(&f.passphraseFile, "passphrase-file", "", "use this `file` instead of the configuration's passphrase_file")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
@@ -116,6 +118,7 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 		if finish(); err != nil {
 			return err
 		}
+		paid.Trusted = f.ledgerLost
 		fmt.Fprintf(stdout, "recorded  %d requests\n", disk.Requests())
 		sum, err := work(path, disk, paid, records)
 		if err != nil && !errors.Is(err, salvage.ErrUnsettled) {
@@ -161,6 +164,9 @@ func listObstacles(err error, network bitcoin.Network) error {
 			fmt.Fprintf(stdout, "contested %s  %q  %s  %d\n", r.Requester, r.ID, bitcoin.FormatAddress(network, r.Script), r.Amount)
 		}
 		return fmt.Errorf("%w; ask their requesters, and give those that were not with --unpaid", err)
+	}
+	if errors.Is(err, salvage.ErrOtherHistory) {
+		return fmt.Errorf("%w; check the directory's ledger and that node's data, and give --ledger-lost-history only if the rest is gone for good", err)
 	}
 	if _, ok := errors.AsType[salvage.Unheard](err); ok {
 		return fmt.Errorf("%w; give each one's records with --requests, as a header alone if it sent nothing", err)

@@ -61,6 +61,15 @@ func (r Remains) Request(number uint64) (found request.Record, err error) {
 	return found, nil
 }
 
+// Position returns how far the signer had read the ledger.
+func (r Remains) Position() uint64 { return r.t.Position() }
+
+// Confirmed reports whether the signer had seen a recorded request's payment on the ledger.
+func (r Remains) Confirmed(number uint64) (_ bool, err error) {
+	defer paged.Catch(&err)
+	return r.t.status(r.t.records.get(number)) == request.Confirmed, nil
+}
+
 // Number returns that of the request which a retry of sent would find, or 0. Its requester must be known.
 func (r Remains) Number(sent *request.Record) (number uint64, err error) {
 	defer paged.Catch(&err)

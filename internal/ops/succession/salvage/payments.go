@@ -3,12 +3,14 @@ package salvage
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/audit"
 )
@@ -17,7 +19,10 @@ import (
 // It is all in memory.
 type Payments struct {
 	Unspent bitcoin.Amount // what the group's address still holds
+	// Trusted is an operator's word that this is the right ledger, though it has lost some of its history.
+	Trusted bool
 
+	head    uint64
 	order   []bitcoin.TxID
 	outputs map[bitcoin.TxID][]output
 	own     string          // the group's script
@@ -73,8 +78,32 @@ func ReadPayments(ctx context.Context, record audit.Record, c *charter.Charter, 
 	if err != nil {
 		return nil, fmt.Errorf("reading the ledger: %w", err)
 	}
-	p.Unspent = totals.Unspent
+	p.Unspent, p.head = totals.Unspent, totals.Head
 	return p, nil
+}
+
+// ErrOtherHistory means that the ledger may be the wrong one, by which paid ids would pass for unpaid.
+var ErrOtherHistory = errors.New("the ledger lacks some of the group's history")
+
+// cover fails unless the ledger has all that the signer saw there.
+func (p *Payments) cover(disk treasury.Remains) error {
+	if p.Trusted {
+		return nil
+	}
+	lost := 0
+	for number := disk.Charter().Predecessor.Requests + 1; number <= disk.Requests(); number++ {
+		r, err := disk.Request(number)
+		confirmed, statusErr := disk.Confirmed(number)
+		if err := errors.Join(err, statusErr); err != nil {
+			return err
+		} else if confirmed && !p.holds(r.TxID) {
+			lost++
+		}
+	}
+	if lost > 0 || p.head < max(1, disk.Position()) {
+		return fmt.Errorf("%w: it ends at position %d, the data folder had read to %d, and %d confirmed payments are missing", ErrOtherHistory, p.head, disk.Position(), lost)
+	}
+	return nil
 }
 
 func (p *Payments) holds(id bitcoin.TxID) bool { return p.outputs[id] != nil }

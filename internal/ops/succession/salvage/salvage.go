@@ -25,7 +25,7 @@ import (
 // it could have several, and an [Unheard] if the signer is behind and some requester's records are missing.
 func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records) (s succession.Summary, err error) {
 	header, err := disk.Header()
-	if err != nil {
+	if err := errors.Join(err, paid.cover(disk)); err != nil {
 		return s, err
 	}
 	for number := uint64(1); number <= disk.Requests(); number++ {
@@ -91,7 +91,7 @@ var ErrUnsettled = errors.New("the handover agrees with this data folder and the
 // records, and its confirmed requests are exactly the ledger's payments. It uses up paid.
 func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Records) (s succession.Summary, err error) {
 	missing, err := records.forgotten(disk)
-	if err != nil {
+	if err := errors.Join(err, paid.cover(disk)); err != nil {
 		return s, err
 	}
 	unpaid, open := records.unpaid(), false

@@ -33,13 +33,17 @@ func must[T any](v T, err error) T {
 // group is a treasury, and the ledger's record of it.
 type group struct {
 	*treasurytest.World
-	spends  []*bitcoin.Template
-	mempool int
-	unspent bitcoin.Amount
+	spends         []*bitcoin.Template
+	mempool        int
+	unspent        bitcoin.Amount
+	empty, trusted bool // the ledger
 }
 
 func (g *group) Totals(context.Context, []byte) (ledger.Totals, error) {
-	return ledger.Totals{Mempool: g.mempool, Unspent: g.unspent}, nil
+	if g.empty {
+		return ledger.Totals{}, nil
+	}
+	return ledger.Totals{Head: 1e6, Mempool: g.mempool, Unspent: g.unspent}, nil
 }
 
 func (g *group) Transactions(_ context.Context, _ []byte, _, _ uint64, each func(ledger.Transaction) error) (err error) {
@@ -82,7 +86,9 @@ func (g *group) spendElsewhere(script []byte, amount bitcoin.Amount) {
 }
 
 func (g *group) payments(foreign ...string) *salvage.Payments {
-	return must(salvage.ReadPayments(context.Background(), g, g.Group.Charter, foreign, func(int64) {}))
+	paid := must(salvage.ReadPayments(context.Background(), g, g.Group.Charter, foreign, func(int64) {}))
+	paid.Trusted = g.trusted
+	return paid
 }
 
 func address(script []byte) string { return bitcoin.FormatAddress(bitcoin.Regtest, script) }
@@ -176,7 +182,12 @@ func TestAPaymentThatTheLedgerLostIsNeitherConfirmedNorMadeAgain(t *testing.T) {
 	kept := len(g.spends)
 	g.pay("undone", 5000)
 	g.spends = g.spends[:kept]
-	g.succeed(t, g.Remains(), nil).resend(t, 5000, map[string]request.Status{"kept": request.Confirmed, "undone": request.Received}, 0)
+	disk := g.Remains()
+	if s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(nil)); !errors.Is(err, salvage.ErrOtherHistory) {
+		t.Errorf("without an operator's word: %+v, %v", s, err)
+	}
+	g.trusted = true
+	g.succeed(t, disk, nil).resend(t, 5000, map[string]request.Status{"kept": request.Confirmed, "undone": request.Received}, 0)
 }
 
 func TestForgottenIDsComeFromTheRequestersRecords(t *testing.T) {
@@ -355,5 +366,14 @@ func TestForgottenRequestsForOnePaymentKeepTheirTxids(t *testing.T) {
 	next := g.succeed(t, g.Remains(), sent(5000, "paid second", "paid first"))
 	if got := must(next.Lookup(chartertest.RequesterName, "paid first")); got.TxID != must(bitcoin.ParseTx(g.spends[0].AppendUnsigned(nil))).TxID {
 		t.Errorf("%s has another's txid", got.ID)
+	}
+}
+
+func TestAnEmptyLedgerCallsNoIDUnpaid(t *testing.T) {
+	g := newGroup(latest)
+	g.empty = true
+	disk := treasury.NoRemains(memstore.New().State, g.Group.Charter)
+	if s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(sent(5000, "paid"))); !errors.Is(err, salvage.ErrOtherHistory) {
+		t.Errorf("%+v, %v", s, err)
 	}
 }
