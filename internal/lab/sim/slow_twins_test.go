@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"flag"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/core/treasury"
+	"quorate/internal/lab/knownbug"
+)
+
+var slowWorlds = flag.Uint64("slow", 0, "how many more slow and uneven networks to draw for twins")
+
+// slowTwins has liars sign twins in every round, on uneven links of up to 100 ms that never fail. It returns the
+// longest that an honest signer waited for an epoch, and how many there were in 30 s.
+func slowTwins(t *testing.T, seed uint64) (longest time.Duration, epochs uint64) {
+	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), Result: Result{Seed: seed, Reached: map[string]int{}}}
+	if *trace {
+		w.trace = os.Stdout
+	}
+	if w.build(); w.group.Charter.PlanVersion != treasury.Version || w.size-w.liars < w.quorum || w.size > 7 {
+		return 0, 0
+	}
+	w.net.hop, w.net.jitter = 33*time.Millisecond, 0
+	quick := w.oneIn(2) // the liars are near everybody
+	for from := range maxNodes {
+		for to := range maxNodes {
+			w.net.links[from][to].delay = pick(w, 100*time.Millisecond, w.between(4*time.Millisecond, 100*time.Millisecond))
+			if quick && (min(from, to) < w.liars || max(from, to) >= w.size) {
+				w.net.links[from][to].delay /= 10
+			}
+		}
+	}
+	honest, copies := w.nodes[w.liars:], w.oneIn(2)
+	repertoire := slices.DeleteFunc([]lie{twinBlocks, oddParents, selective}, func(l lie) bool { return l != twinBlocks && !w.oneIn(3) })
+	for member := range w.liars {
+		faces := []*node{w.nodes[member]}
+		if copies {
+			faces = append(faces, w.addNode(member, faces[0].disk.Clone()))
+		}
+		for _, n := range faces {
+			n.corrupt(repertoire, stonewall{}).favoured = w.someNodes(1 + w.rng.IntN(w.size))
+		}
+	}
+	w.logf("%d-of-%d, copies %v, %q", w.threshold, w.size, copies, repertoire)
+	w.play(3 * time.Second)
+	movedAt := w.now
+	for end := w.now + 30*time.Second; w.now < end && w.Err == nil; w.play(50 * time.Millisecond) {
+		slowest := honest[0].epoch()
+		for _, n := range honest {
+			slowest = min(slowest, n.epoch())
+		}
+		w.readBalance(pick(w, honest...))
+		if slowest > epochs {
+			epochs, movedAt = slowest, w.now
+		}
+		longest = max(longest, w.now-movedAt)
+	}
+	if w.Err != nil {
+		t.Errorf("world %d: %v", seed, w.Err)
+	}
+	return longest, epochs
+}
+
+// About one world in 25 has such a gap. If a change makes these pass, look for others with -slow.
+func TestTwinsOnSlowAndUnevenLinksStopTheEpochsOnlyBriefly(t *testing.T) {
+	knownbug.Expect(t, "no epoch for")
+	var sum time.Duration
+	worlds, all := 0, uint64(0)
+	seeds := []uint64{171, 296, 297, 324, 428, 431}
+	for seed := range *slowWorlds {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		gap, epochs := slowTwins(t, seed)
+		if epochs > 0 {
+			sum, worlds, all = sum+gap, worlds+1, all+epochs
+		}
+		if gap > resumeLimit/2 { // a payment waits for two epochs
+			t.Errorf("world %d: no epoch for %v, and %d in all", seed, gap, epochs)
+		}
+	}
+	t.Logf("%d worlds: %d epochs and a longest gap of %v on average", worlds, int(all)/worlds, sum/time.Duration(worlds))
+}
