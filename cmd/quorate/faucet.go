@@ -4,14 +4,13 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/remote"
-	"quorate/internal/core/ledger"
 	"quorate/internal/identity/keys"
 )
 
@@ -66,13 +65,11 @@ func (f *faucetFlags) mint(ctx context.Context) error {
 	if f.id == "" {
 		f.id = rand.Text()
 	}
-	for done := 0; done < f.count; done += ledger.MaxDeposit {
-		amounts := slices.Repeat([]bitcoin.Amount{bitcoin.Amount(f.amount)}, min(f.count-done, ledger.MaxDeposit))
-		if err := node.Mint(ctx, script, fmt.Sprintf("faucet %d %s", done, f.id), amounts); err != nil {
-			return fmt.Errorf("%w; to try again without minting twice, use --id %s", err, f.id)
-		}
+	err = node.MintMany(ctx, script, f.id, bitcoin.Amount(f.amount), f.count)
+	if errors.Is(err, remote.ErrNoAnswer) {
+		return fmt.Errorf("%w; to try again without minting twice, use --id %s", err, f.id)
 	}
-	return nil
+	return err
 }
 
 func (f *faucetFlags) connect() (*remote.Client, error) {

@@ -32,6 +32,7 @@ type account struct {
 	judging  map[bitcoin.TxID]chan struct{} // see judgeInTurn
 	mempool  []*spend                       // in order of arrival, until their block is shown
 	deposits []*deposit                     // until they are in a block
+	queued   bitcoin.Amount                 // in those
 	tip      tip
 	audience
 }

@@ -139,6 +139,7 @@ func (m *maker) addDeposit(d *deposit) {
 		coins.add(m.position(), c.TxID, c.Index, c.Amount)
 		*total += c.Amount
 		t.Unspent += c.Amount
+		m.account.queued -= c.Amount
 		t.Coins++
 		m.entry.Deposits = append(m.entry.Deposits, c)
 		m.closeFullEntry()

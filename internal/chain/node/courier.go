@@ -89,11 +89,15 @@ func (c *courier) report(delivered int, failure error) {
 // load returns the oldest transfers, as many as one call can take. The outbox can have one twice.
 func (c *courier) load(upTo uint64) (keys [][]byte, coins []bitcoin.Coin, err error) {
 	var malformed error
+	var total bitcoin.Amount
 	seen := map[bitcoin.TxID]bool{}
 	err = c.node.kv.Scan(outboxKey(c.script, c.from), outboxKey(c.script, upTo), func(key, value []byte) bool {
 		r := codec.NewReader(value)
 		next := bitcoin.ReadCoins(r, ledger.MaxDeposit)
 		if malformed = r.Close(); malformed != nil || len(next) == 0 || len(coins)+len(next) > ledger.MaxDeposit {
+			return false
+		}
+		if total += sum(next); total > bitcoin.MaxAmount && len(keys) > 0 { // no address has room for more
 			return false
 		}
 		if keys = append(keys, slices.Clone(key)); !seen[next[0].TxID] {

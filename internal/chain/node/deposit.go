@@ -11,13 +11,14 @@ import (
 	"quorate/internal/chain/protocol"
 )
 
-// maxMinted keeps an account's totals far from overflow. Test pools may exceed the real supply.
+// maxMinted keeps an account's totals far from overflow.
 const maxMinted = 1000 * bitcoin.MaxAmount
 
 // deposit is coins that wait for a block.
 type deposit struct {
 	due       time.Time
 	source    protocol.Source
+	binding   protocol.Binding
 	coins     []bitcoin.Coin
 	confirmed chan struct{}
 }
@@ -25,6 +26,11 @@ type deposit struct {
 // deposit creates coins at script, and returns once they are confirmed. It leaves out those
 // whose txid the account knows, which makes both the faucet and transfers safe to repeat.
 func (n *Node) deposit(ctx context.Context, script []byte, source protocol.Source, coins []bitcoin.Coin) error {
+	return n.depositAs(ctx, script, source, protocol.Binding{}, coins)
+}
+
+// depositAs is deposit under a binding.
+func (n *Node) depositAs(ctx context.Context, script []byte, source protocol.Source, binding protocol.Binding, coins []bitcoin.Coin) error {
 	a, err := n.enter(script)
 	if err != nil {
 		return err
@@ -36,7 +42,7 @@ func (n *Node) deposit(ctx context.Context, script []byte, source protocol.Sourc
 	if err := checkDeposit(coins, a.state().Minted); err != nil {
 		return err
 	}
-	d := &deposit{due: time.Now(), source: source, coins: coins, confirmed: make(chan struct{})}
+	d := &deposit{due: time.Now(), source: source, binding: binding, coins: coins, confirmed: make(chan struct{})}
 	if source == protocol.Faucet {
 		d.due = d.due.Add(n.Delay)
 		if !sleep.For(ctx, n.Delay-n.lead()) {
@@ -77,6 +83,14 @@ func (n *Node) queue(a *account, d *deposit) error {
 			fresh = append(fresh, group)
 		}
 	}
+	if err := a.checkRoom(fresh); err != nil {
+		return err
+	}
+	if d.binding != (protocol.Binding{}) {
+		if err := n.bind(a, d.binding, d.coins); err != nil {
+			return err
+		}
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	d.coins = make([]bitcoin.Coin, 0, len(d.coins))
@@ -86,8 +100,29 @@ func (n *Node) queue(a *account, d *deposit) error {
 			d.coins = append(d.coins, group...)
 		}
 	}
-	a.deposits = append(a.deposits, d)
+	a.deposits, a.queued = append(a.deposits, d), a.queued+sum(d.coins)
 	return nil
+}
+
+// checkRoom keeps an address from holding more bitcoin than exist. Its transactions could then add up
+// to more than any may, and would never be accepted. The caller holds a.depositing.
+func (a *account) checkRoom(fresh [][]bitcoin.Coin) error {
+	a.mu.Lock()
+	held := a.tip.totals.Unspent + a.queued
+	a.mu.Unlock()
+	for _, group := range fresh {
+		if held += sum(group); held > bitcoin.MaxAmount {
+			return refusal(fmt.Sprintf("amount: one address can hold at most %d, which is all bitcoin", bitcoin.MaxAmount))
+		}
+	}
+	return nil
+}
+
+func sum(coins []bitcoin.Coin) (total bitcoin.Amount) {
+	for _, c := range coins {
+		total += c.Amount
+	}
+	return total
 }
 
 func checkDeposit(coins []bitcoin.Coin, minted bitcoin.Amount) error {

@@ -25,6 +25,7 @@ const (
 	outboxSpace   = 't' // script, sequence: coins on their way to that script
 	sequenceSpace = 'q' // nothing: the outbox's next sequence
 	placedSpace   = 'd' // script: nothing; a directory has placed the address on this node
+	bindingSpace  = 'm' // script, hash of a deposit's id: the hash of its content
 	retiredSpace  = 'x' // nothing: no less than the number of any account that has left the node
 
 	pageSpace  = 'p' // number, page and part: coins
@@ -39,6 +40,10 @@ const (
 func accountKey(script []byte) []byte { return append([]byte{accountSpace}, script...) }
 
 func placedKey(script string) []byte { return append([]byte{placedSpace}, script...) }
+
+func bindingKey(script []byte, id [32]byte) []byte {
+	return append(append([]byte{bindingSpace}, script...), id[:]...)
+}
 
 func positionKey(space byte, account uint32, position uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{space}, account), position)

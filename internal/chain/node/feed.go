@@ -2,7 +2,8 @@ package node
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"slices"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -14,6 +15,8 @@ const (
 	// maxBacklog is how many bytes may wait for one follower. A slower one loses its stream, and
 	// catches up from disk when it comes back.
 	maxBacklog = 16 << 20
+	// freeBacklog is what a follower may hold outside the budget, which is about what its connection takes.
+	freeBacklog = 64 << 10
 	// nearHead is how many entries behind a follower may be when live updates start to queue for it.
 	nearHead = 1024
 )
@@ -21,18 +24,34 @@ const (
 // follower is one open feed. The account's lock guards it.
 type follower struct {
 	backlog []byte // frames
+	sending int    // the bytes that its goroutine holds besides
 	dropped bool
 	wake    bell
+	memory  *share
+	charged bool
 }
 
 // push queues frames. It never waits, so no follower can hold up a block or another follower.
 func (f *follower) push(frames []byte) {
-	if f.dropped = f.dropped || len(f.backlog) > maxBacklog; f.dropped {
-		f.backlog = nil
-	} else {
+	if f.dropped = f.dropped || len(f.backlog) > maxBacklog; !f.dropped {
 		f.backlog = append(f.backlog, frames...)
+		f.charge()
+	}
+	if f.dropped {
+		f.backlog = nil
 	}
 	f.wake.ring()
+}
+
+// charge tells the budget what the follower holds, unless it keeps up.
+func (f *follower) charge() {
+	held := len(f.backlog) + f.sending
+	if held <= freeBacklog {
+		held = 0
+	}
+	if held > 0 || f.charged {
+		f.charged, f.dropped = held > 0, f.memory.await(held) != nil || f.dropped
+	}
 }
 
 // pointAt returns the account's point at a position, or its head if it is shorter.
@@ -43,11 +62,20 @@ func (n *Node) pointAt(a *account, position uint64) (ledger.Point, error) {
 }
 
 // follow sends the account's feed after a position that it has, until ctx ends or send fails.
-func (n *Node) follow(ctx context.Context, a *account, after uint64, send func(frames []byte) error) error {
+func (n *Node) follow(ctx context.Context, a *account, after uint64, memory *share, send func(frames []byte) error) error {
 	var frames []byte
+	f := &follower{wake: newBell(), memory: memory}
+	holding := func(bytes int) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		f.sending = bytes
+		f.charge()
+	}
+	var mempool []bitcoin.TxID
 	sendStored := func(upTo uint64) error {
 		err := n.readPositions(entrySpace, a, after, upTo, func(entries []byte) error {
 			frames = n.appendUpdates(frames[:0], false, nil, entries)
+			holding(2*len(frames) + len(mempool)*len(bitcoin.TxID{}))
 			return send(frames)
 		})
 		after = upTo
@@ -61,10 +89,9 @@ func (n *Node) follow(ctx context.Context, a *account, after uint64, send func(f
 	}
 
 	// From here on the backlog gets every change, and nothing that head and mempool already cover.
-	f := &follower{wake: newBell()}
 	a.mu.Lock()
 	a.followers[f] = true
-	head, mempool := a.totals.Head, txIDs(a.mempool)
+	head, mempool = a.totals.Head, txIDs(a.mempool)
 	a.mu.Unlock()
 	defer func() {
 		a.mu.Lock()
@@ -74,9 +101,17 @@ func (n *Node) follow(ctx context.Context, a *account, after uint64, send func(f
 	if err := sendStored(head); err != nil {
 		return err
 	}
-	if err := send(n.appendUpdates(n.appendUpdates(nil, false, mempool, nil), true, nil, nil)); err != nil {
+	holding(len(mempool) * len(bitcoin.TxID{}))
+	for ids := range slices.Chunk(mempool, maxBlockEvents) {
+		if err := send(n.appendUpdates(frames[:0], false, ids, nil)); err != nil {
+			return err
+		}
+	}
+	if err := send(n.appendUpdates(nil, true, nil, nil)); err != nil {
 		return err
 	}
+	mempool, frames = nil, nil
+	holding(0)
 	return n.relay(ctx, a, f, send)
 }
 
@@ -93,11 +128,11 @@ func (n *Node) relay(ctx context.Context, a *account, f *follower, send func([]b
 			frames = n.appendUpdates(frames[:0], true, nil, nil)
 		case <-f.wake:
 			a.mu.Lock()
+			frames, f.backlog, f.sending = f.backlog, frames[:0], len(f.backlog)
 			dropped := f.dropped
-			frames, f.backlog = f.backlog, frames[:0]
 			a.mu.Unlock()
 			if dropped {
-				return fmt.Errorf("the follower is more than %d bytes behind", maxBacklog)
+				return errors.New("the follower is too far behind")
 			}
 		}
 		if err := n.routes.Load().checkHere(a.script); err != nil {
@@ -105,6 +140,13 @@ func (n *Node) relay(ctx context.Context, a *account, f *follower, send func([]b
 		}
 		if err := send(frames); err != nil {
 			return err
+		}
+		a.mu.Lock()
+		f.sending = 0
+		f.charge()
+		a.mu.Unlock()
+		if cap(frames) > 4*freeBacklog {
+			frames = nil
 		}
 		// On the clock's beat, so that a process with many idle feeds wakes once for all of them.
 		heartbeat.Reset(protocol.Heartbeat - time.Duration(time.Now().UnixNano())%protocol.Heartbeat)

@@ -76,7 +76,9 @@ func TestAStuckFollowerIsDroppedAndHoldsUpNobody(t *testing.T) {
 	must(t, err)
 	stuck, resume, ended := make(chan struct{}), make(chan struct{}), make(chan error)
 	block := sync.OnceFunc(func() { close(stuck); <-resume })
-	go func() { ended <- r.follow(t.Context(), a, 0, func([]byte) error { block(); return nil }) }()
+	go func() {
+		ended <- r.follow(t.Context(), a, 0, r.callers.share(func() {}), func([]byte) error { block(); return nil })
+	}()
 	<-stuck
 	const entries = 3800 // more than nearHead, and more bytes than maxBacklog
 	r.fund(t, tr, entries*ledger.MaxEntryEvents)
@@ -153,7 +155,7 @@ func TestMintingTwiceMintsOnce(t *testing.T) {
 	coin := ledger.Minted(tr.Script(), "0", []bitcoin.Amount{testCoin})[0]
 	r.expect(t, tr, ledger.Accepted, tr.sign(tr.pay(payee, 5000, coin)))
 	r.settle(t, tr)
-	must(t, r.client.Mint(t.Context(), tr.Script(), "0", []bitcoin.Amount{testCoin}))
+	must(t, r.client.Mint(t.Context(), tr.Script(), "0", slices.Repeat([]bitcoin.Amount{testCoin}, 70)))
 	totals := r.settle(t, tr)
 	if totals.Minted != 140*testCoin || slices.Contains(r.coins(t, tr, totals.Head), coin) {
 		t.Errorf("totals: %+v", totals)

@@ -29,6 +29,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
 	"quorate/internal/chain/verify"
@@ -77,6 +79,8 @@ type Node struct {
 
 	routes       atomic.Pointer[routes]
 	mempoolBytes atomic.Int64
+	callers      budget
+	unsettled    rate.Sometimes // logs it
 
 	// placing is held to change where an address lives. It is read-held to admit spends, and by the
 	// writer for each write. It is taken before any other lock.
@@ -114,6 +118,7 @@ func start(c Config, kv store.KV) (*Node, error) {
 	n := &Node{Config: c, kv: kv, closeDisk: kv.Sync, tables: verify.NewTables(), busy: map[*account]bool{}, wake: newBell()}
 	n.cores = make(chan struct{}, runtime.GOMAXPROCS(0))
 	n.routes.Store(&routes{})
+	n.callers.size, n.unsettled.Interval = maxCallerBytes, time.Minute
 	err := upgrade(kv, c.Log)
 	if err != nil {
 		return nil, err

@@ -12,16 +12,22 @@ import (
 	"quorate/internal/core/ledger"
 )
 
+// What a listing of coins holds: a page in two forms, and a copy of each page's marks.
+const listingBytes, frozenPageBytes = 100 * pageSlots, 256 + pageSlots/8
+
 var errNotFound = errors.New("no such transaction spends this address's coins")
 
 // listCoins sends the coins that entries up to upTo made, and that are unspent when the listing
 // starts. Each entry has its spends' change, and then its deposits.
-func (n *Node) listCoins(a *account, upTo uint64, send func([]byte) error) error {
+func (n *Node) listCoins(a *account, upTo uint64, memory *share, send func([]byte) error) error {
 	a.mu.Lock()
 	head, pages := a.totals.Head, a.coins.freeze(upTo)
 	a.mu.Unlock()
 	if upTo > head {
 		return refusal(fmt.Sprintf("upto: position %d is beyond the head, %d", upTo, head))
+	}
+	if err := memory.await(listingBytes + len(pages)*frozenPageBytes); err != nil {
+		return err
 	}
 	var (
 		frames []byte

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"crypto/ed25519"
 	"slices"
 
@@ -21,7 +20,8 @@ type routes struct {
 // neighbour is another node.
 type neighbour struct {
 	directory.Endpoint
-	client *remote.Client
+	client    *remote.Client
+	questions *remote.Client // for calls that anyone can cause
 }
 
 func (r *routes) lists(script string) bool { return r.here[script] || r.elsewhere[script] != nil }
@@ -37,6 +37,7 @@ func (r *routes) checkHere(script []byte) error {
 func (r *routes) close() {
 	for _, other := range r.nodes {
 		other.client.Close()
+		other.questions.Close()
 	}
 }
 
@@ -86,7 +87,8 @@ func (n *Node) UseDirectory(d *directory.Directory, address string) error {
 			marks.Delete(placedKey(script))
 		}
 		if next.nodes[at] == nil {
-			next.nodes[at] = &neighbour{t.Ledger, remote.New(at, t.Ledger.Key).WithCredential(n.Key)}
+			client := remote.New(at, t.Ledger.Key).WithCredential(n.Key)
+			next.nodes[at] = &neighbour{t.Ledger, client, client.WithCallLimit(maxQuestions)}
 		}
 		next.elsewhere[script] = next.nodes[at]
 	}
@@ -111,24 +113,6 @@ func (n *Node) totalsOf(script []byte) (ledger.Totals, error) {
 	a, err := n.hold(script)
 	defer n.letGo(a)
 	return a.state(), err
-}
-
-// deliverTo waits until the payments to script that this node has confirmed have arrived.
-func (n *Node) deliverTo(ctx context.Context, script []byte) (d ledger.Delivery, err error) {
-	// A stray account's coins go to the outbox, and the outbox's may go to the account. So it looks twice.
-	before, err := n.totalsOf(script)
-	if err != nil {
-		return d, err
-	}
-	if err := n.outbox.flush(ctx, script); err != nil {
-		return d, err
-	}
-	after, err := n.totalsOf(script)
-	if other := n.routes.Load().elsewhere[string(script)]; other != nil {
-		d.Node = other.Address
-	}
-	d.Kept = before.Received > 0 || after.Received > 0
-	return d, err
 }
 
 // mayDeposit reports whether the holder of key may create coins: a ledger node, or a faucet key.

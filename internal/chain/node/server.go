@@ -4,14 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"strconv"
 	"sync"
 	"time"
 
@@ -81,6 +78,8 @@ func (n *Node) handler(loopback bool) http.Handler {
 	route := func(method, path string, serve func(*call) error) {
 		mux.HandleFunc(method+" "+protocol.Prefix+"{script}"+path, func(w http.ResponseWriter, r *http.Request) {
 			c := &call{Request: r, writer: w, control: http.NewResponseController(w)}
+			c.memory = n.callers.share(c.hangUp)
+			defer func() { _ = c.memory.await(0) }()
 			var err error
 			if c.script, err = hex.DecodeString(c.PathValue("script")); err != nil || !bitcoin.IsP2WSH(c.script) {
 				c.finish(refusal("script: not a P2WSH script in hexadecimal"))
@@ -120,7 +119,7 @@ func (n *Node) withAccount(serve func(*call) error) func(*call) error {
 		}
 		defer n.letGo(c.account)
 		// If that fails the courier tries again, and the coins that the account has are still of use.
-		if !c.account.claimed.Load() && n.outbox.flush(c.Context(), c.script) == nil {
+		if !c.account.claimed.Load() && (n.outbox.flush(c.Context(), c.script) == nil || c.Context().Err() == nil) {
 			c.account.claimed.Store(true)
 		}
 		return serve(c)
@@ -155,7 +154,11 @@ func (n *Node) serveDeposit(c *call) error {
 	if err := c.decode(func(r *codec.Reader) { source, coins = protocol.ReadDeposit(r) }); err != nil {
 		return err
 	}
-	return n.deposit(c.Context(), c.script, source, coins)
+	binding, err := protocol.ParseBinding(c.URL.Query().Get(protocol.BindingParameter))
+	if err != nil {
+		return refusal(err.Error())
+	}
+	return n.depositAs(c.Context(), c.script, source, binding, coins)
 }
 
 func (n *Node) serveFeed(c *call) error {
@@ -171,9 +174,12 @@ func (n *Node) serveFeed(c *call) error {
 	if err := (ledger.Point{Position: after}).CheckAgainst(found); err != nil {
 		return refusal(err.Error())
 	}
+	if c.Method == http.MethodHead { // its body is thrown away, so no write would ever fail
+		return nil
+	}
 	// The feed has no orderly end to mark, and without chunks an update takes one write.
 	c.writer.Header().Set("Transfer-Encoding", "identity")
-	return n.follow(c.Context(), c.account, after, c.send)
+	return n.follow(c.Context(), c.account, after, c.memory, c.send)
 }
 
 func (n *Node) serveCoins(c *call) error {
@@ -181,10 +187,15 @@ func (n *Node) serveCoins(c *call) error {
 	if err != nil {
 		return err
 	}
-	return n.listCoins(c.account, upTo, c.send)
+	return n.listCoins(c.account, upTo, c.memory, c.send)
 }
 
 func (n *Node) serveTotals(c *call) error {
+	if c.URL.Query().Has(protocol.Settled) {
+		if err := n.gather(c.Context(), c.script); err != nil {
+			return errors.New(err.Error()) // another node's refusal is not this caller's fault
+		}
+	}
 	totals := c.account.state()
 	totals.Outbox = n.outbox.waiting()
 	return c.answerJSON(totals)
@@ -196,7 +207,7 @@ func (n *Node) serveTransactions(c *call) error {
 	if err := errors.Join(afterErr, upToErr); err != nil {
 		return err
 	}
-	return n.listTransactions(c.account, after, upTo, c.send)
+	return n.listTransactions(c.account, after, upTo, c.sendHeld)
 }
 
 func (n *Node) serveTransaction(c *call) error {
@@ -209,83 +220,4 @@ func (n *Node) serveTransaction(c *call) error {
 		return err
 	}
 	return c.answer(protocol.AppendTransaction(nil, tx))
-}
-
-// call is one request, and the means to answer it.
-type call struct {
-	*http.Request
-	script    []byte
-	account   *account
-	writer    http.ResponseWriter
-	control   *http.ResponseController
-	answering bool
-}
-
-func (c *call) position(name string) (uint64, error) {
-	position, err := strconv.ParseUint(c.URL.Query().Get(name), 10, 64)
-	if err != nil {
-		return 0, refusal(name + ": not a position")
-	}
-	return position, nil
-}
-
-// decode reads the whole body with read.
-func (c *call) decode(read func(*codec.Reader)) error {
-	if c.ContentLength < 0 || c.ContentLength > protocol.MaxBody {
-		return refusal(fmt.Sprintf("the body must state its length, of at most %d bytes", protocol.MaxBody))
-	}
-	body := make([]byte, c.ContentLength)
-	_ = c.control.SetReadDeadline(time.Now().Add(ioTimeout)) // a connection that can't take one is closed
-	if _, err := io.ReadFull(c.Body, body); err != nil {
-		return err
-	}
-	_ = c.control.SetReadDeadline(time.Time{})
-	openfiles.Trust(c.Context())
-	r := codec.NewReader(body)
-	if read(r); r.Close() != nil {
-		return refusal("body: " + r.Err().Error())
-	}
-	return nil
-}
-
-// answer sends a whole body.
-func (c *call) answer(body []byte) error {
-	c.writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	return c.send(body)
-}
-
-func (c *call) answerJSON(v any) error {
-	c.writer.Header().Set("Content-Type", "application/json")
-	return json.NewEncoder(c.writer).Encode(v)
-}
-
-// send sends the next part of a body at once.
-func (c *call) send(b []byte) error {
-	if !c.answering {
-		c.answering = true
-		c.writer.Header().Set("Content-Type", "application/octet-stream")
-	}
-	_ = c.control.SetWriteDeadline(time.Now().Add(ioTimeout))
-	if _, err := c.writer.Write(b); err != nil {
-		return err
-	}
-	return c.control.Flush()
-}
-
-func (c *call) finish(err error) {
-	if err == nil {
-		return
-	}
-	if c.answering {
-		panic(http.ErrAbortHandler) // breaks the connection, so that the client can't take the part for the whole
-	}
-	status := http.StatusServiceUnavailable
-	if _, refused := errors.AsType[refusal](err); refused {
-		status = http.StatusBadRequest
-	} else if errors.Is(err, errForbidden) {
-		status = http.StatusForbidden
-	} else if errors.Is(err, errNotFound) {
-		status = http.StatusNotFound
-	}
-	http.Error(c.writer, err.Error(), status)
 }

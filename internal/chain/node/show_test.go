@@ -41,7 +41,7 @@ func runTimed(t *testing.T, disk *memstore.Disk) *timed {
 	must(t, n.deposit(t.Context(), r.tr.Script(), protocol.Opening, r.coins))
 	time.Sleep(time.Second)
 	r.began = time.Now()
-	n.workers.Go(func() { _ = n.follow(n.ctx, n.find(r.tr.Script()), 1, r.hear) })
+	n.workers.Go(func() { _ = n.follow(n.ctx, n.find(r.tr.Script()), 1, n.callers.share(func() {}), r.hear) })
 	t.Cleanup(func() { _ = n.Close() })
 	return r
 }
@@ -155,7 +155,7 @@ func TestNothingOfAWrittenBlockShowsBeforeItsTime(t *testing.T) {
 		tx, lookErr := r.lookUp(a, transfer.ID())
 		must(t, errors.Join(err, lookErr))
 		var listed []byte
-		must(t, r.listCoins(a, 1, func(frames []byte) error {
+		must(t, r.listCoins(a, 1, r.callers.share(func() {}), func(frames []byte) error {
 			listed = append(listed, frames...)
 			return nil
 		}))

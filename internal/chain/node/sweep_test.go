@@ -210,11 +210,11 @@ func TestAListingIsOfItsStartWhileTheSweepGoesOn(t *testing.T) {
 	m.play(t, r, first)
 	a := r.find(m.Script())
 	var want, got []byte
-	must(t, r.listCoins(a, a.state().Head, func(frames []byte) error {
+	must(t, r.listCoins(a, a.state().Head, r.callers.share(func() {}), func(frames []byte) error {
 		want = append(want, frames...)
 		return nil
 	}))
-	must(t, r.listCoins(a, a.state().Head, func(frames []byte) error {
+	must(t, r.listCoins(a, a.state().Head, r.callers.share(func() {}), func(frames []byte) error {
 		got = append(got, frames...)
 		for range 10 {
 			m.play(t, r, m.next(500))

@@ -31,6 +31,9 @@ const (
 	Delivered    = "/delivered"
 )
 
+// Settled, as a parameter of [Totals], has the node first wait for the payments that are on their way to the address.
+const Settled = "settled"
+
 const (
 	// MaxBody bounds a request's body, and a frame.
 	MaxBody = 16 << 20

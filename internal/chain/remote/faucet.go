@@ -2,8 +2,10 @@ package remote
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"iter"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/protocol"
@@ -12,9 +14,28 @@ import (
 
 // Mint deposits a coin of each amount, at most [ledger.MaxDeposit], at script. It returns once
 // they are confirmed, which takes the node's delay, so a steady load calls it concurrently.
-// key names the deposit: repeating the call mints nothing more.
+// key names the deposit: repeating the call mints nothing more, and other amounts are refused.
 func (c *Client) Mint(ctx context.Context, script []byte, key string, amounts []bitcoin.Amount) error {
-	return c.Deposit(ctx, script, protocol.Faucet, ledger.Minted(script, key, amounts))
+	coins := ledger.Minted(script, key, amounts)
+	return c.deposit(ctx, script, protocol.Faucet, bound(key, bitcoin.AppendCoins(nil, coins)), coins)
+}
+
+// MintMany is Mint for any number of coins of one amount. Repeating it mints what an interrupted call left out.
+func (c *Client) MintMany(ctx context.Context, script []byte, id string, amount bitcoin.Amount, count int) error {
+	for done := 0; done < count; done += ledger.MaxDeposit {
+		key, amounts := fmt.Sprintf("faucet %d %s", done, id), slices.Repeat([]bitcoin.Amount{amount}, min(count-done, ledger.MaxDeposit))
+		call := bound(key, fmt.Appendf(nil, "%d x %d", count, amount))
+		if err := c.deposit(ctx, script, protocol.Faucet, call, ledger.Minted(script, key, amounts)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// bound returns the deposit call that ties key to content.
+func bound(key string, content []byte) string {
+	b := protocol.Binding{ID: sha256.Sum256([]byte(key)), Content: sha256.Sum256(content)}
+	return fmt.Sprintf("%s?%s=%v", protocol.Deposit, protocol.BindingParameter, b)
 }
 
 // Fund gives a new address its opening coins, any number of them, without the node's delay. It
@@ -38,9 +59,13 @@ func (c *Client) Fund(ctx context.Context, script []byte, amounts iter.Seq[bitco
 // share a txid must stand together, by rising index. Those of a txid that the address has seen
 // before are left out.
 func (c *Client) Deposit(ctx context.Context, script []byte, source protocol.Source, coins []bitcoin.Coin) error {
+	return c.deposit(ctx, script, source, protocol.Deposit, coins)
+}
+
+func (c *Client) deposit(ctx context.Context, script []byte, source protocol.Source, call string, coins []bitcoin.Coin) error {
 	if len(coins) > ledger.MaxDeposit {
 		return fmt.Errorf("a deposit of %d coins is above the limit of %d", len(coins), ledger.MaxDeposit)
 	}
-	_, err := c.call(ctx, script, protocol.Deposit, protocol.AppendDeposit(nil, source, coins))
+	_, err := c.call(ctx, script, call, protocol.AppendDeposit(nil, source, coins))
 	return err
 }

@@ -109,3 +109,9 @@ func (t *treasury) Head(ctx context.Context) (uint64, error) {
 	totals, err := t.client.Totals(ctx, t.script)
 	return totals.Head, err
 }
+
+func (t *treasury) Settle(ctx context.Context) (uint64, error) {
+	var totals ledger.Totals
+	err := t.client.callJSON(ctx, t.script, protocol.Totals+"?"+protocol.Settled, &totals)
+	return totals.Head, err
+}

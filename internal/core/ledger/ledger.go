@@ -1,7 +1,7 @@
 // Package ledger is all that a signer knows of the chain: the [Ledger] interface.
 //
 // The simulated ledger implements it: package node is the server, and package remote its client.
-// An adapter for a real chain would implement the same four methods.
+// An adapter for a real chain would implement the same five methods.
 package ledger
 
 import (
@@ -33,8 +33,12 @@ type Ledger interface {
 	Coins(ctx context.Context, upTo uint64, each func([]bitcoin.Coin) error) error
 
 	// Head returns the position of the last entry, or 0 if there is none. It is a fresh read: it
-	// covers all that was confirmed before the call.
+	// covers all that the address's feed had shown before the call.
 	Head(ctx context.Context) (uint64, error)
+
+	// Settle is Head, but also covers every payment to the address that had been confirmed to its
+	// payer before the call. It may take longer, and fails if it can't be sure.
+	Settle(ctx context.Context) (uint64, error)
 }
 
 // Entry is one step of an address's feed of confirmed events. It is durable before it is shown,

@@ -151,3 +151,11 @@ func (v view) Head(ctx context.Context) (uint64, error) {
 	}
 	return chain.Head(ctx)
 }
+
+func (v view) Settle(ctx context.Context) (uint64, error) {
+	chain, _, err := v.reach()
+	if err != nil {
+		return 0, err
+	}
+	return chain.Settle(ctx)
+}

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"bytes"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store"
+	"quorate/internal/chain/protocol"
+)
+
+const errOtherContent = refusal("this id has minted other coins; use another id")
+
+// bind ties a deposit's id to its content, or refuses other content. The block that has the coins
+// makes the tie durable. The caller holds a.depositing.
+func (n *Node) bind(a *account, b protocol.Binding, coins []bitcoin.Coin) error {
+	key := bindingKey(a.script, b.ID)
+	bound, err := n.kv.Get(key)
+	switch {
+	case err != nil:
+		return n.fatal(err)
+	case bound != nil && !bytes.Equal(bound, b.Content[:]):
+		return errOtherContent
+	case bound != nil:
+		return nil
+	}
+	// Release 0.3.0 stored no ties, so what it minted under the id must be compared.
+	minted, err := n.depositedFrom(a, coins[0].TxID, len(coins))
+	if err != nil {
+		return n.fatal(err)
+	}
+	if minted != nil && !slices.Equal(minted, coins) {
+		return errOtherContent
+	}
+	var batch store.Batch
+	batch.Set(key, b.Content[:])
+	return n.fatal(n.kv.Write(&batch))
+}
+
+// depositedFrom returns up to count deposits in the feed's order, from the first with this txid on.
+func (n *Node) depositedFrom(a *account, id bitcoin.TxID, count int) (coins []bitcoin.Coin, err error) {
+	head := a.state().Head
+	position, _, err := n.archive.find(a.number, head, id)
+	for ; err == nil && position > 0 && position <= head && len(coins) < count; position++ {
+		entry, err := loadEntry(n.kv, a.number, position)
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range entry.Deposits {
+			if len(coins) < count && (coins != nil || c.TxID == id) {
+				coins = append(coins, c)
+			}
+		}
+	}
+	return coins, err
+}
