@@ -35,8 +35,8 @@ func fleetPlace(dir *string) *cobra.Command {
 		Long: `Choose hosts for each treasury, and write every host's configuration.
 
 The hosts' columns are name, role, operator, site, cores, address and port.
-The treasuries' are name, load and charter, or with --test: name, load, coins,
-threshold and size. Run again with longer lists, it moves nothing.`,
+The treasuries' are name, load, ledger and charter, or with --test in place of
+charter: coins, threshold and size. Run again with longer lists, it moves nothing.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			hosts, hostsErr := fleet.ReadHosts(hostsFile)

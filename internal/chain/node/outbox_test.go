@@ -109,10 +109,36 @@ func TestAMistakeInTheDirectoryMovesNoCoins(t *testing.T) {
 		t.Error("the node sent coins to itself")
 	}
 	must(t, r.UseDirectory(d, r.addr))
-	if err := r.UseDirectory(place(t, trs, other.addr), r.addr); err == nil {
-		t.Error("a treasury that was placed here was moved away from its coins")
+	if err := r.UseDirectory(place(t, trs, other.addr), r.addr); !errors.Is(err, errMisplaced) || r.forward(r.routes.Load(), trs[0].Script()) {
+		t.Errorf("a treasury that was placed here was moved away from its coins: %v", err)
 	}
+	must(t, r.UseDirectory(d, r.addr))
 	r.spendsOnce(t, trs[0], coins...)
+}
+
+func TestOneMisplacedTreasuryHoldsUpNoOther(t *testing.T) {
+	one, two := run(t, Config{}), run(t, Config{})
+	payer, opened, fresh := newTreasury(t, 1), newTreasury(t, 2), newTreasury(t, 3)
+	trs, funds, opening := []*treasury{payer, opened, fresh}, one.fund(t, payer, 3), one.fund(t, opened, 1)
+	one.send(t, payer, funds[0], payee)
+	wrong := place(t, trs, two.addr, two.addr, two.addr)
+	wrong.Treasuries[1].Charter.Opening.Position = 1
+	must(t, two.UseDirectory(wrong, two.addr))
+	if err := one.UseDirectory(wrong, one.addr); !errors.Is(err, errMisplaced) || one.forward(one.routes.Load(), opened.Script()) {
+		t.Errorf("the opening coins were moved: %v", err)
+	}
+	two.spendsOnce(t, fresh, one.send(t, payer, funds[1], fresh.Script()))
+	topUp := one.send(t, payer, funds[2], opened.Script())
+	one.settle(t, payer)
+
+	// What the wrong node was paid comes home once the treasury has shown where that is.
+	right := place(t, trs, one.addr, one.addr, two.addr)
+	must(t, one.UseDirectory(right, one.addr))
+	if err := two.UseDirectory(right, two.addr); !errors.Is(err, errMisplaced) {
+		t.Errorf("at the wrong node: %v", err)
+	}
+	one.spendsOnce(t, opened, opening...)
+	eventually(t, "the top-up has come", func() bool { return one.find(opened.Script()).state().Received == topUp.Amount })
 }
 
 func TestReadsStoreNothing(t *testing.T) {

@@ -2,6 +2,8 @@ package node
 
 import (
 	"crypto/ed25519"
+	"errors"
+	"fmt"
 	"slices"
 
 	"quorate/internal/base/store"
@@ -15,6 +17,8 @@ type routes struct {
 	here      map[string]bool       // by script
 	elsewhere map[string]*neighbour // by script
 	nodes     map[string]*neighbour // by address
+	// rooted are those of elsewhere whose group may have begun with the coins that they have here.
+	rooted map[string]bool
 }
 
 // neighbour is another node.
@@ -56,14 +60,23 @@ func (n *Node) enter(script []byte) (*account, error) {
 	return a, err
 }
 
+// errMisplaced is in the error for treasuries that a directory places away from their coins.
+var errMisplaced = errors.New("a treasury can't move")
+
 // UseDirectory tells the node where the treasuries live: those whose ledger is at address here,
-// the others on other nodes. Call it again when a treasury is added. A treasury can't move once it
-// has spent here, or has coins here and was placed here. Any other coins of it are sent after it.
+// the others on other nodes. Call it again when a treasury is added.
+//
+// A treasury that has spent here stays here, whatever the directory says. One that may have begun here
+// keeps its coins here, out of reach. Both give an error that wraps errMisplaced, and the rest of the
+// directory still holds. Any other coins follow their owner: see strays.go.
 func (n *Node) UseDirectory(d *directory.Directory, address string) error {
-	next := &routes{here: map[string]bool{}, elsewhere: map[string]*neighbour{}, nodes: map[string]*neighbour{}}
+	next := &routes{here: map[string]bool{}, elsewhere: map[string]*neighbour{}, nodes: map[string]*neighbour{}, rooted: map[string]bool{}}
 	n.placing.Lock()
 	defer n.placing.Unlock()
-	var marks store.Batch
+	var (
+		marks     store.Batch
+		misplaced error
+	)
 	for _, t := range d.Treasuries {
 		script, at := string(t.Charter.Wallet().Script()), t.Ledger.Address
 		mark, err := n.kv.Get(placedKey(script))
@@ -80,17 +93,22 @@ func (n *Node) UseDirectory(d *directory.Directory, address string) error {
 		if err != nil {
 			return err
 		}
-		if held.Spends > 0 || held.Mempool > 0 || held.Head > 0 && mark != nil {
-			return refusal("treasury " + t.Name + " has its coins on this node, " + address + ", but the directory places it at " + at)
-		}
-		if mark != nil {
+		opening := t.Charter.Opening.Position
+		spent, rooted := held.Spends > 0 || held.Mempool > 0, held.Head > 0 && (mark != nil || opening > 0 && held.Head >= opening)
+		if spent || rooted {
+			misplaced = errors.Join(misplaced, fmt.Errorf("%w: %s has its coins on this node, %s, but the directory places it at %s", errMisplaced, t.Name, address, at))
+		} else if mark != nil {
 			marks.Delete(placedKey(script))
+		}
+		if spent {
+			next.here[script] = true
+			continue
 		}
 		if next.nodes[at] == nil {
 			client := remote.New(at, t.Ledger.Key).WithCredential(n.Key)
 			next.nodes[at] = &neighbour{t.Ledger, client, client.WithCallLimit(maxQuestions)}
 		}
-		next.elsewhere[script] = next.nodes[at]
+		next.elsewhere[script], next.rooted[script] = next.nodes[at], rooted
 	}
 	if marks.Len() > 0 {
 		if err := n.commit(&marks, new(filing)); err != nil {
@@ -105,7 +123,7 @@ func (n *Node) UseDirectory(d *directory.Directory, address string) error {
 		n.outbox.dispatch(script)
 	}
 	n.workers.Go(func() { n.forwardStrays(next) })
-	return nil
+	return misplaced
 }
 
 // totalsOf returns the totals that this node has for script, wherever that lives.

@@ -55,7 +55,9 @@ func (n *Node) readDirectory(file, address string) error {
 	if err != nil {
 		return err
 	}
-	if err := n.UseDirectory(d, address); err != nil {
+	if err := n.UseDirectory(d, address); errors.Is(err, errMisplaced) {
+		n.Log.Error("the directory is wrong about some treasuries, and the rest of it holds", "error", err)
+	} else if err != nil {
 		return fmt.Errorf("%s: %w", file, err)
 	}
 	n.Log.Info("directory read", "treasuries", len(d.Treasuries))

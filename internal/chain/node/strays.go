@@ -35,10 +35,11 @@ func (n *Node) forward(r *routes, script []byte) bool {
 	if a.state().Head == 0 {
 		return n.drop(a, func() bool { return a.totals.Head == 0 }) && a.state().Head == 0
 	}
-	// A directory that names no running node, or this one under another name, must change nothing.
+	// A directory that names no running node, or this one under another name, must change nothing. And a
+	// group that may have begun here has not, if it spends there.
 	ctx, cancel := context.WithTimeout(n.ctx, deliveryTimeout)
 	defer cancel()
-	if _, err := r.elsewhere[string(script)].client.Totals(ctx, script); err != nil {
+	if there, err := r.elsewhere[string(script)].client.Totals(ctx, script); err != nil || r.rooted[string(script)] && there.Spends == 0 {
 		return false
 	}
 	n.placing.Lock()
@@ -72,6 +73,7 @@ func (n *Node) retire(a *account) bool {
 		}
 	}
 	batch.Delete(accountKey(a.script))
+	batch.Delete(placedKey(string(a.script)))
 	batch.Set([]byte{retiredSpace}, binary.AppendUvarint(nil, uint64(last)))
 	if n.commit(&batch, new(filing)) != nil {
 		return false

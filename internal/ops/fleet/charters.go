@@ -2,12 +2,11 @@ package fleet
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,16 +26,13 @@ func Requester(dir string) (ed25519.PrivateKey, error) {
 }
 
 // writeCharters copies in, or makes, the charters that the folder lacks.
-func (p *Plan) writeCharters(dir string) error {
+func (p *Plan) writeCharters(dir string, s survey) (err error) {
 	drafts := map[int]*charter.Charter{}
 	for i, t := range p.Treasuries {
-		present, err := charter.Load(CharterFile(dir, t.Name))
-		switch {
-		case err != nil && !errors.Is(err, fs.ErrNotExist):
-		case t.Charter != "":
-			err = copyCharter(t, present, CharterFile(dir, t.Name))
-		case present == nil && p.Test:
-			drafts[i], err = p.dealKeys(dir, t)
+		if c := s.charters[i]; c == nil {
+			drafts[i], err = p.dealKeys(dir, t, s)
+		} else if !exists(CharterFile(dir, t.Name)) {
+			err = c.Save(CharterFile(dir, t.Name))
 		}
 		if err != nil {
 			return fmt.Errorf("treasury %s: %w", t.Name, err)
@@ -57,29 +53,29 @@ func (p *Plan) writeCharters(dir string) error {
 	return hashing.Wait()
 }
 
-func copyCharter(t Treasury, present *charter.Charter, path string) error {
-	c, err := charter.Load(t.Charter)
-	switch {
-	case err != nil:
-		return err
-	case present == nil:
-		return c.Save(path)
-	case present.Fingerprint() != c.Fingerprint():
-		return fmt.Errorf("%s is not the charter that it was placed with", t.Charter)
+// requesterKey returns the key of a test fleet's requester. It makes one only for the first treasuries.
+func requesterKey(dir string, s survey) (ed25519.PublicKey, error) {
+	path := filepath.Join(dir, directory.RequesterFile)
+	if i := slices.IndexFunc(s.charters, func(c *charter.Charter) bool { return c != nil }); i >= 0 && !exists(path) {
+		return s.charters[i].Policy.Requesters[0].Key, nil
 	}
-	return nil
+	key, err := ensureKey(path)
+	if err != nil {
+		return nil, err
+	}
+	return key.Public().(ed25519.PublicKey), nil
 }
 
 // dealKeys makes a test treasury's keys, and returns its charter without an
 // opening. A host has one identity, so that its groups share their links, and
 // a wallet key for each group, so that their addresses differ.
-func (p *Plan) dealKeys(dir string, t Treasury) (*charter.Charter, error) {
-	requester, err := ensureKey(filepath.Join(dir, directory.RequesterFile))
+func (p *Plan) dealKeys(dir string, t Treasury, s survey) (*charter.Charter, error) {
+	requester, err := requesterKey(dir, s)
 	if err != nil {
 		return nil, err
 	}
 	c := charter.Charter{Network: bitcoin.Regtest, Threshold: t.Threshold, PlanVersion: treasury.Version}
-	c.Policy.Requesters = []charter.Requester{{Name: RequesterName, Key: requester.Public().(ed25519.PublicKey)}}
+	c.Policy.Requesters = []charter.Requester{{Name: RequesterName, Key: requester}}
 	c.Policy.ShareUpTo, c.Policy.ShareWait = p.ShareUpTo, p.ShareWait
 	for _, host := range t.Signers {
 		k, err := ensureSigner(dir, host, t.Name)

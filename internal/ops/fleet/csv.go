@@ -46,12 +46,12 @@ func ReadHosts(path string) ([]Host, error) {
 	return hosts, err
 }
 
-// ReadTreasuries reads a CSV list with the columns name, load, charter, coins,
+// ReadTreasuries reads a CSV list with the columns name, load, ledger, charter, coins,
 // threshold and size. Only name is required. The last three describe a test
 // treasury, so they can't be combined with an existing charter.
 func ReadTreasuries(path string) ([]Treasury, error) {
 	var treasuries []Treasury
-	err := readRows(path, []string{"name", "load", "charter", "coins", "threshold", "size"}, func(r *row) {
+	err := readRows(path, []string{"name", "load", "ledger", "charter", "coins", "threshold", "size"}, func(r *row) {
 		t := Treasury{
 			Name:      r.name("name"),
 			Load:      r.number("load", 0, 0, 10_000_000),
@@ -59,6 +59,7 @@ func ReadTreasuries(path string) ([]Treasury, error) {
 			Threshold: r.number("threshold", 5, 1, 20),
 			Size:      r.number("size", 7, 1, 20),
 			Charter:   r.cells["charter"],
+			Ledger:    r.cells["ledger"],
 		}
 		if t.Threshold > t.Size {
 			r.fail("threshold", fmt.Errorf("%d is more than the size, %d", t.Threshold, t.Size))
@@ -84,7 +85,7 @@ func (t *Treasury) adopt(folder string) error {
 	if err != nil {
 		return err
 	}
-	t.Threshold, t.Size = c.Threshold, c.Size()
+	t.Threshold, t.Size, t.opened = c.Threshold, c.Size(), c.Opening.Position > 0
 	for _, m := range c.Members {
 		t.Operators = append(t.Operators, m.Name)
 	}

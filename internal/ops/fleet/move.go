@@ -14,12 +14,10 @@ import (
 // Move puts the signers of host from on host to, which must have the same
 // operator: those of one treasury, or of all when treasury is empty. It writes
 // the folder again and returns the treasuries that moved. No charter changes,
-// and so no address. Key files move too, where the folder has them.
+// and so no address. Key files move too, where the folder has them. After an
+// error the plan is unusable.
 func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
 	if err := p.checkMove(from, to); err != nil {
-		return nil, err
-	}
-	if err := os.MkdirAll(HostFolder(dir, to), 0o700); err != nil {
 		return nil, err
 	}
 	var moved []string
@@ -30,7 +28,17 @@ func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
 		if exists(KeyFile(dir, from, t.Name)) && exists(KeyFile(dir, to, t.Name)) {
 			return nil, fmt.Errorf("%s exists and may be another key, so %w", KeyFile(dir, to, t.Name), outfile.ErrInTheWay)
 		}
-		moved = append(moved, t.Name)
+		moved, t.Signers[slices.Index(t.Signers, from)] = append(moved, t.Name), to
+	}
+	if len(moved) == 0 {
+		return nil, fmt.Errorf("host %s has no such signer to move", from)
+	}
+	s, err := p.survey(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(HostFolder(dir, to), 0o700); err != nil {
+		return nil, err
 	}
 	for _, name := range moved {
 		err := os.Rename(KeyFile(dir, from, name), KeyFile(dir, to, name))
@@ -40,13 +48,8 @@ func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		signers := p.Treasury(name).Signers
-		signers[slices.Index(signers, from)] = to
 	}
-	if len(moved) == 0 {
-		return nil, fmt.Errorf("host %s has no such signer to move", from)
-	}
-	return moved, p.Write(dir, nil)
+	return moved, p.write(dir, s, nil)
 }
 
 func (p *Plan) checkMove(from, to string) error {

@@ -48,6 +48,8 @@ func (p *Plan) Update(hosts []Host, treasuries []Treasury, busy int) error {
 			fresh = append(fresh, t)
 		case old.Coins != t.Coins || old.Threshold != t.Threshold || old.Size != t.Size:
 			return fmt.Errorf("treasury %s is placed already, so its coins, threshold and size can't change", t.Name)
+		case t.Ledger != "" && t.Ledger != old.Ledger:
+			return fmt.Errorf("treasury %s is placed on %s, and can't move to another ledger node", t.Name, old.Ledger)
 		default:
 			old.Load, old.Charter = t.Load, t.Charter
 		}
@@ -191,11 +193,19 @@ func (pl *placer) shortage(t *Treasury, member int) error {
 	return fmt.Errorf("%s; add signer hosts, or raise --busy above %d so that more treasuries share", who, pl.busy)
 }
 
-// placeLedger picks the node that is left with the least load for each core.
+// placeLedger takes the node that the list names, or else the one that is left with the least load for each core.
 func (pl *placer) placeLedger(t *Treasury) error {
 	nodes := slices.DeleteFunc(slices.Clone(pl.hosts), func(u *usage) bool { return u.Role != Ledger })
-	if len(nodes) == 0 {
+	if t.Ledger != "" {
+		nodes = slices.DeleteFunc(nodes, func(u *usage) bool { return u.Name != t.Ledger })
+	}
+	switch {
+	case len(nodes) == 0 && t.Ledger != "":
+		return fmt.Errorf("there is no ledger host %q", t.Ledger)
+	case len(nodes) == 0:
 		return errors.New("no host has the role ledger")
+	case len(nodes) > 1 && t.opened:
+		return errors.New("its charter has opening coins, so name the host that holds them in the column ledger")
 	}
 	u := slices.MinFunc(nodes, func(a, b *usage) int {
 		return cmp.Or(cmp.Compare((a.load+t.Load)*b.Cores, (b.load+t.Load)*a.Cores), cmp.Compare(a.groups, b.groups))

@@ -81,6 +81,7 @@ type Treasury struct {
 	// members' names. Both are empty where Write makes the charter.
 	Charter   string   `toml:"-"`
 	Operators []string `toml:"-"`
+	opened    bool     // that charter names coins, which one ledger node has
 
 	Signers []string `toml:"signers"` // hosts, by member
 	Ledger  string   `toml:"ledger"`

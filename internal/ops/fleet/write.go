@@ -19,28 +19,40 @@ import (
 
 // Write lays the plan out in dir: the plan itself, the charters, the directory
 // and a configuration for each signer host. Keys and charters that are already
-// there stay as they are. via, unless nil, gives a host's config.Peer.Via.
+// there stay as they are, and a plan that is refused changes nothing. via, unless nil, gives a host's config.Peer.Via.
 func (p *Plan) Write(dir string, via func(Host) map[string]string) error {
+	s, err := p.survey(dir)
+	if err != nil {
+		return err
+	}
+	return p.write(dir, s, via)
+}
+
+func (p *Plan) write(dir string, s survey, via func(Host) map[string]string) error {
 	p.Version = version
-	if err := p.checkUnclaimed(dir); err != nil {
-		return err
-	}
 	if err := os.MkdirAll(filepath.Join(dir, "charters"), 0o755); err != nil {
-		return err
-	}
-	// First, so that a second try finds its keys on the hosts where this one left them.
-	if err := tomlfile.Write(planFile(dir), *p); err != nil {
 		return err
 	}
 	for _, h := range p.Hosts {
 		if err := os.MkdirAll(HostFolder(dir, h.Name), 0o700); err != nil {
 			return err
 		}
+		if h.Role == Ledger && p.Encrypts(h) && p.usesLedger(h.Name) && s.ledgerKeys[h.Name] == nil {
+			key, err := ensureKey(LedgerKeyFile(dir, h.Name))
+			if err != nil {
+				return err
+			}
+			s.ledgerKeys[h.Name] = key.Public().(ed25519.PublicKey)
+		}
 	}
-	if err := p.writeCharters(dir); err != nil {
+	// Before the signers' keys, so that a second try finds them on the hosts where this one left them.
+	if err := tomlfile.Write(planFile(dir), *p); err != nil {
 		return err
 	}
-	if err := p.writeDirectory(dir); err != nil {
+	if err := p.writeCharters(dir, s); err != nil {
+		return err
+	}
+	if err := p.writeDirectory(dir, s); err != nil {
 		return err
 	}
 	for _, h := range p.Hosts {
@@ -79,28 +91,17 @@ func exists(path string) bool {
 	return err == nil
 }
 
-func (p *Plan) writeDirectory(dir string) error {
+func (p *Plan) writeDirectory(dir string, s survey) error {
 	var d directory.Directory
 	for _, t := range p.Treasuries {
 		c, err := charter.Load(CharterFile(dir, t.Name))
 		if err != nil {
 			return err
 		}
-		ledger := *p.Host(t.Ledger)
 		entry := &directory.Treasury{Name: t.Name, Charter: c, CharterFile: CharterFile("", t.Name)}
-		entry.Ledger.Address = ledger.Endpoint()
-		if p.Encrypts(ledger) {
-			key, err := ensureKey(LedgerKeyFile(dir, ledger.Name))
-			if err != nil {
-				return err
-			}
-			entry.Ledger.Key = key.Public().(ed25519.PublicKey)
-		}
-		for member, name := range t.Signers {
+		entry.Ledger = directory.Endpoint{Address: p.Host(t.Ledger).Endpoint(), Key: s.ledgerKeys[t.Ledger]}
+		for _, name := range t.Signers {
 			h := *p.Host(name)
-			if operator := c.Members[member].Name; h.Operator != operator {
-				return fmt.Errorf("host %s has %s's signer of treasury %s, so its operator can't become %s", name, operator, t.Name, h.Operator)
-			}
 			entry.Signers = append(entry.Signers, directory.Signer{Peer: h.Endpoint(), API: p.apiURL(h)})
 		}
 		d.Treasuries = append(d.Treasuries, entry)
