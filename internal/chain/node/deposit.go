@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -41,6 +42,9 @@ func (n *Node) depositAs(ctx context.Context, script []byte, source protocol.Sou
 	}
 	if err := checkDeposit(coins, a.state().Minted); err != nil {
 		return err
+	}
+	if source == protocol.Transfer && a.state().Head < n.routes.Load().openings[string(script)] {
+		return errors.New("the treasury's opening coins, which must come first, are not on this node yet")
 	}
 	d := &deposit{due: time.Now(), source: source, binding: binding, coins: coins, confirmed: make(chan struct{})}
 	if source == protocol.Faucet {

@@ -122,8 +122,8 @@ func TestOneMisplacedTreasuryHoldsUpNoOther(t *testing.T) {
 	trs, funds, opening := []*treasury{payer, opened, fresh}, one.fund(t, payer, 3), one.fund(t, opened, 1)
 	one.send(t, payer, funds[0], payee)
 	wrong := place(t, trs, two.addr, two.addr, two.addr)
-	wrong.Treasuries[1].Charter.Opening.Position = 1
 	must(t, two.UseDirectory(wrong, two.addr))
+	wrong.Treasuries[1].Charter.Opening.Position = 1
 	if err := one.UseDirectory(wrong, one.addr); !errors.Is(err, errMisplaced) || one.forward(one.routes.Load(), opened.Script()) {
 		t.Errorf("the opening coins were moved: %v", err)
 	}
@@ -139,6 +139,20 @@ func TestOneMisplacedTreasuryHoldsUpNoOther(t *testing.T) {
 	}
 	one.spendsOnce(t, opened, opening...)
 	eventually(t, "the top-up has come", func() bool { return one.find(opened.Script()).state().Received == topUp.Amount })
+}
+
+func TestAPaymentWaitsForItsTreasurysOpening(t *testing.T) {
+	r, trs := run(t, Config{}), []*treasury{newTreasury(t, 1), newTreasury(t, 2)}
+	d := place(t, trs, r.addr, r.addr)
+	d.Treasuries[1].Charter.Opening.Position = 1
+	must(t, r.UseDirectory(d, r.addr))
+	early := r.send(t, trs[0], r.fund(t, trs[0], 1)[0], trs[1].Script())
+	r.now(t, trs[1])
+	opening := r.fund(t, trs[1], 2)
+	if r.settle(t, trs[1]); !slices.Equal(r.coins(t, trs[1], 1), opening) {
+		t.Errorf("the first entry has %+v", r.coins(t, trs[1], 1))
+	}
+	r.spendsOnce(t, trs[1], append(opening, early)...)
 }
 
 func TestReadsStoreNothing(t *testing.T) {

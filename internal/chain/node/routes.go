@@ -15,6 +15,7 @@ import (
 // routes says where the directory's treasuries live. It never changes; a new one replaces it.
 type routes struct {
 	here      map[string]bool       // by script
+	openings  map[string]uint64     // the positions that the charters of those name
 	elsewhere map[string]*neighbour // by script
 	nodes     map[string]*neighbour // by address
 	// rooted are those of elsewhere whose group may have begun with the coins that they have here.
@@ -70,7 +71,7 @@ var errMisplaced = errors.New("a treasury can't move")
 // keeps its coins here, out of reach. Both give an error that wraps errMisplaced, and the rest of the
 // directory still holds. Any other coins follow their owner: see strays.go.
 func (n *Node) UseDirectory(d *directory.Directory, address string) error {
-	next := &routes{here: map[string]bool{}, elsewhere: map[string]*neighbour{}, nodes: map[string]*neighbour{}, rooted: map[string]bool{}}
+	next := &routes{here: map[string]bool{}, openings: map[string]uint64{}, elsewhere: map[string]*neighbour{}, nodes: map[string]*neighbour{}, rooted: map[string]bool{}}
 	n.placing.Lock()
 	defer n.placing.Unlock()
 	var (
@@ -84,7 +85,7 @@ func (n *Node) UseDirectory(d *directory.Directory, address string) error {
 			return n.fatal(err)
 		}
 		if at == address {
-			if next.here[script] = true; mark == nil {
+			if next.here[script], next.openings[script] = true, t.Charter.Opening.Position; mark == nil {
 				marks.Set(placedKey(script), []byte{})
 			}
 			continue

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"quorate/internal/base/durable"
 	"quorate/internal/base/outfile"
+	"quorate/internal/identity/directory"
+	"quorate/internal/server/config"
 )
 
 // Move puts the signers of host from on host to, which must have the same
@@ -37,7 +40,17 @@ func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(HostFolder(dir, to), 0o700); err != nil {
+	directoryFile := filepath.Join(dir, directory.FileName)
+	moves, err := config.LoadMoves(directoryFile)
+	if err != nil {
+		return nil, err
+	}
+	for i, t := range p.Treasuries {
+		if c := s.charters[i]; c != nil && slices.Contains(moved, t.Name) {
+			moves.Add(c.Address(), slices.Index(t.Signers, to))
+		}
+	}
+	if err := errors.Join(moves.Save(directoryFile), os.MkdirAll(HostFolder(dir, to), 0o700)); err != nil {
 		return nil, err
 	}
 	for _, name := range moved {

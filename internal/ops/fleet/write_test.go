@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -58,6 +59,13 @@ func TestAFolderCanBeCopiedAndItsSignersMoved(t *testing.T) {
 	must(t, err)
 	if after := seats(t, dir); after["h0"] != "" || after["h7"] != before["h0"] || after["h1"] != before["h1"] {
 		t.Errorf("before the move: %v\nafter: %v", before, after)
+	}
+	_, err = p.Move(dir, "", "h7", "h0")
+	must(t, err)
+	c, err := config.Load(ConfigFile(dir, "h0"), "")
+	must(t, err)
+	if seat, member := c.Seats[0], slices.Index(p.Treasuries[0].Signers, "h0"); seat.MovesOf(member) != 2 || seat.MovesOf((member+1)%7) != 0 {
+		t.Errorf("there and back counts as %d moves", seat.MovesOf(member))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/audit"
 )
 
@@ -54,5 +55,15 @@ func TestFundsAreNotSweptInACircle(t *testing.T) {
 		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestAnAncestorThatNeverSpentIsKnown(t *testing.T) {
+	knownbug.Expect(t, "the first group's address was accepted")
+	first, second, third := chartertest.New(2, 2).Charter, *chartertest.New(3, 3).Charter, *chartertest.New(4, 4).Charter
+	second.Predecessor.Address, third.Predecessor.Address = first.Address(), second.Address()
+	swept := history{spends: map[*charter.Charter][]*charter.Charter{&second: {&third}}}
+	if CheckNoCircle(t.Context(), &third, first, func([]byte) audit.Record { return swept }) == nil {
+		t.Error("the first group's address was accepted")
 	}
 }

@@ -117,6 +117,7 @@ type Seat struct {
 	KeyFile   string
 	Handover  string // the predecessor's handover file; only founding needs it, and no setting names it
 
+	moves   []int  // by member
 	setting string // where the file names KeyFile, for errors
 }
 

@@ -150,6 +150,10 @@ func (l *loader) groups(raw File) {
 		l.fail("directory", "%w", err)
 		return
 	}
+	moves, err := LoadMoves(l.f.Resolve(raw.Directory))
+	if err != nil {
+		l.fail("directory", "%w", err)
+	}
 	seen := map[*directory.Treasury]bool{}
 	for i, g := range raw.Groups {
 		at := fmt.Sprintf("group[%d].", i)
@@ -163,7 +167,7 @@ func (l *loader) groups(raw File) {
 			l.fail(at+"keys", "missing: want the path of this signer's key file")
 		default:
 			seen[t] = true
-			seat := Seat{Treasury: t, Endpoints: t.Peers(), KeyFile: l.f.Resolve(g.Keys), setting: at + "keys"}
+			seat := Seat{Treasury: t, Endpoints: t.Peers(), KeyFile: l.f.Resolve(g.Keys), moves: moves[t.Charter.Address()], setting: at + "keys"}
 			for member, endpoint := range seat.Endpoints {
 				seat.Endpoints[member] = cmp.Or(raw.Peer.Via[endpoint], endpoint)
 			}

@@ -87,7 +87,7 @@ func found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Lo
 		return errors.Join(fmt.Errorf("found treasury %s: %w", seat.Name, err), os.RemoveAll(draft))
 	}
 	// Again, since a signer may have been started during the wait.
-	if err := errors.Join(label(draft, seat), checkBlank(c, seat)); err != nil {
+	if err := errors.Join(labelOf(seat, seat.MostMoves()).write(draft), checkBlank(c, seat)); err != nil {
 		return errors.Join(err, os.RemoveAll(draft))
 	}
 	if err := os.RemoveAll(folder); err != nil {

@@ -17,6 +17,7 @@ import (
 	"quorate/internal/base/store"
 	"quorate/internal/identity/directory"
 	"quorate/internal/lab/local"
+	"quorate/internal/ops/fleet"
 	"quorate/internal/server/config"
 	"quorate/internal/server/host"
 	"quorate/internal/server/logsink"
@@ -139,4 +140,27 @@ func TestAGroupThatWaitsToBeFoundedHoldsUpNoOther(t *testing.T) {
 	c.pay("t0", "once its node answers")
 	stop()
 	must(t, errors.Join(<-ended, silent.Close()))
+}
+
+func TestAFolderThatAnEarlierStayLeftIsNotUsed(t *testing.T) {
+	c := start(t, local.Options{Binary: binary})
+	must(t, c.Signer(0).Kill())
+	file := fleet.ConfigFile(c.dir, c.Signer(0).Name())
+	loaded, err := config.Load(file, "")
+	must(t, err)
+	seat, moves := loaded.Seats[0], config.Moves{}
+	mark := filepath.Join(store.DiskDir(loaded.Folder(seat)), "mark")
+	must(t, os.WriteFile(mark, nil, 0o600))
+	for i, since := range []int{0, 1, 1, 2} { // after one move the folder has been brought along
+		for range since {
+			moves.Add(seat.Charter.Address(), 0)
+		}
+		must(t, moves.Save(filepath.Join(c.dir, directory.FileName)))
+		stop := c.run(file)
+		c.eventually("it is ready", func() bool { return c.get(c.Signer(0).AdminURL()+"/readyz") == http.StatusOK })
+		must(t, stop())
+		if _, err := os.Stat(mark); (err == nil) != (since < 2) {
+			t.Errorf("start %d, %d moves later: %v", i, since, err)
+		}
+	}
 }

@@ -42,7 +42,7 @@ func (h *host) start(groups []group, found bool) {
 	var starting errgroup.Group
 	starting.SetLimit(parallelGroups)
 	for i := range groups { // all first, since one group may take the name that another had
-		groups[i].err = h.followName(groups[i].seat)
+		groups[i].err = h.prepareFolder(groups[i])
 	}
 	for _, g := range groups {
 		h.identities.Add(g.keys.Identity)
@@ -73,9 +73,7 @@ func (h *host) start(groups []group, found bool) {
 				c.Log.Error("the group could not start", "error", g.err)
 			} else {
 				go h.watch(g.signer)
-				if err := label(c.Dir, g.seat); err != nil {
-					c.Log.Warn("the folder has no label, and won't follow a new name", "error", err)
-				}
+				h.relabel(g)
 			}
 			h.groups.put(g)
 			return nil
@@ -172,6 +170,7 @@ func (h *host) reload(configFile, data string) error {
 	for _, g := range kept {
 		if g.signer != nil {
 			g.signer.SetEndpoints(g.seat.Endpoints)
+			h.relabel(g)
 		}
 		h.groups.put(g)
 	}

@@ -1,0 +1,13 @@
+# The faucet minted again under a used id
+
+**Found by** an independent tester of the money's path, at 36f56d3.
+
+**How it showed.** 50 coins and then 120 under one id left 120. One coin of 1,000 and then one of 9,000 printed "confirmed", and minted nothing.
+
+**Cause.** An id named txids, fifty coins to each, and the node skipped known ones without comparing.
+
+**Fix.** The call carries hashes of the id and of its whole content, and the node refuses other content. Comparing coins alone can't tell a longer list from the rest of an interrupted one, so that is used only for ids of earlier releases.
+
+**Test.** `TestAnIDMintsOneContent`. `TestMintingTwiceMintsOnce` used to repeat an id with fewer coins, and now repeats it whole. The tester's case passes on real processes.
+
+**Cost.** About 100 bytes on disk for each id.
