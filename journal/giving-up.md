@@ -21,4 +21,4 @@ A restored block of the signer's own that waits for its parents still counts as 
 
 **Tests.** `TestThreeSignersThatLostOneRoundDoNotSignItAgain` and `TestASignerWithGapsWaitsForThePeersThatKnowMore` both fail with the rule, on an honest signer's twin. The models never had the rule: they took such a signer for one of the tolerated faults, which was the mistake. `give-up-on-gaps` now plants it in `forget.pml`, and Spin finds too many equivocators.
 
-**Cost.** No speed. Five signers wait for a sixth if one of them lacks a block that none of the five holds. The simulation's progress check still demands that one such signer gets through, so a seed that reaches this fails.
+**Cost.** No speed. Five signers wait for a sixth if one of them lacks a block that none of the five holds. [Second copies](second-copies.md) make that rare. The simulation's progress check still demands that one such signer gets through, so a seed that reaches this fails.

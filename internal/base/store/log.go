@@ -52,6 +52,7 @@ type segmentLog struct {
 	synced    segment  // how much of last is durable
 	syncer    sched.Syncer
 	packer    packer
+	copies    copies
 
 	mu        sync.Mutex
 	sealed    []segment
@@ -156,6 +157,7 @@ func (l *segmentLog) flush() error {
 	if _, err := l.file.WriteAt(stored, int64(l.last.size)); err != nil {
 		return err
 	}
+	l.copies.add(stored)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.last.size, l.last.maxKey = l.last.size+uint64(len(stored)), max(l.last.maxKey, maxKey)
@@ -200,6 +202,9 @@ func (l *segmentLog) syncLast() error {
 func (l *segmentLog) markSynced() error {
 	l.synced = l.last
 	l.updateBounds()
+	if err := l.copies.write(&l.mark); err != nil {
+		return err
+	}
 	return l.writeMark()
 }
 

@@ -151,7 +151,7 @@ func TestAStartAfterAnInterruptedSalvageBuildsOnNothingUnsynced(t *testing.T) {
 		check(t, err)
 		keys, err := keysIn(f.Blocks)
 		check(t, err)
-		if !slices.Equal(keys, []uint64{0, 1, 2, 4, 5, 6, 7, 20}) || has(t, f.State, KeyForgot) ||
+		if withCopy := []uint64{0, 1, 2, 4, 5, 6, 7, 3, 20}; !slices.Equal(keys, withCopy) || has(t, f.State, KeyForgot) ||
 			slices.ContainsFunc([]string{"kept", "later", KeySuspect, KeyGaps}, func(key string) bool { return !has(t, f.State, key) }) {
 			t.Errorf("%s: blocks %v, or the state's keys are wrong", crash, keys)
 		}

@@ -57,7 +57,7 @@ func (r remains) salvage(
 	to Log, state KV, beyond uint64, own func(data []byte) bool, keep func(key uint64, data []byte, searched bool) bool,
 ) error {
 	bounds, bounded := r.bounds, r.bounded != extent{}
-	if err := r.walk(func(key uint64, data []byte, searched bool) error {
+	if err := r.walkWithCopies(func(key uint64, data []byte, searched bool) error {
 		if !keep(key, data, searched) {
 			return nil
 		}

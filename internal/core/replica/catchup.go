@@ -112,7 +112,7 @@ func (r *running) replay(now time.Time) {
 		r.storage.adopted = true
 		r.counts.Replayed++
 	}
-	r.hearAll(&history.Certificate)
+	r.hearCertified(catchup.Certified{Epoch: history.Records[len(history.Records)-1].Round, Certificate: history.Certificate})
 	r.storeCertificate() // no stored block attests these epochs
 	r.execute(now)
 }

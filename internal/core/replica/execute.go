@@ -22,7 +22,7 @@ func (r *running) storeAccepted() {
 			r.disk.Blocks.Note(b.Round)
 		}
 		b, ok := r.stowed.whole(b)
-		if ok && r.ok(r.disk.Blocks.Append(b.Round, b.Bytes)) {
+		if ok && r.storage.addBlock(b) {
 			r.note(b)
 		}
 	}

@@ -41,6 +41,7 @@ type executor struct {
 	shown         uint64 // the cursor up to which events may be shown
 	horizon       uint64 // see trim
 	statement     *receipt.Statement
+	replayed      catchup.Certified // of the last history that was adopted; its statements may be of later epochs
 	statedAt      time.Time
 }
 
@@ -91,6 +92,14 @@ func (x *executor) figures() figures {
 func (x *executor) hearAll(c *receipt.Certificate) {
 	for i := range c.Statements {
 		x.outcomes.Hear(&c.Statements[i])
+	}
+}
+
+// hearCertified takes the checked certificate of an epoch that the signer has planned. The chain can't count statements
+// of later epochs yet, and where a certificate takes every member it has no others.
+func (x *executor) hearCertified(c catchup.Certified) {
+	if x.hearAll(&c.Certificate); c.Epoch > x.replayed.Epoch && c.Epoch < x.order.Next() {
+		x.replayed = c
 	}
 }
 
@@ -193,6 +202,9 @@ func (x *executor) proveOutcome(r *request.Record) receipt.Proof {
 
 // proven returns the last epoch of which the signer can give a peer a certificate, and whether it can.
 func (x *executor) proven() (uint64, bool) {
+	if x.replayed.Epoch > max(x.outcomes.Vouched(), x.storage.stored.Epoch) {
+		return x.replayed.Epoch, true
+	}
 	if vouched := x.outcomes.Vouched(); vouched > 0 && (vouched >= x.storage.stored.Epoch || !x.storage.stored.certified()) {
 		return vouched, true
 	}
@@ -230,6 +242,9 @@ func (x *executor) trim(now time.Time) {
 
 // certified returns the signer's latest certificate, for a peer that asks for history.
 func (x *executor) certified() (c catchup.Certified) {
+	if x.replayed.Epoch > max(x.outcomes.Vouched(), x.storage.stored.Epoch) {
+		return x.replayed
+	}
 	if stored := &x.storage.stored; stored.Epoch > x.outcomes.Vouched() && stored.certified() {
 		return catchup.Certified{Epoch: stored.Epoch, Certificate: stored.Certificate}
 	}

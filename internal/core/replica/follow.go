@@ -51,6 +51,9 @@ func (r *Replica) LedgerHead(asked, head uint64, err error) {
 func (r *running) follow(now time.Time) {
 	f := r.follower
 	f.unreached.note(now, r.readiness.wantsFeed() && !f.connected())
+	if f.unstored {
+		f.unstored = !r.storeNoticed(f.noticed)
+	}
 	f.match(now)
 	f.recheck(now)
 	if r.recovery.stage >= settling && f.vet(now) {

@@ -48,11 +48,14 @@ type follower struct {
 	events  int               // in both
 
 	firstHead *uint64      // where the feed ended when a stream first caught up
-	noticed   ledger.Point // attested before the start, perhaps in no block
+	noticed   ledger.Point // attested before the start, perhaps in no block; or applied without its hash
+	unstored  bool         // noticed has yet to go to the disk
 
 	news
 	vetter
 }
+
+var noHash [32]byte
 
 // connected reports whether a stream is delivering.
 func (f *follower) connected() bool { return f.state >= listing && f.state != halted }
@@ -66,7 +69,11 @@ func (f *follower) hasRoom() bool {
 }
 
 func (f *follower) appliedPoint() ledger.Point {
-	return ledger.Point{Position: f.treasury.Position(), Hash: f.treasury.LedgerHash()}
+	applied := ledger.Point{Position: f.treasury.Position(), Hash: f.treasury.LedgerHash()}
+	if applied.Hash == noHash && applied.Position == f.noticed.Position {
+		return f.noticed
+	}
+	return applied
 }
 
 // open returns the point after which a new stream starts. The ledger checks that its history has it.
@@ -76,7 +83,12 @@ func (f *follower) open() ledger.Point {
 	f.dropApplied()
 	if applied := f.appliedPoint(); applied.Position >= f.point.Position {
 		f.point, f.awaited = applied, applied
-		if f.starved > 0 && f.starved%2 == 0 { // see recheck
+		// Release 0.1.0 reported no hashes, and an opening has none. The signer reads that entry, and keeps its own note.
+		unnamed := applied.Hash == noHash && applied.Position >= max(f.noticed.Position, 1)
+		if unnamed {
+			f.noticed = applied
+		}
+		if unnamed && f.starved == 0 || f.starved > 0 && f.starved%2 == 0 { // for the latter, see recheck
 			f.point = ledger.Point{Position: applied.Position - 1}
 		}
 	}
@@ -122,7 +134,9 @@ func (f *follower) observe(now time.Time, u ledger.Update) bool {
 	for _, e := range u.Entries {
 		f.entries, f.point, f.starved = append(f.entries, e), e.Point(), 0
 		f.events += len(e.Spends) + len(e.Deposits)
-		if e.Position == f.noticed.Position && e.Hash != f.noticed.Hash {
+		if e.Position == f.noticed.Position && f.noticed.Hash == noHash {
+			f.noticed, f.unstored = f.point, true
+		} else if e.Position == f.noticed.Position && e.Hash != f.noticed.Hash {
 			f.haltForked(f.noticed.CheckAgainst(f.point))
 		}
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 
 	"quorate/internal/base/store"
 	"quorate/internal/core/order"
@@ -25,6 +26,15 @@ type gaps struct {
 // madeUp reports whether the signer is back at its level, and has its own last block or is past that round.
 func (g *gaps) madeUp(o *order.Orderer) bool {
 	return o.Frontier().Level() >= g.Key && o.Abstain(g.Note)
+}
+
+// describe says what the signer still lacks.
+func (g *gaps) describe(o *order.Orderer) string {
+	lacks := fmt.Sprintf("its own block of round %d, or for the others to pass that round", g.Note)
+	if level := o.Frontier().Level(); level < g.Key {
+		lacks = fmt.Sprintf("the blocks of rounds %d to %d", level, g.Key-1)
+	}
+	return "fetching what its damaged logs held: it waits for " + lacks
 }
 
 // readIntegrity reads the value of keyIntegrity. Release 0.2.0 too takes one with bounds for NotIntact.

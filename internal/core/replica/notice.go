@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/receipt"
 )
 
@@ -34,7 +35,7 @@ func (pr *proposer) notify(now time.Time) {
 		return
 	}
 	last := pr.follower.reports[len(pr.follower.reports)-1]
-	if !pr.set(keyNoticed, append(binary.BigEndian.AppendUint64(nil, last.Position), last.Hash[:]...)) || !pr.ok(pr.disk.State.Sync()) {
+	if !pr.storeNoticed(ledger.Point{Position: last.Position, Hash: last.Hash}) {
 		return
 	}
 	s := pr.attest(receipt.Heads{receipt.Confirmations: pr.confirmations.chain.Head()})
@@ -42,4 +43,9 @@ func (pr *proposer) notify(now time.Time) {
 	pr.confirmations.chain.Hear(s)
 	pr.confirmations.noticedAt = now
 	pr.broadcast(Notice(*s))
+}
+
+// storeNoticed keeps a point that the ledger must still have after a restart.
+func (e *env) storeNoticed(p ledger.Point) bool {
+	return e.set(keyNoticed, append(binary.BigEndian.AppendUint64(nil, p.Position), p.Hash[:]...)) && e.ok(e.disk.State.Sync())
 }

@@ -174,7 +174,7 @@ func (r *Replica) load(now time.Time) {
 func (r *running) restoreHistory(now time.Time) {
 	r.ok(r.disk.History.Read(r.order.Next()-1, func(epoch uint64, data []byte) bool {
 		if certificate, ok := catchup.StoredCertificate(data); ok {
-			r.hearAll(&certificate)
+			r.hearCertified(catchup.Certified{Epoch: epoch, Certificate: certificate})
 		}
 		if !catchup.IsRecord(data) || epoch != r.order.Next() {
 			return true

@@ -38,7 +38,7 @@ func (r *readiness) wantsFeed() bool {
 // restored from backups could otherwise plan a forgotten transaction again for a new request, and take the old
 // payment for that one's. Without the ledger, the signer goes by the word of peers that include an honest one.
 func (r *readiness) mayAdmit() bool {
-	return r.follower.cleared || (r.recovery.vetted&r.peers).Len() >= min(r.cfg.Charter.WeakQuorum(), r.peers.Len())
+	return r.follower.cleared || (r.recovery.vetted&r.peers).Len() >= r.recovery.enough()
 }
 
 // mayServe keeps a group that was restored from a backup, or whose ledger was, from answering before

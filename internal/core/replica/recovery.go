@@ -94,12 +94,15 @@ func (rc *recovery) offered() uint64 {
 	return rc.vouched(func(s *PeerStatus) uint64 { return s.Offers })
 }
 
+// enough returns how many peers include an honest one. Where all of them may lie, it is all of them.
+func (rc *recovery) enough() int { return min(rc.charter.WeakQuorum(), rc.charter.Size()-1) }
+
 func (rc *recovery) vouched(claim func(*PeerStatus) uint64) uint64 {
 	claims := make([]uint64, len(rc.peerStatuses), charter.MaxSize)
 	for peer := range rc.peerStatuses {
 		claims[peer] = claim(&rc.peerStatuses[peer])
 	}
-	return charter.NthHighest(claims, rc.charter.WeakQuorum())
+	return charter.NthHighest(claims, rc.enough())
 }
 
 // level reports whether the signer holds what enough intact peers hold.

@@ -57,12 +57,12 @@ func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 	case d.behind():
 		return "catching-up", fmt.Sprintf("at epoch %d of %d", d.order.Next()-1, rc.ahead()-1)
 	case rc.gaps != nil:
-		return "recovering", fmt.Sprintf("fetching what its damaged logs held, up to round %d", rc.gaps.Key)
+		return "recovering", rc.gaps.describe(d.order) + d.absentees(d.monitor.unlinked)
 	case rc.stage == levelling:
 		return "recovering", fmt.Sprintf("level with %d of the %d witnesses needed%s",
 			rc.questions.matched(), d.cfg.Charter.Quorum()-1, d.absentees(d.monitor.troubled(stopped)))
 	case d.cutOff(now):
-		return "no-quorum", d.noQuorumReason(now)
+		return "no-quorum", d.noQuorumReason(now) + d.stranded()
 	case rc.stage == settling:
 		return "recovering", fmt.Sprintf("waiting for the group to pass epoch %d", rc.settledBy)
 	case !d.mayServe(now):
@@ -71,4 +71,12 @@ func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 		return "catching-up", d.monitor.lag.detail(d.order.Next() - 1)
 	}
 	return "ready", ""
+}
+
+// stranded says so if the signer can neither send its last block nor make another.
+func (d *diagnosis) stranded() string {
+	if last := d.order.Last(); last > d.order.Latest(d.self) && last >= d.order.Frontier().Reach() {
+		return fmt.Sprintf("; this signer waits for a parent of its own block of round %d, which its damaged log has lost", last)
+	}
+	return ""
 }

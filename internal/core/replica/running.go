@@ -162,6 +162,7 @@ func (r *running) release(now time.Time) {
 func (r *running) tidy(now time.Time) {
 	r.trim(now)
 	r.storage.flush(now, r.treasury, r.order.Next()-1)
+	r.storage.syncAtRest(now, r.order.RoundTime())
 	r.confirmations.trim(now)
 	if !*r.syncing && r.storage.syncDue(now, r.cfg.Limits.SyncEvery) {
 		r.out.Sync, *r.syncing = r.storage.newSync(now, r.transfer.historyBytes()), true

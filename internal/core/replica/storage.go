@@ -17,7 +17,8 @@ import (
 
 const (
 	flushEvery = 200 * time.Millisecond
-	turnLength = 20 * time.Millisecond // about what it takes to write a checkpoint
+	restAfter  = 100 * time.Millisecond // without a new block, or four rounds if those take longer
+	turnLength = 20 * time.Millisecond  // about what it takes to write a checkpoint
 )
 
 // storage keeps the disk up to date. The two logs are what makes an epoch durable. The state follows
@@ -38,6 +39,9 @@ type storage struct {
 	adopted  bool   // since history was synced it has got epochs or a certificate, which the log of blocks lacks
 	spared   uint64 // the last checkpoint up to which history was left unwritten
 	gap      bool   // history may have a gap before a checkpoint that is not durable yet
+
+	appendedAt time.Time // when the log of blocks last grew, unless it has been synced since
+	appended   bool      // it has since that was last noted
 
 	absences absences
 	deserted bool // history was last spared although a member that is gone lacks it
@@ -180,7 +184,24 @@ func (s *storage) syncLogs() bool {
 	if s.adopted && s.err == nil {
 		s.adopted = !s.ok(s.disk.History.Sync())
 	}
+	s.appendedAt, s.appended = time.Time{}, false
 	return s.err == nil && s.ok(s.disk.Blocks.Sync())
+}
+
+func (s *storage) addBlock(b *order.Block) bool {
+	s.appended = true
+	return s.ok(s.disk.Blocks.Append(b.Round, b.Bytes))
+}
+
+// syncAtRest syncs the blocks that no block of the signer's own has followed. Each could otherwise stay on its author's
+// disk alone, for as long as the group is idle.
+func (s *storage) syncAtRest(now time.Time, round time.Duration) {
+	if s.appended {
+		s.appendedAt, s.appended = now, false
+	}
+	if !s.appendedAt.IsZero() && s.reached(now, s.appendedAt.Add(max(restAfter, 4*round))) {
+		s.syncLogs()
+	}
 }
 
 // Sync makes the stored checkpoint durable, and only then drops what led to it.

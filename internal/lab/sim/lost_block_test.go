@@ -1,17 +1,23 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/order"
-	"quorate/internal/lab/knownbug"
 )
 
 // loseLastBlock has signer 0 lose a block that has left it and reached nobody, while the signers in down are down.
 // If wanted, the others have begun its round. The signer is then down too.
 func loseLastBlock(t *testing.T, wanted bool, down ...int) *calm {
+	return harmLastBlock(t, (*memstore.Disk).LoseBlocks, wanted, down...)
+}
+
+func harmLastBlock(t *testing.T, harm func(d *memstore.Disk, from, to int) error, wanted bool, down ...int) *calm {
 	c := newCalm(t, 1, 1000)
 	c.pay()
 	c.play(time.Second)
@@ -30,7 +36,7 @@ func loseLastBlock(t *testing.T, wanted bool, down ...int) *calm {
 	n.losePower()
 	blocks := n.disk.BoundedBlocks()
 	at := slices.IndexFunc(blocks, func(data []byte) bool { return c.parse(n, data).(*order.Block).Hash == last.hash })
-	must(n.disk.LoseBlocks(at, at+1))
+	must(harm(n.disk, at, at+1))
 	heal()
 	return c
 }
@@ -50,9 +56,8 @@ func TestASignerDoesNotSignAgainARoundThatDamageHasTaken(t *testing.T) {
 
 func TestFiveSignersPayThoughOneHasLostItsLastBlock(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "it is recovering")
 	for _, restart := range []bool{false, true} { // after a restart the others can't even level without it
-		c := loseLastBlock(t, restart, 5, 6)
+		c := harmLastBlock(t, (*memstore.Disk).DamageBlocks, restart, 5, 6)
 		for _, n := range c.nodes[:5] {
 			if restart {
 				n.kill()
@@ -61,6 +66,38 @@ func TestFiveSignersPayThoughOneHasLostItsLastBlock(t *testing.T) {
 		}
 		c.play(4 * time.Second)
 		c.recoverFromGaps(t)
+	}
+}
+
+func TestASignerThatWaitsForALostBlockSaysWhichAndWhoMayHaveIt(t *testing.T) {
+	t.Parallel()
+	c := loseLastBlock(t, true, 5, 6)
+	c.nodes[0].start()
+	c.nodes[0].process.replica.Unlinked(order.Set(0).With(5).With(6))
+	c.play(5 * time.Second)
+	round := fmt.Sprintf("its own block of round %d", c.check.top)
+	if r := c.report(0); !strings.Contains(r.Detail, round) || !strings.Contains(r.Detail, "not heard from: signer5, signer6") {
+		t.Errorf("it is %s (%s)", r.Phase, r.Detail)
+	}
+}
+
+// Each signer's last block is in no later one, so only the rest of the rounds makes its peers sync it.
+func TestBlocksAreSyncedWhenTheRoundsComeToRest(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 1000)
+	c.keepDown(5, 6)
+	c.pay()
+	c.play(time.Second)
+	last := c.check.top
+	for signer, n := range c.nodes[:5] {
+		n.kill()
+		if n.disk.Crash(loseAll{}); signer < 2 {
+			c.loseRecord(signer, place{last, signer})
+		}
+	}
+	c.bringUp(0, 1, 2, 3, 4)
+	if _, paid := c.pay(); !paid || c.Err != nil {
+		t.Errorf("paid: %v (%v)\n%s", paid, c.Err, c.describe())
 	}
 }
 

@@ -65,3 +65,25 @@ func TestSignersHaltIfTheLedgerHasLostAnEntryThatTheyOnlyAttested(t *testing.T) 
 		}
 	}
 }
+
+// The state has no hash of the ledger until an entry is reported: after an opening, as here, or an upgrade from 0.1.0.
+func TestSignersNoticeARestoredLedgerBeforeTheyHaveReportedAnEntry(t *testing.T) {
+	t.Parallel()
+	for _, grown := range []int{0, 3} {
+		c := newCalm(t, 1, 2000)
+		c.check.restored = true
+		c.keepDown(0, 1, 2, 3, 4, 5, 6)
+		c.ledger.rewind(1)
+		for range grown {
+			c.ledger.deposits = c.mint(1, 1000, 1e6)
+			c.ledger.mine()
+		}
+		c.bringUp(0, 1, 2, 3, 4, 5, 6)
+		c.play(500 * time.Millisecond)
+		for i := range c.nodes {
+			if r := c.report(i); r.Phase != "halted" {
+				t.Errorf("after %d other entries, signer %d is %s", grown, i, r.Phase)
+			}
+		}
+	}
+}

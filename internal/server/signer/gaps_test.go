@@ -104,7 +104,8 @@ func TestASignerThatHasLostItsLastBlocksIsNoWitnessUntilItHasThem(t *testing.T) 
 		check(t, g.Signer(i).Stop())
 	}
 	check(t, os.Truncate(logOf(g, 0, "blocks", "0000000001.segment"), 100))
-	for range 2 { // a restart changes nothing
+	check(t, os.Truncate(logOf(g, 0, "blocks", "SYNCED"), 8<<10)) // the second copies
+	for range 2 {                                                 // a restart changes nothing
 		g.Run(0)
 		g.Await("it has its state, and is no witness", order.Set(0).With(0), func(h signer.Health) bool { return h.Epoch > 0 && !h.Witness })
 		check(t, g.Signer(0).Stop())

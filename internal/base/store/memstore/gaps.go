@@ -15,10 +15,19 @@ import (
 // LoseBlocks damages a run of the [Disk.BoundedBlocks] after a power loss: one record gets a flipped bit, and several
 // read as zeros. The real store decides what is left, and what the state is told. So its log, its mark and its
 // salvage are under test wherever this is used.
-func (d *Disk) LoseBlocks(from, to int) error {
+// The second copies that it keeps of its last records are lost too.
+func (d *Disk) LoseBlocks(from, to int) error { return d.damageBlocks(from, to, true) }
+
+// DamageBlocks is like [Disk.LoseBlocks], but leaves the second copies. It suits only the records of the last few syncs.
+func (d *Disk) DamageBlocks(from, to int) error { return d.damageBlocks(from, to, false) }
+
+func (d *Disk) damageBlocks(from, to int, andCopies bool) error {
 	l := d.blocks
 	d.mu.Lock()
 	files, err := l.damagedCopy(from, to)
+	if err == nil && andCopies {
+		err = loseCopies(files)
+	}
 	var flags store.Batch
 	var gaps []byte
 	if err == nil {
@@ -84,12 +93,26 @@ func (l *log) damagedCopy(from, to int) (*vfs.MemFS, error) {
 	} else {
 		clear(run)
 	}
-	file, err := files.Create(copiedSegment, vfs.WriteCategoryUnspecified)
+	return files, writeFile(files, copiedSegment, content)
+}
+
+// loseCopies leaves of the log's mark only the two sectors with its stamps.
+func loseCopies(files vfs.FS) error {
+	path := filepath.Join(filepath.Dir(copiedSegment), "SYNCED")
+	content, err := readFile(files, path)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	return writeFile(files, path, content[:min(len(content), 8<<10)])
+}
+
+func writeFile(files vfs.FS, path string, content []byte) error {
+	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
 	}
 	_, err = file.Write(content)
-	return files, errors.Join(err, file.Close())
+	return errors.Join(err, file.Close())
 }
 
 // keepSalvaged opens a damaged copy as a signer does, and keeps the records that it still has.

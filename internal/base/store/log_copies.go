@@ -1,0 +1,77 @@
+package store
+
+import (
+	"cmp"
+	"path/filepath"
+	"slices"
+)
+
+const (
+	copiesFrom = 2 * pageSize // in the mark's file, past the sectors of its stamps
+	// Writing goes back there after so many syncs, or so many bytes. The latest overwrite the oldest.
+	copiedSyncs, copiedBytes = 16, 4 << 20
+)
+
+// copies keeps the records of a log's last few syncs a second time, in the file of its mark, whose sync they share.
+// The newest blocks may be on no other disk that runs, and a signer can't make a lost one again.
+//
+// Invariant: a record is copied only after it is durable in the log. So a copy brings back nothing that a crash dropped.
+type copies struct {
+	wanted bool
+	fresh  []byte // as stored, since the last sync
+	offset int    // from copiesFrom
+	syncs  int    // since it was zero
+}
+
+func (c *copies) add(stored []byte) {
+	if !c.wanted {
+		return
+	}
+	if len(c.fresh)+len(stored) > copiedBytes { // the newest matter most
+		c.fresh = c.fresh[:0]
+	}
+	c.fresh = append(c.fresh, stored...)
+}
+
+// write leaves the sync to the caller.
+func (c *copies) write(to *mark) error {
+	if len(c.fresh) == 0 {
+		return nil
+	}
+	if c.syncs == copiedSyncs || c.offset >= copiedBytes {
+		c.offset, c.syncs = 0, 0
+	}
+	n, err := to.WriteAt(c.fresh, int64(copiesFrom+c.offset))
+	c.offset, c.syncs, c.fresh = c.offset+n, c.syncs+1, c.fresh[:0]
+	if cap(c.fresh) > max(keptBuffer, 8*n) {
+		c.fresh = nil
+	}
+	return err
+}
+
+// walkWithCopies is like walk, and then visits by key the copies of records that it didn't find. They count as searched for.
+func (r remains) walkWithCopies(each visitor, gap func(inBounds bool)) error {
+	content, _ := readFile(r.files, filepath.Join(r.dir, markFile)) // like its stamps, they may be lost
+	var copied []string
+	lost := map[string]uint64{}
+	if err := scanAround(content[min(copiesFrom, len(content)):], func(key uint64, data []byte, _ bool) error {
+		if _, again := lost[string(data)]; !again {
+			copied = append(copied, string(data))
+			lost[copied[len(copied)-1]] = key
+		}
+		return nil
+	}, func() {}); err != nil {
+		return err
+	}
+	err := r.walk(func(key uint64, data []byte, searched bool) error {
+		delete(lost, string(data))
+		return each(key, data, searched)
+	}, gap)
+	slices.SortStableFunc(copied, func(a, b string) int { return cmp.Compare(lost[a], lost[b]) })
+	for _, data := range copied {
+		if key, ok := lost[data]; ok && err == nil {
+			err = each(key, []byte(data), true)
+		}
+	}
+	return err
+}
