@@ -6,6 +6,7 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,10 +69,17 @@ func TestAClaimedLengthTakesNoMemory(t *testing.T) {
 func TestSlowSendersGiveWay(t *testing.T) {
 	r, tr := runWithBudget(t, 2<<20), newTreasury(t, 1)
 	coin := r.fund(t, tr, 1)[0]
-	for range 20 {
-		_, _ = r.dial(t, "POST", tr, protocol.Submit, 1<<20).Write(make([]byte, 1<<20-1)) // it may be dropped meanwhile
+	const senders = 20
+	var dropped atomic.Int64
+	for range senders {
+		conn := r.dial(t, "POST", tr, protocol.Submit, 1<<20)
+		_, _ = conn.Write(make([]byte, 1<<20-1)) // it may be dropped meanwhile
+		go func() {
+			_, _ = conn.Read(make([]byte, 1))
+			dropped.Add(1)
+		}()
 	}
-	eventually(t, "only two are left", func() bool { return r.holders(tr) <= 2 })
+	eventually(t, "only two are left", func() bool { return dropped.Load() >= senders-2 })
 	results := r.submit(t, tr, bytes.Repeat([]byte{1}, 300_000), tr.sign(tr.pay(payee, 5000, coin)))
 	if results[1].Verdict != ledger.Accepted {
 		t.Errorf("%+v", results)
