@@ -10,6 +10,8 @@
 
 Looking for the charter alone would be wrong: an operator who moves a folder aside, to rebuild from peers, would get it back. So a folder counts only if it still has the name on its label.
 
-**Test.** `TestAFolderFollowsItsTreasurysName`. The tester's case passes on real processes.
+The first fix renamed one folder at a time. A tester of it gave one treasury another's old name, and stranded a folder. All now leave their names before any takes a new one.
+
+**Tests.** `TestAFolderFollowsItsTreasurysName` and `TestTwoTreasuriesCanSwapNames`. The tester's case passes on real processes.
 
 **Left.** A folder of an earlier release gets its label at its first start, so a name must not change in the same step as the upgrade.

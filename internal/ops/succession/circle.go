@@ -15,14 +15,17 @@ import (
 // group's signers may still run, and would sweep the funds on to old again, for ever.
 //
 // A charter names only one predecessor, so it follows the sweeps on the ledger, from the successor's
-// address on. recordOf returns the node that has an address.
+// address on, to see whether they lead to that one. recordOf returns the node that has an address.
 func CheckNoCircle(ctx context.Context, old, successor *charter.Charter, recordOf func(script []byte) audit.Record) error {
+	if !old.IsSuccessor() {
+		return nil
+	}
 	start := successor.Wallet().Script()
-	seen := map[string]bool{string(start): true}
+	seen := map[string]bool{string(start): true, string(old.Wallet().Script()): true} // anyone may pay old
 	for next := [][]byte{start}; len(next) > 0; next = next[1:] {
 		script := next[0]
 		address := bitcoin.FormatAddress(old.Network, script)
-		if address == old.Address() || address == old.Predecessor.Address {
+		if address == old.Predecessor.Address {
 			return fmt.Errorf("%s is the address of an earlier group, which sweeps what it is paid back to this one; the successor needs new keys", successor.Address())
 		}
 		err := recordOf(script).Transactions(ctx, script, 0, math.MaxUint64, func(t ledger.Transaction) error {

@@ -44,12 +44,13 @@ func TestFundsAreNotSweptInACircle(t *testing.T) {
 		history
 		want string
 	}{
-		"new keys":                       {fresh, history{spends: spends{first: {second}, second: {third}}}, ""},
-		"one that has paid already":      {fresh, history{spends: spends{fresh: {third, fresh}}}, ""},
-		"one that has merged its coins":  {fresh, history{spends: spends{fresh: {fresh}}}, ""},
-		"a predecessor that never spent": {third, history{}, "earlier group"},
-		"the first of four groups":       {first, history{spends: spends{first: {second}, second: {third}}}, "earlier group"},
-		"no answer":                      {fresh, history{failure: errors.New("silence")}, "silence"},
+		"new keys":                         {fresh, history{spends: spends{first: {second}, second: {third}}}, ""},
+		"one that has paid already":        {fresh, history{spends: spends{fresh: {third, fresh}}}, ""},
+		"one that has merged its coins":    {fresh, history{spends: spends{fresh: {fresh}}}, ""},
+		"keys that were tried on this one": {fresh, history{spends: spends{fresh: {&closing}, &closing: {third}}}, ""},
+		"a predecessor that never spent":   {third, history{}, "earlier group"},
+		"the first of four groups":         {first, history{spends: spends{first: {second}, second: {third}}}, "earlier group"},
+		"no answer":                        {fresh, history{failure: errors.New("silence")}, "silence"},
 	} {
 		err := CheckNoCircle(t.Context(), &closing, c.successor, func([]byte) audit.Record { return c.history })
 		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {

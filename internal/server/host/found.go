@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +15,7 @@ import (
 
 	"quorate/internal/base/durable"
 	"quorate/internal/base/sleep"
+	"quorate/internal/base/store"
 	"quorate/internal/chain/remote"
 	"quorate/internal/core/ledger"
 	"quorate/internal/server/config"
@@ -87,13 +87,27 @@ func found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Lo
 		return errors.Join(fmt.Errorf("found treasury %s: %w", seat.Name, err), os.RemoveAll(draft))
 	}
 	// Again, since a signer may have been started during the wait.
-	if err := errors.Join(labelOf(seat, seat.MostMoves()).write(draft), checkBlank(c, seat)); err != nil {
-		return errors.Join(err, os.RemoveAll(draft))
+	if err = checkBlank(c, seat); err == nil {
+		err = install(draft, folder)
 	}
-	if err := os.RemoveAll(folder); err != nil {
+	if err == nil {
+		err = labelOf(seat, seat.MostMoves()).write(folder)
+	}
+	return errors.Join(err, os.RemoveAll(draft))
+}
+
+// install swaps the draft's disk for the folder's blank one, if it has any. It leaves all else in the folder.
+func install(draft, folder string) error {
+	if err := os.MkdirAll(folder, 0o700); err != nil {
 		return err
 	}
-	return publish(draft, folder)
+	if err := os.Rename(store.DiskDir(folder), filepath.Join(draft, "blank")); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := publish(store.DiskDir(draft), store.DiskDir(folder)); err != nil {
+		return err
+	}
+	return durable.SyncName(folder)
 }
 
 // checkBlank returns an error unless the seat has no history on this disk, under any name.
@@ -102,7 +116,10 @@ func checkBlank(c *config.Config, seat config.Seat) error {
 	if err != nil {
 		return err
 	}
-	folder := cmp.Or(former, c.Folder(seat))
+	if former != "" {
+		return fmt.Errorf("%s: %w", former, ErrFounded)
+	}
+	folder := c.Folder(seat)
 	switch blank, err := signer.Blank(folder); {
 	case err != nil: // then it may hold anything
 		return fmt.Errorf("%w: %w", ErrFounded, err)

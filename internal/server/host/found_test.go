@@ -69,7 +69,12 @@ func TestAFolderThatNeverHeldAHistoryCanBeFounded(t *testing.T) {
 		t.Errorf("beside a running signer: %v", err)
 	}
 	must(t, stop())
+	own := filepath.Join(folder, "signer.key")
+	must(t, os.WriteFile(own, nil, 0o600))
 	must(t, c.found(c.ctx, file, ""))
+	if _, err := os.Stat(own); err != nil {
+		t.Errorf("the operator's own file: %v", err)
+	}
 
 	must(t, store.SetAside(folder))
 	must(t, c.run(file)())
@@ -163,4 +168,21 @@ func TestAFolderThatAnEarlierStayLeftIsNotUsed(t *testing.T) {
 			t.Errorf("start %d, %d moves later: %v", i, since, err)
 		}
 	}
+}
+
+func TestTwoTreasuriesCanSwapNames(t *testing.T) {
+	c := start(t, local.Options{Binary: binary, Treasuries: 2})
+	c.pay("t0", "before")
+	file, shared := c.takeOver(), filepath.Join(c.dir, directory.FileName)
+	d, err := directory.Load(shared)
+	must(t, err)
+	text, err := os.ReadFile(file)
+	must(t, err)
+	byAddress := strings.NewReplacer("'t0'", "'"+d.Treasuries[0].Charter.Address()+"'", "'t1'", "'"+d.Treasuries[1].Charter.Address()+"'")
+	d.Treasuries[0].Name, d.Treasuries[1].Name = "t1", "t0"
+	must(t, errors.Join(d.Save(shared), os.WriteFile(file, []byte(byAddress.Replace(string(text))), 0o644)))
+	stop := c.run(file)
+	c.pay("t0", "after")
+	c.pay("t1", "after")
+	must(t, stop())
 }

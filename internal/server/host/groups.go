@@ -41,9 +41,7 @@ func (h *host) unlock(c *config.Config, seats []config.Seat) ([]group, error) {
 func (h *host) start(groups []group, found bool) {
 	var starting errgroup.Group
 	starting.SetLimit(parallelGroups)
-	for i := range groups { // all first, since one group may take the name that another had
-		groups[i].err = h.prepareFolder(groups[i])
-	}
+	h.prepareFolders(groups)
 	for _, g := range groups {
 		h.identities.Add(g.keys.Identity)
 		c := signer.Config{

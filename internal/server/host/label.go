@@ -53,19 +53,26 @@ func (l label) write(folder string) error {
 	return labelFile.WriteBytes(filepath.Join(folder, labelName), fmt.Appendf(nil, labelFormat, l.charter, l.name, l.moves))
 }
 
-// formerFolder returns the folder that the seat's group had under another name, if its own is empty.
+// inTransit is where a group's folder is between two names. No treasury's name starts with a dot.
+func inTransit(c *config.Config, seat config.Seat) string {
+	return filepath.Join(c.Data, ".renaming-"+labelOf(seat, 0).charter)
+}
+
+// formerFolder returns the folder that the seat's group had under another name, if the one of its present
+// name is empty or another group's.
 func formerFolder(c *config.Config, seat config.Seat) (string, error) {
-	if own, _ := os.ReadDir(c.Folder(seat)); len(own) > 0 {
-		return "", nil
+	own := labelOf(seat, 0).charter
+	present, err := readLabel(c.Folder(seat))
+	if files, _ := os.ReadDir(c.Folder(seat)); err != nil || present.charter == own || present.charter == "" && len(files) > 0 {
+		return "", err
 	}
 	entries, err := os.ReadDir(c.Data)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	own := labelOf(seat, 0).charter
 	for _, entry := range entries {
 		folder := filepath.Join(c.Data, entry.Name())
-		if l, _ := readLabel(folder); l.charter == own && l.name == entry.Name() { // others need not be folders, or ours
+		if l, _ := readLabel(folder); l.charter == own && (l.name == entry.Name() || folder == inTransit(c, seat)) { // others need not be folders, or ours
 			return folder, nil
 		}
 	}
@@ -77,22 +84,50 @@ func (g group) label() label {
 	return labelOf(g.seat, g.seat.MovesOf(member))
 }
 
-// prepareFolder gives a stopped group's folder the seat's name, and sets aside what an earlier stay left in it.
-func (h *host) prepareFolder(g group) error {
-	folder, log := h.config.Folder(g.seat), h.log.With("treasury", g.seat.Name)
-	former, err := formerFolder(h.config, g.seat)
-	if former != "" {
-		log.Info("the treasury has a new name, and its folder follows", "from", former)
-		err = publish(former, folder)
+// prepareFolders readies the folders of stopped groups, and notes each failure in its group. All leave their
+// old names before any takes a new one, since that may be another's old one.
+func (h *host) prepareFolders(groups []group) {
+	leaving := make([]bool, len(groups))
+	for i, g := range groups {
+		var former string
+		if former, groups[i].err = formerFolder(h.config, g.seat); former != "" {
+			h.log.Info("the treasury has a new name, and its folder follows", "treasury", g.seat.Name, "from", former)
+			if leaving[i] = true; former != inTransit(h.config, g.seat) {
+				groups[i].err = publish(former, inTransit(h.config, g.seat))
+			}
+		}
 	}
-	if err != nil {
+	for i, g := range groups {
+		if g.err == nil && leaving[i] {
+			g.err = h.arrive(g.seat)
+		}
+		if g.err == nil {
+			g.err = h.dropLeftover(g)
+		}
+		groups[i].err = g.err
+	}
+}
+
+func (h *host) arrive(seat config.Seat) error {
+	from, to := inTransit(h.config, seat), h.config.Folder(seat)
+	if err := labelOf(seat, 0).write(from); err != nil {
 		return err
 	}
+	if err := publish(from, to); err != nil {
+		return fmt.Errorf("the group's data is in %s, and can't take its new name: %w", from, err)
+	}
+	return nil
+}
+
+// dropLeftover sets aside what an earlier stay left in a group's folder.
+func (h *host) dropLeftover(g group) error {
+	folder := h.config.Folder(g.seat)
 	found, err := readLabel(folder)
-	if _, absent := os.Stat(store.DiskDir(folder)); err != nil || errors.Is(absent, fs.ErrNotExist) || found.moves+1 >= g.label().moves {
+	foreign := found.charter != "" && found.charter != g.label().charter // the signer refuses it
+	if _, absent := os.Stat(store.DiskDir(folder)); err != nil || errors.Is(absent, fs.ErrNotExist) || foreign || found.moves+1 >= g.label().moves {
 		return err
 	}
-	log.Warn("the signer has run on another host since it used this folder; setting the data aside, and rebuilding from peers")
+	h.log.Warn("the signer has run on another host since it used this folder; setting the data aside, and rebuilding from peers", "treasury", g.seat.Name)
 	return store.SetAside(folder)
 }
 

@@ -11,10 +11,10 @@ import (
 )
 
 // Blank reports whether a data folder has never held a history. A signer that was started on an
-// empty one, and was given nothing by its peers, leaves it so.
+// empty one, and was given nothing by its peers, leaves it so. Plain files are the operator's, or the host's.
 func Blank(dir string) (bool, error) {
 	entries, err := os.ReadDir(dir)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
+	if errors.Is(err, fs.ErrNotExist) {
 		return true, nil
 	} else if err != nil {
 		return false, err
@@ -28,7 +28,7 @@ func Blank(dir string) (bool, error) {
 		}
 	}
 	if !hasDisk {
-		return false, nil
+		return true, nil
 	}
 	folder, err := store.Open(dir, store.Options{})
 	if err != nil {
