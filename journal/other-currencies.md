@@ -8,6 +8,6 @@
 
 **Rejected.** Refusing all files that are not UTF-8: an accent in a name changes no payment.
 
-**Cost.** Under a bare `amount`, a title with a word such as `ALL` (a currency's code) or a lone `à` in a code page is refused. `amount (sats)` settles it.
+**Cost.** Under a bare `amount`, some harmless titles are refused ([fewer since](payout-files-reread.md)). `amount (sats)` settles it.
 
 **Test.** `TestUnitsOtherThanSatoshisAreRefused`.

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -43,8 +44,9 @@ func main() { os.Exit(execute()) }
 func execute() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	// The first signal asks for a clean stop. Restoring the default lets a second one kill.
-	context.AfterFunc(ctx, stop)
+	// The first signal asks for a clean stop. Restoring the default lets a later one kill, but
+	// not one that comes with it: timeout(1) signals both its command and their group.
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 	// A reader that goes away must not end a command before it has written its files.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 

@@ -10,6 +10,12 @@ import (
 
 const month = `(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|january|february|march|april|june|july|august|sept|september|october|november|december)`
 
+// Money as a spreadsheet saves it, with decimals or in groups, and the marks of currencies that an id can hold.
+const (
+	money        = `(\d[\d.,' ]*[.,]\d\d|\d{1,3}([.,' ]\d{3})+)`
+	currencyMark = `([a-z]{0,3}\$|(?-i:R|Rs\.?|Rp|RM|Fr\.|Ft|kr\.?|lei|CHF|EUR|USD|GBP|SEK|NOK|DKK|PLN|ZAR))`
+)
+
 var (
 	// An amount has one reading if it is plain digits, is grouped by a mark that can't be a decimal
 	// mark where it stands, or ends in one or two zero decimals. 1,234 and 1.000 have two.
@@ -22,8 +28,9 @@ var (
 	damagedID = regexp.MustCompile(`(?i)^(` +
 		`-?\d+([.,]\d+)?e[+-]\d+|` + // 1.23457E+11
 		`-?\d+[.,]\d+|\d{1,3}([., ']\d{3})+([.,]\d+)?|` + // 1001.0 and 1,001
-		`\d{1,2}[/.]\d{1,2}[/.]\d{2,4}( [\d:]+( ?[ap]m)?)?|\d\d/\d\d/\d|` + // 1/2/2024
+		`\d{1,2}[/.]\d{1,2}[/.]\d{2,4}( [\d:]+( ?[ap]m)?)?|\d\d/\d\d/(\d|\d{5})|` + // 1/2/2024
 		`\d{1,2}[-. ]+` + month + `([- ]\d{2,4})?|` + month + `[- ]\d{2}|` + // 2-Jan and Mar-24
+		`[-(]?(` + currencyMark + ` ?-?` + money + `|` + money + ` ?` + currencyMark + `)\)?|` + // $2,027.00, which was R2027
 		`#+|#[a-z/0]+[!?]|#n/a|#fmt|err:\d+)$`)
 
 	// reference matches a formula that may turn into any text at all, such as another row's id.

@@ -2,10 +2,10 @@ package payouts
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"unicode"
 
@@ -18,10 +18,11 @@ const maxTitleLines = 50 // lines that may stand above the header
 type header struct {
 	line                int
 	separator           rune
-	padded              bool     // a space follows each separator
+	doubt               string   // why the amounts may be in another unit, if they have decimals
 	exactIDs            bool     // no spreadsheet has had them
 	names               []string // of all columns, in lower-case words
 	units               []bool   // whether each is named for units
+	texts               []bool   // or for names and notes
 	statuses            []statusTest
 	id, address, amount int // columns
 }
@@ -40,8 +41,12 @@ func findHeader(data []byte) (h header, body []byte, err error) {
 			if err != nil {
 				return h, nil, fmt.Errorf("row %d: %w", line, explain(err))
 			} else if ok {
+				if addressLike.Match(text) {
+					return h, nil, fmt.Errorf("row %d: the header has an address in it, so a line end may be missing", line)
+				}
 				h.line, h.separator = line, separator
-				return h, data, h.checkTitles(titles)
+				err := h.checkTitles(titles)
+				return h, data, err
 			}
 		}
 		if addressLike.Match(text) {
@@ -56,7 +61,7 @@ func findHeader(data []byte) (h header, body []byte, err error) {
 func parseHeader(cells []string) (h header, ok bool, err error) {
 	columns, otherAmount := map[string]int{}, ""
 	for i, cell := range cells {
-		name := strings.Join(words(shown(cell)), " ")
+		name := strings.Join(words(camelCase.ReplaceAllString(shown(cell), "$1 $2")), " ")
 		h.names = append(h.names, name)
 		if satoshiAmount.MatchString(name) {
 			name = "amount"
@@ -77,10 +82,11 @@ func parseHeader(cells []string) (h header, ok bool, err error) {
 		return h, false, nil
 	}
 	h.id, h.address, h.amount = columns["id"], columns["address"], columns["amount"]
-	h.padded = !slices.ContainsFunc(cells[1:], func(cell string) bool { return cell != "" && cell[0] != ' ' })
 	for _, name := range h.names {
 		h.units, h.statuses = append(h.units, h.isUnitColumn(name)), append(h.statuses, statusTestFor(name))
+		h.texts = append(h.texts, textColumn.MatchString(name))
 	}
+	err = cmp.Or(err, h.checkRivals())
 	return h, true, err
 }
 
@@ -92,7 +98,7 @@ func words(text string) []string {
 	})
 }
 
-func (h header) checkTitles(titles []string) error {
+func (h *header) checkTitles(titles []string) error {
 	for i, title := range titles {
 		err := h.checkTitleUnit(title)
 		if h.looksLikeARow(title) || h.looksLikeARow(strings.Join(titles[i:], "\n")) { // a cell may have line breaks
@@ -105,14 +111,18 @@ func (h header) checkTitles(titles []string) error {
 	return nil
 }
 
-var total = regexp.MustCompile(`(?i)\b(?:total|sum)\b`)
+var (
+	camelCase  = regexp.MustCompile(`([a-z]{2})([A-Z])`)
+	total      = regexp.MustCompile(`(?i)total|\bsum`)
+	yearOrDate = regexp.MustCompile(`^(?:\d\d?\.\d\d?\.)?(?:19|20)\d\d$`)
+)
 
 // looksLikeARow knows a payout by its shape, since its address may be missing or broken.
 func (h header) looksLikeARow(title string) bool {
 	r := newReader([]byte(title), h.separator)
 	r.LazyQuotes = true
 	cells, _ := r.Read()
-	if len(cells) <= h.last() || !figure.MatchString(cells[h.amount]) {
+	if len(cells) <= h.last() || !figure.MatchString(cells[h.amount]) || yearOrDate.MatchString(shown(cells[h.amount])) {
 		return false
 	}
 	return shown(cells[h.address]) != "" || shown(cells[h.id]) != "" && !total.MatchString(cells[h.id])

@@ -216,16 +216,20 @@ func TestRowsGoFromTheLargestDownAndStopAtARefusal(t *testing.T) {
 func TestARowThatTheFileCallsSettledIsNotPaid(t *testing.T) {
 	const export = "number,requester,id,address,amount,status,txid,error,vout\n"
 	for text, want := range map[string]string{
-		"id,address,amount,Status\na,$A,1000,\nb,$B,1000,Paid":           `row 3: it has "Paid" under "status"`,
-		"id,address,amount,payment_status\na,$A,1000,abgelehnt":          `row 2: it has "abgelehnt"`,
-		"id,address,amount,state\na,$A,1000,rejected":                    `row 2: it has "rejected"`,
-		"id,address,amount,paid\na,$A,1000,no\nb,$A,1000,yes":            `row 3: it has "yes"`,
-		"id,address,amount,txid\na,$A,1000,3f1c":                         `row 2: it has "3f1c"`,
-		export + "1,another,a,$A,1000,confirmed,3f1c,,0":                 `row 2: it has "confirmed"`,
-		export + "1,another,a,$A,1000,received,,,":                       `row 2: it has "received"`,
-		"id,address,amount,status\na,$A,1000,Approved\nb,$A,1000,to pay": "",
-		"id,address,amount,state,KYC status\na,$A,1000,Ohio,verified":    "",
-		"row,id,address,amount,status,txid\n2,a,$A,1000,unknown,":        "",
+		"id,address,amount,Status\na,$A,1000,\nb,$B,1000,Paid":                                       `row 3: it has "Paid" under "status"`,
+		"id,address,amount,payment_status\na,$A,1000,abgelehnt":                                      `row 2: it has "abgelehnt"`,
+		"id,address,amount,state\na,$A,1000,rejected":                                                `row 2: it has "rejected"`,
+		"id,address,amount,paid\na,$A,1000,no\nb,$A,1000,yes":                                        `row 3: it has "yes"`,
+		"id,address,amount,txid\na,$A,1000,3f1c":                                                     `row 2: it has "3f1c"`,
+		"id,address,amount,Paid?\na,$A,1000,*":                                                       `row 2: it has "*"`,
+		"id,address,amount,isPaid\na,$A,1000,true":                                                   `row 2: it has "true"`,
+		"id,address,amount,Transaction ID\na,$A,1000,17\nb,$A,1000," + strings.Repeat("3f", 32):      `row 3: it has "3f3f`,
+		"id,address,amount,paid,paid to,status,KYC status\na,$A,1000,0.00,Jo,Ready to pay,completed": "",
+		export + "1,another,a,$A,1000,confirmed,3f1c,,0":                                             `row 2: it has "confirmed"`,
+		export + "1,another,a,$A,1000,received,,,":                                                   `row 2: it has "received"`,
+		"id,address,amount,status\na,$A,1000,Approved\nb,$A,1000,to pay":                             "",
+		"id,address,amount,state,KYC status\na,$A,1000,Ohio,verified":                                "",
+		"row,id,address,amount,status,txid\n2,a,$A,1000,unknown,":                                    "",
 	} {
 		g := newFakeGroup()
 		_, err := g.pay(t, text)

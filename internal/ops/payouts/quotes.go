@@ -3,6 +3,7 @@ package payouts
 import (
 	"bytes"
 	"strings"
+	"unicode"
 )
 
 // strictQuotes rewrites the two harmless forms that package csv refuses: spaces around a quoted
@@ -13,6 +14,7 @@ func strictQuotes(data []byte, separator rune) []byte {
 		return data
 	}
 	ends := func(b byte) bool { return b == '\n' || rune(b) == separator }
+	pads := func(r rune) bool { return unicode.IsSpace(r) && r != '\n' && r != separator }
 	out := make([]byte, 0, len(data))
 	for {
 		open := bytes.IndexByte(data, '"')
@@ -20,9 +22,9 @@ func strictQuotes(data []byte, separator rune) []byte {
 		if end < 0 {
 			return append(out, data...)
 		}
-		quoted, rest := data[open:end+1], bytes.TrimLeft(data[end+1:], " ")
+		quoted, rest := data[open:end+1], bytes.TrimLeftFunc(data[end+1:], pads)
 		before, formula := bytes.CutSuffix(data[:open], []byte("="))
-		before = bytes.TrimRight(before, " ")
+		before = bytes.TrimRightFunc(before, pads)
 		whole := (len(before) == 0 && len(out) == 0 || len(before) > 0 && ends(before[len(before)-1])) && (len(rest) == 0 || ends(rest[0]))
 		switch {
 		case !whole, formula && bytes.ContainsAny(quoted, "\n"+string(separator)):

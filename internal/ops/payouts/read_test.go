@@ -103,7 +103,7 @@ func TestParseAmount(t *testing.T) {
 }
 
 func TestDamagedIDsAreRefusedUnlessMarked(t *testing.T) {
-	for _, id := range []string{"1.23457E+11", "1,2E+15", "1E+05", "1001.0", "1,001", "2-Jan", "Mar-24", "1/2/2024", "02.01.2024", "#NAME?", "####", "=A7", "+B2"} {
+	for _, id := range []string{"1.23457E+11", "1,2E+15", "1E+05", "1001.0", "1,001", "2-Jan", "Mar-24", "1/2/2024", "02.01.2024", "#NAME?", "####", "=A7", "+B2", "$2,027.00", "-CHF 1'899.00", "1 001,00 kr", "03/01/12345"} {
 		if _, err := parseID(id); err == nil {
 			t.Errorf("%q passed", id)
 		}
@@ -156,14 +156,25 @@ func TestUnitsOtherThanSatoshisAreRefused(t *testing.T) {
 		"Amounts in cowries\n" + plain + "\na,$A,700":       "row 1: the title speaks of a unit",
 		"Currency: Baht\n" + plain + "\na,$A,700":           "row 1: the title speaks of a unit",
 
-		"All amounts are in satoshis\n" + plain + "\na,$A,700": "",
-		named + "business unit\na,$A,700,Sales":                "",
-		plain + "unit\na,$A,700,Satoshis\nb,$A,700,":           "",
-		plain + "name,USD value\na,$A,700,Bob,0.42":            "",
-		named + "asset\na,$A,700,BTC":                          "",
-		named + "invoiced in\na,$A,700,USD":                    "",
-		"Bitcoin payouts in Europe\n" + plain + "\na,$A,700":   "",
-		"Invoices in USD\n" + named + "\na,$A,700":             "",
+		plain + "totalSats\na,$A,1500,3500000":            `row 1: the column "total sats" is in satoshis`,
+		plain + "fee (sats)\na,$A,1500.00,300":            "row 2: amount: \"1500.00\" has decimals",
+		"Payouts in cowries\n" + plain + "\na,$A,1500.00": "cowries in the title may be a unit",
+		"Payouts in naira\n" + plain + "\na,$A,1500":      "in naira",
+		"Payouts ('000)\n" + plain + "\na,$A,1500":        "in '000",
+		plain + " USD\na,$A,1500":                         `the empty column "usd"`,
+		plain + "note\na,$A,1500.00,\xa3":                 "not UTF-8",
+		plain + "\na,$A,1500,Rs":                          `as "Rs"`,
+
+		plain + "fee (sats),country,name,note,concurrency\na,$A,1500,300,KR,Yuan,\x96,3":                         "",
+		"ALL PAYOUTS \x96 to be paid in March\nPrepared by: Bob\nAcme Asset Management\n" + plain + "\na,$A,700": "",
+		"All amounts are in satoshis\n" + plain + "\na,$A,700":                                                   "",
+		named + "business unit\na,$A,700,Sales":                                                                  "",
+		plain + "unit\na,$A,700,Satoshis\nb,$A,700,":                                                             "",
+		plain + "name,USD value\na,$A,700,Bob,0.42":                                                              "",
+		named + "asset\na,$A,700,BTC":                                                                            "",
+		named + "invoiced in\na,$A,700,USD":                                                                      "",
+		"Bitcoin payouts in Europe\n" + plain + "\na,$A,700":                                                     "",
+		"Invoices in USD\n" + named + "\na,$A,700":                                                               "",
 	} {
 		expectRead(t, text, want)
 	}
@@ -192,23 +203,32 @@ func TestStrayQuotesAndSeparatorsLoseNoRowAndMoveNoAmount(t *testing.T) {
 		"id,address,amount,note\na,$A,700,\"1 High St, Bath,\nEngland, UK\"": "",
 		"id,address,amount,note,ref\na,$A,70000\nb,$A,70000,flat,,":          "",
 
-		"id,address,note,amount,ref\na,$A,flat,70000":                            "row 2: has 4 cells, and the header has 5, so a stray",
-		"id,address,name,date,amount,ref,note\na,$A,Smith,John,20240117,50000,,": "row 2: has 8 cells",
-		"id,address,name,date,amount,note\na,$A,Smith, John,20240117,50000":      `row 2: "Smith, John" could be one cell or two`,
-		"address,amount,id,note\n$A,700,a,b,":                                    "row 2: has 5 cells",
-		"address,amount,id,note\n$A,600,000,a":                                   "row 2: amount: 600,000 could be",
-		"id,address,amount,note\na,$A,600,000 ":                                  "row 2: amount: 600,000 could be",
-		"id,address,amount,note\na,$A,600,000 sats":                              "row 2: amount: 600,000 sats could be",
-		"id,address,amount,note\na,$A,1500,95,":                                  "row 2: amount: 1500,95 could be",
-		"id,address,amount,note\na,$A,1500,95\nb,$A,700":                         "row 2: amount: 1500,95 could be",
-		"id,address,amount,fee\na,$A,1500,95":                                    "",
-		"id,address,amount,note\na,$A,700,\"\nb,$A\u00a0,800,\"":                 swallowed,
-		"id,address,amount,note\na,$A,700,\"\nb,to follow,800,\"":                swallowed,
-		"a,$A\u00a0,700\nid,address,amount\nb,$A,800":                            "row 1: an address comes before",
-		"a,to follow,700\nid,address,amount\nb,$A,800":                           "row 1: it has a figure in the amount's column",
-		"a,,700\nid,address,amount\nb,$A,800":                                    "row 1: it has a figure in the amount's column",
-		"a,\"two\nlines\",to follow,700\nid,note,address,amount\nb,,$A,800":      "row 1: it has a figure in the amount's column",
-		"Total,,800\nid,address,amount\nb,$A,800":                                "",
+		"id,address,note,amount,ref\na,$A,flat,70000":                                "row 2: has 4 cells, and the header has 5, so a stray",
+		"id,address,name,date,amount,ref,note\na,$A,Smith,John,20240117,50000,,":     "row 2: has 8 cells",
+		"id,address,name,date,amount,note\na,$A,Smith, John,20240117,50000":          `row 2: "Smith, John" could be one cell or two`,
+		"address,amount,id,note\n$A,700,a,b,":                                        "row 2: has 5 cells",
+		"address,amount,id,note\n$A,600,000,a":                                       "row 2: amount: 600,000 could be",
+		"id,address,amount,note\na,$A,600,000 ":                                      "row 2: amount: 600,000 could be",
+		"id,address,amount,note\na,$A,600,000 sats":                                  "row 2: amount: 600,000 sats could be",
+		"id,address,amount,note\na,$A,1500,95,":                                      "row 2: amount: 1500,95 could be",
+		"id,address,amount,note\na,$A,1500,95\nb,$A,700":                             "row 2: amount: 1500,95 could be",
+		"id,address,amount,fee\na,$A,1500,95":                                        "",
+		"id,address,amount,note\na,$A,700,\"\nb,$A\u00a0,800,\"":                     swallowed,
+		"id,address,amount,note\na,$A,700,\"\nb,to follow,800,\"":                    swallowed,
+		"a,$A\u00a0,700\nid,address,amount\nb,$A,800":                                "row 1: an address comes before",
+		"a,to follow,700\nid,address,amount\nb,$A,800":                               "row 1: it has a figure in the amount's column",
+		"a,,700\nid,address,amount\nb,$A,800":                                        "row 1: it has a figure in the amount's column",
+		"a,\"two\nlines\",to follow,700\nid,note,address,amount\nb,,$A,800":          "row 1: it has a figure in the amount's column",
+		"id,address,name,date,amount,note\na,$A,Smith,John,20240117,50000":           `row 2: "Smith,John" could be one cell or two`,
+		"id, address, name, date, amount, note\na, $A, Smith, John, 20240117, 50000": "could be one cell or two",
+		"id,address,amount,\na,$A,1500,95":                                           "row 2: amount: 1500,95 could be",
+		"id,address,amount,notea,$A,700,x\nb,$A,800,y":                               "row 1: the header has an address in it",
+		"id,address,amount,postal\na,$A,700,\"1 Main St\nSpringfield, IL, 62704\"":   "",
+		"id,address,name,amount,fee\na, $A, Jo, 50000, 900\nb,$A,Jo,  7000,900":      "",
+		"address,amount,id,note\n$A,700,a, rent\n$A,700,b,\t\"x, y\"":                "",
+		"Period,January,2027\nSubtotal,,800\nid,address,amount\nb,$A,800":            "",
+		"id,amount,note,address\na,700,\",to follow\nb,800,\",$A":                    swallowed,
+		"Total,,800\nid,address,amount\nb,$A,800":                                    "",
 	} {
 		expectRead(t, text, want)
 	}

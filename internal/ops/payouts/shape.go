@@ -16,6 +16,7 @@ var (
 	splitAmount = regexp.MustCompile(`^\d{1,3},\d{3}(\D|$)`)
 	// addressLike finds an address in text, even a mistyped one.
 	addressLike = regexp.MustCompile(`(?i:\b(?:bc|tb|bcrt)1[a-z\d]{8})|\b[123mn][a-km-zA-HJ-NP-Z1-9]{25,34}\b`)
+	dateColumn  = regexp.MustCompile(`\b(?:date|datum|day|time|timestamp)\b`)
 	// figure is a cell that may be meant as an amount, whether or not it could be paid.
 	figure = regexp.MustCompile(`^[^\pL\d]*\d[\d.,'’_\pZ]*\pL*[^\pL\d]*$`)
 
@@ -25,9 +26,12 @@ var (
 // checkShape refuses a row whose id or amount may not be the cell that its author saw.
 func (h header) checkShape(cells []string) error {
 	width := len(h.names)
+	for i, cell := range cells {
+		if h.holdsARow(i, cell) {
+			return errSwallowed
+		}
+	}
 	switch {
-	case slices.ContainsFunc(cells, h.holdsARow):
-		return errSwallowed
 	case len(cells) <= h.last(), len(cells) > width && !blank(cells[width:]):
 		return fmt.Errorf("has %d cells, and the header has %d", len(cells), width)
 	case len(cells) != width && !h.anchored():
@@ -36,11 +40,11 @@ func (h header) checkShape(cells []string) error {
 		return nil
 	}
 	// The rest is for a row that has gained a comma and leaves out its empty last cell, and so is as wide as the header.
-	if joined, ok := h.amountWithNext(cells); ok && splitAmount.MatchString(joined) {
+	if joined, ok := h.amountWithNext(cells); ok && (splitAmount.MatchString(joined) || h.amount+1 < width && h.names[h.amount+1] == "") {
 		return fmt.Errorf("amount: %s could be one amount or two cells; move the next column away from it", joined)
 	}
 	if i := h.splitText(cells); i > 0 {
-		return fmt.Errorf("%q could be one cell or two, which would move the columns after it; put it in quotes, or remove the space", cells[i-1]+","+cells[i])
+		return fmt.Errorf("%q could be one cell or two, which would move the columns after it; if it is one, put it in quotes", cells[i-1]+","+cells[i])
 	}
 	return nil
 }
@@ -61,29 +65,34 @@ func (h header) amountWithNext(cells []string) (joined string, ok bool) {
 }
 
 // splitText returns the column of a cell that reads like the rest of the one before, as in Smith, John,
-// where the address doesn't rule that out. It returns 0 if there is none.
+// if the row would also be a payout with the two joined. It returns 0 if there is none.
 func (h header) splitText(cells []string) int {
-	continues := func(cell string) bool { return strings.HasPrefix(cell, " ") && !strings.HasSuffix(cell, " ") }
-	if h.last() == len(cells)-1 || h.padded {
+	if h.last() == len(cells)-1 || h.amount > h.address+1 && !isAmount(shown(cells[h.amount+1])) {
 		return 0
 	}
-	for i := h.address + 2; i <= max(h.id+1, h.amount); i++ {
-		if continues(cells[i]) {
+	padded := strings.HasPrefix(cells[h.address], " ") || strings.HasPrefix(cells[h.amount], " ")
+	for i := h.address + 2; i <= h.last(); i++ {
+		spaced := !padded && strings.HasPrefix(cells[i], " ") && !strings.HasSuffix(cells[i], " ")
+		noDate := dateColumn.MatchString(h.names[i]) && shown(cells[i]) != "" && !strings.ContainsAny(cells[i], "0123456789")
+		if h.ignores(i-1) && (spaced || noDate) {
 			return i
 		}
 	}
 	return 0
 }
 
-// holdsARow reports whether a cell has a line break, separators, and what two rows that stray quotes
-// have joined must leave in it: an address, or else an amount among a row's worth of cells.
-func (h header) holdsARow(cell string) bool {
-	if !strings.Contains(cell, "\n") {
+// holdsARow reports whether a cell has a line break, and what two rows that stray quotes have joined
+// must leave in it: an address between separators, or else lines that fit the columns.
+func (h header) holdsARow(column int, cell string) bool {
+	separator := string(h.separator)
+	if !strings.Contains(cell, "\n") || !strings.Contains(cell, separator) {
 		return false
 	}
-	count := strings.Count(cell, string(h.separator))
-	pieces := strings.FieldsFunc(cell, func(r rune) bool { return r == h.separator || r == '\n' })
-	return count > 0 && addressLike.MatchString(cell) || count >= h.last() && slices.ContainsFunc(pieces, isAmount)
+	lines := strings.Split(strings.Repeat(separator, column)+cell, "\n")
+	return addressLike.MatchString(cell) || strings.Count(lines[len(lines)-1], separator) == column && slices.ContainsFunc(lines, func(line string) bool {
+		cells := strings.Split(line, separator)
+		return len(cells) > h.amount && isAmount(cells[h.amount])
+	})
 }
 
 func isAmount(cell string) bool {

@@ -11,28 +11,40 @@ import (
 // or was turned down.
 
 var (
-	statusColumn = regexp.MustCompile(`^(?:payment|payout|pay|withdrawal|transfer|transaction|tx|approval|request)? ?status$`)
+	statusColumn = regexp.MustCompile(`^(?:current|row|payment|payout|pay|withdrawal|transfer|transaction|tx|approval|request)? ?status$`)
 	// Other columns with these words may be about anything, such as a state of the union.
 	maybeStatusColumn = regexp.MustCompile(`stat(?:us|ut|o\b|e\b)|estado|result|outcome`)
-	receiptColumn     = regexp.MustCompile(`^(?:(?:is |already |date )?(?:paid|sent|rejected|cancell?ed)(?: on| at| date)?|(?:tx|txn) ?(?:id|hash)|transaction hash)$`)
+	receiptColumn     = regexp.MustCompile(`(?:^|is| )paid|bezahlt|txn? ?(?:id|hash)|transaction hash|^(?:is |already |date )?(?:sent|rejected|cancell?ed)(?: on| at| date)?$`)
+	notAReceipt       = regexp.MustCompile(`\b(?:be|not) paid|\bpaid (?:by|to|for|from|in|via|with)\b`)
+	transactionColumn = regexp.MustCompile(`tx|transaction|hash`)
 
-	toBePaid  = regexp.MustCompile(`^(?:|unknown|new|open|due|ready|approved|authori[sz]ed|pending|queued|scheduled|requested|unpaid|not paid|unsent|not sent|payable|pay|to ?(?:do|pay|be paid))$`)
-	dealtWith = regexp.MustCompile(`^(?:paid|sent|done|completed?|confirmed|settled|processed|submitted|rejected|refused|declined|denied|cancell?ed|void(?:ed)?|(?:on )?hold|held|blocked)\b`)
-	isNo      = regexp.MustCompile(`^(?:|no|n|false|0|n a|none|null)$`)
+	toBePaid = regexp.MustCompile(`^(?:|unknown|new|open|due|ready|ok|approved|authori[sz]ed|pending|awaiting|queued|scheduled|requested|unpaid|not (?:yet )?(?:paid|sent)|unsent|payable|pay|to ?do)` +
+		` ?(?:to ?(?:pay|send|be paid)|(?:for )?pay(?:ment|out))?$`)
+	dealtWith = regexp.MustCompile(`\b(?:paid|settled|rejected|refused|declined|denied|cancell?ed|void(?:ed)?|hold|held|blocked)\b`)
+	finished  = regexp.MustCompile(`^(?:sent|done|completed?|confirmed|processed|submitted)\b`)
+	isNo      = regexp.MustCompile(`^(?:no?|nein|non|0+(?:[.,]0+)?|n/?a|none|null|unpaid|[-–]*)$`)
+	isTxID    = regexp.MustCompile(`[0-9a-f]{64}`)
 )
 
-// statusTest reports whether a cell, in lower-case words, says that its row is not to be paid.
+// statusTest reports whether a cell, in lower case, says that its row is not to be paid.
 type statusTest func(cell string) bool
 
 // statusTestFor returns nil for a column that says nothing of that.
 func statusTestFor(name string) statusTest {
-	switch {
+	due := func(cell string) bool { return toBePaid.MatchString(strings.Join(words(cell), " ")) }
+	switch name = strings.TrimRight(name, "? "); {
 	case statusColumn.MatchString(name):
-		return func(cell string) bool { return !toBePaid.MatchString(cell) }
-	case receiptColumn.MatchString(name):
-		return func(cell string) bool { return !isNo.MatchString(cell) }
+		return func(cell string) bool { return !due(cell) }
+	case receiptColumn.MatchString(name) && !notAReceipt.MatchString(name):
+		return func(cell string) bool { return !isNo.MatchString(cell) && truthValues[cell] != "false" }
 	case maybeStatusColumn.MatchString(name):
-		return dealtWith.MatchString
+		// Under "KYC status", what is completed is not the payment.
+		bare := !strings.Contains(name, " ") || strings.Contains(name, "pay")
+		return func(cell string) bool {
+			return !due(cell) && (dealtWith.MatchString(cell) || bare && finished.MatchString(cell))
+		}
+	case transactionColumn.MatchString(name):
+		return isTxID.MatchString
 	}
 	return nil
 }
@@ -40,7 +52,7 @@ func statusTestFor(name string) statusTest {
 // settled returns the cell that says that a row is not to be paid, with its column's name, or "".
 func (h header) settled(cells []string) string {
 	for i, test := range h.statuses[:min(len(cells), len(h.statuses))] {
-		if test != nil && test(strings.Join(words(shown(cells[i])), " ")) {
+		if test != nil && test(strings.ToLower(shown(cells[i]))) {
 			return fmt.Sprintf("%q under %q", cells[i], h.names[i])
 		}
 	}

@@ -10,47 +10,57 @@ import (
 )
 
 // Amounts are satoshis. A title or a column that is about units must say so, and no other may name
-// another unit. An amount column that is named for satoshis settles what a mention of dollars
-// elsewhere would leave open.
+// another unit. No list has every unit, so a title that merely may name one is enough if amounts
+// have decimals, as money does. An amount column that is named for satoshis settles all but a
+// column of units.
 
 const (
-	satoshis = `sats?|satoshis?`
-	bitcoins = `btc|xbt|bitcoins?|₿`
-	// A byte or two of an unknown code page, with no letter beside them, may be a currency's sign.
-	otherUnit = bitcoins + `|[muµμ\x{fffd}]btc|bits|msats?|millisat\pL*|usd[tc]?|eur|gbp|chf|jpy|cny|rmb|cad|aud|inr|eth|` +
-		`(?:\pL+ )?(?:dollars?|euros?|pounds|francs|kron[eo]r|pesos|rupees|roubles|rubles)|sterling|yen|yuan|zloty|kr\.?|` +
-		`cents|thousands|millions|\pL{0,2}\p{Sc}|\x{fffd}{1,2}`
+	satoshis  = `sats?|satoshis?`
+	bitcoins  = `btc|xbt|bitcoins?|₿`
+	otherUnit = bitcoins + `|[muµμ\x{fffd}]btc|bits|[km]sats?|millisat\pL*|[tkm]?(?:usd|eur|chf|gbp)|usd[tc]|jpy|cny|rmb|cad|aud|inr|eth|` +
+		`(?:\pL+ )?(?:dollars?|d.lares|euros?|pounds|francs|kron[eo]r|pesos|rupees|roubles|rubles)|yen|zł|kč|руб|円|元|` +
+		`cents|hundreds|thousands|millions|\pL{0,2}\p{Sc}`
+	// possibleUnit may also be a name or a word. A byte or two of a code page may be a currency's sign.
+	possibleUnit = `all|top|sterling|pound|yuan|franc|franken|kron[ae]n?|peso|rupee|rupiah|naira|rand|won|baht|lira|lei|forint|z[lł]ot\pL+|` +
+		`shekels?|dirhams?|riyals?|reais|ringgit|shillings?|(?:kr|rs|fr|ft)\.?|\x{fffd}{1,2}`
 	// unitWord is about units even as a part of a word, and shortUnitWord may be about other things.
-	unitWord      = `currenc(?:y|ies)|ccy|denominat(?:ion|ed)|w(?:ä|ae|\x{fffd})hrung|devise|monnaie|moneda|divisa|moeda|valuta|waluta`
+	unitWord      = `(?:^|[^n])currenc(?:y|ies)|ccy|denominat(?:ion|ed)|w(?:ä|ae|\x{fffd})hrung|devise|monnaie|moneda|divisa|moeda|valuta|waluta`
 	shortUnitWord = `curr?|units?|uom|denom|asset|coin|token|einheit|unit[é\x{fffd}]|unidad`
 
 	convertAdvice = `write whole satoshis, in a column named "amount (sats)"`
 )
 
 var (
-	satoshiAmount = regexp.MustCompile(`^(?:amount (?:in )?(?:` + satoshis + `)|satoshis)$`)
-	isSatoshis    = regexp.MustCompile(`(?i)^(?:` + satoshis + `|)$`)
-	isBitcoins    = regexp.MustCompile(`(?i)^(?:` + bitcoins + `)$`)
-	isOtherUnit   = regexp.MustCompile(`(?i)^(?:` + otherUnit + `)$`)
+	satoshiAmount  = regexp.MustCompile(`^(?:amount (?:in )?(?:` + satoshis + `)|satoshis)$`)
+	isSatoshis     = regexp.MustCompile(`(?i)^(?:` + satoshis + `|)$`)
+	hasSatoshis    = regexp.MustCompile(`\b(?:` + satoshis + `)\b`)
+	isBitcoins     = regexp.MustCompile(`(?i)^(?:` + bitcoins + `)$`)
+	isOtherUnit    = regexp.MustCompile(`(?i)^(?:` + otherUnit + `)$`)
+	isPossibleUnit = regexp.MustCompile(`(?i)^(?:` + possibleUnit + `)$`)
+	hasDecimals    = regexp.MustCompile(`[.,]00?$`)
 
-	isUnitColumn = regexp.MustCompile(unitWord + `|^(?:amount |payout |payment )?(?:` + shortUnitWord + `)(?: code| name| symbol)?$`)
-	aboutUnits   = regexp.MustCompile(unitWord + `|(?:^| )(?:` + shortUnitWord + `)(?: |$)`)
-	amountsIn    = regexp.MustCompile(`\b(?:amounts?|values|figures|sums|prices|paid|payable|betr.ge?|montants?|import(?:e|es|i|o))(?: \S+){0,2} (?:in|en)\b|\bamounts are\b`)
-	hasSatoshis  = regexp.MustCompile(`\b(?:` + satoshis + `)\b`)
-	unitsPlace   = regexp.MustCompile(`(?i)(?:\bin |[(\[:=]) *(\pL+)`)
+	isUnitColumn    = regexp.MustCompile(unitWord + `|^(?:amount |payout |payment )?(?:` + shortUnitWord + `)(?: code| name| symbol)?$`)
+	maybeUnitColumn = regexp.MustCompile(`(?:^| )(?:` + shortUnitWord + `)(?: |$)`)
+	textColumn      = regexp.MustCompile(`name|payee|recipient|country|city|note|memo|comment|remark|descr|reference`)
+
+	titleOfUnits = regexp.MustCompile(unitWord + `|^(?:` + shortUnitWord + `)(?: |$)|` +
+		`\b(?:amounts?|values|figures|sums|prices|betr.ge?|montants?|import(?:e|es|i|o))(?: \S+){0,2} (?:in|en)\b|\bamounts are\b`)
+	// unitsPlace finds a word after "in" or a bracket, and a code page's sign that is no dash between words.
+	unitsPlace = regexp.MustCompile(`(?i)(?:\b(?:in|en|em) |[(\[（]) *([\pL\x{fffd}]+|'?000)|(?:^|[,;:\t|] *)(\x{fffd})(?:$|[^\pL\x{fffd}])| (\x{fffd})(?:$|[,;\t|\d])`)
+	isMonth    = regexp.MustCompile(`(?i)^` + month + `$`)
 )
 
 func (h header) saysSatoshis() bool { return h.names[h.amount] != "amount" }
 
 func (h header) isUnitColumn(name string) bool {
-	return isUnitColumn.MatchString(name) || !h.saysSatoshis() && aboutUnits.MatchString(name)
+	return isUnitColumn.MatchString(name) || !h.saysSatoshis() && maybeUnitColumn.MatchString(name)
 }
 
-// namesAnotherUnit reports whether a word or a cell is a unit other than satoshis.
+// namesAnotherUnit reports whether a word or a cell is surely a unit other than satoshis.
 func namesAnotherUnit(text string) bool {
 	const longestUnit = 24
 	// In lower case, too many of the world's currency codes are words.
-	return len(text) <= longestUnit && (isCurrencyCode(text) && text == strings.ToUpper(text) || isOtherUnit.MatchString(text))
+	return len(text) <= longestUnit && (isCurrencyCode(text) && text == strings.ToUpper(text) && !isPossibleUnit.MatchString(text) || isOtherUnit.MatchString(text))
 }
 
 func isCurrencyCode(text string) bool {
@@ -58,47 +68,83 @@ func isCurrencyCode(text string) bool {
 	return err == nil
 }
 
-func (h header) checkTitleUnit(title string) error {
-	if h.saysSatoshis() {
-		return nil
-	}
-	if unit := unitInTitle(title); unit != "" {
-		return fmt.Errorf("the title says that the amounts are in %s; %s", unit, convertAdvice)
-	}
-	if text := strings.Join(words(title), " "); (aboutUnits.MatchString(text) || amountsIn.MatchString(text)) && !hasSatoshis.MatchString(text) {
-		return fmt.Errorf("the title speaks of a unit, and not of satoshis; %s", convertAdvice)
+// checkRivals refuses a bare amount beside a column that has the satoshis.
+func (h *header) checkRivals() error {
+	for i, name := range h.names {
+		switch {
+		case h.saysSatoshis() || h.units[i] || !hasSatoshis.MatchString(name):
+		case strings.Contains(name, "fee"):
+			h.doubt = fmt.Sprintf("only the column %q says satoshis", name)
+		default:
+			return fmt.Errorf("the column %q is in satoshis, so the amount may not be; %s", name, convertAdvice)
+		}
 	}
 	return nil
 }
 
-func unitInTitle(title string) string {
+func (h *header) checkTitleUnit(title string) error {
+	if h.saysSatoshis() {
+		return nil
+	}
+	unit, possible := unitInTitle(title)
+	switch text := strings.Join(words(title), " "); {
+	case unit != "":
+		return fmt.Errorf("the title says that the amounts are in %s; %s", unit, convertAdvice)
+	case hasSatoshis.MatchString(text):
+	case titleOfUnits.MatchString(text):
+		return fmt.Errorf("the title speaks of a unit, and not of satoshis; %s", convertAdvice)
+	case possible != "":
+		h.doubt = fmt.Sprintf("%s in the title may be a unit", possible)
+	}
+	return nil
+}
+
+// unitInTitle returns a word that is another unit, or else one that may be.
+func unitInTitle(title string) (unit, possible string) {
 	for _, found := range unitsPlace.FindAllStringSubmatch(title, -1) {
-		if isCurrencyCode(found[1]) || isBitcoins.MatchString(found[1]) {
-			return found[1]
+		word := strings.Join(found[1:], "")
+		if isCurrencyCode(word) || isBitcoins.MatchString(word) || isPossibleUnit.MatchString(word) || strings.HasSuffix(word, "000") {
+			return word, ""
+		} else if !isMonth.MatchString(word) {
+			possible = word
 		}
 	}
-	for _, word := range strings.FieldsFunc(title, func(r rune) bool { return !unicode.In(r, unicode.Letter, unicode.Mark, unicode.Sc) && r != unreadable }) {
+	isSign := func(r rune) bool { return unicode.Is(unicode.Sc, r) }
+	for word := range strings.FieldsFuncSeq(title, func(r rune) bool { return !unicode.In(r, unicode.Letter, unicode.Mark, unicode.Sc) && r != unreadable }) {
 		// "Bitcoin payouts" names no unit.
-		if namesAnotherUnit(word) && !strings.EqualFold(word, "bitcoin") || strings.ContainsFunc(word, func(r rune) bool { return unicode.Is(unicode.Sc, r) }) {
-			return word
+		if namesAnotherUnit(word) && !strings.EqualFold(word, "bitcoin") || strings.ContainsFunc(word, isSign) {
+			return word, ""
+		} else if isPossibleUnit.MatchString(word) || isCurrencyCode(word) {
+			possible = word
 		}
 	}
-	return ""
+	return "", possible
 }
 
 // checkUnit looks at the cells of a row that are otherwise ignored.
 func (h header) checkUnit(cells []string) error {
+	amount := shown(cells[h.amount])
 	for i, cell := range cells[:min(len(cells), len(h.names))] {
-		if h.ignores(i) && h.givesAnotherUnit(i, shown(cell)) {
+		if h.ignores(i) && h.givesAnotherUnit(i, shown(cell), amount) {
 			return fmt.Errorf("column %d (%q) gives the unit as %q, and only satoshis can be paid; %s, with no other unit beside it", i+1, h.names[i], cell, convertAdvice)
 		}
+	}
+	if h.doubt != "" && hasDecimals.MatchString(amount) {
+		return fmt.Errorf("amount: %q has decimals, and %s; %s", amount, h.doubt, convertAdvice)
+	}
+	// A header such as amount, USD has lost its quotes.
+	if next := h.amount + 1; !h.saysSatoshis() && next < len(h.names) && (next == len(cells) || shown(cells[next]) == "") && namesAnotherUnit(strings.ToUpper(h.names[next])) {
+		return fmt.Errorf("the empty column %q may be the amount's unit; %s", h.names[next], convertAdvice)
 	}
 	return nil
 }
 
-func (h header) givesAnotherUnit(column int, cell string) bool {
-	if h.units[column] {
+func (h header) givesAnotherUnit(column int, cell, amount string) bool {
+	switch {
+	case h.units[column]:
 		return !isSatoshis.MatchString(cell) && (!h.saysSatoshis() || !isBitcoins.MatchString(cell))
+	case h.saysSatoshis():
+		return false
 	}
-	return !h.saysSatoshis() && namesAnotherUnit(cell)
+	return namesAnotherUnit(cell) || isPossibleUnit.MatchString(cell) && !isCurrencyCode(cell) && (!h.texts[column] || hasDecimals.MatchString(amount))
 }

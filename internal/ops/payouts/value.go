@@ -13,7 +13,7 @@ var (
 	digitRun = regexp.MustCompile(`\d+`)
 	longWord = regexp.MustCompile(`([a-z]{3})[a-z]*`)
 	// Groups of digits that are too long or too many for a date.
-	serialNumber = regexp.MustCompile(`^(?:\d+(?:[-/]\d+){3,}|(?:\d+[-/])*(?:\d{3,}[-/](?:\d+[-/])?\d{3,}|\d+-\d{6,}|\d{6,}-\d+)|` + month + `-(?:\d{3}|\d{5,}))$`)
+	serialNumber = regexp.MustCompile(`^(?:\d+(?:[-/]\d+){3,}|(?:\d+[-/])*(?:\d{3,}[-/](?:\d+[-/])?\d{3,}|\d+-\d{6,}|\d{6,}-\d+)|` + month + `-(?:\d{3}|\d{6,}))$`)
 
 	// dateWords are the months and days in English, German, French, Spanish, Italian, Portuguese and Dutch, that an id can hold.
 	dateWords = strings.Fields(`
