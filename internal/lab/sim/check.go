@@ -126,12 +126,8 @@ func (w *world) answered(n *node, items []*version, answers []request.Answer, be
 	for i, a := range answers {
 		if a.Err != nil && !a.Err.Final() && a.ID == items[i].id && a.Status == request.Unknown {
 			w.count("status: left open, " + string(a.Err.Code))
-			items[i].awaitsClocks = 0
 			if a.Err.Code == request.CodeClosed {
 				items[i].late, items[i].abandoned = true, true
-			}
-			if forVolume(a.Err) {
-				items[i].awaitsClocks = w.now
 			}
 			if a.Err.Code != request.CodeKeyNotListed { // which says nothing of the id
 				w.told(n, a.Record, before[i])

@@ -31,17 +31,16 @@ type withdrawal struct {
 	keys      map[[32]byte]bool // that have signed it
 	pause     uint64            // the version of the rules, if payouts were paused then
 
-	status       request.Status   // the furthest that any honest signer has told
-	chosen       *version         // the one that was told or signed
-	output       bitcoin.Outpoint // likewise
-	number       uint64           // likewise
-	refusal      request.Code
-	awaitsClocks time.Duration // when its last answer left it undecided for volume; 0 if that didn't
-	signed       bool
-	paid         bool     // the ledger holds a payment
-	late         bool     // it was made, or turned away, after the group closed
-	abandoned    bool     // see [world.abandoned]
-	pauses       []uint64 // how many requests were on record, at each that may have held it: see [world.notePause]
+	status    request.Status   // the furthest that any honest signer has told
+	chosen    *version         // the one that was told or signed
+	output    bitcoin.Outpoint // likewise
+	number    uint64           // likewise
+	refusal   request.Code
+	signed    bool
+	paid      bool     // the ledger holds a payment
+	late      bool     // it was made, or turned away, after the group closed
+	abandoned bool     // see [world.abandoned]
+	pauses    []uint64 // how many requests were on record, at each that may have held it: see [world.notePause]
 }
 
 type version struct {

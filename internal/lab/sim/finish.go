@@ -72,11 +72,6 @@ func (w *world) settle() {
 	for !paid && w.outwaitVolume() {
 		start, paid = w.now, w.payEverything()
 	}
-	if !paid && w.awaitsClocks() {
-		w.count("status: undecided until the clocks were mended")
-		w.mendClocks(w.nodes)
-		start, paid = w.now, w.payEverything()
-	}
 	if !paid {
 		w.fail("promise 5: requests are still open %v after the faults\n%s", settleLimit, w.describe())
 	}
@@ -93,15 +88,6 @@ func (w *world) idle() {
 	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar != nil }) {
 		n.liar.asleep = false
 	}
-}
-
-// awaitsClocks reports whether honest clocks differ, and the group is still answering that all that is open is
-// undecided for volume. If the window has passed by some clocks and not by others, either answer could be wrong.
-func (w *world) awaitsClocks() bool {
-	least, most := w.skews()
-	return least != most && !slices.ContainsFunc(w.clients.requests, func(r *withdrawal) bool {
-		return !r.status.Final() && (r.status != request.Unknown || r.awaitsClocks == 0 || w.now-r.awaitsClocks > resumeLimit)
-	})
 }
 
 // payEverything chases the requests until all are final.

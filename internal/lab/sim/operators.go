@@ -99,7 +99,7 @@ func (w *world) pauseAndResume() {
 			w.fail("progress: the operators can't %v\n%s", action, w.describe())
 		}
 	}
-	_, ahead := w.skews()
+	ahead := w.greatestSkew()
 	for _, n := range w.nodesWhere(func(n *node) bool { return n.process != nil && !n.faulty() }) {
 		// Where a group can't do without its liars, they can hold its time where wrong clocks left it.
 		if t := n.process.replica.Treasury(); t.Rules().Version == w.rules().Version && w.liars <= w.size-w.quorum && t.Time().After(firstDay.Add(w.now+ahead)) {
@@ -108,11 +108,11 @@ func (w *world) pauseAndResume() {
 	}
 }
 
-// skews returns how far the slowest and the fastest honest clocks are ahead.
-func (w *world) skews() (least, most time.Duration) {
+// greatestSkew returns how far the fastest honest clock is ahead.
+func (w *world) greatestSkew() time.Duration {
 	var skews []time.Duration
 	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar == nil }) {
 		skews = append(skews, n.skew)
 	}
-	return slices.Min(skews), slices.Max(skews)
+	return slices.Max(skews)
 }
