@@ -30,7 +30,8 @@ const (
 // look-up reads the runs' own filters, and the file is written anew.
 //
 // Invariant: the file has only runs that were durable in the store. A run's ids never change, so it stays true
-// whatever is added or merged later. It is dropped if the store turns out to be older, or to have a wrong page.
+// whatever is added or merged later. It is made only of pages that the state's manifest vouches for. It is dropped
+// if the store turns out to be older, of another history, or to have a wrong page.
 type Cache struct {
 	budget *Budget
 	dir    string // empty if there is to be no file
@@ -41,6 +42,8 @@ type Cache struct {
 
 	share atomic.Int64 // of the budget
 	file  atomic.Pointer[file]
+
+	landmarks landmarks // for the index's goroutine
 
 	writing atomic.Bool
 	urgent  atomic.Bool // look-ups are reading filters from the store
@@ -81,6 +84,17 @@ func (c *Cache) Drop() error {
 	return nil
 }
 
+// disown drops filters that are not those of the store's ids.
+func (c *Cache) disown() {
+	c.landmarks = landmarks{}
+	if c.dir == "" {
+		_ = c.Close()
+	} else if err := c.Drop(); err != nil {
+		c.log.Warn("doing without the file of filters, which is out of date and can't be deleted", "error", err)
+		c.dir = ""
+	}
+}
+
 // replace puts a file to use, which may be nil.
 func (c *Cache) replace(f *file) {
 	if f != nil && f.size() > c.cached {
@@ -95,7 +109,7 @@ func (c *Cache) replace(f *file) {
 	}
 }
 
-// load opens the file for the first index since any Close, which holds count ids. Later ones have the same history. They
+// load opens the file for the first index since any Close, which holds count ids. Later ones of the same history
 // leave the writer at work, or a signer that lags for want of the file would begin it again with each copy.
 func (c *Cache) load(g geometry, count uint64) {
 	if c.dir == "" || c.ctx != nil && c.ctx.Err() == nil {

@@ -75,9 +75,13 @@ func open(s *paged.Store, space byte, count uint64, tableBits int) *Index {
 	return x
 }
 
-// Use has the index keep its filters in c, in place of any index that did before.
+// Use has the index keep its filters in c, in place of any index that did before. If that was of another history,
+// its filters go.
 func (x *Index) Use(c *Cache) {
-	x.cache = c
+	if x.cache = c; !x.passes(c.landmarks) || c.file.Load().end() > x.count {
+		c.disown()
+	}
+	x.noteLandmarks(x.tableStart())
 	c.load(x.geometry, x.count)
 	x.claim()
 }
@@ -235,6 +239,7 @@ func (x *Index) seal() {
 	x.writeSegments(r, 0, blocks)
 	x.runs[0] = append(x.runs[0], r)
 	x.store.Drop(x.logKey(r.first), x.logKey(x.count))
+	x.noteLandmarks(r.first)
 	x.table.reset()
 	x.saved = x.count
 	x.claim()

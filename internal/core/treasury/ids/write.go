@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/base/background"
 	"quorate/internal/base/store"
+	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/treasury/paged"
 )
 
@@ -23,16 +24,27 @@ const (
 
 var errEarly = errors.New("the disk lacks some of the runs")
 
-// frozen is a store whose reads go to a snapshot.
+// frozen is a store whose reads go to a snapshot, and fail on a page that is not as the state's manifest lists it.
+// The scrub would find that, but perhaps only after its run is merged away.
 type frozen struct {
 	store.KV
-	at store.Snapshot
+	at      store.Snapshot
+	checker *checkpoint.Checker
 }
 
-func (f frozen) Get(key []byte) ([]byte, error) { return f.at.Get(key) }
+func (f frozen) Get(key []byte) ([]byte, error) {
+	if err := f.checker.Check(key); err != nil {
+		return nil, err
+	}
+	return f.at.Get(key)
+}
 
-func (f frozen) Scan(from, to []byte, each func(key, value []byte) bool) error {
-	return f.at.Scan(from, to, each)
+func (f frozen) Scan(from, to []byte, each func(key, value []byte) bool) (wrong error) {
+	err := f.at.Scan(from, to, func(key, value []byte) bool {
+		wrong = f.checker.Check(key)
+		return wrong == nil && each(key, value)
+	})
+	return cmp.Or(err, wrong)
 }
 
 // write makes a file that covers at least the given number of ids, and gives it the place of the last.
@@ -40,7 +52,7 @@ func (c *Cache) write(g geometry, ids uint64) (_ *file, err error) {
 	defer paged.Catch(&err)
 	snapshot := c.disk.Snapshot()
 	defer func() { _ = snapshot.Close() }()
-	w := &writer{pages: paged.New(frozen{at: snapshot}), old: c.file.Load()}
+	w := &writer{pages: paged.New(frozen{at: snapshot, checker: checkpoint.NewChecker(snapshot)}), old: c.file.Load()}
 	counts, err := g.storedRuns(w.pages, ids)
 	if err != nil {
 		return nil, err
