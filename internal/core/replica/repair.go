@@ -19,6 +19,9 @@ import (
 // lastUnrepairing is the version of the plan that the last release without repair knows.
 const lastUnrepairing = 2
 
+// searchStep is how many bytes a suspended signer checks at a time. That takes a few milliseconds.
+const searchStep = 2 << 20
+
 var errDamaged = unknownOutcome(request.CodeUnavailable, "this signer is repairing the part of its disk that holds the answer")
 
 // repairer keeps the list of damaged segments, and has them mended from the peers.
@@ -43,6 +46,10 @@ type repairer struct {
 	worthTrying bool      // a load may get further than the last one
 	retriedAt   time.Time // when it last suspended though no segment was to blame
 	floor       uint64    // the epoch of the disk's state while it is suspended
+
+	searching  bool   // for more damage: from each suspension until a pass ends
+	searchFrom string // a segment's id
+	searchedAt time.Time
 
 	proof *catchup.StateProof // the last that it read from the disk while suspended, or nil
 }
@@ -121,6 +128,24 @@ func (p *repairer) examine(id string) {
 	}
 }
 
+// search looks for more damage while the signer is suspended, a step at a time. A load stops at its first bad page,
+// so each would otherwise cost a suspension of its own.
+func (p *repairer) search(now time.Time) {
+	if !p.searching || !p.suspended() || p.err != nil || !p.reached(now, p.searchedAt.Add(probeInterval)) {
+		return
+	}
+	done, err := checkpoint.Scrub(p.disk.State, p.searchFrom, searchStep)
+	if !p.ok(err) {
+		return
+	}
+	p.searching, p.searchFrom, p.searchedAt = done.Next != "", done.Next, now
+	for _, id := range done.Damaged {
+		if p.damaged[id] == checkpoint.Unharmed {
+			p.examine(id)
+		}
+	}
+}
+
 // mend asks the given peers for the damaged segments.
 func (p *repairer) mend(now time.Time, peers order.Set) {
 	if len(p.damaged) == 0 && !p.mender.Busy() {
@@ -148,9 +173,8 @@ func (r *Replica) repair(now time.Time) {
 			p.retriedAt = now
 		}
 	}
-	for _, key := range r.disk.State.TakeBadKeys() {
-		r.noteBadKey(key)
-	}
+	r.noteBadKeys()
+	p.search(now)
 	if r.err != nil {
 		return
 	}
@@ -174,6 +198,18 @@ func (r *Replica) repair(now time.Time) {
 	}
 	if store.IsBadValue(r.err) { // the load met more
 		r.repair(now)
+	}
+}
+
+// noteBadKeys examines each segment once, and only if it is not listed: an examination meets its bad pages again.
+func (r *Replica) noteBadKeys() {
+	examined := map[string]bool{}
+	for _, key := range r.disk.State.TakeBadKeys() {
+		id, replicated := checkpoint.SegmentID(key)
+		if !replicated || !examined[id] && r.repairer.damaged[id] == checkpoint.Unharmed {
+			examined[id] = true
+			r.noteBadKey(key)
+		}
 	}
 }
 
@@ -216,6 +252,7 @@ func (r *Replica) suspend(now time.Time) {
 	if !r.repairer.suspended() {
 		r.repairer.suspendedAt = now
 	}
+	r.repairer.searching = true
 	r.dropState()
 	r.repairer.floor = r.repairer.storedEpoch()
 }
@@ -229,6 +266,9 @@ func (r *Replica) resume(now time.Time) {
 	case r.err != nil:
 	case !whole:
 		p.suspendedAt, p.floor = time.Time{}, r.repairer.storedEpoch()
+		if r.cfg.Filters != nil { // nothing will show that the copy has the same ids
+			r.ok(r.cfg.Filters.Drop())
+		}
 	case p.misleading():
 		r.suspend(now)
 	default:
