@@ -41,6 +41,9 @@ type Options struct {
 	// Checked, if set, lets a start go on past a damaged batch, and set [KeySuspect]. If the batch's changes can
 	// still be told apart, it applies those to keys that the owner can check.
 	Checked func(key []byte) bool
+	// Vital, if set, reports whether the owner can't afford to forget a change of a key. Sync then stores that in two
+	// files, which takes milliseconds. In return, lost batches set [KeyGaps] and not [KeyForgot].
+	Vital func(key []byte) bool
 	// Genuine reports whether a record is one that the log of blocks could hold. [Salvage] asks that of those that
 	// it finds by searching past damage. If Genuine is nil, it drops them.
 	Genuine func(key uint64, record []byte) bool
@@ -111,17 +114,20 @@ func (f *Folder) open(dir string, o Options) error {
 		return err
 	}
 	f.State, f.parts = state, append(f.parts, state)
-	if f.Blocks, err = f.openLog(filepath.Join(disk, blocksDir), o); err != nil {
+	blocks, err := f.openLog(filepath.Join(disk, blocksDir), o)
+	if err != nil {
 		return err
 	}
-	if f.History, err = f.openLog(filepath.Join(disk, historyDir), o); err != nil {
+	history, err := f.openLog(filepath.Join(disk, historyDir), o)
+	if err != nil {
 		return err
 	}
-	f.History.Note(0) // so that its mark bounds its keys
-	return nil
+	history.Note(0) // so that its mark bounds its keys
+	f.Blocks, f.History = blocks, history
+	return boundSetback(state, blocks, history, o)
 }
 
-func (f *Folder) openLog(dir string, o Options) (Log, error) {
+func (f *Folder) openLog(dir string, o Options) (*segmentLog, error) {
 	l, err := openLog(o.FS, dir, segmentSize)
 	if err != nil {
 		return nil, err

@@ -80,6 +80,9 @@ func (s *diskKV) indexSome(b *Batch, from, to position, checked func(key []byte)
 	err = changes.Commit(pebble.NoSync)
 	s.forget()
 	s.volumes.pins.indexed.Store(to.batch)
+	if s.vital.changedBy(b) {
+		s.vital.indexed.Add(1)
+	}
 	return err
 }
 

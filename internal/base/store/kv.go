@@ -35,6 +35,7 @@ type diskKV struct {
 	reclaimer reclaimer
 	syncer    chore
 	checked   func(key []byte) bool // see [Options]
+	vital     vitalKeys
 
 	writing sync.Mutex
 
@@ -62,6 +63,7 @@ func openKV(dir string, o Options) (*diskKV, error) {
 		return nil, err
 	}
 	s := &diskKV{breaker: newBreaker(), checked: o.Checked, reclaimer: reclaimer{chooser: chooser{tight: o.Tight}, emptied: map[uint64]uint64{}}}
+	s.vital.owners = o.Vital
 	options := pebbleOptions(o, s.breaker, vs.sync)
 	options.ErrorIfNotExists = true
 	// Open waits for any compaction that starts meanwhile, which takes seconds after heavy load.
@@ -137,7 +139,14 @@ func (s *diskKV) flushIndex() error {
 	return s.err()
 }
 
-func (s *diskKV) Sync() error { return s.guard(s.volumes.sync) }
+func (s *diskKV) Sync() error {
+	return s.guard(func() error {
+		if err := s.volumes.sync(); err != nil {
+			return err
+		}
+		return s.flushVital()
+	})
+}
 
 func (s *diskKV) Snapshot() Snapshot {
 	frozen := &snapshot{view: view{breaker: s.breaker, volumes: s.volumes}, store: s}

@@ -3,12 +3,15 @@ package store
 import (
 	"bytes"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // newestWrites has, for each part of a disk, a synced write of some data, a search for it, and the file that gets it.
@@ -76,12 +79,19 @@ func TestAStartMarksAllThatItShows(t *testing.T) {
 		fresh, data, shown := vfs.NewCrashableMem(), noise(1, 100), 0
 		_, err := stepsIn(small(t, fresh))
 		check(t, err)
-		for changes, done := 0, false; !done; changes++ {
+		for changes, done := int64(0), false; !done; changes++ {
 			disk := fresh.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
-			f, err := Open("/data", small(t, dieAfter(disk, changes)))
-			if err != nil {
-				continue
-			}
+			var left atomic.Int64
+			left.Store(math.MaxInt64)
+			f, err := Open("/data", small(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				// Pebble removes old files in the background, which would shift the count.
+				if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpRemove && left.Add(-1) < 0 {
+					return syscall.EIO
+				}
+				return nil
+			}))))
+			check(t, err)
+			left.Store(changes)
 			err = part.write(f.Disk, data)
 			if done = err == nil; !done && !errors.Is(err, syscall.EIO) {
 				t.Fatal(err)

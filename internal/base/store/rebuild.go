@@ -19,6 +19,7 @@ type rebuilder struct {
 	sizes  map[uint64]uint64 // of the volumes
 	run    position          // where the latest unbroken run of them starts; zero if no header says
 	tables []*table
+	newest position // that any table in the folder reaches
 }
 
 // rebuildState builds a state beside the one in dir, whose place it then takes.
@@ -81,7 +82,7 @@ func (r *rebuilder) chooseTables() error {
 			known = append(known, t)
 		}
 	}
-	if len(known) > 0 && (endOf(known).batch >= r.run.batch || endOf(known) == endOf(r.tables)) {
+	if r.newest = endOf(r.tables); len(known) > 0 && (endOf(known).batch >= r.run.batch || endOf(known) == r.newest) {
 		r.tables = known // the others are unfinished, or were replaced just before a crash
 	}
 	// A part of a manifest may list tables that were replaced long ago. A whole one doesn't.
@@ -101,6 +102,10 @@ func endOf(tables []*table) (end position) {
 	return end
 }
 
+func (r *rebuilder) lostAny() bool {
+	return slices.ContainsFunc(r.tables, func(t *table) bool { return len(t.lost) > 0 })
+}
+
 // lostAt reports whether the tables may have had a later entry for a key than they show.
 func (r *rebuilder) lostAt(key []byte) bool {
 	return slices.ContainsFunc(r.tables, func(t *table) bool {
@@ -111,8 +116,7 @@ func (r *rebuilder) lostAt(key []byte) bool {
 // replayFrom returns the tables' end if they are whole. Otherwise earlier batches may restore what they lost.
 func (r *rebuilder) replayFrom() position {
 	end := endOf(r.tables)
-	lost := slices.ContainsFunc(r.tables, func(t *table) bool { return len(t.lost) > 0 })
-	if lost && r.run.volume > 0 && (r.run.batch < end.batch || r.lostAt([]byte(keyEnd))) {
+	if r.lostAny() && r.run.volume > 0 && (r.run.batch < end.batch || r.lostAt([]byte(keyEnd))) {
 		return r.run
 	}
 	return end
@@ -126,14 +130,14 @@ func (r *rebuilder) fill(db *pebble.DB, w *volumeWalk) error {
 	}
 	// Nobody would notice that a key which is not checked has an old entry, so then it gets none.
 	if err := mergeTables(r.Options, r.tables, func(key, entry []byte) error {
-		if isReserved(key) || !checked(key) && r.lostAt(key) {
+		if w.harm.guarded = w.harm.guarded || string(key) == keyGuarded; isReserved(key) || !checked(key) && r.lostAt(key) {
 			return nil
 		}
 		return db.Set(key, entry, pebble.NoSync)
 	}); err != nil {
 		return err
 	}
-	w.at = r.replayFrom()
+	w.at, w.harm.guarded = r.replayFrom(), w.harm.guarded && !r.lostAny() && endOf(r.tables) == r.newest
 	if err := w.run(func(b *Batch, to position, sound bool) error {
 		changes, only := db.NewBatch(), checked
 		defer release(changes)

@@ -45,6 +45,11 @@ func agedFolder(t *testing.T) (*vfs.MemFS, map[string]string) {
 			from := key()
 			b.DeleteRange(from, append(from[:len(from)-1:len(from)-1], '9'))
 		}
+		if n == 240 { // a volume's size is drawn at random, and the last one is to hold several batches
+			kv.volumes.size = 1
+		} else if n > 240 {
+			kv.volumes.size = 1 << 30
+		}
 		check(t, kv.Write(&b))
 		if kv.reclaimer.Wait(); n%40 == 0 {
 			check(t, kv.flushIndex())

@@ -19,12 +19,13 @@ func (s *diskKV) restore() error {
 	vs := s.volumes
 	synced := vs.synced
 	start, err := s.indexEnd(synced)
-	if err := cmp.Or(err, s.readSurveyed()); err != nil {
+	guarded, guardErr := s.isGuarded()
+	if err := cmp.Or(err, guardErr, s.readSurveyed()); err != nil {
 		return err
 	}
 	vs.pins.indexed.Store(start.batch)
 	vs.advance(nil, start)
-	var harm replayHarm
+	harm := replayHarm{guarded: guarded}
 	if err := s.replay(start, synced, &harm); err != nil {
 		return err
 	}
@@ -44,7 +45,14 @@ func (s *diskKV) restore() error {
 	if err := vs.removeOthers(sizes); err != nil {
 		return err
 	}
-	// Even if nothing is new: the last run may have died with its mark only in the kernel's cache.
+	if err := vs.syncAnew(); err != nil {
+		return err
+	}
+	return s.settleGuard(guarded)
+}
+
+// syncAnew syncs even if nothing is new: the last run may have died with its mark only in the kernel's cache.
+func (vs *volumes) syncAnew() error {
 	vs.syncing.Lock()
 	defer vs.syncing.Unlock()
 	if vs.failure == nil {

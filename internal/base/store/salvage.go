@@ -16,7 +16,7 @@ const (
 	// KeyForgot means that a log has lost records which its mark doesn't bound, or that the state may have
 	// gone back with nothing to show it.
 	KeyForgot = "\x00store/forgot"
-	// KeyGaps means that a log has lost records. Its value is [Bounds] that hold for all that the log of blocks
+	// KeyGaps means that a log has lost records, or may no longer lead on from the state. Its value is [Bounds] that hold for all that the log of blocks
 	// had, or whose key is beyond all that history had.
 	KeyGaps = "\x00store/gaps"
 )

@@ -19,6 +19,7 @@ import (
 type replayHarm struct {
 	batches uint64
 	lost    bool // none of one batch's changes could be read
+	guarded bool // none of them changed a vital key
 }
 
 // take counts a damaged batch, and empties it if its changes can't be told apart.
@@ -33,7 +34,11 @@ func (h *replayHarm) take(b *Batch) {
 // so it is told when both may be gone.
 func (h replayHarm) flags() *Batch {
 	b := new(Batch)
-	if b.Set([]byte(KeySuspect), nil); h.lost && h.batches > 1 {
+	switch b.Set([]byte(KeySuspect), nil); {
+	case !h.lost || h.batches == 1:
+	case h.guarded:
+		b.Set([]byte(keyBehind), nil)
+	default:
 		b.Set([]byte(KeyForgot), nil)
 	}
 	return b

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"quorate/internal/base/codec"
@@ -15,6 +16,11 @@ func NeededHistory(state store.Reader) uint64 {
 	stored, _ := state.Get(keyEpoch)
 	epoch, _ := binary.Uvarint(stored)
 	return epoch
+}
+
+// Vital reports whether a key holds what only this signer knows of itself, for [store.Options]. These seldom change.
+func Vital(key []byte) bool {
+	return bytes.Equal(key, keyIntegrity) || bytes.Equal(key, keyGaps) || bytes.Equal(key, keyHalt) || bytes.Equal(key, keyOwner)
 }
 
 // reviewSalvage settles what the store has left in doubt after damage, before anything else reads the disk.

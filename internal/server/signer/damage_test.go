@@ -10,10 +10,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"quorate/client"
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/server/api/apitest"
 	"quorate/internal/server/signer"
 	"quorate/internal/server/signer/signertest"
@@ -216,4 +218,38 @@ func TestTheScrubFindsDamagedLogsOfBlocks(t *testing.T) {
 	}
 	restartAll(t, g, func(int) {})
 	g.Pay("afterwards")
+}
+
+// Each loses several batches that its index doesn't have yet.
+func TestFourSignersOutliveTheLossOfTheirVolumesLastSector(t *testing.T) {
+	g := rottenGroup(t, 0)
+	restartAll(t, g, func(i int) {
+		if i >= 4 {
+			return
+		}
+		volumes, err := filepath.Glob(filepath.Join(g.Dirs[i], "current", "state", "*.volume"))
+		check(t, err)
+		content, err := os.ReadFile(volumes[len(volumes)-1])
+		check(t, err)
+		clear(content[max(len(content)-4096, 0):])
+		check(t, os.WriteFile(volumes[len(volumes)-1], content, 0o600))
+	})
+	wantWhole(t, g)
+}
+
+// Every record is whole, but without the mark a signer can't tell the end of its log from a zeroed tail.
+func TestFourSignersOutliveTheLossOfTheirLogsMark(t *testing.T) {
+	knownbug.Expect(t, "the group has stopped")
+	g := signertest.Start(t)
+	g.Pay("first")
+	restartAll(t, g, func(i int) {
+		if i < 4 {
+			check(t, os.Remove(filepath.Join(g.Dirs[i], "current", "blocks", "SYNCED")))
+		}
+	})
+	for end := time.Now().Add(5 * time.Second); !g.Signer(0).Health().Ready; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("the group has stopped: %+v", g.Signer(0).Health())
+		}
+	}
 }

@@ -131,7 +131,8 @@ func untrustworthy(err error) bool {
 
 func (s *Signer) storeOptions() store.Options {
 	return store.Options{
-		Cache: s.cfg.Cache, Log: s.cfg.Log, Checked: checkpoint.Checked, Genuine: s.parser.Genuine, Own: s.parser.BlocksOf(s.self),
+		Cache: s.cfg.Cache, Log: s.cfg.Log, Checked: checkpoint.Checked, Vital: replica.Vital,
+		Genuine: s.parser.Genuine, Own: s.parser.BlocksOf(s.self),
 	}
 }
 

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func guarding(t *testing.T, disk vfs.FS) Options {
+	o := checking(t, disk)
+	o.Vital = func(key []byte) bool { return string(key) == "\x01vital" }
+	o.Own = func(record []byte) bool { return string(record) == "own" }
+	return o
+}
+
+// A vital key changes between two runs of small batches, and the power goes. Then any stretch of the volume is lost.
+func TestLostBatchesTakeNoVitalKeyAndAreBoundedLikeAGap(t *testing.T) {
+	t.Parallel()
+	live := vfs.NewCrashableMem()
+	f, err := Open("/data", guarding(t, live))
+	check(t, err)
+	for _, value := range []string{"old", "new"} {
+		check(t, raise(f.State, "\x01vital", []byte(value)...))
+		for n := range 20 {
+			check(t, raise(f.State, fmt.Sprint("\x10", value, n), noise(1, 20)...))
+		}
+	}
+	f.Blocks.Note(5)
+	check(t, errors.Join(f.Blocks.Append(6, []byte("own")), f.Blocks.Append(7, []byte("a peer's")), f.Blocks.Sync()))
+	sound := live.CrashClone(vfs.CrashCloneCfg{})
+	check(t, f.Close())
+
+	path, bounded := lastFile(t, sound, volumeSuffix), 0
+	for at := 0; at < len(contentOf(t, sound, path)); at += 100 {
+		disk, content := sound.CrashClone(vfs.CrashCloneCfg{}), contentOf(t, sound, path)
+		clear(content[at:min(at+512, len(content))])
+		check(t, writeFile(disk, path, content))
+		_, err := Salvage("/data", guarding(t, disk), func(Reader) uint64 { return 0 })
+		check(t, err)
+		f, err := Open("/data", guarding(t, disk))
+		check(t, err)
+		gaps, err := f.State.Get([]byte(KeyGaps))
+		check(t, err)
+		found := contents(t, f.State)
+		if gaps != nil {
+			bounded++
+		}
+		if found["\x01vital"] != "new" || has(t, f.State, KeyForgot) || has(t, f.State, keyBehind) ||
+			(gaps != nil || len(found) < 40) && (DecodeBounds(gaps) != Bounds{7, 6} || !has(t, f.State, KeySuspect)) {
+			t.Errorf("zeros at %d: it has %q, %d keys, and the gaps %v", at, found["\x01vital"], len(found), DecodeBounds(gaps))
+		}
+		check(t, f.Close())
+	}
+	if bounded == 0 {
+		t.Error("no batch was lost")
+	}
+}
+
+// An earlier release guards nothing, and neither does a run without the option.
+func TestBatchesOfAnUnguardedRunAreForgotten(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	for _, o := range []Options{guarding(t, disk), checking(t, disk)} {
+		f, err := Open("/data", o)
+		check(t, err)
+		check(t, errors.Join(raise(f.State, "\x01vital"), raise(f.State, "\x10a"), f.Close()))
+	}
+	path := lastFile(t, disk, volumeSuffix)
+	content := contentOf(t, disk, path)
+	check(t, writeFile(disk, path, content[:len(content)-40]))
+	_, err := Salvage("/data", guarding(t, disk), func(Reader) uint64 { return 0 })
+	check(t, err)
+	f, err := Open("/data", guarding(t, disk))
+	check(t, err)
+	if !has(t, f.State, KeyForgot) {
+		t.Error("it has not forgotten")
+	}
+	check(t, f.Close())
+}

@@ -1,0 +1,18 @@
+# One zeroed sector of a volume at four signers stopped the group
+
+**Found by** an independent tester of the core, who zeroed the first 512 bytes of the only volume. Each signer set its disk aside, since the salvage knew a volume only by its first header.
+
+**A first fix was not enough.** The [walk past damage](short-volume.md) kept the disks, and the script still failed. A sector holds several small batches. Any of them might have said that the signer had gaps or had halted, or might hide that its state had gone back. So all four ceased to be intact, and three can't level anybody.
+
+**Fix.** Both doubts are removed.
+
+- The few keys that only this signer knows are *vital*. A sync that covers a change of one also flushes the index, so it is in two files before anybody relies on it. The index records that this rule was kept, since earlier releases don't keep it.
+- A state that has gone back is then no worse than a gap: the logs may no longer lead on from it. The store bounds it by the logs' highest round and the signer's own last one, and the signer is intact again once it is back there.
+
+The point of the last notice changes too often to be vital. It serves only to notice a ledger that went back, and is lost as with an empty disk.
+
+**Tests.** `TestLostBatchesTakeNoVitalKeyAndAreBoundedLikeAGap`, `TestBatchesOfAnUnguardedRunAreForgotten`, and `TestFourSignersOutliveTheLossOfTheirVolumesLastSector` on real disks. The tester's script passes. So does the one for a [lost volume](lost-volume.md), changed to remove, cut or zero the newest volume at four signers.
+
+**Cost.** One flush of the index when a signer's integrity or halt changes, and at the first start of this release.
+
+**Left.** A signer that loses both a part of its tables and later batches still can't vouch for itself. Nor can one that loses its log's whole mark: `TestFourSignersOutliveTheLossOfTheirLogsMark` is expected to fail. A marker after the log's last record would tell its end from a zeroed tail. That was considered, and not built.
