@@ -10,6 +10,8 @@
 | A charter with opening coins on one node was placed on another. The first refused the whole directory, and didn't start again. | Nodes were chosen by load alone. | The column `ledger` names the node, and such a charter needs it. A node takes the rest of a directory that is wrong about one treasury. | The same, and `TestOneMisplacedTreasuryHoldsUpNoOther` |
 | A test treasury was paid before its node had minted its opening, and could never be founded. | The payment took the first position. | It waits in the outbox until the opening is there. | `TestAPaymentWaitsForItsTreasurysOpening` |
 
+The first fix took any entry at the opening's position for the opening. A tester of it showed a payment, claimed early on the payer's node, staying there. The node now compares the digest (`TestAPaymentThatWasClaimedEarlyIsNoOpening`).
+
 The testers' cases pass on real processes. The fourth's control, which leaves out the column, is now refused as well.
 
 **Cost.** One more column for some lists.

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
+	plan "quorate/internal/core/treasury"
 	"quorate/internal/identity/directory"
 )
 
@@ -116,6 +117,23 @@ func TestAMistakeInTheDirectoryMovesNoCoins(t *testing.T) {
 	r.spendsOnce(t, trs[0], coins...)
 }
 
+// open has a treasury's charter begin with the coins of one entry.
+func open(t *testing.T, tr *directory.Treasury, coins []bitcoin.Coin) {
+	digest, err := plan.Digest(func(each func([]bitcoin.Coin) error) error { return each(coins) })
+	must(t, err)
+	tr.Charter.Opening.Position, tr.Charter.Opening.Digest = 1, digest
+}
+
+func TestAPaymentThatWasClaimedEarlyIsNoOpening(t *testing.T) {
+	one, two, trs := run(t, Config{}), run(t, Config{}), []*treasury{newTreasury(t, 1), newTreasury(t, 2)}
+	d, opening := place(t, trs, one.addr, two.addr), two.fund(t, trs[1], 1)
+	open(t, d.Treasuries[1], opening)
+	topUp := one.send(t, trs[0], one.fund(t, trs[0], 1)[0], trs[1].Script())
+	one.now(t, trs[1])
+	must(t, errors.Join(two.UseDirectory(d, two.addr), one.UseDirectory(d, one.addr)))
+	two.spendsOnce(t, trs[1], opening[0], topUp)
+}
+
 func TestOneMisplacedTreasuryHoldsUpNoOther(t *testing.T) {
 	one, two := run(t, Config{}), run(t, Config{})
 	payer, opened, fresh := newTreasury(t, 1), newTreasury(t, 2), newTreasury(t, 3)
@@ -123,7 +141,7 @@ func TestOneMisplacedTreasuryHoldsUpNoOther(t *testing.T) {
 	one.send(t, payer, funds[0], payee)
 	wrong := place(t, trs, two.addr, two.addr, two.addr)
 	must(t, two.UseDirectory(wrong, two.addr))
-	wrong.Treasuries[1].Charter.Opening.Position = 1
+	open(t, wrong.Treasuries[1], opening)
 	if err := one.UseDirectory(wrong, one.addr); !errors.Is(err, errMisplaced) || one.forward(one.routes.Load(), opened.Script()) {
 		t.Errorf("the opening coins were moved: %v", err)
 	}

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"slices"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
 	"quorate/internal/chain/remote"
 	"quorate/internal/core/ledger"
+	plan "quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 )
 
@@ -94,8 +97,12 @@ func (n *Node) UseDirectory(d *directory.Directory, address string) error {
 		if err != nil {
 			return err
 		}
-		opening := t.Charter.Opening.Position
-		spent, rooted := held.Spends > 0 || held.Mempool > 0, held.Head > 0 && (mark != nil || opening > 0 && held.Head >= opening)
+		spent, rooted := held.Spends > 0 || held.Mempool > 0, held.Head > 0 && mark != nil
+		if opening := t.Charter.Opening; !spent && !rooted && opening.Position > 0 && held.Head >= opening.Position {
+			if rooted, err = n.hasOpening([]byte(script), opening); err != nil {
+				return err
+			}
+		}
 		if spent || rooted {
 			misplaced = errors.Join(misplaced, fmt.Errorf("%w: %s has its coins on this node, %s, but the directory places it at %s", errMisplaced, t.Name, address, at))
 		} else if mark != nil {
@@ -125,6 +132,25 @@ func (n *Node) UseDirectory(d *directory.Directory, address string) error {
 	}
 	n.workers.Go(func() { n.forwardStrays(next) })
 	return misplaced
+}
+
+// hasOpening reports whether the coins that a charter begins with are on this node.
+func (n *Node) hasOpening(script []byte, opening charter.Opening) (bool, error) {
+	a, err := n.hold(script)
+	defer n.letGo(a)
+	if err != nil {
+		return false, err
+	}
+	a.mu.Lock()
+	pages := a.coins.freeze(opening.Position)
+	a.mu.Unlock()
+	digest, err := plan.Digest(func(each func([]bitcoin.Coin) error) (err error) {
+		for i := 0; i < len(pages) && err == nil; i++ {
+			err = each(pages[i].appendUnspent(nil, opening.Position))
+		}
+		return err
+	})
+	return digest == opening.Digest, err
 }
 
 // totalsOf returns the totals that this node has for script, wherever that lives.

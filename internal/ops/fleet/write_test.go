@@ -64,8 +64,8 @@ func TestAFolderCanBeCopiedAndItsSignersMoved(t *testing.T) {
 	must(t, err)
 	c, err := config.Load(ConfigFile(dir, "h0"), "")
 	must(t, err)
-	if seat, member := c.Seats[0], slices.Index(p.Treasuries[0].Signers, "h0"); seat.MovesOf(member) != 2 || seat.MovesOf((member+1)%7) != 0 {
-		t.Errorf("there and back counts as %d moves", seat.MovesOf(member))
+	if seat, member := c.Seats[0], slices.Index(p.Treasuries[0].Signers, "h0"); seat.Moves()[member] != 2 || seat.Moves()[(member+1)%7] != 0 {
+		t.Errorf("there and back counts as %d moves", seat.Moves())
 	}
 }
 

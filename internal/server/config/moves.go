@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
-	"slices"
 
 	"quorate/internal/base/tomlfile"
 )
@@ -45,13 +44,9 @@ func (m Moves) Add(address string, member int) {
 	m[address][member]++
 }
 
-// MovesOf returns how often a member's signer has changed hosts.
-func (s Seat) MovesOf(member int) int {
-	if member < len(s.moves) {
-		return s.moves[member]
-	}
-	return 0
+// Moves returns how often each member's signer has changed hosts.
+func (s Seat) Moves() []int {
+	moves := make([]int, s.Charter.Size())
+	copy(moves, s.moves)
+	return moves
 }
-
-// MostMoves is no less than [Seat.MovesOf] any member. It is for callers that have no keys, and so no member.
-func (s Seat) MostMoves() int { return slices.Max(append([]int{0}, s.moves...)) }

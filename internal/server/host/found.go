@@ -91,7 +91,7 @@ func found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Lo
 		err = install(draft, folder)
 	}
 	if err == nil {
-		err = labelOf(seat, seat.MostMoves()).write(folder)
+		err = labelOf(c, seat).write(folder)
 	}
 	return errors.Join(err, os.RemoveAll(draft))
 }

@@ -154,20 +154,52 @@ func TestAFolderThatAnEarlierStayLeftIsNotUsed(t *testing.T) {
 	loaded, err := config.Load(file, "")
 	must(t, err)
 	seat, moves := loaded.Seats[0], config.Moves{}
+	moves.Add(seat.Charter.Address(), 1) // another member's, before the founding
+	must(t, errors.Join(moves.Save(filepath.Join(c.dir, directory.FileName)), os.RemoveAll(loaded.Folder(seat))))
+	must(t, c.found(c.ctx, file, ""))
 	mark := filepath.Join(store.DiskDir(loaded.Folder(seat)), "mark")
-	must(t, os.WriteFile(mark, nil, 0o600))
-	for i, since := range []int{0, 1, 1, 2} { // after one move the folder has been brought along
-		for range since {
+	label := filepath.Join(loaded.Folder(seat), "GROUP")
+	edit := func(from, to string) {
+		text, err := os.ReadFile(label)
+		must(t, errors.Join(err, os.WriteFile(label, []byte(strings.Replace(string(text), from, to, 1)), 0o600)))
+	}
+	for i, step := range []struct {
+		moves    int
+		from, to string // an edit of the label
+		setAside bool
+	}{
+		{from: "version", to: "damage"},
+		{moves: 1}, // the old host runs on
+		{moves: 1, setAside: true},
+		{moves: 1, from: "host = '", to: "host = 'another "}, // brought along
+		{moves: 1, from: "host = '", to: "host = 'another "},
+	} {
+		must(t, os.WriteFile(mark, nil, 0o600))
+		edit(step.from, step.to)
+		for range step.moves {
 			moves.Add(seat.Charter.Address(), 0)
 		}
 		must(t, moves.Save(filepath.Join(c.dir, directory.FileName)))
 		stop := c.run(file)
 		c.eventually("it is ready", func() bool { return c.get(c.Signer(0).AdminURL()+"/readyz") == http.StatusOK })
 		must(t, stop())
-		if _, err := os.Stat(mark); (err == nil) != (since < 2) {
-			t.Errorf("start %d, %d moves later: %v", i, since, err)
+		if _, err := os.Stat(mark); (err != nil) != step.setAside {
+			t.Errorf("start %d: %v", i, err)
 		}
 	}
+
+	// With so many in doubt, a wrong guess could leave the group with too few intact signers.
+	for _, member := range []int{0, 0, 1, 2, 2} {
+		moves.Add(seat.Charter.Address(), member)
+	}
+	must(t, moves.Save(filepath.Join(c.dir, directory.FileName)))
+	if err := host.Run(c.ctx, file, "", logsink.New(os.Stderr)); err == nil || !strings.Contains(err.Error(), "set moves = [6, 2, 2, 0]") {
+		t.Fatalf("with three of four in doubt: %v", err)
+	}
+	edit("[4, 1, 0, 0]", "[6, 2, 2, 0]")
+	must(t, c.run(file)())
+	_, err = os.Stat(mark)
+	must(t, err)
 }
 
 func TestTwoTreasuriesCanSwapNames(t *testing.T) {

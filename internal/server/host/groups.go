@@ -23,6 +23,7 @@ type group struct {
 	err    error          // why it is nil
 
 	founding *founding
+	label    label // for its folder, once the signer has accepted that
 }
 
 func (h *host) unlock(c *config.Config, seats []config.Seat) ([]group, error) {
@@ -71,7 +72,9 @@ func (h *host) start(groups []group, found bool) {
 				c.Log.Error("the group could not start", "error", g.err)
 			} else {
 				go h.watch(g.signer)
-				h.relabel(g)
+				if err := g.label.write(c.Dir); err != nil {
+					c.Log.Warn("can't write the folder's label", "error", err)
+				}
 			}
 			h.groups.put(g)
 			return nil
@@ -168,7 +171,6 @@ func (h *host) reload(configFile, data string) error {
 	for _, g := range kept {
 		if g.signer != nil {
 			g.signer.SetEndpoints(g.seat.Endpoints)
-			h.relabel(g)
 		}
 		h.groups.put(g)
 	}

@@ -4,67 +4,82 @@ package host
 // has a label with its charter and the name that it was last used under, and follows a new name.
 // A copy that an operator has put beside it doesn't bear the name on its label, and is left alone.
 //
-// The label also has how often the signer had moved by then. A folder that is one move behind was
-// brought along. One that is further behind was left on this host, and is an old disk.
+// The label also has how often each member's signer had moved by then. A folder that is one move of its
+// own behind was brought along. One that is further behind is an old disk, if the signer has run in between.
+// The counts rise only on a new host or an empty disk, since the old host may run on after a move.
 
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
+	"strings"
 
-	"quorate/internal/base/outfile"
 	"quorate/internal/base/store"
+	"quorate/internal/base/tomlfile"
 	"quorate/internal/server/config"
 )
 
-const labelName, labelFormat = "GROUP", "charter %s\nname %s\nmoves %d\n"
-
-var labelFile = outfile.Kind{Name: "a folder's label", Is: func(io.Reader) bool { return true }}
+const labelName = "GROUP"
 
 type label struct {
-	charter, name string
-	moves         int
+	Version int    `toml:"version"`
+	Charter string `toml:"charter"`
+	Name    string `toml:"name"`
+	Host    string `toml:"host"`
+	Moves   []int  `toml:"moves"` // by member, since founding has no keys to tell which one this is
 }
 
-func labelOf(seat config.Seat, moves int) label {
-	return label{fmt.Sprintf("%x", seat.Charter.Fingerprint()), seat.Name, moves}
+func labelOf(c *config.Config, seat config.Seat) label {
+	machine, _ := os.Hostname() // without one, the listener still tells some hosts apart
+	return label{1, fingerprint(seat), seat.Name, machine + " " + c.PeerListen, seat.Moves()}
 }
 
-// readLabel returns the zero label for a folder that has none, as one of release 0.3.0.
-func readLabel(folder string) (l label, err error) {
-	text, err := os.ReadFile(filepath.Join(folder, labelName))
-	if err == nil {
-		_, _ = fmt.Sscanf(string(text), labelFormat, &l.charter, &l.name, &l.moves) // what is damaged stays zero
-	} else if errors.Is(err, fs.ErrNotExist) {
-		err = nil
+func fingerprint(seat config.Seat) string { return fmt.Sprintf("%x", seat.Charter.Fingerprint()) }
+
+// readLabel returns the zero label for a folder of release 0.3.0, which has none, and for a damaged
+// one. That counts no moves, which errs toward taking the folder for an old one.
+func readLabel(folder string) (l label) {
+	if _, err := tomlfile.Read(filepath.Join(folder, labelName), 1, &l); err != nil {
+		return label{}
 	}
-	return l, err
+	return l
+}
+
+func (l label) movesOf(member int) int {
+	if member < len(l.Moves) {
+		return l.Moves[member]
+	}
+	return 0
 }
 
 func (l label) write(folder string) error {
-	old, err := readLabel(folder)
-	// An old copy of the count must not make the folder look left behind later.
-	if l.moves = max(l.moves, old.moves); err != nil || l == old {
-		return err
+	old, path := readLabel(folder), filepath.Join(folder, labelName)
+	if reflect.DeepEqual(l, old) {
+		return nil
 	}
-	return labelFile.WriteBytes(filepath.Join(folder, labelName), fmt.Appendf(nil, labelFormat, l.charter, l.name, l.moves))
+	if old.Version == 0 {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return tomlfile.Write(path, l)
 }
 
 // inTransit is where a group's folder is between two names. No treasury's name starts with a dot.
 func inTransit(c *config.Config, seat config.Seat) string {
-	return filepath.Join(c.Data, ".renaming-"+labelOf(seat, 0).charter)
+	return filepath.Join(c.Data, ".renaming-"+fingerprint(seat))
 }
 
 // formerFolder returns the folder that the seat's group had under another name, if the one of its present
 // name is empty or another group's.
 func formerFolder(c *config.Config, seat config.Seat) (string, error) {
-	own := labelOf(seat, 0).charter
-	present, err := readLabel(c.Folder(seat))
-	if files, _ := os.ReadDir(c.Folder(seat)); err != nil || present.charter == own || present.charter == "" && len(files) > 0 {
-		return "", err
+	own := fingerprint(seat)
+	present := readLabel(c.Folder(seat))
+	if files, _ := os.ReadDir(c.Folder(seat)); present.Charter == own || present.Charter == "" && len(files) > 0 {
+		return "", nil
 	}
 	entries, err := os.ReadDir(c.Data)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -72,16 +87,11 @@ func formerFolder(c *config.Config, seat config.Seat) (string, error) {
 	}
 	for _, entry := range entries {
 		folder := filepath.Join(c.Data, entry.Name())
-		if l, _ := readLabel(folder); l.charter == own && (l.name == entry.Name() || folder == inTransit(c, seat)) { // others need not be folders, or ours
+		if l := readLabel(folder); l.Charter == own && (l.Name == entry.Name() || folder == inTransit(c, seat)) {
 			return folder, nil
 		}
 	}
 	return "", nil
-}
-
-func (g group) label() label {
-	member, _ := g.keys.Place(g.seat.Charter)
-	return labelOf(g.seat, g.seat.MovesOf(member))
 }
 
 // prepareFolders readies the folders of stopped groups, and notes each failure in its group. All leave their
@@ -102,15 +112,17 @@ func (h *host) prepareFolders(groups []group) {
 			g.err = h.arrive(g.seat)
 		}
 		if g.err == nil {
-			g.err = h.dropLeftover(g)
+			g.label, g.err = h.dropLeftover(g)
 		}
-		groups[i].err = g.err
+		groups[i] = g
 	}
 }
 
 func (h *host) arrive(seat config.Seat) error {
 	from, to := inTransit(h.config, seat), h.config.Folder(seat)
-	if err := labelOf(seat, 0).write(from); err != nil {
+	l := readLabel(from)
+	l.Name = seat.Name
+	if err := l.write(from); err != nil {
 		return err
 	}
 	if err := publish(from, to); err != nil {
@@ -119,21 +131,34 @@ func (h *host) arrive(seat config.Seat) error {
 	return nil
 }
 
-// dropLeftover sets aside what an earlier stay left in a group's folder.
-func (h *host) dropLeftover(g group) error {
-	folder := h.config.Folder(g.seat)
-	found, err := readLabel(folder)
-	foreign := found.charter != "" && found.charter != g.label().charter // the signer refuses it
-	if _, absent := os.Stat(store.DiskDir(folder)); err != nil || errors.Is(absent, fs.ErrNotExist) || foreign || found.moves+1 >= g.label().moves {
-		return err
+// dropLeftover sets aside what an earlier stay left in a group's folder. It returns the folder's next label.
+//
+// No host can tell such a folder from one whose signer was moved twice without running. Setting aside a
+// sound one does no harm while enough peers can't be in that doubt. Otherwise its operator must say.
+func (h *host) dropLeftover(g group) (label, error) {
+	folder, now := h.config.Folder(g.seat), labelOf(h.config, g.seat)
+	member, _ := g.keys.Place(g.seat.Charter)
+	found := readLabel(folder)
+	foreign := found.Charter != "" && found.Charter != now.Charter // the signer refuses it
+	if _, err := os.Stat(store.DiskDir(folder)); errors.Is(err, fs.ErrNotExist) || foreign {
+		return now, nil
 	}
-	h.log.Warn("the signer has run on another host since it used this folder; setting the data aside, and rebuilding from peers", "treasury", g.seat.Name)
-	return store.SetAside(folder)
-}
-
-// relabel notes in a running group's folder how it is being used.
-func (h *host) relabel(g group) {
-	if err := g.label().write(h.config.Folder(g.seat)); err != nil {
-		h.log.Warn("can't write the folder's label", "treasury", g.seat.Name, "error", err)
+	if had := found.movesOf(member); had+1 >= now.Moves[member] {
+		if found.Host == now.Host || had > now.Moves[member] { // or this copy of the counts is old
+			now.Moves[member] = had
+		}
+		return now, nil
 	}
+	sure := 0
+	for _, moves := range now.Moves {
+		if moves < 2 {
+			sure++
+		}
+	}
+	if sure < g.seat.Charter.Quorum()-1 {
+		return now, fmt.Errorf("the signer has been moved %d times since it used %s. If it ran on another host meanwhile, move that folder away. If not, set moves = %s in its file %s",
+			now.Moves[member]-found.movesOf(member), folder, strings.ReplaceAll(fmt.Sprint(now.Moves), " ", ", "), labelName)
+	}
+	h.log.Warn("the signer has been moved twice since it used this folder; setting the data aside, and rebuilding from peers", "treasury", g.seat.Name)
+	return now, store.SetAside(folder)
 }
