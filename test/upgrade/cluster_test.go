@@ -169,6 +169,18 @@ func (c *cluster) upgrade(signers ...int) {
 	c.restart(signers...)
 }
 
+// replace is one step of a rolling upgrade under load. In two of them another signer is down too, so that
+// every one that is left, old or new, is needed.
+func (c *cluster) replace(signer int) {
+	c.kill(signer)
+	if other, ok := map[int]int{2: 6, 4: 0}[signer]; ok {
+		c.kill(other)
+		c.awaitPayments()
+		c.restart(other)
+	}
+	c.upgrade(signer)
+}
+
 // showLogs gives the end of each signer's log, after a failure.
 func (c *cluster) showLogs() {
 	if !c.t.Failed() {

@@ -19,15 +19,7 @@ func TestPaymentsGoOnWhileEachOperatorLeaves020(t *testing.T) {
 	c.awaitPayments()
 	for signer := range 7 {
 		c.awaitPlanVersion(2)
-		c.kill(signer)
-		if signer == 2 || signer == 4 {
-			// Every signer that is left, old or new, is needed.
-			other := []int{2: 6, 4: 0}[signer]
-			c.kill(other)
-			c.awaitPayments()
-			c.restart(other)
-		}
-		c.upgrade(signer)
+		c.replace(signer)
 		c.awaitHealth(old, present)
 		if signer == 2 {
 			c.voteToCloseTooSoon()
