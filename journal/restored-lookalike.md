@@ -15,7 +15,15 @@
 | A lookalike was in the backup, unplanned, and the forgotten id had overtaken it | Open. It halts unless that was the only forgotten payment, and the lookalike was never paid. |
 | It reads out old statuses while the ledger is down | As before. Refusing would stop all reads after any restart of the group in an outage. |
 
-The two open ways need a transaction that commits to its request's id, say in its lock time. That changes every template, and was not tried. Halting on any spend that is older than its template was rejected on paper: a signer can't tell that from one that five peers signed while it had no ledger, and a false halt is now stored.
+The two open ways have these mends, of which none was built:
+
+| way | why not |
+|---|---|
+| A transaction commits to its request's id, say in its lock time | It is the true cure, but changes every template. |
+| Halt on any spend that is older than its template | A signer can't tell that from one that five peers signed while it had no ledger, and a false halt is now stored. |
+| Store which templates were planned unchecked, and accept those from the ledger only on three peers' word | In 3-of-5, or beside one old disk, too few of a template's signers may be in touch. An ordinary restart could then stall a sound group. |
+
+`TestARestoredGroupDoesNotConfirmALookalikeThatALiarOrders` shows the first, and is expected to fail.
 
 **Test.** The simulation's seeds from 900,000,000,000 on offer a lookalike throughout. They find `old-admit-unvetted` within ten seeds.
 

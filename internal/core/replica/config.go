@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/identity/charter"
 )
@@ -46,6 +47,7 @@ type Limits struct {
 	SyncEvery    time.Duration // how often checkpoints are made durable, which bounds the work at a restart
 	HistoryBytes int64         // ordered epochs kept for peers to replay
 	ChunkSize    int           // of history and of copies of the state; a peer's smaller chunk of a state is refused
+	FeedEntries  int           // of the ledger, kept and not yet applied
 	Queued       int           // one requester's requests waiting for a block; more are turned away
 	QueuedFor    time.Duration // and so are more than it has had places for in about this long
 	// Intake pauses while more requests than this are admitted and not yet on the ledger. The first
@@ -61,7 +63,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		CheckpointEpochs: 512, CheckpointBytes: 1 << 20, EpochBytes: 6 << 20,
 		SyncEvery:    3 * time.Second,
-		HistoryBytes: 768 << 20, ChunkSize: 2 << 20,
+		HistoryBytes: 768 << 20, ChunkSize: 2 << 20, FeedEntries: treasury.ReportWindow,
 		Queued: 16_000, QueuedFor: 500 * time.Millisecond, Unsubmitted: 20_000, Parked: 300_000,
 	}
 }

@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	maxFeedEntries   = treasury.ReportWindow // read and not yet applied; at this many the stream is dropped
-	maxFeedEvents    = 500_000
-	maxUnknownSpends = 500_000
+	maxFeedEvents    = 500_000 // kept and not yet applied; past that, entries are only skimmed
+	maxUnknownSpends = 500_000 // at this many the stream is dropped
 )
 
 // feedState is how far the follower has got with the ledger. Each stream passes through the states in
@@ -33,16 +32,19 @@ const (
 // follower reads the ledger's feed, and turns it into reports for the signer's blocks (news.go). The
 // feed names transactions, and reports name templates. vet.go looks into what doesn't match.
 //
-// Invariant: reports and then entries are consecutive, and end at point. No report is applied.
+// Invariant: reports and then entries are consecutive, and end at point. No report is applied. The entries from
+// there up to seen were only skimmed (refill.go).
 type follower struct {
 	*outbox
+	limits        *Limits
 	treasury      *treasury.Treasury
 	cosigner      *cosign.Cosigner
 	confirmations *confirmations
 
 	state   feedState
 	feeRate bitcoin.Amount
-	point   ledger.Point      // of the last entry read
+	point   ledger.Point      // of the last entry kept
+	seen    ledger.Point      // of the last that the stream has shown
 	reports []treasury.Report // entries whose spends are all known
 	entries []ledger.Entry    // the entries after those
 	events  int               // in both
@@ -63,10 +65,6 @@ func (f *follower) connected() bool { return f.state >= listing && f.state != ha
 // leftBehind reports whether the signer has yet to vet a stream, or the order has applied entries that only its
 // peers have read.
 func (f *follower) leftBehind() bool { return !f.cleared || f.point.Position < f.treasury.Position() }
-
-func (f *follower) hasRoom() bool {
-	return len(f.reports)+len(f.entries) < maxFeedEntries && f.events < maxFeedEvents && len(f.unknownSpends) < maxUnknownSpends
-}
 
 func (f *follower) appliedPoint() ledger.Point {
 	applied := ledger.Point{Position: f.treasury.Position(), Hash: f.treasury.LedgerHash()}
@@ -95,6 +93,7 @@ func (f *follower) open() ledger.Point {
 	if f.state == closed {
 		f.state = opening
 	}
+	f.seen = f.point
 	return f.point
 }
 
@@ -111,7 +110,7 @@ func (f *follower) close() {
 
 // observe takes an update of the stream, or reports false if it doesn't follow on.
 func (f *follower) observe(now time.Time, u ledger.Update) bool {
-	if f.state == closed || f.state == halted || len(u.Entries) > 0 && u.Entries[0].Position != f.point.Position+1 {
+	if f.state == closed || f.state == halted || len(u.Entries) > 0 && u.Entries[0].Position != f.seen.Position+1 {
 		return false
 	}
 	if f.state == opening {
@@ -125,32 +124,37 @@ func (f *follower) observe(now time.Time, u ledger.Update) bool {
 	if f.feeRate = u.FeeRate; f.stuck() && len(u.Entries) == 0 {
 		f.feeRate = 0 // peers judge a feed by it
 	}
-	f.submitted = slices.Grow(f.submitted, len(u.Mempool))
-	for _, id := range u.Mempool {
-		if !f.sight(id) {
-			f.unknownSpends[id] = f.barriers
-		}
-	}
+	f.sightAll(u.Mempool)
 	for _, e := range u.Entries {
-		f.entries, f.point, f.starved = append(f.entries, e), e.Point(), 0
-		f.events += len(e.Spends) + len(e.Deposits)
+		if f.seen, f.starved = e.Point(), 0; !f.keep(e) {
+			f.skim(e)
+		}
 		if e.Position == f.noticed.Position && f.noticed.Hash == noHash {
-			f.noticed, f.unstored = f.point, true
+			f.noticed, f.unstored = f.seen, true
 		} else if e.Position == f.noticed.Position && e.Hash != f.noticed.Hash {
-			f.haltForked(f.noticed.CheckAgainst(f.point))
+			f.haltForked(f.noticed.CheckAgainst(f.seen))
 		}
 	}
-	if u.Current && f.point.Position < f.noticed.Position && f.starved == 0 {
-		f.haltForked(f.noticed.CheckAgainst(f.point))
+	if u.Current && f.seen.Position < f.noticed.Position && f.starved == 0 {
+		f.haltForked(f.noticed.CheckAgainst(f.seen))
 	}
 	if f.state == listing && u.Current {
-		f.state, f.firstHead = vetting, cmp.Or(f.firstHead, new(f.point.Position))
+		f.state, f.firstHead = vetting, cmp.Or(f.firstHead, new(f.seen.Position))
 	}
 	return true
 }
 
 // unsure reports whether the signer has yet to vet the ledger, or may have attested more than its mark before its start.
 func (f *follower) unsure(mark uint64) bool { return !f.cleared || mark < *f.firstHead }
+
+func (f *follower) sightAll(spends []bitcoin.TxID) {
+	f.submitted = slices.Grow(f.submitted, len(spends))
+	for _, id := range spends {
+		if !f.sight(id) && f.unknownSpends != nil { // an entry before may have halted the signer
+			f.unknownSpends[id] = f.barriers
+		}
+	}
+}
 
 // sight notes a transaction in the mempool, and reports whether it is a template in flight.
 func (f *follower) sight(id bitcoin.TxID) bool {

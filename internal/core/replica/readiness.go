@@ -31,7 +31,7 @@ func (r *readiness) settled() bool {
 func (r *readiness) signing() bool { return r.recovery.stage >= settling && r.follower.state == vetted }
 
 func (r *readiness) wantsFeed() bool {
-	return r.settled() && !r.behind() && r.follower.state != halted && r.follower.hasRoom()
+	return r.settled() && !r.behind() && r.follower.state != halted && len(r.follower.unknownSpends) < maxUnknownSpends
 }
 
 // mayAdmit reports whether the ledger is known to hold no spend that the group has forgotten. A group that was

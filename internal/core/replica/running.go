@@ -54,7 +54,7 @@ func (r *Replica) assemble(now time.Time, x *executor) *running {
 		Self: r.self, Size: c.Size(), Threshold: c.Threshold, Liars: c.Liars(), Workers: r.cfg.Workers, Owner: x.treasury.Payer,
 	}, s.roster)
 	s.confirmations = newConfirmations(r.outbox, r.parser.verifier, x.treasury)
-	s.follower = &follower{outbox: r.outbox, treasury: x.treasury, cosigner: s.cosigner, confirmations: s.confirmations}
+	s.follower = &follower{outbox: r.outbox, limits: x.limits, treasury: x.treasury, cosigner: s.cosigner, confirmations: s.confirmations}
 	if spend := r.quarantine.spend; spend != nil {
 		s.follower.haltUnknown(*spend)
 	}

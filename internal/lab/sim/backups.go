@@ -64,14 +64,18 @@ func (w *world) copyDisks() (disks []*memstore.Disk) {
 	return disks
 }
 
-// offerLookalike keeps sending a new id with the address and amount of a forgotten payment. The plan would give it the
-// very same transaction.
+// lookalike has a new id, and the address and amount of a forgotten payment. The plan would give it the very same transaction.
+func (w *world) lookalike(forgotten *version) *request.Batch {
+	return w.signBatch(w.group.Requester, []*version{{&withdrawal{id: "lookalike"}, forgotten.script, forgotten.amount}})
+}
+
+// offerLookalike keeps sending one, which no signer may take.
 func (w *world) offerLookalike(forgotten *version, d time.Duration) {
 	if !forgotten.paid {
 		w.play(d)
 		return
 	}
-	batch := w.signBatch(w.group.Requester, []*version{{&withdrawal{id: "lookalike"}, forgotten.script, forgotten.amount}})
+	batch := w.lookalike(forgotten)
 	for end := w.now + d; w.now < end && w.Err == nil; w.play(200 * time.Millisecond) {
 		n := pick(w, w.nodes...)
 		n.call(func(p *process, now time.Time) {

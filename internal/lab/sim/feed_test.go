@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/replica"
 )
 
@@ -43,5 +45,60 @@ func TestAFeedThatShowsNoEntriesCountsAsLostUntilItDoes(t *testing.T) {
 	c.play(3 * time.Second) // in which the ledger has no new entry
 	if r := c.report(0); !r.LedgerConnected || len(r.Stalls) > 0 || c.Err != nil {
 		t.Errorf("afterwards it is connected: %v, with the stalls %v (%v)", r.LedgerConnected, r.Stalls, c.Err)
+	}
+}
+
+// backlog has the ledger confirm more entries than a signer keeps, while only four are up.
+func backlog(t *testing.T) *calm {
+	c, genesis := foundCalm(t, 1, 1000)
+	c.limits.FeedEntries = 4
+	for member := range 7 {
+		c.addNode(member, genesis.Clone())
+	}
+	c.pay()
+	c.keepDown(4, 5, 6)
+	for range 400 {
+		c.ledger.deposits = c.mint(1, 1000, 1e6)
+		c.ledger.mine()
+	}
+	c.play(time.Second)
+	return c
+}
+
+func TestPaymentsDoNotWaitForABacklogOfDeposits(t *testing.T) {
+	t.Parallel()
+	c := backlog(t)
+	c.bringUp(4)
+	v := c.newRequest()
+	v.amount = 50_000
+	for end := c.now + time.Second; c.now < end && !v.paid; c.play(20 * time.Millisecond) {
+		c.chase()
+	}
+	if applied := c.nodes[0].process.replica.Treasury().Position(); !v.paid || applied > 200 {
+		t.Errorf("with the order at position %d, paid: %v\n%s", applied, v.paid, c.describe())
+	}
+	c.play(20 * time.Second)
+	if !c.payEverything() || c.Err != nil {
+		t.Errorf("it is never confirmed (%v):\n%s", c.Err, c.describe())
+	}
+}
+
+func TestAnUnknownSpendBehindABacklogOfDepositsHaltsTheSigners(t *testing.T) {
+	t.Parallel()
+	c := backlog(t)
+	c.check.restored = true
+	c.keepDown(0, 1, 2, 3)
+	foreign := ledger.Entry{Position: uint64(len(c.ledger.feed) + 1), Spends: []bitcoin.TxID{{1}}}
+	foreign.Link(c.ledger.pointAt(foreign.Position - 1).Hash)
+	c.ledger.feed = append(c.ledger.feed, foreign)
+	c.bringUp(0, 1, 2, 3, 4)
+	v := c.newRequest()
+	for end := c.now + time.Second; c.now < end; c.play(20 * time.Millisecond) {
+		c.chase()
+	}
+	for i := range 5 {
+		if r := c.report(i); r.Phase != "halted" || v.paid {
+			t.Errorf("signer %d is %s, and the group has paid: %v", i, r.Phase, v.paid)
+		}
 	}
 }

@@ -316,6 +316,26 @@ func (c *chain) follow(p *process) {
 	})
 }
 
+// refill plays the second stream, if the signer wants one. It breaks at the feed's end.
+func (c *chain) refill(p *process) {
+	after, ok := p.replica.RefillFrom()
+	if !ok || p.refilling {
+		return
+	}
+	p.refilling = true
+	c.w.count("ledger: skimmed entries read again")
+	c.w.after(c.delay(), func() {
+		var u ledger.Update
+		if c.outages == 0 && after.CheckAgainst(c.pointAt(after.Position)) == nil {
+			u.Entries = slices.Clip(c.feed[after.Position:])
+		}
+		p.after(c.delay(), func(now time.Time) {
+			p.replica.Refill(now, u)
+			p.after(100*time.Millisecond, func(time.Time) { p.refilling = false })
+		})
+	})
+}
+
 func (c *chain) publish(u ledger.Update) {
 	u.Current = true
 	c.streams = slices.DeleteFunc(c.streams, func(s *stream) bool { return s.ended || !s.alive() })

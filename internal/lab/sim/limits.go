@@ -35,6 +35,9 @@ func (w *world) drawLimits() {
 	w.limits.ChunkSize = pick(w, 2<<10, 16<<10, w.scaled(standard.ChunkSize))
 	w.limits.HistoryBytes = pick(w, 1, 20<<10, standard.HistoryBytes>>w.shrink)
 	w.limits.SyncEvery = w.between(20*time.Millisecond, standard.SyncEvery)
+	if w.Seed >= 5_000_000 && w.Seed < firstRestored && w.Seed%5 == 0 { // other seeds are on record
+		w.limits.FeedEntries = 2
+	}
 	// A signer takes in a small share of these in each round. They are about what a burst reaches, and any
 	// less would be out of proportion to a client's batch.
 	w.limits.Queued, w.limits.Unsubmitted, w.limits.Parked = pick(w, 20, 1000), pick[uint64](w, 120, 1000), pick[uint64](w, 240, 1000)

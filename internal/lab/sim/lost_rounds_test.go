@@ -143,3 +143,29 @@ func TestFiveSignersPayThoughOneHasLostAParentOfItsLastBlock(t *testing.T) {
 		t.Errorf("paid: %v (%v)\n%s", paid, c.Err, c.describe())
 	}
 }
+
+// The runbook's last resort. Three signers have lost every copy of their last blocks, so the other four can't pass that round.
+func TestEmptyingOneOfThreeWaitingSignersFreesTheGroup(t *testing.T) {
+	t.Parallel()
+	c, round := atRest(t)
+	c.withhold(func(b *order.Block, _ int) bool { return b.Author <= 2 })
+	c.submit([]*version{c.newRequest()}, order.Set(0).With(6).All())
+	c.play(100 * time.Millisecond)
+	c.keepDown(0, 1, 2)
+	for signer := range 3 {
+		c.nodes[signer].disk.Crash(loseAll{})
+		c.loseRecord(signer, place{round, signer})
+	}
+	c.setScript(nil)
+	c.bringUp(0, 1, 2)
+	c.play(10 * time.Second)
+	if r := c.report(0); r.Intact || r.Round >= round {
+		t.Fatalf("it has not waited:\n%s", c.describe())
+	}
+	c.nodes[0].wipe()
+	c.nodes[0].start()
+	c.recoverFromGaps(t)
+	if r := c.report(2); !r.Intact || !r.Ready {
+		t.Errorf("the others have not followed:\n%s", c.describe())
+	}
+}

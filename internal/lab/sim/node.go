@@ -63,6 +63,7 @@ type process struct {
 	advancing    bool              // a call of Advance is on the agenda
 	wake         time.Duration
 	stream       *stream // of the ledger's feed; nil once it may open another
+	refilling    bool    // it has a second one
 	cursor       uint64  // of its stream of events
 	position     uint64  // and of confirmations
 	phase        string
@@ -237,6 +238,7 @@ func (p *process) advance(now time.Time) {
 		p.w.ledger.end(p.stream, nil)
 	}
 	p.w.ledger.follow(p)
+	p.w.ledger.refill(p)
 
 	if at := p.w.now + out.Wake.Sub(now); !out.Wake.IsZero() && (p.wake <= p.w.now || at < p.wake) {
 		p.wake = at

@@ -143,11 +143,28 @@ func (l *loop) startFollowing() {
 	}
 }
 
-// follow reads one stream. It runs a few updates ahead of the loop at most.
-func (l *loop) follow(ctx context.Context, drop context.CancelCauseFunc, after ledger.Point) {
-	defer drop(nil)
-	ahead, delivered := make(chan struct{}, 64), false
-	err := l.cfg.Ledger.Follow(ctx, after, func(u ledger.Update) error {
+// startRefilling opens the second stream, if the replica wants one.
+func (l *loop) startRefilling() {
+	after, ok := l.replica.RefillFrom()
+	if !ok || l.refilling {
+		return
+	}
+	l.refilling = true
+	l.work.Go(func() {
+		ctx, drop := context.WithCancelCause(l.ctx)
+		_, _ = l.read(ctx, drop, after, l.replica.Refill) // whatever is wrong with the ledger shows in the first stream
+		drop(nil)
+		sleep.For(l.ctx, ledgerRetry)
+		l.postBack(func(time.Time) { l.refilling = false })
+	})
+}
+
+// read gives take one stream, until it reports false. It runs a few updates ahead of the loop at most.
+func (l *loop) read(
+	ctx context.Context, drop context.CancelCauseFunc, after ledger.Point, take func(time.Time, ledger.Update) bool,
+) (delivered bool, err error) {
+	ahead := make(chan struct{}, 64)
+	err = l.cfg.Ledger.Follow(ctx, after, func(u ledger.Update) error {
 		select {
 		case ahead <- struct{}{}:
 		case <-ctx.Done():
@@ -155,12 +172,18 @@ func (l *loop) follow(ctx context.Context, drop context.CancelCauseFunc, after l
 		}
 		delivered = true
 		l.postBack(func(now time.Time) {
-			if <-ahead; ctx.Err() == nil && !l.replica.Observe(now, u) {
+			if <-ahead; ctx.Err() == nil && !take(now, u) {
 				drop(errDropFeed)
 			}
 		})
 		return nil
 	})
+	return delivered, err
+}
+
+func (l *loop) follow(ctx context.Context, drop context.CancelCauseFunc, after ledger.Point) {
+	defer drop(nil)
+	delivered, err := l.read(ctx, drop, after, l.replica.Observe)
 	lost := ctx.Err() == nil
 	l.postBack(func(time.Time) {
 		l.replica.LedgerLost(err)

@@ -32,6 +32,7 @@ type loop struct {
 	work    *sync.WaitGroup // the goroutines that must end before the folder closes
 
 	dropFeed     context.CancelCauseFunc // set while a goroutine reads the ledger's feed, or waits to try again
+	refilling    bool                    // likewise for the second stream
 	subscribers  []subscriber
 	diary        diary
 	watchdog     watchdog
@@ -129,6 +130,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 			l.dropFeed(errDropFeed)
 		}
 		l.startFollowing()
+		l.startRefilling()
 		now = time.Now()
 		l.share = max(minShare, now.Sub(advanced))
 		l.publishPolicy()
