@@ -14,8 +14,10 @@ var (
 	statusColumn = regexp.MustCompile(`^(?:current|row|payment|payout|pay|withdrawal|transfer|transaction|tx|approval|request)? ?status$`)
 	// Other columns with these words may be about anything, such as a state of the union.
 	maybeStatusColumn = regexp.MustCompile(`stat(?:us|ut|o\b|e\b)|estado|result|outcome`)
+	// Under these, what is completed is not the payment.
+	anothersStatus    = regexp.MustCompile(`kyc|kyb|aml|verif|screen|check|review|compliance|onboard|account|customer`)
 	receiptColumn     = regexp.MustCompile(`(?:^|is| )paid|bezahlt|txn? ?(?:id|hash)|transaction hash|^(?:is |already |date )?(?:sent|rejected|cancell?ed)(?: on| at| date)?$`)
-	notAReceipt       = regexp.MustCompile(`\b(?:be|not) paid|\bpaid (?:by|to|for|from|in|via|with)\b`)
+	notAReceipt       = regexp.MustCompile(`\b(?:be|not) paid|\bpaid (?:(?:by|to|for|from|via|with)\b|in$)`)
 	transactionColumn = regexp.MustCompile(`tx|transaction|hash`)
 
 	toBePaid = regexp.MustCompile(`^(?:|unknown|new|open|due|ready|ok|approved|authori[sz]ed|pending|awaiting|queued|scheduled|requested|unpaid|not (?:yet )?(?:paid|sent)|unsent|payable|pay|to ?do)` +
@@ -38,10 +40,9 @@ func statusTestFor(name string) statusTest {
 	case receiptColumn.MatchString(name) && !notAReceipt.MatchString(name):
 		return func(cell string) bool { return !isNo.MatchString(cell) && truthValues[cell] != "false" }
 	case maybeStatusColumn.MatchString(name):
-		// Under "KYC status", what is completed is not the payment.
-		bare := !strings.Contains(name, " ") || strings.Contains(name, "pay")
+		ofPayment := !anothersStatus.MatchString(name)
 		return func(cell string) bool {
-			return !due(cell) && (dealtWith.MatchString(cell) || bare && finished.MatchString(cell))
+			return !due(cell) && (dealtWith.MatchString(cell) || ofPayment && finished.MatchString(cell))
 		}
 	case transactionColumn.MatchString(name):
 		return isTxID.MatchString
