@@ -15,20 +15,22 @@ const (
 	// it would time out. The bound doubles after a prompt call that used it, and falls after a slow one.
 	leastUnderWay, firstUnderWay, mostUnderWay = 64, 256, 16 * submitInputs
 
-	promptCall = time.Second
-	slowCall   = maxPatience // it then counts no longer, since it may never end
+	// A call is prompt if it took little more than the quickest of the last few: the ledger may be far away.
+	promptMargin, farthest, recentCalls = time.Second / 2, 2 * time.Second, 16
+	slowCall                            = maxPatience // it then counts no longer, since it may never end
 
-	// In a backlog every batch times out, and each signer would send them all. So unless its calls have been
-	// prompt for as long as a slow one takes, repeats get only one part in so many.
+	// In a backlog every batch times out, and each signer would send them all. So while its own batches
+	// wait for room, and while its peers' may yet, repeats get only one part in so many.
 	repeatShare = 16
+	crowdedFor  = 2 * time.Second
 )
 
 // uplink is the signer's calls to the ledger. The zero value is ready for use.
 type uplink struct {
 	calls   []call                    // oldest first
 	bound   int                       // on their inputs; 0 is firstUnderWay
-	prompt  bool                      // some call has been
-	lateAt  time.Time                 // when the last one that was not ended
+	times   []time.Duration           // of the latest calls that were answered
+	fullAt  time.Time                 // when a first try last had to wait for room
 	turn    int                       // which queue goes first
 	orphans map[bitcoin.TxID][]*entry // by the transactions whose outputs they spend
 }
@@ -55,7 +57,7 @@ func (c *Cosigner) offer(e *entry) {
 
 func (c *Cosigner) startSubmitting(now time.Time) {
 	for len(c.calls) > 0 && now.Sub(c.calls[0].started) >= slowCall {
-		c.endCall(now, c.calls[0].Job)
+		c.endCall(now, c.calls[0].Job, false)
 	}
 	bound := cmp.Or(c.bound, firstUnderWay)
 	picked, load := c.pickToSubmit(now, bound)
@@ -80,7 +82,7 @@ func (c *Cosigner) startSubmitting(now time.Time) {
 // pickToSubmit fills the uplink from one queue after another, and returns its inputs with those.
 func (c *Cosigner) pickToSubmit(now time.Time, bound int) (picked []*entry, load int) {
 	forRepeats := bound
-	if c.crowded(now) {
+	if len(c.times) == 0 || now.Sub(c.fullAt) < crowdedFor {
 		forRepeats /= repeatShare
 	}
 	for _, call := range c.calls {
@@ -96,6 +98,9 @@ func (c *Cosigner) pickToSubmit(now time.Time, bound int) (picked []*entry, load
 				}
 			}
 		}
+	}
+	if slices.ContainsFunc(c.queues, func(q *ownerQueue) bool { return len(q.toSubmit) > 0 }) {
+		c.fullAt = now
 	}
 	return picked, load
 }
@@ -119,12 +124,8 @@ func (c *Cosigner) nextToSubmit(q *ownerQueue, mayRepeat bool) *entry {
 	}
 }
 
-func (u *uplink) crowded(now time.Time) bool {
-	return !u.prompt || now.Sub(u.lateAt) < slowCall || len(u.calls) > 0 && now.Sub(u.calls[0].started) >= promptCall
-}
-
 // endCall makes room, and returns what was known of the job's call, if it still counted.
-func (u *uplink) endCall(now time.Time, job *Job) (ended call) {
+func (u *uplink) endCall(now time.Time, job *Job, answered bool) (ended call) {
 	i := slices.IndexFunc(u.calls, func(c call) bool { return c.Job == job })
 	if i < 0 {
 		return ended
@@ -132,12 +133,14 @@ func (u *uplink) endCall(now time.Time, job *Job) (ended call) {
 	ended = u.calls[i]
 	u.calls = slices.Delete(u.calls, i, i+1)
 	took, bound := now.Sub(job.started), cmp.Or(u.bound, firstUnderWay)
-	if took < promptCall {
-		u.prompt, u.bound = true, max(bound, min(2*ended.load, mostUnderWay))
-		return ended
+	if answered {
+		u.times = append(u.times[max(len(u.times)+1-recentCalls, 0):], took)
 	}
-	if u.lateAt = now; took >= slowCall {
+	switch {
+	case took >= slowCall:
 		u.bound = min(bound, max(ended.bound/4, leastUnderWay))
+	case answered && took < min(slices.Min(u.times), farthest)*3/2+promptMargin:
+		u.bound = max(bound, min(2*ended.load, mostUnderWay))
 	}
 	return ended
 }

@@ -87,6 +87,16 @@ func TestAFastLinkIsFilledThoughItIsLong(t *testing.T) {
 	}
 }
 
+func TestAFarLedgerGetsTheBatchesOfCollectorsThatSendNone(t *testing.T) {
+	for _, delay := range []time.Duration{1100 * time.Millisecond, 2500 * time.Millisecond} {
+		l := &link{group: newGroup(5000), rate: 1000, delay: delay}
+		l.dead = 0b101
+		if took := l.drain(t); took > 5*delay+3*time.Second {
+			t.Errorf("with calls of %v it took %v", delay, took)
+		}
+	}
+}
+
 // As after the ledger has lost its mempool: each template spends the last one's change, and is another owner's.
 func TestAChainAcrossQueuesReturnsInAFewCalls(t *testing.T) {
 	const length = 600

@@ -15,7 +15,7 @@ func (c *Cosigner) Submitted(now time.Time, job *Job, results []ledger.Result) {
 	if results != nil {
 		c.ledgerTime += (now.Sub(job.started) - c.ledgerTime) / 4
 	}
-	call := c.endCall(now, job)
+	call := c.endCall(now, job, results != nil)
 	var suspect Job
 	var orphans []*entry
 	oldest := c.oldest()
