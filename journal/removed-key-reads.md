@@ -12,6 +12,8 @@ The proposed fix was to publish nothing until any signer has been ready once. Th
 
 **A wrong first try** checked those two again as well. They read nothing of the state, and a test of the barriers showed the needless second barrier.
 
-**Cost.** A requester gets `recovering` from a signer with an empty disk for every call, health included, until it is level. Operators' keys are served throughout.
+**A bug of the fix,** found by its tester: a key that is both an operator's and a requester's was taken for the operator alone at an empty signer, and its list held everyone's requests. An operator now gets `recovering` there too, for all but health.
+
+**Cost.** A requester gets `recovering` from a signer with an empty disk for every call, health included, until it is level.
 
 **Tests.** `TestAKeyIsCheckedAgainstTheStateThatAnswers`, `TestASignerWithAnEmptyDiskListsNoKeyUntilItIsLevel`.

@@ -27,6 +27,7 @@ import (
 type Group interface {
 	Charter() *charter.Charter
 	Requester(key ed25519.PublicKey) (name string, ok bool)
+	KnowsPolicy() bool
 	Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error)
 	Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error)
 	Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error)
@@ -62,7 +63,7 @@ var routes = []route{
 	{http.MethodGet, "rules", nil, reading(rules)},
 	{http.MethodGet, "handover", nil, reading(handover)},
 	{http.MethodPost, "approvals", nil, approve},
-	{http.MethodGet, "health", nil, reading(health)},
+	{http.MethodGet, "health", nil, reporting(health)},
 }
 
 var errNoRoute = request.Errorf(request.CodeNotFound, "path", "no such method and path: GET /v1/openapi.yaml lists them")

@@ -37,6 +37,7 @@ type call struct {
 
 	credential wire.Credential // of a read
 	who        reader
+	knewPolicy bool // the signer did, before it found who
 
 	submitted *request.Batch // nil unless it is a submission
 	misworded bool           // its signed body is no batch

@@ -30,6 +30,25 @@ var (
 
 // reading wraps an operation that needs a credential.
 func reading(serve func(*call, reader) error) func(*call) error {
+	return reporting(func(c *call, who reader) error {
+		if err := c.checkNamed(); err != nil {
+			return err
+		}
+		return serve(c, who)
+	})
+}
+
+// checkNamed fails if an operator's key may be a requester's too, for all that the signer knows. Its own
+// requests would then be taken for everyone's.
+func (c *call) checkNamed() error {
+	if c.who.requester == "" && !c.knewPolicy {
+		return errUnsure
+	}
+	return nil
+}
+
+// reporting is like reading, for an answer that is the same for every reader.
+func reporting(serve func(*call, reader) error) func(*call) error {
 	return func(c *call) error {
 		if err := c.admit(&c.gate.reads); err != nil {
 			return err
@@ -40,6 +59,7 @@ func reading(serve func(*call, reader) error) func(*call) error {
 
 // admit checks the call's credential, and takes room for it.
 func (c *call) admit(r *room) (err error) {
+	c.knewPolicy = c.group.KnowsPolicy()
 	if c.credential, c.who, err = c.authenticate(); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
+	"quorate/internal/server/api/wire"
 )
 
 // trailing is a signer that learns of a change only while it serves a read.
@@ -43,4 +44,18 @@ func TestAKeyIsCheckedAgainstTheStateThatAnswers(t *testing.T) {
 		h.served = &trailing{h.Group, sync.OnceFunc(func() { h.Change(charter.Change{Action: charter.SetPolicy, Policy: &policy}) })}
 		h.refused(h.read(shop, path, ""), http.StatusForbidden, request.CodeUnknownRequester, "key")
 	}
+}
+
+// empty is a signer that has yet to get a state.
+type empty struct{ Group }
+
+func (empty) KnowsPolicy() bool { return false }
+
+func TestAnOperatorIsNotTakenForNoRequesterByASignerWithNoPolicy(t *testing.T) {
+	h := start(t)
+	h.served = empty{h.Group}
+	for _, path := range []string{"withdrawals", "requester", "status?id=a", "events"} {
+		h.leftOpen(h.read(operator, path, ""), http.StatusServiceUnavailable, request.CodeRecovering, "key")
+	}
+	ok[wire.Health](h, h.read(operator, "health", ""))
 }

@@ -29,6 +29,9 @@ func streaming(serve func(*stream) error) func(*call) error {
 			return errNoRoute
 		}
 		err := c.admit(&c.gate.streams)
+		if err == nil {
+			err = c.checkNamed()
+		}
 		if err != nil {
 			return err
 		}

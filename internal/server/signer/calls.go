@@ -66,6 +66,9 @@ func (s *Signer) Requester(key ed25519.PublicKey) (string, bool) {
 	return "", false
 }
 
+// KnowsPolicy is false while [Signer.Requester] lists nobody for want of a state.
+func (s *Signer) KnowsPolicy() bool { return s.policy.Load() != nil }
+
 // publishPolicy comes before anything that was read from the state leaves the loop.
 func (l *loop) publishPolicy() {
 	l.beganEmpty = l.beganEmpty && l.replica.OrderedState(time.Now()) == nil

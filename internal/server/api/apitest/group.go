@@ -177,6 +177,9 @@ func (g *Group) Requester(key ed25519.PublicKey) (string, bool) {
 	return g.treasury.Rules().Policy.Requester(key)
 }
 
+// KnowsPolicy is always true.
+func (g *Group) KnowsPolicy() bool { return true }
+
 // Submit orders a batch. Its confirmations race with the answer, as real ones can.
 func (g *Group) Submit(_ context.Context, b *request.Batch) ([]request.Answer, error) {
 	g.mu.Lock()
