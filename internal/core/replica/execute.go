@@ -113,6 +113,7 @@ func (r *running) apply(now time.Time, e order.Epoch) catchup.Step {
 	r.follower.planned(now, outcome)
 	for _, p := range own {
 		r.meter.Waits.Order = smooth(r.meter.Waits.Order, now.Sub(p.at))
+		r.follower.newsOrdered(p.news)
 		r.answerer.ordered(now, p, e.Round, outcome.Answers[:len(p.batches)])
 		outcome.Answers = outcome.Answers[len(p.batches):]
 	}

@@ -88,8 +88,16 @@ func (h *healthCheck) watchPlan(now time.Time) {
 		if paid := s.Totals.Submitted + s.Totals.Confirmed; paid > l.paid {
 			l.paid, l.paidAt = paid, now
 		}
-		l.epoch = head
+		if s.Totals.Confirmed != l.confirmed {
+			l.confirmed, l.unconfirmed = s.Totals.Confirmed, spell{}
+		}
+		l.epoch, l.submitted, l.confirmLimit = head, s.Totals.Submitted, max(unconfirmedAfter, 4*h.meter.Waits.Confirm)
 		h.ok(l.shortfall.judge(h.treasury, s, bitcoin.Dust(h.cfg.Charter.Wallet().Script())))
+	}
+	// After a lost stream the ledger may have lost them too, and gets its time afresh.
+	l.unconfirmed.note(now, h.signing() && l.submitted > 0)
+	if !l.unconfirmed.since.IsZero() {
+		h.reached(now, l.unconfirmed.since.Add(l.confirmLimit))
 	}
 	l.held.note(now, h.treasury.Holdup() != "")
 	if !l.held.since.IsZero() {

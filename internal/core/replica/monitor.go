@@ -19,6 +19,8 @@ const (
 	unshownAfter = time.Second
 	// strandedAfter is how long one transaction may be held up while others go through.
 	strandedAfter = 30 * time.Second
+	// unconfirmedAfter is how long the ledger may confirm nothing, unless it has lately taken over a quarter of that.
+	unconfirmedAfter = 90 * time.Second
 )
 
 // monitor gathers the facts from which stall.go gives reasons.
@@ -48,6 +50,10 @@ type monitor struct {
 	paidAt    time.Time // when that last grew
 	blocker   bitcoin.TxID
 	blocked   spell // that transaction is held up
+
+	unconfirmed          spell  // the ledger holds transactions, and has confirmed none
+	submitted, confirmed uint64 // requests, by that epoch
+	confirmLimit         time.Duration
 
 	testing   bool
 	tested    order.Set // who was in doubt at the last test that passed

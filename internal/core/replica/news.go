@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
 )
@@ -20,6 +22,8 @@ type news struct {
 	reported  uint64   // reports up to here are in blocks
 	submitted []uint64 // templates seen in the mempool
 
+	orderedRate bitcoin.Amount // in the last of its blocks that was ordered
+
 	view     treasury.View // the latest; every block repeats it
 	viewSent bool
 	asking   bool // the caller is asking the ledger for its head
@@ -30,9 +34,10 @@ type news struct {
 type carried struct {
 	submitted     []treasury.Span
 	reports, view bool
+	rate          bitcoin.Amount // 0 unless it was new
 }
 
-func (c carried) any() bool { return len(c.submitted) > 0 || c.reports || c.view }
+func (c carried) any() bool { return len(c.submitted) > 0 || c.reports || c.view || c.rate > 0 }
 
 // unreported returns the reports that are in no block yet.
 func (f *follower) unreported() []treasury.Report {
@@ -43,7 +48,7 @@ func (f *follower) unreported() []treasury.Report {
 }
 
 func (f *follower) hasNews() bool {
-	return len(f.submitted) > 0 || len(f.unreported()) > 0 || f.view.Epoch > 0 && !f.viewSent
+	return len(f.submitted) > 0 || len(f.unreported()) > 0 || f.view.Epoch > 0 && !f.viewSent || f.connected() && f.feeRate > 0 && f.feeRate != f.orderedRate
 }
 
 // takeNews puts what the ledger has shown into the signer's next block.
@@ -55,6 +60,9 @@ func (f *follower) takeNews(payload *treasury.Payload) (c carried) {
 	payload.Submitted, payload.FeeRate, payload.View = c.submitted, 0, f.view
 	if f.connected() {
 		payload.FeeRate = f.feeRate
+	}
+	if payload.FeeRate != f.orderedRate {
+		c.rate = payload.FeeRate
 	}
 	c.view, f.viewSent = f.view.Epoch > 0 && !f.viewSent, true
 
@@ -68,6 +76,9 @@ func (f *follower) takeNews(payload *treasury.Payload) (c carried) {
 	}
 	return c
 }
+
+// newsOrdered takes the news of one of the signer's blocks that an epoch has ordered.
+func (f *follower) newsOrdered(c carried) { f.orderedRate = cmp.Or(c.rate, f.orderedRate) }
 
 // repeatNews has the news of a lost block reported again, as far as the order still lacks it.
 func (f *follower) repeatNews(c carried) {

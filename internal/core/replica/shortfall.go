@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
@@ -11,12 +12,13 @@ import (
 // refusalRun is how many refusals in a row show that the funds are too small, and not one amount too large.
 const refusalRun = 10
 
-// shortfall tells from the state alone whether the treasury is out of funds, so all signers agree, also
+// shortfall tells from the state alone whether the treasury is out of funds or volume, so all signers agree, also
 // after a restart.
 type shortfall struct {
 	requests, refused uint64         // at the last look
-	least             bitcoin.Amount // of the latest refusalRun requests, if all were refused for funds; otherwise 0
+	least             bitcoin.Amount // of the latest refusalRun requests, if all were refused for funds or volume; otherwise 0
 	reason            string         // empty while the funds will do
+	barred            bitcoin.Amount // the like amount that the volume limit didn't allow, or 0
 }
 
 // judge looks at the treasury after an epoch. It reads records only after a refusal.
@@ -28,15 +30,29 @@ func (f *shortfall) judge(t *treasury.Treasury, s *treasury.Summary, dust bitcoi
 		f.requests, f.refused = requests, s.Totals.Refused
 	}
 	// A new group is started first and funded then, and lacks nothing until it is asked.
-	switch empty := s.Spendable < max(dust, t.Rules().Policy.MinAmount) && s.Waiting == 0; {
-	case empty && f.requests > 0:
+	f.barred = 0
+	switch smallest, asked := max(dust, t.Policy().MinAmount), s.Waiting == 0 && f.requests > 0; {
+	case asked && s.Spendable < smallest:
 		f.reason = "the treasury can't pay the smallest amount, so new requests are refused for good until it gets a deposit"
 	case f.least > s.Spendable:
 		f.reason = fmt.Sprintf("the treasury can pay none of the last %d requests, so others as large are refused for good until it gets a deposit", refusalRun)
+	case asked && s.Admissible < smallest:
+		f.reason, f.barred = "", smallest
+	case f.least > s.Admissible:
+		f.reason, f.barred = "", f.least
 	default:
 		f.reason = ""
 	}
 	return err
+}
+
+// explain returns "" while new requests can be paid. The volume window moves on while the group is idle, so
+// that goes by the signer's own clock.
+func (f *shortfall) explain(now time.Time, t *treasury.Treasury) string {
+	if f.barred > 0 && t.LacksVolume(f.barred, now) {
+		return fmt.Sprintf("the volume limit has no room for %d satoshis, so new requests as large are refused for good until its window moves on", f.barred)
+	}
+	return f.reason
 }
 
 func leastRefused(t *treasury.Treasury) (least bitcoin.Amount, err error) {
@@ -45,7 +61,7 @@ func leastRefused(t *treasury.Treasury) (least bitcoin.Amount, err error) {
 	}
 	for back := range uint64(refusalRun) {
 		r, err := t.Request(t.Requests() - back)
-		if err != nil || r.Refusal != request.CodeInsufficientFunds {
+		if err != nil || r.Refusal != request.CodeInsufficientFunds && r.Refusal != request.CodeVolumeLimit {
 			return 0, err
 		}
 		if back == 0 || r.Amount < least {

@@ -79,7 +79,7 @@ func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 	}
 	if d.treasury.Rules().Closed { // it then refuses nothing, however little it holds
 		stalls = append(stalls, Stall{Closed, "the group is closed for good, and admits no new request"})
-	} else if reason := d.monitor.shortfall.reason; reason != "" {
+	} else if reason := d.monitor.shortfall.explain(now, d.treasury); reason != "" {
 		stalls = append(stalls, Stall{NoFunds, reason})
 	}
 	return stalls
@@ -97,6 +97,8 @@ func (d *diagnosis) ledgerStall(now time.Time) Stall {
 		return Stall{Rejected, fmt.Sprintf("the ledger rejects transaction %s: %s", obstacle.TxID, obstacle.Rejection.Reason)}
 	case rejecting.Len() >= c.WeakQuorum():
 		return Stall{Rejected, "the ledger rejects the transactions that these signers submit: " + d.names(rejecting)}
+	case d.monitor.unconfirmed.exceeds(now, d.monitor.confirmLimit):
+		return Stall{NoLedger, "the ledger holds transactions of the group, and has confirmed none for " + now.Sub(d.monitor.unconfirmed.since).Round(time.Second).String()}
 	case d.monitor.paying(now) && unreached.Has(d.self):
 		return d.noLedgerHere()
 	case d.monitor.paying(now):

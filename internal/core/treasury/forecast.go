@@ -2,6 +2,7 @@ package treasury
 
 import (
 	"sort"
+	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
@@ -25,6 +26,11 @@ func (t *Treasury) admissible() bitcoin.Amount {
 	}
 	most = max(min(most, t.rules.Room(t.market.now)), 0)
 	return bitcoin.Amount(sort.Search(int(most), func(below int) bool { return t.lacksForNew(bitcoin.Amount(below+1), t.market.now) != "" }))
+}
+
+// LacksVolume reports whether the volume limit would refuse a new request at a time, or at the group's if that is later.
+func (t *Treasury) LacksVolume(amount bitcoin.Amount, at time.Time) bool {
+	return t.lacksForNew(amount, max(at.UnixMilli(), t.market.now)) == request.CodeVolumeLimit
 }
 
 // Overhead returns what n new requests need besides their amounts, of which least is the smallest.

@@ -207,3 +207,47 @@ func TestATreasuryThatRefusesEverythingIsStalled(t *testing.T) {
 	c.play(time.Second)
 	c.wantCause("no-funds")
 }
+
+func TestAVolumeLimitThatRefusesEverythingIsAStallUntilItsWindowMovesOn(t *testing.T) {
+	for _, first := range []bitcoin.Amount{98_500, 60_000} {
+		c := newCalm(t, 1, 100, func(c *charter.Charter) { c.Policy.VolumeLimit, c.Policy.VolumeWindow = 100_000, time.Minute })
+		c.sendAmounts(first)
+		c.play(time.Second)
+		c.sendAmounts(slices.Repeat([]bitcoin.Amount{50_000}, 10)...)
+		c.play(5 * time.Second)
+		c.wantCause("no-funds")
+		round := c.report(0).Round
+		c.play(time.Minute)
+		if c.wantWell("once the window has moved on"); c.report(0).Round != round {
+			t.Error("the group was not idle")
+		}
+	}
+}
+
+func TestALedgerThatConfirmsNothingIsAStall(t *testing.T) {
+	c := newCalm(t, 1, 100)
+	c.ledger.interval = time.Hour
+	c.sendAmounts(50_000)
+	c.play(time.Minute)
+	c.wantWell("after a minute")
+	c.play(time.Minute)
+	c.wantCause("no-ledger")
+	c.ledger.mine()
+	c.play(time.Second)
+	c.wantWell("once it has confirmed")
+}
+
+func TestAnIdleGroupFollowsTheFeeRate(t *testing.T) {
+	c := newCalm(t, 1, 100)
+	c.pay()
+	for _, rate := range []bitcoin.Amount{40, 3} {
+		c.play(5 * time.Second)
+		c.ledger.advise(rate)
+		c.play(5 * time.Second)
+		round := c.report(0).Round
+		c.play(5 * time.Second)
+		if has := c.nodes[0].process.replica.Treasury().Summary().FeeRate; has != rate || c.report(0).Round != round {
+			t.Errorf("the rate is %d, not %d, and %d more rounds ran", has, rate, c.report(0).Round-round)
+		}
+	}
+}
