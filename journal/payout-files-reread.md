@@ -17,7 +17,7 @@
 
 **Wrong guess.** The narrower rule for joined rows first wanted all three columns on one line. With 150,000 seeds the property test lost nine rows to that, each with ditto marks and a spoilt address. It now wants only the amount in its place.
 
-The exemption for `KYC status` first took in every name of two words, so the tester got `completed` under `withdrawal_state` paid. Now only listed subjects are exempt.
+The exemption for `KYC status` first took in every name of two words, so the tester got `completed` under `withdrawal_state` paid. Now only listed subjects are exempt. The same round let `fr` under `language` count as francs, and any hash as a txid; both were narrowed.
 
 **Limit.** A currency that no list has, named in a title above whole numbers, is still taken for satoshis.
 

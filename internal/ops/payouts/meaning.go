@@ -35,6 +35,8 @@ var (
 	dateToken = regexp.MustCompile(`\d+|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec`)
 	// A time that runs over, such as 24:00 or 10:75, is saved as another, and so are 1 3/2 and 7 21:18.
 	runsOver = regexp.MustCompile(`(?:^|[^:\d])(?:2[4-9]|[3-9]\d):|:[6-9]\d|\d +\d+ */ *\d|^\d+ +\d+:`)
+	// In these forms the other has the same layout.
+	savedForm = regexp.MustCompile(`:\d\d[:.]\d|[t ]\d\d:|/`)
 	// Money and percentages are saved with two decimals.
 	roundedForShow = regexp.MustCompile(`\$.*[.,]\d{3}|[.,]\d{3}.*[$%]`)
 )
@@ -74,7 +76,7 @@ func (m *meaning) addOddFigure(text string) {
 	unpadded := digitRun.ReplaceAllStringFunc(text, func(run string) string { return "0" + strings.TrimLeft(run, "0") })
 	m.is = append(m.is, "figures "+longWord.ReplaceAllString(unpadded, "$1"))
 	switch layout := longWord.ReplaceAllString(text, "M"); {
-	case runsOver.MatchString(text):
+	case runsOver.MatchString(text) && savedForm.MatchString(text):
 		m.layout = text
 	case strings.ContainsAny(text, ":$%.,"): // it may lose decimals
 		m.layout = digitRun.ReplaceAllStringFunc(layout, func(run string) string { return "9999"[:min(len(run), 4)] })

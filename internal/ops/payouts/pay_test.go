@@ -224,6 +224,7 @@ func TestARowThatTheFileCallsSettledIsNotPaid(t *testing.T) {
 		"id,address,amount,Paid?\na,$A,1000,*":                                                       `row 2: it has "*"`,
 		"id,address,amount,withdrawal_state\na,$A,1000,completed":                                    `row 2: it has "completed"`,
 		"id,address,amount,Paid in full\na,$A,1000,yes":                                              `row 2: it has "yes"`,
+		"id,address,amount,paid leave,row_hash\na,$A,1000,12," + strings.Repeat("3f", 32):            "",
 		"id,address,amount,isPaid\na,$A,1000,true":                                                   `row 2: it has "true"`,
 		"id,address,amount,Transaction ID\na,$A,1000,17\nb,$A,1000," + strings.Repeat("3f", 32):      `row 3: it has "3f3f`,
 		"id,address,amount,paid,paid to,status,KYC status\na,$A,1000,0.00,Jo,Ready to pay,completed": "",

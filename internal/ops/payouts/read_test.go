@@ -162,6 +162,9 @@ func TestUnitsOtherThanSatoshisAreRefused(t *testing.T) {
 		"Payouts in naira\n" + plain + "\na,$A,1500":      "in naira",
 		"Payouts ('000)\n" + plain + "\na,$A,1500":        "in '000",
 		plain + " USD\na,$A,1500":                         `the empty column "usd"`,
+		plain + "language,Sat\na,$A,1500,fr,8":            "",
+		plain + "kind\na,$A,1500,ALL":                     `as "ALL"`,
+		"Payouts (k\x80)\n" + plain + "\na,$A,1500":       "not UTF-8",
 		plain + "note\na,$A,1500.00,\xa3":                 "not UTF-8",
 		plain + "\na,$A,1500,Rs":                          `as "Rs"`,
 

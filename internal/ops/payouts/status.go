@@ -17,8 +17,8 @@ var (
 	// Under these, what is completed is not the payment.
 	anothersStatus    = regexp.MustCompile(`kyc|kyb|aml|verif|screen|check|review|compliance|onboard|account|customer`)
 	receiptColumn     = regexp.MustCompile(`(?:^|is| )paid|bezahlt|txn? ?(?:id|hash)|transaction hash|^(?:is |already |date )?(?:sent|rejected|cancell?ed)(?: on| at| date)?$`)
-	notAReceipt       = regexp.MustCompile(`\b(?:be|not) paid|\bpaid (?:(?:by|to|for|from|via|with)\b|in$)`)
-	transactionColumn = regexp.MustCompile(`tx|transaction|hash`)
+	notAReceipt       = regexp.MustCompile(`\b(?:be|not) paid|\bpaid (?:(?:by|to|for|from|via|with|leave|time|hours|days|holidays?)\b|in$)`)
+	transactionColumn = regexp.MustCompile(`tx|transaction|^hash$|pay`)
 
 	toBePaid = regexp.MustCompile(`^(?:|unknown|new|open|due|ready|ok|approved|authori[sz]ed|pending|awaiting|queued|scheduled|requested|unpaid|not (?:yet )?(?:paid|sent)|unsent|payable|pay|to ?do)` +
 		` ?(?:to ?(?:pay|send|be paid)|(?:for )?pay(?:ment|out))?$`)

@@ -22,7 +22,7 @@ const (
 		`cents|hundreds|thousands|millions|\pL{0,2}\p{Sc}`
 	// possibleUnit may also be a name or a word. A byte or two of a code page may be a currency's sign.
 	possibleUnit = `all|top|sterling|pound|yuan|franc|franken|kron[ae]n?|peso|rupee|rupiah|naira|rand|won|baht|lira|lei|forint|z[lł]ot\pL+|` +
-		`shekels?|dirhams?|riyals?|reais|ringgit|shillings?|(?:kr|rs|fr|ft)\.?|\x{fffd}{1,2}`
+		`shekels?|dirhams?|riyals?|reais|ringgit|shillings?|(?:kr|rs|fr|ft)\.?|[km]?\x{fffd}{1,2}`
 	// unitWord is about units even as a part of a word, and shortUnitWord may be about other things.
 	unitWord      = `(?:^|[^n])currenc(?:y|ies)|ccy|denominat(?:ion|ed)|w(?:ä|ae|\x{fffd})hrung|devise|monnaie|moneda|divisa|moeda|valuta|waluta`
 	shortUnitWord = `curr?|units?|uom|denom|asset|coin|token|einheit|unit[é\x{fffd}]|unidad`
@@ -73,7 +73,7 @@ func (h *header) checkRivals() error {
 	for i, name := range h.names {
 		switch {
 		case h.saysSatoshis() || h.units[i] || !hasSatoshis.MatchString(name):
-		case strings.Contains(name, "fee"):
+		case strings.Contains(name, "fee") || name == "sat": // or Saturday
 			h.doubt = fmt.Sprintf("only the column %q says satoshis", name)
 		default:
 			return fmt.Errorf("the column %q is in satoshis, so the amount may not be; %s", name, convertAdvice)
@@ -146,5 +146,10 @@ func (h header) givesAnotherUnit(column int, cell, amount string) bool {
 	case h.saysSatoshis():
 		return false
 	}
-	return namesAnotherUnit(cell) || isPossibleUnit.MatchString(cell) && !isCurrencyCode(cell) && (!h.texts[column] || hasDecimals.MatchString(amount))
+	if namesAnotherUnit(cell) || isCurrencyCode(cell) && cell == strings.ToUpper(cell) {
+		return true
+	}
+	// Under a name, fr is more likely a language.
+	likely := hasDecimals.MatchString(amount) || h.names[column] == "" || !h.texts[column] && strings.ContainsRune(cell, unreadable)
+	return likely && isPossibleUnit.MatchString(cell)
 }
