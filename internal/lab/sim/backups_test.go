@@ -48,3 +48,34 @@ func TestARestoredGroupDoesNotConfirmALookalikeThatALiarOrders(t *testing.T) {
 		t.Errorf("the lookalike is %v (%v)", record.Status, err)
 	}
 }
+
+// The restored group never reaches the ledger, so it stores no halt. Signer 6 keeps its disk, with a twin by every member
+// in each round, and is the first peer that signer 0 meets. The others go on without both.
+func TestNewerDisksOrderNothingFromAnAbandonedHistory(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "derives another state than the quorum")
+	c := newCalm(t, 1, 1000)
+	c.payNew(1)
+	backups := c.copyDisks()
+	c.payNew(1)
+	newer, newest := c.copyDisks(), c.report(0).Epoch
+	c.check.restored = true
+	resumeLedger := c.stopLedger()
+	for i, n := range c.nodes {
+		n.replaceDisk(backups[i])
+		n.start()
+	}
+	c.outgrow(newest + 2)
+	c.play(time.Second)
+	for i, n := range c.nodes[:6] {
+		n.replaceDisk(newer[i])
+	}
+	heal := c.cut(func(from, to int) bool { return (from%6 == 0) != (to%6 == 0) })
+	c.bringUp(0, 1, 2, 3, 4, 5)
+	resumeLedger()
+	c.play(2 * time.Second)
+	heal()
+	if _, paid := c.pay(); !paid || c.Err != nil {
+		t.Errorf("paid: %v (%v)", paid, c.Err)
+	}
+}
