@@ -9,20 +9,30 @@ from pathlib import Path
 from unittest import mock
 
 import pyrage  # type: ignore[import-untyped]
+from known_bug import known_bug
 
 from quorate import load_key
 
+# It locks nothing but this test's keys.
+POST_QUANTUM = "AGE-SECRET-KEY-PQ-1PM6PWTJWU74E3FZKH33Y0RT7QAWL73G53L8ZJ2528GEPLAR9Y3WQ6SLGAP"
+
 
 class KeysTest(unittest.TestCase):
+    def check_opens(self, secret: str) -> None:
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        command = [os.environ["QUORATE"], "keygen", "requester", "--name", "till"]
+        with mock.patch.dict(os.environ, QUORATE_PASSPHRASE=secret):
+            subprocess.run(command, cwd=folder, check=True, capture_output=True)
+            key = load_key(folder / "requester.pem")
+            with self.assertRaisesRegex(ValueError, "wrong passphrase"):
+                load_key(folder / "requester.pem", b"another passphrase")
+        card = tomllib.loads((folder / "till.card").read_text())
+        self.assertEqual(key.public_key().public_bytes_raw().hex(), card["requester"]["key"])
+
     def test_a_key_from_keygen_opens_with_its_secret_alone(self) -> None:
-        identity = f"# a comment\n{pyrage.x25519.Identity.generate()}"
-        for secret in "a long passphrase", identity:
-            folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-            command = [os.environ["QUORATE"], "keygen", "requester", "--name", "till"]
-            with mock.patch.dict(os.environ, QUORATE_PASSPHRASE=secret):
-                subprocess.run(command, cwd=folder, check=True, capture_output=True)
-                key = load_key(folder / "requester.pem")
-                with self.assertRaisesRegex(ValueError, "wrong passphrase"):
-                    load_key(folder / "requester.pem", b"another passphrase")
-            card = tomllib.loads((folder / "till.card").read_text())
-            self.assertEqual(key.public_key().public_bytes_raw().hex(), card["requester"]["key"])
+        self.check_opens("a long passphrase")
+        self.check_opens(f"# a comment\n{pyrage.x25519.Identity.generate()}")
+
+    @known_bug("only a sound X25519 identity")
+    def test_a_key_opens_with_a_post_quantum_identity(self) -> None:
+        self.check_opens(POST_QUANTUM)
