@@ -68,7 +68,7 @@ A reader then stopped the group with a megabyte of empty twins. While one honest
 
 The way out is that the honest signer's block adds a backer. History that one liar backed alone has two at the peers, and history that both backed has three, which junk can't have. So room now grows with the backers: one gets a plain budget, two get three times that, and three or more share a common budget as large as both liars'. `small_twins_test.go` plays 2,955 and 9,724 twins. I believed that this closed the case for two liars.
 
-**It doesn't.** The next reader stalled the group twice more, for over 90 s. Both tests are in `experiments/open/twin-trees.patch`, and fail.
+**It doesn't.** The next reader stalled the group twice more, for over 90 s. Both tests are in `internal/lab/sim/twin_trees_test.go`, and are expected to fail.
 
 | plot | why | tried |
 |---|---|---|
