@@ -10,4 +10,4 @@ We didn't give zeros for such a sector everywhere. Zeros look unwritten, so a ba
 
 An EIO that comes only once must not cost a sound disk. The error still wraps the errno, and the signer never sets its data aside for it: it exits, as before.
 
-**Tests.** `TestAnUnreadableSectorIsSalvagedLikeOtherDamage` spoils each sector of each file in turn. `TestAFailedReadIsNotDamageAndLosesNothing` used EIO to say the opposite, and now uses ENOMEM; `TestAReadThatFailsOnceWithEIOLosesNothing` keeps the rest of its demands for EIO. The tester's script passes for all four parts. It costs nothing.
+**Tests.** `TestAnUnreadableSectorIsSalvagedLikeOtherDamage` spoils each sector of each file in turn. `TestAFailedReadIsNotDamageAndLosesNothing` used EIO to say the opposite, and now uses ENOMEM; `TestAReadThatFailsOnceWithEIOLosesNothing` keeps the rest of its demands for EIO. The tester's script passed for all four parts. Since a start [flushes the index](lost-batches.md), nothing reads the sector that it spoils in a volume, and that part proves nothing. With each file's last written sector spoiled instead, all four pass. It costs nothing.

@@ -46,7 +46,7 @@ func wantDamageSeen(t *testing.T, live *vfs.MemFS, path string, data []byte) {
 	flipped[at] ^= 1
 	start := at - recordHeaderSize
 	for harm, left := range map[string][]byte{
-		"a flipped bit": flipped, "a zeroed tail": append(content[:start:start], make([]byte, len(content)-start)...), "a cut": content[:start],
+		"a flipped bit": flipped, "a zeroed tail": append(content[:start:start], make([]byte, len(content)-start)...), "a cut": bytes.Clone(content[:start]),
 	} {
 		disk := live.CrashClone(vfs.CrashCloneCfg{})
 		check(t, writeFile(disk, path, left))

@@ -27,8 +27,6 @@ func rebuildState(dir string, o Options) (err error) {
 	r := rebuilder{Options: o, old: &volumes{files: o.FS, dir: dir}}
 	if r.sizes, r.run, err = r.old.survivors(); err != nil {
 		return err
-	} else if len(r.sizes) == 0 {
-		return damage("%s has no volume", dir)
 	}
 	markErr := readStamp(o.FS, filepath.Join(dir, markFile), &r.old.synced)
 	if markErr != nil && !errors.Is(markErr, ErrCorrupt) {
@@ -36,6 +34,8 @@ func rebuildState(dir string, o Options) (err error) {
 	}
 	if err := r.chooseTables(); err != nil {
 		return err
+	} else if len(r.sizes) == 0 && r.newest.volume == 0 { // as in format 1, whose own logs are not read here
+		return damage("%s has no volume", dir)
 	}
 	fresh := &volumes{files: o.FS, dir: dir + freshSuffix}
 	if err := createKV(fresh.dir, o); err != nil {
@@ -148,9 +148,8 @@ func (r *rebuilder) fill(db *pebble.DB, w *volumeWalk) error {
 	}); err != nil {
 		return err
 	}
-	end := endOf(r.tables)
-	w.skipTo(end.batch)
-	w.at.volume, w.at.offset = max(end.volume, slices.Max(slices.Collect(maps.Keys(r.sizes))))+1, 0
+	w.skipTo(endOf(r.tables).batch)
+	w.at.volume, w.at.offset = slices.Max(slices.AppendSeq([]uint64{r.newest.volume}, maps.Keys(r.sizes)))+1, 0
 	maps.DeleteFunc(r.sizes, func(_, size uint64) bool { return size == 0 })
 	for number, size := range r.sizes {
 		if err := db.Set(volumeKey(number), stamp(size), pebble.NoSync); err != nil {

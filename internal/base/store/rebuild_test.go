@@ -111,7 +111,7 @@ func eachHarm(t *testing.T, sound *vfs.MemFS, path string, places int, visit fun
 		flipped := bytes.Clone(content)
 		flipped[at] ^= 4
 		for harm, left := range map[string][]byte{
-			"flipped": flipped, "cut": content[:at], "zeroed": append(content[:at:at], make([]byte, len(content)-at)...),
+			"flipped": flipped, "cut": bytes.Clone(content[:at]), "zeroed": append(content[:at:at], make([]byte, len(content)-at)...),
 		} {
 			disk := sound.CrashClone(vfs.CrashCloneCfg{})
 			check(t, writeFile(disk, path, left))
@@ -214,7 +214,7 @@ func TestAShortVolumeCostsOnlyItsEnd(t *testing.T) {
 	path := lastFile(t, sound, volumeSuffix)
 	content := contentOf(t, sound, path)
 	disk := sound.CrashClone(vfs.CrashCloneCfg{})
-	check(t, writeFile(disk, path, content[:len(content)-10]))
+	check(t, writeFile(disk, path, bytes.Clone(content[:len(content)-10])))
 	wantSalvaged(t, "one batch", disk, want, false)
 
 	disk = sound.CrashClone(vfs.CrashCloneCfg{})

@@ -79,3 +79,20 @@ func TestBatchesOfAnUnguardedRunAreForgotten(t *testing.T) {
 	}
 	check(t, f.Close())
 }
+
+func TestTheOnlyVolumeIsLost(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	f, err := Open("/data", guarding(t, disk))
+	check(t, err)
+	check(t, errors.Join(raise(f.State, "\x01vital"), raise(f.State, "\x10a"), raise(f.State, "\x10b"), f.Close()))
+	check(t, disk.Remove(lastFile(t, disk, volumeSuffix)))
+	_, err = Salvage("/data", guarding(t, disk), func(Reader) uint64 { return 0 })
+	check(t, err)
+	f, err = Open("/data", guarding(t, disk))
+	check(t, err)
+	if !has(t, f.State, "\x01vital") || !has(t, f.State, KeyGaps) || has(t, f.State, KeyForgot) {
+		t.Errorf("it has %q, or the wrong flags", contents(t, f.State))
+	}
+	check(t, f.Close())
+}
