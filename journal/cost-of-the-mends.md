@@ -1,0 +1,19 @@
+# What the mends of 0.3.0 cost in speed
+
+Release 0.3.0 (36f56d3) and df6252f, in turn, three runs each, on a quiet machine with 32 cores:
+
+```sh
+bin/quorate bench --signer-cores 1 --rate RATE --duration 10s --coins 1000000 --answers=false
+```
+
+| load | figure | 0.3.0 | df6252f |
+|---|---|---|---|
+| 2,000/s | p50, ms | 15.5, 13.3, 16.3 | 18.1, 19.5, 18.3 |
+| | p99, ms | 31.1, 23.5, 29.9 | 31.5, 32.3, 32.3 |
+| | bytes that a signer writes for each request | 2,285, 2,571, 2,185 | 4,714, 4,425, 4,723 |
+| 45,000/s offered | confirmed a second | 26,540, 32,243, 30,572 | 31,687, 29,146, 29,526 |
+| | bytes written for each request | 559, 554, 553 | 819, 821, 832 |
+
+Every audit passed. The median wait rose by about 3 ms, and writes doubled at 2,000 a second. The highest rate is within the old one's range.
+
+The mends were not timed one by one. By the code, the wait is the second fsync of each round, for the mark, and the writes are that mark's page and the second copy of the newest blocks. This machine's fsync is quick. A slower disk pays its own fsync again in every round.
