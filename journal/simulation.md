@@ -294,3 +294,10 @@ At commit 427d80c, 68 of 100,800 fresh seeds failed, and none of them on promise
 | damage left | 4093594 |
 
 Sweeps of one or two thousand seeds had passed again and again, at a rate of failure of one in 1,500. The seeds that were traced in two sweeps of 20,000 and 28,000 just before were liars, stated limits, or checks that are too strict; see above.
+
+## Three thousand seeds after the mends of 0.3.0
+
+Seeds 5,100,000 to 5,102,999, on the code of 7816608: none broke promises 1 to 4, and two failed. Both are in `TestHistoriesThatStillFail`.
+
+- 5102691 (2-of-3) has wrong clocks, and requests that are answered `undecided` until the 30 s are over. It looks like what is left of the slow clock's bug. It was not traced further.
+- 5100697 still names a peer for signatures when the check looks, as the eleven under "health" above did.
