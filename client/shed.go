@@ -26,6 +26,7 @@ type gauge struct {
 	backedUp        time.Time // the latest sign of that
 	since, last     time.Time // the first and the latest answer of this spell
 	answers, micros fading.Count
+	total           int // answers in this spell
 
 	// Batches answered together make the rate look higher for a moment, and a call that is let in on that
 	// is refused only at its turn. So new calls go by the slowest rate of the last span or two.
@@ -43,6 +44,7 @@ func (l *batcher) answered(now time.Time) {
 	case silent: // which says nothing of the rate
 		g.last, g.spanBegan = now, now
 	default:
+		g.total++
 		g.answers.Add(now, gaugeSpan, 1)
 		g.micros.Add(now, gaugeSpan, int(now.Sub(g.last).Microseconds()))
 		g.last = now
@@ -64,7 +66,8 @@ func (l *batcher) watch(now time.Time) {
 	}
 }
 
-func (g *gauge) known() bool { return g.last.Sub(g.since) >= gaugeAfter }
+// known asks for a batch's worth of answers too. A few on each side of a short outage would pass for a very slow group.
+func (g *gauge) known() bool { return g.last.Sub(g.since) >= gaugeAfter && g.total >= maxBatch }
 
 // timeFor returns how long the group takes to answer so many calls, and whether that is known.
 func (g *gauge) timeFor(calls int) (time.Duration, bool) {

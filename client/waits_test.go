@@ -207,3 +207,19 @@ func TestBatchesThatWaitedOutAnOutageLeaveTogether(t *testing.T) {
 		}
 	})
 }
+
+func TestAFewAnswersAroundAShortOutageAreNoRate(t *testing.T) {
+	b, l, now := newBook(DefaultMaxPending), new(batcher), time.Now()
+	for b.pending = 0; b.pending < 2000; b.pending++ {
+		l.push(now, new(call))
+	}
+	for _, gap := range []time.Duration{100 * time.Millisecond, 900 * time.Millisecond} {
+		now = now.Add(gap)
+		for range 20 {
+			l.answered(now)
+		}
+	}
+	if b.tooLateToJoin(now, &call{batcher: l, deadline: now.Add(40 * time.Second)}) {
+		t.Error("a call with 40 s was turned away")
+	}
+}

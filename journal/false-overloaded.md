@@ -11,3 +11,7 @@ Bounding each sample, as was proposed, doesn't do: on paper, 300 samples of twic
 **Cost.** With a slow ledger, the first moments of a burst are let in on too low an estimate.
 
 **Tests.** `TestNoCallIsShedForAnOutageThatIsOver`, and Python's `test_no_call_is_turned_away_for_an_outage_that_is_over`.
+
+## A rate from a few answers
+
+A later run of the same recorder, at 2,000 a second, had 1,537 calls with 40 s to spare shed just after a split of 1 s. By the code, a few answers on each side of so short an outage passed for the group's rate. The gauge now also waits for 500 answers. `TestAFewAnswersAroundAShortOutageAreNoRate` shows that cause. That seed and a new one then passed, but on a less busy machine, so they prove little. A very slow group's blind start is longer for it.
