@@ -149,7 +149,8 @@ func TestAGroupOutlivesDamageAtEverySigner(t *testing.T) {
 		rot(i)
 	}
 	for i := range signertest.Size {
-		w := client.Withdrawal{ID: rottenID(i), Address: apitest.Address(1), Amount: 1e15}
+		// With another amount it goes through the order. A plain retry is read only by the signer that gets it.
+		w := client.Withdrawal{ID: rottenID(i), Address: apitest.Address(1), Amount: 1e15 + 1}
 		if result, err := g.Client.Withdraw(g.Context(), w, client.Confirmed); result.Status != client.Refused {
 			t.Fatalf("sent again: %+v, %v", result, err)
 		}
