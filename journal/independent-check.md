@@ -337,3 +337,13 @@ The other three had seven one-core signers, and four cores each for the checker 
 No process ended by itself or set its data aside. The run at 4,000 was added after the one at 8,000 had first failed, and is no substitute for it.
 
 **Open: whose the long waits are.** They pass before the acknowledgement. An outage leaves up to 10 s of load to send again, while new load goes on at a rate near what the group carries under this check, and the clients resend at most 12,500 a second. So the limit of 10 s needs much spare capacity: even at 4,000 a second it was nearly reached. The next step is a run with clients that resend as the Go client does, to tell their share from the group's.
+
+## After the first mends of 0.3.0
+
+All on one busy machine, on the code of d52be50.
+
+| check | runs | result |
+|---|---|---|
+| The outside check, 90 s each | Seeds 801, 802 with liars, and 803 through an upgrade from 0.3.0 | All promises held. |
+| An independent tester's recorder and checker of the raw API and both clients | Seeds 701 to 707: mixed faults, two liars, a twin, a bare quorum, an idle group, power loss, ten coins | No breach |
+| | Seed 708: 2,000 a second, with outages of up to 12 s | Promises 1 to 5 held. The Go client [shed calls falsely](false-overloaded.md#a-rate-from-a-few-answers). |
