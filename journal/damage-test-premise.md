@@ -4,6 +4,6 @@
 
 The step sent each damaged request again, so that every signer's plan would read it. But a retry of a settled request takes no round. The other signers read the page only because the notary asked them for a receipt, and it asks only those that it hears at that moment.
 
-The step now sends another amount under the id, which goes through the order. Its limits and checks are the same. It then passed 22 runs of 22, of which 12 had the race detector.
+The step now also sends another amount under the id, which goes through the order. Its limits and checks are the same. With that amount alone it passed 22 runs of 22, of which 12 had the race detector. A second reader found it sound, and asked to keep the plain retry beside it.
 
-**Not shown:** that this was the cause. The old test passed 16 further runs. A first guess, that some links were still down after the restart, was wrong in 45 restarts of 45. Only the change's author has read the new step.
+**Not shown:** that this was the cause. The old test passed 16 further runs. A first guess, that some links were still down after the restart, was wrong in 45 restarts of 45.

@@ -18,8 +18,10 @@
 
 A copy is written only after the log's own sync, so it holds nothing that a crash could have dropped. Releases that don't know of copies read only the start of the file.
 
-**Tests.** `TestFiveSignersPayThoughOneHasLostItsLastBlock` and `...AParentOfItsLastBlock` pass again. They now damage the log's record alone, as one flipped bit does; the tests of waiting lose both copies. `TestBlocksAreSyncedWhenTheRoundsComeToRest` loses both as well. The store has `TestTheLastSyncsOfTheLogOfBlocksOutlastItsEndReadingAsZeros`. Each fails without its half of the fix. `TestEmptyingOneOfThreeWaitingSignersFreesTheGroup` plays the runbook.
+**Tests.** `TestFiveSignersPayThoughOneHasLostOneCopyOfItsLastBlock` and `...AParentOfItsLastBlock` pass. They now damage the log's record alone, as one flipped bit does; the tests of waiting lose both copies. `TestBlocksAreSyncedWhenTheRoundsComeToRest` loses both as well. The store has `TestTheLastSyncsOfTheLogOfBlocksOutlastItsEndReadingAsZeros`. Each fails without its half of the fix. `TestEmptyingOneOfThreeWaitingSignersFreesTheGroup` plays the runbook.
 
 **Cost.** Blocks are written twice, with one more write and no more fsyncs in a round. Each idle spell begins with one sync. The mark's file grows to what 16 syncs hold, and at most to about 12 MiB.
 
 **What is left.** The copy covers about 16 rounds, and a rebuilt log has none until its next syncs. Damage to both copies, or to older blocks that only absent signers have, is still a wait.
+
+A second reader found that sparing the second copy had made `TestFiveSignersPayThoughOneHasLostItsLastBlock` milder. It has its old fault again, and is expected to fail. The milder case is a test of its own.

@@ -3,6 +3,7 @@ package upgrade
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -118,7 +119,15 @@ func TestAnUpgradedSignerTakesNoResumeThatWouldPayAThief(t *testing.T) {
 	if _, err := c.run(present, "resume", "--key", c.keys[0]); err == nil || !strings.Contains(err.Error(), "stay paused") {
 		t.Errorf("this release's resume: %v", err)
 	}
-	undo := c.onlyThrough(0)
+	var pending struct{ Digest string }
+	undo := c.onlyThrough(6)
+	out, err := c.run(c.old, "resume", "--json", "--key", c.keys[6])
+	c.must(errors.Join(err, json.Unmarshal(out, &pending)))
+	undo()
+	if _, err := c.run(present, "rules", "approve", pending.Digest, "--key", c.keys[0]); err == nil || !strings.Contains(err.Error(), "stay paused") {
+		t.Errorf("this release's approval of a pending resume: %v", err)
+	}
+	undo = c.onlyThrough(0)
 	for program, args := range map[string][]string{c.old: {"resume"}, present: {"resume", "--pay-waiting"}} {
 		for _, key := range c.keys[:5] {
 			if _, err := c.run(program, append(args, "--key", key)...); err == nil || !strings.Contains(err.Error(), "may be a removed key's") {

@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/order"
+	"quorate/internal/lab/knownbug"
 )
 
 // loseLastBlock has signer 0 lose a block that has left it and reached nobody, while the signers in down are down.
@@ -56,8 +57,18 @@ func TestASignerDoesNotSignAgainARoundThatDamageHasTaken(t *testing.T) {
 
 func TestFiveSignersPayThoughOneHasLostItsLastBlock(t *testing.T) {
 	t.Parallel()
+	knownbug.Expect(t, "waits for its own block")
+	payAmongFive(t, (*memstore.Disk).LoseBlocks)
+}
+
+func TestFiveSignersPayThoughOneHasLostOneCopyOfItsLastBlock(t *testing.T) {
+	t.Parallel()
+	payAmongFive(t, (*memstore.Disk).DamageBlocks)
+}
+
+func payAmongFive(t *testing.T, harm func(d *memstore.Disk, from, to int) error) {
 	for _, restart := range []bool{false, true} { // after a restart the others can't even level without it
-		c := harmLastBlock(t, (*memstore.Disk).DamageBlocks, restart, 5, 6)
+		c := harmLastBlock(t, harm, restart, 5, 6)
 		for _, n := range c.nodes[:5] {
 			if restart {
 				n.kill()

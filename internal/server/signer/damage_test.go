@@ -149,10 +149,11 @@ func TestAGroupOutlivesDamageAtEverySigner(t *testing.T) {
 		rot(i)
 	}
 	for i := range signertest.Size {
-		// With another amount it goes through the order. A plain retry is read only by the signer that gets it.
-		w := client.Withdrawal{ID: rottenID(i), Address: apitest.Address(1), Amount: 1e15 + 1}
-		if result, err := g.Client.Withdraw(g.Context(), w, client.Confirmed); result.Status != client.Refused {
-			t.Fatalf("sent again: %+v, %v", result, err)
+		for _, amount := range []int64{1e15, 1e15 + 1} { // only the conflict is sure to be read by every signer
+			w := client.Withdrawal{ID: rottenID(i), Address: apitest.Address(1), Amount: amount}
+			if result, err := g.Client.Withdraw(g.Context(), w, client.Confirmed); result.Status != client.Refused {
+				t.Fatalf("sent again: %+v, %v", result, err)
+			}
 		}
 	}
 	mended(3)
