@@ -116,7 +116,7 @@ func (c *theft) awaitUpgrade() {
 func TestAnUpgradedSignerTakesNoResumeThatWouldPayAThief(t *testing.T) {
 	t.Parallel()
 	c := rob(t, 3)
-	if _, err := c.run(present, "resume", "--key", c.keys[0]); err == nil || !strings.Contains(err.Error(), "stay paused") {
+	if _, err := c.run(present, "resume", "--key", c.keys[0]); err == nil || !strings.Contains(err.Error(), "quorate resume --pay-waiting") {
 		t.Errorf("this release's resume: %v", err)
 	}
 	var pending struct{ Digest string }
@@ -124,7 +124,7 @@ func TestAnUpgradedSignerTakesNoResumeThatWouldPayAThief(t *testing.T) {
 	out, err := c.run(c.old, "resume", "--json", "--key", c.keys[6])
 	c.must(errors.Join(err, json.Unmarshal(out, &pending)))
 	undo()
-	if _, err := c.run(present, "rules", "approve", pending.Digest, "--key", c.keys[0]); err == nil || !strings.Contains(err.Error(), "stay paused") {
+	if _, err := c.run(present, "rules", "approve", pending.Digest, "--key", c.keys[0]); err == nil || !strings.Contains(err.Error(), "quorate resume --pay-waiting") {
 		t.Errorf("this release's approval of a pending resume: %v", err)
 	}
 	undo = c.onlyThrough(0)
