@@ -13,11 +13,6 @@ import (
 	"quorate/internal/base/sched"
 )
 
-// turnover is the least time, on average, between the drops of two strangers. Newcomers wait in
-// the kernel's backlog meanwhile. So a flood can't spin the processor, or push a client out before
-// it could speak, and a full backlog of 4,096 still clears in half a second.
-const turnover = 125 * time.Microsecond
-
 // Listener is a TCP listener that keeps its connections within a [Room]. It turns no newcomer
 // away, which would let idle connections lock everyone out. It drops another instead.
 //
@@ -42,6 +37,7 @@ type conn struct {
 	crowd    *crowd
 	place    *list.Element
 	head     atomic.Int64 // bytes read of the next call's head
+	engaged  atomic.Bool  // in a handshake or a call
 }
 
 // Listen wraps a TCP listener. TLS goes on top of the result.
@@ -62,17 +58,22 @@ func (l *Listener) Accept() (net.Conn, error) {
 	return c, nil
 }
 
-// admit reports false if the stranger that must give way has not yet had its chance.
+// admit reports false if no stranger that could give way has yet had its chance.
 func (l *Listener) admit(c *conn) bool {
 	l.mu.Lock()
 	c.accepted = time.Now()
-	chance := turnover * time.Duration(l.room.Strangers)
-	if l.strangers.size >= l.strangerRoom() && c.accepted.Sub(l.strangers.next().accepted) < chance {
-		l.mu.Unlock()
-		return false
+	var dropped []*conn
+	if l.strangers.size >= l.strangerRoom() {
+		victim := l.spent(c.accepted)
+		if victim == nil {
+			l.mu.Unlock()
+			return false
+		}
+		victim.leave()
+		dropped = append(dropped, victim)
 	}
 	l.strangers.add(c)
-	l.trimAndUnlock()
+	l.trimAndUnlock(dropped...)
 	return true
 }
 
@@ -83,9 +84,9 @@ func (l *Listener) Resize(room Room) {
 	l.trimAndUnlock()
 }
 
-// trimAndUnlock drops what is beyond the room. Closing waits for readers, so it is done unlocked.
-func (l *Listener) trimAndUnlock() {
-	var dropped []*conn
+// trimAndUnlock closes the dropped connections, and what is still beyond the room. Closing waits
+// for readers, so it is done unlocked.
+func (l *Listener) trimAndUnlock(dropped ...*conn) {
 	for cr := l.overfull(); cr != nil; cr = l.overfull() {
 		victim := cr.next()
 		victim.leave()
@@ -145,6 +146,7 @@ func Watch(server *http.Server) {
 	server.ConnState = func(c net.Conn, state http.ConnState) {
 		if state == http.StateIdle || state == http.StateActive {
 			underlying(c).countHead(state)
+			underlying(c).engaged.Store(state == http.StateActive)
 			underlying(c).rest()
 		}
 	}

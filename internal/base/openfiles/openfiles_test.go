@@ -56,6 +56,10 @@ func visit(t *testing.T, l *Listener, path string) visitor {
 
 func (v visitor) get(path string) error {
 	fmt.Fprintf(v, "GET %s HTTP/1.1\r\nHost: test\r\n\r\n", path)
+	return v.awaitHead()
+}
+
+func (v visitor) awaitHead() error {
 	for lines := bufio.NewReader(v); ; {
 		line, err := lines.ReadString('\n')
 		if err != nil || line == "\r\n" {
