@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/crypto/multisha"
+	"quorate/internal/lab/knownbug"
 )
 
 type savedHash interface {
@@ -69,5 +70,25 @@ func TestACandidateOutOfRangeIsPassedOver(t *testing.T) {
 				t.Fatalf("the candidate after %x is not RFC 6979's", first)
 			}
 		}
+	}
+}
+
+// One wrong nonce, beside the right signature of the same hash, can give the key away.
+func TestAFaultInDerivingNoncesReleasesNoSignature(t *testing.T) {
+	knownbug.Expect(t, "signatures left with a wrong nonce")
+	random, w := stream(0), newWorkspace([32]byte{})
+	key, hashes := randomKey(t, random), randomHashes(random, 8*sampleOneIn)
+	s := NewSigner(key, false, new(Alarm))
+	want := s.sign(w, hashes)
+	byte1[0]++
+	defer func() { byte1[0]-- }()
+	wrong := 0
+	for i := range hashes {
+		if s.sign(w, hashes[i:i+1])[0] != want[i] {
+			wrong++
+		}
+	}
+	if wrong > 0 {
+		t.Errorf("%d signatures left with a wrong nonce", wrong)
 	}
 }
