@@ -89,7 +89,7 @@ func BenchmarkStages(b *testing.B) {
 		run  func() bool
 	}{
 		{"hash", func() bool { hashes = wallet.SigHashesOfAll(templates); return true }},
-		{"nonce", func() bool { w.load(&s.key, hashes); return true }},
+		{"nonce", func() bool { return w.load(&s.key, hashes) }},
 		{"point", func() bool { return w.multiplyNonces(n) }},
 		{"s", func() bool { return w.finishSignatures(w.sigs[:n]) }},
 		{"check", func() bool { return s.verifies(w, w.sigs[:n], hashes) }},

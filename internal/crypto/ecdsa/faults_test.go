@@ -156,27 +156,40 @@ func TestABadBatchStopsVectorSigningForEveryKey(t *testing.T) {
 
 // Wrong nonces give valid signatures, which verifying can't tell.
 func TestTheSampleCatchesWrongNonces(t *testing.T) {
-	spoil := func(t *testing.T) {
-		byte1[0]++
-		t.Cleanup(func() { byte1[0]-- })
+	random, w := stream(0), newWorkspace([32]byte{})
+	key, hashes := randomKey(t, random), randomHashes(random, 16)
+	s := NewSigner(key, true, new(Alarm))
+	right, wrong := NewSigner(key, false, new(Alarm)).Sign(hashes), make([]bitcoin.Signature, len(hashes))
+	w.load(&s.key, hashes)
+	copy(w.nonces[:], randomHashes(random, len(hashes)))
+	pointsByLibrary(t, w, len(hashes))
+	if !w.finishSignatures(wrong) || !s.verifies(w, wrong, hashes) {
+		t.Fatal("signatures with other nonces are not valid")
 	}
-	random := stream(0)
-	key := randomKey(t, random)
-	for name, vector := range map[string]bool{"default": false, "vector": true} {
-		t.Run(name+", from the start", func(t *testing.T) {
-			w, hashes := newWorkspace([32]byte{}), randomHashes(random, 100)
-			w.passesSelfTest() // before the fault, so that only the sample is left to catch it
-			spoil(t)
-			wantLibrarys(t, key, hashes, NewSigner(key, vector, raisedOnce(t, errMismatch)).sign(w, hashes))
-		})
-		t.Run(name+", later on", func(t *testing.T) {
-			w, s, hashes := newWorkspace([32]byte{}), NewSigner(key, vector, raisedOnce(t, errMismatch)), randomHashes(stream(1), 8*sampleOneIn)
-			s.sign(w, hashes[:10])
-			spoil(t)
-			for batch := range slices.Chunk(hashes, 16) {
-				s.sign(w, batch)
-			}
-		})
+	if s.sampleAgrees(w, wrong, hashes) || !s.sampleAgrees(w, right, hashes) {
+		t.Fatal("the first batch was misjudged")
+	}
+	for range 8 * sampleOneIn / len(hashes) {
+		if !s.sampleAgrees(w, wrong, hashes) {
+			return
+		}
+	}
+	t.Error("no later batch was sampled")
+}
+
+// A changed nonce gives a valid signature. Beside the right one, 512 guesses then find the key.
+func TestANonceThatChangesWhileItWaitsIsNoticed(t *testing.T) {
+	random, w := stream(0), newWorkspace([32]byte{})
+	key, hashes := scalar(randomKey(t, random)), randomHashes(random, 40)
+	w.load(&key, hashes)
+	for i := range hashes {
+		b := &w.nonces[i][i%32]
+		if *b ^= 1; w.holds(&key, hashes) {
+			t.Fatalf("a change of nonce %d went unnoticed", i)
+		}
+		if *b ^= 1; !w.holds(&key, hashes) {
+			t.Fatal("nothing has changed")
+		}
 	}
 }
 
@@ -201,7 +214,7 @@ func TestNoKeyOrNonceIsLeftInAWorkspace(t *testing.T) {
 	random := stream(0)
 	key, hashes := randomKey(t, random), randomHashes(random, 40)
 	secrets := make([]scalar, len(hashes))
-	new(deriver).derive(secrets, (*scalar)(&key), hashes)
+	newLibrary().nonces(secrets, (*scalar)(&key), hashes)
 	for _, vector := range []bool{false, true} {
 		w := newWorkspace([32]byte{})
 		w.vector = new(vectorMemory)

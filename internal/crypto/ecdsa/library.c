@@ -20,19 +20,11 @@ int secp256k1_ec_seckey_negate(const secp256k1_context *, byte *key32);
 int secp256k1_ec_seckey_tweak_add(const secp256k1_context *, byte *key32, const byte *tweak32);
 int secp256k1_ec_seckey_tweak_mul(const secp256k1_context *, byte *key32, const byte *tweak32);
 
-// given_nonce hands over RFC 6979's first candidate. The library derives it if none is given, and
-// any later one, which about one signature in 2^128 needs.
-static int given_nonce(byte *nonce32, const byte *msg32, const byte *key32, const byte *algo16, void *given, unsigned int attempt) {
-	if (given == NULL || attempt > 0) return secp256k1_nonce_function_rfc6979(nonce32, msg32, key32, algo16, NULL, attempt);
-	memcpy(nonce32, given, 32);
-	return 1;
-}
-
-int quorate_sign(const secp256k1_context *ctx, signature *sigs, const scalar *key, const scalar *hashes, const scalar *nonces, size_t n) {
+int quorate_sign(const secp256k1_context *ctx, signature *sigs, const scalar *key, const scalar *hashes, size_t n) {
 	int ok = 1;
 	for (size_t i = 0; i < n; i++) {
 		secp256k1_ecdsa_signature sig;
-		ok &= secp256k1_ecdsa_sign(ctx, &sig, hashes[i].b, key->b, given_nonce, nonces ? &nonces[i] : NULL);
+		ok &= secp256k1_ecdsa_sign(ctx, &sig, hashes[i].b, key->b, secp256k1_nonce_function_rfc6979, NULL);
 		ok &= secp256k1_ecdsa_signature_serialize_compact(ctx, (byte *)&sigs[i], &sig);
 	}
 	return ok;

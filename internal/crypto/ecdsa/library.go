@@ -42,14 +42,10 @@ func (l library) randomize(seed *scalar) {
 	C.secp256k1_context_randomize(l.context(), (*C.uchar)(&seed[0]))
 }
 
-// sign signs each hash with its nonce. If nonces is nil, the library derives them itself.
-func (l library) sign(sigs []bitcoin.Signature, key *scalar, hashes, nonces []scalar) bool {
+// sign signs each hash.
+func (l library) sign(sigs []bitcoin.Signature, key *scalar, hashes []scalar) bool {
 	n := len(hashes)
-	var given *C.scalar
-	if nonces != nil {
-		given = cScalar(&nonces[:n][0])
-	}
-	return C.quorate_sign(l.context(), cSignature(&sigs[:n][0]), cScalar(key), cScalar(&hashes[0]), given, C.size_t(n)) == 1
+	return C.quorate_sign(l.context(), cSignature(&sigs[:n][0]), cScalar(key), cScalar(&hashes[0]), C.size_t(n)) == 1
 }
 
 // nonces sets dst[i] to RFC 6979's first candidate for hashes[i].

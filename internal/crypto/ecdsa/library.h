@@ -14,7 +14,7 @@ typedef struct { scalar x, y; } point;
 typedef struct { scalar r, s; } signature;
 
 // Each of these returns 1, or 0 if the library refused a value. library.go says what they do.
-int quorate_sign(const secp256k1_context *, signature *, const scalar *key, const scalar *hashes, const scalar *nonces, size_t n);
+int quorate_sign(const secp256k1_context *, signature *, const scalar *key, const scalar *hashes, size_t n);
 int quorate_nonces(scalar *nonces, const scalar *key, const scalar *hashes, size_t n);
 int quorate_multiply(const secp256k1_context *, point *, const scalar *);
 int quorate_subtract(const secp256k1_context *, scalar *difference, const scalar *a, const scalar *b);

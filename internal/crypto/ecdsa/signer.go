@@ -1,18 +1,16 @@
 // Package ecdsa signs batches of hashes with a treasury's key.
 //
 // Every signature is the very one that libsecp256k1 makes, with RFC 6979's nonce and a low s. There
-// are three ways to get it:
+// are two ways to get it:
 //
-//   - By default the nonce is derived here (nonce.go), and the library does the rest.
-//   - Vector signing (vector.go) also has package lanes compute nonce * G, from a blinded nonce.
-//     All arithmetic on the key and the nonces is still the library's (library.c).
-//   - Once the [Alarm] is raised, the library does everything.
+//   - By default, and once the [Alarm] is raised, the library does everything.
+//   - Vector signing (vector.go) has package lanes compute nonce * G, from a blinded nonce. The
+//     library still derives the nonces, and does all arithmetic on them and the key (library.c).
 //
 // The checks matter more than usual, because nonces are deterministic and a signer may sign a hash
 // twice. A signature with a wrong r, beside the right one, gives the key away. So every batch from
-// the lanes is verified (check.go) before any of it leaves this package. A wrong nonce gives a
-// valid signature, so on both paths the derivation has a self-test, and the library signs a random
-// sample again by itself. Signature hashes have a sample too (templates.go).
+// the lanes is verified (check.go) before any of it leaves this package, and the library signs a
+// random sample again by itself. Signature hashes have a sample too (templates.go).
 //
 // journal/vector-signing.md has the reasoning and the figures.
 package ecdsa
@@ -46,7 +44,6 @@ var (
 	errRefused  = errors.New("libsecp256k1 refused a value")
 	errInvalid  = errors.New("a batch from vector signing was not valid")
 	errChanged  = errors.New("a hash, a nonce or the key changed in memory while it was in use")
-	errNonces   = errors.New("the derivation of nonces failed its self-test")
 	errHashes   = errors.New("a signature hash was not the one that crypto/sha256 gives")
 	errMismatch = errors.New("a signature was not the one that libsecp256k1 makes")
 )
@@ -100,38 +97,30 @@ func (s *Signer) sign(w *workspace, hashes []scalar) []bitcoin.Signature {
 		limit = maxBatch
 	}
 	for from, to := range parts(len(hashes), limit) {
-		if s.alarm.Cause() == nil {
-			err := s.signChecked(w, sigs[from:to], hashes[from:to], vector)
+		if vector && s.alarm.Cause() == nil {
+			err := s.signByVector(w, sigs[from:to], hashes[from:to])
 			if err == nil {
 				continue
 			}
 			s.alarm.Raise(err)
 		}
-		if !w.signInLibrary(sigs[from:to], &s.key, hashes[from:to], nil) {
+		if !w.signInLibrary(sigs[from:to], &s.key, hashes[from:to]) {
 			panic("ecdsa: libsecp256k1 refused the key")
 		}
 	}
 	return sigs
 }
 
-// signChecked writes dst only if the whole batch has passed.
-func (s *Signer) signChecked(w *workspace, dst []bitcoin.Signature, hashes []scalar, vector bool) error {
-	if !w.passesSelfTest() {
-		return errNonces
-	}
+// signByVector writes dst only if the whole batch has passed.
+func (s *Signer) signByVector(w *workspace, dst []bitcoin.Signature, hashes []scalar) error {
 	n := len(hashes)
 	defer w.wipe(n)
-	w.load(&s.key, hashes)
 	sigs := w.sigs[:n]
-	if vector {
-		if !w.multiplyNonces(n) || !w.finishSignatures(sigs) {
-			return errRefused
-		}
-		if !s.verifies(w, sigs, hashes) {
-			return errInvalid
-		}
-	} else if !w.signInLibrary(sigs, &w.key, w.hashes[:n], w.nonces[:n]) {
+	if !w.load(&s.key, hashes) || !w.multiplyNonces(n) || !w.finishSignatures(sigs) {
 		return errRefused
+	}
+	if !s.verifies(w, sigs, hashes) {
+		return errInvalid
 	}
 	if !w.holds(&s.key, hashes) {
 		return errChanged
@@ -140,9 +129,7 @@ func (s *Signer) signChecked(w *workspace, dst []bitcoin.Signature, hashes []sca
 		return errMismatch
 	}
 	copy(dst, sigs)
-	if vector {
-		s.byVector.Add(uint64(n))
-	}
+	s.byVector.Add(uint64(n))
 	return nil
 }
 
@@ -167,7 +154,7 @@ func (s *Signer) sampleAgrees(w *workspace, sigs []bitcoin.Signature, hashes []s
 		return true
 	}
 	again := make([]bitcoin.Signature, 1)
-	if !w.signInLibrary(again, &s.key, hashes[i:i+1], nil) || again[0] != sigs[i] {
+	if !w.signInLibrary(again, &s.key, hashes[i:i+1]) || again[0] != sigs[i] {
 		return false
 	}
 	s.sampled.Store(true)

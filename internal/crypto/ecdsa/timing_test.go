@@ -38,7 +38,7 @@ func TestTiming(t *testing.T) {
 			constantStream.Seed([32]byte{})
 			comb.Multiply(points, &start, s[:n], &constantStream)
 		}},
-		{"the nonces' derivation", false, func(s *secrets) { w.deriver.derive(w.nonces[:], &s[n], s[:n]) }},
+		{"the nonces' derivation", false, func(s *secrets) { w.library.nonces(w.nonces[:], &s[n], s[:n]) }},
 		{"from the nonces and the key to s", false, func(s *secrets) {
 			w.key = s[n]
 			copy(w.nonces[:], s[:n])

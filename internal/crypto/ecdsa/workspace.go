@@ -11,15 +11,12 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/crypto/multisha"
 )
 
 // workspace is one goroutine's memory for signing a batch. It belongs to no key.
 type workspace struct {
 	library     library
-	libraryUses int // signatures that it may still make before it is randomised again
-	deriver     deriver
-	tested      bool          // the deriver has passed its self-test
+	libraryUses int           // signatures that it may still make before it is randomised again
 	stream      *rand.ChaCha8 // a cryptographic generator, seeded by the system
 	random      *rand.Rand    // on stream
 	drawn       scalar
@@ -48,29 +45,14 @@ func newWorkspace(seed [32]byte) *workspace {
 }
 
 // load copies a batch's inputs, and derives its nonces.
-func (w *workspace) load(key *scalar, hashes []scalar) {
+func (w *workspace) load(key *scalar, hashes []scalar) bool {
 	w.key = *key
 	for i := range hashes {
 		w.hashes[i] = reduced(&hashes[i])
 	}
-	w.deriver.derive(w.derived[:], &w.key, w.hashes[:len(hashes)])
+	ok := w.library.nonces(w.derived[:], &w.key, w.hashes[:len(hashes)])
 	copy(w.nonces[:], w.derived[:len(hashes)])
-}
-
-// passesSelfTest compares the deriver with the library, before its first use. It takes a made-up key
-// through every place of a group of hashes, and through a second group: a sample would leave a bug
-// at one place some hundred signatures, and one known nonce gives the key away.
-func (w *workspace) passesSelfTest() bool {
-	if !w.tested {
-		var hashes, got, want [2 * multisha.Size]scalar
-		key := *w.randomScalar()
-		for i := range hashes {
-			hashes[i] = reduced(w.randomScalar())
-		}
-		w.deriver.derive(got[:], &key, hashes[:])
-		w.tested = w.library.nonces(want[:], &key, hashes[:]) && got == want
-	}
-	return w.tested
+	return ok
 }
 
 // holds reports whether the copies still equal the originals.
@@ -100,14 +82,14 @@ func (w *workspace) wipe(n int) {
 	clear(w.sigs[:n])
 }
 
-// signInLibrary signs with libsecp256k1 alone. If nonces is nil, it derives those too.
-func (w *workspace) signInLibrary(sigs []bitcoin.Signature, key *scalar, hashes, nonces []scalar) bool {
+// signInLibrary signs with libsecp256k1 alone.
+func (w *workspace) signInLibrary(sigs []bitcoin.Signature, key *scalar, hashes []scalar) bool {
 	if w.libraryUses <= 0 {
 		w.library.randomize(w.randomScalar())
 		w.libraryUses = blindLife
 	}
 	w.libraryUses -= len(hashes)
-	return w.library.sign(sigs, key, hashes, nonces)
+	return w.library.sign(sigs, key, hashes)
 }
 
 // randomScalar returns 256 random bits, which last until the next call. One draw in 2^127 is out of

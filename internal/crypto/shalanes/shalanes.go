@@ -1,7 +1,6 @@
 // Package shalanes computes the SHA-256 of many messages, 16 at a time where the processor has AVX-512.
 // That is known as multi-buffer hashing. Elsewhere, and where too few messages are of like length, it
-// calls crypto/sha256. The results are the same. Messages stay in its memory, so secrets go to package
-// multisha instead.
+// calls crypto/sha256. The results are the same. Messages stay in its memory, so give it no secret.
 //
 // journal/other-half.md has the figures.
 package shalanes
