@@ -32,6 +32,7 @@ type call struct {
 	ballot   ballot        // while no signer has proved an answer
 	reason   *Error        // why it was last postponed
 	place    *list.Element // in book.acked
+	rank     *list.Element // in book.byAge
 	queuedAt time.Time
 	ackedAt  time.Time
 	checked  time.Time // the acknowledgement, or the last look-up
@@ -73,6 +74,7 @@ type book struct {
 
 	// For confirm.go.
 	acked   list.List // of *call, by checked
+	byAge   list.List // the same, by acknowledgement
 	doubts  []*call
 	anchors int           // how many times the stream has started afresh
 	usual   time.Duration // from acknowledgement to confirmation, lately
@@ -141,7 +143,7 @@ func (b *book) settle(c *call, r Result, now time.Time) {
 			b.post(notice{call: c, result: r})
 		}
 		c.reason, c.checked = nil, now
-		c.place = b.acked.PushBack(c)
+		c.place, c.rank = b.acked.PushBack(c), b.byAge.PushBack(c)
 	}
 }
 
@@ -168,7 +170,8 @@ func (b *book) finish(c *call, r Result, err error) {
 func (b *book) unlist(c *call) {
 	if c.place != nil {
 		b.acked.Remove(c.place)
-		c.place = nil
+		b.byAge.Remove(c.rank)
+		c.place, c.rank = nil, nil
 	}
 }
 

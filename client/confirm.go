@@ -1,6 +1,7 @@
 package client
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 
 const (
 	sweepEvery  = 250 * time.Millisecond
-	overdueSize = 64 // overdue calls in a look-up
+	overdueSize = 64 // overdue calls of each kind in a look-up
 	// longestTrust bounds the wait for the stream, however long an outage has made the usual one.
 	longestTrust = 5 * time.Second
 )
@@ -128,16 +129,21 @@ func (b *book) takeDoubts() (calls []*call) {
 	return calls
 }
 
+// takeOverdue takes calls in turn. Behind a slow ledger a turn is long, so it also takes the oldest:
+// one whose confirmation was withheld is soon among those.
 func (b *book) takeOverdue() (calls []*call) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	now, e := time.Now(), b.acked.Front()
-	for range min(overdueSize, b.acked.Len()) {
-		c := e.Value.(*call)
-		if e = e.Next(); now.Sub(c.checked) >= b.trust(c) {
-			c.checked = now
-			b.acked.MoveToBack(c.place)
-			calls = append(calls, c)
+	now := time.Now()
+	for _, order := range []*list.List{&b.acked, &b.byAge} {
+		e := order.Front()
+		for range min(overdueSize, order.Len()) {
+			c := e.Value.(*call)
+			if e = e.Next(); now.After(c.checked) && now.Sub(c.checked) >= b.trust(c) {
+				c.checked = now
+				b.acked.MoveToBack(c.place)
+				calls = append(calls, c)
+			}
 		}
 	}
 	return calls

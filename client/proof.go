@@ -19,12 +19,14 @@ const maxKeptLinks = 1 << 18
 // Another group with the same keys, such as a trial, may have made it. [Client.Status] gives a new one.
 var ErrUnboundReceipt = receipt.ErrUnbound
 
+// ErrConflictingReceipt is [CheckReceipt]'s error for a result with CodeConflict whose receipt holds.
+// That proves the earlier request with the id. What was asked for is not paid.
+var ErrConflictingReceipt = errors.New("the receipt is of an earlier request with that id")
+
 var errUnproved = errors.New("it gave no receipt where it must have one")
 
 // CheckReceipt returns nil if r.Receipt proves r's requester, id, number, address, amount and status,
 // with its txid and vout or its reason for refusal. It needs no network. See [Config.KeepReceipts].
-//
-// If r.Error has CodeConflict, what it proves is the earlier request, and not the one that was asked for.
 func CheckReceipt(group *Charter, r Result) error {
 	if r.Receipt == "" {
 		return errors.New("the result has no receipt")
@@ -39,6 +41,9 @@ func CheckReceipt(group *Charter, r Result) error {
 		return fmt.Errorf("a request that is %v has no such txid, vout or error", r.Status)
 	}
 	_, _, err = checker{group.NewVerifier(), group.Network}.check(wire.Receipt{Receipt: data, Results: []int{0}}, words)
+	if err == nil && r.Error != nil && r.Error.Code == CodeConflict {
+		return ErrConflictingReceipt
+	}
 	return err
 }
 

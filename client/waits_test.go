@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -221,5 +222,23 @@ func TestAFewAnswersAroundAShortOutageAreNoRate(t *testing.T) {
 	}
 	if b.tooLateToJoin(now, &call{batcher: l, deadline: now.Add(40 * time.Second)}) {
 		t.Error("a call with 40 s was turned away")
+	}
+}
+
+// With a slow ledger every call is overdue, and taking them in turn would reach a hidden one minutes late.
+func TestTheCallThatHasWaitedLongestIsLookedUpWhateverTheCrowd(t *testing.T) {
+	b, long := newBook(DefaultMaxPending), time.Now().Add(-time.Minute)
+	crowd := make([]call, 30_000)
+	for i := range crowd {
+		crowd[i].until, crowd[i].status = Confirmed, Received
+		b.settle(&crowd[i], Result{Status: Received}, long)
+	}
+	hidden := &crowd[0]
+	if !slices.Contains(b.takeOverdue(), hidden) || slices.Contains(b.takeOverdue(), hidden) {
+		t.Fatal("the oldest call is not looked up first, and once")
+	}
+	hidden.checked = long
+	if calls := b.takeOverdue(); !slices.Contains(calls, hidden) || !slices.Contains(calls, &crowd[2*overdueSize]) {
+		t.Error("the oldest call and the next in turn are not both looked up")
 	}
 }

@@ -98,14 +98,13 @@ func checkReceipts(s session, path string) error {
 		if errors.Is(err, client.ErrUnboundReceipt) {
 			err = fmt.Errorf("%w\nRelease 0.2.0 made it, in this group or in another with the same keys. 'quorate status --receipt' gives a new one", err)
 		}
-		if err != nil {
+		if errors.Is(err, client.ErrConflictingReceipt) {
+			conflicts++
+		} else if err != nil {
 			return fmt.Errorf("%s: result %d is not proved: %w", path, n, err)
 		}
 		if err := printProved(s, r); err != nil {
 			return err
-		}
-		if isConflict(r) {
-			conflicts++
 		}
 	}
 	if conflicts > 0 {

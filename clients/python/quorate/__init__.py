@@ -4,7 +4,7 @@ from .charter import Charter
 from .client import AsyncClient, Client
 from .keys import load_key
 from .model import Balance, Error, Rejected, Result, Status, UnknownOutcome, Withdrawal
-from .receipt import UnboundReceipt, Verifier
+from .receipt import ConflictingReceipt, UnboundReceipt, Verifier
 from .signer import Signer
 
 __all__ = [
@@ -12,6 +12,7 @@ __all__ = [
     "Balance",
     "Charter",
     "Client",
+    "ConflictingReceipt",
     "Error",
     "Rejected",
     "Result",

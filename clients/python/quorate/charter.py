@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from .fingerprint import fingerprint_of
+from .fingerprint import fingerprint_of, tables
 from .signer import Signer
 
 _FIRST_BOUND = 3  # the first version of the plan whose signers know a charter as an audience
@@ -33,7 +33,8 @@ class Charter:
 
 def load_group(directory: str | Path, name: str | None) -> tuple[list[Signer], int, Charter]:
     """Returns a treasury's signers, in the charter's order, its threshold and its charter."""
-    entries = [t for t in _load(Path(directory))["treasury"] if name in (None, t["name"])]
+    listed = tables(_load(Path(directory))["treasury"])
+    entries = [t for t in listed if name in (None, t["name"])]
     if len(entries) != 1:
         raise ValueError(f"{directory}: {len(entries)} treasuries match the name {name!r}")
     charter = _load(Path(directory).parent / entries[0]["charter"])

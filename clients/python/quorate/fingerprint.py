@@ -31,6 +31,11 @@ def fingerprint_of(charter: dict[str, Any]) -> bytes:
     return hashlib.sha256(b"".join(parts)).digest()
 
 
+def tables(v: Any) -> list[dict[str, Any]]:
+    """Signers read a lone `[table]` as an array of one."""
+    return [v] if isinstance(v, dict) else list(v)
+
+
 def _policy(p: dict[str, Any]) -> bytes:
     parts = []
     if p.get("min_amount"):
@@ -40,8 +45,9 @@ def _policy(p: dict[str, Any]) -> bytes:
         parts += [_uvarint(_TAG_SHARE), _sized(sharing)]
     least = p.get("min_fee_rate") or _DEFAULT_MIN_FEE_RATE
     most = p.get("max_fee_rate") or max(_DEFAULT_MAX_FEE_RATE, least)
+    requesters = tables(p.get("requester", []))
     parts += [
-        _list(_text(r["name"]) + bytes.fromhex(r["key"]) for r in p.get("requester", [])),
+        _list(_text(r["name"]) + bytes.fromhex(r["key"]) for r in requesters),
         *map(_uvarint, (p.get("max_amount", 0), p.get("volume_limit", 0), least, most)),
         _duration(p.get("volume_window", "0")),
         *(_list(map(_text, p.get(key, []))) for key in ("allow", "deny")),

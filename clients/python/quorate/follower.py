@@ -154,11 +154,14 @@ class Follower:
         """A call that ran out of time before it was overdue would never show a liar up."""
         waiting, now = self._book.waiting, time.monotonic()
         limit = min(2 * self._book.usual + 1, _LONGEST_TRUST)
+        # Behind a slow ledger a turn is long. One that a liar withheld is soon among the oldest.
+        by_age = itertools.islice((i for c in self._book.calls for i in c.items), _LOOK_UP)
+        oldest = itertools.islice((i for i in by_age if i in waiting), _OVERDUE)
         items = [
             item
-            for item, checked in itertools.islice(waiting.items(), most)
-            if now - checked > min(limit, (item.call.deadline - item.since) / 2)
-        ]
+            for item in dict.fromkeys([*oldest, *itertools.islice(waiting, most)])
+            if now - waiting[item] > min(limit, (item.call.deadline - item.since) / 2)
+        ][:_LOOK_UP]
         for item in items:
             waiting[item] = now
             waiting.move_to_end(item)

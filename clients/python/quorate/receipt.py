@@ -47,6 +47,11 @@ class UnboundReceipt(ValueError):
     trial's. Release 0.2.0 made only such receipts. `Client.status` gives a new one."""
 
 
+class ConflictingReceipt(ValueError):
+    """A result's error is a conflict, and its receipt holds. That proves the earlier request with
+    the id. What was asked for is not paid."""
+
+
 def _number(n: int, size: int) -> bytes:
     if not 0 <= n < 256**size:
         raise ValueError("a number is out of range")
@@ -217,13 +222,15 @@ class Verifier:
 
     def check(self, result: Result) -> None:
         """Raises ValueError unless the result's receipt proves its requester, id, number, address,
-        amount and status, with its txid and vout or its reason for refusal. If its error is a
-        conflict, that is the earlier request, and not the one that was asked for."""
+        amount and status, with its txid and vout or its reason for refusal. A conflict
+        raises `ConflictingReceipt`."""
         if not result.receipt:
             raise ValueError("the result has no receipt")
         if result.error and result.error.code not in ("conflict", result.refusal):
             raise ValueError("the result's error is not its refusal")
         self.split(result.receipt, [result])
+        if result.error and result.error.code == "conflict":
+            raise ConflictingReceipt("the receipt is of an earlier request with that id")
 
     def split(self, text: str, results: Sequence[Result]) -> list[str]:
         """Checks a receipt of several results, and returns one for each alone."""

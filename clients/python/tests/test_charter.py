@@ -47,7 +47,8 @@ class CharterTest(ClusterCase):
         terse = "\n".join(x for x in head.splitlines() if not x.startswith(("depth", "plan_")))
         whole = charter.read_text()
         full, successor = head + FULL_POLICY + requesters, whole + PREDECESSOR
-        for text in whole, full, f"{terse}\n{requesters}", successor:
+        lone = head + "[policy.requester]" + requesters.split("[[policy.requester]]")[1]
+        for text in whole, full, f"{terse}\n{requesters}", successor, lone:
             path = self.folder / "other.toml"
             path.write_text(text)
             command = [os.environ["QUORATE"], "charter", "show", str(path), "--json"]

@@ -1,5 +1,7 @@
 """A signer that streams confirmations late, or never, must cost a bounded time."""
 
+import time
+from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing
 from typing import Any
@@ -8,6 +10,8 @@ from unittest import mock
 from cluster import PAYEE, ClusterCase
 
 from quorate import Signer, Status, Withdrawal
+from quorate.call import Call
+from quorate.follower import Follower
 from quorate.transport import Message, Transport
 
 
@@ -45,6 +49,19 @@ class StreamsTest(ClusterCase):
         client._engine().batcher._book.usual = 1000  # as after a long stall
         [r] = client.withdraw([Withdrawal("hurried", PAYEE, 50_000)], timeout=4)
         self.assertEqual(r.status, Status.CONFIRMED)
+
+    def test_the_oldest_call_is_looked_up_whatever_the_crowd(self) -> None:
+        book = mock.Mock(usual=30, calls={}, waiting=OrderedDict())
+        for n in range(30):
+            crowd = [Withdrawal(f"{n}-{i}", PAYEE, 50_000) for i in range(1000)]
+            call = Call(crowd, Status.CONFIRMED, 600, mock.Mock(), None)
+            book.calls[call] = 0
+            book.waiting.update((item, time.monotonic() - 60) for item in call.items)
+        hidden = next(iter(book.waiting))
+        book.waiting.move_to_end(hidden)  # it has had its turn
+        follower = Follower(mock.MagicMock(), mock.Mock(), book, print)
+        self.assertIn(hidden, follower._overdue(64))
+        self.assertNotIn(hidden, follower._overdue(64))
 
     def test_a_call_that_the_stream_does_not_serve_is_polled(self) -> None:
         client = self.client()
