@@ -6,8 +6,9 @@
 // It believes nothing on the word of fewer signers than include an honest one: an answer has a receipt,
 // or several signers gave it. Only Health, and the methods that end in Via, ask a single signer.
 //
-// An error that is a [*Error] and Final is a definite no. After any other error the withdrawal may
-// still be paid: send it again under the same id, and never under a new one.
+// An error that is a [*Error] and Final turns that call down for good, but only the status Refused says
+// that an id is never paid. After any other error the withdrawal may still be paid: send it again
+// under the same id, and never under a new one.
 //
 // Inside, a withdrawal is a call in the book (book.go). A batcher gathers calls into batches
 // (batcher.go), and each batch (batch.go) consults signers (consult.go) that the router picks
