@@ -11,6 +11,9 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 )
 
+// maxFreeKeys bounds the keys that name no field, as in a map. The decoder compares each with all before it.
+const maxFreeKeys = 10_000
+
 // badKey is a key that has no field to go in, or whose field another key fills. The decoder matches
 // fields in any case, so of "deny" and "Deny" the later would silently replace the earlier.
 type badKey struct {
@@ -24,7 +27,7 @@ func unknownKey(path string) string { return fmt.Sprintf("unknown key %.200q", p
 // finds unknown keys too, but describes them all, and reads the whole file for each.
 func findBadKey(data []byte, root reflect.Type) (_ *badKey, before []byte) {
 	var p unstable.Parser
-	top := place{fields: root, spelt: map[string]string{}}
+	top := place{fields: root, spelt: map[string]string{}, free: new(int)}
 	table := top
 	for p.Reset(data); p.NextExpression(); {
 		e := p.Expression()
@@ -48,12 +51,19 @@ type place struct {
 	path   string            // in the fields' own names
 	fields reflect.Type      // nil if this is no struct, which leaves its keys to the decoder
 	spelt  map[string]string // the whole file's, by path: the key that has filled each field
+	free   *int              // the whole file's count of other keys
 }
 
 // enter follows the key of a table's header or of a key-value pair.
 func (p place) enter(e *unstable.Node) (place, *badKey) {
-	for parts := e.Key(); parts.Next() && p.fields != nil; {
+	for parts := e.Key(); parts.Next(); {
 		key, at := string(parts.Node().Data), parts.Node().Raw.Offset
+		if p.fields == nil {
+			if *p.free++; *p.free > maxFreeKeys {
+				return p, &badKey{fmt.Sprintf("%q has more than %d keys", p.path, maxFreeKeys), at}
+			}
+			continue
+		}
 		name, field := fieldFor(p.fields, key)
 		p.path = strings.TrimPrefix(p.path+"."+name, ".")
 		if field == nil {

@@ -39,3 +39,31 @@ func TestAHugeBadFileIsRefusedInLittleMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestATableOfFreeKeysHasALimit(t *testing.T) {
+	for _, c := range []struct{ start, each, end string }{
+		{"[free]\n", "k%d = 'a'\n", ""},
+		{"", "free.k%d = 'a'\n", ""},
+		{"free = {", "k%d = 'a', ", "last = 'a'}"},
+		{"", "[free.k%d]\n", ""},
+	} {
+		for _, keys := range []int{maxFreeKeys - 1, maxFreeKeys + 1} {
+			text := []byte("version = 1\n" + c.start)
+			for n := range keys {
+				text = fmt.Appendf(text, c.each, n)
+			}
+			path := filepath.Join(t.TempDir(), "file.toml")
+			if err := os.WriteFile(path, append(text, c.end...), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			var into struct {
+				Version int
+				Free    map[string]any
+			}
+			_, err := Read(path, 1, &into)
+			if keys < maxFreeKeys && err != nil || keys > maxFreeKeys && !strings.Contains(fmt.Sprint(err), `"free" has more than 10000 keys`) {
+				t.Errorf("%d of %q: %v", keys, c.each, err)
+			}
+		}
+	}
+}
