@@ -12,7 +12,8 @@ import (
 )
 
 // maxFreeKeys bounds the keys that name no field, as in a map. The decoder compares each with all before it.
-const maxFreeKeys = 10_000
+// It is more than a directory can have treasuries.
+const maxFreeKeys = 20_000
 
 // badKey is a key that has no field to go in, or whose field another key fills. The decoder matches
 // fields in any case, so of "deny" and "Deny" the later would silently replace the earlier.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"runtime"
 	"strings"
 	"testing"
@@ -48,21 +49,13 @@ func TestATableOfFreeKeysHasALimit(t *testing.T) {
 		{"", "[free.k%d]\n", ""},
 	} {
 		for _, keys := range []int{maxFreeKeys - 1, maxFreeKeys + 1} {
-			text := []byte("version = 1\n" + c.start)
+			text := []byte(c.start)
 			for n := range keys {
 				text = fmt.Appendf(text, c.each, n)
 			}
-			path := filepath.Join(t.TempDir(), "file.toml")
-			if err := os.WriteFile(path, append(text, c.end...), 0o600); err != nil {
-				t.Fatal(err)
-			}
-			var into struct {
-				Version int
-				Free    map[string]any
-			}
-			_, err := Read(path, 1, &into)
-			if keys < maxFreeKeys && err != nil || keys > maxFreeKeys && !strings.Contains(fmt.Sprint(err), `"free" has more than 10000 keys`) {
-				t.Errorf("%d of %q: %v", keys, c.each, err)
+			bad, _ := findBadKey(append(text, c.end...), reflect.TypeFor[struct{ Free map[string]any }]())
+			if (bad != nil) != (keys > maxFreeKeys) || bad != nil && bad.problem != `"free" has more than 20000 keys` {
+				t.Errorf("%d of %q: %v", keys, c.each, bad)
 			}
 		}
 	}
