@@ -6,6 +6,16 @@
 
 **Partly fixed.** A full disk, or a writer that dies with a buffer, leaves a whole number of blocks. So a file with no last line end is refused if its size is a multiple of 512. One such whole file in 512 is refused for nothing.
 
-**Still open.** A cut anywhere else can't be told from a whole file, byte for byte. Refusing all of those would stop ordinary files. The row is underpaid, never overpaid, and the whole file then fails with a conflict that names it. If the id is the last column, the row is paid under a shorter id, and again from the whole file.
+**The other rows are evidence.** A last row with no line end is also refused if it has fewer cells than every other, or stops in an id that is shorter than every other, in an amount that lacks the decimals of two or more others, or in one with fewer digits than ten or more others. A cut in an address fails its checksum, and one in quotes leaves them open.
 
-**Tests.** `TestAFileThatStopsInARowAtTheEndOfADiskBlockIsRefused`; `TestAFileThatIsCutOffElsewhereIsRefused` is expected to fail.
+Ten is a trade. If rows come in any order, at most one whole file in eleven has its one shortest amount last. With no such floor, `1500000` followed by `600` would be refused.
+
+**A cut id is not paid twice.** `1000` cut to `100`, after `999`, passes all that. So where the id is a row's last cell, the starts of the first new id are looked up. If one is the same payment, and is no other row of the file, nothing is sent.
+
+**What can't be known.** `id,address,amount`, then `a,ADDRESS,1500` with no line end, is both a whole file and a cut of the one that asks for 150000. Any reader gives the two one answer. Paying underpays the second, and refusing stops the first, which is what `"\n".join(rows)` writes. Holding back only the last row would leave every such file unfinished.
+
+**Still open.** A cut amount that is no shorter than some other row's, or is in a short file, is underpaid; the whole file then fails with a conflict that names it. A cut id is paid again only if the whole file has another new row before it, as after an interrupted run. A cut just before a last cell that says `paid` looks like an empty cell.
+
+**Cost.** Such whole files need a line end. If the id comes last, a first new row `rent-10` is refused after an equal payment `rent-1` in another file. Three samples, each saved again in about sixty ways, gave the same results before and after.
+
+**Tests.** `cut_test.go`, where `TestAFileThatIsCutOffElsewhereIsRefused` is expected to fail.

@@ -73,6 +73,9 @@ func Prepare(ctx context.Context, c Client, rows []Row, progress func(read int64
 	if err := p.findTwins(ctx, &problems, func(read int64) { progress(int64(len(rows)) + read) }); err != nil {
 		return nil, err
 	}
+	if err := p.findCutID(ctx, &problems); err != nil {
+		return nil, err
+	}
 	if err := problems.err(); err != nil {
 		return nil, err
 	}

@@ -32,8 +32,6 @@ const (
 
 	// unreadable takes the place of bytes that are not UTF-8. No id, address or amount can hold it.
 	unreadable = '\ufffd'
-	// diskBlock divides the size of a file that a full disk, or the death of its writer, has cut off.
-	diskBlock = 512
 )
 
 // Row is one payout, and the line of the file on which it begins.
@@ -42,6 +40,7 @@ type Row struct {
 	client.Withdrawal
 	Altered bool   // the id is not its cell, letter for letter
 	settled string // the cell that says that the row is not to be paid, if any
+	idAtEnd bool   // a cut within the id would leave a sound row
 }
 
 // Problems is the error of a file that must be mended before any of it is paid.
@@ -106,10 +105,8 @@ func readFile(r io.Reader, network bitcoin.Network, exactIDs bool) ([]Row, error
 		return nil, err
 	}
 	h.exactIDs = exactIDs
-	// Many programs end a whole file without a line end, so that alone shows nothing.
 	if size := math.MaxInt64 - source.N; size%diskBlock == 0 && len(body) > 0 && !bytes.HasSuffix(body, []byte("\n")) {
-		return nil, fmt.Errorf("row %d: the file may be cut off, since it stops in this row after exactly %d bytes; if the row is whole, add a line end",
-			h.line+1+bytes.Count(body, []byte("\n")), size)
+		return nil, fmt.Errorf("row %d: %w", h.line+1+bytes.Count(body, []byte("\n")), errCutOff(fmt.Sprintf("after exactly %d bytes", size)))
 	}
 	return h.readRows(body, network)
 }
@@ -125,6 +122,7 @@ func (h header) readRows(body []byte, network bitcoin.Network) ([]Row, error) {
 	var problems Problems
 	var long longIDs
 	var widths widths
+	var end ending
 	lineOf := map[string]int{}
 	for r := newReader(body, h.separator); problems.count < MaxRows; {
 		cells, err := r.Read()
@@ -149,16 +147,18 @@ func (h header) readRows(body []byte, network bitcoin.Network) ([]Row, error) {
 		} else if len(rows) == MaxRows {
 			return nil, fmt.Errorf("the file has more than %d payouts; split it", MaxRows)
 		} else {
-			row := Row{line, w, w.ID != cells[h.id], h.settled(cells)}
+			row := Row{Line: line, Withdrawal: w, Altered: w.ID != cells[h.id], settled: h.settled(cells), idAtEnd: h.id == len(cells)-1}
 			lineOf[w.ID], rows = line, append(rows, row)
 			long.see(row, cells[h.id])
 			widths.see(h, line, cells)
+			end.see(h, row, cells)
 		}
 	}
 	if !h.exactIDs {
 		long.report(&problems)
 	}
 	widths.report(&problems)
+	end.report(h, body, &problems)
 	if err := problems.err(); err != nil {
 		return nil, err
 	}

@@ -11,7 +11,6 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 )
 
 var addressA, addressB = chartertest.New(2, 2).Charter.Address(), chartertest.New(2, 3).Charter.Address()
@@ -235,22 +234,6 @@ func TestStrayQuotesAndSeparatorsLoseNoRowAndMoveNoAmount(t *testing.T) {
 	} {
 		expectRead(t, text, want)
 	}
-}
-
-// cutOff returns a file of this size that stops within its last amount.
-func cutOff(size int) string {
-	rows := withAddresses("id,address,amount\na,$A,1500")
-	return strings.Repeat(" ", size-len(rows)) + rows
-}
-
-func TestAFileThatStopsInARowAtTheEndOfADiskBlockIsRefused(t *testing.T) {
-	expectRead(t, cutOff(4096), "row 2: the file may be cut off")
-	expectRead(t, cutOff(4095)+"\n", "")
-}
-
-func TestAFileThatIsCutOffElsewhereIsRefused(t *testing.T) {
-	knownbug.Expect(t, `want "cut off"`)
-	expectRead(t, cutOff(4000), "cut off")
 }
 
 func FuzzRead(f *testing.F) {

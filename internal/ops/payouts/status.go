@@ -11,19 +11,22 @@ import (
 // or was turned down.
 
 var (
-	statusColumn = regexp.MustCompile(`^(?:current|row|payment|payout|pay|withdrawal|transfer|transaction|tx|approval|request)? ?status$`)
+	statusColumn = regexp.MustCompile(`^(?:current|row|pay|approval|request)? ?status$|(?:payment|payout|withdrawal|transfer|transaction|\btx) ?stat(?:us|e)$`)
 	// Other columns with these words may be about anything, such as a state of the union.
 	maybeStatusColumn = regexp.MustCompile(`stat(?:us|ut|o\b|e\b)|estado|result|outcome`)
 	// Under these, what is completed is not the payment.
 	anothersStatus    = regexp.MustCompile(`kyc|kyb|aml|verif|screen|check|review|compliance|onboard|account|customer`)
 	receiptColumn     = regexp.MustCompile(`(?:^|is| )paid|bezahlt|txn? ?(?:id|hash)|transaction hash|^(?:is |already |date )?(?:sent|rejected|cancell?ed)(?: on| at| date)?$`)
-	notAReceipt       = regexp.MustCompile(`\b(?:be|not) paid|\bpaid (?:(?:by|to|for|from|via|with|leave|time|hours|days|holidays?)\b|in$)`)
-	transactionColumn = regexp.MustCompile(`tx|transaction|^hash$|pay`)
+	notAReceipt       = regexp.MustCompile(`\b(?:be|not) paid|\bpaid (?:(?:by|to|for|from|via|with|leave|time off|hours|days|holidays?)\b|in$)`)
+	transactionColumn = regexp.MustCompile(`tx|transaction|hash|pay|withdraw|transfer|chain|explorer|receipt`)
+	// A hash of one of these is no txid.
+	anothersHash = regexp.MustCompile(`^(?:row|line|record|file|invoice|doc(?:ument)?|content|contract|order|user|customer|account|e?mail|name|address|kyc|sha ?256) ?hash$`)
 
 	toBePaid = regexp.MustCompile(`^(?:|unknown|new|open|due|ready|ok|approved|authori[sz]ed|pending|awaiting|queued|scheduled|requested|unpaid|not (?:yet )?(?:paid|sent)|unsent|payable|pay|to ?do)` +
 		` ?(?:to ?(?:pay|send|be paid)|(?:for )?pay(?:ment|out))?$`)
 	dealtWith = regexp.MustCompile(`\b(?:paid|settled|rejected|refused|declined|denied|cancell?ed|void(?:ed)?|hold|held|blocked)\b`)
-	finished  = regexp.MustCompile(`^(?:sent|done|completed?|confirmed|processed|submitted)\b`)
+	finished  = regexp.MustCompile(`^(?:sent|done|completed?|confirmed|processed|submitted|succe\w+|finished|executed|broadcast(?:ed)?|transferred|disbursed|fulfill?ed)\b`)
+	fewHours  = regexp.MustCompile(`^\d{1,3}(?:[.,]\d\d?)? ?\pL*$`)
 	isNo      = regexp.MustCompile(`^(?:no?|nein|non|0+(?:[.,]0+)?|n/?a|none|null|unpaid|[-–]*)$`)
 	isTxID    = regexp.MustCompile(`[0-9a-f]{64}`)
 )
@@ -38,13 +41,15 @@ func statusTestFor(name string) statusTest {
 	case statusColumn.MatchString(name):
 		return func(cell string) bool { return !due(cell) }
 	case receiptColumn.MatchString(name) && !notAReceipt.MatchString(name):
-		return func(cell string) bool { return !isNo.MatchString(cell) && truthValues[cell] != "false" }
+		return func(cell string) bool {
+			return !isNo.MatchString(cell) && truthValues[cell] != "false" && (name != "paid time" || !fewHours.MatchString(cell))
+		}
 	case maybeStatusColumn.MatchString(name):
 		ofPayment := !anothersStatus.MatchString(name)
 		return func(cell string) bool {
-			return !due(cell) && (dealtWith.MatchString(cell) || ofPayment && finished.MatchString(cell))
+			return !due(cell) && (isTxID.MatchString(cell) && ofPayment || dealtWith.MatchString(cell) || ofPayment && finished.MatchString(cell))
 		}
-	case transactionColumn.MatchString(name):
+	case transactionColumn.MatchString(name) && !anothersHash.MatchString(name):
 		return isTxID.MatchString
 	}
 	return nil
