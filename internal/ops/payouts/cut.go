@@ -57,7 +57,8 @@ func (e *ending) report(h header, body []byte, problems *Problems) {
 	if !stopsInRow || problems.count > 0 {
 		return
 	}
-	column, others, sign := e.last.cells-1, e.rows-1, ""
+	var sign string
+	column, others := e.last.cells-1, e.rows-1
 	if bytes.HasSuffix(body, []byte(`"`)) {
 		column = -1 // that cell is whole
 	}
