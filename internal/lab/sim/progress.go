@@ -31,7 +31,8 @@ type vigil struct {
 
 	asking, served order.Set
 	owed           []*withdrawal
-	accepted       int // by the ledger, at the start
+	accepted       int           // by the ledger, at the start
+	heldFor        time.Duration // how long the rules held all that was owed, if they did
 }
 
 // watchProgress begins a vigil if none is kept, and such a quorum exists.
@@ -119,15 +120,23 @@ func (w *world) keep(v *vigil) {
 		return
 	}
 	paying := len(w.ledger.accepted) > v.accepted || !slices.ContainsFunc(v.owed, func(r *withdrawal) bool { return !r.paid })
-	took := w.now - v.began - slices.Max(v.copying)
+	took, limit := w.now-v.began-slices.Max(v.copying), max(resumeLimit, resumeHops*v.hop)
+	answering := v.served.Len() == len(v.quorum)
+	held := answering && !paying && !slices.ContainsFunc(v.owed, func(r *withdrawal) bool { return !r.paid && !w.rightlyHeld(r, v.quorum) })
+	if held {
+		v.heldFor = took
+	}
 	switch {
-	case paying && v.served.Len() == len(v.quorum):
+	case held && took > limit:
+		w.count("progress: only held requests were owed")
+		w.vigil = nil
+	case paying && answering:
 		w.count("progress: quorum checked")
 		if len(w.nodesWhere(func(n *node) bool { return n.process != nil && !n.faulty() })) <= w.quorum {
 			w.count("progress: bare quorum checked")
 		}
-		w.vigil, w.Resumed = nil, max(w.Resumed, took)
-	case took > max(resumeLimit, resumeHops*v.hop) || w.now-v.began > settleLimit:
+		w.vigil, w.Resumed = nil, max(w.Resumed, took-v.heldFor)
+	case took-v.heldFor > limit || w.now-v.began > settleLimit:
 		w.fail("promise 5: %v have been connected for %v, of which %v went on copying; those that answer: %b; paying: %v\n%s",
 			v.quorum, w.now-v.began, slices.Max(v.copying), v.served, paying, w.describe())
 	default:

@@ -122,11 +122,8 @@ func (w *world) abandoned(r *withdrawal) bool {
 	return r.abandoned
 }
 
-// notePause marks the requests that a pause may hold. The checks excuse a closed group from paying only those.
+// notePause marks the requests that a pause may hold. The checks excuse a group from paying only those.
 func (w *world) notePause(t *treasury.Treasury) {
-	if !w.closes() {
-		return
-	}
 	rules := t.Rules()
 	if !rules.Paused {
 		return
@@ -136,8 +133,8 @@ func (w *world) notePause(t *treasury.Treasury) {
 		if _, listed := rules.Policy.Requester(public); listed {
 			continue
 		}
-		for _, r := range w.clients.requests { // earlier rules record no key, so any that the name has lost will do
-			if (r.keys[[32]byte(public)] || w.group.Charter.PlanVersion < 3) && !slices.Contains(r.pauses, t.Requests()) {
+		for _, r := range w.clients.requests {
+			if w.mayBeHeldFor(r, public) && !slices.Contains(r.pauses, t.Requests()) {
 				r.pauses = append(r.pauses, t.Requests())
 			}
 		}
