@@ -77,4 +77,4 @@ The way out is that the honest signer's block adds a backer. History that one li
 
 More room is the wrong direction, since fetching it takes the time. Two ideas are untried. Count the backers again when a signer builds on a block, from its own unsettled history alone, and refuse if twins that only their author backs exceed a plain budget. Counting when the block completes is too early: the other liar can bring the twins in with a block that is then passed over. And allow far fewer small twins to begin with: honest signers need a handful, and the 1,536 were chosen for waiting blocks.
 
-A [rule in place of the budgets](vouched-history.md) passes both tests, but has faults of its own, and is not in the product.
+A [rule in place of the budgets](vouched-history.md) passes both tests, but has faults of its own, and is not in the product. Nor is [a local rule](shunning-own-twins.md), which a third test defeats.
