@@ -1,0 +1,35 @@
+# Two checks that seemed wrong, and the simulation's exemptions
+
+An independent tester of the order traced 18 failing seeds to two checks, and proposed others. This is the second reading of those, and of everything that the simulation excuses.
+
+## Held requests were owed within 5 s
+**The check was wrong.** A held request is not to be paid until the rules allow it. In seven seeds of 0.3.0, nothing else was owed.
+
+The proposed check took the signers' word for that. It would have passed a request that is held for no reason, and one that stays held for volume after a window of a second has passed, as [a slow clock](slow-clock.md) once made it. So `rightlyHeld` also wants, from the simulation's own books:
+
+- a pause that met the request without its key;
+- a policy that lacks the key, forbids the amount, or has a volume window longer than the 5 s.
+
+Reads keep their 5 s, and the time for a payment counts from the release. All seven seeds pass on 0.3.0 with this check, each by that path.
+
+## Health was read after 20 s
+The manual gave a collector a minute to forget missed signatures, so the proposed check waited that long. But a sound peer was named for that minute, and an alert on it is false. **The check stays as it was**: the fault is the product's.
+
+## What is still excused
+| exemption | why it stays |
+|---|---|
+| The 5 s become 50 hops on slow links | A read and a payment take a dozen rounds, and each a hop or more. |
+| Copying is deducted | Its time grows with the state, and with chunks as small as 2 KiB. The 30 s still bound it. |
+| No verdict while messages are lost, or the ledger is slow | The promise is for signers that can talk, and a ledger that answers. Both end before the 30 s begin. |
+| No verdict with two unsound members | Three intact signers are too few to level two. That is a stated limit. |
+| No verdict if two members lack lost blocks | They would have to sign rounds twice, which [paid an id twice](giving-up.md). One such member is not excused, though it waits too. |
+| Pages and blocks are struck only where a peer has them | Otherwise no copy is left, and waiting is right. |
+| Nothing is owed in a pause, nor what a closed group holds | The operators decided so. A hold must have had its pause. |
+| One accepted transaction counts as paying | A backlog may take longer than 5 s. The 30 s cover all of it. |
+| The 30 s start again after a volume window | A window of a minute is longer than they are. It must release something. |
+| Liars are reformed if the quorum needs them | Five honest signers are the promise's premise. |
+| Intake limits of 120 and 240, once 10 and 60 | Room is still dealt out by rounds, so 10 is one request a round. Not tried again. |
+| Admitted requests claim funds until a pause; a fee rate is the latest word | These were the checker's mistakes, and follow the documented rules. |
+| A queue of a minute, in the test of a flood against an empty wallet | It is the test's premise. With the default, the quiet requester is served and 3,350 are refused in a second, where 1,500 are wanted. But only 600 queue, too few to outlast a second look. |
+
+Two went with their causes: the wait for wrong clocks to be mended, and counting a signer that gives up on gaps as a fault. The rest of the list had been tightened before. No other cause has been mended, so nothing more came out.
