@@ -97,16 +97,24 @@ func stamp(numbers ...uint64) []byte {
 }
 
 func readStamp(files vfs.FS, path string, numbers ...*uint64) error {
+	_, err := readStampAnd(files, path, 0, numbers...)
+	return err
+}
+
+// readStampAnd also returns up to so many of the bytes that follow.
+func readStampAnd(files vfs.FS, path string, more int, numbers ...*uint64) ([]byte, error) {
 	file, err := files.Open(path)
 	if err != nil {
-		return missingIsDamage(err)
+		return nil, missingIsDamage(err)
 	}
 	defer release(file)
-	b := make([]byte, stampSize(len(numbers)))
-	if _, err := io.ReadFull(file, b); err != nil {
-		return missingIsDamage(fmt.Errorf("%s: %w", path, err))
+	size := stampSize(len(numbers))
+	b := make([]byte, size+more)
+	n, err := io.ReadAtLeast(file, b, size)
+	if err != nil {
+		return nil, missingIsDamage(fmt.Errorf("%s: %w", path, err))
 	}
-	return parseStamp(b, path, numbers...)
+	return b[size:n], parseStamp(b[:size], path, numbers...)
 }
 
 // parseStamp reads the stamp that fills b. The path is for errors.
@@ -135,6 +143,7 @@ func parseStamp(b []byte, path string, numbers ...*uint64) error {
 // would turn a torn write, which no peer holds, into damage.
 type mark struct {
 	vfs.File
+	second []byte // a log's second stamp, as it was last written
 	syncer sched.Syncer
 }
 
@@ -146,11 +155,12 @@ func createMark(files vfs.FS, dir string, numbers ...uint64) error {
 
 func openMark(files vfs.FS, dir string, numbers ...*uint64) (mark, error) {
 	path := filepath.Join(dir, markFile)
-	if err := readStamp(files, path, numbers...); err != nil {
+	second, err := readStampAnd(files, path, stampSize(5), numbers...)
+	if err != nil {
 		return mark{}, err
 	}
 	file, err := files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	return mark{File: file}, err
+	return mark{File: file, second: second}, err
 }
 
 func (m *mark) set(stamps []byte) error {

@@ -22,10 +22,6 @@ const (
 	currentDir = "current"
 	damagedDir = "damaged"
 
-	formatFile    = "FORMAT"
-	formatText    = "quorate data folder, format %d\n"
-	formatVersion = 2 // format 1 has the same parts, so only its number changes
-
 	stateDir, blocksDir, historyDir = "state", "blocks", "history"
 )
 
@@ -50,6 +46,8 @@ type Options struct {
 	// Own reports whether the note of the log of blocks must be at least a record's key. [Salvage] asks that of
 	// those whose keys are above the note in the log's mark. If Own is nil, it holds for all.
 	Own func(record []byte) bool
+
+	earlier bool // an earlier release may have written last: see [checkFormat]
 }
 
 // fillIn sets the defaults, and returns what frees them.
@@ -102,7 +100,7 @@ func (f *Folder) open(dir string, o Options) error {
 	if err != nil {
 		return err
 	}
-	if err := checkFormat(o.FS, filepath.Join(disk, formatFile)); err != nil {
+	if o.earlier, err = checkFormat(o.FS, disk); err != nil {
 		return err
 	}
 	// The run that made, salvaged or set aside the disk may have died before it synced the rename.
@@ -124,6 +122,11 @@ func (f *Folder) open(dir string, o Options) error {
 	}
 	history.Note(0) // so that its mark bounds its keys
 	f.Blocks, f.History = blocks, history
+	if o.earlier {
+		if err := writeFormat(o.FS, disk, formatVersion); err != nil {
+			return err
+		}
+	}
 	return boundSetback(state, blocks, history, o)
 }
 
@@ -196,7 +199,7 @@ func create(dir string, o Options) error {
 			return err
 		}
 	}
-	if err := writeFormat(o.FS, filepath.Join(disk, formatFile)); err != nil {
+	if err := writeFormat(o.FS, disk, formatVersion); err != nil {
 		return err
 	}
 	return o.FS.Rename(disk, filepath.Join(dir, currentDir))
@@ -215,34 +218,4 @@ func removeUnfinished(files vfs.FS, disk string) error {
 		}
 	}
 	return files.RemoveAll(disk)
-}
-
-func writeFormat(files vfs.FS, path string) error {
-	return writeFile(files, path, fmt.Appendf(nil, formatText, formatVersion))
-}
-
-// checkFormat refuses a later format, and raises an earlier one before anything new is stored: an
-// earlier program would take that for damage.
-func checkFormat(files vfs.FS, path string) error {
-	file, err := files.Open(path)
-	if err != nil {
-		return missingIsDamage(err)
-	}
-	defer release(file)
-	text, err := io.ReadAll(io.LimitReader(file, 100))
-	if err != nil {
-		return err
-	}
-	var version int
-	if _, err := fmt.Sscanf(string(text), formatText, &version); err != nil || version < 1 {
-		return damage("%s names no format", path)
-	}
-	switch {
-	case version > formatVersion:
-		// Not ErrCorrupt: the data is probably sound, and must not be set aside.
-		return fmt.Errorf("the folder has format %d, and this version of the program reads only formats 1 to %d", version, formatVersion)
-	case version < formatVersion:
-		return writeFormat(files, path)
-	}
-	return nil
 }

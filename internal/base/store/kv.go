@@ -74,7 +74,7 @@ func openKV(dir string, o Options) (*diskKV, error) {
 	}
 	slot.Done()
 	s.view = view{breaker: s.breaker, volumes: vs, source: s.db}
-	if err := s.guard(s.restore); err != nil {
+	if err := s.guard(func() error { return s.restore(o.earlier) }); err != nil {
 		_ = s.Close()
 		return nil, err
 	}

@@ -23,6 +23,8 @@ type copies struct {
 	syncs  int    // since it was zero
 }
 
+func keepsCopies(dir string) bool { return filepath.Base(dir) == blocksDir }
+
 func (c *copies) add(stored []byte) {
 	if !c.wanted {
 		return

@@ -48,3 +48,21 @@ func TestTheLastSyncsOfTheLogOfBlocksOutlastItsEndReadingAsZeros(t *testing.T) {
 		check(t, f.Close())
 	}
 }
+
+func TestASalvagedLogOfBlocksHasSecondCopies(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	o := Options{FS: disk, Genuine: anyRecord}
+	f, err := Open("/data", o)
+	check(t, err)
+	f.Blocks.Note(1)
+	check(t, errors.Join(f.Blocks.Append(1, recordFor(1)), f.Close()))
+	for range 2 {
+		zero(t, disk, segmentPath(blocksPath, 1), int(segmentHeaderSize), segmentSize)
+		_, err = Salvage("/data", o, func(Reader) uint64 { return 0 })
+		check(t, err)
+	}
+	if keys, err := keysIn(salvageAndOpen(t, o).Blocks); len(keys) != 1 || err != nil {
+		t.Errorf("it has %v, %v", keys, err)
+	}
+}

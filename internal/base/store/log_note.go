@@ -5,8 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"quorate/internal/base/codec"
 )
 
@@ -35,29 +33,31 @@ type extent struct{ first, last, size uint64 }
 
 // A log's mark has a stamp of its extent. Once the owner has made a note, a second stamp follows, with an extent
 // and its bounds. A run without a note, such as one of release 0.2.0, leaves that as it was, and so true.
-// The second stamp is repeated in the next sector, since a disk loses whole ones.
+// Both are repeated in the next sector, since a disk loses whole ones.
 func (l *segmentLog) writeMark() error {
-	stamps := stamp(l.first, l.synced.number, l.synced.size)
 	if b := l.marked; b != nil {
-		bounded := stamp(l.first, l.synced.number, l.synced.size, b.Key, b.Note)
-		stamps = slices.Concat(stamps, bounded, zeros[len(stamps)+len(bounded):], bounded)
+		l.mark.second = stamp(l.first, l.synced.number, l.synced.size, b.Key, b.Note)
 	}
-	return l.mark.set(stamps)
+	stamps := append(stamp(l.first, l.synced.number, l.synced.size), l.mark.second...)
+	return l.mark.set(slices.Concat(stamps, zeros[len(stamps):], stamps))
 }
 
 // readMark returns what can be read of a log's mark. A stamp that is missing or damaged gives zeros.
-func readMark(files vfs.FS, dir string) (synced, bounded extent, b Bounds) {
-	content, _ := readFile(files, filepath.Join(dir, markFile))
-	read := func(at int, numbers ...*uint64) bool {
-		rest := content[min(at, len(content)):]
-		return parseStamp(rest[:min(stampSize(len(numbers)), len(rest))], markFile, numbers...) == nil
+func readMark(o Options, dir string) (synced, bounded extent, b Bounds) {
+	content, _ := readFile(o.FS, filepath.Join(dir, markFile))
+	if o.earlier {
+		content = content[:min(pageSize, len(content))]
 	}
-	read(0, &synced.first, &synced.last, &synced.size)
-	for _, at := range []int{stampSize(3), pageSize} {
-		if read(at, &bounded.first, &bounded.last, &bounded.size, &b.Key, &b.Note) {
-			break
+	read := func(offset int, numbers ...*uint64) {
+		for _, sector := range []int{0, pageSize} {
+			rest := content[min(sector+offset, len(content)):]
+			if parseStamp(rest[:min(stampSize(len(numbers)), len(rest))], markFile, numbers...) == nil {
+				return
+			}
 		}
 	}
+	read(0, &synced.first, &synced.last, &synced.size)
+	read(stampSize(3), &bounded.first, &bounded.last, &bounded.size, &b.Key, &b.Note)
 	return synced, bounded, b
 }
 

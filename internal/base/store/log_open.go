@@ -34,7 +34,7 @@ func createLog(files vfs.FS, dir string) error {
 }
 
 func openLog(files vfs.FS, dir string, segmentSize uint64) (*segmentLog, error) {
-	l := &segmentLog{files: files, dir: dir, segmentSize: segmentSize, copies: copies{wanted: filepath.Base(dir) == blocksDir}}
+	l := &segmentLog{files: files, dir: dir, segmentSize: segmentSize, copies: copies{wanted: keepsCopies(dir)}}
 	var err error
 	if l.mark, err = openMark(files, dir, &l.first, &l.synced.number, &l.synced.size); err != nil {
 		return nil, err

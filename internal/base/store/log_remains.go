@@ -20,9 +20,9 @@ type remains struct {
 	bounds          Bounds // of the records in bounded
 }
 
-func readRemains(files vfs.FS, dir string) remains {
-	r := remains{files: files, dir: dir}
-	r.synced, r.bounded, r.bounds = readMark(files, dir)
+func readRemains(o Options, dir string) remains {
+	r := remains{files: o.FS, dir: dir}
+	r.synced, r.bounded, r.bounds = readMark(o, dir)
 	return r
 }
 
@@ -38,12 +38,11 @@ func (r remains) walk(each visitor, gap func(inBounds bool)) error {
 		return err
 	}
 	known := cmp.Or(r.synced, r.bounded)
-	if known == (extent{}) {
+	if r.synced == (extent{}) { // it may have been further on than the second stamp
 		if gap(false); len(numbers) == 0 {
 			return nil
 		}
-		known.first = slices.Min(numbers)
-		defer gap(false)
+		known.first = cmp.Or(known.first, slices.Min(numbers))
 	}
 	last := slices.Max(append(numbers, known.last))
 	for number := known.first; number <= last; number++ {
@@ -88,11 +87,7 @@ func (r remains) walkSegment(number uint64, content []byte, synced uint64, each 
 	if err := scanAround(content[bounded:synced], each, func() { gap(false) }); err != nil {
 		return err
 	}
-	sound, err := scanSound(content[synced:], each, false)
-	// The first stamp may have been further on than the second.
-	if r.synced == (extent{}) && slices.ContainsFunc(content[synced+sound:], func(b byte) bool { return b != 0 }) {
-		gap(false)
-	}
+	_, err := scanSound(content[synced:], each, false)
 	return err
 }
 

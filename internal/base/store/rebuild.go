@@ -137,7 +137,7 @@ func (r *rebuilder) fill(db *pebble.DB, w *volumeWalk) error {
 	}); err != nil {
 		return err
 	}
-	w.at, w.harm.guarded = r.replayFrom(), w.harm.guarded && !r.lostAny() && endOf(r.tables) == r.newest
+	w.at, w.harm.guarded = r.replayFrom(), w.harm.guarded && !r.earlier && !r.lostAny() && endOf(r.tables) == r.newest
 	if err := w.run(func(b *Batch, to position, sound bool) error {
 		changes, only := db.NewBatch(), checked
 		defer release(changes)

@@ -15,7 +15,7 @@ import (
 )
 
 // restore brings the index up to the last whole batch in the volumes, and makes the disk agree with that.
-func (s *diskKV) restore() error {
+func (s *diskKV) restore(earlier bool) error {
 	vs := s.volumes
 	synced := vs.synced
 	start, err := s.indexEnd(synced)
@@ -25,7 +25,7 @@ func (s *diskKV) restore() error {
 	}
 	vs.pins.indexed.Store(start.batch)
 	vs.advance(nil, start)
-	harm := replayHarm{guarded: guarded}
+	harm := replayHarm{guarded: guarded && !earlier}
 	if err := s.replay(start, synced, &harm); err != nil {
 		return err
 	}

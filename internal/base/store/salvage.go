@@ -32,9 +32,9 @@ func Salvage(dir string, o Options, neededFrom func(state Reader) uint64) (parts
 	}
 	defer release(held)
 	disk := filepath.Join(dir, currentDir)
-	if err := checkFormat(o.FS, filepath.Join(disk, formatFile)); errors.Is(err, ErrCorrupt) {
+	if o.earlier, err = checkFormat(o.FS, disk); errors.Is(err, ErrCorrupt) {
 		// Each part has versions of its own, and refuses a later one.
-		if err := writeFormat(o.FS, filepath.Join(disk, formatFile)); err != nil {
+		if err := writeFormat(o.FS, disk, formatVolumes); err != nil {
 			return nil, err
 		}
 		parts = append(parts, formatFile)

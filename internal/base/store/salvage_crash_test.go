@@ -167,7 +167,7 @@ func TestASalvagedLogBoundsEveryRecordThatItKept(t *testing.T) {
 	f, err := startSalvaged(t, disk)
 	check(t, err)
 	check(t, f.Close())
-	if synced, bounded, b := readMark(disk, blocksPath); synced != bounded || b != (Bounds{lastKey, lastOwn}) {
+	if synced, bounded, b := readMark(Options{FS: disk}, blocksPath); synced != bounded || b != (Bounds{lastKey, lastOwn}) {
 		t.Errorf("the mark is at %v, and has the bounds %v for %v", synced, b, bounded)
 	}
 }

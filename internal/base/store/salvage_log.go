@@ -20,9 +20,9 @@ func salvageLogs(o Options, disk string, state *diskKV, neededFrom uint64) (part
 		parts = append(parts, name)
 		if err := replaceLog(o.FS, dir, func(to Log) (err error) {
 			if name == historyDir {
-				err = salvageHistory(readRemains(o.FS, dir), to, state, neededFrom)
+				err = salvageHistory(readRemains(o, dir), to, state, neededFrom)
 			} else {
-				err = salvageBlocks(readRemains(o.FS, dir), to, state, o)
+				err = salvageBlocks(readRemains(o, dir), to, state, o)
 			}
 			// After the swap only the state tells of the loss. So it does that twice: in a volume and in the index.
 			return cmp.Or(err, state.guard(state.flushIndex))
@@ -106,6 +106,7 @@ func replaceLog(files vfs.FS, dir string, fill func(Log) error) error {
 	if err != nil {
 		return err
 	}
+	l.copies.wanted = keepsCopies(dir)
 	l.packer.off = true // a pack would hold many rounds, and one flipped bit take them all
 	if err := cmp.Or(fill(l), l.Close()); err != nil {
 		return err

@@ -28,8 +28,8 @@ func salvage(t *testing.T, disk *vfs.MemFS, genuine func(uint64, []byte) bool) (
 	f, err := Open("/data", small(t, vfs.NewMem()))
 	check(t, err)
 	state := f.State
-	o := Options{Genuine: genuine, Own: func([]byte) bool { return false }}
-	check(t, replaceLog(disk, "/log", func(to Log) error { return salvageBlocks(readRemains(disk, "/log"), to, state, o) }))
+	o := Options{FS: disk, Genuine: genuine, Own: func([]byte) bool { return false }}
+	check(t, replaceLog(disk, "/log", func(to Log) error { return salvageBlocks(readRemains(o, "/log"), to, state, o) }))
 	l := reopenLog(t, disk)
 	keys, err := keysOf(l, 0)
 	check(t, errors.Join(err, l.Close()))

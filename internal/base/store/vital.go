@@ -78,7 +78,7 @@ func boundSetback(state KV, blocks, history *segmentLog, o Options) error {
 	if behind, err := state.Get([]byte(keyBehind)); behind == nil {
 		return err
 	}
-	_, _, bounds := readMark(o.FS, blocks.dir)
+	_, _, bounds := readMark(o, blocks.dir)
 	bounds.Key = max(bounds.Key, blocks.bounds.Key, history.bounds.Key+1)
 	if err := blocks.Read(bounds.Note+1, func(key uint64, record []byte) bool {
 		if o.Own == nil || o.Own(record) {

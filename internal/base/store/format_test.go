@@ -1,0 +1,108 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+const blocksMark = blocksPath + "/" + markFile
+
+func salvageAndOpen(t *testing.T, o Options) *Folder {
+	t.Helper()
+	_, err := Salvage("/data", o, func(Reader) uint64 { return 0 })
+	check(t, err)
+	f, err := Open("/data", o)
+	check(t, err)
+	t.Cleanup(func() { check(t, f.Close()) })
+	return f
+}
+
+func zero(t *testing.T, disk *vfs.MemFS, path string, from, to int) {
+	content := contentOf(t, disk, path)
+	clear(content[from:min(to, len(content))])
+	check(t, writeFile(disk, path, content))
+}
+
+// afterFormat2 returns a folder that this program has used, and after it one of format 2, which has synced block 2 and
+// changed a vital key. It has left the mark's second sector and [keyGuarded] as they were. Block 2 begins at tail.
+func afterFormat2(t *testing.T) (disk *vfs.MemFS, tail int) {
+	disk = vfs.NewCrashableMem()
+	var before []byte
+	for key := range uint64(3) {
+		o := guarding(t, disk)
+		if key == 2 {
+			before, o.Vital = contentOf(t, disk, blocksMark), func([]byte) bool { return false }
+		}
+		f, err := Open("/data", o)
+		check(t, err)
+		tail = int(f.Blocks.(*segmentLog).last.size)
+		f.Blocks.Note(key)
+		check(t, errors.Join(f.Blocks.Append(key, recordFor(key)), f.Blocks.Sync(), raise(f.State, "\x01vital", byte(key)), raise(f.State, "\x10a")))
+		left := disk.CrashClone(vfs.CrashCloneCfg{})
+		check(t, f.Close())
+		disk = left
+	}
+	check(t, writeFile(disk, blocksMark, slices.Concat(contentOf(t, disk, blocksMark)[:pageSize], before[min(pageSize, len(before)):])))
+	check(t, writeFile(disk, "/data/current/FORMAT", fmt.Appendf(nil, formatText, 2)))
+	return disk, tail
+}
+
+// The power goes before each step of the first start, and then the damage comes.
+func TestNothingThatFormat2LeftStaleIsBelieved(t *testing.T) {
+	t.Parallel()
+	live, tail := afterFormat2(t)
+	var mu sync.Mutex
+	var cuts []*vfs.MemFS
+	rng := rand.New(rand.NewPCG(1, 1))
+	f, err := Open("/data", guarding(t, errorfs.Wrap(live, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			cuts = append(cuts, live.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: rng.IntN(3) * 50, RNG: rng}))
+		}
+		return nil
+	}))))
+	check(t, err)
+	check(t, f.Close())
+	if format := string(contentOf(t, live, "/data/current/FORMAT")); format != fmt.Sprintf(formatText, 3) {
+		t.Errorf("a program of format 2 would still open it: %s", format)
+	}
+	for i, cut := range append(cuts, live) {
+		disk := cut.CrashClone(vfs.CrashCloneCfg{})
+		zero(t, disk, blocksMark, 0, pageSize)
+		zero(t, disk, segmentPath(blocksPath, 1), tail, segmentSize)
+		state := salvageAndOpen(t, guarding(t, disk)).State
+		if gaps, _ := state.Get([]byte(KeyGaps)); !has(t, state, KeyForgot) && DecodeBounds(gaps).Note != 2 {
+			t.Errorf("cut %d: block 2 is lost, and the bounds are %v", i, DecodeBounds(gaps))
+		}
+
+		disk = cut.CrashClone(vfs.CrashCloneCfg{})
+		path := lastFile(t, disk, volumeSuffix)
+		zero(t, disk, path, len(contentOf(t, disk, path))-60, segmentSize)
+		state = salvageAndOpen(t, guarding(t, disk)).State
+		if vital := contents(t, state)["\x01vital"]; !has(t, state, KeyForgot) && vital != "\x02" {
+			t.Errorf("cut %d: the vital key has gone back to %q unnoticed", i, vital)
+		}
+	}
+}
+
+// A start counts the records that a crash left beyond the mark, before the owner has made a note.
+func TestTheMarksSecondSectorFollowsARunWithoutANote(t *testing.T) {
+	t.Parallel()
+	disk, last := notedLog(t, 3)
+	l := reopenLog(t, disk)
+	fill(t, l, 3)
+	check(t, l.Close())
+	zero(t, disk, "/log/"+markFile, 0, pageSize)
+	zero(t, disk, segmentPath("/log", last.number), int(last.size), segmentSize)
+	if s := salvage(t, disk, anyRecord); !s.forgot {
+		t.Errorf("got %+v", s)
+	}
+}
