@@ -13,7 +13,7 @@ func (t *Template) SigHashes(dst [][32]byte, witnessScript []byte) [][32]byte {
 	outpoints, outputs := hash256(t.appendOutpoints(buf[:0])), hash256(appendOutputs(buf[:0], t.Outputs))
 	sequences := hashSequences(len(t.Inputs))
 	for i := range t.Inputs {
-		dst = append(dst, hash256(appendPreimage(buf[:0], &t.Inputs[i], witnessScript, &outpoints, &sequences, &outputs)))
+		dst = append(dst, hash256(t.appendPreimage(buf[:0], &t.Inputs[i], witnessScript, &outpoints, &sequences, &outputs)))
 	}
 	return dst
 }
@@ -48,7 +48,7 @@ func SigHashesOfAll(templates []*Template, witnessScript []byte) [][32]byte {
 		}
 		in := &left[0]
 		left = left[1:]
-		return appendPreimage(b, in, witnessScript, &outpoints[i], &sequences, &outputs[i])
+		return templates[i].appendPreimage(b, in, witnessScript, &outpoints[i], &sequences, &outputs[i])
 	})
 	return hashes
 }
@@ -61,11 +61,11 @@ func (t *Template) appendOutpoints(dst []byte) []byte {
 }
 
 // appendPreimage appends what an input's signature hash is the hash of.
-func appendPreimage(b []byte, in *Coin, witnessScript []byte, outpoints, sequences, outputs *[32]byte) []byte {
+func (t *Template) appendPreimage(b []byte, in *Coin, witnessScript []byte, outpoints, sequences, outputs *[32]byte) []byte {
 	b = append(append(le.AppendUint32(b, txVersion), outpoints[:]...), sequences[:]...)
 	b = appendPrefixed(in.appendWire(b), witnessScript)
 	b = le.AppendUint32(le.AppendUint64(b, uint64(in.Amount)), finalSequence)
-	return le.AppendUint32(le.AppendUint32(append(b, outputs[:]...), lockTime), sigHashAll)
+	return le.AppendUint32(le.AppendUint32(append(b, outputs[:]...), t.Tag), sigHashAll)
 }
 
 var (

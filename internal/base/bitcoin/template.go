@@ -12,7 +12,6 @@ const MaxVSize = 100_000
 const (
 	txVersion     = 2
 	finalSequence = 0xffffffff
-	lockTime      = 0
 	sigHashAll    = 1
 
 	inputSize = 32 + 4 + 1 + 4 // outpoint, empty script, sequence
@@ -27,6 +26,8 @@ var le = binary.LittleEndian
 type Template struct {
 	Inputs  []Coin
 	Outputs []Output
+	// Tag goes in the place of the lock time, and so into the id. It locks nothing, since every input is final.
+	Tag uint32
 }
 
 // ID returns the id that the transaction will have, whoever signs it.
@@ -37,7 +38,7 @@ func (t *Template) ID() TxID {
 
 // AppendUnsigned appends the transaction in wire format, without a witness.
 func (t *Template) AppendUnsigned(dst []byte) []byte {
-	return le.AppendUint32(t.appendBody(le.AppendUint32(dst, txVersion)), lockTime)
+	return le.AppendUint32(t.appendBody(le.AppendUint32(dst, txVersion)), t.Tag)
 }
 
 func (t *Template) appendBody(dst []byte) []byte {

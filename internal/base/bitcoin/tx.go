@@ -25,7 +25,7 @@ type Tx struct {
 }
 
 // ParseTx reads a transaction, with or without its witness. It accepts only the shape that a
-// [Template] has: version 2, no lock time, and final inputs with empty scripts.
+// [Template] has: version 2, and final inputs with empty scripts.
 func ParseTx(raw []byte) (*Tx, error) {
 	r := codec.NewReader(raw)
 	if readUint32(r) != txVersion {
@@ -40,9 +40,7 @@ func ParseTx(raw []byte) (*Tx, error) {
 	if hasWitness {
 		tx.witness = r.Take(max(r.Len()-4, 0))
 	}
-	if readUint32(r) != lockTime {
-		r.Fail("the lock time is not %d", lockTime)
-	}
+	tx.Tag = readUint32(r)
 	if err := r.Close(); err != nil {
 		return nil, err
 	}

@@ -124,7 +124,7 @@ func (w *Wallet) Assemble(t *Template, byMember [][]Signature) []byte {
 		}
 		tx = appendPrefixed(tx, w.witnessScript)
 	}
-	return le.AppendUint32(tx, lockTime)
+	return le.AppendUint32(tx, t.Tag)
 }
 
 // appendScriptNumber appends the shortest push of n, which is 1 to MaxKeys.

@@ -26,7 +26,8 @@ const (
 	kindFanOut
 	kindConsolidation
 	kindSweep // its one output pays the successor
-	kinds
+	// taggedPayment is how a payment with a [bitcoin.Template.Tag] is stored. No template has this kind.
+	taggedPayment
 )
 
 // merges reports whether such a template has many inputs, and is paced by [backlog.merging].

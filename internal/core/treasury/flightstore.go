@@ -57,10 +57,13 @@ func (t *Treasury) saveFlights(dst []byte) []byte {
 //
 // Rules 1 write only a request's number, or 0 for a fan-out of one input or a consolidation of more.
 // Later rules write 0 and an empty list of inputs, which no such template has, and then the kind.
+// A template with a tag has taggedPayment there, and then the tag.
 func appendTemplates(dst []byte, held []flight) []byte {
 	for i := range held {
 		f := &held[i]
 		switch {
+		case f.Tag != 0:
+			dst = f.appendRequests(binary.LittleEndian.AppendUint32(append(dst, 0, 0, byte(taggedPayment)), f.Tag))
 		case !f.implicit:
 			dst = f.appendRequests(append(dst, 0, 0, byte(f.kind)))
 		case f.kind == kindPayment:
@@ -140,6 +143,7 @@ func (t *Treasury) loadFlightPage(s Span) {
 func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
 	var requests []record
 	var last uint64
+	var tag [4]byte
 	readRequest := func(step int) {
 		last += uint64(step)
 		if step == 0 || last > t.records.count {
@@ -157,13 +161,17 @@ func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
 	case len(inputs) > 1:
 		s.kind = kindConsolidation
 	case len(inputs) == 0:
-		s = shape{kind: kind(r.Int(int(kinds - 1)))}
+		if s = (shape{kind: kind(r.Int(int(taggedPayment)))}); s.kind == taggedPayment {
+			s.kind = kindPayment
+			r.Fill(tag[:])
+		}
 		for range r.Count(charter.MaxShare, 1) {
 			readRequest(r.Int(math.MaxInt))
 		}
 		inputs = bitcoin.ReadCoins(r, maxInputs)
 	}
 	f := t.flights.build(n, s, requests, inputs, readList(r, maxOutputs, 1, bitcoin.ReadAmount))
+	f.Tag = binary.LittleEndian.Uint32(tag[:])
 	t.flights.page(n).setTxID(int(n%flightsInPage), f.ID())
 	for vout, paid := range requests {
 		if paid.refusal != "" || paid.txid() != f.txid || paid.vout() != uint32(vout) {

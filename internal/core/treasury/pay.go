@@ -1,10 +1,13 @@
 package treasury
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math/bits"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/pool"
 	"quorate/internal/crypto/shalanes"
@@ -66,6 +69,9 @@ func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
 // A template is for ever, so one that the ledger could reject stops the program instead.
 func (t *Treasury) addTemplate(k kind, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) {
 	f, n := t.flights.add(shape{k, t.gate.version < 2}, requests, inputs, own)
+	if k == kindPayment && t.gate.version >= 4 {
+		f.Tag = t.tagOf(requests)
+	}
 	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
 	for _, amount := range t.flights.unspentOutputs(f) {
 		t.pool.Plan(amount)
@@ -92,6 +98,21 @@ func (t *Treasury) addTemplate(k kind, requests []record, inputs []bitcoin.Coin,
 		}
 		t.rules.Spend(leaves, t.epoch)
 	}
+}
+
+// tagOf returns what ties a payment's transaction to its ids: the start of a hash of the requester's name and the
+// ids, each behind its length.
+//
+// Without it, a group that has forgotten a payment would plan the very same transaction for another id with that
+// address and amount, and take the old payment for the new one's. With it the old one stays unknown, and the group halts.
+func (t *Treasury) tagOf(requests []record) uint32 {
+	var room [256]byte
+	named := codec.AppendBytes(room[:0], t.rules.Name(requests[0].requester))
+	for i := range requests {
+		named = codec.AppendBytes(named, requests[i].id)
+	}
+	hash := sha256.Sum256(named)
+	return binary.LittleEndian.Uint32(hash[:])
 }
 
 // nameTemplates gives an epoch's templates their txids, which are cheaper all at once, and notes them in

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
 	"quorate/internal/lab/knownbug"
 )
 
@@ -21,9 +22,23 @@ func TestARestoredGroupTakesNothingNewAndHarmsNoNewerDisk(t *testing.T) {
 // Honest signers take no request before they have vetted the ledger, but they order a liar's block.
 func TestARestoredGroupDoesNotConfirmALookalikeThatALiarOrders(t *testing.T) {
 	t.Parallel()
+	orderLookalike(newCalm(t, 1, 1000))
+}
+
+// Before rules 4 a transaction doesn't name its requests. The liar's word keeps the group under rules 3.
+func TestARestoredGroupUnderRules3DoesNotConfirmALookalike(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "the lookalike is confirmed")
+	c, genesis := foundCalm(t, 1, 1000, func(c *charter.Charter) { c.PlanVersion = 3 })
+	c.addFoundersRound(genesis)
+	for member := range 7 {
+		c.addNode(member, genesis.Clone())
+	}
+	orderLookalike(c)
+}
+
+func orderLookalike(c *calm) {
 	const liar = 6
-	c := newCalm(t, 1, 1000)
 	c.keepDown(liar)
 	c.nodes[liar].liar = newQuietLiar(c.nodes[liar])
 	c.payNew(1)
@@ -37,15 +52,17 @@ func TestARestoredGroupDoesNotConfirmALookalikeThatALiarOrders(t *testing.T) {
 	}
 	c.play(2 * time.Second)
 	round := c.report(0).Round + 1
-	payload := &treasury.Payload{Batches: []*request.Batch{c.lookalike(forgotten)}}
+	payload := &treasury.Payload{Speaks: c.group.Charter.PlanVersion, Batches: []*request.Batch{c.lookalike(forgotten)}}
 	c.show(c.seal(liar, round, 1, c.refs(round-1, 0, 1, 2, 3, 4, 5), payload), 0, 1, 2, 3, 4, 5)
 	c.readBalance(c.nodes[0])
 	c.play(time.Second)
 	resumeLedger()
 	c.play(5 * time.Second)
-	record, err := c.nodes[0].process.replica.Treasury().Lookup(forgotten.requester, "lookalike")
-	if err != nil || record.Status == request.Confirmed {
-		t.Errorf("the lookalike is %v (%v)", record.Status, err)
+	for i, n := range c.nodes[:liar] {
+		record, err := n.process.replica.Treasury().Lookup(forgotten.requester, "lookalike")
+		if err != nil || record.Status != request.Committed || c.report(i).Phase != "halted" {
+			c.t.Errorf("the lookalike is %v at %v, which is %s (%v)", record.Status, n, c.report(i).Phase, err)
+		}
 	}
 }
 

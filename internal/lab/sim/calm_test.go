@@ -113,7 +113,7 @@ func (c *calm) refs(round uint64, authors ...int) (refs []order.Ref) {
 
 // seal makes a block that passes every check of a real link.
 func (c *calm) seal(author int, round, life uint64, parents []order.Ref, p *treasury.Payload) *order.Block {
-	p.Speaks = treasury.Version
+	p.Speaks = cmp.Or(p.Speaks, treasury.Version)
 	content := &replica.Content{Incarnation: life, Payload: p}
 	b := &order.Block{Ref: order.Ref{Round: round, Author: author}, Parents: parents, Attested: receipt.Heads{}.Append(nil), Payload: content.Append(nil)}
 	c.parser.Group.Seal(b, c.group.Keys[author].Identity)

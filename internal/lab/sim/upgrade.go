@@ -26,13 +26,7 @@ func (w *world) foundingRules() int {
 // still upgrading, and the group waits for that one's word, so the rules change in the middle of
 // the storm: when it is back, or has been silent for long enough.
 func (w *world) addUpgradingNodes(genesis *memstore.Disk) {
-	for member := range w.size {
-		content := &replica.Content{Payload: &treasury.Payload{Speaks: w.group.Charter.PlanVersion, Clock: firstDay.UnixMilli()}}
-		b := &order.Block{Ref: order.Ref{Round: 1, Author: member}, Attested: receipt.Heads{}.Append(nil), Payload: content.Append(nil)}
-		w.parser.Group.Seal(b, w.group.Keys[member].Identity)
-		must(genesis.Blocks.Append(b.Round, b.Bytes))
-	}
-	must(genesis.Blocks.Sync())
+	w.addFoundersRound(genesis)
 	for member := range w.size {
 		w.addNode(member, genesis.Clone())
 	}
@@ -46,6 +40,17 @@ func (w *world) addUpgradingNodes(genesis *memstore.Disk) {
 		})
 	}
 	w.watchUpgrade()
+}
+
+// addFoundersRound stores a first round as the release that founded the group made it.
+func (w *world) addFoundersRound(genesis *memstore.Disk) {
+	for member := range w.size {
+		content := &replica.Content{Payload: &treasury.Payload{Speaks: w.group.Charter.PlanVersion, Clock: firstDay.UnixMilli()}}
+		b := &order.Block{Ref: order.Ref{Round: 1, Author: member}, Attested: receipt.Heads{}.Append(nil), Payload: content.Append(nil)}
+		w.parser.Group.Seal(b, w.group.Keys[member].Identity)
+		must(genesis.Blocks.Append(b.Round, b.Bytes))
+	}
+	must(genesis.Blocks.Sync())
 }
 
 // watchUpgrade counts the runs that have payments in flight in the last round before the rules change.

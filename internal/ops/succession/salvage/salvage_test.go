@@ -56,7 +56,7 @@ func (g *group) Transactions(_ context.Context, _ []byte, _, _ uint64, each func
 func newGroup(start func(*memstore.Disk) *treasurytest.World) *group {
 	g := &group{World: start(memstore.New())}
 	g.Planned = func(_ uint64, t *bitcoin.Template) {
-		g.spends = append(g.spends, &bitcoin.Template{Inputs: slices.Clone(t.Inputs), Outputs: slices.Clone(t.Outputs)})
+		g.spends = append(g.spends, &bitcoin.Template{Inputs: slices.Clone(t.Inputs), Outputs: slices.Clone(t.Outputs), Tag: t.Tag})
 	}
 	return g
 }
