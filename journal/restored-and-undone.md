@@ -26,7 +26,7 @@
 
 And a restored signer that never reached the ledger still serves its blocks. The tester's script no longer outgrows the newer disks, since halted signers run no rounds after a restart, so the fault was staged again with the ledger down. In two real runs of four, the six mixed both histories in their next epochs and stalled. They kept the confirmed id. Five of 2,600 further seeds fail likewise, by a stall or by a newer signer that rebuilds from the others.
 
-One attempt failed: drop the blocks of a peer that passes on old ones with other heads, by more authors than may lie (`experiments/open/another-history.patch`). Those five seeds passed and seven others failed, three of them before any restore. They were not traced. `TestNewerDisksOrderNothingFromAnAbandonedHistory` is expected to fail.
+One attempt failed: drop the blocks of a peer that passes on old ones with other heads, by more authors than may lie (`experiments/open/another-history.patch`). Those five seeds passed and seven others failed, three of them before any restore. They were not traced. [A later one](another-history.md) worked.
 
 **Tests.** The simulation's seeds from 900,000,000,000 on restore a group and put the newer disks back; 400 pass. They find `old-halt-forgotten`, `old-abandoned-dissent` and `old-copy-any-history` in `experiments/planted`, each within 40 seeds. `TestAHaltOnAnUnknownSpendLastsUntilTheOperatorsLiftIt` has real folders.
 

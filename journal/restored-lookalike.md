@@ -11,19 +11,17 @@
 | It admits a lookalike before it has seen the ledger | Refused |
 | It halts, restarts without the ledger, and serves | [The halt is stored](restored-and-undone.md) |
 | It halts on a spend in the mempool, which the ledger then loses | The same |
-| A liar, or a signer of 0.3.0, orders the lookalike | Open. It takes a fault on top of seven old disks. |
-| A lookalike was in the backup, unplanned, and the forgotten id had overtaken it | Open. It halts unless that was the only forgotten payment, and the lookalike was never paid. |
+| A liar, or a signer of 0.3.0, orders the lookalike | Mended later, by [a tag](tagged-payments.md) |
+| A lookalike was in the backup, unplanned, and the forgotten id had overtaken it | The same |
 | It reads out old statuses while the ledger is down | As before. Refusing would stop all reads after any restart of the group in an outage. |
 
-The two open ways have these mends, of which none was built:
+Those two ways had these mends, of which none was built then:
 
 | way | why not |
 |---|---|
 | A transaction commits to its request's id, say in its lock time | It is the true cure, but changes every template. |
 | Halt on any spend that is older than its template | A signer can't tell that from one that five peers signed while it had no ledger, and a false halt is now stored. |
 | Store which templates were planned unchecked, and accept those from the ledger only on three peers' word | In 3-of-5, or beside one old disk, too few of a template's signers may be in touch. An ordinary restart could then stall a sound group. |
-
-`TestARestoredGroupDoesNotConfirmALookalikeThatALiarOrders` shows the first, and is expected to fail.
 
 **Test.** The simulation's seeds from 900,000,000,000 on offer a lookalike throughout. They find `old-admit-unvetted` within ten seeds.
 

@@ -31,22 +31,23 @@ type dag struct {
 	budgets *budgets
 	stowage *stowage
 
-	next    uint64 // the first undecided round
-	top     uint64 // the highest round with accepted blocks of a quorum
-	keep    uint64 // see [Orderer.Keep]
-	lowest  uint64 // no lower round is in rounds
-	pruned  uint64 // the blocks of lower rounds were dropped
-	rounds  map[uint64]*round
-	blocks  map[Ref]*vertex // accepted and waiting
-	loose   []*vertex       // accepted and not yet settled
-	fresh   []*Block        // accepted and not yet handed to the caller
-	excused bool            // see [Orderer.Excused]
-	moved   bool            // places were closed since the waiting blocks were last checked
-	latest  []uint64        // by author: the highest round accepted
-	twins   [][2]*Block     // by author: one pair of blocks for the same round
-	accepts uint64          // blocks accepted so far
-	visit   uint64          // stamps vertices and slots during one walk
-	steps   int             // see [Orderer.Steps]
+	next       uint64 // the first undecided round
+	top        uint64 // the highest round with accepted blocks of a quorum
+	keep       uint64 // see [Orderer.Keep]
+	lowest     uint64 // no lower round is in rounds
+	pruned     uint64 // the blocks of lower rounds were dropped
+	rounds     map[uint64]*round
+	blocks     map[Ref]*vertex // accepted and waiting
+	loose      []*vertex       // accepted and not yet settled
+	fresh      []*Block        // accepted and not yet handed to the caller
+	excused    bool            // see [Orderer.Excused]
+	moved      bool            // places were closed since the waiting blocks were last checked
+	latest     []uint64        // by author: the highest round accepted
+	twins      [][2]*Block     // by author: one pair of blocks for the same round
+	foreigners []Ref           // by author: see [Orderer.Foreign]
+	accepts    uint64          // blocks accepted so far
+	visit      uint64          // stamps vertices and slots during one walk
+	steps      int             // see [Orderer.Steps]
 }
 
 // round holds what is known of one round.
@@ -106,6 +107,7 @@ func newDAG(g *Group, self int, p Progress) *dag {
 	d := &dag{
 		group: g, self: self, budgets: newBudgets(g), stowage: newStowage(g, self), next: p.Next, lowest: p.Next,
 		rounds: map[uint64]*round{}, blocks: map[Ref]*vertex{}, latest: make([]uint64, g.size()), twins: make([][2]*Block, g.size()),
+		foreigners: make([]Ref, g.size()),
 	}
 	for i, authors := range p.Ordered {
 		row := d.round(p.Next - uint64(len(p.Ordered)-i))
@@ -209,7 +211,7 @@ func (d *dag) count(v *vertex) int {
 	return v.tally
 }
 
-// noteTwin reports whether another block holds b's place, and keeps the latest such pair.
+// noteTwin reports whether another block holds b's place, and keeps the latest such pair. A foreign block holds none.
 func (d *dag) noteTwin(b *Block) bool {
 	holder := d.round(b.Round).holders[b.Author]
 	if holder == nil || holder.gone {
@@ -218,7 +220,7 @@ func (d *dag) noteTwin(b *Block) bool {
 	if old := d.twins[b.Author][0]; old == nil || old.Round < b.Round {
 		d.twins[b.Author] = [2]*Block{holder.Block, b}
 	}
-	return true
+	return !holder.twin
 }
 
 // suspect reports whether author has made twins lately.

@@ -75,7 +75,7 @@ func (r *running) execute(now time.Time) {
 		return
 	}
 	r.storage.commit(now, r.outcomes, r.answerer.marks[r.self])
-	if r.outcomes.Contradicted() {
+	if r.outcomes.Contradicted() || r.recovery.abandoned(r.order) {
 		r.ok(ErrDiverged)
 	}
 }

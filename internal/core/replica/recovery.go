@@ -48,6 +48,7 @@ type recovery struct {
 
 	peerStatuses []PeerStatus // by peer: the latest
 	vetted       order.Set    // the peers that have found the ledger to fit their history, in their present runs
+	latest       []order.Ref  // by peer: the latest block of its present run
 	questions    questions
 	settledBy    uint64 // the epoch that a quorum must attest
 
@@ -59,13 +60,16 @@ type recovery struct {
 
 func newRecovery(c *charter.Charter, self int, storedIntegrity []byte, incarnation uint64) recovery {
 	w, g := readIntegrity(storedIntegrity)
-	return recovery{charter: c, integrity: w, gaps: g, peerStatuses: make([]PeerStatus, c.Size()), questions: questions{first: incarnation}, backfill: backfill{peer: self}}
+	return recovery{
+		charter: c, integrity: w, gaps: g, peerStatuses: make([]PeerStatus, c.Size()), latest: make([]order.Ref, c.Size()),
+		questions: questions{first: incarnation}, backfill: backfill{peer: self},
+	}
 }
 
 // hear takes a peer's question, or its answer to one of this run's.
 func (rc *recovery) hear(from int, s PeerStatus) {
 	if rc.peerStatuses[from].Incarnation != s.Incarnation {
-		rc.vetted = rc.vetted.Without(from)
+		rc.vetted, rc.latest[from] = rc.vetted.Without(from), order.Ref{}
 	}
 	rc.peerStatuses[from], rc.backfill.unused = s, rc.backfill.unused.With(from)
 	counts := s.Integrity == Intact || s.Integrity == Provisional && rc.integrity != NotIntact
@@ -77,11 +81,32 @@ func (rc *recovery) hear(from int, s PeerStatus) {
 // hearBlock reports whether a block is the present word of a peer that has vetted the ledger.
 func (rc *recovery) hearBlock(b *order.Block) bool {
 	c := content(b)
-	present := !c.Unsure && uint32(c.Incarnation) == uint32(rc.peerStatuses[b.Author].Incarnation)
-	if present {
+	if uint32(c.Incarnation) != uint32(rc.peerStatuses[b.Author].Incarnation) {
+		return false
+	}
+	if b.Round >= rc.latest[b.Author].Round {
+		rc.latest[b.Author] = b.Ref
+	}
+	if !c.Unsure {
 		rc.vetted = rc.vetted.With(b.Author)
 	}
-	return present
+	return !c.Unsure
+}
+
+// elsewhere returns the peers whose present runs are at work on another history than the signer's.
+func (rc *recovery) elsewhere(o *order.Orderer) (peers order.Set) {
+	for peer, ref := range rc.latest {
+		if o.Foreign(ref) {
+			peers = peers.With(peer)
+		}
+	}
+	return peers
+}
+
+// abandoned reports whether the group has left the signer's history for one that fits the ledger. It takes as many
+// peers as dissent does, which the signer would never meet: it orders none of their blocks.
+func (rc *recovery) abandoned(o *order.Orderer) bool {
+	return (rc.elsewhere(o) & rc.vetted).Len() >= max(rc.charter.Quorum()-1, rc.charter.WeakQuorum())
 }
 
 // ahead returns an epoch that enough peers have reached to include an honest one.

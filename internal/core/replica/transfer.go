@@ -112,6 +112,10 @@ func (r *Replica) copyState(now time.Time, next uint64, wanted bool) {
 				"peer", r.cfg.Charter.Members[peer].Name, "epoch", epoch)
 			return
 		}
+		if r.recovery.elsewhere(s.order).Len() >= r.cfg.Charter.WeakQuorum() {
+			r.ok(ErrDiverged) // it would keep its blocks, and bring those into the other history
+			return
+		}
 		s.calls.fail(errRecovering)
 		r.set(keyMark, binary.AppendUvarint(nil, s.answerer.marks[r.self]))
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -70,7 +71,13 @@ func orderLookalike(c *calm) {
 // in each round, and is the first peer that signer 0 meets. The others go on without both.
 func TestNewerDisksOrderNothingFromAnAbandonedHistory(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "derives another state than the quorum")
+	for _, lead := range []uint64{2, 10, 40} {
+		abandonAHistory(t, lead)
+	}
+}
+
+// The abandoned history has so many more epochs than the newer disks.
+func abandonAHistory(t *testing.T, lead uint64) {
 	c := newCalm(t, 1, 1000)
 	c.payNew(1)
 	backups := c.copyDisks()
@@ -82,17 +89,27 @@ func TestNewerDisksOrderNothingFromAnAbandonedHistory(t *testing.T) {
 		n.replaceDisk(backups[i])
 		n.start()
 	}
-	c.outgrow(newest + 2)
+	c.outgrow(newest + lead)
 	c.play(time.Second)
 	for i, n := range c.nodes[:6] {
 		n.replaceDisk(newer[i])
 	}
+	c.nodes[6].diverged = true // it may give way
 	heal := c.cut(func(from, to int) bool { return (from%6 == 0) != (to%6 == 0) })
 	c.bringUp(0, 1, 2, 3, 4, 5)
 	resumeLedger()
 	c.play(2 * time.Second)
 	heal()
-	if _, paid := c.pay(); !paid || c.Err != nil {
-		t.Errorf("paid: %v (%v)", paid, c.Err)
+	v := c.newRequest()
+	v.amount = 1000
+	unpaid := func(n *node) bool { // the clients take no notes in a restored group
+		if n.process == nil || !n.process.replica.Ready(n.clock()) {
+			return true
+		}
+		record, _ := n.process.replica.Treasury().Lookup(v.requester, v.id)
+		return record.Status != request.Confirmed
+	}
+	if !c.retryUntil(func() bool { c.chase(); return !slices.ContainsFunc(c.nodes, unpaid) }) || c.Err != nil {
+		t.Errorf("after a lead of %d, not all seven are ready and have a new payment (%v):\n%s", lead, c.Err, c.describe())
 	}
 }

@@ -1,0 +1,29 @@
+# Newer disks ordered blocks of an abandoned history
+
+**Found by** the fix for [a restored signer](restored-and-undone.md), when its fault was staged again with the ledger down. A restored group that never reaches the ledger stores no halt. One of its signers kept running while six got their newer disks back. Those mixed both histories, and stalled or set their disks aside.
+
+**Cause.** A block may lack a parent whose place is closed. So the second history needed no common ancestor to get in, and brought a twin by every member in each undecided round.
+
+**Fix** (`order/foreign.go`). A block is *foreign* if its parents differ from the signer's own blocks of that round in three places, which is as many as two quorums share. No honest block of a sound group does. A foreign block is held as a twin, even where it is the first in its place, so all that builds on it is foreign too. It is accepted only as an ancestor of a block that isn't.
+
+The restored signer then can't order its peers' blocks either, and so never found that it had diverged. It now gives way when the present blocks of four peers that have vetted the ledger are foreign to it.
+
+| way | verdict |
+|---|---|
+| Drop a peer whose old blocks attest other heads | The [first attempt](restored-and-undone.md). It stalled sound groups. |
+| Refuse a block whose references differ | On paper. A liar can make references up, and a signer that lacks the round builds on that block. The others would never accept that signer's again. |
+| Refuse a block with three parents that are held as twins | Built: `experiments/open/twinned-parents.patch`. 16 of 300 restore seeds stalled. The lowest foreign blocks still took empty places, other ones at each signer, and then honest blocks seemed to have too many twins. |
+| Compare heads before any block passes | On paper. Only the signer that is ahead can compare, and it may have dropped that link. |
+
+**Tests.** `TestNewerDisksOrderNothingFromAnAbandonedHistory` was expected to fail, and passes. Its last step asked the simulated clients, which take no notes in a restored group, so it could never have passed. It now looks at all seven states. `TestABlockWithOtherParentsIsAcceptedOnlyAsAnAncestor` has the liar's case. The restore seeds from 900,000,002,000 to 900,000,005,000 pass. With real processes, the six kept their history and paid in eight runs of eight, against two of four before.
+
+A first sweep of 3,000 seeds found two faults in the fix:
+
+| seed ending in | cause | mend |
+|---|---|---|
+| 2240 | The restored signer copied its peers' state, kept its blocks, and built on those. | It starts empty instead, if three peers' present blocks are foreign to it. |
+| 2690 | A foreign block in an empty place made the real one a twin that nobody needs. That was dropped, and its parents never fetched. | A foreign block holds no place. |
+
+**What is left.** A signer that holds no block of the round before can't tell, as just after a copy or a replay. It may follow the restored signer, and rebuilds once four peers say so. A liar can pull foreign blocks in as its own block's ancestors.
+
+**Cost.** Seven comparisons for each block, twice.
