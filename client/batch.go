@@ -228,7 +228,8 @@ func (b *batch) hear(signer int, a answers, weakQuorum int) {
 func (b *batch) act(c *call, w *word, now time.Time) {
 	book := b.c.book
 	c.batch, c.ballot = nil, nil
-	if w.objection != nil && !w.objection.Final() && w.reason() != CodeClosed && c.batcher == b.c.anyBatcher {
+	needsPerson := w.reason() == CodeClosed || w.reason() == CodeAmbiguous
+	if w.objection != nil && !w.objection.Final() && !needsPerson && c.batcher == b.c.anyBatcher {
 		b.postponed++
 		book.postpone(c, w.objection)
 		return

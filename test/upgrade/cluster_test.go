@@ -9,12 +9,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"quorate/client"
+	"quorate/internal/identity/directory"
 	"quorate/internal/lab/local"
 )
 
@@ -31,7 +33,8 @@ type cluster struct {
 	t        *testing.T
 	ctx      context.Context // only turns a hang into a failure
 	dir      string
-	program  string // a link, through which every process starts
+	keys     []string // the operators'
+	program  string   // a link, through which every process starts
 	upgraded map[int]bool
 	down     map[int]bool
 	receipts int               // that were kept
@@ -56,6 +59,8 @@ func start(t *testing.T, s setup) *cluster {
 	c.found()
 	c.link(s.signers)
 	var err error
+	c.keys, err = filepath.Glob(filepath.Join(c.dir, "hosts/*/*.key"))
+	c.must(err)
 	c.Cluster, err = local.Start(ctx, c.dir, local.Options{Binary: c.program, LedgerDelay: 300 * time.Millisecond, Route: s.route})
 	c.must(err)
 	t.Cleanup(func() { _ = c.Stop(); c.showLogs() })
@@ -112,6 +117,23 @@ func (c *cluster) awaitHealth(programs ...string) {
 		_, err := c.run(program, "health", "--wait")
 		c.must(err)
 	}
+}
+
+func (c *cluster) awaitHealthSays(words string) {
+	c.await("health that says "+words, func() bool {
+		out, _ := c.run(present, "health", "--key", c.keys[0])
+		return bytes.Contains(out, []byte(words))
+	})
+}
+
+// onlyThrough sends every call of a command line to one signer, until undo.
+func (c *cluster) onlyThrough(signer int) (undo func()) {
+	file := filepath.Join(c.dir, directory.FileName)
+	text, err := os.ReadFile(file)
+	c.must(err)
+	api := regexp.MustCompile(`api = ['"][^'"]+['"]`)
+	c.must(os.WriteFile(file, api.ReplaceAllLiteral(text, api.FindAll(text, -1)[signer]), 0o600))
+	return func() { c.must(os.WriteFile(file, text, 0o600)) }
 }
 
 // awaitPlanVersion waits until every running signer plans by that version, and none may be past it.
@@ -224,6 +246,10 @@ func (c *cluster) finish() {
 			c.t.Errorf("%s could not read a peer: %.200s", p.Name(), log[i:])
 		}
 	}
+	c.wantNothingSetAside()
+}
+
+func (c *cluster) wantNothingSetAside() {
 	if damaged, _ := filepath.Glob(filepath.Join(c.dir, "hosts/*/data/*/damaged")); len(damaged) > 0 {
 		c.t.Errorf("set aside: %v", damaged)
 	}

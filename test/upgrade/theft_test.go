@@ -8,13 +8,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
 	"quorate/client"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/identity/directory"
 	"quorate/internal/lab/knownbug"
 )
 
@@ -23,7 +21,6 @@ import (
 type theft struct {
 	*cluster
 	old  string
-	keys []string
 	loot int64
 }
 
@@ -31,9 +28,6 @@ func rob(t *testing.T, upgraded int) *theft {
 	old := v020.program(t)
 	c := &theft{cluster: start(t, setup{founder: old, signers: old}), old: old}
 	c.upgradeUpTo(upgraded)
-	var err error
-	c.keys, err = filepath.Glob(filepath.Join(c.dir, "hosts/*/*.key"))
-	c.must(err)
 	shown, err := c.run(present, "rules", "show", "--toml")
 	c.must(err)
 
@@ -72,25 +66,13 @@ func (c *theft) vote(args ...string) {
 	}
 }
 
-// resumeVia has five operators vote with the command of 0.2.0, at a signer of that release. The last
-// vote's answer doesn't matter: that signer may be left behind by it.
+// resumeVia has five operators vote with the command of 0.2.0, at a signer of that release. The answers
+// don't matter: the order may stop, or leave that signer behind.
 func (c *theft) resumeVia(signer int) {
 	defer c.onlyThrough(signer)()
-	for i, key := range c.keys[:5] {
-		if _, err := c.run(c.old, "resume", "--key", key, "--timeout", "3s"); i < 4 {
-			c.must(err)
-		}
+	for _, key := range c.keys[:5] {
+		_, _ = c.run(c.old, "resume", "--key", key, "--timeout", "3s")
 	}
-}
-
-// onlyThrough sends every call of a command line to one signer, until undo.
-func (c *theft) onlyThrough(signer int) (undo func()) {
-	file := filepath.Join(c.dir, directory.FileName)
-	text, err := os.ReadFile(file)
-	c.must(err)
-	api := regexp.MustCompile(`api = ['"][^'"]+['"]`)
-	c.must(os.WriteFile(file, api.ReplaceAllLiteral(text, api.FindAll(text, -1)[signer]), 0o600))
-	return func() { c.must(os.WriteFile(file, text, 0o600)) }
 }
 
 func (c *theft) balance() (b client.Balance) {
@@ -113,32 +95,48 @@ func (c *theft) awaitUpgrade() {
 	})
 }
 
+func (c *theft) wantRefused(why, program string, args ...string) {
+	c.t.Helper()
+	if _, err := c.run(program, args...); err == nil || !strings.Contains(err.Error(), why) {
+		c.t.Fatalf("%v under version 2: %v", args, err)
+	}
+}
+
+// wantNoResume has operators vote at each upgraded signer, with either release's command.
+func (c *theft) wantNoResume(keys []string) {
+	c.t.Helper()
+	c.wantRefused("quorate resume --pay-waiting", present, "resume", "--key", keys[0])
+	for signer := range c.upgraded {
+		undo := c.onlyThrough(signer)
+		for _, key := range keys {
+			c.wantRefused("may be a removed key's", c.old, "resume", "--key", key)
+			c.wantRefused("may be a removed key's", present, "resume", "--pay-waiting", "--key", key)
+		}
+		undo()
+	}
+}
+
 func TestAnUpgradedSignerTakesNoResumeThatWouldPayAThief(t *testing.T) {
 	t.Parallel()
 	c := rob(t, 3)
-	if _, err := c.run(present, "resume", "--key", c.keys[0]); err == nil || !strings.Contains(err.Error(), "quorate resume --pay-waiting") {
-		t.Errorf("this release's resume: %v", err)
-	}
+	c.wantNoResume(c.keys[:5])
+
+	// Four votes gather at an earlier signer, and no way of adding the fifth works.
+	c.upgradeUpTo(5)
 	var pending struct{ Digest string }
 	undo := c.onlyThrough(6)
-	out, err := c.run(c.old, "resume", "--json", "--key", c.keys[6])
-	c.must(errors.Join(err, json.Unmarshal(out, &pending)))
-	undo()
-	if _, err := c.run(present, "rules", "approve", pending.Digest, "--key", c.keys[0]); err == nil || !strings.Contains(err.Error(), "quorate resume --pay-waiting") {
-		t.Errorf("this release's approval of a pending resume: %v", err)
-	}
-	undo = c.onlyThrough(0)
-	for program, args := range map[string][]string{c.old: {"resume"}, present: {"resume", "--pay-waiting"}} {
-		for _, key := range c.keys[:5] {
-			if _, err := c.run(program, append(args, "--key", key)...); err == nil || !strings.Contains(err.Error(), "may be a removed key's") {
-				t.Fatalf("%v under version 2: %v", args, err)
-			}
-		}
+	for _, key := range c.keys[3:] {
+		out, err := c.run(c.old, "resume", "--json", "--key", key)
+		c.must(errors.Join(err, json.Unmarshal(out, &pending)))
 	}
 	undo()
+	c.wantRefused("quorate resume --pay-waiting", present, "rules", "approve", pending.Digest, "--key", c.keys[0])
+	c.wantNoResume(c.keys[:1])
+
 	c.upgradeUpTo(7)
 	c.awaitUpgrade()
-	c.vote("resume")
+	_, err := c.run(present, "rules", "approve", pending.Digest, "--key", c.keys[0])
+	c.must(err)
 	c.wantHeld()
 }
 
@@ -157,10 +155,49 @@ func TestFiveUpgradedSignersHoldAThiefsRequestWhoeverTookTheResume(t *testing.T)
 	c.must(err)
 }
 
-func TestFourUpgradedSignersHoldAThiefsRequestWhoeverTookTheResume(t *testing.T) {
+// The last has five upgraded, of which one is down. Overruling the other two would cost them their data.
+func TestTooFewUpgradedSignersWaitRatherThanPayAThief(t *testing.T) {
+	t.Parallel()
+	for _, upgraded := range []int{3, 4, 5} {
+		t.Run(fmt.Sprint(upgraded), func(t *testing.T) {
+			t.Parallel()
+			c := rob(t, upgraded)
+			if upgraded == 5 {
+				c.kill(4)
+			}
+			c.resumeVia(6)
+			c.awaitHealthSays("waits for a quorum that runs this release")
+			for signer := upgraded; signer < 7; signer++ {
+				c.kill(signer)
+				c.upgrade(signer)
+			}
+			if upgraded == 5 {
+				c.restart(4)
+			}
+			c.awaitUpgrade()
+			c.vote("resume")
+			c.wantHeld()
+			c.wantNothingSetAside()
+		})
+	}
+}
+
+func TestTheWaitEndsWithTheFifthUpgrade(t *testing.T) {
+	t.Parallel()
+	c := rob(t, 3)
+	c.resumeVia(6)
+	c.kill(3, 4)
+	c.upgrade(3, 4)
+	c.must(c.WaitReady(c.ctx))
+	c.resumeVia(6)
+	c.wantHeld()
+}
+
+// The other five are a quorum, and have five keys.
+func TestTwoUpgradedSignersHoldAThiefsRequestWhoeverTookTheResume(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "the removed key's request is not held")
-	c := rob(t, 4)
+	c := rob(t, 2)
 	c.resumeVia(6)
 	c.wantHeld()
 }

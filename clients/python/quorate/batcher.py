@@ -171,7 +171,7 @@ class Batcher:
         item.learn(r)
         if r.status != Status.UNKNOWN:
             self._follower.follow(item, r, fresh, run)
-        elif r.error and (r.error.final or r.error.code == "closed"):
+        elif r.error and (r.error.final or r.error.code in ("closed", "ambiguous")):
             self._book.finish(item)
         else:
             self._resend(item)

@@ -53,8 +53,10 @@ class Book:
         self._close(item)
         call.open -= 1
         if not call.open:
-            closed = call.reason()  # the only reason that is not final, and not worth a retry
-            cause = UnknownOutcome("the group is closed", closed) if closed else None
+            reason = call.reason()  # one that is not final, and not worth a retry
+            closed = reason and reason.code == "closed"
+            what = "the group is closed" if closed else "an id is ambiguous"
+            cause = UnknownOutcome(what, reason) if reason else None
             self.end(call, cause and call.unknown(cause))
 
     def abandon(self, call: Call, cause: Exception) -> None:

@@ -40,3 +40,23 @@ class AmbiguousTest(ClusterCase):
             self.assertEqual([r.ambiguous for r in caught.exception.results], [False, True])
             client.withdraw([Withdrawal("old", PAYEE, 50_000)])
             self.assertEqual(client.status(["old"])[0].status, Status.CONFIRMED)
+
+    def test_an_ambiguous_withdrawal_is_not_sent_again_with_the_others(self) -> None:
+        real = Transport.call
+
+        async def screen(transport: Transport, signer: Signer, m: Message) -> Any:
+            if not m.body or b'"screened"' not in m.body:
+                return await real(transport, signer, m)
+            beside = {**ERROR, "code": "undecided"}
+            errors = {"beside": beside, "screened": ERROR}
+            sent = [(id, e) for id, e in errors.items() if f'"{id}"'.encode() in m.body]
+            return {"results": [{"id": id, "status": "unknown", "error": e} for id, e in sent]}
+
+        both = [Withdrawal(id, PAYEE, 50_000) for id in ("beside", "screened")]
+        with (
+            mock.patch.object(Transport, "call", screen),
+            self.assertRaises(UnknownOutcome) as caught,
+        ):
+            self.client().withdraw(both, timeout=20)
+        beside, screened = caught.exception.results
+        self.assertEqual((beside.status, screened.ambiguous), (Status.CONFIRMED, True))

@@ -90,11 +90,12 @@ func (r *Replica) screen(now time.Time, c *call) bool {
 	if t == nil {
 		return true // it takes no batch
 	}
-	switch why, err := t.Screen(c.batch); {
+	switch answers, err := t.Screen(c.batch); {
 	case err != nil:
 		c.finish(r.ReadFailed(err))
-	case why != nil:
-		c.finish(why)
+	case answers != nil:
+		c.answers = answers
+		c.finish(nil)
 	}
 	return !c.finished()
 }

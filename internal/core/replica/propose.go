@@ -24,7 +24,7 @@ type proposer struct {
 func (r *running) propose(now time.Time) bool {
 	wanted := r.recovery.stage >= settling && r.demand.wantsRound(now)
 	r.meter.wanted.note(now, wanted)
-	if !wanted || r.err != nil {
+	if r.upgrade.check(now); !wanted || r.upgrade.waiting || r.err != nil {
 		return false
 	}
 	if due, ok := r.order.Due(now); !ok || !r.reached(now, due) {

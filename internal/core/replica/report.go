@@ -62,7 +62,7 @@ func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 		return "recovering", fmt.Sprintf("level with %d of the %d witnesses needed%s",
 			rc.questions.matched(), d.cfg.Charter.Quorum()-1, d.absentees(d.monitor.troubled(stopped)))
 	case d.cutOff(now):
-		return "no-quorum", d.noQuorumReason(now) + d.stranded()
+		return "no-quorum", d.noQuorumReason(now) + d.stranded() + d.upgrade.reason()
 	case rc.stage == settling:
 		return "recovering", fmt.Sprintf("waiting for the group to pass epoch %d", rc.settledBy)
 	case !d.mayServe(now):

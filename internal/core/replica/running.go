@@ -34,6 +34,7 @@ type running struct {
 	readiness *readiness
 	health    *healthCheck
 	diagnosis *diagnosis
+	upgrade   *upgradeWait
 
 	// These outlive it.
 	recovery *recovery
@@ -62,7 +63,8 @@ func (r *Replica) assemble(now time.Time, x *executor) *running {
 		executor: x, cosigner: s.cosigner, roster: s.roster, follower: s.follower, traffic: s.traffic, movedAt: now, countedAt: now,
 	}
 	s.readiness = &readiness{executor: x, recovery: s.recovery, follower: s.follower, meter: s.meter, monitor: s.monitor}
-	s.diagnosis = &diagnosis{readiness: s.readiness, cosigner: s.cosigner, transfer: s.transfer, repairer: s.repairer}
+	s.upgrade = &upgradeWait{readiness: s.readiness}
+	s.diagnosis = &diagnosis{readiness: s.readiness, upgrade: s.upgrade, cosigner: s.cosigner, transfer: s.transfer, repairer: s.repairer}
 
 	s.answerer = &answerer{
 		executor: x, intake: s.intake, follower: s.follower, quorum: c.Quorum(),
@@ -107,6 +109,8 @@ func (r *running) receive(now time.Time, from int, m Message) {
 		}
 	case Forecast:
 		r.hearForecast(from, m)
+	case Upgraded:
+		r.upgrade.upgraded = r.upgrade.upgraded.With(from)
 	case Poll:
 		if r.recovery.stage == sound {
 			r.send(from, r.index.own(m))

@@ -1,6 +1,7 @@
 package treasury
 
 import (
+	"cmp"
 	"slices"
 
 	"quorate/internal/core/request"
@@ -29,6 +30,7 @@ var (
 	errAmbiguous = request.Errorf(request.CodeAmbiguous, "id", ambiguity)
 	// Rules 2 pay the retry of a key that was renamed and named back.
 	errAmbiguousForNow = request.Errorf(request.CodeAmbiguous, "id", ambiguity+" once the group plans by version 3")
+	errBesideAmbiguous = request.Errorf(request.CodeUndecided, "id", "another id of the batch is ambiguous; send this one again without that")
 )
 
 // searchPast returns the requester's own record of an id under another name, or else those that may be.
@@ -94,25 +96,44 @@ func (t *Treasury) guardRetry(requester int, w *request.Withdrawal) *request.Err
 	return why
 }
 
-// Screen returns why a signer must keep a batch out of the order, or nil: the rules in force are older
-// than 4, and could pay one of its ids again.
-func (t *Treasury) Screen(b *request.Batch) (why *request.Error, err error) {
+// screens reports whether the rules could pay an id of rules 1 again.
+func (t *Treasury) screens() bool {
+	names, _ := t.rules.OldNames()
+	return t.gate.agreed < 4 && names > 0
+}
+
+// Screen returns nil, or else the answers to a batch that a signer must keep out of the order: the rules in force
+// are older than 4, and could pay one of its ids again. A batch is signed as a whole, so the rest are left open too.
+func (t *Treasury) Screen(b *request.Batch) (answers []request.Answer, err error) {
 	defer paged.Catch(&err)
+	if !t.screens() {
+		return nil, nil
+	}
 	name, listed := t.rules.Policy().Requester(b.Key[:])
-	if names, _ := t.rules.OldNames(); t.gate.agreed >= 4 || names == 0 || !listed {
+	if !listed {
 		return nil, nil
 	}
 	requester, _ := t.rules.Number(name)
 	past := t.rules.Past(requester, &b.Key)
-	for i := 0; i < len(b.Items) && why == nil; i++ {
+	doubtful := map[string]*request.Error{}
+	for i := range b.Items {
 		w := &b.Items[i]
 		_, known := t.find(hashID(requester, w.ID), requester, w.ID)
 		_, renamed, possible := t.searchPast(&past, w.ID)
-		if w.Invalid == nil && !known && !renamed && !slices.ContainsFunc(possible, func(r record) bool { return r.asks(w) }) {
-			why = t.errMayBePaid(requester, w)
+		if w.Invalid != nil || known || renamed || slices.ContainsFunc(possible, func(r record) bool { return r.asks(w) }) {
+			continue
+		}
+		if why := t.errMayBePaid(requester, w); why != nil {
+			doubtful[w.ID] = why
 		}
 	}
-	return why, nil
+	if len(doubtful) == 0 {
+		return nil, nil
+	}
+	for _, w := range b.Items {
+		answers = append(answers, request.Answer{Record: request.Record{ID: w.ID}, Err: cmp.Or(w.Invalid, doubtful[w.ID], errBesideAmbiguous)})
+	}
+	return answers, nil
 }
 
 // lookUpRenamed is [Treasury.Lookup] for an id that has no record under the requester's name.

@@ -104,11 +104,23 @@ func TestNoRetryIsPaidWhileAQuorumWaitsForAnOlderProgram(t *testing.T) {
 		listKey(w, requester, requester)
 		upgradeTo(w, version)
 		listKey(w, name, label)
-		batch := func(id string) *request.Batch {
-			return &request.Batch{Key: [32]byte(w.Group.Requester[32:]), Items: []request.Withdrawal{{ID: id, Script: treasurytest.Payee, Amount: 5000}}}
+		batch := func(ids ...string) *request.Batch {
+			b := &request.Batch{Key: [32]byte(w.Group.Requester[32:])}
+			for _, id := range ids {
+				b.Items = append(b.Items, request.Withdrawal{ID: id, Script: treasurytest.Payee, Amount: 5000})
+			}
+			return b
 		}
-		if retry, other := must(w.Screen(batch("invoice"))), must(w.Screen(batch("other"))); retry == nil || retry.Final() || other != nil {
-			t.Errorf("rules %d: a signer says %v to the retry, and %v to another id", version, retry, other)
+		both, alone := must(w.Screen(batch("other", "invoice"))), must(w.Screen(batch("other")))
+		if len(both) != 2 || !undecided(both[0]) || code(both[1]) != request.CodeAmbiguous || both[1].Err.Final() || alone != nil {
+			t.Errorf("rules %d: a signer says %+v to another id and the retry, and %+v to that id alone", version, both, alone)
+		}
+		endangers := func(id string) bool {
+			return w.Endangers(&treasury.Payload{Speaks: version, Batches: []*request.Batch{batch(id)}})
+		}
+		tooFew := endangers("invoice")
+		if awaitOlder(w, version); tooFew || !w.Exposed() || !endangers("invoice") || endangers("other") {
+			t.Errorf("rules %d: a signer would wait for the wrong blocks", version)
 		}
 		w.Withdraw("other", 5000)
 		if awaitOlder(w, version); w.Requests() != 2 || w.NextVersion() != version {

@@ -47,14 +47,18 @@ type resumeCheck struct {
 
 // Withholds reports whether an approval is a vote to resume that would pay a removed key's request.
 func (t *Treasury) Withholds(a *charter.Approval) bool {
-	if t.gate.version >= 3 || a.Change.Action != charter.Resume || a.Change.Version != t.rules.Version() || !t.rules.Paused() {
+	return a.Change.Action == charter.Resume && a.Change.Version == t.rules.Version() && t.resumeWouldPay()
+}
+
+func (t *Treasury) resumeWouldPay() bool {
+	if t.gate.version >= 3 || !t.rules.Paused() {
 		return false
 	}
-	if t.resumeCheck.version != a.Change.Version {
+	if version := t.rules.Version(); t.resumeCheck.version != version {
 		t.resumeCheck.owes = true // if the disk fails
 		func() {
 			defer paged.Catch(&t.failed)
-			t.resumeCheck = resumeCheck{a.Change.Version, t.owesUnlisted()}
+			t.resumeCheck = resumeCheck{version, t.owesUnlisted()}
 		}()
 	}
 	return t.resumeCheck.owes

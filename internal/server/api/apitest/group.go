@@ -185,11 +185,14 @@ func (g *Group) Submit(_ context.Context, b *request.Batch) ([]request.Answer, e
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	defer g.confirm()
-	own := treasury.Payload{Batches: []*request.Batch{b}}
+	if answers, err := g.treasury.Screen(b); answers != nil || err != nil {
+		return answers, err
+	}
+	own, first := treasury.Payload{Batches: []*request.Batch{b}}, g.epoch+1
 	answers := g.apply(own)[0]
 	undecided := func(a request.Answer) bool { return a.Err != nil && a.Err.Code == request.CodeUndecided }
 	if slices.ContainsFunc(answers, undecided) {
-		own.MarkSecondLook(0, 0)
+		own.MarkSecondLook(0, first)
 		for i, second := range g.apply(own)[0] {
 			if undecided(answers[i]) {
 				answers[i] = second

@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"time"
+
+	"quorate/internal/core/order"
+	"quorate/internal/core/treasury"
+)
+
+// Upgraded says that the sender's program knows rules 4. Its blocks say so too, so it is sent only while the
+// order stands still. Older programs drop it.
+type Upgraded struct{}
+
+// upgradeWait stops the signer's blocks while the order is about to make older programs pay what must not be
+// paid, and too few later ones are here to overrule them. Three that wait stop the order.
+//
+// What an epoch derives stays as it is. So liars can end the wait early, or begin it, but can't split the group.
+type upgradeWait struct {
+	*readiness
+	upgraded order.Set // by their word
+	saidAt   time.Time
+	waiting  bool
+}
+
+// check brings waiting up to date.
+func (u *upgradeWait) check(now time.Time) {
+	if u.waiting = false; !u.treasury.Exposed() {
+		return
+	}
+	unheard := u.treasury.Speaks(u.self) < treasury.Version && u.meter.stalledFor(now) >= AwayAfter
+	if unheard && u.reached(now, u.saidAt.Add(AwayAfter)) {
+		u.broadcast(Upgraded{})
+		u.saidAt = now
+		u.wake(now.Add(AwayAfter))
+	}
+	if u.leavesQuorum(u.lacking()) {
+		return
+	}
+	u.waiting = u.treasury.ResumeLooms() || u.order.Unordered(func(b *order.Block) bool { return u.treasury.Endangers(content(b).Payload) })
+	u.ok(u.treasury.Err())
+}
+
+// lacking returns the peers that are out of touch, or not known to be upgraded.
+func (u *upgradeWait) lacking() order.Set {
+	peers := u.monitor.unlinked
+	for peer := range (u.peers &^ u.upgraded).All() {
+		if u.treasury.Speaks(peer) < treasury.Version {
+			peers = peers.With(peer)
+		}
+	}
+	return peers
+}
+
+// reason adds to why the order stands still.
+func (u *upgradeWait) reason() string {
+	if !u.waiting {
+		return ""
+	}
+	return "; an earlier release would now pay a removed key's request or an id of 0.1.0, so this signer waits for a quorum " +
+		"that runs this release; upgrade or bring back: " + u.names(u.lacking())
+}
