@@ -319,6 +319,9 @@ func (t *Treasury) Rules() Rules {
 // Policy returns the policy in force, for less work than [Treasury.Rules].
 func (t *Treasury) Policy() *charter.Policy { return t.rules.Policy() }
 
+// RulesVersion likewise returns [Rules.Version].
+func (t *Treasury) RulesVersion() uint64 { return t.rules.Version() }
+
 // Wants reports whether ordering an approval could change anything. It could not if the approval is
 // for an earlier version, has expired, is pointless, renames a key or is counted already.
 // Before rules 3, a vote to resume is wanted only once [Treasury.Withholds] can judge it, and lets it pass.

@@ -28,6 +28,7 @@ type Group interface {
 	Charter() *charter.Charter
 	Requester(key ed25519.PublicKey) (name string, ok bool)
 	KnowsPolicy() bool
+	RulesVersion() uint64
 	Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error)
 	Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error)
 	Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -74,8 +75,8 @@ const maxQueued = 4
 //
 // Each member has a queue for each action, of which one approval at a time is with the group, whether
 // or not its callers are still there. Copies of an approval share one place. So all that can be in
-// a vote's way is the same member's other votes for the same action. Those that are replayed are for
-// earlier versions of the rules, and give up their places.
+// a vote's way is the same member's other votes for the same action. Those that are replayed give up
+// their places to it: see [compareWorth].
 type desk struct {
 	mu     sync.Mutex
 	queues map[queueKey][]*delivery // the first is being ordered
@@ -118,12 +119,12 @@ func (d *desk) place(g Group, a *charter.Approval) *delivery {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	key := queueKey{a.Member, a.Change.Action}
-	queue, stalest := d.queues[key], 1
+	queue, stalest, present := d.queues[key], 1, g.RulesVersion()
 	for i, v := range queue {
 		if v.approval.Signature == a.Signature {
 			return v
 		}
-		if i > 1 && v.approval.Change.Version <= queue[stalest].approval.Change.Version {
+		if i > 1 && compareWorth(v.approval, queue[stalest].approval, present) <= 0 {
 			stalest = i
 		}
 	}
@@ -131,7 +132,7 @@ func (d *desk) place(g Group, a *charter.Approval) *delivery {
 	case len(queue) == 0:
 		go d.serve(g, key, a)
 	case len(queue) < maxQueued:
-	case queue[stalest].approval.Change.Version < a.Change.Version:
+	case compareWorth(queue[stalest].approval, a, present) < 0:
 		queue[stalest].end(errNoRoom)
 		queue = slices.Delete(queue, stalest, stalest+1)
 	default:
@@ -140,6 +141,13 @@ func (d *desk) place(g Group, a *charter.Approval) *delivery {
 	v := &delivery{approval: a, done: make(chan struct{})}
 	d.queues[key] = append(queue, v)
 	return v
+}
+
+// compareWorth ranks approvals: those of the present version of the rules, then later ones from the nearest on,
+// since the signer may be behind, and then earlier ones. Within a version, the last to expire counts longest.
+func compareWorth(a, b *charter.Approval, present uint64) int {
+	// An earlier version wraps around, to beyond every later one.
+	return cmp.Or(cmp.Compare(b.Change.Version-present, a.Change.Version-present), a.Expires.Compare(b.Expires))
 }
 
 // serve orders a queue's approvals, from its first, until it is empty.

@@ -203,6 +203,9 @@ func TestNoReplayKeepsAVoteToPauseFromTheGroup(t *testing.T) {
 					for old := range uint64(version) {
 						h.post(h.approval(member, charter.Change{Action: charter.Pause, Version: old}, expires), 3, hangUp)
 						h.post(h.approval(member, charter.Change{Action: charter.Resume, Version: version + old}, expires), 3, hangUp)
+						// Pauses that they signed in advance, and some for the present version that have expired.
+						h.post(h.approval(member, charter.Change{Action: charter.Pause, Version: version + 1 + old}, expires), 3, hangUp)
+						h.post(h.approval(member, charter.Change{Action: charter.Pause, Version: version}, time.Now().AddDate(0, 0, -2-int(old))), 3, hangUp)
 					}
 				}
 			}

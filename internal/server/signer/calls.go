@@ -69,11 +69,15 @@ func (s *Signer) Requester(key ed25519.PublicKey) (string, bool) {
 // KnowsPolicy is false while [Signer.Requester] lists nobody for want of a state.
 func (s *Signer) KnowsPolicy() bool { return s.policy.Load() != nil }
 
+// RulesVersion returns how many changes of the rules this signer knows of.
+func (s *Signer) RulesVersion() uint64 { return s.version.Load() }
+
 // publishPolicy comes before anything that was read from the state leaves the loop.
 func (l *loop) publishPolicy() {
 	l.beganEmpty = l.beganEmpty && l.replica.OrderedState(time.Now()) == nil
 	if t := l.replica.Treasury(); t != nil && !l.beganEmpty {
 		l.policy.Store(t.Policy())
+		l.version.Store(t.RulesVersion())
 	}
 }
 

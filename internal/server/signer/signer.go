@@ -59,6 +59,7 @@ type Signer struct {
 	pools  pools
 
 	policy    atomic.Pointer[charter.Policy]
+	version   atomic.Uint64 // of the rules
 	farBehind atomic.Bool
 	silent    atomic.Uint32
 	health    atomic.Pointer[Health] // the last one made, for when the loop is too busy to be asked

@@ -180,6 +180,13 @@ func (g *Group) Requester(key ed25519.PublicKey) (string, bool) {
 // KnowsPolicy is always true.
 func (g *Group) KnowsPolicy() bool { return true }
 
+// RulesVersion returns how many changes have taken effect.
+func (g *Group) RulesVersion() uint64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.treasury.RulesVersion()
+}
+
 // Submit orders a batch. Its confirmations race with the answer, as real ones can.
 func (g *Group) Submit(_ context.Context, b *request.Batch) ([]request.Answer, error) {
 	g.mu.Lock()
