@@ -146,7 +146,11 @@ func TestFiveUpgradedSignersHoldAThiefsRequestWhoeverTookTheResume(t *testing.T)
 	c.resumeVia(6)
 	c.wantHeld()
 	for _, signer := range []int{5, 6} {
-		_ = c.Signer(signer).Kill() // it may have stopped, and asked for an upgrade
+		c.await("request for an upgrade", func() bool {
+			log, _ := os.ReadFile(c.Signer(signer).LogFile())
+			return bytes.Contains(log, []byte("upgrade this signer's program"))
+		})
+		_ = c.Signer(signer).Kill() // it may have stopped
 		c.upgrade(signer)
 	}
 	c.awaitUpgrade()

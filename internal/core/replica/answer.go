@@ -42,6 +42,8 @@ func (a *answerer) ordered(now time.Time, p *proposal, epoch uint64, answers [][
 			c.finish(treasury.ErrWouldPayRemovedKey)
 		case left && a.treasury.Wants(c.approval):
 			a.intake.enqueue(a.treasury, c) // the signer was behind
+		case c.approval != nil && !c.finished() && a.treasury.ChangeIsDue():
+			a.intake.enqueue(a.treasury, c) // its caller will look whether the change is in force
 		default:
 			ready = append(ready, c)
 		}

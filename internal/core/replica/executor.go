@@ -122,7 +122,7 @@ func (x *executor) plan(now time.Time, e order.Epoch, inputs []treasury.Input) (
 	tree := x.outcomesAfter(recorded, inputs)
 	proof := catchup.StateProof{Epoch: e.Round, Previous: previous.Hash}
 	proof.Step = catchup.Step{Order: catchup.OrderHash(e), Vote: x.treasury.Vote().Hash, Facts: tree.Root()}
-	if x.endsCheckpoint(e) {
+	if x.endsCheckpoint(e, outcome.Overruled) {
 		proof = x.storage.addCheckpoint(now, x.treasury, x.order, proof)
 	}
 	if x.err != nil {
@@ -136,13 +136,14 @@ func (x *executor) plan(now time.Time, e order.Epoch, inputs []treasury.Input) (
 }
 
 // endsCheckpoint counts an epoch, and reports whether it is a checkpoint. Signers only ever start
-// from one, so they all count alike.
-func (x *executor) endsCheckpoint(e order.Epoch) bool {
+// from one, so they all count alike. An older program that was overruled would diverge again from any earlier
+// one. From this one it stops, and asks for an upgrade.
+func (x *executor) endsCheckpoint(e order.Epoch, overruled bool) bool {
 	x.epochs++
 	for _, b := range e.Blocks {
 		x.bytes += len(b.Payload)
 	}
-	if x.epochs < x.limits.CheckpointEpochs && x.bytes < x.limits.CheckpointBytes {
+	if x.epochs < x.limits.CheckpointEpochs && x.bytes < x.limits.CheckpointBytes && !overruled {
 		return false
 	}
 	x.epochs, x.bytes = 0, 0

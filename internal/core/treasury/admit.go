@@ -160,8 +160,10 @@ func (t *Treasury) refuses(w *request.Withdrawal) request.Code {
 	if refusal != "" {
 		return refusal
 	}
-	t.rules.Expire(t.market.now)
-	return t.lacksForNew(w.Amount, t.market.now)
+	if t.gate.version < 4 {
+		t.rules.Expire(t.market.now)
+	}
+	return t.lacksForNew(w.Amount, t.room())
 }
 
 // record uses up an id.

@@ -154,7 +154,7 @@ func (t *Treasury) doubt(l *look, refusal request.Code, w *request.Withdrawal) (
 	switch {
 	case !l.ledger && t.restsOnCoins(refusal, w.Amount):
 		why, t.doubts.wanted = errAwaitsLedger, t.epoch
-	case refusal == request.CodeVolumeLimit && (!l.clocks || t.lacksForNew(w.Amount, t.latest()) != refusal):
+	case refusal == request.CodeVolumeLimit && (!l.clocks || t.lacksForNew(w.Amount, t.mostRoom()) != refusal):
 		why = errAwaitsClocks
 	default:
 		return nil
@@ -168,7 +168,7 @@ func (t *Treasury) doubt(l *look, refusal request.Code, w *request.Withdrawal) (
 // restsOnCoins reports whether a deposit could overturn a refusal. The fees count towards the volume, and a
 // larger coin saves some.
 func (t *Treasury) restsOnCoins(refusal request.Code, amount bitcoin.Amount) bool {
-	return refusal == request.CodeInsufficientFunds || t.gate.version >= 4 && amount <= t.rules.Room(t.latest())
+	return refusal == request.CodeInsufficientFunds || t.gate.version >= 4 && amount <= t.mostRoom()
 }
 
 func identify(b *request.Batch) batchID {

@@ -263,10 +263,10 @@ func (fs *flights) pagesOf(s Span) iter.Seq2[*flightPage, uint64] {
 	}
 }
 
-// firstUnsubmitted returns the number of the first template that the ledger is not known to hold.
-func (fs *flights) firstUnsubmitted() uint64 {
+// firstUnconfirmed returns the number of the first template in flight, or else of the next.
+func (fs *flights) firstUnconfirmed() uint64 {
 	for p, members := range fs.pagesOf(Span{0, fs.next}) {
-		if open := members &^ (p.submitted | p.confirmed); open != 0 {
+		if open := members &^ p.confirmed; open != 0 {
 			return p.first + uint64(bits.TrailingZeros64(open))
 		}
 	}

@@ -24,13 +24,14 @@ func (t *Treasury) admissible() bitcoin.Amount {
 	if t.rules.Policy().VolumeLimit == 0 {
 		return most
 	}
-	most = max(min(most, t.rules.Room(t.market.now)), 0)
-	return bitcoin.Amount(sort.Search(int(most), func(below int) bool { return t.lacksForNew(bitcoin.Amount(below+1), t.market.now) != "" }))
+	room := t.room()
+	most = max(min(most, room), 0)
+	return bitcoin.Amount(sort.Search(int(most), func(below int) bool { return t.lacksForNew(bitcoin.Amount(below+1), room) != "" }))
 }
 
 // LacksVolume reports whether the volume limit would refuse a new request at a time, or at the group's if that is later.
 func (t *Treasury) LacksVolume(amount bitcoin.Amount, at time.Time) bool {
-	return t.lacksForNew(amount, max(at.UnixMilli(), t.market.now)) == request.CodeVolumeLimit
+	return t.lacksForNew(amount, t.rules.Room(max(at.UnixMilli(), t.market.now))) == request.CodeVolumeLimit
 }
 
 // Overhead returns what n new requests need besides their amounts, of which least is the smallest.

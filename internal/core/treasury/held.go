@@ -1,7 +1,6 @@
 package treasury
 
 import (
-	"cmp"
 	"math"
 
 	"quorate/internal/base/bitcoin"
@@ -15,7 +14,7 @@ import (
 // stay received, but have no claim on the funds or the volume limit.
 //
 // A held request returns to the backlog once the rules would admit it as a new one, key and all. It is
-// never refused, since it was acknowledged. Under rules 4, the largest that lacks only volume has a claim on
+// never refused, since it was acknowledged. Under rules 4, one that lacks only volume has a claim on
 // that, or later and smaller requests could use it up for ever.
 
 const (
@@ -46,7 +45,6 @@ type held struct {
 
 	unseen uint64         // how many at the front are due for a review
 	least  bitcoin.Amount // the smallest of the others that lacks only funds or volume, or 0
-	claim  bitcoin.Amount // the largest of them that [Treasury.awaitsWindow], or 0
 	floor  uint64         // unless it is 0, lineLarge is out of order, and has no lower number
 }
 
@@ -61,7 +59,7 @@ func (t *Treasury) holdUnlisted() {
 		return
 	}
 	h := &t.held
-	h.unseen, h.least, h.claim = h.queue.Len(), 0, 0
+	h.unseen, h.least = h.queue.Len(), 0
 	if t.rules.Paused() {
 		t.sortOutBacklog()
 	}
@@ -78,7 +76,7 @@ func (t *Treasury) sortOutBacklog() {
 				continue
 			}
 			if t.hold(&r); i == 0 {
-				b.stuck[l] = 0
+				b.moveOn(l)
 			}
 		}
 	}
@@ -108,8 +106,8 @@ func (t *Treasury) reviewHeld() {
 	if t.backlog.lines[lineLarge].Len() == 0 {
 		h.floor = 0
 	}
-	if h.unseen == 0 && h.least > 0 && t.lacks(h.least, t.market.now) == "" {
-		h.unseen, h.least, h.claim = h.queue.Len(), 0, 0
+	if h.unseen == 0 && h.least > 0 && t.lacks(h.least, t.room()) == "" {
+		h.unseen, h.least = h.queue.Len(), 0
 	}
 	for range min(h.unseen, planBudget) {
 		h.unseen--
@@ -128,9 +126,6 @@ func (t *Treasury) reviewHeld() {
 			if h.least == 0 || r.amount < h.least {
 				h.least = r.amount
 			}
-			if r.amount > h.claim && t.awaitsWindow(r.amount) {
-				h.claim = r.amount
-			}
 		}
 		h.queue.Push(r.number)
 	}
@@ -141,11 +136,12 @@ func (t *Treasury) awaitsWindow(amount bitcoin.Amount) bool {
 	return t.gate.version >= 4 && t.limited() && amount <= t.spendable() && t.addedExposure(amount) <= t.rules.Policy().VolumeLimit
 }
 
-// lacksForNew is [Treasury.lacks], after the volume that a held request has a claim on.
-func (t *Treasury) lacksForNew(amount bitcoin.Amount, at int64) request.Code {
-	why, claim := t.lacks(amount, at), cmp.Or(t.held.claim, t.held.least) // the funds may have come since the review
+// lacksForNew is [Treasury.lacks], after the volume that a held request has a claim on. The smallest
+// stands for all: if any needs only time, so does that one, and it is released as soon as it fits.
+func (t *Treasury) lacksForNew(amount, room bitcoin.Amount) request.Code {
+	why, claim := t.lacks(amount, room), t.held.least
 	if why == "" && claim > 0 && t.awaitsWindow(claim) &&
-		t.exposure(load{amount: amount, requests: 1}, t.market.rate)+t.addedExposure(claim) > t.rules.Room(at) {
+		t.exposure(load{amount: amount, requests: 1}, t.market.rate)+t.addedExposure(claim) > room {
 		return request.CodeVolumeLimit
 	}
 	return why
@@ -162,7 +158,7 @@ func (t *Treasury) holds(r *record) request.Code {
 	if refusal := t.rules.Forbids(&request.Withdrawal{Script: r.script, Amount: r.amount}); refusal != "" {
 		return refusal
 	}
-	return t.lacks(r.amount, t.market.now)
+	return t.lacks(r.amount, t.room())
 }
 
 // release puts a request in the line that is served first. That is also the only one which pays each
@@ -206,8 +202,8 @@ func (h *held) save(s *paged.Store) {
 		return
 	}
 	page := appendNumbers(h.queue.Save(nil), uint64(h.amount), h.first, h.last, h.unseen, uint64(h.least), h.floor)
-	if h.claim > 0 || h.revocable > 0 {
-		page = appendNumbers(page, uint64(h.claim), h.revocable)
+	if h.revocable > 0 {
+		page = appendNumbers(page, h.revocable)
 	}
 	s.Set(heldKey, page)
 }
@@ -219,7 +215,7 @@ func (h *held) load(s *paged.Store) {
 			h.amount, h.first, h.last = bitcoin.Amount(r.Uvarint()), r.Uvarint(), r.Uvarint()
 			h.unseen, h.least, h.floor = uint64(r.Int(int(h.queue.Len()))), bitcoin.ReadAmount(r), r.Uvarint()
 			if r.Len() > 0 {
-				h.claim, h.revocable = bitcoin.ReadAmount(r), r.Uvarint()
+				h.revocable = r.Uvarint()
 			}
 		})
 	}

@@ -106,19 +106,26 @@ func TestAKeyMayBeRemovedBeforeThePause(t *testing.T) {
 	wantHeld(t, w, "loot", "removed its key")
 }
 
-func TestTheRunbookMayFitInOneEpoch(t *testing.T) {
-	w := robbedWorld(treasury.Version)
-	policy := *w.Rules().Policy
-	policy.Requesters = keysOf(spare)
-	for _, change := range []charter.Change{
-		{Action: charter.Pause}, {Action: charter.SetPolicy, Version: 1, Policy: &policy}, {Action: charter.Resume, Version: 2},
-	} {
-		for member := range 5 {
-			w.Approve(&charter.Approval{Member: member, Change: change, Expires: w.Time().Add(time.Hour)})
+// Rules 3 take it all in one epoch. Under rules 4 each change but the pause awaits the next epoch's votes.
+func TestTheRunbookMayFitInTheFewestEpochs(t *testing.T) {
+	for version, epochs := range map[int]int{3: 1, 4: 3} {
+		w := robbedWorld(version)
+		policy := *w.Rules().Policy
+		policy.Requesters = keysOf(spare)
+		for range epochs {
+			for _, change := range []charter.Change{
+				{Action: charter.Pause}, {Action: charter.SetPolicy, Version: 1, Policy: &policy}, {Action: charter.Resume, Version: 2},
+			} {
+				for member := range 5 {
+					w.Approve(&charter.Approval{Member: member, Change: change, Expires: w.Time().Add(time.Hour)})
+				}
+			}
+			w.Step()
 		}
-	}
-	if wantHeld(t, w, "loot", "removed its key"); w.Rules().Version != 3 {
-		t.Errorf("%+v", w.Rules())
+		if w.Rules().Version != 3 {
+			t.Errorf("rules %d: %+v", version, w.Rules())
+		}
+		wantHeld(t, w, "loot", "removed its key")
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
-	"quorate/internal/lab/knownbug"
+	"quorate/internal/identity/charter"
 )
 
 // epochsToDrain has one coin pay 160 requests. The last asks for this much less than the most that is admitted.
@@ -33,6 +33,12 @@ func epochsToDrain(t *testing.T, spare bitcoin.Amount) uint64 {
 		_, _, admitted := send(bitcoin.Amount(below + 1))
 		return !admitted
 	})
+	// Each request holds a reserve, and admission leaves the cost of one fan-out besides. Nothing more may be kept back.
+	w, _, _ := send(bitcoin.Amount(most))
+	const reserve, fanOut = 750, 31_000
+	if s := w.Summary(); funds-s.Owed-s.Totals.Paid > requests*reserve+fanOut {
+		t.Fatalf("only %d of %.0f is admitted", s.Owed+s.Totals.Paid, funds)
+	}
 	w, start, _ := send(bitcoin.Amount(most) - spare)
 	wantAllPaid(t, w)
 	if paid := w.Summary().Totals.Confirmed; paid != requests {
@@ -76,6 +82,7 @@ func TestOneSlowClockInABareQuorumDoesNotKeepARequestHeld(t *testing.T) {
 // The clock is slow all along, and so when the amount is dated too.
 func TestASlowClockNeitherShutsNorOpensTheWindow(t *testing.T) {
 	w := newWorld(limitTo(550_000, 2*time.Second))
+	w.SubmitAfter, w.ConfirmAfter = 3, 4
 	run := func(epochs int, id string) (a request.Answer) {
 		for range epochs {
 			w.Withdraw(id, 500_000)
@@ -102,6 +109,7 @@ func TestASlowClockNeitherShutsNorOpensTheWindow(t *testing.T) {
 // Two liars and two honest clocks leap a window ahead. The fifth has seen no time pass.
 func TestFourClocksCannotOpenTheWindow(t *testing.T) {
 	w := newWorld(limitTo(550_000, time.Minute))
+	w.SubmitAfter, w.ConfirmAfter = 3, 4
 	for turn := range 200 {
 		w.Withdraw(fmt.Sprint(turn), 500_000)
 		must(step(w, func(member int, p *treasury.Payload) bool {
@@ -154,6 +162,51 @@ func TestLaterRequestsCannotStarveAHeldOneOfVolume(t *testing.T) {
 	}
 }
 
+// The smallest is released, and leaves too little for the largest. The third lacks only volume.
+func TestAHeldRequestThatLacksFundsTakesNoOthersClaim(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e7))
+	w.SubmitAfter, w.ConfirmAfter = 3, 4
+	setPolicy(w, func(p *charter.Policy) {
+		p.ShareUpTo, p.ShareWait, p.Requesters = 100, time.Second, keysOf(stolen, spare)
+	})
+	for id, amount := range []bitcoin.Amount{950_000, 600_000, 100_000} {
+		answer(w, fmt.Sprint("held", id), amount)
+	}
+	followRunbook(w)
+	setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 0, 0 })
+	answer(w, "drain", 8_500_000)
+	setPolicy(w, func(p *charter.Policy) { p.VolumeLimit, p.VolumeWindow = 1e6, time.Second })
+	answer(w, "fill", 490_000)
+	listKeys(w, stolen, spare)
+	if s := w.Summary(); s.HeldRequests != 2 || s.Admissible != 0 {
+		t.Errorf("a dry run would pass, with %+v", s)
+	}
+	if a := answer(w, "later", 10_000); a.Refusal != request.CodeVolumeLimit {
+		t.Errorf("a later request: %+v", a)
+	}
+	for range perSecond + 20 {
+		w.Step()
+	}
+	wantStatus(t, w, "held1", request.Confirmed)
+}
+
+func TestABacklogOverALoweredLimitIsPaidAsQuickly(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e10))
+	w.SubmitAfter, w.ConfirmAfter = 4, 5
+	setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 500, time.Second })
+	for i := range 150 {
+		w.Withdraw(fmt.Sprint(i), 10_000)
+	}
+	w.Step()
+	setPolicy(w, func(p *charter.Policy) {
+		p.ShareUpTo, p.ShareWait, p.VolumeLimit, p.VolumeWindow = 0, 0, 1_350_000, time.Hour
+	})
+	start := w.Epoch
+	if wantAllPaid(t, w); (w.Epoch-start)/5 > 15 {
+		t.Errorf("it takes %d trips to the ledger", (w.Epoch-start)/5)
+	}
+}
+
 // tripsToPay returns how many trips to the ledger it takes to plan the last of some payments, which need so many coins each.
 func tripsToPay(coins ...int) uint64 {
 	const coin = 10_000
@@ -176,8 +229,24 @@ func TestAPaymentOfManyCoinsTakesFewTripsToTheLedger(t *testing.T) {
 }
 
 func TestAPaymentOfVeryManyCoinsHoldsUpNoOther(t *testing.T) {
-	knownbug.Expect(t, "the later payment waits")
 	if trips := tripsToPay(200_000, 200); trips > 15 {
 		t.Errorf("the later payment waits for %d trips to the ledger", trips)
+	}
+}
+
+// The later ones ask for more coins than are merged meanwhile, and never stop.
+func TestLaterPaymentsOfManyCoinsCannotStarveTheFirst(t *testing.T) {
+	const coin, coins = 10_000, 20_000
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(10*coins, coin))
+	w.SubmitAfter, w.ConfirmAfter = 30, 40
+	ask(w, "first", coins*(coin-400))
+	for must(w.Request(1)).Waiting != "" {
+		if paid := w.Summary().Totals.Paid; paid > coins*coin/4 {
+			t.Fatalf("%d is paid, and the first has no template yet", paid)
+		}
+		ask(w, fmt.Sprint(w.Epoch), 200*(coin-400))
+		if w.Epoch%10 == 0 {
+			restart(w)
+		}
 	}
 }

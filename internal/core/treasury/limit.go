@@ -42,13 +42,14 @@ func (t *Treasury) addedExposure(amount bitcoin.Amount) bitcoin.Amount {
 	return t.exposure(load{amount: amount, requests: 1}, t.market.rate) - t.exposure(load{}, t.market.rate)
 }
 
-// followOutflow ends an epoch's planning. What it spent counts for a window from when the ledger has it.
+// followOutflow ends an epoch's planning. What it spent counts for a window from when the ledger confirms it. A mempool
+// can be lost, and its payments then leave later.
 func (t *Treasury) followOutflow() {
 	if t.gate.version < 4 {
 		return
 	}
 	t.rules.AwaitLedger(t.epoch, t.flights.next)
-	if t.rules.AwaitsLedger() && t.rules.InLedger(t.epoch, t.flights.firstUnsubmitted()) {
+	if t.rules.AwaitsLedger() && t.rules.InLedger(t.epoch, t.flights.firstUnconfirmed()) {
 		t.transcript = append(t.transcript, noteOutflow)
 	}
 }
@@ -56,9 +57,25 @@ func (t *Treasury) followOutflow() {
 // limited reports whether the volume limit counts fees.
 func (t *Treasury) limited() bool { return t.gate.version >= 2 && t.rules.Policy().VolumeLimit > 0 }
 
+// room returns what the volume limit leaves. There must be one.
+func (t *Treasury) room() bitcoin.Amount {
+	if t.gate.version < 4 {
+		return t.rules.Room(t.market.now)
+	}
+	return t.rules.RoomLeft()
+}
+
+// mostRoom returns what it could leave as of the commit point, if liars are holding the window back.
+func (t *Treasury) mostRoom() bitcoin.Amount {
+	if t.gate.version < 4 {
+		return t.rules.Room(t.latest())
+	}
+	return t.rules.MostRoom(t.clocksOf(t.voted))
+}
+
 // headroom returns what the volume limit leaves after the backlog and more. It can be negative.
 func (t *Treasury) headroom(more load, rate bitcoin.Amount) bitcoin.Amount {
-	return t.rules.Room(t.market.now) - t.exposure(more, rate)
+	return t.room() - t.exposure(more, rate)
 }
 
 // volume returns what counts towards the limit, with what is set aside for the backlog.
@@ -69,16 +86,16 @@ func (t *Treasury) volume() bitcoin.Amount {
 	return t.rules.Policy().VolumeLimit - t.headroom(load{}, t.market.rate)
 }
 
-// lacks returns which of volume and funds is too small for a new request at this time, or "".
-func (t *Treasury) lacks(amount bitcoin.Amount, at int64) request.Code {
+// lacks returns which of volume and funds is too small for a new request, or "", if the limit leaves so much room.
+func (t *Treasury) lacks(amount, room bitcoin.Amount) request.Code {
 	switch rate := t.wantedRate(); {
-	case t.rules.Policy().VolumeLimit > 0 && amount > t.rules.Room(at):
+	case t.rules.Policy().VolumeLimit > 0 && amount > room:
 		return request.CodeVolumeLimit
 	case t.limited() && rate != t.market.rate && t.affords(rate):
 		return request.CodeVolumeLimit // it is what holds the rate down
 	case amount > t.spendable():
 		return request.CodeInsufficientFunds
-	case t.limited() && t.exposure(load{amount: amount, requests: 1}, rate) > t.rules.Room(at):
+	case t.limited() && t.exposure(load{amount: amount, requests: 1}, rate) > room:
 		return request.CodeVolumeLimit
 	}
 	return ""

@@ -35,6 +35,7 @@ func wantAllPaid(t *testing.T, w *treasurytest.World) {
 func TestVolumeLimitRolls(t *testing.T) {
 	const limit, window, windows = 500_000, 2 * perSecond, 5
 	w := newWorld(limitTo(limit, 2*time.Second))
+	w.SubmitAfter, w.ConfirmAfter = 3, 4
 	out := make([]bitcoin.Amount, w.Epoch+1) // by epoch: all so far
 	for i := 0; w.Epoch < (windows-1)*window+100; i++ {
 		a := answer(w, fmt.Sprint(i), 10_000)
@@ -191,20 +192,22 @@ func TestNothingGetsPastTheVolumeLimit(t *testing.T) {
 
 // The first payment is committed, and reaches the ledger only after an outage of two windows.
 func TestWhatAnOutageHeldBackCountsFromWhenItLeaves(t *testing.T) {
-	w := newWorld(limitTo(550_000, time.Second))
-	w.SubmitAfter, w.ConfirmAfter = 2*perSecond, 3*perSecond
-	answer(w, "first", 500_000)
-	for i := 0; i < 3*perSecond/10-1; i++ {
-		for end := w.Epoch + 10; w.Epoch < end; restart(w) {
-			if a := ask(w, fmt.Sprint(i), 500_000); a.Status == request.Received {
-				t.Fatalf("a second payment is admitted %d epochs on", 10*i)
+	for _, submitAfter := range []uint64{2*perSecond - 1, 4} { // the second was in a mempool that was lost
+		w := newWorld(limitTo(550_000, time.Second))
+		w.SubmitAfter, w.ConfirmAfter = submitAfter, 2*perSecond
+		answer(w, "first", 500_000)
+		for i := 0; i < 3*perSecond/10-1; i++ {
+			for end := w.Epoch + 10; w.Epoch < end; restart(w) {
+				if a := ask(w, fmt.Sprint(i), 500_000); a.Status == request.Received {
+					t.Fatalf("a second payment is admitted %d epochs on", 10*i)
+				}
 			}
 		}
-	}
-	for range 30 {
-		w.Step()
-	}
-	if a := answer(w, "second", 500_000); a.Status != request.Received {
-		t.Errorf("a window after the first has left: %+v", a)
+		for range 30 {
+			w.Step()
+		}
+		if a := answer(w, "second", 500_000); a.Status != request.Received {
+			t.Errorf("a window after the first has left: %+v", a)
+		}
 	}
 }

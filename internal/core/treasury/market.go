@@ -33,7 +33,7 @@ func (t *Treasury) observe(in []Input) {
 			continue
 		}
 		if t.gate.version >= 4 {
-			t.rules.ClockMoved(block.Author, m.clocks[block.Author], block.Payload.Clock)
+			t.rules.ClockMoved(m.clocks, block.Author, block.Payload.Clock)
 		}
 		votes[block.Author], m.clocks[block.Author] = block.Payload.Vote.Epoch, block.Payload.Clock
 		if block.Payload.FeeRate > 0 || t.gate.version >= 2 {
@@ -94,25 +94,30 @@ func countKnown(rates []bitcoin.Amount) (known int) {
 // latest returns a time that no committed epoch can be later than. Liars can hold the group's time
 // back, but not this: it is no earlier than the clock of an honest signer that had executed the
 // commit point.
-func (t *Treasury) latest() int64 {
+func (t *Treasury) latest() int64 { return max(t.market.now, t.votersTime()) }
+
+// votersTime returns a time that is among the honest clocks which were read after the commit point.
+func (t *Treasury) votersTime() int64 {
 	clocks := make([]int64, 0, charter.MaxSize)
-	for member, epoch := range t.chain.votes {
-		if epoch >= t.Committed().Epoch {
-			clocks = append(clocks, t.market.clocks[member])
+	for member, clock := range t.market.clocks {
+		if t.voted(member) {
+			clocks = append(clocks, clock)
 		}
 	}
-	return max(t.market.now, charter.NthHighest(clocks, len(clocks)-t.charter.Liars()))
+	return charter.NthHighest(clocks, len(clocks)-t.charter.Liars())
 }
+
+func (t *Treasury) voted(member int) bool { return t.chain.votes[member] >= t.Committed().Epoch }
 
 // advanceRules tells the rules of the epoch's time.
 func (t *Treasury) advanceRules() {
-	latest, committed := t.latest(), t.Committed().Epoch
-	if t.gate.version < 4 || !t.limited() {
-		t.rules.Advance(t.market.now, latest, committed, nil)
-		return
+	t.rules.LimitGrace(t.market.now)
+	if t.gate.version < 4 {
+		t.rules.Advance(t.market.now, t.latest(), t.Committed().Epoch)
+	} else if t.rules.CountsVolume() {
+		heard := func(member int) bool { return !t.gate.silent(member, t.epoch) }
+		t.rules.AdvanceBy(t.votersTime(), t.Committed().Epoch, t.clocksOf(t.voted), t.clocksOf(heard))
 	}
-	t.rules.Advance(t.market.now, latest, committed, t.clocksOf(func(member int) bool { return t.chain.votes[member] >= committed }))
-	t.rules.ExpireBy(t.clocksOf(func(member int) bool { return !t.gate.silent(member, t.epoch) }), latest)
 }
 
 func (t *Treasury) clocksOf(counts func(member int) bool) rules.Clocks {

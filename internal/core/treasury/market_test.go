@@ -27,6 +27,7 @@ func wantTrueTime(t *testing.T, w *treasurytest.World) {
 
 func TestTimeReturnsFromAFalseFuture(t *testing.T) {
 	w := newWorld(limitTo(15_000, time.Second))
+	w.SubmitAfter, w.ConfirmAfter = 3, 4
 	w.Withdraw("a", 10_000)
 	must(step(w, aYearOn))
 	must(step(w, aYearOn))

@@ -45,6 +45,8 @@ type backlog struct {
 	more    bool           // the last epoch left work that the next can do
 	timer   timer          // of the new requests, while they gather
 	merging int            // consolidations and sweeps that the ledger doesn't hold yet
+
+	overtaken bitcoin.Amount // paid ahead of the first of lineLarge; see overtake.go
 }
 
 var numberFormat = paged.Format[uint64]{
@@ -140,9 +142,16 @@ func (t *Treasury) serve(l line, p *pass) {
 			return
 		}
 		q.Pop()
-		b.stuck[l] = 0
+		b.moveOn(l)
 	}
 	t.pay(p)
+}
+
+// moveOn follows a change of a line's first request.
+func (b *backlog) moveOn(l line) {
+	if b.stuck[l] = 0; l == lineLarge {
+		b.overtaken = 0
+	}
 }
 
 func (t *Treasury) flightsFull() bool { return max(t.flights.count, t.flights.requests) >= MaxInFlight }
@@ -180,6 +189,9 @@ func (t *Treasury) holdLine(l line, first *record, way way, p *pass) {
 	b := &t.backlog
 	need, _ := t.needOf(first)
 	p.awaited = max(p.awaited, need)
+	if way == mergeFirst {
+		t.letOvertake(first, p)
+	}
 	if way == mergeFirst && t.consolidate(need) {
 		b.stuck[l] = 0
 	} else if b.stuck[l] == 0 {

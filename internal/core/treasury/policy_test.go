@@ -17,7 +17,7 @@ import (
 	"quorate/internal/identity/charter/chartertest"
 )
 
-// approve runs an epoch with the members' approvals, which last for so many epochs, then restarts.
+// approve runs an epoch with the members' approvals, which last for so many epochs, and those that a change then needs. It restarts after each.
 func approve(w *treasurytest.World, change charter.Change, epochs uint64, members ...int) (made []*charter.Approval) {
 	expires := time.UnixMilli(int64(w.Epoch+1+epochs) * treasurytest.EpochMillis)
 	for _, m := range members {
@@ -26,8 +26,9 @@ func approve(w *treasurytest.World, change charter.Change, epochs uint64, member
 		made = append(made, a)
 	}
 	w.Step()
-	check(w.Flush(nil))
-	w.Reopen()
+	for restart(w); w.ChangeIsDue(); restart(w) {
+		w.Step()
+	}
 	return made
 }
 
@@ -248,5 +249,31 @@ func TestReplayedApprovalsAreNotWanted(t *testing.T) {
 	}
 	if old := approve(w, pause, 1e6, 4, 5, 6); w.Wants(old[0]) {
 		t.Error("an earlier version is wanted")
+	}
+}
+
+// Three operators approved a resume, and the group was then idle until long after that had expired. Members 5
+// and 6 are liars. They add their approvals in an epoch whose other blocks were made before the idle spell.
+func TestLiarsCannotCompleteAChangeThatExpiredInAnIdleSpell(t *testing.T) {
+	for idle, resumes := range map[time.Duration]bool{time.Second: true, time.Hour: false} {
+		w := newWorld()
+		decide(w, charter.Pause)
+		resume := charter.Change{Action: charter.Resume, Version: 1}
+		approve(w, resume, 60*perSecond, 0, 1, 2)
+		for turn := range 10 {
+			for _, liar := range []int{5, 6} {
+				w.Approve(&charter.Approval{Member: liar, Change: resume, Expires: time.UnixMilli(1e12)})
+			}
+			must(step(w, func(member int, p *treasury.Payload) bool {
+				if turn > 0 && member < 5 {
+					p.Clock += idle.Milliseconds()
+				}
+				return member != 3 && member != 4 // the liars hold the group's time back too
+			}))
+			restart(w)
+		}
+		if w.Rules().Paused == resumes || w.Busy() {
+			t.Errorf("after %v: %+v, and busy: %v", idle, w.Rules(), w.Busy())
+		}
 	}
 }

@@ -15,8 +15,16 @@ import (
 )
 
 // formatVersion covers every page. Format 2 is format 1 with more at the end of some pages, so
-// only the head needs rewriting. What an epoch derives has its own [Version].
-const formatVersion = 2
+// only the head needs rewriting. Format 3 adds more, and is written once rules 4 are in force. Until then
+// older programs must store the same bytes. What an epoch derives has its own [Version].
+const formatVersion = 3
+
+func (t *Treasury) format() uint64 {
+	if t.gate.version < 4 {
+		return 2
+	}
+	return formatVersion
+}
 
 // The first byte of each key. Pages that change often sort first, and the records, which only
 // grow, last: the store then seldom has to rewrite them.
@@ -87,7 +95,7 @@ func Open(kv store.KV, c *charter.Charter) (_ *Treasury, err error) {
 		return nil, fmt.Errorf("the store holds the treasury of charter %x, not %x", fingerprint, c.Fingerprint())
 	}
 	t.load(r, format)
-	t.dirty = format < formatVersion
+	t.dirty = format < t.format()
 	if err := r.Close(); err != nil {
 		paged.Corrupt("the head page: %v", err)
 	}
@@ -115,7 +123,7 @@ func (t *Treasury) Flush(extra *store.Batch) error {
 
 func (t *Treasury) save() {
 	fingerprint := t.charter.Fingerprint()
-	head := append(appendNumbers(make([]byte, 0, 4096), formatVersion), fingerprint[:]...)
+	head := append(appendNumbers(make([]byte, 0, 4096), t.format()), fingerprint[:]...)
 	head = appendNumbers(head, t.epoch, t.records.count)
 	counts, amounts := t.totals.fields()
 	for _, count := range counts {
@@ -136,6 +144,9 @@ func (t *Treasury) save() {
 	head = append(append(head, t.feed.hash[:]...), t.feed.confirmations[:]...)
 	head = t.doubts.save(t.store, head)
 	head = t.backlog.timer.append(head, t.charter.Size())
+	if t.format() >= 3 {
+		head = appendNumbers(head, uint64(t.backlog.overtaken))
+	}
 	t.held.save(t.store)
 	t.records.save()
 	t.ids.Save()
@@ -185,4 +196,7 @@ func (t *Treasury) load(head *codec.Reader, format uint64) {
 	head.Fill(t.feed.confirmations[:])
 	t.doubts.load(t.store, head)
 	t.backlog.timer.read(head, t.charter.Size())
+	if format >= 3 {
+		t.backlog.overtaken = bitcoin.ReadAmount(head)
+	}
 }

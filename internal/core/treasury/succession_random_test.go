@@ -21,7 +21,7 @@ func TestRandomSuccessions(t *testing.T) {
 			t.Parallel()
 			s, twin := newSaga(seed), newSaga(seed)
 			s.SubmitAfter = 12
-			var final uint64 // how many requests there were at the close
+			var final, givenUp uint64 // how many requests there were at the close; how many are held for ever
 			for s.Epoch < 700 {
 				s.Speaks = min(1+int(s.Epoch/(50+seed%4*30)), treasury.Version)
 				s.rob()
@@ -29,18 +29,17 @@ func TestRandomSuccessions(t *testing.T) {
 				s.demand()
 				s.end(seed)
 				in := s.Next()
-				before := s.Summary()
 				s.Run(in)
 				twin.Next()
 				vote, foreseen := twin.Foresee(twin.Epoch, in)
 				if twin.Run(in); foreseen && vote != s.Vote() || twin.Vote() != s.Vote() || twin.Summary() != s.Summary() {
 					t.Fatalf("the twins differ at epoch %d", s.Epoch)
 				}
-				if final != 0 && (s.Requests() != final || s.Summary().HeldRequests < before.HeldRequests) {
+				if final != 0 && (s.Requests() != final || s.Summary().HeldRequests < givenUp) {
 					t.Fatalf("after the close, epoch %d records or releases a request", s.Epoch)
 				}
-				if s.Rules().Closed {
-					final = s.Requests()
+				if r := s.Rules(); r.Closed && (final == 0 || !r.Paused || s.Version() < 4) { // else the pause's can still be released
+					final, givenUp = s.Requests(), s.Summary().HeldRequests
 				}
 				if s.oneIn(4) {
 					restart(twin.World)

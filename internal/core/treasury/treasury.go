@@ -6,12 +6,13 @@
 //	version.go   the rules that the last epoch agreed on take effect
 //	market.go    the authors' clocks and fee rates set the time and the fee rate
 //	votes.go     matching votes commit earlier epochs
+//	approve.go   the operators' approvals change the rules
 //	reports.go   what enough signers saw in the ledger confirms templates and adds deposits
 //	held.go      a removed key's requests are held in a pause, and released when it is listed again
 //	admit.go     each new request is admitted or refused, by funds.go and the volume in limit.go
 //	doubts.go    a refusal waits until the ledger and the time are known as of the request
 //	plan.go      admitted requests get templates (pay.go), alone or together (shared.go)
-//	upkeep.go    coins are split and merged, so that requests needn't wait
+//	upkeep.go    coins are split and merged, so that requests needn't wait, even for a larger one (overtake.go)
 //	close.go     a closed group's coins go to its successor, which began with its ids (inherit.go)
 //
 // The state is in records.go (requests), flights.go (unconfirmed templates), events.go, and the
@@ -52,6 +53,8 @@ type Outcome struct {
 	Planned   Span
 	Confirmed []Span // ascending
 	Entries   []Applied
+	// Overruled says that older programs derive something else from this epoch: see [gate.mayOverrule].
+	Overruled bool
 }
 
 // Applied is an entry of the ledger's feed that has taken effect.
@@ -123,20 +126,13 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	t.observe(in)
 	t.runTimer(in)
 	t.countVotes(in)
+	t.enactDue()
 	for _, block := range in {
 		t.noteSubmitted(block.Author, block.Payload.Submitted)
 		for i := range block.Payload.Reports {
 			t.noteReport(block.Author, &block.Payload.Reports[i])
 		}
-		for _, a := range block.Payload.Approvals {
-			t.store.Abandon()
-			if t.mayApprove(a) && t.rules.Approve(a, t.market.now) {
-				digest := a.Change.Digest()
-				t.transcript = append(append(t.transcript, noteChange), digest[:]...)
-				t.holdUnlisted()
-				t.guardResume(a.Change.Action)
-			}
-		}
+		t.takeApprovals(block.Payload.Approvals)
 	}
 	if t.gate.version >= 2 {
 		t.advanceRules()
@@ -150,6 +146,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	out.Planned.To = t.flights.next
 	t.followOutflow()
 	t.extendChain()
+	out.Overruled = t.gate.overruled()
 	t.gate.agree(t.charter, epoch, t.market.now)
 	return out
 }
@@ -176,6 +173,7 @@ const (
 	noteHeld
 	noteReleased
 	noteOutflow
+	noteDue
 )
 
 // extendChain hashes the epoch's transcript, unless it is empty: such an epoch needs no vote.

@@ -37,8 +37,10 @@ func (t *Treasury) fanOut(need bitcoin.Amount, p *pass) {
 	// Each piece costs an output now and an input later, and only the slack may pay for that.
 	frameFee, outputFee := t.market.rate*t.sizes.frame, t.market.rate*t.sizes.own
 	n = min(n, (t.slack()-frameFee)/(outputFee+price.Cost))
+	// A backlog that was admitted before the limit was lowered is paid beyond it, and would else go one at a time.
+	beyond := t.gate.version >= 4 && t.limited() && t.headroom(load{}, t.market.rate) < 0
 	exceeds := func(n bitcoin.Amount) bool {
-		return t.limited() && t.headroom(load{amount: frameFee + n*(outputFee+price.Cost), coins: int(n)}, t.market.rate) < 0
+		return t.limited() && !beyond && t.headroom(load{amount: frameFee + n*(outputFee+price.Cost), coins: int(n)}, t.market.rate) < 0
 	}
 	if n < minPieces || exceeds(n) && (t.gate.version < 4 || exceeds(minPieces)) {
 		return

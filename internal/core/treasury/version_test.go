@@ -2,6 +2,7 @@ package treasury_test
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -155,6 +156,18 @@ func TestTheWaitForOlderProgramsEndsOnlyWithAQuorumToGoOn(t *testing.T) {
 		}
 		if (w.Version() == treasury.Version) == down || w.Treasury.Speaks(0) != treasury.Version {
 			t.Errorf("down %v: rules %d, and member 0 says %d", down, w.Version(), w.Treasury.Speaks(0))
+		}
+	}
+}
+
+// Release 0.3.0 refuses a later format before it reads a page, which it might take for damage.
+func TestOnlyRules4AreStoredInALaterFormat(t *testing.T) {
+	w := oldWorld()
+	for version, want := range []byte{2, 2, 2, 3} {
+		upgradeTo(w, version+1)
+		pages := dump(t, w.KV)
+		if head := pages[slices.Min(slices.Collect(maps.Keys(pages)))]; head[0] != want {
+			t.Errorf("rules %d are stored in format %d", w.Version(), head[0])
 		}
 	}
 }

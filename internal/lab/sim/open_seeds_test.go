@@ -10,7 +10,6 @@ import (
 // A change of the code may change what a seed plays. If one passes for no known reason, sweep for another of its kind.
 func TestHistoriesThatStillFail(t *testing.T) {
 	for seed, reason := range map[uint64]string{
-		5102691: "requests are still open", // undecided for volume, after wrong clocks
 		5100697: `still misses \[signatures\]`,
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

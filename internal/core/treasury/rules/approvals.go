@@ -39,7 +39,7 @@ type member struct {
 }
 
 // Approve counts an approval that has passed [charter.Charter.VerifyApproval], and reports whether
-// it made its change take effect. That raises the version, which voids every other approval so far.
+// its change now has enough.
 func (b *Book) Approve(a *charter.Approval, now int64) bool {
 	if !b.applies(a, now) {
 		return false
@@ -49,9 +49,12 @@ func (b *Book) Approve(a *charter.Approval, now int64) bool {
 	if changed {
 		b.members[a.Member] = after
 	}
-	if !b.carried(change, digest, now) {
-		return false
-	}
+	return b.carried(change, digest, now)
+}
+
+// Enact makes a change take effect. That raises the version, which voids every other approval so far.
+func (b *Book) Enact(change charter.Change) {
+	b.dropDue()
 	switch change.Action {
 	case charter.SetPolicy:
 		b.setPolicy(change.Policy)
@@ -64,7 +67,6 @@ func (b *Book) Approve(a *charter.Approval, now int64) bool {
 	for i := range b.members {
 		b.members[i] = member{dirty: true}
 	}
-	return true
 }
 
 // Wants reports whether [Book.Approve] could change anything, now or once the book has caught up

@@ -29,6 +29,7 @@ type Book struct {
 	dirty   bool // the five above
 
 	closure closure
+	due     due
 
 	upgraded bool // rules 2 are in force
 	oldNames int  // how many names there were when rules 3 began, or 0 before
@@ -103,15 +104,23 @@ func (b *Book) Upgrade(requests uint64) {
 	b.indexKeys()
 }
 
-// Advance tells the book of an epoch's time and commit point, under rules 2. No amount that is
-// committed can be later than latest. Under rules 4, voters has the clocks that were read after the commit point.
-func (b *Book) Advance(now, latest int64, committed uint64, voters Clocks) {
+// LimitGrace keeps a time that has gone back from prolonging a vote to pause.
+func (b *Book) LimitGrace(now int64) {
 	for i := range b.members {
 		if m := &b.members[i]; m.grace > now+pauseGrace {
 			m.grace, m.dirty = now+pauseGrace, true
 		}
 	}
-	b.volume.date(latest, committed, b.window(), voters.ifAnySlow(latest))
+}
+
+// Advance moves the volume's window to an epoch's time and commit point, under rules 2 and 3. No amount that is
+// committed can be later than latest, so it brings back what wrong clocks dated later.
+func (b *Book) Advance(now, latest int64, committed uint64) {
+	v := &b.volume
+	for n := len(v.slices); n > 0 && v.slices[n-1].last > latest; n-- {
+		v.slices[n-1].last = latest
+	}
+	v.date(latest, committed, b.window(), nil)
 	b.Expire(now)
 }
 
@@ -190,6 +199,7 @@ func (b *Book) Load(r *codec.Reader) {
 	b.setPolicy(policy)
 	b.loadOldNames()
 	b.loadClosure()
+	b.loadDue()
 	for i := range b.members {
 		b.store.Read(b.memberKey(i), b.members[i].read)
 	}

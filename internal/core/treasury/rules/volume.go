@@ -36,7 +36,7 @@ type slice struct {
 // while the group is idle. The votes that commit it were cast later, so their clocks will date it.
 //
 // After an outage, the money leaves long after those votes. So under rules 4 it first waits for the ledger
-// to hold its templates, and then for the votes on the epoch that shows that.
+// to confirm its templates, and then for the votes on the epoch that shows that.
 type undated struct {
 	epoch  uint64 // or awaitsLedger, and the number after that of its last template
 	amount bitcoin.Amount
@@ -49,6 +49,9 @@ func (b *Book) Room(at int64) bitcoin.Amount {
 	_, expired := b.volume.expired(at, b.window())
 	return b.policy.VolumeLimit - (b.volume.sum - expired)
 }
+
+// CountsVolume reports whether any amount counts towards the limit, or would if there were one.
+func (b *Book) CountsVolume() bool { return b.volume.sum > 0 }
 
 // Expire forgets the amounts that have left the window.
 func (b *Book) Expire(now int64) {
@@ -108,11 +111,8 @@ func (v *volume) expired(at, window int64) (n int, sum bitcoin.Amount) {
 	return n, sum
 }
 
-// date starts the expiry of what is committed, and brings back what wrong clocks dated later.
+// date starts the expiry of what is committed.
 func (v *volume) date(latest int64, committed uint64, window int64, clocks Clocks) {
-	for n := len(v.slices); n > 0 && v.slices[n-1].last > latest; n-- {
-		v.slices[n-1].last = latest
-	}
 	for len(v.undated) > 0 && v.undated[0].epoch <= committed {
 		v.add(v.undated[0].amount, latest, window, clocks)
 		v.undated = v.undated[1:]

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"iter"
 	"slices"
@@ -37,7 +38,7 @@ type World struct {
 	SubmitAfter, ConfirmAfter uint64
 	// While LedgerDown is set, the signers report no entry and give no view.
 	LedgerDown bool
-	// Withdrawals that are sent again belong to their first call, unless NewCalls is set.
+	// A batch that is sent again after an undecided answer belongs to its first call, unless NewCalls is set.
 	NewCalls bool
 	// Planned, if set, is shown each new template.
 	Planned func(n uint64, t *bitcoin.Template)
@@ -48,6 +49,8 @@ type World struct {
 	committed []uint64 // the number of committed templates after each epoch
 	position  uint64
 	minted    uint64
+
+	firstLooks map[string]uint64 // by call: the epoch that first left it undecided
 }
 
 // New founds a treasury in kv with the given opening coins, and brings it to the latest rules.
@@ -75,7 +78,7 @@ func Founded(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*chart
 }
 
 func found(kv store.KV, opening iter.Seq[bitcoin.Amount], handover io.Reader, edits []func(*charter.Charter)) *World {
-	w := &World{KV: kv, Speaks: 1, FeeRate: 2, SubmitAfter: 4, ConfirmAfter: 200, committed: []uint64{0}, position: 1}
+	w := &World{KV: kv, Speaks: 1, FeeRate: 2, SubmitAfter: 4, ConfirmAfter: 200, committed: []uint64{0}, position: 1, firstLooks: map[string]uint64{}}
 	coins := func(each func([]bitcoin.Coin) error) error {
 		w.minted = 0
 		var chunk []bitcoin.Coin
@@ -155,8 +158,8 @@ func (w *World) Next() []treasury.Input {
 	first.Approvals = w.approvals
 	if len(w.items) > 0 {
 		first.Batches = []*request.Batch{{Key: [32]byte(w.Group.Requester[32:]), Items: w.items}}
-		if w.Speaks >= 4 && !w.NewCalls {
-			first.MarkSecondLook(0, 0)
+		if epoch, again := w.firstLooks[w.callOf(first.Batches[0])]; again && w.Speaks >= 4 && !w.NewCalls {
+			first.MarkSecondLook(0, epoch)
 		}
 	}
 	in[0] = treasury.Input{Payload: &first, Answer: true}
@@ -175,11 +178,31 @@ func (w *World) Run(in []treasury.Input) treasury.Outcome {
 func (w *World) Try(in []treasury.Input) (treasury.Outcome, error) {
 	out, err := w.Apply(w.Epoch, in)
 	w.committed = append(w.committed, w.Committed().Templates)
+	if len(out.Answers) > 0 && len(in[0].Payload.Batches) > 0 {
+		w.noteLook(in[0].Payload.Batches[0], out.Answers[0])
+	}
 	for n := out.Planned.From; n < out.Planned.To && w.Planned != nil; n++ {
 		t, _ := w.Template(n)
 		w.Planned(n, t)
 	}
 	return out, err
+}
+
+// callOf names a batch by its content. That is slow, so it returns "" while no call is open.
+func (w *World) callOf(b *request.Batch) string {
+	if len(w.firstLooks) == 0 {
+		return ""
+	}
+	return fmt.Sprint(b.Key, b.Items)
+}
+
+func (w *World) noteLook(b *request.Batch, answers []request.Answer) {
+	if !slices.ContainsFunc(answers, func(a request.Answer) bool { return a.Err != nil && a.Err.Code == request.CodeUndecided }) {
+		delete(w.firstLooks, w.callOf(b))
+		return
+	}
+	call := fmt.Sprint(b.Key, b.Items)
+	w.firstLooks[call] = cmp.Or(w.firstLooks[call], w.Epoch)
 }
 
 // Settle steps until nothing is waiting or in flight, or limit epochs have passed.

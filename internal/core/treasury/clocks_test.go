@@ -1,0 +1,152 @@
+package treasury_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/lab/knownbug"
+)
+
+// clockwork is a group whose limit lets one payment through in a second, and whose members' clocks can be wrong.
+type clockwork struct {
+	*treasurytest.World
+	off  [7]time.Duration
+	down []int
+}
+
+func newClockwork() *clockwork {
+	w := newWorld(limitTo(550_000, time.Second))
+	w.SubmitAfter, w.ConfirmAfter = 3, 4
+	return &clockwork{World: w}
+}
+
+func (c *clockwork) set(off time.Duration, members ...int) {
+	for _, member := range members {
+		c.off[member] = off
+	}
+}
+
+func (c *clockwork) run(epochs int) (out treasury.Outcome) {
+	for range epochs {
+		out = must(step(c.World, func(member int, p *treasury.Payload) bool {
+			p.Clock += (24*time.Hour + c.off[member]).Milliseconds()
+			return !slices.Contains(c.down, member)
+		}))
+		restart(c.World)
+	}
+	return out
+}
+
+// pay sends a new request until it is decided, or for ten epochs.
+func (c *clockwork) pay() (a request.Answer) {
+	const amount bitcoin.Amount = 500_000
+	id := fmt.Sprint(c.Epoch)
+	for turn := 0; turn == 0 || undecided(a) && turn < 10; turn++ {
+		c.Withdraw(id, amount)
+		a = c.run(1).Answers[0][0]
+	}
+	c.run(10)
+	return a
+}
+
+func (c *clockwork) want(t *testing.T, when string, want request.Code) {
+	t.Helper()
+	if got := code(c.pay()); got != want {
+		t.Errorf("%s, with clocks off by %v: %q instead of %q", when, c.off, got, want)
+	}
+}
+
+func TestSteadyErrorsOfAnyClocksChangeNoWindow(t *testing.T) {
+	for wrong := 1; wrong < 7; wrong++ {
+		for _, off := range []time.Duration{-10 * time.Minute, 10 * time.Minute} {
+			c := newClockwork()
+			c.run(5)
+			c.set(off, []int{6, 5, 4, 3, 2, 1}[:wrong]...)
+			c.run(5)
+			c.want(t, "at first", "")
+			c.want(t, "within the window", request.CodeVolumeLimit)
+			c.down = []int{1, 6}
+			c.run(perSecond)
+			c.want(t, "after it", "")
+		}
+	}
+}
+
+func TestMendingASlowClockOpensNoWindow(t *testing.T) {
+	c := newClockwork()
+	c.set(-10*time.Minute, 4, 5, 6)
+	c.run(5)
+	c.pay()
+	c.set(0, 4)
+	c.want(t, "within the window", request.CodeVolumeLimit)
+}
+
+func TestASlowClockThatMissedAPaymentCountsFromItsReturn(t *testing.T) {
+	c := newClockwork()
+	c.set(-10*time.Minute, 4)
+	c.down = []int{4}
+	c.pay()
+	c.down = []int{5, 6}
+	c.run(perSecond + 5)
+	c.want(t, "a window after its return", "")
+}
+
+// jumped has five signers up, of whose clocks three leap a window ahead just after a payment.
+func jumped() *clockwork {
+	c := newClockwork()
+	c.down = []int{5, 6}
+	c.pay()
+	c.set(time.Hour, 0, 1, 2)
+	return c
+}
+
+// The same blocks would come if an hour had passed, and members 3 and 4 were liars. A refusal would then be false.
+func TestThreeClocksOfFiveThatLeapLeaveNoRequestUndecided(t *testing.T) {
+	knownbug.Expect(t, `"undecided" instead of "volume_limit"`)
+	jumped().want(t, "within the window", request.CodeVolumeLimit)
+}
+
+func TestTheTieBetweenClocksEnds(t *testing.T) {
+	for name, end := range map[string]struct {
+		do   func(*clockwork)
+		want request.Code
+	}{
+		"with a sixth signer":   {func(c *clockwork) { c.down = c.down[1:] }, request.CodeVolumeLimit},
+		"with the window's end": {func(c *clockwork) { c.run(perSecond) }, ""},
+		"with one clock mended": {func(c *clockwork) { c.set(0, 0) }, request.CodeVolumeLimit},
+	} {
+		c := jumped()
+		c.want(t, "at first", request.CodeUndecided)
+		end.do(c)
+		c.want(t, name, end.want)
+	}
+}
+
+// Never more than one clock is wrong.
+func TestLeapsThatWereUndoneOpenNoWindow(t *testing.T) {
+	c := newClockwork()
+	c.pay()
+	for member := range 7 {
+		c.set(time.Hour, member)
+		c.run(2)
+		c.set(0, member)
+		c.run(2)
+	}
+	c.want(t, "within the window", request.CodeVolumeLimit)
+}
+
+func TestAClockThatIsSetBackKeepsTheTimeThatHasPassed(t *testing.T) {
+	c := newClockwork()
+	c.down = []int{5, 6}
+	c.pay()
+	c.run(perSecond / 2)
+	c.set(-time.Hour, 0)
+	c.run(perSecond / 2)
+	c.want(t, "after the window", "")
+}
