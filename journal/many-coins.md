@@ -9,3 +9,5 @@
 **Tried.** Four at a time while other payments are being signed. That breaks `TestConsolidationDoesNotDelaySmallPayments`, which guards those payments' latency, so it stays at one.
 
 **Tests.** `TestAPaymentOfManyCoinsTakesFewTripsToTheLedger`. Every coin takes five signatures, so no bound holds for all sizes, and such payments are still served in turn: `TestAPaymentOfVeryManyCoinsHoldsUpNoOther` is expected to fail.
+
+Later ones now [overtake](overtaking.md).

@@ -23,3 +23,5 @@ The first guard still applies there, and its message reaches any operator whose 
 **Tests.** `TestAResumeUnderRules2PaysNoRemovedKeyOnceAQuorumIsUpgraded`, and three in `test/upgrade/theft_test.go` with the real 0.2.0. The one with four upgraded is expected to fail. They replace a test in which upgraded signers took the old command's votes.
 
 **Cost.** Version 2 recorded no keys, so a requester that ever lost a key counts as removed. If one of its requests waits in a pause, the resume needs the upgrade finished, or the key listed again. If the second guard acts, up to two old signers must copy the state after their upgrade.
+
+Since then, three or four upgraded signers [stop the order](wait-for-the-upgrade.md) before the resume is in it.

@@ -11,3 +11,5 @@ One corrected time for the whole group was the first idea. It would keep every f
 The simulation no longer excuses a request that stays undecided while clocks differ. 1,500 fresh seeds from 7,600,000 passed without that.
 
 **Cost.** While a clock is over a second slow, a checkpoint stores a reading for each member and slice. A clock that stands still is a dead signer for this purpose.
+
+This was half a mend: see [own clocks](own-clocks.md).

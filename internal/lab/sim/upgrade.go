@@ -9,14 +9,14 @@ import (
 )
 
 // foundingRules has a third of the groups begin under rules 1, as those of release 0.1.0 do, and
-// two in eleven under those of a later release.
+// two in eleven under those of each later release.
 func (w *world) foundingRules() int {
 	switch part := w.Seed % 11; {
 	case w.Seed%3 == 1:
 		return 1
-	case part == 9:
+	case part == 1 || part == 3 || part == 9:
 		return 2
-	case part == 4 || part == 7:
+	case part == 4 || part == 7 || part == 8:
 		return treasury.Version - 1
 	}
 	return treasury.Version
