@@ -12,6 +12,10 @@ trap 'rm -rf "$copy"' EXIT
 cp -R ../../go.mod ../../go.sum ../../internal "$copy"
 cd "$copy/internal/lab/sim"
 
+# An expected failure that ends otherwise has caught nothing.
+skip=$(find "$copy/internal" -name '*_test.go' -exec awk '/^func Test/ { test = $2; sub(/\(.*/, "", test) } /knownbug\.Expect/ { printf "|^%s$", test }' {} +)
+skip=TestSeed$skip
+
 missed=0
 for name; do
 	name=${name%.patch}
@@ -21,7 +25,7 @@ for name; do
 	./sim.test -test.run TestSeeds -seeds "${SEEDS:-0:3000}" -failures 1 >log 2>&1 || true
 	if found=$(grep -o 'seed [0-9]*: .*' log | sort -k2n | grep -m1 .); then
 		printf '%s: caught by %.170s\n' "$name" "$found"
-	elif ! ./sim.test -test.skip TestSeed -test.failfast >log 2>&1 || ! go test -trimpath -vet=off -failfast "$copy/$package" >log 2>&1; then
+	elif ! ./sim.test -test.skip "$skip" -test.failfast >log 2>&1 || ! go test -trimpath -vet=off -skip "$skip" -failfast "$copy/$package" >log 2>&1; then
 		echo "$name: missed by the seeds, caught by $(grep -o -m1 'Test[A-Za-z0-9]*' log)"
 	else
 		echo "$name: MISSED"
