@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/core/order"
 	"quorate/internal/core/treasury"
+	"quorate/internal/lab/knownbug"
 )
 
 // A liar skips many rounds. While one honest signer restarts, it shows another a chain of the largest
@@ -34,19 +35,10 @@ func TestAHoardShownToOneSignerReachesTheOthers(t *testing.T) {
 			c.nodes[restarting].kill()
 			c.readBalance(c.nodes[0])
 			c.play(50 * time.Millisecond)
-			chain := func(life, until uint64, to ...int) {
-				var last []order.Ref
-				for r := from; r <= until; r++ {
-					b := c.seal(liar, r, life, append(c.refs(r-1, 0, 1, 2, 3, 4), last...), &treasury.Payload{})
-					c.weigh(b)
-					last = []order.Ref{b.Ref}
-					c.show(b, to...)
-				}
-			}
 			top := c.report(shown).Latest[shown]
-			chain(1, top, shown)
+			c.showChain(liar, 1, from, top, shown)
 			if s.twins {
-				chain(2, top-1, 1, 2, 3)
+				c.showChain(liar, 2, from, top-1, 1, 2, 3)
 			}
 			for from := range c.size {
 				for to := range c.size {
@@ -68,6 +60,65 @@ func TestAHoardShownToOneSignerReachesTheOthers(t *testing.T) {
 				t.Errorf("after a restart paid is %v, and a signer held %d MiB of blocks (%v)", paid, most>>20, c.Err)
 			}
 		})
+	}
+}
+
+// showChain fills a liar's rounds with blocks that each reference the one before.
+func (c *calm) showChain(liar int, life, from, until uint64, to ...int) {
+	var last []order.Ref
+	for r := from; r <= until; r++ {
+		b := c.seal(liar, r, life, append(c.refs(r-1, 0, 1, 2, 3, 4), last...), &treasury.Payload{})
+		c.weigh(b)
+		last = []order.Ref{b.Ref}
+		c.show(b, to...)
+	}
+}
+
+// The others have a quorum without the signer that built on the hoard. So their rounds never stand still, they
+// get no more room, and they can't accept its blocks until most of the hoard has fallen below the floor.
+func TestASignerThatBuiltOnAHoardIsNotLeftOut(t *testing.T) {
+	knownbug.Expect(t, "its request is unpaid")
+	c := newCalm(t, 1, 100)
+	const liar, shown = 6, 0
+	c.keepDown(liar)
+	c.Seed = 2 // its blocks count as being of the largest size
+	c.nodes[liar].corrupt([]lie{}, stonewall{})
+	c.pay()
+	from := c.report(0).Round + 1
+	for c.report(0).Round < from+200 {
+		c.readBalance(c.nodes[0])
+		c.play(50 * time.Millisecond)
+	}
+	c.play(time.Second)
+	delay := func(extra time.Duration) {
+		for from := range c.size {
+			c.net.links[from][shown].extra = extra
+			for to := range c.size {
+				c.net.links[from][to].delay = 40 * time.Millisecond
+			}
+		}
+	}
+	delay(time.Second)
+	top, v := c.report(shown).Latest[shown]+1, c.newRequest()
+	v.amount = 50_000
+	c.submit([]*version{v}, func(yield func(int) bool) { yield(shown) })
+	c.play(100 * time.Millisecond)
+	for author := 1; author <= 3; author++ {
+		c.show(c.rounds[top][author], shown)
+	}
+	c.showChain(liar, 1, from, top, shown)
+	c.showChain(liar, 2, from, top-1, 1, 2, 3, 4, 5)
+	c.play(700 * time.Millisecond)
+	if c.report(shown).Latest[shown] != top+1 {
+		t.Fatalf("signer 0 has not built on the hoard (%v):\n%s", c.Err, c.describe())
+	}
+	delay(0)
+	c.play(time.Second)
+	v = c.newRequest()
+	v.amount = 50_000
+	c.submit([]*version{v}, func(yield func(int) bool) { yield(shown) })
+	if !c.playUntil(resumeLimit, func() bool { return v.paid }) {
+		t.Errorf("six honest signers are connected, and its request is unpaid (%v):\n%s", c.Err, c.describe())
 	}
 }
 
