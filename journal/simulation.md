@@ -283,7 +283,7 @@ In 3113306 (2-of-3), the certificates of signers 1 and 2 went bad within 0.1 s, 
 
 ## A hundred thousand seeds
 
-At commit 427d80c, 68 of 100,800 fresh seeds failed, and none of them on promises 1 to 4. **They are not traced.** A star marks 5-of-7. The slowest to resume was 4074755, which the check stopped after 18 s.
+At commit 427d80c, 68 of 100,800 fresh seeds failed, and none of them on promises 1 to 4. They were [traced later](#what-became-of-the-68). A star marks 5-of-7. The slowest to resume was 4074755, which the check stopped after 18 s.
 
 | check | seeds |
 |---|---|
@@ -297,7 +297,31 @@ Sweeps of one or two thousand seeds had passed again and again, at a rate of fai
 
 ## Three thousand seeds after the mends of 0.3.0
 
-Seeds 5,100,000 to 5,102,999, on the code of 7816608: none broke promises 1 to 4, and two failed. Both are in `TestHistoriesThatStillFail`.
+Seeds 5,100,000 to 5,102,999, on the code of 7816608: none broke promises 1 to 4, and two failed. Both were kept as expected failures for a while.
 
 - 5102691 (2-of-3) has wrong clocks, and requests that are answered `undecided` until the 30 s are over. It looks like what is left of the slow clock's bug. It was not traced further.
 - 5100697 still names a peer for signatures when the check looks, as the eleven under "health" above did.
+
+## What became of the 68
+
+Histories have shifted since, so these seeds say nothing about today's code. Each was replayed on 0.3.0 instead. An independent tester of the order traced those without liars, and I took over its causes, replaying only the held requests. The rest I traced myself.
+
+| seeds | cause | now | test |
+|---|---|---|---|
+| 4033327, 4046676, 4061728, 4084490, 4114125, 4123589 | Only held requests were owed | [The check's mistake](checks-and-exemptions.md) | They pass on 0.3.0 with the new check |
+| 4013744, 4016072, 4051618, 4052708, 4081530 | A backlog claimed all the funds | [Mended](tight-backlogs.md) | `TestABacklogThatClaimsAllTheFundsIsPaidAsQuickly` |
+| 4001744 | Or all the volume | Likewise | `TestABacklogThatClaimsAllTheVolumeIsPaidAsQuickly` |
+| 4116557 | A slow clock kept a request held | [Mended](slow-clock.md) | `TestOneSlowClockInABareQuorumDoesNotKeepARequestHeld` |
+| 4113194 | A signer gave up on its gaps, and then stuck | [The rule is gone](giving-up.md). It waits, as in the next row. | `TestASignerWithGapsWaitsForThePeersThatKnowMore` |
+| 4005034, 4090170 | Lost blocks that only absent signers hold | Open, and [rarer](second-copies.md) | `TestFiveSignersPayThoughOneHasLostItsLastBlock`† |
+| 4110394 | Three logs with gaps, and two emptied disks | Open. The runbook empties a waiting disk, or salvages. | The same† |
+| 4093594 | A segment that no peer can mend, and an empty disk | Open, and a known issue | None |
+| The 11 under "health" | Missed signatures were remembered in an idle group | Open | Seed 5100697 in `TestHistoriesThatStillFail`† |
+| 29 under "cap on events" | A liar ran twice. One copy's blocks lost every place, so it kept asking for rounds. | Open | `TestALiarCannotKeepAnIdleGroupRunningRounds`† |
+| 4043958 | The same, but one copy sent nothing, so no twins showed | Open | The same† |
+| 4003380, 4015113, 4047045, 4066831, 4082416, 4085587, 4100026, 4120975 | Twins in every round, all but one on slow links. With the liars stopped as the check begins, each resumes within 3.1 s. | Open | `TestTwinsOnSlowAndUnevenLinksStopTheEpochsOnlyBriefly`† |
+| 4074755 | The same, with three liars and hops of up to 360 ms. Payments went on, but four of seven answered no read in 30 s. | Open | The same† |
+
+† Expected to fail, and among the README's known issues.
+
+The earlier [liars that fill skipped rounds](#liars-that-fill-skipped-rounds) had no test. `TestASignerThatBuiltOnAHoardIsNotLeftOut` now plays the first of them with one liar, and is expected to fail: the signer is back after 22 s. It passes if the blocks are small. No mend was tried, since it would be a fourth round of budgets.
