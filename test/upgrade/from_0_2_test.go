@@ -19,6 +19,9 @@ func TestPaymentsGoOnWhileEachOperatorLeaves020(t *testing.T) {
 	c.awaitPayments()
 	for signer := range 7 {
 		c.awaitPlanVersion(2)
+		if signer == 6 {
+			c.mustAudit(first, old)
+		}
 		c.replace(signer)
 		c.awaitHealth(old, present)
 		if signer == 2 {
@@ -31,11 +34,12 @@ func TestPaymentsGoOnWhileEachOperatorLeaves020(t *testing.T) {
 	c.awaitPayments()
 	c.checkReceipts(old, present)
 	for _, program := range []string{first, old} {
-		for _, command := range []string{"audit", "balance", "health --wait", "rules show", "events --after 0 --follow=false"} {
+		for _, command := range []string{"balance", "health --wait", "rules show", "events --after 0 --follow=false"} {
 			_, err := c.run(program, strings.Fields(command)...)
 			c.must(err)
 		}
 	}
+	c.wantTagsRefused(first, old)
 	c.finish()
 }
 

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"quorate/internal/core/treasury"
@@ -14,6 +15,9 @@ func TestPaymentsGoOnWhileEachOperatorLeaves030(t *testing.T) {
 	c.awaitPayments()
 	for signer := range 7 {
 		c.awaitPlanVersion(3)
+		if signer == 6 {
+			c.mustAudit(old)
+		}
 		c.replace(signer)
 		c.awaitHealth(old, present)
 		c.awaitPayments()
@@ -22,9 +26,24 @@ func TestPaymentsGoOnWhileEachOperatorLeaves030(t *testing.T) {
 	c.awaitPlanVersion(treasury.Version)
 	c.awaitPayments()
 	c.awaitHealth(old, present)
-	_, err := c.run(old, "audit")
-	c.must(err)
+	c.wantTagsRefused(old)
 	c.finish()
+}
+
+func (c *cluster) mustAudit(programs ...string) {
+	for _, program := range programs {
+		_, err := c.run(program, "audit")
+		c.must(err)
+	}
+}
+
+// wantTagsRefused checks that an earlier release's audit gives no verdict on the transactions of version 4, and says why.
+func (c *cluster) wantTagsRefused(programs ...string) {
+	for _, program := range programs {
+		if _, err := c.run(program, "audit"); err == nil || !strings.Contains(err.Error(), "the lock time is not 0") {
+			c.t.Errorf("the audit of %s: %v", program, err)
+		}
+	}
 }
 
 // askTooMuch has both programs' signers refuse a request for funds, which takes a second look.
