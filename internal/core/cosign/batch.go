@@ -97,8 +97,9 @@ func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Temp
 	}
 	c.addSpares(added)
 	for from, p := range c.early {
-		c.early[from] = Parcel{}
-		c.Receive(now, from, p.Shares)
+		if c.early[from] = (Parcel{}); p.Shares != nil {
+			c.Receive(now, from, p.Shares)
+		}
 	}
 }
 

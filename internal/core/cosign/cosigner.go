@@ -154,9 +154,9 @@ func (c *Cosigner) Receive(now time.Time, from int, shares []Share) {
 	if now.Before(c.shunned[from]) {
 		return
 	}
+	c.Forgive(from)
 	early := &c.early[from]
 	for _, s := range shares {
-		c.Forgive(from)
 		if e := c.entries.get(s.Number); e != nil {
 			c.merge(e, from, s.Signatures)
 		} else if s.Number >= c.planned {

@@ -1,7 +1,8 @@
 package cosign
 
 // Misses returns for how many batches in a row this signer has been the first collector, and has had no share from
-// a peer that was to sign. A late share ends the run. Only explanations rest on it.
+// a peer that was to sign. A late share ends the run, and so does an empty list of them, by which
+// a peer says that it owes none. Only explanations rest on it.
 func (c *Cosigner) Misses(peer int) int { return c.misses[peer] }
 
 // Forgive ends a peer's run of misses.

@@ -129,6 +129,14 @@ func (a *attendance) hearPeerStatus(now time.Time, peer int, s PeerStatus, own o
 	}
 }
 
+// disownMisses tells a peer that asks for the signer's status that no share is held up here. A collector can't tell that
+// by itself: the signer may have seen each transaction on the ledger before its turn, and an idle group gives it no other.
+func (r *running) disownMisses(now time.Time, peer int, s PeerStatus) {
+	if s.Trouble == untroubled && r.readiness.signing() && r.cosigner.Backlog(now) < slowSigning {
+		r.send(peer, Shares{})
+	}
+}
+
 func (p *conduct) dueChance(now time.Time) bool {
 	return p.chance == 0 || now.Sub(p.chanceAt) >= ledgerGrace<<min(p.chances-1, maxDoublings)
 }

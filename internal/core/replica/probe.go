@@ -94,6 +94,7 @@ func (r *running) notePeerStatus(now time.Time, from int, s PeerStatus) {
 func (r *running) followPeerStatus(now time.Time, from int, s PeerStatus) {
 	if s.Ask {
 		r.fetcher.showEvidence(now, from, s.Frontier.Next)
+		r.disownMisses(now, from, s)
 	}
 	r.storage.absences.missed[from] = 0
 	r.transfer.certifier.hear(r.executor, from, s)

@@ -144,3 +144,46 @@ func TestNobodyIsNamedUnderOverload(t *testing.T) {
 		c.wantNamed("", 0)
 	}
 }
+
+// The others' signatures always reach the ledger before it has the epoch, and then the group is idle.
+func TestAPeerThatFindsTheSigningDoneIsNotNamed(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 100)
+	for peer := range idler {
+		c.net.links[peer][idler].delay = 6 * time.Millisecond
+	}
+	shares := 0
+	c.setScript(func(from *node, _ int, m replica.Message) replica.Message {
+		if s, ok := m.(replica.Shares); ok && from.member == idler {
+			shares += len(s)
+		}
+		return m
+	})
+	for range 20 {
+		c.sendAmounts(50_000)
+		c.play(200 * time.Millisecond)
+	}
+	if shares > 0 {
+		t.Fatalf("it was in time for %d payments", shares)
+	}
+	for range 100 {
+		c.play(100 * time.Millisecond)
+		c.wantNamed("", 0)
+	}
+}
+
+// The group is idle when the link mends, so no payment can clear the peer.
+func TestAPeerWhoseSharesWereLostIsClearedInAnIdleGroup(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 100)
+	mend := silence[replica.Shares](c)
+	for range 20 {
+		c.sendAmounts(50_000)
+		c.play(30 * time.Millisecond)
+	}
+	c.play(6 * time.Second)
+	c.wantNamed(replica.Signatures, 1)
+	mend()
+	c.play(3 * time.Second)
+	c.wantNamed("", 0)
+}
