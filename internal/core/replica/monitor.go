@@ -77,8 +77,14 @@ func (s spell) exceeds(now time.Time, d time.Duration) bool {
 }
 
 // Unlinked takes the peers whose links are down or silent, whenever that changes.
+//
+// If they return before its test of the quorum has passed, the signer has been away, and old messages are about to
+// move its order.
 func (r *Replica) Unlinked(peers order.Set) {
-	r.monitor.unlinked = peers & r.peers
+	was := r.monitor.isolated()
+	if r.monitor.unlinked = peers & r.peers; was && !r.monitor.isolated() && r.monitor.testing {
+		r.Thawed()
+	}
 }
 
 // isolated reports whether the signer has links to less than a quorum.

@@ -157,12 +157,18 @@ func TestASignerThatWakesFromAFreezeIsNotReady(t *testing.T) {
 // The cut ends before the signer would give up on its quorum, and what it missed then comes slowly.
 func TestASignerThatWasCutOffWhileIdleIsNotReady(t *testing.T) {
 	t.Parallel()
+	for _, length := range []time.Duration{time.Second, 1500 * time.Millisecond, 2 * time.Second} {
+		cutOffWhileIdle(t, length)
+	}
+}
+
+func cutOffWhileIdle(t *testing.T, length time.Duration) {
 	c := newCalm(t, 1, 1000)
 	const late = 6
 	c.pay()
 	c.play(time.Second)
 	p, began := c.nodes[late].process, c.now
-	healed := began + 2*time.Second
+	healed := began + length
 	c.setScript(func(from *node, to int, m replica.Message) replica.Message {
 		due := healed + (c.now-began)/2
 		switch {
@@ -178,9 +184,12 @@ func TestASignerThatWasCutOffWhileIdleIsNotReady(t *testing.T) {
 	c.unlink(late, order.Everyone(late))
 	c.trickle(healed - c.now)
 	c.unlink(late, 0)
+	if length < 800*time.Millisecond+replica.AwayAfter { // until the links are back, it hopes for relays
+		c.play(time.Microsecond)
+	}
 	for c.now < healed+2500*time.Millisecond {
 		if r, front := c.report(late), c.report(0).Epoch; r.Ready && r.Epoch+64 < front {
-			t.Fatalf("it is %s at epoch %d of %d", r.Phase, r.Epoch, front)
+			t.Fatalf("after a cut of %v, it is %s at epoch %d of %d", length, r.Phase, r.Epoch, front)
 		}
 		c.trickle(20 * time.Millisecond)
 	}
