@@ -70,6 +70,9 @@ func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 		return []Stall{{Recovering, detail}}
 	}
 	if s := d.ledgerStall(now); s.Cause != "" {
+		if s.Cause == NoLedger || s.Cause == NoLedgerHere {
+			s.Reason += d.turnedAway()
+		}
 		stalls = append(stalls, s)
 	}
 	switch {
