@@ -56,3 +56,5 @@ What is left, only while an upgraded group is under rules 1:
 - A signer more than 64 epochs behind, or with an empty disk, needs a certified state, and so three signers within 64 epochs of the furthest. 0.1.0 signed nothing about its state, and two holders can both be liars.
 - The only evidence of an epoch can be on a lost disk and on a signer that is down.
 - Liars that fill their own budgets, and also the budget of the signer that they show the evidence, can keep it out. That is the limit of [floods](floods.md) under any rules.
+
+The first of those still holds, and `TestTwoSignersAtTheFrontBringLaggardsThroughAnUpgradeFromRules1` is expected to fail. It has no safe mend: the two signers at the front can't be told from two liars. `TestThreeSignersAtTheFront...` shows that a third ends the stall. The other two were not played.

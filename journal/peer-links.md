@@ -30,6 +30,6 @@ In that benchmark a proxy swallows every connection that met the partition, so o
 
 ## Limits
 - A link that many groups are using rests between writes (`many-groups.md`), which also delays a busy group that shares it.
-- Groups take turns at the sender only. A handler that blocks delays every group on its link.
+- Groups take turns at the sender only. A handler that blocked would delay every group on its link. The signer's doesn't: it checks a message's signatures and queues it, and drops it once 24 MiB of that peer's wait. `TestAStuckSignerHoldsUpNoLink` pins that.
 - Groups share a link only if both operators use the same identity keys in them.
 - If two live hosts serve the same member of one group, messages go to the one that connected last, and are taken from both.

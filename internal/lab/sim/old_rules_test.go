@@ -15,6 +15,7 @@ import (
 	"quorate/internal/core/replica"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 )
 
 // underRules1 makes a charter one of release 0.1.0.
@@ -113,5 +114,54 @@ func TestLiarsCannotHaveAKeyRenamedInTheLastEpochsUnderRules1(t *testing.T) {
 	c.play(time.Second)
 	if name, _ := c.rules().Policy.Requester(first.Key); name != first.Name || c.report(0).Latest[6] != 1 || c.Err != nil {
 		t.Errorf("the key is %q's (%v):\n%s", name, c.Err, c.describe())
+	}
+}
+
+// upgradeWithLaggards has five signers of 0.1.0 run 600 rounds while signers 3 and 4 are away. Signers 5 and 6 then die,
+// and the other five start with this program.
+func upgradeWithLaggards(t *testing.T, diskLost bool) *calm {
+	c := newCalm(t, 1, 100, underRules1)
+	c.refound()
+	front := []int{0, 1, 2, 5, 6}
+	for round := uint64(1); round <= 600; round++ {
+		c.rounds[round] = map[int]*order.Block{}
+		for _, author := range front {
+			b := c.sealInFormat1(author, round, c.refs(round-1, front...))
+			c.rounds[round][author] = b
+			for _, i := range front {
+				must(c.nodes[i].disk.Blocks.Append(round, b.Bytes))
+			}
+		}
+	}
+	for _, i := range front {
+		must(c.nodes[i].disk.Blocks.Sync())
+	}
+	if diskLost {
+		c.nodes[2].wipe()
+	}
+	c.bringUp(0, 1, 2, 3, 4)
+	return c
+}
+
+func TestThreeSignersAtTheFrontBringLaggardsThroughAnUpgradeFromRules1(t *testing.T) {
+	t.Parallel()
+	for _, diskLost := range []bool{false, true} {
+		c := upgradeWithLaggards(t, diskLost)
+		if c.play(5 * time.Second); diskLost {
+			c.bringUp(5)
+		}
+		if _, paid := c.pay(); !paid {
+			t.Errorf("with a disk lost: %v, nothing is paid (%v):\n%s", diskLost, c.Err, c.describe())
+		}
+	}
+}
+
+// Release 0.1.0 signed nothing about its state, and two signers' word on it could be two liars'.
+func TestTwoSignersAtTheFrontBringLaggardsThroughAnUpgradeFromRules1(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "five honest signers are connected, and nothing is paid")
+	c := upgradeWithLaggards(t, true)
+	if _, paid := c.pay(); !paid {
+		t.Errorf("five honest signers are connected, and nothing is paid (%v):\n%s", c.Err, c.describe())
 	}
 }
