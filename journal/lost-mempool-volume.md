@@ -4,7 +4,7 @@
 
 **Cause.** The [earlier fix](volume-after-an-outage.md) dated an amount when its template was `submitted`. A ledger node that restarts loses its mempool, the status stays, and the window ran on without the payment.
 
-**Fix.** Version 4 dates an amount when its templates, and all before them, are confirmed.
+**Fix.** Version 4 dates an amount when its templates are confirmed.
 
 **Test.** `TestWhatAnOutageHeldBackCountsFromWhenItLeaves`, in its second case. Four tests of the window now use a ledger that confirms after four epochs, where it took 200 and held the payment after four. Their limits are unchanged.
 

@@ -8,9 +8,10 @@
 | With three slow, mending one let 1.8 times the limit out in 0.7 s. | The amount was dated by a slow clock, and expired by the group's time, which leapt. |
 | One slow clock that had missed a payment's vote kept a bare quorum `undecided`. | It was taken for a right one. |
 | Reads didn't release a held request. | The third-lowest clock was a dead voter's. |
-| A clock that leapt ahead and was mended went on saying that the window had passed. Five in turn opened it. | A clock that is set back kept all the time that it had seen. I found this with the directed test for the seed. |
 
 **Fix.** The [first mend](slow-clock.md) added a second way to expire, and kept the group's time. Under version 4 only the second is left. An amount keeps each voter's own reading, fast or slow, and leaves once five members have each seen a window pass. One that missed the vote counts from its return, if it is slow. A clock that is set back keeps only the time that a quorum has seen too. A refusal needs three voters by whose clocks the amount is still in the window.
+
+At first I let such a clock keep all that it had seen, as before. Without the third-lowest clock as a second check, a leap that was undone then counted for ever. The directed test for the seed showed that.
 
 **Tests.** `clocks_test.go` in the treasury. The tester's four cases pass.
 

@@ -11,3 +11,5 @@ Holding nothing in a closed group was the other choice. It would pay a thief who
 **Test.** `TestAPauseAfterTheCloseGivesUpNoRequestBeforeTheResume`.
 
 **Cost.** Such a group must resume before it can export its handover. Operators who resume without listing the key still give the requests up.
+
+**A twin.** The same tester read that a request whose key was listed again was still given up at the resume, if it then lacked volume. It now stays until the window lets it through, and the handover and the sweep wait for it. `TestAClosedGroupGivesUpNoListedRequestThatLacksOnlyVolume` shows it.

@@ -27,7 +27,7 @@ Both are in `experiments/open`, and each ran once with three and with four upgra
 | attempt | result | why it isn't in |
 |---|---|---|
 | `overrule-with-three.patch`: three members' word changes the epoch, and they wait for five | One payment, and no data set aside | By reasoning, not by a run: one liar can be the third, and also the fifth vote of four earlier signers. The group then commits what this release derives otherwise. Each signer that upgrades before the next checkpoint replays that epoch, and sets its disk aside. A threshold of four takes two liars. |
-| `refuse-to-sign.patch`: the epoch stands, and no upgraded signer signs the template | One payment. The second request stays `committed` for ever, with a coin of 92,444 satoshis for 7,000. | That wait has no end: the coin is in a committed template, so no other may spend it. A template that never confirms also stops the volume's window, and so all payments under a limit, and no handover is ever final. |
+| `refuse-to-sign.patch`: the epoch stands, and no upgraded signer signs the template | One payment. The second request stays `committed` for ever, with a coin of 92,444 satoshis for 7,000. | That wait has no end: the coin is in a committed template, so no other may spend it. Its amount counts towards the volume limit for ever, and no handover is ever final, so the group can only be salvaged. The coin may be the treasury's largest. |
 
 Withholding the votes, and voiding the template under version 4, fails as the first does: the order can't show that liars didn't complete its signatures.
 

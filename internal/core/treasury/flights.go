@@ -3,7 +3,6 @@ package treasury
 import (
 	"iter"
 	"math"
-	"math/bits"
 	"slices"
 	"strings"
 
@@ -263,14 +262,14 @@ func (fs *flights) pagesOf(s Span) iter.Seq2[*flightPage, uint64] {
 	}
 }
 
-// firstUnconfirmed returns the number of the first template in flight, or else of the next.
-func (fs *flights) firstUnconfirmed() uint64 {
-	for p, members := range fs.pagesOf(Span{0, fs.next}) {
-		if open := members &^ p.confirmed; open != 0 {
-			return p.first + uint64(bits.TrailingZeros64(open))
+// allConfirmed reports whether no template from one number up to another is in flight.
+func (fs *flights) allConfirmed(from, to uint64) bool {
+	for p, members := range fs.pagesOf(Span{from, to}) {
+		if members&^p.confirmed != 0 {
+			return false
 		}
 	}
-	return fs.next
+	return true
 }
 
 // firstOwn returns the first output that can be the treasury's. That of a request can, if it is alone.

@@ -30,7 +30,8 @@ const (
 const (
 	lineHeld = lineNone + 1 + iota
 	// A closed group never pays a held request. So under rules 4, one that it holds after the close can
-	// still be released until the resume, at which a quorum has seen what it gives up.
+	// still be released until the resume, at which a quorum has seen what it gives up. One that then
+	// lacks only volume stays so until it is released.
 	lineRevocable
 )
 
@@ -113,7 +114,7 @@ func (t *Treasury) reviewHeld() {
 		h.unseen--
 		r := t.records.get(h.queue.Pop())
 		why := t.holds(&r)
-		if r.line() == lineRevocable && (why == "" || !t.rules.Paused()) {
+		if r.line() == lineRevocable && (why == "" || !t.rules.Paused() && !t.returns(&r, why)) {
 			t.records.setLine(&r, lineHeld)
 			h.revocable--
 			t.transcript = appendNumbers(append(t.transcript, noteHeld), r.number)
@@ -134,6 +135,11 @@ func (t *Treasury) reviewHeld() {
 // awaitsWindow reports whether a held request needs only time: the funds cover it, and so would an unused limit.
 func (t *Treasury) awaitsWindow(amount bitcoin.Amount) bool {
 	return t.gate.version >= 4 && t.limited() && amount <= t.spendable() && t.addedExposure(amount) <= t.rules.Policy().VolumeLimit
+}
+
+// returns reports whether a request that is held for this reason will be released with no more than time.
+func (t *Treasury) returns(r *record, why request.Code) bool {
+	return why == "" || why == request.CodeVolumeLimit && t.awaitsWindow(r.amount)
 }
 
 // lacksForNew is [Treasury.lacks], after the volume that a held request has a claim on. The smallest
@@ -176,10 +182,11 @@ func (t *Treasury) release(r *record) {
 
 // whyHeld says why a held request waits.
 func (t *Treasury) whyHeld(r *record) string {
-	if r.line() == lineRevocable {
+	why := t.holds(r)
+	if r.line() == lineRevocable && !t.returns(r, why) {
 		return HeldPrefix + "the group has closed, so it is never paid unless the operators list its key again, and allow it, before they resume"
 	}
-	switch why := t.holds(r); why {
+	switch why {
 	case request.CodeClosed:
 		return HeldForEver
 	case request.CodeKeyNotListed:

@@ -298,3 +298,24 @@ func TestAPauseAfterTheCloseGivesUpNoRequestBeforeTheResume(t *testing.T) {
 		}
 	}
 }
+
+func TestAClosedGroupGivesUpNoListedRequestThatLacksOnlyVolume(t *testing.T) {
+	w := gatheringWorld()
+	setPolicy(w, func(p *charter.Policy) { p.VolumeLimit, p.VolumeWindow = 1e6, 2*time.Second })
+	w.Group.Requester = chartertest.Key(stolen)
+	answer(w, "held", 450_000)
+	listKeys(w, spare)
+	answer(w, "other", 450_000)
+	decide(w, charter.Close)
+	decide(w, charter.Pause)
+	setPolicy(w, func(p *charter.Policy) { p.VolumeLimit, p.Requesters = 500_000, keysOf(stolen, spare) })
+	decide(w, charter.Resume)
+	got := must(w.Lookup(requester, "held"))
+	if _, unsettled := w.Handover(); unsettled != 2 || !strings.HasPrefix(got.Waiting, treasury.ReturningPrefix) {
+		t.Errorf("after the resume, %d are unsettled, and the request is %+v", unsettled, got)
+	}
+	for range 8 * perSecond {
+		w.Step()
+	}
+	wantStatus(t, w, "held", request.Confirmed)
+}

@@ -49,7 +49,7 @@ func (t *Treasury) followOutflow() {
 		return
 	}
 	t.rules.AwaitLedger(t.epoch, t.flights.next)
-	if t.rules.AwaitsLedger() && t.rules.InLedger(t.epoch, t.flights.firstUnconfirmed()) {
+	if t.rules.InLedger(t.epoch, t.flights.allConfirmed) {
 		t.transcript = append(t.transcript, noteOutflow)
 	}
 }

@@ -211,3 +211,22 @@ func TestWhatAnOutageHeldBackCountsFromWhenItLeaves(t *testing.T) {
 		}
 	}
 }
+
+func TestATemplateThatNeverConfirmsKeepsOnlyItsOwnVolume(t *testing.T) {
+	w := newWorld(limitTo(550_000, time.Second))
+	w.SubmitAfter, w.ConfirmAfter = 3, 1e6
+	answer(w, "stuck", 10_000)
+	answer(w, "first", 500_000)
+	w.Step()
+	entry := []treasury.Report{{Position: 2, Confirmed: []treasury.Span{{From: 1, To: 2}}}}
+	for range perSecond + 5 {
+		must(step(w, func(_ int, p *treasury.Payload) bool { p.Reports = entry; return true }))
+		restart(w)
+	}
+	if a := answer(w, "second", 500_000); a.Status != request.Received {
+		t.Errorf("a window after the first has left: %+v", a)
+	}
+	if a := answer(w, "third", 45_000); a.Status == request.Received {
+		t.Errorf("the stuck one no longer counts: %+v", w.Summary())
+	}
+}

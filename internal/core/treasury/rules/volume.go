@@ -86,19 +86,20 @@ func (b *Book) AwaitLedger(epoch, templates uint64) {
 	}
 }
 
-// AwaitsLedger reports whether any amount waits for [Book.InLedger].
-func (b *Book) AwaitsLedger() bool {
-	u := b.volume.undated
-	return len(u) > 0 && u[len(u)-1].epoch >= awaitsLedger
-}
-
-// InLedger says that, by this epoch, the ledger has the first so many templates. It reports whether an
-// amount now needs the epoch's votes.
-func (b *Book) InLedger(epoch, templates uint64) (needsVotes bool) {
+// InLedger takes a test of whether the templates from one number up to another are confirmed by this epoch. It
+// reports whether an amount now needs the epoch's votes. One that never leaves holds up no later one.
+func (b *Book) InLedger(epoch uint64, confirmed func(from, to uint64) bool) (needsVotes bool) {
+	from := uint64(0)
 	for i := range b.volume.undated {
-		if u := &b.volume.undated[i]; u.epoch >= awaitsLedger && u.epoch-awaitsLedger <= templates {
+		u := &b.volume.undated[i]
+		if u.epoch < awaitsLedger {
+			continue
+		}
+		to := u.epoch - awaitsLedger
+		if confirmed(from, to) {
 			u.epoch, needsVotes = epoch, true
 		}
+		from = to
 	}
 	return needsVotes
 }
@@ -113,10 +114,15 @@ func (v *volume) expired(at, window int64) (n int, sum bitcoin.Amount) {
 
 // date starts the expiry of what is committed.
 func (v *volume) date(latest int64, committed uint64, window int64, clocks Clocks) {
-	for len(v.undated) > 0 && v.undated[0].epoch <= committed {
-		v.add(v.undated[0].amount, latest, window, clocks)
-		v.undated = v.undated[1:]
+	waiting := v.undated[:0]
+	for _, u := range v.undated {
+		if u.epoch <= committed {
+			v.add(u.amount, latest, window, clocks)
+		} else {
+			waiting = append(waiting, u)
+		}
 	}
+	v.undated = waiting
 }
 
 func (v *volume) add(amount bitcoin.Amount, at, window int64, clocks Clocks) {
