@@ -30,12 +30,15 @@ must add up. The exit code is 1 if not.`,
 		if err := checkSeesAll(ctx, s); err != nil {
 			return err
 		}
+		s, err := s.forEveryone(ctx)
+		if err != nil {
+			return err
+		}
 		var report live.Report
 		work := func(out io.Writer) (err error) {
 			report, err = reconcileLive(ctx, s, out)
 			return err
 		}
-		var err error
 		if *export == "" {
 			err = work(nil)
 		} else {

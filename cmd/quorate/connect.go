@@ -90,6 +90,7 @@ type session struct {
 	*client.Client
 	*clientFlags
 	config client.Config
+	whose  string // see [session.forEveryone]
 }
 
 // withSession gives cmd the client flags, and runs work once connected. Without --key it uses the
@@ -145,7 +146,7 @@ func (f *clientFlags) connect(keyFiles []string) (session, error) {
 		return session{}, err
 	}
 	c, err := client.New(config)
-	return session{c, f, config}, err
+	return session{Client: c, clientFlags: f, config: config}, err
 }
 
 func exists(path string) bool {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,6 +93,10 @@ func listCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&query.After, "after", 0, "begin after the request with this `number`")
 	limit := cmd.Flags().Uint("limit", 100, "the most to list; 0 lists all")
 	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
+		s, err := s.forEveryone(ctx)
+		if err != nil {
+			return err
+		}
 		for listed := uint(0); *limit == 0 || listed < *limit; {
 			if query.Limit = wire.MaxPage; *limit > 0 {
 				query.Limit = int(min(*limit-listed, wire.MaxPage))
@@ -133,6 +138,11 @@ func eventsCommand() *cobra.Command {
 			}
 			filter.Statuses = append(filter.Statuses, status)
 		}
+		s, err := s.forEveryone(parent)
+		if err != nil {
+			return err
+		}
+		filter.Requester = cmp.Or(filter.Requester, s.whose)
 		now, err := ask(parent, s, s.Balance)
 		if err != nil {
 			return err

@@ -69,6 +69,9 @@ func showDue(ctx context.Context, s session) (*review.Due, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s, err = s.forEveryone(ctx); err != nil {
+		return nil, err
+	}
 	due := review.DueIn(balance)
 	if _, err := ask(ctx, s, func(ctx context.Context) (any, error) { return nil, due.FindLargest(ctx, s.List) }); err != nil {
 		fmt.Fprintln(os.Stderr, "Not all the waiting requests could be listed:", err)

@@ -39,8 +39,12 @@ Every operator gets the same file. Give it to 'charter create' and 'init' with -
 		Args: cobra.ExactArgs(1),
 	}
 	return withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) error {
+		s, err := s.forEveryone(ctx)
+		if err != nil {
+			return err
+		}
 		var sum succession.Summary
-		err := succession.File.Write(args[0], func(to io.Writer) error {
+		err = succession.File.Write(args[0], func(to io.Writer) error {
 			return readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) (err error) {
 				sum, err = succession.Export(ctx, s, to, progress)
 				return err

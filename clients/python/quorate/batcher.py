@@ -104,7 +104,8 @@ class Batcher:
 
     def _too_late(self, call: Call, now: float, queued: bool) -> bool:
         """A new call must have a quarter of its time to spare, so that few are late in the end."""
-        waited = now - next(iter(self._queue.values()))[0] if self._queue else 0
+        oldest = next(iter(self._queue.values()))[0] if self._queue else now
+        waited = now - max(oldest, self._resumed)  # an outage that is over won't hold this one up
         if waited < _BACKED_UP or now - self._answered > _OUTAGE:
             return False
         takes = self._delay

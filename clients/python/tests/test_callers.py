@@ -15,6 +15,8 @@ from unittest import mock
 from cluster import PAYEE, ClusterCase
 
 from quorate import AsyncClient, Rejected, Signer, Status, UnknownOutcome, Withdrawal, load_key
+from quorate.batcher import Batcher
+from quorate.call import Call
 from quorate.loop import process
 from quorate.transport import Message, Transport
 
@@ -182,6 +184,16 @@ class CallersTest(ClusterCase):
             release()
             self.assertEqual([f.result()[0].status for f in futures], [Status.CONFIRMED] * 2)
         self.assertGreaterEqual(len(batches), 2)
+
+    def test_an_outage_is_not_taken_for_the_wait_in_the_queue(self) -> None:
+        batcher, now = Batcher(mock.Mock(), mock.MagicMock(), mock.Mock()), time.monotonic()
+        old, new = (Call(one(id), Status.RECEIVED, 60, mock.Mock(), None) for id in "ab")
+        batcher._queue[old] = now - 50, old.items
+        batcher._answered = now - 50
+        batcher._measure(now - 50)
+        self.assertFalse(batcher._too_late(new, time.monotonic() + 0.5, queued=False))
+        batcher._resumed = now - 50
+        self.assertTrue(batcher._too_late(new, time.monotonic() + 0.5, queued=False))
 
     def test_a_batch_that_every_signer_holds_for_a_while_is_answered(self) -> None:
         client = self.client()

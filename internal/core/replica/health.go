@@ -94,8 +94,10 @@ func (h *healthCheck) watchPlan(now time.Time) {
 		l.epoch, l.submitted, l.confirmLimit = head, s.Totals.Submitted, max(unconfirmedAfter, 4*h.meter.Waits.Confirm)
 		h.ok(l.shortfall.judge(h.treasury, s, bitcoin.Dust(h.cfg.Charter.Wallet().Script())))
 	}
-	// After a lost stream the ledger may have lost them too, and gets its time afresh.
-	l.unconfirmed.note(now, h.signing() && l.submitted > 0)
+	// After a lost stream the ledger may have lost them too, and gets its time afresh. With too few to report
+	// its entries, the order would show no confirmation anyway.
+	reporters := h.cfg.Charter.Size() - l.troubled(ledgerless).Len()
+	l.unconfirmed.note(now, h.signing() && l.submitted > 0 && reporters >= h.cfg.Charter.WeakQuorum())
 	if !l.unconfirmed.since.IsZero() {
 		h.reached(now, l.unconfirmed.since.Add(l.confirmLimit))
 	}

@@ -128,6 +128,13 @@ func TestRequestersReadOnlyTheirOwn(t *testing.T) {
 	h.same(list(shop, ""), "a confirmed")
 	h.same(list(exchange, "&status=refused"), "c refused amount_limit")
 	h.same(list(operator, ""), "a confirmed", "b confirmed", "c refused amount_limit", "a confirmed")
+
+	policy := h.Charter().Policy
+	policy.Requesters = append(slices.Clone(policy.Requesters), charter.Requester{Name: "zoo", Key: operator.Public().(ed25519.PublicKey)})
+	h.Change(charter.Change{Action: charter.SetPolicy, Policy: &policy})
+	h.same(list(operator, ""))
+	h.same(list(operator, "&requester=*"), "a confirmed", "b confirmed", "c refused amount_limit", "a confirmed")
+	h.refused(h.read(shop, "withdrawals?requester=*", ""), 403, request.CodeForbidden, "requester")
 }
 
 func TestEvents(t *testing.T) {

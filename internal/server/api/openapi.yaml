@@ -317,7 +317,8 @@ components:
       in: query
       description: |
         Whose requests. A requester reads only its own. An operator may name any, must name one to
-        read a status, and otherwise gets all.
+        read a status, and otherwise gets all. If the policy lists its key too, it gets its own, and
+        all with `*`.
       schema: { type: string }
     wait:
       name: wait

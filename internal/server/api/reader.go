@@ -129,6 +129,8 @@ func (c *call) scope(who reader) (string, error) {
 	switch {
 	case asked == "" || asked == who.requester:
 		return who.requester, nil
+	case who.operator != "" && asked == wire.Everyone:
+		return "", nil
 	case who.operator != "":
 		return asked, nil
 	}

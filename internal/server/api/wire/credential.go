@@ -13,6 +13,10 @@ import (
 // MaxLifetime is how far ahead a credential may expire.
 const MaxLifetime = 24 * time.Hour
 
+// Everyone, in place of a requester's name, asks for all requesters' requests. An operator's key needs it only if the
+// policy lists that key too, since it then reads its own by default.
+const Everyone = "*"
+
 // HeaderCredential takes the place of Authorization, if a call has both. A client of a charter from before
 // version 3 of the plan needs two credentials: signers of 0.3.0 and earlier take only one for the address alone.
 const HeaderCredential = "Quorate-Credential" //nolint:gosec // it is a header's name
