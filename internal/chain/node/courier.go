@@ -17,6 +17,7 @@ import (
 const (
 	deliveryTimeout = 5 * time.Second
 	deliveryPause   = 100 * time.Millisecond // after a failure
+	fullLoad        = ledger.MaxDeposit / 2  // coins, which leaves room for the last transfer
 	// courierIdle is how long a courier stays without work. A new one reads past all that was deleted.
 	courierIdle = 10 * time.Second
 )
@@ -36,12 +37,12 @@ type courier struct {
 
 func (c *courier) run() {
 	n := c.node
-	for failing := false; ; {
+	for failing, enough := false, fullLoad; ; {
 		upTo, ok := c.awaitWork()
 		if !ok {
 			return
 		}
-		keys, coins, err := c.load(upTo)
+		keys, coins, err := c.load(upTo, enough)
 		if n.fatal(err) != nil || !sleep.For(n.ctx, n.lead()) { // their blocks are durable, and may not be due yet
 			return
 		}
@@ -50,9 +51,11 @@ func (c *courier) run() {
 			n.Log.Warn("payments to another treasury are waiting", "error", err)
 		}
 		if failing = err != nil; failing {
+			enough = len(coins) / 2 // the link may be too slow for more within deliveryTimeout
 			c.report(0, err)
 			sleep.For(n.ctx, deliveryPause)
 		} else if n.fatal(c.forget(keys)) == nil {
+			enough = min(2*enough+1, fullLoad)
 			c.report(len(keys), nil)
 		}
 	}
@@ -86,8 +89,8 @@ func (c *courier) report(delivered int, failure error) {
 	c.delivered, c.failure, c.tried = c.delivered+delivered, failure, make(chan struct{})
 }
 
-// load returns the oldest transfers, as many as one call can take. The outbox can have one twice.
-func (c *courier) load(upTo uint64) (keys [][]byte, coins []bitcoin.Coin, err error) {
+// load returns the oldest transfers, at least one, until they have enough coins. The outbox can have one twice.
+func (c *courier) load(upTo uint64, enough int) (keys [][]byte, coins []bitcoin.Coin, err error) {
 	var malformed error
 	var total bitcoin.Amount
 	seen := map[bitcoin.TxID]bool{}
@@ -103,7 +106,7 @@ func (c *courier) load(upTo uint64) (keys [][]byte, coins []bitcoin.Coin, err er
 		if keys = append(keys, slices.Clone(key)); !seen[next[0].TxID] {
 			seen[next[0].TxID], coins = true, append(coins, next...)
 		}
-		return len(coins) < ledger.MaxDeposit/2
+		return len(coins) < enough
 	})
 	if err = errors.Join(err, malformed); err == nil && len(keys) == 0 {
 		err = errors.Join(store.ErrCorrupt, errors.New("the outbox lacks a transfer"))

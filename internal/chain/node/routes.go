@@ -72,14 +72,16 @@ var errMisplaced = errors.New("a treasury can't move")
 //
 // A treasury that has spent here stays here, whatever the directory says. One that may have begun here
 // keeps its coins here, out of reach. Both give an error that wraps errMisplaced, and the rest of the
-// directory still holds. Any other coins follow their owner: see strays.go.
+// directory still holds. Any other coins follow their owner: see strays.go. But if the folder also lacks every
+// treasury that is placed here, it is another node's, and nothing of the directory is used.
 func (n *Node) UseDirectory(d *directory.Directory, address string) error {
 	next := &routes{here: map[string]bool{}, openings: map[string]uint64{}, elsewhere: map[string]*neighbour{}, nodes: map[string]*neighbour{}, rooted: map[string]bool{}}
 	n.placing.Lock()
 	defer n.placing.Unlock()
 	var (
-		marks     store.Batch
-		misplaced error
+		marks           store.Batch
+		misplaced       error
+		expected, known int // treasuries that are placed here, and those that have been before
 	)
 	for _, t := range d.Treasuries {
 		script, at := string(t.Charter.Wallet().Script()), t.Ledger.Address
@@ -87,15 +89,18 @@ func (n *Node) UseDirectory(d *directory.Directory, address string) error {
 		if err != nil {
 			return n.fatal(err)
 		}
+		held, err := n.totalsOf([]byte(script))
+		if err != nil {
+			return err
+		}
 		if at == address {
+			if expected++; mark != nil || held.Head > 0 {
+				known++
+			}
 			if next.here[script], next.openings[script] = true, t.Charter.Opening.Position; mark == nil {
 				marks.Set(placedKey(script), []byte{})
 			}
 			continue
-		}
-		held, err := n.totalsOf([]byte(script))
-		if err != nil {
-			return err
 		}
 		spent, rooted := held.Spends > 0 || held.Mempool > 0, held.Head > 0 && mark != nil
 		if opening := t.Charter.Opening; !spent && !rooted && opening.Position > 0 && held.Head >= opening.Position {
@@ -117,6 +122,10 @@ func (n *Node) UseDirectory(d *directory.Directory, address string) error {
 			next.nodes[at] = &neighbour{t.Ledger, client, client.WithCallLimit(maxQuestions)}
 		}
 		next.elsewhere[script], next.rooted[script] = next.nodes[at], rooted
+	}
+	if misplaced != nil && expected > 0 && known == 0 {
+		next.close()
+		return fmt.Errorf("the data folder seems to be another node's: it has none of the treasuries that are placed at %s, and has others' coins; check the folder and the address", address)
 	}
 	if marks.Len() > 0 {
 		if err := n.commit(&marks, new(filing)); err != nil {

@@ -62,6 +62,8 @@ func (a *arrivals) tickOff(ctx context.Context, script []byte, alive func()) err
 	}
 	node, missing := a.nodes[string(script)], a.sent[string(script)]
 	switch {
+	case node == nil && delivery.Node != "" && delivery.Kept:
+		return fmt.Errorf("the payer's ledger node still holds payments to it, though its directory places it at %s", delivery.Node)
 	case node == nil && delivery.Node != "": // out of the auditor's reach, and it has acknowledged them all
 		clear(missing)
 		return nil

@@ -24,6 +24,7 @@ type world struct {
 	opening   uint64
 	successor func() string // asked for the rules
 	arrived   []bitcoin.Coin
+	delivery  ledger.Delivery
 	hidden    int // how many requests at the list's end belong to another requester
 	ledger.Ledger
 }
@@ -59,7 +60,7 @@ func (w *world) Transactions(_ context.Context, _ []byte, after, upTo uint64, ea
 }
 
 func (w *world) Delivered(context.Context, []byte) (ledger.Delivery, error) {
-	return ledger.Delivery{}, nil
+	return w.delivery, nil
 }
 
 func (w *world) Treasury([]byte) ledger.Ledger { return w }
@@ -126,6 +127,16 @@ func TestWhatLeftForATreasuryMustHaveArrived(t *testing.T) {
 		w.arrive(second)
 		if report, err = Run(t.Context(), from, nil, func(int64) {}); err != nil || !report.Passed() {
 			t.Errorf("%+v, %v", report, err)
+		}
+	}
+}
+
+func TestASweepToAnOutsideNodeMustHaveLeftThePayers(t *testing.T) {
+	for _, kept := range []bool{false, true} {
+		w := &world{successor: payee.Address, delivery: ledger.Delivery{Node: "outside:7400", Kept: kept}}
+		w.pay()
+		if report, err := Run(t.Context(), w.sources(), nil, func(int64) {}); (err == nil && report.Passed()) == kept {
+			t.Errorf("kept %v: %+v, %v", kept, report, err)
 		}
 	}
 }
