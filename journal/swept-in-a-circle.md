@@ -16,4 +16,20 @@ The first fix also refused a path to the closing group itself. A tester of it tr
 
 **Cost.** In a group that is itself a successor, a vote to sweep needs the ledger.
 
-**Left.** A group that closed without ever holding a coin leaves no trace on the ledger. Its keys are caught at the next succession, and not at later ones; that tester showed it on real processes, and `TestAnAncestorThatNeverSpentIsKnown` is expected to fail. The cure is a list of all ancestors in the handover and the charter. I didn't build it: it changes both formats, clients of 0.3.0 could not read such a charter, and it can't help a line that has already begun.
+## Past a group that never spent
+
+A group that closed without ever holding a coin leaves no trace on the ledger, and that tester sent the funds round through one.
+
+**Fix.** From version 4 of the plan on, a group stores its ancestors' addresses, and hands them on with its requesters' names. `charter create`, `init` and `succession sweep` refuse any of them, so the mistake now shows before a group is founded. A salvage hands them on too.
+
+| option | verdict |
+|---|---|
+| A list in the charter | Clients of 0.3.0 could not read it, and the Python client would need it for the fingerprint. |
+| A closed group doesn't sweep back what it sent | A deposit doesn't say where it came from. And the last group would still halt at the ancestor's first spend. |
+| **A list in the handover's names** | Chosen: signers, the API and the digest already carry those as bytes. |
+
+**Test.** `TestNoSuccessorHasAnAncestorsAddress`. Three earlier tests gave their third group the first one's address, and now give it a new key. The tester's script expected the refusal at the sweep; told to accept it at `charter create`, it passes, and still fails without the fix.
+
+**Cost.** About 65 bytes for each ancestor. Release 0.3.0 refuses the handover of a successor that closed under version 4, and the next group must begin under that version.
+
+**Left.** A successor that closed under version 3 did not hand on its predecessor, and no later group has that address anywhere. If that predecessor also never spent, its keys pass. `TestAnAncestorThatNeverSpentIsKnownFromVersion3` is expected to fail.

@@ -14,7 +14,7 @@ type Remains struct{ t *Treasury }
 
 // Remains ends a treasury's use: it must not be applied to or flushed again.
 func (t *Treasury) Remains() Remains {
-	t.upgradeNames(3) // as a handover has them
+	t.upgradeNames(4) // as a handover has them
 	return Remains{t}
 }
 

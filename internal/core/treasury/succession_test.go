@@ -71,7 +71,7 @@ func TestSuccessorsAnswerAsTheirPredecessorsDid(t *testing.T) {
 			w.Step()
 		}
 		old := w
-		w = succeed(t, old, threshold, func(c *charter.Charter) { c.Policy.ShareUpTo = 100 })
+		w = succeed(t, old, threshold, newKey, func(c *charter.Charter) { c.Policy.ShareUpTo = 100 })
 		for n := len(settled); n < sent; n++ {
 			settled = append(settled, must(old.Lookup(requester, fmt.Sprint(n))))
 		}
@@ -105,7 +105,7 @@ func TestWhatRules1RenamedIsHandedOver(t *testing.T) {
 	check(w.Flush(nil))
 	answer(w, ids[1], 5000)
 	named := func(c *charter.Charter) { c.Policy.Requesters[0].Name = "after" }
-	next := succeed(t, succeed(t, w, 4, named), 5, named)
+	next := succeed(t, succeed(t, w, 4, named), 5, named, newKey)
 	if a := answer(w, ids[2], 5000); code(a) != request.CodeClosed {
 		t.Errorf("the closed group answers %+v", a)
 	}

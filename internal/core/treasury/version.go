@@ -147,9 +147,12 @@ func (t *Treasury) adoptRules() {
 }
 
 // upgradeNames takes the requesters' names and keys from the rules in force to later ones. A successor's
-// were set up when it was founded.
+// were set up when it was founded, but only from rules 4 on does it hand on its predecessor's address.
 func (t *Treasury) upgradeNames(to int) {
 	if t.charter.IsSuccessor() {
+		if to >= 4 {
+			t.rules.TraceAncestors()
+		}
 		return
 	}
 	if t.gate.version < 2 {

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/treasury/rules"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/audit"
 )
@@ -14,8 +15,9 @@ import (
 // CheckNoCircle fails if the successor has the address of a group that old descends from. That
 // group's signers may still run, and would sweep the funds on to old again, for ever.
 //
-// A charter names only one predecessor, so it follows the sweeps on the ledger, from the successor's
-// address on, to see whether they lead to that one. recordOf returns the node that has an address.
+// A group that closed before version 4 of the plan handed on no ancestors for [Check] to see. So this follows
+// the sweeps on the ledger, from the successor's address on, to see whether they lead to old's predecessor.
+// recordOf returns the node that has an address.
 func CheckNoCircle(ctx context.Context, old, successor *charter.Charter, recordOf func(script []byte) audit.Record) error {
 	if !old.IsSuccessor() {
 		return nil
@@ -26,7 +28,7 @@ func CheckNoCircle(ctx context.Context, old, successor *charter.Charter, recordO
 		script := next[0]
 		address := bitcoin.FormatAddress(old.Network, script)
 		if address == old.Predecessor.Address {
-			return fmt.Errorf("%s is the address of an earlier group, which sweeps what it is paid back to this one; the successor needs new keys", successor.Address())
+			return rules.EarlierGroup(successor.Address())
 		}
 		err := recordOf(script).Transactions(ctx, script, 0, math.MaxUint64, func(t ledger.Transaction) error {
 			tx, err := bitcoin.ParseTx(t.Raw)

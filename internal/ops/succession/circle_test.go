@@ -59,7 +59,8 @@ func TestFundsAreNotSweptInACircle(t *testing.T) {
 	}
 }
 
-func TestAnAncestorThatNeverSpentIsKnown(t *testing.T) {
+// The second group closed under version 3, so its handover did not name the first.
+func TestAnAncestorThatNeverSpentIsKnownFromVersion3(t *testing.T) {
 	knownbug.Expect(t, "the first group's address was accepted")
 	first, second, third := chartertest.New(2, 2).Charter, *chartertest.New(3, 3).Charter, *chartertest.New(4, 4).Charter
 	second.Predecessor.Address, third.Predecessor.Address = first.Address(), second.Address()

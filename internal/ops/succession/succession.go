@@ -114,6 +114,13 @@ func Check(ctx context.Context, g Group, successor *charter.Charter, progress fu
 	if successor.Predecessor.Address != g.Charter().Address() {
 		return errors.New("the charter does not name this group as its predecessor, so it would pay this group's ids again; make it with 'quorate charter create --handover'")
 	}
+	told, err := g.Handover(ctx)
+	if err == nil && told.Closed {
+		err = treasury.CheckSuccessor(successor, handover.Header{Names: told.Names})
+	}
+	if err != nil {
+		return err
+	}
 	s, err := Export(ctx, g, io.Discard, progress)
 	if err == nil && s.Predecessor != successor.Predecessor {
 		return fmt.Errorf("the charter begins with %d requests and the digest %x, but this group's handover has %d and %x: don't accept it",

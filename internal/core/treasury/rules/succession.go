@@ -80,9 +80,9 @@ func (b *Book) Requesters() []string { return append([]string(nil), b.names...) 
 // AddName makes a requester known with no key, for a handover that is salvaged from an old state.
 func (b *Book) AddName(name string) { b.addName(name) }
 
-// AppendNames appends all that says whose an id is.
+// AppendNames appends the group's ancestors, and all that says whose an id is.
 func (b *Book) AppendNames(dst []byte) []byte {
-	dst = codec.AppendInt(dst, len(b.names))
+	dst = codec.AppendInt(append(dst, b.store.Find(b.ancestorsKey())...), len(b.names))
 	for _, name := range b.names {
 		dst = codec.AppendBytes(dst, name)
 	}
@@ -99,6 +99,9 @@ func (b *Book) AppendNames(dst []byte) []byte {
 // It also pauses payouts. The funds come later, and an id that is refused for lack of them is used up.
 func (b *Book) Inherit(names []byte) error {
 	r := codec.NewReader(names)
+	if err := b.inheritAncestors(readAncestors(r)); err != nil {
+		return err
+	}
 	b.names, b.numbers = nil, map[string]int{}
 	for range r.Count(math.MaxInt, 1) {
 		b.addName(string(r.Bytes(charter.MaxName)))

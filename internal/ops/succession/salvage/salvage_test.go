@@ -125,6 +125,7 @@ func (g *group) succeed(t *testing.T, disk treasury.Remains, records []salvage.S
 	next := newGroup(func(d *memstore.Disk) *treasurytest.World {
 		return treasurytest.Successor(d.State, treasurytest.Coins(100, 1e6), &file, func(c *charter.Charter) {
 			c.Threshold, c.Predecessor = 9-g.Group.Charter.Threshold, written.Predecessor
+			c.Members[0].Wallet = chartertest.New(8, 8).Charter.Members[7].Wallet // not the first group's address again
 		})
 	})
 	next.enact(charter.Change{Action: charter.Resume})
