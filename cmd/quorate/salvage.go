@@ -13,6 +13,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/chain/remote"
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/succession"
@@ -30,7 +31,8 @@ func salvageCommand() *cobra.Command {
 A request is confirmed in it if the ledger holds its payment, and is otherwise never paid.
 It fails, and lists them, while payments on the ledger have no id. Give every requester's own records
 with --requests, and the addresses that no request paid, such as a thief's, with --foreign.
-If several requests could have had one payment, give those that were not paid with --unpaid.`,
+If several requests could have had one payment, give those that were not paid with --unpaid.
+Forgotten requests with one address and amount need their txids in the records.`,
 	}
 	return withRemains(cmd, func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (sum succession.Summary, err error) {
 		err = succession.File.Write(path, func(to io.Writer) (err error) {
@@ -153,15 +155,30 @@ func (f *remainsFlags) readRemains(c *config.Config, seat config.Seat, read func
 
 // listObstacles prints the payments or requests that an error is about, and adds what to do.
 func listObstacles(err error, network bitcoin.Network) error {
+	printPayment := func(label string, p salvage.Payment) {
+		fmt.Fprintf(stdout, "%-9s %s  %s  %d\n", label, p.Text(), bitcoin.FormatAddress(network, p.Script), p.Amount)
+	}
+	printRequest := func(label string, r request.Record) {
+		fmt.Fprintf(stdout, "%-9s %s  %q  %s  %d\n", label, r.Requester, r.ID, bitcoin.FormatAddress(network, r.Script), r.Amount)
+	}
+	if doubt, ok := errors.AsType[*salvage.Interchangeable](err); ok {
+		for _, r := range doubt.Requests {
+			printRequest("paid", r)
+		}
+		for _, p := range doubt.Payments {
+			printPayment("payment", p)
+		}
+		return fmt.Errorf("%w; give what their requesters were told in the columns txid and vout of --requests. Those that were told nothing may share out the rest", err)
+	}
 	if unexplained, ok := errors.AsType[salvage.Unexplained](err); ok {
 		for _, p := range unexplained {
-			fmt.Fprintf(stdout, "no id     %s  %s  %d\n", p.Text(), bitcoin.FormatAddress(network, p.Script), p.Amount)
+			printPayment("no id", p)
 		}
 		return fmt.Errorf("%w; salvage a later data folder, or with the requesters' records in --requests, and name an address that no request paid with --foreign", err)
 	}
 	if contested, ok := errors.AsType[salvage.Contested](err); ok {
 		for _, r := range contested {
-			fmt.Fprintf(stdout, "contested %s  %q  %s  %d\n", r.Requester, r.ID, bitcoin.FormatAddress(network, r.Script), r.Amount)
+			printRequest("contested", r)
 		}
 		return fmt.Errorf("%w; ask their requesters, and give those that were not with --unpaid", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -131,4 +132,12 @@ func (h header) looksLikeARow(title string) bool {
 // ignores reports whether a column is none of the three.
 func (h header) ignores(column int) bool {
 	return column != h.id && column != h.address && column != h.amount
+}
+
+// cell returns a row's cell under one of the names, or "".
+func (h header) cell(cells []string, names ...string) string {
+	if i := slices.IndexFunc(h.names, func(name string) bool { return slices.Contains(names, name) }); i >= 0 && i < len(cells) {
+		return shown(cells[i])
+	}
+	return ""
 }

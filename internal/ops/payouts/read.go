@@ -38,9 +38,11 @@ const (
 type Row struct {
 	Line int
 	client.Withdrawal
-	Altered bool   // the id is not its cell, letter for letter
-	settled string // the cell that says that the row is not to be paid, if any
-	idAtEnd bool   // a cut within the id would leave a sound row
+	Altered bool // the id is not its cell, letter for letter
+	// TxID and Vout are the cells of those columns, if the file has them.
+	TxID, Vout string
+	settled    string // the cell that says that the row is not to be paid, if any
+	idAtEnd    bool   // a cut within the id would leave a sound row
 }
 
 // Problems is the error of a file that must be mended before any of it is paid.
@@ -148,6 +150,7 @@ func (h header) readRows(body []byte, network bitcoin.Network) ([]Row, error) {
 			return nil, fmt.Errorf("the file has more than %d payouts; split it", MaxRows)
 		} else {
 			row := Row{Line: line, Withdrawal: w, Altered: w.ID != cells[h.id], settled: h.settled(cells), idAtEnd: h.id == len(cells)-1}
+			row.TxID, row.Vout = h.cell(cells, "txid", "tx id"), h.cell(cells, "vout")
 			lineOf[w.ID], rows = line, append(rows, row)
 			long.see(row, cells[h.id])
 			widths.see(h, line, cells)

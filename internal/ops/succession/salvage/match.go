@@ -20,18 +20,19 @@ func (c Contested) Error() string {
 // rivals are the sent requests for one address and amount.
 type rivals struct {
 	takers   []request.Record // may have been paid, though no template says so
+	planned  []request.Record // have a template on the ledger, which the signer never saw there
 	disowned []request.Record // have a template on the ledger, but their requester calls them unpaid
 }
 
 // match gives the payments that no template explains to the requests that were sent for the same address
-// and amount, in turn. It returns by number what the handover has in place of the signer's records, and after
+// and amount. It returns by number what the handover has in place of the signer's records, and after
 // them. That includes every id that the signer has forgotten, so that the successor pays none.
 //
 // It makes no guess where there are more such requests than payments. One may have been refused, and the
 // payment made under the next id: were that handed over as unpaid, it would be sent under yet another.
 // Nor does a template settle it. A restored signer may plan, for a new request, the very transaction that
-// has paid a forgotten one.
-func match(disk treasury.Remains, paid *Payments, records Records) (map[uint64]request.Record, error) {
+// has paid a forgotten one. Where it only can't tell which payment is whose, it adds to doubt.
+func match(disk treasury.Remains, paid *Payments, records Records, told receipts, doubt *Interchangeable) (map[uint64]request.Record, error) {
 	open := paid.unclaimedByContent()
 	matched, groups, err := place(disk, paid, records, open)
 	if err != nil {
@@ -54,8 +55,12 @@ func match(disk treasury.Remains, paid *Payments, records Records) (map[uint64]r
 			}
 			continue
 		}
-		for turn, r := range g.takers {
-			r.Status, r.TxID, r.Vout = request.Confirmed, payments[turn].TxID, payments[turn].Index
+		for _, r := range g.planned {
+			payments = append(payments, paid.release(&r))
+		}
+		sharing := slices.Concat(g.takers, g.planned)
+		assign(sharing, payments, told, doubt)
+		for _, r := range sharing {
 			paid.claim(&r)
 			matched[r.Number] = r
 		}
@@ -69,11 +74,14 @@ func match(disk treasury.Remains, paid *Payments, records Records) (map[uint64]r
 		groups[contentOf(&r)].takers = nil
 	}
 	if len(contested) > 0 {
-		slices.SortFunc(contested, func(a, b request.Record) int { return cmp.Compare(a.Number, b.Number) })
+		slices.SortFunc(contested, byNumber)
 		return nil, slices.CompactFunc(contested, func(a, b request.Record) bool { return a.Number == b.Number })
 	}
+	slices.SortFunc(doubt.Requests, byNumber)
 	return matched, nil
 }
+
+func byNumber(a, b request.Record) int { return cmp.Compare(a.Number, b.Number) }
 
 // place finds each sent request in the signer's records, or numbers it after them as unpaid.
 func place(disk treasury.Remains, paid *Payments, records Records, open map[content][]bitcoin.Outpoint) (map[uint64]request.Record, map[content]*rivals, error) {
@@ -112,9 +120,13 @@ func place(disk treasury.Remains, paid *Payments, records Records, open map[cont
 		}
 		placed[r.Number] = r
 		g := cmp.Or(groups[key], new(rivals))
-		switch {
+		switch planned, err := onlyPlanned(disk, &r); {
+		case err != nil:
+			return nil, nil, err
 		case r.Status == request.Confirmed && unpaid[id]:
 			g.disowned = append(g.disowned, r)
+		case planned && key.script != paid.own:
+			g.planned = append(g.planned, r)
 		case r.Status == request.Confirmed || unpaid[id] || key.script == paid.own: // a payment to the treasury itself looks like change
 			continue
 		case number == 0 || open[key] != nil:
@@ -123,4 +135,13 @@ func place(disk treasury.Remains, paid *Payments, records Records, open map[cont
 		groups[key] = g
 	}
 	return placed, groups, nil
+}
+
+// onlyPlanned reports whether an outcome is confirmed by a template that the signer never saw on the ledger.
+func onlyPlanned(disk treasury.Remains, r *request.Record) (bool, error) {
+	if r.Status != request.Confirmed || inherited(disk, r.Number) {
+		return false, nil
+	}
+	seen, err := disk.Confirmed(r.Number)
+	return !seen, err
 }

@@ -1,0 +1,103 @@
+package salvage_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/ops/succession/salvage"
+)
+
+// told is the record of an id whose requester heard that the group's nth transaction paid it.
+func (g *group) told(id string, nth int, vout ...uint32) []salvage.Sent {
+	one := sent(5000, id)
+	if one[0].TxID = g.spends[nth].ID(); vout != nil {
+		one[0].Vout = &vout[0]
+	}
+	return one
+}
+
+func (g *group) wantDoubt(t *testing.T, disk treasury.Remains, requests int, records ...[]salvage.Sent) {
+	t.Helper()
+	s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(slices.Concat(records...)))
+	if doubt, ok := errors.AsType[*salvage.Interchangeable](err); !ok || len(doubt.Requests) != requests || len(doubt.Payments) != requests {
+		t.Errorf("it guesses whose the payments are: %+v, %v", s, err)
+	}
+}
+
+func (g *group) wantPaid(t *testing.T, next *group, id string, nth int, vout uint32) {
+	t.Helper()
+	if got := must(next.Lookup(chartertest.RequesterName, id)); got.TxID != g.spends[nth].ID() || got.Vout != vout {
+		t.Errorf("%s has another's payment, %v:%d", id, got.TxID, got.Vout)
+	}
+}
+
+func TestForgottenRequestsForOnePaymentKeepTheirOwnTxids(t *testing.T) {
+	g := newGroup(latest)
+	for range 3 {
+		g.spendElsewhere(treasurytest.Payee, 5000)
+	}
+	disk := g.Remains()
+	g.wantDoubt(t, disk, 3, sent(5000, "third", "second", "first"))
+	g.wantDoubt(t, disk, 2, sent(5000, "third", "second"), g.told("first", 0))
+	g.wantDoubt(t, disk, 1, g.told("third", 1), g.told("second", 1), g.told("first", 0))
+	next := g.succeed(t, disk, slices.Concat(sent(5000, "third", "first"), g.told("second", 1), g.told("first", 0)))
+	for nth, id := range []string{"first", "second", "third"} {
+		g.wantPaid(t, next, id, nth, 0)
+	}
+}
+
+func TestRequestsThatSharedATransactionNeedTheirVouts(t *testing.T) {
+	g := newGroup(latest)
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	g.spends[0].Outputs = append(g.spends[0].Outputs, bitcoin.Output{Script: treasurytest.Payee, Amount: 5000})
+	disk := g.Remains()
+	g.wantDoubt(t, disk, 2, g.told("b", 0), g.told("a", 0))
+	next := g.succeed(t, disk, slices.Concat(g.told("b", 0), g.told("a", 0, 0)))
+	g.wantPaid(t, next, "a", 0, 0)
+	g.wantPaid(t, next, "b", 0, 1)
+}
+
+func TestATemplateAloneDoesNotSayWhoseAPaymentIs(t *testing.T) {
+	g := newGroup(latest)
+	g.Withdraw("planned", 5000)
+	g.Step()
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	disk := g.Remains()
+	g.wantDoubt(t, disk, 2, sent(5000, "planned", "forgotten"))
+	for nth := range 2 {
+		next := g.succeed(t, disk, slices.Concat(sent(5000, "planned"), g.told("forgotten", nth)))
+		g.wantPaid(t, next, "forgotten", nth, 0)
+		g.wantPaid(t, next, "planned", 1-nth, 0)
+	}
+}
+
+func TestTheCheckHoldsAHandoverAgainstAllThatTheRecordsSay(t *testing.T) {
+	g := newGroup(latest)
+	g.pay("known", 5000)
+	known := g.spends
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	disk, all, first := g.Remains(), g.spends, len(known)
+	ids := sent(5000, "known", "a")
+	for name, c := range map[string]struct {
+		spends           []*bitcoin.Template
+		written, checked []salvage.Sent
+	}{
+		"another txid":              {all, slices.Concat(ids, g.told("b", first)), g.told("a", first)},
+		"a forgotten id, as unpaid": {all[:first+1], slices.Concat(ids, unpaid(5000, "b")), unpaid(5000, "a")},
+		"a known id, as unpaid":     {known, slices.Concat(ids, unpaid(5000, "a")), slices.Concat(ids, unpaid(5000, "known"))},
+	} {
+		g.spends = c.spends
+		var file bytes.Buffer
+		must(salvage.Write(&file, disk, g.payments(), from(c.written)))
+		if _, err := salvage.Check(&file, disk, g.payments(), from(c.checked)); err == nil {
+			t.Errorf("%s: it passed", name)
+		}
+	}
+}

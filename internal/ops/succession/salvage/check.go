@@ -1,0 +1,130 @@
+package salvage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/handover"
+	"quorate/internal/ops/succession"
+)
+
+// ErrUnsettled is the error of a handover that is right so far, and may not stay so.
+var ErrUnsettled = errors.New("the handover agrees with this data folder and the ledger, but the old address has coins with which its unpaid ids can still be paid")
+
+// Check fails unless a handover begins with every request that the signer recorded, has every id of the
+// records, and its confirmed requests are exactly the ledger's payments. It uses up paid.
+func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Records) (s succession.Summary, err error) {
+	missing, err := records.forgotten(disk)
+	told, toldErr := records.receipts(paid)
+	if err := errors.Join(err, toldErr, paid.cover(disk)); err != nil {
+		return s, err
+	}
+	c, open := checker{disk, paid, records.unpaid(), told, map[content]name{}, map[content]bool{}}, false
+	in, err := handover.NewReader(file)
+	if err != nil {
+		return s, err
+	}
+	own, err := disk.Header()
+	switch {
+	case err != nil:
+		return s, err
+	case in.Fingerprint != own.Fingerprint || in.Address != own.Address:
+		return s, errors.New("the handover is another group's")
+	case in.Requests < own.Requests:
+		return s, fmt.Errorf("the handover has %d requests, and this data folder has %d: salvage this one", in.Requests, own.Requests)
+	case !slices.Equal(in.Names, own.Names):
+		return s, errors.New("the handover has other requesters or keys than this data folder; if they changed after one of the two, that one is too old")
+	}
+	s.Predecessor, err = in.Each(func(r *request.Record) error {
+		s.Count(r.Status)
+		delete(missing, name{r.Requester, r.ID})
+		open = open || r.Status == request.Received && !inherited(disk, r.Number)
+		return c.check(r)
+	})
+	if err != nil {
+		return s, err
+	}
+	for id := range missing {
+		return s, fmt.Errorf("the handover lacks %d ids of the records, such as %s's %q", len(missing), id.requester, id.id)
+	}
+	for key, id := range c.disowned {
+		if c.passedOver[key] {
+			return s, fmt.Errorf("the records call %s's %q unpaid, but the handover confirms it, and not a forgotten request for the same payment", id.requester, id.id)
+		}
+	}
+	if err := paid.allExplained(); err != nil || !open || paid.Unspent == 0 {
+		return s, err
+	}
+	return s, ErrUnsettled
+}
+
+// checker holds a handover's requests against one signer, the ledger and the requesters' records.
+type checker struct {
+	disk   treasury.Remains
+	paid   *Payments
+	unpaid map[name]bool
+	told   receipts
+
+	disowned   map[content]name // confirmed by the signer's template, though the requester calls it unpaid
+	passedOver map[content]bool // forgotten and not confirmed, though no requester calls it unpaid
+}
+
+func (c *checker) check(r *request.Record) (err error) {
+	id := name{r.Requester, r.ID}
+	var own request.Record
+	if r.Number <= c.disk.Requests() {
+		if own, err = c.agreeing(r); err != nil {
+			return err
+		}
+	} else if r.Status == request.Received && !c.unpaid[id] {
+		c.passedOver[contentOf(r)] = true
+	}
+	switch {
+	case r.Status != request.Confirmed || inherited(c.disk, r.Number):
+	case !c.paid.claim(r):
+		return fmt.Errorf("it is confirmed by %v, but the ledger has no such payment for it", r.TxID)
+	case c.unpaid[id] && own.Status != request.Confirmed:
+		return fmt.Errorf("it confirms %s's %q, which the records call unpaid, and for which this data folder has no payment", r.Requester, r.ID)
+	case c.unpaid[id]:
+		c.disowned[contentOf(r)] = id
+	}
+	return c.told.check(r)
+}
+
+// agreeing returns the request that the signer has under r's number, and fails if that is not r. It may have been
+// paid since. Its payment may be another's if its requester calls it unpaid, or if the signer only planned it
+// and the records say so.
+func (c *checker) agreeing(r *request.Record) (request.Record, error) {
+	own, err := outcome(c.disk, c.paid, r.Number)
+	if err != nil {
+		return own, err
+	}
+	planned, err := onlyPlanned(c.disk, &own)
+	same := own.Requester == r.Requester && own.ID == r.ID && bytes.Equal(own.Script, r.Script) && own.Amount == r.Amount && own.Refusal == r.Refusal
+	disowned := r.Status == request.Received && c.unpaid[name{r.Requester, r.ID}] && !inherited(c.disk, r.Number)
+	if own.Status == request.Confirmed && !disowned {
+		same = same && r.Status == own.Status && (r.TxID == own.TxID && r.Vout == own.Vout || planned && c.overrules(&own))
+	} else if inherited(c.disk, r.Number) {
+		same = same && r.Status == own.Status
+	}
+	if err == nil && !same {
+		err = fmt.Errorf("it has %s's %q as %v, which differs from this data folder's %q, %v", r.Requester, r.ID, r.Status, own.ID, own.Status)
+	}
+	return own, err
+}
+
+// overrules reports whether the records give a request another payment than its template, or its template to another.
+func (c *checker) overrules(own *request.Record) bool {
+	id := name{own.Requester, own.ID}
+	for other, receipt := range c.told {
+		if (other == id) != receipt.fits(own.TxID, own.Vout) {
+			return true
+		}
+	}
+	return false
+}
