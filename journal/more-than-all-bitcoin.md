@@ -10,4 +10,4 @@
 
 **Test.** `TestNoAddressHoldsMoreThanAllBitcoin`. The tester's case passes on real processes.
 
-**Cost.** A test pool is limited to the supply. An address that an earlier release gave more keeps it, and can still meet the old stall.
+**Cost.** A test pool is limited to the supply. An address that an earlier release gave more keeps it, and can still meet the old stall: `TestATreasuryWithMoreThanAllBitcoinPlansValidTransactions` is expected to fail.

@@ -19,6 +19,8 @@
 
 The exemption for `KYC status` first took in every name of two words, so the tester got `completed` under `withdrawal_state` paid. Now only listed subjects are exempt. The same round let `fr` under `language` count as francs, and any hash as a txid; both were narrowed.
 
-**Limit.** A currency that no list has, named in a title above whole numbers, is still taken for satoshis.
+An independent tester of the clients then had a whole figure in yen paid beside `sat` and `Net of fee (sats)`, which only raised a doubt. Now only the plain names of a fee do, and `sat` is no Saturday if it has three digits and no Friday beside it. `ALL` and `TOP` in a cell were a lead too, and were already refused.
+
+**Limit.** A currency that no list has, named in a title above whole numbers, is still taken for satoshis, since "in cowries" has the form of "in Europe". `TestAnUnlistedUnitAboveWholeNumbersIsRefused` is expected to fail.
 
 **Tests.** `read_test.go`, `TestARowThatTheFileCallsSettledIsNotPaid`, `test/cli/mishaps.txtar`.

@@ -14,4 +14,4 @@ The first fix renamed one folder at a time. A tester of it gave one treasury ano
 
 **Tests.** `TestAFolderFollowsItsTreasurysName` and `TestTwoTreasuriesCanSwapNames`. The tester's case passes on real processes.
 
-**Left.** A folder of an earlier release gets its label at its first start, so a name must not change in the same step as the upgrade.
+**Left.** A folder of an earlier release gets its label at its first start, so a name must not change in the same step as the upgrade. `TestAFolderOfAnEarlierReleaseFollowsANewName` is expected to fail.

@@ -19,6 +19,6 @@
 
 **Cost.** An id that never reached the old group now needs a new id. Salvage asks about more ids, and wants a header-only file for an idle requester.
 
-**Still open.** The ledger shows no ids, so forgotten requests for one address and amount may swap txids. A folder that has forgotten only refusals shows no sign of it, so only records can bring those back.
+**Still open.** A folder that has forgotten only refusals shows no sign of it, so only records can bring those back: `TestAForgottenRefusalStandsWithoutRecords` is expected to fail. Equal payments have [their own entry](salvage-equal-payments.md).
 
 **Tests.** `salvage_test.go` and `test/cli/halted.txtar`. Two earlier assertions expected the successor to pay a sent id that matched no payment, and one expected `check` to pass with coins left. They now expect the opposite.

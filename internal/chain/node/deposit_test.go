@@ -10,6 +10,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
+	"quorate/internal/lab/knownbug"
 )
 
 func TestAnIDMintsOneContent(t *testing.T) {
@@ -43,6 +44,15 @@ func TestAnIDMintsOneContent(t *testing.T) {
 		if totals := r.settle(t, tr); totals.Minted != c.first.amount*bitcoin.Amount(c.first.count) {
 			t.Errorf("%+v: %+v", c, totals)
 		}
+	}
+}
+
+func TestAnIDOfAnEarlierReleaseRefusesASmallerCount(t *testing.T) {
+	knownbug.Expect(t, "50 coins passed for 120")
+	r, tr := run(t, Config{}), newTreasury(t, 1)
+	must(t, r.client.Deposit(t.Context(), tr.Script(), protocol.Faucet, ledger.Minted(tr.Script(), "faucet 0 id", slices.Repeat([]bitcoin.Amount{1000}, 120))))
+	if r.client.MintMany(t.Context(), tr.Script(), "id", 1000, 50) == nil {
+		t.Error("50 coins passed for 120")
 	}
 }
 

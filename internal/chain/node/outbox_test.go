@@ -15,6 +15,7 @@ import (
 	"quorate/internal/core/ledger"
 	plan "quorate/internal/core/treasury"
 	"quorate/internal/identity/directory"
+	"quorate/internal/lab/knownbug"
 )
 
 // send has from pay to with a coin, and returns the confirmed output.
@@ -217,6 +218,31 @@ func TestPayeesTakeBoundedMemory(t *testing.T) {
 	r.expect(t, tr, ledger.Accepted, tr.sign(tr.pay(payee, 5000, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: first.TxID, Index: 1}, Amount: testCoin - first.Amount - testFee})))
 }
 
+// age gives a halted node's folder an older format, with an empty account such as those had.
+func (m *machine) age(t *testing.T, format string) {
+	var batch store.Batch
+	clearSpaces(&batch, outboxSpace, sequenceSpace)
+	batch.Set(accountKey(madeUp(0)), appendAccount(nil, 100_000, ledger.Totals{}))
+	batch.Set([]byte{formatSpace}, []byte(format))
+	must(t, errors.Join(m.disk.State.Write(&batch), m.disk.State.Sync()))
+}
+
+func TestAnOldFolderDoesNotRepayATreasuryThatLeftTheDirectory(t *testing.T) {
+	knownbug.Expect(t, "both nodes have the payment")
+	rng, one, two := rand.New(rand.NewPCG(1, 1)), newMachine(t), newMachine(t)
+	trs := []*treasury{newTreasury(t, 1), newTreasury(t, 2)}
+	d := place(t, trs, one.address(), two.address())
+	one.boot(t, rng, d)
+	two.boot(t, rng, d)
+	two.spendsOnce(t, trs[1], one.send(t, trs[0], one.fund(t, trs[0], 1)[0], trs[1].Script()))
+	one.halt()
+	one.age(t, formatWithoutPayees)
+	one.boot(t, rng, place(t, trs[:1], one.address()))
+	if one.settle(t, trs[1]).Unspent > 0 {
+		t.Error("both nodes have the payment")
+	}
+}
+
 // Older formats dropped a payment to an unknown address, and could put one in an account at the wrong node.
 func TestAnOldFolderGivesBackWhatItLost(t *testing.T) {
 	for _, old := range []string{formatWithoutHashes, formatWithoutPayees} {
@@ -232,11 +258,7 @@ func TestAnOldFolderGivesBackWhatItLost(t *testing.T) {
 		one.spendsOnce(t, paid, coins[2])
 		one.settle(t, paid)
 		one.halt()
-		var batch store.Batch
-		clearSpaces(&batch, outboxSpace, sequenceSpace)
-		batch.Set(accountKey(madeUp(0)), appendAccount(nil, 100_000, ledger.Totals{}))
-		batch.Set([]byte{formatSpace}, []byte(old))
-		must(t, errors.Join(one.disk.State.Write(&batch), one.disk.State.Sync()))
+		one.age(t, old)
 
 		d := place(t, trs, one.address(), one.address(), two.address(), one.address())
 		one.boot(t, rng, d)

@@ -85,3 +85,11 @@ func (r Remains) Number(sent *request.Record) (number uint64, err error) {
 	}
 	return own.number, nil
 }
+
+// Tag returns that of a transaction that pays only this request, under rules 4. Its requester must be known.
+func (r Remains) Tag(sent *request.Record) uint32 {
+	var only record
+	only.requester, _ = r.t.rules.Number(sent.Requester)
+	only.id = []byte(sent.ID)
+	return r.t.tagOf([]record{only})
+}

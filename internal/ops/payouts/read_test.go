@@ -11,6 +11,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 )
 
 var addressA, addressB = chartertest.New(2, 2).Charter.Address(), chartertest.New(2, 3).Charter.Address()
@@ -156,6 +157,11 @@ func TestUnitsOtherThanSatoshisAreRefused(t *testing.T) {
 		"Currency: Baht\n" + plain + "\na,$A,700":           "row 1: the title speaks of a unit",
 
 		plain + "totalSats\na,$A,1500,3500000":            `row 1: the column "total sats" is in satoshis`,
+		plain + "sat\na,$A,1500,3500000":                  `row 2: the column "sat" has 3500000`,
+		plain + "Net of fee (sats)\na,$A,1500,900":        `row 1: the column "net of fee sats" is in satoshis`,
+		plain + "note\na,$A,1500.00,ALL":                  `as "ALL"`,
+		plain + "name\na,$A,1500,TOP":                     `as "TOP"`,
+		"TOP\n" + plain + "\na,$A,1500.00":                "TOP in the title may be a unit",
 		plain + "fee (sats)\na,$A,1500.00,300":            "row 2: amount: \"1500.00\" has decimals",
 		"Payouts in cowries\n" + plain + "\na,$A,1500.00": "cowries in the title may be a unit",
 		"Payouts in naira\n" + plain + "\na,$A,1500":      "in naira",
@@ -180,6 +186,11 @@ func TestUnitsOtherThanSatoshisAreRefused(t *testing.T) {
 	} {
 		expectRead(t, text, want)
 	}
+}
+
+func TestAnUnlistedUnitAboveWholeNumbersIsRefused(t *testing.T) {
+	knownbug.Expect(t, `want "unit"`)
+	expectRead(t, "Payouts in cowries\nid,address,amount\na,$A,1500", "unit")
 }
 
 // expectRead wants an error with this text, or none.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"quorate/internal/lab/knownbug"
 )
 
 // fileOf asks for one payment under each id, exactly as written.
@@ -113,5 +115,15 @@ func TestIDsWithAWordNeedNoReadingOfALongHistory(t *testing.T) {
 	g.long = true
 	if _, err := g.pay(t, "id,address,amount\npayout-001,$A,1000\nmay-001,$A,1000\n550e8400-e29b-41d4-a716-446655440000,$A,1000"); err != nil || g.listed.Load() {
 		t.Errorf("%v; listed: %v", err, g.listed.Load())
+	}
+}
+
+func TestAnIDThatLostTwoSpacesIsFoundAfterALongHistory(t *testing.T) {
+	knownbug.Expect(t, "it was paid again")
+	g := newFakeGroup()
+	g.long = true
+	_, first := g.pay(t, fileOf("abc  "))
+	if _, err := g.pay(t, fileOf("abc")); first == nil && err == nil {
+		t.Error("it was paid again")
 	}
 }

@@ -3,6 +3,7 @@ package payouts
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -41,6 +42,7 @@ var (
 
 	isUnitColumn    = regexp.MustCompile(unitWord + `|^(?:amount |payout |payment )?(?:` + shortUnitWord + `)(?: code| name| symbol)?$`)
 	maybeUnitColumn = regexp.MustCompile(`(?:^| )(?:` + shortUnitWord + `)(?: |$)`)
+	feeColumn       = regexp.MustCompile(`^(?:(?:network|miners?|mining|tx|transaction|withdrawal|service|max|est|estimated) )?(?:fees?(?: rate)? (?:in )?(?:` + satoshis + `)(?: v?b| v?byte)?|(?:` + satoshis + `) fees?)$`)
 	textColumn      = regexp.MustCompile(`name|payee|recipient|country|city|note|memo|comment|remark|descr|reference`)
 
 	titleOfUnits = regexp.MustCompile(unitWord + `|^(?:` + shortUnitWord + `)(?: |$)|` +
@@ -73,7 +75,7 @@ func (h *header) checkRivals() error {
 	for i, name := range h.names {
 		switch {
 		case h.saysSatoshis() || h.units[i] || !hasSatoshis.MatchString(name):
-		case strings.Contains(name, "fee") || name == "sat": // or Saturday
+		case feeColumn.MatchString(name) || name == "sat": // or Saturday
 			h.doubt = fmt.Sprintf("only the column %q says satoshis", name)
 		default:
 			return fmt.Errorf("the column %q is in satoshis, so the amount may not be; %s", name, convertAdvice)
@@ -128,6 +130,10 @@ func (h header) checkUnit(cells []string) error {
 		if h.ignores(i) && h.givesAnotherUnit(i, shown(cell), amount) {
 			return fmt.Errorf("column %d (%q) gives the unit as %q, and only satoshis can be paid; %s, with no other unit beside it", i+1, h.names[i], cell, convertAdvice)
 		}
+	}
+	// No day has hundreds of hours.
+	if sat := h.cell(cells, "sat"); !h.saysSatoshis() && isAmount(sat) && !slices.Contains(h.names, "fri") {
+		return fmt.Errorf("the column \"sat\" has %s, so the amount may not be in satoshis; %s", sat, convertAdvice)
 	}
 	if h.doubt != "" && hasDecimals.MatchString(amount) {
 		return fmt.Errorf("amount: %q has decimals, and %s; %s", amount, h.doubt, convertAdvice)

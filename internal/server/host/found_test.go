@@ -16,6 +16,7 @@ import (
 
 	"quorate/internal/base/store"
 	"quorate/internal/identity/directory"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/lab/local"
 	"quorate/internal/ops/fleet"
 	"quorate/internal/server/config"
@@ -200,6 +201,40 @@ func TestAFolderThatAnEarlierStayLeftIsNotUsed(t *testing.T) {
 	must(t, c.run(file)())
 	_, err = os.Stat(mark)
 	must(t, err)
+}
+
+func TestAGroupGoesOnAfterAllItsMovesWereCalledOff(t *testing.T) {
+	knownbug.Expect(t, "moved 2 times since it used")
+	c := start(t, local.Options{Binary: binary})
+	file := c.takeOver()
+	loaded, err := config.Load(file, "")
+	must(t, err)
+	moves, group := config.Moves{}, loaded.Seats[0].Charter
+	for i := range 2 * group.Size() {
+		moves.Add(group.Address(), i/2)
+	}
+	must(t, moves.Save(filepath.Join(c.dir, directory.FileName)))
+	must(t, c.run(file)())
+}
+
+func TestAFolderOfAnEarlierReleaseFollowsANewName(t *testing.T) {
+	knownbug.Expect(t, "the data stays under the old name")
+	c := start(t, local.Options{Binary: binary})
+	file, shared := c.takeOver(), filepath.Join(c.dir, directory.FileName)
+	loaded, err := config.Load(file, "")
+	must(t, err)
+	d, err := directory.Load(shared)
+	must(t, err)
+	text, err := os.ReadFile(file)
+	must(t, err)
+	seat := loaded.Seats[0]
+	d.Treasuries[0].Name = "renamed"
+	byAddress := strings.ReplaceAll(string(text), "'"+seat.Name+"'", "'"+seat.Charter.Address()+"'")
+	must(t, errors.Join(d.Save(shared), os.WriteFile(file, []byte(byAddress), 0o644), os.Remove(filepath.Join(loaded.Folder(seat), "GROUP"))))
+	must(t, c.run(file)())
+	if _, err := os.Stat(loaded.Folder(seat)); err == nil {
+		t.Error("the data stays under the old name")
+	}
 }
 
 func TestTwoTreasuriesCanSwapNames(t *testing.T) {

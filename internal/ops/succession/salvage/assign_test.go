@@ -64,7 +64,7 @@ func TestRequestsThatSharedATransactionNeedTheirVouts(t *testing.T) {
 }
 
 func TestATemplateAloneDoesNotSayWhoseAPaymentIs(t *testing.T) {
-	g := newGroup(latest)
+	g := newGroup(untagged)
 	g.Withdraw("planned", 5000)
 	g.Step()
 	g.spendElsewhere(treasurytest.Payee, 5000)
@@ -99,5 +99,19 @@ func TestTheCheckHoldsAHandoverAgainstAllThatTheRecordsSay(t *testing.T) {
 		if _, err := salvage.Check(&file, disk, g.payments(), from(c.checked)); err == nil {
 			t.Errorf("%s: it passed", name)
 		}
+	}
+}
+
+func TestATransactionsTagSaysWhoseItIs(t *testing.T) {
+	g, backup := newGroup(latest), newGroup(latest).Remains()
+	g.pay("first", 5000)
+	second := len(g.spends)
+	g.pay("second", 5000)
+	next := g.succeed(t, backup, sent(5000, "second", "first"))
+	g.wantPaid(t, next, "first", 0, 0)
+	g.wantPaid(t, next, "second", second, 0)
+	mistaken := slices.Concat(sent(5000, "first", "second", "third"), unpaid(5000, "second"))
+	if s, err := salvage.Write(new(bytes.Buffer), backup, g.payments(), from(mistaken)); err == nil {
+		t.Errorf("a paid id was called unpaid: %+v", s)
 	}
 }

@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -20,8 +21,8 @@ var ErrUnsettled = errors.New("the handover agrees with this data folder and the
 // records, and its confirmed requests are exactly the ledger's payments. It uses up paid.
 func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Records) (s succession.Summary, err error) {
 	missing, err := records.forgotten(disk)
-	told, toldErr := records.receipts(paid)
-	if err := errors.Join(err, toldErr, paid.cover(disk)); err != nil {
+	told, toldErr := records.receipts(disk, paid)
+	if err := errors.Join(cmp.Or(err, toldErr), paid.cover(disk)); err != nil {
 		return s, err
 	}
 	c, open := checker{disk, paid, records.unpaid(), told, map[content]name{}, map[content]bool{}}, false
@@ -121,7 +122,7 @@ func (c *checker) agreeing(r *request.Record) (request.Record, error) {
 // overrules reports whether the records give a request another payment than its template, or its template to another.
 func (c *checker) overrules(own *request.Record) bool {
 	id := name{own.Requester, own.ID}
-	for other, receipt := range c.told {
+	for other, receipt := range c.told.byID {
 		if (other == id) != receipt.fits(own.TxID, own.Vout) {
 			return true
 		}

@@ -26,16 +26,6 @@ type Sent struct {
 	Receipt
 }
 
-// Receipt is the payment that a requester was told of. The zero value says nothing, and Vout may be nil.
-type Receipt struct {
-	TxID bitcoin.TxID
-	Vout *uint32
-}
-
-func (r Receipt) fits(id bitcoin.TxID, vout uint32) bool {
-	return r.TxID == bitcoin.TxID{} || r.TxID == id && (r.Vout == nil || *r.Vout == vout)
-}
-
 type name struct{ requester, id string }
 
 func (rs Records) unpaid() map[name]bool {
@@ -46,34 +36,6 @@ func (rs Records) unpaid() map[name]bool {
 		}
 	}
 	return unpaid
-}
-
-type receipts map[name]Receipt
-
-func (told receipts) of(r *request.Record) Receipt { return told[name{r.Requester, r.ID}] }
-
-// check fails if r is confirmed by another payment than its requester was told of.
-func (told receipts) check(r *request.Record) error {
-	if r.Status == request.Confirmed && !told.of(r).fits(r.TxID, r.Vout) {
-		return fmt.Errorf("%s's %q is confirmed by %v:%d, but the records give another payment", r.Requester, r.ID, r.TxID, r.Vout)
-	}
-	return nil
-}
-
-// receipts returns those that name a transaction on the ledger. Any other was planned, and never paid.
-func (rs Records) receipts(paid *Payments) (receipts, error) {
-	told := receipts{}
-	for _, w := range rs.Sent {
-		id := name{w.Requester, w.ID}
-		switch first, twice := told[id]; {
-		case !paid.holds(w.TxID):
-		case twice && (first.TxID != w.TxID || w.Vout != nil && !first.fits(w.TxID, *w.Vout)):
-			return nil, fmt.Errorf("the records give two payments for %s's %q", w.Requester, w.ID)
-		case first.Vout == nil:
-			told[id] = w.Receipt
-		}
-	}
-	return told, nil
 }
 
 // Unheard is the requesters whose records are needed, and missing.

@@ -26,7 +26,7 @@ import (
 // [Interchangeable] if paid requests could have each other's txids.
 func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records) (s succession.Summary, err error) {
 	header, err := disk.Header()
-	told, toldErr := records.receipts(paid)
+	told, toldErr := records.receipts(disk, paid)
 	if err := errors.Join(err, toldErr, paid.cover(disk)); err != nil {
 		return s, err
 	}

@@ -65,6 +65,11 @@ func latest(d *memstore.Disk) *treasurytest.World {
 	return treasurytest.New(d.State, treasurytest.Coins(100, 1e6), func(c *charter.Charter) { c.Policy.MaxAmount = 1e6 })
 }
 
+// untagged stays under rules 1, whose transactions don't depend on their ids.
+func untagged(d *memstore.Disk) *treasurytest.World {
+	return treasurytest.Founded(d.State, treasurytest.Coins(100, 1e6))
+}
+
 func (g *group) pay(id string, amount bitcoin.Amount) {
 	g.Withdraw(id, amount)
 	g.Step()
@@ -149,9 +154,7 @@ func (g *group) resend(t *testing.T, amount bitcoin.Amount, want map[string]requ
 func TestStolenKeysLeaveEveryIDKnown(t *testing.T) {
 	for name, start := range map[string]func(*memstore.Disk) *treasurytest.World{
 		"the latest rules": latest,
-		"rules 1": func(d *memstore.Disk) *treasurytest.World {
-			return treasurytest.Founded(d.State, treasurytest.Coins(100, 1e6))
-		},
+		"rules 1":          untagged,
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newGroup(start)
@@ -203,7 +206,7 @@ func TestForgottenIDsComeFromTheRequestersRecords(t *testing.T) {
 			t.Errorf("%v explain two payments: %v", records, err)
 		}
 	}
-	next := g.succeed(t, disk, slices.Concat(sent(5000, "known", "a", "b", "c"), sent(6000, "unpaid"), unpaid(5000, "c")))
+	next := g.succeed(t, disk, slices.Concat(sent(5000, "known", "a", "b", "c"), g.told("b", len(g.spends)-1), sent(6000, "unpaid"), unpaid(5000, "c")))
 	next.resend(t, 5000, map[string]request.Status{"known": request.Confirmed, "a": request.Confirmed, "b": request.Confirmed, "c": request.Received}, 0)
 	next.resend(t, 6000, map[string]request.Status{"unpaid": request.Received}, 0)
 }
@@ -287,9 +290,7 @@ func TestAForgottenPaymentToTheTreasuryItselfIsNotMadeAgain(t *testing.T) {
 }
 
 func TestAnIDUnderARetiredNameExplainsNoSecondPayment(t *testing.T) {
-	g := newGroup(func(d *memstore.Disk) *treasurytest.World {
-		return treasurytest.Founded(d.State, treasurytest.Coins(100, 1e6))
-	})
+	g := newGroup(untagged)
 	rename := func(name string) {
 		policy := *g.Rules().Policy
 		policy.Requesters = []charter.Requester{{Name: name, Key: policy.Requesters[0].Key}}
@@ -309,7 +310,7 @@ func TestAnIDUnderARetiredNameExplainsNoSecondPayment(t *testing.T) {
 
 // A restored group can plan, for a new id, the very transaction that paid a forgotten one.
 func TestATemplateDoesNotTakeAForgottenIDsPayment(t *testing.T) {
-	g := newGroup(latest)
+	g := newGroup(untagged)
 	g.pay("rent-2", 5000)
 	disk, records := g.Remains(), sent(5000, "rent-1", "rent-2")
 	s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(records))
@@ -359,22 +360,30 @@ func TestTheCheckNeedsEverySentIDAndWaitsForTheOldCoins(t *testing.T) {
 	}
 }
 
-func TestForgottenRequestsForOnePaymentKeepTheirTxids(t *testing.T) {
-	knownbug.Expect(t, "has another's txid")
-	g := newGroup(latest)
-	g.spendElsewhere(treasurytest.Payee, 5000)
-	g.spendElsewhere(treasurytest.Payee, 5000)
-	next := g.succeed(t, g.Remains(), sent(5000, "paid second", "paid first"))
-	if got := must(next.Lookup(chartertest.RequesterName, "paid first")); got.TxID != must(bitcoin.ParseTx(g.spends[0].AppendUnsigned(nil))).TxID {
-		t.Errorf("%s has another's txid", got.ID)
-	}
-}
-
 func TestAnEmptyLedgerCallsNoIDUnpaid(t *testing.T) {
 	g := newGroup(latest)
 	g.empty = true
 	disk := treasury.NoRemains(memstore.New().State, g.Group.Charter)
 	if s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(sent(5000, "paid"))); !errors.Is(err, salvage.ErrOtherHistory) {
 		t.Errorf("%+v, %v", s, err)
+	}
+}
+
+// The folder is from before the refusal, and the ledger shows nothing of it.
+func TestAForgottenRefusalStandsWithoutRecords(t *testing.T) {
+	knownbug.Expect(t, "refused since is confirmed")
+	g := newGroup(latest)
+	g.pay("known", 5000)
+	g.succeed(t, g.Remains(), nil).resend(t, 5000, map[string]request.Status{"refused since": request.Received}, 0)
+}
+
+func TestWithoutDataALedgerThatTrailsCallsNoIDUnpaid(t *testing.T) {
+	knownbug.Expect(t, "a paid id is handed over as unpaid")
+	g := newGroup(latest)
+	g.pay("paid", 5000)
+	g.spends = nil
+	disk := treasury.NoRemains(memstore.New().State, g.Group.Charter)
+	if s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(sent(5000, "paid"))); err == nil && s.Unpaid > 0 {
+		t.Error("a paid id is handed over as unpaid")
 	}
 }

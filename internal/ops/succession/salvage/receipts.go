@@ -1,0 +1,61 @@
+package salvage
+
+import (
+	"fmt"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+)
+
+// Receipt is the payment that a requester was told of. The zero value says nothing, and Vout may be nil.
+type Receipt struct {
+	TxID bitcoin.TxID
+	Vout *uint32
+}
+
+func (r Receipt) fits(id bitcoin.TxID, vout uint32) bool {
+	return r.TxID == bitcoin.TxID{} || r.TxID == id && (r.Vout == nil || *r.Vout == vout)
+}
+
+// receipts says which payment is an id's, where a transaction's tag or the requester's records do.
+type receipts struct {
+	byID   map[name]Receipt
+	proven map[name]bool // by a tag
+}
+
+func (rs receipts) of(r *request.Record) Receipt { return rs.byID[name{r.Requester, r.ID}] }
+
+// check fails if an outcome contradicts its receipt.
+func (rs receipts) check(r *request.Record) error {
+	switch receipt := rs.of(r); {
+	case r.Status == request.Confirmed && !receipt.fits(r.TxID, r.Vout):
+		return fmt.Errorf("%s's %q is confirmed by %v:%d, but the records give another payment", r.Requester, r.ID, r.TxID, r.Vout)
+	case r.Status == request.Received && rs.proven[name{r.Requester, r.ID}]:
+		return fmt.Errorf("%s's %q is called unpaid, but transaction %v was made for that id", r.Requester, r.ID, receipt.TxID)
+	}
+	return nil
+}
+
+// receipts leaves out a txid that the ledger lacks. That was planned, and never paid.
+func (rs Records) receipts(disk treasury.Remains, paid *Payments) (receipts, error) {
+	all := receipts{map[name]Receipt{}, map[name]bool{}}
+	for _, w := range rs.Sent {
+		r, err := w.record(disk)
+		if err != nil {
+			return all, err
+		}
+		id := name{w.Requester, w.ID}
+		if txid, found := paid.tagged[tagged{disk.Tag(&r), contentOf(&r)}]; found {
+			all.byID[id], all.proven[id] = Receipt{txid, new(uint32(0))}, true
+		}
+		switch first, twice := all.byID[id]; {
+		case all.proven[id] || !paid.holds(w.TxID):
+		case twice && (first.TxID != w.TxID || w.Vout != nil && !first.fits(w.TxID, *w.Vout)):
+			return all, fmt.Errorf("the records give two payments for %s's %q", w.Requester, w.ID)
+		case first.Vout == nil:
+			all.byID[id] = w.Receipt
+		}
+	}
+	return all, nil
+}
