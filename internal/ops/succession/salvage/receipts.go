@@ -50,9 +50,9 @@ func (rs Records) receipts(disk treasury.Remains, paid *Payments) (receipts, err
 			all.byID[id], all.proven[id] = Receipt{txid, new(uint32(0))}, true
 		}
 		switch first, twice := all.byID[id]; {
-		case all.proven[id] || !paid.holds(w.TxID):
+		case !paid.holds(w.TxID):
 		case twice && (first.TxID != w.TxID || w.Vout != nil && !first.fits(w.TxID, *w.Vout)):
-			return all, fmt.Errorf("the records give two payments for %s's %q", w.Requester, w.ID)
+			return all, fmt.Errorf("the records give %s's %q another payment than its tag or another row does, which is in %v", w.Requester, w.ID, first.TxID)
 		case first.Vout == nil:
 			all.byID[id] = w.Receipt
 		}
