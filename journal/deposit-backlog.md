@@ -12,7 +12,7 @@
 | Skim, and reopen the one stream for each refill | Each reopening stops signing, and reads the whole backlog again. |
 | More room | It only moves the limit. |
 
-**What is left.** Entries are applied in order, so `confirmed` still waits for the backlog: 35 s in that run. A restarted signer is unsure of its mark for as long, so in a bare quorum reads of unfinished statuses time out.
+**What is left.** Entries are applied in order, so `confirmed` still waits for the backlog: 35 s in that run. A restarted signer was unsure of its mark for as long, which was [mended later](unsure-behind-deposits.md).
 
 **Tests.** `TestPaymentsDoNotWaitForABacklogOfDeposits`, and `TestAnUnknownSpendBehindABacklogOfDepositsHaltsTheSigners`. Every fifth seed from 5,000,000 on keeps only two entries. With that limit in every seed, 300 passed, and 169 of them refilled.
 

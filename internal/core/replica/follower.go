@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -49,9 +48,10 @@ type follower struct {
 	entries []ledger.Entry    // the entries after those
 	events  int               // in both
 
-	firstHead *uint64      // where the feed ended when a stream first caught up
-	noticed   ledger.Point // attested before the start, perhaps in no block; or applied without its hash
-	unstored  bool         // noticed has yet to go to the disk
+	owedMark uint64       // the last entry that had a spend, or was applied, when a stream first caught up
+	caughtUp bool         // one has
+	noticed  ledger.Point // attested before the start, perhaps in no block; or applied without its hash
+	unstored bool         // noticed has yet to go to the disk
 
 	news
 	vetter
@@ -93,7 +93,9 @@ func (f *follower) open() ledger.Point {
 	if f.state == closed {
 		f.state = opening
 	}
-	f.seen = f.point
+	if f.seen = f.point; !f.caughtUp {
+		f.owedMark = max(f.owedMark, f.treasury.Position())
+	}
 	return f.point
 }
 
@@ -129,6 +131,9 @@ func (f *follower) observe(now time.Time, u ledger.Update) bool {
 		if f.seen, f.starved = e.Point(), 0; !f.keep(e) {
 			f.skim(e)
 		}
+		if len(e.Spends) > 0 && !f.caughtUp {
+			f.owedMark = max(f.owedMark, e.Position)
+		}
 		if e.Position == f.noticed.Position && f.noticed.Hash == noHash {
 			f.noticed, f.unstored = f.seen, true
 		} else if e.Position == f.noticed.Position && e.Hash != f.noticed.Hash {
@@ -139,13 +144,14 @@ func (f *follower) observe(now time.Time, u ledger.Update) bool {
 		f.haltForked(f.noticed.CheckAgainst(f.seen))
 	}
 	if f.state == listing && u.Current {
-		f.state, f.firstHead = vetting, cmp.Or(f.firstHead, new(f.seen.Position))
+		f.state, f.caughtUp = vetting, true
 	}
 	return true
 }
 
-// unsure reports whether the signer has yet to vet the ledger, or may have attested more than its mark before its start.
-func (f *follower) unsure(mark uint64) bool { return !f.cleared || mark < *f.firstHead }
+// unsure reports whether the signer has yet to vet the ledger, or may have attested a payment beyond its mark before its
+// start. Entries of deposits alone don't matter, since no status rests on them.
+func (f *follower) unsure(mark uint64) bool { return !f.cleared || mark < f.owedMark }
 
 func (f *follower) sightAll(spends []bitcoin.TxID) {
 	f.submitted = slices.Grow(f.submitted, len(spends))

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/replica"
+	"quorate/internal/core/request"
 )
 
 func (c *calm) keepPaying(d time.Duration) {
@@ -100,5 +101,29 @@ func TestAnUnknownSpendBehindABacklogOfDepositsHaltsTheSigners(t *testing.T) {
 		if r := c.report(i); r.Phase != "halted" || v.paid {
 			t.Errorf("signer %d is %s, and the group has paid: %v", i, r.Phase, v.paid)
 		}
+	}
+}
+
+// A mark that a restarted signer has forgotten matters only for the entries that paid something.
+func TestStatusesDoNotWaitForABacklogOfDepositsAfterRestarts(t *testing.T) {
+	t.Parallel()
+	c := backlog(t)
+	c.bringUp(4, 5, 6)
+	v := c.newRequest()
+	v.amount = 50_000
+	for end := c.now + time.Second; c.now < end && !v.paid; c.play(20 * time.Millisecond) {
+		c.chase()
+	}
+	var status request.Status
+	c.nodes[0].call(func(p *process, now time.Time) {
+		p.replica.Lookup(now, v.requester, []string{v.id}, func(records []request.Record, err error) {
+			if err == nil {
+				status = records[0].Status
+			}
+		})
+	})
+	c.playUntil(10*time.Second, func() bool { return status != request.Unknown })
+	if position := c.nodes[0].process.replica.Treasury().Position(); status == request.Unknown || position > 200 || c.Err != nil {
+		t.Errorf("the status is %v at position %d (%v)", status, position, c.Err)
 	}
 }
