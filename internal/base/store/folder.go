@@ -34,6 +34,9 @@ type Options struct {
 	// Tight frees a volume when a quarter of it is unused, rather than half. More is copied for it.
 	Tight bool
 
+	// Exact is for an owner that can neither check its state nor fetch it. [Salvage] then rebuilds the state only if
+	// nothing at all is lost, and sets no [KeySuspect].
+	Exact bool
 	// Checked, if set, lets a start go on past a damaged batch, and set [KeySuspect]. If the batch's changes can
 	// still be told apart, it applies those to keys that the owner can check.
 	Checked func(key []byte) bool

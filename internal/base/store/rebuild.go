@@ -19,6 +19,7 @@ type rebuilder struct {
 	sizes  map[uint64]uint64 // of the volumes
 	run    position          // where the latest unbroken run of them starts; zero if no header says
 	tables []*table
+	listed bool     // they are those of a whole manifest
 	newest position // that any table in the folder reaches
 }
 
@@ -37,6 +38,11 @@ func rebuildState(dir string, o Options) (err error) {
 	} else if len(r.sizes) == 0 && r.newest.volume == 0 { // as in format 1, whose own logs are not read here
 		return damage("%s has no volume", dir)
 	}
+	if o.Exact {
+		if err := r.trustOnlyTheWhole(); err != nil {
+			return err
+		}
+	}
 	fresh := &volumes{files: o.FS, dir: dir + freshSuffix}
 	if err := createKV(fresh.dir, o); err != nil {
 		return err
@@ -45,14 +51,24 @@ func rebuildState(dir string, o Options) (err error) {
 	if err := fillIndex(fresh.dir, o, func(db *pebble.DB) error { return r.fill(db, &w) }); err != nil {
 		return err
 	}
-	if err := r.addVolumes(fresh, w.at, w.harm); err != nil {
+	flags := w.harm.flags()
+	if o.Exact {
+		if w.skipTo(r.newest.batch); w.harm.batches > 0 {
+			return damage("%s has lost %d of its batches", dir, w.harm.batches)
+		}
+		flags.Reset()
+	}
+	if err := r.addVolumes(fresh, w.at, flags); err != nil {
 		return err
 	}
 	s, err := openKV(fresh.dir, o)
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(s.guard(s.flushIndex), s.Close()); err != nil {
+	if o.Exact { // every value must be where the index says
+		err = s.Scan(nil, nil, func(_, _ []byte) bool { return true })
+	}
+	if err := cmp.Or(err, s.guard(s.flushIndex), s.Close()); err != nil {
 		return err
 	}
 	return swapIn(o.FS, dir)
@@ -83,11 +99,25 @@ func (r *rebuilder) chooseTables() error {
 		}
 	}
 	if r.newest = endOf(r.tables); len(known) > 0 && (endOf(known).batch >= r.run.batch || endOf(known) == r.newest) {
+		r.listed = whole && peekErr == nil
 		r.tables = known // the others are unfinished, or were replaced just before a crash
 	}
 	// A part of a manifest may list tables that were replaced long ago. A whole one doesn't.
 	if whole && errors.Is(peekErr, errTableGone) {
 		r.tables = append(r.tables, &table{lost: []keyRange{{}}})
+	}
+	return nil
+}
+
+// trustOnlyTheWhole keeps the tables if they are exactly the index. Otherwise the volumes must hold every batch: a table
+// that was replaced can bring back a deleted key, and a freed volume's small values are only in the tables.
+func (r *rebuilder) trustOnlyTheWhole() error {
+	switch {
+	case r.listed && !r.lostAny():
+	case r.run == position{volume: 1}:
+		r.tables = nil
+	default:
+		return damage("the index of %s has lost entries that its volumes no longer hold", r.old.dir)
 	}
 	return nil
 }
@@ -160,7 +190,7 @@ func (r *rebuilder) fill(db *pebble.DB, w *volumeWalk) error {
 }
 
 // addVolumes gives a new folder the old volumes, and after them one whose only batch sets the flags.
-func (r *rebuilder) addVolumes(fresh *volumes, at position, harm replayHarm) error {
+func (r *rebuilder) addVolumes(fresh *volumes, at position, flags *Batch) error {
 	for number := range r.sizes {
 		if err := vfs.LinkOrCopy(r.FS, r.old.path(number), fresh.path(number)); err != nil {
 			return err
@@ -169,7 +199,6 @@ func (r *rebuilder) addVolumes(fresh *volumes, at position, harm replayHarm) err
 			return err
 		}
 	}
-	flags := harm.flags()
 	if err := writeFile(r.FS, fresh.path(at.volume), append(batchHeader(at.batch+1, flags.data), flags.data...)); err != nil {
 		return err
 	}

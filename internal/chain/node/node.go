@@ -94,8 +94,32 @@ type Node struct {
 
 var errClosed = errors.New("the node is shutting down")
 
-// Open loads the ledger in c.Dir, or creates an empty one.
+// Open loads the ledger in c.Dir, or creates an empty one. It rebuilds damaged files, if that loses nothing.
 func Open(c Config) (*Node, error) {
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	n, err := openFolder(c)
+	if !errors.Is(err, store.ErrCorrupt) {
+		return n, err
+	}
+	if err := salvage(c, err); err != nil {
+		return nil, err
+	}
+	return openFolder(c)
+}
+
+// salvage rebuilds the closed folder, in which cause was met. No peer could check it, or make up for a loss.
+func salvage(c Config, cause error) error {
+	parts, err := store.Salvage(c.Dir, store.Options{Log: c.Log, Exact: true}, func(store.Reader) uint64 { return 0 })
+	if err != nil {
+		return fmt.Errorf("%w; it can't be rebuilt whole: %w", cause, err)
+	} else if len(parts) == 0 {
+		return cause
+	}
+	c.Log.Warn("rebuilt damaged files, and lost nothing", "parts", parts, "cause", cause)
+	return nil
+}
+
+func openFolder(c Config) (*Node, error) {
 	cache := store.NewCache(cacheBytes, 1)
 	defer cache.Close()
 	folder, err := store.Open(c.Dir, store.Options{Cache: cache, Log: c.Log, Tight: true}) // each volume mixes history with what the sweep replaces
@@ -107,7 +131,13 @@ func Open(c Config) (*Node, error) {
 		_ = folder.Close()
 		return nil, fmt.Errorf("open %s: %w", c.Dir, err)
 	}
-	n.closeDisk = folder.Close
+	n.closeDisk = func() error {
+		err := folder.Close()
+		if cause := context.Cause(n.ctx); errors.Is(cause, store.ErrCorrupt) { // the next start might not read that part
+			return errors.Join(err, salvage(c, cause))
+		}
+		return err
+	}
 	return n, nil
 }
 

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store"
+)
+
+// damagedLedger returns the folder of a node that had some coins, with the files of its state that match cut short.
+func damagedLedger(t *testing.T, tr *treasury, pattern string) (c Config, coins []bitcoin.Coin) {
+	c.Dir = t.TempDir()
+	n, err := Open(c)
+	must(t, err)
+	r := serve(t, n, "127.0.0.1:0")
+	r.fund(t, tr, 20)
+	coins = r.coins(t, tr, r.settle(t, tr).Head)
+	r.halt()
+	paths, err := filepath.Glob(filepath.Join(store.DiskDir(c.Dir), "state", pattern))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("no %s: %v", pattern, err)
+	}
+	for _, path := range paths {
+		must(t, os.Truncate(path, 10))
+	}
+	return c, coins
+}
+
+func TestANodeRebuildsADamagedIndex(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"*.sst", "MANIFEST-*", "SYNCED"} {
+		tr := newTreasury(t, 1)
+		c, want := damagedLedger(t, tr, pattern)
+		n, err := Open(c)
+		must(t, err)
+		r := serve(t, n, "127.0.0.1:0")
+		if got := r.coins(t, tr, r.settle(t, tr).Head); len(got) != 20 || !slices.Equal(got, want) {
+			t.Errorf("with %s damaged it has %d coins", pattern, len(got))
+		}
+		r.fund(t, tr, 1)
+	}
+}
+
+func TestANodeThatHasLostEntriesDoesNotStart(t *testing.T) {
+	t.Parallel()
+	c, _ := damagedLedger(t, newTreasury(t, 1), "*.volume")
+	for range 2 {
+		if _, err := Open(c); !errors.Is(err, store.ErrCorrupt) {
+			t.Fatalf("got %v", err)
+		}
+	}
+}
