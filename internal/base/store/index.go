@@ -27,8 +27,8 @@ func volumeKey(number uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(prefixVolume), number)
 }
 
-// maxInline is the size of the largest value that the index holds itself.
-const maxInline = 255
+// MaxInline is the size of the largest value that the index holds itself.
+const MaxInline = 255
 
 // pointer says where in the volumes a value is, and has its CRC-32C.
 type pointer struct{ volume, offset, size, sum uint32 }
@@ -97,7 +97,7 @@ func addChanges(changes *pebble.Batch, b *Batch, to position, checked func(key [
 			err = changes.Delete(op.Key, nil)
 		case op.Kind == DeleteRange:
 			err = deleteRange(changes, string(op.Key), string(op.Value))
-		case len(op.Value) <= maxInline && !ambiguous:
+		case len(op.Value) <= MaxInline && !ambiguous:
 			err = changes.Set(op.Key, op.Value, nil)
 		default:
 			p := pointer{uint32(to.volume), uint32(start + offset), uint32(len(op.Value)), crc32.Checksum(op.Value, castagnoli)}

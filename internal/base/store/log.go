@@ -193,6 +193,9 @@ func (l *segmentLog) syncLast() error {
 	if l.synced.size == l.last.size {
 		return nil
 	}
+	if err := l.writeEnd(); err != nil {
+		return err
+	}
 	if err := l.syncer.SyncData(l.file); err != nil {
 		return err
 	}

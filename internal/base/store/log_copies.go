@@ -10,6 +10,8 @@ const (
 	copiesFrom = 2 * pageSize // in the mark's file, past the sectors of its stamps
 	// Writing goes back there after so many syncs, or so many bytes. The latest overwrite the oldest.
 	copiedSyncs, copiedBytes = 16, 4 << 20
+	// It never does before this, since a few sectors can hold many small syncs.
+	leastCopied = 256 << 10
 )
 
 // copies keeps the records of a log's last few syncs a second time, in the file of its mark, whose sync they share.
@@ -40,7 +42,7 @@ func (c *copies) write(to *mark) error {
 	if len(c.fresh) == 0 {
 		return nil
 	}
-	if c.syncs == copiedSyncs || c.offset >= copiedBytes {
+	if c.syncs >= copiedSyncs && c.offset >= leastCopied || c.offset >= copiedBytes {
 		c.offset, c.syncs = 0, 0
 	}
 	n, err := to.WriteAt(c.fresh, int64(copiesFrom+c.offset))

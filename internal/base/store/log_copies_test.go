@@ -10,8 +10,12 @@ import (
 
 func TestTheLastSyncsOfTheLogOfBlocksOutlastItsEndReadingAsZeros(t *testing.T) {
 	t.Parallel()
-	const lost = 4
-	for syncs := uint64(lost + 1); syncs < 3*copiedSyncs; syncs++ {
+	loseLastSyncs(t, 4, leastCopied/copiedSyncs)
+	loseLastSyncs(t, 2*copiedSyncs, 100)
+}
+
+func loseLastSyncs(t *testing.T, lost uint64, size int) {
+	for syncs := lost + 1; syncs < 3*copiedSyncs; syncs++ {
 		live := vfs.NewCrashableMem()
 		f, err := Open("/data", Options{FS: live})
 		check(t, err)
@@ -22,7 +26,7 @@ func TestTheLastSyncsOfTheLogOfBlocksOutlastItsEndReadingAsZeros(t *testing.T) {
 				from = l.last.size
 			}
 			l.Note(key)
-			check(t, errors.Join(l.Append(key, noise(key, 100+int(key%5))), l.Sync()))
+			check(t, errors.Join(l.Append(key, noise(key, size+int(key%5))), l.Sync()))
 		}
 		check(t, l.Append(syncs, noise(syncs, 100))) // never synced, so it must not come back
 		disk := live.CrashClone(vfs.CrashCloneCfg{})

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -135,8 +134,11 @@ func (l *segmentLog) recoverLast() (err error) {
 	}
 	// Sound records beyond the mark are written again, because after a failed fsync they may exist
 	// only in the kernel's cache. A torn write is erased, or a part of it could later come back to life.
-	if unsure := content[l.synced.size:]; slices.ContainsFunc(unsure, func(b byte) bool { return b != 0 }) {
-		clear(content[l.last.size:])
+	_, _, ended := parseEnd(content, l.last.number, l.last.size)
+	if unsure := content[l.synced.size:]; l.last.size > l.synced.size || !ended && !isZeros(unsure) {
+		if !ended {
+			clear(content[l.last.size:])
+		}
 		if _, err := l.file.WriteAt(unsure, int64(l.synced.size)); err != nil {
 			return err
 		}

@@ -23,6 +23,9 @@ type remains struct {
 func readRemains(o Options, dir string) remains {
 	r := remains{files: o.FS, dir: dir}
 	r.synced, r.bounded, r.bounds = readMark(o, dir)
+	if r.synced == (extent{}) {
+		r.takeEnd()
+	}
 	return r
 }
 

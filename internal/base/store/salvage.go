@@ -17,7 +17,7 @@ const (
 	// gone back with nothing to show it.
 	KeyForgot = "\x00store/forgot"
 	// KeyGaps means that a log has lost records, or may no longer lead on from the state. Its value is [Bounds] that hold for all that the log of blocks
-	// had, or whose key is beyond all that history had.
+	// had, or whose key is beyond all that history had. Beside [KeyForgot], they hold only for what is still known.
 	KeyGaps = "\x00store/gaps"
 )
 

@@ -48,8 +48,8 @@ func salvageHistory(from remains, to Log, state KV, neededFrom uint64) error {
 	return from.salvage(to, state, 1, own, func(key uint64, _ []byte, searched bool) bool { return !searched && key >= neededFrom })
 }
 
-// salvage copies the records to keep. If the mark bounds all that is lost it sets [KeyGaps], to a key that is
-// beyond the highest by so much. Otherwise it sets [KeyForgot].
+// salvage copies the records to keep. It sets [KeyGaps], to a key that is beyond the highest known by so much.
+// Unless the mark bounds all that is lost, it sets [KeyForgot] first.
 //
 // The copy gets a note too, since it may be damaged in turn before the owner has made one. The old note may not hold
 // for the owner's records beyond the old mark.
@@ -68,10 +68,11 @@ func (r remains) salvage(
 	}, func(inBounds bool) { bounded = bounded && inBounds }); err != nil {
 		return err
 	}
-	if !bounded {
-		return raise(state, KeyForgot)
+	if bounded {
+		to.Note(bounds.Note)
+	} else if err := raise(state, KeyForgot); err != nil {
+		return err
 	}
-	to.Note(bounds.Note)
 	bounds.Key += beyond
 	return RaiseGaps(state, bounds)
 }

@@ -81,7 +81,7 @@ func TestLostFilesOfTheLogOfBlocks(t *testing.T) {
 	t.Parallel()
 	sound, last := notedLog(t, 43)
 	for path, forgets := range map[string]bool{
-		segmentPath("/log", 1): false, segmentPath("/log", 2): false, segmentPath("/log", last.number): false, "/log/" + markFile: true, "/log": true,
+		segmentPath("/log", 1): false, segmentPath("/log", 2): false, segmentPath("/log", last.number): false, "/log/" + markFile: false, "/log": true,
 	} {
 		disk := sound.CrashClone(vfs.CrashCloneCfg{})
 		check(t, disk.RemoveAll(path))
@@ -95,7 +95,7 @@ func TestLostFilesOfTheLogOfBlocks(t *testing.T) {
 // A run without a note is one of release 0.2.0, or a start that has yet to read the log.
 func TestTheBoundsHoldOnlyForRecordsBeforeTheLastNote(t *testing.T) {
 	t.Parallel()
-	for bad, want := range map[uint64]string{3: "{9 50} false", 7: "{0 0} true", 9: "{0 0} true"} {
+	for bad, want := range map[uint64]string{3: "{9 50} false", 7: "{6 50} true", 9: "{8 50} true"} {
 		disk, _ := notedLog(t, 6)
 		l := reopenLog(t, disk)
 		fill(t, l, 6, 7, 8, 9)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"hash/crc32"
 	"io"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -73,7 +72,7 @@ func reframe(file io.ReaderAt, size uint64, at position, b *Batch) (found, sound
 		return false, false, err
 	}
 	// A torn write was erased here, or the header is sound, and it is another batch's or the batch is cut short.
-	if _, _, _, intact := parseBatchHeader(rest); intact || !slices.ContainsFunc(rest, func(b byte) bool { return b != 0 }) {
+	if _, _, _, intact := parseBatchHeader(rest); intact || isZeros(rest) {
 		return false, false, nil
 	}
 	header, body := rest[:batchHeaderSize], rest[batchHeaderSize:]

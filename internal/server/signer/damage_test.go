@@ -239,19 +239,33 @@ func TestFourSignersOutliveTheLossOfTheirVolumesLastSector(t *testing.T) {
 	wantWhole(t, g)
 }
 
-// Every record is whole, but without the mark a signer can't tell the end of its log from a zeroed tail.
-func TestFourSignersOutliveTheLossOfTheirLogsMark(t *testing.T) {
-	knownbug.Expect(t, "the group has stopped")
+func loseMarks(t *testing.T, andEnds bool) {
 	g := signertest.Start(t)
 	g.Pay("first")
 	restartAll(t, g, func(i int) {
-		if i < 4 {
-			check(t, os.Remove(filepath.Join(g.Dirs[i], "current", "blocks", "SYNCED")))
+		if i >= 4 {
+			return
+		}
+		for _, log := range []string{"blocks", "history"} {
+			check(t, os.Remove(logOf(g, i, log, "SYNCED")))
+		}
+		if andEnds {
+			flipInRecord(t, g, i, "blocks", 0, 40)
 		}
 	})
-	for end := time.Now().Add(5 * time.Second); !g.Signer(0).Health().Ready; time.Sleep(10 * time.Millisecond) {
+	for end := time.Now().Add(5 * time.Second); andEnds && !g.Signer(0).Health().Ready; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(end) {
 			t.Fatalf("the group has stopped: %+v", g.Signer(0).Health())
 		}
 	}
+	g.Await("all are witnesses", everyone, func(h signer.Health) bool { return h.Ready && h.Witness })
+	g.Pay("afterwards")
+}
+
+func TestFourSignersOutliveTheLossOfTheirLogsMark(t *testing.T) { loseMarks(t, false) }
+
+// Nothing tells how far these logs went.
+func TestFourSignersOutliveTheLossOfTheirLogsMarkAndEnd(t *testing.T) {
+	knownbug.Expect(t, "the group has stopped.*level with . of the 4 witnesses")
+	loseMarks(t, true)
 }

@@ -28,7 +28,7 @@ func flipInRecord(t *testing.T, g *signertest.Group, member int, log string, fro
 	content, err := os.ReadFile(path)
 	check(t, err)
 	var starts []int
-	for at := segmentHeader; at < len(content)-recordHeader && binary.LittleEndian.Uint64(content[at:]) != 0; {
+	for at := segmentHeader; at < len(content)-recordHeader && binary.LittleEndian.Uint32(content[at+4:]) != 0; { // the end stamp has no length
 		starts = append(starts, at)
 		at += recordHeader + int(binary.LittleEndian.Uint32(content[at+4:])&^(1<<31))
 	}

@@ -65,7 +65,6 @@ func (l *log) damagedCopy(from, to int) (*vfs.MemFS, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.Blocks.Note(l.marked.Note)
 	next := 0
 	syncUpTo := func(end int) []byte {
 		for ; next < end; next++ {
@@ -77,6 +76,7 @@ func (l *log) damagedCopy(from, to int) (*vfs.MemFS, error) {
 		return content
 	}
 	before, after := syncUpTo(from), syncUpTo(to)
+	f.Blocks.Note(l.marked.Note) // only now, so that the two differ in nothing but the records
 	syncUpTo(l.markedRecords)
 	files := live.CrashClone(vfs.CrashCloneCfg{})
 	content := syncUpTo(len(l.records))
