@@ -22,6 +22,6 @@ A copy is written only after the log's own sync, so it holds nothing that a cras
 
 **Cost.** Blocks are written twice, with one more write and no more fsyncs in a round. Each idle spell begins with one sync. The mark's file grows to what 16 syncs hold, and at most to about 12 MiB.
 
-**What is left.** The copy covers about 16 rounds, and a rebuilt log has none until its next syncs. Damage to both copies, or to older blocks that only absent signers have, is still a wait.
+**What is left.** The copy covers about 16 rounds, or [256 KiB](bounds-without-integrity.md). Damage to both copies, or to older blocks that only absent signers have, is still a wait.
 
-A second reader found that sparing the second copy had made `TestFiveSignersPayThoughOneHasLostItsLastBlock` milder. It has its old fault again, and is expected to fail. The milder case is a test of its own.
+A second reader found that sparing the second copy had made `TestFiveSignersPayThoughOneHasLostItsLastBlock` milder. It has its old fault again, and is expected to fail. The milder case is a test of its own. The same goes for `...AParentOfItsLastBlock`.

@@ -25,6 +25,10 @@ const (
 // Server answers peers that are catching up. Each has at most one state kept and one task at a time.
 type Server struct {
 	Config
+	// Spare, if set, returns a second copy of a state's proof, or nil. It serves while the first can't be read, which in
+	// a frozen state is for good. It may be called in any goroutine.
+	Spare func(state store.Reader) (*StateProof, error)
+
 	disk   store.Disk
 	latest func() Certified
 	peers  []client
@@ -44,6 +48,7 @@ type pin struct {
 	sync.Mutex
 	state    store.Snapshot // nil once closed
 	manifest checkpoint.ManifestReader
+	spare    func(store.Reader) (*StateProof, error)
 	epoch    uint64
 	room     []byte // of the last segments
 }
@@ -118,7 +123,7 @@ func (s *Server) Ask(now time.Time, peer int, q Query) (t *Task, err error) {
 	}
 	frozen := c.pin != nil && q.Epoch > 0 && c.pin.epoch == q.Epoch
 	if q.Subject == Offer && !frozen && c.pins.Open(now, pinBurst*pinInterval) {
-		err, c.pin = c.pin.close(), new(pin)
+		err, c.pin = c.pin.close(), &pin{spare: s.Spare}
 		c.pin.state, c.pin.epoch = s.recent.freeze(s.disk.State, q.Epoch)
 		c.pins.Spend(now, pinInterval)
 	}
@@ -169,10 +174,23 @@ func (t *Task) read() ([]byte, error) {
 	return t.pin.chunk(t.query, s.ChunkSize, t.Rest)
 }
 
+// readStatus is like [checkpoint.ReadStatus], with [Server.Spare]. That may be another state's, which the peer notices.
+func (p *pin) readStatus() (checkpoint.Status, []byte, error) {
+	status, proof, err := checkpoint.ReadStatus(p.state)
+	if !store.IsBadValue(err) || p.spare == nil {
+		return status, proof, err
+	}
+	spare, err := p.spare(p.state)
+	if spare == nil {
+		return status, nil, err
+	}
+	return checkpoint.Whole, spare.Append(nil), nil
+}
+
 // chunk doesn't check that the state is the one that the peer was offered: the peer does.
 func (p *pin) chunk(q Query, size int, rest func()) (data []byte, err error) {
 	state := p.state
-	status, proof, err := checkpoint.ReadStatus(state)
+	status, proof, err := p.readStatus()
 	switch {
 	case q.Subject == Segments: // even a state that is not whole may have what mends the peer's
 		data, err = p.room[:0], nil

@@ -48,7 +48,24 @@ func readIntegrity(stored []byte) (Integrity, *gaps) {
 	return NotIntact, &gaps{store.DecodeBounds(stored[1:]), Integrity(stored[0])}
 }
 
-// reviewGaps takes over the gaps that the store has found. A signer that was not intact levels as before.
+// notIntact returns the value of keyIntegrity for a signer that has forgotten more than any gaps bound. Those stay:
+// levelling lets it sign again only the rounds of which it knows nothing.
+func notIntact(pending *gaps) []byte {
+	if pending == nil {
+		return []byte{byte(NotIntact)}
+	}
+	return pending.Append([]byte{byte(NotIntact)})
+}
+
+// loseIntegrity adds that to a batch.
+func loseIntegrity(disk store.Reader, batch *store.Batch) error {
+	stored, err := disk.Get(keyIntegrity)
+	_, pending := readIntegrity(stored)
+	batch.Set(keyIntegrity, notIntact(pending))
+	return err
+}
+
+// reviewGaps takes over the gaps that the store has found. A signer that was not intact makes up for them too, and then levels.
 func reviewGaps(disk store.KV) error {
 	found, err := disk.Get([]byte(store.KeyGaps))
 	if err != nil || found == nil {
@@ -65,9 +82,10 @@ func reviewGaps(disk store.KV) error {
 		bounds = bounds.Max(pending.Bounds)
 	}
 	batch.Set(keyGaps, bounds.Append(nil))
-	if len(integrity) > 0 && Integrity(integrity[0]) != NotIntact {
-		batch.Set(keyIntegrity, bounds.Append(integrity[:1]))
+	if len(integrity) == 0 {
+		integrity = notIntact(nil)
 	}
+	batch.Set(keyIntegrity, bounds.Append(integrity[:1]))
 	batch.Delete([]byte(store.KeyGaps))
 	return disk.Write(&batch)
 }

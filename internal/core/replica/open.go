@@ -21,7 +21,7 @@ import (
 // The replica's keys in the state. Their formats are covered by the data folder's version.
 var (
 	keyOwner     = []byte("\x00replica/owner")   // the charter's fingerprint and the member's number
-	keyIntegrity = []byte("\x00replica/witness") // an Integrity; absent for NotIntact. While there are gaps, their bounds follow.
+	keyIntegrity = []byte("\x00replica/witness") // an Integrity; absent, it is NotIntact. While there are gaps, their bounds follow.
 	keyMark      = []byte("\x00replica/mark")    // the signer's own Content.Mark
 	keyNoticed   = []byte("\x00replica/noticed") // the ledger's point at its last Notice
 	keyProgress  = []byte(checkpoint.FirstKey + "progress")

@@ -2,7 +2,10 @@ package replica
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
 
+	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/checkpoint"
@@ -20,6 +23,40 @@ var keyEpoch = []byte("\x00replica/epoch")
 func withoutCertificate(p catchup.StateProof) []byte {
 	p.Certificate = receipt.Certificate{}
 	return p.Append(nil)
+}
+
+// prefixSpare, followed by a number, holds a second copy of the whole proof in pieces. They too lie in the
+// index. It is for when the only whole state loses its certificate, and too few peers are left to attest it again.
+const (
+	prefixSpare, endSpare = "\x00replica/spare/", "\x00replica/spare0"
+	sparePiece            = store.MaxInline
+)
+
+// repeat adds the changes that make keyEpoch and the second copy those of a checkpoint.
+func repeat(b *store.Batch, p catchup.StateProof) {
+	b.Set(keyEpoch, withoutCertificate(p))
+	whole := codec.AppendBytes(nil, p.Append(nil)) // its length leaves out the last pieces of a longer one
+	for n, piece := range slices.Collect(slices.Chunk(whole, sparePiece)) {
+		b.Set(binary.BigEndian.AppendUint16([]byte(prefixSpare), uint16(n)), piece)
+	}
+}
+
+// spareProof returns the second copy, or nil unless it has a certificate that holds.
+func (p *Parser) spareProof(disk store.Reader) (*catchup.StateProof, error) {
+	var whole []byte
+	err := disk.Scan([]byte(prefixSpare), []byte(endSpare), func(_, piece []byte) bool {
+		whole = append(whole, piece...)
+		return true
+	})
+	proof, malformed := catchup.DecodeStateProof(codec.NewReader(whole).Bytes(len(whole)))
+	if err != nil || malformed != nil || !p.certifies(proof) {
+		return nil, err
+	}
+	return proof, nil
+}
+
+func (p *Parser) certifies(proof *catchup.StateProof) bool {
+	return p.verifier.CheckCertificate(receipt.Outcomes, proof.Head(p.Group.ID), &proof.Certificate) == nil
 }
 
 // storedProof returns the proof that is stored with the disk's state, or nil if there is none that can be read.
@@ -45,7 +82,7 @@ func repeatProof(disk store.KV) error {
 		return err
 	}
 	var batch store.Batch
-	batch.Set(keyEpoch, value)
+	repeat(&batch, *proof)
 	if err := disk.Write(&batch); err != nil {
 		return err
 	}
@@ -63,14 +100,20 @@ func repeatedProof(disk store.Reader) (*catchup.StateProof, error) {
 }
 
 // restoreProof replaces a lost proof by its repetition, and returns that, or nil if it is not of the disk's state.
-// It adds the certificate of known, if that is a proof of the same state.
-func restoreProof(disk store.KV, known *catchup.StateProof) (*catchup.StateProof, error) {
+// It adds the certificate of known, or else of the second copy, if that is a proof of the same state.
+func restoreProof(disk store.KV, p *Parser, known *catchup.StateProof) (*catchup.StateProof, error) {
 	proof, err := repeatedProof(disk)
 	if proof == nil {
 		return nil, err
 	}
-	if known != nil && known.State == proof.State {
-		proof = known
+	spare, err := p.spareProof(disk)
+	if err != nil {
+		return nil, err
+	}
+	for _, other := range []*catchup.StateProof{known, spare} {
+		if other != nil && other.State == proof.State && len(proof.Statements) == 0 {
+			proof = other
+		}
 	}
 	if restored, err := checkpoint.RestoreStatus(disk, proof.State, proof.Append(nil)); !restored {
 		return nil, err

@@ -57,7 +57,8 @@ type repairer struct {
 func (p *repairer) suspended() bool { return !p.suspendedAt.IsZero() }
 
 func (p *repairer) detail() string {
-	return fmt.Sprintf("fetching %d damaged segments of the state from peers", len(p.damaged))
+	return fmt.Sprintf("fetching %d damaged segments of the state from peers: it waits for their pages as of epoch %d, or for a later state that is whole",
+		len(p.damaged), p.floor)
 }
 
 // certified returns the checkpoint up to which a suspended signer can prove its history, if any.
@@ -224,7 +225,7 @@ func (r *Replica) noteBadKey(key []byte) {
 	default:
 		_, _, err := checkpoint.ReadStatus(r.disk.State)
 		if store.IsBadValue(err) {
-			_, err = restoreProof(r.disk.State, r.repairer.proof)
+			_, err = restoreProof(r.disk.State, r.parser, r.repairer.proof)
 		}
 		if r.ok(err) {
 			r.ok(checkpoint.MendOwn(r.disk.State, key, nil))
@@ -305,9 +306,9 @@ func (p *repairer) storedEpoch() uint64 {
 	}
 	epoch, known := binary.Uvarint(p.get(keyEpoch))
 	rc := p.recovery
-	loses := known <= 0 && (rc.integrity != NotIntact || rc.gaps != nil)
-	if loses && p.set(keyIntegrity, []byte{byte(NotIntact)}) && p.ok(p.disk.State.Sync()) {
-		rc.integrity, rc.gaps = NotIntact, nil
+	loses := known <= 0 && (rc.integrity != NotIntact || rc.gaps != nil && rc.gaps.integrity != NotIntact)
+	if loses && p.set(keyIntegrity, notIntact(rc.gaps)) && p.ok(p.disk.State.Sync()) {
+		rc.integrity, rc.gaps = readIntegrity(notIntact(rc.gaps))
 	}
 	return epoch
 }

@@ -3,12 +3,12 @@ package replica
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/checkpoint"
-	"quorate/internal/core/receipt"
 )
 
 // NeededHistory returns the first epoch of which a start needs the history, for [store.Salvage].
@@ -34,7 +34,9 @@ func reviewSalvage(disk store.KV, p *Parser) error {
 		return err
 	}
 	if forgot != nil {
-		batch.Delete(keyIntegrity)
+		if err := loseIntegrity(disk, &batch); err != nil {
+			return err
+		}
 		batch.Delete([]byte(store.KeyForgot))
 	}
 	suspect, err := disk.Get([]byte(store.KeySuspect))
@@ -75,13 +77,13 @@ func auditState(disk store.KV, p *Parser, batch *store.Batch) error {
 	}
 	status, stored, _ := checkpoint.ReadStatus(disk)
 	proof, err := catchup.DecodeStateProof(stored)
-	if err == nil && status == checkpoint.Whole && p.verifier.CheckCertificate(receipt.Outcomes, proof.Head(p.Group.ID), &proof.Certificate) == nil {
+	if err == nil && status == checkpoint.Whole && p.certifies(proof) {
 		certified = proof.State
 		batch.Set(keyEpoch, binary.AppendUvarint(nil, max(proof.Epoch, NeededHistory(disk))))
 		if proof.Epoch < NeededHistory(disk) { // the state has gone back
 			certified = checkpoint.Summary{}
 		}
-	} else if proof, err = restoreProof(disk, nil); err != nil {
+	} else if proof, err = restoreProof(disk, p, nil); err != nil {
 		return err
 	} else if proof != nil {
 		certified = proof.State
@@ -94,8 +96,7 @@ func auditState(disk store.KV, p *Parser, batch *store.Batch) error {
 	id, _ := checkpoint.SegmentID(keyProgress)
 	damaged, err := checkpoint.Damaged(disk)
 	if stored, _ = disk.Get(keyProgress); stored == nil || damaged[id] != checkpoint.Unharmed {
-		batch.Delete(keyIntegrity)
-		return err
+		return errors.Join(err, loseIntegrity(disk, batch))
 	}
 	next := p.Group.ReadProgress(codec.NewReader(stored)).Next
 	batch.Set(keyEpoch, binary.AppendUvarint(nil, max(next-1, NeededHistory(disk))))

@@ -37,6 +37,8 @@ func (s *stateless) report(_ time.Time, to *Report) { to.Phase, to.Detail = s.ph
 
 func (s *stateless) phase() (phase, detail string) {
 	switch {
+	case s.transfer.copying() && s.repairer.suspended(): // the copy may lack the same pages
+		return "snapshot", s.transfer.detail() + "; " + s.repairer.detail()
 	case s.transfer.copying():
 		return "snapshot", s.transfer.detail()
 	case s.repairer.suspended():

@@ -146,7 +146,7 @@ func (s *storage) write(n int, last stop, mark uint64) {
 	}
 	s.batch.Reset()
 	s.batch.Set(keyMark, binary.AppendUvarint(nil, mark))
-	s.batch.Set(keyEpoch, withoutCertificate(last.StateProof))
+	repeat(&s.batch, last.StateProof)
 	s.ok(s.states.Commit(n, proof, &s.batch))
 	s.stored, s.pending = last, slices.Delete(s.pending, 0, n)
 }
@@ -220,7 +220,7 @@ func (s *storage) syncDue(now time.Time, every time.Duration) bool {
 // damaged, the other then tells which blocks may be gone.
 func (s *storage) newSync(now time.Time, historyBytes int64) *Sync {
 	s.batch.Reset()
-	s.batch.Set(keyEpoch, withoutCertificate(s.stored.StateProof))
+	repeat(&s.batch, s.stored.StateProof)
 	if s.err == nil {
 		s.ok(s.disk.State.Write(&s.batch))
 	}

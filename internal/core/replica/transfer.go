@@ -38,6 +38,7 @@ type transfer struct {
 
 func newTransfer(e *env, cfg catchup.Config, certified func() catchup.Certified) transfer {
 	server, incarnation := catchup.NewServer(cfg, e.disk, certified), e.cfg.Incarnation
+	server.Spare = e.parser.spareProof
 	cfg.Speeds = make([]catchup.Speed, len(cfg.Group.Keys))
 	return transfer{
 		env: e, server: server, replayer: catchup.NewReplayer(cfg, incarnation), copier: catchup.NewCopier(cfg, e.disk.State, incarnation+1<<62),

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/order"
 	"quorate/internal/lab/knownbug"
@@ -141,4 +142,25 @@ func (c *calm) recoverFromGaps(t *testing.T) {
 	if r := c.report(0); !r.Intact || !r.Ready || c.Err != nil {
 		t.Errorf("it is %s (%s) (error: %v)", r.Phase, r.Detail, c.Err)
 	}
+}
+
+// It levels as an empty disk does, but its mark still says how far it signed.
+func TestASignerThatIsNotIntactDoesNotSignAgainARoundThatItKnowsOf(t *testing.T) {
+	t.Parallel()
+	c := loseLastBlock(t, true, 5, 6)
+	n := c.nodes[0]
+	var batch store.Batch
+	batch.Set([]byte(store.KeyForgot), nil)
+	must(n.disk.State.Write(&batch))
+	for range 2 {
+		n.start()
+		c.play(2 * time.Second)
+		if r := c.report(0); r.Intact || !strings.Contains(r.Detail, "its own block of round") || c.Err != nil {
+			t.Fatalf("it is %s (%s), and a witness: %v (error: %v)", r.Phase, r.Detail, r.Intact, c.Err)
+		}
+		n.kill()
+	}
+	n.start()
+	c.nodes[5].start()
+	c.recoverFromGaps(t)
 }

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
+	"quorate/internal/lab/knownbug"
 )
 
 // atRest returns a group that has paid once, and the round that it will run next.
@@ -124,6 +125,19 @@ func TestASignerWithGapsWaitsForThePeersThatKnowMore(t *testing.T) {
 // Signer 0's last block has reached nobody. It loses a parent of that block, whose author is down and told nobody else.
 func TestFiveSignersPayThoughOneHasLostAParentOfItsLastBlock(t *testing.T) {
 	t.Parallel()
+	knownbug.Expect(t, "paid: false")
+	payWithoutAParent(t, func(c *calm, parent place) { c.loseRecord(0, parent) })
+}
+
+func TestFiveSignersPayThoughOneHasLostOneCopyOfAParentOfItsLastBlock(t *testing.T) {
+	t.Parallel()
+	payWithoutAParent(t, func(c *calm, parent place) {
+		at, _ := c.recordOf(0, parent)
+		must(c.nodes[0].disk.DamageBlocks(at, at+1))
+	})
+}
+
+func payWithoutAParent(t *testing.T, harm func(c *calm, parent place)) {
 	c, round := atRest(t)
 	c.keepDown(6)
 	c.withhold(func(b *order.Block, signer int) bool {
@@ -135,8 +149,7 @@ func TestFiveSignersPayThoughOneHasLostAParentOfItsLastBlock(t *testing.T) {
 	c.submit([]*version{c.newRequest()}, order.Set(0).With(5).All())
 	c.play(100 * time.Millisecond)
 	c.keepDown(0, 5)
-	at, _ := c.recordOf(0, place{round, 5})
-	must(c.nodes[0].disk.DamageBlocks(at, at+1))
+	harm(c, place{round, 5})
 	c.setScript(nil)
 	c.bringUp(0)
 	if _, paid := c.pay(); !paid || c.Err != nil {

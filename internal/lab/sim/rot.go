@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"quorate/internal/core/checkpoint"
-	"quorate/internal/core/replica"
 )
 
 // rots reports whether pages go bad on all disks throughout the run's storms. They do in all seeds
@@ -54,8 +53,7 @@ func (w *world) rot() {
 	}
 }
 
-// wholeAmong reports whether some signers can mend each other: one of them holds each page that is bad
-// at another, and a checkpoint that is no older than any whose certificate is lost, for an empty disk to copy.
+// wholeAmong reports whether some signers can mend each other: one of them holds each page that is bad at another.
 func wholeAmong(signers []*process) bool {
 	whole := true
 	for _, p := range signers {
@@ -68,12 +66,7 @@ func wholeAmong(signers []*process) bool {
 			whole = !p.disk.Rotten(key) || slices.ContainsFunc(signers, holds)
 			return whole
 		}))
-		replaces := func(q *process) bool {
-			disk := q.disk.Clone().State
-			status, _, err := checkpoint.ReadStatus(disk)
-			return err == nil && status == checkpoint.Whole && replica.NeededHistory(disk) >= replica.NeededHistory(healed.State)
-		}
-		if !whole || p.badStatus && !slices.ContainsFunc(signers, replaces) {
+		if !whole {
 			return false
 		}
 	}
