@@ -10,7 +10,7 @@
 
 Ten is a trade. If rows come in any order, at most one whole file in eleven has its one shortest amount last. With no such floor, `1500000` followed by `600` would be refused.
 
-**A cut id is not paid twice.** `1000` cut to `100`, after `999`, passes all that. So where the id is a row's last cell, the starts of the first new id are looked up. If one is the same payment, and is no other row of the file, nothing is sent.
+**A cut id is not paid twice.** `1000` cut to `100`, after `999`, passes all that. So where the id is a row's last cell, the starts of the first new id are looked up. If one is the same payment, and is no other row of the file, nothing is sent. Looking at every new row was rejected: with serial numbers and a hundred fixed payments a month, some id's start would by chance be the same payment in most files.
 
 **What can't be known.** `id,address,amount`, then `a,ADDRESS,1500` with no line end, is both a whole file and a cut of the one that asks for 150000. Any reader gives the two one answer. Paying underpays the second, and refusing stops the first, which is what `"\n".join(rows)` writes. Holding back only the last row would leave every such file unfinished.
 
@@ -18,4 +18,4 @@ Ten is a trade. If rows come in any order, at most one whole file in eleven has 
 
 **Cost.** Such whole files need a line end. If the id comes last, a first new row `rent-10` is refused after an equal payment `rent-1` in another file. Three samples, each saved again in about sixty ways, gave the same results before and after.
 
-**Tests.** `cut_test.go`, where `TestAFileThatIsCutOffElsewhereIsRefused` is expected to fail.
+**Tests.** `cut_test.go`, where `TestAFileThatIsCutOffElsewhereIsRefused` and `TestACutIDIsFoundBehindARowThatWasNotSent` are expected to fail.

@@ -69,3 +69,11 @@ func TestARowWhoseIDWasCutIsNotPaidAgainFromTheWholeFile(t *testing.T) {
 		}
 	}
 }
+
+func TestACutIDIsFoundBehindARowThatWasNotSent(t *testing.T) {
+	knownbug.Expect(t, "it was paid again")
+	const header = "address,amount,id\n"
+	if payInTurn(t, header+"$A,900,rent-ma", header+"$B,700,tax\n$A,900,rent-may\n") == nil {
+		t.Error("it was paid again")
+	}
+}
