@@ -17,6 +17,8 @@
 
 **Wrong guess.** The narrower rule for joined rows first wanted all three columns on one line. With 150,000 seeds the property test lost nine rows to that, each with ditto marks and a spoilt address. It now wants only the amount in its place.
 
+Seed 119903 then paid a name as the id: a ditto mark and a stray quote joined two cells, and a lost pair of quotes split another. A cell that begins with the separator, before the last of the three columns, is now refused.
+
 The exemption for `KYC status` first took in every name of two words, so the tester got `completed` under `withdrawal_state` paid. Now only listed subjects are exempt. The same round let `fr` under `language` count as francs, and any hash as a txid; both were narrowed.
 
 An independent tester of the clients then had a whole figure in yen paid beside `sat` and `Net of fee (sats)`, which only raised a doubt. Now only the plain names of a fee do, and `sat` is no Saturday if it has three digits and no Friday beside it. `ALL` and `TOP` in a cell were a lead too, and were already refused.

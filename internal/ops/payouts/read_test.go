@@ -226,6 +226,7 @@ func TestStrayQuotesAndSeparatorsLoseNoRowAndMoveNoAmount(t *testing.T) {
 		"id,address,amount,note\na,$A,1500,95,":                                      "row 2: amount: 1500,95 could be",
 		"id,address,amount,note\na,$A,1500,95\nb,$A,700":                             "row 2: amount: 1500,95 could be",
 		"id,address,amount,fee\na,$A,1500,95":                                        "",
+		"date;id;note;address;amount\n\";a\";Smith; John;$A;700":                     "row 2: a cell begins with a quote and a separator",
 		"id,address,amount,note\na,$A,700,\"\nb,$A\u00a0,800,\"":                     swallowed,
 		"id,address,amount,note\na,$A,700,\"\nb,to follow,800,\"":                    swallowed,
 		"a,$A\u00a0,700\nid,address,amount\nb,$A,800":                                "row 1: an address comes before",

@@ -36,6 +36,8 @@ func (h header) checkShape(cells []string) error {
 		return fmt.Errorf("has %d cells, and the header has %d", len(cells), width)
 	case len(cells) != width && !h.anchored():
 		return fmt.Errorf("has %d cells, and the header has %d, so a stray quote or separator may have moved its columns", len(cells), width)
+	case slices.ContainsFunc(cells[:h.last()], h.beginsWithSeparator):
+		return errors.New("a cell begins with a quote and a separator, which may have moved the columns after it; remove stray quotes and ditto marks")
 	case h.separator != ',':
 		return nil
 	}
@@ -47,6 +49,11 @@ func (h header) checkShape(cells []string) error {
 		return fmt.Errorf("%q could be one cell or two, which would move the columns after it; if it is one, put it in quotes", cells[i-1]+","+cells[i])
 	}
 	return nil
+}
+
+// beginsWithSeparator knows a cell that a ditto mark has opened. A separator that is gained elsewhere would hide it.
+func (h header) beginsWithSeparator(cell string) bool {
+	return strings.HasPrefix(cell, string(h.separator))
 }
 
 // last is the last of the three columns.
