@@ -50,7 +50,7 @@ func (f *shortfall) judge(t *treasury.Treasury, s *treasury.Summary, dust bitcoi
 // that goes by the signer's own clock.
 func (f *shortfall) explain(now time.Time, t *treasury.Treasury) string {
 	if f.barred > 0 && t.LacksVolume(f.barred, now) {
-		return fmt.Sprintf("the volume limit has no room for %d satoshis, so new requests as large are refused for good until its window moves on", f.barred)
+		return fmt.Sprintf("the volume limit has no room for %d satoshis, so new requests as large are refused for good until it has", f.barred)
 	}
 	return f.reason
 }
