@@ -13,7 +13,10 @@ The proposed check took the signers' word for that. It would have passed a reque
 Reads keep their 5 s, and the time for a payment counts from the release. All seven seeds pass on 0.3.0 with this check, each by that path.
 
 ## Health was read after 20 s
-The manual gave a collector a minute to forget missed signatures, so the proposed check waited that long. But a sound peer was named for that minute, and an alert on it is false. **The check stays as it was**: the fault is the product's.
+The manual gave a collector a minute to forget missed signatures, so the proposed check waited that long. But a sound peer was named for that minute, and an alert on it is false. **The check stays as it was**: the fault was the product's, and is [mended](outrun-signer.md).
+
+## A refused resume failed the run
+Fresh seeds showed a third mistake. Under rules 2 a signer refuses a resume that would pay a removed key's request, and the check allowed no final error. It now allows that one, if the signer's rules are below 3 and lack a key. Seeds 6300270, 6300603 and 6300732 then play on, and pass.
 
 ## What is still excused
 | exemption | why it stays |
@@ -32,4 +35,4 @@ The manual gave a collector a minute to forget missed signatures, so the propose
 | Admitted requests claim funds until a pause; a fee rate is the latest word | These were the checker's mistakes, and follow the documented rules. |
 | A queue of a minute, in the test of a flood against an empty wallet | It is the test's premise. With the default, the quiet requester is served and 3,350 are refused in a second, where 1,500 are wanted. But only 600 queue, too few to outlast a second look. |
 
-Two went with their causes: the wait for wrong clocks to be mended, and counting a signer that gives up on gaps as a fault. The rest of the list had been tightened before. No other cause has been mended, so nothing more came out.
+Three went with their causes: the wait for wrong clocks to be mended, counting a signer that gives up on gaps as a fault, and [lost certificates](last-whole-state.md). Without the first, about one seed in 1,500 fails on [a tie between clocks](own-clocks.md#the-seed). That is a known issue, so the check doesn't excuse it. The rest of the list had been tightened before. No other cause has been mended, so nothing more came out.

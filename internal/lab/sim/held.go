@@ -16,11 +16,7 @@ func (w *world) rightlyHeld(r *withdrawal, signers []*process) bool {
 	if len(r.pauses) == 0 || policy == nil || r.chosen == nil {
 		return false
 	}
-	unlisted := slices.ContainsFunc([]ed25519.PrivateKey{w.group.Requester, lateKey}, func(key ed25519.PrivateKey) bool {
-		public := key.Public().(ed25519.PublicKey)
-		_, listed := policy.Requester(public)
-		return !listed && w.mayBeHeldFor(r, public)
-	})
+	unlisted := slices.ContainsFunc(w.unlistedKeys(policy), func(key ed25519.PublicKey) bool { return w.mayBeHeldFor(r, key) })
 	forbidden := r.chosen.amount < policy.MinAmount || policy.MaxAmount > 0 && r.chosen.amount > policy.MaxAmount
 	return !slices.ContainsFunc(signers, func(p *process) bool {
 		t := p.replica.Treasury()

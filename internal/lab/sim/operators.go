@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"slices"
 	"time"
 
@@ -72,8 +73,33 @@ func (w *world) putToOperators(change charter.Change) {
 	}
 	for _, member := range w.rng.Perm(w.size)[:w.quorum] {
 		n, approval := pick(w, w.nodes...), w.approve(member, change)
-		n.call(func(p *process, now time.Time) { p.replica.Approve(now, approval, func(err error) { n.answers(err) }) })
+		n.call(func(p *process, now time.Time) {
+			p.replica.Approve(now, approval, func(err error) {
+				if errors.Is(err, treasury.ErrWouldPayRemovedKey) && change.Action == charter.Resume && p.couldPayRemovedKey() {
+					w.count("operators: resume refused under earlier rules")
+				} else {
+					n.answers(err)
+				}
+			})
+		})
 	}
+}
+
+// couldPayRemovedKey reports whether the signer's rules hold no requests yet, and lack a key that clients sign with.
+func (p *process) couldPayRemovedKey() bool {
+	t := p.replica.Treasury()
+	return t != nil && t.Version() < 3 && len(p.w.unlistedKeys(t.Rules().Policy)) > 0
+}
+
+// unlistedKeys returns the clients' keys that a policy lacks.
+func (w *world) unlistedKeys(policy *charter.Policy) (keys []ed25519.PublicKey) {
+	for _, key := range []ed25519.PrivateKey{w.group.Requester, lateKey} {
+		public := key.Public().(ed25519.PublicKey)
+		if _, listed := policy.Requester(public); !listed {
+			keys = append(keys, public)
+		}
+	}
+	return keys
 }
 
 func (w *world) approve(member int, change charter.Change) *charter.Approval {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"errors"
 	"slices"
 	"time"
@@ -128,13 +127,9 @@ func (w *world) notePause(t *treasury.Treasury) {
 	if !rules.Paused {
 		return
 	}
-	for _, key := range []ed25519.PrivateKey{w.group.Requester, lateKey} {
-		public := key.Public().(ed25519.PublicKey)
-		if _, listed := rules.Policy.Requester(public); listed {
-			continue
-		}
+	for _, key := range w.unlistedKeys(rules.Policy) {
 		for _, r := range w.clients.requests {
-			if w.mayBeHeldFor(r, public) && !slices.Contains(r.pauses, t.Requests()) {
+			if w.mayBeHeldFor(r, key) && !slices.Contains(r.pauses, t.Requests()) {
 				r.pauses = append(r.pauses, t.Requests())
 			}
 		}
