@@ -40,9 +40,11 @@ type Options struct {
 	// Checked, if set, lets a start go on past a damaged batch, and set [KeySuspect]. If the batch's changes can
 	// still be told apart, it applies those to keys that the owner can check.
 	Checked func(key []byte) bool
-	// Vital, if set, reports whether the owner can't afford to forget a change of a key. Sync then stores that in two
-	// files, which takes milliseconds. In return, lost batches set [KeyGaps] and not [KeyForgot].
-	Vital func(key []byte) bool
+	// Vital lists the keys of which the owner can't afford to forget a change. Sync stores that in two files, which
+	// takes milliseconds. In return, lost batches set [KeyGaps] and not [KeyForgot].
+	Vital []string
+	// Repeated lists more keys that must outlast a lost table, as the vital ones do. Their values must be small.
+	Repeated []string
 	// Genuine reports whether a record is one that the log of blocks could hold. [Salvage] asks that of those that
 	// it finds by searching past damage. If Genuine is nil, it drops them.
 	Genuine func(key uint64, record []byte) bool

@@ -38,7 +38,7 @@ func afterFormat2(t *testing.T) (disk *vfs.MemFS, tail int) {
 	for key := range uint64(3) {
 		o := guarding(t, disk)
 		if key == 2 {
-			before, o.Vital = contentOf(t, disk, blocksMark), func([]byte) bool { return false }
+			before, o.Vital = contentOf(t, disk, blocksMark), []string{"another"}
 		}
 		f, err := Open("/data", o)
 		check(t, err)

@@ -63,7 +63,7 @@ func openKV(dir string, o Options) (*diskKV, error) {
 		return nil, err
 	}
 	s := &diskKV{breaker: newBreaker(), checked: o.Checked, reclaimer: reclaimer{chooser: chooser{tight: o.Tight}, emptied: map[uint64]uint64{}}}
-	s.vital.owners = o.Vital
+	s.vital.owners, s.vital.repeated = o.Vital, o.Repeated
 	options := pebbleOptions(o, s.breaker, vs.sync)
 	options.ErrorIfNotExists = true
 	// Open waits for any compaction that starts meanwhile, which takes seconds after heavy load.
@@ -120,6 +120,9 @@ func (s *diskKV) write(b *Batch) error {
 		s.syncer.soon(func() { _ = s.Sync() }) // a failure is permanent, so the next call reports it
 	}
 	if err == nil && to.volume > max(from.volume, 1) {
+		if err := s.repeatVital(); err != nil {
+			return s.trip(classify(err))
+		}
 		_, err = s.db.AsyncFlush() // so that a start has no more than this volume to replay
 		s.reclaimSoon()
 	}

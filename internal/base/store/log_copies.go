@@ -21,6 +21,7 @@ const (
 type copies struct {
 	wanted bool
 	fresh  []byte // as stored, since the last sync
+	tail   []byte // what the sector at offset holds before that
 	offset int    // from copiesFrom
 	syncs  int    // since it was zero
 }
@@ -43,9 +44,14 @@ func (c *copies) write(to *mark) error {
 		return nil
 	}
 	if c.syncs >= copiedSyncs && c.offset >= leastCopied || c.offset >= copiedBytes {
-		c.offset, c.syncs = 0, 0
+		c.offset, c.syncs, c.tail = 0, 0, nil
 	}
-	n, err := to.WriteAt(c.fresh, int64(copiesFrom+c.offset))
+	n := len(c.fresh)
+	c.fresh = slices.Insert(c.fresh, 0, c.tail...)
+	start, end := c.offset-len(c.tail), len(c.fresh)
+	c.fresh = wholeSectors(c.fresh)
+	_, err := to.WriteAt(c.fresh, int64(copiesFrom+start))
+	c.tail = append(c.tail[:0], c.fresh[end-end%pageSize:end]...)
 	c.offset, c.syncs, c.fresh = c.offset+n, c.syncs+1, c.fresh[:0]
 	if cap(c.fresh) > max(keptBuffer, 8*n) {
 		c.fresh = nil

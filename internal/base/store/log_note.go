@@ -1,9 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"path/filepath"
-	"slices"
 
 	"quorate/internal/base/codec"
 )
@@ -39,8 +39,12 @@ func (l *segmentLog) writeMark() error {
 		l.mark.second = stamp(l.first, l.synced.number, l.synced.size, b.Key, b.Note)
 	}
 	stamps := append(stamp(l.first, l.synced.number, l.synced.size), l.mark.second...)
-	return l.mark.set(slices.Concat(stamps, zeros[len(stamps):], stamps))
+	return l.mark.set(bytes.Repeat(wholeSectors(stamps), 2))
 }
+
+// wholeSectors pads what goes in the mark's file. To write a part of a sector the kernel must read it, which fails if it
+// has gone bad, and no start would have noticed that. Writing all of it mends it.
+func wholeSectors(b []byte) []byte { return append(b, zeros[:-len(b)&(pageSize-1)]...) }
 
 // readMark returns what can be read of a log's mark. A stamp that is missing or damaged gives zeros.
 func readMark(o Options, dir string) (synced, bounded extent, b Bounds) {

@@ -45,6 +45,12 @@ func (s *diskKV) restore(earlier bool) error {
 	if err := vs.removeOthers(sizes); err != nil {
 		return err
 	}
+	s.writing.Lock()
+	err = s.repeatVital()
+	s.writing.Unlock()
+	if err != nil {
+		return err
+	}
 	if err := vs.syncAnew(); err != nil {
 		return err
 	}

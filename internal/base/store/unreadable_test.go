@@ -57,6 +57,15 @@ func (f *badSectorFile) ReadAt(p []byte, offset int64) (int, error) {
 	return n, err
 }
 
+// WriteAt fails for a part of the sector, which the kernel would have to read.
+func (f *badSectorFile) WriteAt(p []byte, offset int64) (int, error) {
+	end := offset + int64(len(p))
+	if offset < f.sector+pageSize && end > f.sector && (offset > f.sector || end < f.sector+pageSize) {
+		return 0, syscall.EIO
+	}
+	return f.File.WriteAt(p, offset)
+}
+
 func TestAnUnreadableSectorIsSalvagedLikeOtherDamage(t *testing.T) {
 	t.Parallel()
 	const keys = 40
@@ -104,6 +113,9 @@ func TestAnUnreadableSectorIsSalvagedLikeOtherDamage(t *testing.T) {
 			told := has(t, f.State, KeyGaps) || has(t, f.State, KeyForgot)
 			if min(values, len(records)) < keys-15 || len(records) < keys && !told {
 				t.Errorf("%s at %d: %d values and %d records are left; told: %v", name, offset, values, len(records), told)
+			}
+			for key := range uint64(keys) { // over all the second copies
+				check(t, errors.Join(f.Blocks.Append(keys+key, noise(key, 300)), f.Blocks.Sync()))
 			}
 			check(t, errors.Join(f.Close(), held.Close()))
 		}

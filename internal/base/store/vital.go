@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,24 +20,49 @@ const (
 
 // vitalKeys counts the changes of vital keys.
 type vitalKeys struct {
-	owners           func(key []byte) bool // nil if the store doesn't guard any
+	owners           []string // none if the store doesn't guard any
+	repeated         []string
+	repeating        bool // under the lock for writing
 	indexed, flushed atomic.Uint64
 }
 
+var vitalFlags = []string{KeySuspect, KeyForgot, KeyGaps, keyBehind}
+
 func (v *vitalKeys) changedBy(b *Batch) bool {
-	if v.owners == nil {
+	if len(v.owners) == 0 || v.repeating {
 		return false
 	}
 	for op := range b.Ops() {
-		switch string(op.Key) {
-		case KeySuspect, KeyForgot, KeyGaps, keyBehind:
-			return true
-		}
-		if v.owners(op.Key) {
+		if slices.Contains(vitalFlags, string(op.Key)) || slices.Contains(v.owners, string(op.Key)) {
 			return true
 		}
 	}
 	return false
+}
+
+// repeatVital writes the vital and repeated keys again, at each start and in each new volume. A rebuilt index can
+// rely only on the latest volumes, and the batch that set such a key may have been freed long ago. It needs the lock.
+func (s *diskKV) repeatVital() error {
+	v := &s.vital
+	if len(v.owners) == 0 || v.repeating {
+		return nil
+	}
+	var b Batch
+	for _, key := range slices.Concat(vitalFlags, v.owners, v.repeated) {
+		entry, err := s.entry([]byte(key))
+		if err != nil {
+			return err
+		}
+		if _, large := asPointer(entry); entry != nil && !large {
+			b.Set([]byte(key), entry)
+		}
+	}
+	if b.Len() == 0 {
+		return nil
+	}
+	v.repeating = true
+	defer func() { v.repeating = false }()
+	return s.write(&b)
 }
 
 // flushVital makes the index durable, if it has a vital change that is not.
@@ -60,7 +86,7 @@ func (v *view) isGuarded() (bool, error) {
 
 // settleGuard ends a start. It makes [keyGuarded] true of this run.
 func (s *diskKV) settleGuard(was bool) (err error) {
-	switch guards := s.vital.owners != nil; {
+	switch guards := len(s.vital.owners) > 0; {
 	case guards == was:
 		return s.flushVital()
 	case guards:

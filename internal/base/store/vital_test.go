@@ -10,7 +10,7 @@ import (
 
 func guarding(t *testing.T, disk vfs.FS) Options {
 	o := checking(t, disk)
-	o.Vital = func(key []byte) bool { return string(key) == "\x01vital" }
+	o.Vital = []string{"\x01vital"}
 	o.Own = func(record []byte) bool { return string(record) == "own" }
 	return o
 }
@@ -95,4 +95,39 @@ func TestTheOnlyVolumeIsLost(t *testing.T) {
 		t.Errorf("it has %q, or the wrong flags", contents(t, f.State))
 	}
 	check(t, f.Close())
+}
+
+// The keys were set in a volume that has been freed, by this run or by one that repeated nothing.
+func TestVitalKeysOutlastTheTablesAndTheirFirstVolume(t *testing.T) {
+	t.Parallel()
+	for _, earlier := range []bool{false, true} {
+		disk := vfs.NewMem()
+		o := guarding(t, disk)
+		o.Repeated = []string{"\x01repeated"}
+		first := o
+		if earlier {
+			first.Vital = nil
+		}
+		f, err := Open("/data", first)
+		check(t, err)
+		check(t, errors.Join(raise(f.State, "\x01vital", 1), raise(f.State, "\x01repeated", 2)))
+		for n := uint64(0); exists(disk, (&volumes{dir: statePath}).path(1)); n++ {
+			check(t, raise(f.State, "\x10churn", noise(n, 100<<10)...))
+		}
+		check(t, errors.Join(f.State.(*diskKV).flushIndex(), f.Close()))
+		if earlier {
+			f, err = Open("/data", o)
+			check(t, err)
+			check(t, f.Close())
+		}
+		tables, err := listFiles(disk, statePath, isTable)
+		check(t, err)
+		for _, name := range tables {
+			flip(t, disk, statePath+"/"+name, len(contentOf(t, disk, statePath+"/"+name))-20)
+		}
+		state := salvageAndOpen(t, o).State
+		if !has(t, state, KeySuspect) || !has(t, state, "\x01vital") || !has(t, state, "\x01repeated") || has(t, state, KeyForgot) {
+			t.Errorf("earlier %v: it has lost a key, or has the wrong flags", earlier)
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -18,10 +17,13 @@ func NeededHistory(state store.Reader) uint64 {
 	return epoch
 }
 
-// Vital reports whether a key holds what only this signer knows of itself, for [store.Options]. These seldom change.
-func Vital(key []byte) bool {
-	return bytes.Equal(key, keyIntegrity) || bytes.Equal(key, keyGaps) || bytes.Equal(key, keyHalt) || bytes.Equal(key, keyOwner)
+// Vital lists the keys that hold what only this signer knows of itself, for [store.Options]. These seldom change.
+func Vital() []string {
+	return []string{string(keyIntegrity), string(keyGaps), string(keyHalt), string(keyOwner)}
 }
+
+// Repeated lists the key that shows a state to have gone back, for [store.Options].
+func Repeated() []string { return []string{string(keyEpoch)} }
 
 // reviewSalvage settles what the store has left in doubt after damage, before anything else reads the disk.
 //
