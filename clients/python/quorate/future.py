@@ -6,10 +6,12 @@ standard future has eleven, of which eight are its `Condition`. This one has fou
 
 import asyncio
 import threading
+import time
 from _thread import RLock
 from concurrent.futures import Future
 from contextlib import suppress
-from typing import TypeVar
+from queue import Empty, SimpleQueue
+from typing import Any, TypeVar
 
 T = TypeVar("T")
 
@@ -35,6 +37,40 @@ class _Condition(RLock):  # type: ignore[misc]
             real.notify_all()
 
 
+class _Event:
+    """What the standard library's waits use of a `threading.Event`. That takes its lock in Python,
+    so an interrupt can leave it held, and `set` then never returns."""
+
+    def __init__(self) -> None:
+        self._is_set = False
+        self._wakes: SimpleQueue[None] = SimpleQueue()
+
+    def set(self) -> None:
+        self._is_set = True
+        self._wakes.put(None)
+
+    def clear(self) -> None:
+        self._is_set = False
+
+    def wait(self, timeout: float | None = None) -> bool:
+        end = time.monotonic() + (timeout or 0)
+        with suppress(Empty):
+            while not self._is_set:
+                self._wakes.get(timeout=None if timeout is None else max(end - time.monotonic(), 0))
+        return self._is_set
+
+
+class _Waiters(list[Any]):
+    """Gives each wait an `_Event`. It holds all its futures' locks meanwhile, so none sets it."""
+
+    __slots__ = ()
+
+    def append(self, waiter: Any) -> None:
+        if isinstance(waiter.event, threading.Event):
+            waiter.event = _Event()
+        super().append(waiter)
+
+
 class LightFuture(Future[T]):
     """It sets the fields that `concurrent.futures.wait` reads, as the standard constructor does."""
 
@@ -42,7 +78,7 @@ class LightFuture(Future[T]):
         self._condition = _Condition()  # type: ignore[assignment]
         self._state = _PENDING
         self._result = self._exception = None
-        self._waiters = []
+        self._waiters = _Waiters()
         self._done_callbacks: list[object] = []
 
     def cancelled(self) -> bool:

@@ -2,9 +2,13 @@
 
 import asyncio
 import gc
+import itertools
+import sys
 import threading
 import unittest
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor, as_completed, wait
+from types import FrameType
+from typing import Any
 
 from quorate.future import LightFuture
 
@@ -51,3 +55,36 @@ class Futures(unittest.TestCase):
             return await asyncio.wrap_future(third)
 
         self.assertEqual(asyncio.run(wrapped()), 3)
+
+    def test_an_interrupt_anywhere_in_a_wait_leaves_no_lock_that_finishing_takes(self) -> None:
+        def interrupted_wait(future: Future[int], at: int) -> bool:
+            steps = itertools.count()
+
+            def trace(frame: FrameType, event: str, _: object) -> Any:
+                # Python handles a signal after a call, but not on the way into a with block.
+                last = frame.f_code.co_name == "__enter__" and event == "return"
+                if (last or event == "call") and next(steps) == at:
+                    raise KeyboardInterrupt
+                return trace
+
+            sys.settrace(trace)
+            try:
+                wait([future], 0.001)
+            except KeyboardInterrupt:
+                return True
+            finally:
+                sys.settrace(None)
+            return False
+
+        async def finish(future: LightFuture[int]) -> None:
+            future.finish(1)
+
+        for at in itertools.count():
+            future = LightFuture[int]()
+            if not interrupted_wait(future, at):
+                break
+            thread = threading.Thread(target=asyncio.run, args=[finish(future)], daemon=True)
+            thread.start()
+            thread.join(10)
+            self.assertFalse(thread.is_alive(), f"after an interrupt at step {at}")
+        self.assertGreater(at, 5)
