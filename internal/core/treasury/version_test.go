@@ -14,6 +14,7 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 )
 
 // oldWorld is under rules 1 until it is upgraded.
@@ -169,5 +170,22 @@ func TestOnlyRules4AreStoredInALaterFormat(t *testing.T) {
 		if head := pages[slices.Min(slices.Collect(maps.Keys(pages)))]; head[0] != want {
 			t.Errorf("rules %d are stored in format %d", w.Version(), head[0])
 		}
+	}
+}
+
+// No later release serves under rules 1, so this wait is a stall. It ends with the last upgrade, or after a day.
+func TestAGroupLeavesRules1ThoughTwoUpgradeToAnEarlierRelease(t *testing.T) {
+	knownbug.Expect(t, "it is still under rules 1")
+	w := oldWorld()
+	for range 100 {
+		must(step(w, func(member int, p *treasury.Payload) bool {
+			if p.Speaks = 2; member < 5 {
+				p.Speaks = w.Says(time.UnixMilli(p.Clock), func(int) bool { return true })
+			}
+			return true
+		}))
+	}
+	if w.Version() == 1 {
+		t.Error("it is still under rules 1")
 	}
 }
