@@ -18,6 +18,7 @@ A signer that is upgraded during the wait can make no block to say so. It sends 
 |---|---|
 | Two or fewer are upgraded | No fix is possible. The other five are a quorum, hold five keys, and need no message from this release. `TestTwoUpgradedSignersHoldAThiefsRequestWhoeverTookTheResume` is expected to fail. |
 | All five votes are in earlier signers' blocks before the order stops, or liars keep it going | Blocks that are signed can't be taken back. The next case shows why their epoch must stand. |
+| The fifth upgraded signer has died, and its links aren't yet seen to be down | It still counts. Nothing is paid, but the earlier signers set their data aside. The test met this 78 ms after the kill, and now restarts the other four first. |
 | A retry, with three or four upgraded | One block is enough, and a client that an upgraded signer turns away asks others. A wait only puts off its epoch, which still shows fewer than five. `TestNoRetryIsPaidWhileOnlyFourAreUpgraded` is expected to fail. |
 
 ## Two attempts at the retry

@@ -67,7 +67,12 @@ func TestFiveUpgradedSignersWithOneDownWaitAtARetry(t *testing.T) {
 	c.kill(0, 1, 2, 3, 4)
 	c.upgrade(0, 1, 2, 3, 4)
 	c.must(c.WaitReady(c.ctx))
-	c.kill(4)
+	c.kill(0, 1, 2, 3, 4) // a running signer takes a moment to see that a link is down
+	c.restart(0, 1, 2, 3)
+	c.await("six ready signers", func() bool {
+		out, _ := c.run(present, "health", "--json")
+		return strings.Count(string(out), `"phase":"ready"`) == 6
+	})
 	undo := c.onlyThrough(6)
 	_, _ = c.run(c.signers, append(withdrawal("invoice"), "--timeout", "3s")...) // the order stops
 	undo()
