@@ -6,6 +6,8 @@ Found by an independent tester of the clients. `list` left the others' requests 
 
 **Fix.** `requester=*` asks for all, and those five commands send it when the policy lists the operator's key. The test is test/cli/two-roles.txtar.
 
+An independent tester of that fix found `succession sweep` left out, and an empty list with exit 0 at signers of 0.3.0. The sweep now sends `*` too, and an empty answer is checked against the first request (`TestAnEarlierSignersEmptyListIsNoAnswer`).
+
 **Not chosen.** Making all the default for such a key: a requester's program could then take another's id for its own. Refusing such a policy, as the finder proposed: it would stop groups that work, and mend none that exists.
 
-**Cost.** Those commands make one more read with an operator's key. A signer of 0.3.0 takes `*` for a name with no requests, so such a key lists nothing until most signers are upgraded.
+**Cost.** Those commands make one more read with an operator's key. A signer of 0.3.0 takes `*` for a name with no requests, so those commands fail with such a key until most signers are upgraded.

@@ -14,6 +14,8 @@
 
 If more are left, nothing is written, and the error lists them. A template that the folder never saw on the ledger is in the same doubt beside a forgotten equal, since a restored signer may have planned it for another id.
 
+An independent tester of this fix found two salvages that the tag then blocked. A forgotten payment to the treasury's own address was proved paid and left unpaid; it is now confirmed. And two equal payments whose ids share a tag, which has 32 bits, took one txid; a tag now counts only if one id and one transaction have it.
+
 **Rejected.** Handing such ids over as confirmed with no txid. The API, the receipts and both clients promise one.
 
 **Two smaller faults.** `succession check` passed a file that confirmed an id of `--unpaid`. It now fails, unless the folder has that id's template and no forgotten equal was passed over. And `--ids` took one form for all of a requester's files; it now takes a path too.

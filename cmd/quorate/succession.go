@@ -88,6 +88,9 @@ operators, and see that their signers run, before you vote.`,
 		if now.Successor != "" && now.Successor != successor.Address() {
 			return charter.Change{}, fmt.Errorf("the funds already go to %s, and that can't be changed", now.Successor)
 		}
+		if s, err = s.forEveryone(cmd.Context()); err != nil {
+			return charter.Change{}, err
+		}
 		err = readingRequests(cmd.Context(), s, func(ctx context.Context, progress func(int64)) error {
 			if err := succession.Check(ctx, s, successor, progress); err != nil {
 				return err

@@ -40,7 +40,7 @@ type Sources struct {
 }
 
 // ErrPartial means that the list leaves out requests, as it does other requesters' for a requester's key.
-var ErrPartial = errors.New("this treasury has had several requesters, so the audit needs an operator's key that the policy doesn't list as a requester's")
+var ErrPartial = errors.New("this treasury has had several requesters, so the audit needs an operator's key")
 
 // Report is the outcome of a reconciliation, as of one ledger position.
 type Report struct {

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter/chartertest"
@@ -114,4 +116,31 @@ func TestATransactionsTagSaysWhoseItIs(t *testing.T) {
 	if s, err := salvage.Write(new(bytes.Buffer), backup, g.payments(), from(mistaken)); err == nil {
 		t.Errorf("a paid id was called unpaid: %+v", s)
 	}
+}
+
+func TestATaggedPaymentToTheTreasuryItselfIsConfirmed(t *testing.T) {
+	g, backup := newGroup(latest), newGroup(latest).Remains()
+	own := g.Group.Charter.Wallet().Script()
+	g.Send(request.Withdrawal{ID: "home", Script: own, Amount: 5000})
+	g.Step()
+	records := sent(5000, "home")
+	records[0].Address = address(own)
+	g.wantPaid(t, g.succeed(t, backup, records), "home", 0, 0)
+}
+
+func TestATagThatTwoIDsShareProvesNothing(t *testing.T) {
+	g, backup := newGroup(latest), newGroup(latest).Remains()
+	var a, b string
+	for i, seen := 0, map[uint32]string{}; a == ""; i++ {
+		b = strconv.Itoa(i)
+		tag := backup.Tag(&request.Record{Requester: chartertest.RequesterName, ID: b})
+		a, seen[tag] = seen[tag], b
+	}
+	g.pay(a, 5000)
+	g.wantPaid(t, g.succeed(t, backup, slices.Concat(sent(5000, a), unpaid(5000, b))), a, 0, 0)
+	second := len(g.spends)
+	g.pay(b, 5000)
+	g.wantDoubt(t, backup, 2, sent(5000, a, b))
+	g.wantPaid(t, g.succeed(t, backup, slices.Concat(g.told(a, 0), sent(5000, b))), b, second, 0)
+	g.wantPaid(t, g.succeed(t, g.Remains(), sent(5000, a)), a, 0, 0)
 }

@@ -34,7 +34,7 @@ type rivals struct {
 // has paid a forgotten one. Where it only can't tell which payment is whose, it adds to doubt.
 func match(disk treasury.Remains, paid *Payments, records Records, told receipts, doubt *Interchangeable) (map[uint64]request.Record, error) {
 	open := paid.unclaimedByContent()
-	matched, groups, err := place(disk, paid, records, open)
+	matched, groups, err := place(disk, paid, records, told, open)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func match(disk treasury.Remains, paid *Payments, records Records, told receipts
 func byNumber(a, b request.Record) int { return cmp.Compare(a.Number, b.Number) }
 
 // place finds each sent request in the signer's records, or numbers it after them as unpaid.
-func place(disk treasury.Remains, paid *Payments, records Records, open map[content][]bitcoin.Outpoint) (map[uint64]request.Record, map[content]*rivals, error) {
+func place(disk treasury.Remains, paid *Payments, records Records, told receipts, open map[content][]bitcoin.Outpoint) (map[uint64]request.Record, map[content]*rivals, error) {
 	// An id that was sent for two payments stands for one that the ledger has.
 	var first, rest []request.Record
 	for _, w := range records.Sent {
@@ -127,7 +127,13 @@ func place(disk treasury.Remains, paid *Payments, records Records, open map[cont
 			g.disowned = append(g.disowned, r)
 		case planned && key.script != paid.own:
 			g.planned = append(g.planned, r)
-		case r.Status == request.Confirmed || unpaid[id] || key.script == paid.own: // a payment to the treasury itself looks like change
+		case r.Status == request.Confirmed || unpaid[id]:
+			continue
+		case key.script == paid.own: // a payment to the treasury itself looks like change, but for its tag
+			if r.TxID, r.Vout = told.of(&r).TxID, 0; told.proven[id] && paid.claim(&r) {
+				r.Status = request.Confirmed
+				placed[r.Number] = r
+			}
 			continue
 		case number == 0 || open[key] != nil:
 			g.takers = append(g.takers, r)

@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"fmt"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
@@ -40,15 +41,15 @@ func (rs receipts) check(r *request.Record) error {
 // receipts leaves out a txid that the ledger lacks. That was planned, and never paid.
 func (rs Records) receipts(disk treasury.Remains, paid *Payments) (receipts, error) {
 	all := receipts{map[name]Receipt{}, map[name]bool{}}
+	proofs, err := rs.byTag(disk, paid)
+	if err != nil {
+		return all, err
+	}
+	for id, txid := range proofs {
+		all.byID[id], all.proven[id] = Receipt{txid, new(uint32(0))}, true
+	}
 	for _, w := range rs.Sent {
-		r, err := w.record(disk)
-		if err != nil {
-			return all, err
-		}
 		id := name{w.Requester, w.ID}
-		if txid, found := paid.tagged[tagged{disk.Tag(&r), contentOf(&r)}]; found {
-			all.byID[id], all.proven[id] = Receipt{txid, new(uint32(0))}, true
-		}
 		switch first, twice := all.byID[id]; {
 		case !paid.holds(w.TxID):
 		case twice && (first.TxID != w.TxID || w.Vout != nil && !first.fits(w.TxID, *w.Vout)):
@@ -58,4 +59,27 @@ func (rs Records) receipts(disk treasury.Remains, paid *Payments) (receipts, err
 		}
 	}
 	return all, nil
+}
+
+// byTag returns the transaction that was made for each id. A tag is short, so it counts only if no other
+// id or transaction has it with the same payment.
+func (rs Records) byTag(disk treasury.Remains, paid *Payments) (map[name]bitcoin.TxID, error) {
+	ids := map[tagged][]name{}
+	for _, w := range rs.Sent {
+		r, err := w.record(disk)
+		if err != nil {
+			return nil, err
+		}
+		key, id := tagged{disk.Tag(&r), contentOf(&r)}, name{w.Requester, w.ID}
+		if len(paid.tagged[key]) == 1 && !slices.Contains(ids[key], id) {
+			ids[key] = append(ids[key], id)
+		}
+	}
+	proofs := map[name]bitcoin.TxID{}
+	for key, sharing := range ids {
+		if len(sharing) == 1 {
+			proofs[sharing[0]] = paid.tagged[key][0]
+		}
+	}
+	return proofs, nil
 }
