@@ -27,3 +27,5 @@ A first sweep of 3,000 seeds found two faults in the fix:
 **What is left.** A signer that holds no block of the round before can't tell, as just after a copy or a replay. It may follow the restored signer, and rebuilds once four peers say so. A liar can pull foreign blocks in as its own block's ancestors.
 
 **Cost.** Seven comparisons for each block, twice.
+
+The restore seeds no longer find the planted `old-abandoned-dissent` within 300, probably since those blocks are not accepted. `TestOnlyMembersPresentWordContradicts` still does.

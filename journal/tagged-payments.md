@@ -21,4 +21,4 @@ Honest signers still [take no request](restored-lookalike.md) before the ledger 
 
 **Tests.** `TestARestoredGroupDoesNotConfirmALookalikeThatALiarOrders` and `TestATransactionIsPlannedAgainOnlyForTheSameIDs` fail without the tag. btcd's script engine checks the signatures of tagged transactions.
 
-**Cost.** One SHA-256 for each payment, and four stored bytes while it is in flight. Whoever knows a requester's name and an id can recognise its transaction. Ledger nodes and `audit` of 0.3.0 refuse a lock time, so they must be upgraded first, as the changelog already asked.
+**Cost.** One SHA-256 for each payment, and four stored bytes while it is in flight. Whoever knows a requester's name and an id can recognise its transaction. Ledger nodes and `audit` of 0.3.0 refuse a lock time, so they must be upgraded first, as the changelog already asked. With real processes and a node of 0.3.0, health said `rejected` with that reason, and the payment went through once after the node was upgraded.
