@@ -47,6 +47,14 @@ func (r *running) report(now time.Time, report *Report) {
 }
 
 func (d *diagnosis) phase(now time.Time) (phase, detail string) {
+	phase, detail = d.ownPhase(now)
+	if !d.chained() && d.recovery.stage < sound {
+		detail += d.shortFront(d.recovery.peerStatuses, d.order.Next())
+	}
+	return phase, detail
+}
+
+func (d *diagnosis) ownPhase(now time.Time) (phase, detail string) {
 	switch rc := d.recovery; {
 	case d.halted() != "":
 		return "halted", d.halted()

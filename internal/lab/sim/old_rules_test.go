@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,7 +148,13 @@ func TestThreeSignersAtTheFrontBringLaggardsThroughAnUpgradeFromRules1(t *testin
 	t.Parallel()
 	for _, diskLost := range []bool{false, true} {
 		c := upgradeWithLaggards(t, diskLost)
-		if c.play(5 * time.Second); diskLost {
+		c.play(5 * time.Second)
+		for i := range 5 {
+			if detail := c.report(i).Detail; strings.Contains(detail, "near epoch 598: signer0, signer1; start another") != diskLost {
+				t.Errorf("with a disk lost: %v, signer %d says %q", diskLost, i, detail)
+			}
+		}
+		if diskLost {
 			c.bringUp(5)
 		}
 		if _, paid := c.pay(); !paid {
