@@ -8,4 +8,6 @@
 
 **Tests.** `TestAnExactSalvageLosesNothingOrRefuses` harms each file in four ways, before and after volumes are freed. `TestANodeRebuildsADamagedIndex`, `TestANodeThatHasLostEntriesDoesNotStart`. The rebuild at a stop has no test.
 
+**The first version lost entries.** It also went on without the state's mark. An independent tester of the tools removed that and emptied the newest volume: the node said that it had lost nothing, and served an older history, where 0.3.0 refuses. We had seen that case and let it pass as two faults, which was wrong for a step that claims to be exact. It now refuses without the mark: `TestANodeThatCannotTellWhetherItHasLostEntriesDoesNotStart`.
+
 **Left.** Once a node has freed a volume, that volume's small values are only in the index, so a lost table is lost data. The node then refuses as before.

@@ -61,7 +61,7 @@ func TestAnExactSalvageLosesNothingOrRefuses(t *testing.T) {
 					flip(t, disk, path, at)
 				}
 				found, err := exactly(disk)
-				if errors.Is(err, ErrCorrupt) && (churn && name != markFile || strings.HasSuffix(name, volumeSuffix)) {
+				if errors.Is(err, ErrCorrupt) && (churn || name == markFile || strings.HasSuffix(name, volumeSuffix)) {
 					refused++
 				} else if err != nil || !maps.Equal(found, want) {
 					t.Errorf("churn %v, %s at %d: %d keys of %d: %v", churn, name, at, len(found), len(want), err)

@@ -30,7 +30,8 @@ func rebuildState(dir string, o Options) (err error) {
 		return err
 	}
 	markErr := readStamp(o.FS, filepath.Join(dir, markFile), &r.old.synced)
-	if markErr != nil && !errors.Is(markErr, ErrCorrupt) {
+	// Without the mark, volumes that have lost their last batches look whole.
+	if markErr != nil && (o.Exact || !errors.Is(markErr, ErrCorrupt)) {
 		return markErr
 	}
 	if err := r.chooseTables(); err != nil {

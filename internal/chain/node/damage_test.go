@@ -32,7 +32,7 @@ func damagedLedger(t *testing.T, tr *treasury, pattern string) (c Config, coins 
 
 func TestANodeRebuildsADamagedIndex(t *testing.T) {
 	t.Parallel()
-	for _, pattern := range []string{"*.sst", "MANIFEST-*", "SYNCED"} {
+	for _, pattern := range []string{"*.sst", "MANIFEST-*"} {
 		tr := newTreasury(t, 1)
 		c, want := damagedLedger(t, tr, pattern)
 		n, err := Open(c)
@@ -52,5 +52,17 @@ func TestANodeThatHasLostEntriesDoesNotStart(t *testing.T) {
 		if _, err := Open(c); !errors.Is(err, store.ErrCorrupt) {
 			t.Fatalf("got %v", err)
 		}
+	}
+}
+
+func TestANodeThatCannotTellWhetherItHasLostEntriesDoesNotStart(t *testing.T) {
+	t.Parallel()
+	c, _ := damagedLedger(t, newTreasury(t, 1), "SYNCED")
+	n, err := Open(c)
+	if err == nil {
+		must(t, n.Close())
+	}
+	if !errors.Is(err, store.ErrCorrupt) {
+		t.Fatalf("got %v", err)
 	}
 }
