@@ -14,7 +14,7 @@
 
 If more are left, nothing is written, and the error lists them. A template that the folder never saw on the ledger is in the same doubt beside a forgotten equal, since a restored signer may have planned it for another id.
 
-An independent tester of this fix found two salvages that the tag then blocked. A forgotten payment to the treasury's own address was proved paid and left unpaid; it is now confirmed. And two equal payments whose ids share a tag, which has 32 bits, took one txid; a tag now counts only if one id and one transaction have it.
+An independent tester of this fix found two salvages that the tag then blocked. A forgotten payment to the treasury's own address was proved paid and left unpaid; it is now confirmed. And two equal payments whose ids share a tag, which has 32 bits, took one txid; a tag now counts only if one id and one transaction have it. That tester also showed the salvage asking which of 40 equal requests were unpaid, and then refusing each guess by the tags. Tags now settle that before anyone is asked.
 
 **Rejected.** Handing such ids over as confirmed with no txid. The API, the receipts and both clients promise one.
 
@@ -23,3 +23,5 @@ An independent tester of this fix found two salvages that the tag then blocked. 
 **Tests.** `assign_test.go` and `test/cli/halted.txtar`. One earlier test now gives a txid for two equal payments. Another, of a template that is a forgotten id's transaction, now runs under rules 1, since a tag rules that out.
 
 **Cost.** Equal forgotten payments of an earlier plan, or in shared transactions, need txids in the records. Where no requester was ever told one, any sharing out agrees with all that was said, but a person must write it down. The salvage holds about 100 more bytes for each transaction, by the size of the entry.
+
+**Limit.** A tag that matches no id proves nothing, since a shared transaction's is of all its ids. So the records must be whole: an unpaid id can still take the equal payment of one that they leave out.

@@ -144,3 +144,14 @@ func TestATagThatTwoIDsShareProvesNothing(t *testing.T) {
 	g.wantPaid(t, g.succeed(t, backup, slices.Concat(g.told(a, 0), sent(5000, b))), b, second, 0)
 	g.wantPaid(t, g.succeed(t, g.Remains(), sent(5000, a)), a, 0, 0)
 }
+
+func TestTagsSayWhichOfEqualRequestsWerePaid(t *testing.T) {
+	g, backup := newGroup(latest), newGroup(latest)
+	for _, w := range []*group{g, backup} {
+		w.pay("known", 5000)
+	}
+	g.pay("b", 5000)
+	g.pay("d", 5000)
+	next := g.succeed(t, backup.Remains(), sent(5000, "known", "a", "b", "c", "d"))
+	next.resend(t, 5000, map[string]request.Status{"a": request.Received, "b": request.Confirmed, "c": request.Received, "d": request.Confirmed}, 0)
+}

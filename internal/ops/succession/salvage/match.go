@@ -41,7 +41,7 @@ func match(disk treasury.Remains, paid *Payments, records Records, told receipts
 	surplus := map[content]int{}
 	var contested Contested
 	for key, g := range groups {
-		payments := open[key]
+		payments := slices.DeleteFunc(open[key], paid.claimed)
 		for _, r := range slices.Backward(g.disowned) {
 			if len(payments) < len(g.takers) {
 				payments = append(payments, paid.release(&r))
@@ -65,7 +65,7 @@ func match(disk treasury.Remains, paid *Payments, records Records, told receipts
 			matched[r.Number] = r
 		}
 	}
-	for _, number := range paid.latestClaims(surplus) {
+	for _, number := range paid.latestClaims(surplus, told.provenTxs()) {
 		r, err := outcome(disk, paid, number)
 		if err != nil {
 			return nil, err
@@ -83,7 +83,7 @@ func match(disk treasury.Remains, paid *Payments, records Records, told receipts
 
 func byNumber(a, b request.Record) int { return cmp.Compare(a.Number, b.Number) }
 
-// place finds each sent request in the signer's records, or numbers it after them as unpaid.
+// place finds each sent request in the signer's records, or numbers it after them. It confirms those that a tag proves.
 func place(disk treasury.Remains, paid *Payments, records Records, told receipts, open map[content][]bitcoin.Outpoint) (map[uint64]request.Record, map[content]*rivals, error) {
 	// An id that was sent for two payments stands for one that the ledger has.
 	var first, rest []request.Record
@@ -129,11 +129,9 @@ func place(disk treasury.Remains, paid *Payments, records Records, told receipts
 			g.planned = append(g.planned, r)
 		case r.Status == request.Confirmed || unpaid[id]:
 			continue
-		case key.script == paid.own: // a payment to the treasury itself looks like change, but for its tag
-			if r.TxID, r.Vout = told.of(&r).TxID, 0; told.proven[id] && paid.claim(&r) {
-				r.Status = request.Confirmed
-				placed[r.Number] = r
-			}
+		case told.prove(&r, paid):
+			placed[r.Number] = r
+		case key.script == paid.own: // a payment to the treasury itself looks like change
 			continue
 		case number == 0 || open[key] != nil:
 			g.takers = append(g.takers, r)

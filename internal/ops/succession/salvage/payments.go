@@ -129,17 +129,21 @@ func (p *Payments) claim(r *request.Record) bool {
 	return true
 }
 
+func (p *Payments) claimed(at bitcoin.Outpoint) bool {
+	return p.outputs[at.TxID][at.Index].claimant != 0
+}
+
 // release undoes claim, and returns the output.
 func (p *Payments) release(r *request.Record) bitcoin.Outpoint {
 	p.outputs[r.TxID][r.Vout].claimant = 0
 	return bitcoin.Outpoint{TxID: r.TxID, Index: r.Vout}
 }
 
-// latestClaims returns the requests that have the last payments of each content, up to so many.
-func (p *Payments) latestClaims(most map[content]int) (numbers []uint64) {
+// latestClaims returns the requests that have the last payments of each content, up to so many, but for those that are sure.
+func (p *Payments) latestClaims(most map[content]int, sure map[bitcoin.TxID]bool) (numbers []uint64) {
 	for _, id := range slices.Backward(p.order) {
 		for _, out := range p.outputs[id] {
-			if out.claimant != 0 && most[out.content] > 0 {
+			if out.claimant != 0 && !sure[id] && most[out.content] > 0 {
 				most[out.content]--
 				numbers = append(numbers, out.claimant)
 			}

@@ -27,6 +27,25 @@ type receipts struct {
 
 func (rs receipts) of(r *request.Record) Receipt { return rs.byID[name{r.Requester, r.ID}] }
 
+// prove confirms r, and claims its payment, if a tag shows one.
+func (rs receipts) prove(r *request.Record, paid *Payments) bool {
+	proven := *r
+	proven.Status, proven.TxID, proven.Vout = request.Confirmed, rs.of(r).TxID, 0
+	if !rs.proven[name{r.Requester, r.ID}] || !paid.claim(&proven) {
+		return false
+	}
+	*r = proven
+	return true
+}
+
+func (rs receipts) provenTxs() map[bitcoin.TxID]bool {
+	txs := map[bitcoin.TxID]bool{}
+	for id := range rs.proven {
+		txs[rs.byID[id].TxID] = true
+	}
+	return txs
+}
+
 // check fails if an outcome contradicts its receipt.
 func (rs receipts) check(r *request.Record) error {
 	switch receipt := rs.of(r); {
