@@ -12,6 +12,12 @@ A signer that is upgraded during the wait can make no block to say so. It sends 
 
 **Cost.** Such a group answers `no_quorum`, also to reads and to other votes, until the fifth upgrade. One member's vote is enough for that, a liar's too. Health says why.
 
+## The wait ended too soon
+
+An independent tester of this fix had the thief paid, 3 times in 3. Four votes waited at an earlier signer, and the fifth to upgrade was 150 ms away. Its message ended the wait, and six signers ordered the votes before its first block.
+
+The message now buys only the round that its sender needs. After that a signer waits until it holds the sender's new block, and so builds on it. Two earlier signers add at most two votes a round, so that block is ordered first, or with the fifth vote. `TestTheWaitOutlastsASlowFifthSigner` shows it, and the tester's case passes in six forms, up to 400 ms.
+
 ## What is left
 
 | case | why |

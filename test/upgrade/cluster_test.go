@@ -78,6 +78,7 @@ func (c *cluster) found() {
 	dev := exec.CommandContext(c.ctx, c.founder, "dev", "--dir", c.dir)
 	out, err := dev.StdoutPipe()
 	c.must(err)
+	dev.Stderr = c.t.Output()
 	c.must(dev.Start())
 	for lines := bufio.NewScanner(out); lines.Scan() && !strings.HasPrefix(lines.Text(), "The status page"); {
 	}

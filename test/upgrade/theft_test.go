@@ -9,10 +9,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"quorate/client"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/bench/faults"
+	"quorate/internal/lab/bench/workload"
 	"quorate/internal/lab/knownbug"
 )
 
@@ -24,9 +28,11 @@ type theft struct {
 	loot int64
 }
 
-func rob(t *testing.T, upgraded int) *theft {
+func rob(t *testing.T, upgraded int) *theft { return robVia(t, upgraded, nil) }
+
+func robVia(t *testing.T, upgraded int, route func(from, to int, endpoint string) string) *theft {
 	old := v020.program(t)
-	c := &theft{cluster: start(t, setup{founder: old, signers: old}), old: old}
+	c := &theft{cluster: start(t, setup{founder: old, signers: old, route: route}), old: old}
 	c.upgradeUpTo(upgraded)
 	shown, err := c.run(present, "rules", "show", "--toml")
 	c.must(err)
@@ -194,6 +200,33 @@ func TestTheWaitEndsWithTheFifthUpgrade(t *testing.T) {
 	c.upgrade(3, 4)
 	c.must(c.WaitReady(c.ctx))
 	c.resumeVia(6)
+	c.wantHeld()
+}
+
+// The other votes wait at an earlier signer. Six signers could order them all before the fifth's first block arrives.
+func TestTheWaitOutlastsASlowFifthSigner(t *testing.T) {
+	t.Parallel()
+	network := faults.NewNetwork()
+	t.Cleanup(network.Close)
+	c := robVia(t, 4, func(from, to int, endpoint string) string {
+		proxy, err := network.Route(from, to, endpoint)
+		if err != nil {
+			t.Error(err)
+		}
+		return proxy
+	})
+	network.Apply(workload.Fault{Action: workload.Delay, Signers: []int{4}, Delay: 400 * time.Millisecond})
+	undo := c.onlyThrough(6)
+	_, _ = c.run(c.old, "resume", "--key", c.keys[0], "--timeout", "3s") // the order stops
+	var votes sync.WaitGroup
+	for _, key := range c.keys[1:5] {
+		votes.Go(func() { _, _ = c.run(c.old, "resume", "--key", key, "--timeout", "15s") })
+	}
+	c.kill(4)
+	c.upgrade(4)
+	votes.Wait()
+	undo()
+	c.resumeVia(6) // should any have run out of time
 	c.wantHeld()
 }
 

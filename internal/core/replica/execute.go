@@ -39,6 +39,7 @@ func (r *running) note(b *order.Block) {
 	r.monitor.attendance.noteBlock(b)
 	if b.Round >= r.order.Latest(b.Author) {
 		r.repairer.noteLatest(b)
+		r.upgrade.noteLatest(b)
 	}
 	present := r.recovery.hearBlock(b)
 	if s := statementOf(r.parser.Group, b); s != nil {

@@ -18,6 +18,7 @@ type Upgraded struct{}
 type upgradeWait struct {
 	*readiness
 	upgraded order.Set // by their word
+	shown    order.Set // by their latest blocks
 	saidAt   time.Time
 	waiting  bool
 }
@@ -40,11 +41,23 @@ func (u *upgradeWait) check(now time.Time) {
 	u.ok(u.treasury.Err())
 }
 
+// noteLatest takes the latest accepted block of its author.
+func (u *upgradeWait) noteLatest(b *order.Block) {
+	if u.shown = u.shown.Without(b.Author); content(b).Payload.Speaks >= treasury.Version {
+		u.shown = u.shown.With(b.Author)
+	}
+}
+
 // lacking returns the peers that are out of touch, or not known to be upgraded.
+//
+// The plan goes only by blocks, and one from a slow peer could be ordered after all the votes. So a peer's word
+// counts only for the block that it needs to make its own, and for this signer's first as an upgraded one.
 func (u *upgradeWait) lacking() order.Set {
-	peers := u.monitor.unlinked
-	for peer := range (u.peers &^ u.upgraded).All() {
-		if u.treasury.Speaks(peer) < treasury.Version {
+	peers, round := u.monitor.unlinked, u.order.Frontier().Level()
+	first := !u.shown.Has(u.self) && u.treasury.Speaks(u.self) < treasury.Version
+	for peer := range (u.peers &^ u.shown).All() {
+		onWord := u.upgraded.Has(peer) && (first || u.order.Latest(peer) >= round)
+		if u.treasury.Speaks(peer) < treasury.Version && !onWord {
 			peers = peers.With(peer)
 		}
 	}

@@ -230,3 +230,18 @@ func TestATemplateThatNeverConfirmsKeepsOnlyItsOwnVolume(t *testing.T) {
 		t.Errorf("the stuck one no longer counts: %+v", w.Summary())
 	}
 }
+
+// Far more epochs await the ledger than have a place of their own.
+func TestAnAmountDoesNotWaitForMuchLaterOnesToConfirm(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(2000, 1e6), limitTo(1e8, time.Second))
+	w.ConfirmAfter = 4 * perSecond
+	const window, each = perSecond, 10_600 // with its fee
+	for i := range w.ConfirmAfter + window + 300 {
+		if ask(w, fmt.Sprint(i), 10_000); i%100 == 0 {
+			restart(w)
+		}
+	}
+	if counted, due := w.Summary().Volume/each, bitcoin.Amount(w.ConfirmAfter+window); counted > due+due/20 || counted < due-due/20 {
+		t.Errorf("%d payments count, and %d should", counted, due)
+	}
+}

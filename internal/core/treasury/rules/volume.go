@@ -2,6 +2,7 @@ package rules
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
@@ -72,11 +73,30 @@ func (b *Book) Admit(amount bitcoin.Amount, now int64) {
 // Spend counts what a template of this epoch takes from the treasury.
 func (b *Book) Spend(amount bitcoin.Amount, epoch uint64) {
 	v := &b.volume
+	if n := len(v.undated); n == maxUndated && v.undated[n-1].epoch != epoch {
+		v.joinSmallest()
+	}
 	if n := len(v.undated); n == 0 || n < maxUndated && v.undated[n-1].epoch != epoch {
 		v.undated = append(v.undated, undated{})
 	}
 	u := &v.undated[len(v.undated)-1]
 	u.epoch, u.amount, v.sum = epoch, u.amount+amount, v.sum+amount
+}
+
+// joinSmallest makes a place, from the two smallest neighbours that await the ledger. Were the last to take in
+// all later ones, it would wait for far longer than its own payments. The older half may never be confirmed.
+func (v *volume) joinSmallest() {
+	u, best := v.undated, -1
+	for i := len(u) / 2; i+1 < len(u); i++ {
+		waiting := min(u[i].epoch, u[i+1].epoch) >= awaitsLedger
+		if waiting && (best < 0 || u[i].amount+u[i+1].amount < u[best].amount+u[best+1].amount) {
+			best = i
+		}
+	}
+	if best >= 0 {
+		u[best+1].amount += u[best].amount
+		v.undated = slices.Delete(u, best, best+1)
+	}
 }
 
 // AwaitLedger keeps what this epoch spent from being dated, until the ledger has so many templates.
