@@ -8,6 +8,8 @@ A second file for the mark would have cost a third fsync in each round.
 
 **Tests.** `TestALogWithoutItsMarkIsBoundedOnlyIfItsEndIsWhole` loses the mark after each of 43 syncs, alone and with a zeroed, cut or removed tail. `TestFourSignersOutliveTheLossOfTheirLogsMark` was an expected failure, and now passes with history's mark gone as well.
 
-**Cost.** One write of 45 bytes in each sync of a log, and no fsync.
+**The first version missed history.** A healthy group never syncs a record of it, so it had no stamp, and our test's clean stop hid that. An independent tester killed four signers and removed only `history/SYNCED`, which stopped the group. Now a sync with nothing new, a new segment and a write in the background leave a stamp too: `TestALogThatHasSyncedNoRecordHasAnEnd`.
 
-**Left.** A signer that loses the mark and a record of its last segment still can't say how far it signed: `TestFourSignersOutliveTheLossOfTheirLogsMarkAndEnd` is expected to fail. Nor can one whose last sync filled a segment, or was an earlier release's.
+**Cost.** One write of 45 bytes in each sync of a log, and one fsync for each new segment.
+
+**Left.** A signer that loses the mark and a record of its last segment still can't say how far it signed: `TestFourSignersOutliveTheLossOfTheirLogsMarkAndEnd` is expected to fail. Nor can one that died in the middle of a write, or has not run this release yet.

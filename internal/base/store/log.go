@@ -50,6 +50,7 @@ type segmentLog struct {
 	marked    *Bounds  // of the synced records; nil until there is a note
 	first     uint64   // the segments before this one may be deleted
 	synced    segment  // how much of last is durable
+	ended     bool     // an end stamp follows its records
 	syncer    sched.Syncer
 	packer    packer
 	copies    copies
@@ -96,6 +97,9 @@ func (l *segmentLog) Sync() error {
 			return err
 		}
 		if l.synced.size == l.last.size {
+			if err := l.syncEnd(); err != nil {
+				return err
+			}
 			if l.updateBounds() {
 				return l.writeMark()
 			}
@@ -116,7 +120,7 @@ func (l *segmentLog) writeZeros() error {
 	end := min(l.last.size+min(max(l.last.size, minZeros), maxZeros), l.segmentSize)
 	// A page at a time: the kernel would cache one large write as one piece, and go through all of
 	// it at each later sync.
-	for l.allocated = l.last.size; l.allocated < end; {
+	for l.allocated, l.ended = l.last.size, false; l.allocated < end; {
 		n, err := l.file.WriteAt(zeros[l.allocated%pageSize:], int64(l.allocated))
 		if err != nil {
 			return err
@@ -154,6 +158,7 @@ func (l *segmentLog) flush() error {
 		return nil
 	}
 	stored := l.packer.pack(records)
+	l.ended = false
 	if _, err := l.file.WriteAt(stored, int64(l.last.size)); err != nil {
 		return err
 	}
@@ -213,8 +218,10 @@ func (l *segmentLog) markSynced() error {
 
 // spill flushes the buffer, and starts a new segment if the last one is full.
 func (l *segmentLog) spill() error {
-	if err := l.flush(); err != nil || l.last.size < l.segmentSize {
+	if err := l.flush(); err != nil {
 		return err
+	} else if l.last.size < l.segmentSize {
+		return l.writeEnd() // history may get no sync for long
 	}
 	if err := l.syncLast(); err != nil {
 		return err
@@ -232,6 +239,9 @@ func (l *segmentLog) spill() error {
 	l.mu.Lock()
 	l.sealed, l.last = append(l.sealed, l.last), next
 	l.mu.Unlock()
+	if err := l.syncEnd(); err != nil {
+		return err
+	}
 	return l.markSynced()
 }
 

@@ -12,11 +12,21 @@ func (l *segmentLog) writeEnd() error {
 	l.mu.Lock()
 	noted, b := l.noted, l.bounds
 	l.mu.Unlock()
-	if !noted || l.last.size >= l.segmentSize {
+	if l.ended || !noted || l.last.size >= l.segmentSize {
 		return nil
 	}
 	_, err := l.file.WriteAt(stamp(l.first, l.last.number, l.last.size, b.Key, b.Note), int64(l.last.size))
+	l.ended = err == nil
 	return err
+}
+
+// syncEnd gives a log with nothing new a stamp, if it lacks one.
+func (l *segmentLog) syncEnd() error {
+	had := l.ended
+	if err := l.writeEnd(); err != nil || had || !l.ended {
+		return err
+	}
+	return l.syncer.SyncData(l.file)
 }
 
 // parseEnd reads the end stamp at the place where a segment's sound records stop, if nothing else follows them.

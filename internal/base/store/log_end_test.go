@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,11 +15,11 @@ func TestALogWithoutItsMarkIsBoundedOnlyIfItsEndIsWhole(t *testing.T) {
 	l := newLog(t, live)
 	bounded := 0
 	for key := range uint64(43) {
-		check(t, l.write(l.spill))
 		before := l.last
 		l.Note(10 * key)
 		fill(t, l, key)
 		l.background.Wait()
+		check(t, l.write(l.spill))
 		path := segmentPath("/log", before.number)
 		for name, harm := range map[string]func(*vfs.MemFS){
 			"none":    func(*vfs.MemFS) {},
@@ -30,7 +32,8 @@ func TestALogWithoutItsMarkIsBoundedOnlyIfItsEndIsWhole(t *testing.T) {
 			harm(disk)
 			check(t, disk.Remove("/log/"+markFile))
 			s, whole := salvage(t, disk, anyRecord), name == "none" || name == "restart"
-			if !s.forgot && (!whole || s.gaps != Bounds{key, 10 * key}) || whole && s.forgot && l.last.number == before.number {
+			// A later segment's stamp bounds what is lost before it.
+			if !s.forgot && (!whole && l.last.number == before.number || s.gaps != Bounds{key, 10 * key}) || whole && s.forgot {
 				t.Errorf("%s after record %d: %+v", name, key, s)
 			}
 			if !s.forgot {
@@ -40,5 +43,26 @@ func TestALogWithoutItsMarkIsBoundedOnlyIfItsEndIsWhole(t *testing.T) {
 	}
 	if check(t, l.Close()); bounded < 60 || l.last.number < 3 {
 		t.Errorf("%d were bounded, in %d segments", bounded, l.last.number)
+	}
+}
+
+// A healthy group's history is like this. The process is killed, so what it has written stays.
+func TestALogThatHasSyncedNoRecordHasAnEnd(t *testing.T) {
+	t.Parallel()
+	for _, flushed := range []bool{false, true} {
+		live := vfs.NewCrashableMem()
+		l := newLog(t, live)
+		l.Note(0)
+		check(t, l.Sync())
+		kept := 0
+		if flushed {
+			check(t, errors.Join(l.Append(1, recordFor(1)), l.write(l.spill)))
+			kept = 100
+		}
+		disk := live.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: rand.New(rand.NewPCG(1, 1))})
+		check(t, errors.Join(l.Close(), disk.Remove("/log/"+markFile)))
+		if s := salvage(t, disk, anyRecord); s.forgot {
+			t.Errorf("flushed %v: %+v", flushed, s)
+		}
 	}
 }

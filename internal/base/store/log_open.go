@@ -134,9 +134,9 @@ func (l *segmentLog) recoverLast() (err error) {
 	}
 	// Sound records beyond the mark are written again, because after a failed fsync they may exist
 	// only in the kernel's cache. A torn write is erased, or a part of it could later come back to life.
-	_, _, ended := parseEnd(content, l.last.number, l.last.size)
-	if unsure := content[l.synced.size:]; l.last.size > l.synced.size || !ended && !isZeros(unsure) {
-		if !ended {
+	_, _, l.ended = parseEnd(content, l.last.number, l.last.size)
+	if unsure := content[l.synced.size:]; l.last.size > l.synced.size || !l.ended && !isZeros(unsure) {
+		if !l.ended {
 			clear(content[l.last.size:])
 		}
 		if _, err := l.file.WriteAt(unsure, int64(l.synced.size)); err != nil {
