@@ -150,3 +150,18 @@ func TestAClockThatIsSetBackKeepsTheTimeThatHasPassed(t *testing.T) {
 	c.run(perSecond / 2)
 	c.want(t, "after the window", "")
 }
+
+// The newer amount's date is right, so only the older one shows that member 4 is behind it.
+func TestAMemberThatMissedAnAmountDatedByFastClocksCountsFromItsReturn(t *testing.T) {
+	c := newClockwork()
+	c.down = []int{4}
+	for _, off := range []time.Duration{time.Hour, 0} {
+		c.set(off, 0, 1, 2, 3, 5, 6)
+		c.run(2)
+		c.Withdraw(fmt.Sprint(off), 100_000)
+		c.run(10)
+	}
+	c.down = []int{5, 6}
+	c.run(perSecond + 5)
+	c.want(t, "a window after its return", "")
+}

@@ -75,8 +75,10 @@ func (s *slice) setBegan(member, members int, clock int64) {
 func (b *Book) AdvanceBy(time int64, committed uint64, voters, all Clocks) {
 	v := &b.volume
 	for member, clock := range voters {
-		// One that missed a slice's vote, and turns out to be slow, counts from now.
-		if n := len(v.slices); n == 0 || clock == Unread || !passed(clock, v.slices[n-1].began(member), steadyWithin) {
+		// One that missed a slice's vote, and turns out to be slow, counts from now. The newest slice need not
+		// have the latest date, since the others' clocks may have been set back.
+		ahead := func(s slice) bool { return passed(clock, s.began(member), steadyWithin) }
+		if clock == Unread || !slices.ContainsFunc(v.slices, ahead) {
 			continue
 		}
 		for i := range v.slices {
