@@ -29,3 +29,10 @@ A first sweep of 3,000 seeds found two faults in the fix:
 **Cost.** Seven comparisons for each block, twice.
 
 The restore seeds no longer find the planted `old-abandoned-dissent` within 300, probably since those blocks are not accepted. `TestOnlyMembersPresentWordContradicts` still does.
+
+## A second reader
+No fault was found. Within the model, an honest block's parents differ from a signer's own only in the places of liars and old disks, and those are fewer than two quorums share. So no honest block is foreign, and liars are too few to make a signer give way. A foreign block is on a budget until it takes its place, and a restart takes blocks in the order in which they were accepted.
+
+`TestLiarsThatMakeUpReferencesMakeNoHonestBlockForeign` draws such liars. In 150 worlds the signers kept one order, and had caught up 0.13 s after the liars stopped, on average; without the rule, 0.15 s. With one place fewer as the threshold, the test fails. It first stalled with and without the rule, because its signers had no history to replay.
+
+By reading, one case is left. Keys that are stolen later could sign twins for a round that already has an old disk's forgotten block. A laggard that is shown all three takes the honest blocks for foreign, and rebuilds.

@@ -325,3 +325,13 @@ Histories have shifted since, so these seeds say nothing about today's code. Eac
 † Expected to fail, and among the README's known issues.
 
 The earlier [liars that fill skipped rounds](#liars-that-fill-skipped-rounds) had no test. `TestASignerThatBuiltOnAHoardIsNotLeftOut` now plays the first of them with one liar, and is expected to fail: the signer is back after 22 s. It passes if the blocks are small. No mend was tried, since it would be a fourth round of budgets.
+
+## Eleven thousand fresh seeds
+
+They ran on five successive states of the code, from afc7758 on. All but the first 3,500 had a draft of the rules against habitual authors of twins, and 500 were restores or closes. None broke promises 1 to 4, and twelve failed.
+
+| seeds | cause | now |
+|---|---|---|
+| 6300270, 6300603, 6300732 | A resume was rightly refused | [The check's mistake](checks-and-exemptions.md#a-refused-resume-failed-the-run) |
+| 6500969 | An amount that fast clocks had dated | [Mended](amount-dated-ahead.md) |
+| 6000954, 6002515, 6101206, 6200813, 6201319, 6400134, 6500023, 6500130 | Requests stayed `undecided` among wrong clocks, with a window of a minute. All was paid within 1.2 s of mending the clocks. | Taken for [the tie](own-clocks.md#the-seed), which is open. I didn't rule out the row above. |
