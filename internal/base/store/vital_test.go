@@ -120,14 +120,50 @@ func TestVitalKeysOutlastTheTablesAndTheirFirstVolume(t *testing.T) {
 			check(t, err)
 			check(t, f.Close())
 		}
-		tables, err := listFiles(disk, statePath, isTable)
-		check(t, err)
-		for _, name := range tables {
-			flip(t, disk, statePath+"/"+name, len(contentOf(t, disk, statePath+"/"+name))-20)
-		}
+		spoilFooters(t, disk)
 		state := salvageAndOpen(t, o).State
 		if !has(t, state, KeySuspect) || !has(t, state, "\x01vital") || !has(t, state, "\x01repeated") || has(t, state, KeyForgot) {
 			t.Errorf("earlier %v: it has lost a key, or has the wrong flags", earlier)
 		}
+	}
+}
+
+// The first rebuild leaves the torn batch in its volume, and gives its number to another.
+func TestABatchThatWasTornBeforeARebuildIsNoDamageInTheNext(t *testing.T) {
+	t.Parallel()
+	for _, ownVolume := range []bool{false, true} {
+		disk := vfs.NewMem()
+		o := guarding(t, disk)
+		f, err := Open("/data", o)
+		check(t, err)
+		check(t, errors.Join(raise(f.State, "\x01vital"), f.State.(*diskKV).flushIndex(), f.Close()))
+		vs := f.State.(*diskKV).volumes
+		var b Batch
+		b.Set([]byte("\x10torn"), noise(1, 1000))
+		torn := append(batchHeader(vs.last.batch+1, b.data), make([]byte, b.Len())...)
+		if ownVolume {
+			check(t, writeFile(disk, vs.path(vs.last.volume+1), torn))
+		} else {
+			check(t, writeFile(disk, vs.path(vs.last.volume), append(contentOf(t, disk, vs.path(vs.last.volume)), torn...)))
+		}
+		for rebuild := range 2 {
+			spoilFooters(t, disk)
+			_, err := Salvage("/data", o, func(Reader) uint64 { return 0 })
+			check(t, err)
+			f, err := Open("/data", o)
+			check(t, err)
+			if !has(t, f.State, "\x01vital") || has(t, f.State, KeyForgot) || rebuild > 0 && !has(t, f.State, "\x01later") {
+				t.Errorf("own volume %v: rebuild %d leaves %q, and forgot is %v", ownVolume, rebuild, contents(t, f.State), has(t, f.State, KeyForgot))
+			}
+			check(t, errors.Join(raise(f.State, "\x01later"), f.State.(*diskKV).flushIndex(), f.Close()))
+		}
+	}
+}
+
+func spoilFooters(t *testing.T, disk *vfs.MemFS) {
+	tables, err := listFiles(disk, statePath, isTable)
+	check(t, err)
+	for _, name := range tables {
+		flip(t, disk, statePath+"/"+name, len(contentOf(t, disk, statePath+"/"+name))-20)
 	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 )
 
@@ -12,6 +13,7 @@ type volumeWalk struct {
 	at     position
 	marked bool // synced is known; otherwise nothing passes for a torn write
 	harm   replayHarm
+	taken  uint64 // the lowest number with which a later volume begins
 }
 
 // run visits each batch that can be found, with the position after it, and whether it can be trusted.
@@ -19,6 +21,13 @@ func (w *volumeWalk) run(each func(b *Batch, to position, sound bool) error) err
 	numbers, err := w.list()
 	if err != nil {
 		return err
+	}
+	firsts := map[uint64]uint64{}
+	for _, number := range numbers {
+		var batch, length, sum uint64
+		if readStamp(w.files, w.path(number), &batch, &length, &sum) == nil { // otherwise the walk meets the error
+			firsts[number] = batch
+		}
 	}
 	rest := false
 	for _, number := range slices.Sorted(slices.Values(numbers)) {
@@ -31,6 +40,12 @@ func (w *volumeWalk) run(each func(b *Batch, to position, sound bool) error) err
 		}
 		if number > w.at.volume {
 			w.at.volume, w.at.offset = number, 0
+		}
+		w.taken = math.MaxUint64
+		for later, batch := range firsts {
+			if later > number {
+				w.taken = min(w.taken, batch)
+			}
 		}
 		if err := w.walkVolume(content, each); err != nil {
 			return err
@@ -46,7 +61,11 @@ func (w *volumeWalk) run(each func(b *Batch, to position, sound bool) error) err
 	return nil
 }
 
-func (w *volumeWalk) wasSynced(batch uint64) bool { return !w.marked || batch <= w.synced }
+// wasSynced is about the volume being walked. An earlier rebuild may have left a torn write there, and given its
+// number to the first batch of a new volume.
+func (w *volumeWalk) wasSynced(batch uint64) bool {
+	return batch < w.taken && (!w.marked || batch <= w.synced)
+}
 
 func (w *volumeWalk) walkVolume(content []byte, each func(b *Batch, to position, sound bool) error) error {
 	var b Batch
@@ -112,7 +131,7 @@ func (vs *volumes) survivors() (sizes map[uint64]uint64, start position, err err
 		var batch, length, sum uint64
 		if err := readStamp(vs.files, vs.path(number), &batch, &length, &sum); err != nil && !errors.Is(err, ErrCorrupt) {
 			return nil, start, err
-		} else if err == nil && unbroken {
+		} else if err == nil && unbroken && (start.volume == 0 || batch <= start.batch) { // otherwise it was never synced
 			start = position{batch - 1, number, 0}
 		}
 		unbroken = unbroken && (start.volume == 0 || i > 0 && numbers[i-1] == number-1)
