@@ -6,7 +6,7 @@
 
 **Fix** (`order/foreign.go`). A block is *foreign* if its parents differ from the signer's own blocks of that round in three places, which is as many as two quorums share. No honest block of a sound group does. A foreign block is held as a twin, even where it is the first in its place, so all that builds on it is foreign too. It is accepted only as an ancestor of a block that isn't.
 
-The restored signer then can't order its peers' blocks either, and so never found that it had diverged. It now gives way when the present blocks of four peers that have vetted the ledger are foreign to it.
+The restored signer then can't order its peers' blocks either, and so never found that it had diverged. It now gives way when the present blocks of four peers that have vetted the ledger are foreign to it. [Greater distances](abandoned-far-apart.md) took a further rule.
 
 | way | verdict |
 |---|---|

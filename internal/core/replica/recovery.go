@@ -103,11 +103,20 @@ func (rc *recovery) elsewhere(o *order.Orderer) (peers order.Set) {
 	return peers
 }
 
-// abandoned reports whether the group has left the signer's history for one that fits the ledger. It takes as many
-// peers as dissent does, which the signer would never meet: it orders none of their blocks.
+// abandoned reports whether the group has passed the signer on another history, which fits the ledger. The signer would
+// never meet that as dissent, since it orders none of their blocks. The [inquiry] is for greater distances.
 func (rc *recovery) abandoned(o *order.Orderer) bool {
-	return (rc.elsewhere(o) & rc.vetted).Len() >= max(rc.charter.Quorum()-1, rc.charter.WeakQuorum())
+	passed := 0
+	for peer := range (rc.elsewhere(o) & rc.vetted).All() {
+		if rc.latest[peer].Round >= o.Next() {
+			passed++
+		}
+	}
+	return passed >= rc.overruling()
 }
+
+// overruling returns how many peers it takes for the signer to give way, as with dissent.
+func (rc *recovery) overruling() int { return max(rc.charter.Quorum()-1, rc.charter.WeakQuorum()) }
 
 // ahead returns an epoch that enough peers have reached to include an honest one.
 func (rc *recovery) ahead() uint64 {

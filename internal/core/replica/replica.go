@@ -118,7 +118,7 @@ func (r *Replica) Advance(now time.Time) (Effects, error) {
 	}
 	r.run(now, r.catchUp) // which may replace the state
 	if s := r.running; s != nil {
-		r.run(now, s.follow, s.answerer.lookAgain, s.makeRounds, s.proposer.notify, s.recover, s.release, s.storeHalt, s.cosign, s.fetcher.fetch, s.tidy, s.calls.expire)
+		r.run(now, s.follow, s.answerer.lookAgain, s.makeRounds, s.proposer.notify, s.recover, s.release, s.storeHalt, s.inquire, s.cosign, s.fetcher.fetch, s.tidy, s.calls.expire)
 	}
 	r.run(now, r.checkHealth, r.probe)
 	r.repair(now) // last, since any of the above may meet a bad page

@@ -28,6 +28,7 @@ type running struct {
 	answerer  *answerer
 	index     *readIndex
 	waiters   *waiters
+	inquiry   inquiry
 
 	meter     *meter
 	traffic   *traffic
@@ -117,6 +118,7 @@ func (r *running) receive(now time.Time, from int, m Message) {
 		}
 	case Index:
 		r.index.hear(from, m)
+		r.hearInquiry(from, m)
 	case Evidence:
 		r.fetcher.followEvidence(now, from, m)
 	case Fetch, FetchSince:

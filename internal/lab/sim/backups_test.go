@@ -71,17 +71,18 @@ func orderLookalike(c *calm) {
 // in each round, and is the first peer that signer 0 meets. The others go on without both.
 func TestNewerDisksOrderNothingFromAnAbandonedHistory(t *testing.T) {
 	t.Parallel()
-	for _, lead := range []uint64{2, 10, 40} {
+	for _, lead := range []int{2, 10, 40, 300, -20, -100, -340} {
 		abandonAHistory(t, lead)
 	}
 }
 
-// The abandoned history has so many more epochs than the newer disks.
-func abandonAHistory(t *testing.T, lead uint64) {
+// The abandoned history has so many more epochs, or fewer, than the newer disks.
+func abandonAHistory(t *testing.T, lead int) {
 	c := newCalm(t, 1, 1000)
 	c.payNew(1)
 	backups := c.copyDisks()
 	c.payNew(1)
+	c.outgrow(c.report(0).Epoch + uint64(max(-lead, 0)))
 	newer, newest := c.copyDisks(), c.report(0).Epoch
 	c.check.restored = true
 	resumeLedger := c.stopLedger()
@@ -89,7 +90,7 @@ func abandonAHistory(t *testing.T, lead uint64) {
 		n.replaceDisk(backups[i])
 		n.start()
 	}
-	c.outgrow(newest + lead)
+	c.outgrow(uint64(int(newest) + lead))
 	c.play(time.Second)
 	for i, n := range c.nodes[:6] {
 		n.replaceDisk(newer[i])
@@ -111,5 +112,30 @@ func abandonAHistory(t *testing.T, lead uint64) {
 	}
 	if !c.retryUntil(func() bool { c.chase(); return !slices.ContainsFunc(c.nodes, unpaid) }) || c.Err != nil {
 		t.Errorf("after a lead of %d, not all seven are ready and have a new payment (%v):\n%s", lead, c.Err, c.describe())
+	}
+}
+
+// The restored group has forgotten no payment, so it passes the ledger's check. The newer disk may know of requests all the same.
+func TestANewerDiskThatIsAheadKeepsItsDataAmongRestoredOnes(t *testing.T) {
+	t.Parallel()
+	for _, lead := range []uint64{30, 300} {
+		c := newCalm(t, 1, 1000)
+		c.payNew(1)
+		backups := c.copyDisks()
+		c.outgrow(c.report(0).Epoch + lead)
+		newer := c.nodes[0].disk.Clone()
+		c.check.restored = true
+		for i, n := range c.nodes {
+			n.replaceDisk(backups[i])
+		}
+		c.nodes[0].replaceDisk(newer)
+		heal := c.cut(func(from, to int) bool { return (from == 0) != (to == 0) })
+		c.bringUp(0, 1, 2, 3, 4, 5, 6)
+		c.play(time.Second)
+		heal()
+		c.readBalance(c.nodes[1])
+		if c.play(10 * time.Second); c.nodes[0].disk != newer || c.Err != nil {
+			t.Errorf("with a lead of %d, it gave its disk up (%v)", lead, c.Err)
+		}
 	}
 }
