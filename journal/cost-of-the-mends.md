@@ -17,3 +17,9 @@ bin/quorate bench --signer-cores 1 --rate RATE --duration 10s --coins 1000000 --
 Every audit passed. The median wait rose by about 3 ms, and writes doubled at 2,000 a second. The highest rate is within the old one's range.
 
 The mends were not timed one by one. By the code, the wait is the second fsync of each round, for the mark, and the writes are that mark's page and the second copy of the newest blocks. This machine's fsync is quick. A slower disk pays its own fsync again in every round.
+
+## After the second mends
+
+The same method, with 40e6c4e. [The manual](../docs/performance.md#one-group-one-machine) has the table. The median wait is 2 to 7 ms longer than 0.3.0's. The highest rate is now lower in each pair of runs, by 2, 14 and 6%. With 75,000/s offered it was 24,713, 25,558 and 26,491, against 30,308, 27,741 and 31,611: lower by 18, 8 and 16%.
+
+Those last runs were meant to time vector signing, but the machine lacked its instructions, so that cost is known only [for one signature](own-nonces.md). Since the first table, the library derives the nonces, each payment has a tag, and each log's sync writes an end stamp. They were not timed one by one.

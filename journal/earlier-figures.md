@@ -204,3 +204,18 @@ In three regions with round trips of 80 ms, three signers, the ledger and the cl
 | the 8 s after those two wake | 614, 614, 570 | 717, 973, 608 |
 
 [Many quiet groups](../docs/fleet.md#costs-of-sharing-a-process) cost far more than one with their total load.
+
+## One machine, at 56fdc9e
+
+Quiet, without AVX-512, in runs of 10 or 12 s.
+
+| load | figure | 0.2.0 | 56fdc9e |
+|---|---|---|---|
+| 2,000/s | p50, ms | 24, 22, 23 | 16, 14, 15 |
+| | p99, ms | 37, 32, 34 | **27, 24, 25** |
+| | cores | 0.45, 0.39, 0.40 | 0.56, 0.56, 0.56 |
+| | a signer's peak memory, MiB | 154, 156, 161 | 204, 221, 210 |
+| | bytes that it writes for each request | 1,480, 1,492, 1,484 | 2,264, 2,505, 2,359 |
+| 45,000/s offered | confirmed a second | 21,927, 25,169, 26,216 | **29,783, 32,132, 29,437** |
+| | peak memory, MiB | 528, 517, 557 | 543, 562, 554 |
+| | bytes written for each request | 601, 587, 595 | 555, 551, 554 |
