@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"quorate/internal/lab/knownbug"
 )
 
 const blocksMark = blocksPath + "/" + markFile
@@ -104,5 +106,16 @@ func TestTheMarksSecondSectorFollowsARunWithoutANote(t *testing.T) {
 	zero(t, disk, segmentPath("/log", last.number), int(last.size), segmentSize)
 	if s := salvage(t, disk, anyRecord); !s.forgot {
 		t.Errorf("got %+v", s)
+	}
+}
+
+// The second stamp is sound, but a program of format 2 may have synced records without moving it.
+func TestTheFirstStartOnFormat2OutlivesAFlippedBitInTheMark(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it has forgotten")
+	disk, _ := afterFormat2(t)
+	flip(t, disk, blocksMark, 3)
+	if has(t, salvageAndOpen(t, guarding(t, disk)).State, KeyForgot) {
+		t.Error("it has forgotten")
 	}
 }
