@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -114,6 +115,8 @@ func TestTheFirstStartOnFormat2OutlivesAFlippedBitInTheMark(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "it has forgotten")
 	disk, _ := afterFormat2(t)
+	path := segmentPath(blocksPath, 1)
+	zero(t, disk, path, len(bytes.TrimRight(contentOf(t, disk, path), "\x00"))-8, segmentSize) // it writes no end stamp
 	flip(t, disk, blocksMark, 3)
 	if has(t, salvageAndOpen(t, guarding(t, disk)).State, KeyForgot) {
 		t.Error("it has forgotten")
