@@ -328,7 +328,7 @@ The earlier [liars that fill skipped rounds](#liars-that-fill-skipped-rounds) ha
 
 ## Eleven thousand fresh seeds
 
-They ran on five successive states of the code, from afc7758 on. All but the first 3,500 had a draft of the rules against habitual authors of twins, and 500 were restores or closes. None broke promises 1 to 4, and twelve failed.
+They ran on five successive states of the code, from afc7758 on. All but the first 3,500 had a draft of the [rules against habitual authors of twins](habitual-twins.md), which were then dropped, and 500 were restores or closes. None broke promises 1 to 4, and twelve failed.
 
 | seeds | cause | now |
 |---|---|---|
