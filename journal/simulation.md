@@ -335,3 +335,27 @@ They ran on five successive states of the code, from afc7758 on. All but the fir
 | 6300270, 6300603, 6300732 | A resume was rightly refused | [The check's mistake](checks-and-exemptions.md#a-refused-resume-failed-the-run) |
 | 6500969 | An amount that fast clocks had dated | [Mended](amount-dated-ahead.md) |
 | 6000954, 6002515, 6101206, 6200813, 6201319, 6400134, 6500023, 6500130 | Requests stayed `undecided` among wrong clocks, with a window of a minute. All was paid within 1.2 s of mending the clocks. | Taken for [the tie](own-clocks.md#the-seed), which is open. I didn't rule out the row above. |
+
+## Ten thousand seeds on one commit
+
+They ran on 18ff35b, and [the manual](../docs/testing.md#results) has the ranges. None broke promises 1 to 4.
+
+| seeds | failure | what was looked at |
+|---|---|---|
+| 9101650, 9104576, 9104734, 9105293, 9106298, 9107294 | Requests open after 30 s | Each had wrong clocks and a window of a minute. With the clocks mended, all was paid within 0.3 to 29 s, so within a window. Taken for [the tie](own-clocks.md#the-seed). |
+| 9103456 | The same | 2-of-3, whose quorum needs the liar, and a window of a minute. All was paid 12 s later. Taken for the tie, by the liar's clock. |
+| 1000000300234 | The same | Two signers' damaged logs lacked rounds 12 and 13, and no running peer had them. Two others were down. |
+| 9102663, 9107058, 9107596 | A quorum took 5.05 to 6.25 s to resume | All 7-of-10, with twins. Not traced further. |
+| 9100539, 9102573, 9105186, 9106770, 9107210 | Rounds until the cap on events | All with twins. Not traced further. |
+
+Open requests are about seven times as frequent as in the hundred thousand seeds. The check then mended the clocks before it gave its verdict, and no longer does.
+
+For comparison, these paths were reached in the hundred thousand:
+
+| path | times | seeds |
+|---|---|---|
+| epoch ordered | 23,883,239 | 100,628 |
+| epoch replayed | 3,599,726 | 37,359 |
+| state copied | 139,661 | 41,748 |
+| half a budget held in a flood | 8,503 | 3,832 |
+| bad signature found | 276,776 | 9,800 |

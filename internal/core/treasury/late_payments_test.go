@@ -3,6 +3,7 @@ package treasury_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 )
 
 // epochsToDrain has one coin pay 160 requests. The last asks for this much less than the most that is admitted.
@@ -210,7 +212,7 @@ func TestABacklogOverALoweredLimitIsPaidAsQuickly(t *testing.T) {
 // tripsToPay returns how many trips to the ledger it takes to plan the last of some payments, which need so many coins each.
 func tripsToPay(coins ...int) uint64 {
 	const coin = 10_000
-	w := treasurytest.New(memstore.New().State, treasurytest.Coins(coins[0]+2000, coin))
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(coins[0]+max(2000, 2*slices.Max(append([]int{0}, coins[1:]...))), coin))
 	w.SubmitAfter, w.ConfirmAfter = 30, 40
 	start := w.Epoch
 	for i, n := range coins {
@@ -248,5 +250,12 @@ func TestLaterPaymentsOfManyCoinsCannotStarveTheFirst(t *testing.T) {
 		if w.Epoch%10 == 0 {
 			restart(w)
 		}
+	}
+}
+
+func TestAPaymentOfVeryManyCoinsHoldsUpNoLargeOther(t *testing.T) {
+	knownbug.Expect(t, "the later payment waits")
+	if alone, behind := tripsToPay(30_000), tripsToPay(200_000, 30_000); behind > 2*alone {
+		t.Errorf("the later payment waits for %d trips to the ledger, and takes %d alone", behind, alone)
 	}
 }

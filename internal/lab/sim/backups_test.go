@@ -139,3 +139,34 @@ func TestANewerDiskThatIsAheadKeepsItsDataAmongRestoredOnes(t *testing.T) {
 		}
 	}
 }
+
+// The signer with an empty disk is one of the two faults. But it should not be handed a history that the rest have abandoned.
+func TestASignerThatCatchesUpDoesNotFollowARestoredOne(t *testing.T) {
+	knownbug.Expect(t, `it has followed the restored signer to epoch \d{4}, .*\(<nil>\)`)
+	c := newCalm(t, 1, 1000)
+	c.payNew(1)
+	backups := c.copyDisks()
+	c.payNew(1)
+	newer := c.copyDisks()
+	c.check.restored = true
+	resumeLedger := c.stopLedger()
+	for i, n := range c.nodes {
+		n.replaceDisk(backups[i])
+		n.start()
+	}
+	c.outgrow(c.report(0).Epoch + 2000)
+	c.play(time.Second)
+	for i, n := range c.nodes[:6] {
+		n.replaceDisk(newer[i])
+	}
+	const behind, restored = 5, 6
+	c.nodes[behind].wipe()
+	c.nodes[restored].diverged = true // it may give way
+	c.cut(func(from, to int) bool { return (from >= behind) != (to >= behind) })
+	c.bringUp(0, 1, 2, 3, 4, behind)
+	resumeLedger()
+	c.play(5 * time.Second)
+	if own, group := c.report(behind).Epoch, c.report(0).Epoch; own > group || c.Err != nil {
+		t.Errorf("it has followed the restored signer to epoch %d, and the group is at %d (%v)", own, group, c.Err)
+	}
+}

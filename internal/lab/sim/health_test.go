@@ -9,6 +9,7 @@ import (
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 )
 
 // wantWell fails unless every signer is ready, and gives no stall.
@@ -159,6 +160,23 @@ func TestASignerThatWasCutOffWhileIdleIsNotReady(t *testing.T) {
 	t.Parallel()
 	for _, length := range []time.Duration{time.Second, 1500 * time.Millisecond, 2 * time.Second} {
 		cutOffWhileIdle(t, length)
+	}
+}
+
+func TestASignerIsNotReadyWhileItIsCutOff(t *testing.T) {
+	knownbug.Expect(t, "it is ready half a second into a cut")
+	c := newCalm(t, 1, 1000)
+	const away = 6
+	c.pay()
+	c.setScript(func(from *node, to int, m replica.Message) replica.Message {
+		if from.member == away || to == away {
+			return nil
+		}
+		return m
+	})
+	c.play(500 * time.Millisecond)
+	if c.report(away).Ready {
+		t.Error("it is ready half a second into a cut")
 	}
 }
 
