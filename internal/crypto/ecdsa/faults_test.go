@@ -177,6 +177,51 @@ func TestTheSampleCatchesWrongNonces(t *testing.T) {
 	t.Error("no later batch was sampled")
 }
 
+// tripwire is a random source that calls fault at one of its draws.
+type tripwire struct {
+	rand.Source
+	draws, at int
+	fault     func()
+}
+
+func (s *tripwire) Uint64() uint64 {
+	if s.draws++; s.draws == s.at {
+		s.fault()
+	}
+	return s.Source.Uint64()
+}
+
+// A batch's last draw picks the sample, so a fault that comes with it has passed the other checks.
+func TestABatchThatFailsItsSampleIsNotReleased(t *testing.T) {
+	needLanes(t)
+	random := stream(0)
+	key, hashes := randomKey(t, random), randomHashes(random, 16)
+	sign := func(alarm *Alarm, faultAt int) (draws int) {
+		w := newWorkspace([32]byte{})
+		source := &tripwire{Source: stream(1), at: faultAt, fault: func() { slices.Reverse(w.sigs[:len(hashes)]) }}
+		w.random = rand.New(source)
+		wantLibrarys(t, key, hashes, NewSigner(key, true, alarm).sign(w, hashes))
+		return source.draws
+	}
+	sign(raisedOnce(t, errMismatch), sign(new(Alarm), 0))
+}
+
+// RFC 6979 passes over a candidate that is out of range, so the lanes must leave its batch to the library.
+// No known hash has one, so these are handed in.
+func TestTheLanesRefuseACandidateOutOfRange(t *testing.T) {
+	needLanes(t)
+	random, w := stream(0), newWorkspace([32]byte{})
+	key, hashes := scalar(randomKey(t, random)), randomHashes(random, minVectorBatch)
+	for i := range hashes {
+		for _, candidate := range []scalar{{}, order} {
+			w.load(&key, hashes)
+			if w.nonces[i] = candidate; w.multiplyNonces(len(hashes)) && w.finishSignatures(w.sigs[:len(hashes)]) {
+				t.Errorf("%x was used as nonce %d", candidate, i)
+			}
+		}
+	}
+}
+
 // A changed nonce gives a valid signature. Beside the right one, 512 guesses then find the key.
 func TestANonceThatChangesWhileItWaitsIsNoticed(t *testing.T) {
 	random, w := stream(0), newWorkspace([32]byte{})
