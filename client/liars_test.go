@@ -122,8 +122,8 @@ func resultOf(r request.Record) Result {
 // supply its own.
 func (w *world) expect(got, want Result) {
 	w.Helper()
-	if err := CheckReceipt(w.group.Charter(), got); got.Receipt != "" && !errors.Is(err, ErrConflictingReceipt) {
-		w.must(err)
+	if err := CheckReceipt(w.group.Charter(), got); got.Receipt != "" && !errors.Is(err, verdictOn(want)) {
+		w.Fatalf("the receipt of %+v gives %v", got, err)
 	}
 	if got.Status == Committed && strings.HasPrefix(got.Waiting, "its transaction is being signed") {
 		got.Waiting = ""

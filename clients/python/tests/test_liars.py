@@ -4,7 +4,7 @@ import asyncio
 import http.client
 import json
 from collections.abc import AsyncIterator, Callable
-from contextlib import aclosing, closing, suppress
+from contextlib import aclosing, closing
 from dataclasses import dataclass, field, replace
 from typing import Any
 from unittest import mock
@@ -115,9 +115,10 @@ class LiarsTest(ClusterCase):
     def expect(self, got: list[Result], want: list[Result]) -> None:
         self.assertEqual(got, want)
         for r in got:
-            if r.receipt:
-                with suppress(ConflictingReceipt):
-                    self.real.verifier.check(r)
+            if r.receipt and r.error and r.error.code == "conflict":
+                self.assertRaises(ConflictingReceipt, self.real.verifier.check, r)
+            elif r.receipt:
+                self.real.verifier.check(r)
 
     def test_withdraw(self) -> None:
         self.real.withdraw([Withdrawal("taken", PAYEE, 50_000)])
