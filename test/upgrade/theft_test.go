@@ -72,13 +72,16 @@ func (c *theft) vote(args ...string) {
 	}
 }
 
-// resumeVia has five operators vote with the command of 0.2.0, at a signer of that release. The answers
-// don't matter: the order may stop, or leave that signer behind.
-func (c *theft) resumeVia(signer int) {
+// resumeVia has five operators vote with the command of 0.2.0, at a signer of that release. It returns the
+// errors of the first four, which fail if the order stops. The fifth may leave that signer behind.
+func (c *theft) resumeVia(signer int) (problems error) {
 	defer c.onlyThrough(signer)()
-	for _, key := range c.keys[:5] {
-		_, _ = c.run(c.old, "resume", "--key", key, "--timeout", "3s")
+	for i, key := range c.keys[:5] {
+		if _, err := c.run(c.old, "resume", "--key", key, "--timeout", "3s"); i < 4 {
+			problems = errors.Join(problems, err)
+		}
 	}
+	return problems
 }
 
 func (c *theft) balance() (b client.Balance) {
@@ -149,7 +152,7 @@ func TestAnUpgradedSignerTakesNoResumeThatWouldPayAThief(t *testing.T) {
 func TestFiveUpgradedSignersHoldAThiefsRequestWhoeverTookTheResume(t *testing.T) {
 	t.Parallel()
 	c := rob(t, 5)
-	c.resumeVia(6)
+	c.must(c.resumeVia(6))
 	c.wantHeld()
 	for _, signer := range []int{5, 6} {
 		c.await("request for an upgrade", func() bool {
@@ -175,7 +178,7 @@ func TestTooFewUpgradedSignersWaitRatherThanPayAThief(t *testing.T) {
 			if upgraded == 5 {
 				c.kill(4)
 			}
-			c.resumeVia(6)
+			_ = c.resumeVia(6)
 			c.awaitHealthSays("waits for a quorum that runs this release")
 			for signer := upgraded; signer < 7; signer++ {
 				c.kill(signer)
@@ -195,11 +198,11 @@ func TestTooFewUpgradedSignersWaitRatherThanPayAThief(t *testing.T) {
 func TestTheWaitEndsWithTheFifthUpgrade(t *testing.T) {
 	t.Parallel()
 	c := rob(t, 3)
-	c.resumeVia(6)
+	_ = c.resumeVia(6)
 	c.kill(3, 4)
 	c.upgrade(3, 4)
 	c.must(c.WaitReady(c.ctx))
-	c.resumeVia(6)
+	_ = c.resumeVia(6)
 	c.wantHeld()
 }
 
@@ -226,7 +229,7 @@ func TestTheWaitOutlastsASlowFifthSigner(t *testing.T) {
 	c.upgrade(4)
 	votes.Wait()
 	undo()
-	c.resumeVia(6) // should any have run out of time
+	_ = c.resumeVia(6) // should any have run out of time
 	c.wantHeld()
 }
 
@@ -235,6 +238,6 @@ func TestTwoUpgradedSignersHoldAThiefsRequestWhoeverTookTheResume(t *testing.T) 
 	t.Parallel()
 	knownbug.Expect(t, "the removed key's request is not held")
 	c := rob(t, 2)
-	c.resumeVia(6)
+	c.must(c.resumeVia(6))
 	c.wantHeld()
 }
