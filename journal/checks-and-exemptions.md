@@ -16,7 +16,7 @@ Reads keep their 5 s, and the time for a payment counts from the release. All se
 The manual gave a collector a minute to forget missed signatures, so the proposed check waited that long. But a sound peer was named for that minute, and an alert on it is false. **The check stays as it was**: the fault was the product's, and is [mended](outrun-signer.md).
 
 ## A refused resume failed the run
-Fresh seeds showed a third mistake. Under rules 2 a signer refuses a resume that would pay a removed key's request, and the check allowed no final error. It now allows that one, if the signer's rules are below 3 and lack a key. Seeds 6300270, 6300603 and 6300732 then play on, and pass.
+Fresh seeds showed a third mistake. Under rules 2 a signer refuses a resume that would pay a removed key's request, and the check allowed no final error. It now allows that one, if the signer's rules are below 3, and it is paused with requests waiting and a key removed. Seeds 6300270, 6300603 and 6300732 then play on, and pass.
 
 ## What is still excused
 | exemption | why it stays |

@@ -19,6 +19,7 @@ type clients struct {
 	batches  []*request.Batch
 	probedAt time.Duration // when every signer was last asked at once
 	resumed  uint64        // the latest version of the rules for which operators have approved a resume
+	offered  bool          // operators have approved a policy that lists lateKey
 }
 
 // withdrawal is one id, and what the checks know of it.

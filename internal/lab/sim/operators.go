@@ -71,11 +71,15 @@ func (w *world) putToOperators(change charter.Change) {
 	if change.Action == charter.Resume {
 		w.clients.resumed = max(w.clients.resumed, change.Version)
 	}
+	if change.Policy != nil {
+		_, listed := change.Policy.Requester(lateKey.Public().(ed25519.PublicKey))
+		w.clients.offered = w.clients.offered || listed
+	}
 	for _, member := range w.rng.Perm(w.size)[:w.quorum] {
 		n, approval := pick(w, w.nodes...), w.approve(member, change)
 		n.call(func(p *process, now time.Time) {
 			p.replica.Approve(now, approval, func(err error) {
-				if errors.Is(err, treasury.ErrWouldPayRemovedKey) && change.Action == charter.Resume && p.couldPayRemovedKey() {
+				if errors.Is(err, treasury.ErrWouldPayRemovedKey) && p.couldPayRemovedKey(change) {
 					w.count("operators: resume refused under earlier rules")
 				} else {
 					n.answers(err)
@@ -85,17 +89,22 @@ func (w *world) putToOperators(change charter.Change) {
 	}
 }
 
-// couldPayRemovedKey reports whether the signer's rules hold no requests yet, and lack a key that clients sign with.
-func (p *process) couldPayRemovedKey() bool {
+// couldPayRemovedKey reports whether a change would end a pause in which requests wait and a key is gone, under
+// rules that hold no requests yet.
+func (p *process) couldPayRemovedKey(change charter.Change) bool {
 	t := p.replica.Treasury()
-	return t != nil && t.Version() < 3 && len(p.w.unlistedKeys(t.Rules().Policy)) > 0
+	if t == nil || t.Version() >= 3 || change.Action != charter.Resume {
+		return false
+	}
+	rules := t.Rules()
+	return rules.Paused && rules.Version == change.Version && t.Summary().Waiting > 0 && len(p.w.unlistedKeys(rules.Policy)) > 0
 }
 
-// unlistedKeys returns the clients' keys that a policy lacks.
+// unlistedKeys returns the clients' keys that a policy lacks, and an earlier one may have listed.
 func (w *world) unlistedKeys(policy *charter.Policy) (keys []ed25519.PublicKey) {
 	for _, key := range []ed25519.PrivateKey{w.group.Requester, lateKey} {
 		public := key.Public().(ed25519.PublicKey)
-		if _, listed := policy.Requester(public); !listed {
+		if _, listed := policy.Requester(public); !listed && (w.clients.offered || !key.Equal(lateKey)) {
 			keys = append(keys, public)
 		}
 	}
