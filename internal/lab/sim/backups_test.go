@@ -29,7 +29,7 @@ func TestARestoredGroupDoesNotConfirmALookalikeThatALiarOrders(t *testing.T) {
 // Before rules 4 a transaction doesn't name its requests. The liar's word keeps the group under rules 3.
 func TestARestoredGroupUnderRules3DoesNotConfirmALookalike(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the lookalike is confirmed")
+	knownbug.Expect(t, `the lookalike is confirmed.* \(<nil>\)`)
 	c, genesis := foundCalm(t, 1, 1000, func(c *charter.Charter) { c.PlanVersion = 3 })
 	c.addFoundersRound(genesis)
 	for member := range 7 {

@@ -77,7 +77,7 @@ func (c *calm) showChain(liar int, life, from, until uint64, to ...int) {
 // The others have a quorum without the signer that built on the hoard. So their rounds never stand still, they
 // get no more room, and they can't accept its blocks until most of the hoard has fallen below the floor.
 func TestASignerThatBuiltOnAHoardIsNotLeftOut(t *testing.T) {
-	knownbug.Expect(t, "its request is unpaid")
+	knownbug.Expect(t, `its request is unpaid \(<nil>\)`)
 	c := newCalm(t, 1, 100)
 	const liar, shown = 6, 0
 	c.keepDown(liar)

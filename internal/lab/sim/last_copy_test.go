@@ -83,7 +83,7 @@ func TestAFalseSecondCopyOfACertificateIsNotUsed(t *testing.T) {
 // No signer has the earlier pages, and so none can derive the later ones.
 func TestAGroupOutlivesTheLossOfAChangedPageAtTwoCheckpoints(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "has no state: .* it waits for their pages as of epoch [1-9]")
+	knownbug.Expect(t, `has no state: .* it waits for their pages as of epoch [1-9].* \(<nil>\)`)
 	c := newCheckpointing(t)
 	c.pastACheckpoint(1, c.nodes[5:]...)
 	c.pastACheckpoint(2, c.nodes[:5]...)
@@ -100,7 +100,7 @@ func TestAGroupOutlivesTheLossOfAChangedPageAtTwoCheckpoints(t *testing.T) {
 // The others have kept no history for a signer that had attested it all.
 func TestAGroupOutlivesTheLossOfEveryStateButOneThatWentBack(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "has no state: .* it waits for their pages as of epoch [1-9]")
+	knownbug.Expect(t, `has no state: .* it waits for their pages as of epoch [1-9].* \(<nil>\)`)
 	c := newCheckpointing(t)
 	c.pastACheckpoint(1)
 	whole := c.nodes[6]

@@ -58,7 +58,7 @@ func TestASignerDoesNotSignAgainARoundThatDamageHasTaken(t *testing.T) {
 
 func TestFiveSignersPayThoughOneHasLostItsLastBlock(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "waits for its own block")
+	knownbug.Expect(t, `waits for its own block.* \(error: <nil>\)`)
 	payAmongFive(t, (*memstore.Disk).LoseBlocks)
 }
 

@@ -125,7 +125,7 @@ func TestASignerWithGapsWaitsForThePeersThatKnowMore(t *testing.T) {
 // Signer 0's last block has reached nobody. It loses a parent of that block, whose author is down and told nobody else.
 func TestFiveSignersPayThoughOneHasLostAParentOfItsLastBlock(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "paid: false")
+	knownbug.Expect(t, `paid: false \(<nil>\)\n.*waits for a parent of its own block`)
 	payWithoutAParent(t, func(c *calm, parent place) { c.loseRecord(0, parent) })
 }
 

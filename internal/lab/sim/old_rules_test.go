@@ -166,7 +166,7 @@ func TestThreeSignersAtTheFrontBringLaggardsThroughAnUpgradeFromRules1(t *testin
 // Release 0.1.0 signed nothing about its state, and two signers' word on it could be two liars'.
 func TestTwoSignersAtTheFrontBringLaggardsThroughAnUpgradeFromRules1(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "five honest signers are connected, and nothing is paid")
+	knownbug.Expect(t, `nothing is paid \(<nil>\):\n.*it takes 3 signers to vouch`)
 	c := upgradeWithLaggards(t, true)
 	if _, paid := c.pay(); !paid {
 		t.Errorf("five honest signers are connected, and nothing is paid (%v):\n%s", c.Err, c.describe())

@@ -21,7 +21,7 @@ func TestAFileThatStopsInARowAtTheEndOfADiskBlockIsRefused(t *testing.T) {
 
 // These bytes are also a whole file that asks for 1,500.
 func TestAFileThatIsCutOffElsewhereIsRefused(t *testing.T) {
-	knownbug.Expect(t, `want "cut off"`)
+	knownbug.Expect(t, `<nil>; want "cut off"`)
 	expectRead(t, cutOff(4000), "cut off")
 }
 

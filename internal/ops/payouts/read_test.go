@@ -189,7 +189,7 @@ func TestUnitsOtherThanSatoshisAreRefused(t *testing.T) {
 }
 
 func TestAnUnlistedUnitAboveWholeNumbersIsRefused(t *testing.T) {
-	knownbug.Expect(t, `want "unit"`)
+	knownbug.Expect(t, `<nil>; want "unit"`)
 	expectRead(t, "Payouts in cowries\nid,address,amount\na,$A,1500", "unit")
 }
 
