@@ -77,12 +77,17 @@ func repeatProof(disk store.KV) error {
 	if proof == nil {
 		return err
 	}
-	value := withoutCertificate(*proof)
-	if repeated, err := disk.Get(keyEpoch); err != nil || bytes.Equal(repeated, value) {
+	if repeated, err := disk.Get(keyEpoch); err != nil || bytes.Equal(repeated, withoutCertificate(*proof)) {
+		return err
+	}
+	owner, err := disk.Get(keyOwner)
+	if err != nil {
 		return err
 	}
 	var batch store.Batch
 	repeat(&batch, *proof)
+	// The tables may have no proof at all, as after release 0.2.0. With a vital key, the sync puts the batch in them too.
+	batch.Set(keyOwner, owner)
 	if err := disk.Write(&batch); err != nil {
 		return err
 	}
