@@ -347,3 +347,16 @@ All on one busy machine, on the code of d52be50.
 | The outside check, 90 s each | Seeds 801, 802 with liars, and 803 through an upgrade from 0.3.0 | All promises held. |
 | An independent tester's recorder and checker of the raw API and both clients | Seeds 701 to 707: mixed faults, two liars, a twin, a bare quorum, an idle group, power loss, ten coins | No breach |
 | | Seed 708: 2,000 a second, with outages of up to 12 s | Promises 1 to 5 held. The Go client [shed calls falsely](false-overloaded.md#a-rate-from-a-few-answers). |
+
+## After the second mends
+
+On da2dbbe, an independent tester extended the recorder to volume limits, held requests, policies, wrong clocks and upgrades, and ran 15 seeds. Three upgrades passed the volume limit: one under version 3, and two after a restart of the ledger, which is [mended](lost-mempool-volume.md). One alarm was its harness's. The rest held.
+
+Another ran these once each on 0d8b2f3. They were short, and played only some of the check's episodes.
+
+| check | seed, load | result |
+|---|---|---|
+| The outside check | 77101, 40 s | Held: 80,043 requests, longest wait 3.05 s. It had no spell without a quorum. |
+| With liars | 77103, 30 s | Held: 60,791 requests, 3.76 s |
+| Through an upgrade from 0.3.0 | 77104, 30 s | Held: 60,045 requests, 1.65 s |
+| The recorder, with power loss, kills, splits, freezes, empty disks and the ledger's restart | 77102, 35 s | No breach in 10,989 transactions and 17 faults |
