@@ -77,3 +77,9 @@ func TestACutIDIsFoundBehindARowThatWasNotSent(t *testing.T) {
 		t.Error("it was paid again")
 	}
 }
+
+// These bytes are also a whole file whose last cell is empty.
+func TestACutJustBeforeAMarkOfPaymentIsRefused(t *testing.T) {
+	knownbug.Expect(t, `<nil>; want "cut off"`)
+	expectRead(t, strings.TrimSuffix("id,address,amount,status\na,$A,700,new\nb,$A,800,paid", "paid"), "cut off")
+}
