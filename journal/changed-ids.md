@@ -18,6 +18,6 @@ Excel was not tried.
 
 **Cost.** A file of plain words now costs a listing, or three more look-ups a row. A dry run of a million such rows took 11.8 s against 8.5 s (one run each, on four cores shared with the group); numeric ids took 16.3 s against 16.7 s. A payment that recurs under an odd figure, and under a figure of another form, is held back until its id has a word. Within one file that includes `2026.1.1` beside `2026.1.100`, and 16-digit serial numbers of which one ends in 0.
 
-**Limit.** In a long history, an id with more than one space or mark is found only if its cell still has one. `TestAnIDThatLostTwoSpacesIsFoundAfterALongHistory` is expected to fail.
+**Limit.** In a long history, an id with more than one space or mark is found only if its cell still has one. `TestAnIDThatLostTwoSpacesIsFoundAfterALongHistory` is expected to fail. A short word has thousands of paddings with spaces alone, so they can't all be looked up, and a day's history at 2,000 a second would take about half an hour to list for each file. Only an index of trimmed ids at the signers would do, which is a new stored structure. It was not built.
 
 **Tests.** `twins_test.go`.

@@ -14,8 +14,10 @@ Ten is a trade. If rows come in any order, at most one whole file in eleven has 
 
 **What can't be known.** `id,address,amount`, then `a,ADDRESS,1500` with no line end, is both a whole file and a cut of the one that asks for 150000. Any reader gives the two one answer. Paying underpays the second, and refusing stops the first, which is what `"\n".join(rows)` writes. Holding back only the last row would leave every such file unfinished.
 
-**Still open.** A cut amount that is no shorter than some other row's, or is in a short file, is underpaid; the whole file then fails with a conflict that names it. A cut id is paid again only if the whole file has another new row before it, as after an interrupted run. A cut just before a last cell that says `paid` looks like an empty cell.
+**A cut that could pay twice is refused outright.** The signs above left two second payments: a cut id behind a row that was not sent, and a cut just before a cell that says `paid`. We had weighed them as we did the amount, and that was the mistake. Those layouts are the rarer ones, and their harm can't be undone. Now a file with no last line end is refused whenever it stops in or before the last row's id, status or unit, whatever the other rows look like. That replaced the test for a shorter id. The look-up of starts stays, for a cut copy that a spreadsheet has saved again with a line end.
 
-**Cost.** Such whole files need a line end. If the id comes last, a first new row `rent-10` is refused after an equal payment `rent-1` in another file. Three samples, each saved again in about sixty ways, gave the same results before and after.
+**Still open.** A cut amount that is no shorter than some other row's, or is in a short file, is underpaid; the whole file then fails with a conflict that names it. Refusing that too would stop every `id,address,amount` file from a program that writes no last line end. Its user would add one by habit, to cut files as well, and gain nothing.
 
-**Tests.** `cut_test.go`, where `TestAFileThatIsCutOffElsewhereIsRefused` and `TestACutIDIsFoundBehindARowThatWasNotSent` are expected to fail.
+**Cost.** Such whole files need a line end, and so do all whose last column is the id, a status or a unit. Some tests' files lacked one, and were given it. If the id comes last, a first new row `rent-10` is refused after an equal payment `rent-1` in another file.
+
+**Tests.** `cut_test.go`. `TestNoCutChangesAnIDOrDropsAMarkOrAUnit` tries every cut of six files. `TestAFileThatIsCutOffElsewhereIsRefused` is expected to fail.

@@ -23,6 +23,8 @@ The exemption for `KYC status` first took in every name of two words, so the tes
 
 An independent tester of the clients then had a whole figure in yen paid beside `sat` and `Net of fee (sats)`, which only raised a doubt. Now only the plain names of a fee do, and `sat` is no Saturday if it has three digits and no Friday beside it. `ALL` and `TOP` in a cell were a lead too, and were already refused.
 
+The list of currencies' names had only about twenty, so "Payouts in tenge" and "in Kuwaiti dinars" were paid as satoshis. It now has the English names of most, also after an adjective (`TestACurrencyByItsNameInATitleIsRefused`). A payee called Sol or Lari now needs `amount (sats)` if amounts have decimals. Refusing every word after "in" was weighed and dropped: it stops "paid in full", and still misses "Tenge payouts".
+
 **Limit.** A currency that no list has, named in a title above whole numbers, is still taken for satoshis, since "in cowries" has the form of "in Europe". `TestAnUnlistedUnitAboveWholeNumbersIsRefused` is expected to fail.
 
 **Tests.** `read_test.go`, `TestARowThatTheFileCallsSettledIsNotPaid`, `test/cli/mishaps.txtar`.

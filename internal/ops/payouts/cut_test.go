@@ -33,7 +33,6 @@ func TestALastRowThatIsLessThanTheOthersNeedsALineEnd(t *testing.T) {
 	for text, want := range map[string]string{
 		"id,address,amount,note\na,$A,70000,\nb,$A,800":          "row 3: the file may be cut off, since it stops in this row with fewer cells",
 		"id,address,amount,status\na,$A,70000,new\nb,$A,80000":   "fewer cells",
-		"address,amount,id\n$A,700,pay-001\n$A,800,pay-00":       "a shorter id",
 		"id;address;amount\na;$A;700,00\nb;$A;900,00\nc;$A;8000": "lacks the others' decimals",
 		many + "z,$A,9999":     "a shorter amount",
 		many + "z,$A,10000":    "",
@@ -41,9 +40,7 @@ func TestALastRowThatIsLessThanTheOthersNeedsALineEnd(t *testing.T) {
 		many + "z,$A,9999\n,,": "",
 		"id,address,amount,note\na,$A,700,x\nb,$A,700\nc,$A,800": "",
 		"id,address,amount\na,$A,700,,\nb,$A,800":                "",
-		"address,amount,id\n$A,700,pay-9\n$A,800,pay-10":         "",
 		"amount,id,address\n70000,pay-001,$A\n800,x,$A":          "",
-		"address,amount,id\n$A,700,a":                            "",
 	} {
 		expectRead(t, text, want)
 		expectRead(t, text+"\n", "")
@@ -56,7 +53,7 @@ func TestARowWhoseIDWasCutIsNotPaidAgainFromTheWholeFile(t *testing.T) {
 		want := strings.Count(whole, "\n") - 1
 		for size := range len(whole) {
 			g := newFakeGroup()
-			_ = payTo(t, g, whole[:size]) // it may be refused
+			_ = payTo(t, g, whole[:size]+"\n") // saved again; it may be refused
 			if err := payTo(t, g, whole); g.sends > want || err == nil && g.sends != want {
 				t.Errorf("after %q: %d payments, %v", whole[:size], g.sends, err)
 			}
@@ -70,16 +67,24 @@ func TestARowWhoseIDWasCutIsNotPaidAgainFromTheWholeFile(t *testing.T) {
 	}
 }
 
-func TestACutIDIsFoundBehindARowThatWasNotSent(t *testing.T) {
-	knownbug.Expect(t, "it was paid again")
-	const header = "address,amount,id\n"
-	if payInTurn(t, header+"$A,900,rent-ma", header+"$B,700,tax\n$A,900,rent-may\n") == nil {
-		t.Error("it was paid again")
+// Wherever such a file is cut, what is left asks for no payment that the whole file doesn't.
+func TestNoCutChangesAnIDOrDropsAMarkOrAUnit(t *testing.T) {
+	for _, file := range []string{
+		"address,amount,id\n$B,700,tax\n$A,900,rent-may\n",
+		"address,amount,id,note\n$A,900,rent-may\n$A,900,rent-june,x\n",
+		"id,address,amount,status\na,$A,700,new\nb,$A,800,paid\n",
+		"id,address,amount,note,result\na,$A,700\nb,$A,800,\"x\",settled\n",
+		"id,address,amount,receipt\nb,$A,800," + strings.Repeat("0a", 32) + "\n",
+		"id,address,amount,unit\na,$A,700\nb,$A,800,USD\n",
+	} {
+		whole := withAddresses(file)
+		for size := range len(whole) {
+			if _, err := read(whole[:size]); err == nil && whole[size-1] != '\n' && whole[size] != '\n' {
+				t.Errorf("%q passed for a whole file", whole[:size])
+			}
+		}
 	}
-}
-
-// These bytes are also a whole file whose last cell is empty.
-func TestACutJustBeforeAMarkOfPaymentIsRefused(t *testing.T) {
-	knownbug.Expect(t, `<nil>; want "cut off"`)
-	expectRead(t, strings.TrimSuffix("id,address,amount,status\na,$A,700,new\nb,$A,800,paid", "paid"), "cut off")
+	expectRead(t, "address,amount,id\n$A,900,rent-ma", `its "id" is whole; if the row is whole, add a line end`)
+	expectRead(t, "address,amount,id\n$A,900,\"rent-may\"", "")
+	expectRead(t, "id,address,amount,status,note\na,$A,700,new,x", "")
 }

@@ -241,7 +241,7 @@ func TestARowThatTheFileCallsSettledIsNotPaid(t *testing.T) {
 		"row,id,address,amount,status,txid\n2,a,$A,1000,unknown,":                                    "",
 	} {
 		g := newFakeGroup()
-		_, err := g.pay(t, text)
+		_, err := g.pay(t, text+"\n")
 		if (err == nil) != (want == "") || err != nil && (g.sends > 0 || !strings.Contains(err.Error(), want)) {
 			t.Errorf("%q: %v after %d sends, want %q", text, err, g.sends, want)
 		}

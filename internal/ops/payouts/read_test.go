@@ -177,15 +177,22 @@ func TestUnitsOtherThanSatoshisAreRefused(t *testing.T) {
 		"ALL PAYOUTS \x96 to be paid in March\nPrepared by: Bob\nAcme Asset Management\n" + plain + "\na,$A,700": "",
 		"All amounts are in satoshis\n" + plain + "\na,$A,700":                                                   "",
 		named + "business unit\na,$A,700,Sales":                                                                  "",
-		plain + "unit\na,$A,700,Satoshis\nb,$A,700,":                                                             "",
+		plain + "unit\na,$A,700,Satoshis\nb,$A,700,\n":                                                           "",
 		plain + "name,USD value\na,$A,700,Bob,0.42":                                                              "",
-		named + "asset\na,$A,700,BTC":                                                                            "",
+		named + "asset\na,$A,700,BTC\n":                                                                          "",
 		named + "invoiced in\na,$A,700,USD":                                                                      "",
 		"Bitcoin payouts in Europe\n" + plain + "\na,$A,700":                                                     "",
 		"Invoices in USD\n" + named + "\na,$A,700":                                                               "",
 	} {
 		expectRead(t, text, want)
 	}
+}
+
+func TestACurrencyByItsNameInATitleIsRefused(t *testing.T) {
+	for _, name := range []string{"dong", "Tenge", "hryvnias", "dinars", "cedis", "Vietnamese dong", "Kuwaiti Dinar", "Czech koruna"} {
+		expectRead(t, "Payouts in "+name+"\nid,address,amount\na,$A,1500", "the title says that the amounts are in")
+	}
+	expectRead(t, "Payouts in Europe, by Dong Lari\nid,address,amount\na,$A,1500", "")
 }
 
 func TestAnUnlistedUnitAboveWholeNumbersIsRefused(t *testing.T) {

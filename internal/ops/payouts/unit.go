@@ -22,8 +22,11 @@ const (
 		`(?:\pL+ )?(?:dollars?|d.lares|euros?|pounds|francs|kron[eo]r|pesos|rupees|roubles|rubles)|yen|zł|kč|руб|円|元|` +
 		`cents|hundreds|thousands|millions|\pL{0,2}\p{Sc}`
 	// possibleUnit may also be a name or a word. A byte or two of a code page may be a currency's sign.
-	possibleUnit = `all|top|sterling|pound|yuan|franc|franken|kron[ae]n?|peso|rupee|rupiah|naira|rand|won|baht|lira|lei|forint|z[lł]ot\pL+|` +
-		`shekels?|dirhams?|riyals?|reais|ringgit|shillings?|(?:kr|rs|fr|ft)\.?|[km]?\x{fffd}{1,2}`
+	possibleUnit = `all|top|sterling|pound|yuan|franc|franken|kron[ae]n?|peso|rupee|rupiah|naira|rand|won|lira|lei|forint|z[lł]ot\pL+|` +
+		`(?:afghani|ariary|baht|balboa|birr|bol[ií]var|boliviano|cedi|col[oó]n|c[oó]rdoba|dalasi|denar|dinar|dirham|dobra|dong|dram|escudo|florin|` +
+		`gourde|guaran[ií]|guilder|hryvnia|kina|kip|koruna|kr[oó]na|kwacha|kwanza|kyat|lari|lek|lempira|leone|leu|leva?|lilangeni|loti|manat|` +
+		`metical|nakfa|ngultrum|ouguiya|pataca|pula|quetzal|renminbi|ri[ae]l|riyal|rufiyaa|shekel|shilling|sol|som|somoni|taka|tala|tenge|` +
+		`t[uö]gr[iö][kg]|vatu)(?:e?s)?|reais|ringgit|(?:kr|rs|fr|ft)\.?|[km]?\x{fffd}{1,2}`
 	// unitWord is about units even as a part of a word, and shortUnitWord may be about other things.
 	unitWord      = `(?:^|[^n])currenc(?:y|ies)|ccy|denominat(?:ion|ed)|w(?:ä|ae|\x{fffd})hrung|devise|monnaie|moneda|divisa|moeda|valuta|waluta`
 	shortUnitWord = `curr?|units?|uom|denom|asset|coin|token|einheit|unit[é\x{fffd}]|unidad`
@@ -49,7 +52,9 @@ var (
 		`\b(?:amounts?|values|figures|sums|prices|betr.ge?|montants?|import(?:e|es|i|o))(?: \S+){0,2} (?:in|en)\b|\bamounts are\b`)
 	// unitsPlace finds a word after "in" or a bracket, and a code page's sign that is no dash between words.
 	unitsPlace = regexp.MustCompile(`(?i)(?:\b(?:in|en|em) |[(\[（]) *([\pL\x{fffd}]+|'?000)|(?:^|[,;:\t|] *)(\x{fffd})(?:$|[^\pL\x{fffd}])| (\x{fffd})(?:$|[,;\t|\d])`)
-	isMonth    = regexp.MustCompile(`(?i)^` + month + `$`)
+	// nationsUnit finds the unit in a phrase such as "in Kuwaiti dinars".
+	nationsUnit = regexp.MustCompile(`(?i)\bin (?:\pL+ ){1,2}(` + possibleUnit + `)(?:$|\PL)`)
+	isMonth     = regexp.MustCompile(`(?i)^` + month + `$`)
 )
 
 func (h header) saysSatoshis() bool { return h.names[h.amount] != "amount" }
@@ -103,6 +108,9 @@ func (h *header) checkTitleUnit(title string) error {
 
 // unitInTitle returns a word that is another unit, or else one that may be.
 func unitInTitle(title string) (unit, possible string) {
+	if found := nationsUnit.FindStringSubmatch(title); found != nil {
+		return found[1], ""
+	}
 	for _, found := range unitsPlace.FindAllStringSubmatch(title, -1) {
 		word := strings.Join(found[1:], "")
 		if isCurrencyCode(word) || isBitcoins.MatchString(word) || isPossibleUnit.MatchString(word) || strings.HasSuffix(word, "000") {
