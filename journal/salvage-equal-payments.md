@@ -24,4 +24,4 @@ An independent tester of this fix found two salvages that the tag then blocked. 
 
 **Cost.** Equal forgotten payments of an earlier plan, or in shared transactions, need txids in the records. Where no requester was ever told one, any sharing out agrees with all that was said, but a person must write it down. The salvage holds about 100 more bytes for each transaction, by the size of the entry.
 
-**Limit.** A tag that matches no id proves nothing, since a shared transaction's is of all its ids. So the records must be whole: an unpaid id can still take the equal payment of one that they leave out.
+**Later.** An unpaid id could still [take the payment of one that the records leave out](salvage-omitted-id.md).

@@ -15,10 +15,10 @@
 **Rejected.**
 
 - Handing over both readings of an id pays neither again, but may call the true one unpaid, and so invite a new id for it.
-- Making `resume` wait for the check. The successor pays no inherited id, so the risk lies in new ids, which no signer can recognise. A charter also doesn't show whether its predecessor closed or halted.
+- Making the signers wait for the check. The successor pays no inherited id, so the risk lies in new ids, which no signer can recognise. The command `resume` [now waits](resume-before-the-last-check.md).
 
 **Cost.** An id that never reached the old group now needs a new id. Salvage asks about more ids, and wants a header-only file for an idle requester.
 
-**Still open.** A folder that has forgotten only refusals shows no sign of it, so only records can bring those back: `TestAForgottenRefusalStandsWithoutRecords` is expected to fail. Equal payments have [their own entry](salvage-equal-payments.md).
+**Later.** A folder that has forgotten only refusals shows no sign of it, so [every salvage needs the records](salvage-without-records.md). Equal payments have [their own entry](salvage-equal-payments.md).
 
 **Tests.** `salvage_test.go` and `test/cli/halted.txtar`. Two earlier assertions expected the successor to pay a sent id that matched no payment, and one expected `check` to pass with coins left. They now expect the opposite.

@@ -6,6 +6,6 @@
 
 **Fix.** Both commands fail if the ledger is empty, ends before the position that the folder had read, or lacks a payment that the folder calls confirmed. Only a person can tell the two cases apart, by `--ledger-lost-history`.
 
-**Limit.** With `--without-data` there is nothing to compare, so only an empty ledger is refused. `TestWithoutDataALedgerThatTrailsCallsNoIDUnpaid` is expected to fail.
+**Later.** With `--without-data` there is nothing to compare, so [an unpaid id needs its requester's word](salvage-trailing-ledger.md).
 
 **Tests.** `TestAnEmptyLedgerCallsNoIDUnpaid`, `TestAPaymentThatTheLedgerLostIsNeitherConfirmedNorMadeAgain`, `test/cli/halted.txtar`.

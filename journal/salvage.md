@@ -39,4 +39,4 @@ At first a folder with no state counted as one with no requests. So `check` pass
 
 ## Not done
 
-`check` can't tell a forgotten id from an invented one, so the runbook has the requesters read theirs back. The ledger's transactions are all held in memory, unlike in `audit`, which spills them. Neither that nor the speed was measured. Nothing makes the successor's `resume` wait for the last check.
+`check` can't tell a forgotten id from an invented one, so the runbook has the requesters read theirs back. The ledger's transactions are all held in memory, unlike in `audit`, which spills them. Neither that nor the speed was measured.

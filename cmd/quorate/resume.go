@@ -11,11 +11,14 @@ import (
 
 	"quorate/client"
 	"quorate/internal/identity/charter"
+	"quorate/internal/ops/audit"
 	"quorate/internal/ops/review"
+	"quorate/internal/ops/succession"
 )
 
 const (
 	payWaitingFlag   = "pay-waiting"
+	unpaidFinalFlag  = "unpaid-is-final"
 	firstHoldingPlan = 3 // the first version of the plan that holds a removed key's requests
 
 	notHolding = "the group is not known to be under version 3 of the plan, so a resume would pay even a removed key's waiting requests"
@@ -25,6 +28,7 @@ const (
 func resumeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "resume", Short: "Show what a resume would pay, and vote for it", Args: cobra.NoArgs}
 	cmd.Flags().Bool(payWaitingFlag, false, "during an upgrade, vote even though a removed key's waiting requests would be paid")
+	cmd.Flags().Bool(unpaidFinalFlag, false, "in a new successor, vote without the ledger's proof that the old group can't pay the ids that it left unpaid")
 	return approvalCommand(cmd, chooseAction(charter.Resume))
 }
 
@@ -38,6 +42,30 @@ func checkHolding(ctx context.Context, cmd *cobra.Command, s session, now review
 		return nil
 	}
 	return errors.New(notHolding + "; if a key was stolen, " + stayPaused + ", and otherwise run 'quorate resume --" + payWaitingFlag + "'")
+}
+
+// checkInherited holds back a successor's first payment while an id that it inherited as unpaid may yet be paid.
+func checkInherited(ctx context.Context, cmd *cobra.Command, s session) error {
+	if final, _ := cmd.Flags().GetBool(unpaidFinalFlag); final || !s.Charter().IsSuccessor() {
+		return nil
+	}
+	s, err := s.forEveryone(ctx)
+	if err != nil {
+		return err
+	}
+	nodes, err := s.openLedgers()
+	if err != nil {
+		return err
+	}
+	defer nodes.close()
+	err = readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) error {
+		return succession.CheckUnpaid(ctx, s, func(script []byte) audit.Record { return nodes.of(script) }, progress)
+	})
+	if err != nil {
+		return fmt.Errorf("an id that the old group left unpaid could be paid twice: %w\nIf that group was closed by a vote, and not salvaged, "+
+			"or if 'quorate succession check' has exited with 0, run 'quorate resume --%s'", err, unpaidFinalFlag)
+	}
+	return nil
 }
 
 // warnOfRemoval speaks up when a key is removed in a pause, and the plan would not hold its requests. Release

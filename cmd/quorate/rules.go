@@ -137,6 +137,9 @@ func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
 				if due, err = showDue(ctx, s); err == nil && !*dryRun {
 					err = checkHolding(ctx, cmd, s, now, due)
 				}
+				if err == nil && !*dryRun {
+					err = checkInherited(ctx, cmd, s)
+				}
 				if err != nil {
 					return err
 				}

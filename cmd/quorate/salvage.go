@@ -29,8 +29,8 @@ func salvageCommand() *cobra.Command {
 		Long: `Write a handover file for a group that has halted, from a stopped signer's data folder.
 
 A request is confirmed in it if the ledger holds its payment, and is otherwise never paid.
-It fails, and lists them, while payments on the ledger have no id. Give every requester's own records
-with --requests, and the addresses that no request paid, such as a thief's, with --foreign.
+It needs every requester's own records, in --requests. It fails, and lists them, while payments on
+the ledger have no id. Give the addresses that no request paid, such as a thief's, with --foreign.
 If several requests could have had one payment, give those that were not paid with --unpaid.
 Forgotten requests with one address and amount need their txids in the records.`,
 	}
@@ -181,6 +181,12 @@ func listObstacles(err error, network bitcoin.Network) error {
 			printRequest("contested", r)
 		}
 		return fmt.Errorf("%w; ask their requesters, and give those that were not with --unpaid", err)
+	}
+	if doubted, ok := errors.AsType[salvage.Unwitnessed](err); ok {
+		for _, r := range doubted {
+			printRequest("unpaid?", r)
+		}
+		return fmt.Errorf("%w; if a requester was told that one is confirmed, check the ledger's node. Otherwise give them with --unpaid", err)
 	}
 	if errors.Is(err, salvage.ErrOtherHistory) {
 		return fmt.Errorf("%w; check the directory's ledger and that node's data, and give --ledger-lost-history only if the rest is gone for good", err)

@@ -86,10 +86,13 @@ func (r Remains) Number(sent *request.Record) (number uint64, err error) {
 	return own.number, nil
 }
 
-// Tag returns that of a transaction that pays only this request, under rules 4. Its requester must be known.
-func (r Remains) Tag(sent *request.Record) uint32 {
-	var only record
-	only.requester, _ = r.t.rules.Number(sent.Requester)
-	only.id = []byte(sent.ID)
-	return r.t.tagOf([]record{only})
+// Tag returns that of a transaction that pays these requests, in this order, under rules 4. The first one's
+// requester must be known.
+func (r Remains) Tag(sent ...request.Record) uint32 {
+	requests := make([]record, len(sent))
+	for i := range sent {
+		requests[i].id = []byte(sent[i].ID)
+	}
+	requests[0].requester, _ = r.t.rules.Number(sent[0].Requester)
+	return r.t.tagOf(requests)
 }

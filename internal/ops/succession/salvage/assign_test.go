@@ -8,10 +8,13 @@ import (
 	"testing"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/succession/salvage"
 )
 
@@ -133,7 +136,7 @@ func TestATagThatTwoIDsShareProvesNothing(t *testing.T) {
 	var a, b string
 	for i, seen := 0, map[uint32]string{}; a == ""; i++ {
 		b = strconv.Itoa(i)
-		tag := backup.Tag(&request.Record{Requester: chartertest.RequesterName, ID: b})
+		tag := backup.Tag(request.Record{Requester: chartertest.RequesterName, ID: b})
 		a, seen[tag] = seen[tag], b
 	}
 	g.pay(a, 5000)
@@ -154,4 +157,45 @@ func TestTagsSayWhichOfEqualRequestsWerePaid(t *testing.T) {
 	g.pay("d", 5000)
 	next := g.succeed(t, backup.Remains(), sent(5000, "known", "a", "b", "c", "d"))
 	next.resend(t, 5000, map[string]request.Status{"a": request.Received, "b": request.Confirmed, "c": request.Received, "d": request.Confirmed}, 0)
+}
+
+func TestAnUnpaidIDTakesNoPaymentThatWasMadeForAnother(t *testing.T) {
+	sharing := func(d *memstore.Disk) *treasurytest.World {
+		return treasurytest.New(d.State, treasurytest.Coins(100, 1e6), func(c *charter.Charter) { c.Policy.ShareUpTo = 2 })
+	}
+	for outputs, start := range map[int]func(*memstore.Disk) *treasurytest.World{2: latest, 3: sharing} {
+		g, backup := newGroup(start), newGroup(start).Remains()
+		g.Withdraw("listed", 6000)
+		g.pay("omitted", 5000)
+		if len(g.spends[0].Outputs) != outputs {
+			t.Fatalf("the first transaction has %d outputs, not %d", len(g.spends[0].Outputs), outputs)
+		}
+		partial := from(slices.Concat(sent(6000, "listed"), sent(5000, "unpaid")))
+		s, err := salvage.Write(new(bytes.Buffer), backup, g.payments(), partial)
+		if _, ok := errors.AsType[salvage.Unexplained](err); !ok {
+			t.Errorf("%d outputs: %+v, %v", outputs, s, err)
+		}
+		// A txid in the records stands, but not for a check that lacks it.
+		var file bytes.Buffer
+		nth := slices.IndexFunc(g.spends, func(t *bitcoin.Template) bool {
+			return slices.ContainsFunc(t.Outputs, func(o bitcoin.Output) bool { return o.Amount == 5000 })
+		})
+		listed := sent(6000, "listed")
+		listed[0].TxID = g.spends[0].ID()
+		must(salvage.Write(&file, backup, g.payments(), from(slices.Concat(listed, g.told("unpaid", nth)))))
+		if _, err := salvage.Check(&file, backup, g.payments(), partial); err == nil {
+			t.Errorf("%d outputs: the check passed", outputs)
+		}
+		g.succeed(t, backup, slices.Concat(sent(6000, "listed"), sent(5000, "omitted"))).resend(t, 5000, map[string]request.Status{"omitted": request.Confirmed}, 0)
+	}
+}
+
+// The salvage has the same folder, ledger and records as if the listed id had been paid.
+func TestAnUnpaidIDTakesNoUntaggedPaymentOfAnOmittedOne(t *testing.T) {
+	knownbug.Expect(t, "the unpaid id has the payment")
+	g, backup := newGroup(untagged), newGroup(untagged).Remains()
+	g.pay("omitted", 5000)
+	if s, err := salvage.Write(new(bytes.Buffer), backup, g.payments(), from(sent(5000, "unpaid"))); err == nil && s.Confirmed > 0 {
+		t.Error("the unpaid id has the payment")
+	}
 }

@@ -25,7 +25,7 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 	if err := errors.Join(cmp.Or(err, toldErr), paid.cover(disk)); err != nil {
 		return s, err
 	}
-	c, open := checker{disk, paid, records.unpaid(), told, map[content]name{}, map[content]bool{}}, false
+	c, open := checker{disk, paid, records.unpaid(), told, map[content]name{}, map[content]bool{}, map[uint64]request.Record{}}, false
 	in, err := handover.NewReader(file)
 	if err != nil {
 		return s, err
@@ -58,7 +58,7 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 			return s, fmt.Errorf("the records call %s's %q unpaid, but the handover confirms it, and not a forgotten request for the same payment", id.requester, id.id)
 		}
 	}
-	if err := paid.allExplained(); err != nil || !open || paid.Unspent == 0 {
+	if err := cmp.Or(paid.allExplained(), records.checkTags(disk, paid, told, c.added)); err != nil || !open || paid.Unspent == 0 {
 		return s, err
 	}
 	return s, ErrUnsettled
@@ -73,6 +73,8 @@ type checker struct {
 
 	disowned   map[content]name // confirmed by the signer's template, though the requester calls it unpaid
 	passedOver map[content]bool // forgotten and not confirmed, though no requester calls it unpaid
+
+	added map[uint64]request.Record // confirmed by another transaction than the signer has for it, if any
 }
 
 func (c *checker) check(r *request.Record) (err error) {
@@ -93,6 +95,11 @@ func (c *checker) check(r *request.Record) (err error) {
 		return fmt.Errorf("it confirms %s's %q, which the records call unpaid, and for which this data folder has no payment", r.Requester, r.ID)
 	case c.unpaid[id]:
 		c.disowned[contentOf(r)] = id
+	}
+	if r.Status == request.Confirmed && r.TxID != own.TxID {
+		added := *r
+		added.Script = bytes.Clone(r.Script)
+		c.added[r.Number] = added
 	}
 	return c.told.check(r)
 }

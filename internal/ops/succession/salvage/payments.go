@@ -26,6 +26,7 @@ type Payments struct {
 	order   []bitcoin.TxID
 	outputs map[bitcoin.TxID][]output
 	tagged  map[tagged][]bitcoin.TxID
+	tags    map[bitcoin.TxID]uint32
 	own     string          // the group's script
 	foreign map[string]bool // the scripts whose payments need no request
 }
@@ -53,7 +54,7 @@ func contentOf(r *request.Record) content { return content{string(r.Script), r.A
 // It calls progress with the number of transactions read so far.
 func ReadPayments(ctx context.Context, record audit.Record, c *charter.Charter, foreign []string, progress func(read int64)) (*Payments, error) {
 	script := c.Wallet().Script()
-	p := &Payments{outputs: map[bitcoin.TxID][]output{}, tagged: map[tagged][]bitcoin.TxID{}, own: string(script), foreign: map[string]bool{}}
+	p := &Payments{outputs: map[bitcoin.TxID][]output{}, tagged: map[tagged][]bitcoin.TxID{}, tags: map[bitcoin.TxID]uint32{}, own: string(script), foreign: map[string]bool{}}
 	for _, address := range foreign {
 		script, err := bitcoin.ParseAddress(c.Network, address)
 		if err != nil {
@@ -79,7 +80,7 @@ func ReadPayments(ctx context.Context, record audit.Record, c *charter.Charter, 
 			}
 			if tx.Tag != 0 && len(outputs) > 0 {
 				key := tagged{tx.Tag, outputs[0].content}
-				p.tagged[key] = append(p.tagged[key], tx.TxID)
+				p.tagged[key], p.tags[tx.TxID] = append(p.tagged[key], tx.TxID), tx.Tag
 			}
 			p.order, p.outputs[tx.TxID] = append(p.order, tx.TxID), outputs
 			progress(int64(len(p.order)))

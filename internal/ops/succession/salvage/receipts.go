@@ -89,7 +89,7 @@ func (rs Records) byTag(disk treasury.Remains, paid *Payments) (map[name]bitcoin
 		if err != nil {
 			return nil, err
 		}
-		key, id := tagged{disk.Tag(&r), contentOf(&r)}, name{w.Requester, w.ID}
+		key, id := tagged{disk.Tag(r), contentOf(&r)}, name{w.Requester, w.ID}
 		if len(paid.tagged[key]) == 1 && !slices.Contains(ids[key], id) {
 			ids[key] = append(ids[key], id)
 		}

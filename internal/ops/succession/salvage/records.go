@@ -42,16 +42,46 @@ func (rs Records) unpaid() map[name]bool {
 type Unheard []string
 
 func (u Unheard) Error() string {
-	return fmt.Sprintf("the data folder is behind, so it may have forgotten requests of %s too", strings.Join(u, ", "))
+	return fmt.Sprintf("the data folder may have forgotten requests of %s, and a refusal leaves no trace on the ledger", strings.Join(u, ", "))
 }
 
-// allHeard fails unless every requester has given its records. One's unpaid id could otherwise take
-// another's payment, and that one's id would be paid again.
+// allHeard fails unless every requester has given its records. No folder shows that it is up to date,
+// and the successor would pay an id whose refusal is forgotten.
 func (rs Records) allHeard(disk treasury.Remains) error {
 	if missing := slices.DeleteFunc(disk.Requesters(), func(name string) bool { return slices.Contains(rs.From, name) }); len(missing) > 0 {
 		return Unheard(missing)
 	}
 	return nil
+}
+
+// Unwitnessed is the requests that have no payment on the ledger, and would look the same if the ledger trailed.
+type Unwitnessed []request.Record
+
+func (u Unwitnessed) Error() string {
+	return fmt.Sprintf("%d requests have no payment on the ledger, and nothing shows that it is up to date", len(u))
+}
+
+// allWitnessed wants its requester's word that an id is unpaid, if the records give it a txid, or if there is no
+// folder to hold the ledger against.
+func (rs Records) allWitnessed(disk treasury.Remains, paid *Payments, outcomes map[uint64]request.Record) error {
+	unpaid, hasTxID := rs.unpaid(), map[name]bool{}
+	for _, w := range rs.Sent {
+		if w.TxID != (bitcoin.TxID{}) {
+			hasTxID[name{w.Requester, w.ID}] = true
+		}
+	}
+	var doubted Unwitnessed
+	for _, r := range outcomes {
+		id, hidden := name{r.Requester, r.ID}, string(r.Script) == paid.own // such a payment looks like change
+		if r.Status == request.Received && !unpaid[id] && !hidden && (hasTxID[id] || disk.Requests() == 0) {
+			doubted = append(doubted, r)
+		}
+	}
+	if doubted == nil || paid.Trusted {
+		return nil
+	}
+	slices.SortFunc(doubted, byNumber)
+	return doubted
 }
 
 // record returns the withdrawal as an unpaid request with no number.

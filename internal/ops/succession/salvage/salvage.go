@@ -22,8 +22,8 @@ import (
 
 // Write writes a handover with every request that the signer recorded, and then all that were sent and that
 // it has forgotten. It uses up paid. The error is an [Unexplained] if a payment has no id, a [Contested] if
-// it could have several, an [Unheard] if the signer is behind and some requester's records are missing, and an
-// [Interchangeable] if paid requests could have each other's txids.
+// it could have several, an [Unheard] if some requester's records are missing, an [Interchangeable] if paid
+// requests could have each other's txids, and an [Unwitnessed] if only the ledger calls an id unpaid.
 func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records) (s succession.Summary, err error) {
 	header, err := disk.Header()
 	told, toldErr := records.receipts(disk, paid)
@@ -39,7 +39,6 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records)
 			return s, fmt.Errorf("transaction %v does not pay request %d as the data folder says", r.TxID, number)
 		}
 	}
-	behind := paid.allExplained() != nil
 	var doubt Interchangeable
 	matched, err := match(disk, paid, records, told, &doubt)
 	if err != nil {
@@ -51,13 +50,14 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records)
 	for number := range matched {
 		header.Requests = max(header.Requests, number)
 	}
-	if behind || header.Requests > disk.Requests() {
-		if err := records.allHeard(disk); err != nil {
-			return s, err
-		}
+	if err := records.allHeard(disk); err != nil {
+		return s, err
 	}
 	if doubt.Requests != nil {
 		return s, &doubt
+	}
+	if err := cmp.Or(records.checkTags(disk, paid, told, matched), records.allWitnessed(disk, paid, matched)); err != nil {
+		return s, err
 	}
 	w := handover.NewWriter(to, header)
 	for number := uint64(1); number <= header.Requests; number++ {

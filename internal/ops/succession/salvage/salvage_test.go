@@ -17,7 +17,6 @@ import (
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/succession/salvage"
 )
 
@@ -341,6 +340,7 @@ func TestAFolderThatIsBehindNeedsEveryRequestersRecords(t *testing.T) {
 
 func TestTheCheckNeedsEverySentIDAndWaitsForTheOldCoins(t *testing.T) {
 	g := newGroup(latest)
+	g.pay("known", 7000)
 	g.spendElsewhere(treasurytest.Payee, 5000)
 	disk, records := g.Remains(), slices.Concat(sent(5000, "paid"), sent(6000, "open"))
 	var file bytes.Buffer
@@ -369,21 +369,39 @@ func TestAnEmptyLedgerCallsNoIDUnpaid(t *testing.T) {
 	}
 }
 
-// The folder is from before the refusal, and the ledger shows nothing of it.
-func TestAForgottenRefusalStandsWithoutRecords(t *testing.T) {
-	knownbug.Expect(t, "refused since is confirmed")
+// The folder may be from before a refusal, of which the ledger shows nothing.
+func TestAFolderThatExplainsEveryPaymentNeedsTheRecordsToo(t *testing.T) {
 	g := newGroup(latest)
 	g.pay("known", 5000)
-	g.succeed(t, g.Remains(), nil).resend(t, 5000, map[string]request.Status{"refused since": request.Received}, 0)
+	disk := g.Remains()
+	s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), salvage.Records{})
+	if _, ok := errors.AsType[salvage.Unheard](err); !ok {
+		t.Errorf("without records: %+v, %v", s, err)
+	}
+	g.succeed(t, disk, sent(6000, "refused since")).resend(t, 6000, map[string]request.Status{"refused since": request.Received}, 0)
 }
 
-func TestWithoutDataALedgerThatTrailsCallsNoIDUnpaid(t *testing.T) {
-	knownbug.Expect(t, "a paid id is handed over as unpaid")
-	g := newGroup(latest)
+func TestALedgerThatMayTrailCallsNoIDUnpaidByItself(t *testing.T) {
+	g, backup := newGroup(latest), newGroup(latest)
+	g.pay("known", 6000)
+	backup.pay("known", 6000)
+	kept := len(g.spends)
 	g.pay("paid", 5000)
-	g.spends = nil
-	disk := treasury.NoRemains(memstore.New().State, g.Group.Charter)
-	if s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(sent(5000, "paid"))); err == nil && s.Unpaid > 0 {
-		t.Error("a paid id is handed over as unpaid")
+	told := g.told("paid", kept)
+	g.spends = g.spends[:kept]
+	for name, c := range map[string]struct {
+		disk    treasury.Remains
+		records []salvage.Sent
+	}{
+		"no folder":                {treasury.NoRemains(memstore.New().State, g.Group.Charter), slices.Concat(sent(6000, "known"), sent(5000, "paid"))},
+		"a folder that trails too": {backup.Remains(), told},
+	} {
+		s, err := salvage.Write(new(bytes.Buffer), c.disk, g.payments(), from(c.records))
+		if doubted, _ := errors.AsType[salvage.Unwitnessed](err); len(doubted) != 1 || doubted[0].ID != "paid" {
+			t.Errorf("%s: %+v, %v", name, s, err)
+		}
+		if s, err := salvage.Write(new(bytes.Buffer), c.disk, g.payments(), from(append(c.records, unpaid(5000, "paid")...))); err != nil || s.Unpaid != 1 {
+			t.Errorf("%s, with the requester's word: %+v, %v", name, s, err)
+		}
 	}
 }

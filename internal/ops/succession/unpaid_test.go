@@ -1,0 +1,80 @@
+package succession
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"quorate/client"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/ops/audit"
+)
+
+// heir is a successor that lists one request a page, and the ledger's record of its predecessor.
+type heir struct {
+	Group
+	charter  *charter.Charter
+	requests []client.Result
+	totals   ledger.Totals
+	spends   []bitcoin.Template
+}
+
+func (h heir) Charter() *charter.Charter { return h.charter }
+
+func (h heir) List(_ context.Context, q client.Query) (page client.Page, _ error) {
+	if page.Next = q.After; q.After < uint64(len(h.requests)) {
+		r := h.requests[q.After]
+		if r.Number, page.Next, page.More = q.After+1, q.After+1, true; r.Status == q.Status {
+			page.Results = []client.Result{r}
+		}
+	}
+	return page, nil
+}
+
+func (h heir) Totals(context.Context, []byte) (ledger.Totals, error) { return h.totals, nil }
+
+func (h heir) Transactions(_ context.Context, _ []byte, _, _ uint64, each func(ledger.Transaction) error) (err error) {
+	for i := 0; i < len(h.spends) && err == nil; i++ {
+		err = each(ledger.Transaction{Raw: h.spends[i].AppendUnsigned(nil)})
+	}
+	return err
+}
+
+func TestASuccessorWaitsUntilItsUnpaidIDsCannotBePaid(t *testing.T) {
+	c, payee := *chartertest.New(3, 3).Charter, chartertest.New(4, 4).Charter
+	c.Predecessor.Address, c.Predecessor.Requests = chartertest.New(2, 2).Charter.Address(), 2
+	spends := make([]bitcoin.Template, 2)
+	for i := range spends {
+		spends[i] = bitcoin.Template{Inputs: make([]bitcoin.Coin, i+1), Outputs: []bitcoin.Output{{Script: payee.Wallet().Script(), Amount: 5000}}}
+	}
+	open := client.Result{Status: request.Received}
+	open.Address, open.Amount = payee.Address(), 5000
+	paid := open
+	paid.Status, paid.TxID = request.Confirmed, spends[0].ID().String()
+	type list = []client.Result
+	for name, test := range map[string]struct {
+		requests list
+		totals   ledger.Totals
+		spends   int
+		want     string
+	}{
+		"the funds have moved":        {list{open, paid}, ledger.Totals{Head: 9}, 1, ""},
+		"too little is left":          {list{open, paid}, ledger.Totals{Head: 9, Unspent: 4999}, 1, ""},
+		"enough is left":              {list{paid, open}, ledger.Totals{Head: 9, Unspent: 5000}, 1, "move the funds"},
+		"a transaction is on its way": {list{paid, open}, ledger.Totals{Head: 9, Mempool: 1}, 1, "move the funds"},
+		"paid after the salvage":      {list{open, paid}, ledger.Totals{Head: 9}, 2, "salvage again"},
+		"another node":                {list{open, paid}, ledger.Totals{}, 0, "no history"},
+		"only its own ids wait":       {list{paid, paid, open}, ledger.Totals{Head: 9, Unspent: 1e6}, 2, ""},
+		"it has paid before":          {list{open, paid, open, paid}, ledger.Totals{Head: 9, Unspent: 1e6}, 2, ""},
+	} {
+		h := heir{charter: &c, requests: test.requests, totals: test.totals, spends: spends[:test.spends]}
+		err := CheckUnpaid(t.Context(), h, func([]byte) audit.Record { return h }, func(int64) {})
+		if (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
