@@ -11,3 +11,9 @@
 **Test.** `TestAnIDMintsOneContent`. `TestMintingTwiceMintsOnce` used to repeat an id with fewer coins, and now repeats it whole. The tester's case passes on real processes.
 
 **Cost.** About 100 bytes on disk for each id.
+
+## A smaller count under an id of 0.3.0
+
+**Found by** an independent tester of the ledger's mends. The first 50 of 120 coins compared equal, and the call passed.
+
+**Fix.** The node sees only txids, and can't tell where an id's coins end. The caller can: it now names the coin that a longer deposit would have next, and the node refuses if it has minted that. Four more cases of `TestAnIDMintsOneContent` show it, and it costs one look-up for a new id.

@@ -10,6 +10,6 @@
 
 The test of the link cuts each connection after 64 KiB, in place of waiting for the time limit.
 
-**Not mended.** A [faucet's id](faucet-id.md) that release 0.3.0 used passes with a smaller count, since the node sees only txids and can't tell where that id's coins end. `TestAnIDOfAnEarlierReleaseRefusesASmallerCount` is expected to fail.
+The fourth, a smaller count under an id of 0.3.0, is in [the faucet's entry](faucet-id.md).
 
 **Cost.** After an outage of the payee's node, a large backlog takes up to 15 more calls. A node whose only treasuries are new doesn't start while the directory misplaces its old ones.

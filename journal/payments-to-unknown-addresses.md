@@ -18,4 +18,4 @@
 
 **Cost.** A key and a value of about 80 bytes for each payment to a P2WSH address, until it is claimed. The format is now 3, and the first start reads all stored transactions. An audit needs the node of each treasury that was paid.
 
-**Left.** An old folder doesn't record which payments were delivered. So if a treasury on another node was dropped from the directory before the upgrade, its owners could claim its old payments again on the payer's node. `TestAnOldFolderDoesNotRepayATreasuryThatLeftTheDirectory` is expected to fail.
+**Later.** The conversion could [repay a treasury that had left the directory](old-payments-given-twice.md).

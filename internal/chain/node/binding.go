@@ -2,11 +2,13 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
 	"quorate/internal/chain/protocol"
+	"quorate/internal/core/ledger"
 )
 
 const errOtherContent = refusal("this id has minted other coins; use another id")
@@ -26,10 +28,11 @@ func (n *Node) bind(a *account, b protocol.Binding, coins []bitcoin.Coin) error 
 	}
 	// Release 0.3.0 stored no ties, so what it minted under the id must be compared.
 	minted, err := n.depositedFrom(a, coins[0].TxID, len(coins))
-	if err != nil {
+	last, lastErr := n.depositedFrom(a, b.Beyond.TxID, int(min(b.Beyond.Index, ledger.MaxDeposit))+1)
+	if err := cmp.Or(err, lastErr); err != nil {
 		return n.fatal(err)
 	}
-	if minted != nil && !slices.Equal(minted, coins) {
+	if minted != nil && !slices.Equal(minted, coins) || slices.ContainsFunc(last, func(c bitcoin.Coin) bool { return c.Outpoint == b.Beyond }) {
 		return errOtherContent
 	}
 	var batch store.Batch

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -115,13 +116,17 @@ func (c *courier) load(upTo uint64, enough int) (keys [][]byte, coins []bitcoin.
 }
 
 func (c *courier) deliver(coins []bitcoin.Coin) error {
-	n, script := c.node, []byte(c.script)
+	n, routes := c.node, c.node.routes.Load()
+	script, old := strings.CutPrefix(c.script, recovered)
+	if old && !routes.lists(script) {
+		return errors.New("their treasury has left the directory, and may have had them on another node")
+	}
 	ctx, cancel := context.WithTimeout(n.ctx, deliveryTimeout)
 	defer cancel()
-	if other := n.routes.Load().elsewhere[c.script]; other != nil {
-		return other.client.Deposit(ctx, script, protocol.Transfer, coins)
+	if other := routes.elsewhere[script]; other != nil {
+		return other.client.Deposit(ctx, []byte(script), protocol.Transfer, coins)
 	}
-	return n.deposit(ctx, script, protocol.Transfer, coins)
+	return n.deposit(ctx, []byte(script), protocol.Transfer, coins)
 }
 
 // forget deletes delivered transfers. It need not sync: after a crash they are sent again, and ignored.

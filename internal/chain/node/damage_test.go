@@ -13,6 +13,12 @@ import (
 
 // damagedLedger returns the folder of a node that had some coins, with the files of its state that match cut short.
 func damagedLedger(t *testing.T, tr *treasury, pattern string) (c Config, coins []bitcoin.Coin) {
+	c, coins = closedLedger(t, tr)
+	cutShort(t, c, pattern)
+	return c, coins
+}
+
+func closedLedger(t *testing.T, tr *treasury) (c Config, coins []bitcoin.Coin) {
 	c.Dir = t.TempDir()
 	n, err := Open(c)
 	must(t, err)
@@ -20,6 +26,10 @@ func damagedLedger(t *testing.T, tr *treasury, pattern string) (c Config, coins 
 	r.fund(t, tr, 20)
 	coins = r.coins(t, tr, r.settle(t, tr).Head)
 	r.halt()
+	return c, coins
+}
+
+func cutShort(t *testing.T, c Config, pattern string) {
 	paths, err := filepath.Glob(filepath.Join(store.DiskDir(c.Dir), "state", pattern))
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("no %s: %v", pattern, err)
@@ -27,7 +37,6 @@ func damagedLedger(t *testing.T, tr *treasury, pattern string) (c Config, coins 
 	for _, path := range paths {
 		must(t, os.Truncate(path, 10))
 	}
-	return c, coins
 }
 
 func TestANodeRebuildsADamagedIndex(t *testing.T) {
@@ -64,5 +73,24 @@ func TestANodeThatCannotTellWhetherItHasLostEntriesDoesNotStart(t *testing.T) {
 	}
 	if !errors.Is(err, store.ErrCorrupt) {
 		t.Fatalf("got %v", err)
+	}
+}
+
+// A start may not read the damaged part, and the node would then stop on it again and again.
+func TestANodeThatStopsOnDamageRebuildsItsFolder(t *testing.T) {
+	t.Parallel()
+	tr := newTreasury(t, 1)
+	c, want := closedLedger(t, tr)
+	n, err := Open(c)
+	must(t, err)
+	cutShort(t, c, "*.sst")
+	_ = n.fatal(store.ErrCorrupt) // as the read that meets it does
+	must(t, n.Close())
+	if n, err = openFolder(c); err != nil {
+		t.Fatalf("the folder is still damaged: %v", err)
+	}
+	r := serve(t, n, "127.0.0.1:0")
+	if got := r.coins(t, tr, r.settle(t, tr).Head); !slices.Equal(got, want) {
+		t.Errorf("it has %d coins of %d", len(got), len(want))
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -10,7 +11,6 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
-	"quorate/internal/lab/knownbug"
 )
 
 func TestAnIDMintsOneContent(t *testing.T) {
@@ -28,12 +28,18 @@ func TestAnIDMintsOneContent(t *testing.T) {
 		{first: content{ledger.MaxDeposit, 1000}, second: content{ledger.MaxDeposit + 1, 1000}},
 		{content{1050, 1000}, content{1100, 1000}, true},
 		{content{1, 1000}, content{1, 9000}, true},
+		{content{120, 1000}, content{50, 1000}, true},
+		{content{40, 1000}, content{39, 1000}, true},
+		{content{ledger.MaxDeposit + 1, 1000}, content{ledger.MaxDeposit, 1000}, true},
+		{content{ledger.MaxDeposit + 2, 1000}, content{ledger.MaxDeposit + 1, 1000}, true},
 	} {
 		r, tr := run(t, Config{}), newTreasury(t, 1)
 		mint := func(c content) error { return r.client.MintMany(t.Context(), tr.Script(), "id", c.amount, c.count) }
 		if c.unbound {
-			amounts := slices.Repeat([]bitcoin.Amount{c.first.amount}, c.first.count)
-			must(t, r.client.Deposit(t.Context(), tr.Script(), protocol.Faucet, ledger.Minted(tr.Script(), "faucet 0 id", amounts)))
+			for done := 0; done < c.first.count; done += ledger.MaxDeposit {
+				amounts := slices.Repeat([]bitcoin.Amount{c.first.amount}, min(c.first.count-done, ledger.MaxDeposit))
+				must(t, r.client.Deposit(t.Context(), tr.Script(), protocol.Faucet, ledger.Minted(tr.Script(), fmt.Sprintf("faucet %d id", done), amounts)))
+			}
 		} else {
 			must(t, mint(c.first))
 		}
@@ -44,15 +50,6 @@ func TestAnIDMintsOneContent(t *testing.T) {
 		if totals := r.settle(t, tr); totals.Minted != c.first.amount*bitcoin.Amount(c.first.count) {
 			t.Errorf("%+v: %+v", c, totals)
 		}
-	}
-}
-
-func TestAnIDOfAnEarlierReleaseRefusesASmallerCount(t *testing.T) {
-	knownbug.Expect(t, "50 coins passed for 120")
-	r, tr := run(t, Config{}), newTreasury(t, 1)
-	must(t, r.client.Deposit(t.Context(), tr.Script(), protocol.Faucet, ledger.Minted(tr.Script(), "faucet 0 id", slices.Repeat([]bitcoin.Amount{1000}, 120))))
-	if r.client.MintMany(t.Context(), tr.Script(), "id", 1000, 50) == nil {
-		t.Error("50 coins passed for 120")
 	}
 }
 

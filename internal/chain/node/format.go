@@ -9,6 +9,7 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 	"quorate/internal/chain/protocol"
+	"quorate/internal/core/ledger"
 )
 
 const (
@@ -101,11 +102,20 @@ func deriveFromEntries(kv store.KV, accounts []*account) error {
 }
 
 // refillOutbox stages every transfer in the history, and leaves the end of that work in last. That
-// brings back the payments that older formats dropped. Their receivers ignore the rest.
+// brings back the payments that older formats dropped. Their receivers ignore the rest, so each must go
+// where the first one went. Only an address that has spent here is sure to live here.
 func refillOutbox(kv store.KV, accounts []*account, last *store.Batch) error {
 	var batch store.Batch
 	clearSpaces(&batch, outboxSpace, sequenceSpace)
 	s := staging{staged: map[string]int{}}
+	err := decodeOldOutbox(kv, func(t transfer) { s.stage(&batch, t) })
+	if err != nil {
+		return err
+	}
+	livesHere := map[string]bool{}
+	for _, a := range accounts {
+		livesHere[string(a.script)] = a.totals.Spends > 0
+	}
 	for _, a := range accounts {
 		spends := uint64(0)
 		err := scan(kv, positionKey(bodySpace, a.number, 0), positionKey(bodySpace, a.number+1, 0), func(key, bodies []byte) error {
@@ -115,6 +125,9 @@ func refillOutbox(kv store.KV, accounts []*account, last *store.Batch) error {
 					return fmt.Errorf("%w: entry %d: %w", store.ErrCorrupt, sequenceOf(key), err)
 				}
 				for _, t := range transfersOf(tx, a.script) {
+					if !livesHere[t.script] {
+						t.script = recovered + t.script
+					}
 					s.stage(&batch, t)
 				}
 			}
@@ -136,4 +149,17 @@ func refillOutbox(kv store.KV, accounts []*account, last *store.Batch) error {
 	s.seal(&batch)
 	last.Append(&batch)
 	return nil
+}
+
+// decodeOldOutbox visits the transfers that an older format had yet to deliver.
+func decodeOldOutbox(kv store.Reader, each func(transfer)) error {
+	return scan(kv, []byte{oldOutboxSpace}, []byte{oldOutboxSpace + 1}, func(key, value []byte) error {
+		in := codec.NewReader(value)
+		coins := bitcoin.ReadCoins(in, ledger.MaxDeposit)
+		if err := in.Close(); err != nil {
+			return fmt.Errorf("%w: key %x: %w", store.ErrCorrupt, key, err)
+		}
+		each(transfer{string(key[1 : len(key)-8]), coins})
+		return nil
+	})
 }

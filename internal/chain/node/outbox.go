@@ -44,6 +44,9 @@ func transfersOf(tx *bitcoin.Tx, own []byte) (transfers []transfer) {
 //
 // Most payees are never heard of again. So a transfer gets a courier only once the directory lists
 // its address, or a call names it. Until then it stays on disk, for any length of time.
+//
+// An older format kept no record of what it had delivered. So what a conversion finds in the history waits
+// under [recovered], and is sent only while the directory says where that address lives.
 type outbox struct {
 	node *Node
 	staging
@@ -64,6 +67,9 @@ func loadOutbox(n *Node) (*outbox, error) {
 	next, _ := binary.Uvarint(value)
 	return &outbox{node: n, staging: staging{next, map[string]int{}}, durable: next, couriers: map[string]*courier{}}, err
 }
+
+// recovered, before a script, names a queue of its own in the outbox. No P2WSH script begins so.
+const recovered = "r"
 
 func sequenceOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
@@ -139,7 +145,16 @@ func (o *outbox) dispatch(script string) *courier {
 // flush returns once every payment to script that this node has confirmed is in its account,
 // here or on another node. It gives up if a delivery fails.
 func (o *outbox) flush(ctx context.Context, script []byte) error {
-	c := o.dispatch(string(script))
+	if o.node.routes.Load().lists(string(script)) {
+		if err := o.flushQueue(ctx, recovered+string(script)); err != nil {
+			return err
+		}
+	}
+	return o.flushQueue(ctx, string(script))
+}
+
+func (o *outbox) flushQueue(ctx context.Context, queue string) error {
+	c := o.dispatch(queue)
 	if c == nil {
 		return context.Cause(o.node.ctx)
 	}

@@ -15,7 +15,6 @@ import (
 	"quorate/internal/core/ledger"
 	plan "quorate/internal/core/treasury"
 	"quorate/internal/identity/directory"
-	"quorate/internal/lab/knownbug"
 )
 
 // send has from pay to with a coin, and returns the confirmed output.
@@ -228,7 +227,6 @@ func (m *machine) age(t *testing.T, format string) {
 }
 
 func TestAnOldFolderDoesNotRepayATreasuryThatLeftTheDirectory(t *testing.T) {
-	knownbug.Expect(t, "both nodes have the payment")
 	rng, one, two := rand.New(rand.NewPCG(1, 1)), newMachine(t), newMachine(t)
 	trs := []*treasury{newTreasury(t, 1), newTreasury(t, 2)}
 	d := place(t, trs, one.address(), two.address())
@@ -241,6 +239,33 @@ func TestAnOldFolderDoesNotRepayATreasuryThatLeftTheDirectory(t *testing.T) {
 	if one.settle(t, trs[1]).Unspent > 0 {
 		t.Error("both nodes have the payment")
 	}
+
+	// Nor if it leaves afterwards, while its node is down.
+	two.halt()
+	must(t, two.listener.Close())
+	must(t, one.UseDirectory(d, one.address()))
+	must(t, one.UseDirectory(place(t, trs[:1], one.address()), one.address()))
+	time.Sleep(3 * deliveryPause)
+	if totals, err := one.client.Totals(t.Context(), trs[1].Script()); err != nil || totals.Unspent > 0 {
+		t.Errorf("after it was listed for a moment: %+v, %v", totals, err)
+	}
+}
+
+func TestAnOldOutboxIsDeliveredWithoutADirectory(t *testing.T) {
+	rng, one := rand.New(rand.NewPCG(1, 1)), newMachine(t)
+	payer, awaiting := newTreasury(t, 1), newTreasury(t, 2)
+	one.boot(t, rng, new(directory.Directory))
+	underWay := one.send(t, payer, one.fund(t, payer, 1)[0], awaiting.Script())
+	one.settle(t, payer)
+	one.halt()
+	var batch store.Batch
+	key := outboxKey(string(awaiting.Script()), 7)
+	key[0] = oldOutboxSpace
+	batch.Set(key, bitcoin.AppendCoins(nil, []bitcoin.Coin{underWay}))
+	must(t, one.disk.State.Write(&batch))
+	one.age(t, formatWithoutPayees)
+	one.boot(t, rng, new(directory.Directory))
+	one.spendsOnce(t, awaiting, underWay)
 }
 
 // Older formats dropped a payment to an unknown address, and could put one in an account at the wrong node.

@@ -133,10 +133,9 @@ func (n *Node) UseDirectory(d *directory.Directory, address string) error {
 		}
 	}
 	n.routes.Swap(next).close()
-	for script := range next.here {
-		n.outbox.dispatch(script)
-	}
-	for script := range next.elsewhere {
+	for _, t := range d.Treasuries {
+		script := string(t.Charter.Wallet().Script())
+		n.outbox.dispatch(recovered + script)
 		n.outbox.dispatch(script)
 	}
 	n.workers.Go(func() { n.forwardStrays(next) })

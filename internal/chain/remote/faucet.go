@@ -17,14 +17,17 @@ import (
 // key names the deposit: repeating the call mints nothing more, and other amounts are refused.
 func (c *Client) Mint(ctx context.Context, script []byte, key string, amounts []bitcoin.Amount) error {
 	coins := ledger.Minted(script, key, amounts)
-	return c.deposit(ctx, script, protocol.Faucet, bound(key, bitcoin.AppendCoins(nil, coins)), coins)
+	return c.deposit(ctx, script, protocol.Faucet, bound(key, bitcoin.AppendCoins(nil, coins), coinAfter(script, key, len(coins))), coins)
 }
 
 // MintMany is Mint for any number of coins of one amount. Repeating it mints what an interrupted call left out.
 func (c *Client) MintMany(ctx context.Context, script []byte, id string, amount bitcoin.Amount, count int) error {
+	keyFrom := func(done int) string { return fmt.Sprintf("faucet %d %s", done, id) }
+	rest := count % ledger.MaxDeposit
+	beyond := coinAfter(script, keyFrom(count-rest), rest)
 	for done := 0; done < count; done += ledger.MaxDeposit {
-		key, amounts := fmt.Sprintf("faucet %d %s", done, id), slices.Repeat([]bitcoin.Amount{amount}, min(count-done, ledger.MaxDeposit))
-		call := bound(key, fmt.Appendf(nil, "%d x %d", count, amount))
+		key, amounts := keyFrom(done), slices.Repeat([]bitcoin.Amount{amount}, min(count-done, ledger.MaxDeposit))
+		call := bound(key, fmt.Appendf(nil, "%d x %d", count, amount), beyond)
 		if err := c.deposit(ctx, script, protocol.Faucet, call, ledger.Minted(script, key, amounts)); err != nil {
 			return err
 		}
@@ -32,9 +35,14 @@ func (c *Client) MintMany(ctx context.Context, script []byte, id string, amount 
 	return nil
 }
 
+// coinAfter returns the coin that follows the first count which are minted under key.
+func coinAfter(script []byte, key string, count int) bitcoin.Outpoint {
+	return ledger.Minted(script, key, make([]bitcoin.Amount, count+1))[count].Outpoint
+}
+
 // bound returns the deposit call that ties key to content.
-func bound(key string, content []byte) string {
-	b := protocol.Binding{ID: sha256.Sum256([]byte(key)), Content: sha256.Sum256(content)}
+func bound(key string, content []byte, beyond bitcoin.Outpoint) string {
+	b := protocol.Binding{ID: sha256.Sum256([]byte(key)), Content: sha256.Sum256(content), Beyond: beyond}
 	return fmt.Sprintf("%s?%s=%v", protocol.Deposit, protocol.BindingParameter, b)
 }
 
