@@ -6,7 +6,7 @@
 
 **Fix.** An exact salvage, which refuses unless nothing is lost. Either the manifest and all its tables can be read, or the index is made from the volumes alone, which must then hold every batch from the first. It never mixes doubtful tables in: one that was replaced could bring back a spent coin. Every value is read before the swap. A node does that when its start meets damage, and when it stops on damage, since the next start might not read that part.
 
-**Tests.** `TestAnExactSalvageLosesNothingOrRefuses` harms each file in four ways, before and after volumes are freed. `TestANodeRebuildsADamagedIndex`, `TestANodeThatHasLostEntriesDoesNotStart`. The rebuild at a stop has no test.
+**Tests.** `TestAnExactSalvageLosesNothingOrRefuses` harms each file in four ways, before and after volumes are freed. `TestANodeRebuildsADamagedIndex`, `TestANodeThatHasLostEntriesDoesNotStart`. `TestANodeThatStopsOnDamageRebuildsItsFolder` covers the rebuild at a stop, with real damage and an injected cause.
 
 **The first version lost entries.** It also went on without the state's mark. An independent tester of the tools removed that and emptied the newest volume: the node said that it had lost nothing, and served an older history, where 0.3.0 refuses. We had seen that case and let it pass as two faults, which was wrong for a step that claims to be exact. It now refuses without the mark: `TestANodeThatCannotTellWhetherItHasLostEntriesDoesNotStart`.
 

@@ -14,4 +14,14 @@ The first fix renamed one folder at a time. A tester of it gave one treasury ano
 
 **Tests.** `TestAFolderFollowsItsTreasurysName` and `TestTwoTreasuriesCanSwapNames`. The tester's case passes on real processes.
 
-**Left.** A folder of an earlier release gets its label at its first start, so a name must not change in the same step as the upgrade. `TestAFolderOfAnEarlierReleaseFollowsANewName` is expected to fail.
+## In the same step as the upgrade
+
+A folder of an earlier release gets its label at its first start, so a new name in that step still gave an empty folder.
+
+**Fix.** A group with no data doesn't start, and isn't founded, beside a disk that has no label and no name of the directory. The error says to rename that folder or move it away.
+
+Taking it over was rejected: it may be an old copy, and starting on that is a restore. Opening it to read its charter would write to what may be a backup.
+
+**Test.** `TestARenamedTreasuryDoesNotStartEmptyBesideAFolderOfAnEarlierRelease`. It replaces an expected failure that wanted the folder to follow.
+
+**Cost.** An earlier release's folder of a retired treasury must leave the data folder before a new group starts there. If the old name has gone to a treasury that this host doesn't serve, the folder passes for that one's leftover.

@@ -32,4 +32,10 @@ A group that closed without ever holding a coin leaves no trace on the ledger, a
 
 **Cost.** About 65 bytes for each ancestor. Release 0.3.0 refuses the handover of a successor that closed under version 4, and the next group must begin under that version.
 
-**Left.** A successor that closed under version 3 did not hand on its predecessor, and no later group has that address anywhere. If that predecessor also never spent, its keys pass. `TestAnAncestorThatNeverSpentIsKnownFromVersion3` is expected to fail.
+## Past a successor that closed under version 3
+
+Such a group did not hand on its predecessor. If that one also never spent, its address is in one place only: the successor's own charter.
+
+**Fix.** `succession sweep` goes back through the charters that the directory lists. A circle needs the closed groups' signers to run, so a shared directory has them. `TestAnAncestorThatNeverSpentIsKnownFromTheDirectory`.
+
+**Left.** Without that charter nothing can tell. The closing group's charter and handover have only hashes of it, the ledger has no trace, and the reused address looks like a new one. Nor do they show whether the predecessor was a first group. So refusing until every earlier charter is shown would stop each second succession, and strand its funds if one is lost, to save fees that a `pause` ends. `TestAnAncestorThatNeverSpentIsKnownFromVersion3` is expected to fail.

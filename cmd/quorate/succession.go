@@ -100,7 +100,7 @@ operators, and see that their signers run, before you vote.`,
 				return err
 			}
 			defer nodes.close()
-			return succession.CheckNoCircle(ctx, s.Charter(), successor, func(script []byte) audit.Record { return nodes.of(script) })
+			return succession.CheckNoCircle(ctx, s.Charter(), successor, nodes.charters, func(script []byte) audit.Record { return nodes.of(script) })
 		})
 		if err == nil && !s.json {
 			printCharter(successor)

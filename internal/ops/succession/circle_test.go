@@ -52,20 +52,30 @@ func TestFundsAreNotSweptInACircle(t *testing.T) {
 		"the first of four groups":         {first, history{spends: spends{first: {second}, second: {third}}}, "earlier group"},
 		"no answer":                        {fresh, history{failure: errors.New("silence")}, "silence"},
 	} {
-		err := CheckNoCircle(t.Context(), &closing, c.successor, func([]byte) audit.Record { return c.history })
+		err := CheckNoCircle(t.Context(), &closing, c.successor, nil, func([]byte) audit.Record { return c.history })
 		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
 
-// The second group closed under version 3, so its handover did not name the first.
-func TestAnAncestorThatNeverSpentIsKnownFromVersion3(t *testing.T) {
-	knownbug.Expect(t, "the first group's address was accepted")
+// sweepToFirst has a third group sweep to the address of the first, which never spent. The second closed under
+// version 3, so its handover did not name the first.
+func sweepToFirst(t *testing.T, secondIsListed bool) {
 	first, second, third := chartertest.New(2, 2).Charter, *chartertest.New(3, 3).Charter, *chartertest.New(4, 4).Charter
 	second.Predecessor.Address, third.Predecessor.Address = first.Address(), second.Address()
-	swept := history{spends: map[*charter.Charter][]*charter.Charter{&second: {&third}}}
-	if CheckNoCircle(t.Context(), &third, first, func([]byte) audit.Record { return swept }) == nil {
+	swept, listed := history{spends: map[*charter.Charter][]*charter.Charter{&second: {&third}}}, []*charter.Charter{&third}
+	if secondIsListed {
+		listed = append(listed, &second)
+	}
+	if CheckNoCircle(t.Context(), &third, first, listed, func([]byte) audit.Record { return swept }) == nil {
 		t.Error("the first group's address was accepted")
 	}
+}
+
+func TestAnAncestorThatNeverSpentIsKnownFromTheDirectory(t *testing.T) { sweepToFirst(t, true) }
+
+func TestAnAncestorThatNeverSpentIsKnownFromVersion3(t *testing.T) {
+	knownbug.Expect(t, "the first group's address was accepted")
+	sweepToFirst(t, false)
 }

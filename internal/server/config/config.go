@@ -95,6 +95,7 @@ type Config struct {
 	API, Admin  Listener
 	AdminToken  string
 	Seats       []Seat
+	Directory   *directory.Directory
 
 	VectorSigning bool
 

@@ -150,6 +150,7 @@ func (l *loader) groups(raw File) {
 		l.fail("directory", "%w", err)
 		return
 	}
+	l.c.Directory = d
 	moves, err := LoadMoves(l.f.Resolve(raw.Directory))
 	if err != nil {
 		l.fail("directory", "%w", err)

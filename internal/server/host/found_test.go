@@ -217,8 +217,7 @@ func TestAGroupGoesOnAfterAllItsMovesWereCalledOff(t *testing.T) {
 	must(t, c.run(file)())
 }
 
-func TestAFolderOfAnEarlierReleaseFollowsANewName(t *testing.T) {
-	knownbug.Expect(t, "the data stays under the old name")
+func TestARenamedTreasuryDoesNotStartEmptyBesideAFolderOfAnEarlierRelease(t *testing.T) {
 	c := start(t, local.Options{Binary: binary})
 	file, shared := c.takeOver(), filepath.Join(c.dir, directory.FileName)
 	loaded, err := config.Load(file, "")
@@ -231,10 +230,18 @@ func TestAFolderOfAnEarlierReleaseFollowsANewName(t *testing.T) {
 	d.Treasuries[0].Name = "renamed"
 	byAddress := strings.ReplaceAll(string(text), "'"+seat.Name+"'", "'"+seat.Charter.Address()+"'")
 	must(t, errors.Join(d.Save(shared), os.WriteFile(file, []byte(byAddress), 0o644), os.Remove(filepath.Join(loaded.Folder(seat), "GROUP"))))
-	must(t, c.run(file)())
-	if _, err := os.Stat(loaded.Folder(seat)); err == nil {
-		t.Error("the data stays under the old name")
+	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+	defer cancel()
+	renamed := filepath.Join(loaded.Data, "renamed")
+	for what, err := range map[string]error{"a start": host.Run(ctx, file, "", logsink.New(os.Stderr)), "founding": c.found(ctx, file, "")} {
+		if err == nil || !strings.Contains(err.Error(), "rename it to "+renamed) {
+			t.Fatalf("%s: %v", what, err)
+		}
 	}
+	must(t, os.Rename(loaded.Folder(seat), renamed))
+	stop := c.run(file)
+	c.pay("renamed", "after")
+	must(t, stop())
 }
 
 func TestTwoTreasuriesCanSwapNames(t *testing.T) {

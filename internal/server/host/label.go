@@ -91,7 +91,23 @@ func formerFolder(c *config.Config, seat config.Seat) (string, error) {
 			return folder, nil
 		}
 	}
-	return "", nil
+	return "", checkNoOrphan(c, seat, entries)
+}
+
+// checkNoOrphan fails if a folder of release 0.3.0 may be the seat's under an old name: it has no label, and no
+// treasury has its name. It may as well be an old copy, so only its operator can say.
+func checkNoOrphan(c *config.Config, seat config.Seat, entries []fs.DirEntry) error {
+	for _, entry := range entries {
+		folder := filepath.Join(c.Data, entry.Name())
+		if _, err := c.Directory.Find(entry.Name()); err == nil || strings.HasPrefix(entry.Name(), ".") || readLabel(folder).Charter != "" {
+			continue
+		}
+		if _, err := os.Stat(store.DiskDir(folder)); err == nil {
+			return fmt.Errorf("treasury %s has no data, and %s has that of a treasury that the directory doesn't name. If it is this one's latest, "+
+				"rename it to %s. If not, move it out of %s", seat.Name, folder, c.Folder(seat), c.Data)
+		}
+	}
+	return nil
 }
 
 // prepareFolders readies the folders of stopped groups, and notes each failure in its group. All leave their
