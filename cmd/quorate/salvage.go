@@ -7,15 +7,19 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/outfile"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/chain/remote"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
+	"quorate/internal/ops/review"
 	"quorate/internal/ops/succession"
 	"quorate/internal/ops/succession/salvage"
 	"quorate/internal/server/config"
@@ -32,33 +36,60 @@ A request is confirmed in it if the ledger holds its payment, and is otherwise n
 It needs every requester's own records, in --requests. It fails, and lists them, while payments on
 the ledger have no id. Give the addresses that no request paid, such as a thief's, with --foreign.
 If several requests could have had one payment, give those that were not paid with --unpaid.
-Forgotten requests with one address and amount need their txids in the records.`,
+Forgotten requests with one address and amount need their txids in the records.
+It also writes the folder's policy, for the successor's charter, to HANDOVER.policy.toml.`,
 	}
 	return withRemains(cmd, func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (sum succession.Summary, err error) {
 		err = succession.File.Write(path, func(to io.Writer) (err error) {
-			sum, err = salvage.Write(to, disk, paid, records)
-			return err
+			if sum, err = salvage.Write(to, disk, paid, records); err != nil {
+				return err
+			}
+			return savePolicy(cmd, path+".policy.toml", disk.Policy())
 		})
 		return sum, err
 	})
 }
 
+const policyHeading = "# The policy that was in force, by the salvaged data folder.\n"
+
+// savePolicy writes what no halted group can be asked for. The charter has only the first policy, which may list a stolen key.
+func savePolicy(cmd *cobra.Command, path string, policy *charter.Policy) error {
+	if withoutData, _ := cmd.Flags().GetBool(withoutDataFlag); withoutData {
+		fmt.Fprintln(stdout, "policy    unknown; the charter has only the first, which may list a key that was removed since")
+		return nil
+	}
+	text, err := policy.TOML()
+	if err == nil {
+		err = outfile.StartingWith("a salvaged policy", regexp.QuoteMeta(policyHeading)).WriteBytes(path, append([]byte(policyHeading), text...))
+	}
+	if err == nil {
+		fmt.Fprintf(stdout, "policy    in %s, for 'charter create --policy'\n", path)
+	}
+	return err
+}
+
 func checkSalvageCommand() *cobra.Command {
-	return withRemains(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "check --config FILE HANDOVER",
 		Short: "Check a salvaged handover file against a stopped signer's data folder and the ledger",
 		Long: `Check a salvaged handover file against a stopped signer's data folder and the ledger.
 It must hold every id that the folder and the given records do, and one for each payment on the ledger.
 The exit code is 3 while it has unpaid ids and the old address has coins, which could still pay them.`,
-	}, func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (succession.Summary, error) {
+	}
+	return withRemains(cmd, func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (succession.Summary, error) {
 		file, err := os.Open(path)
 		if err != nil {
 			return succession.Summary{}, err
 		}
 		defer func() { _ = file.Close() }()
+		if withoutData, _ := cmd.Flags().GetBool(withoutDataFlag); !withoutData {
+			fmt.Fprintf(stdout, "policy    %s\n", strings.Join(review.Describe(disk.Policy()), "\n          "))
+		}
 		return salvage.Check(file, disk, paid, records)
 	})
 }
+
+const withoutDataFlag = "without-data"
 
 // remainsFlags are those of the commands that read a stopped signer's data folder.
 type remainsFlags struct {
@@ -83,7 +114,7 @@ func withRemains(cmd *cobra.Command, work remainsWork) *cobra.Command {
 	cmd.Flags().StringVar(&f.treasury, "treasury", "", "`name` of the group, if the signer serves several")
 	cmd.Flags().StringSliceVar(&f.foreign, "foreign", nil, "`addresses` whose payments were for no request: a thief's, or the successor's")
 	cmd.Flags().StringSliceVar(&f.requesters, "new-requester", nil, "`names` of requesters that were first listed after the data folder's last epoch")
-	cmd.Flags().BoolVar(&f.withoutData, "without-data", false, "read no data folder, and so know of no id that the ledger has not paid")
+	cmd.Flags().BoolVar(&f.withoutData, withoutDataFlag, false, "read no data folder, and so know of no id that the ledger has not paid")
 	cmd.Flags().BoolVar(&f.ledgerLost, "ledger-lost-history", false, "the ledger is the right one, and what it lacks was undone for good")
 	f.records.bind(cmd)
 	cmd.Flags().StringVar(&f.passphraseFile, "passphrase-file", "", "use this `file` instead of the configuration's passphrase_file")

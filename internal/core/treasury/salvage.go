@@ -24,6 +24,9 @@ func NoRemains(empty store.KV, c *charter.Charter) Remains { return newTreasury(
 // Charter returns the group's.
 func (r Remains) Charter() *charter.Charter { return r.t.charter }
 
+// Policy returns the one that was in force.
+func (r Remains) Policy() *charter.Policy { return r.t.rules.Policy() }
+
 // Requests returns how many requests are recorded. They are numbered from 1.
 func (r Remains) Requests() uint64 { return r.t.records.count }
 

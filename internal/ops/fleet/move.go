@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/base/durable"
 	"quorate/internal/base/outfile"
+	"quorate/internal/base/tomlfile"
 	"quorate/internal/identity/directory"
 	"quorate/internal/server/config"
 )
@@ -50,7 +51,7 @@ func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
 			moves.Add(c.Address(), slices.Index(t.Signers, to))
 		}
 	}
-	if err := errors.Join(moves.Save(directoryFile), os.MkdirAll(HostFolder(dir, to), 0o700)); err != nil {
+	if err := p.prepare(dir, s); err != nil {
 		return nil, err
 	}
 	for _, name := range moved {
@@ -62,7 +63,13 @@ func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
 			return nil, err
 		}
 	}
-	return moved, p.write(dir, s, nil)
+	if err := p.layOut(dir, s, nil); err != nil {
+		return nil, err
+	}
+	if err := moves.Save(directoryFile); err != nil {
+		return nil, err
+	}
+	return moved, tomlfile.Write(planFile(dir), *p) // last, so that a move that fails can be repeated
 }
 
 func (p *Plan) checkMove(from, to string) error {

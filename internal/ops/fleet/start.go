@@ -52,10 +52,27 @@ func Start(ctx context.Context, s Share, sink *logsink.Sink) error {
 	case Signer:
 		return s.runSigner(ctx, sink)
 	case Ledger:
+		if p.Encrypts(*h) && !p.usesLedger(h.Name) && !exists(LedgerKeyFile(s.Dir, h.Name)) {
+			return s.awaitTreasury(ctx, sink)
+		}
 		return s.runLedger(ctx, p, *h)
 	}
 	s.log.Info("this host runs no server", "host", h.Name, "role", h.Role)
 	return nil
+}
+
+// awaitTreasury starts a spare ledger host again at a SIGHUP. It gets its key with its first treasury.
+func (s Share) awaitTreasury(ctx context.Context, sink *logsink.Sink) error {
+	hangup := make(chan os.Signal, 1)
+	signal.Notify(hangup, syscall.SIGHUP)
+	defer signal.Stop(hangup)
+	s.log.Info("this ledger host has no treasury yet; send SIGHUP once it has one, and its key", "host", s.Host)
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-hangup:
+		return Start(ctx, s, sink)
+	}
 }
 
 func (s Share) runSigner(ctx context.Context, sink *logsink.Sink) error {

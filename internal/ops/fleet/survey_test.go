@@ -1,16 +1,22 @@
 package fleet
 
 import (
+	"context"
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/identity/directory"
+	"quorate/internal/server/config"
+	"quorate/internal/server/logsink"
 )
 
 func contents(t *testing.T, dir string) map[string]string {
@@ -57,6 +63,39 @@ func TestACommandThatFailsChangesNothing(t *testing.T) {
 
 	must(t, os.Remove(CharterFile(dir, treasuries(0)[0].Name)))
 	refused(t, dir, "no such file", place(dir, machines(8, 1, 1), treasuries(0)))
+}
+
+func TestAMoveThatFailedCanBeRepeated(t *testing.T) {
+	dir := t.TempDir()
+	must(t, place(dir, machines(7, 2, 1), treasuries(0))(&Plan{Test: true}))
+	move := func() error {
+		p, err := Open(dir)
+		must(t, err)
+		_, err = p.Move(dir, "", "h0", "h7")
+		return err
+	}
+	obstacle := ConfigFile(dir, "h7")
+	must(t, errors.Join(os.Remove(obstacle), os.MkdirAll(filepath.Join(obstacle, "full"), 0o700)))
+	if move() == nil {
+		t.Fatal("the first move did not fail")
+	}
+	must(t, errors.Join(os.RemoveAll(obstacle), move()))
+	c, err := config.Load(obstacle, "")
+	must(t, err)
+	if len(c.Seats) != 1 || !exists(c.Seats[0].KeyFile) || slices.Max(c.Seats[0].Moves()) != 1 {
+		t.Errorf("the new host has %+v", c.Seats)
+	}
+}
+
+func TestASpareLedgerHostWaitsForATreasury(t *testing.T) {
+	dir, p := t.TempDir(), &Plan{Test: true}
+	must(t, place(dir, machines(7, 1, 2), treasuries(0))(p))
+	spare := p.Hosts[slices.IndexFunc(p.Hosts, func(h Host) bool { return h.Role == Ledger && !p.usesLedger(h.Name) })]
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if err := Start(ctx, Share{Dir: dir, Host: spare.Name}, logsink.New(os.Stderr)); err != nil || ctx.Err() == nil {
+		t.Errorf("it ended early: %v", err)
+	}
 }
 
 func TestACopyWithoutSecretsKeepsTheirPublicKeys(t *testing.T) {

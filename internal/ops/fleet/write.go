@@ -25,10 +25,18 @@ func (p *Plan) Write(dir string, via func(Host) map[string]string) error {
 	if err != nil {
 		return err
 	}
-	return p.write(dir, s, via)
+	if err := p.prepare(dir, s); err != nil {
+		return err
+	}
+	// Before the signers' keys, so that a second try finds them on the hosts where this one left them.
+	if err := tomlfile.Write(planFile(dir), *p); err != nil {
+		return err
+	}
+	return p.layOut(dir, s, via)
 }
 
-func (p *Plan) write(dir string, s survey, via func(Host) map[string]string) error {
+// prepare makes the folders and the ledger nodes' keys.
+func (p *Plan) prepare(dir string, s survey) error {
 	p.Version = version
 	if err := os.MkdirAll(filepath.Join(dir, "charters"), 0o755); err != nil {
 		return err
@@ -45,10 +53,11 @@ func (p *Plan) write(dir string, s survey, via func(Host) map[string]string) err
 			s.ledgerKeys[h.Name] = key.Public().(ed25519.PublicKey)
 		}
 	}
-	// Before the signers' keys, so that a second try finds them on the hosts where this one left them.
-	if err := tomlfile.Write(planFile(dir), *p); err != nil {
-		return err
-	}
+	return nil
+}
+
+// layOut writes the files that follow from the plan.
+func (p *Plan) layOut(dir string, s survey, via func(Host) map[string]string) error {
 	if err := p.writeCharters(dir, s); err != nil {
 		return err
 	}

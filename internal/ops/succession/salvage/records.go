@@ -70,10 +70,11 @@ func (rs Records) allWitnessed(disk treasury.Remains, paid *Payments, outcomes m
 			hasTxID[name{w.Requester, w.ID}] = true
 		}
 	}
+	noFolder := disk.Requests() == 0 && disk.Position() <= disk.Charter().Opening.Position
 	var doubted Unwitnessed
 	for _, r := range outcomes {
 		id, hidden := name{r.Requester, r.ID}, string(r.Script) == paid.own // such a payment looks like change
-		if r.Status == request.Received && !unpaid[id] && !hidden && (hasTxID[id] || disk.Requests() == 0) {
+		if r.Status == request.Received && !unpaid[id] && !hidden && (hasTxID[id] || noFolder) {
 			doubted = append(doubted, r)
 		}
 	}
