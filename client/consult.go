@@ -61,7 +61,9 @@ type consultation[T any] struct {
 
 	busy     signerSet // with a call in progress
 	hopeful  signerSet // those of busy that are not yet late
-	answered signerSet
+	answered signerSet // in this pass, and so not asked again before the next
+	failed   signerSet // in this pass
+	pass     time.Time // when it began
 	asked    time.Time // the latest call
 	late     int       // how many times calls were found late
 	noes     objections
@@ -72,6 +74,7 @@ type consultation[T any] struct {
 // ends, or enough signers make the same objection.
 func consult[T any](ctx context.Context, c *Client, q question[T]) error {
 	s := consultation[T]{question: q, c: c, replies: make(chan reply[T], len(c.signers)), answered: q.avoid, asked: time.Now()}
+	s.pass = s.asked
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	var first <-chan struct{}
@@ -121,10 +124,10 @@ func (s *consultation[T]) ask(need int, frozen signerSet) time.Duration {
 	}
 	for bits.OnesCount32(uint32(s.hopeful)) < need {
 		signer, ok := s.pick(prefer)
+		if nobodyNew := !ok || s.failed.has(signer); nobodyNew && time.Since(s.pass) > again[s.kind] {
+			s.answered, s.failed, s.pass = 0, 0, time.Now()
+		}
 		if !ok {
-			if time.Since(s.asked) > again[s.kind] {
-				s.answered = 0
-			}
 			return pollEvery
 		}
 		s.start(signer)
@@ -177,6 +180,7 @@ func (s *consultation[T]) hear(r reply[T]) *Error {
 	}
 	no := objection(r.err)
 	if no == nil {
+		s.failed = s.failed.with(r.signer)
 		return nil
 	}
 	s.answered = s.answered.with(r.signer)

@@ -387,3 +387,38 @@ func TestTheRulesInForceNeedNoAgreementOnVotes(t *testing.T) {
 		t.Errorf("got %+v, %v", rules, err)
 	}
 }
+
+// Calls to a dead signer fail one after another, and must not put off asking the others again.
+func TestSignersThatDisagreedAreAskedAgainBesideDeadOnes(t *testing.T) {
+	for _, slowly := range []time.Duration{0, 150 * time.Millisecond} {
+		t.Run(slowly.String(), func(t *testing.T) {
+			h := start(t)
+			var asked [7]atomic.Int64
+			enough := false
+			ctx, cancel := context.WithTimeout(h.ctx, 10*time.Second)
+			defer cancel()
+			err := consult(ctx, h.Client, question[int64]{
+				kind: reading, instant: true,
+				try: func() try[int64] {
+					return func(_ context.Context, e *endpoint) (int64, error) {
+						if signer := slices.Index(h.signers, e); signer >= 2 {
+							return asked[signer].Add(1), nil
+						}
+						time.Sleep(slowly)
+						return 0, broken(errors.New("connection refused"))
+					}
+				},
+				heard: func(_ int, times int64) { enough = enough || times == 10 },
+				need: func() int {
+					if enough {
+						return 0
+					}
+					return 1
+				},
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
