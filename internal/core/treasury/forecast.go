@@ -53,7 +53,7 @@ func Overhead(w *bitcoin.Wallet, s Summary, n int, least bitcoin.Amount) (funds,
 	gained := min(2*demand+minPieces+earlier, (s.Available+s.Pending)/((piecePayments-1)*(least+price.Fee)))
 	pieces := gained * minPieces / (minPieces - 1)
 	fanOuts := pieces*(s.FeeRate*sizes.own+price.Cost) + pieces/minPieces*s.FeeRate*sizes.frame
-	funds = later*sizes.reserve(s.FeeRate) + fanOuts + min(earlier, maxOutputs)*sizes.piece(s.FeeRate) // see [Treasury.cushion]
+	funds = later*sizes.reserve(s.FeeRate) + fanOuts
 
 	// A payment takes many small coins sooner than wait for a large one. Each coin is spent once.
 	inputs := min(earlier*maxInputs, bitcoin.Amount(s.Coins+s.InFlight*maxOutputs))

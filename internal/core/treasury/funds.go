@@ -100,16 +100,20 @@ func (t *Treasury) slack() bitcoin.Amount {
 	return t.pool.Worth() - t.backlog.claim(t.sizes.reserve(t.market.rate))
 }
 
-// spendable is the largest amount that the funds allow a new request.
-func (t *Treasury) spendable() bitcoin.Amount {
+// spendable is the largest amount that the funds allow a new request now.
+func (t *Treasury) spendable() bitcoin.Amount { return max(t.covered()-t.cushion(), 0) }
+
+// covered is the largest amount that the funds cover.
+func (t *Treasury) covered() bitcoin.Amount {
 	if t.market.rate != t.wantedRate() {
 		return 0
 	}
-	return max(t.slack()-t.sizes.reserve(t.market.rate)-t.cushion(), 0)
+	return t.slack() - t.sizes.reserve(t.market.rate)
 }
 
 // cushion is the slack that admission leaves for a fan-out, while fewer coins can pay a request than
-// payments wait. With none, each payment would wait for the change of the one before.
+// payments wait. With none, each payment would wait for the change of the one before. It ends with
+// the backlog, so it delays a request and never refuses one.
 func (t *Treasury) cushion() bitcoin.Amount {
 	b := &t.backlog
 	if t.gate.version < 4 || b.waiting == 0 {
