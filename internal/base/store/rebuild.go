@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"path/filepath"
 	"slices"
 
@@ -16,8 +15,8 @@ import (
 type rebuilder struct {
 	Options
 	old    *volumes
-	sizes  map[uint64]uint64 // of the volumes
-	run    position          // where the latest unbroken run of them starts; zero if no header says
+	found  []survivor
+	run    position // see [latestRun]
 	tables []*table
 	listed bool     // they are those of a whole manifest
 	newest position // that any table in the folder reaches
@@ -26,9 +25,10 @@ type rebuilder struct {
 // rebuildState builds a state beside the one in dir, whose place it then takes.
 func rebuildState(dir string, o Options) (err error) {
 	r := rebuilder{Options: o, old: &volumes{files: o.FS, dir: dir}}
-	if r.sizes, r.run, err = r.old.survivors(); err != nil {
+	if r.found, err = r.old.survivors(); err != nil {
 		return err
 	}
+	r.run = latestRun(r.found)
 	markErr := readStamp(o.FS, filepath.Join(dir, markFile), &r.old.synced)
 	// Without the mark, volumes that have lost their last batches look whole.
 	if markErr != nil && (o.Exact || !errors.Is(markErr, ErrCorrupt)) {
@@ -36,7 +36,7 @@ func rebuildState(dir string, o Options) (err error) {
 	}
 	if err := r.chooseTables(); err != nil {
 		return err
-	} else if len(r.sizes) == 0 && r.newest.volume == 0 { // as in format 1, whose own logs are not read here
+	} else if len(r.found) == 0 && r.newest.volume == 0 { // as in format 1, whose own logs are not read here
 		return damage("%s has no volume", dir)
 	}
 	if o.Exact {
@@ -48,7 +48,7 @@ func rebuildState(dir string, o Options) (err error) {
 	if err := createKV(fresh.dir, o); err != nil {
 		return err
 	}
-	w := volumeWalk{volumes: r.old, marked: markErr == nil}
+	w := volumeWalk{volumes: r.old, found: r.found, marked: markErr == nil}
 	if err := fillIndex(fresh.dir, o, func(db *pebble.DB) error { return r.fill(db, &w) }); err != nil {
 		return err
 	}
@@ -180,10 +180,10 @@ func (r *rebuilder) fill(db *pebble.DB, w *volumeWalk) error {
 		return err
 	}
 	w.skipTo(endOf(r.tables).batch)
-	w.at.volume, w.at.offset = slices.Max(slices.AppendSeq([]uint64{r.newest.volume}, maps.Keys(r.sizes)))+1, 0
-	maps.DeleteFunc(r.sizes, func(_, size uint64) bool { return size == 0 })
-	for number, size := range r.sizes {
-		if err := db.Set(volumeKey(number), stamp(size), pebble.NoSync); err != nil {
+	w.at.volume, w.at.offset = max(w.at.volume, r.newest.volume)+1, 0
+	r.found = slices.DeleteFunc(r.found, func(v survivor) bool { return v.size == 0 })
+	for _, v := range r.found {
+		if err := db.Set(volumeKey(v.number), stamp(v.size), pebble.NoSync); err != nil {
 			return err
 		}
 	}
@@ -192,11 +192,11 @@ func (r *rebuilder) fill(db *pebble.DB, w *volumeWalk) error {
 
 // addVolumes gives a new folder the old volumes, and after them one whose only batch sets the flags.
 func (r *rebuilder) addVolumes(fresh *volumes, at position, flags *Batch) error {
-	for number := range r.sizes {
-		if err := vfs.LinkOrCopy(r.FS, r.old.path(number), fresh.path(number)); err != nil {
+	for _, v := range r.found {
+		if err := vfs.LinkOrCopy(r.FS, r.old.path(v.number), fresh.path(v.number)); err != nil {
 			return err
 		}
-		if err := syncFile(r.FS, fresh.path(number)); err != nil { // the new mark covers all that was found
+		if err := syncFile(r.FS, fresh.path(v.number)); err != nil { // the new mark covers all that was found
 			return err
 		}
 	}

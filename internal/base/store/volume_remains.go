@@ -10,6 +10,7 @@ import (
 // volumeWalk reads the batches that follow a position, past any damage, and changes nothing.
 type volumeWalk struct {
 	*volumes
+	found  []survivor
 	at     position
 	marked bool // synced is known; otherwise nothing passes for a torn write
 	harm   replayHarm
@@ -18,33 +19,22 @@ type volumeWalk struct {
 
 // run visits each batch that can be found, with the position after it, and whether it can be trusted.
 func (w *volumeWalk) run(each func(b *Batch, to position, sound bool) error) error {
-	numbers, err := w.list()
-	if err != nil {
-		return err
-	}
-	firsts := map[uint64]uint64{}
-	for _, number := range numbers {
-		var batch, length, sum uint64
-		if readStamp(w.files, w.path(number), &batch, &length, &sum) == nil { // otherwise the walk meets the error
-			firsts[number] = batch
-		}
-	}
 	rest := false
-	for _, number := range slices.Sorted(slices.Values(numbers)) {
-		if number < w.at.volume {
+	for i, v := range w.found {
+		if v.number < w.at.volume {
 			continue
 		}
-		content, err := readFile(w.files, w.path(number))
+		content, err := readFile(w.files, w.path(v.number))
 		if err != nil {
 			return err
 		}
-		if number > w.at.volume {
-			w.at.volume, w.at.offset = number, 0
+		if v.number > w.at.volume {
+			w.at.volume, w.at.offset = v.number, 0
 		}
 		w.taken = math.MaxUint64
-		for later, batch := range firsts {
-			if later > number {
-				w.taken = min(w.taken, batch)
+		for _, later := range w.found[i+1:] {
+			if later.first > 0 {
+				w.taken = min(w.taken, later.first)
 			}
 		}
 		if err := w.walkVolume(content, each); err != nil {
@@ -114,27 +104,42 @@ func (w *volumeWalk) skipTo(batch uint64) {
 	}
 }
 
-// survivors returns the sizes of the volumes in the folder, and where the latest unbroken run of them starts.
-func (vs *volumes) survivors() (sizes map[uint64]uint64, start position, err error) {
+// survivor is a volume in a damaged folder.
+type survivor struct {
+	number, size uint64
+	first        uint64 // the number of its first batch; zero if that header is damaged
+}
+
+// survivors returns the volumes in the folder, in order.
+func (vs *volumes) survivors() (found []survivor, err error) {
 	numbers, err := vs.list()
 	if err != nil {
-		return nil, start, missingIsDamage(err)
+		return nil, missingIsDamage(err)
 	}
-	sizes, unbroken := map[uint64]uint64{}, true
 	slices.Sort(numbers)
-	for i, number := range slices.Backward(numbers) {
+	for _, number := range numbers {
 		info, err := vs.files.Stat(vs.path(number))
 		if err != nil {
-			return nil, start, err
+			return nil, err
 		}
-		sizes[number] = uint64(info.Size())
-		var batch, length, sum uint64
-		if err := readStamp(vs.files, vs.path(number), &batch, &length, &sum); err != nil && !errors.Is(err, ErrCorrupt) {
-			return nil, start, err
-		} else if err == nil && unbroken && (start.volume == 0 || batch <= start.batch) { // otherwise it was never synced
-			start = position{batch - 1, number, 0}
+		var first, length, sum uint64
+		if err := readStamp(vs.files, vs.path(number), &first, &length, &sum); err != nil && !errors.Is(err, ErrCorrupt) {
+			return nil, err
 		}
-		unbroken = unbroken && (start.volume == 0 || i > 0 && numbers[i-1] == number-1)
+		found = append(found, survivor{number, uint64(info.Size()), first})
 	}
-	return sizes, start, nil
+	return found, nil
+}
+
+// latestRun returns where the latest unbroken run of volumes starts, or zero if no header says.
+func latestRun(found []survivor) (start position) {
+	for i, v := range slices.Backward(found) {
+		if v.first > 0 && (start.volume == 0 || v.first <= start.batch) { // otherwise it was never synced
+			start = position{v.first - 1, v.number, 0}
+		}
+		if start.volume > 0 && i > 0 && found[i-1].number != v.number-1 {
+			break
+		}
+	}
+	return start
 }
