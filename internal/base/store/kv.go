@@ -151,6 +151,15 @@ func (s *diskKV) Sync() error {
 	})
 }
 
+func (s *diskKV) Flush() error {
+	return s.guard(func() error {
+		if err := s.volumes.sync(); err != nil {
+			return err
+		}
+		return s.flushIndex()
+	})
+}
+
 func (s *diskKV) Snapshot() Snapshot {
 	frozen := &snapshot{view: view{breaker: s.breaker, volumes: s.volumes}, store: s}
 	_ = s.guard(func() error { // a failure is permanent, so the snapshot's reads report it

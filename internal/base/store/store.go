@@ -41,6 +41,8 @@ type KV interface {
 	Write(*Batch) error
 	// Sync makes all earlier writes durable. Later damage to them never passes for a torn write.
 	Sync() error
+	// Flush is like Sync, and stores the values of up to [MaxInline] bytes in a second file. It takes milliseconds.
+	Flush() error
 	// Snapshot freezes the present contents. Close it before the store.
 	Snapshot() Snapshot
 	// TakeBadKeys returns the keys at which a [BadValue] was met since the last call, by any reader or

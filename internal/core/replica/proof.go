@@ -77,19 +77,18 @@ func repeatProof(disk store.KV) error {
 	if proof == nil {
 		return err
 	}
-	if repeated, err := disk.Get(keyEpoch); err != nil || bytes.Equal(repeated, withoutCertificate(*proof)) {
-		return err
-	}
-	owner, err := disk.Get(keyOwner)
-	if err != nil {
+	repeated, err := disk.Get(keyEpoch)
+	if err != nil || bytes.Equal(repeated, withoutCertificate(*proof)) {
 		return err
 	}
 	var batch store.Batch
 	repeat(&batch, *proof)
-	// The tables may have no proof at all, as after release 0.2.0. With a vital key, the sync puts the batch in them too.
-	batch.Set(keyOwner, owner)
 	if err := disk.Write(&batch); err != nil {
 		return err
+	}
+	// If it is the first, as after release 0.2.0, a lost volume would leave no proof at all.
+	if _, malformed := catchup.DecodeStateProof(repeated); malformed != nil {
+		return disk.Flush()
 	}
 	return disk.Sync()
 }

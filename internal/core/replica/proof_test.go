@@ -28,7 +28,6 @@ func TestTheFirstRepeatedProofOutlastsTheVolumes(t *testing.T) {
 	must(err)
 	proof := catchup.StateProof{Epoch: 1400}
 	var batch store.Batch
-	batch.Set(keyOwner, []byte("owner"))
 	batch.Set([]byte("\x00checkpoint/status"), proof.Append([]byte{byte(checkpoint.Whole)}))
 	must(f.State.Write(&batch), f.State.Sync(), repeatProof(f.State))
 	left := live.CrashClone(vfs.CrashCloneCfg{})
