@@ -75,6 +75,9 @@ func (vs *volumes) checkBeforeOpening(o Options) error {
 			return err
 		}
 		w := volumeWalk{volumes: vs, at: end, marked: true}
+		if w.found, err = vs.survivors(); err != nil {
+			return err
+		}
 		if err := w.run(func(*Batch, position, bool) error { return nil }); err != nil || w.harm.batches == 0 {
 			return err
 		}
