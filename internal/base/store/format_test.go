@@ -110,14 +110,76 @@ func TestTheMarksSecondSectorFollowsARunWithoutANote(t *testing.T) {
 	}
 }
 
-// The second stamp is sound, but a program of format 2 may have synced records without moving it.
+// withoutEnd returns a folder of [afterFormat2] whose log has no end stamp, since such a program writes none.
+func withoutEnd(t *testing.T) (disk *vfs.MemFS, tail int) {
+	disk, tail = afterFormat2(t)
+	path := segmentPath(blocksPath, 1)
+	zero(t, disk, path, len(bytes.TrimRight(contentOf(t, disk, path), "\x00"))-8, segmentSize)
+	return disk, tail
+}
+
 func TestTheFirstStartOnFormat2OutlivesAFlippedBitInTheMark(t *testing.T) {
+	t.Parallel()
+	sound, _ := withoutEnd(t)
+	for at := range stampSize(3) + 1 {
+		disk := sound.CrashClone(vfs.CrashCloneCfg{})
+		if at < stampSize(3) {
+			flip(t, disk, blocksMark, at)
+		} else {
+			zero(t, disk, blocksMark, 0, 20)
+		}
+		state := salvageAndOpen(t, guarding(t, disk)).State
+		if gaps, _ := state.Get([]byte(KeyGaps)); has(t, state, KeyForgot) || DecodeBounds(gaps) != (Bounds{2, 2}) {
+			t.Errorf("byte %d: it has forgotten, or its bounds are %v", at, DecodeBounds(gaps))
+		}
+	}
+}
+
+// Release 0.2.0 has synced block 2 without moving the second stamp. That block is lost, and the first stamp is damaged:
+// in any one byte, or so that it has the second's very numbers.
+func TestADamagedFirstStampDoesNotVouchForAStaleSecond(t *testing.T) {
+	t.Parallel()
+	sound, tail := withoutEnd(t)
+	zero(t, sound, segmentPath(blocksPath, 1), tail, segmentSize)
+	mark := contentOf(t, sound, blocksMark)
+	first, stale := mark[:stampSize(3)], mark[pageSize:]
+	for at := range len(first) + 1 {
+		disk, damaged := sound.CrashClone(vfs.CrashCloneCfg{}), bytes.Clone(first)
+		if at == len(first) {
+			copy(damaged, stale[:len(first)-4])
+		} else if damaged[at] = stale[at]; first[at] == stale[at] {
+			damaged[at] ^= 1
+		}
+		check(t, writeFile(disk, blocksMark, slices.Concat(damaged, stale[len(first):])))
+		if !has(t, salvageAndOpen(t, guarding(t, disk)).State, KeyForgot) {
+			t.Errorf("byte %d: block 2 is lost unnoticed", at)
+		}
+	}
+}
+
+// The folder is the same as one that had a block 3, and has lost that too.
+func TestTheFirstStartOnFormat2OutlivesTheLossOfTheMark(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it has forgotten")
+	disk, _ := withoutEnd(t)
+	zero(t, disk, blocksMark, 0, pageSize)
+	if has(t, salvageAndOpen(t, guarding(t, disk)).State, KeyForgot) {
+		t.Error("it has forgotten")
+	}
+}
+
+// The lost batches could as well have changed the vital key, and such a program would have put that in no table.
+func TestTheFirstStartOnFormat2OutlivesLostBatches(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "it has forgotten")
 	disk, _ := afterFormat2(t)
-	path := segmentPath(blocksPath, 1)
-	zero(t, disk, path, len(bytes.TrimRight(contentOf(t, disk, path), "\x00"))-8, segmentSize) // it writes no end stamp
-	flip(t, disk, blocksMark, 3)
+	var b Batch
+	b.Set([]byte("\x10b"), nil)
+	f, err := Open("/data", guarding(t, disk))
+	check(t, err)
+	end := f.State.(*diskKV).volumes.end()
+	check(t, errors.Join(f.State.Write(&b), f.State.Write(&b), f.Close(), writeFormat(disk, "/data/current", formatVolumes)))
+	zero(t, disk, lastFile(t, disk, volumeSuffix), int(end.offset), segmentSize)
 	if has(t, salvageAndOpen(t, guarding(t, disk)).State, KeyForgot) {
 		t.Error("it has forgotten")
 	}

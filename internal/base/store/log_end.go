@@ -29,24 +29,24 @@ func (l *segmentLog) syncEnd() error {
 	return l.syncer.SyncData(l.file)
 }
 
-// parseEnd reads the end stamp at the place where a segment's sound records stop, if nothing else follows them.
+// parseEnd reads the end stamp at the place where a segment's records stop, if nothing else follows them.
 func parseEnd(content []byte, number, at uint64) (e extent, b Bounds, ok bool) {
 	ok = at+endSize <= uint64(len(content)) && isZeros(content[at+endSize:]) &&
 		parseStamp(content[at:at+endSize], "", &e.first, &e.last, &e.size, &b.Key, &b.Note) == nil && e.last == number && e.size == at
 	return e, b, ok
 }
 
-// takeEnd lets the end stamp stand in for the mark, if the last segment has one.
+// takeEnd lets the end stamp stand in for the mark, if the last segment has one. It goes by the records' lengths, even
+// of damaged ones. A search could find a stamp within a record, which anybody could have made up.
 func (r *remains) takeEnd() {
 	numbers, _ := listSegments(r.files, r.dir) // the walk meets any error again
 	last := slices.Max(append(numbers, 0))
 	content, _ := readFile(r.files, segmentPath(r.dir, last))
-	if uint64(len(content)) < segmentHeaderSize {
-		return
-	}
-	sound, _ := scanSound(content[segmentHeaderSize:], func(uint64, []byte, bool) error { return nil }, false)
-	if e, b, ok := parseEnd(content, last, segmentHeaderSize+sound); ok {
-		r.synced, r.bounded, r.bounds = e, e, b.Max(r.bounds)
+	for at := segmentHeaderSize; at+endSize <= uint64(len(content)) && !isZeros(content[at:at+recordHeaderSize]); at += recordSize(content[at:]) {
+		if e, b, ok := parseEnd(content, last, at); ok {
+			r.synced, r.bounded, r.bounds = e, e, b.Max(r.bounds)
+			return
+		}
 	}
 }
 

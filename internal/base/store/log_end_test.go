@@ -66,3 +66,40 @@ func TestALogThatHasSyncedNoRecordHasAnEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestADamagedRecordDoesNotHideTheEnd(t *testing.T) {
+	t.Parallel()
+	sound, last := notedLog(t, 3)
+	path := segmentPath("/log", last.number)
+	content, bounded := contentOf(t, sound, path), 0
+	for start := segmentHeaderSize; start < last.size; start += recordSize(content[start:]) {
+		for _, at := range []uint64{0, 4, 8, recordHeaderSize, recordSize(content[start:]) - 1} {
+			disk := sound.CrashClone(vfs.CrashCloneCfg{})
+			flip(t, disk, path, int(start+at))
+			check(t, disk.Remove("/log/"+markFile))
+			if s, inLength := salvage(t, disk, anyRecord), at == 4; s.forgot != inLength || !s.forgot && s.gaps != (Bounds{2, 20}) {
+				t.Errorf("byte %d of the record at %d: %+v", at, start, s)
+			}
+		}
+		bounded++
+	}
+	if bounded < 2 {
+		t.Errorf("the last segment has %d records", bounded)
+	}
+}
+
+// A liar's block holds a stamp that names its own place, and all after that is zeroed.
+func TestAStampWithinARecordIsNoEnd(t *testing.T) {
+	t.Parallel()
+	disk, last := notedLog(t, 1)
+	l := reopenLog(t, disk)
+	l.packer.off = true
+	l.Note(50)
+	at := last.size + recordHeaderSize
+	check(t, errors.Join(l.Append(5, append(stamp(1, last.number, at, 0, 0), "the rest"...)), l.Close()))
+	zero(t, disk, segmentPath("/log", last.number), int(at+endSize), segmentSize)
+	check(t, disk.Remove("/log/"+markFile))
+	if s := salvage(t, disk, anyRecord); !s.forgot {
+		t.Errorf("got %+v", s)
+	}
+}

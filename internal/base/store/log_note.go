@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 	"path/filepath"
 
 	"quorate/internal/base/codec"
@@ -46,7 +47,8 @@ func (l *segmentLog) writeMark() error {
 // has gone bad, and no start would have noticed that. Writing all of it mends it.
 func wholeSectors(b []byte) []byte { return append(b, zeros[:-len(b)&(pageSize-1)]...) }
 
-// readMark returns what can be read of a log's mark. A stamp that is missing or damaged gives zeros.
+// readMark returns what can be read of a log's mark. A stamp that is missing or damaged gives zeros. The second may be
+// behind the first, so it stands in for that only if the remains show that they agreed.
 func readMark(o Options, dir string) (synced, bounded extent, b Bounds) {
 	content, _ := readFile(o.FS, filepath.Join(dir, markFile))
 	if o.earlier {
@@ -62,7 +64,22 @@ func readMark(o Options, dir string) (synced, bounded extent, b Bounds) {
 	}
 	read(0, &synced.first, &synced.last, &synced.size)
 	read(stampSize(3), &bounded.first, &bounded.last, &bounded.size, &b.Key, &b.Note)
+	if synced == (extent{}) && bounded != (extent{}) && wasStamp(content, stamp(bounded.first, bounded.last, bounded.size)) {
+		synced = bounded
+	}
 	return synced, bounded, b
+}
+
+// wasStamp reports whether content began with a stamp before it was damaged: it has the same checksum, or differs in one
+// byte. The same numbers would not do, since one bit can turn a later size into an earlier one.
+func wasStamp(content, stamp []byte) bool {
+	differing, sumAt := 0, len(stamp)-crc32.Size
+	for i := range stamp {
+		if content[i] != stamp[i] {
+			differing++
+		}
+	}
+	return differing <= 1 || bytes.HasPrefix(content[sumAt:], stamp[sumAt:])
 }
 
 func (l *segmentLog) Note(value uint64) {

@@ -121,6 +121,6 @@ func startsWithRecord(b []byte) bool {
 	if len(b) < recordHeaderSize {
 		return false
 	}
-	size := recordHeaderSize + uint64(binary.LittleEndian.Uint32(b[4:])&^packedBit)
+	size := recordSize(b)
 	return size <= uint64(len(b)) && crc32.Checksum(b[4:size], castagnoli) == binary.LittleEndian.Uint32(b)
 }

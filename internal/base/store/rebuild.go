@@ -153,33 +153,57 @@ func (r *rebuilder) replayFrom() position {
 	return end
 }
 
-// fill leaves the walk at the start of a new volume.
-func (r *rebuilder) fill(db *pebble.DB, w *volumeWalk) error {
-	checked := r.Checked
-	if checked == nil {
-		checked = func([]byte) bool { return false }
+func (r *rebuilder) checked(key []byte) bool { return r.Checked != nil && r.Checked(key) }
+
+// copyTables gives a new index what the tables hold. If they have [keyGuarded], and have lost no key that it speaks
+// of, it also returns the changes that give those keys the tables' values again.
+func (r *rebuilder) copyTables(db *pebble.DB) (*pebble.Batch, error) {
+	keys, guarded, vital := slices.Concat(vitalFlags, r.Vital, r.Repeated), false, new(pebble.Batch)
+	for _, key := range keys {
+		if err := vital.Delete([]byte(key), nil); err != nil {
+			return nil, err
+		}
 	}
 	// Nobody would notice that a key which is not checked has an old entry, so then it gets none.
-	if err := mergeTables(r.Options, r.tables, func(key, entry []byte) error {
-		if w.harm.guarded = w.harm.guarded || string(key) == keyGuarded; isReserved(key) || !checked(key) && r.lostAt(key) {
+	err := mergeTables(r.Options, r.tables, func(key, entry []byte) error {
+		if guarded = guarded || string(key) == keyGuarded; isReserved(key) || !r.checked(key) && r.lostAt(key) {
 			return nil
 		}
+		if slices.Contains(keys, string(key)) {
+			return cmp.Or(vital.Set(key, entry, nil), db.Set(key, entry, pebble.NoSync))
+		}
 		return db.Set(key, entry, pebble.NoSync)
-	}); err != nil {
+	})
+	lost := slices.ContainsFunc(append(keys, keyGuarded, keyEnd), func(key string) bool { return r.lostAt([]byte(key)) })
+	if !guarded || lost || r.earlier || endOf(r.tables) != r.newest {
+		return nil, err
+	}
+	return vital, err
+}
+
+// fill leaves the walk at the start of a new volume.
+func (r *rebuilder) fill(db *pebble.DB, w *volumeWalk) error {
+	vital, err := r.copyTables(db)
+	if err != nil {
 		return err
 	}
-	w.at, w.harm.guarded = r.replayFrom(), w.harm.guarded && !r.earlier && !r.lostAny() && endOf(r.tables) == r.newest
+	end := endOf(r.tables)
+	w.at, w.harm.guarded = r.replayFrom(), vital != nil
 	if err := w.run(func(b *Batch, to position, sound bool) error {
-		changes, only := db.NewBatch(), checked
+		changes, only := db.NewBatch(), r.checked
 		defer release(changes)
 		if sound {
 			only = nil
 		}
-		return cmp.Or(addChanges(changes, b, to, only), changes.Commit(pebble.NoSync))
+		err := addChanges(changes, b, to, only)
+		if vital != nil && to.batch <= end.batch { // the batch that overwrote this one's vital keys may be lost
+			err = cmp.Or(err, changes.Apply(vital, nil))
+		}
+		return cmp.Or(err, changes.Commit(pebble.NoSync))
 	}); err != nil {
 		return err
 	}
-	w.skipTo(endOf(r.tables).batch)
+	w.skipTo(end.batch)
 	w.at.volume, w.at.offset = max(w.at.volume, r.newest.volume)+1, 0
 	r.found = slices.DeleteFunc(r.found, func(v survivor) bool { return v.size == 0 })
 	for _, v := range r.found {

@@ -45,6 +45,11 @@ func setHeader(record []byte, flags uint32, key uint64) {
 	binary.LittleEndian.PutUint32(record, crc32.Checksum(record[4:], castagnoli))
 }
 
+// recordSize returns the bytes that a record takes, by its header.
+func recordSize(header []byte) uint64 {
+	return recordHeaderSize + uint64(binary.LittleEndian.Uint32(header[4:])&^packedBit)
+}
+
 // packer compresses records, for one goroutine at a time.
 type packer struct {
 	room []byte

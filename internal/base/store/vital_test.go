@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -165,5 +166,52 @@ func spoilFooters(t *testing.T, disk *vfs.MemFS) {
 	check(t, err)
 	for _, name := range tables {
 		flip(t, disk, statePath+"/"+name, len(contentOf(t, disk, statePath+"/"+name))-20)
+	}
+}
+
+// A vital key changes twice, and one is deleted. Then a place in a table is damaged, and so is a stretch of the volume.
+func TestLostBatchesBesideADamagedTableTakeNoVitalKey(t *testing.T) {
+	t.Parallel()
+	options := func(disk vfs.FS) Options {
+		o := guarding(t, disk)
+		o.Vital, o.Cache = append(o.Vital, "\x01gone"), nil // with room for all of it in one volume
+		return o
+	}
+	sound := vfs.NewCrashableMem()
+	f, err := Open("/data", options(sound))
+	check(t, err)
+	kv := f.State.(*diskKV)
+	var pages, last Batch
+	for n := range uint64(400) {
+		pages.Set(fmt.Appendf(nil, "\x10%03d", n), noise(n, 200))
+	}
+	check(t, errors.Join(kv.Write(&pages), raise(kv, "\x01vital", 1), raise(kv, "\x01gone")))
+	changed := int(kv.volumes.end().offset)
+	last.Delete([]byte("\x01gone"))
+	check(t, errors.Join(raise(kv, "\x01vital", 2), kv.Write(&last), kv.Sync(), kv.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false)))
+	flushed := int(kv.volumes.end().offset)
+	check(t, errors.Join(raise(kv, "\x10a"), raise(kv, "\x10b"), raise(kv, "\x10c"), f.Close(), syncDir(sound, statePath)))
+
+	table, volume := lastFile(t, sound, ".sst"), lastFile(t, sound, volumeSuffix)
+	size, o := len(contentOf(t, sound, table)), options(sound)
+	defer o.fillIn()()
+	var middle int // the start of a block, since Pebble takes long to find a bad bit further on
+	check(t, useTable(o, table, func(r *sstable.Reader) error {
+		layout, err := r.Layout()
+		check(t, err)
+		middle = int(layout.Data[len(layout.Data)/2].Offset)
+		return nil
+	}))
+	for at, spared := range map[int]bool{0: false, middle: true, size - 20: false} {
+		for _, lost := range [][2]int{{changed, flushed}, {changed, segmentSize}, {flushed, segmentSize}} {
+			disk := sound.CrashClone(vfs.CrashCloneCfg{})
+			flip(t, disk, table, at)
+			zero(t, disk, volume, lost[0], lost[1])
+			state := salvageAndOpen(t, options(disk)).State
+			vital, forgot := contents(t, state)["\x01vital"], has(t, state, KeyForgot)
+			if forgot == spared || spared && (vital != "\x02" || has(t, state, "\x01gone") || !has(t, state, KeyGaps)) {
+				t.Errorf("byte %d of %d, and %v: it has %q, and forgot is %v", at, size, lost, vital, forgot)
+			}
+		}
 	}
 }

@@ -222,50 +222,91 @@ func TestTheScrubFindsDamagedLogsOfBlocks(t *testing.T) {
 	g.Pay("afterwards")
 }
 
-// Each loses several batches that its index doesn't have yet.
+// zeroLastSector takes several batches that the index doesn't have yet.
+func zeroLastSector(t *testing.T, dir string) {
+	volumes, err := filepath.Glob(filepath.Join(dir, "current", "state", "*.volume"))
+	check(t, err)
+	content, err := os.ReadFile(volumes[len(volumes)-1])
+	check(t, err)
+	clear(content[max(len(content)-4096, 0):])
+	check(t, os.WriteFile(volumes[len(volumes)-1], content, 0o600))
+}
+
 func TestFourSignersOutliveTheLossOfTheirVolumesLastSector(t *testing.T) {
 	g := rottenGroup(t, 0)
 	restartAll(t, g, func(i int) {
-		if i >= 4 {
-			return
+		if i < 4 {
+			zeroLastSector(t, g.Dirs[i])
 		}
-		volumes, err := filepath.Glob(filepath.Join(g.Dirs[i], "current", "state", "*.volume"))
-		check(t, err)
-		content, err := os.ReadFile(volumes[len(volumes)-1])
-		check(t, err)
-		clear(content[max(len(content)-4096, 0):])
-		check(t, os.WriteFile(volumes[len(volumes)-1], content, 0o600))
 	})
 	wantWhole(t, g)
 }
 
-func loseMarks(t *testing.T, andEnds bool) {
+// wantRestarted fails sooner than a wait for all would.
+func wantRestarted(t *testing.T, g *signertest.Group) {
+	for end := time.Now().Add(5 * time.Second); !g.Signer(0).Health().Ready; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("the group has stopped: %+v", g.Signer(0).Health())
+		}
+	}
+}
+
+// Nothing tells whether the lost batches changed their integrity.
+func TestFourSignersOutliveTheLossOfTheirTablesAndLastBatches(t *testing.T) {
+	knownbug.Expect(t, "the group has stopped.*level with . of the 4 witnesses")
 	g := signertest.Start(t)
 	g.Pay("first")
 	restartAll(t, g, func(i int) {
 		if i >= 4 {
 			return
 		}
+		zeroLastSector(t, g.Dirs[i])
+		tables, err := filepath.Glob(filepath.Join(g.Dirs[i], "current", "state", "*.sst"))
+		check(t, err)
+		for _, table := range tables {
+			check(t, os.Truncate(table, 10))
+		}
+	})
+	wantRestarted(t, g)
+}
+
+// loseMarks takes the marks of both logs from four signers, after some other harm.
+func loseMarks(t *testing.T, harm func(g *signertest.Group, member int)) *signertest.Group {
+	g := signertest.Start(t)
+	g.Pay("first")
+	restartAll(t, g, func(i int) {
+		if i >= 4 {
+			return
+		}
+		harm(g, i)
 		for _, log := range []string{"blocks", "history"} {
 			check(t, os.Remove(logOf(g, i, log, "SYNCED")))
 		}
-		if andEnds {
-			flipInRecord(t, g, i, "blocks", 0, 40)
-		}
 	})
-	for end := time.Now().Add(5 * time.Second); andEnds && !g.Signer(0).Health().Ready; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(end) {
-			t.Fatalf("the group has stopped: %+v", g.Signer(0).Health())
-		}
-	}
-	g.Await("all are witnesses", everyone, func(h signer.Health) bool { return h.Ready && h.Witness })
-	g.Pay("afterwards")
+	return g
 }
 
-func TestFourSignersOutliveTheLossOfTheirLogsMark(t *testing.T) { loseMarks(t, false) }
+func TestFourSignersOutliveTheLossOfTheirLogsMark(t *testing.T) {
+	for name, harm := range map[string]func(*signertest.Group, int){
+		"alone":        func(*signertest.Group, int) {},
+		"and a record": func(g *signertest.Group, i int) { flipInRecord(t, g, i, "blocks", 3, 40) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := loseMarks(t, harm)
+			g.Await("all are witnesses", everyone, func(h signer.Health) bool { return h.Ready && h.Witness })
+			g.Pay("afterwards")
+		})
+	}
+}
 
 // Nothing tells how far these logs went.
 func TestFourSignersOutliveTheLossOfTheirLogsMarkAndEnd(t *testing.T) {
 	knownbug.Expect(t, "the group has stopped.*level with . of the 4 witnesses")
-	loseMarks(t, true)
+	wantRestarted(t, loseMarks(t, func(g *signertest.Group, i int) {
+		path := logOf(g, i, "blocks", "0000000001.segment")
+		content, err := os.ReadFile(path)
+		check(t, err)
+		clear(content[len(bytes.TrimRight(content, "\x00"))-100:])
+		check(t, os.WriteFile(path, content, 0o600))
+	}))
 }
