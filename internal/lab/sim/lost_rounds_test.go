@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -126,18 +127,18 @@ func TestASignerWithGapsWaitsForThePeersThatKnowMore(t *testing.T) {
 func TestFiveSignersPayThoughOneHasLostAParentOfItsLastBlock(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, `paid: false \(<nil>\)\n.*waits for a parent of its own block`)
-	payWithoutAParent(t, func(c *calm, parent place) { c.loseRecord(0, parent) })
+	withoutAParent(t, func(c *calm, parent place) { c.loseRecord(0, parent) }).expectPayment()
 }
 
 func TestFiveSignersPayThoughOneHasLostOneCopyOfAParentOfItsLastBlock(t *testing.T) {
 	t.Parallel()
-	payWithoutAParent(t, func(c *calm, parent place) {
+	withoutAParent(t, func(c *calm, parent place) {
 		at, _ := c.recordOf(0, parent)
 		must(c.nodes[0].disk.DamageBlocks(at, at+1))
-	})
+	}).expectPayment()
 }
 
-func payWithoutAParent(t *testing.T, harm func(c *calm, parent place)) {
+func withoutAParent(t *testing.T, harm func(c *calm, parent place)) *calm {
 	c, round := atRest(t)
 	c.keepDown(6)
 	c.withhold(func(b *order.Block, signer int) bool {
@@ -152,8 +153,56 @@ func payWithoutAParent(t *testing.T, harm func(c *calm, parent place)) {
 	harm(c, place{round, 5})
 	c.setScript(nil)
 	c.bringUp(0)
+	return c
+}
+
+func (c *calm) expectPayment() {
+	c.t.Helper()
 	if _, paid := c.pay(); !paid || c.Err != nil {
-		t.Errorf("paid: %v (%v)\n%s", paid, c.Err, c.describe())
+		c.t.Errorf("paid: %v (%v)\n%s", paid, c.Err, c.describe())
+	}
+}
+
+// The runbook's last resort, with no sixth signer.
+func TestEmptyingTheWaitingSignerFreesFive(t *testing.T) {
+	t.Parallel()
+	for _, c := range []*calm{loseLastBlock(t, true, 5, 6), withoutAParent(t, func(c *calm, parent place) { c.loseRecord(0, parent) })} {
+		n := c.nodes[0]
+		n.start()
+		c.play(5 * time.Second)
+		if r := c.report(0); r.Ready || !strings.Contains(r.Detail, "its own block") {
+			t.Fatalf("it has not waited:\n%s", c.describe())
+		}
+		n.wipe()
+		n.start()
+		c.recoverFromGaps(t)
+	}
+}
+
+// Five signers have run some rounds. Damage takes those from three logs, and the other two disks are emptied.
+func TestSevenSignersWaitForRoundsThatNoDiskHolds(t *testing.T) {
+	t.Parallel()
+	c, round := atRest(t)
+	c.keepDown(5, 6)
+	c.pay()
+	c.keepDown(0, 1, 2, 3, 4)
+	for signer, n := range c.nodes[:5] {
+		if n.disk.Crash(loseAll{}); signer < 3 {
+			c.loseTail(signer, place{round, signer})
+		} else {
+			n.wipe()
+		}
+	}
+	c.bringUp(0, 1, 2, 3, 4, 5, 6)
+	c.play(10 * time.Second)
+	for signer := range c.nodes {
+		says := "of the 4 witnesses needed"
+		if signer < 3 {
+			says = "waits for the blocks of rounds"
+		}
+		if r := c.report(signer); r.Ready || !strings.Contains(r.Detail, says) || c.Err != nil {
+			t.Fatalf("signer %d does not say that it waits (%v):\n%s", signer, c.Err, c.describe())
+		}
 	}
 }
 
