@@ -4,6 +4,6 @@ Found by an independent tester of the last mends. A group of 0.2.0 was upgraded 
 
 **Cause.** A folder of 0.2.0 has no repeated proof. The first start wrote one just after it had flushed the index, so until the next flush only the volume had it. Without it, and with the page of progress gone too, the signer could not bound how far its state had gone back.
 
-**Fix.** That batch also sets a vital key, so its sync flushes the index. The finder's script passed twice, and failed beside that without the fix. The test is `TestTheFirstRepeatedProofOutlastsTheVolumes`. The same case after 0.1.0 was not run.
+**Fix.** The store's `Flush` follows that batch. The first version rewrote a vital key to the same end, and did so after every copy. The finder's script passed twice, and failed beside that without the fix. The test is `TestTheFirstRepeatedProofOutlastsTheVolumes`. The same case after 0.1.0 was not run.
 
-**Cost.** One more flush of the index after a copy, and at the first start on an old folder.
+**Cost.** One more flush of the index where there was no repeated proof, as at the first start on an old folder.

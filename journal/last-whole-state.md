@@ -20,4 +20,4 @@ If signers at two checkpoints have each lost a page that changed between them, t
 
 So the group waits. Health used to say only that a copy had received 0 MiB. It now names the epoch whose pages are missing, and the runbook has the steps. `TestAGroupOutlivesTheLossOfAChangedPageAtTwoCheckpoints` and `TestAGroupOutlivesTheLossOfEveryStateButOneThatWentBack` are expected to fail.
 
-Seed 4110394 passes, but it plays another history by now. It had two emptied disks and three signers with gaps that nobody could fill, which leaves fewer than four intact signers. Its lost blocks were never traced.
+Seed 4110394 passes, but it plays another history by now. It had two emptied disks and three signers with gaps that nobody could fill, which leaves fewer than four intact signers. Its lost blocks were [traced later](no-copy-left.md).

@@ -17,4 +17,4 @@ We then harmed one random file at each of four signers of a real group, 92 times
 
 **Cost.** One flush of the index when a signer's integrity or halt changes, and at the first start of this release.
 
-**Left.** A signer that loses both a part of its tables and later batches still can't vouch for itself. The loss of a log's whole mark was [mended later](lost-log-mark.md).
+**Left.** A signer that loses both [the tables' vital keys](needless-loss-of-integrity.md) and later batches still can't vouch for itself. The loss of a log's whole mark was [mended later](lost-log-mark.md).

@@ -12,4 +12,4 @@ A second file for the mark would have cost a third fsync in each round.
 
 **Cost.** One write of 45 bytes in each sync of a log, and one fsync for each new segment.
 
-**Left.** A signer that loses the mark and a record of its last segment still can't say how far it signed: `TestFourSignersOutliveTheLossOfTheirLogsMarkAndEnd` is expected to fail. Nor can one that died in the middle of a write, or has not run this release yet.
+**Left.** A signer that loses the mark and [the end stamp, or the way to it](needless-loss-of-integrity.md), still can't say how far it signed: `TestFourSignersOutliveTheLossOfTheirLogsMarkAndEnd` is expected to fail. Nor can one that died in the middle of a write, or has not run this release yet.

@@ -314,7 +314,7 @@ Histories have shifted since, so these seeds say nothing about today's code. Eac
 | 4116557 | A slow clock kept a request held | [Mended](slow-clock.md) | `TestOneSlowClockInABareQuorumDoesNotKeepARequestHeld` |
 | 4113194 | A signer gave up on its gaps, and then stuck | [The rule is gone](giving-up.md). It waits, as in the next row. | `TestASignerWithGapsWaitsForThePeersThatKnowMore` |
 | 4005034, 4090170 | Lost blocks that only absent signers hold | Open, and [rarer](second-copies.md) | `TestFiveSignersPayThoughOneHasLostItsLastBlock`† |
-| 4110394 | Three logs with gaps, and two emptied disks | Open: too few are intact. Its blocks were not traced one by one. | The same† |
+| 4110394 | Three logs with gaps, and two emptied disks | [No disk has round 230](no-copy-left.md), so waiting is right | `TestSevenSignersWaitForRoundsThatNoDiskHolds` |
 | 4093594 | An empty disk, a damaged state, and a whole one without its certificate | [Mended](last-whole-state.md) where only certificates are lost | `TestAStateIsCopiedThoughEveryCertificateKeepsGoingBad` |
 | The 11 under "health" | Missed signatures were remembered in an idle group | [Mended](outrun-signer.md) | `TestAPeerWhoseSharesWereLostIsClearedInAnIdleGroup` |
 | 29 under "cap on events" | A liar ran twice. One copy's blocks lost every place, so it kept asking for rounds. | Open | `TestALiarCannotKeepAnIdleGroupRunningRounds`† |

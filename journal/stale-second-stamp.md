@@ -24,4 +24,4 @@
 
 **Tests.** `TestNothingThatFormat2LeftStaleIsBelieved` cuts the power at each step of the migration, and fails without either half of the distrust. `TestTheMarksSecondSectorFollowsARunWithoutANote`. `TestAnOperatorGoesBackOnlyWithAnEmptyFolder` runs the real 0.2.0 and 0.3.0. The tester's script can no longer start 0.3.0 on the folder. With the number put back to 2 by hand, each request is paid once.
 
-**Cost.** No going back with the data. A flipped bit in the first stamp of a mark that an earlier release wrote makes that signer level as an empty disk does. An independent tester stopped a group so, at four signers' first starts. We kept that, since the second stamp may be stale there: `TestTheFirstStartOnFormat2OutlivesAFlippedBitInTheMark` is expected to fail.
+**Cost.** No going back with the data. A flipped bit in the first stamp of a mark that an earlier release wrote makes that signer level as an empty disk does. An independent tester stopped a group so, at four signers' first starts. We kept that at first, since the second stamp may be stale there, and [mended it later](needless-loss-of-integrity.md).
