@@ -1,6 +1,6 @@
 # A read hung beside a dead signer
 
-**Found by** an independent tester of the clients. In a busy 6-of-7 or 3-of-5 group with one signer dead, about one `quorate balance` in four ran into its timeout. Release 0.3.0 did not.
+**Found by** an independent tester of the clients. In a busy 6-of-7 or 3-of-5 group with one signer dead, about one `quorate balance` in four ran into its timeout. With two of 5-of-7 dead and operators voting at once, so did about one `pause` or `resume` in 130. Release 0.3.0 did neither.
 
 **Cause.** When answers differ, the Go client asks the same signers again, once 100 ms have passed since its last call. Our mend for [reads without a quorum](reads-without-a-quorum.md) made it try signers that are down too, every 100 ms. Each such try put the new pass off.
 

@@ -45,7 +45,7 @@ const timeOfDay = `(?:\d{1,2}(?::\d{1,2}){1,2}z? ?(?:[ap]m)?|\d{1,2} ?[ap]m)?`
 
 // meaningOf returns an id's meaning, and whether a spreadsheet may change the id or have made it.
 func meaningOf(id string) (m meaning, fragile bool) {
-	text := strings.TrimSpace(strings.TrimLeft(id, "' "))
+	text := strings.TrimSpace(commentMark.ReplaceAllString(strings.TrimLeft(id, "' "), ""))
 	if quoted, ok := unquoteFormula(text); ok {
 		text = quoted
 	}

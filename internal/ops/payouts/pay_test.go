@@ -11,6 +11,7 @@ import (
 	"quorate/client"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/server/api/wire"
 )
 
@@ -230,6 +231,12 @@ func TestARowThatTheFileCallsSettledIsNotPaid(t *testing.T) {
 		"id,address,amount,On-chain hash\na,$A,1000," + strings.Repeat("3f", 32):                     `row 2: it has "3f3f`,
 		"id,address,amount,Customer payout status\na,$A,1000,completed":                              `row 2: it has "completed"`,
 		"id,address,amount,payout_state\na,$A,1000,pending\nb,$A,1000,mined":                         `row 3: it has "mined"`,
+		"id,address,amount,note\na,$A,1000,see " + strings.Repeat("3f", 32):                          `row 2: it has "see 3f`,
+		"id,address,amount,Link\na,$A,1000,/tx/" + strings.Repeat("3f", 32):                          `row 2: it has "/tx/3f`,
+		"id,address,amount,datepaid\na,$A,1000,2027-01-02":                                           `row 2: it has "2027`,
+		"id,address,amount,Zahlungsstatus\na,$A,1000,bezahlt":                                        `row 2: it has "bezahlt"`,
+		"id,address,amount,Statut\na,$A,1000,payé":                                                   `row 2: it has "payé"`,
+		"id,address,amount,status in March\na,$A,1000,don't pay":                                     `row 2: it has "don't pay"`,
 		"id,address,amount,state\na,$A,1000,succeeded":                                               `row 2: it has "succeeded"`,
 		"id,address,amount,payout review status,payee state\na,$A,1000,completed,Ohio":               "",
 		"id,address,amount,Transaction ID\na,$A,1000,17\nb,$A,1000," + strings.Repeat("3f", 32):      `row 3: it has "3f3f`,
@@ -255,5 +262,13 @@ func TestAPauseIsNoAnswerForRowsOnTheirWay(t *testing.T) {
 		if _, err := g.pay(t, "id,address,amount\na,$A,1000\nb,$A,1000\n"); err == nil || errors.Is(err, ErrOnTheirWay) != want {
 			t.Errorf("with a row %v: %v", status, err)
 		}
+	}
+}
+
+// "Paid by" is as often the payer, or the day by which it is due.
+func TestAMarkOfPaymentInUnlistedWordsIsRefused(t *testing.T) {
+	knownbug.Expect(t, "the marked row was paid")
+	if _, err := newFakeGroup().pay(t, "id,address,amount,paid by\na,$A,1000,\nb,$A,1000,Alice\n"); err == nil {
+		t.Error("the marked row was paid")
 	}
 }

@@ -123,6 +123,7 @@ func (h header) readRows(body []byte, network bitcoin.Network) ([]Row, error) {
 	var rows []Row
 	var problems Problems
 	var long longIDs
+	var comments comments
 	var widths widths
 	var end ending
 	lineOf := map[string]int{}
@@ -153,12 +154,14 @@ func (h header) readRows(body []byte, network bitcoin.Network) ([]Row, error) {
 			row.TxID, row.Vout = h.cell(cells, "txid", "tx id"), h.cell(cells, "vout")
 			lineOf[w.ID], rows = line, append(rows, row)
 			long.see(row, cells[h.id])
+			comments.see(line, cells)
 			widths.see(h, line, cells)
 			end.see(h, row, cells)
 		}
 	}
 	if !h.exactIDs {
 		long.report(&problems)
+		comments.report(&problems)
 	}
 	widths.report(&problems)
 	end.report(h, body, &problems)

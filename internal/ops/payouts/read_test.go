@@ -195,6 +195,22 @@ func TestACurrencyByItsNameInATitleIsRefused(t *testing.T) {
 	expectRead(t, "Payouts in Europe, by Dong Lari\nid,address,amount\na,$A,1500", "")
 }
 
+func TestAUnitBesideTheHeaderOrAMultipleOfSatoshisIsRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		"id,address,amount,,Currency:,EUR\na,$A,1500.00,,,\n":      "names another unit",
+		"id,address,amount,,All amounts in USD\na,$A,1500.00,,\n":  "names another unit",
+		"id,address,amount,amount_btc\na,$A,1500.00,0.035\n":       "names another unit",
+		"id,address,amount,amount_btc\na,$A,1500,0.000015\n":       "",
+		"id,address,amount,\na,$A,1500.00,nok\n":                   "gives the unit",
+		"Amounts in thousand sats\nid,address,amount\na,$A,1500\n": "multiples",
+		"Payouts (k sats)\nid,address,amount\na,$A,1500\n":         "multiples",
+		"Satoshis × 1,000\nid,address,amount\na,$A,1500\n":         "multiples",
+		"Budget of 2 million sats\nid,address,amount\na,$A,1500\n": "",
+	} {
+		expectRead(t, text, want)
+	}
+}
+
 func TestAnUnlistedUnitAboveWholeNumbersIsRefused(t *testing.T) {
 	knownbug.Expect(t, `<nil>; want "unit"`)
 	expectRead(t, "Payouts in cowries\nid,address,amount\na,$A,1500", "unit")

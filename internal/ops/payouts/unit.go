@@ -38,6 +38,7 @@ var (
 	satoshiAmount  = regexp.MustCompile(`^(?:amount (?:in )?(?:` + satoshis + `)|satoshis)$`)
 	isSatoshis     = regexp.MustCompile(`(?i)^(?:` + satoshis + `|)$`)
 	hasSatoshis    = regexp.MustCompile(`\b(?:` + satoshis + `)\b`)
+	manySatoshis   = regexp.MustCompile(`(?:^|\D )(?:k|m|hundred|thousand|million) (?:` + satoshis + `)\b|\b(?:` + satoshis + `) [x×] ?1 ?0`)
 	isBitcoins     = regexp.MustCompile(`(?i)^(?:` + bitcoins + `)$`)
 	isOtherUnit    = regexp.MustCompile(`(?i)^(?:` + otherUnit + `)$`)
 	isPossibleUnit = regexp.MustCompile(`(?i)^(?:` + possibleUnit + `)$`)
@@ -75,11 +76,15 @@ func isCurrencyCode(text string) bool {
 	return err == nil
 }
 
-// checkRivals refuses a bare amount beside a column that has the satoshis.
+// checkRivals refuses a bare amount beside a column that has the satoshis, and doubts one beside another unit.
 func (h *header) checkRivals() error {
 	for i, name := range h.names {
 		switch {
-		case h.saysSatoshis() || h.units[i] || !hasSatoshis.MatchString(name):
+		case h.saysSatoshis() || h.units[i]:
+		case !hasSatoshis.MatchString(name):
+			if slices.ContainsFunc(strings.Fields(strings.ToUpper(name)), namesAnotherUnit) {
+				h.doubt = fmt.Sprintf("the header %q names another unit", name)
+			}
 		case feeColumn.MatchString(name) || name == "sat": // or Saturday
 			h.doubt = fmt.Sprintf("only the column %q says satoshis", name)
 		default:
@@ -97,6 +102,8 @@ func (h *header) checkTitleUnit(title string) error {
 	switch text := strings.Join(words(title), " "); {
 	case unit != "":
 		return fmt.Errorf("the title says that the amounts are in %s; %s", unit, convertAdvice)
+	case manySatoshis.MatchString(text):
+		return fmt.Errorf("the title counts in multiples of satoshis; %s", convertAdvice)
 	case hasSatoshis.MatchString(text):
 	case titleOfUnits.MatchString(text):
 		return fmt.Errorf("the title speaks of a unit, and not of satoshis; %s", convertAdvice)
@@ -160,7 +167,7 @@ func (h header) givesAnotherUnit(column int, cell, amount string) bool {
 	case h.saysSatoshis():
 		return false
 	}
-	if namesAnotherUnit(cell) || isCurrencyCode(cell) && cell == strings.ToUpper(cell) {
+	if namesAnotherUnit(cell) || isCurrencyCode(cell) && (cell == strings.ToUpper(cell) || h.names[column] == "" && hasDecimals.MatchString(amount)) {
 		return true
 	}
 	// Under a name, fr is more likely a language.

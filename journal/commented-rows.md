@@ -1,0 +1,19 @@
+# A row that was commented out was paid again
+
+**Found by** an independent tester of the clients. A row was paid, and then given a `#`, `//` or `--`. The next run paid it again, under the id `#payout-1`.
+
+**Cause.** CSV has no comments, so the mark became part of the first cell. Nothing took that id for the old one.
+
+**Fix.** A file is refused if some rows begin with such a mark and others don't, whatever the first column is. If all do, the marks may be the ids' own, as shops write `#1001`. Then the comparison of ids drops the mark, so a row is held back if the bare id stands for the same payment.
+
+**Not chosen.** Skipping such rows. An order number among other ids would silently go unpaid.
+
+**Cost.** A file that mixes `#1001` with other ids in its first column needs an apostrophe before each mark.
+
+**Test.** `TestARowThatIsCommentedOutIsNotPaid`.
+
+## More words
+
+The same tester had 20 more files paid that the lists of words missed: a txid in a note, `datepaid`, `bezahlt`, a currency to the right of the header, "in thousand sats". Eighteen are now refused. Any header that names another unit now casts doubt on amounts with decimals, so `700.00` beside `USD value` needs `amount (sats)`. A hash of 64 digits under `note` or `reference` counts as a txid.
+
+`Paid by: Alice` and `Paid via: Kraken` are still paid, since those headers are as often a plan. No list can be complete. Refusing every column that we don't know would be, and would stop nearly every real file. `TestAMarkOfPaymentInUnlistedWordsIsRefused` is expected to fail.
