@@ -31,6 +31,6 @@ for name; do
 		echo "$name: MISSED"
 		missed=1
 	fi
-	patch -s -p1 -d "$copy" -R <"$here/$name.patch"
+	cp -R "$here/../../internal" "$copy" # a patch in reverse can fit another place
 done
 exit $missed
