@@ -7,3 +7,5 @@
 **Tests.** `TestAPaymentOfVeryManyCoinsHoldsUpNoOther`, which was an expected failure, and `TestLaterPaymentsOfManyCoinsCannotStarveTheFirst`.
 
 **Cost.** The first can take an eighth longer, and those beyond that share still wait for it. The line is read once for each round of consolidations, so nothing overtakes in one of over 4,096 requests. A payment's own time still grows with its coins, since each takes five signatures.
+
+**Why the wait stays.** The signatures are a fixed amount of work, so what a later payment gains, the first loses. Whatever share keeps the first from starving, some later payments are beyond it. Raising the share only moves that line.

@@ -9,3 +9,5 @@
 **Test.** `TestWhatAnOutageHeldBackCountsFromWhenItLeaves`.
 
 **Cost.** A group with a limit may need one more vote after a payment is submitted. While the ledger lacks a template, neither its volume nor that of later ones comes free.
+
+`joinSmallest` is reached under every version, but only version 4 has amounts that await the ledger. `TestEarlierRulesKeepTooManyUndatedAmountsAsTheyDid` reaches it under versions 2 and 3, and gets the chain and the pages that 0.3.0 does.
