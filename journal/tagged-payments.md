@@ -15,7 +15,7 @@ The other ways were rejected on paper:
 | Note what was planned unchecked, and believe the ledger on it only with three peers | It must outlast restarts and copies, and can stall a sound group. |
 | An output with a whole hash | 43 vbytes on every payment. |
 
-**What is left.** Another id has the same tag once in 2^32. Only the holder of the requester's key can search for one. Versions 1 to 3 must derive what they did, so a group that is still under one keeps the bug: `TestARestoredGroupUnderRules3DoesNotConfirmALookalike` is expected to fail.
+**What is left.** Another id has the same tag once in 2^32. Only the holder of the requester's key can search for one. Versions 1 to 3 must derive what they did, so a group that is still under one needed [another fix](unchecked-templates.md).
 
 Honest signers still [take no request](restored-lookalike.md) before the ledger is vetted. A restart and a restore look alike until then, and what a restored group acknowledged would be lost when the newer disks go back.
 

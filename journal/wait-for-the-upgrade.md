@@ -41,3 +41,7 @@ Withholding the votes, and voiding the template under version 4, fails as the fi
 ## An overruled signer wiped its disk without end
 
 The same tester saw the earlier signers copy the checkpoint from before the overruled epoch, diverge again, and repeat that over 100 times in 15 s. That epoch is now a checkpoint, so they copy a state that names version 4, and ask for an upgrade. `TestFiveUpgradedSignersHoldAThiefsRequestWhoeverTookTheResume` waits for that line.
+
+## A third idea for the retry
+
+The upgraded signers could withhold their support until a fifth has said so in a block, so that the retry is ordered in the same epoch as that word. It was rejected on paper. Four need one earlier signer's block in each round, and those blocks build on the retry. So they would have to skip those leaders as well, which changes the choice of parents for the sake of a past release. And liars' support would commit them anyway.

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -17,6 +18,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/identity/directory"
+	"quorate/internal/lab/bench/faults"
 	"quorate/internal/lab/local"
 )
 
@@ -25,6 +27,19 @@ type setup struct {
 	founder, signers string
 	clients          []string
 	route            func(from, to int, endpoint string) string
+}
+
+// newNetwork returns links between the signers that can be slowed, and the route through them.
+func newNetwork(t *testing.T) (*faults.Network, func(from, to int, endpoint string) string) {
+	network := faults.NewNetwork()
+	t.Cleanup(network.Close)
+	return network, func(from, to int, endpoint string) string {
+		proxy, err := network.Route(from, to, endpoint)
+		if err != nil {
+			t.Error(err)
+		}
+		return proxy
+	}
 }
 
 type cluster struct {
@@ -37,6 +52,7 @@ type cluster struct {
 	program  string   // a link, through which every process starts
 	upgraded map[int]bool
 	down     map[int]bool
+	spared   []int             // may set their data aside
 	receipts int               // that were kept
 	txids    map[string]string // by id: what any signer said
 	refused  map[string]bool   // the ids that ask for too much
@@ -73,17 +89,35 @@ func start(t *testing.T, s setup) *cluster {
 	return c
 }
 
-// found has the release make every folder.
+// found has the release make every folder. Its claim on a port binds only other launchers, so any other program
+// on the machine can take one before the signer does. The release then gives up, and has to begin again.
 func (c *cluster) found() {
+	err := c.runDev()
+	for tries := 1; err != nil && tries < 5 && strings.Contains(err.Error(), "bind: address already in use"); tries++ {
+		c.t.Log(err)
+		c.must(os.RemoveAll(c.dir))
+		err = c.runDev()
+	}
+	c.must(err)
+}
+
+func (c *cluster) runDev() error {
 	dev := exec.CommandContext(c.ctx, c.founder, "dev", "--dir", c.dir)
 	out, err := dev.StdoutPipe()
 	c.must(err)
-	dev.Stderr = c.t.Output()
+	var problems strings.Builder
+	dev.Stderr = &problems
 	c.must(dev.Start())
-	for lines := bufio.NewScanner(out); lines.Scan() && !strings.HasPrefix(lines.Text(), "The status page"); {
+	for lines := bufio.NewScanner(out); lines.Scan(); {
+		if strings.HasPrefix(lines.Text(), "The status page") {
+			c.must(dev.Process.Signal(os.Interrupt))
+			break
+		}
 	}
-	c.must(dev.Process.Signal(os.Interrupt))
-	c.must(dev.Wait())
+	if err := dev.Wait(); err != nil {
+		return fmt.Errorf("%s dev: %w\n%s", c.founder, err, &problems)
+	}
+	return nil
 }
 
 func (c *cluster) link(binary string) {
@@ -192,6 +226,14 @@ func (c *cluster) upgrade(signers ...int) {
 	c.restart(signers...)
 }
 
+func (c *cluster) upgradeUpTo(signers int) {
+	for signer := len(c.upgraded); signer < signers; signer++ {
+		c.kill(signer)
+		c.upgrade(signer)
+		c.must(c.WaitReady(c.ctx))
+	}
+}
+
 // replace is one step of a rolling upgrade under load. In two of them another signer is down too, so that
 // every one that is left, old or new, is needed.
 func (c *cluster) replace(signer int) {
@@ -251,8 +293,10 @@ func (c *cluster) finish() {
 }
 
 func (c *cluster) wantNothingSetAside() {
-	if damaged, _ := filepath.Glob(filepath.Join(c.dir, "hosts/*/data/*/damaged")); len(damaged) > 0 {
-		c.t.Errorf("set aside: %v", damaged)
+	for i, p := range c.Signers() {
+		if damaged, _ := filepath.Glob(filepath.Join(p.DataDir(), "*/damaged")); len(damaged) > 0 && !slices.Contains(c.spared, i) {
+			c.t.Errorf("set aside: %v", damaged)
+		}
 	}
 }
 

@@ -3,6 +3,9 @@ package upgrade
 import (
 	"slices"
 	"testing"
+	"time"
+
+	"quorate/internal/lab/bench/workload"
 )
 
 // Each script begins with seven signers of 0.1.0 under load, and ends with five or more upgraded.
@@ -45,6 +48,34 @@ func TestEveryPaymentCompletesOnceThroughAnUpgradeFrom010(t *testing.T) {
 			c.awaitPayments()
 			script(c)
 			c.awaitPayments()
+			c.finish()
+		})
+	}
+}
+
+// No later release serves under version 1, so there is nothing to be had from waiting for the last two.
+// The slow links put all seven in the first round.
+func TestAGroupLeaves010ThoughTwoUpgradeToAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	for _, between := range []*release{v020, v030} {
+		t.Run(between.commit, func(t *testing.T) {
+			t.Parallel()
+			old := v010.program(t)
+			network, route := newNetwork(t)
+			c := start(t, setup{founder: old, signers: old, clients: []string{old}, route: route})
+			c.awaitPayments()
+			c.kill(0, 1, 2, 3, 4, 5, 6)
+			c.signers = between.program(t)
+			network.Apply(workload.Fault{Action: workload.Delay, Signers: []int{0, 1, 2, 3, 4, 5, 6}, Delay: 100 * time.Millisecond})
+			c.upgrade(0, 1, 2, 3, 4)
+			c.restart(5, 6)
+			c.awaitPayments()
+			network.Apply(workload.Fault{Action: workload.Heal})
+			for _, signer := range []int{5, 6} {
+				_ = c.Signer(signer).Kill() // it may have stopped, and set its data aside
+				c.upgrade(signer)
+			}
+			c.spared = []int{5, 6}
 			c.finish()
 		})
 	}

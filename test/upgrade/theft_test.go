@@ -15,7 +15,6 @@ import (
 
 	"quorate/client"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/bench/faults"
 	"quorate/internal/lab/bench/workload"
 	"quorate/internal/lab/knownbug"
 )
@@ -54,14 +53,6 @@ func robVia(t *testing.T, upgraded int, route func(from, to int, endpoint string
 	}
 	c.vote("rules", "propose", file)
 	return c
-}
-
-func (c *theft) upgradeUpTo(signers int) {
-	for signer := len(c.upgraded); signer < signers; signer++ {
-		c.kill(signer)
-		c.upgrade(signer)
-		c.must(c.WaitReady(c.ctx))
-	}
 }
 
 // vote is by five, of whom two have not upgraded.
@@ -206,18 +197,45 @@ func TestTheWaitEndsWithTheFifthUpgrade(t *testing.T) {
 	c.wantHeld()
 }
 
+// Signer 3 is upgraded during the wait, so its peers have only its word.
+func TestASignerThatGoesBackNoLongerCountsAsUpgraded(t *testing.T) {
+	t.Parallel()
+	c := rob(t, 3)
+	_ = c.resumeVia(6)
+	c.kill(3)
+	c.upgrade(3)
+	c.awaitHealthSays("upgrade or bring back: signer4,")
+	c.kill(3)
+	c.wipe(3)
+	delete(c.upgraded, 3)
+	c.restart(3)
+	c.await("wait for signer 3, though it is linked", func() bool {
+		out, _ := c.run(present, "health", "--key", c.keys[0])
+		return bytes.Count(out, []byte("upgrade or bring back: signer3,")) == 3 && !bytes.Contains(out, []byte("not heard from"))
+	})
+}
+
+// The plan waits for the last two until they have missed some epochs, and a paused group is idle.
+func TestFiveUpgradedSignersResumeWithoutTheOthers(t *testing.T) {
+	t.Parallel()
+	c := rob(t, 5)
+	c.kill(5, 6)
+	c.await("version 4 at five signers", func() bool {
+		out, _ := c.run(present, "health", "--json", "--key", c.keys[0])
+		return bytes.Count(out, []byte(`"plan_version":4,"peers"`)) == 5
+	})
+	for _, key := range c.keys[:5] {
+		_, err := c.run(present, "resume", "--key", key)
+		c.must(err)
+	}
+	c.wantHeld()
+}
+
 // The other votes wait at an earlier signer. Six signers could order them all before the fifth's first block arrives.
 func TestTheWaitOutlastsASlowFifthSigner(t *testing.T) {
 	t.Parallel()
-	network := faults.NewNetwork()
-	t.Cleanup(network.Close)
-	c := robVia(t, 4, func(from, to int, endpoint string) string {
-		proxy, err := network.Route(from, to, endpoint)
-		if err != nil {
-			t.Error(err)
-		}
-		return proxy
-	})
+	network, route := newNetwork(t)
+	c := robVia(t, 4, route)
 	network.Apply(workload.Fault{Action: workload.Delay, Signers: []int{4}, Delay: 400 * time.Millisecond})
 	undo := c.onlyThrough(6)
 	_, _ = c.run(c.old, "resume", "--key", c.keys[0], "--timeout", "3s") // the order stops

@@ -29,6 +29,7 @@ type demand struct {
 	*executor
 	recovery      *recovery
 	meter         *meter
+	monitor       *monitor
 	timing        *timing
 	admission     *admission
 	intake        *intake
@@ -70,7 +71,8 @@ func (d *demand) awaitsSightings(now time.Time) bool {
 
 // hasBackgroundWork reports whether votes, or what the ledger has shown, have yet to be ordered or attested.
 func (d *demand) hasBackgroundWork() bool {
-	return d.treasury.Busy() || d.follower.hasNews() || d.order.Unordered(carriesNews) || d.confirmations.unattested()
+	return d.treasury.Busy() || d.follower.hasNews() || d.order.Unordered(carriesNews) || d.confirmations.unattested() ||
+		d.treasury.ResumeNeedsEpochs(d.monitor.reaches)
 }
 
 func carriesNews(b *order.Block) bool {

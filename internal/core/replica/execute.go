@@ -111,6 +111,7 @@ func (r *running) apply(now time.Time, e order.Epoch) catchup.Step {
 	if r.err != nil {
 		return step
 	}
+	r.noteUnchecked(e.Round, outcome.Planned.From)
 	r.follower.planned(now, outcome)
 	for _, p := range own {
 		r.meter.Waits.Order = smooth(r.meter.Waits.Order, now.Sub(p.at))

@@ -54,6 +54,7 @@ func (r *running) follow(now time.Time) {
 	if f.unstored {
 		f.unstored = !r.storeNoticed(f.noticed)
 	}
+	r.endUnchecked()
 	f.match(now)
 	f.recheck(now)
 	if r.recovery.stage >= settling && f.vet(now) {

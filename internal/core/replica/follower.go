@@ -164,7 +164,7 @@ func (f *follower) sightAll(spends []bitcoin.TxID) {
 
 // sight notes a transaction in the mempool, and reports whether it is a template in flight.
 func (f *follower) sight(id bitcoin.TxID) bool {
-	n, known := f.treasury.TemplateByID(id)
+	n, known := f.template(id)
 	if known {
 		f.cosigner.Seen(n)
 		f.submitted = append(f.submitted, n)
@@ -235,7 +235,7 @@ func (f *follower) match(now time.Time) {
 func (f *follower) translate(now time.Time, e *ledger.Entry) bool {
 	templates := make([]uint64, len(e.Spends))
 	for i, id := range e.Spends {
-		n, known := f.treasury.TemplateByID(id)
+		n, known := f.template(id)
 		if !known {
 			return false
 		}

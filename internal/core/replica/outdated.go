@@ -48,6 +48,13 @@ func (u *upgradeWait) noteLatest(b *order.Block) {
 	}
 }
 
+// hearPeerStatus forgets the word of a peer's earlier run. It may have gone back to an older program.
+func (u *upgradeWait) hearPeerStatus(from int, s PeerStatus) {
+	if u.recovery.peerStatuses[from].Incarnation != s.Incarnation {
+		u.upgraded = u.upgraded.Without(from)
+	}
+}
+
 // lacking returns the peers that are out of touch, or not known to be upgraded.
 //
 // The plan goes only by blocks, and one from a slow peer could be ordered after all the votes. So a peer's word

@@ -53,8 +53,7 @@ func (r *running) propose(now time.Time) bool {
 // fill takes the contents of the signer's next block.
 func (pr *proposer) fill(now time.Time) (*proposal, *Content) {
 	p := &proposal{at: now}
-	reachable := func(member int) bool { return !pr.monitor.unlinked.Has(member) }
-	payload := &treasury.Payload{Speaks: pr.treasury.Says(now, reachable), Clock: max(now.UnixMilli(), 0), Vote: pr.treasury.Vote()}
+	payload := &treasury.Payload{Speaks: pr.treasury.Says(now, pr.monitor.reaches), Clock: max(now.UnixMilli(), 0), Vote: pr.treasury.Vote()}
 	p.batches = pr.admission.takeBatches(now)
 	for _, c := range p.batches {
 		payload.Batches = append(payload.Batches, c.batch)
@@ -83,3 +82,5 @@ func (pr *proposer) heads() receipt.Heads {
 	position := max(pr.follower.reported, pr.treasury.Position())
 	return receipt.Heads{receipt.Outcomes: pr.outcomes.Head(), receipt.Confirmations: pr.confirmations.chain.At(position).Head}
 }
+
+func (l *monitor) reaches(member int) bool { return !l.unlinked.Has(member) }

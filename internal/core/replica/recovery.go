@@ -39,6 +39,9 @@ const (
 	sound
 )
 
+// settlingRounds is how far above the matched top a forgotten block can lie.
+const settlingRounds = 2
+
 // recovery compares the signer with its peers.
 type recovery struct {
 	charter   *charter.Charter
@@ -151,6 +154,6 @@ func (rc *recovery) settle(o *order.Orderer) {
 	reach := o.Frontier().Reach()
 	abstains := o.Abstain(reach - 1)
 	assert(abstains, "the group needs no block below the top")
-	rc.stage, rc.settledBy = settling, reach+2
+	rc.stage, rc.settledBy = settling, reach+settlingRounds
 	rc.questions.open = nil
 }

@@ -74,7 +74,7 @@ func (d *diagnosis) ownPhase(now time.Time) (phase, detail string) {
 	case rc.stage == settling:
 		return "recovering", fmt.Sprintf("waiting for the group to pass epoch %d", rc.settledBy)
 	case !d.mayServe(now):
-		return "recovering", "reading the ledger"
+		return "recovering", "reading the ledger" + d.follower.unchecked.reason()
 	case d.monitor.lag.trailing:
 		return "catching-up", d.monitor.lag.detail(d.order.Next() - 1)
 	}

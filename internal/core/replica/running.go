@@ -57,6 +57,7 @@ func (r *Replica) assemble(now time.Time, x *executor) *running {
 	}, s.roster)
 	s.confirmations = newConfirmations(r.outbox, r.parser.verifier, x.treasury)
 	s.follower = &follower{outbox: r.outbox, limits: x.limits, treasury: x.treasury, cosigner: s.cosigner, confirmations: s.confirmations}
+	s.follower.unchecked = r.readUnchecked()
 	if spend := r.quarantine.spend; spend != nil {
 		s.follower.haltUnknown(*spend)
 	}
@@ -80,7 +81,7 @@ func (r *Replica) assemble(now time.Time, x *executor) *running {
 	s.health = &healthCheck{readiness: s.readiness, cosigner: s.cosigner, calls: s.calls}
 
 	s.demand = &demand{
-		executor: x, recovery: s.recovery, meter: s.meter, timing: &r.timing, admission: s.admission, intake: s.intake,
+		executor: x, recovery: s.recovery, meter: s.meter, monitor: s.monitor, timing: &r.timing, admission: s.admission, intake: s.intake,
 		answerer: s.answerer, index: s.index, waiters: s.waiters, follower: s.follower, confirmations: s.confirmations,
 	}
 	s.proposer = &proposer{
@@ -134,7 +135,7 @@ func (r *running) makeRounds(now time.Time) {
 }
 
 func (r *running) cosign(now time.Time) {
-	if !r.readiness.signing() {
+	if r.endUnchecked(); r.err != nil || !r.readiness.signing() {
 		return
 	}
 	var silent order.Set

@@ -42,6 +42,7 @@ type vetter struct {
 	reason   string       // why the state is halted
 
 	unexplained *unexplained // if that is why
+	unchecked   unchecked
 }
 
 // unexplained is a spend that the state after an epoch doesn't know, though it was on the ledger before.
@@ -117,7 +118,8 @@ func (f *follower) vet(now time.Time) bool {
 	if f.suspicious.IsZero() {
 		f.suspicious = now
 	}
-	if f.barrier != nil || f.passed != nil || f.state == halted || f.state == vetted && !f.reached(now, f.suspicious.Add(suspectAfter)) {
+	patient := f.state == vetted || f.unchecked.lookalike != nil
+	if f.barrier != nil || f.passed != nil || f.state == halted || patient && !f.reached(now, f.suspicious.Add(suspectAfter)) {
 		return false
 	}
 	f.barriers++
@@ -126,7 +128,7 @@ func (f *follower) vet(now time.Time) bool {
 }
 
 func (f *follower) clear() {
-	if f.state == vetting {
+	if f.state == vetting && f.unchecked.lookalike == nil {
 		f.state, f.cleared = vetted, true
 	}
 }

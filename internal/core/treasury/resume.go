@@ -50,6 +50,12 @@ func (t *Treasury) Withholds(a *charter.Approval) bool {
 	return a.Change.Action == charter.Resume && a.Change.Version == t.rules.Version() && t.resumeWouldPay()
 }
 
+// ResumeNeedsEpochs reports whether a resume is withheld only for the sake of older programs that are out of reach.
+// The plan stops waiting for those once they have missed enough epochs.
+func (t *Treasury) ResumeNeedsEpochs(reachable func(member int) bool) bool {
+	return t.gate.held && t.resumeWouldPay() && !t.gate.awaits(t.charter, t.epoch, reachable)
+}
+
 func (t *Treasury) resumeWouldPay() bool {
 	if t.gate.version >= 3 || !t.rules.Paused() {
 		return false

@@ -100,10 +100,7 @@ func (g *gate) silent(member int, epoch uint64) bool { return epoch-g.heard[memb
 // for the members that are still at work with an older program, but not for ever.
 func (g *gate) agree(c *charter.Charter, epoch uint64, now int64) {
 	known := charter.NthHighest(g.speaks, c.Quorum())
-	awaited := false
-	for member, speaks := range g.speaks {
-		awaited = awaited || speaks > 1 && speaks < known && !g.silent(member, epoch)
-	}
+	awaited := g.awaits(c, epoch, func(int) bool { return true })
 	if !g.held || g.since > now {
 		g.since = now
 	}
@@ -111,6 +108,20 @@ func (g *gate) agree(c *charter.Charter, epoch uint64, now int64) {
 	if !g.held {
 		g.agreed, g.since = max(g.version, int(known)), 0
 	}
+}
+
+// awaits reports whether some of the chosen members are at work with a program that lacks the rules which a quorum knows.
+func (g *gate) awaits(c *charter.Charter, epoch uint64, chosen func(member int) bool) bool {
+	if g.version < 2 && g.mayOverrule(c) { // no later program serves under rules 1, so that wait would be a stall
+		return false
+	}
+	known := charter.NthHighest(g.speaks, c.Quorum())
+	for member, speaks := range g.speaks {
+		if speaks > 1 && speaks < known && !g.silent(member, epoch) && chosen(member) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayOverrule reports whether a quorum knows rules 4, and only waits for members with older programs.

@@ -14,7 +14,6 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 )
 
 // oldWorld is under rules 1 until it is upgraded.
@@ -173,9 +172,8 @@ func TestOnlyRules4AreStoredInALaterFormat(t *testing.T) {
 	}
 }
 
-// No later release serves under rules 1, so this wait is a stall. It ends with the last upgrade, or after a day.
+// No later release serves under rules 1, so a wait for the two would be a stall.
 func TestAGroupLeavesRules1ThoughTwoUpgradeToAnEarlierRelease(t *testing.T) {
-	knownbug.Expect(t, "it is still under rules 1")
 	w := oldWorld()
 	for range 100 {
 		must(step(w, func(member int, p *treasury.Payload) bool {
@@ -185,7 +183,7 @@ func TestAGroupLeavesRules1ThoughTwoUpgradeToAnEarlierRelease(t *testing.T) {
 			return true
 		}))
 	}
-	if w.Version() == 1 {
-		t.Error("it is still under rules 1")
+	if w.Version() != treasury.Version {
+		t.Errorf("it is under rules %d", w.Version())
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,46 +24,95 @@ func TestARestoredGroupTakesNothingNewAndHarmsNoNewerDisk(t *testing.T) {
 // Honest signers take no request before they have vetted the ledger, but they order a liar's block.
 func TestARestoredGroupDoesNotConfirmALookalikeThatALiarOrders(t *testing.T) {
 	t.Parallel()
-	orderLookalike(newCalm(t, 1, 1000))
+	c := newCalm(t, 1, 1000)
+	forgotten, resumeLedger := restoreBesideALiar(c)
+	orderLookalike(c, forgotten)
+	resumeLedger()
+	wantLookalikeOpen(c, forgotten, "restored from a backup, or its keys")
 }
 
 // Before rules 4 a transaction doesn't name its requests. The liar's word keeps the group under rules 3.
 func TestARestoredGroupUnderRules3DoesNotConfirmALookalike(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `the lookalike is confirmed.* \(<nil>\)`)
+	for _, restarted := range []int{0, 3, 6} {
+		c := calmUnderRules3(t)
+		forgotten, resumeLedger := restoreBesideALiar(c)
+		orderLookalike(c, forgotten)
+		for _, n := range c.nodes[:restarted] {
+			n.losePower()
+			n.start()
+		}
+		resumeLedger()
+		wantLookalikeOpen(c, forgotten, "treat it as halted")
+	}
+}
+
+// Signer 0 notes that it plans unchecked, and is down while the other five pay. It is then needed, and all have restarted.
+func TestASignerThatPlannedUncheckedRejoinsASoundGroup(t *testing.T) {
+	t.Parallel()
+	c := calmUnderRules3(t)
+	c.keepDown(6)
+	c.payNew(1)
+	resumeLedger := c.stopLedger()
+	v := c.newRequest()
+	v.amount = 1000
+	c.keepDown(0, 1, 2, 3, 4, 5)
+	c.bringUp(0, 1, 2, 3, 4, 5)
+	c.play(2 * time.Second)
+	c.keepDown(0)
+	resumeLedger()
+	if !c.payEverything() {
+		t.Fatalf("five don't pay (%v):\n%s", c.Err, c.describe())
+	}
+	c.keepDown(1, 2, 3, 4, 5)
+	c.bringUp(0, 1, 2, 3, 4)
+	if _, paid := c.pay(); !paid || c.Err != nil {
+		t.Errorf("nothing more is paid (%v):\n%s", c.Err, c.describe())
+	}
+}
+
+func calmUnderRules3(t *testing.T) *calm {
 	c, genesis := foundCalm(t, 1, 1000, func(c *charter.Charter) { c.PlanVersion = 3 })
 	c.addFoundersRound(genesis)
 	for member := range 7 {
 		c.addNode(member, genesis.Clone())
 	}
-	orderLookalike(c)
+	return c
 }
 
-func orderLookalike(c *calm) {
-	const liar = 6
-	c.keepDown(liar)
-	c.nodes[liar].liar = newQuietLiar(c.nodes[liar])
+const lookalikeLiar = 6
+
+// restoreBesideALiar starts six signers from backups that lack a payment, while the ledger is down.
+func restoreBesideALiar(c *calm) (forgotten *version, resumeLedger func()) {
+	c.keepDown(lookalikeLiar)
+	c.nodes[lookalikeLiar].liar = newQuietLiar(c.nodes[lookalikeLiar])
 	c.payNew(1)
 	backups := c.copyDisks()
-	forgotten := c.payNew(1)[0]
+	forgotten = c.payNew(1)[0]
 	c.check.restored = true
-	resumeLedger := c.stopLedger()
-	for i, n := range c.nodes[:liar] {
+	resumeLedger = c.stopLedger()
+	for i, n := range c.nodes[:lookalikeLiar] {
 		n.replaceDisk(backups[i])
 		n.start()
 	}
+	return forgotten, resumeLedger
+}
+
+func orderLookalike(c *calm, forgotten *version) {
 	c.play(2 * time.Second)
 	round := c.report(0).Round + 1
 	payload := &treasury.Payload{Speaks: c.group.Charter.PlanVersion, Batches: []*request.Batch{c.lookalike(forgotten)}}
-	c.show(c.seal(liar, round, 1, c.refs(round-1, 0, 1, 2, 3, 4, 5), payload), 0, 1, 2, 3, 4, 5)
+	c.show(c.seal(lookalikeLiar, round, 1, c.refs(round-1, 0, 1, 2, 3, 4, 5), payload), 0, 1, 2, 3, 4, 5)
 	c.readBalance(c.nodes[0])
 	c.play(time.Second)
-	resumeLedger()
+}
+
+func wantLookalikeOpen(c *calm, forgotten *version, why string) {
 	c.play(5 * time.Second)
-	for i, n := range c.nodes[:liar] {
+	for i, n := range c.nodes[:lookalikeLiar] {
 		record, err := n.process.replica.Treasury().Lookup(forgotten.requester, "lookalike")
-		if err != nil || record.Status != request.Committed || c.report(i).Phase != "halted" {
-			c.t.Errorf("the lookalike is %v at %v, which is %s (%v)", record.Status, n, c.report(i).Phase, err)
+		if r := c.report(i); err != nil || record.Status != request.Committed || r.Ready || !strings.Contains(r.Detail, why) {
+			c.t.Errorf("the lookalike is %v at %v, which is %s: %s (%v)", record.Status, n, r.Phase, r.Detail, err)
 		}
 	}
 }
@@ -168,5 +218,48 @@ func TestASignerThatCatchesUpDoesNotFollowARestoredOne(t *testing.T) {
 	c.play(5 * time.Second)
 	if own, group := c.report(behind).Epoch, c.report(0).Epoch; own > group || c.Err != nil {
 		t.Errorf("it has followed the restored signer to epoch %d, and the group is at %d (%v)", own, group, c.Err)
+	}
+}
+
+// The five fit the ledger, since the request that they have forgotten was never paid. To the newer disk they look like a sound
+// group beside which it was restored itself.
+func TestALoneNewerDiskKeepsItsRequestAmongRestoredOnesThatPassIt(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `signer 0 no longer has the request, and the disk that it set aside has it as committed \(<nil>\)`)
+	c := newCalm(t, 1, 1000)
+	c.payNew(1)
+	backups := c.copyDisks()
+	resumeLedger := c.stopLedger()
+	v := c.newRequest()
+	v.amount = 1000
+	c.retryUntil(func() bool { c.chase(); return v.status == request.Committed })
+	c.play(time.Second)
+	newer, newest := c.nodes[0].disk.Clone(), c.report(0).Epoch
+	c.check.restored = true
+	c.keepDown(0)
+	c.nodes[0].replaceDisk(newer)
+	c.nodes[0].diverged = true // it may give way
+	for i, n := range c.nodes[1:] {
+		n.replaceDisk(backups[i+1])
+		n.start()
+	}
+	resumeLedger()
+	for c.report(1).Epoch < newest+30 && c.Err == nil {
+		c.readBalance(c.nodes[1])
+		c.play(100 * time.Millisecond)
+	}
+	c.bringUp(0)
+	c.play(10 * time.Second)
+	status := func() request.Status {
+		record, err := c.nodes[0].process.replica.Treasury().Lookup(v.requester, v.id)
+		must(err)
+		return record.Status
+	}
+	if status() == request.Unknown {
+		c.keepDown(0, 1, 2, 3, 4, 5, 6)
+		c.nodes[0].replaceDisk(newer)
+		c.bringUp(0)
+		c.play(100 * time.Millisecond)
+		t.Errorf("signer 0 no longer has the request, and the disk that it set aside has it as %v (%v)", status(), c.Err)
 	}
 }

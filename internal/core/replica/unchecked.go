@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store"
+)
+
+// firstTagged is the first rules under which a transaction names its requests.
+const firstTagged = 4
+
+// keyUnchecked holds [unchecked.from], while it counts.
+var keyUnchecked = []byte("\x00replica/unchecked")
+
+// unchecked is the templates that were planned after a start, while nobody was known to have vetted the ledger.
+//
+// Under earlier rules, a restored group can plan a forgotten transaction again for another request. But nothing is signed
+// without vetting. So the signer believes the ledger on such a template only once peers have vetted it, and waits until then.
+//
+// Invariant: no template that the signer has signed is unchecked. It drops the note before it signs, and its next
+// start notes only epochs that were undecided then.
+type unchecked struct {
+	noted     bool
+	from      uint64        // the first such template
+	over      bool          // for the rest of this run
+	lookalike *bitcoin.TxID // one that the ledger has shown
+}
+
+func (e *env) readUnchecked() unchecked {
+	from, size := binary.Uvarint(e.get(keyUnchecked))
+	return unchecked{noted: size > 0, from: from}
+}
+
+// template returns the template in flight that a spend on the ledger is known to be.
+func (f *follower) template(id bitcoin.TxID) (n uint64, known bool) {
+	n, known = f.treasury.TemplateByID(id)
+	if u := &f.unchecked; known && u.noted && n >= u.from {
+		u.lookalike = new(id)
+		return 0, false
+	}
+	return n, known
+}
+
+// checked reports whether the signer has vetted the ledger, or as many peers as any quorum has of a transaction's signers.
+func (r *running) checked() bool {
+	c, rc := r.cfg.Charter, r.recovery
+	return r.follower.cleared || rc.stage >= settling && (rc.vetted&r.peers).Len() >= min(rc.enough(), c.Threshold-c.Absentees())
+}
+
+// noteUnchecked takes an epoch that was just planned, and the number of its first template.
+func (r *running) noteUnchecked(epoch, from uint64) {
+	u, rc := &r.follower.unchecked, r.recovery
+	undecidedAtStart := rc.stage >= settling && epoch+settlingRounds >= rc.settledBy
+	if u.noted || u.over || !undecidedAtStart || r.treasury.Version() >= firstTagged || r.checked() {
+		return
+	}
+	u.noted, u.from = r.set(keyUnchecked, binary.AppendUvarint(nil, from)) && r.ok(r.disk.State.Sync()), from
+}
+
+// endUnchecked must run between the vetting and any signing.
+func (r *running) endUnchecked() {
+	f := r.follower
+	if f.unchecked.over || !r.checked() {
+		return
+	}
+	if f.unchecked.noted {
+		var batch store.Batch
+		if batch.Delete(keyUnchecked); !r.ok(r.disk.State.Write(&batch)) || !r.ok(r.disk.State.Sync()) {
+			return
+		}
+		f.replanned = true
+	}
+	f.unchecked = unchecked{over: true}
+}
+
+// reason adds to why the signer is still reading the ledger.
+func (u *unchecked) reason() string {
+	if u.lookalike == nil {
+		return ""
+	}
+	return fmt.Sprintf(", which holds transaction %s, though too few signers are known to have been able to sign it; "+
+		"bring the others back, or if the whole group was restored from a backup, treat it as halted", u.lookalike)
+}
