@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -65,6 +66,8 @@ func (f *faucetFlags) mint(ctx context.Context) error {
 	if f.id == "" {
 		f.id = rand.Text()
 	}
+	ctx, stop := node.WhileAnswering(ctx, script, time.Minute)
+	defer stop()
 	err = node.MintMany(ctx, script, f.id, bitcoin.Amount(f.amount), f.count)
 	if errors.Is(err, remote.ErrNoAnswer) {
 		return fmt.Errorf("%w; to try again without minting twice, use --id %s", err, f.id)

@@ -13,14 +13,14 @@ import (
 )
 
 const (
-	format = "quorate ledger, format 3"
+	format = ledger.FormatPrefix + "3"
 	// formatWithoutPayees is that of releases 0.2.0 and 0.3.0. Its outbox, in oldOutboxSpace, took only
 	// payments to addresses that the node knew. It has an account for each address that was followed.
-	formatWithoutPayees = "quorate ledger, format 2"
+	formatWithoutPayees = ledger.FormatPrefix + "2"
 	oldOutboxSpace      = 'o'
 	// formatWithoutHashes is release 0.1.0's. It also lacks derivedSpaces, and has each transaction's
 	// unspent coins in oldCoinSpace.
-	formatWithoutHashes = "quorate ledger, format 1"
+	formatWithoutHashes = ledger.FormatPrefix + "1"
 	oldCoinSpace        = 'r'
 )
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -86,5 +87,24 @@ func TestOnlyADefiniteNoIsAnAnswer(t *testing.T) {
 			t.Errorf("status %d: %v", status, err)
 		}
 		server.Close()
+	}
+}
+
+func TestADepositWaitsOnlyWhileTheNodeAnswers(t *testing.T) {
+	const answers = 15 // which take longer than the patience
+	var asked atomic.Int64
+	thaw := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost || asked.Add(1) > answers {
+			<-thaw
+		}
+	}))
+	defer server.Close()
+	defer close(thaw)
+	c := New(server.Listener.Addr().String(), nil)
+	ctx, stop := c.WhileAnswering(t.Context(), nil, time.Second)
+	defer stop()
+	if err := c.MintMany(ctx, nil, "id", 1000, 1); !errors.Is(err, ErrNoAnswer) || asked.Load() <= answers {
+		t.Errorf("after %d questions: %v", asked.Load(), err)
 	}
 }

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/sleep"
 	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
 )
@@ -33,6 +35,20 @@ func (c *Client) MintMany(ctx context.Context, script []byte, id string, amount 
 		}
 	}
 	return nil
+}
+
+// WhileAnswering returns a context that ends once the node has left a question about script unanswered for
+// as long as patience. A deposit can have no deadline of its own, since it takes the node's delay.
+func (c *Client) WhileAnswering(ctx context.Context, script []byte, patience time.Duration) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for sleep.For(ctx, patience/10) {
+			silence := time.AfterFunc(patience, func() { cancel(fmt.Errorf("the node was silent for %v", patience)) })
+			_, _ = c.Totals(ctx, script) // the deposit meets any other failure itself
+			silence.Stop()
+		}
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 // coinAfter returns the coin that follows the first count which are minted under key.

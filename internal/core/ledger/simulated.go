@@ -12,6 +12,9 @@ import (
 	"quorate/internal/base/codec"
 )
 
+// A node's folder has FormatKey, with a value that begins with FormatPrefix. A signer's is the same kind of store.
+const FormatKey, FormatPrefix = 'f', "quorate ledger, format "
+
 // MaxDeposit is the most coins that one call can mint or deposit.
 const MaxDeposit = 50 * MaxEntryEvents
 

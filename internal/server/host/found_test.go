@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"quorate/internal/base/store"
+	"quorate/internal/chain/node"
 	"quorate/internal/identity/directory"
 	"quorate/internal/lab/knownbug"
 	"quorate/internal/lab/local"
@@ -82,6 +83,27 @@ func TestAFolderThatNeverHeldAHistoryCanBeFounded(t *testing.T) {
 	if err := c.found(c.ctx, file, ""); !errors.Is(err, host.ErrFounded) {
 		t.Errorf("after a history was set aside: %v", err)
 	}
+}
+
+func TestALedgersFolderIsNeitherFoundedNorStartedOn(t *testing.T) {
+	c := start(t, local.Options{Binary: binary})
+	file := c.takeOver()
+	loaded, err := config.Load(file, t.TempDir())
+	must(t, err)
+	reopen := func() {
+		n, err := node.Open(node.Config{Dir: loaded.Folder(loaded.Seats[0])})
+		must(t, err)
+		must(t, n.Close())
+	}
+	reopen()
+	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+	defer cancel()
+	for what, err := range map[string]error{"founding": c.found(ctx, file, loaded.Data), "a start": host.Run(ctx, file, loaded.Data, logsink.New(os.Stderr))} {
+		if err == nil || !strings.Contains(err.Error(), "a ledger node's folder") {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+	reopen()
 }
 
 func TestAFolderFollowsItsTreasurysName(t *testing.T) {

@@ -1,12 +1,15 @@
 package signer
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 
 	"quorate/internal/base/store"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/replica"
 )
 
@@ -35,5 +38,15 @@ func Blank(dir string) (bool, error) {
 		return false, err
 	}
 	used, err := replica.Used(folder.Disk)
-	return !used, errors.Join(err, folder.Close())
+	return !used, errors.Join(err, checkNotALedgers(dir, folder.State), folder.Close())
+}
+
+// checkNotALedgers refuses a ledger node's state. It has none of a signer's keys, and so would pass for an empty one.
+// A failed read refuses nothing, since it is the replica's job to repair damage.
+func checkNotALedgers(dir string, state store.Reader) error {
+	mark, _ := state.Get([]byte{ledger.FormatKey})
+	if bytes.HasPrefix(mark, []byte(ledger.FormatPrefix)) {
+		return fmt.Errorf("%s is a ledger node's folder, not a signer's", dir)
+	}
+	return nil
 }
