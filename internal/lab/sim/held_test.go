@@ -26,7 +26,7 @@ func TestPromise5ExcusesAHeldRequestOnlyAfterAPause(t *testing.T) {
 		c.watchProgress()
 		c.play(resumeLimit + time.Second)
 		excused := c.Reached["progress: only held requests were owed"] > 0
-		if failed := c.Err != nil && strings.Contains(c.Err.Error(), "promise 5"); excused != paused || failed == paused {
+		if failed := c.Err != nil && strings.Contains(c.Err.Error(), "promise 5"); excused != paused || failed == paused || paused && c.Err != nil {
 			t.Errorf("with a pause on record: %v, it is excused: %v (%v)", paused, excused, c.Err)
 		}
 	}
