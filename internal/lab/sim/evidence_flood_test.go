@@ -8,6 +8,7 @@ import (
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/treasury"
+	"quorate/internal/lab/knownbug"
 )
 
 // pad has each liar sign twins in round 2, and the other name them to signer 0 as its evidence.
@@ -35,55 +36,97 @@ func (c *calm) pad(twins int) {
 	}
 }
 
-// While a block of signer 4 is a second late, the liars have signer 0 accept twins of no use. Only then do they show
-// it the block that decides an epoch, and one whose parent that excuses. They send nothing more.
+// leavePeersBehind starts five honest signers, whose next round is r. A block of signer 4 is held back until the script
+// is replaced. A second later, the liars show signer 0 the block that decides epoch r, and one whose parent that excuses.
+func (c *calm) leavePeersBehind(r uint64, excused order.Ref, meanwhile func()) {
+	const liar = 6
+	honest, empty := []int{0, 1, 2, 3, 4}, &treasury.Payload{}
+	c.bringUp(honest...)
+	var last []order.Ref
+	for round := r; round < r+2; round++ {
+		b := c.seal(liar, round, 1, append(c.refs(round-1, honest...), last...), empty)
+		c.show(b, honest[:4]...)
+		c.show(c.seal(liar, round, 2, c.refs(round-1, honest...), empty), 4)
+		last = []order.Ref{b.Ref}
+		for len(c.refs(round, honest...)) < len(honest) && c.now < time.Minute && c.Err == nil {
+			c.play(10 * time.Microsecond)
+		}
+	}
+	c.setScript(func(_ *node, _ int, m replica.Message) replica.Message {
+		if b, ok := m.(*order.Block); ok && b.Author == 4 && b.Round > r+2 {
+			return nil
+		}
+		return m
+	})
+	c.play(time.Second)
+	meanwhile()
+	c.show(c.seal(liar, r+2, 1, append(c.refs(r+1, honest...), last...), empty), 0)
+	c.show(c.seal(liar, r+2, 2, c.refs(r+1, honest...), empty), honest[1:]...)
+	c.play(2 * time.Millisecond)
+	c.show(c.seal(5, r+3, 1, append(c.refs(r+2, honest...), excused), empty), 0)
+	c.play(2 * time.Millisecond)
+	if c.report(0).Epoch != r || c.report(1).Epoch != r-1 {
+		c.t.Fatalf("nobody is left behind (%v):\n%s", c.Err, c.describe())
+	}
+}
+
+// The liars first have signer 0 accept twins of no use, and send nothing afterwards.
 func TestUselessTwinsCannotCrowdOutTheEvidenceUnderRules1(t *testing.T) {
 	for name, twins := range map[string]int{"few": 100, "many": order.MaxEvidence / 2} {
 		t.Run(name, func(t *testing.T) {
-			const liar = 6
-			honest, empty := []int{0, 1, 2, 3, 4}, &treasury.Payload{}
 			c := newCalm(t, 1, 100, underRules1)
 			c.refound()
-			c.bringUp(honest...)
-			await := func(round uint64) {
-				for len(c.refs(round, honest...)) < len(honest) && c.now < time.Minute {
-					c.play(10 * time.Microsecond)
-				}
-			}
-			var last []order.Ref
-			for round := uint64(1); round < 3; round++ {
-				b := c.seal(liar, round, 1, append(c.refs(round-1, honest...), last...), empty)
-				c.show(b, honest[:4]...)
-				c.show(c.seal(liar, round, 2, c.refs(round-1, honest...), empty), 4)
-				last = []order.Ref{b.Ref}
-				await(round)
-			}
-			c.setScript(func(_ *node, _ int, m replica.Message) replica.Message {
-				if b, ok := m.(*order.Block); ok && b.Author == 4 && b.Round > 3 {
-					return nil
-				}
-				return m
-			})
-			c.play(time.Second)
-			c.pad(twins)
-			c.show(c.seal(liar, 3, 1, append(c.refs(2, honest...), last...), empty), 0)
-			c.show(c.seal(liar, 3, 2, c.refs(2, honest...), empty), honest[1:]...)
-			c.play(2 * time.Millisecond)
-			c.show(c.seal(5, 4, 1, append(c.refs(3, honest...), order.Ref{Round: 1, Author: 0, Hash: [32]byte{1}}), empty), 0)
-			c.play(2 * time.Millisecond)
-			if c.report(0).Epoch != 1 || c.report(1).Epoch != 0 {
-				t.Fatalf("nobody is left behind (%v):\n%s", c.Err, c.describe())
-			}
+			c.leavePeersBehind(1, order.Ref{Round: 1, Author: 0, Hash: [32]byte{1}}, func() { c.pad(twins) })
 			c.setScript(nil)
 			if _, paid := c.pay(); paid {
 				return
 			}
 			t.Errorf("nothing is paid (%v):\n%s", c.Err, c.describe())
-			c.keepDown(honest...)
-			c.bringUp(honest...)
+			c.keepDown(0, 1, 2, 3, 4)
+			c.bringUp(0, 1, 2, 3, 4)
 			if !c.payEverything() {
 				t.Errorf("nor after a restart of all (%v):\n%s", c.Err, c.describe())
 			}
 		})
 	}
+}
+
+// floodAfterAnUpgrade makes the parent that signer 0 has done without a real one, with a tree of twins behind it. Its
+// peers take those on its budget, among others, while its evidence is late. Then the liars fall silent.
+func floodAfterAnUpgrade(t *testing.T, fan int) {
+	const r = 41
+	c := newCalm(t, 1, 100, underRules1)
+	c.refound()
+	c.storeRoundsOfFormat1(r-1, 0, 1, 2, 3, 4)
+	tree := c.twinTree(r, fan, new(uint64(2)))
+	for _, b := range tree {
+		b.Decoded += order.MaxPayload // it only counts as large
+	}
+	c.leavePeersBehind(r, tree[0].Ref, func() {})
+	c.setScript(func(_ *node, _ int, m replica.Message) replica.Message {
+		b, isBlock := m.(*order.Block)
+		if _, isEvidence := m.(replica.Evidence); isEvidence || isBlock && b.Author == 6 && b.Round == r+2 {
+			return nil
+		}
+		return m
+	})
+	c.play(time.Second) // the peers have more room once they stand still
+	c.showInOrder(tree, 1, 2, 3, 4)
+	c.play(10 * time.Millisecond)
+	c.setScript(nil)
+	began := c.now
+	if _, paid := c.pay(); !paid || c.now-began > resumeLimit {
+		t.Errorf("five honest signers are connected, and paid is %v after %v (%v)", paid, c.now-began, c.Err)
+	}
+}
+
+func TestAFewHundredTwinsCannotStopAnUpgradeFromRules1(t *testing.T) {
+	t.Parallel()
+	floodAfterAnUpgrade(t, 7)
+}
+
+func TestAFloodOfTwinsCannotStopAnUpgradeFromRules1(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `five honest signers are connected, and paid is .* \(<nil>\)`)
+	floodAfterAnUpgrade(t, 13)
 }

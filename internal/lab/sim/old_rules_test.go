@@ -118,25 +118,29 @@ func TestLiarsCannotHaveAKeyRenamedInTheLastEpochsUnderRules1(t *testing.T) {
 	}
 }
 
+// storeRoundsOfFormat1 leaves these signers' disks as release 0.1.0 would after so many rounds among them.
+func (c *calm) storeRoundsOfFormat1(rounds uint64, signers ...int) {
+	for round := uint64(1); round <= rounds; round++ {
+		c.rounds[round] = map[int]*order.Block{}
+		for _, author := range signers {
+			b := c.sealInFormat1(author, round, c.refs(round-1, signers...))
+			c.rounds[round][author] = b
+			for _, i := range signers {
+				must(c.nodes[i].disk.Blocks.Append(round, b.Bytes))
+			}
+		}
+	}
+	for _, i := range signers {
+		must(c.nodes[i].disk.Blocks.Sync())
+	}
+}
+
 // upgradeWithLaggards has five signers of 0.1.0 run 600 rounds while signers 3 and 4 are away. Signers 5 and 6 then die,
 // and the other five start with this program.
 func upgradeWithLaggards(t *testing.T, diskLost bool) *calm {
 	c := newCalm(t, 1, 100, underRules1)
 	c.refound()
-	front := []int{0, 1, 2, 5, 6}
-	for round := uint64(1); round <= 600; round++ {
-		c.rounds[round] = map[int]*order.Block{}
-		for _, author := range front {
-			b := c.sealInFormat1(author, round, c.refs(round-1, front...))
-			c.rounds[round][author] = b
-			for _, i := range front {
-				must(c.nodes[i].disk.Blocks.Append(round, b.Bytes))
-			}
-		}
-	}
-	for _, i := range front {
-		must(c.nodes[i].disk.Blocks.Sync())
-	}
+	c.storeRoundsOfFormat1(600, 0, 1, 2, 5, 6)
 	if diskLost {
 		c.nodes[2].wipe()
 	}
