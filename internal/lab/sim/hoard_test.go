@@ -3,10 +3,12 @@ package sim
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"quorate/internal/core/order"
+	"quorate/internal/core/replica"
 	"quorate/internal/core/treasury"
 	"quorate/internal/lab/knownbug"
 )
@@ -120,6 +122,62 @@ func TestASignerThatBuiltOnAHoardIsNotLeftOut(t *testing.T) {
 	if !c.playUntil(resumeLimit, func() bool { return v.paid }) {
 		t.Errorf("six honest signers are connected, and its request is unpaid (%v):\n%s", c.Err, c.describe())
 	}
+}
+
+// favourOneSigner has a liar make a block in every round, each on its last, and send those only to signer 0. It signs
+// no twins. Each is punctual there, and so takes nothing of an allowance. For the first ten rounds nobody hears signer 0.
+func favourOneSigner(t *testing.T, large bool) {
+	const liar, shown = 6, 0
+	c := newCalm(t, 1, 100)
+	c.keepDown(liar)
+	c.pay()
+	c.play(time.Second)
+	if c.nodes[liar].corrupt([]lie{}, stonewall{}); large {
+		c.Seed = 2 // its blocks count as being of the largest size
+	}
+	var last []order.Ref
+	first := c.report(1).Round
+	c.setScript(func(from *node, _ int, m replica.Message) replica.Message {
+		if own, ok := m.(*order.Block); ok && from.member == shown && own.Author == shown && (last == nil || last[0].Round < own.Round) {
+			parents := append(c.refs(own.Round-1, 0, 1, 2, 3, 4, 5), last...)
+			b := c.seal(liar, own.Round, 1, parents, &treasury.Payload{})
+			c.weigh(b)
+			last = []order.Ref{b.Ref}
+			c.show(b, shown)
+		}
+		if from.member == shown && c.rounds[first+10] == nil {
+			return nil
+		}
+		return m
+	})
+	c.playUntil(time.Minute, func() bool {
+		c.readBalance(c.nodes[1])
+		return c.report(1).Round > first+2*c.group.Charter.Depth
+	})
+	for from := range c.size {
+		for to := range c.size {
+			c.net.links[from][to].delay = 40 * time.Millisecond
+		}
+	}
+	v := c.newRequest()
+	v.amount = 50_000
+	c.submit([]*version{v}, slices.Values([]int{shown}))
+	if !c.playUntil(resumeLimit, func() bool { return v.paid }) {
+		t.Errorf("six honest signers are connected, and its request is unpaid (%v):\n%s", c.Err, c.describe())
+	}
+}
+
+func TestASignerThatAloneGetsALiarsSmallBlocksIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	favourOneSigner(t, false)
+}
+
+// The liar's chain grows faster than the others' allowances take it in, and each of signer 0's blocks rests on all of it.
+// So they are ordered ever later, until that is the whole depth.
+func TestASignerThatAloneGetsALiarsLargeBlocksIsNotLeftOut(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `its request is unpaid \(<nil>\)`)
+	favourOneSigner(t, true)
 }
 
 // hoardMemory is a budget, and a few blocks more. The longer chains weigh 180 MiB each.
