@@ -47,10 +47,11 @@ func (r *readiness) mayServe(now time.Time) bool {
 	return r.follower.cleared || r.follower.unreached.exceeds(now, ledgerGrace)
 }
 
-// cutOff reports whether the group may be going on without the signer. Silent links show that sooner.
+// cutOff reports whether the group may be going on without the signer. Silent links show that sooner, and at once
+// if none is left to relay.
 func (r *readiness) cutOff(now time.Time) bool {
 	stalled := r.meter.stalledFor(now)
-	return stalled >= noQuorumAfter || stalled >= AwayAfter && r.monitor.isolated()
+	return stalled >= noQuorumAfter || r.monitor.isolated() && (stalled >= AwayAfter || r.monitor.unlinked == r.peers)
 }
 
 // halted says why the signer has halted, or why it waits for a group that has. Otherwise it returns "".

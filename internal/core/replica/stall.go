@@ -123,7 +123,11 @@ func (d *diagnosis) ledgerStall(now time.Time) Stall {
 
 // noQuorumReason is for a signer whose rounds stand still.
 func (d *diagnosis) noQuorumReason(now time.Time) string {
-	return fmt.Sprintf("nothing has been ordered for %s, which takes %d signers%s", d.meter.stalledFor(now).Round(time.Second),
+	lack := "nothing can be ordered"
+	if stalled := d.meter.stalledFor(now); stalled >= AwayAfter {
+		lack = "nothing has been ordered for " + stalled.Round(time.Second).String()
+	}
+	return fmt.Sprintf("%s, which takes %d signers%s", lack,
 		d.cfg.Charter.Quorum(), d.absentees(d.monitor.unlinked|d.monitor.troubled(unready)|d.monitor.attendance.overdue(answering)))
 }
 

@@ -163,21 +163,35 @@ func TestASignerThatWasCutOffWhileIdleIsNotReady(t *testing.T) {
 	}
 }
 
-func TestASignerIsNotReadyWhileItIsCutOff(t *testing.T) {
-	knownbug.Expect(t, "it is ready half a second into a cut")
-	c := newCalm(t, 1, 1000)
-	const away = 6
+// cutOff silently parts an idle signer from all its peers.
+func cutOff(t *testing.T, away int) (c *calm, repair func()) {
+	c = newCalm(t, 1, 1000)
 	c.pay()
-	c.setScript(func(from *node, to int, m replica.Message) replica.Message {
-		if from.member == away || to == away {
-			return nil
-		}
-		return m
-	})
-	c.play(500 * time.Millisecond)
-	if c.report(away).Ready {
-		t.Error("it is ready half a second into a cut")
+	c.play(time.Second)
+	return c, c.cut(func(from, to int) bool { return from == away || to == away })
+}
+
+func TestASignerIsNotReadyWhileItIsCutOff(t *testing.T) {
+	knownbug.Expect(t, `it is ready half a second into a cut \(<nil>\)`)
+	const away = 6
+	c, _ := cutOff(t, away)
+	if c.play(500 * time.Millisecond); c.report(away).Ready {
+		t.Errorf("it is ready half a second into a cut (%v)", c.Err)
 	}
+}
+
+func TestASignerThatHearsNobodyIsNotReady(t *testing.T) {
+	const away = 6
+	c, repair := cutOff(t, away)
+	c.unlink(away, order.Everyone(away))
+	c.play(time.Millisecond)
+	if r := c.report(away); r.Ready || r.Phase != "no-quorum" || len(r.Stalls) != 1 || r.Stalls[0].Cause != replica.NoQuorum {
+		t.Errorf("it is %s, with %v", r.Phase, r.Stalls)
+	}
+	repair()
+	c.unlink(away, 0)
+	c.play(500 * time.Millisecond)
+	c.wantWell("once its links are back")
 }
 
 func cutOffWhileIdle(t *testing.T, length time.Duration) {
