@@ -29,10 +29,10 @@ type stall struct {
 	Reason string `json:"reason"`
 }
 
-// well reports whether a signer sees no fault. The operators and the load can cause the stalls that it passes over.
+// well reports whether a signer sees no fault. A pause is none.
 func (h health) well() bool {
 	return h.Ready && !slices.ContainsFunc(h.Peers, peer.named) &&
-		!slices.ContainsFunc(h.Stalls, func(s stall) bool { return s.Cause != "paused" && s.Cause != "no-coins" })
+		!slices.ContainsFunc(h.Stalls, func(s stall) bool { return s.Cause != "paused" })
 }
 
 // askHealth records a signer's health, if it answers.

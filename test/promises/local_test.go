@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,6 +21,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 func TestPromisesHoldWhileTransactionsAreShared(t *testing.T) {
 	if v := checkLocally(t, options{shareUpTo: 5, duration: 15 * time.Second}); strings.Contains(v.evidence["1"], " 0 of them shared") {
 		t.Error("no transaction was shared")
+	}
+}
+
+// The other runs play no episode that surely leaves no quorum. This seed's first makes three signers deaf for 4.4 s.
+func TestPromisesHoldWithoutAQuorum(t *testing.T) {
+	if v := checkLocally(t, options{seed: 50, faultLength: 3 * time.Second, duration: 10 * time.Second}); strings.HasPrefix(v.evidence["5"], "0 sent") {
+		t.Error("nothing was sent without a quorum")
 	}
 }
 
@@ -49,8 +57,10 @@ func checkLocally(t *testing.T, o options) *verdict {
 		t.Fatal(err)
 	}
 	v, err := check(t.Context(), options{
-		program: program, out: out, seed: 1, rate: 100, coins: 5000, flips: 4, shareUpTo: o.shareUpTo, liars: o.liars, logFlips: o.logFlips,
-		duration: o.duration, faultLength: time.Second, terms: terms{within: promisedWait, pauseWithin: promisedWait, noticeWithin: promisedWait},
+		program: program, out: out, seed: cmp.Or(o.seed, 1), rate: 100, coins: 5000, flips: 4, shareUpTo: o.shareUpTo, liars: o.liars, logFlips: o.logFlips,
+		duration: o.duration, faultLength: cmp.Or(o.faultLength, time.Second),
+		// A pause's time includes starting three commands, while other packages' tests have the processors.
+		terms: terms{within: promisedWait, pauseWithin: promisedWait, noticeWithin: promisedNotice},
 	})
 	if err != nil || !v.passed() {
 		t.Fatalf("see %s; error: %v\n%v", out, err, v)

@@ -25,6 +25,9 @@ import (
 // promisedWait is how this check reads "within seconds".
 const promisedWait = 10 * time.Second
 
+// promisedNotice is how long the manual lets a signer stay ready once it is cut off.
+const promisedNotice = 3 * time.Second
+
 type options struct {
 	program, dir, treasury, out   string
 	upgradeFrom, damage           string
@@ -61,7 +64,7 @@ func main() {
 	flag.DurationVar(&o.faultLength, "fault-length", 3*time.Second, "about how long a fault or a pause, and the calm after it, lasts")
 	flag.DurationVar(&o.terms.within, "within", promisedWait, "how long a request may take, not counting outages")
 	flag.DurationVar(&o.terms.pauseWithin, "pause-within", time.Second, "how long a pause may take with a quorum")
-	flag.DurationVar(&o.terms.noticeWithin, "notice-within", 3*time.Second, "how long a signer may stay ready without a quorum, or behind the group")
+	flag.DurationVar(&o.terms.noticeWithin, "notice-within", promisedNotice, "how long a signer may stay ready without a quorum, or behind the group")
 	flag.Var(&o.terms.noQuorum, "no-quorum", "`FROM-TO` in which there surely was no quorum, as times into the load (40s-55s) or Unix seconds; repeatable")
 	flag.Var(&o.terms.outages, "outage", "`FROM-TO` in which the quorum or the ledger may have been away; repeatable")
 	flag.Parse()
