@@ -36,3 +36,21 @@ Fresh seeds showed a third mistake. Under rules 2 a signer refuses a resume that
 | A queue of a minute, in the test of a flood against an empty wallet | It is the test's premise. With the default, the quiet requester is served and 3,350 are refused in a second, where 1,500 are wanted. But only 600 queue, too few to outlast a second look. |
 
 Three went with their causes: the wait for wrong clocks to be mended, counting a signer that gives up on gaps as a fault, and [lost certificates](last-whole-state.md). Without the first, about one seed in 1,500 fails on [a tie between clocks](own-clocks.md#the-seed). That is a known issue, so the check doesn't excuse it. The rest of the list had been tightened before. No other cause has been mended, so nothing more came out.
+
+## The outside check's exemptions
+
+| exemption | now |
+|---|---|
+| After a repair, health could go on showing `no-coins` | Gone, with [tight backlogs](tight-backlogs.md) |
+| Under `go test`, a signer could be falsely `ready` for 10 s | 3 s, as for the command. The most in eight runs on four contended cores was 0.6 s. |
+| No run under `go test` had a spell without a quorum. Nobody had meant that: its seed draws none in 25 s. | `TestPromisesHoldWithoutAQuorum` has one of 4.4 s, and fails if nothing was sent in it. |
+| Under `go test`, a pause has 10 s, where the command has 1 | Stays. It includes starting three commands while other tests have the processors. The slowest in those runs took 0.45 s. |
+| Outages and pauses are taken off the 10 s | Stays: the promise is for a quorum that may pay. |
+| So is a flood's queue, for up to a minute | Stays. Draining is [a matter of capacity](backlog-after-an-outage.md), and a known issue. |
+| `no-funds` is helped by a payment, after ten real refusals | Stays. That stall is meant to last until a request can be paid. |
+| A settled resend needn't be answered without a quorum | Stays. A signer that is cut off can't know that the key is still listed. |
+| An upgrade's last three signers get no faults | Stays. A version of the plan still begins without a signer that stays away. `test/upgrade` plays that. |
+| Bits flip only once all run the present program | Stays. The check doesn't know which release it upgrades from, and the older ones give up their disks. |
+| Liars run the true program, and local runs lose no power | Limits of the tool |
+
+The simulation's list above was read again, and no further cause is mended. Three of its tests could hide a broken promise behind the failure or the pass that they expected, and no longer can: those of held requests, idle rounds and slow twins.

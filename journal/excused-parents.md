@@ -57,4 +57,6 @@ What is left, only while an upgraded group is under rules 1:
 - The only evidence of an epoch can be on a lost disk and on a signer that is down.
 - Liars that fill their own budgets, and also the budget of the signer that they show the evidence, can keep it out. That is the limit of [floods](floods.md) under any rules.
 
-The first of those still holds, and `TestTwoSignersAtTheFrontBringLaggardsThroughAnUpgradeFromRules1` is expected to fail. It has no safe mend: the two signers at the front can't be told from two liars. `TestThreeSignersAtTheFront...` shows that a third ends the stall. The other two were not played.
+The first of those still holds, and `TestTwoSignersAtTheFrontBringLaggardsThroughAnUpgradeFromRules1` is expected to fail. It has no safe mend: the two signers at the front can't be told from two liars. `TestThreeSignersAtTheFront...` shows that a third ends the stall. The second was not played.
+
+The third now is, in `TestAFloodOfTwinsCannotStopAnUpgradeFromRules1`, which is expected to fail. The parent that one signer does without is real, and has 2,379 large twins behind it. That signer never sees them. Its peers take them on its budget, and then have no room for its evidence. With all five honest signers connected and the liars silent, a payment takes 10.3 s, which is until the waiting blocks expire. With 399 twins it is in time. No mend was tried, since it would be another budget. My first plot failed: the signer's next block had already brought its peers the deciding twin, so that must be late too.

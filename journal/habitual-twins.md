@@ -6,7 +6,7 @@
 
 **Cause.** Signers treated a peer that signs twins in every round as any other.
 
-- **Idle rounds.** Where a signer runs twice, one copy's blocks lose every place to the other's. That copy keeps asking for a round to prove itself, and every peer joins. It takes no lie, only an operator who starts a standby.
+- **Idle rounds.** Where a signer runs twice, one copy's blocks lose every place to the other's. That copy keeps asking for a round to prove itself, and every peer joins. It takes no lie, only an operator who starts a standby. Most of the 30 seeds turned out to have [another cause](chain-that-stays-behind.md).
 - **Slow links.** Each honest block names another twin, so its peers accept it a round trip late. The liars' own blocks complete the quorums meanwhile, the honest signers miss each other, and slots wait for anchors.
 
 **The rule.** An author with twins in eight rounds, at most 16 apart, is *habitual* until 16 rounds show no further one. A signer then:

@@ -11,3 +11,13 @@
 **What is left.** During a cut a signer is `ready` for up to 2 s, and after a cut under 0.8 s or a freeze under 1 s it is so while it reads what it missed. Nothing tells it of those, short of a timer or a round for each idle group. Its answers are not stale, since each goes through a quorum.
 
 **Cost.** One more read after such a cut.
+
+## A signer that hears nobody
+
+**Cause.** Once its links fell silent, an idle signer gave relays a second to bring it an epoch. It did so even with no link left to carry one.
+
+**Fix.** It is then `no-quorum` at once. That spares the signer with a quorum through relays, which the first attempt had caught. It changes what is reported, and not which calls are taken. `TestASignerThatHearsNobodyIsNotReady` fails without it.
+
+On real processes, with the other six frozen in an idle group, `/readyz` failed after 1.64 to 1.77 s on 0.3.0, and now does after 0.62 to 0.85 s (five times each). It was back within 0.2 s of the thaw in both.
+
+**What can't be mended that way.** A cut under 0.8 s looks like the gap between heartbeats, which are 0.3 s apart, and one lost packet. A signer that still hears one peer may have a quorum through it, and finds out only by waiting for an epoch. `TestASignerIsNotReadyWhileItIsCutOff` stays expected to fail. Being `ready` for up to 64 old epochs after such a cut is unchanged too.

@@ -304,7 +304,9 @@ Seeds 5,100,000 to 5,102,999, on the code of 7816608: none broke promises 1 to 4
 
 ## What became of the 68
 
-Histories have shifted since, so these seeds say nothing about today's code. Each was replayed on 0.3.0 instead. An independent tester of the order traced those without liars, and I took over its causes, replaying only the held requests. The rest I traced myself.
+Each was traced on 0.3.0. An independent tester of the order traced those without liars, and I took over its causes, replaying only the held requests. The rest I traced myself.
+
+All 68 were played again in the last stretch of work: **59 pass, and the nine in bold fail.** Most histories have shifted, so a pass says little, and each row also has a test of its cause.
 
 | seeds | cause | now | test |
 |---|---|---|---|
@@ -312,17 +314,23 @@ Histories have shifted since, so these seeds say nothing about today's code. Eac
 | 4013744, 4016072, 4051618, 4052708, 4081530 | A backlog claimed all the funds | [Mended](tight-backlogs.md) | `TestABacklogThatClaimsAllTheFundsIsPaidAsQuickly` |
 | 4001744 | Or all the volume | Likewise | `TestABacklogThatClaimsAllTheVolumeIsPaidAsQuickly` |
 | 4116557 | A slow clock kept a request held | [Mended](slow-clock.md) | `TestOneSlowClockInABareQuorumDoesNotKeepARequestHeld` |
-| 4113194 | A signer gave up on its gaps, and then stuck | [The rule is gone](giving-up.md). It waits, as in the next row. | `TestASignerWithGapsWaitsForThePeersThatKnowMore` |
-| 4005034, 4090170 | Lost blocks that only absent signers hold | Open, and [rarer](second-copies.md) | `TestFiveSignersPayThoughOneHasLostItsLastBlock`† |
-| 4110394 | Three logs with gaps, and two emptied disks | [No disk has round 230](no-copy-left.md), so waiting is right | `TestSevenSignersWaitForRoundsThatNoDiskHolds` |
 | 4093594 | An empty disk, a damaged state, and a whole one without its certificate | [Mended](last-whole-state.md) where only certificates are lost | `TestAStateIsCopiedThoughEveryCertificateKeepsGoingBad` |
-| The 11 under "health" | Missed signatures were remembered in an idle group | [Mended](outrun-signer.md) | `TestAPeerWhoseSharesWereLostIsClearedInAnIdleGroup` |
-| 29 under "cap on events" | A liar ran twice. One copy's blocks lost every place, so it kept asking for rounds. | Open | `TestALiarCannotKeepAnIdleGroupRunningRounds`† |
-| 4043958 | The same, but one copy sent nothing, so no twins showed | Open | The same† |
-| 4003380, 4015113, 4047045, 4066831, 4082416, 4085587, 4100026, 4120975 | Twins in every round, all but one on slow links. With the liars stopped as the check begins, each resumes within 3.1 s. | Open | `TestTwinsOnSlowAndUnevenLinksStopTheEpochsOnlyBriefly`† |
-| 4074755 | The same, with three liars and hops of up to 360 ms. Payments went on, but four of seven answered no read in 30 s. | Open | The same† |
+| 4002952, 4017087, 4022676, 4024251, 4031511, 4032317, 4042101, 4055325, 4072782, 4110212, 4121192 | Missed signatures were remembered in an idle group | [Mended](outrun-signer.md) | `TestAPeerWhoseSharesWereLostIsClearedInAnIdleGroup` |
+| 4110394 | Three logs with gaps, and two emptied disks | [No disk has round 230](no-copy-left.md), so waiting is right | `TestSevenSignersWaitForRoundsThatNoDiskHolds` |
+| 4005034, 4090170, **4113194** | Lost blocks that only absent signers hold. On 0.3.0 the last gave up on them, and then stuck. | Open. Giving up [paid twice](giving-up.md), and second copies made it [rarer](second-copies.md). | `TestFiveSignersPayThoughOneHasLostItsLastBlock`† |
+| 4004778, 4014762, 4022946, 4025538, 4026670, 4033962, **4035882**, 4036742, 4043958, 4054110, 4054478, **4063266**, 4066294, 4084706, 4090286, **4102698**, 4104886, 4105106, 4116722, 1000000100878, 1000000102762, 1000000103102 | Idle rounds, which end once the liars' blocks are small: a [chain that stays behind](chain-that-stays-behind.md) | Open. [Two rules](habitual-twins.md) were tried, and did harm. | `TestALiarCannotKeepAnIdleGroupRunningRounds`† |
+| **4007142**, 4073934, 4085597, 4106887, 4111446, 4115279, 4115481 | Idle rounds, which end only once the liars stop rewriting their messages too | Likewise | The same† |
+| 4046852 | Idle rounds, which end only once the second copies stop as well | Likewise | The same† |
+| **4003380**, 4015113, **4047045**, **4066831**, 4082416, **4085587**, 4100026, 4120975 | Twins in every round, all but one on slow links. With the liars stopped as the check begins, each resumes within 3.1 s. | Open. The same two rules were tried, and [the vouched rule](vouched-history.md). | `TestTwinsOnSlowAndUnevenLinksStopTheEpochsOnlyBriefly`† |
+| 4074755 | The same, with three liars and hops of up to 360 ms. Payments went on, but four of seven answered no read in 30 s. | Likewise | The same† |
 
 † Expected to fail, and among the README's known issues.
+
+The nine still fail for their row's cause:
+
+- 4113194 pays within a second of its absent signer's return.
+- The four slow ones have twins in every round, on links of 30 to 40 ms. They resume after 7.6 to 13.6 s, and after 1.5 to 3.8 s with the liars stopped.
+- 4035882, 4063266 and 4102698 fall idle once the liars' blocks are small. 4007142 doesn't, as before.
 
 The earlier [liars that fill skipped rounds](#liars-that-fill-skipped-rounds) had no test. `TestASignerThatBuiltOnAHoardIsNotLeftOut` now plays the first of them with one liar, and is expected to fail: the signer is back after 22 s. It passes if the blocks are small. No mend was tried, since it would be a fourth round of budgets.
 
@@ -340,13 +348,20 @@ They ran on five successive states of the code, from afc7758 on. All but the fir
 
 They ran on 18ff35b, and [the manual](../docs/testing.md#results) has the ranges. None broke promises 1 to 4.
 
-| seeds | failure | what was looked at |
-|---|---|---|
-| 9101650, 9104576, 9104734, 9105293, 9106298, 9107294 | Requests open after 30 s | Each had wrong clocks and a window of a minute. With the clocks mended, all was paid within 0.3 to 29 s, so within a window. Taken for [the tie](own-clocks.md#the-seed). |
-| 9103456 | The same | 2-of-3, whose quorum needs the liar, and a window of a minute. All was paid 12 s later. Taken for the tie, by the liar's clock. |
-| 1000000300234 | The same | Two signers' damaged logs lacked rounds 12 and 13, and no running peer had them. Two others were down. |
-| 9102663, 9107058, 9107596 | A quorum took 5.05 to 6.25 s to resume | All 7-of-10, with twins. Not traced further. |
-| 9100539, 9102573, 9105186, 9106770, 9107210 | Rounds until the cap on events | All with twins. Not traced further. |
+Each of the 16 that failed was replayed on c28d450, where it fails at the same instant. A scratch copy then printed its state, and took one cause away at a time. **None is mended.**
+
+| seeds | liars | cause | what ends it |
+|---|---|---|---|
+| 9101650, 9104576, 9104734, 9106298, 9107294 | no | [The tie between clocks](own-clocks.md#the-seed), in a bare quorum. Three of five, two of four or two of three clocks had leapt ahead by more than the window, which is a minute. The limit had under 4,000 satoshis left. | The window truly passes, 5 to 30 s after the check |
+| 9105293 | one | The same. The liar's clock didn't count, and three of the five others had leapt. | The same, after 25 s |
+| 9103456 | one | The same in 2-of-3: the liar's clock, and one that had leapt | The same, after 12 s |
+| 1000000300234 | no | Blocks of rounds 12 and 13 were lost to damage, and whole only at the two signers that stay down. With either one back, three still wait for round 13. | Both return: all are ready within a second |
+| 9102663, 9107596 | three | Twins from liars that run twice, on links of 40 ms. A round takes about 0.3 to 0.4 s, and epochs come up to eight rounds late. | Time: 8.5 and 7.6 s. With the liars stopped it is 2.3 and 1.7 s. |
+| 9107058 | three | An honest signer built on [a chain that stays behind](chain-that-stays-behind.md), and answered no ordered read in 30 s. Payments went on. | The liars' blocks become small: under a second |
+| 9105186, 9106770, 9107210 | one or two | Idle rounds, for a liar whose own chain stays behind | Its blocks become small. Stopping its second copy changes nothing. |
+| 9100539, 9102573 | two | Idle rounds. Every block of a liar is rewritten on its way out, so its replica never sees its own ordered, and keeps asking. | The liars stop lying and running twice |
+
+The five without a liar that wait for clocks need most of the running clocks to leap within one window, with every spare signer down. So I didn't count them as ordinary faults. In 1000000300234 the only way on is to sign rounds twice.
 
 Open requests are about seven times as frequent as in the hundred thousand seeds. The check then mended the clocks before it gave its verdict, and no longer does.
 

@@ -9,7 +9,7 @@ import (
 )
 
 func TestALiarCannotKeepAnIdleGroupRunningRounds(t *testing.T) {
-	knownbug.Expect(t, "rounds with nothing to do")
+	knownbug.Expect(t, `rounds with nothing to do \(<nil>\)`)
 	c := newCalm(t, 1, 100)
 	const liar = 6
 	c.keepDown(liar)
@@ -23,6 +23,6 @@ func TestALiarCannotKeepAnIdleGroupRunningRounds(t *testing.T) {
 		c.play(50 * time.Millisecond)
 	}
 	if rounds := c.report(0).Round - before; rounds > 50 {
-		t.Errorf("the group ran %d rounds with nothing to do", rounds)
+		t.Errorf("the group ran %d rounds with nothing to do (%v)", rounds, c.Err)
 	}
 }

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -60,7 +62,7 @@ func slowTwins(t *testing.T, seed uint64) (longest time.Duration, epochs uint64)
 		longest = max(longest, w.now-movedAt)
 	}
 	if w.Err != nil {
-		t.Errorf("world %d: %v", seed, w.Err)
+		t.Fatalf("world %d: %v", seed, w.Err)
 	}
 	return longest, epochs
 }
@@ -69,6 +71,7 @@ func slowTwins(t *testing.T, seed uint64) (longest time.Duration, epochs uint64)
 func TestTwinsOnSlowAndUnevenLinksStopTheEpochsOnlyBriefly(t *testing.T) {
 	knownbug.Expect(t, "no epoch for")
 	var sum time.Duration
+	var gaps error
 	worlds, all := 0, uint64(0)
 	seeds := []uint64{171, 296, 297, 324, 428, 431}
 	for seed := range *slowWorlds {
@@ -80,8 +83,11 @@ func TestTwinsOnSlowAndUnevenLinksStopTheEpochsOnlyBriefly(t *testing.T) {
 			sum, worlds, all = sum+gap, worlds+1, all+epochs
 		}
 		if gap > resumeLimit/2 { // a payment waits for two epochs
-			t.Errorf("world %d: no epoch for %v, and %d in all", seed, gap, epochs)
+			gaps = errors.Join(gaps, fmt.Errorf("world %d: no epoch for %v, and %d in all", seed, gap, epochs))
 		}
+	}
+	if gaps != nil { // only now, so that a broken promise can't pass for the expected failure
+		t.Error(gaps)
 	}
 	t.Logf("%d worlds: %d epochs and a longest gap of %v on average", worlds, int(all)/worlds, sum/time.Duration(worlds))
 }
