@@ -360,3 +360,5 @@ Another ran these once each on 0d8b2f3. They were short, and played only some of
 | With liars | 77103, 30 s | Held: 60,791 requests, 3.76 s |
 | Through an upgrade from 0.3.0 | 77104, 30 s | Held: 60,045 requests, 1.65 s |
 | The recorder, with power loss, kills, splits, freezes, empty disks and the ledger's restart | 77102, 35 s | No breach in 10,989 transactions and 17 faults |
+
+After [its exemptions were gone through](checks-and-exemptions.md#the-outside-checks-exemptions), `--seed 8801 --coins 0 --rate 500` ran for 100 s on four cores. All held: 50,079 requests, a longest wait of 2.73 s, and no stall 0.33 s after any repair.
