@@ -10,4 +10,4 @@
 
 **Cost.** One batch of a few hundred bytes for each volume and start.
 
-**Left.** A lost table together with damage in one of the latest volumes, even damage that was mended long ago, still costs a signer its integrity.
+**Left.** A lost table together with lost batches in the newest volume still costs a signer its integrity. For older ones see [the sequel](old-scars.md).

@@ -155,10 +155,13 @@ func (r *rebuilder) replayFrom() position {
 
 func (r *rebuilder) checked(key []byte) bool { return r.Checked != nil && r.Checked(key) }
 
+// ownKeys returns those that [diskKV.repeatVital] writes.
+func (r *rebuilder) ownKeys() []string { return slices.Concat(vitalFlags, r.Vital, r.Repeated) }
+
 // copyTables gives a new index what the tables hold. If they have [keyGuarded], and have lost no key that it speaks
 // of, it also returns the changes that give those keys the tables' values again.
 func (r *rebuilder) copyTables(db *pebble.DB) (*pebble.Batch, error) {
-	keys, guarded, vital := slices.Concat(vitalFlags, r.Vital, r.Repeated), false, new(pebble.Batch)
+	keys, guarded, vital := r.ownKeys(), false, new(pebble.Batch)
 	for _, key := range keys {
 		if err := vital.Delete([]byte(key), nil); err != nil {
 			return nil, err
@@ -194,6 +197,9 @@ func (r *rebuilder) fill(db *pebble.DB, w *volumeWalk) error {
 		defer release(changes)
 		if sound {
 			only = nil
+		}
+		if sound && w.harm.covered < w.harm.batches && coversAll(b, r.ownKeys()) {
+			w.harm.covered = w.harm.batches
 		}
 		err := addChanges(changes, b, to, only)
 		if vital != nil && to.batch <= end.batch { // the batch that overwrote this one's vital keys may be lost

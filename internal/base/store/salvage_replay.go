@@ -17,8 +17,9 @@ import (
 // and the flags are set only after the last batch, which may be the owner's deletion of earlier flags.
 type replayHarm struct {
 	batches uint64
-	lost    bool // none of one batch's changes could be read
-	guarded bool // none of them changed a vital key
+	lost    bool   // none of one batch's changes could be read
+	guarded bool   // none of them changed a vital key
+	covered uint64 // so many came before a sound batch that gives all vital keys anew
 }
 
 // take counts a damaged batch, and empties it if its changes can't be told apart.
@@ -35,7 +36,7 @@ func (h replayHarm) flags() *Batch {
 	b := new(Batch)
 	switch b.Set([]byte(KeySuspect), nil); {
 	case !h.lost || h.batches == 1:
-	case h.guarded:
+	case h.guarded || h.covered == h.batches:
 		b.Set([]byte(keyBehind), nil)
 	default:
 		b.Set([]byte(KeyForgot), nil)

@@ -41,7 +41,8 @@ func (v *vitalKeys) changedBy(b *Batch) bool {
 }
 
 // repeatVital writes the vital and repeated keys again, at each start and in each new volume. A rebuilt index can
-// rely only on the latest volumes, and the batch that set such a key may have been freed long ago. It needs the lock.
+// rely only on the latest volumes, and the batch that set such a key may have been freed long ago. It deletes those
+// that are absent, so that the batch says all about them: see [coversAll]. It needs the lock.
 func (s *diskKV) repeatVital() error {
 	v := &s.vital
 	if len(v.owners) == 0 || v.repeating {
@@ -53,16 +54,26 @@ func (s *diskKV) repeatVital() error {
 		if err != nil {
 			return err
 		}
-		if _, large := asPointer(entry); entry != nil && !large {
+		if _, large := asPointer(entry); entry == nil {
+			b.Delete([]byte(key))
+		} else if !large {
 			b.Set([]byte(key), entry)
 		}
-	}
-	if b.Len() == 0 {
-		return nil
 	}
 	v.repeating = true
 	defer func() { v.repeating = false }()
 	return s.write(&b)
+}
+
+// coversAll reports whether a batch sets or deletes each of some keys. What earlier ones did to those no longer matters.
+func coversAll(b *Batch, keys []string) bool {
+	left := slices.Clone(keys)
+	for op := range b.Ops() {
+		if op.Kind != DeleteRange {
+			left = slices.DeleteFunc(left, func(key string) bool { return key == string(op.Key) })
+		}
+	}
+	return len(left) == 0
 }
 
 // flushVital makes the index durable, if it has a vital change that is not.

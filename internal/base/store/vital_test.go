@@ -215,3 +215,38 @@ func TestLostBatchesBesideADamagedTableTakeNoVitalKey(t *testing.T) {
 		}
 	}
 }
+
+// The end of the volume is lost with the deletion of a vital key, which a table has. That is repaired, and long after
+// it the tables are lost.
+func TestBatchesThatWereLostBeforeARepairCostNothingAtTheNext(t *testing.T) {
+	t.Parallel()
+	for _, lostAgain := range []bool{false, true} {
+		disk := vfs.NewMem()
+		o := guarding(t, disk)
+		o.Vital = append(o.Vital, "\x01gone")
+		loseBatches := func(f *Folder, first *Batch) {
+			end := f.State.(*diskKV).volumes.end()
+			check(t, errors.Join(f.State.Write(first), raise(f.State, "\x10a"), raise(f.State, "\x10b"), f.Close()))
+			zero(t, disk, lastFile(t, disk, volumeSuffix), int(end.offset), segmentSize)
+		}
+		f, err := Open("/data", o)
+		check(t, err)
+		check(t, errors.Join(raise(f.State, "\x01vital", 1), raise(f.State, "\x01gone")))
+		var b Batch
+		b.Delete([]byte("\x01gone"))
+		loseBatches(f, &b)
+
+		f = salvageAndOpen(t, o)
+		b.Reset()
+		if b.Set([]byte("\x01vital"), []byte{2}); lostAgain {
+			loseBatches(f, &b)
+		} else {
+			check(t, errors.Join(f.State.Write(&b), f.State.Sync(), f.Close()))
+		}
+		spoilFooters(t, disk)
+		state := salvageAndOpen(t, o).State
+		if found, forgot := contents(t, state), has(t, state, KeyForgot); forgot != lostAgain || !forgot && (found["\x01vital"] != "\x02" || has(t, state, "\x01gone")) {
+			t.Errorf("lost again %v: it has %q, and forgot is %v", lostAgain, found, forgot)
+		}
+	}
+}
