@@ -306,7 +306,7 @@ Seeds 5,100,000 to 5,102,999, on the code of 7816608: none broke promises 1 to 4
 
 Each was traced on 0.3.0. An independent tester of the order traced those without liars, and I took over its causes, replaying only the held requests. The rest I traced myself.
 
-All 68 were played again in the last stretch of work: **59 pass, and the nine in bold fail.** Most histories have shifted, so a pass says little, and each row also has a test of its cause.
+All 68 were played again on c28d450, with [one mend to health](ready-after-a-short-cut.md#a-signer-that-hears-nobody): **59 pass, and the nine in bold fail.** Most histories have shifted, so a pass says little, and each row also has a test of its cause.
 
 | seeds | cause | now | test |
 |---|---|---|---|
