@@ -190,10 +190,11 @@ func TestANewerDiskThatIsAheadKeepsItsDataAmongRestoredOnes(t *testing.T) {
 	}
 }
 
-// The signer with an empty disk is one of the two faults. But it should not be handed a history that the rest have abandoned.
-func TestASignerThatCatchesUpDoesNotFollowARestoredOne(t *testing.T) {
-	knownbug.Expect(t, `it has followed the restored signer to epoch \d{4}, .*\(<nil>\)`)
-	c := newCalm(t, 1, 1000)
+const catchingUp, stillRestored = 5, 6
+
+// catchUpBesideARestoredSigner puts five newer disks back, and an empty one. That and the restored one don't reach the first few.
+func catchUpBesideARestoredSigner(t *testing.T, unreached int) (c *calm, heal func()) {
+	c = newCalm(t, 1, 1000)
 	c.payNew(1)
 	backups := c.copyDisks()
 	c.payNew(1)
@@ -209,15 +210,38 @@ func TestASignerThatCatchesUpDoesNotFollowARestoredOne(t *testing.T) {
 	for i, n := range c.nodes[:6] {
 		n.replaceDisk(newer[i])
 	}
-	const behind, restored = 5, 6
-	c.nodes[behind].wipe()
-	c.nodes[restored].diverged = true // it may give way
-	c.cut(func(from, to int) bool { return (from >= behind) != (to >= behind) })
-	c.bringUp(0, 1, 2, 3, 4, behind)
+	c.nodes[catchingUp].wipe()
+	c.nodes[stillRestored].diverged = true // it may give way
+	heal = c.cut(func(from, to int) bool { return max(from, to) >= catchingUp && min(from, to) < unreached })
+	c.bringUp(0, 1, 2, 3, 4, catchingUp)
 	resumeLedger()
 	c.play(5 * time.Second)
-	if own, group := c.report(behind).Epoch, c.report(0).Epoch; own > group || c.Err != nil {
+	return c, heal
+}
+
+// The signer with an empty disk is one of the two faults. But it should not be handed a history that the rest have abandoned.
+func TestASignerThatCatchesUpDoesNotFollowARestoredOne(t *testing.T) {
+	knownbug.Expect(t, `it has followed the restored signer to epoch \d{4}, .*\(<nil>\)`)
+	c, _ := catchUpBesideARestoredSigner(t, 5)
+	if own, group := c.report(catchingUp).Epoch, c.report(0).Epoch; own > group || c.Err != nil {
 		t.Errorf("it has followed the restored signer to epoch %d, and the group is at %d (%v)", own, group, c.Err)
+	}
+}
+
+func TestASignerThatFollowedARestoredOneServesNobodyAndComesBack(t *testing.T) {
+	t.Parallel()
+	for _, unreached := range []int{5, 2} {
+		c, heal := catchUpBesideARestoredSigner(t, unreached)
+		c.nodes[catchingUp].diverged = true // it may give way
+		if r := c.report(catchingUp); r.Ready && r.Epoch > c.report(0).Epoch {
+			t.Errorf("out of reach of %d, it is ready at epoch %d", unreached, r.Epoch)
+		}
+		heal()
+		c.readBalance(c.nodes[0])
+		c.play(15 * time.Second)
+		if r := c.report(catchingUp); !r.Ready || r.Epoch > c.report(0).Epoch || c.Err != nil {
+			t.Errorf("once it reaches the other %d too, it is %s (%v):\n%s", unreached, r.Phase, c.Err, c.describe())
+		}
 	}
 }
 
