@@ -49,7 +49,7 @@ func offerLookalike(t *testing.T, upgraded int) {
 		out, _ := c.run(present, "health", "--json")
 		waiting := 0
 		for line := range strings.Lines(string(out)) {
-			if strings.Contains(line, "treat it as halted") {
+			if strings.Contains(line, "able to sign") {
 				waiting++
 			}
 		}

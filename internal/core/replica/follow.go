@@ -56,6 +56,7 @@ func (r *running) follow(now time.Time) {
 	}
 	r.endUnchecked()
 	f.match(now)
+	f.unchecked.waiting.note(now, f.unchecked.lookalike != nil)
 	f.recheck(now)
 	if r.recovery.stage >= settling && f.vet(now) {
 		r.calls.begin(now, &call{

@@ -55,12 +55,15 @@ func (r *readiness) cutOff(now time.Time) bool {
 }
 
 // halted says why the signer has halted, or why it waits for a group that has. Otherwise it returns "".
-func (r *readiness) halted() string {
+func (r *readiness) halted(now time.Time) string {
 	c, peers := r.cfg.Charter, r.monitor.troubled(stopped)&r.peers
+	stranded := r.recovery.stage == levelling || r.meter.stalledFor(now) >= noQuorumAfter
 	switch {
 	case r.follower.state == halted:
 		return r.follower.reason
-	case r.recovery.stage == levelling && peers.Len() > max(c.Size()-c.Quorum(), c.Liars()):
+	case r.follower.unchecked.lasts(now):
+		return r.follower.unchecked.reason()
+	case stranded && peers.Len() > max(c.Size()-c.Quorum(), c.Liars()):
 		return "the group had halted before this signer could join it; these signers say why: " + r.names(peers)
 	}
 	return ""
@@ -69,8 +72,8 @@ func (r *readiness) halted() string {
 // unavailable says why the signer takes no calls now, or returns nil.
 func (r *readiness) unavailable(now time.Time) *request.Error {
 	switch {
-	case r.halted() != "":
-		return unknownOutcome(request.CodeHalted, r.halted())
+	case r.halted(now) != "":
+		return unknownOutcome(request.CodeHalted, r.halted(now))
 	case r.recovery.stage < settling || r.behind():
 		return errRecovering
 	case r.meter.stalledFor(now) >= noQuorumAfter:

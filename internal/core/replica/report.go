@@ -56,8 +56,8 @@ func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 
 func (d *diagnosis) ownPhase(now time.Time) (phase, detail string) {
 	switch rc := d.recovery; {
-	case d.halted() != "":
-		return "halted", d.halted()
+	case d.halted(now) != "":
+		return "halted", d.halted(now)
 	case d.transfer.copying() && d.unavailable(now) != nil:
 		return "snapshot", d.transfer.detail()
 	case d.repairer.suspended():
@@ -74,7 +74,7 @@ func (d *diagnosis) ownPhase(now time.Time) (phase, detail string) {
 	case rc.stage == settling:
 		return "recovering", fmt.Sprintf("waiting for the group to pass epoch %d", rc.settledBy)
 	case !d.mayServe(now):
-		return "recovering", "reading the ledger" + d.follower.unchecked.reason()
+		return "recovering", "reading the ledger"
 	case d.monitor.lag.trailing:
 		return "catching-up", d.monitor.lag.detail(d.order.Next() - 1)
 	}

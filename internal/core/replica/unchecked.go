@@ -3,13 +3,18 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
 )
 
-// firstTagged is the first rules under which a transaction names its requests.
-const firstTagged = 4
+const (
+	// firstTagged is the first rules under which a transaction names its requests.
+	firstTagged = 4
+	// lookalikeGrace is how long the peers get to vet the ledger, before the signer says that it has halted.
+	lookalikeGrace = 3 * time.Second
+)
 
 // keyUnchecked holds [unchecked.from], while it counts.
 var keyUnchecked = []byte("\x00replica/unchecked")
@@ -26,6 +31,7 @@ type unchecked struct {
 	from      uint64        // the first such template
 	over      bool          // for the rest of this run
 	lookalike *bitcoin.TxID // one that the ledger has shown
+	waiting   spell         // since then
 }
 
 func (e *env) readUnchecked() unchecked {
@@ -75,11 +81,10 @@ func (r *running) endUnchecked() {
 	f.unchecked = unchecked{over: true}
 }
 
-// reason adds to why the signer is still reading the ledger.
+// lasts reports whether the wait has become a halt, as far as anyone can tell. It still ends by itself.
+func (u *unchecked) lasts(now time.Time) bool { return u.waiting.exceeds(now, lookalikeGrace) }
+
 func (u *unchecked) reason() string {
-	if u.lookalike == nil {
-		return ""
-	}
-	return fmt.Sprintf(", which holds transaction %s, though too few signers are known to have been able to sign it; "+
-		"bring the others back, or if the whole group was restored from a backup, treat it as halted", u.lookalike)
+	return fmt.Sprintf("the ledger holds transaction %s, which too few signers are known to have been able to sign: either the "+
+		"whole group was restored from a backup, or this ends once those that signed it are back and have read the ledger", u.lookalike)
 }

@@ -43,7 +43,7 @@ func TestARestoredGroupUnderRules3DoesNotConfirmALookalike(t *testing.T) {
 			n.start()
 		}
 		resumeLedger()
-		wantLookalikeOpen(c, forgotten, "treat it as halted")
+		wantLookalikeOpen(c, forgotten, "able to sign")
 	}
 }
 
@@ -111,7 +111,7 @@ func wantLookalikeOpen(c *calm, forgotten *version, why string) {
 	c.play(5 * time.Second)
 	for i, n := range c.nodes[:lookalikeLiar] {
 		record, err := n.process.replica.Treasury().Lookup(forgotten.requester, "lookalike")
-		if r := c.report(i); err != nil || record.Status != request.Committed || r.Ready || !strings.Contains(r.Detail, why) {
+		if r := c.report(i); err != nil || record.Status != request.Committed || r.Phase != "halted" || !strings.Contains(r.Detail, why) {
 			c.t.Errorf("the lookalike is %v at %v, which is %s: %s (%v)", record.Status, n, r.Phase, r.Detail, err)
 		}
 	}
@@ -285,5 +285,33 @@ func TestALoneNewerDiskKeepsItsRequestAmongRestoredOnesThatPassIt(t *testing.T) 
 		c.bringUp(0)
 		c.play(100 * time.Millisecond)
 		t.Errorf("signer 0 no longer has the request, and the disk that it set aside has it as %v (%v)", status(), c.Err)
+	}
+}
+
+// Signer 6 is level and in the order. It is cut off while the others find out, and they then make no more rounds.
+func TestASignerWhoseGroupHasHaltedDoesNotBlameTheQuorum(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 1000)
+	c.payNew(1)
+	backups := c.copyDisks()
+	c.payNew(1)
+	c.check.restored = true
+	resumeLedger := c.stopLedger()
+	for i, n := range c.nodes {
+		n.replaceDisk(backups[i])
+		n.start()
+	}
+	c.play(2 * time.Second)
+	heal := c.cut(func(from, to int) bool { return (from == 6) != (to == 6) })
+	resumeLedger()
+	c.play(2 * time.Second)
+	for _, n := range c.nodes[:6] {
+		n.kill()
+		n.start()
+	}
+	heal()
+	c.play(10 * time.Second)
+	if r := c.report(6); r.Phase != "halted" || c.Err != nil {
+		t.Errorf("it is %s: %s (%v)", r.Phase, r.Detail, c.Err)
 	}
 }
