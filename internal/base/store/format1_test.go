@@ -1,10 +1,14 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -79,6 +83,33 @@ func TestAFolderOfFormat1SurvivesPowerLossInItsFirstRun(t *testing.T) {
 	for i, c := range append(cuts, cut{disk, all}) {
 		if steps, err := stepsIn(small(t, c.disk)); err != nil || steps < c.synced {
 			t.Fatalf("cut %d: %d steps were synced, and %d found: %v", i, c.synced, steps, err)
+		}
+	}
+}
+
+// Every file fails to open from some point of the first start on. Whatever outlived that would panic once its cache is closed.
+func TestAFirstStartOnFormat1ThatRunsOutOfFilesEndsInAnError(t *testing.T) {
+	t.Parallel()
+	const batches = 20
+	sound := churnOfFormat1(t, batches)
+	for first, failed := int64(1), true; failed; first++ {
+		disk := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+		var opened atomic.Int64
+		f, err := Open("/data", small(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if slices.Contains([]errorfs.OpKind{errorfs.OpOpen, errorfs.OpCreate, errorfs.OpOpenDir, errorfs.OpList}, op.Kind) && opened.Add(1) >= first {
+				return syscall.EMFILE
+			}
+			return nil
+		}))))
+		if err == nil {
+			release(f)
+		}
+		if failed = opened.Load() >= first; errors.Is(err, ErrCorrupt) {
+			t.Errorf("file %d: %v", first, err)
+		}
+		f, found := openChurn(t, disk)
+		if check(t, f.Close()); found.batches != batches {
+			t.Fatalf("after file %d: %d batches", first, found.batches)
 		}
 	}
 }

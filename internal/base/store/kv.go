@@ -58,7 +58,11 @@ func openKV(dir string, o Options) (*diskKV, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := vs.checkBeforeOpening(o); err != nil {
+	logged, err := vs.checkBeforeOpening(o)
+	if err == nil && logged { // they go into tables
+		err = classify(fillIndex(dir, o, func(*pebble.DB) error { return nil }))
+	}
+	if err != nil {
 		vs.release()
 		return nil, err
 	}

@@ -57,11 +57,11 @@ func listFiles(files vfs.FS, dir string, wanted func(name string) bool) ([]strin
 }
 
 // checkBeforeOpening returns damage unless whatever a start deletes is replaced. That is the write-ahead logs of
-// format 1, and the unlisted tables, which a crash may leave too.
-func (vs *volumes) checkBeforeOpening(o Options) error {
-	return peekIndex(vs.dir, o, func(index *view, listed map[string]keyRange) error {
+// format 1, and the unlisted tables, which a crash may leave too. It reports whether there may be such logs.
+func (vs *volumes) checkBeforeOpening(o Options) (logged bool, err error) {
+	err = peekIndex(vs.dir, o, func(index *view, listed map[string]keyRange) error {
 		end, stored, err := index.end(vs.synced)
-		if err != nil || !stored {
+		if logged = !stored && o.earlier; err != nil || !stored {
 			return err
 		}
 		unlisted, err := listFiles(vs.files, vs.dir, func(name string) bool {
@@ -83,6 +83,7 @@ func (vs *volumes) checkBeforeOpening(o Options) error {
 		}
 		return damage("the index doesn't list %s, and the volumes can't make up for that", filepath.Join(vs.dir, unlisted[0]))
 	})
+	return logged, err
 }
 
 // manifestIsWhole reports whether the latest manifest can be read to its last byte.

@@ -236,10 +236,13 @@ func (r *rebuilder) addVolumes(fresh *volumes, at position, flags *Batch) error 
 	return createMark(r.FS, fresh.dir, at.batch+1)
 }
 
-// fillIndex lends a new index, and then makes it durable.
+// fillIndex lends an index that is new or points into no volume, and then makes it durable.
 func fillIndex(dir string, o Options, fill func(*pebble.DB) error) error {
 	b := newBreaker()
-	db, err := pebble.Open(dir, pebbleOptions(o, b, func() error { return nil }))
+	options := pebbleOptions(o, b, func() error { return nil })
+	// If Open fails after it has replayed a write-ahead log, their collector outlives it, and panics.
+	options.DisableTableStats = true
+	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return cmp.Or(b.err(), err)
 	}
