@@ -6,6 +6,8 @@
 
 **Fix.** A file is refused if some rows begin with such a mark and others don't, whatever the first column is. If all do, the marks may be the ids' own, as shops write `#1001`. Then the comparison of ids drops the mark, so a row is held back if the bare id stands for the same payment.
 
+**A second try.** The mark first had to be followed by an ASCII letter or digit. Another tester had `#Émile` paid, and `// {GUID}` paid twice. Now any cell counts but one of dashes alone.
+
 **Not chosen.** Skipping such rows. An order number among other ids would silently go unpaid.
 
 **Cost.** A file that mixes `#1001` with other ids in its first column needs an apostrophe before each mark.
@@ -14,6 +16,6 @@
 
 ## More words
 
-The same tester had 20 more files paid that the lists of words missed: a txid in a note, `datepaid`, `bezahlt`, a currency to the right of the header, "in thousand sats". Eighteen are now refused. Any header that names another unit now casts doubt on amounts with decimals, so `700.00` beside `USD value` needs `amount (sats)`. A hash of 64 digits under `note` or `reference` counts as a txid.
+The same tester had 20 more files paid that the lists of words missed: a txid in a note, `datepaid`, `bezahlt`, a currency to the right of the header, "in thousand sats". Eighteen are now refused. Any header that names another unit now casts doubt on amounts with decimals, so `700.00` beside `USD value` needs `amount (sats)`. A hash of 64 digits under `note` or `reference` counts as a txid. That made one more cut harmful, so a file with no last line end is refused if its note stops in eight or more hex digits. A cut before those still passes.
 
 `Paid by: Alice` and `Paid via: Kraken` are still paid, since those headers are as often a plan. No list can be complete. Refusing every column that we don't know would be, and would stop nearly every real file. `TestAMarkOfPaymentInUnlistedWordsIsRefused` is expected to fail.

@@ -112,8 +112,8 @@ func (t *Treasury) covered() bitcoin.Amount {
 }
 
 // cushion is the slack that admission leaves for a fan-out, while fewer coins can pay a request than
-// payments wait. With none, each payment would wait for the change of the one before. It ends with
-// the backlog, so it delays a request and never refuses one.
+// payments wait. With none, each payment would wait for the change of the one before. A request that
+// lacks only this waits, and is decided on what the fan-out has left.
 func (t *Treasury) cushion() bitcoin.Amount {
 	b := &t.backlog
 	if t.gate.version < 4 || b.waiting == 0 {

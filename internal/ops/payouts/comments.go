@@ -1,11 +1,14 @@
 package payouts
 
-import "regexp"
+import (
+	"regexp"
+	"strings"
+)
 
 // CSV has no comments, but people mark rows as they would lines of a script. The mark then becomes
 // part of the first cell, and the row would be paid all the same, perhaps under a new id.
 
-var commentMark = regexp.MustCompile(`^\s*(?:#+|//+|--+)\s*\b`)
+var commentMark = regexp.MustCompile(`^\s*(?:#+|//+|--+)\s*`)
 
 // comments watches for such rows. A mark that every row has is a part of their cells, as in #1001.
 type comments struct {
@@ -14,7 +17,7 @@ type comments struct {
 }
 
 func (c *comments) see(line int, cells []string) {
-	if commentMark.MatchString(cells[0]) {
+	if commentMark.MatchString(cells[0]) && strings.Trim(cells[0], "- ") != "" { // dashes alone stand for an empty cell
 		c.marked = append(c.marked, line)
 	} else {
 		c.plain = true

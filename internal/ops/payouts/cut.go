@@ -24,6 +24,8 @@ const (
 // wholeDecimals is how an amount ends if it is written as money.
 var wholeDecimals = regexp.MustCompile(`[.,]00$`)
 
+var startOfTxID = regexp.MustCompile(`(?i)\b[0-9a-f]{8,}$`)
+
 // ending watches the rows of a file, to judge the last by the others.
 type ending struct {
 	rows        int
@@ -67,6 +69,8 @@ func (e *ending) report(h header, body []byte, problems *Problems) {
 	switch {
 	case e.last.cells < min(e.least.cells, len(h.names)):
 		sign = "fewer cells than any other"
+	case column >= 0 && column < len(h.texts) && h.texts[column] && startOfTxID.Match(body[max(len(body)-64, 0):]):
+		sign = "what may be the start of a txid"
 	case guard != "":
 		sign = fmt.Sprintf("nothing to show that its %q is whole", guard)
 	case column == h.amount && others > 1 && e.last.decimals < e.least.decimals:

@@ -34,6 +34,8 @@ func TestALastRowThatIsLessThanTheOthersNeedsALineEnd(t *testing.T) {
 		"id,address,amount,note\na,$A,70000,\nb,$A,800":          "row 3: the file may be cut off, since it stops in this row with fewer cells",
 		"id,address,amount,status\na,$A,70000,new\nb,$A,80000":   "fewer cells",
 		"id;address;amount\na;$A;700,00\nb;$A;900,00\nc;$A;8000": "lacks the others' decimals",
+		"id,address,amount,note\na,$A,700,see 3f1c3f1c3f":        "the start of a txid",
+		"id,address,amount,note\na,$A,700,see Ada":               "",
 		many + "z,$A,9999":     "a shorter amount",
 		many + "z,$A,10000":    "",
 		many + `z,$A,"9999"`:   "",

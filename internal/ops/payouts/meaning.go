@@ -66,7 +66,7 @@ func meaningOf(id string) (m meaning, fragile bool) {
 	default:
 		return meaning{is: []string{"text " + text}}, text != id
 	}
-	m.is = append(m.is, anyValue)
+	m.is = append(m.is, anyValue, "text "+text)
 	return m, true
 }
 
