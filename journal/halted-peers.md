@@ -8,6 +8,14 @@
 
 **Test.** `TestASignerWhoseGroupHasHaltedDoesNotBlameTheQuorum` fails without the fix.
 
-**What is left.** The tester's script has a second outcome, which it met after 8 and 21 tries: all seven say `no-quorum`, and none halts. Probably the five older backups sign twins of the rounds that the two later ones hold, and the order stops before anyone reads the ledger. That was not traced. Five stay `recovering`, so nothing is paid or answered.
+## None halted at all
 
-**Cost.** None.
+The same tester then had all seven say `no-quorum`, with each backup from a moment of its own.
+
+**Cause.** Five older disks sign twins of rounds that later ones hold. That is more than the order can bear, so it stops, and no read can show that a spend is unknown.
+
+**Fix.** A signer says `halted` if its order stands still, it has not vetted the ledger since its start, and it has seen twins by more signers than may be faulty. That changes only the error and the phase, and ends if the order moves.
+
+**Test.** `TestAGroupRestoredFromDifferentMomentsHalts` draws 60 such restores, of which two stall so. In 30 on real processes, three did, and each was named.
+
+**Cost.** This halt is not stored. A sound group could be misnamed in a stall just after a start, if three disks were replaced in turn within its last rounds.

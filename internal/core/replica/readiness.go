@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"quorate/internal/core/order"
 	"quorate/internal/core/request"
 )
 
@@ -57,16 +58,29 @@ func (r *readiness) cutOff(now time.Time) bool {
 // halted says why the signer has halted, or why it waits for a group that has. Otherwise it returns "".
 func (r *readiness) halted(now time.Time) string {
 	c, peers := r.cfg.Charter, r.monitor.troubled(stopped)&r.peers
-	stranded := r.recovery.stage == levelling || r.meter.stalledFor(now) >= noQuorumAfter
+	stalled := r.meter.stalledFor(now) >= noQuorumAfter
 	switch {
 	case r.follower.state == halted:
 		return r.follower.reason
 	case r.follower.unchecked.lasts(now):
 		return r.follower.unchecked.reason()
-	case stranded && peers.Len() > max(c.Size()-c.Quorum(), c.Liars()):
+	case (r.recovery.stage == levelling || stalled) && peers.Len() > max(c.Size()-c.Quorum(), c.Liars()):
 		return "the group had halted before this signer could join it; these signers say why: " + r.names(peers)
+	case stalled && !r.follower.cleared && r.twinned().Len() > c.Liars():
+		return "the order stands still, and more signers have signed two blocks for one round than the group can bear, " +
+			"as when it is restored from backups: " + r.names(r.twinned())
 	}
 	return ""
+}
+
+// twinned returns the signers that were seen to sign two blocks for one round.
+func (r *readiness) twinned() (signers order.Set) {
+	for signer := range r.cfg.Charter.Size() {
+		if _, twins := r.order.Twins(signer); twins {
+			signers = signers.With(signer)
+		}
+	}
+	return signers
 }
 
 // unavailable says why the signer takes no calls now, or returns nil.

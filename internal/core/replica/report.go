@@ -40,10 +40,8 @@ func (r *running) report(now time.Time, report *Report) {
 	report.Waits, report.Stats = r.meter.Waits, r.cosigner.Stats
 	for signer := range report.Latest {
 		report.Latest[signer] = r.order.Latest(signer)
-		if _, twins := r.order.Twins(signer); twins {
-			report.Twins = report.Twins.With(signer)
-		}
 	}
+	report.Twins = r.readiness.twinned()
 }
 
 func (d *diagnosis) phase(now time.Time) (phase, detail string) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -313,5 +314,31 @@ func TestASignerWhoseGroupHasHaltedDoesNotBlameTheQuorum(t *testing.T) {
 	c.play(10 * time.Second)
 	if r := c.report(6); r.Phase != "halted" || c.Err != nil {
 		t.Errorf("it is %s: %s (%v)", r.Phase, r.Detail, c.Err)
+	}
+}
+
+// Old disks sign twins of the rounds that newer ones hold, and the ledger is read only once the order runs.
+func TestAGroupRestoredFromDifferentMomentsHalts(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		c := newCalm(t, seed, 1000)
+		var backups []*memstore.Disk
+		for _, n := range c.nodes {
+			c.newRequest().amount = 1000
+			c.chase()
+			c.play(c.between(time.Millisecond, 10*time.Millisecond))
+			backups = append(backups, n.disk.Clone())
+		}
+		c.payNew(1)
+		c.payNew(1)
+		c.check.restored = true
+		for i, n := range c.nodes {
+			n.replaceDisk(backups[i])
+			c.after(c.between(time.Millisecond, 20*time.Millisecond)*time.Duration(i), n.start)
+		}
+		c.play(10 * time.Second)
+		if !slices.ContainsFunc(c.nodes, func(n *node) bool { return c.report(n.index).Phase == "halted" }) || c.Err != nil {
+			t.Errorf("in world %d, none has halted (%v):\n%s", seed, c.Err, c.describe())
+		}
 	}
 }
