@@ -31,6 +31,7 @@ const (
 type monitor struct {
 	*env
 	unlinked order.Set // who can't be heard directly
+	deaf     bool      // that is every peer, and no message has come since, as one may before the news of its link
 	trouble  Trouble   // the signer's own
 	board    troubleBoard
 	askedAt  time.Time // when peer statuses were last repeated
@@ -82,6 +83,7 @@ func (s spell) exceeds(now time.Time, d time.Duration) bool {
 // move its order.
 func (r *Replica) Unlinked(peers order.Set) {
 	was := r.monitor.isolated()
+	r.monitor.deaf = peers&r.peers == r.peers
 	if r.monitor.unlinked = peers & r.peers; was && !r.monitor.isolated() && r.monitor.testing {
 		r.Thawed()
 	}
@@ -95,7 +97,7 @@ func (l *monitor) troubled(t Trouble) order.Set { return l.board.signers[t] }
 
 // hear takes what a peer's message shows of it.
 func (l *monitor) hear(now time.Time, from int, m Message) {
-	l.attendance.peers[from].unanswered = false
+	l.attendance.peers[from].unanswered, l.deaf = false, false
 	switch m := m.(type) {
 	case *order.Block:
 		l.lag.hearBlock(m)

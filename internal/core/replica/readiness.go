@@ -52,7 +52,7 @@ func (r *readiness) mayServe(now time.Time) bool {
 // if none is left to relay.
 func (r *readiness) cutOff(now time.Time) bool {
 	stalled := r.meter.stalledFor(now)
-	return stalled >= noQuorumAfter || r.monitor.isolated() && (stalled >= AwayAfter || r.monitor.unlinked == r.peers)
+	return stalled >= noQuorumAfter || r.monitor.isolated() && (stalled >= AwayAfter || r.monitor.deaf)
 }
 
 // halted says why the signer has halted, or why it waits for a group that has. Otherwise it returns "".

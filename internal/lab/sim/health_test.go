@@ -194,6 +194,17 @@ func TestASignerThatHearsNobodyIsNotReady(t *testing.T) {
 	c.wantWell("once its links are back")
 }
 
+// At a start, a signer can get level before it is told that its links are up.
+func TestASignerThatGetsMessagesDoesNotSayThatItHearsNobody(t *testing.T) {
+	const signer = 6
+	c := newCalm(t, 1, 1000)
+	c.unlink(signer, order.Everyone(signer))
+	c.pay()
+	if r := c.report(signer); r.Phase == "no-quorum" {
+		t.Errorf("it is %s: %s", r.Phase, r.Detail)
+	}
+}
+
 func cutOffWhileIdle(t *testing.T, length time.Duration) {
 	c := newCalm(t, 1, 1000)
 	const late = 6
