@@ -6,7 +6,7 @@
 
 **Cause.** A tag counted only where it matched. One that matched no id was passed over, since a shared transaction's is of all its ids.
 
-**Fix.** Once the payments are given out, each tagged transaction that was given by address and amount alone has its tag computed from all its requests. If that differs, its payments have no id. `succession check` does the same. A txid in the records overrules it, since a wallet's lock time looks like a tag. A transaction is passed over if one of its outputs may be a request's that has no claim: one to a foreign address, or to the treasury itself.
+**Fix.** Once the payments are given out, each tagged transaction that was given by address and amount alone has its tag computed from all its requests. If that differs, its payments have no id. `succession check` does the same. A txid in the records overruled it, since a wallet's lock time looks like a tag. [That was wrong](salvage-shared-out-tags.md). A transaction is passed over if one of its outputs may be a request's that has no claim: one to a foreign address, or to the treasury itself.
 
 **Tests.** `TestAnUnpaidIDTakesNoPaymentThatWasMadeForAnother`. Two steps of `test/cli/halted.txtar` gave a payment to a misnamed id and expected success. They now expect the refusal.
 

@@ -205,6 +205,10 @@ func listObstacles(err error, network bitcoin.Network) error {
 		for _, p := range unexplained {
 			printPayment("no id", p)
 		}
+		if errors.Is(err, salvage.ErrOtherIDs) {
+			return fmt.Errorf("%w; give the whole records, in the order of sending, with only the txids and vouts that their requesters were told, "+
+				"and check which ids are in --unpaid. Name a transaction with --by-hand only if you know that a wallet made it", err)
+		}
 		return fmt.Errorf("%w; salvage a later data folder, or with the requesters' records in --requests, and name an address that no request paid with --foreign", err)
 	}
 	if contested, ok := errors.AsType[salvage.Contested](err); ok {

@@ -18,16 +18,24 @@ import (
 )
 
 // recordFlags name the requesters' own records. Each value is NAME=something.
-type recordFlags struct{ requests, unpaid, ids []string }
+type recordFlags struct{ requests, unpaid, ids, byHand []string }
 
 func (f *recordFlags) bind(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringArrayVar(&f.requests, "requests", nil, "a requester's own records, as `NAME=FILE` with the columns id, address and amount, and any txid and vout")
 	flags.StringArrayVar(&f.unpaid, "unpaid", nil, "those of its requests that were refused or not paid, as `NAME=FILE` in the same form; they never will be")
+	flags.StringSliceVar(&f.byHand, "by-hand", nil, "`txids` with which a wallet paid requests, so that their lock times show no ids")
 	flags.StringArrayVar(&f.ids, "ids", nil, "`NAME=FORM`, for a requester or one file: whether its ids are \"exact\", or marked and padded as in a \"payout\" file; needed only where the two differ")
 }
 
 func (f *recordFlags) read(network bitcoin.Network) (records salvage.Records, err error) {
+	for _, text := range f.byHand {
+		id, err := bitcoin.ParseTxID(text)
+		if err != nil {
+			return records, usageError("--by-hand: %v", err)
+		}
+		records.ByHand = append(records.ByHand, id)
+	}
 	forms := map[string]string{}
 	for _, value := range f.ids {
 		cut := strings.LastIndex(value, "=")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"quorate/internal/base/bitcoin"
@@ -159,11 +160,61 @@ func TestTagsSayWhichOfEqualRequestsWerePaid(t *testing.T) {
 	next.resend(t, 5000, map[string]request.Status{"a": request.Received, "b": request.Confirmed, "c": request.Received, "d": request.Confirmed}, 0)
 }
 
-func TestAnUnpaidIDTakesNoPaymentThatWasMadeForAnother(t *testing.T) {
-	sharing := func(d *memstore.Disk) *treasurytest.World {
-		return treasurytest.New(d.State, treasurytest.Coins(100, 1e6), func(c *charter.Charter) { c.Policy.ShareUpTo = 2 })
+func sharing(upTo int) func(*memstore.Disk) *treasurytest.World {
+	return func(d *memstore.Disk) *treasurytest.World {
+		return treasurytest.New(d.State, treasurytest.Coins(100, 1e6), func(c *charter.Charter) { c.Policy.ShareUpTo = upTo })
 	}
-	for outputs, start := range map[int]func(*memstore.Disk) *treasurytest.World{2: latest, 3: sharing} {
+}
+
+func TestUnpaidIDsAreNotAskedToShareOutThePaymentsOfOthers(t *testing.T) {
+	g, backup := newGroup(latest), newGroup(latest).Remains()
+	g.pay("omitted-1", 5000)
+	second := len(g.spends)
+	g.pay("omitted-2", 5000)
+	for _, records := range [][]salvage.Sent{sent(5000, "a", "b"), slices.Concat(g.told("a", 0), g.told("b", second))} {
+		if s, err := salvage.Write(new(bytes.Buffer), backup, g.payments(), from(records)); !errors.Is(err, salvage.ErrOtherIDs) {
+			t.Errorf("%+v, %v", s, err)
+		}
+	}
+}
+
+func TestASharedTransactionsTagSaysWhichOfEqualRequestsItPaid(t *testing.T) {
+	g, before := newGroup(sharing(2)), newGroup(sharing(2))
+	g.pay("known", 7000)
+	before.pay("known", 7000)
+	backup, shared := before.Remains(), len(g.spends)
+	g.Withdraw("other", 6000)
+	g.pay("paid", 5000)
+	records := slices.Concat(sent(6000, "other"), sent(5000, "open", "paid"))
+	next := g.succeed(t, backup, records)
+	g.wantPaid(t, next, "paid", shared, 1)
+	next.resend(t, 5000, map[string]request.Status{"open": request.Received}, 0)
+	_, err := salvage.Write(new(bytes.Buffer), backup, g.payments(), from(append(records, unpaid(5000, "paid")...)))
+	if err == nil || !strings.Contains(err.Error(), `"paid" is called unpaid`) {
+		t.Errorf("with the wrong one as unpaid: %v", err)
+	}
+}
+
+func TestManyEqualRequestsOfSharedTransactionsAreFoundInTheOrderOfSending(t *testing.T) {
+	g, backup := newGroup(sharing(10)), newGroup(sharing(10)).Remains()
+	var ids []string
+	for i := range 20 {
+		ids = append(ids, strconv.Itoa(i))
+		g.Withdraw(ids[i], 5000)
+	}
+	g.Step()
+	next := g.succeed(t, backup, sent(5000, ids...))
+	for i, id := range ids {
+		g.wantPaid(t, next, id, i/10, uint32(i%10))
+	}
+	slices.Reverse(ids) // too far for the search, which then guesses nothing
+	if s, err := salvage.Write(new(bytes.Buffer), backup, g.payments(), from(sent(5000, ids...))); !errors.Is(err, salvage.ErrOtherIDs) {
+		t.Errorf("%+v, %v", s, err)
+	}
+}
+
+func TestAnUnpaidIDTakesNoPaymentThatWasMadeForAnother(t *testing.T) {
+	for outputs, start := range map[int]func(*memstore.Disk) *treasurytest.World{2: latest, 3: sharing(2)} {
 		g, backup := newGroup(start), newGroup(start).Remains()
 		g.Withdraw("listed", 6000)
 		g.pay("omitted", 5000)
@@ -175,16 +226,25 @@ func TestAnUnpaidIDTakesNoPaymentThatWasMadeForAnother(t *testing.T) {
 		if _, ok := errors.AsType[salvage.Unexplained](err); !ok {
 			t.Errorf("%d outputs: %+v, %v", outputs, s, err)
 		}
-		// A txid in the records stands, but not for a check that lacks it.
+		// A txid in the records is not enough. An operator's word stands, but not for a check that lacks it.
 		var file bytes.Buffer
 		nth := slices.IndexFunc(g.spends, func(t *bitcoin.Template) bool {
 			return slices.ContainsFunc(t.Outputs, func(o bitcoin.Output) bool { return o.Amount == 5000 })
 		})
 		listed := sent(6000, "listed")
 		listed[0].TxID = g.spends[0].ID()
-		must(salvage.Write(&file, backup, g.payments(), from(slices.Concat(listed, g.told("unpaid", nth)))))
-		if _, err := salvage.Check(&file, backup, g.payments(), partial); err == nil {
-			t.Errorf("%d outputs: the check passed", outputs)
+		told := from(slices.Concat(listed, g.told("unpaid", nth)))
+		if s, err := salvage.Write(new(bytes.Buffer), backup, g.payments(), told); !errors.Is(err, salvage.ErrOtherIDs) {
+			t.Errorf("%d outputs, with a txid: %+v, %v", outputs, s, err)
+		}
+		byHand := told
+		byHand.ByHand = []bitcoin.TxID{g.spends[nth].ID()}
+		must(salvage.Write(&file, backup, g.payments(), byHand))
+		must(salvage.Check(bytes.NewReader(file.Bytes()), backup, g.payments(), byHand))
+		for _, records := range []salvage.Records{partial, told} {
+			if _, err := salvage.Check(bytes.NewReader(file.Bytes()), backup, g.payments(), records); err == nil {
+				t.Errorf("%d outputs: the check passed", outputs)
+			}
 		}
 		g.succeed(t, backup, slices.Concat(sent(6000, "listed"), sent(5000, "omitted"))).resend(t, 5000, map[string]request.Status{"omitted": request.Confirmed}, 0)
 	}

@@ -58,7 +58,7 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 			return s, fmt.Errorf("the records call %s's %q unpaid, but the handover confirms it, and not a forgotten request for the same payment", id.requester, id.id)
 		}
 	}
-	if err := cmp.Or(paid.allExplained(), records.checkTags(disk, paid, told, c.added)); err != nil || !open || paid.Unspent == 0 {
+	if err := cmp.Or(paid.allExplained(), records.checkTags(disk, paid, c.added, nil)); err != nil || !open || paid.Unspent == 0 {
 		return s, err
 	}
 	return s, ErrUnsettled

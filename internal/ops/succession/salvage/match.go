@@ -127,6 +127,8 @@ func place(disk treasury.Remains, paid *Payments, records Records, told receipts
 			g.disowned = append(g.disowned, r)
 		case planned && key.script != paid.own:
 			g.planned = append(g.planned, r)
+		case unpaid[id] && told.proven[id]:
+			return nil, nil, told.check(&r)
 		case r.Status == request.Confirmed || unpaid[id]:
 			continue
 		case told.prove(&r, paid):

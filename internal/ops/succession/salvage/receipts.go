@@ -29,9 +29,12 @@ func (rs receipts) of(r *request.Record) Receipt { return rs.byID[name{r.Request
 
 // prove confirms r, and claims its payment, if a tag shows one.
 func (rs receipts) prove(r *request.Record, paid *Payments) bool {
+	if !rs.proven[name{r.Requester, r.ID}] {
+		return false
+	}
 	proven := *r
-	proven.Status, proven.TxID, proven.Vout = request.Confirmed, rs.of(r).TxID, 0
-	if !rs.proven[name{r.Requester, r.ID}] || !paid.claim(&proven) {
+	proven.Status, proven.TxID, proven.Vout = request.Confirmed, rs.of(r).TxID, *rs.of(r).Vout
+	if !paid.claim(&proven) {
 		return false
 	}
 	*r = proven
@@ -64,8 +67,8 @@ func (rs Records) receipts(disk treasury.Remains, paid *Payments) (receipts, err
 	if err != nil {
 		return all, err
 	}
-	for id, txid := range proofs {
-		all.byID[id], all.proven[id] = Receipt{txid, new(uint32(0))}, true
+	for id, proof := range proofs {
+		all.byID[id], all.proven[id] = proof, true
 	}
 	for _, w := range rs.Sent {
 		id := name{w.Requester, w.ID}
@@ -80,9 +83,9 @@ func (rs Records) receipts(disk treasury.Remains, paid *Payments) (receipts, err
 	return all, nil
 }
 
-// byTag returns the transaction that was made for each id. A tag is short, so it counts only if no other
+// byTag returns the payment that was made for each id. A tag is short, so it counts only if no other
 // id or transaction has it with the same payment.
-func (rs Records) byTag(disk treasury.Remains, paid *Payments) (map[name]bitcoin.TxID, error) {
+func (rs Records) byTag(disk treasury.Remains, paid *Payments) (map[name]Receipt, error) {
 	ids := map[tagged][]name{}
 	for _, w := range rs.Sent {
 		r, err := w.record(disk)
@@ -94,11 +97,11 @@ func (rs Records) byTag(disk treasury.Remains, paid *Payments) (map[name]bitcoin
 			ids[key] = append(ids[key], id)
 		}
 	}
-	proofs := map[name]bitcoin.TxID{}
+	proofs := map[name]Receipt{}
 	for key, sharing := range ids {
 		if len(sharing) == 1 {
-			proofs[sharing[0]] = paid.tagged[key][0]
+			proofs[sharing[0]] = Receipt{paid.tagged[key][0], new(uint32(0))}
 		}
 	}
-	return proofs, nil
+	return proofs, rs.proveShared(disk, paid, proofs)
 }

@@ -16,6 +16,8 @@ type Records struct {
 	Sent []Sent
 	// From names those who have given all that they sent, even if that is nothing.
 	From []string
+	// ByHand is the transactions that a wallet made. Their lock times are no tags.
+	ByHand []bitcoin.TxID
 }
 
 // Sent is a withdrawal from a requester's own records.

@@ -53,10 +53,13 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records)
 	if err := records.allHeard(disk); err != nil {
 		return s, err
 	}
+	if err := records.checkTags(disk, paid, matched, doubt.Requests); err != nil {
+		return s, err
+	}
 	if doubt.Requests != nil {
 		return s, &doubt
 	}
-	if err := cmp.Or(records.checkTags(disk, paid, told, matched), records.allWitnessed(disk, paid, matched)); err != nil {
+	if err := records.allWitnessed(disk, paid, matched); err != nil {
 		return s, err
 	}
 	w := handover.NewWriter(to, header)

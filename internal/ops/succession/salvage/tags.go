@@ -1,23 +1,31 @@
 package salvage
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
 
-// checkTags fails if a request has a payment for no better reason than its address and amount, and the transaction's
-// tag shows that it was made for other ids. The records have then left one out, and the successor would pay it again.
+// ErrOtherIDs means that the tags of some transactions don't show the ids that the records would give them.
+var ErrOtherIDs = errors.New("the records seem to leave out ids, or to mix up equal ones, since transactions were made for others than those that fit them")
+
+// checkTags fails if a request has a payment whose tag shows that it was made for other ids. If the records have left
+// one out, the successor would pay it again. A txid in the records is no excuse, since it may have been a guess.
 //
-// outcomes has, by number, those that may differ from the signer's. A txid in the records stands, since a wallet's
-// lock time looks like a tag.
-func (rs Records) checkTags(disk treasury.Remains, paid *Payments, told receipts, outcomes map[uint64]request.Record) error {
-	guessed, toItself := map[bitcoin.TxID]bool{}, map[content]bool{}
+// outcomes has, by number, those that may differ from the signer's. The doubted requests have their payments in
+// any order, so a transaction with the tag of one of them passes.
+func (rs Records) checkTags(disk treasury.Remains, paid *Payments, outcomes map[uint64]request.Record, doubted []request.Record) error {
+	given, toItself, inDoubt := map[bitcoin.TxID]bool{}, map[content]bool{}, map[tagged]bool{}
+	for _, r := range doubted {
+		inDoubt[tagged{disk.Tag(r), contentOf(&r)}] = true
+	}
 	for _, r := range outcomes {
-		if r.Status == request.Confirmed && paid.tags[r.TxID] != 0 && told.of(&r).TxID == (bitcoin.TxID{}) {
-			guessed[r.TxID] = true
+		if r.Status == request.Confirmed && paid.tags[r.TxID] != 0 && !slices.Contains(rs.ByHand, r.TxID) {
+			given[r.TxID] = true
 		}
 	}
 	for _, w := range rs.Sent {
@@ -27,7 +35,7 @@ func (rs Records) checkTags(disk treasury.Remains, paid *Payments, told receipts
 	}
 	var others Unexplained
 	for _, id := range paid.order {
-		if !guessed[id] {
+		if !given[id] || inDoubt[tagged{paid.tags[id], paid.outputs[id][0].content}] {
 			continue
 		}
 		var sharing []request.Record
@@ -53,7 +61,7 @@ func (rs Records) checkTags(disk treasury.Remains, paid *Payments, told receipts
 		}
 	}
 	if others != nil {
-		return fmt.Errorf("the records seem to leave out ids, since transactions were made for others than those that fit them: %w", others)
+		return fmt.Errorf("%w: %w", ErrOtherIDs, others)
 	}
 	return nil
 }
