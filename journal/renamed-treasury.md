@@ -24,4 +24,6 @@ Taking it over was rejected: it may be an old copy, and starting on that is a re
 
 **Test.** `TestARenamedTreasuryDoesNotStartEmptyBesideAFolderOfAnEarlierRelease`. It replaces an expected failure that wanted the folder to follow.
 
+**The old name went to a new treasury on the same host.** An independent tester of that fix found that the folder then passed for the new one's, and the renamed group began empty. Groups with data now start first, which labels each folder that is accepted. One with no data doesn't start beside a folder that is still unlabelled after that. `TestAGroupDoesNotStartEmptyWhileAnotherHasTheNameOfItsUnlabelledFolder`. So at the upgrade a damaged folder also holds up an empty group beside it. `init` opens no other group's folder, and still says to start the signer, which then names the cause.
+
 **Cost.** An earlier release's folder of a retired treasury must leave the data folder before a new group starts there. If the old name has gone to a treasury that this host doesn't serve, the folder passes for that one's leftover.

@@ -266,6 +266,26 @@ func TestARenamedTreasuryDoesNotStartEmptyBesideAFolderOfAnEarlierRelease(t *tes
 	must(t, stop())
 }
 
+func TestAGroupDoesNotStartEmptyWhileAnotherHasTheNameOfItsUnlabelledFolder(t *testing.T) {
+	c := start(t, local.Options{Binary: binary, Treasuries: 2})
+	file := c.takeOver()
+	loaded, err := config.Load(file, "")
+	must(t, err)
+	own, others := loaded.Folder(loaded.Seats[0]), loaded.Folder(loaded.Seats[1])
+	must(t, errors.Join(os.Remove(filepath.Join(own, "GROUP")), os.RemoveAll(others), os.Rename(own, others)))
+	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+	defer cancel()
+	if err := host.Run(ctx, file, "", logsink.New(os.Stderr)); err == nil || !strings.Contains(err.Error(), "rename it to "+own) {
+		t.Fatalf("a start: %v", err)
+	}
+	// Beside an unlabelled folder that is its group's own, the other starts empty.
+	must(t, os.Rename(others, own))
+	stop := c.run(file)
+	c.pay("t0", "after")
+	c.pay("t1", "after")
+	must(t, stop())
+}
+
 func TestTwoTreasuriesCanSwapNames(t *testing.T) {
 	c := start(t, local.Options{Binary: binary, Treasuries: 2})
 	c.pay("t0", "before")

@@ -39,10 +39,29 @@ func (h *host) unlock(c *config.Config, seats []config.Seat) ([]group, error) {
 }
 
 // start enters groups in the table, running or failed. If asked, it first founds those that have no history.
+//
+// Those with no data go last. By then each folder of release 0.3.0 has a label, if its group has accepted it.
 func (h *host) start(groups []group, found bool) {
+	h.prepareFolders(groups)
+	var withData, empty []group
+	var seats []config.Seat
+	for _, g := range groups {
+		if g.err == nil && !hasDisk(h.config.Folder(g.seat)) {
+			empty = append(empty, g)
+		} else {
+			withData, seats = append(withData, g), append(seats, g.seat)
+		}
+	}
+	h.startPrepared(withData, found)
+	for i, g := range empty {
+		empty[i].err = checkAllAccepted(h.config, g.seat, seats)
+	}
+	h.startPrepared(empty, found)
+}
+
+func (h *host) startPrepared(groups []group, found bool) {
 	var starting errgroup.Group
 	starting.SetLimit(parallelGroups)
-	h.prepareFolders(groups)
 	for _, g := range groups {
 		h.identities.Add(g.keys.Identity)
 		c := signer.Config{

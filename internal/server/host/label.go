@@ -102,12 +102,29 @@ func checkNoOrphan(c *config.Config, seat config.Seat, entries []fs.DirEntry) er
 		if _, err := c.Directory.Find(entry.Name()); err == nil || strings.HasPrefix(entry.Name(), ".") || readLabel(folder).Charter != "" {
 			continue
 		}
-		if _, err := os.Stat(store.DiskDir(folder)); err == nil {
+		if hasDisk(folder) {
 			return fmt.Errorf("treasury %s has no data, and %s has that of a treasury that the directory doesn't name. If it is this one's latest, "+
 				"rename it to %s. If not, move it out of %s", seat.Name, folder, c.Folder(seat), c.Data)
 		}
 	}
 	return nil
+}
+
+// checkAllAccepted fails if one of the others, which have been started, has not accepted the unlabelled folder of
+// its name. That may be the seat's, whose old name has gone to the other.
+func checkAllAccepted(c *config.Config, seat config.Seat, others []config.Seat) error {
+	for _, other := range others {
+		if folder := c.Folder(other); hasDisk(folder) && readLabel(folder).Charter == "" {
+			return fmt.Errorf("treasury %s has no data, and treasury %s could not start on %s. If that is this one's latest, under its old name, "+
+				"rename it to %s. If not, mend the other or move its folder out of %s", seat.Name, other.Name, folder, c.Folder(seat), c.Data)
+		}
+	}
+	return nil
+}
+
+func hasDisk(folder string) bool {
+	_, err := os.Stat(store.DiskDir(folder))
+	return err == nil
 }
 
 // prepareFolders readies the folders of stopped groups, and notes each failure in its group. All leave their
