@@ -7,19 +7,15 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/base/outfile"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/chain/remote"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
-	"quorate/internal/ops/review"
 	"quorate/internal/ops/succession"
 	"quorate/internal/ops/succession/salvage"
 	"quorate/internal/server/config"
@@ -37,35 +33,26 @@ It needs every requester's own records, in --requests. It fails, and lists them,
 the ledger have no id. Give the addresses that no request paid, such as a thief's, with --foreign.
 If several requests could have had one payment, give those that were not paid with --unpaid.
 Forgotten requests with one address and amount need their txids in the records.
-It also writes the folder's policy, for the successor's charter, to HANDOVER.policy.toml.`,
+It also writes the folder's policy, for the successor's charter, to HANDOVER.policy.toml.
+If the folder is seen to be behind, every line of that is commented out, for the operators to confirm.`,
 	}
 	return withRemains(cmd, func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (sum succession.Summary, err error) {
 		err = succession.File.Write(path, func(to io.Writer) (err error) {
 			if sum, err = salvage.Write(to, disk, paid, records); err != nil {
 				return err
 			}
-			return savePolicy(cmd, path+".policy.toml", disk.Policy())
+			if withoutData, _ := cmd.Flags().GetBool(withoutDataFlag); withoutData {
+				fmt.Fprintln(stdout, "policy    unknown; the charter has only the first, which may list a key that was removed since")
+				return nil
+			}
+			behind, err := isBehind(cmd, disk, paid, sum)
+			if err != nil {
+				return err
+			}
+			return savePolicy(path+".policy.toml", disk.Policy(), behind)
 		})
 		return sum, err
 	})
-}
-
-const policyHeading = "# The policy that was in force, by the salvaged data folder.\n"
-
-// savePolicy writes what no halted group can be asked for. The charter has only the first policy, which may list a stolen key.
-func savePolicy(cmd *cobra.Command, path string, policy *charter.Policy) error {
-	if withoutData, _ := cmd.Flags().GetBool(withoutDataFlag); withoutData {
-		fmt.Fprintln(stdout, "policy    unknown; the charter has only the first, which may list a key that was removed since")
-		return nil
-	}
-	text, err := policy.TOML()
-	if err == nil {
-		err = outfile.StartingWith("a salvaged policy", regexp.QuoteMeta(policyHeading)).WriteBytes(path, append([]byte(policyHeading), text...))
-	}
-	if err == nil {
-		fmt.Fprintf(stdout, "policy    in %s, for 'charter create --policy'\n", path)
-	}
-	return err
 }
 
 func checkSalvageCommand() *cobra.Command {
@@ -82,14 +69,27 @@ The exit code is 3 while it has unpaid ids and the old address has coins, which 
 			return succession.Summary{}, err
 		}
 		defer func() { _ = file.Close() }()
-		if withoutData, _ := cmd.Flags().GetBool(withoutDataFlag); !withoutData {
-			fmt.Fprintf(stdout, "policy    %s\n", strings.Join(review.Describe(disk.Policy()), "\n          "))
+		sum, err := salvage.Check(file, disk, paid, records)
+		if withoutData, _ := cmd.Flags().GetBool(withoutDataFlag); !withoutData && (err == nil || errors.Is(err, salvage.ErrUnsettled)) {
+			behind, err := isBehind(cmd, disk, paid, sum)
+			if err != nil {
+				return sum, err
+			}
+			printFolderPolicy(disk.Policy(), behind)
 		}
-		return salvage.Check(file, disk, paid, records)
+		return sum, err
 	})
 }
 
-const withoutDataFlag = "without-data"
+const withoutDataFlag, newRequesterFlag = "without-data", "new-requester"
+
+// isBehind counts a requester that was listed later, since that is a change of policy.
+func isBehind(cmd *cobra.Command, disk treasury.Remains, paid *salvage.Payments, sum succession.Summary) (bool, error) {
+	if cmd.Flags().Changed(newRequesterFlag) {
+		return true, nil
+	}
+	return salvage.Behind(disk, paid, sum)
+}
 
 // remainsFlags are those of the commands that read a stopped signer's data folder.
 type remainsFlags struct {
@@ -113,7 +113,7 @@ func withRemains(cmd *cobra.Command, work remainsWork) *cobra.Command {
 	cmd.Flags().StringVar(&f.data, "data", "", "use this data `folder` instead of the file's")
 	cmd.Flags().StringVar(&f.treasury, "treasury", "", "`name` of the group, if the signer serves several")
 	cmd.Flags().StringSliceVar(&f.foreign, "foreign", nil, "`addresses` whose payments were for no request: a thief's, or the successor's")
-	cmd.Flags().StringSliceVar(&f.requesters, "new-requester", nil, "`names` of requesters that were first listed after the data folder's last epoch")
+	cmd.Flags().StringSliceVar(&f.requesters, newRequesterFlag, nil, "`names` of requesters that were first listed after the data folder's last epoch")
 	cmd.Flags().BoolVar(&f.withoutData, withoutDataFlag, false, "read no data folder, and so know of no id that the ledger has not paid")
 	cmd.Flags().BoolVar(&f.ledgerLost, "ledger-lost-history", false, "the ledger is the right one, and what it lacks was undone for good")
 	f.records.bind(cmd)

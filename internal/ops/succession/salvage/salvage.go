@@ -80,6 +80,25 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records)
 	return s, err
 }
 
+// Behind reports whether a handover has a request or a payment that the signer never saw. The group may then have
+// gone on, and changed its policy too. Call it after [Write] or [Check], with their paid and their summary.
+func Behind(disk treasury.Remains, paid *Payments, s succession.Summary) (bool, error) {
+	if s.Requests > disk.Requests() {
+		return true, nil
+	}
+	for _, id := range paid.order {
+		for _, out := range paid.outputs[id] {
+			if out.claimant == 0 {
+				continue
+			}
+			if seen, err := disk.Confirmed(out.claimant); err != nil || !seen {
+				return true, err
+			}
+		}
+	}
+	return false, nil
+}
+
 func inherited(disk treasury.Remains, number uint64) bool {
 	return number <= disk.Charter().Predecessor.Requests
 }

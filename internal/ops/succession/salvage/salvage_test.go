@@ -378,6 +378,12 @@ func TestAFolderThatExplainsEveryPaymentNeedsTheRecordsToo(t *testing.T) {
 	if _, ok := errors.AsType[salvage.Unheard](err); !ok {
 		t.Errorf("without records: %+v, %v", s, err)
 	}
+	alike := sent(5000, "known", "refused since")
+	s, err = salvage.Write(new(bytes.Buffer), disk, g.payments(), from(sent(5000, "refused since")))
+	if _, ok := errors.AsType[salvage.Contested](err); !ok {
+		t.Errorf("with only an id that is like the paid one: %+v, %v", s, err)
+	}
+	g.succeed(t, disk, alike).resend(t, 5000, map[string]request.Status{"known": request.Confirmed, "refused since": request.Received}, 0)
 	g.succeed(t, disk, sent(6000, "refused since")).resend(t, 6000, map[string]request.Status{"refused since": request.Received}, 0)
 }
 
@@ -402,6 +408,30 @@ func TestALedgerThatMayTrailCallsNoIDUnpaidByItself(t *testing.T) {
 		}
 		if s, err := salvage.Write(new(bytes.Buffer), c.disk, g.payments(), from(append(c.records, unpaid(5000, "paid")...))); err != nil || s.Unpaid != 1 {
 			t.Errorf("%s, with the requester's word: %+v, %v", name, s, err)
+		}
+	}
+}
+
+func TestAFolderIsBehindIfItMissedARequestOrAPayment(t *testing.T) {
+	g := newGroup(latest)
+	g.pay("known", 5000)
+	g.spendElsewhere(thief, 900_000)
+	planning := newGroup(latest)
+	planning.Withdraw("known", 5000)
+	planning.Step()
+	for name, c := range map[string]struct {
+		disk    treasury.Remains
+		records []salvage.Sent
+		behind  bool
+	}{
+		"only a theft": {g.Remains(), sent(5000, "known"), false},
+		"a request":    {g.Remains(), sent(6000, "later"), true},
+		"a payment":    {planning.Remains(), sent(5000, "known"), true},
+	} {
+		paid := g.payments(address(thief))
+		s := must(salvage.Write(new(bytes.Buffer), c.disk, paid, from(c.records)))
+		if got := must(salvage.Behind(c.disk, paid, s)); got != c.behind {
+			t.Errorf("%s: %v", name, got)
 		}
 	}
 }

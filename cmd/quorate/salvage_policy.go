@@ -1,0 +1,64 @@
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"strings"
+
+	"quorate/internal/base/outfile"
+	"quorate/internal/identity/charter"
+	"quorate/internal/ops/review"
+)
+
+const (
+	policyHeading = "# The salvaged data folder's policy. Nothing shows that the folder is behind.\n"
+	staleHeading  = `# NOT KNOWN TO BE THE POLICY IN FORCE. The salvaged data folder is behind, so it may list a key that was
+# removed since, or looser limits. Ask the operators and requesters about every later change. Then take
+# the "#? " off each line that still holds, and correct the others.
+`
+)
+
+// salvagedPolicy has a digest in its first line, so that a later salvage doesn't undo an operator's edit.
+var salvagedPolicy = outfile.Kind{Name: "a salvaged policy that is unedited", Is: func(file io.Reader) bool {
+	text, err := io.ReadAll(io.LimitReader(file, 16<<20))
+	_, body, _ := bytes.Cut(text, []byte("\n"))
+	return err == nil && bytes.Equal(text, withDigest(string(body)))
+}}
+
+func withDigest(body string) []byte {
+	return fmt.Appendf(nil, "# As written: %x\n%s", sha256.Sum256([]byte(body)), body)
+}
+
+// savePolicy writes what no halted group can be asked for. The charter has only the first policy, which may list a
+// stolen key. So may a folder that is behind, and its policy is written so that no command takes it as it is.
+func savePolicy(path string, policy *charter.Policy, behind bool) error {
+	text, err := policy.TOML()
+	if err != nil {
+		return err
+	}
+	body, note := policyHeading+string(text), "in %s, for 'charter create --policy'"
+	if behind {
+		body, note = staleHeading, "unknown, since the data folder is behind; its old one is commented out in %s"
+		for line := range strings.Lines(string(text)) {
+			if strings.TrimSpace(line) != "" {
+				body += "#? "
+			}
+			body += line
+		}
+	}
+	if err := salvagedPolicy.WriteBytes(path, withDigest(body)); err != nil {
+		return err
+	}
+	fmt.Fprintf(stdout, "policy    "+note+"\n", path)
+	return nil
+}
+
+func printFolderPolicy(policy *charter.Policy, behind bool) {
+	lines := review.Describe(policy)
+	if behind {
+		lines = append([]string{"unknown, since the data folder is behind; agreeing with its old one, below, proves nothing"}, lines...)
+	}
+	fmt.Fprintf(stdout, "policy    %s\n", strings.Join(lines, "\n          "))
+}
