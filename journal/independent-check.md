@@ -362,3 +362,7 @@ Another ran these once each on 0d8b2f3. They were short, and played only some of
 | The recorder, with power loss, kills, splits, freezes, empty disks and the ledger's restart | 77102, 35 s | No breach in 10,989 transactions and 17 faults |
 
 After [its exemptions were gone through](checks-and-exemptions.md#the-outside-checks-exemptions), `--seed 8801 --coins 0 --rate 500` ran for 100 s on four cores. All held: 50,079 requests, a longest wait of 2.73 s, and no stall 0.33 s after any repair.
+
+## One id twice, across an outage
+
+A second reader ran `TestPromisesHoldWithoutAQuorum` on two busy cores, and it failed twice in six runs with "undecided with no cause". Both calls held an id twice, first unpayable and then payable, and were sent early in the outage, so the check of the funds didn't end within them. The signers left both entries open, as the manual says. The judge didn't know that rule, and took the second for a payable request. It now passes over a later entry only if the id's first in that batch may lack funds and is `undecided` too. Both records then pass, and two planted violations show that the reverse order, or another id, still fails.

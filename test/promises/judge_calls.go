@@ -1,6 +1,9 @@
 package main
 
-import "net/http"
+import (
+	"net/http"
+	"slices"
+)
 
 // passingErrors has the HTTP status of each error that a sound call may get from a sound group.
 var passingErrors = map[string]int{"overloaded": 429, "no_quorum": 503, "recovering": 503, "timeout": 503, "unavailable": 503}
@@ -150,9 +153,17 @@ func (j *judge) addOpenAnswer(e *entry, it item, res result) {
 	if code != "key_not_listed" { // which says nothing of the id
 		j.observe(e, res)
 	}
-	if code != "undecided" || it.Form != unpayable && it.Form != refilled {
+	if code != "undecided" || !it.mayLackFunds() && !e.firstAwaitsFunds(it.N) {
 		j.rules.note(e, code)
 	}
+}
+
+func (it item) mayLackFunds() bool { return it.Form == unpayable || it.Form == refilled }
+
+// firstAwaitsFunds reports whether an id's first entry in a batch is undecided for funds, which leaves its later ones open too.
+func (e *entry) firstAwaitsFunds(n int) bool {
+	first := slices.IndexFunc(e.Items, func(it item) bool { return it.N == n && it.Form.valid() })
+	return e.Items[first].mayLackFunds() && e.Results[first].code() == "undecided"
 }
 
 // observe takes what any result says about its request. It returns nil for a senseless one.

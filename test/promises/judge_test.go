@@ -53,6 +53,8 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		"undecided after a no":    {forgotten, func(s story) { s["undecided"].Call = 121 * ms }},
 		"undecided for ever":      {tooSlow, func(s story) { s["open"] = leftOpen(0, item{2, unpayable}, "undecided") }},
 		"payable is undecided":    {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "undecided") }},
+		"payable first is open":   {wrongAnswer, func(s story) { s["id twice"] = leftOpenTogether(92*ms, item{1, plain}, item{1, unpayable}) }},
+		"another id is open":      {wrongAnswer, func(s story) { s["id twice"] = leftOpenTogether(92*ms, item{1, unpayable}, item{}) }},
 		"paused by nobody":        {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "paused") }},
 		"listed key is not":       {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "key_not_listed") }},
 		"retry called new":        {wrongRetry, func(s story) { s["again"] = callOf(kindSubmit, 130*ms, 140*ms, item{}, said(received)) }},

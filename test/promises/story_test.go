@@ -78,6 +78,13 @@ func leftOpen(call time.Duration, it item, code string) *entry {
 	return callOf(kindSubmit, call, call+ms, it, result{ID: testTag.id(it.N), Status: "unknown", Error: &apiError{Code: code}})
 }
 
+// leftOpenTogether is a batch whose items are all undecided.
+func leftOpenTogether(call time.Duration, first, second item) *entry {
+	e, rest := leftOpen(call, first, "undecided"), leftOpen(call, second, "undecided")
+	e.Items, e.Results = append(e.Items, rest.Items...), append(e.Results, rest.Results...)
+	return e
+}
+
 // A story is a record with named entries, so that a test can spoil one.
 type story map[string]*entry
 
@@ -108,6 +115,7 @@ func trueStory() story {
 		"submit":        callOf(kindSubmit, 100*ms, 120*ms, item{}, said(received)),
 		"refusal":       callOf(kindSubmit, 100*ms, 120*ms, item{1, unpayable}, said(refused)),
 		"undecided":     leftOpen(90*ms, item{1, unpayable}, "undecided"),
+		"id twice":      leftOpenTogether(92*ms, item{1, unpayable}, item{1, plain}),
 		"early read":    readOf(110*ms, 400*ms, unknown), // it overlaps the acknowledgement
 		"slow read":     readOf(299*ms, 500*ms, committed),
 		"stream 0":      events(0, all...),
