@@ -17,3 +17,9 @@
 **Found by** an independent tester of the ledger's mends. The first 50 of 120 coins compared equal, and the call passed.
 
 **Fix.** The node sees only txids, and can't tell where an id's coins end. The caller can: it now names the coin that a longer deposit would have next, and the node refuses if it has minted that. Four more cases of `TestAnIDMintsOneContent` show it, and it costs one look-up for a new id.
+
+## A refused call spoiled an id of 0.3.0
+
+**Found by** an independent tester of that fix. Release 0.3.0 had minted 60,000 coins. A call for 70,000 was refused in its second part, but had tied the first to its own count, so the true repeat was refused too.
+
+**Fix.** A part that 0.3.0 has minted is compared each time, and never tied. One more case of `TestAnIDMintsOneContent` shows it.

@@ -35,6 +35,9 @@ func (n *Node) bind(a *account, b protocol.Binding, coins []bitcoin.Coin) error 
 	if minted != nil && !slices.Equal(minted, coins) || slices.ContainsFunc(last, func(c bitcoin.Coin) bool { return c.Outpoint == b.Beyond }) {
 		return errOtherContent
 	}
+	if minted != nil { // a later call under the id may yet be refused, so this content is not known to be the id's
+		return nil
+	}
 	var batch store.Batch
 	batch.Set(key, b.Content[:])
 	return n.fatal(n.kv.Write(&batch))

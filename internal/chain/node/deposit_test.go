@@ -31,6 +31,7 @@ func TestAnIDMintsOneContent(t *testing.T) {
 		{content{120, 1000}, content{50, 1000}, true},
 		{content{40, 1000}, content{39, 1000}, true},
 		{content{ledger.MaxDeposit + 1, 1000}, content{ledger.MaxDeposit, 1000}, true},
+		{content{ledger.MaxDeposit + 1, 1000}, content{ledger.MaxDeposit + 2, 1000}, true},
 		{content{ledger.MaxDeposit + 2, 1000}, content{ledger.MaxDeposit + 1, 1000}, true},
 	} {
 		r, tr := run(t, Config{}), newTreasury(t, 1)
