@@ -133,13 +133,15 @@ func (t *Treasury) reviewHeld() {
 }
 
 // awaitsWindow reports whether a held request needs only time: the funds cover it, and so would an unused limit.
+// The cushion is not taken off, since it goes with the backlog.
 func (t *Treasury) awaitsWindow(amount bitcoin.Amount) bool {
-	return t.gate.version >= 4 && t.limited() && amount <= t.spendable() && t.addedExposure(amount) <= t.rules.Policy().VolumeLimit
+	return t.gate.version >= 4 && t.limited() && amount <= t.covered() && t.addedExposure(amount) <= t.rules.Policy().VolumeLimit
 }
 
-// returns reports whether a request that is held for this reason will be released with no more than time.
+// returns reports whether a request that is held for this reason will be released with no more than time. A
+// closed group's sweep waits for it, so it must not rest on the cushion, which a fan-out may spend.
 func (t *Treasury) returns(r *record, why request.Code) bool {
-	return why == "" || why == request.CodeVolumeLimit && t.awaitsWindow(r.amount)
+	return why == "" || why == request.CodeVolumeLimit && t.awaitsWindow(r.amount) && r.amount <= t.spendable()
 }
 
 // lacksForNew is [Treasury.lacks], after the volume that a held request has a claim on. The smallest

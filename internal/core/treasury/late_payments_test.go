@@ -192,6 +192,37 @@ func TestAHeldRequestThatLacksFundsTakesNoOthersClaim(t *testing.T) {
 	wantStatus(t, w, "held1", request.Confirmed)
 }
 
+// The backlog waits for the only coin, so admission sets funds aside for a fan-out.
+func TestABacklogOnFewCoinsTakesNoHeldRequestsClaim(t *testing.T) {
+	const held = 8_400_000
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e7))
+	w.SubmitAfter, w.ConfirmAfter = 30, 40
+	setPolicy(w, func(p *charter.Policy) {
+		p.ShareUpTo, p.ShareWait, p.Requesters = 100, time.Second, keysOf(stolen, spare)
+	})
+	answer(w, "held", held)
+	followRunbook(w)
+	setPolicy(w, func(p *charter.Policy) {
+		p.ShareUpTo, p.ShareWait, p.VolumeLimit, p.VolumeWindow = 0, 0, 9e6, time.Second
+	})
+	answer(w, "first", 1e6)
+	for i := range 100 {
+		w.Withdraw(fmt.Sprint(i), 5000)
+	}
+	w.Step()
+	listKeys(w, stolen, spare)
+	if s := w.Summary(); s.HeldRequests != 1 || s.Spendable >= held {
+		t.Fatalf("too little is set aside: %+v", s)
+	}
+	if a := answer(w, "later", 500_000); a.Refusal != request.CodeVolumeLimit {
+		t.Errorf("a later request: %+v", a)
+	}
+	for range 5 * perSecond {
+		w.Step()
+	}
+	wantStatus(t, w, "held", request.Confirmed)
+}
+
 func TestABacklogOverALoweredLimitIsPaidAsQuickly(t *testing.T) {
 	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e10))
 	w.SubmitAfter, w.ConfirmAfter = 4, 5
