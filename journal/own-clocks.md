@@ -21,6 +21,6 @@ In seed 5102691, two of a group's three clocks had leapt ahead by more than the 
 
 No rule can end that tie. The very same blocks come if the time has truly passed, and the two others are liars. A refusal would then be final and false. Admitting would let two liars and one wrong clock open the window. So the request stays `undecided`, with nothing recorded, until another signer is up, a clock is mended, or the window has truly passed. `TestTheTieBetweenClocksEnds` shows those three, and `TestThreeClocksOfFiveThatLeapLeaveNoRequestUndecided` is expected to fail. They replace the seed, whose history has changed with the rules.
 
-That argument covers clocks that leap together. Where they leap one after another, as in seed 9106298, the blocks do differ: each leap falls between readings of three other clocks that saw no such time pass. The plan could store a snapshot of all clocks, and once its epoch is committed, cut what each had seen to what the third-lowest voter has. That is not built. It adds stored state to the rule behind final refusals, and would only turn `undecided` into a refusal, for requests that are beyond the limit.
+That argument covers clocks that leap together. Where they leap one after another, as in seed 9106298, the blocks do differ: each leap falls between readings of three other clocks that saw no such time pass. The plan could store a snapshot of all clocks, and once its epoch is committed, cut what each had seen to what the third-lowest voter has. That is not built. It adds stored state to the rule behind final refusals, and would only turn `undecided` into a refusal, for requests that are beyond the limit. [It was built later](staggered-leaps.md), and that last claim proved false.
 
 **Cost.** A checkpoint stores a reading for each member and slice while any clock is over a second off, and no longer only if one is slow. Time that passes in an idle spell during which a clock is set back is lost to that member, up to the size of the step.

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
 	"quorate/internal/lab/knownbug"
 )
 
@@ -20,8 +21,8 @@ type clockwork struct {
 	down []int
 }
 
-func newClockwork() *clockwork {
-	w := newWorld(limitTo(550_000, time.Second))
+func newClockwork(edits ...func(*charter.Charter)) *clockwork {
+	w := newWorld(append(edits, limitTo(550_000, time.Second))...)
 	w.SubmitAfter, w.ConfirmAfter = 3, 4
 	return &clockwork{World: w}
 }
@@ -126,6 +127,45 @@ func TestTheTieBetweenClocksEnds(t *testing.T) {
 		end.do(c)
 		c.want(t, name, end.want)
 	}
+}
+
+// twoJumped is a group of three, all up, of whose clocks two leap a window ahead just after a payment.
+func twoJumped() *clockwork {
+	c := newClockwork(func(c *charter.Charter) { c.Threshold, c.Members = 2, c.Members[:3] })
+	c.pay()
+	c.set(time.Hour, 0, 1)
+	return c
+}
+
+// Its quorum is all three, so it has no spare signer to end the tie.
+func TestTwoClocksOfThreeThatLeapLeaveNoRequestUndecided(t *testing.T) {
+	knownbug.Expect(t, `"undecided" instead of "volume_limit"`)
+	twoJumped().want(t, "within the window", request.CodeVolumeLimit)
+}
+
+func TestTheTieAmongThreeClocksEnds(t *testing.T) {
+	c := twoJumped()
+	c.run(perSecond)
+	c.want(t, "with the window's end", "")
+	c = twoJumped()
+	c.set(0, 0)
+	c.want(t, "with one clock mended", request.CodeVolumeLimit)
+}
+
+// An hour passes in an idle spell, and the clocks of members 2 to 4 lose it. These are also the blocks of three clocks
+// that leap one after another, so a rule that refuses there would here refuse a request that the limit allows.
+func TestAClockThatWasMendedBacksNoRefusal(t *testing.T) {
+	c := newClockwork()
+	c.down = []int{5, 6}
+	c.pay()
+	c.set(time.Hour, 0, 1, 5, 6)
+	c.Withdraw("small", 10_000) // so that the clocks come with votes
+	c.run(15)
+	c.set(time.Hour, 2)
+	c.run(5)
+	c.want(t, "while two are slow", request.CodeUndecided)
+	c.down = nil
+	c.want(t, "with the others back", "")
 }
 
 // Never more than one clock is wrong.
