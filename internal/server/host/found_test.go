@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"quorate/internal/base/store"
+	"quorate/internal/base/tomlfile"
 	"quorate/internal/chain/node"
 	"quorate/internal/identity/directory"
 	"quorate/internal/lab/knownbug"
@@ -284,6 +285,25 @@ func TestAGroupDoesNotStartEmptyWhileAnotherHasTheNameOfItsUnlabelledFolder(t *t
 	c.pay("t0", "after")
 	c.pay("t1", "after")
 	must(t, stop())
+}
+
+// Such a folder looks like one that a moved signer has left behind.
+func TestAGroupDoesNotStartEmptyWhileAnUnservedTreasuryHasTheNameOfItsUnlabelledFolder(t *testing.T) {
+	knownbug.Expect(t, "the group started empty")
+	c := start(t, local.Options{Binary: binary, Treasuries: 2})
+	file := c.takeOver()
+	loaded, err := config.Load(file, "")
+	must(t, err)
+	var raw config.File
+	_, err = tomlfile.Read(file, 1, &raw)
+	must(t, err)
+	raw.Groups = raw.Groups[:1]
+	own, others := loaded.Folder(loaded.Seats[0]), loaded.Folder(loaded.Seats[1])
+	must(t, errors.Join(tomlfile.Write(file, raw), os.Remove(filepath.Join(own, "GROUP")), os.RemoveAll(others), os.Rename(own, others)))
+	must(t, c.run(file)())
+	if _, err := os.Stat(own); err == nil {
+		t.Error("the group started empty")
+	}
 }
 
 func TestTwoTreasuriesCanSwapNames(t *testing.T) {
