@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"strings"
 	"testing"
 	"time"
 
@@ -109,10 +110,10 @@ func TestRequestsThatLeaveTheirOverheadAreAllAdmitted(t *testing.T) {
 				w.Withdraw(fmt.Sprint(i, " ", j), amount)
 			}
 			for range 1 + pause {
-				w.Step()
+				stepStrictly(t, w)
 			}
 		}
-		resendUndecided(w, sent)
+		resendUndecided(t, w, sent)
 		if admitted := w.Requests() - w.Summary().Totals.Refused; admitted != uint64(len(amounts)) {
 			t.Errorf("seed %d (limited: %v): %d of %d were admitted", seed, limited, admitted, len(amounts))
 		}
@@ -123,14 +124,26 @@ func TestRequestsThatLeaveTheirOverheadAreAllAdmitted(t *testing.T) {
 }
 
 // resendUndecided goes on as a client does, for up to ten seconds.
-func resendUndecided(w *treasurytest.World, sent map[string]bitcoin.Amount) {
+func resendUndecided(t *testing.T, w *treasurytest.World, sent map[string]bitcoin.Amount) {
 	for epoch := 0; epoch < 10*perSecond && w.Requests() < uint64(len(sent)); epoch++ {
 		for _, id := range slices.Sorted(maps.Keys(sent)) {
 			if must(w.Lookup(requester, id)).Status == request.Unknown {
 				w.Withdraw(id, sent[id])
 			}
 		}
-		w.Step()
+		stepStrictly(t, w)
+	}
+}
+
+// stepStrictly lets a request be left open only for the fan-out's reserve. Any other doubt ends in a refusal.
+func stepStrictly(t *testing.T, w *treasurytest.World) {
+	for _, answers := range w.Step().Answers {
+		for _, a := range answers {
+			if a.Err != nil && !strings.Contains(a.Err.Message, "set aside") {
+				t.Errorf("%s: %v", a.ID, a.Err)
+				return
+			}
+		}
 	}
 }
 
@@ -148,7 +161,7 @@ func TestAListThatTheFundsJustCoverLosesNoIDToAFewCoins(t *testing.T) {
 		for i := range rows {
 			sent[fmt.Sprint(i)] = bitcoin.Amount(fits)
 		}
-		resendUndecided(w, sent)
+		resendUndecided(t, w, sent)
 		if refused := w.Summary().Totals.Refused; refused > 0 || w.Requests() != uint64(rows) {
 			t.Errorf("of %d rows of %d, %d were decided and %d refused", rows, fits, w.Requests(), refused)
 		}
