@@ -135,11 +135,15 @@ func (s *consultation[T]) ask(need int, frozen signerSet) time.Duration {
 	return patience - time.Since(s.asked)
 }
 
-// pick returns the next signer to ask. A question that no signer has yet taken waits its turn.
+// pick returns the next signer to ask. Those that have failed come last, or two near ones could take turns
+// for ever. A question that no signer has yet taken waits its turn.
 func (s *consultation[T]) pick(prefer preference) (signer int, ok bool) {
 	inLine := s.ticket != nil && s.busy|s.answered == 0
 	if !inLine || !s.ticket.behind() {
-		signer, ok = s.c.router.pick(s.kind, s.busy|s.answered, prefer)
+		signer, ok = s.c.router.pick(s.kind, s.busy|s.answered|s.failed, prefer)
+		if !ok && s.failed != 0 {
+			signer, ok = s.c.router.pick(s.kind, s.busy|s.answered, prefer)
+		}
 	}
 	if inLine {
 		s.ticket.wait(!ok)

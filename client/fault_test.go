@@ -422,3 +422,32 @@ func TestSignersThatDisagreedAreAskedAgainBesideDeadOnes(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoNearSignersThatAreAlwaysFullHoldUpNoRead(t *testing.T) {
+	h := start(t)
+	h.router.mu.Lock()
+	for i := 2; i < len(h.signers); i++ {
+		h.router.signers[i].shunUntil = time.Now().Add(time.Minute) // so they rank last, as far ones do
+	}
+	h.router.mu.Unlock()
+	ctx, cancel := context.WithTimeout(h.ctx, 5*time.Second)
+	defer cancel()
+	need := 1
+	err := consult(ctx, h.Client, question[struct{}]{
+		kind: reading, instant: true,
+		try: func() try[struct{}] {
+			return func(_ context.Context, e *endpoint) (none struct{}, _ error) {
+				if slices.Index(h.signers, e) >= 2 {
+					return none, nil
+				}
+				time.Sleep(20 * time.Millisecond)
+				return none, &Error{Code: CodeOverloaded, RetryAfter: time.Millisecond}
+			}
+		},
+		heard: func(int, struct{}) { need = 0 },
+		need:  func() int { return need },
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

@@ -90,3 +90,11 @@ func TestNoCutChangesAnIDOrDropsAMarkOrAUnit(t *testing.T) {
 	expectRead(t, "address,amount,id\n$A,900,\"rent-may\"", "")
 	expectRead(t, "id,address,amount,status,note\na,$A,700,new,x", "")
 }
+
+func TestACutIDThatWasSavedAgainIsFoundBehindARowThatWasNotSent(t *testing.T) {
+	knownbug.Expect(t, "it was paid again")
+	const header = "address,amount,id\n"
+	if payInTurn(t, header+"$A,900,rent-ma\n", header+"$B,700,tax\n$A,900,rent-may\n") == nil {
+		t.Error("it was paid again")
+	}
+}
