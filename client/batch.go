@@ -96,9 +96,9 @@ func (b *batch) need() (need int) {
 	b.c.book.mu.Lock()
 	defer b.c.book.mu.Unlock()
 	var open []*call
-	now := time.Now()
+	now, after := time.Now(), b.ticket.callsAfter()
 	for _, c := range b.calls {
-		if !b.holds(c) || c.withdrawn(now) || b.ticket.waiting && !b.c.book.worthSending(now, c) {
+		if !b.holds(c) || c.withdrawn(now) || b.ticket.waiting && !b.c.book.worthSending(now, c, after) {
 			continue
 		}
 		open, need = append(open, c), max(need, 1) // one with a receipt is enough

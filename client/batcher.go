@@ -54,7 +54,7 @@ func (c *Client) runBatcher(l *batcher, size int) {
 	for {
 		// Room for a full batch comes first, so that calls gather while the window is shut.
 		reserved := int64(max(size, floor))
-		if room.Acquire(c.ctx, reserved) != nil || !l.line.awaitEmpty(c.ctx) {
+		if room.Acquire(c.ctx, reserved) != nil || !l.line.awaitEmpty(c.ctx, func() time.Duration { return c.headStart(l, size) }) {
 			return
 		}
 		b, arrivals := c.take(l, size)
@@ -65,7 +65,7 @@ func (c *Client) runBatcher(l *batcher, size int) {
 		b.place = place{room, reserved, int64(floor)}
 		b.place.shrink(n)
 		if l.signer == anySigner {
-			l.line.issue(&b.ticket)
+			l.line.issue(&b.ticket, n)
 		}
 		go func() {
 			defer b.place.leave()
@@ -76,6 +76,18 @@ func (c *Client) runBatcher(l *batcher, size int) {
 			time.Sleep(linger)
 		}
 	}
+}
+
+// headStart is how long the last batch to leave is given to come back, while signers turn batches away. Beside a
+// new one it could lose the race for their room again and again. Batches still leave at twice the group's rate.
+func (c *Client) headStart(l *batcher, size int) time.Duration {
+	if !c.router.wasFull(gaugeSpan) {
+		return 0
+	}
+	c.book.mu.Lock()
+	defer c.book.mu.Unlock()
+	takes, _ := l.gauge.timeFor(size)
+	return min(takes/2, pollEvery)
 }
 
 // place is what one batch holds of its batcher's window.
@@ -105,7 +117,7 @@ func (c *Client) take(l *batcher, size int) (*batch, int) {
 		now := time.Now()
 		c.book.mu.Lock()
 		for len(l.queue) > 0 && len(b.calls) < size {
-			if next := l.queue[0]; next.open() && c.book.worthSending(now, next) {
+			if next := l.queue[0]; next.open() && c.book.worthSending(now, next, 0) {
 				b.add(next)
 			}
 			l.queue[0], l.queue = nil, l.queue[1:]

@@ -64,7 +64,8 @@ type router struct {
 	signers []standing
 	turn    int
 	budget  float64
-	earned  time.Time // when time was last added to the budget
+	earned  time.Time        // when time was last added to the budget
+	fullAt  [kinds]time.Time // when a signer last turned a call away
 	problem error
 }
 
@@ -196,6 +197,13 @@ func (r *router) pick(k kind, skip signerSet, prefer preference) (int, bool) {
 	return best, true
 }
 
+// wasFull reports whether a signer has turned a batch away so recently.
+func (r *router) wasFull(within time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.fullAt[submitting]) < within
+}
+
 // dialled notes how long it took to connect to a signer, which is about one round trip.
 func (r *router) dialled(signer int, took time.Duration) {
 	r.mu.Lock()
@@ -262,7 +270,7 @@ func (r *router) note(s *standing, k kind, now time.Time, err error) {
 	}
 	s.room[k].restUntil = now.Add(rest)
 	if e.Code == CodeOverloaded {
-		s.room[k].limit = max(1, len(s.calls)/2)
+		s.room[k].limit, r.fullAt[k] = max(1, len(s.calls)/2), now
 	} else {
 		s.down, s.nextProbe = true, now.Add(rest)
 	}

@@ -112,12 +112,12 @@ func (b *book) tooLateToJoin(now time.Time, c *call) bool {
 }
 
 // worthSending reports whether a call whose turn has come can still finish. If not, the call ends, or the
-// reaper is about to end it.
-func (b *book) worthSending(now time.Time, c *call) bool {
+// reaper is about to end it. So many calls left the queue after it, and don't count as ahead.
+func (b *book) worthSending(now time.Time, c *call, after int) bool {
 	if c.withdrawn(now) {
 		return false
 	}
-	if wait, overloaded := b.foresee(now, c, b.unanswered()-len(c.batcher.queue)); overloaded && wait > c.deadline.Sub(now) {
+	if wait, overloaded := b.foresee(now, c, max(b.unanswered()-len(c.batcher.queue)-after, 0)); overloaded && wait > c.deadline.Sub(now) {
 		b.abandon(c, errNoTime)
 		return false
 	}

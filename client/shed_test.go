@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"quorate/internal/lab/knownbug"
@@ -41,4 +42,44 @@ func TestAQuorumThatReturnsInFitsTurnsNoCallAway(t *testing.T) {
 	if shedsAfter(800 * time.Millisecond) {
 		t.Error("a call is turned away")
 	}
+}
+
+func TestYoungerBatchesInTheLineDoNotMakeTheOldestLate(t *testing.T) {
+	const batches = 8
+	now, l := time.Now(), &batcher{}
+	l.queue = []*call{{queuedAt: now.Add(-time.Second)}}
+	for range 4 * maxBatch {
+		now = now.Add(time.Second / (4 * maxBatch))
+		l.answered(now)
+	}
+	b := newBook(batches * maxBatch)
+	b.pending, l.queue = batches*maxBatch, nil
+	var tickets [batches]ticket
+	for i := range tickets {
+		l.line.issue(&tickets[i], maxBatch)
+	}
+	for i, want := range map[int]bool{0: true, batches - 1: false} {
+		c := &call{batcher: l, deadline: now.Add(time.Second)}
+		if got := b.worthSending(now, c, tickets[i].callsAfter()); got != want {
+			t.Errorf("with a second left, at four batches a second, batch %d is worth sending: %v", i, got)
+		}
+	}
+}
+
+func TestNoBatchIsMadeBesideOneThatComesBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, began := &line{emptied: make(chan struct{}, 1)}, time.Now()
+		var old ticket
+		l.issue(&old, maxBatch)
+		go func() {
+			for i, ms := range []int{10, 5, 85} { // it leaves, comes back, and leaves for good
+				time.Sleep(time.Duration(ms) * time.Millisecond)
+				old.wait(i == 1)
+			}
+		}()
+		l.awaitEmpty(t.Context(), func() time.Duration { return pollEvery })
+		if took := time.Since(began); took != 100*time.Millisecond+pollEvery {
+			t.Errorf("the next batch was made after %v", took)
+		}
+	})
 }

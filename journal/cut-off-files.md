@@ -18,6 +18,8 @@ Ten is a trade. If rows come in any order, at most one whole file in eleven has 
 
 **Still open.** A cut amount that is no shorter than some other row's, or is in a short file, is underpaid; the whole file then fails with a conflict that names it. Refusing that too would stop every `id,address,amount` file from a program that writes no last line end. Its user would add one by habit, to cut files as well, and gain nothing.
 
+A cut id that was saved again with a line end is still paid twice if the whole file has another new row before it. We took that expected failure out with the fix, and a tester had it put back.
+
 **Cost.** Such whole files need a line end, and so do all whose last column is the id, a status or a unit. Some tests' files lacked one, and were given it. If the id comes last, a first new row `rent-10` is refused after an equal payment `rent-1` in another file.
 
 **Tests.** `cut_test.go`. `TestNoCutChangesAnIDOrDropsAMarkOrAUnit` tries every cut of six files. `TestAFileThatIsCutOffElsewhereIsRefused` is expected to fail.

@@ -8,4 +8,6 @@
 
 **Test.** `TestSignersThatDisagreedAreAskedAgainBesideDeadOnes` has both cases, and both fail without the fix. The tester's script then made 229 reads, none over 0.3 s.
 
+**A twin.** Another tester had two near signers answer `overloaded` in turn, and no other was ever asked. Release 0.3.0 hangs there too. Those that have failed in a pass now come last, as the tester proposed: `TestTwoNearSignersThatAreAlwaysFullHoldUpNoRead`.
+
 **Cost.** None was measured. A signer is still asked at most once in a pass.
