@@ -11,7 +11,7 @@ The [first fix](restored-lookalike.md) rejected this idea for two reasons:
 | objection | now |
 |---|---|
 | A false halt would be stored | This one is not stored, and ends by itself. |
-| In 3-of-5, too few of a template's signers may be in touch | It asks for no more peers than any quorum has of a transaction's signers: two in 3-of-5. |
+| In 3-of-5, too few of a template's signers may be in touch | It asked for only two peers there, which [was unsafe](unchecked-note-and-damage.md). Now such a signer waits. |
 
 **Why it is safe.** It only holds back a signer's reports and signatures. No epoch derives anything else, and no message is new. A sound group goes on: an epoch that was decided before a start lies below the round that the signer then matches, and the note is dropped, with a sync, before it signs. So a transaction's own signers never doubt it.
 

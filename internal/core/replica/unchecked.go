@@ -19,13 +19,14 @@ const (
 // keyUnchecked holds [unchecked.from], while it counts.
 var keyUnchecked = []byte("\x00replica/unchecked")
 
-// unchecked is the templates that were planned after a start, while nobody was known to have vetted the ledger.
+// unchecked is the untagged payments that were planned after a start, while nobody was known to have vetted the ledger.
 //
 // Under earlier rules, a restored group can plan a forgotten transaction again for another request. But nothing is signed
 // without vetting. So the signer believes the ledger on such a template only once peers have vetted it, and waits until then.
 //
 // Invariant: no template that the signer has signed is unchecked. It drops the note before it signs, and its next
-// start notes only epochs that were undecided then.
+// start notes only epochs that were undecided then. So the signers of the ledger's latest payment doubt nothing, and
+// their vetting ends every other's wait. A note that came back would break that: see [env.storeUnchecked].
 type unchecked struct {
 	noted     bool
 	from      uint64        // the first such template
@@ -39,20 +40,33 @@ func (e *env) readUnchecked() unchecked {
 	return unchecked{noted: size > 0, from: from}
 }
 
+// storeUnchecked sets or drops the note. It is vital, and written twice, since the store doesn't tell of
+// one lost batch even if the tables are damaged too. If it tells of more, [reviewSalvage] drops the note.
+func (e *env) storeUnchecked(u unchecked) bool {
+	var batch store.Batch
+	if u.noted {
+		batch.Set(keyUnchecked, binary.AppendUvarint(nil, u.from))
+	} else {
+		batch.Delete(keyUnchecked)
+	}
+	state := e.disk.State
+	return e.err == nil && e.ok(state.Write(&batch)) && e.ok(state.Write(&batch)) && e.ok(state.Sync())
+}
+
 // template returns the template in flight that a spend on the ledger is known to be.
 func (f *follower) template(id bitcoin.TxID) (n uint64, known bool) {
 	n, known = f.treasury.TemplateByID(id)
-	if u := &f.unchecked; known && u.noted && n >= u.from {
+	if u := &f.unchecked; known && u.noted && n >= u.from && f.treasury.Untagged(n) {
 		u.lookalike = new(id)
 		return 0, false
 	}
 	return n, known
 }
 
-// checked reports whether the signer has vetted the ledger, or as many peers as any quorum has of a transaction's signers.
+// checked reports whether the signer has vetted the ledger, or as many peers as it takes to report an entry.
+// Fewer won't do, since an earlier release vets a lookalike.
 func (r *running) checked() bool {
-	c, rc := r.cfg.Charter, r.recovery
-	return r.follower.cleared || rc.stage >= settling && (rc.vetted&r.peers).Len() >= min(rc.enough(), c.Threshold-c.Absentees())
+	return r.recovery.stage >= settling && r.readiness.mayAdmit()
 }
 
 // noteUnchecked takes an epoch that was just planned, and the number of its first template.
@@ -62,7 +76,8 @@ func (r *running) noteUnchecked(epoch, from uint64) {
 	if u.noted || u.over || !undecidedAtStart || r.treasury.Version() >= firstTagged || r.checked() {
 		return
 	}
-	u.noted, u.from = r.set(keyUnchecked, binary.AppendUvarint(nil, from)) && r.ok(r.disk.State.Sync()), from
+	u.noted, u.from = true, from
+	r.storeUnchecked(*u)
 }
 
 // endUnchecked must run between the vetting and any signing.
@@ -72,8 +87,7 @@ func (r *running) endUnchecked() {
 		return
 	}
 	if f.unchecked.noted {
-		var batch store.Batch
-		if batch.Delete(keyUnchecked); !r.ok(r.disk.State.Write(&batch)) || !r.ok(r.disk.State.Sync()) {
+		if !r.storeUnchecked(unchecked{}) {
 			return
 		}
 		f.replanned = true

@@ -111,6 +111,12 @@ func (t *Treasury) TemplateID(n uint64) (bitcoin.TxID, bool) {
 	return bitcoin.TxID{}, false
 }
 
+// Untagged reports whether a template in flight pays requests that it doesn't name, as only before rules 4.
+func (t *Treasury) Untagged(n uint64) bool {
+	f := t.flights.get(n)
+	return f != nil && len(f.payees) > 0 && f.Tag == 0
+}
+
 // TemplateByID undoes [Treasury.TemplateID].
 func (t *Treasury) TemplateByID(txid bitcoin.TxID) (n uint64, ok bool) {
 	return t.flights.byID.find(&t.flights, txid)

@@ -286,15 +286,19 @@ func loseMarks(t *testing.T, harm func(g *signertest.Group, member int)) *signer
 	return g
 }
 
+func wantWitnessesThatPay(g *signertest.Group) {
+	g.Await("all are witnesses", everyone, func(h signer.Health) bool { return h.Ready && h.Witness })
+	g.Pay("afterwards")
+}
+
 func TestFourSignersOutliveTheLossOfTheirLogsMark(t *testing.T) {
 	for name, harm := range map[string]func(*signertest.Group, int){
-		"alone":        func(*signertest.Group, int) {},
-		"and a record": func(g *signertest.Group, i int) { flipInRecord(t, g, i, "blocks", 3, 40) },
+		"alone":               func(*signertest.Group, int) {},
+		"and the last record": func(g *signertest.Group, i int) { flipInRecord(t, g, i, "blocks", 0, 40) },
+		"and a record":        func(g *signertest.Group, i int) { flipInRecord(t, g, i, "blocks", 3, 40) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := loseMarks(t, harm)
-			g.Await("all are witnesses", everyone, func(h signer.Health) bool { return h.Ready && h.Witness })
-			g.Pay("afterwards")
+			wantWitnessesThatPay(loseMarks(t, harm))
 		})
 	}
 }
@@ -302,11 +306,13 @@ func TestFourSignersOutliveTheLossOfTheirLogsMark(t *testing.T) {
 // Nothing tells how far these logs went.
 func TestFourSignersOutliveTheLossOfTheirLogsMarkAndEnd(t *testing.T) {
 	knownbug.Expect(t, "the group has stopped.*level with . of the 4 witnesses")
-	wantRestarted(t, loseMarks(t, func(g *signertest.Group, i int) {
+	g := loseMarks(t, func(g *signertest.Group, i int) {
 		path := logOf(g, i, "blocks", "0000000001.segment")
 		content, err := os.ReadFile(path)
 		check(t, err)
 		clear(content[len(bytes.TrimRight(content, "\x00"))-100:])
 		check(t, os.WriteFile(path, content, 0o600))
-	}))
+	})
+	wantRestarted(t, g)
+	wantWitnessesThatPay(g)
 }
