@@ -6,7 +6,7 @@
 
 **Fix.** A file is refused if some rows begin with such a mark and others don't, whatever the first column is. If all do, the marks may be the ids' own, as shops write `#1001`. Then the comparison of ids drops the mark, so a row is held back if the bare id stands for the same payment.
 
-**A second try.** The mark first had to be followed by an ASCII letter or digit. Another tester had `#Émile` paid, and `// {GUID}` paid twice. Now any cell counts but one of dashes alone.
+**A second try.** The mark first had to be followed by an ASCII letter or digit. Another tester had `#Émile` paid, and `// {GUID}` paid twice. Now any cell counts but one of dashes alone. A third had `// #EU1001` paid twice among ids like `#EU1002`: every row had a mark, and only one was dropped. Now a row is refused if its mark is longer than another's, and the comparison drops all marks.
 
 **Not chosen.** Skipping such rows. An order number among other ids would silently go unpaid.
 

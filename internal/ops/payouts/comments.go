@@ -2,33 +2,40 @@ package payouts
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
 // CSV has no comments, but people mark rows as they would lines of a script. The mark then becomes
 // part of the first cell, and the row would be paid all the same, perhaps under a new id.
 
-var commentMark = regexp.MustCompile(`^\s*(?:#+|//+|--+)\s*`)
+var commentMark = regexp.MustCompile(`^\s*(?:(?:#|//+|--+)\s*)+`)
 
-// comments watches for such rows. A mark that every row has is a part of their cells, as in #1001.
+// comments watches for such rows. As much of a mark as every row has is a part of their cells, as in #1001.
 type comments struct {
-	marked []int // lines
+	marked []markedRow
 	plain  bool
 }
 
+type markedRow struct{ line, length int }
+
 func (c *comments) see(line int, cells []string) {
-	if commentMark.MatchString(cells[0]) && strings.Trim(cells[0], "- ") != "" { // dashes alone stand for an empty cell
-		c.marked = append(c.marked, line)
+	// Dashes alone stand for an empty cell.
+	if mark := commentMark.FindString(cells[0]); mark != "" && strings.Trim(cells[0], "- ") != "" {
+		c.marked = append(c.marked, markedRow{line, len(strings.Join(strings.Fields(mark), ""))})
 	} else {
 		c.plain = true
 	}
 }
 
 func (c *comments) report(problems *Problems) {
-	if !c.plain {
-		return
+	common := 0
+	if !c.plain && len(c.marked) > 0 {
+		common = slices.MinFunc(c.marked, func(a, b markedRow) int { return a.length - b.length }).length
 	}
-	for _, line := range c.marked {
-		problems.add(line, "it begins like a comment, but a payout file has none; delete the row, or put ' before the mark to pay it")
+	for _, row := range c.marked {
+		if row.length > common {
+			problems.add(row.line, "it begins like a comment, but a payout file has none; delete the row, or put ' before the mark to pay it")
+		}
 	}
 }
