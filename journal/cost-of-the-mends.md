@@ -20,6 +20,10 @@ The mends were not timed one by one. By the code, the wait is the second fsync o
 
 ## After the second mends
 
-The same method, with 40e6c4e. [The manual](../docs/performance.md#one-group-one-machine) has the table. The median wait is 2 to 7 ms longer than 0.3.0's. The highest rate is now lower in each pair of runs, by 2, 14 and 6%. With 75,000/s offered it was 24,713, 25,558 and 26,491, against 30,308, 27,741 and 31,611: lower by 18, 8 and 16%.
+The same method, with 40e6c4e. Its p99 was 31, 35 and 32 ms against 34, 26 and 25, and its highest rate 27,538, 24,536 and 28,531 against 28,027, 28,685 and 30,224. The median wait is 2 to 7 ms longer than 0.3.0's. The highest rate is now lower in each pair of runs, by 2, 14 and 6%. With 75,000/s offered it was 24,713, 25,558 and 26,491, against 30,308, 27,741 and 31,611: lower by 18, 8 and 16%.
 
 Those last runs were meant to time vector signing, but the machine lacked its instructions, so that cost is known only [for one signature](own-nonces.md). Since the first table, the library derives the nonces, each payment has a tag, and each log's sync writes an end stamp. They were not timed one by one.
+
+## After the third mends
+
+The same method, with b91b184. [The manual](../docs/performance.md#one-group-one-machine) has the table. The median wait is 4 to 5 ms longer than 0.3.0's. The highest rate is lower by 10, 15 and 6%, and within the range of 40e6c4e, which ran on another machine. This one lacked the vector instructions too.
