@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -20,8 +21,9 @@ const (
 	formatVersion = 3
 )
 
+// writeFormat repeats the line, so that a damaged digit can be told from a later format. Earlier releases read only the first.
 func writeFormat(files vfs.FS, disk string, version int) error {
-	return writeFile(files, filepath.Join(disk, formatFile), fmt.Appendf(nil, formatText, version))
+	return writeFile(files, filepath.Join(disk, formatFile), fmt.Appendf(nil, formatText+formatText, version, version))
 }
 
 // checkFormat refuses a later format, and reports an earlier one. Then the promises of [formatVersion] don't hold, even
@@ -38,9 +40,13 @@ func checkFormat(files vfs.FS, disk string) (earlier bool, err error) {
 	if err != nil {
 		return true, err
 	}
-	var version int
-	if _, err := fmt.Sscanf(string(text), formatText, &version); err != nil || version < 1 {
+	var version, repeated int
+	lines := bytes.NewReader(text)
+	if _, err := fmt.Fscanf(lines, formatText, &version); err != nil || version < 1 {
 		return true, damage("%s names no format", path)
+	}
+	if _, err := fmt.Fscanf(lines, formatText, &repeated); err == nil && version > formatVersion && repeated >= 1 && repeated <= formatVersion {
+		return true, damage("%s names two formats", path)
 	}
 	switch {
 	case version > formatVersion:

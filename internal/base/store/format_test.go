@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"unicode"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -74,7 +75,7 @@ func TestNothingThatFormat2LeftStaleIsBelieved(t *testing.T) {
 	}))))
 	check(t, err)
 	check(t, f.Close())
-	if format := string(contentOf(t, live, "/data/current/FORMAT")); format != fmt.Sprintf(formatText, 3) {
+	if format := string(contentOf(t, live, "/data/current/FORMAT")); format != fmt.Sprintf(formatText+formatText, 3, 3) {
 		t.Errorf("a program of format 2 would still open it: %s", format)
 	}
 	for i, cut := range append(cuts, live) {
@@ -182,5 +183,31 @@ func TestTheFirstStartOnFormat2OutlivesLostBatches(t *testing.T) {
 	zero(t, disk, lastFile(t, disk, volumeSuffix), int(end.offset), segmentSize)
 	if has(t, salvageAndOpen(t, guarding(t, disk)).State, KeyForgot) {
 		t.Error("it has forgotten")
+	}
+}
+
+func TestNoFlippedBitPassesForALaterFormat(t *testing.T) {
+	t.Parallel()
+	const path = "/data/current/FORMAT"
+	sound, want := agedFolder(t)
+	for at, char := range contentOf(t, sound, path) {
+		for bit := 0; bit < 8 && unicode.IsDigit(rune(char)); bit++ {
+			disk := sound.CrashClone(vfs.CrashCloneCfg{})
+			text := contentOf(t, disk, path)
+			text[at] ^= 1 << bit
+			check(t, writeFile(disk, path, text))
+			wantSalvaged(t, string(text), disk, want, false)
+		}
+	}
+}
+
+func TestALaterFormatIsRefusedWhateverBitOfItsRepeatFlips(t *testing.T) {
+	t.Parallel()
+	disk, _ := agedFolder(t)
+	for _, repeated := range []int{4, 0, 5, 6} {
+		check(t, writeFile(disk, "/data/current/FORMAT", fmt.Appendf(nil, formatText+formatText, 4, repeated)))
+		if _, err := startSalvaged(t, disk); err == nil || errors.Is(err, ErrCorrupt) {
+			t.Errorf("4 and %d: got %v", repeated, err)
+		}
 	}
 }
