@@ -19,3 +19,7 @@
 The same tester had 20 more files paid that the lists of words missed: a txid in a note, `datepaid`, `bezahlt`, a currency to the right of the header, "in thousand sats". Eighteen are now refused. Any header that names another unit now casts doubt on amounts with decimals, so `700.00` beside `USD value` needs `amount (sats)`. A hash of 64 digits under `note` or `reference` counts as a txid. That made one more cut harmful, so a file with no last line end is refused if its note stops in eight or more hex digits. A cut before those still passes.
 
 `Paid by: Alice` and `Paid via: Kraken` are still paid, since those headers are as often a plan. No list can be complete. Refusing every column that we don't know would be, and would stop nearly every real file. `TestAMarkOfPaymentInUnlistedWordsIsRefused` is expected to fail.
+
+## Dashes alone
+
+`--` before a row whose first cell is empty leaves a cell of dashes alone, which we had let stand for "nothing". An independent tester of the clients had such a row paid. The two can't be told apart, even by the other rows, so that exception is gone: the row is refused unless every row has the same mark. The test's case that expected `--` beside `rent` to be paid now expects the refusal, and fails without the change. The cost falls on files that write `--` for an empty first cell in some rows. One dash still passes.

@@ -20,8 +20,7 @@ type comments struct {
 type markedRow struct{ line, length int }
 
 func (c *comments) see(line int, cells []string) {
-	// Dashes alone stand for an empty cell.
-	if mark := commentMark.FindString(cells[0]); mark != "" && strings.Trim(cells[0], "- ") != "" {
+	if mark := commentMark.FindString(cells[0]); mark != "" {
 		c.marked = append(c.marked, markedRow{line, len(strings.Join(strings.Fields(mark), ""))})
 	} else {
 		c.plain = true
