@@ -11,3 +11,5 @@
 **Test.** `TestALedgersFolderIsNeitherFoundedNorStartedOn`. The tester's two cases pass on real processes.
 
 **Cost.** One read at a start.
+
+**Afterwards.** `init` named the cause, but added its usual "just start the signer". It no longer does, and the test checks that. Finding the mark takes opening the store, so a refusal still raises an earlier release's ledger folder to format 3. This release's node opens it as it would have anyway.

@@ -121,6 +121,8 @@ func checkBlank(c *config.Config, seat config.Seat) error {
 	}
 	folder := c.Folder(seat)
 	switch blank, err := signer.Blank(folder); {
+	case errors.Is(err, signer.ErrLedgersFolder):
+		return err
 	case err != nil: // then it may hold anything
 		return fmt.Errorf("%w: %w", ErrFounded, err)
 	case !blank:

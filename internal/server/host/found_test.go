@@ -100,7 +100,7 @@ func TestALedgersFolderIsNeitherFoundedNorStartedOn(t *testing.T) {
 	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
 	defer cancel()
 	for what, err := range map[string]error{"founding": c.found(ctx, file, loaded.Data), "a start": host.Run(ctx, file, loaded.Data, logsink.New(os.Stderr))} {
-		if err == nil || !strings.Contains(err.Error(), "a ledger node's folder") {
+		if err == nil || !strings.Contains(err.Error(), "a ledger node's folder") || errors.Is(err, host.ErrFounded) {
 			t.Errorf("%s: %v", what, err)
 		}
 	}

@@ -41,12 +41,15 @@ func Blank(dir string) (bool, error) {
 	return !used, errors.Join(err, checkNotALedgers(dir, folder.State), folder.Close())
 }
 
+// ErrLedgersFolder means that a data folder can be neither founded nor started on.
+var ErrLedgersFolder = errors.New("a ledger node's folder, not a signer's")
+
 // checkNotALedgers refuses a ledger node's state. It has none of a signer's keys, and so would pass for an empty one.
 // A failed read refuses nothing, since it is the replica's job to repair damage.
 func checkNotALedgers(dir string, state store.Reader) error {
 	mark, _ := state.Get([]byte{ledger.FormatKey})
 	if bytes.HasPrefix(mark, []byte(ledger.FormatPrefix)) {
-		return fmt.Errorf("%s is a ledger node's folder, not a signer's", dir)
+		return fmt.Errorf("%s is %w", dir, ErrLedgersFolder)
 	}
 	return nil
 }
