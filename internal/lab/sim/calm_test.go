@@ -39,7 +39,11 @@ func newCalm(t *testing.T, seed uint64, coins int, edits ...func(*charter.Charte
 
 // foundCalm returns a group without signers, and the disk that they begin with.
 func foundCalm(t *testing.T, seed uint64, coins int, edits ...func(*charter.Charter)) (*calm, *memstore.Disk) {
-	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), Result: Result{Reached: map[string]int{}}, shape: shape{5, 7, 5, 2}}
+	return foundCalmOf(t, shape{5, 7, 5, 2}, seed, coins, edits...)
+}
+
+func foundCalmOf(t *testing.T, s shape, seed uint64, coins int, edits ...func(*charter.Charter)) (*calm, *memstore.Disk) {
+	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), Result: Result{Reached: map[string]int{}}, shape: s}
 	if *trace {
 		w.trace = os.Stdout
 	}
@@ -48,7 +52,7 @@ func foundCalm(t *testing.T, seed uint64, coins int, edits ...func(*charter.Char
 		opening[i] = bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: sha256.Sum256(binary.AppendUvarint(nil, uint64(i)))}, Amount: 1e8}
 	}
 	each := func(each func([]bitcoin.Coin) error) error { return each(opening) }
-	w.group = chartertest.New(5, 7, append(edits, func(c *charter.Charter) {
+	w.group = chartertest.New(s.threshold, s.size, append(edits, func(c *charter.Charter) {
 		digest, err := treasury.Digest(each)
 		must(err)
 		c.Opening = charter.Opening{Position: uint64((coins + 999) / 1000), Digest: digest}

@@ -42,10 +42,13 @@ func (w *world) addUpgradingNodes(genesis *memstore.Disk) {
 	w.watchUpgrade()
 }
 
+// foundersLife is not 0, which a signer has for each peer that it has yet to hear from. Real runs are numbered at random.
+const foundersLife = 1 << 31
+
 // addFoundersRound stores a first round as the release that founded the group made it.
 func (w *world) addFoundersRound(genesis *memstore.Disk) {
 	for member := range w.size {
-		content := &replica.Content{Payload: &treasury.Payload{Speaks: w.group.Charter.PlanVersion, Clock: firstDay.UnixMilli()}}
+		content := &replica.Content{Incarnation: foundersLife, Payload: &treasury.Payload{Speaks: w.group.Charter.PlanVersion, Clock: firstDay.UnixMilli()}}
 		b := &order.Block{Ref: order.Ref{Round: 1, Author: member}, Attested: receipt.Heads{}.Append(nil), Payload: content.Append(nil)}
 		w.parser.Group.Seal(b, w.group.Keys[member].Identity)
 		must(genesis.Blocks.Append(b.Round, b.Bytes))
