@@ -21,6 +21,6 @@
 
 **Twins.** The other keys that are new since 0.3.0 are vital (the halt, the store's flags), or carry a certificate (the spare proof).
 
-**What is left.** A signer that drops the note because it forgot can be a lookalike's third reporter. And a change of the note is still lost in silence if the tables lose that key and both batches are damaged, but can still be read. That is three faults on one disk, and such a signer counts as one with an old disk. No test shows this.
+**What is left.** A signer that drops the note because it forgot can be a lookalike's third reporter. And a change of the note is still lost in silence if the tables lose that key and both batches are damaged, but can still be read. That is three faults on one disk, and such a signer counts as one with an old disk. The case `both batches and the tables` of `TestDamageNeitherLosesNorRevivesTheNote` is expected to fail. The store could say that it forgot whenever two batches are damaged beside lost tables. We didn't make it: any two bits would then cost a signer its integrity, and the same at four signers stops a group for good, under every version of the plan.
 
 **Cost.** Two flushes of the index at a start before version 4, unless peers have vetted the ledger already. Where fewer than three of a payment's signers may be in a quorum, as in 3-of-5 or 4-of-7, a signer that planned it unchecked and was down meanwhile can wait until another of them is back. It can't tell that from a restore.

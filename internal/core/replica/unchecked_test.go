@@ -14,6 +14,7 @@ import (
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 )
 
 func check(t *testing.T, errs ...error) {
@@ -48,10 +49,15 @@ func TestDamageNeitherLosesNorRevivesTheNote(t *testing.T) {
 		volume[bytes.LastIndex(volume, keyUnchecked)] ^= 1
 		return volume
 	}
+	const triple = "both batches and the tables"
 	for name, harm := range map[string]func(*testing.T, vfs.FS){
 		"one bit": func(t *testing.T, files vfs.FS) { rewrite(t, files, ".volume", flipLast) },
 		"two bits": func(t *testing.T, files vfs.FS) {
 			rewrite(t, files, ".volume", func(volume []byte) []byte { return flipLast(flipLast(volume)) })
+		},
+		triple: func(t *testing.T, files vfs.FS) {
+			rewrite(t, files, ".volume", func(volume []byte) []byte { return flipLast(flipLast(volume)) })
+			rewrite(t, files, ".sst", func(table []byte) []byte { return table[:10] })
 		},
 		"one bit, and the tables": func(t *testing.T, files vfs.FS) {
 			rewrite(t, files, ".volume", flipLast)
@@ -59,6 +65,9 @@ func TestDamageNeitherLosesNorRevivesTheNote(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name == triple {
+				knownbug.Expect(t, `the note is \{noted:true.*and was \{noted:false`)
+			}
 			noted := unchecked{noted: true, from: 7}
 			for _, notes := range [][]unchecked{{noted}, {noted, {}}} {
 				live := vfs.NewCrashableMem()
