@@ -126,6 +126,7 @@ func (w *world) answered(n *node, items []*version, answers []request.Answer, be
 	for i, a := range answers {
 		if a.Err != nil && !a.Err.Final() && a.ID == items[i].id && a.Status == request.Unknown {
 			w.count("status: left open, " + string(a.Err.Code))
+			items[i].leftOpen = a.Err.Message
 			if a.Err.Code == request.CodeClosed {
 				items[i].late, items[i].abandoned = true, true
 			}

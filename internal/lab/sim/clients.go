@@ -37,6 +37,7 @@ type withdrawal struct {
 	output    bitcoin.Outpoint // likewise
 	number    uint64           // likewise
 	refusal   request.Code
+	leftOpen  string // the last reason given for not deciding it
 	signed    bool
 	paid      bool     // the ledger holds a payment
 	late      bool     // it was made, or turned away, after the group closed

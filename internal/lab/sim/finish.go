@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -231,6 +232,15 @@ func (w *world) describe() string {
 	fmt.Fprintf(&b, "  the ledger is at position %d; %d requests are open", len(w.ledger.feed), len(open))
 	for _, r := range open[:min(len(open), 3)] {
 		fmt.Fprintf(&b, ", %s %v", r.id, r.status)
+	}
+	reasons := map[string]int{}
+	for _, r := range open {
+		if r.status == request.Unknown && r.leftOpen != "" {
+			reasons[r.leftOpen]++
+		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(reasons)) {
+		fmt.Fprintf(&b, "\n  %d were last told: %s", reasons[reason], reason)
 	}
 	return b.String()
 }
