@@ -6,6 +6,6 @@
 
 **Fix.** Go exports `LoadKey`. Python's `load_key` reads age, through `pyrage`. The curl recipe calls `quorate keygen reveal`, and keeps the key in a variable. A step that converts the file with `age --decrypt` needs no code, but would leave every requester's key on a disk in the clear.
 
-**Left.** `pyrage` knows no post-quantum identities. Python says so for a key that is locked with one.
+**Left.** `pyrage` 1.4.0, its latest release, knows no post-quantum identities: its `tagpq` only encrypts. `pq-age` has a recipient type of its own, with ML-KEM-1024, and not age's. The error now names the cause. It used to say only that the identity must be sound X25519, and came even if the secret also held the X25519 identity that fitted.
 
-**Tests.** `TestAnEncryptedKeyLoads`, `TestCurlRecipe`, and Python's `test_a_key_from_keygen_opens_with_its_secret_alone`.
+**Tests.** `TestAnEncryptedKeyLoads`, `TestCurlRecipe`, and Python's `test_keys.py`.

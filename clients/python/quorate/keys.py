@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 _AGE = b"age-encryption.org/", b"-----BEGIN AGE ENCRYPTED FILE-----"
 _IDENTITY = "AGE-SECRET-KEY-"
+_POST_QUANTUM = _IDENTITY + "PQ-"  # pyrage has no such identities
 
 
 def load_key(path: str | Path, passphrase: bytes | None = None) -> Ed25519PrivateKey:
@@ -28,11 +29,17 @@ def _decrypt(path: str | Path, data: bytes, secret: str) -> bytes:
     if not secret:
         raise ValueError(f"{path} is encrypted: give its passphrase, or set QUORATE_PASSPHRASE")
     identities = [word for word in secret.split() if word.startswith(_IDENTITY)]
+    usable = [word for word in identities if not word.startswith(_POST_QUANTUM)]
     try:
         if not identities:
             return bytes(pyrage.passphrase.decrypt(data, secret))
-        return bytes(pyrage.decrypt(data, list(map(pyrage.x25519.Identity.from_str, identities))))
+        return bytes(pyrage.decrypt(data, list(map(pyrage.x25519.Identity.from_str, usable))))
     except pyrage.DecryptError:
+        if usable != identities:
+            raise ValueError(
+                f"{path}: the Python client can't use a post-quantum identity: "
+                "lock the key with a passphrase or an X25519 identity"
+            ) from None
         raise ValueError(f"{path}: wrong passphrase, or the file is damaged") from None
     except pyrage.IdentityError:
-        raise ValueError(f"{path}: only a sound X25519 identity works here") from None
+        raise ValueError(f"{path}: the age identity is malformed") from None

@@ -33,6 +33,14 @@ class KeysTest(unittest.TestCase):
         self.check_opens("a long passphrase")
         self.check_opens(f"# a comment\n{pyrage.x25519.Identity.generate()}")
 
-    @known_bug("only a sound X25519 identity")
+    def test_a_post_quantum_identity_does_not_spoil_the_one_that_fits(self) -> None:
+        self.check_opens(f"{pyrage.x25519.Identity.generate()}\n{POST_QUANTUM}")
+
+    def test_the_error_names_a_post_quantum_identity(self) -> None:
+        for secret in POST_QUANTUM, f"{POST_QUANTUM}\n{pyrage.x25519.Identity.generate()}":
+            with self.assertRaisesRegex(ValueError, "can't use a post-quantum identity"):
+                self.check_opens(secret)
+
+    @known_bug("can't use a post-quantum identity")
     def test_a_key_opens_with_a_post_quantum_identity(self) -> None:
         self.check_opens(POST_QUANTUM)
