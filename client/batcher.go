@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -41,6 +42,22 @@ func (l *batcher) push(now time.Time, c *call) {
 	if l.queue = append(l.queue, c); len(l.queue) == 1 {
 		wake(l.filled)
 	}
+}
+
+// pushFront puts calls ahead of the queue. They take over its age, which shows whether it is backed up.
+func (l *batcher) pushFront(now time.Time, calls []*call) {
+	if len(calls) == 0 {
+		return
+	}
+	if len(l.queue) > 0 {
+		now = l.queue[0].queuedAt
+	}
+	for _, c := range calls {
+		c.queuedAt = now
+	}
+	l.pushed += len(calls)
+	l.queue = slices.Insert(l.queue, 0, calls...)
+	wake(l.filled)
 }
 
 // runBatcher sends what is queued at once, and then lets the next batch gather for a moment.

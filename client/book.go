@@ -34,7 +34,7 @@ type call struct {
 	place    *list.Element // in book.acked
 	rank     *list.Element // in book.byAge
 	queuedAt time.Time
-	ackedAt  time.Time
+	ackedAt  time.Time // the latest, if an earlier one was retracted
 	checked  time.Time // the acknowledgement, or the last look-up
 }
 
@@ -139,10 +139,10 @@ func (b *book) settle(c *call, r Result, now time.Time) {
 		b.finish(c, r, nil)
 	default:
 		if c.status == Unknown {
-			c.status, c.ackedAt = r.Status, now
+			c.status = r.Status
 			b.post(notice{call: c, result: r})
 		}
-		c.reason, c.checked = nil, now
+		c.reason, c.ackedAt, c.checked = nil, now, now
 		c.place, c.rank = b.acked.PushBack(c), b.byAge.PushBack(c)
 	}
 }

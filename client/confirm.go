@@ -180,6 +180,7 @@ func (c *Client) check(calls []*call, overdue bool) (surprised bool) {
 	b := c.book
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	var contradicted []*call
 	for i, call := range calls {
 		switch {
 		case call.place == nil:
@@ -187,7 +188,8 @@ func (c *Client) check(calls []*call, overdue bool) (surprised bool) {
 		case err != nil:
 			b.abandon(call, cannotFollow(err))
 		case !words[i].accepts(call.Withdrawal):
-			c.retract(call)
+			b.unlist(call)
+			contradicted = append(contradicted, call)
 		case words[i].status == Confirmed:
 			if overdue && b.missed.id == "" {
 				b.missed = miss{call.ID, time.Now()}
@@ -198,16 +200,21 @@ func (c *Client) check(calls []*call, overdue bool) (surprised bool) {
 		}
 		surprised = true
 	}
+	c.retract(contradicted)
 	return surprised
 }
 
-// retract takes back an acknowledgement that the group contradicts. The caller holds the lock.
-func (c *Client) retract(call *call) {
-	c.resent.Add(1)
-	c.book.unlist(call)
-	if call.batcher == c.anyBatcher {
-		call.batcher.push(time.Now(), call)
-		return
+// retract sends calls again whose acknowledgement the group contradicts. They have had their wait, and
+// might not have time for another, so they go first. The caller holds the lock.
+func (c *Client) retract(calls []*call) {
+	c.resent.Add(uint64(len(calls)))
+	var again []*call
+	for _, call := range calls {
+		if call.batcher == c.anyBatcher {
+			again = append(again, call)
+			continue
+		}
+		c.book.abandon(call, request.Errorf(CodeUnavailable, "", "signer %s acknowledged the withdrawal, and others contradict it", c.signers[call.batcher.signer].name))
 	}
-	c.book.abandon(call, request.Errorf(CodeUnavailable, "", "signer %s acknowledged the withdrawal, and others contradict it", c.signers[call.batcher.signer].name))
+	c.anyBatcher.pushFront(time.Now(), again)
 }
