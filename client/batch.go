@@ -96,7 +96,10 @@ func (b *batch) need() (need int) {
 	b.c.book.mu.Lock()
 	defer b.c.book.mu.Unlock()
 	var open []*call
-	now, after := time.Now(), b.ticket.callsAfter()
+	now, after := time.Now(), 0
+	if b.ticket.waiting {
+		after = b.ticket.callsAfter()
+	}
 	for _, c := range b.calls {
 		if !b.holds(c) || c.withdrawn(now) || b.ticket.waiting && !b.c.book.worthSending(now, c, after) {
 			continue

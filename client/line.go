@@ -69,12 +69,7 @@ func (l *line) hasBefore(number uint64) bool {
 func (t *ticket) behind() bool { return t.line != nil && t.line.hasBefore(t.number) }
 
 // callsAfter returns how many calls younger batches have had. Those that are out may only be on their way back to the line.
-func (t *ticket) callsAfter() int {
-	if t.line == nil {
-		return 0
-	}
-	return int(t.line.calls.Load() - t.calls)
-}
+func (t *ticket) callsAfter() int { return int(t.line.calls.Load() - t.calls) }
 
 // wait has the batch join the line, or leave it.
 func (t *ticket) wait(waiting bool) {
