@@ -10,6 +10,14 @@
 
 **Tests.** `TestAnUnpaidIDTakesNoPaymentThatWasMadeForAnother`. Two steps of `test/cli/halted.txtar` gave a payment to a misnamed id and expected success. They now expect the refusal.
 
-**No fix for earlier plans.** Their transactions have no tag. The folder, the ledger and the records are then byte for byte those of a group that did pay the listed id. Asking for a txid would not help: a requester that was never told one can only copy it from the error, which is the same guess. `TestAnUnpaidIDTakesNoUntaggedPaymentOfAnOmittedOne` is expected to fail.
+**No fix for earlier plans.** Their transactions have no tag. Take two groups that go back to one backup. The first paid X, and halted before its requester heard. The second paid Y, with X's address and amount, and never got X. Both requesters' records list X alone: whole in the first case, and short of Y in the second. The folder, the ledger and the records are then the same, byte for byte, so a salvage does one thing for both:
+
+| it | in the first | in the second |
+|---|---|---|
+| confirms X | is right | is wrong, and Y is new to the successor |
+| calls X unpaid | has X sent under a new id, and paid twice | leaves Y new all the same |
+| refuses until the records have a txid | never ends, or has the txid copied from the error, which is to confirm X | the same |
+
+A successor that held every request with that address and amount would not pay Y again. It would still have to answer for X, and would hold honest repeats for ever. Unlike a [missed change of policy](salvage-policy-unconfirmed.md), there is nobody left to ask: the requester has already been asked for all that it sent. `TestAnUnpaidIDTakesNoUntaggedPaymentOfAnOmittedOne` is expected to fail.
 
 **Cost.** About 50 more bytes for each tagged transaction, by the size of the entry.

@@ -12,4 +12,4 @@
 
 **Cost.** An id that was sent after the halt, or a payment confirmed just before a kill, also makes a folder look behind. Its policy then needs confirming by hand.
 
-**No fix** where nothing but the policy changed after the backup. The folder, the ledger and the records are then those of a group that never changed it. `TestAFolderIsBehindIfItMissedOnlyAChangeOfPolicy` is expected to fail.
+**Later.** That missed a folder after which only the policy changed, so [every salvaged policy is now commented out](salvage-policy-unconfirmed.md).

@@ -34,7 +34,7 @@ the ledger have no id. Give the addresses that no request paid, such as a thief'
 If several requests could have had one payment, give those that were not paid with --unpaid.
 Forgotten requests with one address and amount need their txids in the records.
 It also writes the folder's policy, for the successor's charter, to HANDOVER.policy.toml.
-If the folder is seen to be behind, every line of that is commented out, for the operators to confirm.`,
+The folder may have missed a change, so every line of that is commented out, for the operators to confirm.`,
 	}
 	return withRemains(cmd, func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (sum succession.Summary, err error) {
 		err = succession.File.Write(path, func(to io.Writer) (err error) {

@@ -24,7 +24,7 @@ func NoRemains(empty store.KV, c *charter.Charter) Remains { return newTreasury(
 // Charter returns the group's.
 func (r Remains) Charter() *charter.Charter { return r.t.charter }
 
-// Policy returns the one that was in force.
+// Policy returns the last one that the signer knew of. The group may have changed it since.
 func (r Remains) Policy() *charter.Policy { return r.t.rules.Policy() }
 
 // Requests returns how many requests are recorded. They are numbered from 1.

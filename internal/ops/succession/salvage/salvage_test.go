@@ -17,7 +17,6 @@ import (
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/succession/salvage"
 )
 
@@ -434,19 +433,5 @@ func TestAFolderIsBehindIfItMissedARequestOrAPayment(t *testing.T) {
 		if got := must(salvage.Behind(c.disk, paid, s)); got != c.behind {
 			t.Errorf("%s: %v", name, got)
 		}
-	}
-}
-
-// The salvage has the same folder, ledger and records as if the policy had never changed.
-func TestAFolderIsBehindIfItMissedOnlyAChangeOfPolicy(t *testing.T) {
-	knownbug.Expect(t, "the old policy passes")
-	g, backup := newGroup(untagged), newGroup(untagged).Remains()
-	policy := *g.Rules().Policy
-	policy.MaxAmount = 5000
-	g.enact(charter.Change{Action: charter.SetPolicy, Policy: &policy})
-	paid := g.payments()
-	s := must(salvage.Write(new(bytes.Buffer), backup, paid, from(nil)))
-	if !must(salvage.Behind(backup, paid, s)) && backup.Policy().MaxAmount != g.Rules().Policy.MaxAmount {
-		t.Error("the old policy passes")
 	}
 }
