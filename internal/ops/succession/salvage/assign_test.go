@@ -259,3 +259,45 @@ func TestAnUnpaidIDTakesNoUntaggedPaymentOfAnOmittedOne(t *testing.T) {
 		t.Error("the unpaid id has the payment")
 	}
 }
+
+// manyEqual pays thirty equal requests in three shared transactions, and returns their ids and a folder from before.
+func manyEqual() (g *group, backup treasury.Remains, ids []string) {
+	g = newGroup(sharing(10))
+	for i := range 30 {
+		ids = append(ids, strconv.Itoa(i))
+		g.Withdraw(ids[i], 5000)
+	}
+	g.Step()
+	return g, newGroup(sharing(10)).Remains(), ids
+}
+
+func TestEqualRequestsAreFoundPastUnpaidOnesAndInAnyOrderOfConfirmation(t *testing.T) {
+	g, backup, ids := manyEqual()
+	for name, c := range map[string]struct {
+		ledger  []int
+		records []salvage.Sent
+	}{
+		"confirmed in another order": {[]int{2, 0, 1}, sent(5000, ids...)},
+		"an open id before them":     {[]int{0, 1, 2}, slices.Concat(sent(5000, "open"), sent(5000, ids...))},
+		"an unpaid id among them":    {[]int{1, 0, 2}, slices.Concat(unpaid(5000, "refused"), sent(5000, ids[:11]...), sent(5000, "refused"), sent(5000, ids[11:]...))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reordered := &group{World: g.World, trusted: true} // an empty folder is no witness to the ledger
+			for _, nth := range c.ledger {
+				reordered.spends = append(reordered.spends, g.spends[nth])
+			}
+			next := reordered.succeed(t, backup, c.records)
+			for i, id := range ids {
+				g.wantPaid(t, next, id, i/10, uint32(i%10))
+			}
+		})
+	}
+}
+
+// Requests that are sent at once can be admitted in any order, and a tag is too short to show one of so many.
+func TestManyEqualRequestsAreFoundInAnyOrderOfAdmission(t *testing.T) {
+	knownbug.Expect(t, "the records seem to leave out ids")
+	g, backup, ids := manyEqual()
+	slices.Reverse(ids)
+	g.succeed(t, backup, sent(5000, ids...))
+}

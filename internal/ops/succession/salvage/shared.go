@@ -1,25 +1,29 @@
 package salvage
 
 import (
+	"iter"
 	"slices"
+	"sort"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
 
-// maxTries bounds the search for one transaction's ids. A tag has 32 bits, so a wrong list fits one of
-// these by a chance of one in a million, and counts only if the right one is not among them.
+// maxTries bounds each of the two searches for one transaction's ids. A tag has 32 bits, so a wrong list fits one of
+// these by a chance of two in a million, and counts only if the right one is not among them.
 const maxTries = 4096
 
 // candidate is a sent request for which the signer has no payment.
 type candidate struct {
 	request.Record
 	told  Receipt
+	place int // among all the candidates
 	taken bool
 }
 
-// candidates are in the records' order, which is most likely that of the outputs.
+// candidates are in the records' order, which is most likely that of the outputs. Those that are called
+// unpaid come last.
 type candidates map[slot][]*candidate
 
 // slot is a payment, and the transaction that the records give it, if any.
@@ -56,7 +60,16 @@ func (rs Records) proveShared(disk treasury.Remains, paid *Payments, proofs map[
 // candidates also returns the transactions that the signer knows.
 func (rs Records) candidates(disk treasury.Remains, paid *Payments, proofs map[name]Receipt) (candidates, map[bitcoin.TxID]bool, error) {
 	open, known, seen := candidates{}, map[bitcoin.TxID]bool{}, map[name]bool{}
-	for _, w := range rs.Sent {
+	unpaid := rs.unpaid()
+	var likely, unlikely []*Sent
+	for i := range rs.Sent {
+		if w := &rs.Sent[i]; unpaid[name{w.Requester, w.ID}] {
+			unlikely = append(unlikely, w)
+		} else {
+			likely = append(likely, w)
+		}
+	}
+	for place, w := range append(likely, unlikely...) {
 		r, err := w.record(disk)
 		if err == nil {
 			r.Number, err = disk.Number(&r)
@@ -71,7 +84,7 @@ func (rs Records) candidates(disk treasury.Remains, paid *Payments, proofs map[n
 		case r.Status == request.Confirmed:
 			known[r.TxID] = true
 		case r.Status == request.Received && !proven && !seen[id]:
-			c := &candidate{Record: r}
+			c := &candidate{Record: r, place: place}
 			if paid.holds(w.TxID) {
 				c.told = w.Receipt
 			}
@@ -83,35 +96,84 @@ func (rs Records) candidates(disk treasury.Remains, paid *Payments, proofs map[n
 }
 
 // search returns a request for each output, or nil unless it finds exactly one such list with the tag.
-func (open candidates) search(disk treasury.Remains, id bitcoin.TxID, outputs []output, tag uint32) []*candidate {
-	var found [][]*candidate
-	list, records := make([]*candidate, len(outputs)), make([]request.Record, len(outputs))
-	tries := maxTries + len(outputs)
-	var fill func(vout int)
-	fill = func(vout int) {
-		if tries--; vout == len(outputs) {
-			if disk.Tag(records...) == tag {
-				found = append(found, slices.Clone(list))
+func (open candidates) search(disk treasury.Remains, id bitcoin.TxID, outputs []output, tag uint32) (found []*candidate) {
+	records := make([]request.Record, len(outputs))
+	for _, lists := range []iter.Seq[[]*candidate]{open.runs(id, outputs), open.shuffles(id, outputs)} {
+		for list := range lists {
+			for i, c := range list {
+				records[i] = c.Record
 			}
-			return
+			if disk.Tag(records...) != tag {
+				continue
+			}
+			if found != nil && !slices.Equal(found, list) {
+				return nil
+			}
+			found = slices.Clone(list)
 		}
-		for _, txid := range []bitcoin.TxID{id, {}} {
-			for _, c := range open[slot{outputs[vout].content, txid}] {
-				if tries <= 0 {
+	}
+	return found
+}
+
+// runs yields the lists that keep the records' order, from each start. A transaction's requests need not be the
+// first that are left: it may have overtaken another on its way to the ledger, or those were never paid.
+func (open candidates) runs(id bitcoin.TxID, outputs []output) iter.Seq[[]*candidate] {
+	return func(yield func([]*candidate) bool) {
+		list, from := make([]*candidate, len(outputs)), 0
+		for range maxTries {
+			for vout, out := range outputs {
+				if list[vout] = open.first(id, vout, out.content, from); list[vout] == nil {
 					return
 				}
-				if !c.taken && c.told.fits(id, uint32(vout)) {
-					list[vout], records[vout], c.taken = c, c.Record, true
-					fill(vout + 1)
-					c.taken = false
-				}
+				from = list[vout].place + 1
+			}
+			if from = list[0].place + 1; !yield(list) {
+				return
 			}
 		}
 	}
-	if fill(0); len(found) != 1 {
-		return nil
+}
+
+// first returns the first candidate for an output, from a place on, or nil.
+func (open candidates) first(id bitcoin.TxID, vout int, pays content, from int) (first *candidate) {
+	for _, txid := range []bitcoin.TxID{id, {}} {
+		all := open[slot{pays, txid}]
+		rest := all[sort.Search(len(all), func(i int) bool { return all[i].place >= from }):]
+		i := slices.IndexFunc(rest, func(c *candidate) bool { return c.told.fits(id, uint32(vout)) })
+		if i >= 0 && (first == nil || rest[i].place < first.place) {
+			first = rest[i]
+		}
 	}
-	return found[0]
+	return first
+}
+
+// shuffles yields lists in any order, varying the last outputs first.
+func (open candidates) shuffles(id bitcoin.TxID, outputs []output) iter.Seq[[]*candidate] {
+	return func(yield func([]*candidate) bool) {
+		list, tries := make([]*candidate, len(outputs)), maxTries+len(outputs)
+		var fill func(vout int)
+		fill = func(vout int) {
+			if tries--; vout == len(outputs) {
+				if !yield(list) {
+					tries = 0
+				}
+				return
+			}
+			for _, txid := range []bitcoin.TxID{id, {}} {
+				for _, c := range open[slot{outputs[vout].content, txid}] {
+					if tries <= 0 {
+						return
+					}
+					if !c.taken && c.told.fits(id, uint32(vout)) {
+						list[vout], c.taken = c, true
+						fill(vout + 1)
+						c.taken = false
+					}
+				}
+			}
+		}
+		fill(0)
+	}
 }
 
 // payees returns a transaction's outputs before its change.
