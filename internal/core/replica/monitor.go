@@ -89,6 +89,9 @@ func (r *Replica) Unlinked(peers order.Set) {
 	}
 }
 
+// reaches reports whether a member is this signer, or can be heard directly.
+func (l *monitor) reaches(member int) bool { return !l.unlinked.Has(member) }
+
 // isolated reports whether the signer has links to less than a quorum.
 func (l *monitor) isolated() bool { return !l.leavesQuorum(l.unlinked) }
 

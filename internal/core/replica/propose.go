@@ -82,5 +82,3 @@ func (pr *proposer) heads() receipt.Heads {
 	position := max(pr.follower.reported, pr.treasury.Position())
 	return receipt.Heads{receipt.Outcomes: pr.outcomes.Head(), receipt.Confirmations: pr.confirmations.chain.At(position).Head}
 }
-
-func (l *monitor) reaches(member int) bool { return !l.unlinked.Has(member) }
