@@ -71,8 +71,18 @@ func storedProof(disk store.Reader) (*catchup.StateProof, error) {
 	return nil, err
 }
 
-// repeatProof brings keyEpoch up to the disk's state, as after a copy.
+// repeatProof brings keyEpoch up to the disk's state, as after a copy, and puts it in the index's tables.
+//
+// If it is the first, as after release 0.2.0, a lost volume would otherwise leave no proof at all. A key that is
+// already right needs the flush too: the run that wrote it may have been killed before its own.
 func repeatProof(disk store.KV) error {
+	if err := updateRepetition(disk); err != nil {
+		return err
+	}
+	return disk.Flush()
+}
+
+func updateRepetition(disk store.KV) error {
 	proof, err := storedProof(disk)
 	if proof == nil {
 		return err
@@ -83,14 +93,7 @@ func repeatProof(disk store.KV) error {
 	}
 	var batch store.Batch
 	repeat(&batch, *proof)
-	if err := disk.Write(&batch); err != nil {
-		return err
-	}
-	// If it is the first, as after release 0.2.0, a lost volume would leave no proof at all.
-	if _, malformed := catchup.DecodeStateProof(repeated); malformed != nil {
-		return disk.Flush()
-	}
-	return disk.Sync()
+	return disk.Write(&batch)
 }
 
 // repeatedProof returns the proof in keyEpoch, or nil if that has none.

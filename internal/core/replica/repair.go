@@ -277,7 +277,7 @@ func (r *Replica) resume(now time.Time) {
 			p.suspendedAt = time.Time{}
 		}
 		if r.err == nil && r.get(keyEpoch) == nil && r.set(keyEpoch, withoutCertificate(r.running.storage.stored.StateProof)) {
-			r.ok(r.disk.State.Sync())
+			r.ok(r.disk.State.Flush()) // as in repeatProof
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/ledger"
@@ -23,6 +24,11 @@ func founded(t *testing.T, g *chartertest.Group) *Replica {
 	if err := Found(disk, g.Charter, nil); err != nil {
 		t.Fatal(err)
 	}
+	return opened(t, g, disk)
+}
+
+// opened starts signer 0 on a disk.
+func opened(t *testing.T, g *chartertest.Group, disk store.Disk) *Replica {
 	r, err := Open(start, Config{
 		Charter: g.Charter, Identity: g.Keys[0].Identity, Workers: 1, Limits: DefaultLimits(), Log: slog.New(slog.DiscardHandler),
 	}, disk)
