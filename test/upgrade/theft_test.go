@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"quorate/client"
+	"quorate/internal/core/replica"
 	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/lab/bench/workload"
 	"quorate/internal/lab/knownbug"
@@ -229,6 +230,41 @@ func TestFiveUpgradedSignersResumeWithoutTheOthers(t *testing.T) {
 		c.must(err)
 	}
 	c.wantHeld()
+}
+
+// Signer 0 hears the earlier signer only through the others. That one misses no epochs, however many are run.
+func TestAnEarlierSignerBehindACutLinkKeepsNoPausedGroupBusy(t *testing.T) {
+	t.Parallel()
+	network, route := newNetwork(t)
+	c := robVia(t, 6, route)
+	epoch := func() uint64 {
+		var h client.Health
+		out, _ := c.run(present, "health", "--json", "--key", c.keys[0]) // it fails while a link is cut
+		c.must(json.NewDecoder(bytes.NewReader(out)).Decode(&h))
+		if h.PlanVersion != 2 {
+			t.Fatalf("version %d, with the earlier signer at work", h.PlanVersion)
+		}
+		return h.Epoch
+	}
+	last := epoch()
+	network.Apply(workload.Fault{Action: workload.Cut, Signers: []int{0, 6}})
+	network.Apply(workload.Fault{Action: workload.Cut, Signers: []int{6, 0}})
+	c.await("rounds after the cut", func() bool { return epoch() > last+32 })
+	cut := last
+	c.await("rest", func() bool {
+		time.Sleep(2 * replica.MaxIdleDelay)
+		before := last
+		if last = epoch(); last > cut+1000 {
+			t.Fatalf("%d epochs since the cut, with nothing to do", last-cut)
+		}
+		return last == before
+	})
+
+	c.kill(6)
+	c.await("version 4 at six signers", func() bool {
+		out, _ := c.run(present, "health", "--json", "--key", c.keys[0])
+		return bytes.Count(out, []byte(`"plan_version":4,"peers"`)) == 6
+	})
 }
 
 // The other votes wait at an earlier signer. Six signers could order them all before the fifth's first block arrives.

@@ -72,7 +72,13 @@ func (d *demand) awaitsSightings(now time.Time) bool {
 // hasBackgroundWork reports whether votes, or what the ledger has shown, have yet to be ordered or attested.
 func (d *demand) hasBackgroundWork() bool {
 	return d.treasury.Busy() || d.follower.hasNews() || d.order.Unordered(carriesNews) || d.confirmations.unattested() ||
-		d.treasury.ResumeNeedsEpochs(d.monitor.reaches)
+		d.treasury.ResumeNeedsEpochs(d.takesPart)
+}
+
+// takesPart reports whether more rounds would have a member's blocks in them. If one that is relayed stops,
+// those that had links to it see that.
+func (d *demand) takesPart(member int) bool {
+	return d.monitor.reaches(member) || d.monitor.relayed(d.order, member)
 }
 
 func carriesNews(b *order.Block) bool {
