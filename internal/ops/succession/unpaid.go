@@ -13,11 +13,14 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-// payment is all that the ledger shows of a request.
-type payment struct {
-	script string
-	amount bitcoin.Amount
+// Content is all that the ledger shows of a request.
+type Content struct {
+	Script string
+	Amount bitcoin.Amount
 }
+
+// ContentOf returns what the ledger would show of r.
+func ContentOf(r *request.Record) Content { return Content{string(r.Script), r.Amount} }
 
 // CheckUnpaid fails unless the ledger shows that the ids which a successor inherited as unpaid were not paid, and
 // no longer can be. Requesters send those again under new ids, so this must hold before the successor first pays.
@@ -34,9 +37,9 @@ func CheckUnpaid(ctx context.Context, g Group, nodeOf func(script []byte) audit.
 	if err != nil || begun {
 		return err
 	}
-	unpaid, least := map[payment]request.Record{}, bitcoin.MaxAmount
+	unpaid, least := map[Content]request.Record{}, bitcoin.MaxAmount
 	err = eachRequest(ctx, g, request.Received, 0, inherited, step, func(r *request.Record) bool {
-		unpaid[payment{string(r.Script), r.Amount}], least = *r, min(least, r.Amount)
+		unpaid[ContentOf(r)], least = *r, min(least, r.Amount)
 		return true
 	})
 	if err != nil || len(unpaid) == 0 {
@@ -62,7 +65,7 @@ func CheckUnpaid(ctx context.Context, g Group, nodeOf func(script []byte) audit.
 			return err
 		}
 		for i, out := range tx.Outputs {
-			if r, ok := unpaid[payment{string(out.Script), out.Amount}]; ok && !out.Pays(old) {
+			if r, ok := unpaid[Content{string(out.Script), out.Amount}]; ok && !out.Pays(old) {
 				alike[bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}] = r
 			}
 		}

@@ -20,9 +20,12 @@ var ErrUnsettled = errors.New("the handover agrees with this data folder and the
 // Check fails unless a handover begins with every request that the signer recorded, has every id of the
 // records, and its confirmed requests are exactly the ledger's payments. It uses up paid.
 func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Records) (s succession.Summary, err error) {
+	records, told, err := records.prepare(disk, paid)
+	if err != nil {
+		return s, err
+	}
 	missing, err := records.forgotten(disk)
-	told, toldErr := records.receipts(disk, paid)
-	if err := errors.Join(cmp.Or(err, toldErr), paid.cover(disk)); err != nil {
+	if err != nil {
 		return s, err
 	}
 	c, open := checker{disk, paid, records.unpaid(), told, map[content]name{}, map[content]bool{}, map[uint64]request.Record{}}, false
@@ -85,7 +88,7 @@ func (c *checker) check(r *request.Record) (err error) {
 			return err
 		}
 	} else if r.Status == request.Received && !c.unpaid[id] {
-		c.passedOver[contentOf(r)] = true
+		c.passedOver[succession.ContentOf(r)] = true
 	}
 	switch {
 	case r.Status != request.Confirmed || inherited(c.disk, r.Number):
@@ -94,7 +97,7 @@ func (c *checker) check(r *request.Record) (err error) {
 	case c.unpaid[id] && own.Status != request.Confirmed:
 		return fmt.Errorf("it confirms %s's %q, which the records call unpaid, and for which this data folder has no payment", r.Requester, r.ID)
 	case c.unpaid[id]:
-		c.disowned[contentOf(r)] = id
+		c.disowned[succession.ContentOf(r)] = id
 	}
 	if r.Status == request.Confirmed && r.TxID != own.TxID {
 		added := *r

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/ops/succession"
 )
 
 // Contested is the requests that outnumber the ledger's payments of their address and amount.
@@ -70,8 +71,8 @@ func match(disk treasury.Remains, paid *Payments, records Records, told receipts
 		if err != nil {
 			return nil, err
 		}
-		contested = append(append(contested, r), groups[contentOf(&r)].takers...)
-		groups[contentOf(&r)].takers = nil
+		contested = append(append(contested, r), groups[succession.ContentOf(&r)].takers...)
+		groups[succession.ContentOf(&r)].takers = nil
 	}
 	if len(contested) > 0 {
 		slices.SortFunc(contested, byNumber)
@@ -88,10 +89,7 @@ func place(disk treasury.Remains, paid *Payments, records Records, told receipts
 	// An id that was sent for two payments stands for one that the ledger has.
 	var first, rest []request.Record
 	for _, w := range records.Sent {
-		r, err := w.record(disk)
-		if err != nil {
-			return nil, nil, err
-		} else if open[contentOf(&r)] != nil {
+		if r := w.record(); open[succession.ContentOf(&r)] != nil {
 			first = append(first, r)
 		} else {
 			rest = append(rest, r)
@@ -100,7 +98,7 @@ func place(disk treasury.Remains, paid *Payments, records Records, told receipts
 	unpaid, seen, last := records.unpaid(), map[name]bool{}, disk.Requests()
 	placed, groups := map[uint64]request.Record{}, map[content]*rivals{}
 	for _, r := range append(first, rest...) {
-		key, id := contentOf(&r), name{r.Requester, r.ID}
+		key, id := succession.ContentOf(&r), name{r.Requester, r.ID}
 		if seen[id] {
 			continue
 		}
@@ -115,7 +113,7 @@ func place(disk treasury.Remains, paid *Payments, records Records, told receipts
 		if err != nil {
 			return nil, nil, err
 		}
-		if _, again := placed[r.Number]; again || r.Status == request.Refused || contentOf(&r) != key || inherited(disk, r.Number) {
+		if _, again := placed[r.Number]; again || r.Status == request.Refused || succession.ContentOf(&r) != key || inherited(disk, r.Number) {
 			continue
 		}
 		placed[r.Number] = r
@@ -125,7 +123,7 @@ func place(disk treasury.Remains, paid *Payments, records Records, told receipts
 			return nil, nil, err
 		case r.Status == request.Confirmed && unpaid[id]:
 			g.disowned = append(g.disowned, r)
-		case planned && key.script != paid.own:
+		case planned && key.Script != paid.own:
 			g.planned = append(g.planned, r)
 		case unpaid[id] && told.proven[id]:
 			return nil, nil, told.check(&r)
@@ -133,7 +131,7 @@ func place(disk treasury.Remains, paid *Payments, records Records, told receipts
 			continue
 		case told.prove(&r, paid):
 			placed[r.Number] = r
-		case key.script == paid.own: // a payment to the treasury itself looks like change
+		case key.Script == paid.own: // a payment to the treasury itself looks like change
 			continue
 		case number == 0 || open[key] != nil:
 			g.takers = append(g.takers, r)

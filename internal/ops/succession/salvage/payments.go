@@ -13,6 +13,7 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/audit"
+	"quorate/internal/ops/succession"
 )
 
 // Payments is every transaction that has spent a group's coins, and which outputs a request has claimed.
@@ -42,13 +43,7 @@ type output struct {
 	claimant uint64 // the number of its request, or 0
 }
 
-// content is all that the ledger shows of a request.
-type content struct {
-	script string
-	amount bitcoin.Amount
-}
-
-func contentOf(r *request.Record) content { return content{string(r.Script), r.Amount} }
+type content = succession.Content
 
 // ReadPayments reads a group's history from the ledger. Payments to the foreign addresses need no request.
 // It calls progress with the number of transactions read so far.
@@ -74,8 +69,8 @@ func ReadPayments(ctx context.Context, record audit.Record, c *charter.Charter, 
 			}
 			outputs := make([]output, len(tx.Outputs))
 			for i, out := range tx.Outputs {
-				if outputs[i].content = (content{p.own, out.Amount}); !bytes.Equal(out.Script, script) { // change shares one string
-					outputs[i].script = string(out.Script)
+				if outputs[i].content = (content{Script: p.own, Amount: out.Amount}); !bytes.Equal(out.Script, script) { // change shares one string
+					outputs[i].Script = string(out.Script)
 				}
 			}
 			if tx.Tag != 0 && len(outputs) > 0 {
@@ -123,7 +118,7 @@ func (p *Payments) holds(id bitcoin.TxID) bool { return p.outputs[id] != nil }
 // claim reports whether r's output pays r, and no other request had it.
 func (p *Payments) claim(r *request.Record) bool {
 	outputs := p.outputs[r.TxID]
-	if int(r.Vout) >= len(outputs) || outputs[r.Vout] != (output{content: contentOf(r)}) {
+	if int(r.Vout) >= len(outputs) || outputs[r.Vout] != (output{content: succession.ContentOf(r)}) {
 		return false
 	}
 	outputs[r.Vout].claimant = r.Number
@@ -157,7 +152,7 @@ func (p *Payments) latestClaims(most map[content]int, sure map[bitcoin.TxID]bool
 func (p *Payments) unclaimed(yield func(bitcoin.Outpoint, content) bool) {
 	for _, id := range p.order {
 		for i, out := range p.outputs[id] {
-			if out.claimant == 0 && out.script != p.own && !yield(bitcoin.Outpoint{TxID: id, Index: uint32(i)}, out.content) {
+			if out.claimant == 0 && out.Script != p.own && !yield(bitcoin.Outpoint{TxID: id, Index: uint32(i)}, out.content) {
 				return
 			}
 		}
@@ -188,8 +183,8 @@ func (u Unexplained) Error() string {
 func (p *Payments) allExplained() error {
 	var left Unexplained
 	for at, c := range p.unclaimed {
-		if !p.foreign[c.script] {
-			left = append(left, Payment{at, bitcoin.Output{Script: []byte(c.script), Amount: c.amount}})
+		if !p.foreign[c.Script] {
+			left = append(left, Payment{at, bitcoin.Output{Script: []byte(c.Script), Amount: c.Amount}})
 		}
 	}
 	if left == nil {

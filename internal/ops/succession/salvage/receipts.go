@@ -7,6 +7,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/ops/succession"
 )
 
 // Receipt is the payment that a requester was told of. The zero value says nothing, and Vout may be nil.
@@ -88,11 +89,8 @@ func (rs Records) receipts(disk treasury.Remains, paid *Payments) (receipts, err
 func (rs Records) byTag(disk treasury.Remains, paid *Payments) (map[name]Receipt, error) {
 	ids := map[tagged][]name{}
 	for _, w := range rs.Sent {
-		r, err := w.record(disk)
-		if err != nil {
-			return nil, err
-		}
-		key, id := tagged{disk.Tag(r), contentOf(&r)}, name{w.Requester, w.ID}
+		r := w.record()
+		key, id := tagged{disk.Tag(r), succession.ContentOf(&r)}, name{w.Requester, w.ID}
 		if len(paid.tagged[key]) == 1 && !slices.Contains(ids[key], id) {
 			ids[key] = append(ids[key], id)
 		}

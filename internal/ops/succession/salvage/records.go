@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,6 +27,8 @@ type Sent struct {
 	client.Withdrawal
 	Unpaid bool // the requester says that the group did not pay this id, whatever its other records list
 	Receipt
+
+	script []byte // set by [Records.prepare]
 }
 
 type name struct{ requester, id string }
@@ -87,30 +90,42 @@ func (rs Records) allWitnessed(disk treasury.Remains, paid *Payments, outcomes m
 	return doubted
 }
 
-// record returns the withdrawal as an unpaid request with no number.
-func (w Sent) record(disk treasury.Remains) (r request.Record, err error) {
-	script, err := bitcoin.ParseAddress(disk.Charter().Network, w.Address)
-	if err != nil {
-		return r, fmt.Errorf("%s's request %q: %w", w.Requester, w.ID, err)
+// prepare returns a copy of the records with their addresses read, and their receipts. It fails if a record
+// is not for this group, or if the ledger lacks what the signer saw there.
+func (rs Records) prepare(disk treasury.Remains, paid *Payments) (_ Records, told receipts, err error) {
+	rs.Sent = slices.Clone(rs.Sent)
+	for i := 0; i < len(rs.Sent) && err == nil; i++ {
+		err = rs.Sent[i].parse(disk)
+	}
+	if err == nil {
+		told, err = rs.receipts(disk, paid)
+	}
+	return rs, told, errors.Join(err, paid.cover(disk))
+}
+
+func (w *Sent) parse(disk treasury.Remains) (err error) {
+	if w.script, err = bitcoin.ParseAddress(disk.Charter().Network, w.Address); err != nil {
+		return fmt.Errorf("%s's request %q: %w", w.Requester, w.ID, err)
 	}
 	if !disk.Knows(w.Requester) {
-		return r, fmt.Errorf("the data folder knows no requester %q; if one of exactly that name was listed later, give it with --new-requester", w.Requester)
+		return fmt.Errorf("the data folder knows no requester %q; if one of exactly that name was listed later, give it with --new-requester", w.Requester)
 	}
-	return request.Record{Requester: w.Requester, ID: w.ID, Script: script, Amount: bitcoin.Amount(w.Amount), Status: request.Received}, nil
+	return nil
+}
+
+// record returns the withdrawal as an unpaid request with no number.
+func (w *Sent) record() request.Record {
+	return request.Record{Requester: w.Requester, ID: w.ID, Script: w.script, Amount: bitcoin.Amount(w.Amount), Status: request.Received}
 }
 
 // forgotten returns the sent ids that the signer lacks.
 func (rs Records) forgotten(disk treasury.Remains) (map[name]bool, error) {
 	lacking := map[name]bool{}
 	for _, w := range rs.Sent {
-		r, err := w.record(disk)
-		if err == nil {
-			r.Number, err = disk.Number(&r)
-		}
-		if err != nil {
+		if number, err := disk.Number(new(w.record())); err != nil {
 			return nil, err
-		} else if r.Number == 0 {
-			lacking[name{r.Requester, r.ID}] = true
+		} else if number == 0 {
+			lacking[name{w.Requester, w.ID}] = true
 		}
 	}
 	return lacking, nil

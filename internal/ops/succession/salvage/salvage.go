@@ -26,8 +26,8 @@ import (
 // requests could have each other's txids, and an [Unwitnessed] if only the ledger calls an id unpaid.
 func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records) (s succession.Summary, err error) {
 	header, err := disk.Header()
-	told, toldErr := records.receipts(disk, paid)
-	if err := errors.Join(err, toldErr, paid.cover(disk)); err != nil {
+	records, told, toldErr := records.prepare(disk, paid)
+	if err := errors.Join(err, toldErr); err != nil {
 		return s, err
 	}
 	for number := uint64(1); number <= disk.Requests(); number++ {

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/ops/succession"
 )
 
 // maxTries bounds each of the two searches for one transaction's ids. A tag has 32 bits, so a wrong list fits one of
@@ -49,7 +50,7 @@ func (rs Records) proveShared(disk treasury.Remains, paid *Payments, proofs map[
 		}
 		for vout, c := range open.search(disk, id, paid.payees(id), paid.tags[id]) {
 			proofs[name{c.Requester, c.ID}] = Receipt{id, new(uint32(vout))}
-			key := slot{contentOf(&c.Record), c.told.TxID}
+			key := slot{succession.ContentOf(&c.Record), c.told.TxID}
 			i := slices.Index(open[key], c)
 			open[key] = slices.Delete(open[key], i, i+1)
 		}
@@ -70,12 +71,10 @@ func (rs Records) candidates(disk treasury.Remains, paid *Payments, proofs map[n
 		}
 	}
 	for place, w := range append(likely, unlikely...) {
-		r, err := w.record(disk)
-		if err == nil {
-			r.Number, err = disk.Number(&r)
-		}
-		if err == nil && r.Number != 0 {
-			r, err = outcome(disk, paid, r.Number)
+		r := w.record()
+		number, err := disk.Number(&r)
+		if err == nil && number != 0 {
+			r, err = outcome(disk, paid, number)
 		}
 		id := name{w.Requester, w.ID}
 		switch _, proven := proofs[id]; {
@@ -88,7 +87,7 @@ func (rs Records) candidates(disk treasury.Remains, paid *Payments, proofs map[n
 			if paid.holds(w.TxID) {
 				c.told = w.Receipt
 			}
-			key := slot{contentOf(&r), c.told.TxID}
+			key := slot{succession.ContentOf(&r), c.told.TxID}
 			open[key], seen[id] = append(open[key], c), true
 		}
 	}
@@ -179,7 +178,7 @@ func (open candidates) shuffles(id bitcoin.TxID, outputs []output) iter.Seq[[]*c
 // payees returns a transaction's outputs before its change.
 func (p *Payments) payees(id bitcoin.TxID) []output {
 	outputs := p.outputs[id]
-	for len(outputs) > 0 && outputs[len(outputs)-1].script == p.own {
+	for len(outputs) > 0 && outputs[len(outputs)-1].Script == p.own {
 		outputs = outputs[:len(outputs)-1]
 	}
 	return outputs

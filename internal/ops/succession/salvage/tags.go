@@ -8,6 +8,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/ops/succession"
 )
 
 // ErrOtherIDs means that the tags of some transactions don't show the ids that the records would give them.
@@ -21,7 +22,7 @@ var ErrOtherIDs = errors.New("the records seem to leave out ids, or to mix up eq
 func (rs Records) checkTags(disk treasury.Remains, paid *Payments, outcomes map[uint64]request.Record, doubted []request.Record) error {
 	given, toItself, inDoubt := map[bitcoin.TxID]bool{}, map[content]bool{}, map[tagged]bool{}
 	for _, r := range doubted {
-		inDoubt[tagged{disk.Tag(r), contentOf(&r)}] = true
+		inDoubt[tagged{disk.Tag(r), succession.ContentOf(&r)}] = true
 	}
 	for _, r := range outcomes {
 		if r.Status == request.Confirmed && paid.tags[r.TxID] != 0 && !slices.Contains(rs.ByHand, r.TxID) {
@@ -29,8 +30,8 @@ func (rs Records) checkTags(disk treasury.Remains, paid *Payments, outcomes map[
 		}
 	}
 	for _, w := range rs.Sent {
-		if r, err := w.record(disk); err == nil && string(r.Script) == paid.own {
-			toItself[contentOf(&r)] = true
+		if r := w.record(); string(r.Script) == paid.own {
+			toItself[succession.ContentOf(&r)] = true
 		}
 	}
 	var others Unexplained
@@ -43,7 +44,7 @@ func (rs Records) checkTags(disk treasury.Remains, paid *Payments, outcomes map[
 		whole := true // the id of every output is known
 		for i, out := range paid.outputs[id] {
 			if out.claimant == 0 {
-				whole = whole && out.script == paid.own && !toItself[out.content]
+				whole = whole && out.Script == paid.own && !toItself[out.content]
 				continue
 			}
 			r, found := outcomes[out.claimant]
