@@ -8,4 +8,6 @@
 
 **Test.** None is new. The tester's script tries only the two old orders, and so still fails. It does show both halves of the new one: old clients pay at old signers, and new ones at new.
 
+**The whole runbook** was later walked on testnet, with real signers and both command lines at each step. The old one paid with one and two signers upgraded, and the new one with five, six and seven. So the clients add no gap to the signers' own stop. In that stop neither gave a final error. All 59 ids were then sent again, and the ledger had 59 payments.
+
 **Cost.** Requesters must take part in that stop. One that is late waits, and loses nothing.

@@ -18,8 +18,8 @@
 
 **Wrong guess.** We blamed the order in which goroutines run, which any pause would mend. A trace showed a true race over links of up to 10 ms.
 
-**What is left.** Batches that are already in the line still leave together, and race. One failure that we traced before the pause had another cause: a confirmation that came late made every new one look 2 s away. The last one was not traced.
+**What is left.** Batches that are already in the line still leave together, and race. One failure that we traced before the pause had another cause: every new confirmation looked 2 s away, [after a retraction](retracted-calls-went-last.md). The last one was not traced.
 
 **Tests.** `TestYoungerBatchesInTheLineDoNotMakeTheOldestLate` and `TestNoBatchIsMadeBesideOneThatComesBack`. A count of overtaken batches was dropped as a test: it was 0 to 13 with the pause and 11 to 22 without.
 
-**Cost.** While signers are full, batches leave at no more than twice the measured rate, or 25,000 calls a second if that is more.
+**Cost.** While signers are full, batches leave at no more than twice the measured rate, or 25,000 calls a second if that is more. One `overloaded` with no backlog delays nothing, since the pause needs a measured rate: lone calls after one took 15 to 21 ms, as they do without. For up to a second after a backlog, they took up to 27 ms.

@@ -6,6 +6,19 @@
 
 **Tried.** A rate that was measured for 250 ms shouldn't decide about the next 40 s. So a call was shed only once the rate had been measured for a twentieth of its time (`experiments/open/believe-the-rate-later.patch`). Three runs then shed 0, 20 and 1,574. A longer wait would only move the edge, and would let a real overload queue more than it can finish. We left it out.
 
+**Tried again.** Only calls that joined while the rate was measured counted as ahead, so the outage's backlog didn't (`experiments/open/discount-the-backlog.patch`). That passes the test below. But the backlog is real, and a group that is slow after an outage has to work through it. On the tests' group of 2,000 a second, with deadlines of 10 s, so many calls failed late in two runs each:
+
+| offered a second | outage | as it is | with the patch |
+|---|---|---|---|
+| 1,800 | 12 s | 4,206 and 4,414 | 3,650 and 3,664 |
+| 2,000 | 8 s | 0 | 0 |
+| 2,500 | 8 s | 575 and 1,100 | 2,201 and 3,310 |
+| 4,000 | 4 s | 0 | 278 and 1,136 |
+
+That breaks the promise of a refusal at once, so we left it out too. It was not run on real signers.
+
+**Python** has no such fault. It goes by how long its oldest call has really waited since the outage, and foresees nothing. Fed the test's fits, its rule let a call with 40 s in after 25 s of them, and first refused one between that and 34 s.
+
 **Why it stays.** While the fits last, the client sees just what it sees of a group that takes two batches a second. There, shedding is right. The error is not final.
 
 **Tests.** `TestAQuorumThatReturnsInFitsTurnsNoCallAway` is expected to fail. `TestABacklogThatDrainsQuicklyTurnsNoCallAway` is its control.
