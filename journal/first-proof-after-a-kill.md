@@ -10,4 +10,6 @@
 
 **Tests.** `TestTheFirstRepeatedProofOutlastsTheVolumes` has a new case with the kill, and `TestTheProofOfAStateWithoutACertificateOutlastsTheVolumes` has both. Those three failed without the fix. The twin's test passed at first: on a new group's folder the start also claims the folder, and flushes for that reason.
 
+**On real processes.** Four signers on folders of 0.2.0 were killed by a debugger as they entered the flush. They were started again, the group paid 100 more, and then they lost their volumes. The parent of 78f95b2 then paid nothing within 25 s, in its one run. 913d3ae went on even without this fix, as did the fixed program. Probably 78f95b2 hides the gap there by chance: its note of unchecked payments is vital, so writing that flushes the index. After 0.1.0, with no kill, all three went on, so only the unit test shows the twin.
+
 **Cost.** One flush of the index at each start, after each copy, and after a repair that suspended the signer.
