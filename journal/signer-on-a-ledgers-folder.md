@@ -12,4 +12,4 @@
 
 **Cost.** One read at a start.
 
-**Afterwards.** `init` named the cause, but added its usual "just start the signer". It no longer does, and the test checks that. Finding the mark takes opening the store, so a refusal still raises an earlier release's ledger folder to format 3. This release's node opens it as it would have anyway.
+**Afterwards.** `init` named the cause, but added its usual "just start the signer". It no longer does, and the test checks that. A refusal also raised an earlier release's ledger folder to format 3, until [the check moved before that](ledger-upgrade-and-damage.md).

@@ -51,6 +51,9 @@ type Options struct {
 	// Own reports whether the note of the log of blocks must be at least a record's key. [Salvage] asks that of
 	// those whose keys are above the note in the log's mark. If Own is nil, it holds for all.
 	Own func(record []byte) bool
+	// Accept, if set, lets the owner refuse the state, or convert it. If it fails, so does [Open], and a folder
+	// of format 2 still opens in the release that wrote it.
+	Accept func(state KV) error
 
 	earlier bool // an earlier release may have written last: see [checkFormat]
 }
@@ -127,6 +130,11 @@ func (f *Folder) open(dir string, o Options) error {
 	}
 	history.Note(0) // so that its mark bounds its keys
 	f.Blocks, f.History = blocks, history
+	if o.Accept != nil {
+		if err := o.Accept(state); err != nil {
+			return err
+		}
+	}
 	if o.earlier {
 		if err := writeFormat(o.FS, disk, formatVersion); err != nil {
 			return err

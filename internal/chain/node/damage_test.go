@@ -2,6 +2,8 @@ package node
 
 import (
 	"errors"
+	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +11,8 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
+	"quorate/internal/identity/directory"
+	"quorate/internal/lab/knownbug"
 )
 
 // damagedLedger returns the folder of a node that had some coins, with the files of its state that match cut short.
@@ -92,5 +96,55 @@ func TestANodeThatStopsOnDamageRebuildsItsFolder(t *testing.T) {
 	r := serve(t, n, "127.0.0.1:0")
 	if got := r.coins(t, tr, r.settle(t, tr).Head); !slices.Equal(got, want) {
 		t.Errorf("it has %d coins of %d", len(got), len(want))
+	}
+}
+
+// The earlier release never read that transaction again, and so ran on.
+func TestADamagedTransactionDoesNotStopAConversion(t *testing.T) {
+	for name, old := range map[string]string{"0.1.0": formatWithoutHashes, "0.3.0": formatWithoutPayees} {
+		t.Run(name, func(t *testing.T) {
+			if old == formatWithoutHashes { // its coins are worked out from the transactions
+				knownbug.Expect(t, "the conversion fails: the value of key 62")
+			}
+			rng, one := rand.New(rand.NewPCG(1, 1)), newMachine(t)
+			payer, dropped := newTreasury(t, 1), newTreasury(t, 2)
+			one.boot(t, rng, new(directory.Directory))
+			funds := one.fund(t, payer, 3)
+			one.send(t, payer, funds[0], payee)
+			spoilt := positionKey(bodySpace, one.find(payer.Script()).number, one.settle(t, payer).Head)
+			later := one.send(t, payer, funds[1], dropped.Script())
+			one.settle(t, payer)
+			one.halt()
+			one.age(t, old)
+			if !one.disk.Rot(spoilt) {
+				t.Fatal("no such transaction")
+			}
+			if err := upgrade(one.disk.State, slog.New(slog.DiscardHandler)); err != nil {
+				t.Fatalf("the conversion fails: %v", err)
+			}
+			one.boot(t, rng, place(t, []*treasury{payer, dropped}, one.address(), one.address()))
+			one.spendsOnce(t, dropped, later)
+			one.send(t, payer, funds[2], payee)
+		})
+	}
+}
+
+func TestAConversionThatFailsLeavesTheFolderToItsRelease(t *testing.T) {
+	t.Parallel()
+	tr := newTreasury(t, 1)
+	c, _ := closedLedger(t, tr)
+	f, err := store.Open(c.Dir, store.Options{})
+	must(t, err)
+	var batch store.Batch
+	batch.Set([]byte{formatSpace}, []byte(formatWithoutPayees))
+	batch.Set(accountKey(tr.Script()), []byte{0xff})
+	const released = "quorate data folder, format 2\n"
+	path := filepath.Join(store.DiskDir(c.Dir), "FORMAT")
+	must(t, errors.Join(f.State.Write(&batch), f.Close(), os.WriteFile(path, []byte(released), 0o600)))
+	if _, err := Open(c); err == nil {
+		t.Fatal("it has started")
+	}
+	if text, err := os.ReadFile(path); string(text) != released {
+		t.Errorf("it is left with %q (%v)", text, err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
@@ -51,7 +52,7 @@ func upgrade(kv store.KV, log *slog.Logger) error {
 		err = deriveFromEntries(kv, accounts)
 	}
 	if err == nil {
-		err = refillOutbox(kv, accounts, &last)
+		err = refillOutbox(kv, accounts, &last, log)
 	}
 	if err != nil {
 		return err
@@ -104,7 +105,9 @@ func deriveFromEntries(kv store.KV, accounts []*account) error {
 // refillOutbox stages every transfer in the history, and leaves the end of that work in last. That
 // brings back the payments that older formats dropped. Their receivers ignore the rest, so each must go
 // where the first one went. Only an address that has spent here is sure to live here.
-func refillOutbox(kv store.KV, accounts []*account, last *store.Batch) error {
+//
+// A damaged entry is passed over. What it paid is then as the older format left it: delivered, under way or dropped.
+func refillOutbox(kv store.KV, accounts []*account, last *store.Batch, log *slog.Logger) error {
 	var batch store.Batch
 	clearSpaces(&batch, outboxSpace, sequenceSpace)
 	s := staging{staged: map[string]int{}}
@@ -118,7 +121,7 @@ func refillOutbox(kv store.KV, accounts []*account, last *store.Batch) error {
 	}
 	for _, a := range accounts {
 		spends := uint64(0)
-		err := scan(kv, positionKey(bodySpace, a.number, 0), positionKey(bodySpace, a.number+1, 0), func(key, bodies []byte) error {
+		bad, err := scanPastDamage(kv, positionKey(bodySpace, a.number, 0), positionKey(bodySpace, a.number+1, 0), func(key, bodies []byte) error {
 			for in := codec.NewReader(bodies); in.Len() > 0; spends++ {
 				tx, err := bitcoin.ParseTx(protocol.ReadTransaction(in).Raw)
 				if err != nil {
@@ -139,7 +142,11 @@ func refillOutbox(kv store.KV, accounts []*account, last *store.Batch) error {
 			defer batch.Reset()
 			return kv.Write(&batch)
 		})
-		if err == nil && spends != a.totals.Spends {
+		for _, key := range bad {
+			log.Warn("an entry's transactions are damaged; if the earlier release dropped one of their payments, it stays lost",
+				"script", fmt.Sprintf("%x", a.script), "position", sequenceOf(key))
+		}
+		if err == nil && len(bad) == 0 && spends != a.totals.Spends {
 			err = fmt.Errorf("%w: an account has %d spends, but its totals have %d", store.ErrCorrupt, spends, a.totals.Spends)
 		}
 		if err != nil {
@@ -149,6 +156,18 @@ func refillOutbox(kv store.KV, accounts []*account, last *store.Batch) error {
 	s.seal(&batch)
 	last.Append(&batch)
 	return nil
+}
+
+// scanPastDamage is [scan], but goes on after each [store.BadValue], and returns their keys.
+func scanPastDamage(kv store.Reader, from, to []byte, each func(key, value []byte) error) (bad [][]byte, err error) {
+	for {
+		err := scan(kv, from, to, each)
+		value, is := errors.AsType[*store.BadValue](err)
+		if !is {
+			return bad, err
+		}
+		bad, from = append(bad, value.Key), append(slices.Clone(value.Key), 0)
+	}
 }
 
 // decodeOldOutbox visits the transfers that an older format had yet to deliver.

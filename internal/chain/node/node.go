@@ -122,7 +122,11 @@ func salvage(c Config, cause error) error {
 func openFolder(c Config) (*Node, error) {
 	cache := store.NewCache(cacheBytes, 1)
 	defer cache.Close()
-	folder, err := store.Open(c.Dir, store.Options{Cache: cache, Log: c.Log, Tight: true}) // each volume mixes history with what the sweep replaces
+	folder, err := store.Open(c.Dir, store.Options{
+		Cache: cache, Log: c.Log,
+		Tight:  true, // each volume mixes history with what the sweep replaces
+		Accept: func(kv store.KV) error { return upgrade(kv, c.Log) },
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package signer
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -33,23 +32,23 @@ func Blank(dir string) (bool, error) {
 	if !hasDisk {
 		return true, nil
 	}
-	folder, err := store.Open(dir, store.Options{})
+	folder, err := store.Open(dir, store.Options{Accept: checkNotALedgers})
 	if err != nil {
 		return false, err
 	}
 	used, err := replica.Used(folder.Disk)
-	return !used, errors.Join(err, checkNotALedgers(dir, folder.State), folder.Close())
+	return !used, errors.Join(err, folder.Close())
 }
 
 // ErrLedgersFolder means that a data folder can be neither founded nor started on.
-var ErrLedgersFolder = errors.New("a ledger node's folder, not a signer's")
+var ErrLedgersFolder = errors.New("it is a ledger node's folder, not a signer's")
 
 // checkNotALedgers refuses a ledger node's state. It has none of a signer's keys, and so would pass for an empty one.
 // A failed read refuses nothing, since it is the replica's job to repair damage.
-func checkNotALedgers(dir string, state store.Reader) error {
+func checkNotALedgers(state store.KV) error {
 	mark, _ := state.Get([]byte{ledger.FormatKey})
 	if bytes.HasPrefix(mark, []byte(ledger.FormatPrefix)) {
-		return fmt.Errorf("%s is %w", dir, ErrLedgersFolder)
+		return ErrLedgersFolder
 	}
 	return nil
 }

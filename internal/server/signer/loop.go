@@ -54,9 +54,6 @@ func newLoop(s *Signer) (*loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkNotALedgers(s.cfg.Dir, folder.State); err != nil {
-		return nil, errors.Join(err, folder.Close())
-	}
 	fingerprint := s.cfg.Charter.Fingerprint()
 	filters := s.cfg.Filters.NewCache(store.DiskDir(s.cfg.Dir), fingerprint[:], folder.State, s.cfg.Log)
 	r, err := replica.Open(time.Now(), replica.Config{

@@ -133,7 +133,7 @@ func untrustworthy(err error) bool {
 func (s *Signer) storeOptions() store.Options {
 	return store.Options{
 		Cache: s.cfg.Cache, Log: s.cfg.Log, Checked: checkpoint.Checked, Vital: replica.Vital(), Repeated: replica.Repeated(),
-		Genuine: s.parser.Genuine, Own: s.parser.BlocksOf(s.self),
+		Genuine: s.parser.Genuine, Own: s.parser.BlocksOf(s.self), Accept: checkNotALedgers,
 	}
 }
 
