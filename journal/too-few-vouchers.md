@@ -13,3 +13,5 @@
 **Wrong guess, and a flaw in the simulation.** The test passed at first, for a reason that no real group has. The blocks that the simulation stores for an earlier release's founders named run 0, which is also what a signer assumes of a peer that it hasn't heard from. So absent founders counted as having vetted the ledger. They now name another run. Real runs are numbered at random in every release.
 
 **Tests.** `TestAQuorumWithTwoOfAPaymentsSignersGoesOnUnderRules3` is expected to fail. The same under version 4 passes, and `TestAThirdOfAPaymentsSignersEndsTheWait` shows the way out.
+
+**A slip.** 5f868c1 wrote these tests over the file that held three of 78f95b2's. A second reader noticed, and they are back unchanged.
