@@ -90,10 +90,13 @@ func (r Remains) Number(sent *request.Record) (number uint64, err error) {
 }
 
 // Tag returns that of a transaction that pays these requests, in this order, under rules 4. The first one's
-// requester must be known.
+// requester must be known. It returns 0 if they have several, since no transaction pays those.
 func (r Remains) Tag(sent ...request.Record) uint32 {
 	requests := make([]record, len(sent))
 	for i := range sent {
+		if sent[i].Requester != sent[0].Requester {
+			return 0
+		}
 		requests[i].id = []byte(sent[i].ID)
 	}
 	requests[0].requester, _ = r.t.rules.Number(sent[0].Requester)

@@ -11,8 +11,8 @@ import (
 	"quorate/internal/ops/succession"
 )
 
-// maxTries bounds each of the two searches for one transaction's ids. A tag has 32 bits, so a wrong list fits one of
-// these by a chance of two in a million, and counts only if the right one is not among them.
+// maxTries bounds each of the two searches for one transaction's ids among a requester's. A tag has 32 bits, so a wrong
+// list fits one of these by a chance of two in a million, and counts only if the right one is not among them.
 const maxTries = 4096
 
 // candidate is a sent request for which the signer has no payment.
@@ -23,8 +23,8 @@ type candidate struct {
 	taken bool
 }
 
-// candidates are in the records' order, which is most likely that of the outputs. Those that are called
-// unpaid come last.
+// candidates are one requester's, since a transaction has no other's. They are in the records' order, which is most
+// likely that of the outputs. Those that are called unpaid come last.
 type candidates map[slot][]*candidate
 
 // slot is a payment, and the transaction that the records give it, if any.
@@ -48,19 +48,19 @@ func (rs Records) proveShared(disk treasury.Remains, paid *Payments, proofs map[
 		if known[id] {
 			continue
 		}
-		for vout, c := range open.search(disk, id, paid.payees(id), paid.tags[id]) {
+		for vout, c := range search(open, disk, id, paid.payees(id), paid.tags[id]) {
 			proofs[name{c.Requester, c.ID}] = Receipt{id, new(uint32(vout))}
-			key := slot{succession.ContentOf(&c.Record), c.told.TxID}
-			i := slices.Index(open[key], c)
-			open[key] = slices.Delete(open[key], i, i+1)
+			own, key := open[c.Requester], slot{succession.ContentOf(&c.Record), c.told.TxID}
+			i := slices.Index(own[key], c)
+			own[key] = slices.Delete(own[key], i, i+1)
 		}
 	}
 	return nil
 }
 
-// candidates also returns the transactions that the signer knows.
-func (rs Records) candidates(disk treasury.Remains, paid *Payments, proofs map[name]Receipt) (candidates, map[bitcoin.TxID]bool, error) {
-	open, known, seen := candidates{}, map[bitcoin.TxID]bool{}, map[name]bool{}
+// candidates returns each requester's, and the transactions that the signer knows.
+func (rs Records) candidates(disk treasury.Remains, paid *Payments, proofs map[name]Receipt) (map[string]candidates, map[bitcoin.TxID]bool, error) {
+	open, known, seen := map[string]candidates{}, map[bitcoin.TxID]bool{}, map[name]bool{}
 	unpaid := rs.unpaid()
 	var likely, unlikely []*Sent
 	for i := range rs.Sent {
@@ -88,16 +88,23 @@ func (rs Records) candidates(disk treasury.Remains, paid *Payments, proofs map[n
 				c.told = w.Receipt
 			}
 			key := slot{succession.ContentOf(&r), c.told.TxID}
-			open[key], seen[id] = append(open[key], c), true
+			if open[r.Requester] == nil {
+				open[r.Requester] = candidates{}
+			}
+			open[r.Requester][key], seen[id] = append(open[r.Requester][key], c), true
 		}
 	}
 	return open, known, nil
 }
 
 // search returns a request for each output, or nil unless it finds exactly one such list with the tag.
-func (open candidates) search(disk treasury.Remains, id bitcoin.TxID, outputs []output, tag uint32) (found []*candidate) {
+func search(open map[string]candidates, disk treasury.Remains, id bitcoin.TxID, outputs []output, tag uint32) (found []*candidate) {
 	records := make([]request.Record, len(outputs))
-	for _, lists := range []iter.Seq[[]*candidate]{open.runs(id, outputs), open.shuffles(id, outputs)} {
+	var searches []iter.Seq[[]*candidate]
+	for _, own := range open {
+		searches = append(searches, own.runs(id, outputs), own.shuffles(id, outputs))
+	}
+	for _, lists := range searches {
 		for list := range lists {
 			for i, c := range list {
 				records[i] = c.Record
