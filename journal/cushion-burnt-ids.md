@@ -11,3 +11,5 @@
 **Tests.** `TestAListThatTheFundsJustCoverLosesNoIDToAFewCoins` fails without the fix. `TestRequestsThatLeaveTheirOverheadAreAllAdmitted` has the smaller allowance, and sends undecided requests again as clients do. A second reader found that looser, as it forgave any doubt, and narrowed it to this reserve. The tester's script passes with both command lines.
 
 **Cost.** The last requests of such a backlog wait for the others' coins. Another tester showed that one can still be refused: a large request at the end of a batch of small ones, with under 5,000 satoshis to spare. The fan-out has by then spent what it needed, so the refusal is true. Version 3 admits that batch whole, and pays it one at a time, though it too refuses the large request if that comes after a fan-out. We kept the refusal over the stall, and corrected the manual, which had said that the reserve never refuses. Payout files go largest first, with an allowance, and are not affected.
+
+The reserve for a fan-out has since [been removed](cushion-refused-batch.md), and that refusal with it.

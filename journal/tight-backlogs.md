@@ -14,3 +14,5 @@ Pieces cut to each request's size would need no more than the reserves. But they
 **Tests.** `TestABacklogThatClaimsAllTheVolumeIsPaidAsQuickly` and `TestABacklogThatClaimsAllTheFundsIsPaidAsQuickly`. The second now searches for the largest last request that is admitted, where it worked that out from the reserve. Subtracting a constant, as I did at first, made it pass without the fix.
 
 **Cost.** A backlog on few coins may claim up to about 31,000 satoshis less, at 2 a vbyte. A request that version 3 would just have admitted then waits. At first it was [refused](cushion-burnt-ids.md).
+
+The fix for the funds has since [been replaced](cushion-refused-batch.md) by one without that cost.

@@ -38,8 +38,6 @@ const (
 var (
 	errAwaitsLedger = request.Errorf(request.CodeUndecided, "amount",
 		"the funds seem too small or too dear to spend, and the group has yet to check them with the ledger; send the same id again")
-	errAwaitsBacklog = request.Errorf(request.CodeUndecided, "amount",
-		"the last of the funds are set aside until earlier requests have their coins; send the same id again")
 	errAwaitsClocks = request.Errorf(request.CodeUndecided, "amount",
 		"the volume limit seems used up, and the group has yet to check the time; send the same id again")
 )
@@ -96,9 +94,9 @@ func (t *Treasury) AwaitsViews() bool { return t.viewed() < t.doubts.wanted }
 // Decidable reports whether a batch that got these answers in that epoch is worth ordering again:
 // the treasury has learnt what its undecided requests were waiting for.
 func (t *Treasury) Decidable(epoch uint64, answers []request.Answer) bool {
-	ledger, clocks, cushioned := t.viewed() >= epoch, t.Committed().Epoch >= epoch, t.cushion() > 0
+	ledger, clocks := t.viewed() >= epoch, t.Committed().Epoch >= epoch
 	return !slices.ContainsFunc(answers, func(a request.Answer) bool {
-		return a.Err == errAwaitsLedger && !ledger || a.Err == errAwaitsClocks && !clocks || a.Err == errAwaitsBacklog && cushioned
+		return a.Err == errAwaitsLedger && !ledger || a.Err == errAwaitsClocks && !clocks
 	})
 }
 
@@ -144,9 +142,6 @@ func (s sighting) expired(clock int64) bool {
 func (t *Treasury) doubt(l *look, refusal request.Code, w *request.Withdrawal) (why *request.Error) {
 	if t.gate.version < 2 || refusal != request.CodeInsufficientFunds && refusal != request.CodeVolumeLimit {
 		return nil
-	}
-	if refusal == request.CodeInsufficientFunds && w.Amount <= t.covered() {
-		return errAwaitsBacklog
 	}
 	if !l.taken {
 		t.store.Abandon()

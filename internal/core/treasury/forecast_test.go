@@ -3,12 +3,10 @@ package treasury_test
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
-	"strings"
 	"testing"
 	"time"
 
@@ -100,50 +98,23 @@ func TestRequestsThatLeaveTheirOverheadAreAllAdmitted(t *testing.T) {
 		tried++
 		// They come in batches, at any pace, and a batch may overtake its neighbour.
 		batches := slices.Collect(slices.Chunk(amounts, int(spread(rng, 1, 300))))
-		sent := map[string]bitcoin.Amount{}
 		for i, pause := 0, rng.IntN(4); i < len(batches); i++ {
 			if i+1 < len(batches) && rng.IntN(4) == 0 {
 				batches[i], batches[i+1] = batches[i+1], batches[i]
 			}
 			for j, amount := range batches[i] {
-				sent[fmt.Sprint(i, " ", j)] = amount
 				w.Withdraw(fmt.Sprint(i, " ", j), amount)
 			}
 			for range 1 + pause {
-				stepStrictly(t, w)
+				w.Step()
 			}
 		}
-		resendUndecided(t, w, sent)
 		if admitted := w.Requests() - w.Summary().Totals.Refused; admitted != uint64(len(amounts)) {
 			t.Errorf("seed %d (limited: %v): %d of %d were admitted", seed, limited, admitted, len(amounts))
 		}
 	}
 	if tried < seeds/2 {
 		t.Errorf("only %d treasuries could afford a list", tried)
-	}
-}
-
-// resendUndecided goes on as a client does, for up to ten seconds.
-func resendUndecided(t *testing.T, w *treasurytest.World, sent map[string]bitcoin.Amount) {
-	for epoch := 0; epoch < 10*perSecond && w.Requests() < uint64(len(sent)); epoch++ {
-		for _, id := range slices.Sorted(maps.Keys(sent)) {
-			if must(w.Lookup(requester, id)).Status == request.Unknown {
-				w.Withdraw(id, sent[id])
-			}
-		}
-		stepStrictly(t, w)
-	}
-}
-
-// stepStrictly lets a request be left open only for the fan-out's reserve. Any other doubt ends in a refusal.
-func stepStrictly(t *testing.T, w *treasurytest.World) {
-	for _, answers := range w.Step().Answers {
-		for _, a := range answers {
-			if a.Err != nil && !strings.Contains(a.Err.Message, "set aside") {
-				t.Errorf("%s: %v", a.ID, a.Err)
-				return
-			}
-		}
 	}
 }
 
@@ -157,11 +128,10 @@ func TestAListThatTheFundsJustCoverLosesNoIDToAFewCoins(t *testing.T) {
 			funds, _ := treasury.Overhead(w.Group.Charter.Wallet(), s, rows, amount)
 			return amount*bitcoin.Amount(rows)+funds > s.Spendable
 		})
-		sent := map[string]bitcoin.Amount{}
 		for i := range rows {
-			sent[fmt.Sprint(i)] = bitcoin.Amount(fits)
+			w.Withdraw(fmt.Sprint(i), bitcoin.Amount(fits))
 		}
-		resendUndecided(t, w, sent)
+		w.Step()
 		if refused := w.Summary().Totals.Refused; refused > 0 || w.Requests() != uint64(rows) {
 			t.Errorf("of %d rows of %d, %d were decided and %d refused", rows, fits, w.Requests(), refused)
 		}

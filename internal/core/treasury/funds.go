@@ -96,31 +96,22 @@ func (t *Treasury) useRate(rate bitcoin.Amount) {
 // slack is the pool's worth beyond what the waiting requests can take. It is never negative, which
 // is why an admitted request will be paid: a payment takes at most its amount and its reserve,
 // a consolidation takes nothing, and all else is done only if the slack covers it.
+//
+// A payment never takes the spare output's fee in its reserve. Under rules 4 that counts as slack from the
+// start, so a backlog that claims all the funds pays for its own fan-out, and no request has to leave room for one.
 func (t *Treasury) slack() bitcoin.Amount {
-	return t.pool.Worth() - t.backlog.claim(t.sizes.reserve(t.market.rate))
+	taken := t.sizes.reserve(t.market.rate)
+	if t.gate.version >= 4 {
+		taken -= t.market.rate * t.sizes.own
+	}
+	return t.pool.Worth() - t.backlog.claim(taken)
 }
 
 // spendable is the largest amount that the funds allow a new request now.
-func (t *Treasury) spendable() bitcoin.Amount { return max(t.covered()-t.cushion(), 0) }
-
-// covered is the largest amount that the funds cover.
-func (t *Treasury) covered() bitcoin.Amount {
+func (t *Treasury) spendable() bitcoin.Amount {
 	if t.market.rate != t.wantedRate() {
 		return 0
 	}
-	return t.slack() - t.sizes.reserve(t.market.rate)
-}
-
-// cushion is the slack that admission leaves for a fan-out, while fewer coins can pay a request than
-// payments wait. With none, each payment would wait for the change of the one before. A request that
-// lacks only this waits, and is decided on what the fan-out has left.
-func (t *Treasury) cushion() bitcoin.Amount {
-	b := &t.backlog
-	if t.gate.version < 4 || b.waiting == 0 {
-		return 0
-	}
-	payments := t.paymentsWaiting()
-	wanted := min(payments, maxOutputs)
-	stock := t.pool.Count(b.owed/bitcoin.Amount(payments), pool.Planned, wanted)
-	return bitcoin.Amount(wanted-stock) * t.sizes.piece(t.market.rate)
+	reserve := t.sizes.reserve(t.market.rate)
+	return max(t.pool.Worth()-t.backlog.claim(reserve)-reserve, 0)
 }

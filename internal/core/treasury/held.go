@@ -7,6 +7,7 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/pool"
 )
 
 // A stolen key may have had requests admitted that have no template yet. So under rules 3, whenever
@@ -133,15 +134,25 @@ func (t *Treasury) reviewHeld() {
 }
 
 // awaitsWindow reports whether a held request needs only time: the funds cover it, and so would an unused limit.
-// The cushion is not taken off, since it goes with the backlog.
 func (t *Treasury) awaitsWindow(amount bitcoin.Amount) bool {
-	return t.gate.version >= 4 && t.limited() && amount <= t.covered() && t.addedExposure(amount) <= t.rules.Policy().VolumeLimit
+	return t.gate.version >= 4 && t.limited() && amount <= t.spendable() && t.addedExposure(amount) <= t.rules.Policy().VolumeLimit
 }
 
 // returns reports whether a request that is held for this reason will be released with no more than time. A
-// closed group's sweep waits for it, so it must not rest on the cushion, which a fan-out may spend.
+// closed group's sweep waits for it, so it must not rest on funds that a fan-out is about to spend.
 func (t *Treasury) returns(r *record, why request.Code) bool {
-	return why == "" || why == request.CodeVolumeLimit && t.awaitsWindow(r.amount) && r.amount <= t.spendable()
+	return why == "" || why == request.CodeVolumeLimit && t.awaitsWindow(r.amount) && r.amount <= t.spendable()-t.fanOutDue()
+}
+
+// fanOutDue is the cost of one fan-out, while fewer coins can pay a request than payments wait.
+func (t *Treasury) fanOutDue() bitcoin.Amount {
+	payments := t.paymentsWaiting()
+	if payments == 0 {
+		return 0
+	}
+	wanted := min(payments, maxOutputs)
+	stock := t.pool.Count(t.backlog.owed/bitcoin.Amount(payments), pool.Planned, wanted)
+	return bitcoin.Amount(wanted-stock) * t.sizes.piece(t.market.rate)
 }
 
 // lacksForNew is [Treasury.lacks], after the volume that a held request has a claim on. The smallest

@@ -35,10 +35,10 @@ func epochsToDrain(t *testing.T, spare bitcoin.Amount) uint64 {
 		_, _, admitted := send(bitcoin.Amount(below + 1))
 		return !admitted
 	})
-	// Each request holds a reserve, and admission leaves the cost of one fan-out besides. Nothing more may be kept back.
+	// Each request holds a reserve. Nothing more may be kept back.
 	w, _, _ := send(bitcoin.Amount(most))
-	const reserve, fanOut = 750, 31_000
-	if s := w.Summary(); funds-s.Owed-s.Totals.Paid > requests*reserve+fanOut {
+	const reserve = 750
+	if s := w.Summary(); funds-s.Owed-s.Totals.Paid > requests*reserve {
 		t.Fatalf("only %d of %.0f is admitted", s.Owed+s.Totals.Paid, funds)
 	}
 	w, start, _ := send(bitcoin.Amount(most) - spare)
@@ -192,7 +192,7 @@ func TestAHeldRequestThatLacksFundsTakesNoOthersClaim(t *testing.T) {
 	wantStatus(t, w, "held1", request.Confirmed)
 }
 
-// The backlog waits for the only coin, so admission sets funds aside for a fan-out.
+// The backlog waits for the only coin, and its fan-out could cost more than the held request leaves.
 func TestABacklogOnFewCoinsTakesNoHeldRequestsClaim(t *testing.T) {
 	const held = 8_400_000
 	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e7))
@@ -211,8 +211,8 @@ func TestABacklogOnFewCoinsTakesNoHeldRequestsClaim(t *testing.T) {
 	}
 	w.Step()
 	listKeys(w, stolen, spare)
-	if s := w.Summary(); s.HeldRequests != 1 || s.Spendable >= held {
-		t.Fatalf("too little is set aside: %+v", s)
+	if s := w.Summary(); s.HeldRequests != 1 || s.Spendable >= held+30_000 {
+		t.Fatalf("the held request leaves too much: %+v", s)
 	}
 	if a := answer(w, "later", 500_000); a.Refusal != request.CodeVolumeLimit {
 		t.Errorf("a later request: %+v", a)

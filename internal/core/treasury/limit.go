@@ -3,6 +3,7 @@ package treasury
 import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/pool"
 )
 
 // The volume limit bounds all that leaves the treasury: amounts, and the fees of every template.
@@ -30,7 +31,11 @@ func (t *Treasury) exposure(more load, rate bitcoin.Amount) bitcoin.Amount {
 	}
 	price, reserve := t.sizes.price(rate), t.sizes.reserve(rate)
 	claim := t.backlog.claim(reserve) + more.amount + bitcoin.Amount(more.requests)*reserve
-	coins := t.pool.CoinsWorth(claim, price) + more.coins
+	coins := t.pool.CoinsWorth(claim, price)
+	if coins == pool.Unpayable && t.gate.version >= 4 { // a fan-out spends part of the reserves; see [Treasury.slack]
+		coins = t.pool.CoinsWorth(t.pool.WorthAt(price), price)
+	}
+	coins += more.coins
 	if coins > maxInputs {
 		coins += coins * mergeInputs / maxInputs // a payment's last consolidation may take coins that it doesn't need
 	}
