@@ -26,7 +26,7 @@ type Payments struct {
 	head    uint64
 	order   []bitcoin.TxID
 	outputs map[bitcoin.TxID][]output
-	tagged  map[tagged][]bitcoin.TxID
+	tagged  map[tagged][]bitcoin.TxID // those that pay one request
 	tags    map[bitcoin.TxID]uint32
 	own     string          // the group's script
 	foreign map[string]bool // the scripts whose payments need no request
@@ -73,11 +73,13 @@ func ReadPayments(ctx context.Context, record audit.Record, c *charter.Charter, 
 					outputs[i].Script = string(out.Script)
 				}
 			}
-			if tx.Tag != 0 && len(outputs) > 0 {
-				key := tagged{tx.Tag, outputs[0].content}
-				p.tagged[key], p.tags[tx.TxID] = append(p.tagged[key], tx.TxID), tx.Tag
-			}
 			p.order, p.outputs[tx.TxID] = append(p.order, tx.TxID), outputs
+			if tx.Tag != 0 && len(outputs) > 0 {
+				p.tags[tx.TxID] = tx.Tag
+				if key := (tagged{tx.Tag, outputs[0].content}); len(p.payees(tx.TxID)) < 2 {
+					p.tagged[key] = append(p.tagged[key], tx.TxID)
+				}
+			}
 			progress(int64(len(p.order)))
 			return nil
 		})

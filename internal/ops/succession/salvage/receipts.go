@@ -85,7 +85,7 @@ func (rs Records) receipts(disk treasury.Remains, paid *Payments) (receipts, err
 }
 
 // byTag returns the payment that was made for each id. A tag is short, so it counts only if no other
-// id or transaction has it with the same payment.
+// id or transaction has it with the same payment, and the signer has that transaction for no other id.
 func (rs Records) byTag(disk treasury.Remains, paid *Payments) (map[name]Receipt, error) {
 	ids := map[tagged][]name{}
 	for _, w := range rs.Sent {
@@ -95,10 +95,25 @@ func (rs Records) byTag(disk treasury.Remains, paid *Payments) (map[name]Receipt
 			ids[key] = append(ids[key], id)
 		}
 	}
-	proofs := map[name]Receipt{}
+	owners := map[bitcoin.TxID]name{}
 	for key, sharing := range ids {
 		if len(sharing) == 1 {
-			proofs[sharing[0]] = Receipt{paid.tagged[key][0], new(uint32(0))}
+			owners[paid.tagged[key][0]] = sharing[0]
+		}
+	}
+	for number := uint64(1); number <= disk.Requests() && len(owners) > 0; number++ {
+		r, err := disk.Request(number)
+		if err != nil {
+			return nil, err
+		}
+		if owners[r.TxID].id != r.ID {
+			delete(owners, r.TxID)
+		}
+	}
+	proofs := map[name]Receipt{}
+	for _, txid := range paid.order {
+		if id, found := owners[txid]; found {
+			proofs[id] = Receipt{txid, new(uint32(0))}
 		}
 	}
 	return proofs, rs.proveShared(disk, paid, proofs)
