@@ -31,7 +31,7 @@ type answerer struct {
 	intake    *intake
 	follower  *follower
 	quorum    int
-	marks     []uint64 // by signer: the highest Content.Mark in its accepted blocks
+	marks     []uint64 // by signer: the highest Content.Mark in its latest sure block, and those after it
 	sureIn    []uint64 // by signer: the round of its latest block that is not Content.Unsure
 	undecided []secondLook
 	gates     []*gate
@@ -62,9 +62,19 @@ type heldCall struct {
 
 func (a *answerer) noteMark(signer int, mark uint64) { a.marks[signer] = max(a.marks[signer], mark) }
 
+// capMark takes the ledger's end, as a stream first shows it. What the signer has attested beyond that was read from
+// another ledger, and would hold up every read that needs the signer.
+func (a *answerer) capMark(end uint64) { a.marks[a.self] = min(a.marks[a.self], end) }
+
+// noteBlock believes a peer that is sure of a lower mark than it had, as a poll does.
 func (a *answerer) noteBlock(b *order.Block) {
-	a.noteMark(b.Author, content(b).Mark)
-	if !content(b).Unsure {
+	c := content(b)
+	if !c.Unsure && b.Author != a.self && b.Round >= a.order.Latest(b.Author) && b.Round > a.sureIn[b.Author] {
+		a.marks[b.Author] = c.Mark
+	} else if b.Round >= a.sureIn[b.Author] {
+		a.noteMark(b.Author, c.Mark)
+	}
+	if !c.Unsure {
 		a.sureIn[b.Author] = max(a.sureIn[b.Author], b.Round)
 	}
 }

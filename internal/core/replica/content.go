@@ -16,7 +16,7 @@ import (
 // Content is a block's payload.
 type Content struct {
 	Incarnation uint64 // the author's; it makes the block unlike any that the author made before
-	Mark        uint64 // the highest ledger position that the author has ever reported
+	Mark        uint64 // the highest ledger position that the author has ever reported, if the ledger has it
 	// Unsure says that the author has yet to catch up with the ledger since its start. An old or empty disk
 	// may have forgotten a higher mark.
 	Unsure bool

@@ -22,11 +22,21 @@ func (r *Replica) FollowFrom() (after ledger.Point, ok bool) {
 
 // Observe takes an update of the stream. If it reports false, the caller must end the stream.
 func (r *Replica) Observe(now time.Time, u ledger.Update) bool {
-	if r.mode().wantsFeed() && r.running.follower.observe(now, u) {
+	if r.mode().wantsFeed() && r.running.observe(now, u) {
 		return true
 	}
 	r.LedgerLost(nil)
 	return false
+}
+
+func (r *running) observe(now time.Time, u ledger.Update) bool {
+	f := r.follower
+	caughtUp := f.caughtUp
+	follows := f.observe(now, u)
+	if f.caughtUp && !caughtUp {
+		r.answerer.capMark(max(f.seen.Position, r.treasury.Position()))
+	}
+	return follows
 }
 
 // LedgerLost notes that the stream has ended, and why. Signing stops until the next one is vetted.

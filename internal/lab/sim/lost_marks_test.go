@@ -6,11 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter/chartertest"
 )
 
 // lostMarks is a schedule in which signers 0 to 4 attest an entry of the ledger, and only signer 0 gets their
@@ -170,5 +173,41 @@ func TestAGroupThatStartsWithoutTheLedgerShowsNoStatusOfAPaymentInFlight(t *test
 	c.play(3 * time.Second)
 	if status, _ := ask(); status != nil || c.Err != nil {
 		t.Errorf("with the ledger back, the status gives %v (%v)", status, c.Err)
+	}
+}
+
+// Signer 6 alone reads a copy of the ledger, which goes on without the group. Back on the right one, it is needed for a quorum.
+func TestASignerThatFollowedAnotherLedgerHoldsUpNoRead(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 100)
+	c.pay()
+	c.play(time.Second)
+	stray, at := c.nodes[6], c.ledger.pointAt(uint64(len(c.ledger.feed)))
+	stray.process.stream.ended = true
+	for i := range 30 {
+		e := ledger.Entry{Position: at.Position + 1, Deposits: []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1, byte(i)}}, Amount: 5000}}}
+		e.Link(at.Hash)
+		at = e.Point()
+		stray.call(func(p *process, now time.Time) {
+			p.replica.Observe(now, ledger.Update{Entries: []ledger.Entry{e}, Current: true})
+		})
+		c.play(10 * time.Millisecond)
+	}
+	c.play(2 * time.Second)
+	if mark := c.rounds[c.report(0).Latest[6]][6].Content.(*replica.Content).Mark; mark != at.Position {
+		t.Fatalf("its mark is %d, not %d (%v)", mark, at.Position, c.Err)
+	}
+	c.keepDown(0, 1, 6)
+	c.bringUp(6)
+	c.play(3 * time.Second)
+	for _, n := range c.nodes[2:] {
+		status, rules := errLedger, errLedger
+		n.call(func(p *process, now time.Time) {
+			p.replica.Lookup(now, chartertest.RequesterName, []string{"none"}, func(_ []request.Record, err error) { status = err })
+			p.replica.Read(now, func(*treasury.Treasury) error { return nil }, func(err error) { rules = err })
+		})
+		if c.play(time.Second); status != nil || rules != nil || c.Err != nil {
+			t.Errorf("at %v a status gives %v, and the rules %v (%v)", n, status, rules, c.Err)
+		}
 	}
 }

@@ -1,0 +1,17 @@
+# A mark from the wrong ledger held up every read
+
+**Found by** an independent tester of the core, on real processes.
+
+**How it showed.** The ledger moved, and one signer went on following the old node, which got 30 deposits. It halted, its operator mended the directory, and all were ready. Once two others had stopped, every status and balance timed out, and so did `pause`, while health saw nothing wrong. Neither a restart nor an empty disk ended it, but only the true ledger's reaching that position.
+
+**Cause.** A [mark](../docs/reads.md) is a bare position, and only ever rose: at its signer, who also got it back from its old blocks, and at each peer. A read waits for five marks.
+
+**Fix.** When a stream first reaches the ledger's end after a start, the signer cuts its mark to that. A peer takes the mark of a signer's latest block, if that is sure of it, even if it had a higher one.
+
+**Why it is safe.** An early confirmation is of an entry that the ledger has, so the cut leaves every one covered. A ledger that has lost entries is caught by hashes, not by marks: before the first stream the signer applies what was under way, and it keeps the point of its last notice. A sure mark covers every spend up to its author's start, and polls have always gone by that alone.
+
+**Not chosen.** A warning in health, which would leave the group without reads until someone had sent it thirty deposits.
+
+**Test.** `TestASignerThatFollowedAnotherLedgerHoldsUpNoRead` fails without the fix. The tester's script passes in its three forms.
+
+**Cost.** None in speed. A signer that is started on a stale copy of the ledger can now forget a true mark, and so counts as one of the two faults until it has read the right one.
