@@ -74,22 +74,32 @@ func inTransit(c *config.Config, seat config.Seat) string {
 }
 
 // formerFolder returns the folder that the seat's group had under another name, if the one of its present
-// name is empty or another group's.
+// name is empty or another group's. It fails if both may be the group's, since one is then an old copy.
 func formerFolder(c *config.Config, seat config.Seat) (string, error) {
 	own := fingerprint(seat)
 	present := readLabel(c.Folder(seat))
-	if files, _ := os.ReadDir(c.Folder(seat)); present.Charter == own || present.Charter == "" && len(files) > 0 {
+	if present.Charter == own && present.Name == seat.Name {
 		return "", nil
 	}
+	files, _ := os.ReadDir(c.Folder(seat))
+	taken := present.Charter == own || present.Charter == "" && len(files) > 0
 	entries, err := os.ReadDir(c.Data)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
 	for _, entry := range entries {
 		folder := filepath.Join(c.Data, entry.Name())
-		if l := readLabel(folder); l.Charter == own && (l.Name == entry.Name() || folder == inTransit(c, seat)) {
-			return folder, nil
+		if l := readLabel(folder); l.Charter != own || l.Name != entry.Name() && folder != inTransit(c, seat) {
+			continue
 		}
+		if taken {
+			return "", fmt.Errorf("treasury %s last ran on %s, and %s has data too. Keep its latest folder, and move the other out of %s",
+				seat.Name, folder, c.Folder(seat), c.Data)
+		}
+		return folder, nil
+	}
+	if taken {
+		return "", nil
 	}
 	return "", checkNoOrphan(c, seat, entries)
 }
