@@ -1,5 +1,6 @@
 """A requester's key file."""
 
+import base64
 import os
 from pathlib import Path
 
@@ -7,7 +8,8 @@ import pyrage  # type: ignore[import-untyped]
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
-_AGE = b"age-encryption.org/", b"-----BEGIN AGE ENCRYPTED FILE-----"
+_AGE = b"age-encryption.org/"
+_ARMOR = b"-----BEGIN AGE ENCRYPTED FILE-----"
 _IDENTITY = "AGE-SECRET-KEY-"
 _POST_QUANTUM = _IDENTITY + "PQ-"  # pyrage has no such identities
 
@@ -16,7 +18,9 @@ def load_key(path: str | Path, passphrase: bytes | None = None) -> Ed25519Privat
     """Reads what `quorate keygen requester` wrote, or any PKCS#8 PEM file. For the first, the
     passphrase may be an age identity, and is $QUORATE_PASSPHRASE by default."""
     data = Path(path).read_bytes()
-    if data.startswith(_AGE):
+    if data.lstrip().startswith(_ARMOR):
+        data = data.lstrip()
+    if data.startswith((_AGE, _ARMOR)):
         secret = passphrase.decode() if passphrase else os.environ.get("QUORATE_PASSPHRASE", "")
         data, passphrase = _decrypt(path, data, secret), None
     key = load_pem_private_key(data, passphrase)
@@ -28,18 +32,38 @@ def load_key(path: str | Path, passphrase: bytes | None = None) -> Ed25519Privat
 def _decrypt(path: str | Path, data: bytes, secret: str) -> bytes:
     if not secret:
         raise ValueError(f"{path} is encrypted: give its passphrase, or set QUORATE_PASSPHRASE")
-    identities = [word for word in secret.split() if word.startswith(_IDENTITY)]
+    lines = [line for line in secret.split("\n") if not line.lstrip().startswith("#")]
+    identities = [word for line in lines for word in line.split() if word.startswith(_IDENTITY)]
+    malformed = ValueError(f"{path}: the age identity is malformed")
+    if _IDENTITY in secret and not identities:
+        raise malformed
     usable = [word for word in identities if not word.startswith(_POST_QUANTUM)]
     try:
         if not identities:
             return bytes(pyrage.passphrase.decrypt(data, secret))
         return bytes(pyrage.decrypt(data, list(map(pyrage.x25519.Identity.from_str, usable))))
-    except pyrage.DecryptError:
-        if usable != identities:
+    except pyrage.DecryptError as error:
+        # pyrage times a short scrypt, and refuses a file that would take about 16 s at that pace.
+        if "Excessive work parameter" in str(error):
+            raise ValueError(
+                f"{path}: the passphrase was not tried: the processor is too busy or slow for the "
+                "file's work factor; try again, or lock the key with an X25519 identity"
+            ) from None
+        if usable != identities and _is_post_quantum(data):
             raise ValueError(
                 f"{path}: the Python client can't use a post-quantum identity: "
                 "lock the key with a passphrase or an X25519 identity"
             ) from None
         raise ValueError(f"{path}: wrong passphrase, or the file is damaged") from None
     except pyrage.IdentityError:
-        raise ValueError(f"{path}: the age identity is malformed") from None
+        raise malformed from None
+
+
+def _is_post_quantum(data: bytes) -> bool:
+    """Says whether an age file's header names a post-quantum recipient."""
+    if data.startswith(_ARMOR):
+        try:
+            data = base64.b64decode(data.removeprefix(_ARMOR).partition(b"-")[0])
+        except ValueError:
+            return False
+    return b"\n-> mlkem768x25519 " in data.partition(b"\n---")[0]

@@ -1,8 +1,10 @@
 """Key files as `quorate keygen` writes them."""
 
+import base64
 import os
 import subprocess
 import tempfile
+import textwrap
 import tomllib
 import unittest
 from pathlib import Path
@@ -15,6 +17,14 @@ from quorate import load_key
 
 # It locks nothing but this test's keys.
 POST_QUANTUM = "AGE-SECRET-KEY-PQ-1PM6PWTJWU74E3FZKH33Y0RT7QAWL73G53L8ZJ2528GEPLAR9Y3WQ6SLGAP"
+
+
+def armor(path: Path) -> Path:
+    body = textwrap.fill(base64.b64encode(path.read_bytes()).decode(), 64)
+    path.write_text(
+        f"-----BEGIN AGE ENCRYPTED FILE-----\n{body}\n-----END AGE ENCRYPTED FILE-----\n"
+    )
+    return path
 
 
 class KeysTest(unittest.TestCase):
@@ -40,6 +50,49 @@ class KeysTest(unittest.TestCase):
         for secret in POST_QUANTUM, f"{POST_QUANTUM}\n{pyrage.x25519.Identity.generate()}":
             with self.assertRaisesRegex(ValueError, "can't use a post-quantum identity"):
                 self.check_opens(secret)
+
+    def locked(self, secret: str) -> Path:
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        command = [os.environ["QUORATE"], "keygen", "requester", "--name", "till"]
+        env = os.environ | {"QUORATE_PASSPHRASE": secret}
+        subprocess.run(command, cwd=folder, env=env, check=True, capture_output=True)
+        return folder / "requester.pem"
+
+    def check_error(self, path: Path, secret: str, error: str) -> None:
+        with self.subTest(error), self.assertRaisesRegex(ValueError, error):
+            load_key(path, secret.encode())
+
+    def test_too_much_work_is_not_called_a_wrong_passphrase(self) -> None:
+        path = self.locked("a long passphrase")
+        # pyrage refuses this work factor as it does the usual one on a starved processor.
+        path.write_bytes(path.read_bytes().replace(b" 18\n", b" 60\n", 1))
+        self.check_error(path, "a long passphrase", "the passphrase was not tried")
+
+    def test_a_comment_holds_no_identity(self) -> None:
+        right, wrong = (str(pyrage.x25519.Identity.generate()) for _ in range(2))
+        path = self.locked(right)
+        self.check_error(path, f"# {right}\n{wrong}", "wrong passphrase")
+        self.check_error(path, f"# {right}", "the age identity is malformed")
+        self.check_opens(f"# keep the AGE-SECRET-KEY-1 line safe\r\n{right}\r\n")
+
+    def test_a_post_quantum_identity_is_blamed_only_if_the_file_is_for_one(self) -> None:
+        right, wrong = (str(pyrage.x25519.Identity.generate()) for _ in range(2))
+        path = self.locked(right)
+        self.check_error(path, POST_QUANTUM, "wrong passphrase")
+        self.check_error(path, f"{POST_QUANTUM}\n{wrong}", "wrong passphrase")
+        path.write_bytes(path.read_bytes()[:-1])
+        self.check_error(path, f"{POST_QUANTUM}\n{right}", "the file is damaged")
+
+    def test_an_armored_file_is_read_like_a_binary_one(self) -> None:
+        identity = str(pyrage.x25519.Identity.generate())
+        path = armor(self.locked(identity))
+        load_key(path, identity.encode())
+        path.write_bytes(b"\n" + path.read_bytes())
+        load_key(path, identity.encode())
+        self.check_error(path, POST_QUANTUM, "wrong passphrase")
+        path.write_bytes(path.read_bytes()[:101])
+        self.check_error(path, identity, "the file is damaged")
+        self.check_error(armor(self.locked(POST_QUANTUM)), POST_QUANTUM, "a post-quantum identity")
 
     @known_bug("can't use a post-quantum identity")
     def test_a_key_opens_with_a_post_quantum_identity(self) -> None:
