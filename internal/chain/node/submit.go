@@ -90,17 +90,20 @@ func (n *Node) inspect(a *account, c *candidate, raw []byte) {
 		c.decide(ledger.Rejected, "%d vbytes is above the limit of %d", tx.VSize, bitcoin.MaxVSize)
 		return
 	}
+	// Change doesn't count towards all bitcoin, since earlier releases gave an address more than that.
+	// For any other address the check of the fee bounds the whole sum.
 	var total bitcoin.Amount
 	for i, out := range tx.Outputs {
+		if !out.Pays(a.script) {
+			c.paid += out.Amount
+		}
 		switch total += out.Amount; {
 		case !bitcoin.IsStandard(out.Script):
 			c.decide(ledger.Rejected, "output %d pays no address", i)
 		case out.Amount < bitcoin.Dust(out.Script):
 			c.decide(ledger.Rejected, "output %d is dust: %d is below %d", i, out.Amount, bitcoin.Dust(out.Script))
-		case total > bitcoin.MaxAmount:
+		case c.paid > bitcoin.MaxAmount || total > maxMinted:
 			c.decide(ledger.Rejected, "the outputs add up to more than %d", bitcoin.MaxAmount)
-		case !out.Pays(a.script):
-			c.paid += out.Amount
 		}
 		if c.decided {
 			return

@@ -46,11 +46,21 @@ func (t *Treasury) sweep() {
 	least := overhead + bitcoin.Dust(script)
 	tiny := baseSize(1, outputSize(len(script))) < minBaseSize // no treasury's address is, but five may approve any
 	for !tiny && t.backlog.merging < maxMerging && !t.flightsFull() && t.pool.Inputs(least, pool.Confirmed) <= maxInputs {
-		inputs := make([]bitcoin.Coin, t.pool.Count(price.MinCoin(), pool.Confirmed, maxInputs))
+		inputs := make([]bitcoin.Coin, t.pool.Count(price.MinCoin(), pool.Confirmed, t.mostSwept()))
 		for i := range inputs {
 			inputs[i] = t.pool.TakeLargest(pool.Confirmed)
 		}
 		t.addTemplate(kindSweep, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
 		t.backlog.merging++
 	}
+}
+
+// mostSwept returns how many coins one transaction may sweep. None may pay more than all bitcoin, but
+// a ledger node of release 0.3.0 or earlier could give a treasury more.
+func (t *Treasury) mostSwept() uint64 {
+	if _, held := t.pool.Total(pool.Confirmed); t.gate.version < 4 || held <= bitcoin.MaxAmount {
+		return maxInputs
+	}
+	each := min(2*t.pool.Largest(pool.Confirmed), bitcoin.MaxAmount) // no coin is larger
+	return min(uint64(bitcoin.MaxAmount/each), maxInputs)
 }

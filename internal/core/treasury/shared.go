@@ -51,6 +51,9 @@ func (t *Treasury) join(r *record, p *pass) bool {
 	outputs := len(o.requests) + 1
 	size := outputSize(len(r.script)) + bitcoin.Amount(bitcoin.CompactSize(outputs+1)-bitcoin.CompactSize(outputs))
 	need := o.need + r.amount + t.market.rate*size
+	if t.gate.version >= 4 && need > bitcoin.MaxAmount { // see [Treasury.mostSwept]
+		return false
+	}
 	ceiling := t.ceiling(need, p)
 	way, upTo := t.wayToPay(need, ceiling)
 	if way == payNow {

@@ -1,28 +1,74 @@
 package treasury_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
 	"quorate/internal/lab/knownbug"
 )
 
-// Only a ledger node of release 0.3.0 or earlier gave an address so much.
-func TestATreasuryWithMoreThanAllBitcoinPlansValidTransactions(t *testing.T) {
-	knownbug.Expect(t, "no ledger accepts it")
-	const million = bitcoin.MaxAmount / 21
-	w := treasurytest.New(memstore.New().State, treasurytest.Coins(2, 15*million))
-	w.Planned = func(_ uint64, planned *bitcoin.Template) {
-		var total bitcoin.Amount
+const million = bitcoin.MaxAmount / 21
+
+// checkSupply holds each template to the ledger's limits: on an output, and on their sum without change.
+func checkSupply(t *testing.T, w *treasurytest.World) {
+	w.Planned = func(n uint64, planned *bitcoin.Template) {
+		var paid bitcoin.Amount
 		for _, out := range planned.Outputs {
-			total += out.Amount
-		}
-		if total > bitcoin.MaxAmount {
-			t.Fatalf("a transaction pays %d, so no ledger accepts it", total)
+			if !out.Pays(w.Group.Charter.Wallet().Script()) {
+				paid += out.Amount
+			}
+			if max(paid, out.Amount) > bitcoin.MaxAmount {
+				t.Fatalf("template %d pays %d, so no ledger accepts it", n, max(paid, out.Amount))
+			}
 		}
 	}
-	w.Withdraw("vast", 20*million)
-	w.Step()
+}
+
+// Only a ledger node of release 0.3.0 or earlier gave an address so much.
+func TestATreasuryWithMoreThanAllBitcoinPlansValidTransactions(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		coins   int
+		each    bitcoin.Amount
+		amounts []bitcoin.Amount
+	}{
+		{"one request", 2, 15 * million, []bitcoin.Amount{20 * million}},
+		{"all bitcoin", 3, bitcoin.MaxAmount, []bitcoin.Amount{bitcoin.MaxAmount}},
+		{"shared", 3, 15 * million, []bitcoin.Amount{14 * million, 13 * million}},
+		{"many shared", 1000, bitcoin.MaxAmount, slices.Repeat([]bitcoin.Amount{10 * million}, 100)},
+		{"consolidated", 1000, million / 10, []bitcoin.Amount{bitcoin.MaxAmount, 20 * million}},
+		{"only swept", 500, million / 6, nil},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := treasurytest.New(memstore.New().State, treasurytest.Coins(c.coins, c.each), func(c *charter.Charter) { c.Policy.ShareUpTo = 100 })
+			checkSupply(t, w)
+			for i, amount := range c.amounts {
+				w.Withdraw(fmt.Sprint(i), amount)
+			}
+			if !w.Settle(5000) || w.Summary().Totals.Confirmed != uint64(len(c.amounts)) {
+				t.Fatalf("after the requests: %+v", w.Summary())
+			}
+			enact(w, charter.Change{Action: charter.Close})
+			enact(w, charter.Change{Action: charter.Sweep, Successor: heir.Address()})
+			if !w.Settle(5000) || w.Summary().Balance != 0 {
+				t.Fatalf("after the sweep: %+v", w.Summary())
+			}
+		})
+	}
+}
+
+func TestRules3SweepMoreThanAllBitcoinInValidTransactions(t *testing.T) {
+	knownbug.Expect(t, "no ledger accepts it")
+	w := treasurytest.Founded(memstore.New().State, treasurytest.Coins(2, 15*million), func(c *charter.Charter) { c.PlanVersion = 3 })
+	w.Speaks = 3
+	w.Settle(100)
+	checkSupply(t, w)
+	enact(w, charter.Change{Action: charter.Close})
+	enact(w, charter.Change{Action: charter.Sweep, Successor: heir.Address()})
+	w.Settle(1000)
 }
