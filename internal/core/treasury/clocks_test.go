@@ -98,6 +98,20 @@ func TestASlowClockThatMissedAPaymentCountsFromItsReturn(t *testing.T) {
 	c.want(t, "a window after its return", "")
 }
 
+// The window passes in an idle spell. Member 4 has no reading of its own from before that.
+func TestASlowClockThatMissedAPaymentLeavesNoRequestUndecided(t *testing.T) {
+	knownbug.Expect(t, `after the window, .*"undecided" instead of ""`)
+	c := newClockwork()
+	c.set(-10*time.Minute, 4)
+	c.down = []int{4}
+	c.pay()
+	for member := range c.off {
+		c.off[member] += time.Minute
+	}
+	c.down = []int{5, 6}
+	c.want(t, "after the window", "")
+}
+
 // jumped has five signers up, of whose clocks three leap a window ahead just after a payment.
 func jumped() *clockwork {
 	c := newClockwork()
@@ -141,6 +155,15 @@ func twoJumped() *clockwork {
 func TestTwoClocksOfThreeThatLeapLeaveNoRequestUndecided(t *testing.T) {
 	knownbug.Expect(t, `"undecided" instead of "volume_limit"`)
 	twoJumped().want(t, "within the window", request.CodeVolumeLimit)
+}
+
+// All five are up. It takes four to admit a request, and three to refuse it.
+func TestThreeClocksThatLeapInThreeOfFiveLeaveNoRequestUndecided(t *testing.T) {
+	knownbug.Expect(t, `"undecided" instead of "volume_limit"`)
+	c := newClockwork(func(c *charter.Charter) { c.Threshold, c.Members = 3, c.Members[:5] })
+	c.pay()
+	c.set(time.Hour, 0, 1, 2)
+	c.want(t, "within the window", request.CodeVolumeLimit)
 }
 
 func TestTheTieAmongThreeClocksEnds(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 )
 
 // The labels of keys. The first is the charter's.
@@ -274,6 +275,31 @@ func TestAResumeUnderRules2PaysNoRemovedKeyOnceAQuorumIsUpgraded(t *testing.T) {
 	}
 }
 
+// The upgraded signers stop the order at the first vote that they see. Here all five were in blocks by then.
+func TestAResumeUnderRules2PaysNoRemovedKeyWhileThreeOrFourAreUpgraded(t *testing.T) {
+	for _, upgraded := range []int{3, 4} {
+		t.Run(fmt.Sprint(upgraded), func(t *testing.T) {
+			knownbug.Expect(t, "the removed key's request is paid")
+			w := robbedWorld(2)
+			decide(w, charter.Pause)
+			listKeys(w, spare)
+			for member := range 5 {
+				w.Approve(&charter.Approval{Member: member, Change: charter.Change{Action: charter.Resume, Version: w.Rules().Version}, Expires: w.Time().Add(time.Hour)})
+			}
+			must(step(w, func(member int, p *treasury.Payload) bool {
+				if member < upgraded {
+					p.Speaks = treasury.Version
+				}
+				return true
+			}))
+			upgradeTo(w, treasury.Version)
+			if w.Settle(1000); w.Summary().Totals.Paid > 0 {
+				t.Error("the removed key's request is paid")
+			}
+		})
+	}
+}
+
 // The key was only replaced, and the pause has another cause.
 func TestAPauseAfterTheCloseGivesUpNoRequestBeforeTheResume(t *testing.T) {
 	for _, listedAgain := range []bool{false, true} {
@@ -296,6 +322,34 @@ func TestAPauseAfterTheCloseGivesUpNoRequestBeforeTheResume(t *testing.T) {
 		if _, unsettled := w.Handover(); unsettled != 0 || (got.Status == request.Confirmed) != listedAgain || (got.Waiting == treasury.HeldForEver) == listedAgain {
 			t.Errorf("listed again %v: %d are unsettled, and the request is %+v", listedAgain, unsettled, got)
 		}
+	}
+}
+
+// At the resume the funds cover the held request, but not once the backlog has had its fan-out.
+func TestAClosedGroupWaitsForNoHeldRequestThatAFanOutLeavesShort(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e7))
+	setPolicy(w, func(p *charter.Policy) {
+		p.ShareUpTo, p.ShareWait, p.Requesters = 500, time.Hour, keysOf(stolen, spare)
+	})
+	w.Group.Requester = chartertest.Key(spare)
+	for i := range 100 {
+		w.Withdraw(fmt.Sprint(i), 5000)
+	}
+	w.Step()
+	w.Group.Requester = chartertest.Key(stolen)
+	answer(w, "held", w.Summary().Spendable)
+	decide(w, charter.Pause)
+	decide(w, charter.Close)
+	listKeys(w, spare)
+	setPolicy(w, func(p *charter.Policy) {
+		p.ShareUpTo, p.ShareWait, p.VolumeLimit, p.VolumeWindow, p.Requesters = 0, 0, 9_600_000, time.Second, keysOf(stolen, spare)
+	})
+	decide(w, charter.Resume)
+	for range 5 * perSecond {
+		w.Step()
+	}
+	if _, unsettled := w.Handover(); unsettled != 0 {
+		t.Errorf("%d are unsettled, and the request is %+v", unsettled, must(w.Lookup(requester, "held")))
 	}
 }
 

@@ -155,6 +155,24 @@ func TestASignerThatWakesFromAFreezeIsNotReady(t *testing.T) {
 	}
 }
 
+// Nothing tells a signer of so short a freeze.
+func TestASignerThatWakesFromAShortFreezeIsNotReady(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `it is ready, \d+ epochs behind \(<nil>\)`)
+	c := newCalm(t, 1, 1000)
+	const frozen = 6
+	c.trickle(200 * time.Millisecond)
+	p := c.nodes[frozen].process
+	p.pause()
+	c.trickle(replica.AwayAfter * 3 / 4)
+	p.backlog = p.backlog[:20] // it has yet to read the rest
+	p.resume()
+	p.advance(p.clock())
+	if r, front := c.report(frozen), c.report(0).Epoch; r.Ready && r.Epoch+64 < front {
+		t.Errorf("it is ready, %d epochs behind (%v)", front-r.Epoch, c.Err)
+	}
+}
+
 // The cut ends before the signer would give up on its quorum, and what it missed then comes slowly.
 func TestASignerThatWasCutOffWhileIdleIsNotReady(t *testing.T) {
 	t.Parallel()

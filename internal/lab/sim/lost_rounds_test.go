@@ -179,9 +179,8 @@ func TestEmptyingTheWaitingSignerFreesFive(t *testing.T) {
 	}
 }
 
-// Five signers have run some rounds. Damage takes those from three logs, and the other two disks are emptied.
-func TestSevenSignersWaitForRoundsThatNoDiskHolds(t *testing.T) {
-	t.Parallel()
+// withoutTheLastRounds has five signers run some rounds. Damage takes those from three logs, and the other two disks are emptied.
+func withoutTheLastRounds(t *testing.T) *calm {
 	c, round := atRest(t)
 	c.keepDown(5, 6)
 	c.pay()
@@ -195,6 +194,18 @@ func TestSevenSignersWaitForRoundsThatNoDiskHolds(t *testing.T) {
 	}
 	c.bringUp(0, 1, 2, 3, 4, 5, 6)
 	c.play(10 * time.Second)
+	return c
+}
+
+func TestAGroupOutlivesTheLossOfItsLastRounds(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `paid: false \(<nil>\)\n.*waits for the blocks of rounds`)
+	withoutTheLastRounds(t).expectPayment()
+}
+
+func TestSevenSignersWaitForRoundsThatNoDiskHolds(t *testing.T) {
+	t.Parallel()
+	c := withoutTheLastRounds(t)
 	for signer := range c.nodes {
 		says := "of the 4 witnesses needed"
 		if signer < 3 {
