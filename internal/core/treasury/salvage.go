@@ -1,10 +1,15 @@
 package treasury
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
+
 	"quorate/internal/base/store"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/rules"
 	"quorate/internal/identity/charter"
 )
 
@@ -48,6 +53,28 @@ func (r Remains) Header() (h handover.Header, err error) {
 	h, _ = r.t.Handover()
 	h.Names = r.t.rules.AppendNames(nil)
 	return h, nil
+}
+
+// CheckNames fails unless a handover has the signer's requesters and keys. With those goes the number of the last
+// request of rules 1. A signer that never saw those rules end knows only that it is no less than its own last.
+func (r Remains) CheckNames(h handover.Header) error {
+	own, err := r.Header()
+	if err != nil {
+		return err
+	}
+	names, last := rules.CutLastOld(h.Names)
+	ownNames, least := rules.CutLastOld(own.Names)
+	most := least
+	if c := r.t.charter; max(r.t.gate.agreed, c.PlanVersion) < 2 && !c.IsSuccessor() {
+		most = h.Requests
+	}
+	switch {
+	case last < least:
+		return fmt.Errorf("the handover has %d requests from version 1 of the plan, and this data folder has %d: salvage this one", last, least)
+	case last > most || !bytes.Equal(names, ownNames):
+		return errors.New("the handover has other requesters or keys than this data folder; if they changed after one of the two, that one is too old")
+	}
+	return nil
 }
 
 // Request returns a recorded request, with the txid of any template that it has. Its status is Refused

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
@@ -91,6 +92,18 @@ func (b *Book) AppendNames(dst []byte) []byte {
 		dst = appendNames(binary.AppendUvarint(dst, request), b.claimants(request))
 	}
 	return dst
+}
+
+// CutLastOld takes the number of the last request of rules 1 out of what [Book.AppendNames] wrote.
+func CutLastOld(names []byte) (rest []byte, last uint64) {
+	r := codec.NewReader(names)
+	readAncestors(r)
+	for range r.Count(math.MaxInt, 1) {
+		r.Bytes(charter.MaxName)
+	}
+	before := names[:len(names)-r.Len()]
+	last = r.Uvarint()
+	return slices.Concat(before, r.Peek()), last
 }
 
 // Inherit gives a new book its predecessor's [Book.Names], so that each id belongs to the same name and

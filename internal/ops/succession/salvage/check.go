@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
@@ -28,7 +28,7 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 	if err != nil {
 		return s, err
 	}
-	c, open := checker{disk, paid, records.unpaid(), told, map[content]name{}, map[content]bool{}, map[uint64]request.Record{}}, false
+	c, open := checker{disk, paid, records.unpaid(), told, nil, map[content]bool{}, map[uint64]request.Record{}}, false
 	in, err := handover.NewReader(file)
 	if err != nil {
 		return s, err
@@ -41,8 +41,9 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 		return s, errors.New("the handover is another group's")
 	case in.Requests < own.Requests:
 		return s, fmt.Errorf("the handover has %d requests, and this data folder has %d: salvage this one", in.Requests, own.Requests)
-	case !slices.Equal(in.Names, own.Names):
-		return s, errors.New("the handover has other requesters or keys than this data folder; if they changed after one of the two, that one is too old")
+	}
+	if err := disk.CheckNames(in.Header); err != nil {
+		return s, err
 	}
 	s.Predecessor, err = in.Each(func(r *request.Record) error {
 		s.Count(r.Status)
@@ -56,12 +57,7 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 	for id := range missing {
 		return s, fmt.Errorf("the handover lacks %d ids of the records, such as %s's %q", len(missing), id.requester, id.id)
 	}
-	for key, id := range c.disowned {
-		if c.passedOver[key] {
-			return s, fmt.Errorf("the records call %s's %q unpaid, but the handover confirms it, and not a forgotten request for the same payment", id.requester, id.id)
-		}
-	}
-	if err := cmp.Or(paid.allExplained(), records.checkTags(disk, paid, c.added, nil)); err != nil || !open || paid.Unspent == 0 {
+	if err := cmp.Or(c.checkDisowned(), paid.allExplained(), records.checkTags(disk, paid, c.added, nil)); err != nil || !open || paid.Unspent == 0 {
 		return s, err
 	}
 	return s, ErrUnsettled
@@ -74,10 +70,41 @@ type checker struct {
 	unpaid map[name]bool
 	told   receipts
 
-	disowned   map[content]name // confirmed by the signer's template, though the requester calls it unpaid
+	disowned   []disownedPayment
 	passedOver map[content]bool // forgotten and not confirmed, though no requester calls it unpaid
 
 	added map[uint64]request.Record // confirmed by another transaction than the signer has for it, if any
+}
+
+// disownedPayment is one that the handover gives to an id, though the requester calls that unpaid.
+type disownedPayment struct {
+	name
+	content
+	txid     bitcoin.TxID
+	template bool // the signer has one for the id
+}
+
+// checkDisowned wants evidence that the requester's books merely trail: the signer's template, or the transaction's tag.
+// If they also pass over an equal request that was not paid, they may have the two mixed up.
+func (c *checker) checkDisowned() error {
+	const advice = "if the check passes at a later folder, the requester's books trail, so move that id from --unpaid to --requests"
+	shown := map[bitcoin.TxID]bool{}
+	for _, d := range c.disowned {
+		if c.passedOver[d.content] {
+			return fmt.Errorf("the records call %s's %q unpaid, but the handover confirms it, and not a forgotten request for the same payment; %s", d.requester, d.id, advice)
+		} else if d.template || shown[d.txid] {
+			continue
+		}
+		sharing, err := c.paid.claimants(c.disk, c.added, d.txid)
+		if err != nil {
+			return err
+		}
+		if tag := c.paid.tags[d.txid]; tag == 0 || tag != c.disk.Tag(sharing...) {
+			return fmt.Errorf("the handover confirms %s's %q, which the records call unpaid, and for which this data folder has no payment; %s", d.requester, d.id, advice)
+		}
+		shown[d.txid] = true
+	}
+	return nil
 }
 
 func (c *checker) check(r *request.Record) (err error) {
@@ -94,10 +121,8 @@ func (c *checker) check(r *request.Record) (err error) {
 	case r.Status != request.Confirmed || inherited(c.disk, r.Number):
 	case !c.paid.claim(r):
 		return fmt.Errorf("it is confirmed by %v, but the ledger has no such payment for it", r.TxID)
-	case c.unpaid[id] && own.Status != request.Confirmed:
-		return fmt.Errorf("it confirms %s's %q, which the records call unpaid, and for which this data folder has no payment", r.Requester, r.ID)
 	case c.unpaid[id]:
-		c.disowned[succession.ContentOf(r)] = id
+		c.disowned = append(c.disowned, disownedPayment{id, succession.ContentOf(r), r.TxID, own.Status == request.Confirmed})
 	}
 	if r.Status == request.Confirmed && r.TxID != own.TxID {
 		added := *r
@@ -124,7 +149,8 @@ func (c *checker) agreeing(r *request.Record) (request.Record, error) {
 		same = same && r.Status == own.Status
 	}
 	if err == nil && !same {
-		err = fmt.Errorf("it has %s's %q as %v, which differs from this data folder's %q, %v", r.Requester, r.ID, r.Status, own.ID, own.Status)
+		err = fmt.Errorf("it has %s's %q as %v, which differs from this data folder's %q, %v; "+
+			"if this folder has recorded more requests or payments than the one that was salvaged, salvage this one", r.Requester, r.ID, r.Status, own.ID, own.Status)
 	}
 	return own, err
 }

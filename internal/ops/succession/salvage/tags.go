@@ -39,7 +39,10 @@ func (rs Records) checkTags(disk treasury.Remains, paid *Payments, outcomes map[
 		if !given[id] || inDoubt[tagged{paid.tags[id], paid.outputs[id][0].content}] {
 			continue
 		}
-		var sharing []request.Record
+		sharing, err := paid.claimants(disk, outcomes, id)
+		if err != nil {
+			return err
+		}
 		var payments []Payment
 		whole := true // the id of every output is known
 		for i, out := range paid.outputs[id] {
@@ -47,15 +50,7 @@ func (rs Records) checkTags(disk treasury.Remains, paid *Payments, outcomes map[
 				whole = whole && out.Script == paid.own && !toItself[out.content]
 				continue
 			}
-			r, found := outcomes[out.claimant]
-			if !found {
-				var err error
-				if r, err = disk.Request(out.claimant); err != nil {
-					return err
-				}
-			}
-			sharing = append(sharing, r)
-			payments = append(payments, Payment{bitcoin.Outpoint{TxID: id, Index: uint32(i)}, bitcoin.Output{Script: r.Script, Amount: r.Amount}})
+			payments = append(payments, Payment{bitcoin.Outpoint{TxID: id, Index: uint32(i)}, bitcoin.Output{Script: []byte(out.Script), Amount: out.Amount}})
 		}
 		if whole && disk.Tag(sharing...) != paid.tags[id] {
 			others = append(others, payments...)
@@ -65,4 +60,21 @@ func (rs Records) checkTags(disk treasury.Remains, paid *Payments, outcomes map[
 		return fmt.Errorf("%w: %w", ErrOtherIDs, others)
 	}
 	return nil
+}
+
+// claimants returns the requests that have a transaction's outputs, in their order. Those that outcomes lacks are the signer's.
+func (p *Payments) claimants(disk treasury.Remains, outcomes map[uint64]request.Record, id bitcoin.TxID) (sharing []request.Record, err error) {
+	for _, out := range p.outputs[id] {
+		if out.claimant == 0 {
+			continue
+		}
+		r, found := outcomes[out.claimant]
+		if !found {
+			if r, err = disk.Request(out.claimant); err != nil {
+				return nil, err
+			}
+		}
+		sharing = append(sharing, r)
+	}
+	return sharing, nil
 }
