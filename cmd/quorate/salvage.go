@@ -206,8 +206,9 @@ func listObstacles(err error, network bitcoin.Network) error {
 			printPayment("no id", p)
 		}
 		if errors.Is(err, salvage.ErrOtherIDs) {
-			return fmt.Errorf("%w; give the whole records, in the order of sending, with only the txids and vouts that their requesters were told, "+
-				"and check which ids are in --unpaid. Name a transaction with --by-hand only if you know that a wallet made it", err)
+			return fmt.Errorf("%w; give the whole records, with the columns txid and vout wherever a requester was told them, and guess none. "+
+				"Put equal requests that lack those in the order of admission, which is that of their numbers and may not be that of sending, "+
+				"or salvage a later data folder. Check which ids are in --unpaid. Name a transaction with --by-hand only if you know that a wallet made it", err)
 		}
 		return fmt.Errorf("%w; salvage a later data folder, or with the requesters' records in --requests, and name an address that no request paid with --foreign", err)
 	}

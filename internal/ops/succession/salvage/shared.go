@@ -102,7 +102,12 @@ func search(open map[string]candidates, disk treasury.Remains, id bitcoin.TxID, 
 	records := make([]request.Record, len(outputs))
 	var searches []iter.Seq[[]*candidate]
 	for _, own := range open {
-		searches = append(searches, own.runs(id, outputs), own.shuffles(id, outputs))
+		told, left := own.told(id, outputs)
+		if len(left) == 0 {
+			searches = append(searches, slices.Values([][]*candidate{told}))
+		} else {
+			searches = append(searches, own.runs(id, outputs, told, left), own.shuffles(id, outputs, told, left))
+		}
 	}
 	for _, lists := range searches {
 		for list := range lists {
@@ -121,19 +126,34 @@ func search(open map[string]candidates, disk treasury.Remains, id bitcoin.TxID, 
 	return found
 }
 
+// told returns a list with the candidates to which the records give an output, and the vouts that are left to search.
+// Those candidates may be anywhere in the records.
+func (open candidates) told(id bitcoin.TxID, outputs []output) (list []*candidate, left []int) {
+	list = make([]*candidate, len(outputs))
+	for vout, out := range outputs {
+		all := open[slot{out.content, id}]
+		if i := slices.IndexFunc(all, func(c *candidate) bool { return c.told.Vout != nil && c.told.fits(id, uint32(vout)) }); i >= 0 {
+			list[vout] = all[i]
+		} else {
+			left = append(left, vout)
+		}
+	}
+	return list, left
+}
+
 // runs yields the lists that keep the records' order, from each start. A transaction's requests need not be the
 // first that are left: it may have overtaken another on its way to the ledger, or those were never paid.
-func (open candidates) runs(id bitcoin.TxID, outputs []output) iter.Seq[[]*candidate] {
+func (open candidates) runs(id bitcoin.TxID, outputs []output, told []*candidate, left []int) iter.Seq[[]*candidate] {
 	return func(yield func([]*candidate) bool) {
-		list, from := make([]*candidate, len(outputs)), 0
+		list, from := slices.Clone(told), 0
 		for range maxTries {
-			for vout, out := range outputs {
-				if list[vout] = open.first(id, vout, out.content, from); list[vout] == nil {
+			for _, vout := range left {
+				if list[vout] = open.first(id, vout, outputs[vout].content, from); list[vout] == nil {
 					return
 				}
 				from = list[vout].place + 1
 			}
-			if from = list[0].place + 1; !yield(list) {
+			if from = list[left[0]].place + 1; !yield(list) {
 				return
 			}
 		}
@@ -154,17 +174,18 @@ func (open candidates) first(id bitcoin.TxID, vout int, pays content, from int) 
 }
 
 // shuffles yields lists in any order, varying the last outputs first.
-func (open candidates) shuffles(id bitcoin.TxID, outputs []output) iter.Seq[[]*candidate] {
+func (open candidates) shuffles(id bitcoin.TxID, outputs []output, told []*candidate, left []int) iter.Seq[[]*candidate] {
 	return func(yield func([]*candidate) bool) {
-		list, tries := make([]*candidate, len(outputs)), maxTries+len(outputs)
-		var fill func(vout int)
-		fill = func(vout int) {
-			if tries--; vout == len(outputs) {
+		list, tries := slices.Clone(told), maxTries+len(left)
+		var fill func(left []int)
+		fill = func(left []int) {
+			if tries--; len(left) == 0 {
 				if !yield(list) {
 					tries = 0
 				}
 				return
 			}
+			vout := left[0]
 			for _, txid := range []bitcoin.TxID{id, {}} {
 				for _, c := range open[slot{outputs[vout].content, txid}] {
 					if tries <= 0 {
@@ -172,13 +193,13 @@ func (open candidates) shuffles(id bitcoin.TxID, outputs []output) iter.Seq[[]*c
 					}
 					if !c.taken && c.told.fits(id, uint32(vout)) {
 						list[vout], c.taken = c, true
-						fill(vout + 1)
+						fill(left[1:])
 						c.taken = false
 					}
 				}
 			}
 		}
-		fill(0)
+		fill(left)
 	}
 }
 
