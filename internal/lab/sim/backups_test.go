@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/order"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -244,6 +246,85 @@ func TestASignerThatFollowedARestoredOneServesNobodyAndComesBack(t *testing.T) {
 			t.Errorf("once it reaches the other %d too, it is %s (%v):\n%s", unreached, r.Phase, c.Err, c.describe())
 		}
 	}
+}
+
+// The outcome depends on the links' delays, so it tries several.
+func TestALiarWithARestoredSignersBlocksSplitsNoNewerDisks(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `signer [0-4] stopped for no good reason: this signer derives another state`)
+	for seed := range uint64(10) {
+		if err := buildOnAbandonedBlocks(t, seed); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// buildOnAbandonedBlocks has a liar give each of its blocks two parents of an abandoned history, which is too few to make
+// it foreign. It shows them to signer 0 alone.
+func buildOnAbandonedBlocks(t *testing.T, seed uint64) error {
+	const liar = 5
+	c := newCalm(t, seed, 1000)
+	abandoned := c.abandonBesideALiar(liar)
+	for from := range liar {
+		for to := range liar {
+			c.net.links[from][to].delay = c.between(time.Millisecond, 12*time.Millisecond)
+		}
+	}
+	for round := c.report(0).Round + 1; abandoned[round][stillRestored] != nil; round++ {
+		for end := c.now + time.Second; len(c.refs(round, 0, 1, 2, 3, 4)) < 5; c.play(time.Millisecond) {
+			if c.Err != nil || c.now > end {
+				return c.Err
+			}
+			c.nodes[0].call(func(p *process, now time.Time) {
+				p.replica.Read(now, func(*treasury.Treasury) error { return nil }, func(error) {})
+			})
+		}
+		parents := append(c.refs(round, 0, 1, 2, 3, 4), abandoned[round][stillRestored].Ref)
+		if b := abandoned[round][c.rng.IntN(liar)]; b != nil {
+			parents[b.Author] = b.Ref
+		}
+		blocks := []*order.Block{c.seal(liar, round+1, 1, parents, &treasury.Payload{})}
+		for earlier := round; abandoned[earlier] != nil; earlier-- {
+			for _, author := range slices.Sorted(maps.Keys(abandoned[earlier])) {
+				blocks = append(blocks, abandoned[earlier][author])
+			}
+		}
+		c.nodes[0].call(func(p *process, now time.Time) {
+			for _, b := range blocks {
+				p.replica.Receive(now, liar, b)
+			}
+		})
+	}
+	c.play(time.Second)
+	return c.Err
+}
+
+// abandonBesideALiar restores the others, puts the first five's newer disks back, and returns the blocks that were made between.
+func (c *calm) abandonBesideALiar(liar int) (abandoned map[uint64]map[int]*order.Block) {
+	c.keepDown(liar)
+	c.nodes[liar].liar = newQuietLiar(c.nodes[liar])
+	c.payNew(1)
+	backups := c.copyDisks()
+	c.payNew(1)
+	newer, newest := c.copyDisks(), c.report(0).Epoch
+	c.check.restored = true
+	resumeLedger := c.stopLedger()
+	clear(c.rounds)
+	for i, n := range c.nodes {
+		if n.replaceDisk(backups[i]); i != liar {
+			n.start()
+		}
+	}
+	c.outgrow(newest + 50)
+	c.keepDown(0, 1, 2, 3, 4, stillRestored)
+	abandoned, c.rounds = c.rounds, map[uint64]map[int]*order.Block{}
+	for i, n := range c.nodes[:liar] {
+		n.replaceDisk(newer[i])
+	}
+	c.bringUp(0, 1, 2, 3, 4)
+	resumeLedger()
+	c.play(time.Second)
+	return abandoned
 }
 
 // The five fit the ledger, since the request that they have forgotten was never paid. To the newer disk they look like a sound
