@@ -11,29 +11,37 @@ import (
 
 var commentMark = regexp.MustCompile(`^\s*(?:(?:#|//+|--+)\s*)+`)
 
-// comments watches for such rows. As much of a mark as every row has is a part of their cells, as in #1001.
+// comments watches for such rows. A mark that every row has in the same way is a part of their cells, as in #1001.
 type comments struct {
 	marked []markedRow
 	plain  bool
 }
 
-type markedRow struct{ line, length int }
+type markedRow struct {
+	line int
+	mark
+}
+
+type mark struct {
+	text  string
+	alone bool // as in a file that writes -- for an empty cell
+}
 
 func (c *comments) see(line int, cells []string) {
-	if mark := commentMark.FindString(cells[0]); mark != "" {
-		c.marked = append(c.marked, markedRow{line, len(strings.Join(strings.Fields(mark), ""))})
+	if found := commentMark.FindString(cells[0]); found != "" {
+		c.marked = append(c.marked, markedRow{line, mark{strings.Join(strings.Fields(found), ""), found == cells[0]}})
 	} else {
 		c.plain = true
 	}
 }
 
 func (c *comments) report(problems *Problems) {
-	common := 0
+	var common mark
 	if !c.plain && len(c.marked) > 0 {
-		common = slices.MinFunc(c.marked, func(a, b markedRow) int { return a.length - b.length }).length
+		common = slices.MinFunc(c.marked, func(a, b markedRow) int { return len(a.text) - len(b.text) }).mark
 	}
 	for _, row := range c.marked {
-		if row.length > common {
+		if row.mark != common {
 			problems.add(row.line, "it begins like a comment, but a payout file has none; delete the row, or put ' before the mark to pay it")
 		}
 	}
