@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -117,7 +118,8 @@ func (x *archive) file(batch *store.Batch, f *filing) (err error) {
 	return x.pages.Flush(batch)
 }
 
-// find returns the position of an entry up to head that has the txid, or 0.
+// find returns the position of an entry up to head that has the txid, or 0. If it can't read the entry
+// that the index names, it returns that position with the error.
 func (x *archive) find(account uint32, head uint64, id bitcoin.TxID) (position uint64, spend bool, err error) {
 	numbers, err := x.candidates(archiveHash(account, id))
 	if err != nil {
@@ -133,7 +135,7 @@ func (x *archive) find(account uint32, head uint64, id bitcoin.TxID) (position u
 		}
 		entry, err := loadEntry(x.kv, account, e.position)
 		if err != nil {
-			return 0, false, err
+			return e.position, false, err
 		}
 		spend := slices.Contains(entry.Spends, id)
 		if spend || slices.ContainsFunc(entry.Deposits, func(c bitcoin.Coin) bool { return c.TxID == id }) {
@@ -141,6 +143,16 @@ func (x *archive) find(account uint32, head uint64, id bitcoin.TxID) (position u
 		}
 	}
 	return 0, false, nil
+}
+
+// knows reports whether an entry up to head has the txid. For a damaged entry it takes the index's word,
+// which is 64 bits of a hash.
+func (x *archive) knows(account uint32, head uint64, id bitcoin.TxID) (bool, error) {
+	position, _, err := x.find(account, head, id)
+	if _, damaged := errors.AsType[*store.BadValue](err); damaged && position > 0 {
+		return true, nil
+	}
+	return position > 0, err
 }
 
 func (x *archive) candidates(hash uint64) (numbers []uint64, err error) {

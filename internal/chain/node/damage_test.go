@@ -148,3 +148,56 @@ func TestAConversionThatFailsLeavesTheFolderToItsRelease(t *testing.T) {
 		t.Errorf("it is left with %q (%v)", text, err)
 	}
 }
+
+// A conversion sends every old transfer again, and the receiver looks each one up.
+func TestOldTransfersThatMeetDamageDoNotStopTheNode(t *testing.T) {
+	for name, space := range map[string]byte{"an entry": entrySpace, "the index": indexSpace, "a number": numberSpace} {
+		t.Run(name, func(t *testing.T) {
+			rng, one := rand.New(rand.NewPCG(1, 1)), newMachine(t)
+			payer, hot := newTreasury(t, 1), newTreasury(t, 2)
+			d := place(t, []*treasury{payer, hot}, one.address(), one.address())
+			one.boot(t, rng, d)
+			funds := one.fund(t, payer, 2)
+			first := one.send(t, payer, funds[0], hot.Script())
+			one.spendsOnce(t, hot, first)
+			var spends []*bitcoin.Template // enough for the sweep to take the first out of memory
+			for _, coin := range one.fund(t, hot, roundCost) {
+				spends = append(spends, hot.pay(payee, 50_000, coin))
+			}
+			for half := range slices.Chunk(spends, len(spends)/2) {
+				_, err := one.unsigned(one.find(hot.Script()), half)
+				must(t, err)
+				one.settle(t, hot)
+			}
+			before, from := one.settle(t, hot), []byte{space}
+			if space == entrySpace {
+				from = positionKey(space, one.find(hot.Script()).number, 1)
+			}
+			one.halt()
+			one.age(t, formatWithoutPayees)
+			var spoilt []byte
+			must(t, one.disk.State.Scan(from, []byte{space + 1}, func(key, _ []byte) bool { spoilt = slices.Clone(key); return false }))
+			if !one.disk.Rot(spoilt) {
+				t.Fatal("no such key")
+			}
+			err := upgrade(one.disk.State, slog.New(slog.DiscardHandler))
+			if space != entrySpace {
+				if found, _ := readFormat(one.disk.State); err == nil || found != formatWithoutPayees {
+					t.Fatalf("the conversion ends with %v, and leaves %q", err, found)
+				}
+				return
+			}
+			must(t, err)
+			one.boot(t, rng, d)
+			if one.find(hot.Script()).holds(first.TxID) {
+				t.Fatal("the archive is not asked")
+			}
+			must(t, one.outbox.flush(t.Context(), hot.Script()))
+			later := one.send(t, payer, funds[1], hot.Script())
+			one.settle(t, payer)
+			if after := one.settle(t, hot); after.Received != before.Received+later.Amount {
+				t.Errorf("it had received %d, and has %d after a payment of %d", before.Received, after.Received, later.Amount)
+			}
+		})
+	}
+}

@@ -79,11 +79,11 @@ func (n *Node) queue(a *account, d *deposit) error {
 		if held {
 			continue
 		}
-		position, _, err := n.archive.find(a.number, head, group[0].TxID)
+		known, err := n.archive.knows(a.number, head, group[0].TxID)
 		if err != nil {
 			return n.fatal(err)
 		}
-		if position == 0 {
+		if !known {
 			fresh = append(fresh, group)
 		}
 	}

@@ -51,6 +51,9 @@ func upgrade(kv store.KV, log *slog.Logger) error {
 	if err == nil && found == formatWithoutHashes {
 		err = deriveFromEntries(kv, accounts)
 	}
+	if err == nil && found == formatWithoutPayees {
+		err = checkArchive(kv)
+	}
 	if err == nil {
 		err = refillOutbox(kv, accounts, &last, log)
 	}
@@ -97,6 +100,16 @@ func deriveFromEntries(kv store.KV, accounts []*account) error {
 	for _, a := range accounts {
 		if err := replay(kv, x, a); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkArchive reads all of the archive. The transfers that are sent again will, when there is no way back.
+func checkArchive(kv store.Reader) error {
+	for _, space := range []byte{indexSpace, numberSpace} {
+		if err := scan(kv, []byte{space}, []byte{space + 1}, func(_, _ []byte) error { return nil }); err != nil {
+			return fmt.Errorf("the index of txids: %w", err)
 		}
 	}
 	return nil
