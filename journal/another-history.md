@@ -24,7 +24,7 @@ A first sweep of 3,000 seeds found two faults in the fix:
 | 2240 | The restored signer copied its peers' state, kept its blocks, and built on those. | It starts empty instead, if three peers' present blocks are foreign to it. |
 | 2690 | A foreign block in an empty place made the real one a twin that nobody needs. That was dropped, and its parents never fetched. | A foreign block holds no place. |
 
-**What is left.** A signer that holds no block of the round before can't tell, as just after a copy or a replay. It may follow the restored signer, and rebuilds once four peers say so. A liar can pull foreign blocks in as its own block's ancestors.
+**What is left.** A signer that holds no block of the round before can't tell, as just after a copy or a replay. It may follow the restored signer, and rebuilds once four peers say so. A liar can pull foreign blocks in as its own block's ancestors. It needs no restored folder for that, if it kept the blocks itself. In `TestALiarWithARestoredSignersBlocksSplitsNoNewerDisks`, which is expected to fail, it shows them to one signer. A signer on a newer disk then derived another state in 28 seeds of 30, and in none without those parents.
 
 **Cost.** Seven comparisons for each block, twice.
 
