@@ -9,3 +9,5 @@
 **Test.** `TestABacklogOverALoweredLimitIsPaidAsQuickly`.
 
 **Cost.** Those fan-outs' fees leave beyond the new limit too.
+
+The test for "already beyond" was [wrong](fan-outs-over-the-limit.md) at first.

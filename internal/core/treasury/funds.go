@@ -85,7 +85,11 @@ func (t *Treasury) setRate() {
 }
 
 func (t *Treasury) affords(rate bitcoin.Amount) bool {
-	return t.pool.WorthAt(t.sizes.price(rate)) >= t.backlog.claim(t.sizes.reserve(rate))
+	reserve := t.sizes.reserve(rate)
+	if rate < t.market.rate { // a fan-out may have spent the rest
+		reserve = t.taken(rate)
+	}
+	return t.pool.WorthAt(t.sizes.price(rate)) >= t.backlog.claim(reserve)
 }
 
 func (t *Treasury) useRate(rate bitcoin.Amount) {
@@ -96,22 +100,30 @@ func (t *Treasury) useRate(rate bitcoin.Amount) {
 // slack is the pool's worth beyond what the waiting requests can take. It is never negative, which
 // is why an admitted request will be paid: a payment takes at most its amount and its reserve,
 // a consolidation takes nothing, and all else is done only if the slack covers it.
+func (t *Treasury) slack() bitcoin.Amount {
+	return t.pool.Worth() - t.backlog.claim(t.taken(t.market.rate))
+}
+
+// taken is the part of its reserve that an admitted request keeps.
 //
 // A payment never takes the spare output's fee in its reserve. Under rules 4 that counts as slack from the
 // start, so a backlog that claims all the funds pays for its own fan-out, and no request has to leave room for one.
-func (t *Treasury) slack() bitcoin.Amount {
-	taken := t.sizes.reserve(t.market.rate)
-	if t.gate.version >= 4 {
-		taken -= t.market.rate * t.sizes.own
+func (t *Treasury) taken(rate bitcoin.Amount) bitcoin.Amount {
+	if t.gate.version < 4 {
+		return t.sizes.reserve(rate)
 	}
-	return t.pool.Worth() - t.backlog.claim(taken)
+	return t.sizes.reserve(rate) - rate*t.sizes.own
 }
 
 // spendable is the largest amount that the funds allow a new request now.
-func (t *Treasury) spendable() bitcoin.Amount {
+func (t *Treasury) spendable() bitcoin.Amount { return t.fundsFor(t.sizes.reserve(t.market.rate)) }
+
+// releasable is that for a held request, whose reserve may have paid for a fan-out already.
+func (t *Treasury) releasable() bitcoin.Amount { return t.fundsFor(t.taken(t.market.rate)) }
+
+func (t *Treasury) fundsFor(reserve bitcoin.Amount) bitcoin.Amount {
 	if t.market.rate != t.wantedRate() {
 		return 0
 	}
-	reserve := t.sizes.reserve(t.market.rate)
 	return max(t.pool.Worth()-t.backlog.claim(reserve)-reserve, 0)
 }

@@ -108,7 +108,7 @@ func (t *Treasury) reviewHeld() {
 	if t.backlog.lines[lineLarge].Len() == 0 {
 		h.floor = 0
 	}
-	if h.unseen == 0 && h.least > 0 && t.lacks(h.least, t.room()) == "" {
+	if h.unseen == 0 && h.least > 0 && t.lacks(h.least, t.releasable(), t.room()) == "" {
 		h.unseen, h.least = h.queue.Len(), 0
 	}
 	for range min(h.unseen, planBudget) {
@@ -135,13 +135,21 @@ func (t *Treasury) reviewHeld() {
 
 // awaitsWindow reports whether a held request needs only time: the funds cover it, and so would an unused limit.
 func (t *Treasury) awaitsWindow(amount bitcoin.Amount) bool {
-	return t.gate.version >= 4 && t.limited() && amount <= t.spendable() && t.addedExposure(amount) <= t.rules.Policy().VolumeLimit
+	return t.gate.version >= 4 && t.limited() && amount <= t.releasable() && t.addedExposure(amount) <= t.rules.Policy().VolumeLimit
+}
+
+// unclaimed is the slack that is left after a held request that needs only time.
+func (t *Treasury) unclaimed() bitcoin.Amount {
+	if least := t.held.least; least > 0 && t.awaitsWindow(least) {
+		return t.releasable() - least
+	}
+	return t.slack()
 }
 
 // returns reports whether a request that is held for this reason will be released with no more than time. A
 // closed group's sweep waits for it, so it must not rest on funds that a fan-out is about to spend.
 func (t *Treasury) returns(r *record, why request.Code) bool {
-	return why == "" || why == request.CodeVolumeLimit && t.awaitsWindow(r.amount) && r.amount <= t.spendable()-t.fanOutDue()
+	return why == "" || why == request.CodeVolumeLimit && t.awaitsWindow(r.amount) && r.amount <= t.releasable()-t.fanOutDue()
 }
 
 // fanOutDue is the cost of one fan-out, while fewer coins can pay a request than payments wait.
@@ -158,7 +166,7 @@ func (t *Treasury) fanOutDue() bitcoin.Amount {
 // lacksForNew is [Treasury.lacks], after the volume that a held request has a claim on. The smallest
 // stands for all: if any needs only time, so does that one, and it is released as soon as it fits.
 func (t *Treasury) lacksForNew(amount, room bitcoin.Amount) request.Code {
-	why, claim := t.lacks(amount, room), t.held.least
+	why, claim := t.lacks(amount, t.spendable(), room), t.held.least
 	if why == "" && claim > 0 && t.awaitsWindow(claim) &&
 		t.exposure(load{amount: amount, requests: 1}, t.market.rate)+t.addedExposure(claim) > room {
 		return request.CodeVolumeLimit
@@ -177,7 +185,7 @@ func (t *Treasury) holds(r *record) request.Code {
 	if refusal := t.rules.Forbids(&request.Withdrawal{Script: r.script, Amount: r.amount}); refusal != "" {
 		return refusal
 	}
-	return t.lacks(r.amount, t.room())
+	return t.lacks(r.amount, t.releasable(), t.room())
 }
 
 // release puts a request in the line that is served first. That is also the only one which pays each
@@ -197,6 +205,9 @@ func (t *Treasury) release(r *record) {
 func (t *Treasury) whyHeld(r *record) string {
 	why := t.holds(r)
 	if r.line() == lineRevocable && !t.returns(r, why) {
+		if !t.rules.Paused() {
+			return HeldPrefix + "the group has closed, and may yet pay it if there is room (" + string(why) + "); a pause and a resume decide that"
+		}
 		return HeldPrefix + "the group has closed, so it is never paid unless the operators list its key again, and allow it, before they resume"
 	}
 	switch why {

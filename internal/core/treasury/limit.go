@@ -91,14 +91,14 @@ func (t *Treasury) volume() bitcoin.Amount {
 	return t.rules.Policy().VolumeLimit - t.headroom(load{}, t.market.rate)
 }
 
-// lacks returns which of volume and funds is too small for a new request, or "", if the limit leaves so much room.
-func (t *Treasury) lacks(amount, room bitcoin.Amount) request.Code {
+// lacks returns which of volume and funds is too small for one more request, or "", if there are such funds and room under the limit.
+func (t *Treasury) lacks(amount, funds, room bitcoin.Amount) request.Code {
 	switch rate := t.wantedRate(); {
 	case t.rules.Policy().VolumeLimit > 0 && amount > room:
 		return request.CodeVolumeLimit
 	case t.limited() && rate != t.market.rate && t.affords(rate):
 		return request.CodeVolumeLimit // it is what holds the rate down
-	case amount > t.spendable():
+	case amount > funds:
 		return request.CodeInsufficientFunds
 	case t.limited() && t.exposure(load{amount: amount, requests: 1}, rate) > room:
 		return request.CodeVolumeLimit

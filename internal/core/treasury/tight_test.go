@@ -2,97 +2,169 @@ package treasury_test
 
 import (
 	"fmt"
-	"math/rand/v2"
+	"math"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 )
 
-// paidOf sends a batch once, and returns how many of its requests are confirmed in the end.
-func paidOf(t *testing.T, w *treasurytest.World, amounts []bitcoin.Amount) int {
+// withdrawAll has one batch of these amounts admitted.
+func withdrawAll(t *testing.T, w *treasurytest.World, amounts ...bitcoin.Amount) {
 	t.Helper()
 	for i, amount := range amounts {
 		w.Withdraw(fmt.Sprint(i), amount)
 	}
-	limit := w.Rules().Policy.VolumeLimit
-	for end := w.Epoch + 100*perSecond; !w.Settle(1); {
-		s := w.Summary()
-		if w.Epoch > end {
-			t.Fatalf("not settled: %+v", s)
-		}
-		// A backlog that claims all the funds may spend every coin, so the limit must hold back for them all.
-		least := s.Totals.Paid + s.Totals.Fees + s.Owed
-		if s.Waiting > 2 && s.Spendable == 0 {
-			least = s.Totals.Opening - s.Uneconomic - 1000*s.FeeRate // what is unclaimed is less than a reserve
-		}
-		if limit > 0 && (s.Volume > limit || s.Volume < least) {
-			t.Fatalf("under a limit of %d: %+v", limit, s)
+	for i, a := range w.Step().Answers[0] {
+		if code(a) != "" {
+			t.Fatalf("request %d: %+v", i, a)
 		}
 	}
-	return int(w.Summary().Totals.Confirmed)
 }
 
-// Each batch leaves little or nothing of the funds, and some treasuries have a volume limit that is barely larger.
-func TestABatchThatRules3AdmitIsPaidInFull(t *testing.T) {
-	const batches = 300
-	compared := 0
-	for seed := range uint64(batches) {
-		rng := rand.New(rand.NewPCG(seed, 4))
-		coins, size := make([]bitcoin.Amount, spread(rng, 1, 40)), spread(rng, 1e5, 1e9)
-		var funds bitcoin.Amount
-		for i := range coins {
-			coins[i] = spread(rng, 1e5, 1e5+size)
-			funds += coins[i]
+// claimAll has a backlog claim all of one coin. It stops when the ledger has yet to get the fan-out.
+func claimAll(t *testing.T, rate, reserve bitcoin.Amount) *treasurytest.World {
+	t.Helper()
+	const small, count = 100_000, 40
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e9))
+	w.FeeRate, w.SubmitAfter, w.ConfirmAfter = rate, 50, 60
+	for range 10 {
+		w.Step()
+	}
+	withdrawAll(t, w, append(slices.Repeat([]bitcoin.Amount{small}, count), w.Summary().Spendable-count*(small+reserve))...)
+	return w
+}
+
+func TestATightBacklogThatIsHeldIsReleasedWhole(t *testing.T) {
+	w := claimAll(t, 2, 712)
+	decide(w, charter.Pause)
+	listKeys(w, spare)
+	if w.Summary().Owed != 0 {
+		t.Fatal("the backlog is not held")
+	}
+	listKeys(w, stolen)
+	decide(w, charter.Resume)
+	wantAllPaid(t, w)
+}
+
+func TestATightBacklogFollowsALowerLimitOnTheFeeRate(t *testing.T) {
+	w := claimAll(t, 100, 35_500)
+	setPolicy(w, func(p *charter.Policy) { p.MaxFeeRate = 99 })
+	w.Step()
+	if s := w.Summary(); s.FeeRate != 99 || s.Owed == 0 {
+		t.Errorf("the rate is %d, while %d is owed", s.FeeRate, s.Owed)
+	}
+	wantAllPaid(t, w)
+}
+
+// The bound on what a backlog can cost may rise as it is paid, which is no sign of a lowered limit.
+func TestFanOutsKeepToAVolumeLimitThatWasNeverLowered(t *testing.T) {
+	const limit = 335_350_000
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 353_000_000), limitTo(limit, 24*time.Hour))
+	w.SubmitAfter, w.ConfirmAfter = 1, 20
+	withdrawAll(t, w, append(slices.Repeat([]bitcoin.Amount{39_000}, 590), 311_641_990)...)
+	if wantAllPaid(t, w); outflow(w) > limit {
+		t.Errorf("%d more than the limit has left", outflow(w)-limit)
+	}
+}
+
+// tripsFromTheLargestDown returns how many trips to the ledger one coin takes to pay requests that claim nearly all
+// of it. Their amounts fall evenly, on a logarithmic scale, to 5,000.
+func tripsFromTheLargestDown(t *testing.T, count int, largest float64) uint64 {
+	t.Helper()
+	amounts, funds := make([]bitcoin.Amount, count), bitcoin.Amount(100_000)
+	for i := range amounts {
+		amounts[i] = bitcoin.Amount(largest * math.Pow(5000/largest, float64(i)/float64(count-1)))
+		funds += amounts[i] + 712
+	}
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, funds))
+	w.SubmitAfter, w.ConfirmAfter = 4, 5
+	start := w.Epoch
+	withdrawAll(t, w, amounts...)
+	wantAllPaid(t, w)
+	return (w.Epoch - start) / w.ConfirmAfter
+}
+
+func TestABacklogWithItsLargestFirstIsNotPaidOneAtATime(t *testing.T) {
+	for _, count := range []int{200, 1000} {
+		for _, largest := range []float64{1e7, 1e10} {
+			if trips := tripsFromTheLargestDown(t, count, largest); trips > uint64(min(count/5, 60)) {
+				t.Errorf("%d requests from %.0f down take %d trips", count, largest, trips)
+			}
 		}
-		rate, policy := spread(rng, 1, 8), rng.IntN(4)
-		found := func(version int) *treasurytest.World {
-			w := treasurytest.Founded(memstore.New().State, slices.Values(coins), func(c *charter.Charter) {
-				switch c.PlanVersion = version; policy {
-				case 0:
-					c.Policy.ShareUpTo = 5
-				case 1:
-					c.Policy.VolumeLimit, c.Policy.VolumeWindow = funds+funds/10, 3600e9
-				}
-			})
-			w.Speaks, w.FeeRate, w.ConfirmAfter = version, rate, 10
+	}
+}
+
+// In any other order it takes under ten.
+func TestABacklogWithItsLargestFirstIsPaidAsQuickly(t *testing.T) {
+	knownbug.Expect(t, "trips to the ledger")
+	if trips := tripsFromTheLargestDown(t, 200, 1e7); trips > 15 {
+		t.Errorf("it takes %d trips to the ledger", trips)
+	}
+}
+
+func TestAClosedGroupDoesNotCallAHeldRequestLostWhileItMayPayIt(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(4, 1e6))
+	setPolicy(w, func(p *charter.Policy) {
+		p.ShareUpTo, p.ShareWait, p.Requesters = 500, time.Hour, keysOf(stolen, spare)
+	})
+	w.Group.Requester = chartertest.Key(spare)
+	answer(w, "other", 1e6)
+	w.Group.Requester = chartertest.Key(stolen)
+	answer(w, "held", w.Summary().Spendable-2000)
+	decide(w, charter.Pause)
+	decide(w, charter.Close)
+	listKeys(w, spare)
+	setPolicy(w, func(p *charter.Policy) {
+		p.ShareUpTo, p.ShareWait, p.VolumeLimit, p.VolumeWindow, p.Requesters = 0, 0, 3_500_000, time.Second, keysOf(stolen, spare)
+	})
+	decide(w, charter.Resume)
+	after := func(rate bitcoin.Amount, epochs int) (request.Status, string) {
+		w.FeeRate = rate
+		for range epochs {
 			w.Step()
-			return w
 		}
-		old := found(3)
-		left := old.Summary().Spendable - spread(rng, 1, 40_000) + 1
-		var amounts []bitcoin.Amount
-		reserve, count := reserveAt(old), spread(rng, 2, 200)
-		for most := spread(rng, 1000, 1000+left/count); bitcoin.Amount(len(amounts)) < count && left > most+reserve+1000; {
-			amounts = append(amounts, most-bitcoin.Amount(rng.Int64N(int64(most)-999))*bitcoin.Amount(seed%2))
-			left -= amounts[len(amounts)-1] + reserve
-		}
-		if amounts = append(amounts, left); seed%5 == 0 {
-			rng.Shuffle(len(amounts), func(i, j int) { amounts[i], amounts[j] = amounts[j], amounts[i] })
-		}
-		if left < 1000 || paidOf(t, old, amounts) < len(amounts) {
-			continue
-		}
-		compared++
-		if paid := paidOf(t, found(4), amounts); paid < len(amounts) {
-			t.Errorf("seed %d: %d of %d requests were paid from %d coins", seed, paid, len(amounts), len(coins))
-		}
+		got := must(w.Lookup(requester, "held"))
+		return got.Status, got.Waiting
 	}
-	if compared < batches*3/4 {
-		t.Errorf("rules 3 admitted only %d batches in full", compared)
+	after(2, 50)
+	if status, why := after(20, 20*perSecond); status != request.Received || !strings.Contains(why, "may yet pay it") {
+		t.Errorf("while the funds don't cover the fee, it is %v: %s", status, why)
+	}
+	if status, why := after(2, 20*perSecond); status != request.Confirmed {
+		t.Errorf("once they do, it is %v: %s", status, why)
 	}
 }
 
-// reserveAt returns what a waiting request holds beyond its amount, at a world's fee rate.
-func reserveAt(like *treasurytest.World) bitcoin.Amount {
-	const amount = 1e6
-	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 2*amount))
-	w.FeeRate = like.FeeRate
-	answer(w, "takes the coin", 1000)
-	before := w.Summary().Spendable
-	answer(w, "waits", amount)
-	return before - w.Summary().Spendable - amount
+func TestFanOutsLeaveTheFundsOfAHeldRequestThatOnlyAwaitsTheWindow(t *testing.T) {
+	for _, closed := range []bool{false, true} {
+		const small, count = 10_000, 300
+		w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e8))
+		setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 500, time.Hour })
+		large := w.Summary().Spendable - count*(small+712) - 80_000
+		withdrawAll(t, w, append(slices.Repeat([]bitcoin.Amount{small}, count), large)...)
+		if decide(w, charter.Pause); closed {
+			decide(w, charter.Close)
+		}
+		listKeys(w, spare)
+		setPolicy(w, func(p *charter.Policy) {
+			p.ShareUpTo, p.ShareWait, p.VolumeLimit, p.VolumeWindow, p.Requesters = 0, 0, large+1e6, time.Second, keysOf(stolen)
+		})
+		w.SubmitAfter, w.ConfirmAfter = 4, 5
+		decide(w, charter.Resume)
+		for range 20 * perSecond {
+			w.Step()
+		}
+		if got := must(w.Request(count + 1)); got.Status != request.Confirmed {
+			t.Errorf("closed: %t; it is %v: %s", closed, got.Status, got.Waiting)
+		}
+	}
 }

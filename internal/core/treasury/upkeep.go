@@ -31,14 +31,21 @@ const (
 func (t *Treasury) fanOut(need bitcoin.Amount, p *pass) {
 	price := t.sizes.price(t.market.rate)
 	n, upTo := t.coinToSplit(need+price.Fee, p.awaited)
+	if n < minPieces && t.gate.version >= 4 && t.backlog.waiting > 0 {
+		// Those behind may be far smaller, and would each wait for the change of the one before.
+		if mean := t.backlog.owed / bitcoin.Amount(t.paymentsWaiting()); mean < need {
+			n, upTo = t.coinToSplit(mean+price.Fee, max(p.awaited, (need+price.Fee)/2))
+		}
+	}
 	if n < minPieces {
 		return
 	}
 	// Each piece costs an output now and an input later, and only the slack may pay for that.
 	frameFee, outputFee := t.market.rate*t.sizes.frame, t.market.rate*t.sizes.own
-	n = min(n, (t.slack()-frameFee)/(outputFee+price.Cost))
+	n = min(n, (t.unclaimed()-frameFee)/(outputFee+price.Cost))
 	// A backlog that was admitted before the limit was lowered is paid beyond it, and would else go one at a time.
-	beyond := t.gate.version >= 4 && t.limited() && t.headroom(load{}, t.market.rate) < 0
+	// Only its amounts prove that: the exposure is a bound, which can rise by itself.
+	beyond := t.gate.version >= 4 && t.limited() && t.backlog.owed > t.room()
 	exceeds := func(n bitcoin.Amount) bool {
 		return t.limited() && !beyond && t.headroom(load{amount: frameFee + n*(outputFee+price.Cost), coins: int(n)}, t.market.rate) < 0
 	}
