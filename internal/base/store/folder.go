@@ -38,7 +38,7 @@ type Options struct {
 	// nothing at all is lost, and sets no [KeySuspect].
 	Exact bool
 	// Checked, if set, lets a start go on past a damaged batch, and set [KeySuspect]. If the batch's changes can
-	// still be told apart, it applies those to keys that the owner can check.
+	// still be told apart, it applies those to single keys that the owner can check.
 	Checked func(key []byte) bool
 	// Vital lists the keys of which the owner can't afford to forget a change. Sync stores that in two files, which
 	// takes milliseconds. In return, lost batches set [KeyGaps] and not [KeyForgot].

@@ -92,7 +92,8 @@ func addChanges(changes *pebble.Batch, b *Batch, to position, checked func(key [
 	start := int(to.offset) - b.Len()
 	for offset, op := range b.placedOps {
 		switch _, ambiguous := asPointer(op.Value); {
-		case checked != nil && (!checked(op.Key) || op.Kind > DeleteRange):
+		case checked != nil && (!checked(op.Key) || op.Kind != Set && op.Kind != Delete):
+			// One bit makes a Set into a DeleteRange, which can reach any key.
 		case op.Kind == Delete:
 			err = changes.Delete(op.Key, nil)
 		case op.Kind == DeleteRange:

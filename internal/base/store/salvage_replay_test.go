@@ -125,3 +125,33 @@ func TestABatchInsideADamagedOneSetsNoUncheckedKey(t *testing.T) {
 	}
 	check(t, f.Close())
 }
+
+// One bit makes a Set into a DeleteRange that ends at its value.
+func TestADamagedBatchDeletesNoRange(t *testing.T) {
+	t.Parallel()
+	for _, rebuilt := range []bool{false, true} {
+		disk := vfs.NewMem()
+		o := small(t, disk)
+		o.Checked = func(key []byte) bool { return string(key) != "own" }
+		f, err := Open("/data", o)
+		check(t, err)
+		kv := f.State.(*diskKV)
+		check(t, errors.Join(raise(kv, "own"), raise(kv, "page"), kv.flushIndex()))
+		kind := int(kv.volumes.end().offset) + int(batchHeaderSize)
+		check(t, errors.Join(raise(kv, "entry", 'z'), f.Close()))
+		content := contentOf(t, disk, kv.volumes.path(1))
+		content[kind] = byte(DeleteRange)
+		check(t, writeFile(disk, kv.volumes.path(1), content))
+		if rebuilt {
+			free := o.fillIn()
+			check(t, rebuildState(kv.volumes.dir, o))
+			defer free()
+		}
+		f, err = Open("/data", o)
+		check(t, err)
+		if !has(t, f.State, "own") || !has(t, f.State, "page") || !has(t, f.State, KeySuspect) {
+			t.Errorf("rebuilt %v: it has %q", rebuilt, contents(t, f.State))
+		}
+		check(t, f.Close())
+	}
+}
