@@ -27,6 +27,9 @@ const Magic = "quorate handover 1\n"
 const (
 	maxHeader = 64 << 20
 	maxRecord = 1 << 10
+	// maxVout is what a successor's records can hold. A wallet may pay more requests at once than a group
+	// does, but no transaction within [bitcoin.MaxTxBytes] has so many outputs.
+	maxVout = 1<<16 - 1
 )
 
 // Header says whose requests follow.
@@ -69,6 +72,9 @@ func (w *Writer) Add(r *request.Record) error {
 	b = append(binary.AppendUvarint(b, uint64(r.Amount)), byte(r.Status))
 	switch r.Status {
 	case request.Confirmed:
+		if r.Vout > maxVout {
+			w.err = fmt.Errorf("request %d has the vout %d, above the limit of %d", r.Number, r.Vout, maxVout)
+		}
 		b = binary.AppendUvarint(append(b, r.TxID[:]...), uint64(r.Vout))
 	case request.Refused:
 		b = codec.AppendBytes(b, r.Refusal)
@@ -167,7 +173,7 @@ func readRecord(part *codec.Reader, number uint64) request.Record {
 	switch r.Status {
 	case request.Confirmed:
 		part.Fill(r.TxID[:])
-		r.Vout = uint32(part.Int(charter.MaxShare - 1))
+		r.Vout = uint32(part.Int(maxVout))
 	case request.Refused:
 		r.Refusal = request.Code(part.Bytes(part.Len()))
 	case request.Received:
