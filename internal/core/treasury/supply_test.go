@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
@@ -59,6 +60,24 @@ func TestATreasuryWithMoreThanAllBitcoinPlansValidTransactions(t *testing.T) {
 				t.Fatalf("after the sweep: %+v", w.Summary())
 			}
 		})
+	}
+}
+
+// A backlog that was admitted before the limit is paid, whatever the limit.
+func TestAVolumeOfMoreThanAllBitcoinOutlastsARestart(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(3, 15*million), sharing(10, time.Hour))
+	w.Withdraw("a", 14*million)
+	w.Withdraw("b", 13*million)
+	w.Step()
+	setPolicy(w, func(p *charter.Policy) {
+		p.ShareUpTo, p.ShareWait, p.VolumeLimit, p.VolumeWindow = 0, 0, million, 24*time.Hour
+	})
+	for range 1000 {
+		w.Step()
+		restart(w)
+	}
+	if s := w.Summary(); s.Totals.Confirmed != 2 || s.Volume < 27*million {
+		t.Errorf("%+v", s)
 	}
 }
 
