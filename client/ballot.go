@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"errors"
+	"math/bits"
 	"slices"
 
 	"quorate/internal/core/request"
@@ -20,13 +21,15 @@ func (b *ballot) add(signer int, w *word) {
 	*b = append(slices.DeleteFunc(*b, func(v vote) bool { return v.signer == signer }), vote{signer, *w})
 }
 
-func (b ballot) count(holds func(*word) bool) (n int) {
+// count returns how many signers have such a word. In a list's ballot, one may have two.
+func (b ballot) count(holds func(*word) bool) int {
+	var signers signerSet
 	for i := range b {
 		if holds(&b[i].word) {
-			n++
+			signers = signers.with(b[i].signer)
 		}
 	}
-	return n
+	return bits.OnesCount32(uint32(signers))
 }
 
 func (b ballot) support(w *word) int {

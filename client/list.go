@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/bits"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"quorate/internal/identity/charter"
@@ -12,7 +14,7 @@ import (
 )
 
 // List returns a page of requests, oldest first. Enough signers vouch for each request in it, for
-// each that it leaves out, and for where the list ends.
+// each that it leaves out, and for where the list ends. That end is no older than the call.
 func (c *Client) List(ctx context.Context, q Query) (Page, error) {
 	q.Limit = cmp.Or(q.Limit, wire.DefaultPage)
 	weakQuorum, m := c.charter.WeakQuorum(), message{path: "withdrawals", query: q.values()}
@@ -30,7 +32,7 @@ func (c *Client) List(ctx context.Context, q Query) (Page, error) {
 			}
 		},
 		heard: func(signer int, p Page) {
-			said[signer] = p
+			said.add(signer, p)
 			page, found = said.merge(q, weakQuorum, c.charter.Quorum())
 		},
 		need: func() int {
@@ -69,10 +71,33 @@ func (q Query) fits(p Page) bool {
 	return last <= p.Next && len(p.Results) <= q.Limit
 }
 
-// pages keeps each signer's latest answer to one query. A page speaks of every number up to its Next:
+// pages keeps each signer's answers to one query. A page speaks of every number up to its Next:
 // that request is listed, or is not. Honest pages differ while requests arrive and move on, so they
 // are compared number by number.
-type pages map[int]Page
+//
+// Any answer that an honest signer gives during the call is fresh enough. The latest ones alone may
+// never agree, since each is ahead of the one before. So an early one is kept too, which stays where
+// it is while the others pass it. A signer counts once, whichever of its pages bears a thing out.
+type pages map[int][]Page
+
+// add keeps a signer's latest page, and its first that ends the list, or else its first.
+func (ps pages) add(signer int, p Page) {
+	if kept := ps[signer]; len(kept) == 0 || kept[0].More && !p.More {
+		ps[signer] = []Page{p}
+	} else {
+		ps[signer] = []Page{kept[0], p}
+	}
+}
+
+// count returns how many signers gave such a page.
+func (ps pages) count(such func(Page) bool) (n int) {
+	for _, kept := range ps {
+		if slices.ContainsFunc(kept, such) {
+			n++
+		}
+	}
+	return n
+}
 
 // merge returns what the pages agree on, and whether that is enough to return.
 func (ps pages) merge(q Query, weakQuorum, quorum int) (Page, bool) {
@@ -80,31 +105,37 @@ func (ps pages) merge(q Query, weakQuorum, quorum int) (Page, bool) {
 		return Page{}, false
 	}
 	page := ps.agreedStart(q, weakQuorum)
-	var within, ended int // pages that reach no further, and those of them that end the list
-	for _, p := range ps {
-		if p.Next <= page.Next {
-			within++
-		}
-		if p.Next <= page.Next && !p.More {
-			ended++
-		}
-	}
-	if ended >= weakQuorum {
+	vouched := func(such func(Page) bool) bool { return ps.count(such) >= weakQuorum }
+	if vouched(func(p Page) bool { return !p.More && p.Next <= page.Next }) {
 		return page, true
 	}
 	page.More = true
-	// Liars mustn't make a page short. But where requests keep passing through the status asked for,
-	// honest pages may never agree on a whole one, and no more than a quorum need answer.
-	long := len(page.Results) == q.Limit || within >= weakQuorum || len(ps) >= min(2*weakQuorum-1, quorum) && page.Next > q.After
-	return page, long && len(ps)-ended >= weakQuorum
+	// Liars mustn't make a page short.
+	long := len(page.Results) == q.Limit || vouched(func(p Page) bool { return p.More && p.Next <= page.Next })
+	// But where requests keep passing through the status asked for, honest pages may never agree on a whole
+	// one, and no more than a quorum need answer. An end in sight is waited for: the next call's would be later.
+	if !long && q.Status != Unknown && vouched(func(p Page) bool { return p.More }) {
+		long = len(ps) >= min(2*weakQuorum-1, quorum) && page.Next > q.After
+	}
+	return page, long && vouched(func(p Page) bool { return p.More || p.Next > page.Next })
+}
+
+// unreadPage is a signer's page, less the results that have been polled.
+type unreadPage struct {
+	signer int
+	Page
 }
 
 // agreedStart returns the page up to the first number on which too few agree.
 func (ps pages) agreedStart(q Query, weakQuorum int) Page {
 	var nexts []uint64
-	unread := make(map[int][]Result)
-	for signer, p := range ps {
-		nexts, unread[signer] = append(nexts, p.Next), p.Results
+	var unread []unreadPage
+	for signer, kept := range ps {
+		var next uint64
+		for _, p := range kept {
+			next, unread = max(next, p.Next), append(unread, unreadPage{signer, p})
+		}
+		nexts = append(nexts, next)
 	}
 	page := Page{Results: []Result{}, Next: charter.NthHighest(nexts, weakQuorum)}
 	for {
@@ -112,7 +143,7 @@ func (ps pages) agreedStart(q Query, weakQuorum int) Page {
 		if !found || number > page.Next {
 			return page
 		}
-		b, omitted := ps.poll(number, unread)
+		b, omitted := pollNumber(number, unread)
 		if omitted >= weakQuorum {
 			continue
 		}
@@ -129,28 +160,29 @@ func (ps pages) agreedStart(q Query, weakQuorum int) Page {
 	}
 }
 
-func lowestNumber(unread map[int][]Result) (number uint64, found bool) {
+func lowestNumber(unread []unreadPage) (number uint64, found bool) {
 	number = math.MaxUint64
-	for _, results := range unread {
-		if len(results) > 0 {
-			number, found = min(number, results[0].Number), true
+	for _, p := range unread {
+		if len(p.Results) > 0 {
+			number, found = min(number, p.Results[0].Number), true
 		}
 	}
 	return number, found
 }
 
-// poll takes what each page says of a number from unread, and counts the pages that pass over it.
-func (ps pages) poll(number uint64, unread map[int][]Result) (b ballot, omitted int) {
-	b = make(ballot, 0, len(ps))
-	for signer, p := range ps {
-		switch results := unread[signer]; {
-		case len(results) > 0 && results[0].Number == number:
-			b, unread[signer] = append(b, vote{signer, wordOf(&results[0])}), results[1:]
+// pollNumber takes what each page says of a number from unread, and counts the signers that pass over it.
+func pollNumber(number uint64, unread []unreadPage) (b ballot, omitted int) {
+	b = make(ballot, 0, len(unread))
+	var passed signerSet
+	for i := range unread {
+		switch p := &unread[i]; {
+		case len(p.Results) > 0 && p.Results[0].Number == number:
+			b, p.Results = append(b, vote{p.signer, wordOf(&p.Results[0])}), p.Results[1:]
 		case number <= p.Next:
-			omitted++
+			passed = passed.with(p.signer)
 		case !p.More:
-			b = append(b, vote{signer: signer}) // it had yet to hear of the request
+			b = append(b, vote{signer: p.signer}) // it had yet to hear of the request
 		}
 	}
-	return b, omitted
+	return b, bits.OnesCount32(uint32(passed))
 }

@@ -174,7 +174,7 @@ func TestAMovingListEndsInEveryGroupOnceAQuorumHasAnswered(t *testing.T) {
 	for _, group := range []struct{ quorum, weakQuorum int }{{5, 3}, {6, 5}, {7, 7}, {3, 3}, {9, 8}} {
 		said := pages{}
 		for signer := range group.quorum {
-			said[signer] = Page{Next: uint64(11 + signer), More: true, Results: []Result{{ID: "a", Number: uint64(10 + signer), Status: Received}}}
+			said.add(signer, Page{Next: uint64(11 + signer), More: true, Results: []Result{{ID: "a", Number: uint64(10 + signer), Status: Received}}})
 		}
 		if page, found := said.merge(Query{Status: Received, Limit: 100}, group.weakQuorum, group.quorum); !found || page.Next < 9 {
 			t.Errorf("%+v: got %+v, %t", group, page, found)
