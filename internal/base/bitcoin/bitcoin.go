@@ -33,6 +33,10 @@ func ReadAmount(r *codec.Reader) Amount {
 	return Amount(v)
 }
 
+// ReadSum is like [ReadAmount] for a stored sum. That has no bound, since a ledger node of release 0.3.0 or
+// earlier could give an address more than all bitcoin.
+func ReadSum(r *codec.Reader) Amount { return Amount(r.Uvarint()) }
+
 // TxID identifies a transaction. Its bytes are in wire order; its text is reversed, as explorers show it.
 type TxID [32]byte
 

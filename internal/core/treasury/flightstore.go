@@ -170,7 +170,7 @@ func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
 		}
 		inputs = bitcoin.ReadCoins(r, maxInputs)
 	}
-	f := t.flights.build(n, s, requests, inputs, readList(r, maxOutputs, 1, bitcoin.ReadAmount))
+	f := t.flights.build(n, s, requests, inputs, readList(r, maxOutputs, 1, bitcoin.ReadSum))
 	f.Tag = binary.LittleEndian.Uint32(tag[:])
 	t.flights.page(n).setTxID(int(n%flightsInPage), f.ID())
 	for vout, paid := range requests {

@@ -91,3 +91,19 @@ func TestRules3SweepMoreThanAllBitcoinInValidTransactions(t *testing.T) {
 	enact(w, charter.Change{Action: charter.Sweep, Successor: heir.Address()})
 	w.Settle(1000)
 }
+
+// No ledger accepts that sweep, but the state that holds it is not damaged.
+func TestRules3SweepOfMoreThanAllBitcoinOutlastsARestart(t *testing.T) {
+	w := treasurytest.Founded(memstore.New().State, treasurytest.Coins(2, 15*million), func(c *charter.Charter) { c.PlanVersion = 3 })
+	w.Speaks = 3
+	w.Settle(100)
+	enact(w, charter.Change{Action: charter.Close})
+	enact(w, charter.Change{Action: charter.Sweep, Successor: heir.Address()})
+	for range 1000 {
+		w.Step()
+		restart(w)
+	}
+	if w.Summary().Totals.Templates == 0 {
+		t.Errorf("nothing was swept: %+v", w.Summary())
+	}
+}

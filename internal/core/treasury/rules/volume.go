@@ -162,13 +162,9 @@ func (v *volume) append(dst []byte) []byte {
 	return dst
 }
 
-// readSum has no bound: an earlier ledger node could give a treasury more than all bitcoin, and a backlog that
-// is older than the limit is paid beyond it.
-func readSum(r *codec.Reader) bitcoin.Amount { return bitcoin.Amount(r.Uvarint()) }
-
 func (v *volume) read(r *codec.Reader) {
 	for range r.Count(maxSlices, 2) {
-		s := slice{last: int64(r.Uvarint()), amount: readSum(r)}
+		s := slice{last: int64(r.Uvarint()), amount: bitcoin.ReadSum(r)}
 		v.slices, v.sum = append(v.slices, s), v.sum+s.amount
 	}
 }
@@ -183,7 +179,7 @@ func (v *volume) appendUndated(dst []byte) []byte {
 
 func (v *volume) readUndated(r *codec.Reader) {
 	for range r.Count(maxUndated, 2) {
-		u := undated{r.Uvarint(), readSum(r)}
+		u := undated{r.Uvarint(), bitcoin.ReadSum(r)}
 		v.undated, v.sum = append(v.undated, u), v.sum+u.amount
 	}
 }
