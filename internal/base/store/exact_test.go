@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,4 +80,69 @@ func TestAnExactSalvageLosesNothingOrRefuses(t *testing.T) {
 func exists(disk vfs.FS, path string) bool {
 	_, err := disk.Stat(path)
 	return err == nil
+}
+
+// weakTables is a file system on which one read of a table fails, and so does that block until the table is closed.
+type weakTables struct {
+	vfs.FS
+	left *atomic.Int64 // reads, up to that one
+}
+
+func (w weakTables) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := w.FS.Open(path, options...)
+	if err != nil || !isTable(filepath.Base(path)) {
+		return file, err
+	}
+	return &weakTable{File: file, left: w.left}, nil
+}
+
+type weakTable struct {
+	vfs.File
+	left *atomic.Int64
+	bad  atomic.Int64 // the offset, plus one
+}
+
+func (w *weakTable) ReadAt(p []byte, offset int64) (int, error) {
+	if w.left.Add(-1) == 0 {
+		w.bad.Store(offset + 1)
+	}
+	if offset+1 == w.bad.Load() {
+		return 0, syscall.EIO
+	}
+	return w.File.ReadAt(p, offset)
+}
+
+// A rebuild reads each table twice, and the first volume, which could make up for a loss, has been freed.
+func TestAnExactRebuildLosesNothingToAWeakSector(t *testing.T) {
+	t.Parallel()
+	sound := vfs.NewCrashableMem()
+	f, err := Open("/data", small(t, sound))
+	check(t, err)
+	const keys = 200
+	for n := range uint64(keys) {
+		check(t, raise(f.State, fmt.Sprintf("kept/%03d", n), noise(n, 20)...))
+	}
+	for n := uint64(0); exists(sound, (&volumes{dir: statePath}).path(1)); n++ {
+		check(t, raise(f.State, "churn", noise(n, 1<<20)...))
+	}
+	check(t, errors.Join(f.State.(*diskKV).flushIndex(), f.Close()))
+	for failing, left := int64(1), new(atomic.Int64); left.Load() <= 0; failing++ {
+		disk := sound.CrashClone(vfs.CrashCloneCfg{})
+		left.Store(failing)
+		o := small(t, weakTables{disk, left})
+		o.Exact = true
+		free := o.fillIn()
+		rebuilt := rebuildState(statePath, o)
+		free()
+		if rebuilt != nil && (left.Load() > 0 || !errors.Is(rebuilt, ErrCorrupt)) {
+			t.Fatalf("read %d: %v", failing, rebuilt)
+		}
+		f, err := Open("/data", small(t, disk))
+		check(t, err)
+		found := 0
+		check(t, errors.Join(f.State.Scan([]byte("kept/"), []byte("kept0"), func(_, _ []byte) bool { found++; return true }), f.Close()))
+		if found != keys {
+			t.Fatalf("if read %d fails, the rebuild ends with %v, and %d keys of %d are left", failing, rebuilt, found, keys)
+		}
+	}
 }

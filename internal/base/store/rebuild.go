@@ -54,6 +54,9 @@ func rebuildState(dir string, o Options) (err error) {
 	}
 	flags := w.harm.flags()
 	if o.Exact {
+		if r.lostAny() { // a weak sector, which the survey could read
+			return damage("the index of %s has entries that can't be read every time", dir)
+		}
 		if w.skipTo(r.newest.batch); w.harm.batches > 0 {
 			return damage("%s has lost %d of its batches", dir, w.harm.batches)
 		}
