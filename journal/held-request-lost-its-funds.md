@@ -10,6 +10,16 @@
 
 **Not chosen.** Giving the request up as soon as the funds fall short, which would end the wait. A passing rise in fees would then cost an acknowledged request for good. The handover waits, and the operators choose: a deposit, or a pause and a resume.
 
-**Tests.** `TestFanOutsLeaveTheFundsOfAHeldRequestThatOnlyAwaitsTheWindow` and `TestAClosedGroupDoesNotCallAHeldRequestLostWhileItMayPayIt` fail without their fixes. The tester's script passes.
+## Three more, from a tester of that fix
 
-**Cost.** The backlog beside such a request gets fewer fan-outs. Only the smallest is protected, as with the volume: a larger one can still come to wait for a deposit.
+| case | cause | fix |
+|---|---|---|
+| Of two held requests, one was given up | b064bc9 protected only the smallest | A review stores the sum of all that need only time |
+| One never fitted the limit again | Fan-outs split its coin, and the fees of its inputs passed the limit | A review stores the largest too, and a fan-out must leave it room to spend every piece |
+| A closed group gave one up, with funds of 25 times what it owed | While the limit held the fee rate down, the funds counted as nothing | They are counted at the wanted rate |
+
+**Tests.** `TestFanOutsLeaveTheFundsOfHeldRequestsThatOnlyAwaitTheWindow`, `TestFanOutsDoNotSplitAHeldRequestsCoinUntilItsFeesPassTheLimit`, `TestAHeldRequestDoesNotLackFundsBecauseTheLimitHoldsTheRateDown` and `TestAClosedGroupDoesNotCallAHeldRequestLostWhileItMayPayIt` fail without their fixes. All four scripts pass.
+
+In a tester's random closed groups with tight limits, the handover waited in 11 of 7,400 after the first fix, and in 1 of 7,500 now. That one's held request was within 0.2% of the limit, and I didn't trace it.
+
+**Cost.** A backlog on few coins gets fewer fan-outs beside such requests, or none, and is then paid one at a time.

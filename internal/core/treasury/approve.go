@@ -32,7 +32,7 @@ func (t *Treasury) enactDue() {
 }
 
 func (t *Treasury) enact(change charter.Change) {
-	t.rules.Enact(change)
+	t.watchingLimit(func() { t.rules.Enact(change) })
 	digest := change.Digest()
 	t.transcript = append(append(t.transcript, noteChange), digest[:]...)
 	t.holdUnlisted()

@@ -116,14 +116,28 @@ func (t *Treasury) taken(rate bitcoin.Amount) bitcoin.Amount {
 }
 
 // spendable is the largest amount that the funds allow a new request now.
-func (t *Treasury) spendable() bitcoin.Amount { return t.fundsFor(t.sizes.reserve(t.market.rate)) }
-
-// releasable is that for a held request, whose reserve may have paid for a fan-out already.
-func (t *Treasury) releasable() bitcoin.Amount { return t.fundsFor(t.taken(t.market.rate)) }
-
-func (t *Treasury) fundsFor(reserve bitcoin.Amount) bitcoin.Amount {
+func (t *Treasury) spendable() bitcoin.Amount {
 	if t.market.rate != t.wantedRate() {
 		return 0
 	}
+	reserve := t.sizes.reserve(t.market.rate)
 	return max(t.pool.Worth()-t.backlog.claim(reserve)-reserve, 0)
+}
+
+// releasable is that for a held request, whose reserve may have paid for a fan-out already.
+func (t *Treasury) releasable() bitcoin.Amount {
+	if t.market.rate != t.wantedRate() {
+		return 0
+	}
+	return t.covered()
+}
+
+// covered is what [Treasury.releasable] will be once the wanted rate is in use.
+func (t *Treasury) covered() bitcoin.Amount {
+	rate := t.wantedRate()
+	worth := t.pool.Worth()
+	if rate != t.market.rate {
+		worth = t.pool.WorthAt(t.sizes.price(rate))
+	}
+	return max(worth-t.backlog.claim(t.taken(rate))-t.taken(rate), 0)
 }

@@ -48,7 +48,12 @@ type held struct {
 	unseen uint64         // how many at the front are due for a review
 	least  bitcoin.Amount // the smallest of the others that lacks only funds or volume, or 0
 	floor  uint64         // unless it is 0, lineLarge is out of order, and has no lower number
+
+	// Of the others that needed only time: the sum of their amounts and reserves, and the largest amount.
+	claimed, most bitcoin.Amount
 }
+
+func (h *held) reviewAll() { h.unseen, h.least, h.claimed, h.most = h.queue.Len(), 0, 0, 0 }
 
 func newHeld(s *paged.Store) held {
 	return held{queue: paged.NewQueue(s, paged.Key{Space: spaceBacklog, Part: uint16(lineHeld)}, &numberFormat)}
@@ -60,9 +65,7 @@ func (t *Treasury) holdUnlisted() {
 	if t.gate.version < 3 {
 		return
 	}
-	h := &t.held
-	h.unseen, h.least = h.queue.Len(), 0
-	if t.rules.Paused() {
+	if t.held.reviewAll(); t.rules.Paused() {
 		t.sortOutBacklog()
 	}
 }
@@ -109,7 +112,7 @@ func (t *Treasury) reviewHeld() {
 		h.floor = 0
 	}
 	if h.unseen == 0 && h.least > 0 && t.lacks(h.least, t.releasable(), t.room()) == "" {
-		h.unseen, h.least = h.queue.Len(), 0
+		h.reviewAll()
 	}
 	for range min(h.unseen, planBudget) {
 		h.unseen--
@@ -128,6 +131,9 @@ func (t *Treasury) reviewHeld() {
 			if h.least == 0 || r.amount < h.least {
 				h.least = r.amount
 			}
+			if t.awaitsWindow(r.amount) {
+				h.claimed, h.most = h.claimed+r.amount+t.sizes.reserve(t.market.rate), max(h.most, r.amount)
+			}
 		}
 		h.queue.Push(r.number)
 	}
@@ -135,21 +141,26 @@ func (t *Treasury) reviewHeld() {
 
 // awaitsWindow reports whether a held request needs only time: the funds cover it, and so would an unused limit.
 func (t *Treasury) awaitsWindow(amount bitcoin.Amount) bool {
-	return t.gate.version >= 4 && t.limited() && amount <= t.releasable() && t.addedExposure(amount) <= t.rules.Policy().VolumeLimit
+	return t.gate.version >= 4 && t.limited() && amount <= t.covered() && t.addedExposure(amount) <= t.rules.Policy().VolumeLimit
 }
 
-// unclaimed is the slack that is left after a held request that needs only time.
-func (t *Treasury) unclaimed() bitcoin.Amount {
-	if least := t.held.least; least > 0 && t.awaitsWindow(least) {
-		return t.releasable() - least
+// piecesAfforded returns how many pieces a fan-out may make. Each costs an output now and an input later, and only
+// the slack may pay for that. Held requests that need only time keep their funds, and the largest must still fit in
+// the limit if it comes to spend every piece.
+func (t *Treasury) piecesAfforded() bitcoin.Amount {
+	h, rate := &t.held, t.market.rate
+	funds := t.slack() - rate*t.sizes.frame
+	if h.claimed == 0 || !t.awaitsWindow(h.least) {
+		return funds / t.sizes.piece(rate)
 	}
-	return t.slack()
+	volume := t.rules.Policy().VolumeLimit - t.addedExposure(h.most)
+	return min((funds-h.claimed)/t.sizes.piece(rate), volume/(2*t.sizes.price(rate).Cost)) // twice, for consolidations
 }
 
 // returns reports whether a request that is held for this reason will be released with no more than time. A
 // closed group's sweep waits for it, so it must not rest on funds that a fan-out is about to spend.
 func (t *Treasury) returns(r *record, why request.Code) bool {
-	return why == "" || why == request.CodeVolumeLimit && t.awaitsWindow(r.amount) && r.amount <= t.releasable()-t.fanOutDue()
+	return why == "" || why == request.CodeVolumeLimit && t.awaitsWindow(r.amount) && r.amount <= t.covered()-t.fanOutDue()
 }
 
 // fanOutDue is the cost of one fan-out, while fewer coins can pay a request than payments wait.
@@ -205,8 +216,8 @@ func (t *Treasury) release(r *record) {
 func (t *Treasury) whyHeld(r *record) string {
 	why := t.holds(r)
 	if r.line() == lineRevocable && !t.returns(r, why) {
-		if !t.rules.Paused() {
-			return HeldPrefix + "the group has closed, and may yet pay it if there is room (" + string(why) + "); a pause and a resume decide that"
+		if !t.rules.Paused() || why == request.CodeInsufficientFunds || why == request.CodeVolumeLimit {
+			return HeldPrefix + "the group has closed, and may yet pay it if there is room (" + string(why) + "); the operators' next resume decides that"
 		}
 		return HeldPrefix + "the group has closed, so it is never paid unless the operators list its key again, and allow it, before they resume"
 	}
@@ -233,8 +244,8 @@ func (h *held) save(s *paged.Store) {
 		return
 	}
 	page := appendNumbers(h.queue.Save(nil), uint64(h.amount), h.first, h.last, h.unseen, uint64(h.least), h.floor)
-	if h.revocable > 0 {
-		page = appendNumbers(page, h.revocable)
+	if h.revocable > 0 || h.claimed > 0 {
+		page = appendNumbers(page, h.revocable, uint64(h.claimed), uint64(h.most))
 	}
 	s.Set(heldKey, page)
 }
@@ -246,7 +257,7 @@ func (h *held) load(s *paged.Store) {
 			h.amount, h.first, h.last = bitcoin.Amount(r.Uvarint()), r.Uvarint(), r.Uvarint()
 			h.unseen, h.least, h.floor = uint64(r.Int(int(h.queue.Len()))), bitcoin.ReadAmount(r), r.Uvarint()
 			if r.Len() > 0 {
-				h.revocable = r.Uvarint()
+				h.revocable, h.claimed, h.most = r.Uvarint(), bitcoin.Amount(r.Uvarint()), bitcoin.ReadAmount(r)
 			}
 		})
 	}

@@ -1,6 +1,8 @@
 package treasury
 
 import (
+	"math"
+
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/pool"
@@ -57,6 +59,24 @@ func (t *Treasury) followOutflow() {
 	if t.rules.InLedger(t.epoch, t.flights.allConfirmed) {
 		t.transcript = append(t.transcript, noteOutflow)
 	}
+}
+
+// watchingLimit makes a change of the rules, and notes if it leaves less room. Negative headroom alone would not
+// show that, since the exposure is a bound, which can rise by itself.
+func (t *Treasury) watchingLimit(change func()) {
+	before := bitcoin.Amount(math.MaxInt64)
+	if t.limited() {
+		before = t.room()
+	}
+	if change(); t.gate.version >= 4 && t.limited() && t.room() < before {
+		t.backlog.outlimited = true
+		t.checkOutlimited()
+	}
+}
+
+// checkOutlimited comes before anything joins the backlog.
+func (t *Treasury) checkOutlimited() {
+	t.backlog.outlimited = t.backlog.outlimited && t.limited() && t.headroom(load{}, t.market.rate) < 0
 }
 
 // limited reports whether the volume limit counts fees.

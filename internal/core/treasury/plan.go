@@ -47,6 +47,8 @@ type backlog struct {
 	merging int            // consolidations and sweeps that the ledger doesn't hold yet
 
 	overtaken bitcoin.Amount // paid ahead of the first of lineLarge; see overtake.go
+
+	outlimited bool // a change of the volume limit left it less room than it may need; from rules 4 on
 }
 
 var numberFormat = paged.Format[uint64]{

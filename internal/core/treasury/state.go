@@ -147,6 +147,9 @@ func (t *Treasury) save() {
 	if t.format() >= 3 {
 		head = appendNumbers(head, uint64(t.backlog.overtaken))
 	}
+	if t.backlog.outlimited { // so earlier rules store what they always did
+		head = codec.AppendBool(head, true)
+	}
 	t.held.save(t.store)
 	t.records.save()
 	t.ids.Save()
@@ -198,5 +201,6 @@ func (t *Treasury) load(head *codec.Reader, format uint64) {
 	t.backlog.timer.read(head, t.charter.Size())
 	if format >= 3 {
 		t.backlog.overtaken = bitcoin.ReadAmount(head)
+		t.backlog.outlimited = head.Len() > 0 && head.Bool()
 	}
 }

@@ -139,32 +139,76 @@ func TestAClosedGroupDoesNotCallAHeldRequestLostWhileItMayPayIt(t *testing.T) {
 	if status, why := after(20, 20*perSecond); status != request.Received || !strings.Contains(why, "may yet pay it") {
 		t.Errorf("while the funds don't cover the fee, it is %v: %s", status, why)
 	}
+	decide(w, charter.Pause)
+	if _, why := after(20, 1); !strings.Contains(why, "may yet pay it") {
+		t.Errorf("in a pause: %s", why)
+	}
+	after(2, 10)
+	decide(w, charter.Resume)
 	if status, why := after(2, 20*perSecond); status != request.Confirmed {
 		t.Errorf("once they do, it is %v: %s", status, why)
 	}
 }
 
-func TestFanOutsLeaveTheFundsOfAHeldRequestThatOnlyAwaitsTheWindow(t *testing.T) {
+// heldBehindABacklog has 300 small requests and some large ones held, and listed again under a volume limit that the
+// small ones fill first. The ledger's advice is then the given rate. It fails unless all are paid.
+func heldBehindABacklog(t *testing.T, limit, rate bitcoin.Amount, large func(left bitcoin.Amount) []bitcoin.Amount) {
+	t.Helper()
 	for _, closed := range []bool{false, true} {
 		const small, count = 10_000, 300
 		w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e8))
 		setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 500, time.Hour })
-		large := w.Summary().Spendable - count*(small+712) - 80_000
-		withdrawAll(t, w, append(slices.Repeat([]bitcoin.Amount{small}, count), large)...)
+		withdrawAll(t, w, append(slices.Repeat([]bitcoin.Amount{small}, count), large(w.Summary().Spendable-count*(small+712))...)...)
 		if decide(w, charter.Pause); closed {
 			decide(w, charter.Close)
 		}
 		listKeys(w, spare)
 		setPolicy(w, func(p *charter.Policy) {
-			p.ShareUpTo, p.ShareWait, p.VolumeLimit, p.VolumeWindow, p.Requesters = 0, 0, large+1e6, time.Second, keysOf(stolen)
+			p.ShareUpTo, p.ShareWait, p.VolumeLimit, p.VolumeWindow, p.Requesters = 0, 0, limit, time.Second, keysOf(stolen)
 		})
-		w.SubmitAfter, w.ConfirmAfter = 4, 5
+		w.FeeRate, w.SubmitAfter, w.ConfirmAfter = rate, 4, 5
+		restart(w)
+		w.Step()
 		decide(w, charter.Resume)
-		for range 20 * perSecond {
-			w.Step()
+		for epoch := range 20 * perSecond {
+			if w.Step(); epoch < 20 {
+				restart(w)
+			}
 		}
-		if got := must(w.Request(count + 1)); got.Status != request.Confirmed {
-			t.Errorf("closed: %t; it is %v: %s", closed, got.Status, got.Waiting)
+		if got := must(w.Request(w.Requests())); w.Summary().Totals.Confirmed != w.Requests() {
+			t.Errorf("closed: %t; %d of %d are paid, and the last is %v: %s", closed, w.Summary().Totals.Confirmed, w.Requests(), got.Status, got.Waiting)
+		}
+	}
+}
+
+func TestFanOutsLeaveTheFundsOfHeldRequestsThatOnlyAwaitTheWindow(t *testing.T) {
+	heldBehindABacklog(t, 98e6, 2, func(left bitcoin.Amount) []bitcoin.Amount { return []bitcoin.Amount{left - 80_000} })
+	heldBehindABacklog(t, 49e6, 2, func(left bitcoin.Amount) []bitcoin.Amount { return []bitcoin.Amount{left/2 - 39_000, left/2 - 41_000} })
+}
+
+func TestFanOutsDoNotSplitAHeldRequestsCoinUntilItsFeesPassTheLimit(t *testing.T) {
+	heldBehindABacklog(t, 50e6, 2, func(bitcoin.Amount) []bitcoin.Amount { return []bitcoin.Amount{50e6 - 5000} })
+}
+
+func TestAHeldRequestDoesNotLackFundsBecauseTheLimitHoldsTheRateDown(t *testing.T) {
+	heldBehindABacklog(t, 3_400_000, 3, func(bitcoin.Amount) []bitcoin.Amount { return []bitcoin.Amount{1e6} })
+}
+
+func TestABacklogIsPaidAsQuicklyWhereverALimitIsSet(t *testing.T) {
+	for limit := bitcoin.Amount(1_900_000); limit <= 2_200_000; limit += 50_000 {
+		w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e10))
+		w.SubmitAfter, w.ConfirmAfter = 4, 5
+		setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 500, time.Second })
+		withdrawAll(t, w, slices.Repeat([]bitcoin.Amount{10_000}, 200)...)
+		decide(w, charter.Pause)
+		setPolicy(w, func(p *charter.Policy) {
+			p.ShareUpTo, p.ShareWait, p.VolumeLimit, p.VolumeWindow = 0, 0, limit, time.Hour
+		})
+		restart(w)
+		decide(w, charter.Resume)
+		start := w.Epoch
+		if wantAllPaid(t, w); (w.Epoch-start)/5 > 15 {
+			t.Errorf("under a limit of %d it takes %d trips to the ledger", limit, (w.Epoch-start)/5)
 		}
 	}
 }

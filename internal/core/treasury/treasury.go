@@ -139,6 +139,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	}
 	t.followFeed(&out)
 	t.setRate()
+	t.checkOutlimited()
 	t.reviewHeld()
 	out.Answers = t.admitAll(in)
 	out.Planned.From = t.flights.next

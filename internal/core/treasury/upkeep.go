@@ -40,12 +40,10 @@ func (t *Treasury) fanOut(need bitcoin.Amount, p *pass) {
 	if n < minPieces {
 		return
 	}
-	// Each piece costs an output now and an input later, and only the slack may pay for that.
 	frameFee, outputFee := t.market.rate*t.sizes.frame, t.market.rate*t.sizes.own
-	n = min(n, (t.unclaimed()-frameFee)/(outputFee+price.Cost))
+	n = min(n, t.piecesAfforded())
 	// A backlog that was admitted before the limit was lowered is paid beyond it, and would else go one at a time.
-	// Only its amounts prove that: the exposure is a bound, which can rise by itself.
-	beyond := t.gate.version >= 4 && t.limited() && t.backlog.owed > t.room()
+	beyond := t.gate.version >= 4 && t.limited() && (t.backlog.outlimited || t.backlog.owed > t.room())
 	exceeds := func(n bitcoin.Amount) bool {
 		return t.limited() && !beyond && t.headroom(load{amount: frameFee + n*(outputFee+price.Cost), coins: int(n)}, t.market.rate) < 0
 	}
