@@ -145,3 +145,20 @@ func TestACredentialNamesAnEarlyCharterAndStillSuitsEarlierSigners(t *testing.T)
 		}
 	})
 }
+
+// Each bubble's clock starts at the same time, so the second is two days behind.
+func TestACredentialIsRenewedAfterAFastClockIsMended(t *testing.T) {
+	group := apitest.New(1)
+	c := credential{key: group.Secrets.Requester, charter: group.Charter()}
+	for _, ahead := range []time.Duration{48 * time.Hour, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(ahead)
+			h := http.Header{}
+			c.addTo(h)
+			got, _ := wire.ParseCredential(h.Get("Authorization"))
+			if left := time.Until(time.Unix(got.Expires, 0)); left <= 0 || left > wire.MaxLifetime {
+				t.Errorf("with the clock %v ahead, it expires in %v", ahead, left)
+			}
+		})
+	}
+}

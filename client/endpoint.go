@@ -206,21 +206,21 @@ type credential struct {
 	key     ed25519.PrivateKey
 	charter *charter.Charter
 
-	mu      sync.Mutex
-	value   string
-	named   string // with the fingerprint, if value has only the address, as earlier signers need
-	renewal time.Time
+	mu    sync.Mutex
+	value string
+	named string // with the fingerprint, if value has only the address, as earlier signers need
+	made  time.Time
 }
 
 func (c *credential) addTo(h http.Header) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if now := time.Now().Round(0); now.After(c.renewal) { // by the wall clock, which signers use
+	if now := time.Now().Round(0); now.Sub(c.made).Abs() > wire.MaxLifetime/4 { // by the wall clock, which signers use
 		c.value = wire.NewCredential(c.key, c.charter.Audience(), now.Add(wire.MaxLifetime/2)).Header()
 		if !c.charter.Bound() {
 			c.named = wire.NewCredential(c.key, c.charter.ReadAudience(), now.Add(wire.MaxLifetime/2)).Header()
 		}
-		c.renewal = now.Add(wire.MaxLifetime / 4)
+		c.made = now
 	}
 	if h.Set("Authorization", c.value); c.named != "" {
 		h.Set(wire.HeaderCredential, c.named)
