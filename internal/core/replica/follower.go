@@ -48,10 +48,10 @@ type follower struct {
 	entries []ledger.Entry    // the entries after those
 	events  int               // in both
 
-	owedMark uint64       // the last entry that had a spend, or was applied, when a stream first caught up
-	caughtUp bool         // one has
-	noticed  ledger.Point // attested before the start, perhaps in no block; or applied without its hash
-	unstored bool         // noticed has yet to go to the disk
+	owedMark uint64  // the last entry that had a spend, or was applied, when a stream first caught up
+	caughtUp bool    // one has
+	noticed  noticed // attested before the start, perhaps in no block; or applied without its hash
+	unstored bool    // noticed has yet to go to the disk
 
 	news
 	vetter
@@ -69,7 +69,7 @@ func (f *follower) leftBehind() bool { return !f.cleared || f.point.Position < f
 func (f *follower) appliedPoint() ledger.Point {
 	applied := ledger.Point{Position: f.treasury.Position(), Hash: f.treasury.LedgerHash()}
 	if applied.Hash == noHash && applied.Position == f.noticed.Position {
-		return f.noticed
+		return f.noticed.Point
 	}
 	return applied
 }
@@ -78,13 +78,16 @@ func (f *follower) appliedPoint() ledger.Point {
 func (f *follower) open() ledger.Point {
 	f.close()
 	assert(f.state == closed, "a halted signer opens no stream")
+	if f.noticed.superseded(f.treasury) {
+		f.noticed = noticed{}
+	}
 	f.dropApplied()
 	if applied := f.appliedPoint(); applied.Position >= f.point.Position {
 		f.point, f.awaited = applied, applied
 		// Release 0.1.0 reported no hashes, and an opening has none. The signer reads that entry, and keeps its own note.
 		unnamed := applied.Hash == noHash && applied.Position >= max(f.noticed.Position, 1)
 		if unnamed {
-			f.noticed = applied
+			f.noticed = noticed{Point: applied}
 		}
 		if unnamed && f.starved == 0 || f.starved > 0 && f.starved%2 == 0 { // for the latter, see recheck
 			f.point = ledger.Point{Position: applied.Position - 1}
@@ -135,13 +138,13 @@ func (f *follower) observe(now time.Time, u ledger.Update) bool {
 			f.owedMark = max(f.owedMark, e.Position)
 		}
 		if e.Position == f.noticed.Position && f.noticed.Hash == noHash {
-			f.noticed, f.unstored = f.seen, true
+			f.noticed.Point, f.unstored = f.seen, true
 		} else if e.Position == f.noticed.Position && e.Hash != f.noticed.Hash {
-			f.haltForked(f.noticed.CheckAgainst(f.seen))
+			f.haltOnNoticed()
 		}
 	}
 	if u.Current && f.seen.Position < f.noticed.Position && f.starved == 0 {
-		f.haltForked(f.noticed.CheckAgainst(f.seen))
+		f.haltOnNoticed()
 	}
 	if f.state == listing && u.Current {
 		f.state, f.caughtUp = vetting, true

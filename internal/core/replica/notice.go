@@ -2,10 +2,12 @@ package replica
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/receipt"
+	"quorate/internal/core/treasury"
 )
 
 const (
@@ -25,6 +27,9 @@ func (pr *proposer) notify(now time.Time) {
 	if pr.meter.backlog >= noticeFrom { // then messages are slow for want of CPU, and more would only take it
 		return
 	}
+	if pr.follower.state != vetted { // the point on the disk must not be replaced before the ledger has shown it
+		return
+	}
 	transit, mark := pr.order.TransitTime(), pr.answerer.marks[pr.self]
 	if transit < noticeFrom || pr.recovery.stage < sound || pr.follower.events > blockEvents || len(pr.follower.reports) == 0 ||
 		!pr.confirmations.owesProofs(mark) || !pr.reached(now, pr.confirmations.noticedAt.Add(transit/noticesInRound)) {
@@ -34,18 +39,73 @@ func (pr *proposer) notify(now time.Time) {
 	if pr.roster.Reach(pr.group.Quorum) < 2*noticeFrom {
 		return
 	}
-	last := pr.follower.reports[len(pr.follower.reports)-1]
-	if !pr.storeNoticed(ledger.Point{Position: last.Position, Hash: last.Hash}) {
+	last, ok := pr.follower.lastPaying()
+	if !ok || !pr.storeNoticed(last) {
 		return
 	}
-	s := pr.attest(receipt.Heads{receipt.Confirmations: pr.confirmations.chain.Head()})
+	s := pr.attest(receipt.Heads{receipt.Confirmations: pr.confirmations.chain.At(last.Position).Head})
 	pr.answerer.noteMark(pr.self, s.Heads[receipt.Confirmations].Height)
 	pr.confirmations.chain.Hear(s)
 	pr.confirmations.noticedAt = now
 	pr.broadcast(Notice(*s))
 }
 
-// storeNoticed keeps a point that the ledger must still have after a restart.
-func (e *env) storeNoticed(p ledger.Point) bool {
-	return e.set(keyNoticed, append(binary.BigEndian.AppendUint64(nil, p.Position), p.Hash[:]...)) && e.ok(e.disk.State.Sync())
+// noticed is a point that the ledger must still have after a restart.
+type noticed struct {
+	ledger.Point
+	paid []treasury.Span // the templates that the entries up to it confirm, and the order had not; nil if unknown
+}
+
+// lastPaying returns the last report that confirms a template. A notice goes no further, so that all it
+// tells a client is about payments: see [noticed.superseded].
+func (f *follower) lastPaying() (last noticed, ok bool) {
+	for _, report := range f.reports {
+		for n := range numbers(report.Confirmed...) {
+			last = noticed{ledger.Point{Position: report.Position, Hash: report.Hash}, treasury.AddToSpans(last.paid, n)}
+		}
+	}
+	return last, last.paid != nil
+}
+
+// superseded reports whether the order has confirmed every payment that the notice attested. A ledger that has the
+// applied point then has them all, even if the notice was read from another. The peers' word would not do:
+// those that attested the same may be down or lying, or have done so in blocks too few to be applied.
+func (p noticed) superseded(t *treasury.Treasury) bool {
+	for n := range numbers(p.paid...) {
+		if !t.Confirmed(n) {
+			return false
+		}
+	}
+	return p.paid != nil && t.LedgerHash() != noHash
+}
+
+// haltOnNoticed halts the signer on a stream that lacks the noticed point.
+func (f *follower) haltOnNoticed() {
+	err := f.noticed.CheckAgainst(f.seen)
+	if f.noticed.Position <= f.treasury.Position() {
+		f.haltForked(err)
+		return
+	}
+	f.halt(fmt.Sprintf("%v: before its start this signer read a payment there, ahead of its group. Either it followed another "+
+		"ledger node then, or this one was restored from a backup, so confirmed payments may be undone", err))
+}
+
+func (e *env) storeNoticed(p noticed) bool {
+	stored := append(binary.BigEndian.AppendUint64(nil, p.Position), p.Hash[:]...)
+	for _, s := range p.paid {
+		stored = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(stored, s.From), s.To)
+	}
+	return e.set(keyNoticed, stored) && e.ok(e.disk.State.Sync())
+}
+
+func (e *env) readNoticed() (p noticed) {
+	stored := e.get(keyNoticed)
+	if len(stored) < 40 {
+		return p
+	}
+	p.Point = ledger.Point{Position: binary.BigEndian.Uint64(stored), Hash: [32]byte(stored[8:])}
+	for rest := stored[40:]; len(rest) >= 16; rest = rest[16:] {
+		p.paid = append(p.paid, treasury.Span{From: binary.BigEndian.Uint64(rest), To: binary.BigEndian.Uint64(rest[8:])})
+	}
+	return p
 }

@@ -12,7 +12,6 @@ import (
 	"quorate/internal/base/store"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/checkpoint"
-	"quorate/internal/core/ledger"
 	"quorate/internal/core/order"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -23,7 +22,7 @@ var (
 	keyOwner     = []byte("\x00replica/owner")   // the charter's fingerprint and the member's number
 	keyIntegrity = []byte("\x00replica/witness") // an Integrity; absent, it is NotIntact. While there are gaps, their bounds follow.
 	keyMark      = []byte("\x00replica/mark")    // the signer's own Content.Mark
-	keyNoticed   = []byte("\x00replica/noticed") // the ledger's point at its last Notice
+	keyNoticed   = []byte("\x00replica/noticed") // the ledger's point at its last Notice, and the templates that it attested
 	keyProgress  = []byte(checkpoint.FirstKey + "progress")
 	keyEnd       = []byte("\xff\xff")
 	// keyTransfer is present in a folder of format 1 whose state is only part of a peer's.
@@ -153,9 +152,7 @@ func (r *Replica) load(now time.Time) {
 	}
 	s := r.assemble(now, x)
 	s.answerer.marks[r.self], _ = binary.Uvarint(r.get(keyMark))
-	if stored := r.get(keyNoticed); len(stored) == 40 {
-		s.follower.noticed = ledger.Point{Position: binary.BigEndian.Uint64(stored), Hash: [32]byte(stored[8:])}
-	}
+	s.follower.noticed = r.readNoticed()
 	r.running, r.recovery.stage, r.recovery.questions.open = s, levelling, nil
 	s.order.SetPace(minPace)
 

@@ -111,6 +111,9 @@ func (t *Treasury) TemplateID(n uint64) (bitcoin.TxID, bool) {
 	return bitcoin.TxID{}, false
 }
 
+// Confirmed reports whether the order has applied an entry of the ledger that confirms a template.
+func (t *Treasury) Confirmed(n uint64) bool { return n < t.flights.next && t.flights.get(n) == nil }
+
 // Untagged reports whether a template in flight pays requests that it doesn't name, as only before rules 4.
 func (t *Treasury) Untagged(n uint64) bool {
 	f := t.flights.get(n)
