@@ -30,7 +30,7 @@ func TestNoSuccessorHasAnAncestorsAddress(t *testing.T) {
 	third := succeed(t, second, 5, newKey)
 	check(third.Flush(nil))
 	file, predecessor := closeAndExport(t, third)
-	salvaged := must(third.Remains().Header())
+	salvaged := must(third.Remains().Header(third.Requests()))
 	for i, w := range []*treasurytest.World{first, second, nil} {
 		c := chartertest.New(7, 7, func(c *charter.Charter) {
 			if c.PlanVersion, c.Predecessor = treasury.Version, predecessor; w != nil {

@@ -76,8 +76,8 @@ func (t *Treasury) errMayBePaid(requester int, w *request.Withdrawal) *request.E
 		case t.gate.version < 3:
 			return errAmbiguousForNow
 		default:
-			return request.Errorf(request.CodeAmbiguous, "id", "release 0.1.0 recorded %q with this address and amount as request %d, under "+
-				"another name that may have been yours, so it is not paid again; have an operator read that request, "+
+			return request.Errorf(request.CodeAmbiguous, "id", "%q is recorded with this address and amount as request %d, under "+
+				"another name that may have been yours in release 0.1.0, so it is not paid again; have an operator read that request, "+
 				"and use a new id only if it was another's", w.ID, r.number)
 		}
 	}

@@ -47,28 +47,38 @@ func (r Remains) Requesters() []string { return r.t.rules.Requesters() }
 // AddRequester makes known one that the group listed after this state.
 func (r Remains) AddRequester(name string) { r.t.rules.AddName(name) }
 
-// Header returns that of a handover with the recorded requests alone.
-func (r Remains) Header() (h handover.Header, err error) {
+// Header returns that of a handover with so many requests: the recorded ones, and then the forgotten.
+func (r Remains) Header(requests uint64) (h handover.Header, err error) {
 	defer paged.Catch(&err)
+	if r.beganUnderRules1() {
+		r.t.rules.MarkSalvaged(requests)
+	}
 	h, _ = r.t.Handover()
-	h.Names = r.t.rules.AppendNames(nil)
+	h.Requests, h.Names = requests, r.t.rules.AppendNames(nil)
 	return h, nil
 }
 
+func (r Remains) beganUnderRules1() bool {
+	return r.t.charter.PlanVersion < 2 && !r.t.charter.IsSuccessor()
+}
+
 // CheckNames fails unless a handover has the signer's requesters and keys. With those goes the number of the last
-// request of rules 1. A signer that never saw those rules end knows only that it is no less than its own last.
+// request of rules 1. A signer that has recorded none under later rules knows only that it is no less than its own
+// last: it never saw those rules end, or may have ended them itself after a restore.
 func (r Remains) CheckNames(h handover.Header) error {
-	own, err := r.Header()
+	own, err := r.Header(h.Requests)
 	if err != nil {
 		return err
 	}
 	names, last := rules.CutLastOld(h.Names)
 	ownNames, least := rules.CutLastOld(own.Names)
 	most := least
-	if c := r.t.charter; max(r.t.gate.agreed, c.PlanVersion) < 2 && !c.IsSuccessor() {
+	if r.beganUnderRules1() && r.Requests() == least {
 		most = h.Requests
 	}
 	switch {
+	case rules.IsSalvaged(own.Names) && !rules.IsSalvaged(h.Names):
+		return errors.New("the handover does not allow for a key that version 1 of the plan renamed; salvage again with this release")
 	case last < least:
 		return fmt.Errorf("the handover has %d requests from version 1 of the plan, and this data folder has %d: salvage this one", last, least)
 	case last > most || !bytes.Equal(names, ownNames):

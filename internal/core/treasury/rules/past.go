@@ -63,8 +63,11 @@ func (b *Book) WidestPast(requester int) Past {
 }
 
 // OldNames returns a bound on the numbers of the names that rules 1 may have passed a key between, and the
-// last request that those rules recorded.
+// last request that those rules may have recorded.
 func (b *Book) OldNames() (names int, last uint64) {
+	if s := b.salvaged; s.requests > 0 {
+		return s.names, s.requests
+	}
 	if b.keys.lastOld == 0 || b.version == 0 {
 		return 0, 0
 	}

@@ -33,6 +33,7 @@ type Book struct {
 
 	upgraded bool // rules 2 are in force
 	oldNames int  // how many names there were when rules 3 began, or 0 before
+	salvaged salvaged
 
 	numbers     map[string]int    // names, inverted
 	allow, deny map[string]bool   // by script
@@ -198,6 +199,7 @@ func (b *Book) Load(r *codec.Reader) {
 	})
 	b.setPolicy(policy)
 	b.loadOldNames()
+	b.loadSalvaged()
 	b.loadClosure()
 	b.loadDue()
 	for i := range b.members {

@@ -83,7 +83,7 @@ func (b *Book) AddName(name string) { b.addName(name) }
 
 // AppendNames appends the group's ancestors, and all that says whose an id is.
 func (b *Book) AppendNames(dst []byte) []byte {
-	dst = codec.AppendInt(append(dst, b.store.Find(b.ancestorsKey())...), len(b.names))
+	dst = codec.AppendInt(append(b.salvaged.append(dst), b.store.Find(b.ancestorsKey())...), len(b.names))
 	for _, name := range b.names {
 		dst = codec.AppendBytes(dst, name)
 	}
@@ -97,6 +97,7 @@ func (b *Book) AppendNames(dst []byte) []byte {
 // CutLastOld takes the number of the last request of rules 1 out of what [Book.AppendNames] wrote.
 func CutLastOld(names []byte) (rest []byte, last uint64) {
 	r := codec.NewReader(names)
+	readSalvaged(r)
 	readAncestors(r)
 	for range r.Count(math.MaxInt, 1) {
 		r.Bytes(charter.MaxName)
@@ -112,6 +113,7 @@ func CutLastOld(names []byte) (rest []byte, last uint64) {
 // It also pauses payouts. The funds come later, and an id that is refused for lack of them is used up.
 func (b *Book) Inherit(names []byte) error {
 	r := codec.NewReader(names)
+	salvaged := readSalvaged(r)
 	if err := b.inheritAncestors(readAncestors(r)); err != nil {
 		return err
 	}
@@ -127,6 +129,9 @@ func (b *Book) Inherit(names []byte) error {
 	}
 	if err := r.Close(); err != nil {
 		return fmt.Errorf("the predecessor's requesters: %w", err)
+	}
+	if err := b.inheritSalvaged(salvaged); err != nil {
+		return err
 	}
 	if b.keys.renames(b.policy, b.names) {
 		return errors.New("the policy lists a key under another name than the predecessor gave it, " +

@@ -33,7 +33,7 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 	if err != nil {
 		return s, err
 	}
-	own, err := disk.Header()
+	own, err := disk.Header(disk.Requests())
 	switch {
 	case err != nil:
 		return s, err

@@ -54,13 +54,23 @@ func TestAFolderOfRules1MayLagTheSalvagedOne(t *testing.T) {
 	}
 }
 
-func TestAFolderThatSawRules1EndKnowsTheirLastRequest(t *testing.T) {
+func TestAFolderThatWentOnAfterRules1KnowsTheirLastRequest(t *testing.T) {
 	g, upgraded := lagging(untagged)
-	upgraded.Speaks = treasury.Version
+	upgraded.upgrade()
+	upgraded.Withdraw("later", 6000)
 	upgraded.Step()
-	upgraded.Step()
-	g.pay("missed", 6000)
+	g.pay("later", 6000)
 	wantAdvice(t, g.checkAt(upgraded.Remains(), g.Remains(), nil), "other requesters or keys")
+}
+
+func TestARestoredFolderMayHaveEndedRules1Early(t *testing.T) {
+	g, restored := lagging(untagged)
+	restored.upgrade()
+	g.pay("missed", 6000)
+	g.upgrade()
+	if err := g.checkAt(restored.Remains(), g.Remains(), nil); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestANewerFolderAsksToBeSalvaged(t *testing.T) {

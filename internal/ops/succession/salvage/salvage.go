@@ -10,7 +10,6 @@ package salvage
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 
@@ -25,9 +24,8 @@ import (
 // it could have several, an [Unheard] if some requester's records are missing, an [Interchangeable] if paid
 // requests could have each other's txids, and an [Unwitnessed] if only the ledger calls an id unpaid.
 func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records) (s succession.Summary, err error) {
-	header, err := disk.Header()
-	records, told, toldErr := records.prepare(disk, paid)
-	if err := errors.Join(err, toldErr); err != nil {
+	records, told, err := records.prepare(disk, paid)
+	if err != nil {
 		return s, err
 	}
 	for number := uint64(1); number <= disk.Requests(); number++ {
@@ -47,8 +45,13 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records)
 	if err := paid.allExplained(); err != nil {
 		return s, err
 	}
+	requests := disk.Requests()
 	for number := range matched {
-		header.Requests = max(header.Requests, number)
+		requests = max(requests, number)
+	}
+	header, err := disk.Header(requests)
+	if err != nil {
+		return s, err
 	}
 	if err := records.allHeard(disk); err != nil {
 		return s, err
