@@ -40,9 +40,17 @@ func (rs Records) proveShared(disk treasury.Remains, paid *Payments, proofs map[
 	if len(shared) == 0 {
 		return nil
 	}
-	open, known, err := rs.candidates(disk, paid, proofs)
-	if err != nil {
+	open, err := rs.candidates(disk, paid, proofs)
+	if err != nil || len(open) == 0 {
 		return err
+	}
+	known := map[bitcoin.TxID]bool{} // whether or not the records have their ids
+	for number := uint64(1); number <= disk.Requests(); number++ {
+		r, err := disk.Request(number)
+		if err != nil {
+			return err
+		}
+		known[r.TxID] = true
 	}
 	for _, id := range shared {
 		if known[id] {
@@ -58,9 +66,9 @@ func (rs Records) proveShared(disk treasury.Remains, paid *Payments, proofs map[
 	return nil
 }
 
-// candidates returns each requester's, and the transactions that the signer knows.
-func (rs Records) candidates(disk treasury.Remains, paid *Payments, proofs map[name]Receipt) (map[string]candidates, map[bitcoin.TxID]bool, error) {
-	open, known, seen := map[string]candidates{}, map[bitcoin.TxID]bool{}, map[name]bool{}
+// candidates returns each requester's.
+func (rs Records) candidates(disk treasury.Remains, paid *Payments, proofs map[name]Receipt) (map[string]candidates, error) {
+	open, seen := map[string]candidates{}, map[name]bool{}
 	unpaid := rs.unpaid()
 	var likely, unlikely []*Sent
 	for i := range rs.Sent {
@@ -79,9 +87,7 @@ func (rs Records) candidates(disk treasury.Remains, paid *Payments, proofs map[n
 		id := name{w.Requester, w.ID}
 		switch _, proven := proofs[id]; {
 		case err != nil:
-			return nil, nil, err
-		case r.Status == request.Confirmed:
-			known[r.TxID] = true
+			return nil, err
 		case r.Status == request.Received && !proven && !seen[id]:
 			c := &candidate{Record: r, place: place}
 			if paid.holds(w.TxID) {
@@ -94,7 +100,7 @@ func (rs Records) candidates(disk treasury.Remains, paid *Payments, proofs map[n
 			open[r.Requester][key], seen[id] = append(open[r.Requester][key], c), true
 		}
 	}
-	return open, known, nil
+	return open, nil
 }
 
 // search returns a request for each output, or nil unless it finds exactly one such list with the tag.

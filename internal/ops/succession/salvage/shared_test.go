@@ -60,3 +60,21 @@ func TestASharedTagGivesNoPaymentToAnotherRequestersEqualID(t *testing.T) {
 		t.Errorf("with the paid id left out: %+v, %v", s, err)
 	}
 }
+
+// The records may leave out what the folder has.
+func TestAChanceTagDoesNotOverruleTheFoldersSharedTransaction(t *testing.T) {
+	g := newGroup(sharing(2))
+	disk := newGroup(sharing(2)).Remains()
+	tag := func(first, second string) uint32 {
+		return disk.Tag(request.Record{Requester: chartertest.RequesterName, ID: first}, request.Record{Requester: chartertest.RequesterName, ID: second})
+	}
+	var known, other string
+	for i, seen := 0, map[uint32]string{}; known == ""; i++ {
+		seen[tag("a"+strconv.Itoa(i), "paid")], other = "a"+strconv.Itoa(i), "b"+strconv.Itoa(i)
+		known = seen[tag(other, "unpaid")]
+	}
+	g.Withdraw(known, 5000)
+	g.pay("paid", 5000)
+	next := g.succeed(t, g.Remains(), slices.Concat(unpaid(5000, other), unpaid(5000, "unpaid")))
+	next.resend(t, 5000, map[string]request.Status{known: request.Confirmed, other: request.Received}, 0)
+}
