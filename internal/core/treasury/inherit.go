@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"quorate/internal/base/store"
@@ -20,6 +21,10 @@ import (
 
 // inheritBatch is how many requests are written at once.
 const inheritBatch = 1 << 16
+
+// maxInheritedHeld caps the sum of the inherited held requests, and leaves room for the group's own. No funds bound
+// it, since a salvage hands over ids that were never admitted. None is released, so it is never counted down.
+const maxInheritedHeld = math.MaxInt64 / 2
 
 // CheckSuccessor says whether a group with this charter's policy may follow the one behind a handover.
 func CheckSuccessor(c *charter.Charter, h handover.Header) error {
@@ -74,7 +79,7 @@ func (t *Treasury) inheritRecord(r *request.Record) error {
 		t.totals.Received++
 		t.backlog.waiting, t.backlog.owed = t.backlog.waiting+1, t.backlog.owed+r.Amount
 		t.hold(new(t.records.get(t.records.count)))
-		t.transcript = nil
+		t.held.amount, t.transcript = min(t.held.amount, maxInheritedHeld), nil
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
 
 	"quorate/client"
@@ -433,5 +434,19 @@ func TestAFolderIsBehindIfItMissedARequestOrAPayment(t *testing.T) {
 		if got := must(salvage.Behind(c.disk, paid, s)); got != c.behind {
 			t.Errorf("%s: %v", name, got)
 		}
+	}
+}
+
+// Forgotten ids may have been refused for their amounts, so no funds bound their sum.
+func TestTheSumOfUnpaidIDsDoesNotOverflow(t *testing.T) {
+	g := newGroup(latest)
+	g.pay("paid", 5000)
+	var ids []string
+	for i := range 5000 {
+		ids = append(ids, strconv.Itoa(i))
+	}
+	s := g.succeed(t, g.Remains(), sent(int64(bitcoin.MaxAmount), ids...)).Summary()
+	if s.Held < 1000*bitcoin.MaxAmount || s.HeldRequests != 5000 {
+		t.Errorf("%d requests are held, for %d", s.HeldRequests, s.Held)
 	}
 }
