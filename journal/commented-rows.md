@@ -25,3 +25,5 @@ The same tester had 20 more files paid that the lists of words missed: a txid in
 `--` before a row whose first cell is empty leaves a cell of dashes alone, which we had let stand for "nothing". An independent tester of the clients had such a row paid. The two can't be told apart, even by the other rows, so that exception is gone: the row is refused unless every row has the same mark. The test's case that expected `--` beside `rent` to be paid now expects the refusal, and fails without the change. The cost falls on files that write `--` for an empty first cell in some rows. One dash still passes.
 
 That fix caused the next bug, which another tester found. In a file with `--` in every other row, `//rent` and `-- rent` were now paid: every row had a mark, and only their lengths were compared. Marks must now be the same text, and stand alone in all rows or in none. The test has both cases, and they fail without the change.
+
+The next tester found that the error could then name every good row and not the comment, since the first shortest mark passed for the common one. Deleting those rows, as it advised, had the comment paid. Where the marks differ in kind, all rows are now named.

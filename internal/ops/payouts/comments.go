@@ -35,11 +35,21 @@ func (c *comments) see(line int, cells []string) {
 	}
 }
 
-func (c *comments) report(problems *Problems) {
-	var common mark
-	if !c.plain && len(c.marked) > 0 {
-		common = slices.MinFunc(c.marked, func(a, b markedRow) int { return len(a.text) - len(b.text) }).mark
+// common returns the mark that belongs to the cells, if every row has it, perhaps after another. Otherwise any row may
+// be the comment, and all are named.
+func (c *comments) common() mark {
+	if c.plain || len(c.marked) == 0 {
+		return mark{}
 	}
+	least := slices.MinFunc(c.marked, func(a, b markedRow) int { return len(a.text) - len(b.text) }).mark
+	if slices.ContainsFunc(c.marked, func(r markedRow) bool { return r.alone != least.alone || !strings.HasSuffix(r.text, least.text) }) {
+		return mark{}
+	}
+	return least
+}
+
+func (c *comments) report(problems *Problems) {
+	common := c.common()
 	for _, row := range c.marked {
 		if row.mark != common {
 			problems.add(row.line, "it begins like a comment, but a payout file has none; delete the row, or put ' before the mark to pay it")

@@ -10,7 +10,8 @@ func TestARowThatIsCommentedOutIsNotPaid(t *testing.T) {
 		for _, other := range []string{"", "rent", "-"} {
 			expectRead(t, "note,id,address,amount\n"+mark+",pay-1,$A,700\n"+other+",pay-2,$B,800\n", "row 2: it begins like a comment")
 		}
-		expectRead(t, "note,id,address,amount\n--,pay-1,$A,700\n"+mark+"rent,pay-2,$B,800\n", "it begins like a comment")
+		expectRead(t, "note,id,address,amount\n--,pay-1,$A,700\n"+mark+"rent,pay-2,$B,800\n", "row 3: it begins like a comment")
+		expectRead(t, "note,id,address,amount\n"+mark+"rent,pay-1,$A,700\n--,pay-2,$B,800\n", "row 2: it begins like a comment")
 		for _, first := range []string{"Émile", "山田", "(Jo)"} {
 			expectRead(t, "name,id,address,amount\nAl,pay-1,$A,700\n"+mark+first+",pay-2,$B,800\n", "row 3: it begins like a comment")
 		}
