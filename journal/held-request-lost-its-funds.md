@@ -18,7 +18,19 @@
 | One never fitted the limit again | Fan-outs split its coin, and the fees of its inputs passed the limit | A review stores the largest too, and a fan-out must leave it room to spend every piece |
 | A closed group gave one up, with funds of 25 times what it owed | While the limit held the fee rate down, the funds counted as nothing | They are counted at the wanted rate |
 
-**Tests.** `TestFanOutsLeaveTheFundsOfHeldRequestsThatOnlyAwaitTheWindow`, `TestFanOutsDoNotSplitAHeldRequestsCoinUntilItsFeesPassTheLimit`, `TestAHeldRequestDoesNotLackFundsBecauseTheLimitHoldsTheRateDown` and `TestAClosedGroupDoesNotCallAHeldRequestLostWhileItMayPayIt` fail without their fixes. All four scripts pass.
+## And three from a tester of those
+
+| case | cause | fix |
+|---|---|---|
+| A closed group gave one up in a passing rise of fees, though its status said that a resume would decide | Any review outside a pause gave up what didn't fit, even one that a higher limit had started | Only the review after a resume does |
+| One got its funds from a deposit, and fan-outs spent them | The sum was that of the last review, and a deposit starts none | The smallest is always protected |
+| Two that couldn't both be paid stopped every fan-out: 66 s, against 1.6 s | The sum had all that the funds covered one by one | It has those that they cover together |
+
+The last two were caused by the fix before. Each round of mends here has had a tester find more, in cases that are ever narrower. Of several requests that a deposit has made payable, only the smallest is protected until the next review.
+
+## Tests and cost
+
+**Tests.** `TestFanOutsLeaveAHeldRequestTheFundsThatADepositBrought`, `TestHeldRequestsThatCannotAllBePaidDoNotStopFanOuts`, `TestFanOutsLeaveTheFundsOfHeldRequestsThatOnlyAwaitTheWindow`, `TestFanOutsDoNotSplitAHeldRequestsCoinUntilItsFeesPassTheLimit`, `TestAHeldRequestDoesNotLackFundsBecauseTheLimitHoldsTheRateDown` and `TestAClosedGroupDoesNotCallAHeldRequestLostWhileItMayPayIt` fail without their fixes. All seven scripts pass.
 
 In a tester's random closed groups with tight limits, the handover waited in 11 of 7,400 after the first fix, and in 1 of 7,500 now. That one's held request was within 0.2% of the limit, and I didn't trace it.
 

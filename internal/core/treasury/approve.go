@@ -36,6 +36,9 @@ func (t *Treasury) enact(change charter.Change) {
 	digest := change.Digest()
 	t.transcript = append(append(t.transcript, noteChange), digest[:]...)
 	t.holdUnlisted()
+	if change.Action == charter.Resume {
+		t.held.deciding = t.held.revocable > 0
+	}
 	t.guardResume(change.Action)
 }
 

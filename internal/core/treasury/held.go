@@ -49,8 +49,10 @@ type held struct {
 	least  bitcoin.Amount // the smallest of the others that lacks only funds or volume, or 0
 	floor  uint64         // unless it is 0, lineLarge is out of order, and has no lower number
 
-	// Of the others that needed only time: the sum of their amounts and reserves, and the largest amount.
+	// Of the others that needed only time, and had funds together: the sum of their amounts and reserves, and the largest amount.
 	claimed, most bitcoin.Amount
+
+	deciding bool // the review follows a resume, and so may give up those in lineRevocable
 }
 
 func (h *held) reviewAll() { h.unseen, h.least, h.claimed, h.most = h.queue.Len(), 0, 0, 0 }
@@ -118,7 +120,7 @@ func (t *Treasury) reviewHeld() {
 		h.unseen--
 		r := t.records.get(h.queue.Pop())
 		why := t.holds(&r)
-		if r.line() == lineRevocable && (why == "" || !t.rules.Paused() && !t.returns(&r, why)) {
+		if r.line() == lineRevocable && (why == "" || h.deciding && !t.rules.Paused() && !t.returns(&r, why)) {
 			t.records.setLine(&r, lineHeld)
 			h.revocable--
 			t.transcript = appendNumbers(append(t.transcript, noteHeld), r.number)
@@ -131,12 +133,13 @@ func (t *Treasury) reviewHeld() {
 			if h.least == 0 || r.amount < h.least {
 				h.least = r.amount
 			}
-			if t.awaitsWindow(r.amount) {
+			if t.awaitsWindow(r.amount) && h.claimed+r.amount <= t.covered() {
 				h.claimed, h.most = h.claimed+r.amount+t.sizes.reserve(t.market.rate), max(h.most, r.amount)
 			}
 		}
 		h.queue.Push(r.number)
 	}
+	h.deciding = h.deciding && h.unseen > 0 && h.revocable > 0
 }
 
 // awaitsWindow reports whether a held request needs only time: the funds cover it, and so would an unused limit.
@@ -150,11 +153,12 @@ func (t *Treasury) awaitsWindow(amount bitcoin.Amount) bool {
 func (t *Treasury) piecesAfforded() bitcoin.Amount {
 	h, rate := &t.held, t.market.rate
 	funds := t.slack() - rate*t.sizes.frame
-	if h.claimed == 0 || !t.awaitsWindow(h.least) {
+	if h.least == 0 || !t.awaitsWindow(h.least) {
 		return funds / t.sizes.piece(rate)
 	}
-	volume := t.rules.Policy().VolumeLimit - t.addedExposure(h.most)
-	return min((funds-h.claimed)/t.sizes.piece(rate), volume/(2*t.sizes.price(rate).Cost)) // twice, for consolidations
+	claimed := max(h.claimed, h.least+t.sizes.reserve(rate)) // a deposit starts no review
+	volume := t.rules.Policy().VolumeLimit - t.addedExposure(max(h.most, h.least))
+	return min((funds-claimed)/t.sizes.piece(rate), volume/(2*t.sizes.price(rate).Cost)) // twice, for consolidations
 }
 
 // returns reports whether a request that is held for this reason will be released with no more than time. A
@@ -245,7 +249,7 @@ func (h *held) save(s *paged.Store) {
 	}
 	page := appendNumbers(h.queue.Save(nil), uint64(h.amount), h.first, h.last, h.unseen, uint64(h.least), h.floor)
 	if h.revocable > 0 || h.claimed > 0 {
-		page = appendNumbers(page, h.revocable, uint64(h.claimed), uint64(h.most))
+		page = codec.AppendBool(appendNumbers(page, h.revocable, uint64(h.claimed), uint64(h.most)), h.deciding)
 	}
 	s.Set(heldKey, page)
 }
@@ -257,7 +261,7 @@ func (h *held) load(s *paged.Store) {
 			h.amount, h.first, h.last = bitcoin.Amount(r.Uvarint()), r.Uvarint(), r.Uvarint()
 			h.unseen, h.least, h.floor = uint64(r.Int(int(h.queue.Len()))), bitcoin.ReadAmount(r), r.Uvarint()
 			if r.Len() > 0 {
-				h.revocable, h.claimed, h.most = r.Uvarint(), bitcoin.Amount(r.Uvarint()), bitcoin.ReadAmount(r)
+				h.revocable, h.claimed, h.most, h.deciding = r.Uvarint(), bitcoin.ReadSum(r), bitcoin.ReadAmount(r), r.Bool()
 			}
 		})
 	}

@@ -139,6 +139,10 @@ func TestAClosedGroupDoesNotCallAHeldRequestLostWhileItMayPayIt(t *testing.T) {
 	if status, why := after(20, 20*perSecond); status != request.Received || !strings.Contains(why, "may yet pay it") {
 		t.Errorf("while the funds don't cover the fee, it is %v: %s", status, why)
 	}
+	setPolicy(w, func(p *charter.Policy) { p.VolumeLimit *= 2 })
+	if _, why := after(20, 10); !strings.Contains(why, "may yet pay it") {
+		t.Errorf("after a change of policy: %s", why)
+	}
 	decide(w, charter.Pause)
 	if _, why := after(20, 1); !strings.Contains(why, "may yet pay it") {
 		t.Errorf("in a pause: %s", why)
@@ -210,5 +214,53 @@ func TestABacklogIsPaidAsQuicklyWhereverALimitIsSet(t *testing.T) {
 		if wantAllPaid(t, w); (w.Epoch-start)/5 > 15 {
 			t.Errorf("under a limit of %d it takes %d trips to the ledger", limit, (w.Epoch-start)/5)
 		}
+	}
+}
+
+// heldBesideABacklog has some large requests held, and then so many small ones admitted under another key, which wait
+// to share a transaction. It lists the first key again under a volume limit that the small ones fill first.
+func heldBesideABacklog(t *testing.T, count int, limit bitcoin.Amount, large ...bitcoin.Amount) *treasurytest.World {
+	t.Helper()
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e8))
+	setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 500, time.Hour })
+	for i, amount := range large {
+		listKeys(w, fmt.Sprint(i))
+		if a := answer(w, fmt.Sprint("large-", i), amount); code(a) != "" {
+			t.Fatalf("%+v", a)
+		}
+		followRunbook(w)
+	}
+	withdrawAll(t, w, slices.Repeat([]bitcoin.Amount{10_000}, count)...)
+	setPolicy(w, func(p *charter.Policy) {
+		p.VolumeLimit, p.VolumeWindow, p.Requesters = limit, time.Second, keysOf("0", "1", spare)
+	})
+	w.SubmitAfter, w.ConfirmAfter = 4, 5
+	return w
+}
+
+func TestFanOutsLeaveAHeldRequestTheFundsThatADepositBrought(t *testing.T) {
+	const count, large = 300, 98_000_000
+	w := heldBesideABacklog(t, count, large+1e6, large)
+	w.SubmitAfter, w.ConfirmAfter = 40, 50
+	setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 0, 0 })
+	// It comes after the last review, and before most fan-outs.
+	w.Deposit(large - w.Summary().Spendable + 50_000)
+	for range 40 * perSecond {
+		w.Step()
+	}
+	if got := must(w.Request(1)); got.Status != request.Confirmed {
+		t.Errorf("it is %v: %s", got.Status, got.Waiting)
+	}
+}
+
+func TestHeldRequestsThatCannotAllBePaidDoNotStopFanOuts(t *testing.T) {
+	const count = 200
+	w := heldBesideABacklog(t, count, 61e6, 60e6, 60e6)
+	setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 0, 0 })
+	for range 15 * w.ConfirmAfter {
+		w.Step()
+	}
+	if paid := w.Summary().Totals.Confirmed; paid < count {
+		t.Errorf("%d are paid in 15 trips to the ledger", paid)
 	}
 }
