@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"quorate/internal/base/store"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/treasury"
@@ -90,9 +91,15 @@ func (f *follower) haltOnNoticed() {
 		"ledger node then, or this one was restored from a backup, so confirmed payments may be undone", err))
 }
 
+// maxNoticedSpans keeps the stored point in the index. Nothing could mend it in a volume.
+const maxNoticedSpans = (store.MaxInline - 40) / 16
+
 func (e *env) storeNoticed(p noticed) bool {
 	stored := append(binary.BigEndian.AppendUint64(nil, p.Position), p.Hash[:]...)
-	for _, s := range p.paid {
+	for i, s := range p.paid[:min(len(p.paid), maxNoticedSpans)] {
+		if i == maxNoticedSpans-1 { // it covers the rest, and so the point gives way no sooner
+			s.To = p.paid[len(p.paid)-1].To
+		}
 		stored = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(stored, s.From), s.To)
 	}
 	return e.set(keyNoticed, stored) && e.ok(e.disk.State.Sync())
