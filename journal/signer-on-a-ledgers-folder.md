@@ -13,3 +13,15 @@
 **Cost.** One read at a start.
 
 **Afterwards.** `init` named the cause, but added its usual "just start the signer". It no longer does, and the test checks that. A refusal also raised an earlier release's ledger folder to format 3, until [the check moved before that](ledger-upgrade-and-damage.md).
+
+## If the folder is damaged
+
+Another independent tester of the core started a signer on a folder that its node had rightly refused. The signer went past the damage before it looked for the key. With a bad batch it then refused, but the node afterwards started without five confirmed coins. With a bad table the key was lost, and the signer copied a peer's state over the ledger.
+
+**Cause.** The only mark was inside the store, and opening a damaged store changes it.
+
+**Fix.** A node leaves an empty file, `current/LEDGER`, and a signer looks for that first. For an earlier release's folder, which has none, the node refuses a state that was repaired with losses.
+
+**Tests.** `TestASignerDoesNotRepairALedgersDamagedFolder` and `TestANodeRefusesAStateThatWasRepairedWithLosses` fail without their halves. Both of the tester's cases pass.
+
+**Left.** An earlier release's folder that has lost the table with its key can't be told from a signer's.

@@ -201,3 +201,17 @@ func TestOldTransfersThatMeetDamageDoNotStopTheNode(t *testing.T) {
 		})
 	}
 }
+
+// As a signer leaves an earlier release's damaged folder, on which it was started by mistake.
+func TestANodeRefusesAStateThatWasRepairedWithLosses(t *testing.T) {
+	t.Parallel()
+	c, _ := closedLedger(t, newTreasury(t, 1))
+	f, err := store.Open(c.Dir, store.Options{})
+	must(t, err)
+	var batch store.Batch
+	batch.Set([]byte(store.KeySuspect), nil)
+	must(t, errors.Join(f.State.Write(&batch), f.Close()))
+	if n, err := Open(c); err == nil {
+		t.Error("it has started", n.Close())
+	}
+}

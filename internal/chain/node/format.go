@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/base/durable"
 	"quorate/internal/base/store"
 	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
@@ -32,6 +35,9 @@ var derivedSpaces = []byte{hashSpace, pageSpace, spendSpace, sweepSpace, indexSp
 // one that holds anything else.
 func upgrade(kv store.KV, log *slog.Logger) error {
 	found, err := readFormat(kv)
+	if err == nil {
+		err = checkNoLoss(kv)
+	}
 	if err != nil || found == format {
 		return err
 	}
@@ -65,6 +71,27 @@ func upgrade(kv store.KV, log *slog.Logger) error {
 	clearSpaces(&last, oldCoinSpace, oldOutboxSpace)
 	last.Set([]byte{formatSpace}, []byte(format))
 	return kv.Write(&last)
+}
+
+// checkNoLoss refuses a state that a signer has taken past damage, as it would its own.
+func checkNoLoss(kv store.Reader) error {
+	suspect, err := kv.Get([]byte(store.KeySuspect))
+	if suspect != nil {
+		return errors.New("a signer was started on this folder while it was damaged, and its repair may have lost confirmed entries")
+	}
+	return err
+}
+
+// leaveMarker keeps signers from opening a node's folder.
+func leaveMarker(dir string) error {
+	path := filepath.Join(store.DiskDir(dir), ledger.MarkerFile)
+	if _, err := os.Stat(path); err == nil {
+		return nil
+	}
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		return err
+	}
+	return durable.SyncName(path)
 }
 
 func clearSpaces(batch *store.Batch, spaces ...byte) {

@@ -130,7 +130,10 @@ func openFolder(c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n, err := start(c, folder.State)
+	var n *Node
+	if err = leaveMarker(c.Dir); err == nil {
+		n, err = start(c, folder.State)
+	}
 	if err != nil {
 		_ = folder.Close()
 		return nil, fmt.Errorf("open %s: %w", c.Dir, err)

@@ -107,6 +107,30 @@ func TestALedgersFolderIsNeitherFoundedNorStartedOn(t *testing.T) {
 	reopen()
 }
 
+// A signer's repair takes losses, since its peers make up for them.
+func TestASignerDoesNotRepairALedgersDamagedFolder(t *testing.T) {
+	c := start(t, local.Options{Binary: binary})
+	file := c.takeOver()
+	loaded, err := config.Load(file, t.TempDir())
+	must(t, err)
+	folder := loaded.Folder(loaded.Seats[0])
+	n, err := node.Open(node.Config{Dir: folder})
+	must(t, err)
+	must(t, n.Close())
+	state := filepath.Join(store.DiskDir(folder), "state")
+	must(t, os.RemoveAll(state))
+	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+	defer cancel()
+	for what, err := range map[string]error{"founding": c.found(ctx, file, loaded.Data), "a start": host.Run(ctx, file, loaded.Data, logsink.New(os.Stderr))} {
+		if err == nil || !strings.Contains(err.Error(), "a ledger node's folder") {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+	if _, err := os.Stat(state); err == nil {
+		t.Error("the signer has written to it")
+	}
+}
+
 func TestAFolderFollowsItsTreasurysName(t *testing.T) {
 	c := start(t, local.Options{Binary: binary})
 	c.pay("t0", "before")

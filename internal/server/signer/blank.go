@@ -3,6 +3,7 @@ package signer
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -32,6 +33,9 @@ func Blank(dir string) (bool, error) {
 	if !hasDisk {
 		return true, nil
 	}
+	if err := checkNoLedgersMarker(dir); err != nil {
+		return false, err
+	}
 	folder, err := store.Open(dir, store.Options{Accept: checkNotALedgers})
 	if err != nil {
 		return false, err
@@ -49,6 +53,14 @@ func checkNotALedgers(state store.KV) error {
 	mark, _ := state.Get([]byte{ledger.FormatKey})
 	if bytes.HasPrefix(mark, []byte(ledger.FormatPrefix)) {
 		return ErrLedgersFolder
+	}
+	return nil
+}
+
+// checkNoLedgersMarker comes before the store is opened, since that goes past damage in ways that a ledger can't afford.
+func checkNoLedgersMarker(dir string) error {
+	if _, err := os.Stat(filepath.Join(store.DiskDir(dir), ledger.MarkerFile)); err == nil {
+		return fmt.Errorf("%s: %w", dir, ErrLedgersFolder)
 	}
 	return nil
 }

@@ -97,6 +97,9 @@ func Start(cfg Config) (*Signer, error) {
 	if !ok {
 		return nil, errors.New("the keys are not those of any member of the charter")
 	}
+	if err := checkNoLedgersMarker(cfg.Dir); err != nil {
+		return nil, err
+	}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
