@@ -15,3 +15,9 @@
 **Test.** `TestASignerThatFollowedAnotherLedgerHoldsUpNoRead` fails without the fix. The tester's script passes in its three forms.
 
 **Cost.** None in speed. A signer that is started on a stale copy of the ledger can now forget a true mark, and so counts as one of the two faults until it has read the right one.
+
+## Still open: a restart without the ledger
+
+A tester of the fix restarted the mended signer while the ledger was down. Its own old blocks gave it the mark back, and only a stream cuts that. With five up, statuses and `pause` timed out. After 1,500 more reads those blocks had aged out, and it no longer showed.
+
+I didn't try a mend. It would have a signer believe a lower mark with no ledger to check it by, and marks are what keeps a status from going back. `TestASignerThatFollowedAnotherLedgerHoldsUpNoReadAfterARestartWithoutTheLedger` is expected to fail.

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/lab/knownbug"
 )
 
 // Each file of a state is harmed in turn. With churn, the first volumes have been freed.
@@ -144,5 +146,30 @@ func TestAnExactRebuildLosesNothingToAWeakSector(t *testing.T) {
 		if found != keys {
 			t.Fatalf("if read %d fails, the rebuild ends with %v, and %d keys of %d are left", failing, rebuilt, found, keys)
 		}
+	}
+}
+
+// Pebble searches a bad block for a flipped bit at each read, which takes seconds in all.
+func TestASurveyReadsABadBlockOnlyAFewTimes(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `it takes \d+ reads`)
+	disk := vfs.NewCrashableMem()
+	f, err := Open("/data", small(t, disk))
+	check(t, err)
+	for n := range uint64(200) {
+		check(t, raise(f.State, fmt.Sprintf("kept/%03d", n), noise(n, 100)...))
+	}
+	check(t, errors.Join(f.State.(*diskKV).flushIndex(), f.Close()))
+	names, err := listFiles(disk, statePath, isTable)
+	check(t, err)
+	damaged, reads := table{path: statePath + "/" + names[len(names)-1]}, new(atomic.Int64)
+	flip(t, disk, damaged.path, 10)
+	o := small(t, weakTables{disk, reads}) // which counts down from 0, and so fails none
+	defer o.fillIn()()
+	if check(t, damaged.survey(o)); len(damaged.lost) == 0 {
+		t.Fatal("nothing is damaged")
+	}
+	if -reads.Load() > 100 {
+		t.Errorf("it takes %d reads", -reads.Load())
 	}
 }

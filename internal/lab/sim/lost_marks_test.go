@@ -14,6 +14,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 )
 
 // lostMarks is a schedule in which signers 0 to 4 attest an entry of the ledger, and only signer 0 gets their
@@ -176,9 +177,9 @@ func TestAGroupThatStartsWithoutTheLedgerShowsNoStatusOfAPaymentInFlight(t *test
 	}
 }
 
-// Signer 6 alone reads a copy of the ledger, which goes on without the group. Back on the right one, it is needed for a quorum.
-func TestASignerThatFollowedAnotherLedgerHoldsUpNoRead(t *testing.T) {
-	t.Parallel()
+// backFromAnotherLedger has signer 6 alone read a copy of the ledger, which goes on without the group. Back on the
+// right one, it is needed for a quorum.
+func backFromAnotherLedger(t *testing.T) *calm {
 	c := newCalm(t, 1, 100)
 	c.pay()
 	c.play(time.Second)
@@ -200,6 +201,29 @@ func TestASignerThatFollowedAnotherLedgerHoldsUpNoRead(t *testing.T) {
 	c.keepDown(0, 1, 6)
 	c.bringUp(6)
 	c.play(3 * time.Second)
+	return c
+}
+
+func TestASignerThatFollowedAnotherLedgerHoldsUpNoRead(t *testing.T) {
+	t.Parallel()
+	expectReads(t, backFromAnotherLedger(t))
+}
+
+// Its old blocks give it the mark back, and only a stream cuts that.
+func TestASignerThatFollowedAnotherLedgerHoldsUpNoReadAfterARestartWithoutTheLedger(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `and the rules .* \(<nil>\)`)
+	c := backFromAnotherLedger(t)
+	c.ledger.outages++
+	c.ledger.restart(false)
+	c.keepDown(6)
+	c.bringUp(6)
+	c.play(3 * time.Second)
+	expectReads(t, c)
+}
+
+func expectReads(t *testing.T, c *calm) {
+	t.Helper()
 	for _, n := range c.nodes[2:] {
 		status, rules := errLedger, errLedger
 		n.call(func(p *process, now time.Time) {
