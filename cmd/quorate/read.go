@@ -11,6 +11,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/core/request"
+	"quorate/internal/ops/listing"
 	"quorate/internal/server/api/wire"
 )
 
@@ -97,15 +98,21 @@ func listCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		list := func(ctx context.Context, q client.Query) (client.Page, error) {
+			return ask(ctx, s, func(ctx context.Context) (client.Page, error) { return s.List(ctx, q) })
+		}
+		last := listing.End(ctx, list)
 		for listed := uint(0); *limit == 0 || listed < *limit; {
 			if query.Limit = wire.MaxPage; *limit > 0 {
 				query.Limit = int(min(*limit-listed, wire.MaxPage))
 			}
-			page, err := ask(ctx, s, func(ctx context.Context) (client.Page, error) { return s.List(ctx, query) })
+			page, err := list(ctx, query)
 			for _, r := range page.Results {
 				err = errors.Join(err, printResult(s, r))
 			}
-			if err != nil || !page.More {
+			if err != nil || !page.More || *limit == 0 && last(page) {
 				return err
 			}
 			listed, query.After = listed+uint(len(page.Results)), page.Next

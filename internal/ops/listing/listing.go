@@ -12,8 +12,8 @@ import (
 // pagesAhead is how many pages of a long list are being read at once.
 const pagesAhead = 8
 
-// Pages yields every page of the list, in order, and stops at an error. It calls list from several
-// goroutines at once.
+// Pages yields every page of the list, in order, up to its [End], and stops at an error. It calls list
+// from several goroutines at once.
 //
 // Each read waits some rounds for the group, so it pays to ask ahead. Requests are numbered without
 // gaps, which makes the cursors after a full page predictable. A wrong guess is thrown away.
@@ -28,6 +28,7 @@ func Pages(ctx context.Context, list func(context.Context, client.Query) (client
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var reads []*read
+		last := End(ctx, list)
 		for next, ahead := uint64(0), 1; ; {
 			if len(reads) > 0 && reads[0].after != next {
 				reads = nil
@@ -42,7 +43,7 @@ func Pages(ctx context.Context, list func(context.Context, client.Query) (client
 			}
 			r := reads[0]
 			<-r.done
-			if !yield(r.page, r.err) || r.err != nil || !r.page.More {
+			if !yield(r.page, r.err) || r.err != nil || last(r.page) {
 				return
 			}
 			if ahead = 1; r.page.Next == next+wire.MaxPage {
