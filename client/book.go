@@ -34,6 +34,7 @@ type call struct {
 	place    *list.Element // in book.acked
 	rank     *list.Element // in book.byAge
 	queuedAt time.Time
+	resentAt time.Time // zero unless it has been sent again since it was last postponed
 	ackedAt  time.Time // the latest, if an earlier one was retracted
 	checked  time.Time // the acknowledgement, or the last look-up
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/base/sleep"
+	"quorate/internal/core/request"
 )
 
 // The group may answer a withdrawal with "not now": payouts are paused, or a refusal awaits news of
@@ -14,13 +15,26 @@ import (
 const (
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = time.Second
+	reasonLife = 2 * time.Second // into a resend that has no answer
 )
 
 // postpone sets a call aside, for a reason that enough signers gave. The caller holds the lock.
 func (b *book) postpone(c *call, reason *Error) {
-	c.reason = reason
+	c.reason, c.resentAt = reason, time.Time{}
 	b.postponed = append(b.postponed, c)
 	wake(b.postponement)
+}
+
+// standingReason returns why c is postponed, or nil. A resend may have been admitted. But one is often
+// on its way in a lasting pause too, so the reason stands, with that doubt, until the answer is overdue.
+func (c *call) standingReason() *Error {
+	switch {
+	case c.reason == nil || c.resentAt.IsZero():
+		return c.reason
+	case time.Since(c.resentAt) > reasonLife:
+		return nil
+	}
+	return request.Errorf(c.reason.Code, "", "%s; it has been sent again since that answer, so the outcome is unknown", c.reason.Message)
 }
 
 func (c *Client) retryPostponed(size int) {
@@ -58,6 +72,7 @@ func (c *Client) takePostponed(size int) *batch {
 	first := rand.IntN(len(book.postponed) - size + 1)
 	for _, call := range book.postponed[first : first+size] {
 		b.add(call)
+		call.resentAt = time.Now()
 	}
 	book.postponed = slices.Delete(book.postponed, first, first+size)
 	return b
@@ -68,6 +83,7 @@ func (b *book) resume() {
 	defer b.mu.Unlock()
 	now := time.Now()
 	for _, c := range b.postponed {
+		c.reason = nil // others have got through
 		c.batcher.push(now, c)
 	}
 	b.postponed = nil

@@ -70,8 +70,9 @@ func (b *book) reapSome(s *scope, err error) (more bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for range min(reapSize, len(s.calls)) {
-		if c := s.calls[len(s.calls)-1]; c.reason != nil {
-			b.abandon(c, fmt.Errorf("%w: %w", c.reason, s.ctx.Err()))
+		c := s.calls[len(s.calls)-1]
+		if reason := c.standingReason(); reason != nil {
+			b.abandon(c, fmt.Errorf("%w: %w", reason, s.ctx.Err()))
 		} else {
 			b.abandon(c, err)
 		}

@@ -185,7 +185,10 @@ class Batcher:
 
     def _requeue(self, call: Call) -> None:
         since, queued = self._queue.get(call, (time.monotonic(), []))
-        again = {*queued, *self._postponed.pop(call)}
+        due, now = self._postponed.pop(call), time.monotonic()
+        for item in due:
+            item.resent = now
+        again = {*queued, *due}
         if not call.ended:
             self._queue[call] = since, [item for item in call.items if item in again]
             self._wake()

@@ -11,6 +11,7 @@ from .reply import Reply
 from .testimony import conflicts
 
 _FIRST_RETRY, _LAST_RETRY = 0.025, 1.0  # seconds
+_REASON_LIFE = 2.0  # seconds into a resend that has no answer
 
 _json = json.JSONEncoder().encode
 
@@ -18,13 +19,14 @@ _json = json.JSONEncoder().encode
 class Item:
     """A withdrawal, and how far it is known to have come."""
 
-    __slots__ = ("asked", "call", "open", "result", "rumoured", "since", "text")
+    __slots__ = ("asked", "call", "open", "resent", "result", "rumoured", "since", "text")
 
     def __init__(self, call: "Call", asked: Withdrawal) -> None:
         self.call, self.asked, self.open = call, asked, True
         amount = asked.amount if type(asked.amount) is int else _json(asked.amount)
         self.text = f'{{"id":{_json(asked.id)},"address":{_json(asked.address)},"amount":{amount}}}'
         self.result: Result | None = None
+        self.resent: float | None = None  # when it was sent again, until that is answered
         self.rumoured = False  # a stream has called it confirmed, without proof
         self.since = 0.0  # when it was acknowledged
 
@@ -32,6 +34,16 @@ class Item:
         """Takes r as the answer. The client finds a conflict by itself."""
         conflict = conflicts(r, self.asked)
         self.result = replace(r, error=Error.of_refusal("conflict")) if conflict else r
+        self.resent = None
+
+    def doubt_reason(self, now: float) -> None:
+        """A resend may have been admitted. But one is often on its way in a lasting pause too, so
+        the reason for it stands, with that doubt, until the answer is overdue."""
+        if self.resent is None or not self.result or not (e := self.result.error):
+            return
+        doubt = f"{e.message}; it has been sent again since that answer, so the outcome is unknown"
+        overdue = now - self.resent > _REASON_LIFE
+        self.result = replace(self.result, error=None if overdue else replace(e, message=doubt))
 
 
 class Call:
@@ -81,6 +93,9 @@ class Call:
         return next((e for e in errors if e and not e.final), None)
 
     def unknown(self, cause: Exception, stall: Error | None = None) -> UnknownOutcome:
+        now = time.monotonic()
+        for item in self.items:
+            item.doubt_reason(now)
         given = cause.error if isinstance(cause, UnknownOutcome) else None
         reason = given or self.reason() or stall
         unknown = UnknownOutcome(f"not all are settled: {reason or cause}", reason)
