@@ -26,4 +26,8 @@ Those last runs were meant to time vector signing, but the machine lacked its in
 
 ## After the third mends
 
-The same method, with b91b184. [The manual](../docs/performance.md#one-group-one-machine) has the table. The median wait is 4 to 5 ms longer than 0.3.0's. The highest rate is lower by 10, 15 and 6%, and within the range of 40e6c4e, which ran on another machine. This one lacked the vector instructions too.
+The same method, with b91b184. Its p99 was 33, 31 and 32 ms against 30, 26 and 27, and its highest rate 25,397, 27,260 and 27,614 against 28,100, 32,096 and 29,494. The median wait is 4 to 5 ms longer than 0.3.0's. The highest rate is lower by 10, 15 and 6%, and within the range of 40e6c4e, which ran on another machine. This one lacked the vector instructions too.
+
+## After the last mends
+
+The same method, with 9de16bd. [The manual](../docs/performance.md#one-group-one-machine) has the table. The median wait is 4 to 5 ms longer than 0.3.0's, and the p99 3 to 11 ms. The highest rate is lower by 0, 16 and 17%, and within the range of b91b184. Every audit passed. This machine also lacked the vector instructions, so vector signing was never timed again.
