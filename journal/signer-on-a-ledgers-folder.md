@@ -24,4 +24,4 @@ Another independent tester of the core started a signer on a folder that its nod
 
 **Tests.** `TestASignerDoesNotRepairALedgersDamagedFolder` and `TestANodeRefusesAStateThatWasRepairedWithLosses` fail without their halves. Both of the tester's cases pass.
 
-**Left.** An earlier release's folder that has lost the table with its key can't be told from a signer's.
+**Left.** An earlier release's folder that has lost the table with its key can't be told from a signer's. A tester of the fix showed that for 0.2.0 and 0.3.0, and `TestASignerDoesNotRepairAnEarlierReleasesDamagedLedger` is expected to fail.

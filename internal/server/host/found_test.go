@@ -17,6 +17,7 @@ import (
 	"quorate/internal/base/store"
 	"quorate/internal/base/tomlfile"
 	"quorate/internal/chain/node"
+	"quorate/internal/core/ledger"
 	"quorate/internal/identity/directory"
 	"quorate/internal/lab/knownbug"
 	"quorate/internal/lab/local"
@@ -109,6 +110,15 @@ func TestALedgersFolderIsNeitherFoundedNorStartedOn(t *testing.T) {
 
 // A signer's repair takes losses, since its peers make up for them.
 func TestASignerDoesNotRepairALedgersDamagedFolder(t *testing.T) {
+	expectADamagedLedgerRefused(t, "state")
+}
+
+func TestASignerDoesNotRepairAnEarlierReleasesDamagedLedger(t *testing.T) {
+	knownbug.Expect(t, "the signer has written to it")
+	expectADamagedLedgerRefused(t, "state", ledger.MarkerFile)
+}
+
+func expectADamagedLedgerRefused(t *testing.T, lost ...string) {
 	c := start(t, local.Options{Binary: binary})
 	file := c.takeOver()
 	loaded, err := config.Load(file, t.TempDir())
@@ -118,16 +128,19 @@ func TestASignerDoesNotRepairALedgersDamagedFolder(t *testing.T) {
 	must(t, err)
 	must(t, n.Close())
 	state := filepath.Join(store.DiskDir(folder), "state")
-	must(t, os.RemoveAll(state))
+	for _, name := range lost {
+		must(t, os.RemoveAll(filepath.Join(store.DiskDir(folder), name)))
+	}
 	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
 	defer cancel()
-	for what, err := range map[string]error{"founding": c.found(ctx, file, loaded.Data), "a start": host.Run(ctx, file, loaded.Data, logsink.New(os.Stderr))} {
+	errs := map[string]error{"founding": c.found(ctx, file, loaded.Data), "a start": host.Run(ctx, file, loaded.Data, logsink.New(os.Stderr))}
+	if _, err := os.Stat(state); err == nil {
+		t.Fatal("the signer has written to it")
+	}
+	for what, err := range errs {
 		if err == nil || !strings.Contains(err.Error(), "a ledger node's folder") {
 			t.Errorf("%s: %v", what, err)
 		}
-	}
-	if _, err := os.Stat(state); err == nil {
-		t.Error("the signer has written to it")
 	}
 }
 
