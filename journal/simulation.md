@@ -346,7 +346,7 @@ They ran on five successive states of the code, from afc7758 on. All but the fir
 
 ## Ten thousand seeds on one commit
 
-They ran on 18ff35b, and [the manual](../docs/testing.md#results) has the ranges. None broke promises 1 to 4.
+They ran on 18ff35b: 9,000 from 9,100,000, 500 from 900,000,100,000 and 500 from 1,000,000,300,000. None broke promises 1 to 4.
 
 Each of the 16 that failed was replayed on c28d450, where it fails at the same instant. A scratch copy then printed its state, and took one cause away at a time. **None is mended.**
 
@@ -374,3 +374,18 @@ For comparison, these paths were reached in the hundred thousand:
 | state copied | 139,661 | 41,748 |
 | half a budget held in a flood | 8,503 | 3,832 |
 | bad signature found | 276,776 | 9,800 |
+
+## The last ten thousand
+
+They ran on 9de16bd, and [the manual](../docs/testing.md#results) has the ranges. None broke promises 1 to 4. Nor did 8,600 others on the way there.
+
+| commit | seeds | open requests, all last told that the group had yet to check the time | idle rounds, with liars |
+|---|---|---|---|
+| 913d3ae | 4,000 | 11000109, 11000737, 11000994, 11002595, 1000000400320 | |
+| 1e707e6 | 1,600 | 12000537 | 12000603 |
+| b064bc9 | 3,000 | 13001595 | 13000891, 13001373, 13002229 |
+| 9de16bd | 10,000 | 14000459, 14001108, 14003092, 14006190, 14006933, 14007681 | 14000866, 1000000700350 |
+
+One more, 11000318, was slow to resume beside liars' twins on slow links.
+
+I sorted these by their signs, as [the tie between clocks](own-clocks.md#the-seed) and [a liar that keeps an idle group busy](chain-that-stays-behind.md). Unlike the sixteen above, they were not replayed with one cause taken away, so another cause may hide among them.
