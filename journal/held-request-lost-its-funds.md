@@ -26,7 +26,7 @@
 | One got its funds from a deposit, and fan-outs spent them | The sum was that of the last review, and a deposit starts none | The smallest is always protected |
 | Two that couldn't both be paid stopped every fan-out: 66 s, against 1.6 s | The sum had all that the funds covered one by one | It has those that they cover together |
 
-The last two were caused by the fix before. Each round of mends here has had a tester find more, in cases that are ever narrower. Of several requests that a deposit has made payable, only the smallest is protected until the next review.
+The last two were caused by the fix before. Each round of mends here has had a tester find more, in cases that are ever narrower. Of several requests that a deposit has made payable, only the smallest is protected until the next review: `TestFanOutsLeaveSeveralHeldRequestsTheFundsThatADepositBrought` is expected to fail.
 
 ## Tests and cost
 

@@ -264,3 +264,21 @@ func TestHeldRequestsThatCannotAllBePaidDoNotStopFanOuts(t *testing.T) {
 		t.Errorf("%d are paid in 15 trips to the ledger", paid)
 	}
 }
+
+// A deposit starts no review, and until the next only the smallest is protected.
+func TestFanOutsLeaveSeveralHeldRequestsTheFundsThatADepositBrought(t *testing.T) {
+	knownbug.Expect(t, "insufficient_funds")
+	const large = 49_000_000
+	w := heldBesideABacklog(t, 300, large+1e6, large, large)
+	w.SubmitAfter, w.ConfirmAfter = 40, 50
+	setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 0, 0 })
+	w.Deposit(2*large - w.Summary().Spendable + 50_000)
+	for range 40 * perSecond {
+		w.Step()
+	}
+	for number := range uint64(2) {
+		if got := must(w.Request(number + 1)); got.Status != request.Confirmed {
+			t.Errorf("it is %v: %s", got.Status, got.Waiting)
+		}
+	}
+}
