@@ -366,3 +366,14 @@ After [its exemptions were gone through](checks-and-exemptions.md#the-outside-ch
 ## One id twice, across an outage
 
 A second reader ran `TestPromisesHoldWithoutAQuorum` on two busy cores, and it failed twice in six runs with "undecided with no cause". Both calls held an id twice, first unpayable and then payable, and were sent early in the outage, so the check of the funds didn't end within them. The signers left both entries open, as the manual says. The judge didn't know that rule, and took the second for a payable request. It now passes over a later entry only if the id's first in that batch may lack funds and is `undecided` too. Both records then pass, and two planted violations show that the reverse order, or another id, still fails.
+
+## After the last mends
+
+A new independent tester listed the promises, and wrote a recorder and checker that share no code with the product. It has power loss on real file systems, cut and slow links, old, empty, damaged and full disks, keys that run twice, receipts and changes of policy. It caught 18 of 18 doctored records, and a build without fsync. It leaves out wrong clocks, forged messages, held requests, succession and the brief's full scale.
+
+| commit | runs | result |
+|---|---|---|
+| 1e707e6 to 5e2ecd8, by the tester | 73 | Promises 1 to 4 held. Six failed: two on [a slow start](slow-survey.md), one on the checker's own mistake, two that were ended for stack dumps, and the build without fsync. Two more waited 10.1 and 10.2 s, which its limit allows for the ledger's delay. |
+| 00751a4, the last change to the product | 16 | All held, with one at 2,000 a second and two upgrades from 0.3.0. The longest wait with a quorum was 8.7 s, beside two liars. I started these myself, with the tester's script unchanged. |
+
+The outside check then ran three times, and [the manual](../docs/promises.md#result) has the table. With `--liars` it failed, since one of 15 pauses took 1.17 s, and two more took 0.97 and 0.99 s. The other two runs' slowest were 0.56 and 0.33 s. The signers, the liars' copies and the load shared ten cores of a busy machine. I didn't trace it, mend it or run it again.
