@@ -112,6 +112,12 @@ func TestABacklogWithItsLargestFirstIsPaidAsQuickly(t *testing.T) {
 }
 
 func TestAClosedGroupDoesNotCallAHeldRequestLostWhileItMayPayIt(t *testing.T) {
+	for _, votes := range []bool{false, true} {
+		t.Run(fmt.Sprint("votes=", votes), func(t *testing.T) { heldThroughARiseOfFees(t, votes) })
+	}
+}
+
+func heldThroughARiseOfFees(t *testing.T, votes bool) {
 	w := treasurytest.New(memstore.New().State, treasurytest.Coins(4, 1e6))
 	setPolicy(w, func(p *charter.Policy) {
 		p.ShareUpTo, p.ShareWait, p.Requesters = 500, time.Hour, keysOf(stolen, spare)
@@ -139,16 +145,18 @@ func TestAClosedGroupDoesNotCallAHeldRequestLostWhileItMayPayIt(t *testing.T) {
 	if status, why := after(20, 20*perSecond); status != request.Received || !strings.Contains(why, "may yet pay it") {
 		t.Errorf("while the funds don't cover the fee, it is %v: %s", status, why)
 	}
-	setPolicy(w, func(p *charter.Policy) { p.VolumeLimit *= 2 })
-	if _, why := after(20, 10); !strings.Contains(why, "may yet pay it") {
-		t.Errorf("after a change of policy: %s", why)
+	if votes {
+		setPolicy(w, func(p *charter.Policy) { p.VolumeLimit *= 2 })
+		if _, why := after(20, 10); !strings.Contains(why, "may yet pay it") {
+			t.Errorf("after a change of policy: %s", why)
+		}
+		decide(w, charter.Pause)
+		if _, why := after(20, 1); !strings.Contains(why, "may yet pay it") {
+			t.Errorf("in a pause: %s", why)
+		}
+		after(2, 10)
+		decide(w, charter.Resume)
 	}
-	decide(w, charter.Pause)
-	if _, why := after(20, 1); !strings.Contains(why, "may yet pay it") {
-		t.Errorf("in a pause: %s", why)
-	}
-	after(2, 10)
-	decide(w, charter.Resume)
 	if status, why := after(2, 20*perSecond); status != request.Confirmed {
 		t.Errorf("once they do, it is %v: %s", status, why)
 	}

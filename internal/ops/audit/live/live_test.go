@@ -12,6 +12,7 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/ops/audit"
+	"quorate/internal/server/api/wire"
 )
 
 var group, payee = chartertest.New(5, 7).Charter, chartertest.New(2, 2).Charter
@@ -80,6 +81,9 @@ func (w *world) sources() Sources {
 	return Sources{
 		Charter: &c, Ledger: w,
 		List: func(_ context.Context, q client.Query) (client.Page, error) {
+			if q.After >= wire.MaxPage { // the search for the end, far beyond these few requests
+				return client.Page{Next: q.After}, nil
+			}
 			if w.meanwhile != nil {
 				w.meanwhile()
 			}
