@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
-	"runtime/debug"
-	"strings"
 	"sync"
 
 	"filippo.io/age"
@@ -23,15 +20,7 @@ import (
 // PassphraseVariable is the environment variable that a Lock reads when it has no file.
 const PassphraseVariable = "QUORATE_PASSPHRASE"
 
-const (
-	ageHeader     = "age-encryption.org/"
-	ageSecretKey  = "AGE-SECRET-KEY-"
-	minPassphrase = 8
-	maxWorkFactor = 20 // a damaged or foreign file may ask scrypt for no more than 1 GiB
-)
-
-// notASecret finds what age takes for a recipient, or hands to a plugin. Others may know that text.
-var notASecret = regexp.MustCompile(`\bage1[a-z0-9]{50}|\bssh-(?:ed25519|rsa) AAAA|AGE-PLUGIN-`)
+const ageHeader = "age-encryption.org/"
 
 // IsEncrypted reports whether the contents of a key file are in one of age's two forms.
 func IsEncrypted(data []byte) bool {
@@ -41,7 +30,8 @@ func IsEncrypted(data []byte) bool {
 func isArmored(data []byte) bool { return bytes.HasPrefix(bytes.TrimSpace(data), []byte(armor.Header)) }
 
 // Lock holds the secret of key files. It takes it from File, or else from the environment, or else
-// from a prompt, once and only when it meets an encrypted file. The zero value is ready for use.
+// from a prompt, only when it meets an encrypted file. It remembers the secret, and reads File again for a
+// key that this doesn't open, such as one that was added to a running host. The zero value is ready for use.
 //
 // The secret is a passphrase, or an identity from age-keygen. A passphrase is stretched with scrypt,
 // which takes about a second and 256 MiB for each file. An identity needs no stretching, and so
@@ -52,7 +42,7 @@ type Lock struct {
 	mu    sync.Mutex // also lets only one scrypt at a time take its memory
 	plain bool
 	// secret is a function so that printing a Lock can't reveal it.
-	secret func() string
+	secret func() secret
 }
 
 // Plain returns a Lock that writes keys unencrypted. It is only for throwaway clusters.
@@ -111,7 +101,7 @@ func (l *Lock) encrypt(path string, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	recipient, err := recipientOf(secret)
+	recipient, err := secret.recipient()
 	if err != nil {
 		return nil, err
 	}
@@ -123,93 +113,65 @@ func (l *Lock) encrypt(path string, data []byte) ([]byte, error) {
 }
 
 func (l *Lock) decrypt(path string, data []byte) ([]byte, error) {
+	remembered := l.secret != nil
 	secret, err := l.obtain("Passphrase for " + path + ": ")
 	if err != nil {
 		return nil, err
 	}
-	identities, err := identitiesOf(secret)
-	if err != nil {
-		return nil, err
-	}
-	if _, stretched := identities[0].(*age.ScryptIdentity); stretched {
-		defer debug.FreeOSMemory() // or scrypt's 256 MiB would set the signer's heap target
-	}
-	var sealed io.Reader = bytes.NewReader(data)
-	if isArmored(data) {
-		sealed = armor.NewReader(sealed)
-	}
-	opened, err := age.Decrypt(sealed, identities...)
-	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
-		return nil, errors.New("wrong passphrase")
-	} else if err != nil {
-		return nil, err
-	}
-	return io.ReadAll(opened)
-}
-
-// identitiesOf returns at least one. Any of them opens a file, and new files are for the first.
-func identitiesOf(secret string) ([]age.Identity, error) {
-	if strings.Contains(secret, ageSecretKey) {
-		identities, err := age.ParseIdentities(strings.NewReader(secret))
+	opened, err := secret.open(data)
+	if errors.Is(err, errWrongPassphrase) && remembered && l.canReread() {
+		fresh, err := l.readFile()
 		if err != nil {
-			return nil, errors.New("the age identity is damaged") // age's own message may quote it
+			return nil, err
 		}
-		return identities, nil
+		return fresh.open(data)
 	}
-	identity, err := age.NewScryptIdentity(secret)
-	if err != nil {
-		return nil, err
-	}
-	identity.SetMaxWorkFactor(maxWorkFactor)
-	return []age.Identity{identity}, nil
+	return opened, err
 }
 
-func recipientOf(secret string) (age.Recipient, error) {
-	identities, err := identitiesOf(secret)
-	if err != nil {
-		return nil, err
-	}
-	switch identity := identities[0].(type) {
-	case *age.X25519Identity:
-		return identity.Recipient(), nil
-	case *age.HybridIdentity:
-		return identity.Recipient(), nil
-	}
-	if notASecret.MatchString(secret) {
-		return nil, errors.New("that is a public key or a plugin's identity, and no secret; give a passphrase, or the file that age-keygen wrote")
-	}
-	if len(secret) < minPassphrase {
-		return nil, fmt.Errorf("a passphrase needs at least %d characters", minPassphrase)
-	}
-	return age.NewScryptRecipient(secret)
+// canReread is false for a pipe, which gives its secret once, and may then block.
+func (l *Lock) canReread() bool {
+	info, err := os.Stat(l.File)
+	return err == nil && info.Mode().IsRegular()
 }
 
-// obtain returns the secret. At a terminal, every prompt must get the same answer.
-func (l *Lock) obtain(prompts ...string) (string, error) {
-	if l.secret != nil {
+func (l *Lock) readFile() (secret, error) {
+	data, err := infile.Read(l.File)
+	if err != nil {
+		return secret{}, fmt.Errorf("passphrase file: %w", err)
+	}
+	return secretInFile(data)
+}
+
+// obtain returns the secret, and remembers it.
+func (l *Lock) obtain(prompts ...string) (s secret, err error) {
+	switch s.text = os.Getenv(PassphraseVariable); {
+	case l.secret != nil:
 		return l.secret(), nil
+	case l.File != "":
+		s, err = l.readFile()
+	case s.text == "":
+		s.text, err = askAll(prompts)
 	}
-	secret := os.Getenv(PassphraseVariable)
-	if l.File != "" {
-		data, err := infile.Read(l.File)
+	if err == nil {
+		l.secret = func() secret { return s }
+	}
+	return s, err
+}
+
+// askAll needs the same answer to every prompt.
+func askAll(prompts []string) (agreed string, err error) {
+	for i, prompt := range prompts {
+		answer, err := ask(prompt)
 		if err != nil {
-			return "", fmt.Errorf("passphrase file: %w", err)
+			return "", err
 		}
-		secret = strings.TrimRight(string(data), "\r\n")
-	} else if secret == "" {
-		for i, prompt := range prompts {
-			answer, err := ask(prompt)
-			if err != nil {
-				return "", err
-			}
-			if i > 0 && answer != secret {
-				return "", errors.New("the passphrases differ")
-			}
-			secret = answer
+		if i > 0 && answer != agreed {
+			return "", errors.New("the passphrases differ")
 		}
+		agreed = answer
 	}
-	l.secret = func() string { return secret }
-	return secret, nil
+	return agreed, nil
 }
 
 func ask(prompt string) (string, error) {
