@@ -27,7 +27,7 @@ func init() {
 
 type charterFlags struct {
 	network, policy, out string
-	threshold, plan      int
+	threshold            int
 	ledger, ledgerKey    string
 	handover             string
 }
@@ -40,7 +40,9 @@ func charterCreateCommand() *cobra.Command {
 		Long: `Assemble members' and requesters' cards into a charter.
 
 It needs no secret. The same cards, in any order, give the same fingerprint, so every operator can
-repeat it. With --ledger, the coins that the address already holds become the opening pool.
+repeat it. Other cards, another policy or another predecessor give another address, so an operator's
+card may serve many treasuries.
+With --ledger, the coins that the address already holds become the opening pool.
 With --handover, the group begins with a closed group's ids and outcomes, and pays none again.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, cards []string) error {
@@ -48,9 +50,6 @@ With --handover, the group begins with a closed group's ids and outcomes, and pa
 				return fmt.Errorf("%s exists, and a charter is never overwritten", f.out)
 			}
 			c, err := f.assemble(cards)
-			if err == nil && f.handover != "" {
-				c, err = addPredecessor(c, f.handover)
-			}
 			if err == nil && f.ledger != "" {
 				c, err = f.addOpening(cmd.Context(), c)
 			}
@@ -68,7 +67,6 @@ With --handover, the group begins with a closed group's ids and outcomes, and pa
 	flags := cmd.Flags()
 	flags.StringVar(&f.network, "network", "", "mainnet, testnet, signet or regtest")
 	flags.IntVar(&f.threshold, "threshold", 0, "how many signatures a transaction needs")
-	flags.IntVar(&f.plan, "plan-version", treasury.Version, "`version` of the plan's rules to begin under; give it to repeat a charter that an earlier release made")
 	flags.StringVar(&f.policy, "policy", "", "`file` with the first policy; mainnet needs one (default: no limits)")
 	flags.StringVar(&f.out, "out", charterFile, "`file` to write")
 	flags.StringVar(&f.handover, "handover", "", "succeed the closed group whose handover `file` this is")
@@ -82,9 +80,6 @@ func (f charterFlags) assemble(paths []string) (*charter.Charter, error) {
 	network, err := bitcoin.ParseNetwork(f.network)
 	if err != nil {
 		return nil, usageError("--network: %v", err)
-	}
-	if f.plan < 1 || f.plan > treasury.Version {
-		return nil, usageError("--plan-version: this program knows versions 1 to %d, not %d", treasury.Version, f.plan)
 	}
 	policy := new(charter.Policy)
 	if f.policy != "" {
@@ -100,7 +95,11 @@ func (f charterFlags) assemble(paths []string) (*charter.Charter, error) {
 			return nil, err
 		}
 	}
-	return charter.Assemble(network, f.threshold, f.plan, *policy, cards)
+	draft := charter.Charter{Network: network, Threshold: f.threshold, PlanVersion: treasury.Version, Policy: *policy}
+	if f.handover != "" {
+		return assembleSuccessor(draft, cards, f.handover)
+	}
+	return charter.Assemble(draft, cards)
 }
 
 func (f charterFlags) addOpening(ctx context.Context, c *charter.Charter) (*charter.Charter, error) {
@@ -111,12 +110,16 @@ func (f charterFlags) addOpening(ctx context.Context, c *charter.Charter) (*char
 	node := remote.New(f.ledger, pin)
 	defer node.Close()
 	view := node.Treasury(c.Wallet().Script())
-	head, err := view.Head(ctx)
-	if err != nil {
+	totals, err := node.Totals(ctx, c.Wallet().Script())
+	head := totals.Head
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if head == 0 {
+	case head == 0:
 		return nil, fmt.Errorf("the ledger has no coins at %s; leave out --ledger to begin with an empty pool", c.Address())
+	case totals.Spends > 0 || totals.Mempool > 0:
+		return nil, fmt.Errorf("these cards and this policy are those of the treasury %s, which has spent coins, and a second group would halt it; "+
+			"give a second treasury a requester or a policy of its own", c.Address())
 	}
 	show, finish := newProgress("reading coins", -1)
 	defer finish()
@@ -183,7 +186,8 @@ func revealKeyCommand() *cobra.Command {
 		Short: "Print your SECRET wallet key as WIF, to recover the funds with another wallet",
 		Long: `Print your SECRET wallet key as WIF, to recover the funds with another wallet.
 It also prints the charter's descriptor with that key in it, for that wallet to import.
-A spend made elsewhere halts the group.`,
+A spend made elsewhere halts the group. Whoever has this key can work out your key in any other
+treasury that was made from the same card.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			c, err := charter.Load(append(args, charterFile)[0])
@@ -210,10 +214,11 @@ func seatOf(c *charter.Charter, keyFile string, lock *keys.Lock) (secrets *keys.
 	if secrets, err = keys.Load(keyFile, lock); err != nil {
 		return nil, "", err
 	}
-	i, ok := secrets.Place(c)
+	secrets, ok := secrets.For(c)
 	if !ok {
 		return nil, "", fmt.Errorf("the charter does not hold both keys of %s: don't accept it, and send no money to its address", keyFile)
 	}
+	i, _ := secrets.Place(c)
 	return secrets, c.Members[i].Name, nil
 }
 
@@ -246,6 +251,9 @@ policy       %s
 `, fingerprint(c), c.Address(), c.Network, c.Audience(), c.Wallet().Descriptor(), strings.Join(names, ", "), c.Threshold, c.Size(), c.Quorum(),
 		c.Absentees(), c.Liars(), c.Needs(charter.Pause), c.Quorum(), c.PlanVersion, opening, describePredecessor(c),
 		strings.Join(review.Describe(&c.Policy), "\n             "))
+	if !c.MayShareAddress() {
+		fmt.Fprintf(stdout, "chain code   %x\n", c.ChainCode())
+	}
 	if c.Absentees() == 0 {
 		fmt.Fprintln(stdout, "\nWarning: payments stop whenever any one signer is down.")
 	}

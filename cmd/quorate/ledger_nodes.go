@@ -4,15 +4,12 @@ import (
 	"cmp"
 
 	"quorate/internal/chain/remote"
-	"quorate/internal/identity/charter"
 )
 
 // ledgerNodes has a client of the ledger node of each treasury in a directory.
 type ledgerNodes struct {
 	own    *remote.Client
 	others map[string]*remote.Client // by script
-
-	charters []*charter.Charter // of all those treasuries
 }
 
 func (f *treasuryFlags) openLedgers() (ledgerNodes, error) {
@@ -20,9 +17,9 @@ func (f *treasuryFlags) openLedgers() (ledgerNodes, error) {
 	if err != nil {
 		return ledgerNodes{}, err
 	}
-	nodes := ledgerNodes{remote.New(own.Ledger.Address, own.Ledger.Key), map[string]*remote.Client{}, nil}
+	nodes := ledgerNodes{remote.New(own.Ledger.Address, own.Ledger.Key), map[string]*remote.Client{}}
 	for _, t := range all.Treasuries {
-		if nodes.charters = append(nodes.charters, t.Charter); t != own {
+		if t != own {
 			nodes.others[string(t.Charter.Wallet().Script())] = remote.New(t.Ledger.Address, t.Ledger.Key)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/identity/charter"
-	"quorate/internal/ops/audit"
 	"quorate/internal/ops/review"
 	"quorate/internal/ops/succession"
 )
@@ -75,9 +74,8 @@ func sweepCommand() *cobra.Command {
 		Short: "Vote to send all of a closed group's funds to its successor",
 		Long: `Vote to send all of a closed group's funds to its successor. It can't be undone.
 
-It first reads every request again, to check that the charter begins with them all, and asks the
-ledger whether the address is an earlier group's. Compare the fingerprint with the successor's
-operators, and see that their signers run, before you vote.`,
+It first reads every request again, to check that the charter begins with them all. Compare the
+fingerprint with the successor's operators, and see that their signers run, before you vote.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return approvalCommand(cmd, func(s session, now review.Rules, args []string) (charter.Change, error) {
@@ -92,15 +90,7 @@ operators, and see that their signers run, before you vote.`,
 			return charter.Change{}, err
 		}
 		err = readingRequests(cmd.Context(), s, func(ctx context.Context, progress func(int64)) error {
-			if err := succession.Check(ctx, s, successor, progress); err != nil {
-				return err
-			}
-			nodes, err := s.openLedgers()
-			if err != nil {
-				return err
-			}
-			defer nodes.close()
-			return succession.CheckNoCircle(ctx, s.Charter(), successor, nodes.charters, func(script []byte) audit.Record { return nodes.of(script) })
+			return succession.Check(ctx, s, successor, progress)
 		})
 		if err == nil && !s.json {
 			printCharter(successor)
@@ -119,15 +109,16 @@ func readingRequests(ctx context.Context, s session, work func(ctx context.Conte
 	return classify(work(ctx, func(read int64) { alive(); show(read) }))
 }
 
-// addPredecessor returns c as the successor of the group behind a handover file.
-func addPredecessor(c *charter.Charter, path string) (*charter.Charter, error) {
+// assembleSuccessor is [charter.Assemble] for the successor of the group behind a handover file.
+func assembleSuccessor(draft charter.Charter, cards []charter.Card, path string) (*charter.Charter, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	if c, err = succession.Charter(c, file); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	c, err := succession.Charter(draft, cards, file)
+	if err != nil {
+		return nil, fmt.Errorf("succeeding %s: %w", path, err)
 	}
 	return c, nil
 }
