@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,7 +94,7 @@ func (tx *shownTransaction) print() {
 		fmt.Fprintf(stdout, "  spends  %s\n", in)
 	}
 	for _, out := range tx.Outputs {
-		fmt.Fprintf(stdout, "  pays    %d satoshis to %s\n", out.Amount, out.Address)
+		fmt.Fprintf(stdout, "  pays    %d satoshis to %s\n", out.Amount, cmp.Or(out.Address, "no address"))
 	}
 	fmt.Fprintf(stdout, "  fee     %d satoshis\n", tx.Fee)
 }

@@ -2,7 +2,7 @@
 // wallet, and the transactions that spend from it.
 //
 // Start with [Template], an unsigned transaction, and [Wallet], which signs templates and
-// assembles them into transactions. [ParseTx] is the ledger's view of the result.
+// assembles them into transactions. [ParseTx] reads those, and any other wallet's.
 //
 // Every signer runs [ParseAddress], [Template.ID] and [Wallet.SigHashesOfAll] for every request, so the
 // encodings are written out here, with few allocations. The tests hold them equal to btcd's.
@@ -95,6 +95,12 @@ type Output struct {
 
 // Pays reports whether the output goes to script.
 func (o Output) Pays(script []byte) bool { return bytes.Equal(o.Script, script) }
+
+// IsData reports whether the output pays nothing, and only carries data (OP_RETURN).
+func (o Output) IsData() bool {
+	const opReturn = 0x6a
+	return o.Amount == 0 && len(o.Script) > 0 && o.Script[0] == opReturn
+}
 
 // IsFutureWitness reports whether script is a witness program that has no meaning yet. It is valid to
 // pay, but not every node relays that.

@@ -1,19 +1,16 @@
 package bitcoin
 
-import (
-	"bytes"
-
-	"quorate/internal/crypto/shalanes"
-)
+import "quorate/internal/crypto/shalanes"
 
 // SigHashes appends what the signers of each input sign (BIP 143, SIGHASH_ALL), when all inputs
 // are locked by witnessScript.
 func (t *Template) SigHashes(dst [][32]byte, witnessScript []byte) [][32]byte {
 	var buf [2 * scratchSize]byte
-	outpoints, outputs := hash256(t.appendOutpoints(buf[:0])), hash256(appendOutputs(buf[:0], t.Outputs))
-	sequences := hashSequences(len(t.Inputs))
-	for i := range t.Inputs {
-		dst = append(dst, hash256(t.appendPreimage(buf[:0], &t.Inputs[i], witnessScript, &outpoints, &sequences, &outputs)))
+	b := t.body()
+	outpoints, outputs := hash256(b.appendOutpoints(buf[:0])), hash256(appendOutputs(buf[:0], b.Outputs))
+	sequences := b.hashSequences()
+	for i := range b.Inputs {
+		dst = append(dst, hash256(b.appendPreimage(buf[:0], i, witnessScript, &outpoints, &sequences, &outputs)))
 	}
 	return dst
 }
@@ -28,54 +25,58 @@ func (w *Wallet) SigHashesOfAll(templates []*Template) [][32]byte {
 	return SigHashesOfAll(templates, w.witnessScript)
 }
 
-// SigHashesOfAll returns the [Template.SigHashes] of each template, one after the other, in as little as a
-// third of the time.
-func SigHashesOfAll(templates []*Template, witnessScript []byte) [][32]byte {
-	n, inputs := len(templates), 0
-	for _, t := range templates {
-		inputs += len(t.Inputs)
+// SigHashesOfAll returns the [Template.SigHashes] of each [Template] or [Tx], one after the other, in as
+// little as a third of the time.
+func SigHashesOfAll[T interface{ body() Body }](txs []T, witnessScript []byte) [][32]byte {
+	n, inputs := len(txs), 0
+	bodies := make([]Body, n)
+	for i, tx := range txs {
+		bodies[i] = tx.body()
+		inputs += len(bodies[i].Inputs)
 	}
 	room := make([][32]byte, 2*n+inputs)
 	outpoints, outputs, hashes := room[:n], room[n:2*n], room[2*n:]
-	shalanes.SumTwice(outpoints, func(b []byte, i int) []byte { return templates[i].appendOutpoints(b) })
-	shalanes.SumTwice(outputs, func(b []byte, i int) []byte { return appendOutputs(b, templates[i].Outputs) })
+	shalanes.SumTwice(outpoints, func(dst []byte, i int) []byte { return bodies[i].appendOutpoints(dst) })
+	shalanes.SumTwice(outputs, func(dst []byte, i int) []byte { return appendOutputs(dst, bodies[i].Outputs) })
 	var sequences [32]byte
-	i, left := -1, []Coin(nil)
-	shalanes.SumTwice(hashes, func(b []byte, _ int) []byte {
-		for len(left) == 0 {
-			i++
-			left, sequences = templates[i].Inputs, hashSequences(len(templates[i].Inputs))
+	i, input := 0, -1
+	shalanes.SumTwice(hashes, func(dst []byte, _ int) []byte {
+		for input++; input == len(bodies[i].Inputs); {
+			i, input = i+1, 0
 		}
-		in := &left[0]
-		left = left[1:]
-		return templates[i].appendPreimage(b, in, witnessScript, &outpoints[i], &sequences, &outputs[i])
+		if input == 0 {
+			sequences = bodies[i].hashSequences()
+		}
+		return bodies[i].appendPreimage(dst, input, witnessScript, &outpoints[i], &sequences, &outputs[i])
 	})
 	return hashes
 }
 
-func (t *Template) appendOutpoints(dst []byte) []byte {
-	for i := range t.Inputs {
-		dst = t.Inputs[i].appendWire(dst)
+func (b *Body) appendOutpoints(dst []byte) []byte {
+	for i := range b.Inputs {
+		dst = b.Inputs[i].appendWire(dst)
 	}
 	return dst
 }
 
-// appendPreimage appends what an input's signature hash is the hash of.
-func (t *Template) appendPreimage(b []byte, in *Coin, witnessScript []byte, outpoints, sequences, outputs *[32]byte) []byte {
-	b = append(append(le.AppendUint32(b, txVersion), outpoints[:]...), sequences[:]...)
-	b = appendPrefixed(in.appendWire(b), witnessScript)
-	b = le.AppendUint32(le.AppendUint64(b, uint64(in.Amount)), finalSequence)
-	return le.AppendUint32(le.AppendUint32(append(b, outputs[:]...), t.Tag), sigHashAll)
+// appendPreimage appends what the signature hash of input i is the hash of.
+func (b *Body) appendPreimage(dst []byte, i int, witnessScript []byte, outpoints, sequences, outputs *[32]byte) []byte {
+	dst = append(append(le.AppendUint32(dst, b.Version), outpoints[:]...), sequences[:]...)
+	dst = appendPrefixed(b.Inputs[i].appendWire(dst), witnessScript)
+	dst = le.AppendUint32(le.AppendUint64(dst, uint64(b.Inputs[i].Amount)), b.Sequence(i))
+	return le.AppendUint32(le.AppendUint32(append(dst, outputs[:]...), b.LockTime), sigHashAll)
 }
 
-var (
-	sequence    = le.AppendUint32(nil, finalSequence)
-	oneSequence = hash256(sequence)
-)
+var oneFinalSequence = hash256(le.AppendUint32(nil, finalSequence))
 
-func hashSequences(inputs int) [32]byte {
-	if inputs == 1 {
-		return oneSequence
+func (b *Body) hashSequences() [32]byte {
+	if len(b.Inputs) == 1 && b.Sequence(0) == finalSequence {
+		return oneFinalSequence
 	}
-	return hash256(bytes.Repeat(sequence, inputs))
+	var buf [scratchSize]byte
+	all := buf[:0]
+	for i := range b.Inputs {
+		all = le.AppendUint32(all, b.Sequence(i))
+	}
+	return hash256(all)
 }

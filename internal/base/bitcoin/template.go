@@ -8,7 +8,7 @@ import (
 // MaxVSize is the largest transaction that nodes relay, in vbytes.
 const MaxVSize = 100_000
 
-// Every transaction has these fields. The final sequence says that it will not be replaced.
+// Every template has these fields. The final sequence says that it will not be replaced.
 const (
 	txVersion     = 2
 	finalSequence = 0xffffffff
@@ -30,23 +30,66 @@ type Template struct {
 	Tag uint32
 }
 
+// body spells out the fields that a template leaves unsaid.
+func (t *Template) body() Body {
+	return Body{Version: txVersion, Inputs: t.Inputs, Outputs: t.Outputs, LockTime: t.Tag}
+}
+
 // ID returns the id that the transaction will have, whoever signs it.
 func (t *Template) ID() TxID {
-	var buf [scratchSize]byte
-	return hash256(t.AppendUnsigned(buf[:0]))
+	b := t.body()
+	return b.ID()
 }
 
 // AppendUnsigned appends the transaction in wire format, without a witness.
 func (t *Template) AppendUnsigned(dst []byte) []byte {
-	return le.AppendUint32(t.appendBody(le.AppendUint32(dst, txVersion)), t.Tag)
+	b := t.body()
+	return b.AppendUnsigned(dst)
 }
 
-func (t *Template) appendBody(dst []byte) []byte {
-	dst = appendCompactSize(dst, len(t.Inputs))
-	for i := range t.Inputs {
-		dst = le.AppendUint32(append(t.Inputs[i].appendWire(dst), 0), finalSequence)
+// Body is all of a transaction but its witness, which is what its id covers.
+type Body struct {
+	Version uint32
+	Inputs  []Coin
+	// Sequences and InputScripts belong to the first inputs. Any further ones are final, and have no script.
+	Sequences    []uint32
+	InputScripts [][]byte
+	Outputs      []Output
+	LockTime     uint32
+}
+
+func (b *Body) body() Body { return *b }
+
+// Sequence returns the sequence of input i.
+func (b *Body) Sequence(i int) uint32 {
+	if i < len(b.Sequences) {
+		return b.Sequences[i]
 	}
-	return appendOutputs(appendCompactSize(dst, len(t.Outputs)), t.Outputs)
+	return finalSequence
+}
+
+// ID returns the transaction's id.
+func (b *Body) ID() TxID {
+	var buf [scratchSize]byte
+	return hash256(b.AppendUnsigned(buf[:0]))
+}
+
+// AppendUnsigned appends the transaction in wire format, without a witness.
+func (b *Body) AppendUnsigned(dst []byte) []byte {
+	return le.AppendUint32(b.appendLists(le.AppendUint32(dst, b.Version)), b.LockTime)
+}
+
+// appendLists appends the inputs and the outputs.
+func (b *Body) appendLists(dst []byte) []byte {
+	dst = appendCompactSize(dst, len(b.Inputs))
+	for i := range b.Inputs {
+		var script []byte
+		if i < len(b.InputScripts) {
+			script = b.InputScripts[i]
+		}
+		dst = le.AppendUint32(appendPrefixed(b.Inputs[i].appendWire(dst), script), b.Sequence(i))
+	}
+	return appendOutputs(appendCompactSize(dst, len(b.Outputs)), b.Outputs)
 }
 
 func (o *Outpoint) appendWire(dst []byte) []byte {

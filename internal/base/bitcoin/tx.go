@@ -15,53 +15,76 @@ const MaxTxBytes = 4 * MaxVSize
 
 // Tx is a parsed transaction. Its slices alias the bytes that it was parsed from.
 type Tx struct {
-	// Template holds the inputs and outputs. The wire format doesn't say what the inputs are
-	// worth, so their amounts are zero until the caller looks them up.
-	Template
+	// The wire format doesn't say what the inputs are worth, so their amounts are zero until the
+	// caller looks them up. Sequences and InputScripts are as short as they can be.
+	Body
 	TxID  TxID
 	VSize int
 
 	witness []byte
 }
 
-// ParseTx reads a transaction, with or without its witness. It accepts only the shape that a
-// [Template] has: version 2, and final inputs with empty scripts.
+// ParseTx reads any valid transaction, with or without its witness. It allocates in proportion to the bytes
+// that it is given, whatever counts they claim, so it is safe on a stranger's input.
 func ParseTx(raw []byte) (*Tx, error) {
-	r := codec.NewReader(raw)
-	if readUint32(r) != txVersion {
-		r.Fail("the version is not %d", txVersion)
-	}
-	hasWitness := r.Err() == nil && bytes.HasPrefix(raw[4:], witnessMarker)
+	r, tx := codec.NewReader(raw), &Tx{}
+	tx.Version = readUint32(r)
+	hasWitness := bytes.HasPrefix(r.Peek(), witnessMarker)
 	if hasWitness {
 		r.Take(len(witnessMarker))
 	}
-	tx := &Tx{}
-	tx.Inputs, tx.Outputs = readInputs(r), readOutputs(r)
+	tx.readInputs(r)
+	tx.Outputs = readOutputs(r)
+	discounted := 0
 	if hasWitness {
-		tx.witness = r.Take(max(r.Len()-4, 0))
+		tx.witness = takeWitness(r, len(tx.Inputs))
+		discounted = len(witnessMarker) + len(tx.witness)
 	}
-	tx.Tag = readUint32(r)
+	tx.LockTime = readUint32(r)
 	if err := r.Close(); err != nil {
 		return nil, err
 	}
-	base := baseSize(len(tx.Inputs), tx.Outputs)
-	tx.TxID, tx.VSize = tx.ID(), vsize(base, len(raw)-base)
+	tx.TxID, tx.VSize = tx.ID(), vsize(len(raw)-discounted, discounted)
 	return tx, nil
 }
 
-func readInputs(r *codec.Reader) []Coin {
-	inputs := make([]Coin, readCount(r, inputSize))
-	if len(inputs) == 0 {
+func (b *Body) readInputs(r *codec.Reader) {
+	b.Inputs = make([]Coin, readCount(r, inputSize))
+	if len(b.Inputs) == 0 {
 		r.Fail("there are no inputs")
 	}
-	for i := range inputs {
-		r.Fill(inputs[i].TxID[:])
-		inputs[i].Index = readUint32(r)
-		if r.Byte() != 0 || readUint32(r) != finalSequence {
-			r.Fail("input %d has a script, or is not final", i)
+	for i := range b.Inputs {
+		r.Fill(b.Inputs[i].TxID[:])
+		b.Inputs[i].Index = readUint32(r)
+		if script := r.Take(readCount(r, 1)); len(script) > 0 {
+			b.InputScripts = append(padded(b.InputScripts, i, nil), script)
+		}
+		if sequence := readUint32(r); sequence != finalSequence {
+			b.Sequences = append(padded(b.Sequences, i, finalSequence), sequence)
 		}
 	}
-	return inputs
+}
+
+func padded[T any](list []T, length int, with T) []T {
+	for len(list) < length {
+		list = append(list, with)
+	}
+	return list
+}
+
+// takeWitness returns the inputs' stacks, undecoded.
+func takeWitness(r *codec.Reader, inputs int) []byte {
+	start, items := r.Peek(), 0
+	for range inputs {
+		for range readCount(r, 1) {
+			r.Take(readCount(r, 1))
+			items++
+		}
+	}
+	if items == 0 {
+		r.Fail("the witness is marked, but empty")
+	}
+	return start[:len(start)-r.Len()]
 }
 
 func readOutputs(r *codec.Reader) []Output {
@@ -125,16 +148,19 @@ func readUint32(r *codec.Reader) uint32 {
 }
 
 // readCount reads the length of a list whose items take at least itemSize bytes, in its shortest
-// form. Nothing in a transaction of standard size needs more than 16 bits.
+// form. Nothing that fits in a block needs the 64-bit form.
 func readCount(r *codec.Reader, itemSize int) int {
 	first := r.Byte()
-	n := int(first)
-	if first == 0xfd {
-		n = int(r.Byte()) | int(r.Byte())<<8
+	n, least := uint64(first), uint64(0)
+	switch first {
+	case 0xfd:
+		n, least = uint64(r.Byte())|uint64(r.Byte())<<8, 0xfd
+	case 0xfe:
+		n, least = uint64(readUint32(r)), 1<<16
 	}
-	if first > 0xfd || first == 0xfd && n < 0xfd || n*itemSize > r.Len() {
+	if first == 0xff || n < least || n*uint64(itemSize) > uint64(r.Len()) {
 		r.Fail("bad length")
 		return 0
 	}
-	return n
+	return int(n)
 }

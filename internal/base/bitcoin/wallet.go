@@ -116,7 +116,8 @@ func (w *Wallet) Assemble(t *Template, byMember [][]Signature) []byte {
 		panic(fmt.Sprintf("bitcoin: assembling with %d signers, not %d", len(signed), w.threshold))
 	}
 	tx := make([]byte, 0, baseSize(len(t.Inputs), t.Outputs)+len(witnessMarker)+len(t.Inputs)*w.witnessSize())
-	tx = t.appendBody(append(le.AppendUint32(tx, txVersion), witnessMarker...))
+	b := t.body()
+	tx = b.appendLists(append(le.AppendUint32(tx, b.Version), witnessMarker...))
 	for i := range t.Inputs {
 		tx = append(tx, byte(w.threshold+2), 0)
 		for _, sigs := range signed {
@@ -124,7 +125,7 @@ func (w *Wallet) Assemble(t *Template, byMember [][]Signature) []byte {
 		}
 		tx = appendPrefixed(tx, w.witnessScript)
 	}
-	return le.AppendUint32(tx, t.Tag)
+	return le.AppendUint32(tx, b.LockTime)
 }
 
 // appendScriptNumber appends the shortest push of n, which is 1 to MaxKeys.

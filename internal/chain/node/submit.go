@@ -82,12 +82,11 @@ func (n *Node) judge(a *account, candidates []candidate) error {
 // inspect checks what needs no state: form, size and outputs.
 func (n *Node) inspect(a *account, c *candidate, raw []byte) {
 	tx, err := bitcoin.ParseTx(raw)
+	if err == nil {
+		err = checkForm(tx)
+	}
 	if err != nil {
 		c.decide(ledger.Rejected, "%v", err)
-		return
-	}
-	if tx.VSize > bitcoin.MaxVSize {
-		c.decide(ledger.Rejected, "%d vbytes is above the limit of %d", tx.VSize, bitcoin.MaxVSize)
 		return
 	}
 	// Change doesn't count towards all bitcoin, since earlier releases gave an address more than that.
@@ -98,6 +97,7 @@ func (n *Node) inspect(a *account, c *candidate, raw []byte) {
 			c.paid += out.Amount
 		}
 		switch total += out.Amount; {
+		case out.IsData():
 		case !bitcoin.IsStandard(out.Script):
 			c.decide(ledger.Rejected, "output %d pays no address", i)
 		case out.Amount < bitcoin.Dust(out.Script):
@@ -116,6 +116,21 @@ func (n *Node) inspect(a *account, c *candidate, raw []byte) {
 	} else {
 		c.raw = tx.AppendUnsigned(make([]byte, 0, tx.VSize))
 	}
+}
+
+// checkForm applies Bitcoin's rules on size, input scripts and the lock time. This ledger has no heights
+// and keeps no coin's age, so it takes a lock by either as passed.
+func checkForm(tx *bitcoin.Tx) error {
+	const firstTime = 500_000_000 // a lower lock time is a height
+	switch {
+	case tx.VSize > bitcoin.MaxVSize:
+		return fmt.Errorf("%d vbytes is above the limit of %d", tx.VSize, bitcoin.MaxVSize)
+	case len(tx.InputScripts) > 0:
+		return fmt.Errorf("input %d has a script, which a P2WSH spend must not", len(tx.InputScripts)-1)
+	case len(tx.Sequences) > 0 && tx.LockTime >= firstTime && int64(tx.LockTime) >= time.Now().Unix():
+		return fmt.Errorf("it is locked until %s", time.Unix(int64(tx.LockTime), 0).UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 // resolve finds what the candidates' inputs are worth, and checks their fees. It returns the head.
@@ -198,7 +213,7 @@ func (c *candidate) missing(i int) {
 // checkSignatures verifies every input of every open candidate, as one batch.
 func (n *Node) checkSignatures(a *account, candidates []candidate) {
 	inputs := make([]verify.Input, 0, len(candidates))
-	templates := make([]*bitcoin.Template, 0, len(candidates))
+	txs := make([]*bitcoin.Tx, 0, len(candidates))
 	for i := range candidates {
 		c := &candidates[i]
 		if c.decided {
@@ -209,7 +224,7 @@ func (n *Node) checkSignatures(a *account, candidates []candidate) {
 			c.decide(ledger.BadSignature, "%v", err)
 			continue
 		}
-		templates = append(templates, &c.tx.Template)
+		txs = append(txs, c.tx)
 		for signatures := range slices.Chunk(witness.Signatures, len(witness.Signatures)/len(c.tx.Inputs)) {
 			inputs = append(inputs, verify.Input{Signatures: signatures})
 		}
@@ -217,7 +232,7 @@ func (n *Node) checkSignatures(a *account, candidates []candidate) {
 	if len(inputs) == 0 {
 		return
 	}
-	for i, hash := range bitcoin.SigHashesOfAll(templates, a.wallet.Load().Script()) {
+	for i, hash := range bitcoin.SigHashesOfAll(txs, a.wallet.Load().Script()) {
 		inputs[i].Hash = hash
 	}
 	a.wallet.Load().Verify(inputs)

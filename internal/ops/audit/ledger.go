@@ -97,7 +97,7 @@ func (a *auditor) spend(account Account, tx *bitcoin.Tx, fee bitcoin.Amount) {
 	payments, noted := 0, min(1, len(tx.Outputs))
 	sweep := account.Successor != nil && len(tx.Outputs) == 1 && tx.Outputs[0].Pays(account.Successor)
 	for i, out := range tx.Outputs {
-		if !sweep && !out.Pays(account.Script) {
+		if !sweep && !out.Pays(account.Script) && !out.IsData() {
 			a.report.Paid += out.Amount
 			payments, noted = payments+1, i+1
 		}
@@ -119,7 +119,7 @@ func (a *auditor) spend(account Account, tx *bitcoin.Tx, fee bitcoin.Amount) {
 	a.record = codec.AppendInt(append(a.record[:0], tx.TxID[:]...), noted)
 	for _, out := range tx.Outputs[:noted] {
 		a.record = codec.AppendBytes(a.record, appendPayment(buffer[:0], account.Treasury, out.Script, out.Amount))
-		a.record = codec.AppendBool(a.record, sweep || out.Pays(account.Script))
+		a.record = codec.AppendBool(a.record, sweep || out.Pays(account.Script) || out.IsData())
 	}
 	a.spends.add(tx.TxID[:], a.record)
 }

@@ -74,9 +74,9 @@ func ReadPayments(ctx context.Context, record audit.Record, c *charter.Charter, 
 				}
 			}
 			p.order, p.outputs[tx.TxID] = append(p.order, tx.TxID), outputs
-			if tx.Tag != 0 && len(outputs) > 0 {
-				p.tags[tx.TxID] = tx.Tag
-				if key := (tagged{tx.Tag, outputs[0].content}); len(p.payees(tx.TxID)) < 2 {
+			if tx.LockTime != 0 && len(outputs) > 0 {
+				p.tags[tx.TxID] = tx.LockTime
+				if key := (tagged{tx.LockTime, outputs[0].content}); len(p.payees(tx.TxID)) < 2 {
 					p.tagged[key] = append(p.tagged[key], tx.TxID)
 				}
 			}
@@ -185,7 +185,7 @@ func (u Unexplained) Error() string {
 func (p *Payments) allExplained() error {
 	var left Unexplained
 	for at, c := range p.unclaimed {
-		if !p.foreign[c.Script] {
+		if !p.foreign[c.Script] && c.Amount > 0 { // an output that only carries data is no request's
 			left = append(left, Payment{at, bitcoin.Output{Script: []byte(c.Script), Amount: c.Amount}})
 		}
 	}
