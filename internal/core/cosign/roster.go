@@ -33,9 +33,6 @@ type Roster struct {
 	missed  []uint8 // it held no recent block of the signer
 	late    []uint8 // the signer's own slot was skipped
 	reports []LoadReport
-	// SpareLaggards keeps signers that are behind from collecting. All must agree on it, so it waits for
-	// version 3 of the plan.
-	SpareLaggards bool
 }
 
 // NewRoster returns a roster on which every signer is present and idle.
@@ -112,9 +109,6 @@ func (r *Roster) pick(seed uint64, threshold int) signingSet {
 // keepingUp returns those of the signers that are not much further behind than their median. Where all of
 // them must sign, collecting is the one job that can move off the slowest, who sets the group's rate.
 func (r *Roster) keepingUp(signers order.Set) order.Set {
-	if !r.SpareLaggards {
-		return signers
-	}
 	median := r.backlogs(signers)[signers.Len()/2]
 	for signer := range signers.All() {
 		if r.reports[signer].Backlog > median+rotation {

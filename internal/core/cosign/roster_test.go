@@ -42,17 +42,14 @@ func TestReachCountsOnlySignersThatArePresentAndMeasured(t *testing.T) {
 func TestWithTwoGoneTheFurthestBehindDoNotCollect(t *testing.T) {
 	five := order.Everyone(5)
 	for name, c := range map[string]struct {
-		spare    bool
 		backlogs [5]int // in ms
 		want     order.Set
 	}{
-		"before version 3": {false, [5]int{5, 900, 10, 400, 20}, five},
-		"two lag":          {true, [5]int{5, 900, 10, 400, 20}, five.Without(1).Without(3)},
-		"about level":      {true, [5]int{300, 330, 290, 340, 310}, five},
-		"two report none":  {true, [5]int{0, 0, 300, 320, 500}, five.Without(4)},
+		"two lag":         {[5]int{5, 900, 10, 400, 20}, five.Without(1).Without(3)},
+		"about level":     {[5]int{300, 330, 290, 340, 310}, five},
+		"two report none": {[5]int{0, 0, 300, 320, 500}, five.Without(4)},
 	} {
 		r := NewRoster(7)
-		r.SpareLaggards = c.spare
 		for range 8 {
 			r.Epoch(five, five)
 		}

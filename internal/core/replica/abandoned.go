@@ -53,7 +53,7 @@ func (r *running) inquire(now time.Time) {
 	} else if r.reached(now, q.at.Add(inquireEvery)) {
 		*r.index.last++
 		*q = inquiry{poll: *r.index.last, at: now, epoch: r.order.Next() - 1}
-		for peer := range (r.index.members() & r.peers).All() {
+		for peer := range r.peers.All() {
 			r.send(peer, q.poll)
 		}
 		r.wake(now.Add(inquireEvery))

@@ -6,7 +6,6 @@ import (
 
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 )
 
 // A second look may take this long, or this many rounds if that is longer, before the client is told
@@ -38,8 +37,6 @@ func (a *answerer) ordered(now time.Time, p *proposal, epoch uint64, answers [][
 	}
 	for _, c := range p.controlCalls {
 		switch left := c.approval != nil && !c.carried && !c.finished(); {
-		case left && a.treasury.Withholds(c.approval):
-			c.finish(treasury.ErrWouldPayRemovedKey)
 		case left && a.treasury.Wants(c.approval):
 			a.intake.enqueue(a.treasury, c) // the signer was behind
 		case c.approval != nil && !c.finished() && a.treasury.ChangeIsDue():

@@ -55,11 +55,8 @@ func (as *approvals) any() bool {
 }
 
 // take puts pauses in the payload, and then one other approval, since those can be large. It returns
-// the calls that ride on the block. None does under rules 1, which let a policy rename a key.
+// the calls that ride on the block.
 func (as *approvals) take(t *treasury.Treasury, payload *treasury.Payload) (controlCalls []*call) {
-	if t.NextVersion() < firstChained {
-		return nil
-	}
 	controlCalls, as.idle = as.idle, nil
 	members := len(as.pauses)
 	as.turn = (as.turn + 1) % members

@@ -79,25 +79,9 @@ func (r *Replica) Submit(now time.Time, b *request.Batch, done func([]request.An
 		}
 		done(c.answers, err)
 	}
-	if !r.answerRepeats(now, c) && r.screen(now, c) {
+	if !r.answerRepeats(now, c) {
 		r.admit(now, c)
 	}
-}
-
-// screen ends a call whose batch an older version of the plan could pay again, and reports whether it goes on.
-func (r *Replica) screen(now time.Time, c *call) bool {
-	t := r.OrderedState(now)
-	if t == nil {
-		return true // it takes no batch
-	}
-	switch answers, err := t.Screen(c.batch); {
-	case err != nil:
-		c.finish(r.ReadFailed(err))
-	case answers != nil:
-		c.answers = answers
-		c.finish(nil)
-	}
-	return !c.finished()
 }
 
 // Approve orders an approval whose signature the caller has checked.

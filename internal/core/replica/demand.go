@@ -29,7 +29,6 @@ type demand struct {
 	*executor
 	recovery      *recovery
 	meter         *meter
-	monitor       *monitor
 	timing        *timing
 	admission     *admission
 	intake        *intake
@@ -71,14 +70,7 @@ func (d *demand) awaitsSightings(now time.Time) bool {
 
 // hasBackgroundWork reports whether votes, or what the ledger has shown, have yet to be ordered or attested.
 func (d *demand) hasBackgroundWork() bool {
-	return d.treasury.Busy() || d.follower.hasNews() || d.order.Unordered(carriesNews) || d.confirmations.unattested() ||
-		d.treasury.ResumeNeedsEpochs(d.takesPart)
-}
-
-// takesPart reports whether more rounds would have a member's blocks in them. If one that is relayed stops,
-// those that had links to it see that.
-func (d *demand) takesPart(member int) bool {
-	return d.monitor.reaches(member) || d.monitor.relayed(d.order, member)
+	return d.treasury.Busy() || d.follower.hasNews() || d.order.Unordered(carriesNews) || d.confirmations.unattested()
 }
 
 func carriesNews(b *order.Block) bool {

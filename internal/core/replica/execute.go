@@ -2,14 +2,12 @@ package replica
 
 import (
 	"iter"
-	"slices"
 	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/order"
 	"quorate/internal/core/treasury"
-	"quorate/internal/identity/charter"
 )
 
 // recentRounds is how late a block may be ordered, for its author to be relied on for signatures.
@@ -37,10 +35,6 @@ func (r *running) note(b *order.Block) {
 	r.traffic.note(b)
 	r.treasury.Expect(content(b).Payload)
 	r.monitor.attendance.noteBlock(b)
-	if b.Round >= r.order.Latest(b.Author) {
-		r.repairer.noteLatest(b)
-		r.upgrade.noteLatest(b)
-	}
 	present := r.recovery.hearBlock(b)
 	if s := statementOf(r.parser.Group, b); s != nil {
 		r.outcomes.Weigh(s, present)
@@ -100,9 +94,6 @@ func (r *running) adopt(now time.Time, record *catchup.Record) {
 // apply plans one epoch, and tells the other parts what it did.
 func (r *running) apply(now time.Time, e order.Epoch) catchup.Step {
 	inputs, own := r.inputs(e)
-	if r.leavesRules1(inputs) {
-		passOver(inputs)
-	}
 	outcome, step := r.plan(now, e, inputs)
 	if r.err != nil {
 		return step
@@ -111,7 +102,6 @@ func (r *running) apply(now time.Time, e order.Epoch) catchup.Step {
 	if r.err != nil {
 		return step
 	}
-	r.noteUnchecked(e.Round, outcome.Planned.From)
 	r.follower.planned(now, outcome)
 	for _, p := range own {
 		r.meter.Waits.Order = smooth(r.meter.Waits.Order, now.Sub(p.at))
@@ -124,32 +114,7 @@ func (r *running) apply(now time.Time, e order.Epoch) catchup.Step {
 		r.follower.repeatNews(p.news)
 	}
 	r.meter.measure(now, outcome.Planned)
-	r.awaitLaggards()
 	return step
-}
-
-// leavesRules1 reports whether an epoch is under rules 1, though no program of theirs can have planned it:
-// it holds or follows a block that they can't read. Its requests and changes of policy are passed over,
-// and are sent again. Otherwise a liar could have one judged by those rules in the first epochs of any group.
-func (r *running) leavesRules1(inputs []treasury.Input) bool {
-	if r.chained() {
-		return false
-	}
-	for member := range r.cfg.Charter.Size() {
-		if r.treasury.Speaks(member) >= firstChained {
-			return true
-		}
-	}
-	return slices.ContainsFunc(inputs, func(in treasury.Input) bool { return in.Payload.Speaks >= firstChained })
-}
-
-func passOver(inputs []treasury.Input) {
-	setsPolicy := func(a *charter.Approval) bool { return a.Change.Action == charter.SetPolicy }
-	for i := range inputs {
-		payload := *inputs[i].Payload
-		payload.Batches, payload.Approvals = nil, slices.DeleteFunc(slices.Clone(payload.Approvals), setsPolicy)
-		inputs[i].Payload = &payload
-	}
 }
 
 // inputs returns an epoch's payloads, and the signer's own proposals among them. It also tells the
@@ -173,7 +138,6 @@ func (r *running) inputs(e order.Epoch) (inputs []treasury.Input, own []*proposa
 	}
 	r.meter.requests += requestsIn(e)
 	r.roster.Epoch(present, e.Slots)
-	r.roster.SpareLaggards = r.treasury.Version() >= 3
 	return inputs, own
 }
 

@@ -15,14 +15,6 @@ import (
 	"quorate/internal/core/treasury"
 )
 
-// firstChained is the first version of the plan's rules whose epochs are linked in a chain. Programs
-// without one may have planned the epochs before. So each of those is a checkpoint that stands alone,
-// and a signer that lacks them decides them from a peer's evidence, or copies the state.
-const firstChained = 2
-
-// firstWithBatches is the first version whose trees of outcomes have a leaf for each batch.
-const firstWithBatches = 3
-
 // executor plans the ordered epochs, and links what it derives into the chain of outcomes.
 //
 // Invariant: the order, the treasury and the chain are all at the same epoch.
@@ -103,8 +95,8 @@ func (x *executor) hearCertified(c catchup.Certified) {
 	}
 }
 
-// chained reports whether the next epoch is planned under rules that link it.
-func (x *executor) chained() bool { return x.treasury.NextVersion() >= firstChained }
+// chained reports whether the next epoch is linked in the chain.
+func (x *executor) chained() bool { return true }
 
 // plan applies an epoch that the order has just passed, and returns its link in the chain too.
 func (x *executor) plan(now time.Time, e order.Epoch, inputs []treasury.Input) (treasury.Outcome, catchup.Step) {
@@ -122,7 +114,7 @@ func (x *executor) plan(now time.Time, e order.Epoch, inputs []treasury.Input) (
 	tree := x.outcomesAfter(recorded, inputs)
 	proof := catchup.StateProof{Epoch: e.Round, Previous: previous.Hash}
 	proof.Step = catchup.Step{Order: catchup.OrderHash(e), Vote: x.treasury.Vote().Hash, Facts: tree.Root()}
-	if x.endsCheckpoint(e, outcome.Overruled) {
+	if x.endsCheckpoint(e) {
 		proof = x.storage.addCheckpoint(now, x.treasury, x.order, proof)
 	}
 	if x.err != nil {
@@ -136,14 +128,13 @@ func (x *executor) plan(now time.Time, e order.Epoch, inputs []treasury.Input) (
 }
 
 // endsCheckpoint counts an epoch, and reports whether it is a checkpoint. Signers only ever start
-// from one, so they all count alike. An older program that was overruled would diverge again from any earlier
-// one. From this one it stops, and asks for an upgrade.
-func (x *executor) endsCheckpoint(e order.Epoch, overruled bool) bool {
+// from one, so they all count alike.
+func (x *executor) endsCheckpoint(e order.Epoch) bool {
 	x.epochs++
 	for _, b := range e.Blocks {
 		x.bytes += len(b.Payload)
 	}
-	if x.epochs < x.limits.CheckpointEpochs && x.bytes < x.limits.CheckpointBytes && !overruled {
+	if x.epochs < x.limits.CheckpointEpochs && x.bytes < x.limits.CheckpointBytes {
 		return false
 	}
 	x.epochs, x.bytes = 0, 0
@@ -157,7 +148,7 @@ func (x *executor) outcomesAfter(number uint64, inputs []treasury.Input) receipt
 	recorded := x.treasury.Requests() - number
 	leaves := make([]receipt.Hash, recorded, recorded+min(recorded, usualBatches))
 	x.ok(x.treasury.OutcomeLeaves(leaves, number))
-	if len(leaves) > 0 && x.treasury.Version() >= firstWithBatches {
+	if len(leaves) > 0 {
 		for _, in := range inputs {
 			for _, b := range in.Payload.Batches {
 				leaves = append(leaves, receipt.BatchLeaf(b.Signature))

@@ -64,9 +64,7 @@ func (r *running) follow(now time.Time) {
 	if f.unstored {
 		f.unstored = !r.storeNoticed(f.noticed)
 	}
-	r.endUnchecked()
 	f.match(now)
-	f.unchecked.waiting.note(now, f.unchecked.lookalike != nil)
 	f.recheck(now)
 	if r.recovery.stage >= settling && f.vet(now) {
 		r.calls.begin(now, &call{

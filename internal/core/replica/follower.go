@@ -84,7 +84,7 @@ func (f *follower) open() ledger.Point {
 	f.dropApplied()
 	if applied := f.appliedPoint(); applied.Position >= f.point.Position {
 		f.point, f.awaited = applied, applied
-		// Release 0.1.0 reported no hashes, and an opening has none. The signer reads that entry, and keeps its own note.
+		// An opening has no hash, and a converted state may have none. The signer reads that entry, and keeps its own note.
 		unnamed := applied.Hash == noHash && applied.Position >= max(f.noticed.Position, 1)
 		if unnamed {
 			f.noticed = noticed{Point: applied}
@@ -167,7 +167,7 @@ func (f *follower) sightAll(spends []bitcoin.TxID) {
 
 // sight notes a transaction in the mempool, and reports whether it is a template in flight.
 func (f *follower) sight(id bitcoin.TxID) bool {
-	n, known := f.template(id)
+	n, known := f.treasury.TemplateByID(id)
 	if known {
 		f.cosigner.Seen(n)
 		f.submitted = append(f.submitted, n)
@@ -238,7 +238,7 @@ func (f *follower) match(now time.Time) {
 func (f *follower) translate(now time.Time, e *ledger.Entry) bool {
 	templates := make([]uint64, len(e.Spends))
 	for i, id := range e.Spends {
-		n, known := f.template(id)
+		n, known := f.treasury.TemplateByID(id)
 		if !known {
 			return false
 		}

@@ -62,7 +62,7 @@ func (x *executor) countForecasts(epoch uint64) {
 
 // forecast tells the peers what the next epoch is likely to give, if that may be templates.
 func (pr *proposer) forecast() {
-	if pr.forecasts.made == pr.order.Next() || pr.treasury.Version() < firstChained || pr.meter.rate > forecastRate*pr.cfg.cores() {
+	if pr.forecasts.made == pr.order.Next() || pr.meter.rate > forecastRate*pr.cfg.cores() {
 		return
 	}
 	e, ok := pr.order.Foresee()

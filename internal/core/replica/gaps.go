@@ -37,7 +37,7 @@ func (g *gaps) describe(o *order.Orderer) string {
 	return "fetching what its damaged logs held: it waits for " + lacks
 }
 
-// readIntegrity reads the value of keyIntegrity. Release 0.2.0 too takes one with bounds for NotIntact.
+// readIntegrity reads the value of keyIntegrity. One with bounds counts as NotIntact.
 func readIntegrity(stored []byte) (Integrity, *gaps) {
 	switch len(stored) {
 	case 0:

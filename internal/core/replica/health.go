@@ -37,9 +37,6 @@ func (h *healthCheck) watchPeers(now time.Time) order.Set {
 		l.lag.doubt(h.order.Latest(h.self))
 	}
 	l.lag.judge(epoch, h.nearGap(), h.cfg.Charter)
-	if h.recovery.stage < sound || l.lag.trailing {
-		l.linksAt = h.order.Frontier().Reach()
-	}
 	if h.behind() || h.follower.state == halted || l.lag.trailing && !stalled {
 		judged = 0
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // Message is what signers send each other: an *order.Block, [Fetch], [FetchSince], [Evidence], [Shares],
-// [Forecast], [Notice], [Poll], [Index], [PeerStatus], [Upgraded], catchup.Query or catchup.Reply.
+// [Forecast], [Notice], [Poll], [Index], [PeerStatus], catchup.Query or catchup.Reply.
 type Message any
 
 // Fetch asks for blocks by name.
@@ -57,7 +57,6 @@ const (
 	tagNotice
 	tagPoll
 	tagIndex
-	tagUpgraded
 )
 
 // Encode returns a message's bytes.
@@ -80,8 +79,6 @@ func Encode(m Message) []byte {
 	case Index:
 		out := binary.AppendUvarint(binary.AppendUvarint([]byte{tagIndex}, uint64(m.Poll)), m.Epoch)
 		return codec.AppendBool(binary.AppendUvarint(out, m.Mark), m.Unsure)
-	case Upgraded:
-		return []byte{tagUpgraded}
 	case Forecast:
 		return append(binary.AppendUvarint([]byte{tagForecast}, m.Epoch), m.Digest[:]...)
 	case PeerStatus:
@@ -172,8 +169,6 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 		m = Poll(r.Uvarint())
 	case tagIndex:
 		m = Index{Poll: Poll(r.Uvarint()), Epoch: order.ReadRound(r), Mark: r.Uvarint(), Unsure: r.Bool()}
-	case tagUpgraded:
-		m = Upgraded{}
 	case tagForecast:
 		f := Forecast{Epoch: order.ReadRound(r)}
 		r.Fill(f.Digest[:])

@@ -31,7 +31,6 @@ const (
 type monitor struct {
 	*env
 	unlinked order.Set // who can't be heard directly
-	linksAt  uint64    // the signer's round when that last changed, or when it last wasn't level
 	deaf     bool      // that is every peer, and no message has come since, as one may before the news of its link
 	trouble  Trouble   // the signer's own
 	board    troubleBoard
@@ -83,23 +82,11 @@ func (s spell) exceeds(now time.Time, d time.Duration) bool {
 // If they return before its test of the quorum has passed, the signer has been away, and old messages are about to
 // move its order.
 func (r *Replica) Unlinked(peers order.Set) {
-	if r.running != nil && peers&r.peers != r.monitor.unlinked {
-		r.monitor.linksAt = r.running.order.Frontier().Reach()
-	}
 	was := r.monitor.isolated()
 	r.monitor.deaf = peers&r.peers == r.peers
 	if r.monitor.unlinked = peers & r.peers; was && !r.monitor.isolated() && r.monitor.testing {
 		r.Thawed()
 	}
-}
-
-// reaches reports whether a member is this signer, or can be heard directly.
-func (l *monitor) reaches(member int) bool { return !l.unlinked.Has(member) }
-
-// relayed reports whether a member has made a block since the links last changed, so that others must be passing
-// its blocks on. A signer that is level may trail by nearGap, so no earlier block shows that.
-func (l *monitor) relayed(o *order.Orderer, member int) bool {
-	return o.Latest(member) > l.linksAt+l.nearGap()
 }
 
 // isolated reports whether the signer has links to less than a quorum.

@@ -86,7 +86,6 @@ func (r *running) describe(now time.Time, peer int, s *PeerStatus) {
 
 func (r *running) notePeerStatus(now time.Time, from int, s PeerStatus) {
 	r.monitor.attendance.hearPeerStatus(now, from, s, r.order.Frontier())
-	r.upgrade.hearPeerStatus(from, s)
 	if s.Statement != nil && s.Statement.Member == from { // another's may be from another charter
 		r.outcomes.Weigh(s.Statement, r.recovery.vetted.Has(from) && r.recovery.peerStatuses[from].Incarnation == s.Incarnation)
 	}

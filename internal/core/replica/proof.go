@@ -73,7 +73,7 @@ func storedProof(disk store.Reader) (*catchup.StateProof, error) {
 
 // repeatProof brings keyEpoch up to the disk's state, as after a copy, and puts it in the index's tables.
 //
-// If it is the first, as after release 0.2.0, a lost volume would otherwise leave no proof at all. A key that is
+// If it is the first, a lost volume would otherwise leave no proof at all. A key that is
 // already right needs the flush too: the run that wrote it may have been killed before its own.
 func repeatProof(disk store.KV) error {
 	if err := updateRepetition(disk); err != nil {

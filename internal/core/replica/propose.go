@@ -24,7 +24,7 @@ type proposer struct {
 func (r *running) propose(now time.Time) bool {
 	wanted := r.recovery.stage >= settling && r.demand.wantsRound(now)
 	r.meter.wanted.note(now, wanted)
-	if r.upgrade.check(now); !wanted || r.upgrade.waiting || r.err != nil {
+	if !wanted || r.err != nil {
 		return false
 	}
 	if due, ok := r.order.Due(now); !ok || !r.reached(now, due) {
@@ -53,7 +53,7 @@ func (r *running) propose(now time.Time) bool {
 // fill takes the contents of the signer's next block.
 func (pr *proposer) fill(now time.Time) (*proposal, *Content) {
 	p := &proposal{at: now}
-	payload := &treasury.Payload{Speaks: pr.treasury.Says(now, pr.monitor.reaches), Clock: max(now.UnixMilli(), 0), Vote: pr.treasury.Vote()}
+	payload := &treasury.Payload{Speaks: treasury.Version, Clock: max(now.UnixMilli(), 0), Vote: pr.treasury.Vote()}
 	p.batches = pr.admission.takeBatches(now)
 	for _, c := range p.batches {
 		payload.Batches = append(payload.Batches, c.batch)

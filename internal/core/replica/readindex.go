@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	firstWithReadIndex = 3 // by [treasury.Treasury.Speaks]
 
 	// A poll may take this many rounds, within these bounds, before its reads go through the order.
 	pollRounds               = 8
@@ -63,20 +62,10 @@ func (x *readIndex) own(number Poll) Index {
 	return Index{Poll: number, Epoch: x.order.Decidable(), Mark: mark, Unsure: x.follower.unsure(mark)}
 }
 
-// members returns the signers whose programs answer polls.
-func (x *readIndex) members() (s order.Set) {
-	for member := range x.marks {
-		if x.treasury.Speaks(member) >= firstWithReadIndex {
-			s = s.With(member)
-		}
-	}
-	return s
-}
-
-// take takes charge of a lookup at a sound signer, unless too few peers could answer. A held request may be
-// waiting for the time to pass, which only an epoch shows the plan, so then lookups go through the order too.
+// take takes charge of a lookup at a sound signer, unless requests are held. Those may be
+// waiting for the time to pass, which only an epoch shows the plan, so then lookups go through the order.
 func (x *readIndex) take(c *call) bool {
-	if x.members().With(x.self).Len() < x.quorum || x.treasury.Summary().HeldRequests > 0 {
+	if x.treasury.Summary().HeldRequests > 0 {
 		return false
 	}
 	x.queued = append(x.queued, c)
@@ -127,7 +116,7 @@ func (x *readIndex) begin(now time.Time) {
 	}
 	x.polls, x.queued = append(x.polls, p), nil
 	x.hear(x.self, x.own(p.number))
-	for peer := range x.members().Without(x.self).All() {
+	for peer := range x.peers.All() {
 		x.send(peer, p.number)
 	}
 	x.wake(p.deadline)

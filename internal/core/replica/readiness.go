@@ -62,8 +62,6 @@ func (r *readiness) halted(now time.Time) string {
 	switch {
 	case r.follower.state == halted:
 		return r.follower.reason
-	case r.follower.unchecked.lasts(now):
-		return r.follower.unchecked.reason()
 	case (r.recovery.stage == levelling || stalled) && peers.Len() > max(c.Size()-c.Quorum(), c.Liars()):
 		return "the group had halted before this signer could join it; these signers say why: " + r.names(peers)
 	case stalled && !r.follower.cleared && r.twinned().Len() > c.Liars():

@@ -6,12 +6,6 @@ import (
 	"quorate/internal/core/checkpoint"
 )
 
-const (
-	// See awaitLaggards.
-	unchainedEpochs = 16
-	unchainedPace   = 4 * probeInterval
-)
-
 // recover moves on to the next stage of recovery, if the signer is ready for it.
 func (r *running) recover(now time.Time) {
 	rc := r.recovery
@@ -29,7 +23,7 @@ func (r *running) recover(now time.Time) {
 		}
 		rc.settle(r.order)
 		r.wake(now)
-	case rc.stage == settling && r.outcomes.Attested() >= rc.settledBy && r.treasury.Version() >= firstChained:
+	case rc.stage == settling && r.outcomes.Attested() >= rc.settledBy:
 		r.storeIntegrity(Intact)
 		rc.stage = sound
 		r.wake(now)
@@ -37,14 +31,6 @@ func (r *running) recover(now time.Time) {
 			r.ok(checkpoint.Discard(r.disk.State))
 		}
 		r.cfg.Log.Info("recovered", "epoch", r.order.Next()-1)
-	}
-}
-
-// awaitLaggards slows the rounds if liars keep them going under rules 1. A peer that lacks those epochs
-// must copy a state, which has a certificate only once probes have gone round, and until the next epoch.
-func (r *running) awaitLaggards() {
-	if !r.chained() && r.recovery.stage == settling && r.order.Next() > r.recovery.settledBy+unchainedEpochs {
-		r.order.SetPace(unchainedPace)
 	}
 }
 

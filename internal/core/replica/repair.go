@@ -16,9 +16,6 @@ import (
 	"quorate/internal/core/treasury"
 )
 
-// lastUnrepairing is the version of the plan that the last release without repair knows.
-const lastUnrepairing = 2
-
 // searchStep is how many bytes a suspended signer checks at a time. That takes a few milliseconds.
 const searchStep = 2 << 20
 
@@ -38,9 +35,6 @@ type repairer struct {
 
 	damaged map[string]checkpoint.Harm // as on the disk
 	mended  uint64
-	// upgraded holds the peers whose latest block is from a release with repair. The plan knows that only
-	// once such a block is ordered, and the order may stand still.
-	upgraded order.Set
 
 	suspendedAt time.Time // zero unless damage keeps the state from being loaded
 	worthTrying bool      // a load may get further than the last one
@@ -67,13 +61,6 @@ func (p *repairer) certified() (c catchup.Certified, ok bool) {
 		return c, false
 	}
 	return catchup.Certified{Epoch: p.proof.Epoch, Certificate: p.proof.Certificate}, true
-}
-
-// noteLatest takes the latest accepted block of its author.
-func (p *repairer) noteLatest(b *order.Block) {
-	if p.upgraded = p.upgraded.Without(b.Author); content(b).Payload.Speaks > lastUnrepairing {
-		p.upgraded = p.upgraded.With(b.Author)
-	}
 }
 
 // refresh reads the list from the disk.
@@ -182,12 +169,6 @@ func (r *Replica) repair(now time.Time) {
 	peers := r.peers &^ r.monitor.unlinked
 	if source, busy := r.transfer.copier.Source(); busy { // it freezes one state for this signer at a time
 		peers = peers.Without(source)
-	}
-	for peer := range (peers &^ p.upgraded).All() {
-		// A peer that runs 0.2.0 gives up its disk if the segment is damaged there too, so it is asked only in need.
-		if len(p.damaged) > 0 && r.running != nil && r.running.treasury.Speaks(peer) == lastUnrepairing {
-			peers = peers.Without(peer)
-		}
 	}
 	p.mend(now, peers)
 	switch {

@@ -45,14 +45,6 @@ func (r *running) report(now time.Time, report *Report) {
 }
 
 func (d *diagnosis) phase(now time.Time) (phase, detail string) {
-	phase, detail = d.ownPhase(now)
-	if !d.chained() && d.recovery.stage < sound {
-		detail += d.shortFront(d.recovery.peerStatuses, d.order.Next())
-	}
-	return phase, detail
-}
-
-func (d *diagnosis) ownPhase(now time.Time) (phase, detail string) {
 	switch rc := d.recovery; {
 	case d.halted(now) != "":
 		return "halted", d.halted(now)
@@ -68,7 +60,7 @@ func (d *diagnosis) ownPhase(now time.Time) (phase, detail string) {
 		return "recovering", fmt.Sprintf("level with %d of the %d witnesses needed%s",
 			rc.questions.matched(), d.cfg.Charter.Quorum()-1, d.absentees(d.monitor.troubled(stopped)))
 	case d.cutOff(now):
-		return "no-quorum", d.noQuorumReason(now) + d.stranded() + d.upgrade.reason()
+		return "no-quorum", d.noQuorumReason(now) + d.stranded()
 	case rc.stage == settling:
 		return "recovering", fmt.Sprintf("waiting for the group to pass epoch %d", rc.settledBy)
 	case !d.mayServe(now):

@@ -35,7 +35,6 @@ type running struct {
 	readiness *readiness
 	health    *healthCheck
 	diagnosis *diagnosis
-	upgrade   *upgradeWait
 
 	// These outlive it.
 	recovery *recovery
@@ -57,7 +56,6 @@ func (r *Replica) assemble(now time.Time, x *executor) *running {
 	}, s.roster)
 	s.confirmations = newConfirmations(r.outbox, r.parser.verifier, x.treasury)
 	s.follower = &follower{outbox: r.outbox, limits: x.limits, treasury: x.treasury, cosigner: s.cosigner, confirmations: s.confirmations}
-	s.follower.unchecked = r.readUnchecked()
 	if spend := r.quarantine.spend; spend != nil {
 		s.follower.haltUnknown(*spend)
 	}
@@ -65,8 +63,7 @@ func (r *Replica) assemble(now time.Time, x *executor) *running {
 		executor: x, cosigner: s.cosigner, roster: s.roster, follower: s.follower, traffic: s.traffic, movedAt: now, countedAt: now,
 	}
 	s.readiness = &readiness{executor: x, recovery: s.recovery, follower: s.follower, meter: s.meter, monitor: s.monitor}
-	s.upgrade = &upgradeWait{readiness: s.readiness}
-	s.diagnosis = &diagnosis{readiness: s.readiness, upgrade: s.upgrade, cosigner: s.cosigner, transfer: s.transfer, repairer: s.repairer}
+	s.diagnosis = &diagnosis{readiness: s.readiness, cosigner: s.cosigner, transfer: s.transfer, repairer: s.repairer}
 
 	s.answerer = &answerer{
 		executor: x, intake: s.intake, follower: s.follower, quorum: c.Quorum(),
@@ -81,7 +78,7 @@ func (r *Replica) assemble(now time.Time, x *executor) *running {
 	s.health = &healthCheck{readiness: s.readiness, cosigner: s.cosigner, calls: s.calls}
 
 	s.demand = &demand{
-		executor: x, recovery: s.recovery, meter: s.meter, monitor: s.monitor, timing: &r.timing, admission: s.admission, intake: s.intake,
+		executor: x, recovery: s.recovery, meter: s.meter, timing: &r.timing, admission: s.admission, intake: s.intake,
 		answerer: s.answerer, index: s.index, waiters: s.waiters, follower: s.follower, confirmations: s.confirmations,
 	}
 	s.proposer = &proposer{
@@ -111,8 +108,6 @@ func (r *running) receive(now time.Time, from int, m Message) {
 		}
 	case Forecast:
 		r.hearForecast(from, m)
-	case Upgraded:
-		r.upgrade.upgraded = r.upgrade.upgraded.With(from)
 	case Poll:
 		if r.recovery.stage == sound {
 			r.send(from, r.index.own(m))
@@ -135,7 +130,7 @@ func (r *running) makeRounds(now time.Time) {
 }
 
 func (r *running) cosign(now time.Time) {
-	if r.endUnchecked(); r.err != nil || !r.readiness.signing() {
+	if !r.readiness.signing() {
 		return
 	}
 	var silent order.Set

@@ -19,7 +19,7 @@ func NeededHistory(state store.Reader) uint64 {
 
 // Vital lists the keys that hold what only this signer knows of itself, for [store.Options]. These seldom change.
 func Vital() []string {
-	return []string{string(keyIntegrity), string(keyGaps), string(keyHalt), string(keyOwner), string(keyUnchecked)}
+	return []string{string(keyIntegrity), string(keyGaps), string(keyHalt), string(keyOwner)}
 }
 
 // Repeated lists the key that shows a state to have gone back, for [store.Options].
@@ -39,7 +39,6 @@ func reviewSalvage(disk store.KV, p *Parser) error {
 		if err := loseIntegrity(disk, &batch); err != nil {
 			return err
 		}
-		batch.Delete(keyUnchecked) // it may have been dropped since
 		batch.Delete([]byte(store.KeyForgot))
 	}
 	suspect, err := disk.Get([]byte(store.KeySuspect))

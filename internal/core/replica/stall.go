@@ -58,7 +58,6 @@ type diagnosis struct {
 	cosigner *cosign.Cosigner
 	transfer *transfer
 	repairer *repairer
-	upgrade  *upgradeWait
 }
 
 func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {

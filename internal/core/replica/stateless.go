@@ -46,7 +46,7 @@ func (s *stateless) phase() (phase, detail string) {
 	case s.repairer.floor > 0:
 		return "snapshot", "the state was damaged; waiting for a peer to offer one that is no older"
 	}
-	return "snapshot", "the disk is empty; waiting for a peer to offer its state" + s.transfer.shortFront(s.recovery.peerStatuses, 0)
+	return "snapshot", "the disk is empty; waiting for a peer to offer its state"
 }
 
 func (s *stateless) describe(_ time.Time, _ int, own *PeerStatus) {

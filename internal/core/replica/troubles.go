@@ -29,7 +29,7 @@ const (
 // troubleBoard holds each signer's last word about itself, this signer's included.
 //
 // No one message matters. A troubled signer repeats its word, its peers ask it again, and a word that
-// is not repeated expires. Asking also works with release 0.2.0, which speaks only of changes.
+// is not repeated expires.
 type troubleBoard struct {
 	signers [troubles]order.Set
 	heardAt [charter.MaxSize]time.Time

@@ -42,7 +42,6 @@ type vetter struct {
 	reason   string       // why the state is halted
 
 	unexplained *unexplained // if that is why
-	unchecked   unchecked
 }
 
 // unexplained is a spend that the state after an epoch doesn't know, though it was on the ledger before.
@@ -118,7 +117,7 @@ func (f *follower) vet(now time.Time) bool {
 	if f.suspicious.IsZero() {
 		f.suspicious = now
 	}
-	patient := f.state == vetted || f.unchecked.lookalike != nil
+	patient := f.state == vetted
 	if f.barrier != nil || f.passed != nil || f.state == halted || patient && !f.reached(now, f.suspicious.Add(suspectAfter)) {
 		return false
 	}
@@ -128,7 +127,7 @@ func (f *follower) vet(now time.Time) bool {
 }
 
 func (f *follower) clear() {
-	if f.state == vetting && f.unchecked.lookalike == nil {
+	if f.state == vetting {
 		f.state, f.cleared = vetted, true
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
-	"quorate/internal/identity/charter"
 	"quorate/internal/lab/knownbug"
 )
 
@@ -27,18 +26,8 @@ func TestARestoredGroupTakesNothingNewAndHarmsNoNewerDisk(t *testing.T) {
 // Honest signers take no request before they have vetted the ledger, but they order a liar's block.
 func TestARestoredGroupDoesNotConfirmALookalikeThatALiarOrders(t *testing.T) {
 	t.Parallel()
-	c := newCalm(t, 1, 1000)
-	forgotten, resumeLedger := restoreBesideALiar(c)
-	orderLookalike(c, forgotten)
-	resumeLedger()
-	wantLookalikeOpen(c, forgotten, "restored from a backup, or its keys")
-}
-
-// Before rules 4 a transaction doesn't name its requests. The liar's word keeps the group under rules 3.
-func TestARestoredGroupUnderRules3DoesNotConfirmALookalike(t *testing.T) {
-	t.Parallel()
 	for _, restarted := range []int{0, 3, 6} {
-		c := calmUnderRules3(t)
+		c := newCalm(t, 1, 1000)
 		forgotten, resumeLedger := restoreBesideALiar(c)
 		orderLookalike(c, forgotten)
 		for _, n := range c.nodes[:restarted] {
@@ -46,14 +35,14 @@ func TestARestoredGroupUnderRules3DoesNotConfirmALookalike(t *testing.T) {
 			n.start()
 		}
 		resumeLedger()
-		wantLookalikeOpen(c, forgotten, "able to sign")
+		wantLookalikeOpen(c, forgotten, "restored from a backup, or its keys")
 	}
 }
 
-// Signer 0 notes that it plans unchecked, and is down while the other five pay. It is then needed, and all have restarted.
-func TestASignerThatPlannedUncheckedRejoinsASoundGroup(t *testing.T) {
+// Signer 0 plans without the ledger, and is down while the other five pay. It is then needed, and all have restarted.
+func TestASignerThatPlannedWithoutTheLedgerRejoinsASoundGroup(t *testing.T) {
 	t.Parallel()
-	c := calmUnderRules3(t)
+	c := newCalm(t, 1, 1000)
 	c.keepDown(6)
 	c.payNew(1)
 	resumeLedger := c.stopLedger()
@@ -72,15 +61,6 @@ func TestASignerThatPlannedUncheckedRejoinsASoundGroup(t *testing.T) {
 	if _, paid := c.pay(); !paid || c.Err != nil {
 		t.Errorf("nothing more is paid (%v):\n%s", c.Err, c.describe())
 	}
-}
-
-func calmUnderRules3(t *testing.T) *calm {
-	c, genesis := foundCalm(t, 1, 1000, func(c *charter.Charter) { c.PlanVersion = 3 })
-	c.addFoundersRound(genesis)
-	for member := range 7 {
-		c.addNode(member, genesis.Clone())
-	}
-	return c
 }
 
 const lookalikeLiar = 6
@@ -104,7 +84,7 @@ func restoreBesideALiar(c *calm) (forgotten *version, resumeLedger func()) {
 func orderLookalike(c *calm, forgotten *version) {
 	c.play(2 * time.Second)
 	round := c.report(0).Round + 1
-	payload := &treasury.Payload{Speaks: c.group.Charter.PlanVersion, Batches: []*request.Batch{c.lookalike(forgotten)}}
+	payload := &treasury.Payload{Batches: []*request.Batch{c.lookalike(forgotten)}}
 	c.show(c.seal(lookalikeLiar, round, 1, c.refs(round-1, 0, 1, 2, 3, 4, 5), payload), 0, 1, 2, 3, 4, 5)
 	c.readBalance(c.nodes[0])
 	c.play(time.Second)

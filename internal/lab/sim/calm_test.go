@@ -157,3 +157,21 @@ func TestACalmGroupPaysWithOneSignerPlayedByHand(t *testing.T) {
 		t.Errorf("paid %v (%v):\n%s", paid, c.Err, c.describe())
 	}
 }
+
+// refound stops a group that has paid nothing, and gives every signer the first state.
+func (c *calm) refound() {
+	genesis := memstore.New()
+	must(replica.Found(genesis.Disk, c.group.Charter, func(each func([]bitcoin.Coin) error) error {
+		return each(c.ledger.feed[0].Deposits)
+	}))
+	for i, n := range c.nodes {
+		c.keepDown(i)
+		n.disk = genesis.Clone()
+	}
+	c.check = newChecker()
+	clear(c.rounds)
+}
+
+func (c *calm) sealEmpty(author int, round uint64, parents []order.Ref) *order.Block {
+	return c.seal(author, round, 0, parents, &treasury.Payload{})
+}

@@ -315,7 +315,7 @@ func (w *world) madeBlock(n *node, b *order.Block) {
 }
 
 // checkHead checks that honest signers attest the same head for an epoch. A checkpoint's head covers the stored
-// state and the order's progress, and under rules 1, which keep no history, every epoch is a checkpoint.
+// state and the order's progress.
 func (w *world) checkHead(n *node, b *order.Block) {
 	head := receipt.ReadHeads(codec.NewReader(b.Attested))[receipt.Outcomes]
 	if other, ok := w.check.heads[head.Height]; ok && other != head {

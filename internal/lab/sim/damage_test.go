@@ -124,24 +124,23 @@ func TestBlocksGoThoughTheirCheckpointWasTakenInAReplay(t *testing.T) {
 	}
 }
 
-// Only blocks of 0.2.0 are ordered. The peers' later ones show that they can be asked.
-func TestDamageIsMendedWhileTheOrderStandsStillAfterAnUpgrade(t *testing.T) {
+func TestDamageIsMendedWhileTheOrderStandsStill(t *testing.T) {
 	t.Parallel()
-	const previousRules = 2
-	c, genesis := foundCalm(t, 1, 20_000, func(ch *charter.Charter) { ch.PlanVersion = previousRules })
+	c, genesis := foundCalm(t, 1, 20_000)
 	c.setScript(func(_ *node, _ int, m replica.Message) replica.Message {
 		if b, ok := m.(*order.Block); ok && b.Round > 3 {
 			return nil
 		}
 		return m
 	})
-	c.addUpgradingNodes(genesis)
-	c.play(2 * time.Second)
-	n := c.nodes[0]
-	if speaks := n.process.replica.Treasury().Speaks(1); speaks != previousRules {
-		t.Fatalf("the plan has signer 1 at version %d", speaks)
+	for member := range c.size {
+		c.addNode(member, genesis.Clone())
 	}
-	n.rotAll()
+	c.play(2 * time.Second)
+	if epoch := c.report(0).Epoch; epoch > 1 {
+		t.Fatalf("the order has reached epoch %d", epoch)
+	}
+	c.nodes[0].rotAll()
 	c.scrubAll()
 	if c.Err != nil {
 		t.Error(c.Err)

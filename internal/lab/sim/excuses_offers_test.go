@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"quorate/internal/core/order"
-	"quorate/internal/core/replica"
 	"quorate/internal/core/treasury"
 )
 
-// withholdEpoch2 delivers four rounds by hand. Epochs 1 and 2 miss signer 4's blocks, so epoch 3 is under
-// rules 1 too. Only signer 0 sees the fifth certifier of signer 6's block in round 2. It returns signer 6's
+// withholdEpoch2 delivers four rounds by hand. Epochs 1 and 2 miss signer 4's blocks.
+// Only signer 0 sees the fifth certifier of signer 6's block in round 2. It returns signer 6's
 // block of round 3, and the one of round 4 that the others hold.
 func (c *calm) withholdEpoch2() (support, twin *order.Block) {
 	await, deliver, lie := c.byHand()
@@ -35,7 +34,7 @@ func (c *calm) withholdEpoch2() (support, twin *order.Block) {
 	return support, twin
 }
 
-// Signer 0 stops at epoch 2. Twins then take signers 1 and 2 to epoch 3, all under rules 1, so only two
+// Signer 0 stops at epoch 2. Twins then take signers 1 and 2 to epoch 3, so only two
 // signers still offer epoch 1. Signer 0 must still accept a block whose parent that epoch excuses.
 func TestARestartExcusesAParentByAnEpochThatOnlyTwoPeersOffer(t *testing.T) {
 	for _, v := range []struct {
@@ -43,19 +42,13 @@ func TestARestartExcusesAParentByAnEpochThatOnlyTwoPeersOffer(t *testing.T) {
 		orphaned, split bool
 	}{{"whole", false, true}, {"four offers", true, false}, {"two offers", true, true}} {
 		t.Run(v.name, func(t *testing.T) {
-			c := newCalm(t, 1, 100, underRules1)
+			c := newCalm(t, 1, 100)
 			c.refound()
 			c.bringUp(0, 1, 2, 3, 4)
 			support, twin := c.withholdEpoch2()
 			for c.report(0).Epoch < 2 && c.now < time.Minute {
 				c.play(10 * time.Microsecond)
 			}
-			c.setScript(func(_ *node, _ int, m replica.Message) replica.Message {
-				if _, ok := m.(replica.Evidence); ok { // it would keep the peers at one epoch
-					return nil
-				}
-				return m
-			})
 			c.nodes[0].keptDown = true
 			c.nodes[0].shutDown()
 			c.play(time.Second)
@@ -67,14 +60,13 @@ func TestARestartExcusesAParentByAnEpochThatOnlyTwoPeersOffer(t *testing.T) {
 			c.show(c.seal(5, 5, 1, parents, &treasury.Payload{}), 1, 2, 3, 4)
 			c.play(3 * time.Second)
 			if v.split {
-				c.show(c.sealInFormat1(5, 4, append(c.refs(3, 0, 1, 2, 3, 4), support.Ref)), 1, 2)
-				c.show(c.sealInFormat1(5, 4, c.refs(3, 0, 1, 2, 3, 4)), 3, 4)
+				c.show(c.sealEmpty(5, 4, append(c.refs(3, 0, 1, 2, 3, 4), support.Ref)), 1, 2)
+				c.show(c.sealEmpty(5, 4, c.refs(3, 0, 1, 2, 3, 4)), 3, 4)
 				c.play(time.Second)
 			}
 			if c.report(3).Epoch != 1 || v.split != (c.report(1).Epoch == 3) {
 				t.Fatalf("the peers are at other epochs:\n%s", c.describe())
 			}
-			c.setScript(nil)
 			c.bringUp(0)
 			_, paid := c.pay()
 			if !paid {

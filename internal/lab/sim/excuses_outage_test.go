@@ -6,14 +6,14 @@ import (
 	"time"
 )
 
-// Signer 0 alone decides an epoch under rules 1, and its peers build on an excused parent. Then any
+// Signer 0 alone decides an epoch, and its peers build on an excused parent. Then any
 // number of them stop too, in any way, and all five come back one after another.
-func TestFiveSignersPayAfterAnyOutageUnderRules1(t *testing.T) {
+func TestFiveSignersPayAfterAnyOutage(t *testing.T) {
 	stops := map[string]func(*node){"stop": (*node).shutDown, "kill": (*node).kill, "power": (*node).losePower}
 	for name, stop := range stops {
 		for peers := range 5 {
 			t.Run(fmt.Sprint(name, peers), func(t *testing.T) {
-				c, _ := stopAheadUnderRules1(t, stop, true)
+				c, _ := stopAhead(t, stop, true)
 				for _, n := range c.nodes[1 : 1+peers] {
 					n.keptDown = true
 					stop(n)

@@ -31,16 +31,16 @@ func (c *calm) byHand() (await func(uint64), deliver func(uint64, ...int), lie f
 		}
 	}
 	lie = func(author int, round uint64, parents []order.Ref, to ...int) *order.Block {
-		b := c.sealInFormat1(author, round, parents)
+		b := c.sealEmpty(author, round, parents)
 		c.show(b, to...)
 		return b
 	}
 	return await, deliver, lie
 }
 
-// decideAloneUnderRules1 delivers four rounds by hand. Epoch 1 misses signer 4's block, so epoch 2 is under
-// rules 1 too. Only signer 0 sees the fifth certifier of signer 6's block in it.
-func (c *calm) decideAloneUnderRules1() {
+// decideEpoch2Alone delivers four rounds by hand. Epoch 1 misses signer 4's block.
+// Only signer 0 sees the fifth certifier of signer 6's block in it.
+func (c *calm) decideEpoch2Alone() {
 	await, deliver, lie := c.byHand()
 	await(1)
 	first := append(c.refs(1, 0, 1, 2, 3), lie(5, 1, nil, 0, 1, 2, 3, 4).Ref)
@@ -62,14 +62,14 @@ func (c *calm) decideAloneUnderRules1() {
 	c.setScript(nil)
 }
 
-// stopAheadUnderRules1 has signer 0 alone decide epoch 2, and stop. Its peers then build on a liar's block,
+// stopAhead has signer 0 alone decide epoch 2, and stop. Its peers then build on a liar's block,
 // which may have a parent that the epoch before excuses. It returns signer 0's last report.
-func stopAheadUnderRules1(t *testing.T, stop func(*node), orphaned bool) (*calm, replica.Report) {
+func stopAhead(t *testing.T, stop func(*node), orphaned bool) (*calm, replica.Report) {
 	const r, liar = 2, 5
-	c := newCalm(t, 1, 100, underRules1)
+	c := newCalm(t, 1, 100)
 	c.refound()
 	c.bringUp(0, 1, 2, 3, 4)
-	c.decideAloneUnderRules1()
+	c.decideEpoch2Alone()
 	for c.report(0).Epoch < r && c.now < time.Minute {
 		c.play(10 * time.Microsecond)
 	}
@@ -86,13 +86,12 @@ func stopAheadUnderRules1(t *testing.T, stop func(*node), orphaned bool) (*calm,
 	return c, own
 }
 
-// Signer 0 must accept its peers' blocks before it makes its own. As with a folder of 0.1.0, nothing says
-// which epoch settled each place.
-func TestARestartStillExcusesAParentByACertifiedEpochUnderRules1(t *testing.T) {
+// Signer 0 must accept its peers' blocks before it makes its own.
+func TestARestartStillExcusesAParentByACertifiedEpoch(t *testing.T) {
 	for name, orphaned := range map[string]bool{"whole": false, "orphan": true} {
 		t.Run(name, func(t *testing.T) {
 			const r = 2
-			c, own := stopAheadUnderRules1(t, (*node).shutDown, orphaned)
+			c, own := stopAhead(t, (*node).shutDown, orphaned)
 			if peer := c.report(1); own.Epoch != r || own.Latest[0] != r+2 || peer.Epoch != r-1 || peer.Latest[1] != r+4 {
 				t.Fatalf("nobody is left behind (%v, %v):\n%s", own.Latest, peer.Latest, c.describe())
 			}

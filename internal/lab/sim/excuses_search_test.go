@@ -8,7 +8,6 @@ import (
 
 	"quorate/internal/core/order"
 	"quorate/internal/core/treasury"
-	"quorate/internal/identity/charter"
 )
 
 var plots = flag.Uint64("plots", 60, "how many plots of twins and made-up parents to try")
@@ -23,9 +22,6 @@ type plot struct {
 func (p *plot) strike(liar int, round uint64) {
 	honest := p.refs(round-1, 0, 1, 2, 3, 4)
 	seal := func(parents ...order.Ref) *order.Block {
-		if p.oneIn(2) {
-			return p.sealInFormat1(liar, round, slices.Concat(honest, parents))
-		}
 		return p.seal(liar, round, p.rng.Uint64(), slices.Concat(honest, parents), &treasury.Payload{})
 	}
 	var parents []order.Ref
@@ -47,7 +43,7 @@ func (p *plot) strike(liar int, round uint64) {
 // Liars plot in a group's first rounds, while signers restart, and then fall silent for good.
 func TestNoPlotOfTwinsAndMadeUpParentsStallsAGroup(t *testing.T) {
 	for seed := range *plots {
-		c := newCalm(t, seed, 100, func(c *charter.Charter) { c.PlanVersion = []int{1, 1, 1, treasury.Version}[seed%4] })
+		c := newCalm(t, seed, 100)
 		c.refound()
 		c.bringUp(0, 1, 2, 3, 4)
 		p := &plot{c, c.rng.Perm(5), map[int]order.Ref{}}

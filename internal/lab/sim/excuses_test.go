@@ -29,9 +29,9 @@ func (c *calm) decideAlone(r uint64) *order.Block {
 	return c.seal(other, r+2, 1, append(c.refs(r+1, honest...), madeUp), empty)
 }
 
-// No peer can replay an epoch under rules 1, and nobody else can certify this one.
-func TestPeersFollowASignerThatAloneDecidedAnEpochUnderRules1(t *testing.T) {
-	c := newCalm(t, 1, 100, underRules1)
+// Nobody else can certify the epoch.
+func TestPeersFollowASignerThatAloneDecidedAnEpoch(t *testing.T) {
+	c := newCalm(t, 1, 100)
 	c.refound()
 	c.bringUp(0, 1, 2, 3, 4)
 	c.show(c.decideAlone(1), 0)
@@ -84,9 +84,8 @@ func TestTheCertificateThatExcusedAParentSurvivesARestart(t *testing.T) {
 	}
 }
 
-// A checkpoint under rules 1 is stored before it has a certificate.
-func TestPeersFollowASignerThatRestartedOnAnEpochUnderRules1(t *testing.T) {
-	c := newCalm(t, 1, 100, underRules1)
+func TestPeersFollowASignerThatRestartedOnAnEpoch(t *testing.T) {
+	c := newCalm(t, 1, 100)
 	c.refound()
 	c.bringUp(0, 1, 2, 3, 4)
 	orphan := c.decideAlone(1)

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -59,9 +57,6 @@ func (l *liar) forge(genuine *order.Block, camp, size int) *order.Block {
 	if stolen {
 		l.steal(&p)
 	}
-	if genuine.Format == 1 || l.tells(oldFormat) {
-		p.Speaks = 1
-	}
 	if size == 0 && l.tells(padded) {
 		size = pick(w, l.largest(), int(w.between(1<<10, time.Duration(l.largest()))))
 	}
@@ -76,28 +71,12 @@ func (l *liar) forge(genuine *order.Block, camp, size int) *order.Block {
 	if slices.Equal(b.Payload, genuine.Payload) && slices.Equal(b.Parents, genuine.Parents) && slices.Equal(b.Attested, genuine.Attested) {
 		return genuine
 	}
-	if p.Speaks == 1 {
-		l.sealInFormat1(b)
-	} else {
-		w.parser.Group.Seal(b, l.key())
-	}
-	l.fakes[&b.Bytes[0]] = stolen || p.Speaks == 1 // the rest is properly signed
+	w.parser.Group.Seal(b, l.key())
+	l.fakes[&b.Bytes[0]] = stolen // the rest is properly signed
 	return b
 }
 
 func (l *liar) key() ed25519.PrivateKey { return l.w.group.Keys[l.member].Identity }
-
-// sealInFormat1 signs b as release 0.1.0 did. Such a block attests nothing.
-func (l *liar) sealInFormat1(b *order.Block) {
-	out := codec.AppendInt(binary.AppendUvarint([]byte{1}, b.Round), b.Author)
-	out = codec.AppendInt(codec.AppendBool(out, b.Urgent), len(b.Parents))
-	for _, parent := range b.Parents {
-		out = parent.Append(out)
-	}
-	out = codec.AppendBytes(out, b.Payload)
-	b.Format, b.Hash = 1, sha256.Sum256(out)
-	b.Bytes = append(out, ed25519.Sign(l.key(), slices.Concat([]byte("quorate block\n"), l.w.parser.Group.ID[:], b.Hash[:]))...)
-}
 
 // largest is the limit on a payload in this run.
 func (l *liar) largest() int { return l.w.scaled(order.MaxPayload) }

@@ -15,16 +15,10 @@ import (
 
 // A group's first epoch comes before any report of the ledger's coins.
 func TestALiarCannotHaveARequestRefusedInAGroupsFirstEpoch(t *testing.T) {
-	for rules := 1; rules <= treasury.Version; rules++ {
-		refuseInFirstEpoch(t, rules)
-	}
-}
-
-func refuseInFirstEpoch(t *testing.T, rules int) {
 	c := newCalm(t, 1, 100)
 	const liar = 6
 	c.keepDown(0, 1, 2, 3, 4, 5, liar)
-	c.foundWithoutCoins(rules)
+	c.foundWithoutCoins()
 	c.bringUp(0, 1, 2, 3, 4, 5)
 	v := c.newRequest()
 	v.amount = 50_000
@@ -32,13 +26,13 @@ func refuseInFirstEpoch(t *testing.T, rules int) {
 	c.show(c.seal(liar, 1, 1, nil, early), 0, 1, 2, 3, 4, 5)
 	c.play(time.Second)
 	if !c.payEverything() || !v.paid {
-		t.Errorf("under rules %d the request is %v, %s (%v)", rules, v.status, v.refusal, c.Err)
+		t.Errorf("the request is %v, %s (%v)", v.status, v.refusal, c.Err)
 	}
 }
 
 // foundWithoutCoins gives the stopped signers the disks of a new group that imports no coins.
-func (c *calm) foundWithoutCoins(rules int) {
-	c.group = chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion = rules })
+func (c *calm) foundWithoutCoins() {
+	c.group = chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion = treasury.Version })
 	c.parser, c.verifier, c.check = replica.NewParser(c.group.Charter), c.group.Charter.NewVerifier(), newChecker()
 	for _, n := range c.nodes {
 		n.disk = c.newDisk()

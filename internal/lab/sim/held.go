@@ -16,7 +16,7 @@ func (w *world) rightlyHeld(r *withdrawal, signers []*process) bool {
 	if len(r.pauses) == 0 || policy == nil || r.chosen == nil {
 		return false
 	}
-	unlisted := slices.ContainsFunc(w.unlistedKeys(policy), func(key ed25519.PublicKey) bool { return w.mayBeHeldFor(r, key) })
+	unlisted := slices.ContainsFunc(w.unlistedKeys(policy), func(key ed25519.PublicKey) bool { return r.keys[[32]byte(key)] })
 	forbidden := r.chosen.amount < policy.MinAmount || policy.MaxAmount > 0 && r.chosen.amount > policy.MaxAmount
 	return !slices.ContainsFunc(signers, func(p *process) bool {
 		t := p.replica.Treasury()
@@ -30,9 +30,4 @@ func (w *world) rightlyHeld(r *withdrawal, signers []*process) bool {
 		}
 		return !strings.HasPrefix(record.Waiting, treasury.HeldPrefix) || !unlisted && !forbidden
 	})
-}
-
-// mayBeHeldFor reports whether the removal of a key can hold a request. Rules before 3 record no key, so any will do.
-func (w *world) mayBeHeldFor(r *withdrawal, key ed25519.PublicKey) bool {
-	return r.keys[[32]byte(key)] || w.group.Charter.PlanVersion < 3
 }

@@ -18,7 +18,6 @@ type lie string
 const (
 	twinBlocks        lie = "twin blocks"
 	padded            lie = "block of any size"
-	oldFormat         lie = "block in format 1"
 	falseVotes        lie = "false vote"
 	falseAttestations lie = "false or missing attestation"
 	falseViews        lie = "false view of the ledger, and rules"
@@ -41,7 +40,7 @@ const (
 )
 
 var lies = []lie{
-	twinBlocks, padded, oldFormat, falseVotes, falseAttestations, falseViews, falseReports, falseMarks, falseClocks,
+	twinBlocks, padded, falseVotes, falseAttestations, falseViews, falseReports, falseMarks, falseClocks,
 	steadyLies, oddParents, forgeries, garbage, selective, falseStanding, falseChunks, stonewalls, badSignatures,
 	hoards, ambushes, floods, pesters,
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"slices"
 	"time"
 
@@ -78,26 +77,9 @@ func (w *world) putToOperators(change charter.Change) {
 	for _, member := range w.rng.Perm(w.size)[:w.quorum] {
 		n, approval := pick(w, w.nodes...), w.approve(member, change)
 		n.call(func(p *process, now time.Time) {
-			p.replica.Approve(now, approval, func(err error) {
-				if errors.Is(err, treasury.ErrWouldPayRemovedKey) && p.couldPayRemovedKey(change) {
-					w.count("operators: resume refused under earlier rules")
-				} else {
-					n.answers(err)
-				}
-			})
+			p.replica.Approve(now, approval, func(err error) { n.answers(err) })
 		})
 	}
-}
-
-// couldPayRemovedKey reports whether a change would end a pause in which requests wait and a key is gone, under
-// rules that hold no requests yet.
-func (p *process) couldPayRemovedKey(change charter.Change) bool {
-	t := p.replica.Treasury()
-	if t == nil || t.Version() >= 3 || change.Action != charter.Resume {
-		return false
-	}
-	rules := t.Rules()
-	return rules.Paused && rules.Version == change.Version && t.Summary().Waiting > 0 && len(p.w.unlistedKeys(rules.Policy)) > 0
 }
 
 // unlistedKeys returns the clients' keys that a policy lacks, and an earlier one may have listed.

@@ -76,7 +76,6 @@ func TestALookupInAnIdleGroupTakesOneRoundTrip(t *testing.T) {
 	}
 }
 
-// So it goes if peers return to release 0.2.0, which drops polls.
 func TestALookupGoesThroughTheOrderIfTooFewAnswerThePoll(t *testing.T) {
 	c, v := newInFlight(t)
 	c.setScript(func(_ *node, to int, m replica.Message) replica.Message {

@@ -97,9 +97,9 @@ func TestAPauseRidesOnTheFirstBlocksAfterAPowerLoss(t *testing.T) {
 	}
 }
 
-// Rules 1 would let the policy through, and the key's old ids could then be paid again.
-func TestAnEarlyApprovalWaitsForThePresentRules(t *testing.T) {
-	c := newCalm(t, 1, 100, underRules1)
+// The key's old ids could then be paid again.
+func TestAnEarlyApprovalCannotRenameAKey(t *testing.T) {
+	c := newCalm(t, 1, 100)
 	c.refound()
 	c.bringUp(0, 1, 2, 3, 4)
 	policy, answered := c.group.Charter.Policy, 0

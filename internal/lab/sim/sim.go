@@ -128,7 +128,7 @@ func (w *world) build() {
 	imported := w.oneIn(2) || len(opening) > 100
 	w.group = chartertest.New(w.threshold, w.size, func(c *charter.Charter) {
 		c.Depth = pick[uint64](w, 16, 16, 24, 64, charter.DefaultDepth)
-		c.PlanVersion = w.foundingRules()
+		c.PlanVersion = treasury.Version
 		if w.oneIn(5) {
 			c.Policy.VolumeLimit, c.Policy.VolumeWindow = pick[bitcoin.Amount](w, 200_000, 2e6), pick(w, time.Second, 4*time.Second, time.Minute)
 		}
@@ -148,15 +148,10 @@ func (w *world) build() {
 	w.ledger = newChain(w, opening)
 	w.drawNetwork()
 	w.count(fmt.Sprintf("group: %d-of-%d", w.threshold, w.size))
-	w.count(fmt.Sprintf("group: begins under rules %d", w.group.Charter.PlanVersion))
-	w.logf("rules %d, depth %d, limits %+v, hop %v", w.group.Charter.PlanVersion, w.group.Charter.Depth, w.limits, w.net.hop)
+	w.logf("depth %d, limits %+v, hop %v", w.group.Charter.Depth, w.limits, w.net.hop)
 
 	genesis := w.newDisk()
 	must(replica.Found(genesis.Disk, w.group.Charter, coins))
-	if rules := w.group.Charter.PlanVersion; rules > 1 && rules < treasury.Version {
-		w.addUpgradingNodes(genesis)
-		return
-	}
 	for member := range w.size {
 		w.addNode(member, genesis.Clone())
 	}

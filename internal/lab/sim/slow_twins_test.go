@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/core/treasury"
 	"quorate/internal/lab/knownbug"
 )
 
@@ -23,7 +22,7 @@ func slowTwins(t *testing.T, seed uint64) (longest time.Duration, epochs uint64)
 	if *trace {
 		w.trace = os.Stdout
 	}
-	if w.build(); w.group.Charter.PlanVersion != treasury.Version || w.size-w.liars < w.quorum || w.size > 7 {
+	if w.build(); w.size-w.liars < w.quorum || w.size > 7 {
 		return 0, 0
 	}
 	w.net.hop, w.net.jitter = 33*time.Millisecond, 0

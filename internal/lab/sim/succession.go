@@ -129,7 +129,7 @@ func (w *world) notePause(t *treasury.Treasury) {
 	}
 	for _, key := range w.unlistedKeys(rules.Policy) {
 		for _, r := range w.clients.requests {
-			if w.mayBeHeldFor(r, key) && !slices.Contains(r.pauses, t.Requests()) {
+			if r.keys[[32]byte(key)] && !slices.Contains(r.pauses, t.Requests()) {
 				r.pauses = append(r.pauses, t.Requests())
 			}
 		}

@@ -11,9 +11,6 @@ import (
 	"quorate/internal/server/peer"
 )
 
-// firstNotary is the version of the plan that the first programs with a notary know.
-const firstNotary = 3
-
 var errNoOrderedState = &request.Error{Code: request.CodeRecovering, Message: "this signer is catching up with its group"}
 
 // Prove returns a proof for each record, of any age, which this signer has given as received, refused or
@@ -29,17 +26,14 @@ var _ notary.Host = notaryHost{}
 
 func (h notaryHost) Send(to int, data []byte) { h.links.Send(to, peer.Live, data) }
 
-func (h notaryHost) Notaries(ctx context.Context) (order.Set, error) {
-	links := h.links.Peers()
-	return ask(ctx, h.Signer, func(l *loop, _ time.Time, answer func(order.Set, error)) {
-		notaries, t := order.Set(0).With(h.self), l.replica.Treasury()
-		for member, link := range links {
-			if link.Heard && t != nil && t.Speaks(member) >= firstNotary {
-				notaries = notaries.With(member)
-			}
+func (h notaryHost) Notaries(context.Context) (order.Set, error) {
+	notaries := order.Set(0).With(h.self)
+	for member, link := range h.links.Peers() {
+		if link.Heard {
+			notaries = notaries.With(member)
 		}
-		answer(notaries, nil)
-	})
+	}
+	return notaries, nil
 }
 
 func (h notaryHost) Read(ctx context.Context, numbers []uint64) (notary.Page, error) {
