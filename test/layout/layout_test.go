@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-var tiers = map[string]int{"base": 1, "crypto": 1, "identity": 2, "core": 2, "chain": 3, "server": 4, "ops": 5, "lab": 6}
+var tiers = map[string]int{"base": 1, "crypto": 1, "identity": 2, "core": 2, "chain": 3, "past": 3, "server": 4, "ops": 5, "lab": 6}
 
 // tier is zero for a package that is in none of the folders. A helper for tests, such as
 // api/apitest, belongs to the lab.

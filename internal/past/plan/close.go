@@ -1,0 +1,66 @@
+package plan
+
+import (
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/pool"
+	"quorate/internal/past/oldchange"
+	"quorate/internal/past/plan/handover"
+)
+
+// A group ends in two steps, each approved by a quorum. Once it is closed it records no new id, and
+// pays what it has admitted. Its records then never change again, so a successor can begin with them
+// (inherit.go). Once that successor is named, the sweep sends it every coin, now and later.
+
+// mayApprove reports whether the rules of the plan know the approval's action.
+func (t *Treasury) mayApprove(a *oldchange.Approval) bool {
+	return t.gate.version >= 3 || a.Change.Action != oldchange.Close && a.Change.Action != oldchange.Sweep
+}
+
+// errClosed is the answer to a new id. It is not final: the successor may pay the same id.
+func (t *Treasury) errClosed() *request.Error {
+	where := "its successor, once the operators name one"
+	if address, _ := t.rules.Successor(); address != "" {
+		where = "its successor, the treasury " + address
+	}
+	return request.Errorf(request.CodeClosed, "", "this group is closed for good, and has not recorded the id; send the same id to %s", where)
+}
+
+// Handover returns the header of the group's handover file, and how many admitted requests have yet
+// to be confirmed. The list of requests is final once the group is closed and there are none.
+func (t *Treasury) Handover() (h handover.Header, unsettled uint64) {
+	h = handover.Header{Fingerprint: t.charter.Fingerprint(), Address: t.charter.Address(), Requests: t.records.count, Names: t.rules.Names()}
+	return h, t.backlog.waiting + t.flights.requests + t.held.revocable
+}
+
+// sweep sends the confirmed coins to the successor, largest first, once no request needs them. No limit
+// of the policy applies, since a quorum chose the address. It goes at the pace of consolidations.
+func (t *Treasury) sweep() {
+	_, script := t.rules.Successor()
+	if script == nil || t.backlog.waiting+t.held.revocable > 0 {
+		return
+	}
+	t.flights.successor = script
+	price := t.sizes.price(t.market.rate)
+	overhead := t.market.rate * (t.sizes.frame + outputSize(len(script)))
+	least := overhead + bitcoin.Dust(script)
+	tiny := baseSize(1, outputSize(len(script))) < minBaseSize // no treasury's address is, but five may approve any
+	for !tiny && t.backlog.merging < maxMerging && !t.flightsFull() && t.pool.Inputs(least, pool.Confirmed) <= maxInputs {
+		inputs := make([]bitcoin.Coin, t.pool.Count(price.MinCoin(), pool.Confirmed, t.mostSwept()))
+		for i := range inputs {
+			inputs[i] = t.pool.TakeLargest(pool.Confirmed)
+		}
+		t.addTemplate(kindSweep, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
+		t.backlog.merging++
+	}
+}
+
+// mostSwept returns how many coins one transaction may sweep. None may pay more than all bitcoin, but
+// a ledger node of release 0.3.0 or earlier could give a treasury more.
+func (t *Treasury) mostSwept() uint64 {
+	if _, held := t.pool.Total(pool.Confirmed); t.gate.version < 4 || held <= bitcoin.MaxAmount {
+		return maxInputs
+	}
+	each := min(2*t.pool.Largest(pool.Confirmed), bitcoin.MaxAmount) // no coin is larger
+	return min(uint64(bitcoin.MaxAmount/each), maxInputs)
+}

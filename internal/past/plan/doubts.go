@@ -1,0 +1,260 @@
+package plan
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/identity/charter"
+)
+
+// A refusal is for ever, but what the treasury knows of the ledger and of the time may be older than
+// the request. So a request that lacks funds or volume gets a second look. The first only notes the
+// epoch in which its batch was seen. When the same author orders the batch again, it is refused if
+// the treasury has since caught up with that epoch.
+//
+// A batch may also come again in a new call, after a top-up. So under rules 4 a look counts as a second one
+// only if its block says so, and no earlier than the first look that the block names.
+//
+// Each author has its own notes, which expire by its own clock, so none can spoil another's.
+
+const (
+	maxSightings = 16 * MaxBatches // for each author
+	// A sighting gives way to a new one only after this many epochs. Were it sooner, a flood could
+	// push out every batch before its second look.
+	sightingEpochs = 32
+	sightingLife   = time.Minute
+
+	// A second look is noted in [Payload.Submitted], as a span of templates that will never be: every
+	// program that can serve a charter must be able to read every block. The span begins at
+	// secondLookBase and the batch's place, and its length is the epoch of the first look.
+	secondLookBase = 1 << 62
+)
+
+var (
+	errAwaitsLedger = request.Errorf(request.CodeUndecided, "amount",
+		"the funds seem too small or too dear to spend, and the group has yet to check them with the ledger; send the same id again")
+	errAwaitsClocks = request.Errorf(request.CodeUndecided, "amount",
+		"the volume limit seems used up, and the group has yet to check the time; send the same id again")
+)
+
+// View is a signer's word that the ledger's feed ended at Head, when asked after the signer had
+// executed Epoch. The zero value says nothing.
+type View struct{ Epoch, Head uint64 }
+
+type doubts struct {
+	wanted  uint64 // the last epoch that left a request undecided for funds
+	authors []author
+}
+
+type author struct {
+	viewed uint64 // the last epoch of its views whose head is applied
+	// Its views that are ahead of the feed. Keeping only the last could starve under a busy ledger.
+	first, last View
+
+	sightings []sighting // oldest first
+	epochs    map[batchID]uint64
+	changed   bool // sightings differ from their page
+}
+
+type batchID [16]byte
+
+type sighting struct {
+	batch batchID
+	epoch uint64
+	clock int64
+}
+
+// MarkSecondLook says that the call which brought one of the batches had it ordered before, first in that epoch.
+func (p *Payload) MarkSecondLook(batch int, first uint64) {
+	from := secondLookBase + uint64(batch)
+	p.Submitted = append(slices.Clip(p.Submitted), Span{from, from + first})
+}
+
+// firstLook returns the epoch that [Payload.MarkSecondLook] gave a batch, or else the present one.
+func (p *Payload) firstLook(batch int, present uint64) uint64 {
+	for _, s := range p.Submitted[max(len(p.Submitted)-MaxBatches, 0):] {
+		if s.From == secondLookBase+uint64(batch) {
+			return s.To - s.From
+		}
+	}
+	return present
+}
+
+// WantsView returns the last epoch that needs a [View], or 0.
+func (t *Treasury) WantsView() uint64 { return t.doubts.wanted }
+
+// AwaitsViews reports whether that epoch still lacks the views of a quorum.
+func (t *Treasury) AwaitsViews() bool { return t.viewed() < t.doubts.wanted }
+
+// Decidable reports whether a batch that got these answers in that epoch is worth ordering again:
+// the treasury has learnt what its undecided requests were waiting for.
+func (t *Treasury) Decidable(epoch uint64, answers []request.Answer) bool {
+	ledger, clocks := t.viewed() >= epoch, t.Committed().Epoch >= epoch
+	return !slices.ContainsFunc(answers, func(a request.Answer) bool {
+		return a.Err == errAwaitsLedger && !ledger || a.Err == errAwaitsClocks && !clocks
+	})
+}
+
+// viewed returns the last epoch after which a quorum found the ledger no further than it is applied.
+func (t *Treasury) viewed() uint64 {
+	epochs := make([]uint64, 0, charter.MaxSize)
+	for i := range t.doubts.authors {
+		epochs = append(epochs, t.doubts.authors[i].viewed)
+	}
+	return charter.NthHighest(epochs, t.charter.Quorum())
+}
+
+// observe takes in an epoch's views and clocks, once the feed has reached position.
+func (d *doubts) observe(s *paged.Store, in []Input, epoch, position uint64) {
+	for _, block := range in {
+		a, view := &d.authors[block.Author], block.Payload.View
+		if view.Epoch > a.viewed && view.Epoch < epoch {
+			a.last = view
+		}
+		for len(a.sightings) > 0 && a.sightings[0].expired(block.Payload.Clock) {
+			s.Abandon()
+			a.forgetOldest()
+		}
+	}
+	for i := range d.authors {
+		a := &d.authors[i]
+		for _, view := range [...]View{a.first, a.last} {
+			if view.Head <= position {
+				a.viewed = max(a.viewed, view.Epoch)
+			}
+		}
+		if a.first.Epoch <= a.viewed {
+			a.first = a.last
+		}
+	}
+}
+
+func (s sighting) expired(clock int64) bool {
+	return uint64(max(clock, s.clock)-min(clock, s.clock)) >= uint64(sightingLife.Milliseconds())
+}
+
+// doubt returns why a request can't be refused for this reason yet, or nil if it can.
+func (t *Treasury) doubt(l *look, refusal request.Code, w *request.Withdrawal) (why *request.Error) {
+	if t.gate.version < 2 || refusal != request.CodeInsufficientFunds && refusal != request.CodeVolumeLimit {
+		return nil
+	}
+	if !l.taken {
+		t.store.Abandon()
+		first := t.doubts.authors[l.Author].see(sighting{identify(l.batch), t.epoch, l.Payload.Clock})
+		if t.gate.version >= 4 {
+			first = max(first, l.Payload.firstLook(l.place, t.epoch))
+		}
+		l.taken, l.ledger, l.clocks = true, t.viewed() >= first, t.Committed().Epoch >= first
+	}
+	switch {
+	case !l.ledger && t.restsOnCoins(refusal, w.Amount):
+		why, t.doubts.wanted = errAwaitsLedger, t.epoch
+	case refusal == request.CodeVolumeLimit && (!l.clocks || t.lacksForNew(w.Amount, t.mostRoom()) != refusal):
+		why = errAwaitsClocks
+	default:
+		return nil
+	}
+	if !l.noted { // the epoch then needs votes, and those bring clocks that were read after it
+		l.noted, t.transcript = true, append(t.transcript, noteDoubt)
+	}
+	return why
+}
+
+// restsOnCoins reports whether a deposit could overturn a refusal. The fees count towards the volume, and a
+// larger coin saves some.
+func (t *Treasury) restsOnCoins(refusal request.Code, amount bitcoin.Amount) bool {
+	return refusal == request.CodeInsufficientFunds || t.gate.version >= 4 && amount <= t.mostRoom()
+}
+
+func identify(b *request.Batch) batchID {
+	text := slices.Clone(b.Key[:])
+	for _, w := range b.Items {
+		text = appendNumbers(codec.AppendBytes(codec.AppendBytes(text, w.ID), w.Script), uint64(w.Amount))
+	}
+	sum := sha256.Sum256(text)
+	return batchID(sum[:])
+}
+
+// see returns the epoch in which a batch was first seen, and remembers a new one if there is room.
+func (a *author) see(s sighting) uint64 {
+	first, known := a.epochs[s.batch]
+	if known {
+		return first
+	}
+	if len(a.sightings) == maxSightings && s.epoch-a.sightings[0].epoch >= sightingEpochs {
+		a.forgetOldest()
+	}
+	if len(a.sightings) < maxSightings {
+		a.remember(s)
+		a.changed = true
+	}
+	return s.epoch
+}
+
+func (a *author) remember(s sighting) {
+	if a.epochs == nil {
+		a.epochs = map[batchID]uint64{}
+	}
+	a.sightings, a.epochs[s.batch] = append(a.sightings, s), s.epoch
+}
+
+func (a *author) forgetOldest() {
+	delete(a.epochs, a.sightings[0].batch)
+	a.sightings, a.changed = a.sightings[1:], true
+	if len(a.sightings) == 0 {
+		a.sightings, a.epochs = nil, nil
+	}
+}
+
+func sightingsKey(author int) paged.Key {
+	return paged.Key{Space: spaceHead, Part: 1, Page: uint64(author)}
+}
+
+func (d *doubts) save(s *paged.Store, dst []byte) []byte {
+	for i := range d.authors {
+		a := &d.authors[i]
+		dst = codec.AppendInt(a.last.append(a.first.append(appendNumbers(dst, a.viewed))), len(a.sightings))
+		if a.changed && len(a.sightings) == 0 {
+			s.Delete(sightingsKey(i))
+		} else if a.changed {
+			s.Write(sightingsKey(i), a.appendSightings)
+		}
+		a.changed = false
+	}
+	return appendNumbers(dst, d.wanted)
+}
+
+func (a *author) appendSightings(dst []byte) []byte {
+	for _, s := range a.sightings {
+		dst = appendNumbers(append(dst, s.batch[:]...), s.epoch, uint64(s.clock))
+	}
+	return dst
+}
+
+func (d *doubts) load(s *paged.Store, head *codec.Reader) {
+	for i := range d.authors {
+		a := &d.authors[i]
+		a.viewed, a.first, a.last = head.Uvarint(), readView(head), readView(head)
+		count := head.Int(maxSightings)
+		if count == 0 {
+			continue
+		}
+		s.Read(sightingsKey(i), func(r *codec.Reader) {
+			for range count {
+				var batch batchID
+				r.Fill(batch[:])
+				a.remember(sighting{batch, r.Uvarint(), int64(r.Uvarint())})
+			}
+		})
+	}
+	d.wanted = head.Uvarint()
+}
+
+func (v View) append(dst []byte) []byte { return appendNumbers(dst, v.Epoch, v.Head) }
+
+func readView(r *codec.Reader) View { return View{r.Uvarint(), r.Uvarint()} }

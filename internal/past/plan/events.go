@@ -1,0 +1,212 @@
+package plan
+
+import (
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+)
+
+const (
+	// RetainedEvents is how many of the latest events can be read. A paid request makes four.
+	RetainedEvents = 1 << 24
+	eventsInPage   = 1024
+)
+
+// Event is a request's new status, or a deposit.
+type Event struct {
+	Record  request.Record
+	Deposit *bitcoin.Coin // if set, Record is empty
+	Cursor  uint64        // the one just after this event
+}
+
+// Filter selects events.
+type Filter struct {
+	Requester string // "" is any
+	Statuses  uint8  // bit 1<<status selects that status
+	Deposits  bool
+}
+
+// eventKind is a request's status from Committed to Confirmed, or one of these. It is stored.
+type eventKind byte
+
+const (
+	deposit           = eventKind(request.Unknown)
+	outcome eventKind = eventKind(request.Received) // or Refused: the record says which
+)
+
+// An eventRun is the same event for consecutive requests, or for consecutive deposits of its page.
+// Requests move through their statuses together, so the log costs next to nothing for each.
+type eventRun struct {
+	kind         eventKind
+	first, count uint64
+}
+
+type eventPage struct {
+	runs     []eventRun
+	deposits []bitcoin.Coin
+}
+
+// eventLog numbers events from 0. A cursor is the number of events before it.
+type eventLog struct {
+	store *paged.Store
+	count uint64
+	last  eventPage // the page that count falls in
+	dirty bool
+
+	cached       eventPage // the full page that was last written or read
+	cachedNumber uint64
+}
+
+// Cursor returns the cursor after the latest event. Cursors mean the same at every signer.
+func (t *Treasury) Cursor() uint64 { return t.events.count }
+
+// logOutcomes logs that the requests after one number, up to another, were admitted or refused.
+func (t *Treasury) logOutcomes(after, last uint64) { t.events.add(outcome, after+1, last-after) }
+
+// Events returns up to limit of the events between two cursors, and the cursor to go on from. A call
+// does bounded work, so it may return none though next is less than until. If after is beyond until,
+// or ahead of this signer, it comes back unchanged.
+//
+// An outcome is logged in the epoch that decides it. So until must be a cursor that a quorum has
+// voted for, if the events are to be shown.
+func (t *Treasury) Events(after, until uint64, f Filter, limit int) (events []Event, next uint64, err error) {
+	defer paged.Catch(&err)
+	if after < t.events.count-min(t.events.count, RetainedEvents) {
+		return nil, after, request.Errorf(request.CodeCursorExpired, "cursor",
+			"only the latest %d events are kept; list the requests instead", RetainedEvents)
+	}
+	next, until = after, min(until, t.events.count)
+	for budget := scanBudget; next < until && budget > 0 && len(events) < limit; {
+		page, skip := t.events.page(next/eventsInPage), next%eventsInPage
+		budget -= recordsInPage // as much as for a page of records
+		for _, run := range page.runs {
+			i := min(skip, run.count)
+			skip, budget = skip-i, budget-1
+			if !f.mayWant(run.kind) {
+				next = min(next+run.count-i, until)
+				continue
+			}
+			for ; i < run.count; i, next, budget = i+1, next+1, budget-1 {
+				if len(events) == limit || next == until {
+					return events, next, nil
+				}
+				if e := t.event(page, run.kind, run.first+i); f.wants(&e) {
+					e.Cursor = next + 1
+					events = append(events, e)
+				}
+			}
+		}
+	}
+	return events, next, nil
+}
+
+func (t *Treasury) event(page eventPage, kind eventKind, number uint64) Event {
+	if kind == deposit {
+		return Event{Deposit: new(page.deposits[number])}
+	}
+	r := t.records.get(number)
+	return Event{Record: t.describeAt(r, string(r.id), request.Status(kind))}
+}
+
+func (f Filter) mayWant(kind eventKind) bool {
+	if kind == deposit {
+		return f.Deposits
+	}
+	return f.Statuses>>kind&1 == 1 || kind == outcome && f.Statuses>>request.Refused&1 == 1
+}
+
+func (f Filter) wants(e *Event) bool {
+	return e.Deposit != nil ||
+		f.Statuses>>e.Record.Status&1 == 1 && (f.Requester == "" || f.Requester == e.Record.Requester)
+}
+
+func (l *eventLog) add(kind eventKind, first, count uint64) {
+	for count > 0 {
+		n := min(count, eventsInPage-l.count%eventsInPage)
+		runs := l.last.runs
+		if i := len(runs) - 1; i >= 0 && runs[i].kind == kind && runs[i].first+runs[i].count == first {
+			paged.Keep(l.store, &runs[i].count)
+			runs[i].count += n
+		} else {
+			l.last.runs = append(runs, eventRun{kind, first, n})
+		}
+		l.grow(n)
+		first, count = first+n, count-n
+	}
+}
+
+func (l *eventLog) addDeposit(c bitcoin.Coin) {
+	l.last.deposits = append(l.last.deposits, c)
+	l.add(deposit, uint64(len(l.last.deposits)-1), 1)
+}
+
+// grow counts n events that were put in the last page, and turns the page if it is full.
+func (l *eventLog) grow(n uint64) {
+	number := l.count / eventsInPage
+	l.count, l.dirty = l.count+n, true
+	if l.count%eventsInPage != 0 {
+		return
+	}
+	l.write(number)
+	paged.KeepElements(l.store, &l.cached.runs) // the next page takes their memory
+	paged.KeepElements(l.store, &l.cached.deposits)
+	l.cached, l.cachedNumber, l.last = l.last, number, eventPage{l.cached.runs[:0], l.cached.deposits[:0]}
+	if number >= RetainedEvents/eventsInPage {
+		l.store.Delete(eventKey(number - RetainedEvents/eventsInPage))
+	}
+}
+
+func (l *eventLog) page(number uint64) eventPage {
+	if number == l.count/eventsInPage {
+		return l.last
+	}
+	if l.cached.runs == nil || l.cachedNumber != number {
+		l.cached, l.cachedNumber = l.read(number), number
+	}
+	return l.cached
+}
+
+func (l *eventLog) write(number uint64) {
+	l.store.Write(eventKey(number), func(dst []byte) []byte {
+		dst = codec.AppendInt(dst, len(l.last.runs))
+		for _, run := range l.last.runs {
+			dst = appendNumbers(dst, uint64(run.kind), run.first, run.count)
+		}
+		return bitcoin.AppendCoins(dst, l.last.deposits)
+	})
+	l.dirty = false
+}
+
+func (l *eventLog) read(number uint64) (page eventPage) {
+	l.store.Read(eventKey(number), func(r *codec.Reader) {
+		var events, deposits uint64
+		page.runs = readList(r, eventsInPage, 3, func(r *codec.Reader) eventRun {
+			run := eventRun{eventKind(r.Int(int(request.Confirmed))), r.Uvarint(), uint64(r.Int(eventsInPage))}
+			if events += run.count; run.kind == deposit {
+				deposits = max(deposits, min(run.first, eventsInPage)+run.count)
+			}
+			return run
+		})
+		page.deposits = bitcoin.ReadCoins(r, eventsInPage)
+		if events != min(l.count-number*eventsInPage, eventsInPage) || deposits != uint64(len(page.deposits)) {
+			r.Fail("%d events, of which %d are deposits", events, deposits)
+		}
+	})
+	return page
+}
+
+func (l *eventLog) save(dst []byte) []byte {
+	if l.dirty {
+		l.write(l.count / eventsInPage)
+	}
+	return appendNumbers(dst, l.count)
+}
+
+func (l *eventLog) load(head *codec.Reader) {
+	if l.count = head.Uvarint(); l.count%eventsInPage != 0 {
+		l.last = l.read(l.count / eventsInPage)
+	}
+}
+
+func eventKey(page uint64) paged.Key { return paged.Key{Space: spaceEvents, Page: page} }

@@ -1,0 +1,30 @@
+package plan
+
+import (
+	"crypto/sha256"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/base/store"
+	"quorate/internal/core/treasury/paged"
+)
+
+// Extent is how much a treasury has on record. Within one history each figure only grows.
+type Extent struct{ Requests, Templates, Confirmed uint64 }
+
+// Extent returns that of a treasury with these totals, and so many requests.
+func (s *Totals) Extent(requests uint64) Extent { return Extent{requests, s.Templates, s.Confirmed} }
+
+// Covers reports whether a state with this extent can come after one with the other.
+func (e Extent) Covers(earlier Extent) bool {
+	return e.Requests >= earlier.Requests && e.Templates >= earlier.Templates && e.Confirmed >= earlier.Confirmed
+}
+
+// ReadExtent reads the extent of a stored treasury. It gets one page, whose start all formats share.
+func ReadExtent(kv store.KV) (_ Extent, err error) {
+	defer paged.Catch(&err)
+	head, t := codec.NewReader(paged.New(kv).Get(headKey)), new(Treasury)
+	head.Uvarint()
+	head.Fill(make([]byte, sha256.Size))
+	t.loadFigures(head)
+	return t.totals.Extent(t.records.count), nil
+}

@@ -1,0 +1,369 @@
+package plan
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/pool"
+	"quorate/internal/identity/charter"
+)
+
+const (
+	flightsInPage = 64 // so that a set of a page's flights is one word
+	maxOutputs    = 64 // to the treasury in a template, for the same reason
+)
+
+// kind is what a template is for. The values are stored.
+type kind byte
+
+const (
+	kindPayment kind = iota
+	kindFanOut
+	kindConsolidation
+	kindSweep // its one output pays the successor
+	// taggedPayment is how a payment with a [bitcoin.Template.Tag] is stored. No template has this kind.
+	taggedPayment
+)
+
+// merges reports whether such a template has many inputs, and is paced by [backlog.merging].
+func (k kind) merges() bool { return k == kindConsolidation || k == kindSweep }
+
+// shape is a template's kind, and how that is stored.
+type shape struct {
+	kind     kind
+	implicit bool // it was planned under rules 1, which store no kind
+}
+
+// A flight is a template that is planned and not yet confirmed. A payment's first outputs are its
+// requests'. All other outputs pay the treasury, except a sweep's.
+//
+// Every step that a template takes finds it out of the cache. So what most of them read comes first.
+type flight struct {
+	txid   bitcoin.TxID
+	spent  uint64  // the outputs that later templates spend, counted from [flight.firstOwn]
+	payees []payee // by vout, and ascending
+	payee  [1]payee
+
+	shape
+	requester        int
+	bitcoin.Template // never changed, since other goroutines read it
+
+	// Room for what the usual template points to, like payee. That saves four allocations.
+	outputs [2]bitcoin.Output
+	script  [bitcoin.MaxScript]byte
+	input   [1]bitcoin.Coin
+}
+
+type payee struct {
+	request uint64
+	id      string
+}
+
+// A flightPage holds consecutive templates. It is dropped when it is full and all are confirmed.
+type flightPage struct {
+	first uint64
+	flightMarks
+	hashes  [flightsInPage]uint64 // of the txids, for [txidIndex]; here it needn't fetch each flight from memory
+	flights [flightsInPage]flight
+}
+
+type flightMarks struct {
+	submitted, confirmed uint64
+	spentFrom            uint64 // those of which some output is spent
+	oldest               uint64 // the lowest request number
+	changed              bool
+	seen                 [charter.MaxSize]uint64 // by author: those it reported in the mempool
+}
+
+// flights holds all unconfirmed templates in memory. flightstore.go keeps them on disk too.
+type flights struct {
+	store     *paged.Store
+	own       []byte // the treasury's script
+	successor []byte // the script that sweeps pay
+	next      uint64
+	count     uint64
+	requests  uint64          // that they pay
+	pages     []*flightPage   // ascending
+	order     []uint64        // the first template of each
+	ids       strings.Builder // where the newest payees' ids are
+	byID      txidIndex
+	changed   []*flightPage
+	nextSave  uint64 // the first template that is not on disk
+}
+
+// Template returns a template that is planned and not yet confirmed. Any goroutine may read it.
+func (t *Treasury) Template(n uint64) (*bitcoin.Template, bool) {
+	if f := t.flights.get(n); f != nil {
+		return &f.Template, true
+	}
+	return nil, false
+}
+
+// TemplateID returns the txid of a template that is planned and not yet confirmed.
+func (t *Treasury) TemplateID(n uint64) (bitcoin.TxID, bool) {
+	if f := t.flights.get(n); f != nil {
+		return f.txid, true
+	}
+	return bitcoin.TxID{}, false
+}
+
+// Confirmed reports whether the order has applied an entry of the ledger that confirms a template.
+func (t *Treasury) Confirmed(n uint64) bool { return n < t.flights.next && t.flights.get(n) == nil }
+
+// Untagged reports whether a template in flight pays requests that it doesn't name, as only before rules 4.
+func (t *Treasury) Untagged(n uint64) bool {
+	f := t.flights.get(n)
+	return f != nil && len(f.payees) > 0 && f.Tag == 0
+}
+
+// TemplateByID undoes [Treasury.TemplateID].
+func (t *Treasury) TemplateByID(txid bitcoin.TxID) (n uint64, ok bool) {
+	return t.flights.byID.find(&t.flights, txid)
+}
+
+// InFlight yields the templates that are planned and not yet confirmed, in ascending order.
+// Don't apply an epoch meanwhile.
+func (t *Treasury) InFlight() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for p, members := range t.flights.pagesOf(Span{0, t.flights.next}) {
+			for i := range uint64(flightsInPage) {
+				if (members&^p.confirmed)>>i&1 == 1 && !yield(p.first+i) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// page returns nil if all of that page's templates are confirmed.
+func (fs *flights) page(n uint64) *flightPage {
+	if i, found := fs.search(n); found {
+		return fs.pages[i]
+	}
+	return nil
+}
+
+// search returns where template n's page is in pages, or would be. Pages go roughly in order, so counting
+// back from the last nearly always finds it.
+func (fs *flights) search(n uint64) (index int, found bool) {
+	first := n - n%flightsInPage
+	if last := len(fs.order) - 1; last >= 0 {
+		if i := uint64(last) - (fs.order[last]-first)/flightsInPage; i <= uint64(last) && fs.order[i] == first {
+			return int(i), true
+		}
+	}
+	return slices.BinarySearch(fs.order, first)
+}
+
+// get returns nil unless template n is in flight.
+func (fs *flights) get(n uint64) *flight {
+	p := fs.page(n)
+	if p == nil || n >= fs.next || p.confirmed>>(n%flightsInPage)&1 == 1 {
+		return nil
+	}
+	return &p.flights[n%flightsInPage]
+}
+
+// isSubmitted is for a template in flight.
+func (fs *flights) isSubmitted(n uint64) bool { return fs.page(n).submitted>>(n%flightsInPage)&1 == 1 }
+
+// build makes template n, which pays the requests and then own to the treasury. It keeps none of its
+// arguments' memory, and leaves the txid to the caller.
+func (fs *flights) build(n uint64, s shape, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) *flight {
+	p := fs.page(n)
+	if p == nil {
+		p = &flightPage{first: n, flightMarks: flightMarks{oldest: math.MaxUint64}}
+		fs.pages, fs.order = append(fs.pages, p), append(fs.order, n)
+	}
+	f := &p.flights[n%flightsInPage]
+	paged.Keep(fs.store, f)
+	paged.Keep(fs.store, &p.oldest)
+	f.shape, f.Inputs, f.Outputs = s, append(f.input[:0], inputs...), slices.Grow(f.outputs[:0], len(requests)+len(own))
+	if len(requests) > 0 {
+		f.addPayees(requests, &fs.ids)
+		p.oldest = min(p.oldest, requests[0].number)
+	}
+	script := fs.own
+	if s.kind == kindSweep {
+		script = fs.successor
+	}
+	for _, amount := range own {
+		f.Outputs = append(f.Outputs, bitcoin.Output{Script: script, Amount: amount})
+	}
+	return f
+}
+
+// addPayees adds an output for each request. Their scripts share an allocation. Their ids share
+// one with those of other templates.
+func (f *flight) addPayees(requests []record, ids *strings.Builder) {
+	var idBytes, scriptBytes int
+	for i := range requests {
+		idBytes, scriptBytes = idBytes+len(requests[i].id), scriptBytes+len(requests[i].script)
+	}
+	if ids.Cap()-ids.Len() < idBytes {
+		ids.Reset()
+		ids.Grow(max(idBytes, 1024))
+	}
+	scripts := slices.Grow(f.script[:0], scriptBytes)
+	f.requester, f.payees = requests[0].requester, slices.Grow(f.payee[:0], len(requests))
+	for i := range requests {
+		r := &requests[i]
+		ids.Write(r.id)
+		scripts = append(scripts, r.script...)
+		f.payees = append(f.payees, payee{r.number, ids.String()[ids.Len()-len(r.id):]})
+		f.Outputs = append(f.Outputs, bitcoin.Output{Script: slices.Clip(scripts[len(scripts)-len(r.script):]), Amount: r.amount})
+	}
+}
+
+// add builds the next template, and returns its number too.
+func (fs *flights) add(s shape, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) (*flight, uint64) {
+	n := fs.next
+	f := fs.build(n, s, requests, inputs, own)
+	fs.next++
+	fs.enter(f)
+	fs.change(fs.page(n))
+	return f, n
+}
+
+// enter counts a template as in flight.
+func (fs *flights) enter(f *flight) {
+	fs.count++
+	fs.requests += uint64(len(f.payees))
+}
+
+// remove marks a template in flight as confirmed.
+func (fs *flights) remove(n uint64) {
+	p := fs.page(n)
+	f := &p.flights[n%flightsInPage]
+	fs.count--
+	fs.requests -= uint64(len(f.payees))
+	fs.change(p)
+	p.confirmed |= 1 << (n % flightsInPage)
+	if p.done() {
+		paged.KeepElements(fs.store, &fs.pages)
+		paged.KeepElements(fs.store, &fs.order)
+		i, _ := fs.search(n)
+		fs.pages, fs.order = slices.Delete(fs.pages, i, i+1), slices.Delete(fs.order, i, i+1)
+	}
+}
+
+// change comes before any change to a page's marks.
+func (fs *flights) change(p *flightPage) {
+	paged.Keep(fs.store, &p.flightMarks)
+	if !p.changed {
+		p.changed, fs.changed = true, append(fs.changed, p)
+	}
+}
+
+// pagesOf yields the pages that overlap s, each with the set of its templates that are in s.
+func (fs *flights) pagesOf(s Span) iter.Seq2[*flightPage, uint64] {
+	return func(yield func(*flightPage, uint64) bool) {
+		i, _ := fs.search(s.From)
+		for ; i < len(fs.order) && max(fs.order[i], s.From) < s.To; i++ {
+			if p := fs.pages[i]; !yield(p, p.members(s)) {
+				return
+			}
+		}
+	}
+}
+
+// allConfirmed reports whether no template from one number up to another is in flight.
+func (fs *flights) allConfirmed(from, to uint64) bool {
+	for p, members := range fs.pagesOf(Span{from, to}) {
+		if members&^p.confirmed != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// firstOwn returns the first output that can be the treasury's. That of a request can, if it is alone.
+// The pool and the marks count outputs from here.
+func (f *flight) firstOwn() int {
+	if len(f.payees) > 1 {
+		return len(f.payees)
+	}
+	return 0
+}
+
+// unspentOutputs yields f's outputs to the treasury that no template spends, with their amounts.
+func (fs *flights) unspentOutputs(f *flight) iter.Seq2[int, bitcoin.Amount] {
+	return func(yield func(int, bitcoin.Amount) bool) {
+		for i, o := range f.Outputs[f.firstOwn():] {
+			if f.spent>>i&1 == 0 && string(o.Script) == string(fs.own) && !yield(i, o.Amount) {
+				return
+			}
+		}
+	}
+}
+
+func outputRef(template uint64, output int) pool.Ref {
+	return pool.Ref(template*maxOutputs + uint64(output))
+}
+
+// Unspent implements [pool.Outputs].
+func (fs *flights) Unspent(ref pool.Ref) bool {
+	n := uint64(ref / maxOutputs)
+	p := fs.page(n)
+	return p != nil && p.confirmed>>(n%flightsInPage)&1 == 0 && p.spent(n%flightsInPage)>>(ref%maxOutputs)&1 == 0
+}
+
+// Oldest implements [pool.Outputs].
+func (fs *flights) Oldest() pool.Ref {
+	if len(fs.order) == 0 {
+		return outputRef(fs.next, 0)
+	}
+	return outputRef(fs.order[0], 0)
+}
+
+// Spend implements [pool.Outputs].
+func (fs *flights) Spend(ref pool.Ref) bitcoin.Coin {
+	n := uint64(ref / maxOutputs)
+	f := fs.get(n)
+	p := fs.page(n)
+	fs.change(p)
+	paged.Keep(fs.store, &f.spent)
+	p.spentFrom |= 1 << (n % flightsInPage)
+	f.spent |= 1 << (ref % maxOutputs)
+	return f.coin(int(ref % maxOutputs))
+}
+
+func (f *flight) coin(output int) bitcoin.Coin {
+	output += f.firstOwn()
+	return bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: f.txid, Index: uint32(output)}, Amount: f.Outputs[output].Amount}
+}
+
+func (p *flightPage) setTxID(i int, txid bitcoin.TxID) {
+	p.flights[i].txid, p.hashes[i] = txid, hashTxID(&txid)
+}
+
+// spent returns [flight.spent], mostly without reading the flight.
+func (p *flightPage) spent(i uint64) uint64 {
+	if p.spentFrom>>i&1 == 0 {
+		return 0
+	}
+	return p.flights[i].spent
+}
+
+func (p *flightPage) done() bool { return p.confirmed == math.MaxUint64 }
+
+// members returns the set of the page's templates that are in s.
+func (p *flightPage) members(s Span) uint64 {
+	below := func(n uint64) uint64 { return 1<<min(n-min(n, p.first), flightsInPage) - 1 }
+	return below(s.To) &^ below(s.From)
+}
+
+// seenBy returns the set of templates that at least this many authors have reported.
+func (p *flightPage) seenBy(authors int) uint64 {
+	atLeast := [charter.MaxSize + 1]uint64{0: math.MaxUint64}
+	for _, seen := range p.seen {
+		for n := authors; n > 0 && seen != 0; n-- {
+			atLeast[n] |= atLeast[n-1] & seen
+		}
+	}
+	return atLeast[authors]
+}

@@ -1,0 +1,268 @@
+package plan
+
+import (
+	"math"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/pool"
+)
+
+// A stolen key may have had requests admitted that have no template yet. So under rules 3, whenever
+// payouts are paused, the backlog holds no request whose key the policy lacks. Those are held: they
+// stay received, but have no claim on the funds or the volume limit.
+//
+// A held request returns to the backlog once the rules would admit it as a new one, key and all. It is
+// never refused, since it was acknowledged. Under rules 4, one that lacks only volume has a claim on
+// that, or later and smaller requests could use it up for ever.
+
+const (
+	// HeldPrefix begins the reason why a held request waits.
+	HeldPrefix = "it is held: "
+	// ReturningPrefix begins that of one which will be paid with no further change of the rules.
+	ReturningPrefix = HeldPrefix + "its key is listed again, and it will be paid "
+	// HeldForEver is that of one which a closed group has given up.
+	HeldForEver = HeldPrefix + "the group that admitted it has closed, so it will never be paid"
+)
+
+// One of these is in the record of a held request.
+const (
+	lineHeld = lineNone + 1 + iota
+	// A closed group never pays a held request. So under rules 4, one that it holds after the close can
+	// still be released until the resume, at which a quorum has seen what it gives up. One that then
+	// lacks only volume stays so until it is released.
+	lineRevocable
+)
+
+var heldKey = paged.Key{Space: spaceBacklog, Part: uint16(lineHeld + 1)}
+
+// held is the requests that are held.
+type held struct {
+	queue       paged.Queue[uint64] // request numbers, in no order
+	amount      bitcoin.Amount      // the sum of theirs
+	first, last uint64              // no number in the queue is outside these
+	revocable   uint64              // how many are in lineRevocable
+
+	unseen uint64         // how many at the front are due for a review
+	least  bitcoin.Amount // the smallest of the others that lacks only funds or volume, or 0
+	floor  uint64         // unless it is 0, lineLarge is out of order, and has no lower number
+
+	// Of the others that needed only time, and had funds together: the sum of their amounts and reserves, and the largest amount.
+	claimed, most bitcoin.Amount
+
+	deciding bool // the review follows a resume, and so may give up those in lineRevocable
+}
+
+func (h *held) reviewAll() { h.unseen, h.least, h.claimed, h.most = h.queue.Len(), 0, 0, 0 }
+
+func newHeld(s *paged.Store) held {
+	return held{queue: paged.NewQueue(s, paged.Key{Space: spaceBacklog, Part: uint16(lineHeld)}, &numberFormat)}
+}
+
+// holdUnlisted follows each change of the rules. It goes through the whole backlog at once, since the
+// very next change may be a resume.
+func (t *Treasury) holdUnlisted() {
+	if t.gate.version < 3 {
+		return
+	}
+	if t.held.reviewAll(); t.rules.Paused() {
+		t.sortOutBacklog()
+	}
+}
+
+// sortOutBacklog holds each waiting request whose key the policy lacks.
+func (t *Treasury) sortOutBacklog() {
+	b := &t.backlog
+	for l := range lines {
+		for i := range b.lines[l].Len() {
+			r := t.records.get(b.lines[l].Pop())
+			if t.rules.Lists(r.requester, r.key()) {
+				b.lines[l].Push(r.number)
+				continue
+			}
+			if t.hold(&r); i == 0 {
+				b.moveOn(l)
+			}
+		}
+	}
+}
+
+func (t *Treasury) hold(r *record) {
+	h, b := &t.held, &t.backlog
+	if h.queue.Len() == 0 {
+		h.first, h.last = math.MaxUint64, 0
+	}
+	h.queue.Push(r.number)
+	h.first, h.last, h.amount = min(h.first, r.number), max(h.last, r.number), h.amount+r.amount
+	b.waiting, b.owed = b.waiting-1, b.owed-r.amount
+	if t.gate.version >= 4 && t.rules.Closed() {
+		t.records.setLine(r, lineRevocable)
+		h.revocable++
+	} else {
+		t.records.setLine(r, lineHeld)
+	}
+	t.transcript = appendNumbers(append(t.transcript, noteHeld), r.number)
+}
+
+// reviewHeld releases the held requests that can now be paid, ahead of the epoch's new ones. It looks at
+// them only after a change of the rules, or when there is room for one. None holds up another.
+func (t *Treasury) reviewHeld() {
+	h := &t.held
+	if t.backlog.lines[lineLarge].Len() == 0 {
+		h.floor = 0
+	}
+	if h.unseen == 0 && h.least > 0 && t.lacks(h.least, t.releasable(), t.room()) == "" {
+		h.reviewAll()
+	}
+	for range min(h.unseen, planBudget) {
+		h.unseen--
+		r := t.records.get(h.queue.Pop())
+		why := t.holds(&r)
+		if r.line() == lineRevocable && (why == "" || h.deciding && !t.rules.Paused() && !t.returns(&r, why)) {
+			t.records.setLine(&r, lineHeld)
+			h.revocable--
+			t.transcript = appendNumbers(append(t.transcript, noteHeld), r.number)
+		}
+		switch why {
+		case "":
+			t.release(&r)
+			continue
+		case request.CodeInsufficientFunds, request.CodeVolumeLimit:
+			if h.least == 0 || r.amount < h.least {
+				h.least = r.amount
+			}
+			if t.awaitsWindow(r.amount) && h.claimed+r.amount <= t.covered() {
+				h.claimed, h.most = h.claimed+r.amount+t.sizes.reserve(t.market.rate), max(h.most, r.amount)
+			}
+		}
+		h.queue.Push(r.number)
+	}
+	h.deciding = h.deciding && h.unseen > 0 && h.revocable > 0
+}
+
+// awaitsWindow reports whether a held request needs only time: the funds cover it, and so would an unused limit.
+func (t *Treasury) awaitsWindow(amount bitcoin.Amount) bool {
+	return t.gate.version >= 4 && t.limited() && amount <= t.covered() && t.addedExposure(amount) <= t.rules.Policy().VolumeLimit
+}
+
+// piecesAfforded returns how many pieces a fan-out may make. Each costs an output now and an input later, and only
+// the slack may pay for that. Held requests that need only time keep their funds, and the largest must still fit in
+// the limit if it comes to spend every piece.
+func (t *Treasury) piecesAfforded() bitcoin.Amount {
+	h, rate := &t.held, t.market.rate
+	funds := t.slack() - rate*t.sizes.frame
+	if h.least == 0 || !t.awaitsWindow(h.least) {
+		return funds / t.sizes.piece(rate)
+	}
+	claimed := max(h.claimed, h.least+t.sizes.reserve(rate)) // a deposit starts no review
+	volume := t.rules.Policy().VolumeLimit - t.addedExposure(max(h.most, h.least))
+	return min((funds-claimed)/t.sizes.piece(rate), volume/(2*t.sizes.price(rate).Cost)) // twice, for consolidations
+}
+
+// returns reports whether a request that is held for this reason will be released with no more than time. A
+// closed group's sweep waits for it, so it must not rest on funds that a fan-out is about to spend.
+func (t *Treasury) returns(r *record, why request.Code) bool {
+	return why == "" || why == request.CodeVolumeLimit && t.awaitsWindow(r.amount) && r.amount <= t.covered()-t.fanOutDue()
+}
+
+// fanOutDue is the cost of one fan-out, while fewer coins can pay a request than payments wait.
+func (t *Treasury) fanOutDue() bitcoin.Amount {
+	payments := t.paymentsWaiting()
+	if payments == 0 {
+		return 0
+	}
+	wanted := min(payments, maxOutputs)
+	stock := t.pool.Count(t.backlog.owed/bitcoin.Amount(payments), pool.Planned, wanted)
+	return bitcoin.Amount(wanted-stock) * t.sizes.piece(t.market.rate)
+}
+
+// lacksForNew is [Treasury.lacks], after the volume that a held request has a claim on. The smallest
+// stands for all: if any needs only time, so does that one, and it is released as soon as it fits.
+func (t *Treasury) lacksForNew(amount, room bitcoin.Amount) request.Code {
+	why, claim := t.lacks(amount, t.spendable(), room), t.held.least
+	if why == "" && claim > 0 && t.awaitsWindow(claim) &&
+		t.exposure(load{amount: amount, requests: 1}, t.market.rate)+t.addedExposure(claim) > room {
+		return request.CodeVolumeLimit
+	}
+	return why
+}
+
+// holds returns why the rules would not admit a held request now, or "".
+func (t *Treasury) holds(r *record) request.Code {
+	if t.rules.Closed() && r.line() != lineRevocable || t.inherited(*r) { // the handover says that it is unpaid, and is final
+		return request.CodeClosed
+	}
+	if !t.rules.Lists(r.requester, r.key()) {
+		return request.CodeKeyNotListed
+	}
+	if refusal := t.rules.Forbids(&request.Withdrawal{Script: r.script, Amount: r.amount}); refusal != "" {
+		return refusal
+	}
+	return t.lacks(r.amount, t.releasable(), t.room())
+}
+
+// release puts a request in the line that is served first. That is also the only one which pays each
+// request alone, and so can do without ascending numbers.
+func (t *Treasury) release(r *record) {
+	h, b := &t.held, &t.backlog
+	if h.floor == 0 {
+		h.floor = t.oldestOpen()
+	}
+	h.floor, h.amount = min(h.floor, r.number), h.amount-r.amount
+	b.waiting, b.owed = b.waiting+1, b.owed+r.amount
+	t.stepAside(r, lineLarge)
+	t.transcript = appendNumbers(append(t.transcript, noteReleased), r.number)
+}
+
+// whyHeld says why a held request waits.
+func (t *Treasury) whyHeld(r *record) string {
+	why := t.holds(r)
+	if r.line() == lineRevocable && !t.returns(r, why) {
+		if !t.rules.Paused() || why == request.CodeInsufficientFunds || why == request.CodeVolumeLimit {
+			return HeldPrefix + "the group has closed, and may yet pay it if there is room (" + string(why) + "); the operators' next resume decides that"
+		}
+		return HeldPrefix + "the group has closed, so it is never paid unless the operators list its key again, and allow it, before they resume"
+	}
+	switch why {
+	case request.CodeClosed:
+		return HeldForEver
+	case request.CodeKeyNotListed:
+		if r.key() == [32]byte{} {
+			return HeldPrefix + "it is older than the record of keys, and is not paid unless the operators list all its requester's keys again"
+		}
+		return HeldPrefix + "the operators removed its key, and it is not paid unless they list that again"
+	case "":
+		return ReturningPrefix + "shortly"
+	case request.CodeInsufficientFunds, request.CodeVolumeLimit:
+		return ReturningPrefix + "once there is room for it (" + string(why) + ")"
+	default:
+		return HeldPrefix + "its key is listed again, but the policy now forbids it (" + string(why) + ")"
+	}
+}
+
+// save writes nothing until a request has been held, so earlier rules store what they always did.
+func (h *held) save(s *paged.Store) {
+	if !h.queue.Used() {
+		return
+	}
+	page := appendNumbers(h.queue.Save(nil), uint64(h.amount), h.first, h.last, h.unseen, uint64(h.least), h.floor)
+	if h.revocable > 0 || h.claimed > 0 {
+		page = codec.AppendBool(appendNumbers(page, h.revocable, uint64(h.claimed), uint64(h.most)), h.deciding)
+	}
+	s.Set(heldKey, page)
+}
+
+func (h *held) load(s *paged.Store) {
+	if page := s.Find(heldKey); page != nil {
+		paged.Decode(heldKey, page, func(r *codec.Reader) {
+			h.queue.Load(r)
+			h.amount, h.first, h.last = bitcoin.Amount(r.Uvarint()), r.Uvarint(), r.Uvarint()
+			h.unseen, h.least, h.floor = uint64(r.Int(int(h.queue.Len()))), bitcoin.ReadAmount(r), r.Uvarint()
+			if r.Len() > 0 {
+				h.revocable, h.claimed, h.most, h.deciding = r.Uvarint(), bitcoin.ReadSum(r), bitcoin.ReadAmount(r), r.Bool()
+			}
+		})
+	}
+}

@@ -1,0 +1,87 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"quorate/internal/base/store"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/identity/charter"
+	"quorate/internal/past/plan/handover"
+	"quorate/internal/past/plan/rules"
+)
+
+// A successor's first records are its predecessor's, under the same numbers, so one rule finds an id
+// whichever group recorded it. They have no template here and make no event, and the totals count only
+// those that are held.
+
+// inheritBatch is how many requests are written at once.
+const inheritBatch = 1 << 16
+
+// maxInheritedHeld caps the sum of the inherited held requests, and leaves room for the group's own. No funds bound
+// it, since a salvage hands over ids that were never admitted. None is released, so it is never counted down.
+const maxInheritedHeld = math.MaxInt64 / 2
+
+// CheckSuccessor says whether a group with this charter's policy may follow the one behind a handover.
+func CheckSuccessor(c *charter.Charter, h handover.Header) error {
+	return rules.New(paged.New(nil), spaceRules, c).Inherit(h.Names)
+}
+
+func (t *Treasury) inherit(file io.Reader, b *store.Batch) error {
+	want := t.charter.Predecessor
+	switch {
+	case file == nil && !t.charter.IsSuccessor():
+		return nil
+	case file == nil:
+		return fmt.Errorf("the charter succeeds the treasury %s, so founding needs that group's handover file", want.Address)
+	case !t.charter.IsSuccessor():
+		return errors.New("the charter names no predecessor, so it can't take a handover file")
+	}
+	in, err := handover.NewReader(file)
+	if err != nil {
+		return err
+	}
+	if err := t.rules.Inherit(in.Names); err != nil {
+		return err
+	}
+	got, err := in.Each(func(r *request.Record) error {
+		if err := t.inheritRecord(r); err != nil || r.Number%inheritBatch != 0 {
+			return err
+		}
+		t.records.save()
+		t.ids.Save()
+		defer b.Reset()
+		return t.store.Flush(b)
+	})
+	if err == nil && got != want {
+		return fmt.Errorf("the handover file has %d requests of %s and the digest %x, but the charter names %d of %s and %x",
+			got.Requests, got.Address, got.Digest, want.Requests, want.Address, want.Digest)
+	}
+	t.chain.marks[0].requests = t.records.count
+	return err
+}
+
+func (t *Treasury) inheritRecord(r *request.Record) error {
+	requester, known := t.rules.Number(r.Requester)
+	if !known || r.Status == request.Refused && !slices.Contains(refusals[1:], r.Refusal) {
+		return fmt.Errorf("its requester %q or its refusal %q is unknown", r.Requester, r.Refusal)
+	}
+	t.records.add(requester, [32]byte{}, &request.Withdrawal{ID: r.ID, Script: r.Script, Amount: r.Amount}, r.Refusal)
+	t.ids.Add(hashID(requester, r.ID))
+	switch r.Status {
+	case request.Confirmed:
+		t.records.setTemplate(t.records.count, 0, int(r.Vout), &r.TxID)
+	case request.Received: // it was held, and stays so: see [Treasury.holds]
+		t.totals.Received++
+		t.backlog.waiting, t.backlog.owed = t.backlog.waiting+1, t.backlog.owed+r.Amount
+		t.hold(new(t.records.get(t.records.count)))
+		t.held.amount, t.transcript = min(t.held.amount, maxInheritedHeld), nil
+	}
+	return nil
+}
+
+func (t *Treasury) inherited(r record) bool { return r.number <= t.charter.Predecessor.Requests }

@@ -1,0 +1,42 @@
+package plan
+
+import (
+	"bytes"
+
+	"quorate/internal/base/store"
+	"quorate/internal/core/treasury/ids"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/identity/charter"
+)
+
+// InventPast writes the records and the id index of about count requests that were never made, for benchmarks, and
+// returns their number. They fit any charter. The index is as a real one, and the records are as many, but are blank.
+func InventPast(kv store.KV, count uint64) (_ uint64, err error) {
+	defer paged.Catch(&err)
+	s := paged.New(kv)
+	var b store.Batch
+	flush := func(size int) {
+		if s.Size() >= size && err == nil {
+			b.Reset()
+			err = s.Flush(&b)
+		}
+	}
+	count = ids.Invent(s, spaceIDs, count, func() { flush(1 << 20) })
+	blank := bytes.Repeat([]byte{0, 0, 0, 0, 1}, recordsInPage) // refused
+	for page := uint64(0); page < count/recordsInPage && err == nil; page++ {
+		s.Set(recordKey(page), blank)
+		flush(1 << 20)
+	}
+	flush(0)
+	return count, err
+}
+
+// AdoptPast has a treasury that was just founded go on from what [InventPast] wrote to the same store.
+func AdoptPast(kv store.KV, c *charter.Charter, count uint64) error {
+	t, err := Open(kv, c)
+	if err != nil {
+		return err
+	}
+	t.records.count, t.chain.marks[0].requests, t.dirty = count, count, true
+	return t.Flush(nil)
+}

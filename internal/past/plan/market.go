@@ -1,0 +1,155 @@
+package plan
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/identity/charter"
+	"quorate/internal/past/plan/rules"
+)
+
+// rateLife is how far a member's clock may trail the group's time, for its fee rate to count.
+const rateLife = time.Minute
+
+// market is what the signers say of the world outside: the time, and the fee rate.
+type market struct {
+	clocks []int64          // each author's latest
+	rates  []bitcoin.Amount // each author's latest, or 0
+	now    int64            // the treasury's time, in Unix milliseconds
+	advice bitcoin.Amount   // the median rate, or 0 until enough have given one
+	rate   bitcoin.Amount   // what templates pay for each vbyte
+}
+
+// observe takes in an epoch's clocks and rates.
+func (t *Treasury) observe(in []Input) {
+	m, c := &t.market, t.charter
+	votes := append(make([]uint64, 0, charter.MaxSize), t.chain.votes...)
+	for _, block := range in {
+		// Liars can have an honest block ordered after a later one. See [Treasury.latest].
+		if t.gate.version >= 2 && block.Payload.Vote.Epoch < votes[block.Author] {
+			continue
+		}
+		if t.gate.version >= 4 {
+			t.rules.ClockMoved(m.clocks, block.Author, block.Payload.Clock)
+		}
+		votes[block.Author], m.clocks[block.Author] = block.Payload.Vote.Epoch, block.Payload.Clock
+		if block.Payload.FeeRate > 0 || t.gate.version >= 2 {
+			m.rates[block.Author] = max(block.Payload.FeeRate, 0)
+		}
+	}
+	if t.gate.version < 2 {
+		m.now = max(m.now, charter.NthHighest(m.clocks, c.Quorum()))
+		m.advice = charter.NthHighest(m.rates, max(countKnown(m.rates)/2+1, c.WeakQuorum()))
+		return
+	}
+	clocks := make([]int64, 0, charter.MaxSize)
+	for member, clock := range m.clocks {
+		if !t.gate.silent(member, t.epoch) {
+			clocks = append(clocks, clock)
+		}
+	}
+	m.keepTime(c, clocks)
+	for member, clock := range m.clocks {
+		if t.gate.silent(member, t.epoch) || clock < m.now-rateLife.Milliseconds() {
+			m.rates[member] = 0
+		}
+	}
+	m.advise(c)
+}
+
+// keepTime moves the time forward when a quorum's clocks are past it, and back when a quorum's are
+// behind it. Silent members count as behind, or a few could hold it in a false future for ever.
+// Either way liars can't move it past an honest signer's clock.
+func (m *market) keepTime(c *charter.Charter, clocks []int64) {
+	if len(clocks) >= c.Quorum() {
+		m.now = max(m.now, charter.NthHighest(clocks, c.Quorum()))
+		m.now = min(m.now, max(charter.NthHighest(clocks, min(c.Absentees()+1, c.Quorum())), 0))
+	}
+}
+
+// advise takes the median of the rates. If liars could decide that, the advice moves only as far as
+// an honest signer's rate bears out, so it stands while the ledger is out of reach.
+func (m *market) advise(c *charter.Charter) {
+	switch known := countKnown(m.rates); {
+	case known > 2*c.Liars():
+		m.advice = charter.NthHighest(m.rates, known/2+1)
+	case known > c.Liars():
+		m.advice = max(m.advice, charter.NthHighest(m.rates, c.WeakQuorum()))
+		m.advice = min(m.advice, charter.NthHighest(m.rates, known-c.Liars()))
+	}
+}
+
+func countKnown(rates []bitcoin.Amount) (known int) {
+	for _, rate := range rates {
+		if rate > 0 {
+			known++
+		}
+	}
+	return known
+}
+
+// latest returns a time that no committed epoch can be later than. Liars can hold the group's time
+// back, but not this: it is no earlier than the clock of an honest signer that had executed the
+// commit point.
+func (t *Treasury) latest() int64 { return max(t.market.now, t.votersTime()) }
+
+// votersTime returns a time that is among the honest clocks which were read after the commit point.
+func (t *Treasury) votersTime() int64 {
+	clocks := make([]int64, 0, charter.MaxSize)
+	for member, clock := range t.market.clocks {
+		if t.voted(member) {
+			clocks = append(clocks, clock)
+		}
+	}
+	return charter.NthHighest(clocks, len(clocks)-t.charter.Liars())
+}
+
+func (t *Treasury) voted(member int) bool { return t.chain.votes[member] >= t.Committed().Epoch }
+
+// advanceRules tells the rules of the epoch's time.
+func (t *Treasury) advanceRules() {
+	t.rules.LimitGrace(t.market.now)
+	if t.gate.version < 4 {
+		t.rules.Advance(t.market.now, t.latest(), t.Committed().Epoch)
+	} else if t.rules.CountsVolume() {
+		heard := func(member int) bool { return !t.gate.silent(member, t.epoch) }
+		t.rules.AdvanceBy(t.votersTime(), t.Committed().Epoch, t.clocksOf(t.voted), t.clocksOf(heard))
+	}
+}
+
+func (t *Treasury) clocksOf(counts func(member int) bool) rules.Clocks {
+	clocks := slices.Clone(t.market.clocks)
+	for member := range clocks {
+		if !counts(member) {
+			clocks[member] = rules.Unread
+		}
+	}
+	return clocks
+}
+
+// Time returns the group's time.
+func (t *Treasury) Time() time.Time { return time.UnixMilli(t.market.now) }
+
+func (m *market) append(dst []byte) []byte {
+	for i := range m.clocks {
+		dst = appendNumbers(dst, uint64(m.clocks[i]), uint64(m.rates[i]))
+	}
+	return appendNumbers(dst, uint64(m.now), uint64(m.advice), uint64(m.rate))
+}
+
+func (m *market) read(r *codec.Reader) {
+	for i := range m.clocks {
+		m.clocks[i], m.rates[i] = int64(r.Uvarint()), bitcoin.Amount(r.Uvarint())
+	}
+	m.now, m.advice, m.rate = int64(r.Uvarint()), bitcoin.Amount(r.Uvarint()), bitcoin.ReadAmount(r)
+}
+
+func appendNumbers(dst []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	return dst
+}

@@ -1,0 +1,26 @@
+package plan
+
+// A payment of very many coins takes long, since each needs its signatures. Under rules 4, later requests that
+// need consolidation too don't wait for its end. They are paid from the coins that it has merged so far, until
+// they have taken a part of what it needs itself. So they add no more than that part to its work.
+const overtakingPart = 8
+
+// letOvertake pays those behind the first of lineLarge that can be paid now, and keeps the rest in order. It goes
+// through the whole line, so it runs only before a consolidation, and only if the line fits an epoch's budget.
+func (t *Treasury) letOvertake(first *record, p *pass) {
+	b := &t.backlog
+	q := &b.lines[lineLarge]
+	if t.gate.version < 4 || !t.mayMerge() || q.Len() < 2 || q.Len() > planBudget {
+		return
+	}
+	q.Push(q.Pop())
+	for range q.Len() - 1 {
+		r := t.records.get(q.Pop())
+		if b.overtaken+r.amount <= first.amount/overtakingPart && p.budget > 0 && !t.flightsFull() && t.offer(&r, 1, p) == payNow {
+			b.overtaken += r.amount
+			p.budget--
+		} else {
+			q.Push(r.number)
+		}
+	}
+}

@@ -1,0 +1,296 @@
+package plan
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/receipt"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/pool"
+)
+
+// A report takes effect once enough signers have made it to include an honest one, and once
+// ordered votes have committed the templates that it names. Signers sign on votes as they arrive,
+// so a report can overtake those votes. Holding it back keeps each request's statuses in order, and
+// keeps a signer that derived other templates from ever showing them as paid.
+
+// feedBudget is about how many spends and deposits one epoch applies.
+func (t *Treasury) feedBudget() int {
+	if t.gate.version < 2 {
+		return 4096
+	}
+	return 16384
+}
+
+// feed follows the ledger's confirmed entries.
+type feed struct {
+	position uint64            // the last entry applied
+	tallies  map[uint64]*tally // by position, within ReportWindow of it
+	changed  map[uint64]bool   // the tallies that differ from their page
+	more     bool              // the last epoch ran out of budget
+	scratch  []byte
+
+	hash, confirmations [32]byte // as of position
+}
+
+// A tally collects the reports of one position. Until enough match it holds only digests, so a
+// liar's reports take next to no room. Then the entry goes to the store, to wait for its turn.
+type tally struct {
+	claims  []claim // one for each author that has reported
+	vouched bool
+}
+
+type claim struct {
+	author int
+	digest [32]byte
+}
+
+// Position returns the position of the last ledger entry that was applied.
+func (t *Treasury) Position() uint64 { return t.feed.position }
+
+// LedgerHash returns the ledger's hash at [Treasury.Position], or zero if its report had none.
+func (t *Treasury) LedgerHash() [32]byte { return t.feed.hash }
+
+// Confirmations returns the hash chain over the facts of the entries applied. It starts at the
+// first entry that has facts, and is zero until then.
+func (t *Treasury) Confirmations() [32]byte { return t.feed.confirmations }
+
+func (t *Treasury) noteReport(author int, r *Report) {
+	f := &t.feed
+	if r.Position <= f.position || r.Position-f.position > ReportWindow || !r.wellFormed() {
+		return
+	}
+	tl := f.tallies[r.Position]
+	if tl != nil && tl.vouched {
+		return
+	}
+	f.change(t.store, r.Position)
+	if tl == nil {
+		tl = new(tally)
+		f.tallies[r.Position] = tl
+	}
+	paged.Keep(t.store, tl)
+	paged.KeepElements(t.store, &tl.claims)
+	f.scratch = r.appendStored(f.scratch[:0])
+	if tl.add(claim{author, sha256.Sum256(f.scratch)}) >= t.charter.WeakQuorum() {
+		*tl = tally{vouched: true}
+		t.store.Set(entryKey(r.Position), slices.Clone(f.scratch))
+	}
+}
+
+// change comes before any change to a position's tally.
+func (f *feed) change(s *paged.Store, position uint64) {
+	paged.KeepEntry(s, f.tallies, position)
+	paged.KeepEntry(s, f.changed, position)
+	f.changed[position] = true
+}
+
+// appendStored leaves out hashes that are zero, so a report in format 1 is stored in format 1.
+func (r *Report) appendStored(dst []byte) []byte {
+	if r.Hash == [32]byte{} && r.Facts == [32]byte{} {
+		return r.append(dst)
+	}
+	return r.appendHashes(r.append(dst))
+}
+
+func (r *Report) readStored(page *codec.Reader) {
+	*r = readReport(page)
+	if page.Len() > 0 {
+		r.readHashes(page)
+	}
+}
+
+// wellFormed reports whether r could be an entry of the ledger's feed.
+func (r *Report) wellFormed() bool {
+	room, end := ledger.MaxEntryEvents-r.Deposits.Len(), uint64(0)
+	for _, s := range r.Confirmed {
+		if room < 0 || s.From < end || s.To <= s.From || s.To-s.From > uint64(room) {
+			return false
+		}
+		room, end = room-int(s.To-s.From), s.To
+	}
+	return room >= 0
+}
+
+// add records an author's claim in place of any earlier one, and returns how many match it.
+func (tl *tally) add(c claim) (matching int) {
+	tl.claims = append(slices.DeleteFunc(tl.claims, func(old claim) bool { return old.author == c.author }), c)
+	for _, other := range tl.claims {
+		if other.digest == c.digest {
+			matching++
+		}
+	}
+	return matching
+}
+
+// followFeed applies the entries whose turn has come.
+func (t *Treasury) followFeed(out *Outcome) {
+	f := &t.feed
+	f.more = false
+	for budget := t.feedBudget(); ; {
+		next := f.position + 1
+		if tl := f.tallies[next]; tl == nil || !tl.vouched {
+			return
+		}
+		if f.more = budget <= 0; f.more {
+			return
+		}
+		var entry Report
+		t.store.Read(entryKey(next), entry.readStored)
+		if n := len(entry.Confirmed); n > 0 && entry.Confirmed[n-1].To > t.Committed().Templates {
+			return
+		}
+		budget -= t.applyEntry(&entry, out)
+		t.store.Delete(entryKey(next))
+		f.change(t.store, next)
+		delete(f.tallies, next)
+		f.position, f.hash = next, entry.Hash
+		if entry.Facts != [32]byte{} || f.confirmations != [32]byte{} {
+			f.confirmations = receipt.Link(f.confirmations, next, entry.Facts)
+		}
+	}
+}
+
+// applyEntry returns how many spends and deposits the entry has. A shared spend counts for each request.
+func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
+	applied := Applied{Position: entry.Position, Facts: entry.Facts}
+	for _, s := range entry.Confirmed {
+		events += int(s.To - s.From)
+		applied.Requests = slices.Grow(applied.Requests, int(s.To-s.From))
+		// This comes first and alone, so that the waits for the flights' memory overlap.
+		for p, members := range t.flights.pagesOf(Span{s.From, min(s.To, t.flights.next)}) {
+			for members &^= p.confirmed; members != 0; members &= members - 1 {
+				for _, paid := range p.flights[bits.TrailingZeros64(members)].payees {
+					applied.Requests = append(applied.Requests, paid.request)
+				}
+			}
+		}
+		for n := s.From; n < s.To; n++ {
+			f := t.flights.get(n)
+			if f == nil {
+				continue
+			}
+			events += max(len(f.payees)-1, 0)
+			t.confirm(n, f)
+			out.Confirmed = AddToSpans(out.Confirmed, n)
+		}
+	}
+	for c := range entry.Deposits.All() {
+		t.pool.Deposit(c)
+		t.events.addDeposit(c)
+		t.totals.Deposits++
+		t.totals.Deposited += c.Amount
+	}
+	out.Entries = append(out.Entries, applied)
+	return events + entry.Deposits.Len()
+}
+
+// confirm settles a committed template, and shelves its outputs to the treasury that no later
+// template has taken.
+func (t *Treasury) confirm(n uint64, f *flight) {
+	was := pool.Submitted
+	if !t.flights.isSubmitted(n) {
+		was = pool.Planned
+		t.noteInLedger(f)
+	}
+	t.advance(f, request.Submitted, request.Confirmed)
+	t.flights.remove(n)
+	for i := range t.flights.unspentOutputs(f) {
+		t.pool.Confirm(f.coin(i), was)
+	}
+}
+
+// noteSubmitted records that an author saw templates in the mempool. It works a page of templates
+// at a time, so repeats cost next to nothing, and no list of spans costs more than one pass.
+func (t *Treasury) noteSubmitted(author int, spans []Span) {
+	byStart := func(a, b Span) int { return cmp.Compare(a.From, b.From) }
+	if !slices.IsSortedFunc(spans, byStart) {
+		spans = slices.SortedFunc(slices.Values(spans), byStart)
+	}
+	var end uint64
+	for _, s := range spans {
+		s = Span{max(s.From, end), min(s.To, t.flights.next)}
+		end = max(end, s.To)
+		for p, members := range t.flights.pagesOf(s) {
+			if news := members &^ (p.seen[author] | p.submitted | p.confirmed); news != 0 {
+				t.flights.change(p)
+				p.seen[author] |= news
+				t.submitVouched(p, news)
+			}
+		}
+	}
+}
+
+// checkSubmitted acts on the reports that were waiting for these templates to be committed.
+func (t *Treasury) checkSubmitted(s Span) {
+	for p, members := range t.flights.pagesOf(s) {
+		t.submitVouched(p, members)
+	}
+}
+
+// submitVouched marks as submitted those of a page's members that are committed and vouched for.
+func (t *Treasury) submitVouched(p *flightPage, members uint64) {
+	members &= p.members(Span{0, t.Committed().Templates}) & p.seenBy(t.charter.WeakQuorum())
+	for ; members != 0; members &= members - 1 {
+		i := bits.TrailingZeros64(members)
+		f := &p.flights[i]
+		t.flights.change(p)
+		p.submitted |= 1 << i
+		t.noteInLedger(f)
+		for output, amount := range t.flights.unspentOutputs(f) {
+			t.pool.Submit(outputRef(p.first+uint64(i), output), amount)
+		}
+	}
+}
+
+func (t *Treasury) noteInLedger(f *flight) {
+	t.advance(f, request.Committed, request.Submitted)
+	if f.kind.merges() {
+		t.backlog.merging--
+	}
+}
+
+func tallyKey(position uint64) paged.Key { return paged.Key{Space: spaceFeed, Page: position} }
+func entryKey(position uint64) paged.Key { return paged.Key{Space: spaceFeed, Part: 1, Page: position} }
+
+func (f *feed) save(s *paged.Store, dst []byte) []byte {
+	for position := range f.changed {
+		tl := f.tallies[position]
+		if tl == nil {
+			s.Delete(tallyKey(position))
+			continue
+		}
+		page := codec.AppendInt(codec.AppendBool(nil, tl.vouched), len(tl.claims))
+		for _, c := range tl.claims {
+			page = append(codec.AppendInt(page, c.author), c.digest[:]...)
+		}
+		s.Set(tallyKey(position), page)
+	}
+	clear(f.changed)
+	var open []Span
+	for _, position := range slices.Sorted(maps.Keys(f.tallies)) {
+		open = AddToSpans(open, position)
+	}
+	return appendSpans(codec.AppendBool(appendNumbers(dst, f.position), f.more), open)
+}
+
+func (f *feed) load(s *paged.Store, head *codec.Reader, members int) {
+	f.position, f.more = head.Uvarint(), head.Bool()
+	for _, open := range readSpans(head, ReportWindow) {
+		for position := open.From; position < open.To; position++ {
+			s.Read(tallyKey(position), func(r *codec.Reader) {
+				f.tallies[position] = &tally{vouched: r.Bool(), claims: readList(r, members, 1, func(r *codec.Reader) claim {
+					c := claim{author: r.Int(members - 1)}
+					r.Fill(c.digest[:])
+					return c
+				})}
+			})
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package rules
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/past/oldchange"
+)
+
+// MaxPending is how many policies one member's approvals are kept for. Beyond it, the first to
+// expire goes. Were it the oldest, anyone could push out an approval by repeating earlier ones.
+// Votes to pause or resume have as many places again, of their own.
+const MaxPending = 4
+
+const (
+	// An approval that expires later than this may have been dated by a wrong clock. It counts, but is
+	// the first to give way, or four such would keep a member from approving anything else.
+	horizon = int64(31 * 24 * time.Hour / time.Millisecond)
+	// A pause must work even if the group's time is wrong. So a vote whose date doesn't count, and
+	// that is not a replay, counts for this long.
+	pauseGrace = int64(24 * time.Hour / time.Millisecond)
+)
+
+type approval struct {
+	change  oldchange.Change
+	digest  [32]byte
+	expires int64
+}
+
+// member holds one member's approvals of changes to the present version. Those that have expired
+// stay until their place is needed: the time may return, and they show a replay for what it is.
+type member struct {
+	approvals []approval
+	grace     int64 // until then its vote to pause counts, whatever its date
+	dirty     bool
+}
+
+// Approve counts an approval that has passed [oldchange.Approval.Verify], and reports whether
+// its change now has enough.
+func (b *Book) Approve(a *oldchange.Approval, now int64) bool {
+	if !b.applies(a, now) {
+		return false
+	}
+	change, digest := a.Change, a.Change.Digest()
+	after, changed := b.with(a, digest, now)
+	if changed {
+		b.members[a.Member] = after
+	}
+	return b.carried(change, digest, now)
+}
+
+// Enact makes a change take effect. That raises the version, which voids every other approval so far.
+func (b *Book) Enact(change oldchange.Change) {
+	b.dropDue()
+	switch change.Action {
+	case oldchange.SetPolicy:
+		b.setPolicy(change.Policy)
+	case oldchange.Close, oldchange.Sweep:
+		b.advanceClosure(change)
+	default:
+		b.paused = change.Action == oldchange.Pause
+	}
+	b.version, b.dirty = b.version+1, true
+	for i := range b.members {
+		b.members[i] = member{dirty: true}
+	}
+}
+
+// Wants reports whether [Book.Approve] could change anything, now or once the book has caught up
+// with the approval's version.
+func (b *Book) Wants(a *oldchange.Approval, now int64) bool {
+	if !b.applies(a, now) {
+		return a.Change.Version > b.version
+	}
+	digest := a.Change.Digest()
+	_, changed := b.with(a, digest, now)
+	return changed || b.carried(a.Change, digest, now)
+}
+
+func (b *Book) applies(a *oldchange.Approval, now int64) bool {
+	expired := a.Expires.UnixMilli() <= now
+	switch change := a.Change; {
+	case change.Version != b.version:
+		return false
+	case change.Action == oldchange.Pause:
+		return !b.paused && (!expired || b.upgraded)
+	case change.Action == oldchange.Resume:
+		return b.paused && !expired
+	case change.Action == oldchange.Close, change.Action == oldchange.Sweep:
+		return !expired && b.closureApplies(change)
+	default:
+		return !expired && !b.keys.renames(change.Policy, b.names)
+	}
+}
+
+func (b *Book) carried(change oldchange.Change, digest [32]byte, now int64) bool {
+	return len(b.approvers(digest, now)) >= change.Action.Needs(b.charter)
+}
+
+func (b *Book) approvers(digest [32]byte, now int64) (members []int) {
+	for i, m := range b.members {
+		if slices.ContainsFunc(m.approvals, func(a approval) bool { return a.digest == digest && b.counts(m, a, now) }) {
+			members = append(members, i)
+		}
+	}
+	return members
+}
+
+func (b *Book) counts(m member, a approval, now int64) bool {
+	return a.expires > now || a.change.Action == oldchange.Pause && m.grace > now
+}
+
+func (b *Book) inDate(a approval, now int64) bool {
+	return a.expires > now && (a.expires-now <= horizon || !b.upgraded)
+}
+
+// with returns what a's member holds once a is counted, and whether that is a change.
+func (b *Book) with(signed *oldchange.Approval, digest [32]byte, now int64) (m member, changed bool) {
+	m = b.members[signed.Member]
+	a := approval{signed.Change, digest, signed.Expires.UnixMilli()}
+	eachDate := b.upgraded && a.change.Action == oldchange.Pause
+	same := func(held approval) bool { return held.digest == digest && (held.expires == a.expires || !eachDate) }
+	worthFirst := func(x, y approval) int { return b.compare(y, x, now) }
+	m.approvals = slices.Clone(m.approvals)
+	switch i := slices.IndexFunc(m.approvals, same); {
+	case i < 0:
+		m.approvals = append(m.approvals, a)
+	case b.compare(a, m.approvals[i], now) > 0:
+		m.approvals[i] = a
+	default:
+		return m, false
+	}
+	slices.SortStableFunc(m.approvals, worthFirst)
+	m.approvals, m.dirty = b.trim(m.approvals), true
+	if eachDate && a.expires <= now {
+		m.grace = now + pauseGrace
+	}
+	return m, slices.ContainsFunc(m.approvals, same)
+}
+
+// compare ranks approvals by how much they are worth keeping.
+func (b *Book) compare(x, y approval, now int64) int {
+	switch xInDate, yInDate := b.inDate(x, now), b.inDate(y, now); {
+	case xInDate == yInDate:
+		return cmp.Compare(x.expires, y.expires)
+	case xInDate:
+		return 1
+	}
+	return -1
+}
+
+// trim keeps the first approvals that there are places for.
+func (b *Book) trim(approvals []approval) []approval {
+	taken := map[bool]int{}
+	return slices.DeleteFunc(approvals, func(a approval) bool {
+		apart := b.upgraded && (a.change.Action == oldchange.Pause || a.change.Action == oldchange.Resume)
+		taken[apart]++
+		return taken[apart] > MaxPending
+	})
+}
+
+// Pending is a change that some members have approved, but too few.
+type Pending struct {
+	Change  oldchange.Change
+	Members []int
+}
+
+// Pending returns the changes with approvals that count.
+func (b *Book) Pending(now int64) []Pending {
+	var list []Pending
+	var seen [][32]byte
+	for _, m := range b.members {
+		for _, a := range m.approvals {
+			if b.counts(m, a, now) && !slices.Contains(seen, a.digest) {
+				seen, list = append(seen, a.digest), append(list, Pending{a.change, b.approvers(a.digest, now)})
+			}
+		}
+	}
+	return list
+}
+
+func (m *member) append(dst []byte) []byte {
+	dst = codec.AppendInt(dst, len(m.approvals))
+	for _, a := range m.approvals {
+		dst = binary.AppendUvarint(a.change.Append(dst), uint64(a.expires))
+	}
+	if m.grace == 0 { // as in format 1
+		return dst
+	}
+	return binary.AppendUvarint(dst, uint64(m.grace))
+}
+
+func (m *member) read(r *codec.Reader) {
+	*m = member{}
+	for range r.Count(2*MaxPending, 1) {
+		if change := oldchange.ReadChange(r); r.Err() == nil {
+			m.approvals = append(m.approvals, approval{change, change.Digest(), int64(r.Uvarint())})
+		}
+	}
+	if r.Len() > 0 {
+		m.grace = int64(r.Uvarint())
+	}
+}

@@ -1,0 +1,166 @@
+package rules
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/identity/charter"
+)
+
+// The group's time is one member's clock or another's. A few slow ones hold it back, and it leaps when one is
+// mended. So under rules 4 the volume's window doesn't go by it. Each member is compared with itself instead,
+// and an amount leaves the window once a quorum has each seen that much time pass.
+
+// Clocks has a reading of each member's own clock, or [Unread]. It is never changed, only replaced.
+type Clocks []int64
+
+// Unread stands for a member whose clock doesn't count.
+const Unread = math.MinInt64
+
+// steadyWithin is the error in a clock, in milliseconds, that is not worth allowing for.
+const steadyWithin = 1000
+
+// ifAnyOff returns nil unless a clock is too far from a time to ignore.
+func (c Clocks) ifAnyOff(time int64) Clocks {
+	off := func(clock int64) bool {
+		return clock != Unread && passed(min(clock, time), max(clock, time), steadyWithin)
+	}
+	if slices.ContainsFunc(c, off) {
+		return c
+	}
+	return nil
+}
+
+// passed reports whether to is at least span after from. A liar's clock can be any number.
+func passed(from, to, span int64) bool { return to >= from && uint64(to-from) >= uint64(span) }
+
+// ClockMoved takes every member's last reading, and one member's next. If that clock was set back, the time that
+// it has seen pass still counts, as far as a quorum has seen it too. The rest was a leap, which is now undone.
+func (b *Book) ClockMoved(clocks Clocks, member int, to int64) {
+	if !passed(to, clocks[member], steadyWithin) {
+		return
+	}
+	seen := make([]uint64, len(clocks))
+	for i := range b.volume.slices {
+		s := &b.volume.slices[i]
+		for m, clock := range clocks {
+			seen[m] = uint64(clock - min(s.began(m), clock))
+		}
+		kept := min(seen[member], charter.NthHighest(seen, b.charter.Quorum()), uint64(b.window()))
+		s.setBegan(member, len(clocks), min(s.began(member), to-int64(kept)))
+	}
+}
+
+// began returns what a member's clock read at the slice's time. If that isn't known, it was like the others.
+func (s *slice) began(member int) int64 {
+	if s.clocks == nil || s.clocks[member] == Unread {
+		return s.last
+	}
+	return s.clocks[member]
+}
+
+func (s *slice) setBegan(member, members int, clock int64) {
+	if s.clocks = slices.Clone(s.clocks); s.clocks == nil {
+		s.clocks = slices.Repeat(Clocks{Unread}, members)
+	}
+	s.clocks[member] = clock
+}
+
+// AdvanceBy takes the place of [Book.Advance] under rules 4. Voters has the clocks that were read after the
+// commit point, and time is among theirs. All has every member's that counts.
+func (b *Book) AdvanceBy(time int64, committed uint64, voters, all Clocks) {
+	v := &b.volume
+	for member, clock := range voters {
+		// One that missed a slice's vote, and turns out to be slow, counts from now. The newest slice need not
+		// have the latest date, since the others' clocks may have been set back.
+		ahead := func(s slice) bool { return passed(clock, s.began(member), steadyWithin) }
+		if clock == Unread || !slices.ContainsFunc(v.slices, ahead) {
+			continue
+		}
+		for i := range v.slices {
+			v.slices[i].setBegan(member, len(voters), min(v.slices[i].began(member), clock))
+		}
+	}
+	v.date(time, committed, b.window(), voters.ifAnyOff(time))
+	for b.policy.VolumeLimit > 0 && len(v.slices) > 0 {
+		if gone, _ := b.witnesses(&v.slices[0], all); gone < b.charter.Quorum() {
+			return
+		}
+		v.slices, v.sum = v.slices[1:], v.sum-v.slices[0].amount
+	}
+}
+
+// witnesses returns by how many of the clocks a slice has left the window, and by how many it has not.
+func (b *Book) witnesses(s *slice, clocks Clocks) (gone, staying int) {
+	for member, clock := range clocks {
+		switch {
+		case clock == Unread:
+		case passed(s.began(member), clock, b.window()):
+			gone++
+		default:
+			staying++
+		}
+	}
+	return gone, staying
+}
+
+// RoomLeft is [Book.Room] under rules 4.
+func (b *Book) RoomLeft() bitcoin.Amount { return b.policy.VolumeLimit - b.volume.sum }
+
+// MostRoom is like [Book.RoomLeft], but counts no amount that only liars may be keeping in the window.
+func (b *Book) MostRoom(voters Clocks) bitcoin.Amount {
+	room := b.RoomLeft()
+	for i := range b.volume.slices {
+		if _, staying := b.witnesses(&b.volume.slices[i], voters); staying > b.charter.Liars() {
+			break
+		}
+		room += b.volume.slices[i].amount
+	}
+	return room
+}
+
+// saveClocks stores nothing while all clocks are steady, so earlier rules store what they always did.
+func (b *Book) saveClocks() {
+	v := &b.volume
+	was := v.timed
+	if v.timed = slices.ContainsFunc(v.slices, func(s slice) bool { return s.clocks != nil }); !v.timed {
+		if was {
+			b.store.Delete(b.clocksKey())
+		}
+		return
+	}
+	b.store.Write(b.clocksKey(), func(dst []byte) []byte {
+		for _, s := range v.slices {
+			dst = codec.AppendInt(dst, len(s.clocks))
+			for _, clock := range s.clocks {
+				dst = binary.AppendUvarint(dst, uint64(clock))
+			}
+		}
+		return dst
+	})
+}
+
+func (b *Book) loadClocks() {
+	page := b.store.Find(b.clocksKey())
+	if b.volume.timed = page != nil; page == nil {
+		return
+	}
+	paged.Decode(b.clocksKey(), page, func(r *codec.Reader) {
+		for i := range b.volume.slices {
+			s := &b.volume.slices[i]
+			n := r.Int(len(b.members))
+			if n != 0 && n != len(b.members) {
+				r.Fail("%d clocks for %d members", n, len(b.members))
+			}
+			for range n {
+				s.clocks = append(s.clocks, int64(r.Uvarint()))
+			}
+		}
+	})
+}
+
+func (b *Book) clocksKey() paged.Key { return paged.Key{Space: b.space, Part: 4} }

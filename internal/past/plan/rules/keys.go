@@ -1,0 +1,135 @@
+package rules
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/identity/charter"
+)
+
+// keys binds each requester's key to one name for ever. Ids belong to a name, so under another the
+// key's old batches would all be new, and paid again.
+//
+// Rules 1 had no such rule, and kept no record of a key's names but the charter. What can still be
+// told of them is worked out once, when rules 2 begin.
+type keys struct {
+	bound map[[32]byte]binding // nil under rules 1
+
+	lastOld uint64        // the last request that was recorded under rules 1
+	former  map[int][]int // by name: the other names that the charter gives its keys
+	retired []int         // the names that had left the policy by then
+}
+
+type binding struct {
+	name   int
+	steady bool // the charter and the last policy of rules 1 both list the key under this name
+}
+
+// oldKeys returns the keys with which rules 2 begin. One that was renamed keeps its present name: that has ids too.
+func (b *Book) oldKeys(requests uint64) keys {
+	k := keys{bound: map[[32]byte]binding{}, lastOld: requests, former: map[int][]int{}}
+	k.bind(&b.charter.Policy, b.numbers)
+	listed := map[int]bool{}
+	for _, r := range b.policy.Requesters {
+		first, chartered := k.bound[[32]byte(r.Key)]
+		name := b.numbers[r.Name]
+		k.bound[[32]byte(r.Key)], listed[name] = binding{name, chartered && first.name == name}, true
+		if chartered && first.name != name && !slices.Contains(k.former[name], first.name) {
+			k.former[name] = append(k.former[name], first.name)
+		}
+	}
+	for name := range b.names {
+		if !listed[name] {
+			k.retired = append(k.retired, name)
+		}
+	}
+	return k
+}
+
+// bind gives the policy's new keys their names.
+func (k *keys) bind(p *charter.Policy, numbers map[string]int) {
+	for _, r := range p.Requesters {
+		_, known := k.bound[[32]byte(r.Key)]
+		if k.bound != nil && !known {
+			k.bound[[32]byte(r.Key)] = binding{name: numbers[r.Name]}
+		}
+	}
+}
+
+// Lists reports whether the policy lists the key that signed a request. The zero key stands for one that
+// was not recorded, and so for all that the requester has ever had.
+func (b *Book) Lists(requester int, key [32]byte) bool {
+	if key == [32]byte{} {
+		return b.intact[requester]
+	}
+	return b.listed[key]
+}
+
+// indexKeys prepares [Book.Lists].
+func (b *Book) indexKeys() {
+	b.listed, b.intact = map[[32]byte]bool{}, map[int]bool{}
+	for _, r := range b.policy.Requesters {
+		b.listed[[32]byte(r.Key)], b.intact[b.numbers[r.Name]] = true, true
+	}
+	for key, bound := range b.keys.bound {
+		if !b.listed[key] {
+			delete(b.intact, bound.name)
+		}
+	}
+	for _, r := range b.charter.Policy.Requesters { // rules 1 may have moved the key to another name since
+		if !b.listed[[32]byte(r.Key)] {
+			delete(b.intact, b.numbers[r.Name])
+		}
+	}
+}
+
+// renames reports whether the policy lists a bound key under another name.
+func (k *keys) renames(p *charter.Policy, names []string) bool {
+	return slices.ContainsFunc(p.Requesters, func(r charter.Requester) bool {
+		held, known := k.bound[[32]byte(r.Key)]
+		return known && names[held.name] != r.Name
+	})
+}
+
+func (k *keys) append(dst []byte, names int) []byte {
+	dst = codec.AppendInt(binary.AppendUvarint(dst, k.lastOld), len(k.bound))
+	for _, key := range slices.SortedFunc(maps.Keys(k.bound), func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) }) {
+		dst = codec.AppendBool(codec.AppendInt(append(dst, key[:]...), k.bound[key].name), k.bound[key].steady)
+	}
+	for name := range names {
+		dst = appendNames(dst, k.former[name])
+	}
+	return appendNames(dst, k.retired)
+}
+
+func (k *keys) read(r *codec.Reader, names int) {
+	*k = keys{bound: map[[32]byte]binding{}, lastOld: r.Uvarint(), former: map[int][]int{}}
+	for range r.Count(math.MaxInt, 32) {
+		var key [32]byte
+		r.Fill(key[:])
+		k.bound[key] = binding{r.Int(names - 1), r.Bool()}
+	}
+	for name := range names {
+		k.former[name] = readNames(r, names)
+	}
+	k.retired = readNames(r, names)
+}
+
+func appendNames(dst []byte, list []int) []byte {
+	dst = codec.AppendInt(dst, len(list))
+	for _, name := range list {
+		dst = codec.AppendInt(dst, name)
+	}
+	return dst
+}
+
+func readNames(r *codec.Reader, names int) (list []int) {
+	for range r.Count(names, 1) {
+		list = append(list, r.Int(names-1))
+	}
+	return list
+}

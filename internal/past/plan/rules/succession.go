@@ -1,0 +1,144 @@
+package rules
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/identity/charter"
+	"quorate/internal/past/oldchange"
+)
+
+// closure is what the operators have decided about the group's end. Neither step can be undone.
+type closure struct {
+	names     []byte // the requesters and their keys when the group closed; nil while it is open
+	successor string // the address that the funds go to, once that is approved
+	script    []byte // the same
+}
+
+// Closed reports whether the group has stopped admitting requests for good.
+func (b *Book) Closed() bool { return b.closure.names != nil }
+
+// Successor returns the address that a closed group's funds go to, and its script, or else nothing.
+func (b *Book) Successor() (address string, script []byte) {
+	return b.closure.successor, b.closure.script
+}
+
+// Names returns what [Book.Inherit] needs of a closed group: every requester that it had, with their
+// keys and their pasts. It is fixed at the close, since no later key can have a request.
+func (b *Book) Names() []byte { return b.closure.names }
+
+// closureApplies is [Book.applies] for Close and Sweep.
+func (b *Book) closureApplies(change oldchange.Change) bool {
+	if change.Action == oldchange.Close {
+		return !b.Closed()
+	}
+	script, err := bitcoin.ParseAddress(b.charter.Network, change.Successor)
+	return b.Closed() && b.closure.successor == "" && err == nil && !bytes.Equal(script, b.charter.Wallet().Script())
+}
+
+// advanceClosure carries out Close or Sweep.
+func (b *Book) advanceClosure(change oldchange.Change) {
+	if change.Action == oldchange.Close {
+		b.closure.names = b.AppendNames(nil)
+	} else {
+		b.setSuccessor(change.Successor)
+	}
+	b.store.Set(b.closureKey(), codec.AppendBytes(codec.AppendBytes(nil, b.closure.names), b.closure.successor))
+}
+
+func (b *Book) setSuccessor(address string) {
+	script, err := bitcoin.ParseAddress(b.charter.Network, address)
+	if err != nil {
+		paged.Corrupt("the successor's address was checked, yet is %q: %v", address, err)
+	}
+	b.closure.successor, b.closure.script = address, script
+}
+
+func (b *Book) loadClosure() {
+	page := b.store.Find(b.closureKey())
+	if page == nil {
+		return
+	}
+	paged.Decode(b.closureKey(), page, func(r *codec.Reader) {
+		b.closure.names = bytes.Clone(r.Bytes(r.Len()))
+		if address := r.Bytes(r.Len()); len(address) > 0 {
+			b.setSuccessor(string(address))
+		}
+	})
+}
+
+func (b *Book) closureKey() paged.Key { return paged.Key{Space: b.space, Part: math.MaxUint16} }
+
+// Requesters returns every name that a policy has listed.
+func (b *Book) Requesters() []string { return append([]string(nil), b.names...) }
+
+// AddName makes a requester known with no key, for a handover that is salvaged from an old state.
+func (b *Book) AddName(name string) { b.addName(name) }
+
+// AppendNames appends the group's ancestors, and all that says whose an id is.
+func (b *Book) AppendNames(dst []byte) []byte {
+	dst = codec.AppendInt(append(b.salvaged.append(dst), b.store.Find(b.ancestorsKey())...), len(b.names))
+	for _, name := range b.names {
+		dst = codec.AppendBytes(dst, name)
+	}
+	dst = codec.AppendInt(b.keys.append(dst, len(b.names)), b.oldNames)
+	for _, request := range b.store.Part(b.claimKey(0)) {
+		dst = appendNames(binary.AppendUvarint(dst, request), b.claimants(request))
+	}
+	return dst
+}
+
+// CutLastOld takes the number of the last request of rules 1 out of what [Book.AppendNames] wrote.
+func CutLastOld(names []byte) (rest []byte, last uint64) {
+	r := codec.NewReader(names)
+	readSalvaged(r)
+	readAncestors(r)
+	for range r.Count(math.MaxInt, 1) {
+		r.Bytes(charter.MaxName)
+	}
+	before := names[:len(names)-r.Len()]
+	last = r.Uvarint()
+	return slices.Concat(before, r.Peek()), last
+}
+
+// Inherit gives a new book its predecessor's [Book.Names], so that each id belongs to the same name and
+// each key stays bound to it.
+//
+// It also pauses payouts. The funds come later, and an id that is refused for lack of them is used up.
+func (b *Book) Inherit(names []byte) error {
+	r := codec.NewReader(names)
+	salvaged := readSalvaged(r)
+	if err := b.inheritAncestors(readAncestors(r)); err != nil {
+		return err
+	}
+	b.names, b.numbers = nil, map[string]int{}
+	for range r.Count(math.MaxInt, 1) {
+		b.addName(string(r.Bytes(charter.MaxName)))
+	}
+	b.keys.read(r, len(b.names))
+	b.oldNames = r.Int(len(b.names))
+	b.store.Set(b.oldNamesKey(), codec.AppendInt(nil, b.oldNames))
+	for r.Len() > 0 {
+		b.store.Set(b.claimKey(r.Uvarint()), appendNames(nil, readNames(r, len(b.names))))
+	}
+	if err := r.Close(); err != nil {
+		return fmt.Errorf("the predecessor's requesters: %w", err)
+	}
+	if err := b.inheritSalvaged(salvaged); err != nil {
+		return err
+	}
+	if b.keys.renames(b.policy, b.names) {
+		return errors.New("the policy lists a key under another name than the predecessor gave it, " +
+			"so its old requests would be paid again; keep the name, or use a new key")
+	}
+	b.upgraded, b.paused = true, true
+	b.setPolicy(b.policy)
+	return nil
+}

@@ -1,0 +1,185 @@
+package rules
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+)
+
+const (
+	// The window is tracked in this many slices. A change of window can leave more, up to maxSlices.
+	windowSlices = 256
+	maxSlices    = 2 * windowSlices
+	// Past this many uncommitted epochs, the last takes in the later ones.
+	maxUndated = 64
+	// awaitsLedger is above every epoch and every template's number.
+	awaitsLedger = 1 << 63
+)
+
+// volume is the amounts that count towards the limit. An amount counts until the last one of its
+// slice has left the window, so the limit errs only on the strict side, by at most one slice's time.
+type volume struct {
+	slices  []slice // oldest first
+	undated []undated
+	sum     bitcoin.Amount // of both
+	timed   bool           // the slices' clocks have a page
+}
+
+type slice struct {
+	last   int64 // the time of its last amount
+	amount bitcoin.Amount
+	clocks Clocks // at that time, or nil
+}
+
+// undated is what an epoch spent. The time of that epoch can be long past, since time stands still
+// while the group is idle. The votes that commit it were cast later, so their clocks will date it.
+//
+// After an outage, the money leaves long after those votes. So under rules 4 it first waits for the ledger
+// to confirm its templates, and then for the votes on the epoch that shows that.
+type undated struct {
+	epoch  uint64 // or awaitsLedger, and the number after that of its last template
+	amount bitcoin.Amount
+}
+
+func (b *Book) window() int64 { return b.policy.VolumeWindow.Milliseconds() }
+
+// Room returns what the policy's volume limit leaves at a time. There must be a limit.
+func (b *Book) Room(at int64) bitcoin.Amount {
+	_, expired := b.volume.expired(at, b.window())
+	return b.policy.VolumeLimit - (b.volume.sum - expired)
+}
+
+// CountsVolume reports whether any amount counts towards the limit, or would if there were one.
+func (b *Book) CountsVolume() bool { return b.volume.sum > 0 }
+
+// Expire forgets the amounts that have left the window.
+func (b *Book) Expire(now int64) {
+	if v := &b.volume; b.policy.VolumeLimit > 0 {
+		n, expired := v.expired(now, b.window())
+		v.slices, v.sum = v.slices[n:], v.sum-expired
+	}
+}
+
+// Admit counts a request's amount from now on, if there is a limit. Only rules 1 do that.
+func (b *Book) Admit(amount bitcoin.Amount, now int64) {
+	if b.policy.VolumeLimit > 0 {
+		b.volume.sum += amount
+		b.volume.add(amount, now, b.window(), nil)
+	}
+}
+
+// Spend counts what a template of this epoch takes from the treasury.
+func (b *Book) Spend(amount bitcoin.Amount, epoch uint64) {
+	v := &b.volume
+	if n := len(v.undated); n == maxUndated && v.undated[n-1].epoch != epoch {
+		v.joinSmallest()
+	}
+	if n := len(v.undated); n == 0 || n < maxUndated && v.undated[n-1].epoch != epoch {
+		v.undated = append(v.undated, undated{})
+	}
+	u := &v.undated[len(v.undated)-1]
+	u.epoch, u.amount, v.sum = epoch, u.amount+amount, v.sum+amount
+}
+
+// joinSmallest makes a place, from the two smallest neighbours that await the ledger. Were the last to take in
+// all later ones, it would wait for far longer than its own payments. The older half may never be confirmed.
+func (v *volume) joinSmallest() {
+	u, best := v.undated, -1
+	for i := len(u) / 2; i+1 < len(u); i++ {
+		waiting := min(u[i].epoch, u[i+1].epoch) >= awaitsLedger
+		if waiting && (best < 0 || u[i].amount+u[i+1].amount < u[best].amount+u[best+1].amount) {
+			best = i
+		}
+	}
+	if best >= 0 {
+		u[best+1].amount += u[best].amount
+		v.undated = slices.Delete(u, best, best+1)
+	}
+}
+
+// AwaitLedger keeps what this epoch spent from being dated, until the ledger has so many templates.
+func (b *Book) AwaitLedger(epoch, templates uint64) {
+	if u := b.volume.undated; len(u) > 0 && u[len(u)-1].epoch == epoch {
+		u[len(u)-1].epoch = awaitsLedger | templates
+	}
+}
+
+// InLedger takes a test of whether the templates from one number up to another are confirmed by this epoch. It
+// reports whether an amount now needs the epoch's votes. One that never leaves holds up no later one.
+func (b *Book) InLedger(epoch uint64, confirmed func(from, to uint64) bool) (needsVotes bool) {
+	from := uint64(0)
+	for i := range b.volume.undated {
+		u := &b.volume.undated[i]
+		if u.epoch < awaitsLedger {
+			continue
+		}
+		to := u.epoch - awaitsLedger
+		if confirmed(from, to) {
+			u.epoch, needsVotes = epoch, true
+		}
+		from = to
+	}
+	return needsVotes
+}
+
+// expired returns how many slices have left the window that ends at a time, and their sum.
+func (v *volume) expired(at, window int64) (n int, sum bitcoin.Amount) {
+	for ; n < len(v.slices) && at-v.slices[n].last >= window; n++ {
+		sum += v.slices[n].amount
+	}
+	return n, sum
+}
+
+// date starts the expiry of what is committed.
+func (v *volume) date(latest int64, committed uint64, window int64, clocks Clocks) {
+	waiting := v.undated[:0]
+	for _, u := range v.undated {
+		if u.epoch <= committed {
+			v.add(u.amount, latest, window, clocks)
+		} else {
+			waiting = append(waiting, u)
+		}
+	}
+	v.undated = waiting
+}
+
+func (v *volume) add(amount bitcoin.Amount, at, window int64, clocks Clocks) {
+	width, n := window/windowSlices+1, len(v.slices)
+	if n == 0 || n < maxSlices && v.slices[n-1].last/width != at/width {
+		v.slices = append(v.slices, slice{})
+	}
+	s := &v.slices[len(v.slices)-1]
+	s.last, s.amount, s.clocks = at, s.amount+amount, clocks
+}
+
+func (v *volume) append(dst []byte) []byte {
+	dst = codec.AppendInt(dst, len(v.slices))
+	for _, s := range v.slices {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.last)), uint64(s.amount))
+	}
+	return dst
+}
+
+func (v *volume) read(r *codec.Reader) {
+	for range r.Count(maxSlices, 2) {
+		s := slice{last: int64(r.Uvarint()), amount: bitcoin.ReadSum(r)}
+		v.slices, v.sum = append(v.slices, s), v.sum+s.amount
+	}
+}
+
+func (v *volume) appendUndated(dst []byte) []byte {
+	dst = codec.AppendInt(dst, len(v.undated))
+	for _, u := range v.undated {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, u.epoch), uint64(u.amount))
+	}
+	return dst
+}
+
+func (v *volume) readUndated(r *codec.Reader) {
+	for range r.Count(maxUndated, 2) {
+		u := undated{r.Uvarint(), bitcoin.ReadSum(r)}
+		v.undated, v.sum = append(v.undated, u), v.sum+u.amount
+	}
+}

@@ -1,0 +1,189 @@
+// Package plan is versions 1 to 4 of the plan, frozen as release 0.4.0 had them. A folder of that time holds
+// a checkpoint and blocks, not outcomes, so an upgrade needs these rules to finish its order. They must
+// derive and store exactly what they did: the golden histories never change.
+//
+// Start with [Treasury.Apply]. An epoch goes through these steps, a file each:
+//
+//	version.go   the rules that the last epoch agreed on take effect
+//	market.go    the authors' clocks and fee rates set the time and the fee rate
+//	votes.go     matching votes commit earlier epochs
+//	approve.go   the operators' approvals change the rules
+//	reports.go   what enough signers saw in the ledger confirms templates and adds deposits
+//	held.go      a removed key's requests are held in a pause, and released when it is listed again
+//	admit.go     each new request is admitted or refused, by funds.go and the volume in limit.go
+//	doubts.go    a refusal waits until the ledger and the time are known as of the request
+//	plan.go      admitted requests get templates (pay.go), alone or together (shared.go)
+//	upkeep.go    coins are split and merged, so that requests needn't wait, even for a larger one (overtake.go)
+//	close.go     a closed group's coins go to its successor, which began with its ids (inherit.go)
+//
+// The state is in records.go (requests), flights.go (unconfirmed templates), events.go, and the
+// packages ids, pool and rules. state.go puts it on disk, and query.go reads it. foresee.go plans an
+// epoch on trial.
+//
+// Nothing that is stored or hashed depends on a clock, map order, floating point, a local setting,
+// or when the state was flushed or opened. A payload may come from a liar: it can hold anything
+// that decodes and passes [Payload.Verify].
+//
+// A Treasury is for one goroutine, and starts none.
+package plan
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/ids"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/pool"
+	"quorate/internal/identity/charter"
+	"quorate/internal/past/plan/rules"
+)
+
+// Input is one ordered block's payload. The treasury does not change it.
+type Input struct {
+	Author  int
+	Payload *Payload
+	Answer  bool // the caller wants answers to its batches
+}
+
+// Outcome is what an epoch did.
+type Outcome struct {
+	// Answers has a list for each batch of the inputs with Answer set, in order. An answer may be
+	// released once [Treasury.Vote], as it stands after this epoch, is committed.
+	Answers   [][]request.Answer
+	Planned   Span
+	Confirmed []Span // ascending
+	Entries   []Applied
+	// Overruled says that older programs derive something else from this epoch: see [gate.mayOverrule].
+	Overruled bool
+}
+
+// Applied is an entry of the ledger's feed that has taken effect.
+type Applied struct {
+	Position uint64
+	Facts    [32]byte
+	Requests []uint64 // those that it confirmed, in the order of their templates and outputs
+}
+
+// Treasury is one signer's copy of a group's requests, coins and templates.
+type Treasury struct {
+	charter *charter.Charter
+	store   *paged.Store
+	sizes   sizes
+
+	epoch   uint64
+	gate    gate
+	market  market
+	rules   *rules.Book
+	chain   chain
+	feed    feed
+	doubts  doubts
+	records records
+	ids     *ids.Index
+	backlog backlog
+	held    held
+	pool    *pool.Pool
+	flights flights
+	events  eventLog
+	totals  Totals
+
+	foreseen    foreseen
+	resumeCheck resumeCheck
+	scratch     struct{ taken, open []record } // room for a pass
+	transcript  []byte                         // what the present epoch adds to the hash chain
+	lastFound   uint64                         // the request that the last search for an id found, or 0
+	dirty       bool                           // an epoch was applied since the last flush
+	failed      error                          // a disk error left an epoch half applied
+}
+
+// Apply runs an epoch. Epochs rise from 1, and every signer must apply the same ones.
+//
+// An error that wraps [ErrUpgrade] leaves the treasury as it was. Any other is the disk's: the
+// treasury is then of no further use, and must be opened again.
+func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
+	if epoch <= t.epoch {
+		panic(fmt.Sprintf("treasury: epoch %d follows epoch %d", epoch, t.epoch))
+	}
+	err = t.gate.check()
+	if err != nil {
+		return out, err
+	}
+	if t.failed == nil {
+		func() {
+			defer paged.Catch(&t.failed)
+			var ok bool
+			if out, ok = t.redo(epoch, in); !ok {
+				out = t.apply(epoch, in)
+			}
+		}()
+	}
+	return out, t.failed
+}
+
+func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
+	t.epoch, t.dirty = epoch, true
+	t.adoptRules()
+	t.gate.observe(epoch, in)
+	t.observe(in)
+	t.runTimer(in)
+	t.countVotes(in)
+	t.enactDue()
+	for _, block := range in {
+		t.noteSubmitted(block.Author, block.Payload.Submitted)
+		for i := range block.Payload.Reports {
+			t.noteReport(block.Author, &block.Payload.Reports[i])
+		}
+		t.takeApprovals(block.Payload.Approvals)
+	}
+	if t.gate.version >= 2 {
+		t.advanceRules()
+	}
+	t.followFeed(&out)
+	t.setRate()
+	t.checkOutlimited()
+	t.reviewHeld()
+	out.Answers = t.admitAll(in)
+	out.Planned.From = t.flights.next
+	t.plan()
+	out.Planned.To = t.flights.next
+	t.followOutflow()
+	t.extendChain()
+	out.Overruled = t.gate.overruled()
+	t.gate.agree(t.charter, epoch, t.market.now)
+	return out
+}
+
+// Busy reports whether the treasury needs more epochs, even if they hold nothing new but votes:
+// an outcome lacks a quorum of ordered votes, work was left over, or the rules are due to change.
+func (t *Treasury) Busy() bool {
+	return len(t.chain.marks) > 1 || t.backlog.more || t.held.unseen > 0 || t.feed.more || t.gate.version < max(t.gate.agreed, 2)
+}
+
+// Waiting returns how many admitted requests have no template yet, besides those that are gathering or held.
+func (t *Treasury) Waiting() uint64 { return t.backlog.waiting - t.gathering() }
+
+// The kinds of entry in a transcript.
+const (
+	noteRequest byte = iota
+	noteConflict
+	noteTemplate
+	noteChange
+	noteRules
+	noteDoubt
+	noteShared
+	noteClaim
+	noteHeld
+	noteReleased
+	noteOutflow
+	noteDue
+)
+
+// extendChain hashes the epoch's transcript, unless it is empty: such an epoch needs no vote.
+func (t *Treasury) extendChain() {
+	if len(t.transcript) == 0 {
+		return
+	}
+	vote := Vote{t.epoch, sha256.Sum256(Vote{t.epoch, t.Vote().Hash}.append(t.transcript))}
+	t.chain.add(mark{Mark{vote, t.flights.next}, t.records.count})
+	t.transcript = t.transcript[:0]
+}
