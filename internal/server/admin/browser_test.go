@@ -2,14 +2,19 @@ package admin
 
 import (
 	"context"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"quorate/internal/identity/charter"
+	"quorate/internal/server/api/apitest"
 )
 
 // newBrowser starts headless Chromium, or skips the test.
@@ -74,4 +79,62 @@ func TestPageInABrowser(t *testing.T) {
 
 	server.Close()
 	shows(t, browser, "header", "these figures are old")
+}
+
+// swappable serves the handler that was stored last.
+type swappable struct{ atomic.Pointer[http.Handler] }
+
+func (s *swappable) ServeHTTP(w http.ResponseWriter, r *http.Request) { (*s.Load()).ServeHTTP(w, r) }
+
+func (s *swappable) use(h http.Handler) { s.Store(&h) }
+
+func evaluate[T any](t *testing.T, browser context.Context, script string) T {
+	t.Helper()
+	value, err := chromedp.Run(browser, chromedp.Evaluate[T](script))
+	check(t, err)
+	return value
+}
+
+func TestThePageMisleadsNoReader(t *testing.T) {
+	browser, f, site := newBrowser(t), newFake("ready"), new(swappable)
+	server := httptest.NewServer(site)
+	defer server.Close()
+	open := func(t *testing.T, query string, groups ...Group) {
+		site.use(Handler(only(groups...), ""))
+		check(t, chromedp.Do(browser, chromedp.Navigate(server.URL+query)))
+	}
+	requester := f.Charter().Policy.Requesters[0].Name
+
+	t.Run("an unknown id does not look like a paid one", func(t *testing.T) {
+		f.withdraw(t, "order 17", 5000)
+		open(t, "?requester="+requester+"&id=order++17", Group{Name: "main", Signer: f})
+		text := evaluate[string](t, browser, `document.getElementById("answer").innerText`)
+		if strings.Contains(text, "order 17") || !strings.Contains(text, "order␣␣17") {
+			t.Errorf("the page says: %s", text)
+		}
+	})
+	t.Run("a refresh leaves the requester", func(t *testing.T) {
+		open(t, "", Group{Name: "main", Signer: f})
+		rename := func(c *charter.Charter) { c.Policy.Requesters[0].Name = "retired" }
+		site.use(Handler(only(Group{Name: "main", Signer: &fake{Group: apitest.New(1, rename), phase: "no-quorum"}}), ""))
+		shows(t, browser, "h1", "no-quorum")
+		if got := evaluate[string](t, browser, `document.querySelector("[name=requester]").value`); got != requester {
+			t.Errorf("the requester has become %q", got)
+		}
+	})
+	t.Run("a phone shows the phase beside a long name", func(t *testing.T) {
+		open(t, "", Group{Name: strings.Repeat("m", 64), Signer: f}, Group{Name: "other"})
+		const narrow = `document.body.style.width = "360px"; document.querySelector("#groups .badge").getBoundingClientRect().right`
+		if right := evaluate[float64](t, browser, narrow); right > 360 {
+			t.Errorf("the phase ends %v pixels from the left", right)
+		}
+	})
+	t.Run("a refusal is not a silence", func(t *testing.T) {
+		open(t, "?group=main", Group{Name: "main", Signer: f})
+		site.use(Handler(only(), ""))
+		shows(t, browser, "header", "these figures are old")
+		if text := evaluate[string](t, browser, `document.getElementById("stale").innerText`); !strings.Contains(text, "serves no group of that name") {
+			t.Errorf("the page says: %s", text)
+		}
+	})
 }

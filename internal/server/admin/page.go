@@ -9,6 +9,8 @@ import (
 	"html/template"
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -154,11 +156,19 @@ func (g *groupDetail) find(ctx context.Context, l *lookup) error {
 	return nil
 }
 
-// notFound quotes both, so that a stray space shows. A requester that has left the policy still has its requests.
+// notFound says why there is no such request. A requester that has left the policy still has its requests.
 func (g *groupDetail) notFound(l *lookup) error {
 	named := func(r charter.Requester) bool { return r.Name == l.Requester }
 	if g.RulesError == nil && !slices.ContainsFunc(g.Rules.Policy.Requesters, named) {
-		return fmt.Errorf("the policy lists no requester named %q, and that name has no request with the id %q", l.Requester, l.ID)
+		return fmt.Errorf("the policy lists no requester named %s, and that name has no request with the id %s", quote(l.Requester), quote(l.ID))
 	}
-	return fmt.Errorf("%q has made no request with this id, %q", l.Requester, l.ID)
+	return fmt.Errorf("%s has made no request with this id, %s", quote(l.Requester), quote(l.ID))
+}
+
+// quote marks spaces that are repeated or stand at an end. A reader would overlook those, and take the text for another.
+func quote(text string) string {
+	if text == strings.Join(strings.Fields(text), " ") {
+		return strconv.Quote(text)
+	}
+	return strings.ReplaceAll(strconv.Quote(text), " ", "␣") + " (␣ is a space)"
 }

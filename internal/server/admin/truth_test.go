@@ -61,7 +61,7 @@ func TestThePageSaysNothingFalse(t *testing.T) {
 		says, never string
 	}{
 		"a mistyped requester": {sound, false, "/?requester=Exchange&id=paid", "lists no requester named &#34;Exchange&#34;", "has made no"},
-		"a stray space":        {sound, false, "/?requester=exchange&id=paid+", "&#34;paid &#34;", "lists no"},
+		"a stray space":        {sound, false, "/?requester=exchange&id=paid+", "&#34;paid␣&#34;", "lists no"},
 		"a refusal":            {sound, false, "/?requester=exchange&id=large", "above the policy&#39;s largest", "may be old"},
 		"an old balance":       {hearingFour("recovering"), false, "/", "may be old", "badge good\">recovering"},
 		"a restart among four": {hearingFour("recovering"), false, "/", `bad">no-quorum`, "paused"},

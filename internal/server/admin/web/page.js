@@ -2,25 +2,26 @@
 "use strict";
 
 const period = 2000;
-let freshAt = Date.now(), failed = false;
+let freshAt = Date.now(), failed = false, refusal = "";
 
 async function refresh() {
   const response = await fetch(location.origin + location.pathname + location.search, {
     signal: AbortSignal.timeout(5 * period),
   });
-  if (!response.ok) throw new Error(response.statusText);
+  if (!response.ok) throw new Error(response.statusText, {cause: `${response.status}: ${(await response.text()).slice(0, 200)}`});
   const fresh = new DOMParser().parseFromString(await response.text(), "text/html");
   for (const part of ["nav", "main"]) update(document.querySelector(part), fresh.querySelector(part));
   freshAt = Date.now();
 }
 
 // Changes only what differs, so the reader keeps their selection, focus, scrolling and typing.
+// A field keeps its first value: a look-up must ask what its reader saw there.
 function update(old, next) {
   if (old.nodeName !== next.nodeName || old.getAttribute?.("id") !== next.getAttribute?.("id")) {
     old.replaceWith(next);
   } else if (old.nodeType !== Node.ELEMENT_NODE) {
     if (old.data !== next.data) old.data = next.data;
-  } else {
+  } else if (old.nodeName !== "INPUT") {
     for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
     for (const {name, value} of next.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
     const has = [...old.childNodes], wants = [...next.childNodes];
@@ -33,11 +34,11 @@ function update(old, next) {
 function showAge() {
   const age = Date.now() - freshAt, notice = document.getElementById("stale");
   notice.hidden = !failed && age < 2 * period;
-  notice.textContent = `No answer for ${Math.round(age / 1000)} s: these figures are old`;
+  notice.textContent = `${refusal ? "Refused" : "No answer"} for ${Math.round(age / 1000)} s: these figures are old. ${refusal}`;
 }
 
 async function keepFresh() {
-  if (!document.hidden) failed = await refresh().then(() => false, () => true);
+  if (!document.hidden) [failed, refusal] = await refresh().then(() => [false, ""], error => [true, error.cause ?? ""]);
   showAge();
   setTimeout(keepFresh, period);
 }
