@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -51,6 +52,9 @@ func checkConfig(path string, skipKeys bool) (string, error) {
 			who = "member " + seat.Charter.Members[member].Name
 		}
 		fmt.Fprintf(&report, "%s: %s, %d-of-%d, %s\n", seat.Name, who, seat.Charter.Threshold, seat.Charter.Size(), seat.Charter.Address())
+	}
+	for _, warning := range c.Certificates().Warnings(time.Now()) {
+		fmt.Fprintln(&report, "warning:", warning)
 	}
 	return report.String() + path + " is valid\n", errors.Join(problems...)
 }

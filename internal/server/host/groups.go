@@ -180,6 +180,9 @@ func (h *host) reload(configFile, data string) error {
 		g.seat = added[i]
 		kept, added = append(kept, g), slices.Delete(added, i, i+1)
 	}
+	if lock := c.Lock(); lock.File != h.lock.File {
+		h.lock = lock
+	}
 	fresh, err := h.unlock(c, added)
 	if err != nil {
 		return err
@@ -193,6 +196,7 @@ func (h *host) reload(configFile, data string) error {
 		}
 		h.groups.put(g)
 	}
+	h.useCertificates(c)
 	h.files = files
 	h.web.api.Resize(files.API)
 	h.calls = h.ledgerCalls(c)

@@ -16,7 +16,9 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"quorate/internal/base/openfiles"
 	"quorate/internal/base/store"
@@ -33,7 +35,7 @@ import (
 
 // host is what the groups of a process share.
 type host struct {
-	config     *config.Config // as at the start; a reload changes only the groups
+	config     *config.Config // as at the start; a reload changes only the groups and the certificates
 	sink       *logsink.Sink
 	log        *slog.Logger
 	lock       *keys.Lock
@@ -49,6 +51,8 @@ type host struct {
 	calls      int           // connections for each ledger node
 	importing  sync.Mutex    // one founding at a time takes that memory
 	ended      chan struct{} // a group has stopped, or its founding has
+
+	certificates atomic.Pointer[config.Certificates]
 }
 
 // Run serves the groups of a configuration file until ctx ends. A data folder
@@ -84,6 +88,7 @@ func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found
 	}
 	tuneRuntime(c)
 	h.alarm = signingAlarm(c, h.log)
+	h.useCertificates(c)
 	if h.web, err = h.listen(); err != nil {
 		return err
 	}
@@ -104,7 +109,7 @@ func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found
 	h.web.serve()
 	h.log.Info("serving", "groups", len(first), "peer", c.PeerListen, "api", c.API.Address, "admin", c.Admin.Address)
 
-	for {
+	for reminder := time.Tick(certificateReminder); ; {
 		if err := h.groups.allFailed(); err != nil {
 			return fmt.Errorf("no group is left: %w", err)
 		}
@@ -116,6 +121,8 @@ func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found
 		case <-h.ended:
 			h.reap()
 			h.startFounded()
+		case <-reminder:
+			h.warnOfCertificates()
 		case <-hangup:
 			if err := h.reload(configFile, data); err != nil {
 				h.log.Error("reload refused; nothing changed", "error", err)

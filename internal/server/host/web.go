@@ -1,7 +1,6 @@
 package host
 
 import (
-	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 
 	"quorate/internal/base/cork"
 	"quorate/internal/base/openfiles"
-	"quorate/internal/identity/tlsid"
 	"quorate/internal/server/admin"
 	"quorate/internal/server/api"
 	"quorate/internal/server/api/wire"
@@ -35,14 +33,14 @@ func (h *host) listen() (*web, error) {
 	w := &web{failed: make(chan error, 2)}
 	var err error
 	// No read or write timeout: event streams are endless, and the handlers set their own deadlines.
-	if w.api, err = h.addServer(w, h.config.API, h.files.API, &http.Server{Handler: api.Handler(h.findGroup), MaxHeaderBytes: wire.MaxHead}); err != nil {
+	if w.api, err = h.addServer(w, "api", h.config.API, h.files.API, &http.Server{Handler: api.Handler(h.findGroup), MaxHeaderBytes: wire.MaxHead}); err != nil {
 		return nil, fmt.Errorf("api.listen: %w", err)
 	}
 	if h.config.Admin.Address != "" {
-		handler := admin.Handler(h.adminGroups, h.config.AdminToken, admin.LostLines(h.sink.Lost))
+		handler := admin.Handler(h.adminGroups, h.config.AdminToken, admin.LostLines(h.sink.Lost), admin.CertificateEnds(h.certificateEnds))
 		// The timeout keeps readers that have stopped from holding every place for metrics. Profiles extend it.
 		server := &http.Server{Handler: handler, MaxHeaderBytes: 64 << 10, WriteTimeout: 30 * time.Second}
-		if _, err := h.addServer(w, h.config.Admin, h.files.Admin, server); err != nil {
+		if _, err := h.addServer(w, "admin", h.config.Admin, h.files.Admin, server); err != nil {
 			w.close()
 			return nil, fmt.Errorf("admin.listen: %w", err)
 		}
@@ -50,7 +48,7 @@ func (h *host) listen() (*web, error) {
 	return w, nil
 }
 
-func (h *host) addServer(w *web, c config.Listener, room openfiles.Room, server *http.Server) (*openfiles.Listener, error) {
+func (h *host) addServer(w *web, name string, c config.Listener, room openfiles.Room, server *http.Server) (*openfiles.Listener, error) {
 	turns, err := processHandshakes()
 	if err != nil {
 		return nil, err
@@ -62,7 +60,7 @@ func (h *host) addServer(w *web, c config.Listener, room openfiles.Room, server 
 	bounded := openfiles.Listen(tcp, room, h.log)
 	listener := cork.Listen(bounded)
 	if c.TLS {
-		secure := h.serverTLS(c.Certificate)
+		secure := h.serverTLS(name)
 		secure.GetConfigForClient = turns.await
 		listener = tls.NewListener(listener, secure)
 	}
@@ -86,24 +84,6 @@ func (l serverLog) Write(line []byte) (int, error) {
 		l.Warn(text)
 	}
 	return len(line), nil
-}
-
-// serverTLS proves an identity key to the clients that ask for one by name, as
-// the Go client does. The others get the operator's certificate, if there is one.
-func (h *host) serverTLS(own *tls.Certificate) *tls.Config {
-	c := h.identities.Server()
-	if own == nil {
-		return c
-	}
-	c.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-		if identity, err := h.identities.Find(hello.ServerName); err == nil {
-			if key := identity.PrivateKey.(ed25519.PrivateKey); tlsid.Name(key.Public().(ed25519.PublicKey)) == hello.ServerName {
-				return identity, nil
-			}
-		}
-		return own, nil
-	}
-	return c
 }
 
 func (w *web) serve() {

@@ -1,0 +1,52 @@
+package host
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"time"
+
+	"quorate/internal/identity/tlsid"
+	"quorate/internal/server/config"
+)
+
+// certificateReminder is how often the log repeats a warning about a certificate.
+const certificateReminder = 6 * time.Hour
+
+// useCertificates has new connections get those of a configuration.
+func (h *host) useCertificates(c *config.Config) {
+	h.certificates.Store(new(c.Certificates()))
+	h.warnOfCertificates()
+}
+
+func (h *host) warnOfCertificates() {
+	for _, warning := range h.certificates.Load().Warnings(time.Now()) {
+		h.log.Warn(warning)
+	}
+}
+
+func (h *host) certificateEnds() map[string]time.Time {
+	ends := map[string]time.Time{}
+	for listener, c := range *h.certificates.Load() {
+		ends[listener] = c.Leaf.NotAfter
+	}
+	return ends
+}
+
+// serverTLS proves an identity key to the clients that ask for one by name, as
+// the Go client does. The others get the operator's certificate, if there is one.
+func (h *host) serverTLS(listener string) *tls.Config {
+	c := h.identities.Server()
+	byIdentity := c.GetCertificate
+	c.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		if own := (*h.certificates.Load())[listener]; own != nil && !h.namesIdentity(hello.ServerName) {
+			return own, nil
+		}
+		return byIdentity(hello)
+	}
+	return c
+}
+
+func (h *host) namesIdentity(serverName string) bool {
+	identity, err := h.identities.Find(serverName)
+	return err == nil && tlsid.Name(identity.PrivateKey.(ed25519.PrivateKey).Public().(ed25519.PublicKey)) == serverName
+}
