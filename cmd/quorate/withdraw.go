@@ -18,6 +18,7 @@ type withdrawFlags struct {
 	id, to, amount, via string
 	file, results       string
 	wait, dryRun        bool
+	statement           payouts.Statement
 }
 
 func init() {
@@ -27,12 +28,14 @@ func init() {
 		Short: "Ask for one payment, or for every row of a CSV file",
 		Long: `Ask for one payment, or for every row of a CSV file.
 
-An id is paid at most once, so it is always safe to run the same command again. Exit code 1 is a
-no, with its reason. Exit code 3 means that the outcome is unknown: run it again with the SAME ids.
+A requester's id is paid at most once, so it is safe to run the same command with the same key again.
+Exit code 1 is a no, with its reason. Exit code 3 is an unknown outcome: run it again with the SAME ids.
 
-A file has the columns id, address and amount. All of it is checked before anything is sent.`,
+A file has the columns id, address and amount. All of it is checked before anything is sent.
+A plain file needs no other flag. Where a file leaves a doubt, the error names the flag that settles it.`,
 		Example: `  quorate withdraw --dir DIR --id order-17 --to bcrt1q... --amount 50000 --wait
-  quorate withdraw --dir DIR --file payouts.csv --dry-run`,
+  quorate withdraw --dir DIR --file payouts.csv --dry-run
+  quorate withdraw --dir DIR --file march.csv --ignore name --only approved=yes --total-sats 220000 --rows 2`,
 		Args: cobra.NoArgs,
 	}
 	flags := cmd.Flags()
@@ -47,6 +50,7 @@ A file has the columns id, address and amount. All of it is checked before anyth
 	for _, name := range []string{"id", "to", "amount"} {
 		cobra.CheckErr(flags.SetAnnotation(name, checksEmpty, []string{"true"}))
 	}
+	statement := bindStatement(cmd)
 	offerReceipts(cmd)
 	cmd.MarkFlagsMutuallyExclusive("file", receiptFlag)
 	cmd.MarkFlagsOneRequired("id", "file")
@@ -61,6 +65,10 @@ A file has the columns id, address and amount. All of it is checked before anyth
 			until = client.Confirmed
 		}
 		if flags.Changed("file") {
+			var err error
+			if f.statement, err = statement(); err != nil {
+				return err
+			}
 			return withdrawFile(ctx, s, f, until)
 		}
 		return withdrawOne(ctx, s, f, until)

@@ -9,6 +9,9 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
 
 	"quorate/client"
 	"quorate/internal/ops/payouts"
@@ -20,29 +23,63 @@ type fileSummary struct {
 	New       int   `json:"new"`
 	NewAmount int64 `json:"new_amount"`
 	Ambiguous int   `json:"ambiguous,omitzero"`
+	LeftOut   int   `json:"left_out,omitzero"`
 	payouts.Tally
 	Results string `json:"results,omitempty"`
+}
+
+// bindStatement adds the flags with which a payer says what a file leaves open, and returns their reader.
+func bindStatement(cmd *cobra.Command) func() (payouts.Statement, error) {
+	var s payouts.Statement
+	flags := cmd.Flags()
+	flags.StringSliceVar(&s.Ignore, "ignore", nil, "the file's other `columns` that don't decide what is paid, by name or number")
+	flags.StringArrayVar(&s.Only, "only", nil, "pay only the rows with this `column=value`; repeat it for more values or columns")
+	total := flags.Int64("total-sats", 0, "the sum of the file's payouts by your own books, in `satoshis`")
+	rows := flags.Int64("rows", 0, "the `number` of the file's payouts by your own books")
+	flags.IntVar(&s.Repeats, "repeats", 0, "the `number` of rows that look like earlier payments, and are to be paid again")
+	for _, name := range []string{"ignore", "only", "total-sats", "rows", "repeats"} {
+		cmd.MarkFlagsMutuallyExclusive("id", name)
+	}
+	return func() (payouts.Statement, error) {
+		if flags.Changed("total-sats") {
+			s.Total = total
+		}
+		if flags.Changed("rows") {
+			s.Rows = rows
+		}
+		if min(*total, *rows, int64(s.Repeats)) < 0 {
+			return s, usageError("--total-sats, --rows and --repeats can't be negative")
+		}
+		if slices.ContainsFunc(s.Only, func(test string) bool { return !strings.Contains(test, "=") }) {
+			return s, usageError("--only takes a column and a value, as in approved=yes")
+		}
+		return s, nil
+	}
 }
 
 // tableExtension is no part of a file's name. Any other may be all that tells two files apart, as in payouts.jan.
 var tableExtension = regexp.MustCompile(`(?i)\.(?:csv|tsv|txt)$`)
 
 func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.Status) error {
-	results := cmp.Or(f.results, tableExtension.ReplaceAllString(f.file, "")+".results.csv")
-	rows, err := readPayouts(s, f.file, results)
+	beside := tableExtension.ReplaceAllString(f.file, "") + ".results.csv"
+	results := cmp.Or(f.results, beside)
+	file, err := readPayouts(s, f, results)
 	if err != nil {
 		return err
 	}
-	plan, err := prepare(ctx, s, rows)
+	for _, path := range slices.Compact([]string{results, beside}) {
+		if err := recallResults(s, file, path); err != nil {
+			return fmt.Errorf("can't compare the file with its earlier results; mend or move them: %s: %w", path, err)
+		}
+	}
+	plan, err := prepare(ctx, s, file)
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.file, err)
 	}
-	summary := fileSummary{Rows: len(rows), New: plan.New, NewAmount: plan.NewAmount, Ambiguous: plan.Ambiguous, Tally: plan.Tally()}
+	rows := file.Rows
+	summary := fileSummary{LeftOut: file.LeftOut, Rows: len(rows), New: plan.New, NewAmount: plan.NewAmount, Ambiguous: plan.Ambiguous, Tally: plan.Tally()}
 	if !s.json {
-		fmt.Fprintf(stdout, "%s: %d rows, %d sent before, %d new for %d satoshis\n", f.file, len(rows), len(rows)-plan.New, plan.New, plan.NewAmount)
-		if plan.Ambiguous > 0 {
-			fmt.Fprintf(stdout, "%d of the new rows may have been sent before, under a name that has left the policy.\n", plan.Ambiguous)
-		}
+		summary.announce(f.file)
 	}
 	if f.dryRun {
 		return summary.reportDryRun(s.json)
@@ -51,16 +88,36 @@ func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.
 		return err
 	}
 	summary.Tally, summary.Results = plan.Tally(), results
-	err = summary.report(s.json, until)
-	// A row that a predecessor left unpaid, for one, waits for ever.
-	if i := slices.IndexFunc(plan.Results, func(r client.Result) bool { return r.Waiting != "" }); i >= 0 && err != nil {
-		return fmt.Errorf("%w\nRow %d waits: %s", err, rows[i].Line, plan.Results[i].Waiting)
+	if err := summary.report(s.json, until); err != nil {
+		return fmt.Errorf("%w%s", err, whyOpen(plan))
 	}
-	return err
+	return nil
 }
 
-func readPayouts(s session, path, results string) ([]payouts.Row, error) {
-	file, err := os.Open(path)
+func (f fileSummary) announce(path string) {
+	fmt.Fprintf(stdout, "%s: %d rows, %d sent before, %d new for %d satoshis\n", path, f.Rows, f.Rows-f.New, f.New, f.NewAmount)
+	if f.LeftOut > 0 {
+		fmt.Fprintf(stdout, "--only leaves out %d more.\n", f.LeftOut)
+	}
+	if f.Ambiguous > 0 {
+		fmt.Fprintf(stdout, "%d of the new rows may have been sent before, under a name that has left the policy.\n", f.Ambiguous)
+	}
+}
+
+// whyOpen returns a line on the first unfinished row that has a reason, since waiting may not be enough for it.
+func whyOpen(plan *payouts.Plan) string {
+	for i, r := range plan.Results {
+		if r.Waiting != "" {
+			return fmt.Sprintf("\nRow %d waits: %s", plan.Rows[i].Line, r.Waiting)
+		} else if r.Status == client.Unknown && r.Error != nil {
+			return fmt.Sprintf("\nRow %d is open: %v", plan.Rows[i].Line, r.Error.Err())
+		}
+	}
+	return ""
+}
+
+func readPayouts(s session, f withdrawFlags, results string) (*payouts.File, error) {
+	file, err := os.Open(f.file)
 	if err != nil {
 		return nil, err
 	}
@@ -72,19 +129,45 @@ func readPayouts(s session, path, results string) ([]payouts.Row, error) {
 	if err := payouts.ResultFile.Check(results); err != nil {
 		return nil, fmt.Errorf("nothing was sent: %w", err)
 	}
-	rows, err := payouts.Read(file, s.Charter().Network)
+	loaded, err := payouts.Load(file, s.Charter().Network, f.statement)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", f.file, err)
 	}
-	return rows, nil
+	return loaded, nil
 }
 
-func prepare(ctx context.Context, s session, rows []payouts.Row) (*payouts.Plan, error) {
+// recallResults reads the results at path, if there are any.
+func recallResults(s session, file *payouts.File, path string) error {
+	if info, _ := os.Stat(path); info == nil || info.Size() == 0 || !info.Mode().IsRegular() {
+		return nil
+	}
+	results, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = results.Close() }()
+	return file.Recall(results, s.Charter().Network)
+}
+
+// setAside renames a file of results to the first free NAME.N.csv.
+func setAside(results string) error {
+	for n := 1; ; n++ {
+		path := fmt.Sprintf("%s.%d.csv", tableExtension.ReplaceAllString(results, ""), n)
+		if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+			fmt.Fprintf(os.Stderr, "The earlier results are another requester's or treasury's. They move to %s\n", path)
+			return os.Rename(results, path)
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func prepare(ctx context.Context, s session, file *payouts.File) (*payouts.Plan, error) {
 	ctx, alive, stop := s.patient(ctx)
 	defer stop()
 	show, finish := newProgress("rows and earlier requests checked", -1)
 	defer finish()
-	plan, err := payouts.Prepare(ctx, s, rows, func(read int64) { alive(); show(read) })
+	plan, err := payouts.Prepare(ctx, s, file, func(read int64) { alive(); show(read) })
 	// Nothing was sent now, but an error must not read as a no for rows that were sent before.
 	if _, unseen := errors.AsType[*client.Error](err); unseen {
 		return nil, exitError{fmt.Errorf("%w\nRows that were sent before may still be paid. Run this again with the same ids, never new ones, and a key that the policy lists", err), exitUnknown}
@@ -95,6 +178,11 @@ func prepare(ctx context.Context, s session, rows []payouts.Row) (*payouts.Plan,
 }
 
 func payAndRecord(ctx context.Context, s session, plan *payouts.Plan, until client.Status, results string) error {
+	if _, err := os.Lstat(results); err == nil && plan.Foreign {
+		if err := setAside(results); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
+	}
 	sent := false
 	err := payouts.ResultFile.Write(results, func(out io.Writer) error {
 		sent = true

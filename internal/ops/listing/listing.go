@@ -18,6 +18,11 @@ const pagesAhead = 8
 // Each read waits some rounds for the group, so it pays to ask ahead. Requests are numbered without
 // gaps, which makes the cursors after a full page predictable. A wrong guess is thrown away.
 func Pages(ctx context.Context, list func(context.Context, client.Query) (client.Page, error)) iter.Seq2[client.Page, error] {
+	return PagesAfter(ctx, list, 0)
+}
+
+// PagesAfter is [Pages] from a cursor on.
+func PagesAfter(ctx context.Context, list func(context.Context, client.Query) (client.Page, error), from uint64) iter.Seq2[client.Page, error] {
 	type read struct {
 		after uint64
 		page  client.Page
@@ -29,7 +34,7 @@ func Pages(ctx context.Context, list func(context.Context, client.Query) (client
 		defer cancel()
 		var reads []*read
 		last := End(ctx, list)
-		for next, ahead := uint64(0), 1; ; {
+		for next, ahead := from, 1; ; {
 			if len(reads) > 0 && reads[0].after != next {
 				reads = nil
 			}

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"quorate/internal/base/table"
 )
 
 const month = `(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|january|february|march|april|june|july|august|sept|september|october|november|december)`
@@ -23,6 +25,8 @@ var (
 		`([1-9]\d*|[1-9]\d{0,2}(?:[ \x{a0}\x{202f}'’_]\d{3})+)(?:[.,]00?)?|` +
 		`([1-9]\d{0,2}(?:,\d{3}){2,}|[1-9]\d{0,2}(?:\.\d{3}){2,})|` +
 		`([1-9]\d{0,2}(?:,\d{3})+)\.00?|([1-9]\d{0,2}(?:\.\d{3})+),00?)$`)
+
+	oneGroup = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
 
 	// damagedID matches what a spreadsheet leaves of an id that it took for something else.
 	damagedID = regexp.MustCompile(`(?i)^(` +
@@ -66,6 +70,15 @@ func ParseAmount(text string) (int64, error) {
 	return amount, nil
 }
 
+// readAmount is [ParseAmount], but takes 1,234 and 1.234 for thousands, and is not sure of those.
+func readAmount(text string) (amount int64, sure bool, err error) {
+	if sure = !oneGroup.MatchString(text); !sure {
+		text = strings.Map(keepDigit, text)
+	}
+	amount, err = ParseAmount(text)
+	return amount, sure, err
+}
+
 func keepDigit(r rune) rune {
 	if r < '0' || r > '9' {
 		return -1
@@ -81,7 +94,7 @@ func parseID(cell string) (string, error) {
 		return id, nil
 	}
 	cell = strings.TrimSpace(cell)
-	if id, ok := unquoteFormula(cell); ok {
+	if id, ok := table.Unformula(cell); ok {
 		return id, nil
 	}
 	if damagedID.MatchString(cell) {
@@ -100,13 +113,13 @@ const spreadsheetDigits = 15
 // but not most of them.
 type longIDs struct {
 	count   int
-	rounded []Row
+	rounded []table.Row // each with its id alone
 }
 
-func (l *longIDs) see(row Row, cell string) {
+func (l *longIDs) see(line int, cell string) {
 	if cell = strings.TrimSpace(cell); len(cell) > spreadsheetDigits && isDigits(cell) {
 		if l.count++; strings.Trim(cell[spreadsheetDigits:], "0") == "" {
-			l.rounded = append(l.rounded, row)
+			l.rounded = append(l.rounded, table.Row{Line: line, Cells: []string{cell}})
 		}
 	}
 }
@@ -114,7 +127,7 @@ func (l *longIDs) see(row Row, cell string) {
 func (l *longIDs) report(problems *Problems) {
 	if 2*len(l.rounded) > l.count {
 		for _, row := range l.rounded {
-			problems.add(row.Line, "id: %v", damaged(row.ID))
+			problems.add(row.Line, "id: %v", damaged(row.Cell(0)))
 		}
 	}
 }

@@ -48,11 +48,14 @@ func (c *comments) common() mark {
 	return least
 }
 
-func (c *comments) report(problems *Problems) {
+// report refuses a marked id. In another column the mark may be text, and the number of rows tells.
+func (c *comments) report(r *reader) {
 	common := c.common()
 	for _, row := range c.marked {
-		if row.mark != common {
-			problems.add(row.line, "it begins like a comment, but a payout file has none; delete the row, or put ' before the mark to pay it")
+		if row.mark != common && r.id == 0 {
+			r.problems.add(row.line, "it begins like a comment, but a payout file has none; delete the row, or put ' before the mark to pay it")
+		} else if row.mark != common {
+			r.doubts.add(row.line, "it begins like a comment, but a payout file has none; delete the row if it is not to be paid")
 		}
 	}
 }

@@ -1,52 +1,24 @@
 package payouts
 
 import (
-	"fmt"
 	"strings"
 	"testing"
-
-	"quorate/internal/lab/knownbug"
 )
 
-// cutOff returns a file of this size that stops within its last amount.
-func cutOff(size int) string {
-	rows := withAddresses("id,address,amount\na,$A,1500")
-	return strings.Repeat(" ", size-len(rows)) + rows
-}
-
-func TestAFileThatStopsInARowAtTheEndOfADiskBlockIsRefused(t *testing.T) {
-	expectRead(t, cutOff(4096), "row 2: the file may be cut off")
-	expectRead(t, cutOff(4095)+"\n", "")
-}
-
-// These bytes are also a whole file that asks for 1,500.
 func TestAFileThatIsCutOffElsewhereIsRefused(t *testing.T) {
-	knownbug.Expect(t, `<nil>; want "cut off"`)
-	expectRead(t, cutOff(4000), "cut off")
+	expect(t, "id,address,amount\na,$A,1500", Statement{}, "row 2: it has no line end, so the file may be cut off")
 }
 
-func TestALastRowThatIsLessThanTheOthersNeedsALineEnd(t *testing.T) {
-	many := "id,address,amount\n"
-	for i := range amountsToJudgeBy {
-		many += fmt.Sprintf("r%d,$A,%d\n", i, 20000+i*30000)
+func TestTheBooksShowEveryCutThatChangesAPayment(t *testing.T) {
+	whole := withAddresses("id,address,amount\na,$A,70000\nb,$B,150000")
+	for size := range len(whole) {
+		for _, end := range []string{"", "\n"} {
+			if _, err := load(whole[:size]+end, books(220000, 2)); err == nil {
+				t.Errorf("%q passed", whole[:size]+end)
+			}
+		}
 	}
-	for text, want := range map[string]string{
-		"id,address,amount,note\na,$A,70000,\nb,$A,800":          "row 3: the file may be cut off, since it stops in this row with fewer cells",
-		"id,address,amount,status\na,$A,70000,new\nb,$A,80000":   "fewer cells",
-		"id;address;amount\na;$A;700,00\nb;$A;900,00\nc;$A;8000": "lacks the others' decimals",
-		"id,address,amount,note\na,$A,700,see 3f1c3f1c3f":        "the start of a txid",
-		"id,address,amount,note\na,$A,700,see Ada":               "",
-		many + "z,$A,9999":     "a shorter amount",
-		many + "z,$A,10000":    "",
-		many + `z,$A,"9999"`:   "",
-		many + "z,$A,9999\n,,": "",
-		"id,address,amount,note\na,$A,700,x\nb,$A,700\nc,$A,800": "",
-		"id,address,amount\na,$A,700,,\nb,$A,800":                "",
-		"amount,id,address\n70000,pay-001,$A\n800,x,$A":          "",
-	} {
-		expectRead(t, text, want)
-		expectRead(t, text+"\n", "")
-	}
+	expect(t, whole, books(220000, 2), "")
 }
 
 func TestARowWhoseIDWasCutIsNotPaidAgainFromTheWholeFile(t *testing.T) {
@@ -55,8 +27,8 @@ func TestARowWhoseIDWasCutIsNotPaidAgainFromTheWholeFile(t *testing.T) {
 		want := strings.Count(whole, "\n") - 1
 		for size := range len(whole) {
 			g := newFakeGroup()
-			_ = payTo(t, g, whole[:size]+"\n") // saved again; it may be refused
-			if err := payTo(t, g, whole); g.sends > want || err == nil && g.sends != want {
+			_ = payTo(t, g, whole[:size]+"\n", Statement{}) // saved again; it may be refused
+			if err := payTo(t, g, whole, Statement{}); g.sends > want || err == nil && g.sends != want {
 				t.Errorf("after %q: %d payments, %v", whole[:size], g.sends, err)
 			}
 		}
@@ -81,18 +53,16 @@ func TestNoCutChangesAnIDOrDropsAMarkOrAUnit(t *testing.T) {
 	} {
 		whole := withAddresses(file)
 		for size := range len(whole) {
-			if _, err := read(whole[:size]); err == nil && whole[size-1] != '\n' && whole[size] != '\n' {
+			if _, err := load(whole[:size], Statement{Ignore: []string{"note", "status", "result", "receipt", "unit"}}); err == nil && whole[size-1] != '\n' && whole[size] != '\n' {
 				t.Errorf("%q passed for a whole file", whole[:size])
 			}
 		}
 	}
-	expectRead(t, "address,amount,id\n$A,900,rent-ma", `its "id" is whole; if the row is whole, add a line end`)
-	expectRead(t, "address,amount,id\n$A,900,\"rent-may\"", "")
-	expectRead(t, "id,address,amount,status,note\na,$A,700,new,x", "")
+	expect(t, "address,amount,id\n$A,900,rent-ma", Statement{}, "may be cut off")
+	expect(t, "address,amount,id\n$A,900,\"rent-may\"", Statement{}, "")
 }
 
 func TestACutIDThatWasSavedAgainIsFoundBehindARowThatWasNotSent(t *testing.T) {
-	knownbug.Expect(t, "it was paid again")
 	const header = "address,amount,id\n"
 	if payInTurn(t, header+"$A,900,rent-ma\n", header+"$B,700,tax\n$A,900,rent-may\n") == nil {
 		t.Error("it was paid again")

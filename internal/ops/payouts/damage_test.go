@@ -14,11 +14,10 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"quorate/client"
-	"quorate/internal/base/bitcoin"
 )
 
-// table is a payout file as its author sees it, and how it is saved.
-type table struct {
+// sample is a payout file as its author sees it, and how it is saved.
+type sample struct {
 	*rand.Rand
 	titles, columns []string
 	rows            [][]string // as written, with any quotes
@@ -37,8 +36,8 @@ var respellings = map[string]string{
 	"400012345678%d012345": "400012345678%d010000", "pay-%d ": "pay-%d", "'pay-%d": "pay-%d", "pay-%d": "pay-%d",
 }
 
-func newTable(r *rand.Rand) *table {
-	t := &table{Rand: r, separator: oneOf(r, ",", ",", ",", ";", "\t", "|"), lineEnd: oneOf(r, "\n", "\r\n"), meant: map[string]client.Withdrawal{}}
+func newSample(r *rand.Rand) *sample {
+	t := &sample{Rand: r, separator: oneOf(r, ",", ",", ",", ";", "\t", "|"), lineEnd: oneOf(r, "\n", "\r\n"), meant: map[string]client.Withdrawal{}}
 	t.encode = oneOf[encoding.Encoding](r, unicode.UTF8, unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), charmap.Windows1252).NewEncoder().String
 	t.columns = []string{"id", "address", "amount"}
 	for _, other := range []string{"name", "date", "reference", "note"} {
@@ -65,9 +64,9 @@ func newTable(r *rand.Rand) *table {
 	return t
 }
 
-func (t *table) line(cells []string) string { return strings.Join(cells, t.separator) }
+func (t *sample) line(cells []string) string { return strings.Join(cells, t.separator) }
 
-func (t *table) save() string {
+func (t *sample) save() string {
 	lines := append(slices.Clone(t.titles), t.line(t.columns))
 	for _, row := range t.rows {
 		lines = append(lines, t.line(row))
@@ -77,39 +76,39 @@ func (t *table) save() string {
 }
 
 // change rewrites one row's cell in a column, if there is one.
-func (t *table) change(column string, how func(string) string) {
+func (t *sample) change(column string, how func(string) string) {
 	if row, i := oneOf(t.Rand, t.rows...), slices.Index(t.columns, column); i >= 0 && i < len(row) {
 		row[i] = how(row[i])
 	}
 }
 
-var damages = map[string]func(t *table){
-	"text loses its quotes": func(t *table) {
+var damages = map[string]func(t *sample){
+	"text loses its quotes": func(t *sample) {
 		t.change(oneOf(t.Rand, "name", "note"), func(string) string { return "Smith" + t.separator + " John" })
 	},
-	"thousands are marked": func(t *table) {
+	"thousands are marked": func(t *sample) {
 		t.change("amount", func(a string) string {
 			return a[:3] + oneOf(t.Rand, ",", ".", " ", "\u00a0") + a[3:] + oneOf(t.Rand, "", " ", " sats", ".00")
 		})
 	},
-	"ditto marks": func(t *table) {
+	"ditto marks": func(t *sample) {
 		column := oneOf(t.Rand, "name", "date", "reference", "note")
 		for range 1 + t.IntN(3) {
 			t.change(column, func(string) string { return `"` })
 		}
 	},
-	"a stray quote": func(t *table) {
+	"a stray quote": func(t *sample) {
 		t.change(oneOf(t.Rand, t.columns...), func(c string) string { return oneOf(t.Rand, `"`+c, c+`"`) })
 	},
-	"an address is spoilt": func(t *table) {
+	"an address is spoilt": func(t *sample) {
 		t.change("address", func(a string) string { return oneOf(t.Rand, a+"\u00a0", a+"x", a[3:], "to follow") })
 	},
-	"a row is sorted above the header": func(t *table) {
+	"a row is sorted above the header": func(t *sample) {
 		if len(t.rows) > 1 {
 			t.titles, t.rows = append(t.titles, t.line(t.rows[0])), t.rows[1:]
 		}
 	},
-	"empty last cells are left out": func(t *table) {
+	"empty last cells are left out": func(t *sample) {
 		for i, row := range t.rows {
 			for len(row) > 1 && row[len(row)-1] == "" {
 				row = row[:len(row)-1]
@@ -117,15 +116,15 @@ var damages = map[string]func(t *table){
 			t.rows[i] = row
 		}
 	},
-	"rows end in a separator": func(t *table) {
+	"rows end in a separator": func(t *sample) {
 		for i := range t.rows {
 			t.rows[i] = append(t.rows[i], "")
 		}
 	},
-	"a title": func(t *table) {
+	"a title": func(t *sample) {
 		t.titles = append(t.titles, oneOf(t.Rand, "", "Payouts for May", "Zahlungen für Mai"))
 	},
-	"a spreadsheet changes an id": func(t *table) {
+	"a spreadsheet changes an id": func(t *sample) {
 		t.change("id", func(cell string) string {
 			for _, before := range slices.Sorted(maps.Keys(respellings)) {
 				for i := 1; i <= 4; i++ {
@@ -137,7 +136,7 @@ var damages = map[string]func(t *table){
 			return cell
 		})
 	},
-	"the amounts are in another unit": func(t *table) {
+	"the amounts are in another unit": func(t *sample) {
 		unit := oneOf(t.Rand, "€", "£", "SEK", "Swiss francs", "mBTC")
 		switch t.meant = nil; t.IntN(3) {
 		case 0:
@@ -153,16 +152,10 @@ var damages = map[string]func(t *table){
 	},
 }
 
-// payTo runs a file as the command does.
-func payTo(t *testing.T, g *fakeGroup, file string) error {
-	rows, err := Read(strings.NewReader(file), bitcoin.Regtest)
-	if err != nil {
-		return err
-	}
-	plan, err := Prepare(t.Context(), g, rows, func(int64) {})
-	if err == nil {
-		plan.Pay(t.Context(), client.Confirmed, func(int) {})
-	}
+// payTo runs a file with its usual columns named, and with or without its true control figures.
+func payTo(t *testing.T, g *fakeGroup, file string, s Statement) error {
+	s.Ignore = others
+	_, err := g.run(t, file, s, "")
 	return err
 }
 
@@ -175,12 +168,15 @@ func (g *fakeGroup) payments() map[string]client.Withdrawal {
 }
 
 func TestADamagedFileIsPaidAsItsCleanFormOrNotAtAll(t *testing.T) {
-	const seeds = 4000
+	const seeds = 8000
 	names, paid := slices.Sorted(maps.Keys(damages)), 0
 	for seed := range uint64(seeds) {
-		file := newTable(rand.New(rand.NewPCG(seed, 0)))
-		g := newFakeGroup()
-		if err := payTo(t, g, file.save()); err != nil || !maps.Equal(g.payments(), file.meant) {
+		file := newSample(rand.New(rand.NewPCG(seed, 0)))
+		g, stated := newFakeGroup(), books(0, int64(len(file.meant)))
+		for _, w := range file.meant {
+			*stated.Total += w.Amount
+		}
+		if err := payTo(t, g, file.save(), stated); err != nil || !maps.Equal(g.payments(), file.meant) {
 			t.Fatalf("seed %d: the clean file paid %v: %v\n%s", seed, g.payments(), err, file.save())
 		}
 		var done []string
@@ -192,8 +188,13 @@ func TestADamagedFileIsPaidAsItsCleanFormOrNotAtAll(t *testing.T) {
 		if !slices.Contains(done, "a spreadsheet changes an id") {
 			g = newFakeGroup()
 		}
+		if seed%2 == 0 {
+			stated = Statement{}
+		} else if file.meant == nil {
+			*stated.Total *= 1000 // the books are in satoshis
+		}
 		before := g.sends
-		if err := payTo(t, g, file.save()); err != nil && g.sends > before || err == nil && (file.meant == nil || !maps.Equal(g.payments(), file.meant)) {
+		if err := payTo(t, g, file.save(), stated); err != nil && g.sends > before || err == nil && (file.meant == nil || !maps.Equal(g.payments(), file.meant)) {
 			t.Errorf("seed %d, %q: paid %v, not %v: %v\n%s", seed, done, g.payments(), file.meant, err, file.save())
 		} else if err == nil {
 			paid++

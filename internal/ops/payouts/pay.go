@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"slices"
-	"strconv"
 
 	"quorate/client"
-	"quorate/internal/base/outfile"
 	"quorate/internal/server/api/wire"
 )
 
@@ -84,8 +81,10 @@ func (p *Plan) record(a answer) {
 		p.Results[a.row] = a.result
 	} else if no, ok := errors.AsType[*client.Error](a.err); ok && (a.result.Status == client.Refused || no.Code == client.CodeConflict) {
 		p.Results[a.row] = client.Result{Status: client.Refused, Error: wire.NewError(no)}
+	} else if ok && p.Results[a.row].Status == client.Unknown {
+		p.Results[a.row].Error = wire.NewError(no) // why the row is still open
 	}
-	// Any other error leaves what was last known, and the next run finds out more. That goes for a
+	// Any other error leaves the last known status, and the next run finds out more. That goes for a
 	// removed key too: the row may have been admitted before.
 }
 
@@ -113,33 +112,4 @@ func (p *Plan) Tally() Tally {
 		}
 	}
 	return t
-}
-
-var resultColumns = []string{"row", "id", "address", "amount", "status", "txid", "error", "vout"}
-
-// ResultFile is the kind of file that WriteResults writes.
-var ResultFile = outfile.CSV("a file of payout results", resultColumns[:7], resultColumns[7:]...)
-
-// VoutCell returns a result's vout, or nothing if it has no txid.
-func VoutCell(r client.Result) string {
-	if r.TxID == "" {
-		return ""
-	}
-	return strconv.FormatUint(uint64(r.Vout), 10)
-}
-
-// WriteResults writes every row with its outcome, as a file that Read accepts too.
-func (p *Plan) WriteResults(w io.Writer) error {
-	out := NewSheet(w, resultColumns)
-	for i, row := range p.Rows {
-		r := p.Results[i]
-		status, code := r.Status.String(), ""
-		if r.Error != nil {
-			if code = string(r.Error.Code); r.Error.Code == client.CodeConflict {
-				status = code // the id is not refused: it stands for another payment
-			}
-		}
-		out.Row(strconv.Itoa(row.Line), TextCell(row.ID), row.Address, strconv.FormatInt(row.Amount, 10), status, r.TxID, code, VoutCell(r))
-	}
-	return out.Flush()
 }

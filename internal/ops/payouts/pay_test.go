@@ -11,7 +11,6 @@ import (
 	"quorate/client"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/server/api/wire"
 )
 
@@ -20,7 +19,8 @@ type fakeGroup struct {
 	known     map[string]client.Result
 	recorded  []client.Result // in order
 	listed    atomic.Bool     // from the start
-	long      bool            // the list has no end
+	long      bool            // a hundred million requests of other requesters follow
+	pages     atomic.Int64    // read of those
 	sends     int
 	silentAt  int
 	interrupt func()
@@ -79,24 +79,39 @@ func (g *fakeGroup) Send(_ context.Context, w client.Withdrawal, progress func(c
 func (g *fakeGroup) List(_ context.Context, q client.Query) (client.Page, error) {
 	if q.After == 0 {
 		g.listed.Store(true)
-	} else if g.long {
-		return client.Page{Next: q.After + 1, More: true}, nil
 	}
 	total := uint64(len(g.recorded))
+	if g.long && q.After >= total {
+		const end = 100_000_000
+		g.pages.Add(1)
+		next := min(q.After+uint64(q.Limit), end)
+		return client.Page{Next: next, More: next < end}, nil
+	}
 	from, to := min(q.After, total), min(q.After+uint64(q.Limit), total)
-	return client.Page{Results: g.recorded[from:to], Next: to, More: to < total}, nil
+	return client.Page{Results: g.recorded[from:to], Next: to, More: to < total || g.long}, nil
 }
 
 func (g *fakeGroup) pay(t *testing.T, text string) (*Plan, error) {
 	t.Helper()
-	rows, err := read(text)
+	return g.run(t, text+"\n", Statement{}, "")
+}
+
+// run pays a file as the command does, beside these earlier results.
+func (g *fakeGroup) run(t *testing.T, text string, s Statement, results string) (*Plan, error) {
+	t.Helper()
+	file, err := load(text, s)
 	if err != nil {
-		t.Fatal(err)
+		return nil, err
+	}
+	if results != "" {
+		if err := file.Recall(strings.NewReader(results), fakeCharter.Network); err != nil {
+			t.Fatal(err)
+		}
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	g.interrupt = cancel
-	plan, err := Prepare(ctx, g, rows, func(int64) {})
+	plan, err := Prepare(ctx, g, file, func(int64) {})
 	if err == nil {
 		plan.Pay(ctx, client.Confirmed, func(int) {})
 	}
@@ -152,7 +167,7 @@ func TestFileThatContradictsThePastSendsNothing(t *testing.T) {
 	for row, want := range map[string]string{
 		"000123,$A,1001":    "row 3: conflict",
 		"000123,$B,1000":    "row 3: conflict",
-		"123,$A,1000":       `row 3: the id "123" may be "000123", changed by a spreadsheet`,
+		"123,$A,1000":       `row 3: the id "123" may be "000123", which has the same address`,
 		"all,$A,1000000000": "the treasury can spend 1000000000",
 	} {
 		if _, err := g.pay(t, "id,address,amount\nfine,$A,1000\n"+row); err == nil || !strings.Contains(err.Error(), want) || g.sends != 1 {
@@ -214,47 +229,6 @@ func TestRowsGoFromTheLargestDownAndStopAtARefusal(t *testing.T) {
 	}
 }
 
-func TestARowThatTheFileCallsSettledIsNotPaid(t *testing.T) {
-	const export = "number,requester,id,address,amount,status,txid,error,vout\n"
-	for text, want := range map[string]string{
-		"id,address,amount,Status\na,$A,1000,\nb,$B,1000,Paid":                                       `row 3: it has "Paid" under "status"`,
-		"id,address,amount,payment_status\na,$A,1000,abgelehnt":                                      `row 2: it has "abgelehnt"`,
-		"id,address,amount,state\na,$A,1000,rejected":                                                `row 2: it has "rejected"`,
-		"id,address,amount,paid\na,$A,1000,no\nb,$A,1000,yes":                                        `row 3: it has "yes"`,
-		"id,address,amount,txid\na,$A,1000,3f1c":                                                     `row 2: it has "3f1c"`,
-		"id,address,amount,Paid?\na,$A,1000,*":                                                       `row 2: it has "*"`,
-		"id,address,amount,withdrawal_state\na,$A,1000,completed":                                    `row 2: it has "completed"`,
-		"id,address,amount,Paid in full\na,$A,1000,yes":                                              `row 2: it has "yes"`,
-		"id,address,amount,paid leave,row_hash\na,$A,1000,12," + strings.Repeat("3f", 32):            "",
-		"id,address,amount,isPaid\na,$A,1000,true":                                                   `row 2: it has "true"`,
-		"id,address,amount,paid_time\na,$A,1000,7.5\nb,$A,1000,2027-01-02 14:00":                     `row 3: it has "2027`,
-		"id,address,amount,On-chain hash\na,$A,1000," + strings.Repeat("3f", 32):                     `row 2: it has "3f3f`,
-		"id,address,amount,Customer payout status\na,$A,1000,completed":                              `row 2: it has "completed"`,
-		"id,address,amount,payout_state\na,$A,1000,pending\nb,$A,1000,mined":                         `row 3: it has "mined"`,
-		"id,address,amount,note\na,$A,1000,see " + strings.Repeat("3f", 32):                          `row 2: it has "see 3f`,
-		"id,address,amount,Link\na,$A,1000,/tx/" + strings.Repeat("3f", 32):                          `row 2: it has "/tx/3f`,
-		"id,address,amount,datepaid\na,$A,1000,2027-01-02":                                           `row 2: it has "2027`,
-		"id,address,amount,Zahlungsstatus\na,$A,1000,bezahlt":                                        `row 2: it has "bezahlt"`,
-		"id,address,amount,Statut\na,$A,1000,payé":                                                   `row 2: it has "payé"`,
-		"id,address,amount,status in March\na,$A,1000,don't pay":                                     `row 2: it has "don't pay"`,
-		"id,address,amount,state\na,$A,1000,succeeded":                                               `row 2: it has "succeeded"`,
-		"id,address,amount,payout review status,payee state\na,$A,1000,completed,Ohio":               "",
-		"id,address,amount,Transaction ID\na,$A,1000,17\nb,$A,1000," + strings.Repeat("3f", 32):      `row 3: it has "3f3f`,
-		"id,address,amount,paid,paid to,status,KYC status\na,$A,1000,0.00,Jo,Ready to pay,completed": "",
-		export + "1,another,a,$A,1000,confirmed,3f1c,,0":                                             `row 2: it has "confirmed"`,
-		export + "1,another,a,$A,1000,received,,,":                                                   `row 2: it has "received"`,
-		"id,address,amount,status\na,$A,1000,Approved\nb,$A,1000,to pay":                             "",
-		"id,address,amount,state,KYC status\na,$A,1000,Ohio,verified":                                "",
-		"row,id,address,amount,status,txid\n2,a,$A,1000,unknown,":                                    "",
-	} {
-		g := newFakeGroup()
-		_, err := g.pay(t, text+"\n")
-		if (err == nil) != (want == "") || err != nil && (g.sends > 0 || !strings.Contains(err.Error(), want)) {
-			t.Errorf("%q: %v after %d sends, want %q", text, err, g.sends, want)
-		}
-	}
-}
-
 func TestAPauseIsNoAnswerForRowsOnTheirWay(t *testing.T) {
 	for status, want := range map[client.Status]bool{client.Received: true, client.Confirmed: false} {
 		g := newFakeGroup()
@@ -262,13 +236,5 @@ func TestAPauseIsNoAnswerForRowsOnTheirWay(t *testing.T) {
 		if _, err := g.pay(t, "id,address,amount\na,$A,1000\nb,$A,1000\n"); err == nil || errors.Is(err, ErrOnTheirWay) != want {
 			t.Errorf("with a row %v: %v", status, err)
 		}
-	}
-}
-
-// "Paid by" is as often the payer, or the day by which it is due.
-func TestAMarkOfPaymentInUnlistedWordsIsRefused(t *testing.T) {
-	knownbug.Expect(t, "the marked row was paid")
-	if _, err := newFakeGroup().pay(t, "id,address,amount,paid by\na,$A,1000,\nb,$A,1000,Alice\n"); err == nil {
-		t.Error("the marked row was paid")
 	}
 }

@@ -38,45 +38,26 @@ type Plan struct {
 	NewAmount int64
 	// Ambiguous counts those of the new rows that may turn out to have been sent under a retired name.
 	Ambiguous int
+	// Foreign says that the earlier results show requests that this requester doesn't have.
+	// The new results will lack them, so they must not take the place of the old.
+	Foreign bool
 
 	client Client
+	kept   []recalled // rows that were sent before, and are now left out
 }
 
 // Prepare looks every row up, and sends nothing. It refuses a file that contradicts earlier
 // requests. It also refuses one of which the treasury might refuse a row, because the refusal of a
 // request is final for its id. It calls progress with the number of requests that it has read.
-func Prepare(ctx context.Context, c Client, rows []Row, progress func(read int64)) (*Plan, error) {
-	ids := make([]string, len(rows))
-	for i, row := range rows {
-		ids[i] = row.ID
-	}
-	results, err := lookUp(ctx, c, ids, progress)
+func Prepare(ctx context.Context, c Client, f *File, progress func(read int64)) (*Plan, error) {
+	var read int64
+	count := func(n int) { read += int64(n); progress(read) }
+	results, err := lookUp(ctx, c, idsOf(f.Rows), count)
 	if err != nil {
 		return nil, err
 	}
-	p := &Plan{Rows: rows, Results: results, client: c}
-	var problems Problems
-	for i, row := range rows {
-		if known := results[i]; known.Status == client.Unknown {
-			if row.settled != "" {
-				problems.add(row.Line, "it has %s, but the treasury has no request %q from this requester; remove the row, or clear that cell to pay it", row.settled, row.ID)
-			}
-			p.New++
-			if known.Error != nil {
-				p.Ambiguous++
-			}
-			p.NewAmount = min(p.NewAmount+row.Amount, int64(bitcoin.MaxAmount)+1)
-		} else if !p.same(row, known) {
-			problems.add(row.Line, "conflict: the id %q already stands for %d satoshis to %s", row.ID, known.Amount, known.Address)
-		}
-	}
-	if err := p.findTwins(ctx, &problems, func(read int64) { progress(int64(len(rows)) + read) }); err != nil {
-		return nil, err
-	}
-	if err := p.findCutID(ctx, &problems); err != nil {
-		return nil, err
-	}
-	if err := problems.err(); err != nil {
+	p := &Plan{Rows: f.Rows, Results: results, client: c}
+	if err := errors.Join(p.countNew(), p.checkRepeats(ctx, f, count)); err != nil {
 		return nil, err
 	}
 	if p.New > 0 {
@@ -91,12 +72,32 @@ func Prepare(ctx context.Context, c Client, rows []Row, progress func(read int64
 	return p, nil
 }
 
-func (p *Plan) same(row Row, known client.Result) bool {
-	network := p.client.Charter().Network
-	return paymentOf(network, row.Address, row.Amount) == paymentOf(network, known.Address, known.Amount)
+// countNew adds up the new rows, and refuses any other that is not the request that its id stands for.
+func (p *Plan) countNew() error {
+	var problems Problems
+	for i, row := range p.Rows {
+		if known := p.Results[i]; known.Status == client.Unknown {
+			p.New++
+			if known.Error != nil {
+				p.Ambiguous++
+			}
+			p.NewAmount = min(p.NewAmount+row.Amount, int64(bitcoin.MaxAmount)+1)
+		} else if paymentOf(row.Address, row.Amount) != paymentOf(known.Address, known.Amount) {
+			problems.add(row.Line, "conflict: the id %q already stands for %d satoshis to %s", row.ID, known.Amount, known.Address)
+		}
+	}
+	return problems.err()
 }
 
-func lookUp(ctx context.Context, c Client, ids []string, progress func(read int64)) ([]client.Result, error) {
+func idsOf(rows []Row) []string {
+	ids := make([]string, len(rows))
+	for i, row := range rows {
+		ids[i] = row.ID
+	}
+	return ids
+}
+
+func lookUp(ctx context.Context, c Client, ids []string, count func(int)) ([]client.Result, error) {
 	results := make([]client.Result, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lookupsAtOnce)
@@ -112,7 +113,7 @@ func lookUp(ctx context.Context, c Client, ids []string, progress func(read int6
 			}
 			return err
 		})
-		progress(int64(len(ids) - len(rest)))
+		count(len(chunk))
 	}
 	return results, group.Wait()
 }

@@ -1,24 +1,23 @@
 // Package payouts pays the rows of a CSV file, as a program or a spreadsheet saved it.
 //
-// It pays only what it is sure of, and otherwise sends nothing and names the row and the cause.
-// [Read] checks the whole file, [Prepare] compares it with what the treasury already knows, and
-// only then does [Plan.Pay] send anything. No state is kept between runs: the group remembers ids,
-// so a second run pays nothing twice as long as the ids are the same. Keeping them the same through
-// a spreadsheet is the job of sheet.go; cell.go and twins.go notice when that has failed.
+// It reads three columns, and doesn't guess what any other text means. What the file leaves open,
+// the payer says in a [Statement]. [Load] checks the whole file against that, [Prepare] compares it
+// with what the treasury already knows, and only then does [Plan.Pay] send anything.
+//
+// The group remembers ids, so a second run pays nothing twice while the ids and the requester are
+// the same. sheet.go keeps ids the same through a spreadsheet, and repeats.go notices when they are not.
 package payouts
 
 import (
-	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-	"math"
+	"slices"
 	"strings"
 
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/base/infile"
+	"quorate/internal/base/table"
 	"quorate/internal/core/request"
 )
 
@@ -26,13 +25,12 @@ const (
 	// MaxRows is the most payouts in one file.
 	MaxRows = 1_000_000
 
-	maxFileSize = 256 << 20
-	maxShown    = 20 // problems in an error's text
-	separators  = infile.Separators
-
-	// unreadable takes the place of bytes that are not UTF-8. No id, address or amount can hold it.
-	unreadable = '\ufffd'
+	maxFileMiB = 256
+	maxFooter  = 50 // rows below the last payout
 )
+
+// ErrEmpty is the error of a file that has a header and no rows.
+var ErrEmpty = errors.New("the file has no payouts")
 
 // Row is one payout, and the line of the file on which it begins.
 type Row struct {
@@ -41,161 +39,214 @@ type Row struct {
 	Altered bool // the id is not its cell, letter for letter
 	// TxID and Vout are the cells of those columns, if the file has them.
 	TxID, Vout string
-	settled    string // the cell that says that the row is not to be paid, if any
-	idAtEnd    bool   // a cut within the id would leave a sound row
+	sent       bool // the file is one of results, and shows that the group knew this id
 }
 
-// Problems is the error of a file that must be mended before any of it is paid.
-type Problems struct {
-	shown []string
-	count int
+// Statement is what the payer says of a file. Each field is the flag of that name.
+type Statement struct {
+	Ignore []string // columns that don't decide what is paid
+	Only   []string // column=value: a row is paid if each column so named has one of its values
+	// Total and Rows are the control figures, from the payer's own books. They are nil if not stated.
+	Total, Rows *int64
+	Repeats     int // how many new rows look like earlier payments, and are to be paid all the same
 }
 
-func (p *Problems) add(line int, format string, args ...any) {
-	if p.count++; p.count <= maxShown {
-		p.shown = append(p.shown, fmt.Sprintf("\n  row %d: ", line)+fmt.Sprintf(format, args...))
+// File is a payout file that agrees with its [Statement].
+type File struct {
+	Rows    []Row // to be paid
+	LeftOut int   // by Statement.Only
+
+	leftOut map[string]int // the line of each such id
+	earlier []Row          // what its results show as sent
+	idLast  bool           // a cut within an id would leave a sound row
+	repeats int
+}
+
+// Load returns the payouts of a file with the columns id, address and amount. It fails if any row
+// is bad, or if the file leaves a doubt that the statement doesn't settle.
+func Load(in io.Reader, network bitcoin.Network, s Statement) (*File, error) {
+	l, err := open(in, s)
+	if err != nil {
+		return nil, err
 	}
-}
-
-func (p *Problems) err() error {
-	if p.count == 0 {
-		return nil
+	r := reader{layout: l, network: network}
+	if err := r.readRows(); err != nil {
+		return nil, err
 	}
-	return p
-}
-
-func (p *Problems) Error() string {
-	text := "nothing was sent, because of these rows:" + strings.Join(p.shown, "")
-	if p.count > maxShown {
-		text += fmt.Sprintf("\n  and %d more", p.count-maxShown)
+	r.judgeTitles()
+	r.judgeFooter()
+	r.judgeEnd()
+	if err := r.problems.err(); err != nil {
+		return nil, err
 	}
-	return text
-}
-
-// explain adds the cause to an error that quotes unreadable text.
-func explain(err error) error {
-	if strings.ContainsRune(err.Error(), unreadable) {
-		return fmt.Errorf("%w; the file is not UTF-8, so save it as \"CSV UTF-8\"", err)
+	if r.all.rows == 0 {
+		return nil, ErrEmpty
+	} else if len(r.file.Rows) == 0 {
+		return nil, fmt.Errorf("nothing was sent: --only leaves no row to pay:%s", l.describe(tested))
 	}
-	return err
+	if err := errors.Join(l.checkStated(), r.checkFigures(s)); err != nil {
+		return nil, fmt.Errorf("nothing was sent.\n%w", err)
+	}
+	f := r.file // a copy, which lets the file's text go
+	f.earlier, f.idLast, f.repeats = sentOf(f.Rows), l.id == l.last(), s.Repeats
+	return &f, nil
 }
 
-// Read returns the payouts of a file with the columns id, address and amount, or an error if any
-// row is bad. The file is UTF-8, or UTF-16 with a byte-order mark; other bytes may stand where they
-// can't change what is paid. Other columns are ignored, unless they give a unit or a status.
-func Read(r io.Reader, network bitcoin.Network) ([]Row, error) { return readFile(r, network, false) }
+// Read returns the requests in a file that is a record, and is not to be paid. It passes over
+// titles and other columns. No figure vouches for its rows, so each must have one reading.
+func Read(in io.Reader, network bitcoin.Network) ([]Row, error) {
+	return readRecords(in, network, false)
+}
 
 // ReadExact is [Read] for a program's own records, in which each id is its cell, letter for letter.
-func ReadExact(r io.Reader, network bitcoin.Network) ([]Row, error) {
-	return readFile(r, network, true)
+func ReadExact(in io.Reader, network bitcoin.Network) ([]Row, error) {
+	return readRecords(in, network, true)
 }
 
-// ErrEmpty is the error of a file that has a header and no rows.
-var ErrEmpty = errors.New("the file has no payouts")
-
-func readFile(r io.Reader, network bitcoin.Network, exactIDs bool) ([]Row, error) {
-	source := &io.LimitedReader{R: r, N: math.MaxInt64} // it only counts
-	data, err := io.ReadAll(io.LimitReader(infile.Decode(source), maxFileSize+1))
+func readRecords(in io.Reader, network bitcoin.Network, exactIDs bool) ([]Row, error) {
+	l, err := open(in, Statement{})
 	if err != nil {
 		return nil, err
 	}
-	if len(data) > maxFileSize {
-		return nil, fmt.Errorf("the file is larger than %d MiB; split it", maxFileSize>>20)
+	r := reader{layout: l, network: network, exactIDs: exactIDs}
+	l.record = true
+	for _, title := range l.Titles {
+		if l.likeAPayout(title) {
+			r.problems.add(title.Line, "it is like a payout, but stands above the header; move it or remove it")
+		}
 	}
-	h, body, err := findHeader(infile.UnifyLineEnds(data))
-	if err != nil {
+	if err := r.readRows(); err != nil {
 		return nil, err
 	}
-	h.exactIDs = exactIDs
-	if size := math.MaxInt64 - source.N; size%diskBlock == 0 && len(body) > 0 && !bytes.HasSuffix(body, []byte("\n")) {
-		return nil, fmt.Errorf("row %d: %w", h.line+1+bytes.Count(body, []byte("\n")), errCutOff(fmt.Sprintf("after exactly %d bytes", size)))
-	}
-	return h.readRows(body, network)
-}
-
-func newReader(data []byte, separator rune) infile.CSV {
-	r := infile.NewCSV(bytes.NewReader(strictQuotes(data, separator)))
-	r.Comma, r.FieldsPerRecord, r.ReuseRecord = separator, -1, true
-	return r
-}
-
-func (h header) readRows(body []byte, network bitcoin.Network) ([]Row, error) {
-	var rows []Row
-	var problems Problems
-	var long longIDs
-	var comments comments
-	var widths widths
-	var end ending
-	lineOf := map[string]int{}
-	for r := newReader(body, h.separator); problems.count < MaxRows; {
-		cells, err := r.Read()
-		if bad, ok := errors.AsType[*csv.ParseError](err); ok && errors.Is(err, infile.ErrLongRow) {
-			problems.add(h.line+bad.StartLine, "%v", bad.Err)
-			break
-		} else if ok {
-			problems.add(h.line+bad.StartLine, "%v; remove stray quotes and ditto marks", bad.Err)
-			continue
-		} else if err != nil {
-			break
-		}
-		line, _ := r.FieldPos(0)
-		line += h.line
-		if blank(cells) {
-			continue
-		}
-		if w, err := h.parseRow(cells, network); err != nil {
-			problems.add(line, "%v", explain(err))
-		} else if first, twice := lineOf[w.ID]; twice {
-			problems.add(line, "the id %q is also in row %d", w.ID, first)
-		} else if len(rows) == MaxRows {
-			return nil, fmt.Errorf("the file has more than %d payouts; split it", MaxRows)
-		} else {
-			row := Row{Line: line, Withdrawal: w, Altered: w.ID != cells[h.id], settled: h.settled(cells), idAtEnd: h.id == len(cells)-1}
-			row.TxID, row.Vout = h.cell(cells, "txid", "tx id"), h.cell(cells, "vout")
-			lineOf[w.ID], rows = line, append(rows, row)
-			long.see(row, cells[h.id])
-			comments.see(line, cells)
-			widths.see(h, line, cells)
-			end.see(h, row, cells)
-		}
-	}
-	if !h.exactIDs {
-		long.report(&problems)
-		comments.report(&problems)
-	}
-	widths.report(&problems)
-	end.report(h, body, &problems)
-	if err := problems.err(); err != nil {
+	r.takeFooter()
+	if err := errors.Join(r.problems.err(), r.doubts.err()); err != nil {
 		return nil, err
-	}
-	if len(rows) == 0 {
+	} else if len(r.file.Rows) == 0 {
 		return nil, ErrEmpty
 	}
-	return rows, nil
+	return r.file.Rows, nil
 }
 
-func (h header) parseRow(cells []string, network bitcoin.Network) (w client.Withdrawal, err error) {
-	if err := h.checkShape(cells); err != nil {
-		return w, err
-	}
-	if err := h.checkUnit(cells); err != nil {
-		return w, err
-	}
-	for _, column := range []int{h.id, h.address} {
-		if strings.ContainsRune(cells[column], unreadable) {
-			return w, fmt.Errorf("%s: %q has a character that can't be read", h.names[column], cells[column])
+// reader gathers a file's payouts, and all that speaks against them.
+type reader struct {
+	*layout
+	network  bitcoin.Network
+	exactIDs bool
+
+	file        File
+	lineOf      map[string]int // of each id to pay
+	all, chosen figures        // of every payout, and of those to pay
+	footer      []table.Row    // the rows with no address since the last payout
+	lastRow     table.Row
+	comments    comments
+	long        longIDs
+	widths      widths
+
+	problems Problems // only a change to the file mends these
+	doubts   Problems // the control figures settle these
+}
+
+func (r *reader) readRows() error {
+	r.lineOf, r.file.leftOut = map[string]int{}, map[string]int{}
+	for row, err := range r.Rows() {
+		switch r.lastRow = row; {
+		case err != nil:
+			r.problems.add(row.Line, "%v", err)
+		case len(r.footer) < maxFooter && !r.hasAddress(row):
+			r.footer = append(r.footer, row)
+		default:
+			r.takeFooter()
+			r.take(row)
+		}
+		if r.all.rows > MaxRows {
+			return fmt.Errorf("the file has more than %d payouts; split it", MaxRows)
+		} else if r.problems.count >= MaxRows {
+			break
 		}
 	}
-	if h.exactIDs {
-		w.ID = cells[h.id]
-	} else if w.ID, err = parseID(cells[h.id]); err != nil {
+	if !r.exactIDs {
+		r.long.report(&r.problems)
+		r.comments.report(r)
+	}
+	r.widths.report(&r.doubts)
+	return nil
+}
+
+// takeFooter reads the rows that were set aside as payouts after all.
+func (r *reader) takeFooter() {
+	for _, row := range r.footer {
+		r.take(row)
+	}
+	r.footer = nil
+}
+
+func (r *reader) take(row table.Row) {
+	if err := r.checkShape(row.Cells); err != nil {
+		r.problems.add(row.Line, "%v", err)
+		return
+	}
+	r.sample(row)
+	if !r.chooses(row) {
+		r.leaveOut(row)
+		return
+	}
+	w, err := r.parse(row)
+	if err != nil {
+		r.problems.add(row.Line, "%v", explain(err))
+		return
+	}
+	if first := max(r.lineOf[w.ID], r.file.leftOut[w.ID]); first > 0 {
+		r.problems.add(row.Line, "the id %q is also in row %d", w.ID, first)
+		return
+	}
+	if doubt := r.shifted(row); doubt != "" {
+		r.doubts.add(row.Line, "%s", doubt)
+	}
+	r.long.see(row.Line, row.Cells[r.id])
+	r.comments.see(row.Line, row.Cells)
+	r.widths.see(r.layout, row)
+	r.all.add(w.Amount)
+	r.chosen.add(w.Amount)
+	r.lineOf[w.ID] = row.Line
+	status := row.Cell(r.status)
+	r.file.Rows = append(r.file.Rows, Row{
+		Line: row.Line, Withdrawal: w, Altered: w.ID != row.Cells[r.id], sent: status != "" && status != client.Unknown.String(),
+		TxID: row.Cell(max(slices.Index(r.Names, "txid"), slices.Index(r.Names, "tx id"))), Vout: row.Cell(slices.Index(r.Names, "vout")),
+	})
+}
+
+// leaveOut counts a row that is not to be paid. It need not be sound: it may still await its address.
+func (r *reader) leaveOut(row table.Row) {
+	amount, _, _ := readAmount(row.Cell(r.amount))
+	r.all.add(amount)
+	r.file.LeftOut++
+	if id, err := parseID(row.Cells[r.id]); err == nil {
+		if first, twice := r.lineOf[id]; twice {
+			r.problems.add(row.Line, "the id %q is also in row %d", id, first)
+		}
+		r.file.leftOut[id] = row.Line
+	}
+}
+
+func (r *reader) parse(row table.Row) (w client.Withdrawal, err error) {
+	for _, column := range []int{r.id, r.address} {
+		if strings.ContainsRune(row.Cells[column], table.Unreadable) {
+			return w, fmt.Errorf("%s: %.200q has a character that can't be read", r.Names[column], row.Cells[column])
+		}
+	}
+	if r.exactIDs {
+		w.ID = row.Cells[r.id]
+	} else if w.ID, err = parseID(row.Cells[r.id]); err != nil {
 		return w, fmt.Errorf("id: %w", err)
 	}
-	if w.Amount, err = ParseAmount(shown(cells[h.amount])); err != nil {
+	var sure bool
+	if w.Amount, sure, err = readAmount(row.Cell(r.amount)); err != nil {
 		return w, fmt.Errorf("amount: %w", err)
+	} else if !sure {
+		r.doubts.add(row.Line, "amount: %q is ambiguous: its mark may be for thousands or for decimals", row.Cell(r.amount))
 	}
-	w.Address = shown(cells[h.address])
-	if invalid := request.NewWithdrawal(network, w.ID, w.Address, bitcoin.Amount(w.Amount)).Invalid; invalid != nil {
+	w.Address = row.Cell(r.address)
+	if invalid := request.NewWithdrawal(r.network, w.ID, w.Address, bitcoin.Amount(w.Amount)).Invalid; invalid != nil {
 		return w, invalid
 	}
 	return w, nil

@@ -11,7 +11,6 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 )
 
 var addressA, addressB = chartertest.New(2, 2).Charter.Address(), chartertest.New(2, 3).Charter.Address()
@@ -19,8 +18,24 @@ var addressA, addressB = chartertest.New(2, 2).Charter.Address(), chartertest.Ne
 // withAddresses puts real addresses for $A and $B.
 var withAddresses = strings.NewReplacer("$A", addressA, "$B", addressB).Replace
 
+// others are the further columns of these tests' files.
+var others = []string{"note", "name", "date", "ref", "reference", "fee", "from", "to", "postal"}
+
+func load(text string, s Statement) (*File, error) {
+	return Load(strings.NewReader(withAddresses(text)), bitcoin.Regtest, s)
+}
+
+// read loads a whole file with no control figures.
 func read(text string) ([]Row, error) {
-	return Read(strings.NewReader(withAddresses(text)), bitcoin.Regtest)
+	f, err := load(text+"\n", Statement{Ignore: others})
+	if err != nil {
+		return nil, err
+	}
+	return f.Rows, nil
+}
+
+func books(total, rows int64, ignore ...string) Statement {
+	return Statement{Total: &total, Rows: &rows, Ignore: ignore}
 }
 
 func TestSpreadsheetFormsReadAlike(t *testing.T) {
@@ -45,9 +60,12 @@ func TestSpreadsheetFormsReadAlike(t *testing.T) {
 		"Windows-1252":    "Zahlungen f\xfcr Mai\nid,address,amount,Empf\xe4nger\n007,$A,1500000,Zo\xeb\nB 2,$B,600,Caf\xe9 \xe0 5\x80\n",
 		"other columns":   "Note,Amount (sats),Address,Id\n\"x,\ny\",\"1,500,000\",$A,'007\n,600,$B,\"=\"\"B 2\"\"\"\n",
 	} {
-		rows, err := read(text)
+		f, err := load(text, books(1500600, 2, map[string][]string{"Windows-1252": {"4"}, "other columns": {"note"}}[name]...))
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
 		var got []client.Withdrawal
-		for _, row := range rows {
+		for _, row := range f.Rows {
 			got = append(got, row.Withdrawal)
 		}
 		if err != nil || !reflect.DeepEqual(got, want) {
@@ -61,7 +79,7 @@ func TestBadFilesNameTheRow(t *testing.T) {
 	for text, want := range map[string]string{
 		"":                                      "no header",
 		"id,address,amount\n,,\n":               "no payouts",
-		"a,$A,1000\n" + start:                   "row 1: an address comes before",
+		"a,$A,1000\n" + start:                   "row 1: it is like a payout",
 		"id,address,amount (BTC)\na,$A,1000":    `row 1: the column "amount (BTC)" may not be in satoshis`,
 		"id,address,amount ($)\na,$A,1500.00":   `row 1: the column "amount ($)" may not be in satoshis`,
 		"id,address,amount (₿)\na,$A,1000":      `row 1: the column "amount (₿)" may not be in satoshis`,
@@ -70,12 +88,13 @@ func TestBadFilesNameTheRow(t *testing.T) {
 		start + "first,$A,1000":                 `row 4: the id "first" is also in row 2`,
 		start + `b,$A,"1,234"`:                  `row 4: amount: "1,234" is ambiguous`,
 		start + "b,$A,600,000":                  "row 4: has 4 cells",
-		"id,address,amount,note\nb,$A,600,000":  "row 2: amount: 600,000 could be",
+		"id,address,amount,note\nb,$A,600,000":  `row 2: amount: "600,000" could be`,
 		start + "b,$A":                          "row 4: has 2 cells",
 		start + "b,$A,100":                      "row 4: amount:",
 		start + "b,$A,-1000":                    "row 4: amount:",
 		start + "b,$Aq,1000":                    "row 4: address:",
-		start + "Total,,1000":                   "row 4: address:",
+		start + "Total,,1000":                   "row 4: it may be the total",
+		start + "Total,,1001":                   "row 4: address: missing",
 		start + ",$A,1000":                      "row 4: id:",
 		start + "é,$A,1000":                     "row 4: id:",
 		start + "1.23457E+11,$A,1000":           "row 4: id: \"1.23457E+11\" looks like",
@@ -126,96 +145,6 @@ func TestLongIDsAreRefusedWhenMostAreRounded(t *testing.T) {
 	}
 }
 
-func TestUnitsOtherThanSatoshisAreRefused(t *testing.T) {
-	const plain, named = "id,address,amount,", "id,address,amount (sats),"
-	for text, want := range map[string]string{
-		plain + "Currency\na,$A,2500.00,USD":           `row 2: column 4 ("currency") gives the unit as "USD"`,
-		plain + "unit\na,$A,700,sat\nb,$A,700,mBTC":    `row 3: column 4 ("unit") gives the unit as "mBTC"`,
-		plain + "asset\na,$A,700,BTC":                  `as "BTC"`,
-		plain + "Währung\na,$A,700,Taler":              `as "Taler"`,
-		plain + "\na,$A,700,SEK":                       `as "SEK"`,
-		plain + "kind\na,$A,700,€":                     `as "€"`,
-		plain + "note\na,$A,700,dollars":               `as "dollars"`,
-		named + "currency\na,$A,700,EUR":               `as "EUR"`,
-		"May, in USD\n" + plain + "\na,$A,700":         "row 1: the title says that the amounts are in USD",
-		"\nCurrency:,EUR\n" + plain + "\na,$A,700":     "row 2: the title says that the amounts are in EUR",
-		"Payouts (thousands)\n" + plain + "\na,$A,700": "in thousands",
-		"id,address,USD amount\na,$A,700":              `the column "USD amount" may not be in satoshis`,
-
-		"id,address,amount (\x80)\na,$A,700":                "not UTF-8",
-		"id,address,amount (?)\na,$A,700":                   "may not be in satoshis",
-		"Payouts, \xa3\n" + plain + "\na,$A,700":            "not UTF-8",
-		plain + "sign\na,$A,700,\xa5":                       "not UTF-8",
-		plain + "W\xe4hrung\na,$A,700,Taler":                `as "Taler"`,
-		plain + "kind\na,$A,700,=\"USD\"":                   "gives the unit",
-		plain + "Settlement currency\na,$A,700,Swiss Franc": `as "Swiss Franc"`,
-		plain + "currencyCode\na,$A,700,sek":                `as "sek"`,
-		"USD payouts for May\n" + plain + "\na,$A,700":      "in USD",
-		"Payouts (pln)\n" + plain + "\na,$A,700":            "in pln",
-		",,EUR\n" + plain + "\na,$A,700":                    "in EUR",
-		"Amounts in cowries\n" + plain + "\na,$A,700":       "row 1: the title speaks of a unit",
-		"Currency: Baht\n" + plain + "\na,$A,700":           "row 1: the title speaks of a unit",
-
-		plain + "totalSats\na,$A,1500,3500000":            `row 1: the column "total sats" is in satoshis`,
-		plain + "sat\na,$A,1500,3500000":                  `row 2: the column "sat" has 3500000`,
-		plain + "Net of fee (sats)\na,$A,1500,900":        `row 1: the column "net of fee sats" is in satoshis`,
-		plain + "note\na,$A,1500.00,ALL":                  `as "ALL"`,
-		plain + "name\na,$A,1500,TOP":                     `as "TOP"`,
-		"TOP\n" + plain + "\na,$A,1500.00":                "TOP in the title may be a unit",
-		plain + "fee (sats)\na,$A,1500.00,300":            "row 2: amount: \"1500.00\" has decimals",
-		"Payouts in cowries\n" + plain + "\na,$A,1500.00": "cowries in the title may be a unit",
-		"Payouts in naira\n" + plain + "\na,$A,1500":      "in naira",
-		"Payouts ('000)\n" + plain + "\na,$A,1500":        "in '000",
-		plain + " USD\na,$A,1500":                         `the empty column "usd"`,
-		plain + "language,Sat\na,$A,1500,fr,8":            "",
-		plain + "kind\na,$A,1500,ALL":                     `as "ALL"`,
-		"Payouts (k\x80)\n" + plain + "\na,$A,1500":       "not UTF-8",
-		plain + "note\na,$A,1500.00,\xa3":                 "not UTF-8",
-		plain + "\na,$A,1500,Rs":                          `as "Rs"`,
-
-		plain + "fee (sats),country,name,note,concurrency\na,$A,1500,300,KR,Yuan,\x96,3":                         "",
-		"ALL PAYOUTS \x96 to be paid in March\nPrepared by: Bob\nAcme Asset Management\n" + plain + "\na,$A,700": "",
-		"All amounts are in satoshis\n" + plain + "\na,$A,700":                                                   "",
-		named + "business unit\na,$A,700,Sales":                                                                  "",
-		plain + "unit\na,$A,700,Satoshis\nb,$A,700,\n":                                                           "",
-		plain + "name,USD value\na,$A,700,Bob,0.42":                                                              "",
-		named + "asset\na,$A,700,BTC\n":                                                                          "",
-		named + "invoiced in\na,$A,700,USD":                                                                      "",
-		"Bitcoin payouts in Europe\n" + plain + "\na,$A,700":                                                     "",
-		"Invoices in USD\n" + named + "\na,$A,700":                                                               "",
-	} {
-		expectRead(t, text, want)
-	}
-}
-
-func TestACurrencyByItsNameInATitleIsRefused(t *testing.T) {
-	for _, name := range []string{"dong", "Tenge", "hryvnias", "dinars", "cedis", "Vietnamese dong", "Kuwaiti Dinar", "Czech koruna"} {
-		expectRead(t, "Payouts in "+name+"\nid,address,amount\na,$A,1500", "the title says that the amounts are in")
-	}
-	expectRead(t, "Payouts in Europe, by Dong Lari\nid,address,amount\na,$A,1500", "")
-}
-
-func TestAUnitBesideTheHeaderOrAMultipleOfSatoshisIsRefused(t *testing.T) {
-	for text, want := range map[string]string{
-		"id,address,amount,,Currency:,EUR\na,$A,1500.00,,,\n":      "names another unit",
-		"id,address,amount,,All amounts in USD\na,$A,1500.00,,\n":  "names another unit",
-		"id,address,amount,amount_btc\na,$A,1500.00,0.035\n":       "names another unit",
-		"id,address,amount,amount_btc\na,$A,1500,0.000015\n":       "",
-		"id,address,amount,\na,$A,1500.00,nok\n":                   "gives the unit",
-		"Amounts in thousand sats\nid,address,amount\na,$A,1500\n": "multiples",
-		"Payouts (k sats)\nid,address,amount\na,$A,1500\n":         "multiples",
-		"Satoshis × 1,000\nid,address,amount\na,$A,1500\n":         "multiples",
-		"Budget of 2 million sats\nid,address,amount\na,$A,1500\n": "",
-	} {
-		expectRead(t, text, want)
-	}
-}
-
-func TestAnUnlistedUnitAboveWholeNumbersIsRefused(t *testing.T) {
-	knownbug.Expect(t, `<nil>; want "unit"`)
-	expectRead(t, "Payouts in cowries\nid,address,amount\na,$A,1500", "unit")
-}
-
 // expectRead wants an error with this text, or none.
 func expectRead(t *testing.T, text, want string) {
 	t.Helper()
@@ -235,7 +164,7 @@ func TestStrayQuotesAndSeparatorsLoseNoRowAndMoveNoAmount(t *testing.T) {
 		"id,address,amount,note\na,$A,700,\"\nb,$A,800,x":                    "row 2: extraneous or missing",
 		"id,address,from,to,amount,fee\na,$A,\",\",70000,1000":               "row 2: has 5 cells, and the header has 6, so a stray",
 		"id,address,note,amount,ref\na,$A,flat,1200,70000,":                  "row 2: has 6 cells, and the header has 5, so a stray",
-		"5\" pipe,$A,700\nid,address,amount\nb,$A,800":                       "row 1: an address comes before",
+		"5\" pipe,$A,700\nid,address,amount\nb,$A,800":                       "row 1: it is like a payout",
 		"id,address,amount,note\na,$A,700,\"1 High St, Bath,\nEngland, UK\"": "",
 		"id,address,amount,note,ref\na,$A,70000\nb,$A,70000,flat,,":          "",
 
@@ -243,29 +172,29 @@ func TestStrayQuotesAndSeparatorsLoseNoRowAndMoveNoAmount(t *testing.T) {
 		"id,address,name,date,amount,ref,note\na,$A,Smith,John,20240117,50000,,":     "row 2: has 8 cells",
 		"id,address,name,date,amount,note\na,$A,Smith, John,20240117,50000":          `row 2: "Smith, John" could be one cell or two`,
 		"address,amount,id,note\n$A,700,a,b,":                                        "row 2: has 5 cells",
-		"address,amount,id,note\n$A,600,000,a":                                       "row 2: amount: 600,000 could be",
-		"id,address,amount,note\na,$A,600,000 ":                                      "row 2: amount: 600,000 could be",
-		"id,address,amount,note\na,$A,600,000 sats":                                  "row 2: amount: 600,000 sats could be",
-		"id,address,amount,note\na,$A,1500,95,":                                      "row 2: amount: 1500,95 could be",
-		"id,address,amount,note\na,$A,1500,95\nb,$A,700":                             "row 2: amount: 1500,95 could be",
+		"address,amount,id,note\n$A,600,000,a":                                       `row 2: amount: "600,000" could be`,
+		"id,address,amount,note\na,$A,600,000 ":                                      `row 2: amount: "600,000" could be`,
+		"id,address,amount,note\na,$A,600,000 sats":                                  `row 2: amount: "600,000 sats" could be`,
+		"id,address,amount,note\na,$A,1500,95,":                                      `row 2: amount: "1500,95" could be`,
+		"id,address,amount,note\na,$A,1500,95\nb,$A,700":                             `row 2: amount: "1500,95" could be`,
 		"id,address,amount,fee\na,$A,1500,95":                                        "",
 		"date;id;note;address;amount\n\";a\";Smith; John;$A;700":                     "row 2: a cell begins with a quote and a separator",
 		"id,address,amount,note\na,$A,700,\"\nb,$A\u00a0,800,\"":                     swallowed,
 		"id,address,amount,note\na,$A,700,\"\nb,to follow,800,\"":                    swallowed,
-		"a,$A\u00a0,700\nid,address,amount\nb,$A,800":                                "row 1: an address comes before",
-		"a,to follow,700\nid,address,amount\nb,$A,800":                               "row 1: it has a figure in the amount's column",
-		"a,,700\nid,address,amount\nb,$A,800":                                        "row 1: it has a figure in the amount's column",
-		"a,\"two\nlines\",to follow,700\nid,note,address,amount\nb,,$A,800":          "row 1: it has a figure in the amount's column",
-		"id,address,name,date,amount,note\na,$A,Smith,John,20240117,50000":           `row 2: "Smith,John" could be one cell or two`,
-		"id, address, name, date, amount, note\na, $A, Smith, John, 20240117, 50000": "could be one cell or two",
-		"id,address,amount,\na,$A,1500,95":                                           "row 2: amount: 1500,95 could be",
+		"a,$A\u00a0,700\nid,address,amount\nb,$A,800":                                "row 1: it is like a payout",
+		"a,to follow,700\nid,address,amount\nb,$A,800":                               "row 1: it is like a payout",
+		"a,,700\nid,address,amount\nb,$A,800":                                        "row 1: it is like a payout",
+		"a,\"two\nlines\",to follow,700\nid,note,address,amount\nb,,$A,800":          "row 1: it is like a payout",
+		"id,address,name,date,amount,note\na,$A,Smith,John,20240117,50000":           "row 2: amount: it could be the next cell",
+		"id, address, name, date, amount, note\na, $A, Smith, John, 20240117, 50000": "row 2: amount: it could be the next cell",
+		"id,address,amount,\na,$A,1500,95":                                           `row 2: amount: "1500,95" could be`,
 		"id,address,amount,notea,$A,700,x\nb,$A,800,y":                               "row 1: the header has an address in it",
 		"id,address,amount,postal\na,$A,700,\"1 Main St\nSpringfield, IL, 62704\"":   "",
 		"id,address,name,amount,fee\na, $A, Jo, 50000, 900\nb,$A,Jo,  7000,900":      "",
 		"address,amount,id,note\n$A,700,a, rent\n$A,700,b,\t\"x, y\"":                "",
-		"Period,January,2027\nSubtotal,,800\nid,address,amount\nb,$A,800":            "",
+		"Period,January,2027\nSubtotal,,800\nid,address,amount\nb,$A,800":            "add --total-sats",
 		"id,amount,note,address\na,700,\",to follow\nb,800,\",$A":                    swallowed,
-		"Total,,800\nid,address,amount\nb,$A,800":                                    "",
+		"Total,,800\nid,address,amount\nb,$A,800":                                    "add --total-sats",
 	} {
 		expectRead(t, text, want)
 	}

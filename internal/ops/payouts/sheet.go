@@ -5,6 +5,9 @@ import (
 	"io"
 	"regexp"
 	"strings"
+
+	"quorate/internal/base/infile"
+	"quorate/internal/base/table"
 )
 
 // wideSemicolon stands in exports for a semicolon that is not safe. No id can hold one.
@@ -48,8 +51,8 @@ func (s Sheet) Row(cells ...string) {
 		if i > 0 {
 			line = append(line, ',')
 		}
-		if strings.ContainsAny(cell, separators+"\" \r\n") {
-			cell = quote(cell)
+		if strings.ContainsAny(cell, infile.Separators+"\" \r\n") {
+			cell = table.Quote(cell)
 		}
 		line = append(line, cell...)
 	}

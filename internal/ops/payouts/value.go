@@ -11,7 +11,6 @@ import (
 
 var (
 	digitRun = regexp.MustCompile(`\d+`)
-	longWord = regexp.MustCompile(`([a-z]{3})[a-z]*`)
 	// Groups of digits that are too long or too many for a date.
 	serialNumber = regexp.MustCompile(`^(?:\d+(?:[-/]\d+){3,}|(?:\d+[-/])*(?:\d{3,}[-/](?:\d+[-/])?\d{3,}|\d+-\d{6,}|\d{6,}-\d+)|` + month + `-(?:\d{3}|\d{6,}))$`)
 

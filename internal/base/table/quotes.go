@@ -1,4 +1,4 @@
-package payouts
+package table
 
 import (
 	"bytes"
@@ -30,7 +30,7 @@ func strictQuotes(data []byte, separator rune) []byte {
 		case !whole, formula && bytes.ContainsAny(quoted, "\n"+string(separator)):
 			out, rest = append(out, data[:end+1]...), data[end+1:]
 		case formula:
-			out = append(append(out, before...), quote("="+string(quoted))...)
+			out = append(append(out, before...), Quote("="+string(quoted))...)
 		default:
 			out = append(append(out, before...), quoted...)
 		}
@@ -51,20 +51,21 @@ func closingQuote(data []byte, open int) int {
 	return -1
 }
 
-func quote(cell string) string { return `"` + strings.ReplaceAll(cell, `"`, `""`) + `"` }
+// Quote returns a cell in quotes.
+func Quote(cell string) string { return `"` + strings.ReplaceAll(cell, `"`, `""`) + `"` }
 
-// unquoteFormula returns the text of a cell such as ="007".
-func unquoteFormula(cell string) (text string, ok bool) {
+// Unformula returns the text of a cell such as ="007".
+func Unformula(cell string) (text string, ok bool) {
 	text, opened := strings.CutPrefix(cell, `="`)
 	text, closed := strings.CutSuffix(text, `"`)
 	return strings.ReplaceAll(text, `""`, `"`), opened && closed
 }
 
-// shown returns a cell as a spreadsheet shows it.
-func shown(cell string) string {
+// Shown returns a cell as a spreadsheet shows it.
+func Shown(cell string) string {
 	cell = strings.TrimSpace(cell)
 	if strings.HasPrefix(cell, "=") {
-		if text, ok := unquoteFormula(cell); ok {
+		if text, ok := Unformula(cell); ok {
 			return strings.TrimSpace(text)
 		}
 	}

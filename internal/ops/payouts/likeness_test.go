@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"quorate/internal/lab/knownbug"
 )
 
 // fileOf asks for one payment under each id, exactly as written.
@@ -47,6 +45,7 @@ func TestAnIDThatASpreadsheetChangedIsNotPaidAgainEitherWay(t *testing.T) {
 		{"2024-01-17T10:30:00.123456", "2024-01-17T10:30:00.123"}, {"2024-01-19T10:30:00,123", "2024-01-19T10:30:00.123"}, {"1:2.5", "01:02.50"},
 		{"2024-01-17T24:00:00", "2024-01-18T00:00:00"}, {"10:75:00", "11:15:00"}, {"1042-11-5", "1042-11-05"}, {"Wed 2024-01-17", "2024-01-17"},
 		{"1990-07-08 14:08", "1990-07-08 14:08:00"}, {"15 79/42", "16 7/8"}, {"wahr", "TRUE"}, {"2024-10", "Okt 24"}, {" abc", "abc"}, {"abc   ", "abc"},
+		{"1.5", "15"}, {"a-01", "a-1"}, {"abc", "ABC"},
 	} {
 		for _, ids := range [][2]string{pair, {pair[1], pair[0]}} {
 			if _, err := newFakeGroup().pay(t, fileOf(ids[:]...)); err == nil {
@@ -73,7 +72,7 @@ func TestAnIDThatLostItsMarkOrPaddingIsFoundAfterALongHistory(t *testing.T) {
 
 func TestOnePaymentMayRecurUnderIDsThatDiffer(t *testing.T) {
 	for _, pair := range [][2]string{
-		{"456", "457"}, {"456", "4560"}, {"0456", "0457"}, {"1.5", "15"}, {"45293", "45294"}, {"a-01", "a-1"}, {"abc", "ABC"},
+		{"456", "457"}, {"456", "4560"}, {"0456", "0457"}, {"45293", "45294"},
 		{"1234567890123456781", "1234567890123456782"}, {"123456789012", "123456789013"},
 		{"2024-01", "2024-02"}, {"2024-01-02", "2024-02-01"}, {"1-12", "12-1"}, {"2024-001", "2024-002"}, {"may-001", "jun-001"}, {"=1+1", "=1+2"},
 		{"10:30", "11:30"}, {"10:30:00", "10:31:00"}, {"2024-01-02T10:30:00Z", "2024-01-03T10:30:00Z"}, {"2024-12", "2024-100"}, {"7:1001", "7:1002"},
@@ -119,7 +118,6 @@ func TestIDsWithAWordNeedNoReadingOfALongHistory(t *testing.T) {
 }
 
 func TestAnIDThatLostTwoSpacesIsFoundAfterALongHistory(t *testing.T) {
-	knownbug.Expect(t, "it was paid again")
 	g := newFakeGroup()
 	g.long = true
 	_, first := g.pay(t, fileOf("abc  "))

@@ -1,0 +1,227 @@
+package payouts
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"quorate/client"
+)
+
+// A repeat is a new row that may have been paid already, under another id or by another requester.
+// The group would pay it again, so the payer must first say how many there are.
+
+const maxRepeatsShown = 1000
+
+// recalled is a row of earlier results, with what the group now says of its id.
+type recalled struct {
+	Row
+	result client.Result
+}
+
+// original is what a row may repeat: another row, a request, or with neither line nor status, a row of the results.
+type original struct {
+	id     string
+	line   int
+	status client.Status
+}
+
+// search looks for a file's repeats.
+type search struct {
+	*Plan
+	file  *File
+	count func(read int)
+	rowOf map[string]int   // by id
+	fresh []int            // the new rows
+	asked map[payment]int  // how many rows ask for each payment that a new row does
+	found map[int]original // by row
+}
+
+func (p *Plan) checkRepeats(ctx context.Context, f *File, count func(read int)) error {
+	s := search{Plan: p, file: f, count: count, rowOf: make(map[string]int, len(p.Rows)), asked: map[payment]int{}, found: map[int]original{}}
+	for i, row := range p.Rows {
+		if s.rowOf[row.ID] = i; p.Results[i].Status == client.Unknown {
+			s.fresh, s.asked[s.payment(i)] = append(s.fresh, i), 0
+		}
+	}
+	gone, err := s.compareResults(ctx)
+	if err != nil || len(s.fresh) == 0 {
+		return err
+	}
+	s.compareRows()
+	if err := s.compareHistory(ctx, gone); err != nil {
+		return err
+	}
+	if len(s.found) == 0 || len(s.found) == f.repeats {
+		return nil
+	}
+	return s.refusal()
+}
+
+func (s *search) payment(row int) payment { return paymentOf(s.Rows[row].Address, s.Rows[row].Amount) }
+
+// suspect keeps the first original that is found for a row.
+func (s *search) suspect(row int, o original) {
+	if _, known := s.found[row]; !known {
+		s.found[row] = o
+	}
+}
+
+func (s *search) has(id string) bool {
+	_, chosen := s.rowOf[id]
+	return chosen || s.file.leftOut[id] > 0
+}
+
+// compareResults checks the file against its earlier results, and returns the requests in them that it now lacks.
+func (s *search) compareResults(ctx context.Context) (gone []client.Result, err error) {
+	var absent []Row
+	for _, row := range s.file.earlier {
+		if i, present := s.rowOf[row.ID]; !present {
+			absent = append(absent, row)
+		} else if r := s.Results[i]; r.Status == client.Unknown && r.Error == nil { // the group itself guards an ambiguous id
+			s.Foreign = true
+			s.suspect(i, original{id: row.ID})
+		}
+	}
+	slices.SortFunc(absent, func(a, b Row) int { return strings.Compare(a.ID, b.ID) })
+	absent = slices.CompactFunc(absent, func(a, b Row) bool { return a.ID == b.ID })
+	results, err := lookUp(ctx, s.client, idsOf(absent), s.count)
+	if err != nil {
+		return nil, err
+	}
+	for i, row := range absent {
+		r := results[i]
+		s.Foreign = s.Foreign || r.Status == client.Unknown
+		if row.Line = s.file.leftOut[row.ID]; row.Line > 0 && r.Status != client.Unknown {
+			s.kept = append(s.kept, recalled{row, r})
+		} else if row.Line == 0 && r.Status != client.Refused {
+			gone = append(gone, client.Result{ID: row.ID, Address: row.Address, Amount: row.Amount, Status: r.Status})
+		}
+	}
+	s.compareGone(gone)
+	return gone, nil
+}
+
+// compareGone suspects each new row that has taken the place of a sent one, whatever its id.
+// But next month's list may be saved under the same name: it shares no id with the last, all of
+// which is paid, and its ids go on in the same series.
+func (s *search) compareGone(gone []client.Result) {
+	next := !slices.ContainsFunc(s.file.earlier, func(row Row) bool { return s.has(row.ID) })
+	type series struct {
+		payment
+		name string
+	}
+	last, recurring := map[payment]original{}, map[series]bool{}
+	for _, r := range gone {
+		p := paymentOf(r.Address, r.Amount)
+		last[p], recurring[series{p, seriesOf(r.ID)}] = original{id: r.ID, status: r.Status}, true
+		next = next && r.Status == client.Confirmed
+	}
+	for _, row := range s.fresh {
+		if o, paid := last[s.payment(row)]; paid && (!next || !recurring[series{s.payment(row), seriesOf(s.Rows[row].ID)}]) {
+			s.suspect(row, o)
+		}
+	}
+}
+
+// compareRows suspects each new row that is another row in a different spelling.
+func (s *search) compareRows() {
+	var known []int
+	for row := range s.Rows {
+		if n, asked := s.asked[s.payment(row)]; asked {
+			if s.asked[s.payment(row)] = n + 1; s.Results[row].Status != client.Unknown && s.Results[row].Status != client.Refused {
+				known = append(known, row)
+			}
+		}
+	}
+	rows := newIndex()
+	for i, row := range slices.Concat(known, s.fresh) {
+		p := s.payment(row)
+		if s.asked[p] == 1 {
+			continue
+		}
+		f := formOf(s.Rows[row].ID)
+		rows.respelt(p, f, func(others []int) {
+			if i >= len(known) && len(others) > 0 {
+				s.suspect(row, original{id: s.Rows[others[0]].ID, line: s.Rows[others[0]].Line})
+			}
+		})
+		rows.add(p, f, row)
+	}
+}
+
+// compareHistory suspects each new row whose id is like that of an earlier request that the file lacks.
+func (s *search) compareHistory(ctx context.Context, gone []client.Result) error {
+	var originals []original
+	var payments []payment
+	olds, news := newIndex(), newIndex()
+	see := func(results []client.Result) {
+		for _, r := range results {
+			pays := r.Status != client.Unknown && r.Status != client.Refused
+			if p := paymentOf(r.Address, r.Amount); pays && s.asked[p] > 0 && !s.has(r.ID) {
+				olds.add(p, formOf(r.ID), len(originals))
+				originals, payments = append(originals, original{id: r.ID, status: r.Status}), append(payments, p)
+			}
+		}
+	}
+	see(gone)
+	if err := s.readHistory(ctx, see); err != nil {
+		return err
+	}
+	for i, row := range s.fresh {
+		p := s.payment(row)
+		if olds.payments[p] == nil {
+			continue
+		}
+		f := formOf(s.Rows[row].ID)
+		f.cuttable = s.file.idLast && i == 0 // a cut copy had all the rows before its last
+		suspect := func(numbers []int) {
+			if len(numbers) > 0 {
+				s.suspect(row, originals[numbers[0]])
+			}
+		}
+		olds.respelt(p, f, suspect)
+		olds.within(p, f, suspect)
+		if _, found := s.found[row]; !found {
+			news.add(p, f, row)
+		}
+	}
+	for i, o := range originals {
+		news.within(payments[i], formOf(o.id), func(rows []int) {
+			for _, row := range rows {
+				s.suspect(row, o)
+			}
+		})
+	}
+	return nil
+}
+
+func (s *search) refusal() error {
+	var b strings.Builder
+	b.WriteString("nothing was sent, because these rows may have been paid already:")
+	rows := slices.Sorted(maps.Keys(s.found))
+	for _, i := range rows[:min(len(rows), maxRepeatsShown)] {
+		fmt.Fprintf(&b, "\n  row %d: the id %q ", s.Rows[i].Line, s.Rows[i].ID)
+		const foreign = "was sent, as the results show, but with another requester's key or to another treasury"
+		switch o := s.found[i]; {
+		case o.line > 0:
+			fmt.Fprintf(&b, "may be %q of row %d, which has the same address and amount", o.id, o.line)
+		case o.status != client.Unknown:
+			fmt.Fprintf(&b, "may be %q, which has the same address and amount, and is %v", o.id, o.status)
+		case o.id != s.Rows[i].ID:
+			fmt.Fprintf(&b, "may be %q, which %s", o.id, foreign)
+		default:
+			b.WriteString(foreign)
+		}
+	}
+	if len(rows) > maxRepeatsShown {
+		fmt.Fprintf(&b, "\n  and %d more", len(rows)-maxRepeatsShown)
+	}
+	if s.file.repeats > 0 {
+		fmt.Fprintf(&b, "\nTheir number is not the %d that you stated.", s.file.repeats)
+	}
+	fmt.Fprintf(&b, "\nUse the ids and the key that first sent them. Only if each is a further payment, add --repeats %d", len(rows))
+	return question(b.String())
+}

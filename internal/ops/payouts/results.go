@@ -1,0 +1,70 @@
+package payouts
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strconv"
+
+	"quorate/client"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/outfile"
+)
+
+var resultColumns = []string{"row", "id", "address", "amount", "status", "txid", "error", "vout"}
+
+// ResultFile is the kind of file that WriteResults writes.
+var ResultFile = outfile.CSV("a file of payout results", resultColumns[:7], resultColumns[7:]...)
+
+// VoutCell returns a result's vout, or nothing if it has no txid.
+func VoutCell(r client.Result) string {
+	if r.TxID == "" {
+		return ""
+	}
+	return strconv.FormatUint(uint64(r.Vout), 10)
+}
+
+func isResultHeader(names []string) bool {
+	return slices.Equal(names, resultColumns) || slices.Equal(names, resultColumns[:7])
+}
+
+// Recall reads the results of an earlier run, with which [Prepare] then compares the file.
+func (f *File) Recall(results io.Reader, network bitcoin.Network) error {
+	rows, err := Read(results, network)
+	if errors.Is(err, ErrEmpty) {
+		return nil
+	}
+	f.earlier = append(f.earlier, sentOf(rows)...)
+	return err
+}
+
+func sentOf(rows []Row) (sent []Row) {
+	for _, row := range rows {
+		if row.sent {
+			sent = append(sent, row)
+		}
+	}
+	return sent
+}
+
+// WriteResults writes every row with its outcome, as a file that [Load] accepts too. Rows that an
+// earlier run sent, and that --only now leaves out, come last.
+func (p *Plan) WriteResults(w io.Writer) error {
+	out := NewSheet(w, resultColumns)
+	write := func(row Row, r client.Result) {
+		status, code := r.Status.String(), ""
+		if r.Error != nil {
+			if code = string(r.Error.Code); r.Error.Code == client.CodeConflict {
+				status = code // the id is not refused: it stands for another payment
+			}
+		}
+		out.Row(strconv.Itoa(row.Line), TextCell(row.ID), row.Address, strconv.FormatInt(row.Amount, 10), status, r.TxID, code, VoutCell(r))
+	}
+	for i, row := range p.Rows {
+		write(row, p.Results[i])
+	}
+	for _, kept := range p.kept {
+		write(kept.Row, kept.result)
+	}
+	return out.Flush()
+}
