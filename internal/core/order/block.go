@@ -26,13 +26,17 @@ const (
 	maxAttested      = 128
 )
 
-// Group is what the order needs to know of the charter.
+// Group is what the order needs to know of the charter and of the era.
 type Group struct {
-	ID       [32]byte // hashed into every block, so that none can be replayed in another group
+	ID       [32]byte // hashed into every block, so that none can be replayed in another group or era
 	Treasury string   // its address, by which clients know the group
 	Keys     []ed25519.PublicKey
 	Quorum   int
 	Depth    uint64 // how many rounds a block may trail the slot that orders it
+
+	// These are zero in a group's first era, whose ID is the charter's fingerprint.
+	Charter [32]byte // that fingerprint
+	Base    uint64   // the last epoch before the era
 }
 
 func (g *Group) size() int { return len(g.Keys) }
@@ -121,13 +125,19 @@ func (g *Group) hash(b *Block, unsigned []byte) {
 	b.Hash = sha256.Sum256(g.preimage(b, unsigned))
 }
 
-// Preimage returns what the hash of a whole block, of format 2, is the hash of. It begins with g.ID.
+// Preimage returns what the hash of a whole block, of format 2, is the hash of. It begins with the
+// charter's fingerprint in every era, since clients look for that in a receipt.
 func (g *Group) Preimage(b *Block) []byte {
 	return g.preimage(b, b.Bytes[:len(b.Bytes)-ed25519.SignatureSize])
 }
 
 func (g *Group) preimage(b *Block, unsigned []byte) []byte {
-	return slices.Concat(g.ID[:], unsigned[:len(unsigned)-len(b.Payload)], b.PayloadHash[:])
+	header := unsigned[:len(unsigned)-len(b.Payload)]
+	if g.Charter == [32]byte{} {
+		return slices.Concat(g.ID[:], header, b.PayloadHash[:])
+	}
+	// No header begins with a zero, so this is never the preimage of a block of the first era.
+	return slices.Concat(g.Charter[:], []byte{0}, g.ID[:], header, b.PayloadHash[:])
 }
 
 func (g *Group) statement(b *Block) []byte {
@@ -164,14 +174,14 @@ func (g *Group) Decode(data []byte) (*Block, error) {
 func (g *Group) checkParents(b *Block) error {
 	onTime := 0
 	for i, p := range b.Parents {
-		if p.Round == 0 || p.Round >= b.Round || i > 0 && compareRefs(b.Parents[i-1], p) >= 0 {
+		if p.Round <= g.Base || p.Round >= b.Round || i > 0 && compareRefs(b.Parents[i-1], p) >= 0 {
 			return errors.New("references are repeated, out of order or not to earlier rounds")
 		}
 		if p.Round == b.Round-1 {
 			onTime++
 		}
 	}
-	if b.Round != 1 && onTime < g.Quorum {
+	if b.Round != g.Base+1 && onTime < g.Quorum {
 		return fmt.Errorf("round %d references %d blocks of the round before, not a quorum", b.Round, onTime)
 	}
 	return nil

@@ -32,7 +32,7 @@ type dag struct {
 	stowage *stowage
 
 	next       uint64 // the first undecided round
-	top        uint64 // the highest round with accepted blocks of a quorum
+	top        uint64 // the highest round with accepted blocks of a quorum, or else the era's base
 	keep       uint64 // see [Orderer.Keep]
 	lowest     uint64 // no lower round is in rounds
 	pruned     uint64 // the blocks of lower rounds were dropped
@@ -105,7 +105,7 @@ func (r Ref) place() place { return place{r.Round, r.Author} }
 
 func newDAG(g *Group, self int, p Progress) *dag {
 	d := &dag{
-		group: g, self: self, budgets: newBudgets(g), stowage: newStowage(g, self), next: p.Next, lowest: p.Next,
+		group: g, self: self, budgets: newBudgets(g), stowage: newStowage(g, self), next: p.Next, lowest: p.Next, top: g.Base,
 		rounds: map[uint64]*round{}, blocks: map[Ref]*vertex{}, latest: make([]uint64, g.size()), twins: make([][2]*Block, g.size()),
 		foreigners: make([]Ref, g.size()),
 	}

@@ -190,7 +190,7 @@ func (p *pacer) awaited() Set {
 
 // stuck reports whether v may be what the rounds stand still for. Liars can't stop them while a quorum is connected.
 func (p *pacer) stuck(now time.Time, v *vertex) bool {
-	return (p.last > p.top || p.lastAt.IsZero()) && p.top > 0 && now.Sub(p.peek(p.top).quorumAt) >= crowdedWait && v.Round <= p.top+1
+	return (p.last > p.top || p.lastAt.IsZero()) && p.top > p.group.Base && now.Sub(p.peek(p.top).quorumAt) >= crowdedWait && v.Round <= p.top+1
 }
 
 // stalled reports whether the signer's own round has long lacked a quorum.
@@ -201,7 +201,7 @@ func (p *pacer) stalled(now time.Time) bool {
 // noteProposal learns that the signer makes its block of round r.
 func (p *pacer) noteProposal(now time.Time, r uint64) {
 	assert(r > p.last, "a signer makes one block in a round")
-	if r > p.top && p.top > 0 {
+	if r > p.top && p.top > p.group.Base {
 		p.timely &^= p.awaited()
 	}
 	p.lastAt = now
