@@ -15,6 +15,7 @@ import (
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/keys"
 	"quorate/internal/ops/review"
+	"quorate/internal/server/host"
 )
 
 const charterFile = "charter.toml"
@@ -28,6 +29,7 @@ func init() {
 type charterFlags struct {
 	network, policy, out string
 	threshold            int
+	otherEnded           bool
 	ledger, ledgerKey    string
 	handover             string
 }
@@ -40,16 +42,19 @@ func charterCreateCommand() *cobra.Command {
 		Long: `Assemble members' and requesters' cards into a charter.
 
 It needs no secret. The same cards, in any order, give the same fingerprint, so every operator can
-repeat it. Other cards, another policy or another predecessor give another address, so an operator's
-card may serve many treasuries.
-With --ledger, the coins that the address already holds become the opening pool.
-With --handover, the group begins with a closed group's ids and outcomes, and pays none again.`,
+repeat it. With --ledger, the coins that the address already holds become the opening pool.
+With --handover, the group begins with a closed group's ids and outcomes, and pays none again.
+
+The members' cards and the threshold make the address, so each treasury needs new cards.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, cards []string) error {
 			if exists(f.out) {
 				return fmt.Errorf("%s exists, and a charter is never overwritten", f.out)
 			}
 			c, err := f.assemble(cards)
+			if err == nil && f.handover != "" {
+				c, err = addPredecessor(c, f.handover)
+			}
 			if err == nil && f.ledger != "" {
 				c, err = f.addOpening(cmd.Context(), c)
 			}
@@ -72,6 +77,7 @@ With --handover, the group begins with a closed group's ids and outcomes, and pa
 	flags.StringVar(&f.handover, "handover", "", "succeed the closed group whose handover `file` this is")
 	flags.StringVar(&f.ledger, "ledger", "", "import the address's coins from the ledger at this `host:port`")
 	flags.StringVar(&f.ledgerKey, "ledger-key", "", "the ledger's public key, in `hex`; needed beyond loopback")
+	otherEndedFlag(cmd, &f.otherEnded)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("network"), cmd.MarkFlagRequired("threshold")))
 	return cmd
 }
@@ -95,11 +101,7 @@ func (f charterFlags) assemble(paths []string) (*charter.Charter, error) {
 			return nil, err
 		}
 	}
-	draft := charter.Charter{Network: network, Threshold: f.threshold, PlanVersion: treasury.Version, Policy: *policy}
-	if f.handover != "" {
-		return assembleSuccessor(draft, cards, f.handover)
-	}
-	return charter.Assemble(draft, cards)
+	return charter.Assemble(network, f.threshold, treasury.Version, *policy, cards)
 }
 
 func (f charterFlags) addOpening(ctx context.Context, c *charter.Charter) (*charter.Charter, error) {
@@ -110,16 +112,12 @@ func (f charterFlags) addOpening(ctx context.Context, c *charter.Charter) (*char
 	node := remote.New(f.ledger, pin)
 	defer node.Close()
 	view := node.Treasury(c.Wallet().Script())
-	totals, err := node.Totals(ctx, c.Wallet().Script())
-	head := totals.Head
-	switch {
-	case err != nil:
+	head, err := view.Head(ctx)
+	if err != nil {
 		return nil, err
-	case head == 0:
+	}
+	if head == 0 {
 		return nil, fmt.Errorf("the ledger has no coins at %s; leave out --ledger to begin with an empty pool", c.Address())
-	case totals.Spends > 0 || totals.Mempool > 0:
-		return nil, fmt.Errorf("these cards and this policy are those of the treasury %s, which has spent coins, and a second group would halt it; "+
-			"give a second treasury a requester or a policy of its own", c.Address())
 	}
 	show, finish := newProgress("reading coins", -1)
 	defer finish()
@@ -136,7 +134,10 @@ func (f charterFlags) addOpening(ctx context.Context, c *charter.Charter) (*char
 	if err != nil {
 		return nil, err
 	}
-	return charter.New(opened)
+	if c, err = charter.New(opened); err != nil || f.otherEnded {
+		return c, err
+	}
+	return c, adviseOnAddress(host.CheckAddress(ctx, node, c))
 }
 
 func charterShowCommand() *cobra.Command {
@@ -186,8 +187,7 @@ func revealKeyCommand() *cobra.Command {
 		Short: "Print your SECRET wallet key as WIF, to recover the funds with another wallet",
 		Long: `Print your SECRET wallet key as WIF, to recover the funds with another wallet.
 It also prints the charter's descriptor with that key in it, for that wallet to import.
-A spend made elsewhere halts the group. Whoever has this key can work out your key in any other
-treasury that was made from the same card.`,
+A spend made elsewhere halts the group.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			c, err := charter.Load(append(args, charterFile)[0])
@@ -214,11 +214,10 @@ func seatOf(c *charter.Charter, keyFile string, lock *keys.Lock) (secrets *keys.
 	if secrets, err = keys.Load(keyFile, lock); err != nil {
 		return nil, "", err
 	}
-	secrets, ok := secrets.For(c)
+	i, ok := secrets.Place(c)
 	if !ok {
 		return nil, "", fmt.Errorf("the charter does not hold both keys of %s: don't accept it, and send no money to its address", keyFile)
 	}
-	i, _ := secrets.Place(c)
 	return secrets, c.Members[i].Name, nil
 }
 
@@ -251,9 +250,6 @@ policy       %s
 `, fingerprint(c), c.Address(), c.Network, c.Audience(), c.Wallet().Descriptor(), strings.Join(names, ", "), c.Threshold, c.Size(), c.Quorum(),
 		c.Absentees(), c.Liars(), c.Needs(charter.Pause), c.Quorum(), c.PlanVersion, opening, describePredecessor(c),
 		strings.Join(review.Describe(&c.Policy), "\n             "))
-	if !c.MayShareAddress() {
-		fmt.Fprintf(stdout, "chain code   %x\n", c.ChainCode())
-	}
 	if c.Absentees() == 0 {
 		fmt.Fprintln(stdout, "\nWarning: payments stop whenever any one signer is down.")
 	}

@@ -15,13 +15,15 @@ import (
 
 func init() {
 	var file, data, only, handover string
+	var otherEnded bool
 	cmd := &cobra.Command{
 		Use:   "init --config FILE",
 		Short: "Prepare a signer's data folder for a NEW group",
 		Long: `Prepare a signer's data folder for a NEW group, importing the charter's opening coins,
 and its predecessor's ids from the --handover file.
 Every operator runs it once, before the group's first start. It refuses a folder that has
-held a history, and waits until the ledger has shown that the treasury has spent nothing.
+held a history, and waits until the ledger has shown that the treasury has spent nothing. It also refuses
+an address that another charter holds.
 
 NEVER run it to replace a lost or damaged disk. Just start the signer on the empty folder, and it
 recovers from its peers. After init it would instead vouch to them that nothing has ever happened.`,
@@ -35,14 +37,14 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 			if err != nil {
 				return err
 			}
-			seat.Handover = handover
+			seat.Handover, seat.OtherGroupEnded = handover, otherEnded
 			err = host.Found(cmd.Context(), c, seat, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 			if errors.Is(err, store.ErrLocked) {
 				return fmt.Errorf("%w; if the group is new and has never been ready, stop that signer and run init again", err)
 			} else if errors.Is(err, host.ErrFounded) {
 				return fmt.Errorf("%w; just start the signer", err)
 			} else if err != nil {
-				return err
+				return adviseOnAddress(err)
 			}
 			fmt.Fprintf(stdout, "Founded %s in %s, with the charter %s.\nNext: quorate signer --config %s\n", seat.Name, c.Folder(seat), fingerprint(seat.Charter), file)
 			return nil
@@ -52,6 +54,7 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 	cmd.Flags().StringVar(&data, "data", "", "use this data `folder` instead of the file's")
 	cmd.Flags().StringVar(&only, "treasury", "", "`name` of the new group, if the signer serves several")
 	cmd.Flags().StringVar(&handover, "handover", "", "the predecessor's handover `file`, if the charter names one")
+	otherEndedFlag(cmd, &otherEnded)
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	root.AddCommand(cmd)
 }
@@ -67,4 +70,16 @@ func chooseSeat(c *config.Config, file, name string) (config.Seat, error) {
 		}
 	}
 	return config.Seat{}, usageError("%s has no group for the treasury %q", file, name)
+}
+
+func otherEndedFlag(cmd *cobra.Command, ended *bool) {
+	cmd.Flags().BoolVar(ended, "other-group-ended", false, "whatever group or wallet has used this address before is stopped FOR GOOD; a live group would halt")
+}
+
+// adviseOnAddress is for the commands that have [otherEndedFlag].
+func adviseOnAddress(err error) error {
+	if errors.Is(err, host.ErrAddressTaken) {
+		return fmt.Errorf("%w. Give --other-group-ended only if whatever used this address is stopped for good, and its ids won't be sent again", err)
+	}
+	return err
 }

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/review"
 	"quorate/internal/ops/succession"
+	"quorate/internal/server/host"
 )
 
 func init() {
@@ -74,8 +75,9 @@ func sweepCommand() *cobra.Command {
 		Short: "Vote to send all of a closed group's funds to its successor",
 		Long: `Vote to send all of a closed group's funds to its successor. It can't be undone.
 
-It first reads every request again, to check that the charter begins with them all. Compare the
-fingerprint with the successor's operators, and see that their signers run, before you vote.`,
+It first reads every request again, to check that the charter begins with them all, and asks the
+ledger whether the address is another group's. Compare the fingerprint with the successor's
+operators, and see that their signers run, before you vote.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return approvalCommand(cmd, func(s session, now review.Rules, args []string) (charter.Change, error) {
@@ -90,7 +92,15 @@ fingerprint with the successor's operators, and see that their signers run, befo
 			return charter.Change{}, err
 		}
 		err = readingRequests(cmd.Context(), s, func(ctx context.Context, progress func(int64)) error {
-			return succession.Check(ctx, s, successor, progress)
+			if err := succession.Check(ctx, s, successor, progress); err != nil {
+				return err
+			}
+			nodes, err := s.openLedgers()
+			if err != nil {
+				return err
+			}
+			defer nodes.close()
+			return host.CheckAddress(ctx, nodes.of(successor.Wallet().Script()), successor)
 		})
 		if err == nil && !s.json {
 			printCharter(successor)
@@ -109,16 +119,15 @@ func readingRequests(ctx context.Context, s session, work func(ctx context.Conte
 	return classify(work(ctx, func(read int64) { alive(); show(read) }))
 }
 
-// assembleSuccessor is [charter.Assemble] for the successor of the group behind a handover file.
-func assembleSuccessor(draft charter.Charter, cards []charter.Card, path string) (*charter.Charter, error) {
+// addPredecessor returns c as the successor of the group behind a handover file.
+func addPredecessor(c *charter.Charter, path string) (*charter.Charter, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	c, err := succession.Charter(draft, cards, file)
-	if err != nil {
-		return nil, fmt.Errorf("succeeding %s: %w", path, err)
+	if c, err = succession.Charter(c, file); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
 }

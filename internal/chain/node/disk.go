@@ -26,6 +26,7 @@ const (
 	sequenceSpace = 'q' // nothing: the outbox's next sequence
 	placedSpace   = 'd' // script: nothing; a directory has placed the address on this node
 	bindingSpace  = 'm' // script, hash of a deposit's id: the hash of its content
+	holderSpace   = 'g' // script: the fingerprint of the charter that holds the address
 	retiredSpace  = 'x' // nothing: no less than the number of any account that has left the node
 
 	pageSpace  = 'p' // number, page and part: coins

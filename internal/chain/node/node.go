@@ -80,6 +80,7 @@ type Node struct {
 	routes       atomic.Pointer[routes]
 	mempoolBytes atomic.Int64
 	callers      budget
+	holders      holders
 	unsettled    rate.Sometimes // logs it
 
 	// placing is held to change where an address lives. It is read-held to admit spends, and by the

@@ -98,6 +98,8 @@ func (n *Node) handler(loopback bool) http.Handler {
 	handle(http.MethodGet, protocol.Feed, n.serveFeed)
 	handle(http.MethodGet, protocol.Coins, n.serveCoins)
 	handle(http.MethodGet, protocol.Totals, n.serveTotals)
+	handle(http.MethodGet, protocol.Holder, n.serveHolder)
+	handle(http.MethodPost, protocol.Holder, n.serveSwapHolder)
 	handle(http.MethodGet, protocol.Transactions, n.serveTransactions)
 	handle(http.MethodGet, protocol.Transactions+"/{txid}", n.serveTransaction)
 	handle(http.MethodPost, protocol.Deposit, func(c *call) error {

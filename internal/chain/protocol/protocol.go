@@ -29,6 +29,7 @@ const (
 	Transactions = "/transactions"
 	Deposit      = "/deposit"
 	Delivered    = "/delivered"
+	Holder       = "/holder"
 )
 
 // Settled, as a parameter of [Totals], has the node first wait for the payments that are on their way to the address.

@@ -107,10 +107,10 @@ func New(c Charter) (*Charter, error) {
 	return &c, nil
 }
 
-// Assemble completes a draft with the members and requesters of the cards. The order of the cards doesn't
-// matter, so whoever has them can check the result by repeating it. The wallet keys are derived: see [Charter.ChainCode].
-func Assemble(draft Charter, cards []Card) (*Charter, error) {
-	c, policy := draft, draft.Policy
+// Assemble makes a charter from cards, and adds the requesters among them to policy. The order of
+// the cards doesn't matter, so whoever has them can check the result by repeating it.
+func Assemble(network bitcoin.Network, threshold, planVersion int, policy Policy, cards []Card) (*Charter, error) {
+	c := Charter{Network: network, Threshold: threshold, PlanVersion: planVersion, Policy: policy}
 	c.Policy.Requesters = slices.Clone(policy.Requesters)
 	for _, card := range cards {
 		if card.Member != nil {
@@ -126,14 +126,7 @@ func Assemble(draft Charter, cards []Card) (*Charter, error) {
 	slices.SortFunc(c.Policy.Requesters, func(a, b Requester) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), slices.Compare(a.Key, b.Key))
 	})
-	// The cards' own keys may be the predecessor's, so they are checked without it.
-	c.Predecessor = Predecessor{}
-	checked, err := New(c)
-	if err != nil {
-		return nil, err
-	}
-	checked.Predecessor = draft.Predecessor
-	return checked.withDerivedKeys()
+	return New(c)
 }
 
 func (c *Charter) check() error {

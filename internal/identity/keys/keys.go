@@ -57,21 +57,6 @@ func (s *Signer) Place(c *charter.Charter) (member int, ok bool) {
 	return member, ok && c.Members[member].Wallet == own.Wallet
 }
 
-// For returns the keys with which the owner of a key file is a member of c, and false if it is none. The wallet key
-// is the child that [charter.Assemble] derived, or else the file's own.
-func (s *Signer) For(c *charter.Charter) (*Signer, bool) {
-	if _, ok := s.Place(c); ok {
-		return s, true
-	}
-	child, err := s.Wallet.Child(c.ChainCode())
-	if err != nil {
-		return nil, false
-	}
-	derived := &Signer{s.Identity, child}
-	_, ok := derived.Place(c)
-	return derived, ok
-}
-
 // Format hides the keys from every verb of package fmt.
 func (Signer) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, redacted) }
 

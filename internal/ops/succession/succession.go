@@ -93,30 +93,26 @@ func recordOf(network bitcoin.Network, told *client.Result) (r request.Record, e
 	return r, err
 }
 
-// Charter is [charter.Assemble] for the successor of the group behind a handover file.
-func Charter(draft charter.Charter, cards []charter.Card, file io.Reader) (*charter.Charter, error) {
+// Charter returns c as the successor of the group behind a handover file.
+func Charter(c *charter.Charter, file io.Reader) (*charter.Charter, error) {
 	in, err := handover.NewReader(file)
 	if err != nil {
 		return nil, err
 	}
-	if draft.Predecessor, err = in.Each(func(*request.Record) error { return nil }); err != nil {
+	if err := treasury.CheckSuccessor(c, in.Header); err != nil {
 		return nil, err
 	}
-	c, err := charter.Assemble(draft, cards)
-	if err != nil {
+	successor := *c
+	if successor.Predecessor, err = in.Each(func(*request.Record) error { return nil }); err != nil {
 		return nil, err
 	}
-	return c, treasury.CheckSuccessor(c, in.Header)
+	return charter.New(successor)
 }
 
 // Check fails unless a charter begins with every id and outcome of the group, as its signers tell them.
 func Check(ctx context.Context, g Group, successor *charter.Charter, progress func(read int64)) error {
 	if successor.Predecessor.Address != g.Charter().Address() {
 		return errors.New("the charter does not name this group as its predecessor, so it would pay this group's ids again; make it with 'quorate charter create --handover'")
-	}
-	if g.Charter().IsSuccessor() && successor.MayShareAddress() {
-		return errors.New("an earlier release made the charter, so its address may be that of an earlier group, which would sweep the funds back; " +
-			"make it again with this release's 'quorate charter create', from the same cards")
 	}
 	told, err := g.Handover(ctx)
 	if err == nil && told.Closed {

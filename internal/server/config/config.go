@@ -117,6 +117,8 @@ type Seat struct {
 	Endpoints []string // what to dial, by member
 	KeyFile   string
 	Handover  string // the predecessor's handover file; only founding needs it, and no setting names it
+	// OtherGroupEnded is the operator's word to a founding that whatever used the address before is stopped for good.
+	OtherGroupEnded bool
 
 	moves   []int  // by member
 	setting string // where the file names KeyFile, for errors

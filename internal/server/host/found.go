@@ -67,6 +67,14 @@ func found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Lo
 	if err := checkUnspent(ctx, pool, position, log); err != nil {
 		return err
 	}
+	if !seat.OtherGroupEnded {
+		if err := CheckAddress(ctx, client, seat.Charter); err != nil {
+			return err
+		}
+	}
+	if err := claimAddress(ctx, client, seat.Charter, seat.OtherGroupEnded); err != nil {
+		return err
+	}
 	// No treasury's name starts with a dot.
 	draft := filepath.Join(c.Data, ".founding-"+seat.Name)
 	if err := errors.Join(os.RemoveAll(draft), os.MkdirAll(draft, 0o700)); err != nil {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -64,13 +65,14 @@ func (h *host) startPrepared(groups []group, found bool) {
 	starting.SetLimit(parallelGroups)
 	for _, g := range groups {
 		h.identities.Add(g.keys.Identity)
+		node := h.ledger(g.seat.Ledger, h.calls)
 		c := signer.Config{
 			Charter:   g.seat.Charter,
 			Keys:      g.keys,
 			Dir:       h.config.Folder(g.seat),
 			Network:   h.network,
 			Endpoints: g.seat.Endpoints,
-			Ledger:    h.ledger(g.seat.Ledger, h.calls).Treasury(g.seat.Charter.Wallet().Script()),
+			Ledger:    node.Treasury(g.seat.Charter.Wallet().Script()),
 			Cache:     h.cache,
 			Filters:   h.filters,
 			Log:       h.log.With("treasury", g.seat.Name),
@@ -90,7 +92,7 @@ func (h *host) startPrepared(groups []group, found bool) {
 			if g.err != nil {
 				c.Log.Error("the group could not start", "error", g.err)
 			} else {
-				go h.watch(g.signer)
+				go h.watch(g.signer, func(ctx context.Context) { renewClaim(ctx, node, c.Charter, c.Log) })
 				if err := g.label.write(c.Dir); err != nil {
 					c.Log.Warn("can't write the folder's label", "error", err)
 				}
@@ -102,7 +104,11 @@ func (h *host) startPrepared(groups []group, found bool) {
 	_ = starting.Wait() // failures are in the table
 }
 
-func (h *host) watch(s *signer.Signer) {
+// watch has the host reap a signer that has ended. It runs a task beside it until then.
+func (h *host) watch(s *signer.Signer, beside func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go beside(ctx)
 	<-s.Done()
 	h.reapSoon()
 }

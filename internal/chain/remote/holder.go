@@ -1,0 +1,28 @@
+package remote
+
+import (
+	"context"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/chain/protocol"
+)
+
+// Holder returns the fingerprint of the charter that is noted as spending script's coins, or zero.
+func (c *Client) Holder(ctx context.Context, script []byte) ([32]byte, error) {
+	return c.callHolder(ctx, script, nil)
+}
+
+// SwapHolder replaces the holder if that is from, and returns the holder either way.
+func (c *Client) SwapHolder(ctx context.Context, script []byte, from, to [32]byte) ([32]byte, error) {
+	return c.callHolder(ctx, script, append(from[:], to[:]...))
+}
+
+func (c *Client) callHolder(ctx context.Context, script, body []byte) (holder [32]byte, err error) {
+	answer, err := c.call(ctx, script, protocol.Holder, body)
+	if err != nil {
+		return holder, err
+	}
+	r := codec.NewReader(answer)
+	r.Fill(holder[:])
+	return holder, c.wrap(r.Close())
+}
