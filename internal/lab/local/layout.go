@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
@@ -58,7 +60,7 @@ func (o Options) plan() (*fleet.Plan, error) {
 	case size < charter.MinSize || size > charter.MaxSize || threshold < 1 || threshold > size:
 		return nil, fmt.Errorf("there is no %d-of-%d group", threshold, size)
 	}
-	p := &fleet.Plan{Test: true, TLS: o.TLS, ShareUpTo: o.ShareUpTo, ShareWait: o.ShareWait, VectorSigning: o.VectorSigning}
+	p := &fleet.Plan{Test: true, OpenAdmin: true, TLS: o.TLS, ShareUpTo: o.ShareUpTo, ShareWait: o.ShareWait, VectorSigning: o.VectorSigning}
 	var signers []string
 	for i := range size {
 		name := fmt.Sprint("signer", i)
@@ -113,6 +115,13 @@ func (c *Cluster) assign(plan *fleet.Plan) error {
 		}
 		p.argv = []string{c.options.Binary, "signer", "--config", fleet.ConfigFile(c.dir, h.Name)}
 		p.admin = "http://" + h.AdminAddress()
+		if !plan.OpenAdmin {
+			token, err := os.ReadFile(fleet.TokenFile(c.dir, h.Name))
+			if err != nil {
+				return err
+			}
+			p.token = strings.TrimSpace(string(token))
+		}
 		if n := c.options.SignerCores; n > 0 {
 			p.cores = c.cores[len(c.signers)*n:][:n]
 		}

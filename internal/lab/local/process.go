@@ -25,6 +25,7 @@ type Process struct {
 	dataDir string
 	logFile string
 	admin   string
+	token   string   // of the admin port, if it has one
 	groups  []string // that a signer should be serving
 
 	mu   sync.Mutex

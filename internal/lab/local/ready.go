@@ -33,10 +33,10 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 // probeSigner also looks for each of the process's groups in its metrics: just
 // after a SIGHUP, it may call itself ready in the groups that it had before.
 func probeSigner(client *http.Client, p *Process) error {
-	if _, err := get(client, p.admin+"/readyz"); err != nil {
+	if _, err := get(client, p, "/readyz"); err != nil {
 		return err
 	}
-	metrics, err := get(client, p.admin+"/metrics")
+	metrics, err := get(client, p, "/metrics")
 	if err != nil {
 		return err
 	}
@@ -49,8 +49,13 @@ func probeSigner(client *http.Client, p *Process) error {
 }
 
 // get turns an answer other than 200 into an error with its first line.
-func get(client *http.Client, url string) (string, error) {
-	answer, err := client.Get(url)
+func get(client *http.Client, p *Process, path string) (string, error) {
+	call, err := http.NewRequest(http.MethodGet, p.admin+path, nil)
+	if err != nil {
+		return "", err
+	}
+	call.SetBasicAuth("", p.token)
+	answer, err := client.Do(call)
 	if err != nil {
 		return "", err
 	}

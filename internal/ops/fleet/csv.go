@@ -1,18 +1,19 @@
 package fleet
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"net/netip"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"quorate/internal/base/infile"
+	"quorate/internal/base/table"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 )
@@ -24,7 +25,7 @@ func ReadHosts(path string) ([]Host, error) {
 	err := readRows(path, []string{"name", "role", "operator", "site", "cores", "address", "port"}, func(r *row) {
 		h := Host{
 			Name:     r.name("name"),
-			Role:     Role(cmp.Or(r.cells["role"], string(Signer))),
+			Role:     Role(cmp.Or(strings.ToLower(r.cells["role"]), string(Signer))),
 			Operator: r.cells["operator"],
 			Site:     r.cells["site"],
 			Cores:    r.number("cores", 1, 1, 4096),
@@ -110,13 +111,15 @@ func (r *row) name(column string) string {
 	return r.cells[column]
 }
 
+var zeroWithDecimals = regexp.MustCompile(`^0[.,]0+$`)
+
 func (r *row) number(column string, fallback, least, most int) int {
 	if r.cells[column] == "" {
 		return fallback
 	}
-	n, err := strconv.Atoi(r.cells[column])
+	n, err := strconv.Atoi(cmp.Or(table.Digits(r.cells[column]), zeroWithDecimals.ReplaceAllString(r.cells[column], "0")))
 	if err != nil || n < least || n > most {
-		r.fail(column, fmt.Errorf("want a whole number from %d to %d, not %q", least, most, r.cells[column]))
+		r.fail(column, fmt.Errorf("want a whole number from %d to %d in digits alone, not %q", least, most, r.cells[column]))
 	}
 	return n
 }
@@ -124,46 +127,30 @@ func (r *row) number(column string, fallback, least, most int) int {
 // readRows calls each for every row of a CSV file whose header names some of
 // the known columns, in any order and case. Names must be unique.
 func readRows(path string, known []string, each func(*row)) error {
-	text, err := infile.Read(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	if text, err = io.ReadAll(infile.Decode(bytes.NewReader(text))); err != nil {
-		return err
+	defer func() { _ = file.Close() }()
+	t, err := table.Read(file, infile.MaxFile>>20, func(names []string) bool { return slices.Contains(names, "name") })
+	if errors.Is(err, table.ErrNoHeader) {
+		return fmt.Errorf("%s:1: no header with the column name; the columns are %s", path, strings.Join(known, ", "))
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
-	text = infile.UnifyLineEnds(text)
-	in := infile.NewCSV(bytes.NewReader(text))
-	in.FieldsPerRecord = -1 // an empty row may have any width
-	// No column's name holds a separator, so the first is the header's.
-	if first := bytes.IndexAny(text, infile.Separators); first >= 0 {
-		in.Comma = rune(text[first])
-	}
-	header, err := readHeader(in, known)
-	if err != nil {
-		return fmt.Errorf("%s:1: %w", path, err)
+	if line, err := checkHeader(t, known); err != nil {
+		return fmt.Errorf("%s:%d: %w", path, line, err)
 	}
 	names := map[string]bool{}
-	for {
-		record, err := nextRow(in)
-		if err == io.EOF {
-			break
-		} else if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		line, _ := in.FieldPos(0)
-		if len(record) != len(header) {
-			return fmt.Errorf("%s: line %d has %d cells, and the header has %d", path, line, len(record), len(header))
-		}
-		r := &row{cells: map[string]string{}}
-		for i, cell := range record {
-			r.cells[header[i]] = strings.TrimSpace(cell)
-		}
+	for cells, err := range t.Rows() {
+		r := newRow(t, cells)
 		if names[r.cells["name"]] {
 			r.fail("name", fmt.Errorf("%q is listed twice", r.cells["name"]))
 		}
 		names[r.cells["name"]] = true
-		if each(r); r.err != nil {
-			return fmt.Errorf("%s:%d: %w", path, line, r.err)
+		each(r)
+		if err := cmp.Or(err, r.err); err != nil {
+			return fmt.Errorf("%s:%d: %w", path, cells.Line, err)
 		}
 	}
 	if len(names) == 0 {
@@ -172,26 +159,34 @@ func readRows(path string, known []string, each func(*row)) error {
 	return nil
 }
 
-// nextRow passes over empty rows.
-func nextRow(in infile.CSV) ([]string, error) {
-	for {
-		record, err := in.Read()
-		if err != nil || strings.TrimSpace(strings.Join(record, "")) != "" {
-			return record, err
+// checkHeader refuses a column that would be lost, and a title that may be a row of the list.
+func checkHeader(t *table.Table, known []string) (line int, err error) {
+	for i, name := range t.Names {
+		if name != "" && (!slices.Contains(known, name) || slices.Contains(t.Names[:i], name)) {
+			return t.Header.Line, fmt.Errorf("unknown or repeated column %q; the columns are %s", t.Header.Cell(i), strings.Join(known, ", "))
 		}
 	}
+	for _, title := range t.Titles {
+		i := slices.Index(t.Names, "name")
+		if directory.CheckName(title.Cell(i)) == nil && (len(t.Names) == 1 || !table.Blank(slices.Concat(title.Cells[:i], title.Cells[i+1:]))) {
+			return title.Line, errors.New("it is like a row of the list, but stands above the header; move it or remove it")
+		}
+	}
+	return 0, nil
 }
 
-func readHeader(in infile.CSV, known []string) ([]string, error) {
-	header, err := nextRow(in)
-	if err != nil {
-		return nil, fmt.Errorf("no header: %w", err)
-	}
-	for i, cell := range header {
-		header[i] = strings.ToLower(strings.TrimSpace(cell))
-		if !slices.Contains(known, header[i]) || slices.Contains(header[:i], header[i]) {
-			return nil, fmt.Errorf("unknown or repeated column %q; the columns are %s", cell, strings.Join(known, ", "))
+// newRow wants a cell under each name, and no content elsewhere.
+func newRow(t *table.Table, cells table.Row) *row {
+	r := &row{cells: map[string]string{}}
+	for i := range max(len(t.Names), len(cells.Cells)) {
+		switch named := i < len(t.Names) && t.Names[i] != ""; {
+		case named && i >= len(cells.Cells):
+			r.fail(t.Names[i], fmt.Errorf("line %d has %d cells, and the header has %d", cells.Line, len(cells.Cells), len(t.Names)))
+		case named:
+			r.cells[t.Names[i]] = cells.Cell(i)
+		case cells.Cell(i) != "":
+			r.fail(fmt.Sprint("column ", i+1), fmt.Errorf("%q has no name above it in the header", cells.Cell(i)))
 		}
 	}
-	return header, nil
+	return r
 }

@@ -20,3 +20,21 @@ func TestAListReadsAlikeHoweverASpreadsheetSavedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestNoWayOfSavingAListHidesACrowdedSite(t *testing.T) {
+	const clean = "name,role,operator,site,cores\nl,ledger,,west,4\na,signer,a,east,4\nb,signer,b,east,4\nc,signer,c,east,4\n" +
+		"d,signer,d,west,4\ne,signer,e,west,4\nf,signer,f,north,4\ng,signer,g,north,4\n"
+	with := func(old, text string) string { return strings.ReplaceAll(clean, old, text) }
+	for _, text := range []string{
+		with("c,east", "c,East"), with("signer", "Signer"), "Hosts in 2027,,,,\n,,,,\n" + clean, "Hosts\n" + clean,
+		with("\n", ",\n"), "sep=;\n" + with(",", ";"), with(",4\n", ",4.0\n"),
+	} {
+		hosts, err := ReadHosts(writeFile(t, t.TempDir(), "hosts.csv", text))
+		must(t, err)
+		p := &Plan{Test: true}
+		must(t, p.Update(hosts, []Treasury{{Name: "hot", Threshold: 5, Size: 7}}, DefaultBusy))
+		if !strings.Contains(p.Summary(), "losing one site") || hosts[1].Cores != 4 {
+			t.Errorf("%q: %s", text, p.Summary())
+		}
+	}
+}

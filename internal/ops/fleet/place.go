@@ -166,14 +166,14 @@ func (pl *placer) candidates(t *Treasury, member int, chosen []*usage) []*usage 
 func best(candidates, chosen []*usage) *usage {
 	inSite, room := map[string]int{}, map[string]int{}
 	for _, u := range chosen {
-		inSite[u.Site]++
+		inSite[u.siteKey()]++
 	}
 	for _, u := range candidates {
 		room[u.Operator]++
 	}
 	return slices.MinFunc(candidates, func(a, b *usage) int {
 		return cmp.Or(
-			cmp.Compare(inSite[a.Site], inSite[b.Site]),
+			cmp.Compare(inSite[a.siteKey()], inSite[b.siteKey()]),
 			cmp.Compare(b.groups, a.groups),
 			cmp.Compare(room[b.Operator], room[a.Operator]),
 			cmp.Compare(b.Cores, a.Cores),

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"quorate/internal/base/tomlfile"
@@ -53,6 +54,8 @@ type Plan struct {
 	ShareWait time.Duration `toml:"share_wait_ns,omitempty"`
 	// VectorSigning is how many of a test fleet's operators use it, in the order of their first hosts, or AllOperators.
 	VectorSigning int `toml:"vector_signing,omitempty"`
+	// OpenAdmin leaves a test fleet's admin ports without a token. Only a throwaway cluster sets it.
+	OpenAdmin bool `toml:"open_admin,omitempty"`
 	// TLS encrypts the API and the ledger on loopback too.
 	TLS        bool       `toml:"tls"`
 	Hosts      []Host     `toml:"hosts,inline,multiline"`
@@ -155,6 +158,9 @@ func (p *Plan) check() error {
 // Endpoint is where signers reach the host: its peer port, or its ledger.
 func (h Host) Endpoint() string { return h.reach(0) }
 
+// siteKey is the same for every spelling of a site. Two that passed for two sites would hide that one outage stops a group.
+func (h Host) siteKey() string { return strings.Join(strings.Fields(strings.ToLower(h.Site)), " ") }
+
 // AdminAddress is a signer host's admin listener, which stays on loopback.
 func (h Host) AdminAddress() string { return net.JoinHostPort("127.0.0.1", h.port(2)) }
 
@@ -191,6 +197,9 @@ func DataFolder(dir, host string) string { return filepath.Join(HostFolder(dir, 
 func KeyFile(dir, host, treasury string) string {
 	return filepath.Join(HostFolder(dir, host), treasury+".key")
 }
+
+// TokenFile holds the token of a signer host's admin port.
+func TokenFile(dir, host string) string { return filepath.Join(HostFolder(dir, host), "admin.token") }
 
 // LedgerKeyFile holds a ledger host's TLS key.
 func LedgerKeyFile(dir, host string) string {

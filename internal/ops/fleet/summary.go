@@ -40,7 +40,7 @@ func (p *Plan) Summary() string {
 func (p *Plan) survivesAnySite(t Treasury) bool {
 	inSite := map[string]int{}
 	for _, name := range t.Signers {
-		inSite[p.Host(name).Site]++
+		inSite[p.Host(name).siteKey()]++
 	}
 	shape := charter.Charter{Threshold: t.Threshold, Members: make([]charter.Member, t.Size)}
 	return slices.Max(slices.Collect(maps.Values(inSite))) <= shape.Absentees()

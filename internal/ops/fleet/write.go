@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/google/renameio/v2"
+
+	"quorate/internal/base/durable"
 	"quorate/internal/base/outfile"
 	"quorate/internal/base/tomlfile"
 	"quorate/internal/identity/charter"
@@ -69,6 +73,12 @@ func (p *Plan) layOut(dir string, s survey, via func(Host) map[string]string) er
 			continue
 		}
 		f := p.configuration(dir, h)
+		if !p.Test || !p.OpenAdmin {
+			f.Admin.TokenFile = filepath.Base(TokenFile(dir, h.Name))
+			if err := ensureToken(TokenFile(dir, h.Name)); err != nil {
+				return err
+			}
+		}
 		if via != nil {
 			f.Peer.Via = via(h)
 		}
@@ -155,6 +165,17 @@ func (p *Plan) signsByVector(operator string) bool {
 		before[h.Operator] = true
 	}
 	return p.Test && (p.VectorSigning == AllOperators || len(before) < p.VectorSigning)
+}
+
+// ensureToken makes a secret for the admin port if there is none. Without one, every user of the host could read the requests.
+func ensureToken(path string) error {
+	if exists(path) {
+		return nil
+	}
+	if err := renameio.WriteFile(path, []byte(rand.Text()+"\n"), 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return durable.SyncName(path)
 }
 
 // ensureKey reads an unencrypted Ed25519 key, which it makes if there is none.

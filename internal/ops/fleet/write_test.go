@@ -112,8 +112,28 @@ func TestARealFleetFollowsItsCharterAndHoldsNoSignerKeys(t *testing.T) {
 	}
 	text, err := os.ReadFile(ConfigFile(dir, "h0"))
 	must(t, err)
-	if made, _ := filepath.Glob(filepath.Join(dir, "hosts", "h*", "*")); len(made) != 3 || strings.Contains(string(text), "plain_keys") {
+	if made, _ := filepath.Glob(filepath.Join(dir, "hosts", "h*", "*")); len(made) != 6 || !exists(TokenFile(dir, "h0")) || strings.Contains(string(text), "plain_keys") {
 		t.Errorf("signer hosts got %v and\n%s", made, text)
+	}
+}
+
+func TestEachAdminPortHasASecretTokenThatLasts(t *testing.T) {
+	p, dir := &Plan{Test: true}, t.TempDir()
+	must(t, p.Update(machines(7, 1, 1), []Treasury{{Name: "hot", Threshold: 5, Size: 7}}, DefaultBusy))
+	tokens := map[string]bool{}
+	for range 2 {
+		must(t, p.Write(dir, nil))
+		for _, host := range p.Treasuries[0].Signers {
+			c, err := config.Load(ConfigFile(dir, host), "")
+			must(t, err)
+			tokens[c.AdminToken] = true
+			if info, err := os.Stat(TokenFile(dir, host)); err != nil || info.Mode().Perm() != 0o600 {
+				t.Errorf("%s: %v, %v", host, info, err)
+			}
+		}
+	}
+	if len(tokens) != 7 {
+		t.Errorf("seven hosts had %d tokens", len(tokens))
 	}
 }
 
@@ -133,6 +153,9 @@ func TestBadListsNameTheirLine(t *testing.T) {
 		{hosts, "name,role\na,leader\n", ":2: role"},
 		{hosts, "name,operator,address\na,x,a:80\n", ":2: address"},
 		{hosts, "name,operator\na\n", "line 2"},
+		{hosts, "b,y\nname,operator\na,x\n", ":1: it is like a row"},
+		{hosts, "name,operator,\na,x,east\n", ":2: column 3"},
+		{groups, "name,load\na,1.000\n", ":2: load"},
 		{groups, "name,load\na,1.5\n", ":2: load"},
 		{groups, "name,size\na,3\n", ":2: threshold"},
 		{groups, "name,coins,charter\na,5,c.toml\n", ":2: charter: leave coins"},

@@ -19,13 +19,6 @@ const (
 )
 
 var (
-	// An amount has one reading if it is plain digits, is grouped by a mark that can't be a decimal
-	// mark where it stands, or ends in one or two zero decimals. 1,234 and 1.000 have two.
-	clearAmount = regexp.MustCompile(`^(?:` +
-		`([1-9]\d*|[1-9]\d{0,2}(?:[ \x{a0}\x{202f}'’_]\d{3})+)(?:[.,]00?)?|` +
-		`([1-9]\d{0,2}(?:,\d{3}){2,}|[1-9]\d{0,2}(?:\.\d{3}){2,})|` +
-		`([1-9]\d{0,2}(?:,\d{3})+)\.00?|([1-9]\d{0,2}(?:\.\d{3})+),00?)$`)
-
 	oneGroup = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
 
 	// damagedID matches what a spreadsheet leaves of an id that it took for something else.
@@ -52,18 +45,18 @@ func ParseAmount(text string) (int64, error) {
 	if amount, err := strconv.ParseInt(text, 10, 64); err == nil && text[0] != '0' || text == "0" {
 		return amount, nil
 	}
-	groups := clearAmount.FindStringSubmatch(text)
+	digits := table.Digits(text)
 	switch {
 	case text == "":
 		return 0, errors.New("missing")
-	case groups == nil && strings.Contains(text, "E+"):
+	case digits == "" && strings.Contains(text, "E+"):
 		return 0, fmt.Errorf("%q may have lost digits; format the column as a number without decimals", text)
-	case groups == nil && strings.ContainsAny(text, ".,"):
+	case digits == "" && strings.ContainsAny(text, ".,"):
 		return 0, fmt.Errorf("%q is ambiguous; write whole satoshis in digits alone, such as 150000", text)
-	case groups == nil:
+	case digits == "":
 		return 0, fmt.Errorf("%q is not a whole number of satoshis, such as 150000", text)
 	}
-	amount, err := strconv.ParseInt(strings.Map(keepDigit, strings.Join(groups[1:], "")), 10, 64)
+	amount, err := strconv.ParseInt(digits, 10, 64)
 	if err != nil {
 		return 0, fmt.Errorf("%q is too large", text)
 	}
