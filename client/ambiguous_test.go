@@ -2,7 +2,6 @@ package client
 
 import (
 	"strings"
-	"sync"
 	"testing"
 
 	"quorate/internal/core/request"
@@ -11,7 +10,7 @@ import (
 
 func TestAnAmbiguousIDIsAnErrorUntilItIsSentAgain(t *testing.T) {
 	t.Parallel()
-	h := serve(t, apitest.Renamed(3, "old"))
+	h := serve(t, apitest.Renamed("old"))
 	h.group.Hold(false)
 	for _, liar := range h.fakes[:2] {
 		liar.fault.Store(&fault{lookup: func(r *request.Record) { r.Ambiguous = nil }})
@@ -40,21 +39,4 @@ func TestTwoLiarsCannotMakeAnIDAmbiguous(t *testing.T) {
 	if h.must(err); got[0].Error != nil {
 		t.Errorf("%+v", got[0].Error)
 	}
-}
-
-// Version 2 would pay "old" again, so signers order no batch that has it.
-func TestAnAmbiguousWithdrawalHoldsUpNoOtherOfItsBatch(t *testing.T) {
-	t.Parallel()
-	h := serve(t, apitest.Renamed(2, "old"))
-	h.group.Hold(false)
-	var all sync.WaitGroup
-	for _, id := range []string{"a", "b", "c", "old", "d", "e", "f"} {
-		all.Go(func() {
-			got, err := h.Withdraw(h.ctx, Withdrawal{id, apitest.Address(1), 1000}, Confirmed)
-			if h.ctx.Err() != nil || id == "old" && codeOf(err) != CodeAmbiguous || id != "old" && err != nil {
-				t.Errorf("%s: %+v, %v", id, got, err)
-			}
-		})
-	}
-	all.Wait()
 }

@@ -77,7 +77,7 @@ func (p *Parser) decodeContent(b *order.Block) error {
 	b.Content = &Content{
 		Incarnation: uint64(binary.LittleEndian.Uint32(incarnation[:])), Mark: mark &^ unsureBit, Unsure: mark&unsureBit != 0,
 		LoadReport: cosign.LoadReport{Backlog: reported(), Distance: reported()},
-		Payload:    treasury.ReadPayload(r, p.charter, b.Format),
+		Payload:    treasury.ReadPayload(r, p.charter),
 	}
 	if err := r.Close(); err != nil {
 		return err

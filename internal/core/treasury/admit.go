@@ -38,9 +38,7 @@ type look struct {
 // admitAll goes through an epoch's batches, and returns the answers that are wanted.
 func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer) {
 	before := t.records.count
-	if t.gate.version >= 2 {
-		t.doubts.observe(t.store, in, t.epoch, t.feed.position)
-	}
+	t.doubts.observe(t.store, in, t.epoch, t.feed.position)
 	for _, block := range in {
 		for place, batch := range block.Payload.Batches {
 			answers := t.admitBatch(&look{Input: block, batch: batch, place: place})
@@ -49,9 +47,7 @@ func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer) {
 			}
 		}
 	}
-	if t.gate.version >= 2 {
-		t.logOutcomes(before, t.records.count)
-	}
+	t.logOutcomes(before, t.records.count)
 	return wanted
 }
 
@@ -68,7 +64,7 @@ func (t *Treasury) admitBatch(l *look) (answers []request.Answer) {
 		return answers
 	}
 	requester, _ := t.rules.Number(name)
-	l.past = t.rules.Past(requester, &l.batch.Key)
+	l.past = t.rules.Past(requester)
 	for items := range slices.Chunk(l.batch.Items, admitGroup) {
 		hashes := hashIDs(requester, items)
 		t.ids.Prefetch(hashes[:len(items)])
@@ -88,10 +84,10 @@ func (t *Treasury) admitBatch(l *look) (answers []request.Answer) {
 // sender returns the requester whose batch it is, or why the batch is passed over. Signers turn away one
 // that is not for this charter when it arrives, but a faulty one may put it in a block.
 func (t *Treasury) sender(b *request.Batch) (string, *request.Error) {
-	if t.gate.version >= 3 && b.NamesAnother(t.charter.Fingerprint()) {
+	if b.NamesAnother(t.charter.Fingerprint()) {
 		return "", request.ErrOtherCharter
 	}
-	if t.gate.version >= 4 && t.charter.NeedsTag() && !b.Names(t.charter.Fingerprint()) {
+	if t.charter.NeedsTag() && !b.Names(t.charter.Fingerprint()) {
 		return "", request.ErrNoTag
 	}
 	name, known := t.rules.Policy().Requester(b.Key[:])
@@ -118,7 +114,7 @@ func (t *Treasury) answer(a *request.Answer, l *look, hash uint64, requester int
 		a.Conflict = true
 	case t.rules.Closed():
 		a.Err = t.errClosed()
-	case t.rules.Paused() && t.gate.version >= 2:
+	case t.rules.Paused():
 		a.Err = errPaused
 	default:
 		a.Err = t.decide(l, hash, requester, w)
@@ -137,7 +133,7 @@ func (t *Treasury) decide(l *look, hash uint64, requester int, w *request.Withdr
 		return why
 	}
 	var refusal request.Code
-	why := t.guardRetry(requester, w)
+	why := t.errMayBePaid(requester, w)
 	if why == nil {
 		refusal = t.refuses(w)
 		why = t.doubt(l, refusal, w)
@@ -145,7 +141,6 @@ func (t *Treasury) decide(l *look, hash uint64, requester int, w *request.Withdr
 	switch {
 	case why == nil:
 		t.record(hash, requester, l.batch.Key, w, refusal)
-	case t.gate.version < 4:
 	case l.open == nil:
 		l.open = map[string]*request.Error{w.ID: why}
 	default:
@@ -160,17 +155,11 @@ func (t *Treasury) refuses(w *request.Withdrawal) request.Code {
 	if refusal != "" {
 		return refusal
 	}
-	if t.gate.version < 4 {
-		t.rules.Expire(t.market.now)
-	}
 	return t.lacksForNew(w.Amount, t.room())
 }
 
 // record uses up an id.
 func (t *Treasury) record(hash uint64, requester int, key [32]byte, w *request.Withdrawal, refusal request.Code) {
-	if t.gate.version < 3 {
-		key = [32]byte{}
-	}
 	content := t.records.add(requester, key, w, refusal)
 	t.ids.Add(hash)
 	t.transcript = append(append(t.transcript, noteRequest), content...)
@@ -179,9 +168,6 @@ func (t *Treasury) record(hash uint64, requester int, key [32]byte, w *request.W
 		return
 	}
 	t.totals.Received++
-	if t.gate.version < 2 {
-		t.rules.Admit(w.Amount, t.market.now)
-	}
 	t.backlog.lines[lineNew].Push(t.records.count)
 	t.backlog.waiting++
 	t.backlog.owed += w.Amount

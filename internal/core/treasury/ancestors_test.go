@@ -20,13 +20,8 @@ func newKey(c *charter.Charter) {
 
 // None of these groups ever spends, so the ledger could not show their line.
 func TestNoSuccessorHasAnAncestorsAddress(t *testing.T) {
-	first := oldWorld()
-	upgradeTo(first, 3)
+	first := newWorld()
 	second := succeed(t, first, 4)
-	if second.Version() != 3 {
-		t.Fatalf("the second group began under version %d", second.Version())
-	}
-	upgrade(second)
 	third := succeed(t, second, 5, newKey)
 	check(third.Flush(nil))
 	file, predecessor := closeAndExport(t, third)

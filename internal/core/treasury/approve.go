@@ -3,7 +3,7 @@ package treasury
 import "quorate/internal/identity/charter"
 
 // An epoch's time may be that of before an idle spell, and liars could then complete a change whose other
-// approvals have long expired. So under rules 4 a change that has its approvals is only due. It takes effect
+// approvals have long expired. So a change that has its approvals is only due. It takes effect
 // once that epoch is committed, if they still count by the clocks of the votes. A pause doesn't wait.
 
 // takeApprovals counts a block's approvals.
@@ -11,8 +11,8 @@ func (t *Treasury) takeApprovals(approvals []*charter.Approval) {
 	for _, a := range approvals {
 		t.store.Abandon()
 		switch {
-		case !t.mayApprove(a) || !t.rules.Approve(a, t.market.now):
-		case t.gate.version < 4 || a.Change.Action == charter.Pause:
+		case !t.rules.Approve(a, t.market.now):
+		case a.Change.Action == charter.Pause:
 			t.enact(a.Change)
 		case t.rules.MakeDue(a.Change, t.epoch, t.latest()):
 			t.transcript = append(t.transcript, noteDue)
@@ -39,7 +39,6 @@ func (t *Treasury) enact(change charter.Change) {
 	if change.Action == charter.Resume {
 		t.held.deciding = t.held.revocable > 0
 	}
-	t.guardResume(change.Action)
 }
 
 // ChangeIsDue reports whether a change has its approvals, and awaits only the signers' votes.

@@ -14,23 +14,19 @@ import (
 
 // A faulty signer can put any validly signed batch in its block.
 func TestAnOrderedBatchForAnotherCharterIsPassedOver(t *testing.T) {
-	for _, version := range []int{2, treasury.Version} {
-		w := treasurytest.Founded(memstore.New().State, treasurytest.Coins(10, 100_000))
-		w.Speaks = version
-		w.Settle(10)
-		for id, body := range map[string][]byte{
-			"own":      request.AppendTag(nil, w.Group.Charter.Fingerprint()),
-			"untagged": []byte("{}\r\r\r\r \t\n"),
-			"trial":    request.AppendTag([]byte("{}"), [32]byte{}),
-		} {
-			w.Withdraw(id, 5000)
-			in := w.Next()
-			in[0].Payload.Batches[0].Body = body
-			answer := w.Run(in).Answers[0][0]
-			passed := id == "trial" && version >= 3 // 0.2.0 admits it, and version 2 must plan alike
-			if unknown := must(w.Lookup(requester, id)).Status == request.Unknown; unknown != passed || (answer.Err != nil) != passed {
-				t.Errorf("version %d, %s: %+v", version, id, answer)
-			}
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(10, 100_000))
+	for id, body := range map[string][]byte{
+		"own":      request.AppendTag(nil, w.Group.Charter.Fingerprint()),
+		"untagged": []byte("{}\r\r\r\r \t\n"),
+		"trial":    request.AppendTag([]byte("{}"), [32]byte{}),
+	} {
+		w.Withdraw(id, 5000)
+		in := w.Next()
+		in[0].Payload.Batches[0].Body = body
+		answer := w.Run(in).Answers[0][0]
+		passed := id == "trial"
+		if unknown := must(w.Lookup(requester, id)).Status == request.Unknown; unknown != passed || (answer.Err != nil) != passed {
+			t.Errorf("%s: %+v", id, answer)
 		}
 	}
 }
@@ -55,16 +51,13 @@ func TestWhichSignaturesABlockMayHold(t *testing.T) {
 }
 
 func TestAnOrderedBatchThatNamesNoCharterIsPassedOver(t *testing.T) {
-	for version := 3; version <= treasury.Version; version++ {
-		w := oldWorld(func(c *charter.Charter) { c.Network = bitcoin.Testnet })
-		upgradeTo(w, version)
-		for id, body := range map[string][]byte{"own": request.AppendTag([]byte("{}"), w.Group.Charter.Fingerprint()), "untagged": []byte("{}")} {
-			w.Withdraw(id, 5000)
-			in := w.Next()
-			in[0].Payload.Batches[0].Body = body
-			if a := w.Run(in).Answers[0][0]; (code(a) == request.CodeBadSignature) != (id == "untagged" && version >= 4) {
-				t.Errorf("version %d, %s: %+v", version, id, a)
-			}
+	w := newWorld(func(c *charter.Charter) { c.Network = bitcoin.Testnet })
+	for id, body := range map[string][]byte{"own": request.AppendTag([]byte("{}"), w.Group.Charter.Fingerprint()), "untagged": []byte("{}")} {
+		w.Withdraw(id, 5000)
+		in := w.Next()
+		in[0].Payload.Batches[0].Body = body
+		if a := w.Run(in).Answers[0][0]; (code(a) == request.CodeBadSignature) != (id == "untagged") {
+			t.Errorf("%s: %+v", id, a)
 		}
 	}
 }

@@ -5,17 +5,14 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/core/treasury/pool"
-	"quorate/internal/identity/charter"
 )
 
 // A group ends in two steps, each approved by a quorum. Once it is closed it records no new id, and
 // pays what it has admitted. Its records then never change again, so a successor can begin with them
 // (inherit.go). Once that successor is named, the sweep sends it every coin, now and later.
 
-// mayApprove reports whether the rules of the plan know the approval's action.
-func (t *Treasury) mayApprove(a *charter.Approval) bool {
-	return t.gate.version >= 3 || a.Change.Action != charter.Close && a.Change.Action != charter.Sweep
-}
+// maxSweeping is how many sweeps may be on their way to the ledger.
+const maxSweeping = 8
 
 // errClosed is the answer to a new id. It is not final: the successor may pay the same id.
 func (t *Treasury) errClosed() *request.Error {
@@ -34,7 +31,7 @@ func (t *Treasury) Handover() (h handover.Header, unsettled uint64) {
 }
 
 // sweep sends the confirmed coins to the successor, largest first, once no request needs them. No limit
-// of the policy applies, since a quorum chose the address. It goes at the pace of consolidations.
+// of the policy applies, since a quorum chose the address.
 func (t *Treasury) sweep() {
 	_, script := t.rules.Successor()
 	if script == nil || t.backlog.waiting+t.held.revocable > 0 {
@@ -45,7 +42,7 @@ func (t *Treasury) sweep() {
 	overhead := t.market.rate * (t.sizes.frame + outputSize(len(script)))
 	least := overhead + bitcoin.Dust(script)
 	tiny := baseSize(1, outputSize(len(script))) < minBaseSize // no treasury's address is, but five may approve any
-	for !tiny && t.backlog.merging < maxMerging && !t.flightsFull() && t.pool.Inputs(least, pool.Confirmed) <= maxInputs {
+	for !tiny && t.backlog.merging < maxSweeping && !t.flightsFull() && t.pool.Inputs(least, pool.Confirmed) <= maxInputs {
 		inputs := make([]bitcoin.Coin, t.pool.Count(price.MinCoin(), pool.Confirmed, t.mostSwept()))
 		for i := range inputs {
 			inputs[i] = t.pool.TakeLargest(pool.Confirmed)
@@ -58,7 +55,7 @@ func (t *Treasury) sweep() {
 // mostSwept returns how many coins one transaction may sweep. None may pay more than all bitcoin, but
 // a ledger node of release 0.3.0 or earlier could give a treasury more.
 func (t *Treasury) mostSwept() uint64 {
-	if _, held := t.pool.Total(pool.Confirmed); t.gate.version < 4 || held <= bitcoin.MaxAmount {
+	if _, held := t.pool.Total(pool.Confirmed); held <= bitcoin.MaxAmount {
 		return maxInputs
 	}
 	each := min(2*t.pool.Largest(pool.Confirmed), bitcoin.MaxAmount) // no coin is larger

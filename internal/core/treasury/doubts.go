@@ -17,7 +17,7 @@ import (
 // epoch in which its batch was seen. When the same author orders the batch again, it is refused if
 // the treasury has since caught up with that epoch.
 //
-// A batch may also come again in a new call, after a top-up. So under rules 4 a look counts as a second one
+// A batch may also come again in a new call, after a top-up. So a look counts as a second one
 // only if its block says so, and no earlier than the first look that the block names.
 //
 // Each author has its own notes, which expire by its own clock, so none can spoil another's.
@@ -28,11 +28,6 @@ const (
 	// push out every batch before its second look.
 	sightingEpochs = 32
 	sightingLife   = time.Minute
-
-	// A second look is noted in [Payload.Submitted], as a span of templates that will never be: every
-	// program that can serve a charter must be able to read every block. The span begins at
-	// secondLookBase and the batch's place, and its length is the epoch of the first look.
-	secondLookBase = 1 << 62
 )
 
 var (
@@ -69,17 +64,22 @@ type sighting struct {
 	clock int64
 }
 
+// SecondLook says that the call which brought a batch had it ordered before.
+type SecondLook struct {
+	Batch int    // its place in [Payload.Batches]
+	First uint64 // the epoch of the first look
+}
+
 // MarkSecondLook says that the call which brought one of the batches had it ordered before, first in that epoch.
 func (p *Payload) MarkSecondLook(batch int, first uint64) {
-	from := secondLookBase + uint64(batch)
-	p.Submitted = append(slices.Clip(p.Submitted), Span{from, from + first})
+	p.SecondLooks = append(slices.Clip(p.SecondLooks), SecondLook{batch, first})
 }
 
 // firstLook returns the epoch that [Payload.MarkSecondLook] gave a batch, or else the present one.
 func (p *Payload) firstLook(batch int, present uint64) uint64 {
-	for _, s := range p.Submitted[max(len(p.Submitted)-MaxBatches, 0):] {
-		if s.From == secondLookBase+uint64(batch) {
-			return s.To - s.From
+	for _, l := range p.SecondLooks {
+		if l.Batch == batch {
+			return l.First
 		}
 	}
 	return present
@@ -140,15 +140,13 @@ func (s sighting) expired(clock int64) bool {
 
 // doubt returns why a request can't be refused for this reason yet, or nil if it can.
 func (t *Treasury) doubt(l *look, refusal request.Code, w *request.Withdrawal) (why *request.Error) {
-	if t.gate.version < 2 || refusal != request.CodeInsufficientFunds && refusal != request.CodeVolumeLimit {
+	if refusal != request.CodeInsufficientFunds && refusal != request.CodeVolumeLimit {
 		return nil
 	}
 	if !l.taken {
 		t.store.Abandon()
 		first := t.doubts.authors[l.Author].see(sighting{identify(l.batch), t.epoch, l.Payload.Clock})
-		if t.gate.version >= 4 {
-			first = max(first, l.Payload.firstLook(l.place, t.epoch))
-		}
+		first = max(first, l.Payload.firstLook(l.place, t.epoch))
 		l.taken, l.ledger, l.clocks = true, t.viewed() >= first, t.Committed().Epoch >= first
 	}
 	switch {
@@ -168,7 +166,7 @@ func (t *Treasury) doubt(l *look, refusal request.Code, w *request.Withdrawal) (
 // restsOnCoins reports whether a deposit could overturn a refusal. The fees count towards the volume, and a
 // larger coin saves some.
 func (t *Treasury) restsOnCoins(refusal request.Code, amount bitcoin.Amount) bool {
-	return refusal == request.CodeInsufficientFunds || t.gate.version >= 4 && amount <= t.mostRoom()
+	return refusal == request.CodeInsufficientFunds || amount <= t.mostRoom()
 }
 
 func identify(b *request.Batch) batchID {

@@ -25,18 +25,10 @@ const (
 	kindFanOut
 	kindConsolidation
 	kindSweep // its one output pays the successor
-	// taggedPayment is how a payment with a [bitcoin.Template.Tag] is stored. No template has this kind.
-	taggedPayment
 )
 
 // merges reports whether such a template has many inputs, and is paced by [backlog.merging].
 func (k kind) merges() bool { return k == kindConsolidation || k == kindSweep }
-
-// shape is a template's kind, and how that is stored.
-type shape struct {
-	kind     kind
-	implicit bool // it was planned under rules 1, which store no kind
-}
 
 // A flight is a template that is planned and not yet confirmed. A payment's first outputs are its
 // requests'. All other outputs pay the treasury, except a sweep's.
@@ -48,7 +40,7 @@ type flight struct {
 	payees []payee // by vout, and ascending
 	payee  [1]payee
 
-	shape
+	kind             kind
 	requester        int
 	bitcoin.Template // never changed, since other goroutines read it
 
@@ -114,12 +106,6 @@ func (t *Treasury) TemplateID(n uint64) (bitcoin.TxID, bool) {
 // Confirmed reports whether the order has applied an entry of the ledger that confirms a template.
 func (t *Treasury) Confirmed(n uint64) bool { return n < t.flights.next && t.flights.get(n) == nil }
 
-// Untagged reports whether a template in flight pays requests that it doesn't name, as only before rules 4.
-func (t *Treasury) Untagged(n uint64) bool {
-	f := t.flights.get(n)
-	return f != nil && len(f.payees) > 0 && f.Tag == 0
-}
-
 // TemplateByID undoes [Treasury.TemplateID].
 func (t *Treasury) TemplateByID(txid bitcoin.TxID) (n uint64, ok bool) {
 	return t.flights.byID.find(&t.flights, txid)
@@ -173,7 +159,7 @@ func (fs *flights) isSubmitted(n uint64) bool { return fs.page(n).submitted>>(n%
 
 // build makes template n, which pays the requests and then own to the treasury. It keeps none of its
 // arguments' memory, and leaves the txid to the caller.
-func (fs *flights) build(n uint64, s shape, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) *flight {
+func (fs *flights) build(n uint64, k kind, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) *flight {
 	p := fs.page(n)
 	if p == nil {
 		p = &flightPage{first: n, flightMarks: flightMarks{oldest: math.MaxUint64}}
@@ -182,13 +168,13 @@ func (fs *flights) build(n uint64, s shape, requests []record, inputs []bitcoin.
 	f := &p.flights[n%flightsInPage]
 	paged.Keep(fs.store, f)
 	paged.Keep(fs.store, &p.oldest)
-	f.shape, f.Inputs, f.Outputs = s, append(f.input[:0], inputs...), slices.Grow(f.outputs[:0], len(requests)+len(own))
+	f.kind, f.Inputs, f.Outputs = k, append(f.input[:0], inputs...), slices.Grow(f.outputs[:0], len(requests)+len(own))
 	if len(requests) > 0 {
 		f.addPayees(requests, &fs.ids)
 		p.oldest = min(p.oldest, requests[0].number)
 	}
 	script := fs.own
-	if s.kind == kindSweep {
+	if k == kindSweep {
 		script = fs.successor
 	}
 	for _, amount := range own {
@@ -220,9 +206,9 @@ func (f *flight) addPayees(requests []record, ids *strings.Builder) {
 }
 
 // add builds the next template, and returns its number too.
-func (fs *flights) add(s shape, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) (*flight, uint64) {
+func (fs *flights) add(k kind, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) (*flight, uint64) {
 	n := fs.next
-	f := fs.build(n, s, requests, inputs, own)
+	f := fs.build(n, k, requests, inputs, own)
 	fs.next++
 	fs.enter(f)
 	fs.change(fs.page(n))

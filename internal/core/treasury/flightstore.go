@@ -53,24 +53,11 @@ func (t *Treasury) saveFlights(dst []byte) []byte {
 	return appendSpans(appendNumbers(dst, fs.next), pages)
 }
 
-// A template is stored as its shape and requests, its inputs, and the amounts of its other outputs.
-//
-// Rules 1 write only a request's number, or 0 for a fan-out of one input or a consolidation of more.
-// Later rules write 0 and an empty list of inputs, which no such template has, and then the kind.
-// A template with a tag has taggedPayment there, and then the tag.
+// A template is stored as its kind, tag and requests, its inputs, and the amounts of its other outputs.
 func appendTemplates(dst []byte, held []flight) []byte {
 	for i := range held {
 		f := &held[i]
-		switch {
-		case f.Tag != 0:
-			dst = f.appendRequests(binary.LittleEndian.AppendUint32(append(dst, 0, 0, byte(taggedPayment)), f.Tag))
-		case !f.implicit:
-			dst = f.appendRequests(append(dst, 0, 0, byte(f.kind)))
-		case f.kind == kindPayment:
-			dst = appendNumbers(dst, f.payees[0].request)
-		default:
-			dst = appendNumbers(dst, 0)
-		}
+		dst = f.appendRequests(appendNumbers(dst, uint64(f.kind), uint64(f.Tag)))
 		own := f.Outputs[len(f.payees):]
 		dst = codec.AppendInt(bitcoin.AppendCoins(dst, f.Inputs), len(own))
 		for _, o := range own {
@@ -141,37 +128,20 @@ func (t *Treasury) loadFlightPage(s Span) {
 }
 
 func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
+	k, tag := kind(r.Int(int(kindSweep))), uint32(r.Int(math.MaxUint32))
 	var requests []record
 	var last uint64
-	var tag [4]byte
-	readRequest := func(step int) {
-		last += uint64(step)
-		if step == 0 || last > t.records.count {
-			r.Fail("template %d pays no request %d", n, last)
-			return
+	for range r.Count(charter.MaxShare, 1) {
+		step := r.Uvarint()
+		if step == 0 || step > t.records.count-last {
+			r.Fail("template %d pays no request after %d", n, last)
+			break
 		}
+		last += step
 		requests = append(requests, t.records.get(last))
 	}
-	first, inputs := r.Int(math.MaxInt), bitcoin.ReadCoins(r, maxInputs)
-	s := shape{kindFanOut, true}
-	switch {
-	case first != 0:
-		s.kind = kindPayment
-		readRequest(first)
-	case len(inputs) > 1:
-		s.kind = kindConsolidation
-	case len(inputs) == 0:
-		if s = (shape{kind: kind(r.Int(int(taggedPayment)))}); s.kind == taggedPayment {
-			s.kind = kindPayment
-			r.Fill(tag[:])
-		}
-		for range r.Count(charter.MaxShare, 1) {
-			readRequest(r.Int(math.MaxInt))
-		}
-		inputs = bitcoin.ReadCoins(r, maxInputs)
-	}
-	f := t.flights.build(n, s, requests, inputs, readList(r, maxOutputs, 1, bitcoin.ReadSum))
-	f.Tag = binary.LittleEndian.Uint32(tag[:])
+	f := t.flights.build(n, k, requests, bitcoin.ReadCoins(r, maxInputs), readList(r, maxOutputs, 1, bitcoin.ReadSum))
+	f.Tag = tag
 	t.flights.page(n).setTxID(int(n%flightsInPage), f.ID())
 	for vout, paid := range requests {
 		if paid.refusal != "" || paid.txid() != f.txid || paid.vout() != uint32(vout) {

@@ -30,7 +30,7 @@ func (t *Treasury) Foresee(epoch uint64, in []Input) (vote Vote, ok bool) {
 	ok = s.Try(func() {
 		paged.Keep(s, t)
 		paged.KeepElements(s, &t.gate.speaks)
-		paged.KeepElements(s, &t.gate.heard)
+		paged.KeepElements(s, &t.market.heard)
 		paged.KeepElements(s, &t.market.clocks)
 		paged.KeepElements(s, &t.market.rates)
 		paged.KeepElements(s, &t.chain.marks)

@@ -63,7 +63,7 @@ func FoundFrom(kv store.KV, c *charter.Charter, coins Coins, handover io.Reader)
 			return err
 		}
 	}
-	t.gate.agreed, t.dirty = c.PlanVersion, true // the first epoch adopts those rules
+	t.dirty = true
 	if err := t.Flush(&b); err != nil {
 		return err
 	}

@@ -59,9 +59,6 @@ func (s sizes) reserve(rate bitcoin.Amount) bitcoin.Amount {
 // Change that is not worth spending at today's rate can wait for a lower one, and costs no more to
 // make than to give up. So it is valued at the lowest rate that the policy allows.
 func (t *Treasury) leastChange() bitcoin.Amount {
-	if t.gate.version < 2 {
-		return t.sizes.price(t.market.rate).MinCoin()
-	}
 	return t.sizes.price(min(t.market.rate, t.rules.Policy().MinFeeRate)).MinCoin()
 }
 
@@ -106,12 +103,9 @@ func (t *Treasury) slack() bitcoin.Amount {
 
 // taken is the part of its reserve that an admitted request keeps.
 //
-// A payment never takes the spare output's fee in its reserve. Under rules 4 that counts as slack from the
+// A payment never takes the spare output's fee in its reserve. That counts as slack from the
 // start, so a backlog that claims all the funds pays for its own fan-out, and no request has to leave room for one.
 func (t *Treasury) taken(rate bitcoin.Amount) bitcoin.Amount {
-	if t.gate.version < 4 {
-		return t.sizes.reserve(rate)
-	}
 	return t.sizes.reserve(rate) - rate*t.sizes.own
 }
 

@@ -29,9 +29,10 @@ func fullPayload(g *chartertest.Group) *treasury.Payload {
 	body.Add("a", bitcoin.FormatAddress(bitcoin.Regtest, treasurytest.Payee), 5000)
 	signature := request.Sign(g.Requester, g.Charter.Address(), body.Bytes())
 	return &treasury.Payload{
-		Speaks: 3, View: treasury.View{Epoch: 1, Head: 8}, Clock: 1e12, FeeRate: 3, Vote: treasury.Vote{Epoch: 4, Hash: [32]byte{5}},
-		Batches:   []*request.Batch{must(request.Parse(bitcoin.Regtest, [32]byte(g.Requester[32:]), signature, body.Bytes()))},
-		Submitted: []treasury.Span{{From: 6, To: 9}, {From: 0, To: 2}},
+		Speaks: treasury.Version, View: treasury.View{Epoch: 1, Head: 8}, Clock: 1e12, FeeRate: 3, Vote: treasury.Vote{Epoch: 4, Hash: [32]byte{5}},
+		Batches:     []*request.Batch{must(request.Parse(bitcoin.Regtest, [32]byte(g.Requester[32:]), signature, body.Bytes()))},
+		SecondLooks: []treasury.SecondLook{{Batch: 0, First: 3}},
+		Submitted:   []treasury.Span{{From: 6, To: 9}, {From: 0, To: 2}},
 		Reports: []treasury.Report{{
 			Position: 2, Confirmed: []treasury.Span{{From: 0, To: 1}}, Deposits: bitcoin.PackCoins(bitcoin.Coin{Amount: 7}),
 			Hash: [32]byte{9}, Facts: [32]byte{10},
@@ -44,7 +45,7 @@ func TestPayloadRoundTripAndVerify(t *testing.T) {
 	g := chartertest.New(5, 7)
 	want := fullPayload(g)
 	r := codec.NewReader(want.Append(nil))
-	got := treasury.ReadPayload(r, g.Charter, 2)
+	got := treasury.ReadPayload(r, g.Charter)
 	if err := errors.Join(r.Close(), got.Verify(g.Charter)); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("%+v: %v", got, err)
 	}
@@ -77,7 +78,7 @@ func TestAPayloadDecodesIntoLittleMemory(t *testing.T) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		r := codec.NewReader(data)
-		treasury.ReadPayload(r, c, 1)
+		treasury.ReadPayload(r, c)
 		runtime.ReadMemStats(&after)
 		if used := after.TotalAlloc - before.TotalAlloc; r.Close() == nil || used > 2<<20 {
 			t.Errorf("%s: %d bytes took %d to decode, with the error %v", name, len(data), used, r.Err())
@@ -90,15 +91,15 @@ func TestAPayloadDecodesIntoLittleMemory(t *testing.T) {
 func FuzzPayload(f *testing.F) {
 	g := chartertest.New(5, 7)
 	f.Add(fullPayload(g).Append(nil))
-	f.Add((&treasury.Payload{Speaks: 2}).Append(nil))
+	f.Add((&treasury.Payload{}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := codec.NewReader(data)
-		p := treasury.ReadPayload(r, g.Charter, 2)
+		p := treasury.ReadPayload(r, g.Charter)
 		if r.Close() != nil {
 			return
 		}
 		encoded := p.Append(nil)
-		if again := treasury.ReadPayload(codec.NewReader(encoded), g.Charter, 2).Append(nil); !bytes.Equal(again, encoded) {
+		if again := treasury.ReadPayload(codec.NewReader(encoded), g.Charter).Append(nil); !bytes.Equal(again, encoded) {
 			t.Fatalf("%x became %x", encoded, again)
 		}
 		p.Approvals = nil // Verify would stop forged ones

@@ -1,292 +1,128 @@
 package treasury_test
 
 import (
-	"crypto/ed25519"
-	"crypto/sha256"
+	"flag"
 	"fmt"
-	"hash"
-	"maps"
-	"math/rand/v2"
-	"slices"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
-	"quorate/internal/base/bitcoin"
-	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
-	"quorate/internal/identity/charter/chartertest"
 )
 
-// A saga is a fixed history that meets every rule of the plan, and a hash of all that it derives.
-// Signers replay old epochs under their old rules, so neither may ever change.
-type saga struct {
-	*treasurytest.World
-	rng  *rand.Rand
-	hash hash.Hash
-	skew int64
+// Until a release has plan 5, it may change on purpose. Take the flag away at that release.
+var update = flag.Bool("update", false, "rewrite testdata/plan5.golden")
 
-	undecided []*request.Batch
-	answers   []request.Answer // of the last step
+// life goes through a group's life and into its successor's, and counts its rarer events.
+type life struct {
+	*saga
+	t      *testing.T
+	counts struct{ Held, Released, Closed, Sweeps, Inherited uint64 }
+	report strings.Builder
 }
 
-const sagaEpochs = 1500
+// run takes a number of steps, with the runbook for a stolen key all along.
+func (s *life) run(steps int) {
+	for range steps {
+		held := s.Summary().HeldRequests
+		s.rob()
+		s.step()
+		s.counts.Released += held - min(held, s.Summary().HeldRequests)
+		for _, a := range s.answers {
+			switch {
+			case code(a) == request.CodeClosed:
+				s.counts.Closed++
+			case a.Retry && a.Number <= s.Group.Charter.Predecessor.Requests:
+				s.counts.Inherited++
+			}
+		}
+		if s.Epoch%100 == 0 {
+			restart(s.World)
+		}
+	}
+}
 
-func newSaga(seed uint64) *saga {
-	s := &saga{rng: rand.New(rand.NewPCG(seed, 2)), hash: sha256.New()}
-	coins := append(slices.Repeat([]bitcoin.Amount{9000}, 3000), 3e7, 4e8>>(seed%3*4))
-	s.World = treasurytest.Founded(memstore.New().State, slices.Values(coins), func(c *charter.Charter) {
-		c.Policy.VolumeLimit, c.Policy.VolumeWindow = bitcoin.Amount(seed%2*2e7), time.Second
+// end reports the hash of the history and the store after a stage, so that a diff shows where they part.
+func (s *life) end(stage string) {
+	restart(s.World)
+	fmt.Fprintf(&s.report, "%-9s %s %+v\n", stage, s.sum(dump(s.t, s.KV)), s.counts)
+}
+
+func (s *life) resume() {
+	if s.Rules().Paused {
+		enact(s.World, charter.Change{Action: charter.Resume})
+	}
+}
+
+// steal has some requests wait for a shared transaction, and the operators remove their key meanwhile.
+func (s *life) steal() {
+	s.resume()
+	s.Deposit(1e8)
+	was := *s.Rules().Policy
+	listKeys(s.World, spare, stolen)
+	setPolicy(s.World, func(p *charter.Policy) {
+		p.ShareUpTo, p.ShareWait, p.VolumeLimit, p.VolumeWindow = 500, time.Second, 0, 0
 	})
-	s.ConfirmAfter = 30
-	return s
+	for i := range 5 {
+		s.Withdraw(fmt.Sprint("loot", s.Epoch, i), 5000)
+	}
+	s.Step()
+	followRunbook(s.World)
+	s.counts.Held += s.Summary().HeldRequests
+	setPolicy(s.World, func(p *charter.Policy) { was.Requesters = p.Requesters; *p = was })
 }
 
-func (s *saga) oneIn(n int) bool { return s.rng.IntN(n) == 0 }
+func (s *life) live(seed int) {
+	setPolicy(s.World, func(p *charter.Policy) {
+		p.ShareUpTo, p.ShareWait = seed/2*20, time.Duration(seed/2)*40*time.Millisecond
+	})
+	for range 3 {
+		s.run(300)
+		s.steal() // the last of these stay held, and are handed over
+	}
+	s.end("open")
 
-func (s *saga) step() {
-	s.request()
-	s.govern()
-	if s.oneIn(15) {
-		s.Deposit(1 + bitcoin.Amount(s.rng.IntN(1<<(10+s.rng.IntN(15)))))
-	}
-	if s.oneIn(60) {
-		s.FeeRate = bitcoin.Amount(s.rng.IntN(1 << s.rng.IntN(8)))
-	}
-	if s.oneIn(150) {
-		s.skew = s.rng.Int64N(3000)
-	}
-	in := s.Next()
-	in[0].Payload.Clock += s.skew
-	in[1].Payload.Clock += s.skew
-	first := in[0].Payload.Batches
-	in[0].Payload.Batches, s.undecided = slices.Concat(first, s.undecided), nil
-	if s.Speaks >= 4 && len(in[0].Payload.Batches) > len(first) {
-		in[0].Payload.MarkSecondLook(len(first), s.Epoch-1)
-	}
-	out := s.Run(in[:len(in)-s.rng.IntN(4)])
-	if len(first) > 0 && slices.ContainsFunc(out.Answers[0], undecided) {
-		s.undecided = first
-	}
-	s.answers = slices.Concat(out.Answers...)
-	for _, a := range s.answers {
-		s.note(a.Number, a.Requester, a.ID, uint8(a.Status), a.TxID, a.Refusal, a.Retry, a.Conflict, a.Err != nil)
-	}
-	for n := out.Planned.From; n < out.Planned.To; n++ {
-		template, _ := s.Template(n)
-		s.note(template.AppendUnsigned(nil))
-	}
-	sum := s.Summary()
-	s.note(s.Vote().Hash, s.Committed().Epoch, out.Confirmed, s.Cursor(), sum.Totals.Paid, sum.Totals.Fees, sum.Spendable, sum.FeeRate, len(s.Rules().Pending))
+	enact(s.World, charter.Change{Action: charter.Close})
+	s.run(100)
+	s.resume()
+	s.Settle(5000)
+	s.end("closed")
+
+	next := succeed(s.t, s.World, 4, func(c *charter.Charter) { c.Policy.Requesters = keysOf(stolen, spare, "second", "third") })
+	before := s.Summary().Totals.Templates
+	enact(s.World, charter.Change{Action: charter.Sweep, Successor: next.Group.Charter.Address()})
+	s.run(200)
+	s.counts.Sweeps = s.Summary().Totals.Templates - before
+	s.end("swept")
+
+	s.World, s.undecided = next, nil
+	s.note(next.Group.Charter.Predecessor.Digest)
+	s.run(300)
+	s.end("successor")
 }
 
-func (s *saga) note(facts ...any) { s.hash.Write(fmt.Appendln(nil, facts...)) }
-
-func (s *saga) request() {
-	for range s.rng.IntN(1 << s.rng.IntN(4)) {
-		w := request.Withdrawal{ID: fmt.Sprint(s.rng.IntN(8000)), Script: treasurytest.Payee, Amount: 400 + bitcoin.Amount(s.rng.IntN(1<<(8+s.rng.IntN(11))))}
-		switch s.rng.IntN(80) {
-		case 0:
-			w.Script = s.Group.Charter.Wallet().Script()
-		case 1, 2, 3:
-			w.Script, w.Amount = []byte{0x51, 2, 0x4e, 0x73}, 8200
-		case 4:
-			w.Amount = max(s.Summary().Spendable>>s.rng.IntN(5), 400)
-		case 5, 6, 7, 8:
-			w.ID, w.Amount = fmt.Sprint("same", s.rng.IntN(10)), 1e7
-		}
-		s.Send(w)
+// If this fails, signers would derive or store different things from one order. See [treasury.Version].
+func TestGoldenHistory(t *testing.T) {
+	const file = "testdata/plan5.golden"
+	got := liveSagas(t)
+	if *update {
+		check(os.WriteFile(file, []byte(got), 0o600))
+	}
+	if want := string(must(os.ReadFile(file))); got != want {
+		t.Errorf("got\n%swant\n%sIf the plan was meant to change, run: go test ./internal/core/treasury -run GoldenHistory -update", got, want)
 	}
 }
 
-func (s *saga) govern() {
-	if !s.oneIn(12) {
-		return
-	}
-	rules := s.Rules()
-	change := charter.Change{Action: charter.Pause, Version: rules.Version}
-	if rules.Paused {
-		change.Action = charter.Resume
-	} else if !s.oneIn(4) {
-		policy := *rules.Policy
-		change.Action, change.Policy = charter.SetPolicy, &policy
-		policy.MaxAmount = bitcoin.Amount(s.rng.IntN(6)) * 9e6
-		if s.oneIn(4) {
-			policy.Requesters = []charter.Requester{
-				{Name: fmt.Sprint("name", s.rng.IntN(2)), Key: policy.Requesters[0].Key},
-				{Name: "other", Key: chartertest.Key("other").Public().(ed25519.PublicKey)},
-			}
+func liveSagas(t *testing.T) (report string) {
+	for seed := range 4 {
+		s := life{saga: newSaga(uint64(seed)), t: t}
+		s.live(seed)
+		report += fmt.Sprintf("saga %d\n%s", seed, &s.report)
+		if c := s.counts; min(c.Held, c.Released, c.Closed, c.Sweeps, c.Inherited) == 0 {
+			t.Errorf("saga %d leaves a rule out: %+v", seed, c)
 		}
 	}
-	expires := time.UnixMilli(int64(s.Epoch)*treasurytest.EpochMillis + s.rng.Int64N(6000))
-	for member := range s.rng.IntN(8) {
-		s.Approve(&charter.Approval{Member: member, Change: change, Expires: expires})
-	}
-}
-
-// sum returns the hash of the history so far, and of the store that it has left.
-func (s *saga) sum(pages map[string]string) string {
-	for _, key := range slices.Sorted(maps.Keys(pages)) {
-		s.note([]byte(key), []byte(pages[key]))
-	}
-	return fmt.Sprintf("%.12x", s.hash.Sum(nil))
-}
-
-// These come from running the sagas on release 0.1.0.
-var rules1Sums = []string{
-	"4bf816261158f1964b6f0b75", "386f1ed0086bb46b0051dd2f", "73df1a4b67d6c483446a4197",
-	"7e217c7e674b4330141d6339", "53929eb011414746310a9447", "048bddd55f0ef499534c5fca",
-}
-
-func TestRules1DeriveAndStoreWhatTheFirstReleaseDid(t *testing.T) {
-	for seed, want := range rules1Sums {
-		s := newSaga(uint64(seed))
-		for range sagaEpochs {
-			s.step()
-		}
-		if got := s.sum(inFormat1(t, s.World)); got != want {
-			t.Errorf("saga %d gives %s instead of %s: %+v", seed, got, want, s.Summary().Totals)
-		}
-	}
-}
-
-var rules2Sums = []string{
-	"f478c6165368a5e308147ec3", "58b67a834fb2b2a10210e4be", "f3f2de21b76ae9dd6088ec2a",
-	"0c21f3526047adc121d053e0", "8e2dd031ae67de61d737a1fb", "bfa682f7eae7dd3bf3b35ad2",
-}
-
-// If this fails, signers would derive different templates from one order. See [treasury.Version].
-func TestRules2DeriveWhatTheyAlwaysDid(t *testing.T) {
-	for seed, want := range rules2Sums {
-		s := newSaga(uint64(seed))
-		for s.Epoch < sagaEpochs {
-			if s.Epoch == uint64(seed)*100 {
-				s.Speaks = 2
-			}
-			s.step()
-		}
-		if got := s.sum(nil); got != want {
-			t.Errorf("saga %d gives %s instead of %s: %+v", seed, got, want, s.Summary().Totals)
-		}
-	}
-}
-
-var sharedSums = []string{"385e05dba1ce48b41748e6b6", "163e90980bbc70d0ac6ad5df", "46d14f438117bccd50f21a25", "23b920d4d0a8dbe320fc0082"}
-
-// The same holds for shared transactions.
-func TestRules2ShareWhatTheyAlwaysDid(t *testing.T) {
-	for seed, want := range sharedSums {
-		s := newSaga(uint64(seed))
-		s.Speaks = 2
-		s.Settle(10)
-		setPolicy(s.World, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 3+20*seed, time.Duration(seed)*20*time.Millisecond })
-		for s.Epoch < sagaEpochs {
-			s.step()
-		}
-		if got, totals := s.sum(nil), s.Summary().Totals; got != want || totals.Templates >= totals.Confirmed {
-			t.Errorf("saga %d gives %s instead of %s: %+v", seed, got, want, totals)
-		}
-	}
-}
-
-// rob has the operators pause, change the keys and resume at random, and picks the key of the next requests.
-func (s *saga) rob() {
-	labels := []string{requester, "second", "third"}
-	s.Group.Requester = chartertest.Key(labels[s.rng.IntN(len(labels))])
-	if !s.oneIn(5) {
-		return
-	}
-	rules := s.Rules()
-	change := charter.Change{Action: charter.Pause, Version: rules.Version}
-	if rules.Paused && s.oneIn(2) {
-		change.Action = charter.Resume
-	} else if rules.Paused || !s.oneIn(3) {
-		policy := *rules.Policy
-		policy.Requesters = keysOf(slices.Delete(labels, 0, s.rng.IntN(3))...)
-		change.Action, change.Policy = charter.SetPolicy, &policy
-	}
-	for member := range 5 {
-		s.Approve(&charter.Approval{Member: member, Change: change, Expires: s.Time().Add(time.Hour)})
-	}
-}
-
-// These come from running the sagas on release 0.2.0.
-var rules2Stores = []string{"1107b8e31e956752d89dc8af", "2b0d250a653f645434bbd125", "f0b8bf7c62adb7e2777060cc", "7ab49b5e8b6bc612c92558f8"}
-
-// Checkpoints hash the store, so signers of two releases must agree on that too. Keys are renamed under
-// rules 1, and removed during pauses.
-func TestRules2StoreWhatTheSecondReleaseDid(t *testing.T) {
-	for seed, want := range rules2Stores {
-		s := newSaga(uint64(seed))
-		for s.Epoch < sagaEpochs {
-			if s.Epoch == uint64(seed)*100 {
-				s.Speaks = 2
-			}
-			s.rob()
-			if s.step(); s.Epoch%100 == 0 {
-				restart(s.World)
-				s.sum(dump(t, s.KV))
-			}
-		}
-		if got := s.sum(nil); got != want {
-			t.Errorf("saga %d gives %s instead of %s: %+v", seed, got, want, s.Summary().Totals)
-		}
-	}
-}
-
-// inFormat1 returns the pages of a treasury that has only heard rules 1, as release 0.1.0 stores them.
-func inFormat1(t *testing.T, w *treasurytest.World) map[string]string {
-	const added = (2*7 + 4) + 2*32 + (6*7 + 1) + 1 // the gate, the feed's hashes, the doubts and the timer, all empty
-	check(w.Flush(nil))
-	pages, key := dump(t, w.KV), "\x10"+string(make([]byte, 10))
-	pages[key] = "\x01" + pages[key][1:len(pages[key])-added]
-	return pages
-}
-
-// One signer has run the new program all along. The other starts it on a folder of release 0.1.0.
-func TestUpgradeLeavesTheSameBytesAndPaysAllThatWasAdmitted(t *testing.T) {
-	var paused, waited int
-	for seed := range uint64(30) {
-		early, late := newSaga(seed), newSaga(seed)
-		same := func() {
-			t.Helper()
-			check(early.Flush(nil))
-			check(late.Flush(nil))
-			if !maps.Equal(dump(t, early.KV), dump(t, late.KV)) || early.sum(nil) != late.sum(nil) {
-				t.Fatalf("saga %d: the signers differ at epoch %d", seed, late.Epoch)
-			}
-		}
-		run := func(epochs uint64) {
-			for range epochs {
-				early.step()
-				late.step()
-			}
-		}
-		run(100 + 20*seed)
-		for key, page := range inFormat1(t, late.World) {
-			put(late.KV, key, page)
-		}
-		late.Reopen()
-		same()
-		run(seed % 3)
-		if late.Rules().Paused {
-			paused++
-		}
-		waited += int(late.Summary().Waiting)
-		early.Speaks, late.Speaks = 2, 2
-		run(20)
-		same()
-		if late.Rules().Paused {
-			approve(late.World, charter.Change{Action: charter.Resume, Version: late.Rules().Version}, 1e4, 0, 1, 2, 3, 4)
-		}
-		late.Settle(5000)
-		s := late.Summary()
-		if s.Version != 2 || s.Totals.Confirmed+s.Totals.Refused != late.Requests() || s.Cursor != 4*s.Totals.Confirmed+s.Totals.Refused+s.Totals.Deposits {
-			t.Errorf("saga %d: of %d requests: %+v", seed, late.Requests(), s)
-		}
-	}
-	if paused == 0 || waited == 0 {
-		t.Errorf("at the change, %d sagas were paused and %d requests waited", paused, waited)
-	}
+	return report
 }

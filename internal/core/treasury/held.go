@@ -10,12 +10,12 @@ import (
 	"quorate/internal/core/treasury/pool"
 )
 
-// A stolen key may have had requests admitted that have no template yet. So under rules 3, whenever
+// A stolen key may have had requests admitted that have no template yet. So whenever
 // payouts are paused, the backlog holds no request whose key the policy lacks. Those are held: they
 // stay received, but have no claim on the funds or the volume limit.
 //
 // A held request returns to the backlog once the rules would admit it as a new one, key and all. It is
-// never refused, since it was acknowledged. Under rules 4, one that lacks only volume has a claim on
+// never refused, since it was acknowledged. One that lacks only volume has a claim on
 // that, or later and smaller requests could use it up for ever.
 
 const (
@@ -30,7 +30,7 @@ const (
 // One of these is in the record of a held request.
 const (
 	lineHeld = lineNone + 1 + iota
-	// A closed group never pays a held request. So under rules 4, one that it holds after the close can
+	// A closed group never pays a held request. So one that it holds after the close can
 	// still be released until the resume, at which a quorum has seen what it gives up. One that then
 	// lacks only volume stays so until it is released.
 	lineRevocable
@@ -64,9 +64,6 @@ func newHeld(s *paged.Store) held {
 // holdUnlisted follows each change of the rules. It goes through the whole backlog at once, since the
 // very next change may be a resume.
 func (t *Treasury) holdUnlisted() {
-	if t.gate.version < 3 {
-		return
-	}
 	if t.held.reviewAll(); t.rules.Paused() {
 		t.sortOutBacklog()
 	}
@@ -97,7 +94,7 @@ func (t *Treasury) hold(r *record) {
 	h.queue.Push(r.number)
 	h.first, h.last, h.amount = min(h.first, r.number), max(h.last, r.number), h.amount+r.amount
 	b.waiting, b.owed = b.waiting-1, b.owed-r.amount
-	if t.gate.version >= 4 && t.rules.Closed() {
+	if t.rules.Closed() {
 		t.records.setLine(r, lineRevocable)
 		h.revocable++
 	} else {
@@ -144,7 +141,7 @@ func (t *Treasury) reviewHeld() {
 
 // awaitsWindow reports whether a held request needs only time: the funds cover it, and so would an unused limit.
 func (t *Treasury) awaitsWindow(amount bitcoin.Amount) bool {
-	return t.gate.version >= 4 && t.limited() && amount <= t.covered() && t.addedExposure(amount) <= t.rules.Policy().VolumeLimit
+	return t.limited() && amount <= t.covered() && t.addedExposure(amount) <= t.rules.Policy().VolumeLimit
 }
 
 // piecesAfforded returns how many pieces a fan-out may make. Each costs an output now and an input later, and only
@@ -242,7 +239,7 @@ func (t *Treasury) whyHeld(r *record) string {
 	}
 }
 
-// save writes nothing until a request has been held, so earlier rules store what they always did.
+// save writes nothing until a request has been held.
 func (h *held) save(s *paged.Store) {
 	if !h.queue.Used() {
 		return

@@ -22,7 +22,6 @@ func TestRandomThefts(t *testing.T) {
 			t.Parallel()
 			s, twin := newSaga(seed), newSaga(seed)
 			for _, w := range []*treasurytest.World{s.World, twin.World} {
-				upgrade(w)
 				w.SubmitAfter = 12
 				setPolicy(w, func(p *charter.Policy) {
 					p.ShareUpTo, p.ShareWait = int(2-seed%3)*5, time.Duration(2-seed%3)*50*time.Millisecond

@@ -14,7 +14,6 @@ import (
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 )
 
 // The labels of keys. The first is the charter's.
@@ -44,10 +43,11 @@ func followRunbook(w *treasurytest.World) {
 }
 
 // robbedWorld has admitted a request for all its funds, which waits while coins are merged.
-func robbedWorld(version int, edits ...func(*charter.Charter)) *treasurytest.World {
-	w := treasurytest.Founded(memstore.New().State, treasurytest.Coins(3000, 100_000), edits...)
-	w.Speaks = version
-	w.Settle(10)
+func robbedWorld(edits ...func(*charter.Charter)) *treasurytest.World {
+	return rob(treasurytest.New(memstore.New().State, treasurytest.Coins(3000, 100_000), edits...))
+}
+
+func rob(w *treasurytest.World) *treasurytest.World {
 	answer(w, "loot", w.Summary().Admissible)
 	for w.Summary().Totals.Templates == 0 {
 		w.Step()
@@ -79,7 +79,7 @@ func wantHeld(t *testing.T, w *treasurytest.World, id, why string) {
 func TestTheRunbookDoesNotPayTheThief(t *testing.T) {
 	for name, limit := range map[string]func(*charter.Charter){"funds": limitTo(0, 0), "volume": limitTo(2e8, time.Hour)} {
 		t.Run(name, func(t *testing.T) {
-			w := robbedWorld(treasury.Version, limit)
+			w := robbedWorld(limit)
 			loot := w.Summary().Owed
 			decide(w, charter.Pause)
 			merges := w.Summary().Totals.Templates
@@ -100,38 +100,36 @@ func TestTheRunbookDoesNotPayTheThief(t *testing.T) {
 }
 
 func TestAKeyMayBeRemovedBeforeThePause(t *testing.T) {
-	w := robbedWorld(treasury.Version)
+	w := robbedWorld()
 	listKeys(w, spare)
 	decide(w, charter.Pause)
 	decide(w, charter.Resume)
 	wantHeld(t, w, "loot", "removed its key")
 }
 
-// Rules 3 take it all in one epoch. Under rules 4 each change but the pause awaits the next epoch's votes.
+// Each change but the pause awaits the next epoch's votes.
 func TestTheRunbookMayFitInTheFewestEpochs(t *testing.T) {
-	for version, epochs := range map[int]int{3: 1, 4: 3} {
-		w := robbedWorld(version)
-		policy := *w.Rules().Policy
-		policy.Requesters = keysOf(spare)
-		for range epochs {
-			for _, change := range []charter.Change{
-				{Action: charter.Pause}, {Action: charter.SetPolicy, Version: 1, Policy: &policy}, {Action: charter.Resume, Version: 2},
-			} {
-				for member := range 5 {
-					w.Approve(&charter.Approval{Member: member, Change: change, Expires: w.Time().Add(time.Hour)})
-				}
+	w := robbedWorld()
+	policy := *w.Rules().Policy
+	policy.Requesters = keysOf(spare)
+	for range 3 {
+		for _, change := range []charter.Change{
+			{Action: charter.Pause}, {Action: charter.SetPolicy, Version: 1, Policy: &policy}, {Action: charter.Resume, Version: 2},
+		} {
+			for member := range 5 {
+				w.Approve(&charter.Approval{Member: member, Change: change, Expires: w.Time().Add(time.Hour)})
 			}
-			w.Step()
 		}
-		if w.Rules().Version != 3 {
-			t.Errorf("rules %d: %+v", version, w.Rules())
-		}
-		wantHeld(t, w, "loot", "removed its key")
+		w.Step()
 	}
+	if w.Rules().Version != 3 {
+		t.Errorf("%+v", w.Rules())
+	}
+	wantHeld(t, w, "loot", "removed its key")
 }
 
 func TestARotationOrAPauseAloneHoldsNothing(t *testing.T) {
-	w := robbedWorld(treasury.Version)
+	w := robbedWorld()
 	decide(w, charter.Pause)
 	decide(w, charter.Resume)
 	listKeys(w, spare)
@@ -185,33 +183,6 @@ func TestThePolicyInForceDecidesWhichHeldRequestsReturn(t *testing.T) {
 	wantStatus(t, w, "honest", request.Confirmed)
 }
 
-func TestRequestsFromEarlierRulesAreHeldForAnyKeyOfTheirName(t *testing.T) {
-	for _, version := range []int{1, 2} {
-		for before := range 3 { // how many of the runbook's steps come before the upgrade
-			w := robbedWorld(version)
-			steps := []func(){func() { decide(w, charter.Pause) }, func() { listKeys(w, spare) }, func() { decide(w, charter.Resume) }}
-			for _, step := range slices.Insert(steps, before, func() { upgrade(w) }) {
-				step()
-			}
-			wantHeld(t, w, "loot", "all its requester's keys")
-			listKeys(w, stolen, spare)
-			wantAllPaid(t, w)
-		}
-	}
-}
-
-func TestAStolenKeyThatRules1RenamedIsHeldUnderTheChartersNameToo(t *testing.T) {
-	w := robbedWorld(1)
-	decide(w, charter.Pause)
-	both := append(keysOf(spare), charter.Requester{Name: "renamed", Key: keysOf(stolen)[0].Key})
-	setPolicy(w, func(p *charter.Policy) { p.Requesters = both })
-	upgrade(w)
-	followRunbook(w)
-	wantHeld(t, w, "loot", "all its requester's keys")
-	setPolicy(w, func(p *charter.Policy) { p.Requesters = both })
-	wantAllPaid(t, w)
-}
-
 func TestManyHeldRequestsReturnOverSeveralEpochs(t *testing.T) {
 	const many = 10_000
 	w := newWorld()
@@ -249,61 +220,10 @@ func BenchmarkHoldingAFullBacklog(b *testing.B) {
 	}
 }
 
-// The votes may come in the blocks of the two signers that have yet to upgrade.
-func TestAResumeUnderRules2PaysNoRemovedKeyOnceAQuorumIsUpgraded(t *testing.T) {
-	for _, removed := range []bool{false, true} {
-		w := robbedWorld(2)
-		decide(w, charter.Pause)
-		if removed {
-			listKeys(w, spare)
-		}
-		vote := charter.Approval{Change: charter.Change{Action: charter.Resume, Version: w.Rules().Version}, Expires: w.Time().Add(time.Hour)}
-		early := vote
-		early.Change.Version++
-		if w.Withholds(&vote) != removed || w.Wants(&vote) == removed || w.Wants(&early) {
-			t.Errorf("removed %v: a signer withholds the vote: %v", removed, w.Withholds(&vote))
-		}
-		for vote.Member = 0; vote.Member < 5; vote.Member++ {
-			w.Approve(new(vote))
-		}
-		for range 1000 {
-			awaitOlder(w, 2)
-		}
-		if s := w.Summary(); w.Rules().Paused || (s.HeldRequests == 1) != removed || (s.Totals.Paid == 0) != removed || (s.Version == 4) != removed {
-			t.Errorf("removed %v: %+v", removed, s)
-		}
-	}
-}
-
-// The upgraded signers stop the order at the first vote that they see. Here all five were in blocks by then.
-func TestAResumeUnderRules2PaysNoRemovedKeyWhileThreeOrFourAreUpgraded(t *testing.T) {
-	for _, upgraded := range []int{3, 4} {
-		t.Run(fmt.Sprint(upgraded), func(t *testing.T) {
-			knownbug.Expect(t, "the removed key's request is paid")
-			w := robbedWorld(2)
-			decide(w, charter.Pause)
-			listKeys(w, spare)
-			for member := range 5 {
-				w.Approve(&charter.Approval{Member: member, Change: charter.Change{Action: charter.Resume, Version: w.Rules().Version}, Expires: w.Time().Add(time.Hour)})
-			}
-			must(step(w, func(member int, p *treasury.Payload) bool {
-				if member < upgraded {
-					p.Speaks = treasury.Version
-				}
-				return true
-			}))
-			upgradeTo(w, treasury.Version)
-			if w.Settle(1000); w.Summary().Totals.Paid > 0 {
-				t.Error("the removed key's request is paid")
-			}
-		})
-	}
-}
-
 // The key was only replaced, and the pause has another cause.
 func TestAPauseAfterTheCloseGivesUpNoRequestBeforeTheResume(t *testing.T) {
 	for _, listedAgain := range []bool{false, true} {
-		w := robbedWorld(treasury.Version)
+		w := robbedWorld()
 		listKeys(w, spare)
 		decide(w, charter.Close)
 		decide(w, charter.Pause)

@@ -61,7 +61,6 @@ func (t *Treasury) inherit(file io.Reader, b *store.Batch) error {
 		return fmt.Errorf("the handover file has %d requests of %s and the digest %x, but the charter names %d of %s and %x",
 			got.Requests, got.Address, got.Digest, want.Requests, want.Address, want.Digest)
 	}
-	t.chain.marks[0].requests = t.records.count
 	return err
 }
 

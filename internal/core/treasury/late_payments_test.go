@@ -60,7 +60,7 @@ func TestABacklogThatClaimsAllTheFundsIsPaidAsQuickly(t *testing.T) {
 
 func TestOneSlowClockInABareQuorumDoesNotKeepARequestHeld(t *testing.T) {
 	for _, lag := range []time.Duration{0, time.Hour} {
-		w := robbedWorld(treasury.Version, limitTo(2e8, time.Second))
+		w := robbedWorld(limitTo(2e8, time.Second))
 		followRunbook(w)
 		answer(w, "honest", 1e8)
 		listKeys(w, stolen, spare)
@@ -149,7 +149,7 @@ func TestABacklogThatClaimsAllTheVolumeIsPaidAsQuickly(t *testing.T) {
 }
 
 func TestLaterRequestsCannotStarveAHeldOneOfVolume(t *testing.T) {
-	w := robbedWorld(treasury.Version, limitTo(2e8, time.Second))
+	w := robbedWorld(limitTo(2e8, time.Second))
 	followRunbook(w)
 	w.Deposit(1e10)
 	for i := range 3 * perSecond {

@@ -34,7 +34,7 @@ func (t *Treasury) exposure(more load, rate bitcoin.Amount) bitcoin.Amount {
 	price, reserve := t.sizes.price(rate), t.sizes.reserve(rate)
 	claim := t.backlog.claim(reserve) + more.amount + bitcoin.Amount(more.requests)*reserve
 	coins := t.pool.CoinsWorth(claim, price)
-	if coins == pool.Unpayable && t.gate.version >= 4 { // a fan-out spends part of the reserves; see [Treasury.slack]
+	if coins == pool.Unpayable { // a fan-out spends part of the reserves; see [Treasury.slack]
 		coins = t.pool.CoinsWorth(t.pool.WorthAt(price), price)
 	}
 	coins += more.coins
@@ -52,9 +52,6 @@ func (t *Treasury) addedExposure(amount bitcoin.Amount) bitcoin.Amount {
 // followOutflow ends an epoch's planning. What it spent counts for a window from when the ledger confirms it. A mempool
 // can be lost, and its payments then leave later.
 func (t *Treasury) followOutflow() {
-	if t.gate.version < 4 {
-		return
-	}
 	t.rules.AwaitLedger(t.epoch, t.flights.next)
 	if t.rules.InLedger(t.epoch, t.flights.allConfirmed) {
 		t.transcript = append(t.transcript, noteOutflow)
@@ -68,7 +65,7 @@ func (t *Treasury) watchingLimit(change func()) {
 	if t.limited() {
 		before = t.room()
 	}
-	if change(); t.gate.version >= 4 && t.limited() && t.room() < before {
+	if change(); t.limited() && t.room() < before {
 		t.backlog.outlimited = true
 		t.checkOutlimited()
 	}
@@ -79,22 +76,16 @@ func (t *Treasury) checkOutlimited() {
 	t.backlog.outlimited = t.backlog.outlimited && t.limited() && t.headroom(load{}, t.market.rate) < 0
 }
 
-// limited reports whether the volume limit counts fees.
-func (t *Treasury) limited() bool { return t.gate.version >= 2 && t.rules.Policy().VolumeLimit > 0 }
+// limited reports whether the policy has a volume limit.
+func (t *Treasury) limited() bool { return t.rules.Policy().VolumeLimit > 0 }
 
 // room returns what the volume limit leaves. There must be one.
 func (t *Treasury) room() bitcoin.Amount {
-	if t.gate.version < 4 {
-		return t.rules.Room(t.market.now)
-	}
 	return t.rules.RoomLeft()
 }
 
 // mostRoom returns what it could leave as of the commit point, if liars are holding the window back.
 func (t *Treasury) mostRoom() bitcoin.Amount {
-	if t.gate.version < 4 {
-		return t.rules.Room(t.latest())
-	}
 	return t.rules.MostRoom(t.clocksOf(t.voted))
 }
 
@@ -114,7 +105,7 @@ func (t *Treasury) volume() bitcoin.Amount {
 // lacks returns which of volume and funds is too small for one more request, or "", if there are such funds and room under the limit.
 func (t *Treasury) lacks(amount, funds, room bitcoin.Amount) request.Code {
 	switch rate := t.wantedRate(); {
-	case t.rules.Policy().VolumeLimit > 0 && amount > room:
+	case t.limited() && amount > room:
 		return request.CodeVolumeLimit
 	case t.limited() && rate != t.market.rate && t.affords(rate):
 		return request.CodeVolumeLimit // it is what holds the rate down

@@ -14,8 +14,12 @@ import (
 // rateLife is how far a member's clock may trail the group's time, for its fee rate to count.
 const rateLife = time.Minute
 
+// A member is silent once none of its blocks was ordered for this many epochs.
+const silentEpochs = 64
+
 // market is what the signers say of the world outside: the time, and the fee rate.
 type market struct {
+	heard  []uint64         // the epoch of each author's latest block
 	clocks []int64          // each author's latest
 	rates  []bitcoin.Amount // each author's latest, or 0
 	now    int64            // the treasury's time, in Unix milliseconds
@@ -23,37 +27,35 @@ type market struct {
 	rate   bitcoin.Amount   // what templates pay for each vbyte
 }
 
+func newMarket(members int) market {
+	return market{heard: make([]uint64, members), clocks: make([]int64, members), rates: make([]bitcoin.Amount, members)}
+}
+
+func (m *market) silent(member int, epoch uint64) bool { return epoch-m.heard[member] >= silentEpochs }
+
 // observe takes in an epoch's clocks and rates.
 func (t *Treasury) observe(in []Input) {
 	m, c := &t.market, t.charter
 	votes := append(make([]uint64, 0, charter.MaxSize), t.chain.votes...)
 	for _, block := range in {
+		m.heard[block.Author] = t.epoch
 		// Liars can have an honest block ordered after a later one. See [Treasury.latest].
-		if t.gate.version >= 2 && block.Payload.Vote.Epoch < votes[block.Author] {
+		if block.Payload.Vote.Epoch < votes[block.Author] {
 			continue
 		}
-		if t.gate.version >= 4 {
-			t.rules.ClockMoved(m.clocks, block.Author, block.Payload.Clock)
-		}
+		t.rules.ClockMoved(m.clocks, block.Author, block.Payload.Clock)
 		votes[block.Author], m.clocks[block.Author] = block.Payload.Vote.Epoch, block.Payload.Clock
-		if block.Payload.FeeRate > 0 || t.gate.version >= 2 {
-			m.rates[block.Author] = max(block.Payload.FeeRate, 0)
-		}
-	}
-	if t.gate.version < 2 {
-		m.now = max(m.now, charter.NthHighest(m.clocks, c.Quorum()))
-		m.advice = charter.NthHighest(m.rates, max(countKnown(m.rates)/2+1, c.WeakQuorum()))
-		return
+		m.rates[block.Author] = max(block.Payload.FeeRate, 0)
 	}
 	clocks := make([]int64, 0, charter.MaxSize)
 	for member, clock := range m.clocks {
-		if !t.gate.silent(member, t.epoch) {
+		if !t.market.silent(member, t.epoch) {
 			clocks = append(clocks, clock)
 		}
 	}
 	m.keepTime(c, clocks)
 	for member, clock := range m.clocks {
-		if t.gate.silent(member, t.epoch) || clock < m.now-rateLife.Milliseconds() {
+		if t.market.silent(member, t.epoch) || clock < m.now-rateLife.Milliseconds() {
 			m.rates[member] = 0
 		}
 	}
@@ -112,10 +114,8 @@ func (t *Treasury) voted(member int) bool { return t.chain.votes[member] >= t.Co
 // advanceRules tells the rules of the epoch's time.
 func (t *Treasury) advanceRules() {
 	t.rules.LimitGrace(t.market.now)
-	if t.gate.version < 4 {
-		t.rules.Advance(t.market.now, t.latest(), t.Committed().Epoch)
-	} else if t.rules.CountsVolume() {
-		heard := func(member int) bool { return !t.gate.silent(member, t.epoch) }
+	if t.rules.CountsVolume() {
+		heard := func(member int) bool { return !t.market.silent(member, t.epoch) }
 		t.rules.AdvanceBy(t.votersTime(), t.Committed().Epoch, t.clocksOf(t.voted), t.clocksOf(heard))
 	}
 }
@@ -135,14 +135,14 @@ func (t *Treasury) Time() time.Time { return time.UnixMilli(t.market.now) }
 
 func (m *market) append(dst []byte) []byte {
 	for i := range m.clocks {
-		dst = appendNumbers(dst, uint64(m.clocks[i]), uint64(m.rates[i]))
+		dst = appendNumbers(dst, m.heard[i], uint64(m.clocks[i]), uint64(m.rates[i]))
 	}
 	return appendNumbers(dst, uint64(m.now), uint64(m.advice), uint64(m.rate))
 }
 
 func (m *market) read(r *codec.Reader) {
 	for i := range m.clocks {
-		m.clocks[i], m.rates[i] = int64(r.Uvarint()), bitcoin.Amount(r.Uvarint())
+		m.heard[i], m.clocks[i], m.rates[i] = r.Uvarint(), int64(r.Uvarint()), bitcoin.Amount(r.Uvarint())
 	}
 	m.now, m.advice, m.rate = int64(r.Uvarint()), bitcoin.Amount(r.Uvarint()), bitcoin.ReadAmount(r)
 }

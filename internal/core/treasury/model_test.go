@@ -83,9 +83,6 @@ func (m *model) answered(w request.Withdrawal, a request.Answer) {
 // recorded judges the answer to a new id, and reports whether the id is now used.
 func (m *model) recorded(w request.Withdrawal, a request.Answer) bool {
 	m.t.Helper()
-	if m.after.Version < 2 {
-		return true
-	}
 	head, seen := m.firstSeen[w.ID]
 	if !seen {
 		m.firstSeen[w.ID] = m.head
@@ -181,7 +178,7 @@ func (m *model) planned(tr *treasury.Treasury, n uint64) {
 	if givenUp := 400 + 2*rate*bitcoin.Amount(wallet.InputVSize()+len(tx.Inputs)); fee < due || fee > due+givenUp {
 		m.t.Fatalf("template %d pays a fee of %d where %d is due", n, fee, due)
 	}
-	if size := len(tx.AppendUnsigned(nil)); size < 65 && m.after.Version >= 2 {
+	if size := len(tx.AppendUnsigned(nil)); size < 65 {
 		m.t.Fatalf("template %d has only %d bytes", n, size)
 	}
 	m.spend(fee + amounts)
@@ -204,7 +201,7 @@ func (m *model) paidBy(tr *treasury.Treasury, n uint64) (count int, sum bitcoin.
 		r.paid = &bitcoin.Outpoint{TxID: template.ID(), Index: vout}
 		count, sum, last, odd = count+1, sum+r.Amount, number, odd || !bytes.Equal(r.Script, treasurytest.Payee)
 	}
-	if count > 1 && (count > tr.Rules().Policy.ShareUpTo || odd || m.after.Version < 2) {
+	if count > 1 && (count > tr.Rules().Policy.ShareUpTo || odd) {
 		m.t.Fatalf("template %d pays %d requests: %v", n, count, template.Outputs)
 	}
 	return count, sum
@@ -238,7 +235,7 @@ func (m *model) readEvents(tr *treasury.Treasury, limit int) {
 		}
 	}
 	s := tr.Summary()
-	if s.Version >= 2 && (s.Cursor != m.cursor || !slices.Equal(counts(s.Totals)[1:], m.logged[1:]) || s.Totals.Deposits != uint64(m.deposits)) {
+	if s.Cursor != m.cursor || !slices.Equal(counts(s.Totals)[1:], m.logged[1:]) || s.Totals.Deposits != uint64(m.deposits) {
 		m.t.Fatalf("the events up to %d add up to %v, and the summary is %+v", m.cursor, m.logged[1:], s)
 	}
 }

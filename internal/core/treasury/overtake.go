@@ -1,6 +1,6 @@
 package treasury
 
-// A payment of very many coins takes long, since each needs its signatures. Under rules 4, later requests that
+// A payment of very many coins takes long, since each needs its signatures. Later requests that
 // need consolidation too don't wait for its end. They are paid from the coins that it has merged so far, until
 // they have taken a part of what it needs itself. So they add no more than that part to its work.
 const overtakingPart = 8
@@ -10,7 +10,7 @@ const overtakingPart = 8
 func (t *Treasury) letOvertake(first *record, p *pass) {
 	b := &t.backlog
 	q := &b.lines[lineLarge]
-	if t.gate.version < 4 || !t.mayMerge() || q.Len() < 2 || q.Len() > planBudget {
+	if !t.mayMerge() || q.Len() < 2 || q.Len() > planBudget {
 		return
 	}
 	q.Push(q.Pop())

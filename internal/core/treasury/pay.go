@@ -27,7 +27,7 @@ type payment struct {
 // could be too small to relay, that includes change.
 func (t *Treasury) needOf(r *record) (need, change bitcoin.Amount) {
 	need = r.amount + t.market.rate*(t.sizes.frame+outputSize(len(r.script)))
-	if t.gate.version >= 2 && baseSize(1, outputSize(len(r.script))) < minBaseSize {
+	if baseSize(1, outputSize(len(r.script))) < minBaseSize {
 		change = t.market.rate*t.sizes.own + t.sizes.dust
 	}
 	return need + change, change
@@ -68,8 +68,8 @@ func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
 //
 // A template is for ever, so one that the ledger could reject stops the program instead.
 func (t *Treasury) addTemplate(k kind, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) {
-	f, n := t.flights.add(shape{k, t.gate.version < 2}, requests, inputs, own)
-	if k == kindPayment && t.gate.version >= 4 {
+	f, n := t.flights.add(k, requests, inputs, own)
+	if k == kindPayment {
 		f.Tag = t.tagOf(requests)
 	}
 	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
@@ -83,7 +83,7 @@ func (t *Treasury) addTemplate(k kind, requests []record, inputs []bitcoin.Coin,
 		outputs += outputSize(len(o.Script))
 	}
 	size := t.charter.Wallet().VSize(len(inputs), f.Outputs)
-	tiny := t.gate.version >= 2 && baseSize(len(inputs), outputs) < minBaseSize
+	tiny := baseSize(len(inputs), outputs) < minBaseSize
 	if dusty || tiny || size > bitcoin.MaxVSize || len(inputs) > maxInputs || fee < t.market.rate*bitcoin.Amount(size) {
 		panic(fmt.Sprintf("treasury: the ledger would reject template %d, with a fee of %d: %v", n, fee, f.Template))
 	}

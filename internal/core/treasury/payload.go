@@ -19,9 +19,8 @@ const (
 	MaxApprovals = 4
 
 	// Two bytes can decode into a request or a deposit, so the sums are limited too.
-	MaxRequests         = request.MaxBatch           // in all batches
-	MaxReportEvents     = 16 * ledger.MaxEntryEvents // spans and deposits, in all reports
-	format1ReportEvents = 5 * ledger.MaxEntryEvents
+	MaxRequests     = request.MaxBatch           // in all batches
+	MaxReportEvents = 16 * ledger.MaxEntryEvents // spans and deposits, in all reports
 )
 
 // ReportWindow is how far ahead of [Treasury.Position] a report still counts.
@@ -38,33 +37,35 @@ type Report struct {
 	Position  uint64
 	Confirmed []Span // ascending
 	Deposits  bitcoin.PackedCoins
-
-	// Format 1 has neither of these.
-	Hash  [32]byte // the ledger's hash of its feed up to this entry
-	Facts [32]byte // what receipts say of the entry; the treasury only chains it
+	Hash      [32]byte // the ledger's hash of its feed up to this entry
+	Facts     [32]byte // what receipts say of the entry; the treasury only chains it
 }
 
 // Payload is what one block tells the treasury.
 type Payload struct {
-	Speaks    int            // the latest rules that the author's program knows; 0 means 1
-	Clock     int64          // the author's time, in Unix milliseconds
-	FeeRate   bitcoin.Amount // the ledger's advice, for each vbyte; 0 if unknown
-	Vote      Vote
-	Batches   []*request.Batch
-	Submitted []Span // templates that the author saw in the ledger's mempool; then see [Payload.MarkSecondLook]
-	Reports   []Report
-	Approvals []*charter.Approval
-	View      View // format 1 has none
+	Speaks      int            // the latest plan that the author's program knows
+	Clock       int64          // the author's time, in Unix milliseconds
+	FeeRate     bitcoin.Amount // the ledger's advice, for each vbyte; 0 if unknown
+	Vote        Vote
+	Batches     []*request.Batch
+	SecondLooks []SecondLook
+	Submitted   []Span // templates that the author saw in the ledger's mempool
+	Reports     []Report
+	Approvals   []*charter.Approval
+	View        View
 }
 
-// Append encodes the payload: in format 1 if it speaks rules 1, and otherwise in format 2.
+// Append encodes the payload.
 func (p *Payload) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(dst, uint64(p.Clock))
-	dst = binary.AppendUvarint(dst, uint64(p.FeeRate))
-	dst = p.Vote.append(dst)
+	dst = appendNumbers(dst, uint64(p.Speaks), uint64(p.Clock), uint64(p.FeeRate))
+	dst = p.View.append(p.Vote.append(dst))
 	dst = codec.AppendInt(dst, len(p.Batches))
 	for _, b := range p.Batches {
 		dst = b.Append(dst)
+	}
+	dst = codec.AppendInt(dst, len(p.SecondLooks))
+	for _, l := range p.SecondLooks {
+		dst = appendNumbers(dst, uint64(l.Batch), l.First)
 	}
 	dst = appendSpans(dst, p.Submitted)
 	dst = codec.AppendInt(dst, len(p.Reports))
@@ -75,23 +76,13 @@ func (p *Payload) Append(dst []byte) []byte {
 	for _, a := range p.Approvals {
 		dst = a.Append(dst)
 	}
-	if p.Speaks <= 1 {
-		return dst
-	}
-	dst = p.View.append(codec.AppendInt(dst, p.Speaks))
-	for i := range p.Reports {
-		dst = p.Reports[i].appendHashes(dst)
-	}
 	return dst
 }
 
-// ReadPayload decodes what [Payload.Append] wrote in that format. It checks no signature.
-func ReadPayload(r *codec.Reader, c *charter.Charter, format int) *Payload {
-	p := &Payload{Speaks: 1, Clock: int64(r.Uvarint()), FeeRate: bitcoin.Amount(r.Uvarint()), Vote: readVote(r)}
-	requests, events, maxEvents := 0, 0, MaxReportEvents
-	if format == 1 {
-		maxEvents = format1ReportEvents
-	}
+// ReadPayload decodes what [Payload.Append] wrote. It checks no signature.
+func ReadPayload(r *codec.Reader, c *charter.Charter) *Payload {
+	p := &Payload{Speaks: r.Int(maxVersion), Clock: int64(r.Uvarint()), FeeRate: bitcoin.Amount(r.Uvarint()), Vote: readVote(r), View: readView(r)}
+	requests, events := 0, 0
 	p.Batches = readList(r, MaxBatches, 1, func(r *codec.Reader) *request.Batch {
 		b := request.ReadBatch(r, c.Network)
 		if b == nil {
@@ -102,25 +93,18 @@ func ReadPayload(r *codec.Reader, c *charter.Charter, format int) *Payload {
 		}
 		return b
 	})
+	p.SecondLooks = readList(r, len(p.Batches), 2, func(r *codec.Reader) SecondLook {
+		return SecondLook{r.Int(len(p.Batches) - 1), r.Uvarint()}
+	})
 	p.Submitted = readSpans(r, MaxSpans)
 	p.Reports = readList(r, MaxReports, 1, func(r *codec.Reader) Report {
 		report := readReport(r)
-		if events += len(report.Confirmed) + report.Deposits.Len(); events > maxEvents {
-			r.Fail("the reports hold more than %d events", maxEvents)
+		if events += len(report.Confirmed) + report.Deposits.Len(); events > MaxReportEvents {
+			r.Fail("the reports hold more than %d events", MaxReportEvents)
 		}
 		return report
 	})
 	p.Approvals = readList(r, MaxApprovals, 1, charter.ReadApproval)
-	if format == 1 {
-		return p
-	}
-	p.Speaks, p.View = r.Int(maxVersion), readView(r)
-	if format != 2 || p.Speaks < 2 {
-		r.Fail("a payload in format %d speaks rules %d", format, p.Speaks)
-	}
-	for i := range p.Reports {
-		p.Reports[i].readHashes(r)
-	}
 	return p
 }
 
@@ -176,22 +160,17 @@ func (p *Report) Size() int {
 
 func (p *Report) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, p.Position)
-	return p.Deposits.Append(appendSpans(dst, p.Confirmed))
-}
-
-func readReport(r *codec.Reader) Report {
-	return Report{
-		Position: r.Uvarint(), Confirmed: readSpans(r, ledger.MaxEntryEvents), Deposits: bitcoin.ReadPackedCoins(r, ledger.MaxEntryEvents),
-	}
-}
-
-func (p *Report) appendHashes(dst []byte) []byte {
+	dst = p.Deposits.Append(appendSpans(dst, p.Confirmed))
 	return append(append(dst, p.Hash[:]...), p.Facts[:]...)
 }
 
-func (p *Report) readHashes(r *codec.Reader) {
+func readReport(r *codec.Reader) Report {
+	p := Report{
+		Position: r.Uvarint(), Confirmed: readSpans(r, ledger.MaxEntryEvents), Deposits: bitcoin.ReadPackedCoins(r, ledger.MaxEntryEvents),
+	}
 	r.Fill(p.Hash[:])
 	r.Fill(p.Facts[:])
+	return p
 }
 
 // readList reads a count and that many items, each of at least itemSize bytes.

@@ -16,8 +16,7 @@ const (
 	MaxInFlight = 1 << 20
 	// patience is for how many epochs others may take the coins that a request is waiting for.
 	patience = 64
-	// fewInputs is how many confirmed coins are better than one that is vast, or under rules 1 than
-	// one that is unconfirmed.
+	// fewInputs is how many confirmed coins are better than one that is vast.
 	fewInputs = 4
 	// manyInputs is how many coins a request takes at once, even if half as many are on their way.
 	manyInputs = 8
@@ -48,7 +47,7 @@ type backlog struct {
 
 	overtaken bitcoin.Amount // paid ahead of the first of lineLarge; see overtake.go
 
-	outlimited bool // a change of the volume limit left it less room than it may need; from rules 4 on
+	outlimited bool // a change of the volume limit left it less room than it may need
 }
 
 var numberFormat = paged.Format[uint64]{
@@ -199,7 +198,7 @@ func (t *Treasury) holdLine(l line, first *record, way way, p *pass) {
 	} else if b.stuck[l] == 0 {
 		b.stuck[l] = t.epoch
 	}
-	if l == lineLarge && t.gate.version >= 2 {
+	if l == lineLarge {
 		p.ceiling = t.pool.CeilingFor(need)
 	}
 }
@@ -223,7 +222,7 @@ func (t *Treasury) wayToPay(need, ceiling bitcoin.Amount) (way, pool.Stage) {
 	}
 	fewest := t.pool.InputsUnder(need, pool.Planned, ceiling)
 	most := t.mostInputs(need)
-	if t.gate.version >= 2 && inputs <= most || t.gate.version < 2 && inputs <= fewInputs {
+	if inputs <= most {
 		return payNow, upTo
 	}
 	if fewer := t.pool.InputsUnder(need, pool.Submitted, ceiling); fewer < inputs {

@@ -35,6 +35,9 @@ func (t *Treasury) Lookup(requester, id string) (found request.Record, err error
 // Requests returns how many requests are recorded. They are numbered from 1.
 func (t *Treasury) Requests() uint64 { return t.records.count }
 
+// Refusals returns how many requests are recorded as refused.
+func (t *Treasury) Refusals() uint64 { return t.totals.Refused }
+
 // Request is like [Treasury.Lookup], by number.
 func (t *Treasury) Request(number uint64) (found request.Record, err error) {
 	defer paged.Catch(&err)
@@ -324,10 +327,6 @@ func (t *Treasury) RulesVersion() uint64 { return t.rules.Version() }
 
 // Wants reports whether ordering an approval could change anything. It could not if the approval is
 // for an earlier version, has expired, is pointless, renames a key or is counted already.
-// Before rules 3, a vote to resume is wanted only once [Treasury.Withholds] can judge it, and lets it pass.
 func (t *Treasury) Wants(a *charter.Approval) bool {
-	if t.gate.version < 3 && a.Change.Action == charter.Resume && (a.Change.Version > t.rules.Version() || t.Withholds(a)) {
-		return false
-	}
-	return t.mayApprove(a) && t.rules.Wants(a, t.market.now)
+	return t.rules.Wants(a, t.market.now)
 }

@@ -26,8 +26,8 @@ const requester = chartertest.RequesterName
 var seeds = flag.Int("seeds", 60, "how many random histories to run")
 
 // TestRandomHistories runs random requests, deposits, fee rates, pauses and renamings, with idle
-// spells, late signers and as many liars as the group tolerates. Some histories have a volume limit,
-// and the others change to rules 2 on the way. A model judges every step. A twin treasury gets the same
+// spells, late signers and as many liars as the group tolerates. Some histories have a volume limit.
+// A model judges every step. A twin treasury gets the same
 // epochs, but also tries right and wrong guesses of them, and is flushed and reopened at other times. It must
 // hold the same bytes.
 //
@@ -70,7 +70,6 @@ type history struct {
 	epoch          uint64
 	clock          int64 // the true time
 	shares         bool
-	upgradeAt      uint64 // the epoch from which honest signers speak rules 2
 
 	coinBits, amountBits int // the scale of this history's deposits and withdrawals
 	rate                 bitcoin.Amount
@@ -87,6 +86,7 @@ type history struct {
 type signerView struct {
 	entries, mempool int
 	batch            *request.Batch // its last, which it orders again now and then
+	firstLook        uint64         // the epoch that first had that
 }
 
 func newHistory(t *testing.T, seed uint64) *history {
@@ -100,8 +100,6 @@ func newHistory(t *testing.T, seed uint64) *history {
 	h.group = chartertest.New(shape[0], shape[1], func(c *charter.Charter) {
 		if h.oneIn(2) {
 			limitTo(h.amount(h.amountBits+10), time.Duration(1+rng.IntN(3))*time.Second)(c)
-		} else {
-			h.upgradeAt = rng.Uint64N(300)
 		}
 	})
 	h.model = &model{
@@ -113,9 +111,6 @@ func newHistory(t *testing.T, seed uint64) *history {
 		h.must(treasury.Found(kv, h.group.Charter, nil))
 	}
 	h.main, h.twin = h.open(h.mainKV), h.open(h.twinKV)
-	for h.upgradeAt == 0 && h.main.Busy() {
-		h.step(true)
-	}
 	return h
 }
 
@@ -299,9 +294,7 @@ func (h *history) runLedger(calm bool) {
 // tell returns an honest signer's payload.
 func (h *history) tell(author int, calm bool) *treasury.Payload {
 	p, view := &treasury.Payload{Clock: h.clock, FeeRate: h.rate}, &h.signers[author]
-	if h.epoch >= h.upgradeAt {
-		p.Speaks, p.View = 2, treasury.View{Epoch: h.main.WantsView(), Head: uint64(len(h.feed))}
-	}
+	p.Speaks, p.View = treasury.Version, treasury.View{Epoch: h.main.WantsView(), Head: uint64(len(h.feed))}
 	if !h.oneIn(3) {
 		p.Vote = h.main.Vote()
 	}
@@ -311,10 +304,11 @@ func (h *history) tell(author int, calm bool) *treasury.Payload {
 	p.Reports = h.feed[max(view.entries-h.rng.IntN(2), 0):]
 	if !calm && view.batch != nil && h.oneIn(3) {
 		p.Batches = []*request.Batch{view.batch}
+		p.MarkSecondLook(0, view.firstLook)
 	}
 	view.entries, view.mempool = len(h.feed), len(h.mempool)
 	if !calm && h.oneIn(4) {
-		view.batch = h.batch()
+		view.batch, view.firstLook = h.batch(), h.epoch
 		p.Batches = append(p.Batches, view.batch)
 	}
 	if change, ok := h.change(calm); ok {
@@ -337,7 +331,7 @@ func (h *history) change(calm bool) (charter.Change, bool) {
 		shareSomehow(rand.New(rand.NewPCG(uint64(h.amountBits), h.epoch/25)), &policy)
 		change.Action, change.Policy = charter.SetPolicy, &policy
 		return change, policy.ShareUpTo != rules.Policy.ShareUpTo
-	case h.main.Version() >= 2 && h.oneIn(20):
+	case h.oneIn(20):
 		policy := *rules.Policy
 		policy.Requesters = []charter.Requester{{Name: "renamed", Key: policy.Requesters[0].Key}}
 		change.Action, change.Policy = charter.SetPolicy, &policy
@@ -387,7 +381,7 @@ func (h *history) lie(calm bool) *treasury.Payload {
 		return list
 	}
 	p := &treasury.Payload{Clock: int64(number(0)), FeeRate: bitcoin.Amount(number(0)), Vote: h.main.Vote(), Submitted: spans()}
-	p.Speaks, p.View = 2, treasury.View{Epoch: number(int(h.epoch) - 1), Head: number(len(h.feed))}
+	p.Speaks, p.View = treasury.Version, treasury.View{Epoch: number(int(h.epoch) - 1), Head: number(len(h.feed))}
 	p.Vote.Hash[0] ^= byte(h.rng.IntN(2))
 	// The liars agree on a deposit that never was.
 	p.Reports = []treasury.Report{
@@ -395,7 +389,7 @@ func (h *history) lie(calm bool) *treasury.Payload {
 		{Position: number(len(h.feed)), Confirmed: spans()},
 	}
 	r := codec.NewReader(p.Append(nil))
-	p = treasury.ReadPayload(r, h.group.Charter, 2)
+	p = treasury.ReadPayload(r, h.group.Charter)
 	h.must(r.Close())
 	if !calm && len(h.batches) > 0 && h.oneIn(10) {
 		p.Batches = []*request.Batch{h.batches[h.rng.IntN(len(h.batches))]}

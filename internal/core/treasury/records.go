@@ -38,7 +38,7 @@ type recordPage struct {
 
 // A record is stored as its requester, id, script, amount and refusal. If there is no refusal, its
 // progress follows: the place where it waits, then its template's number, its vout and the txid once it
-// has those. Until then, under rules 3, the txid's place has the key that signed it. Progress has a fixed
+// has those. Until then the txid's place has the key that signed it. Progress has a fixed
 // size, and is the only part that changes.
 //
 // A record needn't grow to say more. What is the same for a whole template, such as its fee, can be kept

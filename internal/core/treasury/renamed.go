@@ -1,15 +1,13 @@
 package treasury
 
 import (
-	"cmp"
 	"slices"
 
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/rules"
 )
 
-// Rules 1 let a key change its name, and recorded only the name. So a request under another name is,
+// Plan 1 let a key change its name, and recorded only the name. So a request under another name is,
 // for reads and submissions alike, one of three things:
 //
 //   - the requester's own, if the charter shows that or a retry has claimed it;
@@ -20,18 +18,12 @@ import (
 // Only an address and an amount can settle the second case. A submission brings those. A read doesn't,
 // so it says that the id is ambiguous.
 //
-// What seems another's may still be the key's, since rules 1 could move a key without a trace. So from rules 4
-// on, a withdrawal that is the same as any request of theirs is neither paid nor called paid: a person decides.
+// What seems another's may still be the key's, since plan 1 could move a key without a trace. So
+// a withdrawal that is the same as any request of that plan is neither paid nor called paid: a person decides.
 
-const ambiguity = "release 0.1.0 recorded this id under a name that has left the policy, which may have been yours; " +
-	"never pay it under a new id, but send the same withdrawal again"
-
-var (
-	errAmbiguous = request.Errorf(request.CodeAmbiguous, "id", ambiguity)
-	// Rules 2 pay the retry of a key that was renamed and named back.
-	errAmbiguousForNow = request.Errorf(request.CodeAmbiguous, "id", ambiguity+" once the group plans by version 3")
-	errBesideAmbiguous = request.Errorf(request.CodeUndecided, "id", "another id of the batch is ambiguous; send this one again without that")
-)
+var errAmbiguous = request.Errorf(request.CodeAmbiguous, "id",
+	"release 0.1.0 recorded this id under a name that has left the policy, which may have been yours; "+
+		"never pay it under a new id, but send the same withdrawal again")
 
 // searchPast returns the requester's own record of an id under another name, or else those that may be.
 func (t *Treasury) searchPast(past *rules.Past, id string) (own record, found bool, possible []record) {
@@ -56,14 +48,12 @@ func (t *Treasury) findRenamed(past *rules.Past, w *request.Withdrawal) (record,
 	if i < 0 || t.rules.Closed() { // the handover is final, so the claim is for the successor to make
 		return own, found
 	}
-	if t.gate.version >= 3 {
-		t.rules.Claim(past.Requester, possible[i].number)
-		t.transcript = appendNumbers(append(t.transcript, noteClaim), possible[i].number, uint64(past.Requester))
-	}
+	t.rules.Claim(past.Requester, possible[i].number)
+	t.transcript = appendNumbers(append(t.transcript, noteClaim), possible[i].number, uint64(past.Requester))
 	return possible[i], true
 }
 
-// errMayBePaid returns an error if rules 1 recorded the very same withdrawal under another name.
+// errMayBePaid returns an error if plan 1 recorded the very same withdrawal under another name.
 func (t *Treasury) errMayBePaid(requester int, w *request.Withdrawal) *request.Error {
 	names, last := t.rules.OldNames()
 	for name := range names {
@@ -71,69 +61,13 @@ func (t *Treasury) errMayBePaid(requester int, w *request.Withdrawal) *request.E
 			continue
 		}
 		r, found := t.find(hashID(name, w.ID), name, w.ID)
-		switch {
-		case !found || r.number > last || !r.asks(w):
-		case t.gate.version < 3:
-			return errAmbiguousForNow
-		default:
+		if found && r.number <= last && r.asks(w) {
 			return request.Errorf(request.CodeAmbiguous, "id", "%q is recorded with this address and amount as request %d, under "+
 				"another name that may have been yours in release 0.1.0, so it is not paid again; have an operator read that request, "+
 				"and use a new id only if it was another's", w.ID, r.number)
 		}
 	}
 	return nil
-}
-
-// guardRetry returns why a withdrawal that seems new is left open, or nil.
-func (t *Treasury) guardRetry(requester int, w *request.Withdrawal) *request.Error {
-	if t.gate.version < 2 || t.gate.version < 4 && !t.gate.mayOverrule(t.charter) {
-		return nil
-	}
-	why := t.errMayBePaid(requester, w)
-	if why != nil && t.gate.version < 4 {
-		t.gate.overrule()
-	}
-	return why
-}
-
-// screens reports whether the rules could pay an id of rules 1 again.
-func (t *Treasury) screens() bool {
-	names, _ := t.rules.OldNames()
-	return t.gate.agreed < 4 && names > 0
-}
-
-// Screen returns nil, or else the answers to a batch that a signer must keep out of the order: the rules in force
-// are older than 4, and could pay one of its ids again. A batch is signed as a whole, so the rest are left open too.
-func (t *Treasury) Screen(b *request.Batch) (answers []request.Answer, err error) {
-	defer paged.Catch(&err)
-	if !t.screens() {
-		return nil, nil
-	}
-	name, listed := t.rules.Policy().Requester(b.Key[:])
-	if !listed {
-		return nil, nil
-	}
-	requester, _ := t.rules.Number(name)
-	past := t.rules.Past(requester, &b.Key)
-	doubtful := map[string]*request.Error{}
-	for i := range b.Items {
-		w := &b.Items[i]
-		_, known := t.find(hashID(requester, w.ID), requester, w.ID)
-		_, renamed, possible := t.searchPast(&past, w.ID)
-		if w.Invalid != nil || known || renamed || slices.ContainsFunc(possible, func(r record) bool { return r.asks(w) }) {
-			continue
-		}
-		if why := t.errMayBePaid(requester, w); why != nil {
-			doubtful[w.ID] = why
-		}
-	}
-	if len(doubtful) == 0 {
-		return nil, nil
-	}
-	for _, w := range b.Items {
-		answers = append(answers, request.Answer{Record: request.Record{ID: w.ID}, Err: cmp.Or(w.Invalid, doubtful[w.ID], errBesideAmbiguous)})
-	}
-	return answers, nil
 }
 
 // lookUpRenamed is [Treasury.Lookup] for an id that has no record under the requester's name.
@@ -145,9 +79,6 @@ func (t *Treasury) lookUpRenamed(requester int, id string) request.Record {
 	unknown := request.Record{Requester: t.rules.Name(requester), ID: id}
 	if len(possible) > 0 {
 		unknown.Ambiguous = errAmbiguous
-		if t.gate.version < 3 {
-			unknown.Ambiguous = errAmbiguousForNow
-		}
 	}
 	return unknown
 }

@@ -3,16 +3,35 @@ package treasury_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"strings"
+	"slices"
 	"testing"
 
+	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 )
+
+// oldWorld is under plan 1 until it is upgraded.
+func oldWorld() *treasurytest.World {
+	return treasurytest.Founded(memstore.New().State, treasurytest.Coins(10, 1e8))
+}
+
+func upgrade(w *treasurytest.World) {
+	w.Speaks = treasury.Version
+	w.Step()
+	restart(w)
+}
+
+// robbedUnder is [robbedWorld] under an earlier plan.
+func robbedUnder(plan int) *treasurytest.World {
+	w := treasurytest.Founded(memstore.New().State, treasurytest.Coins(3000, 100_000))
+	w.Speaks = plan
+	w.Settle(10)
+	return rob(w)
+}
 
 func TestAKeyThatRules1RenamedPaysNothingAgain(t *testing.T) {
 	for _, label := range []string{requester, "not in the charter"} {
@@ -94,45 +113,6 @@ func TestAKeyThatRules1MovedBetweenListedNamesPaysNothingAgain(t *testing.T) {
 	}
 }
 
-// Member 6 has an older program, and has put the retry in its block.
-func TestNoRetryIsPaidWhileAQuorumWaitsForAnOlderProgram(t *testing.T) {
-	for version, name := range map[int]string{2: requester, 3: "newcomer"} {
-		w := oldWorld()
-		label := map[int]string{2: requester, 3: "third"}[version]
-		listKey(w, "interim", label)
-		answer(w, "invoice", 5000)
-		listKey(w, requester, requester)
-		upgradeTo(w, version)
-		listKey(w, name, label)
-		batch := func(ids ...string) *request.Batch {
-			b := &request.Batch{Key: [32]byte(w.Group.Requester[32:])}
-			for _, id := range ids {
-				b.Items = append(b.Items, request.Withdrawal{ID: id, Script: treasurytest.Payee, Amount: 5000})
-			}
-			return b
-		}
-		both, alone := must(w.Screen(batch("other", "invoice"))), must(w.Screen(batch("other")))
-		if len(both) != 2 || !undecided(both[0]) || code(both[1]) != request.CodeAmbiguous || both[1].Err.Final() || alone != nil {
-			t.Errorf("rules %d: a signer says %+v to another id and the retry, and %+v to that id alone", version, both, alone)
-		}
-		endangers := func(id string) bool {
-			return w.Endangers(&treasury.Payload{Speaks: version, Batches: []*request.Batch{batch(id)}})
-		}
-		tooFew := endangers("invoice")
-		if awaitOlder(w, version); tooFew || !w.Exposed() || !endangers("invoice") || endangers("other") {
-			t.Errorf("rules %d: a signer would wait for the wrong blocks", version)
-		}
-		w.Withdraw("other", 5000)
-		if awaitOlder(w, version); w.Requests() != 2 || w.NextVersion() != version {
-			t.Fatalf("rules %d: another id leaves %d requests, and rules %d next", version, w.Requests(), w.NextVersion())
-		}
-		w.Withdraw("invoice", 5000)
-		if a := awaitOlder(w, version).Answers[0][0]; code(a) != request.CodeAmbiguous || w.Requests() != 2 || w.NextVersion() != 4 {
-			t.Errorf("rules %d: %+v leaves %d requests, and rules %d next", version, a, w.Requests(), w.NextVersion())
-		}
-	}
-}
-
 func TestALookUpFindsWhatARetryFinds(t *testing.T) {
 	w := oldWorld()
 	listKey(w, "before", "not in the charter")
@@ -196,31 +176,13 @@ func TestTheChartersNameNeedsNoClaim(t *testing.T) {
 	}
 }
 
-// Rules 2 would pay this retry, so a read must not ask for it yet.
-func TestAnAmbiguousIDIsNeverUnknownOnTheWayToRules3(t *testing.T) {
-	w := oldWorld()
-	listKey(w, "interim", requester)
-	answer(w, "invoice", 5000)
-	listKey(w, requester, requester)
-	for w.Speaks = 1; w.Speaks <= treasury.Version; w.Speaks++ {
-		w.Settle(1000)
-		restart(w)
-		why := must(w.Lookup(requester, "invoice")).Ambiguous
-		if why == nil || why.Final() || strings.Contains(why.Message, "version 3") != (w.Version() < 3) {
-			t.Errorf("under rules %d: %v", w.Version(), why)
-		}
-		if never := must(w.Lookup(requester, "never sent")); never.Ambiguous != nil {
-			t.Errorf("under rules %d, an id that nobody used: %+v", w.Version(), never)
-		}
-	}
-}
-
 // Rules 1 pass one name after another among two keys. Every read must then foretell what a retry finds.
 func TestReadsAndRetriesFollowOneRule(t *testing.T) {
 	names, keys := []string{requester, "b", "c"}, []string{requester, "second"}
 	seen := map[string]int{}
 	for seed := range uint64(40) {
-		w, rng := oldWorld(), rand.New(rand.NewPCG(seed, 3))
+		w := oldWorld()
+		rng := rand.New(rand.NewPCG(seed, 3))
 		const ids = 5
 		var name string
 		for id := range ids {
@@ -245,22 +207,78 @@ func TestReadsAndRetriesFollowOneRule(t *testing.T) {
 	}
 }
 
-// Three signers of 0.2.0 and two liars would be a quorum for paying it, so the other four can't decide otherwise.
-func TestNoRetryIsPaidWhileOnlyFourAreUpgraded(t *testing.T) {
-	knownbug.Expect(t, "the retry is a new request")
+func TestWhatRules1RenamedIsHandedOver(t *testing.T) {
 	w := oldWorld()
-	listKey(w, "interim", requester)
-	answer(w, "invoice", 5000)
-	listKey(w, requester, requester)
-	upgradeTo(w, 2)
-	w.Withdraw("invoice", 5000)
-	must(step(w, func(member int, p *treasury.Payload) bool {
-		if member >= 3 {
-			p.Speaks = treasury.Version
-		}
-		return true
-	}))
-	if w.Requests() != 1 {
-		t.Error("the retry is a new request")
+	listKey(w, "before", requester)
+	ids := []string{"claimed and stored", "claimed", "unclaimed"}
+	for _, id := range ids {
+		answer(w, id, 5000)
 	}
+	listKey(w, "after", requester)
+	upgrade(w)
+	answer(w, ids[0], 5000)
+	check(w.Flush(nil))
+	answer(w, ids[1], 5000)
+	named := func(c *charter.Charter) { c.Policy.Requesters[0].Name = "after" }
+	next := succeed(t, succeed(t, w, 4, named), 5, named, newKey)
+	if a := answer(w, ids[2], 5000); code(a) != request.CodeClosed {
+		t.Errorf("the closed group answers %+v", a)
+	}
+	for _, id := range ids[:2] {
+		if a := answer(next, id, 6000); !a.Conflict {
+			t.Errorf("another payment under %q: %+v", id, a)
+		}
+	}
+	if a := answer(next, ids[2], 5000); !a.Retry || a.Status != request.Confirmed || next.Requests() != 3 {
+		t.Errorf("a retry: %+v", a)
+	}
+}
+
+// Plan 2 would pay the first name's retry, and plan 3 the second's.
+func TestNoRetryIsPaidWhicheverPlanTheGroupHadReached(t *testing.T) {
+	for plan := 1; plan <= 4; plan++ {
+		for name, label := range map[string]string{requester: requester, "newcomer": "third"} {
+			w := oldWorld()
+			listKey(w, "interim", label)
+			answer(w, "invoice", 5000)
+			listKey(w, requester, requester)
+			w.Speaks = plan
+			w.Settle(1000)
+			upgrade(w)
+			listKey(w, name, label)
+			if why := must(w.Lookup(name, "invoice")).Ambiguous; why == nil || why.Final() || must(w.Lookup(name, "never sent")).Ambiguous != nil {
+				t.Errorf("from plan %d, %s reads %v", plan, name, why)
+			}
+			if a := answer(w, "invoice", 5000); !a.Retry && code(a) != request.CodeAmbiguous || w.Requests() != 1 {
+				t.Errorf("from plan %d, the retry of %s got %+v", plan, name, a)
+			}
+		}
+	}
+}
+
+func TestRequestsFromEarlierRulesAreHeldForAnyKeyOfTheirName(t *testing.T) {
+	for _, version := range []int{1, 2} {
+		for before := range 3 { // how many of the runbook's steps come before the upgrade
+			w := robbedUnder(version)
+			steps := []func(){func() { decide(w, charter.Pause) }, func() { listKeys(w, spare) }, func() { decide(w, charter.Resume) }}
+			for _, step := range slices.Insert(steps, before, func() { upgrade(w) }) {
+				step()
+			}
+			wantHeld(t, w, "loot", "all its requester's keys")
+			listKeys(w, stolen, spare)
+			wantAllPaid(t, w)
+		}
+	}
+}
+
+func TestAStolenKeyThatRules1RenamedIsHeldUnderTheChartersNameToo(t *testing.T) {
+	w := robbedUnder(1)
+	decide(w, charter.Pause)
+	both := append(keysOf(spare), charter.Requester{Name: "renamed", Key: keysOf(stolen)[0].Key})
+	setPolicy(w, func(p *charter.Policy) { p.Requesters = both })
+	upgrade(w)
+	followRunbook(w)
+	wantHeld(t, w, "loot", "all its requester's keys")
+	setPolicy(w, func(p *charter.Policy) { p.Requesters = both })
+	wantAllPaid(t, w)
 }

@@ -21,12 +21,7 @@ import (
 // keeps a signer that derived other templates from ever showing them as paid.
 
 // feedBudget is about how many spends and deposits one epoch applies.
-func (t *Treasury) feedBudget() int {
-	if t.gate.version < 2 {
-		return 4096
-	}
-	return 16384
-}
+const feedBudget = 16384
 
 // feed follows the ledger's confirmed entries.
 type feed struct {
@@ -77,7 +72,7 @@ func (t *Treasury) noteReport(author int, r *Report) {
 	}
 	paged.Keep(t.store, tl)
 	paged.KeepElements(t.store, &tl.claims)
-	f.scratch = r.appendStored(f.scratch[:0])
+	f.scratch = r.append(f.scratch[:0])
 	if tl.add(claim{author, sha256.Sum256(f.scratch)}) >= t.charter.WeakQuorum() {
 		*tl = tally{vouched: true}
 		t.store.Set(entryKey(r.Position), slices.Clone(f.scratch))
@@ -89,21 +84,6 @@ func (f *feed) change(s *paged.Store, position uint64) {
 	paged.KeepEntry(s, f.tallies, position)
 	paged.KeepEntry(s, f.changed, position)
 	f.changed[position] = true
-}
-
-// appendStored leaves out hashes that are zero, so a report in format 1 is stored in format 1.
-func (r *Report) appendStored(dst []byte) []byte {
-	if r.Hash == [32]byte{} && r.Facts == [32]byte{} {
-		return r.append(dst)
-	}
-	return r.appendHashes(r.append(dst))
-}
-
-func (r *Report) readStored(page *codec.Reader) {
-	*r = readReport(page)
-	if page.Len() > 0 {
-		r.readHashes(page)
-	}
 }
 
 // wellFormed reports whether r could be an entry of the ledger's feed.
@@ -133,7 +113,7 @@ func (tl *tally) add(c claim) (matching int) {
 func (t *Treasury) followFeed(out *Outcome) {
 	f := &t.feed
 	f.more = false
-	for budget := t.feedBudget(); ; {
+	for budget := feedBudget; ; {
 		next := f.position + 1
 		if tl := f.tallies[next]; tl == nil || !tl.vouched {
 			return
@@ -142,7 +122,7 @@ func (t *Treasury) followFeed(out *Outcome) {
 			return
 		}
 		var entry Report
-		t.store.Read(entryKey(next), entry.readStored)
+		t.store.Read(entryKey(next), func(r *codec.Reader) { entry = readReport(r) })
 		if n := len(entry.Confirmed); n > 0 && entry.Confirmed[n-1].To > t.Committed().Templates {
 			return
 		}

@@ -18,13 +18,14 @@ import (
 type Remains struct{ t *Treasury }
 
 // Remains ends a treasury's use: it must not be applied to or flushed again.
-func (t *Treasury) Remains() Remains {
-	t.upgradeNames(4) // as a handover has them
-	return Remains{t}
-}
+func (t *Treasury) Remains() Remains { return Remains{t} }
 
 // NoRemains stands for a signer that has lost its state. The store must be empty.
-func NoRemains(empty store.KV, c *charter.Charter) Remains { return newTreasury(empty, c).Remains() }
+func NoRemains(empty store.KV, c *charter.Charter) Remains {
+	t := newTreasury(empty, c)
+	t.rules.TraceAncestors()
+	return t.Remains()
+}
 
 // Charter returns the group's.
 func (r Remains) Charter() *charter.Charter { return r.t.charter }
@@ -117,7 +118,7 @@ func (r Remains) Number(sent *request.Record) (number uint64, err error) {
 	if own, found := r.t.find(hashID(requester, sent.ID), requester, sent.ID); found {
 		return own.number, nil
 	}
-	own, _, possible := r.t.searchPast(new(r.t.rules.LatestPast(requester)), sent.ID)
+	own, _, possible := r.t.searchPast(new(r.t.rules.Past(requester)), sent.ID)
 	for _, old := range possible {
 		if old.asks(&request.Withdrawal{Script: sent.Script, Amount: sent.Amount}) {
 			return old.number, nil

@@ -23,9 +23,6 @@ const sharedBudget = 4 * planBudget
 
 // ShareUpTo returns the most requests that a template may pay.
 func (t *Treasury) ShareUpTo() int {
-	if t.gate.version < 2 {
-		return 1
-	}
 	return max(t.rules.Policy().ShareUpTo, 1)
 }
 
@@ -51,7 +48,7 @@ func (t *Treasury) join(r *record, p *pass) bool {
 	outputs := len(o.requests) + 1
 	size := outputSize(len(r.script)) + bitcoin.Amount(bitcoin.CompactSize(outputs+1)-bitcoin.CompactSize(outputs))
 	need := o.need + r.amount + t.market.rate*size
-	if t.gate.version >= 4 && need > bitcoin.MaxAmount { // see [Treasury.mostSwept]
+	if need > bitcoin.MaxAmount { // see [Treasury.mostSwept]
 		return false
 	}
 	ceiling := t.ceiling(need, p)

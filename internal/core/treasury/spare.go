@@ -14,7 +14,7 @@ const vast = 1024
 // ceiling lowers a pass's ceiling to spare the vast coins, if a few confirmed ones under it pay need.
 func (t *Treasury) ceiling(need bitcoin.Amount, p *pass) bitcoin.Amount {
 	lower := min(vast*need, p.ceiling)
-	if t.gate.version < 2 || t.pool.Largest(pool.Confirmed) < lower {
+	if t.pool.Largest(pool.Confirmed) < lower {
 		return p.ceiling
 	}
 	inputs := t.pool.InputsUnder(need, pool.Confirmed, lower)
@@ -27,7 +27,7 @@ func (t *Treasury) ceiling(need bitcoin.Amount, p *pass) bitcoin.Amount {
 // smallCoinsServe reports whether a vast coin can stay whole, because this many payments that would
 // each take one coin of a value can take a few smaller ones instead.
 func (t *Treasury) smallCoinsServe(coin, value bitcoin.Amount, payments uint64) bool {
-	if t.gate.version < 2 || coin < vast*value {
+	if coin < vast*value {
 		return false
 	}
 	each, coins := value/fewInputs+t.sizes.price(t.market.rate).Fee, fewInputs*payments

@@ -14,17 +14,9 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// formatVersion covers every page. Format 2 is format 1 with more at the end of some pages, so
-// only the head needs rewriting. Format 3 adds more, and is written once rules 4 are in force. Until then
-// older programs must store the same bytes. What an epoch derives has its own [Version].
-const formatVersion = 3
-
-func (t *Treasury) format() uint64 {
-	if t.gate.version < 4 {
-		return 2
-	}
-	return formatVersion
-}
+// formatVersion covers every page. Package convert makes it from the earlier ones. What an epoch derives has
+// its own [Version].
+const formatVersion = 4
 
 // The first byte of each key. Pages that change often sort first, and the records, which only
 // grow, last: the store then seldom has to rewrite them.
@@ -45,8 +37,9 @@ var headKey = paged.Key{Space: spaceHead}
 
 // Errors of [Open] and [Found].
 var (
-	ErrNotFounded = errors.New("the store holds no treasury")
-	ErrFounded    = errors.New("the store holds a treasury already")
+	ErrNotFounded  = errors.New("the store holds no treasury")
+	ErrFounded     = errors.New("the store holds a treasury already")
+	ErrUnconverted = errors.New("the store holds the treasury of an earlier release, which has yet to be converted")
 )
 
 // newTreasury returns the state before any coin or epoch.
@@ -56,11 +49,11 @@ func newTreasury(kv store.KV, c *charter.Charter) *Treasury {
 		charter: c,
 		store:   s,
 		sizes:   sizesOf(c.Wallet()),
-		gate:    newGate(c.Size()),
+		gate:    newGate(c),
 		doubts:  doubts{authors: make([]author, c.Size())},
-		market:  market{clocks: make([]int64, c.Size()), rates: make([]bitcoin.Amount, c.Size())},
+		market:  newMarket(c.Size()),
 		rules:   rules.New(s, spaceRules, c),
-		chain:   chain{marks: []mark{{Mark: Mark{Vote: Vote{Hash: c.Fingerprint()}}}}, votes: make([]uint64, c.Size())},
+		chain:   chain{marks: []Mark{{Vote: Vote{Hash: c.Fingerprint()}}}, votes: make([]uint64, c.Size())},
 		feed:    feed{position: c.Opening.Position, tallies: map[uint64]*tally{}, changed: map[uint64]bool{}},
 		records: records{store: s, changed: map[uint64]*recordPage{}},
 		ids:     ids.Open(s, spaceIDs, 0),
@@ -94,8 +87,10 @@ func Open(kv store.KV, c *charter.Charter) (_ *Treasury, err error) {
 	if r.Fill(fingerprint[:]); fingerprint != c.Fingerprint() {
 		return nil, fmt.Errorf("the store holds the treasury of charter %x, not %x", fingerprint, c.Fingerprint())
 	}
-	t.load(r, format)
-	t.dirty = format < t.format()
+	if format < formatVersion {
+		return nil, ErrUnconverted
+	}
+	t.load(r)
 	if err := r.Close(); err != nil {
 		paged.Corrupt("the head page: %v", err)
 	}
@@ -123,7 +118,7 @@ func (t *Treasury) Flush(extra *store.Batch) error {
 
 func (t *Treasury) save() {
 	fingerprint := t.charter.Fingerprint()
-	head := append(appendNumbers(make([]byte, 0, 4096), t.format()), fingerprint[:]...)
+	head := append(appendNumbers(make([]byte, 0, 4096), formatVersion), fingerprint[:]...)
 	head = appendNumbers(head, t.epoch, t.records.count)
 	counts, amounts := t.totals.fields()
 	for _, count := range counts {
@@ -144,12 +139,7 @@ func (t *Treasury) save() {
 	head = append(append(head, t.feed.hash[:]...), t.feed.confirmations[:]...)
 	head = t.doubts.save(t.store, head)
 	head = t.backlog.timer.append(head, t.charter.Size())
-	if t.format() >= 3 {
-		head = appendNumbers(head, uint64(t.backlog.overtaken))
-	}
-	if t.backlog.outlimited { // so earlier rules store what they always did
-		head = codec.AppendBool(head, true)
-	}
+	head = codec.AppendBool(appendNumbers(head, uint64(t.backlog.overtaken)), t.backlog.outlimited)
 	t.held.save(t.store)
 	t.records.save()
 	t.ids.Save()
@@ -178,7 +168,7 @@ func (t *Treasury) loadFigures(head *codec.Reader) {
 	}
 }
 
-func (t *Treasury) load(head *codec.Reader, format uint64) {
+func (t *Treasury) load(head *codec.Reader) {
 	t.loadFigures(head)
 	t.market.read(head)
 	t.chain.read(head)
@@ -191,16 +181,11 @@ func (t *Treasury) load(head *codec.Reader, format uint64) {
 	t.useRate(t.market.rate)
 	t.loadFlights(head)
 	t.ids = ids.Open(t.store, spaceIDs, t.records.count)
-	if format == 1 {
-		return
-	}
 	t.gate.read(head)
 	head.Fill(t.feed.hash[:])
 	head.Fill(t.feed.confirmations[:])
 	t.doubts.load(t.store, head)
 	t.backlog.timer.read(head, t.charter.Size())
-	if format >= 3 {
-		t.backlog.overtaken = bitcoin.ReadAmount(head)
-		t.backlog.outlimited = head.Len() > 0 && head.Bool()
-	}
+	t.backlog.overtaken = bitcoin.ReadAmount(head)
+	t.backlog.outlimited = head.Bool()
 }

@@ -8,12 +8,11 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 )
 
-// A group goes from rules 1 to 3, closes and sweeps, while keys, pauses and the fee rate come and go. A twin
+// A group closes and sweeps, while keys, pauses and the fee rate come and go. A twin
 // gets the same epochs, but also tries each first, and restarts. A successor must then pay none of its ids.
 func TestRandomSuccessions(t *testing.T) {
 	for seed := range uint64(4) {
@@ -23,7 +22,6 @@ func TestRandomSuccessions(t *testing.T) {
 			s.SubmitAfter = 12
 			var final, givenUp uint64 // how many requests there were at the close; how many are held for ever
 			for s.Epoch < 700 {
-				s.Speaks = min(1+int(s.Epoch/(50+seed%4*30)), treasury.Version)
 				s.rob()
 				s.request()
 				s.demand()
@@ -38,7 +36,7 @@ func TestRandomSuccessions(t *testing.T) {
 				if final != 0 && (s.Requests() != final || s.Summary().HeldRequests < givenUp) {
 					t.Fatalf("after the close, epoch %d records or releases a request", s.Epoch)
 				}
-				if r := s.Rules(); r.Closed && (final == 0 || !r.Paused || s.Version() < 4) { // else the pause's can still be released
+				if r := s.Rules(); r.Closed && (final == 0 || !r.Paused) { // else the pause's can still be released
 					final, givenUp = s.Requests(), s.Summary().HeldRequests
 				}
 				if s.oneIn(4) {
@@ -64,7 +62,7 @@ func (s *saga) end(seed uint64) {
 	rules := s.Rules()
 	change := charter.Change{Version: rules.Version}
 	switch {
-	case s.Version() >= 2 && seed%2 == 0 && rules.Policy.ShareUpTo == 0:
+	case seed%2 == 0 && rules.Policy.ShareUpTo == 0:
 		change.Action, change.Policy = charter.SetPolicy, new(*rules.Policy)
 		change.Policy.ShareUpTo, change.Policy.ShareWait = 10, 100*time.Millisecond
 	case s.Epoch < 400 || !s.oneIn(10):

@@ -92,33 +92,6 @@ func TestSuccessorsAnswerAsTheirPredecessorsDid(t *testing.T) {
 	}
 }
 
-func TestWhatRules1RenamedIsHandedOver(t *testing.T) {
-	w := oldWorld()
-	listKey(w, "before", requester)
-	ids := []string{"claimed and stored", "claimed", "unclaimed"}
-	for _, id := range ids {
-		answer(w, id, 5000)
-	}
-	listKey(w, "after", requester)
-	upgrade(w)
-	answer(w, ids[0], 5000)
-	check(w.Flush(nil))
-	answer(w, ids[1], 5000)
-	named := func(c *charter.Charter) { c.Policy.Requesters[0].Name = "after" }
-	next := succeed(t, succeed(t, w, 4, named), 5, named, newKey)
-	if a := answer(w, ids[2], 5000); code(a) != request.CodeClosed {
-		t.Errorf("the closed group answers %+v", a)
-	}
-	for _, id := range ids[:2] {
-		if a := answer(next, id, 6000); !a.Conflict {
-			t.Errorf("another payment under %q: %+v", id, a)
-		}
-	}
-	if a := answer(next, ids[2], 5000); !a.Retry || a.Status != request.Confirmed || next.Requests() != 3 {
-		t.Errorf("a retry: %+v", a)
-	}
-}
-
 func TestClosingTakesAQuorumAndIsForGood(t *testing.T) {
 	w := newWorld()
 	approve(w, charter.Change{Action: charter.Sweep, Successor: heir.Address()}, 1e6, 0, 1, 2, 3, 4)
@@ -143,17 +116,6 @@ func TestClosingTakesAQuorumAndIsForGood(t *testing.T) {
 	w.Settle(2000)
 	if a := answer(w, "waiting", 5000); !a.Retry || a.Status != request.Confirmed || w.Summary().Balance != 0 {
 		t.Fatalf("%+v, with %+v", a, w.Summary())
-	}
-}
-
-func TestEarlierRulesIgnoreAClose(t *testing.T) {
-	w := treasurytest.Founded(memstore.New().State, treasurytest.Coins(10, 1e8))
-	w.Speaks = 2
-	w.Settle(100)
-	vote := w.Vote()
-	made := approve(w, charter.Change{Action: charter.Close}, 1e6, 0, 1, 2, 3, 4)
-	if r := w.Rules(); r.Closed || r.Pending != nil || w.Vote() != vote || w.Wants(made[0]) {
-		t.Fatalf("under rules %d: %+v", w.Version(), r)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 )
 
 const million = bitcoin.MaxAmount / 21
@@ -81,18 +80,7 @@ func TestAVolumeOfMoreThanAllBitcoinOutlastsARestart(t *testing.T) {
 	}
 }
 
-func TestRules3SweepMoreThanAllBitcoinInValidTransactions(t *testing.T) {
-	knownbug.Expect(t, "no ledger accepts it")
-	w := treasurytest.Founded(memstore.New().State, treasurytest.Coins(2, 15*million), func(c *charter.Charter) { c.PlanVersion = 3 })
-	w.Speaks = 3
-	w.Settle(100)
-	checkSupply(t, w)
-	enact(w, charter.Change{Action: charter.Close})
-	enact(w, charter.Change{Action: charter.Sweep, Successor: heir.Address()})
-	w.Settle(1000)
-}
-
-// No ledger accepts that sweep, but the state that holds it is not damaged.
+// No ledger accepts the sweep that plan 3 makes of this, but the state that holds it is not damaged.
 func TestRules3SweepOfMoreThanAllBitcoinOutlastsARestart(t *testing.T) {
 	w := treasurytest.Founded(memstore.New().State, treasurytest.Coins(2, 15*million), func(c *charter.Charter) { c.PlanVersion = 3 })
 	w.Speaks = 3
@@ -103,7 +91,7 @@ func TestRules3SweepOfMoreThanAllBitcoinOutlastsARestart(t *testing.T) {
 		w.Step()
 		restart(w)
 	}
-	if w.Summary().Totals.Templates == 0 {
+	if upgrade(w); w.Summary().Totals.Templates == 0 {
 		t.Errorf("nothing was swept: %+v", w.Summary())
 	}
 }

@@ -3,7 +3,7 @@
 //
 // Start with [Treasury.Apply]. An epoch goes through these steps, a file each:
 //
-//	version.go   the rules that the last epoch agreed on take effect
+//	version.go   the plan that the last epoch agreed on takes effect
 //	market.go    the authors' clocks and fee rates set the time and the fee rate
 //	votes.go     matching votes commit earlier epochs
 //	approve.go   the operators' approvals change the rules
@@ -53,8 +53,6 @@ type Outcome struct {
 	Planned   Span
 	Confirmed []Span // ascending
 	Entries   []Applied
-	// Overruled says that older programs derive something else from this epoch: see [gate.mayOverrule].
-	Overruled bool
 }
 
 // Applied is an entry of the ledger's feed that has taken effect.
@@ -86,13 +84,12 @@ type Treasury struct {
 	events  eventLog
 	totals  Totals
 
-	foreseen    foreseen
-	resumeCheck resumeCheck
-	scratch     struct{ taken, open []record } // room for a pass
-	transcript  []byte                         // what the present epoch adds to the hash chain
-	lastFound   uint64                         // the request that the last search for an id found, or 0
-	dirty       bool                           // an epoch was applied since the last flush
-	failed      error                          // a disk error left an epoch half applied
+	foreseen   foreseen
+	scratch    struct{ taken, open []record } // room for a pass
+	transcript []byte                         // what the present epoch adds to the hash chain
+	lastFound  uint64                         // the request that the last search for an id found, or 0
+	dirty      bool                           // an epoch was applied since the last flush
+	failed     error                          // a disk error left an epoch half applied
 }
 
 // Apply runs an epoch. Epochs rise from 1, and every signer must apply the same ones.
@@ -121,8 +118,8 @@ func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
 
 func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	t.epoch, t.dirty = epoch, true
-	t.adoptRules()
-	t.gate.observe(epoch, in)
+	t.adoptPlan()
+	t.gate.observe(in)
 	t.observe(in)
 	t.runTimer(in)
 	t.countVotes(in)
@@ -134,9 +131,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 		}
 		t.takeApprovals(block.Payload.Approvals)
 	}
-	if t.gate.version >= 2 {
-		t.advanceRules()
-	}
+	t.advanceRules()
 	t.followFeed(&out)
 	t.setRate()
 	t.checkOutlimited()
@@ -147,15 +142,14 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	out.Planned.To = t.flights.next
 	t.followOutflow()
 	t.extendChain()
-	out.Overruled = t.gate.overruled()
-	t.gate.agree(t.charter, epoch, t.market.now)
+	t.gate.agree(t.charter, &t.market, epoch)
 	return out
 }
 
 // Busy reports whether the treasury needs more epochs, even if they hold nothing new but votes:
-// an outcome lacks a quorum of ordered votes, work was left over, or the rules are due to change.
+// an outcome lacks a quorum of ordered votes, work was left over, or a later plan is due.
 func (t *Treasury) Busy() bool {
-	return len(t.chain.marks) > 1 || t.backlog.more || t.held.unseen > 0 || t.feed.more || t.gate.version < max(t.gate.agreed, 2)
+	return len(t.chain.marks) > 1 || t.backlog.more || t.held.unseen > 0 || t.feed.more || t.gate.version < t.gate.agreed
 }
 
 // Waiting returns how many admitted requests have no template yet, besides those that are gathering or held.
@@ -167,7 +161,7 @@ const (
 	noteConflict
 	noteTemplate
 	noteChange
-	noteRules
+	notePlan
 	noteDoubt
 	noteShared
 	noteClaim
@@ -183,6 +177,6 @@ func (t *Treasury) extendChain() {
 		return
 	}
 	vote := Vote{t.epoch, sha256.Sum256(Vote{t.epoch, t.Vote().Hash}.append(t.transcript))}
-	t.chain.add(mark{Mark{vote, t.flights.next}, t.records.count})
+	t.chain.add(Mark{vote, t.flights.next})
 	t.transcript = t.transcript[:0]
 }

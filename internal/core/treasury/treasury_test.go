@@ -318,10 +318,10 @@ func TestFound(t *testing.T) {
 	}
 	for key, head := range dump(t, kv) {
 		if key[0] == 0x10 {
-			put(kv, key, "\x04"+head[1:])
+			put(kv, key, "\x05"+head[1:])
 		}
 	}
-	if _, err := treasury.Open(kv, c); !errors.Is(err, treasury.ErrUpgrade) || !strings.Contains(err.Error(), "format 4") {
+	if _, err := treasury.Open(kv, c); !errors.Is(err, treasury.ErrUpgrade) || !strings.Contains(err.Error(), "format 5") {
 		t.Errorf("opening a later format: %v", err)
 	}
 }

@@ -19,19 +19,17 @@ const (
 	// mergeInputs is how many coins a consolidation merges. Payments queue behind it while it is
 	// signed and checked, so it is small.
 	mergeInputs = 64
-	// maxMerging is how many consolidations may be on their way to the ledger while no payment is
-	// being signed. Otherwise there is one at a time.
-	maxMerging = 8
-	// maxMerging4 takes its place from rules 4 on, and one epoch may plan them all. A payment of many coins
-	// would otherwise spend its time on trips to the ledger.
-	maxMerging4 = 64
+	// maxMerging is how many consolidations may be on their way to the ledger while no payment is being
+	// signed. Otherwise there is one at a time. One epoch may plan them all, or a payment of many coins would
+	// spend its time on trips to the ledger.
+	maxMerging = 64
 )
 
 // fanOut splits a large coin if coins that can pay this need are running short.
 func (t *Treasury) fanOut(need bitcoin.Amount, p *pass) {
 	price := t.sizes.price(t.market.rate)
 	n, upTo := t.coinToSplit(need+price.Fee, p.awaited)
-	if n < minPieces && t.gate.version >= 4 && t.backlog.waiting > 0 {
+	if n < minPieces && t.backlog.waiting > 0 {
 		// Those behind may be far smaller, and would each wait for the change of the one before.
 		if mean := t.backlog.owed / bitcoin.Amount(t.paymentsWaiting()); mean < need {
 			n, upTo = t.coinToSplit(mean+price.Fee, max(p.awaited, (need+price.Fee)/2))
@@ -43,11 +41,11 @@ func (t *Treasury) fanOut(need bitcoin.Amount, p *pass) {
 	frameFee, outputFee := t.market.rate*t.sizes.frame, t.market.rate*t.sizes.own
 	n = min(n, t.piecesAfforded())
 	// A backlog that was admitted before the limit was lowered is paid beyond it, and would else go one at a time.
-	beyond := t.gate.version >= 4 && t.limited() && (t.backlog.outlimited || t.backlog.owed > t.room())
+	beyond := t.limited() && (t.backlog.outlimited || t.backlog.owed > t.room())
 	exceeds := func(n bitcoin.Amount) bool {
 		return t.limited() && !beyond && t.headroom(load{amount: frameFee + n*(outputFee+price.Cost), coins: int(n)}, t.market.rate) < 0
 	}
-	if n < minPieces || exceeds(n) && (t.gate.version < 4 || exceeds(minPieces)) {
+	if n < minPieces || exceeds(n) && exceeds(minPieces) {
 		return
 	}
 	for exceeds(n) {
@@ -68,7 +66,7 @@ func (t *Treasury) fanOut(need bitcoin.Amount, p *pass) {
 func (t *Treasury) coinToSplit(value, awaited bitcoin.Amount) (pieces bitcoin.Amount, upTo pool.Stage) {
 	largest := t.pool.Largest(pool.Submitted)
 	pieces = t.piecesWanted(largest, value, awaited)
-	if pieces < minPieces || t.gate.version < 2 {
+	if pieces < minPieces {
 		return pieces, pool.Submitted
 	}
 	enough := t.paymentsWaiting() + 1
@@ -127,31 +125,22 @@ func (t *Treasury) consolidate(need bitcoin.Amount) bool {
 	if !t.merge(need) {
 		return false
 	}
-	for t.gate.version >= 4 && t.mayMerge() && !t.flightsFull() && t.pool.Inputs(need, pool.Planned) > maxInputs && t.merge(need) {
+	for t.mayMerge() && !t.flightsFull() && t.pool.Inputs(need, pool.Planned) > maxInputs && t.merge(need) {
 	}
 	return true
 }
 
 func (t *Treasury) mayMerge() bool {
-	most := maxMerging
-	if t.gate.version >= 4 {
-		most = maxMerging4
-	}
-	return t.backlog.merging == 0 || t.backlog.merging < most && t.totals.Committed == 0
+	return t.backlog.merging == 0 || t.backlog.merging < maxMerging && t.totals.Committed == 0
 }
 
 // merge plans one consolidation, if it has the coins.
 func (t *Treasury) merge(need bitcoin.Amount) bool {
-	var inputs []bitcoin.Coin
-	least := 0
-	if t.gate.version >= 2 {
-		// Later payments would spend what a merge gathers beyond the need, and the next would
-		// gather it again. So it takes only coins that the payment needs.
-		least = mergeInputs
-		inputs = t.pool.TakeToMerge(need, mergeInputs, least, pool.Confirmed)
-	}
+	// Later payments would spend what a merge gathers beyond the need, and the next would
+	// gather it again. So it takes only coins that the payment needs.
+	inputs := t.pool.TakeToMerge(need, mergeInputs, mergeInputs, pool.Confirmed)
 	if inputs == nil {
-		inputs = t.pool.TakeToMerge(need, mergeInputs, least, pool.Submitted)
+		inputs = t.pool.TakeToMerge(need, mergeInputs, mergeInputs, pool.Submitted)
 	}
 	if inputs == nil {
 		return false

@@ -3,48 +3,46 @@ package treasury
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"quorate/internal/base/codec"
 	"quorate/internal/identity/charter"
 )
 
-// Version is the latest rules that this program can plan by.
+// Version is the latest plan that this program knows.
 //
-// An epoch must give the same templates whichever program applies it, however much later. So the
-// rules change only at an epoch that the order names, from those that the charter names on.
-// To change what an epoch derives: raise Version, keep the old behaviour under the old number, set
-// up new state in [Treasury.adoptRules], and record the new rules' golden history.
-const Version = 4
+// An epoch must give the same templates whichever program applies it, however much later. So a later
+// plan begins only at an epoch that the order names. To change what an epoch derives: raise Version, keep
+// the old behaviour under the old number, set up new state in [Treasury.adoptPlan], and record the new
+// plan's golden history.
+const Version = 5
 
 const (
-	maxVersion = charter.MaxPlanVersion
-	// A member is silent once none of its blocks was ordered for this many epochs.
-	silentEpochs = 64
-	// maxHold is how long a member can keep the group on the rules that its program knows.
+	// firstVersion is the earliest plan that this package runs, whichever a charter names.
+	firstVersion = 5
+	maxVersion   = charter.MaxPlanVersion
+	// maxHold is how long a member can keep the group on the plan that its program knows.
 	maxHold = 24 * time.Hour
 )
 
-// ErrUpgrade is wrapped by the error for rules or a stored format that are newer than this program.
+// ErrUpgrade is wrapped by the error for a plan or a stored format that is newer than this program.
 var ErrUpgrade = errors.New("upgrade this signer's program")
 
-// gate decides when the rules change. Programs that know only rules 1 don't keep it, so under
-// those rules their payloads leave it as it starts.
+// gate decides when a later plan begins.
 type gate struct {
-	version int      // the rules of the last epoch
-	agreed  int      // the rules of the next
-	speaks  []int64  // by member: what its latest payload said
-	heard   []uint64 // by member: the epoch of that payload
-	held    bool     // a quorum knows later rules, and waits for another member
-	since   int64    // from when
+	version int     // the plan of the last epoch
+	agreed  int     // the plan of the next
+	speaks  []int64 // by member: what its latest payload said, or 0 before its first
+	held    bool    // a quorum knows a later plan, and waits for another member
+	since   int64   // from when, by the group's time
 }
 
-func newGate(members int) gate {
-	return gate{version: 1, agreed: 1, speaks: slices.Repeat([]int64{1}, members), heard: make([]uint64, members)}
+func newGate(c *charter.Charter) gate {
+	version := max(c.PlanVersion, firstVersion)
+	return gate{version: version, agreed: version, speaks: make([]int64, c.Size())}
 }
 
-// CheckCharter fails if the group begins under rules that this program doesn't know.
+// CheckCharter fails if the group begins under a plan that this program doesn't know.
 func CheckCharter(c *charter.Charter) error {
 	if c.PlanVersion > Version {
 		return fmt.Errorf("the charter's plan_version is %d, and this program knows only rules %d: %w", c.PlanVersion, Version, ErrUpgrade)
@@ -52,89 +50,44 @@ func CheckCharter(c *charter.Charter) error {
 	return nil
 }
 
-// Version returns the rules under which the last epoch was planned.
+// Version returns the plan under which the last epoch was applied.
 func (t *Treasury) Version() int { return t.gate.version }
 
-// NextVersion returns the rules under which the next epoch will be planned.
-func (t *Treasury) NextVersion() int { return t.gate.agreed }
-
-// Speaks returns the latest rules that a member's program knows, by its last ordered block.
+// Speaks returns the latest plan that a member's program knows, by its last ordered block, or 0 if it has none.
 func (t *Treasury) Speaks(member int) int { return int(t.gate.speaks[member]) }
 
-// Says returns the rules that a member's next block should say its program knows, when its clock reads now.
-//
-// That is [Version], with one exception. A member that is down still counts by its last block. So when the
-// wait for older programs runs out, the later rules could begin with too few to go on. A member that sees
-// this coming takes its word back for a moment, and the wait begins again.
-func (t *Treasury) Says(now time.Time, reachable func(member int) bool) int {
-	g := &t.gate
-	if !g.held || now.UnixMilli()-g.since < maxHold.Milliseconds() {
-		return Version
-	}
-	known, ready := charter.NthHighest(g.speaks, t.charter.Quorum()), 0
-	for member, speaks := range g.speaks {
-		if speaks >= known && reachable(member) {
-			ready++
-		}
-	}
-	if ready >= t.charter.Quorum() {
-		return Version
-	}
-	return max(g.version, 2) // a payload for rules 1 has another format
-}
-
-func (g *gate) observe(epoch uint64, in []Input) {
+func (g *gate) observe(in []Input) {
 	for _, block := range in {
-		g.speaks[block.Author] = int64(max(block.Payload.Speaks, 1))
-		if block.Payload.Speaks > 1 || g.version > 1 {
-			g.heard[block.Author] = epoch
-		}
+		g.speaks[block.Author] = int64(max(block.Payload.Speaks, g.version))
 	}
 }
 
-func (g *gate) silent(member int, epoch uint64) bool { return epoch-g.heard[member] >= silentEpochs }
-
-// agree settles the next epoch's rules.
+// agree settles the next epoch's plan.
 //
-// A quorum can include liars, who would then leave too few upgraded signers to go on. So it waits
-// for the members that are still at work with an older program, but not for ever.
-func (g *gate) agree(c *charter.Charter, epoch uint64, now int64) {
+// A quorum can include liars, who would then leave too few upgraded signers to go on. So it waits for the
+// members that are still at work with an older program, until a quorum of upgraded ones has each seen
+// maxHold pass. A member that went down meanwhile is not among those, so the wait never ends in a stall.
+func (g *gate) agree(c *charter.Charter, m *market, epoch uint64) {
 	known := charter.NthHighest(g.speaks, c.Quorum())
-	awaited := g.awaits(c, epoch, func(int) bool { return true })
-	if !g.held || g.since > now {
-		g.since = now
+	if !g.held || g.since > m.now {
+		g.since = m.now
 	}
-	g.held = int(known) > g.version && !g.overruled() && awaited && now-g.since < maxHold.Milliseconds()
-	if !g.held {
+	older, impatient := 0, 0
+	for member, speaks := range g.speaks {
+		switch {
+		case m.silent(member, epoch):
+		case speaks < known:
+			older++
+		case m.clocks[member] >= g.since+maxHold.Milliseconds():
+			impatient++
+		}
+	}
+	if g.held = int(known) > g.version && older > 0 && impatient < c.Quorum(); !g.held {
 		g.agreed, g.since = max(g.version, int(known)), 0
 	}
 }
 
-// awaits reports whether some of the chosen members are at work with a program that lacks the rules which a quorum knows.
-func (g *gate) awaits(c *charter.Charter, epoch uint64, chosen func(member int) bool) bool {
-	if g.version < 2 && g.mayOverrule(c) { // no later program serves under rules 1, so that wait would be a stall
-		return false
-	}
-	known := charter.NthHighest(g.speaks, c.Quorum())
-	for member, speaks := range g.speaks {
-		if speaks > 1 && speaks < known && !g.silent(member, epoch) && chosen(member) {
-			return true
-		}
-	}
-	return false
-}
-
-// mayOverrule reports whether a quorum knows rules 4, and only waits for members with older programs.
-// An epoch that would then pay an id twice, or pay a removed key's request, does not, and ends the wait.
-// Those members derive another outcome. They are too few to commit it, even with the liars.
-func (g *gate) mayOverrule(c *charter.Charter) bool {
-	return g.version < 4 && charter.NthHighest(g.speaks, c.Quorum()) >= 4
-}
-
-func (g *gate) overrule()       { g.agreed = 4 }
-func (g *gate) overruled() bool { return g.agreed > g.version }
-
-// check fails if the next epoch's rules are unknown.
+// check fails if the next epoch's plan is unknown.
 func (g *gate) check() error {
 	if g.agreed > Version {
 		return fmt.Errorf("the group has moved to rules %d, and this program knows only rules %d: %w", g.agreed, Version, ErrUpgrade)
@@ -142,48 +95,24 @@ func (g *gate) check() error {
 	return nil
 }
 
-// adoptRules begins an epoch under the rules that the one before agreed on.
-func (t *Treasury) adoptRules() {
-	g := &t.gate
-	if g.version == g.agreed {
-		return
-	}
-	if g.version < 2 && !t.charter.IsSuccessor() {
-		t.logOutcomes(t.chain.marks[0].requests, t.records.count)
-	}
-	t.upgradeNames(g.agreed)
-	g.version = g.agreed
-	t.transcript = codec.AppendInt(append(t.transcript, noteRules), g.version)
-	t.holdUnlisted()
-}
-
-// upgradeNames takes the requesters' names and keys from the rules in force to later ones. A successor's
-// were set up when it was founded, but only from rules 4 on does it hand on its predecessor's address.
-func (t *Treasury) upgradeNames(to int) {
-	if t.charter.IsSuccessor() {
-		if to >= 4 {
-			t.rules.TraceAncestors()
-		}
-		return
-	}
-	if t.gate.version < 2 {
-		t.rules.Upgrade(t.records.count)
-	}
-	if t.gate.version < 3 && to >= 3 {
-		t.rules.ClosePast()
+// adoptPlan begins an epoch under the plan that the one before agreed on.
+func (t *Treasury) adoptPlan() {
+	if g := &t.gate; g.version != g.agreed {
+		g.version = g.agreed
+		t.transcript = codec.AppendInt(append(t.transcript, notePlan), g.version)
 	}
 }
 
 func (g *gate) append(dst []byte) []byte {
-	for member, speaks := range g.speaks {
-		dst = appendNumbers(dst, uint64(speaks), g.heard[member])
+	for _, speaks := range g.speaks {
+		dst = appendNumbers(dst, uint64(speaks))
 	}
 	return codec.AppendBool(appendNumbers(dst, uint64(g.version), uint64(g.agreed), uint64(g.since)), g.held)
 }
 
 func (g *gate) read(r *codec.Reader) {
 	for member := range g.speaks {
-		g.speaks[member], g.heard[member] = int64(r.Int(maxVersion)), r.Uvarint()
+		g.speaks[member] = int64(r.Int(maxVersion))
 	}
 	g.version, g.agreed, g.since, g.held = r.Int(maxVersion), r.Int(maxVersion), int64(r.Uvarint()), r.Bool()
 }

@@ -2,33 +2,16 @@ package treasury_test
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"quorate/internal/base/store"
-	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
-	"quorate/internal/identity/charter"
 )
-
-// oldWorld is under rules 1 until it is upgraded.
-func oldWorld(edits ...func(*charter.Charter)) *treasurytest.World {
-	return treasurytest.Founded(memstore.New().State, treasurytest.Coins(10, 1e8), edits...)
-}
-
-func upgrade(w *treasurytest.World) { upgradeTo(w, treasury.Version) }
-
-func upgradeTo(w *treasurytest.World, version int) {
-	w.Speaks = version
-	w.Step()
-	w.Step()
-	restart(w)
-}
 
 func restart(w *treasurytest.World) {
 	check(w.Flush(nil))
@@ -47,33 +30,23 @@ func step(w *treasurytest.World, edit func(member int, p *treasury.Payload) bool
 	return w.Try(in)
 }
 
-// awaitOlder runs an epoch in which the last two members know only an older version.
-func awaitOlder(w *treasurytest.World, version int) treasury.Outcome {
-	return must(step(w, func(member int, p *treasury.Payload) bool {
-		if p.Speaks = treasury.Version; member >= 5 {
-			p.Speaks = version
-		}
-		return true
-	}))
-}
-
-func TestRulesChangeInTheEpochAfterAQuorumKnowsThem(t *testing.T) {
-	w := oldWorld()
-	say(w, treasury.Payload{Speaks: 2}, 0, 1, 2, 3)
-	say(w, treasury.Payload{Speaks: 1}, 3, 4, 5, 6)
-	say(w, treasury.Payload{Speaks: 2}, 4)
-	if say(w, treasury.Payload{Speaks: 2}, 4); w.Version() != 1 || w.Treasury.Speaks(3) != 1 || w.Treasury.Speaks(4) != 2 {
-		t.Fatalf("four members moved the group to rules %d", w.Version())
+func TestALaterPlanBeginsInTheEpochAfterAQuorumKnowsIt(t *testing.T) {
+	w := newWorld()
+	present, later := treasury.Payload{Speaks: treasury.Version}, treasury.Payload{Speaks: treasury.Version + 1}
+	for range 100 { // the rest fall silent
+		say(w, later, 0, 1, 2, 3)
 	}
-	say(w, treasury.Payload{Speaks: 2}, 5)
-	if restart(w); w.Version() != 1 || !w.Busy() || w.Vote().Epoch != 0 {
-		t.Fatalf("rules %d in the epoch that agrees; busy: %v", w.Version(), w.Busy())
+	say(w, present, 3)
+	say(w, later, 4)
+	if restart(w); w.Busy() || w.Treasury.Speaks(3) != present.Speaks || w.Treasury.Speaks(4) != later.Speaks {
+		t.Fatal("four members moved the group to the later plan, or their words were lost")
 	}
-	if w.Step(); w.Version() != 2 || w.Vote().Epoch != w.Epoch {
-		t.Fatalf("rules %d, and the vote %v at epoch %d", w.Version(), w.Vote(), w.Epoch)
+	say(w, later, 3)
+	if restart(w); w.Version() != treasury.Version || !w.Busy() {
+		t.Fatalf("plan %d in the epoch that agrees; busy: %v", w.Version(), w.Busy())
 	}
-	if w.Settle(10); w.Version() != 2 || w.Busy() {
-		t.Errorf("payloads that speak rules 1 again leave rules %d", w.Version())
+	if _, err := w.Try(w.Next()); !errors.Is(err, treasury.ErrUpgrade) {
+		t.Errorf("the next epoch: %v", err)
 	}
 }
 
@@ -84,10 +57,9 @@ func TestLaterRulesWaitForMembersAtWorkButNotForEver(t *testing.T) {
 		from    int
 		to      int
 	}{
-		"upgraded":   {func(*treasury.Payload) bool { return true }, 0, 1, 1},
-		"speaks one": {func(p *treasury.Payload) bool { p.Speaks = 1; return true }, 0, 1, 1},
-		"silent":     {func(*treasury.Payload) bool { return false }, 0, 60, 70},
-		"at work":    {func(p *treasury.Payload) bool { p.Speaks = treasury.Version; return true }, 10 * time.Minute, 144, 146},
+		"upgraded": {func(*treasury.Payload) bool { return true }, 0, 1, 1},
+		"silent":   {func(*treasury.Payload) bool { return false }, 0, 60, 70},
+		"at work":  {func(p *treasury.Payload) bool { p.Speaks = treasury.Version; return true }, 10 * time.Minute, 144, 146},
 	} {
 		w, applied := newWorld(), 0
 		w.Speaks = treasury.Version + 1
@@ -142,48 +114,18 @@ func TestEntriesCarryTheLedgersHashAndFacts(t *testing.T) {
 // Five are upgraded, and then the group is idle for two days. Member 4 may have gone down meanwhile.
 func TestTheWaitForOlderProgramsEndsOnlyWithAQuorumToGoOn(t *testing.T) {
 	for _, down := range []bool{false, true} {
-		w := oldWorld()
-		upgradeTo(w, treasury.Version-1)
-		awaitOlder(w, treasury.Version-1)
-		reachable := func(member int) bool { return !down || member != 4 }
-		for range 10 {
-			must(step(w, func(member int, p *treasury.Payload) bool {
-				if p.Clock += 2 * 24 * time.Hour.Milliseconds(); member < 5 {
-					p.Speaks = w.Says(time.UnixMilli(p.Clock), reachable)
+		w := newWorld()
+		var err error
+		for epoch := int64(0); epoch < 200 && err == nil; epoch++ {
+			_, err = step(w, func(member int, p *treasury.Payload) bool {
+				if p.Clock += min(epoch, 1) * 48 * time.Hour.Milliseconds(); member < 5 {
+					p.Speaks++
 				}
-				return reachable(member)
-			}))
+				return epoch == 0 || !down || member != 4
+			})
 		}
-		if (w.Version() == treasury.Version) == down || w.Treasury.Speaks(0) != treasury.Version {
-			t.Errorf("down %v: rules %d, and member 0 says %d", down, w.Version(), w.Treasury.Speaks(0))
+		if errors.Is(err, treasury.ErrUpgrade) == down {
+			t.Errorf("down %v: %v", down, err)
 		}
-	}
-}
-
-// Release 0.3.0 refuses a later format before it reads a page, which it might take for damage.
-func TestOnlyRules4AreStoredInALaterFormat(t *testing.T) {
-	w := oldWorld()
-	for version, want := range []byte{2, 2, 2, 3} {
-		upgradeTo(w, version+1)
-		pages := dump(t, w.KV)
-		if head := pages[slices.Min(slices.Collect(maps.Keys(pages)))]; head[0] != want {
-			t.Errorf("rules %d are stored in format %d", w.Version(), head[0])
-		}
-	}
-}
-
-// No later release serves under rules 1, so a wait for the two would be a stall.
-func TestAGroupLeavesRules1ThoughTwoUpgradeToAnEarlierRelease(t *testing.T) {
-	w := oldWorld()
-	for range 100 {
-		must(step(w, func(member int, p *treasury.Payload) bool {
-			if p.Speaks = 2; member < 5 {
-				p.Speaks = w.Says(time.UnixMilli(p.Clock), func(int) bool { return true })
-			}
-			return true
-		}))
-	}
-	if w.Version() != treasury.Version {
-		t.Errorf("it is under rules %d", w.Version())
 	}
 }

@@ -19,14 +19,9 @@ type Mark struct {
 	Templates uint64 // planned up to that epoch
 }
 
-type mark struct {
-	Mark
-	requests uint64 // recorded up to that epoch
-}
-
 // chain is the hash chain, from the commit point on.
 type chain struct {
-	marks []mark   // the first is the commit point
+	marks []Mark   // the first is the commit point
 	votes []uint64 // the epoch of each author's highest matching vote
 }
 
@@ -40,11 +35,11 @@ func (t *Treasury) Mark(epoch uint64) (Mark, bool) {
 	if !ok {
 		return Mark{}, false
 	}
-	return t.chain.marks[i].Mark, true
+	return t.chain.marks[i], true
 }
 
 // Committed returns the commit point: the last mark that a quorum of ordered votes covers.
-func (t *Treasury) Committed() Mark { return t.chain.marks[0].Mark }
+func (t *Treasury) Committed() Mark { return t.chain.marks[0] }
 
 // NearlyCommitted returns the last epoch that lacks no more votes than there can be liars. A signer
 // whose state has diverged counts later votes that the others don't, so it may have committed that far.
@@ -67,9 +62,6 @@ func (t *Treasury) countVotes(in []Input) {
 	}
 	from, to := c.marks[0], c.marks[i]
 	c.marks = slices.Delete(c.marks, 0, i)
-	if t.gate.version < 2 {
-		t.logOutcomes(from.requests, to.requests)
-	}
 	for n := from.Templates; n < to.Templates; n++ {
 		t.advance(t.flights.get(n), request.Received, request.Committed)
 	}
@@ -86,10 +78,10 @@ func (t *Treasury) advance(f *flight, from, to request.Status) {
 }
 
 func (c *chain) find(epoch uint64) (int, bool) {
-	return slices.BinarySearchFunc(c.marks, epoch, func(m mark, epoch uint64) int { return cmp.Compare(m.Epoch, epoch) })
+	return slices.BinarySearchFunc(c.marks, epoch, func(m Mark, epoch uint64) int { return cmp.Compare(m.Epoch, epoch) })
 }
 
-func (c *chain) add(m mark) {
+func (c *chain) add(m Mark) {
 	if len(c.marks) == maxMarks {
 		c.marks = slices.Delete(c.marks, 1, 2)
 	}
@@ -99,7 +91,7 @@ func (c *chain) add(m mark) {
 func (c *chain) append(dst []byte) []byte {
 	dst = codec.AppendInt(appendNumbers(dst, c.votes...), len(c.marks))
 	for _, m := range c.marks {
-		dst = appendNumbers(m.append(dst), m.Templates, m.requests)
+		dst = appendNumbers(m.append(dst), m.Templates)
 	}
 	return dst
 }
@@ -108,8 +100,8 @@ func (c *chain) read(r *codec.Reader) {
 	for i := range c.votes {
 		c.votes[i] = r.Uvarint()
 	}
-	c.marks = readList(r, maxMarks, 1, func(r *codec.Reader) mark {
-		return mark{Mark{readVote(r), r.Uvarint()}, r.Uvarint()}
+	c.marks = readList(r, maxMarks, 1, func(r *codec.Reader) Mark {
+		return Mark{readVote(r), r.Uvarint()}
 	})
 	if len(c.marks) == 0 {
 		r.Fail("no commit point")

@@ -110,7 +110,7 @@ func (w *world) payloadIn(b *order.Block) *treasury.Payload {
 	for range 3 { // the mark and the claim
 		r.Uvarint()
 	}
-	return treasury.ReadPayload(r, w.group.Charter, b.Format)
+	return treasury.ReadPayload(r, w.group.Charter)
 }
 
 // checkRate checks the fee rate after an epoch, if enough honest signers have reported one lately: liars

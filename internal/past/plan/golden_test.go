@@ -40,7 +40,7 @@ func newSaga(seed uint64) *saga {
 	s.World = plantest.Founded(memstore.New().State, slices.Values(coins), func(c *charter.Charter) {
 		c.Policy.VolumeLimit, c.Policy.VolumeWindow = bitcoin.Amount(seed%2*2e7), time.Second
 	})
-	s.ConfirmAfter = 30
+	s.ConfirmAfter, s.Applied = 30, watchSagas
 	return s
 }
 

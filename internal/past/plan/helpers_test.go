@@ -168,6 +168,7 @@ func succeed(t *testing.T, w *plantest.World, threshold int, edits ...func(*char
 	next := plantest.Successor(memstore.New().State, plantest.Coins(10, 1e8), bytes.NewReader(file), append(edits, func(c *charter.Charter) {
 		c.Threshold, c.Predecessor, c.PlanVersion = threshold, predecessor, w.Speaks
 	})...)
+	next.Applied = w.Applied
 	if a := answer(next, "too early", 5000); code(a) != request.CodePaused {
 		t.Fatalf("before the successor is resumed: %+v", a)
 	}

@@ -158,7 +158,7 @@ func TestHealthShowsTheTimeAndEachMembersVersion(t *testing.T) {
 	})
 	h, err := g.Client.Health(g.Context(), 0)
 	check(t, err)
-	if h.PlanVersion != treasury.Version || h.TimeMS == 0 || h.Peers[5].PlanVersion != treasury.Version || h.Peers[6].PlanVersion != 1 {
+	if h.PlanVersion != treasury.Version || h.TimeMS == 0 || h.Peers[5].PlanVersion != treasury.Version || h.Peers[6].PlanVersion != 0 {
 		t.Errorf("%+v", h)
 	}
 }

@@ -86,7 +86,7 @@ func (b *Book) applies(a *charter.Approval, now int64) bool {
 	case change.Version != b.version:
 		return false
 	case change.Action == charter.Pause:
-		return !b.paused && (!expired || b.upgraded)
+		return !b.paused
 	case change.Action == charter.Resume:
 		return b.paused && !expired
 	case change.Action == charter.Close, change.Action == charter.Sweep:
@@ -114,14 +114,14 @@ func (b *Book) counts(m member, a approval, now int64) bool {
 }
 
 func (b *Book) inDate(a approval, now int64) bool {
-	return a.expires > now && (a.expires-now <= horizon || !b.upgraded)
+	return a.expires > now && a.expires-now <= horizon
 }
 
 // with returns what a's member holds once a is counted, and whether that is a change.
 func (b *Book) with(signed *charter.Approval, digest [32]byte, now int64) (m member, changed bool) {
 	m = b.members[signed.Member]
 	a := approval{signed.Change, digest, signed.Expires.UnixMilli()}
-	eachDate := b.upgraded && a.change.Action == charter.Pause
+	eachDate := a.change.Action == charter.Pause
 	same := func(held approval) bool { return held.digest == digest && (held.expires == a.expires || !eachDate) }
 	worthFirst := func(x, y approval) int { return b.compare(y, x, now) }
 	m.approvals = slices.Clone(m.approvals)
@@ -156,7 +156,7 @@ func (b *Book) compare(x, y approval, now int64) int {
 func (b *Book) trim(approvals []approval) []approval {
 	taken := map[bool]int{}
 	return slices.DeleteFunc(approvals, func(a approval) bool {
-		apart := b.upgraded && (a.change.Action == charter.Pause || a.change.Action == charter.Resume)
+		apart := a.change.Action == charter.Pause || a.change.Action == charter.Resume
 		taken[apart]++
 		return taken[apart] > MaxPending
 	})
@@ -187,7 +187,7 @@ func (m *member) append(dst []byte) []byte {
 	for _, a := range m.approvals {
 		dst = binary.AppendUvarint(a.change.Append(dst), uint64(a.expires))
 	}
-	if m.grace == 0 { // as in format 1
+	if m.grace == 0 {
 		return dst
 	}
 	return binary.AppendUvarint(dst, uint64(m.grace))

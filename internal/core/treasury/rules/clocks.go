@@ -12,7 +12,7 @@ import (
 )
 
 // The group's time is one member's clock or another's. A few slow ones hold it back, and it leaps when one is
-// mended. So under rules 4 the volume's window doesn't go by it. Each member is compared with itself instead,
+// mended. So the volume's window doesn't go by it. Each member is compared with itself instead,
 // and an amount leaves the window once a quorum has each seen that much time pass.
 
 // Clocks has a reading of each member's own clock, or [Unread]. It is never changed, only replaced.
@@ -70,7 +70,7 @@ func (s *slice) setBegan(member, members int, clock int64) {
 	s.clocks[member] = clock
 }
 
-// AdvanceBy takes the place of [Book.Advance] under rules 4. Voters has the clocks that were read after the
+// AdvanceBy moves the volume's window to an epoch's clocks. Voters has the clocks that were read after the
 // commit point, and time is among theirs. All has every member's that counts.
 func (b *Book) AdvanceBy(time int64, committed uint64, voters, all Clocks) {
 	v := &b.volume
@@ -108,7 +108,7 @@ func (b *Book) witnesses(s *slice, clocks Clocks) (gone, staying int) {
 	return gone, staying
 }
 
-// RoomLeft is [Book.Room] under rules 4.
+// RoomLeft returns what the policy's volume limit leaves. There must be a limit.
 func (b *Book) RoomLeft() bitcoin.Amount { return b.policy.VolumeLimit - b.volume.sum }
 
 // MostRoom is like [Book.RoomLeft], but counts no amount that only liars may be keeping in the window.
@@ -123,7 +123,7 @@ func (b *Book) MostRoom(voters Clocks) bitcoin.Amount {
 	return room
 }
 
-// saveClocks stores nothing while all clocks are steady, so earlier rules store what they always did.
+// saveClocks stores nothing while all clocks are steady.
 func (b *Book) saveClocks() {
 	v := &b.volume
 	was := v.timed

@@ -14,47 +14,26 @@ import (
 // keys binds each requester's key to one name for ever. Ids belong to a name, so under another the
 // key's old batches would all be new, and paid again.
 //
-// Rules 1 had no such rule, and kept no record of a key's names but the charter. What can still be
-// told of them is worked out once, when rules 2 begin.
+// Plan 1 had no such rule, and kept no record of a key's names but the charter. What can still be
+// told of them was worked out once, when that plan ended.
 type keys struct {
-	bound map[[32]byte]binding // nil under rules 1
+	bound map[[32]byte]binding
 
-	lastOld uint64        // the last request that was recorded under rules 1
+	lastOld uint64        // the last request that was recorded under plan 1
 	former  map[int][]int // by name: the other names that the charter gives its keys
 	retired []int         // the names that had left the policy by then
 }
 
 type binding struct {
 	name   int
-	steady bool // the charter and the last policy of rules 1 both list the key under this name
-}
-
-// oldKeys returns the keys with which rules 2 begin. One that was renamed keeps its present name: that has ids too.
-func (b *Book) oldKeys(requests uint64) keys {
-	k := keys{bound: map[[32]byte]binding{}, lastOld: requests, former: map[int][]int{}}
-	k.bind(&b.charter.Policy, b.numbers)
-	listed := map[int]bool{}
-	for _, r := range b.policy.Requesters {
-		first, chartered := k.bound[[32]byte(r.Key)]
-		name := b.numbers[r.Name]
-		k.bound[[32]byte(r.Key)], listed[name] = binding{name, chartered && first.name == name}, true
-		if chartered && first.name != name && !slices.Contains(k.former[name], first.name) {
-			k.former[name] = append(k.former[name], first.name)
-		}
-	}
-	for name := range b.names {
-		if !listed[name] {
-			k.retired = append(k.retired, name)
-		}
-	}
-	return k
+	steady bool // the charter and the last policy of plan 1 both list the key under this name; only handover files use it
 }
 
 // bind gives the policy's new keys their names.
 func (k *keys) bind(p *charter.Policy, numbers map[string]int) {
 	for _, r := range p.Requesters {
 		_, known := k.bound[[32]byte(r.Key)]
-		if k.bound != nil && !known {
+		if !known {
 			k.bound[[32]byte(r.Key)] = binding{name: numbers[r.Name]}
 		}
 	}
@@ -80,7 +59,7 @@ func (b *Book) indexKeys() {
 			delete(b.intact, bound.name)
 		}
 	}
-	for _, r := range b.charter.Policy.Requesters { // rules 1 may have moved the key to another name since
+	for _, r := range b.charter.Policy.Requesters { // plan 1 may have moved the key to another name since
 		if !b.listed[[32]byte(r.Key)] {
 			delete(b.intact, b.numbers[r.Name])
 		}

@@ -1,15 +1,13 @@
 package rules
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"quorate/internal/base/codec"
 	"quorate/internal/core/treasury/paged"
 )
 
-// Past says under which other names a requester may have had requests recorded, by rules 1.
+// Past says under which other names a requester may have had requests recorded, by plan 1.
 type Past struct {
 	Requester int
 	Last      uint64 // the highest number that such a request can have
@@ -22,24 +20,9 @@ type PastName struct {
 	Certain bool // all its ids are the requester's; otherwise see [Book.Claim]
 }
 
-// Past returns the past in which the rules in force look for a key's retries. Rules 1 had none, and rules 2
-// left out the retired names for a key that seemed never to have been renamed.
-func (b *Book) Past(requester int, key *[32]byte) Past {
-	if b.oldNames == 0 {
-		return b.keys.past(requester, !b.keys.bound[*key].steady)
-	}
-	return b.LatestPast(requester)
-}
-
-// LatestPast returns a requester's past by rules 3, even before those begin. It belongs to the name, as
-// ids do: any name that is older than those rules may have had a key that once had a retired one.
-func (b *Book) LatestPast(requester int) Past {
-	k := &b.keys
-	if !b.upgraded && b.version > 0 {
-		k = new(b.oldKeys(math.MaxUint64))
-	}
-	return k.past(requester, b.oldNames == 0 || requester < b.oldNames)
-}
+// Past returns where a requester's retries are looked for. It belongs to the name, as ids do: any name that is
+// older than plan 3 may have had a key that once had a retired one.
+func (b *Book) Past(requester int) Past { return b.keys.past(requester, requester < b.oldNames) }
 
 func (k *keys) past(requester int, retired bool) Past {
 	past := Past{Requester: requester, Last: k.lastOld}
@@ -54,16 +37,11 @@ func (k *keys) past(requester int, retired bool) Past {
 	return past
 }
 
-// WidestPast is [Book.LatestPast], with the retired names even for a name that is newer than rules 3.
-func (b *Book) WidestPast(requester int) Past {
-	if b.oldNames == 0 {
-		return b.LatestPast(requester)
-	}
-	return b.keys.past(requester, true)
-}
+// WidestPast is [Book.Past], with the retired names even for a name that is newer than plan 3.
+func (b *Book) WidestPast(requester int) Past { return b.keys.past(requester, true) }
 
-// OldNames returns a bound on the numbers of the names that rules 1 may have passed a key between, and the
-// last request that those rules may have recorded.
+// OldNames returns a bound on the numbers of the names that plan 1 may have passed a key between, and the
+// last request that it may have recorded.
 func (b *Book) OldNames() (names int, last uint64) {
 	if s := b.salvaged; s.requests > 0 {
 		return s.names, s.requests
@@ -71,19 +49,11 @@ func (b *Book) OldNames() (names int, last uint64) {
 	if b.keys.lastOld == 0 || b.version == 0 {
 		return 0, 0
 	}
-	return cmp.Or(b.oldNames, len(b.names)), b.keys.lastOld
-}
-
-// ClosePast begins rules 3. Names that are first listed from now on claim nothing of the past.
-func (b *Book) ClosePast() {
-	b.oldNames = len(b.names)
-	b.store.Set(b.oldNamesKey(), codec.AppendInt(nil, b.oldNames))
+	return b.oldNames, b.keys.lastOld
 }
 
 func (b *Book) loadOldNames() {
-	if page := b.store.Find(b.oldNamesKey()); page != nil {
-		paged.Decode(b.oldNamesKey(), page, func(r *codec.Reader) { b.oldNames = r.Int(len(b.names)) })
-	}
+	b.store.Read(b.oldNamesKey(), func(r *codec.Reader) { b.oldNames = r.Int(len(b.names)) })
 }
 
 // Claim makes a request that was recorded under a retired name a requester's own too, for ever.

@@ -31,8 +31,7 @@ type Book struct {
 	closure closure
 	due     due
 
-	upgraded bool // rules 2 are in force
-	oldNames int  // how many names there were when rules 3 began, or 0 before
+	oldNames int // how many names there were when plan 3 began, or at a later founding
 	salvaged salvaged
 
 	numbers     map[string]int    // names, inverted
@@ -46,8 +45,12 @@ type Book struct {
 // New returns the rules that a treasury is founded with, stored in the given key space.
 func New(s *paged.Store, space byte, c *charter.Charter) *Book {
 	b := &Book{store: s, space: space, charter: c, numbers: map[string]int{}, members: make([]member, c.Size())}
+	b.keys.bound = map[[32]byte]binding{}
 	b.setPolicy(&c.Policy)
-	b.dirty = true
+	for key, bound := range b.keys.bound {
+		b.keys.bound[key] = binding{bound.name, true}
+	}
+	b.oldNames, b.dirty = len(b.names), true
 	for i := range b.members {
 		b.members[i].dirty = true
 	}
@@ -98,13 +101,6 @@ func (b *Book) Keep() {
 	paged.KeepElements(b.store, &b.volume.undated)
 }
 
-// Upgrade begins rules 2, when so many requests are recorded.
-func (b *Book) Upgrade(requests uint64) {
-	b.upgraded, b.dirty = true, true
-	b.keys = b.oldKeys(requests)
-	b.indexKeys()
-}
-
 // LimitGrace keeps a time that has gone back from prolonging a vote to pause.
 func (b *Book) LimitGrace(now int64) {
 	for i := range b.members {
@@ -112,17 +108,6 @@ func (b *Book) LimitGrace(now int64) {
 			m.grace, m.dirty = now+pauseGrace, true
 		}
 	}
-}
-
-// Advance moves the volume's window to an epoch's time and commit point, under rules 2 and 3. No amount that is
-// committed can be later than latest, so it brings back what wrong clocks dated later.
-func (b *Book) Advance(now, latest int64, committed uint64) {
-	v := &b.volume
-	for n := len(v.slices); n > 0 && v.slices[n-1].last > latest; n-- {
-		v.slices[n-1].last = latest
-	}
-	v.date(latest, committed, b.window(), nil)
-	b.Expire(now)
 }
 
 func (b *Book) setPolicy(p *charter.Policy) {
@@ -162,10 +147,9 @@ func (b *Book) Save(dst []byte) []byte {
 			page = codec.AppendBytes(page, name)
 		}
 		page = b.policy.Append(page)
-		if b.upgraded {
-			page = b.keys.append(page, len(b.names))
-		}
+		page = b.keys.append(page, len(b.names))
 		b.store.Set(paged.Key{Space: b.space}, page)
+		b.store.Set(b.oldNamesKey(), codec.AppendInt(nil, b.oldNames))
 		b.dirty = false
 	}
 	for i := range b.members {
@@ -176,9 +160,7 @@ func (b *Book) Save(dst []byte) []byte {
 	}
 	b.saveClocks()
 	dst = b.volume.append(dst)
-	if b.upgraded {
-		dst = b.volume.appendUndated(dst)
-	}
+	dst = b.volume.appendUndated(dst)
 	return dst
 }
 
@@ -192,10 +174,7 @@ func (b *Book) Load(r *codec.Reader) {
 			b.addName(string(r.Bytes(charter.MaxName)))
 		}
 		policy = charter.ReadPolicy(r)
-		b.upgraded = r.Len() > 0
-		if b.upgraded {
-			b.keys.read(r, len(b.names))
-		}
+		b.keys.read(r, len(b.names))
 	})
 	b.setPolicy(policy)
 	b.loadOldNames()
@@ -207,9 +186,7 @@ func (b *Book) Load(r *codec.Reader) {
 	}
 	b.volume.read(r)
 	b.loadClocks()
-	if b.upgraded {
-		b.volume.readUndated(r)
-	}
+	b.volume.readUndated(r)
 }
 
 func (b *Book) memberKey(i int) paged.Key { return paged.Key{Space: b.space, Part: 1, Page: uint64(i)} }

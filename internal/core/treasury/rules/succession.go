@@ -123,7 +123,6 @@ func (b *Book) Inherit(names []byte) error {
 	}
 	b.keys.read(r, len(b.names))
 	b.oldNames = r.Int(len(b.names))
-	b.store.Set(b.oldNamesKey(), codec.AppendInt(nil, b.oldNames))
 	for r.Len() > 0 {
 		b.store.Set(b.claimKey(r.Uvarint()), appendNames(nil, readNames(r, len(b.names))))
 	}
@@ -137,7 +136,8 @@ func (b *Book) Inherit(names []byte) error {
 		return errors.New("the policy lists a key under another name than the predecessor gave it, " +
 			"so its old requests would be paid again; keep the name, or use a new key")
 	}
-	b.upgraded, b.paused = true, true
+	b.TraceAncestors()
+	b.paused = true
 	b.setPolicy(b.policy)
 	return nil
 }

@@ -36,7 +36,7 @@ type slice struct {
 // undated is what an epoch spent. The time of that epoch can be long past, since time stands still
 // while the group is idle. The votes that commit it were cast later, so their clocks will date it.
 //
-// After an outage, the money leaves long after those votes. So under rules 4 it first waits for the ledger
+// After an outage, the money leaves long after those votes. So it first waits for the ledger
 // to confirm its templates, and then for the votes on the epoch that shows that.
 type undated struct {
 	epoch  uint64 // or awaitsLedger, and the number after that of its last template
@@ -53,22 +53,6 @@ func (b *Book) Room(at int64) bitcoin.Amount {
 
 // CountsVolume reports whether any amount counts towards the limit, or would if there were one.
 func (b *Book) CountsVolume() bool { return b.volume.sum > 0 }
-
-// Expire forgets the amounts that have left the window.
-func (b *Book) Expire(now int64) {
-	if v := &b.volume; b.policy.VolumeLimit > 0 {
-		n, expired := v.expired(now, b.window())
-		v.slices, v.sum = v.slices[n:], v.sum-expired
-	}
-}
-
-// Admit counts a request's amount from now on, if there is a limit. Only rules 1 do that.
-func (b *Book) Admit(amount bitcoin.Amount, now int64) {
-	if b.policy.VolumeLimit > 0 {
-		b.volume.sum += amount
-		b.volume.add(amount, now, b.window(), nil)
-	}
-}
 
 // Spend counts what a template of this epoch takes from the treasury.
 func (b *Book) Spend(amount bitcoin.Amount, epoch uint64) {

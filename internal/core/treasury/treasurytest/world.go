@@ -49,36 +49,50 @@ type World struct {
 	committed []uint64 // the number of committed templates after each epoch
 	position  uint64
 	minted    uint64
+	old       *oldPlan // see [Founded]
 
 	firstLooks map[string]uint64 // by call: the epoch that first left it undecided
 }
 
-// New founds a treasury in kv with the given opening coins, and brings it to the latest rules.
+// New founds a treasury in kv with the given opening coins.
 func New(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*charter.Charter)) *World {
-	return Founded(kv, opening, edits...).upgraded(treasury.Version)
+	return found(kv, opening, nil, edits)
 }
 
 // Successor is like [New] for a group that begins with a handover file, which the edits must name.
 func Successor(kv store.KV, opening iter.Seq[bitcoin.Amount], handover io.Reader, edits ...func(*charter.Charter)) *World {
-	w := found(kv, opening, handover, append(edits, func(c *charter.Charter) { c.PlanVersion = cmp.Or(c.PlanVersion, treasury.Version) }))
-	return w.upgraded(w.Group.Charter.PlanVersion)
+	return found(kv, opening, handover, append(edits, func(c *charter.Charter) { c.PlanVersion = cmp.Or(c.PlanVersion, treasury.Version) }))
 }
 
-func (w *World) upgraded(version int) *World {
-	w.Speaks = version
-	for w.Busy() {
-		w.Step()
-	}
+// Resume goes on with the treasury that another world has left in kv. Its ledger has yet to show the
+// templates in flight.
+func Resume(kv store.KV, g *chartertest.Group) *World {
+	w := newWorld(kv)
+	w.Group = g
+	w.Reopen()
+	w.Epoch, w.position = w.Summary().Epoch, w.Position()
+	w.committed, w.minted = make([]uint64, w.Epoch+1), (w.Epoch+1)<<32
 	return w
 }
 
-// Founded is like [New], but applies no epoch, and its signers speak rules 1.
-func Founded(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*charter.Charter)) *World {
-	return found(kv, opening, nil, edits)
+func newWorld(kv store.KV) *World {
+	return &World{
+		KV: kv, Speaks: treasury.Version, FeeRate: 2, SubmitAfter: 4, ConfirmAfter: 200,
+		committed: []uint64{0}, position: 1, firstLooks: map[string]uint64{},
+	}
 }
 
 func found(kv store.KV, opening iter.Seq[bitcoin.Amount], handover io.Reader, edits []func(*charter.Charter)) *World {
-	w := &World{KV: kv, Speaks: 1, FeeRate: 2, SubmitAfter: 4, ConfirmAfter: 200, committed: []uint64{0}, position: 1, firstLooks: map[string]uint64{}}
+	w := newWorld(kv)
+	coins := w.charter(opening, edits)
+	check(treasury.FoundFrom(kv, w.Group.Charter, coins, handover))
+	w.Reopen()
+	w.Step() // for the time and the fee rate
+	return w
+}
+
+// charter makes the group, and returns its opening coins.
+func (w *World) charter(opening iter.Seq[bitcoin.Amount], edits []func(*charter.Charter)) treasury.Coins {
 	coins := func(each func([]bitcoin.Coin) error) error {
 		w.minted = 0
 		var chunk []bitcoin.Coin
@@ -97,9 +111,7 @@ func found(kv store.KV, opening iter.Seq[bitcoin.Amount], handover io.Reader, ed
 	w.Group = chartertest.New(5, 7, append(edits, func(c *charter.Charter) {
 		c.Opening = charter.Opening{Position: w.position, Digest: digest}
 	})...)
-	check(treasury.FoundFrom(kv, w.Group.Charter, coins, handover))
-	w.Reopen()
-	return w
+	return coins
 }
 
 // Coins returns n equal amounts.
@@ -144,7 +156,7 @@ func (w *World) Next() []treasury.Input {
 	common := treasury.Payload{
 		Speaks: w.Speaks, Clock: int64(w.Epoch * EpochMillis), FeeRate: w.FeeRate, Vote: w.Vote(), Reports: w.reports(),
 	}
-	if w.Speaks > 1 && !w.LedgerDown {
+	if !w.LedgerDown {
 		common.View = treasury.View{Epoch: w.WantsView(), Head: w.position}
 	}
 	if due := w.due(w.SubmitAfter); due.From < due.To {
@@ -158,7 +170,7 @@ func (w *World) Next() []treasury.Input {
 	first.Approvals = w.approvals
 	if len(w.items) > 0 {
 		first.Batches = []*request.Batch{{Key: [32]byte(w.Group.Requester[32:]), Items: w.items}}
-		if epoch, again := w.firstLooks[w.callOf(first.Batches[0])]; again && w.Speaks >= 4 && !w.NewCalls {
+		if epoch, again := w.firstLooks[w.callOf(first.Batches[0])]; again && !w.NewCalls {
 			first.MarkSecondLook(0, epoch)
 		}
 	}
@@ -176,7 +188,7 @@ func (w *World) Run(in []treasury.Input) treasury.Outcome {
 
 // Try is like [World.Run], but returns an error.
 func (w *World) Try(in []treasury.Input) (treasury.Outcome, error) {
-	out, err := w.Apply(w.Epoch, in)
+	out, err := w.apply(in)
 	w.committed = append(w.committed, w.Committed().Templates)
 	if len(out.Answers) > 0 && len(in[0].Payload.Batches) > 0 {
 		w.noteLook(in[0].Payload.Batches[0], out.Answers[0])

@@ -43,6 +43,8 @@ type World struct {
 	NewCalls bool
 	// Planned, if set, is shown each new template.
 	Planned func(n uint64, t *bitcoin.Template)
+	// Applied, if set, is shown the world after each epoch.
+	Applied func(*World)
 
 	items     []request.Withdrawal
 	deposits  []bitcoin.Coin
@@ -185,6 +187,9 @@ func (w *World) Try(in []plan.Input) (plan.Outcome, error) {
 	for n := out.Planned.From; n < out.Planned.To && w.Planned != nil; n++ {
 		t, _ := w.Template(n)
 		w.Planned(n, t)
+	}
+	if w.Applied != nil {
+		w.Applied(w)
 	}
 	return out, err
 }

@@ -30,7 +30,6 @@ type Group struct {
 	mu        sync.Mutex
 	treasury  *treasury.Treasury
 	epoch     uint64
-	speaks    int
 	changed   chan struct{} // closed and replaced at each change
 	held      bool
 	expired   uint64
@@ -41,23 +40,24 @@ type Group struct {
 // New returns a 5-of-7 group with one coin for each withdrawal that it is to pay. It confirms
 // every withdrawal as soon as it has acknowledged it.
 func New(coins int, edits ...func(*charter.Charter)) *Group {
-	return found(treasury.Version, coins, edits)
-}
-
-func found(speaks, coins int, edits []func(*charter.Charter)) *Group {
-	limit := func(c *charter.Charter) { c.Policy.MaxAmount = MaxAmount }
-	g := &Group{Secrets: chartertest.New(5, 7, append(edits, limit)...), speaks: speaks, changed: make(chan struct{})}
-	g.summaries = map[uint64]treasury.Summary{}
-	g.Forget()
-	disk := memstore.New()
-	must(treasury.Found(disk.State, g.Charter(), nil))
-	var err error
-	g.treasury, err = treasury.Open(disk.State, g.Charter())
+	secrets, disk := chartertest.New(5, 7, append(edits, limit)...), memstore.New()
+	must(treasury.Found(disk.State, secrets.Charter, nil))
+	t, err := treasury.Open(disk.State, secrets.Charter)
 	must(err)
-	g.apply(treasury.Payload{})
+	g := serve(secrets, t)
 	for ; coins > 0; coins -= perEntry {
 		g.Deposit(min(coins, perEntry), 2*MaxAmount)
 	}
+	return g
+}
+
+func limit(c *charter.Charter) { c.Policy.MaxAmount = MaxAmount }
+
+// serve goes on from a treasury that has confirmed no request.
+func serve(secrets *chartertest.Group, t *treasury.Treasury) *Group {
+	g := &Group{Secrets: secrets, treasury: t, epoch: t.Summary().Epoch, changed: make(chan struct{}), summaries: map[uint64]treasury.Summary{}}
+	g.Forget()
+	g.apply(treasury.Payload{})
 	return g
 }
 
@@ -77,13 +77,12 @@ func Address(n byte) string {
 // apply runs an epoch in which member 0 brings own and everyone brings reports, and then as many
 // as the treasury needs to settle. The caller holds the lock.
 func (g *Group) apply(own treasury.Payload, reports ...treasury.Report) (answers [][]request.Answer) {
-	const enough = 10 // a treasury under earlier rules stays busy, since it waits for the latest
-	for n := 0; n == 0 || g.treasury.Busy() && (g.speaks == treasury.Version || n < enough); n++ {
+	for n := 0; n == 0 || g.treasury.Busy(); n++ {
 		in := make([]treasury.Input, g.Charter().Size())
 		for i := range in {
 			p := own
 			p.Clock, p.FeeRate, p.Vote, p.Reports = time.Now().UnixMilli(), 2, g.treasury.Vote(), reports
-			p.Speaks, p.View = g.speaks, treasury.View{Epoch: g.treasury.WantsView(), Head: g.treasury.Position()}
+			p.Speaks, p.View = treasury.Version, treasury.View{Epoch: g.treasury.WantsView(), Head: g.treasury.Position()}
 			in[i] = treasury.Input{Author: i, Payload: &p, Answer: true}
 			own = treasury.Payload{}
 		}
@@ -192,9 +191,6 @@ func (g *Group) Submit(_ context.Context, b *request.Batch) ([]request.Answer, e
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	defer g.confirm()
-	if answers, err := g.treasury.Screen(b); answers != nil || err != nil {
-		return answers, err
-	}
 	own, first := treasury.Payload{Batches: []*request.Batch{b}}, g.epoch+1
 	answers := g.apply(own)[0]
 	undecided := func(a request.Answer) bool { return a.Err != nil && a.Err.Code == request.CodeUndecided }

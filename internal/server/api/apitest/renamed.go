@@ -1,30 +1,35 @@
 package apitest
 
 import (
-	"context"
+	"time"
 
+	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 )
 
-// Renamed is like [New] for a group of release 0.1.0 that now plans by a later version. That release had its
-// requester renamed and named back, and between the two admitted 1,000 satoshis to Address(1) under each id.
-// Confirmations are held.
-func Renamed(version int, ids ...string) *Group {
-	g := found(1, 100, nil)
-	g.Hold(true)
-	first := g.Charter().Policy
+// Renamed returns a group in which plan 1 recorded the ids, each for 1000 satoshis to Address(1), under a
+// name that the requester's key had for a while. It holds confirmations.
+func Renamed(ids ...string) *Group {
+	w := treasurytest.Founded(memstore.New().State, treasurytest.Coins(100, 2*MaxAmount), limit)
+	enact := func(policy *charter.Policy) {
+		change := charter.Change{Action: charter.SetPolicy, Version: w.RulesVersion(), Policy: policy}
+		for member := range w.Group.Charter.Quorum() {
+			w.Approve(&charter.Approval{Member: member, Change: change, Expires: w.Time().Add(time.Hour)})
+		}
+		w.Step()
+	}
+	first := w.Group.Charter.Policy
 	interim := first
 	interim.Requesters = []charter.Requester{{Name: "interim", Key: first.Requesters[0].Key}}
-	g.Change(charter.Change{Action: charter.SetPolicy, Policy: &interim})
-	b := &request.Batch{Key: [32]byte(first.Requesters[0].Key)}
+	enact(&interim)
 	for _, id := range ids {
-		b.Items = append(b.Items, request.NewWithdrawal(g.Charter().Network, id, Address(1), 1000))
+		w.Send(request.NewWithdrawal(w.Group.Charter.Network, id, Address(1), 1000))
 	}
-	_, err := g.Submit(context.Background(), b)
-	must(err)
-	g.Change(charter.Change{Action: charter.SetPolicy, Policy: &first})
-	g.speaks = version
-	g.Deposit(1, MaxAmount) // it takes epochs for the rules to change
+	w.Step()
+	enact(&first)
+	g := serve(w.Group, w.Treasury)
+	g.Hold(true)
 	return g
 }

@@ -1,0 +1,92 @@
+// Package convert turns the state that plans 1 to 4 leave at the cut into the live plan's. Start with [State].
+//
+// It rewrites the head page, the templates in flight and the operators' approvals. The pages of records,
+// ids, events and coins stay as they are, so its time depends on neither the history nor the pool.
+package convert
+
+import (
+	"errors"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/base/store"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/identity/charter"
+	"quorate/internal/past/plan"
+)
+
+// The converted state's format and plan.
+const format, version = 4, 5
+
+var headKey = paged.Key{Space: 0x10}
+
+// State converts the flushed treasury in kv, all or nothing, and doesn't sync. It leaves one that is converted
+// already as it is. The new pages depend only on the old, so signers that agreed on those agree on these.
+//
+// Epochs and the chain of votes go on. Reports that had not taken effect are dropped, for the signers to make again.
+func State(kv store.KV, c *charter.Charter) (err error) {
+	if _, err := treasury.Open(kv, c); !errors.Is(err, treasury.ErrUnconverted) {
+		return err
+	}
+	old, err := plan.Open(kv, c)
+	if err != nil {
+		return err
+	}
+	defer paged.Catch(&err)
+	f := old.End()
+	for key, templates := range f.Flights {
+		f.Store.Write(key, func(dst []byte) []byte { return appendTemplates(dst, templates) })
+	}
+	approvals(f.Store, c.Size())
+	f.Store.Set(headKey, head(f, c))
+	return f.Store.Flush(new(store.Batch))
+}
+
+func head(f *plan.Final, c *charter.Charter) []byte {
+	fingerprint, t := c.Fingerprint(), &f.Totals
+	b := append(numbers(nil, format), fingerprint[:]...)
+	b = numbers(b, f.Epoch, f.Requests)
+	b = numbers(b, t.Received, t.Committed, t.Submitted, t.Confirmed, t.Refused, t.Conflicts, t.Templates, t.Inputs, t.Deposits)
+	b = numbers(b, t.Opening, t.Deposited, t.Paid, t.Fees)
+	for member := range c.Size() {
+		b = numbers(b, f.Heard[member], uint64(f.Clocks[member]), uint64(f.Rates[member]))
+	}
+	b = numbers(numbers(b, f.Now), f.Advice, f.Rate)
+	b = numbers(numbers(b, f.Votes...), len(f.Marks))
+	for _, m := range f.Marks {
+		b = numbers(append(numbers(b, m.Epoch), m.Hash[:]...), m.Templates)
+	}
+	b = append(b, f.Stored.Rules...)
+	b = numbers(b, f.Position, 0, 0) // no work is left over, and no report is open
+	b = numbers(append(b, f.Stored.Backlog...), f.Events)
+	b = append(append(b, f.Stored.Pool...), f.Stored.Flights...)
+	b = numbers(append(b, make([]byte, c.Size())...), version, version, 0, 0) // the gate, at which no member has spoken
+	b = append(append(b, f.LedgerHash[:]...), f.Confirmations[:]...)
+	b = append(append(b, f.Stored.Doubts...), f.Stored.Timer...)
+	return codec.AppendBool(numbers(b, f.Overtaken), f.Outlimited)
+}
+
+// appendTemplates stores templates anew. The transactions that they stand for don't change.
+func appendTemplates(dst []byte, templates []plan.FinalTemplate) []byte {
+	for _, t := range templates {
+		dst = numbers(dst, int(t.Kind), int(t.Tag), len(t.Requests))
+		var last uint64
+		for _, request := range t.Requests {
+			dst, last = numbers(dst, request-last), request
+		}
+		own := t.Outputs[len(t.Requests):]
+		dst = numbers(bitcoin.AppendCoins(dst, t.Inputs), len(own))
+		for _, o := range own {
+			dst = numbers(dst, o.Amount)
+		}
+	}
+	return dst
+}
+
+func numbers[T ~int | ~int64 | ~uint64](dst []byte, list ...T) []byte {
+	for _, n := range list {
+		dst = codec.AppendUvarint(dst, uint64(n))
+	}
+	return dst
+}
