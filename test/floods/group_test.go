@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/server/peer"
@@ -22,7 +23,7 @@ func must[T any](v T, err error) T {
 }
 
 // group has six honest signers, and the links of the seventh member.
-type group struct {
+type besieged struct {
 	*signertest.Group
 	links  *peer.Group
 	parser *replica.Parser
@@ -31,19 +32,19 @@ type group struct {
 	asked atomic.Int64  // how many blocks it was asked for
 }
 
-func (g *group) Connected(int) {}
+func (g *besieged) Connected(int) {}
 
-func (g *group) Receive(_ int, _ peer.Lane, data []byte) {
+func (g *besieged) Receive(_ int, _ peer.Lane, data []byte) {
 	switch m := must(g.parser.Decode(data)).(type) {
 	case *order.Block:
 		g.round.Store(m.Round)
-	case replica.Fetch:
+	case group.Fetch:
 		g.asked.Add(int64(len(m)))
 	}
 }
 
-func start(t *testing.T) *group {
-	g := &group{Group: signertest.Start(t, liar)}
+func start(t *testing.T) *besieged {
+	g := &besieged{Group: signertest.Start(t, liar)}
 	g.parser = replica.NewParser(g.Charter)
 	g.links = must(g.Networks[liar].Join(g.Charter, g.Keys[liar].Identity, g.Endpoints(liar), g))
 	return g

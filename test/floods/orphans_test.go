@@ -16,7 +16,7 @@ import (
 
 // orphans returns n of the liar's blocks, parents last. Each names as many parents as it may. A few
 // are further blocks of the tree, which makes those twins wanted, and the rest don't exist.
-func (g *group) orphans(round uint64, n int, serial *uint64) []*order.Block {
+func (g *besieged) orphans(round uint64, n int, serial *uint64) []*order.Block {
 	content := &replica.Content{Payload: &treasury.Payload{Speaks: treasury.Version}}
 	b := &order.Block{Ref: order.Ref{Round: round, Author: liar}, Attested: receipt.Heads{}.Append(nil), Payload: content.Append(nil)}
 	var below []*order.Block

@@ -38,3 +38,18 @@ func TestNoFolderImportsOneAboveIt(t *testing.T) {
 		}
 	}
 }
+
+// The group orders opaque payloads, so that it can run an earlier plan, or many treasuries.
+func TestTheGroupKnowsNothingOfWhatItOrders(t *testing.T) {
+	out, err := exec.Command("go", "list", "-deps", "quorate/internal/core/group").Output()
+	if err != nil || len(out) == 0 {
+		t.Fatalf("go list: %v", err)
+	}
+	for _, pkg := range strings.Fields(string(out)) {
+		for _, barred := range []string{"core/treasury", "core/request", "core/ledger", "core/cosign", "core/replica", "past"} {
+			if strings.HasPrefix(pkg, "quorate/internal/"+barred) {
+				t.Errorf("package group depends on %s", pkg)
+			}
+		}
+	}
+}

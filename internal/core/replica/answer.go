@@ -54,9 +54,9 @@ func (a *answerer) lookAgain(now time.Time) {
 	a.undecided = slices.DeleteFunc(a.undecided, func(l secondLook) bool {
 		switch {
 		case l.finished():
-		case a.treasury.Decidable(l.epoch, l.answers) && a.reached(now, l.notBefore):
+		case a.treasury.Decidable(l.epoch, l.answers) && a.Reached(now, l.notBefore):
 			a.intake.enqueue(a.treasury, l.call)
-		case a.reached(now, a.lookEnds(l)):
+		case a.Reached(now, a.lookEnds(l)):
 			a.take([]*call{l.call}, l.epoch)
 		default:
 			return false

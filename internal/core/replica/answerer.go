@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/base/invariant"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -27,12 +29,15 @@ import (
 // Then the answer is held until a quorum has derived the state that it was read from, and a batch's until
 // it has a proof.
 type answerer struct {
-	*executor
+	*outbox
+	order     group.Rounds
+	outcomes  *group.Outcomes
+	treasury  *treasury.Treasury
+	agreement *agreement
+	marks     *marks
 	intake    *intake
 	follower  *follower
 	quorum    int
-	marks     []uint64 // by signer: the highest Content.Mark in its latest sure block, and those after it
-	sureIn    []uint64 // by signer: the round of its latest block that is not Content.Unsure
 	undecided []secondLook
 	gates     []*gate
 	held      []heldCall // by ascending epoch
@@ -58,25 +63,6 @@ type gate struct {
 type heldCall struct {
 	*call
 	epoch uint64
-}
-
-func (a *answerer) noteMark(signer int, mark uint64) { a.marks[signer] = max(a.marks[signer], mark) }
-
-// capMark takes the ledger's end, as a stream first shows it. What the signer has attested beyond that was read from
-// another ledger, and would hold up every read that needs the signer.
-func (a *answerer) capMark(end uint64) { a.marks[a.self] = min(a.marks[a.self], end) }
-
-// noteBlock believes a peer that is sure of a lower mark than it had, as a poll does.
-func (a *answerer) noteBlock(b *order.Block) {
-	c := content(b)
-	if !c.Unsure && b.Author != a.self && b.Round >= a.order.Latest(b.Author) && b.Round > a.sureIn[b.Author] {
-		a.marks[b.Author] = c.Mark
-	} else if b.Round >= a.sureIn[b.Author] {
-		a.noteMark(b.Author, c.Mark)
-	}
-	if !c.Unsure {
-		a.sureIn[b.Author] = max(a.sureIn[b.Author], b.Round)
-	}
 }
 
 func undecided(a request.Answer) bool { return a.Err != nil && a.Err.Code == request.CodeUndecided }
@@ -120,14 +106,14 @@ func (a *answerer) take(calls []*call, epoch uint64) {
 		// A quorum of round epoch+1 supports the slot that ordered the block, so those blocks were made
 		// after it. Every block of the round after that references an honest one of them.
 		a.gates = append(a.gates, &gate{
-			calls: gated, round: epoch + 2, epoch: a.treasury.NearlyCommitted(), marks: make([]uint64, len(a.marks)),
+			calls: gated, round: epoch + 2, epoch: a.treasury.NearlyCommitted(), marks: make([]uint64, len(a.marks.of)),
 		})
 	}
 }
 
 func (a *answerer) hold(c *call) {
 	epoch := a.treasury.Vote().Epoch
-	assert(len(a.held) == 0 || a.held[len(a.held)-1].epoch <= epoch, "calls are held by ascending epoch")
+	invariant.Assert(len(a.held) == 0 || a.held[len(a.held)-1].epoch <= epoch, "calls are held by ascending epoch")
 	a.held = append(a.held, heldCall{c, epoch})
 }
 
@@ -143,13 +129,13 @@ func (a *answerer) awaitsProof() bool {
 		return false
 	}
 	epoch, base := a.held[0].epoch, a.outcomes.Links()[0].Height
-	return epoch <= a.agreed() && epoch > max(a.outcomes.Vouched(), base)
+	return epoch <= a.agreement.agreed() && epoch > max(a.outcomes.Vouched(), base)
 }
 
 // release gives every answer that has become safe.
 func (a *answerer) release(now time.Time, ready, ledgerless bool) {
 	a.gates = slices.DeleteFunc(a.gates, func(g *gate) bool { return a.pass(now, g, ledgerless) })
-	for len(a.held) > 0 && a.err == nil && (a.held[0].epoch <= a.agreed() && !a.awaitsProof() || a.held[0].finished()) {
+	for len(a.held) > 0 && a.Err() == nil && (a.held[0].epoch <= a.agreement.agreed() && !a.awaitsProof() || a.held[0].finished()) {
 		c := a.held[0].call
 		a.held[0], a.held = heldCall{}, a.held[1:]
 		if c.early {
@@ -159,7 +145,7 @@ func (a *answerer) release(now time.Time, ready, ledgerless bool) {
 		}
 	}
 	a.parked = slices.DeleteFunc(a.parked, func(c *call) bool {
-		if ready && a.err == nil {
+		if ready && a.Err() == nil {
 			c.finish(nil)
 		}
 		return c.finished()
@@ -201,9 +187,9 @@ func (a *answerer) opens(g *gate, position uint64) (open, sure bool) {
 // takeMarks gives g the marks of the signers that have made fresh blocks.
 func (a *answerer) takeMarks(g *gate) {
 	for signer := range g.marks {
-		sure := a.sureIn[signer] >= g.round
+		sure := a.marks.sureIn[signer] >= g.round
 		if !g.fresh.Has(signer) && a.order.Latest(signer) >= g.round || sure && !g.sure.Has(signer) {
-			g.fresh, g.marks[signer] = g.fresh.With(signer), a.marks[signer]
+			g.fresh, g.marks[signer] = g.fresh.With(signer), a.marks.of[signer]
 		}
 		if sure {
 			g.sure = g.sure.With(signer)

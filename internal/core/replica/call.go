@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -14,7 +15,7 @@ const (
 	// for may still happen.
 	callLife = 5 * time.Second
 	// noQuorumAfter is how long the order may stand still before calls are turned away.
-	noQuorumAfter = 2 * time.Second
+	noQuorumAfter = group.NoQuorumAfter
 	// levelWait is how long a call may wait for the signer to get level. That is usually sooner than a retry.
 	levelWait  = 500 * time.Millisecond
 	retryAfter = 200 * time.Millisecond
@@ -102,6 +103,17 @@ func (r *Replica) ReadStatuses(now time.Time, view func(*treasury.Treasury) erro
 }
 
 // Unavailable says why the signer takes no calls now, or returns nil.
-func (r *Replica) Unavailable(now time.Time) *request.Error { return r.mode().unavailable(now) }
+func (r *Replica) Unavailable(now time.Time) *request.Error {
+	if r.running == nil {
+		return errRecovering
+	}
+	return r.running.readiness.unavailable(now)
+}
 
-func (r *Replica) admit(now time.Time, c *call) { r.mode().admit(now, c) }
+func (r *Replica) admit(now time.Time, c *call) {
+	if r.running == nil {
+		c.finish(errRecovering)
+	} else {
+		r.running.calls.admit(now, c)
+	}
+}

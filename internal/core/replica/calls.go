@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
@@ -13,7 +14,10 @@ var errUnvetted = unknownOutcome(request.CodeUnavailable,
 
 // calls lets clients' calls in, and ends those that take too long.
 type calls struct {
-	*readiness
+	*outbox
+	standing  *group.Standing
+	treasury  *treasury.Treasury
+	readiness *readiness
 	diagnosis *diagnosis
 	admission *admission
 	intake    *intake
@@ -27,12 +31,12 @@ type calls struct {
 // admit takes reads and approvals before the signer is ready. They ride on the rounds that it needs to
 // settle, and only their answers wait. A batch could be planned by a group that was restored from a backup.
 func (cs *calls) admit(now time.Time, c *call) {
-	err := cs.unavailable(now)
-	c.early = err == errRecovering && c.batch == nil && !cs.behind()
+	err := cs.readiness.unavailable(now)
+	c.early = err == errRecovering && c.batch == nil && !cs.standing.Behind()
 	switch {
 	case err != nil && !c.early:
 		c.finish(err)
-	case c.batch != nil && !cs.mayAdmit():
+	case c.batch != nil && !cs.readiness.mayAdmit():
 		c.finish(errUnvetted)
 		cs.askPeers(now)
 	case cs.admission.hasRoom(now, c, len(cs.open)):
@@ -57,7 +61,7 @@ func (cs *calls) askPeers(now time.Time) {
 func (cs *calls) begin(now time.Time, c *call) {
 	c.deadline = now.Add(callLife)
 	cs.open = append(cs.open, c)
-	if !c.lookup || !cs.ready(now) || !cs.index.take(c) {
+	if !c.lookup || !cs.readiness.ready(now) || !cs.index.take(c) {
 		cs.intake.enqueue(cs.treasury, c)
 	}
 }
@@ -65,18 +69,18 @@ func (cs *calls) begin(now time.Time, c *call) {
 func (cs *calls) expire(now time.Time) {
 	for len(cs.open) > 0 {
 		c := cs.open[0]
-		deadline, unlevel := c.deadline, c.early && (cs.recovery.stage < settling || cs.behind())
+		deadline, unlevel := c.deadline, c.early && (cs.standing.Stage() < group.Settling || cs.standing.Behind())
 		if unlevel {
 			deadline = deadline.Add(levelWait - callLife)
 		}
-		if !c.finished() && !cs.reached(now, deadline) {
+		if !c.finished() && !cs.Reached(now, deadline) {
 			break
 		}
 		switch {
 		case c.finished():
 		case unlevel:
 			c.finish(errRecovering)
-		case cs.meter.stalledFor(now) >= noQuorumAfter:
+		case cs.standing.StalledFor(now) >= noQuorumAfter:
 			c.finish(errNoQuorum)
 		case c.queued:
 			c.finish(cs.diagnosis.overloaded(now))

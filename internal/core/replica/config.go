@@ -2,10 +2,10 @@ package replica
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"log/slog"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/identity/charter"
@@ -25,31 +25,16 @@ type Config struct {
 	LiftHalt    string // the id of a transaction: a stored halt on it is dropped
 }
 
-func (c *Config) member() (int, error) {
-	self, ok := c.Charter.Member(c.Identity.Public().(ed25519.PublicKey))
-	if !ok {
-		return 0, errors.New("these keys belong to no member of the charter")
-	}
-	return self, nil
-}
-
 // cores returns how many cores the pace and the limit on intake allow for.
 func (c *Config) cores() int { return min(c.Workers, 4) }
 
 // Limits are a replica's sizes and intervals. The simulation shrinks them to reach rare paths.
 type Limits struct {
-	// These three are part of the protocol, and the same at every signer. An epoch is a checkpoint
-	// once that many epochs, or that many bytes of payloads, were ordered since the last. All signers
-	// stop for one at the same moment, so its size sets the tail of the wait under load.
-	CheckpointEpochs, CheckpointBytes int
-	EpochBytes                        int // of payloads in one epoch; the rest is proposed again
+	group.Limits
 
-	SyncEvery    time.Duration // how often checkpoints are made durable, which bounds the work at a restart
-	HistoryBytes int64         // ordered epochs kept for peers to replay
-	ChunkSize    int           // of history and of copies of the state; a peer's smaller chunk of a state is refused
-	FeedEntries  int           // of the ledger, kept and not yet applied
-	Queued       int           // one requester's requests waiting for a block; more are turned away
-	QueuedFor    time.Duration // and so are more than it has had places for in about this long
+	FeedEntries int           // of the ledger, kept and not yet applied
+	Queued      int           // one requester's requests waiting for a block; more are turned away
+	QueuedFor   time.Duration // and so are more than it has had places for in about this long
 	// Intake pauses while more requests than this are admitted and not yet on the ledger. The first
 	// limit is for one requester and each core, up to four. It is kept short because signers are chosen
 	// when a template is planned, by their backlog then. The second is for all, and applies while the
@@ -61,9 +46,7 @@ type Limits struct {
 // DefaultLimits returns the limits of a real signer.
 func DefaultLimits() Limits {
 	return Limits{
-		CheckpointEpochs: 512, CheckpointBytes: 1 << 20, EpochBytes: 6 << 20,
-		SyncEvery:    3 * time.Second,
-		HistoryBytes: 768 << 20, ChunkSize: 2 << 20, FeedEntries: treasury.ReportWindow,
+		Limits: group.DefaultLimits(), FeedEntries: treasury.ReportWindow,
 		Queued: 16_000, QueuedFor: 500 * time.Millisecond, Unsubmitted: 20_000, Parked: 300_000,
 	}
 }

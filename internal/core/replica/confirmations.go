@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/attest"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
@@ -50,7 +51,7 @@ func (c *confirmations) appliedHead() receipt.Head {
 
 // read adds the link of the next entry, which confirms templates in flight, and returns its digest.
 func (c *confirmations) read(now time.Time, position uint64, templates []uint64) receipt.Hash {
-	assert(position == c.chain.Head().Height+1, "the follower reads the entry after the chain's head")
+	invariant.Assert(position == c.chain.Head().Height+1, "the follower reads the entry after the chain's head")
 	payments := make([]payment, 0, len(templates))
 	for _, n := range templates {
 		for vout, number := range c.treasury.Pays(n) {
@@ -84,7 +85,7 @@ func (c *confirmations) record(p payment) request.Record {
 	if !inFlight {
 		var err error
 		record, err = c.treasury.Request(p.request)
-		c.ok(err)
+		c.OK(err)
 	}
 	record.Status = request.Confirmed
 	return record
@@ -140,7 +141,7 @@ func (c *confirmations) after(position uint64, requester string) (uint64, []requ
 			}
 		}
 	}
-	return position, records, c.err
+	return position, records, c.Err()
 }
 
 // find returns a request as confirmed if an entry after a position paid it. It has a proof only if that
@@ -173,7 +174,7 @@ func (c *confirmations) lookUp(requester string, ids []string, records []request
 			records[i] = paid
 		}
 	}
-	return c.err
+	return c.Err()
 }
 
 // trim doesn't wait for attestations, which liars can withhold while the order goes on.

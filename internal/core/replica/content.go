@@ -1,16 +1,15 @@
 package replica
 
 import (
-	"crypto/ed25519"
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	"quorate/internal/base/codec"
 	"quorate/internal/core/cosign"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
-	"quorate/internal/core/receipt"
 	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
 )
 
 // Content is a block's payload.
@@ -33,6 +32,11 @@ func newLoadReport(backlog, distance time.Duration) cosign.LoadReport {
 	return cosign.LoadReport{Backlog: backlog.Truncate(time.Millisecond), Distance: distance.Truncate(time.Millisecond)}
 }
 
+// Word returns what the group reads of c.
+func (c *Content) Word() group.Word {
+	return group.Word{Incarnation: c.Incarnation, Mark: c.Mark, Unsure: c.Unsure}
+}
+
 // Append appends the encoding of c.
 func (c *Content) Append(dst []byte) []byte {
 	mark := c.Mark
@@ -44,29 +48,12 @@ func (c *Content) Append(dst []byte) []byte {
 	return c.Payload.Append(dst)
 }
 
-func (p *Parser) decodeBlock(data []byte) (*order.Block, error) {
-	b, err := p.Group.Decode(data)
-	if err != nil {
-		return nil, err
-	}
-	if b.Format > 1 && len(b.Attested) != receipt.HeadsSize {
-		return nil, fmt.Errorf("block: it attests %d bytes, not %d", len(b.Attested), receipt.HeadsSize)
-	}
-	return b, p.decodeContent(b)
-}
+// contents is the [group.Codec] of a [Content].
+type contents struct{ charter *charter.Charter }
 
-// statementOf returns what a block attests, or nil if its format has no room for that.
-func statementOf(g *order.Group, b *order.Block) *receipt.Statement {
-	if b.Format == 1 {
-		return nil
-	}
-	return &receipt.Statement{
-		Member: b.Author, Block: b.Hash, Heads: receipt.ReadHeads(codec.NewReader(b.Attested)),
-		Signature: [ed25519.SignatureSize]byte(b.Signature()), Preimage: string(g.Preimage(b)),
-	}
-}
+func (c contents) Verify(b *order.Block) error { return content(b).Payload.Verify(c.charter) }
 
-func (p *Parser) decodeContent(b *order.Block) error {
+func (c contents) Decode(b *order.Block) error {
 	r := codec.NewReader(b.Payload)
 	var incarnation [4]byte
 	r.Fill(incarnation[:])
@@ -77,7 +64,7 @@ func (p *Parser) decodeContent(b *order.Block) error {
 	b.Content = &Content{
 		Incarnation: uint64(binary.LittleEndian.Uint32(incarnation[:])), Mark: mark &^ unsureBit, Unsure: mark&unsureBit != 0,
 		LoadReport: cosign.LoadReport{Backlog: reported(), Distance: reported()},
-		Payload:    treasury.ReadPayload(r, p.charter),
+		Payload:    treasury.ReadPayload(r, c.charter),
 	}
 	if err := r.Close(); err != nil {
 		return err

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/treasury"
 )
@@ -20,14 +21,17 @@ func (r *Replica) SetIdleDelay(d time.Duration) { r.timing.idleDelay = d }
 // SetBacklog is [order.Orderer.SetBacklog].
 func (r *Replica) SetBacklog(d time.Duration) {
 	if r.running != nil {
-		r.running.order.SetBacklog(d)
+		r.running.state.SetBacklog(d)
 	}
 }
 
 // demand says whether anything needs a round.
 type demand struct {
-	*executor
-	recovery      *recovery
+	*env
+	order         group.Rounds
+	standing      *group.Standing
+	treasury      *treasury.Treasury
+	agreement     *agreement
 	meter         *meter
 	timing        *timing
 	admission     *admission
@@ -46,26 +50,26 @@ func (d *demand) wantsRound(now time.Time) bool {
 	}
 	d.meter.background.note(now, d.hasBackgroundWork())
 	since := d.meter.background.since
-	return !since.IsZero() && (d.awaited() || d.reached(now, since.Add(d.timing.idleDelay)))
+	return !since.IsZero() && (d.awaited() || d.Reached(now, since.Add(d.timing.idleDelay)))
 }
 
 // pressed reports whether something that can't wait needs a round.
 func (d *demand) pressed() bool {
 	return d.admission.takesRequests() || d.order.Active() || d.intake.hasControlCalls() || d.answerer.awaitsBlocks() || d.index.awaitsRounds() ||
-		d.recovery.stage == settling || d.treasury.Speaks(d.self) < treasury.Version
+		d.standing.Stage() == group.Settling || d.treasury.Speaks(d.self) < treasury.Version
 }
 
 // endsGathering reports whether requests have waited long enough to share a transaction, by this
 // signer's clock, and the order has yet to hear that.
 func (d *demand) endsGathering(now time.Time) bool {
 	at, awaited := d.treasury.GatherEnds(d.self, now)
-	return awaited && d.reached(now, at)
+	return awaited && d.Reached(now, at)
 }
 
 // awaitsSightings reports whether it is time to fetch the peers' news for a waiter. They have none, and
 // would bring it only after their idle delay.
 func (d *demand) awaitsSightings(now time.Time) bool {
-	return d.waiters.awaitEvents() && d.treasury.Summary().Totals.Committed > 0 && d.reached(now, d.meter.movedAt.Add(MinIdleDelay))
+	return d.waiters.awaitEvents() && d.treasury.Summary().Totals.Committed > 0 && d.Reached(now, d.standing.MovedAt().Add(MinIdleDelay))
 }
 
 // hasBackgroundWork reports whether votes, or what the ledger has shown, have yet to be ordered or attested.
@@ -80,7 +84,7 @@ func carriesNews(b *order.Block) bool {
 
 // awaited reports whether a payment or a client may be waiting for the background work.
 func (d *demand) awaited() bool {
-	return d.treasury.Vote().Epoch > d.agreed() || d.confirmations.owesProofs(0) ||
+	return d.treasury.Vote().Epoch > d.agreement.agreed() || d.confirmations.owesProofs(0) ||
 		d.treasury.Waiting() > 0 || d.treasury.AwaitsViews() || d.follower.events > blockEvents || !d.follower.connected() ||
 		d.intake.batches.queued > 0 || len(d.answerer.gates)+len(d.answerer.undecided) > 0 || d.waiters.awaitEvents()
 }

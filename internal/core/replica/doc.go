@@ -1,30 +1,22 @@
 // Package replica is one signer's whole part in the protocol, as a deterministic state machine.
 // The real signer and the seeded simulation run this same code.
 //
-// A [Replica] is in one of two modes (mode.go). It is stateless while its disk holds no whole state. Otherwise
-// it is running, and running.go shows the parts that rest on the state, and what each is given.
+// A [Replica] runs a treasury as the state machine of a [group.Member] (machine.go), which owns the order, the disk
+// and catch-up. While the member has a state, running.go shows the parts that rest on it, and what each is given.
 //
 // A request passes through these, each a type that owns its state:
 //
 //	calls          lets it in, if readiness and admission allow that
 //	intake         it waits in its requester's lane
 //	proposer       it joins one of the signer's blocks, for which demand has asked
-//	executor       package order yields an epoch, package treasury plans it, and the signer attests it
+//	group          orders an epoch, has package treasury plan it, and attests the result
 //	answerer       once a quorum has derived that epoch, the client gets its answer
 //	cosign         gathers signatures, and submits the transaction
 //	follower       the ledger's feed shows it, and the signer reports that in a block
 //	confirmations  once a quorum has attested the ledger's entry, waiters and streams hear of it
 //
 // A lookup needs no block: the readIndex asks the peers how far the signer must have got. The meter sets
-// the pace of the rounds, and the executor's storage keeps the disk up to date.
-//
-// Five parts keep a signer level with its group, and its disk whole:
-//
-//	prober    exchanges peer statuses
-//	recovery  compares the signer with its intact peers, at every start
-//	fetcher   gets and serves single blocks
-//	transfer  gets and serves history and copies of the state, as catchUp chooses
-//	repairer  mends what the disk has damaged, which the scrubber looks for
+// the pace of the rounds, and the agreement says how much a quorum has derived.
 //
 // The monitor holds the facts about whatever stalls payments: the peers' words (troubles.go), their deeds
 // (duties.go), the signer's own lag (lag.go) and the funds (shortfall.go). The healthCheck keeps those up

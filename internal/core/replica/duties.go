@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quorate/internal/core/cosign"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/identity/charter"
 )
@@ -117,7 +118,7 @@ func (a *attendance) noteBlock(b *order.Block) {
 
 // hearPeerStatus gives a peer in doubt a chance. An idle group makes no blocks that could clear it. The peer may
 // say that it is untroubled before it has reached the ledger, so it gets further chances, ever more seldom.
-func (a *attendance) hearPeerStatus(now time.Time, peer int, s PeerStatus, own order.Frontier) {
+func (a *attendance) hearPeerStatus(now time.Time, peer int, s group.PeerStatus, own order.Frontier) {
 	p := &a.peers[peer]
 	if s.Trouble != untroubled {
 		p.chance, a.excused = 0, a.excused.With(peer)
@@ -131,7 +132,7 @@ func (a *attendance) hearPeerStatus(now time.Time, peer int, s PeerStatus, own o
 
 // disownMisses tells a peer that asks for the signer's status that no share is held up here. A collector can't tell that
 // by itself: the signer may have seen each transaction on the ledger before its turn, and an idle group gives it no other.
-func (r *running) disownMisses(now time.Time, peer int, s PeerStatus) {
+func (r *running) disownMisses(now time.Time, peer int, s group.PeerStatus) {
 	if s.Trouble == untroubled && r.readiness.signing() && r.cosigner.Backlog(now) < slowSigning {
 		r.send(peer, Shares{})
 	}
@@ -178,9 +179,7 @@ func (p *conduct) judge(now time.Time, h *healthCheck, peer int, stalled bool) {
 	p.debts[answering].noteOwing(now, p.unanswered)
 	p.debts[proposing].note(now, h.order.Latest(peer)+recentRounds, top)
 	p.debts[reporting].note(now, p.fedTo, position)
-	if h.chained() {
-		p.debts[attesting].note(now, h.outcomes.Matched(peer)+recentRounds, h.outcomes.Attested())
-	}
+	p.debts[attesting].note(now, h.outcomes.Matched(peer)+recentRounds, h.outcomes.Attested())
 
 	misses := h.cosigner.Misses(peer)
 	if misses > p.misses {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
@@ -77,7 +78,7 @@ func (f *follower) appliedPoint() ledger.Point {
 // open returns the point after which a new stream starts. The ledger checks that its history has it.
 func (f *follower) open() ledger.Point {
 	f.close()
-	assert(f.state == closed, "a halted signer opens no stream")
+	invariant.Assert(f.state == closed, "a halted signer opens no stream")
 	if f.noticed.superseded(f.treasury) {
 		f.noticed = noticed{}
 	}
@@ -221,7 +222,7 @@ func (f *follower) dropEntry() {
 // match works off the entries up to the first with an unknown spend, and those in the mempool that are known by now.
 func (f *follower) match(now time.Time) {
 	f.dropApplied()
-	for len(f.entries) > 0 && f.state != halted && f.err == nil && f.translate(now, &f.entries[0]) {
+	for len(f.entries) > 0 && f.state != halted && f.Err() == nil && f.translate(now, &f.entries[0]) {
 		f.dropEntry()
 	}
 	if f.replanned {

@@ -5,50 +5,59 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/cosign"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/treasury"
 )
 
 // healthCheck gives the monitor those facts that take a state.
 type healthCheck struct {
-	*readiness
-	cosigner *cosign.Cosigner
-	calls    *calls
+	*env
+	order     group.Rounds
+	outcomes  *group.Outcomes
+	standing  *group.Standing
+	treasury  *treasury.Treasury
+	readiness *readiness
+	monitor   *monitor
+	meter     *meter
+	follower  *follower
+	cosigner  *cosign.Cosigner
+	calls     *calls
 }
 
 // check returns the signer's own trouble, and the peers in doubt.
 func (h *healthCheck) check(now time.Time) (own Trouble, doubted order.Set) {
 	l := h.monitor
-	l.unsigning.note(now, h.settled() && !h.signing())
+	l.unsigning.note(now, h.standing.Settled() && !h.readiness.signing())
 	h.watchPlan(now)
 	doubted = h.watchPeers(now)
 	h.out.Silent = h.cosigner.Gone()
-	l.rejoining = l.lag.trailing || !h.signing() && (l.rejoining || h.follower.leftBehind())
+	l.rejoining = l.lag.trailing || !h.readiness.signing() && (l.rejoining || h.follower.leftBehind())
 	return h.ownTrouble(now), doubted
 }
 
 // watchPeers compares the signer and its peers with each other, and returns those in doubt.
 func (h *healthCheck) watchPeers(now time.Time) order.Set {
 	l, epoch := h.monitor, h.order.Next()-1
-	stalled, judged := h.meter.stalledFor(now) >= noQuorumAfter, h.peers&^l.unlinked
-	if h.recovery.stage < sound {
+	stalled, judged := h.standing.StalledFor(now) >= noQuorumAfter, h.peers&^l.unlinked
+	if h.standing.Stage() < group.Sound {
 		l.lag.ordered, l.lag.needs, judged = epoch, 0, 0 // recovery has its own proof of being level
-	} else if h.cutOff(now) {
+	} else if h.readiness.cutOff(now) {
 		l.lag.doubt(h.order.Latest(h.self))
 	}
-	l.lag.judge(epoch, h.nearGap(), h.cfg.Charter)
-	if h.behind() || h.follower.state == halted || l.lag.trailing && !stalled {
+	l.lag.judge(epoch, group.NearGap(h.cfg.Charter), h.cfg.Charter)
+	if h.standing.Behind() || h.follower.state == halted || l.lag.trailing && !stalled {
 		judged = 0
 	}
-	if l.probedAt != h.recovery.probedAt {
-		l.probedAt = h.recovery.probedAt
+	if l.probedAt != h.standing.ProbedAt() {
+		l.probedAt = h.standing.ProbedAt()
 		for peer := range judged.All() {
 			l.attendance.peers[peer].unanswered = true
 		}
 	}
 	l.attendance.judge(now, h, judged, stalled)
 	doubted, awaitsRounds, again := l.attendance.review(now, h.order.Frontier().Top)
-	h.wake(again)
+	h.Wake(again)
 	h.testQuorum(now, awaitsRounds || l.lag.trailing)
 	return doubted
 }
@@ -58,20 +67,20 @@ func (h *healthCheck) ownTrouble(now time.Time) Trouble {
 	switch {
 	case h.follower.state == halted:
 		return stopped
-	case h.recovery.stage < settling || h.behind():
+	case h.standing.Stage() < group.Settling || h.standing.Behind():
 		return unready
 	case h.follower.stuck():
 		return ledgerless
-	case !since.IsZero() && h.reached(now, since.Add(ledgerGrace)):
+	case !since.IsZero() && h.Reached(now, since.Add(ledgerGrace)):
 		// A signer that dropped its stream for want of room has not lost the ledger while it opens the next.
-		if lost := h.follower.unreached.since; !lost.IsZero() && h.reached(now, lost.Add(ledgerGrace)) {
+		if lost := h.follower.unreached.since; !lost.IsZero() && h.Reached(now, lost.Add(ledgerGrace)) {
 			return ledgerless
 		}
 		return unready
 	}
 	obstacle, again := h.cosigner.Obstacle(now)
-	h.wake(again)
-	h.wake(h.monitor.noteObstacle(now, obstacle))
+	h.Wake(again)
+	h.Wake(h.monitor.noteObstacle(now, obstacle))
 	if obstacle != nil && obstacle.Rejection != nil {
 		return rebuffed
 	}
@@ -81,7 +90,7 @@ func (h *healthCheck) ownTrouble(now time.Time) Trouble {
 func (h *healthCheck) watchPlan(now time.Time) {
 	l := h.monitor
 	if head := h.outcomes.Head().Height; head != l.epoch {
-		s := &h.outcomes.At(head).Data.Summary
+		s := &figuresOf(h.outcomes.At(head)).Summary
 		if s.Totals.Templates != l.templates {
 			l.templates, l.held = s.Totals.Templates, spell{}
 		}
@@ -92,23 +101,26 @@ func (h *healthCheck) watchPlan(now time.Time) {
 			l.confirmed, l.unconfirmed = s.Totals.Confirmed, spell{}
 		}
 		l.epoch, l.submitted, l.confirmLimit = head, s.Totals.Submitted, max(unconfirmedAfter, 4*h.meter.Waits.Confirm)
-		h.ok(l.shortfall.judge(h.treasury, s, bitcoin.Dust(h.cfg.Charter.Wallet().Script())))
+		h.OK(l.shortfall.judge(h.treasury, s, bitcoin.Dust(h.cfg.Charter.Wallet().Script())))
 	}
 	// After a lost stream the ledger may have lost them too, and gets its time afresh. With too few to report
 	// its entries, the order would show no confirmation anyway.
 	reporters := h.cfg.Charter.Size() - l.troubled(ledgerless).Len()
-	l.unconfirmed.note(now, h.signing() && l.submitted > 0 && reporters >= h.cfg.Charter.WeakQuorum())
+	l.unconfirmed.note(now, h.readiness.signing() && l.submitted > 0 && reporters >= h.cfg.Charter.WeakQuorum())
 	if !l.unconfirmed.since.IsZero() {
-		h.reached(now, l.unconfirmed.since.Add(l.confirmLimit))
+		h.Reached(now, l.unconfirmed.since.Add(l.confirmLimit))
 	}
 	l.held.note(now, h.treasury.Holdup() != "")
 	if !l.held.since.IsZero() {
-		h.reached(now, l.held.since.Add(heldAfter))
+		h.Reached(now, l.held.since.Add(heldAfter))
 	}
 	if l.unlinked|l.board.troubled() != 0 || !l.held.since.IsZero() {
-		h.reached(now, l.paidAt.Add(stillAfter))
+		h.Reached(now, l.paidAt.Add(stillAfter))
 	}
 }
+
+// testEvery is the pause between reads that are made only to bring rounds about.
+const testEvery = 100 * time.Millisecond
 
 // testQuorum starts a read if the quorum is in doubt, or if only rounds can clear a signer. If the read is
 // not ordered, the signer is stalled.
@@ -119,10 +131,10 @@ func (h *healthCheck) testQuorum(now time.Time, wantsRounds bool) {
 	if silent == 0 || h.leavesQuorum(doubted) {
 		l.tested, doubted = 0, 0
 	}
-	if l.testing || h.unavailable(now) != nil {
+	if l.testing || h.readiness.unavailable(now) != nil {
 		return
 	}
-	retest := wantsRounds && h.reached(now, l.testedAt.Add(probeInterval)) || h.monitor.isolated() && h.reached(now, l.testedAt.Add(retestAfter))
+	retest := wantsRounds && h.Reached(now, l.testedAt.Add(testEvery)) || h.monitor.isolated() && h.Reached(now, l.testedAt.Add(retestAfter))
 	if doubted == l.tested && !retest {
 		return
 	}
@@ -135,5 +147,5 @@ func (h *healthCheck) testQuorum(now time.Time, wantsRounds bool) {
 		},
 		done: func(error) { l.testing = false },
 	})
-	h.wake(now)
+	h.Wake(now)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/treasury"
 )
@@ -73,13 +74,13 @@ func (in *intake) find(ref order.Ref) int {
 // takeLost queues the open calls again whose block the order has passed by or left out, and returns their
 // proposals. If such a block was in fact ordered, in an adopted epoch, the repeat is harmless.
 // A call that has ended is dropped, or a signer that keeps losing its blocks would ask for rounds for ever.
-func (in *intake) takeLost(x *executor) (lost []*proposal) {
+func (in *intake) takeLost(rounds group.Rounds, t *treasury.Treasury) (lost []*proposal) {
 	in.proposals = slices.DeleteFunc(in.proposals, func(p *proposal) bool {
-		if !x.order.Settled(p.ref) {
+		if !rounds.Settled(p.ref) {
 			return false
 		}
 		for _, c := range slices.DeleteFunc(slices.Concat(p.batches, p.controlCalls), (*call).finished) {
-			in.enqueue(x.treasury, c)
+			in.enqueue(t, c)
 		}
 		lost = append(lost, p)
 		return true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/base/codec"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 	"quorate/internal/identity/charter"
@@ -29,7 +30,7 @@ const AwayAfter = time.Second
 // Thawed says that the caller has stood still for [AwayAfter] or longer. It comes before any later event.
 // The replica can't tell by itself: while idle, it expects neither messages nor alarms.
 func (r *Replica) Thawed() {
-	if r.recovery.stage == sound {
+	if r.running != nil && r.running.standing.Stage() == group.Sound {
 		r.monitor.lag.doubt(r.running.order.Latest(r.self))
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/catchup"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
@@ -14,28 +15,28 @@ import (
 	"quorate/internal/identity/charter/chartertest"
 )
 
-var group = chartertest.New(5, 7)
+var seven = chartertest.New(5, 7)
 
 // blockWith returns a validly signed block that carries one batch, which the requester signed for
 // the given treasury.
 func blockWith(t testing.TB, treasuryAddress string) *order.Block {
 	var body request.Body
-	body.Add("id", group.Charter.Address(), 50_000)
+	body.Add("id", seven.Charter.Address(), 50_000)
 	text := body.Bytes()
-	batch, err := request.Parse(group.Charter.Network, [32]byte(group.Requester[32:]),
-		request.Sign(group.Requester, treasuryAddress, text), text)
+	batch, err := request.Parse(seven.Charter.Network, [32]byte(seven.Requester[32:]),
+		request.Sign(seven.Requester, treasuryAddress, text), text)
 	if err != nil {
 		t.Fatal(err)
 	}
 	c := &Content{Incarnation: 7, Mark: 3, Payload: &treasury.Payload{Speaks: treasury.Version, Batches: []*request.Batch{batch}}}
 	b := &order.Block{Ref: order.Ref{Round: 1, Author: 2}, Attested: receipt.Heads{}.Append(nil), Payload: c.Append(nil)}
-	NewParser(group.Charter).Group.Seal(b, group.Keys[2].Identity)
+	NewParser(seven.Charter).Group.Seal(b, seven.Keys[2].Identity)
 	return b
 }
 
 func TestABlockWithAForgedRequestIsRefused(t *testing.T) {
-	p := NewParser(group.Charter)
-	if _, err := p.Parse(blockWith(t, group.Charter.Address()).Bytes); err != nil {
+	p := NewParser(seven.Charter)
+	if _, err := p.Parse(blockWith(t, seven.Charter.Address()).Bytes); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := p.Parse(blockWith(t, "another treasury").Bytes); err == nil {
@@ -46,7 +47,7 @@ func TestABlockWithAForgedRequestIsRefused(t *testing.T) {
 func TestPeersReadTheSameClaimAsItsAuthor(t *testing.T) {
 	own := &Content{LoadReport: newLoadReport(7654321*time.Nanosecond, 1500*time.Microsecond), Payload: &treasury.Payload{}}
 	b := &order.Block{Format: 1, Payload: own.Append(nil)}
-	if err := NewParser(group.Charter).decodeContent(b); err != nil {
+	if err := (contents{seven.Charter}).Decode(b); err != nil {
 		t.Fatal(err)
 	}
 	if read := content(b).LoadReport; read != own.LoadReport || read.Backlog != 7*time.Millisecond {
@@ -55,14 +56,14 @@ func TestPeersReadTheSameClaimAsItsAuthor(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	p := NewParser(group.Charter)
+	p := NewParser(seven.Charter)
 	record := catchup.Record{Epoch: order.Epoch{Round: 1, Blocks: []*order.Block{blockWith(f, "")}}}
 	record.Order = catchup.OrderHash(record.Epoch)
 	for _, m := range []Message{
-		blockWith(f, group.Charter.Address()), Fetch{{Round: 3, Author: 6}}, FetchSince(9), Notice{Member: 2}, Poll(1 << 63),
-		Index{Poll: 5, Epoch: 300, Mark: 9, Unsure: true}, Evidence{{Round: 4}}, Forecast{Epoch: 7, Digest: [32]byte{1}},
+		blockWith(f, seven.Charter.Address()), group.Fetch{{Round: 3, Author: 6}}, group.FetchSince(9), Notice{Member: 2}, Poll(1 << 63),
+		Index{Poll: 5, Epoch: 300, Mark: 9, Unsure: true}, group.Evidence{{Round: 4}}, group.Forecast{Epoch: 7, Digest: [32]byte{1}},
 		Shares{{Number: 4, Signatures: make([]bitcoin.Signature, 2)}},
-		PeerStatus{Ask: true, Incarnation: 1 << 60, Frontier: order.Frontier{Next: 4, Top: 6}, Yours: 5, Offers: 8, Statement: &receipt.Statement{Member: 3}},
+		group.PeerStatus{Ask: true, Incarnation: 1 << 60, Frontier: order.Frontier{Next: 4, Top: 6}, Yours: 5, Offers: 8, Statement: &receipt.Statement{Member: 3}},
 		catchup.Query{ID: 1, Subject: catchup.Segments, Epoch: 3, Offset: 9, Segments: []string{"key"}},
 		catchup.Reply{ID: 1, Body: record.Append(nil)},
 	} {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quorate/internal/core/cosign"
+	"quorate/internal/core/group"
 	"quorate/internal/core/treasury"
 )
 
@@ -15,16 +16,17 @@ const (
 
 // meter measures the signer's own progress. Only the pace feeds back into the protocol.
 type meter struct {
-	*executor
-	cosigner *cosign.Cosigner
-	roster   *cosign.Roster
-	follower *follower
-	traffic  *traffic
+	*env
+	order     group.Rounds
+	treasury  *treasury.Treasury
+	agreement *agreement
+	cosigner  *cosign.Cosigner
+	roster    *cosign.Roster
+	follower  *follower
+	traffic   *traffic
 
-	movedAt    time.Time // when the last epoch was planned
-	wanted     spell     // rounds are
-	background spell     // there is such work, and the signer has made no block
-	requests   int       // ordered since countedAt
+	background spell // there is such work, and the signer has made no block
+	requests   int   // ordered since countedAt
 	countedAt  time.Time
 	rate       int           // requests a second, before that
 	backlog    time.Duration // of signing, smoothed
@@ -50,7 +52,10 @@ type timing struct {
 type Waits struct{ Order, Vote, Sign, Confirm time.Duration }
 
 // Counts says how often the rarer paths were taken in this run.
-type Counts struct{ Reproposed, Replayed, Snapshots uint64 }
+type Counts struct {
+	group.Counts
+	Reproposed uint64
+}
 
 func smooth(mean, sample time.Duration) time.Duration {
 	if mean == 0 {
@@ -59,9 +64,8 @@ func smooth(mean, sample time.Duration) time.Duration {
 	return mean + (sample-mean)/4
 }
 
-// measure runs after each epoch.
-func (m *meter) measure(now time.Time, planned treasury.Span) {
-	m.movedAt = now
+// measure runs after each epoch, and returns the pace.
+func (m *meter) measure(now time.Time, planned treasury.Span) time.Duration {
 	if elapsed := now.Sub(m.countedAt); elapsed >= rateWindow {
 		m.rate = m.requests * 1000 / int(elapsed.Milliseconds())
 		m.requests, m.countedAt = 0, now
@@ -73,13 +77,13 @@ func (m *meter) measure(now time.Time, planned treasury.Span) {
 		rate: m.rate / m.cfg.cores() / gain(m.treasury), quorumTime: m.order.QuorumTime(), backlog: m.backlog,
 		events: m.follower.events, shared: m.traffic.shared(m.order.Latest(m.self)) || gain(m.treasury) > 1, absent: m.roster.Absent(), speedup: m.speedup,
 	}.pace()
-	m.order.SetPace(m.pace)
 	if m.stage == 0 && planned.To > planned.From {
 		m.sample, m.stage, m.stageAt = planned.From, 1, now
 	}
 	if m.plannedAt.IsZero() && planned.To > planned.From {
 		m.unvoted, m.plannedAt = planned.From, now
 	}
+	return m.pace
 }
 
 // LedgerRoundTrip takes the time that a trivial call to the ledger took. Signers near the ledger
@@ -101,7 +105,7 @@ func (m *meter) watch(now time.Time) {
 		over bool
 		wait *time.Duration
 	}{
-		{m.sample < m.signable(), new(time.Duration)},
+		{m.sample < m.agreement.signable(), new(time.Duration)},
 		{!m.cosigner.Holds(m.sample), &m.Waits.Sign},
 		{!inFlight, &m.Waits.Confirm},
 	}
@@ -112,14 +116,6 @@ func (m *meter) watch(now time.Time) {
 	}
 }
 
-// stalledFor returns how long the signer has wanted an epoch without getting one.
-func (m *meter) stalledFor(now time.Time) time.Duration {
-	if m.wanted.since.IsZero() {
-		return 0
-	}
-	return now.Sub(latest(m.wanted.since, m.movedAt))
-}
-
 // InStep reports whether the signer, as far as it can tell, is seeing events as they happen.
 func (r *Replica) InStep(now time.Time) bool {
 	if !r.Ready(now) {
@@ -127,5 +123,5 @@ func (r *Replica) InStep(now time.Time) bool {
 	}
 	s := r.running
 	limit := max(lagAfter, 6*s.order.RoundTime())
-	return s.meter.stalledFor(now) < limit && (s.follower.suspicious.IsZero() || now.Sub(latest(s.follower.suspicious, s.meter.movedAt)) < limit)
+	return s.standing.StalledFor(now) < limit && (s.follower.suspicious.IsZero() || min(now.Sub(s.follower.suspicious), now.Sub(s.standing.MovedAt())) < limit)
 }

@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/cosign"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 )
 
@@ -82,6 +83,7 @@ func (s spell) exceeds(now time.Time, d time.Duration) bool {
 // If they return before its test of the quorum has passed, the signer has been away, and old messages are about to
 // move its order.
 func (r *Replica) Unlinked(peers order.Set) {
+	r.member.Unlinked(peers)
 	was := r.monitor.isolated()
 	r.monitor.deaf = peers&r.peers == r.peers
 	if r.monitor.unlinked = peers & r.peers; was && !r.monitor.isolated() && r.monitor.testing {
@@ -101,13 +103,15 @@ func (l *monitor) hear(now time.Time, from int, m Message) {
 	switch m := m.(type) {
 	case *order.Block:
 		l.lag.hearBlock(m)
-	case PeerStatus:
-		l.board.post(now, from, m.Trouble)
+	case group.PeerStatus:
+		if m.Trouble < troubles {
+			l.board.post(now, from, m.Trouble)
+		}
 	}
 }
 
 // missing returns the unlinked peers that have made no block since the last test of the quorum began.
-func (l *monitor) missing(o *order.Orderer) (peers order.Set) {
+func (l *monitor) missing(o group.Rounds) (peers order.Set) {
 	for peer := range (l.unlinked & l.tested).All() {
 		if o.Latest(peer) <= l.testedTop {
 			peers = peers.With(peer)
@@ -119,7 +123,11 @@ func (l *monitor) missing(o *order.Orderer) (peers order.Set) {
 // checkHealth brings the facts up to date, and has the peers repeat those that rest on their word.
 func (r *Replica) checkHealth(now time.Time) {
 	r.monitor.board.expire(now)
-	trouble, doubted := r.mode().checkHealth(now)
+	trouble, doubted := unready, order.Set(0)
+	if r.running != nil {
+		trouble, doubted = r.running.health.check(now)
+	}
+	r.member.SetTrouble(trouble)
 	for peer := range r.monitor.announce(now, trouble, doubted).All() {
 		r.Connected(now, peer)
 	}
@@ -133,17 +141,18 @@ func (l *monitor) announce(now time.Time, trouble Trouble, doubted order.Set) or
 	if doubted |= l.board.troubled(); changed || trouble != untroubled {
 		doubted = l.peers
 	}
-	due := func() time.Time { return onSecond(l.askedAt.Add(repeatEvery)) }
-	if doubted == 0 || !changed && !l.reached(now, due()) {
+	if doubted == 0 || !changed && !l.Reached(now, l.nextAnnouncement()) {
 		return 0
 	}
 	l.askedAt = now
-	l.wake(due())
+	l.Wake(l.nextAnnouncement())
 	if !changed {
 		doubted &^= l.unlinked // a link announces itself
 	}
 	return doubted
 }
+
+func (l *monitor) nextAnnouncement() time.Time { return group.OnSecond(l.askedAt.Add(repeatEvery)) }
 
 // noteObstacle times what holds up the oldest template, and returns when that may next become a stall.
 func (l *monitor) noteObstacle(now time.Time, o *cosign.Obstacle) (again time.Time) {

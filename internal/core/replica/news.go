@@ -92,7 +92,7 @@ func (f *follower) repeatNews(c carried) {
 
 // askHead has the ledger asked where its feed ends, if a refusal waits for that.
 func (f *follower) askHead(now time.Time, epoch uint64) {
-	if f.treasury.WantsView() > f.view.Epoch && f.state == vetted && !f.asking && f.reached(now, f.askedAt.Add(headRetry)) {
+	if f.treasury.WantsView() > f.view.Epoch && f.state == vetted && !f.asking && f.Reached(now, f.askedAt.Add(headRetry)) {
 		f.out.AskHead, f.asking, f.askedAt = epoch, true, now
 	}
 }

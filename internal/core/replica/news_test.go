@@ -24,14 +24,14 @@ func TestABlockTakesAsManyReportsAsItsPeersAccept(t *testing.T) {
 		for i := range deposits {
 			deposits[i] = c.deposit(i)
 		}
-		r := founded(t, group)
+		r := founded(t, seven)
 		for position := range uint64(30) {
 			r.running.follower.reports = append(r.running.follower.reports, treasury.Report{Position: position + 1, Deposits: bitcoin.PackCoins(deposits...)})
 		}
 		own := &Content{Payload: &treasury.Payload{Speaks: treasury.Version}}
 		r.running.follower.takeNews(own.Payload)
 		b := &order.Block{Format: order.BlockFormat, Payload: own.Append(nil)}
-		err := r.parser.decodeContent(b)
+		err := (contents{seven.Charter}).Decode(b)
 		if err != nil || len(own.Payload.Reports) != c.reports || len(b.Payload) > order.MaxPayload*3/10 {
 			t.Errorf("%s: %d reports in %d bytes, %v", name, len(own.Payload.Reports), len(b.Payload), err)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/base/store"
+	"quorate/internal/core/group"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/treasury"
@@ -31,21 +32,21 @@ func (pr *proposer) notify(now time.Time) {
 	if pr.follower.state != vetted { // the point on the disk must not be replaced before the ledger has shown it
 		return
 	}
-	transit, mark := pr.order.TransitTime(), pr.answerer.marks[pr.self]
-	if transit < noticeFrom || pr.recovery.stage < sound || pr.follower.events > blockEvents || len(pr.follower.reports) == 0 ||
-		!pr.confirmations.owesProofs(mark) || !pr.reached(now, pr.confirmations.noticedAt.Add(transit/noticesInRound)) {
+	transit, mark := pr.order.TransitTime(), pr.marks.own()
+	if transit < noticeFrom || pr.standing.Stage() < group.Sound || pr.follower.events > blockEvents || len(pr.follower.reports) == 0 ||
+		!pr.confirmations.owesProofs(mark) || !pr.Reached(now, pr.confirmations.noticedAt.Add(transit/noticesInRound)) {
 		return
 	}
 	// Signers that are all near the ledger are near each other. Then a quorum is slow because one of them is short of CPU.
-	if pr.roster.Reach(pr.group.Quorum) < 2*noticeFrom {
+	if pr.roster.Reach(pr.cfg.Charter.Quorum()) < 2*noticeFrom {
 		return
 	}
 	last, ok := pr.follower.lastPaying()
-	if !ok || !pr.storeNoticed(last) {
+	if !ok || !pr.notes.storeNoticed(last) {
 		return
 	}
-	s := pr.attest(receipt.Heads{receipt.Confirmations: pr.confirmations.chain.At(last.Position).Head})
-	pr.answerer.noteMark(pr.self, s.Heads[receipt.Confirmations].Height)
+	s := pr.verifier.Sign(pr.self, pr.cfg.Identity, receipt.Heads{receipt.Confirmations: pr.confirmations.chain.At(last.Position).Head})
+	pr.marks.raise(pr.self, s.Heads[receipt.Confirmations].Height)
 	pr.confirmations.chain.Hear(s)
 	pr.confirmations.noticedAt = now
 	pr.broadcast(Notice(*s))
@@ -94,7 +95,16 @@ func (f *follower) haltOnNoticed() {
 // maxNoticedSpans keeps the stored point in the index. Nothing could mend it in a volume.
 const maxNoticedSpans = (store.MaxInline - 40) / 16
 
-func (e *env) storeNoticed(p noticed) bool {
+// notes keeps on the disk what only this signer knows of the ledger.
+type notes struct {
+	*outbox
+	state store.KV
+}
+
+// keyNoticed holds the ledger's point at the last [Notice], and the templates that it attested.
+var keyNoticed = []byte("\x00replica/noticed")
+
+func (n notes) storeNoticed(p noticed) bool {
 	stored := append(binary.BigEndian.AppendUint64(nil, p.Position), p.Hash[:]...)
 	for i, s := range p.paid[:min(len(p.paid), maxNoticedSpans)] {
 		if i == maxNoticedSpans-1 { // it covers the rest, and so the point gives way no sooner
@@ -102,12 +112,14 @@ func (e *env) storeNoticed(p noticed) bool {
 		}
 		stored = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(stored, s.From), s.To)
 	}
-	return e.set(keyNoticed, stored) && e.ok(e.disk.State.Sync())
+	var batch store.Batch
+	batch.Set(keyNoticed, stored)
+	return n.Err() == nil && n.OK(n.state.Write(&batch)) && n.OK(n.state.Sync())
 }
 
-func (e *env) readNoticed() (p noticed) {
-	stored := e.get(keyNoticed)
-	if len(stored) < 40 {
+func (n notes) readNoticed() (p noticed) {
+	stored, err := n.state.Get(keyNoticed)
+	if n.OK(err); len(stored) < 40 {
 		return p
 	}
 	p.Point = ledger.Point{Position: binary.BigEndian.Uint64(stored), Hash: [32]byte(stored[8:])}

@@ -13,12 +13,12 @@ func TestAStoredNoticeStaysInTheIndexAndKeepsAllItsPayments(t *testing.T) {
 	var p noticed
 	for n := range uint64(40) {
 		p.paid = treasury.AddToSpans(p.paid, 3*n)
-		e := env{outbox: new(outbox), disk: memstore.New().Disk}
+		e := notes{new(outbox), memstore.New().State}
 		if !e.storeNoticed(p) {
 			t.Fatal("it is not stored")
 		}
-		if size := len(e.get(keyNoticed)); size > store.MaxInline {
-			t.Fatalf("%d spans take %d bytes", len(p.paid), size)
+		if stored, err := e.state.Get(keyNoticed); err != nil || len(stored) > store.MaxInline {
+			t.Fatalf("%d spans take %d bytes (%v)", len(p.paid), len(stored), err)
 		}
 		kept := slices.Collect(numbers(e.readNoticed().paid...))
 		for paid := range numbers(p.paid...) {

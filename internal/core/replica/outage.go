@@ -3,7 +3,7 @@ package replica
 // turnedAway says which calls the group can't take until the ledger is back, as a clause to add to a stall's reason.
 // Until a signer has read the ledger it can't tell a restart from a restore, so those calls must wait.
 func (d *diagnosis) turnedAway() string {
-	sure := d.recovery.vetted & d.peers
+	sure := d.standing.Sure()
 	if d.follower.cleared {
 		sure = sure.With(d.self)
 	}
@@ -11,9 +11,9 @@ func (d *diagnosis) turnedAway() string {
 	const statuses = "the statuses of unconfirmed requests can't be read"
 	unread := sure.Len() < d.cfg.Charter.Quorum() && d.treasury.Summary().InFlight > 0
 	switch {
-	case !d.mayAdmit() && unread:
+	case !d.readiness.mayAdmit() && unread:
 		return since + "no new request is taken, and " + statuses
-	case !d.mayAdmit():
+	case !d.readiness.mayAdmit():
 		return since + "no new request is taken"
 	case unread:
 		return since + statuses

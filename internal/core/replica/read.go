@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
@@ -21,20 +22,19 @@ func (r *Replica) Treasury() *treasury.Treasury {
 
 // OrderedState returns the planned state if what it shows as past may be told without a round, and
 // otherwise nil. It may trail other signers.
-func (r *Replica) OrderedState(now time.Time) *treasury.Treasury { return r.mode().orderedState(now) }
-
-func (r *running) orderedState(now time.Time) *treasury.Treasury {
-	if r.recovery.stage < settling || r.follower.state == halted || !r.readiness.mayServe(now) {
+func (r *Replica) OrderedState(now time.Time) *treasury.Treasury {
+	s := r.running
+	if s == nil || s.standing.Stage() < group.Settling || s.follower.state == halted || !s.readiness.mayServe(now) {
 		return nil
 	}
-	return r.treasury
+	return s.treasury
 }
 
 // prove adds the proof of a record's status, if there is one.
 func (r *running) prove(record *request.Record) {
 	switch record.Status {
 	case request.Received, request.Refused:
-		record.Proof = r.proveOutcome(record)
+		record.Proof = r.agreement.proveOutcome(record)
 	case request.Confirmed:
 		confirmed, _ := r.confirmations.find(record.Number, 0)
 		record.Proof = confirmed.Proof
@@ -108,11 +108,11 @@ func (r *Replica) SummaryAt(now time.Time, epoch uint64, done func(treasury.Summ
 	var summary treasury.Summary
 	// After a barrier the signer has every epoch that an honest one had when the call began.
 	r.Read(now, func(*treasury.Treasury) error {
-		l := r.running.outcomes.At(epoch)
+		l := r.running.agreement.outcomes.At(epoch)
 		if l == nil {
 			return errEpochGone
 		}
-		summary = l.Data.Summary
+		summary = figuresOf(l).Summary
 		return nil
 	}, func(err error) { done(summary, err) })
 }
@@ -120,7 +120,7 @@ func (r *Replica) SummaryAt(now time.Time, epoch uint64, done func(treasury.Summ
 // Events returns a page of the events after a cursor that a quorum has derived, and the cursor to go on
 // from. more says that there are further ones already. The signer must be available.
 func (r *Replica) Events(after uint64, f treasury.Filter) (events []treasury.Event, next uint64, more bool, err error) {
-	until := r.running.cursor()
+	until := r.running.agreement.cursor()
 	if after >= until {
 		return nil, after, false, nil
 	}

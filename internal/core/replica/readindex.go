@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
+	"quorate/internal/core/treasury"
 )
 
 const (
@@ -40,7 +42,12 @@ type Index struct {
 // A liar that claims too little is outweighed by the honest one. One that claims too much fails to count.
 // A poll that doesn't end soon hands its reads to the order, so it needs no retries, and runs few rounds.
 type readIndex struct {
-	*answerer
+	*env
+	order    group.Rounds
+	treasury *treasury.Treasury
+	marks    *marks
+	answerer *answerer
+	intake   *intake
 	follower *follower
 	last     *Poll // outlives the state, so that no late answer counts for another poll
 
@@ -58,7 +65,7 @@ type poll struct {
 
 // own returns the signer's answer to a poll. The signer must be sound.
 func (x *readIndex) own(number Poll) Index {
-	mark := x.marks[x.self]
+	mark := x.marks.own()
 	return Index{Poll: number, Epoch: x.order.Decidable(), Mark: mark, Unsure: x.follower.unsure(mark)}
 }
 
@@ -90,15 +97,15 @@ func (x *readIndex) hear(from int, index Index) {
 func (x *readIndex) advance(now time.Time) {
 	x.polls = slices.DeleteFunc(x.polls, func(p *poll) bool {
 		passed := x.passed(p)
-		if !passed && !x.doubtful(p) && !x.reached(now, p.deadline) {
+		if !passed && !x.doubtful(p) && !x.Reached(now, p.deadline) {
 			return false
 		}
 		for _, c := range slices.DeleteFunc(p.calls, (*call).finished) {
 			if passed {
-				x.look(now, c)
+				x.answerer.look(now, c)
 			} else {
 				x.intake.enqueue(x.treasury, c)
-				x.wake(now)
+				x.Wake(now)
 			}
 		}
 		return true
@@ -111,7 +118,7 @@ func (x *readIndex) advance(now time.Time) {
 func (x *readIndex) begin(now time.Time) {
 	*x.last++
 	p := &poll{
-		gate: gate{calls: x.queued, marks: make([]uint64, len(x.marks))}, epochs: make([]uint64, len(x.marks)),
+		gate: gate{calls: x.queued, marks: make([]uint64, x.cfg.Charter.Size())}, epochs: make([]uint64, x.cfg.Charter.Size()),
 		number: *x.last, deadline: now.Add(min(max(pollRounds*x.order.RoundTime(), minPollTime), maxPollTime)),
 	}
 	x.polls, x.queued = append(x.polls, p), nil
@@ -119,14 +126,14 @@ func (x *readIndex) begin(now time.Time) {
 	for peer := range x.peers.All() {
 		x.send(peer, p.number)
 	}
-	x.wake(p.deadline)
+	x.Wake(p.deadline)
 }
 
-func (x *readIndex) answered(p *poll) bool { return p.fresh.Len() >= x.quorum }
+func (x *readIndex) answered(p *poll) bool { return p.fresh.Len() >= x.cfg.Charter.Quorum() }
 
 // doubtful reports whether too many signers are unsure of their marks, for statuses to rest on the rest.
 func (x *readIndex) doubtful(p *poll) bool {
-	return len(x.marks)-(p.fresh&^p.sure).Len() < x.quorum && x.treasury.Summary().InFlight > 0
+	return x.cfg.Charter.Size()-(p.fresh&^p.sure).Len() < x.cfg.Charter.Quorum() && x.treasury.Summary().InFlight > 0
 }
 
 // passed reports whether the signer has got as far as p's answers demand.
@@ -138,9 +145,9 @@ func (x *readIndex) passed(p *poll) bool {
 				covered = covered.With(signer)
 			}
 		}
-		p.executed, p.epoch = covered.Len() >= x.quorum, x.treasury.NearlyCommitted()
+		p.executed, p.epoch = covered.Len() >= x.cfg.Charter.Quorum(), x.treasury.NearlyCommitted()
 	}
-	_, sure := x.opens(&p.gate, x.follower.confirmations.shown())
+	_, sure := x.answerer.opens(&p.gate, x.follower.confirmations.shown())
 	return p.executed && sure
 }
 

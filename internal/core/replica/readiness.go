@@ -3,43 +3,35 @@ package replica
 import (
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
 )
 
 // readiness says what a running signer may do now: sign, read the ledger, take calls. It changes nothing.
 type readiness struct {
-	*executor
-	recovery *recovery
+	*env
+	order    group.Rounds
+	standing *group.Standing
 	follower *follower
-	meter    *meter
 	monitor  *monitor
-}
-
-// behind reports whether enough peers to include an honest one are more than fetchGap ahead.
-func (r *readiness) behind() bool {
-	return r.recovery.ahead() > r.order.Next()+r.nearGap()
-}
-
-// settled reports whether the signer has planned all that was under way when it got level. That may hold
-// reports of entries which clients were told of, and the first stream must show that the ledger has them.
-func (r *readiness) settled() bool {
-	return r.recovery.stage >= settling && r.order.Next() > r.recovery.settledBy
 }
 
 // signing reports whether the signer may work on templates: it is level with its peers, and has made
 // sure that the ledger holds no spend that it can't account for.
-func (r *readiness) signing() bool { return r.recovery.stage >= settling && r.follower.state == vetted }
+func (r *readiness) signing() bool {
+	return r.standing.Stage() >= group.Settling && r.follower.state == vetted
+}
 
 func (r *readiness) wantsFeed() bool {
-	return r.settled() && !r.behind() && r.follower.state != halted && len(r.follower.unknownSpends) < maxUnknownSpends
+	return r.standing.Settled() && !r.standing.Behind() && r.follower.state != halted && len(r.follower.unknownSpends) < maxUnknownSpends
 }
 
 // mayAdmit reports whether the ledger is known to hold no spend that the group has forgotten. A group that was
 // restored from backups could otherwise plan a forgotten transaction again for a new request, and take the old
 // payment for that one's. Without the ledger, the signer goes by the word of peers that include an honest one.
 func (r *readiness) mayAdmit() bool {
-	return r.follower.cleared || (r.recovery.vetted&r.peers).Len() >= r.recovery.enough()
+	return r.follower.cleared || r.standing.Sure().Len() >= r.standing.Enough()
 }
 
 // mayServe keeps a group that was restored from a backup, or whose ledger was, from answering before
@@ -51,18 +43,18 @@ func (r *readiness) mayServe(now time.Time) bool {
 // cutOff reports whether the group may be going on without the signer. Silent links show that sooner, and at once
 // if none is left to relay.
 func (r *readiness) cutOff(now time.Time) bool {
-	stalled := r.meter.stalledFor(now)
+	stalled := r.standing.StalledFor(now)
 	return stalled >= noQuorumAfter || r.monitor.isolated() && (stalled >= AwayAfter || r.monitor.deaf)
 }
 
 // halted says why the signer has halted, or why it waits for a group that has. Otherwise it returns "".
 func (r *readiness) halted(now time.Time) string {
 	c, peers := r.cfg.Charter, r.monitor.troubled(stopped)&r.peers
-	stalled := r.meter.stalledFor(now) >= noQuorumAfter
+	stalled := r.standing.StalledFor(now) >= noQuorumAfter
 	switch {
 	case r.follower.state == halted:
 		return r.follower.reason
-	case (r.recovery.stage == levelling || stalled) && peers.Len() > max(c.Size()-c.Quorum(), c.Liars()):
+	case (r.standing.Stage() == group.Levelling || stalled) && peers.Len() > max(c.Size()-c.Quorum(), c.Liars()):
 		return "the group had halted before this signer could join it; these signers say why: " + r.names(peers)
 	case stalled && !r.follower.cleared && r.twinned().Len() > c.Liars():
 		return "the order stands still, and more signers have signed two blocks for one round than the group can bear, " +
@@ -86,11 +78,11 @@ func (r *readiness) unavailable(now time.Time) *request.Error {
 	switch {
 	case r.halted(now) != "":
 		return unknownOutcome(request.CodeHalted, r.halted(now))
-	case r.recovery.stage < settling || r.behind():
+	case r.standing.Stage() < group.Settling || r.standing.Behind():
 		return errRecovering
-	case r.meter.stalledFor(now) >= noQuorumAfter:
+	case r.standing.StalledFor(now) >= noQuorumAfter:
 		return errNoQuorum
-	case r.recovery.stage < sound || !r.mayServe(now):
+	case r.standing.Stage() < group.Sound || !r.mayServe(now):
 		return errRecovering
 	}
 	return nil

@@ -1,86 +1,53 @@
 package replica
 
 import (
-	"errors"
-	"slices"
 	"time"
 
-	"quorate/internal/base/rate"
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/cosign"
+	"quorate/internal/core/group"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/order"
 )
 
-// ErrDiverged means that this signer derives something else from the order than its peers do.
-// Its state can't be trusted: the caller sets the disk aside, and starts again with an empty one.
-var ErrDiverged = errors.New("this signer derives another state than the quorum")
-
 // Replica is one signer. It is for use by one goroutine.
 //
-// It owns the parts that last for a whole run, and swaps those that rest on the replicated state.
+// It owns the parts that last for a whole run. Its member opens and closes those that rest on the replicated state.
 //
-// Invariant: running is nil exactly while the recovery's stage is empty.
+// Invariant: running is nil exactly while the member has no state.
 type Replica struct {
 	*env
-	running   *running // nil while the disk holds no whole state
-	stateless stateless
+	member  *group.Member
+	running *running
 
-	recovery recovery
-	prober   prober
-	transfer transfer
-	repairer repairer
-	scrubber scrubber
-	monitor  monitor
-
-	timing   timing
-	fetches  []rate.Limiter // by peer
-	lastPoll Poll
-	syncing  bool // the caller is running a Sync
-}
-
-// mode returns what answers for the signer at present.
-func (r *Replica) mode() mode {
-	if r.running == nil {
-		return &r.stateless
-	}
-	return r.running
-}
-
-// dropState lets go of all that rests on the state in memory. The open calls must have been failed.
-func (r *Replica) dropState() {
-	assert(r.running == nil || len(r.running.calls.open) == 0, "no call outlives its state")
-	r.running, r.recovery.stage, r.transfer.fetched = nil, empty, catchup.History{}
+	parser     *Parser
+	notes      notes
+	monitor    monitor
+	timing     timing
+	lastPoll   Poll
+	reproposed uint64
 }
 
 // Close fails the open calls and syncs the disk, so that the next start has little to redo.
 func (r *Replica) Close() error {
-	if s := r.running; s != nil {
-		if s.calls.fail(errStopping); r.err == nil {
-			r.ok(s.storage.newSync(time.Time{}, r.transfer.historyBytes()).Run())
-		}
+	if r.running != nil {
+		r.running.calls.fail(errStopping)
 	}
-	return errors.Join(r.err, r.transfer.server.Close())
+	return r.member.Close()
 }
 
 // Receive takes a message from [Parser.Parse].
 func (r *Replica) Receive(now time.Time, from int, m Message) {
 	r.monitor.hear(now, from, m)
-	if _, status := m.(PeerStatus); !status && r.quarantine.shuns(from) {
-		return
-	}
-	switch m := m.(type) {
-	case PeerStatus:
-		r.prober.hear(now, r.mode(), from, m)
-	case catchup.Query:
-		r.transfer.serve(r.transfer.server.Ask(now, from, m))
-	case catchup.Reply:
-		r.transfer.receive(now, from, m)
-		r.repairer.mender.Receive(now, from, m)
-	default:
-		r.mode().receive(now, from, m)
+	r.member.Receive(now, from, m)
+	if r.running != nil && !r.member.Shuns(from) {
+		r.running.receive(now, from, m)
 	}
 }
+
+// Connected is [group.Member.Connected].
+func (r *Replica) Connected(now time.Time, peer int) { r.member.Connected(now, peer) }
 
 // Signed takes the signer's signatures for each item of a job.
 func (r *Replica) Signed(job *cosign.Job, signatures []cosign.Signatures) {
@@ -103,32 +70,43 @@ func (r *Replica) Checked(now time.Time, job *cosign.Job, bad []order.Set) {
 	}
 }
 
-// Synced takes the result of [Sync.Run].
-func (r *Replica) Synced(err error) {
-	r.syncing = false
-	r.ok(err)
+// Synced is [group.Member.Synced].
+func (r *Replica) Synced(err error) { r.member.Synced(err) }
+
+// Served is [group.Member.Served].
+func (r *Replica) Served(now time.Time, t *catchup.Task, reply catchup.Reply, err error) {
+	r.member.Served(now, t, reply, err)
 }
+
+// Scrub is [group.Member.Scrub].
+func (r *Replica) Scrub(bytes uint64) *group.Scrub { return r.member.Scrub(bytes) }
+
+// Scrubbed is [group.Member.Scrubbed].
+func (r *Replica) Scrubbed(now time.Time, step *group.Scrub, err error) {
+	r.member.Scrubbed(now, step, err)
+}
+
+// Upkeep is [group.Member.Upkeep].
+func (r *Replica) Upkeep() group.Upkeep { return r.member.Upkeep() }
 
 // Advance does all the work that the events so far allow. Clients' callbacks run inside it.
 // An error is final: the caller closes the replica, and sends nothing more.
 func (r *Replica) Advance(now time.Time) (Effects, error) {
-	assert((r.running == nil) == (r.recovery.stage == empty), "a signer recovers only with a state")
+	r.member.Decide(now)
+	invariant.Assert((r.running == nil) == (r.member.State() == nil), "a signer runs exactly while its member has a state")
 	if s := r.running; s != nil {
-		r.run(now, s.execute)
+		r.Run(now, s.follow, s.answerer.lookAgain, s.makeRounds, s.proposer.notify, s.state.Recover)
+		r.Run(now, s.release, s.storeHalt, s.inquiry.advance, s.cosign, s.confirmations.trim, s.calls.expire)
 	}
-	r.run(now, r.catchUp) // which may replace the state
-	if s := r.running; s != nil {
-		r.run(now, s.follow, s.answerer.lookAgain, s.makeRounds, s.proposer.notify, s.recover, s.release, s.storeHalt, s.inquire, s.cosign, s.fetcher.fetch, s.tidy, s.calls.expire)
-	}
-	r.run(now, r.checkHealth, r.probe)
-	r.repair(now) // last, since any of the above may meet a bad page
-	again, err := r.transfer.server.Expire(now)
-	r.wake(again)
-	if !r.ok(err) {
-		return Effects{}, r.err
+	r.Run(now, r.checkHealth)
+	shared, err := r.member.Finish(now)
+	if err != nil {
+		return Effects{}, err
 	}
 	out := r.out
-	out.Send = slices.DeleteFunc(out.Send, r.quarantine.stops)
-	r.out = Effects{}
+	out.Effects, r.out = shared, Effects{}
 	return out, nil
 }
+
+// FarBehind is [group.Member.FarBehind].
+func (r *Replica) FarBehind() bool { return r.member.FarBehind() }

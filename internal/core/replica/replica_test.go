@@ -9,7 +9,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
-	"quorate/internal/core/catchup"
+	"quorate/internal/core/group"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/order"
 	"quorate/internal/core/treasury"
@@ -20,59 +20,45 @@ var start = time.Unix(1_800_000_000, 0)
 
 // founded returns signer 0 of a new group.
 func founded(t *testing.T, g *chartertest.Group) *Replica {
-	disk := memstore.New().Disk
-	if err := Found(disk, g.Charter, nil); err != nil {
-		t.Fatal(err)
-	}
-	return opened(t, g, disk)
+	return foundedOn(t, g, 0, start, memstore.New().Disk)
 }
 
-// opened starts signer 0 on a disk.
-func opened(t *testing.T, g *chartertest.Group, disk store.Disk) *Replica {
-	r, err := Open(start, Config{
-		Charter: g.Charter, Identity: g.Keys[0].Identity, Workers: 1, Limits: DefaultLimits(), Log: slog.New(slog.DiscardHandler),
+func foundedOn(t *testing.T, g *chartertest.Group, member int, now time.Time, disk store.Disk) *Replica {
+	must(t, Found(disk, g.Charter, nil))
+	r, err := Open(now, Config{
+		Charter: g.Charter, Identity: g.Keys[member].Identity, Workers: 1, Limits: DefaultLimits(), Log: slog.New(slog.DiscardHandler),
 	}, disk)
-	if err != nil {
-		t.Fatal(err)
-	}
+	must(t, err)
 	return r
 }
 
-func TestFetchesOfOnePeerAreRateLimited(t *testing.T) {
-	r := founded(t, group)
-	b, err := r.parser.decodeBlock(blockWith(t, group.Charter.Address()).Bytes)
-	if err != nil {
-		t.Fatal(err)
+// recovered returns signer 0 of a new group that has run without a ledger for a moment, until start.
+func recovered(t *testing.T, g *chartertest.Group) *Replica {
+	now, signers := start.Add(-300*time.Millisecond), make([]*Replica, g.Charter.Size())
+	for member := range signers {
+		signers[member] = foundedOn(t, g, member, now, memstore.New().Disk)
 	}
-	r.Receive(start, 2, b)
-	answers := func(now time.Time, peer int, m Message) int {
-		r.out.Send = nil
-		for range 20_000 {
-			r.Receive(now, peer, m)
-		}
-		return len(r.out.Send)
-	}
-	limit := int(fetchCredit / fetchBlockCost)
-	for peer, m := range []Message{Fetch{b.Ref}, FetchSince(1)} {
-		first, again, later := answers(start, peer+1, m), answers(start, peer+1, m), answers(start.Add(time.Second), peer+1, m)
-		if first < limit/2 || first > limit || again != 0 || later != first {
-			t.Errorf("%T: %d answers, then %d, and %d a second later", m, first, again, later)
+	for ; now.Before(start); now = now.Add(time.Millisecond) {
+		for from, r := range signers {
+			out, err := r.Advance(now)
+			must(t, err)
+			for _, sent := range out.Send {
+				m, err := r.parser.Decode(sent.Data)
+				must(t, err)
+				signers[sent.Peer].Receive(now, from, m)
+			}
 		}
 	}
+	if stage := signers[0].running.standing.Stage(); stage != group.Sound {
+		t.Fatalf("signer 0 is at stage %d", stage)
+	}
+	return signers[0]
 }
 
-func TestHistoryOutlastsASnapshot(t *testing.T) {
-	r := founded(t, group)
-	usual := r.cfg.Limits.HistoryBytes
-	r.Receive(start, 1, catchup.Query{Subject: catchup.Offer})
-	if kept := r.transfer.historyBytes(); kept != usual+pinnedHistory {
-		t.Errorf("%d bytes are kept during the snapshot", kept)
-	}
-	if _, err := r.Advance(start.Add(time.Hour)); err != nil {
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
 		t.Fatal(err)
-	}
-	if kept := r.transfer.historyBytes(); kept != usual {
-		t.Errorf("%d bytes are kept after it", kept)
 	}
 }
 
@@ -80,7 +66,7 @@ func TestABlockIsChargedItsDecodedSize(t *testing.T) {
 	const spans = 1000
 	c := &Content{Payload: &treasury.Payload{Reports: []treasury.Report{{Confirmed: make([]treasury.Span, spans)}}}}
 	b := &order.Block{Format: 1, Payload: c.Append(nil)}
-	if err := NewParser(group.Charter).decodeContent(b); err != nil {
+	if err := (contents{seven.Charter}).Decode(b); err != nil {
 		t.Fatal(err)
 	}
 	if least := spans * int(unsafe.Sizeof(treasury.Span{})); b.Decoded < least {
@@ -91,7 +77,7 @@ func TestABlockIsChargedItsDecodedSize(t *testing.T) {
 // With three votes in the order, two diverged signers would count their own as well, and tell their
 // clients that the epoch is committed. A read here must not show less.
 func TestAReadWaitsForWhatADivergedSignerMayHaveCommitted(t *testing.T) {
-	r := founded(t, group)
+	r := founded(t, seven)
 	apply := func(epoch uint64, p *treasury.Payload, authors ...int) {
 		var in []treasury.Input
 		for _, author := range authors {
@@ -101,10 +87,8 @@ func TestAReadWaitsForWhatADivergedSignerMayHaveCommitted(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	b, err := r.parser.decodeBlock(blockWith(t, group.Charter.Address()).Bytes)
-	if err != nil {
-		t.Fatal(err)
-	}
+	b := blockWith(t, seven.Charter.Address())
+	must(t, contents{seven.Charter}.Decode(b))
 	apply(1, content(b).Payload, 2)
 	vote := &treasury.Payload{Vote: r.running.treasury.Vote()}
 	apply(2, vote, 0, 1, 2)
@@ -134,8 +118,7 @@ func TestAnUnknownSpendCannotSlipPastTheBarrier(t *testing.T) {
 		},
 		"the stream is replaced": connect,
 	} {
-		r := founded(t, group)
-		r.recovery.stage = sound
+		r := recovered(t, seven)
 		connect(r)
 		r.running.follow(start)
 		meanwhile(r)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/core/cosign"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 )
 
@@ -26,9 +27,13 @@ type Report struct {
 
 // Report describes the replica as it is now.
 func (r *Replica) Report(now time.Time) Report {
-	report := Report{Latest: make([]uint64, r.cfg.Charter.Size()), Counts: r.counts, Intact: r.recovery.integrity == Intact}
-	report.Stalls = r.mode().stalls(now)
-	r.mode().report(now, &report)
+	report := Report{Latest: make([]uint64, r.cfg.Charter.Size()), Counts: Counts{r.member.Counts(), r.reproposed}}
+	report.Stalls, report.Intact = r.Stalls(now), r.member.Integrity() == group.Intact
+	if r.running == nil {
+		report.Phase, report.Detail = r.member.Stateless()
+	} else {
+		r.running.report(now, &report)
+	}
 	return report
 }
 
@@ -45,25 +50,23 @@ func (r *running) report(now time.Time, report *Report) {
 }
 
 func (d *diagnosis) phase(now time.Time) (phase, detail string) {
-	switch rc := d.recovery; {
-	case d.halted(now) != "":
-		return "halted", d.halted(now)
-	case d.transfer.copying() && d.unavailable(now) != nil:
-		return "snapshot", d.transfer.detail()
-	case d.repairer.suspended():
-		return "recovering", d.repairer.detail()
-	case d.behind():
-		return "catching-up", fmt.Sprintf("at epoch %d of %d", d.order.Next()-1, rc.ahead()-1)
-	case rc.gaps != nil:
-		return "recovering", rc.gaps.describe(d.order) + d.absentees(d.monitor.unlinked)
-	case rc.stage == levelling:
+	switch s := d.standing; {
+	case d.readiness.halted(now) != "":
+		return "halted", d.readiness.halted(now)
+	case s.Copying() != "" && d.readiness.unavailable(now) != nil:
+		return "snapshot", s.Copying()
+	case s.Behind():
+		return "catching-up", fmt.Sprintf("at epoch %d of %d", d.order.Next()-1, s.Ahead()-1)
+	case s.Gaps() != "":
+		return "recovering", s.Gaps() + d.absentees(d.monitor.unlinked)
+	case s.Stage() == group.Levelling:
 		return "recovering", fmt.Sprintf("level with %d of the %d witnesses needed%s",
-			rc.questions.matched(), d.cfg.Charter.Quorum()-1, d.absentees(d.monitor.troubled(stopped)))
-	case d.cutOff(now):
+			s.Matched(), d.cfg.Charter.Quorum()-1, d.absentees(d.monitor.troubled(stopped)))
+	case d.readiness.cutOff(now):
 		return "no-quorum", d.noQuorumReason(now) + d.stranded()
-	case rc.stage == settling:
-		return "recovering", fmt.Sprintf("waiting for the group to pass epoch %d", rc.settledBy)
-	case !d.mayServe(now):
+	case s.Stage() == group.Settling:
+		return "recovering", fmt.Sprintf("waiting for the group to pass epoch %d", s.SettledBy())
+	case !d.readiness.mayServe(now):
 		return "recovering", "reading the ledger"
 	case d.monitor.lag.trailing:
 		return "catching-up", d.monitor.lag.detail(d.order.Next() - 1)

@@ -4,17 +4,22 @@ import (
 	"time"
 
 	"quorate/internal/core/cosign"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
+	"quorate/internal/core/treasury"
 )
 
 // running is a signer with a state. It owns all that rests on that state, and goes when a copy replaces it
 // or damage suspends it. Its own methods only pass things from one part to the next.
 type running struct {
-	*executor
-	stowed        *stowedBlocks
-	fetcher       *fetcher
-	catchUp       *catchUp
+	*env
+	state    *group.State
+	order    group.Rounds
+	standing *group.Standing
+
+	treasury      *treasury.Treasury
+	agreement     *agreement
 	roster        *cosign.Roster
 	cosigner      *cosign.Cosigner
 	follower      *follower
@@ -28,7 +33,8 @@ type running struct {
 	answerer  *answerer
 	index     *readIndex
 	waiters   *waiters
-	inquiry   inquiry
+	inquiry   *inquiry
+	marks     *marks
 
 	meter     *meter
 	traffic   *traffic
@@ -37,99 +43,122 @@ type running struct {
 	diagnosis *diagnosis
 
 	// These outlive it.
-	recovery *recovery
-	transfer *transfer
-	repairer *repairer
-	monitor  *monitor
-	syncing  *bool
+	monitor    *monitor
+	notes      notes
+	reproposed *uint64
+	drop       func() // makes the replica let go of it
 }
 
-// assemble builds the parts around an executor, and gives each what it works with.
-func (r *Replica) assemble(now time.Time, x *executor) *running {
+// assemble builds the parts around a state, and gives each what it works with.
+func (r *Replica) assemble(now time.Time, state *group.State, t *treasury.Treasury) *running {
 	c := r.cfg.Charter
 	s := &running{
-		executor: x, roster: cosign.NewRoster(c.Size()), intake: newIntake(c.Size()), traffic: new(traffic),
-		recovery: &r.recovery, transfer: &r.transfer, repairer: &r.repairer, monitor: &r.monitor, syncing: &r.syncing,
+		env: r.env, state: state, order: state.Rounds(), standing: state.Standing(), treasury: t,
+		roster: cosign.NewRoster(c.Size()), intake: newIntake(c.Size()), traffic: new(traffic),
+		monitor: &r.monitor, notes: r.notes, reproposed: &r.reproposed, drop: r.dropState,
 	}
-	s.cosigner = cosign.New(cosign.Config{
-		Self: r.self, Size: c.Size(), Threshold: c.Threshold, Liars: c.Liars(), Workers: r.cfg.Workers, Owner: x.treasury.Payer,
-	}, s.roster)
-	s.confirmations = newConfirmations(r.outbox, r.parser.verifier, x.treasury)
-	s.follower = &follower{outbox: r.outbox, limits: x.limits, treasury: x.treasury, cosigner: s.cosigner, confirmations: s.confirmations}
-	if spend := r.quarantine.spend; spend != nil {
-		s.follower.haltUnknown(*spend)
-	}
+	s.agreement = &agreement{treasury: t, outcomes: state.Outcomes(), forecasts: state.Forecasts()}
+	s.marks = &marks{self: r.self, order: s.order, of: make([]uint64, c.Size()), sureIn: make([]uint64, c.Size())}
+	s.marks.raise(r.self, state.StoredMark())
+	s.assemblePayments(r.parser.Verifier)
 	s.meter = &meter{
-		executor: x, cosigner: s.cosigner, roster: s.roster, follower: s.follower, traffic: s.traffic, movedAt: now, countedAt: now,
+		env: r.env, order: s.order, treasury: t, agreement: s.agreement,
+		cosigner: s.cosigner, roster: s.roster, follower: s.follower, traffic: s.traffic, countedAt: now,
 	}
-	s.readiness = &readiness{executor: x, recovery: s.recovery, follower: s.follower, meter: s.meter, monitor: s.monitor}
-	s.diagnosis = &diagnosis{readiness: s.readiness, cosigner: s.cosigner, transfer: s.transfer, repairer: s.repairer}
-
-	s.answerer = &answerer{
-		executor: x, intake: s.intake, follower: s.follower, quorum: c.Quorum(),
-		marks: make([]uint64, c.Size()), sureIn: make([]uint64, c.Size()),
+	s.readiness = &readiness{env: r.env, order: s.order, standing: s.standing, follower: s.follower, monitor: s.monitor}
+	s.diagnosis = &diagnosis{
+		env: r.env, order: s.order, standing: s.standing, treasury: t,
+		readiness: s.readiness, monitor: s.monitor, follower: s.follower, cosigner: s.cosigner,
 	}
-	s.index = &readIndex{answerer: s.answerer, follower: s.follower, last: &r.lastPoll}
-	s.waiters = &waiters{executor: x, confirmations: s.confirmations}
-	s.admission = &admission{executor: x, intake: s.intake, cosigner: s.cosigner, follower: s.follower, meter: s.meter, traffic: s.traffic}
-	s.calls = &calls{
-		readiness: s.readiness, diagnosis: s.diagnosis, admission: s.admission, intake: s.intake, index: s.index, waiters: s.waiters,
+	s.inquiry = &inquiry{env: r.env, order: s.order, standing: s.standing, treasury: t, last: &r.lastPoll}
+	s.assembleCalls(&r.lastPoll)
+	s.health = &healthCheck{
+		env: r.env, order: s.order, outcomes: state.Outcomes(), standing: s.standing, treasury: t,
+		readiness: s.readiness, monitor: s.monitor, meter: s.meter, follower: s.follower, cosigner: s.cosigner, calls: s.calls,
 	}
-	s.health = &healthCheck{readiness: s.readiness, cosigner: s.cosigner, calls: s.calls}
-
-	s.demand = &demand{
-		executor: x, recovery: s.recovery, meter: s.meter, timing: &r.timing, admission: s.admission, intake: s.intake,
-		answerer: s.answerer, index: s.index, waiters: s.waiters, follower: s.follower, confirmations: s.confirmations,
-	}
-	s.proposer = &proposer{
-		readiness: s.readiness, timing: &r.timing, admission: s.admission, intake: s.intake,
-		answerer: s.answerer, confirmations: s.confirmations, cosigner: s.cosigner, roster: s.roster,
-	}
-	s.stowed = &stowedBlocks{env: r.env, order: x.order}
-	s.fetcher = &fetcher{executor: x, stowed: s.stowed, cosigner: s.cosigner, throttles: r.fetches}
-	s.catchUp = &catchUp{readiness: s.readiness, transfer: s.transfer}
+	s.assembleRounds(&r.timing, r.parser.Verifier)
 	return s
+}
+
+// assemblePayments builds the parts that sign templates, and follow them on the ledger.
+func (r *running) assemblePayments(v *receipt.Verifier) {
+	c := r.cfg.Charter
+	r.cosigner = cosign.New(cosign.Config{
+		Self: r.self, Size: c.Size(), Threshold: c.Threshold, Liars: c.Liars(), Workers: r.cfg.Workers, Owner: r.treasury.Payer,
+	}, r.roster)
+	r.confirmations = newConfirmations(r.outbox, v, r.treasury)
+	r.follower = &follower{outbox: r.outbox, limits: &r.cfg.Limits, treasury: r.treasury, cosigner: r.cosigner, confirmations: r.confirmations}
+	r.follower.noticed = r.notes.readNoticed()
+	if spend, ok := r.state.Halted(); ok {
+		r.follower.haltUnknown(spend)
+	}
+}
+
+// assembleCalls builds the parts that take and answer clients' calls.
+func (r *running) assembleCalls(lastPoll *Poll) {
+	r.answerer = &answerer{
+		outbox: r.outbox, order: r.order, outcomes: r.state.Outcomes(), treasury: r.treasury, agreement: r.agreement,
+		marks: r.marks, intake: r.intake, follower: r.follower, quorum: r.cfg.Charter.Quorum(),
+	}
+	r.index = &readIndex{
+		env: r.env, order: r.order, treasury: r.treasury, marks: r.marks, answerer: r.answerer, intake: r.intake, follower: r.follower, last: lastPoll,
+	}
+	r.waiters = &waiters{outbox: r.outbox, treasury: r.treasury, agreement: r.agreement, confirmations: r.confirmations}
+	r.admission = &admission{
+		env: r.env, order: r.order, treasury: r.treasury, intake: r.intake, cosigner: r.cosigner, follower: r.follower, meter: r.meter, traffic: r.traffic,
+	}
+	r.calls = &calls{
+		outbox: r.outbox, standing: r.standing, treasury: r.treasury, readiness: r.readiness,
+		diagnosis: r.diagnosis, admission: r.admission, intake: r.intake, index: r.index, waiters: r.waiters,
+	}
+}
+
+// assembleRounds builds the parts that ask for the signer's blocks, and fill them.
+func (r *running) assembleRounds(t *timing, v *receipt.Verifier) {
+	r.demand = &demand{
+		env: r.env, order: r.order, standing: r.standing, treasury: r.treasury, agreement: r.agreement, meter: r.meter, timing: t,
+		admission: r.admission, intake: r.intake, answerer: r.answerer, index: r.index, waiters: r.waiters,
+		follower: r.follower, confirmations: r.confirmations,
+	}
+	r.proposer = &proposer{
+		env: r.env, order: r.order, standing: r.standing, treasury: r.treasury, verifier: v, notes: r.notes, readiness: r.readiness,
+		monitor: r.monitor, meter: r.meter, follower: r.follower, marks: r.marks, timing: t,
+		admission: r.admission, intake: r.intake, confirmations: r.confirmations, cosigner: r.cosigner, roster: r.roster,
+	}
 }
 
 // receive takes a message that is of use only with a state.
 func (r *running) receive(now time.Time, from int, m Message) {
 	switch m := m.(type) {
-	case *order.Block:
-		if !r.order.Add(now, from, m) {
-			r.recovery.outrun = true
+	case group.PeerStatus:
+		if r.monitor.attendance.hearPeerStatus(now, from, m, r.order.Frontier()); m.Ask {
+			r.disownMisses(now, from, m)
 		}
-		r.recovery.hearBlock(m) // even if it is of another history, and never accepted
-		r.recovery.backfill.hear(now, from, m)
 	case Shares:
 		r.cosigner.Receive(now, from, m)
 	case Notice:
 		if m.Member == from { // another's may be from another charter
 			r.confirmations.chain.Hear((*receipt.Statement)(&m))
 		}
-	case Forecast:
-		r.hearForecast(from, m)
 	case Poll:
-		if r.recovery.stage == sound {
+		if r.standing.Stage() == group.Sound {
 			r.send(from, r.index.own(m))
 		}
 	case Index:
 		r.index.hear(from, m)
-		r.hearInquiry(from, m)
-	case Evidence:
-		r.fetcher.followEvidence(now, from, m)
-	case Fetch, FetchSince:
-		r.fetcher.answer(now, from, m)
+		r.inquiry.hear(from, m)
 	}
 }
 
 // makeRounds proposes each block that is due, and plans what it decides.
 func (r *running) makeRounds(now time.Time) {
-	for r.err == nil && r.propose(now) {
-		r.execute(now)
+	for r.Err() == nil && r.propose(now) {
+		r.state.Execute(now)
 	}
 }
 
 func (r *running) cosign(now time.Time) {
+	r.cosigner.SetCutOff(r.order.CutOff())
 	if !r.readiness.signing() {
 		return
 	}
@@ -140,8 +169,8 @@ func (r *running) cosign(now time.Time) {
 		}
 	}
 	r.cosigner.SetSilent(silent)
-	out, again := r.cosigner.Advance(now, r.signable(), r.order.RoundTime())
-	r.wake(again)
+	out, again := r.cosigner.Advance(now, r.agreement.signable(), r.order.RoundTime())
+	r.Wake(again)
 	r.out.Sign, r.out.Submit, r.out.Check = out.Sign, out.Submit, out.Check
 	for _, p := range out.Send {
 		r.send(p.Peer, Shares(p.Shares))
@@ -158,15 +187,5 @@ func (r *running) release(now time.Time) {
 	}
 	r.waiters.wakeUp()
 	r.meter.watch(now)
-}
-
-// tidy drops what is no longer needed in memory, and has the disk synced when that is due.
-func (r *running) tidy(now time.Time) {
-	r.trim(now)
-	r.storage.flush(now, r.treasury, r.order.Next()-1)
-	r.storage.syncAtRest(now, r.order.RoundTime())
-	r.confirmations.trim(now)
-	if !*r.syncing && r.storage.syncDue(now, r.cfg.Limits.SyncEvery) {
-		r.out.Sync, *r.syncing = r.storage.newSync(now, r.transfer.historyBytes()), true
-	}
+	r.state.AwaitCertificate(r.answerer.awaitsProof())
 }

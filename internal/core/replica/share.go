@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/base/fading"
 	"quorate/internal/core/cosign"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -71,7 +72,9 @@ type throughput struct {
 
 // admission decides how much may wait for a block, and how much of that the next block carries.
 type admission struct {
-	*executor
+	*env
+	order    group.Rounds
+	treasury *treasury.Treasury
 	intake   *intake
 	cosigner *cosign.Cosigner
 	follower *follower

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"quorate/internal/core/cosign"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 )
 
 // Cause names a reason why payments stand still.
@@ -46,22 +48,34 @@ func (d *diagnosis) noLedgerHere() Stall {
 }
 
 // Ready reports whether the signer takes clients' calls, and is level with its group.
-func (r *Replica) Ready(now time.Time) bool { return r.mode().ready(now) }
+func (r *Replica) Ready(now time.Time) bool {
+	return r.running != nil && r.running.readiness.ready(now)
+}
 
 // Stalls returns all that keeps payments from going through, as far as this signer can tell. Requests'
 // statuses, health, the metrics and the log all take their reasons from here.
-func (r *Replica) Stalls(now time.Time) []Stall { return r.mode().stalls(now) }
+func (r *Replica) Stalls(now time.Time) []Stall {
+	if r.running == nil {
+		_, detail := r.member.Stateless()
+		return []Stall{{Recovering, detail}}
+	}
+	return r.running.diagnosis.stalls(now)
+}
 
 // diagnosis puts into words why a running signer is not ready, or why payments stand still.
 type diagnosis struct {
-	*readiness
-	cosigner *cosign.Cosigner
-	transfer *transfer
-	repairer *repairer
+	*env
+	order     group.Rounds
+	standing  *group.Standing
+	treasury  *treasury.Treasury
+	readiness *readiness
+	monitor   *monitor
+	follower  *follower
+	cosigner  *cosign.Cosigner
 }
 
 func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
-	if !d.ready(now) {
+	if !d.readiness.ready(now) {
 		phase, detail := d.phase(now)
 		if cause := Cause(phase); cause == Halted || cause == NoQuorum {
 			return []Stall{{cause, detail}}
@@ -123,7 +137,7 @@ func (d *diagnosis) ledgerStall(now time.Time) Stall {
 // noQuorumReason is for a signer whose rounds stand still.
 func (d *diagnosis) noQuorumReason(now time.Time) string {
 	lack := "nothing can be ordered"
-	if stalled := d.meter.stalledFor(now); stalled >= AwayAfter {
+	if stalled := d.standing.StalledFor(now); stalled >= AwayAfter {
 		lack = "nothing has been ordered for " + stalled.Round(time.Second).String()
 	}
 	return fmt.Sprintf("%s, which takes %d signers%s", lack,

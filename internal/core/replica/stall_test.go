@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/group"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -13,8 +14,7 @@ import (
 
 // serving returns a signer that is ready, and follows the ledger.
 func serving(t *testing.T, g *chartertest.Group) *Replica {
-	r := founded(t, g)
-	r.recovery.stage = sound
+	r := recovered(t, g)
 	r.FollowFrom()
 	r.Observe(start, ledger.Update{Current: true})
 	r.running.follow(start)
@@ -28,9 +28,9 @@ func serving(t *testing.T, g *chartertest.Group) *Replica {
 func TestTwoLiarsCannotPlantAStall(t *testing.T) {
 	for first := range troubles {
 		for second := range troubles {
-			r := serving(t, group)
-			r.Receive(start, 1, PeerStatus{Ask: true, Trouble: first})
-			r.Receive(start, 2, PeerStatus{Ask: true, Trouble: second})
+			r := serving(t, seven)
+			r.Receive(start, 1, group.PeerStatus{Ask: true, Trouble: first})
+			r.Receive(start, 2, group.PeerStatus{Ask: true, Trouble: second})
 			r.checkHealth(start)
 			if stalls := r.Stalls(start.Add(time.Minute)); stalls != nil || r.running.intake.hasControlCalls() {
 				t.Errorf("troubles %d and %d give %v", first, second, stalls)
@@ -41,9 +41,9 @@ func TestTwoLiarsCannotPlantAStall(t *testing.T) {
 
 func TestThreeSignersAreBelieved(t *testing.T) {
 	for trouble, want := range map[Trouble]Cause{unready: TooFewSigners, stopped: TooFewSigners, ledgerless: NoLedger, rebuffed: Rejected} {
-		r := serving(t, group)
+		r := serving(t, seven)
 		for peer := 1; peer <= 3; peer++ {
-			r.Receive(start, peer, PeerStatus{Ask: true, Trouble: trouble})
+			r.Receive(start, peer, group.PeerStatus{Ask: true, Trouble: trouble})
 		}
 		if stalls := r.Stalls(start); len(stalls) != 1 || stalls[0].Cause != want {
 			t.Errorf("trouble %d gives %v", trouble, stalls)
@@ -52,9 +52,9 @@ func TestThreeSignersAreBelieved(t *testing.T) {
 }
 
 func TestAPlanThatWaitsForCoinsIsAStallOnlyIfItLasts(t *testing.T) {
-	r := serving(t, group)
+	r := serving(t, seven)
 	deposit := treasury.Report{Position: 1, Deposits: bitcoin.PackCoins(bitcoin.Coin{Amount: 1e8})}
-	batch := &request.Batch{Key: [32]byte(group.Charter.Policy.Requesters[0].Key)}
+	batch := &request.Batch{Key: [32]byte(seven.Charter.Policy.Requesters[0].Key)}
 	for _, id := range []string{"first", "second"} {
 		batch.Items = append(batch.Items, request.Withdrawal{ID: id, Script: append([]byte{0, 20}, make([]byte, 20)...), Amount: 1e4})
 	}
@@ -62,7 +62,7 @@ func TestAPlanThatWaitsForCoinsIsAStallOnlyIfItLasts(t *testing.T) {
 	for author := range 3 {
 		in = append(in, treasury.Input{Author: author, Payload: &treasury.Payload{Reports: []treasury.Report{deposit}, Batches: []*request.Batch{batch}}})
 	}
-	if _, err := r.running.treasury.Apply(1, in); err != nil {
+	if _, err := r.running.treasury.Apply(r.running.order.Next(), in); err != nil {
 		t.Fatal(err)
 	}
 	r.checkHealth(start)

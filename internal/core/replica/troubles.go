@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/identity/charter"
 )
@@ -15,7 +16,7 @@ const (
 )
 
 // Trouble is what a signer tells its peers is wrong with it. Nothing but explanations rests on it.
-type Trouble uint8
+type Trouble = group.Trouble
 
 const (
 	untroubled Trouble = iota

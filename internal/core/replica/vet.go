@@ -95,8 +95,8 @@ func (f *follower) recheck(now time.Time) {
 		f.trailing = time.Time{}
 	case f.trailing.IsZero() || f.trailsAt != f.point.Position:
 		f.trailing, f.trailsAt = now, f.point.Position
-		f.wake(now.Add(suspectAfter))
-	case f.reached(now, f.trailing.Add(suspectAfter)):
+		f.Wake(now.Add(suspectAfter))
+	case f.Reached(now, f.trailing.Add(suspectAfter)):
 		f.out.EndStream, f.starved = true, f.starved+1
 		f.close()
 	}
@@ -118,7 +118,7 @@ func (f *follower) vet(now time.Time) bool {
 		f.suspicious = now
 	}
 	patient := f.state == vetted
-	if f.barrier != nil || f.passed != nil || f.state == halted || patient && !f.reached(now, f.suspicious.Add(suspectAfter)) {
+	if f.barrier != nil || f.passed != nil || f.state == halted || patient && !f.Reached(now, f.suspicious.Add(suspectAfter)) {
 		return false
 	}
 	f.barriers++

@@ -16,7 +16,9 @@ const pageEvents = 2000
 // confirmations that a quorum has attested, which come sooner and have proofs. One pass over each
 // serves all waiters.
 type waiters struct {
-	*executor
+	*outbox
+	treasury      *treasury.Treasury
+	agreement     *agreement
 	confirmations *confirmations
 
 	waiting  map[uint64]*list.List // of place, by request; none is empty

@@ -23,7 +23,7 @@ func quickly(t *testing.T, times int, step func(i int)) {
 }
 
 func TestAWaiterLeavesQuicklyHoweverManyWantItsRequests(t *testing.T) {
-	ws := founded(t, group).running.waiters
+	ws := founded(t, seven).running.waiters
 	var all []*waiter
 	told := 0
 	for range 600 {

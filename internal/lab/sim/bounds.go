@@ -7,6 +7,7 @@ import (
 	"quorate/internal/base/store"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/checkpoint"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 )
@@ -37,9 +38,9 @@ func (p *process) checkTurn(out replica.Effects) {
 			continue
 		}
 		switch m := w.parse(p.node, m.Data).(type) {
-		case replica.Fetch:
+		case group.Fetch:
 			asked += len(m)
-		case replica.PeerStatus:
+		case group.PeerStatus:
 			p.checkTestimony(m)
 		}
 	}
@@ -94,7 +95,7 @@ func (b watchedBlocks) Prune(below uint64, keepBytes int64) error {
 		if below > proof.Epoch+1 {
 			b.p.w.fail("promise 3: %v drops the blocks before round %d, and its synced state ends at epoch %d", b.p.node, below, proof.Epoch)
 		}
-		if repeated := replica.NeededHistory(disk.State); below > repeated+1 {
+		if repeated := group.NeededHistory(disk.State); below > repeated+1 {
 			b.p.w.fail("promise 3: %v drops the blocks before round %d, and without its certificate would take a copy of epoch %d", b.p.node, below, repeated)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
@@ -31,7 +32,7 @@ func newFarApart(t *testing.T, seed uint64) *farApart {
 		}
 	}
 	g.setScript(func(from *node, _ int, m replica.Message) replica.Message {
-		if _, ok := m.(replica.Fetch); ok {
+		if _, ok := m.(group.Fetch); ok {
 			g.fetches++
 		}
 		if b, ok := m.(*order.Block); ok && b.Author != from.member {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/replica"
@@ -58,7 +59,7 @@ func TestTheCertificateThatExcusedAParentSurvivesARestart(t *testing.T) {
 	c.play(100 * time.Millisecond)
 	var heads receipt.Heads
 	c.setScript(func(from *node, _ int, m replica.Message) replica.Message {
-		if s, ok := m.(replica.PeerStatus); ok && from.member == 0 {
+		if s, ok := m.(group.PeerStatus); ok && from.member == 0 {
 			heads = s.Statement.Heads
 		}
 		return m
@@ -69,7 +70,7 @@ func TestTheCertificateThatExcusedAParentSurvivesARestart(t *testing.T) {
 	for _, liar := range []int{5, 6} {
 		s := &receipt.Statement{Member: liar, Heads: heads}
 		copy(s.Signature[:], ed25519.Sign(c.group.Keys[liar].Identity, s.Message(c.group.Charter.Address())))
-		p.handle(func(now time.Time) { p.replica.Receive(now, liar, replica.PeerStatus{Statement: s}) })
+		p.handle(func(now time.Time) { p.replica.Receive(now, liar, group.PeerStatus{Statement: s}) })
 	}
 	c.show(orphan, 0)
 	c.show(c.seal(6, r+3, 1, c.refs(r+2, 0, 1, 2, 3, 4), &treasury.Payload{}), 0, 1, 2, 3, 4)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
@@ -21,7 +22,7 @@ func TestAnAcknowledgementWaitsForItsProof(t *testing.T) {
 		if b, ok := m.(*order.Block); ok && b.Author == unheard {
 			return nil
 		}
-		if s, ok := m.(replica.PeerStatus); ok && s.Ask && from.member == unheard {
+		if s, ok := m.(group.PeerStatus); ok && s.Ask && from.member == unheard {
 			return nil
 		}
 		return m

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 )
@@ -18,7 +19,7 @@ func TestSlicesThatAPeerCouldNotSignAreNotHeldAgainstIt(t *testing.T) {
 		},
 		"recovering": func(p *process, now time.Time, away bool) {
 			if away {
-				p.replica.Receive(now, idler, replica.PeerStatus{Ask: true, Trouble: 1}) // not ready
+				p.replica.Receive(now, idler, group.PeerStatus{Ask: true, Trouble: 1}) // not ready
 			}
 		},
 	} {

@@ -187,7 +187,10 @@ func (w *world) compare(n *node, states map[uint64][]byte, epoch uint64, state [
 // finalState returns the state of a signer that has stopped, with all that it planned since its last checkpoint.
 func (p *process) finalState() []byte {
 	must(p.replica.Treasury().Flush(nil))
-	states := reflect.ValueOf(p.replica).Elem().FieldByName("running").Elem().FieldByName("storage").FieldByName("states")
+	states := reflect.ValueOf(p.replica)
+	for _, field := range []string{"member", "state", "storage", "states"} {
+		states = states.Elem().FieldByName(field)
+	}
 	return dump((*checkpoint.Store)(states.UnsafePointer()))
 }
 

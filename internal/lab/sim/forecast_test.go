@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/replica"
 )
 
@@ -17,7 +18,7 @@ func TestEchoedForecastsShortOfAQuorumGetNoSignature(t *testing.T) {
 		c.play(time.Second)
 		c.nodes[0].misreads, c.nodes[1].misreads = true, true
 		c.setScript(func(from *node, to int, m replica.Message) replica.Message {
-			f, ok := m.(replica.Forecast)
+			f, ok := m.(group.Forecast)
 			if ok && from.diverged && slices.Contains(echoes, to) {
 				p := from.process
 				p.after(c.net.hop, func(now time.Time) { p.replica.Receive(now, to, f) })

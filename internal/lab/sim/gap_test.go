@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/core/replica"
+	"quorate/internal/core/group"
 )
 
 // Blocks past a gap can't be used before the history that they would delay, so the peer would ask for them again.
@@ -21,7 +21,7 @@ func TestAPeerGetsNoBlocksFromBeyondThoseThatWereDropped(t *testing.T) {
 	}
 	p, top := c.nodes[0].process, c.report(0).Round
 	answer := func(from uint64) (blocks int) {
-		p.replica.Receive(p.clock(), away, replica.FetchSince(from))
+		p.replica.Receive(p.clock(), away, group.FetchSince(from))
 		out, err := p.replica.Advance(p.clock())
 		if err != nil {
 			t.Fatal(err)

@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"quorate/internal/core/replica"
+	"quorate/internal/core/group"
 )
 
 // damageLogs stops any number of signers, and takes a few blocks out of the log of each, often the last. None of
@@ -106,9 +106,9 @@ func gapsAllowProgress(signers []*process) bool {
 }
 
 // checkTestimony checks that a witness which has lost blocks claims no less than its own blocks rest on.
-func (p *process) checkTestimony(s replica.PeerStatus) {
+func (p *process) checkTestimony(s group.PeerStatus) {
 	w := p.w
-	if len(w.lost[p.index].all) == 0 || s.Integrity == replica.NotIntact || w.check.restored {
+	if len(w.lost[p.index].all) == 0 || s.Integrity == group.NotIntact || w.check.restored {
 		return
 	}
 	for round := s.Frontier.Level() + 1; round <= w.check.top; round++ {

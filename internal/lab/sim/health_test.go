@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/identity/charter"
@@ -45,7 +46,7 @@ func TestALostWordOfRecoveryLeavesNoStall(t *testing.T) {
 	for _, load := range []time.Duration{0, 500 * time.Millisecond} {
 		c := newCalm(t, 1, 100)
 		c.setScript(func(from *node, to int, m replica.Message) replica.Message {
-			if s, ok := m.(replica.PeerStatus); ok && to == 0 && from.member >= 4 && s.Trouble == 0 {
+			if s, ok := m.(group.PeerStatus); ok && to == 0 && from.member >= 4 && s.Trouble == 0 {
 				return nil
 			}
 			return m

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/cosign"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/replica"
@@ -146,7 +147,7 @@ func (l *liar) tells(what lie) bool {
 
 func (l *liar) forged(data []byte) bool { return len(data) == 0 || l.fakes[&data[0]] }
 
-func (l *liar) send(out replica.Outgoing) {
+func (l *liar) send(out group.Outgoing) {
 	w := l.w
 	if l.mute || !l.favoured.Has(out.Peer) && l.tells(selective) {
 		return
@@ -160,7 +161,7 @@ func (l *liar) send(out replica.Outgoing) {
 			return
 		}
 		out.Data = l.version(m, l.favoured.Has(out.Peer), 0).Bytes
-	case replica.PeerStatus:
+	case group.PeerStatus:
 		out.Data = replica.Encode(l.standing(m))
 	case replica.Notice:
 		if l.means(falseAttestations) {
@@ -183,11 +184,11 @@ func (l *liar) send(out replica.Outgoing) {
 	w.post(l.node, out)
 }
 
-func (l *liar) standing(s replica.PeerStatus) replica.PeerStatus {
+func (l *liar) standing(s group.PeerStatus) group.PeerStatus {
 	w := l.w
 	if l.tells(falseStanding) {
 		far := s.Frontier.Top + pick[uint64](w, 1, 3, 100, 1<<40)
-		s.Integrity, s.Yours = pick(w, replica.Intact, replica.Intact, replica.Provisional, replica.NotIntact), pick(w, 0, far)
+		s.Integrity, s.Yours = pick(w, group.Intact, group.Intact, group.Provisional, group.NotIntact), pick(w, 0, far)
 		s.Frontier = pick(w, order.Frontier{}, order.Frontier{Next: far, Top: far}, s.Frontier)
 		s.Offers, s.Incarnation = pick(w, s.Offers, 0, far), pick(w, s.Incarnation, s.Incarnation, w.rng.Uint64())
 	}

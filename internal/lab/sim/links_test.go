@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 )
@@ -41,7 +42,7 @@ func TestAnIdleGroupTestsItsQuorumOnlyWhenLinksLeaveNone(t *testing.T) {
 	}
 	questions := 0
 	c.setScript(func(from *node, member int, m replica.Message) replica.Message {
-		if s, ok := m.(replica.PeerStatus); ok && s.Ask && from.member == 0 && member == 1 {
+		if s, ok := m.(group.PeerStatus); ok && s.Ask && from.member == 0 && member == 1 {
 			questions++
 		}
 		return m

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 )
@@ -30,7 +31,7 @@ func (s *lostDisks) arrives(from, to int, m replica.Message) bool {
 	b, isBlock := m.(*order.Block)
 	switch {
 	case !isBlock:
-		_, isStatus := m.(replica.PeerStatus)
+		_, isStatus := m.(group.PeerStatus)
 		return from >= 2 || s.near(to) || !isStatus && !s.rest.Has(to)
 	case b.Round == s.round && b.Author == 0: // too late for 5 and 6 to support it
 		return to < 5 || s.rounds[s.round+1][to] != nil

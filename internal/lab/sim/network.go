@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/server/peer"
@@ -73,11 +74,11 @@ func (w *world) drawNetwork() {
 
 // send carries data on the live lane.
 func (w *world) send(from *node, member int, data []byte) {
-	w.post(from, replica.Outgoing{Peer: member, Data: data})
+	w.post(from, group.Outgoing{Peer: member, Data: data})
 }
 
 // post carries a message to every running copy of a member, and returns it as it was sent.
-func (w *world) post(from *node, out replica.Outgoing) replica.Message {
+func (w *world) post(from *node, out group.Outgoing) replica.Message {
 	w.digest(out.Data)
 	lane := peer.Live
 	if out.Bulk {

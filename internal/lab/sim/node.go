@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/cosign"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
@@ -261,7 +262,7 @@ func (p *process) stopped(err error) {
 	case errors.Is(err, errDisk):
 		w.count("disk: signer stopped on an error")
 		p.losePower()
-	case errors.Is(err, replica.ErrDiverged) && (p.diverged || p.liar != nil):
+	case errors.Is(err, group.ErrDiverged) && (p.diverged || p.liar != nil):
 		w.count("vote: diverged signer rebuilt")
 		p.wipe()
 	default:
@@ -285,7 +286,7 @@ func (p *process) notePhase(now time.Time) {
 	p.unsound = p.unsound && !r.Ready
 }
 
-func (p *process) sendAll(messages []replica.Outgoing) {
+func (p *process) sendAll(messages []group.Outgoing) {
 	for _, m := range messages {
 		if p.liar != nil {
 			p.liar.send(m)

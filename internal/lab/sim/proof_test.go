@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
@@ -51,7 +52,7 @@ func TestReplayedHistoryCanBeProvedAfterARestart(t *testing.T) {
 	c.play(time.Second)
 	var offers uint64
 	c.setScript(func(from *node, to int, m replica.Message) replica.Message {
-		if s, ok := m.(replica.PeerStatus); ok && from.member == 0 {
+		if s, ok := m.(group.PeerStatus); ok && from.member == 0 {
 			offers = s.Offers
 		}
 		if _, block := m.(*order.Block); block && to == 0 {

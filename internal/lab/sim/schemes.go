@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quorate/internal/core/catchup"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 )
@@ -133,9 +134,9 @@ func (l *liar) question(kind int) replica.Message {
 	case 0:
 		lease := order.Ref{Round: round, Author: w.rng.IntN(w.size)}
 		refs := slices.Repeat(append(slices.Clone(l.latest.Parents), lease), order.MaxFetch)
-		return replica.Fetch(refs[:order.MaxFetch])
+		return group.Fetch(refs[:order.MaxFetch])
 	case 1:
-		return replica.FetchSince(round)
+		return group.FetchSince(round)
 	case 2:
 		id := string([]byte{byte(0x10 + w.rng.IntN(9)), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}[:1+w.rng.IntN(11)])
 		return catchup.Query{
@@ -145,7 +146,7 @@ func (l *liar) question(kind int) replica.Message {
 	case 3:
 		return catchup.Reply{ID: w.rng.Uint64N(2), Body: l.latest.Bytes}
 	case 4:
-		return replica.Evidence(append(slices.Clone(l.latest.Parents), order.Ref{Round: round, Author: l.member}))
+		return group.Evidence(append(slices.Clone(l.latest.Parents), order.Ref{Round: round, Author: l.member}))
 	}
-	return replica.PeerStatus{Ask: true, Incarnation: w.rng.Uint64(), Integrity: replica.Intact, Yours: round, Offers: round}
+	return group.PeerStatus{Ask: true, Incarnation: w.rng.Uint64(), Integrity: group.Intact, Yours: round, Offers: round}
 }

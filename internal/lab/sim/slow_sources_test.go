@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/base/codec"
 	"quorate/internal/core/catchup"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/replica"
@@ -215,7 +216,7 @@ func TestALiarCannotMakeASignerThatKeepsUpCopyTheState(t *testing.T) {
 			return m
 		}
 		switch m := m.(type) {
-		case replica.PeerStatus:
+		case group.PeerStatus:
 			m.Offers = 1 << 40
 			return m
 		case catchup.Reply:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/core/catchup"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/replica"
@@ -74,7 +75,7 @@ func TestReplayedEpochsOutlastAPowerLossAfterAGapInHistory(t *testing.T) {
 	c.payFor(time.Second)
 	var attested uint64
 	c.setScript(func(from *node, to int, m replica.Message) replica.Message {
-		if s, ok := m.(replica.PeerStatus); ok && from.member == 0 && s.Statement != nil {
+		if s, ok := m.(group.PeerStatus); ok && from.member == 0 && s.Statement != nil {
 			attested = s.Statement.Heads[receipt.Outcomes].Height
 		}
 		if _, block := m.(*order.Block); block && to == 0 {

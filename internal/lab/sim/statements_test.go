@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/replica"
 )
@@ -21,7 +22,7 @@ func TestStatementsFromAnotherCharterContradictNobody(t *testing.T) {
 		for member := range 4 {
 			s := &receipt.Statement{Member: member, Heads: receipt.Heads{{Height: epoch, Hash: receipt.Hash{1}}}}
 			copy(s.Signature[:], ed25519.Sign(c.group.Keys[member].Identity, s.Message(c.group.Charter.Address())))
-			m, err := c.parser.Parse(replica.Encode(replica.PeerStatus{Statement: s}))
+			m, err := c.parser.Parse(replica.Encode(group.PeerStatus{Statement: s}))
 			must(err)
 			p.handle(func(now time.Time) { p.replica.Receive(now, liar, m) })
 		}

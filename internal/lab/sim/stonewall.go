@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/catchup"
+	"quorate/internal/core/group"
 	"quorate/internal/core/replica"
 )
 
@@ -50,7 +51,7 @@ func (l *liar) overhear(m replica.Message) {
 // answer sends a reply of the liar's replica, or whatever its attitude puts in that place.
 func (l *liar) answer(peer int, reply catchup.Reply) {
 	w := l.w
-	send := func() { w.post(l.node, replica.Outgoing{Peer: peer, Bulk: true, Data: replica.Encode(reply)}) }
+	send := func() { w.post(l.node, group.Outgoing{Peer: peer, Bulk: true, Data: replica.Encode(reply)}) }
 	q, asked := l.queries[reply.ID]
 	delete(l.queries, reply.ID)
 	if !asked || !l.means(stonewalls) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 )
@@ -13,15 +14,15 @@ import (
 // Two of five have diverged, so the order goes on with too few sound signers for a certificate. The
 // laggard can get no history, and until it attests, nothing tells the two that they are wrong.
 func TestALaggardFetchesALongGapThatHasNoCertificate(t *testing.T) {
-	fetchUncertifiedGap(t, func(*replica.PeerStatus) {})
+	fetchUncertifiedGap(t, func(*group.PeerStatus) {})
 }
 
 func TestAFalseOfferOfHistoryKeepsNoLaggardFromFetchingBlocks(t *testing.T) {
-	fetchUncertifiedGap(t, func(s *replica.PeerStatus) { s.Offers = 1 << 30 })
+	fetchUncertifiedGap(t, func(s *group.PeerStatus) { s.Offers = 1 << 30 })
 }
 
 // fetchUncertifiedGap edits the standings of one of the two.
-func fetchUncertifiedGap(t *testing.T, edit func(*replica.PeerStatus)) {
+func fetchUncertifiedGap(t *testing.T, edit func(*group.PeerStatus)) {
 	w := newThreeOfFive()
 	laggard := w.nodes[0]
 	laggard.keptDown = true
@@ -37,7 +38,7 @@ func fetchUncertifiedGap(t *testing.T, edit func(*replica.PeerStatus)) {
 	laggard.start()
 	learnt := w.now + time.Second
 	w.net.script = func(from *node, to int, m replica.Message) replica.Message {
-		if s, ok := m.(replica.PeerStatus); ok && from.member == 1 && from.diverged {
+		if s, ok := m.(group.PeerStatus); ok && from.member == 1 && from.diverged {
 			edit(&s)
 			return s
 		}

@@ -10,6 +10,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/base/store"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/treasury"
@@ -89,7 +90,7 @@ func TestAGroupOutlivesDamageToLogsThatWereJustSalvaged(t *testing.T) {
 	parser := replica.NewParser(g.Charter)
 	restartAll(t, g, func(i int) {
 		flipInRecord(t, g, i, "blocks", 2*i+2, 40)
-		_, err := store.Salvage(g.Dirs[i], store.Options{Genuine: parser.Genuine, Own: parser.BlocksOf(i)}, replica.NeededHistory)
+		_, err := store.Salvage(g.Dirs[i], store.Options{Genuine: parser.Genuine, Own: parser.BlocksOf(i)}, group.NeededHistory)
 		check(t, err)
 		flipInRecord(t, g, i, "blocks", i, 40)
 	})

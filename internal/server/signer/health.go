@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/treasury"
 )
@@ -32,7 +33,7 @@ type Health struct {
 	Unsigned     int    // planned templates that the ledger has not shown yet
 	Signatures   uint64 // inputs signed in this run
 	Widened      uint64 // signing timeouts in this run
-	Disk         replica.Upkeep
+	Disk         group.Upkeep
 	// Waits holds the recent wait of each stage: order, vote, sign and confirm.
 	Waits map[string]time.Duration
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/notary"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
@@ -94,7 +95,7 @@ func (h handler) Receive(from int, _ peer.Lane, data []byte) {
 // receive drops a request for blocks while the last answer is still queued. A peer that is behind asks many
 // times a second, so on a slow link the answers would pile up: each stale, and in the way of history.
 func (l *loop) receive(now time.Time, from int, m replica.Message) {
-	if _, fetches := m.(replica.FetchSince); !fetches || !l.links.Queued(from, peer.Bulk) {
+	if _, fetches := m.(group.FetchSince); !fetches || !l.links.Queued(from, peer.Bulk) {
 		l.replica.Receive(now, from, m)
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"quorate/internal/base/background"
 	"quorate/internal/base/sleep"
-	"quorate/internal/core/replica"
+	"quorate/internal/core/group"
 )
 
 const (
@@ -19,8 +19,8 @@ const (
 
 // Scrub checks the next half MiB of the state on the disk, and has whatever is damaged there fetched
 // from the peers. It rests as long as the process needs. Once all is whole, it deletes what a salvage has replaced.
-func (s *Signer) Scrub(ctx context.Context) (replica.Upkeep, error) {
-	return ask(ctx, s, func(l *loop, now time.Time, answer func(replica.Upkeep, error)) {
+func (s *Signer) Scrub(ctx context.Context) (group.Upkeep, error) {
+	return ask(ctx, s, func(l *loop, now time.Time, answer func(group.Upkeep, error)) {
 		step, report := l.replica.Scrub(scrubStep), l.replica.Report(now)
 		whole := report.Ready && report.Intact && l.replica.Upkeep().Damaged == 0
 		l.work.Go(func() {
@@ -43,7 +43,7 @@ func (s *Signer) Scrub(ctx context.Context) (replica.Upkeep, error) {
 // keepScrubbing sets the scrub's pace, until ctx ends.
 func (s *Signer) keepScrubbing(ctx context.Context) {
 	for sleep.For(ctx, scrubLook/2+rand.N(scrubLook)) {
-		u, err := ask(ctx, s, func(l *loop, _ time.Time, answer func(replica.Upkeep, error)) { answer(l.replica.Upkeep(), nil) })
+		u, err := ask(ctx, s, func(l *loop, _ time.Time, answer func(group.Upkeep, error)) { answer(l.replica.Upkeep(), nil) })
 		due := u.Scrubbing || time.Since(u.ScrubbedAt).Abs() >= scrubEvery
 		for due && err == nil && sleep.For(ctx, scrubRest) {
 			u, err = s.Scrub(ctx)

@@ -1,0 +1,128 @@
+package group
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/base/invariant"
+	"quorate/internal/core/catchup"
+	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
+)
+
+// storeAccepted appends the newly accepted blocks to the log. The signer's next block syncs them.
+func (s *State) storeAccepted() {
+	for _, b := range s.order.Accepted() {
+		if b.Author == s.self {
+			s.disk.Blocks.Note(b.Round)
+		}
+		b, ok := s.stowed.whole(b)
+		if ok && s.storage.addBlock(b) {
+			s.note(b)
+		}
+	}
+	if s.order.Excused() { // a peer may need the history, to accept whatever builds on that block
+		s.attester.storeCertificate()
+	}
+}
+
+// Execute applies every epoch that can be decided, and stores the checkpoints that are certified.
+func (s *State) Execute(now time.Time) {
+	for s.err == nil {
+		e, ok := s.order.Decide(now)
+		s.storeAccepted()
+		if !ok {
+			break
+		}
+		chained := s.chained()
+		if chained {
+			e = e.Bound(s.cfg.Limits.EpochBytes)
+		}
+		if !s.stowed.fillIn(e) {
+			break
+		}
+		step := s.apply(now, e, false)
+		if s.err != nil {
+			break
+		}
+		if chained {
+			s.storage.addRecord(&catchup.Record{Epoch: e, Step: step})
+		}
+		s.storage.commit(now, s.outcomes, s.machine.Mark())
+	}
+	if s.err != nil {
+		return
+	}
+	s.storage.commit(now, s.outcomes, s.machine.Mark())
+	if s.outcomes.Contradicted() || s.recovery.abandoned(s.order) {
+		s.OK(ErrDiverged)
+	}
+}
+
+// adopt applies an epoch that was not decided in this run: a certified one, or one from the disk.
+func (s *State) adopt(now time.Time, record *catchup.Record) {
+	for _, b := range record.Blocks {
+		if !b.LeftOut() && !s.OK(corrupt("a block in history", s.parser.codec.Decode(b))) {
+			return
+		}
+	}
+	s.order.Adopt(record.Epoch)
+	if s.apply(now, record.Epoch, true) != record.Step {
+		s.OK(ErrDiverged)
+	}
+}
+
+// note takes from an accepted block what counts before it is ordered.
+func (s *State) note(b *order.Block) {
+	statement, present := statementOf(s.parser.Group, b), s.recovery.hearBlock(b)
+	if statement != nil {
+		s.outcomes.Weigh(statement, present)
+	}
+	s.machine.Accept(b, statement)
+}
+
+// statementOf returns what a block attests, or nil if it attests nothing.
+func statementOf(g *order.Group, b *order.Block) *receipt.Statement {
+	if len(b.Attested) == 0 {
+		return nil
+	}
+	return &receipt.Statement{
+		Member: b.Author, Block: b.Hash, Heads: receipt.ReadHeads(codec.NewReader(b.Attested)),
+		Signature: [ed25519.SignatureSize]byte(b.Signature()), Preimage: string(g.Preimage(b)),
+	}
+}
+
+// chained reports whether the next epoch is linked to the last: see [Unchainer].
+func (s *State) chained() bool {
+	u, ok := s.machine.(Unchainer)
+	return !ok || !u.Unchained()
+}
+
+// apply has the machine apply an epoch that the order has just passed, and links the result into the chain.
+func (s *State) apply(now time.Time, e order.Epoch, replayed bool) catchup.Step {
+	previous, chained, id := s.outcomes.Head(), s.chained(), s.parser.Group.ID
+	invariant.Assert(e.Round == previous.Height+1 && e.Round+1 == s.order.Next(), "the order, the machine and the chain are at one epoch")
+	result, err := s.machine.Apply(now, e, replayed)
+	if !s.OK(err) {
+		return catchup.Step{}
+	}
+	s.standing.movedAt = now
+	if !chained {
+		proof := s.storage.addCheckpoint(now, s.machine, s.order, catchup.StateProof{Epoch: e.Round})
+		s.outcomes.Rebase(proof.Head(id), Link{Figures: s.machine.Figures()})
+		return proof.Step
+	}
+
+	proof := catchup.StateProof{Epoch: e.Round, Previous: previous.Hash}
+	proof.Step = catchup.Step{Order: catchup.OrderHash(e), Vote: result.Vote, Facts: result.Facts.Root()}
+	if s.storage.endsCheckpoint(e, &s.cfg.Limits, result.Checkpoint) {
+		proof = s.storage.addCheckpoint(now, s.machine, s.order, proof)
+	}
+	if s.err != nil {
+		return catchup.Step{}
+	}
+	s.outcomes.Extend(now, result.Facts, proof.Context(id), Link{s.machine.Figures(), forecastDigest(previous, proof.Order, result.Vote)})
+	s.forecasts.count(e.Round)
+	return proof.Step
+}

@@ -1,0 +1,75 @@
+package group
+
+import (
+	"quorate/internal/base/invariant"
+	"quorate/internal/base/store"
+	"quorate/internal/core/order"
+)
+
+// keyHalt holds the cause for which the signer has halted.
+var keyHalt = []byte("\x00replica/halt")
+
+// quarantine keeps a history that the world outside contradicts from spreading, for as long as the disk lasts.
+//
+// A group that was restored from backups signs and certifies a second history before it finds out. Newer disks that
+// are put back can't tell that from their own future. So the signer goes on only with those runs of its peers that
+// it knew when it halted, which need its rounds to find out too. To all others it says nothing but that it has halted.
+type quarantine struct {
+	cause        *[32]byte // nil unless the signer is in quarantine
+	company      order.Set
+	incarnations []uint64 // by peer, at the halt
+}
+
+// readQuarantine returns what the disk says, unless the operator lifts that halt.
+func (e *env) readQuarantine() quarantine {
+	stored := e.get(keyHalt)
+	if len(stored) != len([32]byte{}) {
+		return quarantine{}
+	}
+	cause := [32]byte(stored)
+	if e.cfg.LiftsHalt == nil || !e.cfg.LiftsHalt(cause) {
+		return quarantine{cause: &cause}
+	}
+	var batch store.Batch
+	batch.Delete(keyHalt)
+	if e.OK(e.disk.State.Write(&batch)) && e.OK(e.disk.State.Sync()) {
+		e.cfg.Log.Warn("the operator has lifted the halt; checking the ledger again")
+	}
+	return quarantine{}
+}
+
+func (q *quarantine) shuns(peer int) bool { return q.cause != nil && !q.company.Has(peer) }
+
+// hear parts with a peer that has restarted.
+func (q *quarantine) hear(peer int, s PeerStatus) {
+	if q.company.Has(peer) && q.incarnations[peer] != s.Incarnation {
+		q.company = q.company.Without(peer)
+	}
+}
+
+// stops reports whether a message must not leave.
+func (q *quarantine) stops(m Outgoing) bool { return q.shuns(m.Peer) && m.Data[0] != tagPeerStatus }
+
+// Shuns reports whether the member is in quarantine from a peer. The owner then drops that one's messages too.
+func (m *Member) Shuns(peer int) bool { return m.quarantine.shuns(peer) }
+
+// Halted returns the cause of the halt that the disk holds, if any.
+func (s *State) Halted() (cause [32]byte, ok bool) {
+	if s.quarantine.cause == nil {
+		return cause, false
+	}
+	return *s.quarantine.cause, true
+}
+
+// Halt stores a halt and begins the quarantine. It reports whether it could.
+func (s *State) Halt(cause [32]byte) bool {
+	invariant.Assert(s.quarantine.cause == nil, "a halt is stored once, or its company would grow")
+	if !s.set(keyHalt, cause[:]) || !s.OK(s.disk.State.Sync()) {
+		return false
+	}
+	s.quarantine = quarantine{cause: &cause, company: s.peers}
+	for _, status := range s.recovery.peerStatuses {
+		s.quarantine.incarnations = append(s.quarantine.incarnations, status.Incarnation)
+	}
+	return true
+}

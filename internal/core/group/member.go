@@ -1,0 +1,158 @@
+package group
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"quorate/internal/base/invariant"
+	"quorate/internal/base/rate"
+	"quorate/internal/core/catchup"
+	"quorate/internal/core/order"
+)
+
+// ErrDiverged means that this signer derives something else from the order than its peers do.
+// Its state can't be trusted: the caller sets the disk aside, and starts again with an empty one.
+var ErrDiverged = errors.New("this signer derives another state than the quorum")
+
+// Member is one signer's part in the group. It is for use by one goroutine.
+//
+// The owner feeds it events, and then takes a turn:
+//
+//	m.Decide(now)
+//	if s := m.State(); s != nil {
+//		for s.Due(now, wanted) {
+//			s.Propose(now, proposal)
+//			s.Execute(now)
+//		}
+//		s.Recover(now)
+//	}
+//	effects, err := m.Finish(now)
+//
+// Invariant: state is nil exactly while the recovery's stage is Empty.
+type Member struct {
+	*env
+	app       Application
+	state     *State
+	stateless stateless
+
+	recovery recovery
+	prober   prober
+	transfer transfer
+	repairer repairer
+	scrubber scrubber
+	fetches  []rate.Limiter // by peer
+	syncing  bool           // the caller is running a Sync
+}
+
+// Counts says how often a member has caught up in this run, by epochs of history and by copies of a state.
+type Counts struct{ Replayed, Snapshots uint64 }
+
+// State returns the state that is loaded, or nil while the disk holds no whole one. It changes only in
+// [Member.Decide] and [Member.Finish].
+func (m *Member) State() *State { return m.state }
+
+// Counts returns the counts so far.
+func (m *Member) Counts() Counts { return m.counts }
+
+// Integrity says for whom the member counts as an intact peer.
+func (m *Member) Integrity() Integrity { return m.recovery.integrity }
+
+// PeerStatus returns a peer's latest status of this run, or the zero one.
+func (m *Member) PeerStatus(peer int) PeerStatus { return m.recovery.peerStatuses[peer] }
+
+// mode is what a member does differently with a state and without: it is a [State] or [stateless].
+type mode interface {
+	receive(now time.Time, from int, m Message)
+	describe(now time.Time, peer int, s *PeerStatus)
+	notePeerStatus(from int, s PeerStatus)                  // any, before it is answered
+	followPeerStatus(now time.Time, from int, s PeerStatus) // a question, or an answer to one of this run's
+	nextProbe(now time.Time) time.Time
+	certified() catchup.Certified
+	farBehind() bool
+	// wantsCopy says which epoch a copy of a peer's state must include, and whether to begin one.
+	wantsCopy(now time.Time) (next uint64, wanted bool)
+}
+
+func (m *Member) mode() mode {
+	if m.state == nil {
+		return &m.stateless
+	}
+	return m.state
+}
+
+// dropState lets go of all that rests on the state in memory.
+func (m *Member) dropState() {
+	if m.state != nil {
+		m.state.machine.Close()
+	}
+	m.state, m.recovery.stage, m.transfer.fetched = nil, Empty, catchup.History{}
+}
+
+// Close syncs the disk, so that the next start has little to redo.
+func (m *Member) Close() error {
+	if m.state != nil && m.err == nil {
+		m.OK(m.state.storage.newSync(time.Time{}, m.transfer.historyBytes()).Run())
+	}
+	return errors.Join(m.err, m.transfer.server.Close())
+}
+
+// Receive takes a message from [Parser.Parse].
+func (m *Member) Receive(now time.Time, from int, message Message) {
+	if _, status := message.(PeerStatus); !status && m.Shuns(from) {
+		return
+	}
+	switch message := message.(type) {
+	case PeerStatus:
+		m.prober.hear(now, m.mode(), from, message)
+	case catchup.Query:
+		m.transfer.serve(m.transfer.server.Ask(now, from, message))
+	case catchup.Reply:
+		m.transfer.receive(now, from, message)
+		m.repairer.mender.Receive(now, from, message)
+	default:
+		m.mode().receive(now, from, message)
+	}
+}
+
+// Unlinked takes the peers whose links are down or silent, whenever that changes.
+func (m *Member) Unlinked(peers order.Set) { m.unlinked = peers & m.peers }
+
+// Synced takes the result of [Sync.Run].
+func (m *Member) Synced(err error) {
+	m.syncing = false
+	m.OK(err)
+}
+
+// Decide applies the epochs that the blocks so far decide, and those that peers have certified. It may replace the state.
+func (m *Member) Decide(now time.Time) {
+	invariant.Assert((m.state == nil) == (m.recovery.stage == Empty), "a signer recovers only with a state")
+	if m.state != nil {
+		m.state.Execute(now)
+	}
+	m.Run(now, m.catchUp)
+}
+
+// Finish ends a turn. An error is final: the caller closes the member, and sends nothing more.
+func (m *Member) Finish(now time.Time) (Effects, error) {
+	if s := m.state; s != nil {
+		m.Run(now, s.fetcher.fetch, s.tidy, m.beginSync)
+	}
+	m.Run(now, m.probe)
+	m.repair(now) // last, since any step of the turn may meet a bad page
+	again, err := m.transfer.server.Expire(now)
+	m.Wake(again)
+	if !m.OK(err) {
+		return Effects{}, m.err
+	}
+	out := m.out
+	out.Send = slices.DeleteFunc(out.Send, m.quarantine.stops)
+	m.out = Effects{}
+	return out, nil
+}
+
+func (m *Member) beginSync(now time.Time) {
+	if s := m.state.storage; !m.syncing && s.syncDue(now, m.cfg.Limits.SyncEvery) {
+		m.out.Sync, m.syncing = s.newSync(now, m.transfer.historyBytes()), true
+	}
+}

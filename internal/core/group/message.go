@@ -1,0 +1,208 @@
+package group
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/core/catchup"
+	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
+	"quorate/internal/identity/charter"
+)
+
+// Message is what signers send each other: an *order.Block, [Fetch], [FetchSince], [Evidence],
+// [Forecast], [PeerStatus], catchup.Query or catchup.Reply.
+type Message any
+
+// Fetch asks for blocks by name.
+type Fetch []order.Ref
+
+// FetchSince asks for the blocks from a round on.
+type FetchSince uint64
+
+// Evidence names the blocks from which the sender decided epochs that have no history.
+type Evidence []order.Ref
+
+// Trouble is the owner's word for what is wrong with a signer. The group only carries it.
+type Trouble uint8
+
+// PeerStatus tells a peer how far the sender has got.
+type PeerStatus struct {
+	Ask         bool   // the sender wants the peer's status in return
+	Question    uint64 // chosen by the signer that asks
+	Incarnation uint64 // the sender's
+	Integrity   Integrity
+	Trouble     Trouble
+	Frontier    order.Frontier
+	Yours       uint64 // the round of the peer's latest block that the sender holds
+	Offers      uint64 // the sender can prove every epoch before this one
+	// Statement attests a recent epoch. It certifies what no block does, in a group that stands still.
+	Statement *receipt.Statement
+}
+
+// The first byte of each message. Lower ones are the formats of blocks.
+const (
+	tagFetch = 16 + iota
+	tagFetchSince
+	tagEvidence
+	tagPeerStatus
+	tagQuery
+	tagReply
+	tagForecast
+)
+
+// FirstFreeTag is the lowest first byte that the owner may give messages of its own.
+const FirstFreeTag = 32
+
+// Encode returns a message's bytes.
+func Encode(m Message) []byte {
+	switch m := m.(type) {
+	case *order.Block:
+		return m.Bytes
+	case Fetch:
+		return encodeRefs(tagFetch, m)
+	case Evidence:
+		return encodeRefs(tagEvidence, m)
+	case FetchSince:
+		return binary.AppendUvarint([]byte{tagFetchSince}, uint64(m))
+	case Forecast:
+		return append(binary.AppendUvarint([]byte{tagForecast}, m.Epoch), m.Digest[:]...)
+	case PeerStatus:
+		out := m.Frontier.Append(codec.AppendInt(codec.AppendBool([]byte{tagPeerStatus}, m.Ask), int(m.Integrity)))
+		for _, n := range []uint64{m.Question, m.Incarnation, m.Yours, m.Offers, uint64(m.Trouble)} {
+			out = binary.AppendUvarint(out, n)
+		}
+		if m.Statement != nil {
+			out = m.Statement.Append(out)
+		}
+		return out
+	case catchup.Query:
+		return m.Append([]byte{tagQuery})
+	case catchup.Reply:
+		return m.Append([]byte{tagReply})
+	}
+	panic(fmt.Sprintf("group: %T is not a message", m))
+}
+
+func encodeRefs(tag byte, refs []order.Ref) []byte {
+	out := codec.AppendInt([]byte{tag}, len(refs))
+	for _, ref := range refs {
+		out = ref.Append(out)
+	}
+	return out
+}
+
+// Parser turns bytes into messages. Each link can run it in its own goroutine.
+type Parser struct {
+	Group    *order.Group
+	Verifier *receipt.Verifier
+	codec    Codec
+}
+
+// NewParser returns the parser for a group's messages.
+func NewParser(c *charter.Charter, payloads Codec) *Parser {
+	g := &order.Group{ID: c.Fingerprint(), Treasury: c.Address(), Keys: c.Identities(), Quorum: c.Quorum(), Depth: c.Depth}
+	return &Parser{Group: g, Verifier: c.NewVerifier(), codec: payloads}
+}
+
+// Parse decodes a message and checks every signature in it that can be checked cheaply: a block's
+// own, and those in its payload. A block with one bad signature is bad as a whole,
+// so whatever is ordered was checked by an honest signer, and a replay need check nothing.
+func (p *Parser) Parse(data []byte) (Message, error) {
+	m, err := p.Decode(data)
+	switch m := m.(type) {
+	case *order.Block:
+		err = p.Group.Verify(m)
+		if err == nil {
+			err = p.codec.Verify(m)
+		}
+	case PeerStatus:
+		if m.Statement != nil {
+			err = p.Verifier.CheckStatement(m.Statement)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// Decode is Parse without the signature checks. The message keeps data.
+func (p *Parser) Decode(data []byte) (Message, error) {
+	if order.IsBlock(data) {
+		b, err := p.decodeBlock(data)
+		if err != nil {
+			return nil, err
+		}
+		return b, nil
+	}
+	var m Message
+	r := codec.NewReader(data)
+	switch tag := r.Byte(); tag {
+	case tagFetch:
+		m = Fetch(p.readRefs(r, order.MaxFetch))
+	case tagEvidence:
+		m = Evidence(p.readRefs(r, order.MaxEvidence))
+	case tagFetchSince:
+		m = FetchSince(order.ReadRound(r))
+	case tagForecast:
+		f := Forecast{Epoch: order.ReadRound(r)}
+		r.Fill(f.Digest[:])
+		m = f
+	case tagPeerStatus:
+		m = p.readPeerStatus(r)
+	case tagQuery:
+		m = catchup.ReadQuery(r)
+	case tagReply:
+		m = catchup.ReadReply(r)
+	default:
+		r.Fail("unknown message %d", tag)
+	}
+	if err := r.Close(); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+func (p *Parser) decodeBlock(data []byte) (*order.Block, error) {
+	b, err := p.Group.Decode(data)
+	if err != nil {
+		return nil, err
+	}
+	if b.Format == order.BlockFormat && len(b.Attested) != receipt.HeadsSize {
+		return nil, fmt.Errorf("block: it attests %d bytes, not %d", len(b.Attested), receipt.HeadsSize)
+	}
+	return b, p.codec.Decode(b)
+}
+
+func (p *Parser) readRefs(r *codec.Reader, limit int) []order.Ref {
+	refs := make([]order.Ref, r.Count(limit, sha256.Size))
+	for i := range refs {
+		refs[i] = p.Group.ReadRef(r)
+	}
+	return refs
+}
+
+// ReadStatement reads a member's statement, and checks no signature.
+func (p *Parser) ReadStatement(r *codec.Reader) *receipt.Statement {
+	s := new(receipt.ReadStatement(r))
+	p.Verifier.Recognize(s)
+	return s
+}
+
+func (p *Parser) readPeerStatus(r *codec.Reader) PeerStatus {
+	s := PeerStatus{
+		Ask: r.Bool(), Integrity: Integrity(r.Int(int(Provisional))), Frontier: p.Group.ReadFrontier(r),
+		Question: r.Uvarint(), Incarnation: r.Uvarint(), Yours: order.ReadRound(r), Offers: order.ReadRound(r), Trouble: Trouble(r.Int(math.MaxUint8)),
+	}
+	if r.Len() > 0 {
+		s.Statement = p.ReadStatement(r)
+		if s.Statement.Member >= len(p.Group.Keys) {
+			r.Fail("a statement by member %d", s.Statement.Member)
+		}
+	}
+	return s
+}

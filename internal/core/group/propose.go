@@ -1,0 +1,46 @@
+package group
+
+import (
+	"time"
+
+	"quorate/internal/base/invariant"
+	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
+)
+
+// Proposal is what the owner puts in a block.
+type Proposal struct {
+	Payload   []byte
+	Content   Content      // as the [Codec] would decode Payload
+	Confirmed receipt.Head // of the owner's own chain, which the block attests beside the outcomes
+	Urgent    bool         // the payload is worth running rounds for
+}
+
+// Due takes whether the owner wants rounds, and reports whether to call [State.Propose] now. The group itself needs
+// them while the member is [Settling], and while its [Rounds] are active.
+func (s *State) Due(now time.Time, wanted bool) bool {
+	wanted = wanted && s.recovery.stage >= Settling
+	if s.standing.want(now, wanted); !wanted || s.err != nil {
+		return false
+	}
+	due, ok := s.order.Due(now)
+	return ok && s.Reached(now, due)
+}
+
+// Propose signs, stores and sends the block that is due. It reports false if the member has failed.
+func (s *State) Propose(now time.Time, p Proposal) (order.Ref, bool) {
+	if s.err != nil {
+		return order.Ref{}, false
+	}
+	rc := s.recovery
+	invariant.Assert(rc.stage >= Settling && rc.gaps == nil && rc.integrity != NotIntact, "a signer makes no block until it has made up for what it lost")
+	heads := receipt.Heads{receipt.Outcomes: s.outcomes.Head(), receipt.Confirmations: p.Confirmed}
+	b := s.order.Propose(now, heads.Append(nil), p.Payload, p.Content, p.Urgent)
+	s.storeAccepted()
+	// A block stands for its whole history being on this disk.
+	if !s.storage.syncLogs() {
+		return b.Ref, false
+	}
+	s.Broadcast(s.peers, b.Bytes)
+	return b.Ref, true
+}

@@ -1,0 +1,262 @@
+package group
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"quorate/internal/base/invariant"
+	"quorate/internal/base/store"
+	"quorate/internal/core/catchup"
+	"quorate/internal/core/checkpoint"
+	"quorate/internal/core/order"
+)
+
+const (
+	flushEvery = 200 * time.Millisecond
+	restAfter  = 100 * time.Millisecond // without a new block, or four rounds if those take longer
+	turnLength = 20 * time.Millisecond  // about what it takes to write a checkpoint
+)
+
+// storage keeps the disk up to date. The two logs are what makes an epoch durable. The state follows
+// in the background, a checkpoint at a time, and is brought up to date from the logs at a restart.
+//
+// Invariant: a checkpoint in the chain reaches the disk only with its certificate. So whatever happens
+// to this signer and the others, it can give a peer a state that the peer can check. Only damage takes
+// the certificate away, until commit has another.
+type storage struct {
+	*Outbox
+	disk    store.Disk
+	states  *checkpoint.Store
+	pending []stop // only in memory, oldest first
+	stored  stop   // on the disk
+
+	epochs, bytes int // ordered since the last checkpoint
+
+	synced   uint64 // the epoch of the last checkpoint that a Sync began with
+	syncedAt time.Time
+	adopted  bool   // since history was synced it has got epochs or a certificate, which the log of blocks lacks
+	spared   uint64 // the last checkpoint up to which history was left unwritten
+	gap      bool   // history may have a gap before a checkpoint that is not durable yet
+
+	appendedAt time.Time // when the log of blocks last grew, unless it has been synced since
+	appended   bool      // it has since that was last noted
+
+	absences absences
+	deserted bool // history was last spared although a member that is gone lacks it
+
+	turn      time.Duration // how long this signer lets others go first
+	flushed   uint64        // the epoch after which the machine was last flushed
+	flushedAt time.Time
+	record    []byte
+	batch     store.Batch
+}
+
+// stop is a checkpoint.
+type stop struct {
+	catchup.StateProof
+	oldest uint64 // the round of the oldest block that is needed to go on from it
+	madeAt time.Time
+}
+
+func (s *stop) certified() bool { return len(s.Statements) > 0 }
+
+// alone reports whether the checkpoint is in no chain: see firstChained.
+func (s *stop) alone() bool { return s.Order == [32]byte{} }
+
+func openStorage(now time.Time, o *Outbox, disk store.Disk, states *checkpoint.Store, at *order.Orderer, self int) (*storage, error) {
+	proof := &catchup.StateProof{Epoch: at.Next() - 1, Step: catchup.Step{State: states.Summary()}}
+	_, stored, err := checkpoint.ReadStatus(disk.State)
+	if err == nil && len(stored) > 0 {
+		proof, err = catchup.DecodeStateProof(stored)
+		if err == nil && (proof.Epoch != at.Next()-1 || proof.State != states.Summary()) {
+			err = errors.New("it is another state's")
+		}
+		err = corrupt("the state's certificate", err)
+	}
+	return &storage{
+		Outbox: o, disk: disk, states: states, stored: stop{*proof, at.Oldest(), now},
+		syncedAt: now, turn: time.Duration(self) * turnLength, flushed: proof.Epoch, flushedAt: now, gap: true,
+	}, err
+}
+
+// endsCheckpoint counts an epoch, and reports whether it is a checkpoint. Signers only ever start
+// from one, so they all count alike.
+func (s *storage) endsCheckpoint(e order.Epoch, limits *Limits, forced bool) bool {
+	s.epochs++
+	for _, b := range e.Blocks {
+		s.bytes += len(b.Payload)
+	}
+	if s.epochs < limits.CheckpointEpochs && s.bytes < limits.CheckpointBytes && !forced {
+		return false
+	}
+	s.epochs, s.bytes = 0, 0
+	return true
+}
+
+// addCheckpoint takes the state as it stands between two epochs, and completes the proof of it.
+func (s *storage) addCheckpoint(now time.Time, m Machine, at *order.Orderer, proof catchup.StateProof) catchup.StateProof {
+	s.batch.Reset()
+	progress := at.Progress()
+	s.batch.Set(keyProgress, progress.Append(nil))
+	if s.OK(m.Flush(&s.batch)) {
+		s.states.Seal()
+		proof.State = s.states.Summary()
+		s.pending = append(s.pending, stop{proof, progress.Oldest(), now})
+	}
+	s.flushed, s.flushedAt = proof.Epoch, now
+	return proof
+}
+
+// flush does a part of the next checkpoint's work, if that is due. All signers take a checkpoint at the
+// same epoch, so whatever is left until then holds up the group. Each flushes at times of its own.
+func (s *storage) flush(now time.Time, m Machine, epoch uint64) {
+	if epoch != s.flushed && s.err == nil && s.Reached(now, s.flushedAt.Add(flushEvery+s.turn)) {
+		s.batch.Reset()
+		s.OK(m.Flush(&s.batch))
+		s.flushed, s.flushedAt = epoch, now
+	}
+}
+
+func (s *storage) oldestPending() uint64 {
+	if len(s.pending) == 0 {
+		return math.MaxUint64
+	}
+	return s.pending[0].Epoch
+}
+
+// commit writes the checkpoints that have a certificate by now, with the signer's own mark. The
+// latest waits for the signer's turn, so that a quorum is never writing at once.
+func (s *storage) commit(now time.Time, chain *Outcomes, mark uint64) {
+	s.spareHistory(s.absences.needed(chain))
+	n := 0
+	for n < len(s.pending) && (s.pending[n].alone() || s.pending[n].Epoch <= chain.Vouched()) {
+		if n == len(s.pending)-1 && !s.pending[n].alone() && !s.Reached(now, s.pending[n].madeAt.Add(s.turn)) {
+			break
+		}
+		n++
+	}
+	if s.err != nil || n == 0 && s.stored.certified() {
+		return
+	}
+	last := s.stored
+	if n > 0 {
+		last = s.pending[n-1]
+	}
+	last.Certificate, _ = chain.Certify(last.Epoch)
+	invariant.Assert(last.certified() || last.alone() || n == 0, "a checkpoint in the chain is stored with its certificate")
+	s.write(n, last, mark)
+}
+
+// write stores the oldest n pending checkpoints, of which last is the last. With none, it stores last's certificate.
+func (s *storage) write(n int, last stop, mark uint64) {
+	var proof []byte
+	if last.certified() {
+		proof = last.Append(nil)
+		s.OK((&catchup.Certified{Epoch: last.Epoch, Certificate: last.Certificate}).Store(s.disk.History))
+	} else if n == 0 {
+		return
+	}
+	s.batch.Reset()
+	s.batch.Set(keyMark, binary.AppendUvarint(nil, mark))
+	repeat(&s.batch, last.StateProof)
+	s.OK(s.states.Commit(n, proof, &s.batch))
+	s.stored, s.pending = last, slices.Delete(s.pending, 0, n)
+}
+
+// uncertified returns the checkpoint at an epoch if it lacks a certificate, and how many pending ones lead to it.
+func (s *storage) uncertified(epoch uint64) (at stop, n int, ok bool) {
+	if i := slices.IndexFunc(s.pending, func(p stop) bool { return p.Epoch == epoch }); i >= 0 {
+		return s.pending[i], i + 1, true
+	}
+	return s.stored, 0, s.stored.Epoch == epoch && !s.stored.certified()
+}
+
+func (s *storage) addRecord(r *catchup.Record) {
+	s.record = r.Append(s.record[:0])
+	s.absences.add(len(s.record))
+	s.OK(s.disk.History.Append(r.Round, s.record))
+}
+
+// spareHistory leaves the epochs up to the stored checkpoint unwritten, if every member that is not gone
+// has attested them: each then has them on its own disk. So history grows only while a member lags or is
+// briefly away. One whose disk goes back in time copies the state instead.
+func (s *storage) spareHistory(attested uint64, gone bool) {
+	if s.spared < s.stored.Epoch && s.stored.Epoch <= attested && !s.adopted {
+		s.disk.History.Forget(s.stored.Epoch + 1)
+		s.spared, s.gap, s.deserted = s.stored.Epoch, true, gone
+	}
+}
+
+// syncLogs makes every epoch that the signer has planned, and every block that it holds, durable.
+func (s *storage) syncLogs() bool {
+	// A restart reaches adopted epochs only if history runs unbroken from its state up to them.
+	if s.adopted && s.gap && s.err == nil {
+		s.gap = !s.OK(s.disk.State.Sync())
+	}
+	if s.adopted && s.err == nil {
+		s.adopted = !s.OK(s.disk.History.Sync())
+	}
+	s.appendedAt, s.appended = time.Time{}, false
+	return s.err == nil && s.OK(s.disk.Blocks.Sync())
+}
+
+func (s *storage) addBlock(b *order.Block) bool {
+	s.appended = true
+	return s.OK(s.disk.Blocks.Append(b.Round, b.Bytes))
+}
+
+// syncAtRest syncs the blocks that no block of the signer's own has followed. Each could otherwise stay on its author's
+// disk alone, for as long as the group is idle.
+func (s *storage) syncAtRest(now time.Time, round time.Duration) {
+	if s.appended {
+		s.appendedAt, s.appended = now, false
+	}
+	if !s.appendedAt.IsZero() && s.Reached(now, s.appendedAt.Add(max(restAfter, 4*round))) {
+		s.syncLogs()
+	}
+}
+
+// Sync makes the stored checkpoint durable, and only then drops what led to it.
+type Sync struct {
+	disk          store.Disk
+	epoch, oldest uint64
+	historyBytes  int64
+	spared        bool // no member needs the history up to epoch
+}
+
+func (s *storage) syncDue(now time.Time, every time.Duration) bool {
+	return s.stored.Epoch != s.synced && s.Reached(now, s.syncedAt.Add(every))
+}
+
+// newSync first writes the checkpoint's epoch, in a batch apart from its certificate. Whichever of the two is
+// damaged, the other then tells which blocks may be gone.
+func (s *storage) newSync(now time.Time, historyBytes int64) *Sync {
+	s.batch.Reset()
+	repeat(&s.batch, s.stored.StateProof)
+	if s.err == nil {
+		s.OK(s.disk.State.Write(&s.batch))
+	}
+	s.synced, s.syncedAt = s.stored.Epoch, now
+	if s.deserted && s.spared == s.stored.Epoch { // the part before the gap would only delay its copy
+		historyBytes = 0
+	}
+	return &Sync{s.disk, s.stored.Epoch, s.stored.oldest, historyBytes, s.spared == s.stored.Epoch}
+}
+
+// Run does the disk work. It may run in any goroutine.
+func (s *Sync) Run() error {
+	// History goes first, so that a power loss seldom leaves a gap in it. A gap costs only time: a
+	// peer that needs those epochs gets them elsewhere, or copies the state.
+	if !s.spared {
+		if err := s.disk.History.Sync(); err != nil {
+			return err
+		}
+	}
+	if err := s.disk.State.Sync(); err != nil {
+		return err
+	}
+	return errors.Join(s.disk.Blocks.Prune(s.oldest, 0), s.disk.History.Prune(s.epoch+1, s.historyBytes))
+}

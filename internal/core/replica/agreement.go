@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"sort"
+
+	"quorate/internal/core/attest"
+	"quorate/internal/core/group"
+	"quorate/internal/core/receipt"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+)
+
+// agreement says how much of the plan a quorum is known to derive as this signer does.
+type agreement struct {
+	treasury  *treasury.Treasury
+	outcomes  *group.Outcomes
+	forecasts *group.Forecasts
+
+	shown uint64 // the cursor up to which events may be shown
+}
+
+// figures are the treasury's after one epoch.
+type figures struct {
+	treasury.Summary
+	requests uint64
+}
+
+func figuresOf(l *attest.Link[group.Link]) *figures { return l.Data.Figures.(*figures) }
+
+// agreed returns the last epoch that a quorum is known to derive as this signer does. Attestations show
+// that first. The treasury's commit point rests on ordered votes, and shows it after a restart.
+func (a *agreement) agreed() uint64 { return max(a.outcomes.Attested(), a.treasury.Committed().Epoch) }
+
+// signable returns how many templates a quorum has derived.
+func (a *agreement) signable() uint64 {
+	templates := a.treasury.Committed().Templates
+	if attested := a.outcomes.Attested(); attested > a.treasury.Committed().Epoch && a.outcomes.At(attested) != nil {
+		templates = figuresOf(a.outcomes.At(attested)).Totals.Templates
+	}
+	if foreseen, ok := a.forecasts.Agreed().(*figures); ok {
+		templates = max(templates, foreseen.Totals.Templates)
+	}
+	return templates
+}
+
+// cursor returns the cursor after the events that a quorum has derived.
+func (a *agreement) cursor() uint64 {
+	agreed := a.agreed()
+	if agreed >= a.treasury.Vote().Epoch {
+		a.shown = a.treasury.Cursor()
+	} else if l := a.outcomes.At(agreed); l != nil {
+		a.shown = max(a.shown, figuresOf(l).Cursor)
+	}
+	return a.shown
+}
+
+// proveOutcome returns the proof that a request was admitted or refused, if its link is still kept.
+func (a *agreement) proveOutcome(r *request.Record) receipt.Proof {
+	links := a.outcomes.Links()
+	i := sort.Search(len(links), func(i int) bool { return figuresOf(links[i]).requests >= r.Number })
+	if i == 0 || i == len(links) {
+		return receipt.Proof{}
+	}
+	return receipt.Proof{Source: links[i].Source, Index: int(r.Number - figuresOf(links[i-1]).requests - 1)}
+}

@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"quorate/internal/core/group"
+	"quorate/internal/core/order"
+)
+
+// marks holds how far each signer has attested the ledger. Reads wait for those of a quorum: see [answerer].
+type marks struct {
+	self  int
+	order group.Rounds
+
+	of     []uint64 // by signer: the highest Content.Mark in its latest sure block, and those after it
+	sureIn []uint64 // by signer: the round of its latest block that is not Content.Unsure
+}
+
+func (m *marks) own() uint64 { return m.of[m.self] }
+
+func (m *marks) raise(signer int, mark uint64) { m.of[signer] = max(m.of[signer], mark) }
+
+// capOwn takes the ledger's end, as a stream first shows it. What the signer has attested beyond that was read from
+// another ledger, and would hold up every read that needs the signer.
+func (m *marks) capOwn(end uint64) { m.of[m.self] = min(m.of[m.self], end) }
+
+// noteBlock believes a peer that is sure of a lower mark than it had, as a poll does.
+func (m *marks) noteBlock(b *order.Block) {
+	c := content(b)
+	if !c.Unsure && b.Author != m.self && b.Round >= m.order.Latest(b.Author) && b.Round > m.sureIn[b.Author] {
+		m.of[b.Author] = c.Mark
+	} else if b.Round >= m.sureIn[b.Author] {
+		m.raise(b.Author, c.Mark)
+	}
+	if !c.Unsure {
+		m.sureIn[b.Author] = max(m.sureIn[b.Author], b.Round)
+	}
+}
