@@ -46,7 +46,11 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 			} else if err != nil {
 				return adviseOnAddress(err)
 			}
-			fmt.Fprintf(stdout, "Founded %s in %s, with the charter %s.\nNext: quorate signer --config %s\n", seat.Name, c.Folder(seat), fingerprint(seat.Charter), file)
+			folder, err := host.Folder(c, seat)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(stdout, "Founded %s in %s, with the charter %s.\nNext: quorate signer --config %s\n", seat.Name, folder, fingerprint(seat.Charter), file)
 			return nil
 		},
 	}

@@ -20,7 +20,7 @@ var crashSeeds = flag.Int("crash-seeds", 10, "how many folders to crash")
 // churnOfFormat1 returns a folder of release 0.1.0 that holds some batches of the churn, the last only in its logs.
 func churnOfFormat1(t *testing.T, batches uint64) *vfs.MemFS {
 	disk, silent := vfs.NewCrashableMem(), slog.New(slog.DiscardHandler)
-	check(t, create("/data", Options{FS: disk, Cache: small(t, disk).Cache, Log: silent}))
+	createEarlier(t, disk)
 	db, err := pebble.Open("/data/current/state", &pebble.Options{
 		FS: disk, Merger: tallyMerger, FormatMajorVersion: pebble.FormatTableFormatV6,
 		MemTableSize: 128 << 10, Logger: pebbleLogger{silent, newBreaker()},

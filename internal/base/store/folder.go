@@ -9,17 +9,17 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A data folder holds a lock file and some disks, each a folder. A disk is built as "new",
-// used as "current" and set aside as "damaged". Each step is one rename, so a crash never leaves
-// half a disk, and a part that is missing from "current" is damage.
+// A data folder holds a lock file and some disks, each a folder: the one in use, perhaps a draft of its successor, and
+// those that were set aside. A disk arrives whole, by a swap, so a part that is missing from it is damage.
 const (
 	lockFile   = "LOCK"
-	newDir     = "new"
 	currentDir = "current"
+	draftDir   = "current.draft"
 	damagedDir = "damaged"
 
 	stateDir, blocksDir, historyDir = "state", "blocks", "history"
@@ -51,11 +51,15 @@ type Options struct {
 	// Own reports whether the note of the log of blocks must be at least a record's key. [Salvage] asks that of
 	// those whose keys are above the note in the log's mark. If Own is nil, it holds for all.
 	Own func(record []byte) bool
-	// Accept, if set, lets the owner refuse the state, or convert it. If it fails, so does [Open], and a folder
-	// of format 2 still opens in the release that wrote it.
-	Accept func(state KV) error
+	// Owner is who opens the folder. The zero value takes any folder.
+	Owner Owner
+	// Accept, if set, lets the owner refuse the disk, or convert it. If it fails, so does [Open], and an earlier
+	// release's folder is as it was.
+	Accept func(Disk) error
+	// Tentative has [Open] stay on its draft of an earlier release's disk, until [Folder.Switch].
+	Tentative bool
 
-	earlier bool // an earlier release may have written last: see [checkFormat]
+	earlier bool // the disk is from before [formatTwinMarks]
 }
 
 // fillIn sets the defaults, and returns what frees them.
@@ -74,77 +78,179 @@ func (o *Options) fillIn() (free func()) {
 	return o.Cache.Close
 }
 
+// DiskDir returns where the disk of a data folder lies. Its owner may keep files there, which it must replace
+// rather than change, since a draft shares them. They are set aside with the disk.
+func DiskDir(dir string) string { return filepath.Join(dir, currentDir) }
+
+// HasDisk reports whether a data folder has a disk, of any kind and in any condition.
+func HasDisk(dir string) (bool, error) {
+	disk, err := latestDisk(vfs.Default, dir)
+	if err != nil {
+		return false, err
+	}
+	return hasFiles(vfs.Default, disk)
+}
+
+// latestDisk returns where the disk lies that the next start will use. A crash may have cut its swap short.
+func latestDisk(files vfs.FS, dir string) (string, error) {
+	_, folders, err := children(files, dir)
+	there := func(suffix string) bool { return slices.Contains(folders, currentDir+suffix) }
+	if there(readySuffix) && (there(oldSuffix) || !there("")) {
+		return DiskDir(dir) + readySuffix, err
+	}
+	return DiskDir(dir), err
+}
+
 // Folder is a [Disk] in a locked folder.
 type Folder struct {
 	Disk
+	files vfs.FS
+	dir   string
+	disk  string // the folder's own, or its draft; empty if it has none
+	lock  io.Closer
+	seal  *seal
 	parts []io.Closer // in the order opened
-
-	files    vfs.FS
-	replaced string
 }
 
-// Open locks dir and opens the disk in it, or creates an empty one if there is none.
+// Open locks dir and opens the disk in it, or creates an empty one if there is none. It converts an earlier
+// release's disk in a draft, and switches to that last.
 func Open(dir string, o Options) (*Folder, error) {
 	defer o.fillIn()()
-	f := &Folder{files: o.FS, replaced: filepath.Join(dir, currentDir, replacedDir)}
-	if err := f.open(dir, o); err != nil {
+	f, err := claim(dir, &o)
+	if err == nil {
+		if err = f.openOwn(o); err == nil {
+			return f, nil
+		}
 		_ = f.Close()
-		return nil, fmt.Errorf("open %s: %w", dir, err)
+	}
+	return nil, fmt.Errorf("open %s: %w", dir, err)
+}
+
+// claim proves a folder to be the caller's, locks it, and finds the disk to work on. It completes o.Owner.
+func claim(dir string, o *Options) (_ *Folder, err error) {
+	f := &Folder{files: o.FS, dir: dir}
+	if o.Owner, err = proveOwner(dir, *o); err != nil {
+		return nil, err
+	}
+	if f.lock, err = lock(o.FS, dir); err != nil {
+		return nil, err
+	}
+	if err := f.findDisk(); err != nil {
+		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
 }
 
-func (f *Folder) open(dir string, o Options) error {
-	held, err := lock(o.FS, dir)
-	if err != nil {
+func (f *Folder) findDisk() error {
+	if err := settleSwap(f.files, DiskDir(f.dir)); err != nil {
 		return err
 	}
-	f.parts = append(f.parts, held)
-
-	disk := filepath.Join(dir, currentDir)
-	if _, err = o.FS.Stat(disk); errors.Is(err, fs.ErrNotExist) {
-		err = create(dir, o)
-	}
-	if err != nil {
+	if used, err := hasFiles(f.files, DiskDir(f.dir)); !used {
 		return err
 	}
-	if o.earlier, err = checkFormat(o.FS, disk); err != nil {
+	f.disk = DiskDir(f.dir)
+	switch format, err := formatOf(f.files, f.disk); {
+	case err != nil && !errors.Is(err, ErrCorrupt):
 		return err
+	case format < formatVersion:
+		return f.draftEarlier()
 	}
-	// The run that made, salvaged or set aside the disk may have died before it synced the rename.
-	if err := cmp.Or(syncDir(o.FS, dir), syncDir(o.FS, disk), settleSwaps(o.FS, disk)); err != nil {
-		return err
-	}
-	state, err := openKV(filepath.Join(disk, stateDir), o)
-	if err != nil {
-		return err
-	}
-	f.State, f.parts = state, append(f.parts, state)
-	blocks, err := f.openLog(filepath.Join(disk, blocksDir), o)
-	if err != nil {
-		return err
-	}
-	history, err := f.openLog(filepath.Join(disk, historyDir), o)
-	if err != nil {
-		return err
-	}
-	history.Note(0) // so that its mark bounds its keys
-	f.Blocks, f.History = blocks, history
-	if o.Accept != nil {
-		if err := o.Accept(state); err != nil {
-			return err
-		}
-	}
-	if o.earlier {
-		if err := writeFormat(o.FS, disk, formatVersion); err != nil {
-			return err
-		}
-	}
-	return boundSetback(state, blocks, history, o)
+	return f.discardDraft()
 }
 
-func (f *Folder) openLog(dir string, o Options) (*segmentLog, error) {
-	l, err := openLog(o.FS, dir, segmentSize)
+// openOwn opens the disk that findDisk chose, and leaves a draft unless the owner wants to stay on it.
+func (f *Folder) openOwn(o Options) error {
+	if f.disk == "" {
+		f.disk = DiskDir(f.dir)
+		if err := cmp.Or(f.discardDraft(), createDisk(f.disk+freshSuffix, o)); err != nil {
+			return err
+		}
+		if err := swapIn(o.FS, f.disk+freshSuffix, f.disk); err != nil {
+			return err
+		}
+	}
+	switch err := f.openDisk(o); {
+	case err != nil && f.Draft():
+		_ = f.closeDisk() // it would only repeat the failure
+		return errors.Join(err, f.discardDraft())
+	case err != nil || !f.Draft() || o.Tentative:
+		return err
+	}
+	if err := f.switchDisk(); err != nil {
+		return err
+	}
+	o.Accept = nil
+	return f.openDisk(o)
+}
+
+func (f *Folder) openDisk(o Options) error {
+	format, err := formatOf(o.FS, f.disk)
+	if err != nil {
+		return err
+	}
+	o.earlier = format < formatTwinMarks
+	if err := f.openFacts(); err != nil {
+		return err
+	}
+	if err := o.Owner.mayUse(ownerIn(f.Facts)); err != nil { // another may have claimed it just before the lock was taken
+		return err
+	}
+	blocks, history, err := f.openParts(o)
+	if err == nil && o.Accept != nil {
+		err = o.Accept(f.Disk)
+	}
+	if err == nil {
+		err = f.Facts.Put(Changes{factOwner: ownerIn(f.Facts).or(o.Owner).encode()})
+	}
+	if err == nil && format < formatVersion { // only now does the draft keep this format's promises
+		err = writeFormat(o.FS, f.disk, formatVersion)
+	}
+	if err != nil {
+		return err
+	}
+	return boundSetback(f.State, blocks, history, o)
+}
+
+func (f *Folder) openFacts() error {
+	facts, err := openSuperblock(f.files, f.disk)
+	if err != nil {
+		return err
+	}
+	f.Facts, f.parts, f.seal = facts, append(f.parts, facts), nil
+	if f.Draft() || !isSystem(f.files) {
+		return nil
+	}
+	if f.seal, err = openSeal(f.disk, facts); err == nil {
+		f.parts = append(f.parts, f.seal)
+	}
+	return err
+}
+
+func (f *Folder) openParts(o Options) (blocks, history *segmentLog, err error) {
+	if err := settleSwaps(o.FS, f.disk); err != nil {
+		return nil, nil, err
+	}
+	state, err := openKV(filepath.Join(f.disk, stateDir), o)
+	if err != nil {
+		return nil, nil, err
+	}
+	f.parts = append(f.parts, state)
+	if blocks, err = f.openLog(blocksDir); err != nil {
+		return nil, nil, err
+	}
+	if history, err = f.openLog(historyDir); err != nil {
+		return nil, nil, err
+	}
+	history.Note(0) // so that its mark bounds its keys
+	if f.seal != nil {
+		blocks.grew = f.seal.renewSoon
+	}
+	f.State, f.Blocks, f.History = state, blocks, history
+	return blocks, history, nil
+}
+
+func (f *Folder) openLog(name string) (*segmentLog, error) {
+	l, err := openLog(f.files, filepath.Join(f.disk, name), segmentSize)
 	if err != nil {
 		return nil, err
 	}
@@ -152,8 +258,19 @@ func (f *Folder) openLog(dir string, o Options) (*segmentLog, error) {
 	return l, nil
 }
 
+// Dir is like [DiskDir] for the disk that is open, which may be a draft.
+func (f *Folder) Dir() string { return f.disk }
+
 // Close syncs everything and unlocks the folder. Operations that start later return an error.
-func (f *Folder) Close() (err error) {
+func (f *Folder) Close() error {
+	err := f.closeDisk()
+	if f.lock != nil {
+		err, f.lock = errors.Join(err, f.lock.Close()), nil
+	}
+	return err
+}
+
+func (f *Folder) closeDisk() (err error) {
 	for ; len(f.parts) > 0; f.parts = f.parts[:len(f.parts)-1] {
 		err = errors.Join(err, f.parts[len(f.parts)-1].Close())
 	}
@@ -162,7 +279,7 @@ func (f *Folder) Close() (err error) {
 
 // SetAside moves the disk of a closed folder to dir/damaged, or to damaged.2 and so on if that is taken.
 // Only an operator deletes those. The next [Open] finds an empty disk.
-func SetAside(dir string) error { return setAside(vfs.Default, dir) }
+func SetAside(dir string) error { return setAside(sectorAware{vfs.Default}, dir) }
 
 func setAside(files vfs.FS, dir string) error {
 	held, err := lock(files, dir)
@@ -170,11 +287,30 @@ func setAside(files vfs.FS, dir string) error {
 		return err
 	}
 	defer release(held)
-	disk := filepath.Join(dir, currentDir)
-	if _, err := files.Stat(disk); errors.Is(err, fs.ErrNotExist) {
-		return nil
+	disk := DiskDir(dir)
+	if err := settleSwap(files, disk); err != nil {
+		return err
 	}
-	return putAway(files, disk, filepath.Join(dir, damagedDir))
+	if used, err := hasFiles(files, disk); !used {
+		return err
+	}
+	if err := files.MkdirAll(disk+freshSuffix, 0o700); err != nil {
+		return err
+	}
+	return swapIn(files, disk+freshSuffix, disk)
+}
+
+// WasSetAside reports whether a folder holds a disk that [SetAside] has moved.
+func WasSetAside(dir string) (bool, error) {
+	_, folders, err := children(vfs.Default, dir)
+	for _, name := range folders {
+		if strings.HasPrefix(name, damagedDir) || name == currentDir+oldSuffix {
+			if used, err := hasFiles(vfs.Default, filepath.Join(dir, name)); used || err != nil {
+				return used, err
+			}
+		}
+	}
+	return false, err
 }
 
 func lock(files vfs.FS, dir string) (io.Closer, error) {
@@ -199,11 +335,7 @@ func lock(files vfs.FS, dir string) (io.Closer, error) {
 	return held, err
 }
 
-func create(dir string, o Options) error {
-	disk := filepath.Join(dir, newDir)
-	if err := removeUnfinished(o.FS, disk); err != nil {
-		return err
-	}
+func createDisk(disk string, o Options) error {
 	if err := createKV(filepath.Join(disk, stateDir), o); err != nil {
 		return err
 	}
@@ -212,23 +344,8 @@ func create(dir string, o Options) error {
 			return err
 		}
 	}
-	if err := writeFormat(o.FS, disk, formatVersion); err != nil {
+	if err := createSuperblock(o.FS, disk, Changes{factOwner: o.Owner.encode()}); err != nil {
 		return err
 	}
-	return o.FS.Rename(disk, filepath.Join(dir, currentDir))
-}
-
-// removeUnfinished removes what a crash in create left. The name is a common one, so anything else
-// there is somebody's own.
-func removeUnfinished(files vfs.FS, disk string) error {
-	names, err := files.List(disk)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	for _, name := range names {
-		if !slices.Contains([]string{stateDir, blocksDir, historyDir, formatFile, formatFile + ".tmp"}, name) {
-			return fmt.Errorf("%s holds %s, which is not this program's; use a folder of its own", disk, name)
-		}
-	}
-	return files.RemoveAll(disk)
+	return writeFormat(o.FS, disk, formatVersion)
 }

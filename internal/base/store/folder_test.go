@@ -238,8 +238,8 @@ func TestANewerFormatIsRefusedButNotCalledDamage(t *testing.T) {
 	disk := vfs.NewMem()
 	_, err := stepsIn(small(t, disk))
 	check(t, err)
-	check(t, writeFile(disk, "/data/current/FORMAT", fmt.Appendf(nil, formatText, 4)))
-	if _, err := stepsIn(small(t, disk)); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "has format 4") {
+	check(t, writeFile(disk, "/data/current/FORMAT", fmt.Appendf(nil, formatText, 5)))
+	if _, err := stepsIn(small(t, disk)); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "has format 5") {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -19,7 +19,7 @@ import (
 // format1 returns a folder as release 0.1.0 left it in a power loss, with tables and several write-ahead logs.
 func format1(t *testing.T, steps int) *vfs.MemFS {
 	live := vfs.NewCrashableMem()
-	check(t, create("/data", Options{FS: live, Cache: small(t, live).Cache, Log: slog.New(slog.DiscardHandler)}))
+	createEarlier(t, live)
 	var holding sync.RWMutex
 	db, err := pebble.Open("/data/current/state", &pebble.Options{
 		FS: holdTables(live, &holding), Merger: tallyMerger, FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -112,4 +112,20 @@ func TestAFirstStartOnFormat1ThatRunsOutOfFilesEndsInAnError(t *testing.T) {
 			t.Fatalf("after file %d: %d batches", first, found.batches)
 		}
 	}
+}
+
+// createEarlier makes an empty disk that has no superblock.
+func createEarlier(t *testing.T, disk vfs.FS) {
+	o := small(t, disk)
+	defer o.fillIn()()
+	check(t, createDisk("/data/current", o))
+	makeEarlier(t, disk, "/data", 1)
+}
+
+// makeEarlier gives a closed folder an earlier format.
+func makeEarlier(t *testing.T, files vfs.FS, dir string, format int) {
+	for _, name := range append(superFiles[:], sealFile) {
+		check(t, files.RemoveAll(DiskDir(dir)+"/"+name))
+	}
+	check(t, writeFormat(files, DiskDir(dir), format))
 }

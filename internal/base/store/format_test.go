@@ -54,7 +54,7 @@ func afterFormat2(t *testing.T) (disk *vfs.MemFS, tail int) {
 		disk = left
 	}
 	check(t, writeFile(disk, blocksMark, slices.Concat(contentOf(t, disk, blocksMark)[:pageSize], before[min(pageSize, len(before)):])))
-	check(t, writeFile(disk, "/data/current/FORMAT", fmt.Appendf(nil, formatText, 2)))
+	makeEarlier(t, disk, "/data", 2)
 	return disk, tail
 }
 
@@ -75,10 +75,11 @@ func TestNothingThatFormat2LeftStaleIsBelieved(t *testing.T) {
 	}))))
 	check(t, err)
 	check(t, f.Close())
-	if format := string(contentOf(t, live, "/data/current/FORMAT")); format != fmt.Sprintf(formatText+formatText, 3, 3) {
+	if format := string(contentOf(t, live, "/data/current/FORMAT")); format != fmt.Sprintf(formatText+formatText, 4, 4) {
 		t.Errorf("a program of format 2 would still open it: %s", format)
 	}
 	for i, cut := range append(cuts, live) {
+		check(t, settleSwap(cut, "/data/current")) // so that the damage hits the disk that the next start uses
 		disk := cut.CrashClone(vfs.CrashCloneCfg{})
 		zero(t, disk, blocksMark, 0, pageSize)
 		zero(t, disk, segmentPath(blocksPath, 1), tail, segmentSize)
@@ -204,10 +205,10 @@ func TestNoFlippedBitPassesForALaterFormat(t *testing.T) {
 func TestALaterFormatIsRefusedWhateverBitOfItsRepeatFlips(t *testing.T) {
 	t.Parallel()
 	disk, _ := agedFolder(t)
-	for _, repeated := range []int{4, 0, 5, 6} {
-		check(t, writeFile(disk, "/data/current/FORMAT", fmt.Appendf(nil, formatText+formatText, 4, repeated)))
+	for _, repeated := range []int{5, 0, 6, 7} {
+		check(t, writeFile(disk, "/data/current/FORMAT", fmt.Appendf(nil, formatText+formatText, 5, repeated)))
 		if _, err := startSalvaged(t, disk); err == nil || errors.Is(err, ErrCorrupt) {
-			t.Errorf("4 and %d: got %v", repeated, err)
+			t.Errorf("5 and %d: got %v", repeated, err)
 		}
 	}
 }

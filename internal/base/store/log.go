@@ -42,6 +42,7 @@ type segmentLog struct {
 	dir         string
 	segmentSize uint64
 	background  chore
+	grew        func() // if set, it is told of each sync of new records
 
 	writing   sync.Mutex
 	file      vfs.File // of the last segment
@@ -197,6 +198,9 @@ func (l *segmentLog) Forget(below uint64) {
 func (l *segmentLog) syncLast() error {
 	if l.synced.size == l.last.size {
 		return nil
+	}
+	if l.grew != nil {
+		l.grew()
 	}
 	if err := l.writeEnd(); err != nil {
 		return err

@@ -75,7 +75,7 @@ func rebuildState(dir string, o Options) (err error) {
 	if err := cmp.Or(err, s.guard(s.flushIndex), s.Close()); err != nil {
 		return err
 	}
-	return swapIn(o.FS, dir)
+	return swapIn(o.FS, fresh.dir, dir)
 }
 
 // chooseTables surveys the tables that the manifest lists. If the manifest may have lost some that the volumes can't

@@ -26,19 +26,22 @@ const (
 // What it replaces is kept: see [Folder.DropReplaced].
 func Salvage(dir string, o Options, neededFrom func(state Reader) uint64) (parts []string, err error) {
 	defer o.fillIn()()
-	held, err := lock(o.FS, dir)
+	f, err := claim(dir, &o)
 	if err != nil {
 		return nil, err
 	}
-	defer release(held)
-	disk := filepath.Join(dir, currentDir)
-	if o.earlier, err = checkFormat(o.FS, disk); errors.Is(err, ErrCorrupt) {
-		// Each part has versions of its own, and refuses a later one.
-		if err := writeFormat(o.FS, disk, formatVolumes); err != nil {
-			return nil, err
-		}
-		parts = append(parts, formatFile)
-	} else if err != nil {
+	defer release(f)
+	if f.disk == "" {
+		return nil, nil
+	}
+	if parts, err = salvageDisk(f.disk, o, neededFrom); err != nil && f.Draft() {
+		err = errors.Join(err, f.discardDraft())
+	}
+	return parts, err
+}
+
+func salvageDisk(disk string, o Options, neededFrom func(state Reader) uint64) (parts []string, err error) {
+	if parts, err = salvageHead(disk, &o); err != nil {
 		return nil, err
 	}
 	if err := settleSwaps(o.FS, disk); err != nil {
@@ -57,6 +60,22 @@ func Salvage(dir string, o Options, neededFrom func(state Reader) uint64) (parts
 	}
 	logs, err := salvageLogs(o, disk, state, neededFrom(state))
 	return append(parts, logs...), cmp.Or(err, state.Close())
+}
+
+// salvageHead replaces the format's file and the superblock, if they are lost. It sets o.earlier.
+func salvageHead(disk string, o *Options) (parts []string, err error) {
+	format, err := formatOf(o.FS, disk)
+	if errors.Is(err, ErrCorrupt) {
+		parts, err = append(parts, formatFile), writeFormat(o.FS, disk, format)
+	}
+	if err != nil {
+		return nil, err
+	}
+	o.earlier = format < formatTwinMarks
+	if _, err = readSuperblock(o.FS, disk); errors.Is(err, ErrCorrupt) {
+		parts, err = append(parts, "superblock"), createSuperblock(o.FS, disk, Changes{factOwner: o.Owner.encode()})
+	}
+	return parts, err
 }
 
 // openSoundKV opens a store, if all of its index can be read.

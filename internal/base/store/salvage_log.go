@@ -112,5 +112,5 @@ func replaceLog(files vfs.FS, dir string, fill func(Log) error) error {
 	if err := cmp.Or(fill(l), l.Close()); err != nil {
 		return err
 	}
-	return swapIn(files, dir)
+	return swapIn(files, fresh, dir)
 }

@@ -1,4 +1,5 @@
-// Package store is a signer's disk: a sorted key-value store for state, and two append-only logs.
+// Package store is a signer's disk: a sorted key-value store for state, two append-only logs, and a
+// superblock for the few facts that no peer could give back.
 //
 // Start with [Disk], which is all that the rest of the program sees. [Open] provides it from a
 // folder, and package memstore provides it from memory for the simulation.
@@ -18,10 +19,11 @@ var (
 	ErrLocked = errors.New("the data folder is in use by another signer")
 )
 
-// Disk is everything that one signer of one group stores. Its three parts sync independently.
+// Disk is everything that one signer of one group stores. Its parts sync independently.
 type Disk struct {
 	State           KV
 	Blocks, History Log
+	Facts           Facts
 }
 
 // Reader reads sorted keys.

@@ -110,7 +110,7 @@ func Open(c Config) (*Node, error) {
 
 // salvage rebuilds the closed folder, in which cause was met. No peer could check it, or make up for a loss.
 func salvage(c Config, cause error) error {
-	parts, err := store.Salvage(c.Dir, store.Options{Log: c.Log, Exact: true}, func(store.Reader) uint64 { return 0 })
+	parts, err := store.Salvage(c.Dir, store.Options{Log: c.Log, Exact: true, Owner: store.Owner{Kind: store.Ledger}}, func(store.Reader) uint64 { return 0 })
 	if err != nil {
 		return fmt.Errorf("%w; it can't be rebuilt whole: %w", cause, err)
 	} else if len(parts) == 0 {
@@ -126,7 +126,8 @@ func openFolder(c Config) (*Node, error) {
 	folder, err := store.Open(c.Dir, store.Options{
 		Cache: cache, Log: c.Log,
 		Tight:  true, // each volume mixes history with what the sweep replaces
-		Accept: func(kv store.KV) error { return upgrade(kv, c.Log) },
+		Owner:  store.Owner{Kind: store.Ledger},
+		Accept: func(d store.Disk) error { return upgrade(d.State, c.Log) },
 	})
 	if err != nil {
 		return nil, err

@@ -5,15 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
-	"quorate/internal/base/durable"
 	"quorate/internal/base/sleep"
 	"quorate/internal/base/store"
 	"quorate/internal/chain/remote"
@@ -24,7 +21,7 @@ import (
 
 var (
 	// ErrFounded means that a group's data folder is already in use.
-	ErrFounded = errors.New("the data folder is not empty, so there is nothing to found")
+	ErrFounded = signer.ErrFounded
 	// ErrUnderWay means that the ledger shows the group to have a history already.
 	ErrUnderWay = errors.New("the treasury has already spent coins, so it is too late to found it; a signer with an empty folder recovers from its peers")
 )
@@ -37,14 +34,17 @@ var (
 // founded again, it would vouch to its peers that nothing has happened. Found
 // refuses if it can see that mistake on the ledger, but it can't always.
 func Found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Logger) error {
-	return found(ctx, c, seat, log, new(sync.Mutex))
+	folder, err := Folder(c, seat)
+	if err != nil {
+		return err
+	}
+	return found(ctx, folder, seat, log, new(sync.Mutex))
 }
 
 // found holds importing for the part that takes memory, and not while it waits for the ledger.
-func found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Logger, importing *sync.Mutex) error {
+func found(ctx context.Context, folder string, seat config.Seat, log *slog.Logger, importing *sync.Mutex) error {
 	log = log.With("treasury", seat.Name)
-	folder := c.Folder(seat)
-	if err := checkBlank(c, seat); err != nil {
+	if err := checkBlank(folder); err != nil {
 		return err
 	}
 	var handover io.Reader
@@ -75,68 +75,34 @@ func found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Lo
 	if err := claimAddress(ctx, client, seat.Charter, seat.OtherGroupEnded); err != nil {
 		return err
 	}
-	// No treasury's name starts with a dot.
-	draft := filepath.Join(c.Data, ".founding-"+seat.Name)
-	if err := errors.Join(os.RemoveAll(draft), os.MkdirAll(draft, 0o700)); err != nil {
-		return err
-	}
 	due := every(progressInterval)
 	importing.Lock()
-	err := signer.Found(ctx, draft, seat.Charter, pool, handover, func(coins uint64) {
-		if due() {
-			log.Info("importing the opening coins", "coins", coins)
-		}
+	err := signer.Found(ctx, folder, seat.Charter, signer.Founding{
+		Ledger: pool, Handover: handover, Facts: store.Changes{factMoves: encodeMoves(seat.Moves())},
+		Progress: func(coins uint64) {
+			if due() {
+				log.Info("importing the opening coins", "coins", coins)
+			}
+		},
 	})
 	importing.Unlock()
-	if err != nil {
-		if errors.Is(checkUnspent(ctx, pool, position, log), ErrUnderWay) {
-			err = ErrUnderWay // just now, which is why the coins lacked the opening's digest
-		}
-		return errors.Join(fmt.Errorf("found treasury %s: %w", seat.Name, err), os.RemoveAll(draft))
-	}
-	// Again, since a signer may have been started during the wait.
-	if err = checkBlank(c, seat); err == nil {
-		err = install(draft, folder)
-	}
 	if err == nil {
-		err = labelOf(c, seat).write(folder)
+		return nil
 	}
-	return errors.Join(err, os.RemoveAll(draft))
+	if errors.Is(checkUnspent(ctx, pool, position, log), ErrUnderWay) {
+		err = ErrUnderWay // just now, which is why the coins lacked the opening's digest
+	}
+	return fmt.Errorf("found treasury %s: %w", seat.Name, err)
 }
 
-// install swaps the draft's disk for the folder's blank one, if it has any. It leaves all else in the folder.
-func install(draft, folder string) error {
-	if err := os.MkdirAll(folder, 0o700); err != nil {
+// checkBlank returns an error unless a folder has never held a history.
+func checkBlank(folder string) error {
+	switch err := signer.CheckBlank(folder); {
+	case err == nil || errors.Is(err, store.ErrForeign) || errors.Is(err, ErrFounded):
 		return err
-	}
-	if err := os.Rename(store.DiskDir(folder), filepath.Join(draft, "blank")); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := publish(store.DiskDir(draft), store.DiskDir(folder)); err != nil {
-		return err
-	}
-	return durable.SyncName(folder)
-}
-
-// checkBlank returns an error unless the seat has no history on this disk, under any name.
-func checkBlank(c *config.Config, seat config.Seat) error {
-	former, err := formerFolder(c, seat)
-	if err != nil {
-		return err
-	}
-	if former != "" {
-		return fmt.Errorf("%s: %w", former, ErrFounded)
-	}
-	folder := c.Folder(seat)
-	switch blank, err := signer.Blank(folder); {
-	case errors.Is(err, signer.ErrLedgersFolder):
-		return err
-	case err != nil: // then it may hold anything
+	default: // then it may hold anything
 		return fmt.Errorf("%w: %w", ErrFounded, err)
-	case !blank:
-		return fmt.Errorf("%s: %w", folder, ErrFounded)
 	}
-	return nil
 }
 
 // checkUnspent returns [ErrUnderWay] if the ledger shows a spend after position. Only a feed that was
@@ -165,17 +131,6 @@ func checkUnspent(ctx context.Context, l ledger.Ledger, position uint64, log *sl
 			return fmt.Errorf("%w: %w", ctx.Err(), err)
 		}
 	}
-}
-
-// publish renames a finished folder, durably.
-func publish(draft, folder string) error {
-	if err := os.Remove(folder); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := os.Rename(draft, folder); err != nil {
-		return err
-	}
-	return durable.SyncName(folder)
 }
 
 // awaitPosition waits for a ledger that may not have started, or caught up, yet.

@@ -20,14 +20,14 @@ type founding struct {
 }
 
 // beginFounding has the host reap once the founding is over.
-func (h *host) beginFounding(seat config.Seat, log *slog.Logger) *founding {
+func (h *host) beginFounding(folder string, seat config.Seat, log *slog.Logger) *founding {
 	ctx, cancel := context.WithCancel(context.Background())
 	f := &founding{cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer h.reapSoon()
 		defer close(f.done)
 		for {
-			f.err = found(ctx, h.config, seat, h.log, &h.importing)
+			f.err = found(ctx, folder, seat, h.log, &h.importing)
 			if !errors.Is(f.err, remote.ErrNoAnswer) || !sleep.For(ctx, ledgerRetry) {
 				break
 			}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,6 @@ type group struct {
 	err    error          // why it is nil
 
 	founding *founding
-	label    label // for its folder, once the signer has accepted that
 }
 
 func (h *host) unlock(c *config.Config, seats []config.Seat) ([]group, error) {
@@ -40,36 +40,21 @@ func (h *host) unlock(c *config.Config, seats []config.Seat) ([]group, error) {
 }
 
 // start enters groups in the table, running or failed. If asked, it first founds those that have no history.
-//
-// Those with no data go last. By then each folder of release 0.3.0 has a label, if its group has accepted it.
 func (h *host) start(groups []group, found bool) {
-	h.prepareFolders(groups)
-	var withData, empty []group
-	var seats []config.Seat
-	for _, g := range groups {
-		if g.err == nil && !hasDisk(h.config.Folder(g.seat)) {
-			empty = append(empty, g)
-		} else {
-			withData, seats = append(withData, g), append(seats, g.seat)
-		}
-	}
-	h.startPrepared(withData, found)
-	for i, g := range empty {
-		empty[i].err = checkAllAccepted(h.config, g.seat, seats)
-	}
-	h.startPrepared(empty, found)
-}
-
-func (h *host) startPrepared(groups []group, found bool) {
+	all, surveyErr := surveyFolders(h.config.Data)
 	var starting errgroup.Group
 	starting.SetLimit(parallelGroups)
 	for _, g := range groups {
 		h.identities.Add(g.keys.Identity)
 		node := h.ledger(g.seat.Ledger, h.calls)
+		folder, err := all.find(h.config.Data, h.directory, g.seat)
+		g.err = cmp.Or(surveyErr, err)
+		member, _ := g.keys.Place(g.seat.Charter)
 		c := signer.Config{
 			Charter:   g.seat.Charter,
 			Keys:      g.keys,
-			Dir:       h.config.Folder(g.seat),
+			Dir:       folder,
+			Accept:    noteMoves(folder, g.seat, member),
 			Network:   h.network,
 			Endpoints: g.seat.Endpoints,
 			Ledger:    node.Treasury(g.seat.Charter.Wallet().Script()),
@@ -81,21 +66,19 @@ func (h *host) startPrepared(groups []group, found bool) {
 			SigningAlarm:  h.alarm,
 		}
 		starting.Go(func() error {
-			if g.err == nil && found && checkBlank(h.config, g.seat) == nil {
-				g.founding, g.err = h.beginFounding(g.seat, c.Log), errFounding
+			if g.err == nil && found && checkBlank(folder) == nil {
+				g.founding, g.err = h.beginFounding(folder, g.seat, c.Log), errFounding
 				h.groups.put(g)
 				return nil
 			}
 			if g.err == nil {
+				c.Log.Info("starting", "folder", folder)
 				g.signer, g.err = signer.Start(c)
 			}
 			if g.err != nil {
 				c.Log.Error("the group could not start", "error", g.err)
 			} else {
 				go h.watch(g.signer, func(ctx context.Context) { renewClaim(ctx, node, c.Charter, c.Log) })
-				if err := g.label.write(c.Dir); err != nil {
-					c.Log.Warn("can't write the folder's label", "error", err)
-				}
 			}
 			h.groups.put(g)
 			return nil
@@ -203,7 +186,7 @@ func (h *host) reload(configFile, data string) error {
 		h.groups.put(g)
 	}
 	h.useCertificates(c)
-	h.files = files
+	h.files, h.directory = files, c.Directory
 	h.web.api.Resize(files.API)
 	h.calls = h.ledgerCalls(c)
 	h.start(fresh, false)

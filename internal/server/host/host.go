@@ -35,7 +35,8 @@ import (
 
 // host is what the groups of a process share.
 type host struct {
-	config     *config.Config // as at the start; a reload changes only the groups and the certificates
+	config     *config.Config       // as at the start; a reload changes only the groups and the certificates
+	directory  *directory.Directory // as at the last reload
 	sink       *logsink.Sink
 	log        *slog.Logger
 	lock       *keys.Lock
@@ -77,7 +78,7 @@ func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found
 	if err != nil {
 		return err
 	}
-	h := &host{config: c, sink: sink, log: sink.Logger(c.LogLevel, c.LogJSON), lock: c.Lock(), ledgers: map[string]*remote.Client{}, ended: make(chan struct{}, 1)}
+	h := &host{config: c, directory: c.Directory, sink: sink, log: sink.Logger(c.LogLevel, c.LogJSON), lock: c.Lock(), ledgers: map[string]*remote.Client{}, ended: make(chan struct{}, 1)}
 	// All that an operator can get wrong fails here, before any group has started.
 	first, err := h.unlock(c, c.Seats)
 	if err != nil {

@@ -55,7 +55,7 @@ func newLoop(s *Signer) (*loop, error) {
 		return nil, err
 	}
 	fingerprint := s.cfg.Charter.Fingerprint()
-	filters := s.cfg.Filters.NewCache(store.DiskDir(s.cfg.Dir), fingerprint[:], folder.State, s.cfg.Log)
+	filters := s.cfg.Filters.NewCache(folder.Dir(), fingerprint[:], folder.State, s.cfg.Log)
 	r, err := replica.Open(time.Now(), replica.Config{
 		Charter: s.cfg.Charter, Identity: s.cfg.Keys.Identity, Incarnation: rand.Uint64(),
 		Workers: runtime.NumCPU(), Limits: replica.DefaultLimits(), Filters: filters, Log: s.cfg.Log,

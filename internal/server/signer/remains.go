@@ -19,8 +19,12 @@ func ReadRemains(dir string, c *charter.Charter, k *keys.Signer, read func(treas
 	if _, err := os.Stat(dir); err != nil { // opening would create it
 		return err
 	}
+	self, ok := k.Place(c)
+	if !ok {
+		return errors.New("the keys are not those of any member of the charter")
+	}
 	cfg := Config{Charter: c, Keys: k, Dir: dir, Filters: ids.NewBudget(ids.DefaultBudget), Log: slog.New(slog.DiscardHandler)}
-	l, err := (&Signer{cfg: cfg, parser: replica.NewParser(c)}).openSalvaged(nil)
+	l, err := (&Signer{cfg: cfg, self: self, parser: replica.NewParser(c)}).openSalvaged(nil)
 	if err != nil {
 		return err
 	}

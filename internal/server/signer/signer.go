@@ -11,13 +11,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"syscall"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/ledger"
@@ -35,7 +33,8 @@ import (
 type Config struct {
 	Charter   *charter.Charter
 	Keys      *keys.Signer
-	Dir       string // the data folder; a missing one is an empty disk
+	Dir       string                 // the data folder; a missing one is an empty disk
+	Accept    func(store.Disk) error // optional: see [store.Options]
 	Network   *peer.Network
 	Endpoints []string // the members' peer addresses, in the charter's order
 	Ledger    ledger.Ledger
@@ -69,36 +68,11 @@ type Signer struct {
 	err  error // set before done closes
 }
 
-// Found creates the data folder with which a member of a new group begins. If the charter names an
-// opening pool, Found imports it from l, and calls progress with the coins read so far.
-func Found(ctx context.Context, dir string, c *charter.Charter, l ledger.Ledger, handover io.Reader, progress func(coins uint64)) error {
-	folder, err := store.Open(dir, store.Options{})
-	if err != nil {
-		return err
-	}
-	var coins func(each func([]bitcoin.Coin) error) error
-	if c.Opening != (charter.Opening{}) {
-		coins = func(each func([]bitcoin.Coin) error) error {
-			var read uint64
-			return l.Coins(ctx, c.Opening.Position, func(chunk []bitcoin.Coin) error {
-				if read += uint64(len(chunk)); progress != nil {
-					progress(read)
-				}
-				return each(chunk)
-			})
-		}
-	}
-	return errors.Join(replica.FoundFrom(folder.Disk, c, coins, handover), folder.Close())
-}
-
 // Start opens the data folder and joins the group. The signer catches up by itself.
 func Start(cfg Config) (*Signer, error) {
 	self, ok := cfg.Keys.Place(cfg.Charter)
 	if !ok {
 		return nil, errors.New("the keys are not those of any member of the charter")
-	}
-	if err := checkNoLedgersMarker(cfg.Dir); err != nil {
-		return nil, err
 	}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
@@ -133,10 +107,15 @@ func untrustworthy(err error) bool {
 	return errors.Is(err, store.ErrCorrupt) || errors.Is(err, replica.ErrDiverged)
 }
 
+// owner is whose a signer's folder is. The member counts from 1, and 0 means any: founding takes no keys.
+func owner(c *charter.Charter, member int) store.Owner {
+	return store.Owner{Kind: store.Signer, Charter: c.Fingerprint(), Member: uint8(member)}
+}
+
 func (s *Signer) storeOptions() store.Options {
 	return store.Options{
 		Cache: s.cfg.Cache, Log: s.cfg.Log, Checked: checkpoint.Checked, Vital: replica.Vital(), Repeated: replica.Repeated(),
-		Genuine: s.parser.Genuine, Own: s.parser.BlocksOf(s.self), Accept: checkNotALedgers,
+		Genuine: s.parser.Genuine, Own: s.parser.BlocksOf(s.self), Owner: owner(s.cfg.Charter, s.self+1), Accept: s.cfg.Accept,
 	}
 }
 

@@ -3,6 +3,7 @@
 package memstore
 
 import (
+	"errors"
 	"sync"
 
 	"quorate/internal/base/store"
@@ -16,25 +17,27 @@ type Disk struct {
 	store.Disk
 
 	// Hook, if set, runs before each operation, with a name such as "state.write" or "blocks.sync".
-	// The parts are state, blocks and history; the verbs are get, scan, write, sync, append, read
-	// and prune. If it returns an error or panics, the operation has no effect.
+	// The parts are state, blocks, history, facts and disk; the verbs are get, scan, write, sync, append, read,
+	// prune, put and switch. If it returns an error or panics, the operation has no effect.
 	Hook func(op string) error
 	// MaxRecord is the largest record that the logs take: the real disk's limit, unless it is scaled down.
 	MaxRecord int
 
-	mu              sync.Mutex // guards the three parts; never held during a callback
+	mu              sync.Mutex // guards the parts; never held during a callback
 	state           *kv
 	blocks, history *log
+	facts           *facts
 	rotted          bool
 }
 
 // New returns an empty disk.
-func New() *Disk { return assemble(newKV(), log{}, log{}) }
+func New() *Disk { return assemble(newKV(), log{}, log{}, nil) }
 
-func assemble(state kv, blocks, history log) *Disk {
+func assemble(state kv, blocks, history log, known store.Changes) *Disk {
 	d := &Disk{MaxRecord: store.MaxRecord, state: &state, blocks: &blocks, history: &history}
 	state.part, blocks.part, history.part = part{d, "state"}, part{d, "blocks"}, part{d, "history"}
-	d.Disk = store.Disk{State: d.state, Blocks: d.blocks, History: d.history}
+	d.facts = &facts{part{d, "facts"}, known}
+	d.Disk = store.Disk{State: d.state, Blocks: d.blocks, History: d.history, Facts: d.facts}
 	return d
 }
 
@@ -48,16 +51,44 @@ func (d *Disk) Crash(rng Rand) {
 	d.history.crash(rng)
 }
 
-// Clone returns an independent copy without the hook, such as a backup. It is cheap.
+// Clone returns an independent copy without the hook, such as an image of the disk, which can't tell
+// that it is one. It is cheap.
 func (d *Disk) Clone() *Disk {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	clone := assemble(d.state.clone(), d.blocks.clone(), d.history.clone())
+	clone := assemble(d.state.clone(), d.blocks.clone(), d.history.clone(), d.facts.known)
 	clone.MaxRecord, clone.rotted = d.MaxRecord, d.rotted
 	return clone
 }
 
-// part ties one of the three parts to its disk.
+// Copy is like [Disk.Clone] for a copy of the files, which knows that it is one.
+func (d *Disk) Copy() *Disk {
+	c := d.Clone()
+	c.facts.known = c.facts.known.With(store.Changes{store.Copied: {}})
+	return c
+}
+
+// Convert is like [store.Convert]. The hook sees the draft's operations too, and then "disk.switch".
+func (d *Disk) Convert(logs store.Logs, change func(draft store.Disk) error) error {
+	draft := d.Clone()
+	if draft.Hook = d.Hook; logs == store.EmptyLogs {
+		*draft.blocks, *draft.history = log{part: draft.blocks.part}, log{part: draft.history.part}
+	}
+	if err := change(draft.Disk); err != nil {
+		return err
+	}
+	if err := errors.Join(draft.State.Sync(), draft.Blocks.Sync(), draft.History.Sync()); err != nil {
+		return err
+	}
+	return part{d, "disk"}.do("switch", func() {
+		draft.state.part, draft.blocks.part, draft.history.part = d.state.part, d.blocks.part, d.history.part
+		*d.state, *d.blocks, *d.history, d.facts.known = *draft.state, *draft.blocks, *draft.history, draft.facts.known
+		d.blocks.reopen()
+		d.history.reopen()
+	})
+}
+
+// part ties one of the parts to its disk.
 type part struct {
 	disk *Disk
 	name string

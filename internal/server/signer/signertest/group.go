@@ -73,7 +73,7 @@ func Start(t *testing.T, played ...int) *Group {
 		honest = honest.Without(i)
 	}
 	for i := range honest.All() {
-		must(0, signer.Found(t.Context(), g.Dirs[i], g.Charter, g.Ledger.seenBy(i), nil, nil))
+		must(0, signer.Found(t.Context(), g.Dirs[i], g.Charter, signer.Founding{Ledger: g.Ledger.seenBy(i)}))
 		g.Run(i)
 	}
 	g.Client = must(client.New(client.Config{Charter: g.Charter, URLs: urls, Key: g.Requester}))

@@ -1,0 +1,177 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// filesUnder returns the contents of all files under a folder, by path.
+func filesUnder(t *testing.T, files vfs.FS, dir string) map[string]string {
+	found := map[string]string{}
+	_, err := anyFolder(files, dir, func(dir string, plain []string) (bool, error) {
+		for _, name := range plain {
+			found[dir+"/"+name] = string(contentOf(t, files, dir+"/"+name))
+		}
+		return false, nil
+	})
+	check(t, err)
+	return found
+}
+
+const earlierSteps = 12
+
+// earlierFolder makes a folder of format 3 with several volumes, and a block.
+func earlierFolder(t *testing.T, files vfs.FS, dir string) {
+	f, err := Open(dir, small(t, files))
+	check(t, err)
+	for n := range earlierSteps {
+		check(t, step(f.State, n))
+	}
+	for n := uint64(0); f.State.(*diskKV).volumes.end().volume < 2; n++ {
+		check(t, raise(f.State, fmt.Sprintf("filler %d", n), noise(n, 100<<10)...))
+	}
+	check(t, errors.Join(f.Blocks.Append(1, recordFor(1)), f.Close()))
+	makeEarlier(t, files, dir, 3)
+}
+
+func TestAnEarlierFolderIsUntouchedUntilTheSwitch(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	earlierFolder(t, vfs.Default, dir)
+	before := filesUnder(t, vfs.Default, DiskDir(dir))
+	o := small(t, vfs.Default)
+	o.Tentative = true
+	open := func() *Folder {
+		f, err := Open(dir, o)
+		check(t, err)
+		return f
+	}
+	f := open()
+	own, ownErr := os.Stat(DiskDir(dir) + "/state/0000000001.volume")
+	shared, err := os.Stat(f.Dir() + "/state/0000000001.volume")
+	if check(t, errors.Join(ownErr, err)); !os.SameFile(own, shared) {
+		t.Error("a sealed volume was copied")
+	}
+	check(t, errors.Join(raise(f.State, "first"), f.Blocks.Append(2, recordFor(2)), f.Close()))
+	if f = open(); !f.Draft() || !has(t, f.State, "first") {
+		t.Error("a restart lost the draft")
+	}
+	if check(t, f.Close()); !maps.Equal(before, filesUnder(t, vfs.Default, DiskDir(dir))) {
+		t.Fatal("the earlier release's disk was written")
+	}
+
+	l, err := openLog(vfs.Default, DiskDir(dir)+"/blocks", segmentSize) // the operator goes back for a while
+	check(t, err)
+	check(t, errors.Join(l.Append(7, recordFor(7)), l.Close()))
+	f = open()
+	if keys, _ := keysIn(f.Blocks); fmt.Sprint(keys) != "[1 7]" || has(t, f.State, "first") {
+		t.Errorf("a stale draft was used, with the blocks %v", keys)
+	}
+	check(t, errors.Join(raise(f.State, "second"), f.Switch()))
+	if f = open(); f.Draft() || !has(t, f.State, "second") || f.Facts.Get(Copied) != nil {
+		t.Error("the draft is not the folder's own disk")
+	}
+	check(t, f.Close())
+}
+
+func TestARefusedConversionLeavesTheFolderAsItWas(t *testing.T) {
+	t.Parallel()
+	disk, refusal := vfs.NewMem(), errors.New("refused")
+	earlierFolder(t, disk, "/data")
+	before := filesUnder(t, disk, "/data")
+	o := small(t, disk)
+	o.Accept = func(d Disk) error { return errors.Join(raise(d.State, "half"), refusal) }
+	if _, err := Open("/data", o); !errors.Is(err, refusal) || !maps.Equal(before, filesUnder(t, disk, "/data")) {
+		t.Errorf("the folder has changed, or the error is %v", err)
+	}
+}
+
+// The process dies at each write of two conversions in turn, with and without a power loss.
+func TestAConversionIsAllOrNothing(t *testing.T) {
+	t.Parallel()
+	sound := vfs.NewCrashableMem()
+	earlierFolder(t, sound, "/data")
+	sound = sound.CrashClone(vfs.CrashCloneCfg{})
+	before := filesUnder(t, sound, "/data/current")
+	for writes, done := 0, false; !done; writes++ {
+		disk := sound.CrashClone(vfs.CrashCloneCfg{})
+		err := Convert("/data", small(t, dieAfter(disk, writes)), EmptyLogs, func(d Disk) error {
+			return errors.Join(step(d.State, earlierSteps), d.Facts.Put(Changes{Era: {1}}))
+		})
+		if done = err == nil; !done && !errors.Is(err, syscall.EIO) {
+			t.Fatalf("after %d writes: %v", writes, err)
+		}
+		lost := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: writes % 2 * 50, RNG: rand.New(rand.NewPCG(uint64(writes), 0))})
+		for _, left := range []*vfs.MemFS{lost, disk} {
+			if format, _ := readFormat(left, "/data/current/FORMAT"); format == 3 && !maps.Equal(before, filesUnder(t, left, "/data/current")) {
+				t.Fatalf("after %d writes the earlier release's disk has changed", writes)
+			}
+			f, err := Open("/data", small(t, left))
+			if err != nil {
+				t.Fatalf("after %d writes: %v", writes, err)
+			}
+			keys, err := keysIn(f.Blocks)
+			got := fmt.Sprintf("%d %d %d", len(contents(t, f.State))/keysPerStep-earlierSteps, keys, f.Facts.Get(Era))
+			if check(t, errors.Join(err, f.Close())); got != "1 [] [1]" && (done || got != "0 [1] []") {
+				t.Fatalf("after %d writes the new steps, blocks and era are %s", writes, got)
+			}
+		}
+	}
+}
+
+// otherFileSystem returns an empty folder that no rename from the test's own can reach, if the machine has one.
+func otherFileSystem(t *testing.T) string {
+	dir, err := os.MkdirTemp("/dev/shm", "quorate-test-")
+	if err != nil {
+		return t.TempDir()
+	}
+	t.Cleanup(func() { check(t, os.RemoveAll(dir)) })
+	return dir
+}
+
+func TestAnyPartOfAFolderCanLieOnADiskOfItsOwn(t *testing.T) {
+	t.Parallel()
+	for _, part := range []string{"", "current", "current/state", "current/blocks", "current/history", "current/replaced", "damaged"} {
+		t.Run(part, func(t *testing.T) {
+			t.Parallel()
+			dir, elsewhere := filepath.Join(t.TempDir(), "main"), otherFileSystem(t)
+			link, o := filepath.Join(dir, part), small(t, vfs.Default)
+			check(t, errors.Join(os.MkdirAll(filepath.Dir(link), 0o700), os.Symlink(elsewhere, link), os.Mkdir(elsewhere+"/lost+found", 0o700)))
+			want := func(after string, steps int) {
+				f, err := Open(dir, o)
+				check(t, err)
+				found := 0
+				for has(t, f.State, fmt.Sprint("00/", found)) {
+					found++
+				}
+				if target, _ := os.Readlink(link); found != steps || target != elsewhere || f.Facts.Get(Copied) != nil {
+					t.Errorf("after %s it has %d steps, or has left its disk, or passes for a copy", after, found)
+				}
+				check(t, errors.Join(f.DropReplaced(), f.Close()))
+			}
+			check(t, Create(dir, o, aSigner, func(d Disk) error { return step(d.State, 0) }))
+			want("its creation", 1)
+			check(t, Convert(dir, o, KeepLogs, func(d Disk) error { return step(d.State, 1) }))
+			want("a conversion", 2)
+			for _, name := range []string{stateDir, blocksDir, historyDir} {
+				check(t, os.Remove(filepath.Join(DiskDir(dir), name, markFile)))
+			}
+			_, err := Salvage(dir, o, func(Reader) uint64 { return 0 })
+			check(t, err)
+			want("a repair", 2)
+			check(t, SetAside(dir))
+			want("it was set aside", 0)
+			if kept, err := WasSetAside(dir); !kept {
+				t.Errorf("the disk that was set aside is gone: %v", err)
+			}
+		})
+	}
+}

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// A disk knows that it is a copy by two birthmarks. A birthmark is a file's inode number and time of birth. It lasts
+// through a rename, a change of owner or mode, and a new link to the file, and no program that copies files can set it.
+//
+//   - The superblock has the birthmark of the disk's folder. That shows a copy in a new folder, even one of hard links.
+//   - The seal is a file that holds its own birthmark, and is replaced whenever the disk moves on. That shows files
+//     that were put back over the present ones: the old text is then in a later file.
+//
+// An image of a whole file system has both as they were, and so has an original that is put back after its copy has run.
+const factFolder Fact = "store/folder"
+
+const (
+	sealFile = "SEAL"
+	// resealEvery bounds the cost, which is a new file and an fsync. A copy can go unnoticed only if it was taken
+	// within this time before a crash, and is put back in place.
+	resealEvery = time.Second
+)
+
+// seal keeps an open disk's seal fresh.
+type seal struct {
+	path    string
+	renewer chore
+	closing chan struct{}
+}
+
+// openSeal sets [Copied] if a disk is a copy. From then on the disk is an original, whose own copies show in turn.
+func openSeal(disk string, facts Facts) (*seal, error) {
+	s := &seal{path: filepath.Join(disk, sealFile), closing: make(chan struct{})}
+	folder, err := birthmark(disk)
+	broken, sealErr := s.broken()
+	if err := errors.Join(err, sealErr); err != nil {
+		return nil, err
+	}
+	changes := Changes{factFolder: folder}
+	if was := facts.Get(factFolder); was != nil && (broken || !bytes.Equal(was, folder)) {
+		changes[Copied] = []byte{}
+	}
+	if err := facts.Put(changes); err != nil {
+		return nil, err
+	}
+	return s, s.renew()
+}
+
+// broken reports whether the seal is another file's. One that is missing or damaged says nothing, since
+// otherwise a bad bit on each of four disks would stop the group.
+func (s *seal) broken() (bool, error) {
+	own, err := birthmark(s.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	var inode, born uint64
+	text, _ := os.ReadFile(s.path)
+	return parseStamp(text, s.path, &inode, &born) == nil && !bytes.Equal(text, own), err
+}
+
+// renew doesn't sync the folder. If a power loss undoes the rename, the last seal is back, and it is as true of itself.
+func (s *seal) renew() error {
+	file, err := os.OpenFile(s.path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	own, err := birthmark(file.Name())
+	if err == nil {
+		_, err = file.Write(own)
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), s.path)
+}
+
+// renewSoon is for when the disk has moved on.
+func (s *seal) renewSoon() {
+	s.renewer.soon(func() {
+		_ = s.renew() // the last seal stays, and a failing disk shows in the owner's own writes
+		select {
+		case <-time.After(resealEvery):
+		case <-s.closing:
+		}
+	})
+}
+
+// Close must follow the disk's last write.
+func (s *seal) Close() error {
+	close(s.closing)
+	s.renewer.Wait()
+	return s.renew()
+}

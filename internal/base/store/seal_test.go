@@ -1,0 +1,97 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func shell(t *testing.T, dir, script string) {
+	t.Helper()
+	if _, err := exec.LookPath("rsync"); err != nil && strings.Contains(script, "rsync") {
+		t.Skip("rsync is not installed")
+	}
+	command := exec.Command("sh", "-ec", script)
+	command.Dir = dir
+	if said, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v: %s", script, err, said)
+	}
+}
+
+// runOn adds a block to a folder, and reports whether that knew itself for a copy.
+func runOn(t *testing.T, dir string) bool {
+	f, err := Open(dir, small(t, vfs.Default))
+	check(t, err)
+	check(t, errors.Join(f.Blocks.Append(1, recordFor(1)), f.Close()))
+	return f.Facts.Get(Copied) != nil
+}
+
+func TestARestoredFolderKnowsThatItIsACopy(t *testing.T) {
+	t.Parallel()
+	for _, way := range []struct{ save, restore string }{
+		{"cp -r data backup", "rm -r data; cp -r backup data"},
+		{"cp -a data backup", "rm -r data; mv backup data"},
+		{"cp -a data backup", "cp -a backup/. data"},
+		{"cp -al data backup", "rm -r data/current; cp -al backup/current data"},
+		{"tar cf backup data", "tar xf backup"},
+		{"tar cf backup data", "tar xf backup --overwrite"},
+		{"rsync -a data/ backup; sleep 1", "rsync -a --delete backup/ data"},
+		{"rsync -a data/ backup; sleep 1", "rsync -a --inplace backup/ data"},
+	} {
+		t.Run(way.restore, func(t *testing.T) {
+			t.Parallel()
+			home := t.TempDir()
+			runOn(t, home+"/data")
+			if shell(t, home, way.save); runOn(t, home+"/data") {
+				t.Fatal("the original passes for a copy")
+			}
+			shell(t, home, way.restore)
+			_, err := Salvage(home+"/data", Options{}, func(Reader) uint64 { return 0 }) // it may be a mixture of old and new
+			if check(t, err); !runOn(t, home+"/data") {
+				t.Fatal("the copy passes for the original")
+			}
+			if !runOn(t, home+"/data") {
+				t.Error("it does after a restart")
+			}
+		})
+	}
+}
+
+func TestAnOriginalStaysOne(t *testing.T) {
+	t.Parallel()
+	home := t.TempDir()
+	runOn(t, home+"/first")
+	for _, script := range []string{
+		"mv first data", "chmod -R g+r data; chown -R $(id -u) data", "find data -exec touch {} +",
+		"echo damaged > data/current/SEAL", "rm data/current/SEAL",
+	} {
+		if shell(t, home, script); runOn(t, home+"/data") {
+			t.Fatalf("it passes for a copy after %s", script)
+		}
+	}
+}
+
+// No start or stop comes between the backup and the crash.
+func TestTheSealOfARunningFolderMovesOnWithItsBlocks(t *testing.T) {
+	t.Parallel()
+	f, err := Open(t.TempDir(), small(t, vfs.Default))
+	check(t, err)
+	defer release(f)
+	saved := contentOf(t, vfs.Default, f.seal.path)
+	check(t, errors.Join(f.Blocks.Append(1, recordFor(1)), f.Blocks.Sync()))
+	for deadline := time.Now().Add(time.Minute); bytes.Equal(saved, contentOf(t, vfs.Default, f.seal.path)); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the seal stays")
+		}
+	}
+	check(t, os.WriteFile(f.seal.path, saved, 0o600))
+	if broken, err := f.seal.broken(); !broken {
+		t.Errorf("the old seal fits: %v", err)
+	}
+}
