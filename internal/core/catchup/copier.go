@@ -226,7 +226,7 @@ func (c *Copier) take(now time.Time, peer int, next uint64) error {
 		return nil
 	case len(body) == 0:
 		return errUseless
-	case q.Subject == Manifest:
+	case q.Subject == Outline, q.Subject == Branches:
 		return c.takeManifest(now, body)
 	}
 	proof, err := DecodeStateProof(body)

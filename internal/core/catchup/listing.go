@@ -5,14 +5,8 @@ import (
 	"quorate/internal/core/checkpoint"
 )
 
-// The first name in a query for a [Manifest] says which part is wanted. Release 0.2.0 passes over it, and gives all.
-const (
-	partOutline  = "outline"
-	partBranches = "branches" // their prefixes follow
-)
-
 // listing fetches what a copy needs of its state's manifest: the outline, and then the branches that differ from
-// the disk's. From release 0.2.0 it gets the whole manifest instead.
+// the disk's.
 type listing struct {
 	summary checkpoint.Summary
 	target  *checkpoint.Copy // once the outline has come
@@ -21,11 +15,11 @@ type listing struct {
 
 // query returns the next one, and about how many bytes it covers.
 func (l *listing) query(chunkSize int) (q Query, size uint64) {
-	q = Query{Subject: Manifest, Offset: uint64(len(l.start)), Segments: []string{partOutline}}
+	q = Query{Subject: Outline, Offset: uint64(len(l.start))}
 	if l.target == nil {
-		return q, checkpoint.EncodedSize(l.start, l.summary)
+		return q, checkpoint.OutlineSize(l.start, l.summary)
 	}
-	q.Segments[0] = partBranches
+	q.Subject = Branches
 	for _, b := range l.target.Unlisted() {
 		if size >= q.Offset+uint64(chunkSize) || len(q.Segments) == maxSegments {
 			break
@@ -39,7 +33,7 @@ func (l *listing) query(chunkSize int) (q Query, size uint64) {
 func (l *listing) take(disk store.KV, body []byte, chunkSize int) error {
 	_, size := l.query(chunkSize)
 	if l.start = append(l.start, body...); l.target == nil {
-		size = checkpoint.EncodedSize(l.start, l.summary)
+		size = checkpoint.OutlineSize(l.start, l.summary)
 	}
 	switch have := uint64(len(l.start)); {
 	case have > size || have < size && len(body) < chunkSize:
@@ -49,7 +43,7 @@ func (l *listing) take(disk store.KV, body []byte, chunkSize int) error {
 	case have < size:
 		return nil
 	}
-	manifest, err := checkpoint.DecodeManifest(l.start, l.summary)
+	manifest, err := checkpoint.DecodeOutline(l.start, l.summary)
 	if l.start = nil; err == nil {
 		l.target, err = checkpoint.NewCopy(disk, manifest)
 	}
@@ -75,15 +69,4 @@ func (l *listing) ready() *checkpoint.Copy {
 		return nil
 	}
 	return l.target
-}
-
-// manifestChunk answers a query for a [Manifest].
-func manifestChunk(state store.Reader, manifest *checkpoint.ManifestReader, q Query, size int) ([]byte, error) {
-	switch {
-	case len(q.Segments) == 0:
-		return manifest.Read(state, q.Offset, size)
-	case q.Segments[0] == partOutline:
-		return manifest.ReadOutline(state, q.Offset, size)
-	}
-	return manifest.ReadBranches(state, q.Segments[1:], q.Offset, size)
 }

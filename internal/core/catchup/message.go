@@ -23,7 +23,8 @@ type Subject uint8
 const (
 	Epochs   Subject = iota // certified history, from Epoch on
 	Offer                   // the peer's [StateProof]; it then keeps that state for the asker
-	Manifest                // of that state
+	Outline                 // of that state's manifest
+	Branches                // of that manifest, one after another
 	Segments                // of that state, one after another
 )
 
@@ -32,17 +33,16 @@ type Query struct {
 	ID      uint64 // echoed in the reply
 	Subject Subject
 	// Epoch is the first of history. In an Offer it names the checkpoint that the asker prefers, if any.
-	Epoch uint64
-	// Offset is the bytes of a manifest or of the first segment that the asker has. For history it is the
-	// size of chunk that the asker prefers, if any. Release 0.2.0 passes over both wishes.
-	Offset   uint64
-	Segments []string // their ids; for a manifest, see partOutline
+	Epoch    uint64
+	Size     int      // of the chunk of history that the asker prefers, if any
+	Offset   uint64   // the bytes that the asker has of the outline, the first branch or the first segment
+	Segments []string // their ids, or the prefixes of branches
 }
 
 // Append appends the encoding of q.
 func (q Query) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(codec.AppendInt(binary.AppendUvarint(dst, q.ID), int(q.Subject)), q.Epoch)
-	dst = codec.AppendInt(binary.AppendUvarint(dst, q.Offset), len(q.Segments))
+	dst = codec.AppendInt(binary.AppendUvarint(codec.AppendInt(dst, q.Size), q.Offset), len(q.Segments))
 	for _, id := range q.Segments {
 		dst = codec.AppendBytes(dst, id)
 	}
@@ -51,7 +51,7 @@ func (q Query) Append(dst []byte) []byte {
 
 // ReadQuery reads what [Query.Append] wrote.
 func ReadQuery(r *codec.Reader) Query {
-	q := Query{ID: r.Uvarint(), Subject: Subject(r.Int(int(Segments))), Epoch: order.ReadRound(r), Offset: r.Uvarint()}
+	q := Query{ID: r.Uvarint(), Subject: Subject(r.Int(int(Segments))), Epoch: order.ReadRound(r), Size: r.Int(MaxBody), Offset: r.Uvarint()}
 	for range r.Count(maxSegments, 1) {
 		q.Segments = append(q.Segments, string(r.Bytes(checkpoint.MaxKey)))
 	}

@@ -47,7 +47,7 @@ func (r *Replayer) Advance(now time.Time, head receipt.Head, wanted bool) (Histo
 	}
 	if peer, ok := r.best(now, head.Height+1); ok && wanted && !now.Before(r.hedgeAt) {
 		size := r.peers[peer].speed.askSize(r.ChunkSize)
-		r.ask(now, peer, Query{Subject: Epochs, Epoch: head.Height + 1, Offset: uint64(size)}, size)
+		r.ask(now, peer, Query{Subject: Epochs, Epoch: head.Height + 1, Size: size}, size)
 		r.striding = r.striding && got.Records != nil // a hedge ends the run
 		r.hedgeAt, r.from[peer] = now.Add(hedgeAfter+r.fastest().timeFor(size)), head
 	}
@@ -72,7 +72,7 @@ func (r *Replayer) take(now time.Time, peer int, next uint64) History {
 	case !ok && len(body) > 0:
 		p.failed(now, lieRest)
 		r.unfit[peer] = r.from[peer]
-	case h.size < int(q.Offset)/2 || len(h.Links) > 2*r.CheckpointEpochs:
+	case h.size < q.Size/2 || len(h.Links) > 2*r.CheckpointEpochs:
 		p.failed(now, failureRest)
 	default:
 		p.served(h.size)

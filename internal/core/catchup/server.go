@@ -160,8 +160,8 @@ func (t *Task) Run() (Reply, error) {
 func (t *Task) read() ([]byte, error) {
 	s := t.server
 	if t.query.Subject == Epochs {
-		size := min(cmp.Or(t.query.Offset, MaxBody), uint64(s.ChunkSize))
-		return historyChunk(s.disk.History, chunker{group: s.Group.ID, size: int(size), latest: t.latest, next: t.query.Epoch})
+		size := min(cmp.Or(t.query.Size, MaxBody), s.ChunkSize)
+		return historyChunk(s.disk.History, chunker{group: s.Group.ID, size: size, latest: t.latest, next: t.query.Epoch})
 	}
 	if t.pin == nil {
 		return nil, nil
@@ -198,8 +198,10 @@ func (p *pin) chunk(q Query, size int, rest func()) (data []byte, err error) {
 		return nil, err
 	case q.Subject == Offer:
 		return proof, nil
+	case q.Subject == Outline:
+		return p.manifest.ReadOutline(state, q.Offset, size)
 	default:
-		return manifestChunk(state, &p.manifest, q, size)
+		return p.manifest.ReadBranches(state, q.Segments, q.Offset, size)
 	}
 	for i := 0; i < len(q.Segments) && err == nil && uint64(len(data)) < q.Offset+uint64(size); i++ {
 		data, err = checkpoint.AppendSegment(data, state, q.Segments[i])

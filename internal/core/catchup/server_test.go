@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/checkpoint"
@@ -64,12 +65,17 @@ func TestServingAManifestReadsItAboutOnce(t *testing.T) {
 	check(checkpoint.Index(disk.State))
 	state, chunks := &counter{Reader: disk.State}, 0
 	frozen := &pin{state: state}
-	for served := size; served == size; chunks++ {
-		data, err := frozen.chunk(Query{Subject: Manifest, Offset: uint64(chunks * size)}, size, nil)
+	outline, err := frozen.chunk(Query{Subject: Outline}, size, nil)
+	check(err)
+	served := 0
+	for rows := codec.NewReader(codec.NewReader(outline).Bytes(size)); rows.Len() > 0; chunks++ {
+		data, err := frozen.chunk(Query{Subject: Branches, Segments: []string{string(rows.Bytes(checkpoint.MaxKey))}}, size, nil)
 		check(err)
-		served = len(data)
+		served += len(data)
+		rows.Uvarint()
+		rows.Take(32)
 	}
-	if state.reads > 2*segments {
+	if served < 32*segments || state.reads > 2*segments {
 		t.Errorf("%d chunks of a manifest of %d entries read %d", chunks, segments, state.reads)
 	}
 }

@@ -13,7 +13,7 @@ func TestOnlyLateRepliesAddToPatience(t *testing.T) {
 	s, now := newSources(Config{Group: &order.Group{Keys: make([]ed25519.PublicKey, 1)}}, 1), time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	p := &s.peers[0]
 	for range 8 {
-		s.ask(now, 0, Query{Subject: Manifest}, 0)
+		s.ask(now, 0, Query{Subject: Outline}, 0)
 		now = now.Add(p.wait())
 		p.collect(now)
 	}

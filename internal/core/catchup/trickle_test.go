@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"bytes"
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 	"quorate/internal/core/order"
 )
 
-// A whole manifest, as release 0.2.0 gives it, can't be checked before its end. An old state's has hundreds of chunks.
+// An outline can't be checked before its end, and a liar can claim one of hundreds of chunks for an old state.
 func TestALiarThatTricklesALargeManifestIsSoonLeft(t *testing.T) {
 	const liar, chunkSize = 3, 2 << 20
 	began := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -22,6 +23,7 @@ func TestALiarThatTricklesALargeManifestIsSoonLeft(t *testing.T) {
 	c.listing.summary = c.proof.State
 
 	junk := bytes.Repeat([]byte{1}, chunkSize)
+	binary.PutUvarint(junk, c.proof.State.ManifestSize)
 	var open Reply
 	var due time.Time
 	for now := began; c.chooser == liar; now = now.Add(50 * time.Millisecond) {

@@ -57,8 +57,9 @@ func BenchmarkOldManifest(b *testing.B) {
 	timed("large-drop-ms", drop(0, dropped))
 	timed("serve-ms", func() {
 		var reader ManifestReader
-		for offset := uint64(0); offset < s.Summary().ManifestSize; offset += chunk {
-			must(reader.Read(disk, offset, chunk))
+		must(reader.ReadOutline(disk, 0, chunk))
+		for _, b := range reader.branches.branches {
+			must(reader.ReadBranches(disk, []string{b.prefix}, 0, chunk))
 		}
 	})
 }

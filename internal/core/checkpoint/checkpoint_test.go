@@ -107,11 +107,7 @@ func TestAStoreAgreesWithAPlainDiskThatIsIndexedAfresh(t *testing.T) {
 // copyFrom copies up to limit segments, and installs them if that was all.
 func copyFrom(source store.KV, disk store.KV, limit int) error {
 	var reader ManifestReader
-	read := reader.ReadOutline
-	if len(contents(source))%3 == 0 { // as from release 0.2.0
-		read = reader.Read
-	}
-	target := must(DecodeManifest(must(read(source, 0, 1<<30)), must(Open(source)).Summary()))
+	target := must(DecodeOutline(must(reader.ReadOutline(source, 0, 1<<30)), must(Open(source)).Summary()))
 	c, err := NewCopy(disk, target)
 	if err != nil {
 		return err
@@ -182,7 +178,7 @@ func TestACrashLeavesTheOldStateOrTheWholeCopy(t *testing.T) {
 
 func TestNoChangedByteIsCopied(t *testing.T) {
 	source := randomDisk(rand.New(rand.NewPCG(4, 4))).State
-	manifest, summary := wholeManifest(source), must(Open(source)).Summary()
+	summary := must(Open(source)).Summary()
 	eachChange := func(sound []byte, try func([]byte) error) {
 		for i := range sound {
 			data := append([]byte{}, sound...)
@@ -192,13 +188,9 @@ func TestNoChangedByteIsCopied(t *testing.T) {
 			}
 		}
 	}
-	eachChange(manifest, func(data []byte) error {
-		_, err := DecodeManifest(data, summary)
-		return err
-	})
 	var reader ManifestReader
 	eachChange(must(reader.ReadOutline(source, 0, 1<<30)), func(data []byte) error {
-		target, err := DecodeManifest(data, summary)
+		target, err := DecodeOutline(data, summary)
 		if err != nil {
 			return err
 		}
@@ -214,7 +206,9 @@ func TestNoChangedByteIsCopied(t *testing.T) {
 		return nil
 	})
 	for _, disk := range []*memstore.Disk{indexed(), memstore.New()} {
-		c := must(NewCopy(disk.State, must(DecodeManifest(manifest, summary))))
+		target := must(loadEntries(source, prefixManifest))
+		target.Summary()
+		c := must(NewCopy(disk.State, target))
 		for _, s := range must(c.Missing()) {
 			eachChange(must(AppendSegment(nil, source, s.ID)), func(data []byte) error { return c.Put(s, data) })
 		}

@@ -20,7 +20,7 @@ const restAfter = 64
 // change again. So a branch that rests keeps only its hash and size in memory, and its entries stay on the disk.
 //
 // The disk has a table with a row for each branch: those two figures while it rests, and otherwise nothing. So a
-// start reads only the branches in use. Others who write the manifest ignore the table, as release 0.2.0 does. It
+// start reads only the branches in use. Others who write the manifest ignore the table. It
 // counts only while its seal matches the stored certificate, and is otherwise made again from all the entries.
 type lazyManifest struct {
 	Manifest

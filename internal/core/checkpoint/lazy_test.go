@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -13,8 +12,12 @@ import (
 	"quorate/internal/base/store/memstore"
 )
 
-func wholeManifest(state store.Reader) []byte {
-	return must(new(ManifestReader).Read(state, 0, math.MaxInt))
+func wholeManifest(state store.Reader) (entries []byte) {
+	check(state.Scan([]byte(prefixManifest), endOf(prefixManifest), func(_, entry []byte) bool {
+		entries = append(entries, entry...)
+		return true
+	}))
+	return entries
 }
 
 // scanCounter counts the keys that scans visit.
@@ -78,7 +81,9 @@ func TestAnOldManifestStaysOnTheDisk(t *testing.T) {
 	if got := s.inMemory(); got != restAfter+1 {
 		t.Errorf("%d entries are in memory", got)
 	}
-	must(DecodeManifest(wholeManifest(disk), s.Summary()))
+	if stored := must(loadEntries(disk, prefixManifest)).Summary(); stored != s.Summary() {
+		t.Errorf("the disk's entries have the summary %v", stored)
+	}
 }
 
 // Branches of four lengths interleave, rest and wake, with checkpoints waiting to be committed. In between the
@@ -163,9 +168,18 @@ func TestAWrongTableIsMadeAgainAndAWrongEntryIsDamage(t *testing.T) {
 func TestAManifestIsTheSameInAnyParts(t *testing.T) {
 	disk, rng := oldDisk(10_000), rand.New(rand.NewPCG(7, 8))
 	whole, reader := wholeManifest(disk), new(ManifestReader)
+	check(reader.open(disk))
 	for range 100 {
 		from, size := rng.IntN(len(whole)+1000), 1+rng.IntN(100_000)
-		if got := must(reader.Read(disk, uint64(from), size)); !bytes.Equal(got, whole[min(from, len(whole)):min(from+size, len(whole))]) {
+		offset, prefixes := uint64(from), []string(nil)
+		for _, b := range reader.branches.branches {
+			if prefixes == nil && offset >= b.size {
+				offset -= b.size
+			} else {
+				prefixes = append(prefixes, b.prefix)
+			}
+		}
+		if got := must(reader.ReadBranches(disk, prefixes, offset, size)); !bytes.Equal(got, whole[min(from, len(whole)):min(from+size, len(whole))]) {
 			t.Fatalf("%d bytes from %d differ", size, from)
 		}
 	}
@@ -180,7 +194,7 @@ func TestACopyOfAnOldStateReadsOnlyWhatDiffers(t *testing.T) {
 		b.Set(segmentKey(segments), []byte("new"))
 	})
 	var reader ManifestReader
-	c := must(NewCopy(disk, must(DecodeManifest(must(reader.ReadOutline(source, 0, 1<<20)), s.Summary()))))
+	c := must(NewCopy(disk, must(DecodeOutline(must(reader.ReadOutline(source, 0, 1<<20)), s.Summary()))))
 	if missing := must(c.Missing()); len(missing) > 0 || len(c.Unlisted()) != 1 {
 		t.Fatalf("%d segments and %d branches are wanted", len(missing), len(c.Unlisted()))
 	}
@@ -202,7 +216,7 @@ func TestACopyToAnEmptyDiskListsAPartAtATime(t *testing.T) {
 	source, disk := oldDisk(45<<10+2), memstore.New().State
 	check(copyFrom(source, disk, 2500))
 	var reader ManifestReader
-	c := must(NewCopy(disk, must(DecodeManifest(must(reader.ReadOutline(source, 0, 1<<20)), must(Open(source)).Summary()))))
+	c := must(NewCopy(disk, must(DecodeOutline(must(reader.ReadOutline(source, 0, 1<<20)), must(Open(source)).Summary()))))
 	must(c.Missing())
 	if wanted := c.Unlisted(); len(wanted) > 41 || wanted[0].Prefix != prefixOf(string(segmentKey(2500))) {
 		t.Errorf("%d branches are wanted, from %x on", len(wanted), wanted[0].Prefix)

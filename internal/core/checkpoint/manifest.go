@@ -135,26 +135,6 @@ func (m *Manifest) Summary() Summary {
 	return Summary{[32]byte(top.Sum(nil)), m.size}
 }
 
-// DecodeManifest undoes [ManifestReader.Read] or [ManifestReader.ReadOutline]. It returns [ErrMismatch] unless the result has the summary want.
-func DecodeManifest(data []byte, want Summary) (*Manifest, error) {
-	if len(data) > 0 && data[0] == 0 {
-		return decodeOutline(data, want)
-	}
-	m, r, last := new(Manifest), codec.NewReader(data), ""
-	for r.Len() > 0 {
-		s := readEntry(r)
-		if s.ID <= last { // also keeps the insertions cheap
-			return nil, ErrMismatch
-		}
-		m.set(s)
-		last = s.ID
-	}
-	if r.Close() != nil || m.Summary() != want {
-		return nil, ErrMismatch
-	}
-	return m, nil
-}
-
 var errBadEntry = fmt.Errorf("%w: an entry of the state's manifest", store.ErrCorrupt)
 
 // loadEntries reads the manifest whose entries are stored under a prefix.

@@ -9,7 +9,7 @@ import (
 // An outline lists a manifest's branches, and is a thousandth of an old one's size. A copy begins with that, and
 // then fetches only the branches that differ from its own.
 //
-// It is a zero, which no manifest begins with, and then bytes with a row for each branch: its prefix, size and hash.
+// It is a length, and then a row for each branch: its prefix, size and hash.
 // The digest covers only the hashes. The rest of a row is proven by the branch's entries, a peer's or the disk's own.
 
 func (m *Manifest) outline() []byte {
@@ -18,21 +18,22 @@ func (m *Manifest) outline() []byte {
 	for _, b := range m.branches {
 		rows = append(binary.AppendUvarint(codec.AppendBytes(rows, b.prefix), b.size), b.hash[:]...)
 	}
-	return codec.AppendBytes([]byte{0}, rows)
+	return codec.AppendBytes(nil, rows)
 }
 
-// EncodedSize returns the size of what a peer has begun to send for a summary: its manifest, or the outline of that.
-// The start must have 11 bytes, or be all.
-func EncodedSize(start []byte, of Summary) uint64 {
-	if len(start) == 0 || start[0] != 0 {
+// OutlineSize returns the size of the outline that a peer has begun to send for a summary, or a bound before it has.
+// The start must have 10 bytes, or be all.
+func OutlineSize(start []byte, of Summary) uint64 {
+	if len(start) == 0 {
 		return of.ManifestSize
 	}
-	rows, n := binary.Uvarint(start[1:])
-	return uint64(1+max(n, 0)) + min(rows, of.ManifestSize) // a row is shorter than an entry
+	rows, n := binary.Uvarint(start)
+	return uint64(max(n, 0)) + min(rows, of.ManifestSize) // a row is shorter than an entry
 }
 
-func decodeOutline(data []byte, want Summary) (*Manifest, error) {
-	m, all := new(Manifest), codec.NewReader(data[1:])
+// DecodeOutline undoes [ManifestReader.ReadOutline]. It returns [ErrMismatch] unless the result has the summary want.
+func DecodeOutline(data []byte, want Summary) (*Manifest, error) {
+	m, all := new(Manifest), codec.NewReader(data)
 	r := codec.NewReader(all.Bytes(len(data)))
 	for r.Len() > 0 {
 		b := &branch{prefix: string(r.Bytes(MaxKey)), size: r.Uvarint(), resting: true}

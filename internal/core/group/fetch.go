@@ -28,6 +28,9 @@ type fetcher struct {
 
 // fetch asks for the blocks that are missing, and passes on those that peers have taken leases for.
 func (f *fetcher) fetch(now time.Time) {
+	for _, l := range f.order.Leases() {
+		f.send(l.Peer, Lease{l.Author, l.Until})
+	}
 	fetches, again := f.order.Missing(now)
 	f.Wake(again)
 	for _, ask := range fetches {
@@ -46,42 +49,43 @@ func fetchCost(b *order.Block) time.Duration {
 	return fetchBlockCost + time.Duration(len(b.Bytes))*fetchByteCost
 }
 
-// answer answers a Fetch or a FetchSince, if the peer has credit left.
+// answer answers a Fetch, a FetchSince or a Lease, if the peer has credit left.
 func (f *fetcher) answer(now time.Time, peer int, m Message) {
-	throttle := &f.throttles[peer]
-	if !throttle.Open(now, fetchCredit) {
+	if !f.throttles[peer].Open(now, fetchCredit) {
 		return
 	}
 	switch m := m.(type) {
+	case Lease:
+		f.order.Grant(order.Lease{Peer: peer, Author: m.Author, Until: m.Until})
 	case Fetch:
-		bytes := 0
-		answer := func(b *order.Block) {
-			if bytes >= fetchBytes {
-				return
-			}
-			if b, ok := f.stowed.whole(b); ok {
-				f.send(peer, b)
-				throttle.Spend(now, fetchCost(b))
-				bytes += len(b.Bytes)
-			}
-		}
-		for _, ref := range m {
-			f.order.Lease(peer, ref)
-			if b := f.order.Block(ref); b != nil {
-				answer(b)
-			}
-		}
-		if len(m) > 0 {
-			for _, b := range f.order.Trail(m[0]) {
-				answer(b)
-			}
-		}
+		f.sendNamed(now, peer, m)
 	case FetchSince:
 		for _, b := range beforeGap(uint64(m), f.order.Since(uint64(m), fetchBytes)) {
 			if b, ok := f.stowed.whole(b); ok {
 				f.sendBulk(peer, b)
-				throttle.Spend(now, fetchCost(b))
+				f.throttles[peer].Spend(now, fetchCost(b))
 			}
+		}
+	}
+}
+
+// sendNamed sends the named blocks, and then the trail of the first.
+func (f *fetcher) sendNamed(now time.Time, peer int, refs []order.Ref) {
+	if len(refs) == 0 {
+		return
+	}
+	var blocks []*order.Block
+	for _, ref := range refs {
+		if b := f.order.Block(ref); b != nil {
+			blocks = append(blocks, b)
+		}
+	}
+	blocks = append(blocks, f.order.Trail(refs[0])...)
+	for i, bytes := 0, 0; i < len(blocks) && bytes < fetchBytes; i++ {
+		if b, ok := f.stowed.whole(blocks[i]); ok {
+			f.send(peer, b)
+			f.throttles[peer].Spend(now, fetchCost(b))
+			bytes += len(b.Bytes)
 		}
 	}
 }

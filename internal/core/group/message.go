@@ -13,7 +13,7 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// Message is what signers send each other: an *order.Block, [Fetch], [FetchSince], [Evidence],
+// Message is what signers send each other: an *order.Block, [Fetch], [FetchSince], [Lease], [Evidence],
 // [Forecast], [PeerStatus], catchup.Query or catchup.Reply.
 type Message any
 
@@ -22,6 +22,12 @@ type Fetch []order.Ref
 
 // FetchSince asks for the blocks from a round on.
 type FetchSince uint64
+
+// Lease is an [order.Lease] on its way.
+type Lease struct {
+	Author int
+	Until  uint64
+}
 
 // Evidence names the blocks from which the sender decided epochs that have no history.
 type Evidence []order.Ref
@@ -47,6 +53,7 @@ type PeerStatus struct {
 const (
 	tagFetch = 16 + iota
 	tagFetchSince
+	tagLease
 	tagEvidence
 	tagPeerStatus
 	tagQuery
@@ -68,6 +75,8 @@ func Encode(m Message) []byte {
 		return encodeRefs(tagEvidence, m)
 	case FetchSince:
 		return binary.AppendUvarint([]byte{tagFetchSince}, uint64(m))
+	case Lease:
+		return binary.AppendUvarint(codec.AppendInt([]byte{tagLease}, m.Author), m.Until)
 	case Forecast:
 		return append(binary.AppendUvarint([]byte{tagForecast}, m.Epoch), m.Digest[:]...)
 	case PeerStatus:
@@ -148,6 +157,8 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 		m = Evidence(p.readRefs(r, order.MaxEvidence))
 	case tagFetchSince:
 		m = FetchSince(order.ReadRound(r))
+	case tagLease:
+		m = Lease{Author: r.Int(len(p.Group.Keys) - 1), Until: order.ReadRound(r)}
 	case tagForecast:
 		f := Forecast{Epoch: order.ReadRound(r)}
 		r.Fill(f.Digest[:])

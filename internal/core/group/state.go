@@ -107,7 +107,7 @@ func (s *State) receive(now time.Time, from int, m Message) {
 		if !s.chained() {
 			s.fetcher.followEvidence(now, from, m)
 		}
-	case Fetch, FetchSince:
+	case Fetch, FetchSince, Lease:
 		s.fetcher.answer(now, from, m)
 	}
 }

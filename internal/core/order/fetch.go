@@ -68,8 +68,8 @@ func (f *fetcher) postpone(now time.Time, ref Ref) {
 	}
 }
 
-// asks adds the fetches that are due, and returns when to call again.
-func (f *fetcher) asks(now time.Time, fetches []Fetch) (_ []Fetch, again time.Time) {
+// asks returns the fetches that are due, and when to call again.
+func (f *fetcher) asks(now time.Time) (fetches []Fetch, again time.Time) {
 	for backer := range f.queues {
 		for q := &f.queues[backer]; q.ready(now); {
 			w := q.wants[0]

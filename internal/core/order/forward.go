@@ -42,8 +42,11 @@ func (o *Orderer) Unordered(kind func(*Block) bool) bool { return o.pacer.Unorde
 // Foresee guesses the next epoch from its supporters, a round before that can be decided. It changes nothing.
 func (o *Orderer) Foresee() (Epoch, bool) { return o.committer.Foresee() }
 
-// Lease takes each reference in a peer's fetch, and notes those that are leases.
-func (o *Orderer) Lease(peer int, ref Ref) { o.relays.Lease(peer, ref) }
+// Leases returns the leases to send, of those that were taken since the last call.
+func (o *Orderer) Leases() []Lease { return o.relays.Leases() }
+
+// Grant takes a peer's lease.
+func (o *Orderer) Grant(l Lease) { o.relays.Grant(l) }
 
 // Relays returns the blocks that peers' leases have called for since the last call.
 func (o *Orderer) Relays() []Relay { return o.relays.Relays() }

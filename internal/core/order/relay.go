@@ -6,10 +6,6 @@ import "time"
 // keeps getting an author's blocks only by fetching them takes a lease: the peer that delivered one
 // passes on the next ones as they come. Leases are counted in rounds, so an idle group sends nothing,
 // and they end by themselves once the author's own copies arrive again.
-//
-// A lease travels in a fetch, as a reference without a hash whose round is the lease's last. A peer
-// that knows no leases finds no such block. The other peers get it with round zero, which asks for
-// nothing, but tells them of the cut.
 const (
 	leaseRounds = 32
 	// A link counts as cut when a fetch wins against the author's own copy although that is overdue,
@@ -48,6 +44,13 @@ type route struct {
 // grant is a lease that this signer has given.
 type grant struct {
 	until, passed uint64 // rounds
+}
+
+// Lease says that its sender is cut off from an author. Every peer hears of that, and one is asked to relay.
+type Lease struct {
+	Peer   int // to whom it goes, or from whom it came
+	Author int
+	Until  uint64 // the last round to pass on; zero for none
 }
 
 // Relay is a block to pass on to a peer.
@@ -122,15 +125,12 @@ func (rs *relays) passTo(peer int, r *route) {
 	}
 }
 
-func (rs *relays) Lease(peer int, ref Ref) {
-	if ref.Hash != [32]byte{} {
-		return
-	}
-	rs.noteCut(peer)
-	if peer != ref.Author {
-		r := &rs.routes[ref.Author]
-		r.given[peer].until = min(ref.Round, rs.top+2*leaseRounds)
-		rs.passTo(peer, r) // what came while the lease was on its way
+func (rs *relays) Grant(l Lease) {
+	rs.noteCut(l.Peer)
+	if l.Peer != l.Author {
+		r := &rs.routes[l.Author]
+		r.given[l.Peer].until = min(l.Until, rs.top+2*leaseRounds)
+		rs.passTo(l.Peer, r) // what came while the lease was on its way
 	}
 }
 
@@ -149,17 +149,16 @@ func (rs *relays) CutOff() (s Set) {
 	return s
 }
 
-// leases returns the fetches that carry the leases which are due.
-func (rs *relays) leases() (fetches []Fetch) {
+func (rs *relays) Leases() (leases []Lease) {
 	for author := range rs.renew.All() {
 		for peer := range Everyone(rs.group.size()).Without(rs.self).All() {
-			lease := Ref{Author: author}
+			lease := Lease{Peer: peer, Author: author}
 			if peer == rs.routes[author].via {
-				lease.Round = rs.routes[author].until
+				lease.Until = rs.routes[author].until
 			}
-			fetches = addFetch(fetches, peer, lease)
+			leases = append(leases, lease)
 		}
 	}
 	rs.renew = 0
-	return fetches
+	return leases
 }

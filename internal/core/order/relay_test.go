@@ -44,8 +44,7 @@ func TestABusySignerPutsOffAskingButNotForEver(t *testing.T) {
 func TestALeaseIsShortAndPassesOnOneBlockARound(t *testing.T) {
 	g, keys := testGroup(7, 5, 256)
 	o := New(g, 0, keys[0], Genesis())
-	o.Lease(5, Ref{Round: MaxRound, Author: 6})
-	o.Lease(4, Ref{Round: 50, Author: 6, Hash: [32]byte{1}}) // an ordinary fetch
+	o.Grant(Lease{Peer: 5, Author: 6, Until: MaxRound})
 	for round := uint64(1); round < 200; round++ {
 		for twin := range byte(3) {
 			o.Add(start, 6, &Block{Ref: Ref{Round: round, Author: 6, Hash: [32]byte{twin}}, Parents: []Ref{at(1, 1)}})

@@ -43,6 +43,7 @@ type delivery struct {
 	from, to int
 	block    *Block
 	fetch    []Ref
+	lease    *Lease
 }
 
 func newWorld(size, quorum, copies int, delay func(from, to int) time.Duration) *world {
@@ -88,8 +89,10 @@ func (w *world) deliver(d delivery) {
 	if d.block != nil {
 		n.Add(w.now, sender, d.block)
 	}
+	if d.lease != nil {
+		n.Grant(Lease{Peer: sender, Author: d.lease.Author, Until: d.lease.Until})
+	}
 	for _, ref := range d.fetch {
-		n.Lease(sender, ref)
 		if b := n.Block(ref); b != nil {
 			w.send(delivery{from: d.to, to: sender, block: b})
 		}
@@ -113,6 +116,9 @@ func (w *world) step(i int) {
 		for peer := range Everyone(w.group.size()).Without(n.self).All() {
 			w.send(delivery{from: i, to: peer, block: b})
 		}
+	}
+	for _, l := range n.Leases() {
+		w.send(delivery{from: i, to: l.Peer, lease: &l})
 	}
 	fetches, _ := n.Missing(w.now)
 	for _, f := range fetches {

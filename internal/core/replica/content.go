@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"quorate/internal/base/codec"
@@ -23,9 +24,6 @@ type Content struct {
 	Payload *treasury.Payload
 }
 
-// unsureBit is set in the encoded mark. No ledger gets that far.
-const unsureBit = 1 << 62
-
 // newLoadReport rounds as the encoding does. An author doesn't decode its own block, and if it read more
 // from it than its peers can, it would pick other signing sets, and their batches would wait for a timeout.
 func newLoadReport(backlog, distance time.Duration) cosign.LoadReport {
@@ -39,11 +37,8 @@ func (c *Content) Word() group.Word {
 
 // Append appends the encoding of c.
 func (c *Content) Append(dst []byte) []byte {
-	mark := c.Mark
-	if c.Unsure {
-		mark |= unsureBit
-	}
-	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, uint32(c.Incarnation)), mark)
+	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, uint32(c.Incarnation)), c.Mark)
+	dst = codec.AppendBool(dst, c.Unsure)
 	dst = codec.AppendInt(codec.AppendInt(dst, int(c.Backlog.Milliseconds())), int(c.Distance.Milliseconds()))
 	return c.Payload.Append(dst)
 }
@@ -54,15 +49,17 @@ type contents struct{ charter *charter.Charter }
 func (c contents) Verify(b *order.Block) error { return content(b).Payload.Verify(c.charter) }
 
 func (c contents) Decode(b *order.Block) error {
+	if b.Format != order.BlockFormat { // another would attest nothing
+		return fmt.Errorf("block: its format is %d, not %d", b.Format, order.BlockFormat)
+	}
 	r := codec.NewReader(b.Payload)
 	var incarnation [4]byte
 	r.Fill(incarnation[:])
 	reported := func() time.Duration {
 		return time.Duration(r.Int(int(cosign.MaxReported.Milliseconds()))) * time.Millisecond
 	}
-	mark := r.Uvarint()
 	b.Content = &Content{
-		Incarnation: uint64(binary.LittleEndian.Uint32(incarnation[:])), Mark: mark &^ unsureBit, Unsure: mark&unsureBit != 0,
+		Incarnation: uint64(binary.LittleEndian.Uint32(incarnation[:])), Mark: r.Uvarint(), Unsure: r.Bool(),
 		LoadReport: cosign.LoadReport{Backlog: reported(), Distance: reported()},
 		Payload:    treasury.ReadPayload(r, c.charter),
 	}

@@ -46,7 +46,7 @@ func TestABlockWithAForgedRequestIsRefused(t *testing.T) {
 
 func TestPeersReadTheSameClaimAsItsAuthor(t *testing.T) {
 	own := &Content{LoadReport: newLoadReport(7654321*time.Nanosecond, 1500*time.Microsecond), Payload: &treasury.Payload{}}
-	b := &order.Block{Format: 1, Payload: own.Append(nil)}
+	b := &order.Block{Format: order.BlockFormat, Payload: own.Append(nil)}
 	if err := (contents{seven.Charter}).Decode(b); err != nil {
 		t.Fatal(err)
 	}
@@ -86,4 +86,18 @@ func FuzzDecode(f *testing.F) {
 			_, _ = catchup.DecodeStateProof(reply.Body)
 		}
 	})
+}
+
+func TestAMarkAndItsDoubtAreSeparateFields(t *testing.T) {
+	for _, own := range []*Content{{Mark: 1 << 62}, {Mark: 5, Unsure: true}} {
+		own.Payload = &treasury.Payload{Speaks: treasury.Version}
+		b := &order.Block{Format: order.BlockFormat, Payload: own.Append(nil)}
+		must(t, contents{seven.Charter}.Decode(b))
+		if read := content(b).Word(); read != own.Word() {
+			t.Errorf("%+v is read as %+v", own.Word(), read)
+		}
+		if b.Format--; (contents{seven.Charter}).Decode(b) == nil {
+			t.Error("a block of an earlier format is read")
+		}
+	}
 }

@@ -65,7 +65,7 @@ func must(t *testing.T, err error) {
 func TestABlockIsChargedItsDecodedSize(t *testing.T) {
 	const spans = 1000
 	c := &Content{Payload: &treasury.Payload{Reports: []treasury.Report{{Confirmed: make([]treasury.Span, spans)}}}}
-	b := &order.Block{Format: 1, Payload: c.Append(nil)}
+	b := &order.Block{Format: order.BlockFormat, Payload: c.Append(nil)}
 	if err := (contents{seven.Charter}).Decode(b); err != nil {
 		t.Fatal(err)
 	}

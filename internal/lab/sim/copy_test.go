@@ -66,12 +66,12 @@ func (l *thinLink) pour() {
 
 // stateSize returns the bytes that an empty disk needs.
 func (c *calm) stateSize() int {
-	disk := c.nodes[0].disk.State
-	manifest, err := new(checkpoint.ManifestReader).Read(disk, 0, 1<<30)
+	disk := c.nodes[0].disk.Clone().State
+	state, err := checkpoint.Open(disk)
 	must(err)
 	all, err := checkpoint.Scrub(disk, "", 1<<40)
 	must(err)
-	return len(manifest) + int(all.Bytes)
+	return int(state.Summary().ManifestSize + all.Bytes)
 }
 
 func TestAnEmptyDiskIsFilledInTwiceTheTimeThatItsBytesNeed(t *testing.T) {

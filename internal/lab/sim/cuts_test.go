@@ -32,7 +32,8 @@ func newFarApart(t *testing.T, seed uint64) *farApart {
 		}
 	}
 	g.setScript(func(from *node, _ int, m replica.Message) replica.Message {
-		if _, ok := m.(group.Fetch); ok {
+		switch m.(type) {
+		case group.Fetch, group.Lease:
 			g.fetches++
 		}
 		if b, ok := m.(*order.Block); ok && b.Author != from.member {

@@ -107,7 +107,7 @@ func (w *world) checkFee(t *bitcoin.Template) {
 func (w *world) payloadIn(b *order.Block) *treasury.Payload {
 	r := codec.NewReader(b.Payload)
 	r.Take(4)     // the life
-	for range 3 { // the mark and the claim
+	for range 4 { // the mark, its doubt and the claim
 		r.Uvarint()
 	}
 	return treasury.ReadPayload(r, w.group.Charter)

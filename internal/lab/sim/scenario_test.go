@@ -144,7 +144,7 @@ func (s *scenario) addLiar(signer int, names []string) {
 		}
 		repertoire = append(repertoire, lie(name))
 	}
-	l := s.nodes[signer].corrupt(repertoire, stonewall{attitudes: [...]attitude{denies, helps, helps, quits}})
+	l := s.nodes[signer].corrupt(repertoire, stonewall{attitudes: [...]attitude{denies, helps, helps, helps, quits}})
 	l.favoured = order.Everyone(s.size / 2)
 }
 

@@ -121,7 +121,7 @@ func (l *liar) pester(victims order.Set) {
 	if victims == 0 {
 		return
 	}
-	kind, peer := w.rng.IntN(6), victims.After(l.member)
+	kind, peer := w.rng.IntN(7), victims.After(l.member)
 	for range pick(w, 10, 300) {
 		w.send(l.node, peer, replica.Encode(l.question(kind)))
 	}
@@ -132,8 +132,8 @@ func (l *liar) question(kind int) replica.Message {
 	round := pick(w, 0, 1+w.rng.Uint64N(l.latest.Round), order.MaxRound)
 	switch kind {
 	case 0:
-		lease := order.Ref{Round: round, Author: w.rng.IntN(w.size)}
-		refs := slices.Repeat(append(slices.Clone(l.latest.Parents), lease), order.MaxFetch)
+		madeUp := order.Ref{Round: round, Author: w.rng.IntN(w.size)}
+		refs := slices.Repeat(append(slices.Clone(l.latest.Parents), madeUp), order.MaxFetch)
 		return group.Fetch(refs[:order.MaxFetch])
 	case 1:
 		return group.FetchSince(round)
@@ -141,11 +141,13 @@ func (l *liar) question(kind int) replica.Message {
 		id := string([]byte{byte(0x10 + w.rng.IntN(9)), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}[:1+w.rng.IntN(11)])
 		return catchup.Query{
 			ID: w.rng.Uint64(), Subject: catchup.Subject(w.rng.IntN(len(l.attitudes))), Epoch: round,
-			Offset: pick[uint64](w, 0, 1, 1<<63, 1<<64-1), Segments: slices.Repeat([]string{id}, pick(w, 1, 1024)),
+			Offset: pick[uint64](w, 0, 1, 1<<63, 1<<64-1), Size: pick(w, 0, 1, catchup.MaxBody), Segments: slices.Repeat([]string{id}, pick(w, 1, 1024)),
 		}
 	case 3:
 		return catchup.Reply{ID: w.rng.Uint64N(2), Body: l.latest.Bytes}
 	case 4:
+		return group.Lease{Author: w.rng.IntN(w.size), Until: round}
+	case 5:
 		return group.Evidence(append(slices.Clone(l.latest.Parents), order.Ref{Round: round, Author: l.member}))
 	}
 	return group.PeerStatus{Ask: true, Incarnation: w.rng.Uint64(), Integrity: group.Intact, Yours: round, Offers: round}

@@ -16,7 +16,7 @@ import (
 
 // protocolVersion covers the frames and the messages in them. Raise it only when signers of the old
 // and the new kind can't work together. The plan's rules change without it: see treasury.Version.
-const protocolVersion = 2
+const protocolVersion = 3
 
 // hello is the first thing that each side sends after TLS, and the side that answers goes first.
 // The version leads it in every version of the protocol.
@@ -46,7 +46,7 @@ func (n *Network) readHello(in io.Reader) (h hello, err error) {
 		return h, err
 	}
 	if version := binary.LittleEndian.Uint32(b); version != n.version {
-		return h, refusal{fmt.Errorf("it speaks protocol version %d, and this signer speaks version %d", version, n.version)}
+		return h, refusal{otherVersion(version, n.version)}
 	}
 	if _, err := io.ReadFull(in, b[4:]); err != nil {
 		return h, err
@@ -58,6 +58,15 @@ func (n *Network) readHello(in io.Reader) (h hello, err error) {
 		return h, refusal{errors.New("it is not serving any charter that has this signer's identity key")}
 	}
 	return h, nil
+}
+
+// otherVersion says which of the two operators must upgrade.
+func otherVersion(theirs, ours uint32) error {
+	remedy := "it runs an earlier release, and must be upgraded"
+	if theirs > ours {
+		remedy = "it runs a later release, so this signer must be upgraded"
+	}
+	return fmt.Errorf("it speaks protocol version %d, and this signer speaks version %d: %s (see docs/upgrading.md)", theirs, ours, remedy)
 }
 
 // call dials a target. The link that it returns sends its hello once it is started.

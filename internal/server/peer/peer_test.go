@@ -165,11 +165,13 @@ func TestSignersThatDisagreeSayWhy(t *testing.T) {
 		group   *chartertest.Group
 		version uint32
 	}{
-		"its charter differs":            {otherPolicy, protocolVersion},
-		"is not serving the charter":     {treasury(1), protocolVersion},
-		"has this signer's identity key": {replace(0), protocolVersion},
-		"has another identity key":       {replace(1), protocolVersion},
-		"speaks protocol version 77":     {treasury(0), 77},
+		"its charter differs":                   {otherPolicy, protocolVersion},
+		"is not serving the charter":            {treasury(1), protocolVersion},
+		"has this signer's identity key":        {replace(0), protocolVersion},
+		"has another identity key":              {replace(1), protocolVersion},
+		"version 3: it runs an earlier release": {treasury(0), 2},
+		"this signer must be upgraded":          {treasury(0), protocolVersion + 1},
+		"speaks protocol version 77":            {treasury(0), 77},
 	} {
 		x, y := newHost(t), newHostAt(t, "127.0.0.1:0", theirs.version)
 		b, a := y.join(t, theirs.group, 1, x.Addr()), x.join(t, treasury(0), 0, y.Addr())
