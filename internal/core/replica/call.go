@@ -102,6 +102,12 @@ func (r *Replica) ReadStatuses(now time.Time, view func(*treasury.Treasury) erro
 	r.admit(now, &call{view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, statuses: true, done: done})
 }
 
+// CheckLevel calls done once the signer has got as far as a quorum had after now. Nothing else tells an idle signer
+// of a cut that has just begun. It runs no round, unless the peers' answers don't come.
+func (r *Replica) CheckLevel(now time.Time, done func(error)) {
+	r.admit(now, &call{lookup: true, done: done})
+}
+
 // Unavailable says why the signer takes no calls now, or returns nil.
 func (r *Replica) Unavailable(now time.Time) *request.Error {
 	if r.running == nil {

@@ -72,7 +72,7 @@ func (x *readIndex) own(number Poll) Index {
 // take takes charge of a lookup at a sound signer, unless requests are held. Those may be
 // waiting for the time to pass, which only an epoch shows the plan, so then lookups go through the order.
 func (x *readIndex) take(c *call) bool {
-	if x.treasury.Summary().HeldRequests > 0 {
+	if c.view != nil && x.treasury.Summary().HeldRequests > 0 {
 		return false
 	}
 	x.queued = append(x.queued, c)
@@ -97,10 +97,18 @@ func (x *readIndex) hear(from int, index Index) {
 func (x *readIndex) advance(now time.Time) {
 	x.polls = slices.DeleteFunc(x.polls, func(p *poll) bool {
 		passed := x.passed(p)
+		for _, c := range p.calls {
+			if p.executed && c.view == nil { // it shows nothing, so it needs no mark and no vote
+				c.finish(nil)
+			}
+		}
+		if p.calls = slices.DeleteFunc(p.calls, (*call).finished); len(p.calls) == 0 {
+			return true
+		}
 		if !passed && !x.doubtful(p) && !x.Reached(now, p.deadline) {
 			return false
 		}
-		for _, c := range slices.DeleteFunc(p.calls, (*call).finished) {
+		for _, c := range p.calls {
 			if passed {
 				x.answerer.look(now, c)
 			} else {

@@ -191,11 +191,21 @@ func cutOff(t *testing.T, away int) (c *calm, repair func()) {
 }
 
 func TestASignerIsNotReadyWhileItIsCutOff(t *testing.T) {
-	knownbug.Expect(t, `it is ready half a second into a cut \(<nil>\)`)
 	const away = 6
-	c, _ := cutOff(t, away)
-	if c.play(500 * time.Millisecond); c.report(away).Ready {
-		t.Errorf("it is ready half a second into a cut (%v)", c.Err)
+	c, repair := cutOff(t, away)
+	c.play(500 * time.Millisecond)
+	round, level := c.report(0).Round, map[int]bool{}
+	for _, member := range []int{0, away} {
+		c.nodes[member].call(func(p *process, now time.Time) {
+			p.replica.CheckLevel(now, func(err error) { level[member] = err == nil })
+		})
+	}
+	if c.play(500 * time.Millisecond); level[away] || !level[0] || c.report(0).Round != round {
+		t.Errorf("during the cut, level: %v, after %d rounds (%v)", level, c.report(0).Round-round, c.Err)
+	}
+	repair()
+	if c.play(time.Second); !level[away] {
+		t.Errorf("it is not level a second after the cut (%v)", c.Err)
 	}
 }
 

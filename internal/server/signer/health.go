@@ -51,8 +51,28 @@ type PeerHealth struct {
 	Sent, Received uint64         // bytes
 }
 
-// Health describes the signer as it is now. If the loop does not answer, it says so, beside older figures.
+// levelWithin is how long a signer has to show that it is ready. One that hears nobody knows it by then.
+const levelWithin = 1500 * time.Millisecond
+
+// Health describes the signer as it is now. It is ready only if a quorum has answered it since this call began.
 func (s *Signer) Health() Health {
+	if h := s.ownView(); !h.Ready {
+		return h
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), levelWithin)
+	defer cancel()
+	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
+		l.replica.CheckLevel(now, func(err error) { answer(struct{}{}, err) })
+	})
+	h := s.ownView()
+	if h.Ready && err != nil {
+		h.Ready, h.Phase, h.Detail = false, "catching-up", "it could not show in time that it is level with a quorum"
+	}
+	return h
+}
+
+// ownView is what the signer knows without asking. If the loop does not answer, it says so, beside older figures.
+func (s *Signer) ownView() Health {
 	ctx, cancel := context.WithTimeout(context.Background(), longestTurn)
 	defer cancel()
 	h, err := ask(ctx, s, func(l *loop, now time.Time, answer func(Health, error)) {
