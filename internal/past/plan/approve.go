@@ -9,7 +9,6 @@ import "quorate/internal/past/oldchange"
 // takeApprovals counts a block's approvals.
 func (t *Treasury) takeApprovals(approvals []*oldchange.Approval) {
 	for _, a := range approvals {
-		t.store.Abandon()
 		switch {
 		case !t.mayApprove(a) || !t.rules.Approve(a, t.market.now):
 		case t.gate.version < 4 || a.Change.Action == oldchange.Pause:
@@ -25,7 +24,6 @@ func (t *Treasury) enactDue() {
 	if !t.ChangeIsDue() || t.rules.DueSince() > t.Committed().Epoch {
 		return
 	}
-	t.store.Abandon()
 	if change, carried := t.rules.TakeDue(t.latest()); carried {
 		t.enact(change)
 	}

@@ -88,18 +88,6 @@ func (p *Payload) firstLook(batch int, present uint64) uint64 {
 // WantsView returns the last epoch that needs a [View], or 0.
 func (t *Treasury) WantsView() uint64 { return t.doubts.wanted }
 
-// AwaitsViews reports whether that epoch still lacks the views of a quorum.
-func (t *Treasury) AwaitsViews() bool { return t.viewed() < t.doubts.wanted }
-
-// Decidable reports whether a batch that got these answers in that epoch is worth ordering again:
-// the treasury has learnt what its undecided requests were waiting for.
-func (t *Treasury) Decidable(epoch uint64, answers []request.Answer) bool {
-	ledger, clocks := t.viewed() >= epoch, t.Committed().Epoch >= epoch
-	return !slices.ContainsFunc(answers, func(a request.Answer) bool {
-		return a.Err == errAwaitsLedger && !ledger || a.Err == errAwaitsClocks && !clocks
-	})
-}
-
 // viewed returns the last epoch after which a quorum found the ledger no further than it is applied.
 func (t *Treasury) viewed() uint64 {
 	epochs := make([]uint64, 0, charter.MaxSize)
@@ -117,7 +105,6 @@ func (d *doubts) observe(s *paged.Store, in []Input, epoch, position uint64) {
 			a.last = view
 		}
 		for len(a.sightings) > 0 && a.sightings[0].expired(block.Payload.Clock) {
-			s.Abandon()
 			a.forgetOldest()
 		}
 	}
@@ -144,7 +131,6 @@ func (t *Treasury) doubt(l *look, refusal request.Code, w *request.Withdrawal) (
 		return nil
 	}
 	if !l.taken {
-		t.store.Abandon()
 		first := t.doubts.authors[l.Author].see(sighting{identify(l.batch), t.epoch, l.Payload.Clock})
 		if t.gate.version >= 4 {
 			first = max(first, l.Payload.firstLook(l.place, t.epoch))

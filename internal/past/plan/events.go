@@ -126,7 +126,6 @@ func (l *eventLog) add(kind eventKind, first, count uint64) {
 		n := min(count, eventsInPage-l.count%eventsInPage)
 		runs := l.last.runs
 		if i := len(runs) - 1; i >= 0 && runs[i].kind == kind && runs[i].first+runs[i].count == first {
-			paged.Keep(l.store, &runs[i].count)
 			runs[i].count += n
 		} else {
 			l.last.runs = append(runs, eventRun{kind, first, n})
@@ -149,8 +148,6 @@ func (l *eventLog) grow(n uint64) {
 		return
 	}
 	l.write(number)
-	paged.KeepElements(l.store, &l.cached.runs) // the next page takes their memory
-	paged.KeepElements(l.store, &l.cached.deposits)
 	l.cached, l.cachedNumber, l.last = l.last, number, eventPage{l.cached.runs[:0], l.cached.deposits[:0]}
 	if number >= RetainedEvents/eventsInPage {
 		l.store.Delete(eventKey(number - RetainedEvents/eventsInPage))

@@ -11,8 +11,10 @@ import (
 // Extent is how much a treasury has on record. Within one history each figure only grows.
 type Extent struct{ Requests, Templates, Confirmed uint64 }
 
-// Extent returns that of a treasury with these totals, and so many requests.
-func (s *Totals) Extent(requests uint64) Extent { return Extent{requests, s.Templates, s.Confirmed} }
+// Extent returns the treasury's extent.
+func (t *Treasury) Extent() Extent {
+	return Extent{t.records.count, t.totals.Templates, t.totals.Confirmed}
+}
 
 // Covers reports whether a state with this extent can come after one with the other.
 func (e Extent) Covers(earlier Extent) bool {
@@ -26,5 +28,5 @@ func ReadExtent(kv store.KV) (_ Extent, err error) {
 	head.Uvarint()
 	head.Fill(make([]byte, sha256.Size))
 	t.loadFigures(head)
-	return t.totals.Extent(t.records.count), nil
+	return t.Extent(), nil
 }

@@ -67,7 +67,6 @@ type payee struct {
 type flightPage struct {
 	first uint64
 	flightMarks
-	hashes  [flightsInPage]uint64 // of the txids, for [txidIndex]; here it needn't fetch each flight from memory
 	flights [flightsInPage]flight
 }
 
@@ -90,7 +89,6 @@ type flights struct {
 	pages     []*flightPage   // ascending
 	order     []uint64        // the first template of each
 	ids       strings.Builder // where the newest payees' ids are
-	byID      txidIndex
 	changed   []*flightPage
 	nextSave  uint64 // the first template that is not on disk
 }
@@ -109,20 +107,6 @@ func (t *Treasury) TemplateID(n uint64) (bitcoin.TxID, bool) {
 		return f.txid, true
 	}
 	return bitcoin.TxID{}, false
-}
-
-// Confirmed reports whether the order has applied an entry of the ledger that confirms a template.
-func (t *Treasury) Confirmed(n uint64) bool { return n < t.flights.next && t.flights.get(n) == nil }
-
-// Untagged reports whether a template in flight pays requests that it doesn't name, as only before rules 4.
-func (t *Treasury) Untagged(n uint64) bool {
-	f := t.flights.get(n)
-	return f != nil && len(f.payees) > 0 && f.Tag == 0
-}
-
-// TemplateByID undoes [Treasury.TemplateID].
-func (t *Treasury) TemplateByID(txid bitcoin.TxID) (n uint64, ok bool) {
-	return t.flights.byID.find(&t.flights, txid)
 }
 
 // InFlight yields the templates that are planned and not yet confirmed, in ascending order.
@@ -180,8 +164,6 @@ func (fs *flights) build(n uint64, s shape, requests []record, inputs []bitcoin.
 		fs.pages, fs.order = append(fs.pages, p), append(fs.order, n)
 	}
 	f := &p.flights[n%flightsInPage]
-	paged.Keep(fs.store, f)
-	paged.Keep(fs.store, &p.oldest)
 	f.shape, f.Inputs, f.Outputs = s, append(f.input[:0], inputs...), slices.Grow(f.outputs[:0], len(requests)+len(own))
 	if len(requests) > 0 {
 		f.addPayees(requests, &fs.ids)
@@ -244,8 +226,6 @@ func (fs *flights) remove(n uint64) {
 	fs.change(p)
 	p.confirmed |= 1 << (n % flightsInPage)
 	if p.done() {
-		paged.KeepElements(fs.store, &fs.pages)
-		paged.KeepElements(fs.store, &fs.order)
 		i, _ := fs.search(n)
 		fs.pages, fs.order = slices.Delete(fs.pages, i, i+1), slices.Delete(fs.order, i, i+1)
 	}
@@ -253,7 +233,6 @@ func (fs *flights) remove(n uint64) {
 
 // change comes before any change to a page's marks.
 func (fs *flights) change(p *flightPage) {
-	paged.Keep(fs.store, &p.flightMarks)
 	if !p.changed {
 		p.changed, fs.changed = true, append(fs.changed, p)
 	}
@@ -326,7 +305,6 @@ func (fs *flights) Spend(ref pool.Ref) bitcoin.Coin {
 	f := fs.get(n)
 	p := fs.page(n)
 	fs.change(p)
-	paged.Keep(fs.store, &f.spent)
 	p.spentFrom |= 1 << (n % flightsInPage)
 	f.spent |= 1 << (ref % maxOutputs)
 	return f.coin(int(ref % maxOutputs))
@@ -337,9 +315,7 @@ func (f *flight) coin(output int) bitcoin.Coin {
 	return bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: f.txid, Index: uint32(output)}, Amount: f.Outputs[output].Amount}
 }
 
-func (p *flightPage) setTxID(i int, txid bitcoin.TxID) {
-	p.flights[i].txid, p.hashes[i] = txid, hashTxID(&txid)
-}
+func (p *flightPage) setTxID(i int, txid bitcoin.TxID) { p.flights[i].txid = txid }
 
 // spent returns [flight.spent], mostly without reading the flight.
 func (p *flightPage) spent(i uint64) uint64 {

@@ -2,21 +2,12 @@ package plan
 
 import (
 	"sort"
-	"time"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/core/request"
-	"quorate/internal/identity/charter"
-	"quorate/internal/past/plan/rules"
 )
 
 // A refusal uses up an id, so a client with many requests wants to know first that all will be
 // admitted. This file lets it work that out from a [Summary] and the policy.
-
-// Forbids returns a function that says why a policy never allows a withdrawal, or "".
-func Forbids(network bitcoin.Network, p *charter.Policy) func(*request.Withdrawal) request.Code {
-	return rules.New(nil, 0, &charter.Charter{Network: network, Policy: *p}).Forbids
-}
 
 // admissible is the largest amount that the funds and the volume limit allow a new request.
 func (t *Treasury) admissible() bitcoin.Amount {
@@ -27,35 +18,4 @@ func (t *Treasury) admissible() bitcoin.Amount {
 	room := t.room()
 	most = max(min(most, room), 0)
 	return bitcoin.Amount(sort.Search(int(most), func(below int) bool { return t.lacksForNew(bitcoin.Amount(below+1), room) != "" }))
-}
-
-// LacksVolume reports whether the volume limit would refuse a new request at a time, or at the group's if that is later.
-func (t *Treasury) LacksVolume(amount bitcoin.Amount, at time.Time) bool {
-	return t.lacksForNew(amount, t.rules.Room(max(at.UnixMilli(), t.market.now))) == request.CodeVolumeLimit
-}
-
-// Overhead returns what n new requests need besides their amounts, of which least is the smallest.
-// If the amounts and funds fit in s.Spendable, and under a volume limit the amounts and volume fit
-// in s.Admissible, all are admitted, when they are sent from the largest down.
-//
-// That is more than their reserves. The plan does not know that more requests are coming, and may
-// spend what the first ones leave on fan-outs and, within a volume limit, on more inputs.
-func Overhead(w *bitcoin.Wallet, s Summary, n int, least bitcoin.Amount) (funds, volume bitcoin.Amount) {
-	if n < 2 {
-		return 0, 0
-	}
-	sizes, later := sizesOf(w), bitcoin.Amount(n-1)
-	price, earlier := sizes.price(s.FeeRate), later+bitcoin.Amount(s.Waiting)
-
-	// Fan-outs stop at twice the demand, and each payment may take a coin from that stock. A piece
-	// is worth about piecePayments requests. For each three coins gained, four may have been made.
-	demand := min(earlier+bitcoin.Amount(s.InFlight), maxStock)
-	gained := min(2*demand+minPieces+earlier, (s.Available+s.Pending)/((piecePayments-1)*(least+price.Fee)))
-	pieces := gained * minPieces / (minPieces - 1)
-	fanOuts := pieces*(s.FeeRate*sizes.own+price.Cost) + pieces/minPieces*s.FeeRate*sizes.frame
-	funds = later*sizes.reserve(s.FeeRate) + fanOuts
-
-	// A payment takes many small coins sooner than wait for a large one. Each coin is spent once.
-	inputs := min(earlier*maxInputs, bitcoin.Amount(s.Coins+s.InFlight*maxOutputs))
-	return funds, funds + (later+inputs)*price.Cost
 }

@@ -9,10 +9,7 @@ import (
 
 	"quorate/internal/base/store"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury/paged"
-	"quorate/internal/identity/charter"
 	"quorate/internal/past/plan/handover"
-	"quorate/internal/past/plan/rules"
 )
 
 // A successor's first records are its predecessor's, under the same numbers, so one rule finds an id
@@ -25,11 +22,6 @@ const inheritBatch = 1 << 16
 // maxInheritedHeld caps the sum of the inherited held requests, and leaves room for the group's own. No funds bound
 // it, since a salvage hands over ids that were never admitted. None is released, so it is never counted down.
 const maxInheritedHeld = math.MaxInt64 / 2
-
-// CheckSuccessor says whether a group with this charter's policy may follow the one behind a handover.
-func CheckSuccessor(c *charter.Charter, h handover.Header) error {
-	return rules.New(paged.New(nil), spaceRules, c).Inherit(h.Names)
-}
 
 func (t *Treasury) inherit(file io.Reader, b *store.Batch) error {
 	want := t.charter.Predecessor

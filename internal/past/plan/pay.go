@@ -8,7 +8,6 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
-	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/pool"
 	"quorate/internal/crypto/shalanes"
 )
@@ -122,7 +121,6 @@ func (t *Treasury) nameTemplates(planned Span) {
 	for p, members := range t.flights.pagesOf(planned) {
 		first := bits.TrailingZeros64(members)
 		flights := p.flights[first:bits.Len64(members)]
-		paged.Keep(t.store, &p.hashes)
 		txids := room[:len(flights)]
 		shalanes.SumTwice(txids, func(b []byte, i int) []byte { return flights[i].AppendUnsigned(b) })
 		for i := range flights {

@@ -170,11 +170,6 @@ func readVote(r *codec.Reader) Vote {
 	return v
 }
 
-// Size returns at most how many bytes the report adds to a payload.
-func (p *Report) Size() int {
-	return binary.MaxVarintLen64*(3+2*len(p.Confirmed)) + p.Deposits.Size() + len(p.Hash) + len(p.Facts)
-}
-
 func (p *Report) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, p.Position)
 	return p.Deposits.Append(appendSpans(dst, p.Confirmed))

@@ -12,7 +12,6 @@ import (
 	"quorate/internal/core/treasury/pool"
 	"quorate/internal/crypto/shalanes"
 	"quorate/internal/identity/charter"
-	"quorate/internal/past/oldchange"
 	"quorate/internal/past/plan/rules"
 )
 
@@ -57,40 +56,6 @@ func (t *Treasury) OutcomeLeaves(leaves []receipt.Hash, after uint64) (err error
 	return nil
 }
 
-// List returns up to limit requests with numbers above after, in order. The requester "" and the
-// status Unknown stand for any. A call does bounded work, so a page may be short or empty though
-// there are more: go on from next.
-func (t *Treasury) List(requester string, status request.Status, after uint64, limit int) (page []request.Record, next uint64, more bool, err error) {
-	defer paged.Catch(&err)
-	next = after
-	candidate := t.candidates(status)
-	for budget := scanBudget; next < t.records.count && len(page) < limit && budget > 0; budget-- {
-		if next = candidate(next + 1); next > t.records.count {
-			return page, t.records.count, false, nil
-		}
-		r := t.records.get(next)
-		if (requester == "" || requester == t.rules.Name(r.requester)) && (status == request.Unknown || status == t.status(r)) {
-			page = append(page, t.describe(r, string(r.id)))
-		}
-	}
-	return page, next, next < t.records.count, nil
-}
-
-// candidates returns a function that gives the first number, from one on, whose request may have a status.
-// Requests can stay held for ever, so it skips the settled ones after those too.
-func (t *Treasury) candidates(status request.Status) func(from uint64) uint64 {
-	open := uint64(0)
-	if status != request.Unknown && !status.Final() {
-		open = t.oldestOpen()
-	}
-	return func(from uint64) uint64 {
-		if h := &t.held; status == request.Received && h.queue.Len() > 0 && from <= h.last {
-			return max(from, min(h.first, open))
-		}
-		return max(from, open)
-	}
-}
-
 // oldestOpen returns a number below which every request is confirmed, refused or held.
 func (t *Treasury) oldestOpen() uint64 {
 	oldest := cmp.Or(t.held.floor, t.records.count+1)
@@ -105,32 +70,6 @@ func (t *Treasury) oldestOpen() uint64 {
 	return oldest
 }
 
-// Payment returns the request that an output of a template in flight pays, without reading the disk. It
-// has the txid whatever its status. An output to the treasury alone has no request.
-func (t *Treasury) Payment(n uint64, vout uint32) (request.Record, bool) {
-	f := t.flights.get(n)
-	if f == nil || int(vout) >= len(f.payees) {
-		return request.Record{}, false
-	}
-	return request.Record{
-		Number: f.payees[vout].request, Requester: t.rules.Name(f.requester), ID: f.payees[vout].id,
-		Script: f.Outputs[vout].Script, Amount: f.Outputs[vout].Amount, Status: t.templateStatus(n), TxID: f.txid, Vout: vout,
-	}, true
-}
-
-// AppendPayment appends the fact of [Treasury.Payment] for the chain of confirmations.
-func (t *Treasury) AppendPayment(dst []byte, n uint64, vout uint32) ([]byte, bool) {
-	f := t.flights.get(n)
-	if f == nil || int(vout) >= len(f.payees) {
-		return dst, false
-	}
-	fact := receipt.Fact{
-		Number: f.payees[vout].request, Requester: t.rules.Name(f.requester), ID: f.payees[vout].id,
-		Script: f.Outputs[vout].Script, Amount: int64(f.Outputs[vout].Amount), TxID: f.txid, Vout: vout,
-	}
-	return fact.Append(dst, receipt.Confirmations), true
-}
-
 // Pays yields the vout and the number of each request that a template in flight pays, in ascending order.
 func (t *Treasury) Pays(n uint64) iter.Seq2[uint32, uint64] {
 	return func(yield func(uint32, uint64) bool) {
@@ -142,15 +81,6 @@ func (t *Treasury) Pays(n uint64) iter.Seq2[uint32, uint64] {
 			}
 		}
 	}
-}
-
-// Payer returns for whom a template in flight pays, and how many requests. An internal one pays none.
-func (t *Treasury) Payer(n uint64) (requester string, requests int) {
-	f := t.flights.get(n)
-	if f == nil || f.kind != kindPayment {
-		return "", 0
-	}
-	return t.rules.Name(f.requester), len(f.payees)
 }
 
 func (t *Treasury) status(r record) request.Status {
@@ -203,16 +133,6 @@ func (t *Treasury) describeAt(r record, id string, status request.Status) reques
 		d.TxID, d.Vout = r.txid(), r.vout()
 	}
 	return d
-}
-
-// Holdup says why the next request to be planned has to wait, or returns "" if none does.
-func (t *Treasury) Holdup() string {
-	for _, l := range [...]line{lineLarge, lineShort, lineNew} {
-		if t.backlog.lines[l].Len() > 0 {
-			return t.reason(l)
-		}
-	}
-	return ""
 }
 
 // reason says why the requests in a line wait, unless the present epoch is about to plan them.
@@ -315,20 +235,4 @@ type Rules struct {
 func (t *Treasury) Rules() Rules {
 	successor, _ := t.rules.Successor()
 	return Rules{t.rules.Version(), t.rules.Paused(), t.rules.Policy(), t.rules.Pending(t.market.now), t.rules.Closed(), successor}
-}
-
-// Policy returns the policy in force, for less work than [Treasury.Rules].
-func (t *Treasury) Policy() *charter.Policy { return t.rules.Policy() }
-
-// RulesVersion likewise returns [Rules.Version].
-func (t *Treasury) RulesVersion() uint64 { return t.rules.Version() }
-
-// Wants reports whether ordering an approval could change anything. It could not if the approval is
-// for an earlier version, has expired, is pointless, renames a key or is counted already.
-// Before rules 3, a vote to resume is wanted only once [Treasury.Withholds] can judge it, and lets it pass.
-func (t *Treasury) Wants(a *oldchange.Approval) bool {
-	if t.gate.version < 3 && a.Change.Action == oldchange.Resume && (a.Change.Version > t.rules.Version() || t.Withholds(a)) {
-		return false
-	}
-	return t.mayApprove(a) && t.rules.Wants(a, t.market.now)
 }

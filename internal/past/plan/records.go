@@ -85,7 +85,6 @@ func (rs *records) add(requester int, key [32]byte, w *request.Withdrawal, refus
 		rs.cache[number%cachedPages] = &recordPage{number: number, data: make([]byte, 0, room)}
 	}
 	p := rs.change(number)
-	paged.Keep(rs.store, &p.data)
 	p.starts[i] = uint16(len(p.data))
 	b := codec.AppendBytes(codec.AppendBytes(codec.AppendInt(p.data, requester), w.ID), w.Script)
 	b = codec.AppendInt(codec.AppendUvarint(b, uint64(w.Amount)), slices.Index(refusals, refusal))
@@ -150,16 +149,12 @@ func (rs *records) changeProgress(number uint64) *[progressSize]byte {
 		end = int(p.starts[number%recordsInPage])
 	}
 	progress := (*[progressSize]byte)(p.data[end-progressSize:])
-	paged.Keep(rs.store, progress)
 	return progress
 }
 
 func (rs *records) change(number uint64) *recordPage {
 	p := rs.page(number)
 	if !p.changed {
-		paged.Keep(rs.store, &p.changed)
-		paged.KeepEntry(rs.store, rs.changed, number)
-		paged.Keep(rs.store, &p.data)
 		if len(p.data) > 0 { // the store may have kept it
 			p.data = append(make([]byte, 0, cap(p.data)), p.data...)
 		}

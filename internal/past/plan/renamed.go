@@ -1,11 +1,9 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury/paged"
 	"quorate/internal/past/plan/rules"
 )
 
@@ -94,46 +92,6 @@ func (t *Treasury) guardRetry(requester int, w *request.Withdrawal) *request.Err
 		t.gate.overrule()
 	}
 	return why
-}
-
-// screens reports whether the rules could pay an id of rules 1 again.
-func (t *Treasury) screens() bool {
-	names, _ := t.rules.OldNames()
-	return t.gate.agreed < 4 && names > 0
-}
-
-// Screen returns nil, or else the answers to a batch that a signer must keep out of the order: the rules in force
-// are older than 4, and could pay one of its ids again. A batch is signed as a whole, so the rest are left open too.
-func (t *Treasury) Screen(b *request.Batch) (answers []request.Answer, err error) {
-	defer paged.Catch(&err)
-	if !t.screens() {
-		return nil, nil
-	}
-	name, listed := t.rules.Policy().Requester(b.Key[:])
-	if !listed {
-		return nil, nil
-	}
-	requester, _ := t.rules.Number(name)
-	past := t.rules.Past(requester, &b.Key)
-	doubtful := map[string]*request.Error{}
-	for i := range b.Items {
-		w := &b.Items[i]
-		_, known := t.find(hashID(requester, w.ID), requester, w.ID)
-		_, renamed, possible := t.searchPast(&past, w.ID)
-		if w.Invalid != nil || known || renamed || slices.ContainsFunc(possible, func(r record) bool { return r.asks(w) }) {
-			continue
-		}
-		if why := t.errMayBePaid(requester, w); why != nil {
-			doubtful[w.ID] = why
-		}
-	}
-	if len(doubtful) == 0 {
-		return nil, nil
-	}
-	for _, w := range b.Items {
-		answers = append(answers, request.Answer{Record: request.Record{ID: w.ID}, Err: cmp.Or(w.Invalid, doubtful[w.ID], errBesideAmbiguous)})
-	}
-	return answers, nil
 }
 
 // lookUpRenamed is [Treasury.Lookup] for an id that has no record under the requester's name.

@@ -75,8 +75,6 @@ func (t *Treasury) noteReport(author int, r *Report) {
 		tl = new(tally)
 		f.tallies[r.Position] = tl
 	}
-	paged.Keep(t.store, tl)
-	paged.KeepElements(t.store, &tl.claims)
 	f.scratch = r.appendStored(f.scratch[:0])
 	if tl.add(claim{author, sha256.Sum256(f.scratch)}) >= t.charter.WeakQuorum() {
 		*tl = tally{vouched: true}
@@ -86,8 +84,6 @@ func (t *Treasury) noteReport(author int, r *Report) {
 
 // change comes before any change to a position's tally.
 func (f *feed) change(s *paged.Store, position uint64) {
-	paged.KeepEntry(s, f.tallies, position)
-	paged.KeepEntry(s, f.changed, position)
 	f.changed[position] = true
 }
 

@@ -170,19 +170,6 @@ func (t *Treasury) gathering() uint64 {
 	return n
 }
 
-// GatherEnds reports whether requests are waiting for a block from a member, to say that they have
-// gathered for long enough. It returns when that block is due, by the member's clock, which reads now.
-func (t *Treasury) GatherEnds(member int, now time.Time) (time.Time, bool) {
-	w, wait := &t.backlog.timer, t.rules.Policy().ShareWait
-	switch {
-	case t.gathering() == 0 || w.over>>member&1 == 1:
-		return now, false
-	case w.started>>member&1 == 0 || w.waited(member, now.UnixMilli(), wait):
-		return now, true
-	}
-	return time.UnixMilli(w.since[member]).Add(wait), true
-}
-
 func (w *timer) append(dst []byte, members int) []byte {
 	if w.last == 0 {
 		return appendNumbers(dst, 0)

@@ -164,7 +164,7 @@ func (t *Treasury) shrink() {
 	t.records.keepNewest()
 	t.store.Shrink()
 	t.scratch.taken, t.scratch.open = nil, nil
-	t.flights.byID, t.transcript, t.foreseen = txidIndex{}, nil, foreseen{}
+	t.transcript = nil
 }
 
 func (t *Treasury) loadFigures(head *codec.Reader) {

@@ -17,8 +17,7 @@
 //	close.go     a closed group's coins go to its successor, which began with its ids (inherit.go)
 //
 // The state is in records.go (requests), flights.go (unconfirmed templates), events.go, and the
-// packages ids, pool and rules. state.go puts it on disk, and query.go reads it. foresee.go plans an
-// epoch on trial.
+// packages ids, pool and rules. state.go puts it on disk, and query.go reads it.
 //
 // Nothing that is stored or hashed depends on a clock, map order, floating point, a local setting,
 // or when the state was flushed or opened. A payload may come from a liar: it can hold anything
@@ -87,13 +86,11 @@ type Treasury struct {
 	events  eventLog
 	totals  Totals
 
-	foreseen    foreseen
-	resumeCheck resumeCheck
-	scratch     struct{ taken, open []record } // room for a pass
-	transcript  []byte                         // what the present epoch adds to the hash chain
-	lastFound   uint64                         // the request that the last search for an id found, or 0
-	dirty       bool                           // an epoch was applied since the last flush
-	failed      error                          // a disk error left an epoch half applied
+	scratch    struct{ taken, open []record } // room for a pass
+	transcript []byte                         // what the present epoch adds to the hash chain
+	lastFound  uint64                         // the request that the last search for an id found, or 0
+	dirty      bool                           // an epoch was applied since the last flush
+	failed     error                          // a disk error left an epoch half applied
 }
 
 // Apply runs an epoch. Epochs rise from 1, and every signer must apply the same ones.
@@ -111,10 +108,7 @@ func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
 	if t.failed == nil {
 		func() {
 			defer paged.Catch(&t.failed)
-			var ok bool
-			if out, ok = t.redo(epoch, in); !ok {
-				out = t.apply(epoch, in)
-			}
+			out = t.apply(epoch, in)
 		}()
 	}
 	return out, t.failed
@@ -158,9 +152,6 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 func (t *Treasury) Busy() bool {
 	return len(t.chain.marks) > 1 || t.backlog.more || t.held.unseen > 0 || t.feed.more || t.gate.version < max(t.gate.agreed, 2)
 }
-
-// Waiting returns how many admitted requests have no template yet, besides those that are gathering or held.
-func (t *Treasury) Waiting() uint64 { return t.backlog.waiting - t.gathering() }
 
 // The kinds of entry in a transcript.
 const (

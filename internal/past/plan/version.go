@@ -44,14 +44,6 @@ func newGate(members int) gate {
 	return gate{version: 1, agreed: 1, speaks: slices.Repeat([]int64{1}, members), heard: make([]uint64, members)}
 }
 
-// CheckCharter fails if the group begins under rules that this program doesn't know.
-func CheckCharter(c *charter.Charter) error {
-	if c.PlanVersion > Version {
-		return fmt.Errorf("the charter's plan_version is %d, and this program knows only rules %d: %w", c.PlanVersion, Version, ErrUpgrade)
-	}
-	return nil
-}
-
 // Version returns the rules under which the last epoch was planned.
 func (t *Treasury) Version() int { return t.gate.version }
 
@@ -60,28 +52,6 @@ func (t *Treasury) NextVersion() int { return t.gate.agreed }
 
 // Speaks returns the latest rules that a member's program knows, by its last ordered block.
 func (t *Treasury) Speaks(member int) int { return int(t.gate.speaks[member]) }
-
-// Says returns the rules that a member's next block should say its program knows, when its clock reads now.
-//
-// That is [Version], with one exception. A member that is down still counts by its last block. So when the
-// wait for older programs runs out, the later rules could begin with too few to go on. A member that sees
-// this coming takes its word back for a moment, and the wait begins again.
-func (t *Treasury) Says(now time.Time, reachable func(member int) bool) int {
-	g := &t.gate
-	if !g.held || now.UnixMilli()-g.since < maxHold.Milliseconds() {
-		return Version
-	}
-	known, ready := charter.NthHighest(g.speaks, t.charter.Quorum()), 0
-	for member, speaks := range g.speaks {
-		if speaks >= known && reachable(member) {
-			ready++
-		}
-	}
-	if ready >= t.charter.Quorum() {
-		return Version
-	}
-	return max(g.version, 2) // a payload for rules 1 has another format
-}
 
 func (g *gate) observe(epoch uint64, in []Input) {
 	for _, block := range in {

@@ -34,23 +34,8 @@ type chain struct {
 // every request with its outcome, conflict, template and change of rules. It starts at epoch 0.
 func (t *Treasury) Vote() Vote { return t.chain.marks[len(t.chain.marks)-1].Vote }
 
-// Mark returns the mark of an epoch that extended the chain, from the commit point on.
-func (t *Treasury) Mark(epoch uint64) (Mark, bool) {
-	i, ok := t.chain.find(epoch)
-	if !ok {
-		return Mark{}, false
-	}
-	return t.chain.marks[i].Mark, true
-}
-
 // Committed returns the commit point: the last mark that a quorum of ordered votes covers.
 func (t *Treasury) Committed() Mark { return t.chain.marks[0].Mark }
-
-// NearlyCommitted returns the last epoch that lacks no more votes than there can be liars. A signer
-// whose state has diverged counts later votes that the others don't, so it may have committed that far.
-func (t *Treasury) NearlyCommitted() uint64 {
-	return charter.NthHighest(t.chain.votes, t.charter.Quorum()-t.charter.Liars())
-}
 
 // countVotes moves the commit point, and makes known what it passes.
 func (t *Treasury) countVotes(in []Input) {

@@ -56,11 +56,6 @@ type World struct {
 	firstLooks map[string]uint64 // by call: the epoch that first left it undecided
 }
 
-// New founds a treasury in kv with the given opening coins, and brings it to the latest rules.
-func New(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*charter.Charter)) *World {
-	return Founded(kv, opening, edits...).upgraded(plan.Version)
-}
-
 // Successor is like [New] for a group that begins with a handover file, which the edits must name.
 func Successor(kv store.KV, opening iter.Seq[bitcoin.Amount], handover io.Reader, edits ...func(*charter.Charter)) *World {
 	w := found(kv, opening, handover, append(edits, func(c *charter.Charter) { c.PlanVersion = cmp.Or(c.PlanVersion, plan.Version) }))

@@ -69,17 +69,6 @@ func (b *Book) Enact(change oldchange.Change) {
 	}
 }
 
-// Wants reports whether [Book.Approve] could change anything, now or once the book has caught up
-// with the approval's version.
-func (b *Book) Wants(a *oldchange.Approval, now int64) bool {
-	if !b.applies(a, now) {
-		return a.Change.Version > b.version
-	}
-	digest := a.Change.Digest()
-	_, changed := b.with(a, digest, now)
-	return changed || b.carried(a.Change, digest, now)
-}
-
 func (b *Book) applies(a *oldchange.Approval, now int64) bool {
 	expired := a.Expires.UnixMilli() <= now
 	switch change := a.Change; {

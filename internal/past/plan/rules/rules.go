@@ -91,14 +91,6 @@ func (b *Book) Forbids(w *request.Withdrawal) request.Code {
 	return ""
 }
 
-// Keep has a trial restore the book, unless it takes an approval or is upgraded meanwhile.
-func (b *Book) Keep() {
-	paged.Keep(b.store, b)
-	paged.KeepElements(b.store, &b.members)
-	paged.KeepElements(b.store, &b.volume.slices)
-	paged.KeepElements(b.store, &b.volume.undated)
-}
-
 // Upgrade begins rules 2, when so many requests are recorded.
 func (b *Book) Upgrade(requests uint64) {
 	b.upgraded, b.dirty = true, true

@@ -26,10 +26,6 @@ type salvaged struct {
 
 func (b *Book) salvagedKey() paged.Key { return paged.Key{Space: b.space, Part: 17} }
 
-// MarkSalvaged says that the group began under rules 1, and is salvaged with so many requests. Call it
-// after the last [Book.AddName].
-func (b *Book) MarkSalvaged(requests uint64) { b.salvaged = salvaged{len(b.names), requests} }
-
 func (b *Book) inheritSalvaged(s salvaged) error {
 	switch {
 	case s == salvaged{}:
@@ -65,6 +61,3 @@ func readSalvaged(r *codec.Reader) salvaged {
 	r.Take(len(salvagedMark))
 	return salvaged{r.Int(math.MaxInt), r.Uvarint()}
 }
-
-// IsSalvaged reports whether what [Book.AppendNames] wrote has the mark of [Book.MarkSalvaged].
-func IsSalvaged(names []byte) bool { return bytes.HasPrefix(names, []byte(salvagedMark)) }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
@@ -76,12 +75,6 @@ func (b *Book) loadClosure() {
 
 func (b *Book) closureKey() paged.Key { return paged.Key{Space: b.space, Part: math.MaxUint16} }
 
-// Requesters returns every name that a policy has listed.
-func (b *Book) Requesters() []string { return append([]string(nil), b.names...) }
-
-// AddName makes a requester known with no key, for a handover that is salvaged from an old state.
-func (b *Book) AddName(name string) { b.addName(name) }
-
 // AppendNames appends the group's ancestors, and all that says whose an id is.
 func (b *Book) AppendNames(dst []byte) []byte {
 	dst = codec.AppendInt(append(b.salvaged.append(dst), b.store.Find(b.ancestorsKey())...), len(b.names))
@@ -93,19 +86,6 @@ func (b *Book) AppendNames(dst []byte) []byte {
 		dst = appendNames(binary.AppendUvarint(dst, request), b.claimants(request))
 	}
 	return dst
-}
-
-// CutLastOld takes the number of the last request of rules 1 out of what [Book.AppendNames] wrote.
-func CutLastOld(names []byte) (rest []byte, last uint64) {
-	r := codec.NewReader(names)
-	readSalvaged(r)
-	readAncestors(r)
-	for range r.Count(math.MaxInt, 1) {
-		r.Bytes(charter.MaxName)
-	}
-	before := names[:len(names)-r.Len()]
-	last = r.Uvarint()
-	return slices.Concat(before, r.Peek()), last
 }
 
 // Inherit gives a new book its predecessor's [Book.Names], so that each id belongs to the same name and
