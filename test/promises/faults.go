@@ -124,7 +124,7 @@ type faults struct {
 	cluster     *cluster
 	random      *rand.Rand
 	outageSince time.Duration // 0: there is none
-	upgraded    int           // signers
+	steps       int           // of the upgrade
 	current     bool          // all run the program under test
 	recorded    int           // requests of the load; those of the closing acts are outside the record
 	err         error

@@ -100,11 +100,7 @@ func (o *operators) pause() {
 }
 
 func (o *operators) resume() {
-	args := []string{"resume"}
-	if o.upgradeFrom != "" { // the older rules hold no requests, so the command asks for the operators' word
-		args = append(args, "--pay-waiting")
-	}
-	o.change(entry{Kind: kindLift, Note: paused}, o.quorum(), args...)
+	o.change(entry{Kind: kindLift, Note: paused}, o.quorum(), "resume")
 }
 
 func (o *operators) quorum() int {

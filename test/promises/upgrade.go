@@ -1,36 +1,30 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
-// mixedUpTo is how many signers are upgraded with an episode of faults after each. Once five are, the
-// plan's new rules begin without any signer that stays away, and its old program then stops, as it should.
-const mixedUpTo = 4
-
-// upgradeSome takes the next steps of a rolling upgrade, by the runbook: one operator at a time, the ledger first.
+// upgradeSome takes the next step of an upgrade, by the runbook, with the ledger first. Old and new signers
+// refuse each other, so all go in one step: one that was left behind would count among the next episode's faults.
+// The first episode is the older program's.
 func (f *faults) upgradeSome() {
-	if f.current {
+	if f.steps++; f.current || f.steps == 1 {
 		return
 	}
+	f.outage()
+	f.replace(ledgerNode)
+	f.await("the upgraded ledger gives no totals", func() bool { _, ok := f.totals(); return ok })
 	for _, signer := range f.random.Perm(signers) {
-		if f.cluster.programs[signer] == f.program {
-			continue
-		}
-		if f.upgraded == 0 {
-			f.outage()
-			f.replace(ledgerNode)
-			f.await("the upgraded ledger gives no totals", func() bool { _, ok := f.totals(); return ok })
-			f.over()
-		}
 		f.replace(signer)
+		sleep(f.ctx, 200*time.Millisecond)
+	}
+	for signer := range signers {
 		f.awaitReady(signer)
-		if f.upgraded++; f.upgraded <= mixedUpTo {
-			return
-		}
 	}
-	if f.upgraded == signers {
-		f.current = true
-		f.rec.note(kindUpgraded, fmt.Sprint("all signers run ", f.program))
-	}
+	f.over()
+	f.current = true
+	f.rec.note(kindUpgraded, fmt.Sprint("all signers run ", f.program))
 }
 
 func (f *faults) replace(node int) {

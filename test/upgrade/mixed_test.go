@@ -1,0 +1,204 @@
+package upgrade
+
+// While old and new signers shared one order, an old one could take a call that the new rules would
+// stop. These tests make each such call halfway through the upgrade. It can then sit in an old signer's
+// last block, which no epoch has ordered when that signer is upgraded.
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"quorate/client"
+	"quorate/test/rig"
+)
+
+// offerHalfway upgrades signers 0 to 3, makes a call at signer 6, and then upgrades that one as the fifth.
+func offerHalfway(g *rig.Group, old *rig.Release, call ...string) {
+	g.Replace(present, 0, 1, 2, 3)
+	undo := g.OnlyThrough(6)
+	if out, err := g.Run(old, append(call, "--timeout", "2s")...); err == nil {
+		g.T.Fatalf("three old signers answered: %s", out)
+	}
+	undo()
+	upgrade(g, 6)
+	upgrade(g, 4, 5)
+}
+
+// renamed returns a group of 0.1.0 that renamed the requester, paid some ids, and named it back.
+func renamed(t *testing.T, ids ...string) *rig.Group {
+	old := rig.V010
+	g := rig.Found(t, old)
+	policy := g.Do(old, "rules", "show", "--toml")
+	g.Vote(old, rig.Five, "rules", "propose", g.Write(strings.Replace(policy, "'test'", "'interim'", 1)))
+	for _, id := range ids {
+		g.Withdraw(old, id, 7000, client.Confirmed)
+	}
+	g.Vote(old, rig.Five, "rules", "propose", g.Write(policy))
+	return g
+}
+
+func TestNoRetryIsPaidWhileOnlyFourAreUpgraded(t *testing.T) {
+	each(t, []*rig.Release{rig.V010, rig.V020}, func(t *testing.T, old *rig.Release) {
+		g := renamed(t, "invoice")
+		g.Kill(g.All...)
+		g.ReplaceLedger(present)
+		g.Start(old, g.All...)
+		g.AwaitReady(g.All...)
+		offerHalfway(g, old, g.Withdrawal("invoice", 7000)...)
+		finish(g)
+	})
+}
+
+func TestWhat010PaidUnderARetiredNameIsNeverUnknown(t *testing.T) {
+	t.Parallel()
+	g := renamed(t, rig.V040.Name, present.Name, "row")
+	g.ReplaceLedger(present)
+	upgrade(g, g.All...)
+	for _, r := range []*rig.Release{rig.V040, present} {
+		_, err := g.Run(r, "status", r.Name)
+		wantError(t, err, "send the same withdrawal again")
+		if exit, failed := errors.AsType[*exec.ExitError](err); !failed || exit.ExitCode() != 3 || strings.Contains(err.Error(), "has no request") {
+			t.Errorf("the status by %s: %v", r.Name, err)
+		}
+		g.Do(r, g.Withdrawal(r.Name, 7000, "--wait")...)
+		if out := g.Do(r, "status", r.Name); !strings.Contains(out, "confirmed") {
+			t.Errorf("after the retry by %s: %s", r.Name, out)
+		}
+	}
+	g.Sent("new", 7000)
+	out := g.Do(present, "withdraw", "--file", g.Write(fmt.Sprintf("id,address,amount\nrow,%s,7000\nnew,%s,7000\n", rig.Payee("row"), rig.Payee("new"))))
+	if !strings.Contains(out, "1 of the new rows may have been sent before") || !strings.Contains(out, "2 confirmed") {
+		t.Errorf("a payout file: %s", out)
+	}
+	finish(g)
+}
+
+// robbed returns a paused group of a release that would pay a removed key's request at the resume.
+func robbed(t *testing.T, old *rig.Release) *rig.Group {
+	g := rig.Found(t, old)
+	g.Rob(old)
+	g.ReplaceLedger(present)
+	return g
+}
+
+func TestAThiefsRequestIsHeldThoughFourVotedToResumeBeforeTheCut(t *testing.T) {
+	each(t, []*rig.Release{rig.V010, rig.V020}, func(t *testing.T, old *rig.Release) {
+		g := robbed(t, old)
+		g.Replace(present, 5, 6)
+		g.Vote(old, rig.Five[:4], "resume")
+		upgrade(g, g.All...)
+		g.Vote(present, rig.Five[4:], "resume")
+		finish(g)
+	})
+}
+
+func TestAThiefsRequestIsHeldThoughAnOldSignerTookTheLastVoteToResume(t *testing.T) {
+	each(t, []*rig.Release{rig.V010, rig.V020}, func(t *testing.T, old *rig.Release) {
+		g := robbed(t, old)
+		g.Vote(old, rig.Five[:4], "resume")
+		deliver := g.HoldBackVote(old, 6, "resume", "--key", g.Key(4))
+		g.Replace(present, 0, 1, 2, 3)
+		deliver()
+		upgrade(g, 6)
+		upgrade(g, 4, 5)
+		if rig.Ask[client.Rules](g, present, "rules", "show")[0].Paused {
+			g.Vote(present, rig.Five[4:], "resume")
+		}
+		finish(g)
+	})
+}
+
+// restored returns a stopped group whose folders are from before it paid "forgotten".
+func restored(t *testing.T, old *rig.Release) *rig.Group {
+	g, backups := rig.Found(t, old), t.TempDir()
+	g.Kill(g.All...)
+	for _, i := range g.All {
+		g.Must(os.CopyFS(filepath.Join(backups, fmt.Sprint(i)), os.DirFS(g.Data(i))))
+	}
+	g.Start(old, g.All...)
+	g.AwaitReady(g.All...)
+	g.Withdraw(old, "forgotten", 7000, client.Confirmed)
+	g.Kill(g.All...)
+	for _, i := range g.All {
+		g.Must(os.RemoveAll(g.Data(i)))
+		g.Must(os.Rename(filepath.Join(backups, fmt.Sprint(i)), g.Data(i)))
+	}
+	return g
+}
+
+func halted(g *rig.Group, r *rig.Release) int {
+	return strings.Count(g.Health(r, "--json"), `"phase":"halted"`)
+}
+
+// wantNoMorePaid fails if a restored group takes its forgotten id as new.
+func wantNoMorePaid(g *rig.Group) {
+	if out, err := g.Run(present, g.Withdrawal("forgotten", 7000, "--timeout", "2s")...); err == nil {
+		g.T.Errorf("a halted group answered: %s", out)
+	}
+	if paid := g.Payments()[rig.Payee("forgotten")]; len(paid) != 1 {
+		g.T.Errorf("the forgotten id was paid %v", paid)
+	}
+}
+
+// With the ledger down, only the folders can tell of the halt. Release 0.3.0 stored none, so there the ledger must.
+func TestAHaltOutlastsTheCut(t *testing.T) {
+	each(t, []*rig.Release{rig.V030, rig.V040}, func(t *testing.T, old *rig.Release) {
+		g := restored(t, old)
+		g.Start(old, g.All...)
+		g.Await("halt", func() bool { return halted(g, old) == 7 })
+		g.Kill(g.All...)
+		if g.ReplaceLedger(present); old != rig.V030 {
+			g.KillLedger()
+		}
+		g.Start(present, g.All...)
+		g.Await("halt after the upgrade", func() bool { return halted(g, present) == 7 })
+		g.ReplaceLedger(present)
+		wantNoMorePaid(g)
+	})
+}
+
+// The lookalike has a forgotten payment's address and amount. Plan 3 would give it that payment's very txid.
+func TestARestoredGroupConfirmsNoLookalikeThatAnOldSignerTook(t *testing.T) {
+	t.Parallel()
+	old := rig.V030
+	g := restored(t, old)
+	g.KillLedger()
+	g.Start(old, g.All...)
+	g.AwaitReady(g.All...)
+	offerHalfway(g, old, "withdraw", "--id", "lookalike", "--to", rig.Payee("forgotten"), "--amount", "7000")
+	g.StartLedger(present, 0)
+	g.Await("halt", func() bool {
+		if out, _ := g.Run(present, "status", "lookalike", "--json", "--timeout", "1s"); strings.Contains(out, `"confirmed"`) {
+			t.Fatal("the lookalike is confirmed")
+		}
+		return halted(g, present) >= 5
+	})
+	wantNoMorePaid(g)
+}
+
+// The payment is planned while the ledger is down, just after all have restarted. Of the five that upgrade, only
+// two signed it, which is too few to vouch for it.
+func TestAQuorumWithTwoOfAPaymentsSignersGoesOn(t *testing.T) {
+	t.Parallel()
+	old := rig.V030
+	g := rig.FoundOfSize(t, old, 3, 7)
+	g.Withdraw(old, "first", 7000, client.Confirmed)
+	g.KillLedger()
+	g.Replace(old, g.All...)
+	g.AwaitReady(g.All...)
+	g.Do(old, g.Withdrawal("in-flight", 7000)...)
+	time.Sleep(2 * time.Second) // for the vote on its template, which no read shows while the ledger is down
+	g.Kill(0, 1, 2, 6)
+	g.StartLedger(present, 0)
+	g.Await("confirmation", func() bool { return len(g.Payments()[rig.Payee("in-flight")]) == 1 })
+	g.Kill(g.All...)
+	upgrade(g, rig.Five...)
+	g.Withdraw(present, "next", 7000, client.Confirmed)
+	g.Finish()
+}
