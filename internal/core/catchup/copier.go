@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/base/invariant"
 	"quorate/internal/base/store"
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/order"
@@ -256,6 +257,7 @@ func (c *Copier) takeOffer(now time.Time, proof *StateProof, next uint64) error 
 }
 
 func (c *Copier) takeManifest(now time.Time, body []byte) error {
+	invariant.Assert(c.proof != nil, "a manifest is fetched only for a certified state")
 	err := c.listing.take(c.disk, body, c.ChunkSize)
 	if err == nil {
 		c.count(now, len(body))
@@ -312,6 +314,7 @@ func (c *Copier) Peek() store.KV { return c.copy.Peek() }
 
 // Refuse drops the whole copy instead of installing it, and returns the peer that offered it.
 func (c *Copier) Refuse(now time.Time) int {
+	invariant.Assert(c.whole, "only a whole copy is refused")
 	c.peers[c.chooser].failed(now, lieRest)
 	c.stop()
 	return c.chooser
@@ -320,6 +323,7 @@ func (c *Copier) Refuse(now time.Time) int {
 // Install makes the whole copy the disk's state. If that is not recent enough, the next copy has
 // another source, or a liar could lead the signer through every old state that it has kept.
 func (c *Copier) Install(now time.Time) error {
+	invariant.Assert(c.whole && len(c.needed) == 0, "only a whole copy is installed")
 	err := c.copy.Install(c.proof.Append(nil))
 	c.peers[c.chooser].failed(now, failureRest)
 	c.stop()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/checkpoint"
 )
 
@@ -113,6 +114,7 @@ func (d *download) receive(peer int, reply Reply) {
 // if that was not all that the peer owed. It may be a liar, or have a damaged segment.
 func (d *download) store(peer, chunkSize int, into *checkpoint.Copy) error {
 	p := &d.parts[peer]
+	invariant.Assert(p.answered && into != nil, "segments are stored only from an answer, into a listed copy")
 	data, owed := p.body, min(p.size(), chunkSize)
 	p.body, p.answered = nil, false
 	if len(data) > p.size() {

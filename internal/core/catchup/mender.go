@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/base/invariant"
 	"quorate/internal/base/store"
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/order"
@@ -124,6 +125,7 @@ func (m *Mender) fetching(id string) bool {
 }
 
 func (m *Mender) askSegment(now time.Time, peer int) {
+	invariant.Assert(m.busy.Has(peer), "a peer with an open query counts as busy")
 	f := &m.fetches[peer]
 	m.ask(now, peer, Query{Subject: Segments, Offset: uint64(len(f.buffer)), Segments: []string{f.id}}, 0)
 }

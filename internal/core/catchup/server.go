@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/base/invariant"
 	"quorate/internal/base/rate"
 	"quorate/internal/base/store"
 	"quorate/internal/core/checkpoint"
@@ -134,6 +135,7 @@ func (s *Server) Ask(now time.Time, peer int, q Query) (t *Task, err error) {
 // Done ends a task, and returns the same peer's next one, if any.
 func (s *Server) Done(now time.Time, t *Task) (*Task, error) {
 	c := &s.peers[t.Peer]
+	invariant.Assert(c.busy, "a task is handed back once")
 	c.busy = false
 	if len(c.queued) == 0 {
 		return nil, nil

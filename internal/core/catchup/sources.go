@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 )
@@ -127,6 +128,7 @@ func (s *sources) ask(now time.Time, peer int, q Query, owed int) uint64 {
 	s.lastID = max(s.lastID+1, 1)
 	q.ID = s.lastID
 	p := &s.peers[peer]
+	invariant.Assert(p.query.ID == 0, "a peer has at most one query open")
 	p.query, p.askedAt, p.owed, p.reply = q, now, owed, nil
 	s.asks = append(s.asks, Ask{peer, q})
 	return q.ID

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/order"
 )
 
@@ -71,6 +72,7 @@ func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Temp
 	var added []*signingBatch
 	var q *ownerQueue
 	for number, t := range templates {
+		invariant.Assert(number >= c.planned, "templates are planned once, in ascending order")
 		owner, requests := c.Owner(number)
 		if q == nil || q.owner != owner {
 			q = c.queueOf(owner)
@@ -129,6 +131,7 @@ func inputsOf(some []*signingBatch) (inputs int) {
 func (c *Cosigner) settle(e *entry) {
 	e.batch.queue.unsettled -= e.weight
 	e.batch.inputs -= len(e.template.Inputs)
+	invariant.Assert(e.done && e.batch.inputs >= 0 && e.batch.queue.unsettled >= 0, "an entry leaves the accounts once")
 	if e.batch.inputs == 0 && !e.batch.covered {
 		c.countMisses(e.batch, e)
 	}

@@ -67,15 +67,16 @@ type Cosigner struct {
 	Stats
 	roster *Roster
 
-	entries entries
-	planned uint64      // templates below this have been offered to Plan
-	early   []Parcel    // by sender: shares of templates that are not planned here yet
-	first   uint64      // those below this are settled
-	shunned []time.Time // by signer: until when its shares are ignored
-	doubts  []doubt     // by signer
-	misses  []int       // by signer: see [Cosigner.Misses]
-	cutOff  order.Set   // who may not hear all its peers
-	silent  order.Set   // see [Cosigner.SetSilent]
+	entries   entries
+	planned   uint64      // templates below this have been offered to Plan
+	committed uint64      // those below this have been derived by a quorum
+	early     []Parcel    // by sender: shares of templates that are not planned here yet
+	first     uint64      // those below this are settled
+	shunned   []time.Time // by signer: until when its shares are ignored
+	doubts    []doubt     // by signer
+	misses    []int       // by signer: see [Cosigner.Misses]
+	cutOff    order.Set   // who may not hear all its peers
+	silent    order.Set   // see [Cosigner.SetSilent]
 
 	rejection *ledger.Result // the latest that no forged signature can have caused
 
@@ -202,6 +203,7 @@ func (c *Cosigner) share(e *entry) {
 // Advance returns what to do now, and when to call again at the latest. Templates below committed
 // may be signed. roundTime is how long a round of the order takes.
 func (c *Cosigner) Advance(now time.Time, committed uint64, roundTime time.Duration) (Effects, time.Time) {
+	c.committed = max(c.committed, committed)
 	c.retime(now, roundTime)
 	c.queues = slices.DeleteFunc(c.queues, func(q *ownerQueue) bool { return q.unsettled == 0 })
 	for _, q := range c.queues {

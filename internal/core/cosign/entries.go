@@ -1,5 +1,9 @@
 package cosign
 
+import (
+	"quorate/internal/base/invariant"
+)
+
 const entriesInPage = 32
 
 // entries holds the unsettled templates by number. Numbers come in runs, so pages make a search far
@@ -39,6 +43,7 @@ func (es *entries) add(e entry) *entry {
 
 // remove marks an entry as done. It stays readable for the batches and queues that point to it.
 func (es *entries) remove(e *entry) {
+	invariant.Assert(es.get(e.number) == e, "only an entry that is held is removed")
 	p := es.pages[e.number/entriesInPage]
 	e.done, p.held = true, p.held&^(1<<(e.number%entriesInPage))
 	if p.held == 0 {

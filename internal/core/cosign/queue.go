@@ -1,6 +1,10 @@
 package cosign
 
-import "slices"
+import (
+	"slices"
+
+	"quorate/internal/base/invariant"
+)
 
 // ownerQueue holds one owner's templates. Queues share the window and take turns at signing, so a flood
 // waits only behind itself. The plan spends only what the ledger has shown, so no template waits for
@@ -36,6 +40,7 @@ func (s *schedule) queueOf(owner string) *ownerQueue {
 func (s *schedule) count(q *ownerQueue, inputs int) {
 	q.inWindow += inputs
 	s.inWindow += inputs
+	invariant.Assert(0 <= q.inWindow && q.inWindow <= s.inWindow, "the window is the sum of the queues' parts")
 }
 
 // hasRoom reports whether a queue may open a batch. Its equal share is open to it even if others have

@@ -3,6 +3,8 @@ package cosign
 import (
 	"slices"
 	"time"
+
+	"quorate/internal/base/invariant"
 )
 
 const (
@@ -70,6 +72,7 @@ func (c *Cosigner) startSigning(now time.Time, roundTime time.Duration) {
 		}
 		job := q.takeJob(min(stock/2, mostJob))
 		if job.inputs > 0 {
+			invariant.Assert(job.Items[len(job.Items)-1].Number < c.committed, "nothing is signed before a quorum has derived it")
 			c.jobs, c.atWork = append(c.jobs, job), c.atWork+job.inputs
 			c.out.Sign = append(c.out.Sign, job)
 		}
@@ -99,6 +102,7 @@ func (c *Cosigner) Signed(job *Job, signatures []Signatures) {
 		return // another Cosigner's
 	}
 	c.jobs, c.atWork, c.untimed = slices.Delete(c.jobs, at, at+1), c.atWork-job.inputs, c.untimed+job.inputs
+	invariant.Assert(c.atWork >= 0 && len(signatures) == len(job.Items), "a job comes back once, with signatures for each item")
 	c.Signatures += uint64(job.inputs)
 	for i, item := range job.Items {
 		if e := c.entries.get(item.Number); e != nil && e.signing {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/invariant"
 )
 
 const (
@@ -165,6 +166,7 @@ func (c *Cosigner) choose(now time.Time, e *entry) []Signatures {
 		chosen = chosen.Without(chosen.After(c.Self))
 	}
 	signatures := make([]Signatures, c.Size)
+	invariant.Assert(chosen.Len() == c.Threshold, "a transaction has exactly the threshold of signatures")
 	for signer := range chosen.All() {
 		if signatures[signer] = e.own; signer != c.Self {
 			signatures[signer] = e.others[signer]

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/order"
 )
@@ -44,6 +45,7 @@ func (c *Cosigner) Submitted(now time.Time, job *Job, results []ledger.Result) {
 // Checked takes, for each item of a job, the signers whose signatures are bad. It drops those,
 // and for a while ignores their senders.
 func (c *Cosigner) Checked(now time.Time, job *Job, bad []order.Set) {
+	invariant.Assert(len(bad) == len(job.Items), "a check has a result for each item")
 	for i, item := range job.Items {
 		for signer := range bad[i].Without(c.Self).All() {
 			c.shunned[signer] = now.Add(distrustFor)
