@@ -1,4 +1,4 @@
-/* Signers that forget what they signed: levelling and settling, in internal/core/replica.
+/* Signers that forget what they signed: levelling and settling, in internal/core/group.
  *
  * The commit rule needs at most LIARS equivocators in each round. An honest signer on an old or empty
  * disk is one if it signs a round again. The model watches one round, R, while disks are lost any

@@ -1,4 +1,4 @@
-/* Catching up on certified history and state: internal/core/catchup and internal/core/replica.
+/* Catching up on certified history and state: internal/core/catchup and internal/core/group.
  *
  * There is one true order here; the other models show why. An epoch stands for itself and for the
  * blocks that decide it. A run is all faults: signers lag, restart and lose their disks, and whatever
