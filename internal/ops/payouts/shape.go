@@ -35,7 +35,7 @@ func (l *layout) checkShape(cells []string) error {
 	switch {
 	case len(cells) <= l.last(), len(cells) > width && !table.Blank(cells[width:]):
 		return fmt.Errorf("has %d cells, and the header has %d", len(cells), width)
-	case len(cells) != width && !l.anchored():
+	case len(cells) != width && !l.anchored(), len(cells) > width && l.testsAfterAddress():
 		return fmt.Errorf("has %d cells, and the header has %d, so a stray quote or separator may have moved its columns", len(cells), width)
 	case slices.ContainsFunc(cells[:l.last()], l.beginsWithSeparator):
 		return errors.New("a cell begins with a quote and a separator, which may have moved the columns after it; remove stray quotes and ditto marks")
@@ -77,6 +77,11 @@ func (l *layout) hasAddress(row table.Row) bool {
 
 // anchored reports whether an address in its place shows that the id is in its own, and where the amount begins.
 func (l *layout) anchored() bool { return l.id < l.address && l.amount <= l.address+1 }
+
+// testsAfterAddress reports whether a stray separator could move a cell that decides whether a row is paid.
+func (l *layout) testsAfterAddress() bool {
+	return slices.ContainsFunc(l.columns[l.address:], func(c column) bool { return c.role == tested })
+}
 
 // amountWithNext returns the amount's cell and the next as one, if that begins with a digit too.
 func (l *layout) amountWithNext(cells []string) (joined string, ok bool) {

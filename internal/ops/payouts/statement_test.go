@@ -101,6 +101,7 @@ func TestOnlyChoosesRows(t *testing.T) {
 	expect(t, text, Statement{Only: []string{"aproved=yes"}}, "any of the columns")
 	expect(t, text, Statement{Only: []string{"approved=true"}}, `leaves no row to pay:`+"\n"+`  column 4, "Approved", has "Yes" "no"`)
 	expect(t, text+"a,$A,1000,no,\n", Statement{Only: []string{"approved=yes"}}, `row 7: the id "a" is also in row 2`)
+	expect(t, "id,address,amount,name,note,hold,ref\na,$A,700,Smith, John,,x,\n", Statement{Only: []string{"hold="}, Ignore: others}, "row 2: has 8 cells")
 	expect(t, text, Statement{Ignore: []string{"amount"}}, "leaves no column for the amount")
 	expect(t, "id,address,amount,satoshis\na,$A,1.50,3500\n", books(3500, 1, "amount"), "")
 }

@@ -7,7 +7,8 @@ import (
 )
 
 // A spreadsheet makes a value of far more than anyone would write one as, such as 7+ and 0007am.
-// So this file lists the ids that it leaves alone, and any other may become any value.
+// So this file lists the ids that it leaves alone, and any other may become any value. Its words
+// say nothing of what a payer meant: they only get an id marked as text, or compared more widely.
 
 var (
 	digitRun = regexp.MustCompile(`\d+`)
