@@ -40,8 +40,8 @@ var (
 	fraction  = regexp.MustCompile(`^\d+ +\d+/\d+$`)
 	decimals  = regexp.MustCompile(`^[^.,]*[.,](\d+)\D*$`)
 	// A time that runs over, such as 24:00 or 10:75, is saved as one that doesn't.
-	runsOver  = regexp.MustCompile(`(?:(?:^|[t ])(?:2[4-9]|[3-9]\d):\d\d|:[6-9]\d)(?:\D|$)`)
-	monthWord = regexp.MustCompile(`\b` + month + `\b`)
+	runsOver = regexp.MustCompile(`(?:(?:^|[t ])(?:2[4-9]|[3-9]\d):\d\d|:[6-9]\d)(?:\D|$)`)
+	months   = strings.Split(strings.Trim(month, "()"), "|")
 )
 
 func isDigit(c byte) bool { return '0' <= c && c <= '9' }
@@ -98,10 +98,13 @@ func (f form) rounded() []string {
 	return []string{kept + zeros, raised.Add(raised, big.NewInt(1)).String() + zeros}
 }
 
-// seriesOf returns an id without its numbers and months.
+// seriesOf returns the words of an id that are not months. An id with no letter or digit is a series of its own.
 func seriesOf(id string) string {
-	words := digitRun.ReplaceAllString(strings.ReplaceAll(strings.ToLower(id), "_", "-"), " 0 ")
-	return monthWord.ReplaceAllString(words, "0")
+	words := strings.FieldsFunc(strings.ToLower(id), func(r rune) bool { return r < 'a' || r > 'z' })
+	if len(words) == 0 && !digit.MatchString(id) {
+		return id
+	}
+	return strings.Join(slices.DeleteFunc(words, func(word string) bool { return slices.Contains(months, word) }), " ")
 }
 
 // index holds numbered ids, and finds those that are like another in a time that doesn't grow with

@@ -43,7 +43,8 @@ func (p *Plan) checkRepeats(ctx context.Context, f *File, count func(read int)) 
 	s := search{Plan: p, file: f, count: count, rowOf: make(map[string]int, len(p.Rows)), asked: map[payment]int{}, found: map[int]original{}}
 	for i, row := range p.Rows {
 		if s.rowOf[row.ID] = i; p.Results[i].Status == client.Unknown {
-			s.fresh, s.asked[s.payment(i)] = append(s.fresh, i), 0
+			s.fresh = append(s.fresh, i)
+			s.asked[s.payment(i)]++
 		}
 	}
 	gone, err := s.compareResults(ctx)
@@ -61,6 +62,9 @@ func (p *Plan) checkRepeats(ctx context.Context, f *File, count func(read int)) 
 }
 
 func (s *search) payment(row int) payment { return paymentOf(s.Rows[row].Address, s.Rows[row].Amount) }
+
+// pays reports whether a request has been paid, or will be.
+func pays(r client.Result) bool { return r.Status != client.Unknown && r.Status != client.Refused }
 
 // suspect keeps the first original that is found for a row.
 func (s *search) suspect(row int, o original) {
@@ -116,8 +120,9 @@ func (s *search) compareGone(gone []client.Result) {
 	last, recurring := map[payment]original{}, map[series]bool{}
 	for _, r := range gone {
 		p := paymentOf(r.Address, r.Amount)
-		last[p], recurring[series{p, seriesOf(r.ID)}] = original{id: r.ID, status: r.Status}, true
-		next = next && r.Status == client.Confirmed
+		if next = next && r.Status == client.Confirmed; s.asked[p] > 0 {
+			last[p], recurring[series{p, seriesOf(r.ID)}] = original{id: r.ID, status: r.Status}, true
+		}
 	}
 	for _, row := range s.fresh {
 		if o, paid := last[s.payment(row)]; paid && (!next || !recurring[series{s.payment(row), seriesOf(s.Rows[row].ID)}]) {
@@ -129,11 +134,10 @@ func (s *search) compareGone(gone []client.Result) {
 // compareRows suspects each new row that is another row in a different spelling.
 func (s *search) compareRows() {
 	var known []int
-	for row := range s.Rows {
-		if n, asked := s.asked[s.payment(row)]; asked {
-			if s.asked[s.payment(row)] = n + 1; s.Results[row].Status != client.Unknown && s.Results[row].Status != client.Refused {
-				known = append(known, row)
-			}
+	for row, r := range s.Results {
+		if pays(r) && s.asked[s.payment(row)] > 0 {
+			s.asked[s.payment(row)]++
+			known = append(known, row)
 		}
 	}
 	rows := newIndex()
@@ -157,10 +161,12 @@ func (s *search) compareHistory(ctx context.Context, gone []client.Result) error
 	var originals []original
 	var payments []payment
 	olds, news := newIndex(), newIndex()
+	seen := map[string]bool{}
+	lacks := func(id string) bool { return !s.has(id) && !seen[id] }
 	see := func(results []client.Result) {
 		for _, r := range results {
-			pays := r.Status != client.Unknown && r.Status != client.Refused
-			if p := paymentOf(r.Address, r.Amount); pays && s.asked[p] > 0 && !s.has(r.ID) {
+			if p := paymentOf(r.Address, r.Amount); pays(r) && s.asked[p] > 0 && lacks(r.ID) {
+				seen[r.ID] = true
 				olds.add(p, formOf(r.ID), len(originals))
 				originals, payments = append(originals, original{id: r.ID, status: r.Status}), append(payments, p)
 			}

@@ -56,7 +56,7 @@ func TestARowThatWasTickedOffIsARepeatAfterAnyHistory(t *testing.T) {
 func TestARowThatTookThePlaceOfASentOneIsARepeatUnderAnyID(t *testing.T) {
 	for n, ids := range map[int][][]string{
 		0: {{"jan-1", "jan-2", "extra"}},
-		1: {{"PAID", "jan-2"}, {"jan-3", "jan-2"}, {"x"}},
+		1: {{"PAID", "jan-2"}, {"jan-3", "jan-2"}, {"x"}, {"--"}},
 		2: {{"INV/a", "INV/b"}, {"JAN-01", "JAN-02"}},
 	} {
 		for _, ids := range ids {
