@@ -1,0 +1,28 @@
+# The payer states what a payout file leaves open
+
+**Problem.** Lists of words guessed whether a row was due, what the unit was and whether the file was whole. Scripts on the real programs showed both failures: rows marked `approved=no` or `DO NOT PAY` were paid, and 8 of 10 sound files were refused. Each earlier round had lengthened the lists ([payout-files-reread](payout-files-reread.md)).
+
+**Options.**
+
+| option | result |
+|---|---|
+| Longer lists | Tried in three rounds. Each new word refused a sound file, such as one with a payee named BOB. |
+| Have the payer confirm the dry run | A cut file agrees with its own dry run. For the same reason no error shows the file's total. |
+| Control figures for every file | Breaks every program that pays a plain file, and those files were never misread. |
+| Flags only where the file leaves a doubt | Chosen. |
+
+**Design.** The reader sorts what it sees into problems, which only a change to the file mends, and doubts, which `--total-sats` and `--rows` settle. A thing is a doubt only if its wrong reading would change one of the two figures. So a comma that may have moved the amount is a doubt, while a row of the wrong width, in which the id may have moved, stays a problem. Other columns are a third kind: no sum says whether a row is due.
+
+With `--only`, the figures may be those of all rows or of the chosen ones, but not one of each. A spreadsheet's SUM gives the first pair, and the books the second. Both prove the unit and that no chosen row is missing.
+
+Finding the encoding, separator and header moved to `base/table`, which fleet lists now use too.
+
+**Cost.** A file with a title over a bare `amount`, or with no last line end, was often paid before and now needs the figures. `a,ADDRESS,1500` with no line end is also a cut of `150000`, and nothing in the file tells which.
+
+**Wrong guess.** We kept the rule that a row may have extra empty cells if its address and amount are in their places. With `--only hold=`, an unquoted `Smith, John` then moved an empty note under `hold`, and the held row was paid. Such a row is now refused.
+
+**Checks.** The ten sound files are paid, and no marked row is. A generator saved two payout files and a host list in 188 other ways. None was accepted with another total or number of payouts. We read every refusal, and each named its cause or its flag. Amounts such as `2.5E+06` stay refused, since digits may be lost. The property test damages 8,000 files, half with true figures and half with none.
+
+**Staged anew.** The earlier scripts for shifted columns, currencies and skipped rows still pass, but many of their files now stop at an unnamed column, which proves little. Copies that give `--ignore` and the true figures pass too, and so do their controls. In the project, that is `statement_test.go` and `TestADamagedFileIsPaidAsItsCleanFormOrNotAtAll`.
+
+**Limits.** A file that is cut at a line end, or cut and saved again, looks whole, and only stated figures show it. An ignored column is ignored, whatever it says.
