@@ -20,7 +20,7 @@ func (n *Node) bind(a *account, b protocol.Binding, coins []bitcoin.Coin) error 
 	bound, err := n.kv.Get(key)
 	switch {
 	case err != nil:
-		return n.fatal(err)
+		return n.unreadable(err)
 	case bound != nil && !bytes.Equal(bound, b.Content[:]):
 		return errOtherContent
 	case bound != nil:
@@ -30,7 +30,7 @@ func (n *Node) bind(a *account, b protocol.Binding, coins []bitcoin.Coin) error 
 	minted, err := n.depositedFrom(a, coins[0].TxID, len(coins))
 	last, lastErr := n.depositedFrom(a, b.Beyond.TxID, int(min(b.Beyond.Index, ledger.MaxDeposit))+1)
 	if err := cmp.Or(err, lastErr); err != nil {
-		return n.fatal(err)
+		return n.unreadable(err)
 	}
 	if minted != nil && !slices.Equal(minted, coins) || slices.ContainsFunc(last, func(c bitcoin.Coin) bool { return c.Outpoint == b.Beyond }) {
 		return errOtherContent

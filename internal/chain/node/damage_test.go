@@ -7,12 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/ledger"
 	"quorate/internal/identity/directory"
-	"quorate/internal/lab/knownbug"
 )
 
 // damagedLedger returns the folder of a node that had some coins, with the files of its state that match cut short.
@@ -99,13 +101,44 @@ func TestANodeThatStopsOnDamageRebuildsItsFolder(t *testing.T) {
 	}
 }
 
+func TestABadValueInTheHistoryFailsOnlyTheCallsThatReadIt(t *testing.T) {
+	for name, space := range map[string]byte{"an entry": entrySpace, "a transaction": bodySpace, "a hash": hashSpace, "a number": numberSpace} {
+		t.Run(name, func(t *testing.T) {
+			disk, tr := memstore.New(), newTreasury(t, 1)
+			r := runOn(t, Config{}, disk.State)
+			coins := r.fund(t, tr, 2)
+			// With no change, nothing of it stays in memory.
+			old := &bitcoin.Template{Inputs: coins[:1], Outputs: []bitcoin.Output{{Script: payee, Amount: testCoin - testFee}}}
+			r.expect(t, tr, ledger.Accepted, tr.sign(old))
+			at := r.settle(t, tr).Head
+			r.mint(t, tr, "later")
+			key := positionKey(space, 1, at)
+			if space == numberSpace {
+				key = numberKey(1)
+			}
+			if !disk.Rot(key) {
+				t.Fatal("no such value")
+			}
+
+			_, lookUp := r.client.Transaction(t.Context(), tr.Script(), old.ID())
+			listing := r.client.Transactions(t.Context(), tr.Script(), 0, at, func(ledger.Transaction) error { return nil })
+			_, fromStart := r.resume(t, tr, ledger.Point{})
+			_, fromThere := r.resume(t, tr, ledger.Point{Position: at})
+			if err := errors.Join(lookUp, listing, fromStart, fromThere); err == nil || !strings.Contains(err.Error(), "history is damaged") || errors.Is(err, ledger.ErrForked) {
+				t.Errorf("the reads gave %v", err)
+			}
+			results := r.submit(t, tr, tr.sign(old), tr.sign(tr.pay(payee, 5000, coins[1])))
+			if (results[0].Verdict == ledger.Accepted) == (space == numberSpace) || results[1].Verdict != ledger.Accepted || r.settle(t, tr).Spends != 2 {
+				t.Errorf("a repeated transaction and a new one gave %+v", results)
+			}
+		})
+	}
+}
+
 // The earlier release never read that transaction again, and so ran on.
 func TestADamagedTransactionDoesNotStopAConversion(t *testing.T) {
 	for name, old := range map[string]string{"0.1.0": formatWithoutHashes, "0.3.0": formatWithoutPayees} {
 		t.Run(name, func(t *testing.T) {
-			if old == formatWithoutHashes { // its coins are worked out from the transactions
-				knownbug.Expect(t, "the conversion fails: the value of key 62")
-			}
 			rng, one := rand.New(rand.NewPCG(1, 1)), newMachine(t)
 			payer, dropped := newTreasury(t, 1), newTreasury(t, 2)
 			one.boot(t, rng, new(directory.Directory))

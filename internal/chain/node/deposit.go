@@ -81,7 +81,7 @@ func (n *Node) queue(a *account, d *deposit) error {
 		}
 		known, err := n.archive.knows(a.number, head, group[0].TxID)
 		if err != nil {
-			return n.fatal(err)
+			return n.unreadable(err)
 		}
 		if !known {
 			fresh = append(fresh, group)

@@ -15,12 +15,12 @@ import (
 
 // The first byte of a key says what follows it, and what its value is.
 const (
-	formatSpace  = ledger.FormatKey // nothing: the format
-	accountSpace = 'a'              // script: its number and totals
-	horizonSpace = 'w'              // nothing: the Unix nanosecond by which every stored block is due
-	entrySpace   = 'e'              // number, position: the entry, as the feed sends it
-	hashSpace    = 'h'              // number, position: the entry's hash
-	bodySpace    = 'b'              // number, position: the entry's spends, as the audit stream sends them
+	formatSpace  = 'f' // nothing: the format
+	accountSpace = 'a' // script: its number and totals
+	horizonSpace = 'w' // nothing: the Unix nanosecond by which every stored block is due
+	entrySpace   = 'e' // number, position: the entry, as the feed sends it
+	hashSpace    = 'h' // number, position: the entry's hash
+	bodySpace    = 'b' // number, position: the entry's spends, as the audit stream sends them
 
 	outboxSpace   = 't' // script, sequence: coins on their way to that script
 	sequenceSpace = 'q' // nothing: the outbox's next sequence
@@ -154,7 +154,7 @@ func (n *Node) readPositions(space byte, a *account, after, upTo uint64, each fu
 			return len(page) < pageBytes
 		})
 		if err != nil || len(page) == 0 {
-			return n.fatal(err)
+			return n.unreadable(err)
 		}
 		if err := each(page); err != nil {
 			return err

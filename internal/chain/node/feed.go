@@ -58,7 +58,7 @@ func (f *follower) charge() {
 func (n *Node) pointAt(a *account, position uint64) (ledger.Point, error) {
 	position = min(position, a.state().Head)
 	hash, err := loadHash(n.kv, a.number, position)
-	return ledger.Point{Position: position, Hash: hash}, n.fatal(err)
+	return ledger.Point{Position: position, Hash: hash}, n.unreadable(err)
 }
 
 // follow sends the account's feed after a position that it has, until ctx ends or send fails.

@@ -4,31 +4,28 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
-	"quorate/internal/base/durable"
 	"quorate/internal/base/store"
 	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
 )
 
 const (
-	format = ledger.FormatPrefix + "3"
+	format = "quorate ledger, format 3"
 	// formatWithoutPayees is that of releases 0.2.0 and 0.3.0. Its outbox, in oldOutboxSpace, took only
 	// payments to addresses that the node knew. It has an account for each address that was followed.
-	formatWithoutPayees = ledger.FormatPrefix + "2"
+	formatWithoutPayees = "quorate ledger, format 2"
 	oldOutboxSpace      = 'o'
 	// formatWithoutHashes is release 0.1.0's. It also lacks derivedSpaces, and has each transaction's
 	// unspent coins in oldCoinSpace.
-	formatWithoutHashes = ledger.FormatPrefix + "1"
+	formatWithoutHashes = "quorate ledger, format 1"
 	oldCoinSpace        = 'r'
 )
 
-// derivedSpaces hold what can be worked out from the entries and their spends.
+// derivedSpaces hold what can be worked out from what format 1 has.
 var derivedSpaces = []byte{hashSpace, pageSpace, spendSpace, sweepSpace, indexSpace, countSpace, numberSpace}
 
 // upgrade marks an empty store as a ledger's, brings an older one to today's format, and refuses
@@ -80,18 +77,6 @@ func checkNoLoss(kv store.Reader) error {
 		return errors.New("a signer was started on this folder while it was damaged, and its repair may have lost confirmed entries")
 	}
 	return err
-}
-
-// leaveMarker keeps signers from opening a node's folder.
-func leaveMarker(dir string) error {
-	path := filepath.Join(store.DiskDir(dir), ledger.MarkerFile)
-	if _, err := os.Stat(path); err == nil {
-		return nil
-	}
-	if err := os.WriteFile(path, nil, 0o600); err != nil {
-		return err
-	}
-	return durable.SyncName(path)
 }
 
 func clearSpaces(batch *store.Batch, spaces ...byte) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -94,12 +95,33 @@ func oldDisk(t *testing.T, treasuries ...*treasury) (*memstore.Disk, [][]ledger.
 	return disk, feeds
 }
 
-// makeOld leaves only what format 1 has in common with today's.
+// makeOld stores the disk as format 1 did.
 func makeOld(t *testing.T, disk *memstore.Disk) {
 	var batch store.Batch
-	for _, space := range derivedSpaces {
-		batch.DeleteRange([]byte{space}, []byte{space + 1})
-	}
+	must(t, eachAccount(disk.State, func(a *account) error {
+		must(t, openAccount(disk.State, a))
+		records := map[bitcoin.TxID][]byte{}
+		for position := a.totals.Head; position > 0; position-- {
+			entry, err := loadEntry(disk.State, a.number, position)
+			must(t, err)
+			for _, c := range entry.Deposits {
+				entry.Spends = append(entry.Spends, c.TxID)
+			}
+			for _, id := range entry.Spends {
+				records[id] = binary.AppendUvarint(nil, position)
+			}
+		}
+		for _, p := range a.coins.freeze(a.totals.Head) {
+			for _, c := range p.appendUnspent(nil, a.totals.Head) {
+				records[c.TxID] = binary.AppendUvarint(binary.AppendUvarint(records[c.TxID], uint64(c.Index)), uint64(c.Amount))
+			}
+		}
+		for id, record := range records {
+			batch.Set(oldCoinKey(a.number, id), record)
+		}
+		return nil
+	}))
+	clearSpaces(&batch, derivedSpaces...)
 	batch.Set([]byte{formatSpace}, []byte(formatWithoutHashes))
 	must(t, errors.Join(disk.State.Write(&batch), disk.State.Sync()))
 }

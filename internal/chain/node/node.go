@@ -14,7 +14,8 @@
 //     its delay is over.
 //   - Each confirmed P2WSH output is in an outbox or an account, and can be spent on one node only.
 //   - An account's lock may be held while the node's is taken, never the other way round.
-//   - Any disk error stops the node. A restart loses the mempool and nothing else.
+//   - A damaged value in the history fails only the calls that read it. Any other disk error stops the node.
+//   - A restart loses the mempool and nothing else.
 package node
 
 import (
@@ -82,6 +83,7 @@ type Node struct {
 	callers      budget
 	holders      holders
 	unsettled    rate.Sometimes // logs it
+	damaged      rate.Sometimes
 
 	// placing is held to change where an address lives. It is read-held to admit spends, and by the
 	// writer for each write. It is taken before any other lock.
@@ -132,10 +134,7 @@ func openFolder(c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	var n *Node
-	if err = leaveMarker(c.Dir); err == nil {
-		n, err = start(c, folder.State)
-	}
+	n, err := start(c, folder.State)
 	if err != nil {
 		_ = folder.Close()
 		return nil, fmt.Errorf("open %s: %w", c.Dir, err)
@@ -157,7 +156,7 @@ func start(c Config, kv store.KV) (*Node, error) {
 	n := &Node{Config: c, kv: kv, closeDisk: kv.Sync, tables: verify.NewTables(), busy: map[*account]bool{}, wake: newBell()}
 	n.cores = make(chan struct{}, runtime.GOMAXPROCS(0))
 	n.routes.Store(&routes{})
-	n.callers.size, n.unsettled.Interval = maxCallerBytes, time.Minute
+	n.callers.size, n.unsettled.Interval, n.damaged.Interval = maxCallerBytes, time.Minute, time.Minute
 	err := upgrade(kv, c.Log)
 	if err != nil {
 		return nil, err
@@ -200,6 +199,16 @@ func (n *Node) fatal(err error) error {
 		n.stop(fmt.Errorf("the ledger's disk failed: %w", err))
 	}
 	return err
+}
+
+// unreadable takes the error of a call's read, and returns it. A bad value fails only that call: it has no
+// other copy, so a restart would mend nothing. Damaged tables stop the node, which then rebuilds them.
+func (n *Node) unreadable(err error) error {
+	if !store.IsBadValue(err) {
+		return n.fatal(err)
+	}
+	n.damaged.Do(func() { n.Log.Error("the history is damaged, and calls that need that part fail", "error", err) })
+	return fmt.Errorf("this part of the ledger's history is damaged: %w", err)
 }
 
 // commit makes a batch durable, files the txids of its entries, and sends off its transfers.

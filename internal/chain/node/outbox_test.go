@@ -219,6 +219,9 @@ func TestPayeesTakeBoundedMemory(t *testing.T) {
 
 // age gives a halted node's folder an older format, with an empty account such as those had.
 func (m *machine) age(t *testing.T, format string) {
+	if format == formatWithoutHashes {
+		makeOld(t, m.disk)
+	}
 	var batch store.Batch
 	clearSpaces(&batch, outboxSpace, sequenceSpace)
 	batch.Set(accountKey(madeUp(0)), appendAccount(nil, 100_000, ledger.Totals{}))

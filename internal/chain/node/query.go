@@ -64,20 +64,20 @@ func (n *Node) lookUp(a *account, id bitcoin.TxID) (ledger.Transaction, error) {
 	}
 	position, spend, err := n.archive.find(a.number, head, id)
 	if err != nil {
-		return ledger.Transaction{}, n.fatal(err)
+		return ledger.Transaction{}, n.unreadable(err)
 	}
 	if !spend {
 		return ledger.Transaction{}, errNotFound
 	}
 	bodies, err := n.kv.Get(positionKey(bodySpace, a.number, position))
 	if err != nil {
-		return ledger.Transaction{}, n.fatal(err)
+		return ledger.Transaction{}, n.unreadable(err)
 	}
 	for r := codec.NewReader(bodies); r.Len() > 0; {
 		found := protocol.ReadTransaction(r)
 		if tx, err := bitcoin.ParseTx(found.Raw); err != nil || tx.TxID == id {
-			return found, n.fatal(err)
+			return found, n.unreadable(err)
 		}
 	}
-	return ledger.Transaction{}, n.fatal(fmt.Errorf("%w: entry %d lacks %s", store.ErrCorrupt, position, id))
+	return ledger.Transaction{}, n.unreadable(fmt.Errorf("%w: entry %d lacks %s", store.ErrCorrupt, position, id))
 }

@@ -1,19 +1,21 @@
 package node
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
-	"quorate/internal/chain/protocol"
+	"quorate/internal/core/ledger"
 )
 
 // A migration writes after this many entries, or this many txids.
 const migrationBatch, migrationIDs = 4096, 1 << 16
 
-// replay works out from an account's entries and their spends all else that is stored of it: the
-// hashes, the coins and the archive's part.
+// replay works out from the entries and coins of format 1 all else that is stored of an account: the hashes, the
+// pages of coins and the archive's part. It reads no transaction, so a damaged one doesn't stop it.
 func replay(kv store.KV, x *archive, stored *account) error {
 	a := newAccount(stored.number, stored.script)
 	var (
@@ -25,13 +27,8 @@ func replay(kv store.KV, x *archive, stored *account) error {
 		if err != nil {
 			return err
 		}
-		if len(entry.Spends) > 0 {
-			if err := a.replaySpends(kv, position, entry.Spends); err != nil {
-				return err
-			}
-		}
-		for _, c := range entry.Deposits {
-			a.coins.add(position, c.TxID, c.Index, c.Amount)
+		if err := a.replayCoins(kv, &entry); err != nil {
+			return err
 		}
 		entry.Link(a.tip.hash)
 		a.tip.hash, a.tip.totals.Head, a.totals.Head = entry.Hash, position, position
@@ -51,29 +48,37 @@ func replay(kv store.KV, x *archive, stored *account) error {
 	return a.checkCoins()
 }
 
-func (a *account) replaySpends(kv store.Reader, position uint64, ids []bitcoin.TxID) error {
-	bodies, err := kv.Get(positionKey(bodySpace, a.number, position))
-	if err != nil {
-		return err
-	}
-	in := codec.NewReader(bodies)
-	for _, id := range ids {
-		tx, err := bitcoin.ParseTx(protocol.ReadTransaction(in).Raw)
-		if err != nil || tx.TxID != id {
-			return fmt.Errorf("%w: entry %d lacks %s", store.ErrCorrupt, position, id)
+// replayCoins adds the coins that an entry made, and that are still unspent.
+func (a *account) replayCoins(kv store.Reader, entry *ledger.Entry) error {
+	add := func(id bitcoin.TxID, first, last uint32) error {
+		value, err := kv.Get(oldCoinKey(a.number, id))
+		if err != nil {
+			return err
 		}
-		for _, input := range tx.Inputs {
-			c, ok := a.coins.find(&input.Outpoint)
-			if !ok || !a.coins.free(c.ref) {
-				return fmt.Errorf("%w: %s spends %s:%d, which is not there", store.ErrCorrupt, id, input.TxID, input.Index)
+		in := codec.NewReader(value)
+		for in.Uvarint(); in.Len() > 0; { // past the position
+			if index, amount := uint32(in.Int(math.MaxUint32)), bitcoin.ReadAmount(in); first <= index && index <= last && in.Err() == nil {
+				a.coins.add(entry.Position, id, index, amount)
 			}
-			a.coins.spends = append(a.coins.spends, c.ref)
-			a.coins.setTaken(c.ref, true)
-			a.coins.markSpent(c.ref)
 		}
-		for _, out := range changeOf(tx, a.script) {
-			a.coins.add(position, id, out.index, out.amount)
+		if err := in.Close(); err != nil {
+			return fmt.Errorf("%w: the coins of %s: %w", store.ErrCorrupt, id, err)
+		}
+		return nil
+	}
+	for _, id := range entry.Spends {
+		if err := add(id, 0, math.MaxUint32); err != nil {
+			return err
+		}
+	}
+	for group := range byTxID(entry.Deposits) { // one deposit can straddle entries
+		if err := add(group[0].TxID, group[0].Index, group[len(group)-1].Index); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func oldCoinKey(account uint32, id bitcoin.TxID) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{oldCoinSpace}, account), id[:]...)
 }

@@ -65,10 +65,7 @@ func (n *Node) submit(ctx context.Context, a *account, txs [][]byte) ([]ledger.R
 // judge decides candidates that have passed inspection. The account is unlocked while their
 // signatures are checked, so admit looks again at whatever another call could have changed.
 func (n *Node) judge(a *account, candidates []candidate) error {
-	head := n.resolve(a, candidates)
-	if err := n.recall(a, head, candidates); err != nil {
-		return err
-	}
+	n.recall(a, n.resolve(a, candidates), candidates)
 	n.checkSignatures(a, candidates)
 	n.placing.RLock()
 	defer n.placing.RUnlock()
@@ -159,21 +156,18 @@ func (n *Node) resolve(a *account, candidates []candidate) (head uint64) {
 
 // recall accepts the candidates whose inputs are missing because they themselves have confirmed.
 // None can have done so after head, since no other call is judging them.
-func (n *Node) recall(a *account, head uint64, candidates []candidate) error {
+func (n *Node) recall(a *account, head uint64, candidates []candidate) {
 	for i := range candidates {
 		c := &candidates[i]
 		if c.result.Verdict != ledger.MissingInput {
 			continue
 		}
-		position, _, err := n.archive.find(a.number, head, c.id)
-		if err != nil {
-			return n.fatal(err)
-		}
-		if position > 0 {
+		if known, err := n.archive.knows(a.number, head, c.id); err != nil {
+			c.decide(ledger.Rejected, "it may have confirmed already: %v", n.unreadable(err))
+		} else if known {
 			c.decide(ledger.Accepted, "")
 		}
 	}
-	return nil
 }
 
 // price fills in the amounts of c's inputs, which may be outputs of earlier candidates.

@@ -24,9 +24,9 @@ func (r *running) unsigned(a *account, templates []*bitcoin.Template) ([]ledger.
 		candidates[i] = candidate{spend: new(spend), result: &results[i]}
 		r.inspect(a, &candidates[i], template.AppendUnsigned(nil))
 	}
-	err := r.recall(a, r.resolve(a, candidates), candidates)
+	r.recall(a, r.resolve(a, candidates), candidates)
 	r.admit(a, candidates)
-	return results, err
+	return results, nil
 }
 
 // traffic makes random payments and deposits, and knows which coins they leave.

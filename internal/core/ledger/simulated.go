@@ -12,12 +12,6 @@ import (
 	"quorate/internal/base/codec"
 )
 
-// A node's folder has FormatKey, with a value that begins with FormatPrefix. A signer's is the same kind of store.
-const FormatKey, FormatPrefix = 'f', "quorate ledger, format "
-
-// MarkerFile is an empty file in a node's disk, which says whose that is even if the store is damaged. Releases up to 0.3.0 made none.
-const MarkerFile = "LEDGER"
-
 // MaxDeposit is the most coins that one call can mint or deposit.
 const MaxDeposit = 50 * MaxEntryEvents
 
