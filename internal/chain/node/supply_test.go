@@ -9,7 +9,6 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
-	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
 )
 
@@ -21,7 +20,7 @@ func TestAnAddressWithMoreThanAllBitcoinCanPay(t *testing.T) {
 	var batch store.Batch
 	batch.Set([]byte{formatSpace}, []byte(formatWithoutHashes))
 	batch.Set(accountKey(tr.Script()), appendAccount(nil, 1, ledger.Totals{Head: 1, Coins: 2, Minted: 30 * million, Unspent: 30 * million}))
-	batch.Set(positionKey(entrySpace, 1, 1), protocol.AppendEntry(nil, &ledger.Entry{Position: 1, Deposits: coins}))
+	setOldDeposit(&batch, coins...)
 	must(t, errors.Join(disk.State.Write(&batch), disk.State.Sync()))
 	r := runOn(t, Config{}, disk.State)
 
