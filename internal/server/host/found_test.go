@@ -139,7 +139,6 @@ func expectADamagedLedgerRefused(t *testing.T, lost ...string) {
 	}
 }
 
-
 func TestAGroupThatWaitsToBeFoundedHoldsUpNoOther(t *testing.T) {
 	c := start(t, local.Options{Binary: binary, Treasuries: 2})
 	file, shared := c.takeOver(), filepath.Join(c.dir, directory.FileName)

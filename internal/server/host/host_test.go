@@ -72,9 +72,9 @@ func TestAGroupThatCannotStartStopsNoOther(t *testing.T) {
 	c := start(t, local.Options{Binary: binary, Treasuries: 2})
 	file := c.takeOver()
 	spoil := func(treasury string) (mend func()) {
-		folder := filepath.Join(c.Signer(0).DataDir(), treasury)
-		must(t, errors.Join(os.Rename(folder, folder+".kept"), os.WriteFile(folder, nil, 0o600)))
-		return func() { must(t, errors.Join(os.Remove(folder), os.Rename(folder+".kept", folder))) }
+		folder, kept := filepath.Join(c.Signer(0).DataDir(), treasury), filepath.Join(c.dir, treasury+".kept")
+		must(t, errors.Join(os.Rename(folder, kept), os.WriteFile(folder, nil, 0o600)))
+		return func() { must(t, errors.Join(os.Remove(folder), os.Rename(kept, folder))) }
 	}
 	mendFirst, mendSecond := spoil("t0"), spoil("t1")
 	if err := host.Run(c.ctx, file, "", logsink.New(os.Stderr)); err == nil || !strings.Contains(err.Error(), "no group is left") {
