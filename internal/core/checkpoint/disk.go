@@ -99,3 +99,9 @@ func scanPrefix(disk store.Reader, prefix string, each func(rest string, value [
 		return true
 	})
 }
+
+// Disown adds to b what makes an indexed state [Partial]. A copy then fetches only the segments that differ.
+func Disown(b *store.Batch) {
+	discard(b)
+	setStatus(b, Partial, nil)
+}

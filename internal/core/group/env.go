@@ -18,6 +18,7 @@ type env struct {
 	counts Counts
 
 	unlinked   order.Set // who can't be heard directly
+	strangers  order.Set // whose last status was from another era
 	quarantine quarantine
 }
 

@@ -50,8 +50,10 @@ func (q *quarantine) hear(peer int, s PeerStatus) {
 // stops reports whether a message must not leave.
 func (q *quarantine) stops(m Outgoing) bool { return q.shuns(m.Peer) && m.Data[0] != tagPeerStatus }
 
-// Shuns reports whether the member is in quarantine from a peer. The owner then drops that one's messages too.
-func (m *Member) Shuns(peer int) bool { return m.quarantine.shuns(peer) }
+// Shuns reports whether the member is in quarantine from a peer, or in another era. The owner then drops that one's messages too.
+func (m *Member) Shuns(peer int) bool { return m.shuns(peer) }
+
+func (e *env) shuns(peer int) bool { return e.quarantine.shuns(peer) || e.strangers.Has(peer) }
 
 // Halted returns the cause of the halt that the disk holds, if any.
 func (s *State) Halted() (cause [32]byte, ok bool) {

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/base/rate"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
 )
 
 // ErrDiverged means that this signer derives something else from the order than its peers do.
@@ -41,6 +42,7 @@ type Member struct {
 	transfer transfer
 	repairer repairer
 	scrubber scrubber
+	ending   ending
 	fetches  []rate.Limiter // by peer
 	syncing  bool           // the caller is running a Sync
 }
@@ -99,12 +101,20 @@ func (m *Member) Close() error {
 
 // Receive takes a message from [Parser.Parse].
 func (m *Member) Receive(now time.Time, from int, message Message) {
-	if _, status := message.(PeerStatus); !status && m.Shuns(from) {
+	if status, ok := message.(PeerStatus); ok {
+		m.ending.hearStatus(from, status)
+		m.prober.hear(now, m.mode(), from, status)
+		return
+	}
+	if era, ok := message.(Era); ok && !m.quarantine.shuns(from) {
+		m.ending.hearEra(era)
+	}
+	if m.Shuns(from) {
 		return
 	}
 	switch message := message.(type) {
-	case PeerStatus:
-		m.prober.hear(now, m.mode(), from, message)
+	case Endorsement:
+		m.ending.hear(from, (*receipt.Statement)(&message))
 	case catchup.Query:
 		m.transfer.serve(m.transfer.server.Ask(now, from, message))
 	case catchup.Reply:

@@ -14,7 +14,7 @@ import (
 )
 
 // Message is what signers send each other: an *order.Block, [Fetch], [FetchSince], [Lease], [Evidence],
-// [Forecast], [PeerStatus], catchup.Query or catchup.Reply.
+// [Forecast], [PeerStatus], [Endorsement], [Era], catchup.Query or catchup.Reply.
 type Message any
 
 // Fetch asks for blocks by name.
@@ -37,9 +37,10 @@ type Trouble uint8
 
 // PeerStatus tells a peer how far the sender has got.
 type PeerStatus struct {
-	Ask         bool   // the sender wants the peer's status in return
-	Question    uint64 // chosen by the signer that asks
-	Incarnation uint64 // the sender's
+	Era         [32]byte // the id of the sender's, or zero in the first
+	Ask         bool     // the sender wants the peer's status in return
+	Question    uint64   // chosen by the signer that asks
+	Incarnation uint64   // the sender's
 	Integrity   Integrity
 	Trouble     Trouble
 	Frontier    order.Frontier
@@ -59,6 +60,8 @@ const (
 	tagQuery
 	tagReply
 	tagForecast
+	tagEndorsement
+	tagEra
 )
 
 // FirstFreeTag is the lowest first byte that the owner may give messages of its own.
@@ -84,10 +87,15 @@ func Encode(m Message) []byte {
 		for _, n := range []uint64{m.Question, m.Incarnation, m.Yours, m.Offers, uint64(m.Trouble)} {
 			out = binary.AppendUvarint(out, n)
 		}
+		out = append(out, m.Era[:]...)
 		if m.Statement != nil {
 			out = m.Statement.Append(out)
 		}
 		return out
+	case Endorsement:
+		return (*receipt.Statement)(&m).Append([]byte{tagEndorsement})
+	case Era:
+		return m.append([]byte{tagEra})
 	case catchup.Query:
 		return m.Append([]byte{tagQuery})
 	case catchup.Reply:
@@ -106,12 +114,13 @@ func encodeRefs(tag byte, refs []order.Ref) []byte {
 
 // Parser turns bytes into messages. Each link can run it in its own goroutine.
 type Parser struct {
+	Era      Era
 	Group    *order.Group
 	Verifier *receipt.Verifier
 	codec    Codec
 }
 
-// NewParser returns the parser for a group's messages.
+// NewParser returns the parser for the messages of a group's first era.
 func NewParser(c *charter.Charter, payloads Codec) *Parser {
 	g := &order.Group{ID: c.Fingerprint(), Treasury: c.Address(), Keys: c.Identities(), Quorum: c.Quorum(), Depth: c.Depth}
 	return &Parser{Group: g, Verifier: c.NewVerifier(), codec: payloads}
@@ -132,6 +141,10 @@ func (p *Parser) Parse(data []byte) (Message, error) {
 		if m.Statement != nil {
 			err = p.Verifier.CheckStatement(m.Statement)
 		}
+	case Endorsement:
+		err = p.Verifier.CheckStatement((*receipt.Statement)(&m))
+	case Era:
+		err = p.checkEra(&m)
 	}
 	if err != nil {
 		return nil, err
@@ -165,6 +178,10 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 		m = f
 	case tagPeerStatus:
 		m = p.readPeerStatus(r)
+	case tagEndorsement:
+		m = Endorsement(*p.ReadStatement(r))
+	case tagEra:
+		m = readEra(r)
 	case tagQuery:
 		m = catchup.ReadQuery(r)
 	case tagReply:
@@ -209,7 +226,7 @@ func (p *Parser) readPeerStatus(r *codec.Reader) PeerStatus {
 		Ask: r.Bool(), Integrity: Integrity(r.Int(int(Provisional))), Frontier: p.Group.ReadFrontier(r),
 		Question: r.Uvarint(), Incarnation: r.Uvarint(), Yours: order.ReadRound(r), Offers: order.ReadRound(r), Trouble: Trouble(r.Int(math.MaxUint8)),
 	}
-	if r.Len() > 0 {
+	if r.Fill(s.Era[:]); r.Len() > 0 {
 		s.Statement = p.ReadStatement(r)
 		if s.Statement.Member >= len(p.Group.Keys) {
 			r.Fail("a statement by member %d", s.Statement.Member)

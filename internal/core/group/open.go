@@ -12,6 +12,7 @@ import (
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
 	"quorate/internal/identity/charter"
 )
 
@@ -80,6 +81,7 @@ func Open(now time.Time, cfg Config, disk store.Disk, app Application, out *Outb
 	e := &env{Outbox: out, cfg: &cfg, self: self, peers: order.Everyone(size).Without(self), parser: cfg.Parser, disk: disk}
 	m := &Member{env: e, app: app, fetches: make([]rate.Limiter, size)}
 	m.stateless = stateless{recovery: &m.recovery, transfer: &m.transfer, repairer: &m.repairer}
+	m.ending = ending{env: e, endorsements: make([]*receipt.Statement, size)}
 	m.prober = prober{env: e, recovery: &m.recovery, transfer: &m.transfer}
 	catching := catchup.Config{
 		Group: m.parser.Group, Verifier: m.parser.Verifier, ChunkSize: cfg.Limits.ChunkSize, CheckpointEpochs: cfg.Limits.CheckpointEpochs,
@@ -107,7 +109,7 @@ func Open(now time.Time, cfg Config, disk store.Disk, app Application, out *Outb
 }
 
 func (e *env) claimDisk() {
-	owner, own := e.get(keyOwner), codec.AppendInt(bytes.Clone(e.parser.Group.ID[:]), e.self)
+	owner, own := e.get(keyOwner), codec.AppendInt(bytes.Clone(e.parser.Verifier.Charter[:]), e.self)
 	if !bytes.HasPrefix(own, owner) {
 		e.OK(errors.New("the data folder belongs to another member, or to a group with another charter"))
 	} else if len(owner) < len(own) {

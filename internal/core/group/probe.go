@@ -37,8 +37,8 @@ func (p *prober) query(now time.Time, m mode, peer int) {
 }
 
 func (p *prober) tell(now time.Time, m mode, peer int, ask bool, question uint64) {
-	s := PeerStatus{Ask: ask, Question: question, Incarnation: p.cfg.Incarnation, Trouble: p.trouble}
-	if !p.quarantine.shuns(peer) {
+	s := PeerStatus{Era: p.parser.eraName(), Ask: ask, Question: question, Incarnation: p.cfg.Incarnation, Trouble: p.trouble}
+	if !p.shuns(peer) {
 		m.describe(now, peer, &s)
 	}
 	p.send(peer, s)
@@ -47,7 +47,7 @@ func (p *prober) tell(now time.Time, m mode, peer int, ask bool, question uint64
 // hear takes a peer's status. It answers at once, even during its own recovery: after a power
 // loss every signer is recovering.
 func (p *prober) hear(now time.Time, m mode, from int, s PeerStatus) {
-	if p.quarantine.hear(from, s); p.quarantine.shuns(from) {
+	if p.quarantine.hear(from, s); p.shuns(from) {
 		if s.Ask {
 			p.tell(now, m, from, false, s.Question)
 		}

@@ -29,6 +29,8 @@ func (m *Member) Stateless() (phase, detail string) {
 		return "snapshot", s.transfer.detail()
 	case s.repairer.suspended():
 		return "recovering", s.repairer.detail()
+	case m.parser.Era.Number > 0 && s.repairer.floor == m.parser.Era.Base:
+		return "snapshot", "the group has begun a new era; waiting for a peer to offer its state"
 	case s.repairer.floor > 0:
 		return "snapshot", "the state was damaged; waiting for a peer to offer one that is no older"
 	}

@@ -88,3 +88,10 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 	}
 	return m, nil
 }
+
+// In is [group.Parser.In].
+func (p *Parser) In(e group.Era) *Parser {
+	in := *p
+	in.Parser = p.Parser.In(e)
+	return &in
+}

@@ -29,11 +29,12 @@ func FoundFrom(disk store.Disk, c *charter.Charter, coins treasury.Coins, handov
 
 // Open continues from what disk holds, which may be nothing.
 func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
-	parser := NewParser(cfg.Charter)
-	member := group.Config{
-		Charter: cfg.Charter, Identity: cfg.Identity, Incarnation: cfg.Incarnation, Parser: parser.Parser, Limits: cfg.Limits.Limits, Log: cfg.Log,
-		LiftsHalt: func(spend [32]byte) bool { return bitcoin.TxID(spend).String() == cfg.LiftHalt },
+	era, err := group.DecodeEra(disk.Facts.Get(store.Era))
+	if err != nil {
+		return nil, err
 	}
+	parser, member := NewParser(cfg.Charter).In(era), cfg.Member()
+	member.Parser = parser.Parser
 	self, err := member.Self()
 	if err := errors.Join(err, treasury.CheckCharter(cfg.Charter)); err != nil {
 		return nil, err
@@ -49,3 +50,14 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 	r.member.SetTrouble(r.monitor.trouble)
 	return r, nil
 }
+
+// Member returns what the group needs of cfg, less the parser.
+func (cfg Config) Member() group.Config {
+	return group.Config{
+		Charter: cfg.Charter, Identity: cfg.Identity, Incarnation: cfg.Incarnation, Limits: cfg.Limits.Limits, Log: cfg.Log,
+		LiftsHalt: func(spend [32]byte) bool { return bitcoin.TxID(spend).String() == cfg.LiftHalt },
+	}
+}
+
+// Parser returns the parser for the era that the replica is in.
+func (r *Replica) Parser() *Parser { return r.parser }

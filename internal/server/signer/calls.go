@@ -41,6 +41,9 @@ func askBy[T any](ctx context.Context, s *Signer, post func(event), start func(l
 		return none, errStopped
 	default:
 	}
+	if u := s.upgrade.Load(); u != nil {
+		return none, u.refusal()
+	}
 	post(func(l *loop, now time.Time) {
 		start(l, now, func(value T, err error) {
 			l.publishPolicy()

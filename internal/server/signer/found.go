@@ -8,9 +8,11 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
+	"quorate/internal/core/group"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/replica"
 	"quorate/internal/identity/charter"
+	"quorate/internal/past/cut"
 )
 
 // ErrFounded means that a group's data folder is already in use.
@@ -39,8 +41,12 @@ func Found(ctx context.Context, dir string, c *charter.Charter, f Founding) erro
 			})
 		}
 	}
+	found := replica.FoundFrom
+	if cut.Pending(c, group.Era{}) {
+		found = cut.Found
+	}
 	return store.Create(dir, onlyBlank, owner(c, 0), func(disk store.Disk) error {
-		return errors.Join(replica.FoundFrom(disk, c, coins, f.Handover), disk.Facts.Put(f.Facts))
+		return errors.Join(found(disk, c, coins, f.Handover), disk.Facts.Put(f.Facts))
 	})
 }
 

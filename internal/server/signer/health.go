@@ -56,6 +56,9 @@ const levelWithin = 1500 * time.Millisecond
 
 // Health describes the signer as it is now. It is ready only if a quorum has answered it since this call began.
 func (s *Signer) Health() Health {
+	if u := s.upgrade.Load(); u != nil {
+		return u.describe()
+	}
 	if h := s.ownView(); !h.Ready {
 		return h
 	}

@@ -68,6 +68,10 @@ func (in *inbox) take(spare []event) []event {
 type handler struct{ *Signer }
 
 func (h handler) Receive(from int, _ peer.Lane, data []byte) {
+	if u := h.upgrade.Load(); u != nil {
+		u.receive(from, data)
+		return
+	}
 	if notary.IsMessage(data) {
 		h.notary.Receive(from, data)
 		return
@@ -80,7 +84,7 @@ func (h handler) Receive(from int, _ peer.Lane, data []byte) {
 	if h.farBehind.Load() && order.IsBlock(data) {
 		return
 	}
-	m, err := h.parser.Parse(data)
+	m, err := h.parser.Load().Parse(data)
 	waiting.Add(cost)
 	h.inbox.post(func(l *loop, now time.Time) {
 		if waiting.Add(-cost); err == nil {
@@ -101,5 +105,8 @@ func (l *loop) receive(now time.Time, from int, m replica.Message) {
 }
 
 func (h handler) Connected(member int) {
+	if h.upgrade.Load() != nil { // that asks all its peers ten times a second
+		return
+	}
 	h.inbox.post(func(l *loop, now time.Time) { l.replica.Connected(now, member) })
 }

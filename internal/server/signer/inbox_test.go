@@ -13,7 +13,8 @@ import (
 func TestAStuckSignerHoldsUpNoLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := chartertest.New(5, 7).Charter
-		h := handler{&Signer{parser: replica.NewParser(c)}}
+		h := handler{new(Signer)}
+		h.parser.Store(replica.NewParser(c))
 		h.inbox.init(c.Size())
 		const kept = peerBudget/minCost + 1
 		for range 2 * kept {

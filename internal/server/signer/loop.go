@@ -3,30 +3,19 @@ package signer
 import (
 	"context"
 	"errors"
-	"io/fs"
-	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"runtime"
-	"strings"
 	"sync"
 	"time"
 
-	"quorate/internal/base/store"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
-	"quorate/internal/core/treasury/ids"
 	"quorate/internal/server/peer"
 )
-
-// liftHalt is the file in the data folder with which an operator lifts a stored halt, once. It holds the transaction's id.
-const liftHalt = "LIFT_HALT"
 
 // loop is one life of a signer: one open data folder, and its replica. Only run's goroutine touches it.
 type loop struct {
 	*Signer
-	folder  *store.Folder
-	filters *ids.Cache
+	*disk
 	replica *replica.Replica
 	ctx     context.Context // ends with this life
 	work    *sync.WaitGroup // the goroutines that must end before the folder closes
@@ -44,31 +33,13 @@ type loop struct {
 	complainedAt time.Time
 }
 
-func newLoop(s *Signer) (*loop, error) {
-	liftFile := filepath.Join(s.cfg.Dir, liftHalt)
-	lifted, err := os.ReadFile(liftFile)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	folder, err := store.Open(s.cfg.Dir, s.storeOptions())
+func newLoop(s *Signer, d *disk) (*loop, error) {
+	r, err := replica.Open(time.Now(), s.replicaConfig(d), d.folder.Disk)
 	if err != nil {
 		return nil, err
-	}
-	fingerprint := s.cfg.Charter.Fingerprint()
-	filters := s.cfg.Filters.NewCache(folder.Dir(), fingerprint[:], folder.State, s.cfg.Log)
-	r, err := replica.Open(time.Now(), replica.Config{
-		Charter: s.cfg.Charter, Identity: s.cfg.Keys.Identity, Incarnation: rand.Uint64(),
-		Workers: runtime.NumCPU(), Limits: replica.DefaultLimits(), Filters: filters, Log: s.cfg.Log,
-		LiftHalt: strings.TrimSpace(string(lifted)),
-	}, folder.Disk)
-	if err == nil && lifted != nil {
-		err = os.Remove(liftFile)
-	}
-	if err != nil {
-		return nil, errors.Join(err, filters.Close(), folder.Close())
 	}
 	l := &loop{
-		Signer: s, folder: folder, filters: filters, replica: r, diary: diary{log: s.cfg.Log}, watchdog: watchdog{log: s.cfg.Log},
+		Signer: s, disk: d, replica: r, diary: diary{log: s.cfg.Log}, watchdog: watchdog{log: s.cfg.Log},
 		share: minShare, beganEmpty: r.Treasury() == nil,
 	}
 	l.publishPolicy()
@@ -145,11 +116,11 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 }
 
 // send gives each peer its live messages in one call, so that they share a write.
-func (l *loop) send(out []replica.Outgoing) {
+func (s *Signer) send(out []replica.Outgoing) {
 	var peers order.Set
 	for _, m := range out {
 		if m.Bulk {
-			l.links.Send(m.Peer, peer.Bulk, m.Data)
+			s.links.Send(m.Peer, peer.Bulk, m.Data)
 		} else {
 			peers = peers.With(m.Peer)
 		}
@@ -161,7 +132,7 @@ func (l *loop) send(out []replica.Outgoing) {
 				messages = append(messages, m.Data)
 			}
 		}
-		l.links.Send(to, peer.Live, messages...)
+		s.links.Send(to, peer.Live, messages...)
 	}
 }
 
@@ -175,14 +146,15 @@ func (l *loop) postBack(e func(now time.Time)) {
 }
 
 // noteLinks tells the replica whom it can't hear.
-func (l *loop) noteLinks() {
-	var unheard order.Set
-	for member, link := range l.links.Peers() {
+func (l *loop) noteLinks() { l.replica.Unlinked(l.unheard()) }
+
+func (s *Signer) unheard() (unheard order.Set) {
+	for member, link := range s.links.Peers() {
 		if !link.Heard {
 			unheard = unheard.With(member)
 		}
 	}
-	l.replica.Unlinked(unheard)
+	return unheard
 }
 
 // keepUp keeps the log.

@@ -17,7 +17,6 @@ import (
 	"syscall"
 
 	"quorate/internal/base/store"
-	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/notary"
 	"quorate/internal/core/order"
@@ -51,12 +50,13 @@ type Signer struct {
 	cfg    Config
 	self   int
 	wallet *ecdsa.Signer
-	parser *replica.Parser
 	links  *peer.Group
 	notary *notary.Notary
 	inbox  inbox
 	pools  pools
 
+	parser    atomic.Pointer[replica.Parser] // for the folder's era
+	upgrade   atomic.Pointer[upgrade]        // nil once the signer is past the cut
 	policy    atomic.Pointer[charter.Policy]
 	version   atomic.Uint64 // of the rules
 	farBehind atomic.Bool
@@ -83,7 +83,8 @@ func Start(cfg Config) (*Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Signer{cfg: cfg, self: self, pools: shared, parser: replica.NewParser(cfg.Charter), done: make(chan struct{})}
+	s := &Signer{cfg: cfg, self: self, pools: shared, done: make(chan struct{})}
+	s.parser.Store(replica.NewParser(cfg.Charter))
 	s.wallet = ecdsa.NewSigner(cfg.Keys.Wallet, cfg.VectorSigning, cfg.SigningAlarm)
 	s.inbox.init(cfg.Charter.Size())
 	s.notary = notary.New(cfg.Charter.NewVerifier(), self, cfg.Keys.Identity, notaryHost{s})
@@ -112,17 +113,10 @@ func owner(c *charter.Charter, member int) store.Owner {
 	return store.Owner{Kind: store.Signer, Charter: c.Fingerprint(), Member: uint8(member)}
 }
 
-func (s *Signer) storeOptions() store.Options {
-	return store.Options{
-		Cache: s.cfg.Cache, Log: s.cfg.Log, Checked: checkpoint.Checked, Vital: replica.Vital(), Repeated: replica.Repeated(),
-		Genuine: s.parser.Genuine, Own: s.parser.BlocksOf(s.self), Owner: owner(s.cfg.Charter, s.self+1), Accept: s.cfg.Accept,
-	}
-}
-
 // openSalvaged opens the data folder. If it proves damaged, or cause says that it did, the damaged files are rebuilt.
-func (s *Signer) openSalvaged(cause error) (*loop, error) {
+func (s *Signer) openSalvaged(cause error) (life, error) {
 	if cause == nil {
-		l, err := newLoop(s)
+		l, err := s.newLife()
 		if cause = err; err == nil {
 			return l, nil
 		}
@@ -130,19 +124,23 @@ func (s *Signer) openSalvaged(cause error) (*loop, error) {
 	if !errors.Is(cause, store.ErrCorrupt) {
 		return nil, cause
 	}
-	parts, err := store.Salvage(s.cfg.Dir, s.storeOptions(), replica.NeededHistory)
+	options, err := s.storeOptions()
+	if err != nil {
+		return nil, err
+	}
+	parts, err := store.Salvage(s.cfg.Dir, options, replica.NeededHistory)
 	if err != nil { // only this error is wrapped: a full disk, say, is no reason to set the data aside
 		return nil, fmt.Errorf("%s; salvaging it: %w", cause.Error(), err)
 	} else if len(parts) == 0 {
 		return nil, cause
 	}
 	s.cfg.Log.Warn("salvaged damaged files; fetching what was lost from peers", "parts", parts, "cause", cause)
-	return newLoop(s)
+	return s.newLife()
 }
 
 // open is like openSalvaged. If that fails, or the signer has diverged, the contents are set aside, and the signer
 // rebuilds from its peers like one with an empty disk.
-func (s *Signer) open(cause error) (*loop, error) {
+func (s *Signer) open(cause error) (life, error) {
 	l, cause := s.openSalvaged(cause)
 	// An unreadable sector is salvaged. If reads fail all the same, or only now and then, the data may well be sound.
 	if !untrustworthy(cause) || errors.Is(cause, syscall.EIO) {
@@ -152,11 +150,12 @@ func (s *Signer) open(cause error) (*loop, error) {
 	if err := store.SetAside(s.cfg.Dir); err != nil {
 		return nil, fmt.Errorf("%w; setting it aside: %w", cause, err)
 	}
-	return newLoop(s)
+	return s.newLife()
 }
 
-func (s *Signer) run(ctx context.Context, l *loop) {
+func (s *Signer) run(ctx context.Context, l life) {
 	defer close(s.done)
+	defer s.upgrade.Store(nil)
 	defer s.links.Leave()
 	defer s.notary.Start()()
 	for {
@@ -165,7 +164,7 @@ func (s *Signer) run(ctx context.Context, l *loop) {
 		l.run(life, &work)
 		end()
 		work.Wait()
-		if s.err = l.close(); !untrustworthy(s.err) || ctx.Err() != nil {
+		if s.err = l.close(); s.err != nil && !untrustworthy(s.err) || ctx.Err() != nil {
 			return
 		}
 		if l, s.err = s.open(s.err); s.err != nil {

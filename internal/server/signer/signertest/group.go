@@ -15,7 +15,9 @@ import (
 
 	"quorate/client"
 	"quorate/internal/core/order"
+	"quorate/internal/core/treasury"
 	"quorate/internal/crypto/ecdsa"
+	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/lab/bench/faults"
 	"quorate/internal/server/api"
@@ -58,7 +60,7 @@ func must[T any](v T, err error) T {
 // Start founds a funded group, and starts all its members but those that the test plays itself.
 // Run one group at a time: each member budgets open files as if it had the process to itself.
 func Start(t *testing.T, played ...int) *Group {
-	g := &Group{Group: chartertest.New(5, Size), Links: faults.NewNetwork(), t: t}
+	g := &Group{Group: chartertest.New(5, Size, func(c *charter.Charter) { c.PlanVersion = treasury.Version }), Links: faults.NewNetwork(), t: t}
 	t.Cleanup(g.Links.Close)
 	g.Ledger = startLedger(t, g.Charter.Wallet().Script())
 	var urls []string

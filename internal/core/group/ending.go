@@ -1,0 +1,130 @@
+package group
+
+import (
+	"encoding/binary"
+
+	"quorate/internal/base/store"
+	"quorate/internal/core/checkpoint"
+	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
+)
+
+// An era ends in four steps:
+//
+//  1. In some epoch every machine calls [MarkEnd]. From then on it changes nothing, though the order may go on.
+//  2. Once that state is on its disk, a member signs the era that begins from it: [Member.Endorse].
+//  3. A quorum of those signatures certify the era: [Member.NextEra].
+//  4. The owner closes the member, calls [Begin], and opens another.
+//
+// A member in a later era gives the certificate to any peer that is still in an earlier one. That peer goes
+// straight to step 4, and copies the state.
+
+// keyEnded is in the replicated state once the era has ended. It holds the next one's [Era.Base].
+var keyEnded = []byte(checkpoint.FirstKey + "ended")
+
+// MarkEnd ends the era after epoch base. The epoch in which a machine calls it must be a [Result.Checkpoint].
+func MarkEnd(pages store.KV, base uint64) error {
+	var batch store.Batch
+	batch.Set(keyEnded, binary.AppendUvarint(nil, base))
+	return pages.Write(&batch)
+}
+
+// Ended returns what [MarkEnd] has noted in a state.
+func Ended(pages store.Reader) (base uint64, ended bool, err error) {
+	stored, err := pages.Get(keyEnded)
+	base, size := binary.Uvarint(stored)
+	return base, size > 0, err
+}
+
+// Endorsement is the sender's signature on the next era.
+type Endorsement receipt.Statement
+
+// ending gathers the certificate of the next era.
+type ending struct {
+	*env
+	proposed     *Era                 // what this member has signed, if anything
+	endorsements []*receipt.Statement // by member: the latest
+	certified    *Era
+}
+
+// Endorse signs the next era, if the state with which this one ended has reached the disk. It syncs that first:
+// the peers may have nobody else to copy it from.
+func (m *Member) Endorse() {
+	n := &m.ending
+	if n.proposed != nil || m.state == nil || m.err != nil {
+		return
+	}
+	base, ended, err := Ended(m.disk.State)
+	if !m.OK(err) || !ended {
+		return
+	}
+	pages, err := firstState(m.disk.State, base)
+	if !m.OK(err) || !m.OK(m.disk.State.Sync()) {
+		return
+	}
+	n.proposed = &Era{Number: m.parser.Era.Number + 1, Previous: m.parser.Group.ID, Base: base, State: pages.Summary()}
+	own := m.parser.Verifier.Sign(m.self, m.cfg.Identity, receipt.Heads{receipt.Outcomes: m.parser.firstHead(n.proposed)})
+	n.hear(m.self, own)
+	m.Broadcast(m.peers, Encode(Endorsement(*own)))
+}
+
+// Endorsers returns who has signed the same next era as this member, itself included.
+func (m *Member) Endorsers() order.Set { return m.ending.endorsers() }
+
+// NextEra returns a later era than the member's, once a quorum has signed one.
+func (m *Member) NextEra() (Era, bool) {
+	if m.ending.certified == nil {
+		return Era{}, false
+	}
+	return *m.ending.certified, true
+}
+
+// Strangers returns the peers whose last status was from another era.
+func (m *Member) Strangers() order.Set { return m.strangers }
+
+func (n *ending) endorsers() (members order.Set) {
+	own := n.endorsements[n.self]
+	for member, s := range n.endorsements {
+		if own != nil && s != nil && s.Heads == own.Heads {
+			members = members.With(member)
+		}
+	}
+	return members
+}
+
+// hear takes an endorsement whose signature was checked.
+func (n *ending) hear(from int, s *receipt.Statement) {
+	if s.Member != from || n.certified != nil {
+		return
+	}
+	n.endorsements[from] = s
+	if members := n.endorsers(); members.Len() >= n.parser.Group.Quorum {
+		n.certified = new(*n.proposed)
+		for member := range members.All() {
+			n.certified.Certificate.Statements = append(n.certified.Certificate.Statements, *n.endorsements[member])
+		}
+	}
+}
+
+// hearEra takes an era whose certificate was checked.
+func (n *ending) hearEra(e Era) {
+	if e.Number > n.parser.Era.Number && n.certified == nil {
+		n.certified = &e
+	}
+}
+
+// hearStatus notes a peer's era. With each of its questions the peer gets what it may have missed: the certificate
+// of this era, or the member's signature on the next.
+func (n *ending) hearStatus(from int, s PeerStatus) {
+	stranger := s.Era != n.parser.eraName()
+	if n.strangers = n.strangers.Without(from); stranger {
+		n.strangers = n.strangers.With(from)
+	}
+	switch {
+	case !s.Ask:
+	case stranger && n.parser.Era.Number > 0:
+		n.send(from, n.parser.Era)
+	case !stranger && n.proposed != nil:
+		n.send(from, Endorsement(*n.endorsements[n.self]))
+	}
+}

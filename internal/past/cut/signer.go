@@ -1,0 +1,157 @@
+package cut
+
+import (
+	"io"
+	"time"
+
+	"quorate/internal/base/invariant"
+	"quorate/internal/base/store"
+	"quorate/internal/core/group"
+	"quorate/internal/core/order"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/ids"
+	"quorate/internal/identity/charter"
+	"quorate/internal/past/plan"
+)
+
+// pace is the least time between two blocks of a signer. The cut takes a few rounds.
+const pace = 5 * time.Millisecond
+
+// Pending reports whether a signer in that era has yet to go through the cut.
+//
+// The first era of an old charter is always the old order, even on a disk that is empty or was founded by this
+// program. Its peers' folders may be of any release, and all must end in one state.
+func Pending(c *charter.Charter, e group.Era) bool {
+	return e.Number == 0 && c.PlanVersion <= plan.Version
+}
+
+// Found writes the state with which an old charter's group begins, as the old releases did.
+func Found(disk store.Disk, c *charter.Charter, coins plan.Coins, handover io.Reader) error {
+	return group.Found(disk, c, func(state store.KV) error { return plan.FoundFrom(state, c, coins, handover) })
+}
+
+// Config says who a signer is. [Open] sets the Parser.
+type Config struct {
+	group.Config
+	Filters *ids.Cache // nil keeps the id index's filters in memory only
+	// Draft says that the disk is a copy of a folder on which an old release could still be started. That one
+	// would not know of the signer's blocks, and sign their rounds again. So a draft signs none.
+	Draft bool
+}
+
+// Signer is one member's part in the cut. It is for use by one goroutine.
+type Signer struct {
+	*group.Member
+	app         *application
+	draft       bool
+	incarnation uint64
+}
+
+// Open continues from what disk holds, which may be nothing.
+func Open(now time.Time, cfg Config, disk store.Disk) (*Signer, error) {
+	self, err := cfg.Self()
+	if err != nil {
+		return nil, err
+	}
+	cfg.Parser = NewParser(cfg.Charter)
+	app := &application{charter: cfg.Charter, self: self, filters: cfg.Filters}
+	member, err := group.Open(now, cfg.Config, disk, app, new(group.Outbox))
+	if err != nil {
+		return nil, err
+	}
+	return &Signer{member, app, cfg.Draft, cfg.Incarnation}, nil
+}
+
+// Advance does all the work that the events so far allow. An error is final.
+func (s *Signer) Advance(now time.Time) (group.Effects, error) {
+	s.Decide(now)
+	if state := s.State(); state != nil {
+		// Past the cut it still joins the rounds that others begin. They may need its blocks to get there.
+		for state.Due(now, !s.draft && (s.Plan() != nil || state.Rounds().Active())) {
+			c := &Content{Incarnation: s.incarnation}
+			state.Propose(now, group.Proposal{Payload: c.Append(nil), Content: c})
+			state.Execute(now)
+		}
+		if state.Recover(now); !s.draft && s.Plan() == nil {
+			s.Endorse()
+		}
+	}
+	return s.Finish(now)
+}
+
+// Plan returns the old plan's state, or nil if the signer has none or is past the cut.
+func (s *Signer) Plan() *plan.Treasury {
+	if s.app.machine == nil {
+		return nil
+	}
+	return s.app.machine.plan
+}
+
+// Step is what the caller must do to the folder after a turn.
+type Step int
+
+// The steps. For the last two the caller first closes the signer, and puts a draft in the old folder's place.
+const (
+	Wait   Step = iota
+	Commit      // open the signer again
+	Begin       // convert the folder with [Signer.Begin], and open a replica
+)
+
+// Step says what is due.
+func (s *Signer) Step() Step {
+	if era, ok := s.NextEra(); ok {
+		if s.lostIn(era) {
+			return Wait
+		}
+		return Begin
+	}
+	state := s.State()
+	if !s.draft || state == nil {
+		return Wait
+	}
+	if s.Plan() == nil || state.Standing().Stage() >= group.Settling && s.level().Len() >= s.app.charter.Quorum() {
+		return Commit
+	}
+	return Wait
+}
+
+// level returns the members that hold all that this signer does. The cut needs a quorum of those, so a signer that
+// gave up its old folder with fewer might have no way on, and none back.
+func (s *Signer) level() order.Set {
+	members, own := order.Set(0).With(s.app.self), s.State().Rounds().Frontier().Level()
+	for member := range s.app.charter.Size() {
+		if status := s.PeerStatus(member); status.Integrity != group.NotIntact && status.Frontier.Level() >= own {
+			members = members.With(member)
+		}
+	}
+	return members
+}
+
+// lostIn reports whether an era lacks epochs that this signer has planned. Only a quorum that was restored from
+// older backups signs such an era. Following it would drop the one record of those epochs.
+func (s *Signer) lostIn(era group.Era) bool {
+	return s.app.machine != nil && s.app.machine.last > era.Base
+}
+
+// Begin is [group.Begin] for the era that the signer has found certified.
+func (s *Signer) Begin(disk store.Disk) error {
+	era, ok := s.NextEra()
+	invariant.Assert(ok, "an era begins only with its certificate")
+	return group.Begin(disk, era, s.app.mark)
+}
+
+// Convert returns what the signer's own disk decides, as the live plan's state. It is for reading the folder of a
+// group that will never have a quorum again. Nothing reaches the disk, and the signer can then only be closed.
+// The result is nil if the disk holds no whole state.
+func (s *Signer) Convert() (*treasury.Treasury, error) {
+	m := s.app.machine
+	if m == nil {
+		return nil, nil
+	}
+	if m.plan != nil {
+		if err := m.cut(); err != nil {
+			return nil, err
+		}
+	}
+	return treasury.Open(m.pages, m.charter)
+}
