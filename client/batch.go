@@ -231,7 +231,7 @@ func (b *batch) hear(signer int, a answers, weakQuorum int) {
 func (b *batch) act(c *call, w *word, now time.Time) {
 	book := b.c.book
 	c.batch, c.ballot = nil, nil
-	needsPerson := w.reason() == CodeClosed || w.reason() == CodeAmbiguous
+	needsPerson := w.reason() == CodeClosed || w.reason() == CodeAmbiguous || w.reason() == CodeFeeLimit
 	if w.objection != nil && !w.objection.Final() && !needsPerson && c.batcher == b.c.anyBatcher {
 		b.postponed++
 		book.postpone(c, w.objection)

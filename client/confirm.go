@@ -187,6 +187,8 @@ func (c *Client) check(calls []*call, overdue bool) (surprised bool) {
 			continue
 		case err != nil:
 			b.abandon(call, cannotFollow(err))
+		case words[i].cancelled() && !words[i].conflicts(call.Withdrawal):
+			b.settle(call, words[i].result(), time.Now())
 		case !words[i].accepts(call.Withdrawal):
 			b.unlist(call)
 			contradicted = append(contradicted, call)

@@ -31,7 +31,8 @@ func (c *Client) canonical(w Withdrawal) (Withdrawal, error) {
 // the end is known first, there is only that call. With a conflict, the result describes the
 // earlier request, which stands. While payouts are paused it keeps trying, and if ctx ends first, the
 // error has CodePaused; likewise CodeUndecided. That is the group's last answer: a resend may still be
-// admitted. CodeClosed and CodeAmbiguous end it at once.
+// admitted. CodeClosed, CodeAmbiguous and CodeFeeLimit end it at once. A request that is cancelled after its
+// acknowledgement ends as Refused, with CodeCancelled.
 //
 // Progress calls come one at a time from a goroutine of the client, and should be quick. A
 // withdrawal that is invalid, or finds the client full (CodeOverloaded) or closed, gets its one

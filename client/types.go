@@ -43,7 +43,7 @@ type (
 	Approval = charter.Approval
 )
 
-// A request is either Refused, or passes from Received to Confirmed.
+// A request is either Refused, or passes from Received to Confirmed. One that is cancelled goes from Received to Refused.
 const (
 	Unknown   = request.Unknown
 	Received  = request.Received
@@ -63,6 +63,7 @@ const (
 	CodeUnavailable       = request.CodeUnavailable
 	CodePaused            = request.CodePaused
 	CodeUndecided         = request.CodeUndecided
+	CodeFeeLimit          = request.CodeFeeLimit
 	CodeKeyNotListed      = request.CodeKeyNotListed
 	CodeAmbiguous         = request.CodeAmbiguous
 	CodeMalformed         = request.CodeMalformed
@@ -84,6 +85,7 @@ const (
 	CodeAmountTooSmall    = request.CodeAmountTooSmall
 	CodeVolumeLimit       = request.CodeVolumeLimit
 	CodeAddressDenied     = request.CodeAddressDenied
+	CodeCancelled         = request.CodeCancelled
 )
 
 // Query selects requests to list.

@@ -5,7 +5,7 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-// content is the part of a request that never changes.
+// content is the part of a request that never changes, unless it is cancelled.
 type content struct {
 	id, requester, address string
 	amount                 int64
@@ -74,6 +74,9 @@ func (w *word) accepts(asked Withdrawal) bool {
 	return w.status != Unknown && w.status != Refused && !w.conflicts(asked)
 }
 
+// cancelled reports whether the request was Received before it was Refused.
+func (w *word) cancelled() bool { return w.refusal == CodeCancelled }
+
 // answer is result, as the answer to a submission. The client finds a conflict by itself.
 func (w *word) answer(asked Withdrawal) Result {
 	r := w.result()
@@ -88,7 +91,11 @@ func (w *word) supports(other *word) bool {
 	if other.status == Unknown {
 		return w.status == Unknown && w.reason() == other.reason()
 	}
-	return w.content == other.content && w.status >= other.status &&
+	mine := w.content
+	if w.cancelled() && other.status == Received {
+		mine.refusal = ""
+	}
+	return mine == other.content && w.status >= other.status &&
 		(other.status == Received || w.txid == other.txid && w.vout == other.vout)
 }
 

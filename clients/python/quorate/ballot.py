@@ -50,6 +50,8 @@ def _supports(r: Result, other: Result) -> bool:
     """Whether r's signer would agree that the request has come as far as other says."""
     if other.status == Status.UNKNOWN:
         return (r.status, r.id, _reason(r.error)) == (other.status, other.id, _reason(other.error))
+    if r.refusal == "cancelled" and other.status == Status.RECEIVED:
+        r = replace(r, refusal="")
     same_output = other.status == Status.RECEIVED or (r.txid, r.vout) == (other.txid, other.vout)
     return r.status >= other.status and same_output and _content(r) == _content(other)
 

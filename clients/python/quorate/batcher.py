@@ -17,7 +17,7 @@ from .call import Call, Item
 from .follower import Follower
 from .group import Group
 from .judge import Judge
-from .model import Error, Rejected, Result, Status, UnknownOutcome
+from .model import NOT_RETRIED, Error, Rejected, Result, Status, UnknownOutcome
 
 MAX_PENDING = 200_000  # withdrawals, from their call to its answer
 
@@ -172,7 +172,7 @@ class Batcher:
         item.learn(r)
         if r.status != Status.UNKNOWN:
             self._follower.follow(item, r, fresh, run)
-        elif r.error and (r.error.final or r.error.code in ("closed", "ambiguous")):
+        elif r.error and (r.error.final or r.error.code in NOT_RETRIED):
             self._book.finish(item)
         else:
             self._resend(item)

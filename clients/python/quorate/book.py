@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from .call import Call, Item
 from .group import Group
-from .model import Error, UnknownOutcome
+from .model import NOT_RETRIED, Error, UnknownOutcome
 
 # Deadlines share a timer with those in the same tick. One each would be a sixth of the objects of a
 # call, and the collector's pauses grow with those.
@@ -54,9 +54,7 @@ class Book:
         call.open -= 1
         if not call.open:
             reason = call.reason()  # one that is not final, and not worth a retry
-            closed = reason and reason.code == "closed"
-            what = "the group is closed" if closed else "an id is ambiguous"
-            cause = UnknownOutcome(what, reason) if reason else None
+            cause = reason and UnknownOutcome(NOT_RETRIED.get(reason.code, reason.code), reason)
             self.end(call, cause and call.unknown(cause))
 
     def abandon(self, call: Call, cause: Exception) -> None:

@@ -7,7 +7,8 @@ from fractions import Fraction
 from typing import Any
 
 _DEFAULT_DEPTH, _DEFAULT_MIN_FEE_RATE, _DEFAULT_MAX_FEE_RATE = 256, 1, 500
-_TAG_MIN_AMOUNT, _TAG_SHARE = 257, 258
+_DEFAULT_MAX_FEE_PERCENT = 10
+_TAG_MIN_AMOUNT, _TAG_SHARE, _TAG_MAX_FEE = 257, 258, 259
 _NANOSECONDS = {"ns": 1, "us": 10**3, "\u00b5s": 10**3, "\u03bcs": 10**3, "ms": 10**6, "s": 10**9}
 _NANOSECONDS |= {"m": 60 * 10**9, "h": 3600 * 10**9}
 
@@ -43,6 +44,8 @@ def _policy(p: dict[str, Any]) -> bytes:
     if p.get("share_up_to"):
         sharing = _uvarint(p["share_up_to"]) + _duration(p.get("share_wait", "0"))
         parts += [_uvarint(_TAG_SHARE), _sized(sharing)]
+    if (percent := p.get("max_fee_percent", _DEFAULT_MAX_FEE_PERCENT)) != _DEFAULT_MAX_FEE_PERCENT:
+        parts += [_uvarint(_TAG_MAX_FEE), _sized(_uvarint(round(percent * 100)))]
     least = p.get("min_fee_rate") or _DEFAULT_MIN_FEE_RATE
     most = p.get("max_fee_rate") or max(_DEFAULT_MAX_FEE_RATE, least)
     requesters = tables(p.get("requester", []))

@@ -26,7 +26,7 @@ def printable(text: str) -> str:
 
 
 class Status(IntEnum):
-    """A request is either REFUSED, or passes from RECEIVED to CONFIRMED."""
+    """A request is REFUSED, or passes from RECEIVED to CONFIRMED, or to REFUSED if cancelled."""
 
     UNKNOWN = 0
     RECEIVED = 1
@@ -82,12 +82,20 @@ class Error:
         return f"{self.field + ': ' if self.field else ''}{self.message} ({self.code})"
 
 
+#: Answers that record nothing, and that a prompt retry would only get again.
+NOT_RETRIED = {
+    "closed": "the group is closed",
+    "ambiguous": "an id is ambiguous",
+    "fee_limit": "a withdrawal's fees would be above the policy's bound",
+}
+
 _REFUSALS = {
     "insufficient_funds": ("amount", "the treasury can't pay this after the requests before it"),
     "amount_limit": ("amount", "the amount is above the policy's largest withdrawal"),
     "amount_too_small": ("amount", "the amount is below the policy's smallest withdrawal"),
     "volume_limit": ("amount", "the amount and its fees would exceed the rolling volume limit"),
     "address_denied": ("address", "the policy doesn't allow payments to this address"),
+    "cancelled": ("", "the request was cancelled before it had a transaction"),
     "conflict": ("id", "the id is already used with another address or amount, which stands"),
 }
 

@@ -25,6 +25,7 @@ volume_limit = 9_000_000_000
 volume_window = '36h30m'
 min_fee_rate = 2
 max_fee_rate = 900
+max_fee_percent = 0.29
 share_up_to = 200
 share_wait = '1.25s'
 allow = ['{PAYEE}']

@@ -27,7 +27,8 @@ const (
 	CodePaused       Code = "paused"         // the id is new, and payouts are paused
 	CodeKeyNotListed Code = "key_not_listed" // the policy in force doesn't list the batch's key
 	CodeClosed       Code = "closed"         // the id is new, and the group has closed: its successor can pay it
-	CodeUndecided    Code = "undecided"      // a refusal waits for news of the ledger or the time
+	CodeUndecided    Code = "undecided"      // it waits for news of the ledger or the time, or for earlier requests' coins
+	CodeFeeLimit     Code = "fee_limit"      // the id is new, and its fees would be above the policy's bound
 )
 
 // CodeAmbiguous answers a read of an id that a retired name used, which may or may not have been the
@@ -60,6 +61,7 @@ const (
 	CodeAmountTooSmall    Code = "amount_too_small"
 	CodeVolumeLimit       Code = "volume_limit"
 	CodeAddressDenied     Code = "address_denied"
+	CodeCancelled         Code = "cancelled" // the only one that follows Received
 )
 
 // Error is an error that a requester sees.
@@ -90,7 +92,7 @@ func (e *Error) Final() bool {
 	case CodeMalformed, CodeTooLarge, CodeInvalidID, CodeInvalidAddress, CodeInvalidAmount,
 		CodeInvalidApproval, CodeBadSignature, CodeBadCredential, CodeUnknownRequester,
 		CodeForbidden, CodeNotFound, CodeCursorExpired, CodeCursorAhead, CodeConflict,
-		CodeInsufficientFunds, CodeAmountLimit, CodeAmountTooSmall, CodeVolumeLimit, CodeAddressDenied:
+		CodeInsufficientFunds, CodeAmountLimit, CodeAmountTooSmall, CodeVolumeLimit, CodeAddressDenied, CodeCancelled:
 		return true
 	}
 	return false
@@ -109,6 +111,8 @@ func Refusal(code Code) *Error {
 		return Errorf(code, "amount", "the amount and its fees would exceed the policy's rolling volume limit")
 	case CodeAddressDenied:
 		return Errorf(code, "address", "the policy doesn't allow payments to this address")
+	case CodeCancelled:
+		return Errorf(code, "", "the request was cancelled before it had a transaction, and will never be paid")
 	case CodeConflict:
 		return Errorf(code, "id", "the id is already used with another address or amount, and that request stands")
 	}

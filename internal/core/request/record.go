@@ -11,7 +11,7 @@ import (
 // Status is how far a request has come. It only moves forward. The values are stored.
 type Status uint8
 
-// A request is either Refused, or passes from Received to Confirmed.
+// A request is either Refused, or passes from Received to Confirmed. One that is cancelled goes from Received to Refused.
 const (
 	Unknown   Status = iota // there is no such request
 	Received                // on a quorum's disks and admitted: it will be paid

@@ -2,7 +2,6 @@ package charter
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,96 +12,6 @@ import (
 
 // MaxApprovalSize bounds the binary form of an approval.
 const MaxApprovalSize = 128 << 10
-
-// Action is what a change does.
-type Action uint8
-
-// The actions. Their values are stored and signed.
-const (
-	SetPolicy Action = iota + 1
-	Pause
-	Resume
-	// These two end a group, and have the binary form of others: see [Change.encoded].
-	Close // admit no more requests, for good
-	Sweep // send a closed group's funds to its successor
-)
-
-func (a Action) String() string {
-	switch a {
-	case SetPolicy:
-		return "set-policy"
-	case Pause:
-		return "pause"
-	case Resume:
-		return "resume"
-	case Close:
-		return "close"
-	case Sweep:
-		return "sweep"
-	}
-	return fmt.Sprintf("action %d", uint8(a))
-}
-
-// Needs returns how many members must approve an action. Stopping payouts takes only enough to
-// include one honest operator. Anything that lets money move takes a quorum.
-func (c *Charter) Needs(a Action) int {
-	if a == Pause {
-		return c.WeakQuorum()
-	}
-	return c.Quorum()
-}
-
-// Change is one step in the history of a treasury's rules.
-type Change struct {
-	Action Action
-	// Version is the version of the rules that the change applies to. Every change that takes
-	// effect raises it, which is why an old approval can't be replayed.
-	Version uint64
-	// Policy is the whole new policy for SetPolicy, and nil otherwise.
-	Policy *Policy
-	// Successor is the address that Sweep sends the funds to, and empty otherwise.
-	Successor string
-}
-
-// Digest identifies the change. Approvals count together when their digests are equal.
-func (c Change) Digest() [32]byte {
-	return sha256.Sum256(c.Append(codec.AppendBytes(nil, "quorate change 1")))
-}
-
-// Append appends the change's binary form.
-func (c Change) Append(dst []byte) []byte {
-	c = c.encoded()
-	dst = binary.AppendUvarint(append(dst, byte(c.Action)), c.Version)
-	if c.Action == SetPolicy {
-		dst = c.Policy.Append(dst)
-	}
-	return dst
-}
-
-// ReadChange reads what Append wrote.
-func ReadChange(r *codec.Reader) Change {
-	c := Change{Action: Action(r.Byte()), Version: r.Uvarint()}
-	switch c.Action {
-	case SetPolicy:
-		c.Policy = ReadPolicy(r)
-	case Pause, Resume:
-	default:
-		r.Fail("unknown %v", c.Action)
-	}
-	return c.decoded()
-}
-
-func (c *Charter) checkChange(ch Change) error {
-	switch ch = ch.encoded(); {
-	case ch.Action < SetPolicy || ch.Action > Resume:
-		return fmt.Errorf("unknown %v", ch.Action)
-	case (ch.Action == SetPolicy) != (ch.Policy != nil):
-		return errors.New("a change carries a policy exactly when it sets one")
-	case ch.Policy != nil:
-		return ch.Policy.Check(c.Network)
-	}
-	return nil
-}
 
 // Approval is one member's signed consent to a change.
 type Approval struct {
@@ -119,7 +28,7 @@ func (c *Charter) Approve(identity ed25519.PrivateKey, ch Change, expires time.T
 	if !ok {
 		return nil, errors.New("these keys belong to no member of the charter")
 	}
-	if err := c.checkChange(ch); err != nil {
+	if err := c.CheckChange(ch); err != nil {
 		return nil, err
 	}
 	a := &Approval{Member: member, Change: ch, Expires: time.UnixMilli(expires.UnixMilli())}
@@ -133,7 +42,7 @@ func (c *Charter) VerifyApproval(a *Approval) error {
 	if a.Member < 0 || a.Member >= c.Size() {
 		return fmt.Errorf("the charter has no member %d", a.Member)
 	}
-	if err := c.checkChange(a.Change); err != nil {
+	if err := c.CheckChange(a.Change); err != nil {
 		return err
 	}
 	if m := c.Members[a.Member]; !ed25519.Verify(m.Identity, c.statement(a), a.Signature[:]) {

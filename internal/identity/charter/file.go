@@ -57,6 +57,7 @@ type policyTable struct {
 	VolumeWindow durationText     `toml:"volume_window"`
 	MinFeeRate   int64            `toml:"min_fee_rate" comment:"Bounds of the fee rate, in satoshis a vbyte."`
 	MaxFeeRate   int64            `toml:"max_fee_rate"`
+	MaxFee       *float64         `toml:"max_fee_percent,omitempty" comment:"The most that a request's fees may be of its amount, if that is more than a payment with four inputs costs."`
 	ShareUpTo    int              `toml:"share_up_to,omitempty" comment:"The most requests that one transaction pays, and how long they wait for it to fill."`
 	ShareWait    *durationText    `toml:"share_wait,omitempty"`
 	Allow        []string         `toml:"allow,multiline" comment:"Unless empty, the only addresses that may be paid."`
@@ -136,7 +137,11 @@ func (c *Charter) Save(path string) error {
 }
 
 // TOML returns the policy as a file that [LoadPolicy] reads.
-func (p *Policy) TOML() ([]byte, error) { return toml.Marshal(policyFile{fileVersion, p.table()}) }
+func (p *Policy) TOML() ([]byte, error) {
+	t := p.table()
+	t.MaxFee = new(p.FeeBound().Percent()) // also the default, since the file is for editing
+	return toml.Marshal(policyFile{fileVersion, t})
+}
 
 // Card is what a member or a requester publishes. Exactly one field is set.
 type Card struct {
@@ -189,6 +194,9 @@ func (p *Policy) table() policyTable {
 		MinFeeRate: int64(p.MinFeeRate), MaxFeeRate: int64(p.MaxFeeRate), Allow: p.Allow, Deny: p.Deny,
 		ShareUpTo: p.ShareUpTo,
 	}
+	if p.FeeBound() != DefaultMaxFee {
+		t.MaxFee = new(p.MaxFee.Percent())
+	}
 	if p.ShareUpTo != 0 {
 		t.ShareWait = &durationText{p.ShareWait}
 	}
@@ -205,6 +213,9 @@ func (t policyTable) policy() Policy {
 		MinFeeRate: bitcoin.Amount(t.MinFeeRate), MaxFeeRate: bitcoin.Amount(t.MaxFeeRate),
 		Allow: append([]string(nil), t.Allow...), Deny: append([]string(nil), t.Deny...),
 		ShareUpTo: t.ShareUpTo,
+	}
+	if t.MaxFee != nil {
+		p.MaxFee = MaxFeeOf(*t.MaxFee)
 	}
 	if t.ShareWait != nil {
 		p.ShareWait = t.ShareWait.Duration

@@ -31,6 +31,7 @@ func LoadPolicy(path string, network bitcoin.Network, inForce *Policy) (*Policy,
 		{"volume_limit", "0", true, inForce.VolumeLimit > p.VolumeLimit},
 		{"min_amount", "0", false, inForce.MinAmount > p.MinAmount},
 		{"max_fee_rate", "100_000", false, inForce.MaxFeeRate < p.MaxFeeRate},
+		{"max_fee_percent", "1_000_000", false, inForce.FeeBound() < p.FeeBound()},
 		{"allow", "[]", false, len(inForce.Allow) > len(p.Allow)},
 		{"deny", "[]", false, len(inForce.Deny) > len(p.Deny)},
 	} {

@@ -55,6 +55,9 @@ type Policy struct {
 	Allow, Deny []string
 	// MinFeeRate and MaxFeeRate bound the fee rate, in satoshis a vbyte.
 	MinFeeRate, MaxFeeRate bitcoin.Amount
+	// MaxFee is the part of its amount that a request's fees may come to. Zero means [DefaultMaxFee], so
+	// read it with [Policy.FeeBound].
+	MaxFee BasisPoints
 	// ShareUpTo is the most requests that one transaction pays. With zero, each has its own.
 	// Sharing saves most of the fees and the signing. It is off by default because payees then see each other's
 	// payments, and wait together. Turn it on when fees or signing limit the group. See journal/shared-transactions.md.
@@ -113,6 +116,8 @@ func (p *Policy) Check(network bitcoin.Network) error {
 		return badKey("min_fee_rate", "must be from 1 to max_fee_rate, which is %d", p.MaxFeeRate)
 	case p.MaxFeeRate > FeeRateCeiling:
 		return badKey("max_fee_rate", "must be at most %d satoshis a vbyte", FeeRateCeiling)
+	case p.MaxFee < 0 || p.MaxFee > MaxFeeCeiling:
+		return badKey("max_fee_percent", "must be from 0.01 to %d, with at most two decimals; without it, it is %d", MaxFeeCeiling/100, DefaultMaxFee/100)
 	case p.ShareUpTo < 0 || p.ShareUpTo == 1 || p.ShareUpTo > MaxShare:
 		return badKey("share_up_to", "must be 0 (a transaction for each request), or from 2 to %d", MaxShare)
 	case p.ShareWait < 0 || p.ShareWait > MaxShareWait || p.ShareWait%time.Millisecond != 0:
@@ -156,7 +161,8 @@ func checkAddresses(network bitcoin.Network, field string, addresses []string) e
 const (
 	tagMinAmount = MaxRequesters + 1 + iota
 	tagShare
-	lastTag = tagShare
+	tagMaxFee
+	lastTag = tagMaxFee
 )
 
 // Append appends the policy's binary form, which fingerprints and approvals cover.
@@ -167,6 +173,9 @@ func (p *Policy) Append(dst []byte) []byte {
 	if p.ShareUpTo != 0 {
 		value := binary.AppendUvarint(codec.AppendInt(nil, p.ShareUpTo), uint64(p.ShareWait))
 		dst = codec.AppendBytes(codec.AppendInt(dst, tagShare), value)
+	}
+	if p.FeeBound() != DefaultMaxFee {
+		dst = codec.AppendBytes(codec.AppendInt(dst, tagMaxFee), binary.AppendUvarint(nil, uint64(p.MaxFee)))
 	}
 	dst = codec.AppendInt(dst, len(p.Requesters))
 	for _, r := range p.Requesters {
@@ -213,9 +222,13 @@ func ReadPolicy(r *codec.Reader) *Policy {
 
 // readTagged reads the value behind a tag, and reports whether it is one that Append writes.
 func (p *Policy) readTagged(tag int, value *codec.Reader) bool {
-	if tag == tagMinAmount {
+	switch tag {
+	case tagMinAmount:
 		p.MinAmount = bitcoin.ReadAmount(value)
 		return p.MinAmount != 0
+	case tagMaxFee:
+		p.MaxFee = BasisPoints(value.Int(int(MaxFeeCeiling)))
+		return p.FeeBound() != DefaultMaxFee
 	}
 	p.ShareUpTo, p.ShareWait = value.Int(MaxShare), time.Duration(value.Uvarint())
 	return p.ShareUpTo != 0

@@ -50,36 +50,3 @@ func (c *Charter) checkOther(address string) error {
 	}
 	return err
 }
-
-// Release 0.2.0 refuses a block with an action that it doesn't know. Were a newer program to accept
-// that block, one faulty member could split a group that runs both. So Close and Sweep are encoded
-// as changes that 0.2.0 decodes, verifies and then ignores: a resume, and a policy that allows only the
-// successor's address, each for a version of the rules that no group reaches.
-const successionBit = 1 << 62
-
-// encoded returns the change whose binary form stands for c.
-func (c Change) encoded() Change {
-	switch c.Action {
-	case Close:
-		return Change{Action: Resume, Version: c.Version | successionBit}
-	case Sweep:
-		policy := &Policy{Allow: []string{c.Successor}, MinFeeRate: 1, MaxFeeRate: 1}
-		return Change{Action: SetPolicy, Version: c.Version | successionBit, Policy: policy}
-	}
-	return c
-}
-
-// decoded undoes encoded.
-func (c Change) decoded() Change {
-	if c.Version&successionBit == 0 {
-		return c
-	}
-	meant := Change{Action: Close, Version: c.Version &^ successionBit}
-	if c.Policy != nil && len(c.Policy.Allow) == 1 {
-		meant.Action, meant.Successor = Sweep, c.Policy.Allow[0]
-	}
-	if !bytes.Equal(meant.Append(nil), c.Append(nil)) {
-		return c
-	}
-	return meant
-}

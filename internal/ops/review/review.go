@@ -24,6 +24,9 @@ func decodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy,
 		MinFeeRate: bitcoin.Amount(told.MinFeeRate), MaxFeeRate: bitcoin.Amount(told.MaxFeeRate),
 		ShareUpTo: told.ShareUpTo, ShareWait: time.Duration(told.ShareWaitMS) * time.Millisecond,
 	}
+	if told.MaxFeePercent != 0 {
+		p.MaxFee = charter.MaxFeeOf(told.MaxFeePercent)
+	}
 	for _, r := range told.Requesters {
 		key, err := hex.DecodeString(r.Key)
 		if err != nil {
@@ -71,8 +74,11 @@ func Decode(network bitcoin.Network, told client.Rules) (Rules, error) {
 			change.Action = charter.Close
 		case waiting.Action == charter.Sweep.String():
 			change.Action, change.Successor = charter.Sweep, waiting.Successor
+		case waiting.Action == charter.Cancel.String() && waiting.Cancels != nil:
+			change.Action, change.Cancels = charter.Cancel, (*charter.Selection)(waiting.Cancels)
 		case waiting.Action == charter.SetPolicy.String() && waiting.Policy != nil:
 			change.Action = charter.SetPolicy
+			change.Releases = charter.Sum{Requests: waiting.Releases.Requests, Amount: bitcoin.Amount(waiting.Releases.Amount)}
 			if change.Policy, err = decodePolicy(network, *waiting.Policy); err != nil {
 				return Rules{}, err
 			}
@@ -102,6 +108,8 @@ func (s Rules) Satisfies(change charter.Change) bool {
 	switch change.Action {
 	case charter.SetPolicy:
 		return len(Diff(s.Policy, change.Policy)) == 0
+	case charter.Cancel: // it leaves no trace in the rules
+		return false
 	case charter.Close:
 		return s.Closed
 	case charter.Sweep:
@@ -120,6 +128,7 @@ func Describe(p *charter.Policy) []string {
 	if p.VolumeLimit > 0 {
 		lines[1] = fmt.Sprintf("volume limit %d satoshis in %v", p.VolumeLimit, p.VolumeWindow)
 	}
+	lines = append(lines, fmt.Sprintf("a request's fees up to %v of its amount, or those of a payment with four inputs", p.FeeBound()))
 	if p.MinAmount > 0 {
 		lines = append(lines, fmt.Sprintf("smallest withdrawal %d satoshis", p.MinAmount))
 	}

@@ -440,10 +440,10 @@ components:
           type: string
           description: Later versions may add codes. Go by `final` for one that you don't know.
           enum: [
-            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, closed, undecided, key_not_listed, ambiguous,
+            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, closed, undecided, fee_limit, key_not_listed, ambiguous,
             malformed, too_large, invalid_id, invalid_address, invalid_amount, invalid_approval,
             bad_signature, bad_credential, unknown_requester, forbidden, not_found, cursor_expired, cursor_ahead, conflict,
-            insufficient_funds, amount_limit, amount_too_small, volume_limit, address_denied,
+            insufficient_funds, amount_limit, amount_too_small, volume_limit, address_denied, cancelled,
           ]
         message: { type: string, description: For people. It may change. }
         field: { type: string, description: "The field, parameter or header at fault." }
@@ -503,11 +503,25 @@ components:
               digest: { type: string }
               policy: { $ref: "#/components/schemas/Policy" }
               successor: { type: string }
+              releases: { $ref: "#/components/schemas/Sum" }
+              cancels:
+                type: object
+                description: "The held requests that a cancel ends: all, one requester's, or those of its ids. A requester isn't shown another's ids."
+                properties:
+                  requester: { type: string }
+                  ids: { type: array, items: { type: string } }
               approved_by: { type: array, items: { type: string } }
+    Sum:
+      type: object
+      description: The held requests that a change releases or cancels.
+      required: [requests, amount]
+      properties:
+        requests: { type: integer, format: int64 }
+        amount: { type: integer, format: int64 }
     Policy:
       type: object
       description: A limit of 0 means none.
-      required: [requesters, max_amount, min_amount, volume_limit, volume_window_ms, allow, deny, min_fee_rate, max_fee_rate, share_up_to, share_wait_ms]
+      required: [requesters, max_amount, min_amount, volume_limit, volume_window_ms, allow, deny, min_fee_rate, max_fee_rate, max_fee_percent, share_up_to, share_wait_ms]
       properties:
         requesters:
           type: array
@@ -525,6 +539,7 @@ components:
         deny: { type: array, items: { type: string } }
         min_fee_rate: { type: integer, format: int64 }
         max_fee_rate: { type: integer, format: int64 }
+        max_fee_percent: { type: number, description: "The most that a request's fees may be of its amount, if that is more than a payment with four inputs costs." }
         share_up_to: { type: integer, description: "The most requests that one transaction pays. With 0, each has its own." }
         share_wait_ms: { type: integer, format: int64, description: How long a request waits for others to share its transaction. }
     Health:

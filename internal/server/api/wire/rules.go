@@ -22,6 +22,7 @@ type Policy struct {
 	Deny           []string    `json:"deny"`
 	MinFeeRate     int64       `json:"min_fee_rate"`
 	MaxFeeRate     int64       `json:"max_fee_rate"`
+	MaxFeePercent  float64     `json:"max_fee_percent"`
 	ShareUpTo      int         `json:"share_up_to"`
 	ShareWaitMS    int64       `json:"share_wait_ms"`
 }
@@ -39,4 +40,19 @@ type PendingChange struct {
 	Policy     *Policy  `json:"policy,omitempty"`
 	Successor  string   `json:"successor,omitempty"` // of a sweep
 	ApprovedBy []string `json:"approved_by"`         // members' names
+
+	Releases Sum        `json:"releases,omitzero"` // the held requests that a policy lets be paid
+	Cancels  *Selection `json:"cancels,omitzero"`
+}
+
+// Sum counts requests and their satoshis.
+type Sum struct {
+	Requests uint64 `json:"requests"`
+	Amount   int64  `json:"amount"`
+}
+
+// Selection names held requests: all, one requester's, or those of its ids.
+type Selection struct {
+	Requester string   `json:"requester,omitempty"`
+	IDs       []string `json:"ids,omitempty"`
 }

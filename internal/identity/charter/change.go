@@ -1,0 +1,201 @@
+package charter
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/request"
+)
+
+// Action is what a change does.
+type Action uint8
+
+// The actions. Their values are stored and signed.
+const (
+	SetPolicy Action = iota + 1
+	Pause
+	Resume
+	Close  // admit no more requests, for good
+	Sweep  // send a closed group's funds to its successor
+	Cancel // end held requests as refused
+
+	// setPolicyReleasing begins the binary form of a SetPolicy whose Releases is not zero.
+	setPolicyReleasing
+)
+
+func (a Action) String() string {
+	switch a {
+	case SetPolicy:
+		return "set-policy"
+	case Pause:
+		return "pause"
+	case Resume:
+		return "resume"
+	case Close:
+		return "close"
+	case Sweep:
+		return "sweep"
+	case Cancel:
+		return "cancel"
+	}
+	return fmt.Sprintf("action %d", uint8(a))
+}
+
+// Needs returns how many members must approve an action. Stopping payouts takes only enough to
+// include one honest operator. Anything that lets money move, or can't be undone, takes a quorum.
+func (c *Charter) Needs(a Action) int {
+	if a == Pause {
+		return c.WeakQuorum()
+	}
+	return c.Quorum()
+}
+
+// Change is one step in the history of a treasury's rules. The fields that its action doesn't use are zero.
+type Change struct {
+	Action Action
+	// Version is the version of the rules that the change applies to. Every change that takes
+	// effect raises it, which is why an old approval can't be replayed.
+	Version uint64
+	// Policy is the whole new policy of SetPolicy.
+	Policy *Policy
+	// Releases is the held requests that SetPolicy lets be paid. If there are more, it takes no effect.
+	Releases Sum
+	// Successor is the address that Sweep sends the funds to.
+	Successor string
+	// Cancels is the requests that Cancel ends.
+	Cancels *Selection
+}
+
+// Sum counts requests and their amounts.
+type Sum struct {
+	Requests uint64
+	Amount   bitcoin.Amount
+}
+
+// Covers reports whether s has at least the requests and the amount of other.
+func (s Sum) Covers(other Sum) bool { return s.Requests >= other.Requests && s.Amount >= other.Amount }
+
+// Digest identifies the change. Approvals count together when their digests are equal.
+func (c Change) Digest() [32]byte {
+	return sha256.Sum256(c.Append(codec.AppendBytes(nil, "quorate change 1")))
+}
+
+// Append appends the change's binary form: its kind, its version, and the fields of that kind.
+func (c Change) Append(dst []byte) []byte {
+	kind := c.Action
+	if kind == SetPolicy && c.Releases != (Sum{}) {
+		kind = setPolicyReleasing
+	}
+	dst = binary.AppendUvarint(append(dst, byte(kind)), c.Version)
+	switch kind {
+	case SetPolicy:
+		return c.Policy.Append(dst)
+	case setPolicyReleasing:
+		return binary.AppendUvarint(binary.AppendUvarint(c.Policy.Append(dst), c.Releases.Requests), uint64(c.Releases.Amount))
+	case Sweep:
+		return codec.AppendBytes(dst, c.Successor)
+	case Cancel:
+		return c.Cancels.append(dst)
+	}
+	return dst
+}
+
+// ReadChange reads what Append wrote. It only bounds sizes: [Charter.CheckChange] judges the content.
+func ReadChange(r *codec.Reader) Change {
+	c := Change{Action: Action(r.Byte()), Version: r.Uvarint()}
+	switch c.Action {
+	case Pause, Resume, Close:
+	case SetPolicy:
+		c.Policy = ReadPolicy(r)
+	case setPolicyReleasing:
+		c.Action, c.Policy, c.Releases = SetPolicy, ReadPolicy(r), Sum{r.Uvarint(), bitcoin.ReadSum(r)}
+		if c.Releases == (Sum{}) {
+			r.Fail("a release of nothing")
+		}
+	case Sweep:
+		c.Successor = string(r.Bytes(maxAddressLength))
+	case Cancel:
+		c.Cancels = readSelection(r)
+	default:
+		r.Fail("unknown %v", c.Action)
+	}
+	return c
+}
+
+// CheckChange says what is wrong with a change, whatever the rules in force.
+func (c *Charter) CheckChange(ch Change) error {
+	bare := Change{Action: ch.Action, Version: ch.Version}
+	var err error
+	switch {
+	case ch.Action == Pause, ch.Action == Resume, ch.Action == Close:
+	case ch.Action == SetPolicy && ch.Policy != nil:
+		bare.Policy, bare.Releases, err = ch.Policy, ch.Releases, ch.Policy.Check(c.Network)
+	case ch.Action == Sweep:
+		bare.Successor, err = ch.Successor, checkAddresses(c.Network, "successor", []string{ch.Successor})
+	case ch.Action == Cancel && ch.Cancels != nil:
+		bare.Cancels, err = ch.Cancels, ch.Cancels.check()
+	default:
+		return fmt.Errorf("%v is unknown, or lacks its content", ch.Action)
+	}
+	if bare != ch {
+		return fmt.Errorf("%v has a field of another action", ch.Action)
+	}
+	return err
+}
+
+// MaxSelected is the most ids in a [Selection]. It keeps an approval under [MaxApprovalSize].
+const MaxSelected = 1000
+
+// Selection names requests: everyone's, one requester's, or those of its ids.
+type Selection struct {
+	Requester string
+	IDs       []string // ascending, so that the same ids give the same digest
+}
+
+func (s *Selection) check() error {
+	if s.Requester == "" && len(s.IDs) == 0 {
+		return nil
+	}
+	if err := CheckName(s.Requester); err != nil {
+		return fmt.Errorf("the requester: %w", err)
+	}
+	if len(s.IDs) > MaxSelected {
+		return fmt.Errorf("a change names at most %d ids", MaxSelected)
+	}
+	for i, id := range s.IDs {
+		if bad := request.CheckID(id); bad != nil {
+			return fmt.Errorf("%.40q: %s", id, bad.Message)
+		}
+		if i > 0 && id <= s.IDs[i-1] {
+			return errors.New("the ids must ascend")
+		}
+	}
+	return nil
+}
+
+func (s *Selection) append(dst []byte) []byte {
+	dst = codec.AppendInt(codec.AppendBytes(dst, s.Requester), len(s.IDs))
+	for _, id := range s.IDs {
+		dst = codec.AppendBytes(dst, id)
+	}
+	return dst
+}
+
+func readSelection(r *codec.Reader) *Selection {
+	s := &Selection{Requester: string(r.Bytes(MaxName))}
+	for range r.Count(MaxSelected, 1) {
+		s.IDs = append(s.IDs, string(r.Bytes(request.MaxID)))
+	}
+	return s
+}
+
+// Has reports whether the selection takes in a request.
+func (s *Selection) Has(requester, id string) bool {
+	_, named := slices.BinarySearch(s.IDs, id)
+	return (s.Requester == "" || s.Requester == requester) && (len(s.IDs) == 0 || named)
+}

@@ -1,0 +1,54 @@
+package charter
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"strconv"
+
+	"quorate/internal/base/bitcoin"
+)
+
+// BasisPoints is a part of an amount, in hundredths of a percent.
+type BasisPoints int64
+
+// The bound on a request's fees in a policy that gives none, and the highest that one can give.
+const (
+	DefaultMaxFee BasisPoints = 10 * 100
+	MaxFeeCeiling BasisPoints = 1_000_000 * 100
+)
+
+// FeeBound returns the part of its amount that a request's fees may come to.
+func (p *Policy) FeeBound() BasisPoints { return cmp.Or(p.MaxFee, DefaultMaxFee) }
+
+// MaxFeeOf returns the [Policy.MaxFee] for a percentage. If that is out of range or has more than two
+// decimals, it returns one that [Policy.Check] refuses.
+func MaxFeeOf(percent float64) BasisPoints {
+	if inRange := percent >= 0.01 && percent <= MaxFeeCeiling.Percent(); !inRange {
+		return -1
+	}
+	switch points := BasisPoints(math.Round(percent * 100)); {
+	case points.Percent() != percent:
+		return -1
+	case points == DefaultMaxFee:
+		return 0
+	default:
+		return points
+	}
+}
+
+// Of returns that part of an amount, rounded down, and no more than all bitcoin.
+func (b BasisPoints) Of(amount bitcoin.Amount) bitcoin.Amount {
+	const whole = 100 * 100
+	high, low := bits.Mul64(uint64(b), uint64(amount))
+	if high >= whole {
+		return bitcoin.MaxAmount
+	}
+	part, _ := bits.Div64(high, low, whole)
+	return bitcoin.Amount(min(part, uint64(bitcoin.MaxAmount)))
+}
+
+// Percent is for files and people. The plan computes with [BasisPoints.Of].
+func (b BasisPoints) Percent() float64 { return float64(b) / 100 }
+
+func (b BasisPoints) String() string { return strconv.FormatFloat(b.Percent(), 'f', -1, 64) + "%" }
