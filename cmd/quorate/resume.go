@@ -2,10 +2,8 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -16,32 +14,12 @@ import (
 	"quorate/internal/ops/succession"
 )
 
-const (
-	payWaitingFlag   = "pay-waiting"
-	unpaidFinalFlag  = "unpaid-is-final"
-	firstHoldingPlan = 3 // the first version of the plan that holds a removed key's requests
-
-	notHolding = "the group is not known to be under version 3 of the plan, so a resume would pay even a removed key's waiting requests"
-	stayPaused = "tell every operator to stay paused until the upgrade is finished (release 0.2.0's resume does not refuse)"
-)
+const unpaidFinalFlag = "unpaid-is-final"
 
 func resumeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "resume", Short: "Show what a resume would pay, and vote for it", Args: cobra.NoArgs}
-	cmd.Flags().Bool(payWaitingFlag, false, "during an upgrade, vote even though a removed key's waiting requests would be paid")
 	cmd.Flags().Bool(unpaidFinalFlag, false, "in a new successor, vote without the ledger's proof that the old group can't pay the ids that it left unpaid")
 	return approvalCommand(cmd, chooseAction(charter.Resume))
-}
-
-// checkHolding fails if a resume could pay a removed key's requests. Earlier versions of the plan don't
-// record which key signed, so only the operator can tell. A pause that is a group's first change removed none.
-func checkHolding(ctx context.Context, cmd *cobra.Command, s session, now review.Rules, due *review.Due) error {
-	if anyway, _ := cmd.Flags().GetBool(payWaitingFlag); anyway || due.Requests == 0 || now.Version <= 1 {
-		return nil
-	}
-	if isHolding(ctx, s) {
-		return nil
-	}
-	return errors.New(notHolding + "; if a key was stolen, " + stayPaused + ", and otherwise run 'quorate resume --" + payWaitingFlag + "'")
 }
 
 // checkInherited holds back a successor's first payment while an id that it inherited as unpaid may yet be paid.
@@ -66,26 +44,6 @@ func checkInherited(ctx context.Context, cmd *cobra.Command, s session) error {
 			"or if 'quorate succession check' has exited with 0, run 'quorate resume --%s'", err, unpaidFinalFlag)
 	}
 	return nil
-}
-
-// warnOfRemoval speaks up when a key is removed in a pause, and the plan would not hold its requests. Release
-// 0.2.0's resume has no check, so the other operators must hear of it before they come to that step.
-func warnOfRemoval(ctx context.Context, s session, now review.Rules, next *charter.Policy) {
-	removed := func(r charter.Requester) bool { _, listed := next.Requester(r.Key); return !listed }
-	if now.Paused && slices.ContainsFunc(now.Policy.Requesters, removed) && !isHolding(ctx, s) {
-		fmt.Fprintf(os.Stderr, "Warning: %s. If the key was stolen, %s.\n", notHolding, stayPaused)
-	}
-}
-
-// isHolding reports whether an honest signer plans by a version that holds a removed key's requests.
-func isHolding(ctx context.Context, s session) bool {
-	holding := 0
-	for _, report := range askHealth(ctx, s) {
-		if report.PlanVersion >= firstHoldingPlan {
-			holding++
-		}
-	}
-	return holding >= s.Charter().WeakQuorum()
 }
 
 // showDue reads what a resume would pay, and prints that unless the output is JSON.

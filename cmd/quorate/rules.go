@@ -2,11 +2,8 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,13 +15,7 @@ import (
 func init() {
 	cmd := &cobra.Command{Use: "rules", Short: "Show and change the policy"}
 	cmd.AddCommand(rulesShowCommand(),
-		approvalCommand(&cobra.Command{
-			Use:   "propose POLICY_FILE",
-			Short: "Approve a new policy, and print the digest for the others to approve",
-			Long: `Approve a new policy, and print the digest for the others to approve.
-The file replaces the whole policy, requesters included. Begin from 'quorate rules show --toml'.`,
-			Args: cobra.ExactArgs(1),
-		}, proposePolicy),
+		proposeCommand(),
 		approvalCommand(&cobra.Command{
 			Use:   "approve DIGEST",
 			Short: "Approve a change that another operator proposed",
@@ -32,7 +23,19 @@ The file replaces the whole policy, requesters included. Begin from 'quorate rul
 		}, choosePending))
 	root.AddCommand(cmd,
 		approvalCommand(&cobra.Command{Use: "pause", Short: "Vote to pause payouts", Args: cobra.NoArgs}, chooseAction(charter.Pause)),
-		resumeCommand())
+		resumeCommand(), cancelCommand())
+}
+
+func proposeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "propose POLICY_FILE",
+		Short: "Approve a new policy, and print the digest for the others to approve",
+		Long: `Approve a new policy, and print the digest for the others to approve.
+The file replaces the whole policy, requesters included. Begin from 'quorate rules show --toml'.`,
+		Args: cobra.ExactArgs(1),
+	}
+	cmd.Flags().Uint64(releaseFlag, 0, "the number of held requests that the policy is meant to have paid")
+	return approvalCommand(cmd, proposePolicy)
 }
 
 func rulesShowCommand() *cobra.Command {
@@ -99,100 +102,6 @@ func choosePending(_ session, now review.Rules, args []string) (charter.Change, 
 	return pending.Change, nil
 }
 
-func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
-	lifetime := cmd.Flags().Duration("expires", 24*time.Hour, "how long this approval waits for the others")
-	dryRun := cmd.Flags().Bool("dry-run", false, "show the change, but don't approve it")
-	return withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) error {
-		if *lifetime <= 0 {
-			return usageError("--expires must be positive")
-		}
-		read := s.Rules
-		if len(args) == 0 && !*dryRun { // a pause or a resume, which must not wait for the others' votes to come to rest
-			read = s.RulesInForce
-		}
-		_, now, err := readRules(ctx, s, read)
-		if err != nil {
-			return err
-		}
-		change, err := choose(s, now, args)
-		if err == nil && change.Policy != nil {
-			err = change.Policy.CheckNames(now.Policy, &s.Charter().Policy)
-		}
-		if err != nil {
-			return err
-		}
-		approval, err := s.Charter().Approve(s.config.Key, change, time.Now().Add(*lifetime))
-		if err != nil {
-			return fmt.Errorf("%s: %w", s.key, err)
-		}
-		var due *review.Due
-		if !now.Satisfies(change) {
-			if !s.json {
-				printChange(now, change)
-			}
-			if change.Action == charter.SetPolicy {
-				warnOfRemoval(ctx, s, now, change.Policy)
-			}
-			if change.Action == charter.Resume {
-				if due, err = showDue(ctx, s); err == nil && !*dryRun {
-					err = checkHolding(ctx, cmd, s, now, due)
-				}
-				if err == nil && !*dryRun {
-					err = checkInherited(ctx, cmd, s)
-				}
-				if err != nil {
-					return err
-				}
-			}
-			if !*dryRun {
-				if now, err = submitApproval(ctx, s, approval); err != nil {
-					return err
-				}
-			}
-		}
-		return reportChange(s, now, change, due, *dryRun)
-	})
-}
-
-func submitApproval(ctx context.Context, s session, approval *charter.Approval) (review.Rules, error) {
-	if _, err := ask(ctx, s, func(ctx context.Context) (any, error) { return nil, s.Approve(ctx, approval) }); err != nil {
-		return review.Rules{}, err
-	}
-	_, after, err := readRules(ctx, s, s.Rules)
-	if err != nil || after.Satisfies(approval.Change) {
-		return after, err
-	}
-	pending, _ := after.Find(review.Digest(approval.Change))
-	if !slices.Contains(pending.ApprovedBy, s.Charter().Members[approval.Member].Name) {
-		return after, errors.New("the approval did not count: another change took effect first, it is out of date by the group's clock, " +
-			"it lists a key that once had another name, or it needs version 3 of the plan; see 'quorate rules show'")
-	}
-	return after, nil
-}
-
-func reportChange(s session, now review.Rules, change charter.Change, due *review.Due, dryRun bool) error {
-	digest := review.Digest(change)
-	pending, _ := now.Find(digest)
-	switch {
-	case s.json:
-		report := map[string]any{
-			"action": change.Action.String(), "digest": digest, "in_force": now.Satisfies(change), "version": now.Version,
-			"approved_by": append([]string{}, pending.ApprovedBy...), "needs": s.Charter().Needs(change.Action),
-		}
-		if due != nil {
-			report["due"] = due
-		}
-		return printJSON(report)
-	case now.Satisfies(change):
-		fmt.Fprintln(stdout, "In force.", headline(now))
-	case dryRun:
-		fmt.Fprintln(stdout, "Dry run: nothing was approved.")
-	default:
-		printApprovals(s, pending)
-	}
-	return nil
-}
-
 func headline(s review.Rules) string {
 	if s.Paused {
 		return fmt.Sprintf("Rules version %d: payouts are paused.%s", s.Version, describeClosure(s))
@@ -205,6 +114,11 @@ func printChange(now review.Rules, change charter.Change) {
 	switch change.Action {
 	case charter.SetPolicy:
 		fmt.Fprintln(stdout, "  "+strings.Join(review.Diff(now.Policy, change.Policy), "\n  "))
+		if r := change.Releases; r.Requests > 0 {
+			fmt.Fprintf(stdout, "  + release %d held requests, for %d satoshis\n", r.Requests, r.Amount)
+		}
+	case charter.Cancel:
+		fmt.Fprintln(stdout, "  cancel", describeSelection(change.Cancels))
 	case charter.Resume:
 		if now.Successor != "" {
 			fmt.Fprintln(stdout, "  sends all funds to", now.Successor)
@@ -219,7 +133,7 @@ func printChange(now review.Rules, change charter.Change) {
 func printApprovals(s session, p review.Pending) {
 	next := p.Action.String()
 	switch p.Action {
-	case charter.SetPolicy:
+	case charter.SetPolicy, charter.Cancel:
 		next = "rules approve " + review.Digest(p.Change)
 	case charter.Close:
 		next = "succession close"

@@ -102,6 +102,8 @@ func withdrawOne(ctx context.Context, s session, f withdrawFlags, until client.S
 		return fmt.Errorf("%w\nIt may still be paid. Use the same id, never a new one, with a key that the policy lists", err)
 	case result.Error != nil && result.Error.Code == client.CodeClosed:
 		return fmt.Errorf("%w\nGet the successor's charter and directory from the operators. Use the same id there, never a new one", err)
+	case result.Error != nil && result.Error.Code == client.CodeFeeLimit:
+		return fmt.Errorf("%w\nUse the same id, never a new one", err)
 	case exit.code == exitUnknown:
 		return fmt.Errorf("%w\nIt may still be paid. Run this again with the same id, never a new one", err)
 	case result.Error != nil && result.Error.Code == client.CodeConflict:

@@ -22,6 +22,7 @@ type fileSummary struct {
 	Rows      int   `json:"rows"`
 	New       int   `json:"new"`
 	NewAmount int64 `json:"new_amount"`
+	Fees      int64 `json:"expected_fees,omitzero"`
 	Ambiguous int   `json:"ambiguous,omitzero"`
 	LeftOut   int   `json:"left_out,omitzero"`
 	payouts.Tally
@@ -77,7 +78,7 @@ func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.
 		return fmt.Errorf("%s: %w", f.file, err)
 	}
 	rows := file.Rows
-	summary := fileSummary{LeftOut: file.LeftOut, Rows: len(rows), New: plan.New, NewAmount: plan.NewAmount, Ambiguous: plan.Ambiguous, Tally: plan.Tally()}
+	summary := fileSummary{LeftOut: file.LeftOut, Rows: len(rows), New: plan.New, NewAmount: plan.NewAmount, Fees: plan.Fees, Ambiguous: plan.Ambiguous, Tally: plan.Tally()}
 	if !s.json {
 		summary.announce(f.file)
 	}
@@ -223,6 +224,9 @@ func (f fileSummary) reportDryRun(asJSON bool) error {
 	}
 	if f.New < f.Rows {
 		fmt.Fprintf(stdout, "Of those sent before, %d are confirmed, %d pending and %d refused.\n", f.Confirmed, f.Pending, f.Refused)
+	}
+	if f.New > 0 {
+		fmt.Fprintf(stdout, "Expected fees: %d satoshis.\n", f.Fees)
 	}
 	fmt.Fprintln(stdout, "Dry run: nothing was sent.")
 	return f.refusals()

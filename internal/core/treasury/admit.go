@@ -2,6 +2,7 @@ package treasury
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -135,8 +136,7 @@ func (t *Treasury) decide(l *look, hash uint64, requester int, w *request.Withdr
 	var refusal request.Code
 	why := t.errMayBePaid(requester, w)
 	if why == nil {
-		refusal = t.refuses(w)
-		why = t.doubt(l, refusal, w)
+		refusal, why = t.judge(l, w)
 	}
 	switch {
 	case why == nil:
@@ -149,13 +149,26 @@ func (t *Treasury) decide(l *look, hash uint64, requester int, w *request.Withdr
 	return why
 }
 
-// refuses returns why a new request can't be admitted, or "" if it can.
-func (t *Treasury) refuses(w *request.Withdrawal) request.Code {
-	refusal := t.rules.Forbids(w)
-	if refusal != "" {
-		return refusal
+// judge returns why a new request is refused, or why it is left open, or else takes it under the guard. The fees come
+// before the funds and the volume, so that a spell of high rates uses up no id.
+func (t *Treasury) judge(l *look, w *request.Withdrawal) (request.Code, *request.Error) {
+	if refusal := t.rules.Forbids(w); refusal != "" {
+		return refusal, nil
 	}
-	return t.lacksForNew(w.Amount, t.room())
+	b := t.newBill(w)
+	if why := t.tooDear(b); why != nil { // like a lack of funds, a deposit may have cured it
+		return "", cmp.Or(t.doubt(l, request.CodeInsufficientFunds, w), why)
+	}
+	if refusal := t.lacksForNew(w.Amount, t.room()); refusal != "" {
+		return refusal, t.doubt(l, refusal, w)
+	}
+	g, fits := t.guardWith(b, t.market.rate, t.records.count+1)
+	if !fits {
+		t.backlog.timer.expire(t.charter) // or it would be left open for as long as the others gather
+		return "", errAwaitsCoins
+	}
+	t.guard = g
+	return "", nil
 }
 
 // record uses up an id.
@@ -168,6 +181,7 @@ func (t *Treasury) record(hash uint64, requester int, key [32]byte, w *request.W
 		return
 	}
 	t.totals.Received++
+	t.records.setAllowance(t.records.count, t.newBill(w).allowance)
 	t.backlog.lines[lineNew].Push(t.records.count)
 	t.backlog.waiting++
 	t.backlog.owed += w.Amount

@@ -26,7 +26,12 @@ func (t *Treasury) enactDue() {
 		return
 	}
 	t.store.Abandon()
-	if change, carried := t.rules.TakeDue(t.latest()); carried {
+	switch change, carried := t.rules.TakeDue(t.latest()); {
+	case !carried:
+	case t.understates(change): // were its approvals left, replays of them would keep other changes from being due
+		t.rules.VoidApprovals()
+		t.transcript = append(t.transcript, noteVoided)
+	default:
 		t.enact(change)
 	}
 }
@@ -35,6 +40,9 @@ func (t *Treasury) enact(change charter.Change) {
 	t.watchingLimit(func() { t.rules.Enact(change) })
 	digest := change.Digest()
 	t.transcript = append(append(t.transcript, noteChange), digest[:]...)
+	if change.Action == charter.Cancel {
+		t.cancelHeld(change)
+	}
 	t.holdUnlisted()
 	if change.Action == charter.Resume {
 		t.held.deciding = t.held.revocable > 0

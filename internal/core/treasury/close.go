@@ -47,7 +47,7 @@ func (t *Treasury) sweep() {
 		for i := range inputs {
 			inputs[i] = t.pool.TakeLargest(pool.Confirmed)
 		}
-		t.addTemplate(kindSweep, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
+		t.addTemplate(kindSweep, t.market.rate, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
 		t.backlog.merging++
 	}
 }

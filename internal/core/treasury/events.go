@@ -31,8 +31,9 @@ type Filter struct {
 type eventKind byte
 
 const (
-	deposit           = eventKind(request.Unknown)
-	outcome eventKind = eventKind(request.Received) // or Refused: the record says which
+	deposit                = eventKind(request.Unknown)
+	outcome      eventKind = eventKind(request.Received) // or Refused: the record says which
+	cancellation           = eventKind(request.Refused)
 )
 
 // An eventRun is the same event for consecutive requests, or for consecutive deposits of its page.
@@ -182,7 +183,7 @@ func (l *eventLog) read(number uint64) (page eventPage) {
 	l.store.Read(eventKey(number), func(r *codec.Reader) {
 		var events, deposits uint64
 		page.runs = readList(r, eventsInPage, 3, func(r *codec.Reader) eventRun {
-			run := eventRun{eventKind(r.Int(int(request.Confirmed))), r.Uvarint(), uint64(r.Int(eventsInPage))}
+			run := eventRun{eventKind(r.Int(int(cancellation))), r.Uvarint(), uint64(r.Int(eventsInPage))}
 			if events += run.count; run.kind == deposit {
 				deposits = max(deposits, min(run.first, eventsInPage)+run.count)
 			}

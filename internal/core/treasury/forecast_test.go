@@ -35,7 +35,7 @@ func someTreasury(rng *rand.Rand, edits ...func(*charter.Charter)) (w *treasuryt
 	if limited = rng.IntN(2) == 0; limited {
 		limit = limitTo(spread(rng, sum/1000+1, sum), 24*time.Hour)
 	}
-	w = treasurytest.New(memstore.New().State, slices.Values(coins), append(edits, limit)...)
+	w = treasurytest.New(memstore.New().State, slices.Values(coins), append(edits, limit, anyFees)...)
 	w.FeeRate, w.SubmitAfter, w.ConfirmAfter = spread(rng, 1, 100), 1+rng.Uint64N(5), 6+rng.Uint64N(100)
 	w.Settle(10)
 	return w, limited

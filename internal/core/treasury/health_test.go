@@ -11,6 +11,7 @@ import (
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
 )
 
 // These tests count time in epochs of 5 ms, so ten withdrawals an epoch are 2,000 a second.
@@ -28,8 +29,8 @@ type watched struct {
 	inputs   []bitcoin.Amount
 }
 
-func watch(opening iter.Seq[bitcoin.Amount]) *watched {
-	w := &watched{World: treasurytest.New(memstore.New().State, opening)}
+func watch(opening iter.Seq[bitcoin.Amount], edits ...func(*charter.Charter)) *watched {
+	w := &watched{World: treasurytest.New(memstore.New().State, opening, edits...)}
 	w.SubmitAfter = 8
 	w.Planned = func(n uint64, t *bitcoin.Template) {
 		if r, ok := w.Payment(n, 0); ok {
@@ -80,7 +81,7 @@ func TestFewLargeCoinsReachPeakAndRunDownToNothing(t *testing.T) {
 	for _, delay := range []uint64{10, perSecond, 100 * perSecond} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			const funds = 5 * 2e11
-			w, load := watch(treasurytest.Coins(5, funds/5)), treasurytest.NewLoad(1)
+			w, load := watch(treasurytest.Coins(5, funds/5), anyFees), treasurytest.NewLoad(1)
 			w.ConfirmAfter = delay
 			amount := func() bitcoin.Amount { return load.Next(func(bitcoin.Amount) {}) }
 			w.run(5*perSecond, peak, amount)

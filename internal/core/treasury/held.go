@@ -15,7 +15,7 @@ import (
 // stay received, but have no claim on the funds or the volume limit.
 //
 // A held request returns to the backlog once the rules would admit it as a new one, key and all. It is
-// never refused, since it was acknowledged. One that lacks only volume has a claim on
+// refused only if the operators cancel it. One that lacks only volume has a claim on
 // that, or later and smaller requests could use it up for ever.
 
 const (
@@ -34,6 +34,7 @@ const (
 	// still be released until the resume, at which a quorum has seen what it gives up. One that then
 	// lacks only volume stays so until it is released.
 	lineRevocable
+	lineCancelled // it is held no longer, and will never be paid
 )
 
 var heldKey = paged.Key{Space: spaceBacklog, Part: uint16(lineHeld + 1)}
@@ -47,6 +48,7 @@ type held struct {
 
 	unseen uint64         // how many at the front are due for a review
 	least  bitcoin.Amount // the smallest of the others that lacks only funds or volume, or 0
+	dear   bool           // one of them lacks only coins that keep its fees within its bound
 	floor  uint64         // unless it is 0, lineLarge is out of order, and has no lower number
 
 	// Of the others that needed only time, and had funds together: the sum of their amounts and reserves, and the largest amount.
@@ -55,7 +57,9 @@ type held struct {
 	deciding bool // the review follows a resume, and so may give up those in lineRevocable
 }
 
-func (h *held) reviewAll() { h.unseen, h.least, h.claimed, h.most = h.queue.Len(), 0, 0, 0 }
+func (h *held) reviewAll() {
+	h.unseen, h.least, h.claimed, h.most, h.dear = h.queue.Len(), 0, 0, 0, false
+}
 
 func newHeld(s *paged.Store) held {
 	return held{queue: paged.NewQueue(s, paged.Key{Space: spaceBacklog, Part: uint16(lineHeld)}, &numberFormat)}
@@ -93,6 +97,7 @@ func (t *Treasury) hold(r *record) {
 	}
 	h.queue.Push(r.number)
 	h.first, h.last, h.amount = min(h.first, r.number), max(h.last, r.number), h.amount+r.amount
+	t.guard.leave(r.number)
 	b.waiting, b.owed = b.waiting-1, b.owed-r.amount
 	if t.rules.Closed() {
 		t.records.setLine(r, lineRevocable)
@@ -105,12 +110,13 @@ func (t *Treasury) hold(r *record) {
 
 // reviewHeld releases the held requests that can now be paid, ahead of the epoch's new ones. It looks at
 // them only after a change of the rules, or when there is room for one. None holds up another.
-func (t *Treasury) reviewHeld() {
+func (t *Treasury) reviewHeld(coinsChanged bool) {
 	h := &t.held
 	if t.backlog.lines[lineLarge].Len() == 0 {
 		h.floor = 0
 	}
-	if h.unseen == 0 && h.least > 0 && t.lacks(h.least, t.releasable(), t.room()) == "" {
+	room := h.least > 0 && t.lacks(h.least, t.releasable(), t.room()) == ""
+	if h.unseen == 0 && (room || h.dear && coinsChanged) {
 		h.reviewAll()
 	}
 	for range min(h.unseen, planBudget) {
@@ -126,6 +132,8 @@ func (t *Treasury) reviewHeld() {
 		case "":
 			t.release(&r)
 			continue
+		case request.CodeFeeLimit:
+			h.dear = true
 		case request.CodeInsufficientFunds, request.CodeVolumeLimit:
 			if h.least == 0 || r.amount < h.least {
 				h.least = r.amount
@@ -188,7 +196,7 @@ func (t *Treasury) lacksForNew(amount, room bitcoin.Amount) request.Code {
 
 // holds returns why the rules would not admit a held request now, or "".
 func (t *Treasury) holds(r *record) request.Code {
-	if t.rules.Closed() && r.line() != lineRevocable || t.inherited(*r) { // the handover says that it is unpaid, and is final
+	if t.givenUp(r) {
 		return request.CodeClosed
 	}
 	if !t.rules.Lists(r.requester, r.key()) {
@@ -197,7 +205,18 @@ func (t *Treasury) holds(r *record) request.Code {
 	if refusal := t.rules.Forbids(&request.Withdrawal{Script: r.script, Amount: r.amount}); refusal != "" {
 		return refusal
 	}
-	return t.lacks(r.amount, t.releasable(), t.room())
+	if why := t.lacks(r.amount, t.releasable(), t.room()); why != "" {
+		return why
+	}
+	if _, fits := t.guardWith(t.billOf(r), relayRate, 0); !fits {
+		return request.CodeFeeLimit
+	}
+	return ""
+}
+
+// givenUp reports whether a held request stays as it is for ever, since a handover says that it is unpaid.
+func (t *Treasury) givenUp(r *record) bool {
+	return t.rules.Closed() && r.line() != lineRevocable || t.inherited(*r)
 }
 
 // release puts a request in the line that is served first. That is also the only one which pays each
@@ -208,6 +227,7 @@ func (t *Treasury) release(r *record) {
 		h.floor = t.oldestOpen()
 	}
 	h.floor, h.amount = min(h.floor, r.number), h.amount-r.amount
+	t.guard, _ = t.guardWith(t.billOf(r), relayRate, 0)
 	b.waiting, b.owed = b.waiting+1, b.owed+r.amount
 	t.stepAside(r, lineLarge)
 	t.transcript = appendNumbers(append(t.transcript, noteReleased), r.number)
@@ -217,7 +237,10 @@ func (t *Treasury) release(r *record) {
 func (t *Treasury) whyHeld(r *record) string {
 	why := t.holds(r)
 	if r.line() == lineRevocable && !t.returns(r, why) {
-		if !t.rules.Paused() || why == request.CodeInsufficientFunds || why == request.CodeVolumeLimit {
+		if !t.rules.Paused() {
+			return HeldPrefix + "the group has closed, and may yet pay it (" + string(why) + "); the handover waits until it is paid, or the operators cancel it"
+		}
+		if why == request.CodeInsufficientFunds || why == request.CodeVolumeLimit || why == request.CodeFeeLimit {
 			return HeldPrefix + "the group has closed, and may yet pay it if there is room (" + string(why) + "); the operators' next resume decides that"
 		}
 		return HeldPrefix + "the group has closed, so it is never paid unless the operators list its key again, and allow it, before they resume"
@@ -232,7 +255,7 @@ func (t *Treasury) whyHeld(r *record) string {
 		return HeldPrefix + "the operators removed its key, and it is not paid unless they list that again"
 	case "":
 		return ReturningPrefix + "shortly"
-	case request.CodeInsufficientFunds, request.CodeVolumeLimit:
+	case request.CodeInsufficientFunds, request.CodeVolumeLimit, request.CodeFeeLimit:
 		return ReturningPrefix + "once there is room for it (" + string(why) + ")"
 	default:
 		return HeldPrefix + "its key is listed again, but the policy now forbids it (" + string(why) + ")"
@@ -245,8 +268,11 @@ func (h *held) save(s *paged.Store) {
 		return
 	}
 	page := appendNumbers(h.queue.Save(nil), uint64(h.amount), h.first, h.last, h.unseen, uint64(h.least), h.floor)
-	if h.revocable > 0 || h.claimed > 0 {
+	if h.revocable > 0 || h.claimed > 0 || h.dear {
 		page = codec.AppendBool(appendNumbers(page, h.revocable, uint64(h.claimed), uint64(h.most)), h.deciding)
+	}
+	if h.dear {
+		page = codec.AppendBool(page, true)
 	}
 	s.Set(heldKey, page)
 }
@@ -260,6 +286,7 @@ func (h *held) load(s *paged.Store) {
 			if r.Len() > 0 {
 				h.revocable, h.claimed, h.most, h.deciding = r.Uvarint(), bitcoin.ReadSum(r), bitcoin.ReadAmount(r), r.Bool()
 			}
+			h.dear = r.Len() > 0 && r.Bool()
 		})
 	}
 }

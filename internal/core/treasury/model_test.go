@@ -3,6 +3,7 @@ package treasury_test
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"quorate/internal/base/bitcoin"
@@ -49,10 +50,11 @@ type modelTemplate struct {
 
 type modelRequest struct {
 	request.Withdrawal
-	refused bool
-	paid    *bitcoin.Outpoint
-	logged  request.Status // by the last event
-	shown   request.Status // by the last look-up
+	refused   bool
+	allowance bitcoin.Amount // what is left of its bound on fees
+	paid      *bitcoin.Outpoint
+	logged    request.Status // by the last event
+	shown     request.Status // by the last look-up
 }
 
 func (m *model) answered(w request.Withdrawal, a request.Answer) {
@@ -67,7 +69,7 @@ func (m *model) answered(w request.Withdrawal, a request.Answer) {
 	case !known && !m.recorded(w, a):
 		return
 	case !known:
-		r = &modelRequest{Withdrawal: w, refused: a.Status == request.Refused}
+		r = &modelRequest{Withdrawal: w, refused: a.Status == request.Refused, allowance: feeBound(m.charter, m.after.FeeRate, w.Script, w.Amount)}
 		m.requests[w.ID], m.order = r, append(m.order, r)
 		if a.Number != uint64(len(m.order)) {
 			m.t.Fatalf("request %d got the number %d", len(m.order), a.Number)
@@ -93,7 +95,7 @@ func (m *model) recorded(w request.Withdrawal, a request.Answer) bool {
 	case c == request.CodeInsufficientFunds && (!seen || m.after.Position < uint64(head)):
 		m.t.Fatalf("%q came at position %d, and is refused at %d", w.ID, head, m.after.Position)
 	}
-	return code(a) != request.CodePaused && !undecided(a)
+	return code(a) != request.CodePaused && code(a) != request.CodeFeeLimit && !undecided(a)
 }
 
 // spend checks the volume limit, by the true time.
@@ -149,11 +151,15 @@ func (m *model) planned(tr *treasury.Treasury, n uint64) {
 	}
 	var fee bitcoin.Amount
 	rate, wallet := tr.Summary().FeeRate, m.charter.Wallet()
+	least := rate
+	if m.charter.Policy.MaxFee != charter.MaxFeeCeiling {
+		least = 1
+	}
 	for _, c := range tx.Inputs {
 		if amount, unspent := m.coins[c.Outpoint]; !unspent || amount != c.Amount {
 			m.t.Fatalf("template %d spends %v, which is no unspent coin", n, c)
 		}
-		if c.Amount <= rate*bitcoin.Amount(wallet.InputVSize()) {
+		if c.Amount <= least*bitcoin.Amount(wallet.InputVSize()) {
 			m.t.Fatalf("template %d spends %d satoshis at a loss", n, c.Amount)
 		}
 		if parent, own := m.maker[c.TxID]; own {
@@ -175,14 +181,45 @@ func (m *model) planned(tr *treasury.Treasury, n uint64) {
 		}
 	}
 	due := rate * bitcoin.Amount(wallet.VSize(len(tx.Inputs), tx.Outputs))
-	if givenUp := 400 + 2*rate*bitcoin.Amount(wallet.InputVSize()+len(tx.Inputs)); fee < due || fee > due+givenUp {
+	if givenUp := 400 + 2*rate*bitcoin.Amount(wallet.InputVSize()+len(tx.Inputs)); fee < due/rate*least || fee > due+givenUp {
 		m.t.Fatalf("template %d pays a fee of %d where %d is due", n, fee, due)
 	}
 	if size := len(tx.AppendUnsigned(nil)); size < 65 {
 		m.t.Fatalf("template %d has only %d bytes", n, size)
 	}
 	m.spend(fee + amounts)
+	m.charge(tr, n, fee)
 	m.maker[txid], m.templates = n, append(m.templates, tx)
+}
+
+// feeBound returns the most that a request may cost if it is admitted at a rate.
+func feeBound(c *charter.Charter, rate bitcoin.Amount, script []byte, amount bitcoin.Amount) bitcoin.Amount {
+	wallet := c.Wallet()
+	size := wallet.VSize(1, []bitcoin.Output{{Script: script}, {Script: wallet.Script()}}) + 3*wallet.InputVSize()
+	part := bitcoin.Amount(float64(amount) * float64(c.Policy.FeeBound()) / 1e4)
+	return max(part, rate*bitcoin.Amount(size)+bitcoin.Dust(wallet.Script()))
+}
+
+// charge holds a template's fee against the bounds of its requests. A consolidation is for the oldest that waits for one.
+func (m *model) charge(tr *treasury.Treasury, n uint64, fee bitcoin.Amount) {
+	m.t.Helper()
+	var allowed bitcoin.Amount
+	for _, number := range tr.Pays(n) {
+		allowed += m.order[number-1].allowance
+	}
+	template, _ := tr.Template(n)
+	if _, requests := tr.Payer(n); requests > 0 && fee > allowed {
+		m.t.Fatalf("template %d pays a fee of %d for %d inputs, and its %d requests have %d left", n, fee, len(template.Inputs), requests, allowed)
+	} else if requests > 0 || len(template.Inputs) == 1 {
+		return
+	}
+	for _, r := range m.order {
+		if !r.refused && r.paid == nil && strings.Contains(must(tr.Lookup(requester, r.ID)).Waiting, "consolidated") {
+			r.allowance -= fee
+			return
+		}
+	}
+	m.t.Fatalf("template %d merges coins for no request", n)
 }
 
 // paidBy gives each of a template's requests its output, and returns their count and their sum.

@@ -1,13 +1,23 @@
 package treasury
 
+import "quorate/internal/base/bitcoin"
+
 // A payment of very many coins takes long, since each needs its signatures. Later requests that
 // need consolidation too don't wait for its end. They are paid from the coins that it has merged so far, until
 // they have taken a part of what it needs itself. So they add no more than that part to its work.
 const overtakingPart = 8
 
+// mayOvertake reports whether the first can do without the coins for r. It has paid to merge them, so its allowance
+// must cover as many again at its rate.
+func (t *Treasury) mayOvertake(r, first *record, rate bitcoin.Amount) bool {
+	both := t.billOf(first)
+	both.amount += r.amount + t.sizes.mostFees(t.billOf(r), t.market.rate, 1)
+	return t.backlog.overtaken+r.amount <= first.amount/overtakingPart && t.affordable(both, 0, rate)
+}
+
 // letOvertake pays those behind the first of lineLarge that can be paid now, and keeps the rest in order. It goes
 // through the whole line, so it runs only before a consolidation, and only if the line fits an epoch's budget.
-func (t *Treasury) letOvertake(first *record, p *pass) {
+func (t *Treasury) letOvertake(first *record, rate bitcoin.Amount, p *pass) {
 	b := &t.backlog
 	q := &b.lines[lineLarge]
 	if !t.mayMerge() || q.Len() < 2 || q.Len() > planBudget {
@@ -16,7 +26,7 @@ func (t *Treasury) letOvertake(first *record, p *pass) {
 	q.Push(q.Pop())
 	for range q.Len() - 1 {
 		r := t.records.get(q.Pop())
-		if b.overtaken+r.amount <= first.amount/overtakingPart && p.budget > 0 && !t.flightsFull() && t.offer(&r, 1, p) == payNow {
+		if p.budget > 0 && !t.flightsFull() && t.mayOvertake(&r, first, rate) && t.offer(&r, 1, p) == payNow {
 			b.overtaken += r.amount
 			p.budget--
 		} else {

@@ -16,21 +16,11 @@ import (
 // A payment is the requests that the next template will pay, and the coins that are known to be enough.
 // Nothing else may take from the pool while it is open.
 type payment struct {
-	requests []record       // ascending
-	need     bitcoin.Amount // what its inputs must raise
-	forced   bitcoin.Amount // the part of that which is for change
-	upTo     pool.Stage
-	ceiling  bitcoin.Amount
-}
-
-// needOf returns what a request's inputs must raise. If its script is so short that the transaction
-// could be too small to relay, that includes change.
-func (t *Treasury) needOf(r *record) (need, change bitcoin.Amount) {
-	need = r.amount + t.market.rate*(t.sizes.frame+outputSize(len(r.script)))
-	if baseSize(1, outputSize(len(r.script))) < minBaseSize {
-		change = t.market.rate*t.sizes.own + t.sizes.dust
-	}
-	return need + change, change
+	requests []record // ascending
+	bill
+	terms
+	upTo    pool.Stage
+	ceiling bitcoin.Amount
 }
 
 // pay plans the template of the open payment, if there is one.
@@ -40,17 +30,20 @@ func (t *Treasury) pay(p *pass) {
 		return
 	}
 	var room [fewInputs]bitcoin.Coin
-	inputs := t.pool.Take(room[:0], o.need, o.upTo, o.ceiling)
-	left := netValue(inputs, t.sizes.price(t.market.rate)) - o.need + o.forced
-	change := []bitcoin.Amount{left - t.market.rate*t.sizes.own}
-	if o.forced == 0 && change[0] < t.leastChange() {
+	var inputs []bitcoin.Coin
+	t.pickingAt(o.rate, func() { inputs = t.pool.Take(room[:0], o.need, o.upTo, o.ceiling) })
+	left := netValue(inputs, t.sizes.price(o.rate)) - o.need + o.forced
+	change, least := []bitcoin.Amount{left - o.rate*t.sizes.own}, t.leastChange()
+	if netValue(inputs, pool.Price{})-o.amount > o.allowance { // it can't afford to give its change up
+		least = t.sizes.dust
+	}
+	if o.forced == 0 && change[0] < least {
 		change = nil
 	}
-	t.addTemplate(kindPayment, o.requests, inputs, change)
-	for i := range o.requests {
-		t.backlog.owed -= o.requests[i].amount
-	}
-	t.backlog.waiting -= uint64(len(o.requests))
+	t.addTemplate(kindPayment, o.rate, o.requests, inputs, change)
+	t.guard.leave(o.requests[o.count-1].number)
+	t.backlog.owed -= o.amount
+	t.backlog.waiting -= o.count
 	p.budget -= len(inputs) - 1
 	o.requests = o.requests[:0]
 }
@@ -67,7 +60,7 @@ func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
 // It gets its txid from [Treasury.nameTemplates].
 //
 // A template is for ever, so one that the ledger could reject stops the program instead.
-func (t *Treasury) addTemplate(k kind, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) {
+func (t *Treasury) addTemplate(k kind, rate bitcoin.Amount, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) {
 	f, n := t.flights.add(k, requests, inputs, own)
 	if k == kindPayment {
 		f.Tag = t.tagOf(requests)
@@ -84,7 +77,7 @@ func (t *Treasury) addTemplate(k kind, requests []record, inputs []bitcoin.Coin,
 	}
 	size := t.charter.Wallet().VSize(len(inputs), f.Outputs)
 	tiny := baseSize(len(inputs), outputs) < minBaseSize
-	if dusty || tiny || size > bitcoin.MaxVSize || len(inputs) > maxInputs || fee < t.market.rate*bitcoin.Amount(size) {
+	if dusty || tiny || size > bitcoin.MaxVSize || len(inputs) > maxInputs || fee < rate*bitcoin.Amount(size) {
 		panic(fmt.Sprintf("treasury: the ledger would reject template %d, with a fee of %d: %v", n, fee, f.Template))
 	}
 	t.totals.Templates++

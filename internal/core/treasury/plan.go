@@ -162,19 +162,32 @@ func (t *Treasury) flightsFull() bool { return max(t.flights.count, t.flights.re
 func (t *Treasury) offer(r *record, most int, p *pass) way {
 	if !t.join(r, p) {
 		t.pay(p)
-		need, change := t.needOf(r)
-		t.fanOut(need, p)
-		ceiling := t.ceiling(need, p)
-		way, upTo := t.wayToPay(need, ceiling)
-		if way != payNow {
+		b := t.billOf(r)
+		t.fanOut(t.termsAt(b, t.market.rate, 0).need, p)
+		terms, _ := t.termsOf(b)
+		if way := t.open(r, b, terms, p); way != payNow {
 			return way
 		}
-		p.open = payment{append(p.open.requests, *r), need, change, upTo, ceiling}
 	}
 	if len(p.open.requests) == most {
 		t.pay(p)
 	}
 	return payNow
+}
+
+// open adds a request to the open payment, which then has this bill, if the coins for that are at hand.
+func (t *Treasury) open(r *record, b bill, terms terms, p *pass) (way way) {
+	if r.number == t.guard.last.number && b.count < t.backlog.waiting {
+		return awaitCoins
+	}
+	t.pickingAt(terms.rate, func() {
+		ceiling := t.ceiling(terms, p)
+		var upTo pool.Stage
+		if way, upTo = t.wayToPay(terms, ceiling); way == payNow {
+			p.open = payment{append(p.open.requests, *r), b, terms, upTo, ceiling}
+		}
+	})
+	return way
 }
 
 // stepAside puts a request at the end of a later line.
@@ -188,19 +201,22 @@ func (t *Treasury) stepAside(r *record, to line) {
 // holdLine has a line wait for the coins of its first request.
 func (t *Treasury) holdLine(l line, first *record, way way, p *pass) {
 	b := &t.backlog
-	need, _ := t.needOf(first)
-	p.awaited = max(p.awaited, need)
+	terms, _ := t.termsOf(t.billOf(first))
+	p.awaited = max(p.awaited, terms.need)
 	if way == mergeFirst {
-		t.letOvertake(first, p)
+		t.letOvertake(first, terms.rate, p)
+		terms, _ = t.termsOf(t.billOf(first))
 	}
-	if way == mergeFirst && t.consolidate(need) {
-		b.stuck[l] = 0
-	} else if b.stuck[l] == 0 {
-		b.stuck[l] = t.epoch
-	}
-	if l == lineLarge {
-		p.ceiling = t.pool.CeilingFor(need)
-	}
+	t.pickingAt(terms.rate, func() {
+		if way == mergeFirst && t.consolidate(first.number, terms) {
+			b.stuck[l] = 0
+		} else if b.stuck[l] == 0 {
+			b.stuck[l] = t.epoch
+		}
+		if l == lineLarge {
+			p.ceiling = t.pool.CeilingFor(terms.need)
+		}
+	})
 }
 
 type way int
@@ -211,17 +227,18 @@ const (
 	mergeFirst
 )
 
-// wayToPay says how to raise need, and for payNow from which coins. Unconfirmed coins let one stuck
+// wayToPay says how to meet terms, and for payNow from which coins. Unconfirmed coins let one stuck
 // transaction hold up others, so they come second. Inputs set the fee and the cost of signing.
 //
 // A request that can't do without the coins over the ceiling goes behind the one they are kept for.
-func (t *Treasury) wayToPay(need, ceiling bitcoin.Amount) (way, pool.Stage) {
+func (t *Treasury) wayToPay(terms terms, ceiling bitcoin.Amount) (way, pool.Stage) {
+	need := terms.need
 	inputs, upTo := t.pool.InputsUnder(need, pool.Confirmed, ceiling), pool.Confirmed
 	if inputs == 1 {
 		return payNow, upTo
 	}
 	fewest := t.pool.InputsUnder(need, pool.Planned, ceiling)
-	most := t.mostInputs(need)
+	most := t.mostInputs(terms)
 	if inputs <= most {
 		return payNow, upTo
 	}
@@ -238,10 +255,11 @@ func (t *Treasury) wayToPay(need, ceiling bitcoin.Amount) (way, pool.Stage) {
 }
 
 // mostInputs returns how many inputs a payment may have. The volume limit has set aside the fewest.
-func (t *Treasury) mostInputs(need bitcoin.Amount) int {
+func (t *Treasury) mostInputs(terms terms) int {
+	most := min(terms.inputs, maxInputs)
 	if !t.limited() {
-		return maxInputs
+		return most
 	}
 	more := max(t.headroom(load{}, t.market.rate), 0) / t.sizes.price(t.market.rate).Cost
-	return min(min(t.pool.Inputs(need, pool.Planned), maxInputs)+int(more), maxInputs)
+	return min(min(t.pool.Inputs(terms.need, pool.Planned), most)+int(more), most)
 }

@@ -157,7 +157,7 @@ func (t *Treasury) Payer(n uint64) (requester string, requests int) {
 
 func (t *Treasury) status(r record) request.Status {
 	switch {
-	case r.refusal != "":
+	case r.refusal != "" || r.line() == lineCancelled:
 		return request.Refused
 	case r.line() != lineNone:
 		return request.Received
@@ -199,9 +199,12 @@ func (t *Treasury) describeAt(r record, id string, status request.Status) reques
 		Number: r.number, Requester: t.rules.Name(r.requester), ID: id,
 		Script: r.script, Amount: r.amount, Status: status, Refusal: r.refusal,
 	}
-	if r.refusal != "" {
+	switch {
+	case r.refusal != "":
 		d.Status = request.Refused
-	} else if status != request.Received {
+	case status == request.Refused:
+		d.Refusal = request.CodeCancelled
+	case status != request.Received:
 		d.TxID, d.Vout = r.txid(), r.vout()
 	}
 	return d

@@ -36,27 +36,44 @@ func TestRandomHistories(t *testing.T) {
 	for seed := range uint64(*seeds * 3 / 2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			h := newHistory(t, seed)
+			h := newHistory(t, seed, charter.MaxFeeCeiling)
 			h.shares = seed >= uint64(*seeds)
-			for range 300 {
-				h.step(false)
-			}
-			for !h.settled() {
-				if h.step(true); h.epoch > 20_000 {
-					t.Fatalf("not settled: %+v", h.main.Summary())
-				}
-			}
-			h.compareStores()
-			h.model.checkBooks(h.main)
-			for _, r := range h.model.order {
-				if !r.logged.Final() {
-					t.Fatalf("%+v was never paid", r)
-				}
-			}
-			if s := h.main.Summary(); s.Pending != 0 || uint64(h.model.deposits) != s.Totals.Deposits {
-				t.Fatalf("%d deposits were logged, and the summary is %+v", h.model.deposits, s)
-			}
+			h.run()
 		})
+	}
+}
+
+// The same, where the bound on fees binds: coins are near the cost of spending them, and the rate leaps.
+func TestRandomHistoriesWithinTheBoundOnFees(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := newHistory(t, seed, []charter.BasisPoints{0, 0, 0, 150, 5000}[seed%5])
+			h.shares, h.coinBits, h.rate = seed%3 == 0, 11+h.rng.IntN(9), 1+bitcoin.Amount(seed%2)
+			h.run()
+		})
+	}
+}
+
+func (h *history) run() {
+	t := h.T
+	for range 300 {
+		h.step(false)
+	}
+	for !h.settled() {
+		if h.step(true); h.epoch > 20_000 {
+			t.Fatalf("not settled: %+v", h.main.Summary())
+		}
+	}
+	h.compareStores()
+	h.model.checkBooks(h.main)
+	for _, r := range h.model.order {
+		if !r.logged.Final() {
+			t.Fatalf("%+v was never paid", r)
+		}
+	}
+	if s := h.main.Summary(); s.Pending != 0 || uint64(h.model.deposits) != s.Totals.Deposits {
+		t.Fatalf("%d deposits were logged, and the summary is %+v", h.model.deposits, s)
 	}
 }
 
@@ -89,7 +106,7 @@ type signerView struct {
 	firstLook        uint64         // the epoch that first had that
 }
 
-func newHistory(t *testing.T, seed uint64) *history {
+func newHistory(t *testing.T, seed uint64, maxFee charter.BasisPoints) *history {
 	rng := rand.New(rand.NewPCG(seed, 1))
 	shape := [][2]int{{5, 7}, {5, 7}, {3, 4}, {7, 10}}[rng.IntN(4)]
 	h := &history{
@@ -98,6 +115,7 @@ func newHistory(t *testing.T, seed uint64) *history {
 		coinBits: 11 + rng.IntN(22), amountBits: 12 + rng.IntN(14),
 	}
 	h.group = chartertest.New(shape[0], shape[1], func(c *charter.Charter) {
+		c.Policy.MaxFee = maxFee
 		if h.oneIn(2) {
 			limitTo(h.amount(h.amountBits+10), time.Duration(1+rng.IntN(3))*time.Second)(c)
 		}

@@ -61,7 +61,7 @@ const (
 // refusals gives each reason its stored number. Add to the end only.
 var refusals = []request.Code{
 	"", request.CodeInsufficientFunds, request.CodeAmountLimit, request.CodeVolumeLimit, request.CodeAddressDenied,
-	request.CodeAmountTooSmall,
+	request.CodeAmountTooSmall, request.CodeCancelled, // the last only for a predecessor's request: see [Treasury.cancel]
 }
 
 func (r record) line() line { return line(r.progress[0]) }
@@ -73,6 +73,11 @@ func (r record) vout() uint32 {
 }
 func (r record) txid() bitcoin.TxID { return bitcoin.TxID(r.progress[9:]) }
 func (r record) key() [32]byte      { return [32]byte(r.progress[9:]) }
+
+// allowance is what a waiting request may still spend on fees, or 0 if it has no bound. It is in the template's place.
+func (r record) allowance() bitcoin.Amount {
+	return bitcoin.Amount(binary.LittleEndian.Uint64(r.progress[1:]))
+}
 
 // add returns the new record as it is stored, without its progress. Its number is then count.
 func (rs *records) add(requester int, key [32]byte, w *request.Withdrawal, refusal request.Code) (content []byte) {
@@ -134,6 +139,10 @@ func checkRecord(r *codec.Reader) {
 
 // setLine notes where an admitted request waits.
 func (rs *records) setLine(r *record, l line) { rs.changeProgress(r.number)[0] = byte(l) }
+
+func (rs *records) setAllowance(number uint64, allowance bitcoin.Amount) {
+	binary.LittleEndian.PutUint64(rs.changeProgress(number)[1:], uint64(allowance))
+}
 
 // setTemplate notes which output pays an admitted request.
 func (rs *records) setTemplate(number, template uint64, vout int, txid *bitcoin.TxID) {

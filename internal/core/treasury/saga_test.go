@@ -144,6 +144,7 @@ func (s *saga) rob() {
 		policy := *rules.Policy
 		policy.Requesters = keysOf(slices.Delete(labels, 0, s.rng.IntN(3))...)
 		change.Action, change.Policy = charter.SetPolicy, &policy
+		change.Releases = must(s.Preview(change)).Sum
 	}
 	for member := range 5 {
 		s.Approve(&charter.Approval{Member: member, Change: change, Expires: s.Time().Add(time.Hour)})

@@ -44,19 +44,9 @@ func (t *Treasury) join(r *record, p *pass) bool {
 	if len(o.requests) == 0 || r.requester != o.requests[0].requester || !t.shares(r) || !t.shares(&o.requests[0]) {
 		return false
 	}
-	// The count of the outputs, of which change is one, can grow too.
-	outputs := len(o.requests) + 1
-	size := outputSize(len(r.script)) + bitcoin.Amount(bitcoin.CompactSize(outputs+1)-bitcoin.CompactSize(outputs))
-	need := o.need + r.amount + t.market.rate*size
-	if need > bitcoin.MaxAmount { // see [Treasury.mostSwept]
-		return false
-	}
-	ceiling := t.ceiling(need, p)
-	way, upTo := t.wayToPay(need, ceiling)
-	if way == payNow {
-		o.requests, o.need, o.upTo, o.ceiling = append(o.requests, *r), need, upTo, ceiling
-	}
-	return way == payNow
+	b := t.sizes.joined(o.bill, t.billOf(r))
+	terms, within := t.termsOf(b)
+	return within && terms.need <= bitcoin.MaxAmount && t.open(r, b, terms, p) == payNow // see [Treasury.mostSwept]
 }
 
 // serveGathered is [Treasury.serve] for the new requests, when they share transactions. It takes them
@@ -125,6 +115,12 @@ type timer struct {
 }
 
 func (w *timer) expired(c *charter.Charter) bool { return bits.OnesCount32(w.over) >= c.WeakQuorum() }
+
+func (w *timer) expire(c *charter.Charter) {
+	if w.last != 0 {
+		w.over = 1<<c.Size() - 1
+	}
+}
 
 // waited reports whether a member's wait is over at a reading of its clock. Setting that back ends it.
 func (w *timer) waited(member int, clock int64, wait time.Duration) bool {

@@ -36,14 +36,15 @@ type crowd struct {
 	paid       map[uint64]bitcoin.Outpoint
 	spent      map[bitcoin.Outpoint]bool
 	outflow    bitcoin.Amount
+	bounds     map[uint64]bitcoin.Amount // on fees, by request; nil if the policy lifts them
 }
 
 // The volume limit's window outlasts the test, so it bounds all that leaves.
 func TestCrowdsArePaidWhateverIsShared(t *testing.T) {
-	for seed := range uint64(max(*seeds/10, 1)) {
+	for seed := range 2 * uint64(max(*seeds/10, 1)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			c := newCrowd(t, seed)
+			c := newCrowd(t, seed/2, seed%2 == 1)
 			for range 120 {
 				c.stir()
 			}
@@ -65,7 +66,7 @@ func TestCrowdsArePaidWhateverIsShared(t *testing.T) {
 	}
 }
 
-func newCrowd(t *testing.T, seed uint64) *crowd {
+func newCrowd(t *testing.T, seed uint64, bounded bool) *crowd {
 	rng, disk := rand.New(rand.NewPCG(seed, 3)), memstore.New()
 	c := &crowd{
 		T: t, rng: rng, amountBits: 8 + rng.IntN(14),
@@ -85,6 +86,11 @@ func newCrowd(t *testing.T, seed uint64) *crowd {
 	c.World = treasurytest.New(disk.State, slices.Values(coins), sharingIf(true, rng), func(ch *charter.Charter) {
 		for _, name := range []string{"second", "third"} {
 			ch.Policy.Requesters = append(ch.Policy.Requesters, charter.Requester{Name: name, Key: chartertest.Key(name).Public().(ed25519.PublicKey)})
+		}
+		if bounded {
+			c.bounds = map[uint64]bitcoin.Amount{}
+		} else {
+			anyFees(ch)
 		}
 		if seed%2 == 1 {
 			limitTo(funds>>rng.IntN(4), time.Hour)(ch)
@@ -177,6 +183,9 @@ func (c *crowd) run(in []treasury.Input) {
 		if code(a) == "" {
 			c.admitted[a.Number] = a.Record
 		}
+		if code(a) == "" && c.bounds != nil {
+			c.bounds[a.Number] = feeBound(c.Group.Charter, c.Summary().FeeRate, a.Script, a.Amount)
+		}
 	}
 	for n := out.Planned.From; n < out.Planned.To; n++ {
 		c.judge(n)
@@ -192,7 +201,7 @@ func (c *crowd) judge(n uint64) {
 	if found, _ := c.twin.TemplateByID(txid); found != n {
 		c.Fatalf("template %d is found as %d", n, found)
 	}
-	var fee bitcoin.Amount
+	var fee, bound bitcoin.Amount
 	for _, coin := range template.Inputs {
 		if c.spent[coin.Outpoint] {
 			c.Fatalf("%v is spent twice", coin)
@@ -206,6 +215,7 @@ func (c *crowd) judge(n uint64) {
 			c.Fatalf("output %d of template %d pays %v for %+v", vout, n, o, r)
 		}
 		c.paid[number], c.outflow = bitcoin.Outpoint{TxID: txid, Index: vout}, c.outflow+o.Amount
+		bound += c.bounds[number]
 	}
 	for vout, o := range template.Outputs {
 		if fee -= o.Amount; o.Amount < bitcoin.Dust(o.Script) || vout >= payments && !o.Pays(wallet.Script()) {
@@ -214,7 +224,14 @@ func (c *crowd) judge(n uint64) {
 	}
 	rate := c.Summary().FeeRate
 	due := rate * bitcoin.Amount(wallet.VSize(len(template.Inputs), template.Outputs))
-	if c.outflow += fee; fee < due || fee > due+400+2*rate*bitcoin.Amount(wallet.InputVSize()+len(template.Inputs)) {
+	least := due
+	if c.bounds != nil {
+		least = due / rate
+	}
+	if bound > 0 && fee > bound {
+		c.Fatalf("template %d pays a fee of %d, against a bound of %d", n, fee, bound)
+	}
+	if c.outflow += fee; fee < least || fee > due+400+2*rate*bitcoin.Amount(wallet.InputVSize()+len(template.Inputs)) {
 		c.Fatalf("template %d pays a fee of %d where %d is due", n, fee, due)
 	}
 }

@@ -11,14 +11,14 @@ import (
 // vast is how many times a payment's need a coin must be worth to be spared for no known request.
 const vast = 1024
 
-// ceiling lowers a pass's ceiling to spare the vast coins, if a few confirmed ones under it pay need.
-func (t *Treasury) ceiling(need bitcoin.Amount, p *pass) bitcoin.Amount {
-	lower := min(vast*need, p.ceiling)
+// ceiling lowers a pass's ceiling to spare the vast coins, if a few confirmed ones under it meet the terms.
+func (t *Treasury) ceiling(terms terms, p *pass) bitcoin.Amount {
+	lower := min(vast*terms.need, p.ceiling)
 	if t.pool.Largest(pool.Confirmed) < lower {
 		return p.ceiling
 	}
-	inputs := t.pool.InputsUnder(need, pool.Confirmed, lower)
-	if inputs == 1 || inputs <= fewInputs && inputs <= t.mostInputs(need) {
+	inputs := t.pool.InputsUnder(terms.need, pool.Confirmed, lower)
+	if inputs == 1 || inputs <= fewInputs && inputs <= t.mostInputs(terms) {
 		return lower
 	}
 	return p.ceiling

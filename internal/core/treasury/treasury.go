@@ -9,7 +9,9 @@
 //	approve.go   the operators' approvals change the rules
 //	reports.go   what enough signers saw in the ledger confirms templates and adds deposits
 //	held.go      a removed key's requests are held in a pause, and released when it is listed again
+//	cancel.go    a change cancels held requests, or says how many it releases
 //	admit.go     each new request is admitted or refused, by funds.go and the volume in limit.go
+//	fees.go      a request's fees have a bound, and guard.go keeps the coins that it takes to meet it
 //	doubts.go    a refusal waits until the ledger and the time are known as of the request
 //	plan.go      admitted requests get templates (pay.go), alone or together (shared.go)
 //	upkeep.go    coins are split and merged, so that requests needn't wait, even for a larger one (overtake.go)
@@ -79,6 +81,7 @@ type Treasury struct {
 	ids     *ids.Index
 	backlog backlog
 	held    held
+	guard   guard
 	pool    *pool.Pool
 	flights flights
 	events  eventLog
@@ -135,7 +138,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	t.followFeed(&out)
 	t.setRate()
 	t.checkOutlimited()
-	t.reviewHeld()
+	t.reviewHeld(len(out.Entries) > 0)
 	out.Answers = t.admitAll(in)
 	out.Planned.From = t.flights.next
 	t.plan()
@@ -169,6 +172,8 @@ const (
 	noteReleased
 	noteOutflow
 	noteDue
+	noteCancelled
+	noteVoided
 )
 
 // extendChain hashes the epoch's transcript, unless it is empty: such an epoch needs no vote.

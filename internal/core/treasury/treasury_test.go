@@ -127,7 +127,7 @@ func TestLiarsReportsTakeLittleRoom(t *testing.T) {
 }
 
 func TestAdmittedRequestsOutliveAFeeSpike(t *testing.T) {
-	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1000, 2000))
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1000, 2000), anyFees)
 	w.Step()
 	all := w.Summary().Spendable
 	if a := answer(w, "too much", all+1); a.Refusal != request.CodeInsufficientFunds {

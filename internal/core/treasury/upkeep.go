@@ -39,7 +39,7 @@ func (t *Treasury) fanOut(need bitcoin.Amount, p *pass) {
 		return
 	}
 	frameFee, outputFee := t.market.rate*t.sizes.frame, t.market.rate*t.sizes.own
-	n = min(n, t.piecesAfforded())
+	n = min(n, t.piecesAfforded(), t.piecesGuarded(t.pool.Largest(upTo)))
 	// A backlog that was admitted before the limit was lowered is paid beyond it, and would else go one at a time.
 	beyond := t.limited() && (t.backlog.outlimited || t.backlog.owed > t.room())
 	exceeds := func(n bitcoin.Amount) bool {
@@ -55,7 +55,7 @@ func (t *Treasury) fanOut(need bitcoin.Amount, p *pass) {
 	left := netValue(inputs, price) - frameFee - n*outputFee
 	amounts := slices.Repeat([]bitcoin.Amount{left / n}, int(n))
 	amounts[0] += left % n
-	t.addTemplate(kindFanOut, nil, inputs, amounts)
+	t.addTemplate(kindFanOut, t.market.rate, nil, inputs, amounts)
 	p.budget -= int(n)
 }
 
@@ -116,16 +116,16 @@ func (t *Treasury) piecesWanted(largest, value, awaited bitcoin.Amount) bitcoin.
 	return min(pieces, bitcoin.Amount(max(2*demand-stock+1, minPieces)), maxOutputs)
 }
 
-// consolidate merges coins for a payment that needs more than maxInputs. It reports false if the
+// consolidate merges coins for a request that needs more than maxInputs. It reports false if the
 // coins for that are in flight.
-func (t *Treasury) consolidate(need bitcoin.Amount) bool {
+func (t *Treasury) consolidate(number uint64, terms terms) bool {
 	if !t.mayMerge() {
 		return true
 	}
-	if !t.merge(need) {
+	if !t.merge(number, terms) {
 		return false
 	}
-	for t.mayMerge() && !t.flightsFull() && t.pool.Inputs(need, pool.Planned) > maxInputs && t.merge(need) {
+	for t.mayMerge() && !t.flightsFull() && t.pool.Inputs(terms.need, pool.Planned) > maxInputs && t.merge(number, terms) {
 	}
 	return true
 }
@@ -135,18 +135,19 @@ func (t *Treasury) mayMerge() bool {
 }
 
 // merge plans one consolidation, if it has the coins.
-func (t *Treasury) merge(need bitcoin.Amount) bool {
+func (t *Treasury) merge(number uint64, terms terms) bool {
 	// Later payments would spend what a merge gathers beyond the need, and the next would
 	// gather it again. So it takes only coins that the payment needs.
-	inputs := t.pool.TakeToMerge(need, mergeInputs, mergeInputs, pool.Confirmed)
+	inputs := t.pool.TakeToMerge(terms.need, mergeInputs, mergeInputs, pool.Confirmed)
 	if inputs == nil {
-		inputs = t.pool.TakeToMerge(need, mergeInputs, mergeInputs, pool.Submitted)
+		inputs = t.pool.TakeToMerge(terms.need, mergeInputs, mergeInputs, pool.Submitted)
 	}
 	if inputs == nil {
 		return false
 	}
-	merged := netValue(inputs, t.sizes.price(t.market.rate)) - t.market.rate*(t.sizes.frame+t.sizes.own)
-	t.addTemplate(kindConsolidation, nil, inputs, []bitcoin.Amount{merged})
+	merged := netValue(inputs, t.sizes.price(terms.rate)) - terms.rate*(t.sizes.frame+t.sizes.own)
+	t.addTemplate(kindConsolidation, terms.rate, nil, inputs, []bitcoin.Amount{merged})
+	t.charge(number, netValue(inputs, pool.Price{})-merged)
 	t.backlog.merging++
 	t.backlog.more = true
 	return true

@@ -73,6 +73,7 @@ func (w *world) putToOperators(change charter.Change) {
 	if change.Policy != nil {
 		_, listed := change.Policy.Requester(lateKey.Public().(ed25519.PublicKey))
 		w.clients.offered = w.clients.offered || listed
+		change.Releases = w.preview(change).Sum
 	}
 	for _, member := range w.rng.Perm(w.size)[:w.quorum] {
 		n, approval := pick(w, w.nodes...), w.approve(member, change)
@@ -80,6 +81,18 @@ func (w *world) putToOperators(change charter.Change) {
 			p.replica.Approve(now, approval, func(err error) { n.answers(err) })
 		})
 	}
+}
+
+// preview asks an honest signer that has the change's version of the rules what it would do to held requests.
+func (w *world) preview(change charter.Change) (most treasury.Preview) {
+	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar == nil && n.process != nil }) {
+		if t := n.process.replica.Treasury(); t != nil && t.RulesVersion() == change.Version {
+			if p, err := t.Preview(change); err == nil && p.Covers(most.Sum) {
+				most = p
+			}
+		}
+	}
+	return most
 }
 
 // unlistedKeys returns the clients' keys that a policy lacks, and an earlier one may have listed.

@@ -39,6 +39,8 @@ func warrants(rules *treasury.Rules, b *request.Batch, why *request.Error) bool 
 		return listed && rules.Paused
 	case request.CodeClosed:
 		return listed && rules.Closed
+	case request.CodeFeeLimit:
+		return listed
 	case request.CodeUndecided:
 		return listed && (!forVolume(why) || rules.Policy.VolumeLimit > 0)
 	}

@@ -44,7 +44,31 @@ func (p *Plan) checkAdmission(ctx context.Context) error {
 	if told.Paused {
 		return errors.New("nothing was sent: the operators have paused payouts")
 	}
+	if err := p.checkFees(ctx); err != nil {
+		return err
+	}
 	return p.checkMoney(ctx, least, rules.Policy.VolumeLimit > 0)
+}
+
+// checkFees adds up the new rows' expected fees, and fails if any would pass its bound.
+func (p *Plan) checkFees(ctx context.Context) error {
+	rows := p.due(client.Received)
+	withdrawals := make([]client.Withdrawal, len(rows))
+	for i, row := range rows {
+		withdrawals[i] = p.Rows[row].Withdrawal
+	}
+	estimates, err := p.client.Estimate(ctx, withdrawals)
+	if err != nil {
+		return err
+	}
+	var problems Problems
+	for i, e := range estimates {
+		if p.Fees += e.Fee; !e.Allowed {
+			problems.add(p.Rows[rows[i]].Line, "its fees would be about %d satoshis, and the policy allows %d; "+
+				"wait for lower fees or a larger deposit, or have max_fee_percent raised (%s)", e.Fee, e.Limit, client.CodeFeeLimit)
+		}
+	}
+	return problems.err()
 }
 
 func (p *Plan) checkMoney(ctx context.Context, least bitcoin.Amount, limited bool) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -42,6 +43,10 @@ func (*fakeGroup) Charter() *client.Charter { return fakeCharter }
 
 func (g *fakeGroup) Balance(context.Context) (client.Balance, error) { return g.balance, nil }
 func (g *fakeGroup) Rules(context.Context) (client.Rules, error)     { return g.rules, nil }
+
+func (*fakeGroup) Estimate(_ context.Context, ws []client.Withdrawal) ([]client.Estimate, error) {
+	return slices.Repeat([]client.Estimate{{Fee: 556, Limit: 2050, Allowed: true}}, len(ws)), nil
+}
 
 func (g *fakeGroup) Status(_ context.Context, ids ...string) ([]client.Result, error) {
 	results := make([]client.Result, len(ids))

@@ -25,6 +25,7 @@ type Client interface {
 	List(ctx context.Context, q client.Query) (client.Page, error)
 	Rules(ctx context.Context) (client.Rules, error)
 	Balance(ctx context.Context) (client.Balance, error)
+	Estimate(ctx context.Context, withdrawals []client.Withdrawal) ([]client.Estimate, error)
 	Send(ctx context.Context, w client.Withdrawal, progress func(client.Result, error))
 }
 
@@ -36,6 +37,8 @@ type Plan struct {
 	// New counts the rows that the treasury had not seen, and NewAmount adds them up.
 	New       int
 	NewAmount int64
+	// Fees is what the new rows are expected to cost.
+	Fees int64
 	// Ambiguous counts those of the new rows that may turn out to have been sent under a retired name.
 	Ambiguous int
 	// Foreign says that the earlier results show requests that this requester doesn't have.

@@ -242,6 +242,79 @@ paths:
                   requests: { type: integer, format: int64 }
                   names: { type: string, format: byte, description: The requesters and their keys in binary form. }
         default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/estimate:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    post:
+      operationId: estimate
+      summary: Estimate the fees of withdrawals, as if they were sent now and in this order
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                withdrawals:
+                  type: array
+                  maxItems: 1000
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [address, amount]
+                    properties:
+                      address: { type: string }
+                      amount: { type: integer, format: int64 }
+                after: { $ref: "#/components/schemas/Sum" }
+      responses:
+        "200":
+          description: One for each withdrawal. It says nothing of the funds, or of the policy's other limits.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [estimates]
+                properties:
+                  estimates:
+                    type: array
+                    items:
+                      type: object
+                      required: [fee, limit, allowed]
+                      properties:
+                        fee: { type: integer, format: int64, description: Consolidations included. }
+                        limit: { type: integer, format: int64, description: The bound that its fees would get. }
+                        allowed: { type: boolean, description: False if it would be answered with fee_limit. }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/preview:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    post:
+      operationId: preview
+      summary: Read which held requests a change would release or cancel. For operators only.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [change]
+              properties:
+                change: { type: string, format: byte }
+      responses:
+        "200":
+          description: Nothing is changed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [touches, largest, missed]
+                properties:
+                  touches: { $ref: "#/components/schemas/Sum" }
+                  largest: { type: array, maxItems: 20, items: { $ref: "#/components/schemas/Result" } }
+                  missed: { type: array, description: "The ids that a cancel names, and would leave as they are.", items: { $ref: "#/components/schemas/Result" } }
+        default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/approvals:
     parameters:
       - $ref: "#/components/parameters/treasury"
@@ -513,7 +586,7 @@ components:
               approved_by: { type: array, items: { type: string } }
     Sum:
       type: object
-      description: The held requests that a change releases or cancels.
+      description: A number of requests, and their satoshis.
       required: [requests, amount]
       properties:
         requests: { type: integer, format: int64 }

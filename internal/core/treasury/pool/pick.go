@@ -25,6 +25,25 @@ func (p *Pool) InputsUnder(need bitcoin.Amount, upTo Stage, ceiling bitcoin.Amou
 	return n
 }
 
+// InputsAt is [Pool.Inputs] for all stages, at another price. It also returns the least value that those coins can have.
+func (p *Pool) InputsAt(need bitcoin.Amount, price Price) (inputs int, least bitcoin.Amount) {
+	inputs, last := p.reach(need, Planned, price.Fee, price.lowestShelf(), shelves)
+	return inputs, floor(last)
+}
+
+// WorthOfLargest returns at least how much of [Pool.WorthAt] the first n coins of a pick make up.
+func (p *Pool) WorthOfLargest(n int, price Price) (worth bitcoin.Amount) {
+	set, lowest := &p.stocked[Planned], price.lowestShelf()
+	for i := set.below(shelves); i >= lowest && n > 0; i = set.below(i) {
+		s := p.shelves[i].stock[Planned]
+		if s.count > uint64(n) {
+			return worth + bitcoin.Amount(n)*(floor(i)-price.Cost)
+		}
+		worth, n = worth+s.net(price.Cost), n-int(s.count)
+	}
+	return worth
+}
+
 // CeilingFor returns the ceiling that keeps other picks off the shelves which a payment of need
 // would empty.
 func (p *Pool) CeilingFor(need bitcoin.Amount) bitcoin.Amount {

@@ -60,9 +60,14 @@ func (b *Book) Enact(change charter.Change) {
 		b.setPolicy(change.Policy)
 	case charter.Close, charter.Sweep:
 		b.advanceClosure(change)
-	default:
+	case charter.Pause, charter.Resume:
 		b.paused = change.Action == charter.Pause
 	}
+	b.VoidApprovals()
+}
+
+// VoidApprovals raises the version, so that no approval so far counts.
+func (b *Book) VoidApprovals() {
 	b.version, b.dirty = b.version+1, true
 	for i := range b.members {
 		b.members[i] = member{dirty: true}
@@ -89,6 +94,8 @@ func (b *Book) applies(a *charter.Approval, now int64) bool {
 		return !b.paused
 	case change.Action == charter.Resume:
 		return b.paused && !expired
+	case change.Action == charter.Cancel:
+		return !expired
 	case change.Action == charter.Close, change.Action == charter.Sweep:
 		return !expired && b.closureApplies(change)
 	default:

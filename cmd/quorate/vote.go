@@ -1,0 +1,172 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quorate/client"
+	"quorate/internal/identity/charter"
+	"quorate/internal/ops/review"
+)
+
+// A vote is one operator's approval of a change: it is shown, checked, sent and reported.
+type vote struct {
+	session
+	cmd    *cobra.Command
+	dryRun bool
+	change charter.Change
+	now    review.Rules
+	held   client.Preview // of a policy or a cancel
+	due    *review.Due    // of a resume
+	done   bool           // all is as the change would leave it
+}
+
+func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
+	lifetime := cmd.Flags().Duration("expires", 24*time.Hour, "how long this approval waits for the others")
+	dryRun := cmd.Flags().Bool("dry-run", false, "show the change, but don't approve it")
+	return withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) (err error) {
+		if *lifetime <= 0 {
+			return usageError("--expires must be positive")
+		}
+		v, read := vote{session: s, cmd: cmd, dryRun: *dryRun}, s.Rules
+		if len(args) == 0 && !*dryRun { // such as a pause, which must not wait for the others' votes to come to rest
+			read = s.RulesInForce
+		}
+		if _, v.now, err = readRules(ctx, s, read); err != nil {
+			return err
+		}
+		if v.change, err = choose(s, v.now, args); err != nil {
+			return err
+		}
+		err = v.prepare(ctx)
+		if err == nil && !v.done {
+			err = v.show(ctx)
+		}
+		if err == nil && !v.done && !*dryRun {
+			err = v.cast(ctx, time.Now().Add(*lifetime))
+		}
+		if err != nil {
+			return err
+		}
+		return v.report()
+	})
+}
+
+// prepare checks the change, and finds out what it would do to the held requests.
+func (v *vote) prepare(ctx context.Context) (err error) {
+	if err := v.Charter().CheckChange(v.change); err != nil {
+		return err
+	}
+	if _, err := v.sign(time.Time{}); err != nil { // a dry run too must tell of a key that can't vote
+		return err
+	}
+	switch v.done = v.now.Satisfies(v.change); {
+	case v.change.Action == charter.Cancel:
+		v.held, v.done, err = v.previewCancel(ctx)
+	case v.change.Action == charter.SetPolicy && !v.done:
+		err = v.preparePolicy(ctx)
+	}
+	return err
+}
+
+func (v *vote) previewCancel(ctx context.Context) (held client.Preview, done bool, err error) {
+	if held, err = readPreview(ctx, v.session, v.change); err != nil {
+		return held, false, err
+	}
+	return held, held.Touches.Requests == 0, checkCancel(held)
+}
+
+// preparePolicy has the change state what it releases, if the operator has given their number.
+func (v *vote) preparePolicy(ctx context.Context) (err error) {
+	if err := v.change.Policy.CheckNames(v.now.Policy, &v.Charter().Policy); err != nil {
+		return err
+	}
+	if v.held, err = readPreview(ctx, v.session, v.change); err != nil {
+		return err
+	}
+	if stated, _ := v.cmd.Flags().GetUint64(releaseFlag); stated > 0 && stated == v.held.Touches.Requests {
+		v.change.Releases = sumOf(v.held)
+	}
+	return nil
+}
+
+// show prints what the change does, and fails if the operator must do something else first.
+func (v *vote) show(ctx context.Context) (err error) {
+	if !v.json {
+		printChange(v.now, v.change)
+		printHeld(v.change.Action, v.held)
+	}
+	switch v.change.Action {
+	case charter.SetPolicy:
+		return checkRelease(v.change, v.held)
+	case charter.Resume:
+		if v.due, err = showDue(ctx, v.session); err == nil && !v.dryRun {
+			err = checkInherited(ctx, v.cmd, v.session)
+		}
+	}
+	return err
+}
+
+func (v *vote) sign(expires time.Time) (*charter.Approval, error) {
+	approval, err := v.Charter().Approve(v.config.Key, v.change, expires)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", v.key, err)
+	}
+	return approval, nil
+}
+
+// cast sends the approval, and fails unless it counted.
+func (v *vote) cast(ctx context.Context, expires time.Time) error {
+	approval, err := v.sign(expires)
+	if err != nil {
+		return err
+	}
+	if _, err := ask(ctx, v.session, func(ctx context.Context) (any, error) { return nil, v.Approve(ctx, approval) }); err != nil {
+		return err
+	}
+	if _, v.now, err = readRules(ctx, v.session, v.Rules); err != nil {
+		return err
+	}
+	if v.done = v.now.Satisfies(v.change); v.change.Action == charter.Cancel && v.now.Version > v.change.Version {
+		_, v.done, err = v.previewCancel(ctx)
+	}
+	pending, _ := v.now.Find(review.Digest(v.change))
+	if err != nil || v.done || slices.Contains(pending.ApprovedBy, v.Charter().Members[approval.Member].Name) {
+		return err
+	}
+	return errors.New("the approval did not count: another change took effect first, it is out of date by the group's clock, " +
+		"or it lists a key that once had another name; see 'quorate rules show'")
+}
+
+func (v *vote) report() error {
+	digest := review.Digest(v.change)
+	pending, _ := v.now.Find(digest)
+	switch {
+	case v.json:
+		report := map[string]any{
+			"action": v.change.Action.String(), "digest": digest, "in_force": v.done, "version": v.now.Version,
+			"approved_by": append([]string{}, pending.ApprovedBy...), "needs": v.Charter().Needs(v.change.Action),
+		}
+		if v.due != nil {
+			report["due"] = v.due
+		}
+		if v.held.Touches.Requests > 0 {
+			report["held"] = v.held
+		}
+		return printJSON(report)
+	case v.change.Action == charter.Cancel && v.held.Touches.Requests == 0:
+		fmt.Fprintln(stdout, "No such request is left to cancel.", headline(v.now))
+	case v.done:
+		fmt.Fprintln(stdout, "In force.", headline(v.now))
+	case v.dryRun:
+		fmt.Fprintln(stdout, "Dry run: nothing was approved.")
+	default:
+		printApprovals(v.session, pending)
+	}
+	return nil
+}

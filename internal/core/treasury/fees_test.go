@@ -1,0 +1,171 @@
+package treasury_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
+)
+
+// anyFees lifts the bound on fees.
+func anyFees(c *charter.Charter) { c.Policy.MaxFee = charter.MaxFeeCeiling }
+
+// smallCoins has 2,000 coins of 60,000 satoshis and any others, at a fee rate.
+func smallCoins(rate bitcoin.Amount, others ...bitcoin.Amount) *treasurytest.World {
+	w := treasurytest.New(memstore.New().State, slices.Values(slices.AppendSeq(others, treasurytest.Coins(2000, 60_000))))
+	w.FeeRate = rate
+	w.Step()
+	return w
+}
+
+func wantFees(t *testing.T, w *treasurytest.World, least, most bitcoin.Amount) {
+	t.Helper()
+	wantAllPaid(t, w)
+	if fees := w.Summary().Totals.Fees; fees < least || fees > most {
+		t.Fatalf("the fees are %d, and not from %d to %d", fees, least, most)
+	}
+}
+
+func TestADearRequestIsLeftOpen(t *testing.T) {
+	for name, cure := range map[string]func(*treasurytest.World){
+		"a lower rate": func(w *treasurytest.World) { w.FeeRate = 20 },
+		"a large coin": func(w *treasurytest.World) { w.Deposit(5e6) },
+		"a higher bound": func(w *treasurytest.World) {
+			w.FeeRate = 280
+			setPolicy(w, func(p *charter.Policy) { p.MaxFee = 1e6 })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := smallCoins(2)
+			for _, w.FeeRate = range []bitcoin.Amount{30, 280, 300, 500} { // from 300 on, no coin is worth spending
+				if a := answer(w, "a", 1e6); code(a) != request.CodeFeeLimit || a.Err.Final() || w.Requests() != 0 {
+					t.Fatalf("at a rate of %d: %+v", w.FeeRate, a)
+				}
+			}
+			cure(w)
+			answer(w, "a", 1e6)
+			wantAllPaid(t, w)
+			wantStatus(t, w, "a", request.Confirmed)
+		})
+	}
+}
+
+func TestAnyRequestMayHaveFourInputs(t *testing.T) {
+	w := smallCoins(100) // an input costs a third of a coin
+	if a := answer(w, "five", 170_000); code(a) != request.CodeFeeLimit {
+		t.Fatalf("%+v", a)
+	}
+	for i := range 50 {
+		w.Withdraw(fmt.Sprint(i), 130_000)
+	}
+	w.Step()
+	wantFees(t, w, 50*100*860, 50*100*860)
+}
+
+func TestTwoRequestsCannotCountOnOneCoin(t *testing.T) {
+	w := smallCoins(280, 1_500_000)
+	items := slices.Repeat([]request.Withdrawal{{Script: treasurytest.Payee, Amount: 1e6}}, 2)
+	expected, later := w.Estimate(items, 0, 0), w.Estimate(items[1:], 1, 1e6)
+	w.Withdraw("first", 1e6)
+	w.Withdraw("second", 1e6)
+	if got := w.Step().Answers[0]; code(got[0]) != "" || !undecided(got[1]) || code(answer(w, "second", 1e6)) != request.CodeFeeLimit {
+		t.Fatalf("%+v", got)
+	}
+	if !expected[0].Allowed || expected[1].Allowed || expected[1] != later[0] {
+		t.Errorf("the estimates were %+v", expected)
+	}
+	wantFees(t, w, expected[0].Fee, expected[0].Fee)
+}
+
+func TestARequestThatWaitsPaysWhatItsBoundAllows(t *testing.T) {
+	for name, rise := range map[string]func(*treasurytest.World){
+		"the advice": func(w *treasurytest.World) { w.FeeRate = 250 },
+		"the policy": func(w *treasurytest.World) { setPolicy(w, func(p *charter.Policy) { p.MinFeeRate = 250 }) },
+	} {
+		t.Run(name+", shared", func(t *testing.T) {
+			w := smallCoins(2)
+			setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 10, time.Second })
+			answer(w, "a", 1e6)
+			answer(w, "b", 2e6)
+			rise(w)
+			if wantFees(t, w, 270_000, 300_000); w.Summary().Totals.Templates != 1 {
+				t.Errorf("they didn't share: %+v", w.Summary())
+			}
+		})
+		t.Run(name+", with consolidations", func(t *testing.T) {
+			w := treasurytest.New(memstore.New().State, treasurytest.Coins(60_000, 60_000))
+			answer(w, "a", 4e8)
+			rise(w)
+			wantFees(t, w, 3e7, 4e7)
+		})
+	}
+}
+
+func TestALoweredRateIsOneRequestsOwn(t *testing.T) {
+	w := gatheringWorld()
+	answer(w, "small", 5000)
+	w.FeeRate = 200
+	answer(w, "large", 5e7)
+	setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 0, 0 })
+	wantFees(t, w, (6+200)*278, (6+200)*278)
+}
+
+func TestARequestFromBeforeTheBoundIsExempt(t *testing.T) {
+	w := treasurytest.Founded(memstore.New().State, treasurytest.Coins(2000, 60_000))
+	w.Speaks, w.FeeRate = 4, 280
+	w.Settle(10)
+	answer(w, "old", 1e6)
+	w.Speaks = treasury.Version
+	wantFees(t, w, 1e7, 2e7)
+}
+
+func TestARequestForEverythingLeavesTheGoodCoinsToEarlierOnes(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, slices.Values(slices.AppendSeq([]bitcoin.Amount{1e8}, treasurytest.Coins(100, 1000))))
+	setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 100, time.Second })
+	answer(w, "small", 20_000)
+	w.Send(request.Withdrawal{ID: "all", Script: append([]byte{0x60, 40}, make([]byte, 40)...), Amount: w.Summary().Spendable}) // it is tried first
+	w.Planned = func(n uint64, tx *bitcoin.Template) {
+		if r, _ := w.Payment(n, 0); r.ID == "small" && len(tx.Inputs) > 4 {
+			t.Errorf("it has %d inputs", len(tx.Inputs))
+		}
+	}
+	wantAllPaid(t, w)
+	wantStatus(t, w, "all", request.Confirmed)
+}
+
+// Equal payments leave equal remains of a fan-out's pieces, and the last requests would have to gather those.
+func TestABacklogThatClaimsEverythingStaysWithinItsBounds(t *testing.T) {
+	for _, rate := range []bitcoin.Amount{1, 2, 5} {
+		for _, amount := range []bitcoin.Amount{1000, 9000, 20_000, 100_000} {
+			const requests = 2000
+			w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, requests*(amount+400*rate+200)))
+			w.FeeRate = rate
+			w.Step()
+			w.Planned = func(n uint64, tx *bitcoin.Template) {
+				var fee bitcoin.Amount
+				for _, in := range tx.Inputs {
+					fee += in.Amount
+				}
+				for _, out := range tx.Outputs {
+					fee -= out.Amount
+				}
+				if _, pays := w.Payer(n); pays > 0 && fee > max(amount/10, 860*rate+330) {
+					t.Errorf("at a rate of %d, %d satoshis cost %d, for %d inputs", rate, amount, fee, len(tx.Inputs))
+				}
+			}
+			for i := range requests * 11 / 10 {
+				w.Withdraw(fmt.Sprint(i), amount)
+			}
+			if wantAllPaid(t, w); w.Requests() < requests {
+				t.Errorf("at a rate of %d, only %d requests of %d were admitted", rate, w.Requests(), amount)
+			}
+		}
+	}
+}

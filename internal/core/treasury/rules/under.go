@@ -1,0 +1,22 @@
+package rules
+
+import (
+	"maps"
+	"slices"
+
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+)
+
+// Permits reports whether the policy lists a request's key, and allows its address and amount.
+func (b *Book) Permits(requester int, key [32]byte, w *request.Withdrawal) bool {
+	return b.Lists(requester, key) && b.Forbids(w) == ""
+}
+
+// Under returns a book that answers [Book.Permits] as this one would under another policy.
+func (b *Book) Under(p *charter.Policy) *Book {
+	next := &Book{charter: b.charter, names: slices.Clone(b.names), numbers: maps.Clone(b.numbers)}
+	next.keys.bound = maps.Clone(b.keys.bound)
+	next.setPolicy(p)
+	return next
+}

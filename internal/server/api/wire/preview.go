@@ -1,0 +1,37 @@
+package wire
+
+// Change carries a change of the rules in its binary form.
+type Change struct {
+	Change []byte `json:"change"`
+}
+
+// Preview is what a change would do to the held requests.
+type Preview struct {
+	Touches Sum      `json:"touches"` // those that it releases or cancels
+	Largest []Result `json:"largest"` // up to 20 of them
+	Missed  []Result `json:"missed"`  // the ids that a cancel names, and would leave as they are
+}
+
+// Outlays asks what withdrawals would cost, if they were sent in this order.
+type Outlays struct {
+	Withdrawals []Outlay `json:"withdrawals"`
+	After       Sum      `json:"after,omitzero"` // others that would be sent first
+}
+
+// Outlay is a withdrawal without its id.
+type Outlay struct {
+	Address string `json:"address"`
+	Amount  int64  `json:"amount"`
+}
+
+// Estimates answers [Outlays], in the order asked.
+type Estimates struct {
+	Estimates []Estimate `json:"estimates"`
+}
+
+// Estimate is what a withdrawal is expected to cost, in satoshis. It promises nothing, since the rate and the coins change.
+type Estimate struct {
+	Fee     int64 `json:"fee"`     // consolidations included
+	Limit   int64 `json:"limit"`   // the bound that its fees would get
+	Allowed bool  `json:"allowed"` // false if it would be answered with fee_limit
+}
