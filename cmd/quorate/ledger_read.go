@@ -125,8 +125,8 @@ func printDeposits(ctx context.Context, l ledger.Ledger, after uint64, asJSON bo
 	caughtUp := errors.New("caught up")
 	err := l.Follow(ctx, ledger.Point{Position: after}, func(u ledger.Update) error {
 		for _, e := range u.Entries {
-			for _, coin := range e.Deposits {
-				if err := printDeposit(e.Position, coin, asJSON); err != nil {
+			for _, d := range e.Deposits {
+				if err := printDeposit(e.Position, d, asJSON); err != nil {
 					return err
 				}
 			}
@@ -142,10 +142,16 @@ func printDeposits(ctx context.Context, l ledger.Ledger, after uint64, asJSON bo
 	return err
 }
 
-func printDeposit(position uint64, coin bitcoin.Coin, asJSON bool) error {
-	if asJSON {
-		return printJSON(map[string]any{"position": position, "txid": coin.TxID, "index": coin.Index, "amount": coin.Amount})
+func printDeposit(position uint64, d ledger.Deposit, asJSON bool) (err error) {
+	for _, coin := range d.Coins {
+		if asJSON {
+			err = printJSON(map[string]any{"position": position, "txid": coin.TxID, "index": coin.Index, "amount": coin.Amount})
+		} else {
+			_, err = fmt.Fprintf(stdout, "position %d: %d satoshis in %s\n", position, coin.Amount, coin.Text())
+		}
+		if err != nil {
+			return err
+		}
 	}
-	_, err := fmt.Fprintf(stdout, "position %d: %d satoshis in %s:%d\n", position, coin.Amount, coin.TxID, coin.Index)
-	return err
+	return nil
 }

@@ -61,9 +61,9 @@ type maker struct {
 
 	// These are of the block being made.
 	account *account
-	entries []byte       // the finished ones, encoded
-	entry   ledger.Entry // the open one
-	bodies  []byte       // its spends, encoded
+	entries []byte         // the finished ones, encoded
+	entry   protocol.Entry // the open one
+	bodies  []byte         // its spends, encoded
 }
 
 // make returns the account's next block, or nil if there is none up to the horizon.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
 )
 
@@ -31,7 +32,7 @@ func (m *machine) bootDelayed(t *testing.T, rng *rand.Rand, trs []*treasury) {
 }
 
 // followTimed adds a feed's entries to shown until it breaks, and checks that none comes before its time.
-func followTimed(ctx context.Context, t *testing.T, l ledger.Ledger, sentAt *sync.Map, shown *[]ledger.Entry) {
+func followTimed(ctx context.Context, t *testing.T, l ledger.Ledger, sentAt *sync.Map, shown *[]protocol.Entry) {
 	seen := 0
 	_, _ = watch(ctx, l, 0, func(v *view) bool {
 		for ; seen < len(v.entries); seen++ {
@@ -65,7 +66,7 @@ func TestRivalSpendsThroughPowerCutsDuringTheDelay(t *testing.T) {
 	m.bootDelayed(t, rng, trs)
 	var sentAt sync.Map
 	var rivals [2][][]byte
-	var shown [2][]ledger.Entry
+	var shown [2][]protocol.Entry
 	for _, coin := range m.fund(t, payer, rounds) {
 		var following, sending sync.WaitGroup
 		for i, tr := range trs {
@@ -97,5 +98,17 @@ func TestRivalSpendsThroughPowerCutsDuringTheDelay(t *testing.T) {
 	paid, got := m.settle(t, payer), m.settle(t, trs[1])
 	if paid.Spends != 2*rounds || paid.Coins != rounds || got.Coins != 2*rounds || got.Received != paid.Paid {
 		t.Errorf("the payer has %+v, and the payee %+v", paid, got)
+	}
+}
+
+func TestAFeedTellsItsDelay(t *testing.T) {
+	r, tr := run(t, Config{Delay: 150 * time.Second, BlockInterval: time.Second}), newTreasury(t, 1)
+	var terms ledger.Terms
+	_ = r.client.Treasury(tr.Script()).Follow(t.Context(), ledger.Point{}, func(u ledger.Update) error {
+		terms = u.Terms
+		return errEnough
+	})
+	if terms != (ledger.Terms{Delay: 151 * time.Second}) {
+		t.Errorf("got %+v", terms)
 	}
 }

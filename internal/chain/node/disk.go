@@ -108,7 +108,7 @@ func loadHash(kv store.Reader, account uint32, position uint64) (hash [32]byte, 
 }
 
 // loadEntry returns an entry that the account has, without its hash.
-func loadEntry(kv store.Reader, account uint32, position uint64) (ledger.Entry, error) {
+func loadEntry(kv store.Reader, account uint32, position uint64) (protocol.Entry, error) {
 	value, err := kv.Get(positionKey(entrySpace, account, position))
 	r := codec.NewReader(value)
 	entry := protocol.ReadEntry(r)

@@ -15,6 +15,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/chain/protocol"
 	"quorate/internal/chain/remote"
 	"quorate/internal/core/ledger"
 )
@@ -187,11 +188,23 @@ func (r *running) transactions(t testing.TB, tr *treasury) (txs []ledger.Transac
 
 // view is what one stream of the feed has shown.
 type view struct {
-	entries   []ledger.Entry
+	entries   []protocol.Entry
 	mempool   map[bitcoin.TxID]bool
 	confirmed map[bitcoin.TxID]bool
 	current   bool
 }
+
+func asStored(entries []ledger.Entry) (stored []protocol.Entry) {
+	for _, e := range entries {
+		stored = append(stored, protocol.Entry{Position: e.Position, Hash: e.Hash, Spends: e.Spends})
+		for _, d := range e.Deposits {
+			stored[len(stored)-1].Deposits = d.Coins
+		}
+	}
+	return stored
+}
+
+func pointOf(e protocol.Entry) ledger.Point { return ledger.Point{Position: e.Position, Hash: e.Hash} }
 
 var errEnough = fmt.Errorf("enough")
 
@@ -219,7 +232,7 @@ func watch(ctx context.Context, l ledger.Ledger, after uint64, done func(*view) 
 		if v.current && !u.Current {
 			panic("an update after Current is not Current")
 		}
-		v.entries, v.current = append(v.entries, u.Entries...), u.Current
+		v.entries, v.current = append(v.entries, asStored(u.Entries)...), u.Current
 		if done(v) {
 			return errEnough
 		}

@@ -25,9 +25,9 @@ func (r *running) mint(t *testing.T, tr *treasury, keys ...string) {
 }
 
 // resume returns the entries after a point, as they stand.
-func (r *running) resume(t *testing.T, tr *treasury, after ledger.Point) (entries []ledger.Entry, err error) {
+func (r *running) resume(t *testing.T, tr *treasury, after ledger.Point) (entries []protocol.Entry, err error) {
 	err = r.client.Treasury(tr.Script()).Follow(t.Context(), after, func(u ledger.Update) error {
-		entries = append(entries, u.Entries...)
+		entries = append(entries, asStored(u.Entries)...)
 		if u.Current {
 			return errEnough
 		}
@@ -46,7 +46,7 @@ func TestARestoredLedgerIsNoticedHoweverFarItGoesOn(t *testing.T) {
 	backup := disk.Clone()
 	r.mint(t, tr, "undone", "same")
 	seen := r.now(t, tr).entries
-	last := seen[2].Point()
+	last := pointOf(seen[2])
 
 	restored := runOn(t, Config{}, backup.State)
 	forked := func(r *running, want string) {
@@ -65,7 +65,7 @@ func TestARestoredLedgerIsNoticedHoweverFarItGoesOn(t *testing.T) {
 	forked(restored, both)
 
 	want := restored.now(t, tr).entries
-	for _, after := range []ledger.Point{seen[0].Point(), {Position: 3}, want[4].Point()} {
+	for _, after := range []ledger.Point{pointOf(seen[0]), {Position: 3}, pointOf(want[4])} {
 		entries, err := restored.resume(t, tr, after)
 		if err != nil || !reflect.DeepEqual(append(want[:after.Position:after.Position], entries...), want) {
 			t.Errorf("after %+v: %+v, %v", after, entries, err)
@@ -78,10 +78,10 @@ func TestARestoredLedgerIsNoticedHoweverFarItGoesOn(t *testing.T) {
 
 // oldDisk returns a disk of format 1 whose first account has more entries than a batch of the
 // migration, and the feeds that the same ledger showed in today's format.
-func oldDisk(t *testing.T, treasuries ...*treasury) (*memstore.Disk, [][]ledger.Entry) {
+func oldDisk(t *testing.T, treasuries ...*treasury) (*memstore.Disk, [][]protocol.Entry) {
 	disk := memstore.New()
 	r := runOn(t, Config{BlockInterval: time.Nanosecond}, disk.State)
-	var feeds [][]ledger.Entry
+	var feeds [][]protocol.Entry
 	for _, tr := range treasuries {
 		r.expect(t, tr, ledger.Accepted, tr.sign(tr.pay(payee, 5000, r.fund(t, tr, 1)[0])))
 		r.settle(t, tr)
@@ -150,9 +150,9 @@ func TestAMigrationSurvivesAPowerCutAtEveryStep(t *testing.T) {
 		r := runOn(t, Config{}, disk.State)
 		for i, tr := range treasuries {
 			r.mint(t, tr, "after")
-			_, oldErr := r.resume(t, tr, feeds[i][len(feeds[i])-1].Point())
+			_, oldErr := r.resume(t, tr, pointOf(feeds[i][len(feeds[i])-1]))
 			now := r.now(t, tr).entries
-			_, newErr := r.resume(t, tr, now[len(now)-1].Point())
+			_, newErr := r.resume(t, tr, pointOf(now[len(now)-1]))
 			if oldErr != nil || newErr != nil || !reflect.DeepEqual(now[:len(now)-1], feeds[i]) {
 				t.Fatalf("step %d: treasury %d has another history: %v, %v", cut%steps, i, oldErr, newErr)
 			}

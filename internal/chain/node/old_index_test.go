@@ -28,7 +28,7 @@ func TestAnOldFolderWithAHighOutputIndexOpens(t *testing.T) {
 
 // setOldDeposit stores one transaction's coins as the first account's first entry, as format 1 did.
 func setOldDeposit(batch *store.Batch, coins ...bitcoin.Coin) {
-	batch.Set(positionKey(entrySpace, 1, 1), protocol.AppendEntry(nil, &ledger.Entry{Position: 1, Deposits: coins}))
+	batch.Set(positionKey(entrySpace, 1, 1), protocol.AppendEntry(nil, &protocol.Entry{Position: 1, Deposits: coins}))
 	record := []byte{1}
 	for _, c := range coins {
 		record = binary.AppendUvarint(binary.AppendUvarint(record, uint64(c.Index)), uint64(c.Amount))

@@ -8,7 +8,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
-	"quorate/internal/core/ledger"
+	"quorate/internal/chain/protocol"
 )
 
 // A migration writes after this many entries, or this many txids.
@@ -49,7 +49,7 @@ func replay(kv store.KV, x *archive, stored *account) error {
 }
 
 // replayCoins adds the coins that an entry made, and that are still unspent.
-func (a *account) replayCoins(kv store.Reader, entry *ledger.Entry) error {
+func (a *account) replayCoins(kv store.Reader, entry *protocol.Entry) error {
 	add := func(id bitcoin.TxID, first, last uint32) error {
 		value, err := kv.Get(oldCoinKey(a.number, id))
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -173,7 +174,8 @@ func (n *Node) serveFeed(c *call) error {
 		return err
 	}
 	c.writer.Header().Set(protocol.PointHeader, protocol.FormatPoint(found))
-	if err := (ledger.Point{Position: after}).CheckAgainst(found); err != nil {
+	c.writer.Header().Set(protocol.DelayHeader, strconv.FormatInt((n.Delay+n.BlockInterval).Milliseconds(), 10))
+	if err := (ledger.Point{Position: after}).CheckAgainst(ledger.Entry{Position: found.Position}, ledger.Terms{}); err != nil {
 		return refusal(err.Error())
 	}
 	if c.Method == http.MethodHead { // its body is thrown away, so no write would ever fail

@@ -13,6 +13,9 @@ import (
 // its head if it is shorter. Entries travel without their hashes: a follower links them on from here.
 const PointHeader = "Quorate-Point"
 
+// DelayHeader, in the same answer, holds how many milliseconds a transaction waits before it confirms.
+const DelayHeader = "Quorate-Delay"
+
 // FormatPoint returns the value of a [PointHeader].
 func FormatPoint(p ledger.Point) string { return fmt.Sprintf("%d %x", p.Position, p.Hash) }
 

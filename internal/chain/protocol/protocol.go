@@ -107,13 +107,13 @@ func ReadResults(r *codec.Reader, results []ledger.Result) {
 }
 
 // AppendEntry appends an entry without its hash. The node stores this form too, and so serves it without decoding.
-func AppendEntry(dst []byte, e *ledger.Entry) []byte {
+func AppendEntry(dst []byte, e *Entry) []byte {
 	return bitcoin.AppendCoins(appendIDs(binary.AppendUvarint(dst, e.Position), e.Spends), e.Deposits)
 }
 
 // ReadEntry reads what AppendEntry wrote.
-func ReadEntry(r *codec.Reader) ledger.Entry {
-	e := ledger.Entry{Position: r.Uvarint(), Spends: readIDs(r, ledger.MaxEntryEvents)}
+func ReadEntry(r *codec.Reader) Entry {
+	e := Entry{Position: r.Uvarint(), Spends: readIDs(r, ledger.MaxEntryEvents)}
 	e.Deposits = bitcoin.ReadCoins(r, ledger.MaxEntryEvents-len(e.Spends))
 	if len(e.Spends)+len(e.Deposits) == 0 {
 		r.Fail("entry %d is empty", e.Position)
@@ -130,8 +130,8 @@ func AppendUpdate(dst []byte, current bool, feeRate bitcoin.Amount, mempool []bi
 }
 
 // ReadUpdate reads the content of a frame that AppendUpdate wrote.
-func ReadUpdate(r *codec.Reader) ledger.Update {
-	u := ledger.Update{Current: r.Bool(), FeeRate: bitcoin.ReadAmount(r), Mempool: readIDs(r, MaxList)}
+func ReadUpdate(r *codec.Reader) Update {
+	u := Update{Current: r.Bool(), FeeRate: bitcoin.ReadAmount(r), Mempool: readIDs(r, MaxList)}
 	for r.Len() > 0 && len(u.Entries) < MaxList {
 		u.Entries = append(u.Entries, ReadEntry(r))
 	}

@@ -11,12 +11,12 @@ import (
 	"quorate/internal/core/ledger"
 )
 
-var sample = ledger.Update{
+var sample = Update{
 	Current: true, FeeRate: 2, Mempool: []bitcoin.TxID{{1}, {2}},
-	Entries: []ledger.Entry{{Position: 7, Spends: []bitcoin.TxID{{3}}}, {Position: 8, Deposits: ledger.Minted(nil, "k", []bitcoin.Amount{5, 6})}},
+	Entries: []Entry{{Position: 7, Spends: []bitcoin.TxID{{3}}}, {Position: 8, Deposits: ledger.Minted(nil, "k", []bitcoin.Amount{5, 6})}},
 }
 
-func frameOf(u ledger.Update) []byte {
+func frameOf(u Update) []byte {
 	var entries []byte
 	for i := range u.Entries {
 		entries = AppendEntry(entries, &u.Entries[i])

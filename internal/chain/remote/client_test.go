@@ -20,7 +20,7 @@ import (
 
 // The tests of package node run this client against a real node. These are for a faulty one.
 func TestFollowGivesUpOnAFaultyNode(t *testing.T) {
-	skipping := protocol.AppendUpdate(nil, true, 2, nil, protocol.AppendEntry(nil, &ledger.Entry{Position: 2, Spends: []bitcoin.TxID{{1}}}))
+	skipping := protocol.AppendUpdate(nil, true, 2, nil, protocol.AppendEntry(nil, &protocol.Entry{Position: 2, Spends: []bitcoin.TxID{{1}}}))
 	for want, frames := range map[string][]byte{
 		"silent":          protocol.AppendUpdate(nil, true, 2, nil, nil),
 		"in place of 1":   skipping,

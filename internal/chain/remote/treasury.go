@@ -54,21 +54,25 @@ func fitting(txs [][]byte) (n, size int) {
 }
 
 func (t *treasury) Follow(ctx context.Context, after ledger.Point, each func(ledger.Update) error) error {
-	var at ledger.Point
+	var (
+		at    ledger.Point
+		terms ledger.Terms // a treasury has one node, so that can't lag
+	)
 	accept := func(answer *http.Response) (err error) {
+		terms.Delay, _ = time.ParseDuration(answer.Header.Get(protocol.DelayHeader) + "ms") // only advice
 		at, err = feedStart(answer, after)
 		return err
 	}
 	call := fmt.Sprintf("%s?after=%d", protocol.Feed, after.Position)
 	err := t.client.stream(ctx, t.script, call, protocol.Silence, accept, func(r *codec.Reader) error {
-		update := protocol.ReadUpdate(r)
-		for i := range update.Entries {
-			entry := &update.Entries[i]
+		frame := protocol.ReadUpdate(r)
+		update := ledger.Update{Mempool: frame.Mempool, Current: frame.Current, FeeRate: frame.FeeRate, Terms: terms}
+		for _, entry := range frame.Entries {
 			if entry.Position != at.Position+1 {
 				r.Fail("entry %d came in place of %d", entry.Position, at.Position+1)
 			}
 			entry.Link(at.Hash)
-			at = entry.Point()
+			at, update.Entries = ledger.Point{Position: entry.Position, Hash: entry.Hash}, append(update.Entries, entry.Of(t.script))
 		}
 		if err := r.Close(); err != nil {
 			return t.client.wrap(err)
@@ -91,7 +95,7 @@ func feedStart(answer *http.Response, after ledger.Point) (ledger.Point, error) 
 	if err != nil {
 		return after, err
 	}
-	return found, cmp.Or(after.CheckAgainst(found), succeeded(answer))
+	return found, cmp.Or(after.CheckAgainst(ledger.Entry{Position: found.Position, Hash: found.Hash}, ledger.Terms{}), succeeded(answer))
 }
 
 func (t *treasury) Coins(ctx context.Context, upTo uint64, each func([]bitcoin.Coin) error) error {

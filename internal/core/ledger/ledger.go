@@ -5,7 +5,10 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
+	"slices"
+	"time"
 
 	"quorate/internal/base/bitcoin"
 )
@@ -24,8 +27,8 @@ type Ledger interface {
 	// then an update that is Current; then each change as it happens. It uses one connection and
 	// returns when that breaks or falls silent, or when each fails. The caller retries.
 	//
-	// If the ledger's history does not contain after, Follow sends nothing, and its error wraps
-	// [ErrForked]. With a zero Hash, only the position must exist.
+	// If the node's history does not contain after, Follow sends nothing, and returns the error
+	// of [Point.CheckAgainst]. With a zero Hash, only the position must exist.
 	Follow(ctx context.Context, after Point, each func(Update) error) error
 
 	// Coins lists the unspent coins that were created at positions up to upTo, in bounded chunks.
@@ -41,30 +44,73 @@ type Ledger interface {
 	Settle(ctx context.Context) (uint64, error)
 }
 
-// Entry is one step of an address's feed of confirmed events. It is durable before it is shown,
-// and the same for all followers for ever. It holds 1 to [MaxEntryEvents] events.
+// Entry is one step of a group's feed of confirmed events. It is durable before it is shown,
+// and the same at all nodes for ever. It holds 1 to [MaxEntryEvents] events, so a block gives any number of entries.
 type Entry struct {
-	// Position counts 1, 2, 3... without gaps.
+	// Position counts 1, 2, 3... without gaps, over all the watched scripts.
 	Position uint64
-	// Hash names the address's whole history up to and including this entry. It is never zero.
+	// Height is that of the block with the events. It is for people, and zero on a ledger that numbers no blocks.
+	Height uint64
+	// Hash names the whole history up to and including this entry. It is never zero.
 	Hash [32]byte
-	// Spends are the transactions that spend the address's coins, parents first.
+	// Spends are the transactions that spend the watched coins, parents first.
 	Spends []bitcoin.TxID
-	// Deposits are the outputs to the address of transactions that spend none of its coins.
-	Deposits []bitcoin.Coin
+	// Deposits are the outputs to watched scripts, except the change of those spends.
+	Deposits []Deposit
 }
 
-// Update is one message of [Ledger.Follow]. The receiver may keep its slices.
+// Deposit is some coins in a row that pay one watched script.
+type Deposit struct {
+	Script []byte
+	Coins  []bitcoin.Coin
+}
+
+// Events counts the entry's spends and deposited coins.
+func (e *Entry) Events() int {
+	events := len(e.Spends)
+	for _, d := range e.Deposits {
+		events += len(d.Coins)
+	}
+	return events
+}
+
+// PaidTo returns the coins that the entry deposits at a script. The caller must not change them.
+func (e *Entry) PaidTo(script []byte) (coins []bitcoin.Coin) {
+	for _, d := range e.Deposits {
+		switch {
+		case !bytes.Equal(d.Script, script):
+		case coins == nil:
+			coins = slices.Clip(d.Coins)
+		default:
+			coins = append(coins, d.Coins...)
+		}
+	}
+	return coins
+}
+
+// Update is one message of a stream. The receiver may keep its slices.
 type Update struct {
-	// Mempool lists unconfirmed transactions that spend the address's coins. One may be listed twice,
-	// or confirm without being listed, but none is listed after the entry that confirms it. It
-	// stays in the mempool until it confirms or the stream ends.
+	// Mempool lists spends that are in no entry yet, which includes those in a block that is not deep enough.
+	// One may be listed twice, or confirm without being listed, but none is listed after the entry that
+	// confirms it. The node holds it until it confirms, is Evicted, or the stream ends.
 	Mempool []bitcoin.TxID
+	// Evicted lists those that the node has dropped. They confirm only if they are submitted again.
+	Evicted []bitcoin.TxID
 	Entries []Entry
-	// Current says that the follower has now heard of all that happened before it connected.
+	// Current says that the follower has now heard of all that the node knew when it connected.
 	Current bool
 	// FeeRate is the ledger's advice, in satoshis for each vbyte.
 	FeeRate bitcoin.Amount
+	Terms
+}
+
+// Terms say what to expect of a sound node. They are the same throughout a stream.
+type Terms struct {
+	// Delay is how long a spend usually waits for its entry.
+	Delay time.Duration
+	// MayLag says that the node has one of many copies of the chain. Otherwise it has the only
+	// one, and what it lacks is lost.
+	MayLag bool
 }
 
 // Verdict is the ledger's answer to a transaction.

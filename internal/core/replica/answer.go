@@ -68,7 +68,7 @@ func (a *answerer) lookAgain(now time.Time) {
 // lookEnds returns when a call stops waiting for its second look. A later call would begin afresh, so
 // one that lacks only the answers of a slow ledger waits for as long as it can.
 func (a *answerer) lookEnds(l secondLook) time.Time {
-	if a.follower.connected() && a.treasury.AwaitsViews() {
+	if a.follower.Status().Connected && a.treasury.AwaitsViews() {
 		return l.deadline.Add(-lookTime / 2)
 	}
 	return l.lookBy

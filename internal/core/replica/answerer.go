@@ -36,7 +36,7 @@ type answerer struct {
 	agreement *agreement
 	marks     *marks
 	intake    *intake
-	follower  *follower
+	follower  feedStatus
 	quorum    int
 	undecided []secondLook
 	gates     []*gate

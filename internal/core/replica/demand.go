@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/treasury"
@@ -39,7 +40,7 @@ type demand struct {
 	answerer      *answerer
 	index         *readIndex
 	waiters       *waiters
-	follower      *follower
+	follower      *follow.Follower
 	confirmations *confirmations
 }
 
@@ -74,7 +75,7 @@ func (d *demand) awaitsSightings(now time.Time) bool {
 
 // hasBackgroundWork reports whether votes, or what the ledger has shown, have yet to be ordered or attested.
 func (d *demand) hasBackgroundWork() bool {
-	return d.treasury.Busy() || d.follower.hasNews() || d.order.Unordered(carriesNews) || d.confirmations.unattested()
+	return d.treasury.Busy() || d.follower.HasNews() || d.order.Unordered(carriesNews) || d.confirmations.unattested()
 }
 
 func carriesNews(b *order.Block) bool {
@@ -85,6 +86,6 @@ func carriesNews(b *order.Block) bool {
 // awaited reports whether a payment or a client may be waiting for the background work.
 func (d *demand) awaited() bool {
 	return d.treasury.Vote().Epoch > d.agreement.agreed() || d.confirmations.owesProofs(0) ||
-		d.treasury.Waiting() > 0 || d.treasury.AwaitsViews() || d.follower.events > blockEvents || !d.follower.connected() ||
+		d.treasury.Waiting() > 0 || d.treasury.AwaitsViews() || d.follower.Status().Events > follow.BlockEvents || !d.follower.Status().Connected ||
 		d.intake.batches.queued > 0 || len(d.answerer.gates)+len(d.answerer.undecided) > 0 || d.waiters.awaitEvents()
 }

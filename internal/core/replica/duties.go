@@ -173,7 +173,7 @@ func (p *conduct) judge(now time.Time, h *healthCheck, peer int, stalled bool) {
 	if stalled {
 		top += recentRounds + 1 // every signer is needed for the next round
 	}
-	if !p.unfed || h.follower.feeRate == 0 {
+	if !p.unfed || h.follower.Status().FeeRate == 0 {
 		p.fedTo = position
 	}
 	p.debts[answering].noteOwing(now, p.unanswered)

@@ -1,9 +1,9 @@
 package replica
 
 import (
-	"errors"
 	"time"
 
+	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
@@ -13,12 +13,15 @@ import (
 // clients without it.
 const ledgerGrace = time.Second
 
+// feedStatus is the follower, for a part that only reads it.
+type feedStatus interface{ Status() follow.Status }
+
 // FollowFrom reports whether the caller should connect to the ledger's feed, and after which point.
 func (r *Replica) FollowFrom() (after ledger.Point, ok bool) {
 	if !r.wantsFeed() {
 		return after, false
 	}
-	return r.running.follower.open(), true
+	return r.running.follower.Open(), true
 }
 
 func (r *Replica) wantsFeed() bool { return r.running != nil && r.running.readiness.wantsFeed() }
@@ -33,53 +36,58 @@ func (r *Replica) Observe(now time.Time, u ledger.Update) bool {
 }
 
 func (r *running) observe(now time.Time, u ledger.Update) bool {
-	f := r.follower
-	caughtUp := f.caughtUp
-	follows := f.observe(now, u)
-	if f.caughtUp && !caughtUp {
-		r.marks.capOwn(max(f.seen.Position, r.treasury.Position()))
+	before := r.follower.Status()
+	follows := r.follower.Observe(now, u)
+	if after := r.follower.Status(); after.CaughtUp && !before.CaughtUp {
+		r.marks.capOwn(max(after.Seen, r.treasury.Position()))
 	}
 	return follows
 }
 
 // LedgerLost notes that the stream has ended, and why. Signing stops until the next one is vetted.
 func (r *Replica) LedgerLost(cause error) {
+	if r.running != nil {
+		r.running.follower.Lost(cause)
+	}
+}
+
+// RefillFrom is [follow.Follower.RefillFrom].
+func (r *Replica) RefillFrom() (after ledger.Point, ok bool) {
 	if r.running == nil {
-		return
+		return after, false
 	}
-	if errors.Is(cause, ledger.ErrForked) {
-		r.running.follower.haltForked(cause)
-	}
-	r.running.follower.close()
+	return r.running.follower.RefillFrom()
+}
+
+// Refill is [follow.Follower.Refill].
+func (r *Replica) Refill(_ time.Time, u ledger.Update) bool {
+	return r.running != nil && r.running.follower.Refill(u)
 }
 
 // LedgerHead takes the answer to [Effects.AskHead].
 func (r *Replica) LedgerHead(asked, head uint64, err error) {
 	if r.running != nil {
-		r.running.follower.takeHead(treasury.View{Epoch: asked, Head: head}, err)
+		r.running.follower.TakeHead(treasury.View{Epoch: asked, Head: head}, err)
 	}
 }
 
 // follow matches what the feed has shown with what the order has planned.
 func (r *running) follow(now time.Time) {
 	f := r.follower
-	f.unreached.note(now, r.readiness.wantsFeed() && !f.connected())
-	if f.unstored {
-		f.unstored = !r.notes.storeNoticed(f.noticed)
-	}
-	f.match(now)
-	f.recheck(now)
-	if r.standing.Stage() >= group.Settling && f.vet(now) {
+	f.Advance(now, r.readiness.wantsFeed())
+	if r.standing.Stage() >= group.Settling && f.Vet(now) {
 		r.calls.begin(now, &call{
 			view: func(now time.Time, _ *treasury.Treasury) error {
-				f.judge(now)
+				f.BarrierPassed(now)
 				return nil
 			},
-			done: func(error) { f.barrier = nil },
+			done: func(error) { f.BarrierEnded() },
 		})
 	}
-	f.askHead(now, r.order.Next()-1)
-	if f.state == halted {
+	if f.AsksHead(now) {
+		r.out.AskHead = r.order.Next() - 1
+	}
+	if f.Status().Halted() {
 		r.calls.fail(r.readiness.unavailable(now))
 	}
 }
@@ -90,11 +98,11 @@ func (r *running) follow(now time.Time) {
 // A halt on a ledger with another history is not stored. The signers' own history is sound then, and every start
 // finds the difference again until the ledger is put right.
 func (r *running) storeHalt(time.Time) {
-	unknown := r.follower.unexplained
-	if _, stored := r.state.Halted(); unknown == nil || stored || r.agreement.agreed() < unknown.epoch {
+	unknown := r.follower.Status().Unexplained
+	if _, stored := r.state.Halted(); unknown == nil || stored || r.agreement.agreed() < unknown.Epoch {
 		return
 	}
-	if r.state.Halt(unknown.id) {
-		r.cfg.Log.Warn("stored the halt, which a restart won't end", "transaction", unknown.id)
+	if r.state.Halt(unknown.TxID) {
+		r.cfg.Log.Warn("stored the halt, which a restart won't end", "transaction", unknown.TxID)
 	}
 }

@@ -20,7 +20,7 @@ type healthCheck struct {
 	readiness *readiness
 	monitor   *monitor
 	meter     *meter
-	follower  *follower
+	follower  feedStatus
 	cosigner  *cosign.Cosigner
 	calls     *calls
 }
@@ -32,7 +32,7 @@ func (h *healthCheck) check(now time.Time) (own Trouble, doubted order.Set) {
 	h.watchPlan(now)
 	doubted = h.watchPeers(now)
 	h.out.Silent = h.cosigner.Gone()
-	l.rejoining = l.lag.trailing || !h.readiness.signing() && (l.rejoining || h.follower.leftBehind())
+	l.rejoining = l.lag.trailing || !h.readiness.signing() && (l.rejoining || h.follower.Status().LeftBehind)
 	return h.ownTrouble(now), doubted
 }
 
@@ -46,7 +46,7 @@ func (h *healthCheck) watchPeers(now time.Time) order.Set {
 		l.lag.doubt(h.order.Latest(h.self))
 	}
 	l.lag.judge(epoch, group.NearGap(h.cfg.Charter), h.cfg.Charter)
-	if h.standing.Behind() || h.follower.state == halted || l.lag.trailing && !stalled {
+	if h.standing.Behind() || h.follower.Status().Halted() || l.lag.trailing && !stalled {
 		judged = 0
 	}
 	if l.probedAt != h.standing.ProbedAt() {
@@ -65,15 +65,15 @@ func (h *healthCheck) watchPeers(now time.Time) order.Set {
 func (h *healthCheck) ownTrouble(now time.Time) Trouble {
 	since := h.monitor.unsigning.since
 	switch {
-	case h.follower.state == halted:
+	case h.follower.Status().Halted():
 		return stopped
 	case h.standing.Stage() < group.Settling || h.standing.Behind():
 		return unready
-	case h.follower.stuck():
+	case h.follower.Status().Stuck:
 		return ledgerless
 	case !since.IsZero() && h.Reached(now, since.Add(ledgerGrace)):
 		// A signer that dropped its stream for want of room has not lost the ledger while it opens the next.
-		if lost := h.follower.unreached.since; !lost.IsZero() && h.Reached(now, lost.Add(ledgerGrace)) {
+		if lost := h.follower.Status().Unreached; !lost.IsZero() && h.Reached(now, lost.Add(ledgerGrace)) {
 			return ledgerless
 		}
 		return unready
@@ -100,9 +100,10 @@ func (h *healthCheck) watchPlan(now time.Time) {
 		if s.Totals.Confirmed != l.confirmed {
 			l.confirmed, l.unconfirmed = s.Totals.Confirmed, spell{}
 		}
-		l.epoch, l.submitted, l.confirmLimit = head, s.Totals.Submitted, max(unconfirmedAfter, 4*h.meter.Waits.Confirm)
+		l.epoch, l.submitted = head, s.Totals.Submitted
 		h.OK(l.shortfall.judge(h.treasury, s, bitcoin.Dust(h.cfg.Charter.Wallet().Script())))
 	}
+	l.confirmLimit = max(unconfirmedAfter, 4*h.follower.Status().Delay, 4*h.meter.Waits.Confirm)
 	// After a lost stream the ledger may have lost them too, and gets its time afresh. With too few to report
 	// its entries, the order would show no confirmation anyway.
 	reporters := h.cfg.Charter.Size() - l.troubled(ledgerless).Len()

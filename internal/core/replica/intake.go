@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/treasury"
@@ -24,7 +25,7 @@ type proposal struct {
 	at           time.Time
 	batches      []*call
 	controlCalls []*call // reads and approvals
-	news         carried
+	news         follow.Carried
 }
 
 func newIntake(members int) *intake { return &intake{approvals: newApprovals(members)} }

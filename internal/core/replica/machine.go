@@ -95,7 +95,7 @@ func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Resu
 	if r.Err() != nil {
 		return group.Result{}, r.Err()
 	}
-	r.follower.planned(now, outcome)
+	r.follower.Planned(now, outcome)
 	r.settleProposals(now, e.Round, own, outcome.Answers)
 	r.state.SetPace(r.meter.measure(now, outcome.Planned))
 	return group.Result{Vote: r.treasury.Vote().Hash, Facts: facts}, nil
@@ -105,13 +105,13 @@ func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Resu
 func (r *running) settleProposals(now time.Time, epoch uint64, ordered []*proposal, answers [][]request.Answer) {
 	for _, p := range ordered {
 		r.meter.Waits.Order = smooth(r.meter.Waits.Order, now.Sub(p.at))
-		r.follower.newsOrdered(p.news)
+		r.follower.NewsOrdered(p.news)
 		r.answerer.ordered(now, p, epoch, answers[:len(p.batches)])
 		answers = answers[len(p.batches):]
 	}
 	for _, p := range r.intake.takeLost(r.order, r.treasury) {
 		*r.reproposed++
-		r.follower.repeatNews(p.news)
+		r.follower.RepeatNews(p.news)
 	}
 }
 

@@ -22,7 +22,7 @@ type meter struct {
 	agreement *agreement
 	cosigner  *cosign.Cosigner
 	roster    *cosign.Roster
-	follower  *follower
+	follower  feedStatus
 	traffic   *traffic
 
 	background spell // there is such work, and the signer has made no block
@@ -75,7 +75,7 @@ func (m *meter) measure(now time.Time, planned treasury.Span) time.Duration {
 	m.backlog += (backlog - m.backlog) / 16
 	m.pace = workload{
 		rate: m.rate / m.cfg.cores() / gain(m.treasury), quorumTime: m.order.QuorumTime(), backlog: m.backlog,
-		events: m.follower.events, shared: m.traffic.shared(m.order.Latest(m.self)) || gain(m.treasury) > 1, absent: m.roster.Absent(), speedup: m.speedup,
+		events: m.follower.Status().Events, shared: m.traffic.shared(m.order.Latest(m.self)) || gain(m.treasury) > 1, absent: m.roster.Absent(), speedup: m.speedup,
 	}.pace()
 	if m.stage == 0 && planned.To > planned.From {
 		m.sample, m.stage, m.stageAt = planned.From, 1, now
@@ -123,5 +123,6 @@ func (r *Replica) InStep(now time.Time) bool {
 	}
 	s := r.running
 	limit := max(lagAfter, 6*s.order.RoundTime())
-	return s.standing.StalledFor(now) < limit && (s.follower.suspicious.IsZero() || min(now.Sub(s.follower.suspicious), now.Sub(s.standing.MovedAt())) < limit)
+	suspicious := s.follower.Status().Suspicious
+	return s.standing.StalledFor(now) < limit && (suspicious.IsZero() || min(now.Sub(suspicious), now.Sub(s.standing.MovedAt())) < limit)
 }

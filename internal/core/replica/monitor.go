@@ -20,7 +20,7 @@ const (
 	unshownAfter = time.Second
 	// strandedAfter is how long one transaction may be held up while others go through.
 	strandedAfter = 30 * time.Second
-	// unconfirmedAfter is how long the ledger may confirm nothing, unless it has lately taken over a quarter of that.
+	// unconfirmedAfter is how long the ledger may confirm nothing, unless it usually takes over a quarter of that.
 	unconfirmedAfter = 90 * time.Second
 )
 

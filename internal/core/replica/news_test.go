@@ -25,11 +25,14 @@ func TestABlockTakesAsManyReportsAsItsPeersAccept(t *testing.T) {
 			deposits[i] = c.deposit(i)
 		}
 		r := founded(t, seven)
-		for position := range uint64(30) {
-			r.running.follower.reports = append(r.running.follower.reports, treasury.Report{Position: position + 1, Deposits: bitcoin.PackCoins(deposits...)})
+		f, paid := r.running.follower, []ledger.Deposit{{Script: seven.Charter.Wallet().Script(), Coins: deposits}}
+		after := f.Open()
+		for i := range uint64(30) {
+			f.Observe(start, ledger.Update{Entries: []ledger.Entry{{Position: after.Position + i + 1, Deposits: paid}}})
 		}
+		f.Advance(start, true)
 		own := &Content{Payload: &treasury.Payload{Speaks: treasury.Version}}
-		r.running.follower.takeNews(own.Payload)
+		r.running.follower.TakeNews(own.Payload)
 		b := &order.Block{Format: order.BlockFormat, Payload: own.Append(nil)}
 		err := (contents{seven.Charter}).Decode(b)
 		if err != nil || len(own.Payload.Reports) != c.reports || len(b.Payload) > order.MaxPayload*3/10 {

@@ -2,10 +2,10 @@ package replica
 
 import (
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	"quorate/internal/base/store"
+	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/receipt"
@@ -29,11 +29,11 @@ func (pr *proposer) notify(now time.Time) {
 	if pr.meter.backlog >= noticeFrom { // then messages are slow for want of CPU, and more would only take it
 		return
 	}
-	if pr.follower.state != vetted { // the point on the disk must not be replaced before the ledger has shown it
+	if !pr.follower.Status().Vetted { // the point on the disk must not be replaced before the ledger has shown it
 		return
 	}
 	transit, mark := pr.order.TransitTime(), pr.marks.own()
-	if transit < noticeFrom || pr.standing.Stage() < group.Sound || pr.follower.events > blockEvents || len(pr.follower.reports) == 0 ||
+	if transit < noticeFrom || pr.standing.Stage() < group.Sound || pr.follower.Status().Events > follow.BlockEvents || !pr.follower.HasReports() ||
 		!pr.confirmations.owesProofs(mark) || !pr.Reached(now, pr.confirmations.noticedAt.Add(transit/noticesInRound)) {
 		return
 	}
@@ -41,55 +41,15 @@ func (pr *proposer) notify(now time.Time) {
 	if pr.roster.Reach(pr.cfg.Charter.Quorum()) < 2*noticeFrom {
 		return
 	}
-	last, ok := pr.follower.lastPaying()
-	if !ok || !pr.notes.storeNoticed(last) {
+	position, ok := pr.follower.Notice()
+	if !ok {
 		return
 	}
-	s := pr.verifier.Sign(pr.self, pr.cfg.Identity, receipt.Heads{receipt.Confirmations: pr.confirmations.chain.At(last.Position).Head})
+	s := pr.verifier.Sign(pr.self, pr.cfg.Identity, receipt.Heads{receipt.Confirmations: pr.confirmations.chain.At(position).Head})
 	pr.marks.raise(pr.self, s.Heads[receipt.Confirmations].Height)
 	pr.confirmations.chain.Hear(s)
 	pr.confirmations.noticedAt = now
 	pr.broadcast(Notice(*s))
-}
-
-// noticed is a point that the ledger must still have after a restart.
-type noticed struct {
-	ledger.Point
-	paid []treasury.Span // the templates that the entries up to it confirm, and the order had not; nil if unknown
-}
-
-// lastPaying returns the last report that confirms a template. A notice goes no further, so that all it
-// tells a client is about payments: see [noticed.superseded].
-func (f *follower) lastPaying() (last noticed, ok bool) {
-	for _, report := range f.reports {
-		for n := range numbers(report.Confirmed...) {
-			last = noticed{ledger.Point{Position: report.Position, Hash: report.Hash}, treasury.AddToSpans(last.paid, n)}
-		}
-	}
-	return last, last.paid != nil
-}
-
-// superseded reports whether the order has confirmed every payment that the notice attested. A ledger that has the
-// applied point then has them all, even if the notice was read from another. The peers' word would not do:
-// those that attested the same may be down or lying, or have done so in blocks too few to be applied.
-func (p noticed) superseded(t *treasury.Treasury) bool {
-	for n := range numbers(p.paid...) {
-		if !t.Confirmed(n) {
-			return false
-		}
-	}
-	return p.paid != nil && t.LedgerHash() != noHash
-}
-
-// haltOnNoticed halts the signer on a stream that lacks the noticed point.
-func (f *follower) haltOnNoticed() {
-	err := f.noticed.CheckAgainst(f.seen)
-	if f.noticed.Position <= f.treasury.Position() {
-		f.haltForked(err)
-		return
-	}
-	f.halt(fmt.Sprintf("%v: before its start this signer read a payment there, ahead of its group. Either it followed another "+
-		"ledger node then, or this one was restored from a backup, so confirmed payments may be undone", err))
 }
 
 // maxNoticedSpans keeps the stored point in the index. Nothing could mend it in a volume.
@@ -104,11 +64,11 @@ type notes struct {
 // keyNoticed holds the ledger's point at the last [Notice], and the templates that it attested.
 var keyNoticed = []byte("\x00replica/noticed")
 
-func (n notes) storeNoticed(p noticed) bool {
+func (n notes) storeNoticed(p follow.Noticed) bool {
 	stored := append(binary.BigEndian.AppendUint64(nil, p.Position), p.Hash[:]...)
-	for i, s := range p.paid[:min(len(p.paid), maxNoticedSpans)] {
+	for i, s := range p.Paid[:min(len(p.Paid), maxNoticedSpans)] {
 		if i == maxNoticedSpans-1 { // it covers the rest, and so the point gives way no sooner
-			s.To = p.paid[len(p.paid)-1].To
+			s.To = p.Paid[len(p.Paid)-1].To
 		}
 		stored = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(stored, s.From), s.To)
 	}
@@ -117,14 +77,14 @@ func (n notes) storeNoticed(p noticed) bool {
 	return n.Err() == nil && n.OK(n.state.Write(&batch)) && n.OK(n.state.Sync())
 }
 
-func (n notes) readNoticed() (p noticed) {
+func (n notes) readNoticed() (p follow.Noticed) {
 	stored, err := n.state.Get(keyNoticed)
 	if n.OK(err); len(stored) < 40 {
 		return p
 	}
 	p.Point = ledger.Point{Position: binary.BigEndian.Uint64(stored), Hash: [32]byte(stored[8:])}
 	for rest := stored[40:]; len(rest) >= 16; rest = rest[16:] {
-		p.paid = append(p.paid, treasury.Span{From: binary.BigEndian.Uint64(rest), To: binary.BigEndian.Uint64(rest[8:])})
+		p.Paid = append(p.Paid, treasury.Span{From: binary.BigEndian.Uint64(rest), To: binary.BigEndian.Uint64(rest[8:])})
 	}
 	return p
 }

@@ -4,7 +4,7 @@ package replica
 // Until a signer has read the ledger it can't tell a restart from a restore, so those calls must wait.
 func (d *diagnosis) turnedAway() string {
 	sure := d.standing.Sure()
-	if d.follower.cleared {
+	if d.follower.Status().Cleared {
 		sure = sure.With(d.self)
 	}
 	const since = "; too few signers have read it since they started, so until it is back "

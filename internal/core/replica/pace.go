@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"quorate/internal/core/follow"
 	"quorate/internal/core/order"
 )
 
@@ -18,8 +19,8 @@ const (
 	pacePerRate = 1250 * time.Nanosecond // for each request a second and core
 	dearPace    = 7 * time.Millisecond   // a round that takes longer is slow because of distance, not work
 	// feedBacklog is how many unapplied ledger events call for short rounds whatever the load. A
-	// round carries only blockEvents of them, and every confirmation waits behind the rest.
-	feedBacklog = 8 * blockEvents
+	// round carries only follow.BlockEvents of them, and every confirmation waits behind the rest.
+	feedBacklog = 8 * follow.BlockEvents
 )
 
 // MaxSpeedup bounds [Replica.SetSpeedup].

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quorate/internal/core/cosign"
+	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/treasury"
@@ -20,7 +21,7 @@ type proposer struct {
 	readiness     *readiness
 	monitor       *monitor
 	meter         *meter
-	follower      *follower
+	follower      *follow.Follower
 	marks         *marks
 	timing        *timing
 	admission     *admission
@@ -42,13 +43,13 @@ func (r *running) propose(now time.Time) bool {
 		return false
 	}
 	p, c := r.proposer.fill(now)
-	urgent := len(p.batches)+len(p.controlCalls) > 0 || p.news.view || r.demand.endsGathering(now)
+	urgent := len(p.batches)+len(p.controlCalls) > 0 || p.news.View || r.demand.endsGathering(now)
 	ref, ok := r.state.Propose(now, group.Proposal{Payload: c.Append(nil), Content: c, Confirmed: r.proposer.confirmed(), Urgent: urgent})
 	if !ok {
 		return false
 	}
 	p.ref, r.meter.background, r.out.Rounds = ref, spell{}, r.out.Rounds+1
-	if urgent || p.news.any() {
+	if urgent || p.news.Any() {
 		r.intake.proposals = append(r.intake.proposals, p)
 	}
 	return true
@@ -63,7 +64,7 @@ func (pr *proposer) fill(now time.Time) (*proposal, *Content) {
 		payload.Batches = append(payload.Batches, c.batch)
 	}
 	pr.intake.takeControlCalls(pr.treasury, p, payload)
-	p.news = pr.follower.takeNews(payload)
+	p.news = pr.follower.TakeNews(payload)
 	for place, c := range p.batches {
 		if c.firstLook != 0 {
 			payload.MarkSecondLook(place, c.firstLook)
@@ -77,12 +78,12 @@ func (pr *proposer) fill(now time.Time) (*proposal, *Content) {
 		load.Backlog = cosign.MaxReported
 	}
 	mark := pr.marks.own()
-	return p, &Content{Incarnation: pr.cfg.Incarnation, Mark: mark, Unsure: pr.follower.unsure(mark), LoadReport: load, Payload: payload}
+	return p, &Content{Incarnation: pr.cfg.Incarnation, Mark: mark, Unsure: pr.follower.Unsure(mark), LoadReport: load, Payload: payload}
 }
 
 // confirmed returns the head that the signer's next block attests. That is no entry of the ledger that it has yet to
 // report, because reads wait until the order has applied what a quorum attested.
 func (pr *proposer) confirmed() receipt.Head {
-	position := max(pr.follower.reported, pr.treasury.Position())
+	position := max(pr.follower.Status().Reported, pr.treasury.Position())
 	return pr.confirmations.chain.At(position).Head
 }

@@ -24,7 +24,7 @@ func (r *Replica) Treasury() *treasury.Treasury {
 // otherwise nil. It may trail other signers.
 func (r *Replica) OrderedState(now time.Time) *treasury.Treasury {
 	s := r.running
-	if s == nil || s.standing.Stage() < group.Settling || s.follower.state == halted || !s.readiness.mayServe(now) {
+	if s == nil || s.standing.Stage() < group.Settling || s.follower.Status().Halted() || !s.readiness.mayServe(now) {
 		return nil
 	}
 	return s.treasury

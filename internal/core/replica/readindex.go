@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/treasury"
@@ -43,13 +44,14 @@ type Index struct {
 // A poll that doesn't end soon hands its reads to the order, so it needs no retries, and runs few rounds.
 type readIndex struct {
 	*env
-	order    group.Rounds
-	treasury *treasury.Treasury
-	marks    *marks
-	answerer *answerer
-	intake   *intake
-	follower *follower
-	last     *Poll // outlives the state, so that no late answer counts for another poll
+	order         group.Rounds
+	treasury      *treasury.Treasury
+	marks         *marks
+	answerer      *answerer
+	intake        *intake
+	follower      *follow.Follower
+	confirmations *confirmations
+	last          *Poll // outlives the state, so that no late answer counts for another poll
 
 	queued []*call // came after the last poll began
 	polls  []*poll // oldest first; only the last can lack a quorum of answers
@@ -66,7 +68,7 @@ type poll struct {
 // own returns the signer's answer to a poll. The signer must be sound.
 func (x *readIndex) own(number Poll) Index {
 	mark := x.marks.own()
-	return Index{Poll: number, Epoch: x.order.Decidable(), Mark: mark, Unsure: x.follower.unsure(mark)}
+	return Index{Poll: number, Epoch: x.order.Decidable(), Mark: mark, Unsure: x.follower.Unsure(mark)}
 }
 
 // take takes charge of a lookup at a sound signer, unless requests are held. Those may be
@@ -155,7 +157,7 @@ func (x *readIndex) passed(p *poll) bool {
 		}
 		p.executed, p.epoch = covered.Len() >= x.cfg.Charter.Quorum(), x.treasury.NearlyCommitted()
 	}
-	_, sure := x.answerer.opens(&p.gate, x.follower.confirmations.shown())
+	_, sure := x.answerer.opens(&p.gate, x.confirmations.shown())
 	return p.executed && sure
 }
 

@@ -13,31 +13,32 @@ type readiness struct {
 	*env
 	order    group.Rounds
 	standing *group.Standing
-	follower *follower
+	follower feedStatus
 	monitor  *monitor
 }
 
 // signing reports whether the signer may work on templates: it is level with its peers, and has made
 // sure that the ledger holds no spend that it can't account for.
 func (r *readiness) signing() bool {
-	return r.standing.Stage() >= group.Settling && r.follower.state == vetted
+	return r.standing.Stage() >= group.Settling && r.follower.Status().Vetted
 }
 
 func (r *readiness) wantsFeed() bool {
-	return r.standing.Settled() && !r.standing.Behind() && r.follower.state != halted && len(r.follower.unknownSpends) < maxUnknownSpends
+	feed := r.follower.Status()
+	return r.standing.Settled() && !r.standing.Behind() && !feed.Halted() && !feed.Full
 }
 
 // mayAdmit reports whether the ledger is known to hold no spend that the group has forgotten. A group that was
 // restored from backups could otherwise plan a forgotten transaction again for a new request, and take the old
 // payment for that one's. Without the ledger, the signer goes by the word of peers that include an honest one.
 func (r *readiness) mayAdmit() bool {
-	return r.follower.cleared || r.standing.Sure().Len() >= r.standing.Enough()
+	return r.follower.Status().Cleared || r.standing.Sure().Len() >= r.standing.Enough()
 }
 
 // mayServe keeps a group that was restored from a backup, or whose ledger was, from answering before
 // it has found out. If the ledger is out of reach, it answers with what it has.
 func (r *readiness) mayServe(now time.Time) bool {
-	return r.follower.cleared || r.follower.unreached.exceeds(now, ledgerGrace)
+	return r.follower.Status().Cleared || r.follower.Status().UnreachedFor(now, ledgerGrace)
 }
 
 // cutOff reports whether the group may be going on without the signer. Silent links show that sooner, and at once
@@ -52,11 +53,11 @@ func (r *readiness) halted(now time.Time) string {
 	c, peers := r.cfg.Charter, r.monitor.troubled(stopped)&r.peers
 	stalled := r.standing.StalledFor(now) >= noQuorumAfter
 	switch {
-	case r.follower.state == halted:
-		return r.follower.reason
+	case r.follower.Status().Halted():
+		return r.follower.Status().Halt
 	case (r.standing.Stage() == group.Levelling || stalled) && peers.Len() > max(c.Size()-c.Quorum(), c.Liars()):
 		return "the group had halted before this signer could join it; these signers say why: " + r.names(peers)
-	case stalled && !r.follower.cleared && r.twinned().Len() > c.Liars():
+	case stalled && !r.follower.Status().Cleared && r.twinned().Len() > c.Liars():
 		return "the order stands still, and more signers have signed two blocks for one round than the group can bear, " +
 			"as when it is restored from backups: " + r.names(r.twinned())
 	}

@@ -39,7 +39,7 @@ func (r *Replica) Report(now time.Time) Report {
 
 func (r *running) report(now time.Time, report *Report) {
 	report.Phase, report.Detail = r.diagnosis.phase(now)
-	report.Ready, report.Signing, report.LedgerConnected = r.readiness.ready(now), r.readiness.signing(), r.follower.connected() && !r.follower.stuck()
+	report.Ready, report.Signing, report.LedgerConnected = r.readiness.ready(now), r.readiness.signing(), r.follower.Status().Connected && !r.follower.Status().Stuck
 	report.Round, report.Epoch, report.Absent = r.order.Frontier().Top, r.order.Next()-1, r.roster.Absent()
 	report.Queued, report.Unsigned = r.intake.batches.queued, r.cosigner.Unsettled()
 	report.Waits, report.Stats = r.meter.Waits, r.cosigner.Stats

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quorate/internal/core/cosign"
+	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
@@ -22,7 +23,7 @@ type running struct {
 	agreement     *agreement
 	roster        *cosign.Roster
 	cosigner      *cosign.Cosigner
-	follower      *follower
+	follower      *follow.Follower
 	confirmations *confirmations
 
 	calls     *calls
@@ -87,10 +88,12 @@ func (r *running) assemblePayments(v *receipt.Verifier) {
 		Self: r.self, Size: c.Size(), Threshold: c.Threshold, Liars: c.Liars(), Workers: r.cfg.Workers, Owner: r.treasury.Payer,
 	}, r.roster)
 	r.confirmations = newConfirmations(r.outbox, v, r.treasury)
-	r.follower = &follower{outbox: r.outbox, limits: &r.cfg.Limits, treasury: r.treasury, cosigner: r.cosigner, confirmations: r.confirmations}
-	r.follower.noticed = r.notes.readNoticed()
+	r.follower = follow.New(follow.Config{
+		Script: c.Wallet().Script(), MaxEntries: r.cfg.Limits.FeedEntries, Plan: r.treasury, Signing: r.cosigner, Turn: r.outbox,
+		Attest: r.confirmations.read, EndStream: func() { r.out.EndStream = true }, Store: r.notes.storeNoticed, Noticed: r.notes.readNoticed(),
+	})
 	if spend, ok := r.state.Halted(); ok {
-		r.follower.haltUnknown(spend)
+		r.follower.HaltOn(spend)
 	}
 }
 
@@ -101,7 +104,8 @@ func (r *running) assembleCalls(lastPoll *Poll) {
 		marks: r.marks, intake: r.intake, follower: r.follower, quorum: r.cfg.Charter.Quorum(),
 	}
 	r.index = &readIndex{
-		env: r.env, order: r.order, treasury: r.treasury, marks: r.marks, answerer: r.answerer, intake: r.intake, follower: r.follower, last: lastPoll,
+		env: r.env, order: r.order, treasury: r.treasury, marks: r.marks, answerer: r.answerer, intake: r.intake, follower: r.follower,
+		confirmations: r.confirmations, last: lastPoll,
 	}
 	r.waiters = &waiters{outbox: r.outbox, treasury: r.treasury, agreement: r.agreement, confirmations: r.confirmations}
 	r.admission = &admission{
@@ -181,7 +185,7 @@ func (r *running) cosign(now time.Time) {
 func (r *running) release(now time.Time) {
 	err := r.readiness.unavailable(now)
 	r.index.advance(now)
-	r.answerer.release(now, err == nil, r.follower.unreached.exceeds(now, ledgerGrace))
+	r.answerer.release(now, err == nil, r.follower.Status().UnreachedFor(now, ledgerGrace))
 	if err != nil {
 		r.waiters.fail(err)
 	}

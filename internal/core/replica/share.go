@@ -77,7 +77,7 @@ type admission struct {
 	treasury *treasury.Treasury
 	intake   *intake
 	cosigner *cosign.Cosigner
-	follower *follower
+	follower feedStatus
 	meter    *meter
 	traffic  *traffic
 }
@@ -150,14 +150,14 @@ func (a *admission) allowance() func(requester string) int {
 	s, limits, cores := a.treasury.Summary(), &a.cfg.Limits, a.cfg.cores()*gain(a.treasury)
 	total := max(int(max(s.Totals.Received+s.Totals.Committed-s.HeldRequests, s.Waiting)-s.Waiting), a.cosigner.Unsettled())
 	most := int(limits.Parked)
-	events := max(a.follower.events-feedBacklog, 0) // short rounds get the first try
+	events := max(a.follower.Status().Events-feedBacklog, 0) // short rounds get the first try
 	if a.traffic.shared(a.order.Latest(a.self)) {
-		events = a.follower.events
+		events = a.follower.Status().Events
 		most = fillRounds * max(a.perRound(sharedRate), min(a.perRound(a.meter.rate*3/2), sharedRound))
 	}
 	return func(requester string) int {
 		room := spare(int(limits.Parked), total, total)
-		if a.follower.connected() {
+		if a.follower.Status().Connected {
 			limit, own := int(limits.Unsubmitted)*cores, a.cosigner.UnsettledOf(requester)
 			room = max(spare(a.unsubmittedLimit(limit), total, own), min(room, limit/leastShare-own))
 		}
@@ -167,7 +167,7 @@ func (a *admission) allowance() func(requester string) int {
 		// The ledger's feed and the plan's lines are first come, first served. Only being short keeps
 		// them fair, so as they grow each requester is slowed to a trickle.
 		room = taper(min(room, most), events, feedBacklog)
-		if a.follower.connected() {
+		if a.follower.Status().Connected {
 			room = taper(room, int(a.treasury.Waiting()), shortLine*cores)
 		}
 		return max(a.traffic.portion(room, a.self, a.order.Latest(a.self))/fillRounds, 1)

@@ -41,7 +41,11 @@ type Stall struct {
 }
 
 func (d *diagnosis) noLedgerHere() Stall {
-	if d.follower.stuck() {
+	feed := d.follower.Status()
+	if feed.Behind != nil {
+		return Stall{NoLedgerHere, fmt.Sprintf("this signer signs nothing, since %v", feed.Behind)}
+	}
+	if feed.Stuck {
 		return Stall{NoLedgerHere, "this signer's feed from the ledger shows none of the entries that its peers report"}
 	}
 	return Stall{NoLedgerHere, "the ledger is out of this signer's reach, so it signs nothing"}
@@ -70,7 +74,7 @@ type diagnosis struct {
 	treasury  *treasury.Treasury
 	readiness *readiness
 	monitor   *monitor
-	follower  *follower
+	follower  feedStatus
 	cosigner  *cosign.Cosigner
 }
 

@@ -81,7 +81,8 @@ func (w *world) newVersion(r *withdrawal) *version {
 // shorten makes v a payment to the shortest script, of about what one coin leaves after the fee. With
 // no change, that transaction would be too small to relay.
 func (w *world) shorten(v *version) {
-	serial, deposits := len(w.clients.byScript), pick(w, w.ledger.feed...).Deposits
+	entry := pick(w, w.ledger.feed...)
+	serial, deposits := len(w.clients.byScript), entry.PaidTo(w.ledger.script())
 	v.script = []byte{0x52, 2, byte(serial >> 8), byte(serial)}
 	if len(deposits) > 0 {
 		fee := w.ledger.feeRate * bitcoin.Amount(w.group.Charter.Wallet().VSize(1, []bitcoin.Output{{Script: v.script}}))

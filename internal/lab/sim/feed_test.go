@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/core/ledger"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 )
@@ -89,8 +88,7 @@ func TestAnUnknownSpendBehindABacklogOfDepositsHaltsTheSigners(t *testing.T) {
 	c := backlog(t)
 	c.check.restored = true
 	c.keepDown(0, 1, 2, 3)
-	foreign := ledger.Entry{Position: uint64(len(c.ledger.feed) + 1), Spends: []bitcoin.TxID{{1}}}
-	foreign.Link(c.ledger.pointAt(foreign.Position - 1).Hash)
+	foreign := c.ledger.entryAfter(c.ledger.pointAt(uint64(len(c.ledger.feed))), []bitcoin.TxID{{1}}, nil)
 	c.ledger.feed = append(c.ledger.feed, foreign)
 	c.bringUp(0, 1, 2, 3, 4)
 	v := c.newRequest()

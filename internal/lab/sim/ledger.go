@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/protocol"
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/order"
@@ -55,6 +56,9 @@ type chain struct {
 	feeRate   bitcoin.Amount
 	peakRate  bitcoin.Amount
 	deposited bitcoin.Amount // in the feed
+
+	terms   ledger.Terms
+	lagging map[int]int // the members whose own nodes stand still, and how many entries those have
 
 	interval   time.Duration // between its blocks
 	mining     bool
@@ -226,25 +230,48 @@ func (c *chain) mineSoon() {
 func (c *chain) mine() {
 	spends := min(len(c.mempool), max(len(c.mempool)-c.keptBack, 1), ledger.MaxEntryEvents)
 	deposits := min(len(c.deposits), ledger.MaxEntryEvents-spends)
-	e := ledger.Entry{Position: uint64(len(c.feed) + 1), Deposits: c.deposits[:deposits:deposits]}
+	var ids []bitcoin.TxID
 	for _, t := range c.mempool[:spends] {
-		e.Spends, c.confirmed[t.ID()] = append(e.Spends, t.ID()), true
+		ids, c.confirmed[t.ID()] = append(ids, t.ID()), true
 	}
-	for _, coin := range e.Deposits {
+	for _, coin := range c.deposits[:deposits] {
 		c.unspent[coin.Outpoint], c.deposited = coin.Amount, c.deposited+coin.Amount
 	}
-	e.Link(c.pointAt(e.Position - 1).Hash)
+	e := c.entryAfter(c.pointAt(uint64(len(c.feed))), ids, c.deposits[:deposits:deposits])
 	c.feed, c.mempool, c.deposits = append(c.feed, e), c.mempool[spends:], c.deposits[deposits:]
 	c.publish(ledger.Update{Entries: []ledger.Entry{e}})
 }
 
-// pointAt returns the feed's point at a position, or at its end if it is shorter.
-func (c *chain) pointAt(position uint64) ledger.Point {
-	position = min(position, uint64(len(c.feed)))
-	if position == 0 {
-		return ledger.Point{}
+func (c *chain) script() []byte { return c.w.group.Charter.Wallet().Script() }
+
+// entryAfter makes an entry. Most blocks have nothing of the group's, so heights run ahead of positions.
+func (c *chain) entryAfter(at ledger.Point, spends []bitcoin.TxID, deposits []bitcoin.Coin) ledger.Entry {
+	linked := protocol.Entry{Position: at.Position + 1, Spends: spends, Deposits: deposits}
+	linked.Link(at.Hash)
+	e := linked.Of(c.script())
+	e.Height = 10 * e.Position
+	return e
+}
+
+// entryAt returns a feed's entry at a position, or its last if it is shorter.
+func entryAt(feed []ledger.Entry, position uint64) (e ledger.Entry) {
+	if position = min(position, uint64(len(feed))); position > 0 {
+		e = feed[position-1]
 	}
-	return c.feed[position-1].Point()
+	return e
+}
+
+func (c *chain) pointAt(position uint64) ledger.Point {
+	e := entryAt(c.feed, position)
+	return e.Point()
+}
+
+// feedOf returns as much of the feed as a signer's node has.
+func (c *chain) feedOf(p *process) []ledger.Entry {
+	if end, lags := c.lagging[p.member]; lags {
+		return c.feed[:end]
+	}
+	return c.feed
 }
 
 // head carries a signer's question for the end of the feed, and its answer.
@@ -264,9 +291,14 @@ func (c *chain) restart(loseMempool bool) {
 	for _, s := range c.streams {
 		c.deliver(s, func(time.Time) { c.end(s, errLedger) })
 	}
-	if c.streams = nil; !loseMempool {
-		return
+	if c.streams = nil; loseMempool {
+		c.evict()
 	}
+}
+
+// evict empties the mempool, and tells the streams.
+func (c *chain) evict() {
+	var evicted []bitcoin.TxID
 	for _, t := range slices.Backward(c.mempool) {
 		c.w.count("ledger: transaction lost from the mempool")
 		for _, change := range c.change(t) {
@@ -277,8 +309,10 @@ func (c *chain) restart(loseMempool bool) {
 		}
 		delete(c.held, t.ID())
 		c.w.dropped(t)
+		evicted = append(evicted, t.ID())
 	}
 	c.mempool = nil
+	c.publish(ledger.Update{Evicted: evicted})
 }
 
 // follow opens a stream for p, if it has none and wants one.
@@ -297,12 +331,12 @@ func (c *chain) follow(p *process) {
 			c.deliver(s, func(time.Time) { c.end(s, errLedger) })
 			return
 		}
-		if err := after.CheckAgainst(c.pointAt(after.Position)); err != nil {
+		if err := after.CheckAgainst(entryAt(c.feedOf(p), after.Position), c.terms); err != nil {
 			c.deliver(s, func(time.Time) { c.end(s, err) })
 			return
 		}
 		c.streams = append(c.streams, s)
-		for rest := c.feed[after.Position:]; len(rest) > 0; {
+		for rest := c.feedOf(p)[after.Position:]; len(rest) > 0; {
 			n := 1 + c.w.rng.IntN(len(rest))
 			c.update(s, ledger.Update{Entries: rest[:n:n]})
 			rest = rest[n:]
@@ -326,8 +360,8 @@ func (c *chain) refill(p *process) {
 	c.w.count("ledger: skimmed entries read again")
 	c.w.after(c.delay(), func() {
 		var u ledger.Update
-		if c.outages == 0 && after.CheckAgainst(c.pointAt(after.Position)) == nil {
-			u.Entries = slices.Clip(c.feed[after.Position:])
+		if c.outages == 0 && after.CheckAgainst(entryAt(c.feedOf(p), after.Position), c.terms) == nil {
+			u.Entries = slices.Clip(c.feedOf(p)[after.Position:])
 		}
 		p.after(c.delay(), func(now time.Time) {
 			p.replica.Refill(now, u)
@@ -340,12 +374,14 @@ func (c *chain) publish(u ledger.Update) {
 	u.Current = true
 	c.streams = slices.DeleteFunc(c.streams, func(s *stream) bool { return s.ended || !s.alive() })
 	for _, s := range c.streams {
-		c.update(s, u)
+		if _, lags := c.lagging[s.member]; !lags {
+			c.update(s, u)
+		}
 	}
 }
 
 func (c *chain) update(s *stream, u ledger.Update) {
-	if u.FeeRate = c.feeRate; s.feedStuck {
+	if u.FeeRate, u.Terms = c.feeRate, c.terms; s.feedStuck {
 		u.Entries = nil
 	}
 	c.deliver(s, func(now time.Time) {

@@ -186,8 +186,7 @@ func backFromAnotherLedger(t *testing.T) *calm {
 	stray, at := c.nodes[6], c.ledger.pointAt(uint64(len(c.ledger.feed)))
 	stray.process.stream.ended = true
 	for i := range 30 {
-		e := ledger.Entry{Position: at.Position + 1, Deposits: []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1, byte(i)}}, Amount: 5000}}}
-		e.Link(at.Hash)
+		e := c.ledger.entryAfter(at, nil, []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1, byte(i)}}, Amount: 5000}})
 		at = e.Point()
 		stray.call(func(p *process, now time.Time) {
 			p.replica.Observe(now, ledger.Update{Entries: []ledger.Entry{e}, Current: true})

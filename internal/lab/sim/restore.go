@@ -104,7 +104,7 @@ func (c *chain) rewind(entries int) {
 	}
 	c.restart(true)
 	for _, e := range lost {
-		for _, coin := range e.Deposits {
+		for _, coin := range e.PaidTo(c.script()) {
 			delete(c.unspent, coin.Outpoint)
 		}
 	}

@@ -33,16 +33,16 @@ func (c *calm) noticeAlone(t *testing.T, deposits int) {
 	n.process.stream.ended = true
 	entries := make([]ledger.Entry, deposits+2)
 	for i := range entries {
-		e := &entries[i]
-		if e.Position = at.Position + 1; i != deposits {
-			e.Deposits = []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1, byte(i)}}, Amount: 5000}}
-		} else {
+		var spends []bitcoin.TxID
+		coins := []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1, byte(i)}}, Amount: 5000}}
+		if i == deposits {
+			coins = nil
 			for _, template := range c.ledger.mempool {
-				e.Spends = append(e.Spends, template.ID())
+				spends = append(spends, template.ID())
 			}
 		}
-		e.Link(at.Hash)
-		at = e.Point()
+		entries[i] = c.ledger.entryAfter(at, spends, coins)
+		at = entries[i].Point()
 	}
 	sent := false
 	c.setScript(func(from *node, _ int, m replica.Message) replica.Message {

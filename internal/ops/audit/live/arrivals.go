@@ -73,7 +73,7 @@ func (a *arrivals) tickOff(ctx context.Context, script []byte, alive func()) err
 	done := errors.New("done")
 	err = node.Treasury(script).Follow(ctx, ledger.Point{}, func(u ledger.Update) error {
 		for _, entry := range u.Entries {
-			for _, coin := range entry.Deposits {
+			for _, coin := range entry.PaidTo(script) {
 				delete(missing, coin)
 			}
 		}

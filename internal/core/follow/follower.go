@@ -1,12 +1,13 @@
-package replica
+package follow
 
 import (
+	"errors"
+	"iter"
 	"slices"
 	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/invariant"
-	"quorate/internal/core/cosign"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
 )
@@ -29,18 +30,14 @@ const (
 	halted                   // the ledger contradicts the group's records
 )
 
-// follower reads the ledger's feed, and turns it into reports for the signer's blocks (news.go). The
-// feed names transactions, and reports name templates. vet.go looks into what doesn't match.
+// Follower reads the ledger's feed for one state of a signer.
 //
 // Invariant: reports and then entries are consecutive, and end at point. No report is applied. The entries from
 // there up to seen were only skimmed (refill.go).
-type follower struct {
-	*outbox
-	limits        *Limits
-	treasury      *treasury.Treasury
-	cosigner      *cosign.Cosigner
-	confirmations *confirmations
+type Follower struct {
+	cfg Config
 
+	terms   ledger.Terms
 	state   feedState
 	feeRate bitcoin.Amount
 	point   ledger.Point      // of the last entry kept
@@ -51,7 +48,7 @@ type follower struct {
 
 	owedMark uint64  // the last entry that had a spend, or was applied, when a stream first caught up
 	caughtUp bool    // one has
-	noticed  noticed // attested before the start, perhaps in no block; or applied without its hash
+	noticed  Noticed // attested before the start, perhaps in no block; or applied without its hash
 	unstored bool    // noticed has yet to go to the disk
 
 	news
@@ -61,26 +58,22 @@ type follower struct {
 var noHash [32]byte
 
 // connected reports whether a stream is delivering.
-func (f *follower) connected() bool { return f.state >= listing && f.state != halted }
+func (f *Follower) connected() bool { return f.state >= listing && f.state != halted }
 
-// leftBehind reports whether the signer has yet to vet a stream, or the order has applied entries that only its
-// peers have read.
-func (f *follower) leftBehind() bool { return !f.cleared || f.point.Position < f.treasury.Position() }
-
-func (f *follower) appliedPoint() ledger.Point {
-	applied := ledger.Point{Position: f.treasury.Position(), Hash: f.treasury.LedgerHash()}
+func (f *Follower) appliedPoint() ledger.Point {
+	applied := ledger.Point{Position: f.cfg.Plan.Position(), Hash: f.cfg.Plan.LedgerHash()}
 	if applied.Hash == noHash && applied.Position == f.noticed.Position {
 		return f.noticed.Point
 	}
 	return applied
 }
 
-// open returns the point after which a new stream starts. The ledger checks that its history has it.
-func (f *follower) open() ledger.Point {
+// Open returns the point after which a new stream starts. The ledger checks that its history has it.
+func (f *Follower) Open() ledger.Point {
 	f.close()
 	invariant.Assert(f.state == closed, "a halted signer opens no stream")
-	if f.noticed.superseded(f.treasury) {
-		f.noticed = noticed{}
+	if f.noticed.superseded(f.cfg.Plan) {
+		f.noticed = Noticed{}
 	}
 	f.dropApplied()
 	if applied := f.appliedPoint(); applied.Position >= f.point.Position {
@@ -88,7 +81,7 @@ func (f *follower) open() ledger.Point {
 		// An opening has no hash, and a converted state may have none. The signer reads that entry, and keeps its own note.
 		unnamed := applied.Hash == noHash && applied.Position >= max(f.noticed.Position, 1)
 		if unnamed {
-			f.noticed = noticed{Point: applied}
+			f.noticed = Noticed{Point: applied}
 		}
 		if unnamed && f.starved == 0 || f.starved > 0 && f.starved%2 == 0 { // for the latter, see recheck
 			f.point = ledger.Point{Position: applied.Position - 1}
@@ -98,12 +91,24 @@ func (f *follower) open() ledger.Point {
 		f.state = opening
 	}
 	if f.seen = f.point; !f.caughtUp {
-		f.owedMark = max(f.owedMark, f.treasury.Position())
+		f.owedMark = max(f.owedMark, f.cfg.Plan.Position())
 	}
 	return f.point
 }
 
-func (f *follower) close() {
+// Lost notes that the stream has ended, and why. Signing stops until the next one is vetted.
+func (f *Follower) Lost(cause error) {
+	f.behind = nil
+	switch {
+	case errors.Is(cause, ledger.ErrForked):
+		f.haltForked(cause)
+	case errors.Is(cause, ledger.ErrBehind):
+		f.behind = cause
+	}
+	f.close()
+}
+
+func (f *Follower) close() {
 	if f.state != halted {
 		f.state = closed
 	}
@@ -111,18 +116,18 @@ func (f *follower) close() {
 	if f.barrier != nil {
 		f.barrier.vets = false
 	}
-	f.cosigner.Reset()
+	f.cfg.Signing.Reset()
 }
 
-// observe takes an update of the stream, or reports false if it doesn't follow on.
-func (f *follower) observe(now time.Time, u ledger.Update) bool {
-	if f.state == closed || f.state == halted || len(u.Entries) > 0 && u.Entries[0].Position != f.seen.Position+1 {
+// Observe takes an update of the stream, or reports false if the caller must end the stream.
+func (f *Follower) Observe(now time.Time, u ledger.Update) bool {
+	if f.state == closed || f.state == halted || !f.followsOn(u) {
 		return false
 	}
 	if f.state == opening {
 		// The mempool may be gone, so every template in flight is owed to the ledger until shown.
-		f.state, f.unknownSpends = listing, map[bitcoin.TxID]uint64{}
-		f.cosigner.Plan(now, inFlight(f.treasury, f.treasury.InFlight()))
+		f.state, f.terms, f.unknownSpends = listing, u.Terms, map[bitcoin.TxID]uint64{}
+		f.cfg.Signing.Plan(now, f.inFlight(f.cfg.Plan.InFlight()))
 		for _, report := range f.reports {
 			f.settle(report.Confirmed)
 		}
@@ -132,32 +137,48 @@ func (f *follower) observe(now time.Time, u ledger.Update) bool {
 	}
 	f.sightAll(u.Mempool)
 	for _, e := range u.Entries {
-		if f.seen, f.starved = e.Point(), 0; !f.keep(e) {
-			f.skim(e)
-		}
-		if len(e.Spends) > 0 && !f.caughtUp {
-			f.owedMark = max(f.owedMark, e.Position)
-		}
-		if e.Position == f.noticed.Position && f.noticed.Hash == noHash {
-			f.noticed.Point, f.unstored = f.seen, true
-		} else if e.Position == f.noticed.Position && e.Hash != f.noticed.Hash {
-			f.haltOnNoticed()
-		}
+		f.read(e)
 	}
-	if u.Current && f.seen.Position < f.noticed.Position && f.starved == 0 {
-		f.haltOnNoticed()
-	}
-	if f.state == listing && u.Current {
+	if u.Current && f.reachesNoticed() && f.state == listing {
 		f.state, f.caughtUp = vetting, true
 	}
-	return true
+	// An evicted template is owed to the ledger again, and a new stream's listing finds all that are.
+	return !slices.ContainsFunc(u.Evicted, f.isTemplate)
 }
 
-// unsure reports whether the signer has yet to vet the ledger, or may have attested a payment beyond its mark before its
-// start. Entries of deposits alone don't matter, since no status rests on them.
-func (f *follower) unsure(mark uint64) bool { return !f.cleared || mark < f.owedMark }
+// followsOn reports whether an update's entries come next, and pay only the group. A report of a deposit to
+// another script would put a coin in the pool that no signer can spend.
+func (f *Follower) followsOn(u ledger.Update) bool {
+	return len(u.Entries) == 0 || u.Entries[0].Position == f.seen.Position+1 && !slices.ContainsFunc(u.Entries, f.paysOthers)
+}
 
-func (f *follower) sightAll(spends []bitcoin.TxID) {
+func (f *Follower) paysOthers(e ledger.Entry) bool {
+	return len(e.Spends)+len(e.PaidTo(f.cfg.Script)) < e.Events()
+}
+
+func (f *Follower) isTemplate(id bitcoin.TxID) bool {
+	_, known := f.cfg.Plan.TemplateByID(id)
+	return known
+}
+
+// read takes the stream's next entry.
+func (f *Follower) read(e ledger.Entry) {
+	if f.seen, f.starved = e.Point(), 0; !f.keep(e) {
+		f.skim(e)
+	}
+	if len(e.Spends) > 0 && !f.caughtUp {
+		f.owedMark = max(f.owedMark, e.Position)
+	}
+	if e.Position == f.noticed.Position {
+		f.passNoticed(e)
+	}
+}
+
+// Unsure reports whether the signer has yet to vet the ledger, or may have attested a payment beyond its mark before its
+// start. Entries of deposits alone don't matter, since no status rests on them.
+func (f *Follower) Unsure(mark uint64) bool { return !f.cleared || mark < f.owedMark }
+
+func (f *Follower) sightAll(spends []bitcoin.TxID) {
 	f.submitted = slices.Grow(f.submitted, len(spends))
 	for _, id := range spends {
 		if !f.sight(id) && f.unknownSpends != nil { // an entry before may have halted the signer
@@ -167,25 +188,25 @@ func (f *follower) sightAll(spends []bitcoin.TxID) {
 }
 
 // sight notes a transaction in the mempool, and reports whether it is a template in flight.
-func (f *follower) sight(id bitcoin.TxID) bool {
-	n, known := f.treasury.TemplateByID(id)
+func (f *Follower) sight(id bitcoin.TxID) bool {
+	n, known := f.cfg.Plan.TemplateByID(id)
 	if known {
-		f.cosigner.Seen(n)
+		f.cfg.Signing.Seen(n)
 		f.submitted = append(f.submitted, n)
 	}
 	return known
 }
 
-func (f *follower) settle(confirmed []treasury.Span) {
+func (f *Follower) settle(confirmed []treasury.Span) {
 	for n := range numbers(confirmed...) {
-		f.cosigner.Seen(n)
+		f.cfg.Signing.Seen(n)
 	}
 }
 
-// planned takes what an epoch did.
-func (f *follower) planned(now time.Time, outcome treasury.Outcome) {
+// Planned takes what an epoch did.
+func (f *Follower) Planned(now time.Time, outcome treasury.Outcome) {
 	if f.connected() {
-		f.cosigner.Plan(now, inFlight(f.treasury, numbers(outcome.Planned)))
+		f.cfg.Signing.Plan(now, f.inFlight(numbers(outcome.Planned)))
 		f.settle(outcome.Confirmed)
 		f.replanned = f.replanned || outcome.Planned.To > outcome.Planned.From
 	}
@@ -193,26 +214,26 @@ func (f *follower) planned(now time.Time, outcome treasury.Outcome) {
 }
 
 // dropApplied forgets the reports and entries that the order has applied.
-func (f *follower) dropApplied() {
+func (f *Follower) dropApplied() {
 	applied := f.appliedPoint()
 	if f.awaited.Position <= f.compared {
 		f.awaited = applied
 	}
 	for len(f.reports) > 0 && f.reports[0].Position <= applied.Position {
-		f.compare(ledger.Point{Position: f.reports[0].Position, Hash: f.reports[0].Hash}, applied)
+		f.compare(ledger.Entry{Position: f.reports[0].Position, Hash: f.reports[0].Hash}, applied)
 		f.events -= reportEvents(f.reports[0])
 		f.reports[0], f.reports = treasury.Report{}, f.reports[1:]
 	}
 	for len(f.entries) > 0 && f.entries[0].Position <= applied.Position {
-		f.compare(f.entries[0].Point(), applied)
-		f.events -= len(f.entries[0].Spends) + len(f.entries[0].Deposits)
+		f.compare(f.entries[0], applied)
+		f.events -= f.entries[0].Events()
 		f.dropEntry()
 	}
 }
 
 // dropEntry ends the first entry's wait. Only then does an unknown spend that it confirms stop being one,
 // or that could slip past a barrier which is under way.
-func (f *follower) dropEntry() {
+func (f *Follower) dropEntry() {
 	for _, id := range f.entries[0].Spends {
 		delete(f.unknownSpends, id)
 	}
@@ -220,13 +241,13 @@ func (f *follower) dropEntry() {
 }
 
 // match works off the entries up to the first with an unknown spend, and those in the mempool that are known by now.
-func (f *follower) match(now time.Time) {
+func (f *Follower) match(now time.Time) {
 	f.dropApplied()
-	for len(f.entries) > 0 && f.state != halted && f.Err() == nil && f.translate(now, &f.entries[0]) {
+	for len(f.entries) > 0 && f.state != halted && f.cfg.Turn.Err() == nil && f.translate(now, &f.entries[0]) {
 		f.dropEntry()
 	}
 	if f.replanned {
-		for id := range f.unknownSpends { // in any order: takeNews sorts
+		for id := range f.unknownSpends { // in any order: TakeNews sorts
 			if f.sight(id) {
 				delete(f.unknownSpends, id)
 			}
@@ -236,18 +257,18 @@ func (f *follower) match(now time.Time) {
 }
 
 // translate turns an entry into a report. It reports false if one of its spends is unknown.
-func (f *follower) translate(now time.Time, e *ledger.Entry) bool {
+func (f *Follower) translate(now time.Time, e *ledger.Entry) bool {
 	templates := make([]uint64, len(e.Spends))
 	for i, id := range e.Spends {
-		n, known := f.treasury.TemplateByID(id)
+		n, known := f.cfg.Plan.TemplateByID(id)
 		if !known {
 			return false
 		}
 		templates[i] = n
 	}
 	slices.Sort(templates)
-	report := treasury.Report{Position: e.Position, Deposits: bitcoin.PackCoins(e.Deposits...), Hash: e.Hash}
-	report.Facts = f.confirmations.read(now, e.Position, templates)
+	report := treasury.Report{Position: e.Position, Deposits: bitcoin.PackCoins(e.PaidTo(f.cfg.Script)...), Hash: e.Hash}
+	report.Facts = f.cfg.Attest(now, e.Position, templates)
 	for _, n := range templates {
 		report.Confirmed = treasury.AddToSpans(report.Confirmed, n)
 	}
@@ -262,4 +283,28 @@ func reportEvents(report treasury.Report) int {
 		events += int(span.To - span.From)
 	}
 	return events
+}
+
+// numbers yields the template numbers in spans.
+func numbers(spans ...treasury.Span) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for _, s := range spans {
+			for n := s.From; n < s.To; n++ {
+				if !yield(n) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// inFlight yields those of the numbered templates that are in flight.
+func (f *Follower) inFlight(numbers iter.Seq[uint64]) iter.Seq2[uint64, *bitcoin.Template] {
+	return func(yield func(uint64, *bitcoin.Template) bool) {
+		for n := range numbers {
+			if template, ok := f.cfg.Plan.Template(n); ok && !yield(n, template) {
+				return
+			}
+		}
+	}
 }

@@ -1,4 +1,4 @@
-package replica
+package follow
 
 import (
 	"bytes"
@@ -32,7 +32,8 @@ type vetter struct {
 	passed        *barrier                // the last one, until the feed has got as far as the order had then
 	suspicious    time.Time               // since when some spend has been unknown without a break
 	cleared       bool                    // some stream was vetted
-	unreached     spell                   // a stream is wanted, and none delivers
+	unreached     time.Time               // since when a stream has been wanted, and none has been of use
+	behind        error                   // why not, if the node lags
 
 	awaited  ledger.Point // an applied point that the feed has yet to pass
 	compared uint64       // the last position that it did
@@ -41,13 +42,13 @@ type vetter struct {
 	starved  int          // the streams that recheck has ended since one delivered an entry
 	reason   string       // why the state is halted
 
-	unexplained *unexplained // if that is why
+	unexplained *Unexplained // if that is why
 }
 
-// unexplained is a spend that the state after an epoch doesn't know, though it was on the ledger before.
-type unexplained struct {
-	id    bitcoin.TxID
-	epoch uint64
+// Unexplained is a spend that the state after an epoch doesn't know, though it was on the ledger before.
+type Unexplained struct {
+	TxID  bitcoin.TxID
+	Epoch uint64
 }
 
 type barrier struct {
@@ -56,32 +57,37 @@ type barrier struct {
 	applied  uint64 // the order's position when it passed
 }
 
-func (f *follower) halt(reason string) {
+func (f *Follower) halt(reason string) {
 	if f.state != halted {
-		f.state, f.reason, f.out.EndStream = halted, reason, true
+		f.state, f.reason = halted, reason
+		f.cfg.EndStream()
 		f.close()
 	}
 }
 
-func (f *follower) haltUnknown(id bitcoin.TxID) {
+// HaltOn halts the signer on a spend that the group has no record of.
+func (f *Follower) HaltOn(id bitcoin.TxID) {
 	if f.state != halted {
-		f.unexplained = &unexplained{id, f.treasury.Vote().Epoch}
+		f.unexplained = &Unexplained{id, f.cfg.Plan.Vote().Epoch}
 	}
 	f.halt(fmt.Sprintf("the ledger holds transaction %s, which spends this treasury's coins, but the group has no "+
 		"record of it: either the whole group was restored from a backup, or its keys were used elsewhere", id))
 }
 
-func (f *follower) haltForked(err error) {
+func (f *Follower) haltForked(err error) {
 	f.halt(fmt.Sprintf("%v: it was restored from a backup, or is not the group's, so confirmed payments may be undone", err))
 }
 
 // compare checks an entry that the signer read against what the order applied. Hashes are cumulative,
 // so a check now and then covers all entries, also while the feed trails the order.
-func (f *follower) compare(read, applied ledger.Point) {
+func (f *Follower) compare(read ledger.Entry, applied ledger.Point) {
 	f.compared = read.Position
 	for _, known := range [...]ledger.Point{f.awaited, applied} {
-		if known.Position == read.Position && known.CheckAgainst(read) != nil {
-			f.haltForked(known.CheckAgainst(read))
+		if known.Position != read.Position {
+			continue
+		}
+		if err := known.CheckAgainst(read, f.terms); err != nil {
+			f.haltForked(err)
 		}
 	}
 }
@@ -89,25 +95,26 @@ func (f *follower) compare(read, applied ledger.Point) {
 // recheck ends a stream that stands still short of what the order has applied from the peers' reports.
 // Its ledger may have lost those entries, and the next stream starts after them, which shows that. If the ledger has
 // them, the feed may be stuck. So every other stream starts one entry earlier, until one delivers.
-func (f *follower) recheck(now time.Time) {
+func (f *Follower) recheck(now time.Time) {
 	switch {
-	case f.state < vetting || f.state == halted || f.point.Position >= f.treasury.Position() && f.starved == 0:
+	case f.state < vetting || f.state == halted || f.point.Position >= f.cfg.Plan.Position() && f.starved == 0:
 		f.trailing = time.Time{}
 	case f.trailing.IsZero() || f.trailsAt != f.point.Position:
 		f.trailing, f.trailsAt = now, f.point.Position
-		f.Wake(now.Add(suspectAfter))
-	case f.Reached(now, f.trailing.Add(suspectAfter)):
-		f.out.EndStream, f.starved = true, f.starved+1
+		f.cfg.Turn.Wake(now.Add(suspectAfter))
+	case f.cfg.Turn.Reached(now, f.trailing.Add(suspectAfter)):
+		f.cfg.EndStream()
+		f.starved++
 		f.close()
 	}
 }
 
 // stuck reports whether the ledger answers, but withholds entries that it admits to having.
-func (f *follower) stuck() bool { return f.starved >= stuckAfter }
+func (f *Follower) stuck() bool { return f.starved >= stuckAfter }
 
-// vet allows signing once no spend is unknown. It reports true if some stay so, and the caller must
-// then run a read barrier: see judge.
-func (f *follower) vet(now time.Time) bool {
+// Vet allows signing once no spend is unknown. It reports true if some stay so, and the caller must
+// then run a read barrier, which ends in [Follower.BarrierEnded].
+func (f *Follower) Vet(now time.Time) bool {
 	f.judgeMempool()
 	if len(f.entries)+len(f.unknownSpends) == 0 {
 		f.suspicious = time.Time{}
@@ -118,7 +125,7 @@ func (f *follower) vet(now time.Time) bool {
 		f.suspicious = now
 	}
 	patient := f.state == vetted
-	if f.barrier != nil || f.passed != nil || f.state == halted || patient && !f.Reached(now, f.suspicious.Add(suspectAfter)) {
+	if f.barrier != nil || f.passed != nil || f.state == halted || patient && !f.cfg.Turn.Reached(now, f.suspicious.Add(suspectAfter)) {
 		return false
 	}
 	f.barriers++
@@ -126,14 +133,14 @@ func (f *follower) vet(now time.Time) bool {
 	return true
 }
 
-func (f *follower) clear() {
+func (f *Follower) clear() {
 	if f.state == vetting {
 		f.state, f.cleared = vetted, true
 	}
 }
 
-// judge runs when the barrier has passed. It halts the signer if a spend from before is still unknown.
-func (f *follower) judge(now time.Time) {
+// BarrierPassed runs when the barrier has passed. It halts the signer if a spend from before is still unknown.
+func (f *Follower) BarrierPassed(now time.Time) {
 	f.suspicious = time.Time{}
 	f.match(now)
 	var unknown []bitcoin.TxID
@@ -143,14 +150,17 @@ func (f *follower) judge(now time.Time) {
 		}
 	}
 	if f.accountFor(unknown) {
-		f.passed, f.barrier.applied = f.barrier, f.treasury.Position()
+		f.passed, f.barrier.applied = f.barrier, f.cfg.Plan.Position()
 		f.judgeMempool()
 	}
 }
 
-// judgeMempool does the same for the mempool. A spend in that may have been confirmed, and forgotten, in an entry that
+// BarrierEnded is called last, whether or not the barrier has passed.
+func (f *Follower) BarrierEnded() { f.barrier = nil }
+
+// judgeMempool is BarrierPassed for the mempool. A spend in that may have been confirmed, and forgotten, in an entry that
 // had yet to come in here when the barrier passed. Later entries don't matter, so the feed may always trail the order.
-func (f *follower) judgeMempool() {
+func (f *Follower) judgeMempool() {
 	b := f.passed
 	if b == nil || f.point.Position < b.applied {
 		return
@@ -168,13 +178,10 @@ func (f *follower) judgeMempool() {
 }
 
 // accountFor reports whether the spends are all templates in flight, and otherwise halts the signer.
-func (f *follower) accountFor(spends []bitcoin.TxID) bool {
-	spends = slices.DeleteFunc(spends, func(id bitcoin.TxID) bool {
-		_, known := f.treasury.TemplateByID(id)
-		return known
-	})
+func (f *Follower) accountFor(spends []bitcoin.TxID) bool {
+	spends = slices.DeleteFunc(spends, f.isTemplate)
 	if len(spends) > 0 {
-		f.haltUnknown(slices.MinFunc(spends, func(a, b bitcoin.TxID) int { return bytes.Compare(a[:], b[:]) }))
+		f.HaltOn(slices.MinFunc(spends, func(a, b bitcoin.TxID) int { return bytes.Compare(a[:], b[:]) }))
 	}
 	return len(spends) == 0
 }

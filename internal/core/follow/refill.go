@@ -1,8 +1,6 @@
-package replica
+package follow
 
 import (
-	"time"
-
 	"quorate/internal/core/ledger"
 )
 
@@ -11,51 +9,43 @@ import (
 // that it can't keep. A second stream brings the entries again as room comes free.
 
 // hasRoom reports whether less than a part of the room for entries is taken: 1 for all of it, 2 for half.
-func (f *follower) hasRoom(part int) bool {
-	return part*(len(f.reports)+len(f.entries)) < f.limits.FeedEntries && part*f.events < maxFeedEvents
+func (f *Follower) hasRoom(part int) bool {
+	return part*(len(f.reports)+len(f.entries)) < f.cfg.MaxEntries && part*f.events < maxFeedEvents
 }
 
 // keep takes an entry if it is the next and there is room, and reports whether it did.
-func (f *follower) keep(e ledger.Entry) bool {
+func (f *Follower) keep(e ledger.Entry) bool {
 	if e.Position != f.point.Position+1 || !f.hasRoom(1) {
 		return false
 	}
 	f.entries, f.point = append(f.entries, e), e.Point()
-	f.events += len(e.Spends) + len(e.Deposits)
+	f.events += e.Events()
 	return true
 }
 
 // skim takes an entry's spends as if they were in the mempool.
-func (f *follower) skim(e ledger.Entry) {
-	if e.Position > f.treasury.Position() {
+func (f *Follower) skim(e ledger.Entry) {
+	if e.Position > f.cfg.Plan.Position() {
 		f.sightAll(e.Spends)
 	}
 }
 
-// RefillFrom reports whether the caller should open a second stream of the feed, for [Replica.Refill], and after which
+// RefillFrom reports whether the caller should open a second stream of the feed, for [Follower.Refill], and after which
 // point. It keeps at most one open, and pauses between them.
-func (r *Replica) RefillFrom() (after ledger.Point, ok bool) {
-	if r.running == nil {
-		return after, false
-	}
-	f := r.running.follower
+func (f *Follower) RefillFrom() (after ledger.Point, ok bool) {
 	return f.point, f.skimming() && f.hasRoom(2)
 }
 
-func (f *follower) skimming() bool { return f.connected() && f.point.Position < f.seen.Position }
+func (f *Follower) skimming() bool { return f.connected() && f.point.Position < f.seen.Position }
 
 // Refill takes an update of the second stream. If it reports false, the caller must end that stream.
-func (r *Replica) Refill(_ time.Time, u ledger.Update) bool {
-	if r.running == nil {
-		return false
-	}
-	f := r.running.follower
+func (f *Follower) Refill(u ledger.Update) bool {
 	for _, e := range u.Entries {
 		if !f.skimming() || !f.keep(e) {
 			return false
 		}
 		if e.Position == f.seen.Position && e.Hash != f.seen.Hash {
-			f.haltForked(f.seen.CheckAgainst(f.point))
+			f.haltForked(f.seen.CheckAgainst(e, f.terms))
 		}
 	}
 	return f.skimming()

@@ -1,0 +1,80 @@
+// Package follow is a signer's one follower of the ledger. It reads the feed, checks it against what the order has
+// planned, and turns it into news for the signer's blocks. The feed names transactions, and news names templates.
+//
+// A [Follower] is a plain state machine, which reaches the signer only through its [Config]. Its owner
+//   - carries a stream: [Follower.Open], [Follower.Observe] and [Follower.Lost], and a second one in refill.go;
+//   - gives it each epoch, with [Follower.Planned];
+//   - calls [Follower.Advance], [Follower.Vet] and [Follower.AsksHead] in each turn;
+//   - fills each block with [Follower.TakeNews], and later says what became of that block;
+//   - signs only while [Status.Vetted].
+package follow
+
+import (
+	"iter"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/receipt"
+	"quorate/internal/core/treasury"
+)
+
+// Config is all that a follower knows of the signer.
+type Config struct {
+	Script     []byte // the wallet's
+	MaxEntries int    // kept and not yet applied
+	Plan       Plan
+	Signing    Signing
+	Turn       Turn
+
+	// Attest is given each entry once its spends are known, and returns what receipts say of it.
+	Attest func(now time.Time, position uint64, templates []uint64) receipt.Hash
+	// EndStream has the present stream ended, if there is one.
+	EndStream func()
+	// Store makes a point durable, and reports whether it did. Noticed is the last one from before the start.
+	Store   func(Noticed) bool
+	Noticed Noticed
+}
+
+// Plan is what the follower reads of a [treasury.Treasury].
+type Plan interface {
+	Position() uint64
+	LedgerHash() [32]byte
+	Vote() treasury.Vote
+	InFlight() iter.Seq[uint64]
+	Template(number uint64) (*bitcoin.Template, bool)
+	TemplateByID(bitcoin.TxID) (uint64, bool)
+	Confirmed(number uint64) bool
+	AwaitsViews() bool
+	WantsView() uint64
+}
+
+// Signing gets templates to the ledger. The follower says which are owed to it.
+type Signing interface {
+	Plan(now time.Time, owed iter.Seq2[uint64, *bitcoin.Template])
+	Seen(number uint64) // it is no longer owed
+	Reset()             // nothing is known to be
+}
+
+// Turn is the signer's present turn.
+type Turn interface {
+	Wake(at time.Time)
+	Reached(now, at time.Time) bool // otherwise it wakes the signer then
+	Err() error                     // the signer's fatal error, if any
+}
+
+// New returns a follower with no stream.
+func New(cfg Config) *Follower { return &Follower{cfg: cfg, noticed: cfg.Noticed} }
+
+// Advance matches what the feed has shown with what the order has planned. wanted says whether the signer wants a stream.
+func (f *Follower) Advance(now time.Time, wanted bool) {
+	if !wanted || f.connected() && f.behind == nil {
+		f.unreached = time.Time{}
+	} else if f.unreached.IsZero() {
+		f.unreached = now
+	}
+	if f.unstored {
+		f.unstored = !f.cfg.Store(f.noticed)
+	}
+	f.match(now)
+	f.recheck(now)
+}

@@ -1,0 +1,50 @@
+package follow
+
+import (
+	"time"
+
+	"quorate/internal/base/bitcoin"
+)
+
+// Status is all that the signer's other parts know of the follower.
+type Status struct {
+	Connected  bool // a stream is delivering
+	Vetted     bool // and all that it had shown when it caught up is accounted for
+	CaughtUp   bool // some stream has
+	Cleared    bool // some stream was vetted
+	LeftBehind bool // none was, or the order has applied entries that only the signer's peers have read
+	Stuck      bool // the ledger answers, but withholds entries that it admits to having
+	Full       bool // too many spends are unknown, so it wants no stream
+
+	Halt        string       // why the ledger contradicts the group's records, if it does
+	Unexplained *Unexplained // if that is why
+	Behind      error        // if the signer's node lags
+
+	// Each of these is since when something has been so without a break, or zero.
+	Unreached  time.Time // a stream is wanted, and none is of use
+	Suspicious time.Time // some spend is unknown
+
+	Seen, Reported uint64 // the last positions that the stream has shown, and that the signer's blocks have
+	Events         int    // kept and not yet applied
+	FeeRate        bitcoin.Amount
+	Delay          time.Duration // the ledger's usual time to confirm
+}
+
+// Status returns the present status.
+func (f *Follower) Status() Status {
+	return Status{
+		Connected: f.connected(), Vetted: f.state == vetted, CaughtUp: f.caughtUp, Cleared: f.cleared,
+		LeftBehind: !f.cleared || f.point.Position < f.cfg.Plan.Position(),
+		Stuck:      f.stuck(), Full: len(f.unknownSpends) >= maxUnknownSpends,
+		Halt: f.reason, Unexplained: f.unexplained, Behind: f.behind, Unreached: f.unreached, Suspicious: f.suspicious,
+		Seen: f.seen.Position, Reported: f.reported, Events: f.events, FeeRate: f.feeRate, Delay: f.terms.Delay,
+	}
+}
+
+// Halted reports whether the signer must neither sign nor answer.
+func (s Status) Halted() bool { return s.Halt != "" }
+
+// UnreachedFor reports whether the signer has been without the ledger for at least d.
+func (s Status) UnreachedFor(now time.Time, d time.Duration) bool {
+	return !s.Unreached.IsZero() && now.Sub(s.Unreached) >= d
+}
