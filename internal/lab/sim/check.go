@@ -269,6 +269,9 @@ func (n *node) holds(id string) bool {
 		return false
 	}
 	t, err := treasury.Open(disk.State, n.w.group.Charter)
+	if errors.Is(err, treasury.ErrUnconverted) {
+		return false
+	}
 	must(err)
 	record, err := t.Lookup(chartertest.RequesterName, id)
 	return err == nil && record.Status != request.Unknown

@@ -204,7 +204,7 @@ func (w *world) trip(suffix string, wrong func() error) func() {
 			if strings.HasSuffix(op, suffix) {
 				left--
 			}
-			reading := strings.HasSuffix(op, ".get") || strings.HasSuffix(op, ".scan") || strings.HasSuffix(op, ".read")
+			reading := isRead(op)
 			if left != 0 && (!broken || reading) {
 				return nil
 			}

@@ -14,6 +14,7 @@ import (
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/checkpoint"
+	"quorate/internal/core/order"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter/chartertest"
 )
@@ -218,6 +219,10 @@ func replicated(disk *memstore.Disk) (epoch uint64, state []byte) {
 func (w *world) describe() string {
 	var b strings.Builder
 	for _, n := range w.nodes {
+		if c := n.cutter; c != nil {
+			fmt.Fprintf(&b, "  %v: %+v\n", n, c.signer.Report(order.Everyone(w.size)))
+			continue
+		}
 		if n.process == nil {
 			fmt.Fprintf(&b, "  %v: down\n", n)
 			continue

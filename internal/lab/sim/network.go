@@ -87,6 +87,7 @@ func (w *world) post(from *node, out group.Outgoing) replica.Message {
 	if len(out.Data) > lane.MaxMessage() {
 		w.fail("bounds: %v sends a message of %d bytes, which its link can't carry", from, len(out.Data))
 	}
+	w.postToCutters(from, out.Peer, out.Data)
 	sent := w.parse(from, out.Data)
 	m := sent
 	if m != nil && w.net.script != nil {

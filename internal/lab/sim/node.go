@@ -35,8 +35,10 @@ type node struct {
 	w             *world
 	index, member int
 	disk, backup  *memstore.Disk
-	process       *process // nil while it is down
-	liar          *liar    // nil if it is honest
+	process       *process       // nil while it is down
+	cutter        *cutter        // runs in place of a process until the cut
+	draft         *memstore.Disk // of an old release's disk
+	liar          *liar          // nil if it is honest
 	skew          time.Duration
 	feedLag       time.Duration // what the ledger's feed takes to reach it, on top of the usual
 	feedStuck     bool          // its streams show no entry
@@ -93,10 +95,12 @@ func (n *node) clock() time.Time { return firstDay.Add(n.w.now + n.skew) }
 
 func (n *node) start() {
 	w := n.w
-	if n.process != nil || n.keptDown {
+	if n.process != nil || n.cutter != nil || n.keptDown {
 		return
 	}
-	w.logf("%v starts", n)
+	if w.logf("%v starts", n); n.startCut() {
+		return
+	}
 	p := &process{node: n, life: uint64(w.rng.Uint32()), twins: map[place]int{}, awaiting: map[*[]string]bool{}}
 	n.process, n.starts = p, n.starts+1
 	disk := n.disk.Disk
@@ -124,7 +128,9 @@ func (n *node) start() {
 // kill ends the process. Its unsynced writes survive, until the power goes too.
 func (n *node) kill() {
 	p := n.process
-	n.process, n.disk.Hook = nil, nil
+	if n.process, n.cutter, n.disk.Hook = nil, nil, nil; n.draft != nil {
+		n.draft.Hook = nil
+	}
 	if p == nil || p.replica == nil || n.liar != nil {
 		return
 	}
@@ -134,14 +140,16 @@ func (n *node) kill() {
 
 func (n *node) losePower() {
 	n.kill()
-	n.disk.Crash(n.w.rng)
+	if n.disk.Crash(n.w.rng); n.draft != nil {
+		n.draft.Crash(n.w.rng)
+	}
 }
 
 // replaceDisk stops the node, and gives it an old or an empty disk.
 func (n *node) replaceDisk(disk *memstore.Disk) {
 	n.kill()
 	n.disk, n.unsound, n.diverged, n.misreads, n.replacedAt = disk, true, false, false, n.w.now
-	n.hasState = false
+	n.hasState, n.draft = false, nil
 }
 
 func (n *node) restartSoon() { n.w.after(n.w.between(n.w.net.hop, time.Second), n.start) }
@@ -183,16 +191,19 @@ func (p *process) run(event func(time.Time)) (ran bool) {
 		p.backlog = append(p.backlog, event)
 		return false
 	}
-	defer func() {
-		if cause := recover(); cause == (powerCut{}) {
-			p.losePower()
-			p.restartSoon()
-		} else if cause != nil {
-			panic(cause)
-		}
-	}()
+	defer p.survive()
 	event(p.clock())
 	return p.alive()
+}
+
+// survive is deferred, and ends a power cut with a restart.
+func (n *node) survive() {
+	if cause := recover(); cause == (powerCut{}) {
+		n.losePower()
+		n.restartSoon()
+	} else if cause != nil {
+		panic(cause)
+	}
 }
 
 func (p *process) pause() {

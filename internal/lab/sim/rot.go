@@ -11,7 +11,7 @@ import (
 
 // rots reports whether pages go bad on all disks throughout the run's storms. They do in all seeds
 // from one million to two.
-func (w *world) rots() bool { return w.Seed%16 == 10 || w.Seed/1e6 == 1 }
+func (w *world) rots() bool { return w.Seed%16 == 10 && !w.upgrades() || w.Seed/1e6 == 1 }
 
 func (w *world) startRot() {
 	w.rotten = true

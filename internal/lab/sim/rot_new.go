@@ -11,7 +11,9 @@ import (
 
 // losesNewPages reports whether each of the run's storms ends with [world.rotNewPages]. It does in all seeds
 // from two million to three.
-func (w *world) losesNewPages() bool { return !w.rots() && (w.Seed%32 == 19 || w.Seed/1e6 == 2) }
+func (w *world) losesNewPages() bool {
+	return !w.rots() && !w.upgrades() && (w.Seed%32 == 19 || w.Seed/1e6 == 2)
+}
 
 // rotNewPages cuts the power, and damages every page that has changed since the oldest checkpoint from which
 // history leads to the latest. No honest signer then holds those pages, and only that one can derive them.

@@ -15,6 +15,8 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/past/cut"
+	"quorate/internal/past/plan"
 )
 
 // maxEvents ends a run in which something spins.
@@ -62,6 +64,7 @@ type world struct {
 	check      checker
 	vigil      *vigil
 	succession succession
+	upgrade    upgrade
 	notarized  map[notarized]bool
 	outbreaks  []*outbreak
 	lost       [maxNodes]losses
@@ -87,7 +90,10 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		w.restoreAndUndo()
 		return
 	}
-	if w.oneIn(10) && !w.closes() {
+	if w.upgrades() {
+		w.upgrade.past.live()
+		w.startUpgrades()
+	} else if w.oneIn(10) && !w.closes() {
 		pick(w, w.restoreWholeGroup, w.restoreLedger)()
 		return
 	}
@@ -128,8 +134,10 @@ func (w *world) build() {
 	imported := w.oneIn(2) || len(opening) > 100
 	w.group = chartertest.New(w.threshold, w.size, func(c *charter.Charter) {
 		c.Depth = pick[uint64](w, 16, 16, 24, 64, charter.DefaultDepth)
-		c.PlanVersion = treasury.Version
-		if w.oneIn(5) {
+		if c.PlanVersion = treasury.Version; w.upgrades() {
+			c.PlanVersion = 1 + w.rng.IntN(plan.Version)
+		}
+		if w.oneIn(5) && c.PlanVersion >= plan.Version { // earlier plans kept the limit less strictly
 			c.Policy.VolumeLimit, c.Policy.VolumeWindow = pick[bitcoin.Amount](w, 200_000, 2e6), pick(w, time.Second, 4*time.Second, time.Minute)
 		}
 		w.drawSharing(&c.Policy)
@@ -150,6 +158,11 @@ func (w *world) build() {
 	w.count(fmt.Sprintf("group: %d-of-%d", w.threshold, w.size))
 	w.logf("depth %d, limits %+v, hop %v", w.group.Charter.Depth, w.limits, w.net.hop)
 
+	if w.upgrades() {
+		w.upgrade = upgrade{parser: cut.NewParser(w.group.Charter), blocks: map[place]made{}}
+		w.upgrade.past = w.foundPast(coins)
+		return
+	}
 	genesis := w.newDisk()
 	must(replica.Found(genesis.Disk, w.group.Charter, coins))
 	for member := range w.size {

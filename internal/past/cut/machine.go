@@ -80,9 +80,14 @@ type machine struct {
 	pages *checkpoint.Store
 	plan  *plan.Treasury // nil from the cut on
 	last  uint64         // the last epoch that the old rules planned
+
+	firstCut uint64 // the lowest round with a block of the cut, or 0
 }
 
 func (m *machine) Accept(b *order.Block, _ *receipt.Statement) {
+	if content(b).Payload == nil {
+		m.firstCut = min(cmp.Or(m.firstCut, b.Round), b.Round)
+	}
 	if b.Author == m.self {
 		m.mark = max(m.mark, content(b).Mark)
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // pace is the least time between two blocks of a signer. The cut takes a few rounds.
-const pace = 5 * time.Millisecond
+const pace = 25 * time.Millisecond
 
 // Pending reports whether a signer in that era has yet to go through the cut.
 //
@@ -66,8 +66,7 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Signer, error) {
 func (s *Signer) Advance(now time.Time) (group.Effects, error) {
 	s.Decide(now)
 	if state := s.State(); state != nil {
-		// Past the cut it still joins the rounds that others begin. They may need its blocks to get there.
-		for state.Due(now, !s.draft && (s.Plan() != nil || state.Rounds().Active())) {
+		for state.Due(now, s.wantsRound()) {
 			c := &Content{Incarnation: s.incarnation}
 			state.Propose(now, group.Proposal{Payload: c.Append(nil), Content: c})
 			state.Execute(now)
@@ -77,6 +76,31 @@ func (s *Signer) Advance(now time.Time) (group.Effects, error) {
 		}
 	}
 	return s.Finish(now)
+}
+
+// wantsRound reports whether the signer should make a block. Past the cut it still joins the rounds that others
+// begin, since they may need its blocks to get there.
+func (s *Signer) wantsRound() bool {
+	return !s.draft && (s.Plan() != nil || s.State().Rounds().Active()) && !s.awaitsUpgraded()
+}
+
+// awaitsUpgraded reports whether the top round lacks the blocks of a quorum of upgraded signers.
+//
+// The last old signers may have begun that round, with calls that they took after the group had lost its quorum. If
+// each signer went on from those blocks and its own, only the old ones would commit. Their calls would then be judged by
+// the old rules, which can pay a retry again, or a removed key. With a block of the cut committed beside them, they never are.
+func (s *Signer) awaitsUpgraded() bool {
+	rounds, upgraded := s.State().Rounds(), 0
+	top := rounds.Frontier().Top
+	if s.Plan() == nil || top != s.app.machine.firstCut {
+		return false
+	}
+	for member := range s.app.charter.Size() {
+		if rounds.Latest(member) >= top && (member == s.app.self || s.PeerStatus(member).Frontier.Next > 0) {
+			upgraded++
+		}
+	}
+	return upgraded < s.app.charter.Quorum() && rounds.Last() >= top
 }
 
 // Plan returns the old plan's state, or nil if the signer has none or is past the cut.

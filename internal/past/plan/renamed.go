@@ -28,7 +28,6 @@ var (
 	errAmbiguous = request.Errorf(request.CodeAmbiguous, "id", ambiguity)
 	// Rules 2 pay the retry of a key that was renamed and named back.
 	errAmbiguousForNow = request.Errorf(request.CodeAmbiguous, "id", ambiguity+" once the group plans by version 3")
-	errBesideAmbiguous = request.Errorf(request.CodeUndecided, "id", "another id of the batch is ambiguous; send this one again without that")
 )
 
 // searchPast returns the requester's own record of an id under another name, or else those that may be.
