@@ -136,7 +136,7 @@ func (b *batch) try() try[answers] {
 			return answers{}, err
 		}
 		t, err := c.examine(&got, c.name(ctx), &m.signature)
-		if err != nil || t.unbound || t.lacksProof(calls) {
+		if err != nil || t.lacksProof(calls) {
 			c.router.shun(e.signer)
 		}
 		return answers{calls, t.words}, nil

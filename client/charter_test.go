@@ -1,13 +1,19 @@
 package client
 
 import (
+	"bytes"
+	"encoding/base64"
 	"errors"
+	"io"
 	"net/http"
+	"regexp"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -25,17 +31,32 @@ func serving(g api.Group) http.Handler {
 	return api.Handler(func(string) (api.Group, bool) { return g, true })
 }
 
-// detour sends a signer's calls to another world's handler. An old one is of release 0.2.0.
+// detour sends a signer's calls to another world's handler. An old one takes the charter's name off the receipts in its answers.
 type detour struct {
 	wireTo
 	old bool
 }
 
+var receiptField = regexp.MustCompile(`"receipt":"[^"]*`)
+
 func (d detour) RoundTrip(r *http.Request) (*http.Response, error) {
-	if d.old {
-		r.Header.Del(wire.HeaderReceiptFormat)
+	response, err := d.wireTo.RoundTrip(r)
+	if err != nil || !d.old || strings.HasSuffix(r.URL.Path, "/confirmations") {
+		return response, err
 	}
-	return d.wireTo.RoundTrip(r)
+	body, err := io.ReadAll(response.Body)
+	if err := errors.Join(err, response.Body.Close()); err != nil {
+		return nil, err
+	}
+	body = receiptField.ReplaceAllFunc(body, func(field []byte) []byte {
+		const name = `"receipt":"`
+		data, _ := base64.StdEncoding.AppendDecode(nil, field[len(name):])
+		kept, _ := receipt.Decode(data)
+		kept.Format = receipt.Unbound
+		return base64.StdEncoding.AppendEncode([]byte(name), kept.Append(nil))
+	})
+	response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	return response, nil
 }
 
 func (w *world) beside(g *apitest.Group) *world {
@@ -68,32 +89,6 @@ func TestLiarsCannotReplayATrial(t *testing.T) {
 			r, err := w.client.Withdraw(w.Context(), withdrawal("a", 1000), Confirmed)
 			if truth := w.truth("a"); err != nil || truth.Status != Confirmed || r.Number != truth.Number || trial.calls("withdrawals") == 0 {
 				w.Errorf("heard %+v, %v, and the truth is %+v", r, err, truth)
-			}
-		})
-	}
-}
-
-func TestPaymentsAreQuickWhileSignersGiveOnlyUnboundReceipts(t *testing.T) {
-	for _, upgraded := range []int{0, 1, 4} {
-		calmly(t, nil, func(w *world) {
-			for i, e := range w.client.signers {
-				e.transport = detour{wireTo{w, i}, i >= upgraded}
-			}
-			w.must(w.client.Warm(w.Context()))
-			for _, id := range []string{"a", "b", "c", "d", "e", "f"} {
-				began := time.Now()
-				w.group.Hold(true)
-				time.AfterFunc(100*time.Millisecond, func() { w.group.Hold(false) })
-				if _, err := w.client.Withdraw(w.Context(), withdrawal(id, 1000), Confirmed); err != nil || time.Since(began) > 150*time.Millisecond {
-					w.Errorf("%d upgraded: %v after %v", upgraded, err, time.Since(began))
-				}
-			}
-			got, err := w.client.Status(w.Context(), "old", "a")
-			w.must(err)
-			for _, r := range got {
-				if err := CheckReceipt(w.group.Charter(), r); (err == nil) != (upgraded > 0) || r.Status != Confirmed {
-					w.Errorf("%d upgraded: %s is %v: %v", upgraded, r.ID, r.Status, err)
-				}
 			}
 		})
 	}

@@ -115,9 +115,7 @@ func (f *feed) take(line *wire.Confirmations) error {
 			return errBelated // or it could hold them back for as long as it liked, and not seem to lag
 		}
 		f.c.book.confirm(t.words)
-		if !t.unbound {
-			f.resume = max(f.resume, min(line.Position, t.lowest))
-		}
+		f.resume = max(f.resume, min(line.Position, t.lowest))
 	}
 	f.claimed.Store(max(f.claimed.Load(), line.Position))
 	return nil

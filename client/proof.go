@@ -112,7 +112,6 @@ func spell(n bitcoin.Network, address string, script []byte) string {
 type testimony struct {
 	words   []word
 	covered []bool // by a sound receipt, under whatever name
-	unbound bool   // some receipt names no charter, and so proves nothing: a signer of release 0.2.0 has no other
 	lowest  uint64 // the least height of any receipt
 }
 
@@ -132,16 +131,11 @@ func (c *Client) examine(a *wire.Results, name string, batch *[64]byte) (testimo
 			return t, errMisfit
 		}
 		r, facts, err := c.checker.check(sent, t.words)
-		unbound := errors.Is(err, receipt.ErrUnbound)
-		if err != nil && !unbound {
+		if err != nil {
 			return t, err
 		}
 		if i == 0 || r.Height < t.lowest {
 			t.lowest = r.Height
-		}
-		if unbound {
-			t.coverUnbound(sent.Results)
-			continue
 		}
 		var singles []*receipt.Receipt
 		if c.keepReceipts {
@@ -171,13 +165,6 @@ func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, name string
 		if singles != nil {
 			w.receipt = base64.StdEncoding.EncodeToString(singles[i].Append(nil))
 		}
-	}
-}
-
-func (t *testimony) coverUnbound(indexes []int) {
-	t.unbound = true
-	for _, index := range indexes {
-		t.covered[index] = true
 	}
 }
 

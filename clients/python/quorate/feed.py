@@ -130,7 +130,7 @@ class Feed:
 
     async def _check(self, signer: int, line: Any, ids: list[str]) -> None:
         t = Testimony.of_status(line, ids, self._group.requester.verifier)
-        if any(r.status != Status.CONFIRMED for r in t.results) or (t.faulty and not t.unbound):
+        if any(r.status != Status.CONFIRMED for r in t.results) or t.faulty:
             raise ValueError("the stream has a confirmation without proof")
         await self._judge.examine(signer, t)
         self._confirm(t.results)

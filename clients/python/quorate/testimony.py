@@ -6,7 +6,7 @@ from typing import Any, Self
 
 from .address import spell
 from .model import Rejected, Result, Status, Withdrawal, take
-from .receipt import UnboundReceipt, Verifier
+from .receipt import Verifier
 
 _MISFIT = "the answer doesn't fit the question"
 
@@ -24,8 +24,6 @@ class Testimony:
     results: list[Result]
     #: A receipt was false, missing or unbound. The results still stand as one signer's word.
     faulty: bool = False
-    #: The fault was a receipt that is sound but names no charter, as those of release 0.2.0.
-    unbound: bool = False
     #: The ids whose receipt's epoch ordered the batch that this answers.
     fresh: set[str] = field(default_factory=set)
 
@@ -64,8 +62,8 @@ class Testimony:
         t = cls([Result.from_signer(r) for r in sent])
         try:
             t._prove(take(v, "receipts", list, []), verifier, signature)
-        except ValueError as e:
-            t.faulty, t.unbound = True, isinstance(e, UnboundReceipt)
+        except ValueError:
+            t.faulty = True
         return t
 
     def _prove(self, receipts: list[Any], verifier: Verifier, signature: bytes) -> None:

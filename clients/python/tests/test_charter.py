@@ -4,6 +4,8 @@ import json
 import os
 import subprocess
 import tomllib
+from base64 import b64decode, b64encode
+from contextlib import aclosing
 from dataclasses import replace
 from http.client import HTTPConnection
 from typing import Any
@@ -15,6 +17,7 @@ from cluster import PAYEE, ClusterCase
 from quorate import Charter, Signer, Status, UnboundReceipt, Verifier, Withdrawal
 from quorate.charter import load_group
 from quorate.fingerprint import fingerprint_of
+from quorate.receipt import _Receipt
 from quorate.requester import Requester
 from quorate.transport import Message, Transport
 
@@ -102,21 +105,29 @@ class CharterTest(ClusterCase):
             self.assertIn(why, signer.getresponse().read().decode())
         self.assertEqual(client.status(["replayed"])[0].status, Status.UNKNOWN)
 
-    def test_signers_of_the_last_release_are_believed_only_together(self) -> None:
+    def test_receipts_that_name_no_charter_are_believed_only_together(self) -> None:
         client, call, lines = self.client(), Transport.call, Transport.lines
         asked: list[Any] = []
 
-        def as_of_old(m: Message) -> Message:
-            return replace(m, headers=m.headers | {"Quorate-Receipt-Format": "1"})
+        def unbind(answer: Any) -> Any:
+            for sent in answer.get("receipts", []):
+                names = sum(4 + len(p) for p in _Receipt.decode(sent["receipt"]).preimages or ())
+                sent["receipt"] = b64encode(
+                    bytes([1]) + b64decode(sent["receipt"])[1:-names]
+                ).decode()
+            return answer
 
         async def old(transport: Transport, s: Signer, m: Message) -> Any:
-            answer = await call(transport, s, as_of_old(m))
+            answer = unbind(await call(transport, s, m))
             asked.extend([answer] if m.path.startswith("withdrawals") else [])
             return answer
 
-        with mock.patch.multiple(
-            Transport, call=old, lines=lambda transport, s, m: lines(transport, s, as_of_old(m))
-        ):
+        async def old_lines(transport: Transport, s: Signer, m: Message) -> Any:
+            async with aclosing(lines(transport, s, m)) as stream:
+                async for line in stream:
+                    yield unbind(line)
+
+        with mock.patch.multiple(Transport, call=old, lines=old_lines):
             [paid] = client.withdraw([Withdrawal("old", PAYEE, 50_000)])
         self.assertEqual((paid.status, paid.receipt), (Status.CONFIRMED, ""))
         self.assertGreaterEqual(len(asked), client.vouchers)

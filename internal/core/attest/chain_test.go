@@ -39,7 +39,7 @@ func say(c *Chain[int], head receipt.Head, members ...int) {
 }
 
 func proves(c *Chain[int], height uint64) bool {
-	covered := receipt.Cover([]receipt.Proof{{Source: c.At(height).Source}}, receipt.Bound)
+	covered := receipt.Cover([]receipt.Proof{{Source: c.At(height).Source}})
 	return len(covered) == 1 && verifier.Check(covered[0].Receipt, []receipt.Fact{fact(height)}) == nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
@@ -19,28 +20,8 @@ const askAgain = 50 * time.Millisecond
 type call struct {
 	ended    <-chan struct{}
 	records  []request.Record
-	places   []int // of the records, among all
-	needs    int   // statements
 	notaries order.Set
 	proofs   chan []receipt.Proof // has room for the one answer
-}
-
-// newCalls divides records by how many statements they need, fewest first, so that none waits for another's.
-func newCalls(ctx context.Context, v *receipt.Verifier, records []request.Record, f receipt.Format) (calls []*call) {
-	for i := range records {
-		chain, ok := records[i].Status.Chain()
-		if !ok || i >= MaxRecords {
-			panic("notary: a call has too many records, or a status that no receipt shows")
-		}
-		needs := v.NeedsOnDemand(chain, f)
-		at, found := slices.BinarySearchFunc(calls, needs, func(c *call, needs int) int { return c.needs - needs })
-		if !found {
-			calls = slices.Insert(calls, at, &call{ended: ctx.Done(), needs: needs, proofs: make(chan []receipt.Proof, 1)})
-		}
-		c := calls[at]
-		c.records, c.places = append(c.records, records[i]), append(c.places, i)
-	}
-	return calls
 }
 
 func (c *call) abandoned() bool {
@@ -108,7 +89,8 @@ type fact struct {
 }
 
 func factOf(r *request.Record) fact {
-	chain, _ := r.Status.Chain()
+	chain, provable := r.Status.Chain()
+	invariant.Assert(provable, "a notary is asked only for statuses that a receipt shows")
 	return fact{chain, r.Number}
 }
 
@@ -147,7 +129,7 @@ func (n *Notary) gather(ctx context.Context, calls []*call) {
 	timer, pause := time.NewTimer(0), askAgain
 	defer timer.Stop()
 	var statements []receipt.Statement
-	for len(calls) > 0 {
+	for len(calls) > 0 && len(statements) < n.verifier.WeakQuorum {
 		select {
 		case <-timer.C:
 			for member := range silent.All() {
@@ -165,26 +147,24 @@ func (n *Notary) gather(ctx context.Context, calls []*call) {
 		case <-ctx.Done():
 			return
 		}
-		calls = slices.DeleteFunc(calls, func(c *call) bool { return c.abandoned() || g.answer(c, statements) })
+		calls = slices.DeleteFunc(calls, (*call).abandoned)
+	}
+	for chain := range g.links {
+		g.links[chain].Statements = slices.Clip(statements)
+	}
+	for _, c := range calls {
+		g.answer(c)
 	}
 }
 
-// answer gives c its proofs, if the statements are enough.
-func (g *gathering) answer(c *call, statements []receipt.Statement) bool {
-	if len(statements) < c.needs {
-		return false
-	}
-	links := g.links
-	for chain := range links {
-		links[chain].Statements = statements[:c.needs:c.needs]
-	}
+// answer gives c its proofs, once the links have their statements.
+func (g *gathering) answer(c *call) {
 	proofs := make([]receipt.Proof, len(c.records))
 	for i := range c.records {
 		f := factOf(&c.records[i])
-		proofs[i] = receipt.Proof{Source: &links[f.chain], Index: g.indexes[f]}
+		proofs[i] = receipt.Proof{Source: &g.links[f.chain], Index: g.indexes[f]}
 	}
 	c.proofs <- proofs
-	return true
 }
 
 // hear passes a member's first statement of a gathering's heads on to it.

@@ -10,7 +10,6 @@
 package notary
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -18,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
@@ -34,13 +34,13 @@ const (
 
 var (
 	errBusy   = errors.New("notary: too many calls wait for receipts")
-	errTooFew = errors.New("notary: too few signers that make receipts on demand are in touch")
+	errTooFew = errors.New("notary: too few signers are in touch")
 )
 
 // Host is the signer that a notary works for. Its methods must be safe for concurrent use.
 type Host interface {
-	// Notaries returns the members, with the signer itself, that are in touch and understand a query.
-	Notaries(ctx context.Context) (order.Set, error)
+	// Notaries returns the members, with the signer itself, that are in touch.
+	Notaries() order.Set
 	// Send gives data to a peer's [Notary.Receive], or drops it. It doesn't block.
 	Send(to int, data []byte)
 	// Read returns the numbered requests as the ordered state has them.
@@ -90,44 +90,26 @@ func (n *Notary) Start() (stop func()) {
 	}
 }
 
-// Prove returns a proof of each record's status that makes a receipt of the format. The statuses must be
-// ones that have a chain, and the records at most [MaxRecords]. With an error, some proofs are zero.
-func (n *Notary) Prove(ctx context.Context, records []request.Record, f receipt.Format) ([]receipt.Proof, error) {
+// Prove returns a proof of each record's status. The statuses must be ones that have a chain, and the records
+// at most [MaxRecords].
+func (n *Notary) Prove(ctx context.Context, records []request.Record) ([]receipt.Proof, error) {
+	invariant.Assert(len(records) <= MaxRecords, "a call fits one query")
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	calls := newCalls(ctx, n.verifier, records, f)
-	notaries, err := n.host.Notaries(ctx)
-	if err != nil {
-		return nil, err
-	}
-	calls = slices.DeleteFunc(calls, func(c *call) bool {
-		failed := n.start(c, notaries)
-		err = cmp.Or(err, failed)
-		return failed != nil
-	})
-	proofs := make([]receipt.Proof, len(records))
-	for _, c := range calls { // the one that needs fewer is never the later
-		select {
-		case some := <-c.proofs:
-			for i, at := range c.places {
-				proofs[at] = some[i]
-			}
-		case <-ctx.Done():
-			return proofs, ctx.Err()
-		}
-	}
-	return proofs, err
-}
-
-func (n *Notary) start(c *call, notaries order.Set) error {
-	if c.notaries = notaries; notaries.Len() < c.needs {
-		return errTooFew
+	c := &call{ended: ctx.Done(), records: slices.Clone(records), notaries: n.host.Notaries(), proofs: make(chan []receipt.Proof, 1)}
+	if c.notaries.Len() < n.verifier.WeakQuorum {
+		return nil, errTooFew
 	}
 	select {
 	case n.calls <- c:
-		return nil
 	default:
-		return errBusy
+		return nil, errBusy
+	}
+	select {
+	case proofs := <-c.proofs:
+		return proofs, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }
 

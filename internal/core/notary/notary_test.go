@@ -2,7 +2,6 @@ package notary
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -63,7 +62,7 @@ type group struct {
 	queries  atomic.Int64
 }
 
-func (m *member) Notaries(context.Context) (order.Set, error) { return m.group.notaries, nil }
+func (m *member) Notaries() order.Set { return m.group.notaries }
 
 func (m *member) Send(to int, data []byte) {
 	if data[0] == tagStatement {
@@ -104,13 +103,13 @@ func run(t *testing.T, notaries, mute order.Set, test func(*group)) {
 }
 
 // prove asks member 0, and checks whatever receipts come.
-func (g *group) prove(list []request.Record, f receipt.Format) error {
-	proofs, err := g.members[0].Prove(g.Context(), list, f)
+func (g *group) prove(list []request.Record) error {
+	proofs, err := g.members[0].Prove(g.Context(), list)
 	if err != nil {
 		return err
 	}
 	left := len(list)
-	for _, covered := range receipt.Cover(proofs, f) {
+	for _, covered := range receipt.Cover(proofs) {
 		var facts []receipt.Fact
 		for _, i := range covered.Items {
 			facts, left = append(facts, list[i].Fact()), left-1
@@ -119,8 +118,8 @@ func (g *group) prove(list []request.Record, f receipt.Format) error {
 		if err == nil {
 			err = secrets.Charter.NewVerifier().Check(r, facts)
 		}
-		if f == receipt.Bound && err != nil || f == receipt.Unbound && !errors.Is(err, receipt.ErrUnbound) {
-			g.Errorf("format %d: %v", f, err)
+		if err != nil {
+			g.Error(err)
 		}
 	}
 	if left != 0 {
@@ -129,25 +128,12 @@ func (g *group) prove(list []request.Record, f receipt.Format) error {
 	return nil
 }
 
-func TestThreeSignersProveAnyRecordAndFiveDoInTheOldFormat(t *testing.T) {
+func TestThreeSignersProveAnyRecord(t *testing.T) {
 	for notaries := 2; notaries <= 5; notaries++ {
 		run(t, order.Everyone(notaries), 0, func(g *group) {
-			for f, needs := range map[receipt.Format]int{receipt.Bound: 3, receipt.Unbound: 5} {
-				began := time.Now()
-				if err := g.prove(records(1, 100), f); (err == nil) != (notaries >= needs) || time.Since(began) > 2*transit {
-					g.Errorf("%d signers, format %d: %v after %v", notaries, f, err, time.Since(began))
-				}
-			}
-		})
-	}
-}
-
-func TestARefusalHasItsReceiptBesideAConfirmationThatNeedsMoreSigners(t *testing.T) {
-	for notaries, mute := range map[order.Set]order.Set{order.Everyone(4): 0, order.Everyone(7): 0b1110000} {
-		run(t, notaries, mute, func(g *group) {
-			proofs, err := g.members[0].Prove(g.Context(), []request.Record{record(1), record(3)}, receipt.Unbound)
-			if err == nil || len(proofs) != 2 || proofs[0].Source != nil || !proofs[1].Gives(receipt.Unbound) {
-				g.Errorf("%07b: %v, %v", notaries, proofs, err)
+			began := time.Now()
+			if err := g.prove(records(1, 100)); (err == nil) != (notaries >= 3) || time.Since(began) > 2*transit {
+				g.Errorf("%d signers: %v after %v", notaries, err, time.Since(began))
 			}
 		})
 	}
@@ -162,7 +148,7 @@ func TestNoHonestSignerVouchesForAFalsehood(t *testing.T) {
 	} {
 		run(t, order.Everyone(size), 0, func(g *group) {
 			list := records(1, 2)
-			if lie(&list[1]); g.prove(list, receipt.Bound) == nil {
+			if lie(&list[1]); g.prove(list) == nil {
 				g.Errorf("%s: it is proved", name)
 			}
 			if signed := g.members[1].signed.Load(); signed > 0 && (name == "confirmed" || name == "unknown") {
@@ -178,7 +164,7 @@ func TestSignersThatAreBehindAreAskedAgain(t *testing.T) {
 			m.behind.Store(true)
 			time.AfterFunc(askAgain/2, func() { m.behind.Store(false) })
 		}
-		if err := g.prove(records(1, 1), receipt.Unbound); err != nil {
+		if err := g.prove(records(1, 1)); err != nil {
 			g.Error(err)
 		}
 	})
@@ -197,7 +183,7 @@ func TestLiarsCannotSpoilAReceipt(t *testing.T) {
 				g.members[0].Receive(6, encodeStatement(g.members[1].verifier.Alone(1, heads)))
 			}
 		})
-		if err := g.prove(list, receipt.Unbound); err != nil {
+		if err := g.prove(list); err != nil {
 			g.Error(err)
 		}
 	})
@@ -209,7 +195,7 @@ func TestCallsShareQueries(t *testing.T) {
 		var work sync.WaitGroup
 		for i := range uint64(calls) {
 			work.Go(func() {
-				if err := g.prove(records(1+25*i, 30), receipt.Format(1+i%2)); err != nil {
+				if err := g.prove(records(1+25*i, 30)); err != nil {
 					g.Error(err)
 				}
 			})

@@ -17,7 +17,7 @@ type Format byte
 
 // The formats.
 const (
-	// Unbound names only the treasury's address, which any charter with the same keys has too.
+	// Unbound names only the treasury's address, which any charter with the same keys has too. It is only read.
 	Unbound Format = 1
 	// Bound adds each statement's preimage, and with it the charter's fingerprint.
 	Bound Format = 2
@@ -139,8 +139,8 @@ type Proof struct {
 	Index  int
 }
 
-// Gives reports whether p makes a receipt of the format.
-func (p Proof) Gives(f Format) bool { return p.Source != nil && (f == Unbound || p.Source.Bound()) }
+// Complete reports whether p makes a receipt. Statements that came in a stored certificate lack their preimages.
+func (p Proof) Complete() bool { return p.Source != nil && p.Source.Bound() }
 
 // Covered is a receipt, and which items of a list it proves, in the order of its facts.
 type Covered struct {
@@ -148,9 +148,9 @@ type Covered struct {
 	Items   []int
 }
 
-// Cover returns a receipt for each source among the proofs. An item that repeats an earlier one's
-// fact is left out. Each has the wanted format if its source allows, and is [Unbound] otherwise.
-func Cover(proofs []Proof, wanted Format) []Covered {
+// Cover returns a receipt for each source among the complete proofs. An item that repeats an earlier one's
+// fact is left out.
+func Cover(proofs []Proof) []Covered {
 	var sources []*Source
 	items := map[*Source][]int{}
 	for from, to := 0, 0; from < len(proofs); from = to { // neighbours mostly share a source
@@ -158,7 +158,7 @@ func Cover(proofs []Proof, wanted Format) []Covered {
 		for to < len(proofs) && proofs[to].Source == s {
 			to++
 		}
-		if s == nil {
+		if !proofs[from].Complete() {
 			continue
 		}
 		if items[s] == nil {
@@ -174,10 +174,7 @@ func Cover(proofs []Proof, wanted Format) []Covered {
 	for i, s := range sources {
 		slices.SortStableFunc(items[s], func(a, b int) int { return cmp.Compare(proofs[a].Index, proofs[b].Index) })
 		shown := slices.CompactFunc(items[s], func(a, b int) bool { return proofs[a].Index == proofs[b].Index })
-		r := &Receipt{Format: Unbound, Seal: s.Seal, Leaves: s.Tree.Len(), Indexes: make([]int, len(shown))}
-		if s.Bound() {
-			r.Format = wanted
-		}
+		r := &Receipt{Format: Bound, Seal: s.Seal, Leaves: s.Tree.Len(), Indexes: make([]int, len(shown))}
 		for j, item := range shown {
 			r.Indexes[j] = proofs[item].Index
 		}

@@ -55,7 +55,7 @@ func prove(s *Source, all []Fact, indexes ...int) (*Receipt, []Fact) {
 	for _, index := range indexes {
 		proofs = append(proofs, Proof{s, index})
 	}
-	covered := Cover(proofs, Bound)[0]
+	covered := Cover(proofs)[0]
 	var facts []Fact
 	for _, item := range covered.Items {
 		facts = append(facts, all[indexes[item]])
@@ -153,11 +153,11 @@ func TestAReceiptProvesNothingUnderAnotherCharterWithTheSameKeys(t *testing.T) {
 	}
 }
 
-func TestAStatementWithoutItsPreimageLeavesAReceiptUnbound(t *testing.T) {
-	s, all := source(Outcomes, 3, 0, 1, 2)
+func TestAStatementWithoutItsPreimageMakesNoReceipt(t *testing.T) {
+	s, _ := source(Outcomes, 3, 0, 1, 2)
 	s.Statements[1].Preimage = ""
-	if r, _ := prove(s, all, 1); r.Format != Unbound || (Proof{Source: s}).Gives(Bound) {
-		t.Errorf("it has format %d", r.Format)
+	if p := (Proof{Source: s}); p.Complete() || len(Cover([]Proof{p})) > 0 {
+		t.Error("it makes one")
 	}
 }
 

@@ -40,16 +40,6 @@ func (v *Verifier) Needs(c Chain) int {
 	return v.WeakQuorum
 }
 
-// NeedsOnDemand is [Verifier.Needs] for a link that is made on demand. An honest signer signs that only
-// once the order holds its facts, and then every later read shows them. But readers of the format
-// [Unbound] know only the chains' rule.
-func (v *Verifier) NeedsOnDemand(c Chain, f Format) int {
-	if f == Unbound {
-		return v.Needs(c)
-	}
-	return v.WeakQuorum
-}
-
 // Check returns nil if r proves the facts, which are in the order of its indexes, under v's charter.
 func (v *Verifier) Check(r *Receipt, facts []Fact) error {
 	root, err := r.rebuild(facts, nil)
@@ -57,8 +47,9 @@ func (v *Verifier) Check(r *Receipt, facts []Fact) error {
 		return err
 	}
 	needs := v.Needs(r.Chain)
+	// An honest signer signs on demand only what the order holds, and then every later read shows it.
 	if r.Height == OnDemand {
-		needs = v.NeedsOnDemand(r.Chain, r.Format)
+		needs = v.WeakQuorum
 	}
 	if err := v.checkCertificate(r.Chain, r.Head(root), &r.Certificate, needs); err != nil {
 		return err

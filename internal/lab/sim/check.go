@@ -186,12 +186,16 @@ func (w *world) checkProof(n *node, record request.Record) {
 	if record.Proof.Source == nil || !w.oneIn(16) {
 		return
 	}
+	if source := record.Proof.Source; !source.Bound() {
+		if w.count("status: receipt left to the notary"); source.Chain == receipt.Confirmations || !n.process.mayLackPreimages(source.Statements) {
+			w.fail("%v has a proof of chain %d for %s that names no charter", n, source.Chain, record.ID)
+		}
+		return
+	}
 	w.count("status: receipt checked")
-	r := receipt.Cover([]receipt.Proof{record.Proof}, receipt.Bound)[0].Receipt
+	r := receipt.Cover([]receipt.Proof{record.Proof})[0].Receipt
 	err := w.verifier.Check(r, []receipt.Fact{record.Fact()})
-	if errors.Is(err, receipt.ErrUnbound) && n.process.mayLackPreimages(r.Statements) {
-		w.count("status: receipt unbound")
-	} else if err != nil || (r.Chain == receipt.Confirmations) != (record.Status == request.Confirmed) {
+	if err != nil || (r.Chain == receipt.Confirmations) != (record.Status == request.Confirmed) {
 		w.fail("%v gives a receipt of chain %d for %s as %v: %v", n, r.Chain, record.ID, record.Status, err)
 	}
 }

@@ -32,7 +32,7 @@ type Group interface {
 	Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error)
 	Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error)
 	Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error)
-	Prove(ctx context.Context, records []request.Record, f receipt.Format) ([]receipt.Proof, error)
+	Prove(ctx context.Context, records []request.Record) ([]receipt.Proof, error)
 	View(ctx context.Context, read func(*treasury.Treasury) error) error
 	ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error
 	Follow(ctx context.Context, after uint64, f treasury.Filter, each func(events []treasury.Event, cursor uint64) error) error

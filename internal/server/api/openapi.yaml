@@ -30,7 +30,6 @@ paths:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_ms"
         - $ref: "#/components/parameters/receipts"
-        - $ref: "#/components/parameters/receiptFormat"
       requestBody:
         required: true
         content:
@@ -84,7 +83,6 @@ paths:
       - $ref: "#/components/parameters/wait"
       - $ref: "#/components/parameters/timeout_ms"
       - $ref: "#/components/parameters/receipts"
-      - $ref: "#/components/parameters/receiptFormat"
       - name: Quorate-Item-Errors
         in: header
         description: With true, an id that is `ambiguous` has that error in its own result. Otherwise the call is `forbidden`.
@@ -179,7 +177,6 @@ paths:
         An endless stream in the ledger's order. A line has up to 1,000 confirmations of one entry of
         the ledger. One with none comes at least every 100 ms from a healthy signer.
       parameters:
-        - $ref: "#/components/parameters/receiptFormat"
         - $ref: "#/components/parameters/requester"
         - name: after
           in: query
@@ -412,11 +409,6 @@ components:
         Add receipts for the results that are received, confirmed or refused, at any age. An old
         one lacks its receipt while too few signers are in touch.
       schema: { type: boolean, default: false }
-    receiptFormat:
-      name: Quorate-Receipt-Format
-      in: header
-      description: With 2, receipts name the charter. Format 1 names only the treasury's address.
-      schema: { type: integer, enum: [1, 2], default: 1 }
   responses:
     Results:
       description: One result for each item or id, in order.

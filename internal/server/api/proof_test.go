@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -34,8 +33,8 @@ func (h *harness) proved(a wire.Results, want ...int) {
 			f.Vout = result.Vout
 			facts = append(facts, f)
 		}
-		if err := h.Charter().NewVerifier().Check(r, facts); !errors.Is(err, receipt.ErrUnbound) {
-			h.Fatalf("a call without the header gets format 1 that holds, and not: %v", err)
+		if err := h.Charter().NewVerifier().Check(r, facts); err != nil {
+			h.Fatalf("a call without the header gets a receipt that proves nothing: %v", err)
 		}
 		got = append(got, sent.Results...)
 	}

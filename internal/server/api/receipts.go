@@ -10,29 +10,21 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-func (c *call) receiptFormat() receipt.Format {
-	if c.r.Header.Get(wire.HeaderReceiptFormat) == wire.BoundReceipts {
-		return receipt.Bound
-	}
-	return receipt.Unbound
-}
-
 // prove has the group sign for those answers whose proof this signer doesn't hold. Like await it can't
 // fail: an answer without a receipt is still true, and several signers can bear it out.
 func (c *call) prove(answers []request.Answer) {
-	format := c.receiptFormat()
 	var lacking []*request.Answer
 	var records []request.Record
 	for i := range answers {
 		a := &answers[i]
-		if _, provable := a.Status.Chain(); provable && !a.Proof.Gives(format) {
+		if _, provable := a.Status.Chain(); provable && !a.Proof.Complete() {
 			lacking, records = append(lacking, a), append(records, a.Record)
 		}
 	}
 	if lacking == nil {
 		return
 	}
-	proofs, _ := c.group.Prove(c.r.Context(), records, format)
+	proofs, _ := c.group.Prove(c.r.Context(), records)
 	for i, p := range proofs {
 		lacking[i].Proof = p
 	}
@@ -40,7 +32,6 @@ func (c *call) prove(answers []request.Answer) {
 
 // appendReceipts appends the field "receipts", for those answers that have a proof.
 func (c *call) appendReceipts(out []byte, answers []request.Answer) []byte {
-	format := c.receiptFormat()
 	proofs := make([]receipt.Proof, len(answers))
 	for i := range answers {
 		proofs[i] = answers[i].Proof
@@ -48,13 +39,13 @@ func (c *call) appendReceipts(out []byte, answers []request.Answer) []byte {
 	encoded := scratch.Get()
 	defer scratch.Put(encoded)
 	out = append(out, `,"receipts":[`...)
-	for i, covered := range receipt.Cover(proofs, format) {
+	for i, covered := range receipt.Cover(proofs) {
 		if i > 0 {
 			out = append(out, ',')
 		}
 		*encoded = covered.Receipt.Append((*encoded)[:0])
 		r := wire.Receipt{Receipt: *encoded, Results: covered.Items}
-		if c.submitted != nil && format == receipt.Bound && covered.Receipt.Chain == receipt.Outcomes {
+		if c.submitted != nil && covered.Receipt.Chain == receipt.Outcomes {
 			r.Batch = proofs[covered.Items[0]].Source.Tree.BatchPath(c.submitted.Signature)
 		}
 		out = appendReceipt(out, &r)

@@ -15,8 +15,8 @@ var errNoOrderedState = &request.Error{Code: request.CodeRecovering, Message: "t
 
 // Prove returns a proof for each record, of any age, which this signer has given as received, refused or
 // confirmed. It takes one exchange with the peers, and no round.
-func (s *Signer) Prove(ctx context.Context, records []request.Record, f receipt.Format) ([]receipt.Proof, error) {
-	return s.notary.Prove(ctx, records, f)
+func (s *Signer) Prove(ctx context.Context, records []request.Record) ([]receipt.Proof, error) {
+	return s.notary.Prove(ctx, records)
 }
 
 // notaryHost is the signer, as its notary sees it.
@@ -26,14 +26,14 @@ var _ notary.Host = notaryHost{}
 
 func (h notaryHost) Send(to int, data []byte) { h.links.Send(to, peer.Live, data) }
 
-func (h notaryHost) Notaries(context.Context) (order.Set, error) {
+func (h notaryHost) Notaries() order.Set {
 	notaries := order.Set(0).With(h.self)
 	for member, link := range h.links.Peers() {
 		if link.Heard {
 			notaries = notaries.With(member)
 		}
 	}
-	return notaries, nil
+	return notaries
 }
 
 func (h notaryHost) Read(ctx context.Context, numbers []uint64) (notary.Page, error) {

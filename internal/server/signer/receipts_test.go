@@ -46,7 +46,7 @@ func TestThreeSignersGiveReceiptsWithoutAQuorum(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	proofs, err := g.Signer(0).Prove(g.Context(), records, receipt.Bound)
+	proofs, err := g.Signer(0).Prove(g.Context(), records)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -54,7 +54,7 @@ func TestThreeSignersGiveReceiptsWithoutAQuorum(t *testing.T) {
 	for i := range records {
 		facts[i] = records[i].Fact()
 	}
-	if err := g.Charter.NewVerifier().Check(receipt.Cover(proofs, receipt.Bound)[0].Receipt, facts); err != nil {
+	if err := g.Charter.NewVerifier().Check(receipt.Cover(proofs)[0].Receipt, facts); err != nil {
 		t.Error(err)
 	}
 }

@@ -66,7 +66,7 @@ func statement(v *receipt.Verifier, member int, key ed25519.PrivateKey, heads re
 }
 
 // Prove gives each record a link of its own, made on demand, unless one is false.
-func (g *Group) Prove(_ context.Context, records []request.Record, _ receipt.Format) ([]receipt.Proof, error) {
+func (g *Group) Prove(_ context.Context, records []request.Record) ([]receipt.Proof, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	proofs := make([]receipt.Proof, len(records))

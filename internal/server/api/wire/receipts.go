@@ -1,7 +1,7 @@
 package wire
 
-// A call asks for receipts that name the charter with this header and value. It is no query parameter,
-// because signers of release 0.2.0 refuse those that they don't know.
+// Clients send this header, which signers no longer read. Without it, those of 0.3.0 and 0.4.0 give receipts
+// that name no charter.
 const (
 	HeaderReceiptFormat = "Quorate-Receipt-Format"
 	BoundReceipts       = "2"
