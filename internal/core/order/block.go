@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// BlockFormat is the first byte of an encoded block. Format 1 attests nothing, and is only read.
+	// BlockFormat is the first byte of an encoded block.
 	BlockFormat = 2
 	// MaxPayload is the most that one block carries, in bytes.
 	MaxPayload = 768 << 10
@@ -37,6 +37,16 @@ type Group struct {
 	// These are zero in a group's first era, whose ID is the charter's fingerprint.
 	Charter [32]byte // that fingerprint
 	Base    uint64   // the last epoch before the era
+
+	Earlier EarlierFormat // nil refuses such blocks
+}
+
+// EarlierFormat says how blocks were signed before [BlockFormat], when they attested nothing.
+type EarlierFormat interface {
+	// Hash returns the hash of a block's encoding without its signature.
+	Hash(unsigned []byte) [32]byte
+	// Message returns what the author signed.
+	Message(group, block [32]byte) []byte
 }
 
 func (g *Group) size() int { return len(g.Keys) }
@@ -118,14 +128,14 @@ func (g *Group) Seal(b *Block, key ed25519.PrivateKey) {
 // own, because the history of epochs keeps payloads and not blocks.
 func (g *Group) hash(b *Block, unsigned []byte) {
 	b.PayloadHash = sha256.Sum256(b.Payload)
-	if b.Format == 1 {
-		b.Hash = sha256.Sum256(unsigned)
+	if b.Format != BlockFormat {
+		b.Hash = g.Earlier.Hash(unsigned)
 		return
 	}
 	b.Hash = sha256.Sum256(g.preimage(b, unsigned))
 }
 
-// Preimage returns what the hash of a whole block, of format 2, is the hash of. It begins with the
+// Preimage returns what the hash of a whole block, of [BlockFormat], is the hash of. It begins with the
 // charter's fingerprint in every era, since clients look for that in a receipt.
 func (g *Group) Preimage(b *Block) []byte {
 	return g.preimage(b, b.Bytes[:len(b.Bytes)-ed25519.SignatureSize])
@@ -141,8 +151,8 @@ func (g *Group) preimage(b *Block, unsigned []byte) []byte {
 }
 
 func (g *Group) statement(b *Block) []byte {
-	if b.Format == 1 {
-		return slices.Concat([]byte("quorate block\n"), g.ID[:], b.Hash[:])
+	if b.Format != BlockFormat {
+		return g.Earlier.Message(g.ID, b.Hash)
 	}
 	return receipt.Message(g.Treasury, b.Hash, b.Attested)
 }
@@ -151,7 +161,7 @@ func (g *Group) statement(b *Block) []byte {
 func (g *Group) Decode(data []byte) (*Block, error) {
 	r := codec.NewReader(data)
 	format := int(r.Byte())
-	if !IsBlock(data) {
+	if !IsBlock(data) || format != BlockFormat && g.Earlier == nil {
 		r.Fail("unknown block format %d", format)
 	}
 	b := &Block{Ref: Ref{Round: ReadRound(r), Author: r.Int(g.size() - 1)}, Format: format, Urgent: r.Bool(), Bytes: data}
@@ -159,7 +169,7 @@ func (g *Group) Decode(data []byte) (*Block, error) {
 	for i := range b.Parents {
 		b.Parents[i] = g.ReadRef(r)
 	}
-	if format > 1 {
+	if format == BlockFormat {
 		b.Attested = r.Bytes(maxAttested)
 	}
 	b.Payload = r.Bytes(MaxPayload)

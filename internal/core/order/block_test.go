@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"reflect"
 	"testing"
 )
@@ -80,4 +81,21 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("one block decided epoch %d", e.Round)
 		}
 	})
+}
+
+type anyFormat struct{}
+
+func (anyFormat) Hash([]byte) [32]byte         { return [32]byte{7} }
+func (anyFormat) Message(_, _ [32]byte) []byte { return nil }
+
+func TestAnEarlierFormatIsReadOnlyByAGroupThatIsToldOfIt(t *testing.T) {
+	g, _ := testGroup(7, 5, 256)
+	data := append([]byte{BlockFormat - 1, 1, 0, 0, 0, 0}, make([]byte, ed25519.SignatureSize)...)
+	if _, err := g.Decode(data); err == nil {
+		t.Error("a block that attests nothing is read")
+	}
+	g.Earlier = anyFormat{}
+	if b, err := g.Decode(data); err != nil || b.Hash != g.Earlier.Hash(nil) {
+		t.Errorf("got %+v, %v", b, err)
+	}
 }

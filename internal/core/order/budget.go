@@ -1,5 +1,9 @@
 package order
 
+import (
+	"quorate/internal/base/invariant"
+)
+
 // Liars can sign any number of twins, and of blocks whose parents never come. A signer holds such a
 // block only on the budget of its author, or of the author of a waiting block that descends from it.
 // Who delivered it doesn't matter. So an honest signer's budget pays only for the history of its own
@@ -68,7 +72,7 @@ func (bs *budgets) chargeWithin(payer int, v *vertex, room, beyond int) bool {
 }
 
 func (bs *budgets) chargeTo(payer int, v *vertex, charge int) {
-	assert(v.charge == 0, "a block is on one budget at most")
+	invariant.Assert(v.charge == 0, "a block is on one budget at most")
 	v.payer, v.charge = payer, charge
 	bs.charged[payer] += v.charge
 }
@@ -76,5 +80,5 @@ func (bs *budgets) chargeTo(payer int, v *vertex, charge int) {
 func (bs *budgets) refund(v *vertex) {
 	bs.charged[v.payer] -= v.charge
 	v.charge = 0
-	assert(bs.charged[v.payer] >= 0, "a budget gets back only what it was charged")
+	invariant.Assert(bs.charged[v.payer] >= 0, "a budget gets back only what it was charged")
 }

@@ -1,5 +1,9 @@
 package order
 
+import (
+	"quorate/internal/base/invariant"
+)
+
 // Epoch is what the slots of one round ordered.
 type Epoch struct {
 	Round  uint64
@@ -27,7 +31,7 @@ type slot struct {
 
 // weigh counts a newly accepted block's evidence about the two rounds before it.
 func (c *committer) weigh(v *vertex) {
-	assert(v.accepted, "evidence comes only from accepted blocks")
+	invariant.Assert(v.accepted, "evidence comes only from accepted blocks")
 	if v.Round <= c.next {
 		return
 	}
@@ -72,7 +76,7 @@ func (c *committer) slotAuthor(r uint64, i int) int {
 func (c *committer) decided() Epoch {
 	slots := c.rounds[c.next].slots
 	return c.collect(func(author int) *vertex {
-		assert(slots[author].decided, "an epoch's slots are all decided")
+		invariant.Assert(slots[author].decided, "an epoch's slots are all decided")
 		return slots[author].block
 	})
 }

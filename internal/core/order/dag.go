@@ -5,6 +5,8 @@ import (
 	"container/list"
 	"slices"
 	"time"
+
+	"quorate/internal/base/invariant"
 )
 
 const (
@@ -260,7 +262,7 @@ func (d *dag) hold(v *vertex) {
 // takePlace makes v the first complete block of its place, which is on no budget.
 func (d *dag) takePlace(v *vertex) *round {
 	row := d.round(v.Round)
-	assert(!row.authors.Has(v.Author), "a place has one first block")
+	invariant.Assert(!row.authors.Has(v.Author), "a place has one first block")
 	row.vertices, row.holders[v.Author], row.authors = append(row.vertices, v), v, row.authors.With(v.Author)
 	d.latest[v.Author] = max(d.latest[v.Author], v.Round)
 	d.budgets.refund(v)
@@ -269,7 +271,7 @@ func (d *dag) takePlace(v *vertex) *round {
 
 // join accepts v, whose parents in unsettled places are given.
 func (d *dag) join(v *vertex, parents []*vertex) {
-	assert(v.complete && !v.accepted, "a block is accepted once, when it is complete")
+	invariant.Assert(v.complete && !v.accepted, "a block is accepted once, when it is complete")
 	v.accepted, v.keptFor, v.serial = true, d.group.nobody(), d.accepts
 	d.accepts++
 	if !v.stored {

@@ -3,6 +3,8 @@ package order
 import (
 	"slices"
 	"time"
+
+	"quorate/internal/base/invariant"
 )
 
 const (
@@ -200,7 +202,7 @@ func (p *pacer) stalled(now time.Time) bool {
 
 // noteProposal learns that the signer makes its block of round r.
 func (p *pacer) noteProposal(now time.Time, r uint64) {
-	assert(r > p.last, "a signer makes one block in a round")
+	invariant.Assert(r > p.last, "a signer makes one block in a round")
 	if r > p.top && p.top > p.group.Base {
 		p.timely &^= p.awaited()
 	}

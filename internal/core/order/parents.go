@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"slices"
 	"time"
+
+	"quorate/internal/base/invariant"
 )
 
 // Peers can accept a block only with its whole unsettled history, and any of that may be a twin to
@@ -218,7 +220,7 @@ func (c *choice) link() []Ref {
 	}
 	var refs []Ref
 	for _, v := range c.parents {
-		assert(v.accepted && !v.twin, "a signer references only the first accepted block of a place")
+		invariant.Assert(v.accepted && !v.twin, "a signer references only the first accepted block of a place")
 		refs = append(refs, v.Ref)
 	}
 	slices.SortFunc(refs, compareRefs)

@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"time"
 
+	"quorate/internal/base/invariant"
 	"quorate/internal/base/rate"
 )
 
@@ -66,7 +67,7 @@ func (q *fetchQueue) Pop() any {
 
 // schedule puts w in the queue of each of its backers, to be asked for at the given time.
 func (f *fetcher) schedule(w *want, at time.Time) {
-	assert(w.live > 0, "only an open want is scheduled")
+	invariant.Assert(w.live > 0, "only an open want is scheduled")
 	f.unschedule(w)
 	w.askAt, w.queues = at, w.backers
 	for backer := range w.queues.All() {

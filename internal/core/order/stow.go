@@ -1,5 +1,9 @@
 package order
 
+import (
+	"quorate/internal/base/invariant"
+)
+
 // A liar can skip hundreds of rounds and then fill them with the largest blocks, or with their twins. The
 // order may need them all, so they can't be refused. It keeps only their references in memory, and has the
 // caller put the rest on its disk. That begins once one author's unordered blocks take a budget's worth of
@@ -50,7 +54,7 @@ func (s *stowage) house(v *vertex, settled bool) {
 func (s *stowage) vacate(v *vertex) {
 	s.resident[v.Author] -= v.resident
 	v.resident = 0
-	assert(s.resident[v.Author] >= 0, "an author gets back only the memory that its blocks took")
+	invariant.Assert(s.resident[v.Author] >= 0, "an author gets back only the memory that its blocks took")
 	if v.gone && v.stowed() {
 		s.unstowed = append(s.unstowed, v.Stowed)
 	}

@@ -3,6 +3,8 @@ package order
 import (
 	"container/list"
 	"slices"
+
+	"quorate/internal/base/invariant"
 )
 
 // A twin that is accepted goes to the disk, and comes back at every start until its round is pruned.
@@ -100,7 +102,7 @@ func (t *twinStore) shedTwins(epochs uint64) {
 }
 
 func (t *twinStore) enterBucket(v *vertex) {
-	assert(v.accepted && v.inBucket == nil && t.Settled(v.Ref), "only an accepted twin in a settled place enters a bucket, and once")
+	invariant.Assert(v.accepted && v.inBucket == nil && t.Settled(v.Ref), "only an accepted twin in a settled place enters a bucket, and once")
 	t.budgets.refund(v)
 	s := &t.buckets[v.keptFor]
 	v.inBucket, s.bytes = s.PushBack(v), s.bytes+v.budgetCost()

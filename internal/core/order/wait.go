@@ -4,6 +4,8 @@ import (
 	"container/list"
 	"slices"
 	"time"
+
+	"quorate/internal/base/invariant"
 )
 
 const (
@@ -51,7 +53,7 @@ func (l *waitlist) beginWait(now time.Time, v *vertex) {
 		v.wants, v.missing = append(v.wants, w), v.missing+1
 		l.fetcher.back(now, w, backers, v.sender)
 	}
-	assert(v.missing > 0, "a waiting block lacks a parent")
+	invariant.Assert(v.missing > 0, "a waiting block lacks a parent")
 }
 
 // endWait takes v, complete or given up, from among the waiting blocks.
@@ -79,7 +81,7 @@ func (l *waitlist) resolve(w *want, ready []*vertex) []*vertex {
 	l.steps += len(w.waiters)
 	for _, v := range w.waiters {
 		v.missing--
-		assert(v.missing >= 0, "a block counts each of its open wants")
+		invariant.Assert(v.missing >= 0, "a block counts each of its open wants")
 		if v.missing == 0 && !v.gone {
 			ready = append(ready, v)
 		}
@@ -117,7 +119,7 @@ func (l *waitlist) expire(now time.Time) time.Time {
 }
 
 func (l *waitlist) giveUp(now time.Time, v *vertex) {
-	assert(!v.complete, "a complete block is never given up")
+	invariant.Assert(!v.complete, "a complete block is never given up")
 	l.drop(v)
 	l.steps += len(v.wants)
 	for _, w := range v.wants {

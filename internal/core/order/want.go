@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"quorate/internal/base/invariant"
 )
 
 // want is a parent that isn't complete. It may be here, and wait for parents of its own.
@@ -35,7 +37,7 @@ func (f *fetcher) openWant(now time.Time, ref Ref) *want {
 }
 
 func (f *fetcher) closeWant(w *want) {
-	assert(w.live > 0, "a want is closed once")
+	invariant.Assert(w.live > 0, "a want is closed once")
 	f.unschedule(w)
 	w.waiters, w.live = nil, 0
 	twins := f.wanted[w.ref.place()]

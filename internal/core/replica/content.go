@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	"quorate/internal/base/codec"
@@ -49,9 +48,6 @@ type contents struct{ charter *charter.Charter }
 func (c contents) Verify(b *order.Block) error { return content(b).Payload.Verify(c.charter) }
 
 func (c contents) Decode(b *order.Block) error {
-	if b.Format != order.BlockFormat { // another would attest nothing
-		return fmt.Errorf("block: its format is %d, not %d", b.Format, order.BlockFormat)
-	}
 	r := codec.NewReader(b.Payload)
 	var incarnation [4]byte
 	r.Fill(incarnation[:])

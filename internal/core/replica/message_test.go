@@ -96,8 +96,5 @@ func TestAMarkAndItsDoubtAreSeparateFields(t *testing.T) {
 		if read := content(b).Word(); read != own.Word() {
 			t.Errorf("%+v is read as %+v", own.Word(), read)
 		}
-		if b.Format--; (contents{seven.Charter}).Decode(b) == nil {
-			t.Error("a block of an earlier format is read")
-		}
 	}
 }

@@ -1,7 +1,9 @@
 package cut
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"quorate/internal/base/codec"
 	"quorate/internal/core/group"
@@ -39,7 +41,20 @@ func (c *Content) Append(dst []byte) []byte {
 func content(b *order.Block) *Content { return b.Content.(*Content) }
 
 // NewParser returns the parser for the messages of the old order.
-func NewParser(c *charter.Charter) *group.Parser { return group.NewParser(c, contents{c}) }
+func NewParser(c *charter.Charter) *group.Parser {
+	p := group.NewParser(c, contents{c})
+	p.Group.Earlier = format1{}
+	return p
+}
+
+// format1 is how release 0.1.0 signed its blocks.
+type format1 struct{}
+
+func (format1) Hash(unsigned []byte) [32]byte { return sha256.Sum256(unsigned) }
+
+func (format1) Message(group, block [32]byte) []byte {
+	return slices.Concat([]byte("quorate block\n"), group[:], block[:])
+}
 
 // contents is the [group.Codec] of a [Content].
 type contents struct{ charter *charter.Charter }
