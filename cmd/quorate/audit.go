@@ -75,10 +75,7 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (live.Repor
 		return live.Report{}, err
 	}
 	defer nodes.close()
-	sources := live.Sources{Charter: s.Charter(), List: s.List, Ledger: nodes.own, Others: map[string]live.Node{}}
-	for script, node := range nodes.others {
-		sources.Others[script] = node
-	}
+	sources := live.Sources{Charter: s.Charter(), List: s.List, Ledger: nodes.own, Others: nodes.others}
 	sources.Successor = func(ctx context.Context) (string, error) {
 		_, rules, err := readRules(ctx, s, s.RulesInForce)
 		return rules.Successor, err

@@ -10,9 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/chain/remote"
+	"quorate/internal/chain"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
 	"quorate/internal/ops/review"
 	"quorate/internal/server/host"
@@ -109,9 +110,9 @@ func (f charterFlags) addOpening(ctx context.Context, c *charter.Charter) (*char
 	if err != nil {
 		return nil, err
 	}
-	node := remote.New(f.ledger, pin)
+	node := chain.Open(directory.Endpoint{Address: f.ledger, Key: pin})
 	defer node.Close()
-	view := node.Treasury(c.Wallet().Script())
+	view := node.Watch(c.Wallet().Script())
 	head, err := view.Head(ctx)
 	if err != nil {
 		return nil, err

@@ -13,7 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
-	"quorate/internal/chain/remote"
+	"quorate/internal/chain"
+	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
@@ -68,12 +69,12 @@ func (f *treasuryFlags) loadDirectory() (*directory.Directory, *directory.Treasu
 }
 
 // openLedger returns a client of the treasury's ledger node, and the treasury's charter.
-func (f *treasuryFlags) openLedger() (*remote.Client, *charter.Charter, error) {
+func (f *treasuryFlags) openLedger() (ledger.Node, *charter.Charter, error) {
 	_, t, err := f.loadDirectory()
 	if err != nil {
 		return nil, nil, err
 	}
-	return remote.New(t.Ledger.Address, t.Ledger.Key), t.Charter, nil
+	return chain.Open(t.Ledger), t.Charter, nil
 }
 
 // clientFlags are the flags of every command that talks to a running group.
@@ -171,7 +172,7 @@ func ask[T any](ctx context.Context, s session, call func(context.Context) (T, e
 
 func classify(err error) error {
 	no, answered := errors.AsType[*client.Error](err)
-	if answered && !no.Final() || errors.Is(err, remote.ErrNoAnswer) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+	if answered && !no.Final() || errors.Is(err, ledger.ErrNoAnswer) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return exitError{err, exitUnknown}
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/remote"
+	"quorate/internal/core/ledger"
 	"quorate/internal/identity/keys"
 )
 
@@ -69,7 +70,7 @@ func (f *faucetFlags) mint(ctx context.Context) error {
 	ctx, stop := node.WhileAnswering(ctx, script, time.Minute)
 	defer stop()
 	err = node.MintMany(ctx, script, f.id, bitcoin.Amount(f.amount), f.count)
-	if errors.Is(err, remote.ErrNoAnswer) {
+	if errors.Is(err, ledger.ErrNoAnswer) {
 		return fmt.Errorf("%w; to try again without minting twice, use --id %s", err, f.id)
 	}
 	return err

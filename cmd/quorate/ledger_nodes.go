@@ -3,13 +3,14 @@ package main
 import (
 	"cmp"
 
-	"quorate/internal/chain/remote"
+	"quorate/internal/chain"
+	"quorate/internal/core/ledger"
 )
 
 // ledgerNodes has a client of the ledger node of each treasury in a directory.
 type ledgerNodes struct {
-	own    *remote.Client
-	others map[string]*remote.Client // by script
+	own    ledger.Node
+	others map[string]ledger.Node // by script
 }
 
 func (f *treasuryFlags) openLedgers() (ledgerNodes, error) {
@@ -17,17 +18,17 @@ func (f *treasuryFlags) openLedgers() (ledgerNodes, error) {
 	if err != nil {
 		return ledgerNodes{}, err
 	}
-	nodes := ledgerNodes{remote.New(own.Ledger.Address, own.Ledger.Key), map[string]*remote.Client{}}
+	nodes := ledgerNodes{chain.Open(own.Ledger), map[string]ledger.Node{}}
 	for _, t := range all.Treasuries {
 		if t != own {
-			nodes.others[string(t.Charter.Wallet().Script())] = remote.New(t.Ledger.Address, t.Ledger.Key)
+			nodes.others[string(t.Charter.Wallet().Script())] = chain.Open(t.Ledger)
 		}
 	}
 	return nodes, nil
 }
 
 // of returns the node of a script. For one that the directory lacks, that is the treasury's own.
-func (n ledgerNodes) of(script []byte) *remote.Client { return cmp.Or(n.others[string(script)], n.own) }
+func (n ledgerNodes) of(script []byte) ledger.Node { return cmp.Or(n.others[string(script)], n.own) }
 
 func (n ledgerNodes) close() {
 	n.own.Close()

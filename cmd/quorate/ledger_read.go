@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/chain/remote"
 	"quorate/internal/core/ledger"
 )
 
@@ -65,7 +64,7 @@ func findTransaction(ctx context.Context, f *treasuryFlags, id bitcoin.TxID) (*s
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	found, err := node.Transaction(ctx, c.Wallet().Script(), id)
-	if errors.Is(err, remote.ErrNotFound) {
+	if errors.Is(err, ledger.ErrNotFound) {
 		return nil, fmt.Errorf("the ledger has no transaction %s that spends this treasury's coins", id)
 	} else if err != nil {
 		return nil, exitError{err, exitUnknown}
@@ -112,7 +111,7 @@ func depositsCommand() *cobra.Command {
 				return err
 			}
 			defer node.Close()
-			return classify(printDeposits(cmd.Context(), node.Treasury(c.Wallet().Script()), after, f.json))
+			return classify(printDeposits(cmd.Context(), node.Watch(c.Wallet().Script()), after, f.json))
 		},
 	}
 	f.bind(cmd)

@@ -70,7 +70,7 @@ func BenchmarkWait(b *testing.B) {
 func benchmarkWait(b *testing.B, rate, callSize int) {
 	gap := time.Duration(callSize) * time.Second / time.Duration(rate)
 	r, tr, txs := warmNode(b, time.Second, callSize)
-	head, l := r.settle(b, tr).Head, r.client.Treasury(tr.Script())
+	head, l := r.settle(b, tr).Head, r.client.Watch(tr.Script())
 	calls, callOf := slices.Collect(slices.Chunk(txs, callSize)), map[bitcoin.TxID]int{}
 	for i, raw := range txs {
 		tx, err := bitcoin.ParseTx(raw)
@@ -118,7 +118,7 @@ func benchmarkWait(b *testing.B, rate, callSize int) {
 func BenchmarkSpend(b *testing.B) {
 	const callSize = 32
 	r, tr, txs := warmNode(b, time.Second, callSize)
-	head, l := r.settle(b, tr).Head, r.client.Treasury(tr.Script())
+	head, l := r.settle(b, tr).Head, r.client.Watch(tr.Script())
 	ctx, stop := context.WithCancel(b.Context())
 	defer stop()
 	for range 7 {
@@ -184,7 +184,7 @@ func benchmarkHistory(b *testing.B, coins int) {
 	waits := make([]time.Duration, 0, b.N)
 	var following sync.WaitGroup
 	following.Go(func() {
-		_ = r.client.Treasury(tr.Script()).Follow(b.Context(), funded, func(u ledger.Update) error {
+		_ = r.client.Watch(tr.Script()).Follow(b.Context(), funded, func(u ledger.Update) error {
 			for _, e := range u.Entries {
 				for range e.Spends {
 					if waits = append(waits, time.Since(start)-time.Duration(len(waits)/call)*gap-c.Delay); len(waits) == b.N {

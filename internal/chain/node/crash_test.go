@@ -101,7 +101,7 @@ func TestWhatWasShownSurvivesPowerCuts(t *testing.T) {
 	}
 	for round := range 40 {
 		m.fuse.Store(1 + rng.Int64N(6))
-		l, ctx := m.client.Treasury(tr.Script()), m.ctx
+		l, ctx := m.client.Watch(tr.Script()), m.ctx
 		var (
 			wg     sync.WaitGroup
 			shown  *view
@@ -156,7 +156,7 @@ func TestTransfersArriveExactlyOnce(t *testing.T) {
 	for round := range txs {
 		victim := machines[rng.IntN(2)]
 		victim.fuse.Store(1 + rng.Int64N(5))
-		_, _ = sender.client.Treasury(trs[0].Script()).Submit(sender.ctx, txs[:round+1]) // the power may go first
+		_, _ = sender.client.Watch(trs[0].Script()).Submit(sender.ctx, txs[:round+1]) // the power may go first
 		time.Sleep(time.Duration(rng.IntN(6000)) * time.Microsecond)
 		victim.boot(t, rng, d)
 		// Nothing may have arrived that the sender could still lose.
@@ -197,7 +197,7 @@ func TestATreasuryCanBeAddedButNotMoved(t *testing.T) {
 	if totals := b.settle(t, trs[1]); totals.Received != 5000 {
 		t.Errorf("totals: %+v", totals)
 	}
-	if _, err := a.client.Treasury(trs[1].Script()).Head(context.Background()); err == nil || !strings.Contains(err.Error(), b.addr) {
+	if _, err := a.client.Watch(trs[1].Script()).Head(context.Background()); err == nil || !strings.Contains(err.Error(), b.addr) {
 		t.Errorf("asking the wrong node: %v", err)
 	}
 	if err := a.UseDirectory(place(t, trs, b.addr, b.addr), a.addr); err == nil {
@@ -248,7 +248,7 @@ func TestARestartEndsStreamsAndLosesTheMempool(t *testing.T) {
 	r := runOn(t, Config{Delay: time.Hour}, disk.State)
 	coin := r.fund(t, tr, 1)[0]
 	r.expect(t, tr, ledger.Accepted, tr.sign(tr.pay(payee, 5000, coin)))
-	v, err := watch(t.Context(), r.client.Treasury(tr.Script()), 0, func(v *view) bool {
+	v, err := watch(t.Context(), r.client.Watch(tr.Script()), 0, func(v *view) bool {
 		if v.current {
 			r.halt()
 		}

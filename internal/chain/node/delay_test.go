@@ -70,7 +70,7 @@ func TestRivalSpendsThroughPowerCutsDuringTheDelay(t *testing.T) {
 	for _, coin := range m.fund(t, payer, rounds) {
 		var following, sending sync.WaitGroup
 		for i, tr := range trs {
-			following.Go(func() { followTimed(m.ctx, t, m.client.Treasury(tr.Script()), &sentAt, &shown[i]) })
+			following.Go(func() { followTimed(m.ctx, t, m.client.Watch(tr.Script()), &sentAt, &shown[i]) })
 		}
 		for i := range rivals {
 			parent := payer.pay(trs[1].Script(), 5000+bitcoin.Amount(i), coin)
@@ -80,7 +80,7 @@ func TestRivalSpendsThroughPowerCutsDuringTheDelay(t *testing.T) {
 			sentAt.Store(child.ID(), time.Now())
 		}
 		for _, txs := range rivals {
-			sending.Go(func() { _, _ = m.client.Treasury(payer.Script()).Submit(m.ctx, txs) })
+			sending.Go(func() { _, _ = m.client.Watch(payer.Script()).Submit(m.ctx, txs) })
 		}
 		sending.Wait()
 		time.Sleep(time.Duration(rng.Int64N(int64(2 * rivalDelay))))
@@ -104,7 +104,7 @@ func TestRivalSpendsThroughPowerCutsDuringTheDelay(t *testing.T) {
 func TestAFeedTellsItsDelay(t *testing.T) {
 	r, tr := run(t, Config{Delay: 150 * time.Second, BlockInterval: time.Second}), newTreasury(t, 1)
 	var terms ledger.Terms
-	_ = r.client.Treasury(tr.Script()).Follow(t.Context(), ledger.Point{}, func(u ledger.Update) error {
+	_ = r.client.Watch(tr.Script()).Follow(t.Context(), ledger.Point{}, func(u ledger.Update) error {
 		terms = u.Terms
 		return errEnough
 	})

@@ -66,7 +66,7 @@ func TestNoAddressHoldsMoreThanAllBitcoin(t *testing.T) {
 	}
 	r.expect(t, other, ledger.Accepted, other.sign(other.pay(rich.Script(), most-testCoin, ledger.Minted(other.Script(), "first", amounts)...)))
 	eventually(t, "the payment has confirmed", func() bool { return r.find(other.Script()).state().Spends == 1 })
-	if _, err := r.client.Treasury(rich.Script()).Settle(t.Context()); err == nil || r.find(rich.Script()).state().Unspent != most {
+	if _, err := r.client.Watch(rich.Script()).Settle(t.Context()); err == nil || r.find(rich.Script()).state().Unspent != most {
 		t.Errorf("a payment that has no room: %v", err)
 	}
 	r.expect(t, rich, ledger.Accepted, rich.sign(rich.pay(payee, most-testCoin, ledger.Minted(rich.Script(), "first", amounts)...)))
@@ -85,7 +85,7 @@ func TestASettledHeadCoversAConfirmedTopUp(t *testing.T) {
 	for i, coin := range coins {
 		to, at := trs[1+i%2], []*running{one, two}[i%2]
 		one.send(t, trs[0], coin, to.Script())
-		if head, err := at.client.Treasury(to.Script()).Settle(t.Context()); err != nil || head != uint64(i/2+1) {
+		if head, err := at.client.Watch(to.Script()).Settle(t.Context()); err != nil || head != uint64(i/2+1) {
 			t.Errorf("top-up %d: the head is %d: %v", i, head, err)
 		}
 	}
@@ -98,7 +98,7 @@ func TestAHeadIsNotSettledWhileAnotherNodeMayHoldAPayment(t *testing.T) {
 	one.boot(t, rng, stale)
 	two.boot(t, rng, d)
 	one.send(t, trs[0], one.fund(t, trs[0], 1)[0], trs[1].Script())
-	l := two.client.Treasury(trs[1].Script())
+	l := two.client.Watch(trs[1].Script())
 	if head, err := l.Settle(t.Context()); err == nil || !strings.Contains(err.Error(), "holds payments") {
 		t.Errorf("while the payer's node has an old directory: %d, %v", head, err)
 	}

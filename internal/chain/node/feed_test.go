@@ -26,7 +26,7 @@ func TestFollowersSeeOneFeedWheneverTheyJoin(t *testing.T) {
 		if i%10 == 0 {
 			wg.Go(func() {
 				var err error
-				views[i/10], err = watch(t.Context(), r.client.Treasury(tr.Script()), 0, func(v *view) bool { return len(v.confirmed) == len(coins) })
+				views[i/10], err = watch(t.Context(), r.client.Watch(tr.Script()), 0, func(v *view) bool { return len(v.confirmed) == len(coins) })
 				if err != nil {
 					t.Error(err)
 				}
@@ -42,11 +42,11 @@ func TestFollowersSeeOneFeedWheneverTheyJoin(t *testing.T) {
 			t.Errorf("follower %d saw %d entries of %d, and has %d left in the mempool", i, len(v.entries), len(want), len(v.mempool))
 		}
 	}
-	resumed, err := watch(t.Context(), r.client.Treasury(tr.Script()), 4, func(v *view) bool { return v.current })
+	resumed, err := watch(t.Context(), r.client.Watch(tr.Script()), 4, func(v *view) bool { return v.current })
 	if err != nil || !reflect.DeepEqual(resumed.entries, want[4:]) {
 		t.Errorf("resuming after 4: %d entries, %v", len(resumed.entries), err)
 	}
-	if _, err := watch(t.Context(), r.client.Treasury(tr.Script()), 1000, nil); err == nil || !strings.Contains(err.Error(), "beyond its head") {
+	if _, err := watch(t.Context(), r.client.Watch(tr.Script()), 1000, nil); err == nil || !strings.Contains(err.Error(), "beyond its head") {
 		t.Errorf("resuming in the future: %v", err)
 	}
 }
@@ -56,7 +56,7 @@ func TestMempoolIsShownLiveAndOnJoining(t *testing.T) {
 	coins := r.fund(t, tr, 2)
 	r.expect(t, tr, ledger.Accepted, tr.sign(tr.pay(payee, 5000, coins[0])))
 	second := sync.OnceFunc(func() { r.expect(t, tr, ledger.Accepted, tr.sign(tr.pay(payee, 5000, coins[1]))) })
-	v, err := watch(t.Context(), r.client.Treasury(tr.Script()), 0, func(v *view) bool {
+	v, err := watch(t.Context(), r.client.Watch(tr.Script()), 0, func(v *view) bool {
 		if v.current {
 			if len(v.mempool) == 0 {
 				t.Error("Current came before the mempool")
@@ -103,7 +103,7 @@ func TestAnIdleNodeOnlySendsHeartbeats(t *testing.T) {
 	r, tr := runOn(t, Config{FeeRate: 7}, disk.State), newTreasury(t, 1)
 	r.fund(t, tr, 1)
 	before, current := writes.Load(), 0
-	err := r.client.Treasury(tr.Script()).Follow(t.Context(), ledger.Point{}, func(u ledger.Update) error {
+	err := r.client.Watch(tr.Script()).Follow(t.Context(), ledger.Point{}, func(u ledger.Update) error {
 		if u.Current {
 			current++
 		}

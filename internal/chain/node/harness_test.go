@@ -137,7 +137,7 @@ func (r *running) fund(t testing.TB, tr *treasury, count int) []bitcoin.Coin {
 
 func (r *running) submit(t testing.TB, tr *treasury, txs ...[]byte) []ledger.Result {
 	t.Helper()
-	results, err := r.client.Treasury(tr.Script()).Submit(t.Context(), txs)
+	results, err := r.client.Watch(tr.Script()).Submit(t.Context(), txs)
 	must(t, err)
 	return results
 }
@@ -170,7 +170,7 @@ func (r *running) settle(t testing.TB, tr *treasury) ledger.Totals {
 
 func (r *running) coins(t testing.TB, tr *treasury, upTo uint64) (coins []bitcoin.Coin) {
 	t.Helper()
-	must(t, r.client.Treasury(tr.Script()).Coins(t.Context(), upTo, func(chunk []bitcoin.Coin) error {
+	must(t, r.client.Watch(tr.Script()).Coins(t.Context(), upTo, func(chunk []bitcoin.Coin) error {
 		coins = append(coins, chunk...)
 		return nil
 	}))
@@ -247,7 +247,7 @@ func watch(ctx context.Context, l ledger.Ledger, after uint64, done func(*view) 
 // now returns the whole feed as it stands.
 func (r *running) now(t testing.TB, tr *treasury) *view {
 	t.Helper()
-	v, err := watch(t.Context(), r.client.Treasury(tr.Script()), 0, func(v *view) bool { return v.current })
+	v, err := watch(t.Context(), r.client.Watch(tr.Script()), 0, func(v *view) bool { return v.current })
 	must(t, err)
 	return v
 }

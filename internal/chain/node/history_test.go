@@ -26,7 +26,7 @@ func (r *running) mint(t *testing.T, tr *treasury, keys ...string) {
 
 // resume returns the entries after a point, as they stand.
 func (r *running) resume(t *testing.T, tr *treasury, after ledger.Point) (entries []protocol.Entry, err error) {
-	err = r.client.Treasury(tr.Script()).Follow(t.Context(), after, func(u ledger.Update) error {
+	err = r.client.Watch(tr.Script()).Follow(t.Context(), after, func(u ledger.Update) error {
 		entries = append(entries, asStored(u.Entries)...)
 		if u.Current {
 			return errEnough

@@ -22,7 +22,7 @@ func (r *running) send(t *testing.T, from *treasury, coin bitcoin.Coin, to []byt
 	t.Helper()
 	template := from.pay(to, 50_000, coin)
 	r.expect(t, from, ledger.Accepted, from.sign(template))
-	_, err := watch(t.Context(), r.client.Treasury(from.Script()), 0, func(v *view) bool { return v.confirmed[template.ID()] })
+	_, err := watch(t.Context(), r.client.Watch(from.Script()), 0, func(v *view) bool { return v.confirmed[template.ID()] })
 	must(t, err)
 	return bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: template.ID()}, Amount: 50_000}
 }
@@ -30,7 +30,7 @@ func (r *running) send(t *testing.T, from *treasury, coin bitcoin.Coin, to []byt
 // spendsOnce waits until the treasury has been given just these coins, and spends them.
 func (r *running) spendsOnce(t *testing.T, tr *treasury, coins ...bitcoin.Coin) {
 	t.Helper()
-	v, err := watch(t.Context(), r.client.Treasury(tr.Script()), 0, func(v *view) bool { return v.current && len(deposits(v)) >= len(coins) })
+	v, err := watch(t.Context(), r.client.Watch(tr.Script()), 0, func(v *view) bool { return v.current && len(deposits(v)) >= len(coins) })
 	if got := deposits(v); err != nil || len(got) != len(coins) || slices.ContainsFunc(coins, func(c bitcoin.Coin) bool { return !slices.Contains(got, c) }) {
 		t.Fatalf("deposits: %+v, want %+v: %v", got, coins, err)
 	}
@@ -62,7 +62,7 @@ func TestCoinsFollowAnAddressToTheNodeThatItJoins(t *testing.T) {
 	for name, meanwhile := range map[string]func(*testing.T, *machine, *treasury) []bitcoin.Coin{
 		"unknown": func(*testing.T, *machine, *treasury) []bitcoin.Coin { return nil },
 		"read at the wrong node": func(t *testing.T, m *machine, tr *treasury) []bitcoin.Coin {
-			l := m.client.Treasury(tr.Script())
+			l := m.client.Watch(tr.Script())
 			go func() { _, _ = watch(t.Context(), l, 0, func(*view) bool { return false }) }()
 			m.now(t, tr)
 			return nil
@@ -178,7 +178,7 @@ func TestReadsStoreNothing(t *testing.T) {
 	r := runOn(t, Config{}, disk.State)
 	before := storedKeys(t, disk.State)
 	for i := range 50 {
-		l := r.client.Treasury(madeUp(i))
+		l := r.client.Watch(madeUp(i))
 		if _, err := watch(t.Context(), l, uint64(i%2), func(v *view) bool { return v.current }); (err != nil) != (i%2 == 1) {
 			t.Fatal(i, err)
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/chain/remote"
 	"quorate/internal/core/ledger"
 )
 
@@ -118,7 +117,7 @@ func TestRacingRivalsSpendEachCoinOnce(t *testing.T) {
 			template := tr.pay(payee, bitcoin.Amount(5000+i%rivals), coin) // each rival is sent twice
 			txs = append(txs, tr.Assemble(template, tr.signatures(template, i)))
 		}
-		wg.Go(func() { accepted[i], _ = r.client.Treasury(tr.Script()).Submit(t.Context(), txs) })
+		wg.Go(func() { accepted[i], _ = r.client.Watch(tr.Script()).Submit(t.Context(), txs) })
 	}
 	wg.Wait()
 	for c := range coins {
@@ -194,7 +193,7 @@ func TestLookUp(t *testing.T) {
 			t.Errorf("%+v: got %+v, want %+v", c, got, want)
 		}
 		for _, id := range []bitcoin.TxID{{1}, coins[0].TxID} {
-			if _, err := r.client.Transaction(t.Context(), tr.Script(), id); !errors.Is(err, remote.ErrNotFound) {
+			if _, err := r.client.Transaction(t.Context(), tr.Script(), id); !errors.Is(err, ledger.ErrNotFound) {
 				t.Errorf("looking up %s: %v", id, err)
 			}
 		}

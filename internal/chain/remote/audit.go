@@ -12,14 +12,13 @@ import (
 	"quorate/internal/core/ledger"
 )
 
-// Totals returns what the address of script has received, paid and still holds.
+// Totals implements [ledger.History].
 func (c *Client) Totals(ctx context.Context, script []byte) (totals ledger.Totals, err error) {
 	err = c.callJSON(ctx, script, protocol.Totals, &totals)
 	return totals, err
 }
 
-// Delivered returns once the payments to script that this node has confirmed are in that address's
-// feed, on whichever node. It fails if they can't be delivered now.
+// Delivered implements [ledger.Courier].
 func (c *Client) Delivered(ctx context.Context, script []byte) (d ledger.Delivery, err error) {
 	err = c.callJSON(ctx, script, protocol.Delivered, &d)
 	return d, err
@@ -33,8 +32,7 @@ func (c *Client) callJSON(ctx context.Context, script []byte, call string, into 
 	return c.wrap(json.Unmarshal(answer, into))
 }
 
-// Transaction looks up a transaction that spends script's coins, confirmed or in the mempool.
-// The error wraps [ErrNotFound] if there is none.
+// Transaction implements [ledger.Node].
 func (c *Client) Transaction(ctx context.Context, script []byte, id bitcoin.TxID) (ledger.Transaction, error) {
 	answer, err := c.call(ctx, script, protocol.Transactions+"/"+id.String(), nil)
 	if err != nil {
@@ -45,8 +43,7 @@ func (c *Client) Transaction(ctx context.Context, script []byte, id bitcoin.TxID
 	return tx, c.wrap(r.Close())
 }
 
-// Transactions passes each the transactions that spend script's coins and confirmed at positions
-// in (after, upTo], in feed order. It stops early at the head. The caller may keep them.
+// Transactions implements [ledger.History].
 func (c *Client) Transactions(ctx context.Context, script []byte, after, upTo uint64, each func(ledger.Transaction) error) error {
 	call := fmt.Sprintf("%s?after=%d&upto=%d", protocol.Transactions, after, upTo)
 	return c.stream(ctx, script, call, listingPatience, succeeded, func(r *codec.Reader) error {

@@ -1,7 +1,6 @@
 // Package remote is the client of a simulated ledger node.
 //
-// [Client.Treasury] gives a signer its [ledger.Ledger]. The Client's other methods are the faucet
-// and the record that audits read. No call retries by itself, and every call is safe to repeat.
+// A [Client] is a [ledger.Node] and a [ledger.Courier]. Its other methods are the faucet.
 package remote
 
 import (
@@ -29,21 +28,13 @@ import (
 // oneRecord is what TLS sends in one write.
 const oneRecord = 16 << 10
 
-var (
-	// ErrNotFound means that the node does not know the transaction.
-	ErrNotFound = errors.New("not found")
-	// ErrNoAnswer is in every error but a definite no. The call may have had its effect, and says
-	// nothing of what the ledger holds.
-	ErrNoAnswer = errors.New("the ledger gave no answer")
-)
-
 // refusal is a no that waiting doesn't change.
 type refusal struct{ error }
 
-// unanswered adds [ErrNoAnswer] to an error, and nothing to its text.
+// unanswered adds [ledger.ErrNoAnswer] to an error, and nothing to its text.
 type unanswered struct{ error }
 
-func (u unanswered) Unwrap() []error { return []error{u.error, ErrNoAnswer} }
+func (u unanswered) Unwrap() []error { return []error{u.error, ledger.ErrNoAnswer} }
 
 // Client talks to one node. It is safe for concurrent use, and keeps a connection for each call under way.
 type Client struct {
@@ -121,7 +112,7 @@ func succeeded(answer *http.Response) error {
 	case http.StatusOK:
 		return nil
 	case http.StatusNotFound:
-		return ErrNotFound
+		return ledger.ErrNotFound
 	}
 	reason, _ := io.ReadAll(io.LimitReader(answer.Body, 1024))
 	err := fmt.Errorf("%s: %s", answer.Status, strings.TrimSpace(string(reason)))
@@ -182,7 +173,7 @@ func (c *Client) wrap(err error) error {
 	if err == nil {
 		return nil
 	}
-	if _, refused := errors.AsType[refusal](err); !refused && !errors.Is(err, ErrNotFound) && !errors.Is(err, ledger.ErrForked) && !errors.Is(err, tlsid.ErrWrongKey) {
+	if _, refused := errors.AsType[refusal](err); !refused && !errors.Is(err, ledger.ErrNotFound) && !errors.Is(err, ledger.ErrForked) && !errors.Is(err, tlsid.ErrWrongKey) {
 		err = unanswered{err}
 	}
 	return fmt.Errorf("ledger %s: %w", c.endpoint, err)

@@ -32,7 +32,7 @@ func TestFollowGivesUpOnAFaultyNode(t *testing.T) {
 			_ = http.NewResponseController(w).Flush()
 			<-r.Context().Done()
 		}))
-		err := New(server.Listener.Addr().String(), nil).Treasury(nil).Follow(t.Context(), ledger.Point{}, func(u ledger.Update) error {
+		err := New(server.Listener.Addr().String(), nil).Watch(nil).Follow(t.Context(), ledger.Point{}, func(u ledger.Update) error {
 			if len(u.Entries) > 0 {
 				t.Errorf("passed on %+v", u)
 			}
@@ -60,7 +60,7 @@ func TestCallsToAHungNodeShareAFewConnections(t *testing.T) {
 	server.Start()
 	defer server.Close()
 
-	l := New(server.Listener.Addr().String(), nil).WithCallLimit(limit).Treasury(nil)
+	l := New(server.Listener.Addr().String(), nil).WithCallLimit(limit).Watch(nil)
 	var calling errgroup.Group
 	for range calls {
 		calling.Go(func() error { _, err := l.Head(t.Context()); return err })
@@ -83,7 +83,7 @@ func TestOnlyADefiniteNoIsAnAnswer(t *testing.T) {
 			}
 			w.WriteHeader(status)
 		}))
-		if _, err := New(server.Listener.Addr().String(), nil).Totals(t.Context(), nil); err == nil || errors.Is(err, ErrNoAnswer) != silent {
+		if _, err := New(server.Listener.Addr().String(), nil).Totals(t.Context(), nil); err == nil || errors.Is(err, ledger.ErrNoAnswer) != silent {
 			t.Errorf("status %d: %v", status, err)
 		}
 		server.Close()
@@ -104,7 +104,7 @@ func TestADepositWaitsOnlyWhileTheNodeAnswers(t *testing.T) {
 	c := New(server.Listener.Addr().String(), nil)
 	ctx, stop := c.WhileAnswering(t.Context(), nil, time.Second)
 	defer stop()
-	if err := c.MintMany(ctx, nil, "id", 1000, 1); !errors.Is(err, ErrNoAnswer) || asked.Load() <= answers {
+	if err := c.MintMany(ctx, nil, "id", 1000, 1); !errors.Is(err, ledger.ErrNoAnswer) || asked.Load() <= answers {
 		t.Errorf("after %d questions: %v", asked.Load(), err)
 	}
 }

@@ -7,12 +7,12 @@ import (
 	"quorate/internal/chain/protocol"
 )
 
-// Holder returns the fingerprint of the charter that is noted as spending script's coins, or zero.
+// Holder implements [ledger.Node].
 func (c *Client) Holder(ctx context.Context, script []byte) ([32]byte, error) {
 	return c.callHolder(ctx, script, nil)
 }
 
-// SwapHolder replaces the holder if that is from, and returns the holder either way.
+// SwapHolder implements [ledger.Node].
 func (c *Client) SwapHolder(ctx context.Context, script []byte, from, to [32]byte) ([32]byte, error) {
 	return c.callHolder(ctx, script, append(from[:], to[:]...))
 }

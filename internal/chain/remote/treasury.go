@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/base/invariant"
 	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
 )
@@ -17,8 +18,11 @@ import (
 // listingPatience is how long a listing may pause between frames.
 const listingPatience = time.Minute
 
-// Treasury returns the ledger as the address of script sees it.
-func (c *Client) Treasury(script []byte) ledger.Ledger { return &treasury{client: c, script: script} }
+// Watch implements [ledger.Node]. A simulated node keeps a feed for each address, and can't join several.
+func (c *Client) Watch(scripts ...[]byte) ledger.Ledger {
+	invariant.Assert(len(scripts) == 1, "a group on the simulated ledger has one script")
+	return &treasury{client: c, script: scripts[0]}
+}
 
 type treasury struct {
 	client *Client

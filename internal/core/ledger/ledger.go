@@ -1,12 +1,14 @@
-// Package ledger is all that a signer knows of the chain: the [Ledger] interface.
+// Package ledger is all that signers and commands know of the chain. A [Node] is one back end's node, and
+// a [Ledger] is the chain as one group sees it there.
 //
-// The simulated ledger implements it: package node is the server, and package remote its client.
-// An adapter for a real chain would implement the same five methods.
+// The interfaces are shaped after Bitcoin, where each operator has a node that may lag, evict or reorganise.
+// Package chain opens a node. The only back end so far is the simulated ledger.
 package ledger
 
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -16,9 +18,36 @@ import (
 // MaxEntryEvents is the most spends and deposits, together, in one [Entry].
 const MaxEntryEvents = 1000
 
-// Ledger is the chain as one treasury's address sees it. Its methods may be called concurrently.
+var (
+	// ErrNotFound means that the node does not know the transaction.
+	ErrNotFound = errors.New("not found")
+	// ErrNoAnswer is in every error but a definite no. The call may have had its effect, and says
+	// nothing of what the ledger holds.
+	ErrNoAnswer = errors.New("the ledger gave no answer")
+)
+
+// Node is a client of one node. It may be called concurrently. No call retries by itself, and each is safe to repeat.
+type Node interface {
+	History
+
+	// Watch returns the ledger of the group that has these scripts. The first is its charter's address.
+	Watch(scripts ...[]byte) Ledger
+
+	// Transaction looks up one of a treasury's spends, confirmed or not. The error wraps [ErrNotFound] if there is none.
+	Transaction(ctx context.Context, script []byte, id bitcoin.TxID) (Transaction, error)
+
+	// Holder returns the fingerprint of the charter that is noted as spending script's coins, or zero. SwapHolder
+	// replaces it if it is from, and returns the holder either way. The note is the node's own, and not on the chain.
+	Holder(ctx context.Context, script []byte) ([32]byte, error)
+	SwapHolder(ctx context.Context, script []byte, from, to [32]byte) ([32]byte, error)
+
+	// Close drops the connections that no call is using.
+	Close()
+}
+
+// Ledger is the chain as one group sees it: one feed, with one position, over all the scripts that it watches.
 type Ledger interface {
-	// Submit offers transactions that spend the address's coins, and returns a result for each.
+	// Submit offers transactions that spend the watched coins, and returns a result for each.
 	// They are taken in order, and one may spend the output of another that is not yet confirmed.
 	// After an error, any of them may have been accepted.
 	Submit(ctx context.Context, txs [][]byte) ([]Result, error)
@@ -36,10 +65,10 @@ type Ledger interface {
 	Coins(ctx context.Context, upTo uint64, each func([]bitcoin.Coin) error) error
 
 	// Head returns the position of the last entry, or 0 if there is none. It is a fresh read: it
-	// covers all that the address's feed had shown before the call.
+	// covers all that the feed had shown before the call.
 	Head(ctx context.Context) (uint64, error)
 
-	// Settle is Head, but also covers every payment to the address that had been confirmed to its
+	// Settle is Head, but also covers every payment to the group that had been confirmed to its
 	// payer before the call. It may take longer, and fails if it can't be sure.
 	Settle(ctx context.Context) (uint64, error)
 }

@@ -1,8 +1,9 @@
 package ledger
 
-// This file holds what only the simulated ledger offers: a faucet, and its record for audits.
+// This file holds what only the simulated ledger offers: a faucet, and payments between its nodes.
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
@@ -58,20 +59,11 @@ func Opening(script []byte, amounts iter.Seq[bitcoin.Amount]) iter.Seq[[]bitcoin
 	}
 }
 
-// Totals is the confirmed state of an address. Minted + Received = Unspent + Paid + Fees.
-type Totals struct {
-	Head     uint64         `json:"head"`     // the position that the confirmed figures belong to
-	Minted   bitcoin.Amount `json:"minted"`   // deposits from the faucet
-	Received bitcoin.Amount `json:"received"` // deposits from other treasuries
-	Unspent  bitcoin.Amount `json:"unspent"`
-	Paid     bitcoin.Amount `json:"paid"` // outputs to other addresses
-	Fees     bitcoin.Amount `json:"fees"`
-	Coins    uint64         `json:"coins"`  // how many are unspent
-	Spends   uint64         `json:"spends"` // confirmed transactions
-
-	Mempool int `json:"mempool"` // transactions that wait to confirm
-	// Outbox counts the whole node's confirmed payments that are on their way to another treasury.
-	Outbox int `json:"outbox"`
+// Courier is a [Node] of a ledger that is split by address, so that payments have to be carried between nodes.
+type Courier interface {
+	// Delivered returns once the payments to script that this node has confirmed are in that address's
+	// feed, on whichever node. It fails if they can't be delivered now.
+	Delivered(ctx context.Context, script []byte) (Delivery, error)
 }
 
 // Delivery is a node's word that all its confirmed payments to an address are in that address's feed.
@@ -80,12 +72,4 @@ type Delivery struct {
 	Node string `json:"node"`
 	// Kept says that this node holds payments that it has made to the address, or been sent for it.
 	Kept bool `json:"kept"`
-}
-
-// Transaction is one that spends an address's coins.
-type Transaction struct {
-	Position uint64 // of the entry that confirmed it; 0 while it is in the mempool
-	Fee      bitcoin.Amount
-	// Raw is the wire format, for [bitcoin.ParseTx]. It has a witness only if the node keeps them.
-	Raw []byte
 }

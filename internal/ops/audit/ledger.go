@@ -9,11 +9,8 @@ import (
 	"quorate/internal/core/ledger"
 )
 
-// Record is the ledger's record of its addresses. A *remote.Client is one.
-type Record interface {
-	Totals(ctx context.Context, script []byte) (ledger.Totals, error)
-	Transactions(ctx context.Context, script []byte, after, upTo uint64, each func(ledger.Transaction) error) error
-}
+// Record is the ledger's side of an audit.
+type Record = ledger.History
 
 // Account is the part of one treasury's history that the claims cover.
 type Account struct {

@@ -54,7 +54,7 @@ func (p *Plan) Mint(ctx context.Context, node *remote.Client, t *directory.Treas
 		return nil
 	}
 	script := t.Charter.Wallet().Script()
-	head, err := node.Treasury(script).Head(ctx)
+	head, err := node.Watch(script).Head(ctx)
 	if err == nil && head < t.Charter.Opening.Position {
 		_, err = node.Fund(ctx, script, p.amounts(index))
 	}
@@ -67,7 +67,7 @@ func (p *Plan) Mint(ctx context.Context, node *remote.Client, t *directory.Treas
 // AdoptCoins makes whatever the ledger holds for a test treasury its opening,
 // by rewriting the charter in dir. The group must not be founded yet.
 func AdoptCoins(ctx context.Context, dir string, node *remote.Client, t *directory.Treasury) (err error) {
-	pool := node.Treasury(t.Charter.Wallet().Script())
+	pool := node.Watch(t.Charter.Wallet().Script())
 	var o charter.Opening
 	if o.Position, err = pool.Head(ctx); err != nil || o.Position == 0 {
 		return err

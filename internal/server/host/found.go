@@ -13,7 +13,7 @@ import (
 
 	"quorate/internal/base/sleep"
 	"quorate/internal/base/store"
-	"quorate/internal/chain/remote"
+	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
 	"quorate/internal/server/config"
 	"quorate/internal/server/signer"
@@ -56,9 +56,9 @@ func found(ctx context.Context, folder string, seat config.Seat, log *slog.Logge
 		defer func() { _ = file.Close() }()
 		handover = file
 	}
-	client := remote.New(seat.Ledger.Address, seat.Ledger.Key)
+	client := chain.Open(seat.Ledger)
 	defer client.Close()
-	pool, position := client.Treasury(seat.Charter.Wallet().Script()), seat.Charter.Opening.Position
+	pool, position := client.Watch(seat.Charter.Wallet().Script()), seat.Charter.Opening.Position
 	if position > 0 {
 		if err := awaitPosition(ctx, pool, position, log); err != nil {
 			return err

@@ -6,7 +6,7 @@ import (
 	"log/slog"
 
 	"quorate/internal/base/sleep"
-	"quorate/internal/chain/remote"
+	"quorate/internal/core/ledger"
 	"quorate/internal/server/config"
 )
 
@@ -28,7 +28,7 @@ func (h *host) beginFounding(folder string, seat config.Seat, log *slog.Logger) 
 		defer close(f.done)
 		for {
 			f.err = found(ctx, folder, seat, h.log, &h.importing)
-			if !errors.Is(f.err, remote.ErrNoAnswer) || !sleep.For(ctx, ledgerRetry) {
+			if !errors.Is(f.err, ledger.ErrNoAnswer) || !sleep.For(ctx, ledgerRetry) {
 				break
 			}
 		}

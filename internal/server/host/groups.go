@@ -57,7 +57,7 @@ func (h *host) start(groups []group, found bool) {
 			Accept:    noteMoves(folder, g.seat, member),
 			Network:   h.network,
 			Endpoints: g.seat.Endpoints,
-			Ledger:    node.Treasury(g.seat.Charter.Wallet().Script()),
+			Ledger:    node.Watch(g.seat.Charter.Wallet().Script()),
 			Cache:     h.cache,
 			Filters:   h.filters,
 			Log:       h.log.With("treasury", g.seat.Name),

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/base/sleep"
-	"quorate/internal/chain/remote"
+	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 )
 
@@ -23,7 +23,7 @@ var ErrAddressTaken = errors.New("two groups on one address halt each other for 
 const claimRetry = 2 * time.Second
 
 // CheckAddress fails if another charter holds c's address, or if none does and it has spent.
-func CheckAddress(ctx context.Context, node *remote.Client, c *charter.Charter) error {
+func CheckAddress(ctx context.Context, node ledger.Node, c *charter.Charter) error {
 	totals, err := node.Totals(ctx, c.Wallet().Script()) // first, since a group holds its address before it spends
 	if err != nil {
 		return err
@@ -40,9 +40,9 @@ func CheckAddress(ctx context.Context, node *remote.Client, c *charter.Charter) 
 	return nil
 }
 
-func holderOf(ctx context.Context, node *remote.Client, c *charter.Charter) ([32]byte, error) {
+func holderOf(ctx context.Context, node ledger.Node, c *charter.Charter) ([32]byte, error) {
 	holder, err := node.Holder(ctx, c.Wallet().Script())
-	if errors.Is(err, remote.ErrNotFound) {
+	if errors.Is(err, ledger.ErrNotFound) {
 		err = fmt.Errorf("%w: the node can't say which charter holds an address; upgrade it", err)
 	}
 	return holder, err
@@ -53,7 +53,7 @@ func errHeldBy(holder [32]byte, c *charter.Charter) error {
 }
 
 // claimAddress makes c the holder of its address. It displaces another only if that one's group has ended.
-func claimAddress(ctx context.Context, node *remote.Client, c *charter.Charter, otherEnded bool) (err error) {
+func claimAddress(ctx context.Context, node ledger.Node, c *charter.Charter, otherEnded bool) (err error) {
 	var from [32]byte
 	if otherEnded {
 		if from, err = holderOf(ctx, node, c); err != nil {
@@ -69,9 +69,9 @@ func claimAddress(ctx context.Context, node *remote.Client, c *charter.Charter, 
 
 // renewClaim is for a signer that starts, since its group may be older than the node's notes. It returns once the
 // node has answered, or ctx ends. The signer runs whatever the answer is: anyone can write a note.
-func renewClaim(ctx context.Context, node *remote.Client, c *charter.Charter, log *slog.Logger) {
+func renewClaim(ctx context.Context, node ledger.Node, c *charter.Charter, log *slog.Logger) {
 	err := claimAddress(ctx, node, c, false)
-	for errors.Is(err, remote.ErrNoAnswer) && sleep.For(ctx, claimRetry) {
+	for errors.Is(err, ledger.ErrNoAnswer) && sleep.For(ctx, claimRetry) {
 		err = claimAddress(ctx, node, c, false)
 	}
 	if err != nil && ctx.Err() == nil {

@@ -22,7 +22,8 @@ import (
 
 	"quorate/internal/base/openfiles"
 	"quorate/internal/base/store"
-	"quorate/internal/chain/remote"
+	"quorate/internal/chain"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/crypto/ecdsa"
 	"quorate/internal/identity/directory"
@@ -46,7 +47,7 @@ type host struct {
 	cache      *store.Cache
 	filters    *ids.Budget
 	alarm      *ecdsa.Alarm
-	ledgers    map[string]*remote.Client
+	ledgers    map[string]ledger.Node
 	groups     table
 	identities tlsid.Keyring
 	calls      int           // connections for each ledger node
@@ -78,7 +79,7 @@ func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found
 	if err != nil {
 		return err
 	}
-	h := &host{config: c, directory: c.Directory, sink: sink, log: sink.Logger(c.LogLevel, c.LogJSON), lock: c.Lock(), ledgers: map[string]*remote.Client{}, ended: make(chan struct{}, 1)}
+	h := &host{config: c, directory: c.Directory, sink: sink, log: sink.Logger(c.LogLevel, c.LogJSON), lock: c.Lock(), ledgers: map[string]ledger.Node{}, ended: make(chan struct{}, 1)}
 	// All that an operator can get wrong fails here, before any group has started.
 	first, err := h.unlock(c, c.Seats)
 	if err != nil {
@@ -152,10 +153,10 @@ func (h *host) ledgerCalls(c *config.Config) int {
 }
 
 // ledger returns the client of a ledger node, which its treasuries share.
-func (h *host) ledger(e directory.Endpoint, calls int) *remote.Client {
+func (h *host) ledger(e directory.Endpoint, calls int) ledger.Node {
 	id := e.Address + " " + string(e.Key)
 	if h.ledgers[id] == nil {
-		h.ledgers[id] = remote.New(e.Address, e.Key).WithCallLimit(calls)
+		h.ledgers[id] = chain.OpenShared(e, calls)
 	}
 	return h.ledgers[id]
 }

@@ -8,22 +8,14 @@ import (
 	"slices"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/chain/remote"
 	"quorate/internal/core/ledger"
 	"quorate/internal/ops/audit"
 )
 
-// Node is a ledger node. A *remote.Client is one.
-type Node interface {
-	audit.Record
-	Delivered(ctx context.Context, script []byte) (ledger.Delivery, error)
-	Treasury(script []byte) ledger.Ledger
-}
-
 // arrivals holds what left for the successor and other treasuries against those addresses' own feeds.
 type arrivals struct {
-	from  Node
-	nodes map[string]Node // of the treasuries, by script; nil where only the payer's node knows
+	from  ledger.Node
+	nodes map[string]ledger.Node // of the treasuries, by script; nil where only the payer's node knows
 	sent  map[string]map[bitcoin.Coin]bool
 }
 
@@ -55,10 +47,12 @@ func (a *arrivals) check(ctx context.Context, network bitcoin.Network, report *a
 }
 
 // tickOff removes from what was sent to script all that its feed shows.
-func (a *arrivals) tickOff(ctx context.Context, script []byte, alive func()) error {
-	delivery, err := a.from.Delivered(ctx, script)
-	if err != nil && !errors.Is(err, remote.ErrNotFound) { // a node of 0.3.0 lacks the call
-		return err
+func (a *arrivals) tickOff(ctx context.Context, script []byte, alive func()) (err error) {
+	var delivery ledger.Delivery
+	if courier, ok := a.from.(ledger.Courier); ok {
+		if delivery, err = courier.Delivered(ctx, script); err != nil {
+			return err
+		}
 	}
 	node, missing := a.nodes[string(script)], a.sent[string(script)]
 	switch {
@@ -71,7 +65,7 @@ func (a *arrivals) tickOff(ctx context.Context, script []byte, alive func()) err
 		node = a.from
 	}
 	done := errors.New("done")
-	err = node.Treasury(script).Follow(ctx, ledger.Point{}, func(u ledger.Update) error {
+	err = node.Watch(script).Follow(ctx, ledger.Point{}, func(u ledger.Update) error {
 		for _, entry := range u.Entries {
 			for _, coin := range entry.PaidTo(script) {
 				delete(missing, coin)

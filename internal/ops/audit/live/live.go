@@ -31,9 +31,9 @@ type Sources struct {
 	// List must cover every requester, or the others' payments will look like strays.
 	// It is called from several goroutines at once.
 	List   func(context.Context, client.Query) (client.Page, error)
-	Ledger Node
+	Ledger ledger.Node
 	// Others has the ledger node of each other treasury that the auditor knows, by its script.
-	Others map[string]Node
+	Others map[string]ledger.Node
 	// Successor returns the address that the operators have sent a closed treasury's funds to, or "".
 	// It must be a fresh read.
 	Successor func(context.Context) (string, error)
@@ -114,7 +114,7 @@ type run struct {
 
 // readLedger reads the treasury's transactions, and returns what they send to other treasuries.
 func (r *run) readLedger(ctx context.Context, each func()) (*arrivals, error) {
-	sent := &arrivals{from: r.Ledger, nodes: map[string]Node{}, sent: map[string]map[bitcoin.Coin]bool{}}
+	sent := &arrivals{from: r.Ledger, nodes: map[string]ledger.Node{}, sent: map[string]map[bitcoin.Coin]bool{}}
 	account := audit.Account{
 		Script:    r.Charter.Wallet().Script(),
 		Opening:   r.Charter.Opening.Position,

@@ -28,6 +28,7 @@ type world struct {
 	delivery  ledger.Delivery
 	hidden    int // how many requests at the list's end belong to another requester
 	ledger.Ledger
+	ledger.Node
 }
 
 const amount, fee, funds = 1000, 10, 1_000_000
@@ -64,7 +65,7 @@ func (w *world) Delivered(context.Context, []byte) (ledger.Delivery, error) {
 	return w.delivery, nil
 }
 
-func (w *world) Treasury([]byte) ledger.Ledger { return w }
+func (w *world) Watch(...[]byte) ledger.Ledger { return w }
 
 func (w *world) Follow(_ context.Context, _ ledger.Point, each func(ledger.Update) error) error {
 	return each(ledger.Update{Entries: []ledger.Entry{{Deposits: []ledger.Deposit{{Script: payee.Wallet().Script(), Coins: w.arrived}}}}, Current: true})
@@ -120,7 +121,7 @@ func TestWhatLeftForATreasuryMustHaveArrived(t *testing.T) {
 		if w.arrive(first); swept {
 			w.successor = payee.Address
 		} else {
-			from.Others = map[string]Node{string(payee.Wallet().Script()): w}
+			from.Others = map[string]ledger.Node{string(payee.Wallet().Script()): w}
 			w.list(client.Confirmed, first)
 			w.list(client.Confirmed, second)
 		}

@@ -60,7 +60,7 @@ func (l *Ledger) serve(dir string) *remote.Client {
 	l.t.Cleanup(l.stop)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.chain = c.Treasury(l.script)
+	l.chain = c.Watch(l.script)
 	return c
 }
 

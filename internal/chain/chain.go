@@ -1,0 +1,18 @@
+// Package chain is where signers and commands get a [ledger.Node], and so the one place that chooses a back end.
+// The packages below it are the simulated ledger.
+package chain
+
+import (
+	"quorate/internal/chain/remote"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/directory"
+)
+
+// Open returns a client of the node at an endpoint. It connects at its first call.
+func Open(e directory.Endpoint) ledger.Node { return remote.New(e.Address, e.Key) }
+
+// OpenShared is [Open] for a client that many groups share. It keeps at most that many connections for calls,
+// and more calls wait their turn. Streams don't count.
+func OpenShared(e directory.Endpoint, calls int) ledger.Node {
+	return remote.New(e.Address, e.Key).WithCallLimit(calls)
+}
