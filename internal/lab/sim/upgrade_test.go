@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -149,6 +150,9 @@ func TestCallsThatTooFewOldSignersTookAreNotJudgedByTheOldRules(t *testing.T) {
 		old, before := w.upgrade.past, len(w.clients.requests)
 		old.signers, old.odds = old.signers[3:], 1
 		w.playOld(1)
+		for _, s := range old.signers {
+			s.take(slices.Concat(old.rounds[10:]...)...)
+		}
 		w.upgradeSigners(0, 1, 2, 3, 4)
 		if !w.playUntil(2*settleLimit, func() bool { return w.rules().Policy != nil }) {
 			t.Fatalf("no era begins: %v\n%s", w.Err, w.describe())
