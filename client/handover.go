@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"net/url"
+	"strconv"
 
 	"quorate/internal/core/request"
 	"quorate/internal/server/api/wire"
@@ -18,4 +20,12 @@ type Handover = wire.Handover
 // operator's key.
 func (c *Client) Handover(ctx context.Context) (Handover, error) {
 	return agreed[Handover](ctx, c, message{path: "handover"})
+}
+
+// Unassigned is a page of the payments that a salvage handed over with no id.
+type Unassigned = wire.Unassigned
+
+// Unassigned returns such a page, counted from 0. It takes an operator's key.
+func (c *Client) Unassigned(ctx context.Context, page uint64) (Unassigned, error) {
+	return agreed[Unassigned](ctx, c, message{path: "unassigned", query: url.Values{"page": {strconv.FormatUint(page, 10)}}})
 }

@@ -96,7 +96,7 @@ func choosePending(_ session, now review.Rules, args []string) (charter.Change, 
 	if !ok {
 		return charter.Change{}, fmt.Errorf("no pending change has the digest %s: it took effect, expired or was overtaken; see 'quorate rules show'", args[0])
 	}
-	if pending.Action == charter.Close || pending.Action == charter.Sweep {
+	if pending.Action == charter.Close || pending.Action == charter.Sweep || pending.Action == charter.Assign {
 		return charter.Change{}, fmt.Errorf("that change can't be undone, and has its own command: see 'quorate succession %v --help'", pending.Action)
 	}
 	return pending.Change, nil
@@ -127,6 +127,8 @@ func printChange(now review.Rules, change charter.Change) {
 		fmt.Fprintln(stdout, "  admit no request ever again, and never pay those that are held")
 	case charter.Sweep:
 		fmt.Fprintln(stdout, "  send all funds, now and later, to", change.Successor)
+	case charter.Assign:
+		printAssignments(*change.Assigns)
 	}
 }
 
@@ -139,6 +141,8 @@ func printApprovals(s session, p review.Pending) {
 		next = "succession close"
 	case charter.Sweep:
 		next = "succession sweep SUCCESSOR_CHARTER"
+	case charter.Assign:
+		next = "succession assign THE_SAME_OPTIONS"
 	}
 	fmt.Fprintf(stdout, "%d of %d approvals: %s. Others add theirs with: quorate %s\n", len(p.ApprovedBy), s.Charter().Needs(p.Action), strings.Join(p.ApprovedBy, ", "), next)
 }

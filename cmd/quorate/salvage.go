@@ -13,7 +13,6 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/chain/remote"
-	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/succession"
@@ -28,11 +27,10 @@ func salvageCommand() *cobra.Command {
 		Short: "Write a handover file for a group that has halted, from a stopped signer's data folder",
 		Long: `Write a handover file for a group that has halted, from a stopped signer's data folder.
 
-A request is confirmed in it if the ledger holds its payment, and is otherwise never paid.
-It needs every requester's own records, in --requests. It fails, and lists them, while payments on
-the ledger have no id. Give the addresses that no request paid, such as a thief's, with --foreign.
-If several requests could have had one payment, give those that were not paid with --unpaid.
-Forgotten requests with one address and amount need their txids in the records.
+A request is confirmed in it if the folder or a transaction's tag proves its payment, and is otherwise
+never paid. It needs every requester's own records, in --requests. Any other payment on the ledger is
+handed over as unassigned: the successor answers "ambiguous" to whatever has its address and amount,
+until 'quorate succession assign' settles it. Leave out a thief's payments with --foreign.
 It also writes the folder's policy, for the successor's charter, to HANDOVER.policy.toml.
 The folder may have missed a change, so every line of that is commented out, for the operators to confirm.`,
 	}
@@ -60,7 +58,7 @@ func checkSalvageCommand() *cobra.Command {
 		Use:   "check --config FILE HANDOVER",
 		Short: "Check a salvaged handover file against a stopped signer's data folder and the ledger",
 		Long: `Check a salvaged handover file against a stopped signer's data folder and the ledger.
-It must hold every id that the folder and the given records do, and one for each payment on the ledger.
+It must hold every id that the folder and the given records do, and every payment on the ledger.
 The exit code is 3 while it has unpaid ids and the old address has coins, which could still pay them.`,
 	}
 	return withRemains(cmd, func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (succession.Summary, error) {
@@ -116,7 +114,8 @@ func withRemains(cmd *cobra.Command, work remainsWork) *cobra.Command {
 	cmd.Flags().StringSliceVar(&f.requesters, newRequesterFlag, nil, "`names` of requesters that were first listed after the data folder's last epoch")
 	cmd.Flags().BoolVar(&f.withoutData, withoutDataFlag, false, "read no data folder, and so know of no id that the ledger has not paid")
 	cmd.Flags().BoolVar(&f.ledgerLost, "ledger-lost-history", false, "the ledger is the right one, and what it lacks was undone for good")
-	f.records.bind(cmd)
+	f.records.bind(cmd, "id, address and amount")
+	cmd.Flags().StringArrayVar(&f.records.unpaid, "unpaid", nil, "more records, as `NAME=FILE`, if a requester keeps its unpaid requests apart")
 	cmd.Flags().StringVar(&f.passphraseFile, "passphrase-file", "", "use this `file` instead of the configuration's passphrase_file")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	return cmd
@@ -184,45 +183,13 @@ func (f *remainsFlags) readRemains(c *config.Config, seat config.Seat, read func
 	return signer.ReadRemains(c.Folder(seat), seat.Charter, keys, read)
 }
 
-// listObstacles prints the payments or requests that an error is about, and adds what to do.
+// listObstacles prints the payments that an error is about, and adds what to do.
 func listObstacles(err error, network bitcoin.Network) error {
-	printPayment := func(label string, p salvage.Payment) {
-		fmt.Fprintf(stdout, "%-9s %s  %s  %d\n", label, p.Text(), bitcoin.FormatAddress(network, p.Script), p.Amount)
-	}
-	printRequest := func(label string, r request.Record) {
-		fmt.Fprintf(stdout, "%-9s %s  %q  %s  %d\n", label, r.Requester, r.ID, bitcoin.FormatAddress(network, r.Script), r.Amount)
-	}
-	if doubt, ok := errors.AsType[*salvage.Interchangeable](err); ok {
-		for _, r := range doubt.Requests {
-			printRequest("paid", r)
+	if omitted, ok := errors.AsType[salvage.Omitted](err); ok {
+		for _, p := range omitted {
+			fmt.Fprintln(stdout, "left out ", describePayment(network, p))
 		}
-		for _, p := range doubt.Payments {
-			printPayment("payment", p)
-		}
-		return fmt.Errorf("%w; give what their requesters were told in the columns txid and vout of --requests. Those that were told nothing may share out the rest", err)
-	}
-	if unexplained, ok := errors.AsType[salvage.Unexplained](err); ok {
-		for _, p := range unexplained {
-			printPayment("no id", p)
-		}
-		if errors.Is(err, salvage.ErrOtherIDs) {
-			return fmt.Errorf("%w; give the whole records, with the columns txid and vout wherever a requester was told them, and guess none. "+
-				"Put equal requests that lack those in the order of admission, which is that of their numbers and may not be that of sending, "+
-				"or salvage a later data folder. Check which ids are in --unpaid. Name a transaction with --by-hand only if you know that a wallet made it", err)
-		}
-		return fmt.Errorf("%w; salvage a later data folder, or with the requesters' records in --requests, and name an address that no request paid with --foreign", err)
-	}
-	if contested, ok := errors.AsType[salvage.Contested](err); ok {
-		for _, r := range contested {
-			printRequest("contested", r)
-		}
-		return fmt.Errorf("%w; ask their requesters, and give those that were not with --unpaid", err)
-	}
-	if doubted, ok := errors.AsType[salvage.Unwitnessed](err); ok {
-		for _, r := range doubted {
-			printRequest("unpaid?", r)
-		}
-		return fmt.Errorf("%w; if a requester was told that one is confirmed, check the ledger's node. Otherwise give them with --unpaid", err)
+		return fmt.Errorf("%w; salvage again, or name an address that no request paid, such as the successor's, with --foreign", err)
 	}
 	if errors.Is(err, salvage.ErrOtherHistory) {
 		return fmt.Errorf("%w; check the directory's ledger and that node's data, and give --ledger-lost-history only if the rest is gone for good", err)

@@ -26,7 +26,7 @@ What was admitted is still paid, and known ids are still answered. A new id gets
 "closed", which records nothing. Requests that are being held for a removed key are never paid.`,
 			Args: cobra.NoArgs,
 		}, chooseAction(charter.Close)),
-		exportCommand(), sweepCommand(), salvageCommand(), checkSalvageCommand())
+		exportCommand(), sweepCommand(), salvageCommand(), checkSalvageCommand(), unassignedCommand(), assignCommand())
 	root.AddCommand(cmd)
 }
 
@@ -56,6 +56,7 @@ Every operator gets the same file. Give it to 'charter create' and 'init' with -
 		case s.json:
 			return printJSON(map[string]any{
 				"requests": sum.Requests, "confirmed": sum.Confirmed, "refused": sum.Refused, "unpaid": sum.Unpaid, "digest": fmt.Sprintf("%x", sum.Digest),
+				"ambiguous": sum.Ambiguous, "unassigned": sum.Unassigned,
 			})
 		}
 		printHandover(sum, "held")
@@ -67,6 +68,10 @@ Every operator gets the same file. Give it to 'charter create' and 'init' with -
 func printHandover(sum succession.Summary, unpaid string) {
 	fmt.Fprintf(stdout, "requests  %d: %d confirmed, %d refused, %d %s and never to be paid\ndigest    %x\n",
 		sum.Requests, sum.Confirmed, sum.Refused, sum.Unpaid, unpaid, sum.Digest)
+	if sum.Unassigned > 0 {
+		fmt.Fprintf(stdout, "in doubt  %d payments have no id, and %d further requests fit them; see 'quorate succession unassigned' at the successor\n",
+			sum.Unassigned, sum.Ambiguous)
+	}
 }
 
 func sweepCommand() *cobra.Command {

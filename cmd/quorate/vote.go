@@ -135,6 +135,9 @@ func (v *vote) cast(ctx context.Context, expires time.Time) error {
 	if v.done = v.now.Satisfies(v.change); v.change.Action == charter.Cancel && v.now.Version > v.change.Version {
 		_, v.done, err = v.previewCancel(ctx)
 	}
+	if v.change.Action == charter.Assign && v.now.Version > v.change.Version {
+		v.done, err = allAssigned(ctx, v.session, *v.change.Assigns)
+	}
 	pending, _ := v.now.Find(review.Digest(v.change))
 	if err != nil || v.done || slices.Contains(pending.ApprovedBy, v.Charter().Members[approval.Member].Name) {
 		return err

@@ -8,7 +8,7 @@ import (
 // MaxVSize is the largest transaction that nodes relay, in vbytes.
 const MaxVSize = 100_000
 
-// Every template has these fields. The final sequence says that it will not be replaced.
+// Every template has these fields. All inputs but the first have the final sequence.
 const (
 	txVersion     = 2
 	finalSequence = 0xffffffff
@@ -26,13 +26,18 @@ var le = binary.LittleEndian
 type Template struct {
 	Inputs  []Coin
 	Outputs []Output
-	// Tag goes in the place of the lock time, and so into the id. It locks nothing, since every input is final.
-	Tag uint32
+	// Sequence is that of the first input, or 0 if that is final like the others.
+	Sequence uint32
+	LockTime uint32
 }
 
 // body spells out the fields that a template leaves unsaid.
 func (t *Template) body() Body {
-	return Body{Version: txVersion, Inputs: t.Inputs, Outputs: t.Outputs, LockTime: t.Tag}
+	b := Body{Version: txVersion, Inputs: t.Inputs, Outputs: t.Outputs, LockTime: t.LockTime}
+	if t.Sequence != 0 {
+		b.Sequences = []uint32{t.Sequence}
+	}
+	return b
 }
 
 // ID returns the id that the transaction will have, whoever signs it.

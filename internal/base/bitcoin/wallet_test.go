@@ -32,7 +32,7 @@ func testWallet(t testing.TB, m, n int) (*Wallet, []PrivateKey) {
 }
 
 func randomTemplate(rng *rand.Rand, inputs, outputs int) *Template {
-	t := &Template{Tag: rng.Uint32()}
+	t := &Template{LockTime: rng.Uint32(), Sequence: rng.Uint32() * rng.Uint32N(2)}
 	for range inputs {
 		t.Inputs = append(t.Inputs, Coin{Outpoint{TxID(randomBytes(rng, 32)), rng.Uint32()}, Amount(rng.Int64N(int64(MaxAmount)))})
 	}

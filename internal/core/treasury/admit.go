@@ -105,6 +105,8 @@ func (t *Treasury) answer(a *request.Answer, l *look, hash uint64, requester int
 		r, found = t.findRenamed(&l.past, w)
 	}
 	switch {
+	case found && t.inDoubt(r):
+		a.Err = errUnassigned
 	case found && r.asks(w):
 		a.Retry = true
 	case found:

@@ -43,6 +43,9 @@ func (t *Treasury) enact(change charter.Change) {
 	if change.Action == charter.Cancel {
 		t.cancelHeld(change)
 	}
+	if change.Action == charter.Assign {
+		t.assign(*change.Assigns)
+	}
 	t.holdUnlisted()
 	if change.Action == charter.Resume {
 		t.held.deciding = t.held.revocable > 0

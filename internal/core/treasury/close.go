@@ -23,7 +23,7 @@ func (t *Treasury) errClosed() *request.Error {
 	return request.Errorf(request.CodeClosed, "", "this group is closed for good, and has not recorded the id; send the same id to %s", where)
 }
 
-// Handover returns the header of the group's handover file, and how many admitted requests have yet
+// Handover returns the header of the group's handover file, without [Treasury.Unassigned], and how many admitted requests have yet
 // to be confirmed. The list of requests is final once the group is closed and there are none.
 func (t *Treasury) Handover() (h handover.Header, unsettled uint64) {
 	h = handover.Header{Fingerprint: t.charter.Fingerprint(), Address: t.charter.Address(), Requests: t.records.count, Names: t.rules.Names()}

@@ -53,11 +53,12 @@ func (t *Treasury) saveFlights(dst []byte) []byte {
 	return appendSpans(appendNumbers(dst, fs.next), pages)
 }
 
-// A template is stored as its kind, tag and requests, its inputs, and the amounts of its other outputs.
+// A template is stored as its kind, sequence, lock time and requests, its inputs, and the amounts of its other outputs.
+// Only one that an earlier plan made has a lock time.
 func appendTemplates(dst []byte, held []flight) []byte {
 	for i := range held {
 		f := &held[i]
-		dst = f.appendRequests(appendNumbers(dst, uint64(f.kind), uint64(f.Tag)))
+		dst = f.appendRequests(appendNumbers(dst, uint64(f.kind), uint64(f.Sequence), uint64(f.LockTime)))
 		own := f.Outputs[len(f.payees):]
 		dst = codec.AppendInt(bitcoin.AppendCoins(dst, f.Inputs), len(own))
 		for _, o := range own {
@@ -128,7 +129,7 @@ func (t *Treasury) loadFlightPage(s Span) {
 }
 
 func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
-	k, tag := kind(r.Int(int(kindSweep))), uint32(r.Int(math.MaxUint32))
+	k, sequence, lockTime := kind(r.Int(int(kindSweep))), uint32(r.Int(math.MaxUint32)), uint32(r.Int(math.MaxUint32))
 	var requests []record
 	var last uint64
 	for range r.Count(charter.MaxShare, 1) {
@@ -141,7 +142,7 @@ func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
 		requests = append(requests, t.records.get(last))
 	}
 	f := t.flights.build(n, k, requests, bitcoin.ReadCoins(r, maxInputs), readList(r, maxOutputs, 1, bitcoin.ReadSum))
-	f.Tag = tag
+	f.Sequence, f.LockTime = sequence, lockTime
 	t.flights.page(n).setTxID(int(n%flightsInPage), f.ID())
 	for vout, paid := range requests {
 		if paid.refusal != "" || paid.txid() != f.txid || paid.vout() != uint32(vout) {

@@ -7,7 +7,9 @@ import (
 	"math"
 	"slices"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
+	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/core/treasury/paged"
@@ -23,12 +25,12 @@ import (
 const inheritBatch = 1 << 16
 
 // maxInheritedHeld caps the sum of the inherited held requests, and leaves room for the group's own. No funds bound
-// it, since a salvage hands over ids that were never admitted. None is released, so it is never counted down.
+// it, since a salvage hands over ids that were never admitted.
 const maxInheritedHeld = math.MaxInt64 / 2
 
 // CheckSuccessor says whether a group with this charter's policy may follow the one behind a handover.
 func CheckSuccessor(c *charter.Charter, h handover.Header) error {
-	return rules.New(paged.New(nil), spaceRules, c).Inherit(h.Names)
+	return rules.New(paged.New(memstore.New().State), spaceRules, c).Inherit(h.Names)
 }
 
 func (t *Treasury) inherit(file io.Reader, b *store.Batch) error {
@@ -48,6 +50,7 @@ func (t *Treasury) inherit(file io.Reader, b *store.Batch) error {
 	if err := t.rules.Inherit(in.Names); err != nil {
 		return err
 	}
+	t.unassigned.inherit(in.Unassigned)
 	got, err := in.Each(func(r *request.Record) error {
 		if err := t.inheritRecord(r); err != nil || r.Number%inheritBatch != 0 {
 			return err
@@ -81,6 +84,25 @@ func (t *Treasury) inheritRecord(r *request.Record) error {
 		t.held.amount, t.transcript = min(t.held.amount, maxInheritedHeld), nil
 	}
 	return nil
+}
+
+// dropAssigned takes the inherited requests that now have a payment out of the held ones.
+func (t *Treasury) dropAssigned() {
+	h := &t.held
+	var inherited, own bitcoin.Amount
+	for range h.queue.Len() {
+		switch r := t.records.get(h.queue.Pop()); {
+		case r.line() == lineNone:
+			t.totals.Received--
+		case t.inherited(r):
+			inherited = min(inherited+r.amount, maxInheritedHeld)
+			h.queue.Push(r.number)
+		default:
+			own += r.amount
+			h.queue.Push(r.number)
+		}
+	}
+	h.amount = inherited + own
 }
 
 func (t *Treasury) inherited(r record) bool { return r.number <= t.charter.Predecessor.Requests }

@@ -1,15 +1,13 @@
 package treasury
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"math/bits"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/base/codec"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/pool"
+	"quorate/internal/core/treasury/tag"
 	"quorate/internal/crypto/shalanes"
 )
 
@@ -63,7 +61,7 @@ func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
 func (t *Treasury) addTemplate(k kind, rate bitcoin.Amount, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) {
 	f, n := t.flights.add(k, requests, inputs, own)
 	if k == kindPayment {
-		f.Tag = t.tagOf(requests)
+		f.Sequence = t.tagOf(requests)
 	}
 	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
 	for _, amount := range t.flights.unspentOutputs(f) {
@@ -93,19 +91,14 @@ func (t *Treasury) addTemplate(k kind, rate bitcoin.Amount, requests []record, i
 	}
 }
 
-// tagOf returns what ties a payment's transaction to its ids: the start of a hash of the requester's name and the
-// ids, each behind its length.
-//
-// Without it, a group that has forgotten a payment would plan the very same transaction for another id with that
-// address and amount, and take the old payment for the new one's. With it the old one stays unknown, and the group halts.
+// tagOf returns the sequence that ties a payment's transaction to its ids.
 func (t *Treasury) tagOf(requests []record) uint32 {
 	var room [256]byte
-	named := codec.AppendBytes(room[:0], t.rules.Name(requests[0].requester))
+	subject := tag.Of(room[:], t.rules.Name(requests[0].requester))
 	for i := range requests {
-		named = codec.AppendBytes(named, requests[i].id)
+		subject = subject.Add(requests[i].id)
 	}
-	hash := sha256.Sum256(named)
-	return binary.LittleEndian.Uint32(hash[:])
+	return subject.Sequence(t.charter.TagKey())
 }
 
 // nameTemplates gives an epoch's templates their txids, which are cheaper all at once, and notes them in

@@ -26,7 +26,9 @@ func (t *Treasury) Lookup(requester, id string) (found request.Record, err error
 	if !known {
 		return request.Record{Requester: requester, ID: id}, nil
 	}
-	if r, ok := t.find(hashID(n, id), n, id); ok {
+	if r, ok := t.find(hashID(n, id), n, id); ok && t.inDoubt(r) {
+		return request.Record{Requester: requester, ID: id, Ambiguous: errUnassigned}, nil
+	} else if ok {
 		return t.describe(r, id), nil
 	}
 	return t.lookUpRenamed(n, id), nil
@@ -182,7 +184,9 @@ func (t *Treasury) templateStatus(n uint64) request.Status {
 // describe returns a record as it stands. Most callers have its id as a string already.
 func (t *Treasury) describe(r record, id string) request.Record {
 	d := t.describeAt(r, id, t.status(r))
-	if d.Status == request.Received && r.line() >= lineHeld {
+	if t.inDoubt(r) {
+		d.Waiting = HeldInDoubt
+	} else if d.Status == request.Received && r.line() >= lineHeld {
 		d.Waiting = t.whyHeld(&r)
 	} else if d.Status == request.Received && r.line() != lineNone {
 		d.Waiting = t.reason(r.line())

@@ -20,6 +20,7 @@ import (
 //
 // What seems another's may still be the key's, since plan 1 could move a key without a trace. So
 // a withdrawal that is the same as any request of that plan is neither paid nor called paid: a person decides.
+// The same holds for every request that a successor has inherited: see [rules.Book.OldNames].
 
 var errAmbiguous = request.Errorf(request.CodeAmbiguous, "id",
 	"release 0.1.0 recorded this id under a name that has left the policy, which may have been yours; "+
@@ -53,8 +54,11 @@ func (t *Treasury) findRenamed(past *rules.Past, w *request.Withdrawal) (record,
 	return possible[i], true
 }
 
-// errMayBePaid returns an error if plan 1 recorded the very same withdrawal under another name.
+// errMayBePaid returns an error if a new id fits an unassigned payment, or may be an old request under another name.
 func (t *Treasury) errMayBePaid(requester int, w *request.Withdrawal) *request.Error {
+	if t.unassigned.fits(w.Script, w.Amount) {
+		return errUnassigned
+	}
 	names, last := t.rules.OldNames()
 	for name := range names {
 		if name == requester {
@@ -63,7 +67,7 @@ func (t *Treasury) errMayBePaid(requester int, w *request.Withdrawal) *request.E
 		r, found := t.find(hashID(name, w.ID), name, w.ID)
 		if found && r.number <= last && r.asks(w) {
 			return request.Errorf(request.CodeAmbiguous, "id", "%q is recorded with this address and amount as request %d, under "+
-				"another name that may have been yours in release 0.1.0, so it is not paid again; have an operator read that request, "+
+				"another name that may have been yours, so it is not paid again; have an operator read that request, "+
 				"and use a new id only if it was another's", w.ID, r.number)
 		}
 	}

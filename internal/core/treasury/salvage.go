@@ -51,11 +51,8 @@ func (r Remains) AddRequester(name string) { r.t.rules.AddName(name) }
 // Header returns that of a handover with so many requests: the recorded ones, and then the forgotten.
 func (r Remains) Header(requests uint64) (h handover.Header, err error) {
 	defer paged.Catch(&err)
-	if r.beganUnderRules1() {
-		r.t.rules.MarkSalvaged(requests)
-	}
 	h, _ = r.t.Handover()
-	h.Requests, h.Names = requests, r.t.rules.AppendNames(nil)
+	h.Requests, h.Names, h.Unassigned = requests, r.t.rules.AppendNames(nil), r.t.unassigned.all()
 	return h, nil
 }
 
@@ -78,8 +75,6 @@ func (r Remains) CheckNames(h handover.Header) error {
 		most = h.Requests
 	}
 	switch {
-	case rules.IsSalvaged(own.Names) && !rules.IsSalvaged(h.Names):
-		return errors.New("the handover does not allow for a key that version 1 of the plan renamed; salvage again with this release")
 	case last < least:
 		return fmt.Errorf("the handover has %d requests from version 1 of the plan, and this data folder has %d: salvage this one", last, least)
 	case last > most || !bytes.Equal(names, ownNames):
@@ -125,18 +120,4 @@ func (r Remains) Number(sent *request.Record) (number uint64, err error) {
 		}
 	}
 	return own.number, nil
-}
-
-// Tag returns that of a transaction that pays these requests, in this order, under rules 4. The first one's
-// requester must be known. It returns 0 if they have several, since no transaction pays those.
-func (r Remains) Tag(sent ...request.Record) uint32 {
-	requests := make([]record, len(sent))
-	for i := range sent {
-		if sent[i].Requester != sent[0].Requester {
-			return 0
-		}
-		requests[i].id = []byte(sent[i].ID)
-	}
-	requests[0].requester, _ = r.t.rules.Number(sent[0].Requester)
-	return r.t.tagOf(requests)
 }

@@ -60,6 +60,8 @@ func newTreasury(kv store.KV, c *charter.Charter) *Treasury {
 		flights: flights{store: s, own: c.Wallet().Script()},
 		events:  eventLog{store: s},
 		held:    newHeld(s),
+
+		unassigned: newUnassigned(s),
 	}
 	for l := range lines {
 		t.backlog.lines[l] = paged.NewQueue(s, paged.Key{Space: spaceBacklog, Part: uint16(l)}, &numberFormat)
@@ -178,6 +180,7 @@ func (t *Treasury) load(head *codec.Reader) {
 	t.backlog.load(head)
 	t.held.load(t.store)
 	t.guard.load(t.store)
+	t.unassigned.load()
 	t.events.load(head)
 	t.pool.Load(head)
 	t.useRate(t.market.rate)

@@ -87,6 +87,8 @@ type Treasury struct {
 	events  eventLog
 	totals  Totals
 
+	unassigned unassigned
+
 	foreseen   foreseen
 	scratch    struct{ taken, open []record } // room for a pass
 	transcript []byte                         // what the present epoch adds to the hash chain

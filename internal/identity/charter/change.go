@@ -26,6 +26,8 @@ const (
 
 	// setPolicyReleasing begins the binary form of a SetPolicy whose Releases is not zero.
 	setPolicyReleasing
+
+	Assign // say what the payments were for that a salvage handed over with no id
 )
 
 func (a Action) String() string {
@@ -42,6 +44,8 @@ func (a Action) String() string {
 		return "sweep"
 	case Cancel:
 		return "cancel"
+	case Assign:
+		return "assign"
 	}
 	return fmt.Sprintf("action %d", uint8(a))
 }
@@ -69,6 +73,8 @@ type Change struct {
 	Successor string
 	// Cancels is the requests that Cancel ends.
 	Cancels *Selection
+	// Assigns is the payments that Assign settles.
+	Assigns *Assignments
 }
 
 // Sum counts requests and their amounts.
@@ -101,6 +107,8 @@ func (c Change) Append(dst []byte) []byte {
 		return codec.AppendBytes(dst, c.Successor)
 	case Cancel:
 		return c.Cancels.append(dst)
+	case Assign:
+		return c.Assigns.append(dst)
 	}
 	return dst
 }
@@ -121,6 +129,8 @@ func ReadChange(r *codec.Reader) Change {
 		c.Successor = string(r.Bytes(maxAddressLength))
 	case Cancel:
 		c.Cancels = readSelection(r)
+	case Assign:
+		c.Assigns = readAssignments(r)
 	default:
 		r.Fail("unknown %v", c.Action)
 	}
@@ -139,6 +149,8 @@ func (c *Charter) CheckChange(ch Change) error {
 		bare.Successor, err = ch.Successor, checkAddresses(c.Network, "successor", []string{ch.Successor})
 	case ch.Action == Cancel && ch.Cancels != nil:
 		bare.Cancels, err = ch.Cancels, ch.Cancels.check()
+	case ch.Action == Assign && ch.Assigns != nil:
+		bare.Assigns, err = ch.Assigns, ch.Assigns.check()
 	default:
 		return fmt.Errorf("%v is unknown, or lacks its content", ch.Action)
 	}

@@ -79,6 +79,7 @@ type Charter struct {
 	address     string
 	audience    string
 	fingerprint [32]byte
+	tagKey      [32]byte
 }
 
 // New checks c and returns a copy that is ready for use. A zero depth, plan version or fee bound
@@ -103,6 +104,7 @@ func New(c Charter) (*Charter, error) {
 	}
 	c.address = c.wallet.Address()
 	c.fingerprint = sha256.Sum256(c.canonical())
+	c.tagKey = sha256.Sum256(append(codec.AppendBytes(nil, "quorate tag key 1"), c.canonical()...))
 	c.audience = c.makeAudience()
 	return &c, nil
 }
@@ -214,6 +216,11 @@ func (c *Charter) Absentees() int { return c.Size() - c.Quorum() }
 
 // Fingerprint returns the hash of everything that the charter says.
 func (c *Charter) Fingerprint() [32]byte { return c.fingerprint }
+
+// TagKey returns the key that keeps the tags of the group's payments from showing their ids. It takes the whole
+// charter. The ledger and the signers show strangers the members' keys and the fingerprint, and must never show
+// them the requesters' keys.
+func (c *Charter) TagKey() [32]byte { return c.tagKey }
 
 // Wallet returns the treasury's multisig wallet.
 func (c *Charter) Wallet() *bitcoin.Wallet { return c.wallet }

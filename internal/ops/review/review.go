@@ -6,6 +6,7 @@ package review
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
 	"quorate/internal/identity/charter"
 )
 
@@ -76,6 +78,12 @@ func Decode(network bitcoin.Network, told client.Rules) (Rules, error) {
 			change.Action, change.Successor = charter.Sweep, waiting.Successor
 		case waiting.Action == charter.Cancel.String() && waiting.Cancels != nil:
 			change.Action, change.Cancels = charter.Cancel, (*charter.Selection)(waiting.Cancels)
+		case waiting.Action == charter.Assign.String():
+			r := codec.NewReader(waiting.Assigns)
+			change.Action, change.Assigns = charter.Assign, charter.ReadChange(r).Assigns
+			if r.Close() != nil || change.Assigns == nil {
+				return Rules{}, errors.New("the signer sent bad assignments")
+			}
 		case waiting.Action == charter.SetPolicy.String() && waiting.Policy != nil:
 			change.Action = charter.SetPolicy
 			change.Releases = charter.Sum{Requests: waiting.Releases.Requests, Amount: bitcoin.Amount(waiting.Releases.Amount)}
@@ -108,7 +116,7 @@ func (s Rules) Satisfies(change charter.Change) bool {
 	switch change.Action {
 	case charter.SetPolicy:
 		return len(Diff(s.Policy, change.Policy)) == 0
-	case charter.Cancel: // it leaves no trace in the rules
+	case charter.Cancel, charter.Assign: // they leave no trace in the rules
 		return false
 	case charter.Close:
 		return s.Closed

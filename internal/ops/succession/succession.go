@@ -28,6 +28,7 @@ var File = outfile.StartingWith("a handover file", regexp.QuoteMeta(handover.Mag
 type Group interface {
 	Charter() *charter.Charter
 	Handover(context.Context) (client.Handover, error)
+	Unassigned(ctx context.Context, page uint64) (client.Unassigned, error)
 	List(context.Context, client.Query) (client.Page, error)
 }
 
@@ -36,18 +37,35 @@ type Summary struct {
 	charter.Predecessor
 	Confirmed, Refused uint64
 	Unpaid             uint64 // held when the group closed, or open when it halted, and so never paid
+	Ambiguous          uint64 // never to be paid either, but they fit an unassigned payment
+	Unassigned         int    // payments
 }
 
-// Count adds a request.
-func (s *Summary) Count(status request.Status) {
-	switch status {
-	case request.Confirmed:
-		s.Confirmed++
-	case request.Refused:
-		s.Refused++
-	default:
-		s.Unpaid++
+// Counter returns a function that adds a request of the handover with this header.
+func (s *Summary) Counter(h handover.Header) func(*request.Record) {
+	s.Unassigned = len(h.Unassigned)
+	unassigned := Contents(h.Unassigned)
+	return func(r *request.Record) {
+		switch {
+		case r.Status == request.Confirmed:
+			s.Confirmed++
+		case r.Status == request.Refused:
+			s.Refused++
+		case unassigned[handover.ContentOf(r)]:
+			s.Ambiguous++
+		default:
+			s.Unpaid++
+		}
 	}
+}
+
+// Contents returns the set of the payments' addresses and amounts.
+func Contents(payments []handover.Payment) map[handover.Content]bool {
+	set := map[handover.Content]bool{}
+	for _, p := range payments {
+		set[p.Content] = true
+	}
+	return set
 }
 
 // Export writes a closed group's handover. Enough signers vouch for every part of it to include an
@@ -63,12 +81,16 @@ func Export(ctx context.Context, g Group, to io.Writer, progress func(read int64
 	case told.Unsettled > 0:
 		return s, fmt.Errorf("%d admitted requests are not confirmed yet; 'quorate health' says if something holds them up", told.Unsettled)
 	}
-	w := handover.NewWriter(to, handover.Header{Fingerprint: c.Fingerprint(), Address: c.Address(), Requests: told.Requests, Names: told.Names})
+	header := handover.Header{Fingerprint: c.Fingerprint(), Address: c.Address(), Requests: told.Requests, Names: told.Names}
+	if header.Unassigned, err = readUnassigned(ctx, g); err != nil {
+		return s, err
+	}
+	w, count := handover.NewWriter(to, header), s.Counter(header)
 	for page, err := range listing.Pages(ctx, g.List) {
 		for i := 0; i < len(page.Results) && err == nil; i++ {
 			var r request.Record
 			if r, err = recordOf(c.Network, &page.Results[i]); err == nil {
-				s.Count(r.Status)
+				count(&r)
 				err = w.Add(&r)
 			}
 		}

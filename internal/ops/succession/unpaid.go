@@ -9,18 +9,10 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/handover"
 	"quorate/internal/ops/audit"
 	"quorate/internal/server/api/wire"
 )
-
-// Content is all that the ledger shows of a request.
-type Content struct {
-	Script string
-	Amount bitcoin.Amount
-}
-
-// ContentOf returns what the ledger would show of r.
-func ContentOf(r *request.Record) Content { return Content{string(r.Script), r.Amount} }
 
 // CheckUnpaid fails unless the ledger shows that the ids which a successor inherited as unpaid were not paid, and
 // no longer can be. Requesters send those again under new ids, so this must hold before the successor first pays.
@@ -37,9 +29,9 @@ func CheckUnpaid(ctx context.Context, g Group, nodeOf func(script []byte) audit.
 	if err != nil || begun {
 		return err
 	}
-	unpaid, least := map[Content]request.Record{}, bitcoin.MaxAmount
+	unpaid, least := map[handover.Content]request.Record{}, bitcoin.MaxAmount
 	err = eachRequest(ctx, g, request.Received, 0, inherited, step, func(r *request.Record) bool {
-		unpaid[ContentOf(r)], least = *r, min(least, r.Amount)
+		unpaid[handover.ContentOf(r)], least = *r, min(least, r.Amount)
 		return true
 	})
 	if err != nil || len(unpaid) == 0 {
@@ -65,7 +57,7 @@ func CheckUnpaid(ctx context.Context, g Group, nodeOf func(script []byte) audit.
 			return err
 		}
 		for i, out := range tx.Outputs {
-			if r, ok := unpaid[Content{string(out.Script), out.Amount}]; ok && !out.Pays(old) {
+			if r, ok := unpaid[handover.Content{Script: string(out.Script), Amount: out.Amount}]; ok && !out.Pays(old) {
 				alike[bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}] = r
 			}
 		}
@@ -80,6 +72,13 @@ func CheckUnpaid(ctx context.Context, g Group, nodeOf func(script []byte) audit.
 	})
 	if err != nil {
 		return err
+	}
+	unassigned, err := readUnassigned(ctx, g) // the successor knows of those, and pays nothing that fits one
+	if err != nil {
+		return err
+	}
+	for _, p := range unassigned {
+		delete(alike, p.Outpoint)
 	}
 	for at, r := range alike {
 		return fmt.Errorf("the predecessor's payment %s has no id, and fits %s's %q, which was handed over as unpaid; salvage again", at.Text(), r.Requester, r.ID)

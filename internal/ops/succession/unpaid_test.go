@@ -12,6 +12,7 @@ import (
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/ops/audit"
+	"quorate/internal/server/api/wire"
 )
 
 // heir is a successor that lists one request a page, and the ledger's record of its predecessor.
@@ -35,6 +36,14 @@ func (h heir) List(_ context.Context, q client.Query) (page client.Page, _ error
 	return page, nil
 }
 
+// Unassigned lists the last two spends, if there are three.
+func (h heir) Unassigned(context.Context, uint64) (page client.Unassigned, _ error) {
+	for i := 1; len(h.spends) == 3 && i < 3; i++ {
+		page.Payments = append(page.Payments, wire.Payment{TxID: h.spends[i].ID().String()})
+	}
+	return page, nil
+}
+
 func (h heir) Totals(context.Context, []byte) (ledger.Totals, error) { return h.totals, nil }
 
 func (h heir) Transactions(_ context.Context, _ []byte, _, _ uint64, each func(ledger.Transaction) error) (err error) {
@@ -47,7 +56,7 @@ func (h heir) Transactions(_ context.Context, _ []byte, _, _ uint64, each func(l
 func TestASuccessorWaitsUntilItsUnpaidIDsCannotBePaid(t *testing.T) {
 	c, payee := *chartertest.New(3, 3).Charter, chartertest.New(4, 4).Charter
 	c.Predecessor.Address, c.Predecessor.Requests = chartertest.New(2, 2).Charter.Address(), 2
-	spends := make([]bitcoin.Template, 2)
+	spends := make([]bitcoin.Template, 3)
 	for i := range spends {
 		spends[i] = bitcoin.Template{Inputs: make([]bitcoin.Coin, i+1), Outputs: []bitcoin.Output{{Script: payee.Wallet().Script(), Amount: 5000}}}
 	}
@@ -67,6 +76,7 @@ func TestASuccessorWaitsUntilItsUnpaidIDsCannotBePaid(t *testing.T) {
 		"enough is left":              {list{paid, open}, ledger.Totals{Head: 9, Unspent: 5000}, 1, "move the funds"},
 		"a transaction is on its way": {list{paid, open}, ledger.Totals{Head: 9, Mempool: 1}, 1, "move the funds"},
 		"paid after the salvage":      {list{open, paid}, ledger.Totals{Head: 9}, 2, "salvage again"},
+		"handed over as unassigned":   {list{open, paid}, ledger.Totals{Head: 9}, 3, ""},
 		"another node":                {list{open, paid}, ledger.Totals{}, 0, "no history"},
 		"only its own ids wait":       {list{paid, paid, open}, ledger.Totals{Head: 9, Unspent: 1e6}, 2, ""},
 		"it has paid before":          {list{open, paid, open, paid}, ledger.Totals{Head: 9, Unspent: 1e6}, 2, ""},

@@ -70,7 +70,7 @@ func head(f *plan.Final, c *charter.Charter) []byte {
 // appendTemplates stores templates anew. The transactions that they stand for don't change.
 func appendTemplates(dst []byte, templates []plan.FinalTemplate) []byte {
 	for _, t := range templates {
-		dst = numbers(dst, int(t.Kind), int(t.Tag), len(t.Requests))
+		dst = numbers(dst, int(t.Kind), int(t.Sequence), int(t.LockTime), len(t.Requests))
 		var last uint64
 		for _, request := range t.Requests {
 			dst, last = numbers(dst, request-last), request

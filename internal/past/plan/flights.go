@@ -25,7 +25,7 @@ const (
 	kindFanOut
 	kindConsolidation
 	kindSweep // its one output pays the successor
-	// taggedPayment is how a payment with a [bitcoin.Template.Tag] is stored. No template has this kind.
+	// taggedPayment is how a payment with a [bitcoin.Template.LockTime] is stored. No template has this kind.
 	taggedPayment
 )
 

@@ -62,8 +62,8 @@ func appendTemplates(dst []byte, held []flight) []byte {
 	for i := range held {
 		f := &held[i]
 		switch {
-		case f.Tag != 0:
-			dst = f.appendRequests(binary.LittleEndian.AppendUint32(append(dst, 0, 0, byte(taggedPayment)), f.Tag))
+		case f.LockTime != 0:
+			dst = f.appendRequests(binary.LittleEndian.AppendUint32(append(dst, 0, 0, byte(taggedPayment)), f.LockTime))
 		case !f.implicit:
 			dst = f.appendRequests(append(dst, 0, 0, byte(f.kind)))
 		case f.kind == kindPayment:
@@ -171,7 +171,7 @@ func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
 		inputs = bitcoin.ReadCoins(r, maxInputs)
 	}
 	f := t.flights.build(n, s, requests, inputs, readList(r, maxOutputs, 1, bitcoin.ReadSum))
-	f.Tag = binary.LittleEndian.Uint32(tag[:])
+	f.LockTime = binary.LittleEndian.Uint32(tag[:])
 	t.flights.page(n).setTxID(int(n%flightsInPage), f.ID())
 	for vout, paid := range requests {
 		if paid.refusal != "" || paid.txid() != f.txid || paid.vout() != uint32(vout) {

@@ -69,7 +69,7 @@ func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
 func (t *Treasury) addTemplate(k kind, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) {
 	f, n := t.flights.add(shape{k, t.gate.version < 2}, requests, inputs, own)
 	if k == kindPayment && t.gate.version >= 4 {
-		f.Tag = t.tagOf(requests)
+		f.LockTime = t.tagOf(requests)
 	}
 	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
 	for _, amount := range t.flights.unspentOutputs(f) {

@@ -63,6 +63,7 @@ var routes = []route{
 	{http.MethodGet, "requester", nil, reading(requesterName)},
 	{http.MethodGet, "rules", nil, reading(rules)},
 	{http.MethodGet, "handover", nil, reading(handover)},
+	{http.MethodGet, "unassigned", []string{"page"}, reading(unassigned)},
 	{http.MethodPost, "estimate", nil, reading(estimate)},
 	{http.MethodPost, "preview", nil, reading(preview)},
 	{http.MethodPost, "approvals", nil, approve},

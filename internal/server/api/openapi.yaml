@@ -312,6 +312,37 @@ paths:
                   largest: { type: array, maxItems: 20, items: { $ref: "#/components/schemas/Result" } }
                   missed: { type: array, description: "The ids that a cancel names, and would leave as they are.", items: { $ref: "#/components/schemas/Result" } }
         default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/unassigned:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: unassigned
+      summary: List the payments that a salvage handed over with no id. For operators only.
+      parameters:
+        - name: page
+          in: query
+          schema: { type: integer, format: int64, minimum: 0, default: 0 }
+      responses:
+        "200":
+          description: Up to 1,024 payments. A page may be empty though there are more.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [payments, more]
+                properties:
+                  more: { type: boolean }
+                  payments:
+                    type: array
+                    items:
+                      type: object
+                      required: [txid, vout, script, amount]
+                      properties:
+                        txid: { type: string }
+                        vout: { type: integer }
+                        script: { type: string, format: byte }
+                        amount: { type: integer, format: int64 }
+        default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/approvals:
     parameters:
       - $ref: "#/components/parameters/treasury"
@@ -569,6 +600,7 @@ components:
               policy: { $ref: "#/components/schemas/Policy" }
               successor: { type: string }
               releases: { $ref: "#/components/schemas/Sum" }
+              assigns: { type: string, format: byte, description: The whole of an assign in binary form. }
               cancels:
                 type: object
                 description: "The held requests that a cancel ends: all, one requester's, or those of its ids. A requester isn't shown another's ids."

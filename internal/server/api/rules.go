@@ -23,6 +23,9 @@ func rules(c *call, who reader) error {
 			Action: p.Change.Action.String(), Digest: hex.EncodeToString(digest[:]), Policy: policyOf(p.Change.Policy), Successor: p.Change.Successor,
 			Releases: sumOf(p.Change.Releases), Cancels: (*wire.Selection)(p.Change.Cancels),
 		}
+		if p.Change.Assigns != nil {
+			change.Assigns = p.Change.Append(nil)
+		}
 		for _, m := range p.Members {
 			change.ApprovedBy = append(change.ApprovedBy, c.charter.Members[m].Name)
 		}

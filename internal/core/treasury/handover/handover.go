@@ -21,8 +21,11 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// Magic is how a file begins.
-const Magic = "quorate handover 1\n"
+// Magic is how a file begins. The number of its format follows, and ends the line.
+const Magic = "quorate handover "
+
+// Format 2 has [Header.Unassigned]. A file with none is in format 1, so that every release exports the same bytes.
+const format1, format2 = Magic + "1\n", Magic + "2\n"
 
 const (
 	maxHeader = 64 << 20
@@ -38,6 +41,8 @@ type Header struct {
 	Address     string
 	Requests    uint64
 	Names       []byte // its requesters and their keys, as the treasury stores them
+	// Unassigned is the payments for which a salvage could prove no id. The successor pays nothing that fits one.
+	Unassigned []Payment
 }
 
 func (h Header) predecessor(sum hash.Hash) charter.Predecessor {
@@ -59,7 +64,14 @@ func NewWriter(to io.Writer, h Header) *Writer {
 	w := &Writer{header: h, sum: sha256.New()}
 	w.out = bufio.NewWriter(io.MultiWriter(to, w.sum))
 	part := binary.AppendUvarint(codec.AppendBytes(h.Fingerprint[:], h.Address), h.Requests)
-	_, w.err = w.out.Write(codec.AppendBytes([]byte(Magic), append(part, h.Names...)))
+	format := format1
+	if n := len(h.Unassigned); n > MaxUnassigned {
+		w.err = fmt.Errorf("%d payments have no id, and a handover holds at most %d such", n, MaxUnassigned)
+		return w
+	} else if n > 0 {
+		format, part = format2, AppendPayments(part, h.Unassigned)
+	}
+	_, w.err = w.out.Write(codec.AppendBytes([]byte(format), append(part, h.Names...)))
 	return w
 }
 
@@ -109,13 +121,16 @@ type Reader struct {
 func NewReader(from io.Reader) (*Reader, error) {
 	r := &Reader{sum: sha256.New()}
 	r.in = bufio.NewReaderSize(io.TeeReader(from, r.sum), 1<<16)
-	magic := make([]byte, len(Magic))
-	if _, err := io.ReadFull(r.in, magic); err != nil || string(magic) != Magic {
+	format := make([]byte, len(format1))
+	if _, err := io.ReadFull(r.in, format); err != nil || !slices.Contains([]string{format1, format2}, string(format)) {
 		return nil, errors.New("it is not a handover file in a format that this program knows")
 	}
 	err := r.part(maxHeader, func(part *codec.Reader) {
 		part.Fill(r.Fingerprint[:])
 		r.Address, r.Requests = string(part.Bytes(part.Len())), part.Uvarint()
+		if string(format) == format2 {
+			r.Unassigned = ReadPayments(part)
+		}
 		r.Names = slices.Clone(part.Take(part.Len()))
 	})
 	if err != nil {

@@ -96,6 +96,8 @@ func (b *Book) applies(a *charter.Approval, now int64) bool {
 		return b.paused && !expired
 	case change.Action == charter.Cancel:
 		return !expired
+	case change.Action == charter.Assign: // a closed group's handover is final
+		return !expired && !b.Closed()
 	case change.Action == charter.Close, change.Action == charter.Sweep:
 		return !expired && b.closureApplies(change)
 	default:

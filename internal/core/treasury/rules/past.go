@@ -40,11 +40,12 @@ func (k *keys) past(requester int, retired bool) Past {
 // WidestPast is [Book.Past], with the retired names even for a name that is newer than plan 3.
 func (b *Book) WidestPast(requester int) Past { return b.keys.past(requester, true) }
 
-// OldNames returns a bound on the numbers of the names that plan 1 may have passed a key between, and the
-// last request that it may have recorded.
+// OldNames returns a bound on the numbers of the names between which a requester may have moved without a trace, and
+// the last request from before that. Plan 1 allowed such a move. So does every succession: the new charter may list
+// a key that the handover doesn't know, under any name.
 func (b *Book) OldNames() (names int, last uint64) {
-	if s := b.salvaged; s.requests > 0 {
-		return s.names, s.requests
+	if inherited := b.charter.Predecessor.Requests; inherited > 0 {
+		return len(b.names), inherited
 	}
 	if b.keys.lastOld == 0 || b.version == 0 {
 		return 0, 0

@@ -32,7 +32,6 @@ type Book struct {
 	due     due
 
 	oldNames int // how many names there were when plan 3 began, or at a later founding
-	salvaged salvaged
 
 	numbers     map[string]int    // names, inverted
 	allow, deny map[string]bool   // by script
@@ -178,7 +177,6 @@ func (b *Book) Load(r *codec.Reader) {
 	})
 	b.setPolicy(policy)
 	b.loadOldNames()
-	b.loadSalvaged()
 	b.loadClosure()
 	b.loadDue()
 	for i := range b.members {

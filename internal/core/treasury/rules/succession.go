@@ -83,7 +83,7 @@ func (b *Book) AddName(name string) { b.addName(name) }
 
 // AppendNames appends the group's ancestors, and all that says whose an id is.
 func (b *Book) AppendNames(dst []byte) []byte {
-	dst = codec.AppendInt(append(b.salvaged.append(dst), b.store.Find(b.ancestorsKey())...), len(b.names))
+	dst = codec.AppendInt(append(dst, b.store.Find(b.ancestorsKey())...), len(b.names))
 	for _, name := range b.names {
 		dst = codec.AppendBytes(dst, name)
 	}
@@ -97,7 +97,7 @@ func (b *Book) AppendNames(dst []byte) []byte {
 // CutLastOld takes the number of the last request of rules 1 out of what [Book.AppendNames] wrote.
 func CutLastOld(names []byte) (rest []byte, last uint64) {
 	r := codec.NewReader(names)
-	readSalvaged(r)
+	skipSalvaged(r)
 	readAncestors(r)
 	for range r.Count(math.MaxInt, 1) {
 		r.Bytes(charter.MaxName)
@@ -113,7 +113,7 @@ func CutLastOld(names []byte) (rest []byte, last uint64) {
 // It also pauses payouts. The funds come later, and an id that is refused for lack of them is used up.
 func (b *Book) Inherit(names []byte) error {
 	r := codec.NewReader(names)
-	salvaged := readSalvaged(r)
+	skipSalvaged(r)
 	if err := b.inheritAncestors(readAncestors(r)); err != nil {
 		return err
 	}
@@ -129,9 +129,6 @@ func (b *Book) Inherit(names []byte) error {
 	if err := r.Close(); err != nil {
 		return fmt.Errorf("the predecessor's requesters: %w", err)
 	}
-	if err := b.inheritSalvaged(salvaged); err != nil {
-		return err
-	}
 	if b.keys.renames(b.policy, b.names) {
 		return errors.New("the policy lists a key under another name than the predecessor gave it, " +
 			"so its old requests would be paid again; keep the name, or use a new key")
@@ -140,4 +137,14 @@ func (b *Book) Inherit(names []byte) error {
 	b.paused = true
 	b.setPolicy(b.policy)
 	return nil
+}
+
+// skipSalvaged reads past two counts with which release 0.4.0 began the names of some salvaged handovers.
+func skipSalvaged(r *codec.Reader) {
+	const mark = "\xfe\xff\xff\xff\x0f"
+	if bytes.HasPrefix(r.Peek(), []byte(mark)) {
+		r.Take(len(mark))
+		r.Uvarint()
+		r.Uvarint()
+	}
 }

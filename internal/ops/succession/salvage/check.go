@@ -1,11 +1,11 @@
 package salvage
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
@@ -17,151 +17,153 @@ import (
 // ErrUnsettled is the error of a handover that is right so far, and may not stay so.
 var ErrUnsettled = errors.New("the handover agrees with this data folder and the ledger, but the old address has coins with which its unpaid ids can still be paid")
 
+// Omitted is the payments that a handover neither gives to a request nor lists as unassigned.
+type Omitted []handover.Payment
+
+func (o Omitted) Error() string {
+	return fmt.Sprintf("the handover leaves out %d payments, so a successor could make them again", len(o))
+}
+
 // Check fails unless a handover begins with every request that the signer recorded, has every id of the
-// records, and its confirmed requests are exactly the ledger's payments. It uses up paid.
+// records, and its confirmed requests and unassigned payments are exactly the ledger's payments. It uses up paid.
 func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Records) (s succession.Summary, err error) {
-	records, told, err := records.prepare(disk, paid)
-	if err != nil {
-		return s, err
-	}
-	missing, err := records.forgotten(disk)
-	if err != nil {
-		return s, err
-	}
-	c, open := checker{disk, paid, records.unpaid(), told, nil, map[content]bool{}, map[uint64]request.Record{}}, false
 	in, err := handover.NewReader(file)
 	if err != nil {
 		return s, err
 	}
-	own, err := disk.Header(disk.Requests())
-	switch {
-	case err != nil:
-		return s, err
-	case in.Fingerprint != own.Fingerprint || in.Address != own.Address:
-		return s, errors.New("the handover is another group's")
-	case in.Requests < own.Requests:
-		return s, fmt.Errorf("the handover has %d requests, and this data folder has %d: salvage this one", in.Requests, own.Requests)
-	}
-	if err := disk.CheckNames(in.Header); err != nil {
-		return s, err
-	}
-	s.Predecessor, err = in.Each(func(r *request.Record) error {
-		s.Count(r.Status)
-		delete(missing, name{r.Requester, r.ID})
-		open = open || r.Status == request.Received && !inherited(disk, r.Number)
-		return c.check(r)
-	})
+	c, err := newChecker(in.Header, disk, paid, records)
 	if err != nil {
 		return s, err
 	}
-	for id := range missing {
-		return s, fmt.Errorf("the handover lacks %d ids of the records, such as %s's %q", len(missing), id.requester, id.id)
+	count, open := s.Counter(in.Header), false
+	s.Predecessor, err = in.Each(func(r *request.Record) error {
+		count(r)
+		open = open || r.Status == request.Received && !c.inherited(r)
+		return c.check(r)
+	})
+	if err == nil {
+		err = cmp.Or(c.checkIDs(), c.checkTags(), c.checkUnassigned(in.Unassigned))
 	}
-	if err := cmp.Or(c.checkDisowned(), paid.allExplained(), records.checkTags(disk, paid, c.added, nil)); err != nil || !open || paid.Unspent == 0 {
-		return s, err
+	if err == nil && open && paid.Unspent > 0 {
+		err = ErrUnsettled
 	}
-	return s, ErrUnsettled
+	return s, err
 }
 
 // checker holds a handover's requests against one signer, the ledger and the requesters' records.
 type checker struct {
-	disk   treasury.Remains
-	paid   *Payments
-	unpaid map[name]bool
-	told   receipts
+	disk treasury.Remains
+	paid *Payments
 
-	disowned   []disownedPayment
-	passedOver map[content]bool // forgotten and not confirmed, though no requester calls it unpaid
-
-	added map[uint64]request.Record // confirmed by another transaction than the signer has for it, if any
+	missing map[name]bool             // the forgotten ids that the handover has not shown so far
+	earlier []handover.Payment        // what the signer inherited as unassigned
+	free    map[handover.Payment]bool // those of them that the handover has not assigned so far
+	added   map[uint64]name           // the confirmed requests for which the signer has no payment, by number
 }
 
-// disownedPayment is one that the handover gives to an id, though the requester calls that unpaid.
-type disownedPayment struct {
-	name
-	content
-	txid     bitcoin.TxID
-	template bool // the signer has one for the id
+func newChecker(h handover.Header, disk treasury.Remains, paid *Payments, records Records) (*checker, error) {
+	own, err := disk.Header(disk.Requests())
+	switch {
+	case err != nil:
+		return nil, err
+	case h.Fingerprint != own.Fingerprint || h.Address != own.Address:
+		return nil, errors.New("the handover is another group's")
+	case h.Requests < own.Requests:
+		return nil, fmt.Errorf("the handover has %d requests, and this data folder has %d: salvage this one", h.Requests, own.Requests)
+	}
+	c := &checker{disk, paid, map[name]bool{}, own.Unassigned, map[handover.Payment]bool{}, map[uint64]name{}}
+	for _, p := range c.earlier {
+		c.free[p] = true
+	}
+	forgotten, err := records.forgotten(disk)
+	for _, forms := range forgotten {
+		c.missing[nameOf(&forms[0])] = true
+	}
+	return c, cmp.Or(err, paid.cover(disk), disk.CheckNames(h))
 }
 
-// checkDisowned wants evidence that the requester's books merely trail: the signer's template, or the transaction's tag.
-// If they also pass over an equal request that was not paid, they may have the two mixed up.
-func (c *checker) checkDisowned() error {
-	const advice = "if the check passes at a later folder, the requester's books trail, so move that id from --unpaid to --requests"
-	shown := map[bitcoin.TxID]bool{}
-	for _, d := range c.disowned {
-		if c.passedOver[d.content] {
-			return fmt.Errorf("the records call %s's %q unpaid, but the handover confirms it, and not a forgotten request for the same payment; %s", d.requester, d.id, advice)
-		} else if d.template || shown[d.txid] {
-			continue
-		}
-		sharing, err := c.paid.claimants(c.disk, c.added, d.txid)
-		if err != nil {
+func (c *checker) inherited(r *request.Record) bool {
+	return r.Number <= c.disk.Charter().Predecessor.Requests
+}
+
+// check fails unless r is as the signer has it, or is new to it, or has been paid since.
+func (c *checker) check(r *request.Record) (err error) {
+	delete(c.missing, nameOf(r))
+	var own request.Record
+	if r.Number <= c.disk.Requests() {
+		if own, err = outcome(c.disk, c.paid, r.Number); err != nil {
 			return err
 		}
-		if tag := c.paid.tags[d.txid]; tag == 0 || tag != c.disk.Tag(sharing...) {
-			return fmt.Errorf("the handover confirms %s's %q, which the records call unpaid, and for which this data folder has no payment; %s", d.requester, d.id, advice)
+		if !leadsTo(&own, r) {
+			return fmt.Errorf("it has %s's %q as %v, which differs from this data folder's %q, %v; "+
+				"if this folder has recorded more requests or payments than the one that was salvaged, salvage this one", r.Requester, r.ID, r.Status, own.ID, own.Status)
 		}
-		shown[d.txid] = true
+	}
+	switch known := own.Status == request.Confirmed; {
+	case r.Status != request.Confirmed, c.inherited(r) && known:
+	case c.inherited(r) && c.free[paymentOf(r)]:
+		delete(c.free, paymentOf(r))
+	case c.inherited(r) || !c.paid.claim(r):
+		return fmt.Errorf("it is confirmed by %v, but the ledger has no such payment for it", r.TxID)
+	case !known:
+		c.added[r.Number] = nameOf(r)
 	}
 	return nil
 }
 
-func (c *checker) check(r *request.Record) (err error) {
-	id := name{r.Requester, r.ID}
-	var own request.Record
-	if r.Number <= c.disk.Requests() {
-		if own, err = c.agreeing(r); err != nil {
-			return err
-		}
-	} else if r.Status == request.Received && !c.unpaid[id] {
-		c.passedOver[succession.ContentOf(r)] = true
-	}
-	switch {
-	case r.Status != request.Confirmed || inherited(c.disk, r.Number):
-	case !c.paid.claim(r):
-		return fmt.Errorf("it is confirmed by %v, but the ledger has no such payment for it", r.TxID)
-	case c.unpaid[id]:
-		c.disowned = append(c.disowned, disownedPayment{id, succession.ContentOf(r), r.TxID, own.Status == request.Confirmed})
-	}
-	if r.Status == request.Confirmed && r.TxID != own.TxID {
-		added := *r
-		added.Script = bytes.Clone(r.Script)
-		c.added[r.Number] = added
-	}
-	return c.told.check(r)
+func paymentOf(r *request.Record) handover.Payment {
+	return handover.Payment{Outpoint: bitcoin.Outpoint{TxID: r.TxID, Index: r.Vout}, Content: handover.ContentOf(r)}
 }
 
-// agreeing returns the request that the signer has under r's number, and fails if that is not r. It may have been
-// paid since. Its payment may be another's if its requester calls it unpaid, or if the signer only planned it
-// and the records say so.
-func (c *checker) agreeing(r *request.Record) (request.Record, error) {
-	own, err := outcome(c.disk, c.paid, r.Number)
-	if err != nil {
-		return own, err
+// leadsTo reports whether later is the same request as earlier, with the same outcome if that had one.
+func leadsTo(earlier, later *request.Record) bool {
+	if withdrawalOf(earlier) != withdrawalOf(later) {
+		return false
 	}
-	planned, err := onlyPlanned(c.disk, &own)
-	same := own.Requester == r.Requester && own.ID == r.ID && bytes.Equal(own.Script, r.Script) && own.Amount == r.Amount && own.Refusal == r.Refusal
-	disowned := r.Status == request.Received && c.unpaid[name{r.Requester, r.ID}] && !inherited(c.disk, r.Number)
-	if own.Status == request.Confirmed && !disowned {
-		same = same && r.Status == own.Status && (r.TxID == own.TxID && r.Vout == own.Vout || planned && c.overrules(&own))
-	} else if inherited(c.disk, r.Number) {
-		same = same && r.Status == own.Status
+	if earlier.Status == request.Confirmed {
+		return later.Status == request.Confirmed && paymentOf(earlier) == paymentOf(later)
 	}
-	if err == nil && !same {
-		err = fmt.Errorf("it has %s's %q as %v, which differs from this data folder's %q, %v; "+
-			"if this folder has recorded more requests or payments than the one that was salvaged, salvage this one", r.Requester, r.ID, r.Status, own.ID, own.Status)
-	}
-	return own, err
+	return earlier.Refusal == later.Refusal
 }
 
-// overrules reports whether the records give a request another payment than its template, or its template to another.
-func (c *checker) overrules(own *request.Record) bool {
-	id := name{own.Requester, own.ID}
-	for other, receipt := range c.told.byID {
-		if (other == id) != receipt.fits(own.TxID, own.Vout) {
-			return true
+func (c *checker) checkIDs() error {
+	for id := range c.missing {
+		return fmt.Errorf("the handover lacks %d ids of the records, such as %s's %q", len(c.missing), id.requester, id.id)
+	}
+	return nil
+}
+
+// checkTags fails if the handover gives a transaction to other ids than its tag shows. For one with no tag, only a
+// folder that has it can vouch.
+func (c *checker) checkTags() error {
+	isAdded := func(out output) bool { _, added := c.added[out.claimant]; return added }
+	for _, tx := range c.paid.order {
+		if tx.tag == (shownTag{}) || !slices.ContainsFunc(tx.outputs, isAdded) {
+			continue
+		}
+		var ids []name
+		for _, out := range c.paid.payees(tx) {
+			ids = append(ids, c.added[out.claimant])
+		}
+		if slices.ContainsFunc(tx.outputs[len(ids):], isAdded) || !slices.Contains(c.paid.tagsOf(ids...), tx.tag) {
+			return fmt.Errorf("the handover gives transaction %v to other ids than its tag shows; salvage again", tx.id)
 		}
 	}
-	return false
+	return nil
+}
+
+// checkUnassigned follows the last request. The list may have foreign payments, and needn't.
+func (c *checker) checkUnassigned(list []handover.Payment) error {
+	listed := map[handover.Payment]bool{}
+	for _, p := range list {
+		if listed[p] || !c.free[p] && !c.paid.isFree(p) {
+			return fmt.Errorf("the handover lists %s as unassigned, but the ledger has no such payment left", p.Text())
+		}
+		listed[p] = true
+	}
+	earlier := slices.DeleteFunc(c.earlier, func(p handover.Payment) bool { return !c.free[p] })
+	if omitted := slices.DeleteFunc(c.paid.unassigned(earlier), func(p handover.Payment) bool { return listed[p] }); len(omitted) > 0 {
+		return Omitted(omitted)
+	}
+	return nil
 }

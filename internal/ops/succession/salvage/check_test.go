@@ -81,40 +81,29 @@ func TestANewerFolderAsksToBeSalvaged(t *testing.T) {
 	wantAdvice(t, g.checkAt(g.Remains(), behind.Remains(), records), "salvage this one")
 }
 
-// A requester's books may trail. Without a tag, a folder that lacks the payment can't tell that from an omitted id's.
-func TestAtALaggingFolderOnlyATagConfirmsAnIDThatIsCalledUnpaid(t *testing.T) {
+func TestALaggingFolderPassesWhatALaterOneConfirms(t *testing.T) {
 	for name, start := range map[string]func(*memstore.Disk) *treasurytest.World{"alone": latest, "shared": sharing(2), "untagged": untagged} {
 		g, behind := lagging(start)
 		g.Withdraw("beside", 7000)
 		g.pay("missed", 6000)
-		if err := g.checkAt(behind.Remains(), g.Remains(), unpaid(6000, "missed")); name == "untagged" {
-			wantAdvice(t, err, "passes at a later folder")
-		} else if err != nil {
+		if err := g.checkAt(behind.Remains(), g.Remains(), nil); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
 
-func TestALaggingFolderThatTakesAnOpenRequestForAForgottenOneNamesTheWayOut(t *testing.T) {
+// The salvage can't know that its ledger trails. The check runs after the funds have moved, and so after every payment.
+func TestTheCheckFindsAPaymentThatTheSalvagesLedgerLacked(t *testing.T) {
 	g, behind := lagging(latest)
-	g.Planned = nil
-	g.Withdraw("open", 5000)
-	g.Step()
-	newer, older := g.Remains(), behind.Remains()
-	wantAdvice(t, g.checkAt(older, newer, unpaid(5000, "known")), "passes at a later folder")
-	if err := errors.Join(g.checkAt(newer, newer, unpaid(5000, "known")), g.checkAt(older, newer, sent(5000, "known"))); err != nil {
-		t.Error(err)
+	g.pay("paid", 6000)
+	trailing := &group{World: g.World, spends: g.spends[:1]}
+	records := from(slices.Concat(sent(5000, "known"), sent(6000, "paid")))
+	for _, disk := range []treasury.Remains{behind.Remains(), treasury.NoRemains(memstore.New().State, g.Group.Charter)} {
+		var file bytes.Buffer
+		must(salvage.Write(&file, disk, trailing.payments(), records))
+		_, err := salvage.Check(&file, disk, g.payments(), records)
+		if omitted, _ := errors.AsType[salvage.Omitted](err); len(omitted) != 1 {
+			t.Errorf("at a folder with %d requests: %v", disk.Requests(), err)
+		}
 	}
-}
-
-func TestAnotherIDsTagConfirmsNoIDThatIsCalledUnpaid(t *testing.T) {
-	g, backup := newGroup(latest), newGroup(latest).Remains()
-	g.pay("omitted", 5000)
-	records := from(sent(5000, "unpaid"))
-	records.ByHand = append(records.ByHand, g.spends[0].ID())
-	var file bytes.Buffer
-	must(salvage.Write(&file, backup, g.payments(), records))
-	records.Sent = unpaid(5000, "unpaid")
-	_, err := salvage.Check(&file, backup, g.payments(), records)
-	wantAdvice(t, err, "call unpaid")
 }

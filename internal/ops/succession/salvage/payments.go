@@ -1,7 +1,6 @@
 package salvage
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,9 +10,9 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/handover"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/audit"
-	"quorate/internal/ops/succession"
 )
 
 // Payments is every transaction that has spent a group's coins, and which outputs a request has claimed.
@@ -24,32 +23,29 @@ type Payments struct {
 	Trusted bool
 
 	head    uint64
-	order   []bitcoin.TxID
-	outputs map[bitcoin.TxID][]output
-	tagged  map[tagged][]bitcoin.TxID // those that pay one request
-	tags    map[bitcoin.TxID]uint32
+	order   []*transaction
+	byID    map[bitcoin.TxID]*transaction
+	tagKey  [32]byte
 	own     string          // the group's script
-	foreign map[string]bool // the scripts whose payments need no request
+	foreign map[string]bool // the scripts that no request paid
 }
 
-// tagged is a transaction's tag and its first output. If it pays one request, that tells which.
-type tagged struct {
-	tag uint32
-	content
+type transaction struct {
+	id      bitcoin.TxID
+	tag     shownTag
+	outputs []output // at least one
 }
 
 type output struct {
-	content
+	handover.Content
 	claimant uint64 // the number of its request, or 0
 }
-
-type content = succession.Content
 
 // ReadPayments reads a group's history from the ledger. Payments to the foreign addresses need no request.
 // It calls progress with the number of transactions read so far.
 func ReadPayments(ctx context.Context, record audit.Record, c *charter.Charter, foreign []string, progress func(read int64)) (*Payments, error) {
 	script := c.Wallet().Script()
-	p := &Payments{outputs: map[bitcoin.TxID][]output{}, tagged: map[tagged][]bitcoin.TxID{}, tags: map[bitcoin.TxID]uint32{}, own: string(script), foreign: map[string]bool{}}
+	p := &Payments{byID: map[bitcoin.TxID]*transaction{}, tagKey: c.TagKey(), own: string(script), foreign: map[string]bool{}}
 	for _, address := range foreign {
 		script, err := bitcoin.ParseAddress(c.Network, address)
 		if err != nil {
@@ -67,19 +63,7 @@ func ReadPayments(ctx context.Context, record audit.Record, c *charter.Charter, 
 			if err != nil {
 				return fmt.Errorf("transaction at position %d: %w", t.Position, err)
 			}
-			outputs := make([]output, len(tx.Outputs))
-			for i, out := range tx.Outputs {
-				if outputs[i].content = (content{Script: p.own, Amount: out.Amount}); !bytes.Equal(out.Script, script) { // change shares one string
-					outputs[i].Script = string(out.Script)
-				}
-			}
-			p.order, p.outputs[tx.TxID] = append(p.order, tx.TxID), outputs
-			if tx.LockTime != 0 && len(outputs) > 0 {
-				p.tags[tx.TxID] = tx.LockTime
-				if key := (tagged{tx.LockTime, outputs[0].content}); len(p.payees(tx.TxID)) < 2 {
-					p.tagged[key] = append(p.tagged[key], tx.TxID)
-				}
-			}
+			p.add(tx)
 			progress(int64(len(p.order)))
 			return nil
 		})
@@ -89,6 +73,18 @@ func ReadPayments(ctx context.Context, record audit.Record, c *charter.Charter, 
 	}
 	p.Unspent, p.head = totals.Unspent, totals.Head
 	return p, nil
+}
+
+func (p *Payments) add(parsed *bitcoin.Tx) {
+	tx := &transaction{parsed.TxID, tagShownBy(parsed), make([]output, len(parsed.Outputs))}
+	for i, out := range parsed.Outputs {
+		script := p.own // all change shares one string
+		if string(out.Script) != p.own {
+			script = string(out.Script)
+		}
+		tx.outputs[i].Content = handover.Content{Script: script, Amount: out.Amount}
+	}
+	p.order, p.byID[tx.id] = append(p.order, tx), tx
 }
 
 // ErrOtherHistory means that the ledger may be the wrong one, by which paid ids would pass for unpaid.
@@ -105,7 +101,7 @@ func (p *Payments) cover(disk treasury.Remains) error {
 		confirmed, statusErr := disk.Confirmed(number)
 		if err := errors.Join(err, statusErr); err != nil {
 			return err
-		} else if confirmed && !p.holds(r.TxID) {
+		} else if confirmed && p.byID[r.TxID] == nil {
 			lost++
 		}
 	}
@@ -115,82 +111,42 @@ func (p *Payments) cover(disk treasury.Remains) error {
 	return nil
 }
 
-func (p *Payments) holds(id bitcoin.TxID) bool { return p.outputs[id] != nil }
+// isFree reports whether the ledger has a payment, and no request has claimed it.
+func (p *Payments) isFree(payment handover.Payment) bool {
+	tx := p.byID[payment.TxID]
+	return tx != nil && int(payment.Index) < len(tx.outputs) && tx.outputs[payment.Index] == output{Content: payment.Content}
+}
 
-// claim reports whether r's output pays r, and no other request had it.
+// claim gives r its payment, and reports false unless that was free.
 func (p *Payments) claim(r *request.Record) bool {
-	outputs := p.outputs[r.TxID]
-	if int(r.Vout) >= len(outputs) || outputs[r.Vout] != (output{content: succession.ContentOf(r)}) {
+	if !p.isFree(paymentOf(r)) {
 		return false
 	}
-	outputs[r.Vout].claimant = r.Number
+	p.byID[r.TxID].outputs[r.Vout].claimant = r.Number
 	return true
 }
 
-func (p *Payments) claimed(at bitcoin.Outpoint) bool {
-	return p.outputs[at.TxID][at.Index].claimant != 0
+// payees returns a transaction's outputs before its change. A payment to the treasury itself goes alone, and comes first.
+func (p *Payments) payees(tx *transaction) []output {
+	outputs := tx.outputs
+	for len(outputs) > 1 && outputs[len(outputs)-1].Script == p.own {
+		outputs = outputs[:len(outputs)-1]
+	}
+	return outputs
 }
 
-// release undoes claim, and returns the output.
-func (p *Payments) release(r *request.Record) bitcoin.Outpoint {
-	p.outputs[r.TxID][r.Vout].claimant = 0
-	return bitcoin.Outpoint{TxID: r.TxID, Index: r.Vout}
-}
-
-// latestClaims returns the requests that have the last payments of each content, up to so many, but for those that are sure.
-func (p *Payments) latestClaims(most map[content]int, sure map[bitcoin.TxID]bool) (numbers []uint64) {
-	for _, id := range slices.Backward(p.order) {
-		for _, out := range p.outputs[id] {
-			if out.claimant != 0 && !sure[id] && most[out.content] > 0 {
-				most[out.content]--
-				numbers = append(numbers, out.claimant)
+// unassigned returns the earlier groups' payments and then this one's that no request has claimed, but for those that
+// can't have been for any. An output to the treasury itself is taken for change.
+func (p *Payments) unassigned(earlier []handover.Payment) []handover.Payment {
+	all := slices.Clone(earlier)
+	for _, tx := range p.order {
+		for i, out := range tx.outputs {
+			if out.claimant == 0 && out.Script != p.own {
+				all = append(all, handover.Payment{Outpoint: bitcoin.Outpoint{TxID: tx.id, Index: uint32(i)}, Content: out.Content})
 			}
 		}
 	}
-	return numbers
-}
-
-// unclaimed yields the outputs that leave the treasury and have no request, in the ledger's order.
-func (p *Payments) unclaimed(yield func(bitcoin.Outpoint, content) bool) {
-	for _, id := range p.order {
-		for i, out := range p.outputs[id] {
-			if out.claimant == 0 && out.Script != p.own && !yield(bitcoin.Outpoint{TxID: id, Index: uint32(i)}, out.content) {
-				return
-			}
-		}
-	}
-}
-
-func (p *Payments) unclaimedByContent() map[content][]bitcoin.Outpoint {
-	open := map[content][]bitcoin.Outpoint{}
-	for at, c := range p.unclaimed {
-		open[c] = append(open[c], at)
-	}
-	return open
-}
-
-// Unexplained is the payments on the ledger that have no id.
-type Unexplained []Payment
-
-// Payment is one output.
-type Payment struct {
-	bitcoin.Outpoint
-	bitcoin.Output
-}
-
-func (u Unexplained) Error() string {
-	return fmt.Sprintf("%d payments on the ledger have no id, so a successor could make them again", len(u))
-}
-
-func (p *Payments) allExplained() error {
-	var left Unexplained
-	for at, c := range p.unclaimed {
-		if !p.foreign[c.Script] && c.Amount > 0 { // an output that only carries data is no request's
-			left = append(left, Payment{at, bitcoin.Output{Script: []byte(c.Script), Amount: c.Amount}})
-		}
-	}
-	if left == nil {
-		return nil
-	}
-	return left
+	return slices.DeleteFunc(all, func(payment handover.Payment) bool {
+		return p.foreign[payment.Script] || payment.Amount == 0 || len(payment.Script) > bitcoin.MaxScript
+	})
 }

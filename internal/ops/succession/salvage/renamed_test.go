@@ -9,7 +9,6 @@ import (
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
-	"quorate/internal/core/treasury/handover"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
@@ -30,14 +29,6 @@ func (g *group) upgrade() {
 	g.Step()
 }
 
-func (g *group) wantAmbiguous(t *testing.T, id string) {
-	t.Helper()
-	g.Withdraw(id, 6000)
-	if a := g.Step().Answers[0][0]; a.Err == nil || a.Err.Code != request.CodeAmbiguous {
-		t.Errorf("the retry of %q got %+v", id, a)
-	}
-}
-
 func TestNoIDIsPaidAgainAfterAForgottenRename(t *testing.T) {
 	for _, folder := range []string{"a backup", "restored and started", "none"} {
 		t.Run(folder, func(t *testing.T) {
@@ -53,22 +44,24 @@ func TestNoIDIsPaidAgainAfterAForgottenRename(t *testing.T) {
 				disk = treasury.NoRemains(memstore.New().State, g.Group.Charter)
 			}
 			disk.AddRequester("interim")
-			records := slices.Concat(sent(5000, "known"), g.told("before", 1, 0), g.told("after", 2, 0))
-			records[1].Amount, records[2].Amount, records[2].Requester = 6000, 6000, "interim"
+			records := slices.Concat(sent(5000, "known"), sent(6000, "before", "after"))
+			records[2].Requester = "interim"
 
 			next := g.succeed(t, disk, records)
-			next.wantAmbiguous(t, "after")
+			next.assign(g.output(1, 0), 2)
+			next.assign(g.output(2, 0), 3)
+			next.wantAmbiguous(t, 6000, "after")
 			next.list("interim", "a new key")
 			if err := next.Flush(nil); err != nil {
 				t.Fatal(err)
 			}
 			next.Reopen()
-			next.wantAmbiguous(t, "before")
+			next.wantAmbiguous(t, 6000, "before")
 			next.pay("new", 6000)
 			if paid := next.Summary().Totals.Paid; paid != 6000 {
 				t.Errorf("the successor paid %d", paid)
 			}
-			next.succeed(t, next.Remains(), nil).wantAmbiguous(t, "after")
+			next.succeed(t, next.Remains(), nil).wantAmbiguous(t, 6000, "after")
 		})
 	}
 }
@@ -92,17 +85,16 @@ func TestASalvageGivesANameNoneOfAnothersIDs(t *testing.T) {
 	}
 }
 
-func TestAHandoverOfRules1MustSayThatItIsSalvaged(t *testing.T) {
-	g, behind := lagging(untagged)
-	g.pay("missed", 6000)
-	disk := behind.Remains()
-	var file bytes.Buffer
-	must(salvage.Write(&file, disk, g.payments(), from(sent(6000, "missed"))))
-	header := must(handover.NewReader(&file)).Header
-	successor := *g.Group.Charter
-	successor.PlanVersion = 3
-	wantAdvice(t, treasury.CheckSuccessor(&successor, header), "version 4")
-
-	header.Names = must(disk.Header(0)).Names // as release 0.3.0 has them
-	wantAdvice(t, disk.CheckNames(header), "salvage again")
+// The key was rotated after the backup, and the successor lists the new one under the name on its card.
+func TestNoIDIsPaidAgainAfterAForgottenRotation(t *testing.T) {
+	g, behind := lagging(latest)
+	g.list(chartertest.RequesterName, "rotated")
+	g.pay("forgotten", 6000)
+	next := g.succeed(t, behind.Remains(), sent(6000, "forgotten", "refused"))
+	next.list("shop-2027", "rotated")
+	next.wantAmbiguous(t, 5000, "known")
+	next.wantAmbiguous(t, 6000, "forgotten", "refused")
+	if next.pay("new", 6000); next.Summary().Totals.Paid != 6000 {
+		t.Errorf("the successor paid %d", next.Summary().Totals.Paid)
+	}
 }

@@ -1,17 +1,17 @@
 // Package salvage makes the handover of a group that can't close, because it has halted or lost too many disks.
 //
-// Such a group can certify nothing, and may have forgotten payments. So the ledger is the judge. A request
-// is handed over as confirmed only if the ledger holds its payment, and no file is written, or passes
-// [Check], while a payment on the ledger has no id. That is what keeps the successor from making one again.
+// Such a group can certify nothing, and may have forgotten payments. So the ledger is the judge, and nothing is
+// guessed. A request is handed over as confirmed only if a signer's template or a tag proves which payment is its
+// own. Every other payment is handed over as unassigned, and the successor pays nothing that fits one.
 //
-// Start with [Write]. payments.go is the ledger's side, records.go the requesters', and match.go joins them.
+// Start with [Write]. payments.go is the ledger's side, records.go the requesters', and prove.go joins them.
 // check.go has [Check].
 package salvage
 
 import (
-	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -19,60 +19,44 @@ import (
 	"quorate/internal/ops/succession"
 )
 
-// Write writes a handover with every request that the signer recorded, and then all that were sent and that
-// it has forgotten. It uses up paid. The error is an [Unexplained] if a payment has no id, a [Contested] if
-// it could have several, an [Unheard] if some requester's records are missing, an [Interchangeable] if paid
-// requests could have each other's txids, and an [Unwitnessed] if only the ledger calls an id unpaid.
+// Write writes a handover with every request that the signer recorded, then all that were sent and that it has
+// forgotten. It uses up paid. The error is an [Unheard] if some requester's records are missing.
 func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records) (s succession.Summary, err error) {
-	records, told, err := records.prepare(disk, paid)
-	if err != nil {
+	if err := paid.cover(disk); err != nil {
 		return s, err
 	}
-	for number := uint64(1); number <= disk.Requests(); number++ {
-		r, err := outcome(disk, paid, number)
-		if err != nil {
-			return s, err
-		}
-		if r.Status == request.Confirmed && !inherited(disk, number) && !paid.claim(&r) {
-			return s, fmt.Errorf("transaction %v does not pay request %d as the data folder says", r.TxID, number)
-		}
-	}
-	var doubt Interchangeable
-	matched, err := match(disk, paid, records, told, &doubt)
-	if err != nil {
-		return s, err
-	}
-	if err := paid.allExplained(); err != nil {
-		return s, err
-	}
-	requests := disk.Requests()
-	for number := range matched {
-		requests = max(requests, number)
-	}
-	header, err := disk.Header(requests)
+	forgotten, err := records.forgotten(disk)
 	if err != nil {
 		return s, err
 	}
 	if err := records.allHeard(disk); err != nil {
 		return s, err
 	}
-	if err := records.checkTags(disk, paid, matched, doubt.Requests); err != nil {
+	open, err := claimTemplates(disk, paid)
+	if err != nil {
 		return s, err
 	}
-	if doubt.Requests != nil {
-		return s, &doubt
-	}
-	if err := records.allWitnessed(disk, paid, matched); err != nil {
+	proofs := paid.prove(slices.Concat(open, slices.Concat(forgotten...)))
+	outcomes := settle(disk, paid, proofs, open, forgotten)
+	header, err := disk.Header(disk.Requests() + uint64(len(forgotten)))
+	if err != nil {
 		return s, err
 	}
-	w := handover.NewWriter(to, header)
-	for number := uint64(1); number <= header.Requests; number++ {
-		r, found := matched[number]
-		if !found {
-			r, err = outcome(disk, paid, number)
+	header.Unassigned = paid.unassigned(header.Unassigned)
+	return write(to, header, func(number uint64) (request.Record, error) {
+		if r, found := outcomes[number]; found {
+			return r, nil
 		}
-		if err = cmp.Or(err, told.check(&r)); err == nil {
-			s.Count(r.Status)
+		return outcome(disk, paid, number)
+	})
+}
+
+func write(to io.Writer, header handover.Header, outcome func(number uint64) (request.Record, error)) (s succession.Summary, err error) {
+	w, count := handover.NewWriter(to, header), s.Counter(header)
+	for number := uint64(1); number <= header.Requests; number++ {
+		r, err := outcome(number)
+		if err == nil {
+			count(&r)
 			err = w.Add(&r)
 		}
 		if err != nil {
@@ -83,14 +67,59 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records)
 	return s, err
 }
 
+// claimTemplates gives the recorded requests their payments, and returns those that have none and may have one.
+func claimTemplates(disk treasury.Remains, paid *Payments) (open []request.Record, err error) {
+	for number := disk.Charter().Predecessor.Requests + 1; number <= disk.Requests(); number++ {
+		switch r, err := outcome(disk, paid, number); {
+		case err != nil:
+			return nil, err
+		case r.Status == request.Received:
+			open = append(open, r)
+		case r.Status == request.Confirmed && !paid.claim(&r):
+			return nil, fmt.Errorf("transaction %v does not pay request %d as the data folder says", r.TxID, number)
+		}
+	}
+	return open, nil
+}
+
+// settle numbers the forgotten ids, confirms those and the open requests that have a proof, and returns all by number.
+//
+// A forgotten id may have been sent with several addresses or amounts. It stands for the one that a tag proves, or else
+// for one that fits a payment, so that the successor doesn't call a paid withdrawal a conflict.
+func settle(disk treasury.Remains, paid *Payments, proofs proofs, open []request.Record, forgotten [][]request.Record) map[uint64]request.Record {
+	outcomes := map[uint64]request.Record{}
+	add := func(r request.Record) {
+		if at, proven := proofs[withdrawalOf(&r)]; proven {
+			r.Status, r.TxID, r.Vout = request.Confirmed, at.TxID, at.Index
+			if !paid.claim(&r) {
+				panic(fmt.Sprintf("salvage: the payment %s was proved twice", at.Text()))
+			}
+		}
+		outcomes[r.Number] = r
+	}
+	for _, r := range open {
+		add(r)
+	}
+	unclaimed := succession.Contents(paid.unassigned(nil))
+	for i, forms := range forgotten {
+		best := slices.IndexFunc(forms, func(r request.Record) bool { _, proven := proofs[withdrawalOf(&r)]; return proven })
+		if best < 0 {
+			best = max(0, slices.IndexFunc(forms, func(r request.Record) bool { return unclaimed[handover.ContentOf(&r)] }))
+		}
+		forms[best].Number = disk.Requests() + uint64(i) + 1
+		add(forms[best])
+	}
+	return outcomes
+}
+
 // Behind reports whether a handover has a request or a payment that the signer never saw. The group may then have
 // gone on, and changed its policy too. Call it after [Write] or [Check], with their paid and their summary.
 func Behind(disk treasury.Remains, paid *Payments, s succession.Summary) (bool, error) {
-	if s.Requests > disk.Requests() {
+	if s.Requests > disk.Requests() || len(paid.unassigned(nil)) > 0 {
 		return true, nil
 	}
-	for _, id := range paid.order {
-		for _, out := range paid.outputs[id] {
+	for _, tx := range paid.order {
+		for _, out := range tx.outputs {
 			if out.claimant == 0 {
 				continue
 			}
@@ -102,14 +131,18 @@ func Behind(disk treasury.Remains, paid *Payments, s succession.Summary) (bool, 
 	return false, nil
 }
 
-func inherited(disk treasury.Remains, number uint64) bool {
-	return number <= disk.Charter().Predecessor.Requests
-}
-
-// outcome returns a recorded request, as confirmed if the ledger holds its template.
+// outcome returns a recorded request, as confirmed if the ledger holds its template and that proves the payment its own.
+//
+// A template with no tag proves that only if the group confirmed it. A restored signer may have planned, for a new
+// request, the very transaction that had paid a forgotten one.
 func outcome(disk treasury.Remains, paid *Payments, number uint64) (request.Record, error) {
 	r, err := disk.Request(number)
-	if r.Status == request.Received && paid.holds(r.TxID) {
+	tx := paid.byID[r.TxID]
+	if err != nil || r.Status != request.Received || tx == nil {
+		return r, err
+	}
+	seen, err := disk.Confirmed(number)
+	if seen || tx.tag != (shownTag{}) {
 		r.Status = request.Confirmed
 	}
 	return r, err

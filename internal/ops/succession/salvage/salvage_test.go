@@ -56,7 +56,7 @@ func (g *group) Transactions(_ context.Context, _ []byte, _, _ uint64, each func
 func newGroup(start func(*memstore.Disk) *treasurytest.World) *group {
 	g := &group{World: start(memstore.New())}
 	g.Planned = func(_ uint64, t *bitcoin.Template) {
-		g.spends = append(g.spends, &bitcoin.Template{Inputs: slices.Clone(t.Inputs), Outputs: slices.Clone(t.Outputs), Tag: t.Tag})
+		g.spends = append(g.spends, &bitcoin.Template{Inputs: slices.Clone(t.Inputs), Outputs: slices.Clone(t.Outputs), LockTime: t.LockTime, Sequence: t.Sequence})
 	}
 	return g
 }
@@ -81,7 +81,9 @@ func (g *group) enact(change charter.Change) {
 	for _, keys := range g.Group.Keys[:5] {
 		g.Approve(must(g.Group.Charter.Approve(keys.Identity, change, g.Time().AddDate(0, 0, 1))))
 	}
-	g.Step()
+	for g.Step(); g.Rules().Version == change.Version; {
+		g.Step()
+	}
 }
 
 // spendElsewhere puts a payment on the ledger that the treasury knows nothing of.
@@ -108,12 +110,6 @@ func sent(amount int64, ids ...string) (all []salvage.Sent) {
 // from returns the records of the group's requester, under each name that it has had.
 func from(all []salvage.Sent) salvage.Records {
 	return salvage.Records{Sent: all, From: []string{chartertest.RequesterName, "interim"}}
-}
-
-func unpaid(amount int64, id string) []salvage.Sent {
-	one := sent(amount, id)
-	one[0].Unpaid = true
-	return one
 }
 
 // succeed salvages and checks a handover, and returns the successor that begins with it, resumed.
@@ -166,12 +162,12 @@ func TestStolenKeysLeaveEveryIDKnown(t *testing.T) {
 			g.Step()
 			g.spendElsewhere(thief, 900_000)
 			disk := g.Remains()
-			_, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(nil))
-			if left, _ := errors.AsType[salvage.Unexplained](err); len(left) != 1 || !left[0].Pays(thief) {
-				t.Fatalf("without the thief's address: %v", err)
-			}
 			want := map[string]request.Status{"paid": request.Confirmed, "paid before its vote was ordered": request.Confirmed, "its coin was stolen": request.Received, "new": request.Confirmed}
-			next := g.succeed(t, disk, nil, address(thief))
+			next := g.succeed(t, disk, nil)
+			if name == "rules 1" { // its template has no tag, and the group never confirmed it
+				next.wantAmbiguous(t, 5000, "paid before its vote was ordered", "its coin was stolen", "new")
+				next.assign(g.output(1, 0), 2)
+			}
 			next.resend(t, 5000, want, 1)
 
 			// A successor that halts in turn hands on what it inherited.
@@ -194,23 +190,6 @@ func TestAPaymentThatTheLedgerLostIsNeitherConfirmedNorMadeAgain(t *testing.T) {
 	g.succeed(t, disk, nil).resend(t, 5000, map[string]request.Status{"kept": request.Confirmed, "undone": request.Received}, 0)
 }
 
-func TestForgottenIDsComeFromTheRequestersRecords(t *testing.T) {
-	g := newGroup(latest)
-	g.pay("known", 5000)
-	g.spendElsewhere(treasurytest.Payee, 5000)
-	g.spendElsewhere(treasurytest.Payee, 5000)
-	disk := g.Remains()
-	for _, records := range [][]salvage.Sent{nil, sent(5000, "known", "a"), sent(5000, "a", "a"), sent(5001, "a", "b")} {
-		_, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(records))
-		if _, ok := errors.AsType[salvage.Unexplained](err); !ok {
-			t.Errorf("%v explain two payments: %v", records, err)
-		}
-	}
-	next := g.succeed(t, disk, slices.Concat(sent(5000, "known", "a", "b", "c"), g.told("b", len(g.spends)-1), sent(6000, "unpaid"), unpaid(5000, "c")))
-	next.resend(t, 5000, map[string]request.Status{"known": request.Confirmed, "a": request.Confirmed, "b": request.Confirmed, "c": request.Received}, 0)
-	next.resend(t, 6000, map[string]request.Status{"unpaid": request.Received}, 0)
-}
-
 func TestNothingIsSalvagedWhileATransactionIsUnconfirmed(t *testing.T) {
 	g := newGroup(latest)
 	g.mempool = 1
@@ -224,22 +203,27 @@ func TestTheCheckRefusesAFalseHandover(t *testing.T) {
 	g.pay("a", 5000)
 	g.pay("b", 5000)
 	g.pay("refused", 1e9)
+	disk := g.backup()
+	g.pay("forgotten", 5000)
 	g.spendElsewhere(treasurytest.Payee, 5000)
-	disk := g.Remains()
 	var file bytes.Buffer
 	must(salvage.Write(&file, disk, g.payments(), from(sent(5000, "forgotten"))))
 	for name, edit := range map[string]func(*handover.Header, []request.Record){
-		"":                     func(*handover.Header, []request.Record) {},
-		"another group":        func(h *handover.Header, _ []request.Record) { h.Fingerprint[0]++ },
-		"other keys":           func(h *handover.Header, _ []request.Record) { h.Names[len(h.Names)-1]++ },
-		"a known id left out":  func(h *handover.Header, _ []request.Record) { h.Requests = 2 },
-		"a payment left out":   func(h *handover.Header, _ []request.Record) { h.Requests = 3 },
-		"another id":           func(_ *handover.Header, r []request.Record) { r[0].ID = "z" },
-		"txids swapped":        func(_ *handover.Header, r []request.Record) { r[0].TxID, r[1].TxID = r[1].TxID, r[0].TxID },
-		"a refusal undone":     func(_ *handover.Header, r []request.Record) { r[2].Status = request.Received },
-		"a payment denied":     func(_ *handover.Header, r []request.Record) { r[3].Status = request.Received },
-		"a payment used twice": func(_ *handover.Header, r []request.Record) { r[3].TxID = r[0].TxID },
-		"another amount":       func(_ *handover.Header, r []request.Record) { r[3].Amount++ },
+		"":                       func(*handover.Header, []request.Record) {},
+		"another group":          func(h *handover.Header, _ []request.Record) { h.Fingerprint[0]++ },
+		"other keys":             func(h *handover.Header, _ []request.Record) { h.Names[len(h.Names)-1]++ },
+		"a known id left out":    func(h *handover.Header, _ []request.Record) { h.Requests = 2 },
+		"a payment left out":     func(h *handover.Header, _ []request.Record) { h.Requests = 3 },
+		"another id":             func(_ *handover.Header, r []request.Record) { r[0].ID = "z" },
+		"txids swapped":          func(_ *handover.Header, r []request.Record) { r[0].TxID, r[1].TxID = r[1].TxID, r[0].TxID },
+		"a refusal undone":       func(_ *handover.Header, r []request.Record) { r[2].Status = request.Received },
+		"a payment denied":       func(_ *handover.Header, r []request.Record) { r[3].Status = request.Received },
+		"a payment used twice":   func(_ *handover.Header, r []request.Record) { r[3].TxID = r[0].TxID },
+		"a forgotten id changed": func(_ *handover.Header, r []request.Record) { r[3].ID = "z" },
+		"no unassigned payment":  func(h *handover.Header, _ []request.Record) { h.Unassigned = nil },
+		"an invented one":        func(h *handover.Header, _ []request.Record) { h.Unassigned = append(h.Unassigned, handover.Payment{}) },
+		"one listed twice":       func(h *handover.Header, _ []request.Record) { h.Unassigned = slices.Repeat(h.Unassigned, 2) },
+		"another amount":         func(_ *handover.Header, r []request.Record) { r[3].Amount++ },
 	} {
 		in := must(handover.NewReader(bytes.NewReader(file.Bytes())))
 		var records []request.Record
@@ -259,20 +243,6 @@ func TestTheCheckRefusesAFalseHandover(t *testing.T) {
 			t.Errorf("%q: %v", name, err)
 		}
 	}
-}
-
-// A refusal uses up its id, so the requester sends the same payment under another.
-func TestAForgottenRefusalIsNotConfirmedWithItsReplacementsPayment(t *testing.T) {
-	g := newGroup(latest)
-	g.spendElsewhere(treasurytest.Payee, 5000)
-	disk, records := g.Remains(), sent(5000, "refused", "paid")
-	s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(records))
-	if rivals, _ := errors.AsType[salvage.Contested](err); len(rivals) != 2 {
-		t.Fatalf("it guesses which was paid: %+v, %v", s, err)
-	}
-	next := g.succeed(t, disk, slices.Concat(records, unpaid(5000, "refused"), unpaid(6000, "like no payment")))
-	next.resend(t, 5000, map[string]request.Status{"refused": request.Received, "paid": request.Confirmed}, 0)
-	next.resend(t, 6000, map[string]request.Status{"like no payment": request.Received}, 0)
 }
 
 func TestAForgottenPaymentToTheTreasuryItselfIsNotMadeAgain(t *testing.T) {
@@ -301,29 +271,9 @@ func TestAnIDUnderARetiredNameExplainsNoSecondPayment(t *testing.T) {
 	rename(chartertest.RequesterName)
 	g.spendElsewhere(treasurytest.Payee, 5000)
 	disk := g.Remains()
-	if s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(sent(5000, "january"))); err == nil {
-		t.Errorf("one id explains two payments: %+v", s)
-	}
-	next := g.succeed(t, disk, sent(5000, "january", "february"))
-	next.resend(t, 5000, map[string]request.Status{"january": request.Confirmed, "february": request.Confirmed}, 0)
-}
-
-// A restored group can plan, for a new id, the very transaction that paid a forgotten one.
-func TestATemplateDoesNotTakeAForgottenIDsPayment(t *testing.T) {
-	g := newGroup(untagged)
-	g.pay("rent-2", 5000)
-	disk, records := g.Remains(), sent(5000, "rent-1", "rent-2")
-	s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(records))
-	if rivals, _ := errors.AsType[salvage.Contested](err); len(rivals) != 2 {
-		t.Fatalf("it guesses which was paid: %+v, %v", s, err)
-	}
-	for _, ids := range [][2]string{{"rent-1", "rent-2"}, {"rent-2", "rent-1"}} {
-		next := g.succeed(t, disk, slices.Concat(records, unpaid(5000, ids[1])))
-		next.resend(t, 5000, map[string]request.Status{ids[0]: request.Confirmed, ids[1]: request.Received}, 0)
-	}
-	// Books that merely trail the ledger undo no payment.
-	next := g.succeed(t, disk, slices.Concat(sent(5000, "rent-2"), unpaid(5000, "rent-2")))
-	next.resend(t, 5000, map[string]request.Status{"rent-2": request.Confirmed}, 0)
+	next := g.succeed(t, disk, sent(5000, "january"))
+	next.wantAmbiguous(t, 5000, "february")
+	next.resend(t, 5000, map[string]request.Status{"january": request.Confirmed}, 0)
 }
 
 func TestAFolderThatIsBehindNeedsEveryRequestersRecords(t *testing.T) {
@@ -380,37 +330,8 @@ func TestAFolderThatExplainsEveryPaymentNeedsTheRecordsToo(t *testing.T) {
 		t.Errorf("without records: %+v, %v", s, err)
 	}
 	alike := sent(5000, "known", "refused since")
-	s, err = salvage.Write(new(bytes.Buffer), disk, g.payments(), from(sent(5000, "refused since")))
-	if _, ok := errors.AsType[salvage.Contested](err); !ok {
-		t.Errorf("with only an id that is like the paid one: %+v, %v", s, err)
-	}
 	g.succeed(t, disk, alike).resend(t, 5000, map[string]request.Status{"known": request.Confirmed, "refused since": request.Received}, 0)
 	g.succeed(t, disk, sent(6000, "refused since")).resend(t, 6000, map[string]request.Status{"refused since": request.Received}, 0)
-}
-
-func TestALedgerThatMayTrailCallsNoIDUnpaidByItself(t *testing.T) {
-	g, backup := newGroup(latest), newGroup(latest)
-	g.pay("known", 6000)
-	backup.pay("known", 6000)
-	kept := len(g.spends)
-	g.pay("paid", 5000)
-	told := g.told("paid", kept)
-	g.spends = g.spends[:kept]
-	for name, c := range map[string]struct {
-		disk    treasury.Remains
-		records []salvage.Sent
-	}{
-		"no folder":                {treasury.NoRemains(memstore.New().State, g.Group.Charter), slices.Concat(sent(6000, "known"), sent(5000, "paid"))},
-		"a folder that trails too": {backup.Remains(), told},
-	} {
-		s, err := salvage.Write(new(bytes.Buffer), c.disk, g.payments(), from(c.records))
-		if doubted, _ := errors.AsType[salvage.Unwitnessed](err); len(doubted) != 1 || doubted[0].ID != "paid" {
-			t.Errorf("%s: %+v, %v", name, s, err)
-		}
-		if s, err := salvage.Write(new(bytes.Buffer), c.disk, g.payments(), from(append(c.records, unpaid(5000, "paid")...))); err != nil || s.Unpaid != 1 {
-			t.Errorf("%s, with the requester's word: %+v, %v", name, s, err)
-		}
-	}
 }
 
 func TestAFolderIsBehindIfItMissedARequestOrAPayment(t *testing.T) {

@@ -9,3 +9,17 @@ type Handover struct {
 	Requests  uint64 `json:"requests"`
 	Names     []byte `json:"names,omitempty"` // once closed: the requesters and their keys, in binary form
 }
+
+// Unassigned is a page of the payments that a salvage handed over with no id. It may be empty though there are more.
+type Unassigned struct {
+	Payments []Payment `json:"payments"`
+	More     bool      `json:"more"`
+}
+
+// Payment is an output on the ledger.
+type Payment struct {
+	TxID   string `json:"txid"`
+	Vout   uint32 `json:"vout"`
+	Script []byte `json:"script"` // a thief's may have no address
+	Amount int64  `json:"amount"`
+}

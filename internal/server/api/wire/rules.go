@@ -43,6 +43,8 @@ type PendingChange struct {
 
 	Releases Sum        `json:"releases,omitzero"` // the held requests that a policy lets be paid
 	Cancels  *Selection `json:"cancels,omitzero"`
+	// Assigns is a whole assign in binary form, which keeps the answer about as small as the approvals.
+	Assigns []byte `json:"assigns,omitempty"`
 }
 
 // Sum counts requests and their satoshis.

@@ -1,0 +1,165 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/treasury/handover"
+	"quorate/internal/identity/charter"
+	"quorate/internal/ops/payouts"
+	"quorate/internal/ops/review"
+	"quorate/internal/ops/succession"
+)
+
+func unassignedCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "unassigned",
+		Short: "List the payments for which a salvage proved no id, and the requests that fit them",
+		Args:  cobra.NoArgs,
+	}
+	return withSession(cmd, asOperator, func(ctx context.Context, s session, _ []string) error {
+		doubts, err := readDoubts(ctx, s)
+		if err != nil {
+			return err
+		}
+		network := s.Charter().Network
+		if s.json {
+			return printDoubtsAsJSON(network, doubts)
+		}
+		for _, p := range doubts.Payments {
+			fmt.Fprintln(stdout, "payment ", describePayment(network, p))
+		}
+		for _, r := range doubts.Requests {
+			fmt.Fprintf(stdout, "request  %s  %q  %s  %d\n", r.Requester, r.ID, bitcoin.FormatAddress(network, r.Script), r.Amount)
+		}
+		_, err = fmt.Fprintf(stdout, "%d payments have no id, and %d inherited requests fit them.\n", len(doubts.Payments), len(doubts.Requests))
+		return err
+	})
+}
+
+func describePayment(network bitcoin.Network, p handover.Payment) string {
+	return fmt.Sprintf("%s  %s  %d", p.Text(), bitcoin.FormatAddress(network, []byte(p.Script)), p.Amount)
+}
+
+func printDoubtsAsJSON(network bitcoin.Network, d succession.Doubts) error {
+	payments, requests := []map[string]any{}, []map[string]any{}
+	for _, p := range d.Payments {
+		payments = append(payments, map[string]any{
+			"txid": p.TxID.String(), "vout": p.Index, "address": bitcoin.FormatAddress(network, []byte(p.Script)), "amount": p.Amount,
+		})
+	}
+	for _, r := range d.Requests {
+		requests = append(requests, map[string]any{
+			"requester": r.Requester, "id": r.ID, "number": r.Number, "address": bitcoin.FormatAddress(network, r.Script), "amount": r.Amount,
+		})
+	}
+	return printJSON(map[string]any{"payments": payments, "requests": requests})
+}
+
+func readDoubts(ctx context.Context, s session) (doubts succession.Doubts, err error) {
+	if s, err = s.forEveryone(ctx); err != nil {
+		return doubts, err
+	}
+	err = readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) error {
+		doubts, err = succession.ReadDoubts(ctx, s, progress)
+		return err
+	})
+	return doubts, err
+}
+
+func assignCommand() *cobra.Command {
+	var records recordFlags
+	var foreign []string
+	cmd := &cobra.Command{
+		Use:   "assign --requests NAME=FILE",
+		Short: "Vote to give a salvage's unassigned payments to the requests that they paid",
+		Long: `Vote to give a salvage's unassigned payments to the requests that they paid. It can't be undone.
+
+Those requests become confirmed. An address and amount are paid again once no such payment is left.
+Nothing can check the records, so give only what a requester was told, and never a guess: if the
+payment was really another id's, that id can be paid again.`,
+		Args: cobra.NoArgs,
+	}
+	records.bind(cmd, "id, address, amount, txid and vout")
+	cmd.Flags().StringSliceVar(&foreign, "foreign", nil, "`addresses` whose payments were for no request; never name a payee")
+	cmd.MarkFlagsOneRequired("requests", "foreign")
+	return approvalCommand(cmd, func(s session, now review.Rules, _ []string) (charter.Change, error) {
+		list, err := chooseAssignments(cmd.Context(), s, &records, foreign)
+		if later := len(list) - charter.MaxAssignments; later > 0 {
+			fmt.Fprintf(os.Stderr, "One vote assigns %d payments. Run this again for the other %d once it is in force.\n", charter.MaxAssignments, later)
+			list = list[:charter.MaxAssignments]
+		}
+		return charter.Change{Action: charter.Assign, Version: now.Version, Assigns: &list}, err
+	})
+}
+
+func chooseAssignments(ctx context.Context, s session, records *recordFlags, foreign []string) (charter.Assignments, error) {
+	network, scripts := s.Charter().Network, map[string]bool{}
+	for _, address := range foreign {
+		script, err := bitcoin.ParseAddress(network, address)
+		if err != nil {
+			return nil, usageError("--foreign: %v", err)
+		}
+		scripts[string(script)] = true
+	}
+	books, err := records.readTold(network)
+	if err != nil {
+		return nil, err
+	}
+	doubts, err := readDoubts(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	list, err := doubts.Settle(books, scripts)
+	if err == nil && list == nil {
+		err = errors.New("that settles no payment which is still unassigned; see 'quorate succession unassigned'")
+	}
+	return list, err
+}
+
+func printAssignments(list charter.Assignments) {
+	for _, a := range list {
+		if a.Request == 0 {
+			fmt.Fprintf(stdout, "  %s paid no request\n", a.Payment.Text())
+		} else {
+			fmt.Fprintf(stdout, "  %s paid request %d\n", a.Payment.Text(), a.Request)
+		}
+	}
+}
+
+// allAssigned reports whether none of the list's payments is unassigned any more.
+func allAssigned(ctx context.Context, s session, list charter.Assignments) (bool, error) {
+	listed := map[bitcoin.Outpoint]bool{}
+	for _, a := range list {
+		listed[a.Payment] = true
+	}
+	doubts, err := readDoubts(ctx, s)
+	return !slices.ContainsFunc(doubts.Payments, func(p handover.Payment) bool { return listed[p.Outpoint] }), err
+}
+
+// readTold returns the rows that have a txid.
+func (f *recordFlags) readTold(network bitcoin.Network) (books []succession.Told, err error) {
+	err = f.eachRow(network, func(requester string, row payouts.Row) error {
+		if row.TxID == "" {
+			return nil
+		}
+		txid, err := bitcoin.ParseTxID(row.TxID)
+		if err != nil {
+			return fmt.Errorf("txid: %w; leave the cell empty if there is none", err)
+		}
+		vout, err := strconv.ParseUint(row.Vout, 10, 32)
+		if err != nil {
+			return fmt.Errorf("vout: %q is not the number of an output", row.Vout)
+		}
+		books = append(books, succession.Told{Requester: requester, ID: row.ID, Outpoint: bitcoin.Outpoint{TxID: txid, Index: uint32(vout)}})
+		return nil
+	})
+	return books, err
+}

@@ -1,0 +1,116 @@
+package salvage
+
+import (
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/handover"
+	"quorate/internal/core/treasury/tag"
+)
+
+// shownTag is what may be a transaction's tag. At most one field is set. A wallet's lock time looks like one, and
+// then matches no ids.
+type shownTag struct{ sequence, lockTime uint32 }
+
+func tagShownBy(tx *bitcoin.Tx) shownTag {
+	if tag.IsSequence(tx.Sequence(0)) {
+		return shownTag{sequence: tx.Sequence(0)}
+	}
+	return shownTag{lockTime: tx.LockTime}
+}
+
+// tagsOf returns those that a transaction for these ids can have. None pays several requesters.
+func (p *Payments) tagsOf(ids ...name) []shownTag {
+	subject := tag.Of(nil, ids[0].requester)
+	for _, id := range ids {
+		if id.requester != ids[0].requester {
+			return nil
+		}
+		subject = subject.Add([]byte(id.id))
+	}
+	return []shownTag{{sequence: subject.Sequence(p.tagKey)}, {lockTime: subject.LockTime()}}
+}
+
+// withdrawal is an id, with one address and amount that it was sent for.
+type withdrawal struct {
+	name
+	handover.Content
+}
+
+func withdrawalOf(r *request.Record) withdrawal { return withdrawal{nameOf(r), handover.ContentOf(r)} }
+
+// proofs says which payment was made for a withdrawal.
+type proofs map[withdrawal]bitcoin.Outpoint
+
+// A match is an unclaimed transaction, and withdrawals for its first outputs that give its tag.
+type match struct {
+	tx   *transaction
+	paid []withdrawal
+}
+
+// prove finds the payments of requests that have none yet. A tag is short, so among many equal payments some match by
+// chance. A match therefore counts only if it is the only one of its transaction, and of each of its withdrawals.
+func (p *Payments) prove(open []request.Record) proofs {
+	matches := p.matches(open)
+	ofTx, ofWithdrawal := map[*transaction]int{}, map[withdrawal]int{}
+	for _, m := range matches {
+		ofTx[m.tx]++
+		for _, w := range m.paid {
+			ofWithdrawal[w]++
+		}
+	}
+	proven := proofs{}
+	for _, m := range matches {
+		if ofTx[m.tx] > 1 || slices.ContainsFunc(m.paid, func(w withdrawal) bool { return ofWithdrawal[w] > 1 }) {
+			continue
+		}
+		for vout, w := range m.paid {
+			proven[w] = bitcoin.Outpoint{TxID: m.tx.id, Index: uint32(vout)}
+		}
+	}
+	return proven
+}
+
+// matches does no search. It looks up the tag of a lone payment, and tries that of a shared transaction only if
+// its outputs leave no choice.
+func (p *Payments) matches(open []request.Record) (found []match) {
+	type payment struct {
+		shownTag
+		handover.Content
+	}
+	alone, fitting := map[payment][]withdrawal{}, map[handover.Content][]withdrawal{}
+	for i := range open {
+		w := withdrawalOf(&open[i])
+		fitting[w.Content] = append(fitting[w.Content], w)
+		for _, shown := range p.tagsOf(w.name) {
+			alone[payment{shown, w.Content}] = append(alone[payment{shown, w.Content}], w)
+		}
+	}
+	for _, tx := range p.order {
+		switch payees := p.payees(tx); {
+		case tx.tag == shownTag{} || payees[0].claimant != 0:
+		case len(payees) == 1:
+			for _, w := range alone[payment{tx.tag, payees[0].Content}] {
+				found = append(found, match{tx, []withdrawal{w}})
+			}
+		default:
+			if paid, ids := onlyChoice(payees, fitting); paid != nil && slices.Contains(p.tagsOf(ids...), tx.tag) {
+				found = append(found, match{tx, paid})
+			}
+		}
+	}
+	return found
+}
+
+// onlyChoice returns nothing unless exactly one withdrawal fits each output.
+func onlyChoice(payees []output, fitting map[handover.Content][]withdrawal) (paid []withdrawal, ids []name) {
+	for _, out := range payees {
+		fit := fitting[out.Content]
+		if len(fit) != 1 {
+			return nil, nil
+		}
+		paid, ids = append(paid, fit[0]), append(ids, fit[0].name)
+	}
+	return paid, ids
+}
