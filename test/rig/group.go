@@ -7,15 +7,19 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"quorate/internal/lab/bench/faults"
+	"quorate/internal/lab/bench/workload"
 	"quorate/internal/lab/local"
 )
 
@@ -164,6 +168,24 @@ func (g *Group) Start(r *Release, members ...int) {
 	}
 }
 
+// SlowLinks delays all that some signers send to their peers. It holds for the signers that start from now on.
+func (g *Group) SlowLinks(delay time.Duration, members ...int) {
+	network := faults.NewNetwork()
+	g.T.Cleanup(network.Close)
+	for _, from := range g.All {
+		file := g.path(host(from), "signer.toml")
+		text := g.Read(file) + "\n[peer.via]\n"
+		for _, to := range slices.Delete(slices.Clone(g.All), from, from+1) {
+			peer := g.endpointAfter(g.path(host(to), "signer.toml"), "[peer]")
+			proxy, err := network.Route(from, to, peer)
+			g.Must(err)
+			text += fmt.Sprintf("'%s' = '%s'\n", peer, proxy)
+		}
+		g.Must(os.WriteFile(file, []byte(text), 0o600))
+	}
+	network.Apply(workload.Fault{Action: workload.Delay, Signers: members, Delay: delay})
+}
+
 // Delay is the ledger's usual time to confirm. Under load, it keeps dozens of payments in flight.
 const Delay = 300 * time.Millisecond
 
@@ -233,7 +255,9 @@ func (g *Group) Await(what string, done func() bool) {
 // Ready asks a signer's admin port.
 func (g *Group) Ready(member int) bool {
 	probe := http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-	answer, err := probe.Get("http://" + g.endpointAfter(g.path(host(member), "signer.toml"), "[admin]") + "/readyz")
+	token, _ := os.ReadFile(g.path(host(member), "admin.token")) // earlier releases made none
+	at := g.endpointAfter(g.path(host(member), "signer.toml"), "[admin]")
+	answer, err := probe.Get(fmt.Sprintf("http://%s@%s/readyz", url.UserPassword("", strings.TrimSpace(string(token))), at))
 	return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK
 }
 

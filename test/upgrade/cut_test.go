@@ -4,6 +4,7 @@ package upgrade
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -18,6 +19,8 @@ import (
 )
 
 var present = rig.Present
+
+const slow = 200 * time.Millisecond
 
 func TestMain(m *testing.M) { rig.Main(m) }
 
@@ -97,16 +100,26 @@ func TestLatecomersAndAnEmptyDiskJoin(t *testing.T) {
 	})
 }
 
-func TestAnEmptyDiskIsNotOneOfTheFive(t *testing.T) {
+// An empty disk counts once it is level with four intact ones, as at any other time.
+func TestEmptyDisksWaitForFourIntactOnes(t *testing.T) {
 	t.Parallel()
 	g := crashed(t, rig.V040)
-	g.Must(os.RemoveAll(g.Data(4)))
+	g.Must(errors.Join(os.RemoveAll(g.Data(3)), os.RemoveAll(g.Data(4))))
 	g.Start(present, 2, 3, 4, 5, 6)
 	wantNoService(g, present, "too-soon")
 	upgrade(g, 1)
-	g.AwaitReady(4)
+	g.Finish()
 	upgrade(g, 0)
 	finish(g)
+}
+
+func TestTheCutIsMadeOverSlowLinks(t *testing.T) {
+	each(t, []*rig.Release{rig.V010, rig.V040}, func(t *testing.T, old *rig.Release) {
+		g := crashed(t, old)
+		g.SlowLinks(slow, 3, 4) // they were killed last, and so know the most
+		upgrade(g, g.All...)
+		finish(g)
+	})
 }
 
 func TestADamagedFolderIsMendedAcrossTheCut(t *testing.T) {

@@ -15,19 +15,37 @@ import (
 	"time"
 
 	"quorate/client"
+	"quorate/internal/chain"
+	"quorate/internal/identity/directory"
 	"quorate/test/rig"
 )
 
-// offerHalfway upgrades signers 0 to 3, makes a call at signer 6, and then upgrades that one as the fifth.
+// offerHalfway upgrades signers 0 to 3, and makes a call at signer 6.
 func offerHalfway(g *rig.Group, old *rig.Release, call ...string) {
 	g.Replace(present, 0, 1, 2, 3)
-	undo := g.OnlyThrough(6)
+	defer g.OnlyThrough(6)()
 	if out, err := g.Run(old, append(call, "--timeout", "2s")...); err == nil {
 		g.T.Fatalf("three old signers answered: %s", out)
 	}
-	undo()
-	upgrade(g, 6)
-	upgrade(g, 4, 5)
+}
+
+// eachEnding has the last three upgrade in ways that order signer 6's old block early, or late.
+func eachEnding(t *testing.T, releases []*rig.Release, run func(t *testing.T, old *rig.Release, upgradeRest func(*rig.Group))) {
+	t.Parallel()
+	for name, upgradeRest := range map[string]func(*rig.Group){
+		"as the fifth":   func(g *rig.Group) { upgrade(g, 6); upgrade(g, 4, 5) },
+		"with all":       func(g *rig.Group) { g.SlowLinks(slow/4, g.All...); upgrade(g, g.All...) },
+		"on a slow link": func(g *rig.Group) { g.SlowLinks(slow, 6); upgrade(g, g.All...) },
+		"before two slow": func(g *rig.Group) {
+			g.SlowLinks(slow, 0, 1)
+			upgrade(g, 0, 1, 2, 3, 6)
+			upgrade(g, 4, 5)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			each(t, releases, func(t *testing.T, old *rig.Release) { run(t, old, upgradeRest) })
+		})
+	}
 }
 
 // renamed returns a group of 0.1.0 that renamed the requester, paid some ids, and named it back.
@@ -44,13 +62,14 @@ func renamed(t *testing.T, ids ...string) *rig.Group {
 }
 
 func TestNoRetryIsPaidWhileOnlyFourAreUpgraded(t *testing.T) {
-	each(t, []*rig.Release{rig.V010, rig.V020}, func(t *testing.T, old *rig.Release) {
+	eachEnding(t, []*rig.Release{rig.V010, rig.V020}, func(t *testing.T, old *rig.Release, upgradeRest func(*rig.Group)) {
 		g := renamed(t, "invoice")
 		g.Kill(g.All...)
 		g.ReplaceLedger(present)
 		g.Start(old, g.All...)
 		g.AwaitReady(g.All...)
 		offerHalfway(g, old, g.Withdrawal("invoice", 7000)...)
+		upgradeRest(g)
 		finish(g)
 	})
 }
@@ -99,14 +118,13 @@ func TestAThiefsRequestIsHeldThoughFourVotedToResumeBeforeTheCut(t *testing.T) {
 }
 
 func TestAThiefsRequestIsHeldThoughAnOldSignerTookTheLastVoteToResume(t *testing.T) {
-	each(t, []*rig.Release{rig.V010, rig.V020}, func(t *testing.T, old *rig.Release) {
+	eachEnding(t, []*rig.Release{rig.V010, rig.V020}, func(t *testing.T, old *rig.Release, upgradeRest func(*rig.Group)) {
 		g := robbed(t, old)
 		g.Vote(old, rig.Five[:4], "resume")
 		deliver := g.HoldBackVote(old, 6, "resume", "--key", g.Key(4))
 		g.Replace(present, 0, 1, 2, 3)
 		deliver()
-		upgrade(g, 6)
-		upgrade(g, 4, 5)
+		upgradeRest(g)
 		if rig.Ask[client.Rules](g, present, "rules", "show")[0].Paused {
 			g.Vote(present, rig.Five[4:], "resume")
 		}
@@ -165,13 +183,16 @@ func TestAHaltOutlastsTheCut(t *testing.T) {
 
 // The lookalike has a forgotten payment's address and amount. Plan 3 would give it that payment's very txid.
 func TestARestoredGroupConfirmsNoLookalikeThatAnOldSignerTook(t *testing.T) {
-	t.Parallel()
-	old := rig.V030
+	eachEnding(t, []*rig.Release{rig.V030}, offerLookalike)
+}
+
+func offerLookalike(t *testing.T, old *rig.Release, upgradeRest func(*rig.Group)) {
 	g := restored(t, old)
 	g.KillLedger()
 	g.Start(old, g.All...)
 	g.AwaitReady(g.All...)
 	offerHalfway(g, old, "withdraw", "--id", "lookalike", "--to", rig.Payee("forgotten"), "--amount", "7000")
+	upgradeRest(g)
 	g.StartLedger(present, 0)
 	g.Await("halt", func() bool {
 		if out, _ := g.Run(present, "status", "lookalike", "--json", "--timeout", "1s"); strings.Contains(out, `"confirmed"`) {
@@ -201,4 +222,34 @@ func TestAQuorumWithTwoOfAPaymentsSignersGoesOn(t *testing.T) {
 	upgrade(g, rig.Five...)
 	g.Withdraw(present, "next", 7000, client.Confirmed)
 	g.Finish()
+}
+
+// A ledger of 0.3.0 gave an address any amount. Plan 3 would sweep it in one transaction, which no ledger takes.
+func TestMoreThanAllBitcoinIsSweptAfterTheCut(t *testing.T) {
+	t.Parallel()
+	const coin = 15e6 * 1e8
+	old := rig.V030
+	g := rig.Found(t, old)
+	g.Deposit(old, coin)
+	g.Deposit(old, coin)
+	g.Await("deposits", func() bool { return rig.Ask[client.Balance](g, old, "balance")[0].Balance > 2*coin })
+	g.Vote(old, rig.Five, "succession", "close")
+	g.ReplaceLedger(present)
+	upgrade(g, g.All...)
+
+	g.Do(present, "succession", "export", "handover", "--key", g.Key(0))
+	policy := g.Write(g.Do(present, "rules", "show", "--toml"))
+	create := []string{"charter", "create", "--handover", "handover", "--policy", policy, "--out", "heir.toml", "--network", "regtest", "--threshold", "2"}
+	for _, name := range []string{"a", "b", "c"} {
+		g.Do(present, "keygen", "signer", "--name", name, "--dir", name, "--passphrase-file", g.Write("only for this test"))
+		create = append(create, filepath.Join(name, name+".card"))
+	}
+	g.Do(present, create...)
+	g.Vote(present, rig.Five, "succession", "sweep", "heir.toml")
+	node := chain.Open(directory.Endpoint{Address: g.Ledger()})
+	defer node.Close()
+	g.Await("end of the sweep", func() bool {
+		totals, err := node.Totals(g.Ctx, g.Charter().Wallet().Script())
+		return err == nil && totals.Unspent == 0 && totals.Paid > 2*coin
+	})
 }
