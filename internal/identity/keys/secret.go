@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
@@ -120,7 +121,7 @@ func checkNewPassphrase(text string) error {
 		return errors.New("the passphrase has a character that doesn't show, such as a tab or a no-break space; type it again")
 	case strings.TrimSpace(text) != text:
 		return errors.New("the passphrase begins or ends with a space, which doesn't show when it is written down; remove it")
-	case len(text) < minPassphrase:
+	case utf8.RuneCountInString(text) < minPassphrase:
 		return fmt.Errorf("a passphrase needs at least %d characters", minPassphrase)
 	}
 	return nil

@@ -70,6 +70,7 @@ func TestAPassphraseThatCannotBeWrittenDownLocksNothing(t *testing.T) {
 		"version = 1\nnetwork = 'regtest'\n": "one line",
 		"eleven\u00a0grey herons":            "doesn't show",
 		"eleven grey herons \r\n":            "ends with a space",
+		"密码三":                                "at least 8",
 	} {
 		wantError(t, s.Save(filepath.Join(t.TempDir(), "key"), lockWith(t, file)), want)
 	}

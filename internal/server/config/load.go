@@ -1,10 +1,12 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -124,6 +126,9 @@ func (l *loader) adminToken(a Admin) {
 		return
 	}
 	text, err := infile.Read(l.f.Resolve(a.TokenFile))
+	if err == nil {
+		text, err = io.ReadAll(infile.Decode(bytes.NewReader(text)))
+	}
 	if l.c.AdminToken = strings.TrimSpace(string(text)); err != nil {
 		l.fail("admin.token_file", "%w", err)
 	} else if len(l.c.AdminToken) < minToken {
