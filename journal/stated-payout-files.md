@@ -21,6 +21,8 @@ Finding the encoding, separator and header moved to `base/table`, which fleet li
 
 **Wrong guess.** We kept the rule that a row may have extra empty cells if its address and amount are in their places. With `--only hold=`, an unquoted `Smith, John` then moved an empty note under `hold`, and the held row was paid. Such a row is now refused.
 
+Two more, found by a second reader. The figures of all rows don't show a cut that takes the last row's tested cell, so a held row was paid. Such a file must now end its line. A cut just after the last separator still passes: sound exports end that way. And empty columns were taken to say nothing, so `1500.00` under `id,address,amount,EUR` was paid as satoshis, which 0.4.0 refused. A phrase, a currency sign or an ISO code over an empty column is now a doubt. Doubting every such name would have stopped files with an empty `note`.
+
 **Checks.** The ten sound files are paid, and no marked row is. A generator saved two payout files and a host list in 188 other ways. None was accepted with another total or number of payouts. We read every refusal, and each named its cause or its flag. Amounts such as `2.5E+06` stay refused, since digits may be lost. The property test damages 8,000 files, half with true figures and half with none.
 
 **Staged anew.** The earlier scripts for shifted columns, currencies and skipped rows still pass, but many of their files now stop at an unnamed column, which proves little. Copies that give `--ignore` and the true figures pass too, and so do their controls. In the project, that is `statement_test.go` and `TestADamagedFileIsPaidAsItsCleanFormOrNotAtAll`.

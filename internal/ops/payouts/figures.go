@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/currency"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/table"
@@ -63,10 +66,19 @@ func (r *reader) judgeTitles() {
 	for i := 1; bare && i < len(r.Names); i++ {
 		split := i-1 == r.amount && strings.HasPrefix(r.Header.Cells[i], " ") && !strings.HasPrefix(r.Header.Cells[i-1], " ")
 		empty := r.columns[i].role == unstated && table.Blank(r.columns[i].samples)
-		if empty && r.Names[i] != "" && (split || r.Names[i-1] == "") {
+		if empty && r.Names[i] != "" && (split || r.Names[i-1] == "" || likeATitle(r.Names[i])) {
 			r.doubts.add(r.Header.Line, unit, r.Header.Cell(i))
 		}
 	}
+}
+
+// likeATitle tells a phrase or a currency from the name of a column that happens to be empty.
+func likeATitle(name string) bool {
+	words := strings.Fields(name)
+	return len(words) > 2 || slices.ContainsFunc(words, func(word string) bool {
+		_, err := currency.ParseISO(word)
+		return err == nil || strings.HasSuffix(word, "btc") || strings.ContainsFunc(word, func(r rune) bool { return unicode.Is(unicode.Sc, r) })
+	})
 }
 
 // likeAPayout knows one by its shape too, since its address may be missing or broken.
@@ -74,9 +86,9 @@ func (l *layout) likeAPayout(row table.Row) bool {
 	return l.hasAddress(row) || figure.MatchString(row.Cell(l.amount))
 }
 
-// judgeFooter passes over rows below the last payout that repeat the total or have no amount. Any other is a bad payout.
+// judgeFooter passes over rows below the last payout that repeat the total or the count, or have no amount. Any other is a bad payout.
 func (r *reader) judgeFooter() {
-	totals := []int64{r.all.total, r.chosen.total}
+	totals := []int64{r.all.total, r.chosen.total, r.all.rows, r.chosen.rows}
 	for _, row := range r.footer {
 		switch amount, _, err := readAmount(row.Cell(r.amount)); {
 		case r.problems.count > 0: // the total is not known
@@ -97,7 +109,21 @@ func (r *reader) judgeFooter() {
 func (r *reader) judgeEnd() {
 	line, last := r.Unended(), len(r.Names)-1
 	whole := len(r.lastRow.Cells) > last && (strings.HasSuffix(line, `"`) || r.address == last && r.chooses(r.lastRow))
-	if line != "" && !whole {
+	switch {
+	case line == "" || whole:
+	case r.hasAddress(r.lastRow) && r.stopsInATest(r.lastRow): // the figures of all rows are the same either way
+		r.problems.add(r.lastRow.Line, "the file may be cut off in a cell that --only tests, or before it; if the row is whole, end the line")
+	default:
 		r.doubts.add(r.lastRow.Line, "it has no line end, so the file may be cut off")
 	}
+}
+
+// stopsInATest reports whether a row lacks a tested cell, or ends with only the start of a wanted value.
+func (l *layout) stopsInATest(row table.Row) bool {
+	end := min(len(row.Cells), len(l.columns))
+	cell := strings.ToLower(row.Cell(end - 1))
+	return slices.ContainsFunc(l.columns[end:], func(c column) bool { return c.role == tested }) ||
+		cell != "" && !l.chooses(row) && slices.ContainsFunc(l.columns[end-1].wanted, func(value string) bool {
+			return len(value) > len(cell) && strings.HasPrefix(strings.ToLower(value), cell)
+		})
 }

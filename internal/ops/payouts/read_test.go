@@ -60,7 +60,9 @@ func TestSpreadsheetFormsReadAlike(t *testing.T) {
 		"Windows-1252":    "Zahlungen f\xfcr Mai\nid,address,amount,Empf\xe4nger\n007,$A,1500000,Zo\xeb\nB 2,$B,600,Caf\xe9 \xe0 5\x80\n",
 		"other columns":   "Note,Amount (sats),Address,Id\n\"x,\ny\",\"1,500,000\",$A,'007\n,600,$B,\"=\"\"B 2\"\"\"\n",
 	} {
-		f, err := load(text, books(1500600, 2, map[string][]string{"Windows-1252": {"4"}, "other columns": {"note"}}[name]...))
+		f, err := load(text, map[string]Statement{ // the others need none
+			"no last newline": books(1500600, 2), "title": books(1500600, 2), "Windows-1252": books(1500600, 2, "4"), "other columns": {Ignore: []string{"note"}},
+		}[name])
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}

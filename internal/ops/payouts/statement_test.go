@@ -105,3 +105,30 @@ func TestOnlyChoosesRows(t *testing.T) {
 	expect(t, text, Statement{Ignore: []string{"amount"}}, "leaves no column for the amount")
 	expect(t, "id,address,amount,satoshis\na,$A,1.50,3500\n", books(3500, 1, "amount"), "")
 }
+
+func TestNoFiguresSettleACutInATestedCell(t *testing.T) {
+	const start = "id,address,amount,name,state\na,$A,1000,Ada,\nb,$A,2000,Bo,due\nc,$A,4000,Cy"
+	for _, c := range []struct{ only, end, want string }{
+		{"state=", "", "end the line"}, {"state=due", "", "end the line"}, {"state=due", ",Du", "end the line"},
+		{"state=", "\n", ""}, {"state=", ",", ""}, {"state=due", ",due", ""}, {"state=due", ",no", ""},
+	} {
+		s := books(7000, 3, "name")
+		s.Only = []string{c.only}
+		expect(t, start+c.end, s, c.want)
+	}
+}
+
+func TestTheBooksSettleACountBelowTheRows(t *testing.T) {
+	const text = "id,address,amount\na,$A,1000\nb,$A,2000\nTotal,,3000\nCount,,2\n"
+	expect(t, text, Statement{}, "--rows N")
+	expect(t, text, books(3000, 2), "")
+}
+
+func TestAUnitOverAnEmptyColumnIsADoubt(t *testing.T) {
+	for _, beside := range []string{"All amounts in USD", "Currency:,EUR", "eur", "(USD)", "€", "mBTC", "in Swiss francs"} {
+		text := "id, address, amount, " + beside + "\na,$A,1500.00\n"
+		expect(t, text, Statement{}, "may name another unit")
+		expect(t, text, books(1500, 1), "")
+	}
+	expect(t, "id,address,amount,REF,paid by\na,$A,1500.00,,\n", Statement{}, "")
+}
