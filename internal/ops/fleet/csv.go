@@ -167,6 +167,9 @@ func checkHeader(t *table.Table, known []string) (line int, err error) {
 		}
 	}
 	for _, title := range t.Titles {
+		if !table.Blank(t.Names[min(len(title.Cells), len(t.Names)):]) {
+			continue // too short for a row
+		}
 		i := slices.Index(t.Names, "name")
 		if directory.CheckName(title.Cell(i)) == nil && (len(t.Names) == 1 || !table.Blank(slices.Concat(title.Cells[:i], title.Cells[i+1:]))) {
 			return title.Line, errors.New("it is like a row of the list, but stands above the header; move it or remove it")

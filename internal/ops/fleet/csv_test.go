@@ -26,7 +26,7 @@ func TestNoWayOfSavingAListHidesACrowdedSite(t *testing.T) {
 		"d,signer,d,west,4\ne,signer,e,west,4\nf,signer,f,north,4\ng,signer,g,north,4\n"
 	with := func(old, text string) string { return strings.ReplaceAll(clean, old, text) }
 	for _, text := range []string{
-		with("c,east", "c,East"), with("signer", "Signer"), "Hosts in 2027,,,,\n,,,,\n" + clean, "Hosts\n" + clean,
+		with("c,east", "c,East"), with("signer", "Signer"), "Hosts in 2027,,,,\n,,,,\n" + clean, "Hosts\n" + clean, "Hosts, March 2027\n" + clean,
 		with("\n", ",\n"), "sep=;\n" + with(",", ";"), with(",4\n", ",4.0\n"),
 	} {
 		hosts, err := ReadHosts(writeFile(t, t.TempDir(), "hosts.csv", text))
