@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -58,20 +56,16 @@ func bindStatement(cmd *cobra.Command) func() (payouts.Statement, error) {
 	}
 }
 
-// tableExtension is no part of a file's name. Any other may be all that tells two files apart, as in payouts.jan.
-var tableExtension = regexp.MustCompile(`(?i)\.(?:csv|tsv|txt)$`)
-
 func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.Status) error {
-	beside := tableExtension.ReplaceAllString(f.file, "") + ".results.csv"
+	beside := payouts.ResultsBeside(f.file)
 	results := cmp.Or(f.results, beside)
 	file, err := readPayouts(s, f, results)
 	if err != nil {
 		return err
 	}
-	for _, path := range slices.Compact([]string{results, beside}) {
-		if err := recallResults(s, file, path); err != nil {
-			return fmt.Errorf("can't compare the file with its earlier results; mend or move them: %s: %w", path, err)
-		}
+	records, err := recall(ctx, s, file, results, beside)
+	if err != nil {
+		return err
 	}
 	plan, err := prepare(ctx, s, file)
 	if err != nil {
@@ -85,7 +79,7 @@ func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.
 	if f.dryRun {
 		return summary.reportDryRun(s.json)
 	}
-	if err := payAndRecord(ctx, s, plan, until, results); err != nil {
+	if err := payAndRecord(ctx, s, plan, until, records); err != nil {
 		return err
 	}
 	summary.Tally, summary.Results = plan.Tally(), results
@@ -137,30 +131,33 @@ func readPayouts(s session, f withdrawFlags, results string) (*payouts.File, err
 	return loaded, nil
 }
 
-// recallResults reads the results at path, if there are any.
-func recallResults(s session, file *payouts.File, path string) error {
-	if info, _ := os.Stat(path); info == nil || info.Size() == 0 || !info.Mode().IsRegular() {
-		return nil
-	}
-	results, err := os.Open(path)
+// recall gives a file what earlier runs left at two paths, and returns the records at the first.
+func recall(ctx context.Context, s session, file *payouts.File, results, beside string) (*payouts.Records, error) {
+	name, err := requesterName(ctx, s)
 	if err != nil {
-		return err
+		return nil, beforeSending(err)
 	}
-	defer func() { _ = results.Close() }()
-	return file.Recall(results, s.Charter().Network)
+	records := &payouts.Records{Results: results, Requester: name}
+	if err = records.Recall(file, s.Charter().Network); err == nil && beside != results {
+		err = (&payouts.Records{Results: beside, Requester: name}).Recall(file, s.Charter().Network)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("can't compare the file with its earlier results; mend or move them: %w", err)
+	}
+	return records, nil
 }
 
-// setAside renames a file of results to the first free NAME.N.csv.
-func setAside(results string) error {
-	for n := 1; ; n++ {
-		path := fmt.Sprintf("%s.%d.csv", tableExtension.ReplaceAllString(results, ""), n)
-		if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
-			fmt.Fprintf(os.Stderr, "The earlier results are another requester's or treasury's. They move to %s\n", path)
-			return os.Rename(results, path)
-		} else if err != nil {
-			return err
+// requesterName returns the name under which the policy lists the session's key, or "".
+func requesterName(ctx context.Context, s session) (string, error) {
+	ctx, _, stop := s.patient(ctx)
+	defer stop()
+	rules, err := s.Rules(ctx)
+	for _, r := range rules.Policy.Requesters {
+		if r.Key == fmt.Sprintf("%x", s.config.Key.Public()) {
+			return r.Name, err
 		}
 	}
+	return "", err
 }
 
 func prepare(ctx context.Context, s session, file *payouts.File) (*payouts.Plan, error) {
@@ -169,31 +166,32 @@ func prepare(ctx context.Context, s session, file *payouts.File) (*payouts.Plan,
 	show, finish := newProgress("rows and earlier requests checked", -1)
 	defer finish()
 	plan, err := payouts.Prepare(ctx, s, file, func(read int64) { alive(); show(read) })
-	// Nothing was sent now, but an error must not read as a no for rows that were sent before.
-	if _, unseen := errors.AsType[*client.Error](err); unseen {
-		return nil, exitError{fmt.Errorf("%w\nRows that were sent before may still be paid. Run this again with the same ids, never new ones, and a key that the policy lists", err), exitUnknown}
-	} else if errors.Is(err, payouts.ErrOnTheirWay) {
-		return nil, exitError{err, exitUnknown}
-	}
-	return plan, classify(err)
+	return plan, beforeSending(err)
 }
 
-func payAndRecord(ctx context.Context, s session, plan *payouts.Plan, until client.Status, results string) error {
-	if _, err := os.Lstat(results); err == nil && plan.Foreign {
-		if err := setAside(results); err != nil {
-			return fmt.Errorf("nothing was sent: %w", err)
-		}
+// beforeSending keeps an error from reading as a no for the rows that an earlier run sent.
+func beforeSending(err error) error {
+	if _, unseen := errors.AsType[*client.Error](err); unseen {
+		return exitError{fmt.Errorf("%w\nRows that were sent before may still be paid. Run this again with the same ids, never new ones, and a key that the policy lists", err), exitUnknown}
+	} else if errors.Is(err, payouts.ErrOnTheirWay) {
+		return exitError{err, exitUnknown}
 	}
+	return classify(err)
+}
+
+func payAndRecord(ctx context.Context, s session, plan *payouts.Plan, until client.Status, records *payouts.Records) error {
 	sent := false
-	err := payouts.ResultFile.Write(results, func(out io.Writer) error {
+	moved, err := records.Keep(plan, func() {
 		sent = true
 		ctx, alive, stop := s.patient(ctx)
 		defer stop()
 		show, finish := newProgress(until.String(), int64(len(plan.Rows)))
 		defer finish()
 		plan.Pay(ctx, until, func(done int) { alive(); show(int64(done)) })
-		return plan.WriteResults(out)
 	})
+	if moved != "" {
+		fmt.Fprintf(os.Stderr, "The earlier results are another requester's, treasury's or run's. They are now in %s\n", moved)
+	}
 	switch {
 	case err == nil:
 		return nil

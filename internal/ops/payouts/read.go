@@ -56,10 +56,11 @@ type File struct {
 	Rows    []Row // to be paid
 	LeftOut int   // by Statement.Only
 
-	leftOut map[string]int // the line of each such id
-	earlier []Row          // what its results show as sent
-	idLast  bool           // a cut within an id would leave a sound row
-	repeats int
+	leftOut    map[string]int // the line of each such id
+	earlier    []Row          // what its results show as sent
+	companions []record       // the other files that its runs have left
+	idLast     bool           // a cut within an id would leave a sound row
+	repeats    int
 }
 
 // Load returns the payouts of a file with the columns id, address and amount. It fails if any row

@@ -15,6 +15,12 @@ import (
 
 const maxRepeatsShown = 1000
 
+// record is the rows that an earlier run sent, or may have.
+type record struct {
+	rows     []Row
+	intended bool // this requester meant to send them, so the group can say which it did
+}
+
 // recalled is a row of earlier results, with what the group now says of its id.
 type recalled struct {
 	Row
@@ -47,7 +53,7 @@ func (p *Plan) checkRepeats(ctx context.Context, f *File, count func(read int)) 
 			s.asked[s.payment(i)]++
 		}
 	}
-	gone, err := s.compareResults(ctx)
+	gone, err := s.compareRecords(ctx)
 	if err != nil || len(s.fresh) == 0 {
 		return err
 	}
@@ -78,41 +84,66 @@ func (s *search) has(id string) bool {
 	return chosen || s.file.leftOut[id] > 0
 }
 
-// compareResults checks the file against its earlier results, and returns the requests in them that it now lacks.
-func (s *search) compareResults(ctx context.Context) (gone []client.Result, err error) {
+// compareRecords checks the file against what its runs have left, and returns the requests in that which it now lacks.
+func (s *search) compareRecords(ctx context.Context) (gone []client.Result, err error) {
+	if gone, s.Foreign, err = s.compareRecord(ctx, record{rows: s.file.earlier}); err != nil {
+		return nil, err
+	}
+	for _, c := range s.file.companions {
+		if !c.intended && !s.shares(c) { // of an earlier list, it would stop every later payroll
+			continue
+		}
+		more, _, err := s.compareRecord(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		gone = append(gone, more...)
+	}
+	slices.SortFunc(s.kept, func(a, b recalled) int { return strings.Compare(a.ID, b.ID) })
+	s.kept = slices.CompactFunc(s.kept, func(a, b recalled) bool { return a.ID == b.ID })
+	return gone, nil
+}
+
+func (s *search) shares(c record) bool {
+	return slices.ContainsFunc(c.rows, func(row Row) bool { return s.has(row.ID) })
+}
+
+// compareRecord also reports whether the record has requests that this requester doesn't.
+func (s *search) compareRecord(ctx context.Context, c record) (gone []client.Result, foreign bool, err error) {
 	var absent []Row
-	for _, row := range s.file.earlier {
+	for _, row := range c.rows {
 		if i, present := s.rowOf[row.ID]; !present {
 			absent = append(absent, row)
-		} else if r := s.Results[i]; r.Status == client.Unknown && r.Error == nil { // the group itself guards an ambiguous id
-			s.Foreign = true
+		} else if r := s.Results[i]; r.Status == client.Unknown && r.Error == nil && !c.intended { // the group itself guards an ambiguous id
+			foreign = true
 			s.suspect(i, original{id: row.ID})
 		}
 	}
-	slices.SortFunc(absent, func(a, b Row) int { return strings.Compare(a.ID, b.ID) })
-	absent = slices.CompactFunc(absent, func(a, b Row) bool { return a.ID == b.ID })
 	results, err := lookUp(ctx, s.client, idsOf(absent), s.count)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	for i, row := range absent {
 		r := results[i]
-		s.Foreign = s.Foreign || r.Status == client.Unknown
+		if r.Status == client.Unknown && c.intended {
+			continue
+		}
+		foreign = foreign || r.Status == client.Unknown
 		if row.Line = s.file.leftOut[row.ID]; row.Line > 0 && r.Status != client.Unknown {
 			s.kept = append(s.kept, recalled{row, r})
 		} else if row.Line == 0 && r.Status != client.Refused {
 			gone = append(gone, client.Result{ID: row.ID, Address: row.Address, Amount: row.Amount, Status: r.Status})
 		}
 	}
-	s.compareGone(gone)
-	return gone, nil
+	s.compareGone(gone, !s.shares(c))
+	return gone, foreign, nil
 }
 
 // compareGone suspects each new row that has taken the place of a sent one, whatever its id.
 // But next month's list may be saved under the same name: it shares no id with the last, all of
 // which is paid, and its ids go on in the same series.
-func (s *search) compareGone(gone []client.Result) {
-	next := !slices.ContainsFunc(s.file.earlier, func(row Row) bool { return s.has(row.ID) })
+func (s *search) compareGone(gone []client.Result, allNew bool) {
+	next := allNew
 	type series struct {
 		payment
 		name string
@@ -157,17 +188,22 @@ func (s *search) compareRows() {
 }
 
 // compareHistory suspects each new row whose id is like that of an earlier request that the file lacks.
+// A request that --only leaves out is a row of the file, so only its other spellings are like it.
 func (s *search) compareHistory(ctx context.Context, gone []client.Result) error {
 	var originals []original
 	var payments []payment
-	olds, news := newIndex(), newIndex()
+	olds, leftOut, news := newIndex(), newIndex(), newIndex()
 	seen := map[string]bool{}
-	lacks := func(id string) bool { return !s.has(id) && !seen[id] }
 	see := func(results []client.Result) {
 		for _, r := range results {
-			if p := paymentOf(r.Address, r.Amount); pays(r) && s.asked[p] > 0 && lacks(r.ID) {
+			_, chosen := s.rowOf[r.ID]
+			if p := paymentOf(r.Address, r.Amount); pays(r) && s.asked[p] > 0 && !chosen && !seen[r.ID] {
 				seen[r.ID] = true
-				olds.add(p, formOf(r.ID), len(originals))
+				into := olds
+				if s.has(r.ID) {
+					into = leftOut
+				}
+				into.add(p, formOf(r.ID), len(originals))
 				originals, payments = append(originals, original{id: r.ID, status: r.Status}), append(payments, p)
 			}
 		}
@@ -178,7 +214,7 @@ func (s *search) compareHistory(ctx context.Context, gone []client.Result) error
 	}
 	for i, row := range s.fresh {
 		p := s.payment(row)
-		if olds.payments[p] == nil {
+		if olds.payments[p] == nil && leftOut.payments[p] == nil {
 			continue
 		}
 		f := formOf(s.Rows[row].ID)
@@ -188,6 +224,7 @@ func (s *search) compareHistory(ctx context.Context, gone []client.Result) error
 				s.suspect(row, originals[numbers[0]])
 			}
 		}
+		leftOut.respelt(p, f, suspect)
 		olds.respelt(p, f, suspect)
 		olds.within(p, f, suspect)
 		if _, found := s.found[row]; !found {
@@ -195,6 +232,9 @@ func (s *search) compareHistory(ctx context.Context, gone []client.Result) error
 		}
 	}
 	for i, o := range originals {
+		if s.has(o.id) {
+			continue
+		}
 		news.within(payments[i], formOf(o.id), func(rows []int) {
 			for _, row := range rows {
 				s.suspect(row, o)

@@ -149,3 +149,12 @@ func TestOrderNumbersNeedOnlyTheEndOfALongHistory(t *testing.T) {
 		t.Errorf("read %d pages", pages)
 	}
 }
+
+func TestARowThatRespellsAPaidOneThatIsLeftOutIsARepeat(t *testing.T) {
+	g := newFakeGroup()
+	g.resultsOf(t, fileOf("000456", "rent"), Statement{}, "")
+	const text = "id,address,amount,paid\n000456,$A,1000,x\nrent,$A,1000,x\n456,$A,1000,\nrent-2,$A,1000,\n"
+	if _, err := g.run(t, text, Statement{Only: []string{"paid="}}, ""); err == nil || !strings.HasSuffix(err.Error(), "--repeats 1") {
+		t.Error(err)
+	}
+}

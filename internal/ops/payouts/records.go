@@ -1,0 +1,128 @@
+package payouts
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"quorate/internal/base/bitcoin"
+)
+
+// The group can't tell that two requesters, or two ids, mean one payment. Only the files beside a
+// payout file can, so each row is in one of them from before it is sent:
+//
+//	NAME.results.csv              the outcomes of the last run that ended
+//	NAME.results.sending-WHO.csv  the rows of a requester's run, until each has had an answer
+//	NAME.results.1.csv            results that a later run could not take over
+
+var (
+	// tableExtension is no part of a file's name. Any other may be all that tells two files apart, as in payouts.jan.
+	tableExtension = regexp.MustCompile(`(?i)\.(?:csv|tsv|txt)$`)
+	recordEnding   = regexp.MustCompile(`^\.(?:\d+|sending-(.+))\.csv$`)
+)
+
+// ResultsBeside returns the usual path of a file's results.
+func ResultsBeside(path string) string { return stem(path) + ".results.csv" }
+
+func stem(path string) string { return tableExtension.ReplaceAllString(path, "") }
+
+// Records are a file of results and its companions, as one requester reads and writes them.
+type Records struct {
+	Results   string // a path
+	Requester string // a name, which outlasts a change of key
+
+	recalled fs.FileInfo // the results that Recall read, if any
+}
+
+// Recall gives a file all that earlier runs have recorded.
+func (r *Records) Recall(f *File, network bitcoin.Network) error {
+	r.recalled, _ = os.Stat(r.Results)
+	if err := withRecord(r.Results, func(in io.Reader) error { return f.Recall(in, network) }); err != nil {
+		return err
+	}
+	folder, name := filepath.Split(stem(r.Results))
+	entries, err := os.ReadDir(folder + ".")
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		ending, ok := strings.CutPrefix(entry.Name(), name)
+		if found := recordEnding.FindStringSubmatch(ending); ok && found != nil {
+			if err := r.recallCompanion(f, network, folder+entry.Name(), found[1]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// recallCompanion reads the list of a sender, or with none, results that were set aside.
+func (r *Records) recallCompanion(f *File, network bitcoin.Network, path, sender string) error {
+	return withRecord(path, func(in io.Reader) error {
+		rows, err := Read(in, network)
+		if sender == "" {
+			rows = sentOf(rows)
+		}
+		f.companions = append(f.companions, record{rows: rows, intended: sender != "" && sender == r.Requester})
+		return err
+	})
+}
+
+func withRecord(path string, read func(io.Reader) error) error {
+	if info, _ := os.Stat(path); info == nil || info.Size() == 0 || !info.Mode().IsRegular() {
+		return nil
+	}
+	in, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = in.Close() }()
+	if err := read(in); err != nil && !errors.Is(err, ErrEmpty) {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Keep records a plan's rows, calls pay, and records their outcomes. It doesn't call pay unless it
+// can write both. If earlier results had to make way, it returns where they are now.
+func (r *Records) Keep(p *Plan, pay func()) (moved string, err error) {
+	sending := stem(r.Results) + ".sending-" + r.Requester + ".csv"
+	err = ResultFile.Write(r.Results, func(out io.Writer) (err error) {
+		if err := ResultFile.Write(sending, p.WriteResults); err != nil {
+			return err
+		}
+		pay()
+		if now, _ := os.Stat(r.Results); now != nil && (p.Foreign || !r.hasRecalled(now)) {
+			if moved, err = r.setAside(); err != nil {
+				return err
+			}
+		}
+		return p.WriteResults(out)
+	})
+	if err == nil && p.Tally().Unknown == 0 {
+		err = ResultFile.Remove(sending)
+	}
+	return moved, err
+}
+
+// hasRecalled is false for results that another run has written since.
+func (r *Records) hasRecalled(results fs.FileInfo) bool {
+	return os.SameFile(r.recalled, results) && r.recalled.ModTime().Equal(results.ModTime())
+}
+
+// setAside renames the results to the first free NAME.N.csv.
+func (r *Records) setAside() (string, error) {
+	for n := 1; ; n++ {
+		path := fmt.Sprintf("%s.%d.csv", stem(r.Results), n)
+		if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+			return path, os.Rename(r.Results, path)
+		} else if err != nil {
+			return "", err
+		}
+	}
+}
