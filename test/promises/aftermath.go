@@ -85,7 +85,7 @@ func (f *faults) stolenKey() {
 	f.restartAll()
 	from = f.witness(entry{Kind: kindHeld, Items: thief}, from)
 
-	o.enact(o.quorum(), "rules", "propose", o.write(policy{Requester: stolen}))
+	o.enact(o.quorum(), "rules", "propose", o.write(policy{Requester: stolen}), "--release-held", fmt.Sprint(len(thief)))
 	f.await("the held requests are not paid", func() bool {
 		_, ans, _ := f.api.call(f.ctx, f.anySigner(), "status?wait=confirmed", f.tag.ids(thief), nil)
 		return all(ans.Results, confirmed)

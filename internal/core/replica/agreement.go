@@ -55,10 +55,11 @@ func (a *agreement) cursor() uint64 {
 }
 
 // proveOutcome returns the proof that a request was admitted or refused, if its link is still kept.
+// The link of a cancelled request has its admission, so its refusal is proved on demand.
 func (a *agreement) proveOutcome(r *request.Record) receipt.Proof {
 	links := a.outcomes.Links()
 	i := sort.Search(len(links), func(i int) bool { return figuresOf(links[i]).requests >= r.Number })
-	if i == 0 || i == len(links) {
+	if i == 0 || i == len(links) || r.Refusal == request.CodeCancelled {
 		return receipt.Proof{}
 	}
 	return receipt.Proof{Source: links[i].Source, Index: int(r.Number - figuresOf(links[i-1]).requests - 1)}

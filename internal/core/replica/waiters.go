@@ -24,6 +24,7 @@ type waiters struct {
 	waiting  map[uint64]*list.List // of place, by request; none is empty
 	cursor   uint64                // of the events that they have been told of
 	position uint64                // and of the confirmations
+	refusals uint64                // how many the treasury had at that cursor
 	eager    int                   // waiters that want a status before confirmed
 }
 
@@ -143,6 +144,9 @@ func (ws *waiters) wakeUp() {
 func (ws *waiters) tellEvents() error {
 	// These rest on ordered votes, so they needn't wait for the cursor that a quorum has derived.
 	filter := treasury.Filter{Statuses: 1<<request.Committed | 1<<request.Submitted}
+	if refusals := ws.treasury.Refusals(); refusals != ws.refusals { // a cancel is one; to select them costs a read of every new request
+		ws.refusals, filter.Statuses = refusals, filter.Statuses|1<<request.Refused
+	}
 	for ws.cursor < ws.treasury.Cursor() {
 		events, next, err := ws.treasury.Events(ws.cursor, ws.treasury.Cursor(), filter, pageEvents)
 		if err != nil {
