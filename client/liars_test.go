@@ -297,7 +297,7 @@ func approveAndReadRules(ctx context.Context, w *world) {
 		Policy: Policy{
 			Requesters: []wire.Requester{{Name: "exchange", Key: fmt.Sprintf("%x", w.group.Secrets.Requester.Public())}},
 			MaxAmount:  apitest.MaxAmount, Allow: []string{}, Deny: []string{},
-			MinFeeRate: int64(w.group.Charter().Policy.MinFeeRate), MaxFeeRate: int64(w.group.Charter().Policy.MaxFeeRate),
+			MinFeeRate: int64(w.group.Charter().Policy.MinFeeRate), MaxFeeRate: int64(w.group.Charter().Policy.MaxFeeRate), MaxFeePercent: 10,
 		},
 		Pending: []wire.PendingChange{{Action: "pause", Digest: fmt.Sprintf("%x", change.Digest()), ApprovedBy: []string{"signer4"}}},
 	}

@@ -2,6 +2,7 @@ package treasury_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -140,32 +141,37 @@ func TestARequestForEverythingLeavesTheGoodCoinsToEarlierOnes(t *testing.T) {
 	wantStatus(t, w, "all", request.Confirmed)
 }
 
-// Equal payments leave equal remains of a fan-out's pieces, and the last requests would have to gather those.
+// Payments leave remains of a fan-out's pieces, and the last requests would have to gather those.
 func TestABacklogThatClaimsEverythingStaysWithinItsBounds(t *testing.T) {
-	for _, rate := range []bitcoin.Amount{1, 2, 5} {
-		for _, amount := range []bitcoin.Amount{1000, 9000, 20_000, 100_000} {
-			const requests = 2000
-			w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, requests*(amount+400*rate+200)))
-			w.FeeRate = rate
-			w.Step()
-			w.Planned = func(n uint64, tx *bitcoin.Template) {
-				var fee bitcoin.Amount
-				for _, in := range tx.Inputs {
-					fee += in.Amount
-				}
-				for _, out := range tx.Outputs {
-					fee -= out.Amount
-				}
-				if _, pays := w.Payer(n); pays > 0 && fee > max(amount/10, 860*rate+330) {
-					t.Errorf("at a rate of %d, %d satoshis cost %d, for %d inputs", rate, amount, fee, len(tx.Inputs))
-				}
+	for seed := range uint64(*seeds * 4) {
+		rng := rand.New(rand.NewPCG(seed, 9))
+		rate, requests, usual := spread(rng, 1, 4), spread(rng, 20, 1500), spread(rng, 600, 300_000)
+		w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, requests*(usual+400*rate)), func(c *charter.Charter) {
+			c.Policy.MaxFee = []charter.BasisPoints{0, 0, 100}[seed%3]
+		})
+		w.FeeRate = rate
+		w.Step()
+		w.Planned = func(n uint64, tx *bitcoin.Template) {
+			var fee bitcoin.Amount
+			for _, in := range tx.Inputs {
+				fee += in.Amount
 			}
-			for i := range requests * 11 / 10 {
-				w.Withdraw(fmt.Sprint(i), amount)
+			for _, out := range tx.Outputs {
+				fee -= out.Amount
 			}
-			if wantAllPaid(t, w); w.Requests() < requests {
-				t.Errorf("at a rate of %d, only %d requests of %d were admitted", rate, w.Requests(), amount)
+			if r, pays := w.Payment(n, 0); pays && fee > feeBound(w.Group.Charter, rate, r.Script, r.Amount) {
+				t.Errorf("seed %d: %d satoshis cost %d, for %d inputs", seed, r.Amount, fee, len(tx.Inputs))
 			}
+		}
+		for i := range 2 * requests {
+			amount := usual
+			if seed%2 == 0 {
+				amount = spread(rng, usual/2+100, 2*usual)
+			}
+			w.Withdraw(fmt.Sprint(i), amount)
+		}
+		if wantAllPaid(t, w); seed%2 == 1 && w.Requests() < uint64(requests)/2 {
+			t.Errorf("seed %d: only %d requests of %d were admitted", seed, w.Requests(), requests)
 		}
 	}
 }

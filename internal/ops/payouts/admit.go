@@ -64,7 +64,7 @@ func (p *Plan) checkFees(ctx context.Context) error {
 	var problems Problems
 	for i, e := range estimates {
 		if p.Fees += e.Fee; !e.Allowed {
-			problems.add(p.Rows[rows[i]].Line, "its fees would be about %d satoshis, and the policy allows %d; "+
+			problems.add(p.Rows[rows[i]].Line, "its fees would be up to %d satoshis, and the policy allows %d; "+
 				"wait for lower fees or a larger deposit, or have max_fee_percent raised (%s)", e.Fee, e.Limit, client.CodeFeeLimit)
 		}
 	}
