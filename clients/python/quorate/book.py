@@ -54,7 +54,9 @@ class Book:
         call.open -= 1
         if not call.open:
             reason = call.reason()  # one that is not final, and not worth a retry
-            cause = reason and UnknownOutcome(NOT_RETRIED.get(reason.code, reason.code), reason)
+            cause = None
+            if reason:
+                cause = UnknownOutcome(NOT_RETRIED.get(reason.code, reason.code), reason)
             self.end(call, cause and call.unknown(cause))
 
     def abandon(self, call: Call, cause: Exception) -> None:

@@ -167,8 +167,10 @@ func (w *world) told(n *node, record request.Record, before request.Status) {
 	}
 	w.bind(n, v, bitcoin.Outpoint{TxID: record.TxID, Index: record.Vout})
 	w.checkProof(n, record)
-	switch refused := record.Status == request.Refused; {
-	case v.status != request.Unknown && refused != (v.status == request.Refused), refused && v.signed:
+	switch refused, cancelled := record.Status == request.Refused, record.Refusal == request.CodeCancelled; {
+	case cancelled && (!w.clients.cancelled || len(v.pauses) == 0):
+		w.fail("promise 3: %v says that %s is cancelled, though no vote or no pause could have led to that", n, v.id)
+	case v.contradicts(record), refused && v.signed:
 		w.fail("promise 4: %v says that %s is %v, but it was %v or signed", n, v.id, record.Status, v.status)
 	case record.Status == request.Committed && record.TxID == bitcoin.TxID{},
 		record.Status == request.Submitted && !w.ledger.seen[record.TxID],
@@ -179,6 +181,18 @@ func (w *world) told(n *node, record request.Record, before request.Status) {
 	case record.Status > v.status:
 		w.moved(n, v.withdrawal, record)
 	}
+}
+
+// contradicts reports whether a record and what was told before can't be of one request. Only a cancel
+// leads from received to refused.
+func (r *withdrawal) contradicts(record request.Record) bool {
+	switch {
+	case r.status == request.Unknown || r.refusal == record.Refusal:
+		return false
+	case record.Refusal == request.CodeCancelled:
+		return r.status != request.Received
+	}
+	return r.refusal != request.CodeCancelled || record.Status != request.Received
 }
 
 // checkProof checks a sample of the proofs that come with records, as a client would.
@@ -229,6 +243,9 @@ func (w *world) moved(n *node, r *withdrawal, record request.Record) {
 	w.logf("%v says that %s is %v", n, r.id, record.Status)
 	if r.status == request.Unknown && w.oneIn(8) {
 		w.checkDurable(r)
+	}
+	if r.status == request.Unknown {
+		r.rate = w.ledger.highestRate()
 	}
 	r.status, r.number, r.refusal = record.Status, record.Number, record.Refusal
 	if r.status == request.Refused {

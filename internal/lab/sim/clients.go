@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"strings"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -14,12 +15,13 @@ import (
 
 // clients holds everything that was ever asked of the group.
 type clients struct {
-	requests []*withdrawal
-	byScript map[string]*version // each version has an address of its own, so an output names its request
-	batches  []*request.Batch
-	probedAt time.Duration // when every signer was last asked at once
-	resumed  uint64        // the latest version of the rules for which operators have approved a resume
-	offered  bool          // operators have approved a policy that lists lateKey
+	requests  []*withdrawal
+	byScript  map[string]*version // each version has an address of its own, so an output names its request
+	batches   []*request.Batch
+	probedAt  time.Duration // when every signer was last asked at once
+	resumed   uint64        // the latest version of the rules for which operators have approved a resume
+	cancelled bool          // operators have approved a cancel
+	offered   bool          // operators have approved a policy that lists lateKey
 }
 
 // withdrawal is one id, and what the checks know of it.
@@ -37,7 +39,8 @@ type withdrawal struct {
 	output    bitcoin.Outpoint // likewise
 	number    uint64           // likewise
 	refusal   request.Code
-	leftOpen  string // the last reason given for not deciding it
+	rate      bitcoin.Amount // no fee rate was higher before it was first told of; 0 until then
+	leftOpen  string         // the last reason given for not deciding it
 	signed    bool
 	paid      bool     // the ledger holds a payment
 	late      bool     // it was made, or turned away, after the group closed
@@ -271,6 +274,7 @@ func (w *world) chase() bool {
 	for _, r := range w.clients.requests {
 		if r.status == request.Unknown {
 			unknown = append(unknown, r.versions[0])
+			w.makeAffordable(r)
 		}
 	}
 	up := w.nodesWhere(func(n *node) bool { return n.process != nil && n.liar == nil })
@@ -279,4 +283,15 @@ func (w *world) chase() bool {
 		w.submit(unknown[:min(len(unknown), request.MaxBatch)], func(yield func(int) bool) { yield(n.index) })
 	}
 	return w.open() == 0
+}
+
+// makeAffordable deposits a coin for a request that was left open for its fees, once the faults are over.
+// Its id must then be decided like any other.
+func (w *world) makeAffordable(r *withdrawal) {
+	if !w.stormy && strings.Contains(r.leftOpen, "max_fee_percent") {
+		w.count("money: deposit made for a dear request")
+		amount := time.Duration(r.versions[0].amount)
+		w.ledger.deposit(w.mint(1, amount+1e6, amount+2e6))
+		r.leftOpen = ""
+	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -92,7 +93,7 @@ func (w *world) checkVolume() {
 }
 
 // checkFee checks that t pays no rate above any that the ledger has advised, and gives up no change
-// that would be worth spending at the policy's lowest.
+// that would be worth spending at the policy's lowest. A payment must also keep within its requests' bounds.
 func (w *world) checkFee(t *bitcoin.Template) {
 	wallet := w.group.Charter.Wallet()
 	_, fee := w.leaves(t)
@@ -100,6 +101,14 @@ func (w *world) checkFee(t *bitcoin.Template) {
 	size := bitcoin.Amount(wallet.VSize(len(t.Inputs), append([]bitcoin.Output{change}, t.Outputs...)) + len(t.Inputs))
 	if givenUp := bitcoin.Dust(change.Script) + bitcoin.Amount(2*highestMinRate*wallet.InputVSize()); fee > size*w.ledger.highestRate()+givenUp {
 		w.fail("fees: %v pays %d for %d vbytes, and no rate was above %d", t.ID(), fee, size, w.ledger.highestRate())
+	}
+	var bound bitcoin.Amount
+	for _, v := range w.payees(t) {
+		fourInputs := bitcoin.Amount(wallet.VSize(4, []bitcoin.Output{change, {Script: v.script}}) + 4)
+		bound += max(v.amount/10, fourInputs*cmp.Or(v.rate, w.ledger.highestRate())+bitcoin.Dust(change.Script))
+	}
+	if bound > 0 && fee > bound {
+		w.fail("fees: %v pays %d, and its requests' bounds come to %d", t.ID(), fee, bound)
 	}
 }
 
@@ -174,7 +183,7 @@ func (w *world) checkRefusals() {
 // One that is held for ever had a claim on them until a pause met it.
 func (r *withdrawal) claimsFundsAt(number uint64) bool {
 	between := func(recorded uint64) bool { return r.number <= recorded && recorded < number }
-	return r.number < number && (r.paid || r.status == request.Received && !slices.ContainsFunc(r.pauses, between))
+	return r.number < number && (r.paid || (r.status == request.Received || r.refusal == request.CodeCancelled) && !slices.ContainsFunc(r.pauses, between))
 }
 
 // noteEvent checks that every signer tells the same event at a cursor.
@@ -209,6 +218,8 @@ func (w *world) checkBalances() {
 				balance += e.Deposit.Amount
 			case e.Record.Status == request.Received:
 				balance -= e.Record.Amount
+			case e.Record.Refusal == request.CodeCancelled:
+				balance += e.Record.Amount
 			case e.Record.Status == request.Confirmed:
 				confirmed++
 			}

@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/core/notary"
 	"quorate/internal/core/receipt"
+	"quorate/internal/core/request"
 )
 
 // notarized is a fact that an honest signer's notary would have signed.
@@ -54,6 +55,9 @@ func (w *world) auditNotaries() {
 		fact := record.Fact()
 		for _, chain := range []receipt.Chain{receipt.Outcomes, receipt.Confirmations} {
 			delete(w.notarized, notarized{chain, fact.Leaf(chain)})
+		}
+		if fact.Refusal = ""; record.Refusal == request.CodeCancelled { // it was admitted first
+			delete(w.notarized, notarized{receipt.Outcomes, fact.Leaf(receipt.Outcomes)})
 		}
 	}
 	if len(w.notarized) > 0 {

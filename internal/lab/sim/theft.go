@@ -14,7 +14,8 @@ import (
 // the rules seldom remove a key in a pause while its requests wait.
 func (w *world) fearsTheft() bool { return w.Seed%7 == 4 || w.closesOnThief() }
 
-// followRunbook takes the next step: pause, remove the charter's key, resume, and list it again.
+// followRunbook takes the next step: pause, remove the charter's key, resume, and list it again. Under
+// every other seed, they first cancel what is held.
 func (w *world) followRunbook() {
 	rules := w.rules()
 	if rules.Policy == nil {
@@ -22,12 +23,17 @@ func (w *world) followRunbook() {
 	}
 	policy := w.withBothKeys(*rules.Policy)
 	_, listed := rules.Policy.Requester(policy.Requesters[0].Key)
+	cancel := charter.Change{Action: charter.Cancel, Version: rules.Version, Cancels: &charter.Selection{}}
 	switch {
 	case listed && !rules.Paused:
 		w.changeRules(charter.Pause)
 		return
 	case listed:
 		policy.Requesters = policy.Requesters[1:]
+	case w.cancels() && w.preview(cancel).Requests > 0:
+		w.clients.cancelled = true
+		w.putToOperators(cancel)
+		return
 	case rules.Paused:
 		w.changeRules(charter.Resume)
 		return
@@ -36,6 +42,8 @@ func (w *world) followRunbook() {
 	}
 	w.putToOperators(charter.Change{Action: charter.SetPolicy, Version: rules.Version, Policy: &policy})
 }
+
+func (w *world) cancels() bool { return w.Seed/7%2 == 1 }
 
 func (w *world) withBothKeys(policy charter.Policy) charter.Policy {
 	chartered := w.group.Charter.Policy.Requesters

@@ -41,3 +41,32 @@ func TestHeldRequestsKeepNoRoundsRunningAndSlowNobody(t *testing.T) {
 		t.Errorf("%d of %d were taken in (%v)", admitted, honest, c.Err)
 	}
 }
+
+func TestACancelEndsTheWaitsForARequestAtEverySigner(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 500, sharing(500, time.Hour))
+	c.Seed = 7 // one whose runbook cancels
+	c.play(2 * time.Second)
+	c.makeRequests(1)
+	c.play(time.Second)
+	loot, ended := c.clients.requests[len(c.clients.requests)-1], 0
+	for _, n := range c.nodes[:c.size] {
+		n.call(func(p *process, now time.Time) {
+			p.replica.Await(now, loot.requester, []string{loot.id}, request.Confirmed, func(records []request.Record, err error) {
+				if err == nil && records[0].Refusal == request.CodeCancelled {
+					ended++
+				}
+			})
+		})
+	}
+	for range 3 {
+		c.followRunbook()
+		c.play(time.Second)
+	}
+	for range 100 { // a sample of their proofs is checked
+		c.read(c.nodes[0], loot)
+	}
+	if c.play(time.Second); c.Err != nil || ended != c.size || loot.refusal != request.CodeCancelled {
+		t.Errorf("%d waits ended, and the request is %v (%v)", ended, loot.status, c.Err)
+	}
+}

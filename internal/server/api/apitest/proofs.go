@@ -133,7 +133,9 @@ func (g *Group) proveEntry(position uint64, paid []uint64) {
 func (g *Group) attach(r *request.Record) {
 	switch r.Status {
 	case request.Received, request.Refused:
-		r.Proof = g.proofs.outcomes[r.Number]
+		if r.Refusal != request.CodeCancelled {
+			r.Proof = g.proofs.outcomes[r.Number]
+		}
 	case request.Confirmed:
 		r.Proof = g.proofs.payments[r.Number]
 	}
