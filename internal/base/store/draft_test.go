@@ -164,7 +164,7 @@ func TestAnyPartOfAFolderCanLieOnADiskOfItsOwn(t *testing.T) {
 			for _, name := range []string{stateDir, blocksDir, historyDir} {
 				check(t, os.Remove(filepath.Join(DiskDir(dir), name, markFile)))
 			}
-			_, err := Salvage(dir, o, func(Reader) uint64 { return 0 })
+			_, err := Salvage(dir, o, func(Facts) uint64 { return 0 })
 			check(t, err)
 			want("a repair", 2)
 			check(t, SetAside(dir))

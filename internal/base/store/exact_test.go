@@ -37,7 +37,7 @@ func TestAnExactSalvageLosesNothingOrRefuses(t *testing.T) {
 		exactly := func(disk vfs.FS) (map[string]string, error) {
 			o := small(t, disk)
 			o.Exact = true
-			if _, err := Salvage("/data", o, func(Reader) uint64 { return 0 }); err != nil {
+			if _, err := Salvage("/data", o, func(Facts) uint64 { return 0 }); err != nil {
 				return nil, err
 			}
 			f, err := Open("/data", o)

@@ -27,6 +27,23 @@ const (
 	Copied Fact = "store/copied"
 )
 
+// The store sets these facts when it goes on past damage, and before it removes any trace of that. The owner deletes them.
+const (
+	// Suspect means that any key may be missing or out of date, and that those for which [Options.Checked]
+	// holds may be wrong. The state as a whole may have gone back.
+	Suspect Fact = "store/suspect"
+	// Forgot means that a log has lost records which its mark doesn't bound, or that facts are lost.
+	Forgot Fact = "store/forgot"
+	// Gaps means that a log has lost records. Its value is [Bounds] that hold for all that the log of blocks had, or
+	// whose key is beyond all that history had. Beside [Forgot], they hold only for what is still known.
+	Gaps Fact = "store/gaps"
+)
+
+// RaiseGaps sets [Gaps], to bounds that also hold for any gaps that the owner has yet to hear of.
+func RaiseGaps(facts Facts, bounds Bounds) error {
+	return facts.Put(Changes{Gaps: bounds.Max(DecodeBounds(facts.Get(Gaps))).Append(nil)})
+}
+
 // ReadFact returns a fact of a folder's own disk, and changes nothing. It returns nil if there is no
 // superblock to be read: the folder is empty, an earlier release's, or has lost every copy.
 func ReadFact(dir string, fact Fact) ([]byte, error) {

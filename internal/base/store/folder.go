@@ -35,16 +35,11 @@ type Options struct {
 	Tight bool
 
 	// Exact is for an owner that can neither check its state nor fetch it. [Salvage] then rebuilds the state only if
-	// nothing at all is lost, and sets no [KeySuspect].
+	// nothing at all is lost, and sets no [Suspect].
 	Exact bool
-	// Checked, if set, lets a start go on past a damaged batch, and set [KeySuspect]. If the batch's changes can
+	// Checked, if set, lets a start go on past a damaged batch, and set [Suspect]. If the batch's changes can
 	// still be told apart, it applies those to single keys that the owner can check.
 	Checked func(key []byte) bool
-	// Vital lists the keys of which the owner can't afford to forget a change. Sync stores that in two files, which
-	// takes milliseconds. In return, lost batches set [KeyGaps] and not [KeyForgot].
-	Vital []string
-	// Repeated lists more keys that must outlast a lost table, as the vital ones do. Their values must be small.
-	Repeated []string
 	// Genuine reports whether a record is one that the log of blocks could hold. [Salvage] asks that of those that
 	// it finds by searching past damage. If Genuine is nil, it drops them.
 	Genuine func(key uint64, record []byte) bool
@@ -59,8 +54,13 @@ type Options struct {
 	// Tentative has [Open] stay on its draft of an earlier release's disk, until [Folder.Switch].
 	Tentative bool
 
-	earlier bool // the disk is from before [formatTwinMarks]
+	// These two are the disk's, once it is found.
+	format int
+	facts  Facts
 }
+
+// earlier reports whether the disk is from before [formatTwinMarks].
+func (o *Options) earlier() bool { return 0 < o.format && o.format < formatTwinMarks }
 
 // fillIn sets the defaults, and returns what frees them.
 func (o *Options) fillIn() (free func()) {
@@ -183,32 +183,30 @@ func (f *Folder) openOwn(o Options) error {
 	return f.openDisk(o)
 }
 
-func (f *Folder) openDisk(o Options) error {
-	format, err := formatOf(o.FS, f.disk)
-	if err != nil {
+func (f *Folder) openDisk(o Options) (err error) {
+	if o.format, err = formatOf(o.FS, f.disk); err != nil {
 		return err
 	}
-	o.earlier = format < formatTwinMarks
 	if err := f.openFacts(); err != nil {
 		return err
 	}
 	if err := o.Owner.mayUse(ownerIn(f.Facts)); err != nil { // another may have claimed it just before the lock was taken
 		return err
 	}
-	blocks, history, err := f.openParts(o)
+	o.facts = f.Facts
+	if err = f.openParts(o); err == nil && o.format < formatVersion {
+		err = liftFacts(f.State, f.Facts)
+	}
 	if err == nil && o.Accept != nil {
 		err = o.Accept(f.Disk)
 	}
 	if err == nil {
 		err = f.Facts.Put(Changes{factOwner: ownerIn(f.Facts).or(o.Owner).encode()})
 	}
-	if err == nil && format < formatVersion { // only now does the draft keep this format's promises
+	if err == nil && o.format < formatVersion { // only now does the draft keep this format's promises
 		err = writeFormat(o.FS, f.disk, formatVersion)
 	}
-	if err != nil {
-		return err
-	}
-	return boundSetback(f.State, blocks, history, o)
+	return err
 }
 
 func (f *Folder) openFacts() error {
@@ -226,27 +224,29 @@ func (f *Folder) openFacts() error {
 	return err
 }
 
-func (f *Folder) openParts(o Options) (blocks, history *segmentLog, err error) {
+func (f *Folder) openParts(o Options) error {
 	if err := settleSwaps(o.FS, f.disk); err != nil {
-		return nil, nil, err
+		return err
 	}
 	state, err := openKV(filepath.Join(f.disk, stateDir), o)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	f.parts = append(f.parts, state)
-	if blocks, err = f.openLog(blocksDir); err != nil {
-		return nil, nil, err
+	blocks, err := f.openLog(blocksDir)
+	if err != nil {
+		return err
 	}
-	if history, err = f.openLog(historyDir); err != nil {
-		return nil, nil, err
+	history, err := f.openLog(historyDir)
+	if err != nil {
+		return err
 	}
 	history.Note(0) // so that its mark bounds its keys
 	if f.seal != nil {
 		blocks.grew = f.seal.renewSoon
 	}
 	f.State, f.Blocks, f.History = state, blocks, history
-	return blocks, history, nil
+	return nil
 }
 
 func (f *Folder) openLog(name string) (*segmentLog, error) {

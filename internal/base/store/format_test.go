@@ -10,6 +10,7 @@ import (
 	"testing"
 	"unicode"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -20,7 +21,7 @@ const blocksMark = blocksPath + "/" + markFile
 
 func salvageAndOpen(t *testing.T, o Options) *Folder {
 	t.Helper()
-	_, err := Salvage("/data", o, func(Reader) uint64 { return 0 })
+	_, err := Salvage("/data", o, func(Facts) uint64 { return 0 })
 	check(t, err)
 	f, err := Open("/data", o)
 	check(t, err)
@@ -40,15 +41,18 @@ func afterFormat2(t *testing.T) (disk *vfs.MemFS, tail int) {
 	disk = vfs.NewCrashableMem()
 	var before []byte
 	for key := range uint64(3) {
-		o := guarding(t, disk)
+		o := checking(t, disk)
 		if key == 2 {
-			before, o.Vital = contentOf(t, disk, blocksMark), []string{"another"}
+			before = contentOf(t, disk, blocksMark)
 		}
 		f, err := Open("/data", o)
 		check(t, err)
 		tail = int(f.Blocks.(*segmentLog).last.size)
 		f.Blocks.Note(key)
-		check(t, errors.Join(f.Blocks.Append(key, recordFor(key)), f.Blocks.Sync(), raise(f.State, "\x01vital", byte(key)), raise(f.State, "\x10a")))
+		check(t, errors.Join(f.Blocks.Append(key, recordFor(key)), f.Blocks.Sync(), raise(f.State, "\x00"+string(earlierHalt), byte(key)), raise(f.State, "\x10a")))
+		if kv := f.State.(*diskKV); key < 2 {
+			check(t, errors.Join(kv.db.Set([]byte(keyGuarded), nil, pebble.NoSync), kv.flushIndex()))
+		}
 		left := disk.CrashClone(vfs.CrashCloneCfg{})
 		check(t, f.Close())
 		disk = left
@@ -65,7 +69,7 @@ func TestNothingThatFormat2LeftStaleIsBelieved(t *testing.T) {
 	var mu sync.Mutex
 	var cuts []*vfs.MemFS
 	rng := rand.New(rand.NewPCG(1, 1))
-	f, err := Open("/data", guarding(t, errorfs.Wrap(live, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	f, err := Open("/data", checking(t, errorfs.Wrap(live, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
@@ -83,16 +87,16 @@ func TestNothingThatFormat2LeftStaleIsBelieved(t *testing.T) {
 		disk := cut.CrashClone(vfs.CrashCloneCfg{})
 		zero(t, disk, blocksMark, 0, pageSize)
 		zero(t, disk, segmentPath(blocksPath, 1), tail, segmentSize)
-		state := salvageAndOpen(t, guarding(t, disk)).State
-		if gaps, _ := state.Get([]byte(KeyGaps)); !has(t, state, KeyForgot) && DecodeBounds(gaps).Note != 2 {
+		facts := salvageAndOpen(t, checking(t, disk)).Facts
+		if gaps := facts.Get(Gaps); facts.Get(Forgot) == nil && DecodeBounds(gaps).Note != 2 {
 			t.Errorf("cut %d: block 2 is lost, and the bounds are %v", i, DecodeBounds(gaps))
 		}
 
 		disk = cut.CrashClone(vfs.CrashCloneCfg{})
 		path := lastFile(t, disk, volumeSuffix)
 		zero(t, disk, path, len(contentOf(t, disk, path))-60, segmentSize)
-		state = salvageAndOpen(t, guarding(t, disk)).State
-		if vital := contents(t, state)["\x01vital"]; !has(t, state, KeyForgot) && vital != "\x02" {
+		facts = salvageAndOpen(t, checking(t, disk)).Facts
+		if vital := string(facts.Get(earlierHalt)); facts.Get(Forgot) == nil && vital != "\x02" {
 			t.Errorf("cut %d: the vital key has gone back to %q unnoticed", i, vital)
 		}
 	}
@@ -130,8 +134,8 @@ func TestTheFirstStartOnFormat2OutlivesAFlippedBitInTheMark(t *testing.T) {
 		} else {
 			zero(t, disk, blocksMark, 0, 20)
 		}
-		state := salvageAndOpen(t, guarding(t, disk)).State
-		if gaps, _ := state.Get([]byte(KeyGaps)); has(t, state, KeyForgot) || DecodeBounds(gaps) != (Bounds{2, 2}) {
+		facts := salvageAndOpen(t, checking(t, disk)).Facts
+		if gaps := facts.Get(Gaps); facts.Get(Forgot) != nil || DecodeBounds(gaps) != (Bounds{2, 2}) {
 			t.Errorf("byte %d: it has forgotten, or its bounds are %v", at, DecodeBounds(gaps))
 		}
 	}
@@ -153,7 +157,7 @@ func TestADamagedFirstStampDoesNotVouchForAStaleSecond(t *testing.T) {
 			damaged[at] ^= 1
 		}
 		check(t, writeFile(disk, blocksMark, slices.Concat(damaged, stale[len(first):])))
-		if !has(t, salvageAndOpen(t, guarding(t, disk)).State, KeyForgot) {
+		if salvageAndOpen(t, checking(t, disk)).Facts.Get(Forgot) == nil {
 			t.Errorf("byte %d: block 2 is lost unnoticed", at)
 		}
 	}
@@ -165,7 +169,7 @@ func TestTheFirstStartOnFormat2OutlivesTheLossOfTheMark(t *testing.T) {
 	knownbug.Expect(t, "it has forgotten")
 	disk, _ := withoutEnd(t)
 	zero(t, disk, blocksMark, 0, pageSize)
-	if has(t, salvageAndOpen(t, guarding(t, disk)).State, KeyForgot) {
+	if salvageAndOpen(t, checking(t, disk)).Facts.Get(Forgot) != nil {
 		t.Error("it has forgotten")
 	}
 }
@@ -177,12 +181,12 @@ func TestTheFirstStartOnFormat2OutlivesLostBatches(t *testing.T) {
 	disk, _ := afterFormat2(t)
 	var b Batch
 	b.Set([]byte("\x10b"), nil)
-	f, err := Open("/data", guarding(t, disk))
+	f, err := Open("/data", checking(t, disk))
 	check(t, err)
 	end := f.State.(*diskKV).volumes.end()
 	check(t, errors.Join(f.State.Write(&b), f.State.Write(&b), f.Close(), writeFormat(disk, "/data/current", formatVolumes)))
 	zero(t, disk, lastFile(t, disk, volumeSuffix), int(end.offset), segmentSize)
-	if has(t, salvageAndOpen(t, guarding(t, disk)).State, KeyForgot) {
+	if salvageAndOpen(t, checking(t, disk)).Facts.Get(Forgot) != nil {
 		t.Error("it has forgotten")
 	}
 }

@@ -59,19 +59,18 @@ func asPointer(entry []byte) (pointer, bool) {
 
 // index applies the batch that took the volumes from one position to the next.
 func (s *diskKV) index(b *Batch, from, to position) error {
-	return s.indexSome(b, from, to, nil, true)
+	return s.indexSome(b, from, to, nil)
 }
 
-// indexSome is like index. Given checked, it takes a damaged batch: see [Options]. Without movesEnd,
-// the next start replays the batch again.
-func (s *diskKV) indexSome(b *Batch, from, to position, checked func(key []byte) bool, movesEnd bool) error {
+// indexSome is like index. Given checked, it takes a damaged batch: see [Options].
+func (s *diskKV) indexSome(b *Batch, from, to position, checked func(key []byte) bool) error {
 	changes := s.db.NewBatch()
 	defer release(changes)
 	err := addChanges(changes, b, to, checked)
 	if from.volume != to.volume && from.volume > 0 && err == nil {
 		err = changes.Set(volumeKey(from.volume), stamp(from.offset), nil)
 	}
-	if movesEnd && err == nil {
+	if err == nil {
 		err = changes.Set([]byte(keyEnd), to.stamp(), nil)
 	}
 	if err != nil {
@@ -80,9 +79,6 @@ func (s *diskKV) indexSome(b *Batch, from, to position, checked func(key []byte)
 	err = changes.Commit(pebble.NoSync)
 	s.forget()
 	s.volumes.pins.indexed.Store(to.batch)
-	if s.vital.changedBy(b) {
-		s.vital.indexed.Add(1)
-	}
 	return err
 }
 

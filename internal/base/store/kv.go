@@ -35,7 +35,7 @@ type diskKV struct {
 	reclaimer reclaimer
 	syncer    chore
 	checked   func(key []byte) bool // see [Options]
-	vital     vitalKeys
+	facts     Facts                 // told of damaged batches
 
 	writing sync.Mutex
 
@@ -66,8 +66,7 @@ func openKV(dir string, o Options) (*diskKV, error) {
 		vs.release()
 		return nil, err
 	}
-	s := &diskKV{breaker: newBreaker(), checked: o.Checked, reclaimer: reclaimer{chooser: chooser{tight: o.Tight}, emptied: map[uint64]uint64{}}}
-	s.vital.owners, s.vital.repeated = o.Vital, o.Repeated
+	s := &diskKV{breaker: newBreaker(), checked: o.Checked, facts: o.facts, reclaimer: reclaimer{chooser: chooser{tight: o.Tight}, emptied: map[uint64]uint64{}}}
 	options := pebbleOptions(o, s.breaker, vs.sync)
 	options.ErrorIfNotExists = true
 	// Open waits for any compaction that starts meanwhile, which takes seconds after heavy load.
@@ -78,7 +77,7 @@ func openKV(dir string, o Options) (*diskKV, error) {
 	}
 	slot.Done()
 	s.view = view{breaker: s.breaker, volumes: vs, source: s.db}
-	if err := s.guard(func() error { return s.restore(o.earlier) }); err != nil {
+	if err := s.guard(func() error { return s.restore(o.format) }); err != nil {
 		_ = s.Close()
 		return nil, err
 	}
@@ -124,9 +123,6 @@ func (s *diskKV) write(b *Batch) error {
 		s.syncer.soon(func() { _ = s.Sync() }) // a failure is permanent, so the next call reports it
 	}
 	if err == nil && to.volume > max(from.volume, 1) {
-		if err := s.repeatVital(); err != nil {
-			return s.trip(classify(err))
-		}
 		_, err = s.db.AsyncFlush() // so that a start has no more than this volume to replay
 		s.reclaimSoon()
 	}
@@ -146,23 +142,7 @@ func (s *diskKV) flushIndex() error {
 	return s.err()
 }
 
-func (s *diskKV) Sync() error {
-	return s.guard(func() error {
-		if err := s.volumes.sync(); err != nil {
-			return err
-		}
-		return s.flushVital()
-	})
-}
-
-func (s *diskKV) Flush() error {
-	return s.guard(func() error {
-		if err := s.volumes.sync(); err != nil {
-			return err
-		}
-		return s.flushIndex()
-	})
-}
+func (s *diskKV) Sync() error { return s.guard(s.volumes.sync) }
 
 func (s *diskKV) Snapshot() Snapshot {
 	frozen := &snapshot{view: view{breaker: s.breaker, volumes: s.volumes}, store: s}

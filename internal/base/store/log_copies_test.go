@@ -37,7 +37,7 @@ func loseLastSyncs(t *testing.T, lost uint64, size int) {
 		check(t, errors.Join(err, writeFile(disk, path, content)))
 
 		o := Options{FS: disk, Genuine: anyRecord}
-		_, err = Salvage("/data", o, func(Reader) uint64 { return 0 })
+		_, err = Salvage("/data", o, func(Facts) uint64 { return 0 })
 		check(t, err)
 		f, err = Open("/data", o)
 		check(t, err)
@@ -63,7 +63,7 @@ func TestASalvagedLogOfBlocksHasSecondCopies(t *testing.T) {
 	check(t, errors.Join(f.Blocks.Append(1, recordFor(1)), f.Close()))
 	for range 2 {
 		zero(t, disk, segmentPath(blocksPath, 1), int(segmentHeaderSize), segmentSize)
-		_, err = Salvage("/data", o, func(Reader) uint64 { return 0 })
+		_, err = Salvage("/data", o, func(Facts) uint64 { return 0 })
 		check(t, err)
 	}
 	if keys, err := keysIn(salvageAndOpen(t, o).Blocks); len(keys) != 1 || err != nil {

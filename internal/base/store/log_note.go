@@ -51,7 +51,7 @@ func wholeSectors(b []byte) []byte { return append(b, zeros[:-len(b)&(pageSize-1
 // behind the first, so it stands in for that only if the remains show that they agreed.
 func readMark(o Options, dir string) (synced, bounded extent, b Bounds) {
 	content, _ := readFile(o.FS, filepath.Join(dir, markFile))
-	if o.earlier {
+	if o.earlier() {
 		content = content[:min(pageSize, len(content))]
 	}
 	read := func(offset int, numbers ...*uint64) {

@@ -61,7 +61,7 @@ func listFiles(files vfs.FS, dir string, wanted func(name string) bool) ([]strin
 func (vs *volumes) checkBeforeOpening(o Options) (logged bool, err error) {
 	err = peekIndex(vs.dir, o, func(index *view, listed map[string]keyRange) error {
 		end, stored, err := index.end(vs.synced)
-		if logged = !stored && o.earlier; err != nil || !stored {
+		if logged = !stored && o.earlier(); err != nil || !stored {
 			return err
 		}
 		unlisted, err := listFiles(vs.files, vs.dir, func(name string) bool {

@@ -24,7 +24,7 @@ func folderOf(t *testing.T, owner Owner, format int) *vfs.MemFS {
 	} else {
 		check(t, errors.Join(raise(f.State, signerKey, append(owner.Charter[:], owner.Member-1)...), f.Blocks.Append(1, recordFor(1))))
 	}
-	check(t, errors.Join(step(f.State, 0), f.State.Flush(), f.Close()))
+	check(t, errors.Join(step(f.State, 0), f.State.(*diskKV).flushIndex(), f.Close()))
 	if format < formatVersion {
 		makeEarlier(t, disk, "/data", format)
 	}
@@ -35,7 +35,7 @@ func wantRefused(t *testing.T, name string, disk *vfs.MemFS, caller Owner) {
 	t.Helper()
 	before, o := filesUnder(t, disk, "/data"), Options{FS: dieAfter(disk, 0), Owner: caller}
 	_, opened := Open("/data", o)
-	_, salvaged := Salvage("/data", o, func(Reader) uint64 { return 0 })
+	_, salvaged := Salvage("/data", o, func(Facts) uint64 { return 0 })
 	for _, err := range []error{opened, salvaged, Create("/data", o, caller, nil), Convert("/data", o, KeepLogs, nil)} {
 		if !errors.Is(err, ErrForeign) || !maps.Equal(before, filesUnder(t, disk, "/data")) {
 			t.Errorf("%s: it has changed, or the error is %v", name, err)

@@ -52,7 +52,6 @@ func rebuildState(dir string, o Options) (err error) {
 	if err := fillIndex(fresh.dir, o, func(db *pebble.DB) error { return r.fill(db, &w) }); err != nil {
 		return err
 	}
-	flags := w.harm.flags()
 	if o.Exact {
 		if r.lostAny() { // a weak sector, which the survey could read
 			return damage("the index of %s has entries that can't be read every time", dir)
@@ -60,9 +59,10 @@ func rebuildState(dir string, o Options) (err error) {
 		if w.skipTo(r.newest.batch); w.harm.batches > 0 {
 			return damage("%s has lost %d of its batches", dir, w.harm.batches)
 		}
-		flags.Reset()
+	} else if err := w.harm.report(o.facts); err != nil {
+		return err
 	}
-	if err := r.addVolumes(fresh, w.at, flags); err != nil {
+	if err := r.addVolumes(fresh, w.at); err != nil {
 		return err
 	}
 	s, err := openKV(fresh.dir, o)
@@ -158,57 +158,34 @@ func (r *rebuilder) replayFrom() position {
 
 func (r *rebuilder) checked(key []byte) bool { return r.Checked != nil && r.Checked(key) }
 
-// ownKeys returns those that [diskKV.repeatVital] writes.
-func (r *rebuilder) ownKeys() []string { return slices.Concat(vitalFlags, r.Vital, r.Repeated) }
-
-// copyTables gives a new index what the tables hold. If they have [keyGuarded], and have lost no key that it speaks
-// of, it also returns the changes that give those keys the tables' values again.
-func (r *rebuilder) copyTables(db *pebble.DB) (*pebble.Batch, error) {
-	keys, guarded, vital := r.ownKeys(), false, new(pebble.Batch)
-	for _, key := range keys {
-		if err := vital.Delete([]byte(key), nil); err != nil {
-			return nil, err
-		}
-	}
-	// Nobody would notice that a key which is not checked has an old entry, so then it gets none.
-	err := mergeTables(r.Options, r.tables, func(key, entry []byte) error {
-		if guarded = guarded || string(key) == keyGuarded; isReserved(key) || !r.checked(key) && r.lostAt(key) {
+// copyTables gives a new index what the tables hold. It reports whether they are whole, and have [keyGuarded].
+func (r *rebuilder) copyTables(db *pebble.DB) (guarded bool, err error) {
+	err = mergeTables(r.Options, r.tables, func(key, entry []byte) error {
+		guarded = guarded || string(key) == keyGuarded
+		// Nobody would notice that a key which is not checked has an old entry, so then it gets none.
+		if isReserved(key) || !r.checked(key) && r.lostAt(key) {
 			return nil
-		}
-		if slices.Contains(keys, string(key)) {
-			return cmp.Or(vital.Set(key, entry, nil), db.Set(key, entry, pebble.NoSync))
 		}
 		return db.Set(key, entry, pebble.NoSync)
 	})
-	lost := slices.ContainsFunc(append(keys, keyGuarded, keyEnd), func(key string) bool { return r.lostAt([]byte(key)) })
-	if !guarded || lost || r.earlier || endOf(r.tables) != r.newest {
-		return nil, err
-	}
-	return vital, err
+	return guarded && r.format == formatTwinMarks && !r.lostAny() && endOf(r.tables) == r.newest, err
 }
 
 // fill leaves the walk at the start of a new volume.
 func (r *rebuilder) fill(db *pebble.DB, w *volumeWalk) error {
-	vital, err := r.copyTables(db)
+	guarded, err := r.copyTables(db)
 	if err != nil {
 		return err
 	}
 	end := endOf(r.tables)
-	w.at, w.harm.guarded = r.replayFrom(), vital != nil
+	w.at, w.harm.guarded = r.replayFrom(), guarded
 	if err := w.run(func(b *Batch, to position, sound bool) error {
 		changes, only := db.NewBatch(), r.checked
 		defer release(changes)
 		if sound {
 			only = nil
 		}
-		if sound && w.harm.covered < w.harm.batches && coversAll(b, r.ownKeys()) {
-			w.harm.covered = w.harm.batches
-		}
-		err := addChanges(changes, b, to, only)
-		if vital != nil && to.batch <= end.batch { // the batch that overwrote this one's vital keys may be lost
-			err = cmp.Or(err, changes.Apply(vital, nil))
-		}
-		return cmp.Or(err, changes.Commit(pebble.NoSync))
+		return cmp.Or(addChanges(changes, b, to, only), changes.Commit(pebble.NoSync))
 	}); err != nil {
 		return err
 	}
@@ -223,8 +200,8 @@ func (r *rebuilder) fill(db *pebble.DB, w *volumeWalk) error {
 	return db.Set([]byte(keyEnd), w.at.stamp(), pebble.NoSync)
 }
 
-// addVolumes gives a new folder the old volumes, and after them one whose only batch sets the flags.
-func (r *rebuilder) addVolumes(fresh *volumes, at position, flags *Batch) error {
+// addVolumes gives a new folder the old volumes, and after them one with an empty batch.
+func (r *rebuilder) addVolumes(fresh *volumes, at position) error {
 	for _, v := range r.found {
 		if err := vfs.LinkOrCopy(r.FS, r.old.path(v.number), fresh.path(v.number)); err != nil {
 			return err
@@ -233,7 +210,7 @@ func (r *rebuilder) addVolumes(fresh *volumes, at position, flags *Batch) error 
 			return err
 		}
 	}
-	if err := writeFile(r.FS, fresh.path(at.volume), append(batchHeader(at.batch+1, flags.data), flags.data...)); err != nil {
+	if err := writeFile(r.FS, fresh.path(at.volume), batchHeader(at.batch+1, nil)); err != nil {
 		return err
 	}
 	return createMark(r.FS, fresh.dir, at.batch+1)

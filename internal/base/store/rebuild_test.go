@@ -58,7 +58,9 @@ func agedFolder(t *testing.T) (*vfs.MemFS, map[string]string) {
 			check(t, kv.db.Compact(t.Context(), []byte("\x00"), []byte("z"), false))
 		}
 	}
-	clearSuspicion(t, kv)
+	var last Batch
+	last.Delete([]byte("\x00no such entry"))
+	check(t, kv.Write(&last))
 	want := contents(t, kv)
 	check(t, f.Close())
 	if _, err := disk.Stat(kv.volumes.path(1)); err == nil {
@@ -94,10 +96,10 @@ func wantSalvaged(t *testing.T, what string, disk vfs.FS, want map[string]string
 			t.Errorf("%s: %v", what, err)
 			return
 		}
-		if found := contents(t, f.State); !maps.Equal(found, want) || has(t, f.State, KeyForgot) != forgot {
-			t.Errorf("%s: it has %d keys for %d, and forgot: %v", what, len(found), len(want), has(t, f.State, KeyForgot))
+		if found := contents(t, f.State); !maps.Equal(found, want) || (f.Facts.Get(Forgot) != nil) != forgot {
+			t.Errorf("%s: it has %d keys for %d, and forgot: %v", what, len(found), len(want), f.Facts.Get(Forgot) != nil)
 		}
-		clearSuspicion(t, f.State)
+		check(t, f.Facts.Put(Changes{Suspect: nil}))
 		check(t, f.Close())
 	}
 }
@@ -160,8 +162,8 @@ func TestASalvageKeepsWhatItReplacesUntouched(t *testing.T) {
 		replaced = append(replaced, filesOf(t, disk, statePath))
 		f, err := startSalvaged(t, disk)
 		check(t, err)
-		if !has(t, f.State, KeyForgot) {
-			t.Error("it has neither the mark nor the volume's end, and has not forgotten")
+		if f.Facts.Get(Suspect) == nil {
+			t.Error("it has neither the mark nor the volume's end, and is not suspect")
 		}
 		check(t, errors.Join(step(f.State, 0), f.Close()))
 	}
@@ -197,7 +199,7 @@ func TestALostTableBringsNoUncheckedKeyBack(t *testing.T) {
 	}
 	check(t, errors.Join(f.Close(), syncDir(sound, statePath)))
 	eachHarm(t, sound, table, 10, func(what string, disk *vfs.MemFS) {
-		_, err := Salvage("/data", checking(t, disk), func(Reader) uint64 { return 0 })
+		_, err := Salvage("/data", checking(t, disk), func(Facts) uint64 { return 0 })
 		check(t, err)
 		f, err := Open("/data", checking(t, disk))
 		check(t, err)
@@ -221,8 +223,8 @@ func TestAShortVolumeCostsOnlyItsEnd(t *testing.T) {
 	check(t, writeFile(disk, path, content[:len(content)-100]))
 	f, err := startSalvaged(t, disk)
 	check(t, err)
-	if found := contents(t, f.State); len(found) < len(want)-20 || !has(t, f.State, KeyForgot) || !has(t, f.State, KeySuspect) {
-		t.Errorf("without two batches it has %d of %d keys, or lacks a flag", len(found), len(want))
+	if found := contents(t, f.State); len(found) < len(want)-20 || f.Facts.Get(Forgot) != nil || f.Facts.Get(Suspect) == nil {
+		t.Errorf("without two batches it has %d of %d keys, or the wrong flags", len(found), len(want))
 	}
 	check(t, f.Close())
 }
@@ -245,7 +247,7 @@ func TestEveryBlockOfATableIsCheckedAndABadFilterLosesNothing(t *testing.T) {
 		flip(t, disk, path, int(layout.Filter[0].Offset))
 		return nil
 	}))
-	if parts, err := Salvage("/data", o, func(Reader) uint64 { return 0 }); err != nil || !slices.Equal(parts, []string{stateDir}) {
+	if parts, err := Salvage("/data", o, func(Facts) uint64 { return 0 }); err != nil || !slices.Equal(parts, []string{stateDir}) {
 		t.Fatalf("salvaged %v: %v", parts, err)
 	}
 	wantSalvaged(t, "a bad filter", disk, map[string]string{"first": "", "far": "value"}, false)

@@ -15,25 +15,22 @@ import (
 )
 
 // restore brings the index up to the last whole batch in the volumes, and makes the disk agree with that.
-func (s *diskKV) restore(earlier bool) error {
+func (s *diskKV) restore(format int) error {
 	vs := s.volumes
 	synced := vs.synced
 	start, err := s.indexEnd(synced)
-	guarded, guardErr := s.isGuarded()
+	guard, guardErr := s.entry([]byte(keyGuarded))
 	if err := cmp.Or(err, guardErr, s.readSurveyed()); err != nil {
 		return err
 	}
 	vs.pins.indexed.Store(start.batch)
 	vs.advance(nil, start)
-	harm := replayHarm{guarded: guarded && !earlier}
+	harm := replayHarm{guarded: guard != nil && format == formatTwinMarks}
 	if err := s.replay(start, synced, &harm); err != nil {
 		return err
 	}
 	if found := vs.last.batch; found < synced {
 		return damage("the state has %d of its %d batches", found, synced)
-	}
-	if err := s.recordHarm(harm); err != nil {
-		return err
 	}
 	sizes, err := vs.checkSizes(&s.view, vs.last)
 	if err != nil {
@@ -45,16 +42,10 @@ func (s *diskKV) restore(earlier bool) error {
 	if err := vs.removeOthers(sizes); err != nil {
 		return err
 	}
-	s.writing.Lock()
-	err = s.repeatVital()
-	s.writing.Unlock()
-	if err != nil {
+	if err := vs.syncAnew(); err != nil || harm.batches == 0 {
 		return err
 	}
-	if err := vs.syncAnew(); err != nil {
-		return err
-	}
-	return s.settleGuard(guarded)
+	return s.flushIndex() // so that the next start doesn't meet the same damage
 }
 
 // syncAnew syncs even if nothing is new: the last run may have died with its mark only in the kernel's cache.
@@ -135,8 +126,11 @@ func (s *diskKV) replayVolume(file vfs.File, size uint64, at position, synced ui
 		if !sound {
 			only = s.checked
 			harm.take(&b)
+			if err := harm.report(s.facts); err != nil {
+				return err
+			}
 		}
-		if err := s.indexSome(&b, from, to, only, harm.batches == 0); err != nil {
+		if err := s.indexSome(&b, from, to, only); err != nil {
 			return err
 		}
 		at = to

@@ -8,23 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-// The store sets these keys of the state when it has gone on past damage. The owner deletes them.
-const (
-	// KeySuspect means that any key may be missing or out of date, and that those for which
-	// [Options.Checked] holds may be wrong.
-	KeySuspect = "\x00store/suspect"
-	// KeyForgot means that a log has lost records which its mark doesn't bound, or that the state may have
-	// gone back with nothing to show it.
-	KeyForgot = "\x00store/forgot"
-	// KeyGaps means that a log has lost records, or may no longer lead on from the state. Its value is [Bounds] that hold for all that the log of blocks
-	// had, or whose key is beyond all that history had. Beside [KeyForgot], they hold only for what is still known.
-	KeyGaps = "\x00store/gaps"
-)
-
 // Salvage rebuilds the damaged parts of a closed folder from what can be read, and names them. It is for damage
 // that no [BadValue] confines. neededFrom returns the key from which the owner needs the log of history.
 // What it replaces is kept: see [Folder.DropReplaced].
-func Salvage(dir string, o Options, neededFrom func(state Reader) uint64) (parts []string, err error) {
+func Salvage(dir string, o Options, neededFrom func(Facts) uint64) (parts []string, err error) {
 	defer o.fillIn()()
 	f, err := claim(dir, &o)
 	if err != nil {
@@ -40,8 +27,11 @@ func Salvage(dir string, o Options, neededFrom func(state Reader) uint64) (parts
 	return parts, err
 }
 
-func salvageDisk(disk string, o Options, neededFrom func(state Reader) uint64) (parts []string, err error) {
+func salvageDisk(disk string, o Options, neededFrom func(Facts) uint64) (parts []string, err error) {
 	if parts, err = salvageHead(disk, &o); err != nil {
+		return nil, err
+	}
+	if o.facts, err = openSuperblock(o.FS, disk); err != nil {
 		return nil, err
 	}
 	if err := settleSwaps(o.FS, disk); err != nil {
@@ -58,11 +48,17 @@ func salvageDisk(disk string, o Options, neededFrom func(state Reader) uint64) (
 	if err != nil {
 		return nil, err
 	}
-	logs, err := salvageLogs(o, disk, state, neededFrom(state))
-	return append(parts, logs...), cmp.Or(err, state.Close())
+	if o.format < formatVersion {
+		err = liftFacts(state, o.facts)
+	}
+	if err := cmp.Or(err, state.Close()); err != nil {
+		return nil, err
+	}
+	logs, err := salvageLogs(o, disk, neededFrom(o.facts))
+	return append(parts, logs...), err
 }
 
-// salvageHead replaces the format's file and the superblock, if they are lost. It sets o.earlier.
+// salvageHead replaces the format's file and the superblock, if they are lost. It sets o.format.
 func salvageHead(disk string, o *Options) (parts []string, err error) {
 	format, err := formatOf(o.FS, disk)
 	if errors.Is(err, ErrCorrupt) {
@@ -71,9 +67,9 @@ func salvageHead(disk string, o *Options) (parts []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	o.earlier = format < formatTwinMarks
+	o.format = format
 	if _, err = readSuperblock(o.FS, disk); errors.Is(err, ErrCorrupt) {
-		parts, err = append(parts, "superblock"), createSuperblock(o.FS, disk, Changes{factOwner: o.Owner.encode()})
+		parts, err = append(parts, "superblock"), createSuperblock(o.FS, disk, Changes{factOwner: o.Owner.encode(), Forgot: {}})
 	}
 	return parts, err
 }
@@ -101,13 +97,4 @@ func openSoundKV(dir string, o Options) (*diskKV, error) {
 		return nil, err
 	}
 	return s, nil
-}
-
-func raise(state KV, key string, value ...byte) error {
-	var b Batch
-	b.Set([]byte(key), value)
-	if err := state.Write(&b); err != nil {
-		return err
-	}
-	return state.Sync()
 }

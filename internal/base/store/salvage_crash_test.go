@@ -65,7 +65,7 @@ func startSalvaged(t *testing.T, files vfs.FS) (*Folder, error) {
 	if !errors.Is(cause, ErrCorrupt) {
 		return f, cause
 	}
-	if parts, err := Salvage("/data", o, func(Reader) uint64 { return 0 }); err != nil || len(parts) == 0 {
+	if parts, err := Salvage("/data", o, func(Facts) uint64 { return 0 }); err != nil || len(parts) == 0 {
 		return nil, cmp.Or(err, cause)
 	}
 	return Open("/data", o)
@@ -96,8 +96,8 @@ func TestASalvageThatACrashEndsKeepsItsBoundsThroughMoreDamage(t *testing.T) {
 			flipIn(t, disk, blocksPath, segmentSuffix, longRecord(1)[:20])
 			flipIn(t, disk, historyPath, segmentSuffix, longRecord(1)[:20])
 		},
-		"the batch with the bounds": func(t *testing.T, disk *vfs.MemFS) {
-			flipIn(t, disk, statePath, volumeSuffix, []byte(KeyGaps))
+		"a copy of the bounds": func(t *testing.T, disk *vfs.MemFS) {
+			flipIn(t, disk, "/data/current", superFiles[0], []byte(Gaps))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -113,9 +113,9 @@ func TestASalvageThatACrashEndsKeepsItsBoundsThroughMoreDamage(t *testing.T) {
 					return
 				}
 				keys, keysErr := keysIn(f.Blocks)
-				gaps, err := f.State.Get([]byte(KeyGaps))
-				check(t, errors.Join(keysErr, err))
-				if forgot := has(t, f.State, KeyForgot); forgot || DecodeBounds(gaps) != (Bounds{lastKey + 1, lastOwn}) || len(keys) < lastKey-1 {
+				gaps := f.Facts.Get(Gaps)
+				check(t, keysErr)
+				if forgot := f.Facts.Get(Forgot) != nil; forgot || DecodeBounds(gaps) != (Bounds{lastKey + 1, lastOwn}) || len(keys) < lastKey-1 {
 					t.Errorf("%s: blocks %v, gaps %v, forgot: %v", crash, keys, DecodeBounds(gaps), forgot)
 				}
 				check(t, f.Close())
@@ -151,8 +151,8 @@ func TestAStartAfterAnInterruptedSalvageBuildsOnNothingUnsynced(t *testing.T) {
 		check(t, err)
 		keys, err := keysIn(f.Blocks)
 		check(t, err)
-		if withCopy := []uint64{0, 1, 2, 4, 5, 6, 7, 3, 20}; !slices.Equal(keys, withCopy) || has(t, f.State, KeyForgot) ||
-			slices.ContainsFunc([]string{"kept", "later", KeySuspect, KeyGaps}, func(key string) bool { return !has(t, f.State, key) }) {
+		if withCopy := []uint64{0, 1, 2, 4, 5, 6, 7, 3, 20}; !slices.Equal(keys, withCopy) || f.Facts.Get(Forgot) != nil ||
+			!has(t, f.State, "kept") || !has(t, f.State, "later") || f.Facts.Get(Suspect) == nil || f.Facts.Get(Gaps) == nil {
 			t.Errorf("%s: blocks %v, or the state's keys are wrong", crash, keys)
 		}
 		check(t, f.Close())
@@ -179,7 +179,7 @@ func TestAReplacedLogNeverComesBack(t *testing.T) {
 	check(t, disk.Rename(blocksPath, blocksPath+oldSuffix)) // and its successor is lost
 	f, err := startSalvaged(t, disk)
 	check(t, err)
-	if keys, err := keysIn(f.Blocks); err != nil || len(keys) > 0 || !has(t, f.State, KeyForgot) {
+	if keys, err := keysIn(f.Blocks); err != nil || len(keys) > 0 || f.Facts.Get(Forgot) == nil {
 		t.Errorf("it has the blocks %v, or has not forgotten: %v", keys, err)
 	}
 	check(t, f.Close())

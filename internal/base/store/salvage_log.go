@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// salvageLogs replaces each damaged log with one of the records that can be read, and says in the state what is lost.
-func salvageLogs(o Options, disk string, state *diskKV, neededFrom uint64) (parts []string, err error) {
+// salvageLogs replaces each damaged log with one of the records that can be read, and says in the facts what is lost.
+func salvageLogs(o Options, disk string, neededFrom uint64) (parts []string, err error) {
 	for _, name := range []string{blocksDir, historyDir} {
 		dir := filepath.Join(disk, name)
 		if err := checkLog(o.FS, dir); err == nil {
@@ -18,14 +18,11 @@ func salvageLogs(o Options, disk string, state *diskKV, neededFrom uint64) (part
 			return parts, err
 		}
 		parts = append(parts, name)
-		if err := replaceLog(o.FS, dir, func(to Log) (err error) {
+		if err := replaceLog(o.FS, dir, func(to Log) error {
 			if name == historyDir {
-				err = salvageHistory(readRemains(o, dir), to, state, neededFrom)
-			} else {
-				err = salvageBlocks(readRemains(o, dir), to, state, o)
+				return salvageHistory(readRemains(o, dir), to, o.facts, neededFrom)
 			}
-			// After the swap only the state tells of the loss. So it does that twice: in a volume and in the index.
-			return cmp.Or(err, state.guard(state.flushIndex))
+			return salvageBlocks(readRemains(o, dir), to, o.facts, o)
 		}); err != nil {
 			return parts, err
 		}
@@ -34,27 +31,27 @@ func salvageLogs(o Options, disk string, state *diskKV, neededFrom uint64) (part
 }
 
 // salvageBlocks keeps a record that was searched for only if it is genuine, and within the bounds.
-func salvageBlocks(from remains, to Log, state KV, o Options) error {
+func salvageBlocks(from remains, to Log, facts Facts, o Options) error {
 	own := func(data []byte) bool { return o.Own == nil || o.Own(data) }
-	return from.salvage(to, state, 0, own, func(key uint64, data []byte, searched bool) bool {
+	return from.salvage(to, facts, 0, own, func(key uint64, data []byte, searched bool) bool {
 		return !searched || key <= from.bounds.Key && o.Genuine != nil && o.Genuine(key, data)
 	})
 }
 
 // salvageHistory keeps the records from a key on, but none that was searched for: nothing shows that it is genuine.
 // Keys don't always rise, so those around a gap say nothing of what it held.
-func salvageHistory(from remains, to Log, state KV, neededFrom uint64) error {
+func salvageHistory(from remains, to Log, facts Facts, neededFrom uint64) error {
 	own := func([]byte) bool { return false }
-	return from.salvage(to, state, 1, own, func(key uint64, _ []byte, searched bool) bool { return !searched && key >= neededFrom })
+	return from.salvage(to, facts, 1, own, func(key uint64, _ []byte, searched bool) bool { return !searched && key >= neededFrom })
 }
 
-// salvage copies the records to keep. It sets [KeyGaps], to a key that is beyond the highest known by so much.
-// Unless the mark bounds all that is lost, it sets [KeyForgot] first.
+// salvage copies the records to keep. It sets [Gaps], to a key that is beyond the highest known by so much.
+// Unless the mark bounds all that is lost, it sets [Forgot] first.
 //
 // The copy gets a note too, since it may be damaged in turn before the owner has made one. The old note may not hold
 // for the owner's records beyond the old mark.
 func (r remains) salvage(
-	to Log, state KV, beyond uint64, own func(data []byte) bool, keep func(key uint64, data []byte, searched bool) bool,
+	to Log, facts Facts, beyond uint64, own func(data []byte) bool, keep func(key uint64, data []byte, searched bool) bool,
 ) error {
 	bounds, bounded := r.bounds, r.bounded != extent{}
 	if err := r.walkWithCopies(func(key uint64, data []byte, searched bool) error {
@@ -70,20 +67,11 @@ func (r remains) salvage(
 	}
 	if bounded {
 		to.Note(bounds.Note)
-	} else if err := raise(state, KeyForgot); err != nil {
+	} else if err := facts.Put(Changes{Forgot: {}}); err != nil {
 		return err
 	}
 	bounds.Key += beyond
-	return RaiseGaps(state, bounds)
-}
-
-// RaiseGaps sets [KeyGaps], to bounds that also hold for any gaps that the owner has yet to hear of.
-func RaiseGaps(state KV, bounds Bounds) error {
-	earlier, err := state.Get([]byte(KeyGaps))
-	if err != nil {
-		return err
-	}
-	return raise(state, KeyGaps, bounds.Max(DecodeBounds(earlier)).Append(nil)...)
+	return RaiseGaps(facts, bounds)
 }
 
 func checkLog(files vfs.FS, dir string) error {

@@ -27,15 +27,13 @@ func salvage(t *testing.T, disk *vfs.MemFS, genuine func(uint64, []byte) bool) (
 	}
 	f, err := Open("/data", small(t, vfs.NewMem()))
 	check(t, err)
-	state := f.State
 	o := Options{FS: disk, Genuine: genuine, Own: func([]byte) bool { return false }}
-	check(t, replaceLog(disk, "/log", func(to Log) error { return salvageBlocks(readRemains(o, "/log"), to, state, o) }))
+	check(t, replaceLog(disk, "/log", func(to Log) error { return salvageBlocks(readRemains(o, "/log"), to, f.Facts, o) }))
 	l := reopenLog(t, disk)
 	keys, err := keysOf(l, 0)
 	check(t, errors.Join(err, l.Close()))
-	gaps, err := state.Get([]byte(KeyGaps))
-	s = salvaged{keys, DecodeBounds(gaps), has(t, state, KeyForgot)}
-	check(t, errors.Join(err, f.Close()))
+	s = salvaged{keys, DecodeBounds(f.Facts.Get(Gaps)), f.Facts.Get(Forgot) != nil}
+	check(t, f.Close())
 	return s
 }
 

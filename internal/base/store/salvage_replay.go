@@ -2,24 +2,17 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"hash/crc32"
 	"io"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"quorate/internal/base/codec"
 )
 
 // replayHarm counts the damaged batches that a start has gone on past.
-//
-// From the first one on, the index's end stays where it is. So a start that is interrupted meets the damage again,
-// and the flags are set only after the last batch, which may be the owner's deletion of earlier flags.
 type replayHarm struct {
 	batches uint64
-	lost    bool   // none of one batch's changes could be read
-	guarded bool   // none of them changed a vital key
-	covered uint64 // so many came before a sound batch that gives all vital keys anew
+	lost    bool // none of one batch's changes could be read
+	guarded bool // see [keyGuarded]
 }
 
 // take counts a damaged batch, and empties it if its changes can't be told apart.
@@ -30,35 +23,16 @@ func (h *replayHarm) take(b *Batch) {
 	}
 }
 
-// flags returns the changes that tell the owner. It notices one lost batch by writing what it must not forget in two,
-// so it is told when both may be gone.
-func (h replayHarm) flags() *Batch {
-	b := new(Batch)
-	switch b.Set([]byte(KeySuspect), nil); {
-	case !h.lost || h.batches == 1:
-	case h.guarded || h.covered == h.batches:
-		b.Set([]byte(keyBehind), nil)
-	default:
-		b.Set([]byte(KeyForgot), nil)
-	}
-	return b
-}
+// severalLost is the value of [Suspect] when more than one batch is damaged, and not all can be read: see [liftFacts].
+var severalLost = []byte{1}
 
-// recordHarm sets the flags, and durably moves the index past the damage.
-func (s *diskKV) recordHarm(h replayHarm) error {
-	if h.batches == 0 {
-		return nil
+// report sets [Suspect].
+func (h replayHarm) report(facts Facts) error {
+	value := append([]byte{}, facts.Get(Suspect)...)
+	if h.lost && h.batches > 1 && !h.guarded {
+		value = severalLost
 	}
-	changes := s.db.NewBatch()
-	defer release(changes)
-	err := cmp.Or(addChanges(changes, h.flags(), position{}, nil), changes.Set([]byte(keyEnd), s.volumes.last.stamp(), nil))
-	if err == nil {
-		err = changes.Commit(pebble.NoSync)
-	}
-	if s.forget(); err != nil {
-		return err
-	}
-	return s.flushIndex()
+	return facts.Put(Changes{Suspect: value})
 }
 
 // reframe reads the batch that follows a position, if its header is damaged. It tries the end of each change as the

@@ -19,13 +19,7 @@ func checking(t *testing.T, disk vfs.FS) Options {
 	return o
 }
 
-func clearSuspicion(t *testing.T, kv KV) {
-	var b Batch
-	b.Delete([]byte(KeySuspect))
-	check(t, errors.Join(kv.Write(&b), kv.Sync()))
-}
-
-// replayedDisk returns a disk whose next start replays two pages and then the end of an earlier audit, with the
+// replayedDisk returns a disk whose next start replays two pages and then a deletion, with the
 // volume's path and where each page's batch ends.
 func replayedDisk(t *testing.T) (disk vfs.FS, volume string, ends [2]int) {
 	disk = vfs.NewMem()
@@ -38,7 +32,9 @@ func replayedDisk(t *testing.T) (disk vfs.FS, volume string, ends [2]int) {
 		check(t, kv.Write(&b))
 		ends[i] = int(kv.volumes.end().offset)
 	}
-	clearSuspicion(t, kv)
+	var last Batch
+	last.Delete([]byte("\x01own"))
+	check(t, kv.Write(&last))
 	check(t, f.Close())
 	return disk, kv.volumes.path(1), ends
 }
@@ -54,31 +50,31 @@ func TestAFlipInAReplayedBatchIsUndoneOrMakesTheStateSuspect(t *testing.T) {
 		}
 		page, err := f.State.Get([]byte(replayedKey))
 		check(t, err)
-		whole, suspect := bytes.Equal(page, replayedPage), has(t, f.State, KeySuspect)
-		if whole != (at < int(batchHeaderSize)) || suspect == whole || has(t, f.State, KeyForgot) || !has(t, f.State, "\x10c") {
+		whole, suspect := bytes.Equal(page, replayedPage), f.Facts.Get(Suspect) != nil
+		if whole != (at < int(batchHeaderSize)) || suspect == whole || f.Facts.Get(Forgot) != nil || !has(t, f.State, "\x10c") {
 			t.Errorf("byte %d: whole %v, suspect %v", at, whole, suspect)
 		}
-		clearSuspicion(t, f.State)
+		check(t, f.Facts.Put(Changes{Suspect: nil}))
 		check(t, f.Close())
 
 		f, err = Open("/data", checking(t, disk))
 		check(t, err)
-		if has(t, f.State, KeySuspect) {
+		if f.Facts.Get(Suspect) != nil {
 			t.Errorf("byte %d: the same damage is met twice", at)
 		}
 		check(t, f.Close())
 	}
 }
 
-func TestALostBatchBesideADamagedOneMayHideThatTheStateWentBack(t *testing.T) {
+func TestALostBatchBesideADamagedOneCostsNoFact(t *testing.T) {
 	t.Parallel()
 	disk, volume, ends := replayedDisk(t)
 	flip(t, disk, volume, ends[0]-len(replayedPage)-1) // the value's length
 	flip(t, disk, volume, ends[1]-1)
 	f, err := Open("/data", checking(t, disk))
 	check(t, err)
-	if !has(t, f.State, KeySuspect) || !has(t, f.State, KeyForgot) {
-		t.Error("a flag is missing")
+	if f.Facts.Get(Suspect) == nil || f.Facts.Get(Forgot) != nil {
+		t.Error("the flags are wrong")
 	}
 	check(t, f.Close())
 }
@@ -95,7 +91,7 @@ func TestAHeaderWithManyBadFieldsCostsAtMostItsOwnBatch(t *testing.T) {
 			if err != nil {
 				t.Fatalf("%d bytes of %x: %v", length, filler, err)
 			}
-			if found := contents(t, f.State); len(found) != 2 || has(t, f.State, KeyForgot) || has(t, f.State, KeySuspect) != (length > 21) {
+			if found := contents(t, f.State); len(found) != 2 || f.Facts.Get(Forgot) != nil || (f.Facts.Get(Suspect) != nil) != (length > 21) {
 				t.Errorf("%d bytes of %x: %d keys, or the wrong flags", length, filler, len(found))
 			}
 			check(t, f.Close())
@@ -116,11 +112,11 @@ func TestABatchInsideADamagedOneSetsNoUncheckedKey(t *testing.T) {
 	content := contentOf(t, disk, volume)
 	copy(content, bytes.Repeat([]byte{0xff}, 100))
 	check(t, writeFile(disk, volume, content))
-	_, err = Salvage("/data", checking(t, disk), func(Reader) uint64 { return 0 })
+	_, err = Salvage("/data", checking(t, disk), func(Facts) uint64 { return 0 })
 	check(t, err)
 	f, err = Open("/data", checking(t, disk))
 	check(t, err)
-	if has(t, f.State, "\x01forged") || !has(t, f.State, KeyForgot) {
+	if has(t, f.State, "\x01forged") || f.Facts.Get(Suspect) == nil {
 		t.Errorf("it has %q", contents(t, f.State))
 	}
 	check(t, f.Close())
@@ -144,12 +140,14 @@ func TestADamagedBatchDeletesNoRange(t *testing.T) {
 		check(t, writeFile(disk, kv.volumes.path(1), content))
 		if rebuilt {
 			free := o.fillIn()
+			o.facts, err = openSuperblock(disk, "/data/current")
+			check(t, err)
 			check(t, rebuildState(kv.volumes.dir, o))
 			defer free()
 		}
 		f, err = Open("/data", o)
 		check(t, err)
-		if !has(t, f.State, "own") || !has(t, f.State, "page") || !has(t, f.State, KeySuspect) {
+		if !has(t, f.State, "own") || !has(t, f.State, "page") || f.Facts.Get(Suspect) == nil {
 			t.Errorf("rebuilt %v: it has %q", rebuilt, contents(t, f.State))
 		}
 		check(t, f.Close())

@@ -85,13 +85,13 @@ func TestSalvageLosesOnlyTheDamagedPartOfTheIndex(t *testing.T) {
 			hit = true
 		}
 	}
-	parts, err := Salvage("/data", small(t, disk), func(Reader) uint64 { return 0 })
+	parts, err := Salvage("/data", small(t, disk), func(Facts) uint64 { return 0 })
 	check(t, err)
 	f, err = Open("/data", small(t, disk))
 	check(t, err)
 	found := 0
 	check(t, f.State.Scan([]byte("key"), nil, func(_, _ []byte) bool { found++; return true }))
-	if !hit || !slices.Equal(parts, []string{stateDir}) || found < keys-300 || found == keys || !has(t, f.State, KeySuspect) {
+	if !hit || !slices.Equal(parts, []string{stateDir}) || found < keys-300 || found == keys || f.Facts.Get(Suspect) == nil {
 		t.Errorf("salvaged %v, and found %d of %d keys", parts, found, keys)
 	}
 	check(t, f.Close())
@@ -113,14 +113,14 @@ func TestSalvagedHistoryAsksForItsLastEpochWhateverWasLost(t *testing.T) {
 		check(t, f.Close())
 		path := segmentPath("/data/current/history", 1)
 		flip(t, disk, path, bytes.Index(contentOf(t, disk, path), record(bad)))
-		_, err = Salvage("/data", small(t, disk), func(Reader) uint64 { return needed })
+		_, err = Salvage("/data", small(t, disk), func(Facts) uint64 { return needed })
 		check(t, err)
 		f, err = Open("/data", small(t, disk))
 		check(t, err)
 		keys, keysErr := keysIn(f.History)
-		gaps, err := f.State.Get([]byte(KeyGaps))
-		check(t, errors.Join(keysErr, err))
-		if !slices.Equal(keys, log[2:max(bad, 2)]) || DecodeBounds(gaps) != (Bounds{Key: 14}) || has(t, f.State, KeyForgot) {
+		gaps := f.Facts.Get(Gaps)
+		check(t, keysErr)
+		if !slices.Equal(keys, log[2:max(bad, 2)]) || DecodeBounds(gaps) != (Bounds{Key: 14}) || f.Facts.Get(Forgot) != nil {
 			t.Errorf("with record %d bad, it kept %v, and has the gaps %v", bad, keys, DecodeBounds(gaps))
 		}
 		check(t, f.Close())

@@ -52,7 +52,7 @@ func TestARestoredFolderKnowsThatItIsACopy(t *testing.T) {
 				t.Fatal("the original passes for a copy")
 			}
 			shell(t, home, way.restore)
-			_, err := Salvage(home+"/data", Options{}, func(Reader) uint64 { return 0 }) // it may be a mixture of old and new
+			_, err := Salvage(home+"/data", Options{}, func(Facts) uint64 { return 0 }) // it may be a mixture of old and new
 			if check(t, err); !runOn(t, home+"/data") {
 				t.Fatal("the copy passes for the original")
 			}

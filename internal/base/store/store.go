@@ -43,8 +43,6 @@ type KV interface {
 	Write(*Batch) error
 	// Sync makes all earlier writes durable. Later damage to them never passes for a torn write.
 	Sync() error
-	// Flush is like Sync, and stores the values of up to [MaxInline] bytes in a second file. It takes milliseconds.
-	Flush() error
 	// Snapshot freezes the present contents. Close it before the store.
 	Snapshot() Snapshot
 	// TakeBadKeys returns the keys at which a [BadValue] was met since the last call, by any reader or
@@ -70,7 +68,7 @@ type Log interface {
 	// A crash loses only a suffix of the later ones.
 	Sync() error
 	// Note raises a number that describes the records: it must hold for all so far, and for those that are appended
-	// before the next call. Each sync stores it apart from them, so that it outlasts their damage: see [KeyGaps].
+	// before the next call. Each sync stores it apart from them, so that it outlasts their damage: see [Gaps].
 	Note(value uint64)
 	// Read visits the records whose key is at least from, synced or not, in the order in which they
 	// were appended, until each returns false. The caller may keep a record. If Prune drops

@@ -76,9 +76,11 @@ func BenchmarkADurableChange(b *testing.B) {
 	check(b, err)
 	defer release(f)
 	for name, change := range map[string]func(value byte) error{
-		"fact":        func(value byte) error { return f.Facts.Put(Changes{Era: {value}}) },
-		"synced key":  func(value byte) error { return raise(f.State, "key", value) },
-		"flushed key": func(value byte) error { return errors.Join(raise(f.State, "key", value), f.State.Flush()) },
+		"fact":       func(value byte) error { return f.Facts.Put(Changes{Era: {value}}) },
+		"synced key": func(value byte) error { return raise(f.State, "key", value) },
+		"flushed key": func(value byte) error {
+			return errors.Join(raise(f.State, "key", value), f.State.(*diskKV).flushIndex())
+		},
 	} {
 		b.Run(name, func(b *testing.B) {
 			for n := byte(0); b.Loop(); n++ {

@@ -94,7 +94,7 @@ func TestAnUnreadableSectorIsSalvagedLikeOtherDamage(t *testing.T) {
 			check(t, err)
 			o := checking(t, badSector{vfs.Default, info, offset})
 			o.Genuine = anyRecord
-			if _, err := Salvage(dir, o, func(Reader) uint64 { return 0 }); err != nil {
+			if _, err := Salvage(dir, o, func(Facts) uint64 { return 0 }); err != nil {
 				t.Fatalf("%s at %d: %v", name, offset, err)
 			}
 			f, err := Open(dir, o)
@@ -110,7 +110,7 @@ func TestAnUnreadableSectorIsSalvagedLikeOtherDamage(t *testing.T) {
 				}
 				return value == nil
 			}))
-			told := has(t, f.State, KeyGaps) || has(t, f.State, KeyForgot)
+			told := f.Facts.Get(Gaps) != nil || (f.Facts.Get(Forgot) != nil)
 			if min(values, len(records)) < keys-15 || len(records) < keys && !told {
 				t.Errorf("%s at %d: %d values and %d records are left; told: %v", name, offset, values, len(records), told)
 			}

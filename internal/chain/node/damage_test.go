@@ -241,9 +241,7 @@ func TestANodeRefusesAStateThatWasRepairedWithLosses(t *testing.T) {
 	c, _ := closedLedger(t, newTreasury(t, 1))
 	f, err := store.Open(c.Dir, store.Options{})
 	must(t, err)
-	var batch store.Batch
-	batch.Set([]byte(store.KeySuspect), nil)
-	must(t, errors.Join(f.State.Write(&batch), f.Close()))
+	must(t, errors.Join(f.Facts.Put(store.Changes{store.Suspect: {}}), f.Close()))
 	if n, err := Open(c); err == nil {
 		t.Error("it has started", n.Close())
 	}

@@ -32,9 +32,6 @@ var derivedSpaces = []byte{hashSpace, pageSpace, spendSpace, sweepSpace, indexSp
 // one that holds anything else.
 func upgrade(kv store.KV, log *slog.Logger) error {
 	found, err := readFormat(kv)
-	if err == nil {
-		err = checkNoLoss(kv)
-	}
 	if err != nil || found == format {
 		return err
 	}
@@ -70,13 +67,12 @@ func upgrade(kv store.KV, log *slog.Logger) error {
 	return kv.Write(&last)
 }
 
-// checkNoLoss refuses a state that a signer has taken past damage, as it would its own.
-func checkNoLoss(kv store.Reader) error {
-	suspect, err := kv.Get([]byte(store.KeySuspect))
-	if suspect != nil {
+// accept is [upgrade] for a folder. It refuses a state that an earlier release's signer has taken past damage.
+func accept(disk store.Disk, log *slog.Logger) error {
+	if disk.Facts.Get(store.Suspect) != nil {
 		return errors.New("a signer was started on this folder while it was damaged, and its repair may have lost confirmed entries")
 	}
-	return err
+	return upgrade(disk.State, log)
 }
 
 func clearSpaces(batch *store.Batch, spaces ...byte) {

@@ -112,7 +112,7 @@ func Open(c Config) (*Node, error) {
 
 // salvage rebuilds the closed folder, in which cause was met. No peer could check it, or make up for a loss.
 func salvage(c Config, cause error) error {
-	parts, err := store.Salvage(c.Dir, store.Options{Log: c.Log, Exact: true, Owner: store.Owner{Kind: store.Ledger}}, func(store.Reader) uint64 { return 0 })
+	parts, err := store.Salvage(c.Dir, store.Options{Log: c.Log, Exact: true, Owner: store.Owner{Kind: store.Ledger}}, func(store.Facts) uint64 { return 0 })
 	if err != nil {
 		return fmt.Errorf("%w; it can't be rebuilt whole: %w", cause, err)
 	} else if len(parts) == 0 {
@@ -129,7 +129,7 @@ func openFolder(c Config) (*Node, error) {
 		Cache: cache, Log: c.Log,
 		Tight:  true, // each volume mixes history with what the sweep replaces
 		Owner:  store.Owner{Kind: store.Ledger},
-		Accept: func(d store.Disk) error { return upgrade(d.State, c.Log) },
+		Accept: func(d store.Disk) error { return accept(d, c.Log) },
 	})
 	if err != nil {
 		return nil, err

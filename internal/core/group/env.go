@@ -38,6 +38,6 @@ func (e *env) set(key, value []byte) bool {
 func (e *env) isolated() bool { return e.cfg.Charter.Size()-e.unlinked.Len() < e.cfg.Charter.Quorum() }
 
 func (e *env) storedMark() uint64 {
-	mark, _ := binary.Uvarint(e.get(keyMark))
+	mark, _ := binary.Uvarint(e.disk.Facts.Get(factMark))
 	return mark
 }

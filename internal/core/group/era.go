@@ -115,24 +115,26 @@ func firstState(disk store.KV, base uint64) (*checkpoint.Store, error) {
 // A disk that lacks the era's first state keeps its pages, so that a copy fetches only those that differ. Either
 // way the member stays as intact as it was, since it has signed nothing in the new era.
 func Begin(disk store.Disk, e Era, mark uint64) error {
-	own := &env{Outbox: new(Outbox), disk: disk}
-	integrity, pending := readIntegrity(own.get(keyIntegrity))
+	integrity, pending := readIntegrity(disk.Facts.Get(factIntegrity))
 	if pending != nil { // the gaps were in the logs of the old era
 		integrity = pending.integrity
 	}
-	var batch store.Batch
-	batch.Set(keyIntegrity, []byte{byte(integrity)})
-	batch.Delete(keyGaps)
-	batch.Set(keyMark, binary.AppendUvarint(nil, max(mark, own.storedMark())))
-	repeat(&batch, *e.firstProof())
-	if own.OK(beginState(disk.State, &e, &batch)) && own.OK(disk.State.Sync()) {
-		own.OK(disk.Facts.Put(store.Changes{store.Era: e.append(nil)}))
+	if err := beginState(disk.State, &e); err != nil {
+		return err
 	}
-	return own.err
+	if err := disk.State.Sync(); err != nil {
+		return err
+	}
+	stored, _ := binary.Uvarint(disk.Facts.Get(factMark))
+	return disk.Facts.Put(store.Changes{
+		store.Era: e.append(nil), factIntegrity: {byte(integrity)}, factGaps: nil, factMark: binary.AppendUvarint(nil, max(mark, stored)),
+		factFloor: binary.AppendUvarint(nil, e.Base), factProofs: codec.AppendBytes(nil, e.firstProof().Append(nil)),
+	})
 }
 
-// beginState writes the era's first state if the disk has that, and batch in any case.
-func beginState(disk store.KV, e *Era, batch *store.Batch) error {
+// beginState writes the era's first state if the disk has that, and otherwise disowns the one that it has.
+func beginState(disk store.KV, e *Era) error {
+	batch := new(store.Batch)
 	status, _, err := checkpoint.ReadStatus(disk)
 	if err == nil && status == checkpoint.Whole {
 		var pages *checkpoint.Store

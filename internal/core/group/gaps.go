@@ -1,16 +1,11 @@
 package group
 
 import (
-	"errors"
 	"fmt"
 
 	"quorate/internal/base/store"
 	"quorate/internal/core/order"
 )
-
-// keyGaps holds bounds for all the gaps that the logs have had. They outlast the repair, because a signer
-// may get past a gap without the blocks that were in it, and the log's own bounds then say nothing of those.
-var keyGaps = []byte("\x00replica/gaps")
 
 // gaps bounds what damage has taken from the logs. The key is a level that the signer had: the round of its highest
 // block, or the one after its last epoch. The note is the last round in which it signed a block.
@@ -37,7 +32,7 @@ func (g *gaps) describe(o *order.Orderer) string {
 	return "fetching what its damaged logs held: it waits for " + lacks
 }
 
-// readIntegrity reads the value of keyIntegrity. One with bounds counts as NotIntact.
+// readIntegrity reads the value of factIntegrity. One with bounds counts as NotIntact.
 func readIntegrity(stored []byte) (Integrity, *gaps) {
 	switch len(stored) {
 	case 0:
@@ -48,7 +43,7 @@ func readIntegrity(stored []byte) (Integrity, *gaps) {
 	return NotIntact, &gaps{store.DecodeBounds(stored[1:]), Integrity(stored[0])}
 }
 
-// notIntact returns the value of keyIntegrity for a signer that has forgotten more than any gaps bound. Those stay:
+// notIntact returns the value of factIntegrity for a signer that has forgotten more than any gaps bound. Those stay:
 // levelling lets it sign again only the rounds of which it knows nothing.
 func notIntact(pending *gaps) []byte {
 	if pending == nil {
@@ -57,37 +52,24 @@ func notIntact(pending *gaps) []byte {
 	return pending.Append([]byte{byte(NotIntact)})
 }
 
-// loseIntegrity adds that to a batch.
-func loseIntegrity(disk store.Reader, batch *store.Batch) error {
-	stored, err := disk.Get(keyIntegrity)
-	_, pending := readIntegrity(stored)
-	batch.Set(keyIntegrity, notIntact(pending))
-	return err
-}
-
-// reviewGaps takes over the gaps that the store has found. A signer that was not intact makes up for them too, and then levels.
-func reviewGaps(disk store.KV) error {
-	found, err := disk.Get([]byte(store.KeyGaps))
-	if err != nil || found == nil {
-		return err
+// reviewLosses takes over what the store has found the logs to lack.
+//
+// A signer that may have forgotten what it signed is not intact until it is level again, like one that has just
+// copied a state. It still makes up for any gaps first.
+func reviewLosses(facts store.Facts) error {
+	changes := store.Changes{store.Gaps: nil, store.Forgot: nil}
+	integrity, pending := readIntegrity(facts.Get(factIntegrity))
+	if found := facts.Get(store.Gaps); found != nil {
+		if pending == nil {
+			pending = &gaps{integrity: integrity}
+		}
+		pending.Bounds = pending.Max(store.DecodeBounds(found)).Max(store.DecodeBounds(facts.Get(factGaps)))
+		changes[factGaps], changes[factIntegrity] = pending.Append(nil), pending.Append([]byte{byte(pending.integrity)})
 	}
-	earlier, earlierErr := disk.Get(keyGaps)
-	integrity, err := disk.Get(keyIntegrity)
-	if err := errors.Join(earlierErr, err); err != nil {
-		return err
+	if facts.Get(store.Forgot) != nil {
+		changes[factIntegrity] = notIntact(pending)
 	}
-	var batch store.Batch
-	bounds := store.DecodeBounds(found).Max(store.DecodeBounds(earlier))
-	if _, pending := readIntegrity(integrity); pending != nil { // a damaged index may have lost the other key
-		bounds = bounds.Max(pending.Bounds)
-	}
-	batch.Set(keyGaps, bounds.Append(nil))
-	if len(integrity) == 0 {
-		integrity = notIntact(nil)
-	}
-	batch.Set(keyIntegrity, bounds.Append(integrity[:1]))
-	batch.Delete([]byte(store.KeyGaps))
-	return disk.Write(&batch)
+	return facts.Put(changes)
 }
 
 // Genuine reports whether a record is a block as a peer could have sent it, for [store.Options].

@@ -2,12 +2,8 @@ package group
 
 import (
 	"quorate/internal/base/invariant"
-	"quorate/internal/base/store"
 	"quorate/internal/core/order"
 )
-
-// keyHalt holds the cause for which the signer has halted.
-var keyHalt = []byte("\x00replica/halt")
 
 // quarantine keeps a history that the world outside contradicts from spreading, for as long as the disk lasts.
 //
@@ -22,7 +18,7 @@ type quarantine struct {
 
 // readQuarantine returns what the disk says, unless the operator lifts that halt.
 func (e *env) readQuarantine() quarantine {
-	stored := e.get(keyHalt)
+	stored := e.disk.Facts.Get(factHalt)
 	if len(stored) != len([32]byte{}) {
 		return quarantine{}
 	}
@@ -30,9 +26,7 @@ func (e *env) readQuarantine() quarantine {
 	if e.cfg.LiftsHalt == nil || !e.cfg.LiftsHalt(cause) {
 		return quarantine{cause: &cause}
 	}
-	var batch store.Batch
-	batch.Delete(keyHalt)
-	if e.OK(e.disk.State.Write(&batch)) && e.OK(e.disk.State.Sync()) {
+	if e.put(factHalt, nil) {
 		e.cfg.Log.Warn("the operator has lifted the halt; checking the ledger again")
 	}
 	return quarantine{}
@@ -66,7 +60,7 @@ func (s *State) Halted() (cause [32]byte, ok bool) {
 // Halt stores a halt and begins the quarantine. It reports whether it could.
 func (s *State) Halt(cause [32]byte) bool {
 	invariant.Assert(s.quarantine.cause == nil, "a halt is stored once, or its company would grow")
-	if !s.set(keyHalt, cause[:]) || !s.OK(s.disk.State.Sync()) {
+	if !s.put(factHalt, cause[:]) {
 		return false
 	}
 	s.quarantine = quarantine{cause: &cause, company: s.peers}

@@ -70,7 +70,7 @@ func (*adder) KeptBy(store.KV) (bool, error)               { return true, nil }
 func (*adder) Close()                                      {}
 
 func found(disk store.Disk) error {
-	return Found(disk, seven.Charter, func(store.KV) error { return nil })
+	return Found(disk, func(store.KV) error { return nil })
 }
 
 // founded returns member 0 of a new group.

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"bytes"
 	"errors"
 	"time"
 
@@ -13,16 +12,12 @@ import (
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
-	"quorate/internal/identity/charter"
 )
 
 // The member's keys in the state. Their formats are covered by the data folder's version.
 var (
-	keyOwner     = []byte("\x00replica/owner")   // the charter's fingerprint and the member's number
-	keyIntegrity = []byte("\x00replica/witness") // an Integrity; absent, it is NotIntact. While there are gaps, their bounds follow.
-	keyMark      = []byte("\x00replica/mark")    // the signer's own [Machine.Mark]
-	keyProgress  = []byte(checkpoint.FirstKey + "progress")
-	keyEnd       = []byte("\xff\xff")
+	keyProgress = []byte(checkpoint.FirstKey + "progress")
+	keyEnd      = []byte("\xff\xff")
 )
 
 // ErrFounded is returned by [Found] for a disk that a signer has already used.
@@ -41,7 +36,7 @@ func Used(disk store.Disk) (bool, error) {
 }
 
 // Found has write store the state with which a group begins. It is the only way to start a history: an empty disk never does.
-func Found(disk store.Disk, c *charter.Charter, write func(state store.KV) error) error {
+func Found(disk store.Disk, write func(state store.KV) error) error {
 	used, err := Used(disk)
 	if err != nil {
 		return err
@@ -57,10 +52,10 @@ func Found(disk store.Disk, c *charter.Charter, write func(state store.KV) error
 	if err := write(disk.State); err != nil {
 		return err
 	}
-	fingerprint := c.Fingerprint()
+	if err := disk.Facts.Put(store.Changes{factIntegrity: {byte(Intact)}}); err != nil {
+		return err
+	}
 	batch.Reset()
-	batch.Set(keyOwner, fingerprint[:])
-	batch.Set(keyIntegrity, []byte{byte(Intact)})
 	batch.Set(keyProgress, order.Genesis().Append(nil))
 	if err := disk.State.Write(&batch); err != nil {
 		return err
@@ -88,12 +83,9 @@ func Open(now time.Time, cfg Config, disk store.Disk, app Application, out *Outb
 	}
 	m.transfer = newTransfer(e, catching, func() catchup.Certified { return m.mode().certified() })
 
-	if m.OK(reviewGaps(disk.State)) {
-		m.OK(reviewSalvage(disk.State, m.parser))
-	}
-	m.claimDisk()
+	m.OK(e.reviewDamage())
 	e.quarantine = e.readQuarantine()
-	m.recovery = newRecovery(cfg.Charter, self, m.get(keyIntegrity), cfg.Incarnation)
+	m.recovery = newRecovery(cfg.Charter, self, disk.Facts.Get(factIntegrity), cfg.Incarnation)
 	m.repairer = repairer{
 		env: e, recovery: &m.recovery, damaged: map[string]checkpoint.Harm{},
 		mender: catchup.NewMender(catching, disk.State, cfg.Incarnation+1<<61),
@@ -106,15 +98,6 @@ func Open(now time.Time, cfg Config, disk store.Disk, app Application, out *Outb
 		return nil, m.err
 	}
 	return m, nil
-}
-
-func (e *env) claimDisk() {
-	owner, own := e.get(keyOwner), codec.AppendInt(bytes.Clone(e.parser.Verifier.Charter[:]), e.self)
-	if !bytes.HasPrefix(own, owner) {
-		e.OK(errors.New("the data folder belongs to another member, or to a group with another charter"))
-	} else if len(owner) < len(own) {
-		e.set(keyOwner, own)
-	}
 }
 
 // prepareState completes an interrupted installation or founding. It reports whether the disk then holds a whole state.

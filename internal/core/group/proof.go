@@ -1,10 +1,6 @@
 package group
 
 import (
-	"bytes"
-	"encoding/binary"
-	"slices"
-
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 	"quorate/internal/core/catchup"
@@ -12,44 +8,53 @@ import (
 	"quorate/internal/core/receipt"
 )
 
-// keyEpoch repeats the proof of the last checkpoint that the signer stored, less its certificate. That is small
-// enough to lie in the index, where no bad page can hide it. Only the epoch, with which it begins, is always there.
+// maxProofBytes bounds factProofs. That is room for a dozen ordinary proofs.
+const maxProofBytes = 16 << 10
+
+// withProof returns the value of factProofs once a checkpoint is stored. It keeps the earlier proofs down to the
+// floor, since a crash can leave the state of any of them.
 //
-// A certificate is for the peers. The signer needs none to go on from a state that it stored itself, and gets a
-// new one from the attestations in its logs, or from the next that it hears.
-var keyEpoch = []byte("\x00replica/epoch")
-
-// withoutCertificate returns the value of keyEpoch for a checkpoint.
-func withoutCertificate(p catchup.StateProof) []byte {
-	p.Certificate = receipt.Certificate{}
-	return p.Append(nil)
-}
-
-// prefixSpare, followed by a number, holds a second copy of the whole proof in pieces. They too lie in the
-// index. It is for when the only whole state loses its certificate, and too few peers are left to attest it again.
-const (
-	prefixSpare, endSpare = "\x00replica/spare/", "\x00replica/spare0"
-	sparePiece            = store.MaxInline
-)
-
-// repeat adds the changes that make keyEpoch and the second copy those of a checkpoint.
-func repeat(b *store.Batch, p catchup.StateProof) {
-	b.Set(keyEpoch, withoutCertificate(p))
-	whole := codec.AppendBytes(nil, p.Append(nil)) // its length leaves out the last pieces of a longer one
-	for n, piece := range slices.Collect(slices.Chunk(whole, sparePiece)) {
-		b.Set(binary.BigEndian.AppendUint16([]byte(prefixSpare), uint16(n)), piece)
+// A state that has lost its own proof would otherwise be worthless, even if it is the group's only whole one.
+func withProof(facts store.Facts, latest catchup.StateProof) []byte {
+	if len(latest.Append(nil)) > maxProofBytes { // only peers need the certificate, and attestations bring another
+		latest.Certificate = receipt.Certificate{}
 	}
+	value := codec.AppendBytes(nil, latest.Append(nil))
+	for _, p := range repeatedProofs(facts) {
+		if encoded := p.Append(nil); NeededHistory(facts) <= p.Epoch && p.Epoch < latest.Epoch && len(value)+len(encoded) < maxProofBytes {
+			value = codec.AppendBytes(value, encoded)
+		}
+	}
+	return value
 }
 
-// spareProof returns the second copy, or nil unless it has a certificate that holds.
-func (p *Parser) spareProof(disk store.Reader) (*catchup.StateProof, error) {
-	var whole []byte
-	err := disk.Scan([]byte(prefixSpare), []byte(endSpare), func(_, piece []byte) bool {
-		whole = append(whole, piece...)
-		return true
-	})
-	proof, malformed := catchup.DecodeStateProof(codec.NewReader(whole).Bytes(len(whole)))
-	if err != nil || malformed != nil || !p.certifies(proof) {
+func repeatedProofs(facts store.Facts) (proofs []*catchup.StateProof) {
+	for r := codec.NewReader(facts.Get(factProofs)); r.Len() > 0; {
+		if proof, err := catchup.DecodeStateProof(r.Bytes(r.Len())); err == nil {
+			proofs = append(proofs, proof)
+		}
+	}
+	return proofs
+}
+
+// repeatedProof returns the superblock's proof of a state, or nil. It has a certificate only if that holds.
+func (e *env) repeatedProof(state store.Reader) (*catchup.StateProof, error) {
+	listed, err := checkpoint.ListedSummary(state)
+	for _, proof := range repeatedProofs(e.disk.Facts) {
+		if err == nil && proof.State == listed {
+			if !e.parser.certifies(proof) {
+				proof.Certificate = receipt.Certificate{}
+			}
+			return proof, nil
+		}
+	}
+	return nil, err
+}
+
+// spareProof is like repeatedProof for a peer, to which one with no certificate is of no use.
+func (e *env) spareProof(state store.Reader) (*catchup.StateProof, error) {
+	proof, err := e.repeatedProof(state)
+	if proof == nil || len(proof.Statements) == 0 {
 		return nil, err
 	}
 	return proof, nil
@@ -71,58 +76,25 @@ func storedProof(disk store.Reader) (*catchup.StateProof, error) {
 	return nil, err
 }
 
-// repeatProof brings keyEpoch up to the disk's state, as after a copy, and puts it in the index's tables.
-//
-// If it is the first, a lost volume would otherwise leave no proof at all. A key that is
-// already right needs the flush too: the run that wrote it may have been killed before its own.
-func repeatProof(disk store.KV) error {
-	if err := updateRepetition(disk); err != nil {
+// repeatProof brings the superblock up to the proof of the disk's state, as at a start or after a copy.
+func repeatProof(disk store.Disk, proof catchup.StateProof) error {
+	if err := relyOn(disk, proof.Epoch); err != nil {
 		return err
 	}
-	return disk.Flush()
+	return disk.Facts.Put(store.Changes{factProofs: withProof(disk.Facts, proof)})
 }
 
-func updateRepetition(disk store.KV) error {
-	proof, err := storedProof(disk)
-	if proof == nil {
-		return err
-	}
-	repeated, err := disk.Get(keyEpoch)
-	if err != nil || bytes.Equal(repeated, withoutCertificate(*proof)) {
-		return err
-	}
-	var batch store.Batch
-	repeat(&batch, *proof)
-	return disk.Write(&batch)
-}
-
-// repeatedProof returns the proof in keyEpoch, or nil if that has none.
-func repeatedProof(disk store.Reader) (*catchup.StateProof, error) {
-	repeated, err := disk.Get(keyEpoch)
-	proof, malformed := catchup.DecodeStateProof(repeated)
-	if err != nil || malformed != nil {
-		return nil, err
-	}
-	return proof, nil
-}
-
-// restoreProof replaces a lost proof by its repetition, and returns that, or nil if it is not of the disk's state.
-// It adds the certificate of known, or else of the second copy, if that is a proof of the same state.
-func restoreProof(disk store.KV, p *Parser, known *catchup.StateProof) (*catchup.StateProof, error) {
-	proof, err := repeatedProof(disk)
+// restoreProof replaces a lost proof by its repetition, and returns that, or nil if there is none of the disk's state.
+// It prefers known, if that is a proof of the same state.
+func (e *env) restoreProof(known *catchup.StateProof) (*catchup.StateProof, error) {
+	proof, err := e.repeatedProof(e.disk.State)
 	if proof == nil {
 		return nil, err
 	}
-	spare, err := p.spareProof(disk)
-	if err != nil {
-		return nil, err
+	if known != nil && known.State == proof.State && len(known.Statements) > 0 {
+		proof = known
 	}
-	for _, other := range []*catchup.StateProof{known, spare} {
-		if other != nil && other.State == proof.State && len(proof.Statements) == 0 {
-			proof = other
-		}
-	}
-	if restored, err := checkpoint.RestoreStatus(disk, proof.State, proof.Append(nil)); !restored {
+	if restored, err := checkpoint.RestoreStatus(e.disk.State, proof.State, proof.Append(nil)); !restored {
 		return nil, err
 	}
 	return proof, nil

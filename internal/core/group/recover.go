@@ -40,7 +40,7 @@ func (s *State) Recover(now time.Time) {
 // storeIntegrity first syncs all that the signer is to answer for.
 func (s *State) storeIntegrity(w Integrity) {
 	s.storeAccepted()
-	if s.storage.syncLogs() && w != s.recovery.integrity && s.set(keyIntegrity, []byte{byte(w)}) && s.OK(s.disk.State.Sync()) {
+	if s.storage.syncLogs() && w != s.recovery.integrity && s.put(factIntegrity, []byte{byte(w)}) {
 		s.recovery.integrity = w
 	}
 }

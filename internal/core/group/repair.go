@@ -201,7 +201,7 @@ func (m *Member) noteBadKey(key []byte) {
 	default:
 		_, _, err := checkpoint.ReadStatus(m.disk.State)
 		if store.IsBadValue(err) {
-			_, err = restoreProof(m.disk.State, m.parser, m.repairer.proof)
+			_, err = m.restoreProof(m.repairer.proof)
 		}
 		if m.OK(err) {
 			m.OK(checkpoint.MendOwn(m.disk.State, key, nil))
@@ -234,7 +234,12 @@ func (m *Member) suspend(now time.Time) {
 // resume loads the disk's state, if that is whole. A [store.BadValue] is left for [Member.repair].
 func (m *Member) resume(now time.Time) {
 	p := &m.repairer
-	whole := m.prepareState() && m.OK(repeatProof(m.disk.State))
+	whole := m.prepareState()
+	if whole { // before the load, which damage may stop
+		if proof, err := storedProof(m.disk.State); m.OK(err) && proof != nil {
+			m.OK(repeatProof(m.disk, *proof))
+		}
+	}
 	p.refresh()
 	switch p.worthTrying = false; {
 	case m.err != nil:
@@ -247,8 +252,8 @@ func (m *Member) resume(now time.Time) {
 		if m.load(now); m.err == nil {
 			p.suspendedAt = time.Time{}
 		}
-		if m.err == nil && m.get(keyEpoch) == nil && m.set(keyEpoch, withoutCertificate(m.state.storage.stored.StateProof)) {
-			m.OK(m.disk.State.Flush()) // as in repeatProof
+		if m.err == nil && m.disk.Facts.Get(factProofs) == nil { // a state that was just founded has no stored proof
+			m.OK(repeatProof(m.disk, m.state.storage.stored.StateProof))
 		}
 	}
 }
@@ -263,7 +268,7 @@ func (p *repairer) keepMark(mark, from uint64) {
 		}
 		return true
 	}))
-	p.set(keyMark, binary.AppendUvarint(nil, mark))
+	p.put(factMark, binary.AppendUvarint(nil, mark))
 }
 
 // storedEpoch returns the epoch that a copy must include for the signer to remain intact: it has dropped
@@ -274,10 +279,10 @@ func (p *repairer) storedEpoch() uint64 {
 		p.proof = proof
 		return proof.Epoch
 	}
-	epoch, known := binary.Uvarint(p.get(keyEpoch))
+	epoch, known := binary.Uvarint(p.disk.Facts.Get(factFloor))
 	rc := p.recovery
 	loses := known <= 0 && (rc.integrity != NotIntact || rc.gaps != nil && rc.gaps.integrity != NotIntact)
-	if loses && p.set(keyIntegrity, notIntact(rc.gaps)) && p.OK(p.disk.State.Sync()) {
+	if loses && p.put(factIntegrity, notIntact(rc.gaps)) {
 		rc.integrity, rc.gaps = readIntegrity(notIntact(rc.gaps))
 	}
 	return epoch

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"encoding/binary"
 	"errors"
 
 	"quorate/internal/base/codec"
@@ -10,97 +9,95 @@ import (
 	"quorate/internal/core/checkpoint"
 )
 
-// NeededHistory returns the first epoch of which a start needs the history, for [store.Salvage].
-func NeededHistory(state store.Reader) uint64 {
-	stored, _ := state.Get(keyEpoch)
-	epoch, _ := binary.Uvarint(stored)
-	return epoch
+// reviewDamage settles what the store has left in doubt after damage, before anything else reads the disk.
+func (e *env) reviewDamage() error {
+	if e.disk.Facts.Get(store.Suspect) != nil {
+		if err := e.auditState(); err != nil {
+			return err
+		}
+	}
+	return reviewLosses(e.disk.Facts)
 }
 
-// Vital lists the keys that hold what only this signer knows of itself, for [store.Options]. These seldom change.
-func Vital() []string {
-	return []string{string(keyIntegrity), string(keyGaps), string(keyHalt), string(keyOwner)}
-}
-
-// Repeated lists the key that shows a state to have gone back, for [store.Options].
-func Repeated() []string { return []string{string(keyEpoch)} }
-
-// reviewSalvage settles what the store has left in doubt after damage, before anything else reads the disk.
-//
-// A suspect state is checked whole against its certificate. A signer whose logs have lost records may have
-// forgotten what it signed, so it is not intact until it is level again, like one that has just copied a state.
-func reviewSalvage(disk store.KV, p *Parser) error {
-	var batch store.Batch
-	forgot, err := disk.Get([]byte(store.KeyForgot))
+// auditState checks a suspect state whole against its certificate.
+func (e *env) auditState() error {
+	proof, err := e.provenState()
 	if err != nil {
 		return err
 	}
-	if forgot != nil {
-		if err := loseIntegrity(disk, &batch); err != nil {
-			return err
-		}
-		batch.Delete([]byte(store.KeyForgot))
+	var certified checkpoint.Summary // none: a copy then completes the state
+	if proof != nil {
+		certified = proof.State
 	}
-	suspect, err := disk.Get([]byte(store.KeySuspect))
-	if err == nil && suspect != nil {
-		err = auditState(disk, p, &batch)
-	}
-	if err != nil || batch.Len() == 0 {
+	if err := errors.Join(checkpoint.Audit(e.disk.State, certified), e.disk.State.Sync()); err != nil {
 		return err
-	}
-	if err := disk.Write(&batch); err != nil {
-		return err
-	}
-	return disk.Sync()
-}
-
-// mendManifest makes the most of what the disk holds, before the audit judges it. It finishes a copy that was being
-// installed, and lists the pages again if the index has lost some of the manifest.
-func mendManifest(disk store.KV) error {
-	if status, _, _ := checkpoint.ReadStatus(disk); status == checkpoint.Installing {
-		if err := checkpoint.Resume(disk); err != nil && !signOfDamage(err) {
-			return err
-		}
-	}
-	proof, err := storedProof(disk)
-	if proof == nil && err == nil {
-		proof, err = repeatedProof(disk)
 	}
 	if proof == nil {
+		err = e.floorFromProgress()
+	} else if proof.Epoch < NeededHistory(e.disk.Facts) {
+		err = e.boundSetback()
+	}
+	if err != nil {
 		return err
 	}
-	return checkpoint.Relist(disk, proof.State)
+	return e.disk.Facts.Put(store.Changes{store.Suspect: nil})
 }
 
-func auditState(disk store.KV, p *Parser, batch *store.Batch) error {
-	var certified checkpoint.Summary
-	if err := mendManifest(disk); err != nil {
-		return err
-	}
-	status, stored, _ := checkpoint.ReadStatus(disk)
-	proof, err := catchup.DecodeStateProof(stored)
-	if err == nil && status == checkpoint.Whole && p.certifies(proof) {
-		certified = proof.State
-		batch.Set(keyEpoch, binary.AppendUvarint(nil, max(proof.Epoch, NeededHistory(disk))))
-		if proof.Epoch < NeededHistory(disk) { // the state has gone back
-			certified = checkpoint.Summary{}
+// provenState makes the most of what the disk holds, and returns the proof of the state that it should be, or nil.
+// It finishes a copy that was being installed, and lists the pages again if the index has lost some of the manifest.
+func (e *env) provenState() (*catchup.StateProof, error) {
+	state := e.disk.State
+	if status, _, _ := checkpoint.ReadStatus(state); status == checkpoint.Installing {
+		if err := checkpoint.Resume(state); err != nil && !signOfDamage(err) {
+			return nil, err
 		}
-	} else if proof, err = restoreProof(disk, p, nil); err != nil {
-		return err
-	} else if proof != nil {
-		certified = proof.State
 	}
-	batch.Delete([]byte(store.KeySuspect))
-	if err := checkpoint.Audit(disk, certified); err != nil || certified != (checkpoint.Summary{}) {
-		return err
+	stored, err := storedProof(state)
+	wanted := stored
+	if repeated := repeatedProofs(e.disk.Facts); wanted == nil && len(repeated) > 0 {
+		wanted = repeated[0]
 	}
-	// The epoch may have been lost with the certificate. The order's progress has it too, if that is sound.
+	if err == nil && wanted != nil {
+		err = checkpoint.Relist(state, wanted.State)
+	}
+	if err != nil {
+		return nil, err
+	}
+	listed, err := checkpoint.ListedSummary(state)
+	status, _, _ := checkpoint.ReadStatus(state)
+	if err != nil || status == checkpoint.Whole && stored != nil && stored.State == listed && e.parser.certifies(stored) {
+		return stored, err
+	}
+	return e.restoreProof(nil)
+}
+
+// floorFromProgress takes a missing floor from the order's progress, if that is sound. A folder has none before its
+// first start, and without one the signer can't stay intact through a copy.
+func (e *env) floorFromProgress() error {
 	id, _ := checkpoint.SegmentID(keyProgress)
-	damaged, err := checkpoint.Damaged(disk)
-	if stored, _ = disk.Get(keyProgress); stored == nil || damaged[id] != checkpoint.Unharmed {
-		return errors.Join(err, loseIntegrity(disk, batch))
+	damaged, err := checkpoint.Damaged(e.disk.State)
+	stored, _ := e.disk.State.Get(keyProgress)
+	if err != nil || stored == nil || damaged[id] != checkpoint.Unharmed || e.disk.Facts.Get(factFloor) != nil {
+		return err
 	}
-	next := p.Group.ReadProgress(codec.NewReader(stored)).Next
-	batch.Set(keyEpoch, binary.AppendUvarint(nil, max(next-1, NeededHistory(disk))))
-	return err
+	return relyOn(e.disk, e.parser.Group.ReadProgress(codec.NewReader(stored)).Next-1)
+}
+
+// boundSetback treats a state that has gone back below the floor as a gap, since the logs may no longer lead on from it.
+func (e *env) boundSetback() error {
+	bounds, own := store.Bounds{Key: NeededHistory(e.disk.Facts) + 1}, e.parser.BlocksOf(e.self)
+	blocksErr := e.disk.Blocks.Read(0, func(round uint64, block []byte) bool {
+		if bounds.Key = max(bounds.Key, round); round > bounds.Note && own(block) {
+			bounds.Note = round
+		}
+		return true
+	})
+	historyErr := e.disk.History.Read(bounds.Key, func(epoch uint64, _ []byte) bool {
+		bounds.Key = max(bounds.Key, epoch+1)
+		return true
+	})
+	if err := errors.Join(blocksErr, historyErr); err != nil {
+		return err
+	}
+	return store.RaiseGaps(e.disk.Facts, bounds)
 }

@@ -54,7 +54,7 @@ type Scrub struct {
 // Scrub returns the next step, which reads about the given number of bytes. Hand it back to
 // [Member.Scrubbed] before asking for another.
 func (m *Member) Scrub(bytes uint64) *Scrub {
-	return &Scrub{disk: m.disk, epoch: NeededHistory(m.disk.State), from: m.scrubber.next, bytes: bytes}
+	return &Scrub{disk: m.disk, epoch: NeededHistory(m.disk.Facts), from: m.scrubber.next, bytes: bytes}
 }
 
 // Run does the disk work. It may run in any goroutine. A pass ends with the parts of the logs that a start needs.

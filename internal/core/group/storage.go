@@ -159,9 +159,10 @@ func (s *storage) write(n int, last stop, mark uint64) {
 	} else if n == 0 {
 		return
 	}
+	if !s.OK(s.disk.Facts.Put(store.Changes{factMark: binary.AppendUvarint(nil, mark), factProofs: withProof(s.disk.Facts, last.StateProof)})) {
+		return
+	}
 	s.batch.Reset()
-	s.batch.Set(keyMark, binary.AppendUvarint(nil, mark))
-	repeat(&s.batch, last.StateProof)
 	s.OK(s.states.Commit(n, proof, &s.batch))
 	s.stored, s.pending = last, slices.Delete(s.pending, 0, n)
 }
@@ -194,7 +195,7 @@ func (s *storage) spareHistory(attested uint64, gone bool) {
 func (s *storage) syncLogs() bool {
 	// A restart reaches adopted epochs only if history runs unbroken from its state up to them.
 	if s.adopted && s.gap && s.err == nil {
-		s.gap = !s.OK(s.disk.State.Sync())
+		s.gap = !s.OK(relyOn(s.disk, s.stored.Epoch))
 	}
 	if s.adopted && s.err == nil {
 		s.adopted = !s.OK(s.disk.History.Sync())
@@ -231,14 +232,7 @@ func (s *storage) syncDue(now time.Time, every time.Duration) bool {
 	return s.stored.Epoch != s.synced && s.Reached(now, s.syncedAt.Add(every))
 }
 
-// newSync first writes the checkpoint's epoch, in a batch apart from its certificate. Whichever of the two is
-// damaged, the other then tells which blocks may be gone.
 func (s *storage) newSync(now time.Time, historyBytes int64) *Sync {
-	s.batch.Reset()
-	repeat(&s.batch, s.stored.StateProof)
-	if s.err == nil {
-		s.OK(s.disk.State.Write(&s.batch))
-	}
 	s.synced, s.syncedAt = s.stored.Epoch, now
 	if s.deserted && s.spared == s.stored.Epoch { // the part before the gap would only delay its copy
 		historyBytes = 0
@@ -255,7 +249,7 @@ func (s *Sync) Run() error {
 			return err
 		}
 	}
-	if err := s.disk.State.Sync(); err != nil {
+	if err := relyOn(s.disk, s.epoch); err != nil {
 		return err
 	}
 	return errors.Join(s.disk.Blocks.Prune(s.oldest, 0), s.disk.History.Prune(s.epoch+1, s.historyBytes))

@@ -37,7 +37,7 @@ type transfer struct {
 
 func newTransfer(e *env, cfg catchup.Config, certified func() catchup.Certified) transfer {
 	server, incarnation := catchup.NewServer(cfg, e.disk, certified), e.cfg.Incarnation
-	server.Spare = e.parser.spareProof
+	server.Spare = e.spareProof
 	cfg.Speeds = make([]catchup.Speed, len(cfg.Group.Keys))
 	return transfer{
 		env: e, server: server, replayer: catchup.NewReplayer(cfg, incarnation), copier: catchup.NewCopier(cfg, e.disk.State, incarnation+1<<62),
@@ -116,7 +116,7 @@ func (m *Member) copyState(now time.Time, next uint64, wanted bool) {
 			m.OK(ErrDiverged) // it would keep its blocks, and bring those into the other history
 			return
 		}
-		m.set(keyMark, binary.AppendUvarint(nil, s.machine.Mark()))
+		m.put(factMark, binary.AppendUvarint(nil, s.machine.Mark()))
 	}
 	m.dropState()
 	if m.err == nil && m.OK(m.transfer.copier.Install(now)) {

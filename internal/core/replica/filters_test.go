@@ -20,11 +20,11 @@ func TestAWrongPageOfTheIDIndexTakesTheFileOfFiltersWithIt(t *testing.T) {
 		state := &suspicious{KV: disk.State}
 		disk.State = state
 		r, dir := foundedOn(t, seven, 0, start, disk), t.TempDir()
-		r.cfg.Filters = ids.NewBudget(0).NewCache(dir, nil, r.notes.state, r.cfg.Log)
+		r.cfg.Filters = ids.NewBudget(0).NewCache(dir, nil, state, r.cfg.Log)
 		path, key := filepath.Join(dir, "filters"), []byte(space+"\x00\x00\x00\x00\x00\x00\x00\x00")
 		var wrong store.Batch
 		wrong.Set(key, []byte("not what the manifest lists"))
-		if err := errors.Join(os.WriteFile(path, nil, 0o600), r.notes.state.Write(&wrong)); err != nil {
+		if err := errors.Join(os.WriteFile(path, nil, 0o600), state.Write(&wrong)); err != nil {
 			t.Fatal(err)
 		}
 		state.bad = [][]byte{key}

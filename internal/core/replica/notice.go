@@ -52,17 +52,17 @@ func (pr *proposer) notify(now time.Time) {
 	pr.broadcast(Notice(*s))
 }
 
-// maxNoticedSpans keeps the stored point in the index. Nothing could mend it in a volume.
-const maxNoticedSpans = (store.MaxInline - 40) / 16
+// maxNoticedSpans keeps the fact small, since it is written several times a round.
+const maxNoticedSpans = 13
 
 // notes keeps on the disk what only this signer knows of the ledger.
 type notes struct {
 	*outbox
-	state store.KV
+	facts store.Facts
 }
 
-// keyNoticed holds the ledger's point at the last [Notice], and the templates that it attested.
-var keyNoticed = []byte("\x00replica/noticed")
+// factNoticed holds the ledger's point at the last [Notice], and the templates that it attested.
+const factNoticed store.Fact = "replica/noticed"
 
 func (n notes) storeNoticed(p follow.Noticed) bool {
 	stored := append(binary.BigEndian.AppendUint64(nil, p.Position), p.Hash[:]...)
@@ -72,14 +72,12 @@ func (n notes) storeNoticed(p follow.Noticed) bool {
 		}
 		stored = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(stored, s.From), s.To)
 	}
-	var batch store.Batch
-	batch.Set(keyNoticed, stored)
-	return n.Err() == nil && n.OK(n.state.Write(&batch)) && n.OK(n.state.Sync())
+	return n.Err() == nil && n.OK(n.facts.Put(store.Changes{factNoticed: stored}))
 }
 
 func (n notes) readNoticed() (p follow.Noticed) {
-	stored, err := n.state.Get(keyNoticed)
-	if n.OK(err); len(stored) < 40 {
+	stored := n.facts.Get(factNoticed)
+	if len(stored) < 40 {
 		return p
 	}
 	p.Point = ledger.Point{Position: binary.BigEndian.Uint64(stored), Hash: [32]byte(stored[8:])}

@@ -4,22 +4,21 @@ import (
 	"slices"
 	"testing"
 
-	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/follow"
 	"quorate/internal/core/treasury"
 )
 
-func TestAStoredNoticeStaysInTheIndexAndKeepsAllItsPayments(t *testing.T) {
+func TestAStoredNoticeStaysSmallAndKeepsAllItsPayments(t *testing.T) {
 	var p follow.Noticed
 	for n := range uint64(40) {
 		p.Paid = treasury.AddToSpans(p.Paid, 3*n)
-		e := notes{new(outbox), memstore.New().State}
+		e := notes{new(outbox), memstore.New().Facts}
 		if !e.storeNoticed(p) {
 			t.Fatal("it is not stored")
 		}
-		if stored, err := e.state.Get(keyNoticed); err != nil || len(stored) > store.MaxInline {
-			t.Fatalf("%d spans take %d bytes (%v)", len(p.Paid), len(stored), err)
+		if stored := e.facts.Get(factNoticed); len(stored) > 255 {
+			t.Fatalf("%d spans take %d bytes", len(p.Paid), len(stored))
 		}
 		kept := e.readNoticed().Paid
 		for _, paid := range p.Paid {

@@ -24,7 +24,7 @@ func FoundFrom(disk store.Disk, c *charter.Charter, coins treasury.Coins, handov
 	if err := treasury.CheckCharter(c); err != nil {
 		return err
 	}
-	return group.Found(disk, c, func(state store.KV) error { return treasury.FoundFrom(state, c, coins, handover) })
+	return group.Found(disk, func(state store.KV) error { return treasury.FoundFrom(state, c, coins, handover) })
 }
 
 // Open continues from what disk holds, which may be nothing.
@@ -41,7 +41,7 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 	}
 	e := &env{outbox: new(outbox), cfg: &cfg, self: self, peers: order.Everyone(cfg.Charter.Size()).Without(self)}
 	r := &Replica{
-		env: e, parser: parser, notes: notes{e.outbox, disk.State}, monitor: monitor{env: e, trouble: unready},
+		env: e, parser: parser, notes: notes{e.outbox, disk.Facts}, monitor: monitor{env: e, trouble: unready},
 		timing: timing{idleDelay: MinIdleDelay}, lastPoll: Poll(cfg.Incarnation),
 	}
 	if r.member, err = group.Open(now, member, disk, application{r}, &r.Outbox); err != nil {

@@ -95,7 +95,7 @@ func (b watchedBlocks) Prune(below uint64, keepBytes int64) error {
 		if below > proof.Epoch+1 {
 			b.p.w.fail("promise 3: %v drops the blocks before round %d, and its synced state ends at epoch %d", b.p.node, below, proof.Epoch)
 		}
-		if repeated := group.NeededHistory(disk.State); below > repeated+1 {
+		if repeated := group.NeededHistory(disk.Facts); below > repeated+1 {
 			b.p.w.fail("promise 3: %v drops the blocks before round %d, and without its certificate would take a copy of epoch %d", b.p.node, below, repeated)
 		}
 	}

@@ -60,18 +60,15 @@ func TestTheOnlyWholeStateOutlivesItsCertificate(t *testing.T) {
 	c.expectStates()
 }
 
-// The second copy is wrong, as after damage to the index.
 func TestAFalseSecondCopyOfACertificateIsNotUsed(t *testing.T) {
 	t.Parallel()
 	c := newCheckpointing(t)
 	n := c.nodes[0]
 	c.pastACheckpoint(1, n)
-	var batch store.Batch
-	key := []byte("\x00replica/spare/\x00\x01")
-	piece := bytes.Clone(n.disk.Synced(key))
-	piece[len(piece)/2] ^= 1
-	batch.Set(key, piece)
-	must(n.disk.State.Write(&batch))
+	const fact = "replica/proofs"
+	proofs := n.disk.Facts.Get(fact)
+	proofs[bytes.Index(proofs, n.proof().Statements[0].Signature[:])] ^= 1
+	must(n.disk.Facts.Put(store.Changes{fact: proofs}))
 	n.disk.Rot([]byte(keyStatus))
 	c.rotten, n.badPages, n.badStatus = true, true, true
 	if n.start(); n.checkpointEpoch() != 0 {

@@ -149,9 +149,7 @@ func TestASignerThatIsNotIntactDoesNotSignAgainARoundThatItKnowsOf(t *testing.T)
 	t.Parallel()
 	c := loseLastBlock(t, true, 5, 6)
 	n := c.nodes[0]
-	var batch store.Batch
-	batch.Set([]byte(store.KeyForgot), nil)
-	must(n.disk.State.Write(&batch))
+	must(n.disk.Facts.Put(store.Changes{store.Forgot: {}}))
 	for range 2 {
 		n.start()
 		c.play(2 * time.Second)

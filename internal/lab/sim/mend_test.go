@@ -115,7 +115,7 @@ func TestAStateOutlivesItsCertificate(t *testing.T) {
 			status := n.disk.Synced([]byte(keyStatus))
 			var batch store.Batch
 			batch.Set([]byte(keyStatus), append([]byte{status[0], status[1] ^ 1}, status[2:]...))
-			batch.Set([]byte(store.KeySuspect), []byte{1})
+			must(n.disk.Facts.Put(store.Changes{store.Suspect: {}}))
 			must(n.disk.State.Write(&batch))
 		},
 	} {

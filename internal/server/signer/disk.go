@@ -50,7 +50,7 @@ func (s *Signer) storeOptions() (store.Options, error) {
 		parser = cut.NewParser(c)
 	}
 	return store.Options{
-		Cache: s.cfg.Cache, Log: s.cfg.Log, Checked: checkpoint.Checked, Vital: group.Vital(), Repeated: group.Repeated(),
+		Cache: s.cfg.Cache, Log: s.cfg.Log, Checked: checkpoint.Checked,
 		Genuine: parser.Genuine, Own: parser.BlocksOf(s.self), Owner: owner(c, s.self+1), Accept: s.cfg.Accept, Tentative: old,
 	}, errors.Join(readErr, err)
 }

@@ -52,7 +52,7 @@ func Found(ctx context.Context, dir string, c *charter.Charter, f Founding) erro
 
 // onlyBlank opens a disk that has no history. That may be of any charter, since a signer may have been started with a draft of it.
 var onlyBlank = store.Options{Owner: store.Owner{Kind: store.Signer}, Accept: func(disk store.Disk) error {
-	if used, err := replica.Used(disk); err != nil || !used {
+	if used, err := group.Used(disk); err != nil || !used {
 		return err
 	}
 	return ErrFounded

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/server/peer"
@@ -116,7 +117,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 }
 
 // send gives each peer its live messages in one call, so that they share a write.
-func (s *Signer) send(out []replica.Outgoing) {
+func (s *Signer) send(out []group.Outgoing) {
 	var peers order.Set
 	for _, m := range out {
 		if m.Bulk {

@@ -17,6 +17,7 @@ import (
 	"syscall"
 
 	"quorate/internal/base/store"
+	"quorate/internal/core/group"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/notary"
 	"quorate/internal/core/order"
@@ -105,7 +106,7 @@ func Start(cfg Config) (*Signer, error) {
 
 // untrustworthy reports whether err means that the disk's contents can't be relied on.
 func untrustworthy(err error) bool {
-	return errors.Is(err, store.ErrCorrupt) || errors.Is(err, replica.ErrDiverged)
+	return errors.Is(err, store.ErrCorrupt) || errors.Is(err, group.ErrDiverged)
 }
 
 // owner is whose a signer's folder is. The member counts from 1, and 0 means any: founding takes no keys.
@@ -128,7 +129,7 @@ func (s *Signer) openSalvaged(cause error) (life, error) {
 	if err != nil {
 		return nil, err
 	}
-	parts, err := store.Salvage(s.cfg.Dir, options, replica.NeededHistory)
+	parts, err := store.Salvage(s.cfg.Dir, options, group.NeededHistory)
 	if err != nil { // only this error is wrapped: a full disk, say, is no reason to set the data aside
 		return nil, fmt.Errorf("%s; salvaging it: %w", cause.Error(), err)
 	} else if len(parts) == 0 {

@@ -13,7 +13,7 @@ import (
 )
 
 // LoseBlocks damages a run of the [Disk.BoundedBlocks] after a power loss: one record gets a flipped bit, and several
-// read as zeros. The real store decides what is left, and what the state is told. So its log, its mark and its
+// read as zeros. The real store decides what is left, and what the facts say. So its log, its mark and its
 // salvage are under test wherever this is used.
 // The second copies that it keeps of its last records are lost too.
 func (d *Disk) LoseBlocks(from, to int) error { return d.damageBlocks(from, to, true) }
@@ -28,19 +28,18 @@ func (d *Disk) damageBlocks(from, to int, andCopies bool) error {
 	if err == nil && andCopies {
 		err = loseCopies(files)
 	}
-	var flags store.Batch
-	var gaps []byte
+	var told store.Facts
 	if err == nil {
-		gaps, err = l.keepSalvaged(files, &flags)
+		told, err = l.keepSalvaged(files)
 	}
 	d.mu.Unlock()
-	if err == nil && flags.Len() > 0 {
-		err = errors.Join(d.State.Write(&flags), d.State.Sync())
+	if err == nil && told.Get(store.Forgot) != nil {
+		err = d.Facts.Put(store.Changes{store.Forgot: {}})
 	}
-	if err != nil || gaps == nil {
+	if err != nil || told.Get(store.Gaps) == nil {
 		return err
 	}
-	return store.RaiseGaps(d.State, store.DecodeBounds(gaps))
+	return store.RaiseGaps(d.Facts, store.DecodeBounds(told.Get(store.Gaps)))
 }
 
 // BoundedBlocks returns the records of the log of blocks that its bounds hold for.
@@ -116,9 +115,9 @@ func writeFile(files vfs.FS, path string, content []byte) error {
 }
 
 // keepSalvaged opens a damaged copy as a signer does, and keeps the records that it still has.
-func (l *log) keepSalvaged(files vfs.FS, flags *store.Batch) (gaps []byte, err error) {
+func (l *log) keepSalvaged(files vfs.FS) (store.Facts, error) {
 	o := store.Options{FS: files, Genuine: func(uint64, []byte) bool { return true }, Own: func([]byte) bool { return false }}
-	if _, err := store.Salvage(copyDir, o, func(store.Reader) uint64 { return 0 }); err != nil {
+	if _, err := store.Salvage(copyDir, o, func(store.Facts) uint64 { return 0 }); err != nil {
 		return nil, err
 	}
 	f, err := store.Open(copyDir, o)
@@ -133,12 +132,7 @@ func (l *log) keepSalvaged(files vfs.FS, flags *store.Batch) (gaps []byte, err e
 	})
 	l.records, l.size, l.unsynced, l.markedRecords = kept, size(kept), 0, 0
 	l.reopen()
-	forgot, forgotErr := f.State.Get([]byte(store.KeyForgot))
-	if forgot != nil {
-		flags.Set([]byte(store.KeyForgot), nil)
-	}
-	gaps, err = f.State.Get([]byte(store.KeyGaps))
-	return gaps, errors.Join(readErr, forgotErr, err, f.Close())
+	return f.Facts, errors.Join(readErr, f.Close())
 }
 
 func readFile(files vfs.FS, path string) ([]byte, error) {

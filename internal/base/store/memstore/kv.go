@@ -66,8 +66,6 @@ func (s *kv) Sync() error {
 	return s.do("sync", func() { s.synced, s.unsynced = s.live.Clone(), nil })
 }
 
-func (s *kv) Flush() error { return s.Sync() }
-
 func (s *kv) Snapshot() store.Snapshot {
 	s.disk.mu.Lock()
 	defer s.disk.mu.Unlock()

@@ -1,0 +1,46 @@
+package group
+
+import (
+	"encoding/binary"
+
+	"quorate/internal/base/store"
+)
+
+// What only this member knows of itself. These lie in the superblock, so that all in the state can be fetched again.
+const (
+	// factIntegrity is an [Integrity]; absent, it is NotIntact. While there are gaps, their bounds follow.
+	factIntegrity store.Fact = "replica/witness"
+	// factGaps holds bounds for all the gaps that the logs have had. They outlast the repair, because a signer
+	// may get past a gap without the blocks that were in it, and the log's own bounds then say nothing of those.
+	factGaps store.Fact = "replica/gaps"
+	// factHalt holds the cause for which the signer has halted.
+	factHalt store.Fact = "replica/halt"
+	// factMark is the signer's own [Machine.Mark].
+	factMark store.Fact = "replica/mark"
+	// factFloor begins with the epoch of the last checkpoint that the signer has relied on to be durable. The logs
+	// may lack what came before it.
+	factFloor store.Fact = "replica/epoch"
+	// factProofs repeats the proofs of the latest stored checkpoints, newest first: see [withProof].
+	factProofs store.Fact = "replica/proofs"
+)
+
+// NeededHistory returns the first epoch of which a start needs the history, for [store.Salvage].
+func NeededHistory(facts store.Facts) uint64 {
+	epoch, _ := binary.Uvarint(facts.Get(factFloor))
+	return epoch
+}
+
+// relyOn makes the state durable, and then raises the floor to its checkpoint's epoch.
+//
+// A [Sync] may run beside the member. If that takes the floor back for a moment, it is still as high as all that was pruned.
+func relyOn(disk store.Disk, epoch uint64) error {
+	if err := disk.State.Sync(); err != nil {
+		return err
+	}
+	return disk.Facts.Put(store.Changes{factFloor: binary.AppendUvarint(nil, max(epoch, NeededHistory(disk.Facts)))})
+}
+
+// put stores a fact durably, and reports whether it could.
+func (e *env) put(fact store.Fact, value []byte) bool {
+	return e.err == nil && e.OK(e.disk.Facts.Put(store.Changes{fact: value}))
+}
