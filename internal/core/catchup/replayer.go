@@ -3,7 +3,6 @@ package catchup
 import (
 	"time"
 
-	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 )
 
@@ -18,7 +17,6 @@ type Replayer struct {
 	Config
 	sources
 	from     []receipt.Head // by peer: what its query follows on from
-	unfit    []receipt.Head // by peer: the last head that its history didn't follow from, if any
 	hedgeAt  time.Time      // when to ask another peer; zero once a query has closed
 	thriving time.Time      // when a whole chunk last came
 	striding bool           // the last query that closed brought a whole chunk of many epochs
@@ -29,7 +27,7 @@ type Replayer struct {
 // NewReplayer returns a Replayer whose query ids count up from seed.
 func NewReplayer(cfg Config, seed uint64) *Replayer {
 	size := len(cfg.Group.Keys)
-	return &Replayer{Config: cfg, sources: newSources(cfg, seed), from: make([]receipt.Head, size), unfit: make([]receipt.Head, size)}
+	return &Replayer{Config: cfg, sources: newSources(cfg, seed), from: make([]receipt.Head, size)}
 }
 
 // Advance returns any history that has come after head, which is the signer's own, and the queries to
@@ -71,7 +69,6 @@ func (r *Replayer) take(now time.Time, peer int, next uint64) History {
 	switch {
 	case !ok && len(body) > 0:
 		p.failed(now, lieRest)
-		r.unfit[peer] = r.from[peer]
 	case h.size < q.Size/2 || len(h.Links) > 2*r.CheckpointEpochs:
 		p.failed(now, failureRest)
 	default:
@@ -80,16 +77,6 @@ func (r *Replayer) take(now time.Time, peer int, next uint64) History {
 	}
 	r.denied = r.denied || !ok
 	return h
-}
-
-// Unfit returns the peers that have given history which is not certified to follow from head. They lie, or have another.
-func (r *Replayer) Unfit(head receipt.Head) (peers order.Set) {
-	for peer, from := range r.unfit {
-		if from == head {
-			peers = peers.With(peer)
-		}
-	}
-	return peers
 }
 
 // Copied forgets that history was not to be had: after a copy of the state, other epochs are needed.

@@ -55,7 +55,7 @@ func (s *State) Execute(now time.Time) {
 		return
 	}
 	s.storage.commit(now, s.outcomes, s.machine.Mark())
-	if s.outcomes.Contradicted() || s.recovery.abandoned(s.order) {
+	if s.outcomes.Contradicted() {
 		s.OK(ErrDiverged)
 	}
 }

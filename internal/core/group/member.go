@@ -140,7 +140,7 @@ func (m *Member) Decide(now time.Time) {
 	if m.state != nil {
 		m.state.Execute(now)
 	}
-	m.Run(now, m.catchUp)
+	m.Run(now, m.weighWords, m.catchUp)
 }
 
 // Finish ends a turn. An error is final: the caller closes the member, and sends nothing more.

@@ -86,6 +86,7 @@ func Open(now time.Time, cfg Config, disk store.Disk, app Application, out *Outb
 	m.OK(e.reviewDamage())
 	e.quarantine = e.readQuarantine()
 	m.recovery = newRecovery(cfg.Charter, self, disk.Facts.Get(factIntegrity), cfg.Incarnation)
+	m.recovery.copied = disk.Facts.Get(store.Copied) != nil
 	m.repairer = repairer{
 		env: e, recovery: &m.recovery, damaged: map[string]checkpoint.Harm{},
 		mender: catchup.NewMender(catching, disk.State, cfg.Incarnation+1<<61),

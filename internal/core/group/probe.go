@@ -39,6 +39,7 @@ func (p *prober) query(now time.Time, m mode, peer int) {
 func (p *prober) tell(now time.Time, m mode, peer int, ask bool, question uint64) {
 	s := PeerStatus{Era: p.parser.eraName(), Ask: ask, Question: question, Incarnation: p.cfg.Incarnation, Trouble: p.trouble}
 	if !p.shuns(peer) {
+		s.Copied, s.Vouches = p.recovery.copied, p.recovery.vouches
 		m.describe(now, peer, &s)
 	}
 	p.send(peer, s)

@@ -3,6 +3,7 @@ package group
 import (
 	"time"
 
+	"quorate/internal/base/store"
 	"quorate/internal/core/checkpoint"
 )
 
@@ -24,6 +25,9 @@ func (s *State) Recover(now time.Time) {
 		if rc.integrity == NotIntact {
 			s.storeIntegrity(Provisional)
 		}
+		if rc.copied && s.syncHeld() && s.put(store.Copied, nil) {
+			rc.copied = false
+		}
 		rc.settle(s.order)
 		s.Wake(now)
 	case rc.stage == Settling && s.outcomes.Attested() >= rc.settledBy:
@@ -37,10 +41,14 @@ func (s *State) Recover(now time.Time) {
 	}
 }
 
-// storeIntegrity first syncs all that the signer is to answer for.
-func (s *State) storeIntegrity(w Integrity) {
+// syncHeld syncs all that the signer is to answer for as an intact peer.
+func (s *State) syncHeld() bool {
 	s.storeAccepted()
-	if s.storage.syncLogs() && w != s.recovery.integrity && s.put(factIntegrity, []byte{byte(w)}) {
+	return s.storage.syncLogs()
+}
+
+func (s *State) storeIntegrity(w Integrity) {
+	if s.syncHeld() && w != s.recovery.integrity && s.put(factIntegrity, []byte{byte(w)}) {
 		s.recovery.integrity = w
 	}
 }

@@ -21,7 +21,7 @@ const (
 
 // Stage is how far a signer has recovered since its start, or since it copied a state.
 //
-// A disk can't tell that it is old, so every start passes through all of them.
+// A disk can't always tell that it is old, so every start passes through all of them.
 // A Stage only rises while a state is loaded.
 type Stage uint8
 
@@ -51,6 +51,7 @@ type recovery struct {
 	stage     Stage
 	integrity Integrity
 	gaps      *gaps // nil unless the signer has yet to make up for some
+	copying
 
 	peerStatuses []PeerStatus // by peer: the latest
 	vetted       order.Set    // the peers that are sure of their history, in their present runs
@@ -79,7 +80,8 @@ func (rc *recovery) hear(from int, s PeerStatus) {
 	}
 	rc.peerStatuses[from], rc.backfill.unused = s, rc.backfill.unused.With(from)
 	counts := s.Integrity == Intact || s.Integrity == Provisional && rc.integrity != NotIntact
-	if counts && !s.Ask && rc.stage <= Levelling {
+	original := !s.Copied || rc.excused
+	if counts && original && !s.Ask && rc.stage <= Levelling {
 		rc.questions.answer(from, s)
 	}
 }
@@ -109,21 +111,6 @@ func (rc *recovery) elsewhere(o *order.Orderer) (peers order.Set) {
 	return peers
 }
 
-// abandoned reports whether the group has passed the signer on another history, of which it is sure. The signer would
-// never meet that as dissent, since it orders none of their blocks. For greater distances, see [Standing.Unfit].
-func (rc *recovery) abandoned(o *order.Orderer) bool {
-	passed := 0
-	for peer := range (rc.elsewhere(o) & rc.vetted).All() {
-		if rc.latest[peer].Round >= o.Next() {
-			passed++
-		}
-	}
-	return passed >= rc.overruling()
-}
-
-// overruling returns how many peers it takes for the signer to give way, as with dissent.
-func (rc *recovery) overruling() int { return max(rc.charter.Quorum()-1, rc.charter.WeakQuorum()) }
-
 // ahead returns an epoch that enough peers have reached to include an honest one.
 func (rc *recovery) ahead() uint64 {
 	return rc.vouched(func(s *PeerStatus) uint64 { return s.Frontier.Next })
@@ -148,7 +135,7 @@ func (rc *recovery) vouched(claim func(*PeerStatus) uint64) uint64 {
 // level reports whether the signer holds what enough intact peers hold.
 func (rc *recovery) level(o *order.Orderer) bool {
 	invariant.Assert(rc.stage == Levelling, "only a levelling signer matches intact peers")
-	return rc.questions.match(o) >= rc.charter.Quorum()-1 && rc.gaps == nil
+	return rc.questions.match(o) >= rc.witnesses() && rc.gaps == nil
 }
 
 // settle begins the settling. The signer stays out of the rounds below the one that it has reached,

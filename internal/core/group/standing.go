@@ -42,22 +42,6 @@ func (s *Standing) Sure() order.Set { return s.recovery.vetted & s.transfer.peer
 // Enough returns how many peers include an honest one. Where all of them may lie, it is all of them.
 func (s *Standing) Enough() int { return s.recovery.enough() }
 
-// Overruling returns how many peers it takes for the member to give up its history.
-func (s *Standing) Overruling() int { return s.recovery.overruling() }
-
-// Unfit returns the peers that serve history which doesn't follow from the member's head.
-func (s *Standing) Unfit() order.Set { return s.transfer.replayer.Unfit(s.outcomes.Head()) }
-
-// Trailing returns the peers whose last status showed an earlier state than the member's.
-func (s *Standing) Trailing() (peers order.Set) {
-	for peer := range s.transfer.peers.All() {
-		if next := s.recovery.peerStatuses[peer].Frontier.Next; next > 0 && next < s.order.Next() {
-			peers = peers.With(peer)
-		}
-	}
-	return peers
-}
-
 // MovedAt returns when the last epoch was applied.
 func (s *Standing) MovedAt() time.Time { return s.movedAt }
 

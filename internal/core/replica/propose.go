@@ -8,6 +8,7 @@ import (
 	"quorate/internal/core/group"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
 )
 
 // proposer puts together what the signer tells its peers: its blocks, and the forecasts and notices between them.
@@ -42,7 +43,7 @@ func (r *running) propose(now time.Time) bool {
 	if r.Err() != nil {
 		return false
 	}
-	p, c := r.proposer.fill(now)
+	p, c := r.proposer.fill(now, r.pauseAfterMove(now))
 	urgent := len(p.batches)+len(p.controlCalls) > 0 || p.news.View || r.demand.endsGathering(now)
 	ref, ok := r.state.Propose(now, group.Proposal{Payload: c.Append(nil), Content: c, Confirmed: r.proposer.confirmed(), Urgent: urgent})
 	if !ok {
@@ -55,10 +56,10 @@ func (r *running) propose(now time.Time) bool {
 	return true
 }
 
-// fill takes the contents of the signer's next block.
-func (pr *proposer) fill(now time.Time) (*proposal, *Content) {
+// fill takes the contents of the signer's next block, which begin with its own approvals.
+func (pr *proposer) fill(now time.Time, own []*charter.Approval) (*proposal, *Content) {
 	p := &proposal{at: now}
-	payload := &treasury.Payload{Speaks: treasury.Version, Clock: max(now.UnixMilli(), 0), Vote: pr.treasury.Vote()}
+	payload := &treasury.Payload{Speaks: treasury.Version, Clock: max(now.UnixMilli(), 0), Vote: pr.treasury.Vote(), Approvals: own}
 	p.batches = pr.admission.takeBatches(now)
 	for _, c := range p.batches {
 		payload.Batches = append(payload.Batches, c.batch)

@@ -96,7 +96,7 @@ func (r *Replica) Advance(now time.Time) (Effects, error) {
 	invariant.Assert((r.running == nil) == (r.member.State() == nil), "a signer runs exactly while its member has a state")
 	if s := r.running; s != nil {
 		r.Run(now, s.follow, s.answerer.lookAgain, s.makeRounds, s.proposer.notify, s.state.Recover)
-		r.Run(now, s.release, s.storeHalt, s.inquiry.advance, s.cosign, s.confirmations.trim, s.calls.expire)
+		r.Run(now, s.release, s.storeHalt, s.cosign, s.confirmations.trim, s.calls.expire)
 	}
 	r.Run(now, r.checkHealth)
 	shared, err := r.member.Finish(now)

@@ -30,7 +30,7 @@ func (r *Replica) Report(now time.Time) Report {
 	report := Report{Latest: make([]uint64, r.cfg.Charter.Size()), Counts: Counts{r.member.Counts(), r.reproposed}}
 	report.Stalls, report.Intact = r.Stalls(now), r.member.Integrity() == group.Intact
 	if r.running == nil {
-		report.Phase, report.Detail = r.member.Stateless()
+		report.Phase, report.Detail = r.stateless()
 	} else {
 		r.running.report(now, &report)
 	}
@@ -53,6 +53,8 @@ func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 	switch s := d.standing; {
 	case d.readiness.halted(now) != "":
 		return "halted", d.readiness.halted(now)
+	case s.Copies().Restored && !d.readiness.ready(now):
+		return string(Restored), d.restored(s.Copies())
 	case s.Copying() != "" && d.readiness.unavailable(now) != nil:
 		return "snapshot", s.Copying()
 	case s.Behind():

@@ -34,7 +34,6 @@ type running struct {
 	answerer  *answerer
 	index     *readIndex
 	waiters   *waiters
-	inquiry   *inquiry
 	marks     *marks
 
 	meter     *meter
@@ -71,7 +70,6 @@ func (r *Replica) assemble(now time.Time, state *group.State, t *treasury.Treasu
 		env: r.env, order: s.order, standing: s.standing, treasury: t,
 		readiness: s.readiness, monitor: s.monitor, follower: s.follower, cosigner: s.cosigner,
 	}
-	s.inquiry = &inquiry{env: r.env, order: s.order, standing: s.standing, treasury: t, last: &r.lastPoll}
 	s.assembleCalls(&r.lastPoll)
 	s.health = &healthCheck{
 		env: r.env, order: s.order, outcomes: state.Outcomes(), standing: s.standing, treasury: t,
@@ -150,7 +148,6 @@ func (r *running) receive(now time.Time, from int, m Message) {
 		}
 	case Index:
 		r.index.hear(from, m)
-		r.inquiry.hear(from, m)
 	}
 }
 

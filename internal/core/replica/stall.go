@@ -18,6 +18,7 @@ type Cause string
 // The causes.
 const (
 	Halted        Cause = "halted"
+	Restored      Cause = "restored"
 	Recovering    Cause = "recovering"
 	NoQuorum      Cause = "no-quorum"
 	NoLedger      Cause = "no-ledger"
@@ -32,7 +33,7 @@ const (
 )
 
 // Causes lists them all.
-var Causes = []Cause{Halted, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, Unresponsive}
+var Causes = []Cause{Halted, Restored, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, Unresponsive}
 
 // Stall is a cause, and its particulars in words for a person.
 type Stall struct {
@@ -60,10 +61,25 @@ func (r *Replica) Ready(now time.Time) bool {
 // statuses, health, the metrics and the log all take their reasons from here.
 func (r *Replica) Stalls(now time.Time) []Stall {
 	if r.running == nil {
-		_, detail := r.member.Stateless()
-		return []Stall{{Recovering, detail}}
+		return stallOfPhase(r.stateless())
 	}
 	return r.running.diagnosis.stalls(now)
+}
+
+// stateless is the phase of a signer that has no state.
+func (r *Replica) stateless() (phase, detail string) {
+	if c := r.member.Copies(); c.Restored {
+		return string(Restored), r.restored(c)
+	}
+	return r.member.Stateless()
+}
+
+// stallOfPhase is for a signer that is not ready.
+func stallOfPhase(phase, detail string) []Stall {
+	if cause := Cause(phase); cause == Halted || cause == Restored || cause == NoQuorum {
+		return []Stall{{cause, detail}}
+	}
+	return []Stall{{Recovering, detail}}
 }
 
 // diagnosis puts into words why a running signer is not ready, or why payments stand still.
@@ -80,11 +96,7 @@ type diagnosis struct {
 
 func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 	if !d.readiness.ready(now) {
-		phase, detail := d.phase(now)
-		if cause := Cause(phase); cause == Halted || cause == NoQuorum {
-			return []Stall{{cause, detail}}
-		}
-		return []Stall{{Recovering, detail}}
+		return stallOfPhase(d.phase(now))
 	}
 	if s := d.ledgerStall(now); s.Cause != "" {
 		if s.Cause == NoLedger || s.Cause == NoLedgerHere {

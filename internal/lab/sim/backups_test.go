@@ -11,7 +11,6 @@ import (
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
-	"quorate/internal/lab/knownbug"
 )
 
 func TestARestoredGroupTakesNothingNewAndHarmsNoNewerDisk(t *testing.T) {
@@ -105,12 +104,13 @@ func wantLookalikeOpen(c *calm, forgotten *version, why string) {
 func TestNewerDisksOrderNothingFromAnAbandonedHistory(t *testing.T) {
 	t.Parallel()
 	for _, lead := range []int{2, 10, 40, 300, -20, -100, -340} {
-		abandonAHistory(t, lead)
+		abandonAHistory(t, lead, false)
 	}
+	abandonAHistory(t, -100, true)
 }
 
-// The abandoned history has so many more epochs, or fewer, than the newer disks.
-func abandonAHistory(t *testing.T, lead int) {
+// The abandoned history has so many more epochs, or fewer, than the newer disks. Copies make none, and need no operator.
+func abandonAHistory(t *testing.T, lead int, copies bool) {
 	c := newCalm(t, 1, 1000)
 	c.payNew(1)
 	backups := c.copyDisks()
@@ -120,7 +120,7 @@ func abandonAHistory(t *testing.T, lead int) {
 	c.check.restored = true
 	resumeLedger := c.stopLedger()
 	for i, n := range c.nodes {
-		n.replaceDisk(backups[i])
+		n.replaceDisk(restoredFrom(backups[i], copies))
 		n.start()
 	}
 	c.outgrow(uint64(int(newest) + lead))
@@ -143,9 +143,44 @@ func abandonAHistory(t *testing.T, lead int) {
 		record, _ := n.process.replica.Treasury().Lookup(v.requester, v.id)
 		return record.Status != request.Confirmed
 	}
+	if !c.retryUntil(func() bool { c.chase(); return !slices.ContainsFunc(c.nodes[:6], unpaid) }) {
+		t.Fatalf("after a lead of %d, the newer disks don't pay (%v):\n%s", lead, c.Err, c.describe())
+	}
+	if !copies {
+		c.emptyIfStranded(6, v)
+	}
 	if !c.retryUntil(func() bool { c.chase(); return !slices.ContainsFunc(c.nodes, unpaid) }) || c.Err != nil {
 		t.Errorf("after a lead of %d, not all seven are ready and have a new payment (%v):\n%s", lead, c.Err, c.describe())
 	}
+}
+
+// restoredFrom returns a backup as a copy of its files, or as an image of its disk, which can't tell that it is one.
+func restoredFrom(backup *memstore.Disk, copied bool) *memstore.Disk {
+	if copied {
+		return backup.Copy()
+	}
+	return backup
+}
+
+// emptyIfStranded checks that a signer on an abandoned history doesn't deny a paid request. If it can't answer,
+// its operator starts it empty.
+func (c *calm) emptyIfStranded(signer int, paid *version) {
+	n, answered := c.nodes[signer], false
+	n.call(func(p *process, now time.Time) {
+		p.replica.Lookup(now, paid.requester, []string{paid.id}, func(records []request.Record, err error) {
+			if answered = err == nil; answered && records[0].Status != request.Confirmed {
+				c.t.Errorf("%v says that a paid request is %v", n, records[0].Status)
+			}
+		})
+	})
+	if c.play(15 * time.Second); answered {
+		return
+	}
+	if r := c.report(signer); r.Ready {
+		c.t.Errorf("%v answers nobody, and says that it is ready", n)
+	}
+	n.wipe()
+	n.start()
 }
 
 // The restored group has forgotten no payment, so it passes the ledger's check. The newer disk may know of requests all the same.
@@ -176,7 +211,7 @@ func TestANewerDiskThatIsAheadKeepsItsDataAmongRestoredOnes(t *testing.T) {
 const catchingUp, stillRestored = 5, 6
 
 // catchUpBesideARestoredSigner puts five newer disks back, and an empty one. That and the restored one don't reach the first few.
-func catchUpBesideARestoredSigner(t *testing.T, unreached int) (c *calm, heal func()) {
+func catchUpBesideARestoredSigner(t *testing.T, unreached int, copies bool) (c *calm, heal func()) {
 	c = newCalm(t, 1, 1000)
 	c.payNew(1)
 	backups := c.copyDisks()
@@ -185,7 +220,7 @@ func catchUpBesideARestoredSigner(t *testing.T, unreached int) (c *calm, heal fu
 	c.check.restored = true
 	resumeLedger := c.stopLedger()
 	for i, n := range c.nodes {
-		n.replaceDisk(backups[i])
+		n.replaceDisk(restoredFrom(backups[i], copies))
 		n.start()
 	}
 	c.outgrow(c.report(0).Epoch + 2000)
@@ -204,8 +239,8 @@ func catchUpBesideARestoredSigner(t *testing.T, unreached int) (c *calm, heal fu
 
 // The signer with an empty disk is one of the two faults. But it should not be handed a history that the rest have abandoned.
 func TestASignerThatCatchesUpDoesNotFollowARestoredOne(t *testing.T) {
-	knownbug.Expect(t, `it has followed the restored signer to epoch \d{4}, .*\(<nil>\)`)
-	c, _ := catchUpBesideARestoredSigner(t, 5)
+	t.Parallel()
+	c, _ := catchUpBesideARestoredSigner(t, 5, true)
 	if own, group := c.report(catchingUp).Epoch, c.report(0).Epoch; own > group || c.Err != nil {
 		t.Errorf("it has followed the restored signer to epoch %d, and the group is at %d (%v)", own, group, c.Err)
 	}
@@ -214,13 +249,14 @@ func TestASignerThatCatchesUpDoesNotFollowARestoredOne(t *testing.T) {
 func TestASignerThatFollowedARestoredOneServesNobodyAndComesBack(t *testing.T) {
 	t.Parallel()
 	for _, unreached := range []int{5, 2} {
-		c, heal := catchUpBesideARestoredSigner(t, unreached)
+		c, heal := catchUpBesideARestoredSigner(t, unreached, false)
 		c.nodes[catchingUp].diverged = true // it may give way
 		if r := c.report(catchingUp); r.Ready && r.Epoch > c.report(0).Epoch {
 			t.Errorf("out of reach of %d, it is ready at epoch %d", unreached, r.Epoch)
 		}
 		heal()
 		c.readBalance(c.nodes[0])
+		c.emptyIfStranded(catchingUp, c.clients.requests[1].versions[0])
 		c.play(15 * time.Second)
 		if r := c.report(catchingUp); !r.Ready || r.Epoch > c.report(0).Epoch || c.Err != nil {
 			t.Errorf("once it reaches the other %d too, it is %s (%v):\n%s", unreached, r.Phase, c.Err, c.describe())
@@ -231,7 +267,6 @@ func TestASignerThatFollowedARestoredOneServesNobodyAndComesBack(t *testing.T) {
 // The outcome depends on the links' delays, so it tries several.
 func TestALiarWithARestoredSignersBlocksSplitsNoNewerDisks(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `signer [0-4] stopped for no good reason: this signer derives another state`)
 	for seed := range uint64(10) {
 		if err := buildOnAbandonedBlocks(t, seed); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
@@ -245,6 +280,9 @@ func buildOnAbandonedBlocks(t *testing.T, seed uint64) error {
 	const liar = 5
 	c := newCalm(t, seed, 1000)
 	abandoned := c.abandonBesideALiar(liar)
+	if len(abandoned) > 0 {
+		t.Errorf("the restored signers have made blocks in %d rounds", len(abandoned))
+	}
 	for from := range liar {
 		for to := range liar {
 			c.net.links[from][to].delay = c.between(time.Millisecond, 12*time.Millisecond)
@@ -291,7 +329,7 @@ func (c *calm) abandonBesideALiar(liar int) (abandoned map[uint64]map[int]*order
 	resumeLedger := c.stopLedger()
 	clear(c.rounds)
 	for i, n := range c.nodes {
-		if n.replaceDisk(backups[i]); i != liar {
+		if n.replaceDisk(backups[i].Copy()); i != liar {
 			n.start()
 		}
 	}
@@ -307,11 +345,10 @@ func (c *calm) abandonBesideALiar(liar int) (abandoned map[uint64]map[int]*order
 	return abandoned
 }
 
-// The five fit the ledger, since the request that they have forgotten was never paid. To the newer disk they look like a sound
-// group beside which it was restored itself.
+// The five fit the ledger, since the request that they have forgotten was never paid. If they went on, they would look to the
+// newer disk like a sound group beside which it was restored itself.
 func TestALoneNewerDiskKeepsItsRequestAmongRestoredOnesThatPassIt(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `signer 0 no longer has the request, and the disk that it set aside has it as committed \(<nil>\)`)
 	c := newCalm(t, 1, 1000)
 	c.payNew(1)
 	backups := c.copyDisks()
@@ -326,11 +363,11 @@ func TestALoneNewerDiskKeepsItsRequestAmongRestoredOnesThatPassIt(t *testing.T) 
 	c.nodes[0].replaceDisk(newer)
 	c.nodes[0].diverged = true // it may give way
 	for i, n := range c.nodes[1:] {
-		n.replaceDisk(backups[i+1])
+		n.replaceDisk(backups[i+1].Copy())
 		n.start()
 	}
 	resumeLedger()
-	for c.report(1).Epoch < newest+30 && c.Err == nil {
+	for end := c.now + time.Minute; c.now < end && c.report(1).Epoch < newest+30 && c.Err == nil; {
 		c.readBalance(c.nodes[1])
 		c.play(100 * time.Millisecond)
 	}

@@ -240,7 +240,9 @@ func (w *world) spoil(n *node, harm func(*node)) func() {
 }
 
 func (n *node) restoreBackup() {
-	if n.backup != nil {
+	if n.backup != nil && n.w.copiesFolders() {
+		n.replaceDisk(n.backup.Copy())
+	} else if n.backup != nil {
 		n.replaceDisk(n.backup.Clone())
 	}
 }

@@ -81,6 +81,8 @@ func (s *scenario) command(verb string, args []string) {
 		"wipe":        (*node).wipe,
 		"back-up":     func(n *node) { n.backup = n.disk.Clone() },
 		"old-disk":    (*node).restoreBackup,
+		"copied-disk": func(n *node) { n.replaceDisk(n.backup.Copy()) },
+		"vouch":       (*node).vouch,
 		"clock-ahead": func(n *node) { n.setClock(365 * 24 * time.Hour) },
 		"clock-right": func(n *node) { n.setClock(0) },
 		"spring":      func(n *node) { n.liar.spring(order.Everyone(s.size)) },

@@ -97,6 +97,9 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		pick(w, w.restoreWholeGroup, w.restoreLedger)()
 		return
 	}
+	if w.movesHouse() {
+		w.moveHouse()
+	}
 	w.idles = w.oneIn(3)
 	w.chooseLiars()
 	w.storm(stormEpochs)

@@ -251,9 +251,7 @@ func wantRestarted(t *testing.T, g *signertest.Group) {
 	}
 }
 
-// Nothing tells whether the lost batches changed their integrity.
 func TestFourSignersOutliveTheLossOfTheirTablesAndLastBatches(t *testing.T) {
-	knownbug.Expect(t, "the group has stopped.*level with . of the 4 witnesses")
 	g := signertest.Start(t)
 	g.Pay("first")
 	restartAll(t, g, func(i int) {

@@ -34,7 +34,7 @@ func (d *diary) notePhase(now time.Time, phase, detail string) {
 	}
 	d.phase, d.loggedAt = phase, now
 	switch replica.Cause(phase) {
-	case replica.Halted:
+	case replica.Halted, replica.Restored:
 		d.log.Error(phase, "detail", detail)
 	case replica.NoQuorum:
 		d.log.Warn(phase, "detail", detail)

@@ -71,7 +71,10 @@ func (s *Signer) newLife() (life, error) {
 	}
 	fingerprint := s.cfg.Charter.Fingerprint()
 	d.filters = s.cfg.Filters.NewCache(d.folder.Dir(), fingerprint[:], d.folder.State, s.cfg.Log)
-	l, err := s.lifeOn(d)
+	var l life
+	if _, err = takeMoved(s.cfg.Dir); err == nil {
+		l, err = s.lifeOn(d)
+	}
 	if err == nil && lifted != nil {
 		err = os.Remove(liftFile)
 	}

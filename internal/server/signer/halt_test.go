@@ -4,9 +4,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
 	"quorate/internal/server/signer"
 	"quorate/internal/server/signer/signertest"
 )
@@ -23,6 +25,10 @@ func TestAHaltOnAnUnknownSpendLastsUntilTheOperatorsLiftIt(t *testing.T) {
 		check(t, os.RemoveAll(g.Dirs[i]))
 		check(t, os.Rename(filepath.Join(backups, g.Dirs[i]), g.Dirs[i]))
 	})
+	g.Await("they know that they are copies", everyone, stalled(replica.Restored, ""))
+	for _, dir := range g.Dirs[:g.Charter.Quorum()] { // wrongly
+		check(t, signer.Vouch(t.Context(), dir))
+	}
 	g.Await("they halt", everyone, stalled(replica.Halted, ""))
 	for i := range signertest.Size {
 		if stalled(replica.Halted, spend)(g.Signer(i).Health()) {
@@ -37,6 +43,12 @@ func TestAHaltOnAnUnknownSpendLastsUntilTheOperatorsLiftIt(t *testing.T) {
 	lift("another")
 	g.Await("they stay halted, though the ledger no longer shows the spend", everyone, stalled(replica.Halted, ""))
 	lift(spend)
+	g.Await("they are paused, as after any move", everyone, stalled(replica.Paused, ""))
+	for _, keys := range g.Keys[:g.Charter.Quorum()] {
+		vote, err := g.Charter.Approve(keys.Identity, charter.Change{Action: charter.Resume, Version: g.Signer(0).RulesVersion()}, time.Now().Add(time.Hour))
+		check(t, err)
+		check(t, g.Signer(0).Approve(t.Context(), vote))
+	}
 	g.Pay("after")
 	restartAll(t, g, func(int) {})
 	g.Pay("after a restart")

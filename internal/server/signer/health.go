@@ -12,7 +12,7 @@ import (
 // Health describes a signer as it sees itself. It is for operators, and promises nothing to clients.
 type Health struct {
 	Member int
-	Phase  string // recovering, catching-up, snapshot, ready, no-quorum, halted, unresponsive or stopped
+	Phase  string // recovering, catching-up, snapshot, ready, no-quorum, restored, halted, unresponsive or stopped
 	Detail string
 	Stalls []replica.Stall // what keeps payments from going through
 

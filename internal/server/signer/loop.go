@@ -85,6 +85,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		for _, e := range events {
 			e(l, now)
 		}
+		l.hearOperator(now)
 		l.takeCalls(now)
 		advanced := time.Now()
 		out, err := l.replica.Advance(advanced)

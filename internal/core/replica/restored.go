@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"quorate/internal/core/group"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+)
+
+var errRestored = unknownOutcome(request.CodeRecovering, "the group was restored from copies of its data folders, and waits for its operators")
+
+// Restored reports whether too many of the group's folders are copies for it to go on by itself.
+func (r *Replica) Restored() bool { return r.member.Copies().Restored }
+
+// Vouch takes the word of the signer's operator that those folders were only moved.
+func (r *Replica) Vouch(now time.Time) { r.member.Vouch(now) }
+
+// pauseAfterMove returns the signer's own vote to pause, if its next block must carry one.
+//
+// The operators may be wrong that the copies lack nothing, and a lost change of the rules leaves no trace. So the group
+// starts paused. The votes are in the signers' first blocks, which are ordered before any of them takes a request.
+func (r *running) pauseAfterMove(now time.Time) []*charter.Approval {
+	if !r.state.Moved() {
+		return nil
+	}
+	pause := charter.Change{Action: charter.Pause, Version: r.treasury.RulesVersion()}
+	vote, err := r.cfg.Charter.Approve(r.cfg.Identity, pause, now.Add(24*time.Hour))
+	if r.OK(err) && r.treasury.Wants(vote) {
+		return []*charter.Approval{vote}
+	}
+	if r.standing.Stage() == group.Sound { // until then a resume may be among the blocks that the copies left unordered
+		r.state.Cautioned()
+	}
+	return nil
+}
+
+// restored explains that phase.
+func (e *env) restored(c group.Copies) string {
+	text := fmt.Sprintf("the data folders of %s are copies, and too few signers on originals are here to bring them up to date. "+
+		"Start any that still have theirs. If the copies were only moved, %d operators run 'quorate moved'. "+
+		"If they are backups, salvage the group", e.names(c.Members), e.cfg.Charter.Quorum())
+	if c.Vouched != 0 {
+		text += "; these have said that they were moved: " + e.names(c.Vouched)
+	}
+	return text
+}
