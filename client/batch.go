@@ -125,6 +125,7 @@ func (b *batch) try() try[answers] {
 		now := time.Now()
 		return slices.ContainsFunc(calls, func(c *call) bool { return c.withdrawn(now) })
 	}
+	m.answered = func(header http.Header) { c.hearOutage(calls[0].batcher, header) }
 	return func(ctx context.Context, e *endpoint) (answers, error) {
 		var got wire.Results
 		defer borrowResults(&got)()
@@ -140,6 +141,15 @@ func (b *batch) try() try[answers] {
 			c.router.shun(e.signer)
 		}
 		return answers{calls, t.words}, nil
+	}
+}
+
+func (c *Client) hearOutage(l *batcher, header http.Header) {
+	if began, ended := wire.ParseOutage(header.Get(wire.HeaderOutage)); began > ended {
+		now := time.Now()
+		c.book.mu.Lock()
+		defer c.book.mu.Unlock()
+		l.gauge.skip(now.Add(-began), now.Add(-ended))
 	}
 }
 

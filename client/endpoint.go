@@ -75,6 +75,8 @@ type message struct {
 	header http.Header // nil to send the read credential
 	// withdrawn is set if the body has an effect. It reports that a caller has stopped wanting that.
 	withdrawn func() bool
+	// answered, if set, gets the header of a successful answer.
+	answered func(http.Header)
 
 	instant bool // see question.instant
 }
@@ -114,6 +116,9 @@ func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
 		return nil, failure(answer)
 	}
 	e.suspects.hear(time.Now(), e.signer, signerSet(wire.ParseSilent(answer.Header.Get(wire.HeaderSilent))))
+	if m.answered != nil {
+		m.answered(answer.Header)
+	}
 	return answer.Body, nil
 }
 

@@ -56,6 +56,14 @@ func (l *batcher) answered(now time.Time) {
 	}
 }
 
+// skip leaves an outage out of the time since the last answer. A longer silence doesn't count anyway.
+func (g *gauge) skip(began, ended time.Time) {
+	idle := min(ended.Sub(began), ended.Sub(g.last))
+	if idle > 0 && ended.Sub(g.last) <= gaugeSpan {
+		g.since, g.last = g.since.Add(idle), g.last.Add(idle)
+	}
+}
+
 // watch notes whether l is backed up, and forgets an earlier spell.
 func (l *batcher) watch(now time.Time) {
 	if now.Sub(l.gauge.backedUp) > gaugeSpan {

@@ -5,18 +5,22 @@ import (
 	"testing/synctest"
 	"time"
 
-	"quorate/internal/lab/knownbug"
+	"quorate/internal/server/api/wire"
 )
 
 // shedsAfter has a group take a batch every 25 ms, in spells with this silence between them, while an
-// outage's backlog waits. It reports whether a call with 40 s is then turned away.
-func shedsAfter(silence time.Duration) bool {
+// outage's backlog waits. The signers may have told the client of each silence. It reports whether a call with 40 s is then turned away.
+func shedsAfter(silence time.Duration, told bool) bool {
 	const backlog, batchesInASpell = 30_000, 2
 	now := time.Now()
 	l := &batcher{queue: make([]*call, backlog)}
 	l.queue[0] = &call{queuedAt: now.Add(-12 * time.Second)}
 	for range 6 {
 		now = now.Add(silence)
+		if told {
+			began, ended := wire.ParseOutage(wire.FormatOutage(silence, 0))
+			l.gauge.skip(now.Add(-began), now.Add(-ended))
+		}
 		for range batchesInASpell {
 			now = now.Add(25 * time.Millisecond)
 			for range maxBatch {
@@ -31,16 +35,18 @@ func shedsAfter(silence time.Duration) bool {
 
 func TestABacklogThatDrainsQuicklyTurnsNoCallAway(t *testing.T) {
 	for _, silence := range []time.Duration{0, 2 * time.Second} {
-		if shedsAfter(silence) {
+		if shedsAfter(silence, false) || shedsAfter(silence, true) {
 			t.Errorf("with outages of %v, a call is turned away", silence)
 		}
 	}
 }
 
 func TestAQuorumThatReturnsInFitsTurnsNoCallAway(t *testing.T) {
-	knownbug.Expect(t, "a call is turned away")
-	if shedsAfter(800 * time.Millisecond) {
+	if shedsAfter(800*time.Millisecond, true) {
 		t.Error("a call is turned away")
+	}
+	if !shedsAfter(800*time.Millisecond, false) {
+		t.Error("a group that is as slow with no outage takes the call")
 	}
 }
 

@@ -19,6 +19,15 @@ That breaks the promise of a refusal at once, so we left it out too. It was not 
 
 **Python** has no such fault. It goes by how long its oldest call has really waited since the outage, and foresees nothing. Fed the test's fits, its rule let a call with 40 s in after 25 s of them, and first refused one between that and 34 s.
 
-**Why it stays.** While the fits last, the client sees just what it sees of a group that takes two batches a second. There, shedding is right. The error is not final.
+**Why the client alone can't mend it.** While the fits last, the client sees just what it sees of a group that takes two batches a second. There, shedding is right. The error is not final.
 
-**Tests.** `TestAQuorumThatReturnsInFitsTurnsNoCallAway` is expected to fail. `TestABacklogThatDrainsQuicklyTurnsNoCallAway` is its control.
+## The signer says so
+
+Both tries failed because the client lacks the fact. The signer has it: in a slow group its rounds go on, and in an outage they stand still. So the answer to a submission now has the header `Quorate-Outage` for a second after one, and the gauge leaves that spell out.
+
+- An outage is a wait for a round, with a submission open, of at least 200 ms and six times the usual wait. A fixed bound would call every round on a slow disk an outage, and turn shedding off there.
+- The header gives both ends of the spell. With only a length, every batch that was out meanwhile would take it off again.
+- Only the part since the client's last answer counts. So one signer that was cut off while the others answered changes nothing.
+- A lying signer can make the group look quicker than it is. Calls then fail at their deadline, and not at once.
+
+**Tests.** `TestAQuorumThatReturnsInFitsTurnsNoCallAway` now gives the gauge the signers' word. It also checks that the same gaps without that word still shed. Other tests cover the detector, real signers in a split, and the header.

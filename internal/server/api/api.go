@@ -41,6 +41,7 @@ type Group interface {
 	Approve(ctx context.Context, a *charter.Approval) error
 	Health() signer.Health
 	Silent() order.Set
+	LatestOutage() signer.Outage
 }
 
 var _ Group = (*signer.Signer)(nil)

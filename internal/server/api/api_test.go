@@ -20,6 +20,7 @@ import (
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/apitest"
 	"quorate/internal/server/api/wire"
+	"quorate/internal/server/signer"
 )
 
 func TestSubmit(t *testing.T) {
@@ -318,6 +319,28 @@ func TestAnAnswerNamesTheSilentSigners(t *testing.T) {
 		_, header := do[wire.Results](h, h.submission(exchange, "", pay("w"+want, 5000)), http.StatusOK)
 		if got := header.Get(wire.HeaderSilent); got != want {
 			t.Errorf("the header is %q, not %q", got, want)
+		}
+	}
+}
+
+// interrupted is a group whose rounds stood still for a second, until so long ago.
+type interrupted struct {
+	Group
+	ago time.Duration
+}
+
+func (g interrupted) LatestOutage() signer.Outage {
+	ended := time.Now().Add(-g.ago)
+	return signer.Outage{Began: ended.Add(-time.Second), Ended: ended}
+}
+
+func TestAnAnswerTellsOfARecentOutage(t *testing.T) {
+	h := start(t)
+	for ago, want := range map[time.Duration]time.Duration{0: time.Second, wire.OutageNews: 0} {
+		h.served = interrupted{h.Group, ago}
+		_, header := do[wire.Results](h, h.submission(exchange, "", pay("w"+ago.String(), 5000)), http.StatusOK)
+		if began, ended := wire.ParseOutage(header.Get(wire.HeaderOutage)); (began - ended).Round(time.Second) != want {
+			t.Errorf("%v after an outage, the header is %q", ago, header.Get(wire.HeaderOutage))
 		}
 	}
 }

@@ -200,6 +200,9 @@ func (c *call) begin(status int, contentType string) {
 		if silent := c.group.Silent(); silent != 0 {
 			h.Set(wire.HeaderSilent, wire.FormatSilent(uint32(silent)))
 		}
+		if o := c.group.LatestOutage(); c.submitted != nil && time.Since(o.Ended) < wire.OutageNews {
+			h.Set(wire.HeaderOutage, wire.FormatOutage(time.Since(o.Began), time.Since(o.Ended)))
+		}
 	}
 	c.w.WriteHeader(status)
 }

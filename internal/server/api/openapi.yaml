@@ -449,6 +449,12 @@ components:
             The signers that the group is going on without, as this one sees it, with a bit for each by
             its place in the charter. Any answer may have it. It is only advice on where to send.
           schema: { type: integer }
+        Quorate-Outage:
+          description: |
+            The answer to a submission has this if the signer's rounds stood still until less than a second
+            ago. It says how many milliseconds ago that began, and ended. It is only advice, by which a
+            client can tell an outage from a slow group.
+          schema: { type: string, pattern: "^[0-9]+, [0-9]+$" }
       content:
         application/json:
           schema:

@@ -88,7 +88,11 @@ func (l *loop) publishPolicy() {
 // once a quorum has stored and derived them. After an error the outcome is unknown.
 func (s *Signer) Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error) {
 	return askInTurn(ctx, s, string(b.Key[:]), func(l *loop, now time.Time, answer func([]request.Answer, error)) {
-		l.replica.Submit(now, b, answer)
+		l.outages.begin(now)
+		l.replica.Submit(now, b, func(answers []request.Answer, err error) {
+			l.outages.end()
+			answer(answers, err)
+		})
 	})
 }
 

@@ -26,6 +26,7 @@ type loop struct {
 	subscribers  []subscriber
 	diary        diary
 	watchdog     watchdog
+	outages      outages
 	share        time.Duration // of a turn, for calls and for streams
 	beganEmpty   bool          // and is not yet level, so its policy may be one that it has seen replaced
 	freezes      int           // of the process, as far as the replica knows
@@ -41,7 +42,7 @@ func newLoop(s *Signer, d *disk) (*loop, error) {
 	}
 	l := &loop{
 		Signer: s, disk: d, replica: r, diary: diary{log: s.cfg.Log}, watchdog: watchdog{log: s.cfg.Log},
-		share: minShare, beganEmpty: r.Treasury() == nil,
+		outages: outages{latest: &s.outage}, share: minShare, beganEmpty: r.Treasury() == nil,
 	}
 	l.publishPolicy()
 	return l, nil
@@ -95,6 +96,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		l.silent.Store(uint32(out.Silent))
 		l.send(out.Send)
 		if out.Rounds > 0 {
+			l.outages.round(now)
 			l.replica.SetIdleDelay(rounds.add(now, out.Rounds, runtime.NumCPU()))
 			l.replica.SetSpeedup(processGovernor().speedup(now))
 		}

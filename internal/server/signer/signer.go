@@ -62,6 +62,7 @@ type Signer struct {
 	version   atomic.Uint64 // of the rules
 	farBehind atomic.Bool
 	silent    atomic.Uint32
+	outage    atomic.Pointer[Outage]
 	health    atomic.Pointer[Health] // the last one made, for when the loop is too busy to be asked
 
 	stop context.CancelFunc

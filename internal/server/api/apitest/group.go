@@ -310,6 +310,9 @@ func awaitBeat(ctx context.Context, changed <-chan struct{}) {
 // Silent names nobody.
 func (g *Group) Silent() order.Set { return 0 }
 
+// LatestOutage implements api.Group.
+func (g *Group) LatestOutage() signer.Outage { return signer.Outage{} }
+
 // Health says that all is well.
 func (g *Group) Health() signer.Health {
 	g.mu.Lock()
