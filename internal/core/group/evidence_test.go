@@ -1,0 +1,94 @@
+package group
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
+)
+
+type unchained struct{ Machine }
+
+func (unchained) Unchained() bool { return true }
+
+// plot is five honest members with unchained epochs, and two liars that are played by hand.
+type plot struct {
+	adders
+	made         map[uint64][]order.Ref // the honest blocks, by round
+	dropEvidence bool
+}
+
+// step has each member take a turn, and then delivers what they sent.
+func (p *plot) step() {
+	p.now = p.now.Add(time.Millisecond)
+	sent := make([][]Outgoing, len(p.members))
+	for from, m := range p.members {
+		m.Decide(p.now) // as if its next block came due a turn later
+		m.state.tidy(p.now)
+		sent[from] = p.turn(from, m).Send
+	}
+	for from, m := range p.members {
+		for _, out := range sent[from] {
+			message, err := m.parser.Decode(out.Data)
+			must(p.t, err)
+			if b, ok := message.(*order.Block); ok && b.Author == from && !slices.Contains(p.made[b.Round], b.Ref) {
+				p.made[b.Round] = append(p.made[b.Round], b.Ref)
+			}
+			if _, evidence := message.(Evidence); out.Peer < len(p.members) && (!evidence || !p.dropEvidence) {
+				p.members[out.Peer].Receive(p.now, from, message)
+			}
+		}
+	}
+}
+
+// lie shows some members a liar's block, once they have all made theirs of the round before.
+func (p *plot) lie(author int, round uint64, n addend, to []*Member, more ...order.Ref) order.Ref {
+	for round > 1 && len(p.made[round-1]) < len(p.members) && p.now.Sub(start) < time.Minute {
+		p.step()
+	}
+	parents := slices.Concat(p.made[round-1], more)
+	slices.SortFunc(parents, func(a, b order.Ref) int { return cmp.Or(cmp.Compare(b.Round, a.Round), a.Author-b.Author) })
+	b := &order.Block{
+		Ref: order.Ref{Round: round, Author: author}, Parents: parents, Attested: receipt.Heads{}.Append(nil), Payload: []byte{byte(n)},
+	}
+	p.members[0].parser.Group.Seal(b, seven.Keys[author].Identity)
+	for _, m := range to {
+		message, err := m.parser.Parse(b.Bytes)
+		must(p.t, err)
+		m.Receive(p.now, author, message)
+	}
+	return b.Ref
+}
+
+// Twins let member 0 alone decide epoch 1. It then builds on a block whose made-up parent that epoch excuses. Its peers
+// can neither replay the epoch nor copy a state that only one member has.
+func TestEvidenceLetsPeersFollowAMemberThatAloneDecidedAnUnchainedEpoch(t *testing.T) {
+	for _, dropped := range []bool{false, true} {
+		p := &plot{adders: adders{t: t, now: start, unsent: make([]addend, 5)}, made: map[uint64][]order.Ref{}, dropEvidence: dropped}
+		for member := range 5 {
+			disk := memstore.New().Disk
+			must(t, found(disk))
+			m := openMember(t, p.now, member, disk)
+			m.state.machine = unchained{m.state.machine}
+			p.members = append(p.members, m)
+		}
+		var last []order.Ref
+		for i, shown := range []int{4, 4, 1} { // so many see the liar's block, then its support, then its certifier
+			last = []order.Ref{p.lie(6, uint64(1+i), 1, p.members[:shown], last...)}
+			p.lie(6, uint64(1+i), 2, p.members[shown:])
+		}
+		p.lie(5, 3, 1, p.members[:1], order.Ref{Round: 1, Hash: [32]byte{1}})
+		for range 1500 {
+			p.step()
+		}
+		for i, m := range p.members[1:] {
+			if epoch := m.state.order.Next() - 1; (epoch == 0) != dropped {
+				t.Errorf("with the evidence dropped: %v, member %d is at epoch %d", dropped, 1+i, epoch)
+			}
+		}
+	}
+}
