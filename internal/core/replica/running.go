@@ -139,7 +139,7 @@ func (r *running) receive(now time.Time, from int, m Message) {
 	case Shares:
 		r.cosigner.Receive(now, from, m)
 	case Notice:
-		if m.Member == from { // another's may be from another charter
+		if m.Member == from && m.Preimage != "" { // without that it names no charter, and would spoil the receipts
 			r.confirmations.chain.Hear((*receipt.Statement)(&m))
 		}
 	case Poll:
