@@ -87,6 +87,11 @@ func TestTheBoundOnFeesInAPolicyFile(t *testing.T) {
 	if _, err := load("", &charter.Policy{MaxFee: 50, MaxFeeRate: charter.DefaultMaxFeeRate}); err == nil {
 		t.Error("a file that leaves the setting out lifts a lower bound")
 	}
+	old := *chartertest.New(5, 7).Charter
+	old.PlanVersion, old.Policy.MaxFee = 4, 50
+	if _, err := charter.New(old); err == nil {
+		t.Error("a charter has the setting under a plan that can't store it")
+	}
 	if got := charter.MaxFeeCeiling.Of(bitcoin.MaxAmount); got != bitcoin.MaxAmount {
 		t.Errorf("the highest bound on all bitcoin is %d", got)
 	}

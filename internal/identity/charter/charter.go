@@ -144,6 +144,8 @@ func (c *Charter) check() error {
 		return badKey("depth", "must be from %d to %d, not %d", minDepth, maxDepth, c.Depth)
 	case c.PlanVersion < 1 || c.PlanVersion > MaxPlanVersion:
 		return badKey("plan_version", "must be from 1 to %d, not %d", MaxPlanVersion, c.PlanVersion)
+	case c.PlanVersion < firstBoundedPlan && c.Policy.FeeBound() != DefaultMaxFee:
+		return badKey("policy.max_fee_percent", "needs a plan_version of %d or later", firstBoundedPlan)
 	case c.Opening.Position != 0 && c.Opening.Digest == [32]byte{}:
 		return badKey("opening", "a position needs a digest")
 	}

@@ -18,6 +18,9 @@ const (
 	MaxFeeCeiling BasisPoints = 1_000_000 * 100
 )
 
+// firstBoundedPlan is the first version of the plan that can store [Policy.MaxFee].
+const firstBoundedPlan = 5
+
 // FeeBound returns the part of its amount that a request's fees may come to.
 func (p *Policy) FeeBound() BasisPoints { return cmp.Or(p.MaxFee, DefaultMaxFee) }
 

@@ -37,6 +37,9 @@ func New(m, n int, edits ...func(*charter.Charter)) *Group {
 		edit(&c)
 	}
 	var err error
+	if c.PlanVersion == 0 && c.Policy.MaxFee != 0 {
+		c.PlanVersion = 5 // the first that has the setting
+	}
 	if g.Charter, err = charter.New(c); err != nil {
 		panic(err)
 	}
