@@ -7,50 +7,50 @@ import "quorate/internal/identity/charter"
 // once that epoch is committed, if they still count by the clocks of the votes. A pause doesn't wait.
 
 // takeApprovals counts a block's approvals.
-func (t *Treasury) takeApprovals(approvals []*charter.Approval) {
-	for _, a := range approvals {
-		t.store.Abandon()
+func (a *account) takeApprovals(approvals []*charter.Approval) {
+	for _, approval := range approvals {
+		a.records.store.Abandon()
 		switch {
-		case !t.rules.Approve(a, t.market.now):
-		case a.Change.Action == charter.Pause:
-			t.enact(a.Change)
-		case t.rules.MakeDue(a.Change, t.epoch, t.latest()):
-			t.transcript = append(t.transcript, noteDue)
+		case !a.rules.Approve(approval, a.agreed.market.now):
+		case approval.Change.Action == charter.Pause:
+			a.enact(approval.Change)
+		case a.rules.MakeDue(approval.Change, a.agreed.epoch, a.agreed.latest()):
+			a.agreed.note(noteDue)
 		}
 	}
 }
 
 // enactDue follows the epoch's votes.
-func (t *Treasury) enactDue() {
-	if !t.ChangeIsDue() || t.rules.DueSince() > t.Committed().Epoch {
+func (a *account) enactDue() {
+	if a.rules.DueSince() == 0 || a.rules.DueSince() > a.agreed.committed().Epoch {
 		return
 	}
-	t.store.Abandon()
-	switch change, carried := t.rules.TakeDue(t.latest()); {
+	a.records.store.Abandon()
+	switch change, carried := a.rules.TakeDue(a.agreed.latest()); {
 	case !carried:
-	case t.understates(change): // were its approvals left, replays of them would keep other changes from being due
-		t.rules.VoidApprovals()
-		t.transcript = append(t.transcript, noteVoided)
+	case a.understates(change): // were its approvals left, replays of them would keep other changes from being due
+		a.rules.VoidApprovals()
+		a.agreed.note(noteVoided)
 	default:
-		t.enact(change)
+		a.enact(change)
 	}
 }
 
-func (t *Treasury) enact(change charter.Change) {
-	t.watchingLimit(func() { t.rules.Enact(change) })
+func (a *account) enact(change charter.Change) {
+	a.watchingLimit(func() { a.rules.Enact(change) })
 	digest := change.Digest()
-	t.transcript = append(append(t.transcript, noteChange), digest[:]...)
+	a.agreed.noteBytes(noteChange, digest[:])
 	if change.Action == charter.Cancel {
-		t.cancelHeld(change)
+		a.cancelHeld(change)
 	}
 	if change.Action == charter.Assign {
-		t.assign(*change.Assigns)
+		a.assign(*change.Assigns)
 	}
-	t.holdUnlisted()
+	a.holdUnlisted()
 	if change.Action == charter.Resume {
-		t.held.deciding = t.held.revocable > 0
+		a.held.deciding = a.held.revocable > 0
 	}
 }
 
 // ChangeIsDue reports whether a change has its approvals, and awaits only the signers' votes.
-func (t *Treasury) ChangeIsDue() bool { return t.rules.DueSince() != 0 }
+func (t *Treasury) ChangeIsDue() bool { return t.account.rules.DueSince() != 0 }

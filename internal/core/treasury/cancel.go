@@ -28,7 +28,7 @@ func (t *Treasury) Preview(change charter.Change) (p Preview, err error) {
 	defer paged.Catch(&err)
 	var largest []record
 	touched := map[string]bool{}
-	p.Sum = t.sumHeld(t.touchedBy(change), func(r record) {
+	p.Sum = t.account.sumHeld(t.account.touchedBy(change), func(r record) {
 		at, _ := slices.BinarySearchFunc(largest, r, func(a, b record) int {
 			return cmp.Or(cmp.Compare(b.amount, a.amount), cmp.Compare(a.number, b.number))
 		})
@@ -38,7 +38,7 @@ func (t *Treasury) Preview(change charter.Change) (p Preview, err error) {
 		}
 	})
 	for _, r := range largest {
-		p.Largest = append(p.Largest, t.describe(r, string(r.id)))
+		p.Largest = append(p.Largest, t.account.describe(r, string(r.id)))
 	}
 	if change.Cancels == nil {
 		return p, nil
@@ -57,9 +57,9 @@ func (t *Treasury) Preview(change charter.Change) (p Preview, err error) {
 }
 
 // sumHeld adds up such held requests, and shows each to visit.
-func (t *Treasury) sumHeld(such func(*record) bool, visit func(record)) (sum charter.Sum) {
-	for number := range t.held.queue.All() {
-		if r := t.records.get(number); such(&r) {
+func (a *account) sumHeld(such func(*record) bool, visit func(record)) (sum charter.Sum) {
+	for number := range a.held.queue.All() {
+		if r := a.records.get(number); such(&r) {
 			sum.Requests, sum.Amount = sum.Requests+1, sum.Amount+r.amount
 			visit(r)
 		}
@@ -69,17 +69,17 @@ func (t *Treasury) sumHeld(such func(*record) bool, visit func(record)) (sum cha
 
 // touchedBy returns a function that reports whether a change releases or cancels a held request. None
 // touches one that is given up: a handover has it as unpaid, and is final.
-func (t *Treasury) touchedBy(change charter.Change) func(*record) bool {
+func (a *account) touchedBy(change charter.Change) func(*record) bool {
 	switch change.Action {
 	case charter.Cancel:
 		return func(r *record) bool {
-			return !t.givenUp(r) && change.Cancels.Has(t.rules.Name(r.requester), string(r.id))
+			return !a.givenUp(r) && change.Cancels.Has(a.rules.Name(r.requester), string(r.id))
 		}
 	case charter.SetPolicy:
-		next, roomier := t.rules.Under(change.Policy), makesRoom(t.rules.Policy(), change.Policy)
+		next, roomier := a.rules.Under(change.Policy), makesRoom(a.rules.Policy(), change.Policy)
 		return func(r *record) bool {
 			w := request.Withdrawal{Script: r.script, Amount: r.amount}
-			return !t.givenUp(r) && next.Permits(r.requester, r.key(), &w) && (roomier || !t.rules.Permits(r.requester, r.key(), &w))
+			return !a.givenUp(r) && next.Permits(r.requester, r.key(), &w) && (roomier || !a.rules.Permits(r.requester, r.key(), &w))
 		}
 	}
 	return func(*record) bool { return false }
@@ -92,15 +92,15 @@ func makesRoom(old, next *charter.Policy) bool {
 }
 
 // understates reports whether a change is a policy that would release more than it says.
-func (t *Treasury) understates(change charter.Change) bool {
-	return change.Action == charter.SetPolicy && !change.Releases.Covers(t.sumHeld(t.touchedBy(change), func(record) {}))
+func (a *account) understates(change charter.Change) bool {
+	return change.Action == charter.SetPolicy && !change.Releases.Covers(a.sumHeld(a.touchedBy(change), func(record) {}))
 }
 
 // cancelHeld carries out a cancel.
-func (t *Treasury) cancelHeld(change charter.Change) {
-	h, selected := &t.held, t.touchedBy(change)
+func (a *account) cancelHeld(change charter.Change) {
+	h, selected := &a.held, a.touchedBy(change)
 	for range h.queue.Len() {
-		r := t.records.get(h.queue.Pop())
+		r := a.records.get(h.queue.Pop())
 		if !selected(&r) {
 			h.queue.Push(r.number)
 			continue
@@ -108,16 +108,16 @@ func (t *Treasury) cancelHeld(change charter.Change) {
 		if h.amount -= r.amount; r.line() == lineRevocable {
 			h.revocable--
 		}
-		t.cancel(&r)
+		a.cancel(&r)
 	}
 }
 
 // cancel ends an admitted request that has no template, and has left its queue. Its record keeps the
 // admission, which the chain of outcomes and the events have too.
-func (t *Treasury) cancel(r *record) {
-	t.records.setLine(r, lineCancelled)
-	t.totals.Received--
-	t.totals.Refused++
-	t.events.add(cancellation, r.number, 1)
-	t.transcript = appendNumbers(append(t.transcript, noteCancelled), r.number)
+func (a *account) cancel(r *record) {
+	a.records.setLine(r, lineCancelled)
+	a.totals.Received--
+	a.totals.Refused++
+	a.events.add(cancellation, r.number, 1)
+	a.agreed.note(noteCancelled, r.number)
 }

@@ -5,6 +5,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/core/treasury/pool"
+	"quorate/internal/core/treasury/wallet"
 )
 
 // A group ends in two steps, each approved by a quorum. Once it is closed it records no new id, and
@@ -15,9 +16,9 @@ import (
 const maxSweeping = 8
 
 // errClosed is the answer to a new id. It is not final: the successor may pay the same id.
-func (t *Treasury) errClosed() *request.Error {
+func (a *account) errClosed() *request.Error {
 	where := "its successor, once the operators name one"
-	if address, _ := t.rules.Successor(); address != "" {
+	if address, _ := a.rules.Successor(); address != "" {
 		where = "its successor, the treasury " + address
 	}
 	return request.Errorf(request.CodeClosed, "", "this group is closed for good, and has not recorded the id; send the same id to %s", where)
@@ -26,38 +27,37 @@ func (t *Treasury) errClosed() *request.Error {
 // Handover returns the header of the group's handover file, without [Treasury.Unassigned], and how many admitted requests have yet
 // to be confirmed. The list of requests is final once the group is closed and there are none.
 func (t *Treasury) Handover() (h handover.Header, unsettled uint64) {
-	h = handover.Header{Fingerprint: t.charter.Fingerprint(), Address: t.charter.Address(), Requests: t.records.count, Names: t.rules.Names()}
-	return h, t.backlog.waiting + t.flights.requests + t.held.revocable
+	h = handover.Header{Fingerprint: t.charter.Fingerprint(), Address: t.charter.Address(), Requests: t.group.records.count, Names: t.account.rules.Names()}
+	return h, t.account.backlog.waiting + t.group.flights.requests + t.account.held.revocable
 }
 
 // sweep sends the confirmed coins to the successor, largest first, once no request needs them. No limit
 // of the policy applies, since a quorum chose the address.
-func (t *Treasury) sweep() {
-	_, script := t.rules.Successor()
-	if script == nil || t.backlog.waiting+t.held.revocable > 0 {
+func (a *account) sweep() {
+	_, script := a.rules.Successor()
+	if script == nil || a.backlog.waiting+a.held.revocable > 0 {
 		return
 	}
-	t.flights.successor = script
-	price := t.sizes.price(t.market.rate)
-	overhead := t.market.rate * (t.sizes.frame + outputSize(len(script)))
+	price := a.wallet.Price(a.rate)
+	overhead := a.rate * (a.wallet.Frame + wallet.OutputSize(len(script)))
 	least := overhead + bitcoin.Dust(script)
-	tiny := baseSize(1, outputSize(len(script))) < minBaseSize // no treasury's address is, but five may approve any
-	for !tiny && t.backlog.merging < maxSweeping && !t.flightsFull() && t.pool.Inputs(least, pool.Confirmed) <= maxInputs {
-		inputs := make([]bitcoin.Coin, t.pool.Count(price.MinCoin(), pool.Confirmed, t.mostSwept()))
+	tiny := wallet.TooSmall(1, wallet.OutputSize(len(script))) // no treasury's address is, but five may approve any
+	for !tiny && a.backlog.merging < maxSweeping && !a.flights.full() && a.pool.Inputs(least, pool.Confirmed) <= wallet.MaxInputs {
+		inputs := make([]bitcoin.Coin, a.pool.Count(price.MinCoin(), pool.Confirmed, a.mostSwept()))
 		for i := range inputs {
-			inputs[i] = t.pool.TakeLargest(pool.Confirmed)
+			inputs[i] = a.pool.TakeLargest(pool.Confirmed)
 		}
-		t.addTemplate(kindSweep, t.market.rate, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
-		t.backlog.merging++
+		a.addTemplate(kindSweep, a.rate, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
+		a.backlog.merging++
 	}
 }
 
 // mostSwept returns how many coins one transaction may sweep. None may pay more than all bitcoin, but
 // a ledger node of release 0.3.0 or earlier could give a treasury more.
-func (t *Treasury) mostSwept() uint64 {
-	if _, held := t.pool.Total(pool.Confirmed); held <= bitcoin.MaxAmount {
-		return maxInputs
+func (a *account) mostSwept() uint64 {
+	if _, held := a.pool.Total(pool.Confirmed); held <= bitcoin.MaxAmount {
+		return wallet.MaxInputs
 	}
-	each := min(2*t.pool.Largest(pool.Confirmed), bitcoin.MaxAmount) // no coin is larger
-	return min(uint64(bitcoin.MaxAmount/each), maxInputs)
+	each := min(2*a.pool.Largest(pool.Confirmed), bitcoin.MaxAmount) // no coin is larger
+	return min(uint64(bitcoin.MaxAmount/each), wallet.MaxInputs)
 }

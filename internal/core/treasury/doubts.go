@@ -42,8 +42,14 @@ var (
 type View struct{ Epoch, Head uint64 }
 
 type doubts struct {
+	store   *paged.Store
+	quorum  int
 	wanted  uint64 // the last epoch that left a request undecided for funds
 	authors []author
+}
+
+func newDoubts(s *paged.Store, c *charter.Charter) doubts {
+	return doubts{store: s, quorum: c.Quorum(), authors: make([]author, c.Size())}
 }
 
 type author struct {
@@ -86,38 +92,38 @@ func (p *Payload) firstLook(batch int, present uint64) uint64 {
 }
 
 // WantsView returns the last epoch that needs a [View], or 0.
-func (t *Treasury) WantsView() uint64 { return t.doubts.wanted }
+func (t *Treasury) WantsView() uint64 { return t.group.doubts.wanted }
 
 // AwaitsViews reports whether that epoch still lacks the views of a quorum.
-func (t *Treasury) AwaitsViews() bool { return t.viewed() < t.doubts.wanted }
+func (t *Treasury) AwaitsViews() bool { return t.group.doubts.viewed() < t.group.doubts.wanted }
 
 // Decidable reports whether a batch that got these answers in that epoch is worth ordering again:
 // the treasury has learnt what its undecided requests were waiting for.
 func (t *Treasury) Decidable(epoch uint64, answers []request.Answer) bool {
-	ledger, clocks := t.viewed() >= epoch, t.Committed().Epoch >= epoch
+	ledger, clocks := t.group.doubts.viewed() >= epoch, t.Committed().Epoch >= epoch
 	return !slices.ContainsFunc(answers, func(a request.Answer) bool {
 		return a.Err == errAwaitsLedger && !ledger || a.Err == errAwaitsClocks && !clocks
 	})
 }
 
 // viewed returns the last epoch after which a quorum found the ledger no further than it is applied.
-func (t *Treasury) viewed() uint64 {
+func (d *doubts) viewed() uint64 {
 	epochs := make([]uint64, 0, charter.MaxSize)
-	for i := range t.doubts.authors {
-		epochs = append(epochs, t.doubts.authors[i].viewed)
+	for i := range d.authors {
+		epochs = append(epochs, d.authors[i].viewed)
 	}
-	return charter.NthHighest(epochs, t.charter.Quorum())
+	return charter.NthHighest(epochs, d.quorum)
 }
 
 // observe takes in an epoch's views and clocks, once the feed has reached position.
-func (d *doubts) observe(s *paged.Store, in []Input, epoch, position uint64) {
+func (d *doubts) observe(in []Input, epoch, position uint64) {
 	for _, block := range in {
 		a, view := &d.authors[block.Author], block.Payload.View
 		if view.Epoch > a.viewed && view.Epoch < epoch {
 			a.last = view
 		}
 		for len(a.sightings) > 0 && a.sightings[0].expired(block.Payload.Clock) {
-			s.Abandon()
+			d.store.Abandon()
 			a.forgetOldest()
 		}
 	}
@@ -139,34 +145,35 @@ func (s sighting) expired(clock int64) bool {
 }
 
 // doubt returns why a request can't be refused for this reason yet, or nil if it can.
-func (t *Treasury) doubt(l *look, refusal request.Code, w *request.Withdrawal) (why *request.Error) {
+func (a *account) doubt(l *look, refusal request.Code, w *request.Withdrawal) (why *request.Error) {
 	if refusal != request.CodeInsufficientFunds && refusal != request.CodeVolumeLimit {
 		return nil
 	}
 	if !l.taken {
-		t.store.Abandon()
-		first := t.doubts.authors[l.Author].see(sighting{identify(l.batch), t.epoch, l.Payload.Clock})
-		first = max(first, l.Payload.firstLook(l.place, t.epoch))
-		l.taken, l.ledger, l.clocks = true, t.viewed() >= first, t.Committed().Epoch >= first
+		a.doubts.store.Abandon()
+		first := a.doubts.authors[l.Author].see(sighting{identify(l.batch), a.agreed.epoch, l.Payload.Clock})
+		first = max(first, l.Payload.firstLook(l.place, a.agreed.epoch))
+		l.taken, l.ledger, l.clocks = true, a.doubts.viewed() >= first, a.agreed.committed().Epoch >= first
 	}
 	switch {
-	case !l.ledger && t.restsOnCoins(refusal, w.Amount):
-		why, t.doubts.wanted = errAwaitsLedger, t.epoch
-	case refusal == request.CodeVolumeLimit && (!l.clocks || t.lacksForNew(w.Amount, t.mostRoom()) != refusal):
+	case !l.ledger && a.restsOnCoins(refusal, w.Amount):
+		why, a.doubts.wanted = errAwaitsLedger, a.agreed.epoch
+	case refusal == request.CodeVolumeLimit && (!l.clocks || a.lacksForNew(w.Amount, a.mostRoom()) != refusal):
 		why = errAwaitsClocks
 	default:
 		return nil
 	}
 	if !l.noted { // the epoch then needs votes, and those bring clocks that were read after it
-		l.noted, t.transcript = true, append(t.transcript, noteDoubt)
+		l.noted = true
+		a.agreed.note(noteDoubt)
 	}
 	return why
 }
 
 // restsOnCoins reports whether a deposit could overturn a refusal. The fees count towards the volume, and a
 // larger coin saves some.
-func (t *Treasury) restsOnCoins(refusal request.Code, amount bitcoin.Amount) bool {
-	return refusal == request.CodeInsufficientFunds || amount <= t.mostRoom()
+func (a *account) restsOnCoins(refusal request.Code, amount bitcoin.Amount) bool {
+	return refusal == request.CodeInsufficientFunds || amount <= a.mostRoom()
 }
 
 func identify(b *request.Batch) batchID {
@@ -213,14 +220,14 @@ func sightingsKey(author int) paged.Key {
 	return paged.Key{Space: spaceHead, Part: 1, Page: uint64(author)}
 }
 
-func (d *doubts) save(s *paged.Store, dst []byte) []byte {
+func (d *doubts) save(dst []byte) []byte {
 	for i := range d.authors {
 		a := &d.authors[i]
 		dst = codec.AppendInt(a.last.append(a.first.append(appendNumbers(dst, a.viewed))), len(a.sightings))
 		if a.changed && len(a.sightings) == 0 {
-			s.Delete(sightingsKey(i))
+			d.store.Delete(sightingsKey(i))
 		} else if a.changed {
-			s.Write(sightingsKey(i), a.appendSightings)
+			d.store.Write(sightingsKey(i), a.appendSightings)
 		}
 		a.changed = false
 	}
@@ -234,7 +241,7 @@ func (a *author) appendSightings(dst []byte) []byte {
 	return dst
 }
 
-func (d *doubts) load(s *paged.Store, head *codec.Reader) {
+func (d *doubts) load(head *codec.Reader) {
 	for i := range d.authors {
 		a := &d.authors[i]
 		a.viewed, a.first, a.last = head.Uvarint(), readView(head), readView(head)
@@ -242,7 +249,7 @@ func (d *doubts) load(s *paged.Store, head *codec.Reader) {
 		if count == 0 {
 			continue
 		}
-		s.Read(sightingsKey(i), func(r *codec.Reader) {
+		d.store.Read(sightingsKey(i), func(r *codec.Reader) {
 			for range count {
 				var batch batchID
 				r.Fill(batch[:])

@@ -60,10 +60,10 @@ type eventLog struct {
 }
 
 // Cursor returns the cursor after the latest event. Cursors mean the same at every signer.
-func (t *Treasury) Cursor() uint64 { return t.events.count }
+func (t *Treasury) Cursor() uint64 { return t.group.events.count }
 
 // logOutcomes logs that the requests after one number, up to another, were admitted or refused.
-func (t *Treasury) logOutcomes(after, last uint64) { t.events.add(outcome, after+1, last-after) }
+func (g *group) logOutcomes(after, last uint64) { g.events.add(outcome, after+1, last-after) }
 
 // Events returns up to limit of the events between two cursors, and the cursor to go on from. A call
 // does bounded work, so it may return none though next is less than until. If after is beyond until,
@@ -73,13 +73,13 @@ func (t *Treasury) logOutcomes(after, last uint64) { t.events.add(outcome, after
 // voted for, if the events are to be shown.
 func (t *Treasury) Events(after, until uint64, f Filter, limit int) (events []Event, next uint64, err error) {
 	defer paged.Catch(&err)
-	if after < t.events.count-min(t.events.count, RetainedEvents) {
+	if after < t.group.events.count-min(t.group.events.count, RetainedEvents) {
 		return nil, after, request.Errorf(request.CodeCursorExpired, "cursor",
 			"only the latest %d events are kept; list the requests instead", RetainedEvents)
 	}
-	next, until = after, min(until, t.events.count)
+	next, until = after, min(until, t.group.events.count)
 	for budget := scanBudget; next < until && budget > 0 && len(events) < limit; {
-		page, skip := t.events.page(next/eventsInPage), next%eventsInPage
+		page, skip := t.group.events.page(next/eventsInPage), next%eventsInPage
 		budget -= recordsInPage // as much as for a page of records
 		for _, run := range page.runs {
 			i := min(skip, run.count)
@@ -106,8 +106,8 @@ func (t *Treasury) event(page eventPage, kind eventKind, number uint64) Event {
 	if kind == deposit {
 		return Event{Deposit: new(page.deposits[number])}
 	}
-	r := t.records.get(number)
-	return Event{Record: t.describeAt(r, string(r.id), request.Status(kind))}
+	r := t.group.records.get(number)
+	return Event{Record: t.account.describeAt(r, string(r.id), request.Status(kind))}
 }
 
 func (f Filter) mayWant(kind eventKind) bool {

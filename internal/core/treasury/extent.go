@@ -1,8 +1,6 @@
 package treasury
 
 import (
-	"crypto/sha256"
-
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 	"quorate/internal/core/treasury/paged"
@@ -19,12 +17,16 @@ func (e Extent) Covers(earlier Extent) bool {
 	return e.Requests >= earlier.Requests && e.Templates >= earlier.Templates && e.Confirmed >= earlier.Confirmed
 }
 
-// ReadExtent reads the extent of a stored treasury. It gets one page, whose start all formats share.
+// ReadExtent reads the extent of a stored treasury. It gets one page.
 func ReadExtent(kv store.KV) (_ Extent, err error) {
 	defer paged.Catch(&err)
-	head, t := codec.NewReader(paged.New(kv).Get(headKey)), new(Treasury)
-	head.Uvarint()
-	head.Fill(make([]byte, sha256.Size))
-	t.loadFigures(head)
-	return t.totals.Extent(t.records.count), nil
+	head := codec.NewReader(paged.New(kv).Get(headKey))
+	if _, err := readPreamble(head); err != nil {
+		return Extent{}, err
+	}
+	return readExtent(head), nil
+}
+
+func readExtent(head *codec.Reader) Extent {
+	return Extent{head.Uvarint(), head.Uvarint(), head.Uvarint()}
 }

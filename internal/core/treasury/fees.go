@@ -7,6 +7,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/pool"
+	"quorate/internal/core/treasury/wallet"
 )
 
 // A request gets an allowance for fees when it is admitted, and keeps what is left of it in its record.
@@ -34,89 +35,89 @@ type bill struct {
 	allowance bitcoin.Amount
 }
 
-func (t *Treasury) billOf(r *record) bill {
-	return bill{1, r.amount, t.sizes.frame + outputSize(len(r.script)), cmp.Or(r.allowance(), unbounded)}
+func (a *account) billOf(r *record) bill {
+	return bill{1, r.amount, a.wallet.Frame + wallet.OutputSize(len(r.script)), cmp.Or(r.allowance(), unbounded)}
 }
 
 // newBill is the bill that a withdrawal would have if it were admitted now.
-func (t *Treasury) newBill(w *request.Withdrawal) bill {
-	b := bill{count: 1, amount: w.Amount, size: t.sizes.frame + outputSize(len(w.Script))}
-	b.allowance = max(t.rules.Policy().FeeBound().Of(w.Amount), t.sizes.mostFees(b, t.wantedRate(), boundInputs))
+func (a *account) newBill(w *request.Withdrawal) bill {
+	b := bill{count: 1, amount: w.Amount, size: a.wallet.Frame + wallet.OutputSize(len(w.Script))}
+	b.allowance = max(a.rules.Policy().FeeBound().Of(w.Amount), mostFees(a.wallet, b, a.wantedRate(), boundInputs))
 	return b
 }
 
 // joined returns the bill for one more request in the same template. Each bears the fee in proportion to its allowance.
-func (s sizes) joined(b, next bill) bill {
+func joined(w *wallet.Wallet, b, next bill) bill {
 	outputs := int(b.count) + 1 // their count, which takes in the change, can grow too
-	size := next.size - s.frame + bitcoin.Amount(bitcoin.CompactSize(outputs+1)-bitcoin.CompactSize(outputs))
+	size := next.size - w.Frame + bitcoin.Amount(bitcoin.CompactSize(outputs+1)-bitcoin.CompactSize(outputs))
 	return bill{b.count + 1, b.amount + next.amount, b.size + size, min(b.allowance+next.allowance, unbounded)}
 }
 
 // perInput returns the vbytes that each of so many inputs comes to, with its share of the consolidations.
-func (s sizes) perInput(inputs int) bitcoin.Amount {
-	if inputs > maxInputs {
-		return s.input + s.merging
+func perInput(w *wallet.Wallet, inputs int) bitcoin.Amount {
+	if inputs > wallet.MaxInputs {
+		return w.Input + w.Merging
 	}
-	return s.input
+	return w.Input
 }
 
 // fees returns what it costs to pay a bill from so many coins, with change.
-func (s sizes) fees(b bill, rate bitcoin.Amount, inputs int) bitcoin.Amount {
-	return rate * (b.size + s.own + bitcoin.Amount(inputs)*s.perInput(inputs))
+func fees(w *wallet.Wallet, b bill, rate bitcoin.Amount, inputs int) bitcoin.Amount {
+	return rate * (b.size + w.Own + bitcoin.Amount(inputs)*perInput(w, inputs))
 }
 
 // mostFees adds the change that would be dust, and so has to go to the fee.
-func (s sizes) mostFees(b bill, rate bitcoin.Amount, inputs int) bitcoin.Amount {
-	return s.fees(b, rate, inputs) + s.dust
+func mostFees(w *wallet.Wallet, b bill, rate bitcoin.Amount, inputs int) bitcoin.Amount {
+	return fees(w, b, rate, inputs) + w.Dust
 }
 
 // fewestInputs returns how many coins raise need at a rate, or [pool.Unpayable].
-func (t *Treasury) fewestInputs(need, rate bitcoin.Amount) int {
-	price := t.sizes.price(rate)
-	if inputs, _ := t.pool.InputsAt(need, price); inputs <= maxInputs {
+func (a *account) fewestInputs(need, rate bitcoin.Amount) int {
+	price := a.wallet.Price(rate)
+	if inputs, _ := a.pool.InputsAt(need, price); inputs <= wallet.MaxInputs {
 		return inputs
 	}
-	return t.pool.CoinsWorth(need, price)
+	return a.pool.CoinsWorth(need, price)
 }
 
 // expectedInputs returns how many coins a bill takes at a rate, once others have taken an amount from the
 // largest. If the coins are too dear to pay it at all, it counts those that would at the lowest rate.
 // It returns 0 if the funds are too small at any.
-func (t *Treasury) expectedInputs(b bill, ahead, rate bitcoin.Amount) int {
+func (a *account) expectedInputs(b bill, ahead, rate bitcoin.Amount) int {
 	for _, rate := range [...]bitcoin.Amount{rate, relayRate} {
-		price, need := t.sizes.price(rate), t.termsAt(b, rate, 0).need
-		all, least := t.pool.InputsAt(ahead+need, price)
+		price, need := a.wallet.Price(rate), a.termsAt(b, rate, 0).need
+		all, least := a.pool.InputsAt(ahead+need, price)
 		if all == pool.Unpayable {
 			continue
 		}
 		if ahead == 0 {
-			if inputs := t.fewestInputs(need, rate); inputs != pool.Unpayable {
+			if inputs := a.fewestInputs(need, rate); inputs != pool.Unpayable {
 				return inputs
 			}
 			return all
 		}
-		before, _ := t.pool.InputsAt(ahead, price)
+		before, _ := a.pool.InputsAt(ahead, price)
 		return min(all-before+1, int((need-1)/(least-price.Fee))+1)
 	}
 	return 0
 }
 
-// affordable reports whether a bill's allowance covers its [Treasury.expectedInputs].
-func (t *Treasury) affordable(b bill, ahead, rate bitcoin.Amount) bool {
-	return t.sizes.mostFees(b, rate, t.expectedInputs(b, ahead, rate)) <= b.allowance
+// affordable reports whether a bill's allowance covers its [account.expectedInputs].
+func (a *account) affordable(b bill, ahead, rate bitcoin.Amount) bool {
+	return mostFees(a.wallet, b, rate, a.expectedInputs(b, ahead, rate)) <= b.allowance
 }
 
 // tooDear returns the answer to a new request whose fees would pass its bound even if it had the pick of the coins, or nil.
-func (t *Treasury) tooDear(b bill) *request.Error {
-	rate := t.wantedRate()
-	if t.affordable(b, 0, rate) {
+func (a *account) tooDear(b bill) *request.Error {
+	rate := a.wantedRate()
+	if a.affordable(b, 0, rate) {
 		return nil
 	}
-	inputs := t.expectedInputs(b, 0, rate)
+	inputs := a.expectedInputs(b, 0, rate)
 	return request.Errorf(request.CodeFeeLimit, "amount",
 		"its fees would be up to %d satoshis, for %d coins at %d a vbyte, and the policy allows %d; "+
 			"nothing is recorded, so send the same id again after fees fall, a larger deposit, or a higher max_fee_percent",
-		t.sizes.mostFees(b, rate, inputs), inputs, rate, b.allowance)
+		mostFees(a.wallet, b, rate, inputs), inputs, rate, b.allowance)
 }
 
 // terms say how a bill is paid.
@@ -129,55 +130,55 @@ type terms struct {
 
 // termsAt returns the terms at a rate, with at least this much change. A transaction that could be too small
 // to relay has change in any case.
-func (t *Treasury) termsAt(b bill, rate, change bitcoin.Amount) terms {
-	if baseSize(1, b.size-t.sizes.frame) < minBaseSize {
-		change = max(change, t.sizes.dust)
+func (a *account) termsAt(b bill, rate, change bitcoin.Amount) terms {
+	if wallet.TooSmall(1, b.size-a.wallet.Frame) {
+		change = max(change, a.wallet.Dust)
 	}
 	if change > 0 {
-		change += rate * t.sizes.own
+		change += rate * a.wallet.Own
 	}
 	return terms{rate: rate, need: b.amount + rate*b.size + change, forced: change}
 }
 
 // termsOf returns the terms at the highest rate, up to the market's, that keeps a waiting bill and those
 // behind it within their bounds. It reports whether there is one. If not, the terms are the cheapest.
-func (t *Treasury) termsOf(b bill) (terms, bool) {
-	room := t.leeway(b)
-	if best, ok := t.tryRate(b, t.market.rate, room); ok {
+func (a *account) termsOf(b bill) (terms, bool) {
+	room := a.leeway(b)
+	if best, ok := a.tryRate(b, a.rate, room); ok {
 		return best, true
 	}
-	less := sort.Search(int(t.market.rate-relayRate), func(less int) bool {
-		_, ok := t.tryRate(b, t.market.rate-bitcoin.Amount(less), room)
+	less := sort.Search(int(a.rate-relayRate), func(less int) bool {
+		_, ok := a.tryRate(b, a.rate-bitcoin.Amount(less), room)
 		return ok
 	})
-	return t.tryRate(b, t.market.rate-bitcoin.Amount(less), room)
+	return a.tryRate(b, a.rate-bitcoin.Amount(less), room)
 }
 
-func (t *Treasury) tryRate(b bill, rate bitcoin.Amount, room leeway) (terms, bool) {
-	at := t.termsAt(b, rate, t.guardedChange(b, rate, room))
-	fewest := t.fewestInputs(at.need, rate)
-	size := (b.allowance - t.sizes.dust) / rate
+func (a *account) tryRate(b bill, rate bitcoin.Amount, room leeway) (terms, bool) {
+	at := a.termsAt(b, rate, a.guardedChange(b, rate, room))
+	fewest := a.fewestInputs(at.need, rate)
+	size := (b.allowance - a.wallet.Dust) / rate
 	if room.tight && rate > relayRate {
 		size = min(size, room.spare/(rate-relayRate))
 	}
-	most := int((size - b.size - t.sizes.own) / t.sizes.perInput(fewest))
+	most := int((size - b.size - a.wallet.Own) / perInput(a.wallet, fewest))
 	at.inputs = max(most, fewest)
 	return at, fewest <= most
 }
 
 // pickingAt runs pick while the pool values its coins at a rate. Meanwhile its worth, and so the slack, must not be read.
-func (t *Treasury) pickingAt(rate bitcoin.Amount, pick func()) {
-	if rate != t.market.rate {
-		t.pool.SetPrice(t.sizes.price(rate))
-		defer t.pool.SetPrice(t.sizes.price(t.market.rate))
+func (a *account) pickingAt(rate bitcoin.Amount, pick func()) {
+	if rate != a.rate {
+		a.pool.SetPrice(a.wallet.Price(rate))
+		defer a.pool.SetPrice(a.wallet.Price(a.rate))
 	}
 	pick()
 }
 
 // charge takes a consolidation's fee from the allowance of the request that needs it.
-func (t *Treasury) charge(number uint64, fee bitcoin.Amount) {
-	if left := t.records.get(number).allowance(); left != 0 {
-		t.records.setAllowance(number, max(left-fee, 1)) // zero would exempt it
+func (a *account) charge(number uint64, fee bitcoin.Amount) {
+	if left := a.records.get(number).allowance(); left != 0 {
+		a.records.setAllowance(number, max(left-fee, 1)) // zero would exempt it
 	}
 }
 
@@ -190,18 +191,18 @@ type Estimate struct {
 
 // Estimate judges valid withdrawals as if they were sent in order, after so many requests for so much in all.
 func (t *Treasury) Estimate(items []request.Withdrawal, requests uint64, amount bitcoin.Amount) []Estimate {
-	rate, list := t.wantedRate(), make([]Estimate, len(items))
-	reserve := t.taken(rate)
-	ahead := t.backlog.claim(reserve) + amount + bitcoin.Amount(requests)*reserve
+	rate, list := t.account.wantedRate(), make([]Estimate, len(items))
+	reserve := t.account.wallet.Reserve(rate)
+	ahead := t.account.backlog.claim(reserve) + amount + bitcoin.Amount(requests)*reserve
 	for i := range items {
-		b := t.newBill(&items[i])
-		inputs := max(t.expectedInputs(b, ahead, rate), 1)
-		list[i] = Estimate{t.sizes.fees(b, rate, inputs), b.allowance, t.sizes.mostFees(b, rate, inputs) <= b.allowance}
+		b := t.account.newBill(&items[i])
+		inputs := max(t.account.expectedInputs(b, ahead, rate), 1)
+		list[i] = Estimate{fees(t.account.wallet, b, rate, inputs), b.allowance, mostFees(t.account.wallet, b, rate, inputs) <= b.allowance}
 		if !list[i].Allowed {
 			continue
 		}
 		if joins := requests%uint64(t.ShareUpTo()) != 0; joins { // it spends the change of the one before
-			list[i].Fee -= rate * (t.sizes.frame + t.sizes.own + t.sizes.input)
+			list[i].Fee -= rate * (t.account.wallet.Frame + t.account.wallet.Own + t.account.wallet.Input)
 		}
 		requests, ahead = requests+1, ahead+b.amount+reserve
 	}

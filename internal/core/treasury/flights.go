@@ -73,23 +73,22 @@ type flightMarks struct {
 
 // flights holds all unconfirmed templates in memory. flightstore.go keeps them on disk too.
 type flights struct {
-	store     *paged.Store
-	own       []byte // the treasury's script
-	successor []byte // the script that sweeps pay
-	next      uint64
-	count     uint64
-	requests  uint64          // that they pay
-	pages     []*flightPage   // ascending
-	order     []uint64        // the first template of each
-	ids       strings.Builder // where the newest payees' ids are
-	byID      txidIndex
-	changed   []*flightPage
-	nextSave  uint64 // the first template that is not on disk
+	store    *paged.Store
+	next     uint64
+	count    uint64
+	requests uint64          // that they pay
+	paid     uint64          // the requests of all confirmed templates
+	pages    []*flightPage   // ascending
+	order    []uint64        // the first template of each
+	ids      strings.Builder // where the newest payees' ids are
+	byID     txidIndex
+	changed  []*flightPage
+	nextSave uint64 // the first template that is not on disk
 }
 
 // Template returns a template that is planned and not yet confirmed. Any goroutine may read it.
 func (t *Treasury) Template(n uint64) (*bitcoin.Template, bool) {
-	if f := t.flights.get(n); f != nil {
+	if f := t.group.flights.get(n); f != nil {
 		return &f.Template, true
 	}
 	return nil, false
@@ -97,25 +96,27 @@ func (t *Treasury) Template(n uint64) (*bitcoin.Template, bool) {
 
 // TemplateID returns the txid of a template that is planned and not yet confirmed.
 func (t *Treasury) TemplateID(n uint64) (bitcoin.TxID, bool) {
-	if f := t.flights.get(n); f != nil {
+	if f := t.group.flights.get(n); f != nil {
 		return f.txid, true
 	}
 	return bitcoin.TxID{}, false
 }
 
 // Confirmed reports whether the order has applied an entry of the ledger that confirms a template.
-func (t *Treasury) Confirmed(n uint64) bool { return n < t.flights.next && t.flights.get(n) == nil }
+func (t *Treasury) Confirmed(n uint64) bool {
+	return n < t.group.flights.next && t.group.flights.get(n) == nil
+}
 
 // TemplateByID undoes [Treasury.TemplateID].
 func (t *Treasury) TemplateByID(txid bitcoin.TxID) (n uint64, ok bool) {
-	return t.flights.byID.find(&t.flights, txid)
+	return t.group.flights.byID.find(&t.group.flights, txid)
 }
 
 // InFlight yields the templates that are planned and not yet confirmed, in ascending order.
 // Don't apply an epoch meanwhile.
 func (t *Treasury) InFlight() iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		for p, members := range t.flights.pagesOf(Span{0, t.flights.next}) {
+		for p, members := range t.group.flights.pagesOf(Span{0, t.group.flights.next}) {
 			for i := range uint64(flightsInPage) {
 				if (members&^p.confirmed)>>i&1 == 1 && !yield(p.first+i) {
 					return
@@ -154,12 +155,14 @@ func (fs *flights) get(n uint64) *flight {
 	return &p.flights[n%flightsInPage]
 }
 
+func (fs *flights) full() bool { return max(fs.count, fs.requests) >= MaxInFlight }
+
 // isSubmitted is for a template in flight.
 func (fs *flights) isSubmitted(n uint64) bool { return fs.page(n).submitted>>(n%flightsInPage)&1 == 1 }
 
-// build makes template n, which pays the requests and then own to the treasury. It keeps none of its
+// build makes template n, which pays the requests and then own to a script. It keeps none of its
 // arguments' memory, and leaves the txid to the caller.
-func (fs *flights) build(n uint64, k kind, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) *flight {
+func (fs *flights) build(n uint64, k kind, requests []record, inputs []bitcoin.Coin, script []byte, own []bitcoin.Amount) *flight {
 	p := fs.page(n)
 	if p == nil {
 		p = &flightPage{first: n, flightMarks: flightMarks{oldest: math.MaxUint64}}
@@ -172,10 +175,6 @@ func (fs *flights) build(n uint64, k kind, requests []record, inputs []bitcoin.C
 	if len(requests) > 0 {
 		f.addPayees(requests, &fs.ids)
 		p.oldest = min(p.oldest, requests[0].number)
-	}
-	script := fs.own
-	if k == kindSweep {
-		script = fs.successor
 	}
 	for _, amount := range own {
 		f.Outputs = append(f.Outputs, bitcoin.Output{Script: script, Amount: amount})
@@ -206,9 +205,9 @@ func (f *flight) addPayees(requests []record, ids *strings.Builder) {
 }
 
 // add builds the next template, and returns its number too.
-func (fs *flights) add(k kind, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) (*flight, uint64) {
+func (fs *flights) add(k kind, requests []record, inputs []bitcoin.Coin, script []byte, own []bitcoin.Amount) (*flight, uint64) {
 	n := fs.next
-	f := fs.build(n, k, requests, inputs, own)
+	f := fs.build(n, k, requests, inputs, script, own)
 	fs.next++
 	fs.enter(f)
 	fs.change(fs.page(n))
@@ -227,6 +226,7 @@ func (fs *flights) remove(n uint64) {
 	f := &p.flights[n%flightsInPage]
 	fs.count--
 	fs.requests -= uint64(len(f.payees))
+	fs.paid += uint64(len(f.payees))
 	fs.change(p)
 	p.confirmed |= 1 << (n % flightsInPage)
 	if p.done() {
@@ -274,17 +274,6 @@ func (f *flight) firstOwn() int {
 		return len(f.payees)
 	}
 	return 0
-}
-
-// unspentOutputs yields f's outputs to the treasury that no template spends, with their amounts.
-func (fs *flights) unspentOutputs(f *flight) iter.Seq2[int, bitcoin.Amount] {
-	return func(yield func(int, bitcoin.Amount) bool) {
-		for i, o := range f.Outputs[f.firstOwn():] {
-			if f.spent>>i&1 == 0 && string(o.Script) == string(fs.own) && !yield(i, o.Amount) {
-				return
-			}
-		}
-	}
 }
 
 func outputRef(template uint64, output int) pool.Ref {

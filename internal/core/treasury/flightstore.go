@@ -7,6 +7,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/wallet"
 	"quorate/internal/identity/charter"
 )
 
@@ -22,27 +23,26 @@ func marksKey(first uint64) paged.Key {
 	return paged.Key{Space: spaceFlights, Part: 1, Page: first / flightsInPage}
 }
 
-func (t *Treasury) saveFlights(dst []byte) []byte {
-	fs := &t.flights
+func (fs *flights) save(dst []byte, members int) []byte {
 	for _, p := range fs.changed {
 		p.changed = false
 		if p.done() {
 			if p.first < fs.nextSave {
-				t.store.Delete(templatesKey(p.first))
-				t.store.Delete(marksKey(p.first))
+				fs.store.Delete(templatesKey(p.first))
+				fs.store.Delete(marksKey(p.first))
 			}
 			continue
 		}
 		held := p.flights[:min(fs.next-p.first, flightsInPage)]
 		if p.first+uint64(len(held)) > fs.nextSave {
-			t.store.Write(templatesKey(p.first), func(dst []byte) []byte { return appendTemplates(dst, held) })
+			fs.store.Write(templatesKey(p.first), func(dst []byte) []byte { return appendTemplates(dst, held) })
 		}
 		marks := appendNumbers(make([]byte, 0, 256), p.submitted, p.confirmed)
-		marks = appendNumbers(marks, p.seen[:t.charter.Size()]...)
+		marks = appendNumbers(marks, p.seen[:members]...)
 		for i := range held {
 			marks = appendNumbers(marks, p.spent(uint64(i)))
 		}
-		t.store.Set(marksKey(p.first), marks)
+		fs.store.Set(marksKey(p.first), marks)
 	}
 	clear(fs.changed)
 	fs.changed, fs.nextSave = fs.changed[:0], fs.next
@@ -50,7 +50,7 @@ func (t *Treasury) saveFlights(dst []byte) []byte {
 	for _, first := range fs.order {
 		pages = AddToSpans(pages, first/flightsInPage)
 	}
-	return appendSpans(appendNumbers(dst, fs.next), pages)
+	return appendSpans(dst, pages)
 }
 
 // A template is stored as its kind, sequence, lock time and requests, its inputs, and the amounts of its other outputs.
@@ -78,11 +78,9 @@ func (f *flight) appendRequests(dst []byte) []byte {
 	return dst
 }
 
-// loadFlights needs the rules, the records and the pool to be loaded.
+// loadFlights needs all else to be loaded.
 func (t *Treasury) loadFlights(head *codec.Reader) {
-	fs := &t.flights
-	_, fs.successor = t.rules.Successor()
-	fs.next = head.Uvarint()
+	fs := &t.group.flights
 	fs.nextSave = fs.next
 	for _, pages := range readSpans(head, head.Len()) {
 		for page := pages.From; page < pages.To; page++ {
@@ -94,17 +92,8 @@ func (t *Treasury) loadFlights(head *codec.Reader) {
 		}
 	}
 	for n := range t.InFlight() {
-		f, submitted := fs.get(n), fs.isSubmitted(n)
-		fs.enter(f)
-		if f.kind.merges() && !submitted {
-			t.backlog.merging++
-		}
-		for i, amount := range fs.unspentOutputs(f) {
-			t.pool.Plan(amount)
-			if submitted {
-				t.pool.Submit(outputRef(n, i), amount)
-			}
-		}
+		fs.enter(fs.get(n))
+		t.account.resume(n, fs.get(n))
 	}
 }
 
@@ -114,7 +103,7 @@ func (t *Treasury) loadFlightPage(s Span) {
 			t.readTemplate(r, n)
 		}
 	})
-	p := t.flights.page(s.From)
+	p := t.group.flights.page(s.From)
 	t.store.Read(marksKey(s.From), func(r *codec.Reader) {
 		p.submitted, p.confirmed = r.Uvarint(), r.Uvarint()
 		for author := range t.charter.Size() {
@@ -134,16 +123,16 @@ func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
 	var last uint64
 	for range r.Count(charter.MaxShare, 1) {
 		step := r.Uvarint()
-		if step == 0 || step > t.records.count-last {
+		if step == 0 || step > t.group.records.count-last {
 			r.Fail("template %d pays no request after %d", n, last)
 			break
 		}
 		last += step
-		requests = append(requests, t.records.get(last))
+		requests = append(requests, t.group.records.get(last))
 	}
-	f := t.flights.build(n, k, requests, bitcoin.ReadCoins(r, maxInputs), readList(r, maxOutputs, 1, bitcoin.ReadSum))
+	f := t.group.flights.build(n, k, requests, bitcoin.ReadCoins(r, wallet.MaxInputs), t.account.scriptFor(k), readList(r, maxOutputs, 1, bitcoin.ReadSum))
 	f.Sequence, f.LockTime = sequence, lockTime
-	t.flights.page(n).setTxID(int(n%flightsInPage), f.ID())
+	t.group.flights.page(n).setTxID(int(n%flightsInPage), f.ID())
 	for vout, paid := range requests {
 		if paid.refusal != "" || paid.txid() != f.txid || paid.vout() != uint32(vout) {
 			r.Fail("template %d is not the one that request %d records", n, paid.number)

@@ -7,6 +7,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/rules"
+	"quorate/internal/core/treasury/wallet"
 	"quorate/internal/identity/charter"
 )
 
@@ -19,19 +20,19 @@ func Forbids(network bitcoin.Network, p *charter.Policy) func(*request.Withdrawa
 }
 
 // admissible is the largest amount that the funds and the volume limit allow a new request.
-func (t *Treasury) admissible() bitcoin.Amount {
-	most := t.spendable()
-	if t.rules.Policy().VolumeLimit == 0 {
+func (a *account) admissible() bitcoin.Amount {
+	most := a.spendable()
+	if a.rules.Policy().VolumeLimit == 0 {
 		return most
 	}
-	room := t.room()
+	room := a.room()
 	most = max(min(most, room), 0)
-	return bitcoin.Amount(sort.Search(int(most), func(below int) bool { return t.lacksForNew(bitcoin.Amount(below+1), room) != "" }))
+	return bitcoin.Amount(sort.Search(int(most), func(below int) bool { return a.lacksForNew(bitcoin.Amount(below+1), room) != "" }))
 }
 
 // LacksVolume reports whether the volume limit would refuse a new request at a time, or at the group's if that is later.
 func (t *Treasury) LacksVolume(amount bitcoin.Amount, at time.Time) bool {
-	return t.lacksForNew(amount, t.rules.Room(max(at.UnixMilli(), t.market.now))) == request.CodeVolumeLimit
+	return t.account.lacksForNew(amount, t.account.rules.Room(max(at.UnixMilli(), t.group.market.now))) == request.CodeVolumeLimit
 }
 
 // Overhead returns what n new requests need besides their amounts, of which least is the smallest.
@@ -44,18 +45,18 @@ func Overhead(w *bitcoin.Wallet, s Summary, n int, least bitcoin.Amount) (funds,
 	if n < 2 {
 		return 0, 0
 	}
-	sizes, later := sizesOf(w), bitcoin.Amount(n-1)
-	price, earlier := sizes.price(s.FeeRate), later+bitcoin.Amount(s.Waiting)
+	sizes, later := wallet.New(w), bitcoin.Amount(n-1)
+	price, earlier := sizes.Price(s.FeeRate), later+bitcoin.Amount(s.Waiting)
 
 	// Fan-outs stop at twice the demand, and each payment may take a coin from that stock. A piece
 	// is worth about piecePayments requests. For each three coins gained, four may have been made.
 	demand := min(earlier+bitcoin.Amount(s.InFlight), maxStock)
 	gained := min(2*demand+minPieces+earlier, (s.Available+s.Pending)/((piecePayments-1)*(least+price.Fee)))
 	pieces := gained * minPieces / (minPieces - 1)
-	fanOuts := pieces*(s.FeeRate*sizes.own+price.Cost) + pieces/minPieces*s.FeeRate*sizes.frame
-	funds = later*sizes.reserve(s.FeeRate) + fanOuts
+	fanOuts := pieces*(s.FeeRate*sizes.Own+price.Cost) + pieces/minPieces*s.FeeRate*sizes.Frame
+	funds = later*sizes.Margin(s.FeeRate) + fanOuts
 
 	// A payment takes many small coins sooner than wait for a large one. Each coin is spent once.
-	inputs := min(earlier*maxInputs, bitcoin.Amount(s.Coins+s.InFlight*maxOutputs))
+	inputs := min(earlier*wallet.MaxInputs, bitcoin.Amount(s.Coins+s.InFlight*maxOutputs))
 	return funds, funds + (later+inputs)*price.Cost
 }

@@ -21,7 +21,7 @@ type foreseen struct {
 //
 // If Apply next gets the same inputs, with the very same payloads, it only redoes the trial's changes.
 func (t *Treasury) Foresee(epoch uint64, in []Input) (vote Vote, ok bool) {
-	if t.failed != nil || t.gate.version != t.gate.agreed {
+	if t.failed != nil || t.group.gate.version != t.group.gate.agreed {
 		return vote, false
 	}
 	defer paged.Catch(&t.failed)
@@ -29,15 +29,15 @@ func (t *Treasury) Foresee(epoch uint64, in []Input) (vote Vote, ok bool) {
 	var out Outcome
 	ok = s.Try(func() {
 		paged.Keep(s, t)
-		paged.KeepElements(s, &t.gate.speaks)
-		paged.KeepElements(s, &t.market.heard)
-		paged.KeepElements(s, &t.market.clocks)
-		paged.KeepElements(s, &t.market.rates)
-		paged.KeepElements(s, &t.chain.marks)
-		paged.KeepElements(s, &t.chain.votes)
-		paged.KeepElements(s, &t.doubts.authors)
-		paged.Keep(s, t.pool)
-		t.rules.Keep()
+		paged.KeepElements(s, &t.group.gate.speaks)
+		paged.KeepElements(s, &t.group.market.heard)
+		paged.KeepElements(s, &t.group.market.clocks)
+		paged.KeepElements(s, &t.group.market.rates)
+		paged.KeepElements(s, &t.group.chain.marks)
+		paged.KeepElements(s, &t.group.chain.votes)
+		paged.KeepElements(s, &t.group.doubts.authors)
+		paged.Keep(s, t.account.pool)
+		t.account.rules.Keep()
 		out = t.apply(epoch, in)
 		vote = t.Vote()
 	})
@@ -48,9 +48,9 @@ func (t *Treasury) Foresee(epoch uint64, in []Input) (vote Vote, ok bool) {
 // redo applies an epoch if it is the one that was foreseen, and nothing has changed since.
 func (t *Treasury) redo(epoch uint64, in []Input) (out Outcome, ok bool) {
 	// Reads change the index of txids in place, so the trial's copy of it is out of date.
-	last, byID := t.foreseen, t.flights.byID
+	last, byID := t.foreseen, t.group.flights.byID
 	ok = last.epoch == epoch && slices.Equal(last.in, in) && t.store.Redo()
-	t.foreseen, t.flights.byID = foreseen{}, byID
+	t.foreseen, t.group.flights.byID = foreseen{}, byID
 	return last.out, ok
 }
 

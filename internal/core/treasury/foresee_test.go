@@ -56,7 +56,7 @@ func TestTrialsLeaveNoTraceInABusyTreasury(t *testing.T) {
 
 // untracked names the fields that a trial may leave changed: caches, scratch space, and the disk.
 var untracked = map[string]bool{
-	"kv": true, "charter": true, "scratch": true, "trial": true, "foreseen": true,
+	"kv": true, "charter": true, "scratch": true, "pass": true, "trial": true, "foreseen": true,
 	"slots": true, "filters": true, "budget": true, "fetched": true, "starts": true, "back": true,
 }
 

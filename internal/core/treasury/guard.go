@@ -5,8 +5,8 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
-	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/pool"
+	"quorate/internal/core/treasury/wallet"
 )
 
 // Requests are not paid in the order of their admission, and one that is left with only tiny coins would
@@ -38,29 +38,29 @@ type excepted struct {
 
 // guardedInputs returns three quarters of the inputs that an allowance covers. The rest is for a coin that makes
 // up the change, and because picks go by shelf, and so may take coins that are an eighth smaller than the largest.
-func (s sizes) guardedInputs(b bill) int {
-	return int(max((b.allowance-s.mostFees(b, relayRate, 0))/s.price(relayRate).Cost, boundInputs) * 3 / 4)
+func guardedInputs(w *wallet.Wallet, b bill) int {
+	return int(max((b.allowance-mostFees(w, b, relayRate, 0))/w.Price(relayRate).Cost, boundInputs) * 3 / 4)
 }
 
 // guardWith returns the guard once a request has joined the backlog, and whether it may: its allowance covers
 // a rate on the coins that the others leave, and the invariant holds. A new request gives its number, and a held one 0.
-func (t *Treasury) guardWith(b bill, rate bitcoin.Amount, number uint64) (g guard, ok bool) {
-	reserve, inputs := t.taken(t.market.rate), t.sizes.guardedInputs(b)
-	ahead := t.backlog.claim(reserve)
+func (a *account) guardWith(b bill, rate bitcoin.Amount, number uint64) (g guard, ok bool) {
+	reserve, inputs := a.wallet.Reserve(a.rate), guardedInputs(a.wallet, b)
+	ahead := a.backlog.claim(reserve)
 	if ahead > 0 {
-		g = guard{coin: t.guard.coin, inputs: t.guard.inputs}
+		g = guard{coin: a.guard.coin, inputs: a.guard.inputs}
 	}
 	if b.allowance != unbounded {
-		each := (b.amount + t.sizes.mostFees(b, relayRate, 0)) / bitcoin.Amount(inputs)
-		g.coin, g.inputs = max(g.coin, each+t.sizes.price(relayRate).Cost+1), min(cmp.Or(g.inputs, inputs), inputs)
+		each := (b.amount + mostFees(a.wallet, b, relayRate, 0)) / bitcoin.Amount(inputs)
+		g.coin, g.inputs = max(g.coin, each+a.wallet.Price(relayRate).Cost+1), min(cmp.Or(g.inputs, inputs), inputs)
 	}
 	claim := ahead + b.amount + reserve
-	ok = ahead == 0 || t.guards(g, claim)
-	if !ok && number != 0 && t.guard.last.number == 0 {
+	ok = ahead == 0 || a.guards(g, claim)
+	if !ok && number != 0 && a.guard.last.number == 0 {
 		g.last = excepted{number, b.amount, inputs}
-		ok = t.guards(g, claim)
+		ok = a.guards(g, claim)
 	}
-	return g, ok && t.affordable(b, ahead, rate)
+	return g, ok && a.affordable(b, ahead, rate)
 }
 
 // leave follows a request's leaving the backlog.
@@ -71,22 +71,22 @@ func (g *guard) leave(number uint64) {
 }
 
 // guardedPrice is the price at which the pool counts only the coins of at least g.coin.
-func (t *Treasury) guardedPrice(g guard, rate bitcoin.Amount) pool.Price {
-	price := t.sizes.price(rate)
+func (a *account) guardedPrice(g guard, rate bitcoin.Amount) pool.Price {
+	price := a.wallet.Price(rate)
 	price.Dust = max(price.Dust, g.coin)
 	return price
 }
 
 // guards reports whether the invariant holds for a claim even at the market's rate.
-func (t *Treasury) guards(g guard, claim bitcoin.Amount) bool {
-	return t.pool.CoinsWorth(claim, t.guardedPrice(g, t.market.rate)) != pool.Unpayable || t.guardedWorth(g, t.market.rate) >= claim
+func (a *account) guards(g guard, claim bitcoin.Amount) bool {
+	return a.pool.CoinsWorth(claim, a.guardedPrice(g, a.rate)) != pool.Unpayable || a.guardedWorth(g, a.rate) >= claim
 }
 
 // guardedWorth returns the largest claim for which the invariant holds at a rate.
-func (t *Treasury) guardedWorth(g guard, rate bitcoin.Amount) bitcoin.Amount {
-	price := t.sizes.price(rate)
-	worth := max(t.pool.WorthAt(t.guardedPrice(g, rate)), t.pool.WorthOfLargest(g.inputs, price))
-	return max(worth, min(worth+g.last.amount, t.pool.WorthOfLargest(g.last.inputs, price)))
+func (a *account) guardedWorth(g guard, rate bitcoin.Amount) bitcoin.Amount {
+	price := a.wallet.Price(rate)
+	worth := max(a.pool.WorthAt(a.guardedPrice(g, rate)), a.pool.WorthOfLargest(g.inputs, price))
+	return max(worth, min(worth+g.last.amount, a.pool.WorthOfLargest(g.last.inputs, price)))
 }
 
 // leeway is what a payment may take from the guarded coins, beyond its claim at relayRate.
@@ -95,52 +95,41 @@ type leeway struct {
 	spare bitcoin.Amount
 }
 
-func (t *Treasury) leeway(b bill) leeway {
-	rate := t.market.rate
-	price := t.guardedPrice(t.guard, rate)
-	smallChange := price.MinCoin() - t.sizes.price(rate).MinCoin() // what the reserve doesn't cover of it
-	if b.count == t.backlog.waiting || t.pool.CoinsWorth(t.backlog.claim(t.taken(rate))+smallChange, price) != pool.Unpayable {
+func (a *account) leeway(b bill) leeway {
+	rate := a.rate
+	price := a.guardedPrice(a.guard, rate)
+	smallChange := price.MinCoin() - a.wallet.Price(rate).MinCoin() // what the reserve doesn't cover of it
+	if b.count == a.backlog.waiting || a.pool.CoinsWorth(a.backlog.claim(a.wallet.Reserve(rate))+smallChange, price) != pool.Unpayable {
 		return leeway{}
 	}
-	return leeway{true, max(t.guardedWorth(t.guard, relayRate)-t.backlog.claim(t.taken(relayRate)), 0)}
+	return leeway{true, max(a.guardedWorth(a.guard, relayRate)-a.backlog.claim(a.wallet.Reserve(relayRate)), 0)}
 }
 
 // guardedChange returns the least change that a payment must have: a guarded coin, or one that pays all the others.
-func (t *Treasury) guardedChange(b bill, rate bitcoin.Amount, room leeway) bitcoin.Amount {
+func (a *account) guardedChange(b bill, rate bitcoin.Amount, room leeway) bitcoin.Amount {
 	if !room.tight {
 		return 0
 	}
-	reserve := t.taken(rate)
-	others := t.backlog.claim(reserve) - b.amount - bitcoin.Amount(b.count)*reserve
-	return min(t.guardedPrice(t.guard, relayRate).MinCoin(), others+t.sizes.price(rate).Cost)
+	reserve := a.wallet.Reserve(rate)
+	others := a.backlog.claim(reserve) - b.amount - bitcoin.Amount(b.count)*reserve
+	return min(a.guardedPrice(a.guard, relayRate).MinCoin(), others+a.wallet.Price(rate).Cost)
 }
 
 // piecesGuarded returns into how many pieces the invariant lets a fan-out split a coin.
-func (t *Treasury) piecesGuarded(coin bitcoin.Amount) bitcoin.Amount {
-	rate := t.market.rate
-	price, frame := t.guardedPrice(t.guard, rate), rate*t.sizes.frame
-	worth, last := t.pool.WorthAt(price), t.guard.last
-	worth = max(worth, min(worth+last.amount, t.pool.WorthOfLargest(last.inputs-maxOutputs, t.sizes.price(rate))))
-	spare := worth - t.backlog.claim(t.taken(rate)) - frame
-	return min(spare/t.sizes.piece(rate), (coin-price.Fee-frame)/(price.MinCoin()+rate*t.sizes.own))
+func (a *account) piecesGuarded(coin bitcoin.Amount) bitcoin.Amount {
+	rate := a.rate
+	price, frame := a.guardedPrice(a.guard, rate), rate*a.wallet.Frame
+	worth, last := a.pool.WorthAt(price), a.guard.last
+	worth = max(worth, min(worth+last.amount, a.pool.WorthOfLargest(last.inputs-maxOutputs, a.wallet.Price(rate))))
+	spare := worth - a.backlog.claim(a.wallet.Reserve(rate)) - frame
+	return min(spare/a.wallet.Piece(rate), (coin-price.Fee-frame)/(price.MinCoin()+rate*a.wallet.Own))
 }
 
-var guardKey = paged.Key{Space: spaceBacklog, Part: 0x100}
-
-// save writes a page only while there is a guard, so a state without one needs no conversion.
-func (g guard) save(s *paged.Store) {
-	if g != (guard{}) {
-		s.Set(guardKey, appendNumbers(nil, uint64(g.coin), uint64(g.inputs), g.last.number, uint64(g.last.amount), uint64(g.last.inputs)))
-	} else {
-		s.Delete(guardKey)
-	}
+func (g guard) append(dst []byte) []byte {
+	return appendNumbers(dst, uint64(g.coin), uint64(g.inputs), g.last.number, uint64(g.last.amount), uint64(g.last.inputs))
 }
 
-func (g *guard) load(s *paged.Store) {
-	if page := s.Find(guardKey); page != nil {
-		paged.Decode(guardKey, page, func(r *codec.Reader) {
-			g.coin, g.inputs = bitcoin.ReadSum(r), int(r.Uvarint())
-			g.last = excepted{r.Uvarint(), bitcoin.ReadAmount(r), int(r.Uvarint())}
-		})
-	}
+func (g *guard) read(r *codec.Reader) {
+	g.coin, g.inputs = bitcoin.ReadSum(r), int(r.Uvarint())
+	g.last = excepted{r.Uvarint(), bitcoin.ReadAmount(r), int(r.Uvarint())}
 }

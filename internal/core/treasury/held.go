@@ -67,70 +67,70 @@ func newHeld(s *paged.Store) held {
 
 // holdUnlisted follows each change of the rules. It goes through the whole backlog at once, since the
 // very next change may be a resume.
-func (t *Treasury) holdUnlisted() {
-	if t.held.reviewAll(); t.rules.Paused() {
-		t.sortOutBacklog()
+func (a *account) holdUnlisted() {
+	if a.held.reviewAll(); a.rules.Paused() {
+		a.sortOutBacklog()
 	}
 }
 
 // sortOutBacklog holds each waiting request whose key the policy lacks.
-func (t *Treasury) sortOutBacklog() {
-	b := &t.backlog
+func (a *account) sortOutBacklog() {
+	b := &a.backlog
 	for l := range lines {
 		for i := range b.lines[l].Len() {
-			r := t.records.get(b.lines[l].Pop())
-			if t.rules.Lists(r.requester, r.key()) {
+			r := a.records.get(b.lines[l].Pop())
+			if a.rules.Lists(r.requester, r.key()) {
 				b.lines[l].Push(r.number)
 				continue
 			}
-			if t.hold(&r); i == 0 {
+			if a.hold(&r); i == 0 {
 				b.moveOn(l)
 			}
 		}
 	}
 }
 
-func (t *Treasury) hold(r *record) {
-	h, b := &t.held, &t.backlog
+func (a *account) hold(r *record) {
+	h, b := &a.held, &a.backlog
 	if h.queue.Len() == 0 {
 		h.first, h.last = math.MaxUint64, 0
 	}
 	h.queue.Push(r.number)
 	h.first, h.last, h.amount = min(h.first, r.number), max(h.last, r.number), h.amount+r.amount
-	t.guard.leave(r.number)
+	a.guard.leave(r.number)
 	b.waiting, b.owed = b.waiting-1, b.owed-r.amount
-	if t.rules.Closed() {
-		t.records.setLine(r, lineRevocable)
+	if a.rules.Closed() {
+		a.records.setLine(r, lineRevocable)
 		h.revocable++
 	} else {
-		t.records.setLine(r, lineHeld)
+		a.records.setLine(r, lineHeld)
 	}
-	t.transcript = appendNumbers(append(t.transcript, noteHeld), r.number)
+	a.agreed.note(noteHeld, r.number)
 }
 
 // reviewHeld releases the held requests that can now be paid, ahead of the epoch's new ones. It looks at
 // them only after a change of the rules, or when there is room for one. None holds up another.
-func (t *Treasury) reviewHeld(coinsChanged bool) {
-	h := &t.held
-	if t.backlog.lines[lineLarge].Len() == 0 {
+func (a *account) reviewHeld(coinsChanged bool) {
+	h := &a.held
+	if a.backlog.lines[lineLarge].Len() == 0 {
 		h.floor = 0
 	}
-	room := h.least > 0 && t.lacks(h.least, t.releasable(), t.room()) == ""
+	room := h.least > 0 && a.lacks(h.least, a.releasable(), a.room()) == ""
 	if h.unseen == 0 && (room || h.dear && coinsChanged) {
 		h.reviewAll()
 	}
 	for range min(h.unseen, planBudget) {
 		h.unseen--
-		r := t.records.get(h.queue.Pop())
-		why := t.holds(&r)
-		if r.line() == lineRevocable && (why == "" || h.deciding && !t.rules.Paused() && !t.returns(&r, why)) {
-			t.records.setLine(&r, lineHeld)
+		r := a.records.get(h.queue.Pop())
+		why := a.holds(&r)
+		if r.line() == lineRevocable && (why == "" || h.deciding && !a.rules.Paused() && !a.returns(&r, why)) {
+			a.records.setLine(&r, lineHeld)
 			h.revocable--
-			t.transcript = appendNumbers(append(t.transcript, noteHeld), r.number)
+			a.agreed.note(noteHeld, r.number)
 		}
 		switch why {
 		case "":
-			t.release(&r)
+			a.release(&r)
 			continue
 		case request.CodeFeeLimit:
 			h.dear = true
@@ -138,8 +138,8 @@ func (t *Treasury) reviewHeld(coinsChanged bool) {
 			if h.least == 0 || r.amount < h.least {
 				h.least = r.amount
 			}
-			if t.awaitsWindow(r.amount) && h.claimed+r.amount <= t.covered() {
-				h.claimed, h.most = h.claimed+r.amount+t.sizes.reserve(t.market.rate), max(h.most, r.amount)
+			if a.awaitsWindow(r.amount) && h.claimed+r.amount <= a.covered() {
+				h.claimed, h.most = h.claimed+r.amount+a.wallet.Margin(a.rate), max(h.most, r.amount)
 			}
 		}
 		h.queue.Push(r.number)
@@ -148,96 +148,96 @@ func (t *Treasury) reviewHeld(coinsChanged bool) {
 }
 
 // awaitsWindow reports whether a held request needs only time: the funds cover it, and so would an unused limit.
-func (t *Treasury) awaitsWindow(amount bitcoin.Amount) bool {
-	return t.limited() && amount <= t.covered() && t.addedExposure(amount) <= t.rules.Policy().VolumeLimit
+func (a *account) awaitsWindow(amount bitcoin.Amount) bool {
+	return a.limited() && amount <= a.covered() && a.addedExposure(amount) <= a.rules.Policy().VolumeLimit
 }
 
 // piecesAfforded returns how many pieces a fan-out may make. Each costs an output now and an input later, and only
 // the slack may pay for that. Held requests that need only time keep their funds, and the largest must still fit in
 // the limit if it comes to spend every piece.
-func (t *Treasury) piecesAfforded() bitcoin.Amount {
-	h, rate := &t.held, t.market.rate
-	funds := t.slack() - rate*t.sizes.frame
-	if h.least == 0 || !t.awaitsWindow(h.least) {
-		return funds / t.sizes.piece(rate)
+func (a *account) piecesAfforded() bitcoin.Amount {
+	h, rate := &a.held, a.rate
+	funds := a.slack() - rate*a.wallet.Frame
+	if h.least == 0 || !a.awaitsWindow(h.least) {
+		return funds / a.wallet.Piece(rate)
 	}
-	claimed := max(h.claimed, h.least+t.sizes.reserve(rate)) // a deposit starts no review
-	volume := t.rules.Policy().VolumeLimit - t.addedExposure(max(h.most, h.least))
-	return min((funds-claimed)/t.sizes.piece(rate), volume/(2*t.sizes.price(rate).Cost)) // twice, for consolidations
+	claimed := max(h.claimed, h.least+a.wallet.Margin(rate)) // a deposit starts no review
+	volume := a.rules.Policy().VolumeLimit - a.addedExposure(max(h.most, h.least))
+	return min((funds-claimed)/a.wallet.Piece(rate), volume/(2*a.wallet.Price(rate).Cost)) // twice, for consolidations
 }
 
 // returns reports whether a request that is held for this reason will be released with no more than time. A
 // closed group's sweep waits for it, so it must not rest on funds that a fan-out is about to spend.
-func (t *Treasury) returns(r *record, why request.Code) bool {
-	return why == "" || why == request.CodeVolumeLimit && t.awaitsWindow(r.amount) && r.amount <= t.covered()-t.fanOutDue()
+func (a *account) returns(r *record, why request.Code) bool {
+	return why == "" || why == request.CodeVolumeLimit && a.awaitsWindow(r.amount) && r.amount <= a.covered()-a.fanOutDue()
 }
 
 // fanOutDue is the cost of one fan-out, while fewer coins can pay a request than payments wait.
-func (t *Treasury) fanOutDue() bitcoin.Amount {
-	payments := t.paymentsWaiting()
+func (a *account) fanOutDue() bitcoin.Amount {
+	payments := a.paymentsWaiting()
 	if payments == 0 {
 		return 0
 	}
 	wanted := min(payments, maxOutputs)
-	stock := t.pool.Count(t.backlog.owed/bitcoin.Amount(payments), pool.Planned, wanted)
-	return bitcoin.Amount(wanted-stock) * t.sizes.piece(t.market.rate)
+	stock := a.pool.Count(a.backlog.owed/bitcoin.Amount(payments), pool.Planned, wanted)
+	return bitcoin.Amount(wanted-stock) * a.wallet.Piece(a.rate)
 }
 
-// lacksForNew is [Treasury.lacks], after the volume that a held request has a claim on. The smallest
+// lacksForNew is [account.lacks], after the volume that a held request has a claim on. The smallest
 // stands for all: if any needs only time, so does that one, and it is released as soon as it fits.
-func (t *Treasury) lacksForNew(amount, room bitcoin.Amount) request.Code {
-	why, claim := t.lacks(amount, t.spendable(), room), t.held.least
-	if why == "" && claim > 0 && t.awaitsWindow(claim) &&
-		t.exposure(load{amount: amount, requests: 1}, t.market.rate)+t.addedExposure(claim) > room {
+func (a *account) lacksForNew(amount, room bitcoin.Amount) request.Code {
+	why, claim := a.lacks(amount, a.spendable(), room), a.held.least
+	if why == "" && claim > 0 && a.awaitsWindow(claim) &&
+		a.exposure(load{amount: amount, requests: 1}, a.rate)+a.addedExposure(claim) > room {
 		return request.CodeVolumeLimit
 	}
 	return why
 }
 
 // holds returns why the rules would not admit a held request now, or "".
-func (t *Treasury) holds(r *record) request.Code {
-	if t.givenUp(r) {
+func (a *account) holds(r *record) request.Code {
+	if a.givenUp(r) {
 		return request.CodeClosed
 	}
-	if !t.rules.Lists(r.requester, r.key()) {
+	if !a.rules.Lists(r.requester, r.key()) {
 		return request.CodeKeyNotListed
 	}
-	if refusal := t.rules.Forbids(&request.Withdrawal{Script: r.script, Amount: r.amount}); refusal != "" {
+	if refusal := a.rules.Forbids(&request.Withdrawal{Script: r.script, Amount: r.amount}); refusal != "" {
 		return refusal
 	}
-	if why := t.lacks(r.amount, t.releasable(), t.room()); why != "" {
+	if why := a.lacks(r.amount, a.releasable(), a.room()); why != "" {
 		return why
 	}
-	if _, fits := t.guardWith(t.billOf(r), relayRate, 0); !fits {
+	if _, fits := a.guardWith(a.billOf(r), relayRate, 0); !fits {
 		return request.CodeFeeLimit
 	}
 	return ""
 }
 
 // givenUp reports whether a held request stays as it is for ever, since a handover says that it is unpaid.
-func (t *Treasury) givenUp(r *record) bool {
-	return t.rules.Closed() && r.line() != lineRevocable || t.inherited(*r)
+func (a *account) givenUp(r *record) bool {
+	return a.rules.Closed() && r.line() != lineRevocable || a.inherited(*r)
 }
 
 // release puts a request in the line that is served first. That is also the only one which pays each
 // request alone, and so can do without ascending numbers.
-func (t *Treasury) release(r *record) {
-	h, b := &t.held, &t.backlog
+func (a *account) release(r *record) {
+	h, b := &a.held, &a.backlog
 	if h.floor == 0 {
-		h.floor = t.oldestOpen()
+		h.floor = a.oldestOpen()
 	}
 	h.floor, h.amount = min(h.floor, r.number), h.amount-r.amount
-	t.guard, _ = t.guardWith(t.billOf(r), relayRate, 0)
+	a.guard, _ = a.guardWith(a.billOf(r), relayRate, 0)
 	b.waiting, b.owed = b.waiting+1, b.owed+r.amount
-	t.stepAside(r, lineLarge)
-	t.transcript = appendNumbers(append(t.transcript, noteReleased), r.number)
+	a.stepAside(r, lineLarge)
+	a.agreed.note(noteReleased, r.number)
 }
 
 // whyHeld says why a held request waits.
-func (t *Treasury) whyHeld(r *record) string {
-	why := t.holds(r)
-	if r.line() == lineRevocable && !t.returns(r, why) {
-		if !t.rules.Paused() {
+func (a *account) whyHeld(r *record) string {
+	why := a.holds(r)
+	if r.line() == lineRevocable && !a.returns(r, why) {
+		if !a.rules.Paused() {
 			return HeldPrefix + "the group has closed, and may yet pay it (" + string(why) + "); the handover waits until it is paid, or the operators cancel it"
 		}
 		if why == request.CodeInsufficientFunds || why == request.CodeVolumeLimit || why == request.CodeFeeLimit {

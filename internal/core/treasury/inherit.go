@@ -47,16 +47,15 @@ func (t *Treasury) inherit(file io.Reader, b *store.Batch) error {
 	if err != nil {
 		return err
 	}
-	if err := t.rules.Inherit(in.Names); err != nil {
+	if err := t.account.rules.Inherit(in.Names); err != nil {
 		return err
 	}
-	t.unassigned.inherit(in.Unassigned)
+	t.account.unassigned.inherit(in.Unassigned)
 	got, err := in.Each(func(r *request.Record) error {
-		if err := t.inheritRecord(r); err != nil || r.Number%inheritBatch != 0 {
+		if err := t.account.inheritRecord(r); err != nil || r.Number%inheritBatch != 0 {
 			return err
 		}
-		t.records.save()
-		t.ids.Save()
+		t.group.records.save()
 		defer b.Reset()
 		return t.store.Flush(b)
 	})
@@ -67,34 +66,33 @@ func (t *Treasury) inherit(file io.Reader, b *store.Batch) error {
 	return err
 }
 
-func (t *Treasury) inheritRecord(r *request.Record) error {
-	requester, known := t.rules.Number(r.Requester)
+func (a *account) inheritRecord(r *request.Record) error {
+	requester, known := a.rules.Number(r.Requester)
 	if !known || r.Status == request.Refused && !slices.Contains(refusals[1:], r.Refusal) {
 		return fmt.Errorf("its requester %q or its refusal %q is unknown", r.Requester, r.Refusal)
 	}
-	t.records.add(requester, [32]byte{}, &request.Withdrawal{ID: r.ID, Script: r.Script, Amount: r.Amount}, r.Refusal)
-	t.ids.Add(hashID(requester, r.ID))
+	a.records.add(hashID(requester, r.ID), requester, [32]byte{}, &request.Withdrawal{ID: r.ID, Script: r.Script, Amount: r.Amount}, r.Refusal)
 	switch r.Status {
 	case request.Confirmed:
-		t.records.setTemplate(t.records.count, 0, int(r.Vout), &r.TxID)
-	case request.Received: // it was held, and stays so: see [Treasury.holds]
-		t.totals.Received++
-		t.backlog.waiting, t.backlog.owed = t.backlog.waiting+1, t.backlog.owed+r.Amount
-		t.hold(new(t.records.get(t.records.count)))
-		t.held.amount, t.transcript = min(t.held.amount, maxInheritedHeld), nil
+		a.records.setTemplate(a.records.count, 0, int(r.Vout), &r.TxID)
+	case request.Received: // it was held, and stays so: see [account.holds]
+		a.totals.Received++
+		a.backlog.waiting, a.backlog.owed = a.backlog.waiting+1, a.backlog.owed+r.Amount
+		a.hold(new(a.records.get(a.records.count)))
+		a.held.amount, a.agreed.transcript = min(a.held.amount, maxInheritedHeld), nil
 	}
 	return nil
 }
 
 // dropAssigned takes the inherited requests that now have a payment out of the held ones.
-func (t *Treasury) dropAssigned() {
-	h := &t.held
+func (a *account) dropAssigned() {
+	h := &a.held
 	var inherited, own bitcoin.Amount
 	for range h.queue.Len() {
-		switch r := t.records.get(h.queue.Pop()); {
+		switch r := a.records.get(h.queue.Pop()); {
 		case r.line() == lineNone:
-			t.totals.Received--
-		case t.inherited(r):
+			a.totals.Received--
+		case a.inherited(r):
 			inherited = min(inherited+r.amount, maxInheritedHeld)
 			h.queue.Push(r.number)
 		default:
@@ -105,4 +103,4 @@ func (t *Treasury) dropAssigned() {
 	h.amount = inherited + own
 }
 
-func (t *Treasury) inherited(r record) bool { return r.number <= t.charter.Predecessor.Requests }
+func (a *account) inherited(r record) bool { return r.number <= a.charter.Predecessor.Requests }

@@ -24,7 +24,6 @@ type market struct {
 	rates  []bitcoin.Amount // each author's latest, or 0
 	now    int64            // the treasury's time, in Unix milliseconds
 	advice bitcoin.Amount   // the median rate, or 0 until enough have given one
-	rate   bitcoin.Amount   // what templates pay for each vbyte
 }
 
 func newMarket(members int) market {
@@ -33,29 +32,32 @@ func newMarket(members int) market {
 
 func (m *market) silent(member int, epoch uint64) bool { return epoch-m.heard[member] >= silentEpochs }
 
+// A clockWatcher is shown every member's last reading, and one member's next.
+type clockWatcher = func(clocks rules.Clocks, member int, to int64)
+
 // observe takes in an epoch's clocks and rates.
-func (t *Treasury) observe(in []Input) {
-	m, c := &t.market, t.charter
-	votes := append(make([]uint64, 0, charter.MaxSize), t.chain.votes...)
+func (g *agreement) observe(in []Input, moved clockWatcher) {
+	m, c := &g.market, g.charter
+	votes := append(make([]uint64, 0, charter.MaxSize), g.chain.votes...)
 	for _, block := range in {
-		m.heard[block.Author] = t.epoch
-		// Liars can have an honest block ordered after a later one. See [Treasury.latest].
+		m.heard[block.Author] = g.epoch
+		// Liars can have an honest block ordered after a later one. See [agreement.latest].
 		if block.Payload.Vote.Epoch < votes[block.Author] {
 			continue
 		}
-		t.rules.ClockMoved(m.clocks, block.Author, block.Payload.Clock)
+		moved(m.clocks, block.Author, block.Payload.Clock)
 		votes[block.Author], m.clocks[block.Author] = block.Payload.Vote.Epoch, block.Payload.Clock
 		m.rates[block.Author] = max(block.Payload.FeeRate, 0)
 	}
 	clocks := make([]int64, 0, charter.MaxSize)
 	for member, clock := range m.clocks {
-		if !t.market.silent(member, t.epoch) {
+		if !g.market.silent(member, g.epoch) {
 			clocks = append(clocks, clock)
 		}
 	}
 	m.keepTime(c, clocks)
 	for member, clock := range m.clocks {
-		if t.market.silent(member, t.epoch) || clock < m.now-rateLife.Milliseconds() {
+		if g.market.silent(member, g.epoch) || clock < m.now-rateLife.Milliseconds() {
 			m.rates[member] = 0
 		}
 	}
@@ -96,32 +98,32 @@ func countKnown(rates []bitcoin.Amount) (known int) {
 // latest returns a time that no committed epoch can be later than. Liars can hold the group's time
 // back, but not this: it is no earlier than the clock of an honest signer that had executed the
 // commit point.
-func (t *Treasury) latest() int64 { return max(t.market.now, t.votersTime()) }
+func (g *agreement) latest() int64 { return max(g.market.now, g.votersTime()) }
 
 // votersTime returns a time that is among the honest clocks which were read after the commit point.
-func (t *Treasury) votersTime() int64 {
+func (g *agreement) votersTime() int64 {
 	clocks := make([]int64, 0, charter.MaxSize)
-	for member, clock := range t.market.clocks {
-		if t.voted(member) {
+	for member, clock := range g.market.clocks {
+		if g.voted(member) {
 			clocks = append(clocks, clock)
 		}
 	}
-	return charter.NthHighest(clocks, len(clocks)-t.charter.Liars())
+	return charter.NthHighest(clocks, len(clocks)-g.charter.Liars())
 }
 
-func (t *Treasury) voted(member int) bool { return t.chain.votes[member] >= t.Committed().Epoch }
+func (g *agreement) voted(member int) bool { return g.chain.votes[member] >= g.committed().Epoch }
 
 // advanceRules tells the rules of the epoch's time.
-func (t *Treasury) advanceRules() {
-	t.rules.LimitGrace(t.market.now)
-	if t.rules.CountsVolume() {
-		heard := func(member int) bool { return !t.market.silent(member, t.epoch) }
-		t.rules.AdvanceBy(t.votersTime(), t.Committed().Epoch, t.clocksOf(t.voted), t.clocksOf(heard))
+func (a *account) advanceRules() {
+	a.rules.LimitGrace(a.agreed.market.now)
+	if a.rules.CountsVolume() {
+		heard := func(member int) bool { return !a.agreed.market.silent(member, a.agreed.epoch) }
+		a.rules.AdvanceBy(a.agreed.votersTime(), a.agreed.committed().Epoch, a.agreed.clocksOf(a.agreed.voted), a.agreed.clocksOf(heard))
 	}
 }
 
-func (t *Treasury) clocksOf(counts func(member int) bool) rules.Clocks {
-	clocks := slices.Clone(t.market.clocks)
+func (g *agreement) clocksOf(counts func(member int) bool) rules.Clocks {
+	clocks := slices.Clone(g.market.clocks)
 	for member := range clocks {
 		if !counts(member) {
 			clocks[member] = rules.Unread
@@ -131,20 +133,20 @@ func (t *Treasury) clocksOf(counts func(member int) bool) rules.Clocks {
 }
 
 // Time returns the group's time.
-func (t *Treasury) Time() time.Time { return time.UnixMilli(t.market.now) }
+func (t *Treasury) Time() time.Time { return time.UnixMilli(t.group.market.now) }
 
 func (m *market) append(dst []byte) []byte {
 	for i := range m.clocks {
 		dst = appendNumbers(dst, m.heard[i], uint64(m.clocks[i]), uint64(m.rates[i]))
 	}
-	return appendNumbers(dst, uint64(m.now), uint64(m.advice), uint64(m.rate))
+	return appendNumbers(dst, uint64(m.now), uint64(m.advice))
 }
 
 func (m *market) read(r *codec.Reader) {
 	for i := range m.clocks {
 		m.heard[i], m.clocks[i], m.rates[i] = r.Uvarint(), int64(r.Uvarint()), bitcoin.Amount(r.Uvarint())
 	}
-	m.now, m.advice, m.rate = int64(r.Uvarint()), bitcoin.Amount(r.Uvarint()), bitcoin.ReadAmount(r)
+	m.now, m.advice = int64(r.Uvarint()), bitcoin.Amount(r.Uvarint())
 }
 
 func appendNumbers(dst []byte, numbers ...uint64) []byte {

@@ -9,24 +9,24 @@ const overtakingPart = 8
 
 // mayOvertake reports whether the first can do without the coins for r. It has paid to merge them, so its allowance
 // must cover as many again at its rate.
-func (t *Treasury) mayOvertake(r, first *record, rate bitcoin.Amount) bool {
-	both := t.billOf(first)
-	both.amount += r.amount + t.sizes.mostFees(t.billOf(r), t.market.rate, 1)
-	return t.backlog.overtaken+r.amount <= first.amount/overtakingPart && t.affordable(both, 0, rate)
+func (a *account) mayOvertake(r, first *record, rate bitcoin.Amount) bool {
+	both := a.billOf(first)
+	both.amount += r.amount + mostFees(a.wallet, a.billOf(r), a.rate, 1)
+	return a.backlog.overtaken+r.amount <= first.amount/overtakingPart && a.affordable(both, 0, rate)
 }
 
 // letOvertake pays those behind the first of lineLarge that can be paid now, and keeps the rest in order. It goes
 // through the whole line, so it runs only before a consolidation, and only if the line fits an epoch's budget.
-func (t *Treasury) letOvertake(first *record, rate bitcoin.Amount, p *pass) {
-	b := &t.backlog
+func (a *account) letOvertake(first *record, rate bitcoin.Amount, p *pass) {
+	b := &a.backlog
 	q := &b.lines[lineLarge]
-	if !t.mayMerge() || q.Len() < 2 || q.Len() > planBudget {
+	if !a.mayMerge() || q.Len() < 2 || q.Len() > planBudget {
 		return
 	}
 	q.Push(q.Pop())
 	for range q.Len() - 1 {
-		r := t.records.get(q.Pop())
-		if p.budget > 0 && !t.flightsFull() && t.mayOvertake(&r, first, rate) && t.offer(&r, 1, p) == payNow {
+		r := a.records.get(q.Pop())
+		if p.budget > 0 && !a.flights.full() && a.mayOvertake(&r, first, rate) && a.offer(&r, 1, p) == payNow {
 			b.overtaken += r.amount
 			p.budget--
 		} else {

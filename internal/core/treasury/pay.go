@@ -22,26 +22,26 @@ type payment struct {
 }
 
 // pay plans the template of the open payment, if there is one.
-func (t *Treasury) pay(p *pass) {
+func (a *account) pay(p *pass) {
 	o := &p.open
 	if len(o.requests) == 0 {
 		return
 	}
 	var room [fewInputs]bitcoin.Coin
 	var inputs []bitcoin.Coin
-	t.pickingAt(o.rate, func() { inputs = t.pool.Take(room[:0], o.need, o.upTo, o.ceiling) })
-	left := netValue(inputs, t.sizes.price(o.rate)) - o.need + o.forced
-	change, least := []bitcoin.Amount{left - o.rate*t.sizes.own}, t.leastChange()
+	a.pickingAt(o.rate, func() { inputs = a.pool.Take(room[:0], o.need, o.upTo, o.ceiling) })
+	left := netValue(inputs, a.wallet.Price(o.rate)) - o.need + o.forced
+	change, least := []bitcoin.Amount{left - o.rate*a.wallet.Own}, a.leastChange()
 	if netValue(inputs, pool.Price{})-o.amount > o.allowance { // it can't afford to give its change up
-		least = t.sizes.dust
+		least = a.wallet.Dust
 	}
 	if o.forced == 0 && change[0] < least {
 		change = nil
 	}
-	t.addTemplate(kindPayment, o.rate, o.requests, inputs, change)
-	t.guard.leave(o.requests[o.count-1].number)
-	t.backlog.owed -= o.amount
-	t.backlog.waiting -= o.count
+	a.addTemplate(kindPayment, o.rate, o.requests, inputs, change)
+	a.guard.leave(o.requests[o.count-1].number)
+	a.backlog.owed -= o.amount
+	a.backlog.waiting -= o.count
 	p.budget -= len(inputs) - 1
 	o.requests = o.requests[:0]
 }
@@ -55,82 +55,79 @@ func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
 }
 
 // addTemplate plans a template from coins that have left the pool, and enters it in the books.
-// It gets its txid from [Treasury.nameTemplates].
+// It gets its txid from [group.nameTemplates].
 //
 // A template is for ever, so one that the ledger could reject stops the program instead.
-func (t *Treasury) addTemplate(k kind, rate bitcoin.Amount, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) {
-	f, n := t.flights.add(k, requests, inputs, own)
+func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) {
+	f, n := a.flights.add(k, requests, inputs, a.scriptFor(k), own)
 	if k == kindPayment {
-		f.Sequence = t.tagOf(requests)
+		f.Sequence = a.tagOf(requests)
 	}
 	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
-	for _, amount := range t.flights.unspentOutputs(f) {
-		t.pool.Plan(amount)
+	for _, amount := range a.unspentOutputs(f) {
+		a.pool.Plan(amount)
 		kept += amount
 	}
-	fee, dusty, outputs := spent, false, bitcoin.Amount(0)
+	fee := spent
 	for _, o := range f.Outputs {
-		fee, dusty = fee-o.Amount, dusty || o.Amount < bitcoin.Dust(o.Script)
-		outputs += outputSize(len(o.Script))
+		fee -= o.Amount
 	}
-	size := t.charter.Wallet().VSize(len(inputs), f.Outputs)
-	tiny := baseSize(len(inputs), outputs) < minBaseSize
-	if dusty || tiny || size > bitcoin.MaxVSize || len(inputs) > maxInputs || fee < rate*bitcoin.Amount(size) {
-		panic(fmt.Sprintf("treasury: the ledger would reject template %d, with a fee of %d: %v", n, fee, f.Template))
+	if err := a.wallet.Check(&f.Template, fee, rate); err != nil {
+		panic(fmt.Sprintf("treasury: the ledger would reject template %d, since %v: %v", n, err, f.Template))
 	}
-	t.totals.Templates++
-	t.totals.Inputs += uint64(len(inputs))
-	t.totals.Fees += fee
-	t.totals.Paid += spent - kept - fee
-	if t.limited() {
+	a.totals.Templates++
+	a.totals.Inputs += uint64(len(inputs))
+	a.totals.Fees += fee
+	a.totals.Paid += spent - kept - fee
+	if a.limited() {
 		leaves := fee
 		for i := range requests {
 			leaves += requests[i].amount
 		}
-		t.rules.Spend(leaves, t.epoch)
+		a.rules.Spend(leaves, a.agreed.epoch)
 	}
 }
 
 // tagOf returns the sequence that ties a payment's transaction to its ids.
-func (t *Treasury) tagOf(requests []record) uint32 {
+func (a *account) tagOf(requests []record) uint32 {
 	var room [256]byte
-	subject := tag.Of(room[:], t.rules.Name(requests[0].requester))
+	subject := tag.Of(room[:], a.rules.Name(requests[0].requester))
 	for i := range requests {
 		subject = subject.Add(requests[i].id)
 	}
-	return subject.Sequence(t.charter.TagKey())
+	return subject.Sequence(a.charter.TagKey())
 }
 
 // nameTemplates gives an epoch's templates their txids, which are cheaper all at once, and notes them in
 // the records and the transcript. Nothing needs a txid sooner: a planned output can't be spent yet.
-func (t *Treasury) nameTemplates(planned Span) {
+func (g *group) nameTemplates(planned Span) {
 	var room [flightsInPage]shalanes.Hash
-	for p, members := range t.flights.pagesOf(planned) {
+	for p, members := range g.flights.pagesOf(planned) {
 		first := bits.TrailingZeros64(members)
 		flights := p.flights[first:bits.Len64(members)]
-		paged.Keep(t.store, &p.hashes)
+		paged.Keep(g.flights.store, &p.hashes)
 		txids := room[:len(flights)]
 		shalanes.SumTwice(txids, func(b []byte, i int) []byte { return flights[i].AppendUnsigned(b) })
 		for i := range flights {
 			f := &flights[i]
 			p.setTxID(first+i, txids[i])
 			for vout := range f.payees {
-				t.records.setTemplate(f.payees[vout].request, p.first+uint64(first+i), vout, &f.txid)
+				g.records.setTemplate(f.payees[vout].request, p.first+uint64(first+i), vout, &f.txid)
 			}
-			t.noteTemplate(f)
+			g.noteTemplate(f)
 		}
 	}
 }
 
 // noteTemplate puts a template in the transcript. Signatures cover what it spends, and the txid doesn't.
-func (t *Treasury) noteTemplate(f *flight) {
+func (g *group) noteTemplate(f *flight) {
 	spent := netValue(f.Inputs, pool.Price{})
 	var first uint64
 	if len(f.payees) > 0 {
 		first = f.payees[0].request
 	}
-	t.transcript = appendNumbers(append(append(t.transcript, noteTemplate), f.txid[:]...), first, uint64(spent))
+	g.transcript = appendNumbers(append(append(g.transcript, noteTemplate), f.txid[:]...), first, uint64(spent))
 	if len(f.payees) > 1 {
-		t.transcript = f.appendRequests(append(t.transcript, noteShared))
+		g.transcript = f.appendRequests(append(g.transcript, noteShared))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/pool"
+	"quorate/internal/core/treasury/wallet"
 )
 
 const (
@@ -37,7 +38,7 @@ const (
 
 // backlog is the admitted requests that have no template yet.
 type backlog struct {
-	lines   [lines]paged.Queue[uint64] // request numbers, ascending but for [Treasury.release]
+	lines   [lines]paged.Queue[uint64] // request numbers, ascending but for [account.release]
 	stuck   [lines]uint64              // the epoch since which a line's first has lacked coins, or 0
 	waiting uint64
 	owed    bitcoin.Amount // the sum of their amounts
@@ -56,6 +57,13 @@ var numberFormat = paged.Format[uint64]{
 		*n, size = codec.Uvarint(data)
 		return size
 	},
+}
+
+func newBacklog(s *paged.Store) (b backlog) {
+	for l := range lines {
+		b.lines[l] = paged.NewQueue(s, paged.Key{Space: spaceBacklog, Part: uint16(l)}, &numberFormat)
+	}
+	return b
 }
 
 // claim returns the most that paying the backlog can take from the pool's worth.
@@ -79,73 +87,71 @@ func (b *backlog) load(r *codec.Reader) {
 	b.owed, b.more = bitcoin.Amount(r.Uvarint()), r.Bool()
 }
 
-// A pass is one epoch's planning.
+// A pass is one epoch's planning. The next reuses its memory.
 type pass struct {
 	budget  int
 	open    payment
 	awaited bitcoin.Amount // the most that a line's first request is waiting for
 	ceiling bitcoin.Amount // keeps payments off the coins that a consolidation is gathering
+	taken   []record       // see [account.takeNew]
 }
 
 // plan serves the lines, those that have waited longest first.
 //
 // A request whose coins are in flight could wait for ever if later ones kept taking them as they
 // came back. So once it is out of patience, the lines after it stop. Everything in flight then
-// comes back within one trip to the ledger, and by [Treasury.slack] that is enough.
-func (t *Treasury) plan() {
-	b := &t.backlog
-	defer t.setTimer()
-	if b.more = false; t.rules.Paused() {
+// comes back within one trip to the ledger, and by [account.slack] that is enough.
+func (a *account) plan(p *pass) {
+	b := &a.backlog
+	defer a.setTimer()
+	if b.more = false; a.rules.Paused() {
 		return
 	}
-	first := t.flights.next
-	p := pass{budget: planBudget, ceiling: pool.NoCeiling, open: payment{requests: t.scratch.open}}
+	*p = pass{budget: planBudget, ceiling: pool.NoCeiling, open: payment{requests: p.open.requests[:0]}, taken: p.taken}
 	for _, l := range [...]line{lineLarge, lineShort, lineNew} {
-		t.serve(l, &p)
-		if t.outOfPatience(l) {
+		a.serve(l, p)
+		if a.outOfPatience(l) {
 			break
 		}
 	}
-	t.scratch.open = p.open.requests
-	t.sweep()
-	t.nameTemplates(Span{first, t.flights.next})
-	if t.slack() < 0 {
-		panic(fmt.Sprintf("treasury: epoch %d leaves admitted requests %d satoshis short", t.epoch, -t.slack()))
+	a.sweep()
+	if a.slack() < 0 {
+		panic(fmt.Sprintf("treasury: epoch %d leaves admitted requests %d satoshis short", a.agreed.epoch, -a.slack()))
 	}
 }
 
-func (t *Treasury) outOfPatience(l line) bool {
-	return t.backlog.stuck[l] != 0 && t.epoch-t.backlog.stuck[l] >= patience
+func (a *account) outOfPatience(l line) bool {
+	return a.backlog.stuck[l] != 0 && a.agreed.epoch-a.backlog.stuck[l] >= patience
 }
 
 // serve pays the requests of a line in order, until one has to wait.
-func (t *Treasury) serve(l line, p *pass) {
-	b, most := &t.backlog, t.ShareUpTo()
+func (a *account) serve(l line, p *pass) {
+	b, most := &a.backlog, a.shareUpTo()
 	if l == lineNew && most > 1 {
-		t.serveGathered(p)
+		a.serveGathered(p)
 		return
 	}
 	if l == lineLarge {
 		most = 1
 	}
-	for q := &b.lines[l]; q.Len() > 0 && !t.flightsFull(); {
+	for q := &b.lines[l]; q.Len() > 0 && !a.flights.full(); {
 		if p.budget--; p.budget < 0 {
 			b.more = true
 			break
 		}
-		r := t.records.get(q.Peek())
-		switch way := t.offer(&r, most, p); {
+		r := a.records.get(q.Peek())
+		switch way := a.offer(&r, most, p); {
 		case way == payNow:
 		case l == lineNew || l == lineShort && way == mergeFirst:
-			t.stepAside(&r, l+1)
+			a.stepAside(&r, l+1)
 		default:
-			t.holdLine(l, &r, way, p)
+			a.holdLine(l, &r, way, p)
 			return
 		}
 		q.Pop()
 		b.moveOn(l)
 	}
-	t.pay(p)
+	a.pay(p)
 }
 
 // moveOn follows a change of a line's first request.
@@ -155,35 +161,33 @@ func (b *backlog) moveOn(l line) {
 	}
 }
 
-func (t *Treasury) flightsFull() bool { return max(t.flights.count, t.flights.requests) >= MaxInFlight }
-
 // offer puts a request in the open payment or else in a new one, which it pays once that has the most
 // requests. If it returns another way than payNow, no payment is open.
-func (t *Treasury) offer(r *record, most int, p *pass) way {
-	if !t.join(r, p) {
-		t.pay(p)
-		b := t.billOf(r)
-		t.fanOut(t.termsAt(b, t.market.rate, 0).need, p)
-		terms, _ := t.termsOf(b)
-		if way := t.open(r, b, terms, p); way != payNow {
+func (a *account) offer(r *record, most int, p *pass) way {
+	if !a.join(r, p) {
+		a.pay(p)
+		b := a.billOf(r)
+		a.fanOut(a.termsAt(b, a.rate, 0).need, p)
+		terms, _ := a.termsOf(b)
+		if way := a.open(r, b, terms, p); way != payNow {
 			return way
 		}
 	}
 	if len(p.open.requests) == most {
-		t.pay(p)
+		a.pay(p)
 	}
 	return payNow
 }
 
 // open adds a request to the open payment, which then has this bill, if the coins for that are at hand.
-func (t *Treasury) open(r *record, b bill, terms terms, p *pass) (way way) {
-	if r.number == t.guard.last.number && b.count < t.backlog.waiting {
+func (a *account) open(r *record, b bill, terms terms, p *pass) (way way) {
+	if r.number == a.guard.last.number && b.count < a.backlog.waiting {
 		return awaitCoins
 	}
-	t.pickingAt(terms.rate, func() {
-		ceiling := t.ceiling(terms, p)
+	a.pickingAt(terms.rate, func() {
+		ceiling := a.ceiling(terms, p)
 		var upTo pool.Stage
-		if way, upTo = t.wayToPay(terms, ceiling); way == payNow {
+		if way, upTo = a.wayToPay(terms, ceiling); way == payNow {
 			p.open = payment{append(p.open.requests, *r), b, terms, upTo, ceiling}
 		}
 	})
@@ -191,30 +195,30 @@ func (t *Treasury) open(r *record, b bill, terms terms, p *pass) (way way) {
 }
 
 // stepAside puts a request at the end of a later line.
-func (t *Treasury) stepAside(r *record, to line) {
-	b := &t.backlog
-	t.records.setLine(r, to)
+func (a *account) stepAside(r *record, to line) {
+	b := &a.backlog
+	a.records.setLine(r, to)
 	b.lines[to].Push(r.number)
 	b.more = b.more || b.lines[to].Len() == 1 // that line has had its turn
 }
 
 // holdLine has a line wait for the coins of its first request.
-func (t *Treasury) holdLine(l line, first *record, way way, p *pass) {
-	b := &t.backlog
-	terms, _ := t.termsOf(t.billOf(first))
+func (a *account) holdLine(l line, first *record, way way, p *pass) {
+	b := &a.backlog
+	terms, _ := a.termsOf(a.billOf(first))
 	p.awaited = max(p.awaited, terms.need)
 	if way == mergeFirst {
-		t.letOvertake(first, terms.rate, p)
-		terms, _ = t.termsOf(t.billOf(first))
+		a.letOvertake(first, terms.rate, p)
+		terms, _ = a.termsOf(a.billOf(first))
 	}
-	t.pickingAt(terms.rate, func() {
-		if way == mergeFirst && t.consolidate(first.number, terms) {
+	a.pickingAt(terms.rate, func() {
+		if way == mergeFirst && a.consolidate(first.number, terms) {
 			b.stuck[l] = 0
 		} else if b.stuck[l] == 0 {
-			b.stuck[l] = t.epoch
+			b.stuck[l] = a.agreed.epoch
 		}
 		if l == lineLarge {
-			p.ceiling = t.pool.CeilingFor(terms.need)
+			p.ceiling = a.pool.CeilingFor(terms.need)
 		}
 	})
 }
@@ -231,22 +235,22 @@ const (
 // transaction hold up others, so they come second. Inputs set the fee and the cost of signing.
 //
 // A request that can't do without the coins over the ceiling goes behind the one they are kept for.
-func (t *Treasury) wayToPay(terms terms, ceiling bitcoin.Amount) (way, pool.Stage) {
+func (a *account) wayToPay(terms terms, ceiling bitcoin.Amount) (way, pool.Stage) {
 	need := terms.need
-	inputs, upTo := t.pool.InputsUnder(need, pool.Confirmed, ceiling), pool.Confirmed
+	inputs, upTo := a.pool.InputsUnder(need, pool.Confirmed, ceiling), pool.Confirmed
 	if inputs == 1 {
 		return payNow, upTo
 	}
-	fewest := t.pool.InputsUnder(need, pool.Planned, ceiling)
-	most := t.mostInputs(terms)
+	fewest := a.pool.InputsUnder(need, pool.Planned, ceiling)
+	most := a.mostInputs(terms)
 	if inputs <= most {
 		return payNow, upTo
 	}
-	if fewer := t.pool.InputsUnder(need, pool.Submitted, ceiling); fewer < inputs {
+	if fewer := a.pool.InputsUnder(need, pool.Submitted, ceiling); fewer < inputs {
 		inputs, upTo = fewer, pool.Submitted
 	}
 	switch {
-	case inputs <= most && (inputs <= manyInputs || inputs < 2*min(fewest, maxInputs)):
+	case inputs <= most && (inputs <= manyInputs || inputs < 2*min(fewest, wallet.MaxInputs)):
 		return payNow, upTo
 	case fewest <= most:
 		return awaitCoins, upTo
@@ -255,11 +259,11 @@ func (t *Treasury) wayToPay(terms terms, ceiling bitcoin.Amount) (way, pool.Stag
 }
 
 // mostInputs returns how many inputs a payment may have. The volume limit has set aside the fewest.
-func (t *Treasury) mostInputs(terms terms) int {
-	most := min(terms.inputs, maxInputs)
-	if !t.limited() {
+func (a *account) mostInputs(terms terms) int {
+	most := min(terms.inputs, wallet.MaxInputs)
+	if !a.limited() {
 		return most
 	}
-	more := max(t.headroom(load{}, t.market.rate), 0) / t.sizes.price(t.market.rate).Cost
-	return min(min(t.pool.Inputs(terms.need, pool.Planned), most)+int(more), most)
+	more := max(a.headroom(load{}, a.rate), 0) / a.wallet.Price(a.rate).Cost
+	return min(min(a.pool.Inputs(terms.need, pool.Planned), most)+int(more), most)
 }

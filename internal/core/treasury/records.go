@@ -8,6 +8,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/ids"
 	"quorate/internal/core/treasury/paged"
 )
 
@@ -26,6 +27,13 @@ type records struct {
 	count   uint64
 	changed map[uint64]*recordPage   // by page number
 	cache   [cachedPages]*recordPage // by page number, wrapping around
+
+	ids       *ids.Index
+	lastFound uint64 // the request that the last search for an id found, or 0
+}
+
+func newRecords(s *paged.Store) records {
+	return records{store: s, changed: map[uint64]*recordPage{}, ids: ids.Open(s, spaceIDs, 0)}
 }
 
 // A recordPage is kept as it is stored, so a flush encodes nothing and the collector scans nothing.
@@ -61,7 +69,7 @@ const (
 // refusals gives each reason its stored number. Add to the end only.
 var refusals = []request.Code{
 	"", request.CodeInsufficientFunds, request.CodeAmountLimit, request.CodeVolumeLimit, request.CodeAddressDenied,
-	request.CodeAmountTooSmall, request.CodeCancelled, // the last only for a predecessor's request: see [Treasury.cancel]
+	request.CodeAmountTooSmall, request.CodeCancelled, // the last only for a predecessor's request: see [account.cancel]
 }
 
 func (r record) line() line { return line(r.progress[0]) }
@@ -80,7 +88,7 @@ func (r record) allowance() bitcoin.Amount {
 }
 
 // add returns the new record as it is stored, without its progress. Its number is then count.
-func (rs *records) add(requester int, key [32]byte, w *request.Withdrawal, refusal request.Code) (content []byte) {
+func (rs *records) add(hash uint64, requester int, key [32]byte, w *request.Withdrawal, refusal request.Code) (content []byte) {
 	number, i := rs.count/recordsInPage, rs.count%recordsInPage
 	if i == 0 {
 		room := 0 // a page is likely to be as large as the one before
@@ -100,6 +108,7 @@ func (rs *records) add(requester int, key [32]byte, w *request.Withdrawal, refus
 	}
 	p.data = b
 	rs.count++
+	rs.ids.Add(hash)
 	return content
 }
 
@@ -182,14 +191,14 @@ func (rs *records) page(number uint64) *recordPage {
 	if *slot == nil || (*slot).number != number {
 		p := rs.changed[number]
 		if p == nil {
-			p = rs.load(number)
+			p = rs.read(number)
 		}
 		*slot = p
 	}
 	return *slot
 }
 
-func (rs *records) load(number uint64) *recordPage {
+func (rs *records) read(number uint64) *recordPage {
 	p := &recordPage{number: number, data: slices.Clip(rs.store.Get(recordKey(number)))}
 	r := codec.NewReader(p.data)
 	for i := range min(recordsInPage, rs.count-number*recordsInPage) {
@@ -208,7 +217,10 @@ func (rs *records) save() {
 		p.changed = false
 	}
 	clear(rs.changed)
+	rs.ids.Save()
 }
+
+func (rs *records) load(count uint64) { rs.count, rs.ids = count, ids.Open(rs.store, spaceIDs, count) }
 
 // keepNewest empties the cache of all but the last few pages.
 func (rs *records) keepNewest() {

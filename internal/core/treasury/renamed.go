@@ -27,12 +27,12 @@ var errAmbiguous = request.Errorf(request.CodeAmbiguous, "id",
 		"never pay it under a new id, but send the same withdrawal again")
 
 // searchPast returns the requester's own record of an id under another name, or else those that may be.
-func (t *Treasury) searchPast(past *rules.Past, id string) (own record, found bool, possible []record) {
+func (a *account) searchPast(past *rules.Past, id string) (own record, found bool, possible []record) {
 	for _, name := range past.Names {
-		r, ok := t.find(hashID(name.Number, id), name.Number, id)
+		r, ok := a.records.find(hashID(name.Number, id), name.Number, id)
 		switch {
 		case !ok || r.number > past.Last:
-		case name.Certain || t.rules.Claimed(past.Requester, r.number):
+		case name.Certain || a.rules.Claimed(past.Requester, r.number):
 			return r, true, nil
 		default:
 			possible = append(possible, r)
@@ -43,28 +43,28 @@ func (t *Treasury) searchPast(past *rules.Past, id string) (own record, found bo
 
 // findRenamed returns the record that a withdrawal's id has under another name. A withdrawal that is the
 // same as a possible one claims that for good. Any other is new.
-func (t *Treasury) findRenamed(past *rules.Past, w *request.Withdrawal) (record, bool) {
-	own, found, possible := t.searchPast(past, w.ID)
+func (a *account) findRenamed(past *rules.Past, w *request.Withdrawal) (record, bool) {
+	own, found, possible := a.searchPast(past, w.ID)
 	i := slices.IndexFunc(possible, func(r record) bool { return r.asks(w) })
-	if i < 0 || t.rules.Closed() { // the handover is final, so the claim is for the successor to make
+	if i < 0 || a.rules.Closed() { // the handover is final, so the claim is for the successor to make
 		return own, found
 	}
-	t.rules.Claim(past.Requester, possible[i].number)
-	t.transcript = appendNumbers(append(t.transcript, noteClaim), possible[i].number, uint64(past.Requester))
+	a.rules.Claim(past.Requester, possible[i].number)
+	a.agreed.note(noteClaim, possible[i].number, uint64(past.Requester))
 	return possible[i], true
 }
 
 // errMayBePaid returns an error if a new id fits an unassigned payment, or may be an old request under another name.
-func (t *Treasury) errMayBePaid(requester int, w *request.Withdrawal) *request.Error {
-	if t.unassigned.fits(w.Script, w.Amount) {
+func (a *account) errMayBePaid(requester int, w *request.Withdrawal) *request.Error {
+	if a.unassigned.fits(w.Script, w.Amount) {
 		return errUnassigned
 	}
-	names, last := t.rules.OldNames()
+	names, last := a.rules.OldNames()
 	for name := range names {
 		if name == requester {
 			continue
 		}
-		r, found := t.find(hashID(name, w.ID), name, w.ID)
+		r, found := a.records.find(hashID(name, w.ID), name, w.ID)
 		if found && r.number <= last && r.asks(w) {
 			return request.Errorf(request.CodeAmbiguous, "id", "%q is recorded with this address and amount as request %d, under "+
 				"another name that may have been yours, so it is not paid again; have an operator read that request, "+
@@ -75,12 +75,12 @@ func (t *Treasury) errMayBePaid(requester int, w *request.Withdrawal) *request.E
 }
 
 // lookUpRenamed is [Treasury.Lookup] for an id that has no record under the requester's name.
-func (t *Treasury) lookUpRenamed(requester int, id string) request.Record {
-	own, found, possible := t.searchPast(new(t.rules.WidestPast(requester)), id)
+func (a *account) lookUpRenamed(requester int, id string) request.Record {
+	own, found, possible := a.searchPast(new(a.rules.WidestPast(requester)), id)
 	if found {
-		return t.describe(own, id)
+		return a.describe(own, id)
 	}
-	unknown := request.Record{Requester: t.rules.Name(requester), ID: id}
+	unknown := request.Record{Requester: a.rules.Name(requester), ID: id}
 	if len(possible) > 0 {
 		unknown.Ambiguous = errAmbiguous
 	}

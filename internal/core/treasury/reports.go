@@ -10,9 +10,8 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/receipt"
-	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
-	"quorate/internal/core/treasury/pool"
+	"quorate/internal/identity/charter"
 )
 
 // A report takes effect once enough signers have made it to include an honest one, and once
@@ -25,6 +24,8 @@ const feedBudget = 16384
 
 // feed follows the ledger's confirmed entries.
 type feed struct {
+	store    *paged.Store
+	vouchers int               // how many reports must match
 	position uint64            // the last entry applied
 	tallies  map[uint64]*tally // by position, within ReportWindow of it
 	changed  map[uint64]bool   // the tallies that differ from their page
@@ -47,17 +48,20 @@ type claim struct {
 }
 
 // Position returns the position of the last ledger entry that was applied.
-func (t *Treasury) Position() uint64 { return t.feed.position }
+func (t *Treasury) Position() uint64 { return t.group.feed.position }
 
 // LedgerHash returns the ledger's hash at [Treasury.Position], or zero if its report had none.
-func (t *Treasury) LedgerHash() [32]byte { return t.feed.hash }
+func (t *Treasury) LedgerHash() [32]byte { return t.group.feed.hash }
 
 // Confirmations returns the hash chain over the facts of the entries applied. It starts at the
 // first entry that has facts, and is zero until then.
-func (t *Treasury) Confirmations() [32]byte { return t.feed.confirmations }
+func (t *Treasury) Confirmations() [32]byte { return t.group.feed.confirmations }
 
-func (t *Treasury) noteReport(author int, r *Report) {
-	f := &t.feed
+func newFeed(s *paged.Store, c *charter.Charter) feed {
+	return feed{store: s, vouchers: c.WeakQuorum(), position: c.Opening.Position, tallies: map[uint64]*tally{}, changed: map[uint64]bool{}}
+}
+
+func (f *feed) note(author int, r *Report) {
 	if r.Position <= f.position || r.Position-f.position > ReportWindow || !r.wellFormed() {
 		return
 	}
@@ -65,17 +69,17 @@ func (t *Treasury) noteReport(author int, r *Report) {
 	if tl != nil && tl.vouched {
 		return
 	}
-	f.change(t.store, r.Position)
+	f.change(f.store, r.Position)
 	if tl == nil {
 		tl = new(tally)
 		f.tallies[r.Position] = tl
 	}
-	paged.Keep(t.store, tl)
-	paged.KeepElements(t.store, &tl.claims)
+	paged.Keep(f.store, tl)
+	paged.KeepElements(f.store, &tl.claims)
 	f.scratch = r.append(f.scratch[:0])
-	if tl.add(claim{author, sha256.Sum256(f.scratch)}) >= t.charter.WeakQuorum() {
+	if tl.add(claim{author, sha256.Sum256(f.scratch)}) >= f.vouchers {
 		*tl = tally{vouched: true}
-		t.store.Set(entryKey(r.Position), slices.Clone(f.scratch))
+		f.store.Set(entryKey(r.Position), slices.Clone(f.scratch))
 	}
 }
 
@@ -111,7 +115,7 @@ func (tl *tally) add(c claim) (matching int) {
 
 // followFeed applies the entries whose turn has come.
 func (t *Treasury) followFeed(out *Outcome) {
-	f := &t.feed
+	f := &t.group.feed
 	f.more = false
 	for budget := feedBudget; ; {
 		next := f.position + 1
@@ -144,7 +148,7 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 		events += int(s.To - s.From)
 		applied.Requests = slices.Grow(applied.Requests, int(s.To-s.From))
 		// This comes first and alone, so that the waits for the flights' memory overlap.
-		for p, members := range t.flights.pagesOf(Span{s.From, min(s.To, t.flights.next)}) {
+		for p, members := range t.group.flights.pagesOf(Span{s.From, min(s.To, t.group.flights.next)}) {
 			for members &^= p.confirmed; members != 0; members &= members - 1 {
 				for _, paid := range p.flights[bits.TrailingZeros64(members)].payees {
 					applied.Requests = append(applied.Requests, paid.request)
@@ -152,38 +156,20 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 			}
 		}
 		for n := s.From; n < s.To; n++ {
-			f := t.flights.get(n)
+			f := t.group.flights.get(n)
 			if f == nil {
 				continue
 			}
 			events += max(len(f.payees)-1, 0)
-			t.confirm(n, f)
+			t.account.confirm(n, f)
 			out.Confirmed = AddToSpans(out.Confirmed, n)
 		}
 	}
 	for c := range entry.Deposits.All() {
-		t.pool.Deposit(c)
-		t.events.addDeposit(c)
-		t.totals.Deposits++
-		t.totals.Deposited += c.Amount
+		t.account.deposit(c)
 	}
 	out.Entries = append(out.Entries, applied)
 	return events + entry.Deposits.Len()
-}
-
-// confirm settles a committed template, and shelves its outputs to the treasury that no later
-// template has taken.
-func (t *Treasury) confirm(n uint64, f *flight) {
-	was := pool.Submitted
-	if !t.flights.isSubmitted(n) {
-		was = pool.Planned
-		t.noteInLedger(f)
-	}
-	t.advance(f, request.Submitted, request.Confirmed)
-	t.flights.remove(n)
-	for i := range t.flights.unspentOutputs(f) {
-		t.pool.Confirm(f.coin(i), was)
-	}
 }
 
 // noteSubmitted records that an author saw templates in the mempool. It works a page of templates
@@ -195,11 +181,11 @@ func (t *Treasury) noteSubmitted(author int, spans []Span) {
 	}
 	var end uint64
 	for _, s := range spans {
-		s = Span{max(s.From, end), min(s.To, t.flights.next)}
+		s = Span{max(s.From, end), min(s.To, t.group.flights.next)}
 		end = max(end, s.To)
-		for p, members := range t.flights.pagesOf(s) {
+		for p, members := range t.group.flights.pagesOf(s) {
 			if news := members &^ (p.seen[author] | p.submitted | p.confirmed); news != 0 {
-				t.flights.change(p)
+				t.group.flights.change(p)
 				p.seen[author] |= news
 				t.submitVouched(p, news)
 			}
@@ -207,9 +193,12 @@ func (t *Treasury) noteSubmitted(author int, spans []Span) {
 	}
 }
 
-// checkSubmitted acts on the reports that were waiting for these templates to be committed.
-func (t *Treasury) checkSubmitted(s Span) {
-	for p, members := range t.flights.pagesOf(s) {
+// followVotes makes known that templates are committed, and acts on the reports that were waiting for that.
+func (t *Treasury) followVotes(s Span) {
+	for n := s.From; n < s.To; n++ {
+		t.account.commit(t.group.flights.get(n))
+	}
+	for p, members := range t.group.flights.pagesOf(s) {
 		t.submitVouched(p, members)
 	}
 }
@@ -219,52 +208,44 @@ func (t *Treasury) submitVouched(p *flightPage, members uint64) {
 	members &= p.members(Span{0, t.Committed().Templates}) & p.seenBy(t.charter.WeakQuorum())
 	for ; members != 0; members &= members - 1 {
 		i := bits.TrailingZeros64(members)
-		f := &p.flights[i]
-		t.flights.change(p)
+		t.group.flights.change(p)
 		p.submitted |= 1 << i
-		t.noteInLedger(f)
-		for output, amount := range t.flights.unspentOutputs(f) {
-			t.pool.Submit(outputRef(p.first+uint64(i), output), amount)
-		}
-	}
-}
-
-func (t *Treasury) noteInLedger(f *flight) {
-	t.advance(f, request.Committed, request.Submitted)
-	if f.kind.merges() {
-		t.backlog.merging--
+		t.account.submit(p.first+uint64(i), &p.flights[i])
 	}
 }
 
 func tallyKey(position uint64) paged.Key { return paged.Key{Space: spaceFeed, Page: position} }
 func entryKey(position uint64) paged.Key { return paged.Key{Space: spaceFeed, Part: 1, Page: position} }
 
-func (f *feed) save(s *paged.Store, dst []byte) []byte {
+func (f *feed) save(dst []byte) []byte {
 	for position := range f.changed {
 		tl := f.tallies[position]
 		if tl == nil {
-			s.Delete(tallyKey(position))
+			f.store.Delete(tallyKey(position))
 			continue
 		}
 		page := codec.AppendInt(codec.AppendBool(nil, tl.vouched), len(tl.claims))
 		for _, c := range tl.claims {
 			page = append(codec.AppendInt(page, c.author), c.digest[:]...)
 		}
-		s.Set(tallyKey(position), page)
+		f.store.Set(tallyKey(position), page)
 	}
 	clear(f.changed)
 	var open []Span
 	for _, position := range slices.Sorted(maps.Keys(f.tallies)) {
 		open = AddToSpans(open, position)
 	}
+	dst = append(append(dst, f.hash[:]...), f.confirmations[:]...)
 	return appendSpans(codec.AppendBool(appendNumbers(dst, f.position), f.more), open)
 }
 
-func (f *feed) load(s *paged.Store, head *codec.Reader, members int) {
+func (f *feed) load(head *codec.Reader, members int) {
+	head.Fill(f.hash[:])
+	head.Fill(f.confirmations[:])
 	f.position, f.more = head.Uvarint(), head.Bool()
 	for _, open := range readSpans(head, ReportWindow) {
 		for position := open.From; position < open.To; position++ {
-			s.Read(tallyKey(position), func(r *codec.Reader) {
+			f.store.Read(tallyKey(position), func(r *codec.Reader) {
 				f.tallies[position] = &tally{vouched: r.Bool(), claims: readList(r, members, 1, func(r *codec.Reader) claim {
 					c := claim{author: r.Int(members - 1)}
 					r.Fill(c.digest[:])

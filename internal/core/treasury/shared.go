@@ -22,77 +22,77 @@ import (
 const sharedBudget = 4 * planBudget
 
 // ShareUpTo returns the most requests that a template may pay.
-func (t *Treasury) ShareUpTo() int {
-	return max(t.rules.Policy().ShareUpTo, 1)
-}
+func (t *Treasury) ShareUpTo() int { return t.account.shareUpTo() }
+
+func (a *account) shareUpTo() int { return max(a.rules.Policy().ShareUpTo, 1) }
 
 // paymentsWaiting returns in how few templates the backlog could be paid.
-func (t *Treasury) paymentsWaiting() uint64 {
-	most := uint64(t.ShareUpTo())
-	return (t.backlog.waiting + most - 1) / most
+func (a *account) paymentsWaiting() uint64 {
+	most := uint64(a.shareUpTo())
+	return (a.backlog.waiting + most - 1) / most
 }
 
 // shares reports whether a request may be in a transaction with others. Some nodes reject a payment to
 // a witness version that has no meaning yet, and one to the treasury would pass for change.
-func (t *Treasury) shares(r *record) bool {
-	return !bitcoin.IsFutureWitness(r.script) && string(r.script) != string(t.flights.own)
+func (a *account) shares(r *record) bool {
+	return !bitcoin.IsFutureWitness(r.script) && !a.wallet.Owns(r.script)
 }
 
 // join adds a request to the open payment if it belongs there, and the coins at hand pay for both.
-func (t *Treasury) join(r *record, p *pass) bool {
+func (a *account) join(r *record, p *pass) bool {
 	o := &p.open
-	if len(o.requests) == 0 || r.requester != o.requests[0].requester || !t.shares(r) || !t.shares(&o.requests[0]) {
+	if len(o.requests) == 0 || r.requester != o.requests[0].requester || !a.shares(r) || !a.shares(&o.requests[0]) {
 		return false
 	}
-	b := t.sizes.joined(o.bill, t.billOf(r))
-	terms, within := t.termsOf(b)
-	return within && terms.need <= bitcoin.MaxAmount && t.open(r, b, terms, p) == payNow // see [Treasury.mostSwept]
+	b := joined(a.wallet, o.bill, a.billOf(r))
+	terms, within := a.termsOf(b)
+	return within && terms.need <= bitcoin.MaxAmount && a.open(r, b, terms, p) == payNow // see [account.mostSwept]
 }
 
-// serveGathered is [Treasury.serve] for the new requests, when they share transactions. It takes them
+// serveGathered is [account.serve] for the new requests, when they share transactions. It takes them
 // requester by requester. Those that it can't pay move to the next line.
-func (t *Treasury) serveGathered(p *pass) {
-	b, most := &t.backlog, uint64(t.ShareUpTo())
+func (a *account) serveGathered(p *pass) {
+	b, most := &a.backlog, uint64(a.shareUpTo())
 	q := &b.lines[lineNew]
 	due := q.Len()
-	if t.rules.Policy().ShareWait > 0 && !b.timer.expired(t.charter) {
+	if a.rules.Policy().ShareWait > 0 && !b.timer.expired(a.charter) {
 		due -= due % most
 	}
-	if t.flightsFull() || due == 0 {
+	if a.flights.full() || due == 0 {
 		return
 	}
 	if p.budget <= 0 {
 		b.more = true
 		return
 	}
-	requests := t.takeNew(min(due, sharedBudget-sharedBudget%most))
+	requests := a.takeNew(min(due, sharedBudget-sharedBudget%most), p)
 	b.more = b.more || uint64(len(requests)) < due
 	unpaid := requests[:0]
 	for i := range requests {
-		if p.budget <= 0 || t.flightsFull() || t.offer(&requests[i], int(most), p) != payNow {
+		if p.budget <= 0 || a.flights.full() || a.offer(&requests[i], int(most), p) != payNow {
 			unpaid = append(unpaid, requests[i])
 		}
 		if len(p.open.requests) < 2 { // to join a payment costs next to nothing
 			p.budget--
 		}
 	}
-	t.pay(p)
+	a.pay(p)
 	slices.SortFunc(unpaid, func(a, b record) int { return cmp.Compare(a.number, b.number) })
 	for i := range unpaid {
-		t.stepAside(&unpaid[i], lineShort)
+		a.stepAside(&unpaid[i], lineShort)
 	}
 }
 
 // takeNew removes the first n new requests, and puts those that can share a transaction side by side.
-func (t *Treasury) takeNew(n uint64) []record {
-	requests, mixed := slices.Grow(t.scratch.taken[:0], int(n))[:n], false
+func (a *account) takeNew(n uint64, p *pass) []record {
+	requests, mixed := slices.Grow(p.taken[:0], int(n))[:n], false
 	for i := range requests {
-		requests[i] = t.records.get(t.backlog.lines[lineNew].Pop())
-		mixed = mixed || requests[i].requester != requests[0].requester || !t.shares(&requests[i])
+		requests[i] = a.records.get(a.backlog.lines[lineNew].Pop())
+		mixed = mixed || requests[i].requester != requests[0].requester || !a.shares(&requests[i])
 	}
 	if mixed {
 		group := func(r *record) int {
-			if !t.shares(r) {
+			if !a.shares(r) {
 				return -1
 			}
 			return r.requester
@@ -101,7 +101,7 @@ func (t *Treasury) takeNew(n uint64) []record {
 			return cmp.Or(cmp.Compare(group(&a), group(&b)), cmp.Compare(a.number, b.number))
 		})
 	}
-	t.scratch.taken = requests
+	p.taken = requests
 	return requests
 }
 
@@ -129,8 +129,8 @@ func (w *timer) waited(member int, clock int64, wait time.Duration) bool {
 
 // runTimer takes in an epoch's clocks. Those of the epoch that set the timer don't count, since they
 // may be from before an idle spell.
-func (t *Treasury) runTimer(in []Input) {
-	w := &t.backlog.timer
+func (a *account) runTimer(in []Input) {
+	w := &a.backlog.timer
 	if w.last == 0 {
 		return
 	}
@@ -138,26 +138,26 @@ func (t *Treasury) runTimer(in []Input) {
 		member, clock := block.Author, block.Payload.Clock
 		if w.started>>member&1 == 0 {
 			w.started, w.since[member] = w.started|1<<member, clock
-		} else if w.waited(member, clock, t.rules.Policy().ShareWait) {
+		} else if w.waited(member, clock, a.rules.Policy().ShareWait) {
 			w.over |= 1 << member
 		}
 	}
 }
 
 // setTimer starts the timer afresh once all the requests that it was set for have been served.
-func (t *Treasury) setTimer() {
-	w, q := &t.backlog.timer, &t.backlog.lines[lineNew]
-	if q.Len() == 0 || t.ShareUpTo() == 1 || t.rules.Policy().ShareWait == 0 {
+func (a *account) setTimer() {
+	w, q := &a.backlog.timer, &a.backlog.lines[lineNew]
+	if q.Len() == 0 || a.shareUpTo() == 1 || a.rules.Policy().ShareWait == 0 {
 		*w = timer{}
 	} else if q.Peek() > w.last {
-		*w = timer{last: t.records.count}
+		*w = timer{last: a.records.count}
 	}
 }
 
 // gathering returns how many new requests wait only for others to share their transaction.
-func (t *Treasury) gathering() uint64 {
-	w, n := &t.backlog.timer, t.backlog.lines[lineNew].Len()
-	if w.last == 0 || w.expired(t.charter) || n >= uint64(t.ShareUpTo()) {
+func (a *account) gathering() uint64 {
+	w, n := &a.backlog.timer, a.backlog.lines[lineNew].Len()
+	if w.last == 0 || w.expired(a.charter) || n >= uint64(a.shareUpTo()) {
 		return 0
 	}
 	return n
@@ -166,9 +166,9 @@ func (t *Treasury) gathering() uint64 {
 // GatherEnds reports whether requests are waiting for a block from a member, to say that they have
 // gathered for long enough. It returns when that block is due, by the member's clock, which reads now.
 func (t *Treasury) GatherEnds(member int, now time.Time) (time.Time, bool) {
-	w, wait := &t.backlog.timer, t.rules.Policy().ShareWait
+	w, wait := &t.account.backlog.timer, t.account.rules.Policy().ShareWait
 	switch {
-	case t.gathering() == 0 || w.over>>member&1 == 1:
+	case t.account.gathering() == 0 || w.over>>member&1 == 1:
 		return now, false
 	case w.started>>member&1 == 0 || w.waited(member, now.UnixMilli(), wait):
 		return now, true

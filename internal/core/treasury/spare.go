@@ -12,13 +12,13 @@ import (
 const vast = 1024
 
 // ceiling lowers a pass's ceiling to spare the vast coins, if a few confirmed ones under it meet the terms.
-func (t *Treasury) ceiling(terms terms, p *pass) bitcoin.Amount {
+func (a *account) ceiling(terms terms, p *pass) bitcoin.Amount {
 	lower := min(vast*terms.need, p.ceiling)
-	if t.pool.Largest(pool.Confirmed) < lower {
+	if a.pool.Largest(pool.Confirmed) < lower {
 		return p.ceiling
 	}
-	inputs := t.pool.InputsUnder(terms.need, pool.Confirmed, lower)
-	if inputs == 1 || inputs <= fewInputs && inputs <= t.mostInputs(terms) {
+	inputs := a.pool.InputsUnder(terms.need, pool.Confirmed, lower)
+	if inputs == 1 || inputs <= fewInputs && inputs <= a.mostInputs(terms) {
 		return lower
 	}
 	return p.ceiling
@@ -26,10 +26,10 @@ func (t *Treasury) ceiling(terms terms, p *pass) bitcoin.Amount {
 
 // smallCoinsServe reports whether a vast coin can stay whole, because this many payments that would
 // each take one coin of a value can take a few smaller ones instead.
-func (t *Treasury) smallCoinsServe(coin, value bitcoin.Amount, payments uint64) bool {
+func (a *account) smallCoinsServe(coin, value bitcoin.Amount, payments uint64) bool {
 	if coin < vast*value {
 		return false
 	}
-	each, coins := value/fewInputs+t.sizes.price(t.market.rate).Fee, fewInputs*payments
-	return t.pool.Count(each, pool.Confirmed, coins) == coins
+	each, coins := value/fewInputs+a.wallet.Price(a.rate).Fee, fewInputs*payments
+	return a.pool.Count(each, pool.Confirmed, coins) == coins
 }

@@ -4,13 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
-	"quorate/internal/core/treasury/ids"
 	"quorate/internal/core/treasury/paged"
-	"quorate/internal/core/treasury/pool"
-	"quorate/internal/core/treasury/rules"
+	"quorate/internal/core/treasury/wallet"
 	"quorate/internal/identity/charter"
 )
 
@@ -21,7 +18,7 @@ const formatVersion = 4
 // The first byte of each key. Pages that change often sort first, and the records, which only
 // grow, last: the store then seldom has to rewrite them.
 const (
-	spaceHead byte = 0x10 + iota // the head page, with all small state; then the sightings
+	spaceHead byte = 0x10 + iota // the head page, with the group's small state; then the sightings
 	spaceRules
 	spaceFeed
 	spaceBacklog
@@ -30,10 +27,14 @@ const (
 	spacePool
 	spaceIDs
 	spaceRecords
+	spaceAccounts // a page of small state for each
 	spaceEnd
 )
 
-var headKey = paged.Key{Space: spaceHead}
+var (
+	headKey    = paged.Key{Space: spaceHead}
+	accountKey = paged.Key{Space: spaceAccounts}
+)
 
 // Errors of [Open] and [Found].
 var (
@@ -45,29 +46,8 @@ var (
 // newTreasury returns the state before any coin or epoch.
 func newTreasury(kv store.KV, c *charter.Charter) *Treasury {
 	s := paged.New(kv)
-	t := &Treasury{
-		charter: c,
-		store:   s,
-		sizes:   sizesOf(c.Wallet()),
-		gate:    newGate(c),
-		doubts:  doubts{authors: make([]author, c.Size())},
-		market:  newMarket(c.Size()),
-		rules:   rules.New(s, spaceRules, c),
-		chain:   chain{marks: []Mark{{Vote: Vote{Hash: c.Fingerprint()}}}, votes: make([]uint64, c.Size())},
-		feed:    feed{position: c.Opening.Position, tallies: map[uint64]*tally{}, changed: map[uint64]bool{}},
-		records: records{store: s, changed: map[uint64]*recordPage{}},
-		ids:     ids.Open(s, spaceIDs, 0),
-		flights: flights{store: s, own: c.Wallet().Script()},
-		events:  eventLog{store: s},
-		held:    newHeld(s),
-
-		unassigned: newUnassigned(s),
-	}
-	for l := range lines {
-		t.backlog.lines[l] = paged.NewQueue(s, paged.Key{Space: spaceBacklog, Part: uint16(l)}, &numberFormat)
-	}
-	t.pool = pool.New(s, spacePool, &t.flights)
-	t.useRate(t.wantedRate())
+	t := &Treasury{charter: c, store: s, group: newGroup(s, c)}
+	t.account = newAccount(s, &t.group, wallet.New(c.Wallet()))
 	return t
 }
 
@@ -81,22 +61,31 @@ func Open(kv store.KV, c *charter.Charter) (_ *Treasury, err error) {
 		return nil, ErrNotFounded
 	}
 	r := codec.NewReader(head)
-	format := r.Uvarint()
-	if format > formatVersion {
-		return nil, fmt.Errorf("the treasury is stored in format %d, and this program knows only format %d: %w", format, formatVersion, ErrUpgrade)
-	}
-	var fingerprint [32]byte
-	if r.Fill(fingerprint[:]); fingerprint != c.Fingerprint() {
+	switch fingerprint, err := readPreamble(r); {
+	case fingerprint != c.Fingerprint() && !errors.Is(err, ErrUpgrade):
 		return nil, fmt.Errorf("the store holds the treasury of charter %x, not %x", fingerprint, c.Fingerprint())
+	case err != nil:
+		return nil, err
 	}
-	if format < formatVersion {
-		return nil, ErrUnconverted
-	}
-	t.load(r)
+	t.group.load(r)
+	t.store.Read(accountKey, t.account.load)
+	t.loadFlights(r)
 	if err := r.Close(); err != nil {
 		paged.Corrupt("the head page: %v", err)
 	}
 	return t, nil
+}
+
+// readPreamble reads the start of the head page, which all formats share. It fails for any but the present one.
+func readPreamble(head *codec.Reader) (fingerprint [32]byte, err error) {
+	format := head.Uvarint()
+	switch head.Fill(fingerprint[:]); {
+	case format > formatVersion:
+		err = fmt.Errorf("the treasury is stored in format %d, and this program knows only format %d: %w", format, formatVersion, ErrUpgrade)
+	case format < formatVersion:
+		err = ErrUnconverted
+	}
+	return fingerprint, err
 }
 
 // Flush adds what has changed to extra, which may be nil, and writes that in one batch. The
@@ -120,77 +109,18 @@ func (t *Treasury) Flush(extra *store.Batch) error {
 
 func (t *Treasury) save() {
 	fingerprint := t.charter.Fingerprint()
-	head := append(appendNumbers(make([]byte, 0, 4096), formatVersion), fingerprint[:]...)
-	head = appendNumbers(head, t.epoch, t.records.count)
-	counts, amounts := t.totals.fields()
-	for _, count := range counts {
-		head = appendNumbers(head, *count)
-	}
-	for _, amount := range amounts {
-		head = appendNumbers(head, uint64(*amount))
-	}
-	head = t.market.append(head)
-	head = t.chain.append(head)
-	head = t.rules.Save(head)
-	head = t.feed.save(t.store, head)
-	head = t.backlog.save(head)
-	head = t.events.save(head)
-	head = t.pool.Save(head)
-	head = t.saveFlights(head)
-	head = t.gate.append(head)
-	head = append(append(head, t.feed.hash[:]...), t.feed.confirmations[:]...)
-	head = t.doubts.save(t.store, head)
-	head = t.backlog.timer.append(head, t.charter.Size())
-	head = codec.AppendBool(appendNumbers(head, uint64(t.backlog.overtaken)), t.backlog.outlimited)
-	t.held.save(t.store)
-	t.guard.save(t.store)
-	t.records.save()
-	t.ids.Save()
-	t.store.Set(headKey, head)
-	if t.dirty = false; t.flights.count == 0 && t.backlog.waiting == 0 {
+	head := append(appendNumbers(make([]byte, 0, 1024), formatVersion), fingerprint[:]...)
+	t.store.Set(headKey, t.group.save(head))
+	t.store.Set(accountKey, t.account.save(nil))
+	if t.dirty = false; t.group.flights.count == 0 && t.account.backlog.waiting == 0 {
 		t.shrink()
 	}
 }
 
 // shrink frees what only a busy treasury needs, since a process may hold hundreds of quiet ones.
 func (t *Treasury) shrink() {
-	t.records.keepNewest()
+	t.group.records.keepNewest()
 	t.store.Shrink()
-	t.scratch.taken, t.scratch.open = nil, nil
-	t.flights.byID, t.transcript, t.foreseen = txidIndex{}, nil, foreseen{}
-}
-
-func (t *Treasury) loadFigures(head *codec.Reader) {
-	t.epoch, t.records.count = head.Uvarint(), head.Uvarint()
-	counts, amounts := t.totals.fields()
-	for _, count := range counts {
-		*count = head.Uvarint()
-	}
-	for _, amount := range amounts {
-		*amount = bitcoin.Amount(head.Uvarint())
-	}
-}
-
-func (t *Treasury) load(head *codec.Reader) {
-	t.loadFigures(head)
-	t.market.read(head)
-	t.chain.read(head)
-	t.rules.Load(head)
-	t.feed.load(t.store, head, t.charter.Size())
-	t.backlog.load(head)
-	t.held.load(t.store)
-	t.guard.load(t.store)
-	t.unassigned.load()
-	t.events.load(head)
-	t.pool.Load(head)
-	t.useRate(t.market.rate)
-	t.loadFlights(head)
-	t.ids = ids.Open(t.store, spaceIDs, t.records.count)
-	t.gate.read(head)
-	head.Fill(t.feed.hash[:])
-	head.Fill(t.feed.confirmations[:])
-	t.doubts.load(t.store, head)
-	t.backlog.timer.read(head, t.charter.Size())
-	t.backlog.overtaken = bitcoin.ReadAmount(head)
-	t.backlog.outlimited = head.Bool()
+	t.pass = pass{}
+	t.group.flights.byID, t.group.transcript, t.foreseen = txidIndex{}, nil, foreseen{}
 }

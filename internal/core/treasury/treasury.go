@@ -17,9 +17,13 @@
 //	upkeep.go    coins are split and merged, so that requests needn't wait, even for a larger one (overtake.go)
 //	close.go     a closed group's coins go to its successor, which began with its ids (inherit.go)
 //
-// The state is in records.go (requests), flights.go (unconfirmed templates), events.go, and the
-// packages ids, pool and rules. state.go puts it on disk, and query.go reads it. foresee.go plans an
-// epoch on trial.
+// The state has three parts, and each reaches only those before it:
+//
+//	wallet      the keys' scripts, and what their coins cost; it never changes
+//	group.go    what all treasuries on one order share: the gate, time, votes, feed, doubts, records, flights and events
+//	account.go  one treasury's rules, fee rate, coins, waiting requests and totals
+//
+// state.go puts it on disk, and query.go reads it. foresee.go plans an epoch on trial.
 //
 // Nothing that is stored or hashed depends on a clock, map order, floating point, a local setting,
 // or when the state was flushed or opened. A payload may come from a liar: it can hold anything
@@ -29,14 +33,10 @@
 package treasury
 
 import (
-	"crypto/sha256"
 	"fmt"
 
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury/ids"
 	"quorate/internal/core/treasury/paged"
-	"quorate/internal/core/treasury/pool"
-	"quorate/internal/core/treasury/rules"
 	"quorate/internal/identity/charter"
 )
 
@@ -64,37 +64,19 @@ type Applied struct {
 	Requests []uint64 // those that it confirmed, in the order of their templates and outputs
 }
 
-// Treasury is one signer's copy of a group's requests, coins and templates.
+// Treasury is one signer's copy of a group's requests, coins and templates. It takes an epoch through the
+// [group] and the [account], and tells the account what the group learns of its templates and deposits.
 type Treasury struct {
 	charter *charter.Charter
 	store   *paged.Store
-	sizes   sizes
 
-	epoch   uint64
-	gate    gate
-	market  market
-	rules   *rules.Book
-	chain   chain
-	feed    feed
-	doubts  doubts
-	records records
-	ids     *ids.Index
-	backlog backlog
-	held    held
-	guard   guard
-	pool    *pool.Pool
-	flights flights
-	events  eventLog
-	totals  Totals
+	group   group
+	account account
 
-	unassigned unassigned
-
-	foreseen   foreseen
-	scratch    struct{ taken, open []record } // room for a pass
-	transcript []byte                         // what the present epoch adds to the hash chain
-	lastFound  uint64                         // the request that the last search for an id found, or 0
-	dirty      bool                           // an epoch was applied since the last flush
-	failed     error                          // a disk error left an epoch half applied
+	pass     pass
+	foreseen foreseen
+	dirty    bool  // an epoch was applied since the last flush
+	failed   error // a disk error left an epoch half applied
 }
 
 // Apply runs an epoch. Epochs rise from 1, and every signer must apply the same ones.
@@ -102,10 +84,10 @@ type Treasury struct {
 // An error that wraps [ErrUpgrade] leaves the treasury as it was. Any other is the disk's: the
 // treasury is then of no further use, and must be opened again.
 func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
-	if epoch <= t.epoch {
-		panic(fmt.Sprintf("treasury: epoch %d follows epoch %d", epoch, t.epoch))
+	if epoch <= t.group.epoch {
+		panic(fmt.Sprintf("treasury: epoch %d follows epoch %d", epoch, t.group.epoch))
 	}
-	err = t.gate.check()
+	err = t.group.gate.check()
 	if err != nil {
 		return out, err
 	}
@@ -122,68 +104,35 @@ func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
 }
 
 func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
-	t.epoch, t.dirty = epoch, true
-	t.adoptPlan()
-	t.gate.observe(in)
-	t.observe(in)
-	t.runTimer(in)
-	t.countVotes(in)
-	t.enactDue()
+	t.dirty = true
+	t.followVotes(t.group.begin(epoch, in, t.account.rules.ClockMoved))
+	t.account.runTimer(in)
+	t.account.enactDue()
 	for _, block := range in {
 		t.noteSubmitted(block.Author, block.Payload.Submitted)
 		for i := range block.Payload.Reports {
-			t.noteReport(block.Author, &block.Payload.Reports[i])
+			t.group.feed.note(block.Author, &block.Payload.Reports[i])
 		}
-		t.takeApprovals(block.Payload.Approvals)
+		t.account.takeApprovals(block.Payload.Approvals)
 	}
-	t.advanceRules()
+	t.account.advanceRules()
 	t.followFeed(&out)
-	t.setRate()
-	t.checkOutlimited()
-	t.reviewHeld(len(out.Entries) > 0)
+	t.account.setRate()
+	t.account.checkOutlimited()
+	t.account.reviewHeld(len(out.Entries) > 0)
 	out.Answers = t.admitAll(in)
-	out.Planned.From = t.flights.next
-	t.plan()
-	out.Planned.To = t.flights.next
-	t.followOutflow()
-	t.extendChain()
-	t.gate.agree(t.charter, &t.market, epoch)
+	out.Planned.From = t.group.flights.next
+	t.account.plan(&t.pass)
+	out.Planned.To = t.group.flights.next
+	t.group.nameTemplates(out.Planned)
+	t.account.followOutflow()
+	t.group.end()
 	return out
 }
 
 // Busy reports whether the treasury needs more epochs, even if they hold nothing new but votes:
 // an outcome lacks a quorum of ordered votes, work was left over, or a later plan is due.
-func (t *Treasury) Busy() bool {
-	return len(t.chain.marks) > 1 || t.backlog.more || t.held.unseen > 0 || t.feed.more || t.gate.version < t.gate.agreed
-}
+func (t *Treasury) Busy() bool { return t.group.busy() || t.account.busy() }
 
 // Waiting returns how many admitted requests have no template yet, besides those that are gathering or held.
-func (t *Treasury) Waiting() uint64 { return t.backlog.waiting - t.gathering() }
-
-// The kinds of entry in a transcript.
-const (
-	noteRequest byte = iota
-	noteConflict
-	noteTemplate
-	noteChange
-	notePlan
-	noteDoubt
-	noteShared
-	noteClaim
-	noteHeld
-	noteReleased
-	noteOutflow
-	noteDue
-	noteCancelled
-	noteVoided
-)
-
-// extendChain hashes the epoch's transcript, unless it is empty: such an epoch needs no vote.
-func (t *Treasury) extendChain() {
-	if len(t.transcript) == 0 {
-		return
-	}
-	vote := Vote{t.epoch, sha256.Sum256(Vote{t.epoch, t.Vote().Hash}.append(t.transcript))}
-	t.chain.add(Mark{vote, t.flights.next})
-	t.transcript = t.transcript[:0]
-}
+func (t *Treasury) Waiting() uint64 { return t.account.backlog.waiting - t.account.gathering() }

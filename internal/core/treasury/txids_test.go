@@ -15,7 +15,7 @@ func TestTheIndexOfTxidsAgreesWithAListAsFlightsComeAndGo(t *testing.T) {
 	var open []uint64
 	for step := range 600 {
 		for range rng.IntN(1 << rng.IntN(9)) {
-			f, n := fs.add(kindFanOut, nil, []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{Index: uint32(fs.next)}}}, nil)
+			f, n := fs.add(kindFanOut, nil, []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{Index: uint32(fs.next)}}}, nil, nil)
 			fs.page(n).setTxID(int(n%flightsInPage), f.ID())
 			txids, open = append(txids, f.txid), append(open, n)
 		}

@@ -95,35 +95,35 @@ func (u *unassigned) remove(settle func(handover.Payment) bool) {
 // Unassigned returns a page of the inherited payments that have no id. Pages are numbered from 0, and may be empty.
 func (t *Treasury) Unassigned(page uint64) (payments []handover.Payment, more bool, err error) {
 	defer paged.Catch(&err)
-	if page >= t.unassigned.pages {
+	if page >= t.account.unassigned.pages {
 		return nil, false, nil
 	}
-	return t.unassigned.page(page), page+1 < t.unassigned.pages, nil
+	return t.account.unassigned.page(page), page+1 < t.account.unassigned.pages, nil
 }
 
 // inDoubt reports whether r was inherited with no payment, and fits an unassigned one.
-func (t *Treasury) inDoubt(r record) bool {
-	return t.inherited(r) && t.status(r) == request.Received && t.unassigned.fits(r.script, r.amount)
+func (a *account) inDoubt(r record) bool {
+	return a.inherited(r) && a.status(r) == request.Received && a.unassigned.fits(r.script, r.amount)
 }
 
 // assign carries out a quorum's change. It passes over an entry that doesn't fit, so no payment confirms two requests
 // or one with another address or amount, and no outcome changes.
-func (t *Treasury) assign(list []charter.Assignment) {
+func (a *account) assign(list []charter.Assignment) {
 	owners := map[bitcoin.Outpoint]uint64{}
-	for _, a := range list {
-		owners[a.Payment] = a.Request
+	for _, entry := range list {
+		owners[entry.Payment] = entry.Request
 	}
-	t.unassigned.remove(func(p handover.Payment) bool {
+	a.unassigned.remove(func(p handover.Payment) bool {
 		number, listed := owners[p.Outpoint]
-		if number == 0 || number > t.records.count {
+		if number == 0 || number > a.records.count {
 			return listed && number == 0
 		}
-		r := t.records.get(number)
-		if !t.inDoubt(r) || string(r.script) != p.Script || r.amount != p.Amount {
+		r := a.records.get(number)
+		if !a.inDoubt(r) || string(r.script) != p.Script || r.amount != p.Amount {
 			return false
 		}
-		t.records.setTemplate(number, 0, int(p.Index), &p.TxID)
+		a.records.setTemplate(number, 0, int(p.Index), &p.TxID)
 		return true
 	})
-	t.dropAssigned()
+	a.dropAssigned()
 }

@@ -13,7 +13,7 @@ import (
 //
 // An epoch must give the same templates whichever program applies it, however much later. So a later
 // plan begins only at an epoch that the order names. To change what an epoch derives: raise Version, keep
-// the old behaviour under the old number, set up new state in [Treasury.adoptPlan], and record the new
+// the old behaviour under the old number, set up new state in [group.adoptPlan], and record the new
 // plan's golden history.
 const Version = 5
 
@@ -51,10 +51,10 @@ func CheckCharter(c *charter.Charter) error {
 }
 
 // Version returns the plan under which the last epoch was applied.
-func (t *Treasury) Version() int { return t.gate.version }
+func (t *Treasury) Version() int { return t.group.gate.version }
 
 // Speaks returns the latest plan that a member's program knows, by its last ordered block, or 0 if it has none.
-func (t *Treasury) Speaks(member int) int { return int(t.gate.speaks[member]) }
+func (t *Treasury) Speaks(member int) int { return int(t.group.gate.speaks[member]) }
 
 func (g *gate) observe(in []Input) {
 	for _, block := range in {
@@ -96,10 +96,10 @@ func (g *gate) check() error {
 }
 
 // adoptPlan begins an epoch under the plan that the one before agreed on.
-func (t *Treasury) adoptPlan() {
-	if g := &t.gate; g.version != g.agreed {
-		g.version = g.agreed
-		t.transcript = codec.AppendInt(append(t.transcript, notePlan), g.version)
+func (g *group) adoptPlan() {
+	if g.gate.version != g.gate.agreed {
+		g.gate.version = g.gate.agreed
+		g.note(notePlan, uint64(g.gate.version))
 	}
 }
 

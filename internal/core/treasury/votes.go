@@ -2,10 +2,10 @@ package treasury
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"slices"
 
 	"quorate/internal/base/codec"
-	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 )
 
@@ -27,54 +27,83 @@ type chain struct {
 
 // Vote returns the last epoch that extended the hash chain, and the chain's hash. The chain covers
 // every request with its outcome, conflict, template and change of rules. It starts at epoch 0.
-func (t *Treasury) Vote() Vote { return t.chain.marks[len(t.chain.marks)-1].Vote }
+func (t *Treasury) Vote() Vote { return t.group.vote() }
+
+func (g *agreement) vote() Vote { return g.chain.marks[len(g.chain.marks)-1].Vote }
 
 // Mark returns the mark of an epoch that extended the chain, from the commit point on.
 func (t *Treasury) Mark(epoch uint64) (Mark, bool) {
-	i, ok := t.chain.find(epoch)
+	i, ok := t.group.chain.find(epoch)
 	if !ok {
 		return Mark{}, false
 	}
-	return t.chain.marks[i], true
+	return t.group.chain.marks[i], true
 }
 
 // Committed returns the commit point: the last mark that a quorum of ordered votes covers.
-func (t *Treasury) Committed() Mark { return t.chain.marks[0] }
+func (t *Treasury) Committed() Mark { return t.group.committed() }
+
+func (g *agreement) committed() Mark { return g.chain.marks[0] }
 
 // NearlyCommitted returns the last epoch that lacks no more votes than there can be liars. A signer
 // whose state has diverged counts later votes that the others don't, so it may have committed that far.
 func (t *Treasury) NearlyCommitted() uint64 {
-	return charter.NthHighest(t.chain.votes, t.charter.Quorum()-t.charter.Liars())
+	return charter.NthHighest(t.group.chain.votes, t.charter.Quorum()-t.charter.Liars())
 }
 
-// countVotes moves the commit point, and makes known what it passes.
-func (t *Treasury) countVotes(in []Input) {
-	c := &t.chain
+// countVotes moves the commit point, and returns the templates that it passes.
+func (g *agreement) countVotes(in []Input) Span {
+	c := &g.chain
 	for _, block := range in {
 		vote := block.Payload.Vote
 		if i, ok := c.find(vote.Epoch); ok && c.marks[i].Vote == vote {
 			c.votes[block.Author] = max(c.votes[block.Author], vote.Epoch)
 		}
 	}
-	i, ok := c.find(charter.NthHighest(c.votes, t.charter.Quorum()))
+	i, ok := c.find(charter.NthHighest(c.votes, g.charter.Quorum()))
 	if !ok || i == 0 {
-		return
+		return Span{}
 	}
 	from, to := c.marks[0], c.marks[i]
 	c.marks = slices.Delete(c.marks, 0, i)
-	for n := from.Templates; n < to.Templates; n++ {
-		t.advance(t.flights.get(n), request.Received, request.Committed)
-	}
-	t.checkSubmitted(Span{from.Templates, to.Templates})
+	return Span{from.Templates, to.Templates}
 }
 
-// advance counts and logs the next status of a template's requests.
-func (t *Treasury) advance(f *flight, from, to request.Status) {
-	*t.totals.of(from) -= uint64(len(f.payees))
-	*t.totals.of(to) += uint64(len(f.payees))
-	for _, p := range f.payees {
-		t.events.add(eventKind(to), p.request, 1)
+// The kinds of entry in a transcript.
+const (
+	noteRequest byte = iota
+	noteConflict
+	noteTemplate
+	noteChange
+	notePlan
+	noteDoubt
+	noteShared
+	noteClaim
+	noteHeld
+	noteReleased
+	noteOutflow
+	noteDue
+	noteCancelled
+	noteVoided
+)
+
+// extendChain hashes the epoch's transcript, unless it is empty: such an epoch needs no vote.
+func (g *group) extendChain() {
+	if len(g.transcript) == 0 {
+		return
 	}
+	vote := Vote{g.epoch, sha256.Sum256(Vote{g.epoch, g.vote().Hash}.append(g.transcript))}
+	g.chain.add(Mark{vote, g.flights.next})
+	g.transcript = g.transcript[:0]
+}
+
+// note adds an entry to the epoch's transcript.
+func (g *agreement) note(kind byte, numbers ...uint64) {
+	g.transcript = appendNumbers(append(g.transcript, kind), numbers...)
+}
+
+func (g *agreement) noteBytes(kind byte, content []byte) {
+	g.transcript = append(append(g.transcript, kind), content...)
 }
 
 func (c *chain) find(epoch uint64) (int, bool) {

@@ -6,6 +6,7 @@ package convert
 
 import (
 	"errors"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
@@ -19,7 +20,10 @@ import (
 // The converted state's format and plan.
 const format, version = 4, 5
 
-var headKey = paged.Key{Space: 0x10}
+var (
+	headKey    = paged.Key{Space: 0x10}
+	accountKey = paged.Key{Space: 0x19}
+)
 
 // State converts the flushed treasury in kv, all or nothing, and doesn't sync. It leaves one that is converted
 // already as it is. The new pages depend only on the old, so signers that agreed on those agree on these.
@@ -40,31 +44,38 @@ func State(kv store.KV, c *charter.Charter) (err error) {
 	}
 	approvals(f.Store, c.Size())
 	f.Store.Set(headKey, head(f, c))
+	f.Store.Set(accountKey, account(f))
 	return f.Store.Flush(new(store.Batch))
 }
 
+// head returns the group's page.
 func head(f *plan.Final, c *charter.Charter) []byte {
-	fingerprint, t := c.Fingerprint(), &f.Totals
+	fingerprint, flights := c.Fingerprint(), codec.NewReader(f.Stored.Flights)
 	b := append(numbers(nil, format), fingerprint[:]...)
-	b = numbers(b, f.Epoch, f.Requests)
-	b = numbers(b, t.Received, t.Committed, t.Submitted, t.Confirmed, t.Refused, t.Conflicts, t.Templates, t.Inputs, t.Deposits)
-	b = numbers(b, t.Opening, t.Deposited, t.Paid, t.Fees)
+	b = numbers(b, f.Requests, flights.Uvarint(), f.Totals.Confirmed, f.Epoch)
 	for member := range c.Size() {
 		b = numbers(b, f.Heard[member], uint64(f.Clocks[member]), uint64(f.Rates[member]))
 	}
-	b = numbers(numbers(b, f.Now), f.Advice, f.Rate)
+	b = numbers(numbers(b, f.Now), f.Advice)
 	b = numbers(numbers(b, f.Votes...), len(f.Marks))
 	for _, m := range f.Marks {
 		b = numbers(append(numbers(b, m.Epoch), m.Hash[:]...), m.Templates)
 	}
-	b = append(b, f.Stored.Rules...)
-	b = numbers(b, f.Position, 0, 0) // no work is left over, and no report is open
-	b = numbers(append(b, f.Stored.Backlog...), f.Events)
-	b = append(append(b, f.Stored.Pool...), f.Stored.Flights...)
 	b = numbers(append(b, make([]byte, c.Size())...), version, version, 0, 0) // the gate, at which no member has spoken
 	b = append(append(b, f.LedgerHash[:]...), f.Confirmations[:]...)
-	b = append(append(b, f.Stored.Doubts...), f.Stored.Timer...)
-	return codec.AppendBool(numbers(b, f.Overtaken), f.Outlimited)
+	b = numbers(b, f.Position, 0, 0) // no work is left over, and no report is open
+	b = numbers(append(b, f.Stored.Doubts...), f.Events)
+	return append(b, flights.Peek()...)
+}
+
+// account returns the treasury's page.
+func account(f *plan.Final) []byte {
+	t := &f.Totals
+	b := numbers(numbers(nil, f.Rate), t.Received, t.Committed, t.Submitted, t.Confirmed, t.Refused, t.Conflicts, t.Templates, t.Inputs, t.Deposits)
+	b = numbers(b, t.Opening, t.Deposited, t.Paid, t.Fees)
+	b = slices.Concat(b, f.Stored.Rules, f.Stored.Pool, f.Stored.Backlog, f.Stored.Timer)
+	b = codec.AppendBool(numbers(b, f.Overtaken), f.Outlimited)
+	return numbers(b, 0, 0, 0, 0, 0) // no request has a bound on its fees yet, so no coins are guarded
 }
 
 // appendTemplates stores templates anew. The transactions that they stand for don't change.

@@ -1,0 +1,157 @@
+package treasury
+
+import (
+	"iter"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/pool"
+	"quorate/internal/core/treasury/rules"
+	"quorate/internal/core/treasury/wallet"
+	"quorate/internal/identity/charter"
+)
+
+// An account is the state of one treasury: what its operators have decided, what it has, and what it owes.
+type account struct {
+	rules      *rules.Book
+	rate       bitcoin.Amount // what templates pay for each vbyte
+	pool       *pool.Pool
+	backlog    backlog
+	held       held
+	guard      guard
+	unassigned unassigned
+	totals     Totals
+
+	charter *charter.Charter
+	wallet  *wallet.Wallet
+
+	// What it uses of its group.
+	agreed  *agreement
+	doubts  *doubts
+	records *records
+	flights *flights
+	events  *eventLog
+}
+
+func newAccount(s *paged.Store, g *group, w *wallet.Wallet) account {
+	a := account{
+		rules: rules.New(s, spaceRules, g.charter), pool: pool.New(s, spacePool, &g.flights),
+		backlog: newBacklog(s), held: newHeld(s), unassigned: newUnassigned(s),
+		charter: g.charter, wallet: w,
+		agreed: &g.agreement, doubts: &g.doubts, records: &g.records, flights: &g.flights, events: &g.events,
+	}
+	a.useRate(a.wantedRate())
+	return a
+}
+
+// busy is the account's part of [Treasury.Busy].
+func (a *account) busy() bool { return a.backlog.more || a.held.unseen > 0 }
+
+// deposit adds a coin that the ledger has confirmed.
+func (a *account) deposit(c bitcoin.Coin) {
+	a.pool.Deposit(c)
+	a.events.addDeposit(c)
+	a.totals.Deposits++
+	a.totals.Deposited += c.Amount
+}
+
+// commit follows a quorum's votes for a template.
+func (a *account) commit(f *flight) { a.advance(f, request.Received, request.Committed) }
+
+// submit follows a committed template into the mempool, which makes its outputs spendable.
+func (a *account) submit(n uint64, f *flight) {
+	a.noteInLedger(f)
+	for output, amount := range a.unspentOutputs(f) {
+		a.pool.Submit(outputRef(n, output), amount)
+	}
+}
+
+// confirm settles a committed template, and shelves its outputs to the treasury that no later
+// template has taken.
+func (a *account) confirm(n uint64, f *flight) {
+	was := pool.Submitted
+	if !a.flights.isSubmitted(n) {
+		was = pool.Planned
+		a.noteInLedger(f)
+	}
+	a.advance(f, request.Submitted, request.Confirmed)
+	a.flights.remove(n)
+	for i := range a.unspentOutputs(f) {
+		a.pool.Confirm(f.coin(i), was)
+	}
+}
+
+func (a *account) noteInLedger(f *flight) {
+	a.advance(f, request.Committed, request.Submitted)
+	if f.kind.merges() {
+		a.backlog.merging--
+	}
+}
+
+// advance counts and logs the next status of a template's requests.
+func (a *account) advance(f *flight, from, to request.Status) {
+	*a.totals.of(from) -= uint64(len(f.payees))
+	*a.totals.of(to) += uint64(len(f.payees))
+	for _, p := range f.payees {
+		a.events.add(eventKind(to), p.request, 1)
+	}
+}
+
+// resume takes note of a template that was in flight when the state was saved.
+func (a *account) resume(n uint64, f *flight) {
+	submitted := a.flights.isSubmitted(n)
+	if f.kind.merges() && !submitted {
+		a.backlog.merging++
+	}
+	for i, amount := range a.unspentOutputs(f) {
+		a.pool.Plan(amount)
+		if submitted {
+			a.pool.Submit(outputRef(n, i), amount)
+		}
+	}
+}
+
+// unspentOutputs yields f's outputs to the treasury that no template spends, with their amounts.
+func (a *account) unspentOutputs(f *flight) iter.Seq2[int, bitcoin.Amount] {
+	return func(yield func(int, bitcoin.Amount) bool) {
+		for i, o := range f.Outputs[f.firstOwn():] {
+			if f.spent>>i&1 == 0 && a.wallet.Owns(o.Script) && !yield(i, o.Amount) {
+				return
+			}
+		}
+	}
+}
+
+// scriptFor returns where such a template sends what is no request's.
+func (a *account) scriptFor(k kind) []byte {
+	if _, successor := a.rules.Successor(); k == kindSweep {
+		return successor
+	}
+	return a.wallet.Script()
+}
+
+// save writes the pages that have changed, and appends the rest of the state to the account's own page.
+func (a *account) save(page []byte) []byte {
+	page = a.totals.append(appendNumbers(page, uint64(a.rate)))
+	page = a.pool.Save(a.rules.Save(page))
+	page = a.backlog.timer.append(a.backlog.save(page), a.charter.Size())
+	page = codec.AppendBool(appendNumbers(page, uint64(a.backlog.overtaken)), a.backlog.outlimited)
+	a.held.save(a.records.store)
+	return a.guard.append(page)
+}
+
+func (a *account) load(page *codec.Reader) {
+	rate := bitcoin.ReadAmount(page)
+	a.totals.read(page)
+	a.rules.Load(page)
+	a.pool.Load(page)
+	a.useRate(rate)
+	a.backlog.load(page)
+	a.backlog.timer.read(page, a.charter.Size())
+	a.backlog.overtaken, a.backlog.outlimited = bitcoin.ReadAmount(page), page.Bool()
+	a.guard.read(page)
+	a.held.load(a.records.store)
+	a.unassigned.load()
+}

@@ -1,0 +1,78 @@
+package treasury
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/ids"
+	"quorate/internal/crypto/shalanes"
+)
+
+// KeepFilters has the id index keep its filters in c. That changes no answer, and only c runs in the background.
+func (t *Treasury) KeepFilters(c *ids.Cache) { t.group.records.ids.Use(c) }
+
+// IndexesIDs reports whether a key of the state is one of the id index.
+func IndexesIDs(key string) bool { return key != "" && key[0] == spaceIDs }
+
+// Expect starts any reads that a payload's ids will need, and doesn't wait for them. If it is called when a block
+// arrives, the disk works while the block is being ordered. It changes nothing.
+func (t *Treasury) Expect(p *Payload) {
+	if !t.group.records.ids.OnDisk() {
+		return
+	}
+	var all []uint64
+	for _, batch := range p.Batches {
+		name, known := t.account.rules.Policy().Requester(batch.Key[:])
+		requester, _ := t.account.rules.Number(name)
+		if !known {
+			continue
+		}
+		for items := range slices.Chunk(batch.Items, admitGroup) {
+			hashes := hashIDs(requester, items)
+			all = append(all, hashes[:len(items)]...)
+		}
+	}
+	t.group.records.ids.Expect(all...)
+}
+
+// find returns the record of an id. The record itself settles whether it is the same id, so
+// colliding hashes cost a read and nothing else.
+func (rs *records) find(hash uint64, requester int, id string) (r record, found bool) {
+	matches := func(index uint64) bool {
+		r = rs.get(index + 1)
+		return r.requester == requester && string(r.id) == id
+	}
+	// A batch that comes again, from a client or from a liar, names consecutive records. Trying the
+	// next one first makes that cost one read for a page of ids, and not two for each.
+	last := rs.lastFound
+	if rs.lastFound = 0; last != 0 && last < rs.count && matches(last) || rs.ids.Find(hash, matches) {
+		rs.lastFound = r.number
+	}
+	return r, rs.lastFound != 0
+}
+
+// hashID is a cryptographic hash, so that it is expensive to choose ids that share a block of the
+// index.
+func hashID(requester int, id string) uint64 {
+	var room [binary.MaxVarintLen64 + request.MaxID]byte
+	return shortHash(sha256.Sum256(appendID(room[:0], requester, id)))
+}
+
+// hashIDs is [hashID] for a group of withdrawals.
+func hashIDs(requester int, items []request.Withdrawal) (hashes [admitGroup]uint64) {
+	var sums [admitGroup]shalanes.Hash
+	shalanes.Sum(sums[:len(items)], func(b []byte, i int) []byte { return appendID(b, requester, items[i].ID) })
+	for i := range items {
+		hashes[i] = shortHash(sums[i])
+	}
+	return hashes
+}
+
+func appendID(dst []byte, requester int, id string) []byte {
+	return append(codec.AppendInt(dst, requester), id...)
+}
+
+func shortHash(sum [sha256.Size]byte) uint64 { return binary.BigEndian.Uint64(sum[:]) }

@@ -1,0 +1,85 @@
+package treasury
+
+import (
+	"quorate/internal/base/codec"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/identity/charter"
+)
+
+// group is the state that belongs to the signers' order, however many treasuries it serves. Requests, templates
+// and events are numbered across it. It knows nothing of an [account].
+type group struct {
+	agreement
+	gate    gate
+	feed    feed
+	doubts  doubts
+	records records
+	flights flights
+	events  eventLog
+}
+
+// agreement is how far the signers have come together: the epoch, the time, and the outcomes that they have voted for.
+type agreement struct {
+	charter    *charter.Charter
+	epoch      uint64
+	market     market
+	chain      chain
+	transcript []byte // what the present epoch adds to the chain
+}
+
+func newGroup(s *paged.Store, c *charter.Charter) group {
+	return group{
+		agreement: agreement{
+			charter: c, market: newMarket(c.Size()),
+			chain: chain{marks: []Mark{{Vote: Vote{Hash: c.Fingerprint()}}}, votes: make([]uint64, c.Size())},
+		},
+		gate:    newGate(c),
+		feed:    newFeed(s, c),
+		doubts:  newDoubts(s, c),
+		records: newRecords(s),
+		flights: flights{store: s},
+		events:  eventLog{store: s},
+	}
+}
+
+// begin starts an epoch, and returns the templates that its votes commit.
+func (g *group) begin(epoch uint64, in []Input, moved clockWatcher) Span {
+	g.epoch = epoch
+	g.adoptPlan()
+	g.gate.observe(in)
+	g.observe(in, moved)
+	return g.countVotes(in)
+}
+
+// end closes an epoch.
+func (g *group) end() {
+	g.extendChain()
+	g.gate.agree(g.charter, &g.market, g.epoch)
+}
+
+// busy is the group's part of [Treasury.Busy].
+func (g *group) busy() bool {
+	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed
+}
+
+// save writes the pages that have changed, and appends the rest of the state to the head page.
+func (g *group) save(head []byte) []byte {
+	g.records.save()
+	head = appendNumbers(head, g.records.count, g.flights.next, g.flights.paid, g.epoch)
+	head = g.gate.append(g.chain.append(g.market.append(head)))
+	head = g.doubts.save(g.feed.save(head))
+	return g.flights.save(g.events.save(head), g.charter.Size())
+}
+
+// load reads all but the flights, which come last: see [Treasury.loadFlights].
+func (g *group) load(head *codec.Reader) {
+	extent := readExtent(head)
+	g.records.load(extent.Requests)
+	g.flights.next, g.flights.paid, g.epoch = extent.Templates, extent.Confirmed, head.Uvarint()
+	g.market.read(head)
+	g.chain.read(head)
+	g.gate.read(head)
+	g.feed.load(head, g.charter.Size())
+	g.doubts.load(head)
+	g.events.load(head)
+}

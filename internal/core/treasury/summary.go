@@ -1,0 +1,94 @@
+package treasury
+
+import (
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/pool"
+)
+
+// Totals counts all that a treasury has done.
+type Totals struct {
+	// The requests that now have each status.
+	Received, Committed, Submitted, Confirmed, Refused uint64
+
+	Conflicts, Templates, Inputs, Deposits uint64
+
+	// Money in and out. Paid and Fees count a template from when it is planned, and Paid leaves out
+	// payments to the treasury itself. So Opening + Deposited = Paid + Fees + Available + Pending.
+	Opening, Deposited, Paid, Fees bitcoin.Amount
+}
+
+func (s *Totals) of(status request.Status) *uint64 {
+	return [...]*uint64{request.Received: &s.Received, &s.Committed, &s.Submitted, &s.Confirmed, &s.Refused}[status]
+}
+
+// fields lists all of them, in their stored order.
+func (s *Totals) fields() ([]*uint64, []*bitcoin.Amount) {
+	return []*uint64{
+			&s.Received, &s.Committed, &s.Submitted, &s.Confirmed, &s.Refused,
+			&s.Conflicts, &s.Templates, &s.Inputs, &s.Deposits,
+		},
+		[]*bitcoin.Amount{&s.Opening, &s.Deposited, &s.Paid, &s.Fees}
+}
+
+func (s *Totals) append(dst []byte) []byte {
+	counts, amounts := s.fields()
+	for _, count := range counts {
+		dst = appendNumbers(dst, *count)
+	}
+	for _, amount := range amounts {
+		dst = appendNumbers(dst, uint64(*amount))
+	}
+	return dst
+}
+
+func (s *Totals) read(r *codec.Reader) {
+	counts, amounts := s.fields()
+	for _, count := range counts {
+		*count = r.Uvarint()
+	}
+	for _, amount := range amounts {
+		*amount = bitcoin.Amount(r.Uvarint())
+	}
+}
+
+// Summary is a treasury at a glance.
+type Summary struct {
+	Epoch, Position uint64
+	Cursor          uint64 // the events before it are those that the figures count
+	Time            time.Time
+	Version         int // of the plan's rules
+
+	Available  bitcoin.Amount // in confirmed coins that no template spends
+	Pending    bitcoin.Amount // in unconfirmed outputs to the treasury that no template spends
+	Owed       bitcoin.Amount // to admitted requests that have no template yet, and are not held
+	Held       bitcoin.Amount // to those that are held; nothing is set aside for them
+	Balance    bitcoin.Amount // Available + Pending - Owed
+	Uneconomic bitcoin.Amount // the part of Balance in coins that cost more to spend than they hold
+	Spendable  bitcoin.Amount // the most that the funds allow one new request, after all fees
+	Admissible bitcoin.Amount // the most that the volume limit allows it too
+	FeeRate    bitcoin.Amount
+	Volume     bitcoin.Amount // what counts towards the policy's volume limit, if it has one
+
+	Coins        uint64 // those that make up Available
+	Waiting      uint64 // the requests that make up Owed
+	HeldRequests uint64 // those that make up Held
+	InFlight     uint64 // templates that are not yet confirmed
+	Totals       Totals
+}
+
+// Summary returns the treasury's figures, without reading the disk.
+func (t *Treasury) Summary() Summary {
+	coins, available := t.account.pool.Total(pool.Confirmed)
+	_, all := t.account.pool.Total(pool.Planned)
+	return Summary{
+		Epoch: t.group.epoch, Position: t.group.feed.position, Cursor: t.group.events.count, Time: t.Time(), Version: t.group.gate.version,
+		Available: available, Pending: all - available, Owed: t.account.backlog.owed, Balance: all - t.account.backlog.owed,
+		Uneconomic: t.account.pool.Uneconomic(), Spendable: t.account.spendable(), Admissible: t.account.admissible(), FeeRate: t.account.rate, Volume: t.account.volume(),
+		Coins: coins, Waiting: t.account.backlog.waiting, InFlight: t.group.flights.count, Totals: t.account.totals,
+		Held: t.account.held.amount, HeldRequests: t.account.held.queue.Len(),
+	}
+}

@@ -1,0 +1,90 @@
+// Package wallet is what the plan knows of a set of keys: which scripts are theirs, and what it costs to make
+// and spend their coins. A [Wallet] never changes, so any number of treasuries can share one.
+package wallet
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/treasury/pool"
+)
+
+const (
+	// MaxInputs is the most inputs in a template. About four times as many would fit in a transaction,
+	// but signing and checking that one would hold up the payments behind it for too long.
+	MaxInputs = 128
+	// MergeInputs is how many coins a consolidation merges. Payments queue behind it while it is
+	// signed and checked, so it is small.
+	MergeInputs = 64
+)
+
+// Wallet has the sizes of a transaction's parts, in vbytes. Each is rounded up.
+type Wallet struct {
+	Input   bitcoin.Amount
+	Own     bitcoin.Amount // an output to the wallet
+	Frame   bitcoin.Amount // what is left of a transaction without inputs and outputs
+	Merging bitcoin.Amount // an input's share of a consolidation's overhead, and of spending its output
+	Dust    bitcoin.Amount // not a size: the least amount in an output to the wallet
+
+	keys *bitcoin.Wallet
+}
+
+// New returns the wallet of these keys.
+func New(keys *bitcoin.Wallet) *Wallet {
+	w := &Wallet{Input: bitcoin.Amount(keys.InputVSize()), Own: OutputSize(len(keys.Script())), Dust: bitcoin.Dust(keys.Script()), keys: keys}
+	w.Frame = bitcoin.Amount(keys.VSize(1, nil)) - w.Input
+	w.Merging = (w.Frame+w.Own+w.Input)/(MergeInputs-1) + 1
+	return w
+}
+
+// Script returns the script that takes change.
+func (w *Wallet) Script() []byte { return w.keys.Script() }
+
+// Owns reports whether an output with this script is the wallet's.
+func (w *Wallet) Owns(script []byte) bool { return bytes.Equal(script, w.Script()) }
+
+// Price returns what it costs to spend a coin at a fee rate.
+func (w *Wallet) Price(rate bitcoin.Amount) pool.Price {
+	return pool.Price{Fee: rate * w.Input, Cost: rate * (w.Input + w.Merging), Dust: w.Dust}
+}
+
+// Piece returns what each coin of a fan-out costs: an output now, and an input later.
+func (w *Wallet) Piece(rate bitcoin.Amount) bitcoin.Amount { return rate*w.Own + w.Price(rate).Cost }
+
+// Reserve returns the most that paying a request can take from the pool's worth, on top of its amount: the
+// fee for all but the inputs, and change that is either given up or has to be spent in its turn.
+func (w *Wallet) Reserve(rate bitcoin.Amount) bitcoin.Amount {
+	return rate*(w.Frame+OutputSize(bitcoin.MaxScript)+w.Own) + w.Price(rate).MinCoin()
+}
+
+// Margin returns what a new request needs on top of its amount: its reserve, and one output's fee for the upkeep
+// of coins. So a treasury that has promised all its money can still afford to split coins as it pays.
+func (w *Wallet) Margin(rate bitcoin.Amount) bitcoin.Amount { return w.Reserve(rate) + rate*w.Own }
+
+// Check returns why the ledger could reject a template with this fee, which is meant to pay this rate.
+func (w *Wallet) Check(t *bitcoin.Template, fee, rate bitcoin.Amount) error {
+	var outputs bitcoin.Amount
+	for _, o := range t.Outputs {
+		if outputs += OutputSize(len(o.Script)); o.Amount < bitcoin.Dust(o.Script) {
+			return errors.New("an output is dust")
+		}
+	}
+	switch size := w.keys.VSize(len(t.Inputs), t.Outputs); {
+	case TooSmall(len(t.Inputs), outputs) || size > bitcoin.MaxVSize || len(t.Inputs) > MaxInputs:
+		return fmt.Errorf("it has %d vbytes and %d inputs", size, len(t.Inputs))
+	case fee < rate*bitcoin.Amount(size):
+		return fmt.Errorf("its fee is %d for %d vbytes", fee, size)
+	}
+	return nil
+}
+
+// OutputSize is that of an amount, a script's length and the script.
+func OutputSize(script int) bitcoin.Amount { return bitcoin.Amount(8 + 1 + script) }
+
+// TooSmall reports whether nodes may not relay a transaction with so many inputs, whose outputs have this size.
+func TooSmall(inputs int, outputs bitcoin.Amount) bool {
+	const least, frame, input = 65, 4 + 1 + 1 + 4, 32 + 4 + 1 + 4 // bytes, without the witness
+	return frame+input*bitcoin.Amount(inputs)+outputs < least
+}
