@@ -3,13 +3,13 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"quorate/internal/base/store"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/replica"
-	"quorate/internal/lab/knownbug"
 )
 
 // pastACheckpoint lets the group store its n-th checkpoint, and stops some signers.
@@ -78,9 +78,8 @@ func TestAFalseSecondCopyOfACertificateIsNotUsed(t *testing.T) {
 }
 
 // No signer has the earlier pages, and so none can derive the later ones.
-func TestAGroupOutlivesTheLossOfAChangedPageAtTwoCheckpoints(t *testing.T) {
+func TestAGroupWaitsAfterTheLossOfAChangedPageAtTwoCheckpoints(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `has no state: .* it waits for their pages as of epoch [1-9].* \(<nil>\)`)
 	c := newCheckpointing(t)
 	c.pastACheckpoint(1, c.nodes[5:]...)
 	c.pastACheckpoint(2, c.nodes[:5]...)
@@ -91,13 +90,24 @@ func TestAGroupOutlivesTheLossOfAChangedPageAtTwoCheckpoints(t *testing.T) {
 	for _, n := range c.nodes[5:] {
 		n.rotAllBut(later)
 	}
-	c.expectStates()
+	c.expectAWaitForPages(7)
+}
+
+// expectAWaitForPages is for damage that no protocol can mend. The first so many signers must say so, which sends
+// their operators to the salvage that test/cli/destroyed.txtar goes through, and none may serve anybody.
+func (c *calm) expectAWaitForPages(damaged int) {
+	c.bringUp(0, 1, 2, 3, 4, 5, 6)
+	c.play(5 * time.Second)
+	for i, n := range c.nodes {
+		if r := c.report(i); r.Ready || i < damaged && !strings.Contains(r.Detail, "it waits for their pages as of epoch") || c.Err != nil {
+			c.t.Errorf("%v is %s: %s (%v)", n, r.Phase, r.Detail, c.Err)
+		}
+	}
 }
 
 // The others have kept no history for a signer that had attested it all.
-func TestAGroupOutlivesTheLossOfEveryStateButOneThatWentBack(t *testing.T) {
+func TestAGroupWaitsAfterTheLossOfEveryStateButOneThatWentBack(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `has no state: .* it waits for their pages as of epoch [1-9].* \(<nil>\)`)
 	c := newCheckpointing(t)
 	c.pastACheckpoint(1)
 	whole := c.nodes[6]
@@ -110,7 +120,7 @@ func TestAGroupOutlivesTheLossOfEveryStateButOneThatWentBack(t *testing.T) {
 	for _, n := range c.nodes[:6] {
 		n.rotAllBut(whole)
 	}
-	c.expectStates()
+	c.expectAWaitForPages(6)
 }
 
 func TestAStateIsCopiedThoughEveryCertificateKeepsGoingBad(t *testing.T) {

@@ -197,11 +197,6 @@ func withoutTheLastRounds(t *testing.T) *calm {
 	return c
 }
 
-func TestAGroupOutlivesTheLossOfItsLastRounds(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, `paid: false \(<nil>\)\n.*waits for the blocks of rounds`)
-	withoutTheLastRounds(t).expectPayment()
-}
 
 func TestSevenSignersWaitForRoundsThatNoDiskHolds(t *testing.T) {
 	t.Parallel()

@@ -14,8 +14,9 @@ import (
 
 	"quorate/client"
 	"quorate/internal/core/order"
+	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
-	"quorate/internal/lab/knownbug"
+	"quorate/internal/core/treasury"
 	"quorate/internal/server/api/apitest"
 	"quorate/internal/server/signer"
 	"quorate/internal/server/signer/signertest"
@@ -301,9 +302,8 @@ func TestFourSignersOutliveTheLossOfTheirLogsMark(t *testing.T) {
 	}
 }
 
-// Nothing tells how far these logs went.
-func TestFourSignersOutliveTheLossOfTheirLogsMarkAndEnd(t *testing.T) {
-	knownbug.Expect(t, "the group has stopped.*level with . of the 4 witnesses")
+// Nothing tells how far these logs went, so too few signers are intact.
+func TestAGroupThatLostFourLogsMarkAndEndWaitsAndCanBeSalvaged(t *testing.T) {
 	g := loseMarks(t, func(g *signertest.Group, i int) {
 		path := logOf(g, i, "blocks", "0000000001.segment")
 		content, err := os.ReadFile(path)
@@ -311,6 +311,15 @@ func TestFourSignersOutliveTheLossOfTheirLogsMarkAndEnd(t *testing.T) {
 		clear(content[len(bytes.TrimRight(content, "\x00"))-100:])
 		check(t, os.WriteFile(path, content, 0o600))
 	})
-	wantRestarted(t, g)
-	wantWitnessesThatPay(g)
+	g.Await("all say that witnesses are lacking", everyone, stalled(replica.Recovering, "of the 4 witnesses needed"))
+	for i := range signertest.Size {
+		check(t, g.Signer(i).Stop())
+		check(t, signer.ReadRemains(g.Dirs[i], g.Charter, g.Keys[i], func(r treasury.Remains) error {
+			first, err := r.Request(1)
+			if first.ID != "first" {
+				t.Errorf("the folder of signer %d has lost the request", i)
+			}
+			return err
+		}))
+	}
 }
