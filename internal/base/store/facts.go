@@ -52,6 +52,9 @@ func ReadFact(dir string, fact Fact) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if format, _ := formatOf(files, disk); format < formatVersion { // an old backup may have been put back over a superblock
+		return nil, nil // and [Open] reports any error
+	}
 	s, err := readSuperblock(files, disk)
 	if err != nil {
 		return nil, unlessDamage(err)

@@ -79,14 +79,31 @@ func TestTheFactsOfFormat3AreLiftedPastLostBatches(t *testing.T) {
 	}
 }
 
-func TestAFolderThatLostItsWholeSuperblockHasForgotten(t *testing.T) {
+func TestOnlyALedgerNodeOutlivesItsWholeSuperblock(t *testing.T) {
 	t.Parallel()
-	disk := folderOf(t, aSigner, formatVersion)
-	for _, name := range superFiles {
-		check(t, disk.Remove("/data/current/"+name))
+	for _, owner := range []Owner{aSigner, aLedger} {
+		o := Options{FS: folderOf(t, owner, formatVersion), Owner: owner}
+		for _, name := range superFiles {
+			check(t, o.FS.Remove("/data/current/"+name))
+		}
+		if owner == aLedger && !has(t, salvageAndOpen(t, o).State, "00/0") {
+			t.Error("the ledger's state is gone")
+		}
+		if _, err := Salvage("/data", o, func(Facts) uint64 { return 0 }); errors.Is(err, ErrCorrupt) != (owner == aSigner) {
+			t.Errorf("kind %d: %v", owner.Kind, err)
+		}
 	}
-	if f := salvageAndOpen(t, Options{FS: disk, Owner: aSigner}); f.Facts.Get(Forgot) == nil || !has(t, f.State, "00/0") {
-		t.Error("it has not, or its state is gone")
+}
+
+func TestAnOldBackupOverAnUpgradedFolderIsACopyWithNoEra(t *testing.T) {
+	t.Parallel()
+	home := t.TempDir()
+	earlierFolder(t, vfs.Default, home+"/data")
+	shell(t, home, "cp -a data backup")
+	check(t, Convert(home+"/data", Options{}, KeepLogs, func(d Disk) error { return d.Facts.Put(Changes{Era: {1}}) }))
+	shell(t, home, "cp -a backup/. data")
+	if era, err := ReadFact(home+"/data", Era); era != nil || err != nil || !runOn(t, home+"/data") {
+		t.Errorf("it passes for an original, or has the era %v (%v)", era, err)
 	}
 }
 

@@ -58,7 +58,8 @@ func salvageDisk(disk string, o Options, neededFrom func(Facts) uint64) (parts [
 	return append(parts, logs...), err
 }
 
-// salvageHead replaces the format's file and the superblock, if they are lost. It sets o.format.
+// salvageHead replaces the format's file if that is lost, and sets o.format. It replaces only a ledger node's
+// superblock, which has no fact that matters. A signer without its own doesn't even know its era.
 func salvageHead(disk string, o *Options) (parts []string, err error) {
 	format, err := formatOf(o.FS, disk)
 	if errors.Is(err, ErrCorrupt) {
@@ -68,8 +69,8 @@ func salvageHead(disk string, o *Options) (parts []string, err error) {
 		return nil, err
 	}
 	o.format = format
-	if _, err = readSuperblock(o.FS, disk); errors.Is(err, ErrCorrupt) {
-		parts, err = append(parts, "superblock"), createSuperblock(o.FS, disk, Changes{factOwner: o.Owner.encode(), Forgot: {}})
+	if _, err = readSuperblock(o.FS, disk); errors.Is(err, ErrCorrupt) && o.Owner.Kind == Ledger {
+		parts, err = append(parts, "superblock"), createSuperblock(o.FS, disk, Changes{factOwner: o.Owner.encode()})
 	}
 	return parts, err
 }

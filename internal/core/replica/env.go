@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"quorate/internal/core/order"
+	"quorate/internal/identity/charter"
 )
 
 // env is who the signer is, and how its parts reach the caller. It lasts from Open to Close.
@@ -20,10 +21,12 @@ func (e *env) leavesQuorum(out order.Set) bool {
 	return e.cfg.Charter.Size()-out.Len() >= e.cfg.Charter.Quorum()
 }
 
-func (e *env) names(signers order.Set) string {
+func (e *env) names(signers order.Set) string { return namesIn(e.cfg.Charter, signers) }
+
+func namesIn(c *charter.Charter, signers order.Set) string {
 	var names []string
 	for signer := range signers.All() {
-		names = append(names, e.cfg.Charter.Members[signer].Name)
+		names = append(names, c.Members[signer].Name)
 	}
 	return strings.Join(names, ", ")
 }

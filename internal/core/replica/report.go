@@ -54,7 +54,7 @@ func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 	case d.readiness.halted(now) != "":
 		return "halted", d.readiness.halted(now)
 	case s.Copies().Restored && !d.readiness.ready(now):
-		return string(Restored), d.restored(s.Copies())
+		return string(Restored), ExplainRestored(d.cfg.Charter, s.Copies())
 	case s.Copying() != "" && d.readiness.unavailable(now) != nil:
 		return "snapshot", s.Copying()
 	case s.Behind():

@@ -36,13 +36,13 @@ func (r *running) pauseAfterMove(now time.Time) []*charter.Approval {
 	return nil
 }
 
-// restored explains that phase.
-func (e *env) restored(c group.Copies) string {
+// ExplainRestored says what a restored group waits for.
+func ExplainRestored(ch *charter.Charter, c group.Copies) string {
 	text := fmt.Sprintf("the data folders of %s are copies, and too few signers on originals are here to bring them up to date. "+
 		"Start any that still have theirs. If the copies were only moved, %d operators run 'quorate moved'. "+
-		"If they are backups, salvage the group", e.names(c.Members), e.cfg.Charter.Quorum())
+		"If they are backups, salvage the group", namesIn(ch, c.Members), ch.Quorum())
 	if c.Vouched != 0 {
-		text += "; these have said that they were moved: " + e.names(c.Vouched)
+		text += "; these have said that they were moved: " + namesIn(ch, c.Vouched)
 	}
 	return text
 }

@@ -69,7 +69,7 @@ func (r *Replica) Stalls(now time.Time) []Stall {
 // stateless is the phase of a signer that has no state.
 func (r *Replica) stateless() (phase, detail string) {
 	if c := r.member.Copies(); c.Restored {
-		return string(Restored), r.restored(c)
+		return string(Restored), ExplainRestored(r.cfg.Charter, c)
 	}
 	return r.member.Stateless()
 }

@@ -136,8 +136,8 @@ func (w *world) checkRate(n *node, e order.Epoch) {
 		}
 	}
 	reporters, highest := 0, bitcoin.Amount(highestMinRate)
-	for _, r := range b.reports {
-		if r.rate > 0 && r.epoch+rateEpochs > e.Round {
+	for author, r := range b.reports {
+		if r.rate > 0 && r.epoch+rateEpochs > e.Round && w.nodes[author].liar == nil { // it may have turned since
 			highest = max(highest, r.rate)
 			reporters++
 		}

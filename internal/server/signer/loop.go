@@ -86,7 +86,9 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		for _, e := range events {
 			e(l, now)
 		}
-		l.hearOperator(now)
+		if l.replica.Restored() && l.operatorVouches() {
+			l.replica.Vouch(now)
+		}
 		l.takeCalls(now)
 		advanced := time.Now()
 		out, err := l.replica.Advance(advanced)

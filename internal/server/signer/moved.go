@@ -45,13 +45,12 @@ func takeMoved(dir string) (bool, error) {
 	return err == nil, err
 }
 
-// hearOperator looks for the word while the group waits for it. The copies' statuses wake the loop ten times a second then.
-func (l *loop) hearOperator(now time.Time) {
-	if !l.replica.Restored() {
-		return
+// operatorVouches takes the word, if it is there. Call it at each turn while the group is restored: the
+// copies' statuses bring ten turns a second then.
+func (s *Signer) operatorVouches() bool {
+	said, _ := takeMoved(s.cfg.Dir) // a word that can't be taken is reported by [Vouch]
+	if said {
+		s.cfg.Log.Warn("the operator says that the copied data folders were only moved")
 	}
-	if said, _ := takeMoved(l.cfg.Dir); said { // a word that can't be taken is reported by [Vouch]
-		l.cfg.Log.Warn("the operator says that the copied data folders were only moved")
-		l.replica.Vouch(now)
-	}
+	return said
 }

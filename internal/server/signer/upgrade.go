@@ -29,7 +29,7 @@ type upgrade struct {
 	queued []atomic.Int64 // by peer: bytes of its messages in events
 	step   cut.Step
 
-	report   atomic.Pointer[cut.Report]
+	report   atomic.Pointer[progress]
 	logged   string
 	loggedAt time.Time
 }
@@ -43,7 +43,7 @@ func newUpgrade(s *Signer, d *disk) (*upgrade, error) {
 	if u.cut, err = cut.Open(time.Now(), cut.Config{Config: cfg.Member(), Filters: d.filters, Draft: d.folder.Draft()}, d.folder.Disk); err != nil {
 		return nil, err
 	}
-	u.report.Store(&cut.Report{Detail: "upgrading: looking for its peers"})
+	u.report.Store(&progress{cut.Report{Detail: "upgrading: looking for its peers"}, replica.Recovering})
 	return u, nil
 }
 
@@ -86,6 +86,9 @@ func (u *upgrade) run(ctx context.Context, work *sync.WaitGroup) {
 			(<-u.events)(now)
 		}
 		u.cut.Unlinked(unheard)
+		if u.cut.Copies().Restored && u.operatorVouches() {
+			u.cut.Vouch(now)
+		}
 		out, err := u.cut.Advance(now)
 		if err != nil {
 			return
@@ -121,19 +124,24 @@ func (u *upgrade) startJobs(ctx context.Context, work *sync.WaitGroup, out group
 }
 
 // publish keeps a report for callers, and logs its changes at a pace that a person can read.
-func (u *upgrade) publish(r cut.Report) {
+func (u *upgrade) publish(report cut.Report) {
+	r := progress{report, replica.Recovering}
+	if copies := u.cut.Copies(); r.Halted {
+		r.cause = replica.Halted
+	} else if copies.Restored {
+		r.cause, r.Detail = replica.Restored, replica.ExplainRestored(u.cfg.Charter, copies)
+	}
 	u.report.Store(&r)
 	if r.Detail != u.logged && time.Since(u.loggedAt) >= progressInterval {
 		u.logged, u.loggedAt = r.Detail, time.Now()
-		u.cfg.Log.Warn(string(causeOf(&r)), "detail", r.Detail)
+		u.cfg.Log.Warn(string(r.cause), "detail", r.Detail)
 	}
 }
 
-func causeOf(r *cut.Report) replica.Cause {
-	if r.Halted {
-		return replica.Halted
-	}
-	return replica.Recovering
+// progress is a report, with the cause under which health shows it.
+type progress struct {
+	cut.Report
+	cause replica.Cause
 }
 
 // close takes the step for which the life ended, if any.
@@ -160,7 +168,7 @@ func (u *upgrade) refusal() error {
 
 func (u *upgrade) describe() Health {
 	r := u.report.Load()
-	cause := causeOf(r)
+	cause := r.cause
 	h := Health{Member: u.self, Phase: string(cause), Detail: r.Detail, Stalls: []replica.Stall{{Cause: cause, Reason: r.Detail}}, Epoch: r.Epoch}
 	for i, link := range u.links.Peers() {
 		h.Peers = append(h.Peers, PeerHealth{
