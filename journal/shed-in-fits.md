@@ -31,3 +31,13 @@ Both tries failed because the client lacks the fact. The signer has it: in a slo
 - A lying signer can make the group look quicker than it is. Calls then fail at their deadline, and not at once.
 
 **Tests.** `TestAQuorumThatReturnsInFitsTurnsNoCallAway` now gives the gauge the signers' word. It also checks that the same gaps without that word still shed. Other tests cover the detector, real signers in a split, and the header.
+
+**The first version passed all of those, and didn't work.** We then ran seven real signers in one process, on a busy machine: 42,000 calls at 2,000 a second with deadlines of 30 s, a split of 12 s, and six of 0.8 s that were 120 ms apart.
+
+| | calls turned away, in three runs |
+|---|---|
+| The client ignores the header | 23,875, 7,831 and 7,878 |
+| An outage ends at the signer's next round | 8,863, 10,243 and 5,638 |
+| It ends at that, or at an answer if that is sooner | 0, 0 and 0 |
+
+After a short split, the peers' blocks often decide a waiting batch before the signer makes its next one. That first answer had no header, and the gauge had counted the gap before the second came.

@@ -90,7 +90,7 @@ func (s *Signer) Submit(ctx context.Context, b *request.Batch) ([]request.Answer
 	return askInTurn(ctx, s, string(b.Key[:]), func(l *loop, now time.Time, answer func([]request.Answer, error)) {
 		l.outages.begin(now)
 		l.replica.Submit(now, b, func(answers []request.Answer, err error) {
-			l.outages.end()
+			l.outages.end(time.Now(), err == nil)
 			answer(answers, err)
 		})
 	})

@@ -28,14 +28,23 @@ func (o *outages) begin(now time.Time) {
 	}
 }
 
-func (o *outages) end() { o.open-- }
+// end notes a submission's end. Its answer can be the first sign that an outage is over, since
+// the peers' blocks may decide it before the signer makes another.
+func (o *outages) end(now time.Time, answered bool) {
+	if answered && now.Sub(o.since) >= o.limit() {
+		o.round(now)
+	}
+	o.open--
+}
+
+func (o *outages) limit() time.Duration { return max(leastOutage, outageRounds*o.usual) }
 
 // round notes that the signer has made a block.
 func (o *outages) round(now time.Time) {
 	if o.open == 0 {
 		return
 	}
-	wait, limit := now.Sub(o.since), max(leastOutage, outageRounds*o.usual)
+	wait, limit := now.Sub(o.since), o.limit()
 	if wait >= limit {
 		o.latest.Store(&Outage{o.since, now})
 	}

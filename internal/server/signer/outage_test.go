@@ -30,3 +30,14 @@ func TestOnlyAnUnusualWaitIsAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerEndsAnOutageBeforeTheNextRound(t *testing.T) {
+	began, o := time.Now(), outages{latest: new(atomic.Pointer[Outage])}
+	o.begin(began)
+	o.begin(began)
+	o.end(began.Add(500*time.Millisecond), false)
+	o.end(began.Add(time.Second), true)
+	if got := o.latest.Load(); got == nil || *got != (Outage{began, began.Add(time.Second)}) {
+		t.Errorf("the outage is %v", got)
+	}
+}
