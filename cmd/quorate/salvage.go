@@ -12,12 +12,14 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
-	"quorate/internal/chain/remote"
+	"quorate/internal/chain"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/keys"
 	"quorate/internal/ops/succession"
 	"quorate/internal/ops/succession/salvage"
 	"quorate/internal/server/config"
+	"quorate/internal/server/host"
 	"quorate/internal/server/signer"
 )
 
@@ -89,16 +91,53 @@ func isBehind(cmd *cobra.Command, disk treasury.Remains, paid *salvage.Payments,
 	return salvage.Behind(disk, paid, sum)
 }
 
-// remainsFlags are those of the commands that read a stopped signer's data folder.
-type remainsFlags struct {
+// stoppedSigner is the flags that name a stopped signer's keys and data folder.
+type stoppedSigner struct {
 	config, data, treasury string
-	foreign, requesters    []string
-	records                recordFlags
 	passphraseFile         string
 	// withoutData lets an operator who has no folder take part. It is off because its check then vouches for no
 	// id that the ledger has not paid. Turn it on only if the folder is lost. See journal/salvage.md.
 	withoutData bool
-	ledgerLost  bool
+}
+
+func (f *stoppedSigner) bind(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.config, "config", "", "the signer's configuration `file`")
+	cmd.Flags().StringVar(&f.data, "data", "", "use this data `folder` instead of the file's")
+	cmd.Flags().StringVar(&f.treasury, "treasury", "", "`name` of the group, if the signer serves several")
+	cmd.Flags().BoolVar(&f.withoutData, withoutDataFlag, false, "read no data folder, since it is lost")
+	cmd.Flags().StringVar(&f.passphraseFile, "passphrase-file", "", "use this `file` instead of the configuration's passphrase_file")
+	cobra.CheckErr(cmd.MarkFlagRequired("config"))
+}
+
+func (f *stoppedSigner) load() (*config.Config, config.Seat, error) {
+	c, err := config.Load(f.config, f.data)
+	if err != nil {
+		return nil, config.Seat{}, err
+	}
+	seat, err := chooseSeat(c, f.config, f.treasury)
+	return c, seat, err
+}
+
+func (f *stoppedSigner) unlock(c *config.Config, seat config.Seat) (*keys.Signer, error) {
+	lock := c.Lock()
+	lock.File = cmp.Or(f.passphraseFile, lock.File)
+	return c.Unlock(seat, lock)
+}
+
+func readFolder(c *config.Config, seat config.Seat, secrets *keys.Signer, read func(treasury.Remains) error) error {
+	folder, err := host.Folder(c, seat)
+	if err != nil {
+		return err
+	}
+	return signer.ReadRemains(folder, seat.Charter, secrets, read)
+}
+
+// remainsFlags are those of the commands that write and check a salvaged handover.
+type remainsFlags struct {
+	stoppedSigner
+	foreign, requesters []string
+	records             recordFlags
+	ledgerLost          bool
 }
 
 type remainsWork func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (succession.Summary, error)
@@ -107,17 +146,12 @@ func withRemains(cmd *cobra.Command, work remainsWork) *cobra.Command {
 	var f remainsFlags
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error { return f.run(cmd.Context(), args[0], work) }
-	cmd.Flags().StringVar(&f.config, "config", "", "the signer's configuration `file`")
-	cmd.Flags().StringVar(&f.data, "data", "", "use this data `folder` instead of the file's")
-	cmd.Flags().StringVar(&f.treasury, "treasury", "", "`name` of the group, if the signer serves several")
+	f.bind(cmd)
 	cmd.Flags().StringSliceVar(&f.foreign, "foreign", nil, "`addresses` whose payments were for no request: a thief's, or the successor's")
 	cmd.Flags().StringSliceVar(&f.requesters, newRequesterFlag, nil, "`names` of requesters that were first listed after the data folder's last epoch")
-	cmd.Flags().BoolVar(&f.withoutData, withoutDataFlag, false, "read no data folder, and so know of no id that the ledger has not paid")
 	cmd.Flags().BoolVar(&f.ledgerLost, "ledger-lost-history", false, "the ledger is the right one, and what it lacks was undone for good")
 	f.records.bind(cmd, "id, address and amount")
 	cmd.Flags().StringArrayVar(&f.records.unpaid, "unpaid", nil, "more records, as `NAME=FILE`, if a requester keeps its unpaid requests apart")
-	cmd.Flags().StringVar(&f.passphraseFile, "passphrase-file", "", "use this `file` instead of the configuration's passphrase_file")
-	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	return cmd
 }
 
@@ -127,11 +161,7 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 			return usageError("--new-requester: %v", err)
 		}
 	}
-	c, err := config.Load(f.config, f.data)
-	if err != nil {
-		return err
-	}
-	seat, err := chooseSeat(c, f.config, f.treasury)
+	c, seat, err := f.load()
 	if err != nil {
 		return err
 	}
@@ -143,7 +173,7 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 		for _, name := range f.requesters {
 			disk.AddRequester(name)
 		}
-		node := remote.New(seat.Ledger.Address, seat.Ledger.Key)
+		node := chain.Open(seat.Ledger)
 		defer node.Close()
 		show, finish := newProgress("transactions read", -1)
 		paid, err := salvage.ReadPayments(ctx, node, seat.Charter, f.foreign, show)
@@ -174,13 +204,11 @@ func (f *remainsFlags) readRemains(c *config.Config, seat config.Seat, read func
 	case f.withoutData:
 		return read(treasury.NoRemains(memstore.New().State, seat.Charter))
 	}
-	lock := c.Lock()
-	lock.File = cmp.Or(f.passphraseFile, lock.File)
-	keys, err := c.Unlock(seat, lock)
+	secrets, err := f.unlock(c, seat)
 	if err != nil {
 		return err
 	}
-	return signer.ReadRemains(c.Folder(seat), seat.Charter, keys, read)
+	return readFolder(c, seat, secrets, read)
 }
 
 // listObstacles prints the payments that an error is about, and adds what to do.

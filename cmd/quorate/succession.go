@@ -26,7 +26,7 @@ What was admitted is still paid, and known ids are still answered. A new id gets
 "closed", which records nothing. Requests that are being held for a removed key are never paid.`,
 			Args: cobra.NoArgs,
 		}, chooseAction(charter.Close)),
-		exportCommand(), sweepCommand(), salvageCommand(), checkSalvageCommand(), unassignedCommand(), assignCommand())
+		exportCommand(), sweepCommand(), salvageCommand(), moveFundsCommand(), checkSalvageCommand(), unassignedCommand(), assignCommand())
 	root.AddCommand(cmd)
 }
 

@@ -10,14 +10,13 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/handover"
-	"quorate/internal/ops/audit"
 	"quorate/internal/server/api/wire"
 )
 
 // CheckUnpaid fails unless the ledger shows that the ids which a successor inherited as unpaid were not paid, and
 // no longer can be. Requesters send those again under new ids, so this must hold before the successor first pays.
 // Once it has, the check passes. nodeOf returns the node that has an address.
-func CheckUnpaid(ctx context.Context, g Group, nodeOf func(script []byte) audit.Record, progress func(read int64)) error {
+func CheckUnpaid(ctx context.Context, g Group, nodeOf func(script []byte) ledger.History, progress func(read int64)) error {
 	c := g.Charter()
 	inherited, begun := c.Predecessor.Requests, false
 	if inherited == 0 {

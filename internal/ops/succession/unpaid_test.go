@@ -11,7 +11,6 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/ops/audit"
 	"quorate/internal/server/api/wire"
 )
 
@@ -82,7 +81,7 @@ func TestASuccessorWaitsUntilItsUnpaidIDsCannotBePaid(t *testing.T) {
 		"it has paid before":          {list{open, paid, open, paid}, ledger.Totals{Head: 9, Unspent: 1e6}, 2, ""},
 	} {
 		h := heir{charter: &c, requests: test.requests, totals: test.totals, spends: spends[:test.spends]}
-		err := CheckUnpaid(t.Context(), h, func([]byte) audit.Record { return h }, func(int64) {})
+		err := CheckUnpaid(t.Context(), h, func([]byte) ledger.History { return h }, func(int64) {})
 		if (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {
 			t.Errorf("%s: %v", name, err)
 		}

@@ -12,7 +12,6 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/identity/charter"
-	"quorate/internal/ops/audit"
 )
 
 // Payments is every transaction that has spent a group's coins, and which outputs a request has claimed.
@@ -43,7 +42,7 @@ type output struct {
 
 // ReadPayments reads a group's history from the ledger. Payments to the foreign addresses need no request.
 // It calls progress with the number of transactions read so far.
-func ReadPayments(ctx context.Context, record audit.Record, c *charter.Charter, foreign []string, progress func(read int64)) (*Payments, error) {
+func ReadPayments(ctx context.Context, record ledger.History, c *charter.Charter, foreign []string, progress func(read int64)) (*Payments, error) {
 	script := c.Wallet().Script()
 	p := &Payments{byID: map[bitcoin.TxID]*transaction{}, tagKey: c.TagKey(), own: string(script), foreign: map[string]bool{}}
 	for _, address := range foreign {

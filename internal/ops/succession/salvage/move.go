@@ -1,0 +1,227 @@
+package salvage
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/base/outfile"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
+)
+
+const (
+	// MaxMoved is how many coins one move takes, which keeps its file under 16 MiB in any group.
+	MaxMoved = 10_000
+
+	moveMagic  = "quorate move 1\n"
+	moveInputs = 128 // in a transaction
+)
+
+// MoveFile is the kind of file that holds [Move.Bytes].
+var MoveFile = outfile.StartingWith("a move of funds", moveMagic)
+
+// Move sends the coins of a group that can't vote to its successor. It is a file that the operators sign in turn.
+// Each states the successor and the fee rate itself and checks the coins on the ledger, so none trusts the file.
+type Move struct {
+	from       *charter.Charter
+	to         []byte // a script
+	rate       bitcoin.Amount
+	coins      []bitcoin.Coin
+	signatures [][]bitcoin.Signature // by member: none, or one for each coin
+}
+
+// NewMove returns a move of no coins. Go on with [Move.Choose] or [Move.Read].
+func NewMove(from, successor *charter.Charter, rate bitcoin.Amount) (*Move, error) {
+	if successor.Predecessor.Address != from.Address() {
+		return nil, errors.New("the charter does not name this group as its predecessor, so it would pay this group's ids again; make it with 'quorate charter create --handover'")
+	}
+	if most := successor.Policy.MaxFeeRate; rate < 1 || rate > most {
+		return nil, fmt.Errorf("the fee rate must be from 1 to the successor's max_fee_rate, %d", most)
+	}
+	return &Move{from: from, to: successor.Wallet().Script(), rate: rate, signatures: make([][]bitcoin.Signature, from.Size())}, nil
+}
+
+// worthMoving reports whether a coin could pay for a transaction of its own. Any list of such coins can too.
+func (m *Move) worthMoving(c bitcoin.Coin) bool { return c.Amount-m.fee(1) >= bitcoin.Dust(m.to) }
+
+func (m *Move) fee(inputs int) bitcoin.Amount {
+	return m.rate * bitcoin.Amount(m.from.Wallet().VSize(inputs, []bitcoin.Output{{Script: m.to}}))
+}
+
+func (m *Move) eachCoin(ctx context.Context, l ledger.Ledger, each func(bitcoin.Coin)) error {
+	head, err := l.Settle(ctx)
+	if err != nil {
+		return err
+	}
+	return l.Coins(ctx, head, func(coins []bitcoin.Coin) error {
+		for _, c := range coins {
+			if m.worthMoving(c) {
+				each(c)
+			}
+		}
+		return nil
+	})
+}
+
+// Choose takes the largest coins.
+func (m *Move) Choose(ctx context.Context, l ledger.Ledger) error {
+	keepLargest := func() {
+		slices.SortStableFunc(m.coins, func(a, b bitcoin.Coin) int { return cmp.Compare(b.Amount, a.Amount) })
+		m.coins = m.coins[:min(len(m.coins), MaxMoved)]
+	}
+	err := m.eachCoin(ctx, l, func(c bitcoin.Coin) {
+		if m.coins = append(m.coins, c); len(m.coins) == 4*MaxMoved {
+			keepLargest()
+		}
+	})
+	if keepLargest(); err == nil && len(m.coins) == 0 {
+		return fmt.Errorf("%s has no coin that is worth moving at this fee rate", m.from.Address())
+	}
+	return err
+}
+
+// templates returns the move's transactions, whose inputs are its coins in order.
+func (m *Move) templates() (all []*bitcoin.Template) {
+	for rest := m.coins; len(rest) > 0; {
+		n, sum := 0, bitcoin.Amount(0)
+		for ; n < min(len(rest), moveInputs) && sum+rest[n].Amount <= bitcoin.MaxAmount; n++ {
+			sum += rest[n].Amount
+		}
+		all = append(all, &bitcoin.Template{Inputs: rest[:n], Outputs: []bitcoin.Output{{Script: m.to, Amount: sum - m.fee(n)}}})
+		rest = rest[n:]
+	}
+	return all
+}
+
+// Figures returns how many coins move, what the successor receives, and the fees.
+func (m *Move) Figures() (coins int, received, fees bitcoin.Amount) {
+	for _, t := range m.templates() {
+		received, fees = received+t.Outputs[0].Amount, fees+m.fee(len(t.Inputs))
+	}
+	return len(m.coins), received, fees
+}
+
+// SignedBy returns the names of the members that have signed.
+func (m *Move) SignedBy() (names []string) {
+	for member, signatures := range m.signatures {
+		if signatures != nil {
+			names = append(names, m.from.Members[member].Name)
+		}
+	}
+	return names
+}
+
+// Complete reports whether the move has all the signatures that it needs.
+func (m *Move) Complete() bool { return len(m.SignedBy()) == m.from.Threshold }
+
+// Sign adds a member's signatures, unless the move is complete. It fails unless the ledger has each coin, unspent.
+func (m *Move) Sign(ctx context.Context, l ledger.Ledger, member int, key bitcoin.PrivateKey) error {
+	if m.Complete() {
+		return nil
+	}
+	listed, found := map[bitcoin.Coin]bool{}, 0
+	for _, c := range m.coins {
+		listed[c] = true
+	}
+	err := m.eachCoin(ctx, l, func(c bitcoin.Coin) {
+		if listed[c] {
+			found++
+		}
+	})
+	if err != nil {
+		return err
+	} else if found != len(m.coins) {
+		return fmt.Errorf("the ledger has only %d of the move's %d coins; begin again with a new file", found, len(m.coins))
+	}
+	m.signatures[member] = nil
+	for _, t := range m.templates() {
+		m.signatures[member] = append(m.signatures[member], m.from.Wallet().Sign(key, t)...)
+	}
+	return nil
+}
+
+// eachSigned passes each template with its signatures, by member.
+func (m *Move) eachSigned(each func(*bitcoin.Template, [][]bitcoin.Signature)) {
+	first := 0
+	for _, t := range m.templates() {
+		byMember := make([][]bitcoin.Signature, len(m.signatures))
+		for member, signatures := range m.signatures {
+			if signatures != nil {
+				byMember[member] = signatures[first:][:len(t.Inputs)]
+			}
+		}
+		each(t, byMember)
+		first += len(t.Inputs)
+	}
+}
+
+// Submit gives a complete move to the ledger. It is safe to repeat.
+func (m *Move) Submit(ctx context.Context, l ledger.Ledger) error {
+	var txs [][]byte
+	m.eachSigned(func(t *bitcoin.Template, byMember [][]bitcoin.Signature) {
+		txs = append(txs, m.from.Wallet().Assemble(t, byMember))
+	})
+	results, err := l.Submit(ctx, txs)
+	if err != nil {
+		return err
+	}
+	if failed := slices.DeleteFunc(results, func(r ledger.Result) bool { return r.Verdict == ledger.Accepted }); len(failed) > 0 {
+		return fmt.Errorf("the ledger refused %d of %d transactions (%v: %s); move the rest with a new file", len(failed), len(txs), failed[0].Verdict, failed[0].Reason)
+	}
+	return nil
+}
+
+// terms is how the file begins.
+func (m *Move) terms() []byte {
+	b := codec.AppendBytes(codec.AppendBytes([]byte(moveMagic), m.from.Wallet().Script()), m.to)
+	return binary.AppendUvarint(b, uint64(m.rate))
+}
+
+// Bytes returns the file.
+func (m *Move) Bytes() []byte {
+	b := bitcoin.AppendCoins(m.terms(), m.coins)
+	for _, signatures := range m.signatures {
+		b = codec.AppendBool(b, signatures != nil)
+		for _, s := range signatures {
+			b = append(b, s[:]...)
+		}
+	}
+	return b
+}
+
+// Read takes the coins and the signatures of a file with the same terms, and checks the signatures.
+func (m *Move) Read(file []byte) (err error) {
+	rest, same := bytes.CutPrefix(file, m.terms())
+	if !same {
+		return errors.New("it is not a move of this group's coins to this successor at this fee rate")
+	}
+	r := codec.NewReader(rest)
+	m.coins = bitcoin.ReadCoins(r, MaxMoved)
+	for member := range m.signatures {
+		if r.Bool() {
+			m.signatures[member] = make([]bitcoin.Signature, len(m.coins))
+		}
+		for i := range m.signatures[member] {
+			r.Fill(m.signatures[member][i][:])
+		}
+	}
+	unfit := func(c bitcoin.Coin) bool { return !m.worthMoving(c) || c.Amount > bitcoin.MaxAmount }
+	if r.Close() != nil || len(m.coins) == 0 || slices.ContainsFunc(m.coins, unfit) || len(m.SignedBy()) > m.from.Threshold {
+		return errors.New("it is damaged; begin again with a new file")
+	}
+	m.eachSigned(func(t *bitcoin.Template, byMember [][]bitcoin.Signature) {
+		for member, signatures := range byMember {
+			if signatures != nil && !m.from.Wallet().Verify(member, t, signatures) {
+				err = fmt.Errorf("a signature of %s is wrong; begin again with a new file", m.from.Members[member].Name)
+			}
+		}
+	})
+	return err
+}

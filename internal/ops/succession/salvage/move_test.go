@@ -1,0 +1,79 @@
+package salvage_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/ops/succession/salvage"
+)
+
+// purse is a ledger that has coins, and takes any transaction.
+type purse struct {
+	ledger.Ledger
+	coins []bitcoin.Coin
+	txs   [][]byte
+}
+
+func (*purse) Settle(context.Context) (uint64, error) { return 1, nil }
+
+func (p *purse) Coins(_ context.Context, _ uint64, each func([]bitcoin.Coin) error) error {
+	return each(p.coins)
+}
+
+func (p *purse) Submit(_ context.Context, txs [][]byte) ([]ledger.Result, error) {
+	p.txs = txs
+	return make([]ledger.Result, len(txs)), nil
+}
+
+// moving returns a 2-of-3 group with 300 coins and some dust, and a maker of its empty moves.
+func moving() (*chartertest.Group, *purse, func(rate bitcoin.Amount) *salvage.Move) {
+	g, p := chartertest.New(2, 3), new(purse)
+	successor := chartertest.New(3, 3, func(c *charter.Charter) { c.PlanVersion, c.Predecessor.Address = 5, g.Charter.Address() }).Charter
+	for i, amount := range append(slices.Repeat([]bitcoin.Amount{1e5}, 300), 400) {
+		p.coins = append(p.coins, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}, Index: uint32(i)}, Amount: amount})
+	}
+	return g, p, func(rate bitcoin.Amount) *salvage.Move { return must(salvage.NewMove(g.Charter, successor, rate)) }
+}
+
+func TestAMoveSpendsEachCoinThatIsWorthItOnce(t *testing.T) {
+	g, p, empty := moving()
+	move := empty(2)
+	must(0, move.Choose(t.Context(), p))
+	for _, member := range []int{2, 2, 0, 1} {
+		must(0, move.Sign(t.Context(), p, member, g.Keys[member].Wallet))
+		file := move.Bytes()
+		move = empty(2)
+		must(0, move.Read(file))
+	}
+	must(0, move.Submit(t.Context(), p))
+	spent, sent := map[bitcoin.Outpoint]bool{}, bitcoin.Amount(0)
+	for _, raw := range p.txs {
+		tx := must(bitcoin.ParseTx(raw))
+		for _, in := range tx.Inputs {
+			spent[in.Outpoint] = true
+		}
+		sent += tx.Outputs[0].Amount
+	}
+	if coins, received, fees := move.Figures(); len(p.txs) != 3 || len(spent) != 300 || coins != 300 || received != sent || received+fees != 300e5 {
+		t.Errorf("%d transactions spend %d coins and send %d; the figures are %d, %d and %d", len(p.txs), len(spent), sent, coins, received, fees)
+	}
+}
+
+func TestNoOperatorSignsAMoveOnTheFilesWord(t *testing.T) {
+	g, p, empty := moving()
+	move := empty(2)
+	must(0, move.Choose(t.Context(), p))
+	must(0, move.Sign(t.Context(), p, 2, g.Keys[2].Wallet))
+	file := move.Bytes()
+	wantAdvice(t, empty(3).Read(file), "at this fee rate")
+	wantAdvice(t, empty(2).Read(file[:len(file)-1]), "damaged")
+	file[len(file)-1]++
+	wantAdvice(t, empty(2).Read(file), "is wrong")
+	p.coins[7].Amount++
+	wantAdvice(t, move.Sign(t.Context(), p, 0, g.Keys[0].Wallet), "only 299")
+}
