@@ -19,8 +19,6 @@ type account struct {
 	rate       bitcoin.Amount // what templates pay for each vbyte
 	pool       *pool.Pool
 	backlog    backlog
-	held       held
-	guard      guard
 	unassigned unassigned
 	totals     Totals
 
@@ -38,7 +36,7 @@ type account struct {
 func newAccount(s *paged.Store, g *group, w *wallet.Wallet) account {
 	a := account{
 		rules: rules.New(s, spaceRules, g.charter), pool: pool.New(s, spacePool, &g.flights),
-		backlog: newBacklog(s), held: newHeld(s), unassigned: newUnassigned(s),
+		backlog: newBacklog(s), unassigned: newUnassigned(s),
 		charter: g.charter, wallet: w,
 		agreed: &g.agreement, doubts: &g.doubts, records: &g.records, flights: &g.flights, events: &g.events,
 	}
@@ -47,7 +45,7 @@ func newAccount(s *paged.Store, g *group, w *wallet.Wallet) account {
 }
 
 // busy is the account's part of [Treasury.Busy].
-func (a *account) busy() bool { return a.backlog.more || a.held.unseen > 0 }
+func (a *account) busy() bool { return a.backlog.more || a.backlog.reviewing() }
 
 // deposit adds a coin that the ledger has confirmed.
 func (a *account) deposit(c bitcoin.Coin) {
@@ -136,10 +134,7 @@ func (a *account) scriptFor(k kind) []byte {
 func (a *account) save(page []byte) []byte {
 	page = a.totals.append(appendNumbers(page, uint64(a.rate)))
 	page = a.pool.Save(a.rules.Save(page))
-	page = a.backlog.timer.append(a.backlog.save(page), a.charter.Size())
-	page = codec.AppendBool(appendNumbers(page, uint64(a.backlog.overtaken)), a.backlog.outlimited)
-	a.held.save(a.records.store)
-	return a.guard.append(page)
+	return a.backlog.save(page, a.charter.Size())
 }
 
 func (a *account) load(page *codec.Reader) {
@@ -148,10 +143,6 @@ func (a *account) load(page *codec.Reader) {
 	a.rules.Load(page)
 	a.pool.Load(page)
 	a.useRate(rate)
-	a.backlog.load(page)
-	a.backlog.timer.read(page, a.charter.Size())
-	a.backlog.overtaken, a.backlog.outlimited = bitcoin.ReadAmount(page), page.Bool()
-	a.guard.read(page)
-	a.held.load(a.records.store)
+	a.backlog.load(page, a.charter.Size())
 	a.unassigned.load()
 }

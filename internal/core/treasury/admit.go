@@ -154,6 +154,9 @@ func (a *account) judge(l *look, w *request.Withdrawal) (request.Code, *request.
 	if refusal := a.rules.Forbids(w); refusal != "" {
 		return refusal, nil
 	}
+	if a.backlog.waiting+a.backlog.held >= MaxWaiting {
+		return "", errLinesFull
+	}
 	b := a.newBill(w)
 	if why := a.tooDear(b); why != nil { // like a lack of funds, a deposit may have cured it
 		return "", cmp.Or(a.doubt(l, request.CodeInsufficientFunds, w), why)
@@ -166,7 +169,7 @@ func (a *account) judge(l *look, w *request.Withdrawal) (request.Code, *request.
 		a.backlog.timer.expire(a.charter) // or it would be left open for as long as the others gather
 		return "", errAwaitsCoins
 	}
-	a.guard = g
+	a.backlog.guard = g
 	return "", nil
 }
 
@@ -180,9 +183,7 @@ func (a *account) record(hash uint64, requester int, key [32]byte, w *request.Wi
 	}
 	a.totals.Received++
 	a.records.setAllowance(a.records.count, a.newBill(w).allowance)
-	a.backlog.lines[lineNew].Push(a.records.count)
-	a.backlog.waiting++
-	a.backlog.owed += w.Amount
+	a.enter(&record{number: a.records.count, amount: w.Amount}, forTurn)
 }
 
 func (r record) asks(w *request.Withdrawal) bool {

@@ -41,15 +41,12 @@ func (a *account) enact(change charter.Change) {
 	digest := change.Digest()
 	a.agreed.noteBytes(noteChange, digest[:])
 	if change.Action == charter.Cancel {
-		a.cancelHeld(change)
+		a.sift(held[:], cancelled, a.touchedBy(change))
 	}
 	if change.Action == charter.Assign {
 		a.assign(*change.Assigns)
 	}
-	a.holdUnlisted()
-	if change.Action == charter.Resume {
-		a.held.deciding = a.held.revocable > 0
-	}
+	a.followChange(change.Action)
 }
 
 // ChangeIsDue reports whether a change has its approvals, and awaits only the signers' votes.

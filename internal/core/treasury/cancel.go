@@ -56,30 +56,31 @@ func (t *Treasury) Preview(change charter.Change) (p Preview, err error) {
 	return p, nil
 }
 
-// sumHeld adds up such held requests, and shows each to visit.
+// sumHeld adds up such held requests, and shows each to visit. Those that are given up are past any change.
 func (a *account) sumHeld(such func(*record) bool, visit func(record)) (sum charter.Sum) {
-	for number := range a.held.queue.All() {
-		if r := a.records.get(number); such(&r) {
-			sum.Requests, sum.Amount = sum.Requests+1, sum.Amount+r.amount
-			visit(r)
+	for _, why := range held {
+		for number := range a.backlog.lines[why].All() {
+			if r := a.records.get(number); such(&r) {
+				sum.Requests, sum.Amount = sum.Requests+1, sum.Amount+r.amount
+				visit(r)
+			}
 		}
 	}
 	return sum
 }
 
-// touchedBy returns a function that reports whether a change releases or cancels a held request. None
-// touches one that is given up: a handover has it as unpaid, and is final.
+// touchedBy returns a function that reports whether a change releases or cancels a held request.
 func (a *account) touchedBy(change charter.Change) func(*record) bool {
 	switch change.Action {
 	case charter.Cancel:
 		return func(r *record) bool {
-			return !a.givenUp(r) && change.Cancels.Has(a.rules.Name(r.requester), string(r.id))
+			return change.Cancels.Has(a.rules.Name(r.requester), string(r.id))
 		}
 	case charter.SetPolicy:
 		next, roomier := a.rules.Under(change.Policy), makesRoom(a.rules.Policy(), change.Policy)
 		return func(r *record) bool {
 			w := request.Withdrawal{Script: r.script, Amount: r.amount}
-			return !a.givenUp(r) && next.Permits(r.requester, r.key(), &w) && (roomier || !a.rules.Permits(r.requester, r.key(), &w))
+			return next.Permits(r.requester, r.key(), &w) && (roomier || !a.rules.Permits(r.requester, r.key(), &w))
 		}
 	}
 	return func(*record) bool { return false }
@@ -94,30 +95,4 @@ func makesRoom(old, next *charter.Policy) bool {
 // understates reports whether a change is a policy that would release more than it says.
 func (a *account) understates(change charter.Change) bool {
 	return change.Action == charter.SetPolicy && !change.Releases.Covers(a.sumHeld(a.touchedBy(change), func(record) {}))
-}
-
-// cancelHeld carries out a cancel.
-func (a *account) cancelHeld(change charter.Change) {
-	h, selected := &a.held, a.touchedBy(change)
-	for range h.queue.Len() {
-		r := a.records.get(h.queue.Pop())
-		if !selected(&r) {
-			h.queue.Push(r.number)
-			continue
-		}
-		if h.amount -= r.amount; r.line() == lineRevocable {
-			h.revocable--
-		}
-		a.cancel(&r)
-	}
-}
-
-// cancel ends an admitted request that has no template, and has left its queue. Its record keeps the
-// admission, which the chain of outcomes and the events have too.
-func (a *account) cancel(r *record) {
-	a.records.setLine(r, lineCancelled)
-	a.totals.Received--
-	a.totals.Refused++
-	a.events.add(cancellation, r.number, 1)
-	a.agreed.note(noteCancelled, r.number)
 }

@@ -28,14 +28,14 @@ func (a *account) errClosed() *request.Error {
 // to be confirmed. The list of requests is final once the group is closed and there are none.
 func (t *Treasury) Handover() (h handover.Header, unsettled uint64) {
 	h = handover.Header{Fingerprint: t.charter.Fingerprint(), Address: t.charter.Address(), Requests: t.group.records.count, Names: t.account.rules.Names()}
-	return h, t.account.backlog.waiting + t.group.flights.requests + t.account.held.revocable
+	return h, t.account.backlog.waiting + t.group.flights.requests + t.account.backlog.held
 }
 
 // sweep sends the confirmed coins to the successor, largest first, once no request needs them. No limit
 // of the policy applies, since a quorum chose the address.
 func (a *account) sweep() {
 	_, script := a.rules.Successor()
-	if script == nil || a.backlog.waiting+a.held.revocable > 0 {
+	if script == nil || a.backlog.waiting+a.backlog.held > 0 {
 		return
 	}
 	price := a.wallet.Price(a.rate)

@@ -48,7 +48,7 @@ func (a *account) guardWith(b bill, rate bitcoin.Amount, number uint64) (g guard
 	reserve, inputs := a.wallet.Reserve(a.rate), guardedInputs(a.wallet, b)
 	ahead := a.backlog.claim(reserve)
 	if ahead > 0 {
-		g = guard{coin: a.guard.coin, inputs: a.guard.inputs}
+		g = guard{coin: a.backlog.guard.coin, inputs: a.backlog.guard.inputs}
 	}
 	if b.allowance != unbounded {
 		each := (b.amount + mostFees(a.wallet, b, relayRate, 0)) / bitcoin.Amount(inputs)
@@ -56,7 +56,7 @@ func (a *account) guardWith(b bill, rate bitcoin.Amount, number uint64) (g guard
 	}
 	claim := ahead + b.amount + reserve
 	ok = ahead == 0 || a.guards(g, claim)
-	if !ok && number != 0 && a.guard.last.number == 0 {
+	if !ok && number != 0 && a.backlog.guard.last.number == 0 {
 		g.last = excepted{number, b.amount, inputs}
 		ok = a.guards(g, claim)
 	}
@@ -97,12 +97,12 @@ type leeway struct {
 
 func (a *account) leeway(b bill) leeway {
 	rate := a.rate
-	price := a.guardedPrice(a.guard, rate)
+	price := a.guardedPrice(a.backlog.guard, rate)
 	smallChange := price.MinCoin() - a.wallet.Price(rate).MinCoin() // what the reserve doesn't cover of it
 	if b.count == a.backlog.waiting || a.pool.CoinsWorth(a.backlog.claim(a.wallet.Reserve(rate))+smallChange, price) != pool.Unpayable {
 		return leeway{}
 	}
-	return leeway{true, max(a.guardedWorth(a.guard, relayRate)-a.backlog.claim(a.wallet.Reserve(relayRate)), 0)}
+	return leeway{true, max(a.guardedWorth(a.backlog.guard, relayRate)-a.backlog.claim(a.wallet.Reserve(relayRate)), 0)}
 }
 
 // guardedChange returns the least change that a payment must have: a guarded coin, or one that pays all the others.
@@ -112,14 +112,14 @@ func (a *account) guardedChange(b bill, rate bitcoin.Amount, room leeway) bitcoi
 	}
 	reserve := a.wallet.Reserve(rate)
 	others := a.backlog.claim(reserve) - b.amount - bitcoin.Amount(b.count)*reserve
-	return min(a.guardedPrice(a.guard, relayRate).MinCoin(), others+a.wallet.Price(rate).Cost)
+	return min(a.guardedPrice(a.backlog.guard, relayRate).MinCoin(), others+a.wallet.Price(rate).Cost)
 }
 
 // piecesGuarded returns into how many pieces the invariant lets a fan-out split a coin.
 func (a *account) piecesGuarded(coin bitcoin.Amount) bitcoin.Amount {
 	rate := a.rate
-	price, frame := a.guardedPrice(a.guard, rate), rate*a.wallet.Frame
-	worth, last := a.pool.WorthAt(price), a.guard.last
+	price, frame := a.guardedPrice(a.backlog.guard, rate), rate*a.wallet.Frame
+	worth, last := a.pool.WorthAt(price), a.backlog.guard.last
 	worth = max(worth, min(worth+last.amount, a.pool.WorthOfLargest(last.inputs-maxOutputs, a.wallet.Price(rate))))
 	spare := worth - a.backlog.claim(a.wallet.Reserve(rate)) - frame
 	return min(spare/a.wallet.Piece(rate), (coin-price.Fee-frame)/(price.MinCoin()+rate*a.wallet.Own))

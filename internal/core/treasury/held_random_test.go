@@ -17,7 +17,7 @@ import (
 // Keys come and go, in and out of pauses. A twin gets the same epochs, but also tries each first, and
 // restarts. A model in maps says which requests may not be paid.
 func TestRandomThefts(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(*seeds / 10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s, twin := newSaga(seed), newSaga(seed)
@@ -42,11 +42,15 @@ func TestRandomThefts(t *testing.T) {
 				if s.oneIn(4) {
 					restart(twin.World)
 					m.checkLists()
+					check(twin.CheckLines())
 				}
 			}
 			restart(s.World)
-			if restart(twin.World); !maps.Equal(dump(t, s.KV), dump(t, twin.KV)) || m.everBarred == 0 {
+			if restart(twin.World); !maps.Equal(dump(t, s.KV), dump(t, twin.KV)) || m.everBarred == 0 && seed < 6 { // some of the further seeds hold none
 				t.Fatalf("the stores differ, or none of the requests was held (%d)", m.everBarred)
+			}
+			for s.ChangeIsDue() { // it would void the next
+				s.Step()
 			}
 			setPolicy(s.World, func(p *charter.Policy) {
 				p.Requesters, p.VolumeLimit, p.VolumeWindow = keysOf(requester, "second", "third"), 0, 0

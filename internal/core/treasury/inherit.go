@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
@@ -23,10 +21,6 @@ import (
 
 // inheritBatch is how many requests are written at once.
 const inheritBatch = 1 << 16
-
-// maxInheritedHeld caps the sum of the inherited held requests, and leaves room for the group's own. No funds bound
-// it, since a salvage hands over ids that were never admitted.
-const maxInheritedHeld = math.MaxInt64 / 2
 
 // CheckSuccessor says whether a group with this charter's policy may follow the one behind a handover.
 func CheckSuccessor(c *charter.Charter, h handover.Header) error {
@@ -75,32 +69,11 @@ func (a *account) inheritRecord(r *request.Record) error {
 	switch r.Status {
 	case request.Confirmed:
 		a.records.setTemplate(a.records.count, 0, int(r.Vout), &r.TxID)
-	case request.Received: // it was held, and stays so: see [account.holds]
+	case request.Received:
 		a.totals.Received++
-		a.backlog.waiting, a.backlog.owed = a.backlog.waiting+1, a.backlog.owed+r.Amount
-		a.hold(new(a.records.get(a.records.count)))
-		a.held.amount, a.agreed.transcript = min(a.held.amount, maxInheritedHeld), nil
+		a.enter(&record{number: a.records.count, amount: r.Amount}, givenUp)
 	}
 	return nil
-}
-
-// dropAssigned takes the inherited requests that now have a payment out of the held ones.
-func (a *account) dropAssigned() {
-	h := &a.held
-	var inherited, own bitcoin.Amount
-	for range h.queue.Len() {
-		switch r := a.records.get(h.queue.Pop()); {
-		case r.line() == lineNone:
-			a.totals.Received--
-		case a.inherited(r):
-			inherited = min(inherited+r.amount, maxInheritedHeld)
-			h.queue.Push(r.number)
-		default:
-			own += r.amount
-			h.queue.Push(r.number)
-		}
-	}
-	h.amount = inherited + own
 }
 
 func (a *account) inherited(r record) bool { return r.number <= a.charter.Predecessor.Requests }

@@ -247,9 +247,9 @@ func tripsToPay(coins ...int) uint64 {
 	w.SubmitAfter, w.ConfirmAfter = 30, 40
 	start := w.Epoch
 	for i, n := range coins {
-		w.Withdraw(fmt.Sprint(i), bitcoin.Amount(n*(coin-400)))
+		ask(w, fmt.Sprint(i), bitcoin.Amount(n*(coin-400)))
 	}
-	for w.Step(); must(w.Request(uint64(len(coins)))).Status == request.Received; {
+	for must(w.Request(uint64(len(coins)))).Status == request.Received {
 		w.Step()
 	}
 	return (w.Epoch - start) / w.SubmitAfter

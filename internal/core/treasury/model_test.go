@@ -286,6 +286,7 @@ func counts(t treasury.Totals) []uint64 {
 func (m *model) checkBooks(tr *treasury.Treasury) {
 	m.t.Helper()
 	s := tr.Summary()
+	check(tr.CheckLines())
 	var held, owed bitcoin.Amount
 	for _, amount := range m.coins {
 		held += amount

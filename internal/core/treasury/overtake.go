@@ -15,11 +15,11 @@ func (a *account) mayOvertake(r, first *record, rate bitcoin.Amount) bool {
 	return a.backlog.overtaken+r.amount <= first.amount/overtakingPart && a.affordable(both, 0, rate)
 }
 
-// letOvertake pays those behind the first of lineLarge that can be paid now, and keeps the rest in order. It goes
+// letOvertake pays those behind the first that waits for a merge, if they can be paid now, and keeps the rest in order. It goes
 // through the whole line, so it runs only before a consolidation, and only if the line fits an epoch's budget.
 func (a *account) letOvertake(first *record, rate bitcoin.Amount, p *pass) {
 	b := &a.backlog
-	q := &b.lines[lineLarge]
+	q := &b.lines[forMerge]
 	if !a.mayMerge() || q.Len() < 2 || q.Len() > planBudget {
 		return
 	}

@@ -39,9 +39,10 @@ func (a *account) pay(p *pass) {
 		change = nil
 	}
 	a.addTemplate(kindPayment, o.rate, o.requests, inputs, change)
-	a.guard.leave(o.requests[o.count-1].number)
-	a.backlog.owed -= o.amount
-	a.backlog.waiting -= o.count
+	for i := range o.requests {
+		a.leave(&o.requests[i])
+		a.enter(&o.requests[i], planned)
+	}
 	p.budget -= len(inputs) - 1
 	o.requests = o.requests[:0]
 }

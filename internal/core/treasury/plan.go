@@ -1,11 +1,11 @@
 package treasury
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/base/codec"
-	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/pool"
 	"quorate/internal/core/treasury/wallet"
 )
@@ -23,77 +23,13 @@ const (
 	manyInputs = 8
 )
 
-// A line is a queue of admitted requests that have no template yet. A request that can't be paid
-// from one line moves to the next, so it doesn't hold up those behind it that can.
-// The values are stored.
-type line byte
-
-const (
-	lineNew   line = iota // not yet tried
-	lineShort             // the coins for it are in flight
-	lineLarge             // it needs a consolidation, or the coins of one ahead of it; or it was held
-	lines
-	lineNone = lines // it has its template
-)
-
-// backlog is the admitted requests that have no template yet.
-type backlog struct {
-	lines   [lines]paged.Queue[uint64] // request numbers, ascending but for [account.release]
-	stuck   [lines]uint64              // the epoch since which a line's first has lacked coins, or 0
-	waiting uint64
-	owed    bitcoin.Amount // the sum of their amounts
-	more    bool           // the last epoch left work that the next can do
-	timer   timer          // of the new requests, while they gather
-	merging int            // consolidations and sweeps that the ledger doesn't hold yet
-
-	overtaken bitcoin.Amount // paid ahead of the first of lineLarge; see overtake.go
-
-	outlimited bool // a change of the volume limit left it less room than it may need
-}
-
-var numberFormat = paged.Format[uint64]{
-	Append: func(dst []byte, n uint64, _ *uint64) []byte { return codec.AppendUvarint(dst, n) },
-	Read: func(data []byte, n *uint64, _ bool) (size int) {
-		*n, size = codec.Uvarint(data)
-		return size
-	},
-}
-
-func newBacklog(s *paged.Store) (b backlog) {
-	for l := range lines {
-		b.lines[l] = paged.NewQueue(s, paged.Key{Space: spaceBacklog, Part: uint16(l)}, &numberFormat)
-	}
-	return b
-}
-
-// claim returns the most that paying the backlog can take from the pool's worth.
-func (b *backlog) claim(reserve bitcoin.Amount) bitcoin.Amount {
-	return b.owed + bitcoin.Amount(b.waiting)*reserve
-}
-
-func (b *backlog) save(dst []byte) []byte {
-	for l := range lines {
-		dst = appendNumbers(b.lines[l].Save(dst), b.stuck[l])
-	}
-	return codec.AppendBool(appendNumbers(dst, uint64(b.owed)), b.more)
-}
-
-func (b *backlog) load(r *codec.Reader) {
-	for l := range lines {
-		b.lines[l].Load(r)
-		b.stuck[l] = r.Uvarint()
-		b.waiting += b.lines[l].Len()
-	}
-	b.owed, b.more = bitcoin.Amount(r.Uvarint()), r.Bool()
-}
-
 // A pass is one epoch's planning. The next reuses its memory.
 type pass struct {
 	budget  int
 	open    payment
 	awaited bitcoin.Amount // the most that a line's first request is waiting for
 	ceiling bitcoin.Amount // keeps payments off the coins that a consolidation is gathering
-	taken   []record       // see [account.takeNew]
+	taken   []record       // new requests that are out of their queue
 }
 
 // plan serves the lines, those that have waited longest first.
@@ -108,8 +44,15 @@ func (a *account) plan(p *pass) {
 		return
 	}
 	*p = pass{budget: planBudget, ceiling: pool.NoCeiling, open: payment{requests: p.open.requests[:0]}, taken: p.taken}
-	for _, l := range [...]line{lineLarge, lineShort, lineNew} {
-		a.serve(l, p)
+	for _, l := range served {
+		switch {
+		case l != forTurn:
+			a.serve(l, p)
+		case a.shareUpTo() > 1:
+			a.serveGathered(p)
+		default:
+			a.serveNew(p)
+		}
 		if a.outOfPatience(l) {
 			break
 		}
@@ -120,45 +63,59 @@ func (a *account) plan(p *pass) {
 	}
 }
 
-func (a *account) outOfPatience(l line) bool {
-	return a.backlog.stuck[l] != 0 && a.agreed.epoch-a.backlog.stuck[l] >= patience
+func (a *account) outOfPatience(l reason) bool {
+	return a.backlog.lines[l].stuck != 0 && a.agreed.epoch-a.backlog.lines[l].stuck >= patience
 }
 
-// serve pays the requests of a line in order, until one has to wait.
-func (a *account) serve(l line, p *pass) {
-	b, most := &a.backlog, a.shareUpTo()
-	if l == lineNew && most > 1 {
-		a.serveGathered(p)
-		return
+// serve pays the requests of a line in order, until one has to wait. One that needs a consolidation moves to
+// that line, so it doesn't hold up those behind it.
+func (a *account) serve(l reason, p *pass) {
+	b, most := &a.backlog, 1
+	if l == forCoins {
+		most = a.shareUpTo()
 	}
-	if l == lineLarge {
-		most = 1
-	}
-	for q := &b.lines[l]; q.Len() > 0 && !a.flights.full(); {
-		if p.budget--; p.budget < 0 {
-			b.more = true
-			break
-		}
+	for q := &b.lines[l]; q.Len() > 0 && a.mayGoOn(p); {
 		r := a.records.get(q.Peek())
-		switch way := a.offer(&r, most, p); {
-		case way == payNow:
-		case l == lineNew || l == lineShort && way == mergeFirst:
-			a.stepAside(&r, l+1)
-		default:
+		way := a.offer(&r, most, p)
+		if way == awaitCoins || way == mergeFirst && l == forMerge {
 			a.holdLine(l, &r, way, p)
 			return
 		}
 		q.Pop()
-		b.moveOn(l)
+		if b.moveOn(l); way == mergeFirst {
+			a.stepAside(&r, forMerge)
+		}
 	}
 	a.pay(p)
 }
 
-// moveOn follows a change of a line's first request.
-func (b *backlog) moveOn(l line) {
-	if b.stuck[l] = 0; l == lineLarge {
-		b.overtaken = 0
+// serveNew pays the new requests that have their coins at hand. The others wait for coins, the smallest first.
+// Their payments leave most of each coin to be split again, where the largest would use all coins up.
+func (a *account) serveNew(p *pass) {
+	p.taken = p.taken[:0]
+	for q := &a.backlog.lines[forTurn]; q.Len() > 0 && a.mayGoOn(p); {
+		if r := a.records.get(q.Pop()); a.offer(&r, 1, p) != payNow {
+			p.taken = append(p.taken, r)
+		}
 	}
+	unsorted := p.taken
+	if n := len(unsorted); n > 0 && unsorted[n-1].number == a.backlog.guard.last.number {
+		unsorted = unsorted[:n-1] // it is paid last
+	}
+	slices.SortFunc(unsorted, func(x, y record) int { return cmp.Or(cmp.Compare(x.amount, y.amount), cmp.Compare(x.number, y.number)) })
+	for i := range p.taken {
+		a.stepAside(&p.taken[i], forCoins)
+	}
+}
+
+// mayGoOn reports whether a pass may try one more request, and charges it for that.
+func (a *account) mayGoOn(p *pass) bool {
+	if a.flights.full() {
+		return false
+	}
+	p.budget--
+	a.backlog.more = a.backlog.more || p.budget < 0
+	return p.budget >= 0
 }
 
 // offer puts a request in the open payment or else in a new one, which it pays once that has the most
@@ -181,7 +138,7 @@ func (a *account) offer(r *record, most int, p *pass) way {
 
 // open adds a request to the open payment, which then has this bill, if the coins for that are at hand.
 func (a *account) open(r *record, b bill, terms terms, p *pass) (way way) {
-	if r.number == a.guard.last.number && b.count < a.backlog.waiting {
+	if r.number == a.backlog.guard.last.number && b.count < a.backlog.waiting {
 		return awaitCoins
 	}
 	a.pickingAt(terms.rate, func() {
@@ -194,16 +151,15 @@ func (a *account) open(r *record, b bill, terms terms, p *pass) (way way) {
 	return way
 }
 
-// stepAside puts a request at the end of a later line.
-func (a *account) stepAside(r *record, to line) {
+// stepAside puts a request at the end of a line that the pass has served.
+func (a *account) stepAside(r *record, to reason) {
 	b := &a.backlog
-	a.records.setLine(r, to)
-	b.lines[to].Push(r.number)
-	b.more = b.more || b.lines[to].Len() == 1 // that line has had its turn
+	a.move(r, to)
+	b.more = b.more || b.lines[to].Len() == 1
 }
 
 // holdLine has a line wait for the coins of its first request.
-func (a *account) holdLine(l line, first *record, way way, p *pass) {
+func (a *account) holdLine(l reason, first *record, way way, p *pass) {
 	b := &a.backlog
 	terms, _ := a.termsOf(a.billOf(first))
 	p.awaited = max(p.awaited, terms.need)
@@ -213,11 +169,11 @@ func (a *account) holdLine(l line, first *record, way way, p *pass) {
 	}
 	a.pickingAt(terms.rate, func() {
 		if way == mergeFirst && a.consolidate(first.number, terms) {
-			b.stuck[l] = 0
-		} else if b.stuck[l] == 0 {
-			b.stuck[l] = a.agreed.epoch
+			b.lines[l].stuck = 0
+		} else if b.lines[l].stuck == 0 {
+			b.lines[l].stuck = a.agreed.epoch
 		}
-		if l == lineLarge {
+		if l == forMerge {
 			p.ceiling = a.pool.CeilingFor(terms.need)
 		}
 	})

@@ -1,7 +1,6 @@
 package treasury
 
 import (
-	"cmp"
 	"iter"
 
 	"quorate/internal/core/receipt"
@@ -78,32 +77,24 @@ func (t *Treasury) List(requester string, status request.Status, after uint64, l
 }
 
 // candidates returns a function that gives the first number, from one on, whose request may have a status.
-// Requests can stay held for ever, so it skips the settled ones after those too.
+// Requests can wait for ever, so it skips the settled ones after those too.
 func (a *account) candidates(status request.Status) func(from uint64) uint64 {
-	open := uint64(0)
-	if status != request.Unknown && !status.Final() {
-		open = a.oldestOpen()
+	if status == request.Unknown || status.Final() {
+		return func(from uint64) uint64 { return from }
+	}
+	inFlight := a.records.count + 1
+	for _, p := range a.flights.pages {
+		inFlight = min(inFlight, p.oldest)
 	}
 	return func(from uint64) uint64 {
-		if h := &a.held; status == request.Received && h.queue.Len() > 0 && from <= h.last {
-			return max(from, min(h.first, open))
+		first := inFlight
+		for why := range reasons {
+			if l := &a.backlog.lines[why]; status == request.Received && l.Len() > 0 && from <= l.last {
+				first = min(first, l.lowest())
+			}
 		}
-		return max(from, open)
+		return max(from, first)
 	}
-}
-
-// oldestOpen returns a number below which every request is confirmed, refused or held.
-func (a *account) oldestOpen() uint64 {
-	oldest := cmp.Or(a.held.floor, a.records.count+1)
-	for l := range lines {
-		if q := &a.backlog.lines[l]; q.Len() > 0 {
-			oldest = min(oldest, q.Peek())
-		}
-	}
-	for _, p := range a.flights.pages {
-		oldest = min(oldest, p.oldest)
-	}
-	return oldest
 }
 
 // Payment returns the request that an output of a template in flight pays, without reading the disk. It
@@ -156,9 +147,9 @@ func (t *Treasury) Payer(n uint64) (requester string, requests int) {
 
 func (a *account) status(r record) request.Status {
 	switch {
-	case r.refusal != "" || r.line() == lineCancelled:
+	case r.refusal != "" || r.reason() == cancelled:
 		return request.Refused
-	case r.line() != lineNone:
+	case r.reason() != planned:
 		return request.Received
 	case a.inherited(r):
 		return request.Confirmed
@@ -181,15 +172,8 @@ func (a *account) templateStatus(n uint64) request.Status {
 // describe returns a record as it stands. Most callers have its id as a string already.
 func (a *account) describe(r record, id string) request.Record {
 	d := a.describeAt(r, id, a.status(r))
-	if a.inDoubt(r) {
-		d.Waiting = HeldInDoubt
-	} else if d.Status == request.Received && r.line() >= lineHeld {
-		d.Waiting = a.whyHeld(&r)
-	} else if d.Status == request.Received && r.line() != lineNone {
-		d.Waiting = a.reason(r.line())
-		if d.Waiting == "" && a.gathering() > 0 {
-			d.Waiting = "it waits for other requests to share its transaction"
-		}
+	if d.Status == request.Received {
+		d.Waiting = a.explain(&r)
 	}
 	return d
 }
@@ -209,35 +193,6 @@ func (a *account) describeAt(r record, id string, status request.Status) request
 		d.TxID, d.Vout = r.txid(), r.vout()
 	}
 	return d
-}
-
-// Holdup says why the next request to be planned has to wait, or returns "" if none does.
-func (t *Treasury) Holdup() string {
-	for _, l := range [...]line{lineLarge, lineShort, lineNew} {
-		if t.account.backlog.lines[l].Len() > 0 {
-			return t.account.reason(l)
-		}
-	}
-	return ""
-}
-
-// reason says why the requests in a line wait, unless the present epoch is about to plan them.
-func (a *account) reason(l line) string {
-	switch {
-	case a.rules.Paused():
-		return "the operators have paused payouts"
-	case a.flights.full():
-		return "too many transactions are unconfirmed"
-	case l == lineLarge && a.held.floor != 0:
-		return "it waits for coins, with requests that were released from a hold"
-	case l == lineShort:
-		return "the coins to pay it are in transactions on their way to the ledger"
-	case l == lineLarge:
-		return "small coins are being consolidated to pay it"
-	case a.backlog.more || a.outOfPatience(lineShort) || a.outOfPatience(lineLarge):
-		return "earlier requests have yet to get their coins"
-	}
-	return ""
 }
 
 // PendingChange is a change that some members have approved, but too few.

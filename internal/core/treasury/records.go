@@ -45,7 +45,7 @@ type recordPage struct {
 }
 
 // A record is stored as its requester, id, script, amount and refusal. If there is no refusal, its
-// progress follows: the place where it waits, then its template's number, its vout and the txid once it
+// progress follows: its [reason], then its template's number, its vout and the txid once it
 // has those. Until then the txid's place has the key that signed it. Progress has a fixed
 // size, and is the only part that changes.
 //
@@ -72,7 +72,7 @@ var refusals = []request.Code{
 	request.CodeAmountTooSmall, request.CodeCancelled, // the last only for a predecessor's request: see [account.cancel]
 }
 
-func (r record) line() line { return line(r.progress[0]) }
+func (r record) reason() reason { return reason(r.progress[0]) }
 func (r record) template() uint64 {
 	return binary.LittleEndian.Uint64(r.progress[1:]) & (1<<templateBits - 1)
 }
@@ -146,8 +146,7 @@ func checkRecord(r *codec.Reader) {
 	}
 }
 
-// setLine notes where an admitted request waits.
-func (rs *records) setLine(r *record, l line) { rs.changeProgress(r.number)[0] = byte(l) }
+func (rs *records) setReason(number uint64, why reason) { rs.changeProgress(number)[0] = byte(why) }
 
 func (rs *records) setAllowance(number uint64, allowance bitcoin.Amount) {
 	binary.LittleEndian.PutUint64(rs.changeProgress(number)[1:], uint64(allowance))
@@ -156,7 +155,7 @@ func (rs *records) setAllowance(number uint64, allowance bitcoin.Amount) {
 // setTemplate notes which output pays an admitted request.
 func (rs *records) setTemplate(number, template uint64, vout int, txid *bitcoin.TxID) {
 	progress := rs.changeProgress(number)
-	progress[0] = byte(lineNone)
+	progress[0] = byte(planned)
 	binary.LittleEndian.PutUint64(progress[1:], template|uint64(vout)<<templateBits)
 	*(*bitcoin.TxID)(progress[9:]) = *txid
 }

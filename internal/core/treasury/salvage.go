@@ -89,7 +89,7 @@ func (r Remains) Request(number uint64) (found request.Record, err error) {
 	defer paged.Catch(&err)
 	stored := r.t.group.records.get(number)
 	found = r.t.account.describeAt(stored, string(stored.id), request.Received)
-	if stored.refusal == "" && stored.line() == lineNone {
+	if stored.refusal == "" && stored.reason() == planned {
 		if found.TxID, found.Vout = stored.txid(), stored.vout(); r.t.account.inherited(stored) {
 			found.Status = request.Confirmed
 		}

@@ -41,7 +41,10 @@ func (a *account) shares(r *record) bool {
 // join adds a request to the open payment if it belongs there, and the coins at hand pay for both.
 func (a *account) join(r *record, p *pass) bool {
 	o := &p.open
-	if len(o.requests) == 0 || r.requester != o.requests[0].requester || !a.shares(r) || !a.shares(&o.requests[0]) {
+	if len(o.requests) == 0 || r.number < o.requests[len(o.requests)-1].number {
+		return false
+	}
+	if r.requester != o.requests[0].requester || !a.shares(r) || !a.shares(&o.requests[0]) {
 		return false
 	}
 	b := joined(a.wallet, o.bill, a.billOf(r))
@@ -49,11 +52,11 @@ func (a *account) join(r *record, p *pass) bool {
 	return within && terms.need <= bitcoin.MaxAmount && a.open(r, b, terms, p) == payNow // see [account.mostSwept]
 }
 
-// serveGathered is [account.serve] for the new requests, when they share transactions. It takes them
-// requester by requester. Those that it can't pay move to the next line.
+// serveGathered is [account.serveNew] when requests share transactions. It takes them
+// requester by requester. Those that it can't pay wait for coins.
 func (a *account) serveGathered(p *pass) {
 	b, most := &a.backlog, uint64(a.shareUpTo())
-	q := &b.lines[lineNew]
+	q := &b.lines[forTurn]
 	due := q.Len()
 	if a.rules.Policy().ShareWait > 0 && !b.timer.expired(a.charter) {
 		due -= due % most
@@ -79,7 +82,7 @@ func (a *account) serveGathered(p *pass) {
 	a.pay(p)
 	slices.SortFunc(unpaid, func(a, b record) int { return cmp.Compare(a.number, b.number) })
 	for i := range unpaid {
-		a.stepAside(&unpaid[i], lineShort)
+		a.stepAside(&unpaid[i], forCoins)
 	}
 }
 
@@ -87,7 +90,7 @@ func (a *account) serveGathered(p *pass) {
 func (a *account) takeNew(n uint64, p *pass) []record {
 	requests, mixed := slices.Grow(p.taken[:0], int(n))[:n], false
 	for i := range requests {
-		requests[i] = a.records.get(a.backlog.lines[lineNew].Pop())
+		requests[i] = a.records.get(a.backlog.lines[forTurn].Pop())
 		mixed = mixed || requests[i].requester != requests[0].requester || !a.shares(&requests[i])
 	}
 	if mixed {
@@ -146,7 +149,7 @@ func (a *account) runTimer(in []Input) {
 
 // setTimer starts the timer afresh once all the requests that it was set for have been served.
 func (a *account) setTimer() {
-	w, q := &a.backlog.timer, &a.backlog.lines[lineNew]
+	w, q := &a.backlog.timer, &a.backlog.lines[forTurn]
 	if q.Len() == 0 || a.shareUpTo() == 1 || a.rules.Policy().ShareWait == 0 {
 		*w = timer{}
 	} else if q.Peek() > w.last {
@@ -156,7 +159,7 @@ func (a *account) setTimer() {
 
 // gathering returns how many new requests wait only for others to share their transaction.
 func (a *account) gathering() uint64 {
-	w, n := &a.backlog.timer, a.backlog.lines[lineNew].Len()
+	w, n := &a.backlog.timer, a.backlog.lines[forTurn].Len()
 	if w.last == 0 || w.expired(a.charter) || n >= uint64(a.shareUpTo()) {
 		return 0
 	}

@@ -15,7 +15,7 @@ import (
 // A group closes and sweeps, while keys, pauses and the fee rate come and go. A twin
 // gets the same epochs, but also tries each first, and restarts. A successor must then pay none of its ids.
 func TestRandomSuccessions(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(*seeds / 15) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s, twin := newSaga(seed), newSaga(seed)
@@ -41,6 +41,7 @@ func TestRandomSuccessions(t *testing.T) {
 				}
 				if s.oneIn(4) {
 					restart(twin.World)
+					check(twin.CheckLines())
 				}
 			}
 			restart(s.World)

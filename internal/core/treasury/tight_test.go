@@ -14,7 +14,6 @@ import (
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 )
 
 // withdrawAll has one batch of these amounts admitted.
@@ -96,16 +95,14 @@ func tripsFromTheLargestDown(t *testing.T, count int, largest float64) uint64 {
 func TestABacklogWithItsLargestFirstIsNotPaidOneAtATime(t *testing.T) {
 	for _, count := range []int{200, 1000} {
 		for _, largest := range []float64{1e7, 1e10} {
-			if trips := tripsFromTheLargestDown(t, count, largest); trips > uint64(min(count/5, 60)) {
+			if trips := tripsFromTheLargestDown(t, count, largest); trips > 15 {
 				t.Errorf("%d requests from %.0f down take %d trips", count, largest, trips)
 			}
 		}
 	}
 }
 
-// In any other order it takes under ten.
 func TestABacklogWithItsLargestFirstIsPaidAsQuickly(t *testing.T) {
-	knownbug.Expect(t, "trips to the ledger")
 	if trips := tripsFromTheLargestDown(t, 200, 1e7); trips > 15 {
 		t.Errorf("it takes %d trips to the ledger", trips)
 	}
@@ -273,9 +270,7 @@ func TestHeldRequestsThatCannotAllBePaidDoNotStopFanOuts(t *testing.T) {
 	}
 }
 
-// A deposit starts no review, and until the next only the smallest is protected.
 func TestFanOutsLeaveSeveralHeldRequestsTheFundsThatADepositBrought(t *testing.T) {
-	knownbug.Expect(t, "insufficient_funds")
 	const large = 49_000_000
 	w := heldBesideABacklog(t, 300, large+1e6, large, large)
 	w.SubmitAfter, w.ConfirmAfter = 40, 50

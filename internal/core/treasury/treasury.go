@@ -17,6 +17,8 @@
 //	upkeep.go    coins are split and merged, so that requests needn't wait, even for a larger one (overtake.go)
 //	close.go     a closed group's coins go to its successor, which began with its ids (inherit.go)
 //
+// waiting.go has the life of a request, from its admission to its template.
+//
 // The state has three parts, and each reaches only those before it:
 //
 //	wallet      the keys' scripts, and what their coins cost; it never changes

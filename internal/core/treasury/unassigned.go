@@ -113,17 +113,22 @@ func (a *account) assign(list []charter.Assignment) {
 	for _, entry := range list {
 		owners[entry.Payment] = entry.Request
 	}
+	payments := map[uint64]bitcoin.Outpoint{}
 	a.unassigned.remove(func(p handover.Payment) bool {
 		number, listed := owners[p.Outpoint]
 		if number == 0 || number > a.records.count {
 			return listed && number == 0
 		}
 		r := a.records.get(number)
-		if !a.inDoubt(r) || string(r.script) != p.Script || r.amount != p.Amount {
+		if _, paid := payments[number]; paid || !a.inDoubt(r) || string(r.script) != p.Script || r.amount != p.Amount {
 			return false
 		}
-		a.records.setTemplate(number, 0, int(p.Index), &p.TxID)
+		payments[number] = p.Outpoint
 		return true
 	})
-	a.dropAssigned()
+	a.sift([]reason{givenUp}, planned, func(r *record) bool { _, paid := payments[r.number]; return paid })
+	for number, p := range payments {
+		a.records.setTemplate(number, 0, int(p.Index), &p.TxID)
+		a.totals.Received--
+	}
 }

@@ -27,12 +27,6 @@ const (
 func (a *account) fanOut(need bitcoin.Amount, p *pass) {
 	price := a.wallet.Price(a.rate)
 	n, upTo := a.coinToSplit(need+price.Fee, p.awaited)
-	if n < minPieces && a.backlog.waiting > 0 {
-		// Those behind may be far smaller, and would each wait for the change of the one before.
-		if mean := a.backlog.owed / bitcoin.Amount(a.paymentsWaiting()); mean < need {
-			n, upTo = a.coinToSplit(mean+price.Fee, max(p.awaited, (need+price.Fee)/2))
-		}
-	}
 	if n < minPieces {
 		return
 	}
@@ -55,6 +49,29 @@ func (a *account) fanOut(need bitcoin.Amount, p *pass) {
 	amounts[0] += left % n
 	a.addTemplate(kindFanOut, a.rate, nil, inputs, amounts)
 	p.budget -= int(n)
+}
+
+// upkeepBudget is what fan-outs may take from the pool's worth. It leaves every served request its amount and
+// reserve, and so too every held one that waits only for volume, or has yet to be reviewed.
+func (a *account) upkeepBudget() bitcoin.Amount {
+	budget := a.slack()
+	for _, why := range held {
+		if l := &a.backlog.lines[why]; why == forVolume || l.unseen > 0 {
+			budget -= l.claim(a.wallet.Margin(a.rate))
+		}
+	}
+	return budget
+}
+
+// piecesAfforded returns how many pieces a fan-out may make. Each costs an output now and an input later. The
+// largest request that waits for volume must still fit in the limit if it comes to spend every piece.
+func (a *account) piecesAfforded() bitcoin.Amount {
+	pieces := (a.upkeepBudget() - a.rate*a.wallet.Frame) / a.wallet.Piece(a.rate)
+	if l := &a.backlog.lines[forVolume]; l.Len() > 0 {
+		volume := a.rules.Policy().VolumeLimit - a.addedExposure(l.most)
+		return min(pieces, volume/(2*a.wallet.Price(a.rate).Cost)) // twice, for consolidations
+	}
+	return pieces
 }
 
 // coinToSplit says into how many pieces the largest coin up to which stage should go.

@@ -79,11 +79,9 @@ const (
 	noteDoubt
 	noteShared
 	noteClaim
-	noteHeld
-	noteReleased
+	noteMoved
 	noteOutflow
 	noteDue
-	noteCancelled
 	noteVoided
 )
 

@@ -1,11 +1,12 @@
 // Package convert turns the state that plans 1 to 4 leave at the cut into the live plan's. Start with [State].
 //
-// It rewrites the head page, the templates in flight and the operators' approvals. The pages of records,
-// ids, events and coins stay as they are, so its time depends on neither the history nor the pool.
+// It rewrites the head page, the templates in flight, the held requests and the operators' approvals. All other
+// pages of records, ids, events and coins stay as they are, so its time depends on neither the history nor the pool.
 package convert
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
@@ -73,9 +74,34 @@ func account(f *plan.Final) []byte {
 	t := &f.Totals
 	b := numbers(numbers(nil, f.Rate), t.Received, t.Committed, t.Submitted, t.Confirmed, t.Refused, t.Conflicts, t.Templates, t.Inputs, t.Deposits)
 	b = numbers(b, t.Opening, t.Deposited, t.Paid, t.Fees)
-	b = slices.Concat(b, f.Stored.Rules, f.Stored.Pool, f.Stored.Backlog, f.Stored.Timer)
+	b = slices.Concat(b, f.Stored.Rules, f.Stored.Pool)
+	for _, l := range f.Lines {
+		b = appendLine(b, l)
+	}
+	b = append(append(b, 0), f.Stored.Timer...)
+	b = numbers(b, 0, 0, 0, 0, 0) // no request has a bound on its fees yet, so no coins are guarded
 	b = codec.AppendBool(numbers(b, f.Overtaken), f.Outlimited)
-	return numbers(b, 0, 0, 0, 0, 0) // no request has a bound on its fees yet, so no coins are guarded
+	return codec.AppendBool(b, true) // the first epoch sees what work is left
+}
+
+func appendLine(dst []byte, l plan.FinalLine) []byte {
+	dst = append(append(dst, l.Mark+1), l.Queue...)
+	if len(l.Requests) == 0 {
+		return numbers(dst, 0, 0, 0, 0, 0, 0, 0)
+	}
+	var sum bitcoin.Amount
+	for _, amount := range l.Amounts {
+		sum = min(sum+amount, math.MaxInt64/2) // as both plans cap what they inherit
+	}
+	var floor, unseen uint64
+	if !slices.IsSorted(l.Requests) {
+		floor = slices.Min(l.Requests)
+	}
+	least, most := slices.Min(l.Amounts), slices.Max(l.Amounts)
+	if l.Revocable { // a review gives each its reason
+		least, most, unseen = 0, 0, uint64(len(l.Requests))
+	}
+	return numbers(numbers(dst, sum, least, most), floor, slices.Max(l.Requests), l.Stuck, unseen)
 }
 
 // appendTemplates stores templates anew. The transactions that they stand for don't change.

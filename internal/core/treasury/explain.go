@@ -1,0 +1,93 @@
+package treasury
+
+import (
+	"cmp"
+	"slices"
+
+	"quorate/internal/core/request"
+)
+
+const (
+	// HeldPrefix begins the reason why a held request waits.
+	HeldPrefix = "it is held: "
+	// ReturningPrefix begins that of one which will be paid with no further change of the rules.
+	ReturningPrefix = HeldPrefix + "its key is listed again, and it will be paid "
+	// HeldForEver is that of one which a closed group has given up.
+	HeldForEver = HeldPrefix + "the group that admitted it has closed, so it will never be paid"
+)
+
+// shortOf has the answer that a new request would get for the same lack.
+var shortOf = [reasons]request.Code{
+	forFunds: request.CodeInsufficientFunds, forVolume: request.CodeVolumeLimit, forLimit: request.CodeVolumeLimit, forFees: request.CodeFeeLimit,
+}
+
+// Holdup says why the next request to be planned has to wait, or returns "" if none does.
+func (t *Treasury) Holdup() string {
+	for _, why := range served {
+		if t.account.backlog.lines[why].Len() > 0 {
+			return t.account.explainLine(why)
+		}
+	}
+	return ""
+}
+
+// explain says why a received request has no template, or returns "" if it has one or is about to get it.
+func (a *account) explain(r *record) string {
+	switch why := r.reason(); {
+	case why == planned:
+		return ""
+	case a.inDoubt(*r):
+		return HeldInDoubt
+	case why == givenUp:
+		return HeldForEver
+	case !why.isServed():
+		return a.explainHeld(r)
+	case a.explainLine(why) == "" && a.gathering() > 0:
+		return "it waits for other requests to share its transaction"
+	default:
+		return a.explainLine(why)
+	}
+}
+
+func (a *account) explainLine(why reason) string {
+	switch {
+	case a.rules.Paused():
+		return "the operators have paused payouts"
+	case a.flights.full():
+		return "too many transactions are unconfirmed"
+	case why == forRelease:
+		return "it waits for coins, with requests that were released from a hold"
+	case why == forCoins:
+		return "the coins to pay it are in transactions on their way to the ledger"
+	case why == forMerge:
+		return "small coins are being consolidated to pay it"
+	case a.backlog.more || slices.ContainsFunc(served[:], a.outOfPatience):
+		return "earlier requests have yet to get their coins"
+	}
+	return ""
+}
+
+// explainHeld asks the policy itself, since a request keeps its reason until the review reaches it.
+func (a *account) explainHeld(r *record) string {
+	barred, lack := a.forbids(r), shortOf[r.reason()]
+	if !a.rules.Lists(r.requester, r.key()) {
+		barred = request.CodeKeyNotListed
+	}
+	switch atRisk := a.rules.Closed() && r.reason() != forVolume; {
+	case barred == "" && lack == "":
+		return ReturningPrefix + "shortly"
+	case atRisk && !a.rules.Paused():
+		return HeldPrefix + "the group has closed, and may yet pay it (" + string(cmp.Or(barred, lack)) + "); the handover waits until it is paid, or the operators cancel it"
+	case atRisk && barred == "":
+		return HeldPrefix + "the group has closed, and may yet pay it if there is room (" + string(lack) + "); the operators' next resume decides that"
+	case atRisk:
+		return HeldPrefix + "the group has closed, so it is never paid unless the operators list its key again, and allow it, before they resume"
+	case barred == "":
+		return ReturningPrefix + "once there is room for it (" + string(lack) + ")"
+	case barred != request.CodeKeyNotListed:
+		return HeldPrefix + "its key is listed again, but the policy now forbids it (" + string(barred) + ")"
+	case r.key() == [32]byte{}:
+		return HeldPrefix + "it is older than the record of keys, and is not paid unless the operators list all its requester's keys again"
+	}
+	return HeldPrefix + "the operators removed its key, and it is not paid unless they list that again"
+}

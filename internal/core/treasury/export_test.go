@@ -1,0 +1,42 @@
+package treasury
+
+import (
+	"fmt"
+
+	"quorate/internal/base/bitcoin"
+)
+
+// CheckLines compares the lines with what the records say, the naive way.
+func (t *Treasury) CheckLines() error {
+	a := &t.account
+	waiting := map[uint64]record{}
+	for number := range a.records.count {
+		if r := a.records.get(number + 1); r.refusal == "" && r.reason() != planned && r.reason() != cancelled {
+			waiting[r.number] = r
+		}
+	}
+	for why := range reasons {
+		l, sum := &a.backlog.lines[why], bitcoin.Amount(0)
+		for number := range l.All() {
+			r, waits := waiting[number]
+			if !waits || r.reason() != why || number < l.lowest() || number > l.last {
+				return fmt.Errorf("request %d doesn't belong in line %d", number, why)
+			}
+			if l.unseen == 0 && (r.amount < l.least || r.amount > l.most) {
+				return fmt.Errorf("request %d is outside the amounts of line %d", number, why)
+			}
+			if !why.isServed() && why != givenUp && l.unseen == 0 && (why == forKey) == a.rules.Lists(r.requester, r.key()) {
+				return fmt.Errorf("request %d was not reviewed in line %d", number, why)
+			}
+			sum += r.amount
+			delete(waiting, number)
+		}
+		if sum != l.amount {
+			return fmt.Errorf("line %d counts %d of %d", why, l.amount, sum)
+		}
+	}
+	if len(waiting) > 0 {
+		return fmt.Errorf("%d requests wait in no line", len(waiting))
+	}
+	return nil
+}

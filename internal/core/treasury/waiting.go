@@ -1,0 +1,228 @@
+package treasury
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/base/invariant"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+)
+
+// A request has one life. It is recorded once, as refused or as waiting. While it waits, its record has the
+// reason, and it stands in that reason's line. It moves between lines, and leaves them as planned or cancelled.
+//
+// Every step goes through [account.leave] and [account.enter], which keep the records and all sums true. A new
+// reason needs a constant, a place in a list below, and the rule that moves a request there: see [account.reasonFor].
+
+// MaxWaiting is how many requests may wait in a treasury, besides those that it has given up.
+const MaxWaiting = 1 << 20
+
+// maxLineAmount caps a line's sum. No funds bound that of inherited requests, since a salvage hands over ids that
+// were never admitted.
+const maxLineAmount = math.MaxInt64 / 2
+
+var errLinesFull = request.Errorf(request.CodeUndecided, "",
+	"%d requests are waiting, which is the most; send the same id again once some are paid or cancelled", MaxWaiting)
+
+// A reason is why an admitted request has no template, or how its wait has ended. The values are stored.
+type reason byte
+
+const (
+	forTurn    reason = iota // it is yet to be tried
+	forCoins                 // the coins for it are in flight
+	forMerge                 // it needs a consolidation, or the coins of one ahead of it
+	planned                  // an end: it has its template
+	givenUp                  // a handover has it as unpaid, and is final
+	forKey                   // the policy lacks its key
+	cancelled                // an end: it is shown as refused
+	forRelease               // it was held, and is yet to be tried
+	forPolicy                // the policy now forbids its address or amount
+	forFunds                 // they don't cover it, beside those that wait for volume
+	forVolume                // it needs only time, so it keeps its funds from upkeep and its volume from new requests
+	forLimit                 // with its fees, it is larger than the whole volume limit
+	forFees                  // the coins at hand would take its fees past their bound
+	reasons
+)
+
+var (
+	// served is the lines that the plan pays, in that order. Their requests have funds and volume set aside.
+	served = [...]reason{forMerge, forRelease, forCoins, forTurn}
+	// held is the lines that the plan reviews, in that order.
+	held = [...]reason{forVolume, forFunds, forLimit, forFees, forPolicy, forKey}
+)
+
+func (why reason) isServed() bool { return slices.Contains(served[:], why) }
+
+// A line is the requests that wait for one reason.
+type line struct {
+	paged.Queue[uint64] // their numbers
+	amount              bitcoin.Amount
+
+	// Bounds on all that have entered since it was last empty. The first two start afresh with a review.
+	least, most bitcoin.Amount
+	floor, last uint64 // of the numbers; floor is 0 while they ascend
+
+	stuck  uint64 // served: the epoch since which the first has lacked coins, or 0
+	unseen uint64 // held: how many at the front are due for a review
+}
+
+// numberFormat leaves room for a deadline: no request has the number 0, so that can begin a longer entry.
+// Equal delays keep a line in the order of its deadlines, so only its first needs watching.
+var numberFormat = paged.Format[uint64]{
+	Append: func(dst []byte, n uint64, _ *uint64) []byte { return codec.AppendUvarint(dst, n) },
+	Read: func(data []byte, n *uint64, _ bool) (size int) {
+		*n, size = codec.Uvarint(data)
+		return size
+	},
+}
+
+// backlog is the admitted requests that have no template yet.
+type backlog struct {
+	lines   [reasons]line
+	waiting uint64         // in the served lines
+	owed    bitcoin.Amount // the sum of their amounts
+	held    uint64         // in the held lines
+
+	more       bool           // the last epoch left work that the next can do
+	timer      timer          // of the new requests, while they gather
+	guard      guard          // of the served requests' fees
+	merging    int            // consolidations and sweeps that the ledger doesn't hold yet
+	overtaken  bitcoin.Amount // paid ahead of the first that waits for a merge; see overtake.go
+	outlimited bool           // a change of the volume limit left it less room than it may need
+}
+
+func newBacklog(s *paged.Store) (b backlog) {
+	for why := range reasons {
+		b.lines[why].Queue = paged.NewQueue(s, paged.Key{Space: spaceBacklog, Part: uint16(why)}, &numberFormat)
+	}
+	return b
+}
+
+// claim returns the most that paying the served requests can take from the pool's worth.
+func (b *backlog) claim(reserve bitcoin.Amount) bitcoin.Amount {
+	return b.owed + bitcoin.Amount(b.waiting)*reserve
+}
+
+// claim is [backlog.claim] for one line.
+func (l *line) claim(reserve bitcoin.Amount) bitcoin.Amount {
+	return l.amount + bitcoin.Amount(l.Len())*reserve
+}
+
+// enter gives a request that is in no line its next reason, or its end.
+func (a *account) enter(r *record, why reason) {
+	a.records.setReason(r.number, why)
+	b := &a.backlog
+	switch {
+	case why == planned:
+		return
+	case why == cancelled: // its record keeps the admission, which the chain of outcomes and the events have too
+		a.totals.Received--
+		a.totals.Refused++
+		a.events.add(cancellation, r.number, 1)
+		return
+	case why.isServed():
+		b.waiting, b.owed = b.waiting+1, b.owed+r.amount
+	case why != givenUp:
+		b.held++
+	}
+	b.lines[why].add(r)
+}
+
+// leave follows a request's removal from its line's queue.
+func (a *account) leave(r *record) {
+	b, why := &a.backlog, r.reason()
+	invariant.Assert(why != planned && why != cancelled, "a request's wait ends once")
+	b.lines[why].amount -= r.amount
+	switch {
+	case why.isServed():
+		b.waiting, b.owed = b.waiting-1, b.owed-r.amount
+		b.guard.leave(r.number)
+	case why != givenUp:
+		b.held--
+	}
+}
+
+// move is [account.leave] and [account.enter]. A move that changes what is owed, or ends a hold, needs votes.
+func (a *account) move(r *record, to reason) {
+	if from := r.reason(); from.isServed() != to.isServed() || to == givenUp || to == cancelled {
+		a.agreed.note(noteMoved, r.number, uint64(to))
+	}
+	a.leave(r)
+	a.enter(r, to)
+}
+
+// sift moves such requests out of some lines, all at once, and keeps the rest in order.
+func (a *account) sift(from []reason, to reason, such func(*record) bool) {
+	for _, why := range from {
+		l, kept := &a.backlog.lines[why], bitcoin.Amount(0)
+		for i := range l.Len() {
+			r := a.records.get(l.Pop())
+			if !such(&r) {
+				l.Push(r.number)
+				kept = min(kept+r.amount, maxLineAmount)
+			} else if a.move(&r, to); i == 0 {
+				a.backlog.moveOn(why)
+			}
+		}
+		l.amount, l.unseen = kept, min(l.unseen, l.Len())
+	}
+}
+
+// moveOn follows a change of a line's first request.
+func (b *backlog) moveOn(why reason) {
+	if b.lines[why].stuck = 0; why == forMerge {
+		b.overtaken = 0
+	}
+}
+
+func (l *line) add(r *record) {
+	if l.Len() == 0 {
+		l.least, l.most, l.floor, l.last = 0, 0, 0, 0
+	} else if r.number < l.last {
+		l.floor = min(l.lowest(), r.number)
+	}
+	l.Push(r.number)
+	l.amount, l.last = min(l.amount+r.amount, maxLineAmount), max(l.last, r.number)
+	l.least, l.most = min(cmp.Or(l.least, r.amount), r.amount), max(l.most, r.amount)
+}
+
+// lowest returns a bound on the numbers of a line that is not empty.
+func (l *line) lowest() uint64 {
+	if l.floor != 0 {
+		return l.floor
+	}
+	return l.Peek()
+}
+
+// save stores only the lines that were ever used, each behind its reason plus one. So a new reason changes no page.
+func (b *backlog) save(dst []byte, members int) []byte {
+	for why := range reasons {
+		if l := &b.lines[why]; l.Used() {
+			dst = l.Save(append(dst, byte(why+1)))
+			dst = appendNumbers(dst, uint64(l.amount), uint64(l.least), uint64(l.most), l.floor, l.last, l.stuck, l.unseen)
+		}
+	}
+	dst = b.guard.append(b.timer.append(append(dst, 0), members))
+	return codec.AppendBool(codec.AppendBool(appendNumbers(dst, uint64(b.overtaken)), b.outlimited), b.more)
+}
+
+func (b *backlog) load(r *codec.Reader, members int) {
+	for next := r.Int(int(reasons)); next > 0; next = r.Int(int(reasons)) {
+		why, l := reason(next-1), &b.lines[next-1]
+		l.Load(r)
+		l.amount, l.least, l.most = bitcoin.Amount(r.Uvarint()), bitcoin.ReadAmount(r), bitcoin.ReadAmount(r)
+		l.floor, l.last, l.stuck, l.unseen = r.Uvarint(), r.Uvarint(), r.Uvarint(), uint64(r.Int(int(l.Len())))
+		if why.isServed() {
+			b.waiting, b.owed = b.waiting+l.Len(), b.owed+l.amount
+		} else if why != givenUp {
+			b.held += l.Len()
+		}
+	}
+	b.timer.read(r, members)
+	b.guard.read(r)
+	b.overtaken, b.outlimited, b.more = bitcoin.ReadAmount(r), r.Bool(), r.Bool()
+}

@@ -1,0 +1,57 @@
+package treasury_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
+)
+
+func TestPastTheMostThatMayWaitAnIDIsLeftOpen(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e12))
+	for i := range treasury.MaxWaiting + 1 {
+		w.Withdraw(strconv.Itoa(i), 5000)
+	}
+	in := w.Next()
+	in[0].Answer = false
+	w.Run(in)
+	last := strconv.Itoa(treasury.MaxWaiting)
+	if a := ask(w, last, 5000); !undecided(a) || w.Requests() != treasury.MaxWaiting || !ask(w, "0", 5000).Retry {
+		t.Fatalf("with %d requests: %+v", w.Requests(), a)
+	}
+	for w.Waiting() == treasury.MaxWaiting {
+		w.Step()
+	}
+	if a := ask(w, last, 5000); code(a) != "" || a.Retry {
+		t.Errorf("once some are paid: %+v", a)
+	}
+}
+
+// A deposit funds two held requests with little to spare, at any point of a backlog's fan-outs.
+func TestUpkeepSpendsNothingThatAHeldRequestNeeds(t *testing.T) {
+	for seed := range uint64(30) {
+		rng := rand.New(rand.NewPCG(seed, 5))
+		first, second := bitcoin.Amount(49e6+rng.IntN(5e6)), bitcoin.Amount(49e6+rng.IntN(5e6))
+		w := heldBesideABacklog(t, 200+rng.IntN(300), max(first, second)+1e6, first, second)
+		w.SubmitAfter, w.ConfirmAfter = 20, 25
+		setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 0, 0 })
+		for range rng.IntN(40) {
+			w.Step()
+		}
+		s := w.Summary()
+		w.Deposit(s.Held - s.Spendable + 3000)
+		for range 10 * perSecond {
+			w.Step()
+		}
+		if unpaid := list(t, w.Treasury, request.Received); unpaid != nil {
+			t.Errorf("seed %d: %s", seed, fmt.Sprint(unpaid, must(w.Lookup(requester, unpaid[0])).Waiting))
+		}
+	}
+}
