@@ -208,11 +208,6 @@ func (c *Charter) Liars() int { return min(2*c.Quorum()-c.Size()-1, c.Threshold-
 // WeakQuorum returns the fewest signers that include an honest one.
 func (c *Charter) WeakQuorum() int { return c.Liars() + 1 }
 
-// Vouchers is the name that programs written for the Go client of 0.2.0 know.
-//
-// Deprecated: Use [Charter.WeakQuorum].
-func (c *Charter) Vouchers() int { return c.WeakQuorum() }
-
 // Absentees returns how many signers may be down while payments go on.
 func (c *Charter) Absentees() int { return c.Size() - c.Quorum() }
 
