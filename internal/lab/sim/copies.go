@@ -12,7 +12,9 @@ import (
 func (w *world) copiesFolders() bool { return w.Seed >= 3000 && w.Seed/5%2 == 1 }
 
 // movesHouse reports whether they also move most of the group at once.
-func (w *world) movesHouse() bool { return w.copiesFolders() && w.Seed%5 == 0 && !w.closes() && !w.upgrades() }
+func (w *world) movesHouse() bool {
+	return w.copiesFolders() && w.Seed%5 == 0 && !w.closes() && !w.upgrades()
+}
 
 // vouch is the operator's word that the copies were only moved. A signer takes it only while it waits for that.
 func (n *node) vouch() {

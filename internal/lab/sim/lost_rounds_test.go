@@ -197,7 +197,6 @@ func withoutTheLastRounds(t *testing.T) *calm {
 	return c
 }
 
-
 func TestSevenSignersWaitForRoundsThatNoDiskHolds(t *testing.T) {
 	t.Parallel()
 	c := withoutTheLastRounds(t)

@@ -107,7 +107,7 @@ func (w *world) checkFee(t *bitcoin.Template) {
 		fourInputs := bitcoin.Amount(wallet.VSize(4, []bitcoin.Output{change, {Script: v.script}}) + 4)
 		bound += max(v.amount/10, fourInputs*cmp.Or(v.rate, w.ledger.highestRate())+bitcoin.Dust(change.Script))
 	}
-	if bound > 0 && fee > bound {
+	if bound > 0 && fee > bound && !slices.ContainsFunc(w.payees(t), w.predatesCut) {
 		w.fail("fees: %v pays %d, and its requests' bounds come to %d", t.ID(), fee, bound)
 	}
 }

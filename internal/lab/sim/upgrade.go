@@ -10,9 +10,12 @@ import (
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/catchup"
+	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/past/cut"
 	"quorate/internal/past/plan"
 	"quorate/internal/server/peer"
@@ -29,10 +32,11 @@ func (w *world) upgrades() bool { return w.Seed >= firstUpgraded && w.Seed < fir
 
 // upgrade is what the checks know of the cut.
 type upgrade struct {
-	past   *past
-	parser *group.Parser
-	blocks map[place]made // of the old order
-	era    *group.Era     // the one that has begun
+	past      *past
+	parser    *group.Parser
+	blocks    map[place]made       // of the old order
+	era       *group.Era           // the one that has begun
+	inherited map[*withdrawal]bool // the requests in its first state, once a signer has that
 	// onWrite, if set, sees each change that a signer of the cut is about to make to its disk.
 	onWrite func(c *cutter, op string)
 }
@@ -176,6 +180,7 @@ func (c *cutter) take(step cut.Step) {
 		return
 	}
 	c.kill()
+	c.noteInherited()
 	c.w.after(c.w.between(time.Millisecond, 300*time.Millisecond), c.start)
 }
 
@@ -199,6 +204,27 @@ func (c *cutter) noteEra() {
 	if !c.signer.Endorsers().Has(c.member) {
 		w.count("cut: latecomer")
 	}
+}
+
+func (c *cutter) noteInherited() {
+	w := c.w
+	status, _, err := checkpoint.ReadStatus(c.disk.State)
+	if must(err); w.upgrade.inherited != nil || status != checkpoint.Whole || c.disk.Facts.Get(store.Era) == nil {
+		return
+	}
+	t, err := treasury.Open(c.disk.State, w.group.Charter)
+	must(err)
+	w.upgrade.inherited = map[*withdrawal]bool{}
+	for _, r := range w.clients.requests {
+		record, err := t.Lookup(r.requester, r.id)
+		must(err)
+		w.upgrade.inherited[r] = record.Status != request.Unknown
+	}
+}
+
+// predatesCut reports whether a request that is being paid was admitted by an old plan, which bounded no fees.
+func (w *world) predatesCut(v *version) bool {
+	return w.upgrades() && (w.upgrade.inherited == nil || w.upgrade.inherited[v.withdrawal])
 }
 
 func (c *cutter) send(out group.Outgoing) {

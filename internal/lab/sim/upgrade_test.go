@@ -12,6 +12,7 @@ import (
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
+	"quorate/internal/lab/knownbug"
 )
 
 func TestUpgradedSeeds(t *testing.T) {
@@ -190,4 +191,39 @@ func TestASignerKeepsEpochsThatARestoredQuorumLeftOutOfItsEra(t *testing.T) {
 	if r := n.cutter.signer.Report(order.Everyone(w.size)); !r.Halted || !strings.Contains(r.Detail, "restored from backups") {
 		t.Errorf("%+v", r)
 	}
+}
+
+// twoAtTheFront upgrades five signers, of which two are far behind and one has an empty disk.
+func twoAtTheFront(plan int) *world {
+	w := oldGroup(0, plan, 10)
+	w.upgrade.past.signers = w.upgrade.past.signers[2:]
+	w.playOld(200 + int(w.group.Charter.Depth))
+	w.nodes[2].wipe()
+	w.upgradeSigners(0, 1, 2, 3, 4)
+	return w
+}
+
+func TestTwoSignersAtTheFrontBringThreeThroughTheCut(t *testing.T) {
+	t.Parallel()
+	twoAtTheFront(2).wantAllPaidAfterTheCut(t)
+}
+
+// Release 0.1.0 signed nothing about its state, and two signers' word on it could be two liars'.
+func TestTwoSignersAtTheFrontBringThreeThroughTheCutFromPlan1(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `waiting for 5 signers to reach epoch`)
+	twoAtTheFront(1).wantAllPaidAfterTheCut(t)
+}
+
+func TestSignersOfPlan1ThatWaitForAThirdCanStillGoBack(t *testing.T) {
+	t.Parallel()
+	w := twoAtTheFront(1)
+	w.play(5 * time.Second)
+	for _, member := range []int{0, 1, 3, 4} {
+		if w.nodes[member].draft == nil {
+			t.Errorf("signer %d has given up its old folder", member)
+		}
+	}
+	w.upgradeSigners(5)
+	w.wantAllPaidAfterTheCut(t)
 }
