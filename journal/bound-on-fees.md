@@ -27,6 +27,8 @@ Each was switched off alone. The random histories have 60 seeds, and a model tha
 
 With all of them, 500 histories and the 400 backlogs keep every bound.
 
+The cost is within the noise. `BenchmarkRequest` with 200,000 requests, run alternately on a busy machine, took 7.2, 6.8 and 7.4 µs of CPU a request before, and 7.3, 7.6 and 7.0 after.
+
 ## Options that were weighed, and not built
 
 | option | why not |
