@@ -18,6 +18,7 @@ the thief. Only a forgotten spend could halt it, and a pause, a policy or a refu
 These were judged by reasoning. The choice is the first, with a *seal*: a file that holds its own inode and time of
 birth, and is replaced at each start and stop, and each second while blocks are written. Old text in a later file shows
 a restore in place. Tests run eight ways to restore, with the real `cp`, `tar` and `rsync`, and five harmless changes.
+Without the seal, five of the eight go unnoticed. Without the folder's own inode, the one by hard links does.
 
 A damaged seal counts as sound. Otherwise one bad bit on four disks would stop a group.
 
@@ -44,6 +45,9 @@ now stands still until its operator empties it.
 
 The rules that only refuse stay, since images still can't be told: the halt and its quarantine, no request before the
 ledger's check, foreign blocks, present dissent, and the two checks on a copied state.
+
+Two older scripts needed a restored group to run and halt, which copies no longer do. They were staged anew with
+five operators wrongly vouching, and pass. `test/cli/operators.txtar` does the same.
 
 ## What is left
 

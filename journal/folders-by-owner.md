@@ -22,6 +22,9 @@ Two folders of one charter are refused. I thought of preferring the one that is 
 returns to a host brings a newer copy, and finds its older original there. The price is that `data/main.bak` now
 stops a start, where 0.4.0 passed it over.
 
+The script that found the first bug now passes for want of a second folder. It was staged anew with 0.4.0 making
+both, and `TestTwoFoldersOfOneCharterAreRefused` has the case.
+
 An earlier folder has no superblock. Its owner is read from the index, or else from the volumes, and its kind
 failing that from whether it ever held a block. All of that only reads. If nothing tells, a signer refuses.
 

@@ -48,6 +48,9 @@ Facts are no longer atomic with the state, and the proof of the checkpoint had r
 So the store no longer guesses whether lost batches mattered. It says only that the state is suspect, and the group
 compares that with the floor. A state that has gone back counts as a gap, which needs no intact peer.
 
+I first let a signer that had lost all four copies keep its state, as one that is not intact. On an upgraded group
+it then failed to start, since it no longer knew its era. It now sets the disk aside, and rebuilds.
+
 ## Earlier folders
 
 The store lifts the old keys into the superblock once, in the draft. I first dropped the guard there too. That made

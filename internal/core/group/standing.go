@@ -42,6 +42,9 @@ func (s *Standing) Sure() order.Set { return s.recovery.vetted & s.transfer.peer
 // Enough returns how many peers include an honest one. Where all of them may lie, it is all of them.
 func (s *Standing) Enough() int { return s.recovery.enough() }
 
+// Strangers is [Member.Strangers].
+func (s *Standing) Strangers() order.Set { return s.transfer.strangers }
+
 // MovedAt returns when the last epoch was applied.
 func (s *Standing) MovedAt() time.Time { return s.movedAt }
 

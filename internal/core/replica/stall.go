@@ -160,12 +160,15 @@ func (d *diagnosis) noQuorumReason(now time.Time) string {
 		d.cfg.Charter.Quorum(), d.absentees(d.monitor.unlinked|d.monitor.troubled(unready)|d.monitor.attendance.overdue(answering)))
 }
 
-// absentees says what is known to be wrong with each of some signers.
+// absentees says what is known to be wrong with each of some signers, and names any that are in another era.
 func (d *diagnosis) absentees(signers order.Set) (text string) {
+	strangers := d.standing.Strangers() &^ d.monitor.unlinked
+	signers |= strangers
 	for _, kind := range []struct {
 		who  order.Set
 		what string
 	}{
+		{strangers, "in another era"},
 		{d.monitor.unlinked, "not heard from"},
 		{d.monitor.attendance.overdue(answering), "not answering"},
 		{d.monitor.troubled(stopped), "halted"},
