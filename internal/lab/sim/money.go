@@ -127,7 +127,11 @@ func (w *world) payloadIn(b *order.Block) *treasury.Payload {
 func (w *world) checkRate(n *node, e order.Epoch) {
 	b := &w.check.books
 	for _, block := range e.Blocks {
-		if w.nodes[block.Author].liar != nil || block.LeftOut() {
+		if block.LeftOut() {
+			continue
+		}
+		if w.nodes[block.Author].liar != nil {
+			delete(b.reports, block.Author) // what it said while it was honest is no longer its word
 			continue
 		}
 		// A late block may be ordered after a later one, whose word then stands.
