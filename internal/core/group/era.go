@@ -113,7 +113,7 @@ func firstState(disk store.KV, base uint64) (*checkpoint.Store, error) {
 // at once or neither: see [store.Convert]. mark is the member's last [Machine.Mark].
 //
 // A disk that lacks the era's first state keeps its pages, so that a copy fetches only those that differ. Either
-// way the member stays as intact as it was, since it has signed nothing in the new era.
+// way the member stays as intact as it was, since this disk has signed nothing in the new era.
 func Begin(disk store.Disk, e Era, mark uint64) error {
 	integrity, pending := readIntegrity(disk.Facts.Get(factIntegrity))
 	if pending != nil { // the gaps were in the logs of the old era

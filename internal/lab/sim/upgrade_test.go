@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/catchup"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
@@ -226,4 +227,33 @@ func TestSignersOfPlan1ThatWaitForAThirdCanStillGoBack(t *testing.T) {
 	}
 	w.upgradeSigners(5)
 	w.wantAllPaidAfterTheCut(t)
+}
+
+// The five hear of the era from the other two, and could copy its first state and be each other's witnesses.
+func TestBackupsFromBeforeTheCutDoNotBeginItsEraAgain(t *testing.T) {
+	t.Parallel()
+	for nth := range 12 {
+		w := oldGroup(nth, 4, 10)
+		var backups []*memstore.Disk
+		for _, n := range w.nodes[:5] {
+			backups = append(backups, n.disk.Clone())
+		}
+		w.upgradeSigners(0, 1, 2, 3, 4, 5, 6)
+		w.wantAllPaidAfterTheCut(t)
+		reached := w.nodes[6].epoch()
+		w.net.script = func(_ *node, _ int, m replica.Message) replica.Message {
+			query, _ := m.(catchup.Query)
+			if _, block := m.(*order.Block); block || query.ID != 0 && query.Subject == catchup.Epochs { // these are slow to come
+				return nil
+			}
+			return m
+		}
+		for i, disk := range backups {
+			w.nodes[i].replaceDisk(disk)
+		}
+		w.upgradeSigners(0, 1, 2, 3, 4)
+		if w.play(5 * time.Second); w.Reached["order: twin made by a replaced disk"] > 0 || w.Err != nil {
+			t.Fatalf("group %d signs the rounds up to %d again (%v):\n%s", nth, reached, w.Err, w.describe())
+		}
+	}
 }

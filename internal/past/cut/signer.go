@@ -2,12 +2,14 @@ package cut
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"quorate/internal/base/invariant"
 	"quorate/internal/base/store"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/identity/charter"
@@ -161,7 +163,19 @@ func (s *Signer) lostIn(era group.Era) bool {
 func (s *Signer) Begin(disk store.Disk) error {
 	era, ok := s.NextEra()
 	invariant.Assert(ok, "an era begins only with its certificate")
+	if s.forgotSigning(era) {
+		if err := disk.Facts.Put(store.Changes{store.Copied: {}}); err != nil {
+			return err
+		}
+	}
 	return group.Begin(disk, era, s.app.mark)
+}
+
+// forgotSigning reports whether an era bears this member's signature, though its disk is from before that. The disk
+// is then a backup, and its original may have gone on in the era. An old release's folder has no other sign of that.
+func (s *Signer) forgotSigning(era group.Era) bool {
+	signed := slices.ContainsFunc(era.Certificate.Statements, func(st receipt.Statement) bool { return st.Member == s.app.self })
+	return signed && (s.draft || s.Plan() != nil)
 }
 
 // Convert returns what the signer's own disk decides, as the live plan's state. It is for reading the folder of a
