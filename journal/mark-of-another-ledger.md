@@ -16,8 +16,15 @@
 
 **Cost.** None in speed. A signer that is started on a stale copy of the ledger can now forget a true mark, and so counts as one of the two faults until it has read the right one.
 
-## Still open: a restart without the ledger
+## A restart without the ledger
 
 A tester of the fix restarted the mended signer while the ledger was down. Its own old blocks gave it the mark back, and only a stream cuts that. With five up, statuses and `pause` timed out. After 1,500 more reads those blocks had aged out, and it no longer showed.
 
 I didn't try a mend. It would have a signer believe a lower mark with no ledger to check it by, and marks are what keeps a status from going back. `TestASignerThatFollowedAnotherLedgerHoldsUpNoReadAfterARestartWithoutTheLedger` is expected to fail.
+
+**Mended later.** The signer needs no ledger to believe the lower mark. Its own later blocks state it, and were sure of it, and its peers already go by those. Until it attests anything after a start, it now does the same. If its last blocks were lost, it may recall too low a mark, as after a lost disk. The doubt that follows every start covers both. The test is now an ordinary one, and restarts twice.
+
+| not chosen | why, on paper |
+|---|---|
+| A hash in each mark | A reader can compare hashes only at positions that it has reached, and the harmful mark is beyond those. |
+| Pinning the ledger's identity | The wrong node is a copy of the right one, and so has its identity. If copies got new identities, a restored ledger would get one too, and signers must halt on that. An unrelated ledger already fails on the hash of the last applied entry. For the same reason an identity doesn't mend [the notice from another ledger](notice-from-another-ledger.md). |

@@ -12,23 +12,34 @@ type marks struct {
 
 	of     []uint64 // by signer: the highest Content.Mark in its latest sure block, and those after it
 	sureIn []uint64 // by signer: the round of its latest block that is not Content.Unsure
+
+	ownRound uint64 // of the latest of its own blocks that the signer has seen
+	attested bool   // it has attested since its start, so its old blocks no longer say all
 }
 
 func (m *marks) own() uint64 { return m.of[m.self] }
 
-func (m *marks) raise(signer int, mark uint64) { m.of[signer] = max(m.of[signer], mark) }
+// raise notes that a signer has just attested a position.
+func (m *marks) raise(signer int, mark uint64) {
+	m.of[signer], m.attested = max(m.of[signer], mark), m.attested || signer == m.self
+}
 
 // capOwn takes the ledger's end, as a stream first shows it. What the signer has attested beyond that was read from
 // another ledger, and would hold up every read that needs the signer.
 func (m *marks) capOwn(end uint64) { m.of[m.self] = min(m.of[m.self], end) }
 
-// noteBlock believes a peer that is sure of a lower mark than it had, as a poll does.
+// noteBlock believes a peer that is sure of a lower mark than it had, as a poll does. After a restart the signer
+// believes its own blocks likewise, or they would undo [marks.capOwn]. It is unsure until it has read the ledger.
 func (m *marks) noteBlock(b *order.Block) {
 	c := content(b)
-	if !c.Unsure && b.Author != m.self && b.Round >= m.order.Latest(b.Author) && b.Round > m.sureIn[b.Author] {
+	lastWord := b.Round >= m.order.Latest(b.Author)
+	if b.Author == m.self {
+		lastWord, m.ownRound = b.Round > m.ownRound && !m.attested, max(m.ownRound, b.Round)
+	}
+	if !c.Unsure && lastWord && b.Round > m.sureIn[b.Author] {
 		m.of[b.Author] = c.Mark
 	} else if b.Round >= m.sureIn[b.Author] {
-		m.raise(b.Author, c.Mark)
+		m.of[b.Author] = max(m.of[b.Author], c.Mark)
 	}
 	if !c.Unsure {
 		m.sureIn[b.Author] = max(m.sureIn[b.Author], b.Round)

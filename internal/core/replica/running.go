@@ -59,7 +59,7 @@ func (r *Replica) assemble(now time.Time, state *group.State, t *treasury.Treasu
 	}
 	s.agreement = &agreement{treasury: t, outcomes: state.Outcomes(), forecasts: state.Forecasts()}
 	s.marks = &marks{self: r.self, order: s.order, of: make([]uint64, c.Size()), sureIn: make([]uint64, c.Size())}
-	s.marks.raise(r.self, state.StoredMark())
+	s.marks.of[r.self] = state.StoredMark()
 	s.assemblePayments(r.parser.Verifier)
 	s.meter = &meter{
 		env: r.env, order: s.order, treasury: t, agreement: s.agreement,

@@ -14,7 +14,6 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 )
 
 // lostMarks is a schedule in which signers 0 to 4 attest an entry of the ledger, and only signer 0 gets their
@@ -208,17 +207,18 @@ func TestASignerThatFollowedAnotherLedgerHoldsUpNoRead(t *testing.T) {
 	expectReads(t, backFromAnotherLedger(t))
 }
 
-// Its old blocks give it the mark back, and only a stream cuts that.
+// Its old blocks have the high mark, and no stream is there to cut that.
 func TestASignerThatFollowedAnotherLedgerHoldsUpNoReadAfterARestartWithoutTheLedger(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `and the rules .* \(<nil>\)`)
 	c := backFromAnotherLedger(t)
 	c.ledger.outages++
 	c.ledger.restart(false)
-	c.keepDown(6)
-	c.bringUp(6)
-	c.play(3 * time.Second)
-	expectReads(t, c)
+	for range 2 { // the second time, its latest blocks are unsure
+		c.keepDown(6)
+		c.bringUp(6)
+		c.play(3 * time.Second)
+		expectReads(t, c)
+	}
 }
 
 func expectReads(t *testing.T, c *calm) {
