@@ -10,7 +10,6 @@ import (
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 )
 
 // wantWell fails unless every signer is ready, and gives no stall.
@@ -156,21 +155,36 @@ func TestASignerThatWakesFromAFreezeIsNotReady(t *testing.T) {
 	}
 }
 
-// Nothing tells a signer of so short a freeze.
+// Only a poll tells a signer of so short a freeze.
 func TestASignerThatWakesFromAShortFreezeIsNotReady(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `it is ready, \d+ epochs behind \(<nil>\)`)
 	c := newCalm(t, 1, 1000)
 	const frozen = 6
 	c.trickle(200 * time.Millisecond)
 	p := c.nodes[frozen].process
 	p.pause()
 	c.trickle(replica.AwayAfter * 3 / 4)
+	later := p.backlog[20:]
 	p.backlog = p.backlog[:20] // it has yet to read the rest
 	p.resume()
 	p.advance(p.clock())
-	if r, front := c.report(frozen), c.report(0).Epoch; r.Ready && r.Epoch+64 < front {
-		t.Errorf("it is ready, %d epochs behind (%v)", front-r.Epoch, c.Err)
+	front, level := c.report(0).Epoch, false
+	if epoch := c.report(frozen).Epoch; epoch+64 >= front {
+		t.Fatalf("it is only %d epochs behind", front-epoch)
+	}
+	c.nodes[frozen].call(func(p *process, now time.Time) {
+		p.replica.CheckLevel(now, func(err error) {
+			if r := p.replica.Report(p.clock()); err == nil && r.Epoch < front {
+				t.Errorf("it is ready, %d epochs behind", front-r.Epoch)
+			}
+			level = err == nil
+		})
+	})
+	for _, event := range later {
+		p.handle(event)
+	}
+	if c.play(time.Second); !level {
+		t.Errorf("it is not level a second later (%v)", c.Err)
 	}
 }
 
