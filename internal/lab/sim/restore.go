@@ -12,8 +12,9 @@ import (
 const haltLimit = 10 * time.Second
 
 // restoreWholeGroup puts every signer back to one earlier moment, and sends all requests again. The
-// group has forgotten payments that the ledger holds, so it must halt before it makes another.
+// group has forgotten payments that the ledger holds, so it must halt before it makes another. It is then salvaged.
 func (w *world) restoreWholeGroup() {
+	defer w.salvageGroup()
 	w.stormy = true
 	w.startClients()
 	w.play(w.between(w.rounds(1), w.rounds(60)))

@@ -236,7 +236,7 @@ func (w *world) auditSuccession() {
 	}
 	w.fallSilent()
 	w.checkHanded()
-	successor := w.foundSuccessor()
+	successor := w.foundSuccessor(w.succession.file)
 	for _, r := range w.clients.requests {
 		got, err := successor.Lookup(r.requester, r.id)
 		must(err)
@@ -246,14 +246,14 @@ func (w *world) auditSuccession() {
 	}
 }
 
-func (w *world) foundSuccessor() *treasury.Treasury {
-	in, err := handover.NewReader(bytes.NewReader(w.succession.file))
+func (w *world) foundSuccessor(file []byte) *treasury.Treasury {
+	in, err := handover.NewReader(bytes.NewReader(file))
 	must(err)
 	predecessor, err := in.Each(func(*request.Record) error { return nil })
 	must(err)
 	c := chartertest.New(2, 2, func(c *charter.Charter) { c.PlanVersion, c.Predecessor = treasury.Version, predecessor }).Charter
 	state := w.newDisk().State
-	must(treasury.FoundFrom(state, c, nil, bytes.NewReader(w.succession.file)))
+	must(treasury.FoundFrom(state, c, nil, bytes.NewReader(file)))
 	t, err := treasury.Open(state, c)
 	must(err)
 	return t
