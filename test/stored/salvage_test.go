@@ -36,6 +36,7 @@ func TestAFolderOfEachReleaseCanBeSalvaged(t *testing.T) {
 func salvage(g *rig.Group, member int) []byte {
 	file, none := filepath.Join(g.T.TempDir(), "handover"), g.Write("id,address,amount\n")
 	args := []string{"succession", "salvage", "--config", filepath.Join(g.Data(member), "..", "signer.toml"), file}
+	args = append(args, "--requests", "thief="+none) // a later policy may have listed it
 	for _, r := range g.Charter().Policy.Requesters {
 		args = append(args, "--requests", r.Name+"="+none)
 	}

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
@@ -52,10 +51,7 @@ func (w *world) salvageGroup() {
 	}
 	in, err := handover.NewReader(bytes.NewReader(file.Bytes()))
 	must(err)
-	successor, unassigned := w.foundSuccessor(file.Bytes()), ops.Contents(in.Unassigned)
-	for _, r := range w.clients.requests {
-		w.checkSalvaged(r, successor, unassigned)
-	}
+	w.checkSalvaged(w.foundSuccessor(file.Bytes()), ops.Contents(in.Unassigned))
 }
 
 func (w *world) requestersRecords(disk treasury.Remains) (records salvage.Records) {
@@ -74,20 +70,31 @@ func (w *world) requestersRecords(disk treasury.Remains) (records salvage.Record
 	return records
 }
 
-func (w *world) checkSalvaged(r *withdrawal, successor *treasury.Treasury, unassigned map[handover.Content]bool) {
-	got, err := successor.Lookup(r.requester, r.id)
-	must(err)
-	switch {
-	case got.Status == request.Confirmed:
-		w.count("salvage: request confirmed")
-		paysIt := func(t *bitcoin.Template) bool { return t.ID() == got.TxID && t.Outputs[got.Vout].Pays(r.chosen.script) }
-		if !r.paid || !slices.ContainsFunc(w.ledger.accepted, paysIt) {
-			w.fail("promise 4: the successor confirms %s by %v, which did not pay it", r.id, got.TxID)
+// checkSalvaged goes by the ledger alone. Each version of a request has a script of its own.
+func (w *world) checkSalvaged(successor *treasury.Treasury, unassigned map[handover.Content]bool) {
+	paidBy := map[string]bitcoin.Outpoint{}
+	for _, t := range w.ledger.accepted {
+		id := t.ID()
+		for vout, out := range t.Outputs {
+			paidBy[string(out.Script)] = bitcoin.Outpoint{TxID: id, Index: uint32(vout)}
 		}
-	case !r.paid || bytes.Equal(r.chosen.script, w.group.Charter.Wallet().Script()): // such a payment looks like change
-	case unassigned[handover.Content{Script: string(r.chosen.script), Amount: r.chosen.amount}]:
-		w.count("salvage: payment left unassigned")
-	default:
-		w.fail("promise 1: %s was paid, and the successor has it as %v", r.id, got.Status)
+	}
+	for _, r := range w.clients.requests {
+		got, err := successor.Lookup(r.requester, r.id)
+		if must(err); got.Status == request.Confirmed {
+			w.count("salvage: request confirmed")
+			if paidBy[string(got.Script)] != (bitcoin.Outpoint{TxID: got.TxID, Index: got.Vout}) {
+				w.fail("promise 4: the successor confirms %s by %v, which did not pay it", r.id, got.TxID)
+			}
+			delete(paidBy, string(got.Script))
+		}
+		for _, v := range r.versions {
+			if _, paid := paidBy[string(v.script)]; !paid {
+				continue
+			}
+			if w.count("salvage: payment left unassigned"); !unassigned[handover.Content{Script: string(v.script), Amount: v.amount}] {
+				w.fail("promise 1: %s was paid, and the successor has it as %v", r.id, got.Status)
+			}
+		}
 	}
 }
