@@ -15,27 +15,27 @@ import (
 
 // An account is the state of one treasury: what its operators have decided, what it has, and what it owes.
 type account struct {
-	rules      *rules.Book
+	rules      rules.Book
 	rate       bitcoin.Amount // what templates pay for each vbyte
-	pool       *pool.Pool
+	pool       pool.Pool
 	backlog    backlog
 	unassigned unassigned
 	totals     Totals
 
-	charter *charter.Charter
-	wallet  *wallet.Wallet
+	charter *charter.Charter `state:"shared"`
+	wallet  *wallet.Wallet   `state:"shared"`
 
-	// What it uses of its group.
-	agreed  *agreement
-	doubts  *doubts
-	records *records
-	flights *flights
-	events  *eventLog
+	// What it uses of its group, which is in a box of its own.
+	agreed  *agreement `state:"shared"`
+	doubts  *doubts    `state:"shared"`
+	records *records   `state:"shared"`
+	flights *flights   `state:"shared"`
+	events  *eventLog  `state:"shared"`
 }
 
 func newAccount(s *paged.Store, g *group, w *wallet.Wallet) account {
 	a := account{
-		rules: rules.New(s, spaceRules, g.charter), pool: pool.New(s, spacePool, &g.flights),
+		rules: *rules.New(s, spaceRules, g.charter), pool: *pool.New(s, spacePool, &g.flights),
 		backlog: newBacklog(s), unassigned: newUnassigned(s),
 		charter: g.charter, wallet: w,
 		agreed: &g.agreement, doubts: &g.doubts, records: &g.records, flights: &g.flights, events: &g.events,
@@ -61,7 +61,7 @@ func (a *account) commit(f *flight) { a.advance(f, request.Received, request.Com
 // submit follows a committed template into the mempool, which makes its outputs spendable.
 func (a *account) submit(n uint64, f *flight) {
 	a.noteInLedger(f)
-	for output, amount := range a.unspentOutputs(f) {
+	for output, amount := range a.unspentOutputs(n, f) {
 		a.pool.Submit(outputRef(n, output), amount)
 	}
 }
@@ -75,8 +75,9 @@ func (a *account) confirm(n uint64, f *flight) {
 		a.noteInLedger(f)
 	}
 	a.advance(f, request.Submitted, request.Confirmed)
+	unspent := a.unspentOutputs(n, f)
 	a.flights.remove(n)
-	for i := range a.unspentOutputs(f) {
+	for i := range unspent {
 		a.pool.Confirm(f.coin(i), was)
 	}
 }
@@ -103,7 +104,7 @@ func (a *account) resume(n uint64, f *flight) {
 	if f.kind.merges() && !submitted {
 		a.backlog.merging++
 	}
-	for i, amount := range a.unspentOutputs(f) {
+	for i, amount := range a.unspentOutputs(n, f) {
 		a.pool.Plan(amount)
 		if submitted {
 			a.pool.Submit(outputRef(n, i), amount)
@@ -112,10 +113,11 @@ func (a *account) resume(n uint64, f *flight) {
 }
 
 // unspentOutputs yields f's outputs to the treasury that no template spends, with their amounts.
-func (a *account) unspentOutputs(f *flight) iter.Seq2[int, bitcoin.Amount] {
+func (a *account) unspentOutputs(n uint64, f *flight) iter.Seq2[int, bitcoin.Amount] {
+	spent := a.flights.page(n).spent[n%flightsInPage]
 	return func(yield func(int, bitcoin.Amount) bool) {
 		for i, o := range f.Outputs[f.firstOwn():] {
-			if f.spent>>i&1 == 0 && a.wallet.Owns(o.Script) && !yield(i, o.Amount) {
+			if spent>>i&1 == 0 && a.wallet.Owns(o.Script) && !yield(i, o.Amount) {
 				return
 			}
 		}

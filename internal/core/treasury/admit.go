@@ -35,17 +35,17 @@ type look struct {
 
 // admitAll goes through an epoch's batches, and returns the answers that are wanted.
 func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer) {
-	before := t.group.records.count
-	t.group.doubts.observe(in, t.group.epoch, t.group.feed.position)
+	before := t.group().records.count
+	t.group().doubts.observe(in, t.group().epoch, t.group().feed.position)
 	for _, block := range in {
 		for place, batch := range block.Payload.Batches {
-			answers := t.account.admitBatch(&look{Input: block, batch: batch, place: place})
+			answers := t.account().admitBatch(&look{Input: block, batch: batch, place: place})
 			if block.Answer {
 				wanted = append(wanted, answers)
 			}
 		}
 	}
-	t.group.logOutcomes(before, t.group.records.count)
+	t.group().logOutcomes(before, t.group().records.count)
 	return wanted
 }
 

@@ -9,7 +9,6 @@ import "quorate/internal/identity/charter"
 // takeApprovals counts a block's approvals.
 func (a *account) takeApprovals(approvals []*charter.Approval) {
 	for _, approval := range approvals {
-		a.records.store.Abandon()
 		switch {
 		case !a.rules.Approve(approval, a.agreed.market.now):
 		case approval.Change.Action == charter.Pause:
@@ -25,7 +24,6 @@ func (a *account) enactDue() {
 	if a.rules.DueSince() == 0 || a.rules.DueSince() > a.agreed.committed().Epoch {
 		return
 	}
-	a.records.store.Abandon()
 	switch change, carried := a.rules.TakeDue(a.agreed.latest()); {
 	case !carried:
 	case a.understates(change): // were its approvals left, replays of them would keep other changes from being due
@@ -50,4 +48,4 @@ func (a *account) enact(change charter.Change) {
 }
 
 // ChangeIsDue reports whether a change has its approvals, and awaits only the signers' votes.
-func (t *Treasury) ChangeIsDue() bool { return t.account.rules.DueSince() != 0 }
+func (t *Treasury) ChangeIsDue() bool { return t.account().rules.DueSince() != 0 }

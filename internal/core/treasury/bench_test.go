@@ -24,6 +24,7 @@ var (
 	benchCoins = flag.Int("coins", 300_000, "the benchmark's opening coins")
 	benchPast  = flag.Int("past", 0, "ids used before the benchmark starts")
 	benchShare = flag.Int("share", 0, "the benchmark's share_up_to")
+	benchTrial = flag.Bool("foresee", false, "have the benchmark plan each epoch on trial first")
 	benchDelay = flag.Uint64("delay", 200, "epochs until the benchmark's ledger confirms")
 )
 
@@ -64,7 +65,11 @@ func BenchmarkRequest(b *testing.B) {
 	epoch := func() {
 		load.Add(w, perEpoch)
 		start := time.Now()
-		if w.Step(); w.Epoch%flushEvery == 0 {
+		in := w.Next()
+		if *benchTrial {
+			w.Foresee(w.Epoch, in)
+		}
+		if w.Run(in); w.Epoch%flushEvery == 0 {
 			flush()
 		}
 		pauses = append(pauses, time.Since(start))

@@ -28,7 +28,7 @@ func (t *Treasury) Preview(change charter.Change) (p Preview, err error) {
 	defer paged.Catch(&err)
 	var largest []record
 	touched := map[string]bool{}
-	p.Sum = t.account.sumHeld(t.account.touchedBy(change), func(r record) {
+	p.Sum = t.account().sumHeld(t.account().touchedBy(change), func(r record) {
 		at, _ := slices.BinarySearchFunc(largest, r, func(a, b record) int {
 			return cmp.Or(cmp.Compare(b.amount, a.amount), cmp.Compare(a.number, b.number))
 		})
@@ -38,7 +38,7 @@ func (t *Treasury) Preview(change charter.Change) (p Preview, err error) {
 		}
 	})
 	for _, r := range largest {
-		p.Largest = append(p.Largest, t.account.describe(r, string(r.id)))
+		p.Largest = append(p.Largest, t.account().describe(r, string(r.id)))
 	}
 	if change.Cancels == nil {
 		return p, nil

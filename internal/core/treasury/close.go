@@ -27,8 +27,8 @@ func (a *account) errClosed() *request.Error {
 // Handover returns the header of the group's handover file, without [Treasury.Unassigned], and how many admitted requests have yet
 // to be confirmed. The list of requests is final once the group is closed and there are none.
 func (t *Treasury) Handover() (h handover.Header, unsettled uint64) {
-	h = handover.Header{Fingerprint: t.charter.Fingerprint(), Address: t.charter.Address(), Requests: t.group.records.count, Names: t.account.rules.Names()}
-	return h, t.account.backlog.waiting + t.group.flights.requests + t.account.backlog.held
+	h = handover.Header{Fingerprint: t.charter.Fingerprint(), Address: t.charter.Address(), Requests: t.group().records.count, Names: t.account().rules.Names()}
+	return h, t.account().backlog.waiting + t.group().flights.requests + t.account().backlog.held
 }
 
 // sweep sends the confirmed coins to the successor, largest first, once no request needs them. No limit

@@ -49,7 +49,11 @@ type doubts struct {
 }
 
 func newDoubts(s *paged.Store, c *charter.Charter) doubts {
-	return doubts{store: s, quorum: c.Quorum(), authors: make([]author, c.Size())}
+	d := doubts{store: s, quorum: c.Quorum(), authors: make([]author, c.Size())}
+	for i := range d.authors {
+		d.authors[i].seen = paged.NewBox[sightings](s)
+	}
+	return d
 }
 
 type author struct {
@@ -57,9 +61,14 @@ type author struct {
 	// Its views that are ahead of the feed. Keeping only the last could starve under a busy ledger.
 	first, last View
 
-	sightings []sighting // oldest first
-	epochs    map[batchID]uint64
-	changed   bool // sightings differ from their page
+	seen *paged.Box[sightings]
+}
+
+// sightings is the batches that an author has left undecided.
+type sightings struct {
+	list    []sighting // oldest first
+	epochs  map[batchID]uint64
+	changed bool // the list differs from its page
 }
 
 type batchID [16]byte
@@ -92,15 +101,15 @@ func (p *Payload) firstLook(batch int, present uint64) uint64 {
 }
 
 // WantsView returns the last epoch that needs a [View], or 0.
-func (t *Treasury) WantsView() uint64 { return t.group.doubts.wanted }
+func (t *Treasury) WantsView() uint64 { return t.group().doubts.wanted }
 
 // AwaitsViews reports whether that epoch still lacks the views of a quorum.
-func (t *Treasury) AwaitsViews() bool { return t.group.doubts.viewed() < t.group.doubts.wanted }
+func (t *Treasury) AwaitsViews() bool { return t.group().doubts.viewed() < t.group().doubts.wanted }
 
 // Decidable reports whether a batch that got these answers in that epoch is worth ordering again:
 // the treasury has learnt what its undecided requests were waiting for.
 func (t *Treasury) Decidable(epoch uint64, answers []request.Answer) bool {
-	ledger, clocks := t.group.doubts.viewed() >= epoch, t.Committed().Epoch >= epoch
+	ledger, clocks := t.group().doubts.viewed() >= epoch, t.Committed().Epoch >= epoch
 	return !slices.ContainsFunc(answers, func(a request.Answer) bool {
 		return a.Err == errAwaitsLedger && !ledger || a.Err == errAwaitsClocks && !clocks
 	})
@@ -122,9 +131,8 @@ func (d *doubts) observe(in []Input, epoch, position uint64) {
 		if view.Epoch > a.viewed && view.Epoch < epoch {
 			a.last = view
 		}
-		for len(a.sightings) > 0 && a.sightings[0].expired(block.Payload.Clock) {
-			d.store.Abandon()
-			a.forgetOldest()
+		for seen := a.seen.Peek(); len(seen.list) > 0 && seen.list[0].expired(block.Payload.Clock); {
+			a.seen.Get().forgetOldest()
 		}
 	}
 	for i := range d.authors {
@@ -150,8 +158,7 @@ func (a *account) doubt(l *look, refusal request.Code, w *request.Withdrawal) (w
 		return nil
 	}
 	if !l.taken {
-		a.doubts.store.Abandon()
-		first := a.doubts.authors[l.Author].see(sighting{identify(l.batch), a.agreed.epoch, l.Payload.Clock})
+		first := a.doubts.authors[l.Author].seen.Get().see(sighting{identify(l.batch), a.agreed.epoch, l.Payload.Clock})
 		first = max(first, l.Payload.firstLook(l.place, a.agreed.epoch))
 		l.taken, l.ledger, l.clocks = true, a.doubts.viewed() >= first, a.agreed.committed().Epoch >= first
 	}
@@ -186,33 +193,33 @@ func identify(b *request.Batch) batchID {
 }
 
 // see returns the epoch in which a batch was first seen, and remembers a new one if there is room.
-func (a *author) see(s sighting) uint64 {
-	first, known := a.epochs[s.batch]
+func (seen *sightings) see(s sighting) uint64 {
+	first, known := seen.epochs[s.batch]
 	if known {
 		return first
 	}
-	if len(a.sightings) == maxSightings && s.epoch-a.sightings[0].epoch >= sightingEpochs {
-		a.forgetOldest()
+	if len(seen.list) == maxSightings && s.epoch-seen.list[0].epoch >= sightingEpochs {
+		seen.forgetOldest()
 	}
-	if len(a.sightings) < maxSightings {
-		a.remember(s)
-		a.changed = true
+	if len(seen.list) < maxSightings {
+		seen.remember(s)
+		seen.changed = true
 	}
 	return s.epoch
 }
 
-func (a *author) remember(s sighting) {
-	if a.epochs == nil {
-		a.epochs = map[batchID]uint64{}
+func (seen *sightings) remember(s sighting) {
+	if seen.epochs == nil {
+		seen.epochs = map[batchID]uint64{}
 	}
-	a.sightings, a.epochs[s.batch] = append(a.sightings, s), s.epoch
+	seen.list, seen.epochs[s.batch] = append(seen.list, s), s.epoch
 }
 
-func (a *author) forgetOldest() {
-	delete(a.epochs, a.sightings[0].batch)
-	a.sightings, a.changed = a.sightings[1:], true
-	if len(a.sightings) == 0 {
-		a.sightings, a.epochs = nil, nil
+func (seen *sightings) forgetOldest() {
+	delete(seen.epochs, seen.list[0].batch)
+	seen.list, seen.changed = seen.list[1:], true
+	if len(seen.list) == 0 {
+		seen.list, seen.epochs = nil, nil
 	}
 }
 
@@ -223,19 +230,20 @@ func sightingsKey(author int) paged.Key {
 func (d *doubts) save(dst []byte) []byte {
 	for i := range d.authors {
 		a := &d.authors[i]
-		dst = codec.AppendInt(a.last.append(a.first.append(appendNumbers(dst, a.viewed))), len(a.sightings))
-		if a.changed && len(a.sightings) == 0 {
+		seen := a.seen.Get()
+		dst = codec.AppendInt(a.last.append(a.first.append(appendNumbers(dst, a.viewed))), len(seen.list))
+		if seen.changed && len(seen.list) == 0 {
 			d.store.Delete(sightingsKey(i))
-		} else if a.changed {
-			d.store.Write(sightingsKey(i), a.appendSightings)
+		} else if seen.changed {
+			d.store.Write(sightingsKey(i), seen.appendSightings)
 		}
-		a.changed = false
+		seen.changed = false
 	}
 	return appendNumbers(dst, d.wanted)
 }
 
-func (a *author) appendSightings(dst []byte) []byte {
-	for _, s := range a.sightings {
+func (seen *sightings) appendSightings(dst []byte) []byte {
+	for _, s := range seen.list {
 		dst = appendNumbers(append(dst, s.batch[:]...), s.epoch, uint64(s.clock))
 	}
 	return dst
@@ -245,7 +253,7 @@ func (d *doubts) load(head *codec.Reader) {
 	for i := range d.authors {
 		a := &d.authors[i]
 		a.viewed, a.first, a.last = head.Uvarint(), readView(head), readView(head)
-		count := head.Int(maxSightings)
+		seen, count := a.seen.Get(), head.Int(maxSightings)
 		if count == 0 {
 			continue
 		}
@@ -253,7 +261,7 @@ func (d *doubts) load(head *codec.Reader) {
 			for range count {
 				var batch batchID
 				r.Fill(batch[:])
-				a.remember(sighting{batch, r.Uvarint(), int64(r.Uvarint())})
+				seen.remember(sighting{batch, r.Uvarint(), int64(r.Uvarint())})
 			}
 		})
 	}

@@ -45,7 +45,12 @@ type eventRun struct {
 
 type eventPage struct {
 	runs     []eventRun
-	deposits []bitcoin.Coin
+	deposits []bitcoin.Coin `state:"shared"`
+}
+
+// alike returns an empty page with room for as much as p has.
+func (p eventPage) alike() eventPage {
+	return eventPage{make([]eventRun, 0, len(p.runs)*5/4), make([]bitcoin.Coin, 0, len(p.deposits)*5/4)}
 }
 
 // eventLog numbers events from 0. A cursor is the number of events before it.
@@ -55,12 +60,12 @@ type eventLog struct {
 	last  eventPage // the page that count falls in
 	dirty bool
 
-	cached       eventPage // the full page that was last written or read
+	cached       eventPage `state:"shared"` // the full page that was last written or read
 	cachedNumber uint64
 }
 
 // Cursor returns the cursor after the latest event. Cursors mean the same at every signer.
-func (t *Treasury) Cursor() uint64 { return t.group.events.count }
+func (t *Treasury) Cursor() uint64 { return t.group().events.count }
 
 // logOutcomes logs that the requests after one number, up to another, were admitted or refused.
 func (g *group) logOutcomes(after, last uint64) { g.events.add(outcome, after+1, last-after) }
@@ -73,13 +78,13 @@ func (g *group) logOutcomes(after, last uint64) { g.events.add(outcome, after+1,
 // voted for, if the events are to be shown.
 func (t *Treasury) Events(after, until uint64, f Filter, limit int) (events []Event, next uint64, err error) {
 	defer paged.Catch(&err)
-	if after < t.group.events.count-min(t.group.events.count, RetainedEvents) {
+	if after < t.group().events.count-min(t.group().events.count, RetainedEvents) {
 		return nil, after, request.Errorf(request.CodeCursorExpired, "cursor",
 			"only the latest %d events are kept; list the requests instead", RetainedEvents)
 	}
-	next, until = after, min(until, t.group.events.count)
+	next, until = after, min(until, t.group().events.count)
 	for budget := scanBudget; next < until && budget > 0 && len(events) < limit; {
-		page, skip := t.group.events.page(next/eventsInPage), next%eventsInPage
+		page, skip := t.group().events.page(next/eventsInPage), next%eventsInPage
 		budget -= recordsInPage // as much as for a page of records
 		for _, run := range page.runs {
 			i := min(skip, run.count)
@@ -106,8 +111,8 @@ func (t *Treasury) event(page eventPage, kind eventKind, number uint64) Event {
 	if kind == deposit {
 		return Event{Deposit: new(page.deposits[number])}
 	}
-	r := t.group.records.get(number)
-	return Event{Record: t.account.describeAt(r, string(r.id), request.Status(kind))}
+	r := t.group().records.get(number)
+	return Event{Record: t.account().describeAt(r, string(r.id), request.Status(kind))}
 }
 
 func (f Filter) mayWant(kind eventKind) bool {
@@ -127,7 +132,6 @@ func (l *eventLog) add(kind eventKind, first, count uint64) {
 		n := min(count, eventsInPage-l.count%eventsInPage)
 		runs := l.last.runs
 		if i := len(runs) - 1; i >= 0 && runs[i].kind == kind && runs[i].first+runs[i].count == first {
-			paged.Keep(l.store, &runs[i].count)
 			runs[i].count += n
 		} else {
 			l.last.runs = append(runs, eventRun{kind, first, n})
@@ -150,9 +154,7 @@ func (l *eventLog) grow(n uint64) {
 		return
 	}
 	l.write(number)
-	paged.KeepElements(l.store, &l.cached.runs) // the next page takes their memory
-	paged.KeepElements(l.store, &l.cached.deposits)
-	l.cached, l.cachedNumber, l.last = l.last, number, eventPage{l.cached.runs[:0], l.cached.deposits[:0]}
+	l.cached, l.cachedNumber, l.last = l.last, number, l.last.alike()
 	if number >= RetainedEvents/eventsInPage {
 		l.store.Delete(eventKey(number - RetainedEvents/eventsInPage))
 	}

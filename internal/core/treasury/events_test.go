@@ -11,7 +11,7 @@ import (
 
 func TestOldEventsExpire(t *testing.T) {
 	tr := newTreasury(memstore.New().State, chartertest.New(5, 7).Charter)
-	tr.group.events.add(outcome, 1, RetainedEvents+3*eventsInPage+5)
+	tr.group().events.add(outcome, 1, RetainedEvents+3*eventsInPage+5)
 	oldest := tr.Cursor() - RetainedEvents
 	if _, next, err := tr.Events(oldest, tr.Cursor(), Filter{Deposits: true}, 1); err != nil || next <= oldest || next == tr.Cursor() {
 		t.Errorf("a read from the oldest cursor, %d, ends at %d: %v", oldest, next, err)

@@ -24,8 +24,8 @@ var shortOf = [reasons]request.Code{
 // Holdup says why the next request to be planned has to wait, or returns "" if none does.
 func (t *Treasury) Holdup() string {
 	for _, why := range served {
-		if t.account.backlog.lines[why].Len() > 0 {
-			return t.account.explainLine(why)
+		if t.account().backlog.lines[why].Len() > 0 {
+			return t.account().explainLine(why)
 		}
 	}
 	return ""

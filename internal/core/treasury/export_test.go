@@ -8,7 +8,7 @@ import (
 
 // CheckLines compares the lines with what the records say, the naive way.
 func (t *Treasury) CheckLines() error {
-	a := &t.account
+	a := t.account()
 	waiting := map[uint64]record{}
 	for number := range a.records.count {
 		if r := a.records.get(number + 1); r.refusal == "" && r.reason() != planned && r.reason() != cancelled {

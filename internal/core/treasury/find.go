@@ -12,7 +12,7 @@ import (
 )
 
 // KeepFilters has the id index keep its filters in c. That changes no answer, and only c runs in the background.
-func (t *Treasury) KeepFilters(c *ids.Cache) { t.group.records.ids.Use(c) }
+func (t *Treasury) KeepFilters(c *ids.Cache) { t.group().records.ids.Use(c) }
 
 // IndexesIDs reports whether a key of the state is one of the id index.
 func IndexesIDs(key string) bool { return key != "" && key[0] == spaceIDs }
@@ -20,13 +20,13 @@ func IndexesIDs(key string) bool { return key != "" && key[0] == spaceIDs }
 // Expect starts any reads that a payload's ids will need, and doesn't wait for them. If it is called when a block
 // arrives, the disk works while the block is being ordered. It changes nothing.
 func (t *Treasury) Expect(p *Payload) {
-	if !t.group.records.ids.OnDisk() {
+	if !t.group().records.ids.OnDisk() {
 		return
 	}
 	var all []uint64
 	for _, batch := range p.Batches {
-		name, known := t.account.rules.Policy().Requester(batch.Key[:])
-		requester, _ := t.account.rules.Number(name)
+		name, known := t.account().rules.Policy().Requester(batch.Key[:])
+		requester, _ := t.account().rules.Number(name)
 		if !known {
 			continue
 		}
@@ -35,7 +35,7 @@ func (t *Treasury) Expect(p *Payload) {
 			all = append(all, hashes[:len(items)]...)
 		}
 	}
-	t.group.records.ids.Expect(all...)
+	t.group().records.ids.Expect(all...)
 }
 
 // find returns the record of an id. The record itself settles whether it is the same id, so

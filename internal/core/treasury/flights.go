@@ -36,7 +36,6 @@ func (k kind) merges() bool { return k == kindConsolidation || k == kindSweep }
 // Every step that a template takes finds it out of the cache. So what most of them read comes first.
 type flight struct {
 	txid   bitcoin.TxID
-	spent  uint64  // the outputs that later templates spend, counted from [flight.firstOwn]
 	payees []payee // by vout, and ascending
 	payee  [1]payee
 
@@ -57,18 +56,21 @@ type payee struct {
 
 // A flightPage holds consecutive templates. It is dropped when it is full and all are confirmed.
 type flightPage struct {
-	first uint64
-	flightMarks
-	hashes  [flightsInPage]uint64 // of the txids, for [txidIndex]; here it needn't fetch each flight from memory
-	flights [flightsInPage]flight
-}
+	box         *paged.Box[flightPage] // which it is in
+	*flightList `state:"shared"`
 
-type flightMarks struct {
+	first                uint64
 	submitted, confirmed uint64
-	spentFrom            uint64 // those of which some output is spent
 	oldest               uint64 // the lowest request number
 	changed              bool
 	seen                 [charter.MaxSize]uint64 // by author: those it reported in the mempool
+	spent                [flightsInPage]uint64   // the outputs that later templates spend, counted from [flight.firstOwn]
+}
+
+// A flightList only grows. What lies past [flights.next] is left over from a trial.
+type flightList struct {
+	hashes  [flightsInPage]uint64 // of the txids, for [txidIndex]; here it needn't fetch each flight from memory
+	flights [flightsInPage]flight
 }
 
 // flights holds all unconfirmed templates in memory. flightstore.go keeps them on disk too.
@@ -78,17 +80,16 @@ type flights struct {
 	count    uint64
 	requests uint64          // that they pay
 	paid     uint64          // the requests of all confirmed templates
-	pages    []*flightPage   // ascending
-	order    []uint64        // the first template of each
-	ids      strings.Builder // where the newest payees' ids are
-	byID     txidIndex
-	changed  []*flightPage
-	nextSave uint64 // the first template that is not on disk
+	pages    []*flightPage   `state:"shared"` // ascending
+	order    []uint64        `state:"shared"` // the first template of each
+	ids      strings.Builder `state:"shared"` // where the newest payees' ids are
+	changed  []*flightPage   `state:"shared"`
+	nextSave uint64          // the first template that is not on disk
 }
 
 // Template returns a template that is planned and not yet confirmed. Any goroutine may read it.
 func (t *Treasury) Template(n uint64) (*bitcoin.Template, bool) {
-	if f := t.group.flights.get(n); f != nil {
+	if f := t.group().flights.get(n); f != nil {
 		return &f.Template, true
 	}
 	return nil, false
@@ -96,7 +97,7 @@ func (t *Treasury) Template(n uint64) (*bitcoin.Template, bool) {
 
 // TemplateID returns the txid of a template that is planned and not yet confirmed.
 func (t *Treasury) TemplateID(n uint64) (bitcoin.TxID, bool) {
-	if f := t.group.flights.get(n); f != nil {
+	if f := t.group().flights.get(n); f != nil {
 		return f.txid, true
 	}
 	return bitcoin.TxID{}, false
@@ -104,19 +105,19 @@ func (t *Treasury) TemplateID(n uint64) (bitcoin.TxID, bool) {
 
 // Confirmed reports whether the order has applied an entry of the ledger that confirms a template.
 func (t *Treasury) Confirmed(n uint64) bool {
-	return n < t.group.flights.next && t.group.flights.get(n) == nil
+	return n < t.group().flights.next && t.group().flights.get(n) == nil
 }
 
 // TemplateByID undoes [Treasury.TemplateID].
 func (t *Treasury) TemplateByID(txid bitcoin.TxID) (n uint64, ok bool) {
-	return t.group.flights.byID.find(&t.group.flights, txid)
+	return t.byID.find(&t.group().flights, txid)
 }
 
 // InFlight yields the templates that are planned and not yet confirmed, in ascending order.
 // Don't apply an epoch meanwhile.
 func (t *Treasury) InFlight() iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		for p, members := range t.group.flights.pagesOf(Span{0, t.group.flights.next}) {
+		for p, members := range t.group().flights.pagesOf(Span{0, t.group().flights.next}) {
 			for i := range uint64(flightsInPage) {
 				if (members&^p.confirmed)>>i&1 == 1 && !yield(p.first+i) {
 					return
@@ -165,16 +166,17 @@ func (fs *flights) isSubmitted(n uint64) bool { return fs.page(n).submitted>>(n%
 func (fs *flights) build(n uint64, k kind, requests []record, inputs []bitcoin.Coin, script []byte, own []bitcoin.Amount) *flight {
 	p := fs.page(n)
 	if p == nil {
-		p = &flightPage{first: n, flightMarks: flightMarks{oldest: math.MaxUint64}}
+		box := paged.NewBox[flightPage](fs.store)
+		p = box.Get()
+		p.box, p.flightList, p.first, p.oldest = box, new(flightList), n, math.MaxUint64
 		fs.pages, fs.order = append(fs.pages, p), append(fs.order, n)
 	}
 	f := &p.flights[n%flightsInPage]
-	paged.Keep(fs.store, f)
-	paged.Keep(fs.store, &p.oldest)
+	*f = flight{}
 	f.kind, f.Inputs, f.Outputs = k, append(f.input[:0], inputs...), slices.Grow(f.outputs[:0], len(requests)+len(own))
 	if len(requests) > 0 {
 		f.addPayees(requests, &fs.ids)
-		p.oldest = min(p.oldest, requests[0].number)
+		p.box.Get().oldest = min(p.oldest, requests[0].number)
 	}
 	for _, amount := range own {
 		f.Outputs = append(f.Outputs, bitcoin.Output{Script: script, Amount: amount})
@@ -230,17 +232,23 @@ func (fs *flights) remove(n uint64) {
 	fs.change(p)
 	p.confirmed |= 1 << (n % flightsInPage)
 	if p.done() {
-		paged.KeepElements(fs.store, &fs.pages)
-		paged.KeepElements(fs.store, &fs.order)
 		i, _ := fs.search(n)
-		fs.pages, fs.order = slices.Delete(fs.pages, i, i+1), slices.Delete(fs.order, i, i+1)
+		fs.pages, fs.order = without(fs.pages, i), without(fs.order, i)
+		p.flightList = nil // the lists' memory may keep the page for a while
 	}
+}
+
+// without leaves list as it is, since a trial shares it. Mostly the first goes.
+func without[T any](list []T, i int) []T {
+	if i == 0 {
+		return list[1:]
+	}
+	return slices.Concat(list[:i], list[i+1:])
 }
 
 // change comes before any change to a page's marks.
 func (fs *flights) change(p *flightPage) {
-	paged.Keep(fs.store, &p.flightMarks)
-	if !p.changed {
+	if !p.box.Get().changed {
 		p.changed, fs.changed = true, append(fs.changed, p)
 	}
 }
@@ -284,7 +292,7 @@ func outputRef(template uint64, output int) pool.Ref {
 func (fs *flights) Unspent(ref pool.Ref) bool {
 	n := uint64(ref / maxOutputs)
 	p := fs.page(n)
-	return p != nil && p.confirmed>>(n%flightsInPage)&1 == 0 && p.spent(n%flightsInPage)>>(ref%maxOutputs)&1 == 0
+	return p != nil && p.confirmed>>(n%flightsInPage)&1 == 0 && p.spent[n%flightsInPage]>>(ref%maxOutputs)&1 == 0
 }
 
 // Oldest implements [pool.Outputs].
@@ -301,9 +309,7 @@ func (fs *flights) Spend(ref pool.Ref) bitcoin.Coin {
 	f := fs.get(n)
 	p := fs.page(n)
 	fs.change(p)
-	paged.Keep(fs.store, &f.spent)
-	p.spentFrom |= 1 << (n % flightsInPage)
-	f.spent |= 1 << (ref % maxOutputs)
+	p.spent[n%flightsInPage] |= 1 << (ref % maxOutputs)
 	return f.coin(int(ref % maxOutputs))
 }
 
@@ -314,14 +320,6 @@ func (f *flight) coin(output int) bitcoin.Coin {
 
 func (p *flightPage) setTxID(i int, txid bitcoin.TxID) {
 	p.flights[i].txid, p.hashes[i] = txid, hashTxID(&txid)
-}
-
-// spent returns [flight.spent], mostly without reading the flight.
-func (p *flightPage) spent(i uint64) uint64 {
-	if p.spentFrom>>i&1 == 0 {
-		return 0
-	}
-	return p.flights[i].spent
 }
 
 func (p *flightPage) done() bool { return p.confirmed == math.MaxUint64 }

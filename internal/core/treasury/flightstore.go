@@ -39,9 +39,7 @@ func (fs *flights) save(dst []byte, members int) []byte {
 		}
 		marks := appendNumbers(make([]byte, 0, 256), p.submitted, p.confirmed)
 		marks = appendNumbers(marks, p.seen[:members]...)
-		for i := range held {
-			marks = appendNumbers(marks, p.spent(uint64(i)))
-		}
+		marks = appendNumbers(marks, p.spent[:len(held)]...)
 		fs.store.Set(marksKey(p.first), marks)
 	}
 	clear(fs.changed)
@@ -80,7 +78,7 @@ func (f *flight) appendRequests(dst []byte) []byte {
 
 // loadFlights needs all else to be loaded.
 func (t *Treasury) loadFlights(head *codec.Reader) {
-	fs := &t.group.flights
+	fs := &t.group().flights
 	fs.nextSave = fs.next
 	for _, pages := range readSpans(head, head.Len()) {
 		for page := pages.From; page < pages.To; page++ {
@@ -93,7 +91,7 @@ func (t *Treasury) loadFlights(head *codec.Reader) {
 	}
 	for n := range t.InFlight() {
 		fs.enter(fs.get(n))
-		t.account.resume(n, fs.get(n))
+		t.account().resume(n, fs.get(n))
 	}
 }
 
@@ -103,16 +101,14 @@ func (t *Treasury) loadFlightPage(s Span) {
 			t.readTemplate(r, n)
 		}
 	})
-	p := t.group.flights.page(s.From)
+	p := t.group().flights.page(s.From)
 	t.store.Read(marksKey(s.From), func(r *codec.Reader) {
 		p.submitted, p.confirmed = r.Uvarint(), r.Uvarint()
 		for author := range t.charter.Size() {
 			p.seen[author] = r.Uvarint()
 		}
 		for i := range s.To - s.From {
-			if p.flights[i].spent = r.Uvarint(); p.flights[i].spent != 0 {
-				p.spentFrom |= 1 << i
-			}
+			p.spent[i] = r.Uvarint()
 		}
 	})
 }
@@ -123,16 +119,16 @@ func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
 	var last uint64
 	for range r.Count(charter.MaxShare, 1) {
 		step := r.Uvarint()
-		if step == 0 || step > t.group.records.count-last {
+		if step == 0 || step > t.group().records.count-last {
 			r.Fail("template %d pays no request after %d", n, last)
 			break
 		}
 		last += step
-		requests = append(requests, t.group.records.get(last))
+		requests = append(requests, t.group().records.get(last))
 	}
-	f := t.group.flights.build(n, k, requests, bitcoin.ReadCoins(r, wallet.MaxInputs), t.account.scriptFor(k), readList(r, maxOutputs, 1, bitcoin.ReadSum))
+	f := t.group().flights.build(n, k, requests, bitcoin.ReadCoins(r, wallet.MaxInputs), t.account().scriptFor(k), readList(r, maxOutputs, 1, bitcoin.ReadSum))
 	f.Sequence, f.LockTime = sequence, lockTime
-	t.group.flights.page(n).setTxID(int(n%flightsInPage), f.ID())
+	t.group().flights.page(n).setTxID(int(n%flightsInPage), f.ID())
 	for vout, paid := range requests {
 		if paid.refusal != "" || paid.txid() != f.txid || paid.vout() != uint32(vout) {
 			r.Fail("template %d is not the one that request %d records", n, paid.number)

@@ -14,30 +14,20 @@ type foreseen struct {
 }
 
 // Foresee returns what [Treasury.Vote] would be after the next epoch, if that had these inputs, and
-// leaves the treasury as it was. It reports false for a few rare kinds of epoch, and if the disk fails.
+// leaves the treasury as it was. It reports false for an epoch that begins a later plan or fills the
+// table of ids, and if the disk fails.
 //
-// It runs the very code of [Treasury.Apply] as a trial: see [paged.Store.Try]. Plain fields and the small
-// lists are kept here. Any other change to memory must first say how it is undone.
+// It runs the very code of [Treasury.Apply] as a trial: see [paged.Store.Try]. All state is in boxes, so no
+// step needs to know of that.
 //
 // If Apply next gets the same inputs, with the very same payloads, it only redoes the trial's changes.
 func (t *Treasury) Foresee(epoch uint64, in []Input) (vote Vote, ok bool) {
-	if t.failed != nil || t.group.gate.version != t.group.gate.agreed {
+	if t.failed != nil || t.group().gate.version != t.group().gate.agreed {
 		return vote, false
 	}
 	defer paged.Catch(&t.failed)
-	s := t.store
 	var out Outcome
-	ok = s.Try(func() {
-		paged.Keep(s, t)
-		paged.KeepElements(s, &t.group.gate.speaks)
-		paged.KeepElements(s, &t.group.market.heard)
-		paged.KeepElements(s, &t.group.market.clocks)
-		paged.KeepElements(s, &t.group.market.rates)
-		paged.KeepElements(s, &t.group.chain.marks)
-		paged.KeepElements(s, &t.group.chain.votes)
-		paged.KeepElements(s, &t.group.doubts.authors)
-		paged.Keep(s, t.account.pool)
-		t.account.rules.Keep()
+	ok = t.store.Try(func() {
 		out = t.apply(epoch, in)
 		vote = t.Vote()
 	})
@@ -47,10 +37,9 @@ func (t *Treasury) Foresee(epoch uint64, in []Input) (vote Vote, ok bool) {
 
 // redo applies an epoch if it is the one that was foreseen, and nothing has changed since.
 func (t *Treasury) redo(epoch uint64, in []Input) (out Outcome, ok bool) {
-	// Reads change the index of txids in place, so the trial's copy of it is out of date.
-	last, byID := t.foreseen, t.group.flights.byID
+	last := t.foreseen
 	ok = last.epoch == epoch && slices.Equal(last.in, in) && t.store.Redo()
-	t.foreseen, t.group.flights.byID = foreseen{}, byID
+	t.foreseen = foreseen{}
 	return last.out, ok
 }
 

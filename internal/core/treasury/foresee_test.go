@@ -1,9 +1,12 @@
 package treasury_test
 
 import (
+	"errors"
 	"fmt"
 	"hash/maphash"
+	"maps"
 	"reflect"
+	"slices"
 	"sync"
 	"testing"
 
@@ -54,10 +57,63 @@ func TestTrialsLeaveNoTraceInABusyTreasury(t *testing.T) {
 	}
 }
 
-// untracked names the fields that a trial may leave changed: caches, scratch space, and the disk.
+// The saga meets every rule of the plan. Its twin tries right and wrong epochs, reads, flushes and reopens at random.
+func TestTrialsFlushesAndReopeningsChangeNothing(t *testing.T) {
+	for seed := range uint64(*seeds / 10) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, twin := newSaga(seed), newSaga(seed)
+			var last []treasury.Input
+			for s.SubmitAfter = 12; s.Epoch < 600; {
+				s.rob()
+				s.govern()
+				s.request()
+				s.demand()
+				s.end(seed)
+				in := s.Next()
+				out := s.Run(in)
+				twin.Next()
+				twin.disturb(t, in, slices.Concat(in[s.rng.IntN(len(in)):], last))
+				if !reflect.DeepEqual(twin.Run(in), out) || twin.Vote() != s.Vote() || twin.Summary() != s.Summary() {
+					t.Fatalf("the twins differ at epoch %d", s.Epoch)
+				}
+				if last = in; s.Epoch%50 == 0 {
+					check(errors.Join(s.Flush(nil), twin.Flush(nil), twin.CheckLines()))
+					if !maps.Equal(dump(t, s.KV), dump(t, twin.KV)) {
+						t.Fatalf("the stores differ at epoch %d", s.Epoch)
+					}
+				}
+			}
+		})
+	}
+}
+
+func (s *saga) disturb(t *testing.T, right, wrong []treasury.Input) {
+	for range s.rng.IntN(5) {
+		switch s.rng.IntN(10) {
+		case 0:
+			restart(s.World)
+		case 1:
+			check(s.Flush(nil))
+		case 2:
+			readAround(t, s.Treasury, s.rng.IntN(100))
+		case 3:
+			tryUnnoticed(t, s.Treasury, s.Epoch, right)
+		case 4, 5:
+			s.Foresee(s.Epoch, wrong)
+		default:
+			if _, ok := s.Foresee(s.Epoch, right); !ok {
+				t.Fatalf("epoch %d can't be tried", s.Epoch)
+			}
+		}
+	}
+}
+
+// untracked names the fields that a trial may leave changed: caches, scratch space, the disk, and
+// what lies past the end of a list.
 var untracked = map[string]bool{
 	"kv": true, "charter": true, "scratch": true, "pass": true, "trial": true, "foreseen": true,
-	"slots": true, "filters": true, "budget": true, "fetched": true, "starts": true, "back": true,
+	"slots": true, "filters": true, "budget": true, "fetched": true, "back": true, "cache": true, "flightList": true,
 }
 
 // memoryOf hashes all that can be reached from v. It lets no new state escape a trial unnoticed.

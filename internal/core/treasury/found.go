@@ -75,8 +75,8 @@ func (t *Treasury) importCoins(coins Coins, b *store.Batch) error {
 	digest, err := Digest(func(hash func([]bitcoin.Coin) error) error {
 		return coins(func(chunk []bitcoin.Coin) error {
 			for _, c := range chunk {
-				t.account.pool.Deposit(c)
-				t.account.totals.Opening += c.Amount
+				t.account().pool.Deposit(c)
+				t.account().totals.Opening += c.Amount
 			}
 			if count += len(chunk); t.store.Size() >= importBatch {
 				if err := t.store.Flush(b); err != nil {

@@ -20,7 +20,7 @@ type group struct {
 
 // agreement is how far the signers have come together: the epoch, the time, and the outcomes that they have voted for.
 type agreement struct {
-	charter    *charter.Charter
+	charter    *charter.Charter `state:"shared"`
 	epoch      uint64
 	market     market
 	chain      chain

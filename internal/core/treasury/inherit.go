@@ -41,15 +41,15 @@ func (t *Treasury) inherit(file io.Reader, b *store.Batch) error {
 	if err != nil {
 		return err
 	}
-	if err := t.account.rules.Inherit(in.Names); err != nil {
+	if err := t.account().rules.Inherit(in.Names); err != nil {
 		return err
 	}
-	t.account.unassigned.inherit(in.Unassigned)
+	t.account().unassigned.inherit(in.Unassigned)
 	got, err := in.Each(func(r *request.Record) error {
-		if err := t.account.inheritRecord(r); err != nil || r.Number%inheritBatch != 0 {
+		if err := t.account().inheritRecord(r); err != nil || r.Number%inheritBatch != 0 {
 			return err
 		}
-		t.group.records.save()
+		t.group().records.save()
 		defer b.Reset()
 		return t.store.Flush(b)
 	})

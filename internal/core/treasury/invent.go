@@ -37,6 +37,6 @@ func AdoptPast(kv store.KV, c *charter.Charter, count uint64) error {
 	if err != nil {
 		return err
 	}
-	t.group.records.count, t.dirty = count, true
+	t.group().records.count, t.dirty = count, true
 	return t.Flush(nil)
 }

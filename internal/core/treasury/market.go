@@ -133,7 +133,7 @@ func (g *agreement) clocksOf(counts func(member int) bool) rules.Clocks {
 }
 
 // Time returns the group's time.
-func (t *Treasury) Time() time.Time { return time.UnixMilli(t.group.market.now) }
+func (t *Treasury) Time() time.Time { return time.UnixMilli(t.group().market.now) }
 
 func (m *market) append(dst []byte) []byte {
 	for i := range m.clocks {

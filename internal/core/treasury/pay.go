@@ -5,7 +5,6 @@ import (
 	"math/bits"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/pool"
 	"quorate/internal/core/treasury/tag"
 	"quorate/internal/crypto/shalanes"
@@ -65,7 +64,7 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 		f.Sequence = a.tagOf(requests)
 	}
 	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
-	for _, amount := range a.unspentOutputs(f) {
+	for _, amount := range a.unspentOutputs(n, f) {
 		a.pool.Plan(amount)
 		kept += amount
 	}
@@ -106,7 +105,6 @@ func (g *group) nameTemplates(planned Span) {
 	for p, members := range g.flights.pagesOf(planned) {
 		first := bits.TrailingZeros64(members)
 		flights := p.flights[first:bits.Len64(members)]
-		paged.Keep(g.flights.store, &p.hashes)
 		txids := room[:len(flights)]
 		shalanes.SumTwice(txids, func(b []byte, i int) []byte { return flights[i].AppendUnsigned(b) })
 		for i := range flights {

@@ -18,40 +18,40 @@ const scanBudget = 4096
 // may be shown once [Treasury.Vote] is committed.
 func (t *Treasury) Lookup(requester, id string) (found request.Record, err error) {
 	defer paged.Catch(&err)
-	n, known := t.account.rules.Number(requester)
+	n, known := t.account().rules.Number(requester)
 	if !known {
 		return request.Record{Requester: requester, ID: id}, nil
 	}
-	if r, ok := t.group.records.find(hashID(n, id), n, id); ok && t.account.inDoubt(r) {
+	if r, ok := t.group().records.find(hashID(n, id), n, id); ok && t.account().inDoubt(r) {
 		return request.Record{Requester: requester, ID: id, Ambiguous: errUnassigned}, nil
 	} else if ok {
-		return t.account.describe(r, id), nil
+		return t.account().describe(r, id), nil
 	}
-	return t.account.lookUpRenamed(n, id), nil
+	return t.account().lookUpRenamed(n, id), nil
 }
 
 // Requests returns how many requests are recorded. They are numbered from 1.
-func (t *Treasury) Requests() uint64 { return t.group.records.count }
+func (t *Treasury) Requests() uint64 { return t.group().records.count }
 
 // Refusals returns how many requests are recorded as refused.
-func (t *Treasury) Refusals() uint64 { return t.account.totals.Refused }
+func (t *Treasury) Refusals() uint64 { return t.account().totals.Refused }
 
 // Request is like [Treasury.Lookup], by number.
 func (t *Treasury) Request(number uint64) (found request.Record, err error) {
 	defer paged.Catch(&err)
-	if number == 0 || number > t.group.records.count {
+	if number == 0 || number > t.group().records.count {
 		return found, nil
 	}
-	r := t.group.records.get(number)
-	return t.account.describe(r, string(r.id)), nil
+	r := t.group().records.get(number)
+	return t.account().describe(r, string(r.id)), nil
 }
 
 // OutcomeLeaves sets leaves to those of the requests after a number, in the chain of outcomes.
 func (t *Treasury) OutcomeLeaves(leaves []receipt.Hash, after uint64) (err error) {
 	defer paged.Catch(&err)
 	shalanes.Sum(leaves, func(b []byte, i int) []byte {
-		r := t.group.records.get(after + 1 + uint64(i))
-		fact := receipt.Fact{Number: r.number, Amount: int64(r.amount), Requester: t.account.rules.Name(r.requester), Script: r.script, Refusal: string(r.refusal)}
+		r := t.group().records.get(after + 1 + uint64(i))
+		fact := receipt.Fact{Number: r.number, Amount: int64(r.amount), Requester: t.account().rules.Name(r.requester), Script: r.script, Refusal: string(r.refusal)}
 		return fact.AppendWithID(b, receipt.Outcomes, r.id)
 	})
 	return nil
@@ -63,17 +63,17 @@ func (t *Treasury) OutcomeLeaves(leaves []receipt.Hash, after uint64) (err error
 func (t *Treasury) List(requester string, status request.Status, after uint64, limit int) (page []request.Record, next uint64, more bool, err error) {
 	defer paged.Catch(&err)
 	next = after
-	candidate := t.account.candidates(status)
-	for budget := scanBudget; next < t.group.records.count && len(page) < limit && budget > 0; budget-- {
-		if next = candidate(next + 1); next > t.group.records.count {
-			return page, t.group.records.count, false, nil
+	candidate := t.account().candidates(status)
+	for budget := scanBudget; next < t.group().records.count && len(page) < limit && budget > 0; budget-- {
+		if next = candidate(next + 1); next > t.group().records.count {
+			return page, t.group().records.count, false, nil
 		}
-		r := t.group.records.get(next)
-		if (requester == "" || requester == t.account.rules.Name(r.requester)) && (status == request.Unknown || status == t.account.status(r)) {
-			page = append(page, t.account.describe(r, string(r.id)))
+		r := t.group().records.get(next)
+		if (requester == "" || requester == t.account().rules.Name(r.requester)) && (status == request.Unknown || status == t.account().status(r)) {
+			page = append(page, t.account().describe(r, string(r.id)))
 		}
 	}
-	return page, next, next < t.group.records.count, nil
+	return page, next, next < t.group().records.count, nil
 }
 
 // candidates returns a function that gives the first number, from one on, whose request may have a status.
@@ -100,24 +100,24 @@ func (a *account) candidates(status request.Status) func(from uint64) uint64 {
 // Payment returns the request that an output of a template in flight pays, without reading the disk. It
 // has the txid whatever its status. An output to the treasury alone has no request.
 func (t *Treasury) Payment(n uint64, vout uint32) (request.Record, bool) {
-	f := t.group.flights.get(n)
+	f := t.group().flights.get(n)
 	if f == nil || int(vout) >= len(f.payees) {
 		return request.Record{}, false
 	}
 	return request.Record{
-		Number: f.payees[vout].request, Requester: t.account.rules.Name(f.requester), ID: f.payees[vout].id,
-		Script: f.Outputs[vout].Script, Amount: f.Outputs[vout].Amount, Status: t.account.templateStatus(n), TxID: f.txid, Vout: vout,
+		Number: f.payees[vout].request, Requester: t.account().rules.Name(f.requester), ID: f.payees[vout].id,
+		Script: f.Outputs[vout].Script, Amount: f.Outputs[vout].Amount, Status: t.account().templateStatus(n), TxID: f.txid, Vout: vout,
 	}, true
 }
 
 // AppendPayment appends the fact of [Treasury.Payment] for the chain of confirmations.
 func (t *Treasury) AppendPayment(dst []byte, n uint64, vout uint32) ([]byte, bool) {
-	f := t.group.flights.get(n)
+	f := t.group().flights.get(n)
 	if f == nil || int(vout) >= len(f.payees) {
 		return dst, false
 	}
 	fact := receipt.Fact{
-		Number: f.payees[vout].request, Requester: t.account.rules.Name(f.requester), ID: f.payees[vout].id,
+		Number: f.payees[vout].request, Requester: t.account().rules.Name(f.requester), ID: f.payees[vout].id,
 		Script: f.Outputs[vout].Script, Amount: int64(f.Outputs[vout].Amount), TxID: f.txid, Vout: vout,
 	}
 	return fact.Append(dst, receipt.Confirmations), true
@@ -126,7 +126,7 @@ func (t *Treasury) AppendPayment(dst []byte, n uint64, vout uint32) ([]byte, boo
 // Pays yields the vout and the number of each request that a template in flight pays, in ascending order.
 func (t *Treasury) Pays(n uint64) iter.Seq2[uint32, uint64] {
 	return func(yield func(uint32, uint64) bool) {
-		if f := t.group.flights.get(n); f != nil {
+		if f := t.group().flights.get(n); f != nil {
 			for vout, p := range f.payees {
 				if !yield(uint32(vout), p.request) {
 					return
@@ -138,11 +138,11 @@ func (t *Treasury) Pays(n uint64) iter.Seq2[uint32, uint64] {
 
 // Payer returns for whom a template in flight pays, and how many requests. An internal one pays none.
 func (t *Treasury) Payer(n uint64) (requester string, requests int) {
-	f := t.group.flights.get(n)
+	f := t.group().flights.get(n)
 	if f == nil || f.kind != kindPayment {
 		return "", 0
 	}
-	return t.account.rules.Name(f.requester), len(f.payees)
+	return t.account().rules.Name(f.requester), len(f.payees)
 }
 
 func (a *account) status(r record) request.Status {
@@ -211,18 +211,18 @@ type Rules struct {
 
 // Rules returns the rules in force.
 func (t *Treasury) Rules() Rules {
-	successor, _ := t.account.rules.Successor()
-	return Rules{t.account.rules.Version(), t.account.rules.Paused(), t.account.rules.Policy(), t.account.rules.Pending(t.group.market.now), t.account.rules.Closed(), successor}
+	successor, _ := t.account().rules.Successor()
+	return Rules{t.account().rules.Version(), t.account().rules.Paused(), t.account().rules.Policy(), t.account().rules.Pending(t.group().market.now), t.account().rules.Closed(), successor}
 }
 
 // Policy returns the policy in force, for less work than [Treasury.Rules].
-func (t *Treasury) Policy() *charter.Policy { return t.account.rules.Policy() }
+func (t *Treasury) Policy() *charter.Policy { return t.account().rules.Policy() }
 
 // RulesVersion likewise returns [Rules.Version].
-func (t *Treasury) RulesVersion() uint64 { return t.account.rules.Version() }
+func (t *Treasury) RulesVersion() uint64 { return t.account().rules.Version() }
 
 // Wants reports whether ordering an approval could change anything. It could not if the approval is
 // for an earlier version, has expired, is pointless, renames a key or is counted already.
 func (t *Treasury) Wants(a *charter.Approval) bool {
-	return t.account.rules.Wants(a, t.group.market.now)
+	return t.account().rules.Wants(a, t.group().market.now)
 }

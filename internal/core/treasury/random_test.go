@@ -244,7 +244,7 @@ func (h *history) foresee(in []treasury.Input) {
 	guess := slices.Concat(h.lastEpoch, in[len(in)/2:], in[:len(in)/3])
 	for i := range guess {
 		payload := *guess[i].Payload
-		payload.Approvals, guess[i].Payload = nil, &payload // they would end most trials at once
+		guess[i].Payload = &payload
 		payload.Speaks++
 	}
 	if check {

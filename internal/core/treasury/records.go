@@ -1,6 +1,7 @@
 package treasury
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -25,23 +26,23 @@ const (
 type records struct {
 	store   *paged.Store
 	count   uint64
-	changed map[uint64]*recordPage   // by page number
-	cache   [cachedPages]*recordPage // by page number, wrapping around
+	changed *paged.Table[recordPage] // since the last flush
+	// Pages as they were last flushed, by number, wrapping around. So a trial can only bring in true ones.
+	cache *[cachedPages]*recordPage `state:"shared"`
 
-	ids       *ids.Index
-	lastFound uint64 // the request that the last search for an id found, or 0
+	ids       *ids.Index `state:"shared"` // it undoes its own changes
+	lastFound uint64     // the request that the last search for an id found, or 0
 }
 
 func newRecords(s *paged.Store) records {
-	return records{store: s, changed: map[uint64]*recordPage{}, ids: ids.Open(s, spaceIDs, 0)}
+	return records{store: s, changed: paged.NewTable[recordPage](s), cache: new([cachedPages]*recordPage), ids: ids.Open(s, spaceIDs, 0)}
 }
 
 // A recordPage is kept as it is stored, so a flush encodes nothing and the collector scans nothing.
 type recordPage struct {
-	number  uint64
-	data    []byte
-	starts  [recordsInPage]uint16
-	changed bool
+	number uint64
+	data   []byte
+	starts [recordsInPage]uint16
 }
 
 // A record is stored as its requester, id, script, amount and refusal. If there is no refusal, its
@@ -92,13 +93,12 @@ func (rs *records) add(hash uint64, requester int, key [32]byte, w *request.With
 	number, i := rs.count/recordsInPage, rs.count%recordsInPage
 	if i == 0 {
 		room := 0 // a page is likely to be as large as the one before
-		if last := rs.cache[(number-1)%cachedPages]; last != nil {
+		if last := cmp.Or(rs.changed.Peek(number-1), rs.cache[(number-1)%cachedPages]); last != nil {
 			room = len(last.data) * 9 / 8
 		}
-		rs.cache[number%cachedPages] = &recordPage{number: number, data: make([]byte, 0, room)}
+		*rs.changed.Get(number) = recordPage{number: number, data: make([]byte, 0, room)}
 	}
 	p := rs.change(number)
-	paged.Keep(rs.store, &p.data)
 	p.starts[i] = uint16(len(p.data))
 	b := codec.AppendBytes(codec.AppendBytes(codec.AppendInt(p.data, requester), w.ID), w.Script)
 	b = codec.AppendInt(codec.AppendUvarint(b, uint64(w.Amount)), slices.Index(refusals, refusal))
@@ -167,32 +167,29 @@ func (rs *records) changeProgress(number uint64) *[progressSize]byte {
 		end = int(p.starts[number%recordsInPage])
 	}
 	progress := (*[progressSize]byte)(p.data[end-progressSize:])
-	paged.Keep(rs.store, progress)
 	return progress
 }
 
 func (rs *records) change(number uint64) *recordPage {
-	p := rs.page(number)
-	if !p.changed {
-		paged.Keep(rs.store, &p.changed)
-		paged.KeepEntry(rs.store, rs.changed, number)
-		paged.Keep(rs.store, &p.data)
-		if len(p.data) > 0 { // the store may have kept it
-			p.data = append(make([]byte, 0, cap(p.data)), p.data...)
-		}
-		p.changed, rs.changed[number] = true, p
+	p := rs.changed.Get(number)
+	if p.data == nil {
+		*p = *rs.flushed(number)
+		p.data = append(make([]byte, 0, cap(p.data)), p.data...) // the store may have kept it
 	}
 	return p
 }
 
 func (rs *records) page(number uint64) *recordPage {
+	if p := rs.changed.Peek(number); p != nil {
+		return p
+	}
+	return rs.flushed(number)
+}
+
+func (rs *records) flushed(number uint64) *recordPage {
 	slot := &rs.cache[number%cachedPages]
 	if *slot == nil || (*slot).number != number {
-		p := rs.changed[number]
-		if p == nil {
-			p = rs.read(number)
-		}
-		*slot = p
+		*slot = rs.read(number)
 	}
 	return *slot
 }
@@ -211,11 +208,12 @@ func (rs *records) read(number uint64) *recordPage {
 }
 
 func (rs *records) save() {
-	for number, p := range rs.changed {
+	for number := range rs.changed.Numbers() {
+		p := rs.changed.Peek(number)
 		rs.store.Set(recordKey(number), p.data)
-		p.changed = false
+		rs.cache[number%cachedPages] = p
+		rs.changed.Delete(number)
 	}
-	clear(rs.changed)
 	rs.ids.Save()
 }
 

@@ -3,7 +3,6 @@ package treasury
 import (
 	"cmp"
 	"crypto/sha256"
-	"maps"
 	"math/bits"
 	"slices"
 
@@ -25,11 +24,11 @@ const feedBudget = 16384
 // feed follows the ledger's confirmed entries.
 type feed struct {
 	store    *paged.Store
-	vouchers int               // how many reports must match
-	position uint64            // the last entry applied
-	tallies  map[uint64]*tally // by position, within ReportWindow of it
-	changed  map[uint64]bool   // the tallies that differ from their page
-	more     bool              // the last epoch ran out of budget
+	vouchers int                    // how many reports must match
+	position uint64                 // the last entry applied
+	tallies  *paged.Table[tally]    // by position, within ReportWindow of it
+	changed  *paged.Table[struct{}] // the tallies that differ from their page
+	more     bool                   // the last epoch ran out of budget
 	scratch  []byte
 
 	hash, confirmations [32]byte // as of position
@@ -48,46 +47,34 @@ type claim struct {
 }
 
 // Position returns the position of the last ledger entry that was applied.
-func (t *Treasury) Position() uint64 { return t.group.feed.position }
+func (t *Treasury) Position() uint64 { return t.group().feed.position }
 
 // LedgerHash returns the ledger's hash at [Treasury.Position], or zero if its report had none.
-func (t *Treasury) LedgerHash() [32]byte { return t.group.feed.hash }
+func (t *Treasury) LedgerHash() [32]byte { return t.group().feed.hash }
 
 // Confirmations returns the hash chain over the facts of the entries applied. It starts at the
 // first entry that has facts, and is zero until then.
-func (t *Treasury) Confirmations() [32]byte { return t.group.feed.confirmations }
+func (t *Treasury) Confirmations() [32]byte { return t.group().feed.confirmations }
 
 func newFeed(s *paged.Store, c *charter.Charter) feed {
-	return feed{store: s, vouchers: c.WeakQuorum(), position: c.Opening.Position, tallies: map[uint64]*tally{}, changed: map[uint64]bool{}}
+	return feed{store: s, vouchers: c.WeakQuorum(), position: c.Opening.Position, tallies: paged.NewTable[tally](s), changed: paged.NewTable[struct{}](s)}
 }
 
 func (f *feed) note(author int, r *Report) {
 	if r.Position <= f.position || r.Position-f.position > ReportWindow || !r.wellFormed() {
 		return
 	}
-	tl := f.tallies[r.Position]
-	if tl != nil && tl.vouched {
+	if tl := f.tallies.Peek(r.Position); tl != nil && tl.vouched {
 		return
 	}
-	f.change(f.store, r.Position)
-	if tl == nil {
-		tl = new(tally)
-		f.tallies[r.Position] = tl
-	}
-	paged.Keep(f.store, tl)
-	paged.KeepElements(f.store, &tl.claims)
-	f.scratch = r.append(f.scratch[:0])
-	if tl.add(claim{author, sha256.Sum256(f.scratch)}) >= f.vouchers {
+	f.changed.Get(r.Position)
+	tl := f.tallies.Get(r.Position)
+	entry := r.append(f.scratch)
+	f.scratch = entry[:0]
+	if tl.add(claim{author, sha256.Sum256(entry)}) >= f.vouchers {
 		*tl = tally{vouched: true}
-		f.store.Set(entryKey(r.Position), slices.Clone(f.scratch))
+		f.store.Set(entryKey(r.Position), slices.Clone(entry))
 	}
-}
-
-// change comes before any change to a position's tally.
-func (f *feed) change(s *paged.Store, position uint64) {
-	paged.KeepEntry(s, f.tallies, position)
-	paged.KeepEntry(s, f.changed, position)
-	f.changed[position] = true
 }
 
 // wellFormed reports whether r could be an entry of the ledger's feed.
@@ -115,11 +102,11 @@ func (tl *tally) add(c claim) (matching int) {
 
 // followFeed applies the entries whose turn has come.
 func (t *Treasury) followFeed(out *Outcome) {
-	f := &t.group.feed
+	f := &t.group().feed
 	f.more = false
 	for budget := feedBudget; ; {
 		next := f.position + 1
-		if tl := f.tallies[next]; tl == nil || !tl.vouched {
+		if tl := f.tallies.Peek(next); tl == nil || !tl.vouched {
 			return
 		}
 		if f.more = budget <= 0; f.more {
@@ -132,8 +119,8 @@ func (t *Treasury) followFeed(out *Outcome) {
 		}
 		budget -= t.applyEntry(&entry, out)
 		t.store.Delete(entryKey(next))
-		f.change(t.store, next)
-		delete(f.tallies, next)
+		f.changed.Get(next)
+		f.tallies.Delete(next)
 		f.position, f.hash = next, entry.Hash
 		if entry.Facts != [32]byte{} || f.confirmations != [32]byte{} {
 			f.confirmations = receipt.Link(f.confirmations, next, entry.Facts)
@@ -148,7 +135,7 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 		events += int(s.To - s.From)
 		applied.Requests = slices.Grow(applied.Requests, int(s.To-s.From))
 		// This comes first and alone, so that the waits for the flights' memory overlap.
-		for p, members := range t.group.flights.pagesOf(Span{s.From, min(s.To, t.group.flights.next)}) {
+		for p, members := range t.group().flights.pagesOf(Span{s.From, min(s.To, t.group().flights.next)}) {
 			for members &^= p.confirmed; members != 0; members &= members - 1 {
 				for _, paid := range p.flights[bits.TrailingZeros64(members)].payees {
 					applied.Requests = append(applied.Requests, paid.request)
@@ -156,17 +143,17 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 			}
 		}
 		for n := s.From; n < s.To; n++ {
-			f := t.group.flights.get(n)
+			f := t.group().flights.get(n)
 			if f == nil {
 				continue
 			}
 			events += max(len(f.payees)-1, 0)
-			t.account.confirm(n, f)
+			t.account().confirm(n, f)
 			out.Confirmed = AddToSpans(out.Confirmed, n)
 		}
 	}
 	for c := range entry.Deposits.All() {
-		t.account.deposit(c)
+		t.account().deposit(c)
 	}
 	out.Entries = append(out.Entries, applied)
 	return events + entry.Deposits.Len()
@@ -181,11 +168,11 @@ func (t *Treasury) noteSubmitted(author int, spans []Span) {
 	}
 	var end uint64
 	for _, s := range spans {
-		s = Span{max(s.From, end), min(s.To, t.group.flights.next)}
+		s = Span{max(s.From, end), min(s.To, t.group().flights.next)}
 		end = max(end, s.To)
-		for p, members := range t.group.flights.pagesOf(s) {
+		for p, members := range t.group().flights.pagesOf(s) {
 			if news := members &^ (p.seen[author] | p.submitted | p.confirmed); news != 0 {
-				t.group.flights.change(p)
+				t.group().flights.change(p)
 				p.seen[author] |= news
 				t.submitVouched(p, news)
 			}
@@ -196,9 +183,9 @@ func (t *Treasury) noteSubmitted(author int, spans []Span) {
 // followVotes makes known that templates are committed, and acts on the reports that were waiting for that.
 func (t *Treasury) followVotes(s Span) {
 	for n := s.From; n < s.To; n++ {
-		t.account.commit(t.group.flights.get(n))
+		t.account().commit(t.group().flights.get(n))
 	}
-	for p, members := range t.group.flights.pagesOf(s) {
+	for p, members := range t.group().flights.pagesOf(s) {
 		t.submitVouched(p, members)
 	}
 }
@@ -208,9 +195,9 @@ func (t *Treasury) submitVouched(p *flightPage, members uint64) {
 	members &= p.members(Span{0, t.Committed().Templates}) & p.seenBy(t.charter.WeakQuorum())
 	for ; members != 0; members &= members - 1 {
 		i := bits.TrailingZeros64(members)
-		t.group.flights.change(p)
+		t.group().flights.change(p)
 		p.submitted |= 1 << i
-		t.account.submit(p.first+uint64(i), &p.flights[i])
+		t.account().submit(p.first+uint64(i), &p.flights[i])
 	}
 }
 
@@ -218,8 +205,9 @@ func tallyKey(position uint64) paged.Key { return paged.Key{Space: spaceFeed, Pa
 func entryKey(position uint64) paged.Key { return paged.Key{Space: spaceFeed, Part: 1, Page: position} }
 
 func (f *feed) save(dst []byte) []byte {
-	for position := range f.changed {
-		tl := f.tallies[position]
+	for position := range f.changed.Numbers() {
+		f.changed.Delete(position)
+		tl := f.tallies.Peek(position)
 		if tl == nil {
 			f.store.Delete(tallyKey(position))
 			continue
@@ -230,9 +218,8 @@ func (f *feed) save(dst []byte) []byte {
 		}
 		f.store.Set(tallyKey(position), page)
 	}
-	clear(f.changed)
 	var open []Span
-	for _, position := range slices.Sorted(maps.Keys(f.tallies)) {
+	for position := range f.tallies.Numbers() {
 		open = AddToSpans(open, position)
 	}
 	dst = append(append(dst, f.hash[:]...), f.confirmations[:]...)
@@ -246,7 +233,7 @@ func (f *feed) load(head *codec.Reader, members int) {
 	for _, open := range readSpans(head, ReportWindow) {
 		for position := open.From; position < open.To; position++ {
 			f.store.Read(tallyKey(position), func(r *codec.Reader) {
-				f.tallies[position] = &tally{vouched: r.Bool(), claims: readList(r, members, 1, func(r *codec.Reader) claim {
+				*f.tallies.Get(position) = tally{vouched: r.Bool(), claims: readList(r, members, 1, func(r *codec.Reader) claim {
 					c := claim{author: r.Int(members - 1)}
 					r.Fill(c.digest[:])
 					return c

@@ -22,7 +22,7 @@ import (
 const sharedBudget = 4 * planBudget
 
 // ShareUpTo returns the most requests that a template may pay.
-func (t *Treasury) ShareUpTo() int { return t.account.shareUpTo() }
+func (t *Treasury) ShareUpTo() int { return t.account().shareUpTo() }
 
 func (a *account) shareUpTo() int { return max(a.rules.Policy().ShareUpTo, 1) }
 
@@ -169,9 +169,9 @@ func (a *account) gathering() uint64 {
 // GatherEnds reports whether requests are waiting for a block from a member, to say that they have
 // gathered for long enough. It returns when that block is due, by the member's clock, which reads now.
 func (t *Treasury) GatherEnds(member int, now time.Time) (time.Time, bool) {
-	w, wait := &t.account.backlog.timer, t.account.rules.Policy().ShareWait
+	w, wait := &t.account().backlog.timer, t.account().rules.Policy().ShareWait
 	switch {
-	case t.account.gathering() == 0 || w.over>>member&1 == 1:
+	case t.account().gathering() == 0 || w.over>>member&1 == 1:
 		return now, false
 	case w.started>>member&1 == 0 || w.waited(member, now.UnixMilli(), wait):
 		return now, true

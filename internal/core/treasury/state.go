@@ -46,8 +46,9 @@ var (
 // newTreasury returns the state before any coin or epoch.
 func newTreasury(kv store.KV, c *charter.Charter) *Treasury {
 	s := paged.New(kv)
-	t := &Treasury{charter: c, store: s, group: newGroup(s, c)}
-	t.account = newAccount(s, &t.group, wallet.New(c.Wallet()))
+	t := &Treasury{charter: c, store: s, groupBox: paged.NewBox[group](s), accountBox: paged.NewBox[account](s)}
+	*t.group() = newGroup(s, c)
+	*t.account() = newAccount(s, t.group(), wallet.New(c.Wallet()))
 	return t
 }
 
@@ -67,8 +68,8 @@ func Open(kv store.KV, c *charter.Charter) (_ *Treasury, err error) {
 	case err != nil:
 		return nil, err
 	}
-	t.group.load(r)
-	t.store.Read(accountKey, t.account.load)
+	t.group().load(r)
+	t.store.Read(accountKey, t.account().load)
 	t.loadFlights(r)
 	if err := r.Close(); err != nil {
 		paged.Corrupt("the head page: %v", err)
@@ -110,17 +111,16 @@ func (t *Treasury) Flush(extra *store.Batch) error {
 func (t *Treasury) save() {
 	fingerprint := t.charter.Fingerprint()
 	head := append(appendNumbers(make([]byte, 0, 1024), formatVersion), fingerprint[:]...)
-	t.store.Set(headKey, t.group.save(head))
-	t.store.Set(accountKey, t.account.save(nil))
-	if t.dirty = false; t.group.flights.count == 0 && t.account.backlog.waiting == 0 {
+	t.store.Set(headKey, t.group().save(head))
+	t.store.Set(accountKey, t.account().save(nil))
+	if t.dirty = false; t.group().flights.count == 0 && t.account().backlog.waiting == 0 {
 		t.shrink()
 	}
 }
 
 // shrink frees what only a busy treasury needs, since a process may hold hundreds of quiet ones.
 func (t *Treasury) shrink() {
-	t.group.records.keepNewest()
-	t.store.Shrink()
+	t.group().records.keepNewest()
 	t.pass = pass{}
-	t.group.flights.byID, t.group.transcript, t.foreseen = txidIndex{}, nil, foreseen{}
+	t.byID, t.group().transcript, t.foreseen = txidIndex{}, nil, foreseen{}
 }

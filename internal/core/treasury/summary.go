@@ -82,18 +82,18 @@ type Summary struct {
 
 // Summary returns the treasury's figures, without reading the disk.
 func (t *Treasury) Summary() Summary {
-	coins, available := t.account.pool.Total(pool.Confirmed)
-	_, all := t.account.pool.Total(pool.Planned)
-	b := &t.account.backlog
+	coins, available := t.account().pool.Total(pool.Confirmed)
+	_, all := t.account().pool.Total(pool.Planned)
+	b := &t.account().backlog
 	unowed := b.lines[givenUp].amount
 	for _, why := range held {
 		unowed += b.lines[why].amount
 	}
 	return Summary{
-		Epoch: t.group.epoch, Position: t.group.feed.position, Cursor: t.group.events.count, Time: t.Time(), Version: t.group.gate.version,
+		Epoch: t.group().epoch, Position: t.group().feed.position, Cursor: t.group().events.count, Time: t.Time(), Version: t.group().gate.version,
 		Available: available, Pending: all - available, Owed: b.owed, Balance: all - b.owed,
-		Uneconomic: t.account.pool.Uneconomic(), Spendable: t.account.spendable(), Admissible: t.account.admissible(), FeeRate: t.account.rate, Volume: t.account.volume(),
-		Coins: coins, Waiting: b.waiting, InFlight: t.group.flights.count, Totals: t.account.totals,
+		Uneconomic: t.account().pool.Uneconomic(), Spendable: t.account().spendable(), Admissible: t.account().admissible(), FeeRate: t.account().rate, Volume: t.account().volume(),
+		Coins: coins, Waiting: b.waiting, InFlight: t.group().flights.count, Totals: t.account().totals,
 		Held: unowed, HeldRequests: b.held + b.lines[givenUp].Len(),
 	}
 }

@@ -72,28 +72,33 @@ type Treasury struct {
 	charter *charter.Charter
 	store   *paged.Store
 
-	group   group
-	account account
+	// All that an epoch derives is in these.
+	groupBox   *paged.Box[group]
+	accountBox *paged.Box[account]
 
+	byID     txidIndex
 	pass     pass
 	foreseen foreseen
 	dirty    bool  // an epoch was applied since the last flush
 	failed   error // a disk error left an epoch half applied
 }
 
+func (t *Treasury) group() *group     { return t.groupBox.Get() }
+func (t *Treasury) account() *account { return t.accountBox.Get() }
+
 // Apply runs an epoch. Epochs rise from 1, and every signer must apply the same ones.
 //
 // An error that wraps [ErrUpgrade] leaves the treasury as it was. Any other is the disk's: the
 // treasury is then of no further use, and must be opened again.
 func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
-	if epoch <= t.group.epoch {
-		panic(fmt.Sprintf("treasury: epoch %d follows epoch %d", epoch, t.group.epoch))
+	if epoch <= t.group().epoch {
+		panic(fmt.Sprintf("treasury: epoch %d follows epoch %d", epoch, t.group().epoch))
 	}
-	err = t.group.gate.check()
+	err = t.group().gate.check()
 	if err != nil {
 		return out, err
 	}
-	if t.failed == nil {
+	if t.dirty = true; t.failed == nil {
 		func() {
 			defer paged.Catch(&t.failed)
 			var ok bool
@@ -106,35 +111,34 @@ func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
 }
 
 func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
-	t.dirty = true
-	t.followVotes(t.group.begin(epoch, in, t.account.rules.ClockMoved))
-	t.account.runTimer(in)
-	t.account.enactDue()
+	t.followVotes(t.group().begin(epoch, in, t.account().rules.ClockMoved))
+	t.account().runTimer(in)
+	t.account().enactDue()
 	for _, block := range in {
 		t.noteSubmitted(block.Author, block.Payload.Submitted)
 		for i := range block.Payload.Reports {
-			t.group.feed.note(block.Author, &block.Payload.Reports[i])
+			t.group().feed.note(block.Author, &block.Payload.Reports[i])
 		}
-		t.account.takeApprovals(block.Payload.Approvals)
+		t.account().takeApprovals(block.Payload.Approvals)
 	}
-	t.account.advanceRules()
+	t.account().advanceRules()
 	t.followFeed(&out)
-	t.account.setRate()
-	t.account.checkOutlimited()
-	t.account.reviewHeld(len(out.Entries) > 0)
+	t.account().setRate()
+	t.account().checkOutlimited()
+	t.account().reviewHeld(len(out.Entries) > 0)
 	out.Answers = t.admitAll(in)
-	out.Planned.From = t.group.flights.next
-	t.account.plan(&t.pass)
-	out.Planned.To = t.group.flights.next
-	t.group.nameTemplates(out.Planned)
-	t.account.followOutflow()
-	t.group.end()
+	out.Planned.From = t.group().flights.next
+	t.account().plan(&t.pass)
+	out.Planned.To = t.group().flights.next
+	t.group().nameTemplates(out.Planned)
+	t.account().followOutflow()
+	t.group().end()
 	return out
 }
 
 // Busy reports whether the treasury needs more epochs, even if they hold nothing new but votes:
 // an outcome lacks a quorum of ordered votes, work was left over, or a later plan is due.
-func (t *Treasury) Busy() bool { return t.group.busy() || t.account.busy() }
+func (t *Treasury) Busy() bool { return t.group().busy() || t.account().busy() }
 
 // Waiting returns how many admitted requests have no template yet, besides those that are gathering or held.
-func (t *Treasury) Waiting() uint64 { return t.account.backlog.waiting - t.account.gathering() }
+func (t *Treasury) Waiting() uint64 { return t.account().backlog.waiting - t.account().gathering() }

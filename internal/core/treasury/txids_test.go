@@ -12,6 +12,7 @@ func TestTheIndexOfTxidsAgreesWithAListAsFlightsComeAndGo(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	fs := &flights{store: new(paged.Store)}
 	var txids []bitcoin.TxID
+	var byID txidIndex
 	var open []uint64
 	for step := range 600 {
 		for range rng.IntN(1 << rng.IntN(9)) {
@@ -23,7 +24,7 @@ func TestTheIndexOfTxidsAgreesWithAListAsFlightsComeAndGo(t *testing.T) {
 		for left := len(open) - rng.IntN(1+len(open)>>(step/100%2*6)); len(open) > left; open = open[1:] {
 			fs.remove(open[0])
 		}
-		if _, found := fs.byID.find(fs, bitcoin.TxID{}); found {
+		if _, found := byID.find(fs, bitcoin.TxID{}); found {
 			t.Fatal("found a txid that no template has")
 		}
 		first := uint64(rng.IntN(len(txids) + 1))
@@ -31,7 +32,7 @@ func TestTheIndexOfTxidsAgreesWithAListAsFlightsComeAndGo(t *testing.T) {
 			if want >= fs.next {
 				continue
 			}
-			n, found := fs.byID.find(fs, txids[want])
+			n, found := byID.find(fs, txids[want])
 			if found != (fs.get(want) != nil) || found && n != want {
 				t.Fatalf("step %d: template %d is found as %d, %v", step, want, n, found)
 			}

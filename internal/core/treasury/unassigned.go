@@ -28,13 +28,15 @@ var errUnassigned = request.Errorf(request.CodeAmbiguous, "id",
 type unassigned struct {
 	store    *paged.Store
 	pages    uint64
-	contents map[handover.Content]int // how many payments have each
+	contents *paged.Box[map[handover.Content]int] // how many payments have each
 }
 
 func unassignedKey(page uint64) paged.Key { return paged.Key{Space: spaceRules, Part: 20, Page: page} }
 
 func newUnassigned(s *paged.Store) unassigned {
-	return unassigned{store: s, contents: map[handover.Content]int{}}
+	u := unassigned{store: s, contents: paged.NewBox[map[handover.Content]int](s)}
+	*u.contents.Get() = map[handover.Content]int{}
+	return u
 }
 
 func (u *unassigned) inherit(payments []handover.Payment) {
@@ -47,9 +49,10 @@ func (u *unassigned) inherit(payments []handover.Payment) {
 }
 
 func (u *unassigned) load() {
+	contents := *u.contents.Get()
 	for ; u.store.Find(unassignedKey(u.pages)) != nil; u.pages++ {
 		for _, p := range u.page(u.pages) {
-			u.contents[p.Content]++
+			contents[p.Content]++
 		}
 	}
 }
@@ -71,19 +74,21 @@ func (u *unassigned) all() (payments []handover.Payment) {
 }
 
 func (u *unassigned) fits(script []byte, amount bitcoin.Amount) bool {
-	return len(u.contents) > 0 && u.contents[handover.Content{Script: string(script), Amount: amount}] > 0
+	contents := *u.contents.Peek()
+	return len(contents) > 0 && contents[handover.Content{Script: string(script), Amount: amount}] > 0
 }
 
 // remove offers each payment to settle, and drops those for which that reports true.
 func (u *unassigned) remove(settle func(handover.Payment) bool) {
+	contents := *u.contents.Get()
 	for n := range u.pages {
 		var kept []handover.Payment
 		payments := u.page(n)
 		for _, p := range payments {
 			if !settle(p) {
 				kept = append(kept, p)
-			} else if u.contents[p.Content]--; u.contents[p.Content] == 0 {
-				delete(u.contents, p.Content)
+			} else if contents[p.Content]--; contents[p.Content] == 0 {
+				delete(contents, p.Content)
 			}
 		}
 		if len(kept) < len(payments) {
@@ -95,10 +100,10 @@ func (u *unassigned) remove(settle func(handover.Payment) bool) {
 // Unassigned returns a page of the inherited payments that have no id. Pages are numbered from 0, and may be empty.
 func (t *Treasury) Unassigned(page uint64) (payments []handover.Payment, more bool, err error) {
 	defer paged.Catch(&err)
-	if page >= t.account.unassigned.pages {
+	if page >= t.account().unassigned.pages {
 		return nil, false, nil
 	}
-	return t.account.unassigned.page(page), page+1 < t.account.unassigned.pages, nil
+	return t.account().unassigned.page(page), page+1 < t.account().unassigned.pages, nil
 }
 
 // inDoubt reports whether r was inherited with no payment, and fits an unassigned one.

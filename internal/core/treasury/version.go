@@ -51,10 +51,10 @@ func CheckCharter(c *charter.Charter) error {
 }
 
 // Version returns the plan under which the last epoch was applied.
-func (t *Treasury) Version() int { return t.group.gate.version }
+func (t *Treasury) Version() int { return t.group().gate.version }
 
 // Speaks returns the latest plan that a member's program knows, by its last ordered block, or 0 if it has none.
-func (t *Treasury) Speaks(member int) int { return int(t.group.gate.speaks[member]) }
+func (t *Treasury) Speaks(member int) int { return int(t.group().gate.speaks[member]) }
 
 func (g *gate) observe(in []Input) {
 	for _, block := range in {

@@ -27,28 +27,28 @@ type chain struct {
 
 // Vote returns the last epoch that extended the hash chain, and the chain's hash. The chain covers
 // every request with its outcome, conflict, template and change of rules. It starts at epoch 0.
-func (t *Treasury) Vote() Vote { return t.group.vote() }
+func (t *Treasury) Vote() Vote { return t.group().vote() }
 
 func (g *agreement) vote() Vote { return g.chain.marks[len(g.chain.marks)-1].Vote }
 
 // Mark returns the mark of an epoch that extended the chain, from the commit point on.
 func (t *Treasury) Mark(epoch uint64) (Mark, bool) {
-	i, ok := t.group.chain.find(epoch)
+	i, ok := t.group().chain.find(epoch)
 	if !ok {
 		return Mark{}, false
 	}
-	return t.group.chain.marks[i], true
+	return t.group().chain.marks[i], true
 }
 
 // Committed returns the commit point: the last mark that a quorum of ordered votes covers.
-func (t *Treasury) Committed() Mark { return t.group.committed() }
+func (t *Treasury) Committed() Mark { return t.group().committed() }
 
 func (g *agreement) committed() Mark { return g.chain.marks[0] }
 
 // NearlyCommitted returns the last epoch that lacks no more votes than there can be liars. A signer
 // whose state has diverged counts later votes that the others don't, so it may have committed that far.
 func (t *Treasury) NearlyCommitted() uint64 {
-	return charter.NthHighest(t.group.chain.votes, t.charter.Quorum()-t.charter.Liars())
+	return charter.NthHighest(t.group().chain.votes, t.charter.Quorum()-t.charter.Liars())
 }
 
 // countVotes moves the commit point, and returns the templates that it passes.

@@ -162,7 +162,6 @@ func (t *Treasury) save() {
 // shrink frees what only a busy treasury needs, since a process may hold hundreds of quiet ones.
 func (t *Treasury) shrink() {
 	t.records.keepNewest()
-	t.store.Shrink()
 	t.scratch.taken, t.scratch.open = nil, nil
 	t.transcript = nil
 }

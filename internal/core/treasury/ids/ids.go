@@ -149,7 +149,9 @@ func (x *Index) Prefetch(hashes []uint64) {
 func (x *Index) Add(hash uint64) {
 	x.table.add(hash)
 	x.count++
-	paged.KeepSwap(x.store, addition{x: x, hash: hash})
+	if x.store.Trying() {
+		x.store.Note((&addition{x: x, hash: hash}).swap)
+	}
 	if x.count == x.tableStart() {
 		x.store.Abandon()
 		x.seal()
@@ -181,8 +183,7 @@ type addition struct {
 	undone bool
 }
 
-// Swap implements [paged.Swap].
-func (a *addition) Swap() {
+func (a *addition) swap() {
 	if a.undone = !a.undone; a.undone {
 		a.x.table.removeLast()
 		a.x.count--

@@ -1,7 +1,8 @@
 // Package paged is how the treasury's parts keep large structures on disk and little in memory.
 //
 // A [Store] holds back all writes until [Store.Flush], so the disk only ever shows the state after
-// a whole epoch. A [Queue] is a first-in, first-out list in pages on a Store.
+// a whole epoch. A [Queue] is a first-in, first-out list in pages on a Store. State in a [Box]
+// or a [Table] can be changed on trial: see [Store.Try].
 //
 // The treasury can't continue an epoch after a failed read. Rather than return an error through
 // every step of the plan, a read panics with a private type, and each exported entry point turns
@@ -124,7 +125,7 @@ func Decode(k Key, page []byte, decode func(*codec.Reader)) {
 
 // Set writes a page, or removes it if that is nil. The page must never change afterwards.
 func (s *Store) Set(k Key, page []byte) {
-	KeepEntry(s, s.pending, k)
+	keepEntry(s, s.pending, k)
 	s.pending[k] = page
 	s.size += len(page)
 }

@@ -34,20 +34,20 @@ type Format[T any] struct {
 // Pages stay encoded. With hundreds of queues in use, decoded ones would not fit the processor's cache.
 type Queue[T any] struct {
 	store      *Store
-	format     *Format[T]
-	head, tail uint64 // the numbers of the first item and of the next one to be pushed
+	format     *Format[T] `state:"shared"`
+	head, tail uint64     // the numbers of the first item and of the next one to be pushed
 
-	back  []byte // the page that tail falls in, with its number of items out of date
+	back  []byte `state:"shared"` // the page that tail falls in, with its number of items out of date
 	last  T      // of that page
 	dirty bool   // back has changed
 
-	front []byte // the page that head falls in, if that is full
+	front []byte `state:"shared"` // the page that head falls in, if that is full
 	next  uint64 // the items of that page before this number have been read...
 	at    int    // ...and end here
 	first T      // the last that was read
 
 	key   Key
-	ahead [][]byte // the full pages after front
+	ahead [][]byte `state:"shared"` // the full pages after front
 	reads uint64   // how many pages the last read took; it doubles, so a quiet queue stays small
 }
 
@@ -64,7 +64,6 @@ func (q *Queue[T]) Used() bool { return q.tail > 0 }
 
 // Push adds an item at the end.
 func (q *Queue[T]) Push(item T) {
-	Keep(q.store, q)
 	if q.tail%PageItems == 0 {
 		q.back = q.format.Append(append(q.back, 0), item, nil)
 	} else {
@@ -93,7 +92,6 @@ func (q *Queue[T]) Peek() T {
 }
 
 func (q *Queue[T]) readFirst() {
-	Keep(q.store, q)
 	if q.head/PageItems == q.tail/PageItems {
 		q.loadBack()
 	} else if q.front == nil {
@@ -117,7 +115,6 @@ func (q *Queue[T]) readFirst() {
 // Pop removes the first item and returns it. The queue must not be empty.
 func (q *Queue[T]) Pop() T {
 	item := q.Peek()
-	Keep(q.store, q)
 	if q.head%PageItems == PageItems-1 {
 		q.store.Delete(q.keyOf(q.head))
 		q.front = nil
@@ -155,13 +152,12 @@ func (q *Queue[T]) Load(r *codec.Reader) {
 }
 
 func (q *Queue[T]) loadFront() {
-	KeepElements(q.store, &q.ahead)
 	if len(q.ahead) == 0 {
 		q.reads = min(max(2*q.reads, 1), maxReadAhead)
 		q.ahead = q.store.GetRange(q.keyOf(q.head), min(q.reads, q.tail/PageItems-q.head/PageItems))
 	}
 	q.checkCount(q.ahead[0], q.head, PageItems)
-	q.front, q.ahead[0], q.ahead = q.ahead[0], nil, q.ahead[1:]
+	q.front, q.ahead = q.ahead[0], q.ahead[1:]
 }
 
 // loadBack needs the last page to have an item.

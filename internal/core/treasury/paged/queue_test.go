@@ -22,8 +22,10 @@ var numbers = paged.Format[uint64]{
 func TestAQueueMatchesASliceThroughTrials(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	s := paged.New(memstore.New().State)
-	q := paged.NewQueue(s, paged.Key{Space: 1}, &numbers)
+	box := paged.NewBox[paged.Queue[uint64]](s)
+	*box.Get() = paged.NewQueue(s, paged.Key{Space: 1}, &numbers)
 	change := func(want []uint64) []uint64 {
+		q := box.Get()
 		for range rng.IntN(4) * rng.IntN(70) {
 			want = append(want, rng.Uint64())
 			q.Push(want[len(want)-1])

@@ -2,183 +2,91 @@ package paged
 
 import "slices"
 
-// A trial is a change that is taken back, and can then be made again for next to nothing. Whatever changes
-// memory during one first notes that, with [Keep] and its like.
+// A trial is a change that is taken back, and can then be made again for next to nothing. It covers the
+// store's pages, and all state that is in a [Box] or a [Table].
 //
-// Each note is a swap of a place in memory with a copy. Backwards the swaps undo the trial, and forwards
-// they redo it, provided that nothing else has changed those places. So outside a trial a note rules that out.
+// Each change is noted as a swap of a place in memory with a copy. Backwards the swaps undo the trial, and
+// forwards they redo it.
 type trial struct {
 	trying   bool
 	redoable bool
-	undo     []note
-	copies   []swapper // one for each type, which keeps its memory for the next trial
-}
-
-type note struct {
-	swapper
-	index int
-}
-
-type swapper interface {
-	swap(index int)
-	reset()
+	number   uint64 // of the present or last trial, from 1
+	swaps    []func()
 }
 
 type abandoned struct{}
 
 // Try runs change, and then undoes it. It reports false if that called [Store.Abandon].
 func (s *Store) Try(change func()) (whole bool) {
-	s.forget()
-	s.trying, s.redoable = true, true
+	s.Spoil()
+	s.trying, s.redoable, s.number = true, true, s.number+1
 	defer func() {
-		for _, n := range slices.Backward(s.undo) {
-			n.swap(n.index)
+		for _, swap := range slices.Backward(s.swaps) {
+			swap()
 		}
 		s.trying, s.redoable = false, s.redoable && whole
 		if p := recover(); p != nil && p != (abandoned{}) {
 			panic(p)
 		}
 	}()
-	Keep(s, &s.size)
+	keep(s, &s.size)
 	change()
 	return true
 }
 
-// Redo makes the last trial's change for good, and reports whether it could.
+// Redo makes the last trial's change for good, and reports whether it could. The caller must have
+// changed no state since, except what a read caches.
 func (s *Store) Redo() bool {
-	if !s.redoable {
-		return false
+	defer s.Spoil()
+	if s.redoable {
+		for _, swap := range s.swaps {
+			swap()
+		}
 	}
-	for _, n := range s.undo {
-		n.swap(n.index)
-	}
-	s.forget()
-	return true
+	return s.redoable
 }
-
-func (t *trial) forget() {
-	for _, c := range t.copies {
-		c.reset()
-	}
-	t.undo, t.redoable = t.undo[:0], false
-}
-
-// Shrink frees the memory that trials use.
-func (s *Store) Shrink() { s.trial = trial{} }
 
 // Trying reports whether a trial is under way.
 func (s *Store) Trying() bool { return s.trying }
 
-// Spoil rules out redoing the present or last trial. It goes with work that a trial leaves out, and with
-// any change between trials that makes no note.
-func (s *Store) Spoil() { s.redoable = false }
+// Spoil rules out redoing the present or last trial.
+func (s *Store) Spoil() {
+	if s.redoable = false; !s.trying {
+		s.swaps = nil
+	}
+}
 
 // Abandon ends the trial, if there is one, and then doesn't return. It comes before a change that is
-// too rare to be worth undoing.
+// too large to undo.
 func (s *Store) Abandon() {
 	if s.Spoil(); s.trying {
 		panic(abandoned{})
 	}
 }
 
-// noting reports whether a change that is about to be made needs a note.
-func (t *trial) noting() bool {
-	t.redoable = t.redoable && t.trying
-	return t.trying
+// Note adds a swap to the trial that is under way: one call undoes a change, and the next redoes it.
+// It is for a container that is too large for a [Box].
+func (s *Store) Note(swap func()) { s.swaps = append(s.swaps, swap) }
+
+func keep[T any](s *Store, p *T) {
+	other := *p
+	s.Note(func() { *p, other = other, *p })
 }
 
-// A Swap is a change to memory that calling Swap undoes, and calling it again redoes.
-type Swap[T any] interface {
-	*T
-	Swap()
-}
-
-// swaps holds a trial's changes of one type.
-type swaps[T any, P Swap[T]] struct{ list []T }
-
-func (s *swaps[T, P]) swap(index int) { P(&s.list[index]).Swap() }
-
-func (s *swaps[T, P]) reset() {
-	clear(s.list)
-	s.list = s.list[:0]
-}
-
-func swapsOf[T any, P Swap[T]](t *trial) *swaps[T, P] {
-	for _, c := range t.copies {
-		if s, ok := c.(*swaps[T, P]); ok {
-			return s
+// keepEntry comes before a change to one key of a map.
+func keepEntry[K comparable, V any](s *Store, m map[K]V, key K) {
+	if !s.trying {
+		s.Spoil()
+		return
+	}
+	other, present := m[key]
+	s.Note(func() {
+		value, had := m[key]
+		if present {
+			m[key] = other
+		} else {
+			delete(m, key)
 		}
-	}
-	s := new(swaps[T, P])
-	t.copies = append(t.copies, s)
-	return s
-}
-
-// add returns the place for the next change, which is zero.
-func (s *swaps[T, P]) add(t *trial) *T {
-	n := len(s.list)
-	s.list, t.undo = slices.Grow(s.list, 1)[:n+1], append(t.undo, note{s, n})
-	return &s.list[n]
-}
-
-// KeepSwap has a trial undo a change that knows how to be undone.
-func KeepSwap[T any, P Swap[T]](s *Store, change T) {
-	if s.noting() {
-		*swapsOf[T, P](&s.trial).add(&s.trial) = change
-	}
-}
-
-type place[T any] struct {
-	p     *T
-	other T
-}
-
-func (c *place[T]) Swap() { *c.p, c.other = c.other, *c.p }
-
-// Keep has a trial restore *p. That covers appending to a slice in it, but no change to the elements.
-func Keep[T any](s *Store, p *T) {
-	if s.noting() {
-		keep(&s.trial, p)
-	}
-}
-
-func keep[T any](t *trial, p *T) {
-	places := swapsOf[place[T]](t)
-	if n := len(places.list); n == 0 || places.list[n-1].p != p { // the earliest copy is the one that counts
-		c := places.add(t)
-		c.p, c.other = p, *p
-	}
-}
-
-// KeepElements has a trial work on a copy of a slice.
-func KeepElements[T any](s *Store, p *[]T) {
-	if s.noting() {
-		keep(&s.trial, p)
-		*p = slices.Clone(*p)
-	}
-}
-
-type entry[K comparable, V any] struct {
-	m       map[K]V
-	key     K
-	other   V
-	present bool
-}
-
-func (e *entry[K, V]) Swap() {
-	value, present := e.m[e.key]
-	if e.present {
-		e.m[e.key] = e.other
-	} else {
-		delete(e.m, e.key)
-	}
-	e.other, e.present = value, present
-}
-
-// KeepEntry has a trial restore one key of a map.
-func KeepEntry[K comparable, V any](s *Store, m map[K]V, key K) {
-	if s.noting() {
-		value, present := m[key]
-		KeepSwap(s, entry[K, V]{m, key, value, present})
-	}
+		other, present = value, had
+	})
 }

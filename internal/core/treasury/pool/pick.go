@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/core/treasury/paged"
 )
 
 // Unpayable is what [Pool.Inputs] returns when all the coins together are not enough.
@@ -35,7 +34,7 @@ func (p *Pool) InputsAt(need bitcoin.Amount, price Price) (inputs int, least bit
 func (p *Pool) WorthOfLargest(n int, price Price) (worth bitcoin.Amount) {
 	set, lowest := &p.stocked[Planned], price.lowestShelf()
 	for i := set.below(shelves); i >= lowest && n > 0; i = set.below(i) {
-		s := p.shelves[i].stock[Planned]
+		s := p.shelves[i].Peek().stock[Planned]
 		if s.count > uint64(n) {
 			return worth + bitcoin.Amount(n)*(floor(i)-price.Cost)
 		}
@@ -63,7 +62,7 @@ func (p *Pool) CoinsWorth(worth bitcoin.Amount, price Price) int {
 func (p *Pool) reach(need bitcoin.Amount, upTo Stage, cost bitcoin.Amount, lowest, end int) (inputs, last int) {
 	set := &p.stocked[upTo]
 	for i := set.below(end); i >= lowest; i = set.below(i) {
-		s := p.shelves[i].stock[upTo]
+		s := p.shelves[i].Peek().stock[upTo]
 		if net := s.net(cost); net < need {
 			need, inputs = need-net, inputs+int(s.count)
 			continue
@@ -90,7 +89,7 @@ func (p *Pool) Take(dst []bitcoin.Coin, need bitcoin.Amount, upTo Stage, ceiling
 // closest returns, of the shelves before end, the lowest whose next coin has this value, or else
 // the highest.
 func (p *Pool) closest(value bitcoin.Amount, upTo Stage, end int) int {
-	if i := shelfOf(value); i >= p.lowest && i < end && p.stocked[Confirmed].has(i) && p.shelves[i].confirmed.Peek().Amount >= value {
+	if i := shelfOf(value); i >= p.lowest && i < end && p.stocked[Confirmed].has(i) && p.shelf(i).confirmed.Peek().Amount >= value {
 		return i
 	}
 	if i := p.stocked[upTo].from(max(shelfFor(value), p.lowest)); i >= 0 && i < end {
@@ -101,13 +100,12 @@ func (p *Pool) closest(value bitcoin.Amount, upTo Stage, end int) int {
 
 // pop removes a shelf's oldest confirmed coin, or else its oldest submitted one.
 func (p *Pool) pop(i int) bitcoin.Coin {
-	s := p.shelves[i]
+	s := p.shelf(i)
 	if s.confirmed.Len() > 0 {
 		c := s.confirmed.Pop()
 		p.count(c.Amount, Confirmed, stages, -1)
 		return c
 	}
-	paged.Keep(p.store, &s.submitted)
 	for !p.outputs.Unspent(s.submitted[0]) {
 		s.submitted = s.submitted[1:]
 	}
@@ -142,7 +140,7 @@ func (p *Pool) TakeToMerge(need bitcoin.Amount, n, least int, upTo Stage) []bitc
 func (p *Pool) Count(value bitcoin.Amount, upTo Stage, limit uint64) (n uint64) {
 	set := &p.stocked[upTo]
 	for i := set.from(shelfFor(value)); i >= 0 && n < limit; i = set.from(i + 1) {
-		n += p.shelves[i].stock[upTo].count
+		n += p.shelves[i].Peek().stock[upTo].count
 	}
 	return min(n, limit)
 }

@@ -59,8 +59,8 @@ func (p Price) MinCoin() bitcoin.Amount { return floor(p.lowestShelf()) }
 type Pool struct {
 	store   *paged.Store
 	space   byte
-	outputs Outputs
-	shelves [shelves]*shelf // nil if never used
+	outputs Outputs                    `state:"shared"`
+	shelves [shelves]*paged.Box[shelf] // nil if never used
 	stocked [stages]shelfSet
 	total   [stages]stock
 	price   Price
@@ -95,7 +95,7 @@ func (p *Pool) Worth() bitcoin.Amount { return p.worth }
 func (p *Pool) WorthAt(price Price) (worth bitcoin.Amount) {
 	set := &p.stocked[Planned]
 	for i := set.from(price.lowestShelf()); i >= 0; i = set.from(i + 1) {
-		worth += p.shelves[i].stock[Planned].net(price.Cost)
+		worth += p.shelves[i].Peek().stock[Planned].net(price.Cost)
 	}
 	return worth
 }
@@ -109,7 +109,7 @@ func (p *Pool) Total(upTo Stage) (uint64, bitcoin.Amount) {
 func (p *Pool) Uneconomic() (value bitcoin.Amount) {
 	set := &p.stocked[Planned]
 	for i := set.below(p.lowest); i >= 0; i = set.below(i) {
-		value += p.shelves[i].stock[Planned].value
+		value += p.shelves[i].Peek().stock[Planned].value
 	}
 	return value
 }
@@ -125,11 +125,10 @@ func (p *Pool) Plan(value bitcoin.Amount) { p.count(value, Planned, stages, +1) 
 // Submit makes a planned output spendable.
 func (p *Pool) Submit(ref Ref, value bitcoin.Amount) {
 	s := p.count(value, Submitted, Planned, +1)
-	paged.Keep(p.store, &s.submitted)
 	i := len(s.submitted)
 	if i > 0 && s.submitted[i-1] > ref {
 		i, _ = slices.BinarySearch(s.submitted, ref)
-		paged.KeepElements(p.store, &s.submitted)
+		s.submitted = paged.Writable(p.store, s.submitted)
 	}
 	s.submitted = slices.Insert(s.submitted, i, ref)
 }
@@ -144,9 +143,8 @@ func (p *Pool) Confirm(c bitcoin.Coin, was Stage) {
 	if uint64(len(s.submitted)) <= 2*live {
 		return
 	}
-	paged.KeepElements(p.store, &s.submitted)
 	old, _ := slices.BinarySearch(s.submitted, p.outputs.Oldest())
-	if s.submitted = slices.Delete(s.submitted, 0, old); uint64(len(s.submitted)) > live+live/2 {
+	if s.submitted = slices.Delete(paged.Writable(p.store, s.submitted), 0, old); uint64(len(s.submitted)) > live+live/2 {
 		s.submitted = slices.DeleteFunc(s.submitted, func(ref Ref) bool { return !p.outputs.Unspent(ref) })
 	}
 }
@@ -155,7 +153,6 @@ func (p *Pool) Confirm(c bitcoin.Coin, was Stage) {
 func (p *Pool) count(value bitcoin.Amount, from, to Stage, sign int) *shelf {
 	i := shelfOf(value)
 	s := p.shelf(i)
-	paged.Keep(p.store, &s.stock)
 	for stage := from; stage < to; stage++ {
 		s.stock[stage].add(value, sign)
 		p.total[stage].add(value, sign)
@@ -169,19 +166,20 @@ func (p *Pool) count(value bitcoin.Amount, from, to Stage, sign int) *shelf {
 
 func (p *Pool) shelf(i int) *shelf {
 	if p.shelves[i] == nil {
-		p.shelves[i] = &shelf{confirmed: paged.NewQueue(p.store, paged.Key{Space: p.space, Part: uint16(i)}, &coinFormat)}
+		p.shelves[i] = paged.NewBox[shelf](p.store)
+		p.shelves[i].Get().confirmed = paged.NewQueue(p.store, paged.Key{Space: p.space, Part: uint16(i)}, &coinFormat)
 	}
-	return p.shelves[i]
+	return p.shelves[i].Get()
 }
 
 // Save writes the pages that have changed, and appends what [Pool.Load] needs to dst.
 func (p *Pool) Save(dst []byte) []byte {
-	for i, s := range p.shelves {
-		if s == nil {
+	for i, box := range p.shelves {
+		if box == nil {
 			continue
 		}
 		// A shelf that has only held unconfirmed outputs leaves no trace, as a restart forgets it.
-		if s.confirmed.Used() {
+		if s := box.Get(); s.confirmed.Used() {
 			dst = s.confirmed.Save(codec.AppendInt(dst, i+1))
 			dst = binary.AppendUvarint(dst, uint64(s.stock[Confirmed].value))
 		}

@@ -48,7 +48,7 @@ func (s stock) net(cost bitcoin.Amount) bitcoin.Amount {
 // A shelf holds the coins of nearly equal value.
 type shelf struct {
 	stock     [stages]stock // the coins at each stage or an earlier one in the list of stages
-	submitted []Ref         // ascending, so that a restart picks the same coins; may hold confirmed ones
+	submitted []Ref         `state:"shared"` // ascending, so that a restart picks the same coins; may hold confirmed ones
 	confirmed paged.Queue[bitcoin.Coin]
 }
 

@@ -25,7 +25,7 @@ const (
 )
 
 type approval struct {
-	change  charter.Change
+	change  charter.Change `state:"shared"`
 	digest  [32]byte
 	expires int64
 }

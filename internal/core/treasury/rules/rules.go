@@ -6,6 +6,7 @@ package rules
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
 
 	"quorate/internal/base/bitcoin"
@@ -19,24 +20,24 @@ import (
 type Book struct {
 	store   *paged.Store
 	space   byte
-	charter *charter.Charter
+	charter *charter.Charter `state:"shared"`
 
 	version uint64
 	paused  bool
-	policy  *charter.Policy
-	names   []string // every requester there has ever been; records hold an index
-	keys    keys
-	dirty   bool // the five above
+	policy  *charter.Policy `state:"shared"`
+	names   []string        `state:"shared"` // every requester there has ever been; records hold an index
+	keys    keys            `state:"shared"`
+	dirty   bool            // the five above
 
-	closure closure
+	closure closure `state:"shared"`
 	due     due
 
 	oldNames int // how many names there were when plan 3 began, or at a later founding
 
-	numbers     map[string]int    // names, inverted
-	allow, deny map[string]bool   // by script
-	listed      map[[32]byte]bool // the policy's keys
-	intact      map[int]bool      // its requesters that have lost no key
+	numbers     map[string]int    `state:"shared"` // names, inverted
+	allow, deny map[string]bool   `state:"shared"` // by script
+	listed      map[[32]byte]bool `state:"shared"` // the policy's keys
+	intact      map[int]bool      `state:"shared"` // its requesters that have lost no key
 	members     []member
 	volume      volume
 }
@@ -92,14 +93,6 @@ func (b *Book) Forbids(w *request.Withdrawal) request.Code {
 	return ""
 }
 
-// Keep has a trial restore the book, unless it takes an approval or is upgraded meanwhile.
-func (b *Book) Keep() {
-	paged.Keep(b.store, b)
-	paged.KeepElements(b.store, &b.members)
-	paged.KeepElements(b.store, &b.volume.slices)
-	paged.KeepElements(b.store, &b.volume.undated)
-}
-
 // LimitGrace keeps a time that has gone back from prolonging a vote to pause.
 func (b *Book) LimitGrace(now int64) {
 	for i := range b.members {
@@ -109,7 +102,9 @@ func (b *Book) LimitGrace(now int64) {
 	}
 }
 
+// setPolicy replaces the maps that it adds to. They can be large, so trials share them.
 func (b *Book) setPolicy(p *charter.Policy) {
+	b.numbers, b.keys.bound = maps.Clone(b.numbers), maps.Clone(b.keys.bound)
 	b.policy, b.allow, b.deny = p, b.scripts(p.Allow), b.scripts(p.Deny)
 	for _, r := range p.Requesters {
 		b.addName(r.Name)

@@ -30,7 +30,7 @@ type volume struct {
 type slice struct {
 	last   int64 // the time of its last amount
 	amount bitcoin.Amount
-	clocks Clocks // at that time, or nil
+	clocks Clocks `state:"shared"` // at that time, or nil
 }
 
 // undated is what an epoch spent. The time of that epoch can be long past, since time stands still

@@ -1,0 +1,99 @@
+package paged
+
+import (
+	"iter"
+	"maps"
+	"reflect"
+	"slices"
+	"unsafe"
+)
+
+// A Box holds a part of the state. A trial copies the part when it first gets it, with all its slices and
+// maps, so no change needs to say how it is undone. A part that the trial doesn't reach costs nothing.
+//
+// A part may point to other boxes, which are copied only when they are reached in their turn. Any other
+// pointer, interface or function must be in a field with the tag `state:"shared"`, or [NewBox] panics. That
+// tag says that what the field refers to needs no undoing here: it is only replaced or appended to, or is a cache,
+// or is in another box. It also spares a large slice or map the copying.
+type Box[T any] struct {
+	store *Store
+	trial uint64 // the last that copied it
+	part  T
+}
+
+// NewBox returns a box with a zero part.
+func NewBox[T any](s *Store) *Box[T] {
+	unsharerOf(reflect.TypeFor[T]())
+	return &Box[T]{store: s}
+}
+
+// Get returns the part, to read or to change. Its address never changes, but each trial must get it anew.
+func (b *Box[T]) Get() *T {
+	if b.store.trying && b.trial != b.store.number {
+		b.keep()
+	}
+	return &b.part
+}
+
+// Peek returns the part for reading only, and never copies it.
+func (b *Box[T]) Peek() *T { return &b.part }
+
+func (b *Box[T]) keep() {
+	b.trial = b.store.number
+	keep(b.store, &b.part)
+	unsharerOf(reflect.TypeFor[T]()).run(unsafe.Pointer(&b.part)) //nolint:gosec // see [unsharer]
+}
+
+// Writable returns a shared slice, or in a trial a copy of it, for the rare change to its elements.
+func Writable[T any](s *Store, shared []T) []T {
+	if s.trying {
+		return slices.Clone(shared)
+	}
+	return shared
+}
+
+// A Table holds parts of the state by number, each in its own [Box]. A trial pays only for those that it reaches.
+type Table[T any] struct {
+	store *Store
+	boxes map[uint64]*Box[T]
+}
+
+// NewTable returns an empty table.
+func NewTable[T any](s *Store) *Table[T] { return &Table[T]{s, map[uint64]*Box[T]{}} }
+
+// Get is [Box.Get]. It adds a zero part if there is none.
+func (t *Table[T]) Get(n uint64) *T {
+	b := t.boxes[n]
+	if b == nil {
+		keepEntry(t.store, t.boxes, n)
+		b = NewBox[T](t.store)
+		b.trial, t.boxes[n] = t.store.number, b // undoing drops the whole box
+	}
+	return b.Get()
+}
+
+// Peek is [Box.Peek], or nil if there is no such part.
+func (t *Table[T]) Peek(n uint64) *T {
+	if b := t.boxes[n]; b != nil {
+		return b.Peek()
+	}
+	return nil
+}
+
+// Delete removes a part.
+func (t *Table[T]) Delete(n uint64) {
+	keepEntry(t.store, t.boxes, n)
+	delete(t.boxes, n)
+}
+
+// Numbers yields those of the parts, in ascending order. The table may change meanwhile.
+func (t *Table[T]) Numbers() iter.Seq[uint64] {
+	return slices.Values(slices.Sorted(maps.Keys(t.boxes)))
+}
+
+// undoesItself marks the types that a part may point to.
+type undoesItself interface{ undoesItself() }
+
+func (*Box[T]) undoesItself()   {}
+func (*Table[T]) undoesItself() {}
+func (*Store) undoesItself()    {}
