@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
+	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
-	"quorate/internal/ops/audit"
 	"quorate/internal/ops/review"
 	"quorate/internal/ops/succession"
 )
@@ -37,7 +37,7 @@ func checkInherited(ctx context.Context, cmd *cobra.Command, s session) error {
 	}
 	defer nodes.close()
 	err = readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) error {
-		return succession.CheckUnpaid(ctx, s, func(script []byte) audit.Record { return nodes.of(script) }, progress)
+		return succession.CheckUnpaid(ctx, s, func(script []byte) ledger.History { return nodes.of(script) }, progress)
 	})
 	if err != nil {
 		return fmt.Errorf("an id that the old group left unpaid could be paid twice: %w\nIf that group was closed by a vote, and not salvaged, "+

@@ -9,9 +9,6 @@ import (
 	"quorate/internal/core/ledger"
 )
 
-// Record is the ledger's side of an audit.
-type Record = ledger.History
-
 // Account is the part of one treasury's history that the claims cover.
 type Account struct {
 	Treasury int
@@ -37,7 +34,7 @@ type Account struct {
 // On a live treasury, claims must be read on both sides of this call: a claim
 // read after it may be confirmed by a later transaction, and a transaction
 // may pay a request that was made after the claims were read.
-func (a *Audit) ReadLedger(ctx context.Context, record Record, account Account) (ledger.Totals, error) {
+func (a *Audit) ReadLedger(ctx context.Context, record ledger.History, account Account) (ledger.Totals, error) {
 	now, err := record.Totals(ctx, account.Script)
 	if err != nil {
 		return now, err
@@ -46,7 +43,7 @@ func (a *Audit) ReadLedger(ctx context.Context, record Record, account Account) 
 }
 
 // ReadLedgerUpTo is ReadLedger for totals that the caller has read.
-func (a *Audit) ReadLedgerUpTo(ctx context.Context, record Record, account Account, now ledger.Totals) error {
+func (a *Audit) ReadLedgerUpTo(ctx context.Context, record ledger.History, account Account, now ledger.Totals) error {
 	since, reader := account.Since, auditor{Audit: a}
 	var before bitcoin.Amount // what left before the opening
 	err := record.Transactions(ctx, account.Script, since.Head, now.Head, func(t ledger.Transaction) error {
