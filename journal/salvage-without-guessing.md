@@ -35,3 +35,11 @@ Without `assign`, a rent of the same amount to the same address could never be p
 - A match that an earlier release's salvage guessed stays in that successor's records.
 
 **Tests.** `TestNoSalvageIsRefusedOrPaysAnIDAgain` plays 40 seeded histories with shuffled and partial records. `test/cli/unassigned.txtar` runs the way out on real processes.
+
+The simulation now salvages every group that it restores: 15 of the seeds 0 to 299, with 113 requests confirmed and 26 payments left unassigned. Without the rule for names two tests fail, and without the rule for payments at least eight. The package went from 1,246 lines to 665.
+
+Three older testers' scripts (the order after a theft, founding with the ledger down, and systemd) predate `--requests`. They pass with a header-only file added.
+
+## Moving the funds
+
+The runbook used to end with five operators importing their keys into another wallet. `succession move` has them sign one file in turn. A PSBT would suit other wallets, but each operator would then have to vet arbitrary transactions. This file holds only coins and signatures: each operator rebuilds the transactions from the successor and the fee rate that it states itself, and checks the coins on the ledger.
