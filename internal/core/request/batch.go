@@ -13,13 +13,14 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/base/scratch"
 	"quorate/internal/crypto/edsig"
+	"quorate/internal/identity/requestid"
 )
 
 // Limits on what a requester sends.
 const (
-	MaxBody  = 256 << 10 // bytes in a batch's body
-	MaxBatch = 1000      // withdrawals in a batch
-	MaxID    = 128       // characters in an id
+	MaxBody  = 256 << 10     // bytes in a batch's body
+	MaxBatch = 1000          // withdrawals in a batch
+	MaxID    = requestid.Max // characters in an id
 )
 
 // domain keeps a batch's signature from meaning anything else, and versions the body's format.

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/identity/requestid"
 )
 
 // NewWithdrawal checks one withdrawal, and sets Invalid if it is bad. Signers and the client both
@@ -31,16 +32,10 @@ func invalid(id string, why *Error) Withdrawal {
 	return Withdrawal{ID: id, Invalid: why}
 }
 
-// CheckID accepts 1 to MaxID printable ASCII characters. An id is taken exactly: case and spaces
-// count.
+// CheckID is [requestid.Check], with the API's error.
 func CheckID(id string) *Error {
-	for i := range len(id) {
-		if id[i]-' ' > '~'-' ' {
-			return Errorf(CodeInvalidID, "id", "character %d of the id is not printable ASCII", i+1)
-		}
-	}
-	if id == "" || len(id) > MaxID {
-		return Errorf(CodeInvalidID, "id", "the id has %d characters, and must have 1 to %d", len(id), MaxID)
+	if err := requestid.Check(id); err != nil {
+		return Errorf(CodeInvalidID, "id", "%v", err)
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
-	"quorate/internal/core/request"
+	"quorate/internal/identity/requestid"
 )
 
 // Action is what a change does.
@@ -180,8 +180,8 @@ func (s *Selection) check() error {
 		return fmt.Errorf("a change names at most %d ids", MaxSelected)
 	}
 	for i, id := range s.IDs {
-		if bad := request.CheckID(id); bad != nil {
-			return fmt.Errorf("%.40q: %s", id, bad.Message)
+		if bad := requestid.Check(id); bad != nil {
+			return fmt.Errorf("%.40q: %w", id, bad)
 		}
 		if i > 0 && id <= s.IDs[i-1] {
 			return errors.New("the ids must ascend")
@@ -201,7 +201,7 @@ func (s *Selection) append(dst []byte) []byte {
 func readSelection(r *codec.Reader) *Selection {
 	s := &Selection{Requester: string(r.Bytes(MaxName))}
 	for range r.Count(MaxSelected, 1) {
-		s.IDs = append(s.IDs, string(r.Bytes(request.MaxID)))
+		s.IDs = append(s.IDs, string(r.Bytes(requestid.Max)))
 	}
 	return s
 }
