@@ -140,11 +140,12 @@ func TestAFailedGroupLeavesItsNeighbourRunning(t *testing.T) {
 	t.Parallel()
 	c := start(t, t.TempDir(), funded(t, Options{Treasuries: 2}))
 	p := c.Signer(0)
+	kept := filepath.Join(t.TempDir(), "kept") // within the data folder the signer would find it
 	// A file where the folder belongs is a fault that the signer can't repair.
 	block := func(treasury string) string {
 		folder := filepath.Join(p.DataDir(), treasury)
 		must(t, p.Kill())
-		must(t, os.Rename(folder, folder+"-kept"))
+		must(t, os.Rename(folder, kept))
 		must(t, os.WriteFile(folder, nil, 0o600))
 		must(t, p.Restart())
 		return folder
@@ -155,7 +156,7 @@ func TestAFailedGroupLeavesItsNeighbourRunning(t *testing.T) {
 	pay(t, c, "t1", "beside a stalled group", stranger)
 
 	must(t, os.Remove(folder))
-	must(t, os.Rename(folder+"-kept", folder))
+	must(t, os.Rename(kept, folder))
 	must(t, p.refresh())
 	pay(t, c, "t0", "after the repair", stranger)
 

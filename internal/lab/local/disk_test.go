@@ -73,8 +73,11 @@ func TestASignerSurvivesDamageToEachKindOfFile(t *testing.T) {
 func TestASecondProcessLeavesTheDataAlone(t *testing.T) {
 	t.Parallel()
 	c := start(t, t.TempDir(), funded(t, Options{}))
-	// Another member's configuration has ports of its own, so only the lock is in the way.
+	// Another member's configuration has ports of its own. With the first's keys, only the lock is in the way.
 	must(t, c.Signer(1).Kill())
+	keys, err := os.ReadFile(fleet.KeyFile(c.dir, "signer0", "t0"))
+	must(t, err)
+	must(t, os.WriteFile(fleet.KeyFile(c.dir, "signer1", "t0"), keys, 0o600))
 	file := fleet.ConfigFile(c.dir, "signer1")
 	out, err := exec.CommandContext(patience(t), binary, "signer", "--config", file, "--data", c.Signer(0).DataDir()).CombinedOutput()
 	if err == nil || !strings.Contains(string(out), store.ErrLocked.Error()) {
