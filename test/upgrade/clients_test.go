@@ -24,6 +24,7 @@ func upgradedFrom040(t *testing.T) *rig.Group {
 func TestTheClientsOf040WithdrawAndRead(t *testing.T) {
 	t.Parallel()
 	old, g := rig.V040, upgradedFrom040(t)
+	g.Vote(present, rig.Five[:1], "cancel", "--held") // an action that 0.4.0 doesn't know waits throughout
 	load := g.StartLoad(old)
 	load.AwaitPayments()
 	load.Finish()

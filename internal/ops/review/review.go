@@ -65,7 +65,7 @@ func Decode(network bitcoin.Network, told client.Rules) (Rules, error) {
 		return Rules{}, err
 	}
 	s := Rules{Version: told.Version, Paused: told.Paused, Closed: told.Closed, Successor: told.Successor, Policy: policy}
-	for _, waiting := range told.Pending {
+	for _, waiting := range slices.Concat(told.Pending, told.PendingDecisions) {
 		change := charter.Change{Version: told.Version}
 		switch {
 		case waiting.Action == charter.Pause.String():

@@ -595,25 +595,25 @@ components:
         closed: { type: boolean, description: The group admits no request ever again. }
         successor: { type: string, description: The address that a closed group's funds go to. }
         policy: { $ref: "#/components/schemas/Policy" }
-        pending:
-          type: array
-          items:
-            type: object
-            required: [action, digest, approved_by]
-            properties:
-              action: { type: string }
-              digest: { type: string }
-              policy: { $ref: "#/components/schemas/Policy" }
-              successor: { type: string }
-              releases: { $ref: "#/components/schemas/Sum" }
-              assigns: { type: string, format: byte, description: The whole of an assign in binary form. }
-              cancels:
-                type: object
-                description: "The held requests that a cancel ends: all, one requester's, or those of its ids. A requester isn't shown another's ids."
-                properties:
-                  requester: { type: string }
-                  ids: { type: array, items: { type: string } }
-              approved_by: { type: array, items: { type: string } }
+        pending: { type: array, description: Changes of the rules that wait for approvals., items: { $ref: "#/components/schemas/PendingChange" } }
+        pending_decisions: { type: array, description: Cancels and assigns that wait for approvals., items: { $ref: "#/components/schemas/PendingChange" } }
+    PendingChange:
+      type: object
+      required: [action, digest, approved_by]
+      properties:
+        action: { type: string }
+        digest: { type: string }
+        policy: { $ref: "#/components/schemas/Policy" }
+        successor: { type: string }
+        releases: { $ref: "#/components/schemas/Sum" }
+        assigns: { type: string, format: byte, description: The whole of an assign in binary form. }
+        cancels:
+          type: object
+          description: "The held requests that a cancel ends: all, one requester's, or those of its ids. A requester isn't shown another's ids."
+          properties:
+            requester: { type: string }
+            ids: { type: array, items: { type: string } }
+        approved_by: { type: array, items: { type: string } }
     Sum:
       type: object
       description: A number of requests, and their satoshis.

@@ -34,7 +34,8 @@ func TestOnlyOperatorsSeeAnothersIDsInACancel(t *testing.T) {
 	h.refused(h.read(requester, "preview", body), 403, request.CodeForbidden, "key")
 	h.refused(h.read(operator, "preview", `{"change":"AQ=="}`), 400, request.CodeMalformed, "change")
 	ok[struct{}](h, h.approval(0, cancel, time.Now().Add(time.Hour)))
-	if len(ok[wire.Rules](h, h.read(operator, "rules", "")).Pending) != 1 || len(ok[wire.Rules](h, h.read(requester, "rules", "")).Pending) != 0 {
+	shown, hidden := ok[wire.Rules](h, h.read(operator, "rules", "")), ok[wire.Rules](h, h.read(requester, "rules", ""))
+	if len(shown.PendingDecisions) != 1 || len(shown.Pending)+len(hidden.Pending)+len(hidden.PendingDecisions) != 0 {
 		t.Error("the pending cancel is shown to the wrong reader")
 	}
 }

@@ -29,7 +29,11 @@ func rules(c *call, who reader) error {
 		for _, m := range p.Members {
 			change.ApprovedBy = append(change.ApprovedBy, c.charter.Members[m].Name)
 		}
-		out.Pending = append(out.Pending, change)
+		if action := p.Change.Action; action == charter.Cancel || action == charter.Assign {
+			out.PendingDecisions = append(out.PendingDecisions, change)
+		} else {
+			out.Pending = append(out.Pending, change)
+		}
 	}
 	return c.answer(out)
 }

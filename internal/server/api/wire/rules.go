@@ -6,6 +6,9 @@ type Rules struct {
 	Paused  bool            `json:"paused"`
 	Policy  Policy          `json:"policy"`
 	Pending []PendingChange `json:"pending"`
+	// PendingDecisions settle requests, and change no rule. They stand apart because clients read the rules
+	// before they pay a file, and fail on an action in Pending that they don't know.
+	PendingDecisions []PendingChange `json:"pending_decisions,omitempty"`
 
 	Closed    bool   `json:"closed,omitzero"`     // the group admits no request ever again
 	Successor string `json:"successor,omitempty"` // the address that its funds then go to
