@@ -88,8 +88,11 @@ func (r Remains) CheckNames(h handover.Header) error {
 func (r Remains) Request(number uint64) (found request.Record, err error) {
 	defer paged.Catch(&err)
 	stored := r.t.group().records.get(number)
+	if r.t.account().status(stored) == request.Refused {
+		return r.t.account().describe(stored, string(stored.id)), nil
+	}
 	found = r.t.account().describeAt(stored, string(stored.id), request.Received)
-	if stored.refusal == "" && stored.reason() == planned {
+	if stored.reason() == planned {
 		if found.TxID, found.Vout = stored.txid(), stored.vout(); r.t.account().inherited(stored) {
 			found.Status = request.Confirmed
 		}

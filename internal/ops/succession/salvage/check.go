@@ -38,7 +38,7 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 	count, open := s.Counter(in.Header), false
 	s.Predecessor, err = in.Each(func(r *request.Record) error {
 		count(r)
-		open = open || r.Status == request.Received && !c.inherited(r)
+		open = open || mayBePaid(r) && !c.inherited(r)
 		return c.check(r)
 	})
 	if err == nil {
@@ -94,7 +94,7 @@ func (c *checker) check(r *request.Record) (err error) {
 		if own, err = outcome(c.disk, c.paid, r.Number); err != nil {
 			return err
 		}
-		if !leadsTo(&own, r) {
+		if !leadsTo(&own, r) || c.inherited(r) && own.Refusal != r.Refusal {
 			return fmt.Errorf("it has %s's %q as %v, which differs from this data folder's %q, %v; "+
 				"if this folder has recorded more requests or payments than the one that was salvaged, salvage this one", r.Requester, r.ID, r.Status, own.ID, own.Status)
 		}
@@ -123,7 +123,8 @@ func leadsTo(earlier, later *request.Record) bool {
 	if earlier.Status == request.Confirmed {
 		return later.Status == request.Confirmed && paymentOf(earlier) == paymentOf(later)
 	}
-	return earlier.Refusal == later.Refusal
+	ended := later.Status == request.Confirmed || later.Refusal == request.CodeCancelled
+	return earlier.Refusal == later.Refusal || mayBePaid(earlier) && ended
 }
 
 func (c *checker) checkIDs() error {

@@ -73,13 +73,19 @@ func claimTemplates(disk treasury.Remains, paid *Payments) (open []request.Recor
 		switch r, err := outcome(disk, paid, number); {
 		case err != nil:
 			return nil, err
-		case r.Status == request.Received:
+		case mayBePaid(&r):
 			open = append(open, r)
 		case r.Status == request.Confirmed && !paid.claim(&r):
 			return nil, fmt.Errorf("transaction %v does not pay request %d as the data folder says", r.TxID, number)
 		}
 	}
 	return open, nil
+}
+
+// mayBePaid reports whether a request with no known payment could have one. A restored group can cancel a
+// request whose payment it has forgotten.
+func mayBePaid(r *request.Record) bool {
+	return r.Status == request.Received || r.Refusal == request.CodeCancelled
 }
 
 // settle numbers the forgotten ids, confirms those and the open requests that have a proof, and returns all by number.
@@ -90,7 +96,7 @@ func settle(disk treasury.Remains, paid *Payments, proofs proofs, open []request
 	outcomes := map[uint64]request.Record{}
 	add := func(r request.Record) {
 		if at, proven := proofs[withdrawalOf(&r)]; proven {
-			r.Status, r.TxID, r.Vout = request.Confirmed, at.TxID, at.Index
+			r.Status, r.Refusal, r.TxID, r.Vout = request.Confirmed, "", at.TxID, at.Index
 			if !paid.claim(&r) {
 				panic(fmt.Sprintf("salvage: the payment %s was proved twice", at.Text()))
 			}
