@@ -2,6 +2,7 @@ package treasury
 
 import (
 	"cmp"
+	"fmt"
 	"sort"
 
 	"quorate/internal/base/bitcoin"
@@ -81,25 +82,33 @@ func (a *account) fewestInputs(need, rate bitcoin.Amount) int {
 }
 
 // expectedInputs returns how many coins a bill takes at a rate, once others have taken an amount from the
-// largest. If the coins are too dear to pay it at all, it counts those that would at the lowest rate.
-// It returns 0 if the funds are too small at any.
+// largest. It returns 0 if the funds are too small at any rate.
+//
+// If the coins are too dear to pay it at all, it counts those that would at the lowest rate, with the whole allowance
+// on top if the funds have that. Those are more than the allowance covers, so the fees are blamed and not the funds.
 func (a *account) expectedInputs(b bill, ahead, rate bitcoin.Amount) int {
-	for _, rate := range [...]bitcoin.Amount{rate, relayRate} {
-		price, need := a.wallet.Price(rate), a.termsAt(b, rate, 0).need
-		all, least := a.pool.InputsAt(ahead+need, price)
-		if all == pool.Unpayable {
-			continue
-		}
-		if ahead == 0 {
-			if inputs := a.fewestInputs(need, rate); inputs != pool.Unpayable {
-				return inputs
-			}
-			return all
-		}
-		before, _ := a.pool.InputsAt(ahead, price)
-		return min(all-before+1, int((need-1)/(least-price.Fee))+1)
+	if inputs := a.inputsBehind(ahead, a.termsAt(b, rate, 0).need, rate); inputs > 0 {
+		return inputs
 	}
-	return 0
+	need := a.termsAt(b, relayRate, 0).need
+	return cmp.Or(a.inputsBehind(ahead, need+b.allowance, relayRate), a.inputsBehind(ahead, need, relayRate))
+}
+
+// inputsBehind returns how many coins raise need after the largest have raised ahead, or 0 if they can't.
+func (a *account) inputsBehind(ahead, need, rate bitcoin.Amount) int {
+	price := a.wallet.Price(rate)
+	all, least := a.pool.InputsAt(ahead+need, price)
+	if all == pool.Unpayable {
+		return 0
+	}
+	if ahead == 0 {
+		if inputs := a.fewestInputs(need, rate); inputs != pool.Unpayable {
+			return inputs
+		}
+		return all
+	}
+	before, _ := a.pool.InputsAt(ahead, price)
+	return min(all-before+1, int((need-1)/(least-price.Fee))+1)
 }
 
 // affordable reports whether a bill's allowance covers its [account.expectedInputs].
@@ -113,11 +122,14 @@ func (a *account) tooDear(b bill) *request.Error {
 	if a.affordable(b, 0, rate) {
 		return nil
 	}
-	inputs := a.expectedInputs(b, 0, rate)
+	cost := "its coins would cost more to spend than they can spare"
+	if inputs := a.inputsBehind(0, a.termsAt(b, rate, 0).need, rate); inputs > 0 {
+		cost = fmt.Sprintf("its fees would be up to %d satoshis, for %d coins", mostFees(a.wallet, b, rate, inputs), inputs)
+	}
 	return request.Errorf(request.CodeFeeLimit, "amount",
-		"its fees would be up to %d satoshis, for %d coins at %d a vbyte, and the policy allows %d; "+
+		"%s at %d a vbyte, and the policy allows %d; "+
 			"nothing is recorded, so send the same id again after fees fall, a larger deposit, or a higher max_fee_percent",
-		mostFees(a.wallet, b, rate, inputs), inputs, rate, b.allowance)
+		cost, rate, b.allowance)
 }
 
 // terms say how a bill is paid.

@@ -58,6 +58,21 @@ func TestADearRequestIsLeftOpen(t *testing.T) {
 	}
 }
 
+// Only an amount that the balance can't cover with its allowance may use up its id.
+func TestCoinsTooDearToSpendUseUpNoID(t *testing.T) {
+	for _, rate := range []bitcoin.Amount{300, 500} {
+		w := smallCoins(rate)
+		for amount := bitcoin.Amount(1000); amount < 1e8; amount *= 2 {
+			if a := answer(w, "a", amount); code(a) != request.CodeFeeLimit || w.Requests() != 0 {
+				t.Fatalf("%d satoshis at a rate of %d: %+v", amount, rate, a)
+			}
+		}
+		if a := answer(w, "a", 2e8); code(a) != request.CodeInsufficientFunds {
+			t.Fatalf("more than the balance: %+v", a)
+		}
+	}
+}
+
 func TestAnyRequestMayHaveFourInputs(t *testing.T) {
 	w := smallCoins(100) // an input costs a third of a coin
 	if a := answer(w, "five", 170_000); code(a) != request.CodeFeeLimit {
