@@ -40,3 +40,8 @@ func (t *Treasury) CheckLines() error {
 	}
 	return nil
 }
+
+// Allowance returns what a waiting request may still spend on fees.
+func (t *Treasury) Allowance(number uint64) bitcoin.Amount {
+	return t.group().records.get(number).allowance()
+}
