@@ -19,6 +19,10 @@ import (
 
 const releaseFlag = "release-held"
 
+// errNoneHeld answers a cancel that names no ids and would touch nothing. Only ids can show that it has been done already.
+var errNoneHeld = errors.New("nothing was approved: no such request is held. Any that were have been cancelled or released since, " +
+	"and only a pause holds those of a removed key; see 'quorate list'")
+
 func cancelCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cancel {ID... | --held}",

@@ -68,6 +68,9 @@ func (v *vote) prepare(ctx context.Context) (err error) {
 	switch v.done = v.now.Satisfies(v.change); {
 	case v.change.Action == charter.Cancel:
 		v.held, v.done, err = v.previewCancel(ctx)
+		if err == nil && v.done && len(v.change.Cancels.IDs) == 0 {
+			err = errNoneHeld
+		}
 	case v.change.Action == charter.SetPolicy && !v.done:
 		err = v.preparePolicy(ctx)
 	}
