@@ -51,7 +51,12 @@ Once enough operators have, each is refused with the code "cancelled", and no po
 }
 
 func readPreview(ctx context.Context, s session, change charter.Change) (client.Preview, error) {
-	return ask(ctx, s, func(ctx context.Context) (client.Preview, error) { return s.Preview(ctx, change) })
+	held, err := ask(ctx, s, func(ctx context.Context) (client.Preview, error) { return s.Preview(ctx, change) })
+	if no, answered := errors.AsType[*client.Error](err); answered && no.Code == client.CodeNotFound {
+		err = errors.New("the signers run an earlier release, which can't show what this does to held requests; " +
+			"finish the upgrade first, or vote with their release's program")
+	}
+	return held, err
 }
 
 func sumOf(p client.Preview) charter.Sum {
