@@ -33,3 +33,5 @@ The move left `replica` with 5,228 lines and `group` with 3,627. That is 559 mor
 **What went wrong.** I dropped one line of the old constructor, which sized the table of absences. The first simulated status panicked. Several unit tests had made a signer ready by setting its stage. That field is now out of their reach, so they run a group of seven for 300 simulated milliseconds.
 
 `cosign` and `catchup` asserted nothing, and now have 8 and 7 assertions. None has fired in the simulation.
+
+**Checks afterwards.** Of 34 planted bugs outside the plan, 300 seeds caught 26 and directed tests the other 8. Of 900 fresh seeds, one failed: 7310035, on the fee rate. The check was wrong there. It counted what two liars had said before they turned as the word of live honest signers, so it saw four reporters where there were two. It now forgets those words.
