@@ -18,11 +18,11 @@ const unpaidFinalFlag = "unpaid-is-final"
 
 func resumeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "resume", Short: "Show what a resume would pay, and vote for it", Args: cobra.NoArgs}
-	cmd.Flags().Bool(unpaidFinalFlag, false, "in a new successor, vote without the ledger's proof that the old group can't pay the ids that it left unpaid")
+	cmd.Flags().Bool(unpaidFinalFlag, false, "in a new successor, vote without the ledger's proof that the old group has paid, and can pay, no more than its handover says")
 	return approvalCommand(cmd, chooseAction(charter.Resume))
 }
 
-// checkInherited holds back a successor's first payment while an id that it inherited as unpaid may yet be paid.
+// checkInherited holds back a successor's first payment while its handover may lack a payment.
 func checkInherited(ctx context.Context, cmd *cobra.Command, s session) error {
 	if final, _ := cmd.Flags().GetBool(unpaidFinalFlag); final || !s.Charter().IsSuccessor() {
 		return nil
@@ -37,10 +37,10 @@ func checkInherited(ctx context.Context, cmd *cobra.Command, s session) error {
 	}
 	defer nodes.close()
 	err = readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) error {
-		return succession.CheckUnpaid(ctx, s, func(script []byte) ledger.History { return nodes.of(script) }, progress)
+		return succession.CheckInherited(ctx, s, func(script []byte) ledger.History { return nodes.of(script) }, progress)
 	})
 	if err != nil {
-		return fmt.Errorf("an id that the old group left unpaid could be paid twice: %w\nIf that group was closed by a vote, and not salvaged, "+
+		return fmt.Errorf("an id of the old group could be paid twice: %w\nIf that group was closed by a vote, and not salvaged, "+
 			"or if 'quorate succession check' has exited with 0, run 'quorate resume --%s'", err, unpaidFinalFlag)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -10,79 +11,115 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/handover"
+	"quorate/internal/core/treasury/tag"
 	"quorate/internal/server/api/wire"
 )
 
-// CheckUnpaid fails unless the ledger shows that the ids which a successor inherited as unpaid were not paid, and
-// no longer can be. Requesters send those again under new ids, so this must hold before the successor first pays.
-// Once it has, the check passes. nodeOf returns the node that has an address.
-func CheckUnpaid(ctx context.Context, g Group, nodeOf func(script []byte) ledger.History, progress func(read int64)) error {
-	c := g.Charter()
-	inherited, begun := c.Predecessor.Requests, false
-	if inherited == 0 {
-		return nil
-	}
-	read := 0
+// nearTheEnd is how many requests, or positions of the ledger, are searched first for a group's last payment.
+const nearTheEnd = 1024
+
+// CheckInherited fails if the ledger shows that a successor's predecessor has paid more than the handover says, or can
+// still pay an id that it left unpaid. Requesters send old ids again, and unpaid ones under new ids, so this must hold
+// before the successor first pays. Once it has, the check passes. nodeOf returns the node that has an address.
+func CheckInherited(ctx context.Context, g Group, nodeOf func(script []byte) ledger.History, progress func(read int64)) error {
+	c, read, begun := g.Charter(), 0, false
 	step := func(more int) { read += more; progress(int64(read)) }
-	err := eachRequest(ctx, g, request.Confirmed, inherited, math.MaxUint64, step, func(*request.Record) bool { begun = true; return false })
+	err := eachRequest(ctx, g, request.Confirmed, c.Predecessor.Requests, math.MaxUint64, step, func(*request.Record) bool { begun = true; return false })
 	if err != nil || begun {
 		return err
 	}
-	unpaid, least := map[handover.Content]request.Record{}, bitcoin.MaxAmount
-	err = eachRequest(ctx, g, request.Received, 0, inherited, step, func(r *request.Record) bool {
-		unpaid[handover.ContentOf(r)], least = *r, min(least, r.Amount)
+	unpaid, least := map[handover.Content]bool{}, bitcoin.MaxAmount
+	err = eachRequest(ctx, g, request.Received, 0, c.Predecessor.Requests, step, func(r *request.Record) bool {
+		unpaid[handover.ContentOf(r)], least = true, min(least, r.Amount)
 		return true
 	})
-	if err != nil || len(unpaid) == 0 {
-		return err
-	}
-	old, err := bitcoin.ParseAddress(c.Network, c.Predecessor.Address)
 	if err != nil {
 		return err
 	}
-	totals, err := nodeOf(old).Totals(ctx, old)
+	script, err := bitcoin.ParseAddress(c.Network, c.Predecessor.Address)
+	if err != nil {
+		return err
+	}
+	old := predecessor{nodeOf(script), script, step}
+	totals, err := old.Totals(ctx, script)
 	switch {
 	case err != nil:
 		return err
+	case len(unpaid) == 0:
 	case totals.Head == 0:
 		return fmt.Errorf("the ledger has no history of the predecessor, %s; list that treasury in the directory", c.Predecessor.Address)
 	case totals.Mempool > 0 || totals.Unspent >= least:
 		return fmt.Errorf("the predecessor's address still has %d satoshis, and %d unconfirmed transactions; move the funds first", totals.Unspent, totals.Mempool)
 	}
-	alike := map[bitcoin.Outpoint]request.Record{} // payments that could be an unpaid id's
-	err = nodeOf(old).Transactions(ctx, old, 0, totals.Head, func(t ledger.Transaction) error {
+	suspects, err := old.suspects(ctx, totals.Head, unpaid)
+	if err != nil {
+		return err
+	}
+	return checkHandedOver(ctx, g, suspects, step)
+}
+
+// predecessor is the ledger's record of one.
+type predecessor struct {
+	ledger.History
+	script []byte
+	step   func(int)
+}
+
+// suspects returns the payments that fit an unpaid id, and the last one with a tag. A handover has every tagged
+// payment up to some moment, so it lacks none if it has the last.
+func (p predecessor) suspects(ctx context.Context, head uint64, unpaid map[handover.Content]bool) (map[bitcoin.Outpoint]bool, error) {
+	if len(unpaid) == 0 && head > nearTheEnd {
+		if found, err := p.suspectsAfter(ctx, head-nearTheEnd, head, nil); err != nil || len(found) > 0 {
+			return found, err
+		}
+	}
+	return p.suspectsAfter(ctx, 0, head, unpaid)
+}
+
+func (p predecessor) suspectsAfter(ctx context.Context, after, head uint64, unpaid map[handover.Content]bool) (map[bitcoin.Outpoint]bool, error) {
+	found, last := map[bitcoin.Outpoint]bool{}, bitcoin.TxID{}
+	err := p.Transactions(ctx, p.script, after, head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
-		if step(0); err != nil {
+		if p.step(0); err != nil {
 			return err
 		}
+		if tag.IsOn(tx) && !tx.Outputs[0].Pays(p.script) {
+			last = tx.TxID
+		}
 		for i, out := range tx.Outputs {
-			if r, ok := unpaid[handover.Content{Script: string(out.Script), Amount: out.Amount}]; ok && !out.Pays(old) {
-				alike[bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}] = r
+			if unpaid[handover.Content{Script: string(out.Script), Amount: out.Amount}] && !out.Pays(p.script) {
+				found[bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}] = true
 			}
 		}
 		return nil
 	})
-	if err != nil || len(alike) == 0 {
-		return err
+	if last != (bitcoin.TxID{}) {
+		found[bitcoin.Outpoint{TxID: last}] = true
 	}
-	err = eachRequest(ctx, g, request.Confirmed, 0, inherited, step, func(r *request.Record) bool {
-		delete(alike, bitcoin.Outpoint{TxID: r.TxID, Index: r.Vout})
-		return len(alike) > 0
-	})
-	if err != nil {
-		return err
-	}
-	unassigned, err := readUnassigned(ctx, g) // the successor knows of those, and pays nothing that fits one
-	if err != nil {
-		return err
-	}
+	return found, err
+}
+
+// checkHandedOver fails unless each payment confirms an inherited request or is unassigned. It uses up payments.
+func checkHandedOver(ctx context.Context, g Group, payments map[bitcoin.Outpoint]bool, step func(int)) error {
+	unassigned, err := readUnassigned(ctx, g)
 	for _, p := range unassigned {
-		delete(alike, p.Outpoint)
+		delete(payments, p.Outpoint)
 	}
-	for at, r := range alike {
-		return fmt.Errorf("the predecessor's payment %s has no id, and fits %s's %q, which was handed over as unpaid; salvage again", at.Text(), r.Requester, r.ID)
+	inherited := g.Charter().Predecessor.Requests
+	recent := inherited - min(inherited, nearTheEnd)
+	for _, span := range [][2]uint64{{recent, inherited}, {0, recent}} {
+		if err != nil || len(payments) == 0 {
+			return err
+		}
+		err = eachRequest(ctx, g, request.Confirmed, span[0], span[1], step, func(r *request.Record) bool {
+			delete(payments, bitcoin.Outpoint{TxID: r.TxID, Index: r.Vout})
+			return len(payments) > 0
+		})
 	}
-	return nil
+	for at := range payments {
+		return cmp.Or(err, fmt.Errorf("the handover lacks the predecessor's payment %s; salvage again", at.Text()))
+	}
+	return err
 }
 
 // eachRequest passes each the requests with a status whose numbers are in (after, upTo], until it returns false.

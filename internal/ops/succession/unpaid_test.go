@@ -45,8 +45,8 @@ func (h heir) Unassigned(context.Context, uint64) (page client.Unassigned, _ err
 
 func (h heir) Totals(context.Context, []byte) (ledger.Totals, error) { return h.totals, nil }
 
-func (h heir) Transactions(_ context.Context, _ []byte, _, _ uint64, each func(ledger.Transaction) error) (err error) {
-	for i := 0; i < len(h.spends) && err == nil; i++ {
+func (h heir) Transactions(_ context.Context, _ []byte, after, _ uint64, each func(ledger.Transaction) error) (err error) {
+	for i := int(after); i < len(h.spends) && err == nil; i++ {
 		err = each(ledger.Transaction{Raw: h.spends[i].AppendUnsigned(nil)})
 	}
 	return err
@@ -81,9 +81,38 @@ func TestASuccessorWaitsUntilItsUnpaidIDsCannotBePaid(t *testing.T) {
 		"it has paid before":          {list{open, paid, open, paid}, ledger.Totals{Head: 9, Unspent: 1e6}, 2, ""},
 	} {
 		h := heir{charter: &c, requests: test.requests, totals: test.totals, spends: spends[:test.spends]}
-		err := CheckUnpaid(t.Context(), h, func([]byte) ledger.History { return h }, func(int64) {})
+		err := CheckInherited(t.Context(), h, func([]byte) ledger.History { return h }, func(int64) {})
 		if (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// The old group went on after the salvage, and paid an id that neither the folder nor the records had.
+func TestASuccessorWaitsIfItsHandoverLacksTheLastPayment(t *testing.T) {
+	c, payee := *chartertest.New(3, 3).Charter, chartertest.New(4, 4).Charter
+	c.Predecessor.Address = chartertest.New(2, 2).Charter.Address()
+	spend := func(sequence, lockTime uint32) bitcoin.Template {
+		return bitcoin.Template{Inputs: make([]bitcoin.Coin, 1), Outputs: []bitcoin.Output{{Script: payee.Wallet().Script(), Amount: 5000}}, Sequence: sequence, LockTime: lockTime}
+	}
+	known, move := spend(1<<31, 0), spend(0, 0)
+	paid := client.Result{Status: request.Confirmed, TxID: known.ID().String()}
+	paid.Address, paid.Amount = payee.Address(), 5000
+	for name, test := range map[string]struct {
+		later bitcoin.Template
+		waits bool
+	}{
+		"a payment":              {spend(1<<31+1, 0), true},
+		"a payment of version 4": {spend(0, 77), true},
+		"a wallet's spend":       {spend(0xfffffffd, 77), false},
+	} {
+		for _, length := range []uint64{9, 9 * nearTheEnd} {
+			c.Predecessor.Requests = length
+			h := heir{charter: &c, requests: []client.Result{paid}, totals: ledger.Totals{Head: length}, spends: []bitcoin.Template{known, test.later, move, move}}
+			err := CheckInherited(t.Context(), h, func([]byte) ledger.History { return h }, func(int64) {})
+			if (err != nil) != test.waits || err != nil && !strings.Contains(err.Error(), "salvage again") {
+				t.Errorf("%s, in a history of %d: %v", name, length, err)
+			}
 		}
 	}
 }

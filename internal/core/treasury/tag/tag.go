@@ -8,7 +8,9 @@ package tag
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 )
 
@@ -44,3 +46,9 @@ func (s Subject) LockTime() uint32 {
 
 // IsSequence reports whether [Subject.Sequence] can return this.
 func IsSequence(sequence uint32) bool { return sequence >= noRelativeLock && sequence <= maxSequence }
+
+// IsOn reports whether a transaction has either kind of tag. A wallet's lock time is none: it comes with a sequence that
+// isn't final, or it would lock nothing.
+func IsOn(tx *bitcoin.Tx) bool {
+	return IsSequence(tx.Sequence(0)) || tx.LockTime != 0 && tx.Sequence(0) == math.MaxUint32
+}

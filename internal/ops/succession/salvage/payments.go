@@ -40,7 +40,7 @@ type output struct {
 	claimant uint64 // the number of its request, or 0
 }
 
-// ReadPayments reads a group's history from the ledger. Payments to the foreign addresses need no request.
+// ReadPayments reads a group's history from the ledger. Untagged payments to the foreign addresses need no request.
 // It calls progress with the number of transactions read so far.
 func ReadPayments(ctx context.Context, record ledger.History, c *charter.Charter, foreign []string, progress func(read int64)) (*Payments, error) {
 	script := c.Wallet().Script()
@@ -135,17 +135,19 @@ func (p *Payments) payees(tx *transaction) []output {
 }
 
 // unassigned returns the earlier groups' payments and then this one's that no request has claimed, but for those that
-// can't have been for any. An output to the treasury itself is taken for change.
+// can't have been for any. An output to the treasury itself is taken for change. A tagged payment was made for
+// a request, even if an operator calls its address foreign: left out, its id would pass for unpaid.
 func (p *Payments) unassigned(earlier []handover.Payment) []handover.Payment {
 	all := slices.Clone(earlier)
 	for _, tx := range p.order {
 		for i, out := range tx.outputs {
-			if out.claimant == 0 && out.Script != p.own {
+			foreign := p.foreign[out.Script] && tx.tag == shownTag{}
+			if out.claimant == 0 && out.Script != p.own && !foreign {
 				all = append(all, handover.Payment{Outpoint: bitcoin.Outpoint{TxID: tx.id, Index: uint32(i)}, Content: out.Content})
 			}
 		}
 	}
 	return slices.DeleteFunc(all, func(payment handover.Payment) bool {
-		return p.foreign[payment.Script] || payment.Amount == 0 || len(payment.Script) > bitcoin.MaxScript
+		return payment.Amount == 0 || len(payment.Script) > bitcoin.MaxScript
 	})
 }

@@ -9,12 +9,13 @@ import (
 	"quorate/internal/core/treasury/tag"
 )
 
-// shownTag is what may be a transaction's tag. At most one field is set. A wallet's lock time looks like one, and
-// then matches no ids.
+// shownTag is a transaction's tag. At most one field is set.
 type shownTag struct{ sequence, lockTime uint32 }
 
 func tagShownBy(tx *bitcoin.Tx) shownTag {
-	if tag.IsSequence(tx.Sequence(0)) {
+	if !tag.IsOn(tx) {
+		return shownTag{}
+	} else if tag.IsSequence(tx.Sequence(0)) {
 		return shownTag{sequence: tx.Sequence(0)}
 	}
 	return shownTag{lockTime: tx.LockTime}

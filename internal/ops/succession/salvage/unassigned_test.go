@@ -49,6 +49,8 @@ func (g *group) record(id string) request.Record {
 	return must(g.Lookup(chartertest.RequesterName, id))
 }
 
+func (g *group) paid(id string) bool { return g.record(id).Status == request.Confirmed }
+
 func paymentOf(r request.Record) bitcoin.Outpoint {
 	return bitcoin.Outpoint{TxID: r.TxID, Index: r.Vout}
 }
@@ -207,19 +209,24 @@ func TestAnAssignmentThatDoesNotFitChangesNothing(t *testing.T) {
 }
 
 // Each seed pays equal and unequal requests, alone or shared, loses all since some moment, and is salvaged with a shuffled
-// part of the records. Then every id is sent again, before and after the operators assign what the books know.
+// part of the records, among them ids that were never paid. Then every id is sent again, before and after the operators
+// assign what the books know.
 func TestNoSalvageIsRefusedOrPaysAnIDAgain(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 0))
 			g := newGroup(sharing(2 * rng.IntN(3)))
 			backup, all := g.payAndForget(rng)
+			for i := range 4 {
+				all = append(all, sent(5000+rng.Int64N(6), fmt.Sprint("unpaid ", i))...)
+			}
 			rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 			whole := seed%2 == 0
-			next := g.succeed(t, backup, slices.DeleteFunc(slices.Clone(all), func(salvage.Sent) bool { return !whole && rng.IntN(3) == 0 }))
+			omitted := func(w salvage.Sent) bool { return !whole && g.paid(w.ID) && rng.IntN(3) == 0 }
+			next := g.succeed(t, backup, slices.DeleteFunc(slices.Clone(all), omitted))
 			g.wantTrueOrAmbiguous(t, next, all, true)
 			for number := uint64(1); number <= next.Requests(); number++ {
-				if r := must(next.Request(number)); r.Waiting == treasury.HeldInDoubt {
+				if r := must(next.Request(number)); r.Waiting == treasury.HeldInDoubt && g.paid(r.ID) {
 					next.assign(paymentOf(g.record(r.ID)), number)
 				}
 			}
@@ -250,11 +257,42 @@ func (g *group) payAndForget(rng *rand.Rand) (backup treasury.Remains, all []sal
 func (g *group) wantTrueOrAmbiguous(t *testing.T, next *group, all []salvage.Sent, mayDoubt bool) {
 	t.Helper()
 	for _, w := range all {
-		if a := next.send(w.ID, bitcoin.Amount(w.Amount)); !mayDoubt || !isAmbiguous(a) {
+		switch a := next.send(w.ID, bitcoin.Amount(w.Amount)); {
+		case mayDoubt && isAmbiguous(a):
+		case g.paid(w.ID):
 			next.wantPaid(t, w.ID, paymentOf(g.record(w.ID)))
+		case a.Status != request.Received:
+			t.Errorf("%q was never paid, and got %+v", w.ID, a)
 		}
 	}
 	if len(next.spends) > 0 {
 		t.Errorf("the successor made %d transactions", len(next.spends))
 	}
+}
+
+func TestATaggedPaymentIsNeverForeign(t *testing.T) {
+	g := newGroup(sharing(2))
+	backup := g.backup()
+	g.Withdraw("may", 5000)
+	g.pay("june", 5000)
+	next := g.succeed(t, backup, sent(5000, "may"), address(treasurytest.Payee))
+	next.wantAmbiguous(t, 5000, "may", "june")
+	next.succeed(t, next.Remains(), nil, address(treasurytest.Payee)).wantAmbiguous(t, 5000, "may", "june")
+}
+
+func TestAnUnpaidIDTakesNoShareOfATaggedTransaction(t *testing.T) {
+	g := newGroup(sharing(2))
+	backup := g.backup()
+	g.Withdraw("listed", 5000)
+	g.pay("omitted", 6000)
+	g.succeed(t, backup, slices.Concat(sent(5000, "listed"), sent(6000, "unpaid"))).wantAmbiguous(t, 6000, "unpaid", "omitted")
+}
+
+func TestAnIDWithTheTagOfTwoPaymentsIsGivenNeither(t *testing.T) {
+	g := newGroup(latest)
+	backup := g.backup()
+	g.pay("a", 5000)
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	g.spends[1].Sequence = g.spends[0].Sequence
+	g.succeed(t, backup, sent(5000, "a")).wantAmbiguous(t, 5000, "a")
 }
