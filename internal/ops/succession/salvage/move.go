@@ -48,8 +48,12 @@ func NewMove(from, successor *charter.Charter, rate bitcoin.Amount) (*Move, erro
 	return &Move{from: from, to: successor.Wallet().Script(), rate: rate, signatures: make([][]bitcoin.Signature, from.Size())}, nil
 }
 
-// worthMoving reports whether a coin could pay for a transaction of its own. Any list of such coins can too.
-func (m *Move) worthMoving(c bitcoin.Coin) bool { return c.Amount-m.fee(1) >= bitcoin.Dust(m.to) }
+// worthMoving reports whether a coin pays for its input. Enough such coins could pay a request, so none may stay behind.
+func (m *Move) worthMoving(c bitcoin.Coin) bool {
+	return c.Amount > m.rate*bitcoin.Amount(m.from.Wallet().InputVSize())
+}
+
+func (m *Move) paysDust(t *bitcoin.Template) bool { return t.Outputs[0].Amount < bitcoin.Dust(m.to) }
 
 func (m *Move) fee(inputs int) bitcoin.Amount {
 	return m.rate * bitcoin.Amount(m.from.Wallet().VSize(inputs, []bitcoin.Output{{Script: m.to}}))
@@ -81,7 +85,13 @@ func (m *Move) Choose(ctx context.Context, l ledger.Ledger) error {
 			keepLargest()
 		}
 	})
-	if keepLargest(); err == nil && len(m.coins) == 0 {
+	keepLargest()
+	templates := slices.DeleteFunc(m.templates(), m.paysDust)
+	m.coins = nil
+	for _, t := range templates {
+		m.coins = append(m.coins, t.Inputs...)
+	}
+	if err == nil && len(m.coins) == 0 {
 		return fmt.Errorf("%s has no coin that is worth moving at this fee rate", m.from.Address())
 	}
 	return err
@@ -213,7 +223,8 @@ func (m *Move) Read(file []byte) (err error) {
 		}
 	}
 	unfit := func(c bitcoin.Coin) bool { return !m.worthMoving(c) || c.Amount > bitcoin.MaxAmount }
-	if r.Close() != nil || len(m.coins) == 0 || slices.ContainsFunc(m.coins, unfit) || len(m.SignedBy()) > m.from.Threshold {
+	if r.Close() != nil || len(m.coins) == 0 || len(m.SignedBy()) > m.from.Threshold ||
+		slices.ContainsFunc(m.coins, unfit) || slices.ContainsFunc(m.templates(), m.paysDust) {
 		return errors.New("it is damaged; begin again with a new file")
 	}
 	m.eachSigned(func(t *bitcoin.Template, byMember [][]bitcoin.Signature) {

@@ -34,7 +34,7 @@ func (p *purse) Submit(_ context.Context, txs [][]byte) ([]ledger.Result, error)
 func moving() (*chartertest.Group, *purse, func(rate bitcoin.Amount) *salvage.Move) {
 	g, p := chartertest.New(2, 3), new(purse)
 	successor := chartertest.New(3, 3, func(c *charter.Charter) { c.PlanVersion, c.Predecessor.Address = 5, g.Charter.Address() }).Charter
-	for i, amount := range append(slices.Repeat([]bitcoin.Amount{1e5}, 300), 400) {
+	for i, amount := range append(slices.Repeat([]bitcoin.Amount{1e5}, 300), 200) {
 		p.coins = append(p.coins, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}, Index: uint32(i)}, Amount: amount})
 	}
 	return g, p, func(rate bitcoin.Amount) *salvage.Move { return must(salvage.NewMove(g.Charter, successor, rate)) }
@@ -76,4 +76,21 @@ func TestNoOperatorSignsAMoveOnTheFilesWord(t *testing.T) {
 	wantAdvice(t, empty(2).Read(file), "is wrong")
 	p.coins[7].Amount++
 	wantAdvice(t, move.Sign(t.Context(), p, 0, g.Keys[0].Wallet), "only 299")
+}
+
+// No one of these coins pays for a transaction. Left behind, they could pay an unpaid id together.
+func TestAMoveTakesSmallCoinsTogether(t *testing.T) {
+	_, p, empty := moving()
+	p.coins = p.coins[:257]
+	for i := range p.coins {
+		p.coins[i].Amount = 400
+	}
+	move := empty(1)
+	if err := move.Choose(t.Context(), p); err != nil {
+		t.Fatal(err)
+	}
+	if coins, _, _ := move.Figures(); coins != 256 { // the last would go alone
+		t.Errorf("it takes %d coins", coins)
+	}
+	must(0, empty(1).Read(move.Bytes()))
 }
