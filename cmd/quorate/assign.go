@@ -91,6 +91,9 @@ payment was really another id's, that id can be paid again.`,
 	cmd.Flags().StringSliceVar(&foreign, "foreign", nil, "`addresses` whose payments were for no request; never name a payee")
 	cmd.MarkFlagsOneRequired("requests", "foreign")
 	return approvalCommand(cmd, func(s session, now review.Rules, _ []string) (charter.Change, error) {
+		if now.Closed {
+			return charter.Change{}, errors.New("the group is closed, so its handover is final; assign these payments at its successor")
+		}
 		list, err := chooseAssignments(cmd.Context(), s, &records, foreign)
 		if later := len(list) - charter.MaxAssignments; later > 0 {
 			fmt.Fprintf(os.Stderr, "One vote assigns %d payments. Run this again for the other %d once it is in force.\n", charter.MaxAssignments, later)

@@ -95,7 +95,7 @@ func (f fileSummary) announce(path string) {
 		fmt.Fprintf(stdout, "--only leaves out %d more.\n", f.LeftOut)
 	}
 	if f.Ambiguous > 0 {
-		fmt.Fprintf(stdout, "%d of the new rows may have been sent before, under a name that has left the policy.\n", f.Ambiguous)
+		fmt.Fprintf(stdout, "%d of the new rows may have been paid before, under another name or by an earlier group.\n", f.Ambiguous)
 	}
 }
 

@@ -100,6 +100,7 @@ func Read(in io.Reader, network bitcoin.Network) ([]Row, error) {
 }
 
 // ReadExact is [Read] for a program's own records, in which each id is its cell, letter for letter.
+// An id may come again, as a retry or a conflict.
 func ReadExact(in io.Reader, network bitcoin.Network) ([]Row, error) {
 	return readRecords(in, network, true)
 }
@@ -196,7 +197,7 @@ func (r *reader) take(row table.Row) {
 		r.problems.add(row.Line, "%v", explain(err))
 		return
 	}
-	if first := max(r.lineOf[w.ID], r.file.leftOut[w.ID]); first > 0 {
+	if first := max(r.lineOf[w.ID], r.file.leftOut[w.ID]); first > 0 && !r.exactIDs {
 		r.problems.add(row.Line, "the id %q is also in row %d", w.ID, first)
 		return
 	}

@@ -202,6 +202,13 @@ func TestStrayQuotesAndSeparatorsLoseNoRowAndMoveNoAmount(t *testing.T) {
 	}
 }
 
+func TestAProgramsRecordsMayRepeatAnID(t *testing.T) {
+	text := withAddresses("id,address,amount\na,$A,700\na,$A,700\na,$B,800\n")
+	if rows, err := ReadExact(strings.NewReader(text), bitcoin.Regtest); len(rows) != 3 {
+		t.Errorf("%+v, %v", rows, err)
+	}
+}
+
 func FuzzRead(f *testing.F) {
 	f.Add(withAddresses("title\nid;address;amount\na;$A;1 000\n\"b\";$B;2000,00\n"))
 	f.Fuzz(func(t *testing.T, text string) {
