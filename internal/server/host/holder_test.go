@@ -3,8 +3,11 @@ package host_test
 import (
 	"errors"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/remote"
 	"quorate/internal/identity/charter"
 	"quorate/internal/lab/local"
@@ -51,5 +54,34 @@ func TestOneCharterHoldsAnAddress(t *testing.T) {
 	c.pay("t0", "first")
 	if !taken() {
 		t.Error("an address that has spent is free")
+	}
+}
+
+func TestOfRacingChartersOneIsFounded(t *testing.T) {
+	c := start(t, local.Options{Binary: binary})
+	var founded atomic.Int32
+	var inits sync.WaitGroup
+	begin := make(chan struct{})
+	for i := range bitcoin.Amount(8) {
+		loaded, err := config.Load(fleet.ConfigFile(c.dir, c.Signer(0).Name()), t.TempDir())
+		must(t, err)
+		seat := loaded.Seats[0]
+		draft := *seat.Charter
+		draft.Threshold++ // an address that is free
+		draft.Opening, draft.Policy.MaxAmount = charter.Opening{}, 1e6+i
+		seat.Charter, err = charter.New(draft)
+		must(t, err)
+		inits.Go(func() {
+			<-begin
+			if err := host.Found(c.ctx, loaded, seat, slog.New(slog.DiscardHandler)); err == nil {
+				founded.Add(1)
+			} else if !errors.Is(err, host.ErrAddressTaken) {
+				t.Error(err)
+			}
+		})
+	}
+	close(begin)
+	if inits.Wait(); founded.Load() != 1 {
+		t.Errorf("%d were founded", founded.Load())
 	}
 }
