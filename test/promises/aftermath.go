@@ -9,7 +9,7 @@ import (
 
 // aftermath plays the acts that follow the load of a local run, in a calm group whose upgrade is over.
 func (f *faults) aftermath() error {
-	f.current, f.recorded = true, f.book.size()
+	f.recorded = f.book.size()
 	if f.liars { // the other acts lose disks
 		f.kill(f.random.Perm(signers))
 		f.repair()
@@ -17,7 +17,7 @@ func (f *faults) aftermath() error {
 		f.rec.add(entry{Kind: kindLies, Count: f.cluster.lies.Load()})
 		return f.err
 	}
-	for _, act := range []func(){f.idleResends, f.oldReceipts, f.stolenKey, f.rottenDisks} {
+	for _, act := range []func(){f.idleResends, f.oldReceipts, f.stolenKey, f.feeSpike, f.movedGroup, f.rottenDisks} {
 		if act(); f.err != nil {
 			return f.err
 		}
@@ -62,28 +62,33 @@ func (f *faults) restartAll() {
 }
 
 // stolenKey follows the runbook while a thief's requests wait for a template: pause, remove the key,
-// resume. They must stay unpaid, also across restarts, until the key is listed again.
+// resume. They must stay unpaid, also across restarts, until the key is listed again. Those that
+// were cancelled must stay so even then.
 func (f *faults) stolenKey() {
-	o := &operators{session: f.session, ctx: f.ctx}
-	o.version = o.awaitRules(0).Version
+	o, before := f.operators(), f.idleBalance()
 	public, key, _ := ed25519.GenerateKey(nil) // the system's source never fails
 	stolen := []listedKey{{f.api.listed.Name, fmt.Sprintf("%x", public)}}
-	var thief, honest []item
+	var thief, doomed, honest []item
 	for range 5 {
 		thief, honest = append(thief, item{N: f.book.reserve()}), append(honest, item{N: f.book.reserve()})
+		doomed = append(doomed, item{N: f.book.reserve()})
 	}
-	from := f.head()
 	_, honestOne := quorums(f.api.threshold, signers)
 
 	o.enact(o.quorum(), "rules", "propose", o.write(policy{Requester: stolen, ShareUpTo: 500, ShareWait: "1h"}))
 	f.send(thief, key, received)
+	admitted := f.send(doomed, key, received)
 	f.send(honest, f.api.requester, received)
 	o.enact(honestOne, "pause")
 	o.enact(o.quorum(), "rules", "propose", o.write(policy{}))
 	o.enact(o.quorum(), "resume")
 	f.send(honest, f.api.requester, confirmed)
+	if len(admitted) == 0 {
+		return
+	}
+	f.cancel(o, doomed, admitted[0].Number)
 	f.restartAll()
-	from = f.witness(entry{Kind: kindHeld, Items: thief}, from)
+	from := f.witness(entry{Kind: kindHeld, Items: thief}, before.Position)
 
 	o.enact(o.quorum(), "rules", "propose", o.write(policy{Requester: stolen}), "--release-held", fmt.Sprint(len(thief)))
 	f.await("the held requests are not paid", func() bool {
@@ -91,7 +96,16 @@ func (f *faults) stolenKey() {
 		return all(ans.Results, confirmed)
 	})
 	f.witness(entry{Kind: kindReleased, Items: thief}, from)
+	f.resendCancelled(doomed, key, before.Cursor)
+	f.witness(entry{Kind: kindCancelled, Items: doomed}, before.Position)
 	f.resendUnderRemovedKey(o, thief, key)
+}
+
+// operators returns some who act outside the record.
+func (f *faults) operators() *operators {
+	o := &operators{session: f.session, ctx: f.ctx}
+	o.version = o.awaitRules(0).Version
+	return o
 }
 
 // send has items reach a status outside the record, and returns their results.

@@ -221,6 +221,8 @@ func (c *cluster) admin(signer int) string { return loopback(c.port(signer) + 2)
 
 func (c *cluster) data(node int) string { return filepath.Join(c.dir, fmt.Sprint("data-", node)) }
 
+func (c *cluster) backup(node int) string { return c.data(node) + ".old" }
+
 func (c *cluster) config(signer int) string {
 	return filepath.Join(c.dir, fmt.Sprintf("signer-%d.toml", signer))
 }

@@ -143,7 +143,7 @@ func (f *faults) flipLogs(victims []int) {
 }
 
 func (f *faults) rot(action string, victims []int, do func(rot) error) {
-	if !f.current {
+	if !f.current() {
 		return // earlier releases set the whole disk aside, which is more than the fault model allows
 	}
 	f.each(action, victims, func(node int) error { return do(rot{f.random, f.cluster.data(node)}) })

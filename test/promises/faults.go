@@ -7,12 +7,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 )
 
 // An episode is one kind of fault. It gets the signers in a random order, and is followed by a
-// full repair. No more than two disks are ever old or empty, which is the fault model's limit.
+// full repair. No more than two disks are ever empty, or old without knowing it, which is the fault model's limit.
 type episode func(f *faults, s []int)
 
 var theLedger = []int{ledgerNode}
@@ -30,7 +31,7 @@ var minorEpisodes = []episode{
 		f.wipe(s[:1])
 		for range 6 {
 			f.start(s[:2])
-			sleep(f.ctx, time.Duration(f.random.Int64N(int64(f.faultLength/4))))
+			f.moment()
 			f.kill(s[:2])
 		}
 	},
@@ -83,17 +84,7 @@ var majorEpisodes = []episode{
 		f.restore(s[:1])
 		f.wipe(s[1:2])
 	},
-	func(f *faults, s []int) { // a quorum in which only s[4] remembers the latest payments
-		f.backUp(s[:2])
-		f.split(s[2:4], s)
-		f.hold()
-		f.outage()
-		f.kill(s[5:])
-		f.restore(s[:2])
-		f.heal()
-		f.start(s[:2])
-		f.hold()
-	},
+	func(f *faults, s []int) { f.backUp(s[:2]); f.oneRemembers(s, f.restore) },
 	func(f *faults, s []int) { f.farBehind(s, f.wipe) },
 	func(f *faults, s []int) { f.backUp(s[4:5]); f.farBehind(s, f.restore) },
 	func(f *faults, s []int) { f.outage(); f.split(s, theLedger); f.hold() }, // refills go on, unseen
@@ -125,13 +116,12 @@ type faults struct {
 	random      *rand.Rand
 	outageSince time.Duration // 0: there is none
 	steps       int           // of the upgrade
-	current     bool          // all run the program under test
 	recorded    int           // requests of the load; those of the closing acts are outside the record
 	err         error
 }
 
 func newFaults(ctx context.Context, s *session, c *cluster) *faults {
-	return &faults{session: s, ctx: ctx, cluster: c, random: rand.New(rand.NewPCG(s.seed, 2)), current: s.upgradeFrom == ""}
+	return &faults{session: s, ctx: ctx, cluster: c, random: rand.New(rand.NewPCG(s.seed, 2))}
 }
 
 // inject takes turns between major and minor episodes, in the seed's order, until the load ends.
@@ -144,6 +134,8 @@ func (f *faults) inject() error {
 			deck = heavyEpisodes
 		case f.logFlips > 0:
 			deck = logEpisodes
+		case f.copies:
+			deck = copyEpisodes
 		case f.liars:
 			deck = liarEpisodes
 		default:
@@ -151,12 +143,13 @@ func (f *faults) inject() error {
 			for i, major := range f.random.Perm(len(majorEpisodes)) {
 				deck = append(deck, majorEpisodes[major], minorEpisodes[minor[i%len(minor)]])
 			}
+			deck = slices.Insert(deck, 6, (*faults).restartWithoutLedger) // in every run of a minute, whatever its seed
 		}
 		f.upgradeSome()
 		deck[0](f, f.random.Perm(len(f.api.signers)))
 		f.repair()
 	}
-	for !f.current && f.err == nil && f.ctx.Err() == nil {
+	for !f.current() && f.err == nil && f.ctx.Err() == nil {
 		f.upgradeSome()
 	}
 	return errors.Join(f.err, f.ctx.Err())
@@ -203,6 +196,50 @@ func (f *faults) farBehind(s []int, lose func(victims []int)) {
 	f.resume()
 }
 
+// restartWithoutLedger leaves the signers only their disks to recall the confirmations that they gave ahead of the order.
+func (f *faults) restartWithoutLedger(s []int) {
+	f.outage()
+	f.kill(slices.Concat(s, theLedger))
+	for _, five := range [][]int{s[:5], s[2:]} {
+		f.start(five)
+		f.readLatest(five)
+		f.kill(five)
+	}
+}
+
+// readLatest asks signers for the latest finished requests, again and again for the length of a fault.
+func (f *faults) readLatest(signers []int) {
+	var items []item
+	for n := f.book.size() - 1; n >= 0 && len(items) < 500; n-- {
+		if f.book.state(n).finished {
+			items = append(items, item{N: n})
+		}
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, time.Second+f.faultLength)
+	defer cancel()
+	var readers sync.WaitGroup
+	for _, signer := range signers {
+		readers.Go(func() {
+			for len(items) > 0 && sleep(ctx, 200*time.Millisecond) {
+				f.exchange(ctx, entry{Kind: kindStatus, Signer: signer, Items: items}, "status", f.tag.ids(items), nil)
+			}
+		})
+	}
+	readers.Wait()
+}
+
+// oneRemembers leaves five signers, of which two lag and two have gone back. Only s[4] has the latest payments.
+func (f *faults) oneRemembers(s []int, goBack func(victims []int)) {
+	f.split(s[2:4], s)
+	f.hold()
+	f.outage()
+	f.kill(s[5:])
+	goBack(s[:2])
+	f.heal()
+	f.start(s[:2])
+	f.hold()
+}
+
 // resume ends an outage with only five signers back, and keeps the others away until those five
 // have decided a new request. A repair would otherwise hide a stall.
 func (f *faults) resume() {
@@ -210,7 +247,7 @@ func (f *faults) resume() {
 	from, items := f.rec.now(), []item{{N: f.book.reserve()}}
 	f.book.expect(items)
 	eventually(f.ctx, func() bool { return f.book.state(items[0].N).finished })
-	f.rec.note(kindFault, fmt.Sprintf("five signers were alone for %.2fs before a new request finished", (f.rec.now()-from).Seconds()))
+	f.rec.note(kindFault, fmt.Sprintf("a new request finished after %.2fs", (f.rec.now()-from).Seconds()))
 	f.hold()
 }
 
@@ -224,6 +261,8 @@ func (f *faults) must(err error) {
 func (f *faults) hold() {
 	sleep(f.ctx, f.faultLength/2+time.Duration(f.random.Int64N(int64(f.faultLength))))
 }
+
+func (f *faults) moment() { sleep(f.ctx, time.Duration(f.random.Int64N(int64(f.faultLength/4)))) }
 
 func (f *faults) outage() { f.outageSince = f.rec.now() }
 
@@ -285,11 +324,10 @@ func (f *faults) wipe(victims []int) {
 func (f *faults) backUp(victims []int) {
 	f.freeze(victims)
 	f.each("back up", victims, func(node int) error {
-		data := f.cluster.data(node)
-		if _, err := os.Stat(data + ".old"); err == nil {
+		if _, err := os.Stat(f.cluster.backup(node)); err == nil {
 			return nil
 		}
-		return os.CopyFS(data+".old", os.DirFS(data))
+		return os.CopyFS(f.cluster.backup(node), os.DirFS(f.cluster.data(node)))
 	})
 	f.start(victims)
 }
@@ -298,6 +336,6 @@ func (f *faults) restore(victims []int) {
 	f.kill(victims)
 	f.each("restore", victims, func(node int) error {
 		data := f.cluster.data(node)
-		return errors.Join(os.RemoveAll(data), os.CopyFS(data, os.DirFS(data+".old")))
+		return errors.Join(os.RemoveAll(data), os.CopyFS(data, os.DirFS(f.cluster.backup(node))))
 	})
 }

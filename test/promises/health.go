@@ -50,7 +50,7 @@ func (s *session) askHealth(ctx context.Context, signer int) health {
 
 // awaitHealth holds back the next fault until every signer has noticed that the last is over.
 func (f *faults) awaitHealth() {
-	if !f.current || f.err != nil {
+	if !f.current() || f.err != nil {
 		return
 	}
 	e := entry{Kind: kindWell, Call: f.rec.now()}
@@ -105,7 +105,7 @@ func (f *faults) payOne() {
 
 // awaitBlame holds a fault that leaves a signer up and linked, but useless, until three others name it.
 func (f *faults) awaitBlame(idler int) {
-	if !f.current {
+	if !f.current() {
 		f.hold()
 		return
 	}

@@ -37,6 +37,7 @@ type judge struct {
 	events   eventLog
 	rules    ruleLog
 	restore  restoreLog
+	cancel   cancelLog
 	health   healthLog
 	liars    liarLog
 
@@ -93,8 +94,12 @@ func (j *judge) add(e entry) {
 		j.rules.changes = append(j.rules.changes, e)
 	case kindRestore, kindUndone:
 		j.addRestore(&e)
-	case kindHeld, kindReleased:
+	case kindHeld, kindReleased, kindCancelled:
 		j.addHeld(&e)
+	case kindCancel, kindCancelRead, kindCancelEvents:
+		j.addCancel(&e)
+	case kindTooDear, kindSpiked:
+		j.addSpike(&e)
 	case kindHealth, kindWell, kindBlame:
 		j.addHealth(&e)
 	case kindHearsay, kindCommand, kindTwins, kindLies:
@@ -131,6 +136,8 @@ func (j *judge) finish() *verdict {
 	j.checkBalances()
 	j.checkRules()
 	j.checkSharing()
+	j.checkFees()
+	j.checkCancel()
 	j.checkRestore()
 	j.checkHealth()
 	j.checkCalms()

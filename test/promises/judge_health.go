@@ -48,7 +48,7 @@ func (j *judge) addHealth(e *entry) {
 	}
 }
 
-// checkHealth checks that no signer was ready long after the quorum had gone, or the group had left it behind.
+// checkHealth checks that no signer was ready without a quorum, or long after the group had left it behind.
 func (j *judge) checkHealth() {
 	l := &j.health
 	slices.SortFunc(l.answers, func(a, b entry) int { return cmp.Compare(a.Return, b.Return) })
@@ -58,8 +58,8 @@ func (j *judge) checkHealth() {
 		if !e.Health.Ready {
 			continue
 		}
-		if j.noQuorum.cover(window{e.Call - j.noticeWithin, e.Return}) {
-			j.violate(falseReady, "signer %d is ready at %v, with no quorum for over %v", e.Signer, e.Call, j.noticeWithin)
+		if j.noQuorum.cover(window{e.Call, e.Return}) {
+			j.violate(falseReady, "signer %d is ready to a call begun at %v, with no quorum", e.Signer, e.Call)
 		}
 		// A signer may rest a few epochs short of the others when the group stops.
 		if passed := sort.Search(i, func(k int) bool { return front[k] > e.Health.Epoch+restingGap }); passed < i {

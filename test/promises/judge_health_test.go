@@ -15,7 +15,7 @@ func TestPlantedHealthIsCaught(t *testing.T) {
 		s["just behind"] = says(1050*ms, 1, health{Ready: true, Epoch: 10})
 		s["knows it is behind"] = says(2*time.Second, 1, health{Epoch: 10})
 		s["window"] = &entry{Kind: kindNoQuorum, Call: 3 * time.Second, Return: 4 * time.Second}
-		s["yet to notice"] = says(3050*ms, 0, health{Ready: true, Epoch: 150})
+		s["just in time"] = says(2950*ms, 0, health{Ready: true, Epoch: 150})
 		s["well"] = &entry{Kind: kindWell, Call: 5 * time.Second, Return: 6 * time.Second}
 		return s
 	}

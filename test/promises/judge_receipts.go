@@ -69,6 +69,8 @@ func (j *judge) addReceipt(e *entry, p proof, proved map[string]bool) error {
 	}
 	if r.Format == bound {
 		j.receipts.bound++
+	} else if e.Call >= j.currentFrom {
+		return errors.New("it names no charter")
 	}
 	for _, n := range numbers {
 		proved[j.Tag.id(n)] = true

@@ -36,6 +36,9 @@ type ruleLog struct {
 	left, limit  int64
 	shareUpTo    int
 	released     int // requests that had been held
+	cancelled    int // likewise
+
+	spikeFees, spikeBound int64
 }
 
 // A shown is a call, and one thing that its answer showed.
@@ -53,8 +56,8 @@ func (l *ruleLog) note(e *entry, what string) {
 }
 
 func (l *ruleLog) String() string {
-	return fmt.Sprintf("%d pauses, the slowest in %.2fs; %d late keys; %d requests held and released; %d satoshis left under a limit of %d",
-		len(l.maybe[paused]), l.slowestPause.Seconds(), len(l.maybe[listed]), l.released, l.left, l.limit)
+	return fmt.Sprintf("%d pauses, the slowest in %.2fs; %d late keys; %d requests held and released, %d cancelled; %d satoshis left under a limit of %d; fees of %d in a spike, within %d",
+		len(l.maybe[paused]), l.slowestPause.Seconds(), len(l.maybe[listed]), l.released, l.cancelled, l.left, l.limit, l.spikeFees, l.spikeBound)
 }
 
 func (j *judge) addKeys(keys []listedKey) {

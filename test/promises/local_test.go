@@ -39,6 +39,10 @@ func TestPromisesHoldWithDamagedLogs(t *testing.T) {
 	checkLocally(t, options{logFlips: 3, duration: 10 * time.Second})
 }
 
+func TestPromisesHoldOnCopiedFolders(t *testing.T) {
+	checkLocally(t, options{copies: true, duration: 15 * time.Second})
+}
+
 func buildProgram(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("it runs a group of real processes")
@@ -58,7 +62,7 @@ func checkLocally(t *testing.T, o options) *verdict {
 	}
 	v, err := check(t.Context(), options{
 		program: program, out: out, seed: cmp.Or(o.seed, 1), rate: 100, coins: 5000, flips: 4, shareUpTo: o.shareUpTo, liars: o.liars, logFlips: o.logFlips,
-		duration: o.duration, faultLength: cmp.Or(o.faultLength, time.Second),
+		copies: o.copies, duration: o.duration, faultLength: cmp.Or(o.faultLength, time.Second),
 		// A pause's time includes starting three commands, while other packages' tests have the processors.
 		terms: terms{within: promisedWait, pauseWithin: promisedWait, noticeWithin: promisedNotice},
 	})

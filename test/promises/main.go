@@ -25,13 +25,13 @@ import (
 // promisedWait is how this check reads "within seconds".
 const promisedWait = 10 * time.Second
 
-// promisedNotice is how long the manual lets a signer stay ready once it is cut off.
+// promisedNotice is how long the manual lets a signer stay ready once the group has left it behind.
 const promisedNotice = 3 * time.Second
 
 type options struct {
 	program, dir, treasury, out   string
 	upgradeFrom, damage           string
-	liars                         bool
+	liars, copies                 bool
 	logFlips                      int
 	rate, coins, shareUpTo, flips int
 	vectorSigners, linkMbits      int
@@ -57,6 +57,7 @@ func main() {
 	flag.IntVar(&o.logFlips, "log-flips", 0, "without --dir: in place of the usual faults, flip this many bits in each log of many signers at once")
 	flag.StringVar(&o.damage, "damage", "", "only apply --flips and --log-flips to this data `folder` of a test fleet's signer, and exit")
 	flag.BoolVar(&o.liars, "liars", false, "without --dir: in place of the usual faults, two members run twice, and give false answers")
+	flag.BoolVar(&o.copies, "copies", false, "without --dir: in place of the usual faults, start signers on copies, backups and outdated originals")
 	flag.IntVar(&o.vectorSigners, "vector-signing", 0, "how many signers use vector signing, once they run --quorate; with --dir, the first so many must")
 	flag.DurationVar(&o.absence, "absence", 0, "without --dir: in place of the usual faults, flood the group, resend known requests, and keep two signers away this long")
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the requests")
@@ -64,7 +65,7 @@ func main() {
 	flag.DurationVar(&o.faultLength, "fault-length", 3*time.Second, "about how long a fault or a pause, and the calm after it, lasts")
 	flag.DurationVar(&o.terms.within, "within", promisedWait, "how long a request may take, not counting outages")
 	flag.DurationVar(&o.terms.pauseWithin, "pause-within", time.Second, "how long a pause may take with a quorum")
-	flag.DurationVar(&o.terms.noticeWithin, "notice-within", promisedNotice, "how long a signer may stay ready without a quorum, or behind the group")
+	flag.DurationVar(&o.terms.noticeWithin, "notice-within", promisedNotice, "how long a signer may stay ready behind the group")
 	flag.Var(&o.terms.noQuorum, "no-quorum", "`FROM-TO` in which there surely was no quorum, as times into the load (40s-55s) or Unix seconds; repeatable")
 	flag.Var(&o.terms.outages, "outage", "`FROM-TO` in which the quorum or the ledger may have been away; repeatable")
 	flag.Parse()
@@ -80,8 +81,8 @@ func main() {
 		flag.Usage()
 		os.Exit(2)
 	}
-	if modes := []bool{o.dir != "", o.absence > 0, o.logFlips > 0, o.liars}; len(slices.DeleteFunc(modes, func(on bool) bool { return !on })) > 1 || o.liars && o.upgradeFrom != "" {
-		fmt.Fprintln(os.Stderr, "give at most one of --dir, --absence, --log-flips and --liars, and no --upgrade-from with --liars")
+	if modes := []bool{o.dir != "", o.absence > 0, o.logFlips > 0, o.copies, o.liars}; len(slices.DeleteFunc(modes, func(on bool) bool { return !on })) > 1 || o.liars && o.upgradeFrom != "" {
+		fmt.Fprintln(os.Stderr, "give at most one of --dir, --absence, --log-flips, --copies and --liars, and no --upgrade-from with --liars")
 		os.Exit(2)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

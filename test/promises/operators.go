@@ -26,13 +26,15 @@ const dearFeeRate = 50
 const shareWait = "100ms"
 
 type policy struct {
-	Version      int         `toml:"version"`
-	VolumeLimit  int64       `toml:"volume_limit"`
-	VolumeWindow string      `toml:"volume_window,omitempty"`
-	MinFeeRate   int         `toml:"min_fee_rate,omitempty"`
-	ShareUpTo    int         `toml:"share_up_to,omitempty"`
-	ShareWait    string      `toml:"share_wait,omitempty"`
-	Requester    []listedKey `toml:"requester"`
+	Version       int         `toml:"version"`
+	VolumeLimit   int64       `toml:"volume_limit"`
+	VolumeWindow  string      `toml:"volume_window,omitempty"`
+	MinFeeRate    int         `toml:"min_fee_rate,omitempty"`
+	MaxFeeRate    int         `toml:"max_fee_rate,omitempty"`
+	MaxFeePercent float64     `toml:"max_fee_percent,omitempty"`
+	ShareUpTo     int         `toml:"share_up_to,omitempty"`
+	ShareWait     string      `toml:"share_wait,omitempty"`
+	Requester     []listedKey `toml:"requester"`
 }
 
 // operators change the rules beside the load, with the program's own commands: the bytes of an
@@ -214,11 +216,14 @@ func (o *operators) command(count int, args ...string) error {
 	if len(o.api.operators) < count {
 		return fmt.Errorf("%s has the keys of only %d operators", o.dir, len(o.api.operators))
 	}
-	errs := make([]error, count)
+	errs, program := make([]error, count), o.program
+	if !o.current() { // older signers lack the calls by which it reviews a policy
+		program = o.upgradeFrom
+	}
 	var all sync.WaitGroup
 	for i, operator := range rand.Perm(len(o.api.operators))[:count] {
 		all.Go(func() {
-			errs[i] = quorate(o.ctx, o.program, slices.Concat(args, []string{"--dir", o.dir, "--treasury", o.api.name, "--key", o.api.operators[operator]})...)
+			errs[i] = quorate(o.ctx, program, slices.Concat(args, []string{"--dir", o.dir, "--treasury", o.api.name, "--key", o.api.operators[operator]})...)
 		})
 	}
 	all.Wait()

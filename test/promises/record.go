@@ -62,6 +62,13 @@ const (
 	kindRemoved  = "removed"  // settled requests under a removed key, at a signer that was cut off meanwhile
 	kindRestore  = "restore"  // the ledger is back on an old disk, which lacks the payments of Items
 	kindUndone   = "undone"   // a call about those
+
+	kindCancel       = "cancel"        // the operators begin to cancel Items
+	kindCancelRead   = "cancel-read"   // a call about those
+	kindCancelEvents = "cancel-events" // a signer's events, from before they were sent
+	kindCancelled    = "cancelled"     // all that is shown of them, once their key is listed again
+	kindTooDear      = "too-dear"      // all that is shown of Items, which got Error while fees were past their bound
+	kindSpiked       = "spiked"        // and once they were admitted, and fees rose again
 )
 
 // An entry is one line of the record: a call and its answer, a run of events, or a fact about

@@ -14,12 +14,7 @@ func (f *faults) restoreLedger() error {
 	down, overtakes := f.seed%2 == 0, f.seed%4 < 2
 	all := f.random.Perm(signers)
 	f.backUp(theLedger)
-	var settled balance
-	f.await("the group is not idle", func() bool {
-		b, _, err := f.idle(f.ctx, f.anySigner())
-		settled = b
-		return err == nil
-	})
+	settled := f.idleBalance()
 	items, first := f.payMore()
 	before := f.head()
 	if down {
@@ -48,6 +43,15 @@ func (f *faults) restoreLedger() error {
 	}
 	askers.Wait()
 	return errors.Join(f.err, f.ctx.Err())
+}
+
+func (f *faults) idleBalance() (settled balance) {
+	f.await("the group is not idle", func() bool {
+		b, _, err := f.idle(f.ctx, f.anySigner())
+		settled = b
+		return err == nil
+	})
+	return settled
 }
 
 func (f *faults) totals() (totals, bool) {

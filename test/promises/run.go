@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,6 +29,7 @@ type session struct {
 	tasks  sync.WaitGroup
 
 	startCursor, startOfList uint64
+	upgraded                 atomic.Bool
 
 	unlimited sync.Mutex // keeps a refill's request from a volume limit, which would leave its money behind
 }
@@ -188,6 +190,9 @@ func (s *session) settle(ctx context.Context) error {
 	s.rec.add(end)
 	return nil
 }
+
+// current reports whether all run the program under test.
+func (s *session) current() bool { return s.upgradeFrom == "" || s.upgraded.Load() }
 
 func (s *session) anySigner() int { return rand.IntN(len(s.api.signers)) }
 

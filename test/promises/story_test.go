@@ -185,19 +185,21 @@ func proofOf(res result, height uint64, members ...uint8) []proof {
 	if res.Status == confirmed.String() {
 		chain = confirmations
 	}
-	r := receipt{receiptStart{1, chain, height, hash{1}, hash{2}, 3}, []uint32{1}, []hash{{3}, {4}}, []hash{{5}}, nil, nil}
+	r := receipt{receiptStart{bound, chain, height, hash{1}, hash{2}, 3}, []uint32{1}, []hash{{3}, {4}}, []hash{{5}}, nil, nil}
 	n, _ := testTag.number(res.ID)
 	heads, err := r.heads([]fact{{res, testTag.script(item{N: n})}})
 	if err != nil {
 		return nil
 	}
+	preimage := join(testCharter, []byte("a block"))
 	for _, member := range members {
-		s := statement{Member: member}
+		s := statement{Member: member, Block: hashOf(preimage)}
 		s.Heads[chain] = heads[1]
 		s.Signature = [ed25519.SignatureSize]byte(ed25519.Sign(memberKey(member), s.signed(testAddress)))
 		r.statements = append(r.statements, s)
 	}
-	raw := join(r.receiptStart, uint32(1), r.indexes, uint32(2), r.siblings, uint32(1), r.links, uint32(len(members)), r.statements)
+	raw := join(r.receiptStart, uint32(1), r.indexes, uint32(2), r.siblings, uint32(1), r.links, uint32(len(members)), r.statements,
+		bytes.Repeat(text(preimage), len(members)))
 	return []proof{{raw, []int{0}, nil}}
 }
 

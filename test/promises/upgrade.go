@@ -2,34 +2,65 @@ package main
 
 import (
 	"fmt"
-	"time"
+	"os"
+	"slices"
 )
 
-// upgradeSome takes the next step of an upgrade, by the runbook, with the ledger first. Old and new signers
-// refuse each other, so all go in one step: one that was left behind would count among the next episode's faults.
+// upgrades are the ways in which the first five of s come to run the new program. The seed picks one.
+var upgrades = []episode{
+	func(f *faults, s []int) { // the runbook: the old five pay beside two new ones, and nobody pays beside three or four
+		f.replace(s[:2])
+		f.resume()
+		f.outage()
+		f.replace(s[2:4])
+		f.noQuorum()
+		f.replace(s[4:5])
+	},
+	func(f *faults, s []int) { // two of the five are far behind, and the mempool is lost
+		f.kill(s[:2])
+		f.hold()
+		f.outage()
+		f.kill(slices.Concat(s, theLedger))
+		f.replace(s[:5])
+		f.readLatest(s[:5])
+		f.start(theLedger)
+	},
+	func(f *faults, s []int) { // crashes during the cut
+		f.outage()
+		f.kill(s)
+		f.replace(s[:5])
+		for range 8 {
+			f.moment()
+			f.replace([]int{s[f.random.IntN(5)]})
+		}
+	},
+}
+
+// upgradeSome upgrades the group, with the ledger first. Five must pay before the last two come.
 // The first episode is the older program's.
 func (f *faults) upgradeSome() {
-	if f.steps++; f.current || f.steps == 1 {
+	if f.steps++; f.current() || f.steps == 1 {
 		return
 	}
 	f.outage()
-	f.replace(ledgerNode)
+	f.replace(theLedger)
 	f.await("the upgraded ledger gives no totals", func() bool { _, ok := f.totals(); return ok })
-	for _, signer := range f.random.Perm(signers) {
-		f.replace(signer)
-		sleep(f.ctx, 200*time.Millisecond)
-	}
-	for signer := range signers {
+	f.resume()
+	s := f.random.Perm(signers)
+	upgrades[f.seed%uint64(len(upgrades))](f, s)
+	f.resume()
+	f.replace(s[5:])
+	for _, signer := range s {
 		f.awaitReady(signer)
+		f.must(os.RemoveAll(f.cluster.backup(signer))) // the manual forbids its use from now on
 	}
-	f.over()
-	f.current = true
+	f.upgraded.Store(true)
 	f.rec.note(kindUpgraded, fmt.Sprint("all signers run ", f.program))
 }
 
-func (f *faults) replace(node int) {
-	f.kill([]int{node})
-	f.each("upgrade", []int{node}, func(node int) error {
+func (f *faults) replace(victims []int) {
+	f.kill(victims)
+	f.each("upgrade", victims, func(node int) error {
 		f.cluster.programs[node] = f.program
 		if node != ledgerNode {
 			f.must(f.cluster.writeConfig(node))

@@ -60,6 +60,8 @@ const (
 	unlistedKey  rule = "rules/unlisted-key-served"
 	wrongSharing rule = "rules/wrong-sharing"
 	overVolume   rule = "rules/over-the-volume-limit"
+	overFees     rule = "rules/bound-on-fees"
+	wrongCancel  rule = "rules/wrong-cancel"
 	wrongHold    rule = "rules/removed-key-not-held"
 
 	falseAlarm   rule = "health/false-alarm"
