@@ -159,7 +159,7 @@ func TestNoHonestSignerVouchesForAFalsehood(t *testing.T) {
 }
 
 func TestSignersThatAreBehindAreAskedAgain(t *testing.T) {
-	run(t, order.Everyone(size), order.Set(0).With(5).With(6), func(g *group) {
+	run(t, order.Everyone(size), order.Everyone(size)&^order.Everyone(3), func(g *group) {
 		for _, m := range g.members {
 			m.behind.Store(true)
 			time.AfterFunc(askAgain/2, func() { m.behind.Store(false) })
@@ -171,7 +171,7 @@ func TestSignersThatAreBehindAreAskedAgain(t *testing.T) {
 }
 
 func TestLiarsCannotSpoilAReceipt(t *testing.T) {
-	run(t, order.Everyone(size), order.Set(0).With(5).With(6), func(g *group) {
+	run(t, order.Everyone(size), order.Everyone(size)&^order.Everyone(3), func(g *group) {
 		list := records(1, 3)
 		heads := newGathering([]*call{{records: list}}, size).heads
 		forged, unbound := g.members[5].verifier.Alone(5, heads), &receipt.Statement{Member: 6, Heads: heads}
