@@ -35,16 +35,16 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 	if err != nil {
 		return s, err
 	}
-	count, open := s.Counter(in.Header), false
+	count, payable := s.Counter(in.Header), false
 	s.Predecessor, err = in.Each(func(r *request.Record) error {
 		count(r)
-		open = open || mayBePaid(r) && !c.inherited(r)
+		payable = payable || mayBePaid(r) && !c.inherited(r) && r.Amount <= paid.Unspent
 		return c.check(r)
 	})
 	if err == nil {
 		err = cmp.Or(c.checkIDs(), c.checkTags(), c.checkUnassigned(in.Unassigned))
 	}
-	if err == nil && open && paid.Unspent > 0 {
+	if err == nil && payable {
 		err = ErrUnsettled
 	}
 	return s, err

@@ -303,11 +303,11 @@ func TestTheCheckNeedsEverySentIDAndWaitsForTheOldCoins(t *testing.T) {
 	if err := check(sent(5000, "the true id")); err == nil {
 		t.Error("an invented id passed for a forgotten one")
 	}
-	if g.unspent = 1e6; !errors.Is(check(records), salvage.ErrUnsettled) {
+	if g.unspent = 5000; !errors.Is(check(records), salvage.ErrUnsettled) {
 		t.Errorf("with coins left: %v", check(records))
 	}
-	if g.unspent = 0; check(records) != nil {
-		t.Errorf("with none: %v", check(records))
+	if g.unspent = 4999; check(records) != nil {
+		t.Errorf("with too little to pay any: %v", check(records))
 	}
 }
 
