@@ -9,7 +9,7 @@ here=$PWD
 [ $# -gt 0 ] || set -- *.patch
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
-cp -R ../../go.mod ../../go.sum ../../internal "$copy"
+cp -R ../../go.mod ../../go.sum ../../client ../../internal "$copy"
 cd "$copy/internal/lab/sim"
 
 # An expected failure that ends otherwise has caught nothing.

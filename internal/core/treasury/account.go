@@ -61,7 +61,7 @@ func (a *account) commit(f *flight) { a.advance(f, request.Received, request.Com
 // submit follows a committed template into the mempool, which makes its outputs spendable.
 func (a *account) submit(n uint64, f *flight) {
 	a.noteInLedger(f)
-	for output, amount := range a.unspentOutputs(n, f) {
+	for output, amount := range a.unspentOutputs(f, a.flights.spent(n)) {
 		a.pool.Submit(outputRef(n, output), amount)
 	}
 }
@@ -75,9 +75,9 @@ func (a *account) confirm(n uint64, f *flight) {
 		a.noteInLedger(f)
 	}
 	a.advance(f, request.Submitted, request.Confirmed)
-	unspent := a.unspentOutputs(n, f)
+	spent := a.flights.spent(n)
 	a.flights.remove(n)
-	for i := range unspent {
+	for i := range a.unspentOutputs(f, spent) {
 		a.pool.Confirm(f.coin(i), was)
 	}
 }
@@ -104,7 +104,7 @@ func (a *account) resume(n uint64, f *flight) {
 	if f.kind.merges() && !submitted {
 		a.backlog.merging++
 	}
-	for i, amount := range a.unspentOutputs(n, f) {
+	for i, amount := range a.unspentOutputs(f, a.flights.spent(n)) {
 		a.pool.Plan(amount)
 		if submitted {
 			a.pool.Submit(outputRef(n, i), amount)
@@ -112,9 +112,8 @@ func (a *account) resume(n uint64, f *flight) {
 	}
 }
 
-// unspentOutputs yields f's outputs to the treasury that no template spends, with their amounts.
-func (a *account) unspentOutputs(n uint64, f *flight) iter.Seq2[int, bitcoin.Amount] {
-	spent := a.flights.page(n).spent[n%flightsInPage]
+// unspentOutputs yields f's outputs to the treasury that are not in a set of spent ones, with their amounts.
+func (a *account) unspentOutputs(f *flight, spent uint64) iter.Seq2[int, bitcoin.Amount] {
 	return func(yield func(int, bitcoin.Amount) bool) {
 		for i, o := range f.Outputs[f.firstOwn():] {
 			if spent>>i&1 == 0 && a.wallet.Owns(o.Script) && !yield(i, o.Amount) {

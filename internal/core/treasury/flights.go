@@ -158,6 +158,9 @@ func (fs *flights) get(n uint64) *flight {
 
 func (fs *flights) full() bool { return max(fs.count, fs.requests) >= MaxInFlight }
 
+// spent returns [flightPage.spent] for a template in flight.
+func (fs *flights) spent(n uint64) uint64 { return fs.page(n).spent[n%flightsInPage] }
+
 // isSubmitted is for a template in flight.
 func (fs *flights) isSubmitted(n uint64) bool { return fs.page(n).submitted>>(n%flightsInPage)&1 == 1 }
 

@@ -9,11 +9,13 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
 )
 
 // The random histories are too small to turn many pages, or to fill the table of ids.
@@ -65,6 +67,7 @@ func TestTrialsFlushesAndReopeningsChangeNothing(t *testing.T) {
 			s, twin := newSaga(seed), newSaga(seed)
 			var last []treasury.Input
 			for s.SubmitAfter = 12; s.Epoch < 600; {
+				s.enrol()
 				s.rob()
 				s.govern()
 				s.request()
@@ -85,6 +88,20 @@ func TestTrialsFlushesAndReopeningsChangeNothing(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// enrol lists a new name now and then.
+func (s *saga) enrol() {
+	if !s.oneIn(30) {
+		return
+	}
+	policy, newcomer := *s.Policy(), keysOf(fmt.Sprint(s.Epoch))
+	newcomer[0].Name = fmt.Sprint("new", s.Epoch)
+	policy.Requesters = slices.Concat(policy.Requesters, newcomer)
+	change := charter.Change{Action: charter.SetPolicy, Version: s.RulesVersion(), Policy: &policy}
+	for member := range 5 {
+		s.Approve(&charter.Approval{Member: member, Change: change, Expires: s.Time().Add(time.Hour)})
 	}
 }
 

@@ -64,7 +64,7 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 		f.Sequence = a.tagOf(requests)
 	}
 	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
-	for _, amount := range a.unspentOutputs(n, f) {
+	for _, amount := range a.unspentOutputs(f, 0) {
 		a.pool.Plan(amount)
 		kept += amount
 	}

@@ -56,16 +56,19 @@ func Writable[T any](s *Store, shared []T) []T {
 type Table[T any] struct {
 	store *Store
 	boxes map[uint64]*Box[T]
+
+	last       *Box[T] // the one that was last found, or nil
+	lastNumber uint64
 }
 
 // NewTable returns an empty table.
-func NewTable[T any](s *Store) *Table[T] { return &Table[T]{s, map[uint64]*Box[T]{}} }
+func NewTable[T any](s *Store) *Table[T] { return &Table[T]{store: s, boxes: map[uint64]*Box[T]{}} }
 
 // Get is [Box.Get]. It adds a zero part if there is none.
 func (t *Table[T]) Get(n uint64) *T {
-	b := t.boxes[n]
+	b := t.find(n)
 	if b == nil {
-		keepEntry(t.store, t.boxes, n)
+		t.change(n)
 		b = NewBox[T](t.store)
 		b.trial, t.boxes[n] = t.store.number, b // undoing drops the whole box
 	}
@@ -74,7 +77,7 @@ func (t *Table[T]) Get(n uint64) *T {
 
 // Peek is [Box.Peek], or nil if there is no such part.
 func (t *Table[T]) Peek(n uint64) *T {
-	if b := t.boxes[n]; b != nil {
+	if b := t.find(n); b != nil {
 		return b.Peek()
 	}
 	return nil
@@ -82,8 +85,23 @@ func (t *Table[T]) Peek(n uint64) *T {
 
 // Delete removes a part.
 func (t *Table[T]) Delete(n uint64) {
-	keepEntry(t.store, t.boxes, n)
+	t.change(n)
 	delete(t.boxes, n)
+}
+
+func (t *Table[T]) find(n uint64) *Box[T] {
+	if t.last == nil || t.lastNumber != n {
+		t.last, t.lastNumber = t.boxes[n], n
+	}
+	return t.last
+}
+
+// change comes before a part is added or removed.
+func (t *Table[T]) change(n uint64) {
+	keepEntry(t.store, t.boxes, n)
+	if t.last = nil; t.store.trying {
+		t.store.Note(func() { t.last = nil })
+	}
 }
 
 // Numbers yields those of the parts, in ascending order. The table may change meanwhile.
