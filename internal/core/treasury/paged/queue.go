@@ -157,7 +157,8 @@ func (q *Queue[T]) loadFront() {
 		q.ahead = q.store.GetRange(q.keyOf(q.head), min(q.reads, q.tail/PageItems-q.head/PageItems))
 	}
 	q.checkCount(q.ahead[0], q.head, PageItems)
-	q.front, q.ahead = q.ahead[0], q.ahead[1:]
+	q.ahead = Writable(q.store, q.ahead)
+	q.front, q.ahead[0], q.ahead = q.ahead[0], nil, q.ahead[1:]
 }
 
 // loadBack needs the last page to have an item.
