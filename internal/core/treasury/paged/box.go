@@ -57,8 +57,10 @@ type Table[T any] struct {
 	store *Store
 	boxes map[uint64]*Box[T]
 
-	last       *Box[T] // the one that was last found, or nil
-	lastNumber uint64
+	cache struct { // what was last found
+		box    *Box[T]
+		number uint64
+	}
 }
 
 // NewTable returns an empty table.
@@ -90,17 +92,17 @@ func (t *Table[T]) Delete(n uint64) {
 }
 
 func (t *Table[T]) find(n uint64) *Box[T] {
-	if t.last == nil || t.lastNumber != n {
-		t.last, t.lastNumber = t.boxes[n], n
+	if t.cache.box == nil || t.cache.number != n {
+		t.cache.box, t.cache.number = t.boxes[n], n
 	}
-	return t.last
+	return t.cache.box
 }
 
 // change comes before a part is added or removed.
 func (t *Table[T]) change(n uint64) {
 	keepEntry(t.store, t.boxes, n)
-	if t.last = nil; t.store.trying {
-		t.store.Note(func() { t.last = nil })
+	if t.cache.box = nil; t.store.trying {
+		t.store.Note(func() { t.cache.box = nil })
 	}
 }
 
