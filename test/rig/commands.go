@@ -80,8 +80,12 @@ func (g *Group) api(member int) string { return api.FindAllString(g.Read(g.Direc
 
 func (g *Group) redirect(to string) (undo func()) {
 	text := g.Read(g.Directory())
-	g.Must(os.WriteFile(g.Directory(), []byte(api.ReplaceAllLiteralString(text, to)), 0o600))
-	return func() { g.Must(os.WriteFile(g.Directory(), []byte(text), 0o600)) }
+	replace := func(text string) { // by a rename, since a signer that is starting may read the file
+		g.Must(os.WriteFile(g.Directory()+".new", []byte(text), 0o600))
+		g.Must(os.Rename(g.Directory()+".new", g.Directory()))
+	}
+	replace(api.ReplaceAllLiteralString(text, to))
+	return func() { replace(text) }
 }
 
 // HoldBackVote runs a voting command against one signer, as if over a slow network. Its reads are
