@@ -31,6 +31,16 @@ I thought that the round which the last old signers had begun would always be th
 | Linger for a second | A timer, and wrong on a slower link. |
 | In the first round of the cut, wait for a quorum of upgraded signers | Chosen. With five honest ones, a block of the cut always commits. Liars, or six that start within one link's delay, can still get round it. |
 
+## What an independent tester found
+
+**A doubt was dropped.** Release 0.4.0 noted untagged payments that a restored group might have planned again, and would not confirm them. I took the note for code that serves mixed groups, but it is stored data: after the cut the lookalike was `confirmed`. Carrying the rule into the live follower would keep it for ever. Instead a folder with that note stays a draft, and says to let 0.4.0 settle it.
+
+**The only record was deleted.** Six restored signers passed the epoch of the one newer disk, and upgraded. That disk followed, and its scrub deleted the old files. Comparing counts of requests would fail as comparing epochs did, since a restored group can pass those too. A latecomer can't show that its history led to the era, so it now keeps its old files until its operator says otherwise.
+
+## The simulation
+
+Of 3,000 seeds that upgrade, none broke a promise of safety or failed to get through the cut. In 242, no folder alone could derive the last payment. Two failed a check of progress, 70 s and more after the era had begun, both with liars that run two copies: in one the rounds never fell silent, and the other used up its events. I did not find their causes.
+
 ## Time
 
 `experiments/cut/measure.sh`, from the fifth signer's start until a new withdrawal is confirmed, with 30 million coins. All processes share eight cores.

@@ -4,11 +4,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"quorate/client"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/keys"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/server/signer"
 	"quorate/test/rig"
 )
@@ -90,4 +92,64 @@ func TestASalvageReadsAnOldFolderAndLeavesItToItsRelease(t *testing.T) {
 		g.Withdraw(old, "later", 7000, client.Confirmed)
 		g.WantNothingSetAside(0)
 	})
+}
+
+// A restored group of 0.3.0 has its ledger down. Five run 0.4.0, and one of the other two takes a lookalike.
+func TestALookalikeThat040DoubtedIsNotConfirmedByTheUpgrade(t *testing.T) {
+	t.Parallel()
+	g := restored(t, rig.V030)
+	g.KillLedger()
+	g.Start(rig.V030, g.All...)
+	g.AwaitReady(g.All...)
+	for _, member := range rig.Five {
+		g.Replace(rig.V040, member)
+		g.AwaitReady(member)
+	}
+	undo := g.OnlyThrough(6)
+	g.Do(rig.V030, "withdraw", "--id", "lookalike", "--to", rig.Payee("forgotten"), "--amount", "7000")
+	undo()
+	g.StartLedger(rig.V040, 0)
+	g.Await("halt", func() bool { return halted(g, rig.V040) >= 5 })
+	g.Replace(present, g.All...)
+	g.ReplaceLedger(present)
+	awaitHaltOnLookalike(g)
+	if health := g.Health(present, "--json"); strings.Contains(g.Log(5)+g.Log(6), "the old one can't open this folder") {
+		t.Errorf("a signer without the doubt can't go back: %s", health)
+	}
+}
+
+// Release 0.3.0 noted no doubt.
+func TestALookalikeThat030PlannedIsNotConfirmedByTheUpgrade(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `the lookalike is confirmed`)
+	g := restored(t, rig.V030)
+	g.KillLedger()
+	g.Start(rig.V030, g.All...)
+	g.AwaitReady(g.All...)
+	g.Do(rig.V030, "withdraw", "--id", "lookalike", "--to", rig.Payee("forgotten"), "--amount", "7000")
+	upgrade(g, g.All...)
+	g.StartLedger(present, 0)
+	awaitHaltOnLookalike(g)
+}
+
+func awaitHaltOnLookalike(g *rig.Group) {
+	g.Await("halt after the upgrade", func() bool {
+		if out, _ := g.Run(present, "status", "lookalike", "--json", "--timeout", "3s"); strings.Contains(out, `"confirmed"`) {
+			g.T.Fatal("the lookalike is confirmed")
+		}
+		return halted(g, present) >= 5
+	})
+}
+
+func TestOnlyALatecomerKeepsItsOldFiles(t *testing.T) {
+	t.Parallel()
+	g := rig.Found(t, rig.V040)
+	g.ReplaceLedger(present)
+	upgrade(g, rig.Five...)
+	upgrade(g, 5, 6)
+	for _, member := range g.All {
+		if _, err := os.Stat(filepath.Join(g.Data(member), "t0/KEEP_REPLACED")); (err == nil) != (member >= 5) {
+			t.Errorf("signer %d: %v", member, err)
+		}
+	}
 }

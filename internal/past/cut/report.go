@@ -40,6 +40,10 @@ func (s *Signer) halt() string {
 		return fmt.Sprintf("the ledger holds transaction %s, which spends this treasury's coins, but the group has no record of it; "+
 			"the signer had halted on that before the upgrade, which goes on once the halt is lifted", bitcoin.TxID(spend))
 	}
+	if id, ok := s.doubted(); ok {
+		return fmt.Sprintf("release 0.4.0 had yet to check payment %s against the ledger, where it may be a forgotten request's. "+
+			"Run that release with the ledger until the payment is confirmed, and then upgrade. If it halts instead, salvage the group", id)
+	}
 	if era, ok := s.NextEra(); ok && s.lostIn(era) {
 		return fmt.Sprintf("this folder has epochs up to %d, but its peers have upgraded from epoch %d: were they restored from backups? "+
 			"Put their newer folders back, or move this one away to follow them", s.app.machine.last, era.Base)

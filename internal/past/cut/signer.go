@@ -47,11 +47,16 @@ type Signer struct {
 	app         *application
 	draft       bool
 	incarnation uint64
+	doubt       doubt
 }
 
 // Open continues from what disk holds, which may be nothing.
 func Open(now time.Time, cfg Config, disk store.Disk) (*Signer, error) {
 	self, err := cfg.Self()
+	if err != nil {
+		return nil, err
+	}
+	doubt, err := readDoubt(disk.State)
 	if err != nil {
 		return nil, err
 	}
@@ -61,12 +66,15 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Signer{member, app, cfg.Draft, cfg.Incarnation}, nil
+	s := &Signer{member, app, cfg.Draft, cfg.Incarnation, doubt}
+	s.tellDoubt()
+	return s, nil
 }
 
 // Advance does all the work that the events so far allow. An error is final.
 func (s *Signer) Advance(now time.Time) (group.Effects, error) {
 	s.Decide(now)
+	s.tellDoubt()
 	if state := s.State(); state != nil {
 		for state.Due(now, s.wantsRound()) {
 			c := &Content{Incarnation: s.incarnation}
@@ -132,7 +140,7 @@ func (s *Signer) Step() Step {
 		return Begin
 	}
 	state := s.State()
-	if !s.draft || state == nil {
+	if _, doubts := s.doubted(); doubts || !s.draft || state == nil {
 		return Wait
 	}
 	if s.Plan() == nil || state.Standing().Stage() >= group.Settling && s.level().Len() >= s.app.charter.Quorum() {
@@ -146,7 +154,7 @@ func (s *Signer) Step() Step {
 func (s *Signer) level() order.Set {
 	members, own := order.Set(0).With(s.app.self), s.State().Rounds().Frontier().Level()
 	for member := range s.app.charter.Size() {
-		if status := s.PeerStatus(member); status.Integrity != group.NotIntact && status.Frontier.Level() >= own {
+		if status := s.PeerStatus(member); status.Integrity != group.NotIntact && status.Trouble != abstains && status.Frontier.Level() >= own {
 			members = members.With(member)
 		}
 	}

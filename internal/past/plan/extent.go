@@ -3,6 +3,7 @@ package plan
 import (
 	"crypto/sha256"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 	"quorate/internal/core/treasury/paged"
@@ -29,4 +30,14 @@ func ReadExtent(kv store.KV) (_ Extent, err error) {
 	head.Fill(make([]byte, sha256.Size))
 	t.loadFigures(head)
 	return t.Extent(), nil
+}
+
+// UntaggedFrom returns a payment in flight, from a template on, that doesn't name its requests.
+func (t *Treasury) UntaggedFrom(first uint64) (id bitcoin.TxID, ok bool) {
+	for n := first; n < t.flights.next; n++ {
+		if f := t.flights.get(n); f != nil && len(f.payees) > 0 && f.LockTime == 0 {
+			return f.ID(), true
+		}
+	}
+	return id, false
 }

@@ -26,7 +26,7 @@ func (s *Signer) Scrub(ctx context.Context) (group.Upkeep, error) {
 		l.work.Go(func() {
 			pacer := background.Begin(background.Scrub, l.ctx.Done())
 			err := step.Run()
-			if whole && err == nil {
+			if whole && err == nil && !l.keepsReplaced() {
 				if err := l.folder.DropReplaced(); err != nil {
 					l.cfg.Log.Warn("can't delete the files that a salvage has replaced", "error", err)
 				}

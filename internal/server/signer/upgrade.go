@@ -3,10 +3,14 @@ package signer
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/base/durable"
 	"quorate/internal/base/store"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
@@ -146,7 +150,7 @@ type progress struct {
 
 // close takes the step for which the life ended, if any.
 func (u *upgrade) close() error {
-	if err := errors.Join(u.cut.Close(), u.filters.Close()); err != nil || u.step == cut.Wait {
+	if err := errors.Join(u.cut.Close(), u.filters.Close(), u.keepOldFiles()); err != nil || u.step == cut.Wait {
 		return errors.Join(err, u.folder.Close())
 	}
 	release := u.folder.Close
@@ -160,6 +164,28 @@ func (u *upgrade) close() error {
 	era, _ := u.cut.NextEra()
 	u.cfg.Log.Info("a quorum has signed the converted state; beginning a new era", "era", era.Number, "after_epoch", era.Base)
 	return store.Convert(u.cfg.Dir, u.options, store.EmptyLogs, u.cut.Begin)
+}
+
+// keepReplaced is a file in the data folder. While it is there, the signer deletes nothing that was replaced.
+const keepReplaced = "KEEP_REPLACED"
+
+// keepOldFiles is for a signer that follows its peers into an era without having reached the cut. It can't tell
+// that its own history led there: they may have been restored, and this folder may have the only record of a request.
+func (u *upgrade) keepOldFiles() error {
+	if u.step != cut.Begin || u.cut.Plan() == nil {
+		return nil
+	}
+	path := filepath.Join(u.cfg.Dir, keepReplaced)
+	u.cfg.Log.Warn("the group has upgraded without this signer; keeping its old files until you delete this one", "file", path)
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		return err
+	}
+	return durable.SyncName(path)
+}
+
+func (s *Signer) keepsReplaced() bool {
+	_, err := os.Stat(filepath.Join(s.cfg.Dir, keepReplaced))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 func (u *upgrade) refusal() error {
