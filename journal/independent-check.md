@@ -377,3 +377,44 @@ A new independent tester listed the promises, and wrote a recorder and checker t
 | 00751a4, the last change to the product | 16 | All held, with one at 2,000 a second and two upgrades from 0.3.0. The longest wait with a quorum was 8.7 s, beside two liars. I started these myself, with the tester's script unchanged. |
 
 The outside check then ran three times, and [the manual](../docs/promises.md#result) has the table. With `--liars` it failed, since one of 15 pauses took 1.17 s, and two more took 0.97 and 0.99 s. The other two runs' slowest were 0.56 and 0.33 s. The signers, the liars' copies and the load shared ten cores of a busy machine. I didn't trace it, mend it or run it again.
+
+## After the group and the treasury were parted
+
+A tester who wrote none of the product brought the outside check up to date. It still passed as it was, but proved less than before.
+
+| what had changed | what the check missed | now |
+|---|---|---|
+| A copied folder knows that it is one | Its "old disks" were all copies, so none was old without knowing it | `--copies` puts outdated originals back, and starts four to seven backups |
+| The upgrade is a cut | It replaced all seven within two seconds, so five were never alone | Five must pay first, after the runbook, a crash of everything, or crashes during the cut |
+| Cancels and the bound on fees | Neither was tried | Two closing acts, and every payment's fee |
+| `ready` takes a poll; every receipt names the charter | It allowed 3 s, and format 1 | Neither is allowed |
+
+The episodes of `--copies` have their own list, since a longer common one would give every seed other faults. Cancels are played after the load: a request is held only if it has no template, and making it wait for one would stop the load.
+
+Each run was at 500 a second unless noted, on six cores that other work shared. The machine's load was 22 to 66 on 32 cores. Up to seed 108315, two runs or scripts went side by side, or more.
+
+| product | seed, flags | requests | longest wait | slowest pause | result |
+|---|---|---|---|---|---|
+| c71258f | 108301, upgrade, the unchanged check | 30,047 | 2.28 s | 0.19 s | held |
+| | 108302, `--copies` | 37,594 | 4.20 s | **1.07 s** | Failed on that, and on the check's last policy, which left out `max_fee_percent` |
+| | 108304, upgrade | 12,982 | | | Incomplete: see below |
+| | 108306, upgrade, `--share-up-to 5` | 22,574 | 3.18 s | 0.21 s | held |
+| | 108307, upgrade, `--link-delay 15ms` | 22,564 | 2.37 s | 0.45 s | held |
+| | 108308, upgrade, `--coins 0` | 22,565 | 2.05 s | 0.15 s | held |
+| | 108309, `--link-delay 15ms` | 37,585 | 3.25 s | 0.69 s | held |
+| bd8b7a4 | 108312, `--copies` | 45,095 | 3.36 s | 0.90 s | held |
+| | 108313, `--log-flips 3` | 22,573 | 2.85 s | 0.39 s | held |
+| | 108314, `--liars` | 31,253 | 6.60 s | **1.65 s** | Failed: all three pauses took over 1 s |
+| | 108315, `--absence 15s` | 118,265 | 3.23 s | 0.38 s | held |
+| 74740f3 | 108316, `--liars` | 23,628 | 1.80 s | 0.33 s | held |
+| | 108317, upgrade, 2,000 a second | 150,089 | 3.07 s | 0.65 s | held |
+
+**The incomplete run.** Its operators used the new `rules propose` on signers of 0.4.0, which have no `POST preview`. It said only "no such method and path". The command now names the cause, and the check's operators use the old program until the upgrade is over.
+
+**The slow pauses** came at loads of 53 and 66. A shortage of CPU is the likely cause, but I didn't trace them. Just after seed 108316, release 0.4.0 took 0.66 s on that seed, so one pair of runs shows no regression.
+
+**The check can fail.** That run of 0.4.0 broke both of the stricter rules, with 11 false `ready`s. A build whose reads ignore the marks went back 137 times in 35 s (seed 108318). Each spike in fees cost 98,492,858 satoshis, of an allowance of 100 million.
+
+**Marks.** A restarted signer now believes its own last sure block, even below its stored mark. That can drop a mark that only a notice had raised. From reading, it is safe: the signer is unsure until it has vetted the ledger, and then until its mark covers the last spend there. A new episode stages it, with two restarts while the ledger is down. In seed 108309 none of its 11 reads got a status, as the manual allows. Across the cut, in seed 108307, 25 did, and none went back.
+
+**Tests that had lost strength.** The floods of evidence went with the live plan 1, though the cut still uses evidence. One is back in `core/group`, and fails if `tells` accepts every twin. My first port, with 2,048 twins from each liar, proved nothing: the peers followed even without evidence. It now counts the blocks in the evidence.

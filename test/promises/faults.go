@@ -143,7 +143,7 @@ func (f *faults) inject() error {
 			for i, major := range f.random.Perm(len(majorEpisodes)) {
 				deck = append(deck, majorEpisodes[major], minorEpisodes[minor[i%len(minor)]])
 			}
-			deck = slices.Insert(deck, 6, (*faults).restartWithoutLedger) // in every run of a minute, whatever its seed
+			deck = slices.Insert(deck, 6, (*faults).restartWithoutLedger) // early, whatever the seed
 		}
 		f.upgradeSome()
 		deck[0](f, f.random.Perm(len(f.api.signers)))
