@@ -44,5 +44,16 @@ its name. A test ends two conversions at each of their writes, with and without 
 
 Founding, converting, repairing and setting aside are all that one swap. A folder that is or holds a mount or a
 link is not renamed: that fails, or carries the operator's disk off to `damaged`. Its contents are cloned out, and
-the successor's cloned in. Both steps can start over. The tests cover links at every level; crashes in this path are
-not tested, since the file system that drops unsynced writes has no links.
+the successor's cloned in. Both steps can start over. The tests cover links at every level, and end the process
+at each rename or removal. Power losses in this path are not tested, since the file system that drops unsynced writes has no links.
+
+A second reader ran this path on the real programs, and found four faults:
+
+| seen | cause | now |
+|---|---|---|
+| A ledger node was killed in its switch, went back to 0.4.0, and was upgraded later. It had 10,000,000 of its 20,000,000 satoshis. | The stale swap again: a linked disk never loses its name. | One function says when a swap is committed: once no release can run on the old contents. A linked disk first gets a format that earlier releases refuse, and keeps it while it is refilled. |
+| With `current` on a mount that was 59% full, no release opened the folder after an upgrade. | After the commit, the old disk was copied back into `current/replaced`. | If `current` is a mount or a link, `replaced` lies beside it. |
+| A link at `state` to a disk that was not mounted had the sound logs and superblock set aside. | A missing part is damage. | A link to nowhere stops the start. An empty mount point still looks like damage. |
+| `data/main`, as a link to `data/disk1`, was refused as a second folder. | Folders were compared by name. | They are compared by device and inode. |
+
+For the first, I thought of deleting the clone of the old disk when its swap is dropped. It is kept, since a wrong verdict would then cost the only copy.

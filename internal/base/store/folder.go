@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -94,8 +93,11 @@ func HasDisk(dir string) (bool, error) {
 // latestDisk returns where the disk lies that the next start will use. A crash may have cut its swap short.
 func latestDisk(files vfs.FS, dir string) (string, error) {
 	_, folders, err := children(files, dir)
-	there := func(suffix string) bool { return slices.Contains(folders, currentDir+suffix) }
-	if there(readySuffix) && (there(oldSuffix) || !there("")) {
+	if err != nil {
+		return "", err
+	}
+	swapped, err := committed(files, DiskDir(dir), folders)
+	if swapped {
 		return DiskDir(dir) + readySuffix, err
 	}
 	return DiskDir(dir), err
@@ -142,6 +144,9 @@ func claim(dir string, o *Options) (_ *Folder, err error) {
 }
 
 func (f *Folder) findDisk() error {
+	if err := checkLinks(f.files, DiskDir(f.dir)); err != nil {
+		return err
+	}
 	if err := settleSwap(f.files, DiskDir(f.dir)); err != nil {
 		return err
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A disk, or a part of one, is never rebuilt in place. Its successor is built beside it. The swap is committed when
-// the old contents get their other name. After a crash the names say how far it got, and the next start finishes or drops it.
+// A disk, or a part of one, is never rebuilt in place. Its successor is built beside it. After a crash the names
+// say how far the swap got. The next start finishes it if it was [committed], and drops it if not.
 const (
 	freshSuffix = ".new"   // unfinished, and deleted after a crash
 	readySuffix = ".ready" // the finished successor
@@ -49,10 +49,25 @@ func settleSwap(files vfs.FS, dir string) error {
 	}
 }
 
+// committed reports whether dir has a successor that must take its place, given the names beside it. That is so only
+// once no release can run on the old contents, or finishing the swap would undo whatever one has done since.
+func committed(files vfs.FS, dir string, names []string) (bool, error) {
+	there := func(suffix string) bool { return slices.Contains(names, filepath.Base(dir)+suffix) }
+	if !there(readySuffix) || !there("") || !there(oldSuffix) {
+		return there(readySuffix) && !there(""), nil
+	}
+	if format, err := readFormat(files, filepath.Join(dir, formatFile)); err != nil || format >= formatVersion {
+		return true, unlessDamage(err)
+	}
+	stays, err := anchored(files, dir) // then [moveOut] has yet to shut the earlier release out
+	return !stays, err
+}
+
 func stepSwap(files vfs.FS, dir string) (done bool, err error) {
 	names, err := files.List(filepath.Dir(dir))
 	there := func(suffix string) bool { return slices.Contains(names, filepath.Base(dir)+suffix) }
-	switch {
+	finish, commitErr := committed(files, dir, names)
+	switch err := cmp.Or(err, commitErr); {
 	case err != nil:
 		return false, err
 	case !there("") && there(freshSuffix) && there(oldSuffix): // an earlier release died between its two renames
@@ -61,7 +76,7 @@ func stepSwap(files vfs.FS, dir string) (done bool, err error) {
 		return false, files.RemoveAll(dir + freshSuffix)
 	case there(readySuffix) && !there(""):
 		return false, files.Rename(dir+readySuffix, dir)
-	case there(readySuffix) && !there(oldSuffix): // an earlier release may have used dir since
+	case there(readySuffix) && !finish:
 		return false, files.Rename(dir+readySuffix, dir+freshSuffix)
 	case there(readySuffix):
 		return false, refill(files, dir)
@@ -71,7 +86,8 @@ func stepSwap(files vfs.FS, dir string) (done bool, err error) {
 	return true, nil
 }
 
-// moveOut gives what a folder holds the old name. An anchored folder stays, for [refill].
+// moveOut gives what a folder holds the old name. An anchored folder stays, for [refill]. If that is an earlier
+// release's disk, it gets a format which that release refuses.
 func moveOut(files vfs.FS, dir string) error {
 	if stays, err := anchored(files, dir); err != nil {
 		return err
@@ -81,12 +97,26 @@ func moveOut(files vfs.FS, dir string) error {
 	if err := cloneTree(files, dir, dir+freshSuffix, allSealed); err != nil {
 		return err
 	}
-	return files.Rename(dir+freshSuffix, dir+oldSuffix)
+	if err := files.Rename(dir+freshSuffix, dir+oldSuffix); err != nil {
+		return err
+	}
+	if format, _ := readFormat(files, filepath.Join(dir, formatFile)); format == formatVersion || filepath.Base(dir) != currentDir {
+		return nil
+	}
+	if err := syncDir(files, filepath.Dir(dir)); err != nil {
+		return err
+	}
+	return writeFormat(files, dir, formatVersion)
 }
 
 // refill gives a folder its successor's files. The successor stays whole until all are there, so this can start over.
+// The format's file is replaced, never removed, since an earlier release would repair half a disk that lacks it.
 func refill(files vfs.FS, dir string) error {
-	if err := emptyTree(files, dir); err != nil {
+	coming, _, err := children(files, dir+readySuffix)
+	if err != nil {
+		return err
+	}
+	if err := emptyTree(files, dir, slices.DeleteFunc(coming, func(name string) bool { return name != formatFile })...); err != nil {
 		return err
 	}
 	if err := cloneTree(files, dir+readySuffix, dir, allSealed); err != nil {
@@ -95,19 +125,26 @@ func refill(files vfs.FS, dir string) error {
 	return files.Rename(dir+readySuffix, dir+freshSuffix)
 }
 
-// keepOld puts what was replaced where [Folder.DropReplaced] finds it. A disk that nothing has replaced was set aside.
+// keptName returns where the old contents of dir go. [Folder.DropReplaced] finds those that were replaced.
+func keptName(files vfs.FS, dir string) (string, error) {
+	beside := filepath.Join(filepath.Dir(dir), replacedDir, filepath.Base(dir))
+	if filepath.Base(dir) != currentDir {
+		return beside, nil
+	}
+	if replaced, err := hasFiles(files, dir); !replaced { // it was set aside
+		return filepath.Join(filepath.Dir(dir), damagedDir), err
+	}
+	if own, err := isAnchorIn(files, dir); own || err != nil { // its file system may have no room for two disks
+		return beside, err
+	}
+	return filepath.Join(dir, replacedDir, currentDir), nil
+}
+
 func keepOld(files vfs.FS, dir string) error {
-	disk := filepath.Dir(dir)
-	if filepath.Base(dir) == currentDir {
-		disk = dir
+	name, err := keptName(files, dir)
+	if err == nil {
+		name, err = freeName(files, name)
 	}
-	name := filepath.Join(disk, replacedDir, filepath.Base(dir))
-	if replaced, err := hasFiles(files, disk); err != nil {
-		return err
-	} else if !replaced {
-		name = filepath.Join(filepath.Dir(disk), damagedDir)
-	}
-	name, err := freeName(files, name)
 	if err != nil {
 		return err
 	}
@@ -146,7 +183,10 @@ func settleSwaps(files vfs.FS, disk string) error {
 // DropReplaced deletes the damaged parts that [Salvage] has replaced, and the disks that drafts have. Call it
 // only once the disk is known to be whole. It first makes that durable.
 func (f *Folder) DropReplaced() error {
-	replaced := filepath.Join(f.disk, replacedDir)
+	return errors.Join(f.drop(filepath.Join(f.disk, replacedDir)), f.drop(filepath.Join(f.dir, replacedDir)))
+}
+
+func (f *Folder) drop(replaced string) error {
 	if kept, err := hasFiles(f.files, replaced); !kept {
 		return err
 	}

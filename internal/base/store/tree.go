@@ -3,7 +3,9 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -52,10 +54,28 @@ func hasFiles(files vfs.FS, dir string) (bool, error) {
 // anchored reports whether a folder is or holds an anchor: see [isAnchor]. A rename would then fail, or carry
 // the operator's disk off to another name.
 func anchored(files vfs.FS, dir string) (bool, error) {
-	if !isSystem(files) {
+	return anyFolder(files, dir, func(dir string, _ []string) (bool, error) { return isAnchorIn(files, dir) })
+}
+
+func isAnchorIn(files vfs.FS, dir string) (bool, error) {
+	if !isSystem(files) && !isSystem(vfs.Root(files)) {
 		return false, nil
 	}
-	return anyFolder(files, dir, func(dir string, _ []string) (bool, error) { return isAnchor(dir) })
+	return isAnchor(dir)
+}
+
+// checkLinks refuses a disk of which a part is a link to nowhere. That part is probably sound and only not mounted,
+// so to treat it as damage would set the rest aside for nothing.
+func checkLinks(files vfs.FS, disk string) error {
+	for _, part := range []string{"", stateDir, blocksDir, historyDir} {
+		path := filepath.Join(disk, part)
+		if _, err := files.Stat(path); errors.Is(err, fs.ErrNotExist) && isSystem(files) {
+			if target, err := os.Readlink(path); err == nil {
+				return fmt.Errorf("%s is a link to %s, which is not there; mount that disk, or make that folder if it is lost", path, target)
+			}
+		}
+	}
+	return nil
 }
 
 // cloneTree durably gives one folder all that another has, by [cloneFile].
@@ -92,11 +112,13 @@ func cloneFile(files vfs.FS, from, to string, sealed bool) error {
 	return writeFile(files, to, content)
 }
 
-// emptyTree durably removes all under a folder, but the anchors and the way to them.
-func emptyTree(files vfs.FS, dir string) error {
+// emptyTree durably removes all under a folder, but the anchors, the way to them, and the files named.
+func emptyTree(files vfs.FS, dir string, spared ...string) error {
 	plain, folders, err := children(files, dir)
 	for _, name := range plain {
-		err = cmp.Or(err, files.Remove(filepath.Join(dir, name)))
+		if !slices.Contains(spared, name) {
+			err = cmp.Or(err, files.Remove(filepath.Join(dir, name)))
+		}
 	}
 	for _, name := range folders {
 		err = cmp.Or(err, removeTree(files, filepath.Join(dir, name)))
