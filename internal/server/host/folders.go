@@ -45,9 +45,20 @@ func surveyFolders(data string) (folders, error) {
 		if owner.Kind == store.Signer && owner.Charter == [32]byte{} {
 			owner.Charter = readLabel(folder).charter()
 		}
-		all[owner.Charter] = append(all[owner.Charter], folder)
+		if !slices.ContainsFunc(all[owner.Charter], isSame(folder)) {
+			all[owner.Charter] = append(all[owner.Charter], folder)
+		}
 	}
 	return all, nil
+}
+
+// isSame returns a test for the names of one folder, which links can give several.
+func isSame(folder string) func(string) bool {
+	return func(other string) bool {
+		a, aErr := os.Stat(folder)
+		b, bErr := os.Stat(other)
+		return aErr == nil && bErr == nil && os.SameFile(a, b)
+	}
 }
 
 func (all folders) find(data string, d *directory.Directory, seat config.Seat) (string, error) {
@@ -60,7 +71,7 @@ func (all folders) find(data string, d *directory.Directory, seat config.Seat) (
 	}
 	// If no listed treasury owns the folder of this name, the charter may be the wrong file. Opening the folder then says so.
 	for _, other := range d.Treasuries {
-		if slices.Contains(all[other.Charter.Fingerprint()], named) {
+		if slices.ContainsFunc(all[other.Charter.Fingerprint()], isSame(named)) {
 			return fmt.Sprintf("%s+%x", named, fingerprint[:4]), nil
 		}
 	}

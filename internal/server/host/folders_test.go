@@ -74,6 +74,15 @@ func TestTwoFoldersOfOneCharterAreRefused(t *testing.T) {
 	must(t, stop())
 }
 
+func TestALinkToAFolderIsNoSecondOne(t *testing.T) {
+	c := start(t, local.Options{Binary: binary})
+	file := c.takeOver()
+	must(t, os.Symlink("t0", filepath.Join(c.load(file).Data, "link")))
+	stop := c.run(file)
+	c.pay("t0", "after")
+	must(t, stop())
+}
+
 // earlierFolder makes a folder that names its charter only in its state, as those of release 0.3.0 do.
 func earlierFolder(t *testing.T, dir string, seat config.Seat) {
 	f, err := store.Open(dir, store.Options{})
