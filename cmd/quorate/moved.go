@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -19,7 +20,7 @@ import (
 )
 
 func init() {
-	var file, data, only string
+	var file, data, only, passphraseFile string
 	var timeout time.Duration
 	cmd := &cobra.Command{
 		Use:   "moved --config FILE",
@@ -43,7 +44,7 @@ request, or a removed key's. See 'quorate succession salvage' for those.`,
 			if err != nil {
 				return err
 			}
-			s, err := operatorSession(c, seat, timeout)
+			s, err := operatorSession(c, seat, passphraseFile, timeout)
 			if err != nil {
 				return err
 			}
@@ -57,14 +58,17 @@ request, or a removed key's. See 'quorate succession salvage' for those.`,
 	cmd.Flags().StringVar(&file, "config", "", "the signer's configuration `file`")
 	cmd.Flags().StringVar(&data, "data", "", "use this data `folder` instead of the file's")
 	cmd.Flags().StringVar(&only, "treasury", "", "`name` of the group, if the signer serves several")
+	cmd.Flags().StringVar(&passphraseFile, "passphrase-file", "", "use this `file` instead of the configuration's passphrase_file")
 	cmd.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "give up after this long without progress")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	root.AddCommand(cmd)
 }
 
 // operatorSession connects to a seat's group with its signer's key.
-func operatorSession(c *config.Config, seat config.Seat, timeout time.Duration) (session, error) {
-	keys, err := c.Unlock(seat, c.Lock())
+func operatorSession(c *config.Config, seat config.Seat, passphraseFile string, timeout time.Duration) (session, error) {
+	lock := c.Lock()
+	lock.File = cmp.Or(passphraseFile, lock.File)
+	keys, err := c.Unlock(seat, lock)
 	if err != nil {
 		return session{}, err
 	}
