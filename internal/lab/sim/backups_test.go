@@ -11,6 +11,7 @@ import (
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/lab/knownbug"
 )
 
 func TestARestoredGroupTakesNothingNewAndHarmsNoNewerDisk(t *testing.T) {
@@ -240,7 +241,17 @@ func catchUpBesideARestoredSigner(t *testing.T, unreached int, copies bool) (c *
 // The signer with an empty disk is one of the two faults. But it should not be handed a history that the rest have abandoned.
 func TestASignerThatCatchesUpDoesNotFollowARestoredOne(t *testing.T) {
 	t.Parallel()
-	c, _ := catchUpBesideARestoredSigner(t, 5, true)
+	wantNoFollower(t, true)
+}
+
+func TestASignerThatCatchesUpDoesNotFollowARolledBackImage(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `it has followed the restored signer to epoch \d{4}, .*\(<nil>\)`)
+	wantNoFollower(t, false)
+}
+
+func wantNoFollower(t *testing.T, copies bool) {
+	c, _ := catchUpBesideARestoredSigner(t, 5, copies)
 	if own, group := c.report(catchingUp).Epoch, c.report(0).Epoch; own > group || c.Err != nil {
 		t.Errorf("it has followed the restored signer to epoch %d, and the group is at %d (%v)", own, group, c.Err)
 	}
@@ -264,9 +275,20 @@ func TestASignerThatFollowedARestoredOneServesNobodyAndComesBack(t *testing.T) {
 	}
 }
 
-// The outcome depends on the links' delays, so it tries several.
+// Copies make no blocks that a liar could use.
 func TestALiarWithARestoredSignersBlocksSplitsNoNewerDisks(t *testing.T) {
 	t.Parallel()
+	c := newCalm(t, 0, 1000)
+	if abandoned := c.abandonBesideALiar(5, true); len(abandoned) > 0 || c.Err != nil {
+		t.Fatalf("the restored signers have made blocks in %d rounds (%v)", len(abandoned), c.Err)
+	}
+	c.payNew(1)
+}
+
+// The outcome depends on the links' delays, so it tries several.
+func TestALiarWithARolledBackImagesBlocksSplitsNoNewerDisks(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `signer [0-4] stopped for no good reason: this signer derives another state`)
 	for seed := range uint64(10) {
 		if err := buildOnAbandonedBlocks(t, seed); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
@@ -279,10 +301,7 @@ func TestALiarWithARestoredSignersBlocksSplitsNoNewerDisks(t *testing.T) {
 func buildOnAbandonedBlocks(t *testing.T, seed uint64) error {
 	const liar = 5
 	c := newCalm(t, seed, 1000)
-	abandoned := c.abandonBesideALiar(liar)
-	if len(abandoned) > 0 {
-		t.Errorf("the restored signers have made blocks in %d rounds", len(abandoned))
-	}
+	abandoned := c.abandonBesideALiar(liar, false)
 	for from := range liar {
 		for to := range liar {
 			c.net.links[from][to].delay = c.between(time.Millisecond, 12*time.Millisecond)
@@ -318,7 +337,7 @@ func buildOnAbandonedBlocks(t *testing.T, seed uint64) error {
 }
 
 // abandonBesideALiar restores the others, puts the first five's newer disks back, and returns the blocks that were made between.
-func (c *calm) abandonBesideALiar(liar int) (abandoned map[uint64]map[int]*order.Block) {
+func (c *calm) abandonBesideALiar(liar int, copies bool) (abandoned map[uint64]map[int]*order.Block) {
 	c.keepDown(liar)
 	c.nodes[liar].liar = newQuietLiar(c.nodes[liar])
 	c.payNew(1)
@@ -329,7 +348,7 @@ func (c *calm) abandonBesideALiar(liar int) (abandoned map[uint64]map[int]*order
 	resumeLedger := c.stopLedger()
 	clear(c.rounds)
 	for i, n := range c.nodes {
-		if n.replaceDisk(backups[i].Copy()); i != liar {
+		if n.replaceDisk(restoredFrom(backups[i], copies)); i != liar {
 			n.start()
 		}
 	}
@@ -349,6 +368,15 @@ func (c *calm) abandonBesideALiar(liar int) (abandoned map[uint64]map[int]*order
 // newer disk like a sound group beside which it was restored itself.
 func TestALoneNewerDiskKeepsItsRequestAmongRestoredOnesThatPassIt(t *testing.T) {
 	t.Parallel()
+	passALoneNewerDisk(t, true)
+}
+
+func TestALoneNewerDiskKeepsItsRequestAmongRolledBackImagesThatPassIt(t *testing.T) {
+	t.Parallel()
+	passALoneNewerDisk(t, false)
+}
+
+func passALoneNewerDisk(t *testing.T, copies bool) {
 	c := newCalm(t, 1, 1000)
 	c.payNew(1)
 	backups := c.copyDisks()
@@ -363,7 +391,7 @@ func TestALoneNewerDiskKeepsItsRequestAmongRestoredOnesThatPassIt(t *testing.T) 
 	c.nodes[0].replaceDisk(newer)
 	c.nodes[0].diverged = true // it may give way
 	for i, n := range c.nodes[1:] {
-		n.replaceDisk(backups[i+1].Copy())
+		n.replaceDisk(restoredFrom(backups[i+1], copies))
 		n.start()
 	}
 	resumeLedger()
