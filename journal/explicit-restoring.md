@@ -20,6 +20,10 @@ birth, and is replaced at each start and stop, and each second while blocks are 
 a restore in place. Tests run eight ways to restore, with the real `cp`, `tar` and `rsync`, and five harmless changes.
 Without the seal, five of the eight go unnoticed. Without the folder's own inode, the one by hard links does.
 
+One seal was not enough. With only `state`, `blocks` and `history` put back, as from backups of their own disks, seven
+paused signers said `ready` and paid. So the log of blocks has a second seal, at one more fsync a second. Recording
+the parts' inodes would have missed a restore in place.
+
 A damaged seal counts as sound. Otherwise one bad bit on four disks would stop a group.
 
 ## What a copy does
@@ -54,3 +58,6 @@ five operators wrongly vouching, and pass. `test/cli/operators.txtar` does the s
 An image of a disk has the same inodes, and so has an original that is put back. With three or more, the group can
 go on without what left no spend. A receipt that a client shows, or a spend for each change of rules, could reveal
 that. Neither was tried.
+
+Images also make a second history. If one such signer stays up when the newer disks are put back, an empty signer can
+follow it, and a liar can use its blocks to make a sound signer diverge. Both tests are still expected to fail.

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"path/filepath"
 	"slices"
@@ -174,6 +175,10 @@ func cloneDisk(files vfs.FS, disk, draft string, logs Logs, facts Changes) error
 		}
 	}
 	if err != nil {
+		return err
+	}
+	blocks := filepath.Join(draft, blocksDir) // with the disk's seal it would pass for a restored one
+	if err := cmp.Or(files.RemoveAll(filepath.Join(blocks, sealFile)), syncDir(files, blocks)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return createSuperblock(files, draft, facts)

@@ -14,28 +14,29 @@ import (
 //
 //   - The superblock has the birthmark of the disk's folder. That shows a copy in a new folder, even one of hard links.
 //   - The seal is a file that holds its own birthmark, and is replaced whenever the disk moves on. That shows files
-//     that were put back over the present ones: the old text is then in a later file.
+//     that were put back over the present ones: the old text is then in a later file. The log of blocks has a seal
+//     too, since the parts may lie on disks of their own, and be put back without the rest.
 //
 // An image of a whole file system has both as they were, and so has an original that is put back after its copy has run.
 const factFolder Fact = "store/folder"
 
 const (
 	sealFile = "SEAL"
-	// resealEvery bounds the cost, which is a new file and an fsync. A copy can go unnoticed only if it was taken
+	// resealEvery bounds the cost, which is two new files and two fsyncs. A copy can go unnoticed only if it was taken
 	// within this time before a crash, and is put back in place.
 	resealEvery = time.Second
 )
 
 // seal keeps an open disk's seal fresh.
 type seal struct {
-	path    string
+	paths   [2]string
 	renewer chore
 	closing chan struct{}
 }
 
 // openSeal sets [Copied] if a disk is a copy. From then on the disk is an original, whose own copies show in turn.
 func openSeal(disk string, facts Facts) (*seal, error) {
-	s := &seal{path: filepath.Join(disk, sealFile), closing: make(chan struct{})}
+	s := &seal{paths: [...]string{filepath.Join(disk, sealFile), filepath.Join(disk, blocksDir, sealFile)}, closing: make(chan struct{})}
 	folder, err := birthmark(disk)
 	broken, sealErr := s.broken()
 	if err := errors.Join(err, sealErr); err != nil {
@@ -51,21 +52,39 @@ func openSeal(disk string, facts Facts) (*seal, error) {
 	return s, s.renew()
 }
 
-// broken reports whether the seal is another file's. One that is missing or damaged says nothing, since
-// otherwise a bad bit on each of four disks would stop the group.
 func (s *seal) broken() (bool, error) {
-	own, err := birthmark(s.path)
+	for _, path := range s.paths {
+		if broken, err := isBrokenSeal(path); broken || err != nil {
+			return broken, err
+		}
+	}
+	return false, nil
+}
+
+func (s *seal) renew() error {
+	for _, path := range s.paths {
+		if err := writeSeal(path); err != nil && !errors.Is(err, fs.ErrNotExist) { // opening a missing part shows the damage
+			return err
+		}
+	}
+	return nil
+}
+
+// isBrokenSeal reports whether a seal is another file's. One that is missing or damaged says nothing, since
+// otherwise a bad bit on each of four disks would stop the group.
+func isBrokenSeal(path string) (bool, error) {
+	own, err := birthmark(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
 	var inode, born uint64
-	text, _ := os.ReadFile(s.path)
-	return parseStamp(text, s.path, &inode, &born) == nil && !bytes.Equal(text, own), err
+	text, _ := os.ReadFile(path)
+	return parseStamp(text, path, &inode, &born) == nil && !bytes.Equal(text, own), err
 }
 
-// renew doesn't sync the folder. If a power loss undoes the rename, the last seal is back, and it is as true of itself.
-func (s *seal) renew() error {
-	file, err := os.OpenFile(s.path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+// writeSeal doesn't sync the folder. If a power loss undoes the rename, the last seal is back, and it is as true of itself.
+func writeSeal(path string) error {
+	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
@@ -76,7 +95,7 @@ func (s *seal) renew() error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), s.path)
+	return os.Rename(file.Name(), path)
 }
 
 // renewSoon is for when the disk has moved on.

@@ -39,6 +39,8 @@ func TestARestoredFolderKnowsThatItIsACopy(t *testing.T) {
 		{"cp -a data backup", "rm -r data; mv backup data"},
 		{"cp -a data backup", "cp -a backup/. data"},
 		{"cp -al data backup", "rm -r data/current; cp -al backup/current data"},
+		{"cp -a data backup", "cd data/current; rm -r state blocks history; cp -a ../../backup/current/[a-z]* ."},
+		{"cp -a data backup", "cp -a backup/current/[a-z]* data/current"},
 		{"tar cf backup data", "tar xf backup"},
 		{"tar cf backup data", "tar xf backup --overwrite"},
 		{"rsync -a data/ backup; sleep 1", "rsync -a --delete backup/ data"},
@@ -83,14 +85,14 @@ func TestTheSealOfARunningFolderMovesOnWithItsBlocks(t *testing.T) {
 	f, err := Open(t.TempDir(), small(t, vfs.Default))
 	check(t, err)
 	defer release(f)
-	saved := contentOf(t, vfs.Default, f.seal.path)
+	saved := contentOf(t, vfs.Default, f.seal.paths[0])
 	check(t, errors.Join(f.Blocks.Append(1, recordFor(1)), f.Blocks.Sync()))
-	for deadline := time.Now().Add(time.Minute); bytes.Equal(saved, contentOf(t, vfs.Default, f.seal.path)); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); bytes.Equal(saved, contentOf(t, vfs.Default, f.seal.paths[0])); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the seal stays")
 		}
 	}
-	check(t, os.WriteFile(f.seal.path, saved, 0o600))
+	check(t, os.WriteFile(f.seal.paths[0], saved, 0o600))
 	if broken, err := f.seal.broken(); !broken {
 		t.Errorf("the old seal fits: %v", err)
 	}
