@@ -287,3 +287,28 @@ A signer with more cores carries more: on 0.1.0, three gave 2.2 times the rate o
 A signer's memory stays under 1 GiB with up to 30 million coins, unless liars [flood it](../docs/protocol.md#floods). For its disk allow 100 bytes a coin, 300 bytes for each request ever made, and 3 GiB for history; that is an estimate from the worst ratio of files to live data. [The ledger's page](../docs/ledger.md#speed) sizes a ledger node.
 
 A signer with an empty disk copies the whole state before it votes. On one-core machines allow 17 s for each GB, or what the link needs and half as much again if that is longer. By extrapolation that is 6 minutes for each day spent at 2,000/s, and 10 hours after a hundred such days.
+
+## Fleets
+
+These are from the page on fleets. For 1,000 hosts and 115 treasuries with 144 million coins, `place` takes 17 s on four cores, and the folder has 0.8 MB in 2,648 files. Opening coins follow from `--seed`, so the charters hold their digests while the folder holds no coins. A signer takes about 11 s to import 30 million coins.
+
+Measured with `quorate fleet up` on one busy 32-core AMD EPYC machine.
+
+| case | result |
+|---|---|
+| 200 idle groups, `GOMAXPROCS=2` | 2.8% of a core and 180 MiB for each signer process |
+| a quiet group alone, with `--signer-cores 1` | p50 23 ms, p99 72 ms |
+| beside a group at 1,000 withdrawals a second | p50 33 ms, p99 60 ms |
+
+The waits come from `quorate bench --dir fleet --only quiet`, about 100 requests each. A group that has failed or lost its quorum doesn't stop its neighbours. An overloaded one [takes turns](../docs/fairness.md) with them.
+
+A lone request costs its group [up to ten rounds](../docs/overview.md#one-requests-rounds), which a busy group's requests share. So many quiet groups cost far more than one group with their total load.
+
+These are 20 s runs of `quorate bench --dir fleet --skew 1` in turn, on seven one-core virtual machines on busy hosts, at one withdrawal a second for each group. They didn't carry 100 groups. For hosts like those, give `--busy 40`.
+
+| p99, ms | 0.2.0 | commit 56fdc9e |
+|---|---|---|
+| 40 groups | 614, 486, 400 | 243, 275, 227 |
+| 60 groups | 1,114, 2,586, 2,253 | 845, 2,048, 800 |
+
+While eight or more groups are using a link, it writes only every 4 or 8 ms. Each idle group holds 8 to 12 open files in the signer, and one connection to the ledger node for each of its signers. [Configuration](../docs/configuration.md#connections-and-open-files) has the limit that a process needs.
