@@ -1,0 +1,429 @@
+# The journal
+
+Each entry records one decision or one bug: the problem, what was tried, and what was chosen. An entry describes the code of its day, and a later one may replace its mechanism. The [manual](../docs/overview.md) describes the present.
+
+In each subject, read the entries in bold first.
+
+- [The design and the code](#the-design-and-the-code)
+- [Ordering](#ordering)
+- [Links between signers](#links-between-signers)
+- [Signing](#signing)
+- [Admission, coins and fees](#admission-coins-and-fees)
+- [The volume limit and clocks](#the-volume-limit-and-clocks)
+- [Rules, keys and held requests](#rules-keys-and-held-requests)
+- [Reads and receipts](#reads-and-receipts)
+- [The API, fairness and overload](#the-api-fairness-and-overload)
+- [The Go client](#the-go-client)
+- [The Python client](#the-python-client)
+- [Payout files and commands](#payout-files-and-commands)
+- [Storage and recovery](#storage-and-recovery)
+- [Damaged disks](#damaged-disks)
+- [Restored groups and wrong ledgers](#restored-groups-and-wrong-ledgers)
+- [Succession and salvage](#succession-and-salvage)
+- [Upgrades and releases](#upgrades-and-releases)
+- [The ledger](#the-ledger)
+- [Health and monitoring](#health-and-monitoring)
+- [Set-up, processes and fleets](#set-up-processes-and-fleets)
+- [Speed](#speed)
+- [Earlier figures](#earlier-figures)
+- [Testing and measuring](#testing-and-measuring)
+
+## The design and the code
+
+- **[Order first, then plan](order-first.md)**
+- **[The layout, and the parts of the two large types](layout.md)**
+- **[The group became a package of its own](group-package.md)**
+- **[Splitting the plan's state](group-account-wallet.md)**
+- [One life for a request](one-life-for-a-request.md)
+- [What an operator has to trust](operator-trust.md)
+- [Undo that belongs to the state](undo-in-boxes.md)
+
+## Ordering
+
+- **[Ordering](ordering.md)**
+- **[Fewer rounds for a request](fewer-rounds.md)**
+- **[Floods of twins and orphans](floods.md)**
+- **[Vouched history, and the fast commit: built twice, and shelved](vouched-history.md)**
+- [A liar's chain that stays behind](chain-that-stays-behind.md)
+- [When a block may do without a parent](excused-parents.md)
+- [An author of twins sets the group's pace](habitual-twins.md)
+- [One cut link kept a paused group running rounds](idle-rounds-behind-a-cut-link.md)
+- [Refusing blocks that convict their author: tried, and left out](shunning-own-twins.md)
+- [Two stalls behind single seeds](two-stalls.md)
+- [An n-of-n group stopped after one old or empty disk](unanimous-groups.md)
+- [A step of the wall clock could stop an idle signer's timers](wall-clock-step.md)
+
+## Links between signers
+
+- **[Links between signers](peer-links.md)**
+- **[Going around cut links](cut-links.md)**
+- **[Three regions in 350 ms](regions.md)**
+- [A long `peer.via` took quadratic time](quadratic-via.md)
+- [Promise 5 on slow links](slow-links.md)
+
+## Signing
+
+- **[Who signs, and who collects](signing-crews.md)**
+- **[Signing: the library in batches, and eight lanes](vector-signing.md)**
+- [A backlog of deposits stopped all signing](deposit-backlog.md)
+- [A fault in our own derivation of nonces released signatures](own-nonces.md)
+- [A review of signing](signing-review.md)
+
+## Admission, coins and fees
+
+- **[Which coins pay](coin-selection.md)**
+- **[A bound on each request's fees](bound-on-fees.md)**
+- **[One transaction for many requests](shared-transactions.md)**
+- **[Refusing only on fresh knowledge](second-look.md)**
+- **[Telling a new id from 50 million old ones](id-index.md)**
+- [The reserve for a fan-out burnt a payout file's last ids](cushion-burnt-ids.md)
+- [A fan-out spent what a batch's last request needed](cushion-refused-batch.md)
+- [The tag has a key, and is no lock time](keyed-tag.md)
+- [A batch that began with its largest amounts was paid one at a time](largest-first.md)
+- [A payment of many coins took half a minute](many-coins.md)
+- [A request whose outputs passed 21 million bitcoin was never paid](more-than-all-bitcoin.md)
+- [Of one id twice in a batch, the second was paid](one-id-twice-in-a-batch.md)
+- [A payment of very many coins held up later ones](overtaking.md)
+- [A request was refused for funds after its top-up had confirmed](refused-after-a-top-up.md)
+- [A second look at the bound on fees, and at cancelling](second-look-at-fees-and-cancels.md)
+- [A known id could pass for a new one](stale-filters.md)
+- [Final refusals after a confirmed top-up](stale-refusals.md)
+- [A stored sum above all bitcoin passed for damage](sums-above-all-bitcoin.md)
+- [A transaction names its requests](tagged-payments.md)
+- [A backlog that claimed everything was paid one at a time](tight-backlogs.md)
+
+## The volume limit and clocks
+
+- **[What may leave the treasury](volume-and-fees.md)**
+- **[Wrong clocks shut the volume's window, or opened it](own-clocks.md)**
+- [An amount that fast clocks had dated stayed in the window](amount-dated-ahead.md)
+- [Fan-outs took a treasury past its volume limit](fan-outs-over-the-limit.md)
+- [Twice the volume limit left after a crash of the ledger](lost-mempool-volume.md)
+- [A backlog over a lowered limit was paid one at a time](lowered-limit-crawl.md)
+- [One slow clock held the volume's window shut](slow-clock.md)
+- [Clocks that leap one after another](staggered-leaps.md)
+- [One stuck template kept all later volume from expiring](stuck-template-volume.md)
+- [Twice the volume limit could leave after an outage](volume-after-an-outage.md)
+
+## Rules, keys and held requests
+
+- **[Holding the requests of a stolen key](held-requests.md)**
+- **[A hold ends only by a vote that says so](cancelling-held-requests.md)**
+- [One signer's clock refused an approval for good](approval-by-one-clock.md)
+- [A backlog on few coins took a held request's claim](claim-and-cushion.md)
+- [Replays could crowd out a member's own pause](crowded-pause.md)
+- [A request that only awaited the window lost its funds, and a closed group never handed over](held-request-lost-its-funds.md)
+- [Liars could complete a change that had expired](late-approvals.md)
+- [An operator's key that the policy also lists saw only its own requests](one-key-in-two-roles.md)
+- [A removed key read at a signer that trailed](removed-key-reads.md)
+- [A held request was asked for a reserve that it had already spent](reserve-asked-twice.md)
+- [A held request's claim on the volume went stale](stale-claim.md)
+- [Later requests starved a held one of volume](starved-held-request.md)
+- [Limits that went missing by omission](stated-limits.md)
+
+## Reads and receipts
+
+- **[Lookups without rounds](read-index.md)**
+- **[Telling the client before the order does](early-confirmation.md)**
+- **[Receipts](receipts.md)**
+- **[Receipts on demand](receipts-on-demand.md)**
+- **[What a client believes](believing-signers.md)**
+- [The clients' checks of a receipt passed a conflict](conflicts-pass-the-check.md)
+- [Look-ups of old ids stopped a busy group from paying](costly-reads.md)
+- [Fresh acknowledgements, and stored results](fresh-acknowledgements.md)
+- [A confirmation that outlives lost disks](lost-marks.md)
+- [A read hung beside a dead signer](read-beside-a-dead-signer.md)
+- [In format 1, a refusal lost its receipt beside a confirmation](receipt-beside-a-confirmation.md)
+- [Tying signatures to the charter](receipts-and-charters.md)
+- [Look-ups that repeat one id froze the group](repeated-id-waits.md)
+- [A batch that was signed for a trial was paid in production](trial-batches.md)
+- [Statuses waited for a backlog of deposits](unsure-behind-deposits.md)
+
+## The API, fairness and overload
+
+- **[What a requester signs, and what the API costs a signer](signed-bodies.md)**
+- **[Overload](overload.md)**
+- **[Sharing capacity](fair-shares.md)**
+- [Is the slow backlog after an outage wasted work?](backlog-after-an-outage.md)
+- [Sharing the API's room](fair-room.md)
+- [HEAD on a stream kept its place for ever](head-on-streams.md)
+- [Inputs that cost far more than their size](input-bounds.md)
+- [Idle connections and the limit on open files](open-files.md)
+- [Silent connections kept newcomers in the backlog](silent-connections.md)
+- [Slow readers took a signer past 1 GiB](slow-readers.md)
+- [Calling a key unknown](unknown-keys.md)
+
+## The Go client
+
+- **[Keeping failures out of the client's tail](client-tail.md)**
+- [One ambiguous id held up its whole batch](ambiguous-batch.md)
+- [The Go client kept a fast clock's credential after the clock was mended](credential-of-a-fast-clock.md)
+- [Go's Events ended with a false, final bad_credential](expiring-streams.md)
+- [Clients said overloaded for an outage that was over](false-overloaded.md)
+- [After an outage, one liar hid confirmations from Go](hidden-after-outage.md)
+- [No client could load the key from keygen](keygen-keys.md)
+- [The Go client refused late through a stall](late-refusals.md)
+- [A list chased its own end](list-chases-its-end.md)
+- [A filtered list hung in a 6-of-7 group](list-in-six-of-seven.md)
+- [A list that was slower than the requesters never ended](list-slower-than-arrivals.md)
+- [In an overload, the Go client's oldest batch lost its place](oldest-batch-lost-the-race.md)
+- [The look-up that once hung for 60 s](one-hung-look-up.md)
+- [A call said `paused` of a request that was paid](paused-but-paid.md)
+- [Go's Status of a confirmed id hung without a quorum](reads-without-a-quorum.md)
+- [The Go client sent a retracted call to the back of its queue](retracted-calls-went-last.md)
+- [The Go client sheds calls when a quorum returns in fits](shed-in-fits.md)
+- [After an outage, Go's batches left one at a time](slow-drain-after-outage.md)
+- [Go's Events delivered nothing on slow links](slow-stream-opening.md)
+- [Callers that waited for Submitted used up the process's files](waiting-for-submitted.md)
+- [Clients sent what their caller had withdrawn](withdrawn-calls.md)
+- [A withheld confirmation was found late among many waiting calls](withheld-in-a-crowd.md)
+
+## The Python client
+
+- **[A Python client for a web back end](python-client.md)**
+- [An interrupt in concurrent.futures.wait hung the Python client](interrupted-wait.md)
+- [Python could not read a charter with a lone `[policy.requester]`](lone-table-in-python.md)
+- [In Python, one undecided withdrawal kept its whole batch from an answer](python-held-batches.md)
+- [Python named the wrong cause when a locked key didn't open](python-key-errors.md)
+- [Python sorted the charter's members](python-member-order.md)
+- [Python's pin turned off under another TLS library](python-pinning.md)
+- [Python turned new calls away just after an outage](python-sheds-after-an-outage.md)
+- [Python's status dropped the receipt of received](python-status-receipt.md)
+
+## Payout files and commands
+
+- **[The payer states what a payout file leaves open](stated-payout-files.md)**
+- **[Paying a file once, after a spreadsheet has saved it](payout-files.md)**
+- **[A changed id or another key paid a row twice](repeated-payouts.md)**
+- **[Knowing that a whole file will be admitted](dry-run.md)**
+- [The audit failed a sound treasury](audit-of-a-sound-treasury.md)
+- [Ids that a spreadsheet changed were paid twice](changed-ids.md)
+- [A row that was commented out was paid again](commented-rows.md)
+- [A file that is cut off in its last amount](cut-off-files.md)
+- [Exit codes that claimed what was not known](exit-codes.md)
+- [Flags that paid, or dropped a payment, by accident](flags.md)
+- [An interrupted payout left no result file](interrupted-payouts.md)
+- [Euros, pounds and kronor were paid as satoshis](other-currencies.md)
+- [A second tester of the mended payout files](payout-files-reread.md)
+- [Rows marked as paid were paid](settled-rows.md)
+- [A stray comma paid a date, or a part of an amount](shifted-columns.md)
+- [Rows were skipped without a word, and `="007"` was refused](skipped-rows.md)
+
+## Storage and recovery
+
+- **[A signer's own facts go in a superblock](superblock.md)**
+- **[Folders are found by their owner, and never changed in place](folders-by-owner.md)**
+- **[Writing each byte once](volumes.md)**
+- **[Recovering from one peer](certified-recovery.md)**
+- [Paying comes first](background.md)
+- [A signer that was not intact ignored how far it had signed](bounds-without-integrity.md)
+- [Copying from all peers, at the pace of the link](copying-from-all.md)
+- [A disk failure stops one group, not the process](disk-failures.md)
+- [Folders that were there already](durable-names.md)
+- [Recovery speed, and what limited several cores](recovery-speed.md)
+- [A treasury that took an old name again ran on that name's old folder](renamed-back.md)
+- [A new name in the directory moved every signer to an empty folder](renamed-treasury.md)
+- [A signer wrote over a ledger node's folder](signer-on-a-ledgers-folder.md)
+- [A signer that was started before `init` could never be founded](started-before-init.md)
+- [Storage on one core](storage-tuning.md)
+
+## Damaged disks
+
+- **[Repair a damaged page, and keep the disk](repair.md)**
+- **[Gaps in the log of blocks](log-gaps.md)**
+- [A bad Bloom filter cost the whole disk](bad-bloom-filter.md)
+- [An unreadable sector in a log's mark ended every start](bad-sector-in-the-mark.md)
+- [A test of damage leaned on a read that nothing promised](damage-test-premise.md)
+- [A salvage deleted whole tables](deleted-tables.md)
+- [A kill at the first start left the repeated proof out of the tables](first-proof-after-a-kill.md)
+- [After an upgrade from 0.2.0, a lost volume alone cost integrity](first-proof-not-in-the-tables.md)
+- [One flipped bit made a folder pass for a later release's](flipped-format.md)
+- [One bit in a table stopped any group but a young one](freed-vital-keys.md)
+- [Giving up on gaps lost requests, and paid an id twice](giving-up.md)
+- [Damage to the last whole state](last-whole-state.md)
+- [A long notice with one bad bit kept its signer in recovery](long-notice.md)
+- [One zeroed sector of a volume at four signers stopped the group](lost-batches.md)
+- [Four signers without their logs' marks stopped the group](lost-log-mark.md)
+- [One bit in the state's sync mark cost the whole disk](lost-state-mark.md)
+- [A lost volume jammed the signer, and bad pages were found one at a time](lost-volume.md)
+- [Three kinds of damage cost integrity for no need](needless-loss-of-integrity.md)
+- [Stalls in which no copy is left](no-copy-left.md)
+- [Damage that had been repaired counted again at the next fault](old-scars.md)
+- [One bit deleted a signer's own keys](one-bit-deletes-a-range.md)
+- [One flipped bit stopped five connected signers](second-copies.md)
+- [A short volume, or a header with several bad fields, cost the whole disk](short-volume.md)
+- [A damaged table makes a signer slow to start](slow-survey.md)
+- [The mark's second stamp went stale under 0.3.0](stale-second-stamp.md)
+- [A torn batch that outlived one rebuild was damage in the next](torn-batch-after-a-rebuild.md)
+- [A sector that returns EIO was a crash loop](unreadable-sector.md)
+- [The sync mark trailed after a power loss](unsynced-mark.md)
+
+## Restored groups and wrong ledgers
+
+- **[Restoring is an explicit act](explicit-restoring.md)**
+- **[Noticing that the ledger has another history](ledger-history.md)**
+- [A restored signer never gave way in a quiet group](abandoned-far-apart.md)
+- [Newer disks ordered blocks of an abandoned history](another-history.md)
+- [Two cases of a restored group that no signer can tell apart](lone-newer-disk.md)
+- [A mark from the wrong ledger held up every read](mark-of-another-ledger.md)
+- [A notice from the wrong ledger halted its signer on the right one](notice-from-another-ledger.md)
+- [Six good signers gave way to one restored signer](restored-and-undone.md)
+- [A restored group took an old payment for a new request's](restored-lookalike.md)
+- [A sound quorum waits for a third of a payment's signers](too-few-vouchers.md)
+- [The note of unchecked templates came back, got lost, or ended too soon](unchecked-note-and-damage.md)
+- [A restored group under version 3 confirmed a lookalike](unchecked-templates.md)
+- [A restored ledger went unnoticed while the state had no hash of it](unnamed-position.md)
+- [What a restart during an outage of the ledger stops](waiting-for-the-ledger.md)
+
+## Succession and salvage
+
+- **[Replacing a group without paying twice](succession.md)**
+- **[A salvage proves, or says that it can't](salvage-without-guessing.md)**
+- **[Handing over a group that has halted](salvage.md)**
+- **[One charter holds an address](one-charter-an-address.md)**
+- [A successor's balance showed a negative `held`](inherited-held-overflow.md)
+- [A pause after the close gave up honest requests for ever](pause-after-the-close.md)
+- [A successor could be resumed while its unpaid ids could still be paid](resume-before-the-last-check.md)
+- [A chance tag made a salvage refuse true records](salvage-chance-tag.md)
+- [A true handover failed its check at a folder that lagged](salvage-check-at-other-folders.md)
+- [A salvage gave equal payments each other's txids](salvage-equal-payments.md)
+- [A successor paid an id again, because the salvaged folder had missed a rename](salvage-forgotten-rename.md)
+- [A chance tag stopped a salvage over a shared transaction that the folder knew](salvage-known-shared.md)
+- [An unpaid id took the payment of one that the records left out](salvage-omitted-id.md)
+- [Salvage could not get its passphrase under systemd](salvage-passphrase.md)
+- [A salvage vouched for a policy that it could not know](salvage-policy-unconfirmed.md)
+- [A salvage of equal payments in racing batches got advice that led nowhere](salvage-racing-batches.md)
+- [A second reading of the salvage](salvage-second-reading.md)
+- [The wrong pick among equal ids of a shared transaction got dangerous advice](salvage-shared-contest.md)
+- [Sharing out equal payments went past their tags](salvage-shared-out-tags.md)
+- [A salvage refused whole records of many equal payments](salvage-shared-search.md)
+- [A backup's policy passed for the one in force](salvage-stale-policy.md)
+- [With no folder, a ledger that trailed made paid ids look unpaid](salvage-trailing-ledger.md)
+- [A salvage gave one requester's payment to another's equal id](salvage-two-requesters.md)
+- [A salvage paid an id twice, and paid a refused id](salvage-unknown-fates.md)
+- [A salvage's successor began with the old group's first policy](salvage-without-a-policy.md)
+- [A salvage without records let the successor pay a refused id](salvage-without-records.md)
+- [A salvage against the wrong ledger called paid ids unpaid](salvage-wrong-ledger.md)
+- [The recovery of funds failed on a checksum](secret-descriptor.md)
+- [Funds were swept in a circle](swept-in-a-circle.md)
+- [A salvage wrote a handover that nothing could read](vout-beyond-a-share.md)
+
+## Upgrades and releases
+
+- **[Upgrading by a cut](the-cut.md)**
+- **[What an era changes in signed bytes](eras.md)**
+- **[Old signers no longer take part](one-wire-format.md)**
+- **[One live plan, and the way into it](plan-5-and-its-conversion.md)**
+- **[Changing the plan without planning an epoch twice](plan-versions.md)**
+- **[The changelog up to 0.4.0, in full](releases.md)**
+- [No documented order kept the clients of a 0.1.0 group working](clients-from-010.md)
+- [Too few open files at the first start on a folder of 0.1.0 ended in a panic](panic-after-a-failed-upgrade.md)
+- [One rule for the keys that version 1 renamed](renamed-keys.md)
+- [Keys that 0.1.0 renamed or removed were paid twice](renamed-keys-paid-twice.md)
+- [The command of 0.2.0 resumed, and paid a removed key](resume-during-an-upgrade.md)
+- [Five upgraded signers refused a resume for as long as they were idle](resume-with-five-up.md)
+- [Five signers waited after an upgrade from 0.1.0, and didn't say why](short-front.md)
+- [Testing the cut from the outside](testing-the-cut.md)
+- [A group that leaves 0.1.0 for two different releases can stall](two-releases-after-010.md)
+- [A signer that went back still counted as upgraded](upgraded-word-outlasted-its-run.md)
+- [0.3.0 took a state of version 4 for damage](version-4-as-damage.md)
+- [The plan's version could change with four signers left](version-after-a-day.md)
+- [Three or four upgraded signers let an earlier one pay](wait-for-the-upgrade.md)
+- [A waiting cancel stopped the clients of 0.4.0](waiting-cancel-and-old-clients.md)
+
+## The ledger
+
+- **[The ledger's interface, and its follower](ledger-interface.md)**
+- **[How the ledger stores coins, and survives a backlog](ledger-node.md)**
+- **[What the ledger costs a signer, and a request](ledger-feed.md)**
+- [After the ledger's restart, chained payments returned at one a second](chains-after-a-restart.md)
+- [`faucet` waited for ever at a frozen node](faucet-at-a-frozen-node.md)
+- [The faucet minted again under a used id](faucet-id.md)
+- [Damage in a ledger node's history](ledger-history-damage.md)
+- [A ledger node could not rebuild a damaged index](ledger-index.md)
+- [Four leads on the ledger and the audit](ledger-leads.md)
+- [A ledger whose memory and restart don't grow with history](ledger-memory.md)
+- [Callers could make the ledger node take gigabytes](ledger-memory-of-callers.md)
+- [Checking signatures in the ledger](ledger-signatures.md)
+- [One old flipped bit left a ledger that no release could start](ledger-upgrade-and-damage.md)
+- [A converted ledger gave old payments to a retired treasury again](old-payments-given-twice.md)
+- [Parsing any transaction](parsing-any-transaction.md)
+- [A payment stayed at the wrong node, which then never started](payment-kept-at-the-wrong-node.md)
+- [The ledger dropped payments to addresses that it didn't know](payments-to-unknown-addresses.md)
+- [Reads used up the ledger's addresses](reads-used-up-addresses.md)
+- [The payments that a conversion sends again stopped the node](resent-into-damage.md)
+- [A backlog swamped a slow link to the ledger with duplicates](swamped-ledger-link.md)
+- [A weak sector made the ledger lose accounts, and say that it had lost nothing](weak-sector.md)
+
+## Health and monitoring
+
+- **[Saying why payments stall](stall-reasons.md)**
+- **[Making health true](true-health.md)**
+- **[How health is judged](how-health-is-judged.md)**
+- [The page said things that were not so](false-page.md)
+- [A signer of a halted group blamed the quorum](halted-peers.md)
+- [Health passed while the volume limit refused everything](health-and-volume.md)
+- [Health judged an idle group's funds by an old fee rate](idle-fee-rate.md)
+- [Health said that the ledger had confirmed nothing, when it had](ledger-blamed-unseen.md)
+- [Health passed while the ledger confirmed nothing](ledger-confirms-nothing.md)
+- [A sound start said `no-quorum` for a moment](no-quorum-at-a-start.md)
+- [Health named a signer that was only the slowest](outrun-signer.md)
+- [Ready while behind, after a short cut](ready-after-a-short-cut.md)
+- [No documented alert fired for dead signers](silent-alerts.md)
+- [Health passed while a signer's feed showed no entries](stuck-feed.md)
+- [A signer far from the ledger stayed `recovering` under load](trailing-feed.md)
+
+## Set-up, processes and fleets
+
+- **[Key files that age opens, and a lock with no secret](key-files.md)**
+- **[Many groups in one process](many-groups.md)**
+- **[One layout for dev, bench and fleets](fleet-layout.md)**
+- [A log that nobody reads](blocked-logs.md)
+- [A `fleet move` that failed could not be repeated](failed-move.md)
+- [A placed host's admin port had no token](fleet-admin-token.md)
+- [`fleet place` and `fleet move` spoilt their folder](fleet-checks-first.md)
+- [A spent treasury was founded again while the ledger was down](founded-without-an-answer.md)
+- [A signer that moved back ran on the folder that it had left](moved-back-to-an-old-folder.md)
+- [A fatal error on a full pipe froze the process](panic-on-a-full-pipe.md)
+- [A passphrase is the text that its file shows](passphrase-as-shown.md)
+- [A reload just after a start left the signer dead](reload-at-start.md)
+- [A process's second group couldn't be reached with RootCAs, or by curl](second-groups-key.md)
+- [Three faults with the files of a set-up](set-up-files.md)
+- [`fleet start` failed on a ledger host with no treasury](spare-ledger-host.md)
+
+## Speed
+
+- **[The baseline](baseline.md)**
+- **[Spending one core: rounds, threads and compactions](one-core.md)**
+- **[What a request costs](request-cost.md)**
+- **[The fixed cost of a round](round-cost.md)**
+- **[A hundred days old](age.md)**
+- **[Scaling out](scale.md)**
+- [What the mends of 0.3.0 cost in speed](cost-of-the-mends.md)
+- [A full core](full-core.md)
+- [A signer's CPU at 2,000 requests a second](light-load.md)
+- [The other half of a request](other-half.md)
+- [The pace, and what makes the tail](pace-and-tail.md)
+- [Spending spare CPU on the wait](spare-cpu.md)
+- [A review of the changes for speed](speed-review.md)
+- [The wait just after two signers fail](through-failures.md)
+
+## Earlier figures
+
+- [Earlier figures](earlier-figures.md)
+- [The figures at 0.4.0](figures-at-0.4.0.md)
+- [The simulated ledger's figures at 0.4.0](ledger-figures-0.4.0.md)
+- [The plan's figures under version 4](plan-figures-of-version-4.md)
+- Plots of the wait [against load](wait-load.svg) and [through a failure](wait-failure.svg)
+
+## Testing and measuring
+
+- **[The seeded simulation](simulation.md)**
+- **[Exhaustive models](models.md)**
+- **[An independent check of the promises](independent-check.md)**
+- **[A benchmark that stays out of its own figures](benchmark.md)**
+- [Two checks that seemed wrong, and the simulation's exemptions](checks-and-exemptions.md)
+- [A second reading of the tools' tests](ledger-tests-reread.md)
+- [The load's host as the limit](load-host.md)
+- [An earlier release's `dev` failed now and then in the upgrade tests](taken-port.md)
+- [Keeping `make test` to a few minutes](test-time.md)
