@@ -390,6 +390,7 @@ In each subject, read the entries in bold first.
 - [A process's second group couldn't be reached with RootCAs, or by curl](second-groups-key.md)
 - [Three faults with the files of a set-up](set-up-files.md)
 - [`fleet start` failed on a ledger host with no treasury](spare-ledger-host.md)
+- [Keys that differ in case replaced each other](toml-key-case.md)
 
 ## Speed
 
