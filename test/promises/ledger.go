@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	// The one import from the product: the client for the ledger's binary calls (docs/ledger.md).
+	// The one import from the product: the client for the ledger's binary calls (internal/chain/protocol).
 	"quorate/internal/chain/remote"
 )
 

@@ -6,7 +6,7 @@
 //
 // Start with run.go, which makes a record (record.go), and judge.go, which reads one. faults.go
 // has the faults of a local run, twins.go and lies.go its liars, timeline.go the faults of a fleet, and
-// operators.go the changes of rules. docs/promises.md lists the checks.
+// operators.go the changes of rules. README.md lists the checks.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Package protocol is what a simulated ledger's node and its client agree on: HTTP paths, and the
-// binary bodies that travel over them. docs/ledger.md lists the calls.
+// binary bodies that travel over them. README.md lists the calls.
 //
 // A streamed body is a series of frames, each a four-byte length and that many bytes.
 package protocol

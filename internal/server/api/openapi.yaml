@@ -397,7 +397,7 @@ components:
         newline, and the exact bytes of the body. The audience is the treasury's address. If the
         charter's plan_version is 3 or more, add `/` and its fingerprint in hex, so that the
         signature is good under no other charter. Under an earlier charter, end the body with its
-        tag: see docs/api.md.
+        tag: see docs/upgrading.md.
     credential:
       type: http
       scheme: bearer
@@ -405,7 +405,7 @@ components:
         `KEY.EXPIRES.SIGNATURE`. KEY is a requester's key or an operator's identity key, in hex.
         EXPIRES is in Unix seconds, at most 24 hours ahead. SIGNATURE is, in hex, the Ed25519
         signature of `quorate read v1`, a newline, `ADDRESS/FINGERPRINT`, a newline, and EXPIRES.
-        The header `Quorate-Credential`, in the same form, takes this one's place: see docs/api.md.
+        The header `Quorate-Credential`, in the same form, takes this one's place: see docs/upgrading.md.
   parameters:
     treasury:
       name: treasury

@@ -1,0 +1,92 @@
+# Tuning numbers and timings
+
+The manual says what a user sees and must do. These are the numbers and smaller rules behind that, with their measurements unchanged.
+
+## Shares of each queue
+
+A request passes through these queues, and each is shared.
+
+**Waiting for a block.** Each requester has a lane, and lanes take turns. A lane holds what the signer has taken from it in the last half second, and what its next eight blocks will take, up to 16,000 requests. Past that a call gets `overloaded` at once. An [`undecided`](../docs/treasury.md#answers-that-record-nothing) batch that is ordered again goes to the front of its lane.
+
+**Admitted, and not yet on the ledger.** One requester alone may have what the group has submitted in the last second, or in 20 rounds if that is longer. That limit is at least 2,000, and at most 20,000 for each core, up to four cores. Nobody may hold more than is left free of twice the limit, so floods settle at equal shares. The wait for a block follows the same rule. After an outage of the ledger others may hold more, and each requester may still have a 64th of the limit.
+
+**Signing.** Lanes take turns, 64 to 160 inputs at a time, behind at most 20 ms of work that has begun. A [shared transaction](../docs/treasury.md#shared-transactions) pays for one requester only. The groups of a process take turns likewise.
+
+**Waiting for coins, and the ledger's feed.** These are first come, first served, so they are kept short. As they near 1,000 requests for each core, or 120,000 events, each requester is slowed to about one request a block at each signer. While only one key sends, the feed may hold twice that.
+
+**Rounds.** While two keys have lately sent requests, rounds are paced at 10 ms at most. One requester then gets 64,000 places a second in the order, or half as many again as were lately ordered, up to 3,000 a round. A request takes one place, and a refusal for funds two.
+
+- Under a policy with `share_up_to`, the queues for each core are that many times longer, up to four times, and rounds are paced at 10 ms at most.
+
+## A quiet requester beside a flood
+
+```sh
+make build
+taskset -c 20-31 go run ./scripts/cases/neighbour --duration 9s --coins 400000 FLAGS
+```
+
+It starts seven signers with one core each, fsync and TLS, and a ledger with no delay. A quiet requester sends 50 withdrawals a second, and its wait runs from when each is due until it is confirmed. The runs took 9 s each, at commit 006450d, on a 32-core AMD EPYC machine whose other cores were busy.
+
+| flood | flags | quiet p99, ms | flood, thousands a second |
+|---|---|---|---|
+| alone, for the capacity | `--rate 90000 --alone` | | 38.8, 36.4, 36.5, 37.7 |
+| over twice the capacity | `--rate 90000` | 203, 208, 208 | 33.4, 36.6, 37.3 |
+| a payout file | | 192, 194, 171 | 34.2, 34.3, 35.8 |
+| in another group of the processes | `--rate 90000 --groups` | 237 | 33.3 |
+| from 5,000 coins | `--rate 90000 --coins 5000` | 205 | 30.7 |
+| of refusals, alone | `--rate 200000 --unfunded --alone` | | 80.8 |
+| of refusals | `--rate 200000 --unfunded` | 149 | 115.1 |
+
+With enough coins, a flood of payments beside a quiet requester gets 89 to 100% of the mean capacity. Refusals run faster beside one than alone, because rounds are then shorter. Where other work shares the disk, the quiet p99 has reached 3.5 s: [the journal](fair-shares.md#on-a-busy-machine) has such runs, and other kinds of flood.
+
+## The Go runtime
+
+The signer tunes the Go runtime, unless these variables are set:
+
+| variable | without it |
+|---|---|
+| `GOGC`, `GOMEMLIMIT` | About 400, under the limit from `memory_mib`. Both vary a little at each start, so that signers collect at different moments. |
+| `GOMAXPROCS` | With several cores, one more than it has |
+| `GODEBUG=disablethp=1` | On Linux the heap asks for transparent huge pages, which gain about a tenth at full load. Memory may then stay near its peak after a burst, and the heap may wait while the kernel compacts memory. |
+
+## Open files
+
+| for | files |
+|---|---|
+| Each 5-of-7 group: its folder, its feed and its peers | 45 |
+| Open tables of all groups | 1/8 of the limit, up to 16,384 |
+| Calls to ledger nodes; more wait their turn | 1/16, up to 2,048 |
+| Peers' handshakes; overlapping dials to silent peers | 1/16 each, up to 1,024 |
+| Admin connections | 1/16, up to 256 |
+| API connections | the rest but 32, up to 16,384 |
+
+A full port drops an old connection, never the new one. Clients connect again by themselves, and the log says `too many connections` once a minute.
+
+- A connection is *unauthenticated* until one of its calls has a good signature, credential or token. Those get half of a port's share, up to 2,048, and displace only each other. One that is in a handshake or a call first gets up to a quarter of a second, and any other up to 20 ms. At most 128 of them may have sent over 64 KiB of URL and headers.
+- Among the others, an idle connection goes before one with a call in progress.
+- Within each class, the address that holds the most loses its oldest.
+
+## How long commands take
+
+One run each, by `/usr/bin/time`, against `quorate dev` (ledger delay 100 ms). The machine was a 32-core AMD EPYC that was busy with other work, and nothing was pinned, so these show the scale and are not a benchmark.
+
+| command | time | peak memory |
+|---|---|---|
+| `status`, `balance`, `health`, `rules show`, `withdraw` | 0.01 to 0.02 s | 32 MiB |
+| `withdraw --wait` | 0.13 s | 30 MiB |
+| `keygen signer`, with a passphrase | 1.2 s | 286 MiB |
+| `withdraw --file`, 500,000 rows (on four cores with the group, as are the next two) | 67 s | 850 MiB |
+| `withdraw --file --dry-run`: 100,000 rows, 1,000,000 rows | 1.9 s, 12 s | 830 MiB |
+| the same after 500,000 requests: 10 rows, 100,000, 1,000,000 | 1.4 s, 6.9 s, 23 s | 1,050 MiB |
+| `list --limit 0`, 100,000 requests | 1.7 s | 35 MiB |
+| `events --after 0 --follow=false`, the same requests | 2.1 s | 36 MiB |
+| `audit --export`, the same requests | 2.0 s | 76 MiB |
+
+## Where a receipt comes from
+
+| the request | its receipt comes from | that takes |
+|---|---|---|
+| is recent: within 30 s, and the latest 4,096 links or 131,072 requests of its chain | the signer's memory | nothing |
+| is older, cancelled, or from before a restart | signers that read their own records, and sign *on demand* | one exchange with the peers and no round; three signers in touch |
+
+Calls share an exchange, up to 4,096 requests in each. A signer waits 1 s for it at most, and then answers without a receipt. It spends at most a tenth of a core on each peer's queries.
