@@ -151,6 +151,7 @@ In each subject, read the entries in bold first.
 - [Idle connections and the limit on open files](open-files.md)
 - [Silent connections kept newcomers in the backlog](silent-connections.md)
 - [Slow readers took a signer past 1 GiB](slow-readers.md)
+- [Tuning numbers and timings](tuning-numbers.md)
 - [Calling a key unknown](unknown-keys.md)
 
 ## The Go client
