@@ -92,7 +92,7 @@ func TestWhat010PaidUnderARetiredNameIsNeverUnknown(t *testing.T) {
 	}
 	g.Sent("new", 7000)
 	out := g.Do(present, "withdraw", "--file", g.Write(fmt.Sprintf("id,address,amount\nrow,%s,7000\nnew,%s,7000\n", rig.Payee("row"), rig.Payee("new"))))
-	if !strings.Contains(out, "1 of the new rows may have been sent before") || !strings.Contains(out, "2 confirmed") {
+	if !strings.Contains(out, "1 of the new rows may have been paid before") || !strings.Contains(out, "2 confirmed") {
 		t.Errorf("a payout file: %s", out)
 	}
 	finish(g)
@@ -170,6 +170,9 @@ func TestAHaltOutlastsTheCut(t *testing.T) {
 		g := restored(t, old)
 		g.Start(old, g.All...)
 		g.Await("halt", func() bool { return halted(g, old) == 7 })
+		for _, member := range g.All { // 0.4.0 says that it has halted a moment before it stores that
+			g.Await("stored halt", func() bool { return old == rig.V030 || strings.Contains(g.Log(member), "stored the halt") })
+		}
 		g.Kill(g.All...)
 		if g.ReplaceLedger(present); old != rig.V030 {
 			g.KillLedger()
