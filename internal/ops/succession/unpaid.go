@@ -40,16 +40,17 @@ func CheckInherited(ctx context.Context, g Group, nodeOf func(script []byte) led
 	if err != nil {
 		return err
 	}
-	old := predecessor{nodeOf(script), script, step}
+	old := predecessor{nodeOf(script), script, c.Wallet().Script(), step}
 	totals, err := old.Totals(ctx, script)
 	switch {
 	case err != nil:
 		return err
-	case len(unpaid) == 0:
-	case totals.Head == 0:
+	case totals.Head == 0 && c.Predecessor.Requests > 0:
 		return fmt.Errorf("the ledger has no history of the predecessor, %s; list that treasury in the directory", c.Predecessor.Address)
-	case totals.Mempool > 0 || totals.Unspent >= least:
-		return fmt.Errorf("the predecessor's address still has %d satoshis, and %d unconfirmed transactions; move the funds first", totals.Unspent, totals.Mempool)
+	case totals.Mempool > 0:
+		return fmt.Errorf("the predecessor has %d unconfirmed transactions; wait for those", totals.Mempool)
+	case len(unpaid) > 0 && totals.Unspent >= least:
+		return fmt.Errorf("the predecessor's address still has %d satoshis; move the funds first", totals.Unspent)
 	}
 	suspects, err := old.suspects(ctx, totals.Head, unpaid)
 	if err != nil {
@@ -61,42 +62,53 @@ func CheckInherited(ctx context.Context, g Group, nodeOf func(script []byte) led
 // predecessor is the ledger's record of one.
 type predecessor struct {
 	ledger.History
-	script []byte
-	step   func(int)
+	script, successor []byte
+	step              func(int)
 }
 
-// suspects returns the payments that fit an unpaid id, and the last one with a tag. A handover has every tagged
-// payment up to some moment, so it lacks none if it has the last.
+// suspects returns the payments that fit an unpaid id, and the group's last. A handover has every payment up to some
+// moment, so it lacks none if it has the last. If none has a tag, the last may be a thief's, which only a check can clear.
 func (p predecessor) suspects(ctx context.Context, head uint64, unpaid map[handover.Content]bool) (map[bitcoin.Outpoint]bool, error) {
 	if len(unpaid) == 0 && head > nearTheEnd {
-		if found, err := p.suspectsAfter(ctx, head-nearTheEnd, head, nil); err != nil || len(found) > 0 {
-			return found, err
+		if end, err := p.scan(ctx, head-nearTheEnd, head, nil); err != nil || end.tagged != (bitcoin.TxID{}) {
+			return map[bitcoin.Outpoint]bool{{TxID: end.tagged}: true}, err
 		}
 	}
-	return p.suspectsAfter(ctx, 0, head, unpaid)
+	all, err := p.scan(ctx, 0, head, unpaid)
+	if last := cmp.Or(all.tagged, all.untagged); last != (bitcoin.TxID{}) {
+		all.fitting[bitcoin.Outpoint{TxID: last}] = true
+	}
+	return all.fitting, err
 }
 
-func (p predecessor) suspectsAfter(ctx context.Context, after, head uint64, unpaid map[handover.Content]bool) (map[bitcoin.Outpoint]bool, error) {
-	found, last := map[bitcoin.Outpoint]bool{}, bitcoin.TxID{}
+// stretch is what a part of a predecessor's history has.
+type stretch struct {
+	fitting          map[bitcoin.Outpoint]bool // the payments that fit an unpaid id
+	tagged, untagged bitcoin.TxID              // the last payment of each kind
+}
+
+func (p predecessor) scan(ctx context.Context, after, head uint64, unpaid map[handover.Content]bool) (stretch, error) {
+	s := stretch{fitting: map[bitcoin.Outpoint]bool{}}
 	err := p.Transactions(ctx, p.script, after, head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
 		if p.step(0); err != nil {
 			return err
 		}
-		if tag.IsOn(tx) && !tx.Outputs[0].Pays(p.script) {
-			last = tx.TxID
+		switch first := tx.Outputs[0]; {
+		case first.Pays(p.script):
+		case tag.IsOn(tx):
+			s.tagged = tx.TxID
+		case tx.Sequence(0) == math.MaxUint32 && !first.Pays(p.successor): // any other sequence is a wallet's
+			s.untagged = tx.TxID
 		}
 		for i, out := range tx.Outputs {
 			if unpaid[handover.Content{Script: string(out.Script), Amount: out.Amount}] && !out.Pays(p.script) {
-				found[bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}] = true
+				s.fitting[bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}] = true
 			}
 		}
 		return nil
 	})
-	if last != (bitcoin.TxID{}) {
-		found[bitcoin.Outpoint{TxID: last}] = true
-	}
-	return found, err
+	return s, err
 }
 
 // checkHandedOver fails unless each payment confirms an inherited request or is unassigned. It uses up payments.

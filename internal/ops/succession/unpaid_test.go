@@ -2,6 +2,7 @@ package succession
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 
@@ -73,11 +74,14 @@ func TestASuccessorWaitsUntilItsUnpaidIDsCannotBePaid(t *testing.T) {
 		"the funds have moved":        {list{open, paid}, ledger.Totals{Head: 9}, 1, ""},
 		"too little is left":          {list{open, paid}, ledger.Totals{Head: 9, Unspent: 4999}, 1, ""},
 		"enough is left":              {list{paid, open}, ledger.Totals{Head: 9, Unspent: 5000}, 1, "move the funds"},
-		"a transaction is on its way": {list{paid, open}, ledger.Totals{Head: 9, Mempool: 1}, 1, "move the funds"},
+		"a transaction is on its way": {list{paid, open}, ledger.Totals{Head: 9, Mempool: 1}, 1, "unconfirmed"},
 		"paid after the salvage":      {list{open, paid}, ledger.Totals{Head: 9}, 2, "salvage again"},
 		"handed over as unassigned":   {list{open, paid}, ledger.Totals{Head: 9}, 3, ""},
 		"another node":                {list{open, paid}, ledger.Totals{}, 0, "no history"},
-		"only its own ids wait":       {list{paid, paid, open}, ledger.Totals{Head: 9, Unspent: 1e6}, 2, ""},
+		"only its own ids wait":       {list{paid, paid, open}, ledger.Totals{Head: 9, Unspent: 1e6}, 1, ""},
+		"an unknown id was paid":      {list{paid, paid}, ledger.Totals{Head: 9}, 2, "salvage again"},
+		"an unknown id is on its way": {list{paid, paid}, ledger.Totals{Head: 9, Mempool: 1}, 1, "unconfirmed"},
+		"another node, and all paid":  {list{paid, paid}, ledger.Totals{}, 0, "no history"},
 		"it has paid before":          {list{open, paid, open, paid}, ledger.Totals{Head: 9, Unspent: 1e6}, 2, ""},
 	} {
 		h := heir{charter: &c, requests: test.requests, totals: test.totals, spends: spends[:test.spends]}
@@ -112,6 +116,36 @@ func TestASuccessorWaitsIfItsHandoverLacksTheLastPayment(t *testing.T) {
 			err := CheckInherited(t.Context(), h, func([]byte) ledger.History { return h }, func(int64) {})
 			if (err != nil) != test.waits || err != nil && !strings.Contains(err.Error(), "salvage again") {
 				t.Errorf("%s, in a history of %d: %v", name, length, err)
+			}
+		}
+	}
+}
+
+func TestOnlyAGroupWithNoTagsIsJudgedByAnUntaggedPayment(t *testing.T) {
+	c, old, payee := *chartertest.New(3, 3).Charter, chartertest.New(2, 2).Charter, chartertest.New(4, 4).Charter
+	c.Predecessor.Address, c.Predecessor.Requests = old.Address(), 1
+	spend := func(to *charter.Charter, amount bitcoin.Amount, sequence uint32) bitcoin.Template {
+		return bitcoin.Template{Inputs: make([]bitcoin.Coin, 1), Outputs: []bitcoin.Output{{Script: to.Wallet().Script(), Amount: amount}}, Sequence: sequence}
+	}
+	for name, test := range map[string]struct {
+		tag   uint32
+		later bitcoin.Template
+		waits bool
+	}{
+		"a late payment":       {0, spend(payee, 6000, 0), true},
+		"a consolidation":      {0, spend(old, 6000, 0), false},
+		"a wallet's spend":     {0, spend(payee, 6000, 0xfffffffd), false},
+		"a theft, after a tag": {1 << 31, spend(payee, 6000, 0), false},
+	} {
+		for _, count := range []int{1, 2 * nearTheEnd} {
+			known, moves := spend(payee, 5000, test.tag), slices.Repeat([]bitcoin.Template{spend(&c, 7000, 0)}, count)
+			paid := client.Result{Status: request.Confirmed, TxID: known.ID().String()}
+			paid.Address, paid.Amount = payee.Address(), 5000
+			spends := slices.Concat([]bitcoin.Template{known}, moves, []bitcoin.Template{test.later}, moves[:1])
+			h := heir{charter: &c, requests: []client.Result{paid}, totals: ledger.Totals{Head: uint64(len(spends))}, spends: spends}
+			err := CheckInherited(t.Context(), h, func([]byte) ledger.History { return h }, func(int64) {})
+			if (err != nil) != test.waits {
+				t.Errorf("%s, after %d moves: %v", name, count, err)
 			}
 		}
 	}
