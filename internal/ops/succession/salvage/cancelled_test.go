@@ -2,9 +2,11 @@ package salvage_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/treasurytest"
@@ -13,13 +15,15 @@ import (
 	"quorate/internal/ops/succession/salvage"
 )
 
+func gathering(d *memstore.Disk) *treasurytest.World {
+	return treasurytest.New(d.State, treasurytest.Coins(100, 1e6), func(c *charter.Charter) {
+		c.Policy.ShareUpTo, c.Policy.ShareWait = 10, time.Second
+	})
+}
+
 // gatheringGroup has admitted "loot", which has no template yet.
 func gatheringGroup() *group {
-	g := newGroup(func(d *memstore.Disk) *treasurytest.World {
-		return treasurytest.New(d.State, treasurytest.Coins(100, 1e6), func(c *charter.Charter) {
-			c.Policy.ShareUpTo, c.Policy.ShareWait = 10, time.Second
-		})
-	})
+	g := newGroup(gathering)
 	g.Withdraw("loot", 5000)
 	g.Step()
 	return g
@@ -68,4 +72,28 @@ func TestTheLedgerOverrulesACancel(t *testing.T) {
 	g := gatheringGroup()
 	g.Settle(5000)
 	g.succeed(t, cancellingGroup().Remains(), nil).resend(t, 5000, map[string]request.Status{"loot": request.Confirmed}, 0)
+}
+
+func TestACancelIsInDoubtOnlyIfAPaymentMayBeItsOwn(t *testing.T) {
+	g := gatheringGroup()
+	g.pay("twin", 5000)
+	next := g.succeed(t, cancellingGroup().Remains(), sent(5000, "twin"))
+	next.wantAmbiguous(t, 5000, "loot", "twin")
+	next.assign(paymentOf(g.record("loot")), 1)
+	next.wantPaid(t, "loot", paymentOf(g.record("loot")))
+
+	// It was sent again under new ids, which the folder has missed. Their tags clear it.
+	g = cancellingGroup()
+	g.spends = paidApart()
+	g.succeed(t, g.Remains(), slices.Concat(sent(5000, "shared"), sent(6000, "other"))).
+		resend(t, 5000, map[string]request.Status{"loot": request.Refused}, 0)
+}
+
+// paidApart returns what the group of [gatheringGroup] pays for three other ids.
+func paidApart() []*bitcoin.Template {
+	g := newGroup(gathering)
+	g.pay("alone", 5000)
+	g.Withdraw("shared", 5000)
+	g.pay("other", 6000)
+	return g.spends
 }

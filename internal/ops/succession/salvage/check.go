@@ -38,11 +38,13 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 	count, payable := s.Counter(in.Header), false
 	s.Predecessor, err = in.Each(func(r *request.Record) error {
 		count(r)
-		payable = payable || mayBePaid(r) && !c.inherited(r) && r.Amount <= paid.Unspent
+		if mayBePaid(r) && !c.inherited(r) {
+			paid.asked[handover.ContentOf(r)], payable = true, payable || r.Amount <= paid.Unspent
+		}
 		return c.check(r)
 	})
 	if err == nil {
-		err = cmp.Or(c.checkIDs(), c.checkTags(), c.checkUnassigned(in.Unassigned))
+		err = cmp.Or(c.checkIDs(), c.checkTags(), c.checkUnassigned(in.Unassigned), c.checkCancels())
 	}
 	if err == nil && payable {
 		err = ErrUnsettled
@@ -59,6 +61,7 @@ type checker struct {
 	earlier []handover.Payment        // what the signer inherited as unassigned
 	free    map[handover.Payment]bool // those of them that the handover has not assigned so far
 	added   map[uint64]name           // the confirmed requests for which the signer has no payment, by number
+	cancels []request.Record          // the unconfirmed requests that the signer or the handover has as cancelled
 }
 
 func newChecker(h handover.Header, disk treasury.Remains, paid *Payments, records Records) (*checker, error) {
@@ -71,7 +74,7 @@ func newChecker(h handover.Header, disk treasury.Remains, paid *Payments, record
 	case h.Requests < own.Requests:
 		return nil, fmt.Errorf("the handover has %d requests, and this data folder has %d: salvage this one", h.Requests, own.Requests)
 	}
-	c := &checker{disk, paid, map[name]bool{}, own.Unassigned, map[handover.Payment]bool{}, map[uint64]name{}}
+	c := &checker{disk, paid, map[name]bool{}, own.Unassigned, map[handover.Payment]bool{}, map[uint64]name{}, nil}
 	for _, p := range c.earlier {
 		c.free[p] = true
 	}
@@ -99,6 +102,11 @@ func (c *checker) check(r *request.Record) (err error) {
 				"if this folder has recorded more requests or payments than the one that was salvaged, salvage this one", r.Requester, r.ID, r.Status, own.ID, own.Status)
 		}
 	}
+	if r.Status != request.Confirmed && !c.inherited(r) && (own.Refusal == request.CodeCancelled || r.Refusal == request.CodeCancelled) {
+		kept := *r
+		kept.Script = slices.Clone(r.Script)
+		c.cancels = append(c.cancels, kept)
+	}
 	switch known := own.Status == request.Confirmed; {
 	case r.Status != request.Confirmed, c.inherited(r) && known:
 	case c.inherited(r) && c.free[paymentOf(r)]:
@@ -115,7 +123,8 @@ func paymentOf(r *request.Record) handover.Payment {
 	return handover.Payment{Outpoint: bitcoin.Outpoint{TxID: r.TxID, Index: r.Vout}, Content: handover.ContentOf(r)}
 }
 
-// leadsTo reports whether later is the same request as earlier, with the same outcome if that had one.
+// leadsTo reports whether later is the same request as earlier, with the same outcome if that had one. It leaves
+// cancels to [checker.checkCancels].
 func leadsTo(earlier, later *request.Record) bool {
 	if withdrawalOf(earlier) != withdrawalOf(later) {
 		return false
@@ -123,8 +132,21 @@ func leadsTo(earlier, later *request.Record) bool {
 	if earlier.Status == request.Confirmed {
 		return later.Status == request.Confirmed && paymentOf(earlier) == paymentOf(later)
 	}
-	ended := later.Status == request.Confirmed || later.Refusal == request.CodeCancelled
-	return earlier.Refusal == later.Refusal || mayBePaid(earlier) && ended
+	return earlier.Refusal == later.Refusal || mayBePaid(earlier) && (mayBePaid(later) || later.Status == request.Confirmed)
+}
+
+// checkCancels follows the last request. A cancel must stand, unless a payment with no id may be its request's.
+func (c *checker) checkCancels() error {
+	inDoubt := c.paid.doubts()
+	for _, r := range c.cancels {
+		switch stands := r.Status == request.Refused; {
+		case stands && inDoubt(&r):
+			return fmt.Errorf("the handover has %s's %q as cancelled, but a payment with no id may be its own; salvage again", r.Requester, r.ID)
+		case !stands && !inDoubt(&r):
+			return fmt.Errorf("the handover lacks this data folder's cancel of %s's %q: salvage this one", r.Requester, r.ID)
+		}
+	}
+	return nil
 }
 
 func (c *checker) checkIDs() error {

@@ -25,8 +25,9 @@ type Payments struct {
 	order   []*transaction
 	byID    map[bitcoin.TxID]*transaction
 	tagKey  [32]byte
-	own     string          // the group's script
-	foreign map[string]bool // the scripts that no request paid
+	own     string                    // the group's script
+	foreign map[string]bool           // the scripts that no request paid
+	asked   map[handover.Content]bool // by the requests that may have been paid without proof
 }
 
 type transaction struct {
@@ -44,7 +45,7 @@ type output struct {
 // It calls progress with the number of transactions read so far.
 func ReadPayments(ctx context.Context, record ledger.History, c *charter.Charter, foreign []string, progress func(read int64)) (*Payments, error) {
 	script := c.Wallet().Script()
-	p := &Payments{byID: map[bitcoin.TxID]*transaction{}, tagKey: c.TagKey(), own: string(script), foreign: map[string]bool{}}
+	p := &Payments{byID: map[bitcoin.TxID]*transaction{}, tagKey: c.TagKey(), own: string(script), foreign: map[string]bool{}, asked: map[handover.Content]bool{}}
 	for _, address := range foreign {
 		script, err := bitcoin.ParseAddress(c.Network, address)
 		if err != nil {
@@ -135,13 +136,13 @@ func (p *Payments) payees(tx *transaction) []output {
 }
 
 // unassigned returns the earlier groups' payments and then this one's that no request has claimed, but for those that
-// can't have been for any. An output to the treasury itself is taken for change. A tagged payment was made for
-// a request, even if an operator calls its address foreign: left out, its id would pass for unpaid.
+// can't have been for any. An output to the treasury itself is taken for change. A payment that has a tag, or fits an
+// unpaid id, stays even if an operator calls its address foreign: left out, its id would pass for unpaid.
 func (p *Payments) unassigned(earlier []handover.Payment) []handover.Payment {
 	all := slices.Clone(earlier)
 	for _, tx := range p.order {
 		for i, out := range tx.outputs {
-			foreign := p.foreign[out.Script] && tx.tag == shownTag{}
+			foreign := p.foreign[out.Script] && tx.tag == shownTag{} && !p.asked[out.Content]
 			if out.claimant == 0 && out.Script != p.own && !foreign {
 				all = append(all, handover.Payment{Outpoint: bitcoin.Outpoint{TxID: tx.id, Index: uint32(i)}, Content: out.Content})
 			}

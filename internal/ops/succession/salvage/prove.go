@@ -41,6 +41,12 @@ type withdrawal struct {
 
 func withdrawalOf(r *request.Record) withdrawal { return withdrawal{nameOf(r), handover.ContentOf(r)} }
 
+// payment is an output, with its transaction's tag.
+type payment struct {
+	shownTag
+	handover.Content
+}
+
 // proofs says which payment was made for a withdrawal.
 type proofs map[withdrawal]bitcoin.Outpoint
 
@@ -76,14 +82,18 @@ func (p *Payments) prove(open []request.Record) proofs {
 // matches does no search. It looks up the tag of a lone payment, and tries that of a shared transaction only if
 // its outputs leave no choice.
 func (p *Payments) matches(open []request.Record) (found []match) {
-	type payment struct {
-		shownTag
-		handover.Content
-	}
 	alone, fitting := map[payment][]withdrawal{}, map[handover.Content][]withdrawal{}
+	uncancelled := map[handover.Content]bool{}
+	for i := range open {
+		if open[i].Status == request.Received {
+			uncancelled[handover.ContentOf(&open[i])] = true
+		}
+	}
 	for i := range open {
 		w := withdrawalOf(&open[i])
-		fitting[w.Content] = append(fitting[w.Content], w)
+		if open[i].Status == request.Received || !uncancelled[w.Content] { // a cancelled request is often sent again under a new id
+			fitting[w.Content] = append(fitting[w.Content], w)
+		}
 		for _, shown := range p.tagsOf(w.name) {
 			alone[payment{shown, w.Content}] = append(alone[payment{shown, w.Content}], w)
 		}
@@ -114,4 +124,26 @@ func onlyChoice(payees []output, fitting map[handover.Content][]withdrawal) (pai
 		paid, ids = append(paid, fit[0]), append(ids, fit[0].name)
 	}
 	return paid, ids
+}
+
+// doubts returns a function that reports whether an unclaimed payment may be a request's. It can't be if it
+// went alone under another id's tag.
+func (p *Payments) doubts() func(*request.Record) bool {
+	unclaimed := map[payment]bool{} // with no tag if that says nothing of one id
+	for _, tx := range p.order {
+		payees, shown := p.payees(tx), tx.tag
+		if len(payees) > 1 {
+			shown = shownTag{}
+		}
+		for _, out := range payees {
+			if out.claimant == 0 && out.Script != p.own {
+				unclaimed[payment{shown, out.Content}] = true
+			}
+		}
+	}
+	return func(r *request.Record) bool {
+		return slices.ContainsFunc(append(p.tagsOf(nameOf(r)), shownTag{}), func(shown shownTag) bool {
+			return unclaimed[payment{shown, handover.ContentOf(r)}]
+		})
+	}
 }

@@ -36,8 +36,12 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records)
 	if err != nil {
 		return s, err
 	}
-	proofs := paid.prove(slices.Concat(open, slices.Concat(forgotten...)))
-	outcomes := settle(disk, paid, proofs, open, forgotten)
+	unproven := slices.Concat(open, slices.Concat(forgotten...))
+	for i := range unproven {
+		paid.asked[handover.ContentOf(&unproven[i])] = true
+	}
+	outcomes := settle(disk, paid, paid.prove(unproven), open, forgotten)
+	doubtCancels(outcomes, paid.doubts())
 	header, err := disk.Header(disk.Requests() + uint64(len(forgotten)))
 	if err != nil {
 		return s, err
@@ -86,6 +90,17 @@ func claimTemplates(disk treasury.Remains, paid *Payments) (open []request.Recor
 // request whose payment it has forgotten.
 func mayBePaid(r *request.Record) bool {
 	return r.Status == request.Received || r.Refusal == request.CodeCancelled
+}
+
+// doubtCancels takes the refusal from each cancelled request that may have been paid, so that the successor calls it
+// ambiguous. It pays no inherited request either way.
+func doubtCancels(outcomes map[uint64]request.Record, inDoubt func(*request.Record) bool) {
+	for number, r := range outcomes {
+		if r.Refusal == request.CodeCancelled && inDoubt(&r) {
+			r.Status, r.Refusal = request.Received, ""
+			outcomes[number] = r
+		}
+	}
 }
 
 // settle numbers the forgotten ids, confirms those and the open requests that have a proof, and returns all by number.

@@ -296,3 +296,13 @@ func TestAnIDWithTheTagOfTwoPaymentsIsGivenNeither(t *testing.T) {
 	g.spends[1].Sequence = g.spends[0].Sequence
 	g.succeed(t, backup, sent(5000, "a")).wantAmbiguous(t, 5000, "a")
 }
+
+func TestAPaymentThatFitsAnUnpaidIDIsNeverForeign(t *testing.T) {
+	g := newGroup(untagged)
+	backup := g.backup()
+	g.pay("may", 5000)
+	g.spendElsewhere(treasurytest.Payee, 6000)
+	next := g.succeed(t, backup, sent(5000, "may"), address(treasurytest.Payee))
+	next.wantAmbiguous(t, 5000, "may", "may again")
+	next.resend(t, 6000, map[string]request.Status{"new": request.Confirmed}, 1)
+}
