@@ -63,8 +63,14 @@ func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.
 	if err != nil {
 		return err
 	}
-	records, err := recall(ctx, s, file, results, beside)
-	if err != nil {
+	records := &payouts.Records{Results: results}
+	if !f.dryRun {
+		if _, err := ask(ctx, s, func(ctx context.Context) (any, error) { return nil, records.TakeTurn(ctx) }); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
+		defer records.EndTurn()
+	}
+	if err := recall(ctx, s, file, records, beside); err != nil {
 		return err
 	}
 	plan, err := prepare(ctx, s, file)
@@ -131,20 +137,18 @@ func readPayouts(s session, f withdrawFlags, results string) (*payouts.File, err
 	return loaded, nil
 }
 
-// recall gives a file what earlier runs left at two paths, and returns the records at the first.
-func recall(ctx context.Context, s session, file *payouts.File, results, beside string) (*payouts.Records, error) {
-	name, err := requesterName(ctx, s)
-	if err != nil {
-		return nil, beforeSending(err)
+// recall gives a file what earlier runs left in its records, and in those beside it.
+func recall(ctx context.Context, s session, file *payouts.File, records *payouts.Records, beside string) (err error) {
+	if records.Requester, err = requesterName(ctx, s); err != nil {
+		return beforeSending(err)
 	}
-	records := &payouts.Records{Results: results, Requester: name}
-	if err = records.Recall(file, s.Charter().Network); err == nil && beside != results {
-		err = (&payouts.Records{Results: beside, Requester: name}).Recall(file, s.Charter().Network)
+	if err = records.Recall(file, s.Charter().Network); err == nil && beside != records.Results {
+		err = (&payouts.Records{Results: beside, Requester: records.Requester}).Recall(file, s.Charter().Network)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("can't compare the file with its earlier results; mend or move them: %w", err)
+		return fmt.Errorf("can't compare the file with its earlier results; mend or move them: %w", err)
 	}
-	return records, nil
+	return nil
 }
 
 // requesterName returns the name under which the policy lists the session's key, or "".

@@ -37,6 +37,7 @@ type Records struct {
 	Requester string // a name, which outlasts a change of key
 
 	recalled fs.FileInfo // the results that Recall read, if any
+	turn     *os.File    // see [Records.TakeTurn]
 }
 
 // Recall gives a file all that earlier runs have recorded.
@@ -96,6 +97,7 @@ func (r *Records) Keep(p *Plan, pay func()) (moved string, err error) {
 		if err := ResultFile.Write(sending, p.WriteResults); err != nil {
 			return err
 		}
+		r.EndTurn()
 		pay()
 		if now, _ := os.Stat(r.Results); now != nil && (p.Foreign || !r.hasRecalled(now)) {
 			if moved, err = r.setAside(); err != nil {

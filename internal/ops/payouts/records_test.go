@@ -1,10 +1,13 @@
 package payouts
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"quorate/client"
 )
@@ -24,6 +27,9 @@ func twoClerks(t *testing.T) (a, b clerk) {
 func (c clerk) prepare(text string) (*Records, *Plan, error) {
 	c.t.Helper()
 	records := &Records{Results: c.results, Requester: c.name}
+	if err := records.TakeTurn(c.t.Context()); err != nil {
+		c.t.Fatal(err)
+	}
 	file, err := load(text, Statement{})
 	if err == nil {
 		err = records.Recall(file, fakeCharter.Network)
@@ -32,6 +38,9 @@ func (c clerk) prepare(text string) (*Records, *Plan, error) {
 		c.t.Fatal(err)
 	}
 	plan, err := Prepare(c.t.Context(), c.fakeGroup, file, func(int64) {})
+	if err != nil {
+		records.EndTurn()
+	}
 	return records, plan, err
 }
 
@@ -100,5 +109,21 @@ func TestARunThatSentOnlySomeRowsResumesWithNoFlag(t *testing.T) {
 	a.pays(fileOf("feb-1", "feb-2"), hearAll)
 	if a.known["feb-2"].Status != client.Confirmed {
 		t.Error("the open row was not paid")
+	}
+}
+
+func TestNoRunChecksAFileThatAnotherIsAboutToSend(t *testing.T) {
+	a, b := twoClerks(t)
+	records, plan, err := a.prepare(fileOf("jan-1"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if err := (&Records{Results: b.results}).TakeTurn(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the second run did not wait: %v", err)
+	}
+	if _, err := records.Keep(plan, func() { b.findsOneRepeat(fileOf("jan-1")) }); err != nil {
+		t.Error(err)
 	}
 }
