@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -86,6 +87,25 @@ func checkCancel(held client.Preview) error {
 		default:
 			problems = append(problems, fmt.Errorf("%q can't be cancelled: it is %v", r.ID, r.Status))
 		}
+	}
+	return errors.Join(problems...)
+}
+
+// checkCancelled fails unless the requests that an operator was shown are refused. That none is held any more
+// doesn't prove it: a deposit may have released them.
+func checkCancelled(change charter.Change, shown []client.Result, preview func(charter.Change) (client.Preview, error)) error {
+	ids := map[string][]string{}
+	for _, r := range shown {
+		ids[r.Requester] = append(ids[r.Requester], r.ID)
+	}
+	var problems []error
+	for _, requester := range slices.Sorted(maps.Keys(ids)) {
+		change.Cancels = &charter.Selection{Requester: requester, IDs: slices.Sorted(slices.Values(ids[requester]))}
+		held, err := preview(change)
+		if err != nil {
+			return err
+		}
+		problems = append(problems, checkCancel(held))
 	}
 	return errors.Join(problems...)
 }

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"testing"
+
+	"quorate/client"
+	"quorate/internal/identity/charter"
+)
+
+func TestACancelFailsIfARequestThatItShowedWasPaid(t *testing.T) {
+	var shown [2]client.Result
+	shown[0].Requester, shown[0].ID = "desk", "loot"
+	shown[1].Requester, shown[1].ID = "shop", "loot"
+	for _, paidFor := range []string{"", "desk", "shop"} {
+		err := checkCancelled(charter.Change{Action: charter.Cancel}, shown[:], func(c charter.Change) (p client.Preview, _ error) {
+			for _, id := range c.Cancels.IDs {
+				r := client.Result{ID: id, Status: client.Refused}
+				if c.Cancels.Requester == paidFor {
+					r.Status = client.Confirmed
+				}
+				p.Missed = append(p.Missed, r)
+			}
+			return p, nil
+		})
+		if (err == nil) != (paidFor == "") {
+			t.Errorf("paid for %q: %v", paidFor, err)
+		}
+	}
+}
