@@ -85,7 +85,7 @@ func (f *flight) hear(result client.Result, err error) {
 		paid.TxID, _ = bitcoin.ParseTxID(result.TxID) // if it is bad, the audit finds the payment by its content
 	}
 	if f.watched != nil && err == nil {
-		r.watch.End(&f.watched.trail, audit.Sighting{}, audit.Sighting{Status: result.Status, TxID: result.TxID, Vout: result.Vout, Source: "the client"})
+		r.watch.End(&f.watched.trail, audit.Sighting{}, sighting(result, "the client"))
 	}
 
 	f.mu.Lock()

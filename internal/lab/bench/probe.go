@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/client"
 	"quorate/internal/lab/bench/faults"
 	"quorate/internal/ops/audit"
 )
@@ -76,6 +77,11 @@ func (r *run) read(ctx context.Context, g *group, signer int, sample []*watched)
 	}
 	source := fmt.Sprintf("signer %d at %v", signer, time.Since(r.start).Round(time.Millisecond))
 	for i, result := range results {
-		r.watch.End(&sample[i].trail, floors[i], audit.Sighting{Status: result.Status, TxID: result.TxID, Vout: result.Vout, Source: source})
+		r.watch.End(&sample[i].trail, floors[i], sighting(result, source))
 	}
+}
+
+func sighting(r client.Result, source string) audit.Sighting {
+	cancelled := r.Error != nil && r.Error.Code == client.CodeCancelled
+	return audit.Sighting{Status: r.Status, TxID: r.TxID, Vout: r.Vout, Source: source, Cancelled: cancelled}
 }

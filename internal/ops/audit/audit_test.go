@@ -189,19 +189,24 @@ func TestOneFaultAmongMany(t *testing.T) {
 
 func TestWatch(t *testing.T) {
 	at := func(s request.Status, txid string) Sighting { return Sighting{Status: s, TxID: txid} }
+	cancelled := Sighting{Status: request.Refused, Cancelled: true}
 	for name, c := range map[string]struct {
 		first, second Sighting
 		overlap       bool
 		want          Kind
 	}{
-		"forward":           {first: at(request.Received, ""), second: at(request.Confirmed, "a")},
-		"overlapping reads": {first: at(request.Confirmed, "a"), second: at(request.Received, ""), overlap: true},
-		"back":              {first: at(request.Confirmed, "a"), second: at(request.Submitted, "a"), want: StatusWentBack},
-		"forgotten":         {first: at(request.Received, ""), second: at(request.Unknown, ""), want: StatusWentBack},
-		"refusal forgotten": {first: at(request.Refused, ""), second: at(request.Unknown, ""), want: StatusWentBack},
-		"refused after all": {first: at(request.Received, ""), second: at(request.Refused, ""), overlap: true, want: Contradiction},
-		"another vout":      {first: at(request.Committed, "a"), second: Sighting{Status: request.Confirmed, TxID: "a", Vout: 1}, want: DoublePayment},
-		"another txid":      {first: at(request.Committed, "a"), second: at(request.Confirmed, "b"), overlap: true, want: DoublePayment},
+		"forward":            {first: at(request.Received, ""), second: at(request.Confirmed, "a")},
+		"overlapping reads":  {first: at(request.Confirmed, "a"), second: at(request.Received, ""), overlap: true},
+		"back":               {first: at(request.Confirmed, "a"), second: at(request.Submitted, "a"), want: StatusWentBack},
+		"forgotten":          {first: at(request.Received, ""), second: at(request.Unknown, ""), want: StatusWentBack},
+		"refusal forgotten":  {first: at(request.Refused, ""), second: at(request.Unknown, ""), want: StatusWentBack},
+		"refused after all":  {first: at(request.Received, ""), second: at(request.Refused, ""), overlap: true, want: Contradiction},
+		"cancelled":          {first: at(request.Received, ""), second: cancelled},
+		"cancel undone":      {first: cancelled, second: at(request.Received, ""), want: StatusWentBack},
+		"cancelled too late": {first: at(request.Committed, "a"), second: cancelled, want: Contradiction},
+		"cancelled and paid": {first: cancelled, second: at(request.Confirmed, "a"), overlap: true, want: Contradiction},
+		"another vout":       {first: at(request.Committed, "a"), second: Sighting{Status: request.Confirmed, TxID: "a", Vout: 1}, want: DoublePayment},
+		"another txid":       {first: at(request.Committed, "a"), second: at(request.Confirmed, "b"), overlap: true, want: DoublePayment},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var w Watch

@@ -22,6 +22,14 @@ type Sighting struct {
 	TxID   string // empty before Committed
 	Vout   uint32
 	Source string // who said so, for messages
+	// Cancelled marks a refusal by the operators, which alone can follow Received.
+	Cancelled bool
+}
+
+// excludes reports whether s is a refusal that no request can have beside the other answer, in either order.
+func (s Sighting) excludes(other Sighting) bool {
+	admitted := other.Status != request.Unknown && other.Status != request.Refused
+	return s.Status == request.Refused && admitted && (!s.Cancelled || other.Status != request.Received)
 }
 
 // Trail is the furthest that one request has been seen to come.
@@ -44,9 +52,8 @@ func (w *Watch) End(t *Trail, floor, seen Sighting) {
 	defer w.mu.Unlock()
 	w.report.StatusReads++
 	best := t.best
-	known := best.Status != request.Unknown && seen.Status != request.Unknown
 	switch {
-	case known && (best.Status == request.Refused) != (seen.Status == request.Refused):
+	case best.excludes(seen) || seen.excludes(best):
 		w.report.Fail(Contradiction, "%s is %v to %s, and %v to %s", t.Name, best.Status, best.Source, seen.Status, seen.Source)
 	case seen.Status < floor.Status:
 		w.report.Fail(StatusWentBack, "%s was %v to %s, and later %v to %s", t.Name, floor.Status, floor.Source, seen.Status, seen.Source)
