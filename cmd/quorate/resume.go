@@ -18,12 +18,16 @@ const unpaidFinalFlag = "unpaid-is-final"
 
 func resumeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "resume", Short: "Show what a resume would pay, and vote for it", Args: cobra.NoArgs}
-	cmd.Flags().Bool(unpaidFinalFlag, false, "in a new successor, vote without the ledger's proof that the old group has paid, and can pay, no more than its handover says")
-	return approvalCommand(cmd, chooseAction(charter.Resume))
+	return approvalCommand(withUnpaidFinal(cmd), chooseAction(charter.Resume))
 }
 
-// checkInherited holds back a successor's first payment while its handover may lack a payment.
-func checkInherited(ctx context.Context, cmd *cobra.Command, s session) error {
+func withUnpaidFinal(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().Bool(unpaidFinalFlag, false, "in a new successor, vote without the ledger's proof that the old group has paid, and can pay, no more than its handover says")
+	return cmd
+}
+
+// checkInherited keeps a new successor from paying, and from passing its handover on, while that may lack a payment.
+func checkInherited(ctx context.Context, cmd *cobra.Command, s session, command string) error {
 	if final, _ := cmd.Flags().GetBool(unpaidFinalFlag); final || !s.Charter().IsSuccessor() {
 		return nil
 	}
@@ -41,7 +45,7 @@ func checkInherited(ctx context.Context, cmd *cobra.Command, s session) error {
 	})
 	if err != nil {
 		return fmt.Errorf("an id of the old group could be paid twice: %w\nIf that group was closed by a vote, and not salvaged, "+
-			"or if 'quorate succession check' has exited with 0, run 'quorate resume --%s'", err, unpaidFinalFlag)
+			"or if 'quorate succession check' has exited with 0, run 'quorate %s --%s'", err, command, unpaidFinalFlag)
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ import (
 func init() {
 	cmd := &cobra.Command{Use: "succession", Short: "Close a group, and hand its ids and funds to a successor"}
 	cmd.AddCommand(
-		approvalCommand(&cobra.Command{
+		approvalCommand(withUnpaidFinal(&cobra.Command{
 			Use:   "close",
 			Short: "Vote to stop admitting requests FOR GOOD",
 			Long: `Vote to stop admitting requests FOR GOOD. It can't be undone.
@@ -25,7 +25,7 @@ func init() {
 What was admitted is still paid, and known ids are still answered. A new id gets the answer
 "closed", which records nothing. Requests that are being held for a removed key are never paid.`,
 			Args: cobra.NoArgs,
-		}, chooseAction(charter.Close)),
+		}), chooseAction(charter.Close)),
 		exportCommand(), sweepCommand(), salvageCommand(), moveFundsCommand(), checkSalvageCommand(), unassignedCommand(), assignCommand())
 	root.AddCommand(cmd)
 }

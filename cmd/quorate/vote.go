@@ -109,7 +109,11 @@ func (v *vote) show(ctx context.Context) (err error) {
 		return checkRelease(v.change, v.held)
 	case charter.Resume:
 		if v.due, err = showDue(ctx, v.session); err == nil && !v.dryRun {
-			err = checkInherited(ctx, v.cmd, v.session)
+			err = checkInherited(ctx, v.cmd, v.session, "resume")
+		}
+	case charter.Close:
+		if !v.dryRun {
+			err = checkInherited(ctx, v.cmd, v.session, "succession close")
 		}
 	}
 	return err
