@@ -13,6 +13,7 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 )
 
 // anyFees lifts the bound on fees.
@@ -188,5 +189,13 @@ func TestABacklogThatClaimsEverythingStaysWithinItsBounds(t *testing.T) {
 		if wantAllPaid(t, w); seed%2 == 1 && w.Requests() < uint64(requests)/2 {
 			t.Errorf("seed %d: only %d requests of %d were admitted", seed, w.Requests(), requests)
 		}
+	}
+}
+
+func TestARequestThatFourCoinsBarelyPayIsAdmitted(t *testing.T) {
+	knownbug.Expect(t, "fee_limit")
+	w := smallCoins(100)
+	if a := answer(w, "a", 4*60_000-100*860-1000); code(a) != "" {
+		t.Fatalf("it got %s", code(a))
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"quorate/internal/lab/knownbug"
+
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -36,5 +38,16 @@ func TestNoWayOfSavingAListHidesACrowdedSite(t *testing.T) {
 		if !strings.Contains(p.Summary(), "losing one site") || hosts[1].Cores != 4 {
 			t.Errorf("%q: %s", text, p.Summary())
 		}
+	}
+}
+
+func TestAnOperatorInTwoCasesGetsOneSeat(t *testing.T) {
+	knownbug.Expect(t, "two operators filled three seats")
+	hosts, err := ReadHosts(writeFile(t, t.TempDir(), "hosts.csv", "name,role,operator\nl,ledger,\na1,signer,a\na2,signer,A\nb1,signer,b\n"))
+	if err == nil {
+		err = (&Plan{Test: true}).Update(hosts, []Treasury{{Name: "hot", Threshold: 2, Size: 3}}, DefaultBusy)
+	}
+	if err == nil {
+		t.Error("two operators filled three seats")
 	}
 }
