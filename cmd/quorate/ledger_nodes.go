@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
+	"quorate/internal/identity/directory"
 )
 
 // ledgerNodes has a client of the ledger node of each treasury in a directory.
@@ -18,13 +19,17 @@ func (f *treasuryFlags) openLedgers() (ledgerNodes, error) {
 	if err != nil {
 		return ledgerNodes{}, err
 	}
+	return ledgersOf(all, own), nil
+}
+
+func ledgersOf(all *directory.Directory, own *directory.Treasury) ledgerNodes {
 	nodes := ledgerNodes{chain.Open(own.Ledger), map[string]ledger.Node{}}
 	for _, t := range all.Treasuries {
 		if t != own {
 			nodes.others[string(t.Charter.Wallet().Script())] = chain.Open(t.Ledger)
 		}
 	}
-	return nodes, nil
+	return nodes
 }
 
 // of returns the node of a script. For one that the directory lacks, that is the treasury's own.

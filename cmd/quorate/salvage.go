@@ -12,7 +12,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
-	"quorate/internal/chain"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/keys"
@@ -173,10 +173,13 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 		for _, name := range f.requesters {
 			disk.AddRequester(name)
 		}
-		node := chain.Open(seat.Ledger)
-		defer node.Close()
+		nodes := ledgersOf(c.Directory, seat.Treasury)
+		defer nodes.close()
 		show, finish := newProgress("transactions read", -1)
-		paid, err := salvage.ReadPayments(ctx, node, seat.Charter, f.foreign, show)
+		paid, err := salvage.ReadPayments(ctx, nodes.own, seat.Charter, f.foreign, show)
+		if err == nil {
+			err = paid.ReadLate(ctx, func(script []byte) ledger.History { return nodes.of(script) }, disk)
+		}
 		if finish(); err != nil {
 			return err
 		}

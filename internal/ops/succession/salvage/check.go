@@ -74,7 +74,7 @@ func newChecker(h handover.Header, disk treasury.Remains, paid *Payments, record
 	case h.Requests < own.Requests:
 		return nil, fmt.Errorf("the handover has %d requests, and this data folder has %d: salvage this one", h.Requests, own.Requests)
 	}
-	c := &checker{disk, paid, map[name]bool{}, own.Unassigned, map[handover.Payment]bool{}, map[uint64]name{}, nil}
+	c := &checker{disk, paid, map[name]bool{}, slices.Concat(own.Unassigned, paid.late), map[handover.Payment]bool{}, map[uint64]name{}, nil}
 	for _, p := range c.earlier {
 		c.free[p] = true
 	}

@@ -28,6 +28,7 @@ type Payments struct {
 	own     string                    // the group's script
 	foreign map[string]bool           // the scripts that no request paid
 	asked   map[handover.Content]bool // by the requests that may have been paid without proof
+	late    []handover.Payment        // see [Payments.ReadLate]
 }
 
 type transaction struct {

@@ -46,7 +46,7 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records)
 	if err != nil {
 		return s, err
 	}
-	header.Unassigned = paid.unassigned(header.Unassigned)
+	header.Unassigned = paid.unassigned(slices.Concat(header.Unassigned, paid.late))
 	return write(to, header, func(number uint64) (request.Record, error) {
 		if r, found := outcomes[number]; found {
 			return r, nil

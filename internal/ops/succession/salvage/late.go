@@ -1,0 +1,65 @@
+package salvage
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/handover"
+	"quorate/internal/core/treasury/tag"
+)
+
+// ReadLate finds the tagged payments of a group's predecessor that it did not inherit, so that they are handed on as
+// unassigned. The next group checks only this one's address, and would make them again. A group that has paid needs
+// none of this, since its resume has looked. nodeOf returns the node that has an address.
+func (p *Payments) ReadLate(ctx context.Context, nodeOf func(script []byte) ledger.History, disk treasury.Remains) error {
+	c := disk.Charter()
+	if !c.IsSuccessor() || slices.ContainsFunc(p.order, func(tx *transaction) bool { return tx.tag != shownTag{} }) {
+		return nil
+	}
+	script, err := bitcoin.ParseAddress(c.Network, c.Predecessor.Address)
+	if err != nil {
+		return err
+	}
+	known, err := inheritedPayments(disk)
+	if err != nil {
+		return err
+	}
+	totals, err := nodeOf(script).Totals(ctx, script)
+	if err != nil {
+		return fmt.Errorf("reading the predecessor's ledger: %w", err)
+	} else if totals.Head == 0 {
+		return nil
+	}
+	return nodeOf(script).Transactions(ctx, script, 0, totals.Head, func(t ledger.Transaction) error {
+		tx, err := bitcoin.ParseTx(t.Raw)
+		if err != nil || !tag.IsOn(tx) {
+			return err
+		}
+		for i, out := range tx.Outputs {
+			if at := (bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}); !known[at] && !out.Pays(script) {
+				p.late = append(p.late, handover.Payment{Outpoint: at, Content: handover.Content{Script: string(out.Script), Amount: out.Amount}})
+			}
+		}
+		return nil
+	})
+}
+
+func inheritedPayments(disk treasury.Remains) (map[bitcoin.Outpoint]bool, error) {
+	header, err := disk.Header(disk.Requests())
+	known := map[bitcoin.Outpoint]bool{}
+	for _, payment := range header.Unassigned {
+		known[payment.Outpoint] = true
+	}
+	for number := uint64(1); number <= disk.Charter().Predecessor.Requests && err == nil; number++ {
+		var r request.Record
+		if r, err = disk.Request(number); r.Status == request.Confirmed {
+			known[paymentOf(&r).Outpoint] = true
+		}
+	}
+	return known, err
+}
