@@ -25,7 +25,7 @@ Dry runs after 500,000 requests, on four cores shared with the group, on a busy 
 
 Ids with a word are slower, because 0.4.0 compared them with no history at that length. Matching requests are held in memory, so ten dates took 330 MB against 65. The slowest case was 500,000 new rows beside the results of 500,000 others: 28.9 s, and 21.6 s once each request was indexed only once and series were found without regular expressions (one run each, both changes together).
 
-**The results were not a record.** They were written when a run ended, and only the newest file was read. On the real programs a row was paid twice, with no flag, in three ways: a second requester ran the file while the first still waited; the command was killed, and an id then replaced; a second requester paid its own rows with `--only`, which set the first's results aside, and then ran the whole file. Now a run writes its rows to `NAME.results.sending-REQUESTER.csv` before it sends any, and removes that once each has an answer. Every run reads those lists, and the results that were set aside. A requester's own list is checked with the group, so resuming needs no flag. Another's counts as sent. A column for the requester would have done the same, but changes a documented format. Two runs that both check before either sends still miss each other.
+**The results were not a record.** They were written when a run ended, and only the newest file was read. On the real programs a row was paid twice, with no flag, in three ways: a second requester ran the file while the first still waited; the command was killed, and an id then replaced; a second requester paid its own rows with `--only`, which set the first's results aside, and then ran the whole file. Now a run writes its rows to `NAME.results.sending-REQUESTER.csv` before it sends any, and removes that once each has an answer. Every run reads those lists, and the results that were set aside. A requester's own list is checked with the group, so resuming needs no flag. Another's counts as sent. A column for the requester would have done the same, but changes a documented format. Two runs that both checked before either sent still missed each other, so they now [take turns](mended-fixes.md#two-clerks-at-once).
 
 A fourth way: with `000456` paid and left out by `--only`, `456` was paid again, since a left-out row counted neither as a row nor as missing.
 
