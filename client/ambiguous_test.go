@@ -1,10 +1,14 @@
 package client
 
 import (
+	"crypto/ed25519"
 	"strings"
+	"sync"
 	"testing"
 
 	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/server/api/apitest"
 )
 
@@ -27,6 +31,27 @@ func TestAnAmbiguousIDIsAnErrorUntilItIsSentAgain(t *testing.T) {
 	if h.must(err); got[0].TxID != paid.TxID || h.group.Totals().Confirmed != 1 {
 		t.Errorf("%+v after %+v, with %+v", got, paid, h.group.Totals())
 	}
+}
+
+// A new name may or may not have the key that sent "old", so the group neither pays it nor calls it paid.
+func TestAnAmbiguousWithdrawalHoldsUpNoOtherOfItsBatch(t *testing.T) {
+	t.Parallel()
+	group, key := apitest.Renamed("old"), chartertest.Key("newcomer")
+	policy := group.Charter().Policy
+	policy.Requesters = []charter.Requester{{Name: "newcomer", Key: key.Public().(ed25519.PublicKey)}}
+	group.Change(charter.Change{Action: charter.SetPolicy, Policy: &policy})
+	group.Hold(false)
+	h := serve(t, group, func(c *Config) { c.Key = key })
+	var all sync.WaitGroup
+	for _, id := range []string{"a", "b", "c", "old", "d", "e", "f"} {
+		all.Go(func() {
+			got, err := h.Withdraw(h.ctx, Withdrawal{id, apitest.Address(1), 1000}, Confirmed)
+			if h.ctx.Err() != nil || id == "old" && codeOf(err) != CodeAmbiguous || id != "old" && err != nil {
+				t.Errorf("%s: %+v, %v", id, got, err)
+			}
+		})
+	}
+	all.Wait()
 }
 
 func TestTwoLiarsCannotMakeAnIDAmbiguous(t *testing.T) {

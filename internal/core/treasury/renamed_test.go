@@ -249,7 +249,8 @@ func TestNoRetryIsPaidWhicheverPlanTheGroupHadReached(t *testing.T) {
 			if why := must(w.Lookup(name, "invoice")).Ambiguous; why == nil || why.Final() || must(w.Lookup(name, "never sent")).Ambiguous != nil {
 				t.Errorf("from plan %d, %s reads %v", plan, name, why)
 			}
-			if a := answer(w, "invoice", 5000); !a.Retry && code(a) != request.CodeAmbiguous || w.Requests() != 1 {
+			a, own := answer(w, "invoice", 5000), name == requester // the newcomer may be a stranger, and must not be told paid
+			if a.Retry != own || (code(a) == request.CodeAmbiguous) == own || w.Requests() != 1 {
 				t.Errorf("from plan %d, the retry of %s got %+v", plan, name, a)
 			}
 		}

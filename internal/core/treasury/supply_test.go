@@ -10,6 +10,7 @@ import (
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 )
 
 const million = bitcoin.MaxAmount / 21
@@ -93,5 +94,26 @@ func TestRules3SweepOfMoreThanAllBitcoinOutlastsARestart(t *testing.T) {
 	}
 	if upgrade(w); w.Summary().Totals.Templates == 0 {
 		t.Errorf("nothing was swept: %+v", w.Summary())
+	}
+}
+
+// The upgrade keeps every template, even one that can never confirm.
+func TestASweepOfMoreThanAllBitcoinThatPlan3MadeEndsAfterTheUpgrade(t *testing.T) {
+	knownbug.Expect(t, "no ledger accepts it")
+	w := treasurytest.Founded(memstore.New().State, treasurytest.Coins(2, 15*million), func(c *charter.Charter) { c.PlanVersion = 3 })
+	w.Speaks = 3
+	w.Settle(100)
+	w.SubmitAfter, w.ConfirmAfter = 1e6, 1e6
+	enact(w, charter.Change{Action: charter.Close})
+	enact(w, charter.Change{Action: charter.Sweep, Successor: heir.Address()})
+	for range 1000 {
+		w.Step()
+	}
+	upgrade(w)
+	checkSupply(t, w)
+	for n := range w.Summary().Totals.Templates {
+		if template, ok := w.Template(n); ok {
+			w.Planned(n, template)
+		}
 	}
 }
