@@ -37,6 +37,8 @@ I thought that the round which the last old signers had begun would always be th
 
 **The only record was deleted.** Six restored signers passed the epoch of the one newer disk, and upgraded. That disk followed, and its scrub deleted the old files. Comparing counts of requests would fail as comparing epochs did, since a restored group can pass those too. A latecomer can't show that its history led to the era, so it now keeps its old files until its operator says otherwise.
 
+That left a hole, which a second tester found. When the restored signers were 3,000 epochs ahead and the newer disk was among the first five, it copied their state in the old order and reached the cut with them. So it was no latecomer, and after 62 s no file had its request. Under 0.4.0 its logs still had it after 75 s. A signer could note whether it has copied a state, but that is one more stored fact, and one more case to miss. Now every signer keeps its old files, as a ledger node does. That costs the operator one step, and the old files' room until then.
+
 ## The simulation
 
 Of 3,000 seeds that upgrade, none broke a promise of safety or failed to get through the cut. In 242, no folder alone could derive the last payment. Two failed a check of progress, 70 s and more after the era had begun, both with liars that run two copies: in one the rounds never fell silent, and the other used up its events. I did not find their causes.

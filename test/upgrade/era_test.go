@@ -141,14 +141,15 @@ func awaitHaltOnLookalike(g *rig.Group) {
 	})
 }
 
-func TestOnlyALatecomerKeepsItsOldFiles(t *testing.T) {
+// One of the first five may have copied a peer's state too, so reaching the cut shows nothing about its own history.
+func TestEverySignerKeepsItsOldFiles(t *testing.T) {
 	t.Parallel()
 	g := rig.Found(t, rig.V040)
 	g.ReplaceLedger(present)
 	upgrade(g, rig.Five...)
 	upgrade(g, 5, 6)
 	for _, member := range g.All {
-		if _, err := os.Stat(filepath.Join(g.Data(member), "t0/KEEP_REPLACED")); (err == nil) != (member >= 5) {
+		if _, err := os.Stat(filepath.Join(g.Data(member), "t0/KEEP_REPLACED")); err != nil {
 			t.Errorf("signer %d: %v", member, err)
 		}
 	}

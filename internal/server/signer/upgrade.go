@@ -169,14 +169,14 @@ func (u *upgrade) close() error {
 // keepReplaced is a file in the data folder. While it is there, the signer deletes nothing that was replaced.
 const keepReplaced = "KEEP_REPLACED"
 
-// keepOldFiles is for a signer that follows its peers into an era without having reached the cut. It can't tell
-// that its own history led there: they may have been restored, and this folder may have the only record of a request.
+// keepOldFiles must come before a draft replaces the old release's disk. The draft may have its state from peers
+// that were restored, and then that disk may have the only record of a request.
 func (u *upgrade) keepOldFiles() error {
-	if u.step != cut.Begin || u.cut.Plan() == nil {
+	if u.step == cut.Wait || !u.folder.Draft() {
 		return nil
 	}
 	path := filepath.Join(u.cfg.Dir, keepReplaced)
-	u.cfg.Log.Warn("the group has upgraded without this signer; keeping its old files until you delete this one", "file", path)
+	u.cfg.Log.Info("keeping the old release's files until you delete this one", "file", path)
 	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		return err
 	}
