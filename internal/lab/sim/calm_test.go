@@ -117,6 +117,9 @@ func (c *calm) refs(round uint64, authors ...int) (refs []order.Ref) {
 
 // seal makes a block that passes every check of a real link.
 func (c *calm) seal(author int, round, life uint64, parents []order.Ref, p *treasury.Payload) *order.Block {
+	if c.upgrades() {
+		return c.sealOld(author, round, life, parents)
+	}
 	p.Speaks = cmp.Or(p.Speaks, treasury.Version)
 	content := &replica.Content{Incarnation: life, Payload: p}
 	b := &order.Block{Ref: order.Ref{Round: round, Author: author}, Parents: parents, Attested: receipt.Heads{}.Append(nil), Payload: content.Append(nil)}
@@ -130,6 +133,8 @@ func (c *calm) show(b *order.Block, to ...int) {
 	for _, i := range to {
 		if p := c.nodes[i].process; p != nil {
 			p.after(c.net.hop/4, func(now time.Time) { p.replica.Receive(now, b.Author, b) })
+		} else if s := c.nodes[i].cutter; s != nil {
+			s.after(c.net.hop/4, func(now time.Time) { s.signer.Receive(now, b.Author, b) })
 		}
 	}
 }
