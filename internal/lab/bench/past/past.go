@@ -75,10 +75,24 @@ func (p *Past) Give(c *charter.Charter, folders []string) error {
 	}
 	for _, folder := range folders {
 		if err == nil {
-			err = errors.Join(os.RemoveAll(folder), clone(aged, folder))
+			err = replaceState(store.DiskDir(folder), store.DiskDir(aged))
 		}
 	}
 	return errors.Join(err, os.RemoveAll(aged))
+}
+
+// replaceState gives a disk another's state and filters. It keeps its own superblock, or it would count as a copy.
+func replaceState(disk, from string) error {
+	for _, part := range []string{"state", "filters"} {
+		source, target := filepath.Join(from, part), filepath.Join(disk, part)
+		if _, err := os.Stat(source); errors.Is(err, fs.ErrNotExist) {
+			continue // a short past has no file of filters
+		}
+		if err := errors.Join(os.RemoveAll(target), clone(source, target)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // graft adds a founded state to the past's.
@@ -103,20 +117,18 @@ func (p *Past) graft(c *charter.Charter, founded, state store.KV) error {
 	return states.Commit(1, nil, &own)
 }
 
-// clone copies a closed data folder, and links its tables and all volumes but the last.
+// clone copies a closed data folder or a part of one, and links its tables and all volumes but the last.
 func clone(from, to string) error {
-	volumes, err := filepath.Glob(filepath.Join(from, "*", "*", "*.volume"))
-	if err != nil {
-		return err
-	}
-	last := slices.Max(append(volumes, ""))
+	var last string
 	return filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
 		target := filepath.Join(to, path[len(from):])
 		switch kind := filepath.Ext(path); {
 		case err != nil:
 			return err
 		case entry.IsDir():
-			return os.MkdirAll(target, 0o700)
+			volumes, err := filepath.Glob(filepath.Join(path, "*.volume"))
+			last = slices.Max(append(volumes, last))
+			return errors.Join(err, os.MkdirAll(target, 0o700))
 		case kind == ".sst" || kind == ".volume" && path != last:
 			return os.Link(path, target)
 		}
