@@ -20,6 +20,6 @@ The first era's id is the fingerprint, so its bytes are those of every earlier r
 
 **Latecomers stay intact.** They have signed nothing in the new era. Treating them as emptied would stall a group in which liars supplied two of the five signatures and then left. They keep their pages, so a copy fetches only what differs.
 
-That was too trusting. An independent tester upgraded a group, paused it, and put five backups from before the upgrade back. They heard of the era from the other two, copied its first state, were each other's witnesses, and paid through the pause. Now a disk that finds its own signature on an era which it never reached counts as a copy. Each certificate leaves out only two members, so the rest are too few to vouch for each other.
+That was too trusting. An independent tester upgraded a group, paused it, and put five backups from before the upgrade back. They heard of the era from the other two, copied its first state, were each other's witnesses, and paid through the pause. Now a disk that finds its own signature on an era which it never reached counts as a copy. Each certificate leaves out only two members, so the rest are too few to vouch for each other. A later reader saw a gap, and did not stage it: two newer signers can hold different certificates, and up to four backups could then pass.
 
 **Not built.** An era names no members yet. Its encoding begins with a format byte for that, and `Parser.In` is the one place that turns an era into the order's group. Only the cut calls `MarkEnd` and `Begin`.
