@@ -294,6 +294,7 @@ In each subject, read the entries in bold first.
 - [Salvage could not get its passphrase under systemd](salvage-passphrase.md)
 - [A salvage vouched for a policy that it could not know](salvage-policy-unconfirmed.md)
 - [A salvage of equal payments in racing batches got advice that led nowhere](salvage-racing-batches.md)
+- [Following the runbook through several successors](runbook-walk.md)
 - [A second reading of the salvage](salvage-second-reading.md)
 - [The wrong pick among equal ids of a shared transaction got dangerous advice](salvage-shared-contest.md)
 - [Sharing out equal payments went past their tags](salvage-shared-out-tags.md)

@@ -129,6 +129,9 @@ func readFolder(c *config.Config, seat config.Seat, secrets *keys.Signer, read f
 	if err != nil {
 		return err
 	}
+	if _, err := os.Stat(folder); errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w; check that path, or if the folder is lost and its signer is stopped, give --%s", err, withoutDataFlag)
+	}
 	return signer.ReadRemains(folder, seat.Charter, secrets, read)
 }
 

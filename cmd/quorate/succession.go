@@ -146,6 +146,8 @@ func describePredecessor(c *charter.Charter) string {
 
 func describeClosure(s review.Rules) string {
 	switch {
+	case s.Successor != "" && s.Paused:
+		return " The group is closed, and its funds go to " + s.Successor + " once it is resumed."
 	case s.Successor != "":
 		return " The group is closed, and its funds go to " + s.Successor + "."
 	case s.Closed:

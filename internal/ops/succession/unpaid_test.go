@@ -150,3 +150,65 @@ func TestOnlyAGroupWithNoTagsIsJudgedByAnUntaggedPayment(t *testing.T) {
 		}
 	}
 }
+
+// The handover has the last payment, so only the search for an unpaid id's address and amount can find an earlier one.
+func TestASuccessorWaitsIfAnEarlierPaymentFitsAnUnpaidID(t *testing.T) {
+	c, old, payee := *chartertest.New(3, 3).Charter, chartertest.New(2, 2).Charter, chartertest.New(4, 4).Charter
+	c.Predecessor.Address, c.Predecessor.Requests = old.Address(), 3
+	payment, change := bitcoin.Output{Script: payee.Wallet().Script(), Amount: 5000}, bitcoin.Output{Script: old.Wallet().Script(), Amount: 5000}
+	for name, test := range map[string]struct {
+		second bitcoin.Output
+		owed   *charter.Charter
+		waits  bool
+	}{"a payment": {payment, payee, true}, "change": {change, old, false}} {
+		earlier, last := tagged(payment, test.second), tagged(payment)
+		open := client.Result{Status: request.Received}
+		open.Address, open.Amount = test.owed.Address(), 5000
+		for _, count := range []int{0, 2 * nearTheEnd} {
+			spends := slices.Concat([]bitcoin.Template{earlier}, slices.Repeat([]bitcoin.Template{tagged(change)}, count), []bitcoin.Template{last})
+			requests := []client.Result{paidBy(earlier, payee), open, paidBy(last, payee)}
+			err := heir{charter: &c, requests: requests, spends: spends}.check(t)
+			if (err != nil) != test.waits || err != nil && !strings.Contains(err.Error(), earlier.ID().String()+":1") {
+				t.Errorf("%s, before %d others: %v", name, count, err)
+			}
+		}
+	}
+}
+
+func TestTheLastPaymentIsFoundAtTheEndOfALongHistory(t *testing.T) {
+	c, payee := *chartertest.New(3, 3).Charter, chartertest.New(4, 4).Charter
+	c.Predecessor.Address, c.Predecessor.Requests = chartertest.New(2, 2).Charter.Address(), 1
+	known := tagged(bitcoin.Output{Script: payee.Wallet().Script(), Amount: 5000})
+	h := heir{charter: &c, requests: []client.Result{paidBy(known, payee)}, spends: slices.Repeat([]bitcoin.Template{known}, 2*nearTheEnd)}
+	if err := h.check(t); err != nil {
+		t.Errorf("with every payment: %v", err)
+	}
+	h.spends = append(h.spends, tagged(bitcoin.Output{Script: payee.Wallet().Script(), Amount: 6000}))
+	if err := h.check(t); err == nil || !strings.Contains(err.Error(), "salvage again") {
+		t.Errorf("without the last: %v", err)
+	}
+}
+
+func TestAnUnusedPredecessorNeedsNoHistory(t *testing.T) {
+	c := *chartertest.New(3, 3).Charter
+	c.Predecessor.Address = chartertest.New(2, 2).Charter.Address()
+	if err := (heir{charter: &c}).check(t); err != nil {
+		t.Error(err)
+	}
+}
+
+// check runs [CheckInherited] on a ledger that has only the spends.
+func (h heir) check(t *testing.T) error {
+	h.totals.Head = uint64(len(h.spends))
+	return CheckInherited(t.Context(), h, func([]byte) ledger.History { return h }, func(int64) {})
+}
+
+func tagged(outputs ...bitcoin.Output) bitcoin.Template {
+	return bitcoin.Template{Inputs: make([]bitcoin.Coin, 1), Outputs: outputs, Sequence: 1 << 31}
+}
+
+func paidBy(spend bitcoin.Template, payee *charter.Charter) client.Result {
+	r := client.Result{Status: request.Confirmed, TxID: spend.ID().String()}
+	r.Address, r.Amount = payee.Address(), 5000
+	return r
+}
