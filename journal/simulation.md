@@ -377,7 +377,7 @@ For comparison, these paths were reached in the hundred thousand:
 
 ## The last ten thousand
 
-They ran on 9de16bd, and [the manual](../docs/testing.md#results) has the ranges. None broke promises 1 to 4. Nor did 8,600 others on the way there.
+They ran on 9de16bd, with 9,000 from 14,000,000, 500 from 900,000,600,000 and 500 from 1,000,000,700,000. None broke promises 1 to 4. Nor did 8,600 others on the way there.
 
 | commit | seeds | open requests, all last told that the group had yet to check the time | idle rounds, with liars |
 |---|---|---|---|
@@ -389,3 +389,28 @@ They ran on 9de16bd, and [the manual](../docs/testing.md#results) has the ranges
 One more, 11000318, was slow to resume beside liars' twins on slow links.
 
 I sorted these by their signs, as [the tie between clocks](own-clocks.md#the-seed) and [a liar that keeps an idle group busy](chain-that-stays-behind.md). Unlike the sixteen above, they were not replayed with one cause taken away, so another cause may hide among them.
+
+## After the cut
+
+8,300 seeds ran on 84c0a1c: 8,000 from 9,100,000, and 300 that upgrade, from 800,000,010,000. The first range had also run on 18ff35b. None broke promises 1 to 4. Each of the 21 that failed was replayed in a scratch copy, which waited longer or stopped the liars. **None is mended.**
+
+| seeds | signs | in the replay |
+|---|---|---|
+| 9100406, 9100680, 9100911, 9101473, 9103750, 9104667, 9104734, 9105519, 9105689, 9106125, 9107367 | [The tie between clocks](own-clocks.md#the-seed) | All is final 11 to 31 s after the check. |
+| 9100509, 9106755 | Liars that run twice, on links of 34 to 40 ms | Without them the quorum resumes in 1.5 and 2.3 s. |
+| 9100114, 9102182, 9103138, 9104870, 9106398, 9106770, 800000010050 | Rounds until the cap on events | Without the liars, 6 to 45 rounds follow in 5 s. Then there are none, except in the last seed, whose next storm begins. |
+| 9107978 | No liars, and six of seven are up. Two with damaged logs wait for blocks of round 242, and two more are no witnesses. One of those lost its disk just after the damage. | It is still stopped 60 s later. |
+
+9107978 looks like the limit of lost last rounds. I did not confirm that every copy was gone, nor try the seventh signer.
+
+Mending the clocks is no sure cure for the tie. In four seeds it took 0.7 s, 0.8 s, 28.9 s and over 30 s. The likely reason is that a slow clock leaps ahead when it is mended.
+
+### Two seeds that upgrade
+
+Both failed on 640c1d60, and were replayed there. Both need liars, and stall long after the cut.
+
+**800000002131** is the known idle group that liars keep busy. Six rounds follow once they are stopped. Neither small blocks nor stopping their second copies is enough.
+
+**800000001754** is a new form of that, since it outlasts the lying. Signer 0 had linked four blocks of 787 kB by one liar, which were never ordered. They stayed on that author's allowance of 2 MiB, so it linked no later block of either liar, though both now ran the real program. The group ran a round each second, and fell silent after about 71 s. All requests were final. With the allowance switched off, or the two stopped, it falls silent within two rounds.
+
+It has no test. I tried to strand such blocks behind a place that a twin wins. But the allowance itself kept the twin out, or left room for small blocks. No rule was added, since [the last ones](habitual-twins.md) slowed honest groups.

@@ -41,7 +41,7 @@ That left a hole, which a second tester found. When the restored signers were 3,
 
 ## The simulation
 
-Of 3,000 seeds that upgrade, none broke a promise of safety or failed to get through the cut. In 242, no folder alone could derive the last payment. Two failed a check of progress, 70 s and more after the era had begun, both with liars that run two copies: in one the rounds never fell silent, and the other used up its events. I did not find their causes.
+Of 3,000 seeds that upgrade, none broke a promise of safety or failed to get through the cut. In 242, no folder alone could derive the last payment. Two failed a check of progress, 70 s and more after the era had begun, both with liars that run two copies: in one the rounds never fell silent, and the other used up its events. [Their causes](simulation.md#two-seeds-that-upgrade) were found later.
 
 ## Time
 
