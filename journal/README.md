@@ -283,8 +283,10 @@ In each subject, read the entries in bold first.
 - **[Handing over a group that has halted](salvage.md)**
 - **[One charter holds an address](one-charter-an-address.md)**
 - [A successor's balance showed a negative `held`](inherited-held-overflow.md)
+- [What the fixes of the salvage, cancels and payout files left open](mended-fixes.md)
 - [A pause after the close gave up honest requests for ever](pause-after-the-close.md)
 - [A successor could be resumed while its unpaid ids could still be paid](resume-before-the-last-check.md)
+- [Following the runbook through several successors](runbook-walk.md)
 - [A chance tag made a salvage refuse true records](salvage-chance-tag.md)
 - [A true handover failed its check at a folder that lagged](salvage-check-at-other-folders.md)
 - [A salvage gave equal payments each other's txids](salvage-equal-payments.md)
@@ -294,7 +296,6 @@ In each subject, read the entries in bold first.
 - [Salvage could not get its passphrase under systemd](salvage-passphrase.md)
 - [A salvage vouched for a policy that it could not know](salvage-policy-unconfirmed.md)
 - [A salvage of equal payments in racing batches got advice that led nowhere](salvage-racing-batches.md)
-- [Following the runbook through several successors](runbook-walk.md)
 - [A second reading of the salvage](salvage-second-reading.md)
 - [The wrong pick among equal ids of a shared transaction got dangerous advice](salvage-shared-contest.md)
 - [Sharing out equal payments went past their tags](salvage-shared-out-tags.md)
@@ -403,6 +404,7 @@ In each subject, read the entries in bold first.
 - **[A hundred days old](age.md)**
 - **[Scaling out](scale.md)**
 - [What the mends of 0.3.0 cost in speed](cost-of-the-mends.md)
+- [What the split and plan 5 cost](cost-of-the-split.md)
 - [A full core](full-core.md)
 - [A signer's CPU at 2,000 requests a second](light-load.md)
 - [The other half of a request](other-half.md)

@@ -418,3 +418,14 @@ Each run was at 500 a second unless noted, on six cores that other work shared. 
 **Marks.** A restarted signer now believes its own last sure block, even below its stored mark. That can drop a mark that only a notice had raised. From reading, it is safe: the signer is unsure until it has vetted the ledger, and then until its mark covers the last spend there. A new episode stages it, with two restarts while the ledger is down. In seed 108309 none of its 11 reads got a status, as the manual allows. Across the cut, in seed 108307, 25 did, and none went back.
 
 **Tests that had lost strength.** The floods of evidence went with the live plan 1, though the cut still uses evidence. One is back in `core/group`, and fails if `tells` accepts every twin. My first port, with 2,048 twins from each liar, proved nothing: the peers followed even without evidence. It now counts the blocks in the evidence.
+
+### After the last fix
+
+These ran on 6909934, two at a time, with the tester's check unchanged. Each had seven cores, and 100 s at 2,000 a second. No other run was made.
+
+| seed, flags | requests | longest wait | slowest pause | result |
+|---|---|---|---|---|
+| 109401 | 200,116 | 2.73 s | 0.38 s | held |
+| 109402, upgrade from 0.4.0 | 200,111 | 3.16 s | 0.19 s | held |
+| 109403, `--copies` | 200,119 | 2.36 s | 0.26 s | held |
+| 109404, `--liars` | 202,462 | 3.49 s | 0.44 s | held |
