@@ -28,9 +28,10 @@ const domain = "quorate withdrawals v1\n"
 
 // Withdrawal is one item of a batch.
 type Withdrawal struct {
-	ID     string
-	Script []byte
-	Amount bitcoin.Amount
+	Treasury uint32 // that pays it: the one that it names, or else its batch's
+	ID       string
+	Script   []byte
+	Amount   bitcoin.Amount
 	// Invalid says what is wrong with a bad item. The plan ignores such an item, so it uses up no
 	// id and disturbs no other. Its ID is kept if that part was sound.
 	Invalid *Error
@@ -38,24 +39,25 @@ type Withdrawal struct {
 
 // Batch is a signed list of withdrawals. It is shared between goroutines and never changed.
 type Batch struct {
+	Treasury  uint32 // the one that it is signed for
 	Key       [32]byte
 	Signature [64]byte
 	Body      []byte
 	Items     []Withdrawal
 }
 
-// Sign signs a body for the group that its charter's audience names.
+// Sign signs a body for the treasury that an [Audience] names.
 func Sign(key ed25519.PrivateKey, audience string, body []byte) [64]byte {
 	return [64]byte(ed25519.Sign(key, appendMessage(nil, audience, body)))
 }
 
-// Verify checks that the batch's key signed its body for one of a group's audiences. Whether that key
-// belongs to a requester is for the caller to check.
+// Verify checks that the batch's key signed its body for its treasury, under one of a group's audiences.
+// Whether that key belongs to a requester is for the caller to check.
 func (b *Batch) Verify(audiences ...string) error {
 	message := scratch.Get()
 	defer scratch.Put(message)
 	for _, audience := range audiences {
-		if *message = appendMessage((*message)[:0], audience, b.Body); edsig.Verify(b.Key[:], *message, b.Signature[:]) {
+		if *message = appendMessage((*message)[:0], Audience(audience, b.Treasury), b.Body); edsig.Verify(b.Key[:], *message, b.Signature[:]) {
 			return nil
 		}
 	}
@@ -70,12 +72,26 @@ func appendMessage(dst []byte, audience string, body []byte) []byte {
 
 // Append appends the form in which blocks carry the batch.
 func (b *Batch) Append(dst []byte) []byte {
+	return b.AppendSingle(codec.AppendInt(dst, int(b.Treasury)))
+}
+
+// AppendSingle is Append under plans 1 to 4, which have one treasury.
+func (b *Batch) AppendSingle(dst []byte) []byte {
 	dst = append(append(dst, b.Key[:]...), b.Signature[:]...)
 	return codec.AppendBytes(dst, b.Body)
 }
 
 // ReadBatch reads what Append wrote, or fails r and returns nil. The body aliases r's input.
 func ReadBatch(r *codec.Reader, n bitcoin.Network) *Batch {
+	return dialect{network: n, treasury: uint32(r.Int(int(All - 1)))}.read(r)
+}
+
+// ReadSingleBatch is ReadBatch under plans 1 to 4. To them an item that names a treasury has an unknown field.
+func ReadSingleBatch(r *codec.Reader, n bitcoin.Network) *Batch {
+	return dialect{network: n, single: true}.read(r)
+}
+
+func (d dialect) read(r *codec.Reader) *Batch {
 	var key [32]byte
 	var sig [64]byte
 	r.Fill(key[:])
@@ -84,7 +100,7 @@ func ReadBatch(r *codec.Reader, n bitcoin.Network) *Batch {
 	if r.Err() != nil {
 		return nil
 	}
-	b, err := Parse(n, key, sig, body)
+	b, err := d.parse(key, sig, body)
 	if err != nil {
 		r.Fail("batch: %v", err)
 	}

@@ -29,6 +29,8 @@ const (
 	CodeClosed       Code = "closed"         // the id is new, and the group has closed: its successor can pay it
 	CodeUndecided    Code = "undecided"      // it waits for news of the ledger or the time, or for earlier requests' coins
 	CodeFeeLimit     Code = "fee_limit"      // the id is new, and its fees would be above the policy's bound
+
+	CodeUnknownTreasury Code = "unknown_treasury" // the group has no treasury with that number yet
 )
 
 // CodeAmbiguous answers a read of an id that a retired name used, which may or may not have been the
@@ -70,6 +72,7 @@ type Error struct {
 	Message    string        // for people; it may change
 	Field      string        // the field at fault, if there is one
 	RetryAfter time.Duration // when a retry is worth making, if the signer knows
+	Treasury   uint32        // with CodeOverloaded and the field "treasury": the one that is over its share
 }
 
 // Errorf makes an Error about a field, which may be "".

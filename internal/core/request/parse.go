@@ -15,8 +15,9 @@ import (
 
 // Parse reads a body of the form
 //
-//	{"withdrawals": [{"id": "…", "address": "…", "amount": 1000}, …]}
+//	{"withdrawals": [{"id": "…", "address": "…", "amount": 1000, "treasury": 7}, …]}
 //
+// for treasury 0. Only "treasury" may be left out.
 // It returns an [*Error] if the body as a whole is unsound, and marks a bad item as Invalid.
 // Nothing is guessed: an unknown or repeated field makes its item invalid. It doesn't check the
 // signature. The batch keeps body; its items don't refer to it.
@@ -24,28 +25,44 @@ import (
 // Every signer must reach the same verdict on every body, so a change to what Parse accepts is a
 // change of protocol.
 func Parse(n bitcoin.Network, key [32]byte, sig [64]byte, body []byte) (*Batch, error) {
+	return ParseFor(0, n, key, sig, body)
+}
+
+// ParseFor is [Parse] for a batch that is signed for any treasury.
+func ParseFor(treasury uint32, n bitcoin.Network, key [32]byte, sig [64]byte, body []byte) (*Batch, error) {
+	return dialect{network: n, treasury: treasury}.parse(key, sig, body)
+}
+
+// dialect is all that a body's meaning depends on.
+type dialect struct {
+	network  bitcoin.Network
+	treasury uint32 // of the items that name none
+	single   bool   // no item may name one
+}
+
+func (d dialect) parse(key [32]byte, sig [64]byte, body []byte) (*Batch, error) {
 	if len(body) > MaxBody {
 		return nil, Errorf(CodeTooLarge, "body", "the body is larger than %d bytes", MaxBody)
 	}
-	items := readUsual(n, body)
+	items := readUsual(d, body)
 	if items == nil {
 		var err error
-		if items, err = readAny(n, body); err != nil {
+		if items, err = readAny(d, body); err != nil {
 			return nil, err
 		}
 	}
-	return &Batch{Key: key, Signature: sig, Body: body, Items: items}, nil
+	return &Batch{Treasury: d.treasury, Key: key, Signature: sig, Body: body, Items: items}, nil
 }
 
 // leastItem is under what a sound item takes, unless its address has a witness program of a few bytes.
 const leastItem = 56
 
-func readAny(n bitcoin.Network, body []byte) ([]Withdrawal, error) {
+func readAny(d dialect, body []byte) ([]Withdrawal, error) {
 	p := parsers.Get().(*parser)
 	defer parsers.Put(p)
 	p.input = *bytes.NewBuffer(body) // the decoder reads a bytes.Buffer in place
 	p.json.Reset(&p.input, perItem)
-	items, err := p.batch(n, make([]Withdrawal, 0, min(bytes.Count(body, []byte{'}'}), len(body)/leastItem, MaxBatch)))
+	items, err := p.batch(d, make([]Withdrawal, 0, min(bytes.Count(body, []byte{'}'}), len(body)/leastItem, MaxBatch)))
 	if err != nil {
 		if refusal, ok := errors.AsType[*Error](err); ok {
 			return nil, refusal
@@ -71,7 +88,7 @@ type parser struct {
 	scratch []byte
 }
 
-func (p *parser) batch(n bitcoin.Network, items []Withdrawal) ([]Withdrawal, error) {
+func (p *parser) batch(d dialect, items []Withdrawal) ([]Withdrawal, error) {
 	if err := p.expect('{'); err != nil {
 		return nil, err
 	}
@@ -86,7 +103,7 @@ func (p *parser) batch(n bitcoin.Network, items []Withdrawal) ([]Withdrawal, err
 		return nil, err
 	}
 	for p.json.PeekKind() != ']' {
-		w, err := p.item(n)
+		w, err := p.item(d)
 		if err != nil {
 			return nil, err
 		}
@@ -120,32 +137,41 @@ func (p *parser) expect(kind jsontext.Kind) error {
 }
 
 // item reads one element of the list. Its error is for broken JSON only.
-func (p *parser) item(n bitcoin.Network) (Withdrawal, error) {
+func (p *parser) item(d dialect) (Withdrawal, error) {
 	if p.json.PeekKind() != '{' {
 		bad := Errorf(CodeMalformed, "withdrawals", "a withdrawal must be an object with an id, an address and an amount")
-		return Withdrawal{Invalid: bad}, p.json.SkipValue()
+		return Withdrawal{Treasury: d.treasury, Invalid: bad}, p.json.SkipValue()
 	}
 	if err := p.expect('{'); err != nil {
 		return Withdrawal{}, err
 	}
-	var f fields
+	f := fields{treasury: d.treasury, known: fieldNames[:]}
+	if d.single {
+		f.known = fieldNames[:requiredFields]
+	}
 	for p.json.PeekKind() != '}' {
 		if err := p.field(&f); err != nil {
 			return Withdrawal{}, err
 		}
 	}
-	return f.withdrawal(n), p.expect('}')
+	w := f.withdrawal(d.network)
+	w.Treasury = f.treasury
+	return w, p.expect('}')
 }
 
 // fields is an item as it was written.
 type fields struct {
 	id, address string
 	amount      int64
+	treasury    uint32
+	known       []string // the names that it may have
 	seen        [len(fieldNames)]bool
 	bad         *Error // the first objection
 }
 
-var fieldNames = [...]string{"id", "address", "amount"}
+var fieldNames = [...]string{"id", "address", "amount", "treasury"}
+
+const requiredFields = 3 // the first of fieldNames
 
 func (f *fields) object(e *Error) {
 	if f.bad == nil {
@@ -177,13 +203,19 @@ func (p *parser) field(f *fields) error {
 		if f.amount, err = strconv.ParseInt(string(value), 10, 64); errors.Is(err, strconv.ErrSyntax) {
 			f.object(Errorf(CodeInvalidAmount, name, "the amount must be a whole number of satoshis, with no quotes, point or exponent"))
 		}
+	case name == "treasury":
+		if treasury, ok := parseNumber(value); ok {
+			f.treasury = treasury
+		} else {
+			f.object(Errorf(CodeMalformed, name, "the treasury must be a whole number from 0 to %d, with no quotes", All-1))
+		}
 	}
 	return nil
 }
 
 // claim returns the field's name, or "" if it is unknown or repeated.
 func (f *fields) claim(name []byte) string {
-	for i, known := range fieldNames {
+	for i, known := range f.known {
 		if string(name) != known {
 			continue
 		}
@@ -195,12 +227,12 @@ func (f *fields) claim(name []byte) string {
 		return known
 	}
 	shown := string(bytes.ToValidUTF8(name[:min(len(name), 32)], []byte{'?'}))
-	f.object(Errorf(CodeMalformed, shown, "unknown field: a withdrawal has only an id, an address and an amount"))
+	f.object(Errorf(CodeMalformed, shown, "unknown field: a withdrawal has only an id, an address, an amount and a treasury"))
 	return ""
 }
 
 func (f *fields) withdrawal(n bitcoin.Network) Withdrawal {
-	for i, seen := range f.seen {
+	for i, seen := range f.seen[:requiredFields] {
 		if !seen {
 			f.object(Errorf(CodeMalformed, fieldNames[i], "the field is missing"))
 		}

@@ -54,8 +54,8 @@ func (s *Status) UnmarshalText(name []byte) (err error) {
 
 // Record is what the group knows of a request.
 type Record struct {
-	Number        uint64 // its place among all the treasury's requests
-	Requester, ID string
+	Number        uint64 // its place among all the group's requests
+	Requester, ID string // the requester as [Qualify] names it
 	Script        []byte
 	Amount        bitcoin.Amount
 	Status        Status

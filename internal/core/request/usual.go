@@ -10,7 +10,7 @@ import (
 // readUsual reads a body as the clients write it: sound withdrawals only, with their fields in order, no
 // escapes, and at most a space after each colon and comma. It returns nil for any other, which the JSON
 // decoder must then judge. That takes four times as long, and every signer reads every body.
-func readUsual(n bitcoin.Network, body []byte) []Withdrawal {
+func readUsual(d dialect, body []byte) []Withdrawal {
 	count := bytes.Count(body, []byte{'}'}) - 1
 	rest, ok := cut(body, `{"withdrawals":`)
 	if !ok || count < 1 || count > min(MaxBatch, len(body)/leastItem) {
@@ -27,16 +27,21 @@ func readUsual(n bitcoin.Network, body []byte) []Withdrawal {
 		if rest, ok = cut(rest, before); ok {
 			id, address, amount, rest, ok = cutItem(rest)
 		}
-		if !ok {
+		treasury := d.treasury
+		if ok && rest[0] == ',' && !d.single {
+			treasury, rest, ok = cutTreasury(rest)
+		}
+		if !ok || rest[0] != '}' {
 			return nil
 		}
+		rest = rest[1:]
 		ids.Write(id)
 		start := len(scripts)
 		var err error
-		if scripts, err = bitcoin.AppendScript(scripts, n, address); err != nil {
+		if scripts, err = bitcoin.AppendScript(scripts, d.network, address); err != nil {
 			return nil
 		}
-		w := Withdrawal{ID: ids.String()[ids.Len()-len(id):], Script: scripts[start:len(scripts):len(scripts)], Amount: amount}
+		w := Withdrawal{Treasury: treasury, ID: ids.String()[ids.Len()-len(id):], Script: scripts[start:len(scripts):len(scripts)], Amount: amount}
 		if CheckID(w.ID) != nil || checkAmount(amount, bitcoin.Dust(w.Script)) != nil {
 			return nil
 		}
@@ -48,7 +53,7 @@ func readUsual(n bitcoin.Network, body []byte) []Withdrawal {
 	return items
 }
 
-// cutItem leaves it to the checks of the address to refuse an escape there.
+// cutItem cuts an item up to the end of its amount, after which a byte is left. It leaves it to the checks of the address to refuse an escape there.
 func cutItem(b []byte) (id, address []byte, amount bitcoin.Amount, rest []byte, ok bool) {
 	if b, ok = cut(b, `{"id":`); ok {
 		id, b, ok = cutText(b)
@@ -67,10 +72,23 @@ func cutItem(b []byte) (id, address []byte, amount bitcoin.Amount, rest []byte, 
 	for ; digits < min(len(b), maxDigits) && b[digits]-'0' <= 9; digits++ {
 		amount = 10*amount + bitcoin.Amount(b[digits]-'0')
 	}
-	if !ok || digits == len(b) || b[0] == '0' || b[digits] != '}' || bytes.IndexByte(id, '\\') >= 0 {
+	if !ok || digits == len(b) || b[0] == '0' || bytes.IndexByte(id, '\\') >= 0 {
 		return nil, nil, 0, nil, false
 	}
-	return id, address, amount, b[digits+1:], true
+	return id, address, amount, b[digits:], true
+}
+
+// cutTreasury cuts an item's last field, and leaves its closing brace.
+func cutTreasury(b []byte) (treasury uint32, rest []byte, ok bool) {
+	if b, ok = cut(b, ","); ok {
+		b, ok = cut(b, `"treasury":`)
+	}
+	end := bytes.IndexByte(b, '}')
+	if !ok || end < 0 {
+		return 0, nil, false
+	}
+	treasury, ok = parseNumber(b[:end])
+	return treasury, b[end:], ok
 }
 
 // cutText cuts a string up to its first quote, and the comma after that.

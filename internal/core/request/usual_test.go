@@ -13,11 +13,11 @@ import (
 
 // agrees fails unless the JSON decoder reads whatever readUsual does, and alike.
 func agrees(t *testing.T, body []byte) (usual bool) {
-	got := readUsual(bitcoin.Regtest, body)
+	got := readUsual(dialect{network: bitcoin.Regtest, treasury: 3}, body)
 	if got == nil {
 		return false
 	}
-	if want, err := readAny(bitcoin.Regtest, body); err != nil || !reflect.DeepEqual(got, want) {
+	if want, err := readAny(dialect{network: bitcoin.Regtest, treasury: 3}, body); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("%q reads as %+v, against %+v, %v", body, got, want, err)
 	}
 	return true
@@ -25,7 +25,7 @@ func agrees(t *testing.T, body []byte) (usual bool) {
 
 func usualBodies() [][]byte {
 	var b Body
-	b.Add("a", address, 1000)
+	b.AddTo(10, "a", address, 1000)
 	b.Add("invoice 2: {x, y]", bitcoin.FormatAddress(bitcoin.Regtest, []byte("\xa9\x14"+strings.Repeat("x", 20)+"\x87")), bitcoin.MaxAmount)
 	python := fmt.Sprintf(`{"withdrawals": [{"id": "a", "address": %q, "amount": 500}, {"id": "b", "address": %[1]q, "amount": 600}]}`, address)
 	return [][]byte{slices.Clone(b.Bytes()), append(b.Bytes(), " \t\r\n"...), []byte(python)}

@@ -73,6 +73,13 @@ func (b *Body) Add(id, address string, amount bitcoin.Amount) {
 	b.text = append(t, '}')
 }
 
+// AddTo is like Add, but the withdrawal names the treasury that pays it.
+func (b *Body) AddTo(treasury uint32, id, address string, amount bitcoin.Amount) {
+	b.Add(id, address, amount)
+	t := append(b.text[:len(b.text)-1], `,"treasury":`...)
+	b.text = append(strconv.AppendUint(t, uint64(treasury), 10), '}')
+}
+
 // Bytes returns the body. Call it after the last Add.
 func (b *Body) Bytes() []byte { return append(b.text, "]}"...) }
 

@@ -65,7 +65,7 @@ func (p *Payload) Append(dst []byte) []byte {
 	dst = p.Vote.append(dst)
 	dst = codec.AppendInt(dst, len(p.Batches))
 	for _, b := range p.Batches {
-		dst = b.Append(dst)
+		dst = b.AppendSingle(dst)
 	}
 	dst = appendSpans(dst, p.Submitted)
 	dst = codec.AppendInt(dst, len(p.Reports))
@@ -94,7 +94,7 @@ func ReadPayload(r *codec.Reader, c *charter.Charter, format int) *Payload {
 		maxEvents = format1ReportEvents
 	}
 	p.Batches = readList(r, MaxBatches, 1, func(r *codec.Reader) *request.Batch {
-		b := request.ReadBatch(r, c.Network)
+		b := request.ReadSingleBatch(r, c.Network)
 		if b == nil {
 			return nil
 		}

@@ -542,7 +542,7 @@ components:
           type: string
           description: Later versions may add codes. Go by `final` for one that you don't know.
           enum: [
-            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, closed, undecided, fee_limit, key_not_listed, ambiguous,
+            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, closed, undecided, fee_limit, key_not_listed, unknown_treasury, ambiguous,
             malformed, too_large, invalid_id, invalid_address, invalid_amount, invalid_approval,
             bad_signature, bad_credential, unknown_requester, forbidden, not_found, cursor_expired, cursor_ahead, conflict,
             insufficient_funds, amount_limit, amount_too_small, volume_limit, address_denied, cancelled,
@@ -645,6 +645,7 @@ components:
         max_fee_percent: { type: number, description: "The most that a request's fees may be of its amount, if that is more than a payment with four inputs costs." }
         share_up_to: { type: integer, description: "The most requests that one transaction pays. With 0, each has its own." }
         share_wait_ms: { type: integer, format: int64, description: How long a request waits for others to share its transaction. }
+        addresses: { type: integer, format: int64, description: How many deposit addresses are watched. It only grows. }
     Health:
       type: object
       required: [member, phase, ready, signing, ledger_connected, paused, round, epoch, ledger_position, time_ms, plan_version, peers]

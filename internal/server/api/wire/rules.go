@@ -10,6 +10,8 @@ type Rules struct {
 	// before they pay a file, and fail on an action in Pending that they don't know.
 	PendingDecisions []PendingChange `json:"pending_decisions,omitempty"`
 
+	GroupPaused bool `json:"group_paused,omitzero"` // every treasury of the group is paused, whatever its own rules say
+
 	Closed    bool   `json:"closed,omitzero"`     // the group admits no request ever again
 	Successor string `json:"successor,omitempty"` // the address that its funds then go to
 }
@@ -28,6 +30,7 @@ type Policy struct {
 	MaxFeePercent  float64     `json:"max_fee_percent"`
 	ShareUpTo      int         `json:"share_up_to"`
 	ShareWaitMS    int64       `json:"share_wait_ms"`
+	Addresses      uint32      `json:"addresses"`
 }
 
 // Requester is a key, in hex, that may ask for payments under a name.

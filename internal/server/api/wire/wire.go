@@ -31,12 +31,13 @@ const DefaultPage = 100
 type Result struct {
 	ID        string         `json:"id"`
 	Status    request.Status `json:"status"`
+	Treasury  uint32         `json:"treasury,omitzero"`
 	Address   string         `json:"address,omitempty"`
 	Amount    int64          `json:"amount,omitzero"`
 	TxID      string         `json:"txid,omitempty"` // from Committed on
 	Vout      uint32         `json:"vout,omitzero"`  // with TxID: which output pays it
 	Requester string         `json:"requester,omitempty"`
-	Number    uint64         `json:"number,omitzero"`   // its place among the treasury's requests
+	Number    uint64         `json:"number,omitzero"`   // its place among the group's requests
 	Waiting   string         `json:"waiting,omitempty"` // why it hasn't moved on, for people
 	Retry     bool           `json:"retry,omitzero"`    // the id was known before this submission
 	// Error is why the request was refused or the item invalid. With a conflict, the other fields
@@ -78,6 +79,8 @@ type Name struct {
 // Lookup asks for the status of many ids.
 type Lookup struct {
 	IDs []string `json:"ids"`
+	// Treasuries gives each id's treasury, in a look-up at [request.All].
+	Treasuries []uint32 `json:"treasuries,omitempty"`
 }
 
 // Page is part of a list of requests. It may be short or empty though More is set.
@@ -129,6 +132,11 @@ type Deposit struct {
 	TxID   string `json:"txid"`
 	Index  uint32 `json:"index"`
 	Amount int64  `json:"amount"`
+
+	Treasury     uint32 `json:"treasury,omitzero"`
+	Address      string `json:"address"`
+	AddressIndex uint32 `json:"address_index"`
+	Origin       string `json:"origin"`
 }
 
 // Approval carries one operator's signed approval of a change, in its binary form.
@@ -181,6 +189,7 @@ type Error struct {
 	Field        string       `json:"field,omitempty"`
 	Final        bool         `json:"final"`
 	RetryAfterMS int64        `json:"retry_after_ms,omitzero"`
+	Treasury     uint32       `json:"treasury,omitzero"`
 }
 
 // Failure is the body of a call that failed as a whole.
@@ -190,10 +199,12 @@ type Failure struct {
 
 // NewError returns the JSON form of e.
 func NewError(e *request.Error) *Error {
-	return &Error{Code: e.Code, Message: e.Message, Field: e.Field, Final: e.Final(), RetryAfterMS: e.RetryAfter.Milliseconds()}
+	return &Error{Code: e.Code, Message: e.Message, Field: e.Field, Final: e.Final(), RetryAfterMS: e.RetryAfter.Milliseconds(), Treasury: e.Treasury}
 }
 
 // Err undoes NewError.
 func (e *Error) Err() *request.Error {
-	return &request.Error{Code: e.Code, Message: e.Message, Field: e.Field, RetryAfter: time.Duration(e.RetryAfterMS) * time.Millisecond}
+	return &request.Error{
+		Code: e.Code, Message: e.Message, Field: e.Field, RetryAfter: time.Duration(e.RetryAfterMS) * time.Millisecond, Treasury: e.Treasury,
+	}
 }
