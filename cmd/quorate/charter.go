@@ -33,6 +33,8 @@ type charterFlags struct {
 	otherEnded           bool
 	ledger, ledgerKey    string
 	handover             string
+	startBlock           string
+	confirmations        uint32
 }
 
 func charterCreateCommand() *cobra.Command {
@@ -45,6 +47,7 @@ func charterCreateCommand() *cobra.Command {
 It needs no secret. The same cards, in any order, give the same fingerprint, so every operator can
 repeat it. With --ledger, the coins that the address already holds become the opening pool.
 With --handover, the group begins with a closed group's ids and outcomes, and pays none again.
+With --start-block, the group pays on Bitcoin nodes, and not on the simulated ledger.
 
 The members' cards and the threshold make the address, so each treasury needs new cards.`,
 		Args: cobra.MinimumNArgs(1),
@@ -53,6 +56,9 @@ The members' cards and the threshold make the address, so each treasury needs ne
 				return fmt.Errorf("%s exists, and a charter is never overwritten", f.out)
 			}
 			c, err := f.assemble(cards)
+			if err == nil && (f.startBlock != "" || cmd.Flags().Changed("confirmations")) {
+				c, err = f.addChain(c)
+			}
 			if err == nil && f.handover != "" {
 				c, err = addPredecessor(c, f.handover)
 			}
@@ -78,6 +84,9 @@ The members' cards and the threshold make the address, so each treasury needs ne
 	flags.StringVar(&f.handover, "handover", "", "succeed the closed group whose handover `file` this is")
 	flags.StringVar(&f.ledger, "ledger", "", "import the address's coins from the ledger at this `host:port`")
 	flags.StringVar(&f.ledgerKey, "ledger-key", "", "the ledger's public key, in `hex`; needed beyond loopback")
+	flags.StringVar(&f.startBlock, "start-block", "", "follow Bitcoin from the block at this `HEIGHT:HASH`")
+	flags.Uint32Var(&f.confirmations, "confirmations", charter.DefaultConfirmations, "with --start-block, the `depth` at which a transaction is confirmed")
+	cmd.MarkFlagsMutuallyExclusive("start-block", "ledger")
 	otherEndedFlag(cmd, &f.otherEnded)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("network"), cmd.MarkFlagRequired("threshold")))
 	return cmd
@@ -103,6 +112,14 @@ func (f charterFlags) assemble(paths []string) (*charter.Charter, error) {
 		}
 	}
 	return charter.Assemble(network, f.threshold, treasury.Version, *policy, cards)
+}
+
+func (f charterFlags) addChain(c *charter.Charter) (_ *charter.Charter, err error) {
+	onChain := *c
+	if onChain.Chain, err = charter.ParseChain(f.startBlock, f.confirmations); err != nil {
+		return nil, usageError("--start-block: %v", err)
+	}
+	return charter.New(onChain)
 }
 
 func (f charterFlags) addOpening(ctx context.Context, c *charter.Charter) (*charter.Charter, error) {
@@ -245,11 +262,12 @@ threshold    %d of %d sign each transaction, and %d must agree on it
 tolerates    %d down, and %d that lie or run on an old disk
 rules        %d can pause; %d can resume or change the policy
 plan         begins under version %d
+ledger       %s
 opening      %s
 predecessor  %s
 policy       %s
 `, fingerprint(c), c.Address(), c.Network, c.Audience(), c.Wallet().Descriptor(), strings.Join(names, ", "), c.Threshold, c.Size(), c.Quorum(),
-		c.Absentees(), c.Liars(), c.Needs(charter.Pause), c.Quorum(), c.PlanVersion, opening, describePredecessor(c),
+		c.Absentees(), c.Liars(), c.Needs(charter.Pause), c.Quorum(), c.PlanVersion, c.Chain, opening, describePredecessor(c),
 		strings.Join(review.Describe(&c.Policy), "\n             "))
 	if c.Absentees() == 0 {
 		fmt.Fprintln(stdout, "\nWarning: payments stop whenever any one signer is down.")

@@ -67,6 +67,7 @@ type Charter struct {
 	Members []Member
 	Policy  Policy
 	Opening Opening
+	Chain   Chain
 	// Predecessor is the closed group whose ids this one begins with, if there is one.
 	Predecessor Predecessor
 	// Depth is how many rounds late a block may be and still be ordered.
@@ -167,7 +168,7 @@ func (c *Charter) check() error {
 	if bad, ok := errors.AsType[*keyError](c.Policy.Check(c.Network)); ok {
 		return &keyError{"policy." + bad.key, bad.err}
 	}
-	return nil
+	return c.checkChain()
 }
 
 // canonical is what the fingerprint covers. Comments and layout of the file are not in it.
@@ -190,6 +191,9 @@ func (c *Charter) canonical() []byte {
 	}
 	if c.IsSuccessor() {
 		b = c.Predecessor.append(b)
+	}
+	if c.OnBitcoin() {
+		b = c.Chain.append(b)
 	}
 	return b
 }

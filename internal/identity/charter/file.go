@@ -24,6 +24,7 @@ type charterFile struct {
 	Members   []memberTable `toml:"member"`
 	Policy    policyTable   `toml:"policy"`
 	Opening   *openingTable `toml:"opening,omitempty"`
+	Bitcoin   *chainTable   `toml:"bitcoin,omitempty"`
 
 	Predecessor *predecessorTable `toml:"predecessor,omitempty"`
 }
@@ -93,6 +94,11 @@ func Load(path string) (*Charter, error) {
 	if p := f.Predecessor; p != nil {
 		c.Predecessor = Predecessor{p.Address, p.Requests, p.Digest}
 	}
+	if b := f.Bitcoin; b != nil {
+		if c.Chain = (Chain{b.StartHeight, b.StartHash, b.Confirmations}); !c.OnBitcoin() {
+			return nil, file.Errorf("bitcoin", "want start_height, start_hash and confirmations")
+		}
+	}
 	checked, err := New(c)
 	return checked, locate(file, err)
 }
@@ -129,6 +135,9 @@ func (c *Charter) Save(path string) error {
 	}
 	if c.Opening != (Opening{}) {
 		f.Opening = &openingTable{c.Opening.Position, c.Opening.Digest}
+	}
+	if b := c.Chain; c.OnBitcoin() {
+		f.Bitcoin = &chainTable{b.StartHeight, b.StartHash, b.Confirmations}
 	}
 	if p := c.Predecessor; c.IsSuccessor() {
 		f.Predecessor = &predecessorTable{p.Address, p.Requests, p.Digest}

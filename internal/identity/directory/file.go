@@ -23,7 +23,7 @@ type file struct {
 type entry struct {
 	Name      string        `toml:"name"`
 	Charter   string        `toml:"charter"`
-	Ledger    string        `toml:"ledger"`
+	Ledger    string        `toml:"ledger,omitempty"`
 	LedgerKey string        `toml:"ledger_key,omitempty"`
 	Signers   []signerEntry `toml:"signers,inline,multiline"`
 }
@@ -78,21 +78,35 @@ func (e entry) load(f *tomlfile.File, at string) (*Treasury, error) {
 	if err != nil {
 		return nil, f.Errorf(at+"charter", "%w", err)
 	}
-	t := &Treasury{Name: e.Name, Charter: c, CharterFile: e.Charter, Ledger: Endpoint{Address: e.Ledger}}
-	if err := CheckAddress(e.Ledger); err != nil {
-		return nil, f.Errorf(at+"ledger", "%w", err)
-	}
-	if e.LedgerKey != "" {
-		if t.Ledger.Key, err = hex.DecodeString(e.LedgerKey); err != nil || len(t.Ledger.Key) != ed25519.PublicKeySize {
-			return nil, f.Errorf(at+"ledger_key", "want 64 hex digits")
-		}
-	} else if !tlsid.IsLoopback(e.Ledger) {
-		return nil, f.Errorf(at+"ledger", "a ledger beyond loopback needs ledger_key")
+	t := &Treasury{Name: e.Name, Charter: c, CharterFile: e.Charter}
+	if t.Ledger, err = e.ledger(f, at, c); err != nil {
+		return nil, err
 	}
 	if t.Signers, err = byMember(c, e.Signers); err != nil {
 		return nil, f.Errorf(at+"signers", "%w", err)
 	}
 	return t, nil
+}
+
+func (e entry) ledger(f *tomlfile.File, at string, c *charter.Charter) (node Endpoint, err error) {
+	if c.OnBitcoin() {
+		if e.Ledger+e.LedgerKey != "" {
+			err = f.Errorf(at+"ledger", "leave it out: the charter is for Bitcoin, where each operator names its own node")
+		}
+		return node, err
+	}
+	node.Address = e.Ledger
+	if err := CheckAddress(e.Ledger); err != nil {
+		return node, f.Errorf(at+"ledger", "%w", err)
+	}
+	if e.LedgerKey != "" {
+		if node.Key, err = hex.DecodeString(e.LedgerKey); err != nil || len(node.Key) != ed25519.PublicKeySize {
+			return node, f.Errorf(at+"ledger_key", "want 64 hex digits")
+		}
+	} else if !tlsid.IsLoopback(e.Ledger) {
+		return node, f.Errorf(at+"ledger", "a ledger beyond loopback needs ledger_key")
+	}
+	return node, nil
 }
 
 func byMember(c *charter.Charter, entries []signerEntry) ([]Signer, error) {
