@@ -29,7 +29,7 @@ go_test = $(if $2,GOFLAGS='$(GOFLAGS) -trimpath' $3 go test -vet=off $1 $2)
 # test leaves out the tests that this file lists, and test-long runs just those.
 LONG = '$(shell sed -e '/^\#/d' -e '/^$$/d' -e 's,/,$$/^,g' -e 's/.*/^&$$/' test/long.txt | paste -sd '|' -)'
 
-.PHONY: build demo test test-long test-race test-portable test-python test-release models lint release clean
+.PHONY: build demo test test-long test-race test-portable test-python test-s3 test-release models lint release clean
 
 build:
 	$(GO_BUILD) -o bin/quorate ./cmd/quorate
@@ -61,6 +61,10 @@ test-python: build
 	$(PYTHON_TOOLS)/ruff check --no-cache --config $(PYTHON_CONFIG) scripts
 	$(PYTHON_TOOLS)/ruff format --no-cache --config $(PYTHON_CONFIG) --check scripts
 	$(PYTHON_TOOLS)/mypy --cache-dir .tools/mypy-cache --config-file $(PYTHON_CONFIG) --ignore-missing-imports scripts
+
+# Needs SeaweedFS: see the script.
+test-s3:
+	GOFLAGS='$(GOFLAGS) -trimpath' scripts/with-s3 go test -count=1 -run S3 ./internal/base/objects/s3
 
 test-release: release
 	packaging/check dist/$(RELEASE).tar.gz

@@ -1,0 +1,179 @@
+package objects
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"quorate/internal/base/durable"
+)
+
+// draftPrefix begins the name of a file that is not an object yet.
+const draftPrefix = ".draft-"
+
+// Folder is a [Store] with a file for each object. Its file system must have hard links.
+type Folder struct {
+	root, dir string
+	prepared  atomic.Bool
+}
+
+// NewFolder returns the store at a path within a folder. It touches neither.
+func NewFolder(root, within string) *Folder {
+	return &Folder{root: root, dir: filepath.Join(root, within)}
+}
+
+func (f *Folder) String() string { return f.dir }
+
+func (f *Folder) path(name string) string { return filepath.Join(f.dir, name) }
+
+// Prepare makes the root only the first time. If that vanishes later, its disk was probably unmounted, and a new
+// one would lie on the very disk that it is to stand in for.
+func (f *Folder) Prepare(ctx context.Context, kinds ...string) error {
+	return do(ctx, func() error {
+		if _, err := os.Stat(f.root); err != nil && f.prepared.Load() {
+			return err
+		}
+		for _, kind := range kinds {
+			if err := prepare(f.path(kind)); err != nil {
+				return err
+			}
+		}
+		f.prepared.Store(true)
+		return nil
+	})
+}
+
+// prepare makes a folder, and removes the drafts that a crash has left in it.
+func prepare(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	files, err := os.ReadDir(dir)
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), draftPrefix) {
+			err = errors.Join(err, remove(filepath.Join(dir, file.Name())))
+		}
+	}
+	return errors.Join(err, durable.SyncName(dir))
+}
+
+func (f *Folder) Put(ctx context.Context, name string, data []byte) error {
+	return f.write(ctx, name, data, func(draft string) error { return os.Rename(draft, f.path(name)) })
+}
+
+func (f *Folder) Create(ctx context.Context, name, alias string, data []byte) error {
+	return f.write(ctx, name, data, func(draft string) error {
+		switch err := os.Link(draft, f.path(name)); {
+		case errors.Is(err, fs.ErrExist):
+			return fmt.Errorf("%s: %w", name, ErrExists)
+		case err != nil:
+			return err
+		case alias == "":
+			return os.Remove(draft)
+		}
+		return os.Rename(draft, f.path(alias))
+	})
+}
+
+// write syncs data in a draft beside an object, has publish name that, and syncs the name.
+func (f *Folder) write(ctx context.Context, name string, data []byte, publish func(draft string) error) error {
+	return do(ctx, func() error {
+		dir, err := os.Open(filepath.Dir(f.path(name)))
+		if err != nil {
+			return err
+		}
+		defer func() { _ = dir.Close() }()
+		draft, err := os.CreateTemp(dir.Name(), draftPrefix)
+		if err != nil {
+			return err
+		}
+		_, err = draft.Write(data)
+		if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
+			err = publish(draft.Name())
+		}
+		if err != nil {
+			return errors.Join(err, remove(draft.Name()))
+		}
+		return dir.Sync()
+	})
+}
+
+func (f *Folder) Get(ctx context.Context, name string) ([]byte, error) {
+	return get(ctx, func() ([]byte, error) {
+		file, err := os.Open(f.path(name))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%s: %w", name, ErrMissing)
+		} else if err != nil {
+			return nil, err
+		}
+		defer func() { _ = file.Close() }()
+		info, err := file.Stat()
+		if err != nil {
+			return nil, err
+		}
+		return Read(name, file, info.Size())
+	})
+}
+
+func (f *Folder) List(ctx context.Context, kind string) ([]string, error) {
+	return get(ctx, func() (names []string, err error) {
+		files, err := os.ReadDir(f.path(kind))
+		if errors.Is(err, fs.ErrNotExist) {
+			_, err = os.Stat(f.root)
+		}
+		for _, file := range files {
+			if !strings.HasPrefix(file.Name(), draftPrefix) && !file.IsDir() {
+				names = append(names, kind+"/"+file.Name())
+			}
+		}
+		return names, err
+	})
+}
+
+func (f *Folder) Delete(ctx context.Context, names ...string) error {
+	return do(ctx, func() error {
+		for _, name := range names {
+			if err := errors.Join(remove(f.path(name)), ctx.Err()); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func remove(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// get leaves op behind when ctx ends. A call to a network's file system can hang for good, and a signer must still stop.
+func get[T any](ctx context.Context, op func() (T, error)) (none T, _ error) {
+	if err := ctx.Err(); err != nil {
+		return none, err
+	}
+	var value T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		value, err = op()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return value, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+func do(ctx context.Context, op func() error) error {
+	_, err := get(ctx, func() (struct{}, error) { return struct{}{}, op() })
+	return err
+}

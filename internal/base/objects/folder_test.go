@@ -1,0 +1,33 @@
+package objects_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"quorate/internal/base/objects"
+	"quorate/internal/base/objects/objectstest"
+)
+
+func TestAFolderIsAStore(t *testing.T) {
+	objectstest.Check(t, objects.NewFolder(filepath.Join(t.TempDir(), "new"), "group/1"), 3)
+}
+
+func TestMemoryIsAStore(t *testing.T) { objectstest.Check(t, objectstest.NewMemory(), 3) }
+
+func TestAFolderThatVanishesIsNotMadeAgain(t *testing.T) {
+	root := filepath.Join(t.TempDir(), "mounted")
+	f := objects.NewFolder(root, "group/1")
+	if err := f.Prepare(t.Context(), "a"); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.RemoveAll(root); err != nil {
+		t.Fatal(err)
+	}
+	_, listErr := f.List(t.Context(), "a")
+	for _, err := range []error{listErr, f.Put(t.Context(), "a/1", nil), f.Prepare(t.Context(), "a")} {
+		if !os.IsNotExist(err) {
+			t.Errorf("without its root, the store gives %v", err)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+// Package objects keeps named blobs somewhere other than a signer's own disk.
+//
+// Start with [Store]. [Folder] provides it from a file system, package s3 from a bucket, and package
+// objectstest from memory.
+package objects
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// MaxSize is the size in bytes of the largest object that is read.
+const MaxSize = 1 << 30
+
+var (
+	// ErrMissing means that the store was reached, and has no such object.
+	ErrMissing = errors.New("no such object")
+	// ErrExists means that a name was taken.
+	ErrExists = errors.New("the object exists already")
+)
+
+// Store holds objects under names of the form KIND/NAME. It is safe for concurrent use.
+//
+// A write is atomic, and durable once it returns. One that fails may still take effect, at any later time.
+type Store interface {
+	// Prepare makes the store ready for writes of some kinds.
+	Prepare(ctx context.Context, kinds ...string) error
+	// Put writes an object, in place of any with its name.
+	Put(ctx context.Context, name string, data []byte) error
+	// Create writes an object, or returns [ErrExists]. Unless alias is empty, it also puts the data under
+	// that name, which is of the same kind. That costs no more time.
+	Create(ctx context.Context, name, alias string, data []byte) error
+	// Get returns an object, or [ErrMissing].
+	Get(ctx context.Context, name string) ([]byte, error)
+	// List returns the whole names of all objects of a kind, in order.
+	List(ctx context.Context, kind string) ([]string, error)
+	// Delete removes those of the objects that exist. A crash may undo it.
+	Delete(ctx context.Context, names ...string) error
+	// String says where the store is, for people.
+	String() string
+}
+
+// Read reads an object whose size is known.
+func Read(name string, from io.Reader, size int64) ([]byte, error) {
+	if size < 0 || size > MaxSize {
+		return nil, fmt.Errorf("%s has %d bytes, and the limit is %d", name, size, MaxSize)
+	}
+	data := make([]byte, size)
+	if _, err := io.ReadFull(from, data); err != nil {
+		return nil, fmt.Errorf("read %s: %w", name, err)
+	}
+	return data, nil
+}

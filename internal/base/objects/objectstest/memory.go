@@ -1,0 +1,94 @@
+// Package objectstest has an [objects.Store] in memory, and the checks that every store must pass.
+package objectstest
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"quorate/internal/base/objects"
+)
+
+// Memory is a store whose fields a test may change between calls. An object's bytes are never changed in place.
+type Memory struct {
+	Objects map[string][]byte
+	Err     error // if set, every call fails with it
+
+	mu sync.Mutex
+}
+
+// NewMemory returns an empty store.
+func NewMemory() *Memory { return &Memory{Objects: map[string][]byte{}} }
+
+func (m *Memory) String() string { return "memory" }
+
+func (m *Memory) do(op func() error) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.Err != nil {
+		return m.Err
+	}
+	return op()
+}
+
+func (m *Memory) Prepare(context.Context, ...string) error { return m.do(func() error { return nil }) }
+
+func (m *Memory) Put(_ context.Context, name string, data []byte) error {
+	return m.do(func() error {
+		m.Objects[name] = slices.Clone(data)
+		return nil
+	})
+}
+
+func (m *Memory) Create(_ context.Context, name, alias string, data []byte) error {
+	return m.do(func() error {
+		if _, taken := m.Objects[name]; taken {
+			return fmt.Errorf("%s: %w", name, objects.ErrExists)
+		}
+		if m.Objects[name] = slices.Clone(data); alias != "" {
+			m.Objects[alias] = m.Objects[name]
+		}
+		return nil
+	})
+}
+
+func (m *Memory) Get(_ context.Context, name string) (data []byte, err error) {
+	err = m.do(func() error {
+		stored, ok := m.Objects[name]
+		if data = slices.Clone(stored); !ok {
+			return fmt.Errorf("%s: %w", name, objects.ErrMissing)
+		}
+		return nil
+	})
+	return data, err
+}
+
+func (m *Memory) List(_ context.Context, kind string) (names []string, err error) {
+	err = m.do(func() error {
+		names = slices.DeleteFunc(m.Names(), func(name string) bool { return !strings.HasPrefix(name, kind+"/") })
+		return nil
+	})
+	return names, err
+}
+
+func (m *Memory) Delete(_ context.Context, names ...string) error {
+	return m.do(func() error {
+		for _, name := range names {
+			delete(m.Objects, name)
+		}
+		return nil
+	})
+}
+
+// Names returns those of all objects, in order.
+func (m *Memory) Names() []string { return slices.Sorted(maps.Keys(m.Objects)) }
+
+// Flip changes one bit of an object. The bit's number wraps round.
+func (m *Memory) Flip(name string, bit int) {
+	data := slices.Clone(m.Objects[name])
+	data[bit/8%len(data)] ^= 1 << (bit % 8)
+	m.Objects[name] = data
+}

@@ -1,0 +1,50 @@
+package s3_test
+
+import (
+	"errors"
+	"testing"
+
+	"quorate/internal/base/objects"
+	"quorate/internal/base/objects/objectstest"
+	"quorate/internal/base/objects/s3"
+	"quorate/internal/base/objects/s3/s3test"
+)
+
+func open(t *testing.T, endpoint, location string, key s3.Key) objects.Store {
+	server, serverErr := s3.NewServer(endpoint, key)
+	at, err := s3.ParseLocation(location)
+	if err := errors.Join(serverErr, err); err != nil {
+		t.Fatal(err)
+	}
+	return server.Store(at, "group/1")
+}
+
+func TestS3IsAStore(t *testing.T) {
+	endpoint, location := s3test.Place(t)
+	objectstest.Check(t, open(t, endpoint, location, s3test.Key), 1100) // more than a page of a list
+}
+
+func TestS3RefusalsAreNotTakenForMissingObjects(t *testing.T) {
+	endpoint, location := s3test.Place(t)
+	for name, s := range map[string]objects.Store{
+		"a wrong secret": open(t, endpoint, location, s3.Key{ID: s3test.Key.ID, Secret: "wrong"}),
+		"a wrong bucket": open(t, endpoint, "s3://no-such-bucket", s3test.Key),
+	} {
+		if _, err := s.Get(t.Context(), "a/1"); err == nil || errors.Is(err, objects.ErrMissing) {
+			t.Errorf("%s gives %v", name, err)
+		}
+	}
+}
+
+func TestBadPlacesAreRefused(t *testing.T) {
+	for _, endpoint := range []string{"", "127.0.0.1:1", "ftp://127.0.0.1", "http://", "http://127.0.0.1/bucket", "http://id:secret@127.0.0.1"} {
+		if _, err := s3.NewServer(endpoint, s3test.Key); err == nil {
+			t.Errorf("the endpoint %q was taken", endpoint)
+		}
+	}
+	for _, location := range []string{"s3://", "s3:///prefix", "s3://a", "s3://id:secret@bucket"} {
+		if _, err := s3.ParseLocation(location); err == nil {
+			t.Errorf("the location %q was taken", location)
+		}
+	}
+}
