@@ -1,0 +1,158 @@
+package backup
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/base/objects"
+	"quorate/internal/base/store"
+	"quorate/internal/core/checkpoint"
+	"quorate/internal/crypto/edsig"
+	"quorate/internal/identity/charter"
+)
+
+// format is the first byte of every object.
+const format = 1
+
+// The kinds of object.
+const (
+	logKind, checkpointKind, branchKind, segmentKind = "log", "checkpoints", "branches", "segments"
+
+	headName = logKind + "/head"
+)
+
+var stateKinds = []string{checkpointKind, branchKind, segmentKind}
+
+// These are wrapped by the errors that say what is wrong with a backup that could be reached.
+var (
+	ErrNone    = errors.New("there is no backup of this signer")
+	ErrCut     = errors.New("the backup has lost objects")
+	ErrDamaged = errors.New("the backup is damaged, or was tampered with")
+	ErrForeign = errors.New("the backup is not this signer's")
+)
+
+// Place is one signer's backup.
+type Place struct {
+	Store   objects.Store // at [Path]
+	Charter *charter.Charter
+	Member  int
+}
+
+// Path returns where a member's objects lie in a folder or a bucket. Members count from 1 there.
+func Path(c *charter.Charter, member int) string {
+	return fmt.Sprintf("%x/%d", [32]byte(c.Fingerprint()), member+1)
+}
+
+func hashName(kind string, hash [32]byte) string { return fmt.Sprintf("%s/%x", kind, hash) }
+
+// entryName sorts as the numbers do.
+func entryName(number uint64) string { return fmt.Sprintf("%s/%016d", logKind, number) }
+
+func entryNumber(name string) (uint64, bool) {
+	number, err := strconv.ParseUint(strings.TrimPrefix(name, logKind+"/"), 10, 64)
+	return number, err == nil && len(name) == len(entryName(0))
+}
+
+// The logs, as records name them.
+const (
+	blocksLog = iota
+	historyLog
+	logCount
+)
+
+func logsOf(disk store.Disk) [logCount]store.Log { return [...]store.Log{disk.Blocks, disk.History} }
+
+func appendRecord(dst []byte, log int, key uint64, record []byte) []byte {
+	return codec.AppendBytes(binary.AppendUvarint(codec.AppendInt(dst, log), key), record)
+}
+
+// entry is an object of the log. One that names a checkpoint is whole: that state, the records of the entries from
+// first to itself, and its own facts make a disk.
+type entry struct {
+	number     uint64
+	previous   [32]byte // the hash of the entry before, unless a run began with this one
+	checkpoint [32]byte // zero while the run's first is being saved
+	first      uint64
+	round      uint64 // the last in which the signer may have signed a block
+	facts      store.Changes
+	records    []byte
+
+	hash [32]byte // what is signed
+}
+
+func (e *entry) whole() bool { return e.checkpoint != [32]byte{} }
+
+func entryHash(body []byte) [32]byte {
+	h := sha256.New()
+	h.Write(codec.AppendBytes(nil, "quorate backup"))
+	h.Write(body)
+	return [32]byte(h.Sum(nil))
+}
+
+// seal encodes and signs an entry, and sets its hash.
+func (p Place) seal(e *entry, key ed25519.PrivateKey) []byte {
+	group := p.Charter.Fingerprint()
+	out := append(make([]byte, 0, len(e.records)+2048), format)
+	out = codec.AppendInt(append(out, group[:]...), p.Member)
+	out = append(append(out, e.previous[:]...), e.checkpoint[:]...)
+	for _, n := range []uint64{e.number, e.first, e.round, uint64(len(e.facts))} {
+		out = binary.AppendUvarint(out, n)
+	}
+	for _, fact := range slices.Sorted(maps.Keys(e.facts)) {
+		out = codec.AppendBytes(codec.AppendBytes(out, fact), e.facts[fact])
+	}
+	out = append(out, e.records...)
+	e.hash = entryHash(out)
+	return append(out, ed25519.Sign(key, e.hash[:])...)
+}
+
+// unseal undoes seal.
+func (p Place) unseal(name string, data []byte) (*entry, error) {
+	if len(data) > 0 && data[0] > format {
+		return nil, fmt.Errorf("%w, or a later release wrote it: %s has format %d", ErrDamaged, name, data[0])
+	}
+	body := data[:max(len(data)-ed25519.SignatureSize, 0)]
+	e, r := &entry{facts: store.Changes{}, hash: entryHash(body)}, codec.NewReader(body)
+	var group [32]byte
+	r.Byte()
+	r.Fill(group[:])
+	member := r.Int(charter.MaxSize)
+	r.Fill(e.previous[:])
+	r.Fill(e.checkpoint[:])
+	e.number, e.first, e.round = r.Uvarint(), r.Uvarint(), r.Uvarint()
+	for range r.Count(r.Len(), 2) {
+		fact := store.Fact(r.Bytes(r.Len()))
+		e.facts[fact] = append([]byte{}, r.Bytes(r.Len())...)
+	}
+	e.records = r.Take(r.Len())
+	switch {
+	case r.Close() != nil:
+		return nil, fmt.Errorf("%w: %s can't be read", ErrDamaged, name)
+	case group != p.Charter.Fingerprint() || member != p.Member:
+		return nil, fmt.Errorf("%w: %s says that it belongs to member %d of group %x", ErrForeign, name, member+1, group)
+	case !edsig.Verify(p.Charter.Identities()[p.Member], e.hash[:], data[len(body):]):
+		return nil, fmt.Errorf("%w: %s doesn't have the signer's signature", ErrDamaged, name)
+	case name != headName && name != entryName(e.number):
+		return nil, fmt.Errorf("%w: %s holds entry %d", ErrDamaged, name, e.number)
+	}
+	return e, nil
+}
+
+func encodeRoot(r checkpoint.Root) []byte {
+	return codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(r.Digest[:], r.ManifestSize), r.Certificate), r.Outline)
+}
+
+func decodeRoot(data []byte) (root checkpoint.Root, _ error) {
+	r := codec.NewReader(data)
+	r.Fill(root.Digest[:])
+	root.ManifestSize, root.Certificate, root.Outline = r.Uvarint(), r.Bytes(len(data)), r.Bytes(len(data))
+	return root, r.Close()
+}

@@ -1,0 +1,244 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/base/objects"
+	"quorate/internal/base/store"
+	"quorate/internal/core/checkpoint"
+)
+
+const (
+	parallelReads = 16
+	// verifyTries is how often [Verify] starts again because the signer has deleted what it was reading.
+	verifyTries = 20
+)
+
+// Contents describes a backup that was read whole.
+type Contents struct {
+	Round    uint64 `json:"round"` // the last in which the signer may have signed a block
+	Segments int    `json:"segments"`
+	Entries  int    `json:"entries"`
+	Bytes    uint64 `json:"bytes"`
+}
+
+// Restore fills an empty disk from a backup. After an error the disk is of no use.
+func Restore(ctx context.Context, p Place, disk store.Disk) (Contents, error) {
+	last, err := p.newest(ctx)
+	if err != nil {
+		return Contents{}, err
+	}
+	r, logs := reader{Place: p, last: last}, logsOf(disk)
+	if err := r.readLog(ctx, func(log int, key uint64, record []byte) error { return logs[log].Append(key, record) }); err != nil {
+		return Contents{}, err
+	}
+	if err := r.restoreState(ctx, disk.State); err != nil {
+		return Contents{}, err
+	}
+	disk.Blocks.Note(last.round)
+	return r.contents, cmp.Or(disk.Blocks.Sync(), disk.History.Sync(), disk.Facts.Put(last.facts))
+}
+
+// Verify reads and checks all that [Restore] would. The signer may be running.
+func Verify(ctx context.Context, p Place) (Contents, error) {
+	sound := map[[32]byte]bool{}
+	last, err := p.newest(ctx)
+	for try := 1; err == nil; try++ {
+		r := reader{Place: p, last: last}
+		found := r.verify(ctx, sound)
+		if !errors.Is(found, ErrCut) {
+			return r.contents, found
+		}
+		if last, err = p.newest(ctx); err == nil && last.checkpoint == r.last.checkpoint && last.first == r.last.first {
+			err = found
+		} else if try == verifyTries {
+			err = errors.New("the signer replaces its backup faster than it can be read from here")
+		}
+	}
+	return Contents{}, err
+}
+
+// newest returns the last whole entry. That is the head, unless a crash or a late write has left the head behind.
+func (p Place) newest(ctx context.Context) (*entry, error) {
+	numbers, err := p.entryNumbers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	head, err := p.readEntry(ctx, headName)
+	switch {
+	case errors.Is(err, ErrCut) && len(numbers) == 0:
+		return nil, ErrNone
+	case errors.Is(err, ErrCut):
+		return nil, fmt.Errorf("%w, unless the signer has yet to finish its first checkpoint", err)
+	case err != nil:
+		return nil, err
+	case !head.whole():
+		return nil, fmt.Errorf("%w: %s names no checkpoint", ErrDamaged, headName)
+	}
+	for _, number := range slices.Backward(numbers) {
+		if number < head.number {
+			break
+		}
+		if e, err := p.readEntry(ctx, entryName(number)); err != nil || e.whole() {
+			return e, err
+		}
+	}
+	return head, nil
+}
+
+func (p Place) get(ctx context.Context, name string) ([]byte, error) {
+	data, err := p.Store.Get(ctx, name)
+	if errors.Is(err, objects.ErrMissing) {
+		return nil, fmt.Errorf("%w: %s is missing", ErrCut, name)
+	}
+	return data, err
+}
+
+func (p Place) readEntry(ctx context.Context, name string) (*entry, error) {
+	data, err := p.get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return p.unseal(name, data)
+}
+
+// readChecked returns an object's content, without its format.
+func (p Place) readChecked(ctx context.Context, name string, matches func(content []byte) bool) ([]byte, error) {
+	data, err := p.get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if len(data) == 0 || data[0] != format || !matches(data[1:]) {
+		return nil, fmt.Errorf("%w: %s doesn't have its hash", ErrDamaged, name)
+	}
+	return data[1:], nil
+}
+
+func (p Place) readHashed(ctx context.Context, kind string, hash [32]byte) ([]byte, error) {
+	return p.readChecked(ctx, hashName(kind, hash), func(content []byte) bool { return sha256.Sum256(content) == hash })
+}
+
+// reader reads the disk that one whole entry stands for.
+type reader struct {
+	Place
+	last     *entry
+	contents Contents
+
+	root     checkpoint.Root
+	manifest *checkpoint.Manifest
+	segments []checkpoint.Segment
+}
+
+// verify leaves out the segments that are known to be sound, and adds to those.
+func (r *reader) verify(ctx context.Context, sound map[[32]byte]bool) error {
+	if err := r.readManifest(ctx); err != nil {
+		return err
+	}
+	if err := r.readLog(ctx, func(int, uint64, []byte) error { return nil }); err != nil {
+		return err
+	}
+	r.segments = slices.DeleteFunc(r.segments, func(s checkpoint.Segment) bool { return sound[s.Hash] })
+	return r.readSegments(ctx, func(s checkpoint.Segment, _ []byte) error {
+		sound[s.Hash] = true
+		return nil
+	})
+}
+
+func (r *reader) restoreState(ctx context.Context, state store.KV) error {
+	if err := r.readManifest(ctx); err != nil {
+		return err
+	}
+	copied, err := checkpoint.NewCopy(state, r.manifest)
+	if err == nil {
+		err = r.readSegments(ctx, copied.Put)
+	}
+	if err != nil {
+		return err
+	}
+	return copied.Install(r.root.Certificate)
+}
+
+func (r *reader) readManifest(ctx context.Context) error {
+	encoded, err := r.readHashed(ctx, checkpointKind, r.last.checkpoint)
+	if err != nil {
+		return err
+	}
+	if r.root, err = decodeRoot(encoded); err != nil {
+		return fmt.Errorf("%w: its checkpoint: %w", ErrDamaged, err)
+	}
+	r.manifest, r.segments, err = r.root.Manifest(func(hash [32]byte) ([]byte, error) { return r.readHashed(ctx, branchKind, hash) })
+	for _, s := range r.segments {
+		r.contents.Segments++
+		r.contents.Bytes += s.Size
+	}
+	return err
+}
+
+func (r *reader) readSegments(ctx context.Context, each func(checkpoint.Segment, []byte) error) error {
+	return readAhead(ctx, r.segments, func(ctx context.Context, s checkpoint.Segment) ([]byte, error) {
+		return r.readChecked(ctx, hashName(segmentKind, s.Hash), s.Matches)
+	}, each)
+}
+
+func (r *reader) readLog(ctx context.Context, each func(log int, key uint64, record []byte) error) error {
+	var names []string
+	for number := r.last.first; number < r.last.number; number++ {
+		names = append(names, entryName(number))
+	}
+	var previous [32]byte
+	take := func(name string, e *entry) (err error) {
+		if e.number > r.last.first && e.previous != previous {
+			return fmt.Errorf("%w: %s doesn't follow the entry before it", ErrDamaged, name)
+		}
+		previous, r.contents.Round = e.hash, e.round
+		r.contents.Entries++
+		r.contents.Bytes += uint64(len(e.records))
+		records := codec.NewReader(e.records)
+		for records.Len() > 0 && err == nil {
+			err = each(records.Int(logCount-1), records.Uvarint(), records.Bytes(store.MaxRecord))
+		}
+		return cmp.Or(err, records.Close())
+	}
+	if err := readAhead(ctx, names, r.readEntry, take); err != nil {
+		return err
+	}
+	return take(entryName(r.last.number), r.last)
+}
+
+// readAhead reads several items at once, and takes them in order.
+func readAhead[K, V any](ctx context.Context, items []K, read func(context.Context, K) (V, error), take func(K, V) error) error {
+	var slots [parallelReads]struct {
+		reading sync.WaitGroup
+		value   V
+		err     error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		cancel()
+		for i := range slots {
+			slots[i].reading.Wait()
+		}
+	}()
+	begun := 0
+	for i, item := range items {
+		for ; begun < min(i+len(slots), len(items)); begun++ {
+			slot, next := &slots[begun%len(slots)], items[begun]
+			slot.reading.Go(func() { slot.value, slot.err = read(ctx, next) })
+		}
+		slot := &slots[i%len(slots)]
+		if slot.reading.Wait(); slot.err != nil {
+			return slot.err
+		}
+		if err := take(item, slot.value); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,312 @@
+package backup
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"quorate/internal/base/invariant"
+	"quorate/internal/base/store"
+)
+
+const (
+	// After a failure the stream rests for between these, longer the more often it has failed within forgetFailures.
+	shortestRest, longestRest, forgetFailures = 100 * time.Millisecond, 3 * time.Second, time.Minute
+	// An idle stream reads its head every checkEvery, and any stream saves its state at least every saveEvery. Both show losses.
+	checkEvery, saveEvery = 5 * time.Second, time.Hour
+	// lazyBytes of records are worth an entry though nothing waits for it.
+	lazyBytes = 1 << 20
+	// maxQueued bounds the bytes of records that gather behind a write that hangs.
+	maxQueued = 64 << 20
+	// entryCost is what an entry counts for beside its records, so that a log's objects are bounded as well as its bytes.
+	entryCost = 4 << 10
+)
+
+// Source is what a stream asks of the signer.
+type Source interface {
+	// Needs returns the lowest keys of blocks and of history that a start from the disk's state reads.
+	Needs() (round, epoch uint64)
+	// Reach returns a round above which the signer can't have made a block, unless its disk has gone back.
+	Reach() uint64
+	// Describe is called for each whole entry. It returns the facts of a disk that is restored from that, and the
+	// last round in which the signer may have signed a block.
+	Describe() (facts store.Changes, round uint64)
+	// Reached reports whether at has come, and otherwise has [Stream.Advance] called then.
+	Reached(now, at time.Time) bool
+}
+
+// Stream writes a disk to its backup. It is for one goroutine, which also makes all appends to the disk's logs. It
+// reads no clock, and leaves all calls of the store to jobs.
+//
+// Invariants: the newest whole entry in the store always makes a disk, so nothing that it needs is deleted before a
+// later one is written. At most one job works on the log, and one on the state, or a sweep could delete what a
+// save counts on.
+type Stream struct {
+	place    Place
+	key      ed25519.PrivateKey
+	disk     store.Disk
+	logBytes int
+
+	run        *run // nil between runs
+	busy       [lanes]bool
+	problems   [lanes]error
+	asked, has uint64 // see [Stream.Ask]
+
+	failedAt time.Time
+	rest     time.Duration
+}
+
+// run is an unbroken chain of entries. It begins with what the disk's logs hold, and saves a checkpoint of its own.
+type run struct {
+	next     uint64 // the number of the next entry; zero until the survey ends
+	replaces uint64 // the round of the head that the survey found
+	open     bool   // the queue takes the logs' records
+	previous [32]byte
+	idleFrom time.Time
+
+	queue  []byte
+	limit  int    // of the queue's length
+	queued span   // of the queue
+	spans  []span // of the entries from first on
+
+	checkpoint *saved // the latest
+	first      uint64 // the first entry that it needs
+	named      uint64 // the ask with which an entry names it
+	swept      bool
+	savedAt    time.Time
+	logged     int // the cost of the entries since its save began
+	whole      bool
+}
+
+// span bounds the keys in an entry from above, for each log.
+type span struct {
+	number uint64
+	ends   [logCount]uint64
+}
+
+type lane int
+
+const (
+	logLane lane = iota
+	stateLane
+	lanes
+)
+
+// Job is some calls of the store. Hand it back to [Stream.Done].
+type Job struct {
+	run  *run
+	lane lane
+	work func(context.Context) error
+	done func(now time.Time) // after a success, if the run has not ended
+}
+
+// Run may be called in any goroutine. It reads the disk, which must stay open.
+func (j *Job) Run(ctx context.Context) error { return j.work(ctx) }
+
+// NewStream returns a stream, and the disk to use from then on. The stream saves a checkpoint after logBytes of
+// entries, or up to four times as many while checkpoints cost more than that.
+func NewStream(p Place, key ed25519.PrivateKey, disk store.Disk, logBytes int) (*Stream, store.Disk) {
+	s := &Stream{place: p, key: key, disk: disk, logBytes: logBytes}
+	disk.Blocks, disk.History = tap{disk.Blocks, s, blocksLog}, tap{disk.History, s, historyLog}
+	return s, disk
+}
+
+// tap shows the stream every record, even those that the log goes on to forget. The backup's state is older than
+// the disk's, and needs them.
+type tap struct {
+	store.Log
+	stream *Stream
+	log    int
+}
+
+func (t tap) Append(key uint64, record []byte) error {
+	if s, r := t.stream, t.stream.run; r != nil && r.open {
+		if r.add(t.log, key, record); len(r.queue) > r.limit {
+			s.run, s.problems[logLane] = nil, errors.New("it doesn't keep up with the signer")
+		}
+	}
+	return t.Log.Append(key, record)
+}
+
+func (r *run) add(log int, key uint64, record []byte) {
+	r.queue, r.queued.ends[log] = appendRecord(r.queue, log, key, record), max(r.queued.ends[log], key+1)
+}
+
+// Ask returns a number that [Stream.Has] reaches once the backup has all records and facts so far.
+func (s *Stream) Ask() uint64 {
+	s.asked++
+	return s.asked
+}
+
+// Has returns the last ask that was met. It only rises.
+func (s *Stream) Has() uint64 { return s.has }
+
+// Whole reports whether the present run has written a whole entry.
+func (s *Stream) Whole() bool { return s.run != nil && s.run.whole }
+
+// Problem returns the last failure that no success has made up for.
+func (s *Stream) Problem() error {
+	if err := s.problems[logLane]; err != nil {
+		return err
+	}
+	return s.problems[stateLane]
+}
+
+// Break ends the run, because the logs no longer lead on from the backup's state to the disk's.
+func (s *Stream) Break() { s.run = nil }
+
+// Done takes the result of [Job.Run].
+func (s *Stream) Done(now time.Time, j *Job, err error) {
+	invariant.Assert(s.busy[j.lane], "a job is handed back once")
+	switch s.busy[j.lane] = false; {
+	case j.run != s.run:
+	case err != nil:
+		s.fail(now, j.lane, err)
+	default:
+		j.done(now)
+	}
+}
+
+// fail ends the run, unless the log can go on from a checkpoint that is in force.
+func (s *Stream) fail(now time.Time, l lane, err error) {
+	if now.Sub(s.failedAt) > forgetFailures {
+		s.rest = 0
+	}
+	s.failedAt, s.rest = now, min(max(2*s.rest, shortestRest), longestRest)
+	if l == logLane || !s.run.whole {
+		s.run, l = nil, logLane
+	}
+	s.problems[l] = err
+}
+
+// Advance returns the jobs to start. An error is the disk's.
+func (s *Stream) Advance(now time.Time, src Source) (jobs []*Job, err error) {
+	if r := s.run; r != nil && r.next > 0 && !r.open {
+		if err := s.open(now, src); err != nil {
+			return nil, err
+		}
+	}
+	for l, next := range [lanes]func(time.Time, Source) *Job{s.logJob, s.stateJob} {
+		if s.busy[l] {
+			continue
+		}
+		if j := next(now, src); j != nil {
+			j.run, j.lane, s.busy[l] = s.run, lane(l), true
+			jobs = append(jobs, j)
+		}
+	}
+	return jobs, nil
+}
+
+// open fills the queue with what a start would read from the logs.
+func (s *Stream) open(now time.Time, src Source) error {
+	r := s.run
+	if reach := src.Reach(); r.replaces > reach {
+		s.fail(now, logLane, fmt.Errorf("it goes up to round %d, and this data folder ends before %d. "+
+			"If the folder is an old one and no peer is further on, move it away and run 'quorate backup restore'", r.replaces, reach))
+		return nil
+	}
+	var from [logCount]uint64
+	from[blocksLog], from[historyLog] = src.Needs()
+	for log, l := range logsOf(s.disk) {
+		if err := l.Read(from[log], func(key uint64, record []byte) bool { r.add(log, key, record); return true }); err != nil {
+			s.run = nil
+			return err
+		}
+	}
+	r.open, r.limit = true, len(r.queue)+maxQueued
+	return nil
+}
+
+func (s *Stream) logJob(now time.Time, src Source) *Job {
+	switch r := s.run; {
+	case r == nil && src.Reached(now, s.failedAt.Add(s.rest)):
+		s.run = new(run)
+		return s.surveyJob(s.run)
+	case r == nil || !r.open:
+	case len(r.queue) >= lazyBytes || r.checkpoint != nil && s.has < s.asked:
+		return s.entryJob(r, src)
+	case r.whole && src.Reached(now, r.idleFrom.Add(checkEvery)):
+		head := r.previous
+		return &Job{work: func(ctx context.Context) error { return s.place.checkHead(ctx, head) }, done: func(now time.Time) { r.idleFrom = now }}
+	}
+	return nil
+}
+
+func (s *Stream) surveyJob(r *run) *Job {
+	var next, round uint64
+	return &Job{
+		work: func(ctx context.Context) (err error) {
+			next, round, err = s.place.survey(ctx)
+			return err
+		},
+		done: func(time.Time) { r.next, r.replaces = next, round },
+	}
+}
+
+func (s *Stream) entryJob(r *run, src Source) *Job {
+	e := &entry{number: r.next, previous: r.previous, records: r.queue}
+	if r.checkpoint != nil {
+		e.checkpoint, e.first = r.checkpoint.hash, r.first
+		e.facts, e.round = src.Describe()
+	}
+	r.spans, r.logged = append(r.spans, span{r.next, r.queued.ends}), r.logged+entryCost+len(r.queue)
+	r.next, r.queue, r.queued, r.limit = r.next+1, nil, span{}, maxQueued
+	asked := s.asked
+	return &Job{
+		work: func(ctx context.Context) error { return s.place.create(ctx, e, s.place.seal(e, s.key)) },
+		done: func(now time.Time) {
+			if r.previous, r.idleFrom = e.hash, now; e.whole() {
+				s.has, r.whole, s.problems[logLane] = asked, true, nil
+			}
+		},
+	}
+}
+
+func (s *Stream) stateJob(now time.Time, src Source) *Job {
+	switch r := s.run; {
+	case r == nil || !r.open || !src.Reached(now, s.failedAt.Add(s.rest)):
+	case r.checkpoint == nil:
+		return s.saveJob(r, src)
+	case s.has < r.named: // the checkpoint before is still in force
+	case !r.swept:
+		return s.sweepJob(r)
+	case r.logged >= min(max(r.checkpoint.written, s.logBytes), 4*s.logBytes) || src.Reached(now, r.savedAt.Add(saveEvery)):
+		return s.saveJob(r, src)
+	}
+	return nil
+}
+
+// saveJob saves the state as it is when the job runs. That may be a later one than now, which needs no more of the log.
+func (s *Stream) saveJob(r *run, src Source) *Job {
+	round, epoch := src.Needs()
+	unneeded, first := len(r.spans), r.next
+	if i := slices.IndexFunc(r.spans, func(s span) bool { return s.ends[blocksLog] > round || s.ends[historyLog] > epoch }); i >= 0 {
+		unneeded, first = i, r.spans[i].number
+	}
+	var result *saved
+	seed, logged := uint64(binary.BigEndian.Uint32(r.previous[:])), r.logged
+	return &Job{
+		work: func(ctx context.Context) (err error) {
+			frozen := s.disk.State.Snapshot()
+			result, err = s.place.save(ctx, frozen, seed)
+			return errors.Join(err, frozen.Close())
+		},
+		done: func(now time.Time) {
+			r.checkpoint, r.first, r.named, r.swept, r.savedAt = result, first, s.Ask(), false, now
+			r.spans, r.logged, s.problems[stateLane] = slices.Delete(r.spans, 0, unneeded), r.logged-logged, nil
+		},
+	}
+}
+
+func (s *Stream) sweepJob(r *run) *Job {
+	first, surplus := r.first, slices.Clip(r.checkpoint.surplus)
+	return &Job{
+		work: func(ctx context.Context) error { return s.place.sweep(ctx, first, surplus) },
+		done: func(time.Time) { r.swept, r.checkpoint.surplus, s.problems[stateLane] = true, nil, nil },
+	}
+}

@@ -1,0 +1,173 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/internal/base/objects"
+	"quorate/internal/base/store"
+	"quorate/internal/core/checkpoint"
+)
+
+const (
+	parallelWrites = 4
+	// readBack is how many old objects each save compares with the disk. Most are never written again, and could rot unseen.
+	readBack = 8
+)
+
+var errOtherWriter = errors.New("something else writes to it; does this signer run twice?")
+
+// survey returns the first number that no entry has had, and the head's round if that can be read.
+func (p Place) survey(ctx context.Context) (next, round uint64, err error) {
+	if err := p.Store.Prepare(ctx, append([]string{logKind}, stateKinds...)...); err != nil {
+		return 0, 0, err
+	}
+	data, err := p.Store.Get(ctx, headName)
+	if err != nil && !errors.Is(err, objects.ErrMissing) {
+		return 0, 0, err
+	}
+	if head, err := p.unseal(headName, data); err == nil {
+		next, round = head.number, head.round
+	}
+	numbers, err := p.entryNumbers(ctx)
+	return slices.Max(append(numbers, next)) + 1, round, err
+}
+
+func (p Place) entryNumbers(ctx context.Context) (numbers []uint64, err error) {
+	names, err := p.Store.List(ctx, logKind)
+	for _, name := range names {
+		if number, ok := entryNumber(name); ok {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
+}
+
+func (p Place) create(ctx context.Context, e *entry, sealed []byte) error {
+	alias := ""
+	if e.whole() {
+		alias = headName
+	}
+	err := p.Store.Create(ctx, entryName(e.number), alias, sealed)
+	if errors.Is(err, objects.ErrExists) {
+		return errOtherWriter
+	}
+	return err
+}
+
+// checkHead makes sure that the head is still the entry with a hash.
+func (p Place) checkHead(ctx context.Context, hash [32]byte) error {
+	head, err := p.readEntry(ctx, headName)
+	if err == nil && head.hash != hash {
+		return errOtherWriter
+	}
+	return err
+}
+
+// saved is a checkpoint that the store has.
+type saved struct {
+	hash    [32]byte
+	written int      // bytes
+	surplus []string // the objects of other states
+}
+
+// saver writes the objects of one frozen state that the store lacks.
+type saver struct {
+	Place
+	ctx     context.Context
+	state   store.Reader
+	writes  *errgroup.Group
+	needed  map[string]bool // has every object that the store holds
+	sampled map[string]bool // those to read back
+	written int
+}
+
+// save writes a state. Where its sample of old objects begins depends on the seed.
+func (p Place) save(ctx context.Context, state store.Reader, seed uint64) (*saved, error) {
+	var held []string
+	for _, kind := range stateKinds {
+		names, err := p.Store.List(ctx, kind)
+		if err != nil {
+			return nil, err
+		}
+		held = append(held, names...)
+	}
+	s := saver{Place: p, state: state, needed: map[string]bool{}, sampled: map[string]bool{}}
+	for i, name := range held {
+		if s.needed[name] = false; (seed+uint64(i))%uint64(len(held)) < readBack {
+			s.sampled[name] = true
+		}
+	}
+	s.writes, s.ctx = errgroup.WithContext(ctx)
+	s.writes.SetLimit(parallelWrites)
+	root, err := checkpoint.Export(state, s.saveBranch)
+	encoded := encodeRoot(root)
+	hash := sha256.Sum256(encoded)
+	if err == nil {
+		err = s.saveBytes(hashName(checkpointKind, hash), encoded)
+	}
+	if err := cmp.Or(s.writes.Wait(), err); err != nil {
+		return nil, err
+	}
+	return &saved{hash, s.written, slices.DeleteFunc(held, func(name string) bool { return s.needed[name] })}, nil
+}
+
+func (s *saver) saveBranch(hash [32]byte, entries []byte, segments []checkpoint.Segment) error {
+	for _, segment := range segments {
+		err := s.saveObject(hashName(segmentKind, segment.Hash), func() ([]byte, error) {
+			data, err := checkpoint.AppendSegment(append(make([]byte, 0, 1+segment.Size), format), s.state, segment.ID)
+			if err == nil && !segment.Matches(data[1:]) {
+				err = fmt.Errorf("the signer's own segment %x is damaged", segment.ID)
+			}
+			return data, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return s.saveBytes(hashName(branchKind, hash), entries)
+}
+
+func (s *saver) saveBytes(name string, content []byte) error {
+	return s.saveObject(name, func() ([]byte, error) { return append([]byte{format}, content...), nil })
+}
+
+func (s *saver) saveObject(name string, read func() ([]byte, error)) error {
+	done, held := s.needed[name]
+	if s.needed[name] = true; done || held && !s.sampled[name] {
+		return nil
+	}
+	data, err := read()
+	if err != nil {
+		return err
+	}
+	if held {
+		if there, _ := s.Store.Get(s.ctx, name); bytes.Equal(there, data) {
+			return nil
+		}
+	}
+	s.written += len(data)
+	s.writes.Go(func() error { return s.Store.Put(s.ctx, name, data) })
+	return s.ctx.Err()
+}
+
+// sweep deletes the entries before first, and some other objects.
+func (p Place) sweep(ctx context.Context, first uint64, surplus []string) error {
+	numbers, err := p.entryNumbers(ctx)
+	if err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		if number < first {
+			surplus = append(surplus, entryName(number))
+		}
+	}
+	return p.Store.Delete(ctx, surplus...)
+}
