@@ -48,7 +48,7 @@ type Place struct {
 
 // Path returns where a member's objects lie in a folder or a bucket. Members count from 1 there.
 func Path(c *charter.Charter, member int) string {
-	return fmt.Sprintf("%x/%d", [32]byte(c.Fingerprint()), member+1)
+	return fmt.Sprintf("%x/%d", c.Fingerprint(), member+1)
 }
 
 func hashName(kind string, hash [32]byte) string { return fmt.Sprintf("%s/%x", kind, hash) }
