@@ -38,12 +38,16 @@ const (
 
 // schedule tracks batches from planned, through open, to seen on the ledger.
 type schedule struct {
-	queues     []*ownerQueue // in the order of their next turns
-	open       []*signingBatch
-	inWindow   int           // inputs
-	due        time.Time     // no deadline of an open batch is earlier
-	gone       order.Set     // who has stand-ins, as of the last look at the deadlines
-	ledgerTime time.Duration // how long a submission has taken lately
+	queues      []*ownerQueue // in the order of their next turns
+	common      *ownerQueue   // see [schedule.queueFor]; nil until it is needed
+	commonsTurn bool
+	owners      map[string]*owner
+	treasuries  map[uint32]int // what the owners of each have unsettled
+	open        []*signingBatch
+	inWindow    int           // inputs
+	due         time.Time     // no deadline of an open batch is earlier
+	gone        order.Set     // who has stand-ins, as of the last look at the deadlines
+	ledgerTime  time.Duration // how long a submission has taken lately
 }
 
 // doubt is a signer's record as a collector.
@@ -70,14 +74,16 @@ type signingBatch struct {
 // Plan adds templates, in ascending order. Nothing is signed until they are committed.
 func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Template]) {
 	var added []*signingBatch
-	var q *ownerQueue
+	var o *owner
 	for number, t := range templates {
 		invariant.Assert(number >= c.planned, "templates are planned once, in ascending order")
-		owner, requests := c.Owner(number)
-		if q == nil || q.owner != owner {
-			q = c.queueOf(owner)
+		name, requests := c.Owner(number)
+		if o == nil || o.name != name {
+			o = c.ownerNamed(name)
 		}
-		s, heavy := q.filling, len(t.Inputs) >= heavyInputs
+		heavy := len(t.Inputs) >= heavyInputs
+		q := c.queueFor(o, heavy)
+		s := q.filling
 		if s == nil || heavy || number/batchSize != s.entries[0].number/batchSize {
 			s = &signingBatch{queue: q, set: c.roster.pick(number/batchSize, c.Threshold)}
 			s.signers, s.collectors = s.set.first(c.Threshold), s.set.first(1)
@@ -86,10 +92,11 @@ func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Temp
 		if c.entries.empty() {
 			c.first = number
 		}
-		e := c.entries.add(entry{number: number, template: t, weight: max(requests, 1), batch: s})
+		e := c.entries.add(entry{number: number, template: t, weight: max(requests, 1), batch: s, owner: o})
 		c.planned = number + 1
 		s.entries, s.inputs = append(s.entries, e), s.inputs+len(t.Inputs)
-		q.filling, q.unsettled = s, q.unsettled+e.weight
+		q.filling = s
+		c.weigh(e, e.weight)
 		if heavy {
 			q.filling = nil
 		}
@@ -129,7 +136,7 @@ func inputsOf(some []*signingBatch) (inputs int) {
 
 // settle takes a finished entry off its batch's account.
 func (c *Cosigner) settle(e *entry) {
-	e.batch.queue.unsettled -= e.weight
+	c.weigh(e, -e.weight)
 	e.batch.inputs -= len(e.template.Inputs)
 	invariant.Assert(e.done && e.batch.inputs >= 0 && e.batch.queue.unsettled >= 0, "an entry leaves the accounts once")
 	if e.batch.inputs == 0 && !e.batch.covered {

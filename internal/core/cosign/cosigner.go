@@ -92,6 +92,7 @@ type entry struct {
 	template   *bitcoin.Template
 	weight     int // in its queue's unsettled
 	batch      *signingBatch
+	owner      *owner
 	own        Signatures
 	others     []Signatures // by signer; nil until a share arrives
 	have       order.Set
@@ -132,10 +133,21 @@ func (c *Cosigner) Unsettled() (n int) {
 
 // UnsettledOf returns how many of those are one owner's.
 func (c *Cosigner) UnsettledOf(owner string) int {
-	if q := c.findQueue(owner); q != nil {
-		return q.unsettled
+	if o := c.owners[owner]; o != nil {
+		return o.unsettled
 	}
 	return 0
+}
+
+// UnsettledIn returns how many are one treasury's.
+func (c *Cosigner) UnsettledIn(treasury uint32) int { return c.treasuries[treasury] }
+
+// UnsettledInCommon returns how many belong to owners that have too few for a queue of their own.
+func (c *Cosigner) UnsettledInCommon() int {
+	if c.common == nil {
+		return 0
+	}
+	return c.common.unsettled
 }
 
 // Holds reports whether the numbered template is one of those.
@@ -205,7 +217,7 @@ func (c *Cosigner) share(e *entry) {
 func (c *Cosigner) Advance(now time.Time, committed uint64, roundTime time.Duration) (Effects, time.Time) {
 	c.committed = max(c.committed, committed)
 	c.retime(now, roundTime)
-	c.queues = slices.DeleteFunc(c.queues, func(q *ownerQueue) bool { return q.unsettled == 0 })
+	c.dropSettled()
 	for _, q := range c.queues {
 		c.openBatches(now, q, committed, roundTime)
 	}

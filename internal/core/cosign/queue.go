@@ -4,13 +4,25 @@ import (
 	"slices"
 
 	"quorate/internal/base/invariant"
+	"quorate/internal/core/request"
 )
 
-// ownerQueue holds one owner's templates. Queues share the window and take turns at signing, so a flood
+// fewQueues is how many queues there may be before owners with few templates share one.
+const fewQueues = 4
+
+// owner is a requester with unsettled templates.
+type owner struct {
+	name      string
+	treasury  uint32
+	unsettled int
+	queue     *ownerQueue // its own, or nil
+}
+
+// ownerQueue holds one owner's templates, or is the common queue. Queues share the window and take turns at signing, so a flood
 // waits only behind itself. The plan spends only what the ledger has shown, so no template waits for
 // another queue's unless the mempool was lost: see [Cosigner.awaitParents].
 type ownerQueue struct {
-	owner     string
+	listed    bool            // in [schedule.queues]
 	unsettled int             // templates, or requests where they share one
 	filling   *signingBatch   // the one that Plan is adding to
 	waiting   []*signingBatch // not yet committed, or not yet in the window
@@ -20,21 +32,59 @@ type ownerQueue struct {
 	toRepeat  []*entry // signed, and sent before or late from another collector
 }
 
-func (s *schedule) findQueue(owner string) *ownerQueue {
-	if i := slices.IndexFunc(s.queues, func(q *ownerQueue) bool { return q.owner == owner }); i >= 0 {
-		return s.queues[i]
+// ownerNamed returns an owner, which it adds if need be.
+func (s *schedule) ownerNamed(name string) *owner {
+	o := s.owners[name]
+	if o == nil {
+		if s.owners == nil {
+			s.owners, s.treasuries = map[string]*owner{}, map[uint32]int{}
+		}
+		o = &owner{name: name}
+		o.treasury, _ = request.SplitRequester(name)
+		s.owners[name] = o
 	}
-	return nil
+	return o
 }
 
-// queueOf returns an owner's queue, which it adds if need be.
-func (s *schedule) queueOf(owner string) *ownerQueue {
-	q := s.findQueue(owner)
-	if q == nil {
-		q = &ownerQueue{owner: owner}
-		s.queues = append(s.queues, q)
+// queueFor returns the queue for an owner's next template.
+//
+// Thousands of treasuries may pay one template each. With a queue for each, every job would be of one
+// signature, and every turn would visit them all. So they share the common queue until they could hold it up.
+func (s *schedule) queueFor(o *owner, heavy bool) *ownerQueue {
+	q := &o.queue
+	if o.queue == nil && !heavy && s.treasuries[o.treasury] < batchSize && len(s.queues) >= fewQueues {
+		q = &s.common
 	}
-	return q
+	if *q == nil {
+		*q = new(ownerQueue)
+	}
+	if !(*q).listed {
+		(*q).listed, s.queues = true, append(s.queues, *q)
+	}
+	return *q
+}
+
+// weigh adds to what an entry's queue, owner and treasury have unsettled.
+func (s *schedule) weigh(e *entry, weight int) {
+	e.batch.queue.unsettled += weight
+	if e.owner.unsettled += weight; e.owner.unsettled == 0 {
+		delete(s.owners, e.owner.name)
+	}
+	if n := s.treasuries[e.owner.treasury] + weight; n == 0 {
+		delete(s.treasuries, e.owner.treasury)
+	} else {
+		s.treasuries[e.owner.treasury] = n
+	}
+}
+
+// dropSettled takes the queues that have no work out of the turns.
+func (s *schedule) dropSettled() {
+	s.queues = slices.DeleteFunc(s.queues, func(q *ownerQueue) bool {
+		if q.unsettled == 0 {
+			*q = ownerQueue{}
+		}
+		return !q.listed
+	})
 }
 
 func (s *schedule) count(q *ownerQueue, inputs int) {
@@ -55,8 +105,12 @@ func (c *Cosigner) ahead(q *ownerQueue) int {
 	return min(c.inWindow, (q.inWindow+mostJob)*len(c.queues)+c.atWork)
 }
 
-// nextToSign returns the first queue with something to sign, and moves it to the back.
+// nextToSign returns the first queue with something to sign, and moves it to the back. The common queue
+// stands for many owners, so it gets every other turn, however many floods there are.
 func (s *schedule) nextToSign() *ownerQueue {
+	if s.commonsTurn = !s.commonsTurn; s.commonsTurn && s.common != nil && len(s.common.toSign) > 0 {
+		return s.common
+	}
 	i := slices.IndexFunc(s.queues, func(q *ownerQueue) bool { return len(q.toSign) > 0 })
 	if i < 0 {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
 )
 
 func TestAQuietOwnerPassesAFloodThatFillsTheWindow(t *testing.T) {
@@ -30,5 +31,44 @@ func TestAQuietOwnerPassesAFloodThatFillsTheWindow(t *testing.T) {
 		if patience := c.entries.get(flood).batch.deadline.Sub(g.now); patience > 150*time.Millisecond {
 			t.Errorf("signer %d gives the collector %v", self, patience)
 		}
+	}
+}
+
+func TestThousandsOfQuietTreasuriesAreSignedInFullJobsBesideFloods(t *testing.T) {
+	const floods, each, quiet = 20, 1000, 2000
+	g := newGroup(0)
+	g.owners, g.committed = map[uint64]string{}, floods*each+quiet
+	for n := range g.committed {
+		g.owners[n] = request.Qualify(uint32(n), "quiet")
+		if n < floods*each {
+			g.owners[n] = request.Qualify(1, string(rune('a'+n/each)))
+		}
+	}
+	c := g.signers[0]
+	c.Plan(g.now, func(yield func(uint64, *bitcoin.Template) bool) {
+		for n := range g.committed {
+			yield(n, &bitcoin.Template{Inputs: make([]bitcoin.Coin, 1)})
+		}
+	})
+	if c.UnsettledIn(1) != floods*each || c.UnsettledOf("1/t") != each || c.Unsettled() != int(g.committed) {
+		t.Fatalf("unsettled: %d in the treasury, %d of one owner, %d in all", c.UnsettledIn(1), c.UnsettledOf("1/t"), c.Unsettled())
+	}
+	signed, jobs, before := 0, 0, 0
+	for out, _ := c.Advance(g.now, g.committed, time.Millisecond); len(out.Sign) > 0; out, _ = c.Advance(g.now, g.committed, time.Millisecond) {
+		for _, job := range out.Sign {
+			if signed += len(job.Items); job.Items[0].Number >= floods*each {
+				jobs, before = jobs+1, signed
+			}
+			c.Signed(job, slices.Repeat([]Signatures{{{1}}}, len(job.Items)))
+		}
+	}
+	if jobs == 0 || jobs > 2*quiet/leastJob || before > 3*quiet {
+		t.Errorf("the quiet treasuries took %d jobs, the last after %d signatures", jobs, before)
+	}
+	for n := range g.committed {
+		c.Seen(n)
+	}
+	if c.Advance(g.now, g.committed, time.Millisecond); len(c.queues)+len(c.owners)+len(c.treasuries) > 0 {
+		t.Errorf("%d queues, %d owners and %d treasuries are left", len(c.queues), len(c.owners), len(c.treasuries))
 	}
 }
