@@ -199,7 +199,7 @@ func (g *Group) checkParents(b *Block) error {
 
 // Verify checks the author's signature.
 func (g *Group) Verify(b *Block) error {
-	if !edsig.Verify(g.Keys[b.Author], g.statement(b), b.Signature()) {
+	if !edsig.VerifyMember(g.Keys[b.Author], g.statement(b), b.Signature()) {
 		return fmt.Errorf("block: round %d is not signed by signer %d", b.Round, b.Author)
 	}
 	return nil

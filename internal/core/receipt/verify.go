@@ -111,7 +111,7 @@ func (v *Verifier) CheckStatement(s *Statement) error {
 	if known {
 		return nil
 	}
-	if s.Member >= len(v.Keys) || !edsig.Verify(v.Keys[s.Member], s.Message(v.Treasury), s.Signature[:]) {
+	if s.Member >= len(v.Keys) || !edsig.VerifyMember(v.Keys[s.Member], s.Message(v.Treasury), s.Signature[:]) {
 		return fmt.Errorf("receipt: the signature of member %d is false", s.Member)
 	}
 	v.mu.Lock()

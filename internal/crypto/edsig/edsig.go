@@ -14,17 +14,22 @@ import (
 const (
 	maxKeys    = 2048 // that are remembered
 	tableAfter = 200  // valid signatures, which cost several times what a table does
-	maxTables  = 24   // 11 MiB. They are never dropped, so later keys go without.
+	maxTables  = 24   // 11 MiB, for each kind of key. They are never dropped, so later keys go without.
 )
 
 var (
-	verifier = cache.NewVerifier(cache.NewLRUCache(maxKeys))
-	rule     = &ed25519.Options{Verify: ed25519.VerifyOptionsDefault}
-	frequent = newFrequentKeys()
+	rule = &ed25519.Options{Verify: ed25519.VerifyOptionsDefault}
+	// Members' keys are kept apart. Thousands of requesters would otherwise take their tables, and slow every round.
+	members, requesters = newFrequentKeys(), newFrequentKeys()
 )
 
 // Verify reports whether signature is key's, on message. It is safe for concurrent use.
-func Verify(key, message, signature []byte) bool { return frequent.verify(key, message, signature) }
+func Verify(key, message, signature []byte) bool { return requesters.verify(key, message, signature) }
+
+// VerifyMember is [Verify] for the key of a group's member.
+func VerifyMember(key, message, signature []byte) bool {
+	return members.verify(key, message, signature)
+}
 
 // frequentKeys gives a [table] to the few keys that sign again and again.
 //
@@ -32,13 +37,15 @@ func Verify(key, message, signature []byte) bool { return frequent.verify(key, m
 // confirm goes to the rule. And the rule accepts all that a table confirms, because it has accepted the
 // key before, and asks only that both sides of the same equation agree once multiplied by 8.
 type frequentKeys struct {
+	verifier *cache.Verifier
+
 	mu     sync.Mutex
 	valid  map[[ed25519.PublicKeySize]byte]int
 	tables map[[ed25519.PublicKeySize]byte]*table
 }
 
 func newFrequentKeys() *frequentKeys {
-	return &frequentKeys{valid: map[[32]byte]int{}, tables: map[[32]byte]*table{}}
+	return &frequentKeys{verifier: cache.NewVerifier(cache.NewLRUCache(maxKeys)), valid: map[[32]byte]int{}, tables: map[[32]byte]*table{}}
 }
 
 func (f *frequentKeys) verify(key, message, signature []byte) bool {
@@ -51,7 +58,7 @@ func (f *frequentKeys) verify(key, message, signature []byte) bool {
 	if t != nil && t.confirms(key, message, signature) {
 		return true
 	}
-	valid := verifier.VerifyWithOptions(key, message, signature, rule)
+	valid := f.verifier.VerifyWithOptions(key, message, signature, rule)
 	if valid && t == nil {
 		f.count([32]byte(key))
 	}

@@ -121,7 +121,7 @@ func TestATableChangesNoAnswer(t *testing.T) {
 			otherSign := slices.Clone(good)
 			otherSign[31] ^= 0x80
 			for n, signature := range [][]byte{good, flipped, otherSign, unreduced(good), good[:63], append(good, 0)} {
-				got, want := f.verify(key, message, signature), verifier.VerifyWithOptions(key, message, signature, rule)
+				got, want := f.verify(key, message, signature), requesters.verifier.VerifyWithOptions(key, message, signature, rule)
 				if got != want || want != (n == 0) {
 					t.Fatalf("key %x, signature %d, %x: got %v, and the rule says %v", key, n, signature, got, want)
 				}
@@ -169,6 +169,23 @@ func TestTablesAreBounded(t *testing.T) {
 	}
 }
 
+func TestRequestersLeaveAMemberItsTable(t *testing.T) {
+	use := func(verify func(key, message, signature []byte) bool, name string) [32]byte {
+		key := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32s", name))
+		signature := ed25519.Sign(key, nil)
+		for range tableAfter {
+			verify(key[32:], nil, signature)
+		}
+		return [32]byte(key[32:])
+	}
+	for i := range maxTables {
+		use(Verify, fmt.Sprint("requester", i))
+	}
+	if key := use(VerifyMember, "member"); members.tables[key] == nil {
+		t.Error("the member has no table")
+	}
+}
+
 // BenchmarkVerify checks new messages from six keys in turn, as a signer does.
 func BenchmarkVerify(b *testing.B) {
 	var keys, messages, signatures [6 * 1000][]byte
@@ -179,7 +196,7 @@ func BenchmarkVerify(b *testing.B) {
 	}
 	for name, verify := range map[string]func(key, message, signature []byte) bool{
 		"tables":   Verify,
-		"rule":     func(k, m, s []byte) bool { return verifier.VerifyWithOptions(k, m, s, rule) },
+		"rule":     func(k, m, s []byte) bool { return requesters.verifier.VerifyWithOptions(k, m, s, rule) },
 		"standard": func(k, m, s []byte) bool { return ed25519.Verify(k, m, s) },
 	} {
 		b.Run(name, func(b *testing.B) {

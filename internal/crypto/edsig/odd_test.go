@@ -40,7 +40,7 @@ func TestATableChangesNoAnswerForAnOddR(t *testing.T) {
 			k, _ := new(edwards25519.Scalar).SetUniformBytes(hash[:])
 			signature := slices.Concat(r, k.Multiply(k, a).Bytes())
 			got := f.verify(key, message, signature)
-			if got != verifier.VerifyWithOptions(key, message, signature, rule) {
+			if got != requesters.verifier.VerifyWithOptions(key, message, signature, rule) {
 				t.Fatalf("with R %x, got %v", r, got)
 			}
 			if got {
