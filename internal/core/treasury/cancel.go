@@ -21,11 +21,13 @@ type Preview struct {
 	charter.Sum                  // of those that it releases or cancels
 	Largest     []request.Record // of those
 	Missed      []request.Record // the ids that a cancel names, and would leave as they are
+	Cancelled   uint64           // so far
 }
 
 // Preview judges a change that has passed [charter.Charter.CheckChange]. It reads every held request.
 func (t *Treasury) Preview(change charter.Change) (p Preview, err error) {
 	defer paged.Catch(&err)
+	p.Cancelled = t.account().totals.Cancelled
 	var largest []record
 	touched := map[string]bool{}
 	p.Sum = t.account().sumHeld(t.account().touchedBy(change), func(r record) {

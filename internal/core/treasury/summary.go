@@ -16,6 +16,8 @@ type Totals struct {
 
 	Conflicts, Templates, Inputs, Deposits uint64
 
+	Cancelled uint64 // of those refused
+
 	// Money in and out. Paid and Fees count a template from when it is planned, and Paid leaves out
 	// payments to the treasury itself. So Opening + Deposited = Paid + Fees + Available + Pending.
 	Opening, Deposited, Paid, Fees bitcoin.Amount
@@ -29,7 +31,7 @@ func (s *Totals) of(status request.Status) *uint64 {
 func (s *Totals) fields() ([]*uint64, []*bitcoin.Amount) {
 	return []*uint64{
 			&s.Received, &s.Committed, &s.Submitted, &s.Confirmed, &s.Refused,
-			&s.Conflicts, &s.Templates, &s.Inputs, &s.Deposits,
+			&s.Conflicts, &s.Templates, &s.Inputs, &s.Deposits, &s.Cancelled,
 		},
 		[]*bitcoin.Amount{&s.Opening, &s.Deposited, &s.Paid, &s.Fees}
 }

@@ -122,6 +122,7 @@ func (a *account) enter(r *record, why reason) {
 	case why == cancelled: // its record keeps the admission, which the chain of outcomes and the events have too
 		a.totals.Received--
 		a.totals.Refused++
+		a.totals.Cancelled++
 		a.events.add(cancellation, r.number, 1)
 		return
 	case why.isServed():

@@ -73,6 +73,7 @@ func head(f *plan.Final, c *charter.Charter) []byte {
 func account(f *plan.Final) []byte {
 	t := &f.Totals
 	b := numbers(numbers(nil, f.Rate), t.Received, t.Committed, t.Submitted, t.Confirmed, t.Refused, t.Conflicts, t.Templates, t.Inputs, t.Deposits)
+	b = numbers(b, 0) // none is cancelled
 	b = numbers(b, t.Opening, t.Deposited, t.Paid, t.Fees)
 	b = slices.Concat(b, f.Stored.Rules, f.Stored.Pool)
 	for _, l := range f.Lines {
