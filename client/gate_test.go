@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"quorate/internal/core/request"
 )
 
 // holdDials makes every new connection of the client wait for release.
@@ -81,7 +83,7 @@ func TestWhatIsWithdrawnWhileConnectingIsNotSent(t *testing.T) {
 				t.Fatalf("%+v", n)
 			}
 			h.eventually("every try ended", func() bool { return sent.open.Load() == 0 })
-			records, err := h.group.Lookup(h.ctx, "exchange", []string{"cancelled", "hurried"})
+			records, err := h.group.Lookup(h.ctx, request.Refs("exchange", "cancelled", "hurried"))
 			if h.must(err); records[0].Status != Unknown || records[1].Status != Unknown {
 				t.Errorf("the group was sent %+v", records)
 			}

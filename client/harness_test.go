@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"quorate/internal/base/sleep"
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -79,22 +80,22 @@ func (f *fake) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) e
 	return f.View(ctx, read)
 }
 
-func (f *fake) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
+func (f *fake) Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error) {
 	now := f.stall(ctx)
 	if now.lookupFails != nil {
 		return nil, now.lookupFails
 	}
-	records, err := f.Group.Lookup(ctx, requester, ids)
+	records, err := f.Group.Lookup(ctx, refs)
 	for i := 0; i < len(records) && now.lookup != nil; i++ {
 		now.lookup(&records[i])
 	}
 	return records, err
 }
 
-func (f *fake) Follow(ctx context.Context, after uint64, filter treasury.Filter, each func([]treasury.Event, uint64) error) error {
+func (f *fake) Follow(ctx context.Context, after uint64, filter treasury.Filter, scope access.Scope, each func([]treasury.Event, uint64) error) error {
 	f.streams.Add(1)
 	defer f.streams.Add(-1)
-	return f.Group.Follow(ctx, after, filter, func(events []treasury.Event, cursor uint64) error {
+	return f.Group.Follow(ctx, after, filter, scope, func(events []treasury.Event, cursor uint64) error {
 		if now := f.stall(ctx); now.events != nil {
 			events, cursor = now.events(events, cursor)
 		}
@@ -102,10 +103,10 @@ func (f *fake) Follow(ctx context.Context, after uint64, filter treasury.Filter,
 	})
 }
 
-func (f *fake) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record, bool) error) error {
+func (f *fake) Confirmations(ctx context.Context, after uint64, scope access.Scope, each func(uint64, []request.Record, bool) error) error {
 	f.streams.Add(1)
 	defer f.streams.Add(-1)
-	return f.Group.Confirmations(ctx, after, requester, func(position uint64, records []request.Record, more bool) error {
+	return f.Group.Confirmations(ctx, after, scope, func(position uint64, records []request.Record, more bool) error {
 		if now := f.stall(ctx); now.feed != nil {
 			position, records = now.feed(position, records)
 		}
@@ -290,7 +291,7 @@ func (h *harness) paid(f *flight) {
 	f.done.Wait()
 	for _, n := range f.last {
 		h.must(n.err)
-		truth, err := h.group.Lookup(h.ctx, "exchange", []string{n.result.ID})
+		truth, err := h.group.Lookup(h.ctx, request.Refs("exchange", n.result.ID))
 		h.must(err)
 		if truth[0].Status != Confirmed || truth[0].TxID.String() != n.result.TxID {
 			h.Fatalf("heard %+v, and the truth is %+v", n.result, truth[0])

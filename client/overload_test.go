@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quorate/internal/base/sleep"
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/server/api"
@@ -64,8 +65,8 @@ func (g *busy) View(ctx context.Context, read func(*treasury.Treasury) error) er
 	return g.Instant.View(ctx, read)
 }
 
-func (g *busy) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record, bool) error) error {
-	return g.Instant.Confirmations(ctx, after, requester, func(position uint64, records []request.Record, more bool) error {
+func (g *busy) Confirmations(ctx context.Context, after uint64, scope access.Scope, each func(uint64, []request.Record, bool) error) error {
+	return g.Instant.Confirmations(ctx, after, scope, func(position uint64, records []request.Record, more bool) error {
 		if len(records) == 0 {
 			sleep.For(ctx, g.slow)
 		}

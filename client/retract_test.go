@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/server/api"
 )
@@ -19,18 +20,18 @@ type forgetful struct {
 	denies atomic.Bool
 }
 
-func (g *forgetful) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
-	records, err := g.busy.Lookup(ctx, requester, ids)
-	for i, id := range ids {
+func (g *forgetful) Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error) {
+	records, err := g.busy.Lookup(ctx, refs)
+	for i, ref := range refs {
 		if records[i].Status = Received; g.denies.Load() {
-			records[i] = request.Record{ID: id}
+			records[i] = request.Record{ID: ref.ID}
 		}
 	}
 	return records, err
 }
 
-func (g *forgetful) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record, bool) error) error {
-	return g.busy.Confirmations(ctx, after, requester, func(uint64, []request.Record, bool) error { return each(after, nil, false) })
+func (g *forgetful) Confirmations(ctx context.Context, after uint64, scope access.Scope, each func(uint64, []request.Record, bool) error) error {
+	return g.busy.Confirmations(ctx, after, scope, func(uint64, []request.Record, bool) error { return each(after, nil, false) })
 }
 
 func TestARetractedCallDoesNotWaitThroughTheQueueAgain(t *testing.T) {

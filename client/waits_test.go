@@ -104,15 +104,15 @@ type stuck struct {
 	mu         sync.Mutex
 }
 
-func (g *stuck) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
-	records, err := g.Instant.Lookup(ctx, requester, ids)
+func (g *stuck) Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error) {
+	records, err := g.Instant.Lookup(ctx, refs)
 	for i := 0; i < len(records) && !g.freed.Load(); i++ {
 		records[i].Status = Received
 	}
 	return records, err
 }
 
-func (g *stuck) Await(ctx context.Context, _ string, _ []string, _ request.Status) ([]request.Record, error) {
+func (g *stuck) Await(ctx context.Context, _ []request.Ref, _ request.Status) ([]request.Record, error) {
 	g.mu.Lock()
 	g.most.Store(max(g.most.Load(), g.open.Add(1)))
 	g.mu.Unlock()

@@ -96,7 +96,7 @@ func (w *world) submit(ws ...Withdrawal) {
 
 // truth returns a request as it stands.
 func (w *world) truth(id string) Result {
-	records, err := w.group.Lookup(w.Context(), "exchange", []string{id})
+	records, err := w.group.Lookup(w.Context(), request.Refs("exchange", id))
 	w.must(err)
 	return resultOf(records[0])
 }

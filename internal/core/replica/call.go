@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/group"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -39,7 +40,7 @@ func unknownOutcome(code request.Code, message string) *request.Error {
 // batch, an approval or nothing, unless the [readIndex] serves it.
 type call struct {
 	batch     *request.Batch
-	requester string // of the batch; empty if the policy doesn't list its key
+	share     access.Share // of the batch
 	approval  *charter.Approval
 	answers   []request.Answer
 	view      func(time.Time, *treasury.Treasury) error // runs when the state is recent enough for this call
@@ -67,10 +68,7 @@ func (c *call) finish(err error) {
 // Submit orders a batch whose signature the caller has checked. done gets an answer for each item
 // once a quorum has derived them, or a *request.Error after which the outcome is unknown.
 func (r *Replica) Submit(now time.Time, b *request.Batch, done func([]request.Answer, error)) {
-	c := &call{batch: b}
-	if t := r.Treasury(); t != nil {
-		c.requester, _ = t.Rules().Policy.Requester(b.Key[:])
-	}
+	c := &call{batch: b, share: r.Keys().ShareOf(b)}
 	c.done = func(err error) {
 		if err != nil {
 			c.answers = nil

@@ -45,7 +45,10 @@ func (cs *calls) admit(now time.Time, c *call) {
 		c.finish(cs.diagnosis.overloaded(now))
 	default:
 		refusal := *cs.diagnosis.overloaded(now)
-		refusal.RetryAfter = cs.intake.batches.find(c.requester).turnAway(now)
+		refusal.RetryAfter = cs.intake.batches.byShare[c.share].turnAway(now)
+		if c.share.Treasury != request.All {
+			refusal.Field, refusal.Treasury = "treasury", c.share.Treasury
+		}
 		c.finish(&refusal)
 	}
 }

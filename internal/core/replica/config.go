@@ -37,8 +37,8 @@ type Limits struct {
 	QueuedFor   time.Duration // and so are more than it has had places for in about this long
 	// Intake pauses while more requests than this are admitted and not yet on the ledger. The first
 	// limit is for one requester and each core, up to four. It is kept short because signers are chosen
-	// when a template is planned, by their backlog then. The second is for all, and applies while the
-	// ledger is out of reach, and to requests that wait for coins or a resume. See also [spare].
+	// when a template is planned, by their backlog then. The second applies to all while the
+	// ledger is out of reach, and to each treasury's requests that wait for coins or a resume. See also [spare].
 	// A slow group has a lower limit than the first: see [admission.unsubmittedLimit].
 	Unsubmitted, Parked uint64
 }

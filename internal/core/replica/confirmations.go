@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/base/invariant"
+	"quorate/internal/core/access"
 	"quorate/internal/core/attest"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
@@ -22,6 +23,7 @@ import (
 type confirmations struct {
 	*outbox
 	treasury  *treasury.Treasury
+	keys      *access.Keys
 	chain     *attest.Chain[[]payment]
 	paid      paidIndex
 	noticedAt time.Time // when the signer last sent a [Notice]
@@ -32,6 +34,7 @@ type payment struct {
 	request  uint64
 	template uint64 // noTemplate if the order applied the entry before the follower read it
 	vout     uint32
+	treasury uint32 // so that a stream can pass over another's payment without reading its record
 }
 
 const noTemplate = math.MaxUint64
@@ -39,8 +42,8 @@ const noTemplate = math.MaxUint64
 var errPositionExpired = request.Errorf(request.CodeCursorExpired, "after",
 	"this signer can no longer prove the confirmations after that position; look the requests up")
 
-func newConfirmations(o *outbox, v *receipt.Verifier, t *treasury.Treasury) *confirmations {
-	c := &confirmations{outbox: o, treasury: t}
+func newConfirmations(o *outbox, v *receipt.Verifier, t *treasury.Treasury, keys *access.Keys) *confirmations {
+	c := &confirmations{outbox: o, treasury: t, keys: keys}
 	c.chain = attest.NewChain[[]payment](receipt.Confirmations, v, c.appliedHead(), nil)
 	return c
 }
@@ -54,8 +57,10 @@ func (c *confirmations) read(now time.Time, position uint64, templates []uint64)
 	invariant.Assert(position == c.chain.Head().Height+1, "the follower reads the entry after the chain's head")
 	payments := make([]payment, 0, len(templates))
 	for _, n := range templates {
+		payer, _ := c.treasury.Payer(n)
+		paidBy, _ := request.SplitRequester(payer)
 		for vout, number := range c.treasury.Pays(n) {
-			payments = append(payments, payment{number, n, vout})
+			payments = append(payments, payment{number, n, vout, paidBy})
 		}
 	}
 	return c.extend(now, payments)
@@ -70,6 +75,7 @@ func (c *confirmations) extend(now time.Time, payments []payment) receipt.Hash {
 			return b
 		}
 		record := c.record(payments[i])
+		payments[i].treasury = record.Treasury()
 		fact := record.Fact()
 		return fact.Append(b, receipt.Confirmations)
 	})
@@ -124,9 +130,9 @@ func (c *confirmations) owesProofs(after uint64) bool {
 	return false
 }
 
-// after returns a requester's payments in the first attested entry after a position that has any, and
-// that entry's position. If there is none, it returns how far it looked. The requester "" is any.
-func (c *confirmations) after(position uint64, requester string) (uint64, []request.Record, error) {
+// after returns a scope's payments in the first attested entry after a position that has any, and
+// that entry's position. If there is none, it returns how far it looked.
+func (c *confirmations) after(position uint64, s access.Scope) (uint64, []request.Record, error) {
 	if position < c.chain.Links()[0].Height {
 		return position, nil, errPositionExpired
 	}
@@ -135,13 +141,29 @@ func (c *confirmations) after(position uint64, requester string) (uint64, []requ
 		position++
 		l := c.chain.At(position)
 		for i, p := range l.Data {
-			if record := c.record(p); requester == "" || requester == record.Requester {
+			if !s.Reaches(p.treasury) {
+				continue
+			}
+			if record := c.record(p); s.Shows(c.keys, record.Requester) {
 				record.Proof = receipt.Proof{Source: l.Source, Index: i}
-				records = append(slices.Grow(records, len(l.Data)-i), record)
+				if records == nil {
+					records = make([]request.Record, 0, mostIn(l.Data[i:], s))
+				}
+				records = append(records, record)
 			}
 		}
 	}
 	return position, records, c.Err()
+}
+
+// mostIn counts the payments that a scope may have.
+func mostIn(payments []payment, s access.Scope) (n int) {
+	for _, p := range payments {
+		if s.Reaches(p.treasury) {
+			n++
+		}
+	}
+	return n
 }
 
 // find returns a request as confirmed if an entry after a position paid it. It has a proof only if that
@@ -160,10 +182,10 @@ func (c *confirmations) find(number, after uint64) (request.Record, bool) {
 // shown returns the position up to which [confirmations.lookUp] shows payments as confirmed.
 func (c *confirmations) shown() uint64 { return max(c.treasury.Position(), c.chain.Attested()) }
 
-// lookUp reads the records of ids, except those that are confirmed already. It also shows the payments that
+// lookUp reads the records of requests, except those that are confirmed already. It also shows the payments that
 // a quorum has attested, and the order has yet to apply.
-func (c *confirmations) lookUp(requester string, ids []string, records []request.Record) error {
-	if err := lookUp(c.treasury, requester, ids, records); err != nil {
+func (c *confirmations) lookUp(refs []request.Ref, records []request.Record) error {
+	if err := lookUp(c.treasury, refs, records); err != nil {
 		return err
 	}
 	for i, record := range records {

@@ -5,19 +5,30 @@ import (
 	"time"
 
 	"quorate/internal/base/fading"
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
 
-// lanes queues batches by requester. Requesters take turns at each block, and share.go says how much
-// each may put in.
+// lanes queues batches by share. Treasuries take turns at each block, and so do the requesters of each.
+// share.go says how much each may put in. Only those that have lately sent something have a lane.
 type lanes struct {
-	all    []*lane // those that have waited longest for a turn first
-	queued int     // requests
+	turns      []*treasuryLanes // those that have waited longest for a turn first
+	byTreasury map[uint32]*treasuryLanes
+	byShare    map[access.Share]*lane
+	queued     int // requests
+}
+
+// treasuryLanes is the lanes of one treasury, or those that span treasuries.
+type treasuryLanes struct {
+	treasury uint32
+	turns    []*lane // never empty
+	queued   int
 }
 
 type lane struct {
-	requester string
+	share access.Share
+	among *treasuryLanes
 	// Batches that have been in a block come first, so that second looks get through a flood.
 	again, fresh []*call
 	queued       int // requests
@@ -42,27 +53,39 @@ func (l *lane) turnAway(now time.Time) time.Duration {
 	return min(leastRetry+waited/2+retryPerCall*time.Duration(l.turnedAway.Add(now, time.Second, 1)), callLife)
 }
 
-func (ls *lanes) find(requester string) *lane {
-	if i := slices.IndexFunc(ls.all, func(l *lane) bool { return l.requester == requester }); i >= 0 {
-		return ls.all[i]
+// laneOf returns a share's lane, which it adds if need be.
+func (ls *lanes) laneOf(s access.Share) *lane {
+	if l := ls.byShare[s]; l != nil {
+		return l
 	}
-	return nil
+	if ls.byShare == nil {
+		ls.byTreasury, ls.byShare = map[uint32]*treasuryLanes{}, map[access.Share]*lane{}
+	}
+	t := ls.byTreasury[s.Treasury]
+	if t == nil {
+		t = &treasuryLanes{treasury: s.Treasury}
+		ls.byTreasury[s.Treasury], ls.turns = t, append(ls.turns, t)
+	}
+	l := &lane{share: s, among: t}
+	ls.byShare[s], t.turns = l, append(t.turns, l)
+	return l
+}
+
+func (ls *lanes) count(l *lane, requests int) {
+	l.queued += requests
+	l.among.queued += requests
+	ls.queued += requests
 }
 
 func (ls *lanes) add(c *call) {
-	l := ls.find(c.requester)
-	if l == nil {
-		l = &lane{requester: c.requester}
-		ls.all = append(ls.all, l)
-	}
+	l := ls.laneOf(c.share)
 	if c.tried {
 		l.again = append(l.again, c)
 	} else {
 		l.fresh = append(l.fresh, c)
 	}
 	c.queued = true
-	l.queued += len(c.batch.Items)
-	ls.queued += len(c.batch.Items)
+	ls.count(l, len(c.batch.Items))
 }
 
 func (l *lane) front() *[]*call {
@@ -76,8 +99,7 @@ func (ls *lanes) pop(l *lane) {
 	queue := l.front()
 	c := (*queue)[0]
 	(*queue)[0], *queue, c.queued = nil, (*queue)[1:], false
-	l.queued -= len(c.batch.Items)
-	ls.queued -= len(c.batch.Items)
+	ls.count(l, -len(c.batch.Items))
 }
 
 // peek drops the batches at a lane's front that nobody waits for, and returns the next, or nil.
@@ -90,31 +112,55 @@ func (ls *lanes) peek(l *lane) *call {
 	return nil
 }
 
-// any reports whether a batch is waiting whose requester is allowed anything.
-func (ls *lanes) any(allowance func(requester string) int) bool {
-	return slices.ContainsFunc(ls.all, func(l *lane) bool { return ls.peek(l) != nil && allowance(l.requester) > 0 })
+// any reports whether a batch is waiting whose share is allowed anything.
+func (ls *lanes) any(allowance func(access.Share) int) bool {
+	goes := func(l *lane) bool { return ls.peek(l) != nil && allowance(l.share) > 0 }
+	return slices.ContainsFunc(ls.turns, func(t *treasuryLanes) bool { return slices.ContainsFunc(t.turns, goes) })
+}
+
+// renew gives each lane its credit for a block, and drops those that have nothing left to remember.
+func (ls *lanes) renew(now time.Time, memory time.Duration, allowance func(access.Share) int) {
+	ls.turns = slices.DeleteFunc(ls.turns, func(t *treasuryLanes) bool {
+		t.turns = slices.DeleteFunc(t.turns, func(l *lane) bool {
+			l.credit = min(l.credit, 0) + allowance(l.share)
+			idle := l.served.Add(now, memory, 0) == 0 && ls.peek(l) == nil && l.credit >= 0
+			if idle {
+				delete(ls.byShare, l.share)
+			}
+			return idle
+		})
+		if len(t.turns) == 0 {
+			delete(ls.byTreasury, t.treasury)
+		}
+		return len(t.turns) == 0
+	})
 }
 
 // take returns the batches for one block: up to one full batch's worth of requests.
-func (ls *lanes) take(now time.Time, memory time.Duration, allowance func(requester string) int) (taken []*call) {
-	for _, l := range ls.all {
-		l.credit = min(l.credit, 0) + allowance(l.requester)
-		l.served.Add(now, memory, 0)
-	}
-	ls.all = slices.DeleteFunc(ls.all, func(l *lane) bool { return ls.peek(l) == nil && l.credit >= 0 && l.served.Sum() == 0 })
+func (ls *lanes) take(now time.Time, memory time.Duration, allowance func(access.Share) int) (taken []*call) {
+	ls.renew(now, memory, allowance)
 	requests, size := 0, 0
-	for i := 0; i < len(ls.all) && len(taken) < treasury.MaxBatches; {
-		l := ls.all[i]
+	fits := func(l *lane) bool {
 		c := ls.peek(l)
-		if c == nil || l.credit <= 0 || requests+len(c.batch.Items) > treasury.MaxRequests || size+len(c.batch.Body) > request.MaxBody {
-			i++
+		return c != nil && l.credit > 0 && requests+len(c.batch.Items) <= treasury.MaxRequests && size+len(c.batch.Body) <= request.MaxBody
+	}
+	waiting, passed := ls.turns, make([]*treasuryLanes, 0, len(ls.turns))
+	for ; len(waiting) > 0 && len(taken) < treasury.MaxBatches; waiting = waiting[1:] {
+		t := waiting[0]
+		i := slices.IndexFunc(t.turns, fits)
+		if i < 0 {
+			passed = append(passed, t)
 			continue
 		}
+		l := t.turns[i]
+		c := ls.peek(l)
 		ls.pop(l)
 		l.served.Add(now, memory, len(c.batch.Items))
 		c.tried, taken = true, append(taken, c)
 		requests, size, l.credit = requests+len(c.batch.Items), size+len(c.batch.Body), l.credit-len(c.batch.Items)
-		ls.all = append(slices.Delete(ls.all, i, i+1), l)
+		t.turns, waiting = append(slices.Delete(t.turns, i, i+1), l), append(waiting, t)
 	}
+	ls.turns = passed
+	ls.turns = append(ls.turns, waiting...)
 	return taken
 }

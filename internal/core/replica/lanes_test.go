@@ -3,16 +3,19 @@ package replica
 import (
 	"crypto/ed25519"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 )
 
 func batchCall(requester string, size int) *call {
-	return &call{batch: &request.Batch{Items: make([]request.Withdrawal, size)}, requester: requester, done: func(error) {}}
+	return &call{batch: &request.Batch{Items: make([]request.Withdrawal, size)}, share: access.Share{Requester: requester}, done: func(error) {}}
 }
 
 func TestFullBatchesAndSmallOnesKeepEachOtherOutOfOneBlockAtMost(t *testing.T) {
@@ -23,10 +26,10 @@ func TestFullBatchesAndSmallOnesKeepEachOtherOutOfOneBlockAtMost(t *testing.T) {
 	missed := map[string]int{}
 	for range 50 {
 		ls.add(batchCall("quiet", 1))
-		taken := ls.take(start, time.Second, func(string) int { return 10 * request.MaxBatch })
+		taken := ls.take(start, time.Second, func(access.Share) int { return 10 * request.MaxBatch })
 		for _, requester := range []string{"flood", "quiet"} {
 			missed[requester]++
-			if slices.ContainsFunc(taken, func(c *call) bool { return c.requester == requester }) {
+			if slices.ContainsFunc(taken, func(c *call) bool { return c.share.Requester == requester }) {
 				missed[requester] = 0
 			}
 			if missed[requester] > 1 {
@@ -43,7 +46,7 @@ func TestLargeBatchesKeepToTheAllowanceOnAverage(t *testing.T) {
 		if ls.queued == 0 { // an empty lane must not forget its debt
 			ls.add(batchCall("flood", 500))
 		}
-		requests += 500 * len(ls.take(start, time.Second, func(string) int { return 50 }))
+		requests += 500 * len(ls.take(start, time.Second, func(access.Share) int { return 50 }))
 	}
 	if requests != 50*1000 {
 		t.Errorf("%d requests in 1,000 blocks", requests)
@@ -70,9 +73,47 @@ func TestAFloodLeavesRoomInTheQueue(t *testing.T) {
 		if queued := r.Report(start).Queued; queued != want {
 			t.Errorf("the flood has %d requests queued, and not %d", queued, want)
 		}
-		r.running.intake.batches.all[0].served.Add(start, time.Second, 1_000_000)
+		r.running.intake.batches.turns[0].turns[0].served.Add(start, time.Second, 1_000_000)
 	}
 	if submit(quiet) {
 		t.Error("another requester is turned away")
+	}
+}
+
+func TestATreasuryHasOneTurnHoweverManyOfItsRequestersFlood(t *testing.T) {
+	var ls lanes
+	for n := range 500 {
+		ls.add(batchCall(strconv.Itoa(n%50), request.MaxBatch))
+		other := batchCall("1/other", request.MaxBatch)
+		other.share.Treasury = 1
+		ls.add(other)
+	}
+	var blocks [2]int
+	for range 100 {
+		blocks[ls.take(start, time.Second, func(access.Share) int { return request.MaxBatch })[0].share.Treasury]++
+	}
+	if blocks != [2]int{50, 50} {
+		t.Errorf("the treasuries got %v blocks", blocks)
+	}
+}
+
+func TestAQuietTreasurysLaneIsGoneSoonAfterItsBatch(t *testing.T) {
+	var ls lanes
+	for n := range uint32(10_000) {
+		c := batchCall(request.Qualify(n, "a"), 1)
+		c.share.Treasury = n
+		ls.add(c)
+	}
+	next, now := uint32(0), start
+	for range 10_000/treasury.MaxBatches + 2 {
+		now = now.Add(time.Millisecond)
+		for _, c := range ls.take(now, time.Second, func(access.Share) int { return 1 }) {
+			if next++; c.share.Treasury != next-1 {
+				t.Fatalf("treasury %d went in place %d", c.share.Treasury, next)
+			}
+		}
+	}
+	if next != 10_000 || len(ls.turns)+len(ls.byShare)+len(ls.byTreasury) > 0 {
+		t.Errorf("%d went, and %d lanes are left", next, len(ls.byShare))
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/base/invariant"
 	"quorate/internal/base/store"
+	"quorate/internal/core/access"
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
@@ -31,8 +32,12 @@ func (a application) Open(now time.Time, s *group.State, pages *checkpoint.Store
 	if a.cfg.Filters != nil {
 		t.KeepFilters(a.cfg.Filters)
 	}
+	keys, err := access.Load(t)
+	if err != nil {
+		return nil, err
+	}
 	s.SetPace(minPace)
-	a.running = a.assemble(now, s, t)
+	a.running = a.assemble(now, s, t, keys)
 	return a.running, nil
 }
 
@@ -84,6 +89,9 @@ func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Resu
 	inputs, own := r.inputs(e)
 	recorded := r.treasury.Requests()
 	outcome, err := r.treasury.Apply(e.Round, inputs)
+	if err == nil {
+		err = r.keys.Follow(r.treasury, &outcome)
+	}
 	if err != nil {
 		return group.Result{}, err
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/group"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -18,6 +19,14 @@ func (r *Replica) Treasury() *treasury.Treasury {
 		return nil
 	}
 	return r.running.treasury
+}
+
+// Keys returns the index of that state's policies, or nil. Other goroutines may read it.
+func (r *Replica) Keys() *access.Keys {
+	if r.running == nil {
+		return nil
+	}
+	return r.running.keys
 }
 
 // OrderedState returns the planned state if what it shows as past may be told without a round, and
@@ -43,19 +52,19 @@ func (r *running) prove(record *request.Record) {
 
 func unconfirmed(r request.Record) bool { return r.Status != request.Confirmed }
 
-// lookUp reads the records of ids, except those that are confirmed already.
-func lookUp(t *treasury.Treasury, requester string, ids []string, records []request.Record) (err error) {
-	for i := 0; i < len(ids) && err == nil; i++ {
+// lookUp reads the records of requests, except those that are confirmed already.
+func lookUp(t *treasury.Treasury, refs []request.Ref, records []request.Record) (err error) {
+	for i := 0; i < len(refs) && err == nil; i++ {
 		if unconfirmed(records[i]) {
-			records[i], err = t.Lookup(requester, ids[i])
+			records[i], err = t.Lookup(refs[i].Requester, refs[i].ID)
 		}
 	}
 	return err
 }
 
-// Lookup gives done the records of a requester's ids, never older than any signer has shown before.
-func (r *Replica) Lookup(now time.Time, requester string, ids []string, done func([]request.Record, error)) {
-	records := make([]request.Record, len(ids))
+// Lookup gives done the records of requests, never older than any signer has shown before.
+func (r *Replica) Lookup(now time.Time, refs []request.Ref, done func([]request.Record, error)) {
+	records := make([]request.Record, len(refs))
 	finish := func(err error) {
 		if err != nil {
 			records = nil
@@ -67,7 +76,7 @@ func (r *Replica) Lookup(now time.Time, requester string, ids []string, done fun
 	}
 	// Nothing follows confirmed, so that needs no barrier, and no quorum.
 	if r.OrderedState(now) != nil {
-		if err := r.running.confirmations.lookUp(requester, ids, records); err != nil {
+		if err := r.running.confirmations.lookUp(refs, records); err != nil {
 			finish(r.ReadFailed(err))
 			return
 		}
@@ -77,21 +86,21 @@ func (r *Replica) Lookup(now time.Time, requester string, ids []string, done fun
 		}
 	}
 	r.admit(now, &call{done: finish, statuses: true, lookup: true, view: func(now time.Time, _ *treasury.Treasury) error {
-		err := r.running.confirmations.lookUp(requester, ids, records)
+		err := r.running.confirmations.lookUp(refs, records)
 		r.running.diagnosis.explain(now, records)
 		return err
 	}})
 }
 
-// Await gives done the records of ids once each has reached want, or is refused. The caller must have
+// Await gives done the records of requests once each has reached want, or is refused. The caller must have
 // learnt from Submit or Lookup, at this signer, that they exist. It calls cancel if it loses interest.
-func (r *Replica) Await(now time.Time, requester string, ids []string, want request.Status, done func([]request.Record, error)) (cancel func()) {
+func (r *Replica) Await(now time.Time, refs []request.Ref, want request.Status, done func([]request.Record, error)) (cancel func()) {
 	if err := r.Unavailable(now); err != nil {
 		done(nil, err)
 		return func() {}
 	}
-	w := &waiter{want: want, records: make([]request.Record, len(ids)), done: done}
-	if err := lookUp(r.running.treasury, requester, ids, w.records); err != nil {
+	w := &waiter{want: want, records: make([]request.Record, len(refs)), done: done}
+	if err := lookUp(r.running.treasury, refs, w.records); err != nil {
 		done(nil, r.ReadFailed(err))
 		return func() {}
 	}
@@ -117,14 +126,14 @@ func (r *Replica) SummaryAt(now time.Time, epoch uint64, done func(treasury.Summ
 	}, func(err error) { done(summary, err) })
 }
 
-// Events returns a page of the events after a cursor that a quorum has derived, and the cursor to go on
+// Events returns a page of a scope's events after a cursor that a quorum has derived, and the cursor to go on
 // from. more says that there are further ones already. The signer must be available.
-func (r *Replica) Events(after uint64, f treasury.Filter) (events []treasury.Event, next uint64, more bool, err error) {
+func (r *Replica) Events(after uint64, f treasury.Filter, s access.Scope) (events []treasury.Event, next uint64, more bool, err error) {
 	until := r.running.agreement.cursor()
 	if after >= until {
 		return nil, after, false, nil
 	}
-	events, next, err = r.running.treasury.Events(after, until, f, pageEvents)
+	events, next, err = r.running.events.read(after, until, f, s)
 	if err != nil {
 		return nil, after, false, r.ReadFailed(err)
 	}
@@ -132,9 +141,9 @@ func (r *Replica) Events(after uint64, f treasury.Filter) (events []treasury.Eve
 }
 
 // Confirmations is like Events for the requests of one ledger entry, by position, each with its proof.
-// It shows them as soon as that is safe. The requester "" is any.
-func (r *Replica) Confirmations(after uint64, requester string) (records []request.Record, next uint64, more bool, err error) {
-	next, records, err = r.running.confirmations.after(after, requester)
+// It shows them as soon as that is safe.
+func (r *Replica) Confirmations(after uint64, s access.Scope) (records []request.Record, next uint64, more bool, err error) {
+	next, records, err = r.running.confirmations.after(after, s)
 	if err != nil {
 		return nil, after, false, r.ReadFailed(err)
 	}

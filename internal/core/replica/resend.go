@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
@@ -14,11 +15,15 @@ import (
 
 // repeats returns the answers to a batch if the state holds each of its valid withdrawals, and otherwise nil.
 // A conflict is left to the order, and so is a request under a name that the requester once had.
-func repeats(t *treasury.Treasury, requester string, b *request.Batch) (answers []request.Answer, err error) {
+func repeats(t *treasury.Treasury, keys *access.Keys, b *request.Batch) (answers []request.Answer, err error) {
 	for i := range b.Items {
 		w := &b.Items[i]
 		a := request.Answer{Record: request.Record{ID: w.ID}, Err: w.Invalid}
 		if a.Err == nil {
+			requester := keys.Requester(b.Key, w.Treasury)
+			if requester == "" {
+				return nil, nil
+			}
 			a.Record, err = t.Lookup(requester, w.ID)
 			if err != nil || a.Status == request.Unknown || a.Requester != requester || a.Amount != w.Amount || !bytes.Equal(a.Script, w.Script) {
 				return nil, err
@@ -34,10 +39,10 @@ func repeats(t *treasury.Treasury, requester string, b *request.Batch) (answers 
 // read, even if they are all settled: the signer may have missed the removal of the batch's key.
 func (r *Replica) answerRepeats(now time.Time, c *call) bool {
 	t := r.OrderedState(now)
-	if t == nil || c.requester == "" {
+	if t == nil || !r.Keys().Listed(c.batch.Key) {
 		return false
 	}
-	answers, err := repeats(t, c.requester, c.batch)
+	answers, err := repeats(t, r.Keys(), c.batch)
 	if err != nil {
 		c.finish(r.ReadFailed(err))
 		return true
@@ -45,17 +50,16 @@ func (r *Replica) answerRepeats(now time.Time, c *call) bool {
 	if answers == nil {
 		return false
 	}
-	key := c.batch.Key
+	b := c.batch
 	c.batch, c.answers, c.statuses = nil, answers, slices.ContainsFunc(answers, mayBeStale)
 	c.lookup = !c.statuses
 	c.view = func(now time.Time, t *treasury.Treasury) error {
-		if _, listed := t.Rules().Policy.Requester(key[:]); listed {
-			return c.refresh(now, t)
+		for i, w := range b.Items {
+			if w.Invalid == nil && r.Keys().Requester(b.Key, w.Treasury) == "" {
+				c.answers[i] = request.Answer{Record: request.Record{ID: w.ID}, Err: treasury.ErrKeyNotListed}
+			}
 		}
-		for i, a := range c.answers {
-			c.answers[i] = request.Answer{Record: request.Record{ID: a.ID}, Err: treasury.ErrKeyNotListed}
-		}
-		return nil
+		return c.refresh(now, t)
 	}
 	r.admit(now, c)
 	return true

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
@@ -20,6 +21,8 @@ type running struct {
 	standing *group.Standing
 
 	treasury      *treasury.Treasury
+	keys          *access.Keys
+	events        *eventPages
 	agreement     *agreement
 	roster        *cosign.Roster
 	cosigner      *cosign.Cosigner
@@ -50,10 +53,11 @@ type running struct {
 }
 
 // assemble builds the parts around a state, and gives each what it works with.
-func (r *Replica) assemble(now time.Time, state *group.State, t *treasury.Treasury) *running {
+func (r *Replica) assemble(now time.Time, state *group.State, t *treasury.Treasury, keys *access.Keys) *running {
 	c := r.cfg.Charter
 	s := &running{
 		env: r.env, state: state, order: state.Rounds(), standing: state.Standing(), treasury: t,
+		keys: keys, events: &eventPages{treasury: t, keys: keys},
 		roster: cosign.NewRoster(c.Size()), intake: newIntake(c.Size()), traffic: new(traffic),
 		monitor: &r.monitor, notes: r.notes, reproposed: &r.reproposed, drop: r.dropState,
 	}
@@ -85,7 +89,7 @@ func (r *running) assemblePayments(v *receipt.Verifier) {
 	r.cosigner = cosign.New(cosign.Config{
 		Self: r.self, Size: c.Size(), Threshold: c.Threshold, Liars: c.Liars(), Workers: r.cfg.Workers, Owner: r.treasury.Payer,
 	}, r.roster)
-	r.confirmations = newConfirmations(r.outbox, v, r.treasury)
+	r.confirmations = newConfirmations(r.outbox, v, r.treasury, r.keys)
 	r.follower = follow.New(follow.Config{
 		Script: c.Wallet().Script(), MaxEntries: r.cfg.Limits.FeedEntries, Plan: r.treasury, Signing: r.cosigner, Turn: r.outbox,
 		Attest: r.confirmations.read, EndStream: func() { r.out.EndStream = true }, Store: r.notes.storeNoticed, Noticed: r.notes.readNoticed(),

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"quorate/internal/base/fading"
+	"quorate/internal/core/access"
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 )
@@ -35,17 +37,22 @@ const (
 
 // traffic is who has lately sent requests, by the blocks that were accepted.
 type traffic struct {
-	senderUntil [charter.MaxSize]uint64 // by signer: a round
-	carried     [charter.MaxSize]int    // by signer: the requests in its blocks, fading over about fillRounds of them
-	sharedUntil uint64
-	lastKey     [32]byte
+	senderUntil  [charter.MaxSize]uint64 // by signer: a round
+	carried      [charter.MaxSize]int    // by signer: the requests in its blocks, fading over about fillRounds of them
+	sharedUntil  uint64
+	lastKey      [32]byte
+	lastTreasury uint32
 }
 
 func (t *traffic) note(b *order.Block) {
 	t.carried[b.Author] -= (t.carried[b.Author] + fillRounds - 1) / fillRounds
 	for _, batch := range content(b).Payload.Batches {
 		t.carried[b.Author] += len(batch.Items)
-		if batch.Key != t.lastKey && t.lastKey != [32]byte{} {
+		another := batch.Key != t.lastKey
+		for i := range batch.Items {
+			another, t.lastTreasury = another || batch.Items[i].Treasury != t.lastTreasury, batch.Items[i].Treasury
+		}
+		if another && t.lastKey != [32]byte{} {
 			t.sharedUntil = b.Round + sharedRounds
 		}
 		t.senderUntil[b.Author], t.lastKey = b.Round+senderRounds, batch.Key
@@ -91,17 +98,17 @@ func (a *admission) hasRoom(now time.Time, c *call, open int) bool {
 	case c.batch == nil:
 		return open < maxCalls
 	}
-	l, limits := a.intake.batches.find(c.requester), &a.cfg.Limits
+	l, limits := a.intake.batches.byShare[c.share], &a.cfg.Limits
 	if l == nil || l.queued == 0 {
 		return true
 	}
-	if open >= maxCalls || spare(limits.Queued, a.intake.batches.queued, l.queued) == 0 {
+	if open >= maxCalls || spare(limits.Queued, a.intake.batches.queued, access.Held(l.queued, l.among.queued)) == 0 {
 		return false
 	}
 	// A lane holds what it has lately served, and what is about to go. The second gets it started.
 	beyond := l.queued - l.served.Add(now, limits.QueuedFor, 0)
 	rounds := min(fillRounds, int(limits.QueuedFor/2/max(a.meter.pace, 1)))
-	return beyond < 0 || beyond < rounds*a.allowance()(c.requester)
+	return beyond < 0 || beyond < rounds*a.allowance()(c.share)
 }
 
 // takeBatches returns the batches for the signer's next block.
@@ -118,7 +125,7 @@ func (a *admission) unsubmittedLimit(byCount int) int {
 	return min(byCount, max(a.intake.throughput.Sum(), leastUnsubmitted))
 }
 
-// shared reports whether, at a round, more than one key has lately sent requests.
+// shared reports whether, at a round, more than one key or treasury has lately sent requests.
 func (t *traffic) shared(round uint64) bool { return round < t.sharedUntil }
 
 // gain returns about how many times more requests a core serves under the policy than with a
@@ -142,34 +149,56 @@ func (a *admission) takesRequests() bool {
 	return a.intake.batches.queued > 0 && a.intake.batches.any(a.allowance())
 }
 
-// allowance returns a function that gives how many of a requester's requests the next block may carry.
+// allowance returns a function that gives how many of a share's requests the next block may carry.
 //
 // It shrinks as the stages after the order fill. So a flood enters in a steady stream, and not in bursts
 // whose blocks and epochs would hold up everyone.
-func (a *admission) allowance() func(requester string) int {
-	s, limits, cores := a.treasury.Summary(), &a.cfg.Limits, a.cfg.cores()*gain(a.treasury)
+func (a *admission) allowance() func(access.Share) int {
+	s, limits, cores, feed := a.treasury.Summary(), &a.cfg.Limits, a.cfg.cores()*gain(a.treasury), a.follower.Status()
 	total := max(int(max(s.Totals.Received+s.Totals.Committed-s.HeldRequests, s.Waiting)-s.Waiting), a.cosigner.Unsettled())
 	most := int(limits.Parked)
-	events := max(a.follower.Status().Events-feedBacklog, 0) // short rounds get the first try
+	events := max(feed.Events-feedBacklog, 0) // short rounds get the first try
 	if a.traffic.shared(a.order.Latest(a.self)) {
-		events = a.follower.Status().Events
+		events = feed.Events
 		most = fillRounds * max(a.perRound(sharedRate), min(a.perRound(a.meter.rate*3/2), sharedRound))
 	}
-	return func(requester string) int {
+	return func(share access.Share) int {
 		room := spare(int(limits.Parked), total, total)
-		if a.follower.Status().Connected {
-			limit, own := int(limits.Unsubmitted)*cores, a.cosigner.UnsettledOf(requester)
-			room = max(spare(a.unsubmittedLimit(limit), total, own), min(room, limit/leastShare-own))
+		if feed.Connected {
+			room = a.unsubmittedRoom(share, int(limits.Unsubmitted)*cores, total, room)
 		}
-		if room == 0 || s.Waiting >= limits.Parked {
+		parked, lined := a.unplanned(share.Treasury)
+		if room == 0 || parked >= limits.Parked {
 			return 0
 		}
-		// The ledger's feed and the plan's lines are first come, first served. Only being short keeps
+		// The ledger's feed and a treasury's lines are first come, first served. Only being short keeps
 		// them fair, so as they grow each requester is slowed to a trickle.
 		room = taper(min(room, most), events, feedBacklog)
-		if a.follower.Status().Connected {
-			room = taper(room, int(a.treasury.Waiting()), shortLine*cores)
+		if feed.Connected {
+			room = taper(room, int(lined), shortLine*cores)
 		}
 		return max(a.traffic.portion(room, a.self, a.order.Latest(a.self))/fillRounds, 1)
 	}
+}
+
+// unsubmittedRoom returns how many more unsubmitted requests a share may have, of a total. Up to most of them
+// are open to it whatever others hold.
+func (a *admission) unsubmittedRoom(share access.Share, byCount, total, most int) int {
+	limit, common := a.unsubmittedLimit(byCount), a.cosigner.UnsettledInCommon()
+	own, held := common, common // batches that span treasuries are mostly signed from the common queue
+	if share.Treasury != request.All {
+		own = a.cosigner.UnsettledOf(share.Requester)
+		held = access.Held(own, a.cosigner.UnsettledIn(share.Treasury))
+	}
+	// Thousands of least shares would add up to no limit at all, so together they count as one requester.
+	return max(spare(limit, total, held), min(most, byCount/leastShare-own, limit-common))
+}
+
+// unplanned returns how many of a treasury's requests have no template, and how many of those stand in its lines.
+// The plan itself bounds those that come in batches that span treasuries.
+func (a *admission) unplanned(treasury uint32) (parked, lined uint64) {
+	if treasury == request.All {
+		return 0, 0
+	}
+	return a.treasury.Summary().Waiting, a.treasury.Waiting()
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
@@ -168,7 +169,7 @@ func (ws *waiters) tellConfirmations() error {
 		}
 	}
 	for ws.position < ws.confirmations.chain.Attested() {
-		position, records, err := ws.confirmations.after(ws.position, "")
+		position, records, err := ws.confirmations.after(ws.position, access.Everything)
 		if err != nil {
 			return err
 		}

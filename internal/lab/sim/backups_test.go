@@ -168,7 +168,7 @@ func restoredFrom(backup *memstore.Disk, copied bool) *memstore.Disk {
 func (c *calm) emptyIfStranded(signer int, paid *version) {
 	n, answered := c.nodes[signer], false
 	n.call(func(p *process, now time.Time) {
-		p.replica.Lookup(now, paid.requester, []string{paid.id}, func(records []request.Record, err error) {
+		p.replica.Lookup(now, request.Refs(paid.requester, paid.id), func(records []request.Record, err error) {
 			if answered = err == nil; answered && records[0].Status != request.Confirmed {
 				c.t.Errorf("%v says that a paid request is %v", n, records[0].Status)
 			}

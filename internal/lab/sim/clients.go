@@ -205,7 +205,7 @@ func (w *world) await(p *process, answers []request.Answer) {
 	want := pick(w, request.Committed, request.Submitted, request.Confirmed, request.Confirmed)
 	p.after(w.upTo(w.rounds(10)), func(now time.Time) {
 		p.awaiting[&ids] = true
-		p.replica.Await(now, chartertest.RequesterName, ids, want, func(records []request.Record, err error) {
+		p.replica.Await(now, request.Refs(chartertest.RequesterName, ids...), want, func(records []request.Record, err error) {
 			delete(p.awaiting, &ids)
 			if p.answers(err) {
 				w.count("status: awaited")
@@ -224,7 +224,7 @@ func (w *world) read(n *node, requests ...*withdrawal) {
 		before[i], ids[i] = r.status, r.id
 	}
 	n.call(func(p *process, now time.Time) {
-		p.replica.Lookup(now, chartertest.RequesterName, ids, func(records []request.Record, err error) {
+		p.replica.Lookup(now, request.Refs(chartertest.RequesterName, ids...), func(records []request.Record, err error) {
 			if n.answers(err) {
 				w.count("status: read")
 				for i, record := range records {

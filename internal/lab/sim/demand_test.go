@@ -33,7 +33,7 @@ func TestALoneRequestWaitsForFiveRoundsAndTheRestFollowAfterTheIdleDelay(t *test
 		var confirmed bool
 		c.play(25 * time.Millisecond)
 		c.nodes[0].call(func(p *process, now time.Time) {
-			p.replica.Await(now, v.requester, []string{v.id}, request.Confirmed, func(r []request.Record, err error) {
+			p.replica.Await(now, request.Refs(v.requester, v.id), request.Confirmed, func(r []request.Record, err error) {
 				confirmed = err == nil && r[0].Proof.Source != nil
 			})
 		})

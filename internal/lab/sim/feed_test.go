@@ -114,7 +114,7 @@ func TestStatusesDoNotWaitForABacklogOfDepositsAfterRestarts(t *testing.T) {
 	}
 	var status request.Status
 	c.nodes[0].call(func(p *process, now time.Time) {
-		p.replica.Lookup(now, v.requester, []string{v.id}, func(records []request.Record, err error) {
+		p.replica.Lookup(now, request.Refs(v.requester, v.id), func(records []request.Record, err error) {
 			if err == nil {
 				status = records[0].Status
 			}

@@ -32,7 +32,7 @@ func (c *calm) timeUntil(want request.Status, amount bitcoin.Amount) time.Durati
 		p.replica.Submit(now, c.signBatch(c.group.Requester, []*version{v}), func(_ []request.Answer, err error) {
 			must(err)
 			p.after(0, func(now time.Time) {
-				p.replica.Await(now, v.requester, []string{v.id}, want, func(r []request.Record, err error) {
+				p.replica.Await(now, request.Refs(v.requester, v.id), want, func(r []request.Record, err error) {
 					if err != nil || r[0].Status < want || r[0].Status.Final() && r[0].Proof.Source == nil {
 						c.t.Errorf("the wait for %v ends with %+v, %v", want, r, err)
 					}

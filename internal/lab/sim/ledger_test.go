@@ -56,7 +56,7 @@ func TestSignersHaltOnALedgerThatWasRestored(t *testing.T) {
 			for range 200 {
 				c.play(10 * time.Millisecond)
 				for _, n := range c.nodes {
-					n.process.replica.Lookup(n.clock(), chartertest.RequesterName, []string{undone.id}, func(_ []request.Record, err error) {
+					n.process.replica.Lookup(n.clock(), request.Refs(chartertest.RequesterName, undone.id), func(_ []request.Record, err error) {
 						if err == nil && n.process.phase == "halted" {
 							t.Fatalf("%v still answers", n)
 						}

@@ -153,7 +153,7 @@ func TestAGroupThatStartsWithoutTheLedgerShowsNoStatusOfAPaymentInFlight(t *test
 	ask := func() (status, rules error) {
 		status, rules = errLedger, errLedger
 		c.nodes[0].call(func(p *process, now time.Time) {
-			p.replica.Lookup(now, v.requester, []string{v.id}, func(_ []request.Record, err error) { status = err })
+			p.replica.Lookup(now, request.Refs(v.requester, v.id), func(_ []request.Record, err error) { status = err })
 			p.replica.Read(now, func(*treasury.Treasury) error { return nil }, func(err error) { rules = err })
 		})
 		c.play(200 * time.Millisecond)
@@ -226,7 +226,7 @@ func expectReads(t *testing.T, c *calm) {
 	for _, n := range c.nodes[2:] {
 		status, rules := errLedger, errLedger
 		n.call(func(p *process, now time.Time) {
-			p.replica.Lookup(now, chartertest.RequesterName, []string{"none"}, func(_ []request.Record, err error) { status = err })
+			p.replica.Lookup(now, request.Refs(chartertest.RequesterName, "none"), func(_ []request.Record, err error) { status = err })
 			p.replica.Read(now, func(*treasury.Treasury) error { return nil }, func(err error) { rules = err })
 		})
 		if c.play(time.Second); status != nil || rules != nil || c.Err != nil {

@@ -55,7 +55,7 @@ func TestAGroupHaltsOnALedgerThatLostAnEntryWhichClientsWereToldOf(t *testing.T)
 			c.play(haltLimit)
 			var told error
 			c.nodes[0].call(func(p *process, now time.Time) {
-				p.replica.Lookup(now, v.requester, []string{v.id}, func(_ []request.Record, err error) { told = err })
+				p.replica.Lookup(now, request.Refs(v.requester, v.id), func(_ []request.Record, err error) { told = err })
 			})
 			c.play(6 * time.Second)
 			if refusal, _ := errors.AsType[*request.Error](told); refusal == nil || refusal.Code != request.CodeHalted {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/access"
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
@@ -354,7 +355,7 @@ func (p *process) announce(now time.Time) {
 		return
 	}
 	for more := true; more; {
-		records, next, further, err := r.Confirmations(p.position, "")
+		records, next, further, err := r.Confirmations(p.position, access.Everything)
 		if err != nil {
 			next = r.Treasury().Position()
 		}
@@ -367,7 +368,7 @@ func (p *process) announce(now time.Time) {
 		}
 	}
 	for more := true; more; {
-		events, next, further, _ := r.Events(p.cursor, treasury.Filter{Statuses: 0xff, Deposits: true}) // an error stops the replica
+		events, next, further, _ := r.Events(p.cursor, treasury.Filter{Statuses: 0xff, Deposits: true}, access.Everything) // an error stops the replica
 		p.cursor, more = next, further
 		for _, e := range events {
 			w.noteEvent(p.node, e)

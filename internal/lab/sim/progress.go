@@ -164,7 +164,7 @@ func (v *vigil) probe(p *process) {
 		}
 	}
 	p.after(0, func(now time.Time) {
-		p.replica.Lookup(now, chartertest.RequesterName, []string{"probe"}, func(_ []request.Record, err error) { done(err) })
+		p.replica.Lookup(now, request.Refs(chartertest.RequesterName, "probe"), func(_ []request.Record, err error) { done(err) })
 		p.replica.Read(now, func(*treasury.Treasury) error { return nil }, done)
 	})
 }

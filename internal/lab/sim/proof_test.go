@@ -28,9 +28,9 @@ func TestACallThatOutlastsADeafSpellGetsItsReceipt(t *testing.T) {
 	repair()
 	for told == nil && c.now < time.Minute {
 		c.play(100 * time.Microsecond)
-		deaf.process.replica.Await(deaf.clock(), chartertest.RequesterName, []string{v.id}, request.Unknown, func(records []request.Record, err error) {
+		deaf.process.replica.Await(deaf.clock(), request.Refs(chartertest.RequesterName, v.id), request.Unknown, func(records []request.Record, err error) {
 			if err == nil && records[0].Status == request.Confirmed {
-				deaf.process.replica.Await(deaf.clock(), chartertest.RequesterName, []string{v.id}, request.Confirmed,
+				deaf.process.replica.Await(deaf.clock(), request.Refs(chartertest.RequesterName, v.id), request.Confirmed,
 					func(records []request.Record, _ error) { told = records })
 			}
 		})

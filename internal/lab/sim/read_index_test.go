@@ -16,7 +16,7 @@ func (c *calm) lookUp(signer int, id string) (status request.Status, took time.D
 	c.t.Helper()
 	start, before, err := c.now, len(c.rounds), errLedger
 	c.nodes[signer].call(func(p *process, now time.Time) {
-		p.replica.Lookup(now, chartertest.RequesterName, []string{id}, func(records []request.Record, failure error) {
+		p.replica.Lookup(now, request.Refs(chartertest.RequesterName, id), func(records []request.Record, failure error) {
 			if err, took = failure, c.now-start; err == nil {
 				status = records[0].Status
 			}
@@ -167,7 +167,7 @@ func TestALookupShowsAnEarlyConfirmationWithoutARound(t *testing.T) {
 	for _, n := range c.nodes {
 		var records []request.Record
 		n.call(func(p *process, now time.Time) {
-			p.replica.Lookup(now, chartertest.RequesterName, []string{id, "unknown"}, func(r []request.Record, _ error) { records = r })
+			p.replica.Lookup(now, request.Refs(chartertest.RequesterName, id, "unknown"), func(r []request.Record, _ error) { records = r })
 		})
 		c.play(10 * time.Millisecond)
 		ordered, err := n.process.replica.Treasury().Lookup(chartertest.RequesterName, id)

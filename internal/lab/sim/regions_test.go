@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/replica"
 )
 
@@ -68,7 +69,7 @@ func TestNoticesAloneProveAConfirmationBetweenRegions(t *testing.T) {
 	c.play(farHop)
 	c.ledger.mine()
 	c.play(2 * farHop)
-	records, _, _, err := c.nodes[0].process.replica.Confirmations(c.nodes[0].process.replica.Treasury().Position(), "")
+	records, _, _, err := c.nodes[0].process.replica.Confirmations(c.nodes[0].process.replica.Treasury().Position(), access.Everything)
 	if err != nil || len(records) == 0 || records[0].Proof.Source == nil {
 		t.Errorf("%d confirmations have a proof (%v):\n%s", len(records), err, c.describe())
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter/chartertest"
 )
@@ -38,7 +39,7 @@ func TestSignersHaltIfTheLedgerHasLostAnEntryThatTheyOnlyAttested(t *testing.T) 
 	c.chase()
 	applied := first.Treasury().Position()
 	for told := false; !told; c.play(10 * time.Microsecond) {
-		records, _, _, err := first.Confirmations(applied, "")
+		records, _, _, err := first.Confirmations(applied, access.Everything)
 		must(err)
 		told = records != nil
 	}
@@ -52,7 +53,7 @@ func TestSignersHaltIfTheLedgerHasLostAnEntryThatTheyOnlyAttested(t *testing.T) 
 	for range 1000 {
 		c.play(2 * time.Millisecond)
 		for _, n := range c.nodes {
-			n.process.replica.Lookup(n.clock(), chartertest.RequesterName, []string{v.id}, func(records []request.Record, err error) {
+			n.process.replica.Lookup(n.clock(), request.Refs(chartertest.RequesterName, v.id), func(records []request.Record, err error) {
 				if err == nil {
 					t.Fatalf("%v says %v", n, records[0].Status)
 				}

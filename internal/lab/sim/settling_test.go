@@ -23,7 +23,7 @@ func (c *calm) readAtRestart() (ready, answered time.Duration) {
 		if p := n.process; !asking {
 			asking = true
 			p.handle(func(now time.Time) {
-				p.replica.Lookup(now, chartertest.RequesterName, []string{"none"}, func(_ []request.Record, err error) {
+				p.replica.Lookup(now, request.Refs(chartertest.RequesterName, "none"), func(_ []request.Record, err error) {
 					if asking = false; err == nil && c.report(0).Ready {
 						answered = c.now - began
 					} else if err == nil {

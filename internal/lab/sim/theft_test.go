@@ -52,7 +52,7 @@ func TestACancelEndsTheWaitsForARequestAtEverySigner(t *testing.T) {
 	loot, ended := c.clients.requests[len(c.clients.requests)-1], 0
 	for _, n := range c.nodes[:c.size] {
 		n.call(func(p *process, now time.Time) {
-			p.replica.Await(now, loot.requester, []string{loot.id}, request.Confirmed, func(records []request.Record, err error) {
+			p.replica.Await(now, request.Refs(loot.requester, loot.id), request.Confirmed, func(records []request.Record, err error) {
 				if err == nil && records[0].Refusal == request.CodeCancelled {
 					ended++
 				}

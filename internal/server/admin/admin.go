@@ -27,7 +27,7 @@ import (
 type Signer interface {
 	Charter() *charter.Charter
 	Health() signer.Health
-	Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error)
+	Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error)
 	View(ctx context.Context, read func(*treasury.Treasury) error) error
 }
 

@@ -141,7 +141,7 @@ func (g *groupDetail) find(ctx context.Context, l *lookup) error {
 	if err := request.CheckID(l.ID); err != nil {
 		return err
 	}
-	records, err := g.Signer.Lookup(ctx, l.Requester, []string{l.ID})
+	records, err := g.Signer.Lookup(ctx, request.Refs(l.Requester, l.ID))
 	if err != nil {
 		return err
 	}

@@ -8,12 +8,14 @@ package api
 
 import (
 	"context"
-	"crypto/ed25519"
 	_ "embed"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
@@ -26,17 +28,15 @@ import (
 // Group is one signer's part in a group. [signer.Signer] documents the methods.
 type Group interface {
 	Charter() *charter.Charter
-	Requester(key ed25519.PublicKey) (name string, ok bool)
-	KnowsPolicy() bool
-	RulesVersion() uint64
+	Keys() *access.Keys
 	Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error)
-	Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error)
-	Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error)
+	Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error)
+	Await(ctx context.Context, refs []request.Ref, want request.Status) ([]request.Record, error)
 	Prove(ctx context.Context, records []request.Record) ([]receipt.Proof, error)
 	View(ctx context.Context, read func(*treasury.Treasury) error) error
 	ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error
-	Follow(ctx context.Context, after uint64, f treasury.Filter, each func(events []treasury.Event, cursor uint64) error) error
-	Confirmations(ctx context.Context, after uint64, requester string, each func(position uint64, records []request.Record, more bool) error) error
+	Follow(ctx context.Context, after uint64, f treasury.Filter, s access.Scope, each func(events []treasury.Event, cursor uint64) error) error
+	Confirmations(ctx context.Context, after uint64, s access.Scope, each func(position uint64, records []request.Record, more bool) error) error
 	SummaryAt(ctx context.Context, epoch uint64) (treasury.Summary, error)
 	Approve(ctx context.Context, a *charter.Approval) error
 	Health() signer.Health
@@ -71,7 +71,14 @@ var routes = []route{
 	{http.MethodGet, "health", nil, reporting(health)},
 }
 
-var errNoRoute = request.Errorf(request.CodeNotFound, "path", "no such method and path: GET /v1/openapi.yaml lists them")
+// spanning lists the routes that can be called for all treasuries at once.
+var spanning = []string{"POST status", "GET events", "GET confirmations", "GET treasuries", "GET health"}
+
+var (
+	errNoRoute     = request.Errorf(request.CodeNotFound, "path", "no such method and path: GET /v1/openapi.yaml lists them")
+	errBadPlace    = request.Errorf(request.CodeMalformed, "treasury", "name a treasury as ADDRESS, ADDRESS.N with N from 0 to %d, or ADDRESS.all", request.All-1)
+	errOneTreasury = request.Errorf(request.CodeMalformed, "treasury", "this call is for one treasury; ADDRESS.all has only %s", strings.Join(spanning, ", "))
+)
 
 //go:embed openapi.yaml
 var description []byte
@@ -107,7 +114,13 @@ type server struct {
 }
 
 func (s *server) serve(c *call, rt route) error {
-	address := c.r.PathValue("treasury")
+	address, number, ok := wire.ParsePlace(c.r.PathValue("treasury"))
+	if !ok {
+		return errBadPlace
+	}
+	if number == request.All && !slices.Contains(spanning, rt.method+" "+rt.path) {
+		return errOneTreasury
+	}
 	group, ok := s.find(address)
 	if !ok {
 		// Not final: the group may have failed here or moved, and be paying the request elsewhere.
@@ -117,7 +130,7 @@ func (s *server) serve(c *call, rt route) error {
 	if !ok {
 		g, _ = s.gates.LoadOrStore(address, newGate())
 	}
-	c.group, c.charter, c.gate, c.lobby = group, group.Charter(), g.(*gate), &s.lobby
+	c.group, c.treasury, c.charter, c.gate, c.lobby = group, number, group.Charter(), g.(*gate), &s.lobby
 	if c.r.ContentLength > request.MaxBody {
 		return errTooLarge
 	}

@@ -119,7 +119,7 @@ func (d *desk) place(g Group, a *charter.Approval) *delivery {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	key := queueKey{a.Member, a.Change.Action}
-	queue, stalest, present := d.queues[key], 1, g.RulesVersion()
+	queue, stalest, present := d.queues[key], 1, g.Keys().RulesVersion(0)
 	for i, v := range queue {
 		if v.approval.Signature == a.Signature {
 			return v

@@ -2,13 +2,12 @@ package api
 
 import (
 	"context"
-	"crypto/ed25519"
 	"sync"
 	"time"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
-	"quorate/internal/identity/charter"
 )
 
 // Limits on what calls with unknown keys can cost a group. Anyone can make such a call.
@@ -21,20 +20,29 @@ const (
 // errUnsure stands for every failure of a barrier. The cause is not a stranger's to know.
 var errUnsure = request.Errorf(request.CodeRecovering, "key", "this signer doesn't know the key, and can't check with its group now")
 
-// requester returns the name that the policy gives a key, or "" if the key was not listed at some
-// moment during the call. A signer can't tell by itself that it has missed a change of policy, so
-// it takes a barrier to say no.
-func (c *call) requester(key ed25519.PublicKey) (string, error) {
-	name, ok := c.group.Requester(key)
-	if ok {
-		return name, nil
+// holds reports whether something is true of the policies. A signer can't tell by itself that it has missed
+// a change, so it takes a barrier to say no: that then was so at some moment during the call.
+func (c *call) holds(test func(*access.Keys) bool) (bool, error) {
+	if test(c.group.Keys()) {
+		return true, nil
 	}
-	fresh, err := c.gate.barriers.await(c.r.Context(), c.group)
-	if err != nil {
-		return "", err
+	if _, err := c.gate.barriers.await(c.r.Context(), c.group); err != nil {
+		return false, err
 	}
-	name, _ = fresh.policy.Requester(key) // not the group's copy, which may follow a moment later
-	return name, nil
+	keys := c.group.Keys()
+	if keys == nil {
+		return false, errUnsure
+	}
+	return test(keys), nil
+}
+
+// require is like holds, with an error for no.
+func (c *call) require(test func(*access.Keys) bool, refusal error) error {
+	ok, err := c.holds(test)
+	if err == nil && !ok {
+		return refusal
+	}
+	return err
 }
 
 // barriers shares reads of the policy among calls. A call never joins one that has begun, since
@@ -48,11 +56,11 @@ type barriers struct {
 
 type barrier struct {
 	done   chan struct{}
-	policy *charter.Policy // set before done closes; nil if the read failed
-	time   time.Time       // the group's
+	passed bool      // set before done closes
+	time   time.Time // the group's
 }
 
-// await returns a barrier whose policy holds every change that any signer had shown before the call.
+// await returns a barrier after which [Group.Keys] holds every change that any signer had shown before the call.
 func (s *barriers) await(ctx context.Context, g Group) (*barrier, error) {
 	b := s.join(g)
 	if b == nil {
@@ -64,7 +72,7 @@ func (s *barriers) await(ctx context.Context, g Group) (*barrier, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if b.policy == nil {
+	if !b.passed {
 		return nil, errUnsure
 	}
 	return b, nil
@@ -104,13 +112,12 @@ func (b *barrier) read(g Group) {
 	defer close(b.done)
 	ctx, cancel := context.WithTimeout(context.Background(), barrierTimeout)
 	defer cancel()
-	var policy *charter.Policy
 	var now time.Time
 	err := g.View(ctx, func(t *treasury.Treasury) error {
-		policy, now = t.Rules().Policy, t.Time()
+		now = t.Time()
 		return nil
 	})
 	if err == nil {
-		b.policy, b.time = policy, now
+		b.passed, b.time = true, now
 	}
 }

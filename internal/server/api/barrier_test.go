@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"quorate/internal/base/sleep"
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -26,21 +28,32 @@ type lagging struct {
 	takes    time.Duration
 	err      error
 	barriers atomic.Int64
+	keys     atomic.Pointer[access.Keys] // as the last barrier found them
 }
 
-func (g *lagging) Requester(key ed25519.PublicKey) (string, bool) {
-	return g.Charter().Policy.Requester(key)
+func (g *lagging) Keys() *access.Keys {
+	if keys := g.keys.Load(); keys != nil {
+		return keys
+	}
+	keys := new(access.Keys)
+	keys.Set(0, 0, &g.Charter().Policy)
+	return keys
 }
 
 func (g *lagging) View(ctx context.Context, read func(*treasury.Treasury) error) error {
 	g.barriers.Add(1)
-	err := g.Group.View(ctx, read)
+	var keys *access.Keys
+	err := g.Group.View(ctx, func(t *treasury.Treasury) (err error) {
+		keys, err = access.Load(t)
+		return errors.Join(err, read(t))
+	})
 	if err != nil {
 		return err
 	}
 	if !sleep.For(ctx, g.takes) {
 		return ctx.Err()
 	}
+	g.keys.Store(keys)
 	return g.err
 }
 

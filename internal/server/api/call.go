@@ -26,14 +26,15 @@ type call struct {
 	control *http.ResponseController
 	query   url.Values
 
-	group   Group
-	charter *charter.Charter
-	gate    *gate
-	room    *room // where its weight was taken, for holder
-	holder  string
-	taken   int64
-	lobby   *lobby
-	seat    seat
+	group    Group
+	treasury uint32 // the path's, or [request.All]
+	charter  *charter.Charter
+	gate     *gate
+	room     *room // where its weight was taken, for holder
+	holder   holder
+	taken    int64
+	lobby    *lobby
+	seat     seat
 
 	credential wire.Credential // of a read
 	who        reader
@@ -158,7 +159,7 @@ func (c *call) answerAlone(v any) error {
 }
 
 func (c *call) succeed(body []byte) error {
-	if c.who.requester != "" && c.who.operator == "" {
+	if c.who.listed && c.who.operator == "" {
 		if err := c.checkStillListed(); err != nil {
 			return err
 		}
@@ -224,7 +225,7 @@ func (c *call) sendNow(p []byte) error {
 }
 
 func (c *call) fail(err error) {
-	e := explain(err)
+	e := c.discreetError(explain(err))
 	status := httpStatus(e)
 	if !e.Final() {
 		// The header counts whole seconds. The body has the finer figure.

@@ -16,7 +16,7 @@ const fullRun = 128 << 10
 
 // confirmations streams lines of [wire.Confirmations].
 func confirmations(s *stream) error {
-	requester, err := s.scope(s.who)
+	scope, err := s.scope(s.who)
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func confirmations(s *stream) error {
 		return s.entry(after, nil, false)
 	})
 	work.Go(func() error {
-		return s.group.Confirmations(ctx, after, requester, func(position uint64, records []request.Record, more bool) error {
+		return s.group.Confirmations(ctx, after, scope, func(position uint64, records []request.Record, more bool) error {
 			writing.Lock()
 			defer writing.Unlock()
 			if !s.begun && !checked && position == after {

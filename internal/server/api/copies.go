@@ -20,8 +20,9 @@ type copies struct {
 
 // content stands for a batch, whatever its salt. If two collide, one merely waits for the other.
 type content struct {
-	key  [32]byte
-	hash uint64
+	key      [32]byte
+	treasury uint32
+	hash     uint64
 }
 
 type original struct {
@@ -31,7 +32,7 @@ type original struct {
 
 // join returns the batch's original, and if that is the batch itself, the function that ends it.
 func (cs *copies) join(b *request.Batch) (o *original, end func(error)) {
-	same := content{b.Key, maphash.Bytes(copySeed, bytes.TrimSpace(b.Body))}
+	same := content{b.Key, b.Treasury, maphash.Bytes(copySeed, bytes.TrimSpace(b.Body))}
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if o = cs.open[same]; o != nil {

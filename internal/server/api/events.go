@@ -12,7 +12,11 @@ import (
 
 // events streams lines of [wire.NumberedEvent]: runs of events, each with the cursor after it.
 func events(s *stream) error {
-	filter, err := s.filter(s.who)
+	scope, err := s.scope(s.who)
+	if err != nil {
+		return err
+	}
+	filter, err := s.filter()
 	if err != nil {
 		return err
 	}
@@ -27,7 +31,7 @@ func events(s *stream) error {
 	if err != nil {
 		return err
 	}
-	return s.group.Follow(s.ctx, after, filter, func(events []treasury.Event, cursor uint64) error {
+	return s.group.Follow(s.ctx, after, filter, scope, func(events []treasury.Event, cursor uint64) error {
 		out := s.lines
 		for i := range events {
 			out = appendEvent(out, s.charter.Network, &events[i])
@@ -42,10 +46,7 @@ func events(s *stream) error {
 	})
 }
 
-func (c *call) filter(who reader) (f treasury.Filter, err error) {
-	if f.Requester, err = c.scope(who); err != nil {
-		return f, err
-	}
+func (c *call) filter() (f treasury.Filter, err error) {
 	f.Deposits, err = c.flag("deposits", true)
 	if err != nil {
 		return f, err

@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -50,11 +51,11 @@ func (g *jammed) ViewStatuses(ctx context.Context, read func(*treasury.Treasury)
 	return g.View(ctx, read)
 }
 
-func (g *jammed) Lookup(ctx context.Context, _ string, ids []string) ([]request.Record, error) {
-	return make([]request.Record, len(ids)), g.keep(ctx)
+func (g *jammed) Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error) {
+	return make([]request.Record, len(refs)), g.keep(ctx)
 }
 
-func (g *jammed) Follow(ctx context.Context, _ uint64, _ treasury.Filter, _ func([]treasury.Event, uint64) error) error {
+func (g *jammed) Follow(ctx context.Context, _ uint64, _ treasury.Filter, _ access.Scope, _ func([]treasury.Event, uint64) error) error {
 	return g.keep(ctx)
 }
 
@@ -177,14 +178,44 @@ func TestAHeadTakesNoPlaceAmongTheStreams(t *testing.T) {
 
 func TestAnyNumberOfFloodsLeaveRoomForOneMore(t *testing.T) {
 	r := room{size: streamRoom}
-	for holder := range 100 {
+	for n := range 100 {
 		taken := 0
-		for r.take(fmt.Sprint(holder), callWeight) {
+		for r.take(holderIn(0, n), callWeight) {
 			taken++
 		}
-		if taken < sureShare/callWeight || r.used > r.size+int64(holder)*sureShare {
-			t.Fatalf("holder %d got %d, and %d is used", holder, taken, r.used)
+		if taken < sureShare/callWeight || r.used > r.size+int64(n)*sureShare {
+			t.Fatalf("holder %d got %d, and %d is used", n, taken, r.used)
 		}
+	}
+}
+
+func holderIn(treasury uint32, requester int) holder {
+	return holder{Share: access.Share{Treasury: treasury, Requester: request.Qualify(treasury, fmt.Sprint(requester))}}
+}
+
+func TestATreasuryWithManyFloodsLeavesRoomForAnother(t *testing.T) {
+	r := room{size: submissionRoom}
+	fill := func(h holder) (taken int64) {
+		for r.take(h, callWeight) {
+			taken += callWeight
+		}
+		return taken
+	}
+	for n := range 50 {
+		fill(holderIn(1, n))
+	}
+	if taken := fill(holderIn(2, 0)); taken < r.size/12 {
+		t.Errorf("the other treasury got %d of %d", taken, r.size)
+	}
+}
+
+func TestOneKeyInAMillionTreasuriesHasBoundedRoom(t *testing.T) {
+	r := room{size: submissionRoom}
+	for treasury := uint32(0); treasury < 1e6 && r.take(holderIn(treasury, 0), callWeight); treasury++ {
+		continue
+	}
+	if r.used > sureByKey {
+		t.Errorf("it holds %d", r.used)
 	}
 }
 

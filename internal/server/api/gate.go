@@ -1,14 +1,16 @@
 package api
 
 import (
+	"slices"
 	"sync"
 
+	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
 )
 
 // maxCredentials is how many are remembered as verified.
-const maxCredentials = 4096
+const maxCredentials = 1 << 15
 
 // gate admits calls to one group. Each group and each kind of call has room of its own, so a
 // flood of one shuts out no other.
@@ -19,7 +21,13 @@ type gate struct {
 	copies                      copies
 
 	mu       sync.Mutex
-	verified map[wire.Credential][32]byte // to the fingerprint of the charter: another may take over the address
+	verified map[wire.Credential]audience
+}
+
+// audience is what a credential is signed for.
+type audience struct {
+	charter  [32]byte // its fingerprint: another may take over the address
+	treasury uint32   // or [request.All]
 }
 
 func newGate() *gate {
@@ -31,21 +39,29 @@ func newGate() *gate {
 
 // verify checks a credential's signature once, and then remembers it. It says nothing of expiry
 // or of whose key it is, which can change and are checked on every call.
-func (g *gate) verify(c wire.Credential, group *charter.Charter) bool {
+func (g *gate) verify(c wire.Credential, group *charter.Charter, treasury uint32) bool {
 	g.mu.Lock()
-	known := g.verified[c] == group.Fingerprint()
+	known := g.verified[c]
 	g.mu.Unlock()
-	if known {
-		return true
+	if known.charter == group.Fingerprint() {
+		return known.treasury == treasury || known.treasury == request.All
 	}
-	if !c.Verify(group.ReadAudiences()...) {
-		return false
+	for _, signedFor := range slices.Compact([]uint32{treasury, request.All}) {
+		for _, name := range group.ReadAudiences() {
+			if c.Verify(request.Audience(name, signedFor)) {
+				g.remember(c, audience{group.Fingerprint(), signedFor})
+				return true
+			}
+		}
 	}
+	return false
+}
+
+func (g *gate) remember(c wire.Credential, a audience) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.verified == nil || len(g.verified) == maxCredentials {
-		g.verified = make(map[wire.Credential][32]byte)
+		g.verified = make(map[wire.Credential]audience)
 	}
-	g.verified[c] = group.Fingerprint()
-	return true
+	g.verified[c] = a
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/access"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -82,7 +83,7 @@ type eager struct {
 	given chan struct{}
 }
 
-func (g eager) Confirmations(ctx context.Context, after uint64, _ string, each func(uint64, []request.Record, bool) error) error {
+func (g eager) Confirmations(ctx context.Context, after uint64, _ access.Scope, each func(uint64, []request.Record, bool) error) error {
 	err := each(after, nil, false)
 	close(g.given)
 	<-ctx.Done()
@@ -114,7 +115,7 @@ type oneEntry struct {
 	records []request.Record
 }
 
-func (g oneEntry) Confirmations(_ context.Context, _ uint64, _ string, each func(uint64, []request.Record, bool) error) error {
+func (g oneEntry) Confirmations(_ context.Context, _ uint64, _ access.Scope, each func(uint64, []request.Record, bool) error) error {
 	return each(7, g.records, false)
 }
 
@@ -173,13 +174,13 @@ func TestAnUnsureSignerCallsNoPositionAhead(t *testing.T) {
 // unattested is a signer whose order has applied a confirmation that no quorum has attested yet.
 type unattested struct{ Group }
 
-func (unattested) Await(ctx context.Context, _ string, _ []string, _ request.Status) ([]request.Record, error) {
+func (unattested) Await(ctx context.Context, _ []request.Ref, _ request.Status) ([]request.Record, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
-func (g unattested) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
-	records, err := g.Group.Await(context.WithoutCancel(ctx), requester, ids, request.Confirmed)
+func (g unattested) Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error) {
+	records, err := g.Group.Await(context.WithoutCancel(ctx), refs, request.Confirmed)
 	for i := range records {
 		records[i].Proof = receipt.Proof{}
 	}
@@ -200,7 +201,7 @@ func TestAWaitThatTimesOutGivesNoConfirmationWithoutItsReceipt(t *testing.T) {
 // burst is a group that has three entries at hand after its first, and then no more.
 type burst struct{ Group }
 
-func (burst) Confirmations(ctx context.Context, _ uint64, _ string, each func(uint64, []request.Record, bool) error) error {
+func (burst) Confirmations(ctx context.Context, _ uint64, _ access.Scope, each func(uint64, []request.Record, bool) error) error {
 	for position := uint64(7); position <= 10; position++ {
 		if err := each(position, nil, position < 10); err != nil {
 			return err

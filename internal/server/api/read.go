@@ -56,10 +56,13 @@ func (c *call) summary() (treasury.Summary, error) {
 }
 
 // requesterName needs no quorum, because a key never changes its name.
-func requesterName(c *call, who reader) error { return c.answerAlone(wire.Name{Name: who.requester}) }
+func requesterName(c *call, who reader) error {
+	_, name := request.SplitRequester(who.requester)
+	return c.answerAlone(wire.Name{Name: name})
+}
 
 func listRequests(c *call, who reader) error {
-	requester, err := c.scope(who)
+	scope, err := c.scope(who)
 	if err != nil {
 		return err
 	}
@@ -85,7 +88,7 @@ func listRequests(c *call, who reader) error {
 		more    bool
 	}
 	p, err := viewBy(c, c.group.ViewStatuses, func(t *treasury.Treasury) (p page, err error) {
-		p.records, p.next, p.more, err = t.List(requester, status, after, int(limit))
+		p.records, p.next, p.more, err = t.List(scope.Requester, status, after, int(limit))
 		return p, err
 	})
 	if err != nil {
@@ -98,7 +101,7 @@ func listRequests(c *call, who reader) error {
 func health(c *call, _ reader) error {
 	h := c.group.Health()
 	out := wire.Health{
-		Member: h.Member, Phase: h.Phase, Detail: h.Detail, Ready: h.Ready, Signing: h.Signing,
+		Member: h.Member, Phase: h.Phase, Detail: c.discreet(h.Detail), Ready: h.Ready, Signing: h.Signing,
 		LedgerConnected: h.LedgerConnected, Paused: h.Paused, Round: h.Round, Epoch: h.Epoch, Position: h.Summary.Position,
 		TimeMS: max(0, h.Summary.Time.UnixMilli()), PlanVersion: h.Summary.Version,
 		DamagedSegments: h.Disk.Damaged, ScrubbedMS: max(0, h.Disk.ScrubbedAt.UnixMilli()),
@@ -112,7 +115,7 @@ func health(c *call, _ reader) error {
 		out.Peers = append(out.Peers, peer)
 	}
 	for _, s := range h.Stalls {
-		out.Stalls = append(out.Stalls, wire.Stall{Cause: string(s.Cause), Reason: s.Reason})
+		out.Stalls = append(out.Stalls, wire.Stall{Cause: string(s.Cause), Reason: c.discreet(s.Reason)})
 	}
 	return c.answerAlone(out)
 }

@@ -2,29 +2,36 @@ package api
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"quorate/internal/base/openfiles"
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/server/api/wire"
 )
 
 // reader is who holds a call's credential. One key may be both a requester's and an operator's.
 type reader struct {
-	requester string // "" if the key is no requester's
+	listed    bool   // the key is a requester's in the call's treasury; for all treasuries, in any
+	requester string // its qualified name there; "" if it has none, and for all treasuries
 	operator  string // the member's name; "" if the key is no operator's
 }
 
-// holder is whose share of a room the reader's calls take. No requester's name has a slash.
-func (r reader) holder() string {
-	if r.operator != "" {
-		return "/" + r.operator
+// share is whose part of a room the reader's call takes. No requester's name begins with a slash.
+func (c *call) share() access.Share {
+	switch {
+	case c.who.operator != "":
+		return access.Share{Treasury: request.All, Requester: "/" + c.who.operator}
+	case c.treasury == request.All:
+		return access.Spanning(c.credential.Key)
 	}
-	return r.requester
+	return access.Share{Treasury: c.treasury, Requester: c.who.requester}
 }
 
 var (
 	errUnknownKey = request.Errorf(request.CodeUnknownRequester, "key", "the key belongs to no requester of this treasury")
+	errNoTreasury = request.Errorf(request.CodeNotFound, "treasury", "the group has no treasury with this number")
 	errNotListed  = request.Errorf(request.CodeKeyNotListed, "key", "the policy doesn't list this key; the batch can still be paid if it is added")
 )
 
@@ -41,7 +48,7 @@ func reading(serve func(*call, reader) error) func(*call) error {
 // checkNamed fails if an operator's key may be a requester's too, for all that the signer knows. Its own
 // requests would then be taken for everyone's.
 func (c *call) checkNamed() error {
-	if c.who.requester == "" && !c.knewPolicy {
+	if !c.who.listed && !c.knewPolicy {
 		return errUnsure
 	}
 	return nil
@@ -59,17 +66,17 @@ func reporting(serve func(*call, reader) error) func(*call) error {
 
 // admit checks the call's credential, and takes room for it.
 func (c *call) admit(r *room) (err error) {
-	c.knewPolicy = c.group.KnowsPolicy()
+	c.knewPolicy = c.group.Keys() != nil
 	if c.credential, c.who, err = c.authenticate(); err != nil {
 		return err
 	}
-	return c.enter(r, c.who.holder())
+	return c.enter(r, holder{c.share(), c.credential.Key})
 }
 
 // checkStillListed comes after the state is read, and before the answer leaves. The signer may have
 // admitted the call by an older policy than that state's.
 func (c *call) checkStillListed() error {
-	now, err := c.identify(c.credential)
+	now, err := c.identify(c.credential.Key)
 	if err == nil && now != c.who {
 		return errUnknownKey
 	}
@@ -84,29 +91,45 @@ func (c *call) authenticate() (wire.Credential, reader, error) {
 	if err := checkExpiry(credential); err != nil {
 		return credential, reader{}, err
 	}
-	who, err := c.identify(credential)
-	if err == nil && !c.gate.verify(credential, c.charter) {
-		err = badCredential("the signature doesn't match this key, treasury, charter and expiry" + c.charter.ReadingAdvice())
+	if err := c.checkKnown(credential.Key); err != nil {
+		return credential, reader{}, err
 	}
-	if err == nil {
-		openfiles.Trust(c.r.Context())
+	// Only the key's owner may learn which treasuries there are, and which list it.
+	if !c.gate.verify(credential, c.charter, c.treasury) {
+		return credential, reader{}, badCredential("the signature doesn't match this key, treasury, charter and expiry" + c.charter.ReadingAdvice())
 	}
+	openfiles.Trust(c.r.Context())
+	who, err := c.identify(credential.Key)
 	return credential, who, err
 }
 
-// identify returns who holds the credential's key now.
-func (c *call) identify(credential wire.Credential) (who reader, err error) {
-	member, isMember := c.charter.Member(credential.Key[:])
-	if isMember { // an operator must be served without a quorum too
-		who.requester, _ = c.group.Requester(credential.Key[:])
+// checkKnown fails unless the key is an operator's, or some treasury lists it.
+func (c *call) checkKnown(key access.Key) error {
+	if _, isMember := c.charter.Member(key[:]); isMember {
+		return nil
+	}
+	return c.require(func(keys *access.Keys) bool { return keys.Listed(key) }, errUnknownKey)
+}
+
+// identify returns who holds a key now.
+func (c *call) identify(key access.Key) (who reader, err error) {
+	if member, isMember := c.charter.Member(key[:]); isMember {
 		who.operator = c.charter.Members[member].Name
-		return who, nil
 	}
-	who.requester, err = c.requester(credential.Key[:])
-	if err == nil && who.requester == "" {
-		err = errUnknownKey
+	exists := false
+	allowed, err := c.holds(func(keys *access.Keys) bool {
+		who.requester = keys.Requester(key, c.treasury)
+		who.listed = who.requester != "" || c.treasury == request.All && keys.Listed(key)
+		exists = c.treasury == request.All || c.treasury < max(keys.Treasuries(), 1)
+		return who.listed || who.operator != "" && exists // an operator must be served without a quorum too
+	})
+	switch {
+	case err != nil || allowed:
+		return who, err
+	case exists:
+		return who, errUnknownKey
 	}
-	return who, err
+	return who, errNoTreasury
 }
 
 func checkExpiry(credential wire.Credential) error {
@@ -123,16 +146,22 @@ func badCredential(message string) error {
 	return &request.Error{Code: request.CodeBadCredential, Field: "Authorization", Message: message}
 }
 
-// scope returns whose requests the call is about. Only an operator gets "", which means all.
-func (c *call) scope(who reader) (string, error) {
-	asked := c.query.Get("requester")
+// scope returns whose requests the call is about. Only an operator gets those of others.
+func (c *call) scope(who reader) (access.Scope, error) {
+	s, asked := access.Scope{Treasury: c.treasury}, c.query.Get("requester")
+	_, own := request.SplitRequester(who.requester)
 	switch {
-	case asked == "" || asked == who.requester:
-		return who.requester, nil
-	case who.operator != "" && asked == wire.Everyone:
-		return "", nil
-	case who.operator != "":
-		return asked, nil
+	case asked == "" && who.listed && c.treasury == request.All:
+		s.Key = &c.credential.Key
+	case asked == "" || asked == own:
+		s.Requester = who.requester
+	case who.operator == "":
+		return s, request.Errorf(request.CodeForbidden, "requester", "a requester may read only its own requests")
+	case asked == wire.Everyone:
+	case c.treasury == request.All || strings.Contains(asked, "/"):
+		return s, request.Errorf(request.CodeMalformed, "requester", "a name belongs to one treasury: give it bare, at that treasury's path")
+	default:
+		s.Requester = request.Qualify(c.treasury, asked)
 	}
-	return "", request.Errorf(request.CodeForbidden, "requester", "a requester may read only its own requests")
+	return s, nil
 }

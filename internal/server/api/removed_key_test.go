@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -28,9 +29,9 @@ func (g *trailing) ViewStatuses(ctx context.Context, read func(*treasury.Treasur
 	return g.View(ctx, read)
 }
 
-func (g *trailing) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
+func (g *trailing) Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error) {
 	g.catchUp()
-	return g.Group.Lookup(ctx, requester, ids)
+	return g.Group.Lookup(ctx, refs)
 }
 
 func TestAKeyIsCheckedAgainstTheStateThatAnswers(t *testing.T) {
@@ -49,7 +50,7 @@ func TestAKeyIsCheckedAgainstTheStateThatAnswers(t *testing.T) {
 // empty is a signer that has yet to get a state.
 type empty struct{ Group }
 
-func (empty) KnowsPolicy() bool { return false }
+func (empty) Keys() *access.Keys { return nil }
 
 func TestAnOperatorIsNotTakenForNoRequesterByASignerWithNoPolicy(t *testing.T) {
 	h := start(t)

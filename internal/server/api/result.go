@@ -18,6 +18,9 @@ const resultSize = 256
 func (c *call) results(answers []request.Answer, receipts bool) error {
 	room := scratch.Get()
 	defer scratch.Put(room)
+	for i := range answers {
+		answers[i].Waiting = c.discreet(answers[i].Waiting)
+	}
 	out := appendResults(append(*room, '{'), c.charter.Network, answers)
 	if receipts {
 		c.prove(answers)
@@ -25,6 +28,13 @@ func (c *call) results(answers []request.Answer, receipts bool) error {
 	}
 	*room = append(out, "}\n"...)
 	return c.succeed(*room)
+}
+
+// label has an answer name the id and the treasury that were asked for, also if nothing is recorded.
+func label(a *request.Answer, treasury uint32, id string) {
+	if a.ID = id; a.Status == request.Unknown {
+		a.Requester = request.Qualify(treasury, "")
+	}
 }
 
 // openResults returns an object with the field "results", and leaves it open.
@@ -57,6 +67,10 @@ func appendResults(out []byte, n bitcoin.Network, answers []request.Answer) []by
 func appendResult(dst []byte, n bitcoin.Network, a *request.Answer) []byte {
 	dst = request.AppendID(append(dst, `{"id":`...), a.ID)
 	dst = appendPlain(dst, `,"status":`, a.Status.String())
+	treasury, name := request.SplitRequester(a.Requester)
+	if treasury != 0 {
+		dst = strconv.AppendUint(append(dst, `,"treasury":`...), uint64(treasury), 10)
+	}
 	if a.Status != request.Unknown {
 		dst = bitcoin.AppendAddress(append(dst, `,"address":"`...), n, a.Script)
 		dst = strconv.AppendInt(append(dst, `","amount":`...), int64(a.Amount), 10)
@@ -64,7 +78,7 @@ func appendResult(dst []byte, n bitcoin.Network, a *request.Answer) []byte {
 			dst, _ = a.TxID.AppendText(append(dst, `,"txid":"`...)) // it can't fail
 			dst = strconv.AppendUint(append(dst, `","vout":`...), uint64(a.Vout), 10)
 		}
-		dst = appendPlain(dst, `,"requester":`, a.Requester)
+		dst = appendPlain(dst, `,"requester":`, name)
 		dst = strconv.AppendUint(append(dst, `,"number":`...), a.Number, 10)
 	}
 	if a.Waiting != "" {

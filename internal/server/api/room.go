@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 )
 
@@ -14,7 +15,8 @@ const (
 	readRoom       = 4096 * callWeight
 	streamRoom     = 256 * callWeight
 
-	sureShare = 4 * callWeight // a holder with less than this is never refused
+	sureShare = 4 * callWeight     // a holder with less than this is not refused,
+	sureByKey = 16384 * callWeight // until its key has this much in all its treasuries
 )
 
 var errNoRoom = &request.Error{
@@ -23,64 +25,95 @@ var errNoRoom = &request.Error{
 	RetryAfter: 100 * time.Millisecond,
 }
 
-// room bounds the calls of one kind that are in progress, and shares them among their holders: the
-// requesters and the operators.
+// room bounds the calls of one kind that are in progress, and shares them among their holders: by
+// treasury, and then by requester. Operators, and calls that span treasuries, count as one more treasury.
 //
 // Nobody may hold more than is left free. So one holder alone gets half, any number of floods
 // settle at equal shares, and there is always room for a newcomer.
 type room struct {
 	size int64
 
-	mu   sync.Mutex
-	used int64
-	held map[string]int64
+	mu         sync.Mutex
+	used       int64
+	byShare    tally[access.Share]
+	byTreasury tally[uint32]
+	byKey      tally[access.Key]
 }
 
-func (r *room) fits(holder string, weight int64) bool {
-	held := r.held[holder]
-	return held < sureShare || held+weight <= r.size-r.used-weight
+// holder is who takes room.
+type holder struct {
+	access.Share
+	key access.Key
+}
+
+// refusal is the error for a holder that finds no room.
+func (h holder) refusal() error {
+	e := *errNoRoom
+	if h.Treasury != request.All {
+		e.Field, e.Treasury = "treasury", h.Treasury
+	}
+	return &e
+}
+
+// tally holds the weights that are not zero.
+type tally[K comparable] map[K]int64
+
+func (t *tally[K]) add(k K, weight int64) {
+	if *t == nil {
+		*t = tally[K]{}
+	}
+	if sum := (*t)[k] + weight; sum == 0 {
+		delete(*t, k)
+	} else {
+		(*t)[k] = sum
+	}
+}
+
+func (r *room) fits(h holder, weight int64) bool {
+	own := r.byShare[h.Share]
+	if own < sureShare && r.byKey[h.key] < sureByKey {
+		return true
+	}
+	return access.Held(own, r.byTreasury[h.Treasury])+weight <= r.size-r.used-weight
 }
 
 // admits reports whether take would succeed now.
-func (r *room) admits(holder string, weight int64) bool {
+func (r *room) admits(h holder, weight int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.fits(holder, weight)
+	return r.fits(h, weight)
 }
 
-func (r *room) take(holder string, weight int64) bool { return r.exchange(holder, 0, weight) }
+func (r *room) take(h holder, weight int64) bool { return r.exchange(h, 0, weight) }
 
 // exchange gives back what a call has, and takes a new weight. If that doesn't fit, the call has nothing.
-func (r *room) exchange(holder string, has, weight int64) bool {
+func (r *room) exchange(h holder, has, weight int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.add(holder, -has)
-	if !r.fits(holder, weight) {
+	r.add(h, -has)
+	if !r.fits(h, weight) {
 		return false
 	}
-	r.add(holder, weight)
+	r.add(h, weight)
 	return true
 }
 
-func (r *room) release(holder string, weight int64) { r.exchange(holder, weight, 0) }
+func (r *room) release(h holder, weight int64) { r.exchange(h, weight, 0) }
 
-func (r *room) add(holder string, weight int64) {
-	if r.held == nil {
-		r.held = make(map[string]int64)
-	}
+func (r *room) add(h holder, weight int64) {
 	r.used += weight
-	if r.held[holder] += weight; r.held[holder] == 0 {
-		delete(r.held, holder)
-	}
+	r.byShare.add(h.Share, weight)
+	r.byTreasury.add(h.Treasury, weight)
+	r.byKey.add(h.key, weight)
 }
 
 // enter takes room until the call ends, or refuses the call. The holder must have proved who it is,
 // or a forger could use up its share.
-func (c *call) enter(r *room, holder string) error {
-	if !r.take(holder, c.weight()) {
-		return errNoRoom
+func (c *call) enter(r *room, h holder) error {
+	if !r.take(h, c.weight()) {
+		return h.refusal()
 	}
-	c.room, c.holder, c.taken = r, holder, c.weight()
+	c.room, c.holder, c.taken = r, h, c.weight()
 	return nil
 }
 
@@ -90,7 +123,7 @@ func (c *call) expect(results int) error {
 	has := c.taken
 	if c.taken += int64(results) * resultSize; !c.room.exchange(c.holder, has, c.taken) {
 		c.room = nil
-		return errNoRoom
+		return c.holder.refusal()
 	}
 	return nil
 }

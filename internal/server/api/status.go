@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -10,7 +11,9 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-func statusOfQuery(c *call, who reader) error { return c.lookup(who, "id", c.query["id"]) }
+func statusOfQuery(c *call, who reader) error {
+	return c.lookup(who, "id", wire.Lookup{IDs: c.query["id"]})
+}
 
 func statusOfBody(c *call, who reader) error {
 	text, err := c.body()
@@ -21,41 +24,43 @@ func statusOfBody(c *call, who reader) error {
 	if err := decode(text, &body); err != nil {
 		return err
 	}
-	return c.lookup(who, "ids", body.IDs)
+	return c.lookup(who, "ids", body)
 }
 
-func (c *call) lookup(who reader, field string, ids []string) error {
-	requester, err := c.scope(who)
+func (c *call) lookup(who reader, field string, asked wire.Lookup) error {
+	scope, err := c.scope(who)
 	if err != nil {
 		return err
 	}
-	if requester == "" {
-		return request.Errorf(request.CodeMalformed, "requester", "ids belong to a requester, so an operator must name one")
+	if scope.Requester == "" && scope.Key == nil {
+		return request.Errorf(request.CodeMalformed, "requester", "ids belong to a requester, so an operator must name one, at its treasury's path")
 	}
-	if err := checkIDs(field, ids); err != nil {
+	if err := cmp.Or(checkIDs(field, asked.IDs), c.checkTreasuries(asked)); err != nil {
 		return err
 	}
 	w, err := c.parseWish()
 	if err != nil {
 		return err
 	}
-	if err := c.expect(len(ids)); err != nil {
+	if err := c.expect(len(asked.IDs)); err != nil {
 		return err
 	}
-	records, err := c.records(requester, ids)
+	if scope.Key != nil {
+		return c.lookUpAcross(asked, w)
+	}
+	records, err := c.records(request.Refs(scope.Requester, asked.IDs...))
 	if err != nil {
 		return err
 	}
-	answers := make([]request.Answer, len(ids))
+	answers := appendAnswers(nil, records)
 	for i, r := range records {
 		if r.Ambiguous != nil && c.r.Header.Get(wire.HeaderItemErrors) != wire.WithItemErrors {
 			// Earlier clients take an error beside unknown for a lie, and go on asking after a code that they don't know.
-			return request.Errorf(request.CodeForbidden, field, "%q is ambiguous: %s", ids[i], r.Ambiguous.Message)
+			return request.Errorf(request.CodeForbidden, field, "%q is ambiguous: %s", asked.IDs[i], r.Ambiguous.Message)
 		}
-		r.ID = ids[i]
-		answers[i].Record = r
+		label(&answers[i], c.treasury, asked.IDs[i])
 	}
-	c.await(requester, answers, w)
+	c.await(answers, w, func(int) string { return scope.Requester })
 	return c.results(answers, w.receipts)
 }
 
@@ -74,10 +79,10 @@ func checkIDs(field string, ids []string) error {
 	return nil
 }
 
-func (c *call) records(requester string, ids []string) ([]request.Record, error) {
+func (c *call) records(refs []request.Ref) ([]request.Record, error) {
 	ctx, cancel := c.ordering()
 	defer cancel()
-	return c.group.Lookup(ctx, requester, ids)
+	return c.group.Lookup(ctx, refs)
 }
 
 // wish is the status that a call wants its requests to reach, how long it gives them, and whether it
@@ -109,26 +114,26 @@ const awaitAgain = 100 * time.Millisecond
 
 // await moves the answers on, until each live request has the wanted status or time is up. It
 // can't fail: the answers are already true, and an error would hide an acknowledgement.
-func (c *call) await(requester string, answers []request.Answer, w wish) {
+func (c *call) await(answers []request.Answer, w wish, requester func(answer int) string) {
 	var behind []*request.Answer
-	var ids []string
+	var refs []request.Ref
 	for i := range answers {
 		if a := &answers[i]; a.Status != request.Unknown && a.Status < w.status && !a.Conflict {
-			behind, ids = append(behind, a), append(ids, a.ID)
+			behind, refs = append(behind, a), append(refs, request.Ref{Requester: requester(i), ID: a.ID})
 		}
 	}
-	if len(ids) == 0 {
+	if len(refs) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(c.r.Context(), w.timeout)
 	defer cancel()
-	records, err := c.group.Await(ctx, requester, ids, w.status)
+	records, err := c.group.Await(ctx, refs, w.status)
 	for err != nil && sleep.For(ctx, awaitAgain) { // the signer lost its quorum or is catching up, which may pass
-		records, err = c.group.Await(ctx, requester, ids, w.status)
+		records, err = c.group.Await(ctx, refs, w.status)
 	}
 	late := err != nil
 	if late && c.r.Context().Err() == nil {
-		records, err = c.records(requester, ids) // how far they came, and why they wait
+		records, err = c.records(refs) // how far they came, and why they wait
 	}
 	if why, ok := errors.AsType[*request.Error](err); ok {
 		for _, a := range behind {

@@ -43,7 +43,7 @@ func streaming(serve func(*stream) error) func(*call) error {
 		if !s.begun {
 			return explain(err)
 		}
-		_ = c.send(appendLine(nil, wire.Failure{Error: wire.NewError(explain(err))})) // the client may be gone
+		_ = c.send(appendLine(nil, wire.Failure{Error: wire.NewError(c.discreetError(explain(err)))})) // the client may be gone
 		return nil
 	}
 }

@@ -1,7 +1,10 @@
 package api
 
 import (
+	"cmp"
+
 	"quorate/internal/base/openfiles"
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/server/api/wire"
 )
@@ -16,18 +19,14 @@ func submit(c *call) error {
 	if !wire.DecodeHex(signature[:], c.r.Header.Get(wire.HeaderSignature)) {
 		return request.Errorf(request.CodeBadSignature, wire.HeaderSignature, "the header must hold an Ed25519 signature, as 128 hex digits")
 	}
-	requester, err := c.requester(key[:])
-	if err != nil {
+	if err := c.require(func(keys *access.Keys) bool { return keys.Listed(key) }, errNotListed); err != nil {
 		return err
-	}
-	if requester == "" {
-		return errNotListed
 	}
 	w, err := c.parseWish()
 	if err != nil {
 		return err
 	}
-	batch, err := c.batch(requester, key, signature)
+	batch, err := c.batch(key, signature)
 	if err != nil {
 		return err
 	}
@@ -40,20 +39,24 @@ func submit(c *call) error {
 		return err
 	}
 	for i := range answers {
-		answers[i].ID = batch.Items[i].ID
+		label(&answers[i], batch.Items[i].Treasury, batch.Items[i].ID)
 	}
-	c.await(requester, answers, w)
+	keys := c.group.Keys()
+	c.await(answers, w, func(i int) string { // a retry's record may have a name that the requester once had
+		return cmp.Or(keys.Requester(key, batch.Items[i].Treasury), answers[i].Requester)
+	})
 	return c.results(answers, w.receipts)
 }
 
 // batch reads the body, and takes room for it. The signature comes before the parser, so that a
 // forger's cost is fixed.
-func (c *call) batch(requester string, key [32]byte, signature [64]byte) (*request.Batch, error) {
-	if !c.gate.submissions.admits(requester, c.weight()) {
-		return nil, errNoRoom
+func (c *call) batch(key [32]byte, signature [64]byte) (*request.Batch, error) {
+	keys := c.group.Keys()
+	if share, ok := keys.OnlyShare(key); ok && !c.gate.submissions.admits(holder{share, key}, c.weight()) {
+		return nil, holder{share, key}.refusal()
 	}
-	signed := request.Batch{Key: key, Signature: signature}
-	err := c.receive(requester, func(body []byte) error {
+	signed := request.Batch{Treasury: c.treasury, Key: key, Signature: signature}
+	err := c.receive(string(key[:]), func(body []byte) error {
 		signed.Body = body
 		return c.checkSigned(&signed)
 	})
@@ -61,12 +64,11 @@ func (c *call) batch(requester string, key [32]byte, signature [64]byte) (*reque
 		return nil, err
 	}
 	openfiles.Trust(c.r.Context())
-	if err := c.enter(&c.gate.submissions, requester); err != nil {
+	batch, err := request.ParseFor(c.treasury, c.charter.Network, key, signature, signed.Body)
+	if c.misworded = err != nil; c.misworded {
 		return nil, err
 	}
-	batch, err := request.Parse(c.charter.Network, key, signature, signed.Body)
-	c.misworded = err != nil
-	return batch, err
+	return batch, c.enter(&c.gate.submissions, holder{keys.ShareOf(batch), key})
 }
 
 // checkSigned fails unless the batch's key signed it for this group.

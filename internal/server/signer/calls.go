@@ -2,9 +2,9 @@ package signer
 
 import (
 	"context"
-	"crypto/ed25519"
 	"time"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -60,34 +60,22 @@ func askBy[T any](ctx context.Context, s *Signer, post func(event), start func(l
 	}
 }
 
-// Requester returns the name that the policy gives a key. That policy may trail the group's, but not any
-// answer that this signer has given. It lists nobody while a signer that began empty catches up.
-func (s *Signer) Requester(key ed25519.PublicKey) (string, bool) {
-	if policy := s.policy.Load(); policy != nil {
-		return policy.Requester(key)
-	}
-	return "", false
-}
-
-// KnowsPolicy is false while [Signer.Requester] lists nobody for want of a state.
-func (s *Signer) KnowsPolicy() bool { return s.policy.Load() != nil }
-
-// RulesVersion returns how many changes of the rules this signer knows of.
-func (s *Signer) RulesVersion() uint64 { return s.version.Load() }
+// Keys returns who the policies list. That may trail the group, but not any answer that this signer has
+// given. It is nil while a signer that began empty catches up.
+func (s *Signer) Keys() *access.Keys { return s.keys.Load() }
 
 // publishPolicy comes before anything that was read from the state leaves the loop.
 func (l *loop) publishPolicy() {
 	l.beganEmpty = l.beganEmpty && l.replica.OrderedState(time.Now()) == nil
-	if t := l.replica.Treasury(); t != nil && !l.beganEmpty {
-		l.policy.Store(t.Policy())
-		l.version.Store(t.RulesVersion())
+	if keys := l.replica.Keys(); keys != nil && !l.beganEmpty {
+		l.keys.Store(keys)
 	}
 }
 
 // Submit orders a batch whose signature the caller has checked. It returns an answer for each item
 // once a quorum has stored and derived them. After an error the outcome is unknown.
 func (s *Signer) Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error) {
-	return askInTurn(ctx, s, string(b.Key[:]), func(l *loop, now time.Time, answer func([]request.Answer, error)) {
+	return askInTurn(ctx, s, s.Keys().ShareOf(b).Requester, func(l *loop, now time.Time, answer func([]request.Answer, error)) {
 		l.outages.begin(now)
 		l.replica.Submit(now, b, func(answers []request.Answer, err error) {
 			l.outages.end(time.Now(), err == nil)
@@ -121,19 +109,19 @@ func (s *Signer) ViewStatuses(ctx context.Context, read func(*treasury.Treasury)
 	return err
 }
 
-// Lookup returns the records of a requester's ids, never older than any signer has shown before.
-func (s *Signer) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
-	return askInTurn(ctx, s, requester, func(l *loop, now time.Time, answer func([]request.Record, error)) {
-		l.replica.Lookup(now, requester, ids, answer)
+// Lookup returns the records of one or more requests, never older than any signer has shown before.
+func (s *Signer) Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error) {
+	return askInTurn(ctx, s, refs[0].Requester, func(l *loop, now time.Time, answer func([]request.Record, error)) {
+		l.replica.Lookup(now, refs, answer)
 	})
 }
 
-// Await returns the records of ids once each has reached want, or is refused. The caller must have
+// Await returns the records of one or more requests once each has reached want, or is refused. The caller must have
 // learnt from Submit or Lookup, at this signer, that they exist.
-func (s *Signer) Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error) {
+func (s *Signer) Await(ctx context.Context, refs []request.Ref, want request.Status) ([]request.Record, error) {
 	cancel := func() {} // only the loop touches it
-	records, err := askInTurn(ctx, s, requester, func(l *loop, now time.Time, answer func([]request.Record, error)) {
-		cancel = l.replica.Await(now, requester, ids, want, answer)
+	records, err := askInTurn(ctx, s, refs[0].Requester, func(l *loop, now time.Time, answer func([]request.Record, error)) {
+		cancel = l.replica.Await(now, refs, want, answer)
 	})
 	if ctx.Err() != nil {
 		s.inbox.post(func(*loop, time.Time) { cancel() })

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"testing"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/order"
 	"quorate/internal/server/signer"
 	"quorate/internal/server/signer/signertest"
@@ -13,8 +14,7 @@ import (
 func TestASignerWithAnEmptyDiskListsNoKeyUntilItIsLevel(t *testing.T) {
 	g := signertest.Start(t)
 	listed := func(i int) bool {
-		_, ok := g.Signer(i).Requester(g.Requester.Public().(ed25519.PublicKey))
-		return ok
+		return g.Signer(i).Keys().Listed(access.Key(g.Requester.Public().(ed25519.PublicKey)))
 	}
 	for i := range signertest.Size {
 		check(t, g.Signer(i).Stop())

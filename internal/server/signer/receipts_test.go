@@ -31,7 +31,7 @@ func payMany(t *testing.T, g *signertest.Group, n int) []request.Record {
 	g.Await("all have ordered the payments", order.Everyone(signertest.Size), func(h signer.Health) bool {
 		return h.Summary.Totals.Confirmed == uint64(n)
 	})
-	records, err := g.Signer(0).Lookup(g.Context(), "exchange", ids)
+	records, err := g.Signer(0).Lookup(g.Context(), request.Refs("exchange", ids...))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -17,6 +17,7 @@ import (
 	"syscall"
 
 	"quorate/internal/base/store"
+	"quorate/internal/core/access"
 	"quorate/internal/core/group"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/notary"
@@ -58,8 +59,7 @@ type Signer struct {
 
 	parser    atomic.Pointer[replica.Parser] // for the folder's era
 	upgrade   atomic.Pointer[upgrade]        // nil once the signer is past the cut
-	policy    atomic.Pointer[charter.Policy]
-	version   atomic.Uint64 // of the rules
+	keys      atomic.Pointer[access.Keys]
 	farBehind atomic.Bool
 	silent    atomic.Uint32
 	outage    atomic.Pointer[Outage]

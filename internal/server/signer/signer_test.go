@@ -36,7 +36,7 @@ func check(t *testing.T, err error) {
 func lookUp(t *testing.T, g *signertest.Group, i int, id string) request.Record {
 	t.Helper()
 	for ctx := g.Context(); ; {
-		records, err := g.Signer(i).Lookup(ctx, chartertest.RequesterName, []string{id})
+		records, err := g.Signer(i).Lookup(ctx, request.Refs(chartertest.RequesterName, id))
 		if err == nil {
 			return records[0]
 		}
@@ -64,7 +64,7 @@ func TestAGroupRestartsFromItsDisks(t *testing.T) {
 	for i := range signertest.Size {
 		check(t, g.Signer(i).Stop())
 	}
-	_, err := g.Signer(0).Lookup(g.Context(), chartertest.RequesterName, []string{"first"})
+	_, err := g.Signer(0).Lookup(g.Context(), request.Refs(chartertest.RequesterName, "first"))
 	if h := g.Signer(0).Health(); !hasCode(err, request.CodeUnavailable) || h.Ready || h.Phase != "stopped" {
 		t.Errorf("a stopped signer answers %v, and is %+v", err, h)
 	}
@@ -115,7 +115,7 @@ func TestALedgerRestoredFromAnOldCopyHaltsTheSigners(t *testing.T) {
 	for _, when := range []string{"as they run", "after a restart"} {
 		g.Await("they halt "+when, everyone, stalled(replica.Halted, "restored from a backup"))
 		for i := range signertest.Size {
-			records, err := g.Signer(i).Lookup(g.Context(), chartertest.RequesterName, []string{"undone"})
+			records, err := g.Signer(i).Lookup(g.Context(), request.Refs(chartertest.RequesterName, "undone"))
 			if !hasCode(err, request.CodeHalted) {
 				t.Errorf("%s, signer %d answers %+v, %v", when, i, records, err)
 			}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
@@ -45,11 +46,11 @@ type page[T any] struct {
 	cursor uint64
 }
 
-// Follow calls each with the events after a cursor, as they happen, and with none ten times a
+// Follow calls each with a scope's events after a cursor, as they happen, and with none ten times a
 // second for as long as the signer is in step with its group.
-func (s *Signer) Follow(ctx context.Context, after uint64, f treasury.Filter, each func([]treasury.Event, uint64) error) error {
+func (s *Signer) Follow(ctx context.Context, after uint64, f treasury.Filter, scope access.Scope, each func([]treasury.Event, uint64) error) error {
 	read := func(r *replica.Replica, after uint64) ([]treasury.Event, uint64, bool, error) {
-		return r.Events(after, f)
+		return r.Events(after, f, scope)
 	}
 	return (&stream[treasury.Event]{read: read, cursor: after}).run(ctx, s, func(events []treasury.Event, cursor uint64, _ bool) error {
 		return each(events, cursor)
@@ -57,11 +58,11 @@ func (s *Signer) Follow(ctx context.Context, after uint64, f treasury.Filter, ea
 }
 
 // Confirmations is like Follow for the entries of the ledger after a position. It calls each with a
-// requester's payments in one entry, and their proofs, as soon as that is safe. The requester "" is any.
+// scope's payments in one entry, and their proofs, as soon as that is safe.
 // Its last argument says that the next call follows at once, unless the stream ends.
-func (s *Signer) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record, bool) error) error {
+func (s *Signer) Confirmations(ctx context.Context, after uint64, scope access.Scope, each func(uint64, []request.Record, bool) error) error {
 	read := func(r *replica.Replica, after uint64) ([]request.Record, uint64, bool, error) {
-		return r.Confirmations(after, requester)
+		return r.Confirmations(after, scope)
 	}
 	return (&stream[request.Record]{read: read, cursor: after}).run(ctx, s, func(records []request.Record, position uint64, more bool) error {
 		return each(position, records, more)

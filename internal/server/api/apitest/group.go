@@ -4,7 +4,6 @@ package apitest
 
 import (
 	"context"
-	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -12,6 +11,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/access"
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -29,6 +29,7 @@ type Group struct {
 
 	mu        sync.Mutex
 	treasury  *treasury.Treasury
+	keys      *access.Keys
 	epoch     uint64
 	changed   chan struct{} // closed and replaced at each change
 	held      bool
@@ -55,7 +56,9 @@ func limit(c *charter.Charter) { c.Policy.MaxAmount = MaxAmount }
 
 // serve goes on from a treasury that has confirmed no request.
 func serve(secrets *chartertest.Group, t *treasury.Treasury) *Group {
-	g := &Group{Secrets: secrets, treasury: t, epoch: t.Summary().Epoch, changed: make(chan struct{}), summaries: map[uint64]treasury.Summary{}}
+	keys, err := access.Load(t)
+	must(err)
+	g := &Group{Secrets: secrets, treasury: t, keys: keys, epoch: t.Summary().Epoch, changed: make(chan struct{}), summaries: map[uint64]treasury.Summary{}}
 	g.Forget()
 	g.apply(treasury.Payload{})
 	return g
@@ -90,6 +93,7 @@ func (g *Group) apply(own treasury.Payload, reports ...treasury.Report) (answers
 		recorded := g.treasury.Requests()
 		out, err := g.treasury.Apply(g.epoch, in)
 		must(err)
+		must(g.keys.Follow(g.treasury, &out))
 		g.proveOutcomes(recorded, in[0].Payload.Batches)
 		g.summaries[g.epoch] = g.treasury.Summary()
 		answers, reports = append(answers, out.Answers...), nil
@@ -169,22 +173,8 @@ func (g *Group) Totals() treasury.Totals {
 // Charter returns the charter.
 func (g *Group) Charter() *charter.Charter { return g.Secrets.Charter }
 
-// Requester names a key by the policy in force.
-func (g *Group) Requester(key ed25519.PublicKey) (string, bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.treasury.Rules().Policy.Requester(key)
-}
-
-// KnowsPolicy is always true.
-func (g *Group) KnowsPolicy() bool { return true }
-
-// RulesVersion returns how many changes have taken effect.
-func (g *Group) RulesVersion() uint64 {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.treasury.RulesVersion()
-}
+// Keys indexes the policies in force.
+func (g *Group) Keys() *access.Keys { return g.keys }
 
 // Submit orders a batch. Its confirmations race with the answer, as real ones can.
 func (g *Group) Submit(_ context.Context, b *request.Batch) ([]request.Answer, error) {
@@ -240,8 +230,8 @@ func (g *Group) SummaryAt(_ context.Context, epoch uint64) (treasury.Summary, er
 }
 
 // Lookup reads records.
-func (g *Group) Lookup(ctx context.Context, requester string, ids []string) ([]request.Record, error) {
-	records, err := g.Await(ctx, requester, ids, request.Unknown)
+func (g *Group) Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error) {
+	records, err := g.Await(ctx, refs, request.Unknown)
 	for i, r := range records {
 		if r.Status == request.Committed {
 			records[i].Waiting = "its transaction is being signed"
@@ -251,12 +241,12 @@ func (g *Group) Lookup(ctx context.Context, requester string, ids []string) ([]r
 }
 
 // Await reads records once all have the wanted status.
-func (g *Group) Await(ctx context.Context, requester string, ids []string, want request.Status) ([]request.Record, error) {
+func (g *Group) Await(ctx context.Context, refs []request.Ref, want request.Status) ([]request.Record, error) {
 	for {
 		g.mu.Lock()
 		var records []request.Record
-		for _, id := range ids {
-			r, err := g.treasury.Lookup(requester, id)
+		for _, ref := range refs {
+			r, err := g.treasury.Lookup(ref.Requester, ref.ID)
 			must(err)
 			g.attach(&r)
 			records = append(records, r)
@@ -275,10 +265,11 @@ func (g *Group) Await(ctx context.Context, requester string, ids []string, want 
 }
 
 // Follow streams events, with a heartbeat.
-func (g *Group) Follow(ctx context.Context, after uint64, f treasury.Filter, each func([]treasury.Event, uint64) error) error {
+func (g *Group) Follow(ctx context.Context, after uint64, f treasury.Filter, s access.Scope, each func([]treasury.Event, uint64) error) error {
 	for ctx.Err() == nil {
 		g.mu.Lock()
 		events, next, err := g.treasury.Events(after, g.treasury.Cursor(), f, perEntry)
+		events = slices.DeleteFunc(events, func(e treasury.Event) bool { return !s.ShowsEvent(g.keys, &e) })
 		if after < g.expired {
 			err = request.Errorf(request.CodeCursorExpired, "after", "those events are no longer kept")
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/base/sleep"
+	"quorate/internal/core/access"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter/chartertest"
@@ -64,18 +65,19 @@ func (g *Instant) confirm(records []request.Record) {
 }
 
 // Lookup reads recent records.
-func (g *Instant) Lookup(_ context.Context, _ string, ids []string) ([]request.Record, error) {
+func (g *Instant) Lookup(_ context.Context, refs []request.Ref) ([]request.Record, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	records := make([]request.Record, len(ids))
-	for i, id := range ids {
+	records := make([]request.Record, len(refs))
+	for i, ref := range refs {
+		id := ref.ID
 		records[i] = *cmp.Or(g.recent[id], g.older[id], &request.Record{ID: id})
 	}
 	return records, nil
 }
 
 // Confirmations streams from the present, whatever position is asked for.
-func (g *Instant) Confirmations(ctx context.Context, _ uint64, _ string, each func(uint64, []request.Record, bool) error) error {
+func (g *Instant) Confirmations(ctx context.Context, _ uint64, _ access.Scope, each func(uint64, []request.Record, bool) error) error {
 	g.mu.Lock()
 	after := g.position
 	g.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter/chartertest"
@@ -141,9 +142,9 @@ func (g *Group) attach(r *request.Record) {
 	}
 }
 
-// Confirmations streams a requester's payments, with a heartbeat.
-func (g *Group) Confirmations(ctx context.Context, after uint64, requester string, each func(uint64, []request.Record, bool) error) error {
-	foreign := func(r request.Record) bool { return requester != "" && r.Requester != requester }
+// Confirmations streams a scope's payments, with a heartbeat.
+func (g *Group) Confirmations(ctx context.Context, after uint64, s access.Scope, each func(uint64, []request.Record, bool) error) error {
+	foreign := func(r request.Record) bool { return !s.Shows(g.keys, r.Requester) }
 	for ctx.Err() == nil {
 		g.mu.Lock()
 		expired, present, changed := after < g.proofs.oldest, g.treasury.Position(), g.changed

@@ -1,0 +1,135 @@
+// Package access says which key may act in which treasury of a group, without a visit to the signer's loop.
+//
+// [Keys] mirrors the policies that the plan has in force. A [Scope] is what one reader may see, and a [Share] is
+// whose room a call takes. Nothing that signers must agree on rests on this package: the plan checks every key again.
+package access
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"quorate/internal/base/invariant"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+)
+
+// Key is a requester's Ed25519 public key.
+type Key = [32]byte
+
+// Keys indexes the treasuries' policies by key. The zero value has no treasuries. It is safe for concurrent use,
+// and a nil Keys reads as an empty one.
+type Keys struct {
+	mu         sync.RWMutex
+	listings   map[Key][]Listing // by ascending treasury; none is empty
+	treasuries []entry
+}
+
+// Listing is a key's place in one treasury's policy.
+type Listing struct {
+	Treasury  uint32
+	Requester string // qualified
+}
+
+type entry struct {
+	version uint64
+	keys    []Key
+}
+
+func search(listings []Listing, treasury uint32) (int, bool) {
+	return slices.BinarySearchFunc(listings, treasury, func(l Listing, n uint32) int { return cmp.Compare(l.Treasury, n) })
+}
+
+func requesterIn(listings []Listing, treasury uint32) string {
+	if i, found := search(listings, treasury); found {
+		return listings[i].Requester
+	}
+	return ""
+}
+
+// Set takes the rules that a treasury has now. A new treasury must have the next number.
+func (k *Keys) Set(treasury uint32, version uint64, policy *charter.Policy) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.listings == nil {
+		k.listings = map[Key][]Listing{}
+	}
+	invariant.Assert(int(treasury) <= len(k.treasuries), "treasuries are numbered without gaps")
+	if int(treasury) == len(k.treasuries) {
+		k.treasuries = append(k.treasuries, entry{})
+	}
+	now := entry{version: version, keys: make([]Key, len(policy.Requesters))}
+	for i, r := range policy.Requesters {
+		now.keys[i] = Key(r.Key)
+		k.list(Key(r.Key), Listing{treasury, request.Qualify(treasury, r.Name)})
+	}
+	for _, key := range k.treasuries[treasury].keys {
+		if !slices.Contains(now.keys, key) {
+			k.unlist(key, treasury)
+		}
+	}
+	k.treasuries[treasury] = now
+}
+
+func (k *Keys) list(key Key, l Listing) {
+	if i, found := search(k.listings[key], l.Treasury); found {
+		k.listings[key][i] = l
+	} else {
+		k.listings[key] = slices.Insert(k.listings[key], i, l)
+	}
+}
+
+func (k *Keys) unlist(key Key, treasury uint32) {
+	i, found := search(k.listings[key], treasury)
+	invariant.Assert(found, "a treasury's keys have its listing")
+	if k.listings[key] = slices.Delete(k.listings[key], i, i+1); len(k.listings[key]) == 0 {
+		delete(k.listings, key)
+	}
+}
+
+// read calls use under the lock, unless k is nil.
+func (k *Keys) read(use func()) {
+	if k != nil {
+		k.mu.RLock()
+		defer k.mu.RUnlock()
+		use()
+	}
+}
+
+// Treasuries returns how many the group has.
+func (k *Keys) Treasuries() (n uint32) {
+	k.read(func() { n = uint32(len(k.treasuries)) })
+	return n
+}
+
+// RulesVersion returns the version of a treasury's rules, or 0 if there is no such treasury.
+func (k *Keys) RulesVersion(treasury uint32) (version uint64) {
+	k.read(func() {
+		if int(treasury) < len(k.treasuries) {
+			version = k.treasuries[treasury].version
+		}
+	})
+	return version
+}
+
+// Requester returns the qualified name that a treasury's policy gives a key, or "".
+func (k *Keys) Requester(key Key, treasury uint32) (requester string) {
+	k.read(func() { requester = requesterIn(k.listings[key], treasury) })
+	return requester
+}
+
+// Listed reports whether any treasury lists the key.
+func (k *Keys) Listed(key Key) (listed bool) {
+	k.read(func() { listed = k.listings[key] != nil })
+	return listed
+}
+
+// Listings returns up to limit of a key's listings, from a treasury on.
+func (k *Keys) Listings(key Key, from uint32, limit int) (page []Listing) {
+	k.read(func() {
+		all := k.listings[key]
+		i, _ := search(all, from)
+		page = slices.Clone(all[i:min(i+limit, len(all))])
+	})
+	return page
+}

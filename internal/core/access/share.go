@@ -1,0 +1,63 @@
+package access
+
+import "quorate/internal/core/request"
+
+// Share says whose part of a queue a call takes. Queues are shared by treasury, and then by requester.
+//
+// A signed batch can't be split. One that has most of its withdrawals in one treasury takes that treasury's
+// share. Any other takes its key's share of [request.All], so a flood in one treasury doesn't hold it up.
+type Share struct {
+	Treasury  uint32
+	Requester string // qualified; under [request.All], the key
+}
+
+// Spanning returns the share of a key's calls that span treasuries.
+func Spanning(key Key) Share { return Share{request.All, string(key[:])} }
+
+// OnlyShare returns the share of all a key's batches, if just one treasury lists it.
+func (k *Keys) OnlyShare(key Key) (s Share, ok bool) {
+	k.read(func() {
+		if listings := k.listings[key]; len(listings) == 1 {
+			s, ok = Share(listings[0]), true
+		}
+	})
+	return s, ok
+}
+
+// ShareOf returns a batch's share. That is never one of a treasury that doesn't list its key.
+func (k *Keys) ShareOf(b *request.Batch) Share {
+	if s, ok := k.OnlyShare(b.Key); ok {
+		return s
+	}
+	if treasury, ok := majority(b.Items); ok {
+		if requester := k.Requester(b.Key, treasury); requester != "" {
+			return Share{treasury, requester}
+		}
+	}
+	return Spanning(b.Key)
+}
+
+// majority finds the treasury of more than half the items, by Boyer and Moore's vote.
+func majority(items []request.Withdrawal) (treasury uint32, ok bool) {
+	lead, count := 0, 0
+	for i := range items {
+		if lead == 0 {
+			treasury = items[i].Treasury
+		}
+		if lead--; items[i].Treasury == treasury {
+			lead += 2
+		}
+	}
+	for i := range items {
+		if items[i].Treasury == treasury {
+			count++
+		}
+	}
+	return treasury, 2*count > len(items)
+}
+
+// Held returns what counts against a requester that holds own of a queue, where its whole treasury holds more.
+//
+// Nobody may hold more than is left free. A quarter of the rest of the treasury's part counts too, so however many
+// of its requesters flood, a treasury leaves a fifth of a queue free, and some room for its other requesters.
+func Held[T int | int64](own, treasury T) T { return own + (treasury-own)/4 }
