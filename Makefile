@@ -29,7 +29,7 @@ go_test = $(if $2,GOFLAGS='$(GOFLAGS) -trimpath' $3 go test -vet=off $1 $2)
 # test leaves out the tests that this file lists, and test-long runs just those.
 LONG = '$(shell sed -e '/^\#/d' -e '/^$$/d' -e 's,/,$$/^,g' -e 's/.*/^&$$/' test/long.txt | paste -sd '|' -)'
 
-.PHONY: build demo test test-long test-race test-portable test-python test-s3 test-release models lint release clean
+.PHONY: build demo test test-long test-bitcoin test-race test-portable test-python test-s3 test-release models lint release clean
 
 build:
 	$(GO_BUILD) -o bin/quorate ./cmd/quorate
@@ -42,10 +42,15 @@ test: WHICH = -skip $(LONG)
 test-long: WHICH = -run $(LONG)
 test test-long:
 	@$(call go_test,$(WHICH),$(filter-out $(CLUSTERS),$(PACKAGES)),GOGC=400)
-	@$(call go_test,-count=1 $(WHICH),$(filter $(CLUSTERS),$(PACKAGES)))
+	@$(call go_test,-count=1 $(WHICH),$(filter-out $(BITCOIN),$(filter $(CLUSTERS),$(PACKAGES))))
+
+# Real signers on real btcd nodes. The tests mostly wait, so more run at once than there are cores.
+BITCOIN := quorate/test/bitcoin
+test-bitcoin:
+	@$(call go_test,-count=1 -parallel 4,$(BITCOIN))
 
 # The packages that start goroutines. The host's tests build the program, which GOFLAGS reaches too.
-RACY := ./client/... $(addprefix ./internal/,$(addsuffix /...,server base/store base/openfiles chain/remote))
+RACY := ./client/... $(addprefix ./internal/,$(addsuffix /...,server base/store base/openfiles chain/remote chain/btc))
 
 # The detector makes the tests of client and store ten times as slow, and on two cores each gets one.
 test-race:

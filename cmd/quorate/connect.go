@@ -26,6 +26,7 @@ const signerKeyFile = "signer.key"
 // treasuryFlags are the flags of every command that reads one treasury of a directory.
 type treasuryFlags struct {
 	dir, directory, treasury string
+	node                     string
 	json                     bool
 }
 
@@ -34,6 +35,7 @@ func (f *treasuryFlags) bind(cmd *cobra.Command) {
 	flags.StringVar(&f.dir, "dir", ".", "`folder` with "+directory.FileName+", and the key if one is needed")
 	flags.StringVar(&f.directory, "directory", "", "directory `file`, if it is not in the folder")
 	flags.StringVar(&f.treasury, "treasury", "", "`name` or address of the treasury, if the directory lists several")
+	flags.StringVar(&f.node, "node", "", "`file` whose [bitcoin] table names your Bitcoin node, if one is needed (default: the folder's signer.toml)")
 	flags.BoolVar(&f.json, "json", false, "print JSON")
 }
 
@@ -74,7 +76,12 @@ func (f *treasuryFlags) openLedger() (ledger.Node, *charter.Charter, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return chain.Open(t.Ledger), t.Charter, nil
+	own, err := f.bitcoinNode(t.Charter)
+	if err != nil {
+		return nil, nil, err
+	}
+	node, err := chain.ForCommand(t, own)
+	return node, t.Charter, err
 }
 
 // clientFlags are the flags of every command that talks to a running group.

@@ -2,34 +2,60 @@ package main
 
 import (
 	"cmp"
+	"path/filepath"
 
 	"quorate/internal/chain"
+	"quorate/internal/chain/btc/rpc"
 	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
+	"quorate/internal/server/config"
 )
 
-// ledgerNodes has a client of the ledger node of each treasury in a directory.
+// ledgerNodes has a client of the ledger node of each treasury in a directory that is on one back end.
 type ledgerNodes struct {
 	own    ledger.Node
 	others map[string]ledger.Node // by script
 }
 
-func (f *treasuryFlags) openLedgers() (ledgerNodes, error) {
+// bitcoinNode returns the caller's own node, if the charter needs one.
+func (f *treasuryFlags) bitcoinNode(c *charter.Charter) (rpc.Endpoint, error) {
+	if !c.OnBitcoin() {
+		return rpc.Endpoint{}, nil
+	}
+	path := cmp.Or(f.node, filepath.Join(f.dir, "signer.toml"))
+	if !exists(path) {
+		return rpc.Endpoint{}, usageError("%s does not exist: with --node, name a file whose [bitcoin] table names your own node", path)
+	}
+	return config.LoadBitcoin(path)
+}
+
+// openLedgers also covers charters that the directory may lack.
+func (f *treasuryFlags) openLedgers(unlisted ...*charter.Charter) (ledgerNodes, error) {
 	all, own, err := f.loadDirectory()
 	if err != nil {
 		return ledgerNodes{}, err
 	}
-	return ledgersOf(all, own), nil
+	node, err := f.bitcoinNode(own.Charter)
+	if err != nil {
+		return ledgerNodes{}, err
+	}
+	return ledgersOf(all, own, node, unlisted...)
 }
 
-func ledgersOf(all *directory.Directory, own *directory.Treasury) ledgerNodes {
-	nodes := ledgerNodes{chain.Open(own.Ledger), map[string]ledger.Node{}}
-	for _, t := range all.Treasuries {
-		if t != own {
-			nodes.others[string(t.Charter.Wallet().Script())] = chain.Open(t.Ledger)
+func ledgersOf(all *directory.Directory, own *directory.Treasury, node rpc.Endpoint, unlisted ...*charter.Charter) (ledgerNodes, error) {
+	var others []*directory.Treasury
+	for _, c := range unlisted {
+		others = append(others, &directory.Treasury{Charter: c, Ledger: own.Ledger})
+	}
+	first, err := chain.ForCommand(own, node)
+	nodes := ledgerNodes{first, map[string]ledger.Node{}}
+	for _, t := range append(others, all.Treasuries...) {
+		if err == nil && t != own && t.Charter.OnBitcoin() == own.Charter.OnBitcoin() {
+			nodes.others[string(t.Charter.Wallet().Script())], err = chain.ForCommand(t, node)
 		}
 	}
-	return nodes
+	return nodes, err // none has connected yet
 }
 
 // of returns the node of a script. For one that the directory lacks, that is the treasury's own.

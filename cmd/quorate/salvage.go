@@ -176,7 +176,10 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 		for _, name := range f.requesters {
 			disk.AddRequester(name)
 		}
-		nodes := ledgersOf(c.Directory, seat.Treasury)
+		nodes, err := ledgersOf(c.Directory, seat.Treasury, seat.Bitcoin)
+		if err != nil {
+			return err
+		}
 		defer nodes.close()
 		show, finish := newProgress("transactions read", -1)
 		paid, err := salvage.ReadPayments(ctx, nodes.own, seat.Charter, f.foreign, show)

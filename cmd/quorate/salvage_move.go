@@ -11,7 +11,6 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/infile"
-	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -59,12 +58,15 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	if err != nil {
 		return err
 	}
-	node := chain.Open(seat.Ledger)
-	defer node.Close()
-	if err := host.CheckAddress(ctx, node, successor); err != nil {
+	nodes, err := ledgersOf(c.Directory, seat.Treasury, seat.Bitcoin, successor)
+	if err != nil {
 		return err
 	}
-	coins := node.Watch(seat.Charter.Wallet().Script())
+	defer nodes.close()
+	if err := host.CheckAddress(ctx, nodes.of(successor.Wallet().Script()), successor); err != nil {
+		return err
+	}
+	coins := nodes.own.Watch(seat.Charter.Wallet().Script())
 	if err := readOrChoose(ctx, move, path, coins); err != nil {
 		return err
 	}

@@ -100,7 +100,7 @@ operators, and see that their signers run, before you vote.`,
 			if err := succession.Check(ctx, s, successor, progress); err != nil {
 				return err
 			}
-			nodes, err := s.openLedgers()
+			nodes, err := s.openLedgers(successor)
 			if err != nil {
 				return err
 			}

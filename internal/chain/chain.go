@@ -1,5 +1,5 @@
 // Package chain is where signers and commands get a [ledger.Node], and so the one place that chooses a back end.
-// The packages below it are the simulated ledger.
+// Package btc is Bitcoin, and the other packages below it are the simulated ledger.
 package chain
 
 import (

@@ -102,7 +102,7 @@ func (f *Follower) Lost(cause error) {
 	switch {
 	case errors.Is(cause, ledger.ErrForked):
 		f.haltForked(cause)
-	case errors.Is(cause, ledger.ErrBehind):
+	case errors.Is(cause, ledger.ErrBehind), errors.Is(cause, ledger.ErrUnfit):
 		f.behind = cause
 	}
 	f.close()

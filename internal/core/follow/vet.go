@@ -33,7 +33,7 @@ type vetter struct {
 	suspicious    time.Time               // since when some spend has been unknown without a break
 	cleared       bool                    // some stream was vetted
 	unreached     time.Time               // since when a stream has been wanted, and none has been of use
-	behind        error                   // why not, if the node lags
+	behind        error                   // why not, if the node lags or is unfit
 
 	awaited  ledger.Point // an applied point that the feed has yet to pass
 	compared uint64       // the last position that it did
@@ -75,7 +75,7 @@ func (f *Follower) HaltOn(id bitcoin.TxID) {
 }
 
 func (f *Follower) haltForked(err error) {
-	f.halt(fmt.Sprintf("%v: it was restored from a backup, or is not the group's, so confirmed payments may be undone", err))
+	f.halt(fmt.Sprintf("%v: it was reorganised or restored from a backup, or is not the group's, so confirmed payments may be undone", err))
 }
 
 // compare checks an entry that the signer read against what the order applied. Hashes are cumulative,

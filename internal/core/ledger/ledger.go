@@ -2,7 +2,7 @@
 // a [Ledger] is the chain as one group sees it there.
 //
 // The interfaces are shaped after Bitcoin, where each operator has a node that may lag, evict or reorganise.
-// Package chain opens a node. The only back end so far is the simulated ledger.
+// Package chain opens a node, of the simulated ledger or of Bitcoin.
 package ledger
 
 import (
@@ -74,7 +74,7 @@ type Ledger interface {
 }
 
 // Entry is one step of a group's feed of confirmed events. It is durable before it is shown,
-// and the same at all nodes for ever. It holds 1 to [MaxEntryEvents] events, so a block gives any number of entries.
+// and the same at all nodes for ever. It holds up to [MaxEntryEvents] events, so a block gives any number of entries.
 type Entry struct {
 	// Position counts 1, 2, 3... without gaps, over all the watched scripts.
 	Position uint64

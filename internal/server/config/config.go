@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"quorate/internal/base/tomlfile"
+	"quorate/internal/chain/btc/rpc"
 	"quorate/internal/identity/directory"
 )
 
@@ -39,11 +40,12 @@ type File struct {
 	// VectorSigning makes a signature cost about a sixth as much, on processors with AVX-512 IFMA. It
 	// is off by default because nobody outside the project has audited its arithmetic. Turn it on when
 	// signing limits the group, at fewer operators than can spend. See journal/vector-signing.md.
-	VectorSigning bool    `toml:"vector_signing,omitempty"`
-	Peer          Peer    `toml:"peer"`
-	API           API     `toml:"api"`
-	Admin         Admin   `toml:"admin,omitempty"`
-	Groups        []Group `toml:"group,omitempty"`
+	VectorSigning bool         `toml:"vector_signing,omitempty"`
+	Peer          Peer         `toml:"peer"`
+	API           API          `toml:"api"`
+	Admin         Admin        `toml:"admin,omitempty"`
+	Bitcoin       rpc.Endpoint `toml:"bitcoin,omitempty"`
+	Groups        []Group      `toml:"group,omitempty"`
 }
 
 // Peer is the listener for other signers. Its links always use mutual TLS.
@@ -116,7 +118,8 @@ type Seat struct {
 	*directory.Treasury
 	Endpoints []string // what to dial, by member
 	KeyFile   string
-	Handover  string // the predecessor's handover file; only founding needs it, and no setting names it
+	Bitcoin   rpc.Endpoint // the operator's own node, if the charter is for Bitcoin
+	Handover  string       // the predecessor's handover file; only founding needs it, and no setting names it
 	// OtherGroupEnded is the operator's word to a founding that whatever used the address before is stopped for good.
 	OtherGroupEnded bool
 

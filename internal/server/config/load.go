@@ -41,6 +41,7 @@ func Load(path, data string) (*Config, error) {
 	l.process(raw)
 	l.listeners(raw)
 	l.groups(raw)
+	l.bitcoin(raw)
 	if len(l.problems) > 0 {
 		return nil, errors.Join(l.problems...)
 	}

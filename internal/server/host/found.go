@@ -56,7 +56,10 @@ func found(ctx context.Context, folder string, seat config.Seat, log *slog.Logge
 		defer func() { _ = file.Close() }()
 		handover = file
 	}
-	client := chain.Open(seat.Ledger)
+	client, err := chain.ForCommand(seat.Treasury, seat.Bitcoin)
+	if err != nil {
+		return err
+	}
 	defer client.Close()
 	pool, position := client.Watch(seat.Charter.Wallet().Script()), seat.Charter.Opening.Position
 	if position > 0 {
@@ -77,7 +80,7 @@ func found(ctx context.Context, folder string, seat config.Seat, log *slog.Logge
 	}
 	due := every(progressInterval)
 	importing.Lock()
-	err := signer.Found(ctx, folder, seat.Charter, signer.Founding{
+	err = signer.Found(ctx, folder, seat.Charter, signer.Founding{
 		Ledger: pool, Handover: handover, Facts: store.Changes{factMoves: encodeMoves(seat.Moves())},
 		Progress: func(coins uint64) {
 			if due() {
@@ -122,7 +125,7 @@ func checkUnspent(ctx context.Context, l ledger.Ledger, position uint64, log *sl
 		switch {
 		case errors.Is(err, none):
 			return nil
-		case errors.Is(err, ErrUnderWay):
+		case errors.Is(err, ErrUnderWay), errors.Is(err, ledger.ErrUnfit):
 			return err
 		case due():
 			log.Info("waiting for the ledger", "error", err)

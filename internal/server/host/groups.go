@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/core/ledger"
 	"quorate/internal/identity/keys"
 	"quorate/internal/server/config"
 	"quorate/internal/server/signer"
@@ -23,8 +24,17 @@ type group struct {
 	keys   *keys.Signer
 	signer *signer.Signer // nil if the group has failed, or is being founded
 	err    error          // why it is nil
+	node   ledger.Node
 
 	founding *founding
+}
+
+// stop stops the signer, and lets go of its index of Bitcoin if it has one.
+func (g group) stop() error {
+	if g.seat.Charter.OnBitcoin() {
+		defer g.node.Close()
+	}
+	return g.signer.Stop()
 }
 
 func (h *host) unlock(c *config.Config, seats []config.Seat) ([]group, error) {
@@ -46,7 +56,13 @@ func (h *host) start(groups []group, found bool) {
 	starting.SetLimit(parallelGroups)
 	for _, g := range groups {
 		h.identities.Add(g.keys.Identity)
-		node := h.ledger(g.seat.Ledger, h.calls)
+		node, err := h.ledger(g.seat)
+		if g.err = err; err != nil {
+			h.log.Error("the group could not start", "treasury", g.seat.Name, "error", err)
+			h.groups.put(g)
+			continue
+		}
+		g.node = node
 		folder, err := all.find(h.config.Data, h.directory, g.seat)
 		g.err = cmp.Or(surveyErr, err)
 		member, _ := g.keys.Place(g.seat.Charter)
@@ -112,7 +128,7 @@ func (h *host) reap() {
 		select {
 		case <-g.signer.Done():
 			cause := g.signer.Err()
-			_ = g.signer.Stop() // after a failure, closing only repeats the cause
+			_ = g.stop() // after a failure, closing only repeats the cause
 			h.log.Error("the group stopped; repair the cause, then send SIGHUP", "treasury", g.seat.Name, "error", cause)
 			h.groups.put(group{seat: g.seat, keys: g.keys, err: cause})
 		default:
@@ -134,7 +150,7 @@ func (h *host) stop(groups []group) error {
 			continue
 		}
 		stopping.Go(func() error {
-			if err := g.signer.Stop(); err != nil {
+			if err := g.stop(); err != nil {
 				errs[i] = fmt.Errorf("stop treasury %s: %w", g.seat.Name, err)
 			}
 			return nil
@@ -197,6 +213,6 @@ func (h *host) reload(configFile, data string) error {
 // continuesAs reports whether the running signer can serve seat without a restart.
 func (g group) continuesAs(seat config.Seat) bool {
 	return (g.signer != nil || g.founding != nil) && g.seat.Name == seat.Name &&
-		g.seat.Charter.Fingerprint() == seat.Charter.Fingerprint() &&
+		g.seat.Charter.Fingerprint() == seat.Charter.Fingerprint() && g.seat.Bitcoin == seat.Bitcoin &&
 		g.seat.Ledger.Address == seat.Ledger.Address && g.seat.Ledger.Key.Equal(seat.Ledger.Key)
 }

@@ -152,13 +152,16 @@ func (h *host) ledgerCalls(c *config.Config) int {
 	return max(1, h.files.LedgerCalls/max(1, len(nodes)))
 }
 
-// ledger returns the client of a ledger node, which its treasuries share.
-func (h *host) ledger(e directory.Endpoint, calls int) ledger.Node {
-	id := e.Address + " " + string(e.Key)
-	if h.ledgers[id] == nil {
-		h.ledgers[id] = chain.OpenShared(e, calls)
+// ledger returns a seat's client of its node. Groups on the simulated ledger share theirs.
+func (h *host) ledger(seat config.Seat) (ledger.Node, error) {
+	if seat.Charter.OnBitcoin() {
+		return chain.ForSigner(seat.Charter, seat.Bitcoin, h.config.Data)
 	}
-	return h.ledgers[id]
+	id := seat.Ledger.Address + " " + string(seat.Ledger.Key)
+	if h.ledgers[id] == nil {
+		h.ledgers[id] = chain.OpenShared(seat.Ledger, h.calls)
+	}
+	return h.ledgers[id], nil
 }
 
 // tuneRuntime sets what the Go runtime's own variables leave open.

@@ -102,6 +102,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 			l.replica.SetIdleDelay(rounds.add(now, out.Rounds, runtime.NumCPU()))
 			l.replica.SetSpeedup(processGovernor().speedup(now))
 		}
+		l.paceLedger()
 		l.startJobs(out)
 		if out.EndStream && l.dropFeed != nil {
 			l.dropFeed(errDropFeed)

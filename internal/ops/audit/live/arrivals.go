@@ -48,11 +48,14 @@ func (a *arrivals) check(ctx context.Context, network bitcoin.Network, report *a
 
 // tickOff removes from what was sent to script all that its feed shows.
 func (a *arrivals) tickOff(ctx context.Context, script []byte, alive func()) (err error) {
-	var delivery ledger.Delivery
-	if courier, ok := a.from.(ledger.Courier); ok {
-		if delivery, err = courier.Delivered(ctx, script); err != nil {
-			return err
-		}
+	courier, split := a.from.(ledger.Courier)
+	if !split { // on one chain, an output that is confirmed has arrived
+		clear(a.sent[string(script)])
+		return nil
+	}
+	delivery, err := courier.Delivered(ctx, script)
+	if err != nil {
+		return err
 	}
 	node, missing := a.nodes[string(script)], a.sent[string(script)]
 	switch {

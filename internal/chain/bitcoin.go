@@ -1,0 +1,36 @@
+package chain
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"quorate/internal/chain/btc"
+	"quorate/internal/chain/btc/rpc"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
+)
+
+// ForCommand returns a group's ledger on the back end that its charter names. Only Bitcoin needs the caller's
+// own node, and its index is then kept in the user's cache folder, for the next command.
+func ForCommand(t *directory.Treasury, own rpc.Endpoint) (ledger.Node, error) {
+	if !t.Charter.OnBitcoin() {
+		return Open(t.Ledger), nil
+	}
+	cfg := btc.Config{Charter: t.Charter, Endpoint: own}
+	if cache, err := os.UserCacheDir(); err == nil {
+		cfg.Dir = filepath.Join(cache, "quorate", indexName(t.Charter))
+	}
+	return btc.Open(cfg)
+}
+
+// ForSigner returns a signer's ledger on Bitcoin. The index goes in the host's data folder, under a name that no treasury can have.
+func ForSigner(c *charter.Charter, own rpc.Endpoint, data string) (ledger.Node, error) {
+	return btc.Open(btc.Config{Charter: c, Endpoint: own, Dir: filepath.Join(data, "."+indexName(c)), Paced: true})
+}
+
+func indexName(c *charter.Charter) string {
+	fingerprint := c.Fingerprint()
+	return fmt.Sprintf("bitcoin-%x", fingerprint[:16])
+}

@@ -1,0 +1,198 @@
+// Package btc is the ledger on a real Bitcoin node, for one group.
+//
+// One goroutine polls the node (poll.go). It gives the blocks at the charter's depth to package index, which derives
+// the feed, and looks for the group's spends in the later blocks and the mempool (unburied.go). It publishes what it
+// found as a [view], from which streams (follow.go) and other calls (calls.go) are answered.
+//
+// Nothing above the charter's depth is stored, so a shallower reorganisation undoes nothing.
+package btc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/btc/index"
+	"quorate/internal/chain/btc/rpc"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
+)
+
+// Config describes a [Node].
+type Config struct {
+	Charter  *charter.Charter
+	Endpoint rpc.Endpoint
+	// Dir is the index's own folder. Unless the node is paced, it makes do with a temporary one if this is empty or in use.
+	Dir string
+	// Paced is for a signer, whose feed must be its group's: see [ledger.Paced]. Any other node waits for no order, so it
+	// finds the same events, but numbers them in its own way. The two kinds must not share a folder.
+	Paced bool
+}
+
+// Node is a [ledger.Node].
+type Node struct {
+	cfg       Config
+	rpc       *rpc.Client
+	index     *index.Index // from the first view that has got as far as the node
+	temporary string       // its folder, if Close must remove that
+
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	begin   sync.Once
+	polling sync.WaitGroup
+	wake    chan struct{}
+
+	mu     sync.Mutex
+	view   *view
+	wishes wishes
+}
+
+// wishes are what callers want of the next poll.
+type wishes struct {
+	order    index.Order
+	accepted []*wire.MsgTx // by the node, since the last poll
+	reads    uint64        // counts the fresh reads that were asked for
+	era      int           // if it is above the index's, that is to be derived again
+}
+
+// view is the outcome of one poll. It never changes.
+type view struct {
+	outdated chan struct{} // closed once there is a later one
+
+	reads uint64 // the fresh reads that it answers
+	era   int    // counts the times that the index was thrown away
+	err   error  // why the poll failed; the rest is then of no use
+
+	order    index.Order
+	head     index.Head
+	tip      int64
+	level    bool                    // the index has every buried block, and watches every range
+	complete bool                    // pending has all spends up to the tip, and the mempool's
+	pending  map[bitcoin.TxID]*spend // the group's spends that the node holds, and that are in no entry
+	feeRate  bitcoin.Amount
+}
+
+var errNotPolled = fmt.Errorf("%w: the node has not been asked yet", ledger.ErrNoAnswer)
+
+// Open returns a node that opens its index, and begins to poll, at the first call.
+func Open(cfg Config) (*Node, error) {
+	client, err := rpc.New(cfg.Endpoint)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{cfg: cfg, rpc: client, wake: make(chan struct{}, 1), view: &view{outdated: make(chan struct{}), err: errNotPolled}}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.wishes.order.Unpaced = !cfg.Paced
+	n.wishes.order.Add(ledger.Range{})
+	return n, nil
+}
+
+func (n *Node) openIndex() (err error) {
+	wallet, start := n.cfg.Charter.Wallet(), int64(n.cfg.Charter.Chain.StartHeight)
+	if n.cfg.Dir != "" {
+		n.index, err = index.Open(n.cfg.Dir, wallet, start)
+	}
+	switch {
+	case n.cfg.Paced:
+	case n.index != nil:
+		n.index.ForgetOrder()
+	default:
+		if n.temporary, err = os.MkdirTemp("", "quorate-index-"); err == nil {
+			n.index, err = index.Open(n.temporary, wallet, start)
+		}
+	}
+	return err
+}
+
+// Close stops polling, and closes the index. Every later call fails.
+func (n *Node) Close() {
+	n.cancel()
+	n.begin.Do(func() {})
+	n.polling.Wait()
+	n.rpc.Close()
+	if n.index != nil {
+		_ = n.index.Close() // what it has not stored is derived again
+	}
+	_ = os.RemoveAll(n.temporary) // the system does, otherwise
+}
+
+// wish changes the wishes, and has the node polled soon.
+func (n *Node) wish(change func(*wishes)) {
+	n.mu.Lock()
+	change(&n.wishes)
+	n.mu.Unlock()
+	select {
+	case n.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (n *Node) takeWishes() wishes {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	w := n.wishes
+	n.wishes.accepted = nil
+	return w
+}
+
+func (n *Node) publish(v *view) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	close(n.view.outdated)
+	n.view = v
+}
+
+func (n *Node) latest() *view {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.view
+}
+
+// fresh returns the view of a poll that began after the call: the first that fails, or that is enough.
+func (n *Node) fresh(ctx context.Context, enough func(*view) bool) (*view, error) {
+	var read uint64
+	n.wish(func(w *wishes) { w.reads++; read = w.reads })
+	n.begin.Do(func() { n.polling.Go((&poller{Node: n}).run) })
+	for {
+		v := n.latest()
+		if v.reads >= read && (v.err != nil || enough(v)) {
+			return v, v.err
+		}
+		if err := n.outlast(ctx, v); err != nil {
+			return v, err
+		}
+	}
+}
+
+func anyView(*view) bool   { return true }
+func isLevel(v *view) bool { return v.level }
+
+// outlast waits for the view after v.
+func (n *Node) outlast(ctx context.Context, v *view) error {
+	select {
+	case <-v.outdated:
+		return nil
+	case <-ctx.Done():
+	case <-n.ctx.Done():
+	}
+	return fmt.Errorf("%w: %w", ledger.ErrNoAnswer, errors.Join(ctx.Err(), n.ctx.Err()))
+}
+
+// rebuild has the index that a view was made from thrown away, and returns an error that says why.
+func (n *Node) rebuild(v *view, cause error) error {
+	n.wish(func(w *wishes) { w.era = max(w.era, v.era+1) })
+	return fmt.Errorf("%w: the chain is being scanned again, because %v", ledger.ErrBehind, cause)
+}
+
+// mend passes an error on. If the index is to blame, it is derived again.
+func (n *Node) mend(v *view, err error) error {
+	if errors.Is(err, index.ErrOtherOrder) || index.IsDamage(err) {
+		return n.rebuild(v, err)
+	}
+	return err
+}

@@ -1,0 +1,144 @@
+package btc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+)
+
+// terms allows a spend the blocks that its fee aims at, and then the depth. Health waits four times as long, which is
+// at least two hours, since blocks are now and then an hour apart.
+func (n *Node) terms() ledger.Terms {
+	const blockTime = 10 * time.Minute
+	return ledger.Terms{Delay: blockTime * time.Duration(feeTarget+n.cfg.Charter.Chain.Confirmations), MayLag: true}
+}
+
+// stream is what one follower has been told.
+type stream struct {
+	*Node
+	each    func(ledger.Update) error
+	at      ledger.Point
+	listed  map[bitcoin.TxID]bool
+	feeRate bitcoin.Amount
+	current bool
+}
+
+// Follow implements [ledger.Ledger].
+func (n *Node) Follow(ctx context.Context, after ledger.Point, each func(ledger.Update) error) error {
+	s := stream{Node: n, each: each, at: after, listed: map[bitcoin.TxID]bool{}}
+	v, err := n.fresh(ctx, func(v *view) bool { return n.cfg.Paced || v.level })
+	if err == nil {
+		err = s.checkStart(v)
+	}
+	for era := v.era; err == nil; {
+		if err = s.send(v); err == nil {
+			err = n.outlast(ctx, v)
+		}
+		if err != nil {
+			break
+		}
+		if v = n.latest(); v.era != era {
+			return fmt.Errorf("%w: the chain is being scanned again", ledger.ErrBehind)
+		}
+		err = v.err
+	}
+	if f, forked := errors.AsType[*fork](err); forked {
+		err = s.judgeFork(v, f)
+	}
+	return n.mend(v, err)
+}
+
+// entryAt returns the entry at the follower's position, or a zero one if the index has none to show.
+func (s *stream) entryAt(v *view) (ledger.Entry, error) {
+	entries, err := s.index.Entries(v.order, max(s.at.Position, 1)-1, s.at.Position)
+	return append(entries, ledger.Entry{})[0], err
+}
+
+func (s *stream) checkStart(v *view) error {
+	found, err := s.entryAt(v)
+	if err != nil {
+		return err
+	}
+	if found.Position < s.at.Position {
+		return fmt.Errorf("%w: it is at height %d, and scanned up to %d, which is short of the group's position %d",
+			ledger.ErrBehind, v.tip, v.head.Height, s.at.Position)
+	}
+	return s.at.CheckAgainst(found, s.terms())
+}
+
+// judgeFork says who is wrong when the node and the index differ. If the follower's own history has a block that the node
+// has replaced, that is [ledger.ErrForked]. Otherwise only the index went astray, under a node that was wrong then.
+func (s *stream) judgeFork(v *view, f *fork) error {
+	found, err := s.entryAt(v)
+	if err != nil {
+		return err
+	}
+	if found.Point() == s.at && int64(found.Height) >= f.height {
+		return fmt.Errorf("%w: %w", ledger.ErrForked, f)
+	}
+	return s.rebuild(v, f)
+}
+
+// send tells the follower what is new in a view.
+func (s *stream) send(v *view) error {
+	for s.at.Position < v.head.Position {
+		entries, err := s.index.Entries(v.order, s.at.Position, v.head.Position)
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		for _, e := range entries {
+			for _, id := range e.Spends {
+				delete(s.listed, id)
+			}
+			s.at = e.Point()
+		}
+		if err := s.tell(v, ledger.Update{Entries: entries}); err != nil {
+			return err
+		}
+	}
+	if s.at.Position > v.head.Position { // the view is older than the start, and may list what is confirmed
+		return nil
+	}
+	if err := s.sendPending(v); err != nil {
+		return err
+	}
+	becomesCurrent := !s.current && v.complete
+	if s.current = s.current || v.complete; becomesCurrent || s.feeRate != v.feeRate {
+		return s.tell(v, ledger.Update{Current: becomesCurrent})
+	}
+	return nil
+}
+
+func (s *stream) sendPending(v *view) error {
+	var added, evicted []bitcoin.TxID
+	for id := range v.pending {
+		if !s.listed[id] {
+			added, s.listed[id] = append(added, id), true
+		}
+	}
+	if len(s.listed) > len(v.pending) {
+		for id := range s.listed {
+			if v.pending[id] == nil {
+				evicted = append(evicted, id)
+				delete(s.listed, id)
+			}
+		}
+	}
+	for len(added)+len(evicted) > 0 {
+		a, e := min(len(added), ledger.MaxEntryEvents), min(len(evicted), ledger.MaxEntryEvents)
+		if err := s.tell(v, ledger.Update{Mempool: added[:a:a], Evicted: evicted[:e:e]}); err != nil {
+			return err
+		}
+		added, evicted = added[a:], evicted[e:]
+	}
+	return nil
+}
+
+func (s *stream) tell(v *view, u ledger.Update) error {
+	u.FeeRate, u.Terms, s.feeRate = v.feeRate, s.terms(), v.feeRate
+	return s.each(u)
+}

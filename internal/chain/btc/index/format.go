@@ -1,0 +1,213 @@
+package index
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/ledger"
+)
+
+// format is stored in the head. An index with another counts as damaged, and is derived again.
+const format = 1
+
+// A key is one of these, and then what its comment has before the colon. The value follows the colon.
+const (
+	spaceHead      byte = iota + 1 // nothing: Head
+	spaceBlock                     // height: hash
+	spaceEntry                     // position: height, hash, Basis, events
+	spaceAccount                   // treasury: account
+	spaceCoinbase                  // the height at which it matures: transaction
+	spaceCoin                      // outpoint: heldCoin
+	spaceStranger                  // outpoint of an unclaimed output: scriptID
+	spaceUnclaimed                 // scriptID, outpoint: amount
+	spaceSpend                     // treasury, position, place in the entry: position, fee, transaction
+	spaceTxID                      // treasury, txid: position, place in the entry
+	spaceScript                    // scriptID: Owner
+)
+
+// scriptID is the start of a witness script's hash. Finding another script with a given one takes 2^160 tries.
+type scriptID [20]byte
+
+func idOf(p2wsh []byte) scriptID { return scriptID(p2wsh[2:]) }
+
+var (
+	be      = binary.BigEndian
+	headKey = []byte{spaceHead}
+)
+
+func blockKey(height int64) []byte       { return be.AppendUint64([]byte{spaceBlock}, uint64(height)) }
+func coinbaseKey(height int64) []byte    { return be.AppendUint64([]byte{spaceCoinbase}, uint64(height)) }
+func entryKey(position uint64) []byte    { return be.AppendUint64([]byte{spaceEntry}, position) }
+func accountKey(treasury uint32) []byte  { return be.AppendUint32([]byte{spaceAccount}, treasury) }
+func scriptKey(id scriptID) []byte       { return append([]byte{spaceScript}, id[:]...) }
+func unclaimedPrefix(id scriptID) []byte { return append([]byte{spaceUnclaimed}, id[:]...) }
+
+func coinKey(at bitcoin.Outpoint) []byte     { return appendOutpoint([]byte{spaceCoin}, at) }
+func strangerKey(at bitcoin.Outpoint) []byte { return appendOutpoint([]byte{spaceStranger}, at) }
+
+func unclaimedKey(id scriptID, at bitcoin.Outpoint) []byte {
+	return appendOutpoint(unclaimedPrefix(id), at)
+}
+
+func spendKey(treasury uint32, position uint64, place int) []byte {
+	return be.AppendUint16(be.AppendUint64(be.AppendUint32([]byte{spaceSpend}, treasury), position), uint16(place))
+}
+
+func txidKey(treasury uint32, id bitcoin.TxID) []byte {
+	return append(be.AppendUint32([]byte{spaceTxID}, treasury), id[:]...)
+}
+
+const outpointBytes = 36
+
+func appendOutpoint(dst []byte, at bitcoin.Outpoint) []byte {
+	return be.AppendUint32(append(dst, at.TxID[:]...), at.Index)
+}
+
+// outpointIn returns the outpoint that a key ends with.
+func outpointIn(key []byte) bitcoin.Outpoint {
+	end := key[len(key)-outpointBytes:]
+	return bitcoin.Outpoint{TxID: bitcoin.TxID(end), Index: be.Uint32(end[32:])}
+}
+
+func numbers(all ...uint64) (dst []byte) {
+	for _, n := range all {
+		dst = codec.AppendUvarint(dst, n)
+	}
+	return dst
+}
+
+func within(from, to []byte) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: from, UpperBound: to}
+}
+
+func get(from pebble.Reader, key []byte, read func(*codec.Reader)) (found bool, err error) {
+	value, held, err := from.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer func() { _ = held.Close() }() // it only lets the value go
+	return true, decode(value, read)
+}
+
+func decode(value []byte, read func(*codec.Reader)) error {
+	r := codec.NewReader(value)
+	read(r)
+	if err := r.Close(); err != nil {
+		return fmt.Errorf("%w: %v", pebble.ErrCorruption, err)
+	}
+	return nil
+}
+
+func (h *Head) encode() []byte {
+	dst := codec.AppendBool(numbers(format, h.Position, uint64(h.Height+1), uint64(h.ranges)), h.ticked)
+	return h.basis.append(append(append(dst, h.Hash[:]...), h.Block[:]...))
+}
+
+func (h *Head) read(r *codec.Reader) {
+	if found := r.Uvarint(); found != format {
+		r.Fail("the format is %d", found)
+	}
+	h.Position, h.Height, h.ranges, h.ticked = r.Uvarint(), int64(r.Uvarint())-1, r.Int(math.MaxInt32), r.Bool()
+	r.Fill(h.Hash[:])
+	r.Fill(h.Block[:])
+	h.basis.read(r)
+}
+
+func (b *Basis) append(dst []byte) []byte {
+	return append(append(dst, numbers(b.Tick, uint64(b.Ranges))...), b.Digest[:]...)
+}
+
+func (b *Basis) read(r *codec.Reader) {
+	b.Tick, b.Ranges = r.Uvarint(), r.Int(math.MaxInt32)
+	r.Fill(b.Digest[:])
+}
+
+// account is one treasury's figures.
+type account struct {
+	ledger.Totals
+	watched uint64 // the addresses below this index
+}
+
+func (a *account) encode() []byte {
+	return numbers(a.watched, a.Coins, a.Spends, uint64(a.Received), uint64(a.Unspent), uint64(a.Paid), uint64(a.Fees))
+}
+
+func (a *account) read(r *codec.Reader) {
+	a.watched, a.Coins, a.Spends = r.Uvarint(), r.Uvarint(), r.Uvarint()
+	a.Received, a.Unspent, a.Paid, a.Fees = bitcoin.ReadSum(r), bitcoin.ReadSum(r), bitcoin.ReadSum(r), bitcoin.ReadSum(r)
+}
+
+// Owner names a watched address.
+type Owner struct{ Treasury, Address uint32 }
+
+func (o *Owner) append(dst []byte) []byte {
+	return codec.AppendUvarint(codec.AppendUvarint(dst, uint64(o.Treasury)), uint64(o.Address))
+}
+
+func (o *Owner) read(r *codec.Reader) {
+	o.Treasury, o.Address = uint32(r.Uvarint()), uint32(r.Uvarint())
+}
+
+// Coin is an output to a watched address.
+type Coin struct {
+	bitcoin.Outpoint
+	Owner
+	Amount bitcoin.Amount
+}
+
+func (c *Coin) appendValue(dst []byte) []byte {
+	return codec.AppendUvarint(c.append(dst), uint64(c.Amount))
+}
+
+func (c *Coin) readValue(r *codec.Reader) {
+	c.read(r)
+	c.Amount = bitcoin.ReadAmount(r)
+}
+
+// heldCoin is an unspent coin, and the position that made it.
+type heldCoin struct {
+	Coin
+	position uint64
+}
+
+func (c *heldCoin) read(r *codec.Reader) {
+	c.position = r.Uvarint()
+	c.readValue(r)
+}
+
+func appendEvents(dst []byte, spends []bitcoin.TxID, deposits []Coin) []byte {
+	dst = codec.AppendInt(dst, len(spends))
+	for _, id := range spends {
+		dst = append(dst, id[:]...)
+	}
+	for _, c := range deposits {
+		dst = c.appendValue(appendOutpoint(dst, c.Outpoint))
+	}
+	return dst
+}
+
+func readEntry(r *codec.Reader, position uint64, script []byte) (e ledger.Entry, basis Basis) {
+	e.Position, e.Height = position, r.Uvarint()
+	r.Fill(e.Hash[:])
+	basis.read(r)
+	e.Spends = make([]bitcoin.TxID, r.Count(ledger.MaxEntryEvents, len(bitcoin.TxID{})))
+	for i := range e.Spends {
+		r.Fill(e.Spends[i][:])
+	}
+	for r.Len() > 0 && r.Err() == nil {
+		var at [outpointBytes]byte
+		r.Fill(at[:])
+		c := Coin{Outpoint: outpointIn(at[:])}
+		c.readValue(r)
+		e.Deposits = append(e.Deposits, ledger.Deposit{Script: script, Coins: []bitcoin.Coin{{Outpoint: c.Outpoint, Amount: c.Amount}}})
+	}
+	return e, basis
+}

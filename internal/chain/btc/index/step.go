@@ -1,0 +1,101 @@
+package index
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/ledger"
+)
+
+// step is one atomic change of the index. It reads its own writes, and keeps the first error until the end.
+type step struct {
+	Head
+	wallet *bitcoin.Wallet
+	batch  *pebble.Batch
+	err    error
+
+	spends   []bitcoin.TxID // of the entry that is being filled
+	deposits []Coin
+}
+
+func (ix *Index) write(basis Basis, fill func(*step)) error {
+	s := &step{Head: ix.head, wallet: ix.wallet, batch: ix.db.NewIndexedBatch()}
+	s.basis, s.ticked = basis, false
+	fill(s)
+	if s.set(headKey, s.encode()); s.err == nil {
+		s.err = s.batch.Commit(pebble.NoSync)
+	}
+	if s.err == nil {
+		ix.head = s.Head
+	}
+	return errors.Join(s.err, s.batch.Close())
+}
+
+func (s *step) note(err error)        { s.err = cmp.Or(s.err, err) }
+func (s *step) set(key, value []byte) { s.note(s.batch.Set(key, value, nil)) }
+func (s *step) delete(key []byte)     { s.note(s.batch.Delete(key, nil)) }
+
+func (s *step) get(key []byte, read func(*codec.Reader)) bool {
+	found, err := get(s.batch, key, read)
+	s.note(err)
+	return found
+}
+
+// take is get, and deletes what it finds.
+func (s *step) take(key []byte, read func(*codec.Reader)) bool {
+	found := s.get(key, read)
+	if found {
+		s.delete(key)
+	}
+	return found
+}
+
+func (s *step) book(treasury uint32, change func(*account)) {
+	var a account
+	s.get(accountKey(treasury), a.read)
+	change(&a)
+	s.set(accountKey(treasury), a.encode())
+}
+
+func (s *step) tick() {
+	s.endEntry(s.nextHash())
+	s.ticked = true
+}
+
+func (s *step) events() int { return len(s.spends) + len(s.deposits) }
+
+// room returns the position of the entry that takes the next event.
+func (s *step) room() uint64 {
+	if s.events() == ledger.MaxEntryEvents {
+		s.endEntry(s.nextHash())
+	}
+	return s.Position + 1
+}
+
+func (s *step) nextHash() [32]byte {
+	return sha256.Sum256(append(appendEvents(nil, s.spends, s.deposits), s.Hash[:]...))
+}
+
+func (s *step) endEntry(hash [32]byte) {
+	s.Point = ledger.Point{Position: s.Position + 1, Hash: hash}
+	header := s.basis.append(append(numbers(uint64(max(s.Height, 0))), hash[:]...))
+	s.set(entryKey(s.Position), appendEvents(header, s.spends, s.deposits))
+	s.spends, s.deposits = nil, nil
+}
+
+// deposit makes an output a treasury's coin, and tells the feed.
+func (s *step) deposit(c Coin) {
+	s.keep(c, s.room())
+	s.deposits = append(s.deposits, c)
+	s.book(c.Treasury, func(a *account) { a.Received += c.Amount })
+}
+
+func (s *step) keep(c Coin, position uint64) {
+	s.set(coinKey(c.Outpoint), c.appendValue(numbers(position)))
+	s.book(c.Treasury, func(a *account) { a.Unspent, a.Coins = a.Unspent+c.Amount, a.Coins+1 })
+}

@@ -1,0 +1,216 @@
+package btc
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"sort"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/btc/index"
+	"quorate/internal/chain/btc/rpc"
+	"quorate/internal/core/ledger"
+)
+
+const (
+	// pollEvery is the pause between polls that nobody has asked for, and the longest that one goes on scanning.
+	pollEvery = 200 * time.Millisecond
+	// feeTarget is the blocks within which the advised fee rate should confirm.
+	feeTarget = 2
+	// maxUnscanned is how far the index may trail the buried blocks, for the later ones to be searched for spends.
+	maxUnscanned = 12
+)
+
+// errMoved means that the node's tip moved during a poll, which then counts for nothing.
+var errMoved = errors.New("the node's chain changed while it was read")
+
+// fork is the first height at which the node has another block than the index.
+type fork struct {
+	height       int64
+	scanned, now chainhash.Hash
+}
+
+func (f *fork) Error() string {
+	return fmt.Sprintf("the confirmed block at height %d was %s, and the node now has %s", f.height, f.scanned, f.now)
+}
+
+// poller is the state of the one goroutine that polls the node and changes the index.
+type poller struct {
+	*Node
+	unburied *unburied
+	era      int
+	tip      rpc.Block // the index is on its chain; zero until the node has been checked, and after any error
+	feeRate  bitcoin.Amount
+	shown    bool // some poll has succeeded
+}
+
+func (p *poller) run() {
+	for p.ctx.Err() == nil {
+		w := p.takeWishes()
+		v := &view{outdated: make(chan struct{}), reads: w.reads, era: w.era, order: w.order}
+		more, err := p.poll(w, v)
+		if err != nil {
+			p.tip = rpc.Block{}
+		}
+		if _, forked := errors.AsType[*fork](err); forked && !p.cfg.Paced && !p.shown {
+			_ = p.rebuild(v, err) // an earlier command left the index, and nothing rests on it
+			continue
+		}
+		if !errors.Is(err, errMoved) {
+			v.err, p.shown = p.mend(v, err), p.shown || err == nil
+			p.publish(v)
+		}
+		if !more {
+			p.rest()
+		}
+	}
+}
+
+func (p *poller) rest() {
+	select {
+	case <-p.wake:
+	case <-p.ctx.Done():
+	case <-time.After(pollEvery):
+	}
+}
+
+// poll fills in a view, and reports whether there is more to do at once.
+func (p *poller) poll(w wishes, v *view) (more bool, err error) {
+	if err := p.prepare(w); err != nil {
+		return false, err
+	}
+	if err := p.readTip(); err != nil {
+		return false, err
+	}
+	buried := p.tip.Height + 1 - int64(p.cfg.Charter.Chain.Confirmations)
+	if more, err = p.advance(w.order, buried); err != nil {
+		return false, err
+	}
+	v.head, v.tip, v.feeRate = p.index.Head(), p.tip.Height, p.feeRate
+	v.level = v.head.Height >= buried && v.head.Watches(w.order)
+	if v.complete = buried-v.head.Height <= maxUnscanned; v.complete {
+		err = p.unburied.read(p.ctx, p.tip)
+	}
+	if err == nil {
+		v.pending, err = p.unburied.pending(p.ctx)
+	}
+	return more && err == nil, err
+}
+
+func (p *poller) prepare(w wishes) error {
+	if p.index == nil {
+		if err := p.openIndex(); err != nil {
+			return fmt.Errorf("%w: %v", ledger.ErrUnfit, err)
+		}
+		p.unburied = newUnburied(p.rpc, p.index, p.cfg.Charter.Members[0].Wallet)
+	}
+	if p.unburied.accept(w.accepted); !p.cfg.Paced && w.reads > p.latest().reads {
+		p.unburied.doubt() // a command asks seldom, and acts on the answer
+	}
+	if w.era > p.era {
+		if err := p.index.Reset(); err != nil {
+			return err
+		}
+		p.era, p.tip = w.era, rpc.Block{}
+	}
+	return nil
+}
+
+// readTip reads the node's tip, and checks that the index is on its chain.
+func (p *poller) readTip() error {
+	tip, err := p.rpc.Tip(p.ctx, p.tip)
+	if err != nil || tip == p.tip {
+		return err
+	}
+	if p.tip == (rpc.Block{}) || tip.Height < p.tip.Height {
+		p.unburied.doubt()
+		if err := p.checkNode(tip); err != nil {
+			return err
+		}
+	}
+	if err := p.checkBranch(tip); err != nil {
+		return err
+	}
+	p.tip = tip
+	p.feeRate, err = p.rpc.FeeRate(p.ctx, feeTarget)
+	return err
+}
+
+func (p *poller) start() int64 { return int64(p.cfg.Charter.Chain.StartHeight) }
+
+func (p *poller) isStart(hash chainhash.Hash) bool {
+	return hash.String() == hex.EncodeToString(p.cfg.Charter.Chain.StartHash[:])
+}
+
+// checkNode fails unless the node is on the charter's chain, and has the blocks that are yet to be scanned.
+func (p *poller) checkNode(tip rpc.Block) error {
+	c, next := p.cfg.Charter, p.index.Head().Height+1
+	switch info, err := p.rpc.Info(p.ctx); {
+	case err != nil:
+		return err
+	case info.Network == bitcoin.Mainnet:
+		return p.rpc.Unfit("is on mainnet, which this release refuses; the charter is for %s", c.Network)
+	case info.Network != c.Network:
+		return p.rpc.Unfit("is on the network %q, and the charter is for %s", info.Network, c.Network)
+	case info.Oldest > next:
+		return p.rpc.Pruned(next)
+	case tip.Height < p.start():
+		return fmt.Errorf("%w: it is at height %d, and the charter starts at %d", ledger.ErrBehind, tip.Height, p.start())
+	}
+	hash, err := p.rpc.HashAt(p.ctx, p.start())
+	if err == nil && !p.isStart(hash) {
+		return p.rpc.Unfit("is on another chain: its block at height %d is %s, and the charter starts at %x", p.start(), hash, c.Chain.StartHash)
+	}
+	return err
+}
+
+// checkBranch fails with a *fork if the node has replaced a block that was scanned. A shorter chain only lags.
+func (p *poller) checkBranch(tip rpc.Block) (err error) {
+	var lowest *fork
+	differs := func(height int64) bool {
+		scanned, indexErr := p.index.BlockAt(height)
+		now, nodeErr := p.rpc.HashAt(p.ctx, height)
+		if err = cmp.Or(err, indexErr, nodeErr); scanned != now {
+			lowest = &fork{height, scanned, now}
+		}
+		return scanned != now
+	}
+	scanned := p.index.Head().Height
+	if last := min(scanned, tip.Height); last >= p.start() && differs(last) && err == nil {
+		sort.Search(int(last-p.start()), func(i int) bool { return differs(p.start() + int64(i)) })
+		return cmp.Or[error](err, lowest)
+	}
+	if err == nil && tip.Height < scanned {
+		return fmt.Errorf("%w: it is at height %d, and block %d is confirmed", ledger.ErrBehind, tip.Height, scanned)
+	}
+	return err
+}
+
+// advance takes the index as far as it can go within a poll, and reports whether it could go further.
+func (p *poller) advance(order index.Order, buried int64) (more bool, err error) {
+	before, began := p.index.Head(), time.Now()
+	for more = true; more && err == nil && time.Since(began) < pollEvery; {
+		more, err = p.index.Step(order, buried, p.nextBlock)
+	}
+	if height := p.index.Head().Height; err == nil && height > before.Height && height >= buried {
+		err = p.index.Sync()
+	}
+	return more, err
+}
+
+func (p *poller) nextBlock(height int64) (*wire.MsgBlock, error) {
+	hash, err := p.rpc.HashAt(p.ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	block, err := p.rpc.Block(p.ctx, rpc.Block{Height: height, Hash: hash})
+	if err == nil && !p.isStart(hash) && block.Header.PrevBlock != p.index.Head().Block {
+		return nil, errMoved
+	}
+	return block, err
+}

@@ -1,0 +1,166 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/btcsuite/btcd/btcjson"
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+)
+
+// Block names a block.
+type Block struct {
+	Height int64
+	Hash   chainhash.Hash
+}
+
+// Info is what a node says of itself.
+type Info struct {
+	Network bitcoin.Network
+	Oldest  int64 // the first height that is not pruned
+}
+
+// Info returns what the node says of itself.
+func (c *Client) Info(ctx context.Context) (Info, error) {
+	var info struct {
+		Chain       string
+		PruneHeight int64
+	}
+	err := c.Call(ctx, &info, "getblockchaininfo")
+	network := bitcoin.Network(info.Chain)
+	if info.Chain == "main" {
+		network = bitcoin.Mainnet
+	} else if strings.HasPrefix(info.Chain, "test") {
+		network = bitcoin.Testnet
+	}
+	return Info{network, info.PruneHeight}, err
+}
+
+// Tip returns the last block of the node's best chain. It takes one call if that is still known.
+func (c *Client) Tip(ctx context.Context, known Block) (tip Block, err error) {
+	if err := c.Call(ctx, &tip.Hash, "getbestblockhash"); err != nil || tip.Hash == known.Hash {
+		return known, err
+	}
+	err = c.Call(ctx, &tip, "getblockheader", tip.Hash.String(), true)
+	return tip, err
+}
+
+// HashAt returns the hash at a height of the node's best chain.
+func (c *Client) HashAt(ctx context.Context, height int64) (hash chainhash.Hash, err error) {
+	err = c.Call(ctx, &hash, "getblockhash", height)
+	return hash, err
+}
+
+// hexBytes is a JSON string of hex digits.
+type hexBytes []byte
+
+func (b *hexBytes) UnmarshalText(text []byte) (err error) {
+	*b, err = hex.AppendDecode(nil, text)
+	return err
+}
+
+// Block returns a whole block, which the node must have named itself.
+func (c *Client) Block(ctx context.Context, at Block) (*wire.MsgBlock, error) {
+	var raw hexBytes
+	err := c.Call(ctx, &raw, "getblock", at.Hash.String(), 0)
+	if refusal, ok := errors.AsType[*btcjson.RPCError](err); ok && (refusal.Code == btcjson.ErrRPCBlockNotFound || strings.Contains(refusal.Message, "pruned")) {
+		return nil, c.Pruned(at.Height)
+	} else if err != nil {
+		return nil, fmt.Errorf("block %d: %w", at.Height, err)
+	}
+	block := new(wire.MsgBlock)
+	if err := block.Deserialize(bytes.NewReader(raw)); err != nil || block.BlockHash() != at.Hash {
+		return nil, c.noAnswer(fmt.Sprintf("what it sent is not block %s", at.Hash))
+	}
+	return block, nil
+}
+
+// Pruned returns the error of a node that has deleted a block.
+func (c *Client) Pruned(height int64) error {
+	return c.Unfit("has pruned block %d, which has yet to be scanned: use a node that has every block from there on", height)
+}
+
+// Mempool lists the node's unconfirmed transactions.
+func (c *Client) Mempool(ctx context.Context) (ids []bitcoin.TxID, err error) {
+	err = c.Call(ctx, &ids, "getrawmempool")
+	return ids, err
+}
+
+// Transactions returns transactions of the mempool, with nil for each that has left it.
+func (c *Client) Transactions(ctx context.Context, ids []bitcoin.TxID) ([]*wire.MsgTx, error) {
+	params := make([][]any, len(ids))
+	for i, id := range ids {
+		params[i] = []any{id}
+	}
+	answers, err := c.batch(ctx, "getrawtransaction", params)
+	txs := make([]*wire.MsgTx, len(answers))
+	for i, a := range answers {
+		if a.Error != nil {
+			continue
+		}
+		var raw hexBytes
+		txs[i] = new(wire.MsgTx)
+		if json.Unmarshal(a.Result, &raw) != nil || txs[i].Deserialize(bytes.NewReader(raw)) != nil {
+			return nil, c.noAnswer(fmt.Sprintf("what it sent is not transaction %s", ids[i]))
+		}
+	}
+	return txs, err
+}
+
+// Send offers transactions to the node, in order.
+func (c *Client) Send(ctx context.Context, txs [][]byte) ([]ledger.Result, error) {
+	params := make([][]any, len(txs))
+	for i, raw := range txs {
+		params[i] = []any{hex.EncodeToString(raw)}
+	}
+	answers, err := c.batch(ctx, "sendrawtransaction", params)
+	results := make([]ledger.Result, len(answers))
+	for i, a := range answers {
+		if verdict := verdictOf(a.Error); verdict != ledger.Accepted {
+			results[i] = ledger.Result{Verdict: verdict, Reason: a.Error.Message}
+		}
+	}
+	return results, err
+}
+
+// verdictOf goes by words, btcd's first and then Core's, since each node has one code for many reasons.
+// A wrong verdict only costs time: nothing but the feed ends the work on a transaction.
+func verdictOf(refusal *btcjson.RPCError) ledger.Verdict {
+	says := func(words string) bool { return strings.Contains(strings.ToLower(refusal.Message), words) }
+	switch {
+	case refusal == nil, refusal.Code == btcjson.ErrRPCTxAlreadyInChain:
+		return ledger.Accepted
+	case says("already have transaction"), says("txn-already-"):
+		return ledger.Accepted
+	case says("orphan transaction"), says("missingorspent"), says("missing inputs"):
+		return ledger.MissingInput
+	case says("failed to validate input"), says("script-verify-flag"):
+		return ledger.BadSignature
+	}
+	return ledger.Rejected
+}
+
+// FeeRate returns the node's advice for confirming within some blocks, in satoshis a vbyte. A node that has seen
+// too little to estimate advises 1, the least that both kinds relay.
+func (c *Client) FeeRate(ctx context.Context, blocks int) (bitcoin.Amount, error) {
+	var estimate struct{ FeeRate float64 } // in bitcoin for 1,000 vbytes
+	err := c.Call(ctx, &estimate, "estimatesmartfee", blocks)
+	if _, refused := errors.AsType[*btcjson.RPCError](err); refused {
+		err = c.Call(ctx, &estimate.FeeRate, "estimatefee", blocks)
+	}
+	if _, refused := errors.AsType[*btcjson.RPCError](err); refused {
+		err = nil
+	}
+	perThousand := bitcoin.Amount(math.Round(min(max(estimate.FeeRate, 0), 1) * 1e8))
+	return max(1, (perThousand+999)/1000), err
+}

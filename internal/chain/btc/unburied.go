@@ -1,0 +1,285 @@
+package btc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/btc/index"
+	"quorate/internal/chain/btc/rpc"
+	"quorate/internal/core/ledger"
+)
+
+const (
+	txsInCall = 200
+	// Listing a full mempool takes megabytes, so the pause after it is this many times as long as it took.
+	listingRest = 10
+	// The pause before a vanished spend is sent again doubles with each rejection, between these.
+	firstResend, lastResend = time.Second, time.Minute
+)
+
+// unburied finds the group's spends that are in no entry yet: in the blocks above the index, and in the mempool.
+// It sends those that vanish again. The signers could sign them afresh, but not for one node alone: the rest,
+// whose nodes still hold them, have finished with them.
+type unburied struct {
+	rpc   *rpc.Client
+	index *index.Index
+	key   bitcoin.PublicKey // one of the wallet's
+
+	blocks  map[chainhash.Hash]shallowBlock // from the index's head up to tip
+	tip     rpc.Block
+	mempool map[bitcoin.TxID]bool // all of it, so that each transaction is fetched once
+	listAt  time.Time             // when the mempool is next listed
+
+	candidates map[bitcoin.TxID]*candidate
+	judgedAt   index.Head              // the head that their verdicts hold for
+	held       map[bitcoin.TxID]*spend // the last result of pending; nil if that is out of date
+	resendAt   time.Time               // or will be then, unless this is zero
+}
+
+type shallowBlock struct {
+	parent     chainhash.Hash
+	candidates []bitcoin.TxID
+}
+
+// candidate is a transaction with the wallet's key in a witness. Every spend of the group's coins is one. Anybody
+// can make others, so only its outpoints decide.
+type candidate struct {
+	tx     *wire.MsgTx
+	judged bool
+	spend  *spend // nil unless it spends the group's coins
+	depth  int    // above that of each of its parents
+
+	resendAt time.Time
+	pause    time.Duration
+}
+
+// spend is one of the group's. It never changes.
+type spend struct {
+	tx     *wire.MsgTx
+	inputs map[uint32]bitcoin.Amount // by treasury
+}
+
+func newUnburied(client *rpc.Client, ix *index.Index, key bitcoin.PublicKey) *unburied {
+	return &unburied{rpc: client, index: ix, key: key, mempool: map[bitcoin.TxID]bool{}, candidates: map[bitcoin.TxID]*candidate{}}
+}
+
+// note keeps a transaction if it is a candidate.
+func (u *unburied) note(tx *wire.MsgTx) (id bitcoin.TxID, kept bool) {
+	namesKey := func(in *wire.TxIn) bool {
+		return len(in.Witness) > 0 && bytes.Contains(in.Witness[len(in.Witness)-1], u.key[:])
+	}
+	if !slices.ContainsFunc(tx.TxIn, namesKey) {
+		return id, false
+	}
+	if id = bitcoin.TxID(tx.TxHash()); u.candidates[id] == nil {
+		u.candidates[id] = &candidate{tx: tx}
+	}
+	u.held = nil
+	return id, true
+}
+
+// accept takes transactions that the node has accepted, so that they show before the mempool is next listed.
+func (u *unburied) accept(txs []*wire.MsgTx) {
+	for _, tx := range txs {
+		if id, kept := u.note(tx); kept {
+			u.mempool[id] = true
+		}
+	}
+}
+
+// doubt has the mempool listed at the next read.
+func (u *unburied) doubt() { u.listAt = time.Time{} }
+
+// read brings the blocks up to date, and the mempool if that is due.
+func (u *unburied) read(ctx context.Context, tip rpc.Block) error {
+	if tip != u.tip || int64(len(u.blocks)) != tip.Height-u.index.Head().Height {
+		if err := u.readBlocks(ctx, tip); err != nil {
+			return err
+		}
+	}
+	if time.Now().Before(u.listAt) {
+		return nil
+	}
+	return u.readMempool(ctx)
+}
+
+func (u *unburied) readBlocks(ctx context.Context, tip rpc.Block) error {
+	head, at, blocks := u.index.Head(), tip, map[chainhash.Hash]shallowBlock{}
+	for at.Height > head.Height {
+		b, known := u.blocks[at.Hash]
+		if !known {
+			block, err := u.rpc.Block(ctx, at)
+			if err != nil {
+				return err
+			}
+			b.parent = block.Header.PrevBlock
+			for _, tx := range block.Transactions {
+				if id, kept := u.note(tx); kept {
+					b.candidates = append(b.candidates, id)
+				}
+			}
+		}
+		blocks[at.Hash] = b
+		at = rpc.Block{Height: at.Height - 1, Hash: b.parent}
+	}
+	u.blocks, u.tip, u.held = blocks, tip, nil
+	return nil
+}
+
+func (u *unburied) readMempool(ctx context.Context) error {
+	began := time.Now()
+	ids, err := u.rpc.Mempool(ctx)
+	if err != nil {
+		return err
+	}
+	// What a new block has taken from the mempool would pass for lost.
+	if tip, err := u.rpc.Tip(ctx, u.tip); err != nil || tip != u.tip {
+		return cmp.Or(err, errMoved)
+	}
+	u.listAt = time.Now().Add(max(pollEvery, listingRest*time.Since(began)))
+	mempool := make(map[bitcoin.TxID]bool, len(ids))
+	var unknown []bitcoin.TxID
+	for _, id := range ids {
+		if mempool[id] = u.mempool[id] || u.candidates[id] != nil; !mempool[id] {
+			unknown = append(unknown, id)
+		}
+	}
+	for some := range slices.Chunk(unknown, txsInCall) {
+		txs, err := u.rpc.Transactions(ctx, some)
+		if err != nil {
+			return err
+		}
+		for i, tx := range txs {
+			if tx != nil {
+				mempool[some[i]] = true
+				u.note(tx)
+			}
+		}
+	}
+	for id := range u.candidates {
+		if mempool[id] != u.mempool[id] {
+			u.held = nil
+		}
+	}
+	u.mempool = mempool
+	return nil
+}
+
+// pending returns the spends that the node holds, once it has been offered those that it lost.
+func (u *unburied) pending(ctx context.Context) (map[bitcoin.TxID]*spend, error) {
+	if head := u.index.Head(); head != u.judgedAt {
+		for _, c := range u.candidates {
+			c.judged = false
+		}
+		u.judgedAt, u.held = head, nil
+	}
+	if u.held != nil && (u.resendAt.IsZero() || time.Now().Before(u.resendAt)) {
+		return u.held, nil
+	}
+	held, lost, err := u.sort()
+	if err == nil {
+		err = u.resend(ctx, lost, held)
+	}
+	if err != nil {
+		held = nil
+	}
+	u.held = held
+	return held, err
+}
+
+// sort divides the spends into those that the node holds and those that it lost. It forgets other candidates that are gone.
+func (u *unburied) sort() (held map[bitcoin.TxID]*spend, lost []*candidate, err error) {
+	mined := map[bitcoin.TxID]bool{}
+	for _, b := range u.blocks {
+		for _, id := range b.candidates {
+			mined[id] = true
+		}
+	}
+	held = make(map[bitcoin.TxID]*spend, len(u.candidates))
+	for id, c := range u.candidates {
+		if err := u.judge(c); err != nil {
+			return nil, nil, err
+		}
+		switch present := mined[id] || u.mempool[id]; {
+		case c.spend != nil && present:
+			held[id] = c.spend
+		case c.spend != nil:
+			lost = append(lost, c)
+		case !present:
+			delete(u.candidates, id)
+		}
+	}
+	return held, lost, nil
+}
+
+// judge decides whether a candidate spends the group's unspent coins. One that is in an entry no longer does.
+func (u *unburied) judge(c *candidate) error {
+	if c.judged {
+		return nil
+	}
+	inputs := map[uint32]bitcoin.Amount{}
+	for _, in := range c.tx.TxIn {
+		at := index.OutpointOf(in)
+		coin, ours, err := u.index.Coin(at)
+		if parent := u.candidates[at.TxID]; parent != nil && !ours && err == nil {
+			coin, ours, err = u.outputOf(parent, at.Index)
+			c.depth = max(c.depth, parent.depth+1)
+		}
+		if err != nil {
+			return err
+		}
+		if ours {
+			inputs[coin.Treasury] += coin.Amount
+		}
+	}
+	if c.judged, c.spend = true, nil; len(inputs) > 0 {
+		c.spend = &spend{c.tx, inputs}
+	}
+	return nil
+}
+
+// outputOf returns an output of a candidate, if that is a spend and pays a watched address with it.
+func (u *unburied) outputOf(c *candidate, output uint32) (coin index.Coin, ours bool, err error) {
+	if err := u.judge(c); err != nil || c.spend == nil || int(output) >= len(c.tx.TxOut) {
+		return coin, false, err
+	}
+	coin.Amount = bitcoin.Amount(c.tx.TxOut[output].Value)
+	coin.Owner, ours, err = u.index.OwnerOf(c.tx.TxOut[output].PkScript)
+	return coin, ours, err
+}
+
+// resend offers the node the lost spends that are due, parents first, and adds to held those that it takes.
+func (u *unburied) resend(ctx context.Context, lost []*candidate, held map[bitcoin.TxID]*spend) error {
+	now := time.Now()
+	if u.resendAt = (time.Time{}); len(lost) > 0 {
+		u.resendAt = now.Add(firstResend)
+	}
+	due := slices.DeleteFunc(lost, func(c *candidate) bool { return now.Before(c.resendAt) })
+	slices.SortFunc(due, func(a, b *candidate) int { return cmp.Compare(a.depth, b.depth) })
+	for some := range slices.Chunk(due, txsInCall) {
+		raw := make([][]byte, len(some))
+		for i, c := range some {
+			raw[i] = index.Serialize(c.tx)
+		}
+		results, err := u.rpc.Send(ctx, raw)
+		if err != nil {
+			return err
+		}
+		for i, c := range some {
+			if id := bitcoin.TxID(c.tx.TxHash()); results[i].Verdict == ledger.Accepted {
+				held[id], u.mempool[id], c.pause = c.spend, true, 0
+			} else {
+				c.pause = min(max(2*c.pause, firstResend), lastResend)
+			}
+			c.resendAt = now.Add(c.pause)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,157 @@
+package regtest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"quorate/client"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/btc/rpc"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
+	"quorate/internal/identity/keys"
+	"quorate/internal/lab/local"
+	"quorate/internal/server/config"
+)
+
+// Options describe a 5-of-7 group.
+type Options struct {
+	Program       string // quorate
+	Name          string
+	Nodes         [7]int // that each signer follows
+	Confirmations uint32
+	Edit          func(*charter.Charter) // may be nil
+	InitFlags     []string
+}
+
+// Group is seven signer processes. Its folder has what a client needs, and a folder for each operator.
+type Group struct {
+	Options
+	Dir     string
+	Charter *charter.Charter
+	Keys    []*keys.Signer
+	Signers []*local.Process
+	Client  *client.Client // the requester's
+
+	listing directory.Treasury
+}
+
+// Found makes a group whose charter starts at the present tip, founds it as operators would, and starts it.
+func (n *Network) Found(ctx context.Context, o Options) (*Group, error) {
+	g := &Group{Options: o, Dir: filepath.Join(n.dir, o.Name)}
+	tip, err := n.Nodes[0].Tip(ctx, rpc.Block{})
+	if err != nil {
+		return nil, err
+	}
+	requester, err := g.makeCharter(tip)
+	if err != nil {
+		return nil, err
+	}
+	g.listing = directory.Treasury{Name: o.Name, Charter: g.Charter, CharterFile: filepath.Join(g.Dir, "charter.toml")}
+	for i := range g.Keys {
+		if err := g.configure(n, i); err != nil {
+			return nil, err
+		}
+	}
+	err = errors.Join(g.Charter.Save(g.listing.CharterFile), g.List(), keys.SaveKey(filepath.Join(g.Dir, directory.RequesterFile), requester, keys.Plain()))
+	for i := 0; i < len(g.Signers) && err == nil; i++ {
+		_, err = g.Run(ctx, append([]string{"init", "--config", g.File(i, "signer.toml")}, o.InitFlags...)...)
+	}
+	for i := 0; i < len(g.Signers) && err == nil; i++ {
+		err = g.Signers[i].Restart()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if g.Client, err = client.Open(filepath.Join(g.Dir, directory.FileName), o.Name, requester); err != nil {
+		return nil, err
+	}
+	return g, g.AwaitSigning(ctx, 0, 1, 2, 3, 4, 5, 6)
+}
+
+func (g *Group) makeCharter(start rpc.Block) (ed25519.PrivateKey, error) {
+	public, requester, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	c := charter.Charter{Network: bitcoin.Regtest, Threshold: 5, PlanVersion: treasury.Version}
+	c.Policy.Requesters = []charter.Requester{{Name: "exchange", Key: public}}
+	for i := range g.Nodes {
+		k, err := keys.NewSigner()
+		if err != nil {
+			return nil, err
+		}
+		g.Keys, c.Members = append(g.Keys, k), append(c.Members, k.Member(fmt.Sprint("signer", i)))
+	}
+	if c.Chain, err = charter.ParseChain(fmt.Sprintf("%d:%s", start.Height, start.Hash), g.Confirmations); err != nil {
+		return nil, err
+	}
+	if g.Edit != nil {
+		g.Edit(&c)
+	}
+	g.Charter, err = charter.New(c)
+	return requester, err
+}
+
+// configure writes one operator's folder.
+func (g *Group) configure(n *Network, i int) error {
+	at, err := n.addresses()
+	if err != nil {
+		return err
+	}
+	file := config.File{
+		Directory: filepath.Join("..", directory.FileName), Data: "data", PlainKeys: true,
+		Peer: config.Peer{Listen: at[0]}, API: config.API{Listen: at[1]}, Admin: config.Admin{Listen: at[2]},
+		Bitcoin: n.Nodes[g.Nodes[i]].Endpoint, Groups: []config.Group{{Treasury: g.Name, Keys: "signer.key"}},
+	}
+	g.listing.Signers = append(g.listing.Signers, directory.Signer{Peer: at[0], API: "http://" + at[1]})
+	p := local.NewProcess(g.Charter.Members[i].Name, g.File(i, "log"), g.Program, "signer", "--config", g.File(i, "signer.toml"))
+	g.Signers, n.processes = append(g.Signers, p), append(n.processes, p)
+	return errors.Join(os.MkdirAll(g.File(i, ""), 0o700), file.Save(g.File(i, "signer.toml")), g.Keys[i].Save(g.File(i, "signer.key"), keys.Plain()))
+}
+
+// List writes the group's directory, with other groups in it too.
+func (g *Group) List(others ...*Group) error {
+	all := directory.Directory{Treasuries: []*directory.Treasury{&g.listing}}
+	for _, other := range others {
+		all.Treasuries = append(all.Treasuries, &other.listing)
+	}
+	return all.Save(filepath.Join(g.Dir, directory.FileName))
+}
+
+// File returns the path of an operator's signer.toml, signer.key, log or data.
+func (g *Group) File(signer int, name string) string {
+	return filepath.Join(g.Dir, g.Charter.Members[signer].Name, name)
+}
+
+// Run runs a quorate command in the group's folder, and returns its output.
+func (g *Group) Run(ctx context.Context, args ...string) (string, error) {
+	cmd := exec.CommandContext(ctx, g.Program, args...)
+	cmd.Dir, cmd.Env = g.Dir, append(os.Environ(), "HOME="+g.Dir, "XDG_CACHE_HOME=")
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("quorate %s: %w\n%s", strings.Join(args, " "), err, out)
+	}
+	return string(out), err
+}
+
+// AwaitSigning returns once these signers are ready, and sign.
+func (g *Group) AwaitSigning(ctx context.Context, signers ...int) error {
+	return Await(ctx, func() error {
+		for _, i := range signers {
+			if h, err := g.Client.Health(ctx, i); err != nil {
+				return errors.Join(err, g.Signers[i].Err())
+			} else if !h.Ready || !h.Signing {
+				return fmt.Errorf("signer %d is %s: %v", i, h.Phase, h.Stalls)
+			}
+		}
+		return nil
+	})
+}
