@@ -1,6 +1,7 @@
 package charter
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -28,6 +29,11 @@ const (
 	setPolicyReleasing
 
 	Assign // say what the payments were for that a salvage handed over with no id
+	Create // add treasuries to the group
+	Retire // close a treasury, and send its funds to an address
+
+	// ofTreasury begins the binary form of a change whose Treasury is not zero.
+	ofTreasury
 )
 
 func (a Action) String() string {
@@ -46,6 +52,10 @@ func (a Action) String() string {
 		return "cancel"
 	case Assign:
 		return "assign"
+	case Create:
+		return "create"
+	case Retire:
+		return "retire"
 	}
 	return fmt.Sprintf("action %d", uint8(a))
 }
@@ -62,19 +72,23 @@ func (c *Charter) Needs(a Action) int {
 // Change is one step in the history of a treasury's rules. The fields that its action doesn't use are zero.
 type Change struct {
 	Action Action
-	// Version is the version of the rules that the change applies to. Every change that takes
+	// Treasury is the number of the treasury that it changes, or [Group].
+	Treasury uint32
+	// Version is the version of that one's rules that the change applies to. Every change that takes
 	// effect raises it, which is why an old approval can't be replayed.
 	Version uint64
 	// Policy is the whole new policy of SetPolicy.
 	Policy *Policy
 	// Releases is the held requests that SetPolicy lets be paid. If there are more, it takes no effect.
 	Releases Sum
-	// Successor is the address that Sweep sends the funds to.
+	// Successor is the address that Sweep or Retire sends the funds to.
 	Successor string
 	// Cancels is the requests that Cancel ends.
 	Cancels *Selection
 	// Assigns is the payments that Assign settles.
 	Assigns *Assignments
+	// Creates is the treasuries that Create adds.
+	Creates *Creation
 }
 
 // Sum counts requests and their amounts.
@@ -91,8 +105,11 @@ func (c Change) Digest() [32]byte {
 	return sha256.Sum256(c.Append(codec.AppendBytes(nil, "quorate change 1")))
 }
 
-// Append appends the change's binary form: its kind, its version, and the fields of that kind.
+// Append appends the change's binary form: its treasury, kind and version, and the fields of that kind.
 func (c Change) Append(dst []byte) []byte {
+	if c.Treasury != 0 {
+		dst = binary.AppendUvarint(append(dst, byte(ofTreasury)), uint64(c.Treasury))
+	}
 	kind := c.Action
 	if kind == SetPolicy && c.Releases != (Sum{}) {
 		kind = setPolicyReleasing
@@ -103,7 +120,9 @@ func (c Change) Append(dst []byte) []byte {
 		return c.Policy.Append(dst)
 	case setPolicyReleasing:
 		return binary.AppendUvarint(binary.AppendUvarint(c.Policy.Append(dst), c.Releases.Requests), uint64(c.Releases.Amount))
-	case Sweep:
+	case Create:
+		return c.Creates.append(dst)
+	case Sweep, Retire:
 		return codec.AppendBytes(dst, c.Successor)
 	case Cancel:
 		return c.Cancels.append(dst)
@@ -115,7 +134,15 @@ func (c Change) Append(dst []byte) []byte {
 
 // ReadChange reads what Append wrote. It only bounds sizes: [Charter.CheckChange] judges the content.
 func ReadChange(r *codec.Reader) Change {
-	c := Change{Action: Action(r.Byte()), Version: r.Uvarint()}
+	c := Change{Action: Action(r.Byte())}
+	if c.Action == ofTreasury {
+		n := r.Uvarint()
+		if n == 0 || n > uint64(Group) {
+			r.Fail("a change of treasury %d", n)
+		}
+		c.Treasury, c.Action = uint32(n), Action(r.Byte())
+	}
+	c.Version = r.Uvarint()
 	switch c.Action {
 	case Pause, Resume, Close:
 	case SetPolicy:
@@ -125,7 +152,9 @@ func ReadChange(r *codec.Reader) Change {
 		if c.Releases == (Sum{}) {
 			r.Fail("a release of nothing")
 		}
-	case Sweep:
+	case Create:
+		c.Creates = readCreation(r)
+	case Sweep, Retire:
 		c.Successor = string(r.Bytes(maxAddressLength))
 	case Cancel:
 		c.Cancels = readSelection(r)
@@ -139,13 +168,15 @@ func ReadChange(r *codec.Reader) Change {
 
 // CheckChange says what is wrong with a change, whatever the rules in force.
 func (c *Charter) CheckChange(ch Change) error {
-	bare := Change{Action: ch.Action, Version: ch.Version}
+	bare := Change{Action: ch.Action, Treasury: ch.Treasury, Version: ch.Version}
 	var err error
 	switch {
 	case ch.Action == Pause, ch.Action == Resume, ch.Action == Close:
 	case ch.Action == SetPolicy && ch.Policy != nil:
-		bare.Policy, bare.Releases, err = ch.Policy, ch.Releases, ch.Policy.Check(c.Network)
-	case ch.Action == Sweep:
+		bare.Policy, bare.Releases, err = ch.Policy, ch.Releases, c.checkPolicy(ch.Policy)
+	case ch.Action == Create && ch.Creates != nil:
+		bare.Creates, err = ch.Creates, c.checkCreation(ch.Creates)
+	case ch.Action == Sweep, ch.Action == Retire:
 		bare.Successor, err = ch.Successor, checkAddresses(c.Network, "successor", []string{ch.Successor})
 	case ch.Action == Cancel && ch.Cancels != nil:
 		bare.Cancels, err = ch.Cancels, ch.Cancels.check()
@@ -157,7 +188,7 @@ func (c *Charter) CheckChange(ch Change) error {
 	if bare != ch {
 		return fmt.Errorf("%v has a field of another action", ch.Action)
 	}
-	return err
+	return cmp.Or(ch.checkScope(), err)
 }
 
 // MaxSelected is the most ids in a [Selection]. It keeps an approval under [MaxApprovalSize].

@@ -25,6 +25,10 @@ func TestEachMeaningOfAChangeHasItsOwnForm(t *testing.T) {
 	digests := map[[32]byte]bool{}
 	for _, change := range []charter.Change{
 		{Action: charter.Close, Version: 7},
+		{Action: charter.Close, Treasury: 1, Version: 7},
+		{Action: charter.Pause, Treasury: charter.Group},
+		{Action: charter.Retire, Version: 7, Successor: to},
+		{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(4, []*charter.Policy{&c.Policy, {MinFeeRate: 1, MaxFeeRate: 1, Addresses: 9}, &c.Policy})},
 		{Action: charter.Resume, Version: high},
 		{Action: charter.Sweep, Version: 7, Successor: to},
 		{Action: charter.SetPolicy, Version: high, Policy: &charter.Policy{Allow: []string{to}, MinFeeRate: 1, MaxFeeRate: 1}},
@@ -47,6 +51,9 @@ func TestEachMeaningOfAChangeHasItsOwnForm(t *testing.T) {
 	}
 	for _, bad := range []charter.Change{
 		{Action: charter.Cancel},
+		{Action: charter.Close, Treasury: charter.Group},
+		{Action: charter.Pause, Treasury: charter.MaxTreasuries},
+		{Action: charter.Create, Creates: charter.NewCreation(1, []*charter.Policy{&c.Policy})},
 		{Action: charter.Cancel, Cancels: &charter.Selection{IDs: []string{"a"}}},
 		{Action: charter.Cancel, Cancels: &charter.Selection{Requester: "shop", IDs: []string{"b", "a"}}},
 		{Action: charter.Cancel, Cancels: &charter.Selection{Requester: "shop", IDs: []string{""}}},

@@ -147,6 +147,8 @@ func (c *Charter) check() error {
 		return badKey("plan_version", "must be from 1 to %d, not %d", MaxPlanVersion, c.PlanVersion)
 	case c.PlanVersion < firstBoundedPlan && c.Policy.FeeBound() != DefaultMaxFee:
 		return badKey("policy.max_fee_percent", "needs a plan_version of %d or later", firstBoundedPlan)
+	case c.PlanVersion < firstBoundedPlan && c.Policy.Addresses != 0:
+		return badKey("policy.addresses", "needs a plan_version of %d or later", firstBoundedPlan)
 	case c.Opening.Position != 0 && c.Opening.Digest == [32]byte{}:
 		return badKey("opening", "a position needs a digest")
 	}
@@ -165,7 +167,7 @@ func (c *Charter) check() error {
 			}
 		}
 	}
-	if bad, ok := errors.AsType[*keyError](c.Policy.Check(c.Network)); ok {
+	if bad, ok := errors.AsType[*keyError](c.checkPolicy(&c.Policy)); ok {
 		return &keyError{"policy." + bad.key, bad.err}
 	}
 	return c.checkChain()

@@ -61,6 +61,7 @@ type policyTable struct {
 	MaxFee       *float64         `toml:"max_fee_percent,omitempty" comment:"The most that a request's fees may be of its amount, if that is more than a payment with four inputs costs."`
 	ShareUpTo    int              `toml:"share_up_to,omitempty" comment:"The most requests that one transaction pays, and how long they wait for it to fill."`
 	ShareWait    *durationText    `toml:"share_wait,omitempty"`
+	Addresses    int64            `toml:"addresses,omitempty" comment:"How many deposit addresses are watched. It can only grow."`
 	Allow        []string         `toml:"allow,multiline" comment:"Unless empty, the only addresses that may be paid."`
 	Deny         []string         `toml:"deny,multiline" comment:"Addresses that are never paid."`
 	Requesters   []requesterTable `toml:"requester,omitempty"`
@@ -201,7 +202,7 @@ func (p *Policy) table() policyTable {
 		MaxAmount: int64(p.MaxAmount), MinAmount: int64(p.MinAmount),
 		VolumeLimit: int64(p.VolumeLimit), VolumeWindow: durationText{p.VolumeWindow},
 		MinFeeRate: int64(p.MinFeeRate), MaxFeeRate: int64(p.MaxFeeRate), Allow: p.Allow, Deny: p.Deny,
-		ShareUpTo: p.ShareUpTo,
+		ShareUpTo: p.ShareUpTo, Addresses: int64(p.Addresses),
 	}
 	if p.FeeBound() != DefaultMaxFee {
 		t.MaxFee = new(p.MaxFee.Percent())
@@ -222,6 +223,7 @@ func (t policyTable) policy() Policy {
 		MinFeeRate: bitcoin.Amount(t.MinFeeRate), MaxFeeRate: bitcoin.Amount(t.MaxFeeRate),
 		Allow: append([]string(nil), t.Allow...), Deny: append([]string(nil), t.Deny...),
 		ShareUpTo: t.ShareUpTo,
+		Addresses: uint32(min(uint64(t.Addresses), MaxAddresses+1)), // what is out of range stays so, for Check
 	}
 	if t.MaxFee != nil {
 		p.MaxFee = MaxFeeOf(*t.MaxFee)

@@ -23,6 +23,9 @@ func LoadPolicy(path string, network bitcoin.Network, inForce *Policy) (*Policy,
 	if inForce == nil {
 		inForce = &p
 	}
+	if err := p.CheckGrowth(inForce); err != nil {
+		return nil, locate(file, err)
+	}
 	for _, limit := range []struct {
 		key, none        string
 		mainnet, dropped bool

@@ -64,6 +64,8 @@ type Policy struct {
 	ShareUpTo int
 	// ShareWait is how long requests wait for that many to gather.
 	ShareWait time.Duration
+	// Addresses is how many deposit addresses are watched: those with the indexes 1 to Addresses. It only grows.
+	Addresses uint32
 }
 
 func (p *Policy) setDefaults() {
@@ -99,6 +101,15 @@ func (p *Policy) CheckNames(earlier ...*Policy) error {
 	return nil
 }
 
+// CheckGrowth says whether the policy watches fewer addresses than the one in force. The treasury ignores
+// such a policy: an address that was given out can be paid at any time.
+func (p *Policy) CheckGrowth(inForce *Policy) error {
+	if p.Addresses < inForce.Addresses {
+		return badKey("addresses", "must be at least the %d in force, since the count only grows", inForce.Addresses)
+	}
+	return nil
+}
+
 // Check says what is wrong with the policy, naming the key of the policy file.
 func (p *Policy) Check(network bitcoin.Network) error {
 	switch {
@@ -124,6 +135,8 @@ func (p *Policy) Check(network bitcoin.Network) error {
 		return badKey("share_wait", "must be whole milliseconds, and at most %dh", MaxShareWait/time.Hour)
 	case p.ShareWait > 0 && p.ShareUpTo == 0:
 		return badKey("share_up_to", "a share_wait needs one, such as 100")
+	case p.Addresses > MaxAddresses:
+		return badKey("addresses", "must be from 0 to %d", MaxAddresses)
 	case len(p.Allow)+len(p.Deny) > MaxListed:
 		return badKey("allow", "allow and deny hold at most %d addresses together", MaxListed)
 	}
@@ -162,7 +175,8 @@ const (
 	tagMinAmount = MaxRequesters + 1 + iota
 	tagShare
 	tagMaxFee
-	lastTag = tagMaxFee
+	tagAddresses
+	lastTag = tagAddresses
 )
 
 // Append appends the policy's binary form, which fingerprints and approvals cover.
@@ -176,6 +190,9 @@ func (p *Policy) Append(dst []byte) []byte {
 	}
 	if p.FeeBound() != DefaultMaxFee {
 		dst = codec.AppendBytes(codec.AppendInt(dst, tagMaxFee), binary.AppendUvarint(nil, uint64(p.MaxFee)))
+	}
+	if p.Addresses != 0 {
+		dst = codec.AppendBytes(codec.AppendInt(dst, tagAddresses), binary.AppendUvarint(nil, uint64(p.Addresses)))
 	}
 	dst = codec.AppendInt(dst, len(p.Requesters))
 	for _, r := range p.Requesters {
@@ -226,6 +243,9 @@ func (p *Policy) readTagged(tag int, value *codec.Reader) bool {
 	case tagMinAmount:
 		p.MinAmount = bitcoin.ReadAmount(value)
 		return p.MinAmount != 0
+	case tagAddresses:
+		p.Addresses = uint32(value.Int(MaxAddresses))
+		return p.Addresses != 0
 	case tagMaxFee:
 		p.MaxFee = BasisPoints(value.Int(int(MaxFeeCeiling)))
 		return p.FeeBound() != DefaultMaxFee

@@ -88,7 +88,7 @@ func (b *Book) Wants(a *charter.Approval, now int64) bool {
 func (b *Book) applies(a *charter.Approval, now int64) bool {
 	expired := a.Expires.UnixMilli() <= now
 	switch change := a.Change; {
-	case change.Version != b.version:
+	case change.Version != b.version, change.Treasury != 0, change.Action == charter.Retire:
 		return false
 	case change.Action == charter.Pause:
 		return !b.paused
@@ -101,7 +101,7 @@ func (b *Book) applies(a *charter.Approval, now int64) bool {
 	case change.Action == charter.Close, change.Action == charter.Sweep:
 		return !expired && b.closureApplies(change)
 	default:
-		return !expired && !b.keys.renames(change.Policy, b.names)
+		return !expired && !b.keys.renames(change.Policy, b.names) && change.Policy.CheckGrowth(b.policy) == nil
 	}
 }
 
