@@ -36,10 +36,10 @@ func (e *Entry) Link(previous [32]byte) {
 }
 
 // Of returns the entry as one in the feed of script.
-func (e *Entry) Of(script []byte) ledger.Entry {
+func (e *Entry) Of([]byte) ledger.Entry {
 	entry := ledger.Entry{Position: e.Position, Hash: e.Hash, Spends: e.Spends}
 	if len(e.Deposits) > 0 {
-		entry.Deposits = []ledger.Deposit{{Script: script, Coins: e.Deposits}}
+		entry.Deposits = []ledger.Deposit{{Coins: e.Deposits}}
 	}
 	return entry
 }

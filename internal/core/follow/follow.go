@@ -20,8 +20,7 @@ import (
 
 // Config is all that a follower knows of the signer.
 type Config struct {
-	Script     []byte // the wallet's
-	MaxEntries int    // kept and not yet applied
+	MaxEntries int // kept and not yet applied
 	Plan       Plan
 	Signing    Signing
 	Turn       Turn

@@ -153,7 +153,7 @@ func (f *Follower) followsOn(u ledger.Update) bool {
 }
 
 func (f *Follower) paysOthers(e ledger.Entry) bool {
-	return len(e.Spends)+len(e.PaidTo(f.cfg.Script)) < e.Events()
+	return len(e.Spends)+len(e.PaidTo(0, 0)) < e.Events()
 }
 
 func (f *Follower) isTemplate(id bitcoin.TxID) bool {
@@ -267,7 +267,7 @@ func (f *Follower) translate(now time.Time, e *ledger.Entry) bool {
 		templates[i] = n
 	}
 	slices.Sort(templates)
-	report := treasury.Report{Position: e.Position, Deposits: bitcoin.PackCoins(e.PaidTo(f.cfg.Script)...), Hash: e.Hash}
+	report := treasury.Report{Position: e.Position, Deposits: bitcoin.PackCoins(e.PaidTo(0, 0)...), Hash: e.Hash}
 	report.Facts = f.cfg.Attest(now, e.Position, templates)
 	for _, n := range templates {
 		report.Confirmed = treasury.AddToSpans(report.Confirmed, n)

@@ -6,24 +6,31 @@ import (
 	"quorate/internal/base/bitcoin"
 )
 
-// History is a node's record of the treasuries that it watches, for audits and successions. A treasury is named by the
-// script that takes its change, and positions are those of its group's feed. A Bitcoin node keeps no such
+// History is a node's record of the groups that it watches, for audits and successions. A group is named by the
+// script of its charter's address, and positions are those of its feed. A Bitcoin node keeps no such
 // record, so an adapter for one must.
 type History interface {
-	// Totals returns what a treasury has received, paid and still holds.
+	// Totals returns what a group's treasuries have received, paid and still hold.
 	Totals(ctx context.Context, script []byte) (Totals, error)
-	// Transactions passes each the treasury's spends that confirmed at positions in (after, upTo], in feed
+	// Transactions passes each the group's spends that confirmed at positions in (after, upTo], in feed
 	// order. It stops early at the head. The caller may keep them.
 	Transactions(ctx context.Context, script []byte, after, upTo uint64, each func(Transaction) error) error
 }
 
-// Totals is the confirmed state of a treasury. Minted + Received = Unspent + Paid + Fees.
+// Books is a [History] that tells a group's treasuries apart.
+type Books interface {
+	// Books passes each the totals of every treasury that has had a coin, and always of treasury 0, by rising
+	// number. They all have one Head, and add up to the group's.
+	Books(ctx context.Context, script []byte, each func(treasury uint32, t Totals) error) error
+}
+
+// Totals is the confirmed state of a treasury, or the sum over a group. Minted + Received = Unspent + Paid + Fees.
 type Totals struct {
 	Head     uint64         `json:"head"`     // the position that the confirmed figures belong to
 	Minted   bitcoin.Amount `json:"minted"`   // deposits from the simulated ledger's faucet
 	Received bitcoin.Amount `json:"received"` // all other deposits
 	Unspent  bitcoin.Amount `json:"unspent"`
-	Paid     bitcoin.Amount `json:"paid"` // outputs to other addresses
+	Paid     bitcoin.Amount `json:"paid"` // all outputs but change
 	Fees     bitcoin.Amount `json:"fees"`
 	Coins    uint64         `json:"coins"`  // how many are unspent
 	Spends   uint64         `json:"spends"` // confirmed transactions
@@ -37,6 +44,8 @@ type Totals struct {
 type Transaction struct {
 	Position uint64 // of the entry that confirmed it; 0 while it is in the mempool
 	Fee      bitcoin.Amount
+	Treasury uint32 // whose coin the first input is
+	Mixed    bool   // another input is another treasury's, as in no template
 	// Raw is the wire format, for [bitcoin.ParseTx]. It has a witness only if the node keeps them.
 	Raw []byte
 }

@@ -6,7 +6,6 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -30,7 +29,7 @@ var (
 type Node interface {
 	History
 
-	// Watch returns the ledger of the group that has these scripts. The first is its charter's address.
+	// Watch returns the ledger of a group. The first script is its charter's address, and a second its predecessor's.
 	Watch(scripts ...[]byte) Ledger
 
 	// Transaction looks up one of a treasury's spends, confirmed or not. The error wraps [ErrNotFound] if there is none.
@@ -84,15 +83,29 @@ type Entry struct {
 	Hash [32]byte
 	// Spends are the transactions that spend the watched coins, parents first.
 	Spends []bitcoin.TxID
-	// Deposits are the outputs to watched scripts, except the change of those spends.
+	// Deposits are the outputs to watched addresses, except change: an output to the home of the treasury that
+	// has its transaction's first input. One that was paid before its address was watched comes in a later entry.
 	Deposits []Deposit
 }
 
-// Deposit is some coins in a row that pay one watched script.
+// Deposit is some coins in a row that pay one watched address. Index 0 is the treasury's home.
 type Deposit struct {
-	Script []byte
-	Coins  []bitcoin.Coin
+	Treasury, Index uint32
+	From            Origin
+	Coins           []bitcoin.Coin
 }
+
+// Origin says whose coins a deposit's transaction spent.
+type Origin uint8
+
+// The origins.
+const (
+	Outside     Origin = iota // anyone else's, be it another treasury of the group
+	Itself                    // the treasury's own
+	Predecessor               // those of the group that this one succeeds
+)
+
+func (o Origin) String() string { return [...]string{"outside", "itself", "predecessor"}[o] }
 
 // Events counts the entry's spends and deposited coins.
 func (e *Entry) Events() int {
@@ -103,11 +116,11 @@ func (e *Entry) Events() int {
 	return events
 }
 
-// PaidTo returns the coins that the entry deposits at a script. The caller must not change them.
-func (e *Entry) PaidTo(script []byte) (coins []bitcoin.Coin) {
+// PaidTo returns the coins that the entry deposits at an address. The caller must not change them.
+func (e *Entry) PaidTo(treasury, index uint32) (coins []bitcoin.Coin) {
 	for _, d := range e.Deposits {
 		switch {
-		case !bytes.Equal(d.Script, script):
+		case d.Treasury != treasury || d.Index != index:
 		case coins == nil:
 			coins = slices.Clip(d.Coins)
 		default:

@@ -73,3 +73,9 @@ type Delivery struct {
 	// Kept says that this node holds payments that it has made to the address, or been sent for it.
 	Kept bool `json:"kept"`
 }
+
+// Grant is one coin that the faucet gives to a watched address.
+type Grant struct {
+	Treasury, Index uint32
+	Amount          bitcoin.Amount
+}

@@ -25,7 +25,7 @@ func TestABlockTakesAsManyReportsAsItsPeersAccept(t *testing.T) {
 			deposits[i] = c.deposit(i)
 		}
 		r := founded(t, seven)
-		f, paid := r.running.follower, []ledger.Deposit{{Script: seven.Charter.Wallet().Script(), Coins: deposits}}
+		f, paid := r.running.follower, []ledger.Deposit{{Coins: deposits}}
 		after := f.Open()
 		for i := range uint64(30) {
 			f.Observe(start, ledger.Update{Entries: []ledger.Entry{{Position: after.Position + i + 1, Deposits: paid}}})

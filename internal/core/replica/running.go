@@ -91,7 +91,7 @@ func (r *running) assemblePayments(v *receipt.Verifier) {
 	}, r.roster)
 	r.confirmations = newConfirmations(r.outbox, v, r.treasury, r.keys)
 	r.follower = follow.New(follow.Config{
-		Script: c.Wallet().Script(), MaxEntries: r.cfg.Limits.FeedEntries, Plan: r.treasury, Signing: r.cosigner, Turn: r.outbox,
+		MaxEntries: r.cfg.Limits.FeedEntries, Plan: r.treasury, Signing: r.cosigner, Turn: r.outbox,
 		Attest: r.confirmations.read, EndStream: func() { r.out.EndStream = true }, Store: r.notes.storeNoticed, Noticed: r.notes.readNoticed(),
 	})
 	if spend, ok := r.state.Halted(); ok {

@@ -167,7 +167,7 @@ func TestACalmGroupPaysWithOneSignerPlayedByHand(t *testing.T) {
 func (c *calm) refound() {
 	genesis := memstore.New()
 	must(replica.Found(genesis.Disk, c.group.Charter, func(each func([]bitcoin.Coin) error) error {
-		return each(c.ledger.feed[0].PaidTo(c.ledger.script()))
+		return each(c.ledger.feed[0].PaidTo(0, 0))
 	}))
 	for i, n := range c.nodes {
 		c.keepDown(i)

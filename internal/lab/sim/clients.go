@@ -85,7 +85,7 @@ func (w *world) newVersion(r *withdrawal) *version {
 // no change, that transaction would be too small to relay.
 func (w *world) shorten(v *version) {
 	entry := pick(w, w.ledger.feed...)
-	serial, deposits := len(w.clients.byScript), entry.PaidTo(w.ledger.script())
+	serial, deposits := len(w.clients.byScript), entry.PaidTo(0, 0)
 	v.script = []byte{0x52, 2, byte(serial >> 8), byte(serial)}
 	if len(deposits) > 0 {
 		fee := w.ledger.feeRate * bitcoin.Amount(w.group.Charter.Wallet().VSize(1, []bitcoin.Output{{Script: v.script}}))

@@ -24,7 +24,7 @@ import (
 func calmOfPlan1(t *testing.T, rounds int) *calm {
 	c, _ := foundCalm(t, 1, 100, func(c *charter.Charter) { c.PlanVersion = 1 })
 	c.Seed, c.upgrade = firstUpgraded, upgrade{parser: cut.NewParser(c.group.Charter), blocks: map[place]made{}}
-	old := c.foundPast(func(each func([]bitcoin.Coin) error) error { return each(c.ledger.feed[0].PaidTo(c.ledger.script())) })
+	old := c.foundPast(func(each func([]bitcoin.Coin) error) error { return each(c.ledger.feed[0].PaidTo(0, 0)) })
 	c.upgrade.past, old.signers, old.odds = old, old.signers[:5], 1<<30
 	c.playOld(rounds)
 	for _, s := range old.signers {

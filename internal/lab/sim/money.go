@@ -164,7 +164,7 @@ func (w *world) checkRefusals() {
 		costs, coins = costs+fee, coins+len(t.Outputs)
 	}
 	for _, e := range w.ledger.feed {
-		coins += len(e.PaidTo(w.ledger.script()))
+		coins += len(e.PaidTo(0, 0))
 	}
 	costs += bitcoin.Amount(coins*2*w.group.Charter.Wallet().InputVSize()) * w.ledger.highestRate()
 	for _, r := range w.clients.requests {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/replica"
 )
@@ -107,7 +106,7 @@ func TestNoSignerReportsADepositToAnotherScript(t *testing.T) {
 	c.play(time.Second)
 	at := c.ledger.pointAt(uint64(len(c.ledger.feed)))
 	e := c.ledger.entryAfter(at, nil, c.mint(1, 5000, 6000))
-	e.Deposits = slices.Insert(e.Deposits, 0, ledger.Deposit{Script: bitcoin.P2WSH(nil), Coins: c.mint(1, 5000, 6000)})
+	e.Deposits = slices.Insert(e.Deposits, 0, ledger.Deposit{Treasury: 9, Coins: c.mint(1, 5000, 6000)})
 	for _, n := range c.nodes {
 		c.ledger.update(n.process.stream, ledger.Update{Entries: []ledger.Entry{e}, Current: true})
 	}

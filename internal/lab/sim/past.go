@@ -175,7 +175,7 @@ func (p *past) content(s *oldSigner) *cut.Content {
 // reports returns the ledger's entries that a signer has not applied, as far as it has planned their spends.
 func (p *past) reports(t *plan.Treasury) (reports []plan.Report) {
 	for _, e := range p.w.ledger.feed[t.Position():] {
-		r := plan.Report{Position: e.Position, Hash: e.Hash, Deposits: bitcoin.PackCoins(e.PaidTo(p.w.group.Charter.Wallet().Script())...)}
+		r := plan.Report{Position: e.Position, Hash: e.Hash, Deposits: bitcoin.PackCoins(e.PaidTo(0, 0)...)}
 		for _, id := range e.Spends {
 			if p.numbers[id] >= t.Extent().Templates {
 				return reports

@@ -105,7 +105,7 @@ func (c *chain) rewind(entries int) {
 	}
 	c.restart(true)
 	for _, e := range lost {
-		for _, coin := range e.PaidTo(c.script()) {
+		for _, coin := range e.PaidTo(0, 0) {
 			delete(c.unspent, coin.Outpoint)
 		}
 	}

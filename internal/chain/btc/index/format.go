@@ -194,7 +194,7 @@ func appendEvents(dst []byte, spends []bitcoin.TxID, deposits []Coin) []byte {
 	return dst
 }
 
-func readEntry(r *codec.Reader, position uint64, script []byte) (e ledger.Entry, basis Basis) {
+func readEntry(r *codec.Reader, position uint64) (e ledger.Entry, basis Basis) {
 	e.Position, e.Height = position, r.Uvarint()
 	r.Fill(e.Hash[:])
 	basis.read(r)
@@ -207,7 +207,7 @@ func readEntry(r *codec.Reader, position uint64, script []byte) (e ledger.Entry,
 		r.Fill(at[:])
 		c := Coin{Outpoint: outpointIn(at[:])}
 		c.readValue(r)
-		e.Deposits = append(e.Deposits, ledger.Deposit{Script: script, Coins: []bitcoin.Coin{{Outpoint: c.Outpoint, Amount: c.Amount}}})
+		e.Deposits = append(e.Deposits, ledger.Deposit{Treasury: c.Treasury, Index: c.Address, Coins: []bitcoin.Coin{{Outpoint: c.Outpoint, Amount: c.Amount}}})
 	}
 	return e, basis
 }

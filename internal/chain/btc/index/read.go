@@ -53,7 +53,7 @@ func (ix *Index) Entries(o Order, after, upTo uint64) (entries []ledger.Entry, e
 	for position := after + 1; position <= upTo && len(entries) < entriesAtOnce; position++ {
 		var e ledger.Entry
 		var basis Basis
-		if found, err := ix.get(entryKey(position), func(r *codec.Reader) { e, basis = readEntry(r, position, ix.wallet.Script()) }); !found || err != nil {
+		if found, err := ix.get(entryKey(position), func(r *codec.Reader) { e, basis = readEntry(r, position) }); !found || err != nil {
 			return entries, err
 		}
 		if ok, err := o.supports(basis); !ok {

@@ -70,7 +70,7 @@ func (a *arrivals) tickOff(ctx context.Context, script []byte, alive func()) (er
 	done := errors.New("done")
 	err = node.Watch(script).Follow(ctx, ledger.Point{}, func(u ledger.Update) error {
 		for _, entry := range u.Entries {
-			for _, coin := range entry.PaidTo(script) {
+			for _, coin := range entry.PaidTo(0, 0) {
 				delete(missing, coin)
 			}
 		}

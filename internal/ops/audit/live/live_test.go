@@ -68,7 +68,7 @@ func (w *world) Delivered(context.Context, []byte) (ledger.Delivery, error) {
 func (w *world) Watch(...[]byte) ledger.Ledger { return w }
 
 func (w *world) Follow(_ context.Context, _ ledger.Point, each func(ledger.Update) error) error {
-	return each(ledger.Update{Entries: []ledger.Entry{{Deposits: []ledger.Deposit{{Script: payee.Wallet().Script(), Coins: w.arrived}}}}, Current: true})
+	return each(ledger.Update{Entries: []ledger.Entry{{Deposits: []ledger.Deposit{{Coins: w.arrived}}}}, Current: true})
 }
 
 func (w *world) arrive(txid string) {
