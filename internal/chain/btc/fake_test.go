@@ -1,0 +1,129 @@
+package btc_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/btcsuite/btcd/btcjson"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"quorate/internal/chain/btc/index"
+	"quorate/internal/chain/btc/rpc"
+)
+
+// fake is a node that checks nothing. It does what btcd can't be made to, in Bitcoin Core's words.
+type fake struct {
+	endpoint rpc.Endpoint
+
+	mu       sync.Mutex
+	chain    string
+	blocks   []*wire.MsgBlock
+	mempool  []*wire.MsgTx
+	pruned   int    // the blocks below this height
+	refusal  string // of every transaction
+	password string
+	fetched  int // blocks
+	nonce    uint32
+}
+
+func newFake(t *testing.T) *fake {
+	f := &fake{chain: "regtest", password: "first", blocks: []*wire.MsgBlock{{}}}
+	server := httptest.NewServer(f)
+	t.Cleanup(server.Close)
+	f.endpoint = rpc.Endpoint{URL: server.URL, CookieFile: filepath.Join(t.TempDir(), ".cookie")}
+	must(t, os.WriteFile(f.endpoint.CookieFile, []byte("__cookie__:first"), 0o600))
+	f.mine(1)
+	return f
+}
+
+func (f *fake) change(edit func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	edit()
+}
+
+// mine adds blocks, the first with the mempool and txs.
+func (f *fake) mine(blocks int, txs ...*wire.MsgTx) { f.change(func() { f.extend(blocks, txs...) }) }
+
+func (f *fake) extend(blocks int, txs ...*wire.MsgTx) {
+	for range blocks {
+		f.nonce++
+		header := wire.BlockHeader{PrevBlock: f.blocks[len(f.blocks)-1].BlockHash(), Nonce: f.nonce}
+		coinbase := &wire.MsgTx{TxIn: []*wire.TxIn{{}}}
+		f.blocks = append(f.blocks, &wire.MsgBlock{Header: header, Transactions: slices.Concat([]*wire.MsgTx{coinbase}, f.mempool, txs)})
+		f.mempool, txs = nil, nil
+	}
+}
+
+func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var calls []struct {
+		ID     int
+		Method string
+		Params []any
+	}
+	if _, password, _ := r.BasicAuth(); password != f.password || json.NewDecoder(r.Body).Decode(&calls) != nil {
+		w.WriteHeader(http.StatusUnauthorized)
+		return
+	}
+	var answers []map[string]any
+	for _, call := range calls {
+		result, refusal := f.answer(call.Method, append(call.Params, nil)[0])
+		answers = append(answers, map[string]any{"id": call.ID, "result": result, "error": refusal})
+	}
+	_ = json.NewEncoder(w).Encode(answers) // the client may have gone
+}
+
+func (f *fake) answer(method string, param any) (any, *btcjson.RPCError) {
+	height := slices.IndexFunc(f.blocks, func(b *wire.MsgBlock) bool { return b.BlockHash().String() == param })
+	switch method {
+	case "getblockchaininfo":
+		return map[string]any{"chain": f.chain, "pruneheight": f.pruned}, nil
+	case "getbestblockhash":
+		return f.blocks[len(f.blocks)-1].BlockHash().String(), nil
+	case "getblockheader":
+		return map[string]any{"hash": param, "height": height}, nil
+	case "getblockhash":
+		return f.blocks[int(param.(float64))].BlockHash().String(), nil
+	case "getblock":
+		var raw bytes.Buffer
+		if f.fetched++; height < f.pruned || f.blocks[height].Serialize(&raw) != nil {
+			return nil, btcjson.NewRPCError(-1, "Block not available (pruned data)")
+		}
+		return hex.EncodeToString(raw.Bytes()), nil
+	case "estimatesmartfee":
+		return map[string]any{"feerate": 0.00012001}, nil
+	}
+	return f.answerOfMempool(method, param)
+}
+
+func (f *fake) answerOfMempool(method string, param any) (any, *btcjson.RPCError) {
+	var ids []string
+	for _, tx := range f.mempool {
+		if ids = append(ids, tx.TxID()); tx.TxID() == param {
+			return hex.EncodeToString(index.Serialize(tx)), nil
+		}
+	}
+	switch method {
+	case "getrawmempool":
+		return ids, nil
+	case "sendrawtransaction":
+		raw, _ := hex.DecodeString(param.(string))
+		tx := new(wire.MsgTx)
+		if tx.Deserialize(bytes.NewReader(raw)) != nil || f.refusal != "" {
+			return nil, btcjson.NewRPCError(-26, f.refusal)
+		}
+		f.mempool = append(f.mempool, tx)
+		return tx.TxID(), nil
+	}
+	return nil, btcjson.NewRPCError(-5, "No such mempool transaction")
+}
