@@ -277,7 +277,7 @@ func (c *chain) feedOf(p *process) []ledger.Entry {
 // head carries a signer's question for the end of the feed, and its answer.
 func (c *chain) head(p *process, asked uint64) {
 	c.w.after(c.delay(), func() {
-		head, err := uint64(len(c.feed)), error(nil)
+		head, err := uint64(len(c.feedOf(p))), error(nil)
 		if c.outages > 0 || c.flaky && c.w.oneIn(3) {
 			head, err = 0, errLedger
 		}
@@ -297,9 +297,12 @@ func (c *chain) restart(loseMempool bool) {
 }
 
 // evict empties the mempool, and tells the streams.
-func (c *chain) evict() {
+func (c *chain) evict() { c.evictFrom(0) }
+
+// evictFrom is evict, but keeps the oldest transactions.
+func (c *chain) evictFrom(kept int) {
 	var evicted []bitcoin.TxID
-	for _, t := range slices.Backward(c.mempool) {
+	for _, t := range slices.Backward(c.mempool[kept:]) {
 		c.w.count("ledger: transaction lost from the mempool")
 		for _, change := range c.change(t) {
 			delete(c.unspent, change.Outpoint)
@@ -311,7 +314,7 @@ func (c *chain) evict() {
 		c.w.dropped(t)
 		evicted = append(evicted, t.ID())
 	}
-	c.mempool = nil
+	c.mempool = c.mempool[:kept:kept]
 	c.publish(ledger.Update{Evicted: evicted})
 }
 

@@ -3,6 +3,7 @@ package sim
 // These tests give the ledger the ways of a real chain, of which each operator runs a node.
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -113,5 +114,21 @@ func TestNoSignerReportsADepositToAnotherScript(t *testing.T) {
 	c.play(3 * time.Second)
 	if c.wantWell("after a wrong entry"); c.nodes[0].process.replica.Treasury().Position() != at.Position {
 		t.Error("the entry was applied")
+	}
+}
+
+func TestSeedsOnOwnNodes(t *testing.T) {
+	t.Parallel()
+	reached := map[string]int{}
+	for seed := range uint64(4) {
+		result := Run(firstOnOwnNodes+seed, nil)
+		if maps.Copy(reached, result.Reached); result.Err != nil {
+			t.Errorf("seed %d: %v", result.Seed, result.Err)
+		}
+	}
+	for _, f := range nodeFaults {
+		if reached["fault: "+f.name] == 0 {
+			t.Errorf("no seed had the fault %q", f.name)
+		}
 	}
 }

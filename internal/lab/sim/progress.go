@@ -87,6 +87,9 @@ func (w *world) connected(quorum []*process) bool {
 	}
 	unsound := 0
 	for _, p := range quorum {
+		if _, lags := w.ledger.lagging[p.member]; lags {
+			return false
+		}
 		if p.unsound {
 			unsound++
 		}

@@ -31,6 +31,9 @@ func (w *world) storm(epochs int) {
 	for range w.rng.IntN(8) {
 		menu = append(menu, pick(w, faults...))
 	}
+	if w.hasOwnNodes() {
+		menu, w.ledger.terms.MayLag = append(menu, nodeFaults...), true
+	}
 	w.duringStorm(pick(w, 8, 20, 50), func() {
 		w.outbreaks = slices.DeleteFunc(w.outbreaks, (*outbreak).over)
 		if len(w.outbreaks) < maxAtOnce && !w.holding() {
