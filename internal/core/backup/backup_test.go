@@ -106,7 +106,7 @@ func (s *signer) advance() {
 func (s *signer) finish(i int, lost error) {
 	j := s.jobs[i]
 	s.jobs = slices.Delete(s.jobs, i, i+1)
-	s.stream.Done(s.now, j, errors.Join(j.Run(s.t.Context()), lost))
+	s.stream.Done(s.now, j, errors.Join(j.Run(s.t.Context(), func() {}), lost))
 	for _, round := range s.asks[:min(int(s.stream.Has())+1, len(s.asks))] {
 		s.backed = max(s.backed, round)
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/base/invariant"
@@ -52,7 +53,7 @@ type Stream struct {
 	logBytes int
 
 	run        *run // nil between runs
-	busy       [lanes]bool
+	busy       [lanes]*Job
 	problems   [lanes]error
 	asked, has uint64 // see [Stream.Ask]
 
@@ -78,7 +79,7 @@ type run struct {
 	named      uint64 // the ask with which an entry names it
 	swept      bool
 	savedAt    time.Time
-	logged     int // the cost of the entries since its save began
+	logged     int // the cost of the entries since the last save began
 	whole      bool
 }
 
@@ -100,12 +101,24 @@ const (
 type Job struct {
 	run  *run
 	lane lane
-	work func(context.Context) error
+	work func(ctx context.Context, rest func()) error
 	done func(now time.Time) // after a success, if the run has not ended
+
+	leisurely atomic.Bool // nothing waits for it yet
 }
 
-// Run may be called in any goroutine. It reads the disk, which must stay open.
-func (j *Job) Run(ctx context.Context) error { return j.work(ctx) }
+// Run may be called in any goroutine. It reads the disk, which must stay open. For as long as the job is in no
+// hurry, it calls rest after each short step.
+func (j *Job) Run(ctx context.Context, rest func()) error {
+	return j.work(ctx, func() {
+		if j.leisurely.Load() {
+			rest()
+		}
+	})
+}
+
+// Appends reports whether the job works on the log. Such a job doesn't read the disk.
+func (j *Job) Appends() bool { return j.lane == logLane }
 
 // NewStream returns a stream, and the disk to use from then on. The stream saves a checkpoint after logBytes of
 // entries, or up to four times as many while checkpoints cost more than that.
@@ -142,6 +155,9 @@ func (s *Stream) Ask() uint64 {
 	return s.asked
 }
 
+// Asked returns the last ask.
+func (s *Stream) Asked() uint64 { return s.asked }
+
 // Has returns the last ask that was met. It only rises.
 func (s *Stream) Has() uint64 { return s.has }
 
@@ -159,10 +175,13 @@ func (s *Stream) Problem() error {
 // Break ends the run, because the logs no longer lead on from the backup's state to the disk's.
 func (s *Stream) Break() { s.run = nil }
 
+// Abandon ends the run as if a write had failed.
+func (s *Stream) Abandon(now time.Time, cause error) { s.fail(now, logLane, cause) }
+
 // Done takes the result of [Job.Run].
 func (s *Stream) Done(now time.Time, j *Job, err error) {
-	invariant.Assert(s.busy[j.lane], "a job is handed back once")
-	switch s.busy[j.lane] = false; {
+	invariant.Assert(s.busy[j.lane] == j, "a job is handed back once")
+	switch s.busy[j.lane] = nil; {
 	case j.run != s.run:
 	case err != nil:
 		s.fail(now, j.lane, err)
@@ -191,16 +210,22 @@ func (s *Stream) Advance(now time.Time, src Source) (jobs []*Job, err error) {
 		}
 	}
 	for l, next := range [lanes]func(time.Time, Source) *Job{s.logJob, s.stateJob} {
-		if s.busy[l] {
+		if s.busy[l] != nil {
 			continue
 		}
 		if j := next(now, src); j != nil {
-			j.run, j.lane, s.busy[l] = s.run, lane(l), true
+			j.run, j.lane, s.busy[l] = s.run, lane(l), j
 			jobs = append(jobs, j)
 		}
 	}
+	if j, r := s.busy[stateLane], s.run; j != nil { // it must end before the next save is due
+		j.leisurely.Store(j.run == r && r.whole && r.logged < s.saveAfter()/2)
+	}
 	return jobs, nil
 }
+
+// saveAfter returns the cost of the entries from one save to the next.
+func (s *Stream) saveAfter() int { return min(max(s.run.checkpoint.written, s.logBytes), 4*s.logBytes) }
 
 // open fills the queue with what a start would read from the logs.
 func (s *Stream) open(now time.Time, src Source) error {
@@ -232,7 +257,7 @@ func (s *Stream) logJob(now time.Time, src Source) *Job {
 		return s.entryJob(r, src)
 	case r.whole && src.Reached(now, r.idleFrom.Add(checkEvery)):
 		head := r.previous
-		return &Job{work: func(ctx context.Context) error { return s.place.checkHead(ctx, head) }, done: func(now time.Time) { r.idleFrom = now }}
+		return &Job{work: func(ctx context.Context, _ func()) error { return s.place.checkHead(ctx, head) }, done: func(now time.Time) { r.idleFrom = now }}
 	}
 	return nil
 }
@@ -240,7 +265,7 @@ func (s *Stream) logJob(now time.Time, src Source) *Job {
 func (s *Stream) surveyJob(r *run) *Job {
 	var next, round uint64
 	return &Job{
-		work: func(ctx context.Context) (err error) {
+		work: func(ctx context.Context, _ func()) (err error) {
 			next, round, err = s.place.survey(ctx)
 			return err
 		},
@@ -258,7 +283,7 @@ func (s *Stream) entryJob(r *run, src Source) *Job {
 	r.next, r.queue, r.queued, r.limit = r.next+1, nil, span{}, maxQueued
 	asked := s.asked
 	return &Job{
-		work: func(ctx context.Context) error { return s.place.create(ctx, e, s.place.seal(e, s.key)) },
+		work: func(ctx context.Context, _ func()) error { return s.place.create(ctx, e, s.place.seal(e, s.key)) },
 		done: func(now time.Time) {
 			if r.previous, r.idleFrom = e.hash, now; e.whole() {
 				s.has, r.whole, s.problems[logLane] = asked, true, nil
@@ -275,7 +300,7 @@ func (s *Stream) stateJob(now time.Time, src Source) *Job {
 	case s.has < r.named: // the checkpoint before is still in force
 	case !r.swept:
 		return s.sweepJob(r)
-	case r.logged >= min(max(r.checkpoint.written, s.logBytes), 4*s.logBytes) || src.Reached(now, r.savedAt.Add(saveEvery)):
+	case r.logged >= s.saveAfter() || s.problems[stateLane] != nil || src.Reached(now, r.savedAt.Add(saveEvery)):
 		return s.saveJob(r, src)
 	}
 	return nil
@@ -289,16 +314,19 @@ func (s *Stream) saveJob(r *run, src Source) *Job {
 		unneeded, first = i, r.spans[i].number
 	}
 	var result *saved
-	seed, logged := uint64(binary.BigEndian.Uint32(r.previous[:])), r.logged
+	seed := uint64(binary.BigEndian.Uint32(r.previous[:]))
+	if r.logged = 0; r.checkpoint == nil { // members that start together then save in turn
+		r.logged = -s.place.Member * s.logBytes / s.place.Charter.Size()
+	}
 	return &Job{
-		work: func(ctx context.Context) (err error) {
+		work: func(ctx context.Context, rest func()) (err error) {
 			frozen := s.disk.State.Snapshot()
-			result, err = s.place.save(ctx, frozen, seed)
+			result, err = s.place.save(ctx, frozen, seed, rest)
 			return errors.Join(err, frozen.Close())
 		},
 		done: func(now time.Time) {
 			r.checkpoint, r.first, r.named, r.swept, r.savedAt = result, first, s.Ask(), false, now
-			r.spans, r.logged, s.problems[stateLane] = slices.Delete(r.spans, 0, unneeded), r.logged-logged, nil
+			r.spans, s.problems[stateLane] = slices.Delete(r.spans, 0, unneeded), nil
 		},
 	}
 }
@@ -306,7 +334,7 @@ func (s *Stream) saveJob(r *run, src Source) *Job {
 func (s *Stream) sweepJob(r *run) *Job {
 	first, surplus := r.first, slices.Clip(r.checkpoint.surplus)
 	return &Job{
-		work: func(ctx context.Context) error { return s.place.sweep(ctx, first, surplus) },
+		work: func(ctx context.Context, rest func()) error { return s.place.sweep(ctx, first, surplus, rest) },
 		done: func(time.Time) { r.swept, r.checkpoint.surplus, s.problems[stateLane] = true, nil, nil },
 	}
 }

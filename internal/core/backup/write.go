@@ -18,6 +18,7 @@ import (
 
 const (
 	parallelWrites = 4
+	deletesInStep  = 64
 	// readBack is how many old objects each save compares with the disk. Most are never written again, and could rot unseen.
 	readBack = 8
 )
@@ -83,6 +84,7 @@ type saver struct {
 	Place
 	ctx     context.Context
 	state   store.Reader
+	rest    func()
 	writes  *errgroup.Group
 	needed  map[string]bool // has every object that the store holds
 	sampled map[string]bool // those to read back
@@ -90,7 +92,7 @@ type saver struct {
 }
 
 // save writes a state. Where its sample of old objects begins depends on the seed.
-func (p Place) save(ctx context.Context, state store.Reader, seed uint64) (*saved, error) {
+func (p Place) save(ctx context.Context, state store.Reader, seed uint64, rest func()) (*saved, error) {
 	var held []string
 	for _, kind := range stateKinds {
 		names, err := p.Store.List(ctx, kind)
@@ -99,7 +101,7 @@ func (p Place) save(ctx context.Context, state store.Reader, seed uint64) (*save
 		}
 		held = append(held, names...)
 	}
-	s := saver{Place: p, state: state, needed: map[string]bool{}, sampled: map[string]bool{}}
+	s := saver{Place: p, state: state, rest: rest, needed: map[string]bool{}, sampled: map[string]bool{}}
 	for i, name := range held {
 		if s.needed[name] = false; (seed+uint64(i))%uint64(len(held)) < readBack {
 			s.sampled[name] = true
@@ -132,6 +134,7 @@ func (s *saver) saveBranch(hash [32]byte, entries []byte, segments []checkpoint.
 			return err
 		}
 	}
+	s.rest()
 	return s.saveBytes(hashName(branchKind, hash), entries)
 }
 
@@ -144,6 +147,7 @@ func (s *saver) saveObject(name string, read func() ([]byte, error)) error {
 	if s.needed[name] = true; done || held && !s.sampled[name] {
 		return nil
 	}
+	defer s.rest()
 	data, err := read()
 	if err != nil {
 		return err
@@ -159,7 +163,7 @@ func (s *saver) saveObject(name string, read func() ([]byte, error)) error {
 }
 
 // sweep deletes the entries before first, and some other objects.
-func (p Place) sweep(ctx context.Context, first uint64, surplus []string) error {
+func (p Place) sweep(ctx context.Context, first uint64, surplus []string, rest func()) error {
 	numbers, err := p.entryNumbers(ctx)
 	if err != nil {
 		return err
@@ -169,5 +173,11 @@ func (p Place) sweep(ctx context.Context, first uint64, surplus []string) error 
 			surplus = append(surplus, entryName(number))
 		}
 	}
-	return p.Store.Delete(ctx, surplus...)
+	for names := range slices.Chunk(surplus, deletesInStep) {
+		if err := p.Store.Delete(ctx, names...); err != nil {
+			return err
+		}
+		rest()
+	}
+	return nil
 }
