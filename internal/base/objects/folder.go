@@ -63,25 +63,37 @@ func prepare(dir string) error {
 }
 
 func (f *Folder) Put(ctx context.Context, name string, data []byte) error {
-	return f.write(ctx, name, data, func(draft string) error { return os.Rename(draft, f.path(name)) })
-}
-
-func (f *Folder) Create(ctx context.Context, name, alias string, data []byte) error {
-	return f.write(ctx, name, data, func(draft string) error {
-		switch err := os.Link(draft, f.path(name)); {
-		case errors.Is(err, fs.ErrExist):
-			return fmt.Errorf("%s: %w", name, ErrExists)
-		case err != nil:
+	return f.write(ctx, name, data, func(dir, draft *os.File) error {
+		if err := draft.Sync(); err != nil {
 			return err
-		case alias == "":
-			return os.Remove(draft)
 		}
-		return os.Rename(draft, f.path(alias))
+		if err := os.Rename(draft.Name(), f.path(name)); err != nil {
+			return err
+		}
+		return dir.Sync()
 	})
 }
 
-// write syncs data in a draft beside an object, has publish name that, and syncs the name.
-func (f *Folder) write(ctx context.Context, name string, data []byte, publish func(draft string) error) error {
+// Create names the file before it syncs it. The file system then commits its journal once and not twice, and
+// every round of a group waits for that.
+func (f *Folder) Create(ctx context.Context, name, alias string, data []byte) error {
+	return f.write(ctx, name, data, func(dir, draft *os.File) error {
+		if err := os.Link(draft.Name(), f.path(name)); errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("%s: %w", name, ErrExists)
+		} else if err != nil {
+			return err
+		}
+		if err := errors.Join(draft.Sync(), dir.Sync()); err != nil {
+			return err
+		} else if alias == "" {
+			return os.Remove(draft.Name())
+		}
+		return os.Rename(draft.Name(), f.path(alias))
+	})
+}
+
+// write puts data in a draft beside an object, for publish to name and sync.
+func (f *Folder) write(ctx context.Context, name string, data []byte, publish func(dir, draft *os.File) error) error {
 	return do(ctx, func() error {
 		dir, err := os.Open(filepath.Dir(f.path(name)))
 		if err != nil {
@@ -92,14 +104,13 @@ func (f *Folder) write(ctx context.Context, name string, data []byte, publish fu
 		if err != nil {
 			return err
 		}
-		_, err = draft.Write(data)
-		if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
-			err = publish(draft.Name())
+		if _, err = draft.Write(data); err == nil {
+			err = publish(dir, draft)
 		}
 		if err != nil {
-			return errors.Join(err, remove(draft.Name()))
+			return errors.Join(err, draft.Close(), remove(draft.Name()))
 		}
-		return dir.Sync()
+		return draft.Close()
 	})
 }
 

@@ -30,7 +30,8 @@ type Store interface {
 	// Put writes an object, in place of any with its name.
 	Put(ctx context.Context, name string, data []byte) error
 	// Create writes an object, or returns [ErrExists]. Unless alias is empty, it also puts the data under
-	// that name, which is of the same kind. That costs no more time.
+	// that name, which is of the same kind. That costs no more time. If the store loses power, an object that
+	// was still being created may be torn, and the alias may have the data of the one before.
 	Create(ctx context.Context, name, alias string, data []byte) error
 	// Get returns an object, or [ErrMissing].
 	Get(ctx context.Context, name string) ([]byte, error)

@@ -252,6 +252,15 @@ func TestAHeadThatLandsLateHidesNothing(t *testing.T) {
 	s.checkRestores()
 }
 
+func TestATornEntryIsLeftOut(t *testing.T) {
+	s := backedUp(t, chartertest.New(5, 7), 0)
+	s.store.Objects[entryName(s.stream.run.next)] = make([]byte, 4096)
+	s.checkRestores()
+	s.restart()
+	s.play(1)
+	s.checkRestores()
+}
+
 func TestAnotherSignersBackupIsRefused(t *testing.T) {
 	g := chartertest.New(5, 7)
 	s := backedUp(t, g, 0)

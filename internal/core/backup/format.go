@@ -122,7 +122,9 @@ func (p Place) unseal(name string, data []byte) (*entry, error) {
 	body := data[:max(len(data)-ed25519.SignatureSize, 0)]
 	e, r := &entry{facts: store.Changes{}, hash: entryHash(body)}, codec.NewReader(body)
 	var group [32]byte
-	r.Byte()
+	if r.Byte() != format {
+		r.Fail("no format")
+	}
 	r.Fill(group[:])
 	member := r.Int(charter.MaxSize)
 	r.Fill(e.previous[:])

@@ -66,6 +66,7 @@ func Verify(ctx context.Context, p Place) (Contents, error) {
 }
 
 // newest returns the last whole entry. That is the head, unless a crash or a late write has left the head behind.
+// An entry that can't be read, and never became the head, was torn before anything could rest on it.
 func (p Place) newest(ctx context.Context) (*entry, error) {
 	numbers, err := p.entryNumbers(ctx)
 	if err != nil {
@@ -86,7 +87,8 @@ func (p Place) newest(ctx context.Context) (*entry, error) {
 		if number < head.number {
 			break
 		}
-		if e, err := p.readEntry(ctx, entryName(number)); err != nil || e.whole() {
+		e, err := p.readEntry(ctx, entryName(number))
+		if torn := errors.Is(err, ErrDamaged) && number > head.number; !torn && (err != nil || e.whole()) {
 			return e, err
 		}
 	}
