@@ -5,10 +5,11 @@ import (
 
 	"quorate/internal/core/access"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/server/api/wire"
 )
 
-// This file has the look-up of ids in several treasuries.
+// This file has the reads that differ when they are of all treasuries.
 
 func (c *call) checkTreasuries(asked wire.Lookup) error {
 	switch {
@@ -69,4 +70,35 @@ func (c *call) answersOf(requesters, ids []string) ([]request.Answer, error) {
 		answers[places[i]].Record = r
 	}
 	return answers, err
+}
+
+// progress is a balance that says only how far the group has come.
+func progress(c *call) error {
+	if c.query.Has("epoch") {
+		return request.Errorf(request.CodeMalformed, "epoch", "only one treasury's balance can be read at an epoch")
+	}
+	out, err := view(c, func(t *treasury.Treasury) (wire.Balance, error) {
+		s := t.Summary()
+		return wire.Balance{Epoch: s.Epoch, Position: s.Position, Cursor: s.Cursor}, nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.answer(out)
+}
+
+// names answers with the key's names in a page of treasuries.
+func names(c *call) error {
+	page, err := c.number("page", 0, 0, uint64(request.All/wire.NamesPage))
+	if err != nil {
+		return err
+	}
+	first, list := uint32(page)*wire.NamesPage, make([]string, 0, wire.NamesPage)
+	for _, l := range c.group.Keys().Listings(c.credential.Key, first, wire.NamesPage) {
+		if i := l.Treasury - first; i < wire.NamesPage {
+			list = list[:i+1]
+			_, list[i] = request.SplitRequester(l.Requester)
+		}
+	}
+	return c.answerAlone(wire.Name{Names: list})
 }

@@ -61,7 +61,7 @@ var routes = []route{
 	{http.MethodGet, "balance", []string{"epoch"}, reading(balance)},
 	{http.MethodGet, "events", []string{"requester", "after", "status", "deposits", "numbered"}, streaming(events)},
 	{http.MethodGet, "confirmations", []string{"requester", "after"}, streaming(confirmations)},
-	{http.MethodGet, "requester", nil, reading(requesterName)},
+	{http.MethodGet, "requester", []string{"page"}, reading(requesterName)},
 	{http.MethodGet, "rules", nil, reading(rules)},
 	{http.MethodGet, "handover", nil, reading(handover)},
 	{http.MethodGet, "unassigned", []string{"page"}, reading(unassigned)},
@@ -72,7 +72,7 @@ var routes = []route{
 }
 
 // spanning lists the routes that can be called for all treasuries at once.
-var spanning = []string{"POST status", "GET events", "GET confirmations", "GET treasuries", "GET health"}
+var spanning = []string{"POST status", "GET balance", "GET requester", "GET events", "GET confirmations", "GET treasuries", "GET health"}
 
 var (
 	errNoRoute     = request.Errorf(request.CodeNotFound, "path", "no such method and path: GET /v1/openapi.yaml lists them")

@@ -121,6 +121,7 @@ paths:
     get:
       operationId: balance
       summary: Read the balance and the present cursor
+      description: At ADDRESS.all, all is zero but the epoch, the position and the cursor.
       parameters:
         - name: epoch
           in: query
@@ -195,6 +196,11 @@ paths:
     get:
       operationId: requester
       summary: Read the name that the credential's key belongs to, which its receipts must have
+      parameters:
+        - name: page
+          in: query
+          description: At ADDRESS.all, the 1,024 treasuries from 1,024 times this on.
+          schema: { type: integer, minimum: 0, default: 0 }
       responses:
         "200":
           description: It answers even without a quorum.
@@ -205,6 +211,7 @@ paths:
                 required: [name]
                 properties:
                   name: { type: string, description: Empty for an operator's key. }
+                  names: { type: array, items: { type: string }, description: "At ADDRESS.all, its name in each treasury of the page, or an empty one. It ends at the last name." }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/rules:
     parameters:

@@ -30,6 +30,9 @@ func viewBy[T any](c *call, by func(context.Context, func(*treasury.Treasury) er
 }
 
 func balance(c *call, _ reader) error {
+	if c.treasury == request.All {
+		return progress(c)
+	}
 	s, err := c.summary()
 	if err != nil {
 		return err
@@ -57,6 +60,9 @@ func (c *call) summary() (treasury.Summary, error) {
 
 // requesterName needs no quorum, because a key never changes its name.
 func requesterName(c *call, who reader) error {
+	if c.treasury == request.All {
+		return names(c)
+	}
 	_, name := request.SplitRequester(who.requester)
 	return c.answerAlone(wire.Name{Name: name})
 }

@@ -74,7 +74,12 @@ type Confirmations struct {
 // Name is the requester that a key belongs to, or "" for an operator's key.
 type Name struct {
 	Name string `json:"name"`
+	// Names, at [request.All], has the key's name in each treasury of a page, or "". It ends at the last name.
+	Names []string `json:"names,omitempty"`
 }
+
+// NamesPage is how many treasuries a page of [Name.Names] covers.
+const NamesPage = 1024
 
 // Lookup asks for the status of many ids.
 type Lookup struct {
