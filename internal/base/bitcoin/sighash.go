@@ -28,6 +28,11 @@ func (w *Wallet) SigHashesOfAll(templates []*Template) [][32]byte {
 // SigHashesOfAll returns the [Template.SigHashes] of each [Template] or [Tx], one after the other, in as
 // little as a third of the time.
 func SigHashesOfAll[T interface{ body() Body }](txs []T, witnessScript []byte) [][32]byte {
+	return SigHashesUnder(txs, func(int) []byte { return witnessScript })
+}
+
+// SigHashesUnder is [SigHashesOfAll] with a witness script for each input, counted through all the transactions.
+func SigHashesUnder[T interface{ body() Body }](txs []T, witnessScript func(input int) []byte) [][32]byte {
 	n, inputs := len(txs), 0
 	bodies := make([]Body, n)
 	for i, tx := range txs {
@@ -40,14 +45,14 @@ func SigHashesOfAll[T interface{ body() Body }](txs []T, witnessScript []byte) [
 	shalanes.SumTwice(outputs, func(dst []byte, i int) []byte { return appendOutputs(dst, bodies[i].Outputs) })
 	var sequences [32]byte
 	i, input := 0, -1
-	shalanes.SumTwice(hashes, func(dst []byte, _ int) []byte {
+	shalanes.SumTwice(hashes, func(dst []byte, nth int) []byte {
 		for input++; input == len(bodies[i].Inputs); {
 			i, input = i+1, 0
 		}
 		if input == 0 {
 			sequences = bodies[i].hashSequences()
 		}
-		return bodies[i].appendPreimage(dst, input, witnessScript, &outpoints[i], &sequences, &outputs[i])
+		return bodies[i].appendPreimage(dst, input, witnessScript(nth), &outpoints[i], &sequences, &outputs[i])
 	})
 	return hashes
 }

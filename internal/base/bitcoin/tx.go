@@ -104,9 +104,9 @@ func readOutputs(r *codec.Reader) []Output {
 	return outputs
 }
 
-// Witness is what unlocks the inputs of a transaction that spends from one multisig address.
+// Witness is what unlocks the inputs of a transaction that spends from multisig addresses.
 type Witness struct {
-	Script []byte
+	Scripts [][]byte // of each input
 	// Signatures holds the same number for each input, input after input, each in script order.
 	Signatures []Signature
 }
@@ -132,11 +132,7 @@ func (tx *Tx) Witness() (Witness, error) {
 				r.Fail("signature %d of input %d is not strict DER with SIGHASH_ALL", j, i)
 			}
 		}
-		script := r.Take(readCount(r, 1))
-		if i > 0 && !bytes.Equal(script, w.Script) {
-			r.Fail("input %d has another witness script than input 0", i)
-		}
-		w.Script = script
+		w.Scripts = append(w.Scripts, r.Take(readCount(r, 1)))
 	}
 	return w, r.Close()
 }

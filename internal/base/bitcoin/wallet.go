@@ -42,11 +42,11 @@ func NewWallet(n Network, m int, keys []PublicKey) (*Wallet, error) {
 	}
 	slices.SortFunc(w.order, func(a, b int) int { return bytes.Compare(keys[a][:], keys[b][:]) })
 
-	s := appendScriptNumber(nil, m)
+	var sorted []PublicKey
 	for _, member := range w.order {
-		s = appendPrefixed(s, keys[member][:])
+		sorted = append(sorted, keys[member])
 	}
-	w.witnessScript = append(appendScriptNumber(s, len(keys)), opCheckMultisig)
+	w.witnessScript = multisig(m, sorted)
 	w.script = P2WSH(w.witnessScript)
 	w.address = FormatAddress(n, w.script)
 	return w, nil

@@ -91,11 +91,11 @@ func checkParsed(t *testing.T, w *Wallet, template *Template, raw []byte, size i
 	must(t, err)
 	witness, err := parsed.Witness()
 	must(t, err)
-	m, keys, ok := ParseMultisig(witness.Script)
+	m, keys, ok := ParseMultisig(witness.Scripts[0])
 	if parsed.TxID != template.ID() || parsed.VSize != size || !ok || m != w.threshold || len(keys) != len(w.keys) {
 		t.Fatalf("parsed as %+v, with %d of %d", parsed, m, len(keys))
 	}
-	hash := template.SigHashes(nil, witness.Script)[0]
+	hash := template.SigHashes(nil, witness.Scripts[0])[0]
 	if !slices.ContainsFunc(keys, func(k PublicKey) bool { return k.Verify(&hash, &witness.Signatures[0]) }) {
 		t.Fatal("the parsed signature is nobody's")
 	}
@@ -243,7 +243,7 @@ func FuzzParseTx(f *testing.F) {
 		if err != nil {
 			return
 		}
-		ParseMultisig(witness.Script)
+		ParseMultisig(witness.Scripts[0])
 		var theirs wire.MsgTx
 		must(t, theirs.Deserialize(bytes.NewReader(raw)))
 		first := witness.Signatures[0].appendWitness(nil)[1:]

@@ -1,0 +1,113 @@
+package bitcoin
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/binary"
+	"fmt"
+	"hash"
+	"slices"
+
+	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
+)
+
+// Place is one of a group's addresses. Index 0 is a treasury's home, and the zero Place is the charter's own address.
+type Place struct{ Treasury, Index uint32 }
+
+// Deriver works out a group's addresses: wsh(multi(m,MARKER/TREASURY/INDEX,keys...)). The keys are always the same, and
+// nobody has the secret of the marker, or so of any key that BIP 32 derives from it. It is safe for concurrent use.
+type Deriver struct {
+	witness       []byte // of the zero Place
+	before, after []byte // the marker, in any other's
+	chainCode     [32]byte
+}
+
+// MarkerChainCode returns the chain code of the marker of the charter with this fingerprint.
+func MarkerChainCode(fingerprint [32]byte) [32]byte {
+	return sha256.Sum256(append([]byte("quorate marker 1"), fingerprint[:]...))
+}
+
+// WitnessScript returns the script that locks the wallet's coins. The caller must not change it.
+func (w *Wallet) WitnessScript() []byte { return w.witnessScript }
+
+// NewDeriver returns the deriver for the witness script of a charter's address, and its [MarkerChainCode].
+func NewDeriver(witnessScript []byte, chainCode [32]byte) (*Deriver, error) {
+	m, keys, ok := ParseMultisig(witnessScript)
+	if !ok || len(keys) == MaxKeys {
+		return nil, fmt.Errorf("further addresses need a multisig of at most %d keys", MaxKeys-1)
+	}
+	before := append(appendScriptNumber(nil, m), byte(len(PublicKey{})))
+	marked := multisig(m, slices.Insert(keys, 0, PublicKey{}))
+	return &Deriver{bytes.Clone(witnessScript), before, marked[len(before)+len(PublicKey{}):], chainCode}, nil
+}
+
+func multisig(m int, keys []PublicKey) []byte {
+	s := appendScriptNumber(nil, m)
+	for i := range keys {
+		s = appendPrefixed(s, keys[i][:])
+	}
+	return append(appendScriptNumber(s, len(keys)), opCheckMultisig)
+}
+
+// GroupScript returns the script of the charter's address that a witness script with a marker would
+// belong to, or nil. A script without one belongs to its own [P2WSH].
+func GroupScript(witnessScript []byte) []byte {
+	m, keys, ok := ParseMultisig(witnessScript)
+	if !ok || m == len(keys) {
+		return nil
+	}
+	return P2WSH(multisig(m, keys[1:]))
+}
+
+// Script returns the output script that pays a place.
+func (d *Deriver) Script(at Place) []byte { return P2WSH(d.WitnessScripts([]Place{at})[0]) }
+
+// WitnessScripts returns the script that locks the coins of each place. Many at once cost far less each,
+// and least if those of one treasury stand together. The caller must not change them.
+func (d *Deriver) WitnessScripts(places []Place) [][]byte {
+	marked := slices.DeleteFunc(slices.Clone(places), func(at Place) bool { return at == Place{} })
+	scripts, markers := make([][]byte, len(places)), d.markers(marked)
+	room := make([]byte, 0, len(marked)*(len(d.before)+len(PublicKey{})+len(d.after)))
+	for i, at := range places {
+		if scripts[i] = d.witness; at != (Place{}) {
+			start := len(room)
+			room = append(append(append(room, d.before...), markers[0][:]...), d.after...)
+			scripts[i], markers = slices.Clip(room[start:]), markers[1:]
+		}
+	}
+	return scripts
+}
+
+// markers takes both of BIP 32's steps for all places together. Each key is the root's plus a multiple of G, its tweak.
+func (d *Deriver) markers(places []Place) []PublicKey {
+	if len(places) == 0 {
+		return nil
+	}
+	treasuries := slices.CompactFunc(slices.Clone(places), func(a, b Place) bool { return a.Treasury == b.Treasury })
+	parents, chainCodes := make([]fr.Element, len(treasuries)), make([][32]byte, len(treasuries))
+	mac := hmac.New(sha512.New, d.chainCode[:])
+	for i, at := range treasuries {
+		parents[i], chainCodes[i] = childOf(mac, &markerRoot, at.Treasury)
+	}
+	keys, tweaks, parent := tweakRoot(parents), make([]fr.Element, len(places)), -1
+	for i, at := range places {
+		if i == 0 || at.Treasury != places[i-1].Treasury {
+			parent++
+			mac = hmac.New(sha512.New, chainCodes[parent][:])
+		}
+		tweaks[i], _ = childOf(mac, &keys[parent], at.Index)
+		tweaks[i].Add(&tweaks[i], &parents[parent])
+	}
+	return tweakRoot(tweaks)
+}
+
+// childOf is a step of BIP 32 that isn't hardened. It doesn't skip a tweak beyond the curve's order, whose chance is 2^-127.
+func childOf(mac hash.Hash, parent *PublicKey, index uint32) (tweak fr.Element, chainCode [32]byte) {
+	var room [sha512.Size]byte
+	mac.Reset()
+	mac.Write(binary.BigEndian.AppendUint32(append(room[:0], parent[:]...), index))
+	sum := mac.Sum(room[:0])
+	return *tweak.SetBytes(sum[:32]), [32]byte(sum[32:])
+}

@@ -1,0 +1,93 @@
+package bitcoin
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	curve "github.com/consensys/gnark-crypto/ecc/secp256k1"
+	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
+	"github.com/ethereum/go-ethereum/crypto/secp256k1"
+
+	"quorate/internal/crypto/lanes"
+)
+
+// markerRoot is BIP 341's point H. Its x is the hash of the generator, so nobody knows its secret.
+var markerRoot = PublicKey([]byte("\x02\x50\x92\x9b\x74\xc1\xa0\x49\x54\xb7\x8b\x4b\x60\x35\xe9\x7a\x5e" +
+	"\x07\x8a\x5a\x0f\x28\xec\x96\xd5\x47\xbf\xee\x9a\xce\x80\x3a\xc0"))
+
+var rootPoint = sync.OnceValue(func() (p curve.G1Affine) {
+	x, y := secp256k1.DecompressPubkey(markerRoot[:])
+	p.X.SetBigInt(x)
+	p.Y.SetBigInt(y)
+	return p
+})
+
+// byteMultiples has v * 256^i * G at 256*i + v.
+var byteMultiples = sync.OnceValue(func() []curve.G1Affine {
+	step, _ := curve.Generators()
+	multiples := make([]curve.G1Jac, 0, 32*256)
+	for range 32 {
+		var sum curve.G1Jac
+		sum.FromAffine(&curve.G1Affine{})
+		for range 256 {
+			multiples = append(multiples, sum)
+			sum.AddAssign(&step)
+		}
+		step = sum
+	}
+	return curve.BatchJacobianToAffineG1(multiples)
+})
+
+// tweakRoot returns H + tweak * G for each tweak. All of it is public, so none need take constant time.
+func tweakRoot(tweaks []fr.Element) []PublicKey {
+	const leastForLanes = 4
+	keys := make([]PublicKey, 0, len(tweaks))
+	for some := range slices.Chunk(tweaks, lanes.MaxBatch) {
+		var points []curve.G1Affine
+		if lanes.Available && len(some) >= leastForLanes {
+			points = tweakInLanes(some)
+		}
+		if points == nil {
+			points = tweakByTable(some)
+		}
+		for i := range points {
+			key, x := PublicKey{2 + byte(points[i].Y.Bits()[0]&1)}, points[i].X.Bytes()
+			copy(key[1:], x[:])
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func tweakByTable(tweaks []fr.Element) []curve.G1Affine {
+	sums, root, multiples := make([]curve.G1Jac, len(tweaks)), rootPoint(), byteMultiples()
+	for i := range tweaks {
+		sums[i].FromAffine(&root)
+		for j, v := range tweaks[i].Bytes() {
+			sums[i].AddMixed(&multiples[256*(31-j)+int(v)])
+		}
+	}
+	return curve.BatchJacobianToAffineG1(sums)
+}
+
+var combs = sync.Pool{New: func() any { return new(lanes.Comb) }}
+
+// tweakInLanes returns nil unless every result is on the curve, which one that went wrong would not be.
+func tweakInLanes(tweaks []fr.Element) []curve.G1Affine {
+	comb, root, biasBytes := combs.Get().(*lanes.Comb), rootPoint(), lanes.CombBias()
+	defer combs.Put(comb)
+	bias := new(fr.Element).SetBytes(biasBytes[:])
+	scalars, sums, points := make([][32]byte, len(tweaks)), make([]lanes.Affine, len(tweaks)), make([]curve.G1Affine, len(tweaks))
+	for i := range tweaks {
+		scalars[i] = new(fr.Element).Add(&tweaks[i], bias).Bytes()
+	}
+	comb.Multiply(sums, &lanes.Affine{X: root.X.Bytes(), Y: root.Y.Bytes()}, scalars, rand.NewChaCha8([32]byte{}))
+	for i := range sums {
+		points[i].X.SetBytes(sums[i].X[:])
+		if points[i].Y.SetBytes(sums[i].Y[:]); points[i].IsInfinity() || !points[i].IsOnCurve() {
+			return nil
+		}
+	}
+	return points
+}
