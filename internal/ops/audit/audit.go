@@ -11,7 +11,8 @@
 //   - refused and conflicting requests are not paid;
 //   - a request with an unknown outcome is paid once at most;
 //   - every other output pays its own treasury, or is a sweep to its successor;
-//   - the money adds up.
+//   - no transaction spends the coins of two treasuries;
+//   - each treasury's money adds up.
 //
 // A [Watch] checks the remaining promise while a run goes on: that status
 // never goes back.
@@ -73,6 +74,7 @@ const (
 	WrongPayment   Kind = "wrong_payment"    // an output is not what its request asked
 	Contradiction  Kind = "contradiction"    // the answers to one id cannot all be true
 	MoneyMismatch  Kind = "money_mismatch"   // the treasury holds more or less than it should
+	MixedCoins     Kind = "mixed_coins"      // one transaction spends two treasuries' coins
 	LostFunds      Kind = "lost_funds"       // an output to another treasury never reached it
 	StatusWentBack Kind = "status_went_back" // see Watch
 	Unanswered     Kind = "unanswered"       // a group with a quorum gave no final answer

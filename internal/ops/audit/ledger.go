@@ -3,6 +3,8 @@ package audit
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
@@ -12,7 +14,7 @@ import (
 // Account is the part of one treasury's history that the claims cover.
 type Account struct {
 	Treasury int
-	Script   []byte
+	Script   []byte // of its home
 	// Since is the ledger's totals before the first claim was sent. It is zero
 	// if the claims are all that the treasury has ever had.
 	Since ledger.Totals
@@ -28,7 +30,7 @@ type Account struct {
 	Keep func(ledger.Transaction) error
 }
 
-// ReadLedger adds the transactions that have spent an account's coins, checks
+// ReadLedger adds the transactions that have spent the coins of a group's only treasury, checks
 // that its money adds up, and returns the totals up to which it read.
 //
 // On a live treasury, claims must be read on both sides of this call: a claim
@@ -44,36 +46,98 @@ func (a *Audit) ReadLedger(ctx context.Context, record ledger.History, account A
 
 // ReadLedgerUpTo is ReadLedger for totals that the caller has read.
 func (a *Audit) ReadLedgerUpTo(ctx context.Context, record ledger.History, account Account, now ledger.Totals) error {
-	since, reader := account.Since, auditor{Audit: a}
-	var before bitcoin.Amount // what left before the opening
-	err := record.Transactions(ctx, account.Script, since.Head, now.Head, func(t ledger.Transaction) error {
-		tx, err := bitcoin.ParseTx(t.Raw)
-		if err != nil {
-			return fmt.Errorf("transaction at position %d: %w", t.Position, err)
-		}
-		if account.Opening > 0 && t.Position <= account.Opening {
-			before += t.Fee + paidOut(tx, account.Script)
-		} else if reader.spend(account, tx, t.Fee); account.Seen != nil {
-			account.Seen(tx)
-		}
-		if account.Keep != nil {
-			return account.Keep(t)
-		}
+	return a.ReadGroup(ctx, record, account.Script, Balances{0: account.Since}, Balances{0: now}, func(uint32) (Account, bool) { return account, true })
+}
+
+// Balances is the totals of a group's treasuries at one position, by number. It may lack those that never had a coin.
+type Balances map[uint32]ledger.Totals
+
+// Head returns the position.
+func (b Balances) Head() uint64 { return b[0].Head }
+
+// Books reads the balances of the group at script.
+func Books(ctx context.Context, record ledger.History, script []byte) (Balances, error) {
+	books, ok := record.(ledger.Books)
+	if !ok {
+		totals, err := record.Totals(ctx, script)
+		return Balances{0: totals}, err
+	}
+	all := Balances{}
+	return all, books.Books(ctx, script, func(treasury uint32, t ledger.Totals) error {
+		all[treasury] = t
 		return nil
 	})
+}
+
+// tally is what has left one treasury.
+type tally struct {
+	Account
+	covered    bool
+	paid, fees bitcoin.Amount
+}
+
+// ReadGroup is ReadLedger for many treasuries of the group at script, in one pass from since, which may be nil, to now.
+// accountOf is asked once about each, and says whether the claims cover it. The Since of its answer doesn't count.
+func (a *Audit) ReadGroup(
+	ctx context.Context, record ledger.History, script []byte, since, now Balances, accountOf func(treasury uint32) (Account, bool),
+) error {
+	reader, tallies := auditor{Audit: a}, map[uint32]*tally{}
+	tallyOf := func(treasury uint32) *tally {
+		if tallies[treasury] == nil {
+			account, covered := accountOf(treasury)
+			tallies[treasury] = &tally{Account: account, covered: covered}
+		}
+		return tallies[treasury]
+	}
+	err := record.Transactions(ctx, script, since.Head(), now.Head(), func(t ledger.Transaction) error { return reader.read(t, tallyOf(t.Treasury)) })
 	if err != nil {
 		return err
 	}
-	deposited := now.Minted - since.Minted + now.Received - since.Received
-	paid, fees := before+reader.report.Paid+reader.report.Swept, reader.report.Fees
-	if want := since.Unspent + deposited - paid - fees; want != now.Unspent {
-		reader.report.Fail(MoneyMismatch, "treasury %d holds %d satoshis, not %d: it had %d, received %d, and paid %d with %d in fees",
-			account.Treasury, now.Unspent, want, since.Unspent, deposited, paid, fees)
+	for _, treasury := range slices.Sorted(maps.Keys(now)) {
+		if out := tallyOf(treasury); out.covered {
+			reader.balance(out, since[treasury], now[treasury])
+		}
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.report.Add(reader.report)
 	return nil
+}
+
+// read takes a transaction whose first input is out's.
+func (a *auditor) read(t ledger.Transaction, out *tally) error {
+	if !out.covered && !t.Mixed {
+		return nil
+	}
+	tx, err := bitcoin.ParseTx(t.Raw)
+	if err != nil {
+		return fmt.Errorf("transaction at position %d: %w", t.Position, err)
+	}
+	if t.Mixed {
+		a.report.Fail(MixedCoins, "transaction %v spends the coins of several treasuries", tx.TxID)
+	}
+	if !out.covered {
+		return nil
+	}
+	out.paid, out.fees = out.paid+paidOut(tx, out.Script), out.fees+t.Fee
+	if out.Opening == 0 || t.Position > out.Opening {
+		if a.spend(out.Account, tx, t.Fee); out.Seen != nil {
+			out.Seen(tx)
+		}
+	}
+	if out.Keep != nil {
+		return out.Keep(t)
+	}
+	return nil
+}
+
+// balance checks that a treasury's money adds up.
+func (a *auditor) balance(out *tally, since, now ledger.Totals) {
+	deposited := now.Minted - since.Minted + now.Received - since.Received
+	if want := since.Unspent + deposited - out.paid - out.fees; want != now.Unspent {
+		a.report.Fail(MoneyMismatch, "treasury %d holds %d satoshis, not %d: it had %d, received %d, and paid %d with %d in fees",
+			out.Treasury, now.Unspent, want, since.Unspent, deposited, out.paid, out.fees)
+	}
 }
 
 func paidOut(tx *bitcoin.Tx, own []byte) (paid bitcoin.Amount) {
