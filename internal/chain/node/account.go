@@ -12,10 +12,11 @@ import (
 	"quorate/internal/core/ledger"
 )
 
-// account is all that the node holds for one address.
+// account is all that the node holds for one address, and for those that its group watches.
 type account struct {
 	number uint32 // stands for the script in keys
 	script []byte
+	name   string                        // the same
 	wallet atomic.Pointer[verify.Wallet] // known from the first witness
 
 	holders    int // the node's lock guards it
@@ -27,8 +28,9 @@ type account struct {
 
 	mu       sync.Mutex
 	totals   ledger.Totals // as of the last block shown
+	books    map[uint32]*book
 	coins    coinSet
-	pending  map[bitcoin.TxID]*spend        // the mempool, and nil for each deposit that is not shown yet
+	pending  map[bitcoin.TxID]*spend        // the mempool, and nil for the key of each deposit that is not shown yet
 	judging  map[bitcoin.TxID]chan struct{} // see judgeInTurn
 	mempool  []*spend                       // in order of arrival, until their block is shown
 	deposits []*deposit                     // until they are in a block
@@ -40,7 +42,9 @@ type account struct {
 func newAccount(number uint32, script []byte) *account {
 	return &account{
 		number:   number,
+		name:     string(script),
 		script:   slices.Clone(script),
+		books:    map[uint32]*book{},
 		pending:  map[bitcoin.TxID]*spend{},
 		judging:  map[bitcoin.TxID]chan struct{}{},
 		audience: audience{followers: map[*follower]bool{}},

@@ -5,6 +5,7 @@ package node
 // disk from its first entry on, so asking about an empty one leaves nothing behind.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"runtime"
 
@@ -59,7 +60,7 @@ func openAccount(kv store.Reader, a *account) (err error) {
 	if a.tip.hash, err = loadHash(kv, a.number, a.totals.Head); err != nil {
 		return err
 	}
-	return loadCoins(kv, a)
+	return cmp.Or(loadBooks(kv, a), loadCoins(kv, a))
 }
 
 // find returns the account of script if it is in memory, or nil.

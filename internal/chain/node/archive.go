@@ -81,14 +81,14 @@ func (x *archive) keepFilters(c Config) {
 	}
 }
 
-// expect starts the reads that finding some coins' txids will need, so that they overlap.
-func (x *archive) expect(account uint32, coins []bitcoin.Coin) {
+// expect starts the reads that finding some lots will need, so that they overlap.
+func (x *archive) expect(account uint32, lots []lot) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.index.OnDisk() {
 		var hashes []uint64
-		for group := range byTxID(coins) {
-			hashes = append(hashes, archiveHash(account, group[0].TxID))
+		for _, l := range lots {
+			hashes = append(hashes, archiveHash(account, l.key))
 		}
 		x.index.Expect(hashes...)
 	}
@@ -138,7 +138,7 @@ func (x *archive) find(account uint32, head uint64, id bitcoin.TxID) (position u
 			return e.position, false, err
 		}
 		spend := slices.Contains(entry.Spends, id)
-		if spend || slices.ContainsFunc(entry.Deposits, func(c bitcoin.Coin) bool { return c.TxID == id }) {
+		if spend || slices.ContainsFunc(entry.Deposits, func(c bitcoin.Coin) bool { return c.TxID == id || entry.Labels != nil && singleKey(c.Outpoint) == id }) {
 			return e.position, spend, nil
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
-	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
 )
 
@@ -15,8 +14,9 @@ const errOtherContent = refusal("this id has minted other coins; use another id"
 
 // bind ties a deposit's id to its content, or refuses other content. The block that has the coins
 // makes the tie durable. The caller holds a.depositing.
-func (n *Node) bind(a *account, b protocol.Binding, coins []bitcoin.Coin) error {
-	key := bindingKey(a.script, b.ID)
+func (n *Node) bind(a *account, d *deposit) error {
+	b, coins := d.binding, d.coins
+	key := bindingKey(d.script, b.ID)
 	bound, err := n.kv.Get(key)
 	switch {
 	case err != nil:

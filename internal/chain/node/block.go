@@ -1,8 +1,10 @@
 package node
 
 import (
+	"math"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
 	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
@@ -29,7 +31,8 @@ type block struct {
 	spent    []coinRef // their inputs
 	deposits []*deposit
 	totals   ledger.Totals // after it
-	entries  []byte        // encoded
+	balances []balance
+	entries  []byte // encoded
 }
 
 // nextBlock returns the time of the block after the tip, or zero if nothing waits. The caller holds a.mu.
@@ -64,6 +67,8 @@ type maker struct {
 	entries []byte         // the finished ones, encoded
 	entry   protocol.Entry // the open one
 	bodies  []byte         // its spends, encoded
+	filed   []bitcoin.Coin // its deposits, with their keys as txids
+	posted  []uint32       // the treasuries whose books have changed
 }
 
 // make returns the account's next block, or nil if there is none up to the horizon.
@@ -91,38 +96,57 @@ func (m *maker) make(a *account, now, horizon time.Time) *block {
 	}
 	m.closeEntry()
 	if len(m.entries) > 0 {
-		m.batch.Set(accountKey(a.script), appendAccount(nil, a.number, a.tip.totals))
+		m.batch.Set(accountKey(a.script), protocol.AppendTotals(nil, a.number, a.tip.totals))
 	}
 	a.tip.at, a.tip.spends = b.at, a.tip.spends+b.spends
 	a.tip.recent.Add(b.at, rateSpan, b.spends)
-	b.totals, b.entries = a.tip.totals, m.entries
+	b.totals, b.balances, b.entries = a.tip.totals, m.closeBooks(), m.entries
 	return b
 }
 
 func (m *maker) addSpend(b *block, sp *spend) {
-	t, coins := &m.account.tip.totals, &m.account.coins
+	coins, payer := &m.account.coins, protocol.Payer{Group: m.account.name, Treasury: sp.inputs[0].at.Treasury}
+	mixed, totals := false, ledger.Totals{Spends: 1, Fees: sp.fee, Paid: -sp.fee}
 	for _, in := range sp.inputs {
 		at, _ := in.place() // its parent came first
 		b.spent, coins.spends = append(b.spent, at), append(coins.spends, at)
+		if gone := (ledger.Totals{Coins: math.MaxUint64, Unspent: -in.amount, Paid: in.amount}); in.at.Treasury == payer.Treasury {
+			addTotals(&totals, 1, &gone)
+		} else {
+			mixed = true
+			m.post(in.at.Treasury, gone)
+			addTotals(&totals, 1, &ledger.Totals{Received: in.amount, Paid: in.amount})
+		}
 	}
+	home := protocol.Place{Treasury: payer.Treasury}
 	for i := range sp.change {
 		out := &sp.change[i]
-		out.ref, out.placed = coins.add(m.position(), sp.id, out.index, out.amount), true
+		out.ref, out.placed = coins.add(m.position(), out.coinOf(sp), out.at, false), true
 		if out.taken {
 			coins.setTaken(out.ref, true)
 		}
+		if out.at == home {
+			addTotals(&totals, 1, &ledger.Totals{Coins: 1, Unspent: out.amount, Paid: -out.amount})
+		}
 	}
-	t.Coins += uint64(len(sp.change)) - uint64(len(sp.inputs))
-	t.Unspent -= sp.paid + sp.fee
-	t.Paid += sp.paid
-	t.Fees += sp.fee
-	t.Spends++
+	m.post(payer.Treasury, totals)
 	for _, transfer := range sp.transfers {
+		transfer.payer = payer
 		m.node.outbox.stage(m.batch, transfer)
 	}
-	m.bodies = protocol.AppendTransaction(m.bodies, ledger.Transaction{Position: m.position(), Fee: sp.fee, Raw: sp.raw})
+	m.bodies = protocol.AppendTransaction(m.bodies, ledger.Transaction{Position: m.position(), Fee: sp.fee, Treasury: payer.Treasury, Mixed: mixed, Raw: sp.raw})
 	m.entry.Spends = append(m.entry.Spends, sp.id)
 	m.closeFullEntry()
+	for _, out := range sp.change {
+		if out.at != home {
+			m.post(out.at.Treasury, ledger.Totals{Coins: 1, Unspent: out.amount, Received: out.amount})
+			m.list(out.coinOf(sp), protocol.Label{Place: out.at, Payer: payer}, true)
+		}
+	}
+}
+
+func (out *output) coinOf(sp *spend) bitcoin.Coin {
+	return bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: sp.id, Index: out.index}, Amount: out.amount}
 }
 
 func (m *maker) addDeposit(d *deposit) {
@@ -130,20 +154,35 @@ func (m *maker) addDeposit(d *deposit) {
 		m.closeEntry()
 		defer m.closeEntry()
 	}
-	t, coins := &m.account.tip.totals, &m.account.coins
-	total := &t.Minted
+	var totals ledger.Totals // of the coins in a row that one treasury gets
+	total := &totals.Minted
 	if d.source == protocol.Transfer {
-		total = &t.Received
+		total = &totals.Received
 	}
-	for _, c := range d.coins {
-		coins.add(m.position(), c.TxID, c.Index, c.Amount)
-		*total += c.Amount
-		t.Unspent += c.Amount
+	for i, c := range d.coins {
+		label := d.labels.At(i)
+		m.account.coins.add(m.position(), c, label.Place, d.single)
 		m.account.queued -= c.Amount
-		t.Coins++
-		m.entry.Deposits = append(m.entry.Deposits, c)
-		m.closeFullEntry()
+		m.list(c, label, d.single)
+		*total, totals.Unspent, totals.Coins = *total+c.Amount, totals.Unspent+c.Amount, totals.Coins+1
+		if i+1 == len(d.coins) || d.labels.At(i+1).Place.Treasury != label.Place.Treasury {
+			m.post(label.Place.Treasury, totals)
+			totals = ledger.Totals{}
+		}
 	}
+}
+
+// list adds a deposit to the open entry.
+func (m *maker) list(c bitcoin.Coin, label protocol.Label, single bool) {
+	e := &m.entry
+	e.Labels, e.Deposits = e.Labels.With(len(e.Deposits), label), append(e.Deposits, c)
+	if single {
+		c.TxID = singleKey(c.Outpoint)
+	}
+	if last := len(m.filed) - 1; last < 0 || m.filed[last].TxID != c.TxID {
+		m.filed = append(m.filed, c)
+	}
+	m.closeFullEntry()
 }
 
 // position returns that of the open entry.
@@ -160,11 +199,13 @@ func (m *maker) closeEntry() {
 	if len(e.Spends)+len(e.Deposits) == 0 {
 		return
 	}
-	e.Position = m.position()
+	if e.Position = m.position(); e.Position == 1 {
+		m.node.outbox.note(a.name) // it may be an address that a group watches, or will
+	}
 	e.Link(a.tip.hash)
 	a.tip.totals.Head, a.tip.hash = e.Position, e.Hash
 	m.batch.Set(positionKey(hashSpace, a.number, e.Position), e.Hash[:])
-	m.filing.add(a.number, e.Position, e.Spends, e.Deposits)
+	m.filing.add(a.number, e.Position, e.Spends, m.filed)
 	start := len(m.entries)
 	m.entries = protocol.AppendEntry(m.entries, e)
 	m.batch.Set(positionKey(entrySpace, a.number, e.Position), m.entries[start:])
@@ -172,6 +213,7 @@ func (m *maker) closeEntry() {
 		m.batch.Set(positionKey(bodySpace, a.number, e.Position), m.bodies)
 	}
 	e.Spends, e.Deposits, m.bodies = e.Spends[:0], e.Deposits[:0], m.bodies[:0]
+	e.Labels, m.filed = nil, m.filed[:0]
 }
 
 // dropFirst removes the head of a queue, and lets go of what it pointed to.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/protocol"
 )
 
 // coinSet is the coins that an account's blocks have made, shown or not, in order of creation.
@@ -26,21 +27,25 @@ type coinRef struct {
 	slot uint16
 }
 
-// add appends a coin. Those of one transaction come in a row, by rising index.
-func (s *coinSet) add(position uint64, id bitcoin.TxID, index uint32, amount bitcoin.Amount) coinRef {
+// add appends a coin. Those of one transaction come in a row, by rising index, unless each is single.
+func (s *coinSet) add(position uint64, c bitcoin.Coin, at protocol.Place, single bool) coinRef {
+	r := record{id: c.TxID, position: position, high: c.Index >> indexBits}
+	if single {
+		r.id, r.high = singleKey(c.Outpoint), r.high|singleBit
+	}
 	if len(s.pages) == 0 {
 		s.open(&page{})
 	}
 	p := s.pages[len(s.pages)-1]
-	if !p.continues(id) {
+	if !p.continues(r.id) {
 		if p.next >= pageSlots {
 			p = &page{number: p.number + 1}
 			s.open(p)
 			s.unsaved++
 		}
-		s.finder.add(&id, location{p.number, uint32(len(p.records))})
+		s.finder.add(&r.id, location{p.number, uint32(len(p.records))})
 	}
-	p.add(record{id: id, position: position, high: index >> indexBits}, p.next, newCoin(index, amount))
+	p.add(r, p.next, newCoin(c.Index, c.Amount), at)
 	p.next, s.unsaved = p.next+1, max(s.unsaved, 1)
 	return coinRef{p.number, p.next - 1}
 }
@@ -73,16 +78,29 @@ type found struct {
 	ref      coinRef
 	amount   bitcoin.Amount
 	position uint64
+	place    protocol.Place
 }
 
 // find returns a coin that the set has, even a spent one.
 func (s *coinSet) find(o *bitcoin.Outpoint) (c found, ok bool) {
-	p, records := s.recordsFrom(&o.TxID)
-	for ; len(records) > 0 && records[0].id == o.TxID; records = records[1:] {
+	if c, ok = s.findUnder(&o.TxID, o); !ok {
+		key := singleKey(*o)
+		c, ok = s.findUnder(&key, o)
+	}
+	return c, ok
+}
+
+func (s *coinSet) findUnder(key *bitcoin.TxID, o *bitcoin.Outpoint) (c found, ok bool) {
+	high := o.Index >> indexBits
+	if *key != o.TxID {
+		high |= singleBit
+	}
+	p, records := s.recordsFrom(key)
+	for ; len(records) > 0 && records[0].id == *key; records = records[1:] {
 		r := &records[0]
 		i, ok := slices.BinarySearchFunc(p.coins[r.start:r.end], o.Index&lowIndex, func(c coin, index uint32) int { return cmp.Compare(c.index(), index) })
-		if i += int(r.start); ok && r.high == o.Index>>indexBits {
-			return found{coinRef{p.number, p.slots[i]}, p.coins[i].amount(), r.position}, true
+		if i += int(r.start); ok && r.high == high {
+			return found{coinRef{p.number, p.slots[i]}, p.coins[i].amount(), r.position, p.placeOf(uint16(i))}, true
 		}
 	}
 	return found{}, false
@@ -109,18 +127,8 @@ func (s *coinSet) markSpent(at coinRef) {
 func (s *coinSet) freeze(upTo uint64) (frozen []page) {
 	for _, p := range s.pages {
 		if len(p.records) > 0 && p.records[0].position <= upTo {
-			frozen = append(frozen, page{records: p.records, coins: p.coins, slots: p.slots, spent: *p.spent.Clone()})
+			frozen = append(frozen, page{records: p.records, coins: p.coins, slots: p.slots, places: p.places, spent: *p.spent.Clone()})
 		}
 	}
 	return frozen
-}
-
-// changeOf returns the outputs of tx that pay script.
-func changeOf(tx *bitcoin.Tx, script []byte) (change []output) {
-	for i, out := range tx.Outputs {
-		if out.Pays(script) {
-			change = append(change, output{index: uint32(i), amount: out.Amount})
-		}
-	}
-	return change
 }

@@ -43,11 +43,11 @@ func (c *courier) run() {
 		if !ok {
 			return
 		}
-		keys, coins, err := c.load(upTo, enough)
+		keys, coins, labels, err := c.load(upTo, enough)
 		if n.fatal(err) != nil || !sleep.For(n.ctx, n.lead()) { // their blocks are durable, and may not be due yet
 			return
 		}
-		err = c.deliver(coins)
+		err = c.deliver(coins, labels)
 		if err != nil && !failing && n.ctx.Err() == nil {
 			n.Log.Warn("payments to another treasury are waiting", "error", err)
 		}
@@ -91,13 +91,17 @@ func (c *courier) report(delivered int, failure error) {
 }
 
 // load returns the oldest transfers, at least one, until they have enough coins. The outbox can have one twice.
-func (c *courier) load(upTo uint64, enough int) (keys [][]byte, coins []bitcoin.Coin, err error) {
+func (c *courier) load(upTo uint64, enough int) (keys [][]byte, coins []bitcoin.Coin, labels protocol.Labels, err error) {
 	var malformed error
 	var total bitcoin.Amount
 	seen := map[bitcoin.TxID]bool{}
 	err = c.node.kv.Scan(outboxKey(c.script, c.from), outboxKey(c.script, upTo), func(key, value []byte) bool {
 		r := codec.NewReader(value)
 		next := bitcoin.ReadCoins(r, ledger.MaxDeposit)
+		var label protocol.Label
+		if r.Len() > 0 { // older formats name no payer
+			label.Payer = protocol.ReadPayer(r)
+		}
 		if malformed = r.Close(); malformed != nil || len(next) == 0 || len(coins)+len(next) > ledger.MaxDeposit {
 			return false
 		}
@@ -105,6 +109,9 @@ func (c *courier) load(upTo uint64, enough int) (keys [][]byte, coins []bitcoin.
 			return false
 		}
 		if keys = append(keys, slices.Clone(key)); !seen[next[0].TxID] {
+			for i := range next {
+				labels = labels.With(len(coins)+i, label)
+			}
 			seen[next[0].TxID], coins = true, append(coins, next...)
 		}
 		return len(coins) < enough
@@ -112,10 +119,10 @@ func (c *courier) load(upTo uint64, enough int) (keys [][]byte, coins []bitcoin.
 	if err = errors.Join(err, malformed); err == nil && len(keys) == 0 {
 		err = errors.Join(store.ErrCorrupt, errors.New("the outbox lacks a transfer"))
 	}
-	return keys, coins, err
+	return keys, coins, labels, err
 }
 
-func (c *courier) deliver(coins []bitcoin.Coin) error {
+func (c *courier) deliver(coins []bitcoin.Coin, labels protocol.Labels) error {
 	n, routes := c.node, c.node.routes.Load()
 	script, old := strings.CutPrefix(c.script, recovered)
 	if old && !routes.lists(script) {
@@ -123,10 +130,10 @@ func (c *courier) deliver(coins []bitcoin.Coin) error {
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, deliveryTimeout)
 	defer cancel()
-	if other := routes.elsewhere[script]; other != nil {
-		return other.client.Deposit(ctx, []byte(script), protocol.Transfer, coins)
+	if other := n.elsewhere(script); other != nil {
+		return other.client.Transfer(ctx, []byte(script), coins, labels)
 	}
-	return n.deposit(ctx, []byte(script), protocol.Transfer, coins)
+	return n.depositAs(ctx, &deposit{script: []byte(script), source: protocol.Transfer, coins: coins, labels: labels})
 }
 
 // forget deletes delivered transfers. It need not sync: after a crash they are sent again, and ignored.

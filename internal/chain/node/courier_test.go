@@ -36,7 +36,7 @@ func TestABacklogCrossesALinkThatCannotCarryItAtOnce(t *testing.T) {
 	one.placing.Lock()
 	for i := range transfers {
 		coin := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1, byte(i), byte(i >> 8)}}, Amount: 1000}
-		one.outbox.stage(&batch, transfer{string(trs[0].Script()), []bitcoin.Coin{coin}})
+		one.outbox.stage(&batch, transfer{script: string(trs[0].Script()), coins: []bitcoin.Coin{coin}})
 	}
 	must(t, one.commit(&batch, new(filing)))
 	one.placing.Unlock()

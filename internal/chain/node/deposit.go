@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -20,34 +21,53 @@ type deposit struct {
 	due       time.Time
 	source    protocol.Source
 	binding   protocol.Binding
+	script    []byte // as the call names it
 	coins     []bitcoin.Coin
+	labels    protocol.Labels
+	single    bool  // each coin has its own key: see [singleKey]
+	lots      []lot // those that are new
 	confirmed chan struct{}
+}
+
+// lot is a deposit's coins that share a key, and so are all new or all known.
+type lot struct {
+	key        bitcoin.TxID
+	start, end int
 }
 
 // deposit creates coins at script, and returns once they are confirmed. It leaves out those
 // whose txid the account knows, which makes both the faucet and transfers safe to repeat.
 func (n *Node) deposit(ctx context.Context, script []byte, source protocol.Source, coins []bitcoin.Coin) error {
-	return n.depositAs(ctx, script, source, protocol.Binding{}, coins)
+	return n.depositAs(ctx, &deposit{script: script, source: source, coins: coins})
 }
 
-// depositAs is deposit under a binding.
-func (n *Node) depositAs(ctx context.Context, script []byte, source protocol.Source, binding protocol.Binding, coins []bitcoin.Coin) error {
-	a, err := n.enter(script)
+// depositAs is deposit for coins that may have a binding or labels.
+func (n *Node) depositAs(ctx context.Context, d *deposit) error {
+	a, at, err := n.enter(d.script)
 	if err != nil {
 		return err
 	}
 	defer n.letGo(a)
-	if len(coins) == 0 {
+	if len(d.coins) == 0 {
 		return nil
 	}
-	if err := checkDeposit(coins, a.state().Minted); err != nil {
+	if err := checkDeposit(d.coins, a.state().Minted); err != nil {
 		return err
 	}
-	if source == protocol.Transfer && a.state().Head < n.routes.Load().openings[string(script)] {
+	if d.source == protocol.Transfer && a.state().Head < n.routes.Load().openings[a.name] {
 		return errors.New("the treasury's opening coins, which must come first, are not on this node yet")
 	}
-	d := &deposit{due: time.Now(), source: source, binding: binding, coins: coins, confirmed: make(chan struct{})}
-	if source == protocol.Faucet {
+	if d.single = at != (protocol.Place{}); d.single {
+		labels := make(protocol.Labels, len(d.coins))
+		for i := range labels {
+			labels[i] = protocol.Label{Place: at, Payer: d.labels.At(i).Payer}
+		}
+		d.labels = labels
+	}
+	if err := n.awaitWatched(ctx, a.script, d.labels); err != nil {
+		return err
+	}
+	if d.due, d.confirmed = time.Now(), make(chan struct{}); d.source == protocol.Faucet {
 		d.due = d.due.Add(n.Delay)
 		if !sleep.For(ctx, n.Delay-n.lead()) {
 			return context.Cause(ctx)
@@ -65,44 +85,68 @@ func (n *Node) depositAs(ctx context.Context, script []byte, source protocol.Sou
 	}
 }
 
+// divide returns all of the deposit's lots.
+func (d *deposit) divide() (lots []lot) {
+	for i, c := range d.coins {
+		switch {
+		case d.single:
+			lots = append(lots, lot{singleKey(c.Outpoint), i, i + 1})
+		case i > 0 && c.TxID == d.coins[i-1].TxID:
+			lots[len(lots)-1].end++
+		default:
+			lots = append(lots, lot{c.TxID, i, i + 1})
+		}
+	}
+	return lots
+}
+
+// narrow leaves the deposit with only these lots' coins.
+func (d *deposit) narrow(lots []lot) {
+	coins, labels := make([]bitcoin.Coin, 0, len(d.coins)), d.labels[:0:0]
+	for _, l := range lots {
+		if coins = append(coins, d.coins[l.start:l.end]...); labels != nil {
+			labels = append(slices.Grow(labels, len(d.labels)-l.start), d.labels[l.start:l.end]...)
+		}
+	}
+	d.coins, d.labels, d.lots = coins, labels, lots
+}
+
 // queue lines up what is new in d. Even if that is nothing, d takes its turn, since the deposit that
 // it repeats may still be ahead of it.
 func (n *Node) queue(a *account, d *deposit) error {
 	a.depositing.Lock()
 	defer a.depositing.Unlock()
-	n.archive.expect(a.number, d.coins)
-	var fresh [][]bitcoin.Coin
-	for group := range byTxID(d.coins) {
+	lots := d.divide()
+	n.archive.expect(a.number, lots)
+	fresh, amount := lots[:0], bitcoin.Amount(0)
+	for _, l := range lots {
 		a.mu.Lock()
-		held, head := a.holds(group[0].TxID), a.totals.Head
+		held, head := a.holds(l.key), a.totals.Head
 		a.mu.Unlock()
 		if held {
 			continue
 		}
-		known, err := n.archive.knows(a.number, head, group[0].TxID)
+		known, err := n.archive.knows(a.number, head, l.key)
 		if err != nil {
 			return n.unreadable(err)
 		}
 		if !known {
-			fresh = append(fresh, group)
+			fresh, amount = append(fresh, l), amount+sum(d.coins[l.start:l.end])
 		}
 	}
-	if err := a.checkRoom(fresh); err != nil {
+	if err := a.checkRoom(amount); err != nil {
 		return err
 	}
 	if d.binding != (protocol.Binding{}) {
-		if err := n.bind(a, d.binding, d.coins); err != nil {
+		if err := n.bind(a, d); err != nil {
 			return err
 		}
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	d.coins = make([]bitcoin.Coin, 0, len(d.coins))
-	for _, group := range fresh {
-		if !a.holds(group[0].TxID) { // a spend may have taken the txid meanwhile
-			a.pending[group[0].TxID] = nil
-			d.coins = append(d.coins, group...)
-		}
+	d.narrow(slices.DeleteFunc(fresh, func(l lot) bool { return a.holds(l.key) })) // a spend may have taken the txid meanwhile
+	for _, l := range d.lots {
+		a.pending[l.key] = nil
 	}
 	a.deposits, a.queued = append(a.deposits, d), a.queued+sum(d.coins)
 	return nil
@@ -110,14 +154,12 @@ func (n *Node) queue(a *account, d *deposit) error {
 
 // checkRoom keeps an address from holding more bitcoin than exist. Its transactions could then add up
 // to more than any may, and would never be accepted. The caller holds a.depositing.
-func (a *account) checkRoom(fresh [][]bitcoin.Coin) error {
+func (a *account) checkRoom(fresh bitcoin.Amount) error {
 	a.mu.Lock()
 	held := a.tip.totals.Unspent + a.queued
 	a.mu.Unlock()
-	for _, group := range fresh {
-		if held += sum(group); held > bitcoin.MaxAmount {
-			return refusal(fmt.Sprintf("amount: one address can hold at most %d, which is all bitcoin", bitcoin.MaxAmount))
-		}
+	if fresh > 0 && held+fresh > bitcoin.MaxAmount {
+		return refusal(fmt.Sprintf("amount: one address can hold at most %d, which is all bitcoin", bitcoin.MaxAmount))
 	}
 	return nil
 }

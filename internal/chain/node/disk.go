@@ -4,13 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 	"quorate/internal/chain/protocol"
-	"quorate/internal/core/ledger"
 )
 
 // The first byte of a key says what follows it, and what its value is.
@@ -28,6 +25,13 @@ const (
 	bindingSpace  = 'm' // script, hash of a deposit's id: the hash of its content
 	holderSpace   = 'g' // script: the fingerprint of the charter that holds the address
 	retiredSpace  = 'x' // nothing: no less than the number of any account that has left the node
+
+	watcherSpace   = 'v' // script: the group's chain code, and its witness script
+	linkSpace      = 'y' // link: nothing; all ranges up to it are watched
+	tagSpace       = 'k' // the number of its first address: a shipment
+	unclaimedSpace = 'l' // the outbox's sequence after a write: the scripts that it has kept coins for
+	collectedSpace = 'j' // another node's address, or nothing: the progress of its collector
+	bookSpace      = 'z' // number, treasury: its totals
 
 	pageSpace  = 'p' // number, page and part: coins
 	spendSpace = 's' // number, position: the places of the coins that the write up to there spent
@@ -54,32 +58,22 @@ func partKey(account, page uint32, part int) []byte {
 	return positionKey(pageSpace, account, uint64(page)*maxParts+uint64(part))
 }
 
-func numberKey(number uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{numberSpace}, number)
+func sequenceKey(space byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{space}, number)
 }
+
+func numberKey(number uint64) []byte { return sequenceKey(numberSpace, number) }
+
+func linkKey(link protocol.Link) []byte { return append([]byte{linkSpace}, link[:]...) }
 
 func outboxKey(script string, sequence uint64) []byte {
 	return binary.BigEndian.AppendUint64(append([]byte{outboxSpace}, script...), sequence)
 }
 
-func appendAccount(dst []byte, number uint32, t ledger.Totals) []byte {
-	for _, v := range [...]uint64{
-		uint64(number), t.Head, t.Coins, t.Spends,
-		uint64(t.Minted), uint64(t.Received), uint64(t.Unspent), uint64(t.Paid), uint64(t.Fees),
-	} {
-		dst = binary.AppendUvarint(dst, v)
-	}
-	return dst
-}
-
-// decode reads what appendAccount wrote.
+// decode reads the number and the totals.
 func (a *account) decode(value []byte) error {
-	r, t := codec.NewReader(value), &a.totals
-	a.number = uint32(r.Int(math.MaxUint32))
-	t.Head, t.Coins, t.Spends = r.Uvarint(), r.Uvarint(), r.Uvarint()
-	for _, amount := range []*bitcoin.Amount{&t.Minted, &t.Received, &t.Unspent, &t.Paid, &t.Fees} {
-		*amount = bitcoin.Amount(r.Uvarint())
-	}
+	r := codec.NewReader(value)
+	a.number, a.totals = protocol.ReadTotals(r)
 	return r.Close()
 }
 

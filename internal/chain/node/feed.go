@@ -135,7 +135,7 @@ func (n *Node) relay(ctx context.Context, a *account, f *follower, send func([]b
 				return errors.New("the follower is too far behind")
 			}
 		}
-		if err := n.routes.Load().checkHere(a.script); err != nil {
+		if err := n.checkOwn(a); err != nil {
 			return err
 		}
 		if err := send(frames); err != nil {

@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	format = "quorate ledger, format 3"
+	format = "quorate ledger, format 4"
+	// formatWithoutLabels is release 0.4.0's. All that it stores reads the same today.
+	formatWithoutLabels = "quorate ledger, format 3"
 	// formatWithoutPayees is that of releases 0.2.0 and 0.3.0. Its outbox, in oldOutboxSpace, took only
 	// payments to addresses that the node knew. It has an account for each address that was followed.
 	formatWithoutPayees = "quorate ledger, format 2"
@@ -35,11 +37,15 @@ func upgrade(kv store.KV, log *slog.Logger) error {
 	if err != nil || found == format {
 		return err
 	}
+	var last store.Batch
+	if found == formatWithoutLabels {
+		last.Set([]byte{formatSpace}, []byte(format))
+		return kv.Write(&last)
+	}
 	if found != "" {
 		log.Info("converting the ledger's history; afterwards earlier releases can't open this folder")
 	}
 	var accounts []*account
-	var last store.Batch
 	err = eachAccount(kv, func(a *account) error {
 		if a.totals.Head == 0 {
 			last.Delete(accountKey(a.script))
@@ -86,7 +92,7 @@ func readFormat(kv store.Reader) (string, error) {
 	mark, err := kv.Get([]byte{formatSpace})
 	found := string(mark)
 	switch {
-	case err != nil || found == format || found == formatWithoutPayees || found == formatWithoutHashes:
+	case err != nil || slices.Contains([]string{format, formatWithoutLabels, formatWithoutPayees, formatWithoutHashes}, found):
 		return found, err
 	case mark != nil:
 		return "", fmt.Errorf("it holds %.40q, and this program reads only %q and those before", found, format)
@@ -148,7 +154,7 @@ func refillOutbox(kv store.KV, accounts []*account, last *store.Batch, log *slog
 				if err != nil {
 					return fmt.Errorf("%w: entry %d: %w", store.ErrCorrupt, sequenceOf(key), err)
 				}
-				for _, t := range transfersOf(tx, a.script) {
+				for _, t := range transfersOf(tx, func(i int) bool { return tx.Outputs[i].Pays(a.script) }) {
 					if !livesHere[t.script] {
 						t.script = recovered + t.script
 					}
@@ -199,7 +205,7 @@ func decodeOldOutbox(kv store.Reader, each func(transfer)) error {
 		if err := in.Close(); err != nil {
 			return fmt.Errorf("%w: key %x: %w", store.ErrCorrupt, key, err)
 		}
-		each(transfer{string(key[1 : len(key)-8]), coins})
+		each(transfer{script: string(key[1 : len(key)-8]), coins: coins})
 		return nil
 	})
 }

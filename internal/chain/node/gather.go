@@ -12,14 +12,21 @@ import (
 // maxQuestions bounds the calls with which a node asks one other node to deliver.
 const maxQuestions = 16
 
-// gather returns once every payment to script that any node has confirmed is in its account here. Only
+// gather returns once every payment to a group that any node has confirmed is in its account here. Only
 // the payer's node knows of one that is on its way, so every node of the directory must answer.
 func (n *Node) gather(ctx context.Context, script []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
 	defer cancel()
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.Go(func() error { return n.outbox.flush(ctx, script) })
+	collect := func(c *collector) {
+		if _, watched := n.addresses.watcherOf(script); watched > 0 {
+			asking.Go(func() error { _, err := c.collect(ctx); return err })
+		}
+	}
+	collect(n.collector)
 	for _, other := range n.routes.Load().nodes {
+		collect(other.collector)
 		asking.Go(func() error {
 			d, err := other.questions.Delivered(ctx, script)
 			if err == nil && d.Kept {

@@ -198,7 +198,7 @@ func asStored(entries []ledger.Entry) (stored []protocol.Entry) {
 	for _, e := range entries {
 		stored = append(stored, protocol.Entry{Position: e.Position, Hash: e.Hash, Spends: e.Spends})
 		for _, d := range e.Deposits {
-			stored[len(stored)-1].Deposits = d.Coins
+			stored[len(stored)-1].Deposits = append(stored[len(stored)-1].Deposits, d.Coins...)
 		}
 	}
 	return stored

@@ -4,18 +4,22 @@ import (
 	"runtime"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/protocol"
 )
 
 const prefetchCount = 64
 
 // input is a coin that a transaction spends.
 type input struct {
+	at     protocol.Place
+	amount bitcoin.Amount
 	ref    coinRef
 	change *output // instead of ref, if the coin was in no block when it was found
 }
 
-// output is change in the mempool.
+// output is one in the mempool that pays an address of its own account.
 type output struct {
+	at     protocol.Place
 	amount bitcoin.Amount
 	index  uint32
 	ref    coinRef
@@ -32,19 +36,25 @@ func (in input) place() (at coinRef, placed bool) {
 }
 
 // locate returns a coin that can be spent unless it is taken. The caller holds a.mu, here and below.
-func (a *account) locate(o *bitcoin.Outpoint) (in input, amount bitcoin.Amount, confirmed, ok bool) {
+func (a *account) locate(o *bitcoin.Outpoint) (in input, confirmed, ok bool) {
 	if c, ok := a.coins.find(o); ok {
 		confirmed = c.position <= a.totals.Head
-		return input{ref: c.ref}, c.amount, confirmed, confirmed || a.pending[o.TxID] != nil
+		return input{at: c.place, amount: c.amount, ref: c.ref}, confirmed, confirmed || a.pending[o.TxID] != nil
 	}
 	if parent := a.pending[o.TxID]; parent != nil {
-		for i := range parent.change {
-			if out := &parent.change[i]; out.index == o.Index {
-				return input{change: out}, out.amount, false, true
-			}
+		in, ok = parent.kept(o.Index)
+	}
+	return in, false, ok
+}
+
+// kept returns an output that stays in the account.
+func (s *spend) kept(index uint32) (input, bool) {
+	for i := range s.change {
+		if out := &s.change[i]; out.index == index {
+			return input{at: out.at, amount: out.amount, change: out}, true
 		}
 	}
-	return input{}, 0, false, false
+	return input{}, false
 }
 
 func (a *account) free(in input) bool {

@@ -5,6 +5,9 @@
 // Followers get the news through feed.go, and a payment to another address leaves through
 // outbox.go, for the node that routes.go names. server.go is the HTTP face of it all.
 //
+// A group's further addresses belong to the account of its charter's. Its signers have them watched in
+// watch.go, addresses.go finds them, and collect.go fetches what was paid to them earlier or on other nodes.
+//
 // The unspent coins are in memory (coins.go), and a start reads them from disk (load.go). The
 // history is only on disk (disk.go), where archive.go finds any txid in it.
 //
@@ -30,6 +33,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"quorate/internal/base/bitcoin"
@@ -82,6 +86,10 @@ type Node struct {
 	mempoolBytes atomic.Int64
 	callers      budget
 	holders      holders
+	addresses    addressBook
+	watching     watching
+	collector    *collector     // of its own unclaimed coins
+	claims       sync.Map       // the group of each script that is being claimed
 	unsettled    rate.Sometimes // logs it
 	damaged      rate.Sometimes
 
@@ -161,7 +169,10 @@ func start(c Config, kv store.KV) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := n.loadRoster(); err != nil {
+	n.watching.votes, n.watching.taking, n.collector = map[string][]*vote{}, map[string]bool{}, n.newCollector("", ownKeeper{n})
+	var loading errgroup.Group
+	loading.Go(func() error { return n.addresses.load(kv) })
+	if err := errors.Join(n.loadRoster(), loading.Wait()); err != nil {
 		return nil, err
 	}
 	if n.archive, err = openArchive(kv); err != nil {
@@ -180,12 +191,22 @@ func start(c Config, kv store.KV) (*Node, error) {
 	n.archive.keepFilters(c)
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.workers.Go(n.writeBlocks)
+	n.workers.Go(func() { n.collector.run(n.ctx) })
 	return n, nil
+}
+
+// spawn starts a worker, unless the node is closing.
+func (n *Node) spawn(work func()) {
+	n.outbox.mu.Lock()
+	defer n.outbox.mu.Unlock()
+	if n.ctx.Err() == nil {
+		n.workers.Go(work)
+	}
 }
 
 // Close stops the node and releases its folder.
 func (n *Node) Close() error {
-	n.outbox.mu.Lock() // no courier is hired from here on
+	n.outbox.mu.Lock() // no worker starts from here on
 	n.stop(errClosed)
 	n.outbox.mu.Unlock()
 	n.workers.Wait()
@@ -214,6 +235,7 @@ func (n *Node) unreadable(err error) error {
 // commit makes a batch durable, files the txids of its entries, and sends off its transfers.
 func (n *Node) commit(batch *store.Batch, f *filing) error {
 	n.outbox.seal(batch)
+	n.outbox.log(batch)
 	if err := n.archive.write(batch, f); err != nil {
 		return n.fatal(err)
 	}
@@ -233,5 +255,30 @@ func (s bell) ring() {
 	select {
 	case s <- struct{}{}:
 	default:
+	}
+}
+
+// beacon wakes all who wait for it.
+type beacon struct {
+	mu     sync.Mutex
+	raised chan struct{}
+}
+
+// next returns a channel that the next raise closes.
+func (s *beacon) next() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.raised == nil {
+		s.raised = make(chan struct{})
+	}
+	return s.raised
+}
+
+func (s *beacon) raise() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.raised != nil {
+		close(s.raised)
+		s.raised = nil
 	}
 }

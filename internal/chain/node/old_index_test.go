@@ -18,7 +18,7 @@ func TestAnOldFolderWithAHighOutputIndexOpens(t *testing.T) {
 	coin := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}, Index: lowIndex + 1}, Amount: testCoin}
 	var batch store.Batch
 	batch.Set([]byte{formatSpace}, []byte(formatWithoutHashes))
-	batch.Set(accountKey(tr.Script()), appendAccount(nil, 1, ledger.Totals{Head: 1, Coins: 1, Minted: testCoin, Unspent: testCoin}))
+	batch.Set(accountKey(tr.Script()), protocol.AppendTotals(nil, 1, ledger.Totals{Head: 1, Coins: 1, Minted: testCoin, Unspent: testCoin}))
 	setOldDeposit(&batch, coin)
 	must(t, errors.Join(disk.State.Write(&batch), disk.State.Sync()))
 

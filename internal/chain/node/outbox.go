@@ -4,24 +4,28 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
+	"quorate/internal/chain/protocol"
 )
 
 // transfer is the outputs of one transaction that pay one other P2WSH address.
 type transfer struct {
 	script string
 	coins  []bitcoin.Coin
+	payer  protocol.Payer
 }
 
-// transfersOf returns what tx pays to P2WSH addresses but its own. No other kind can spend here.
-func transfersOf(tx *bitcoin.Tx, own []byte) (transfers []transfer) {
+// transfersOf returns what tx pays to P2WSH addresses with outputs that its account doesn't keep. No other kind can spend here.
+func transfersOf(tx *bitcoin.Tx, kept func(output int) bool) (transfers []transfer) {
 	var places map[string]int
 	for i, out := range tx.Outputs {
-		if !bitcoin.IsP2WSH(out.Script) || out.Pays(own) {
+		if !bitcoin.IsP2WSH(out.Script) || kept(i) {
 			continue
 		}
 		j, known := places[string(out.Script)]
@@ -43,13 +47,14 @@ func transfersOf(tx *bitcoin.Tx, own []byte) (transfers []transfer) {
 // paid the same way, without the network.
 //
 // Most payees are never heard of again. So a transfer gets a courier only once the directory lists
-// its address, or a call names it. Until then it stays on disk, for any length of time.
+// its address, a call names it, or a group claims it. Until then it stays on disk, for any length of time.
 //
 // An older format kept no record of what it had delivered. So what a conversion finds in the history waits
 // under [recovered], and is sent only while the directory says where that address lives.
 type outbox struct {
 	node *Node
 	staging
+	released beacon
 
 	mu       sync.Mutex
 	durable  uint64              // transfers below this may be sent
@@ -74,7 +79,7 @@ const recovered = "r"
 func sequenceOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
 func (s *staging) stage(batch *store.Batch, t transfer) {
-	batch.Set(outboxKey(t.script, s.next), bitcoin.AppendCoins(nil, t.coins))
+	batch.Set(outboxKey(t.script, s.next), protocol.AppendPayer(bitcoin.AppendCoins(nil, t.coins), t.payer))
 	s.next++
 	s.staged[t.script]++
 }
@@ -86,6 +91,26 @@ func (s *staging) seal(batch *store.Batch) {
 	}
 }
 
+// note puts a script in the log, as if the open batch had a transfer to it.
+func (s *staging) note(script string) {
+	s.next++
+	s.staged[script] += 0
+}
+
+// log adds to a batch the scripts that it has coins for, and that no directory may ever list: see collect.go.
+func (o *outbox) log(batch *store.Batch) {
+	if scripts := slices.DeleteFunc(slices.Collect(maps.Keys(o.staged)), o.node.routes.Load().lists); len(scripts) > 0 {
+		batch.Set(sequenceKey(unclaimedSpace, o.next), protocol.AppendScripts(nil, scripts))
+	}
+}
+
+// end returns the sequence up to which the log is durable.
+func (o *outbox) end() uint64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.durable
+}
+
 // release hands the staged transfers, which are now durable, to their couriers.
 func (o *outbox) release() {
 	if len(o.staged) == 0 {
@@ -94,7 +119,11 @@ func (o *outbox) release() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.durable = o.next
+	o.released.raise()
 	for script, count := range o.staged {
+		if count == 0 {
+			continue
+		}
 		if c := o.couriers[script]; c != nil {
 			c.queued += count
 			c.wake.ring()

@@ -224,7 +224,7 @@ func (m *machine) age(t *testing.T, format string) {
 	}
 	var batch store.Batch
 	clearSpaces(&batch, outboxSpace, sequenceSpace)
-	batch.Set(accountKey(madeUp(0)), appendAccount(nil, 100_000, ledger.Totals{}))
+	batch.Set(accountKey(madeUp(0)), protocol.AppendTotals(nil, 100_000, ledger.Totals{}))
 	batch.Set([]byte{formatSpace}, []byte(format))
 	must(t, errors.Join(m.disk.State.Write(&batch), m.disk.State.Sync()))
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -9,6 +11,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
 )
 
@@ -30,9 +33,10 @@ type page struct {
 	next    uint16 // the first slot that was never used
 	records []record
 	coins   []coin
-	slots   []uint16      // of the coins
-	taken   bitset.BitSet // by slot: a transaction spends it, confirmed or not
-	spent   bitset.BitSet // by slot: a block that has been shown spends it
+	slots   []uint16         // of the coins
+	places  []protocol.Place // likewise, or nil while all are zero
+	taken   bitset.BitSet    // by slot: a transaction spends it, confirmed or not
+	spent   bitset.BitSet    // by slot: a block that has been shown spends it
 
 	saved, parts int // how many records are on disk, and under how many keys
 }
@@ -42,8 +46,19 @@ type page struct {
 type record struct {
 	id         bitcoin.TxID
 	position   uint64
-	high       uint32 // the rest of their indexes
+	high       uint32 // the rest of their indexes, and [singleBit]
 	start, end uint16 // in the page's coins, by rising index
+}
+
+// singleBit marks a record of one coin, whose id is its [singleKey]. Those at the account's own address never are.
+const singleBit = 1 << 31
+
+// singleKey stands in for the txid of a coin that is filed by itself, and gives the txid back if applied again. The
+// outputs of one transaction to several addresses of a group arrive at different times, so they can't share a key.
+func singleKey(o bitcoin.Outpoint) bitcoin.TxID {
+	mask := sha256.Sum256(binary.BigEndian.AppendUint32(nil, o.Index))
+	subtle.XORBytes(mask[:], mask[:], o.TxID[:])
+	return mask
 }
 
 // coin is an amount above the low bits of an output index.
@@ -62,13 +77,27 @@ func (p *page) continues(id bitcoin.TxID) bool {
 }
 
 // add appends a coin of a record like r, to the last one if that is alike.
-func (p *page) add(r record, slot uint16, c coin) {
+func (p *page) add(r record, slot uint16, c coin, at protocol.Place) {
 	if last := len(p.records) - 1; !p.continues(r.id) || p.records[last].position != r.position || p.records[last].high != r.high {
 		r.start = uint16(len(p.coins))
 		p.records = append(p.records, r)
 	}
+	if p.places == nil && at != (protocol.Place{}) {
+		p.places = make([]protocol.Place, len(p.coins), cap(p.coins)+1)
+	}
+	if p.places != nil {
+		p.places = append(p.places, at)
+	}
 	p.coins, p.slots = append(p.coins, c), append(p.slots, slot)
 	p.records[len(p.records)-1].end = uint16(len(p.coins))
+}
+
+// placeOf returns where coin i lies.
+func (p *page) placeOf(i uint16) (at protocol.Place) {
+	if p.places != nil {
+		at = p.places[i]
+	}
+	return at
 }
 
 // leads reports whether record i is the first of its transaction.
@@ -86,10 +115,10 @@ func (p *page) unspent(yield func(*record, uint16) bool) {
 	}
 }
 
-// appendUnspent appends the unspent coins that entries up to upTo made.
+// appendUnspent appends the unspent coins that entries up to upTo made at the account's own address.
 func (p *page) appendUnspent(coins []bitcoin.Coin, upTo uint64) []bitcoin.Coin {
 	for r, i := range p.unspent {
-		if c := p.coins[i]; r.position <= upTo {
+		if c := p.coins[i]; r.position <= upTo && p.placeOf(i) == (protocol.Place{}) {
 			coins = append(coins, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: r.id, Index: r.high<<indexBits | c.index()}, Amount: c.amount()})
 		}
 	}
@@ -113,7 +142,7 @@ func (p *page) compacted() *page {
 	q := &page{number: p.number, next: p.next, taken: p.taken, parts: p.parts}
 	q.reserve(records, coins)
 	for r, i := range p.unspent {
-		q.add(*r, p.slots[i], p.coins[i])
+		q.add(*r, p.slots[i], p.coins[i], p.placeOf(i))
 	}
 	return q
 }
@@ -142,6 +171,9 @@ func (p *page) appendPart(dst []byte) []byte {
 		}
 		position = r.position
 	}
+	for i := len(p.coins) - coins; i < len(p.places); i++ {
+		dst = protocol.AppendPlace(dst, p.places[i])
+	}
 	return dst
 }
 
@@ -150,6 +182,7 @@ func (p *page) readPart(in *codec.Reader) {
 	p.next = uint16(in.Int(math.MaxUint16))
 	records := in.Int(int(p.next))
 	p.reserve(records, in.Int(int(p.next)))
+	first := len(p.coins)
 	var (
 		r    record
 		slot uint16
@@ -163,6 +196,12 @@ func (p *page) readPart(in *codec.Reader) {
 		}
 		r.end = uint16(len(p.coins))
 		p.records = append(p.records, r)
+	}
+	if placed := in.Len() > 0; placed || p.places != nil {
+		p.places = append(p.places, make([]protocol.Place, len(p.coins)-len(p.places))...)
+		for i := first; placed && i < len(p.places); i++ {
+			p.places[i] = protocol.ReadPlace(in)
+		}
 	}
 	p.saved, p.parts = len(p.records), p.parts+1
 }

@@ -58,7 +58,7 @@ func (a *account) replayCoins(kv store.Reader, entry *protocol.Entry) error {
 		in := codec.NewReader(value)
 		for in.Uvarint(); in.Len() > 0; { // past the position
 			if index, amount := uint32(in.Int(math.MaxUint32)), bitcoin.ReadAmount(in); first <= index && index <= last && in.Err() == nil {
-				a.coins.add(entry.Position, id, index, amount)
+				a.coins.add(entry.Position, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: id, Index: index}, Amount: amount}, protocol.Place{}, false)
 			}
 		}
 		if err := in.Close(); err != nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
+	"quorate/internal/chain/protocol"
 	"quorate/internal/chain/remote"
 	"quorate/internal/core/ledger"
 	plan "quorate/internal/core/treasury"
@@ -23,6 +25,8 @@ type routes struct {
 	nodes     map[string]*neighbour // by address
 	// rooted are those of elsewhere whose group may have begun with the coins that they have here.
 	rooted map[string]bool
+
+	stopCollecting context.CancelFunc
 }
 
 // neighbour is another node.
@@ -30,38 +34,70 @@ type neighbour struct {
 	directory.Endpoint
 	client    *remote.Client
 	questions *remote.Client // for calls that anyone can cause
+	collector *collector
 }
 
 func (r *routes) lists(script string) bool { return r.here[script] || r.elsewhere[script] != nil }
 
+// elsewhere returns the other node where an address lives, if this one knows of any.
+func (n *Node) elsewhere(script string) *neighbour {
+	if group, claimed := n.claims.Load(script); claimed {
+		script = group.(string)
+	}
+	return n.routes.Load().elsewhere[script]
+}
+
 // checkHere refuses an address that lives on another node.
-func (r *routes) checkHere(script []byte) error {
-	if other := r.elsewhere[string(script)]; other != nil {
+func (n *Node) checkHere(script []byte) error {
+	if other := n.elsewhere(string(script)); other != nil {
 		return refusal("script: this address lives on the node at " + other.Address)
 	}
 	return nil
 }
 
+// checkOwn fails once an account's coins belong on another node, or to a group that has come to watch its address.
+func (n *Node) checkOwn(a *account) error {
+	if w, _ := n.watcherAt(a.script); w != nil {
+		return errors.New("a group has begun to watch this address")
+	}
+	return n.checkHere(a.script)
+}
+
+// watcherAt is [addressBook.find], but leaves a group in the directory its own address, whoever else derives it.
+func (n *Node) watcherAt(script []byte) (*watcher, protocol.Place) {
+	if n.routes.Load().lists(string(script)) {
+		return nil, protocol.Place{}
+	}
+	return n.addresses.find(script)
+}
+
 func (r *routes) close() {
+	if r.stopCollecting != nil {
+		r.stopCollecting()
+	}
 	for _, other := range r.nodes {
 		other.client.Close()
 		other.questions.Close()
 	}
 }
 
-// enter holds the account of an address that doesn't live on another node.
-func (n *Node) enter(script []byte) (*account, error) {
-	if err := n.routes.Load().checkHere(script); err != nil {
-		return nil, err
+// enter holds the account that has the coins of an address, unless that lives on another node.
+func (n *Node) enter(script []byte) (*account, protocol.Place, error) {
+	w, at := n.watcherAt(script)
+	if w != nil {
+		script = w.script
+	}
+	if err := n.checkHere(script); err != nil {
+		return nil, at, err
 	}
 	a, err := n.hold(script)
 	if err == nil {
-		err = n.routes.Load().checkHere(script) // again, now that a new directory can't overlook the account
+		err = n.checkHere(script) // again, now that a new directory can't overlook the account
 	}
 	if err != nil {
 		n.letGo(a)
 	}
-	return a, err
+	return a, at, err
 }
 
 // errMisplaced is in the error for treasuries that a directory places away from their coins.
@@ -70,7 +106,7 @@ var errMisplaced = errors.New("a treasury can't move")
 // UseDirectory tells the node where the treasuries live: those whose ledger is at address here,
 // the others on other nodes. Call it again when a treasury is added.
 //
-// A treasury that has spent here stays here, whatever the directory says. One that may have begun here
+// A treasury that has spent or watches addresses here stays here, whatever the directory says. One that may have begun here
 // keeps its coins here, out of reach. Both give an error that wraps errMisplaced, and the rest of the
 // directory still holds. Any other coins follow their owner: see strays.go. But if the folder also lacks every
 // treasury that is placed here, it is another node's, and nothing of the directory is used.
@@ -102,7 +138,8 @@ func (n *Node) UseDirectory(d *directory.Directory, address string) error {
 			}
 			continue
 		}
-		spent, rooted := held.Spends > 0 || held.Mempool > 0, held.Head > 0 && mark != nil
+		_, watched := n.addresses.watcherOf([]byte(script))
+		spent, rooted := held.Spends > 0 || held.Mempool > 0 || watched > 0, held.Head > 0 && mark != nil
 		if opening := t.Charter.Opening; !spent && !rooted && opening.Position > 0 && held.Head >= opening.Position {
 			if rooted, err = n.hasOpening([]byte(script), opening); err != nil {
 				return err
@@ -119,7 +156,7 @@ func (n *Node) UseDirectory(d *directory.Directory, address string) error {
 		}
 		if next.nodes[at] == nil {
 			client := remote.New(at, t.Ledger.Key).WithCredential(n.Key)
-			next.nodes[at] = &neighbour{t.Ledger, client, client.WithCallLimit(maxQuestions)}
+			next.nodes[at] = &neighbour{t.Ledger, client, client.WithCallLimit(maxQuestions), n.newCollector(at, client)}
 		}
 		next.elsewhere[script], next.rooted[script] = next.nodes[at], rooted
 	}
@@ -132,7 +169,12 @@ func (n *Node) UseDirectory(d *directory.Directory, address string) error {
 			return err
 		}
 	}
+	collecting, stop := context.WithCancel(n.ctx)
+	next.stopCollecting = stop
 	n.routes.Swap(next).close()
+	for _, other := range next.nodes {
+		n.spawn(func() { other.collector.run(collecting) })
+	}
 	for _, t := range d.Treasuries {
 		script := string(t.Charter.Wallet().Script())
 		n.outbox.dispatch(recovered + script)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/hex"
@@ -30,6 +31,8 @@ type refusal string
 func (r refusal) Error() string { return string(r) }
 
 var errForbidden = errors.New("beyond loopback, only a ledger node's key or a faucet key may create coins")
+
+var errUnlisted error = refusal("beyond loopback, a node watches addresses only for a group that has had a coin, or that its directory lists")
 
 // Serve answers calls on listener, which it closes, until ctx ends or the node closes. It returns
 // an error if the node or the listener failed.
@@ -103,26 +106,42 @@ func (n *Node) handler(loopback bool) http.Handler {
 	handle(http.MethodPost, protocol.Holder, n.serveSwapHolder)
 	handle(http.MethodGet, protocol.Transactions, n.serveTransactions)
 	handle(http.MethodGet, protocol.Transactions+"/{txid}", n.serveTransaction)
-	handle(http.MethodPost, protocol.Deposit, func(c *call) error {
+	handle(http.MethodGet, protocol.Books, n.serveBooks)
+	handle(http.MethodPost, protocol.Deposit, n.forNodes(loopback, n.serveDeposit))
+	route(http.MethodGet, protocol.Unclaimed, n.forNodes(loopback, n.serveUnclaimed))
+	route(http.MethodPost, protocol.Unclaimed, n.forNodes(loopback, n.serveUnclaimedAmong))
+	route(http.MethodPost, protocol.Claim, n.forNodes(loopback, n.serveClaim))
+	route(http.MethodPost, protocol.Watch, func(c *call) error {
+		// Anyone has the keys of some address, and could fill the node with its ranges.
+		if totals, err := n.totalsOf(c.script); !loopback && totals.Head == 0 && !n.routes.Load().lists(string(c.script)) {
+			return cmp.Or(err, errUnlisted)
+		}
+		return n.serveWatch(c)
+	})
+	return mux
+}
+
+// forNodes keeps a call for those who may create coins.
+func (n *Node) forNodes(loopback bool, serve func(*call) error) func(*call) error {
+	return func(c *call) error {
 		if !loopback {
 			if key, err := tlsid.PeerKey(*c.TLS); err != nil || !n.mayDeposit(key) {
 				return errForbidden
 			}
 		}
-		return n.serveDeposit(c)
-	})
-	return mux
+		return serve(c)
+	}
 }
 
 // withAccount gives a call the account that it is about, with whatever the outbox has kept for it.
 func (n *Node) withAccount(serve func(*call) error) func(*call) error {
 	return func(c *call) (err error) {
-		if c.account, err = n.enter(c.script); err != nil {
+		if c.account, _, err = n.enter(c.script); err != nil {
 			return err
 		}
 		defer n.letGo(c.account)
 		// If that fails the courier tries again, and the coins that the account has are still of use.
-		if !c.account.claimed.Load() && (n.outbox.flush(c.Context(), c.script) == nil || c.Context().Err() == nil) {
+		if !c.account.claimed.Load() && (n.outbox.flush(c.Context(), c.account.script) == nil || c.Context().Err() == nil) {
 			c.account.claimed.Store(true)
 		}
 		return serve(c)
@@ -150,18 +169,16 @@ func (n *Node) serveSubmit(c *call) error {
 }
 
 func (n *Node) serveDeposit(c *call) error {
-	var (
-		source protocol.Source
-		coins  []bitcoin.Coin
-	)
-	if err := c.decode(func(r *codec.Reader) { source, coins = protocol.ReadDeposit(r) }); err != nil {
+	d := &deposit{script: c.script}
+	err := c.decode(func(r *codec.Reader) { d.source, d.coins, d.labels = protocol.ReadDeposit(r) })
+	if err != nil {
 		return err
 	}
-	binding, err := protocol.ParseBinding(c.URL.Query().Get(protocol.BindingParameter))
+	d.binding, err = protocol.ParseBinding(c.URL.Query().Get(protocol.BindingParameter))
 	if err != nil {
 		return refusal(err.Error())
 	}
-	return n.depositAs(c.Context(), c.script, source, binding, coins)
+	return n.depositAs(c.Context(), d)
 }
 
 func (n *Node) serveFeed(c *call) error {
@@ -183,7 +200,11 @@ func (n *Node) serveFeed(c *call) error {
 	}
 	// The feed has no orderly end to mark, and without chunks an update takes one write.
 	c.writer.Header().Set("Transfer-Encoding", "identity")
-	return n.follow(c.Context(), c.account, after, c.memory, c.send)
+	send := c.send
+	if !c.URL.Query().Has(protocol.Labelled) {
+		send = func(frames []byte) error { return c.send(protocol.WithoutPayers(frames)) }
+	}
+	return n.follow(c.Context(), c.account, after, c.memory, send)
 }
 
 func (n *Node) serveCoins(c *call) error {
@@ -196,7 +217,7 @@ func (n *Node) serveCoins(c *call) error {
 
 func (n *Node) serveTotals(c *call) error {
 	if c.URL.Query().Has(protocol.Settled) {
-		if err := n.gather(c.Context(), c.script); err != nil {
+		if err := n.gather(c.Context(), c.account.script); err != nil {
 			return errors.New(err.Error()) // another node's refusal is not this caller's fault
 		}
 	}

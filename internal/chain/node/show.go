@@ -75,12 +75,15 @@ func (n *Node) confirm(a *account, b *block) {
 	for _, at := range b.spent {
 		a.coins.markSpent(at)
 	}
+	for _, balance := range b.balances {
+		balance.book.shown = balance.totals
+	}
 	n.mempoolBytes.Add(-freed)
 	a.totals, a.mempool = b.totals, dropFirst(a.mempool, b.spends)
 	a.tip.spends, a.announced = a.tip.spends-b.spends, max(a.announced-b.spends, 0)
 	for _, d := range b.deposits {
-		for group := range byTxID(d.coins) {
-			delete(a.pending, group[0].TxID)
+		for _, l := range d.lots {
+			delete(a.pending, l.key)
 		}
 		close(d.confirmed)
 	}

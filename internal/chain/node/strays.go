@@ -13,6 +13,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/sleep"
 	"quorate/internal/base/store"
+	"quorate/internal/chain/protocol"
 )
 
 // forwardStrays empties the strays into the outbox, for as long as these routes hold.
@@ -64,12 +65,19 @@ func (n *Node) retire(a *account) bool {
 	if inUse || totals.Head == 0 {
 		return !inUse
 	}
+	payers := map[bitcoin.TxID]protocol.Payer{}
+	for position := uint64(1); position <= totals.Head; position++ {
+		entry, _ := loadEntry(n.kv, a.number, position) // the coins of a damaged one still go, from an unknown payer
+		for i, label := range entry.Labels {
+			payers[entry.Deposits[i].TxID] = label.Payer
+		}
+	}
 	var batch store.Batch
 	var coins []bitcoin.Coin
 	for i := range pages { // a page has all of a transaction's coins
 		coins = pages[i].appendUnspent(coins[:0], totals.Head)
 		for group := range byTxID(coins) {
-			n.outbox.stage(&batch, transfer{string(a.script), group})
+			n.outbox.stage(&batch, transfer{a.name, group, payers[group[0].TxID]})
 		}
 	}
 	batch.Delete(accountKey(a.script))

@@ -3,12 +3,12 @@ package node
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/protocol"
 	"quorate/internal/chain/verify"
 	"quorate/internal/core/ledger"
 )
@@ -17,16 +17,16 @@ import (
 type spend struct {
 	id        bitcoin.TxID
 	inputs    []input
-	change    []output
-	raw       []byte // as it will be stored
-	paid, fee bitcoin.Amount
+	change    []output // and deposits to the group's own addresses
+	raw       []byte   // as it will be stored
+	fee       bitcoin.Amount
 	transfers []transfer
 	due       time.Time
 }
 
 // cost estimates the memory that the spend holds, in bytes.
 func (s *spend) cost() int64 {
-	const perSpend, perCoin, perTransfer = 256, 24, 136
+	const perSpend, perCoin, perTransfer = 256, 32, 160
 	return int64(len(s.raw) + perSpend + perCoin*(len(s.inputs)+len(s.change)) + perTransfer*len(s.transfers))
 }
 
@@ -69,7 +69,7 @@ func (n *Node) judge(a *account, candidates []candidate) error {
 	n.checkSignatures(a, candidates)
 	n.placing.RLock()
 	defer n.placing.RUnlock()
-	if err := n.routes.Load().checkHere(a.script); err != nil { // the directory has changed during the call
+	if err := n.checkHere(a.script); err != nil { // the directory has changed during the call
 		return err
 	}
 	n.admit(a, candidates)
@@ -88,10 +88,10 @@ func (n *Node) inspect(a *account, c *candidate, raw []byte) {
 	}
 	// Change doesn't count towards all bitcoin, since earlier releases gave an address more than that.
 	// For any other address the check of the fee bounds the whole sum.
-	var total bitcoin.Amount
+	var total, paid bitcoin.Amount
 	for i, out := range tx.Outputs {
 		if !out.Pays(a.script) {
-			c.paid += out.Amount
+			paid += out.Amount
 		}
 		switch total += out.Amount; {
 		case out.IsData():
@@ -99,7 +99,7 @@ func (n *Node) inspect(a *account, c *candidate, raw []byte) {
 			c.decide(ledger.Rejected, "output %d pays no address", i)
 		case out.Amount < bitcoin.Dust(out.Script):
 			c.decide(ledger.Rejected, "output %d is dust: %d is below %d", i, out.Amount, bitcoin.Dust(out.Script))
-		case c.paid > bitcoin.MaxAmount || total > maxMinted:
+		case paid > bitcoin.MaxAmount || total > maxMinted:
 			c.decide(ledger.Rejected, "the outputs add up to more than %d", bitcoin.MaxAmount)
 		}
 		if c.decided {
@@ -107,12 +107,29 @@ func (n *Node) inspect(a *account, c *candidate, raw []byte) {
 		}
 	}
 	c.tx, c.id, c.fee = tx, tx.TxID, -total
-	c.inputs, c.change, c.transfers = make([]input, len(tx.Inputs)), changeOf(tx, a.script), transfersOf(tx, a.script)
+	c.inputs, c.change = make([]input, len(tx.Inputs)), n.keptOutputs(a, tx)
+	c.transfers = transfersOf(tx, func(i int) bool { _, kept := c.kept(uint32(i)); return kept })
 	if n.KeepWitnesses {
 		c.raw = bytes.Clone(raw)
 	} else {
 		c.raw = tx.AppendUnsigned(make([]byte, 0, tx.VSize))
 	}
+}
+
+// keptOutputs returns the outputs of tx that pay the account's addresses.
+func (n *Node) keptOutputs(a *account, tx *bitcoin.Tx) (kept []output) {
+	for i, out := range tx.Outputs {
+		var at protocol.Place
+		own := out.Pays(a.script)
+		if !own && bitcoin.IsP2WSH(out.Script) {
+			w, place := n.watcherAt(out.Script)
+			at, own = place, w != nil && bytes.Equal(w.script, a.script)
+		}
+		if own {
+			kept = append(kept, output{at: at, index: uint32(i), amount: out.Amount})
+		}
+	}
+	return kept
 }
 
 // checkForm applies Bitcoin's rules on size, input scripts and the lock time. This ledger has no heights
@@ -174,29 +191,29 @@ func (n *Node) recall(a *account, head uint64, candidates []candidate) {
 func (a *account) price(c *candidate, earlier []candidate) {
 	for i := range c.tx.Inputs {
 		in := &c.tx.Inputs[i]
-		if at, amount, confirmed, ok := a.locate(&in.Outpoint); ok && a.free(at) {
-			in.Amount = amount
-			if confirmed && c.located == i {
-				c.inputs[i], c.located = at, i+1
-			}
-		} else if out := outputOf(earlier, in.Outpoint); out.Pays(a.script) {
-			in.Amount = out.Amount
-		} else {
+		found, confirmed, ok := a.locate(&in.Outpoint)
+		if !ok || !a.free(found) {
+			found, ok = outputOf(earlier, in.Outpoint)
+		} else if confirmed && c.located == i {
+			c.located++
+		}
+		if !ok {
 			c.missing(i)
 			return
 		}
+		c.inputs[i], in.Amount = found, found.amount
 		c.fee += in.Amount
 	}
 }
 
-// outputOf returns an output of an open candidate, or a zero one.
-func outputOf(candidates []candidate, o bitcoin.Outpoint) bitcoin.Output {
+// outputOf returns an output of an open candidate, if it stays in the account.
+func outputOf(candidates []candidate, o bitcoin.Outpoint) (input, bool) {
 	for i := range candidates {
-		if c := &candidates[i]; c.id == o.TxID && !c.decided && uint64(o.Index) < uint64(len(c.tx.Outputs)) {
-			return c.tx.Outputs[o.Index]
+		if c := &candidates[i]; c.id == o.TxID && !c.decided {
+			return c.kept(o.Index)
 		}
 	}
-	return bitcoin.Output{}
+	return input{}, false
 }
 
 func (c *candidate) missing(i int) {
@@ -207,18 +224,18 @@ func (c *candidate) missing(i int) {
 // checkSignatures verifies every input of every open candidate, as one batch.
 func (n *Node) checkSignatures(a *account, candidates []candidate) {
 	inputs := make([]verify.Input, 0, len(candidates))
-	txs := make([]*bitcoin.Tx, 0, len(candidates))
+	txs, scripts := make([]*bitcoin.Tx, 0, len(candidates)), make([][]byte, 0, len(candidates))
 	for i := range candidates {
 		c := &candidates[i]
 		if c.decided {
 			continue
 		}
-		witness, err := n.readWitness(a, c.tx)
+		witness, err := n.readWitness(a, c)
 		if err != nil {
 			c.decide(ledger.BadSignature, "%v", err)
 			continue
 		}
-		txs = append(txs, c.tx)
+		txs, scripts = append(txs, c.tx), append(scripts, witness.Scripts...)
 		for signatures := range slices.Chunk(witness.Signatures, len(witness.Signatures)/len(c.tx.Inputs)) {
 			inputs = append(inputs, verify.Input{Signatures: signatures})
 		}
@@ -226,7 +243,7 @@ func (n *Node) checkSignatures(a *account, candidates []candidate) {
 	if len(inputs) == 0 {
 		return
 	}
-	for i, hash := range bitcoin.SigHashesOfAll(txs, a.wallet.Load().Script()) {
+	for i, hash := range bitcoin.SigHashesUnder(txs, func(input int) []byte { return scripts[input] }) {
 		inputs[i].Hash = hash
 	}
 	a.wallet.Load().Verify(inputs)
@@ -244,20 +261,36 @@ func (n *Node) checkSignatures(a *account, candidates []candidate) {
 	}
 }
 
-// readWitness returns tx's witness if its script is the account's. The account's wallet is then set.
-func (n *Node) readWitness(a *account, tx *bitcoin.Tx) (bitcoin.Witness, error) {
-	witness, err := tx.Witness()
+// readWitness returns c's witness if each script is that of its coin's address. The account's wallet is then set.
+//
+// A script with a marker is known by its tag, which saves deriving it. Its signatures cover it, and are checked
+// against the group's own keys. So only those who can spend the coin anyway could pass off another.
+func (n *Node) readWitness(a *account, c *candidate) (bitcoin.Witness, error) {
+	witness, err := c.tx.Witness()
 	if err != nil {
 		return witness, err
 	}
-	if wallet := a.wallet.Load(); wallet != nil && bytes.Equal(witness.Script, wallet.Script()) {
-		return witness, nil
+	var own []byte // the witness script of the account's address
+	if wallet := a.wallet.Load(); wallet != nil {
+		own = wallet.Script()
 	}
-	if !bytes.Equal(bitcoin.P2WSH(witness.Script), a.script) {
-		return witness, errors.New("the witness script is not this address's")
+	for i, script := range witness.Scripts {
+		var fits bool
+		if at := c.inputs[i].at; at == (protocol.Place{}) {
+			fits, own = own != nil && bytes.Equal(script, own) || bytes.Equal(bitcoin.P2WSH(script), a.script), script
+		} else {
+			w, _ := n.addresses.watcherOf(a.script)
+			fits, own = n.addresses.resembles(bitcoin.P2WSH(script), w, at), w.witness
+		}
+		if !fits {
+			return witness, fmt.Errorf("input %d: the witness script is not this address's", i)
+		}
 	}
-	wallet, err := n.tables.NewWallet(witness.Script)
-	a.wallet.CompareAndSwap(nil, wallet)
+	if a.wallet.Load() == nil {
+		var wallet *verify.Wallet
+		wallet, err = n.tables.NewWallet(own)
+		a.wallet.CompareAndSwap(nil, wallet)
+	}
 	return witness, err
 }
 
@@ -295,8 +328,8 @@ func (a *account) take(c *candidate) (allConfirmed bool) {
 	for i := range c.inputs {
 		ok := true
 		if in := &c.tx.Inputs[i]; i >= c.located {
-			at, amount, confirmed, found := a.locate(&in.Outpoint)
-			c.inputs[i], ok, allConfirmed = at, found && amount == in.Amount, allConfirmed && confirmed
+			at, confirmed, found := a.locate(&in.Outpoint)
+			c.inputs[i], ok, allConfirmed = at, found && at.amount == in.Amount && at.at == c.inputs[i].at, allConfirmed && confirmed
 		}
 		if !ok || !a.free(c.inputs[i]) {
 			for _, earlier := range c.inputs[:i] {

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
 )
 
@@ -19,7 +20,7 @@ func TestAnAddressWithMoreThanAllBitcoinCanPay(t *testing.T) {
 	coins := ledger.Minted(tr.Script(), "old", []bitcoin.Amount{15 * million, 15 * million})
 	var batch store.Batch
 	batch.Set([]byte{formatSpace}, []byte(formatWithoutHashes))
-	batch.Set(accountKey(tr.Script()), appendAccount(nil, 1, ledger.Totals{Head: 1, Coins: 2, Minted: 30 * million, Unspent: 30 * million}))
+	batch.Set(accountKey(tr.Script()), protocol.AppendTotals(nil, 1, ledger.Totals{Head: 1, Coins: 2, Minted: 30 * million, Unspent: 30 * million}))
 	setOldDeposit(&batch, coins...)
 	must(t, errors.Join(disk.State.Write(&batch), disk.State.Sync()))
 	r := runOn(t, Config{}, disk.State)

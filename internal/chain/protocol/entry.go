@@ -1,20 +1,24 @@
 package protocol
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/base/invariant"
 	"quorate/internal/base/scratch"
 	"quorate/internal/core/ledger"
 )
 
-// Entry is a [ledger.Entry] as a node stores and sends it. Each address has its own feed, so it names no script.
+// Entry is a [ledger.Entry] as a node stores and sends it.
 type Entry struct {
 	Position uint64
 	Hash     [32]byte
 	Spends   []bitcoin.TxID
 	Deposits []bitcoin.Coin
+	Labels   Labels // of the deposits
 }
 
 // Update is one frame of a feed.
@@ -32,14 +36,46 @@ func (e *Entry) Link(previous [32]byte) {
 	defer scratch.Put(room)
 	b := binary.BigEndian.AppendUint64(append(append(*room, "quorate ledger entry 1"...), previous[:]...), e.Position)
 	*room = bitcoin.AppendCoins(appendIDs(b, e.Spends), e.Deposits)
+	if e.Labels.Placed() {
+		*room = appendLabels(*room, e.Labels)
+	}
 	e.Hash = sha256.Sum256(*room)
 }
 
-// Of returns the entry as one in the feed of script.
-func (e *Entry) Of([]byte) ledger.Entry {
+// Of returns the entry as one in a group's feed. The scripts are those of [ledger.Node.Watch].
+func (e *Entry) Of(scripts ...[]byte) ledger.Entry {
 	entry := ledger.Entry{Position: e.Position, Hash: e.Hash, Spends: e.Spends}
-	if len(e.Deposits) > 0 {
+	if len(e.Deposits) > 0 && e.Labels == nil {
 		entry.Deposits = []ledger.Deposit{{Coins: e.Deposits}}
 	}
+	for start, end := range e.Labels.runs {
+		at, payer := e.Labels[start].Place, e.Labels[start].Payer
+		d := ledger.Deposit{Treasury: at.Treasury, Index: at.Index, Coins: e.Deposits[start:end:end]}
+		if payer.Group == string(scripts[0]) && payer.Treasury == at.Treasury {
+			d.From = ledger.Itself
+		} else if len(scripts) > 1 && payer.Group == string(scripts[1]) {
+			d.From = ledger.Predecessor
+		}
+		entry.Deposits = append(entry.Deposits, d)
+	}
 	return entry
+}
+
+// WithoutPayers returns a feed's frames for a follower that has not asked for labels. An entry keeps
+// them if a coin lies at another address than the charter's, so that such a follower stops there.
+func WithoutPayers(frames []byte) (plain []byte) {
+	for in := bytes.NewReader(frames); in.Len() > 0; {
+		frame, err := ReadFrame(in, nil)
+		invariant.Assert(err == nil, "a node sends whole frames")
+		u := ReadUpdate(codec.NewReader(frame))
+		var entries []byte
+		for _, e := range u.Entries {
+			if !e.Labels.Placed() {
+				e.Labels = nil
+			}
+			entries = AppendEntry(entries, &e)
+		}
+		plain = AppendUpdate(plain, u.Current, u.FeeRate, u.Mempool, entries)
+	}
+	return plain
 }

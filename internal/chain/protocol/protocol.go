@@ -5,6 +5,7 @@
 package protocol
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -30,10 +31,17 @@ const (
 	Deposit      = "/deposit"
 	Delivered    = "/delivered"
 	Holder       = "/holder"
+	Books        = "/books"
+	Watch        = "/watch"
+	Unclaimed    = "/unclaimed"
+	Claim        = "/claim"
 )
 
 // Settled, as a parameter of [Totals], has the node first wait for the payments that are on their way to the address.
 const Settled = "settled"
+
+// Labelled, as a parameter of [Feed], asks for the deposits' labels.
+const Labelled = "labels"
 
 const (
 	// MaxBody bounds a request's body, and a frame.
@@ -64,13 +72,17 @@ const (
 )
 
 // AppendDeposit appends the body of a deposit call.
-func AppendDeposit(dst []byte, source Source, coins []bitcoin.Coin) []byte {
-	return bitcoin.AppendCoins(append(dst, byte(source)), coins)
+func AppendDeposit(dst []byte, source Source, coins []bitcoin.Coin, labels Labels) []byte {
+	return appendLabels(bitcoin.AppendCoins(append(dst, byte(source)), coins), labels)
 }
 
 // ReadDeposit reads what AppendDeposit wrote.
-func ReadDeposit(r *codec.Reader) (Source, []bitcoin.Coin) {
-	return Source(r.Int(int(Transfer))), bitcoin.ReadCoins(r, ledger.MaxDeposit)
+func ReadDeposit(r *codec.Reader) (source Source, coins []bitcoin.Coin, labels Labels) {
+	source, coins = Source(r.Int(int(Transfer))), bitcoin.ReadCoins(r, ledger.MaxDeposit)
+	if r.Len() > 0 {
+		labels = readLabels(r, len(coins))
+	}
+	return source, coins, labels
 }
 
 // AppendTxs appends the body of a submit call.
@@ -108,13 +120,29 @@ func ReadResults(r *codec.Reader, results []ledger.Result) {
 
 // AppendEntry appends an entry without its hash. The node stores this form too, and so serves it without decoding.
 func AppendEntry(dst []byte, e *Entry) []byte {
-	return bitcoin.AppendCoins(appendIDs(binary.AppendUvarint(dst, e.Position), e.Spends), e.Deposits)
+	if dst = binary.AppendUvarint(dst, e.Position); e.Labels != nil {
+		dst = append(dst, labelledEntry...)
+	}
+	return appendLabels(bitcoin.AppendCoins(appendIDs(dst, e.Spends), e.Deposits), e.Labels)
+}
+
+// Each of these follows the position in the longer form of a record. It can't in the shorter one, since
+// no entry has two empty lists, and no spend a fee of zero.
+const labelledEntry, labelledSpend = "\x00\x00", "\x00"
+
+// skip reads past a prefix, and reports whether it was there.
+func skip(r *codec.Reader, prefix string) bool {
+	return bytes.HasPrefix(r.Peek(), []byte(prefix)) && r.Take(len(prefix)) != nil
 }
 
 // ReadEntry reads what AppendEntry wrote.
 func ReadEntry(r *codec.Reader) Entry {
-	e := Entry{Position: r.Uvarint(), Spends: readIDs(r, ledger.MaxEntryEvents)}
-	e.Deposits = bitcoin.ReadCoins(r, ledger.MaxEntryEvents-len(e.Spends))
+	e := Entry{Position: r.Uvarint()}
+	labelled := skip(r, labelledEntry)
+	e.Spends = readIDs(r, ledger.MaxEntryEvents)
+	if e.Deposits = bitcoin.ReadCoins(r, ledger.MaxEntryEvents-len(e.Spends)); labelled {
+		e.Labels = readLabels(r, len(e.Deposits))
+	}
 	if len(e.Spends)+len(e.Deposits) == 0 {
 		r.Fail("entry %d is empty", e.Position)
 	}
@@ -140,12 +168,20 @@ func ReadUpdate(r *codec.Reader) Update {
 
 // AppendTransaction appends a transaction of the audit stream. The node stores this form too.
 func AppendTransaction(dst []byte, tx ledger.Transaction) []byte {
-	return codec.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(dst, tx.Position), uint64(tx.Fee)), tx.Raw)
+	if dst = binary.AppendUvarint(dst, tx.Position); tx.Treasury > 0 || tx.Mixed {
+		dst = codec.AppendBool(binary.AppendUvarint(append(dst, labelledSpend...), uint64(tx.Treasury)), tx.Mixed)
+	}
+	return codec.AppendBytes(binary.AppendUvarint(dst, uint64(tx.Fee)), tx.Raw)
 }
 
 // ReadTransaction reads what AppendTransaction wrote.
 func ReadTransaction(r *codec.Reader) ledger.Transaction {
-	return ledger.Transaction{Position: r.Uvarint(), Fee: bitcoin.ReadAmount(r), Raw: r.Bytes(bitcoin.MaxTxBytes)}
+	tx := ledger.Transaction{Position: r.Uvarint()}
+	if skip(r, labelledSpend) {
+		tx.Treasury, tx.Mixed = readUint32(r), r.Bool()
+	}
+	tx.Fee, tx.Raw = bitcoin.ReadAmount(r), r.Bytes(bitcoin.MaxTxBytes)
+	return tx
 }
 
 func appendIDs(dst []byte, ids []bitcoin.TxID) []byte {
@@ -192,4 +228,24 @@ func ReadFrame(r io.Reader, buf []byte) ([]byte, error) {
 		err = io.ErrUnexpectedEOF
 	}
 	return buf, err
+}
+
+// AppendTotals appends a number, and the confirmed totals of what it names. The node stores this form too.
+func AppendTotals(dst []byte, number uint32, t ledger.Totals) []byte {
+	for _, v := range [...]uint64{
+		uint64(number), t.Head, t.Coins, t.Spends,
+		uint64(t.Minted), uint64(t.Received), uint64(t.Unspent), uint64(t.Paid), uint64(t.Fees),
+	} {
+		dst = binary.AppendUvarint(dst, v)
+	}
+	return dst
+}
+
+// ReadTotals reads what AppendTotals wrote.
+func ReadTotals(r *codec.Reader) (number uint32, t ledger.Totals) {
+	number, t.Head, t.Coins, t.Spends = readUint32(r), r.Uvarint(), r.Uvarint(), r.Uvarint()
+	for _, amount := range []*bitcoin.Amount{&t.Minted, &t.Received, &t.Unspent, &t.Paid, &t.Fees} {
+		*amount = bitcoin.Amount(r.Uvarint())
+	}
+	return number, t
 }

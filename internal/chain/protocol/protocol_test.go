@@ -13,7 +13,10 @@ import (
 
 var sample = Update{
 	Current: true, FeeRate: 2, Mempool: []bitcoin.TxID{{1}, {2}},
-	Entries: []Entry{{Position: 7, Spends: []bitcoin.TxID{{3}}}, {Position: 8, Deposits: ledger.Minted(nil, "k", []bitcoin.Amount{5, 6})}},
+	Entries: []Entry{{Position: 7, Spends: []bitcoin.TxID{{3}}}, {Position: 8, Deposits: ledger.Minted(nil, "k", []bitcoin.Amount{5, 6})}, {
+		Position: 9, Deposits: ledger.Minted(nil, "k", []bitcoin.Amount{5, 6, 7, 8}),
+		Labels: Labels{{}, {Place{Treasury: 1, Index: 2}, Payer{"group", 3}}, {Place{Treasury: 1, Index: 2}, Payer{"group", 3}}, {Place: Place{Treasury: 4}}},
+	}},
 }
 
 func frameOf(u Update) []byte {
@@ -40,7 +43,7 @@ func TestACutFrameIsNeverAnOrderlyEnd(t *testing.T) {
 func FuzzDecoders(f *testing.F) {
 	f.Add(frameOf(sample)[4:])
 	f.Add(AppendTxs(nil, [][]byte{{1, 2}, {}}))
-	f.Add(AppendDeposit(nil, Transfer, sample.Entries[1].Deposits))
+	f.Add(AppendDeposit(nil, Transfer, sample.Entries[2].Deposits, sample.Entries[2].Labels))
 	f.Add(AppendResults(nil, []ledger.Result{{}, {Verdict: ledger.Rejected, Reason: "dust"}}))
 	f.Add(AppendTransaction(nil, ledger.Transaction{Position: 1, Fee: 2, Raw: []byte{3}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -48,6 +51,10 @@ func FuzzDecoders(f *testing.F) {
 		ReadDeposit(codec.NewReader(data))
 		ReadResults(codec.NewReader(data), make([]ledger.Result, 2))
 		ReadTransaction(codec.NewReader(data))
+		ReadTags(codec.NewReader(data))
+		ReadScripts(codec.NewReader(data))
+		new(Widening).Read(codec.NewReader(data))
+		new(Voucher).Read(codec.NewReader(data))
 		r := codec.NewReader(data)
 		if u := ReadUpdate(r); r.Close() == nil && !reflect.DeepEqual(ReadUpdate(codec.NewReader(frameOf(u)[4:])), u) {
 			t.Fatalf("%+v does not read back", u)

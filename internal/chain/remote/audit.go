@@ -60,3 +60,19 @@ func (c *Client) Transactions(ctx context.Context, script []byte, after, upTo ui
 		return c.wrap(r.Close())
 	})
 }
+
+// Books implements [ledger.Books].
+func (c *Client) Books(ctx context.Context, script []byte, each func(uint32, ledger.Totals) error) error {
+	return c.stream(ctx, script, protocol.Books, listingPatience, succeeded, func(r *codec.Reader) error {
+		for r.Len() > 0 {
+			treasury, totals := protocol.ReadTotals(r)
+			if r.Err() != nil {
+				break
+			}
+			if err := each(treasury, totals); err != nil {
+				return err
+			}
+		}
+		return c.wrap(r.Close())
+	})
+}

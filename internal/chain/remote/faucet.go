@@ -19,7 +19,7 @@ import (
 // key names the deposit: repeating the call mints nothing more, and other amounts are refused.
 func (c *Client) Mint(ctx context.Context, script []byte, key string, amounts []bitcoin.Amount) error {
 	coins := ledger.Minted(script, key, amounts)
-	return c.deposit(ctx, script, protocol.Faucet, bound(key, bitcoin.AppendCoins(nil, coins), coinAfter(script, key, len(coins))), coins)
+	return c.deposit(ctx, script, protocol.Faucet, bound(key, bitcoin.AppendCoins(nil, coins), coinAfter(script, key, len(coins))), coins, nil)
 }
 
 // MintMany is Mint for any number of coins of one amount. Repeating it mints what an interrupted call left out.
@@ -30,11 +30,21 @@ func (c *Client) MintMany(ctx context.Context, script []byte, id string, amount 
 	for done := 0; done < count; done += ledger.MaxDeposit {
 		key, amounts := keyFrom(done), slices.Repeat([]bitcoin.Amount{amount}, min(count-done, ledger.MaxDeposit))
 		call := bound(key, fmt.Appendf(nil, "%d x %d", count, amount), beyond)
-		if err := c.deposit(ctx, script, protocol.Faucet, call, ledger.Minted(script, key, amounts)); err != nil {
+		if err := c.deposit(ctx, script, protocol.Faucet, call, ledger.Minted(script, key, amounts), nil); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// MintAt gives coins, at most [ledger.MaxDeposit], to any of the addresses of the group at script. It waits until the
+// group watches them, but not for the node's delay. Repeating it under the same key mints nothing more.
+func (c *Client) MintAt(ctx context.Context, script []byte, key string, grants []ledger.Grant) error {
+	amounts, labels := make([]bitcoin.Amount, len(grants)), make(protocol.Labels, len(grants))
+	for i, g := range grants {
+		amounts[i], labels[i].Place = g.Amount, protocol.Place{Treasury: g.Treasury, Index: g.Index}
+	}
+	return c.deposit(ctx, script, protocol.Opening, protocol.Deposit, ledger.Minted(script, "\x00grants "+key, amounts), labels)
 }
 
 // WhileAnswering returns a context that ends once the node has left a question about script unanswered for
@@ -83,13 +93,13 @@ func (c *Client) Fund(ctx context.Context, script []byte, amounts iter.Seq[bitco
 // share a txid must stand together, by rising index. Those of a txid that the address has seen
 // before are left out.
 func (c *Client) Deposit(ctx context.Context, script []byte, source protocol.Source, coins []bitcoin.Coin) error {
-	return c.deposit(ctx, script, source, protocol.Deposit, coins)
+	return c.deposit(ctx, script, source, protocol.Deposit, coins, nil)
 }
 
-func (c *Client) deposit(ctx context.Context, script []byte, source protocol.Source, call string, coins []bitcoin.Coin) error {
+func (c *Client) deposit(ctx context.Context, script []byte, source protocol.Source, call string, coins []bitcoin.Coin, labels protocol.Labels) error {
 	if len(coins) > ledger.MaxDeposit {
 		return fmt.Errorf("a deposit of %d coins is above the limit of %d", len(coins), ledger.MaxDeposit)
 	}
-	_, err := c.call(ctx, script, call, protocol.AppendDeposit(nil, source, coins))
+	_, err := c.call(ctx, script, call, protocol.AppendDeposit(nil, source, coins, labels))
 	return err
 }

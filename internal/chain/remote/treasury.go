@@ -10,7 +10,6 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
-	"quorate/internal/base/invariant"
 	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
 )
@@ -18,15 +17,16 @@ import (
 // listingPatience is how long a listing may pause between frames.
 const listingPatience = time.Minute
 
-// Watch implements [ledger.Node]. A simulated node keeps a feed for each address, and can't join several.
+// Watch implements [ledger.Node]. The result is also a [ledger.Paced] and a [ledger.Vouching].
 func (c *Client) Watch(scripts ...[]byte) ledger.Ledger {
-	invariant.Assert(len(scripts) == 1, "a group on the simulated ledger has one script")
-	return &treasury{client: c, script: scripts[0]}
+	return &treasury{client: c, script: scripts[0], scripts: scripts, watch: newWatch()}
 }
 
 type treasury struct {
-	client *Client
-	script []byte
+	client  *Client
+	script  []byte
+	scripts [][]byte // with its predecessor's
+	watch   *watch
 }
 
 func (t *treasury) Submit(ctx context.Context, txs [][]byte) ([]ledger.Result, error) {
@@ -67,7 +67,8 @@ func (t *treasury) Follow(ctx context.Context, after ledger.Point, each func(led
 		at, err = feedStart(answer, after)
 		return err
 	}
-	call := fmt.Sprintf("%s?after=%d", protocol.Feed, after.Position)
+	call := fmt.Sprintf("%s?after=%d&%s", protocol.Feed, after.Position, protocol.Labelled)
+	defer t.keepWatching(ctx)()
 	err := t.client.stream(ctx, t.script, call, protocol.Silence, accept, func(r *codec.Reader) error {
 		frame := protocol.ReadUpdate(r)
 		update := ledger.Update{Mempool: frame.Mempool, Current: frame.Current, FeeRate: frame.FeeRate, Terms: terms}
@@ -76,7 +77,7 @@ func (t *treasury) Follow(ctx context.Context, after ledger.Point, each func(led
 				r.Fail("entry %d came in place of %d", entry.Position, at.Position+1)
 			}
 			entry.Link(at.Hash)
-			at, update.Entries = ledger.Point{Position: entry.Position, Hash: entry.Hash}, append(update.Entries, entry.Of(t.script))
+			at, update.Entries = ledger.Point{Position: entry.Position, Hash: entry.Hash}, append(update.Entries, entry.Of(t.scripts...))
 		}
 		if err := r.Close(); err != nil {
 			return t.client.wrap(err)
@@ -119,6 +120,9 @@ func (t *treasury) Head(ctx context.Context) (uint64, error) {
 }
 
 func (t *treasury) Settle(ctx context.Context) (uint64, error) {
+	if err := t.widen(ctx); err != nil {
+		return 0, err
+	}
 	var totals ledger.Totals
 	err := t.client.callJSON(ctx, t.script, protocol.Totals+"?"+protocol.Settled, &totals)
 	return totals.Head, err

@@ -79,3 +79,18 @@ type Grant struct {
 	Treasury, Index uint32
 	Amount          bitcoin.Amount
 }
+
+// Vouching is a [Paced] ledger whose one node keeps the record of what a group watches. That node takes a
+// range from more members than can be faulty, so nobody else can add a coin to the feed.
+type Vouching interface {
+	// VouchAs must be called before any other method.
+	VouchAs(Member)
+}
+
+// Member is what one of a group's signers needs, to speak for the group's addresses.
+type Member struct {
+	Witness   []byte   // the witness script of the charter's address
+	ChainCode [32]byte // from which the others are derived
+	Key       bitcoin.PrivateKey
+	Refused   func(error) // is told if the node won't watch a range
+}

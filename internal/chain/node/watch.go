@@ -1,0 +1,271 @@
+package node
+
+// A group's account takes the coins of all the addresses that it watches. Its plan keeps a list of ranges that only
+// grows, and each signer vouches for that list. The node takes a range when more members vouch for it than can be
+// faulty. So they alone can't put a coin that the plan doesn't know in the feed, and the others suffice without them.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/base/store"
+	"quorate/internal/chain/protocol"
+	"quorate/internal/core/ledger"
+)
+
+const (
+	// maxAddresses is how many a node watches in all, which take 3 GB of memory.
+	maxAddresses = 250_000_000
+	// shipmentSize is how many are derived and stored at a time.
+	shipmentSize = protocol.MaxList / 4
+
+	errOtherChainCode = refusal("this address belongs to a group with another charter, whose further addresses are watched; a new group needs new keys")
+)
+
+// watching is the votes for ranges. A vote lasts as long as its call, so none is stored, and strangers' need no limit.
+type watching struct {
+	mu      sync.Mutex
+	votes   map[string][]*vote // by group
+	taking  map[string]bool    // the groups whose ranges are being derived
+	storing sync.Mutex         // held to number addresses
+	widened beacon
+}
+
+// vote is one member's word for some ranges.
+type vote struct {
+	key   bitcoin.PublicKey
+	links map[protocol.Link]bool
+}
+
+func (n *Node) serveWatch(c *call) error {
+	var (
+		w protocol.Widening
+		v protocol.Voucher
+	)
+	if err := c.decode(func(r *codec.Reader) { w.Read(r); v.Read(r) }); err != nil {
+		return err
+	}
+	enough, err := v.Check(c.script, w.Note())
+	if err == nil {
+		_, err = bitcoin.NewDeriver(v.Witness, w.ChainCode)
+	}
+	if err != nil {
+		return refusal(err.Error())
+	}
+	if held, addresses := n.addresses.watcherOf(c.script); addresses > 0 && held.chainCode != w.ChainCode {
+		return errOtherChainCode
+	}
+	known, err := n.hasLink(w.After)
+	taken := 0
+	if err = cmp.Or(err, n.checkHere(c.script)); known && err == nil {
+		taken, err = n.vote(c.Context(), &w, &v, enough)
+	}
+	if err != nil {
+		return err
+	}
+	return c.answer(codec.AppendInt(codec.AppendBool(nil, known), taken))
+}
+
+// hasLink reports whether the node watches all the ranges up to a link.
+func (n *Node) hasLink(link protocol.Link) (bool, error) {
+	mark, err := n.kv.Get(linkKey(link))
+	return mark != nil || link == protocol.Link{}, n.unreadable(err)
+}
+
+// vote counts a member's widening, and returns how many of its ranges are watched: as soon as any is, or after a heartbeat.
+func (n *Node) vote(ctx context.Context, w *protocol.Widening, v *protocol.Voucher, enough int) (taken int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, protocol.Heartbeat)
+	defer cancel()
+	group, own := bitcoin.P2WSH(v.Witness), &vote{v.Key, map[protocol.Link]bool{}}
+	links, link := make([]protocol.Link, len(w.Ranges)), w.After
+	for i, r := range w.Ranges {
+		link = link.Next(group, w.ChainCode, r)
+		links[i], own.links[link] = link, true
+	}
+	if _, count := n.unwatched(group, w.Ranges); n.addresses.size()+count > maxAddresses {
+		return 0, refusal(fmt.Sprintf("a ledger node watches at most %d addresses", maxAddresses))
+	}
+	defer n.watching.cast(string(group), own)()
+	for {
+		widened := n.watching.widened.next()
+		for ; taken < len(links); taken++ {
+			if has, err := n.hasLink(links[taken]); err != nil {
+				return 0, err
+			} else if !has {
+				break
+			}
+		}
+		if taken > 0 || len(links) == 0 {
+			return taken, nil
+		}
+		if carried := n.watching.carry(string(group), links, enough); carried > 0 {
+			n.spawn(func() {
+				_ = n.fatal(n.take(v.Witness, w.ChainCode, w.Ranges[:carried], links[:carried]))
+				n.watching.finish(string(group))
+			})
+		}
+		select {
+		case <-widened:
+		case <-ctx.Done():
+			return 0, nil
+		}
+	}
+}
+
+func (g *watching) cast(group string, v *vote) (withdraw func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.votes[group] = append(g.votes[group], v)
+	return func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if g.votes[group] = slices.DeleteFunc(g.votes[group], func(other *vote) bool { return other == v }); len(g.votes[group]) == 0 {
+			delete(g.votes, group)
+		}
+	}
+}
+
+// carry returns how many of the links enough members vouch for, or 0 while some of the group's are being taken.
+// The caller must take those, and then call finish.
+func (g *watching) carry(group string, links []protocol.Link, enough int) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for count := len(links); count > 0 && !g.taking[group]; count-- {
+		members := map[bitcoin.PublicKey]bool{}
+		for _, v := range g.votes[group] {
+			if v.links[links[count-1]] {
+				members[v.key] = true
+			}
+		}
+		if len(members) >= enough {
+			g.taking[group] = true
+			return count
+		}
+	}
+	return 0
+}
+
+func (g *watching) finish(group string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.taking, group)
+	g.widened.raise()
+}
+
+// unwatched returns the addresses in ranges that the group doesn't watch yet.
+func (n *Node) unwatched(group []byte, ranges []ledger.Range) (spans []span, count uint64) {
+	reached := map[uint32]uint64{}
+	for _, r := range ranges {
+		from, to := max(reached[r.Treasury], uint64(n.addresses.extent(group, r.Treasury))), uint64(r.Addresses)+1
+		if from < to {
+			spans = append(spans, span{place: protocol.Place{Treasury: r.Treasury, Index: uint32(from)}, count: uint32(to - from)})
+			reached[r.Treasury], count = to, count+to-from
+		}
+	}
+	return spans, count
+}
+
+// take watches ranges. Their links are stored last, so the signers ask again for whatever a crash has left out.
+func (n *Node) take(witness []byte, chainCode [32]byte, ranges []ledger.Range, links []protocol.Link) error {
+	w, err := n.enrol(witness, chainCode)
+	if w == nil {
+		return err
+	}
+	spans, _ := n.unwatched(w.script, ranges)
+	for round := range slices.Chunk(pack(string(w.script), spans), runtime.GOMAXPROCS(0)) {
+		var deriving sync.WaitGroup
+		for i := range round {
+			deriving.Go(func() { round[i].tags = w.tags(round[i].spans) })
+		}
+		deriving.Wait()
+		if err := n.ship(round); err != nil || n.ctx.Err() != nil {
+			return err
+		}
+		clear(round)
+	}
+	var batch store.Batch
+	for _, link := range links {
+		batch.Set(linkKey(link), []byte{})
+	}
+	return n.kv.Write(&batch)
+}
+
+// enrol returns a group's watcher, or nil if it has addresses from another chain code.
+func (n *Node) enrol(witness []byte, chainCode [32]byte) (*watcher, error) {
+	if held, addresses := n.addresses.watcherOf(bitcoin.P2WSH(witness)); held != nil && held.chainCode == chainCode {
+		return held, nil
+	} else if addresses > 0 {
+		return nil, nil
+	}
+	stored := slices.Concat(chainCode[:], witness)
+	w, err := decodeWatcher(stored)
+	if err != nil {
+		return nil, err
+	}
+	n.addresses.mu.Lock()
+	n.addresses.watchers[string(w.script)] = w
+	n.addresses.mu.Unlock()
+	var batch store.Batch
+	batch.Set(append([]byte{watcherSpace}, w.script...), stored)
+	return w, n.kv.Write(&batch)
+}
+
+// ship puts addresses in the book. They are durable first: no other node keeps a coin that was claimed for one.
+func (n *Node) ship(shipments []shipment) error {
+	n.watching.storing.Lock()
+	defer n.watching.storing.Unlock()
+	var batch store.Batch
+	first := n.addresses.size()
+	for _, s := range shipments {
+		batch.Set(sequenceKey(tagSpace, first), s.append(nil))
+		first += uint64(len(s.tags))
+	}
+	if err := cmp.Or(n.kv.Write(&batch), n.kv.Sync()); err != nil {
+		return err
+	}
+	for i := range shipments {
+		n.addresses.add(&shipments[i])
+	}
+	n.watching.widened.raise()
+	return nil
+}
+
+// pack cuts spans into shipments, which lack their tags.
+func pack(group string, spans []span) (shipments []shipment) {
+	room := uint32(0)
+	for _, sp := range spans {
+		for sp.count > 0 {
+			if room == 0 {
+				shipments, room = append(shipments, shipment{group: group}), shipmentSize
+			}
+			last, part := &shipments[len(shipments)-1], min(sp.count, room)
+			last.spans = append(last.spans, span{place: sp.place, count: part})
+			sp.place.Index, sp.count, room = sp.place.Index+part, sp.count-part, room-part
+		}
+	}
+	return shipments
+}
+
+// awaitWatched returns once a group watches all the labels' places.
+func (n *Node) awaitWatched(ctx context.Context, group []byte, labels protocol.Labels) error {
+	for {
+		widened := n.watching.widened.next()
+		for len(labels) > 0 && labels[0].Place.Index < n.addresses.extent(group, labels[0].Place.Treasury) {
+			labels = labels[1:]
+		}
+		if len(labels) == 0 {
+			return nil
+		}
+		select {
+		case <-widened:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
