@@ -3,8 +3,10 @@
 package chain
 
 import (
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/remote"
 	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 )
 
@@ -15,4 +17,12 @@ func Open(e directory.Endpoint) ledger.Node { return remote.New(e.Address, e.Key
 // and more calls wait their turn. Streams don't count.
 func OpenShared(e directory.Endpoint, calls int) ledger.Node {
 	return remote.New(e.Address, e.Key).WithCallLimit(calls)
+}
+
+// Watch returns a charter's ledger on a node.
+func Watch(node ledger.Node, c *charter.Charter) ledger.Ledger {
+	if predecessor, err := bitcoin.ParseAddress(c.Network, c.Predecessor.Address); err == nil {
+		return node.Watch(c.Wallet().Script(), predecessor)
+	}
+	return node.Watch(c.Wallet().Script())
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/keys"
 	"quorate/internal/server/config"
@@ -73,7 +74,7 @@ func (h *host) start(groups []group, found bool) {
 			Accept:    noteMoves(folder, g.seat, member),
 			Network:   h.network,
 			Endpoints: g.seat.Endpoints,
-			Ledger:    node.Watch(g.seat.Charter.Wallet().Script()),
+			Ledger:    chain.Watch(node, g.seat.Charter),
 			Cache:     h.cache,
 			Filters:   h.filters,
 			Log:       h.log.With("treasury", g.seat.Name),

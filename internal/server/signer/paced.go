@@ -11,3 +11,15 @@ func (l *loop) paceLedger() {
 		}
 	}
 }
+
+// vouch lets a [ledger.Vouching] speak for this member.
+func (s *Signer) vouch() {
+	if l, ok := s.cfg.Ledger.(ledger.Vouching); ok {
+		l.VouchAs(ledger.Member{
+			Witness: s.cfg.Charter.Wallet().WitnessScript(), ChainCode: s.cfg.Charter.ChainCode(), Key: s.cfg.Keys.Wallet,
+			Refused: func(err error) {
+				s.cfg.Log.Error("the ledger node won't watch the newest addresses, so their deposits and all refusals for funds wait", "error", err)
+			},
+		})
+	}
+}

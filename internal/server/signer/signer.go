@@ -88,6 +88,7 @@ func Start(cfg Config) (*Signer, error) {
 	s := &Signer{cfg: cfg, self: self, pools: shared, done: make(chan struct{})}
 	s.parser.Store(replica.NewParser(cfg.Charter))
 	s.wallet = ecdsa.NewSigner(cfg.Keys.Wallet, cfg.VectorSigning, cfg.SigningAlarm)
+	s.vouch()
 	s.inbox.init(cfg.Charter.Size())
 	s.notary = notary.New(cfg.Charter.NewVerifier(), self, cfg.Keys.Identity, notaryHost{s})
 	s.health.Store(&Health{Member: self, Phase: "recovering"})

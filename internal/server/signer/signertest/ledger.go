@@ -29,7 +29,9 @@ type Ledger struct {
 	stop   func()
 
 	mu        sync.Mutex
-	chain     ledger.Ledger
+	client    *remote.Client
+	chains    [Size]ledger.Ledger // on that client
+	members   [Size]ledger.Member
 	unreached order.Set
 	rejection string
 	streams   [Size]context.CancelFunc
@@ -50,7 +52,7 @@ func (l *Ledger) serve(dir string) *remote.Client {
 	c := remote.New(listener.Addr().String(), nil)
 	l.dir, l.stop = dir, sync.OnceFunc(func() {
 		l.mu.Lock()
-		l.chain = nil // before its port is free for others
+		l.client, l.chains = nil, [Size]ledger.Ledger{} // before its port is free for others
 		l.mu.Unlock()
 		cancel()
 		serving.Wait()
@@ -60,7 +62,7 @@ func (l *Ledger) serve(dir string) *remote.Client {
 	l.t.Cleanup(l.stop)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.chain = c.Watch(l.script)
+	l.client = c
 	return c
 }
 
@@ -106,10 +108,26 @@ type view struct {
 func (v view) reach() (chain ledger.Ledger, rejection string, err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.chain == nil || v.unreached.Has(v.member) {
+	if v.client == nil || v.unreached.Has(v.member) {
 		return nil, "", errOutOfReach
 	}
-	return v.chain, v.rejection, nil
+	if v.chains[v.member] == nil {
+		v.chains[v.member] = v.client.Watch(v.script)
+		v.chains[v.member].(ledger.Vouching).VouchAs(v.members[v.member])
+	}
+	return v.chains[v.member], v.rejection, nil
+}
+
+func (v view) VouchAs(member ledger.Member) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.members[v.member], v.chains[v.member] = member, nil
+}
+
+func (v view) Ordered(applied uint64, ranges func(int) []ledger.Range) {
+	if chain, _, err := v.reach(); err == nil {
+		chain.(ledger.Paced).Ordered(applied, ranges)
+	}
 }
 
 func (v view) Submit(ctx context.Context, txs [][]byte) ([]ledger.Result, error) {
