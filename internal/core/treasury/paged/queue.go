@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"sort"
 
 	"quorate/internal/base/codec"
 )
@@ -46,14 +47,21 @@ type Queue[T any] struct {
 	at    int    // ...and end here
 	first T      // the last that was read
 
-	key   Key
-	ahead [][]byte `state:"shared"` // the full pages after front
-	reads uint64   // how many pages the last read took; it doubles, so a quiet queue stays small
+	key    Key
+	inline bool     // see [NewInlineQueue]
+	ahead  [][]byte `state:"shared"` // the full pages after front
+	reads  uint64   // how many pages the last read took; it doubles, so a quiet queue stays small
 }
 
 // NewQueue returns an empty queue whose pages start at the given key.
 func NewQueue[T any](s *Store, key Key, f *Format[T]) Queue[T] {
 	return Queue[T]{store: s, format: f, key: key}
+}
+
+// NewInlineQueue returns a queue whose last page, until it is full, is part of what [Queue.Save] appends. It starts
+// afresh whenever it is empty. So a queue that stays short never has a page of its own.
+func NewInlineQueue[T any](s *Store, key Key, f *Format[T]) Queue[T] {
+	return Queue[T]{store: s, format: f, key: key, inline: true}
 }
 
 // Len returns the number of items.
@@ -119,15 +127,19 @@ func (q *Queue[T]) Pop() T {
 		q.store.Delete(q.keyOf(q.head))
 		q.front = nil
 	}
-	q.head++
+	if q.head++; q.inline && q.Len() == 0 {
+		*q = NewInlineQueue(q.store, q.key, q.format)
+	}
 	return item
 }
 
 // All yields the items in order, and leaves them in the queue.
-func (q *Queue[T]) All() iter.Seq[T] {
+func (q *Queue[T]) All() iter.Seq[T] { return q.From(0) }
+
+// From is [Queue.All] without so many of the first items, whose pages it doesn't read.
+func (q *Queue[T]) From(skip uint64) iter.Seq[T] {
 	return func(yield func(T) bool) {
-		rest := *q
-		for rest.ahead = nil; rest.Len() > 0 && yield(rest.Peek()); rest.head++ {
+		for rest := q.without(skip); rest.Len() > 0 && yield(rest.Peek()); rest.head++ {
 			if rest.head%PageItems == PageItems-1 {
 				rest.front = nil
 			}
@@ -135,20 +147,45 @@ func (q *Queue[T]) All() iter.Seq[T] {
 	}
 }
 
+// Search returns how many items come before the first that is such. All after that one must be such too.
+func (q *Queue[T]) Search(such func(T) bool) uint64 {
+	return uint64(sort.Search(int(q.Len()), func(i int) bool {
+		rest := q.without(uint64(i))
+		return such(rest.Peek())
+	}))
+}
+
+// without returns a copy for reading, which lacks so many of the first items.
+func (q *Queue[T]) without(skip uint64) Queue[T] {
+	rest := *q
+	rest.head, rest.ahead, rest.reads = q.head+min(skip, q.Len()), nil, 0
+	if rest.head/PageItems != q.head/PageItems {
+		rest.front = nil
+	}
+	return rest
+}
+
 // Save writes the last page if it has changed, and appends what [Queue.Load] needs to dst.
 func (q *Queue[T]) Save(dst []byte) []byte {
-	if q.dirty {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, q.head), q.Len())
+	switch {
+	case q.inline && q.tail%PageItems != 0:
+		dst = codec.AppendBytes(dst, q.back[1:])
+	case q.dirty:
 		page := slices.Clone(q.back)
 		page[0], q.dirty = byte(q.tail%PageItems), false
 		q.store.Set(q.keyOf(q.tail), page)
 	}
-	return binary.AppendUvarint(binary.AppendUvarint(dst, q.head), q.Len())
+	return dst
 }
 
 // Load resumes a new queue from what Save appended. It reads no page.
 func (q *Queue[T]) Load(r *codec.Reader) {
 	q.head = r.Uvarint()
 	q.tail = q.head + r.Uvarint()
+	if q.inline && q.tail%PageItems != 0 {
+		q.setBack(append([]byte{byte(q.tail % PageItems)}, r.Bytes(r.Len())...))
+	}
 }
 
 func (q *Queue[T]) loadFront() {
@@ -163,10 +200,13 @@ func (q *Queue[T]) loadFront() {
 
 // loadBack needs the last page to have an item.
 func (q *Queue[T]) loadBack() {
-	if len(q.back) > 0 {
-		return
+	if len(q.back) == 0 {
+		q.setBack(slices.Clone(q.store.Get(q.keyOf(q.tail))))
 	}
-	page, at := q.store.Get(q.keyOf(q.tail)), 1
+}
+
+func (q *Queue[T]) setBack(page []byte) {
+	at := 1
 	q.checkCount(page, q.tail, q.tail%PageItems)
 	for n := q.tail - q.tail%PageItems; n < q.tail; n++ {
 		at = q.read(page, at, n, &q.last)
@@ -174,7 +214,7 @@ func (q *Queue[T]) loadBack() {
 	if at != len(page) {
 		Corrupt("page %v has bytes left over", q.keyOf(q.tail))
 	}
-	q.back = slices.Clone(page)
+	q.back = page
 }
 
 func (q *Queue[T]) checkCount(page []byte, item, want uint64) {

@@ -46,6 +46,14 @@ func (s *Store) Redo() bool {
 	return s.redoable
 }
 
+// Aside runs load outside any trial, so the boxes that it fills stay filled when that is undone. It must write
+// nothing, and read nothing that the trial has changed.
+func (s *Store) Aside(load func()) {
+	defer func(was bool) { s.trying = was }(s.trying)
+	s.trying = false
+	load()
+}
+
 // Trying reports whether a trial is under way.
 func (s *Store) Trying() bool { return s.trying }
 
